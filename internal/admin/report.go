@@ -1,0 +1,116 @@
+package admin
+
+import (
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+)
+
+// Status is the state of the whole cluster.
+type Status struct {
+	// LogicalBytes and StoredBytes include deleted objects until garbage collection has freed them.
+	LogicalBytes          int64            `json:"logical_bytes"`
+	StoredBytes           int64            `json:"stored_bytes"`
+	LogicalBytesByProfile map[string]int64 `json:"logical_bytes_by_profile"`
+	// MinFaultTolerance is the number of further node losses that every object survives, metadata
+	// included. It is negative if some data is unreadable now.
+	MinFaultTolerance            int           `json:"min_fault_tolerance"`
+	LogicalBytesByFaultTolerance map[int]int64 `json:"logical_bytes_by_fault_tolerance"`
+	// LogicalBytesOffPolicy is stored in a profile other than its cohorts' policy.
+	LogicalBytesOffPolicy int64 `json:"logical_bytes_off_policy"`
+	// LogicalBytesNotRackTolerant has more chunks of a stripe in one rack than the stripe has parities.
+	LogicalBytesNotRackTolerant int64 `json:"logical_bytes_not_rack_tolerant"`
+	// MetadataBytes is the size of the live keys and values of all object tablets, not counting replication.
+	MetadataBytes int64 `json:"metadata_bytes"`
+	VolumeCount   int   `json:"volume_count"`
+	// IsHealthy is true if Problems is empty.
+	IsHealthy bool `json:"healthy"`
+	// Problems has one line for each reason why the cluster is below full redundancy.
+	Problems    []string       `json:"problems"`
+	ParityBasis erasure.Basis  `json:"parity_basis"`
+	Nodes       []NodeStatus   `json:"nodes"`
+	Cohorts     []CohortStatus `json:"cohorts"`
+	Tablets     []TabletStatus `json:"tablets"`
+	// Conversion is the latest wave, or nil.
+	Conversion *ConversionReport `json:"conversion,omitempty"`
+}
+
+// NodeStatus describes one node.
+type NodeStatus struct {
+	Name    string   `json:"name"`
+	ID      string   `json:"id"`
+	Address string   `json:"address"`
+	Rack    string   `json:"rack"`
+	Cohort  string   `json:"cohort"`
+	Roles   []string `json:"roles"`
+	// State is "up", "down", or "lost" once the node has been down for the repair delay.
+	State         string `json:"state"`
+	CapacityBytes int64  `json:"capacity_bytes"`
+	FreeBytes     int64  `json:"free_bytes"`
+}
+
+// CohortStatus describes one cohort.
+type CohortStatus struct {
+	Name      string          `json:"name"`
+	Profile   erasure.Profile `json:"profile"`
+	NodeCount int             `json:"node_count"`
+}
+
+// TabletStatus describes one Raft group. Tablet 0 is the root.
+type TabletStatus struct {
+	ID uint32 `json:"id"`
+	// Leader and Members are node names.
+	Leader  string   `json:"leader"`
+	Members []string `json:"members"`
+	// CurrentVoterCount is the number of voters that are up and caught up.
+	CurrentVoterCount int `json:"current_voter_count"`
+}
+
+// ConversionRequest selects the cohorts of a wave and their new profile.
+type ConversionRequest struct {
+	Profile erasure.Profile
+	// Cohorts is empty to select all of them.
+	Cohorts []string
+	// Reencode computes all parity from the data. It is the benchmark baseline; see journal/parity-basis.md.
+	Reencode bool
+}
+
+// States of a ConversionReport.
+const (
+	ConversionPlanned   = "planned"
+	ConversionRunning   = "running"
+	ConversionPaused    = "paused"
+	ConversionBlocked   = "blocked"
+	ConversionCancelled = "cancelled"
+	ConversionFinished  = "finished"
+)
+
+// ConversionReport is the plan, the progress or the result of a wave.
+type ConversionReport struct {
+	WaveID uint64 `json:"wave_id"`
+	State  string `json:"state"`
+	// Targets is the new profile of each selected cohort.
+	Targets map[string]erasure.Profile `json:"targets"`
+	// LogicalBytes is the sum of ConvertedBytes and the bytes that remain.
+	LogicalBytes         int64   `json:"logical_bytes"`
+	ConvertedBytes       int64   `json:"converted_bytes"`
+	RemainingVolumeCount int     `json:"remaining_volume_count"`
+	DurationSeconds      float64 `json:"duration_seconds"`
+	// StoredBytesChange is the growth in stored bytes, negative for a merge.
+	StoredBytesChange int64 `json:"stored_bytes_change"`
+	// Measured is counted at the sockets and files of the storage nodes, retries included.
+	Measured metadata.Traffic `json:"measured"`
+	// Minimum is the planner's cost of LogicalBytes in the cluster's parity basis.
+	Minimum     metadata.Traffic `json:"minimum"`
+	FullRewrite metadata.Traffic `json:"full_rewrite"`
+	// Repair, which includes relocation, and Scrub were measured during the wave and are not in Measured.
+	Repair metadata.Traffic `json:"repair"`
+	Scrub  metadata.Traffic `json:"scrub"`
+	// Blocked lists volumes that cannot reach their target until an operator acts.
+	Blocked []BlockedVolume `json:"blocked"`
+}
+
+// BlockedVolume names a volume and the reason why it cannot proceed.
+type BlockedVolume struct {
+	Volume string `json:"volume"`
+	Reason string `json:"reason"`
+}

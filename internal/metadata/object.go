@@ -1,0 +1,118 @@
+package metadata
+
+import (
+	"time"
+
+	"restripe/internal/errkind"
+)
+
+// Error kinds of bucket, object and upload operations.
+const (
+	ErrNoSuchBucket       errkind.Kind = "no such bucket"
+	ErrBucketExists       errkind.Kind = "bucket exists"
+	ErrBucketNotEmpty     errkind.Kind = "bucket not empty"
+	ErrNoSuchKey          errkind.Kind = "no such key"
+	ErrNoSuchUpload       errkind.Kind = "no such upload"
+	ErrInvalidPart        errkind.Kind = "invalid part"
+	ErrPartTooSmall       errkind.Kind = "part too small"
+	ErrPreconditionFailed errkind.Kind = "precondition failed"
+)
+
+// Object is one version of a key. It names its bytes only by Content, so neither conversion nor repair
+// ever rewrites it.
+type Object struct {
+	Content ContentID `cbor:"1,keyasint"`
+	Size    int64     `cbor:"2,keyasint"`
+	// ETag is stored without quotes.
+	ETag       string     `cbor:"3,keyasint"`
+	ModifiedAt time.Time  `cbor:"4,keyasint"`
+	Checksum   Checksum   `cbor:"5,keyasint,omitzero"`
+	Attributes Attributes `cbor:"6,keyasint,omitzero"`
+	// PartCount is 0 unless a multipart upload created the object.
+	PartCount int `cbor:"7,keyasint,omitempty"`
+	// VersionID is empty for the null version, which is the only version in an unversioned bucket.
+	VersionID      string `cbor:"8,keyasint,omitempty"`
+	IsDeleteMarker bool   `cbor:"9,keyasint,omitempty"`
+}
+
+// Attributes are the client-supplied properties of an object version.
+type Attributes struct {
+	// Headers holds Content-Type, x-amz-meta-* and the other stored headers, by lower-case name.
+	Headers      map[string]string `cbor:"1,keyasint,omitempty"`
+	Tags         map[string]string `cbor:"2,keyasint,omitempty"`
+	Retention    Retention         `cbor:"3,keyasint,omitzero"`
+	HasLegalHold bool              `cbor:"4,keyasint,omitempty"`
+}
+
+// Retention is the Object Lock state of a version. It lives in the object record so that a commit can check it.
+type Retention struct {
+	// Mode is "GOVERNANCE" or "COMPLIANCE".
+	Mode        string    `cbor:"1,keyasint"`
+	RetainUntil time.Time `cbor:"2,keyasint"`
+}
+
+// Checksum is an S3 additional checksum. The zero value means none.
+type Checksum struct {
+	// Algorithm is the upper-case S3 name, such as "CRC64NVME".
+	Algorithm string `cbor:"1,keyasint"`
+	// Value is in the base64 form of the S3 header.
+	Value string `cbor:"2,keyasint"`
+}
+
+// WriteCondition is checked against the current version inside the commit. The zero value always holds.
+type WriteCondition struct {
+	// IfMatch is the required ETag, without quotes.
+	IfMatch  string
+	IfAbsent bool
+}
+
+// Upload is a multipart upload in progress. Its ID becomes the Content of the completed object.
+type Upload struct {
+	Key        string     `cbor:"1,keyasint"`
+	ID         ContentID  `cbor:"2,keyasint"`
+	StartedAt  time.Time  `cbor:"3,keyasint"`
+	Attributes Attributes `cbor:"4,keyasint,omitzero"`
+}
+
+// Part is an uploaded part of a multipart upload.
+type Part struct {
+	Number     int       `cbor:"1,keyasint"`
+	Body       BodyID    `cbor:"2,keyasint"`
+	Size       int64     `cbor:"3,keyasint"`
+	ETag       string    `cbor:"4,keyasint"`
+	ModifiedAt time.Time `cbor:"5,keyasint"`
+	Checksum   Checksum  `cbor:"6,keyasint,omitzero"`
+}
+
+// PartReference selects a part in the completion of an upload. A non-zero Checksum must match too.
+type PartReference struct {
+	Number   int
+	ETag     string
+	Checksum Checksum
+}
+
+// ListQuery selects a page of objects or uploads.
+type ListQuery struct {
+	Prefix, Delimiter string
+	// After is exclusive. A common prefix that is not greater than After is skipped with all of its keys.
+	After string
+	// AfterUpload applies to upload listings: if set, the uploads of key After with a greater ID are listed too.
+	AfterUpload ContentID
+	Limit       int
+}
+
+// ListEntry is an object, an upload or a common prefix.
+type ListEntry struct {
+	Key        string    `cbor:"1,keyasint"`
+	IsPrefix   bool      `cbor:"2,keyasint,omitempty"`
+	Size       int64     `cbor:"3,keyasint,omitempty"`
+	ETag       string    `cbor:"4,keyasint,omitempty"`
+	ModifiedAt time.Time `cbor:"5,keyasint,omitzero"`
+	Upload     ContentID `cbor:"6,keyasint,omitzero"`
+}
+
+// ListPage holds at most ListQuery.Limit entries in ascending order.
+type ListPage struct {
+	Entries     []ListEntry
+	IsTruncated bool
+}

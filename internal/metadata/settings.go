@@ -1,0 +1,91 @@
+package metadata
+
+import (
+	"time"
+
+	"restripe/internal/erasure"
+	"restripe/internal/errkind"
+	"restripe/internal/shard"
+)
+
+const (
+	maxChunkSize   = 4 << 20
+	maxRowSize     = 96 << 20
+	maxTabletCount = 4096
+)
+
+// Settings are the cluster-wide parameters. Code is fixed when the cluster is created.
+type Settings struct {
+	Code erasure.Code `cbor:"1,keyasint"`
+	// DefaultProfile is the policy of a cohort until its first conversion.
+	DefaultProfile erasure.Profile `cbor:"2,keyasint"`
+	// ChunkSize is the largest chunk, in bytes.
+	ChunkSize int64 `cbor:"3,keyasint"`
+	// VolumeSize is the number of logical bytes at which a volume is sealed. Small disks lower it.
+	VolumeSize int64 `cbor:"4,keyasint"`
+	// TabletCount is the number of tablets that hold objects and volumes. It can only grow.
+	TabletCount int `cbor:"5,keyasint"`
+	// ConversionCap and RepairCap are fractions of each node's link. 1 turns the throttle off.
+	ConversionCap float64 `cbor:"6,keyasint"`
+	RepairCap     float64 `cbor:"7,keyasint"`
+	// RepairDelay is how long a node is down before its shards and tablet replicas are rebuilt.
+	RepairDelay time.Duration `cbor:"8,keyasint"`
+	// ScrubInterval is the longest time between two verifications of a volume.
+	ScrubInterval time.Duration `cbor:"9,keyasint"`
+	// GarbageDelay is how long deleted data is kept, so that reads in flight rarely have to start again.
+	GarbageDelay time.Duration `cbor:"10,keyasint"`
+	// UploadExpiry is how long a multipart upload may go without a new part before it is aborted.
+	UploadExpiry time.Duration `cbor:"11,keyasint"`
+}
+
+// NewDefaultSettings returns the settings of a production cluster.
+func NewDefaultSettings() Settings {
+	return Settings{
+		Code:           erasure.Code{DataSlots: 12, ParitySlots: 3, Basis: erasure.Nested},
+		DefaultProfile: erasure.Profile{DataCount: 6, ParityCount: 3},
+		ChunkSize:      1 << 20,
+		VolumeSize:     64 << 30,
+		TabletCount:    4,
+		ConversionCap:  0.1,
+		RepairCap:      0.3,
+		RepairDelay:    15 * time.Minute,
+		ScrubInterval:  30 * 24 * time.Hour,
+		GarbageDelay:   time.Minute,
+		UploadExpiry:   7 * 24 * time.Hour,
+	}
+}
+
+// GetRowSize returns the logical bytes of a full row.
+func (settings Settings) GetRowSize() int64 {
+	return settings.ChunkSize * int64(settings.Code.DataSlots)
+}
+
+// Validate returns an errkind.Invalid error that names the first unusable setting.
+func (settings Settings) Validate() error {
+	if err := settings.Code.Validate(); err != nil {
+		return err
+	}
+	if err := settings.Code.ValidateProfile(settings.DefaultProfile); err != nil {
+		return err
+	}
+	invalid := errkind.Invalid.Errorf
+	switch {
+	case settings.ChunkSize < shard.BlockSize || settings.ChunkSize > maxChunkSize || settings.ChunkSize%shard.BlockSize != 0:
+		return invalid("chunk size %d must be a multiple of %d bytes and at most %d", settings.ChunkSize, shard.BlockSize, maxChunkSize)
+	case settings.GetRowSize() > maxRowSize:
+		return invalid("chunk size %d times %d data slots exceeds %d bytes", settings.ChunkSize, settings.Code.DataSlots, maxRowSize)
+	case settings.VolumeSize < settings.GetRowSize():
+		return invalid("volume size %d is less than one row of %d bytes", settings.VolumeSize, settings.GetRowSize())
+	case settings.TabletCount < 1 || settings.TabletCount > maxTabletCount:
+		return invalid("tablet count %d must be between 1 and %d", settings.TabletCount, maxTabletCount)
+	case !(settings.ConversionCap > 0 && settings.ConversionCap <= 1):
+		return invalid("conversion cap %g%% must be above 0%% and at most 100%%", 100*settings.ConversionCap)
+	case !(settings.RepairCap > 0 && settings.RepairCap <= 1):
+		return invalid("repair cap %g%% must be above 0%% and at most 100%%", 100*settings.RepairCap)
+	case settings.RepairDelay < 0 || settings.GarbageDelay < 0:
+		return invalid("repair delay %s and garbage delay %s must not be negative", settings.RepairDelay, settings.GarbageDelay)
+	case settings.ScrubInterval < time.Minute || settings.UploadExpiry < time.Second:
+		return invalid("scrub interval %s must be at least 1m, and upload expiry %s at least 1s", settings.ScrubInterval, settings.UploadExpiry)
+	}
+	return nil
+}

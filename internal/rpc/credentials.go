@@ -1,0 +1,127 @@
+package rpc
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+)
+
+const certificateLifetimeYears = 30
+
+// Authority issues the certificates of one cluster. Holding one of them is what makes a process a
+// member or an administrator of that cluster.
+type Authority struct {
+	certificate *x509.Certificate
+	key         ed25519.PrivateKey
+}
+
+// NewAuthority generates a self-signed certificate authority.
+func NewAuthority() (*Authority, error) {
+	template := newTemplate("restripe cluster authority " + rand.Text())
+	template.IsCA, template.BasicConstraintsValid, template.KeyUsage = true, true, x509.KeyUsageCertSign
+	certificate, key, err := createCertificate(template, nil)
+	return &Authority{certificate: certificate, key: key}, err
+}
+
+// IssueCredentials returns the PEM form of new credentials for name: its certificate, the authority's
+// certificate, and its private key.
+func (authority *Authority) IssueCredentials(name string) ([]byte, error) {
+	template := newTemplate(name)
+	template.DNSNames = []string{"*" + serverNameSuffix}
+	template.KeyUsage = x509.KeyUsageDigitalSignature
+	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
+	certificate, key, err := createCertificate(template, authority)
+	if err != nil {
+		return nil, err
+	}
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	return slices.Concat(
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw}),
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.certificate.Raw}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}),
+	), err
+}
+
+func newTemplate(name string) *x509.Certificate {
+	now := time.Now()
+	return &x509.Certificate{
+		Subject:   pkix.Name{CommonName: name},
+		NotBefore: now.AddDate(-1, 0, 0),
+		NotAfter:  now.AddDate(certificateLifetimeYears, 0, 0),
+	}
+}
+
+// createCertificate generates a key and its certificate, which is self-signed if issuer is nil.
+func createCertificate(template *x509.Certificate, issuer *Authority) (*x509.Certificate, ed25519.PrivateKey, error) {
+	publicKey, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	if issuer == nil {
+		issuer = &Authority{certificate: template, key: key}
+	}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer.certificate, publicKey, issuer.key)
+	if err != nil {
+		return nil, nil, err
+	}
+	certificate, err := x509.ParseCertificate(encoded)
+	return certificate, key, err
+}
+
+// Credentials are one process's certificate and key, and the authority that it trusts.
+type Credentials struct {
+	certificate tls.Certificate
+	authority   *x509.Certificate
+}
+
+// LoadCredentials reads a file that holds the output of IssueCredentials.
+func LoadCredentials(path string) (*Credentials, error) {
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := ParseCredentials(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("credentials file %s: %w", path, err)
+	}
+	return credentials, nil
+}
+
+// ParseCredentials parses the output of IssueCredentials.
+func ParseCredentials(encoded []byte) (*Credentials, error) {
+	certificate, err := tls.X509KeyPair(encoded, encoded)
+	if err != nil {
+		return nil, err
+	}
+	if count := len(certificate.Certificate); count != 2 {
+		return nil, fmt.Errorf("found %d certificates, expected the holder's and the authority's", count)
+	}
+	authority, err := x509.ParseCertificate(certificate.Certificate[1])
+	certificate.Certificate = certificate.Certificate[:1]
+	return &Credentials{certificate: certificate, authority: authority}, err
+}
+
+// GetClusterID identifies the cluster that issued the credentials.
+func (credentials *Credentials) GetClusterID() string {
+	return credentials.authority.SerialNumber.Text(16)
+}
+
+func (credentials *Credentials) newTLSConfig() *tls.Config {
+	authorities := x509.NewCertPool()
+	authorities.AddCert(credentials.authority)
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{credentials.certificate},
+		RootCAs:                     authorities,
+		ClientCAs:                   authorities,
+		ClientAuth:                  tls.RequireAndVerifyClientCert,
+		DynamicRecordSizingDisabled: true,
+	}
+}
