@@ -11,10 +11,10 @@ import (
 	"restripe/internal/errkind"
 )
 
-// Limits of a Code.
+// Limits of a Code. With 5 parities the matrix is MDS only up to 5 data chunks.
 const (
-	MaxDataSlots   = 64
-	MaxParitySlots = 8
+	MaxDataSlots   = 32
+	MaxParitySlots = 4
 )
 
 // Basis selects which parity ranges a parity slot stores when a row has several stripes.
@@ -81,19 +81,13 @@ func (code Code) ValidateProfile(profile Profile) error {
 	return nil
 }
 
-// getMaxDataCount returns the largest k for which every square submatrix of the k by parityCount coefficient
-// matrix is invertible. TestMaxDataCountMatchesExhaustiveSearch derives these values.
+// getMaxDataCount returns the largest supported k for which every square submatrix of the k by parityCount
+// coefficient matrix is invertible. TestMaxDataCountMatchesExhaustiveSearch derives these values.
 func getMaxDataCount(parityCount int) int {
-	switch {
-	case parityCount <= 3:
-		return MaxDataSlots
-	case parityCount == 4:
+	if parityCount == 4 {
 		return 21
-	case parityCount == 5:
-		return 5
-	default:
-		return 4
 	}
+	return MaxDataSlots
 }
 
 // GetSlot returns the slot whose node stores role: i for data slot i, and DataSlots+j for parity j.

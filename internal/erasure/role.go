@@ -85,12 +85,30 @@ func (role Role) String() string {
 // GetCoefficients returns the role's chunk as a linear combination of the first usedSlots data chunks.
 func (role Role) GetCoefficients(usedSlots int) []byte {
 	coefficients := make([]byte, usedSlots)
-	start, end := role.getUsedRange(usedSlots)
+	role.fillCoefficients(coefficients)
+	return coefficients
+}
+
+// fillCoefficients sets the nonzero coefficients in a zeroed slice with one element per used slot.
+func (role Role) fillCoefficients(coefficients []byte) {
+	start, end := role.getUsedRange(len(coefficients))
 	for slot := start; slot < end; slot++ {
 		coefficients[slot] = 1
 		if !role.IsData() {
 			coefficients[slot] = getPowerOfTwo(int(role.Index) * slot)
 		}
 	}
-	return coefficients
+}
+
+// getSlotMask returns the data slots below usedSlots on which the role depends.
+func (role Role) getSlotMask(usedSlots int) slotMask {
+	return newSlotMask(role.getUsedRange(usedSlots))
+}
+
+// slotMask is a set of data slots, one bit each.
+type slotMask uint64
+
+// newSlotMask returns the slots [start,end), or none if start >= end.
+func newSlotMask(start, end int) slotMask {
+	return (1<<end - 1) &^ (1<<start - 1)
 }
