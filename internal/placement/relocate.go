@@ -1,0 +1,71 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Relocate returns a placement with distinct nodes in each stripe and a strictly better Quality than
+// request.Current, or false if the candidates allow none. HasDistinctNodes outranks IsRackTolerant. The strict
+// improvement means that at most two successive calls succeed.
+//
+// It keeps the parity slots and a maximal valid subset of each stripe, preferring low slots, which hold the most
+// bytes. The valid subsets of a stripe form a matroid, so that subset extends to a valid stripe if any does.
+func Relocate(request Request) ([]Node, bool) {
+	if request.validate() != nil {
+		return nil, false
+	}
+	before := Evaluate(request.DataSlots, request.Profile, request.Current)
+	if before.HasDistinctNodes && before.IsRackTolerant {
+		return nil, false
+	}
+	slots, err := replaceConflicts(request, request.Profile.ParityCount)
+	if err == nil && Evaluate(request.DataSlots, request.Profile, slots).IsRackTolerant {
+		return slots, true
+	}
+	if before.HasDistinctNodes {
+		return nil, false
+	}
+	slots, err = replaceConflicts(request, request.Profile.DataCount+request.Profile.ParityCount)
+	return slots, err == nil
+}
+
+// replaceConflicts places again each slot that repeats a node of its stripe or exceeds rackLimit chunks in a rack.
+func replaceConflicts(request Request, rackLimit int) ([]Node, error) {
+	current := newVolume(request.DataSlots, request.Profile, request.Current)
+	repairParity(current, request.Candidates)
+	for stripe := range current.getStripeCount() {
+		kept := slices.Clone(current.getParitySlots())
+		dataSlots := current.getDataSlots(stripe)
+		for index, node := range dataSlots {
+			if countOnNode(kept, node.ID) > 0 || countInRack(kept, node.Rack) >= rackLimit {
+				dataSlots[index] = Node{}
+			} else {
+				kept = append(kept, node)
+			}
+		}
+	}
+	request.Current = current.slots
+	return PlaceSlots(request)
+}
+
+// repairParity gives each empty or repeated parity slot the candidate that holds the fewest data slots, which may
+// displace them. A slot for which there is no candidate becomes empty.
+func repairParity(current volume, candidates []Node) {
+	parity := current.getParitySlots()
+	for index := range parity {
+		if !isEmpty(parity[index]) && countOnNode(parity[:index], parity[index].ID) == 0 {
+			continue
+		}
+		parity[index] = Node{}
+		eligible := slices.DeleteFunc(slices.Clone(candidates), func(node Node) bool { return countOnNode(parity, node.ID) > 0 })
+		if len(eligible) > 0 {
+			parity[index] = slices.MinFunc(eligible, func(left, right Node) int {
+				return cmp.Or(
+					countOnNode(current.slots, left.ID)-countOnNode(current.slots, right.ID),
+					countInRack(current.slots, left.Rack)-countInRack(current.slots, right.Rack),
+					cmp.Compare(right.FreeBytes, left.FreeBytes))
+			})
+		}
+	}
+}
