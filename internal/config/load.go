@@ -1,0 +1,101 @@
+package config
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/google/renameio/v2"
+	"go.yaml.in/yaml/v3"
+
+	"restripe/internal/errkind"
+)
+
+// Defaults of a Server.
+const (
+	DefaultLinkBandwidth Bandwidth = 10_000_000_000 / 8
+	DefaultCohort                  = "default"
+)
+
+var unknownFieldPattern = regexp.MustCompile(`field (.*) not found in type \S+`)
+
+// LoadServer reads and validates a server's file. Relative paths in it are resolved against the file's directory.
+func LoadServer(path string) (Server, error) {
+	return loadFile(path, Server.Validate)
+}
+
+// LoadAdmin is LoadServer for an administrator's file. It also accepts a server's file.
+func LoadAdmin(path string) (Admin, error) {
+	server, err := loadFile(path, func(server Server) error { return server.Admin.Validate() })
+	return server.Admin, err
+}
+
+// WriteFile atomically replaces path with the YAML form of configuration.
+func WriteFile[Configuration Admin | Server](path string, configuration Configuration) error {
+	encoded, err := yaml.Marshal(configuration)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, encoded, 0o600, renameio.WithTempDir(filepath.Dir(path)))
+}
+
+func loadFile(path string, validate func(Server) error) (Server, error) {
+	absolutePath, err := filepath.Abs(path)
+	if err != nil {
+		return Server{}, err
+	}
+	encoded, err := os.ReadFile(absolutePath)
+	if err != nil {
+		return Server{}, fmt.Errorf("read config file: %w", err)
+	}
+	server, err := decodeServer(encoded)
+	if err == nil {
+		server.applyDefaults(filepath.Dir(absolutePath))
+		err = validate(server)
+	}
+	if err != nil {
+		return Server{}, errkind.Invalid.Errorf("config file %s: %w", path, err)
+	}
+	return server, nil
+}
+
+func decodeServer(encoded []byte) (Server, error) {
+	decoder := yaml.NewDecoder(bytes.NewReader(encoded))
+	decoder.KnownFields(true)
+	var server Server
+	err := decoder.Decode(&server)
+	if typeError, isTypeError := errors.AsType[*yaml.TypeError](err); isTypeError {
+		return Server{}, errors.New(unknownFieldPattern.ReplaceAllString(typeError.Errors[0], `unknown key "$1"`))
+	}
+	if errors.Is(err, io.EOF) {
+		return Server{}, errors.New("the file is empty")
+	}
+	if err != nil {
+		return Server{}, err
+	}
+	var secondDocument any
+	if err := decoder.Decode(&secondDocument); secondDocument != nil || (err != nil && !errors.Is(err, io.EOF)) {
+		return Server{}, errors.New("the file has more than one YAML document")
+	}
+	return server, nil
+}
+
+func (server *Server) applyDefaults(baseDirectory string) {
+	server.Cohort = cmp.Or(server.Cohort, DefaultCohort)
+	server.ListenAddress = cmp.Or(server.ListenAddress, server.Address)
+	server.LinkBandwidth = cmp.Or(server.LinkBandwidth, DefaultLinkBandwidth)
+	for index, role := range server.Roles {
+		server.Roles[index] = Role(strings.ToLower(string(role)))
+	}
+	for _, path := range []*string{&server.CredentialsFile, &server.Directory} {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(baseDirectory, *path)
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package config
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/errkind"
+	"restripe/internal/rpc"
+)
+
+const serverDocument = `seeds: [127.0.0.1:7000]
+credentials_file: n00.pem
+name: n00
+rack: r0
+roles: [Storage, metadata]
+directory: data
+address: 127.0.0.1:7001
+capacity: 1048576
+`
+
+func writeDocument(t *testing.T, document string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "server.yaml")
+	require.NoError(t, os.WriteFile(path, []byte(document), 0o600))
+	return path
+}
+
+func TestLoadServerAcceptsByteOrderMarkAndCRLF(t *testing.T) {
+	path := writeDocument(t, "\ufeff"+strings.ReplaceAll(serverDocument, "\n", "\r\n"))
+	expected := Server{
+		Admin: Admin{Seeds: []string{"127.0.0.1:7000"}, CredentialsFile: filepath.Join(filepath.Dir(path), "n00.pem")},
+		Name:  "n00", Rack: "r0", Cohort: DefaultCohort, Roles: []Role{RoleStorage, RoleMetadata},
+		Directory: filepath.Join(filepath.Dir(path), "data"), Address: "127.0.0.1:7001", ListenAddress: "127.0.0.1:7001",
+		LinkBandwidth: DefaultLinkBandwidth, Capacity: 1 << 20,
+	}
+	server, err := LoadServer(path)
+	require.NoError(t, err)
+	require.Equal(t, expected, server)
+
+	admin, err := LoadAdmin(path)
+	require.NoError(t, err)
+	require.Equal(t, expected.Admin, admin)
+
+	require.NoError(t, WriteFile(path, server))
+	server, err = LoadServer(path)
+	require.NoError(t, err)
+	require.Equal(t, expected, server)
+}
+
+func TestLoadServerNamesTheCause(t *testing.T) {
+	replaceText := func(original, replacement string) string {
+		return strings.Replace(serverDocument, original, replacement, 1)
+	}
+	for expectedMessage, document := range map[string]string{
+		`line 9: unknown key "raks"`:  serverDocument + "raks: 3\n",
+		`"name" already defined`:      serverDocument + "name: n01\n",
+		"more than one YAML document": serverDocument + "---\nname: n01\n",
+		`invalid bandwidth "10"`:      serverDocument + "link_bandwidth: 10\n",
+		"does not include gateway":    serverDocument + "s3_address: 127.0.0.1:7002\n",
+		"the file is empty":           "",
+		"rack is required":            replaceText("rack: r0\n", ""),
+		"s3_address is required":      replaceText("metadata", "gateway"),
+		`unknown role "disk"`:         replaceText("metadata", "disk"),
+		`invalid name "../n00"`:       replaceText("name: n00", "name: ../n00"),
+		"wildcard host":               replaceText("127.0.0.1:7001", "0.0.0.0:7001"),
+		"expected HOST:PORT":          replaceText("127.0.0.1:7000", "127.0.0.1"),
+	} {
+		_, err := LoadServer(writeDocument(t, document))
+		require.ErrorIs(t, err, errkind.Invalid, expectedMessage)
+		require.ErrorContains(t, err, expectedMessage)
+		require.NotContains(t, err.Error(), "\n")
+	}
+}
+
+func TestGenerateCredentials(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "credentials")
+	require.ErrorIs(t, GenerateCredentials(directory, []string{"../n00"}), errkind.Invalid)
+	require.ErrorIs(t, GenerateCredentials(directory, []string{AdminName}), errkind.Invalid)
+	require.NoError(t, GenerateCredentials(directory, []string{"n00", "n01"}))
+	require.ErrorIs(t, GenerateCredentials(directory, []string{"n02"}), errkind.Conflict)
+
+	clusterIDs := map[string]bool{}
+	for _, name := range []string{"n00", "n01", AdminName} {
+		path := GetCredentialsPath(directory, name)
+		information, err := os.Stat(path)
+		require.NoError(t, err)
+		require.Equal(t, os.FileMode(0o600), information.Mode())
+		credentials, err := rpc.LoadCredentials(path)
+		require.NoError(t, err)
+		clusterIDs[credentials.GetClusterID()] = true
+	}
+	require.Len(t, clusterIDs, 1)
+}

@@ -1,0 +1,106 @@
+package config
+
+import (
+	"cmp"
+	"net"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"restripe/internal/errkind"
+)
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+// Validate returns an errkind.Invalid error that names the first unusable key.
+func (admin Admin) Validate() error {
+	if len(admin.Seeds) == 0 {
+		return errkind.Invalid.Errorf("seeds is required: list the addresses of the servers with the metadata role")
+	}
+	for index, seed := range admin.Seeds {
+		if err := validateRemoteAddress("seeds", seed); err != nil {
+			return err
+		}
+		if slices.Contains(admin.Seeds[:index], seed) {
+			return errkind.Invalid.Errorf("seeds lists %q twice", seed)
+		}
+	}
+	return validatePresence("credentials_file", admin.CredentialsFile)
+}
+
+// Validate returns an errkind.Invalid error that names the first unusable key.
+func (server Server) Validate() error {
+	return cmp.Or(
+		server.Admin.Validate(),
+		validateName("name", server.Name),
+		validateName("rack", server.Rack),
+		validateName("cohort", server.Cohort),
+		validateRoles(server.Roles),
+		validatePresence("directory", server.Directory),
+		validateRemoteAddress("address", server.Address),
+		validateAddress("listen_address", cmp.Or(server.ListenAddress, server.Address)),
+		server.validateS3Address(),
+	)
+}
+
+func (server Server) validateS3Address() error {
+	if slices.Contains(server.Roles, RoleGateway) {
+		return validateAddress("s3_address", server.S3Address)
+	}
+	if server.S3Address != "" {
+		return errkind.Invalid.Errorf("s3_address is set, but roles does not include %s", RoleGateway)
+	}
+	return nil
+}
+
+func validateRoles(roles []Role) error {
+	if len(roles) == 0 {
+		return errkind.Invalid.Errorf("roles is required: list one or more of %s, %s and %s", RoleStorage, RoleGateway, RoleMetadata)
+	}
+	for index, role := range roles {
+		if role != RoleStorage && role != RoleGateway && role != RoleMetadata {
+			return errkind.Invalid.Errorf("unknown role %q: expected %s, %s or %s", role, RoleStorage, RoleGateway, RoleMetadata)
+		}
+		if slices.Contains(roles[:index], role) {
+			return errkind.Invalid.Errorf("roles lists %q twice", role)
+		}
+	}
+	return nil
+}
+
+func validatePresence(key, value string) error {
+	if value == "" {
+		return errkind.Invalid.Errorf("%s is required", key)
+	}
+	return nil
+}
+
+func validateName(key, name string) error {
+	if name != "" && !namePattern.MatchString(name) {
+		return errkind.Invalid.Errorf("invalid %s %q: expected at most 63 letters, digits, '.', '_' or '-', starting with a letter or digit", key, name)
+	}
+	return validatePresence(key, name)
+}
+
+func validateAddress(key, address string) error {
+	if address == "" {
+		return validatePresence(key, address)
+	}
+	_, portText, splitErr := net.SplitHostPort(address)
+	port, portErr := strconv.ParseUint(portText, 10, 16)
+	if splitErr != nil || portErr != nil || port == 0 {
+		return errkind.Invalid.Errorf("invalid %s value %q: expected HOST:PORT with a port from 1 to 65535", key, address)
+	}
+	return nil
+}
+
+// validateRemoteAddress also rejects wildcard hosts, to which another machine cannot connect.
+func validateRemoteAddress(key, address string) error {
+	if err := validateAddress(key, address); err != nil {
+		return err
+	}
+	if host, _, _ := net.SplitHostPort(address); host == "" || net.ParseIP(host).IsUnspecified() {
+		return errkind.Invalid.Errorf("invalid %s value %q: other nodes cannot connect to a wildcard host", key, address)
+	}
+	return nil
+}
