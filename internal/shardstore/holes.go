@@ -1,0 +1,118 @@
+package shardstore
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+
+	"restripe/internal/errkind"
+	"restripe/internal/shard"
+)
+
+// Punch durably frees the blocks of ranges, and the checksum page of each segment that is left without blocks.
+// It needs no free space. The file may be missing, and ranges may extend any distance beyond its end.
+func (store *Store) Punch(ctx context.Context, id shard.ID, ranges shard.Ranges) error {
+	for _, blockRange := range ranges {
+		if blockRange.Start < 0 || blockRange.Count < 0 {
+			return errkind.Invalid.Errorf("punch shard %s: range has start %d and count %d, expected neither to be negative",
+				id, blockRange.Start, blockRange.Count)
+		}
+	}
+	err := store.handles.runWithFile(id, false, func(file *shardFile) error {
+		return file.commitChange(func() error {
+			return errors.Join(punchRanges(ctx, file, ranges), store.space.updateUsage(id, file))
+		})
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return wrapError("punch shard", id, err)
+}
+
+func punchRanges(ctx context.Context, file File, ranges shard.Ranges) error {
+	info, err := file.GetInfo()
+	if err != nil {
+		return err
+	}
+	blockLimit := (info.SizeBytes + segmentSize - 1) / segmentSize * blocksPerSegment
+	for _, blockRange := range ranges {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if count := min(blockRange.Count, blockLimit-blockRange.Start); count > 0 {
+			if err := punchRange(file, blockRange.Start, blockRange.Start+count); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// punchRange frees the blocks [start,end) in at most three parts: the whole segments, and a partial segment on each side.
+func punchRange(file File, start, end int64) error {
+	wholeStart := min(end, (start+blocksPerSegment-1)/blocksPerSegment*blocksPerSegment)
+	wholeEnd := max(wholeStart, end/blocksPerSegment*blocksPerSegment)
+	if wholeStart < wholeEnd {
+		if err := file.PunchHole(getSegmentOffset(wholeStart), getSegmentOffset(wholeEnd-wholeStart)); err != nil {
+			return err
+		}
+	}
+	if err := punchWithinSegment(file, start, wholeStart-start); err != nil {
+		return err
+	}
+	return punchWithinSegment(file, wholeEnd, end-wholeEnd)
+}
+
+func punchWithinSegment(file File, start, count int64) error {
+	if count == 0 {
+		return nil
+	}
+	if err := file.PunchHole(GetBlockOffset(start), count*shard.BlockSize); err != nil {
+		return err
+	}
+	segmentOffset := getSegmentOffset(start)
+	dataOffset, err := file.SeekData(segmentOffset + checksumPageSize)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if err == nil && dataOffset < segmentOffset+segmentSize {
+		// A punch within a page zeroes the entries and, unlike a write, never allocates the page.
+		return file.PunchHole(getEntryOffset(start), count*entrySize)
+	}
+	return file.PunchHole(segmentOffset, checksumPageSize)
+}
+
+// ListAllocatedRanges returns the coalesced ranges of blocks that occupy disk space, without reading or
+// verifying them. They include every acknowledged block that has not been punched. A missing file has none.
+func (store *Store) ListAllocatedRanges(id shard.ID) (shard.Ranges, error) {
+	// An audit visits every shard, so it bypasses the handle cache.
+	file, err := store.directory.OpenFile(GetFileName(id), OpenExisting)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	var ranges shard.Ranges
+	if err == nil {
+		defer file.Close()
+		ranges, err = listDataRanges(file)
+	}
+	return ranges, wrapReadError("list blocks of shard", id, err)
+}
+
+func listDataRanges(file File) (shard.Ranges, error) {
+	var ranges shard.Ranges
+	for offset := int64(0); ; {
+		dataOffset, err := file.SeekData(offset)
+		if errors.Is(err, io.EOF) {
+			return ranges, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		if offset, err = file.SeekHole(dataOffset); err != nil {
+			return nil, err
+		}
+		start := countBlocksBefore(dataOffset)
+		ranges = ranges.AppendRange(shard.Range{Start: start, Count: countBlocksBefore(offset) - start})
+	}
+}

@@ -1,0 +1,118 @@
+package shardstore
+
+import (
+	"context"
+	"encoding/binary"
+	"unsafe"
+
+	pool "github.com/libp2p/go-buffer-pool"
+	"github.com/zeebo/xxh3"
+
+	"restripe/internal/errkind"
+	"restripe/internal/rpc"
+	"restripe/internal/shard"
+)
+
+// Read fills buffer with the payload and tags of ranges, and verifies every block. Background classes
+// bypass the page cache. After an error the contents of buffer are undefined.
+//
+// A hole, a short or missing file, EIO and a checksum mismatch have kind errkind.Corrupt.
+func (store *Store) Read(ctx context.Context, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
+	if err := validateRequest(id, ranges, buffer); err != nil || len(buffer) == 0 {
+		return err
+	}
+	if err := ctx.Err(); err != nil {
+		return wrapError("read shard", id, err)
+	}
+	class := rpc.GetClass(ctx)
+	if isBackgroundClass(class) {
+		return wrapReadError("read shard", id, store.readDirectly(class, id, ranges, buffer))
+	}
+	return wrapReadError("read shard", id, store.handles.runWithFile(id, false, func(file *shardFile) error {
+		return store.readBlocks(class, file, id, ranges, buffer)
+	}))
+}
+
+func (store *Store) readDirectly(class rpc.Class, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
+	file, err := store.directory.OpenFile(GetFileName(id), OpenDirect)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	// Buffers from shard.AllocateBuffer are aligned in practice, so only others are copied.
+	if getAlignmentPadding(buffer) == 0 {
+		return store.readBlocks(class, file, id, ranges, buffer)
+	}
+	aligned, allocation := allocateAligned(len(buffer))
+	defer pool.Put(allocation)
+	err = store.readBlocks(class, file, id, ranges, aligned)
+	copy(buffer, aligned)
+	return err
+}
+
+func (store *Store) readBlocks(class rpc.Class, file File, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
+	pages, allocation := allocateAligned(int(countSegments(ranges)) * checksumPageSize)
+	defer pool.Put(allocation)
+	transfers, partEntries := planRead(ranges, buffer.GetPayload(), pages)
+	for _, read := range transfers {
+		byteCount, err := file.ReadVectors(read.vectors, read.offset)
+		store.byteCounts[class].read.Add(int64(byteCount))
+		if err != nil {
+			return err
+		}
+	}
+	err := verifyEntries(id, ranges, buffer, partEntries)
+	if err != nil {
+		// XFS reports cached zero pages of a preallocated range as data, which would mislead ListAllocatedRanges.
+		dropCachedPages(file, transfers)
+	}
+	return err
+}
+
+// planRead reads each checksum page once and whole, so that one transfer spans consecutive segments.
+// partEntries has one slice of pages for each part of splitAtSegments.
+func planRead(ranges shard.Ranges, payload, pages []byte) (transfers []transfer, partEntries [][]byte) {
+	var page []byte
+	pageOffset := int64(-1)
+	for position, part := range splitAtSegments(ranges) {
+		if offset := getSegmentOffset(part.Start); offset != pageOffset {
+			page, pages, pageOffset = pages[:checksumPageSize], pages[checksumPageSize:], offset
+			transfers = appendVector(transfers, pageOffset, page)
+		}
+		transfers = appendVector(transfers, GetBlockOffset(part.Start), payload[position*shard.BlockSize:][:part.Count*shard.BlockSize])
+		partEntries = append(partEntries, page[getEntryOffset(part.Start)-pageOffset:][:part.Count*entrySize])
+	}
+	return transfers, partEntries
+}
+
+// verifyEntries checks the payload of buffer against the entries, and copies their tags into buffer.
+func verifyEntries(id shard.ID, ranges shard.Ranges, buffer shard.Buffer, partEntries [][]byte) error {
+	seed := shard.ComputeSeed(id.Volume, id.Role)
+	var entries []byte
+	for position, blockIndex := range ranges.IterateBlocks {
+		if len(entries) == 0 {
+			entries, partEntries = partEntries[0], partEntries[1:]
+		}
+		tag, checksum := entries[:shard.TagSize], binary.LittleEndian.Uint64(entries[shard.TagSize:])
+		if [entrySize]byte(entries) == [entrySize]byte{} {
+			return errkind.Corrupt.Errorf("block %d is absent", blockIndex)
+		}
+		if checksum != computeChecksum(seed, blockIndex, xxh3.Hash(buffer.GetBlock(position)), tag) {
+			return errkind.Corrupt.Errorf("block %d does not match its checksum", blockIndex)
+		}
+		copy(buffer.GetTag(position), tag)
+		entries = entries[entrySize:]
+	}
+	return nil
+}
+
+// getAlignmentPadding returns the distance from the start of buffer to the next address that suits direct I/O.
+func getAlignmentPadding(buffer []byte) int {
+	return int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % shard.BlockSize)
+}
+
+// allocateAligned returns size bytes that suit direct I/O, and the pooled allocation that contains them.
+func allocateAligned(size int) (aligned, allocation []byte) {
+	allocation = pool.Get(size + shard.BlockSize)
+	return allocation[getAlignmentPadding(allocation):][:size], allocation
+}
