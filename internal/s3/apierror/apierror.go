@@ -1,0 +1,71 @@
+// Package apierror declares the S3 error codes and their HTTP statuses.
+package apierror
+
+import (
+	"fmt"
+	"net/http"
+)
+
+// Code is an S3 error code. errors.Is matches an Error against its Code.
+type Code struct {
+	Name   string
+	Status int
+}
+
+// The codes that the gateway returns.
+var (
+	AccessDenied                      = Code{"AccessDenied", http.StatusForbidden}
+	AuthorizationHeaderMalformed      = Code{"AuthorizationHeaderMalformed", http.StatusBadRequest}
+	AuthorizationQueryParametersError = Code{"AuthorizationQueryParametersError", http.StatusBadRequest}
+	BadDigest                         = Code{"BadDigest", http.StatusBadRequest}
+	BucketAlreadyOwnedByYou           = Code{"BucketAlreadyOwnedByYou", http.StatusConflict}
+	BucketNotEmpty                    = Code{"BucketNotEmpty", http.StatusConflict}
+	ContentSHA256Mismatch             = Code{"XAmzContentSHA256Mismatch", http.StatusBadRequest}
+	EntityTooLarge                    = Code{"EntityTooLarge", http.StatusBadRequest}
+	EntityTooSmall                    = Code{"EntityTooSmall", http.StatusBadRequest}
+	IncompleteBody                    = Code{"IncompleteBody", http.StatusBadRequest}
+	InsufficientStorage               = Code{"InsufficientStorage", http.StatusInsufficientStorage}
+	InternalError                     = Code{"InternalError", http.StatusInternalServerError}
+	InvalidAccessKeyID                = Code{"InvalidAccessKeyId", http.StatusForbidden}
+	InvalidArgument                   = Code{"InvalidArgument", http.StatusBadRequest}
+	InvalidBucketName                 = Code{"InvalidBucketName", http.StatusBadRequest}
+	InvalidDigest                     = Code{"InvalidDigest", http.StatusBadRequest}
+	InvalidPart                       = Code{"InvalidPart", http.StatusBadRequest}
+	InvalidPartOrder                  = Code{"InvalidPartOrder", http.StatusBadRequest}
+	InvalidRange                      = Code{"InvalidRange", http.StatusRequestedRangeNotSatisfiable}
+	InvalidRequest                    = Code{"InvalidRequest", http.StatusBadRequest}
+	InvalidURI                        = Code{"InvalidURI", http.StatusBadRequest}
+	KeyTooLong                        = Code{"KeyTooLongError", http.StatusBadRequest}
+	MalformedTrailer                  = Code{"MalformedTrailerError", http.StatusBadRequest}
+	MalformedXML                      = Code{"MalformedXML", http.StatusBadRequest}
+	MaxMessageLengthExceeded          = Code{"MaxMessageLengthExceeded", http.StatusBadRequest}
+	MetadataTooLarge                  = Code{"MetadataTooLarge", http.StatusBadRequest}
+	MissingContentLength              = Code{"MissingContentLength", http.StatusLengthRequired}
+	NoSuchBucket                      = Code{"NoSuchBucket", http.StatusNotFound}
+	NoSuchKey                         = Code{"NoSuchKey", http.StatusNotFound}
+	NoSuchUpload                      = Code{"NoSuchUpload", http.StatusNotFound}
+	NotImplemented                    = Code{"NotImplemented", http.StatusNotImplemented}
+	NotModified                       = Code{"NotModified", http.StatusNotModified}
+	PreconditionFailed                = Code{"PreconditionFailed", http.StatusPreconditionFailed}
+	RequestHeaderSectionTooLarge      = Code{"RequestHeaderSectionTooLarge", http.StatusBadRequest}
+	RequestTimeTooSkewed              = Code{"RequestTimeTooSkewed", http.StatusForbidden}
+	RequestTimeout                    = Code{"RequestTimeout", http.StatusBadRequest}
+	ServiceUnavailable                = Code{"ServiceUnavailable", http.StatusServiceUnavailable}
+	SignatureDoesNotMatch             = Code{"SignatureDoesNotMatch", http.StatusForbidden}
+)
+
+func (code Code) Error() string { return code.Name }
+
+// Errorf formats an error with this code. The message is sent to the client.
+func (code Code) Errorf(format string, arguments ...any) error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// Error is an S3 error response.
+type Error struct {
+	Code    Code
+	Message string
+}
+
+func (e *Error) Error() string { return e.Message }
+func (e *Error) Unwrap() error { return e.Code }

@@ -1,0 +1,43 @@
+package s3
+
+import (
+	"context"
+
+	"restripe/internal/metadata"
+	"restripe/internal/object"
+	"restripe/internal/s3/sigv4"
+)
+
+// Backend is the object store behind the S3 API. Its methods are called concurrently, with validated names.
+// The outermost errkind.Kind of a returned error selects the S3 error code.
+type Backend interface {
+	sigv4.KeyStore
+
+	CreateBucket(ctx context.Context, name string) error
+	HeadBucket(ctx context.Context, name string) error
+	DeleteBucket(ctx context.Context, name string) error
+	ListBuckets(ctx context.Context) ([]object.BucketInfo, error)
+
+	// PutObject computes the ETag and checks Body.MD5. It must not use Body.Reader after it has returned.
+	PutObject(ctx context.Context, request object.PutRequest) (metadata.Object, error)
+	HeadObject(ctx context.Context, bucket, key string) (metadata.Object, error)
+	// GetObject has fetched the first data when it returns. It calls Check before it resolves Range.
+	GetObject(ctx context.Context, request object.GetRequest) (*object.Download, error)
+	// DeleteObjects returns one error per key. Deleting a missing key succeeds.
+	DeleteObjects(ctx context.Context, bucket string, keys []string) ([]error, error)
+	// ListObjects needs a Limit of at least 1.
+	ListObjects(ctx context.Context, bucket string, query metadata.ListQuery) (metadata.ListPage, error)
+
+	CreateUpload(ctx context.Context, bucket, key string, attributes metadata.Attributes) (metadata.Upload, error)
+	// UploadPart treats body as PutObject does.
+	UploadPart(ctx context.Context, address object.UploadAddress, number int, body object.Body) (metadata.Part, error)
+	// CompleteUpload takes parts in ascending order with unquoted ETags. Repeating a successful call succeeds.
+	CompleteUpload(
+		ctx context.Context, address object.UploadAddress, parts []metadata.PartReference, condition metadata.WriteCondition,
+	) (metadata.Object, error)
+	AbortUpload(ctx context.Context, address object.UploadAddress) error
+	// ListParts needs a limit of at least 1.
+	ListParts(ctx context.Context, address object.UploadAddress, afterNumber, limit int) (parts []metadata.Part, isTruncated bool, err error)
+	// ListUploads needs a Limit of at least 1.
+	ListUploads(ctx context.Context, bucket string, query metadata.ListQuery) (metadata.ListPage, error)
+}

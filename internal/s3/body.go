@@ -1,0 +1,74 @@
+package s3
+
+import (
+	"bytes"
+	"crypto/md5"
+	"encoding/base64"
+	"io"
+	"net/http"
+
+	"restripe/internal/object"
+	"restripe/internal/s3/apierror"
+	"restripe/internal/s3/payload"
+)
+
+func (call *call) openBody() (object.Body, error) {
+	expectedMD5, err := parseContentMD5(call.header)
+	if err != nil {
+		return object.Body{}, err
+	}
+	reader, err := payload.NewReader(payload.Source{
+		Body: call.body, ContentLength: call.request.ContentLength, Header: call.header, Signature: call.signature,
+	})
+	if err != nil {
+		return object.Body{}, err
+	}
+	return object.Body{Reader: reader, Size: reader.GetSize(), MD5: expectedMD5, GetChecksum: reader.GetChecksum}, nil
+}
+
+func parseContentMD5(header http.Header) ([]byte, error) {
+	values := header.Values("Content-Md5")
+	if len(values) == 0 {
+		return nil, nil
+	}
+	digest, err := base64.StdEncoding.DecodeString(values[0])
+	if err != nil || len(digest) != md5.Size || len(values) > 1 {
+		return nil, apierror.InvalidDigest.Errorf("Content-MD5 %q is not one base64 value of %d bytes", values, md5.Size)
+	}
+	return digest, nil
+}
+
+// openObjectBody returns the body of PutObject or UploadPart, which the backend streams.
+func (call *call) openObjectBody() (object.Body, error) {
+	body, err := call.openBody()
+	switch {
+	case err != nil:
+		return body, err
+	case body.Size == payload.UnknownSize || call.request.ContentLength == 0 && call.header.Get("Content-Length") == "":
+		return body, apierror.MissingContentLength.Errorf("the Content-Length header is missing")
+	case body.Size > maxPayloadSize:
+		return body, apierror.EntityTooLarge.Errorf("the body has %d bytes, above the maximum of %d per request", body.Size, int64(maxPayloadSize))
+	}
+	return body, nil
+}
+
+// readDocument returns the whole verified body of an operation that takes XML.
+func (call *call) readDocument() ([]byte, error) {
+	body, err := call.openBody()
+	if err != nil {
+		return nil, err
+	}
+	var document []byte
+	if body.Size <= maxDocumentSize {
+		if document, err = io.ReadAll(io.LimitReader(body.Reader, maxDocumentSize+1)); err != nil {
+			return nil, err
+		}
+	}
+	if max(body.Size, int64(len(document))) > maxDocumentSize {
+		return nil, apierror.MaxMessageLengthExceeded.Errorf("the XML document is longer than the maximum of %d bytes", maxDocumentSize)
+	}
+	if digest := md5.Sum(document); body.MD5 != nil && !bytes.Equal(digest[:], body.MD5) {
+		return nil, apierror.BadDigest.Errorf("the MD5 digest of the body is %x, but Content-MD5 declares %x", digest, body.MD5)
+	}
+	return document, nil
+}

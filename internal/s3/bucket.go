@@ -1,0 +1,117 @@
+package s3
+
+import (
+	"encoding/xml"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+
+	"restripe/internal/object"
+	"restripe/internal/s3/apierror"
+)
+
+// defaultRegion is the region that S3 reports as an empty location constraint.
+const defaultRegion = "us-east-1"
+
+type createBucketRequest struct {
+	XMLName xml.Name `xml:"CreateBucketConfiguration"`
+	// LocationConstraint has no effect: a cluster answers for every region.
+	LocationConstraint string
+	Unknown            []namedElement `xml:",any"`
+}
+
+func (call *call) createBucket() error {
+	document, err := call.readDocument()
+	if err != nil {
+		return err
+	}
+	if len(document) > 0 {
+		var request createBucketRequest
+		if err := decodeDocument(document, &request); err != nil {
+			return err
+		}
+		if err := rejectUnknownElements(request.Unknown); err != nil {
+			return err
+		}
+	}
+	if err := call.backend.CreateBucket(call.ctx, call.bucket); err != nil {
+		return err
+	}
+	call.setHeader("Location", "/"+call.bucket)
+	return nil
+}
+
+func (call *call) headBucket() error {
+	if err := call.backend.HeadBucket(call.ctx, call.bucket); err != nil {
+		return err
+	}
+	call.setHeader("x-amz-bucket-region", defaultRegion)
+	return nil
+}
+
+func (call *call) deleteBucket() error {
+	return call.writeNoContent(call.backend.DeleteBucket(call.ctx, call.bucket))
+}
+
+func (call *call) getBucketLocation() error {
+	return call.writeEmptyConfiguration("LocationConstraint")
+}
+
+func (call *call) getBucketVersioning() error {
+	return call.writeEmptyConfiguration("VersioningConfiguration")
+}
+
+func (call *call) writeEmptyConfiguration(rootName string) error {
+	if err := call.backend.HeadBucket(call.ctx, call.bucket); err != nil {
+		return err
+	}
+	return call.writeResult(rootName, struct{}{})
+}
+
+// writeNoContent sends a 204 response if err is nil, and returns err.
+func (call *call) writeNoContent(err error) error {
+	if err == nil {
+		call.response.WriteHeader(http.StatusNoContent)
+	}
+	return err
+}
+
+type bucketEntry struct{ Name, CreationDate string }
+
+type listBucketsResult struct {
+	Owner             *owner
+	Buckets           struct{ Bucket []bucketEntry }
+	Prefix            keyText `xml:",omitempty"`
+	ContinuationToken string  `xml:",omitempty"`
+}
+
+func (call *call) listBuckets() error {
+	limit, err := call.parseCount("max-buckets", math.MaxInt)
+	if err != nil {
+		return err
+	} else if limit == 0 {
+		return apierror.InvalidArgument.Errorf("max-buckets must be at least 1")
+	}
+	after, err := decodeContinuationToken(call.query.Get("continuation-token"))
+	if err != nil {
+		return err
+	}
+	buckets, err := call.backend.ListBuckets(call.ctx)
+	if err != nil {
+		return err
+	}
+	prefix := call.query.Get("prefix")
+	buckets = slices.SortedFunc(slices.Values(buckets), func(left, right object.BucketInfo) int { return strings.Compare(left.Name, right.Name) })
+	buckets = slices.DeleteFunc(buckets, func(bucket object.BucketInfo) bool {
+		return bucket.Name <= after || !strings.HasPrefix(bucket.Name, prefix)
+	})
+	result := listBucketsResult{Owner: clusterOwner, Prefix: keyText(prefix)}
+	if len(buckets) > limit {
+		buckets, result.ContinuationToken = buckets[:limit], encodeContinuationToken(buckets[limit-1].Name)
+	}
+	for _, bucket := range buckets {
+		result.Buckets.Bucket = append(result.Buckets.Bucket, bucketEntry{bucket.Name, formatTimestamp(bucket.CreatedAt)})
+	}
+	return call.writeResult("ListAllMyBucketsResult", result)
+}

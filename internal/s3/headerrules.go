@@ -1,0 +1,78 @@
+package s3
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"restripe/internal/s3/apierror"
+	"restripe/internal/s3/payload"
+)
+
+const (
+	amzPrefix          = "x-amz-"
+	userMetadataPrefix = "x-amz-meta-"
+	objectSizeHeader   = "x-amz-mp-object-size"
+)
+
+// headerRules maps the lower-case name of each restricted header that an operation implements to the values
+// that it implements. A nil list allows any value. The key userMetadataPrefix stands for all user metadata.
+type headerRules map[string][]string
+
+var (
+	// neutralHeaders never change the effect of an operation.
+	neutralHeaders = []string{"x-amz-date", "x-amz-content-sha256", "x-amz-user-agent", "x-amz-api-version", "x-amz-te", "x-amz-request-payer"}
+
+	checksumTypeRules = headerRules{"x-amz-checksum-algorithm": payload.ListAlgorithms(), "x-amz-checksum-type": {"COMPOSITE", "FULL_OBJECT"}}
+	payloadRules      = mergeRules(newChecksumRules(), checksumTypeRules, headerRules{
+		"x-amz-decoded-content-length": nil, "x-amz-trailer": nil, "x-amz-sdk-checksum-algorithm": payload.ListAlgorithms(),
+	})
+	bucketRules = headerRules{
+		"x-amz-acl": {"private"}, "x-amz-bucket-object-lock-enabled": {"false"}, "x-amz-object-ownership": {"BucketOwnerEnforced"},
+	}
+	attributeRules      = headerRules{userMetadataPrefix: nil, "x-amz-acl": {"private"}, "x-amz-storage-class": {storageClass}}
+	writeConditionRules = headerRules{"if-match": nil, "if-none-match": {"*"}}
+	completionRules     = headerRules{objectSizeHeader: nil}
+	readRules           = headerRules{
+		"if-match": nil, "if-none-match": nil, "if-modified-since": nil, "if-unmodified-since": nil, "x-amz-checksum-mode": nil,
+	}
+	// No object has a retention period, so there is none to bypass.
+	deleteRules = headerRules{"x-amz-bypass-governance-retention": nil}
+)
+
+// isRestrictedHeader reports whether ignoring the header could mislead a client about the result of its request.
+func isRestrictedHeader(name string) bool {
+	return strings.HasPrefix(name, amzPrefix) && !slices.Contains(neutralHeaders, name) ||
+		strings.HasPrefix(name, "if-") || name == "content-range"
+}
+
+func (rules headerRules) checkHeader(name, value string) error {
+	ruleName := name
+	if strings.HasPrefix(name, userMetadataPrefix) {
+		ruleName = userMetadataPrefix
+	}
+	allowedValues, isImplemented := rules[ruleName]
+	if !isImplemented {
+		return apierror.NotImplemented.Errorf("header %s is not implemented for this operation", name)
+	}
+	if allowedValues != nil && !slices.ContainsFunc(allowedValues, func(allowed string) bool { return strings.EqualFold(allowed, value) }) {
+		return apierror.NotImplemented.Errorf("value %q of header %s is not implemented; the implemented values are %q", value, name, allowedValues)
+	}
+	return nil
+}
+
+func newChecksumRules() headerRules {
+	rules := headerRules{}
+	for _, algorithm := range payload.ListAlgorithms() {
+		rules[payload.GetChecksumHeader(algorithm)] = nil
+	}
+	return rules
+}
+
+func mergeRules(sources ...headerRules) headerRules {
+	merged := headerRules{}
+	for _, source := range sources {
+		maps.Copy(merged, source)
+	}
+	return merged
+}

@@ -1,0 +1,79 @@
+// Package s3 serves the S3 HTTP API, with path-style addressing, on top of a Backend.
+package s3
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"time"
+
+	"restripe/internal/s3/sigv4"
+)
+
+const (
+	headerTimeout = 30 * time.Second
+	// idleTimeout exceeds the 90 seconds of Go's default transport, so that the client closes first and no
+	// request races with the close.
+	idleTimeout = 2 * time.Minute
+)
+
+// NewServer returns an HTTP server for the S3 API. The caller supplies the listener and any TLS configuration.
+func NewServer(backend Backend) *http.Server {
+	// S3 clients expect HTTP/1.1, and HTTP/2 would put their parallel transfers on one TCP connection.
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	return &http.Server{
+		Handler:           handler{backend},
+		Protocols:         &protocols,
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxRequestHeaderSize,
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
+	}
+}
+
+// handler does not use http.ServeMux, which would remove "//" and ".." from keys.
+type handler struct{ backend Backend }
+
+func (handler handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
+	// net/http omits the interim response for an empty body, and botocore then misparses the next response
+	// on the connection.
+	if httpRequest.ContentLength == 0 && strings.EqualFold(httpRequest.Header.Get("Expect"), "100-continue") {
+		writer.WriteHeader(http.StatusContinue)
+	}
+	call := &call{
+		backend: handler.backend, ctx: httpRequest.Context(), request: httpRequest,
+		body: newProgressReader(writer, httpRequest), response: newProgressWriter(writer),
+		requestID: fmt.Sprintf("%016X", rand.Uint64()),
+	}
+	call.setHeader("x-amz-request-id", call.requestID)
+	if err := call.dispatchRequest(); err != nil {
+		call.writeError(err)
+	}
+	// net/http flushes the buffered part of the response after the handler has returned.
+	call.response.extendDeadline()
+}
+
+func (call *call) dispatchRequest() (err error) {
+	if call.query, err = parseQuery(call.request.URL.RawQuery); err != nil {
+		return err
+	}
+	if call.signature, err = sigv4.VerifyRequest(call.request, call.query, call.backend, time.Now()); err != nil {
+		return err
+	}
+	call.header = mergeQueryHeaders(call.request.Header, call.query)
+	scope, err := call.parsePath()
+	if err != nil {
+		return err
+	}
+	route, err := findRoute(call.request.Method, scope, call.query)
+	if err != nil {
+		return err
+	}
+	if err := route.checkHeaders(call.header); err != nil {
+		return err
+	}
+	return route.handle(call)
+}

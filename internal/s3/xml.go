@@ -1,0 +1,91 @@
+package s3
+
+import (
+	"bytes"
+	"encoding/xml"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"restripe/internal/s3/apierror"
+)
+
+const storageClass = "STANDARD"
+
+// owner is reported for every bucket, object and upload.
+type owner struct{ ID, DisplayName string }
+
+var clusterOwner = &owner{ID: "restripe", DisplayName: "restripe"}
+
+// namedElement is a text element whose name is not fixed by a field tag.
+type namedElement struct {
+	XMLName xml.Name
+	Text    string `xml:",chardata"`
+}
+
+func rejectUnknownElements(elements []namedElement) error {
+	if len(elements) > 0 {
+		return apierror.NotImplemented.Errorf("XML element %q is not implemented", elements[0].XMLName.Local)
+	}
+	return nil
+}
+
+// decodeDocument ignores namespaces, provided that the field tags of target name none.
+func decodeDocument(document []byte, target any) error {
+	if tagCount := bytes.Count(document, []byte("<")); tagCount > maxDocumentTagCount {
+		return apierror.MalformedXML.Errorf("the XML document has %d tags, above the maximum of %d", tagCount, maxDocumentTagCount)
+	}
+	if err := xml.Unmarshal(document, target); err != nil {
+		return apierror.MalformedXML.Errorf("cannot parse the XML document: %v", err)
+	}
+	return nil
+}
+
+// keyText is a key or a part of one in a response. encoding/xml replaces the characters that XML 1.0 forbids
+// with U+FFFD, which names a different key. keyText writes character references for them, as S3 does.
+type keyText string
+
+func (text keyText) MarshalXML(encoder *xml.Encoder, start xml.StartElement) error {
+	var escaped strings.Builder
+	for _, character := range text {
+		if character < ' ' || character == 0xFFFE || character == 0xFFFF || strings.ContainsRune("<>&\u0085\u2028", character) {
+			fmt.Fprintf(&escaped, "&#x%X;", character)
+		} else {
+			escaped.WriteRune(character)
+		}
+	}
+	return encoder.EncodeElement(struct {
+		Text string `xml:",innerxml"`
+	}{escaped.String()}, start)
+}
+
+// formatTimestamp truncates to seconds, so that a listing agrees with the Last-Modified header.
+func formatTimestamp(timestamp time.Time) string {
+	return timestamp.UTC().Format("2006-01-02T15:04:05") + ".000Z"
+}
+
+func quoteETag(etag string) string { return `"` + etag + `"` }
+
+func unquoteETag(etag string) string { return strings.Trim(etag, "\" \t\r\n") }
+
+// writeResult sends a 200 response whose root element has the given name and the S3 namespace.
+func (call *call) writeResult(rootName string, result any) error {
+	return call.writeDocument(http.StatusOK, xml.Name{Space: "http://s3.amazonaws.com/doc/2006-03-01/", Local: rootName}, result)
+}
+
+// writeDocument returns an error only if it has sent nothing.
+func (call *call) writeDocument(status int, rootName xml.Name, content any) error {
+	document := bytes.NewBufferString(xml.Header)
+	if err := xml.NewEncoder(document).EncodeElement(content, xml.StartElement{Name: rootName}); err != nil {
+		return fmt.Errorf("encode XML element %s: %w", rootName.Local, err)
+	}
+	call.setHeader("Content-Type", "application/xml")
+	call.setHeader("Content-Length", strconv.Itoa(document.Len()))
+	call.response.WriteHeader(status)
+	if _, err := call.response.Write(document.Bytes()); err != nil {
+		call.logFailure(err)
+	}
+	return nil
+}
