@@ -1,0 +1,50 @@
+# The parity basis
+
+## Problem
+
+The published access-optimal code stores one parity per narrow stripe (`separate`). Its merge reads 6 chunks per row and
+writes 3. Those reads and writes only compute `P[0,6) xor P[6,12)` on a node that holds both. The node could store that
+sum in place of one of the two from the start (`nested`), in the same space.
+
+## Options
+
+Both are built. They differ in one line of `Code.ListRoles`, and share the planner. The costs are the planner's, in
+chunks per row (disk reads, disk writes, network). The tests execute the plans on bytes and count the same.
+
+| | `separate` | `nested` |
+|---|---|---|
+| Merge | 6, 3, 0 | 0, 0, 0 |
+| Split | 9, 6, 8 | 6, 3, 8 |
+| Merge or split of a row with at most 6 used slots | 3, 3, 0 | 0, 0, 0 |
+| Split with data lost in the second half | 9, 6, 8 | 9, 3, 8 |
+| Split with data lost in both halves | 15, 6, 13 | 12, 3, 13 |
+| Degraded read in the first half (reads, network) | 6, 6 | 7, 6 |
+| Nonzero coefficients when encoding a 6+3 row | 36 | 54 |
+
+## Does `nested` lose durability?
+
+The concern was that the first half now depends on two chunks per parity node. Exhaustive tests say no. Over all 2^15
+node failures the two bases decode the same patterns. Over all 2^18 chunk failures of a 6+3 row, `nested` decodes the
+whole row whenever `separate` does, and more often, because the wide parity also covers the second half:
+
+| Lost chunks | Patterns | `separate` decodes | `nested` decodes |
+|---|---|---|---|
+| up to 3 | 988 | 988 | 988 |
+| 4 | 3,060 | 2,808 | 2,919 |
+| 5 | 8,568 | 6,048 | 7,062 |
+| 6 | 18,564 | 7,056 | 11,102 |
+
+This is about whole rows. When a row is lost in both bases, `separate` can still decode a first half that `nested`
+cannot, for example after the loss of one data chunk in each half and of all three [6,12) parities and two wide ones.
+
+## Degraded reads
+
+With the sources in slot order, a degraded read of slot 0 under `nested` moves 12 chunks, because the wide parity is
+the first one that covers the slot. The planner also tries the target's own stripe first, with each node's parities
+adjacent, and reduces what a node sends to its rank. The parity node then XORs its two chunks, and the read moves 6.
+
+## Decision
+
+`nested` is the default. A merge and a split together take 9 disk operations per row against 24, with the same network
+traffic. The price is one more disk read in half of all 6+3 degraded reads, and more arithmetic in a write.
+`separate` stays, because it is the code to which the published bounds apply.
