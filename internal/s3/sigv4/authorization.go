@@ -1,6 +1,7 @@
 package sigv4
 
 import (
+	"cmp"
 	"net/http"
 	"net/url"
 	"slices"
@@ -45,7 +46,7 @@ func parseAuthorization(request *http.Request, query url.Values, now time.Time) 
 	case hasHeader:
 		return parseHeaderAuthorization(request.Header, now)
 	case isPresigned:
-		return parseQueryAuthorization(query, now)
+		return parseQueryAuthorization(query, request.Header, now)
 	case query.Has("AWSAccessKeyId"):
 		return authorization{}, newAlgorithmError()
 	default:
@@ -98,15 +99,13 @@ func parseRequestTime(header http.Header) (time.Time, error) {
 	return http.ParseTime(text)
 }
 
-func parseQueryAuthorization(query url.Values, now time.Time) (authorization, error) {
+func parseQueryAuthorization(query url.Values, header http.Header, now time.Time) (authorization, error) {
 	malformed := apierror.AuthorizationQueryParametersError
 	if query.Get("X-Amz-Algorithm") != algorithm {
 		return authorization{}, malformed.Errorf("X-Amz-Algorithm must be %s", algorithm)
 	}
-	claims := authorization{signature: query.Get(signatureParameter), payloadHash: UnsignedPayload}
-	if query.Has(PayloadHashHeader) {
-		claims.payloadHash = query.Get(PayloadHashHeader)
-	}
+	claims := authorization{signature: query.Get(signatureParameter)}
+	claims.payloadHash = cmp.Or(query.Get(PayloadHashHeader), header.Get(PayloadHashHeader), UnsignedPayload)
 	var err error
 	if claims.signedAt, err = time.Parse(timestampFormat, query.Get("X-Amz-Date")); err != nil {
 		return claims, malformed.Errorf("X-Amz-Date %q does not have the format YYYYMMDDThhmmssZ", query.Get("X-Amz-Date"))

@@ -1,0 +1,77 @@
+package s3
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/assert"
+
+	"restripe/internal/errkind"
+	"restripe/internal/metadata"
+	"restripe/internal/object"
+	"restripe/internal/s3/apierror"
+)
+
+// failingBackend returns err for the first key of a deletion, and after half of every download.
+type failingBackend struct {
+	*memoryBackend
+	err error
+}
+
+func (backend failingBackend) DeleteObjects(_ context.Context, _ string, keys []string) ([]error, error) {
+	return append([]error{backend.err}, make([]error, len(keys)-1)...), nil
+}
+
+func (backend failingBackend) GetObject(context.Context, object.GetRequest) (*object.Download, error) {
+	const size = 1 << 20
+	body := io.MultiReader(bytes.NewReader(make([]byte, size/2)), iotest.ErrReader(backend.err))
+	return &object.Download{Object: metadata.Object{Size: size}, Length: size, Body: downloadBody{body}}, nil
+}
+
+type startingBackend struct{ *memoryBackend }
+
+func (startingBackend) GetSecretKey(string) (string, error) {
+	return "", errkind.Unavailable.Errorf("the gateway is starting")
+}
+
+func newBackendFixture(t *testing.T, backend Backend) *fixture {
+	return &fixture{t: t, server: startServer(t, backend, (*httptest.Server).Start)}
+}
+
+func TestBackendErrorMapping(t *testing.T) {
+	const reason = "only 8 of <15> nodes & no quorum"
+	for expected, err := range map[apierror.Code]error{
+		{Name: "ServiceUnavailable", Status: 503}:  errkind.Unavailable.Errorf("%w", errkind.Invalid.Errorf(reason)),
+		{Name: "InsufficientStorage", Status: 507}: errkind.NoSpace.Errorf(reason),
+		{Name: "InvalidRequest", Status: 400}:      errkind.Invalid.Errorf(reason),
+		{Name: "EntityTooSmall", Status: 400}:      metadata.ErrPartTooSmall.Errorf(reason),
+		{Name: "InvalidRange", Status: 416}:        object.ErrInvalidRange.Errorf(reason),
+		{Name: "InternalError", Status: 500}:       errkind.Corrupt.Errorf(reason),
+	} {
+		fixture := newBackendFixture(t, failingBackend{newMemoryBackend(), err})
+		result := fixture.sendRequest(rawRequest{method: http.MethodDelete, target: "/bucket/key"}).requireCode(t, expected)
+		assert.Equal(t, expected != apierror.InternalError, result.Message == reason, result.Message)
+
+		document := "<Delete><Quiet>true</Quiet><Object><Key>a</Key></Object><Object><Key>b</Key></Object></Delete>"
+		body := fixture.requireStatus(http.StatusOK, newDeleteRequest(document)).body
+		assert.Contains(t, body, "<Error><Key>a</Key><Code>"+expected.Name+"</Code>")
+		assert.NotContains(t, body, "<Key>b</Key>")
+	}
+}
+
+func TestUnavailableKeyStoreIsRetryable(t *testing.T) {
+	newBackendFixture(t, startingBackend{}).requireError(apierror.ServiceUnavailable, rawRequest{method: http.MethodGet, target: "/"})
+}
+
+func TestFailedDownloadAbortsConnection(t *testing.T) {
+	fixture := newBackendFixture(t, failingBackend{newMemoryBackend(), errors.New("too many erasures")})
+	response := fixture.sendRequest(rawRequest{method: http.MethodGet, target: "/bucket/key"})
+	assert.ErrorIs(t, response.err, io.ErrUnexpectedEOF)
+	assert.NotContains(t, response.body, "<Error>")
+}
