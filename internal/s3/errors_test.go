@@ -55,8 +55,8 @@ func TestBackendErrorMapping(t *testing.T) {
 		{Name: "InternalError", Status: 500}:       errkind.Corrupt.Errorf(reason),
 	} {
 		fixture := newBackendFixture(t, failingBackend{newMemoryBackend(), err})
-		result := fixture.sendRequest(rawRequest{method: http.MethodDelete, target: "/bucket/key"}).requireCode(t, expected)
-		assert.Equal(t, expected != apierror.InternalError, result.Message == reason, result.Message)
+		message := fixture.sendRequest(rawRequest{method: http.MethodDelete, target: "/bucket/key"}).requireCode(t, expected)
+		assert.Equal(t, expected != apierror.InternalError, message == reason, message)
 
 		document := "<Delete><Quiet>true</Quiet><Object><Key>a</Key></Object><Object><Key>b</Key></Object></Delete>"
 		body := fixture.requireStatus(http.StatusOK, newDeleteRequest(document)).body

@@ -131,12 +131,13 @@ func (fixture *fixture) requireError(expected apierror.Code, request rawRequest)
 	return response
 }
 
-func (response rawResponse) requireCode(t *testing.T, expected apierror.Code) (result minio.ErrorResponse) {
+func (response rawResponse) requireCode(t *testing.T, expected apierror.Code) (message string) {
 	t.Helper()
+	var result minio.ErrorResponse
 	require.NoError(t, response.err)
 	require.NoError(t, xml.Unmarshal([]byte(response.body), &result), "status %d", response.status)
 	require.Equal(t, expected, apierror.Code{Name: result.Code, Status: response.status}, result.Message)
 	require.Len(t, result.RequestID, 16)
 	require.Equal(t, response.header.Get("X-Amz-Request-Id"), result.RequestID)
-	return result
+	return result.Message
 }
