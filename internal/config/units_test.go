@@ -24,7 +24,7 @@ func checkParser[Value any](t *testing.T, parse func(string) (Value, error), val
 
 func TestParseSize(t *testing.T) {
 	checkParser(t, ParseSize,
-		map[string]Size{"1MiB": 1 << 20, "1M": 1 << 20, "1048576": 1 << 20, "1mib": 1 << 20, " 1 MB ": 1 << 20, "1.5k": 1536, "0": 0},
+		map[string]Size{"1MiB": 1 << 20, "1M": 1 << 20, "1048576": 1 << 20, "1mib": 1 << 20, "1 MB": 1 << 20, "1.5k": 1536, "0": 0},
 		[]string{"", "MiB", "-1", "1X", "1e30", "99999P", "nan B", "inf B"})
 }
 

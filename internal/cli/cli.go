@@ -1,0 +1,55 @@
+// Package cli defines the commands of the restripe binary.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+)
+
+// RunCommand runs the command in arguments and returns the exit code. A failure is one line on stderr.
+func RunCommand(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
+	root := newCommandGroup("restripe", "An S3 object store that converts stored data between erasure code profiles in place",
+		newDemoCommand(), newDevCommand(), newServerCommand(), newCredentialsCommand(), newInitCommand(),
+		newConvertCommand(), newStatusCommand(), newWaitCommand(), newScrubCommand(), newGarbageCommand())
+	root.SilenceErrors, root.SilenceUsage = true, true
+	root.SetArgs(arguments)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(stderr, "restripe:", strings.ReplaceAll(strings.TrimSpace(err.Error()), "\n", "; "))
+		return 1
+	}
+	return 0
+}
+
+// newCommandGroup returns a command that only holds subcommands. By default cobra would print the help and exit
+// with 0 when a subcommand is misspelled.
+func newCommandGroup(name, description string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use: name, Short: description, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if !command.HasParent() {
+				return command.Help()
+			}
+			return fmt.Errorf("%s needs a subcommand: see %s --help", command.Name(), command.CommandPath())
+		},
+	}
+	group.AddCommand(subcommands...)
+	return group
+}
+
+// printReport prints report with printText, or as one JSON document.
+func printReport[Report any](command *cobra.Command, isJSON bool, report Report, printText func(io.Writer, Report)) error {
+	if !isJSON {
+		printText(command.OutOrStdout(), report)
+		return nil
+	}
+	encoder := json.NewEncoder(command.OutOrStdout())
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(report)
+}

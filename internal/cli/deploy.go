@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"restripe/internal/admin"
+	"restripe/internal/config"
+	"restripe/internal/metadata"
+	"restripe/internal/server"
+)
+
+const (
+	logLevelVariable  = "RESTRIPE_LOG_LEVEL"
+	accessKeyVariable = "RESTRIPE_ACCESS_KEY"
+	secretKeyVariable = "RESTRIPE_SECRET_KEY"
+)
+
+func newServerCommand() *cobra.Command {
+	command := &cobra.Command{Use: "server --config FILE", Short: "Run one node until SIGINT or SIGTERM", Args: cobra.NoArgs}
+	getConfigPath := addConfigFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		var logLevel slog.Level
+		if err := logLevel.UnmarshalText([]byte(cmp.Or(os.Getenv(logLevelVariable), "info"))); err != nil {
+			return fmt.Errorf("%s must be debug, info, warn or error: %w", logLevelVariable, err)
+		}
+		path, err := getConfigPath()
+		if err != nil {
+			return err
+		}
+		serverConfig, err := config.LoadServer(path)
+		if err != nil {
+			return err
+		}
+		slog.SetDefault(slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})))
+		err = server.Run(command.Context(), serverConfig)
+		if command.Context().Err() != nil && errors.Is(err, context.Canceled) {
+			return nil
+		}
+		return err
+	}
+	return command
+}
+
+// addDirectoryFlag adds a required --dir flag that rejects an empty value, which is what an unset shell variable expands to.
+func addDirectoryFlag(command *cobra.Command, usage string) *string {
+	directory := command.Flags().String("dir", "", usage)
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if *directory == "" {
+			return errors.New("--dir is required")
+		}
+		return nil
+	}
+	return directory
+}
+
+func requireNodeNames(command *cobra.Command, names []string) error {
+	if len(names) == 0 {
+		return fmt.Errorf("%s needs at least one node name", command.Name())
+	}
+	return nil
+}
+
+func newCredentialsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "credentials --dir DIR NAME...",
+		Short: "Generate the TLS credentials of a new cluster: NAME.pem for each node, and admin.pem",
+		Args:  requireNodeNames,
+	}
+	directory := addDirectoryFlag(command, "output `directory`")
+	command.RunE = func(command *cobra.Command, names []string) error {
+		message := fmt.Sprintf("Wrote the credentials of %d nodes and of %s to %s.", len(names), config.AdminName, *directory)
+		return printOnSuccess(command, message, config.GenerateCredentials(*directory, names))
+	}
+	return command
+}
+
+func newInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Initialize a new cluster once all of its seeds are running, and print its S3 keys",
+		Long: "Initialize a new cluster once all of its seeds are running, and print its S3 keys.\n" +
+			"The keys are generated unless " + accessKeyVariable + " and " + secretKeyVariable + " are set.",
+	}
+	request := admin.InitRequest{Settings: metadata.NewDefaultSettings()}
+	addSettingsFlags(command.Flags(), &request.Settings)
+	command.PreRunE = func(*cobra.Command, []string) error {
+		request.AccessKey, request.SecretKey = os.Getenv(accessKeyVariable), os.Getenv(secretKeyVariable)
+		if (request.AccessKey == "") != (request.SecretKey == "") {
+			return fmt.Errorf("set both or neither of %s and %s", accessKeyVariable, secretKeyVariable)
+		}
+		if request.AccessKey == "" {
+			request.AccessKey, request.SecretKey = config.GenerateS3Keys()
+		}
+		return request.Settings.Validate()
+	}
+	return setAdminAction(command, 5*time.Minute, func(ctx context.Context, client *admin.Client) error {
+		// The keys are printed first: an attempt that reports an error may have stored them, and its retry needs the same ones.
+		fmt.Fprintf(command.OutOrStdout(), "%s=%s\n%s=%s\n", accessKeyVariable, request.AccessKey, secretKeyVariable, request.SecretKey)
+		if err := client.InitializeCluster(ctx, request); err != nil {
+			return err
+		}
+		fmt.Fprintln(command.ErrOrStderr(), "The cluster is initialized.")
+		return nil
+	})
+}

@@ -1,0 +1,100 @@
+// Package display formats reports for a terminal.
+package display
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"restripe/internal/admin"
+	"restripe/internal/metadata"
+)
+
+// referenceChunkCount is the number of logical chunks per which the design states costs.
+const referenceChunkCount = 12
+
+// FormatBytes returns the form "1.50 GiB".
+func FormatBytes(byteCount int64) string {
+	if byteCount < 0 {
+		return "-" + FormatBytes(-byteCount)
+	}
+	return humanize.IBytesN(uint64(byteCount), 3)
+}
+
+// FormatDuration rounds duration for display.
+func FormatDuration(duration time.Duration) string {
+	if duration >= time.Minute {
+		return duration.Round(time.Second).String()
+	}
+	return duration.Round(10 * time.Millisecond).String()
+}
+
+func newTable(output io.Writer) *tabwriter.Writer {
+	return tabwriter.NewWriter(output, 0, 0, 3, ' ', 0)
+}
+
+// FormatConversionSummary returns one line with the targets, the state and the progress of a wave.
+func FormatConversionSummary(report *admin.ConversionReport) string {
+	var targets []string
+	for _, cohort := range slices.Sorted(maps.Keys(report.Targets)) {
+		targets = append(targets, fmt.Sprintf("%s to %s", cohort, report.Targets[cohort]))
+	}
+	heading := fmt.Sprintf("Conversion of %s: %s", strings.Join(targets, ", "), report.State)
+	duration := FormatDuration(time.Duration(report.DurationSeconds * float64(time.Second)))
+	switch report.State {
+	case admin.ConversionPlanned:
+		return fmt.Sprintf("%s, %s in %d volumes", heading, FormatBytes(report.LogicalBytes), report.RemainingVolumeCount)
+	case admin.ConversionFinished:
+		return fmt.Sprintf("%s, %s in %s", heading, FormatBytes(report.LogicalBytes), duration)
+	default:
+		return fmt.Sprintf("%s, %s after %s", heading, formatProgress(report), duration)
+	}
+}
+
+func formatProgress(report *admin.ConversionReport) string {
+	return fmt.Sprintf("%s of %s converted, %d volumes remaining",
+		FormatBytes(report.ConvertedBytes), FormatBytes(report.LogicalBytes), report.RemainingVolumeCount)
+}
+
+// PrintConversion prints the summary, the cost table and the blocked volumes of a wave.
+func PrintConversion(output io.Writer, report *admin.ConversionReport) {
+	fmt.Fprintln(output, FormatConversionSummary(report))
+	table := newTable(output)
+	fmt.Fprintf(table, "\tDISK READ\tDISK WRITE\tNETWORK\tCHUNKS PER %d (READ, WRITE, NETWORK)\n", referenceChunkCount)
+	for _, row := range []struct {
+		name      string
+		traffic   metadata.Traffic
+		isVisible bool
+	}{
+		{"measured", report.Measured, report.State != admin.ConversionPlanned},
+		{"minimum", report.Minimum, true},
+		{"full rewrite", report.FullRewrite, true},
+		{"repair", report.Repair, report.Repair != metadata.Traffic{}},
+		{"scrub", report.Scrub, report.Scrub != metadata.Traffic{}},
+	} {
+		if row.isVisible {
+			fmt.Fprintf(table, "  %s\t%s\t%s\t%s\t%s\n", row.name, FormatBytes(row.traffic.DiskReadBytes), FormatBytes(row.traffic.DiskWriteBytes),
+				FormatBytes(row.traffic.NetworkBytes), formatChunkCounts(row.traffic, report.LogicalBytes))
+		}
+	}
+	table.Flush()
+	fmt.Fprintf(output, "  change in stored bytes: %s\n", FormatBytes(report.StoredBytesChange))
+	for _, blocked := range report.Blocked {
+		fmt.Fprintf(output, "  volume %s is blocked: %s\n", blocked.Volume, blocked.Reason)
+	}
+}
+
+func formatChunkCounts(traffic metadata.Traffic, logicalBytes int64) string {
+	if logicalBytes == 0 {
+		return "-"
+	}
+	scale := referenceChunkCount / float64(logicalBytes)
+	return fmt.Sprintf("%5.2f  %5.2f  %5.2f",
+		scale*float64(traffic.DiskReadBytes), scale*float64(traffic.DiskWriteBytes), scale*float64(traffic.NetworkBytes))
+}

@@ -1,0 +1,39 @@
+package display
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/admin"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+)
+
+func TestPrintConversion(t *testing.T) {
+	const chunkBytes = 16 << 20
+	report := &admin.ConversionReport{
+		State: admin.ConversionFinished, Targets: map[string]erasure.Profile{"c0": {DataCount: 6, ParityCount: 3}},
+		LogicalBytes: 12 * chunkBytes, StoredBytesChange: 3 * chunkBytes, DurationSeconds: 1.5,
+		Measured:    metadata.Traffic{DiskReadBytes: 6 * chunkBytes, DiskWriteBytes: 3 * chunkBytes, NetworkBytes: 8.25 * chunkBytes},
+		Minimum:     metadata.Traffic{DiskReadBytes: 6 * chunkBytes, DiskWriteBytes: 3 * chunkBytes, NetworkBytes: 8 * chunkBytes},
+		FullRewrite: metadata.Traffic{DiskReadBytes: 12 * chunkBytes, DiskWriteBytes: 18 * chunkBytes, NetworkBytes: 30 * chunkBytes},
+		Scrub:       metadata.Traffic{DiskReadBytes: chunkBytes},
+	}
+	var output strings.Builder
+	PrintConversion(&output, report)
+	require.Equal(t, `Conversion of c0 to 6+3: finished, 192 MiB in 1.5s
+                 DISK READ   DISK WRITE   NETWORK   CHUNKS PER 12 (READ, WRITE, NETWORK)
+  measured       96.0 MiB    48.0 MiB     132 MiB    6.00   3.00   8.25
+  minimum        96.0 MiB    48.0 MiB     128 MiB    6.00   3.00   8.00
+  full rewrite   192 MiB     288 MiB      480 MiB   12.00  18.00  30.00
+  scrub          16.0 MiB    0 B          0 B        1.00   0.00   0.00
+  change in stored bytes: 48.0 MiB
+`, output.String())
+
+	output.Reset()
+	PrintConversion(&output, &admin.ConversionReport{State: admin.ConversionPlanned})
+	require.NotContains(t, output.String(), "measured")
+	require.NotContains(t, output.String(), "NaN")
+}

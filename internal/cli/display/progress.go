@@ -1,0 +1,68 @@
+package display
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/vbauerster/mpb/v8"
+	"github.com/vbauerster/mpb/v8/decor"
+	"golang.org/x/sys/unix"
+
+	"restripe/internal/admin"
+)
+
+const progressLineInterval = 5 * time.Second
+
+// WaitWithProgress is client.WaitForConversion with a progress bar if output is a terminal, and occasional lines otherwise.
+func WaitWithProgress(ctx context.Context, output io.Writer, client *admin.Client, started *admin.ConversionReport) (*admin.ConversionReport, error) {
+	if !isTerminal(output) {
+		return client.WaitForConversion(ctx, started, newLinePrinter(output, started))
+	}
+	updateBar, removeBar := startProgressBar(output, started)
+	defer removeBar()
+	return client.WaitForConversion(ctx, started, updateBar)
+}
+
+func isTerminal(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return false
+	}
+	_, err := unix.IoctlGetWinsize(int(file.Fd()), unix.TIOCGWINSZ)
+	return err == nil
+}
+
+func newLinePrinter(output io.Writer, started *admin.ConversionReport) func(*admin.ConversionReport) {
+	fmt.Fprintln(output, FormatConversionSummary(started))
+	printTime, printedState := time.Now(), started.State
+	return func(report *admin.ConversionReport) {
+		if report.State != admin.ConversionFinished && (report.State != printedState || time.Since(printTime) >= progressLineInterval) {
+			fmt.Fprintln(output, FormatConversionSummary(report))
+			printTime, printedState = time.Now(), report.State
+		}
+	}
+}
+
+func startProgressBar(output io.Writer, started *admin.ConversionReport) (updateBar func(*admin.ConversionReport), removeBar func()) {
+	var latest atomic.Pointer[admin.ConversionReport]
+	latest.Store(started)
+	container := mpb.New(mpb.WithOutput(output), mpb.WithWidth(24))
+	// A bar that starts with total 0 does not complete by itself. The total changes while clients write and delete.
+	bar := container.AddBar(0,
+		mpb.PrependDecorators(decor.Any(func(decor.Statistics) string { return latest.Load().State })),
+		mpb.AppendDecorators(decor.Any(func(decor.Statistics) string { return formatProgress(latest.Load()) })),
+	)
+	updateBar = func(report *admin.ConversionReport) {
+		latest.Store(report)
+		bar.SetTotal(report.LogicalBytes, false)
+		bar.SetCurrent(report.ConvertedBytes)
+	}
+	return updateBar, func() {
+		bar.Abort(true)
+		container.Wait()
+	}
+}

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"context"
+	"encoding"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"restripe/internal/config"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+)
+
+// parsedValue is a pflag.Value that stores the result of parse in target.
+type parsedValue[Value any] struct {
+	target   *Value
+	parse    func(string) (Value, error)
+	typeName string
+}
+
+func (value parsedValue[Value]) Set(text string) (err error) {
+	*value.target, err = value.parse(text)
+	return err
+}
+
+func (value parsedValue[Value]) String() string {
+	if marshaler, isMarshaler := any(value.target).(encoding.TextMarshaler); isMarshaler {
+		text, _ := marshaler.MarshalText() // The values of these flags always have a text form.
+		return string(text)
+	}
+	return fmt.Sprint(*value.target)
+}
+
+func (value parsedValue[Value]) Type() string { return value.typeName }
+
+func newProfileValue(profile *erasure.Profile) pflag.Value {
+	return parsedValue[erasure.Profile]{profile, erasure.ParseProfile, "profile"}
+}
+
+func addBasisFlag(flags *pflag.FlagSet, basis *erasure.Basis) {
+	flags.Var(parsedValue[erasure.Basis]{basis, erasure.ParseBasis, "basis"}, "parity-basis", "which parities a narrow profile stores: nested or separate")
+}
+
+func addJSONFlag(flags *pflag.FlagSet) *bool {
+	return flags.Bool("json", false, "print one JSON document on standard output")
+}
+
+// addSettingsFlags binds flags to settings, whose current values become the defaults.
+func addSettingsFlags(flags *pflag.FlagSet, settings *metadata.Settings) {
+	flags.Var(newProfileValue(&settings.DefaultProfile), "profile", "profile of each cohort until its first conversion")
+	addBasisFlag(flags, &settings.Code.Basis)
+	flags.IntVar(&settings.Code.DataSlots, "data-slots", settings.Code.DataSlots, "data slots per volume; a profile's data count must divide it")
+	flags.IntVar(&settings.Code.ParitySlots, "parity-slots", settings.Code.ParitySlots, "parity slots per volume; the largest parity count of a profile")
+	flags.Var((*config.Size)(&settings.ChunkSize), "chunk-size", "largest chunk")
+	flags.Var((*config.Size)(&settings.VolumeSize), "volume-size", "logical size at which a volume is sealed")
+	flags.IntVar(&settings.TabletCount, "tablets", settings.TabletCount, "number of Raft groups that hold object metadata")
+	flags.Var((*config.Fraction)(&settings.ConversionCap), "conversion-cap", "share of each node's link for conversion; 100% turns the throttle off")
+	flags.Var((*config.Fraction)(&settings.RepairCap), "repair-cap", "share of each node's link for repair; 100% turns the throttle off")
+	flags.DurationVar(&settings.RepairDelay, "repair-delay", settings.RepairDelay, "how long a node is down before its shards are rebuilt")
+	flags.DurationVar(&settings.GarbageDelay, "garbage-delay", settings.GarbageDelay, "how long deleted data is kept")
+	flags.DurationVar(&settings.ScrubInterval, "scrub-interval", settings.ScrubInterval, "longest time between two verifications of a volume")
+	flags.DurationVar(&settings.UploadExpiry, "upload-expiry", settings.UploadExpiry, "how long a multipart upload may be idle before it is aborted")
+}
+
+// runWithTimeout applies the value of a --timeout flag, for which 0 means no limit.
+func runWithTimeout(ctx context.Context, timeout time.Duration, action func(context.Context) error) error {
+	if timeout < 0 {
+		return fmt.Errorf("--timeout %s must not be negative", timeout)
+	}
+	if timeout == 0 {
+		return action(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err := action(ctx)
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return fmt.Errorf("timeout after %s: %w", timeout, err)
+	}
+	return err
+}

@@ -1,0 +1,117 @@
+package devcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"syscall"
+	"time"
+)
+
+const (
+	// Port blocks end below 32768, where Linux's default range of ephemeral ports starts.
+	firstBlockPort = 12288
+	portBlockSize  = 256
+	portBlockCount = 80
+
+	// portReleaseTimeout is how long a busy port may still belong to a process that is exiting.
+	portReleaseTimeout = 2 * time.Second
+	pollInterval       = 20 * time.Millisecond
+)
+
+// PortBlock is a range of free loopback ports that no other caller of ReservePorts, in any process, receives.
+type PortBlock struct {
+	BasePort int
+	// lease listens on the port below BasePort. The kernel releases it if the process dies.
+	lease net.Listener
+}
+
+// ReservePorts returns a block of portCount ports.
+func ReservePorts(portCount int) (*PortBlock, error) {
+	if portCount >= portBlockSize {
+		return nil, fmt.Errorf("port count %d exceeds the %d ports of a block", portCount, portBlockSize-1)
+	}
+	var err error
+	for _, blockIndex := range rand.Perm(portBlockCount) {
+		block := &PortBlock{BasePort: firstBlockPort + blockIndex*portBlockSize + 1}
+		if block.lease, err = net.Listen("tcp", formatAddress(block.BasePort-1)); err != nil {
+			continue
+		}
+		for offset := 0; offset < portCount && err == nil; offset++ {
+			err = checkAddressFree(formatAddress(block.BasePort + offset))
+		}
+		if err == nil {
+			return block, nil
+		}
+		block.Close()
+	}
+	return nil, fmt.Errorf("no block of %d loopback ports is free: %w", portCount, err)
+}
+
+// Close ends the reservation.
+func (block *PortBlock) Close() {
+	block.lease.Close()
+}
+
+func formatAddress(port int) string {
+	return fmt.Sprintf("127.0.0.1:%d", port)
+}
+
+// checkAddressFree binds address. It excludes forks meanwhile, because a child would hold the socket until its exec.
+func checkAddressFree(address string) error {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	return listener.Close()
+}
+
+func (node *Node) listAddresses() []string {
+	if node.S3Address == "" {
+		return []string{node.Address}
+	}
+	return []string{node.Address, node.S3Address}
+}
+
+func (node *Node) waitUntilPortsFree(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, portReleaseTimeout)
+	defer cancel()
+	for _, address := range node.listAddresses() {
+		for err := checkAddressFree(address); err != nil; err = checkAddressFree(address) {
+			if !errors.Is(err, syscall.EADDRINUSE) || !waitForNextPoll(ctx) {
+				return fmt.Errorf("node %s cannot use its port: %w", node.Name, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (node *Node) waitUntilListening(ctx context.Context) error {
+	var dialer net.Dialer
+	for _, address := range node.listAddresses() {
+		for {
+			if connection, err := dialer.DialContext(ctx, "tcp", address); err == nil {
+				connection.Close()
+				break
+			}
+			if !waitForNextPoll(ctx) {
+				return fmt.Errorf("node %s does not listen on %s (see %s): %w", node.Name, address, node.LogFile, ctx.Err())
+			}
+		}
+	}
+	return nil
+}
+
+// waitForNextPoll returns false if ctx ends first.
+func waitForNextPoll(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(pollInterval):
+		return true
+	}
+}
