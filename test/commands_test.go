@@ -1,0 +1,134 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/admin"
+)
+
+func TestInvalidCommandsFailWithOneLine(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	for commandLine, expectedMessage := range map[string]string{
+		"statsu":                                  `unknown command "statsu"`,
+		"dev":                                     "needs a subcommand",
+		"dev upp":                                 `unknown command "upp"`,
+		"dev up":                                  "--dir is required",
+		"dev up --dir new --nodes 8":              "profile 6+3 needs at least 9 nodes",
+		"dev up --dir new --profile 5+3":          "must divide",
+		"dev up --dir new --parity-basis flat":    `invalid parity basis "flat"`,
+		"dev up --dir new --chunk-size 1000":      "chunk size 1000",
+		"dev up --dir new --conversion-cap 10":    `invalid percentage "10"`,
+		"dev up --dir new --link-bandwidth fast":  `invalid bandwidth "fast"`,
+		"dev up --dir new --base-port 65530":      "base port 65530",
+		"dev down --dir new":                      "holds no cluster",
+		"dev start-node --dir new":                "at least one node name",
+		"status":                                  "RESTRIPE_CONFIG",
+		"status --config missing.yaml":            "missing.yaml",
+		"status --jsno":                           "--jsno",
+		"server --config missing.yaml":            "missing.yaml",
+		"convert --all":                           "--to is required",
+		"convert --to 12+3":                       "exactly one of --all and --cohort",
+		"convert --to 12+3 --all --cohort c0":     "exactly one of --all and --cohort",
+		"convert --to twelve --all":               `invalid profile "twelve"`,
+		"convert pasue":                           `unknown command "pasue"`,
+		"wait healthy --timeout soon":             `"soon"`,
+		"credentials --dir new ../n00":            `invalid name "../n00"`,
+		"init --config missing.yaml --tablets -1": "tablet count -1",
+	} {
+		command := newCommand(t, nil, executable, strings.Fields(commandLine)...)
+		command.Dir = directory
+		requireFailure(t, command, expectedMessage)
+	}
+	requireEmptyDirectory(t, directory)
+}
+
+func TestAdminCommands(t *testing.T) {
+	cluster := startCluster(t)
+	requireFailure(t, cluster.newAdminCommand("convert", "status"), "restripe: ")
+	requireFailure(t, cluster.newAdminCommand("convert", "--to", "5+3", "--all"), "5+3")
+	requireFailure(t, cluster.newAdminCommand("convert", "--to", "12+3", "--cohort", "c7"), "c7")
+	objects := cluster.putObjects("objects/", mixedSizes)
+
+	plan := cluster.runConversion("12+3", "--dry-run")
+	require.Equal(t, admin.ConversionPlanned, plan.State)
+	require.Equal(t, sumSizes(objects), plan.LogicalBytes)
+	require.Equal(t, sumSizes(objects), cluster.getStatus().LogicalBytesByProfile["6+3"], "a dry run changes nothing")
+
+	require.Contains(t, cluster.runAdminCommand("convert", "--to", "12+3", "--cohort", "c0", "--wait"), "full rewrite")
+	require.Equal(t, admin.ConversionFinished, decodeJSON[admin.ConversionReport](t, cluster.runAdminCommand("convert", "status", "--json")).State)
+	require.Zero(t, cluster.convertAndWait("12+3").LogicalBytes, "nothing has to change")
+
+	reencoded := cluster.runConversion("6+3", "--wait", "--reencode")
+	require.GreaterOrEqual(t, reencoded.Measured.DiskReadBytes, sumSizes(objects))
+	cluster.runAdminCommand("scrub", "--wait")
+	cluster.verifyObjects(objects)
+
+	require.NoError(t, cluster.client.DeleteObjects(t.Context(), objects[len(objects)-1:]))
+	cluster.runAdminCommand("gc", "--wait")
+	require.Equal(t, sumSizes(objects[:len(objects)-1]), cluster.getStatus().LogicalBytes)
+
+	require.NoError(t, cluster.openProcessControl().KillNodes("n00", "n01", "n02"))
+	require.Contains(t, cluster.runAdminCommand("status"), "n17")
+}
+
+// TestManualDeployment follows "Deploy on separate hosts" in docs/cli.md, with loopback ports as the hosts.
+func TestManualDeployment(t *testing.T) {
+	const nodeCount = 9
+	reservation := newCluster(t)
+	formatAddress := func(offset int) string { return fmt.Sprintf("127.0.0.1:%d", reservation.basePort+offset) }
+	var names, seeds []string
+	for index := range nodeCount {
+		names, seeds = append(names, fmt.Sprintf("host%d", index)), append(seeds, formatAddress(index))
+	}
+	writeConfigFile := func(name, serverKeys string) string {
+		path := filepath.Join(reservation.directory, name+".yaml")
+		document := fmt.Sprintf("seeds: [%s]\ncredentials_file: credentials/%s.pem\n%s", strings.Join(seeds, ", "), name, serverKeys)
+		require.NoError(t, os.WriteFile(path, []byte(document), 0o600))
+		return path
+	}
+	credentialsDirectory := filepath.Join(reservation.directory, "credentials")
+	requireSuccess(t, newCommand(t, nil, executable, append([]string{"credentials", "--dir", credentialsDirectory}, names...)...))
+	for index, name := range names {
+		startServer(t, writeConfigFile(name, fmt.Sprintf(
+			"name: %s\nrack: rack%d\nroles: [storage, metadata, gateway]\ndirectory: %s\naddress: %s\ns3_address: %s\nreserved_space: 256MiB\n",
+			name, index%3, name, seeds[index], formatAddress(nodeCount+index))))
+	}
+
+	environment := []string{"RESTRIPE_CONFIG=" + writeConfigFile("admin", "")}
+	var accessKey, secretKey string
+	output := requireSuccess(t, newCommand(t, environment, executable, "init", "--tablets", "1"))
+	_, err := fmt.Sscanf(output, "RESTRIPE_ACCESS_KEY=%s\nRESTRIPE_SECRET_KEY=%s\n", &accessKey, &secretKey)
+	require.NoError(t, err)
+	waitUntil(t, "all nodes are registered", func() bool {
+		stdout, _, err := captureOutput(newCommand(t, environment, executable, "status", "--json"))
+		return err == nil && len(decodeJSON[admin.Status](t, stdout).Nodes) == nodeCount
+	})
+	requireSuccess(t, newCommand(t, environment, executable, "wait", "healthy"))
+
+	reservation.client = newBucketClient(t, []string{"http://" + formatAddress(nodeCount)}, accessKey, secretKey)
+	reservation.verifyObjects(reservation.putObjects("objects/", mixedSizes))
+}
+
+// startServer runs `restripe server` until the end of t, and checks that it exits with 0 on SIGTERM.
+func startServer(t *testing.T, configPath string) {
+	command := newCommand(t, []string{"GOMAXPROCS=2"}, executable, "server", "--config", configPath)
+	var output strings.Builder
+	command.Stderr = &output
+	require.NoError(t, command.Start())
+	t.Cleanup(func() {
+		assert.NoError(t, command.Process.Signal(syscall.SIGTERM))
+		assert.NoError(t, command.Wait())
+		if t.Failed() {
+			t.Logf("log of %s:\n%s", filepath.Base(configPath), output.String())
+		}
+	})
+}
