@@ -1,0 +1,179 @@
+package tablet
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/rpc"
+	"restripe/internal/rpc/rpctest"
+)
+
+const (
+	testTablet  ID = 7
+	waitTimeout    = 30 * time.Second
+)
+
+const (
+	// incrementMethod adds 1 to a key by read, modify and write, and returns the new count.
+	incrementMethod Method[string, int64] = "increment"
+	getCountMethod  Method[string, int64] = "getCount"
+)
+
+func TestMain(m *testing.M) {
+	slog.SetLogLoggerLevel(slog.LevelError)
+	os.Exit(m.Run())
+}
+
+func readCount(reader Reader, key string) (int64, error) {
+	value, _, err := reader.Get([]byte(key))
+	return DecodeCounter(value), err
+}
+
+func incrementCount(ctx context.Context, leader *Leader, id RequestID, key string) (int64, error) {
+	return Update(ctx, leader, id, key, func(transaction *Transaction) (int64, error) {
+		count, err := readCount(transaction, key)
+		transaction.Add([]byte(key), 1)
+		return count + 1, err
+	})
+}
+
+func getCount(ctx context.Context, leader *Leader, _ RequestID, key string) (int64, error) {
+	return View(ctx, leader, func(reader Reader) (int64, error) { return readCount(reader, key) })
+}
+
+type testNode struct {
+	peer     rpc.Peer
+	disk     *vfs.MemFS
+	endpoint *rpctest.Endpoint
+	// host is nil while the node is stopped.
+	host *Host
+	// onSync, if set, runs before each sync and can fail it.
+	onSync atomic.Pointer[func() error]
+}
+
+// testCluster runs real hosts over loopback, on file systems that lose unsynced data in a crash.
+type testCluster struct {
+	t           testing.TB
+	credentials *rpc.Credentials
+	options     HostOptions
+	client      *rpc.Client
+	router      *Router
+	nodes       []*testNode
+	peers       []rpc.Peer
+	// onStart registers further methods on each started host.
+	onStart         func(*Host)
+	leadershipCount atomic.Int64
+}
+
+// startCluster starts nodeCount hosts, and creates testTablet on the first memberCount of them.
+func startCluster(t testing.TB, nodeCount, memberCount int, options HostOptions) *testCluster {
+	c := &testCluster{t: t, credentials: rpctest.NewCredentials(t), options: options, onStart: func(*Host) {}}
+	c.client = rpc.NewClient(c.credentials, &rpc.Meter{})
+	t.Cleanup(c.client.Close)
+	for i := range nodeCount {
+		node := &testNode{peer: rpc.Peer{ID: rpc.NodeID(i + 1)}, disk: vfs.NewCrashableMem()}
+		c.startNode(node)
+		c.nodes, c.peers = append(c.nodes, node), append(c.peers, node.peer)
+	}
+	c.router = NewRouter(c.client, func(ID) []rpc.Peer { return c.peers })
+	require.NoError(t, Bootstrap(t.Context(), c.client, testTablet, c.peers[:memberCount]))
+	return c
+}
+
+func (c *testCluster) startNode(node *testNode) {
+	node.endpoint = rpctest.StartEndpoint(c.t, c.credentials, node.peer)
+	node.peer = node.endpoint.Peer
+	options := c.options
+	options.Self, options.Server, options.Client = node.peer, node.endpoint.Server, node.endpoint.Client
+	options.OnLeadership = func(context.Context, *Leader) { c.leadershipCount.Add(1) }
+	options.Directory = "metadata"
+	options.FileSystem = errorfs.Wrap(node.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		isSync := operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData
+		if onSync := node.onSync.Load(); isSync && onSync != nil {
+			return (*onSync)()
+		}
+		return nil
+	}))
+	if c.options.FileSystem != nil {
+		options.FileSystem, options.Directory = c.options.FileSystem, c.t.TempDir()
+	}
+	host, err := OpenHost(options)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = host.Close() })
+	incrementMethod.Handle(host, incrementCount)
+	getCountMethod.Handle(host, getCount)
+	c.onStart(host)
+	node.host = host
+}
+
+func (node *testNode) copyDisk() *vfs.MemFS { return node.disk.CrashClone(vfs.CrashCloneCfg{}) }
+
+// crashNodes cuts the nodes off, and then keeps only what they had synced.
+func (c *testCluster) crashNodes(nodes ...*testNode) {
+	var group sync.WaitGroup
+	for _, node := range nodes {
+		group.Go(func() {
+			node.host.cancel()
+			node.endpoint.Close()
+			disk := node.copyDisk()
+			_ = node.host.Close()
+			node.host, node.disk = nil, disk
+		})
+	}
+	group.Wait()
+}
+
+func waitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	require.Eventually(t, condition, waitTimeout, 5*time.Millisecond, description)
+}
+
+func (c *testCluster) waitForLeader() (node *testNode, leader *Leader) {
+	waitUntil(c.t, "a leader is elected", func() bool {
+		for _, node = range c.nodes {
+			if node.host != nil {
+				if leader = node.host.GetLeader(testTablet); leader != nil {
+					return true
+				}
+			}
+		}
+		return false
+	})
+	return node, leader
+}
+
+// waitForCurrentMembers returns the leader's node and the other nodes.
+func (c *testCluster) waitForCurrentMembers() (leaderNode *testNode, others []*testNode) {
+	leaderNode, leader := c.waitForLeader()
+	waitUntil(c.t, "all members are current", func() bool {
+		return !slices.ContainsFunc(leader.ListMembers(), func(member Member) bool {
+			host := c.nodes[member.Peer.ID-1].host
+			return !member.IsCurrent || host.getDriver(testTablet) == nil || !host.getDriver(testTablet).status.Load().IsRecovered
+		})
+	})
+	return leaderNode, slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == leaderNode })
+}
+
+func (c *testCluster) requireCall(method Method[string, int64], key string, expected int64) {
+	c.t.Helper()
+	count, err := method.Call(c.t.Context(), c.router, testTablet, key)
+	require.NoError(c.t, err)
+	require.Equal(c.t, expected, count)
+}
+
+func (c *testCluster) incrementRange(key string, first, last int64) {
+	c.t.Helper()
+	for count := first; count <= last; count++ {
+		c.requireCall(incrementMethod, key, count)
+	}
+}

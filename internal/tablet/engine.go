@@ -1,0 +1,176 @@
+package tablet
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"restripe/internal/errkind"
+	"restripe/internal/rpc"
+	"restripe/internal/tablet/kv"
+)
+
+const (
+	diskFormat = 1
+
+	identityKey = "identity"
+	tabletTag   = 't'
+
+	memTableBytes     = 16 << 20
+	defaultCacheBytes = 64 << 20
+)
+
+func getTabletPrefix(id ID) kv.Prefix {
+	return binary.BigEndian.AppendUint32([]byte{tabletTag}, uint32(id))
+}
+
+// openDatabase opens the host's Pebble database. fail receives the errors of its background work.
+func openDatabase(options HostOptions, fail func(error)) (*pebble.DB, error) {
+	pebbleOptions := &pebble.Options{
+		FS:                 options.FileSystem,
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		CacheSize:          options.CacheBytes,
+		MemTableSize:       memTableBytes,
+		// Writes go on through one slow flush.
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       64,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		MaxOpenFiles:                256,
+		Logger:                      pebbleLogger{fail: fail},
+		EventListener:               &pebble.EventListener{BackgroundError: fail},
+	}
+	pebbleOptions.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	database, err := pebble.Open(options.Directory, pebbleOptions)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkIdentity(database, options.Self.ID); err != nil {
+		return nil, errors.Join(err, database.Close())
+	}
+	return database, nil
+}
+
+// checkIdentity verifies the format number and the owner of the database, or records them in a new one.
+func checkIdentity(database *pebble.DB, self rpc.NodeID) error {
+	expected := binary.BigEndian.AppendUint64([]byte{diskFormat}, uint64(self))
+	source := pebbleSource{reader: database}
+	switch stored := source.Get([]byte(identityKey)); {
+	case source.err != nil:
+		return source.err
+	case stored == nil:
+		return database.Set([]byte(identityKey), expected, pebble.Sync)
+	case stored[0] != diskFormat || len(stored) != len(expected):
+		return errkind.Invalid.Errorf("disk format %d is unknown; this version reads format %d", stored[0], diskFormat)
+	case !bytes.Equal(stored, expected):
+		return errkind.Invalid.Errorf("the database belongs to node %v, not %v", rpc.NodeID(binary.BigEndian.Uint64(stored[1:])), self)
+	}
+	return nil
+}
+
+// listTablets returns the tablets that have any key.
+func listTablets(database *pebble.DB) ([]ID, error) {
+	iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: []byte{tabletTag}, UpperBound: []byte{tabletTag + 1}})
+	if err != nil {
+		return nil, err
+	}
+	var ids []ID
+	for isValid := iterator.First(); isValid; {
+		id := ID(binary.BigEndian.Uint32(iterator.Key()[1:]))
+		ids = append(ids, id)
+		isValid = iterator.SeekGE(getTabletPrefix(id).GetEnd())
+	}
+	return ids, iterator.Close()
+}
+
+type pebbleLogger struct{ fail func(error) }
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (pebbleLogger) Errorf(format string, arguments ...any) {
+	slog.Error("metadata database", "error", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf parks its goroutine: Pebble would carry on as if the failed write had succeeded.
+func (logger pebbleLogger) Fatalf(format string, arguments ...any) {
+	logger.fail(fmt.Errorf(format, arguments...))
+	select {}
+}
+
+// pebbleSource implements kv.Source. err is the first I/O error.
+type pebbleSource struct {
+	reader pebble.Reader
+	err    error
+}
+
+func (source *pebbleSource) recordError(err error) {
+	if source.err == nil {
+		source.err = err
+	}
+}
+
+func (source *pebbleSource) Get(key []byte) []byte {
+	value, closer, err := source.reader.Get(key)
+	if err != nil {
+		if !errors.Is(err, pebble.ErrNotFound) {
+			source.recordError(err)
+		}
+		return nil
+	}
+	defer closer.Close()
+	return bytes.Clone(value)
+}
+
+func (source *pebbleSource) Scan(start, end []byte, visit func(key, value []byte) bool) {
+	iterator, err := source.reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		source.recordError(err)
+		return
+	}
+	defer func() { source.recordError(iterator.Close()) }()
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if err != nil || !visit(iterator.Key(), value) {
+			source.recordError(err)
+			return
+		}
+	}
+}
+
+// batchStore implements kv.Store on a batch that commitWrites makes visible atomically.
+type batchStore struct {
+	pebbleSource
+	database *pebble.DB
+	batch    *pebble.Batch
+}
+
+func newBatchStore(database *pebble.DB) *batchStore {
+	batch := database.NewIndexedBatch()
+	return &batchStore{pebbleSource: pebbleSource{reader: batch}, database: database, batch: batch}
+}
+
+func (store *batchStore) Set(key, value []byte) { store.recordError(store.batch.Set(key, value, nil)) }
+
+func (store *batchStore) Delete(key []byte) { store.recordError(store.batch.Delete(key, nil)) }
+
+func (store *batchStore) DeleteRange(start, end []byte) {
+	if bytes.Compare(start, end) < 0 {
+		store.recordError(store.batch.DeleteRange(start, end, nil))
+	}
+}
+
+// commitWrites does not sync. It commits nothing after a read error.
+func (store *batchStore) commitWrites() error {
+	if store.err != nil || store.batch.Empty() {
+		return store.err
+	}
+	store.recordError(store.batch.Commit(pebble.NoSync))
+	store.recordError(store.batch.Close())
+	store.batch = store.database.NewIndexedBatch()
+	store.reader = store.batch
+	return store.err
+}

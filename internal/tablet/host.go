@@ -1,0 +1,270 @@
+// Package tablet is a replicated transactional key-value store. A tablet is one Raft group; a Host
+// runs the replicas of many tablets on one Pebble database; a Router finds their leaders.
+// docs/metadata.md describes the guarantees, the protocols and the formats.
+package tablet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"restripe/internal/errkind"
+	"restripe/internal/rpc"
+	"restripe/internal/tablet/replica"
+)
+
+const (
+	defaultRetention     = 2 * time.Minute
+	defaultMaxLogEntries = 1 << 16
+	// failedCloseTimeout bounds Close after a failure, which can leave goroutines stuck in Pebble.
+	failedCloseTimeout = 2 * time.Second
+)
+
+var errHostStopped = errkind.Unavailable.Errorf("the tablet host has stopped")
+
+// ID identifies a tablet.
+type ID uint32
+
+// HostOptions configure a Host. The fields after OnLeadership are optional.
+type HostOptions struct {
+	Directory string
+	Self      rpc.Peer
+	Server    *rpc.Server
+	Client    *rpc.Client
+	// OnLeadership, if set, runs in its own goroutine for each new Leader. ctx is cancelled when that
+	// leadership ends or the host stops. Close waits for it to return.
+	OnLeadership func(ctx context.Context, leader *Leader)
+
+	// FileSystem defaults to the operating system's.
+	FileSystem vfs.FS
+	// CacheBytes caps the block cache. The default is 64 MiB.
+	CacheBytes int64
+	// Retention is how long request outcomes and applied log entries are kept. The default is 2 minutes.
+	Retention time.Duration
+	// MaxLogEntries caps the applied entries in each log. The default is 65,536.
+	MaxLogEntries uint64
+}
+
+// Host runs all replicas of one process.
+type Host struct {
+	options  HostOptions
+	database *pebble.DB
+	syncer   *syncer
+	// ctx is cancelled when the host closes or fails.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// tasks counts everything that may touch the database. enterTask adds to it.
+	tasks     sync.WaitGroup
+	taskMutex sync.RWMutex
+
+	failOnce  sync.Once
+	failures  chan error
+	hasFailed chan struct{}
+	closeOnce func() error
+
+	snapshotSlots chan struct{}
+	handlers      sync.Map
+
+	mutex   sync.Mutex
+	drivers map[ID]*driver
+	links   map[linkKey]*link
+}
+
+// OpenHost opens or creates the database, starts its replicas, and registers with options.Server.
+func OpenHost(options HostOptions) (*Host, error) {
+	if options.Self.ID == 0 || options.Directory == "" || options.Server == nil || options.Client == nil {
+		return nil, errkind.Invalid.Errorf("HostOptions needs Self.ID, Directory, Server and Client")
+	}
+	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
+	options.Retention = max(cmp.Or(options.Retention, defaultRetention), replica.TickInterval)
+	options.MaxLogEntries = cmp.Or(options.MaxLogEntries, defaultMaxLogEntries)
+	host := &Host{
+		options: options, syncer: newSyncer(), failures: make(chan error, 1), hasFailed: make(chan struct{}),
+		snapshotSlots: make(chan struct{}, maxOutgoingSnapshotCount), drivers: map[ID]*driver{}, links: map[linkKey]*link{},
+	}
+	host.ctx, host.cancel = context.WithCancel(context.Background())
+	host.closeOnce = sync.OnceValue(host.stopAndClose)
+	var err error
+	if host.database, err = openDatabase(options, host.fail); err != nil {
+		return nil, fmt.Errorf("open metadata directory %s: %w", options.Directory, err)
+	}
+	if err := host.startStoredReplicas(); err != nil {
+		return nil, errors.Join(fmt.Errorf("load metadata directory %s: %w", options.Directory, err), host.Close())
+	}
+	host.startTask(host.runSyncer)
+	host.startTask(host.runTicker)
+	messagesMethod.Handle(options.Server, host.receiveMessages)
+	snapshotMethod.HandleStream(options.Server, host.receiveSnapshot)
+	bootstrapMethod.Handle(options.Server, host.receiveBootstrap)
+	callMethod.Handle(options.Server, host.receiveCall)
+	return host, nil
+}
+
+func (host *Host) startStoredReplicas() error {
+	ids, err := listTablets(host.database)
+	if err != nil {
+		return err
+	}
+	source := &pebbleSource{reader: host.database}
+	for _, id := range ids {
+		if replica.IsStored(source, getTabletPrefix(id)) {
+			if _, err := host.getOrStartDriver(id); err != nil {
+				return err
+			}
+		}
+	}
+	return source.err
+}
+
+// Close stops all replicas and closes the database.
+func (host *Host) Close() error { return host.closeOnce() }
+
+func (host *Host) stopAndClose() error {
+	host.taskMutex.Lock()
+	host.cancel()
+	host.taskMutex.Unlock()
+	closed := make(chan error, 1)
+	go func() {
+		host.tasks.Wait()
+		select {
+		case <-host.hasFailed:
+			// Pebble panics on writes after a failed one, and closing writes.
+			defer func() { _ = recover() }()
+		default:
+		}
+		closed <- host.database.Close()
+	}()
+	select {
+	case err := <-closed:
+		return err
+	case <-host.hasFailed:
+	}
+	select {
+	case err := <-closed:
+		return err
+	case <-time.After(failedCloseTimeout):
+		return errors.New("the metadata database cannot be closed after its failure")
+	}
+}
+
+// Failed delivers the error that stopped the host. The process must then be restarted.
+func (host *Host) Failed() <-chan error { return host.failures }
+
+func (host *Host) fail(err error) {
+	host.failOnce.Do(func() {
+		slog.Error("the tablet host has failed", "directory", host.options.Directory, "error", err)
+		host.cancel()
+		host.failures <- fmt.Errorf("metadata directory %s: %w", host.options.Directory, err)
+		close(host.hasFailed)
+	})
+}
+
+// failOnPanic is deferred around Raft and Pebble, which report some disk errors by panicking.
+func (host *Host) failOnPanic() {
+	if value := recover(); value != nil {
+		host.fail(fmt.Errorf("%v\n%s", value, debug.Stack()))
+	}
+}
+
+// enterTask reports whether the host is running. If so, the caller must call tasks.Done.
+func (host *Host) enterTask() bool {
+	host.taskMutex.RLock()
+	defer host.taskMutex.RUnlock()
+	if host.ctx.Err() != nil {
+		return false
+	}
+	host.tasks.Add(1)
+	return true
+}
+
+// startTask runs task in a goroutine that Close waits for, unless the host has stopped.
+func (host *Host) startTask(task func()) bool {
+	if !host.enterTask() {
+		return false
+	}
+	go func() {
+		defer host.tasks.Done()
+		task()
+	}()
+	return true
+}
+
+// runTicker ticks all replicas together, so that their heartbeats share requests.
+func (host *Host) runTicker() {
+	ticker := time.NewTicker(replica.TickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-host.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		for _, d := range host.listDrivers() {
+			d.requestTick()
+		}
+	}
+}
+
+// ListTablets returns the tablets of which this host has a replica, in order.
+func (host *Host) ListTablets() []ID {
+	host.mutex.Lock()
+	defer host.mutex.Unlock()
+	return slices.Sorted(maps.Keys(host.drivers))
+}
+
+// GetLeader returns nil unless this host leads the tablet.
+func (host *Host) GetLeader(id ID) *Leader {
+	if d := host.getDriver(id); d != nil {
+		return d.leader.Load()
+	}
+	return nil
+}
+
+func (host *Host) listDrivers() []*driver {
+	host.mutex.Lock()
+	defer host.mutex.Unlock()
+	return slices.Collect(maps.Values(host.drivers))
+}
+
+func (host *Host) getDriver(id ID) *driver {
+	host.mutex.Lock()
+	defer host.mutex.Unlock()
+	return host.drivers[id]
+}
+
+func (host *Host) getOrStartDriver(id ID) (*driver, error) {
+	host.mutex.Lock()
+	defer host.mutex.Unlock()
+	if d := host.drivers[id]; d != nil {
+		return d, nil
+	}
+	if !host.enterTask() {
+		return nil, errHostStopped
+	}
+	defer host.tasks.Done()
+	d, err := openDriver(host, id)
+	if err != nil {
+		err = fmt.Errorf("tablet %d: %w", id, err)
+		host.fail(err)
+		return nil, err
+	}
+	host.drivers[id] = d
+	host.startTask(d.runLoop)
+	return d, nil
+}
+
+func (host *Host) removeDriver(id ID) {
+	host.mutex.Lock()
+	defer host.mutex.Unlock()
+	delete(host.drivers, id)
+}

@@ -1,0 +1,183 @@
+package tablet
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"restripe/internal/errkind"
+	"restripe/internal/rpc"
+	"restripe/internal/tablet/kv"
+	"restripe/internal/tablet/replica"
+)
+
+// ErrLeadershipLost is the kind of error that a Leader returns once its leadership has ended. An
+// Update that returns it may still commit.
+const ErrLeadershipLost errkind.Kind = "leadership lost"
+
+// maxProposedBytes bounds the commands that are proposed and not yet applied. Each counts as at
+// least messageOverheadBytes.
+const maxProposedBytes = 4 * MaxBatchBytes
+
+// Member is a leader's view of one member of its tablet.
+type Member = replica.Member
+
+// Leader is one uninterrupted leadership of a tablet. It can span several Raft terms, but nothing
+// commits through it after another leader has committed anything.
+type Leader struct {
+	driver *driver
+	prefix kv.Prefix
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	members       atomic.Pointer[[]Member]
+	locks         keyLocks
+	proposedBytes *semaphore.Weighted
+	changeSlot    *semaphore.Weighted
+}
+
+func newLeader(d *driver) *Leader {
+	leader := &Leader{
+		driver: d, prefix: d.replica.GetDataPrefix(),
+		proposedBytes: semaphore.NewWeighted(maxProposedBytes), changeSlot: semaphore.NewWeighted(1),
+	}
+	leader.ctx, leader.cancel = context.WithCancel(d.ctx)
+	leader.members.Store(new(d.replica.ListMembers()))
+	return leader
+}
+
+// GetID returns the ID of the tablet.
+func (leader *Leader) GetID() ID { return leader.driver.id }
+
+// ListMembers returns the voters and learners, as of at most one tick ago.
+func (leader *Leader) ListMembers() []Member { return slices.Clone(*leader.members.Load()) }
+
+// ChangeMembers makes desired the voters and only members. New ones join as learners, and are
+// promoted by joint consensus once all have caught up. Concurrent calls run one after another. After
+// a cancellation or a leader change, any later call resumes from the step that was reached.
+func (leader *Leader) ChangeMembers(ctx context.Context, desired []rpc.Peer) error {
+	if err := checkMembers(desired); err != nil {
+		return err
+	}
+	ctx, cancel := leader.bindContext(ctx)
+	defer cancel()
+	if err := leader.changeSlot.Acquire(ctx, 1); err != nil {
+		return leader.explainError(err)
+	}
+	defer leader.changeSlot.Release(1)
+	d, desired := leader.driver, slices.Clone(desired)
+	err := leader.awaitAction(ctx, func(complete func()) {
+		d.replica.ChangeMembers(desired, func() {
+			d.publishMembers()
+			complete()
+		})
+	})
+	if err != nil {
+		_ = leader.submitAction(leader.ctx, func() { d.replica.ChangeMembers(nil, nil) })
+	}
+	return err
+}
+
+// bindContext returns a context that also ends with the leadership.
+func (leader *Leader) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(leader.ctx, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
+// explainError returns ErrLeadershipLost if the leadership has ended, and otherwise err.
+func (leader *Leader) explainError(err error) error {
+	if leader.ctx.Err() != nil {
+		return ErrLeadershipLost.Errorf("node %s no longer leads tablet %d", leader.driver.host.options.Self.Address, leader.GetID())
+	}
+	return err
+}
+
+// submitAction runs action in the driver's goroutine, unless the leadership has ended by then.
+func (leader *Leader) submitAction(ctx context.Context, action func()) error {
+	d := leader.driver
+	return d.submitAction(ctx, func() {
+		if d.leader.Load() == leader && d.replica.HasTenure() {
+			action()
+		}
+	})
+}
+
+// awaitAction runs start in the driver's goroutine, and waits for it to call complete.
+func (leader *Leader) awaitAction(ctx context.Context, start func(complete func())) error {
+	results := make(chan struct{}, 1)
+	if err := leader.submitAction(ctx, func() { start(func() { results <- struct{}{} }) }); err != nil {
+		return leader.explainError(err)
+	}
+	_, err := awaitResult(ctx, leader, results)
+	return err
+}
+
+func awaitResult[T any](ctx context.Context, leader *Leader, results <-chan T) (result T, err error) {
+	select {
+	case result = <-results:
+		return result, nil
+	case <-ctx.Done():
+	case <-leader.ctx.Done():
+	}
+	if len(results) > 0 {
+		return <-results, nil
+	}
+	return result, leader.explainError(ctx.Err())
+}
+
+func (leader *Leader) confirmRead(ctx context.Context) error {
+	return leader.awaitAction(ctx, leader.driver.replica.ConfirmRead)
+}
+
+// proposeCommand requires a ctx from bindContext.
+func (leader *Leader) proposeCommand(ctx context.Context, command *kv.Command) (kv.Result, error) {
+	data := kv.EncodeCommand(command)
+	if len(data) > MaxBatchBytes {
+		return kv.Result{}, errkind.Invalid.Errorf("transaction of %d bytes exceeds the limit of %d", len(data), MaxBatchBytes)
+	}
+	weight := int64(len(data) + messageOverheadBytes)
+	if err := leader.proposedBytes.Acquire(ctx, weight); err != nil {
+		return kv.Result{}, leader.explainError(err)
+	}
+	// Only completion releases the weight, so the proposal is submitted even if the caller gives up.
+	results := make(chan kv.Result, 1)
+	err := leader.submitAction(leader.ctx, func() {
+		leader.driver.replica.Propose(data, func(result kv.Result) {
+			leader.proposedBytes.Release(weight)
+			results <- result
+		})
+	})
+	if err != nil {
+		return kv.Result{}, leader.explainError(err)
+	}
+	return awaitResult(ctx, leader, results)
+}
+
+// readState runs read on a consistent snapshot of the applied state.
+func (leader *Leader) readState(read func(*stateReader)) error {
+	host := leader.driver.host
+	if !host.enterTask() {
+		<-leader.ctx.Done()
+		return leader.explainError(nil)
+	}
+	defer host.tasks.Done()
+	state := host.database.NewSnapshot()
+	defer state.Close()
+	// Only a snapshot taken during the leadership is sure to hold the generation under prefix.
+	if err := leader.explainError(nil); err != nil {
+		return err
+	}
+	source := &pebbleSource{reader: state}
+	read(&stateReader{source: source, view: kv.View{Source: source, Prefix: leader.prefix}})
+	if source.err != nil {
+		host.fail(source.err)
+		return leader.explainError(source.err)
+	}
+	return nil
+}

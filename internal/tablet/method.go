@@ -1,0 +1,136 @@
+package tablet
+
+import (
+	"context"
+	"errors"
+
+	"restripe/internal/codec"
+	"restripe/internal/errkind"
+	"restripe/internal/rpc"
+)
+
+const callMethod rpc.Method[callRequest, callReply] = "tablet.call"
+
+// callRequest without a Method is a probe, which only asks for the replica's status.
+type callRequest struct {
+	Format  uint8     `cbor:"1,keyasint"`
+	Tablet  ID        `cbor:"2,keyasint"`
+	Method  string    `cbor:"3,keyasint,omitempty"`
+	Request RequestID `cbor:"4,keyasint"`
+	Body    []byte    `cbor:"5,keyasint,omitempty"`
+	// RelayTo, if not 0, is the member to which the receiver forwards the request.
+	RelayTo rpc.NodeID `cbor:"6,keyasint,omitempty"`
+}
+
+// disposition says what became of a call. The numbers are part of the wire format.
+type disposition uint8
+
+const (
+	// dispositionNotRun means that no handler ran, because the node does not lead the tablet.
+	dispositionNotRun disposition = iota
+	dispositionAnswered
+	// dispositionInterrupted means that the leadership ended during the handler.
+	dispositionInterrupted
+	// dispositionExpired means that the request needs a newer BaseIndex.
+	dispositionExpired
+)
+
+type callReply struct {
+	Disposition disposition      `cbor:"1,keyasint"`
+	Body        []byte           `cbor:"2,keyasint,omitempty"`
+	Error       *errkind.Encoded `cbor:"3,keyasint,omitempty"`
+	Applied     uint64           `cbor:"4,keyasint"`
+	Term        uint64           `cbor:"5,keyasint"`
+	// The remaining fields are set only in the reply to a probe.
+	IsLeader        bool       `cbor:"6,keyasint,omitempty"`
+	Leader          rpc.Peer   `cbor:"7,keyasint,omitzero"`
+	Members         []rpc.Peer `cbor:"8,keyasint,omitempty"`
+	MembershipIndex uint64     `cbor:"9,keyasint,omitempty"`
+}
+
+type handlerFunc func(ctx context.Context, leader *Leader, id RequestID, body []byte) ([]byte, error)
+
+// Method names a call to a tablet's leader and fixes its message types.
+type Method[Request, Response any] string
+
+// Handle registers handler, which runs only where the tablet's leader is. Its ctx ends with the
+// leadership, and the call is then retried on the next leader with the same RequestID.
+func (method Method[Request, Response]) Handle(host *Host, handler func(context.Context, *Leader, RequestID, Request) (Response, error)) {
+	host.handlers.Store(string(method), handlerFunc(func(ctx context.Context, leader *Leader, id RequestID, body []byte) ([]byte, error) {
+		request, err := codec.Decode[Request](body)
+		if err != nil {
+			return nil, errkind.Invalid.Errorf("request of %s: %w", method, err)
+		}
+		response, err := handler(ctx, leader, id, request)
+		if err != nil {
+			return nil, err
+		}
+		return codec.Encode(response), nil
+	}))
+}
+
+// Call runs the method on the leader of a tablet, across failovers. It returns the handler's error
+// as it is, errkind.Unavailable if the tablet has no leader, or ErrUnknownOutcome.
+func (method Method[Request, Response]) Call(ctx context.Context, router *Router, id ID, request Request) (response Response, err error) {
+	body, err := router.getRoute(id).callLeader(ctx, string(method), codec.Encode(request))
+	if err != nil {
+		return response, err
+	}
+	return codec.Decode[Response](body)
+}
+
+func (host *Host) receiveCall(ctx context.Context, request callRequest) (callReply, error) {
+	if err := checkWireFormat(request.Format); err != nil {
+		return callReply{}, err
+	}
+	d := host.getDriver(request.Tablet)
+	if d == nil || d.ctx.Err() != nil {
+		return callReply{}, nil
+	}
+	if request.RelayTo != 0 {
+		return d.relayCall(ctx, request)
+	}
+	var reply callReply
+	leader := d.leader.Load()
+	if leader != nil && request.Method != "" {
+		reply = host.runHandler(ctx, leader, request)
+	}
+	status := d.status.Load()
+	reply.Applied, reply.Term = status.Applied, status.Term
+	if request.Method == "" {
+		reply.IsLeader, reply.Leader = leader != nil && status.Leader.ID == host.options.Self.ID, status.Leader
+		reply.Members, reply.MembershipIndex = status.Membership.Peers, status.Membership.Index
+	}
+	return reply, nil
+}
+
+func (host *Host) runHandler(ctx context.Context, leader *Leader, request callRequest) callReply {
+	handler, isFound := host.handlers.Load(request.Method)
+	if !isFound {
+		return callReply{Disposition: dispositionAnswered, Error: errkind.EncodeError(errkind.Invalid.Errorf("tablet method %q is unknown", request.Method))}
+	}
+	if request.Request.BaseIndex == 0 {
+		return callReply{Disposition: dispositionExpired}
+	}
+	ctx, cancel := leader.bindContext(ctx)
+	defer cancel()
+	body, err := handler.(handlerFunc)(ctx, leader, request.Request, request.Body)
+	switch {
+	case err != nil && leader.ctx.Err() != nil:
+		return callReply{Disposition: dispositionInterrupted}
+	case errors.Is(err, errExpired):
+		return callReply{Disposition: dispositionExpired}
+	}
+	return callReply{Disposition: dispositionAnswered, Body: body, Error: errkind.EncodeError(err)}
+}
+
+// relayCall forwards only to a member of the tablet, and only one hop.
+func (d *driver) relayCall(ctx context.Context, request callRequest) (callReply, error) {
+	for _, member := range d.status.Load().Membership.Peers {
+		if member.ID == request.RelayTo {
+			request.RelayTo = 0
+			return callMethod.Call(ctx, d.host.options.Client, member, request)
+		}
+	}
+	return callReply{}, nil
+}

@@ -1,0 +1,273 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"restripe/internal/codec"
+	"restripe/internal/errkind"
+	"restripe/internal/rpc"
+)
+
+// maxCurrentLag is the number of committed entries that a member may lack and still be current.
+const maxCurrentLag = 1024
+
+// Membership is a Raft configuration with addresses. A value is never modified in place.
+type Membership struct {
+	_ struct{} `cbor:",toarray"`
+	// Index is that of the log entry that produced this membership.
+	Index uint64
+	// Peers lists all members. Those in neither voter list are learners.
+	Peers  []rpc.Peer
+	Voters []uint64
+	// OutgoingVoters is not empty during joint consensus.
+	OutgoingVoters []uint64
+}
+
+// Member is a leader's view of one member.
+type Member struct {
+	Peer    rpc.Peer
+	IsVoter bool
+	// IsCurrent means recently responsive, recovered and caught up.
+	IsCurrent bool
+}
+
+func listIDs(peers []rpc.Peer) []uint64 {
+	ids := make([]uint64, len(peers))
+	for i, peer := range peers {
+		ids[i] = uint64(peer.ID)
+	}
+	return ids
+}
+
+func containsPeer(peers []rpc.Peer, id rpc.NodeID) bool {
+	return slices.ContainsFunc(peers, func(peer rpc.Peer) bool { return peer.ID == id })
+}
+
+func (membership Membership) isVoter(id rpc.NodeID) bool {
+	return slices.Contains(membership.Voters, uint64(id)) || slices.Contains(membership.OutgoingVoters, uint64(id))
+}
+
+// hasQuorum reports whether the members that satisfy isCounted are a majority of each voter list.
+func (membership Membership) hasQuorum(isCounted func(rpc.NodeID) bool) bool {
+	hasMajority := func(voters []uint64) bool {
+		count := 0
+		for _, id := range voters {
+			if isCounted(rpc.NodeID(id)) {
+				count++
+			}
+		}
+		return count > len(voters)/2
+	}
+	return hasMajority(membership.Voters) && (len(membership.OutgoingVoters) == 0 || hasMajority(membership.OutgoingVoters))
+}
+
+func (membership Membership) buildConfState() *raftpb.ConfState {
+	state := &raftpb.ConfState{
+		Voters: slices.Clone(membership.Voters), VotersOutgoing: slices.Clone(membership.OutgoingVoters), AutoLeave: new(false),
+	}
+	for _, peer := range membership.Peers {
+		if !membership.isVoter(peer.ID) {
+			state.Learners = append(state.Learners, uint64(peer.ID))
+		}
+	}
+	return state
+}
+
+type membershipChange struct {
+	desired  []rpc.Peer
+	complete func()
+}
+
+// ChangeMembers makes desired the voters and only members, and then calls complete. It replaces any
+// earlier request, and lapses with the tenure. A nil desired only cancels.
+func (r *Replica) ChangeMembers(desired []rpc.Peer, complete func()) {
+	if r.tenure == nil {
+		return
+	}
+	r.tenure.change = nil
+	if desired != nil {
+		r.tenure.change = &membershipChange{desired: desired, complete: complete}
+	}
+}
+
+// ListMembers returns nil unless the replica is leading.
+func (r *Replica) ListMembers() []Member {
+	if !r.isLeading() {
+		return nil
+	}
+	var members []Member
+	for _, peer := range r.storage.Membership.Peers {
+		members = append(members, Member{Peer: peer, IsVoter: r.storage.Membership.isVoter(peer.ID), IsCurrent: r.isCurrent(peer.ID)})
+	}
+	return members
+}
+
+// isCurrent relies on a member that holds an entry of this term being above any recovery floor.
+func (r *Replica) isCurrent(id rpc.NodeID) bool {
+	if id == r.options.Self.ID {
+		return true
+	}
+	var match uint64
+	r.node.WithProgress(func(progressID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if progressID == uint64(id) {
+			match = progress.Match
+		}
+	})
+	return r.isResponsive(id) && match >= r.tenure.termStartIndex && match+maxCurrentLag >= r.storage.Applied
+}
+
+func (r *Replica) isResponsive(id rpc.NodeID) bool {
+	tick, isKnown := r.tenure.responseTicks[id]
+	return isKnown && r.tick-tick <= responsiveTicks
+}
+
+// advanceMembership proposes the next step toward the desired members. Every leader leaves a joint
+// configuration unasked.
+func (r *Replica) advanceMembership() {
+	if !r.isLeading() || r.storage.Applied < r.tenure.changeIndex {
+		return
+	}
+	current, request := r.storage.Membership, r.tenure.change
+	if len(current.OutgoingVoters) > 0 {
+		r.proposeChange(&raftpb.ConfChangeV2{})
+	} else if request != nil {
+		if change := r.planChange(current, request.desired); change != nil {
+			r.proposeChange(change)
+		}
+	}
+}
+
+// planChange returns nil while it has to wait, and when nothing is left to do.
+func (r *Replica) planChange(current Membership, desired []rpc.Peer) *raftpb.ConfChangeV2 {
+	var learnerChanges, voterChanges []*raftpb.ConfChangeSingle
+	isCaughtUp := true
+	for _, peer := range desired {
+		switch {
+		case !containsPeer(current.Peers, peer.ID):
+			learnerChanges = append(learnerChanges, buildChange(raftpb.ConfChangeAddLearnerNode, peer.ID))
+		case !slices.Contains(current.Peers, peer):
+			learnerChanges = append(learnerChanges, buildChange(raftpb.ConfChangeUpdateNode, peer.ID))
+		case !current.isVoter(peer.ID):
+			voterChanges = append(voterChanges, buildChange(raftpb.ConfChangeAddNode, peer.ID))
+			isCaughtUp = isCaughtUp && r.isCurrent(peer.ID)
+		}
+	}
+	for _, peer := range current.Peers {
+		switch {
+		case containsPeer(desired, peer.ID):
+		case current.isVoter(peer.ID):
+			voterChanges = append(voterChanges, buildChange(raftpb.ConfChangeRemoveNode, peer.ID))
+		default:
+			learnerChanges = append(learnerChanges, buildChange(raftpb.ConfChangeRemoveNode, peer.ID))
+		}
+	}
+	if len(learnerChanges) > 0 {
+		// Raft treats a change of several members as joint.
+		return &raftpb.ConfChangeV2{Changes: learnerChanges[:1], Context: codec.Encode(selectPeer(desired, learnerChanges[0]))}
+	}
+	if len(voterChanges) == 0 {
+		r.completeChange()
+		return nil
+	}
+	if !isCaughtUp || !(Membership{Voters: listIDs(desired)}).hasQuorum(r.isCurrent) {
+		return nil
+	}
+	return &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Changes: voterChanges}
+}
+
+func buildChange(kind raftpb.ConfChangeType, id rpc.NodeID) *raftpb.ConfChangeSingle {
+	return &raftpb.ConfChangeSingle{Type: &kind, NodeId: new(uint64(id))}
+}
+
+// selectPeer returns the address that change sets, if any.
+func selectPeer(desired []rpc.Peer, change *raftpb.ConfChangeSingle) []rpc.Peer {
+	return slices.DeleteFunc(slices.Clone(desired), func(peer rpc.Peer) bool { return uint64(peer.ID) != change.GetNodeId() })
+}
+
+func (r *Replica) proposeChange(change *raftpb.ConfChangeV2) {
+	if r.node.ProposeConfChange(change) == nil {
+		r.tenure.lastIndex++
+		r.tenure.changeIndex = r.tenure.lastIndex
+	}
+}
+
+// completeChange reports success if the membership equals the desired one.
+func (r *Replica) completeChange() {
+	current, request := r.storage.Membership, r.tenure.change
+	if request == nil || len(current.OutgoingVoters) > 0 || len(current.Peers) != len(request.desired) {
+		return
+	}
+	for _, peer := range request.desired {
+		if !slices.Contains(current.Peers, peer) || !current.isVoter(peer.ID) {
+			return
+		}
+	}
+	r.output.Completions = append(r.output.Completions, request.complete)
+	r.tenure.change = nil
+}
+
+func (r *Replica) applyChange(entry *raftpb.Entry) error {
+	change := &raftpb.ConfChangeV2{}
+	if err := proto.Unmarshal(entry.GetData(), change); err != nil {
+		return errkind.Corrupt.Errorf("membership change: %w", err)
+	}
+	var candidates []rpc.Peer
+	if len(change.GetContext()) > 0 {
+		var err error
+		if candidates, err = codec.Decode[[]rpc.Peer](change.GetContext()); err != nil {
+			return errkind.Corrupt.Errorf("membership change: %w", err)
+		}
+	}
+	successor := r.selectSuccessor()
+	state := r.node.ApplyConfChange(change)
+	next := Membership{Index: entry.GetIndex(), Voters: state.GetVoters(), OutgoingVoters: state.GetVotersOutgoing()}
+	for _, peer := range append(candidates, r.storage.Membership.Peers...) {
+		isMember := next.isVoter(peer.ID) || slices.Contains(state.GetLearners(), uint64(peer.ID))
+		if isMember && !containsPeer(next.Peers, peer.ID) {
+			next.Peers = append(next.Peers, peer)
+		}
+	}
+	r.storage.Membership = next
+	r.noteMembership()
+	// Removed members delete their data, so a power loss must not bring the old membership back.
+	r.needsSync = true
+	if r.tenure != nil && !next.isVoter(r.options.Self.ID) {
+		r.completeChange()
+		r.endTenure()
+		r.handOver(successor)
+	}
+	return nil
+}
+
+// noteMembership records a change of the applied membership.
+func (r *Replica) noteMembership() {
+	r.membershipTick = r.tick
+	for _, peer := range r.storage.Membership.Peers {
+		r.addresses[peer.ID] = peer.Address
+	}
+}
+
+// selectSuccessor returns the incoming voter with the longest log, or 0 on a follower.
+func (r *Replica) selectSuccessor() (successor uint64) {
+	var bestMatch uint64
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id != uint64(r.options.Self.ID) && slices.Contains(r.storage.Membership.Voters, id) && progress.Match > bestMatch {
+			successor, bestMatch = id, progress.Match
+		}
+	})
+	return successor
+}
+
+// handOver saves the remaining voters an election timeout after the leader has removed itself.
+func (r *Replica) handOver(successor uint64) {
+	if successor != 0 {
+		r.sendRaft(&raftpb.Message{
+			Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(r.options.Self.ID)), To: &successor, Term: new(r.term),
+		})
+	}
+}

@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"restripe/internal/rpc"
+	"restripe/internal/tablet/kv"
+)
+
+// Message travels between replicas of one tablet, and may be lost, delayed or duplicated. Exactly
+// one field is set.
+type Message struct {
+	Raft      *RaftMessage `cbor:"1,keyasint,omitempty"`
+	Poll      *Poll        `cbor:"2,keyasint,omitempty"`
+	PollReply *PollReply   `cbor:"3,keyasint,omitempty"`
+	// KeepAliveTerm stands in for the heartbeat of a leader that is blocked on its disk.
+	KeepAliveTerm uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// IsFromLeader reports whether the message justifies creating an empty replica to receive it.
+func (message Message) IsFromLeader() bool {
+	return message.Raft != nil && isLeaderMessage(message.Raft.Body)
+}
+
+func isLeaderMessage(message *raftpb.Message) bool {
+	kind := message.GetType()
+	return kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
+}
+
+// RaftMessage embeds a protobuf message in CBOR as a byte string.
+type RaftMessage struct{ Body *raftpb.Message }
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (message *RaftMessage) MarshalBinary() ([]byte, error) { return proto.Marshal(message.Body) }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (message *RaftMessage) UnmarshalBinary(data []byte) error {
+	message.Body = &raftpb.Message{}
+	return proto.Unmarshal(data, message.Body)
+}
+
+// PollID ties a reply to one round of one start of a replica.
+type PollID struct {
+	_           struct{} `cbor:",toarray"`
+	Incarnation uint64
+	Round       uint64
+}
+
+// Poll asks a member to raise its term to at least MinTerm, durably, and to report its state.
+type Poll struct {
+	_       struct{} `cbor:",toarray"`
+	ID      PollID
+	MinTerm uint64
+}
+
+// PollReply is the state of a member after a Poll. A host without the replica sets only ID.
+type PollReply struct {
+	_  struct{} `cbor:",toarray"`
+	ID PollID
+	// Term is durable: the member will never again acknowledge an entry or vote in a lower term.
+	Term uint64
+	// Last is the member's last log entry. It is zero in an empty replica.
+	Last        EntryID
+	IsRecovered bool
+	Membership  Membership
+	// IsAuthoritative is set by a leader whose Membership has had time to reach its followers.
+	IsAuthoritative bool
+}
+
+// Envelope is an outgoing message.
+type Envelope struct {
+	To      rpc.Peer
+	Message Message
+}
+
+// SnapshotHeader describes the kv state that is streamed after it.
+type SnapshotHeader struct {
+	_          struct{} `cbor:",toarray"`
+	LeaderTerm uint64
+	Last       EntryID
+	Membership Membership
+}
+
+// OutgoingSnapshot asks the driver to stream the keys under Prefix, as they are when Flush
+// returns, and then to call ReportSnapshot.
+type OutgoingSnapshot struct {
+	To     rpc.Peer
+	Header SnapshotHeader
+	Prefix kv.Prefix
+}
+
+// Output is the work that Flush leaves to the driver, which first commits the store's writes
+// atomically. A tenure that ended did so before one that started.
+type Output struct {
+	// IsTenureEnded fails every pending proposal and read. The proposals may still commit.
+	IsTenureEnded bool
+	// IsTenureStarted means that this replica leads and has applied an entry of its own term.
+	IsTenureStarted bool
+	Envelopes       []Envelope
+	Snapshots       []OutgoingSnapshot
+	// SyncSequence, if not 0, is passed to ReportSynced once the writes so far are durable.
+	SyncSequence uint64
+	// Completions are the callbacks of finished proposals, reads and membership changes.
+	Completions []func()
+	// IsDeleted means that the replica was removed from its tablet and must not be used again.
+	IsDeleted bool
+}

@@ -1,0 +1,207 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"restripe/internal/rpc"
+)
+
+const (
+	// unreachableTicks is how long a member may leave polls unanswered before recovery goes on
+	// without it, which counts it against the fault limit.
+	unreachableTicks = 30
+	pollTicks        = 2
+	// fenceDistance puts the fence above every term that had a candidate: such a term is at most one
+	// above the highest polled.
+	fenceDistance = 2
+	// maxContactCount bounds the leaders outside the known membership that are polled.
+	maxContactCount = 8
+)
+
+type recoveryStage uint8
+
+const (
+	// stageSurvey finds the highest term.
+	stageSurvey recoveryStage = iota
+	// stageAlign raises a quorum to that term, which bounds the fence for later recoveries.
+	stageAlign
+	// stageFence raises the members above it, and learns the floor from their logs.
+	stageFence
+	// stageCatchUp takes part in Raft, but votes for no log below the floor and never campaigns.
+	stageCatchUp
+)
+
+// recovery assumes that the disk may be old or empty, on every start. It makes the replica's
+// forgotten votes and acknowledgements harmless by ending every term in which it can have sent any.
+type recovery struct {
+	stage   recoveryStage
+	minTerm uint64
+	// floor is at or above every entry that a term below minTerm has committed or can still commit.
+	floor   EntryID
+	replies map[rpc.NodeID]timedReply
+	// quorumTick is since when a quorum has been answering, if hasQuorum.
+	quorumTick uint64
+	hasQuorum  bool
+	// contacts are leaders that have written to this replica, whose own membership may be obsolete.
+	contacts []rpc.Peer
+	// polledIndex is that of the membership that the last round went to.
+	polledIndex uint64
+	// isColdStart means that the survey met no recovered member.
+	isColdStart bool
+	isFinishing bool
+}
+
+type timedReply struct {
+	PollReply
+	tick uint64
+}
+
+func (rec *recovery) recordReply(from rpc.NodeID, reply PollReply, tick uint64) {
+	if reply.ID.Round >= rec.replies[from].ID.Round {
+		rec.replies[from] = timedReply{PollReply: reply, tick: tick}
+	}
+}
+
+func (r *Replica) startRecovery() {
+	r.recovery = &recovery{replies: map[rpc.NodeID]timedReply{}}
+	r.pollMembers()
+}
+
+func (r *Replica) pollMembers() {
+	membership := r.getNewestMembership()
+	peers := slices.Clone(membership.Peers)
+	for _, contact := range r.recovery.contacts {
+		if !containsPeer(peers, contact.ID) {
+			peers = append(peers, contact)
+		}
+	}
+	r.recovery.polledIndex = membership.Index
+	r.sendPolls(peers, r.recovery.minTerm)
+	r.receivePoll(r.options.Self.ID, Poll{ID: r.pollID, MinTerm: r.recovery.minTerm})
+}
+
+func (r *Replica) tickRecovery() {
+	if r.recovery != nil && r.tick%pollTicks == 0 {
+		r.pollMembers()
+	}
+}
+
+// admitDuringRecovery reports whether Raft may see message.
+func (r *Replica) admitDuringRecovery(message *raftpb.Message) bool {
+	rec, from := r.recovery, rpc.NodeID(message.GetFrom())
+	if isLeaderMessage(message) && !containsPeer(rec.contacts, from) {
+		rec.contacts = append(rec.contacts[max(0, len(rec.contacts)+1-maxContactCount):], r.getPeer(from))
+		r.pollMembers()
+	}
+	if rec.stage != stageCatchUp || r.term < rec.minTerm {
+		return false
+	}
+	if kind := message.GetType(); kind == raftpb.MsgVote || kind == raftpb.MsgPreVote {
+		return !EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()}.isBefore(rec.floor)
+	}
+	return true
+}
+
+func (r *Replica) advanceRecovery() {
+	for r.recovery != nil && r.advanceStage() {
+		r.pollMembers()
+	}
+}
+
+// advanceStage reports whether a new round of polls is due.
+func (r *Replica) advanceStage() bool {
+	rec, membership := r.recovery, r.getNewestMembership()
+	if membership.Index > rec.polledIndex {
+		rec.hasQuorum = false
+		return true
+	}
+	// A removed replica must not disturb the tablet. It waits for an authoritative reply.
+	if !containsPeer(membership.Peers, r.options.Self.ID) {
+		return false
+	}
+	hasQuorum, isComplete := r.assessReplies(membership)
+	switch {
+	case rec.stage == stageSurvey && isComplete:
+		rec.stage, rec.minTerm, rec.isColdStart = stageAlign, r.term, true
+		for _, reply := range rec.replies {
+			rec.minTerm = max(rec.minTerm, reply.Term)
+			rec.isColdStart = rec.isColdStart && !reply.IsRecovered
+		}
+		// Usually a quorum is at that term already.
+		r.advanceStage()
+		return true
+	case rec.stage == stageAlign && hasQuorum:
+		rec.stage, rec.minTerm = stageFence, rec.minTerm+fenceDistance
+		return true
+	case rec.stage >= stageFence && isComplete:
+		// Every complete set of replies gives a valid floor. The lowest frees the replica from
+		// waiting for an uncommitted entry whose only holder has died.
+		if floor := r.findFloor(membership); rec.stage == stageFence || floor.isBefore(rec.floor) {
+			rec.stage, rec.floor = stageCatchUp, floor
+		}
+	}
+	if rec.stage == stageCatchUp && !rec.isFinishing && !r.storage.getLastID().isBefore(rec.floor) {
+		rec.isFinishing = true
+		r.runWhenDurable(func() { r.finishRecovery(rec) })
+	}
+	return false
+}
+
+// getReply returns a member's latest reply unless it has expired.
+func (r *Replica) getReply(id rpc.NodeID) (PollReply, bool) {
+	reply, isFound := r.recovery.replies[id]
+	return reply.PollReply, isFound && r.tick-reply.tick < unreachableTicks
+}
+
+// assessReplies looks at the replies of non-empty members that have reached minTerm. They are
+// complete if they include a quorum that is not stale: certainly so when a quorum has recovered,
+// and within the fault limit when no reachable voter is missing.
+func (r *Replica) assessReplies(membership Membership) (hasQuorum, isComplete bool) {
+	rec := r.recovery
+	isAnswering := func(id rpc.NodeID) bool {
+		reply, isFound := r.getReply(id)
+		return isFound && reply.Last.Index > 0
+	}
+	isCounted := func(id rpc.NodeID) bool { return isAnswering(id) && rec.replies[id].Term >= rec.minTerm }
+	if !rec.hasQuorum {
+		rec.quorumTick = r.tick
+	}
+	rec.hasQuorum = membership.hasQuorum(isAnswering)
+	if !membership.hasQuorum(isCounted) {
+		return false, false
+	}
+	if membership.hasQuorum(func(id rpc.NodeID) bool { return isCounted(id) && rec.replies[id].IsRecovered }) {
+		return true, true
+	}
+	for _, peer := range membership.Peers {
+		_, isFound := r.getReply(peer.ID)
+		isAwaited := isAnswering(peer.ID) && !isCounted(peer.ID) || !isFound && r.tick-rec.quorumTick < unreachableTicks
+		if isAwaited && membership.isVoter(peer.ID) {
+			return true, false
+		}
+	}
+	return true, true
+}
+
+func (r *Replica) findFloor(membership Membership) (floor EntryID) {
+	for _, peer := range membership.Peers {
+		if reply, isFound := r.getReply(peer.ID); isFound && floor.isBefore(reply.Last) {
+			floor = reply.Last
+		}
+	}
+	return floor
+}
+
+func (r *Replica) finishRecovery(finished *recovery) {
+	if r.recovery != finished {
+		return
+	}
+	r.recovery = nil
+	// On a cold start the first member campaigns first, which spreads the leaders of many tablets.
+	if peers := r.storage.Membership.Peers; r.leaderID == 0 && len(peers) > 0 && peers[0].ID == r.options.Self.ID && finished.isColdStart {
+		r.eagerTick = r.tick + electionTicks
+		r.startCampaign()
+	}
+}

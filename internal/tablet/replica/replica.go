@@ -1,0 +1,242 @@
+// Package replica is the protocol of one tablet member: Raft, recovery after a restart, and apply.
+// It is a deterministic state machine with no I/O, clock or goroutine. A driver feeds it ticks,
+// messages and requests, and carries out what Flush returns. docs/metadata.md has the protocol.
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"restripe/internal/rpc"
+	"restripe/internal/tablet/kv"
+)
+
+// TickInterval is the time that one Tick stands for.
+const TickInterval = 100 * time.Millisecond
+
+const (
+	heartbeatTicks = 2
+	// leaderLeaseTicks is how long a follower ignores candidates after hearing from its leader.
+	leaderLeaseTicks = 6
+	// A follower campaigns after electionTicks plus up to electionJitterTicks without a leader.
+	electionTicks       = 7
+	electionJitterTicks = 6
+	checkQuorumTicks    = 8
+	responsiveTicks     = 20
+
+	maxAppendBytes   = 1 << 20
+	maxInflightCount = 256
+	maxInflightBytes = 16 << 20
+	maxApplyBytes    = 4 << 20
+)
+
+// Options configure a replica.
+type Options struct {
+	Self   rpc.Peer
+	Store  kv.Store
+	Prefix kv.Prefix
+	// Seed must differ on every start. It yields the incarnation and the election timeouts.
+	Seed uint64
+	// RetentionTicks is how long request outcomes and applied log entries are kept.
+	RetentionTicks uint64
+	// MaxLogEntries is the number of applied entries above which the log is truncated sooner.
+	MaxLogEntries uint64
+	Logger        *slog.Logger
+}
+
+// Replica is one member of one tablet. It is not safe for concurrent use.
+type Replica struct {
+	options Options
+	storage *storage
+	node    *raft.RawNode
+	random  *rand.Rand
+	tick    uint64
+	output  Output
+
+	// term, role and leaderID mirror node. observeNode refreshes them.
+	term     uint64
+	role     raft.StateType
+	leaderID rpc.NodeID
+	// leaderTick is when a leader was last heard, and campaignTick is when to campaign next.
+	leaderTick, campaignTick uint64
+	// eagerTick is until when the replica campaigns on every tick.
+	eagerTick uint64
+	// timeoutNow is a leadership handover that waits for the committed entries to be applied.
+	timeoutNow *raftpb.Message
+
+	addresses      map[rpc.NodeID]string
+	membershipTick uint64
+	// tenure is nil unless this replica was the last leader it knows of.
+	tenure *tenure
+	// recovery is nil once the replica has recovered.
+	recovery *recovery
+	polling
+	retention
+
+	// stagedSnapshot is set only during InstallSnapshot.
+	stagedSnapshot   *stagedSnapshot
+	snapshotRequests []snapshotRequest
+	needsSync        bool
+	// syncSequence numbers the last requested sync, and syncedSequence the last finished one.
+	syncSequence, syncedSequence uint64
+	deferredActions              []deferredAction
+}
+
+// Open loads the replica under options.Prefix, or creates an empty one. It starts in recovery.
+func Open(options Options) (*Replica, error) {
+	storage, err := loadStorage(options.Store, options.Prefix)
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{
+		options:   options,
+		storage:   storage,
+		random:    rand.New(rand.NewPCG(options.Seed, uint64(options.Self.ID))),
+		addresses: map[rpc.NodeID]string{},
+	}
+	r.pollID.Incarnation = r.random.Uint64()
+	return r, r.startNode()
+}
+
+// Bootstrap gives an empty replica the initial state of a tablet, unless it was once removed.
+func (r *Replica) Bootstrap(members []rpc.Peer) error {
+	if !r.storage.isEmpty() || r.storage.hasTombstone() {
+		return nil
+	}
+	// Raft's pending writes belong to the node that startNode replaces.
+	if err := r.processReady(); err != nil {
+		return err
+	}
+	r.storage.initialize(members)
+	r.needsSync = true
+	return r.startNode()
+}
+
+func (r *Replica) startNode() (err error) {
+	r.node, err = raft.NewRawNode(&raft.Config{
+		ID:                        uint64(r.options.Self.ID),
+		ElectionTick:              checkQuorumTicks,
+		HeartbeatTick:             heartbeatTicks,
+		Storage:                   r.storage,
+		Applied:                   r.storage.Applied,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxAppendBytes,
+		MaxCommittedSizePerReady:  maxApplyBytes,
+		MaxInflightMsgs:           maxInflightCount,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    raftLogger{r.options.Logger},
+	})
+	if err != nil {
+		return fmt.Errorf("start Raft: %w", err)
+	}
+	r.noteMembership()
+	r.observeNode()
+	r.resetElectionTimer()
+	r.startRecovery()
+	return nil
+}
+
+// Status is a replica's view of its tablet.
+type Status struct {
+	Term uint64
+	// Leader is zero when unknown. It is the replica itself only when it can serve requests.
+	Leader      rpc.Peer
+	Applied     uint64
+	IsRecovered bool
+	Membership  Membership
+}
+
+// GetStatus returns the current Status.
+func (r *Replica) GetStatus() Status {
+	status := Status{Term: r.term, Applied: r.storage.Applied, IsRecovered: r.recovery == nil, Membership: r.storage.Membership}
+	if r.leaderID != 0 && (r.leaderID != r.options.Self.ID || r.isLeading()) {
+		status.Leader = r.getPeer(r.leaderID)
+	}
+	return status
+}
+
+// GetDataPrefix returns the prefix of the kv state. It is constant during a tenure.
+func (r *Replica) GetDataPrefix() kv.Prefix { return r.storage.getDataPrefix() }
+
+// Tick advances time by TickInterval.
+func (r *Replica) Tick() {
+	r.tick++
+	if r.role == raft.StateLeader {
+		r.node.Tick()
+		r.observeNode()
+	} else {
+		r.tickElection()
+	}
+	r.tickTenure()
+	r.tickRecovery()
+	r.tickRemovalCheck()
+	r.tickRetention()
+	r.advanceMembership()
+}
+
+// Receive handles a message from another member.
+func (r *Replica) Receive(from rpc.Peer, message Message) {
+	r.addresses[from.ID] = from.Address
+	switch {
+	case message.Raft != nil:
+		// A snapshot is valid only together with its data, through InstallSnapshot.
+		if body := message.Raft.Body; body.GetType() != raftpb.MsgSnap && body.GetFrom() == uint64(from.ID) {
+			r.receiveRaft(body)
+		}
+	case message.Poll != nil:
+		r.receivePoll(from.ID, *message.Poll)
+	case message.PollReply != nil:
+		r.receivePollReply(from.ID, *message.PollReply)
+	case message.KeepAliveTerm == r.term && from.ID == r.leaderID:
+		r.noteLeaderContact()
+	}
+}
+
+// ReportUnreachable says that messages to a member were lost.
+func (r *Replica) ReportUnreachable(id rpc.NodeID) { r.node.ReportUnreachable(uint64(id)) }
+
+func (r *Replica) getPeer(id rpc.NodeID) rpc.Peer {
+	if id == r.options.Self.ID {
+		return r.options.Self
+	}
+	return rpc.Peer{ID: id, Address: r.addresses[id]}
+}
+
+func (r *Replica) sendMessage(to rpc.NodeID, message Message) {
+	r.output.Envelopes = append(r.output.Envelopes, Envelope{To: r.getPeer(to), Message: message})
+}
+
+func (r *Replica) sendRaft(message *raftpb.Message) {
+	r.sendMessage(rpc.NodeID(message.GetTo()), Message{Raft: &RaftMessage{Body: message}})
+}
+
+// stepNode ignores Raft's errors, which only say that a message was dropped.
+func (r *Replica) stepNode(message *raftpb.Message) {
+	// Raft would count a pre-vote that was granted for an earlier term.
+	if message.GetType() == raftpb.MsgPreVoteResp && !message.GetReject() && message.GetTerm() != r.term+1 {
+		return
+	}
+	_ = r.node.Step(message)
+	r.observeNode()
+}
+
+// observeNode must follow every call that can change Raft's term, role or leader.
+func (r *Replica) observeNode() {
+	status := r.node.BasicStatus()
+	wasLeader := r.role == raft.StateLeader
+	r.term, r.role, r.leaderID = status.GetTerm(), status.RaftState, rpc.NodeID(status.Lead)
+	if isLeader := r.role == raft.StateLeader; isLeader && !wasLeader {
+		r.startTerm()
+	} else if wasLeader && !isLeader {
+		r.suspendTenure()
+	}
+}

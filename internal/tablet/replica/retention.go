@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"restripe/internal/rpc"
+	"restripe/internal/tablet/kv"
+)
+
+const (
+	sampleCount = 12
+	// maxLogBytes bounds the applied part of the log, as MaxLogEntries does.
+	maxLogBytes = 64 << 20
+	// catchUpFactor multiplies both bounds while a follower needs the log after its snapshot.
+	catchUpFactor = 16
+)
+
+// retention ages out request outcomes and log entries. It counts ticks, so a pause only keeps them
+// longer, and no answer depends on it.
+type retention struct {
+	// appliedSamples holds the applied index at even intervals over the last RetentionTicks.
+	appliedSamples []uint64
+}
+
+func (r *Replica) tickRetention() {
+	r.storage.evictEntries()
+	var expiredIndex uint64
+	if interval := (r.options.RetentionTicks + sampleCount - 1) / sampleCount; r.tick%interval == 0 {
+		r.appliedSamples = append(r.appliedSamples, r.storage.Applied)
+		if len(r.appliedSamples) > sampleCount {
+			expiredIndex, r.appliedSamples = r.appliedSamples[0], r.appliedSamples[1:]
+			r.proposeHorizon(expiredIndex)
+		}
+	}
+	if r.exceedsLogBounds(r.storage.Truncated.Index, 1) {
+		// Dropping half makes truncations, and thus range tombstones, rare.
+		expiredIndex = max(expiredIndex, (r.storage.Truncated.Index+r.storage.Applied+1)/2)
+	}
+	if expiredIndex > r.storage.Truncated.Index {
+		if index := min(expiredIndex, r.findNeededIndex()); index > r.storage.Truncated.Index {
+			r.storage.truncateLog(index)
+		}
+	}
+}
+
+func (r *Replica) proposeHorizon(horizon uint64) {
+	if r.isLeading() && (kv.View{Source: r.options.Store, Prefix: r.GetDataPrefix()}).HasOutcomesBelow(horizon) {
+		r.Propose(kv.EncodeCommand(&kv.Command{Horizon: horizon}), func(kv.Result) {})
+	}
+}
+
+// exceedsLogBounds measures the applied entries after index.
+func (r *Replica) exceedsLogBounds(index, factor uint64) bool {
+	s := r.storage
+	return index < s.Applied &&
+		(s.Applied-index > factor*r.options.MaxLogEntries || s.getSlot(s.Applied).endOffset-s.getSlot(index+1).endOffset > factor*maxLogBytes)
+}
+
+// findNeededIndex returns the highest index up to which the log can go without sending a
+// responsive follower a snapshot, or a second one.
+func (r *Replica) findNeededIndex() uint64 {
+	needed := r.storage.Applied
+	if !r.isLeading() {
+		return needed
+	}
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		index := max(progress.Match, progress.PendingSnapshot)
+		if progress.State == tracker.StateProbe {
+			index = progress.Next - 1
+		}
+		if r.isResponsive(rpc.NodeID(id)) && index >= r.storage.Truncated.Index && !r.exceedsLogBounds(index, catchUpFactor) {
+			needed = min(needed, index)
+		}
+	})
+	return needed
+}

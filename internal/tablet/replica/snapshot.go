@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"restripe/internal/rpc"
+)
+
+type stagedSnapshot struct {
+	header     SnapshotHeader
+	generation uint64
+}
+
+type snapshotRequest struct {
+	to   rpc.NodeID
+	term uint64
+}
+
+// sendSnapshot defers the header to the end of Flush, when it matches what the driver will read.
+func (r *Replica) sendSnapshot(to rpc.NodeID, term uint64) {
+	r.snapshotRequests = append(r.snapshotRequests, snapshotRequest{to: to, term: term})
+}
+
+func (r *Replica) emitSnapshots() {
+	for _, request := range r.snapshotRequests {
+		header := SnapshotHeader{LeaderTerm: request.term, Last: r.storage.getID(r.storage.Applied), Membership: r.storage.Membership}
+		r.output.Snapshots = append(r.output.Snapshots, OutgoingSnapshot{To: r.getPeer(request.to), Header: header, Prefix: r.GetDataPrefix()})
+	}
+	r.snapshotRequests = nil
+}
+
+// ReportSnapshot says whether an OutgoingSnapshot reached its recipient.
+func (r *Replica) ReportSnapshot(to rpc.NodeID, isDelivered bool) {
+	status := raft.SnapshotFailure
+	if isDelivered {
+		status = raft.SnapshotFinish
+	}
+	r.node.ReportSnapshot(uint64(to), status)
+}
+
+// InstallSnapshot offers the data that the driver has written under a new, non-zero generation.
+// The replica either switches to that generation or deletes it.
+func (r *Replica) InstallSnapshot(from rpc.Peer, header SnapshotHeader, generation uint64) error {
+	if err := r.processReady(); err != nil {
+		return err
+	}
+	r.addresses[from.ID] = from.Address
+	r.stagedSnapshot = &stagedSnapshot{header: header, generation: generation}
+	r.receiveRaft(&raftpb.Message{
+		Type: raftpb.MsgSnap.Enum(), From: new(uint64(from.ID)), To: new(uint64(r.options.Self.ID)),
+		Term: &header.LeaderTerm, Snapshot: buildSnapshot(header.Last, header.Membership),
+	})
+	err := r.processReady()
+	r.stagedSnapshot = nil
+	if r.storage.Generation != generation {
+		r.storage.deleteGeneration(generation)
+	}
+	return err
+}
+
+func (r *Replica) switchToSnapshot() {
+	staged := r.stagedSnapshot
+	r.storage.installSnapshot(staged.header.Last, staged.header.Membership, staged.generation)
+	r.noteMembership()
+	r.needsSync = true
+}

@@ -1,0 +1,262 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"restripe/internal/codec"
+	"restripe/internal/errkind"
+	"restripe/internal/rpc"
+	"restripe/internal/tablet/kv"
+)
+
+// Tags of the keys under a replica's prefix.
+const (
+	dataTag      = 'd'
+	logTag       = 'l'
+	recordTag    = 'r'
+	tombstoneTag = 't'
+)
+
+// entryHeaderSize covers the term and the entry type that precede an entry's data.
+const entryHeaderSize = 9
+
+// EntryID names a log entry. Its order is that of Raft's election rule.
+type EntryID struct {
+	_           struct{} `cbor:",toarray"`
+	Term, Index uint64
+}
+
+func (id EntryID) isBefore(other EntryID) bool {
+	return id.Term < other.Term || id.Term == other.Term && id.Index < other.Index
+}
+
+// record is the stored state of a replica apart from its log and its data.
+type record struct {
+	_                         struct{} `cbor:",toarray"`
+	CurrentTerm, Vote, Commit uint64
+	Applied                   uint64
+	// Truncated is the entry before the first one of the log. It is zero in an empty replica.
+	Truncated EntryID
+	// Generation selects the data prefix. One write of it installs a snapshot.
+	Generation uint64
+	Membership Membership
+}
+
+type logSlot struct {
+	term uint64
+	// endOffset is the total size of this entry and those before it, from an arbitrary origin.
+	endOffset uint64
+	// cached is nil once the entry has to be read from the store.
+	cached *raftpb.Entry
+}
+
+// storage implements raft.Storage on a kv.Store.
+type storage struct {
+	store  kv.Store
+	prefix kv.Prefix
+	record
+	isDirty bool
+	// slots[i] describes the entry at Truncated.Index+1+i.
+	slots []logSlot
+}
+
+// GetDataPrefix returns the prefix of one generation of a replica's kv state.
+func GetDataPrefix(prefix kv.Prefix, generation uint64) kv.Prefix {
+	return prefix.AppendTag(dataTag).AppendNumber(generation)
+}
+
+// IsStored reports whether a replica exists under prefix.
+func IsStored(source kv.Source, prefix kv.Prefix) bool {
+	return source.Get(prefix.AppendTag(recordTag)) != nil
+}
+
+// loadStorage reads the replica under prefix, and deletes the data of interrupted snapshots.
+func loadStorage(store kv.Store, prefix kv.Prefix) (*storage, error) {
+	s := &storage{store: store, prefix: prefix, isDirty: true}
+	if encoded := store.Get(prefix.AppendTag(recordTag)); encoded != nil {
+		var err error
+		if s.record, err = codec.Decode[record](encoded); err != nil {
+			return nil, errkind.Corrupt.Errorf("replica record: %w", err)
+		}
+	}
+	store.DeleteRange(prefix.AppendTag(dataTag), s.getDataPrefix())
+	store.DeleteRange(s.getDataPrefix().GetEnd(), prefix.AppendTag(dataTag+1))
+	isIntact := true
+	store.Scan(s.encodeLogKey(s.Truncated.Index+1), prefix.AppendTag(logTag+1), func(key, value []byte) bool {
+		isIntact = len(value) >= entryHeaderSize && binary.BigEndian.Uint64(key[len(key)-8:]) == s.getLastID().Index+1
+		if isIntact {
+			s.appendSlot(binary.BigEndian.Uint64(value), len(value), nil)
+		}
+		return isIntact
+	})
+	if last := s.getLastID().Index; !isIntact || last < s.Commit {
+		return nil, errkind.Corrupt.Errorf("log entry %d is missing; the commit index is %d", last+1, s.Commit)
+	}
+	return s, nil
+}
+
+// initialize writes the state that all first members share. It acts as a snapshot at index 1, so
+// an empty replica can only start from a snapshot, which carries the membership.
+func (s *storage) initialize(members []rpc.Peer) {
+	s.CurrentTerm, s.Commit, s.Applied, s.Truncated = max(s.CurrentTerm, 1), 1, 1, EntryID{Term: 1, Index: 1}
+	s.Membership = Membership{Index: 1, Peers: members, Voters: listIDs(members)}
+	s.isDirty = true
+}
+
+func (s *storage) isEmpty() bool { return s.Truncated.Index == 0 }
+
+func (s *storage) hasTombstone() bool { return s.store.Get(s.prefix.AppendTag(tombstoneTag)) != nil }
+
+// deleteReplica leaves only a tombstone, which makes a late bootstrap harmless.
+func (s *storage) deleteReplica() {
+	s.store.DeleteRange(s.prefix, s.prefix.GetEnd())
+	s.store.Set(s.prefix.AppendTag(tombstoneTag), []byte{1})
+}
+
+func (s *storage) saveRecord() {
+	if s.isDirty {
+		s.store.Set(s.prefix.AppendTag(recordTag), codec.Encode(&s.record))
+		s.isDirty = false
+	}
+}
+
+func (s *storage) getDataPrefix() kv.Prefix { return GetDataPrefix(s.prefix, s.Generation) }
+
+func (s *storage) deleteGeneration(generation uint64) {
+	prefix := GetDataPrefix(s.prefix, generation)
+	s.store.DeleteRange(prefix, prefix.GetEnd())
+}
+
+func (s *storage) encodeLogKey(index uint64) []byte {
+	return s.prefix.AppendTag(logTag).AppendNumber(index)
+}
+
+func (s *storage) getSlot(index uint64) *logSlot { return &s.slots[index-s.Truncated.Index-1] }
+
+// getID requires Truncated.Index <= index <= the last index.
+func (s *storage) getID(index uint64) EntryID {
+	if index == s.Truncated.Index {
+		return s.Truncated
+	}
+	return EntryID{Term: s.getSlot(index).term, Index: index}
+}
+
+func (s *storage) getLastID() EntryID { return s.getID(s.Truncated.Index + uint64(len(s.slots))) }
+
+func (s *storage) appendSlot(term uint64, size int, cached *raftpb.Entry) {
+	slot := logSlot{term: term, endOffset: uint64(size), cached: cached}
+	if len(s.slots) > 0 {
+		slot.endOffset += s.slots[len(s.slots)-1].endOffset
+	}
+	s.slots = append(s.slots, slot)
+}
+
+// appendEntries replaces the log from the index of entries[0] on.
+func (s *storage) appendEntries(entries []*raftpb.Entry) {
+	first, oldLast := entries[0].GetIndex(), s.getLastID().Index
+	if first <= oldLast {
+		s.store.DeleteRange(s.encodeLogKey(first), s.encodeLogKey(oldLast+1))
+		s.slots = s.slots[:first-s.Truncated.Index-1]
+	}
+	var value []byte
+	for _, entry := range entries {
+		value = binary.BigEndian.AppendUint64(value[:0], entry.GetTerm())
+		value = append(append(value, byte(entry.GetType())), entry.GetData()...)
+		s.store.Set(s.encodeLogKey(entry.GetIndex()), value)
+		s.appendSlot(entry.GetTerm(), len(value), entry)
+	}
+}
+
+// evictEntries drops the cached copies of applied entries.
+func (s *storage) evictEntries() {
+	for index := s.Applied; index > s.Truncated.Index && s.getSlot(index).cached != nil; index-- {
+		s.getSlot(index).cached = nil
+	}
+}
+
+// truncateLog deletes the entries up to index, which must be applied.
+func (s *storage) truncateLog(index uint64) {
+	s.store.DeleteRange(s.encodeLogKey(s.Truncated.Index+1), s.encodeLogKey(index+1))
+	truncated := s.getID(index)
+	s.slots = append([]logSlot(nil), s.slots[index-s.Truncated.Index:]...)
+	s.Truncated, s.isDirty = truncated, true
+}
+
+// installSnapshot switches to the data that is staged under generation.
+func (s *storage) installSnapshot(last EntryID, membership Membership, generation uint64) {
+	s.store.DeleteRange(s.prefix.AppendTag(logTag), s.prefix.AppendTag(logTag+1))
+	s.deleteGeneration(s.Generation)
+	s.slots, s.Truncated, s.Applied, s.Commit = nil, last, last.Index, max(s.Commit, last.Index)
+	s.Membership, s.Generation, s.isDirty = membership, generation, true
+}
+
+// InitialState implements raft.Storage.
+func (s *storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	hardState := &raftpb.HardState{Term: new(s.CurrentTerm), Vote: new(s.Vote), Commit: new(s.Commit)}
+	return hardState, s.Membership.buildConfState(), nil
+}
+
+// Entries implements raft.Storage.
+func (s *storage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	if low <= s.Truncated.Index {
+		return nil, raft.ErrCompacted
+	}
+	var entries []*raftpb.Entry
+	var size uint64
+	for index := low; index < high; index++ {
+		entry, err := s.readEntry(index)
+		if err != nil {
+			return nil, err
+		}
+		if size += uint64(len(entry.GetData())) + entryHeaderSize; size > maxSize && index > low {
+			break
+		}
+		entries = append(entries, entry)
+	}
+	return entries, nil
+}
+
+func (s *storage) readEntry(index uint64) (*raftpb.Entry, error) {
+	slot := s.getSlot(index)
+	if slot.cached != nil {
+		return slot.cached, nil
+	}
+	value := s.store.Get(s.encodeLogKey(index))
+	if len(value) < entryHeaderSize {
+		return nil, fmt.Errorf("log entry %d is unreadable", index)
+	}
+	entryType := raftpb.EntryType(value[entryHeaderSize-1])
+	return &raftpb.Entry{Term: new(slot.term), Index: new(index), Type: &entryType, Data: value[entryHeaderSize:]}, nil
+}
+
+// Term implements raft.Storage.
+func (s *storage) Term(index uint64) (uint64, error) {
+	switch {
+	case index < s.Truncated.Index:
+		return 0, raft.ErrCompacted
+	case index > s.getLastID().Index:
+		return 0, raft.ErrUnavailable
+	}
+	return s.getID(index).Term, nil
+}
+
+// LastIndex implements raft.Storage.
+func (s *storage) LastIndex() (uint64, error) { return s.getLastID().Index, nil }
+
+// FirstIndex implements raft.Storage.
+func (s *storage) FirstIndex() (uint64, error) { return s.Truncated.Index + 1, nil }
+
+// Snapshot implements raft.Storage. The data travels outside Raft.
+func (s *storage) Snapshot() (*raftpb.Snapshot, error) {
+	return buildSnapshot(s.getID(s.Applied), s.Membership), nil
+}
+
+func buildSnapshot(last EntryID, membership Membership) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+		Term: new(last.Term), Index: new(last.Index), ConfState: membership.buildConfState(),
+	}}
+}

@@ -1,0 +1,173 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"restripe/internal/rpc"
+	"restripe/internal/tablet/kv"
+)
+
+// maxSuspendedTicks is how long a leader that lost its term keeps trying to win the next one.
+const maxSuspendedTicks = 30
+
+// A tenure is a run of terms led by one replica, between which no other leader committed an entry.
+// The leader's log only grows during it, so a proposal's index identifies it. A member's restart
+// ends the term but, normally, not the tenure.
+type tenure struct {
+	isStarted bool
+	// suspendedTick is when the last term ended, and campaignTerm the term of the last retry.
+	suspendedTick, campaignTerm uint64
+	// termStartIndex is that of the current term's empty entry.
+	termStartIndex uint64
+	lastIndex      uint64
+	responseTicks  map[rpc.NodeID]uint64
+
+	queuedProposals []proposal
+	// pendingProposals are in the log, in index order.
+	pendingProposals []proposal
+
+	queuedReads []func()
+	// confirmingReads wait for the one read index request in flight, number readSequence.
+	confirmingReads []func()
+	readSequence    uint64
+	// confirmedReads wait until confirmedIndex is applied.
+	confirmedReads []func()
+	confirmedIndex uint64
+
+	change *membershipChange
+	// changeIndex is that of the last proposed membership change.
+	changeIndex uint64
+}
+
+type proposal struct {
+	data     []byte
+	index    uint64
+	complete func(kv.Result)
+}
+
+// isLeading reports whether Raft would accept proposals and read index requests now.
+func (r *Replica) isLeading() bool {
+	return r.tenure != nil && r.role == raft.StateLeader && r.storage.Applied >= r.tenure.termStartIndex
+}
+
+// HasTenure reports whether a tenure has started and not ended.
+func (r *Replica) HasTenure() bool { return r.tenure != nil && r.tenure.isStarted }
+
+// Propose appends an encoded kv.Command to the log, and calls complete once it is applied. It
+// requires a started tenure, and lapses with it.
+func (r *Replica) Propose(data []byte, complete func(kv.Result)) {
+	if r.tenure != nil {
+		r.tenure.queuedProposals = append(r.tenure.queuedProposals, proposal{data: data, complete: complete})
+	}
+}
+
+// ConfirmRead calls complete once the store holds every write that was committed before this call.
+// It requires a started tenure, and lapses with it.
+func (r *Replica) ConfirmRead(complete func()) {
+	if r.tenure != nil {
+		r.tenure.queuedReads = append(r.tenure.queuedReads, complete)
+	}
+}
+
+func (r *Replica) startTerm() {
+	if r.tenure == nil {
+		r.tenure = &tenure{responseTicks: map[rpc.NodeID]uint64{}}
+	}
+	// Raft has just appended the term's empty entry. A candidate's earlier entries are all stored.
+	r.tenure.termStartIndex = r.storage.getLastID().Index + 1
+	r.tenure.lastIndex = r.tenure.termStartIndex
+	r.noteLeaderContact()
+}
+
+func (r *Replica) suspendTenure() {
+	r.noteLeaderContact()
+	if t := r.tenure; t != nil {
+		t.suspendedTick, t.campaignTerm = r.tick, 0
+		t.queuedReads, t.confirmingReads = append(t.queuedReads, t.confirmingReads...), nil
+	}
+}
+
+func (r *Replica) endTenure() {
+	if r.HasTenure() {
+		r.output.IsTenureEnded, r.output.IsTenureStarted = true, false
+	}
+	r.tenure = nil
+}
+
+func (r *Replica) tickTenure() {
+	switch {
+	case r.tenure == nil || r.role == raft.StateLeader:
+	case r.tick-r.tenure.suspendedTick > maxSuspendedTicks:
+		r.endTenure()
+	case r.role != raft.StateCandidate && r.tick%heartbeatTicks == 0:
+		r.startCampaign()
+	}
+}
+
+// advanceTenure hands queued work to Raft, or campaigns once in each term while suspended.
+func (r *Replica) advanceTenure() {
+	t := r.tenure
+	if t != nil && r.role != raft.StateLeader && r.role != raft.StateCandidate && t.campaignTerm != r.term {
+		t.campaignTerm = r.term
+		r.startCampaign()
+	}
+	if !r.isLeading() {
+		return
+	}
+	if !t.isStarted {
+		t.isStarted, r.output.IsTenureStarted = true, true
+	}
+	r.submitProposals()
+	if len(t.confirmedReads) > 0 && r.storage.Applied >= t.confirmedIndex {
+		r.output.Completions, t.confirmedReads = append(r.output.Completions, t.confirmedReads...), nil
+	}
+	if len(t.queuedReads) > 0 && len(t.confirmingReads) == 0 && len(t.confirmedReads) == 0 {
+		t.confirmingReads, t.queuedReads = t.queuedReads, nil
+		t.readSequence++
+		r.node.ReadIndex(r.encodeReadContext())
+	}
+}
+
+func (r *Replica) encodeReadContext() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, r.term), r.tenure.readSequence)
+}
+
+func (r *Replica) confirmReads(state raft.ReadState) {
+	if t := r.tenure; t != nil && len(t.confirmingReads) > 0 && slices.Equal(state.RequestCtx, r.encodeReadContext()) {
+		t.confirmedReads, t.confirmingReads, t.confirmedIndex = t.confirmingReads, nil, state.Index
+	}
+}
+
+// submitProposals appends all queued proposals in one step, so that they share messages and syncs.
+func (r *Replica) submitProposals() {
+	t := r.tenure
+	if len(t.queuedProposals) == 0 {
+		return
+	}
+	entries := make([]*raftpb.Entry, len(t.queuedProposals))
+	for i, queued := range t.queuedProposals {
+		entries[i] = &raftpb.Entry{Data: queued.data}
+	}
+	if r.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(r.options.Self.ID)), Entries: entries}) != nil {
+		return
+	}
+	for _, queued := range t.queuedProposals {
+		t.lastIndex++
+		t.pendingProposals = append(t.pendingProposals, proposal{index: t.lastIndex, complete: queued.complete})
+	}
+	t.queuedProposals = nil
+}
+
+func (r *Replica) completeProposal(index uint64, result kv.Result) {
+	t := r.tenure
+	if t == nil || len(t.pendingProposals) == 0 || t.pendingProposals[0].index != index {
+		return
+	}
+	complete := t.pendingProposals[0].complete
+	t.pendingProposals = t.pendingProposals[1:]
+	r.output.Completions = append(r.output.Completions, func() { complete(result) })
+}

@@ -1,0 +1,116 @@
+package tablet
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"sync"
+	"time"
+
+	"restripe/internal/errkind"
+	"restripe/internal/rpc"
+)
+
+// ErrUnknownOutcome is the kind of error of a call that may have been applied so long ago that the
+// tablet has forgotten it. It must not be resubmitted, and nothing that it refers to may be freed.
+const ErrUnknownOutcome errkind.Kind = "unknown outcome"
+
+const (
+	// slowCallDelay is how long a call waits for its reply before the members are probed.
+	slowCallDelay = 150 * time.Millisecond
+	// baseIndexLifetime keeps a new request far above the horizon.
+	baseIndexLifetime = 20 * time.Second
+	maxAttemptCount   = 100
+)
+
+// Router sends calls to the leaders of tablets. It is safe for concurrent use, and has no
+// goroutines while no call is waiting.
+type Router struct {
+	client         *rpc.Client
+	listCandidates func(ID) []rpc.Peer
+	routes         sync.Map
+}
+
+// NewRouter returns a router that starts its search for a leader at listCandidates. Candidates may
+// be stale, dead or non-members, and may have ID 0.
+func NewRouter(client *rpc.Client, listCandidates func(ID) []rpc.Peer) *Router {
+	return &Router{client: client, listCandidates: listCandidates}
+}
+
+func (router *Router) getRoute(id ID) *route {
+	stored, isFound := router.routes.Load(id)
+	if !isFound {
+		stored, _ = router.routes.LoadOrStore(id, newRoute(router, id))
+	}
+	return stored.(*route)
+}
+
+// path leads to a node, through relay unless that is zero.
+type path struct {
+	node, relay rpc.Peer
+}
+
+func (r *route) sendRequest(ctx context.Context, p path, request callRequest) (callReply, error) {
+	request.Format, request.Tablet = wireFormat, r.id
+	firstHop := p.node
+	if p.relay != (rpc.Peer{}) {
+		firstHop, request.RelayTo = p.relay, p.node.ID
+	}
+	return callMethod.Call(rpc.WithClass(ctx, rpc.ClassControl), r.router.client, firstHop, request)
+}
+
+// callLeader keeps the RequestID once an attempt may have been applied.
+func (r *route) callLeader(ctx context.Context, method string, body []byte) ([]byte, error) {
+	request := callRequest{Method: method, Body: body}
+	_, _ = rand.Read(request.Request.Random[:])
+	mayBeApplied := false
+	for range maxAttemptCount {
+		destination, baseIndex, err := r.waitForTarget(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if !mayBeApplied {
+			request.Request.BaseIndex = baseIndex
+		}
+		reply, err := r.attemptCall(ctx, destination, request)
+		// A leader runs no handler for BaseIndex 0; it only replies with its applied index.
+		mayHaveRun := request.Request.BaseIndex != 0
+		switch {
+		case err != nil && ctx.Err() != nil:
+			return nil, ctx.Err()
+		case err != nil && !errors.Is(err, errkind.Unavailable):
+			return nil, err
+		case err != nil:
+			mayBeApplied = mayBeApplied || mayHaveRun && !errors.Is(err, rpc.ErrNotDelivered)
+			r.suspectTarget(destination)
+		case reply.Disposition == dispositionAnswered:
+			r.noteLeaderReply(reply)
+			return reply.Body, reply.Error.DecodeError()
+		case reply.Disposition == dispositionExpired && mayBeApplied:
+			return nil, ErrUnknownOutcome.Errorf("%s on tablet %d was retried beyond the deduplication horizon", method, r.id)
+		case reply.Disposition == dispositionExpired:
+			r.noteLeaderReply(reply)
+		default:
+			mayBeApplied = mayBeApplied || reply.Disposition == dispositionInterrupted
+			r.suspectTarget(destination)
+		}
+	}
+	return nil, errkind.Unavailable.Errorf("%s on tablet %d got no answer in %d attempts", method, r.id, maxAttemptCount)
+}
+
+// attemptCall has no timeout. It ends when the probes have found a better target, or no leader.
+func (r *route) attemptCall(ctx context.Context, destination *target, request callRequest) (callReply, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(destination.ctx, cancel)()
+	slowTimer := time.AfterFunc(slowCallDelay, func() {
+		defer r.addWaiter()()
+		<-ctx.Done()
+	})
+	defer slowTimer.Stop()
+	reply, err := r.sendRequest(ctx, destination.path, request)
+	if err != nil && ctx.Err() != nil {
+		err = errkind.Unavailable.Errorf("%w", err)
+	}
+	return reply, err
+}

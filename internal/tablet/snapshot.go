@@ -1,0 +1,216 @@
+package tablet
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"restripe/internal/errkind"
+	"restripe/internal/rpc"
+	"restripe/internal/tablet/kv"
+	"restripe/internal/tablet/replica"
+)
+
+const (
+	maxOutgoingSnapshotCount = 4
+	snapshotBufferBytes      = 256 << 10
+	stagingBatchBytes        = 1 << 20
+	// snapshotStallTimeout aborts a transfer that makes no progress.
+	snapshotStallTimeout = 10 * time.Second
+	// maxFieldBytes bounds a stored key or value, with its prefix or version.
+	maxFieldBytes = MaxBatchBytes + 64
+)
+
+const snapshotMethod rpc.Method[snapshotRequest, struct{}] = "tablet.snapshot"
+
+// snapshotRequest precedes the records. Each is a key and a value, both prefixed by their length as
+// a varint; an empty key ends the stream.
+type snapshotRequest struct {
+	Format uint8                  `cbor:"1,keyasint"`
+	From   rpc.Peer               `cbor:"2,keyasint"`
+	Tablet ID                     `cbor:"3,keyasint"`
+	Header replica.SnapshotHeader `cbor:"4,keyasint"`
+}
+
+// startSnapshot must run in the driver's goroutine, right after the commit of the flush.
+func (d *driver) startSnapshot(outgoing replica.OutgoingSnapshot) {
+	state := d.host.database.NewSnapshot()
+	isStarted := d.host.startTask(func() {
+		err := d.sendSnapshot(outgoing, state)
+		if err = errors.Join(err, state.Close()); err != nil && d.ctx.Err() == nil {
+			d.logger.Warn("sending a tablet snapshot failed", "to", outgoing.To.Address, "error", err)
+		}
+		_ = d.submitAction(d.ctx, func() { d.replica.ReportSnapshot(outgoing.To.ID, err == nil) })
+	})
+	if !isStarted {
+		d.store.recordError(state.Close())
+	}
+}
+
+func (d *driver) sendSnapshot(outgoing replica.OutgoingSnapshot, state *pebble.Snapshot) error {
+	select {
+	case d.host.snapshotSlots <- struct{}{}:
+		defer func() { <-d.host.snapshotSlots }()
+	case <-d.ctx.Done():
+		return errHostStopped
+	}
+	ctx, cancel := context.WithCancel(d.ctx)
+	defer cancel()
+	stallTimer := time.AfterFunc(snapshotStallTimeout, cancel)
+	defer stallTimer.Stop()
+	reader, writer := io.Pipe()
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		source := &pebbleSource{reader: state}
+		writer.CloseWithError(writeRecords(writer, source, outgoing.Prefix))
+		if source.err != nil {
+			d.host.fail(source.err)
+		}
+	}()
+	request := snapshotRequest{Format: wireFormat, From: d.host.options.Self, Tablet: d.id, Header: outgoing.Header}
+	payload := progressReader{reader: reader, stallTimer: stallTimer}
+	_, err := snapshotMethod.CallStream(ctx, d.host.options.Client, outgoing.To, request, payload, nil)
+	reader.Close()
+	<-written
+	return err
+}
+
+// progressReader restarts stallTimer on every read.
+type progressReader struct {
+	reader     io.Reader
+	stallTimer *time.Timer
+}
+
+func (progress progressReader) Read(buffer []byte) (int, error) {
+	progress.stallTimer.Reset(snapshotStallTimeout)
+	return progress.reader.Read(buffer)
+}
+
+func writeRecords(output io.Writer, source *pebbleSource, prefix kv.Prefix) error {
+	writer := bufio.NewWriterSize(output, snapshotBufferBytes)
+	writeField := func(field []byte) bool {
+		_, _ = writer.Write(binary.AppendUvarint(writer.AvailableBuffer(), uint64(len(field))))
+		_, err := writer.Write(field)
+		return err == nil
+	}
+	source.Scan(prefix, prefix.GetEnd(), func(key, value []byte) bool { return writeField(key[len(prefix):]) && writeField(value) })
+	if source.err != nil {
+		return source.err
+	}
+	writeField(nil)
+	return writer.Flush()
+}
+
+func readField(reader *bufio.Reader) ([]byte, error) {
+	length, err := binary.ReadUvarint(reader)
+	if err != nil {
+		return nil, fmt.Errorf("read snapshot record: %w", err)
+	}
+	if length > maxFieldBytes {
+		return nil, errkind.Invalid.Errorf("snapshot field of %d bytes exceeds the limit of %d", length, maxFieldBytes)
+	}
+	field := make([]byte, length)
+	if _, err := io.ReadFull(reader, field); err != nil {
+		return nil, fmt.Errorf("read snapshot record: %w", err)
+	}
+	return field, nil
+}
+
+// readRecords fails unless the stream has its terminator.
+func readRecords(input io.Reader, visit func(key, value []byte) error) error {
+	reader := bufio.NewReaderSize(input, snapshotBufferBytes)
+	for {
+		key, err := readField(reader)
+		if err != nil || len(key) == 0 {
+			return err
+		}
+		value, err := readField(reader)
+		if err != nil {
+			return err
+		}
+		if err := visit(key, value); err != nil {
+			return err
+		}
+	}
+}
+
+// receiveSnapshot stages the records under a new generation, which nothing reads until the replica
+// switches to it.
+func (host *Host) receiveSnapshot(_ context.Context, request snapshotRequest, payload io.Reader, respond rpc.Responder[struct{}]) error {
+	if err := checkWireFormat(request.Format); err != nil {
+		return err
+	}
+	d := host.getDriver(request.Tablet)
+	if d == nil || !d.isReceivingSnapshot.CompareAndSwap(false, true) {
+		return errkind.Unavailable.Errorf("tablet %d has no replica here, or is receiving another snapshot", request.Tablet)
+	}
+	defer d.isReceivingSnapshot.Store(false)
+	generation := rand.Uint64() | 1
+	prefix := replica.GetDataPrefix(getTabletPrefix(d.id), generation)
+	if err := d.stageRecords(payload, prefix); err != nil {
+		// After a crash, opening the replica deletes them instead.
+		return errors.Join(err, host.writeStore(func(store kv.Store) { store.DeleteRange(prefix, prefix.GetEnd()) }))
+	}
+	if err := d.runDurably(func() error { return d.replica.InstallSnapshot(request.From, request.Header, generation) }); err != nil {
+		return err
+	}
+	return respond(struct{}{}, nil)
+}
+
+// stageRecords holds no task while it reads, so a stalled sender cannot block Close.
+func (d *driver) stageRecords(payload io.Reader, prefix kv.Prefix) error {
+	var records [][2][]byte
+	size := 0
+	commitRecords := func() error {
+		defer func() { records, size = nil, 0 }()
+		if d.ctx.Err() != nil {
+			return errHostStopped
+		}
+		return d.host.writeStore(func(store kv.Store) {
+			for _, record := range records {
+				store.Set(append(prefix[:len(prefix):len(prefix)], record[0]...), record[1])
+			}
+		})
+	}
+	err := readRecords(payload, func(key, value []byte) error {
+		records = append(records, [2][]byte{key, value})
+		if size += len(key) + len(value); size >= stagingBatchBytes {
+			return commitRecords()
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return commitRecords()
+}
+
+// writeStore commits one batch outside any driver, in a task of its own because a failing Pebble may
+// never return.
+func (host *Host) writeStore(write func(kv.Store)) error {
+	committed := make(chan struct{})
+	host.startTask(func() {
+		defer host.failOnPanic()
+		store := newBatchStore(host.database)
+		write(store)
+		if err := store.commitWrites(); err != nil {
+			host.fail(err)
+			return
+		}
+		close(committed)
+	})
+	select {
+	case <-committed:
+		return nil
+	case <-host.ctx.Done():
+		return errHostStopped
+	}
+}

@@ -1,0 +1,39 @@
+// Package tablettest starts tablets for the tests of other packages.
+package tablettest
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/rpc"
+	"restripe/internal/rpc/rpctest"
+	"restripe/internal/tablet"
+)
+
+const startTimeout = 30 * time.Second
+
+// StartLeader returns the leader of a new tablet with ID 1 and one member, on an in-memory file
+// system. It stops at the end of the test.
+func StartLeader(t testing.TB) *tablet.Leader {
+	t.Helper()
+	endpoint := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), rpc.Peer{ID: 1})
+	leaders := make(chan *tablet.Leader, 1)
+	host, err := tablet.OpenHost(tablet.HostOptions{
+		Directory: "metadata", FileSystem: vfs.NewMem(), Self: endpoint.Peer, Server: endpoint.Server, Client: endpoint.Client,
+		OnLeadership: func(_ context.Context, leader *tablet.Leader) { leaders <- leader },
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, host.Close()) })
+	require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, 1, []rpc.Peer{endpoint.Peer}))
+	select {
+	case leader := <-leaders:
+		return leader
+	case <-time.After(startTimeout):
+		require.FailNow(t, "the tablet elected no leader", "timeout %v", startTimeout)
+		return nil
+	}
+}
