@@ -7,10 +7,11 @@ import (
 	"io/fs"
 
 	"restripe/internal/errkind"
+	"restripe/internal/rpc"
 	"restripe/internal/shard"
 )
 
-// Punch durably frees the blocks of ranges, and the checksum page of each segment that is left without blocks.
+// Punch durably frees the blocks of ranges, and each checksum page that is left without entries.
 // It needs no free space. The file may be missing, and ranges may extend any distance beyond its end.
 func (store *Store) Punch(ctx context.Context, id shard.ID, ranges shard.Ranges) error {
 	for _, blockRange := range ranges {
@@ -21,7 +22,7 @@ func (store *Store) Punch(ctx context.Context, id shard.ID, ranges shard.Ranges)
 	}
 	err := store.handles.runWithFile(id, false, func(file *shardFile) error {
 		return file.commitChange(func() error {
-			return errors.Join(punchRanges(ctx, file, ranges), store.space.updateUsage(id, file))
+			return errors.Join(store.punchRanges(ctx, file, ranges), store.space.updateUsage(id, file))
 		})
 	})
 	if errors.Is(err, fs.ErrNotExist) {
@@ -30,7 +31,7 @@ func (store *Store) Punch(ctx context.Context, id shard.ID, ranges shard.Ranges)
 	return wrapError("punch shard", id, err)
 }
 
-func punchRanges(ctx context.Context, file File, ranges shard.Ranges) error {
+func (store *Store) punchRanges(ctx context.Context, file File, ranges shard.Ranges) error {
 	info, err := file.GetInfo()
 	if err != nil {
 		return err
@@ -41,7 +42,7 @@ func punchRanges(ctx context.Context, file File, ranges shard.Ranges) error {
 			return err
 		}
 		if count := min(blockRange.Count, blockLimit-blockRange.Start); count > 0 {
-			if err := punchRange(file, blockRange.Start, blockRange.Start+count); err != nil {
+			if err := store.punchRange(rpc.GetClass(ctx), file, blockRange.Start, blockRange.Start+count); err != nil {
 				return err
 			}
 		}
@@ -50,7 +51,7 @@ func punchRanges(ctx context.Context, file File, ranges shard.Ranges) error {
 }
 
 // punchRange frees the blocks [start,end) in at most three parts: the whole segments, and a partial segment on each side.
-func punchRange(file File, start, end int64) error {
+func (store *Store) punchRange(class rpc.Class, file File, start, end int64) error {
 	wholeStart := min(end, (start+blocksPerSegment-1)/blocksPerSegment*blocksPerSegment)
 	wholeEnd := max(wholeStart, end/blocksPerSegment*blocksPerSegment)
 	if wholeStart < wholeEnd {
@@ -58,29 +59,32 @@ func punchRange(file File, start, end int64) error {
 			return err
 		}
 	}
-	if err := punchWithinSegment(file, start, wholeStart-start); err != nil {
+	if err := store.punchWithinSegment(class, file, start, wholeStart-start); err != nil {
 		return err
 	}
-	return punchWithinSegment(file, wholeEnd, end-wholeEnd)
+	return store.punchWithinSegment(class, file, wholeEnd, end-wholeEnd)
 }
 
-func punchWithinSegment(file File, start, count int64) error {
+func (store *Store) punchWithinSegment(class rpc.Class, file File, start, count int64) error {
 	if count == 0 {
 		return nil
 	}
 	if err := file.PunchHole(GetBlockOffset(start), count*shard.BlockSize); err != nil {
 		return err
 	}
-	segmentOffset := getSegmentOffset(start)
-	dataOffset, err := file.SeekData(segmentOffset + checksumPageSize)
-	if err != nil && !errors.Is(err, io.EOF) {
+	// The entries decide whether the page is still needed. SEEK_DATA can miss a block that is under writeback.
+	var page [checksumPageSize]byte
+	byteCount, err := file.ReadVectors([][]byte{page[:]}, getSegmentOffset(start))
+	store.byteCounts[class].read.Add(int64(byteCount))
+	if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {
 		return err
 	}
-	if err == nil && dataOffset < segmentOffset+segmentSize {
-		// A punch within a page zeroes the entries and, unlike a write, never allocates the page.
-		return file.PunchHole(getEntryOffset(start), count*entrySize)
+	clear(page[start%blocksPerSegment*entrySize:][:count*entrySize])
+	if page == [checksumPageSize]byte{} {
+		return file.PunchHole(getSegmentOffset(start), checksumPageSize)
 	}
-	return file.PunchHole(segmentOffset, checksumPageSize)
+	// A punch within a page zeroes those bytes and, unlike a write, needs no free space.
+	return file.PunchHole(getEntryOffset(start), count*entrySize)
 }
 
 // ListAllocatedRanges returns the coalesced ranges of blocks that occupy disk space, without reading or

@@ -39,7 +39,7 @@ func (store *Store) readDirectly(class rpc.Class, id shard.ID, ranges shard.Rang
 		return err
 	}
 	defer file.Close()
-	// Buffers from shard.AllocateBuffer are aligned in practice, so only others are copied.
+	// The Go runtime aligns allocations above 32 KiB to pages, so large reads need no copy.
 	if getAlignmentPadding(buffer) == 0 {
 		return store.readBlocks(class, file, id, ranges, buffer)
 	}
