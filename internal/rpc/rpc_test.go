@@ -1,0 +1,204 @@
+package rpc_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"sync/atomic"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/errkind"
+	"restripe/internal/rpc"
+	"restripe/internal/rpc/rpctest"
+)
+
+const testMethod = rpc.Method[string, string]("test")
+
+func startEndpoints(t testing.TB) (client, server *rpctest.Endpoint) {
+	credentials := rpctest.NewCredentials(t)
+	return rpctest.StartEndpoint(t, credentials, rpc.Peer{ID: 1}), rpctest.StartEndpoint(t, credentials, rpc.Peer{ID: 2})
+}
+
+// handleEcho responds with the request message and payload, and returns the number of calls so far.
+func handleEcho(server *rpctest.Endpoint) *atomic.Int64 {
+	var callCount atomic.Int64
+	testMethod.HandleStream(server.Server, func(_ context.Context, request string, payload io.Reader, respond rpc.Responder[string]) error {
+		callCount.Add(1)
+		received, err := io.ReadAll(payload)
+		if err != nil {
+			return err
+		}
+		return respond(request, rpc.NewPayload(received))
+	})
+	return &callCount
+}
+
+func exchangePayloads(ctx context.Context, client, server *rpctest.Endpoint, payload io.Reader) (received []byte, err error) {
+	_, err = testMethod.CallStream(ctx, client.Client, server.Peer, "", payload, func(_ string, body io.Reader) (err error) {
+		received, err = io.ReadAll(body)
+		return err
+	})
+	return received, err
+}
+
+func TestPayloadsRoundTrip(t *testing.T) {
+	client, server := startEndpoints(t)
+	handleEcho(server)
+	for _, size := range []int{0, 1, 4104, 16 << 10, 256<<10 - 5, 256 << 10, 3<<20 + 1} {
+		expected := make([]byte, size)
+		rand.Read(expected)
+		for _, payload := range []io.Reader{
+			rpc.NewPayload(expected[:size/3], nil, expected[size/3:]),
+			iotest.HalfReader(bytes.NewReader(expected)),
+		} {
+			received, err := exchangePayloads(t.Context(), client, server, payload)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(expected, received), "payload of %d bytes differs", size)
+		}
+	}
+}
+
+func TestForeignAuthorityIsRefused(t *testing.T) {
+	_, server := startEndpoints(t)
+	foreignClient, _ := startEndpoints(t)
+	callCount := handleEcho(server)
+	_, err := testMethod.Call(t.Context(), foreignClient.Client, server.Peer, "")
+	require.ErrorIs(t, err, rpc.ErrTransport)
+	require.ErrorContains(t, err, "unknown authority")
+	require.Zero(t, callCount.Load())
+}
+
+func TestUndeliveredCalls(t *testing.T) {
+	client, server := startEndpoints(t)
+	callCount := handleEcho(server)
+	requireNotDelivered := func(_ string, err error) {
+		require.ErrorIs(t, err, rpc.ErrNotDelivered)
+		require.Equal(t, errkind.Unavailable, errkind.GetKind(err))
+		require.Zero(t, callCount.Load())
+	}
+	requireNotDelivered(testMethod.Call(t.Context(), client.Client, rpc.Peer{ID: 3, Address: server.Peer.Address}, ""))
+	requireNotDelivered(rpc.Method[string, string]("unknown").Call(t.Context(), client.Client, server.Peer, ""))
+	response, err := testMethod.Call(t.Context(), client.Client, rpc.Peer{Address: server.Peer.Address}, "any node")
+	require.NoError(t, err)
+	require.Equal(t, "any node", response)
+}
+
+func TestErrorKindsCrossTheWire(t *testing.T) {
+	client, server := startEndpoints(t)
+	testMethod.HandleStream(server.Server, func(_ context.Context, kind string, _ io.Reader, _ rpc.Responder[string]) error {
+		return errkind.Kind(kind).Errorf("handler failed")
+	})
+	for _, kind := range []errkind.Kind{errkind.Corrupt, errkind.NoSpace, errkind.Unavailable, "custom", ""} {
+		// The handler leaves this payload unread.
+		_, err := testMethod.CallStream(t.Context(), client.Client, server.Peer, string(kind), rpc.NewPayload(make([]byte, 4<<20)), nil)
+		require.EqualError(t, err, "handler failed")
+		require.Equal(t, kind, errkind.GetKind(err))
+		require.NotErrorIs(t, err, rpc.ErrTransport)
+	}
+	_, err := rpc.Method[int, string](testMethod).Call(t.Context(), client.Client, server.Peer, 1)
+	require.Equal(t, errkind.Invalid, errkind.GetKind(err))
+}
+
+func TestAbortedResponsePayloadIsNotCleanEOF(t *testing.T) {
+	for _, size := range []int{0, 10, 1 << 20} {
+		client, server := startEndpoints(t)
+		testMethod.HandleStream(server.Server, func(_ context.Context, _ string, _ io.Reader, respond rpc.Responder[string]) error {
+			return errors.Join(respond("", rpc.NewPayload(make([]byte, size))), errkind.Corrupt)
+		})
+		_, err := exchangePayloads(t.Context(), client, server, nil)
+		require.ErrorIs(t, err, rpc.ErrTransport)
+		require.NotErrorIs(t, err, rpc.ErrNotDelivered)
+	}
+}
+
+func TestAbortedRequestPayloadIsNotCleanEOF(t *testing.T) {
+	client, server := startEndpoints(t)
+	handlerResult := make(chan error, 1)
+	testMethod.HandleStream(server.Server, func(_ context.Context, _ string, payload io.Reader, _ rpc.Responder[string]) error {
+		_, err := io.ReadAll(payload)
+		handlerResult <- err
+		return err
+	})
+	payload := io.MultiReader(rpc.NewPayload(make([]byte, 16<<20)), iotest.ErrReader(errors.New("source failed")))
+	_, err := exchangePayloads(t.Context(), client, server, payload)
+	require.ErrorContains(t, err, "source failed")
+	require.Error(t, <-handlerResult)
+}
+
+// observedReader is an endless payload that records reads after the call has returned.
+type observedReader struct{ hasReturned, wasReadLate atomic.Bool }
+
+func (reader *observedReader) Read(buffer []byte) (int, error) {
+	if reader.hasReturned.Load() {
+		reader.wasReadLate.Store(true)
+	}
+	return len(buffer), nil
+}
+
+func TestPayloadIsNotReadAfterReturn(t *testing.T) {
+	client, server := startEndpoints(t)
+	testMethod.HandleStream(server.Server, func(_ context.Context, _ string, _ io.Reader, respond rpc.Responder[string]) error {
+		return respond("", nil)
+	})
+	var payloads [200]observedReader
+	reusedBuffer := make([]byte, 2<<20)
+	for index := range payloads {
+		// The early response races with the upload, so either outcome is valid.
+		_, _ = exchangePayloads(t.Context(), client, server, &payloads[index])
+		payloads[index].hasReturned.Store(true)
+		// The race detector reports a late read of this buffer.
+		_, _ = exchangePayloads(t.Context(), client, server, rpc.NewPayload(reusedBuffer))
+		clear(reusedBuffer)
+	}
+	server.Close()
+	for index := range payloads {
+		require.False(t, payloads[index].wasReadLate.Load(), "call %d", index)
+	}
+}
+
+func TestCancellationReachesHandler(t *testing.T) {
+	client, server := startEndpoints(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	handlerResult := make(chan error, 1)
+	testMethod.Handle(server.Server, func(handlerContext context.Context, _ string) (string, error) {
+		cancel()
+		<-handlerContext.Done()
+		handlerResult <- handlerContext.Err()
+		return "", handlerContext.Err()
+	})
+	_, err := testMethod.Call(ctx, client.Client, server.Peer, "")
+	require.ErrorIs(t, err, context.Canceled)
+	require.ErrorIs(t, <-handlerResult, context.Canceled)
+}
+
+func TestClassReachesHandler(t *testing.T) {
+	client, server := startEndpoints(t)
+	testMethod.Handle(server.Server, func(ctx context.Context, _ string) (string, error) { return rpc.GetClass(ctx).String(), nil })
+	for class := range rpc.ClassCount {
+		response, err := testMethod.Call(rpc.WithClass(t.Context(), class), client.Client, server.Peer, "")
+		require.NoError(t, err)
+		require.Equal(t, class.String(), response)
+	}
+}
+
+func TestSocketBytesAreCountedByClass(t *testing.T) {
+	const payloadSize = 4 << 20
+	client, server := startEndpoints(t)
+	handleEcho(server)
+	_, err := exchangePayloads(rpc.WithClass(t.Context(), rpc.ClassConversion), client, server, rpc.NewPayload(make([]byte, payloadSize)))
+	require.NoError(t, err)
+	// A sender counts after its system call, so only the receivers' counts are final here.
+	for _, meter := range []*rpc.Meter{client.Meter, server.Meter} {
+		sent, received := meter.GetByteCounts(rpc.ClassConversion)
+		require.Greater(t, received, int64(payloadSize))
+		require.InEpsilon(t, payloadSize, received, 0.005)
+		require.InEpsilon(t, payloadSize, sent, 0.1)
+		sent, received = meter.GetByteCounts(rpc.ClassClient)
+		require.Zero(t, sent+received)
+	}
+}
