@@ -70,14 +70,11 @@ type testCluster struct {
 	router      *Router
 	nodes       []*testNode
 	peers       []rpc.Peer
-	// onStart registers further methods on each started host.
-	onStart         func(*Host)
-	leadershipCount atomic.Int64
 }
 
 // startCluster starts nodeCount hosts, and creates testTablet on the first memberCount of them.
 func startCluster(t testing.TB, nodeCount, memberCount int, options HostOptions) *testCluster {
-	c := &testCluster{t: t, credentials: rpctest.NewCredentials(t), options: options, onStart: func(*Host) {}}
+	c := &testCluster{t: t, credentials: rpctest.NewCredentials(t), options: options}
 	c.client = rpc.NewClient(c.credentials, &rpc.Meter{})
 	t.Cleanup(c.client.Close)
 	for i := range nodeCount {
@@ -95,7 +92,6 @@ func (c *testCluster) startNode(node *testNode) {
 	node.peer = node.endpoint.Peer
 	options := c.options
 	options.Self, options.Server, options.Client = node.peer, node.endpoint.Server, node.endpoint.Client
-	options.OnLeadership = func(context.Context, *Leader) { c.leadershipCount.Add(1) }
 	options.Directory = "metadata"
 	options.FileSystem = errorfs.Wrap(node.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		isSync := operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData
@@ -112,7 +108,6 @@ func (c *testCluster) startNode(node *testNode) {
 	c.t.Cleanup(func() { _ = host.Close() })
 	incrementMethod.Handle(host, incrementCount)
 	getCountMethod.Handle(host, getCount)
-	c.onStart(host)
 	node.host = host
 }
 

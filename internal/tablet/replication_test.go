@@ -1,9 +1,37 @@
 package tablet
 
 import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/rpc"
+	"restripe/internal/tablet/kv"
+	"restripe/internal/tablet/replica"
 )
+
+func countKeys(node *testNode, prefix kv.Prefix) (count int) {
+	(&pebbleSource{reader: node.host.database}).Scan(prefix, prefix.GetEnd(), func(_, _ []byte) bool {
+		count++
+		return true
+	})
+	return count
+}
+
+// requireSoleCopy removes every other member, so that node alone answers for key.
+func (c *testCluster) requireSoleCopy(node *testNode, key string, expected int64) {
+	_, leader := c.waitForLeader()
+	require.NoError(c.t, leader.ChangeMembers(c.t.Context(), []rpc.Peer{node.peer}))
+	waitUntil(c.t, "the last member leads", func() bool { return node.host.GetLeader(testTablet) != nil })
+	c.requireCall(getCountMethod, key, expected)
+}
 
 func TestWritesSurviveThreeLeaderCrashes(t *testing.T) {
 	t.Parallel()
@@ -13,9 +41,166 @@ func TestWritesSurviveThreeLeaderCrashes(t *testing.T) {
 	for i := range int64(3) {
 		node, _ := c.waitForLeader()
 		c.crashNodes(node)
-		start := time.Now()
 		c.requireCall(incrementMethod, "key", 11+i)
-		t.Logf("failover took %v", time.Since(start))
 	}
 	c.requireCall(getCountMethod, "key", 13)
+}
+
+func TestColdStartOfFourAfterPowerLoss(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 7, 7, HostOptions{})
+	c.waitForCurrentMembers()
+	c.incrementRange("key", 1, 20)
+	c.crashNodes(c.nodes...)
+	for _, node := range c.nodes[3:] {
+		c.startNode(node)
+	}
+	c.waitForLeader()
+	c.requireCall(incrementMethod, "key", 21)
+}
+
+func TestOldAndEmptyDisksAreHealed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 5, HostOptions{})
+	_, followers := c.waitForCurrentMembers()
+	c.incrementRange("key", 1, 5)
+	backup := followers[0].copyDisk()
+	c.incrementRange("key", 6, 10)
+	c.crashNodes(followers[:2]...)
+	followers[0].disk, followers[1].disk = backup, vfs.NewCrashableMem()
+	c.startNode(followers[0])
+	c.startNode(followers[1])
+	c.waitForCurrentMembers()
+	_, leader := c.waitForLeader()
+	require.NoError(t, leader.ChangeMembers(t.Context(), []rpc.Peer{followers[0].peer, followers[1].peer}))
+	c.requireCall(incrementMethod, "key", 11)
+}
+
+func TestSnapshotCatchUpAfterTruncation(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, HostOptions{MaxLogEntries: 2})
+	leaderNode, followers := c.waitForCurrentMembers()
+	c.requireCall(incrementMethod, "key", 1)
+	c.crashNodes(followers[0])
+	_, leader := c.waitForLeader()
+	largeValue := bytes.Repeat([]byte("restripe"), stagingBatchBytes/8)
+	for i := range 3 {
+		writeKeys(t, leader, fmt.Sprint("large", i), string(largeValue))
+	}
+	c.incrementRange("key", 2, 50)
+	logPrefix := getTabletPrefix(testTablet).AppendTag('l')
+	waitUntil(t, "the log is truncated", func() bool { return countKeys(leaderNode, logPrefix) < 10 })
+	c.startNode(followers[0])
+	c.waitForCurrentMembers()
+	c.crashNodes(followers[0])
+	c.startNode(followers[0])
+	c.requireSoleCopy(followers[0], "key", 50)
+	require.Equal(t, string(largeValue), readKeys(t, followers[0].host.GetLeader(testTablet))["large2"])
+}
+
+func TestInterruptedSnapshotLeavesNoData(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1, HostOptions{})
+	c.requireCall(incrementMethod, "key", 1)
+	node, dataPrefix := c.nodes[0], getTabletPrefix(testTablet).AppendTag('d')
+	keyCount := countKeys(node, dataPrefix)
+
+	var stream bytes.Buffer
+	stream.Write([]byte{2, 'u', 'k', 0x80, 0x80, 0x40})
+	stream.Write(make([]byte, stagingBatchBytes))
+	request := snapshotRequest{Format: wireFormat, Tablet: testTablet}
+	_, err := snapshotMethod.CallStream(t.Context(), c.client, node.peer, request, &stream, nil)
+	require.ErrorContains(t, err, "read snapshot record")
+	require.Equal(t, keyCount, countKeys(node, dataPrefix))
+
+	// The same data, left by a crash.
+	require.NoError(t, node.host.writeStore(func(store kv.Store) {
+		store.Set(replica.GetDataPrefix(getTabletPrefix(testTablet), 99).AppendTag('u'), []byte("staged"))
+	}))
+	c.requireCall(incrementMethod, "key", 2)
+	c.crashNodes(node)
+	c.startNode(node)
+	c.requireCall(getCountMethod, "key", 2)
+	require.Equal(t, keyCount+1, countKeys(node, dataPrefix), "only the second outcome is new")
+}
+
+func TestReplacingAllMembers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 6, 3, HostOptions{})
+	c.waitForCurrentMembers()
+	c.incrementRange("key", 1, 5)
+	_, leader := c.waitForLeader()
+	require.NoError(t, leader.ChangeMembers(t.Context(), c.peers[3:]))
+	c.incrementRange("key", 6, 10)
+	for _, node := range c.nodes[:3] {
+		waitUntil(t, "the removed replica is deleted", func() bool { return len(node.host.ListTablets()) == 0 })
+		require.Equal(t, 1, countKeys(node, getTabletPrefix(testTablet)), "only the tombstone remains")
+	}
+	require.NoError(t, Bootstrap(t.Context(), c.client, testTablet, c.peers[:3]))
+	for _, node := range c.nodes[:3] {
+		if d := node.host.getDriver(testTablet); d != nil {
+			require.Zero(t, d.status.Load().Applied, "a late bootstrap creates no second tablet")
+		}
+	}
+	c.requireCall(getCountMethod, "key", 10)
+}
+
+func TestCancelledChangeLeavesALearnerThatTheNextOneDrops(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4, 3, HostOptions{})
+	c.waitForCurrentMembers()
+	c.crashNodes(c.nodes[3])
+	_, leader := c.waitForLeader()
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error)
+	go func() { result <- leader.ChangeMembers(ctx, c.peers) }()
+	waitUntil(t, "the dead node is a learner", func() bool { return slices.Contains(leader.ListMembers(), Member{Peer: c.peers[3]}) })
+	cancel()
+	require.ErrorIs(t, <-result, context.Canceled)
+	require.NoError(t, leader.ChangeMembers(t.Context(), c.peers[:3]))
+	require.Len(t, leader.ListMembers(), 3)
+}
+
+func TestLateMemberCatchesUpWithoutBootstrap(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1, HostOptions{})
+	c.crashNodes(c.nodes[2])
+	require.NoError(t, Bootstrap(t.Context(), c.client, 8, c.peers))
+	waitUntil(t, "the tablet has a leader", func() bool { return c.nodes[0].host.GetLeader(8) != nil || c.nodes[1].host.GetLeader(8) != nil })
+	c.startNode(c.nodes[2])
+	waitUntil(t, "the late member recovers", func() bool {
+		d := c.nodes[2].host.getDriver(8)
+		return d != nil && d.status.Load().IsRecovered
+	})
+}
+
+func TestStalledSyncsKeepTheLeader(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, HostOptions{})
+	leaderNode, _ := c.waitForCurrentMembers()
+	_, leader := c.waitForLeader()
+	resumeAt := time.Now().Add(2 * time.Second)
+	leaderNode.onSync.Store(new(func() error {
+		time.Sleep(time.Until(resumeAt))
+		return nil
+	}))
+	c.requireCall(incrementMethod, "key", 1)
+	// A flush closes the write-ahead log, which blocks all writers until the sync returns.
+	go func() { _, _ = leaderNode.host.database.AsyncFlush() }()
+	for count := int64(2); time.Now().Before(resumeAt); count++ {
+		c.requireCall(incrementMethod, "key", count)
+	}
+	require.Same(t, leader, leaderNode.host.GetLeader(testTablet))
+}
+
+func TestSyncErrorStopsTheHost(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1, HostOptions{})
+	node, leader := c.waitForLeader()
+	node.onSync.Store(new(func() error { return errors.New("injected I/O error") }))
+	_, err := incrementCount(t.Context(), leader, RequestID{}, "key")
+	require.ErrorIs(t, err, ErrLeadershipLost)
+	require.ErrorContains(t, <-node.host.Failed(), "injected I/O error")
+	_, err = getCount(t.Context(), leader, RequestID{}, "key")
+	require.ErrorIs(t, err, ErrLeadershipLost)
 }

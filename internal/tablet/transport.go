@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -171,10 +172,24 @@ func (host *Host) receiveMessages(_ context.Context, batch messageBatch) (struct
 		if d != nil {
 			d.offerAction(func() { d.replica.Receive(batch.From, message.Message) })
 		} else if poll := message.Message.Poll; poll != nil {
-			host.sendMessage(message.Tablet, replica.Envelope{To: batch.From, Message: replica.Message{PollReply: &replica.PollReply{ID: poll.ID}}})
+			host.answerPollWithoutReplica(message.Tablet, batch.From, *poll)
 		}
 	}
 	return struct{}{}, nil
+}
+
+func (host *Host) answerPollWithoutReplica(id ID, from rpc.Peer, poll replica.Poll) {
+	if !host.enterTask() {
+		return
+	}
+	defer host.tasks.Done()
+	source := &pebbleSource{reader: host.database}
+	reply, err := replica.AnswerPollWithoutReplica(source, getTabletPrefix(id), poll)
+	if err = cmp.Or(source.err, err); err != nil {
+		host.fail(err)
+		return
+	}
+	host.sendMessage(id, replica.Envelope{To: from, Message: reply})
 }
 
 // sleepFor returns early if ctx ends.

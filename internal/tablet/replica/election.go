@@ -50,6 +50,9 @@ func (r *Replica) raiseTerm(term uint64) {
 
 func (r *Replica) receiveRaft(message *raftpb.Message) {
 	from := rpc.NodeID(message.GetFrom())
+	if r.storage.isEmpty() && isLeaderMessage(message) {
+		r.leaderTick = r.tick
+	}
 	if r.recovery != nil && !r.admitDuringRecovery(message) {
 		return
 	}

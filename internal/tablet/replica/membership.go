@@ -19,8 +19,8 @@ const maxCurrentLag = 1024
 // Membership is a Raft configuration with addresses. A value is never modified in place.
 type Membership struct {
 	_ struct{} `cbor:",toarray"`
-	// Index is that of the log entry that produced this membership.
-	Index uint64
+	// Term and Index are those of the committed entry that produced this membership.
+	Term, Index uint64
 	// Peers lists all members. Those in neither voter list are learners.
 	Peers  []rpc.Peer
 	Voters []uint64
@@ -225,7 +225,7 @@ func (r *Replica) applyChange(entry *raftpb.Entry) error {
 	}
 	successor := r.selectSuccessor()
 	state := r.node.ApplyConfChange(change)
-	next := Membership{Index: entry.GetIndex(), Voters: state.GetVoters(), OutgoingVoters: state.GetVotersOutgoing()}
+	next := Membership{Term: entry.GetTerm(), Index: entry.GetIndex(), Voters: state.GetVoters(), OutgoingVoters: state.GetVotersOutgoing()}
 	for _, peer := range append(candidates, r.storage.Membership.Peers...) {
 		isMember := next.isVoter(peer.ID) || slices.Contains(state.GetLearners(), uint64(peer.ID))
 		if isMember && !containsPeer(next.Peers, peer.ID) {

@@ -54,7 +54,7 @@ type Poll struct {
 	MinTerm uint64
 }
 
-// PollReply is the state of a member after a Poll. A host without the replica sets only ID.
+// PollReply is the state of a member after a Poll.
 type PollReply struct {
 	_  struct{} `cbor:",toarray"`
 	ID PollID

@@ -1,11 +1,18 @@
 package replica
 
-import "restripe/internal/rpc"
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"restripe/internal/rpc"
+	"restripe/internal/tablet/kv"
+)
 
 const (
 	// removalCheckTicks is the time without a leader after which a replica asks whether it is still
 	// a member, and the age at which a leader's membership is authoritative.
 	removalCheckTicks = 20
+	// emptyLifetimeTicks is how long an empty replica waits for a leader before it deletes itself.
+	emptyLifetimeTicks = 100
 	// maxPendingPollCount bounds the polls that wait for committed entries to be applied.
 	maxPendingPollCount = 64
 )
@@ -54,7 +61,7 @@ func (r *Replica) answerPolls() {
 	for _, poll := range r.pendingPolls {
 		reply := PollReply{
 			ID: poll.id, Term: r.storage.CurrentTerm, Last: r.storage.getLastID(), IsRecovered: r.recovery == nil,
-			Membership:      r.storage.Membership,
+			Membership:      r.getNewestMembership(),
 			IsAuthoritative: r.isLeading() && r.tick-r.membershipTick >= removalCheckTicks,
 		}
 		r.runWhenDurable(func() {
@@ -66,6 +73,12 @@ func (r *Replica) answerPolls() {
 		})
 	}
 	r.pendingPolls = nil
+}
+
+// AnswerPollWithoutReplica returns the reply of a host that has no replica under prefix.
+func AnswerPollWithoutReplica(source kv.Source, prefix kv.Prefix, poll Poll) (Message, error) {
+	membership, err := readTombstone(source, prefix)
+	return Message{PollReply: &PollReply{ID: poll.ID, Membership: membership}}, err
 }
 
 func (r *Replica) receivePollReply(from rpc.NodeID, reply PollReply) {
@@ -87,6 +100,20 @@ func (r *Replica) receivePollReply(from rpc.NodeID, reply PollReply) {
 	}
 }
 
+// commitNewestMembership applies a membership that a reply has shown to be committed, if the log
+// holds it. Without a leader to say so, an election could need voters that have already left, or
+// the longest log could belong to a voter that takes itself for a learner.
+func (r *Replica) commitNewestMembership() {
+	newest := r.newestMembership
+	if r.leaderID != 0 || newest.Index <= r.storage.Commit {
+		return
+	}
+	if term, err := r.storage.Term(newest.Index); err == nil && term == newest.Term {
+		// A heartbeat from no sender only moves the commit index. sendRaft drops the response.
+		r.stepNode(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(r.term), Commit: &newest.Index})
+	}
+}
+
 // getNewestMembership returns the latest membership that was applied here or reported in a reply.
 func (r *Replica) getNewestMembership() Membership {
 	if r.newestMembership.Index > r.storage.Membership.Index {
@@ -97,6 +124,10 @@ func (r *Replica) getNewestMembership() Membership {
 
 // tickRemovalCheck covers a replica that no leader talks to. A recovering one polls anyway.
 func (r *Replica) tickRemovalCheck() {
+	// No quorum counts an empty replica's replies, and a leader's next message creates it again.
+	if r.storage.isEmpty() && r.tick-r.leaderTick >= emptyLifetimeTicks {
+		r.isRemoved = true
+	}
 	if r.recovery == nil && r.leaderID == 0 && r.tick-r.leaderTick >= removalCheckTicks && r.tick%(removalCheckTicks/2) == 0 {
 		r.sendPolls(r.getNewestMembership().Peers, 0)
 	}

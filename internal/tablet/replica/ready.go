@@ -19,7 +19,7 @@ type deferredAction struct {
 // Flush finishes the work that earlier calls have queued. After an error the replica is unusable.
 func (r *Replica) Flush() (Output, error) {
 	if r.isRemoved {
-		r.storage.deleteReplica()
+		r.storage.deleteReplica(r.getNewestMembership())
 		return Output{IsDeleted: true, IsTenureEnded: true}, nil
 	}
 	for isFirst := true; isFirst || r.node.HasReady() || len(r.pendingPolls) > 0; isFirst = false {
@@ -27,6 +27,7 @@ func (r *Replica) Flush() (Output, error) {
 			return Output{}, err
 		}
 		r.answerPolls()
+		r.commitNewestMembership()
 		r.acceptHandover()
 		r.advanceRecovery()
 		r.advanceTenure()

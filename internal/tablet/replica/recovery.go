@@ -187,7 +187,7 @@ func (r *Replica) assessReplies(membership Membership) (hasQuorum, isComplete bo
 
 func (r *Replica) findFloor(membership Membership) (floor EntryID) {
 	for _, peer := range membership.Peers {
-		if reply, isFound := r.getReply(peer.ID); isFound && floor.isBefore(reply.Last) {
+		if reply, isFound := r.getReply(peer.ID); isFound && membership.isVoter(peer.ID) && floor.isBefore(reply.Last) {
 			floor = reply.Last
 		}
 	}

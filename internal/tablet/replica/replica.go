@@ -71,6 +71,7 @@ type Replica struct {
 
 	addresses      map[rpc.NodeID]string
 	membershipTick uint64
+	hasTombstone   bool
 	// tenure is nil unless this replica was the last leader it knows of.
 	tenure *tenure
 	// recovery is nil once the replica has recovered.
@@ -99,13 +100,17 @@ func Open(options Options) (*Replica, error) {
 		random:    rand.New(rand.NewPCG(options.Seed, uint64(options.Self.ID))),
 		addresses: map[rpc.NodeID]string{},
 	}
+	if r.newestMembership, err = readTombstone(options.Store, options.Prefix); err != nil {
+		return nil, err
+	}
+	r.hasTombstone = r.newestMembership.Index > 0
 	r.pollID.Incarnation = r.random.Uint64()
 	return r, r.startNode()
 }
 
 // Bootstrap gives an empty replica the initial state of a tablet, unless it was once removed.
 func (r *Replica) Bootstrap(members []rpc.Peer) error {
-	if !r.storage.isEmpty() || r.storage.hasTombstone() {
+	if !r.storage.isEmpty() || r.hasTombstone {
 		return nil
 	}
 	// Raft's pending writes belong to the node that startNode replaces.
@@ -216,7 +221,9 @@ func (r *Replica) sendMessage(to rpc.NodeID, message Message) {
 }
 
 func (r *Replica) sendRaft(message *raftpb.Message) {
-	r.sendMessage(rpc.NodeID(message.GetTo()), Message{Raft: &RaftMessage{Body: message}})
+	if message.GetTo() != raft.None {
+		r.sendMessage(rpc.NodeID(message.GetTo()), Message{Raft: &RaftMessage{Body: message}})
+	}
 }
 
 // stepNode ignores Raft's errors, which only say that a message was dropped.

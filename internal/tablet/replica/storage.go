@@ -103,18 +103,28 @@ func loadStorage(store kv.Store, prefix kv.Prefix) (*storage, error) {
 // an empty replica can only start from a snapshot, which carries the membership.
 func (s *storage) initialize(members []rpc.Peer) {
 	s.CurrentTerm, s.Commit, s.Applied, s.Truncated = max(s.CurrentTerm, 1), 1, 1, EntryID{Term: 1, Index: 1}
-	s.Membership = Membership{Index: 1, Peers: members, Voters: listIDs(members)}
+	s.Membership = Membership{Term: 1, Index: 1, Peers: members, Voters: listIDs(members)}
 	s.isDirty = true
 }
 
 func (s *storage) isEmpty() bool { return s.Truncated.Index == 0 }
 
-func (s *storage) hasTombstone() bool { return s.store.Get(s.prefix.AppendTag(tombstoneTag)) != nil }
+// readTombstone returns the membership that last removed the replica under prefix, or a zero one.
+func readTombstone(source kv.Source, prefix kv.Prefix) (Membership, error) {
+	encoded := source.Get(prefix.AppendTag(tombstoneTag))
+	if encoded == nil {
+		return Membership{}, nil
+	}
+	return codec.Decode[Membership](encoded)
+}
 
-// deleteReplica leaves only a tombstone, which makes a late bootstrap harmless.
-func (s *storage) deleteReplica() {
+// deleteReplica leaves only a tombstone. It makes a late bootstrap harmless, and tells a member
+// whose disk predates the removal that its membership is obsolete.
+func (s *storage) deleteReplica(successor Membership) {
 	s.store.DeleteRange(s.prefix, s.prefix.GetEnd())
-	s.store.Set(s.prefix.AppendTag(tombstoneTag), []byte{1})
+	if successor.Index > 0 {
+		s.store.Set(s.prefix.AppendTag(tombstoneTag), codec.Encode(successor))
+	}
 }
 
 func (s *storage) saveRecord() {

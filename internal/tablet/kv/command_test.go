@@ -1,0 +1,60 @@
+package kv_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/errkind"
+	"restripe/internal/tablet/kv"
+	"restripe/internal/tablet/kv/kvtest"
+)
+
+var prefix = kv.Prefix("p")
+
+func TestUnknownFormatAndOperationAreRefused(t *testing.T) {
+	encoded := kv.EncodeCommand(&kv.Command{})
+	encoded[0]++
+	for _, data := range [][]byte{nil, encoded, kv.EncodeCommand(&kv.Command{Writes: []kv.Write{{Operation: 99}}})} {
+		_, err := kv.DecodeCommand(data)
+		require.ErrorIs(t, err, errkind.Corrupt)
+		require.ErrorContains(t, err, "is unknown")
+	}
+}
+
+func TestRequestIDIsCheckedBeforeConditionsUntilTheHorizon(t *testing.T) {
+	store := &kvtest.Store{}
+	create := &kv.Command{
+		Request: kv.RequestID{BaseIndex: 5}, Outcome: []byte("created"),
+		Keys: []kv.KeyCondition{{Key: []byte("k")}}, Writes: []kv.Write{{Operation: kv.OperationPut, Key: []byte("k")}},
+	}
+	applied := kv.Result{Status: kv.StatusApplied, Outcome: create.Outcome}
+	require.Equal(t, applied, kv.ApplyCommand(store, prefix, 6, create))
+	kv.ApplyCommand(store, prefix, 7, &kv.Command{Horizon: 5})
+	require.Equal(t, applied, kv.ApplyCommand(store, prefix, 8, create))
+	kv.ApplyCommand(store, prefix, 9, &kv.Command{Horizon: 6})
+	kv.ApplyCommand(store, prefix, 10, &kv.Command{Horizon: 2})
+	require.Equal(t, kv.StatusExpired, kv.ApplyCommand(store, prefix, 11, create).Status)
+	require.Equal(t, 2, store.CountKeys(), "the key and the horizon")
+	_, version := kv.View{Source: store, Prefix: prefix}.Get([]byte("k"))
+	require.EqualValues(t, 6, version)
+}
+
+func FuzzApplyCommand(f *testing.F) {
+	f.Add(kv.EncodeCommand(&kv.Command{Horizon: 3, Ranges: []kv.RangeCondition{{}}, Writes: []kv.Write{
+		{Operation: kv.OperationAdd, Operand: kv.EncodeCounter(1)}, {Operation: kv.OperationDeleteRange},
+	}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		command, err := kv.DecodeCommand(data)
+		if err != nil {
+			require.ErrorIs(t, err, errkind.Corrupt)
+			return
+		}
+		store := &kvtest.Store{}
+		store.Set([]byte("o"), []byte("below"))
+		store.Set([]byte("q"), []byte("above"))
+		kv.ApplyCommand(store, prefix, 1, command)
+		store.DeleteRange(prefix, prefix.GetEnd())
+		require.Equal(t, 2, store.CountKeys(), "a command changes only keys under its prefix")
+	})
+}

@@ -1,0 +1,257 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"restripe/internal/rpc"
+	"restripe/internal/tablet/kv/kvtest"
+)
+
+const scenarioSeedCount = 8
+
+// runScenario runs script on a tablet of 7 that node 1 leads, with one write on every disk.
+func runScenario(t *testing.T, script func(s *simulator)) {
+	for seed := range uint64(scenarioSeedCount) {
+		s := newSimulator(t, seed, 8, 7)
+		for _, node := range s.nodes[:7] {
+			s.bootstrapNode(node)
+		}
+		require.Equal(t, s.getNode(1), s.waitForLeader(1, 2, 3, 4, 5, 6, 7), "the first member campaigns first")
+		s.runFor(time.Second)
+		s.requireWrite(s.getNode(1))
+		s.runFor(time.Second)
+		script(s)
+	}
+}
+
+func (s *simulator) waitForLeader(candidates ...rpc.NodeID) (leader *simulatedNode) {
+	s.t.Helper()
+	s.requireWithin(progressTimeout, "a leader is elected", func() bool {
+		for _, leader = range s.listLeaders() {
+			if slices.Contains(candidates, leader.peer.ID) && leader.replica.isLeading() {
+				return true
+			}
+		}
+		return false
+	})
+	return leader
+}
+
+func (s *simulator) requireWrite(leader *simulatedNode) {
+	s.t.Helper()
+	id := s.checker.submitWrite(leader)
+	s.requireWithin(progressTimeout, "a write commits", func() bool { return s.checker.acknowledged[id] })
+}
+
+// requireAgreement heals everything, and checks that all members end with the expected count.
+func (s *simulator) requireAgreement(expected int64) {
+	s.t.Helper()
+	s.healNetwork()
+	for _, node := range s.nodes {
+		s.startNode(node)
+		s.resumeNode(node)
+	}
+	s.runFor(10 * time.Second)
+	for _, node := range s.nodes[:7] {
+		require.True(s.t, node.replica.GetStatus().IsRecovered, node.peer.Address)
+		require.Equal(s.t, expected, readCounter(node), node.peer.Address)
+	}
+}
+
+// isolateGroup cuts all links between the given nodes and the rest.
+func (s *simulator) isolateGroup(ids ...rpc.NodeID) {
+	s.isBlocked = func(from, to rpc.NodeID, _ Message) bool {
+		return slices.Contains(ids, from) != slices.Contains(ids, to)
+	}
+}
+
+// Leader 1 gets member 4's acknowledgement and pauses. Member 4 restarts on an old disk and sees
+// equal logs. Members 4 to 7 elect a leader. Leader 1 resumes and reaches 2 and 3, which have heard
+// nothing of that election.
+func TestForgottenAcknowledgementIsNotCounted(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		backup := s.getNode(4).diskStates[0]
+		s.isolateGroup(1, 4)
+		forgotten := s.checker.submitWrite(s.getNode(1))
+		s.runFor(50 * time.Millisecond)
+		s.getNode(1).isPaused = true
+		s.isBlocked = func(from, to rpc.NodeID, message Message) bool {
+			return from == 1 || to == 1 || message.Raft != nil && (from < 4 || to < 4)
+		}
+		s.rollBackNode(s.getNode(4), backup)
+		s.startNode(s.getNode(4))
+		s.requireWrite(s.waitForLeader(4, 5, 6, 7))
+
+		s.isolateGroup(1, 2, 3)
+		s.resumeNode(s.getNode(1))
+		s.runFor(5 * time.Second)
+		require.False(t, s.checker.acknowledged[forgotten])
+		s.requireAgreement(2)
+	})
+}
+
+// Member 4 votes for a candidate among 1 to 3, which then pauses. Member 4 forgets the vote, and
+// must not give a second one in that term.
+func TestForgottenVoteElectsNoSecondLeader(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		backup, term := s.getNode(4).diskStates[0], s.getNode(4).replica.term
+		s.crashNode(s.getNode(1))
+		s.isBlocked = func(from, to rpc.NodeID, message Message) bool {
+			kind := raftpb.MsgSnap
+			if message.Raft != nil {
+				kind = message.Raft.Body.GetType()
+			}
+			isVoteDelivered := kind == raftpb.MsgVote && to == 4 || kind == raftpb.MsgVoteResp
+			return !(kind == raftpb.MsgPreVote && from == 2 || kind == raftpb.MsgPreVoteResp || isVoteDelivered)
+		}
+		s.requireWithin(progressTimeout, "member 4 votes", func() bool { return s.getNode(4).replica.storage.Vote == 2 })
+		s.runFor(20 * time.Millisecond)
+		s.getNode(2).isPaused = true
+		s.rollBackNode(s.getNode(4), backup)
+		s.isolateGroup(2)
+		s.startNode(s.getNode(4))
+		s.requireWithin(progressTimeout, "member 4 recovers", func() bool { return !s.getNode(4).isStale })
+		require.Greater(t, s.getNode(4).replica.term, term+1, "member 4 could vote again in the term of its forgotten vote")
+		s.requireAgreement(1)
+	})
+}
+
+// The write is on 1 to 4 only. Three of them lose it, and the one that keeps it starts last.
+func TestColdStartWithThreeStaleDisksKeepsTheWrite(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		backups := []*kvtest.Store{s.getNode(1).diskStates[0], s.getNode(2).diskStates[0], {}}
+		s.isolateGroup(1, 2, 3, 4)
+		s.requireWrite(s.getNode(1))
+		for i, node := range s.nodes {
+			if s.crashNode(node); i < len(backups) {
+				s.rollBackNode(node, backups[i])
+			}
+		}
+		s.healNetwork()
+		for _, id := range []rpc.NodeID{1, 2, 3, 5, 6, 7} {
+			s.startNode(s.getNode(id))
+		}
+		s.runFor(2 * time.Second)
+		s.startNode(s.getNode(4))
+		// Member 4 answers polls, but cannot ask for votes yet.
+		s.isBlocked = func(from, _ rpc.NodeID, message Message) bool { return from == 4 && message.Raft != nil }
+		s.runFor(10 * time.Second)
+		require.Empty(t, s.listLeaders())
+		s.requireAgreement(2)
+	})
+}
+
+// Members 5 to 7 never restart, so only the floor keeps the stale member from completing their quorum.
+func TestStaleMemberDoesNotVoteForAShorterLog(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		backup := s.getNode(4).diskStates[0]
+		s.isolateGroup(1, 2, 3, 4)
+		s.requireWrite(s.getNode(1))
+		s.crashNode(s.getNode(1))
+		s.crashNode(s.getNode(2))
+		s.rollBackNode(s.getNode(4), backup)
+		s.startNode(s.getNode(4))
+		s.isBlocked = func(from, _ rpc.NodeID, message Message) bool { return from == 3 && message.Raft != nil }
+		s.runFor(10 * time.Second)
+		require.Empty(t, s.listLeaders())
+		s.requireAgreement(2)
+	})
+}
+
+func TestDeposedLeaderAnswersNoRead(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		s.getNode(1).isPaused = true
+		s.isolateGroup(1)
+		s.requireWrite(s.waitForLeader(2, 3, 4, 5, 6, 7))
+		s.checker.submitRead(s.getNode(1))
+		s.resumeNode(s.getNode(1))
+		s.requireAgreement(2)
+		require.Zero(t, s.checker.readCount)
+	})
+}
+
+func TestAcknowledgedWriteSurvivesPowerLossOfAll(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		s.maxSyncDelay = 500 * time.Millisecond
+		s.requireWrite(s.getNode(1))
+		for _, node := range s.nodes {
+			node.diskStates = node.diskStates[:1]
+			s.crashNode(node)
+		}
+		s.requireAgreement(2)
+	})
+}
+
+func TestRestartsAndNewMembersKeepTheTenure(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		for _, node := range s.nodes[1:7] {
+			s.crashNode(node)
+			s.startNode(node)
+			s.requireWrite(s.getNode(1))
+			s.runFor(time.Second)
+		}
+		isChanged := false
+		s.checker.runOnLeader(s.getNode(1), func(r *Replica) {
+			r.ChangeMembers(append(slices.Clone(s.members), s.getNode(8).peer), func() { isChanged = true })
+		})
+		s.requireWithin(progressTimeout, "member 8 joins", func() bool { return isChanged })
+		s.requireAgreement(7)
+		require.Equal(t, 1, s.counts["tenures"])
+	})
+}
+
+func TestRestartWhileThreeAreDownRestoresTheQuorum(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		for _, node := range s.nodes[3:7] {
+			s.crashNode(node)
+		}
+		s.startNode(s.getNode(4))
+		s.runFor(5 * time.Second)
+		s.requireWrite(s.waitForLeader(1, 2, 3, 4))
+		s.requireAgreement(2)
+	})
+}
+
+func TestFailoverTakesAboutOneSecond(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		start := s.now
+		s.crashNode(s.getNode(1))
+		s.requireWrite(s.waitForLeader(2, 3, 4, 5, 6, 7))
+		require.Less(t, s.now-start, 1300*time.Millisecond)
+	})
+}
+
+func TestLeaderThatCannotReceiveIsReplaced(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		start := s.now
+		s.isBlocked = func(_, to rpc.NodeID, _ Message) bool { return to == 1 }
+		s.requireWrite(s.waitForLeader(2, 3, 4, 5, 6, 7))
+		require.Less(t, s.now-start, 2*time.Second)
+	})
+}
+
+func TestLeaderThatRemovesItselfHandsOver(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		isChanged := false
+		s.checker.runOnLeader(s.getNode(1), func(r *Replica) { r.ChangeMembers(s.members[1:], func() { isChanged = true }) })
+		s.requireWithin(progressTimeout, "member 1 leaves", func() bool { return isChanged })
+		start := s.now
+		s.requireWrite(s.waitForLeader(2, 3, 4, 5, 6, 7))
+		require.Less(t, s.now-start, electionTicks*TickInterval/2)
+	})
+}
+
+func TestIdleTabletDropsItsOutcomesAndLog(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		s.runFor(time.Minute)
+		for _, node := range s.nodes[:7] {
+			// The record, the horizon and the two keys of the write.
+			require.Equal(t, 4, node.store.CountKeys())
+		}
+	})
+}

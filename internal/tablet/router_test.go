@@ -1,0 +1,165 @@
+package tablet
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/errkind"
+	"restripe/internal/rpc"
+	"restripe/internal/rpc/rpctest"
+)
+
+const scriptedMethod Method[string, int64] = "scripted"
+
+func (c *testCluster) handleScripted(handler func(context.Context, *Leader, RequestID, string) (int64, error)) {
+	for _, node := range c.nodes {
+		scriptedMethod.Handle(node.host, handler)
+	}
+}
+
+func TestRetryAfterLostReplyAppliesOnce(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, HostOptions{})
+	leaderNode, _ := c.waitForCurrentMembers()
+	var runCount atomic.Int64
+	committed := make(chan struct{})
+	c.handleScripted(func(ctx context.Context, leader *Leader, id RequestID, key string) (int64, error) {
+		count, err := incrementCount(ctx, leader, id, key)
+		if runCount.Add(1) == 1 {
+			close(committed)
+			<-ctx.Done()
+			return 0, ctx.Err()
+		}
+		return count, err
+	})
+	crashed := make(chan struct{})
+	go func() {
+		defer close(crashed)
+		<-committed
+		c.crashNodes(leaderNode)
+	}()
+	c.requireCall(scriptedMethod, "key", 1)
+	<-crashed
+	c.requireCall(getCountMethod, "key", 1)
+	require.EqualValues(t, 2, runCount.Load())
+}
+
+func TestCallLeavesAPausedLeader(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, HostOptions{})
+	leaderNode, _ := c.waitForCurrentMembers()
+	c.requireCall(incrementMethod, "key", 1)
+	// The old leader goes on claiming the leadership, and never answers the call.
+	incrementMethod.Handle(leaderNode.host, func(context.Context, *Leader, RequestID, string) (int64, error) {
+		<-t.Context().Done()
+		return 0, t.Context().Err()
+	})
+	leaderNode.host.getDriver(testTablet).offerAction(func() { <-t.Context().Done() })
+	c.requireCall(incrementMethod, "key", 2)
+}
+
+func TestSlowHandlerAndItsErrorAreNotRetried(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, HostOptions{})
+	c.waitForCurrentMembers()
+	var runCount atomic.Int64
+	c.handleScripted(func(ctx context.Context, _ *Leader, _ RequestID, _ string) (int64, error) {
+		runCount.Add(1)
+		sleepFor(ctx, noLeaderTimeout+time.Second)
+		return 0, errkind.Unavailable.Errorf("too few storage nodes")
+	})
+	_, err := scriptedMethod.Call(t.Context(), c.router, testTablet, "")
+	require.ErrorIs(t, err, errkind.Unavailable)
+	require.EqualError(t, err, "too few storage nodes")
+	require.EqualValues(t, 1, runCount.Load())
+}
+
+func TestMissingQuorumIsReportedAndHeals(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, HostOptions{})
+	_, followers := c.waitForCurrentMembers()
+	c.requireCall(incrementMethod, "key", 1)
+	c.crashNodes(followers...)
+	_, err := getCountMethod.Call(t.Context(), c.router, testTablet, "key")
+	require.ErrorIs(t, err, errkind.Unavailable)
+	require.ErrorContains(t, err, "tablet 7 has no leader")
+
+	ctx, cancel := context.WithTimeout(t.Context(), noLeaderTimeout/2)
+	defer cancel()
+	_, err = getCountMethod.Call(ctx, c.router, testTablet, "key")
+	require.ErrorContains(t, err, "tablet 7 has no leader")
+
+	c.startNode(followers[0])
+	waitUntil(t, "calls succeed again", func() bool {
+		count, err := getCountMethod.Call(t.Context(), c.router, testTablet, "key")
+		return err == nil && count == 1
+	})
+}
+
+func TestRouterFindsTheLeaderFromUnreliableSeeds(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 3, HostOptions{})
+	_, others := c.waitForCurrentMembers()
+	c.crashNodes(c.nodes[4])
+	seeds := []rpc.Peer{c.peers[4], {ID: 99, Address: c.peers[0].Address}, {Address: c.peers[3].Address}, {Address: others[0].peer.Address}}
+	c.router = NewRouter(c.client, func(ID) []rpc.Peer { return seeds })
+	c.requireCall(incrementMethod, "key", 1)
+}
+
+// startScriptedMember serves callMethod with answer in place of a host.
+func startScriptedMember(t *testing.T, credentials *rpc.Credentials, id rpc.NodeID, answer func(context.Context, callRequest) callReply) *rpctest.Endpoint {
+	endpoint := rpctest.StartEndpoint(t, credentials, rpc.Peer{ID: id})
+	callMethod.Handle(endpoint.Server, func(ctx context.Context, request callRequest) (callReply, error) { return answer(ctx, request), nil })
+	return endpoint
+}
+
+func TestRouterRelaysAroundAnUnreachableLeader(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, HostOptions{})
+	leaderNode, followers := c.waitForCurrentMembers()
+	// The router learns an address for the leader at which requests vanish; the members use the real one.
+	silent := startScriptedMember(t, c.credentials, leaderNode.peer.ID, func(ctx context.Context, _ callRequest) callReply {
+		<-ctx.Done()
+		return callReply{}
+	})
+	member := startScriptedMember(t, c.credentials, followers[0].peer.ID, func(ctx context.Context, request callRequest) callReply {
+		reply, _ := followers[0].host.receiveCall(ctx, request)
+		reply.Leader, reply.Members = silent.Peer, nil
+		return reply
+	})
+	c.router = NewRouter(c.client, func(ID) []rpc.Peer { return []rpc.Peer{member.Peer} })
+	c.incrementRange("key", 1, 3)
+}
+
+func TestExpiredRequestIsRestampedOnlyIfNeverApplied(t *testing.T) {
+	t.Parallel()
+	callScript := func(dispositions ...disposition) (baseIndexes []uint64, err error) {
+		requests := make(chan uint64, maxAttemptCount)
+		endpoint := startScriptedMember(t, rpctest.NewCredentials(t), 1, func(_ context.Context, request callRequest) callReply {
+			reply := callReply{IsLeader: true, Leader: rpc.Peer{ID: 1}, Term: 1, Body: []byte{0}}
+			if request.Method != "" {
+				reply.Disposition = dispositions[len(requests)]
+				requests <- request.Request.BaseIndex
+			}
+			reply.Applied = 100 + uint64(len(requests))
+			return reply
+		})
+		router := NewRouter(endpoint.Client, func(ID) []rpc.Peer { return []rpc.Peer{endpoint.Peer} })
+		_, err = scriptedMethod.Call(t.Context(), router, testTablet, "")
+		for range len(requests) {
+			baseIndexes = append(baseIndexes, <-requests)
+		}
+		return baseIndexes, err
+	}
+	baseIndexes, err := callScript(dispositionExpired, dispositionAnswered)
+	require.NoError(t, err)
+	require.Equal(t, []uint64{100, 101}, baseIndexes)
+
+	baseIndexes, err = callScript(dispositionInterrupted, dispositionExpired)
+	require.ErrorIs(t, err, ErrUnknownOutcome)
+	require.Equal(t, []uint64{100, 100}, baseIndexes)
+}
