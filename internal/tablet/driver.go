@@ -14,7 +14,7 @@ import (
 
 const (
 	inboxCapacity = 1024
-	// maxKeepAliveTicks is how long a leader that is blocked on its disk holds off an election.
+	// maxKeepAliveTicks is how long a member that is blocked on its disk holds off an election.
 	maxKeepAliveTicks = 30
 )
 
@@ -73,7 +73,7 @@ func (d *driver) runLoop() {
 		if err := d.flushReplica(); err != nil {
 			d.host.fail(fmt.Errorf("tablet %d: %w", d.id, err))
 		}
-		if d.ctx.Err() != nil {
+		if d.isStopped() {
 			return
 		}
 		select {
@@ -92,6 +92,8 @@ func (d *driver) runLoop() {
 		d.replica.ReportSynced(d.syncedSequence.Load())
 	}
 }
+
+func (d *driver) isStopped() bool { return d.ctx.Err() != nil }
 
 func (d *driver) drainInbox() {
 	for range len(d.inbox) {
@@ -169,7 +171,7 @@ func (d *driver) publishMembers() {
 }
 
 // requestTick never blocks. Pebble blocks writers while it closes a write-ahead log, so a stalled
-// sync can stop the driver; a leader's followers then get keep-alives in place of heartbeats.
+// sync can stop the driver; keep-alives then replace its heartbeats or their responses.
 func (d *driver) requestTick() {
 	if d.tickSignal.notifyReceiver() {
 		d.missedTickCount = 0
@@ -177,11 +179,11 @@ func (d *driver) requestTick() {
 	}
 	d.missedTickCount++
 	self, status := d.host.options.Self.ID, d.status.Load()
-	if status.Leader.ID != self || d.missedTickCount > maxKeepAliveTicks {
+	if d.missedTickCount > maxKeepAliveTicks {
 		return
 	}
 	for _, peer := range status.Membership.Peers {
-		if peer.ID != self {
+		if peer.ID != self && (status.Leader.ID == self || status.Leader.ID == peer.ID) {
 			d.host.sendMessage(d.id, replica.Envelope{To: peer, Message: replica.Message{KeepAliveTerm: status.Term}})
 		}
 	}

@@ -84,7 +84,7 @@ func (host *Host) receiveCall(ctx context.Context, request callRequest) (callRep
 		return callReply{}, err
 	}
 	d := host.getDriver(request.Tablet)
-	if d == nil || d.ctx.Err() != nil {
+	if d == nil || d.isStopped() {
 		return callReply{}, nil
 	}
 	if request.RelayTo != 0 {

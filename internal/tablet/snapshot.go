@@ -44,7 +44,7 @@ func (d *driver) startSnapshot(outgoing replica.OutgoingSnapshot) {
 	state := d.host.database.NewSnapshot()
 	isStarted := d.host.startTask(func() {
 		err := d.sendSnapshot(outgoing, state)
-		if err = errors.Join(err, state.Close()); err != nil && d.ctx.Err() == nil {
+		if err = errors.Join(err, state.Close()); err != nil && !d.isStopped() {
 			d.logger.Warn("sending a tablet snapshot failed", "to", outgoing.To.Address, "error", err)
 		}
 		_ = d.submitAction(d.ctx, func() { d.replica.ReportSnapshot(outgoing.To.ID, err == nil) })
@@ -171,7 +171,7 @@ func (d *driver) stageRecords(payload io.Reader, prefix kv.Prefix) error {
 	size := 0
 	commitRecords := func() error {
 		defer func() { records, size = nil, 0 }()
-		if d.ctx.Err() != nil {
+		if d.isStopped() {
 			return errHostStopped
 		}
 		return d.host.writeStore(func(store kv.Store) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -149,7 +150,7 @@ func TestRequestBelowTheHorizonIsRefused(t *testing.T) {
 
 func TestBatchSizeLimit(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, 3, HostOptions{})
+	c := startCluster(t, 3, 3, HostOptions{FileSystem: vfs.Default})
 	c.waitForCurrentMembers()
 	_, leader := c.waitForLeader()
 	writeKeys(t, leader, "key", string(make([]byte, MaxBatchBytes-100)))

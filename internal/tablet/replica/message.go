@@ -14,7 +14,7 @@ type Message struct {
 	Raft      *RaftMessage `cbor:"1,keyasint,omitempty"`
 	Poll      *Poll        `cbor:"2,keyasint,omitempty"`
 	PollReply *PollReply   `cbor:"3,keyasint,omitempty"`
-	// KeepAliveTerm stands in for the heartbeat of a leader that is blocked on its disk.
+	// KeepAliveTerm stands in for the heartbeat, or its response, of a member that is blocked on its disk.
 	KeepAliveTerm uint64 `cbor:"4,keyasint,omitempty"`
 }
 

@@ -203,6 +203,9 @@ func (r *Replica) Receive(from rpc.Peer, message Message) {
 		r.receivePollReply(from.ID, *message.PollReply)
 	case message.KeepAliveTerm == r.term && from.ID == r.leaderID:
 		r.noteLeaderContact()
+	case message.KeepAliveTerm == r.term && r.role == raft.StateLeader:
+		// Without a context, the response confirms no read.
+		r.receiveRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(from.ID)), Term: new(r.term)})
 	}
 }
 

@@ -106,8 +106,9 @@ func TestForgottenVoteElectsNoSecondLeader(t *testing.T) {
 			if message.Raft != nil {
 				kind = message.Raft.Body.GetType()
 			}
-			isVoteDelivered := kind == raftpb.MsgVote && to == 4 || kind == raftpb.MsgVoteResp
-			return !(kind == raftpb.MsgPreVote && from == 2 || kind == raftpb.MsgPreVoteResp || isVoteDelivered)
+			isDelivered := kind == raftpb.MsgPreVote && from == 2 || kind == raftpb.MsgPreVoteResp ||
+				kind == raftpb.MsgVote && to == 4 || kind == raftpb.MsgVoteResp
+			return !isDelivered
 		}
 		s.requireWithin(progressTimeout, "member 4 votes", func() bool { return s.getNode(4).replica.storage.Vote == 2 })
 		s.runFor(20 * time.Millisecond)
