@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"sync"
 	"syscall"
@@ -86,6 +87,7 @@ func (client *Client) exchangeMessages(
 		return errkind.Unavailable.Errorf("%w from %s to %s: %w", ErrTransport, peer.Address, method, err)
 	}
 	var body io.Reader = bytes.NewReader(message)
+	payloadSize, isSizeKnown := getPayloadSize(payload)
 	if payload != nil {
 		revocable := &revocableReader{reader: io.MultiReader(body, payload)}
 		defer revocable.revokeAccess()
@@ -95,6 +97,12 @@ func (client *Client) exchangeMessages(
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target.String(), body)
 	if err != nil {
 		return errkind.Invalid.Errorf("node address %q: %w", peer.Address, err)
+	}
+	if isSizeKnown {
+		request.ContentLength = int64(len(message)) + payloadSize
+		request = request.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+			getMeteredConnection(info.Conn).batchWrites(int64(len(message)) + payloadSize)
+		}}))
 	}
 	request.Header = http.Header{nodeHeader: {peer.ID.String()}, "User-Agent": nil}
 	response, err := client.transports[GetClass(ctx)].RoundTrip(request)
@@ -153,7 +161,7 @@ type errorWrappingReader struct {
 
 func (wrapping *errorWrappingReader) Read(buffer []byte) (int, error) {
 	byteCount, err := wrapping.reader.Read(buffer)
-	if err != nil && err != io.EOF {
+	if err != nil && err != io.EOF { //nolint:errorlint // Only the unwrapped io.EOF marks a complete body.
 		err = wrapping.wrapError(err)
 	}
 	return byteCount, err

@@ -136,3 +136,34 @@ func TestReadMessageRefusesOversizedAndTruncatedInput(t *testing.T) {
 		require.Error(t, err)
 	}
 }
+
+// recordingConnection keeps what each system call would send.
+type recordingConnection struct {
+	net.Conn
+	writes [][]byte
+}
+
+func (connection *recordingConnection) Write(buffer []byte) (int, error) {
+	connection.writes = append(connection.writes, bytes.Clone(buffer))
+	return len(buffer), nil
+}
+
+func TestAnnouncedRecordsAreBatchedAndAllSent(t *testing.T) {
+	const recordCount, plaintextBytes, overheadBytes = 64, 16 << 10, 22
+	socket := &recordingConnection{}
+	connection := (&Meter{}).wrapConnection(socket, ClassClient)
+	connection.batchWrites(recordCount * plaintextBytes)
+	var expected []byte
+	for index := range byte(recordCount) {
+		record := bytes.Repeat([]byte{index}, plaintextBytes+overheadBytes)
+		expected = append(expected, record...)
+		_, err := connection.Write(record)
+		require.NoError(t, err)
+	}
+	require.True(t, bytes.Equal(expected, slices.Concat(socket.writes...)))
+	require.Len(t, socket.writes, 5)
+
+	_, err := connection.Write([]byte("unannounced"))
+	require.NoError(t, err)
+	require.Len(t, socket.writes, 6)
+}

@@ -56,6 +56,10 @@ type meteredConnection struct {
 	// lifetime ends at Close, which releases a goroutine that waits for tokens.
 	lifetime context.Context
 	cancel   context.CancelFunc
+	// announcedBytes is a lower bound of the bytes that will be written before the peer is waited for.
+	announcedBytes atomic.Int64
+	// batch holds unsent TLS records, and is nil unless announcedBytes is positive. TLS serializes the calls of Write.
+	batch []byte
 }
 
 func (meter *Meter) wrapConnection(connection net.Conn, class Class) *meteredConnection {
@@ -79,7 +83,7 @@ func (connection *meteredConnection) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-func (connection *meteredConnection) Write(buffer []byte) (int, error) {
+func (connection *meteredConnection) writeThrottled(buffer []byte) (int, error) {
 	direction := &connection.meter.classes[connection.class.Load()].sent
 	total := 0
 	for total < len(buffer) {

@@ -3,11 +3,12 @@
 package rpc
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
+	"net"
+	"slices"
 
 	"restripe/internal/codec"
 	"restripe/internal/errkind"
@@ -90,13 +91,23 @@ func (method Method[Request, Response]) CallStream(
 	return response, err
 }
 
-// NewPayload concatenates byte slices without copying them.
+// NewPayload concatenates byte slices without copying them. It is cheaper to send than any other reader.
 func NewPayload(parts ...[]byte) io.Reader {
-	readers := make([]io.Reader, len(parts))
-	for index, part := range parts {
-		readers[index] = bytes.NewReader(part)
+	return &memoryPayload{slices.Clone(parts)}
+}
+
+// memoryPayload is a payload whose size is known and whose reads never block.
+type memoryPayload struct{ net.Buffers }
+
+// getPayloadSize returns the unread bytes of a payload from NewPayload. isKnown is false for any other payload.
+func getPayloadSize(payload io.Reader) (size int64, isKnown bool) {
+	inMemory, isKnown := payload.(*memoryPayload)
+	if isKnown {
+		for _, part := range inMemory.Buffers {
+			size += int64(len(part))
+		}
 	}
-	return io.MultiReader(readers...)
+	return size, isKnown
 }
 
 // encodeMessage returns a 4-byte big-endian length followed by the CBOR form of message.

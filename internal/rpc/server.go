@@ -15,6 +15,8 @@ import (
 
 type rawHandler func(ctx context.Context, body io.Reader, send func(message []byte, payload io.Reader) error) error
 
+type connectionKey struct{}
+
 // Server answers calls from holders of the cluster's credentials.
 type Server struct {
 	nodeID     NodeID
@@ -40,7 +42,10 @@ func NewServer(nodeID NodeID, credentials *Credentials, meter *Meter) *Server {
 		ReadHeaderTimeout: unacknowledgedTimeout,
 		// The client closes first, so that it never sends a call on a connection that is being closed.
 		IdleTimeout: 2 * idleTimeout,
-		ErrorLog:    slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, getMeteredConnection(connection))
+		},
+		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	return server
 }
@@ -88,6 +93,9 @@ func (server *Server) registerHandler(method string, handler rawHandler) {
 		ctx := WithClass(request.Context(), parseServerName(request.TLS.ServerName))
 		err := handler(ctx, request.Body, func(message []byte, payload io.Reader) error {
 			hasResponded = true
+			if payloadSize, isSizeKnown := getPayloadSize(payload); isSizeKnown {
+				ctx.Value(connectionKey{}).(*meteredConnection).batchWrites(int64(len(message)) + payloadSize)
+			}
 			_, err := writer.Write(message)
 			if err == nil && payload != nil {
 				_, err = io.Copy(writer, payload)
