@@ -58,7 +58,7 @@ func TestCopyBlocksMovesPayloadAndTags(t *testing.T) {
 	destination.CopyBlocks(1, source)
 	payloadPadding, tagPadding := make([]byte, shard.BlockSize), make([]byte, shard.TagSize)
 	expected := slices.Concat(payloadPadding, source.GetPayload(), payloadPadding, tagPadding, source[3*shard.BlockSize:], tagPadding)
-	require.Equal(t, shard.Buffer(expected), destination)
+	require.Equal(t, expected, destination)
 }
 
 func TestPooledBuffersHaveRequestedSize(t *testing.T) {

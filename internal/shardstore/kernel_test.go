@@ -91,13 +91,9 @@ func TestScrubReadsDiskAndKeepsClientCache(t *testing.T) {
 func TestSmallWritesAfterColdReadAreNotAmplified(t *testing.T) {
 	const segmentCount = 32
 	store := openStoreOnBlockDevice(t)
-	for _, run := range []func(ranges shard.Ranges) error{
-		func(ranges shard.Ranges) error { return writeBlocks(conversionContext, store, dataID, ranges) },
-		func(ranges shard.Ranges) error { return readBlocks(clientContext, store, dataID, ranges) },
-	} {
-		for segment := range int64(segmentCount) {
-			require.NoError(t, run(shard.NewRanges(segment*blocksPerSegment, blocksPerSegment-1)))
-		}
+	require.NoError(t, writeBlocks(conversionContext, store, dataID, shard.NewRanges(0, segmentCount*blocksPerSegment)))
+	for segment := range int64(segmentCount) {
+		require.NoError(t, readBlocks(clientContext, store, dataID, shard.NewRanges(segment*blocksPerSegment, blocksPerSegment)))
 	}
 	_, written := measureDiskBytes(t, func() {
 		for segment := range int64(segmentCount) {
