@@ -40,8 +40,8 @@ type driver struct {
 
 	status atomic.Pointer[replica.Status]
 	leader atomic.Pointer[Leader]
-	// isReceivingSnapshot limits the staged generations to one.
-	isReceivingSnapshot atomic.Bool
+	// snapshotCount numbers incoming snapshots. Each supersedes the earlier ones, whose senders may be paused.
+	snapshotCount atomic.Uint64
 }
 
 func openDriver(host *Host, id ID) (*driver, error) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -40,9 +41,11 @@ func openDatabase(options HostOptions, fail func(error)) (*pebble.DB, error) {
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       64,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
-		MaxOpenFiles:                256,
-		Logger:                      pebbleLogger{fail: fail},
-		EventListener:               &pebble.EventListener{BackgroundError: fail},
+		// An idle host still gives back the space of truncated logs and deleted replicas.
+		FlushDelayDeleteRange: time.Minute,
+		MaxOpenFiles:          256,
+		Logger:                pebbleLogger{fail: fail},
+		EventListener:         &pebble.EventListener{BackgroundError: fail},
 	}
 	pebbleOptions.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	database, err := pebble.Open(options.Directory, pebbleOptions)

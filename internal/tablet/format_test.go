@@ -29,7 +29,7 @@ func TestUnknownWireFormatIsRefused(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 1, HostOptions{})
 	_, callErr := callMethod.Call(t.Context(), c.client, c.peers[0], callRequest{Format: 2})
-	_, messagesErr := messagesMethod.Call(t.Context(), c.client, c.peers[0], messageBatch{Format: 2})
+	_, messagesErr := messagesMethod.Call(t.Context(), c.client, c.peers[0], messagesRequest{Format: 2})
 	_, snapshotErr := snapshotMethod.Call(t.Context(), c.client, c.peers[0], snapshotRequest{Format: 2})
 	_, bootstrapErr := bootstrapMethod.Call(t.Context(), c.client, c.peers[0], bootstrapRequest{Format: 2, Members: c.peers})
 	for _, err := range []error{callErr, messagesErr, snapshotErr, bootstrapErr} {

@@ -73,11 +73,11 @@ type Host struct {
 	closeOnce func() error
 
 	snapshotSlots chan struct{}
-	handlers      sync.Map
+	// handlers maps a method name to its handlerFunc, and links a linkKey to its *link.
+	handlers, links sync.Map
 
 	mutex   sync.Mutex
 	drivers map[ID]*driver
-	links   map[linkKey]*link
 }
 
 // OpenHost opens or creates the database, starts its replicas, and registers with options.Server.
@@ -90,24 +90,41 @@ func OpenHost(options HostOptions) (*Host, error) {
 	options.MaxLogEntries = cmp.Or(options.MaxLogEntries, defaultMaxLogEntries)
 	host := &Host{
 		options: options, syncer: newSyncer(), failures: make(chan error, 1), hasFailed: make(chan struct{}),
-		snapshotSlots: make(chan struct{}, maxOutgoingSnapshotCount), drivers: map[ID]*driver{}, links: map[linkKey]*link{},
+		snapshotSlots: make(chan struct{}, maxOutgoingSnapshotCount), drivers: map[ID]*driver{},
 	}
 	host.ctx, host.cancel = context.WithCancel(context.Background())
 	host.closeOnce = sync.OnceValue(host.stopAndClose)
-	var err error
-	if host.database, err = openDatabase(options, host.fail); err != nil {
-		return nil, fmt.Errorf("open metadata directory %s: %w", options.Directory, err)
-	}
-	if err := host.startStoredReplicas(); err != nil {
-		return nil, errors.Join(fmt.Errorf("load metadata directory %s: %w", options.Directory, err), host.Close())
+	// A write error can park the opening goroutine; see pebbleLogger.Fatalf.
+	opened := make(chan error, 1)
+	go func() {
+		defer host.failOnPanic()
+		opened <- host.openReplicas()
+	}()
+	select {
+	case err := <-host.failures:
+		return nil, err
+	case err := <-opened:
+		if err != nil {
+			return nil, fmt.Errorf("open metadata directory %s: %w", options.Directory, err)
+		}
 	}
 	host.startTask(host.runSyncer)
 	host.startTask(host.runTicker)
-	messagesMethod.Handle(options.Server, host.receiveMessages)
+	messagesMethod.HandleStream(options.Server, host.receiveMessages)
 	snapshotMethod.HandleStream(options.Server, host.receiveSnapshot)
 	bootstrapMethod.Handle(options.Server, host.receiveBootstrap)
 	callMethod.Handle(options.Server, host.receiveCall)
 	return host, nil
+}
+
+func (host *Host) openReplicas() (err error) {
+	if host.database, err = openDatabase(host.options, host.fail); err != nil {
+		return err
+	}
+	if err := host.startStoredReplicas(); err != nil {
+		return errors.Join(err, host.Close())
+	}
+	return nil
 }
 
 func (host *Host) startStoredReplicas() error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -110,7 +111,7 @@ func TestInterruptedSnapshotLeavesNoData(t *testing.T) {
 	stream.Write(make([]byte, stagingBatchBytes))
 	request := snapshotRequest{Format: wireFormat, Tablet: testTablet}
 	_, err := snapshotMethod.CallStream(t.Context(), c.client, node.peer, request, &stream, nil)
-	require.ErrorContains(t, err, "read snapshot record")
+	require.ErrorContains(t, err, "read the length of a frame")
 	require.Equal(t, keyCount, countKeys(node, dataPrefix))
 
 	// The same data, left by a crash.
@@ -122,6 +123,25 @@ func TestInterruptedSnapshotLeavesNoData(t *testing.T) {
 	c.startNode(node)
 	c.requireCall(getCountMethod, "key", 2)
 	require.Equal(t, keyCount+1, countKeys(node, dataPrefix), "only the second outcome is new")
+}
+
+func TestStalledSnapshotSenderBlocksNoOther(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1, HostOptions{})
+	node, _ := c.waitForLeader()
+	request := snapshotRequest{Format: wireFormat, Tablet: testTablet}
+	stalledReader, stalledWriter := io.Pipe()
+	stalledResult := make(chan error)
+	go func() {
+		_, err := snapshotMethod.CallStream(t.Context(), c.client, node.peer, request, stalledReader, nil)
+		stalledResult <- err
+	}()
+	waitUntil(t, "the first transfer starts", func() bool { return node.host.getDriver(testTablet).snapshotCount.Load() == 1 })
+	_, err := snapshotMethod.CallStream(t.Context(), c.client, node.peer, request, bytes.NewReader([]byte{0}), nil)
+	require.NoError(t, err)
+	_, err = stalledWriter.Write([]byte{0})
+	require.NoError(t, errors.Join(err, stalledWriter.Close()))
+	require.ErrorContains(t, <-stalledResult, "superseded")
 }
 
 func TestReplacingAllMembers(t *testing.T) {
@@ -190,7 +210,7 @@ func TestStalledSyncsKeepTheLeader(t *testing.T) {
 	for count := int64(2); time.Now().Before(resumeAt); count++ {
 		c.requireCall(incrementMethod, "key", count)
 	}
-	require.Same(t, leader, leaderNode.host.GetLeader(testTablet))
+	require.NoError(t, leader.confirmRead(t.Context()), "the first Leader still leads")
 }
 
 func TestSyncErrorStopsTheHost(t *testing.T) {

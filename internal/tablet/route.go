@@ -59,8 +59,8 @@ type route struct {
 	waiterCount  int
 	isMonitoring bool
 	probes       map[path]*probeState
-	// confirmedAt is when a leader last answered, or when monitoring began.
-	confirmedAt time.Time
+	// silence is the probing time since a leader last answered. It leaves out pauses of this process.
+	silence time.Duration
 	// quorumLostAt is when the tablet was last found without a leader, or zero if one has answered since.
 	quorumLostAt time.Time
 }
@@ -138,7 +138,7 @@ func (r *route) addWaiter() (removeWaiter func()) {
 	defer r.mutex.Unlock()
 	r.waiterCount++
 	if !r.isMonitoring {
-		r.isMonitoring, r.confirmedAt = true, time.Now()
+		r.isMonitoring, r.silence = true, 0
 		go r.runMonitor()
 	}
 	return func() {
@@ -167,8 +167,7 @@ func (r *route) startProbeRound(candidates []rpc.Peer) bool {
 		}
 		return false
 	}
-	silence := time.Since(r.confirmedAt)
-	if silence > noLeaderTimeout {
+	if r.silence += probeInterval; r.silence > noLeaderTimeout {
 		r.quorumLostAt, r.term, r.membershipIndex = time.Now(), 0, 0
 		r.replaceTarget(nil)
 	}
@@ -178,7 +177,7 @@ func (r *route) startProbeRound(candidates []rpc.Peer) bool {
 	for _, member := range r.members {
 		r.startProbe(path{node: member})
 	}
-	if len(r.members) == 0 || silence > failingPathDelay {
+	if len(r.members) == 0 || r.silence > failingPathDelay {
 		for _, candidate := range candidates {
 			if !slices.ContainsFunc(r.members, func(member rpc.Peer) bool {
 				return member == candidate || candidate == rpc.Peer{Address: member.Address}
@@ -259,7 +258,7 @@ func (r *route) handleProbeReply(p path, reply callReply) {
 // confirmLeader keeps a working path to the same leader, so that its slow calls go on.
 func (r *route) confirmLeader(p path, reply callReply) {
 	now := time.Now()
-	r.term, r.confirmedAt, r.quorumLostAt = reply.Term, now, time.Time{}
+	r.term, r.silence, r.quorumLostAt = reply.Term, 0, time.Time{}
 	r.baseIndex, r.baseIndexAt = reply.Applied, now
 	switch t := r.target; {
 	case t != nil && t.path == p:

@@ -3,11 +3,10 @@ package tablet
 import (
 	"bufio"
 	"context"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -24,14 +23,11 @@ const (
 	stagingBatchBytes        = 1 << 20
 	// snapshotStallTimeout aborts a transfer that makes no progress.
 	snapshotStallTimeout = 10 * time.Second
-	// maxFieldBytes bounds a stored key or value, with its prefix or version.
-	maxFieldBytes = MaxBatchBytes + 64
 )
 
 const snapshotMethod rpc.Method[snapshotRequest, struct{}] = "tablet.snapshot"
 
-// snapshotRequest precedes the records. Each is a key and a value, both prefixed by their length as
-// a varint; an empty key ends the stream.
+// snapshotRequest precedes the records. Each is two frames: a key and a value.
 type snapshotRequest struct {
 	Format uint8                  `cbor:"1,keyasint"`
 	From   rpc.Peer               `cbor:"2,keyasint"`
@@ -76,63 +72,36 @@ func (d *driver) sendSnapshot(outgoing replica.OutgoingSnapshot, state *pebble.S
 		}
 	}()
 	request := snapshotRequest{Format: wireFormat, From: d.host.options.Self, Tablet: d.id, Header: outgoing.Header}
-	payload := progressReader{reader: reader, stallTimer: stallTimer}
+	payload := progressReader{reader: reader, stallTimer: stallTimer, timeout: snapshotStallTimeout}
 	_, err := snapshotMethod.CallStream(ctx, d.host.options.Client, outgoing.To, request, payload, nil)
 	reader.Close()
 	<-written
 	return err
 }
 
-// progressReader restarts stallTimer on every read.
-type progressReader struct {
-	reader     io.Reader
-	stallTimer *time.Timer
-}
-
-func (progress progressReader) Read(buffer []byte) (int, error) {
-	progress.stallTimer.Reset(snapshotStallTimeout)
-	return progress.reader.Read(buffer)
-}
-
 func writeRecords(output io.Writer, source *pebbleSource, prefix kv.Prefix) error {
 	writer := bufio.NewWriterSize(output, snapshotBufferBytes)
-	writeField := func(field []byte) bool {
-		_, _ = writer.Write(binary.AppendUvarint(writer.AvailableBuffer(), uint64(len(field))))
-		_, err := writer.Write(field)
+	writeFrame := func(field []byte) bool {
+		_, err := writer.Write(appendFrame(writer.AvailableBuffer(), field))
 		return err == nil
 	}
-	source.Scan(prefix, prefix.GetEnd(), func(key, value []byte) bool { return writeField(key[len(prefix):]) && writeField(value) })
+	source.Scan(prefix, prefix.GetEnd(), func(key, value []byte) bool { return writeFrame(key[len(prefix):]) && writeFrame(value) })
 	if source.err != nil {
 		return source.err
 	}
-	writeField(nil)
+	writeFrame(nil)
 	return writer.Flush()
-}
-
-func readField(reader *bufio.Reader) ([]byte, error) {
-	length, err := binary.ReadUvarint(reader)
-	if err != nil {
-		return nil, fmt.Errorf("read snapshot record: %w", err)
-	}
-	if length > maxFieldBytes {
-		return nil, errkind.Invalid.Errorf("snapshot field of %d bytes exceeds the limit of %d", length, maxFieldBytes)
-	}
-	field := make([]byte, length)
-	if _, err := io.ReadFull(reader, field); err != nil {
-		return nil, fmt.Errorf("read snapshot record: %w", err)
-	}
-	return field, nil
 }
 
 // readRecords fails unless the stream has its terminator.
 func readRecords(input io.Reader, visit func(key, value []byte) error) error {
 	reader := bufio.NewReaderSize(input, snapshotBufferBytes)
 	for {
-		key, err := readField(reader)
+		key, err := readFrame(reader)
 		if err != nil || len(key) == 0 {
 			return err
 		}
-		value, err := readField(reader)
+		value, err := readFrame(reader)
 		if err != nil {
 			return err
 		}
@@ -149,18 +118,19 @@ func (host *Host) receiveSnapshot(_ context.Context, request snapshotRequest, pa
 		return err
 	}
 	d := host.getDriver(request.Tablet)
-	if d == nil || !d.isReceivingSnapshot.CompareAndSwap(false, true) {
-		return errkind.Unavailable.Errorf("tablet %d has no replica here, or is receiving another snapshot", request.Tablet)
+	if d == nil {
+		return errkind.Unavailable.Errorf("tablet %d has no replica on this node", request.Tablet)
 	}
-	defer d.isReceivingSnapshot.Store(false)
 	generation := rand.Uint64() | 1
 	prefix := replica.GetDataPrefix(getTabletPrefix(d.id), generation)
-	if err := d.stageRecords(payload, prefix); err != nil {
-		// After a crash, opening the replica deletes them instead.
-		return errors.Join(err, host.writeStore(func(store kv.Store) { store.DeleteRange(prefix, prefix.GetEnd()) }))
+	err := d.stageRecords(payload, prefix)
+	if err == nil {
+		err = d.runDurably(func() error { return d.replica.InstallSnapshot(request.From, request.Header, generation) })
 	}
-	if err := d.runDurably(func() error { return d.replica.InstallSnapshot(request.From, request.Header, generation) }); err != nil {
-		return err
+	if err != nil {
+		// The generation may be installed only if the host has stopped, and then this writes nothing:
+		// opening the replica deletes what is not installed.
+		return errors.Join(err, host.writeStore(func(store kv.Store) { store.DeleteRange(prefix, prefix.GetEnd()) }))
 	}
 	return respond(struct{}{}, nil)
 }
@@ -168,15 +138,15 @@ func (host *Host) receiveSnapshot(_ context.Context, request snapshotRequest, pa
 // stageRecords holds no task while it reads, so a stalled sender cannot block Close.
 func (d *driver) stageRecords(payload io.Reader, prefix kv.Prefix) error {
 	var records [][2][]byte
-	size := 0
+	size, snapshotNumber := 0, d.snapshotCount.Add(1)
 	commitRecords := func() error {
 		defer func() { records, size = nil, 0 }()
-		if d.isStopped() {
-			return errHostStopped
+		if d.isStopped() || d.snapshotCount.Load() != snapshotNumber {
+			return errkind.Unavailable.Errorf("the snapshot of tablet %d was superseded, or its replica has stopped", d.id)
 		}
 		return d.host.writeStore(func(store kv.Store) {
 			for _, record := range records {
-				store.Set(append(prefix[:len(prefix):len(prefix)], record[0]...), record[1])
+				store.Set(slices.Concat(prefix, record[0]), record[1])
 			}
 		})
 	}

@@ -95,8 +95,8 @@ func TestForgottenAcknowledgementIsNotCounted(t *testing.T) {
 	})
 }
 
-// Member 4 votes for a candidate among 1 to 3, which then pauses. Member 4 forgets the vote, and
-// must not give a second one in that term.
+// Candidate 2 climbs through several terms in which only member 4 gets its vote requests, and then
+// pauses. Member 4 forgets its votes, and must never give a second one in any of those terms.
 func TestForgottenVoteElectsNoSecondLeader(t *testing.T) {
 	runScenario(t, func(s *simulator) {
 		backup, term := s.getNode(4).diskStates[0], s.getNode(4).replica.term
@@ -110,14 +110,16 @@ func TestForgottenVoteElectsNoSecondLeader(t *testing.T) {
 				kind == raftpb.MsgVote && to == 4 || kind == raftpb.MsgVoteResp
 			return !isDelivered
 		}
-		s.requireWithin(progressTimeout, "member 4 votes", func() bool { return s.getNode(4).replica.storage.Vote == 2 })
+		s.requireWithin(progressTimeout, "member 4 votes", func() bool {
+			return s.getNode(4).replica.storage.Vote == 2 && s.getNode(4).replica.term == term+4
+		})
 		s.runFor(20 * time.Millisecond)
 		s.getNode(2).isPaused = true
 		s.rollBackNode(s.getNode(4), backup)
 		s.isolateGroup(2)
 		s.startNode(s.getNode(4))
 		s.requireWithin(progressTimeout, "member 4 recovers", func() bool { return !s.getNode(4).isStale })
-		require.Greater(t, s.getNode(4).replica.term, term+1, "member 4 could vote again in the term of its forgotten vote")
+		require.Greater(t, s.getNode(4).replica.term, term+4, "member 4 could vote again in the term of its forgotten vote")
 		s.requireAgreement(1)
 	})
 }

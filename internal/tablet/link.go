@@ -1,0 +1,156 @@
+package tablet
+
+import (
+	"context"
+	"io"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"restripe/internal/codec"
+	"restripe/internal/rpc"
+	"restripe/internal/tablet/replica"
+)
+
+const (
+	maxQueuedBytes = 64 << 20
+	// targetFrameBytes is the size at which a frame takes no further message.
+	targetFrameBytes = 1 << 20
+	// streamDuration is how long one request carries frames. Its response shows that the peer is
+	// alive, so a link replaces a dead connection without waiting for TCP's retransmission timer.
+	streamDuration     = time.Second
+	streamStallTimeout = 3 * time.Second
+	linkIdleTimeout    = time.Minute
+)
+
+// linkKey gives each peer two links, so that large appends never delay heartbeats.
+type linkKey struct {
+	peer     rpc.Peer
+	isAppend bool
+}
+
+// link sends the messages of all replicas to one peer.
+type link struct {
+	mutex       sync.Mutex
+	queue       []tabletMessage
+	queuedBytes int
+	wakeup      signal
+}
+
+// sendMessage never blocks. It drops the message if the peer's queue is full.
+func (host *Host) sendMessage(id ID, envelope replica.Envelope) {
+	key := linkKey{peer: envelope.To}
+	if raft := envelope.Message.Raft; raft != nil {
+		// A handover must follow the append that carries the commit index.
+		key.isAppend = raft.Body.GetType() == raftpb.MsgApp || raft.Body.GetType() == raftpb.MsgTimeoutNow
+	}
+	host.getLink(key).addMessage(tabletMessage{Tablet: id, Message: envelope.Message})
+}
+
+func (host *Host) getLink(key linkKey) *link {
+	stored, isFound := host.links.Load(key)
+	if !isFound {
+		if stored, isFound = host.links.LoadOrStore(key, &link{wakeup: newSignal()}); !isFound {
+			host.startTask(func() { host.runLink(key, stored.(*link)) })
+		}
+	}
+	return stored.(*link)
+}
+
+func (l *link) addMessage(message tabletMessage) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.queuedBytes < maxQueuedBytes {
+		l.queue, l.queuedBytes = append(l.queue, message), l.queuedBytes+message.estimateSize()
+		l.wakeup.notifyReceiver()
+	}
+}
+
+// takeMessages dequeues messages until their size reaches maxBytes.
+func (l *link) takeMessages(maxBytes int) (messages []tabletMessage) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	count, size := 0, 0
+	for ; count < len(l.queue) && size < maxBytes; count++ {
+		size += l.queue[count].estimateSize()
+	}
+	messages, l.queue = l.queue[:count:count], append([]tabletMessage(nil), l.queue[count:]...)
+	if l.queuedBytes -= size; len(l.queue) > 0 {
+		l.wakeup.notifyReceiver()
+	}
+	return messages
+}
+
+func (host *Host) runLink(key linkKey, l *link) {
+	// A message that is added during the removal is lost, which Raft tolerates.
+	defer host.links.Delete(key)
+	for {
+		select {
+		case <-host.ctx.Done():
+			return
+		case <-time.After(linkIdleTimeout):
+			return
+		case <-l.wakeup:
+			l.wakeup.notifyReceiver()
+		}
+		if err := host.sendStream(key.peer, l); err == nil {
+			continue
+		}
+		// Raft resends what is needed. The pause keeps a dead peer from costing a dial per message.
+		sleepFor(host.ctx, replica.TickInterval/2)
+		l.takeMessages(2 * maxQueuedBytes)
+		if key.isAppend {
+			for _, d := range host.listDrivers() {
+				d.offerAction(func() { d.replica.ReportUnreachable(key.peer.ID) })
+			}
+		}
+	}
+}
+
+func (host *Host) sendStream(peer rpc.Peer, l *link) error {
+	ctx, cancel := context.WithCancel(host.ctx)
+	defer cancel()
+	stallTimer := time.AfterFunc(streamStallTimeout, cancel)
+	defer stallTimer.Stop()
+	streamCtx, endStream := context.WithTimeout(ctx, streamDuration)
+	defer endStream()
+	payload := progressReader{reader: &frameSource{link: l, ended: streamCtx.Done()}, stallTimer: stallTimer, timeout: streamStallTimeout}
+	_, err := messagesMethod.CallStream(ctx, host.options.Client, peer, messagesRequest{Format: wireFormat, From: host.options.Self}, payload, nil)
+	return err
+}
+
+// frameSource is the body of a stream. Each frame holds the messages that queued up since the last.
+type frameSource struct {
+	link    *link
+	ended   <-chan struct{}
+	unread  []byte
+	isEnded bool
+}
+
+func (source *frameSource) Read(buffer []byte) (int, error) {
+	for len(source.unread) == 0 {
+		if source.isEnded {
+			return 0, io.EOF
+		}
+		select {
+		case <-source.ended:
+			source.unread, source.isEnded = appendFrame(nil, nil), true
+		case <-source.link.wakeup:
+			if messages := source.link.takeMessages(targetFrameBytes); len(messages) > 0 {
+				source.unread = appendFrame(nil, codec.Encode(messages))
+			}
+		}
+	}
+	byteCount := copy(buffer, source.unread)
+	source.unread = source.unread[byteCount:]
+	return byteCount, nil
+}
+
+// sleepFor returns early if ctx ends.
+func sleepFor(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
