@@ -61,7 +61,9 @@ type PollReply struct {
 	// Term is durable: the member will never again acknowledge an entry or vote in a lower term.
 	Term uint64
 	// Last is the member's last log entry. It is zero in an empty replica.
-	Last        EntryID
+	Last EntryID
+	// Committed is the last entry that the member knows to be committed.
+	Committed   EntryID
 	IsRecovered bool
 	Membership  Membership
 	// IsAuthoritative is set by a leader whose Membership has had time to reach its followers.

@@ -49,6 +49,10 @@ func (r *Replica) sendPolls(peers []rpc.Peer, minTerm uint64) {
 }
 
 func (r *Replica) receivePoll(from rpc.NodeID, poll Poll) {
+	if poll.MinTerm > r.term && r.leaderID != 0 {
+		// The leader whose term ends here gets a full timeout to win the next one.
+		r.resetElectionTimer()
+	}
 	r.raiseTerm(poll.MinTerm)
 	if len(r.pendingPolls) < maxPendingPollCount {
 		r.pendingPolls = append(r.pendingPolls, pendingPoll{from: from, id: poll.ID})
@@ -61,6 +65,7 @@ func (r *Replica) answerPolls() {
 	for _, poll := range r.pendingPolls {
 		reply := PollReply{
 			ID: poll.id, Term: r.storage.CurrentTerm, Last: r.storage.getLastID(), IsRecovered: r.recovery == nil,
+			Committed:       r.storage.getID(r.storage.Commit),
 			Membership:      r.getNewestMembership(),
 			IsAuthoritative: r.isLeading() && r.tick-r.membershipTick >= removalCheckTicks,
 		}

@@ -12,7 +12,9 @@ const (
 	// unreachableTicks is how long a member may leave polls unanswered before recovery goes on
 	// without it, which counts it against the fault limit.
 	unreachableTicks = 30
-	pollTicks        = 2
+	// answeringTicks is the age up to which a reply shows that this replica is not cut off itself.
+	answeringTicks = 10
+	pollTicks      = 2
 	// fenceDistance puts the fence above every term that had a candidate: such a term is at most one
 	// above the highest polled.
 	fenceDistance = 2
@@ -39,8 +41,10 @@ type recovery struct {
 	stage   recoveryStage
 	minTerm uint64
 	// floor is at or above every entry that a term below minTerm has committed or can still commit.
-	floor   EntryID
-	replies map[rpc.NodeID]timedReply
+	floor EntryID
+	// committed is the last entry that any reply has reported as committed. The floor never goes below it.
+	committed EntryID
+	replies   map[rpc.NodeID]timedReply
 	// quorumTick is since when a quorum has been answering, if hasQuorum.
 	quorumTick uint64
 	hasQuorum  bool
@@ -59,6 +63,9 @@ type timedReply struct {
 }
 
 func (rec *recovery) recordReply(from rpc.NodeID, reply PollReply, tick uint64) {
+	if rec.committed.isBefore(reply.Committed) {
+		rec.committed = reply.Committed
+	}
 	if reply.ID.Round >= rec.replies[from].ID.Round {
 		rec.replies[from] = timedReply{PollReply: reply, tick: tick}
 	}
@@ -168,7 +175,7 @@ func (r *Replica) assessReplies(membership Membership) (hasQuorum, isComplete bo
 	if !rec.hasQuorum {
 		rec.quorumTick = r.tick
 	}
-	rec.hasQuorum = membership.hasQuorum(isAnswering)
+	rec.hasQuorum = membership.hasQuorum(func(id rpc.NodeID) bool { return isAnswering(id) && r.tick-rec.replies[id].tick < answeringTicks })
 	if !membership.hasQuorum(isCounted) {
 		return false, false
 	}
@@ -185,7 +192,8 @@ func (r *Replica) assessReplies(membership Membership) (hasQuorum, isComplete bo
 	return true, true
 }
 
-func (r *Replica) findFloor(membership Membership) (floor EntryID) {
+func (r *Replica) findFloor(membership Membership) EntryID {
+	floor := r.recovery.committed
 	for _, peer := range membership.Peers {
 		if reply, isFound := r.getReply(peer.ID); isFound && membership.isVoter(peer.ID) && floor.isBefore(reply.Last) {
 			floor = reply.Last

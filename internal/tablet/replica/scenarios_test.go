@@ -166,6 +166,45 @@ func TestStaleMemberDoesNotVoteForAShorterLog(t *testing.T) {
 	})
 }
 
+// A member that is cut off sees its replies expire one by one, which must not lower its floor.
+func TestIsolatedMemberKeepsItsFloor(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		s.isolateGroup(1, 3)
+		s.checker.submitWrite(s.getNode(1))
+		s.runFor(50 * time.Millisecond)
+		s.isBlocked = func(_, _ rpc.NodeID, message Message) bool { return message.Raft != nil }
+		for _, id := range []rpc.NodeID{1, 2, 4} {
+			s.crashNode(s.getNode(id))
+		}
+		s.startNode(s.getNode(4))
+		s.runFor(time.Second)
+		s.isBlocked = func(from, _ rpc.NodeID, message Message) bool { return message.Raft != nil || from == 3 }
+		s.runFor(500 * time.Millisecond)
+		s.isBlocked = func(_, _ rpc.NodeID, _ Message) bool { return true }
+		s.runFor(10 * time.Second)
+		require.False(t, s.getNode(4).replica.GetStatus().IsRecovered)
+	})
+}
+
+// Four faults exceed the limit, but the stale members have heard that the write is committed.
+func TestKnownCommitIsKeptBeyondTheFaultLimit(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		backups := []*kvtest.Store{s.getNode(2).diskStates[0], s.getNode(3).diskStates[0], s.getNode(4).diskStates[0]}
+		s.isolateGroup(1, 2, 3, 4)
+		s.requireWrite(s.getNode(1))
+		s.isBlocked = func(_, _ rpc.NodeID, message Message) bool { return message.Raft != nil }
+		for i, backup := range backups {
+			s.rollBackNode(s.nodes[i+1], backup)
+			s.startNode(s.nodes[i+1])
+		}
+		s.runFor(time.Second)
+		s.isolateGroup(1)
+		s.runFor(10 * time.Second)
+		require.Empty(t, s.listLeaders())
+		s.requireAgreement(2)
+	})
+}
+
 func TestDeposedLeaderAnswersNoRead(t *testing.T) {
 	runScenario(t, func(s *simulator) {
 		s.getNode(1).isPaused = true
@@ -246,6 +285,17 @@ func TestLeaderThatRemovesItselfHandsOver(t *testing.T) {
 		start := s.now
 		s.requireWrite(s.waitForLeader(2, 3, 4, 5, 6, 7))
 		require.Less(t, s.now-start, electionTicks*TickInterval/2)
+	})
+}
+
+func TestReadSurvivesShrinkingToOneVoter(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		s.isBlocked = func(_, _ rpc.NodeID, message Message) bool {
+			return message.Raft != nil && message.Raft.Body.GetType() == raftpb.MsgHeartbeatResp
+		}
+		s.checker.submitRead(s.getNode(1))
+		s.checker.runOnLeader(s.getNode(1), func(r *Replica) { r.ChangeMembers(s.members[:1], func() {}) })
+		s.requireWithin(time.Second, "the read completes", func() bool { return s.checker.readCount == 1 })
 	})
 }
 

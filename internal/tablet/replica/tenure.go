@@ -87,6 +87,13 @@ func (r *Replica) suspendTenure() {
 	r.noteLeaderContact()
 	if t := r.tenure; t != nil {
 		t.suspendedTick, t.campaignTerm = r.tick, 0
+	}
+	r.restartReads()
+}
+
+// restartReads gives up on the read index request in flight.
+func (r *Replica) restartReads() {
+	if t := r.tenure; t != nil {
 		t.queuedReads, t.confirmingReads = append(t.queuedReads, t.confirmingReads...), nil
 	}
 }
