@@ -15,6 +15,8 @@ const (
 	probeTimeout  = 2 * time.Second
 	// failingPathDelay is how long a probe may be unanswered before other paths are tried.
 	failingPathDelay = 400 * time.Millisecond
+	// abandonPathDelay is how long it may be unanswered before calls move to another path to the same leader.
+	abandonPathDelay = 1200 * time.Millisecond
 	noLeaderTimeout  = 5 * time.Second
 	// For quorumLossMemory after a call found no leader, calls wait only quickFailureTimeout.
 	quorumLossMemory    = 10 * time.Second
@@ -204,9 +206,9 @@ func (r *route) wakeWaiters() {
 	r.changed = make(chan struct{})
 }
 
-func (r *route) isFailing(p path) bool {
+func (r *route) isFailing(p path, delay time.Duration) bool {
 	state := r.probes[p]
-	return state != nil && (state.hasFailed || !state.startedAt.IsZero() && time.Since(state.startedAt) > failingPathDelay)
+	return state != nil && (state.hasFailed || !state.startedAt.IsZero() && time.Since(state.startedAt) > delay)
 }
 
 // startProbe keeps at most one probe in flight on each path.
@@ -249,7 +251,7 @@ func (r *route) handleProbeReply(p path, reply callReply) {
 		return
 	}
 	direct := path{node: reply.Leader}
-	if r.isFailing(direct) {
+	if r.isFailing(direct, failingPathDelay) {
 		r.startProbe(path{node: reply.Leader, relay: p.node})
 	}
 	r.startProbe(direct)
@@ -266,7 +268,7 @@ func (r *route) confirmLeader(p path, reply callReply) {
 			t.isSuspect = false
 			r.wakeWaiters()
 		}
-	case t == nil || t.path.node.ID != p.node.ID || t.isSuspect || r.isFailing(t.path):
+	case t == nil || t.path.node.ID != p.node.ID || t.isSuspect || r.isFailing(t.path, abandonPathDelay):
 		next := &target{path: p, createdAt: now}
 		next.ctx, next.cancel = context.WithCancel(context.Background())
 		r.replaceTarget(next)

@@ -1,0 +1,62 @@
+# Recovery of a tablet member with an old or empty disk
+
+## Problem
+
+Raft assumes that a disk never forgets. A member that restarts on an old copy can vote twice in a term, or help elect a leader that lacks a
+committed entry, and it cannot tell that its disk is old. With recovery removed, 222 of 300 simulator seeds fail, most with a Raft panic.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Poll the members, and vote only for the longest log seen | Loses a write. A paused leader resumes and counts a forgotten acknowledgement (`TestForgottenAcknowledgementIsNotCounted`, mutation "no fence") |
+| Wait for a read index confirmed without the member | Rejected on paper. A candidate outside the confirming quorum can still complete an election with the forgotten vote. It also cannot start cold |
+| The starting design: incarnation IDs that every member persists and checks on every message, and a new ID for a member found behind | Not built. It needs a vector on each message, separate rules with and without a leader, and a membership change to heal, since etcd raft never lowers a follower's match index |
+| **Fence by term** | Chosen. Raft's terms already make old messages harmless, and a new term resets every match index. Nothing new is stored, and cold starts, old disks, empty disks and new learners take one path |
+
+`docs/metadata.md` has the protocol, the argument and the limit.
+
+The price is one election per tablet whenever a member starts. That would cancel the leader's background work, and adding a learner would abort its own
+membership change. So a `Leader` is bound to a tenure instead of a term: the same replica wins the next term, with its log intact.
+
+Two details came from writing the argument, not from tests. PreVote does not bound a candidate's term, because granting a pre-vote does not raise the
+voter's; now it does. And a fence is itself a promise that a member can forget, hence the align stage. No test fails without that stage.
+
+## What the simulator found
+
+It runs the real `replica` package with 1 to 8 voters under crashes, pauses, one-way partitions, loss, delay, duplication, membership changes, late bootstraps and rollbacks.
+
+| Seeds | Failure | Fix |
+|---|---|---|
+| 9 of 600 stalled | In the one examined, a learner held the longest log, so no voter could reach the floor | The floor comes from voters only |
+| | By reasoning from that: the longest log can belong to a voter that has not applied its own promotion | A polled membership advances the commit index |
+| 7 of 2,000 | An empty replica restarted, knew no member, and stayed forever | It deletes itself after 10 s without a leader |
+| 1 of 10,000 | A read index in flight never completed after the voters shrank to one | Reads restart at a membership change |
+| 1 of 30,000 | **A committed entry was lost.** A stale member was cut off, its replies expired one tick apart, and for one tick the rest looked like a complete set without the entry's holder | Silence counts only while a quorum is answering. The floor never falls below a reported commit |
+
+The last run had 3 stale members, one of which could not reach a fourth: beyond the limit as seen from that member, but the member had held the right floor and given it up.
+The schedule generator can still exceed the limit in this way, by cutting a stale member off from an entry's only holder before its first poll. No seed has done so.
+
+After the last fix, 30,000 seeds pass: 4.1 million acknowledged writes, 2.8 million reads, 268,000 rollbacks, 286,000 snapshots and 58,000 membership changes.
+
+## Mutations
+
+Each was applied alone to a copy of the source. Random schedules: 300 seeds.
+
+| Mutation | Failing seeds | Failing scripted tests |
+|---|---|---|
+| Acknowledge without a log sync | 295 | `AcknowledgedWriteSurvivesPowerLossOfAll` and 1 more |
+| Pebble's `NoSync` in the host | not simulated | `ColdStartOfFourAfterPowerLoss` and 4 more |
+| Read without a quorum, in the replica | 25 | `DeposedLeaderAnswersNoRead` |
+| Read without a quorum, in `View` | not simulated | `MissingQuorumIsReportedAndHeals` |
+| A stale member votes below its floor | 59 | `StaleMemberDoesNotVoteForAShorterLog` |
+| No recovery | 222 | 12 |
+| No wait for silent members | 4 | `ColdStartWithThreeStaleDisksKeepsTheWrite` |
+| No fence on the other members | 0 | `ForgottenAcknowledgementIsNotCounted` |
+| Fence at M | 203 | both `Forgotten` tests |
+| Fence at M + 1 | 0 | `ForgottenVoteElectsNoSecondLeader` |
+| A pre-vote does not raise the term | 0 | `ForgottenVoteElectsNoSecondLeader` |
+| Silence counts while cut off | 0 | `IsolatedMemberKeepsItsFloor` |
+| The floor ignores reported commits | 0 | `KnownCommitIsKeptBeyondTheFaultLimit` |
+
+The zeros show what random schedules miss: those rules rest on the argument and on one script each.
