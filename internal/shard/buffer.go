@@ -2,8 +2,9 @@ package shard
 
 import (
 	"encoding/binary"
+	"math/bits"
+	"sync"
 
-	pool "github.com/libp2p/go-buffer-pool"
 	"github.com/zeebo/xxh3"
 
 	"restripe/internal/erasure"
@@ -27,8 +28,20 @@ type Buffer []byte
 // GetBufferSize returns the length in bytes of a Buffer of blockCount blocks.
 func GetBufferSize(blockCount int64) int64 { return blockCount * (BlockSize + TagSize) }
 
+// bufferPools[i] holds buffers with room for 2^i blocks. A pool of power-of-two byte sizes would double
+// every full chunk, because of its tags.
+var bufferPools [64]sync.Pool
+
+func getPoolIndex(blockCount int64) int { return bits.Len64(uint64(max(blockCount, 1) - 1)) }
+
 // AllocateBuffer returns a pooled buffer with undefined contents.
-func AllocateBuffer(blockCount int64) Buffer { return pool.Get(int(GetBufferSize(blockCount))) }
+func AllocateBuffer(blockCount int64) Buffer {
+	index := getPoolIndex(blockCount)
+	if pooled, isPooled := bufferPools[index].Get().(*Buffer); isPooled {
+		return (*pooled)[:GetBufferSize(blockCount)]
+	}
+	return make(Buffer, GetBufferSize(blockCount), GetBufferSize(1<<index))
+}
 
 // AllocateBuffers returns bufferCount pooled buffers of blockCount blocks each.
 func AllocateBuffers(bufferCount int, blockCount int64) []Buffer {
@@ -42,7 +55,9 @@ func AllocateBuffers(bufferCount int, blockCount int64) []Buffer {
 // ReleaseBuffers returns buffers to the pool. Nil buffers are ignored.
 func ReleaseBuffers(buffers ...Buffer) {
 	for _, buffer := range buffers {
-		pool.Put(buffer)
+		if index := getPoolIndex(int64(buffer.CountBlocks())); int64(cap(buffer)) == GetBufferSize(1<<index) {
+			bufferPools[index].Put(&buffer)
+		}
 	}
 }
 

@@ -1,0 +1,195 @@
+package metadata
+
+import (
+	"math"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"restripe/internal/errkind"
+	"restripe/internal/table"
+	"restripe/internal/tablet"
+)
+
+// ErrBucketClosed means that a deletion of the bucket has closed this tablet's marker.
+const ErrBucketClosed errkind.Kind = "bucket closed"
+
+// BucketID is unique across all buckets that have ever had a name.
+type BucketID [16]byte
+
+// Bucket is the root tablet's record of a bucket.
+//
+// Gateways cache it. That is safe because every object operation checks the bucket's marker in its own
+// tablet, and a marker is closed before the bucket's name is released.
+type Bucket struct {
+	Name      string    `cbor:"1,keyasint"`
+	ID        BucketID  `cbor:"2,keyasint"`
+	CreatedAt time.Time `cbor:"3,keyasint"`
+	// Tablets is fixed at creation.
+	Tablets []tablet.ID `cbor:"4,keyasint"`
+	// DeletionEpoch counts the attempts to delete the bucket. Only the latest one can succeed.
+	DeletionEpoch uint64 `cbor:"5,keyasint,omitempty"`
+	IsDeleting    bool   `cbor:"6,keyasint,omitempty"`
+	// MapVersion is a version of the cluster map that lists Tablets.
+	MapVersion uint64 `cbor:"7,keyasint"`
+}
+
+// SelectTablet returns the tablet that holds key.
+func (bucket Bucket) SelectTablet(key string) tablet.ID {
+	return bucket.Tablets[xxh3.HashString(key)%uint64(len(bucket.Tablets))]
+}
+
+func (bucket Bucket) getLockKey() string { return "bucket " + bucket.Name }
+
+// Methods of the root tablet.
+const (
+	GetBucket   tablet.Method[string, Bucket]  = "metadata.GetBucket"
+	ListBuckets tablet.Method[Empty, []Bucket] = "metadata.ListBuckets"
+	// CreateBucket publishes a bucket whose markers already exist.
+	CreateBucket    tablet.Method[Bucket, Empty]           = "metadata.CreateBucket"
+	AdvanceDeletion tablet.Method[DeletionRequest, Bucket] = "metadata.AdvanceDeletion"
+)
+
+func getBucket(reader tablet.Reader, name string) (Bucket, error) {
+	bucket, exists, err := bucketTable.Get(reader, []byte(name))
+	if err == nil && !exists {
+		err = ErrNoSuchBucket.Errorf("bucket %q does not exist", name)
+	}
+	return bucket, err
+}
+
+func listBuckets(reader tablet.Reader, _ Empty) ([]Bucket, error) {
+	rows, err := bucketTable.List(reader, table.Span{}, math.MaxInt)
+	buckets := make([]Bucket, len(rows))
+	for index, row := range rows {
+		buckets[index] = row.Record
+	}
+	return buckets, err
+}
+
+func createBucket(transaction *tablet.Transaction, bucket Bucket) (Empty, error) {
+	_, exists, err := bucketTable.Get(transaction, []byte(bucket.Name))
+	if exists {
+		err = ErrBucketExists.Errorf("bucket %q already exists", bucket.Name)
+	}
+	bucketTable.Put(transaction, []byte(bucket.Name), bucket)
+	return Empty{}, err
+}
+
+// DeletionStep is a transition of a bucket's root record.
+type DeletionStep uint8
+
+// A deletion begins, closes every marker, and finishes. Any request that meets a closed marker cancels
+// the deletion and reopens that marker, so a gateway that crashes in between blocks nobody.
+const (
+	BeginDeletion DeletionStep = iota
+	CancelDeletion
+	FinishDeletion
+)
+
+// DeletionRequest applies Step to the bucket, which is identified by its name, ID and deletion epoch.
+type DeletionRequest struct {
+	Bucket
+	Step DeletionStep
+}
+
+func advanceDeletion(transaction *tablet.Transaction, request DeletionRequest) (Bucket, error) {
+	bucket, err := getBucket(transaction, request.Name)
+	if err != nil {
+		return bucket, err
+	}
+	if bucket.ID != request.ID {
+		return bucket, ErrNoSuchBucket.Errorf("bucket %q was deleted", request.Name)
+	}
+	switch request.Step {
+	case BeginDeletion:
+		if !bucket.IsDeleting {
+			bucket.DeletionEpoch++
+		}
+		bucket.IsDeleting = true
+	case CancelDeletion:
+		bucket.IsDeleting = false
+	case FinishDeletion:
+		if !bucket.IsDeleting || bucket.DeletionEpoch != request.DeletionEpoch {
+			return bucket, errkind.Conflict.Errorf("a concurrent request cancelled the deletion of bucket %q", bucket.Name)
+		}
+		bucketTable.Delete(transaction, []byte(bucket.Name))
+		return bucket, nil
+	}
+	bucketTable.Put(transaction, []byte(bucket.Name), bucket)
+	return bucket, nil
+}
+
+// marker is a bucket's record in each of its tablets. A closed marker implies that the tablet holds no
+// object of the bucket.
+type marker struct {
+	// DeletionEpoch never decreases, so a late message of an earlier deletion attempt has no effect.
+	DeletionEpoch uint64 `cbor:"1,keyasint,omitempty"`
+	IsClosed      bool   `cbor:"2,keyasint,omitempty"`
+}
+
+// MarkerAction is a transition of a marker.
+type MarkerAction uint8
+
+// The marker actions.
+const (
+	CreateMarker MarkerAction = iota
+	CloseMarker
+	ReopenMarker
+	RemoveMarker
+)
+
+// MarkerRequest applies Action to the marker of a bucket.
+type MarkerRequest struct {
+	Bucket        BucketID
+	Action        MarkerAction
+	DeletionEpoch uint64
+}
+
+func (request MarkerRequest) getLockKey() string { return string(request.Bucket[:]) }
+
+// UpdateMarker is a method of object tablets.
+const UpdateMarker tablet.Method[MarkerRequest, Empty] = "metadata.UpdateMarker"
+
+func updateMarker(transaction *tablet.Transaction, request MarkerRequest) (Empty, error) {
+	key := request.Bucket[:]
+	current, exists, err := markerTable.Get(transaction, key)
+	switch {
+	case err != nil:
+	case request.Action == RemoveMarker:
+		markerTable.Delete(transaction, key)
+	case request.Action == CreateMarker:
+		markerTable.Put(transaction, key, current)
+	case !exists:
+		err = errBucketDeleted
+	case request.Action == ReopenMarker && request.DeletionEpoch >= current.DeletionEpoch:
+		markerTable.Put(transaction, key, marker{DeletionEpoch: request.DeletionEpoch})
+	case request.Action == CloseMarker && request.DeletionEpoch > current.DeletionEpoch:
+		err = requireNoObjects(transaction, request.Bucket)
+		markerTable.Put(transaction, key, marker{DeletionEpoch: request.DeletionEpoch, IsClosed: true})
+	case request.Action == CloseMarker && !current.IsClosed:
+		err = errkind.Conflict.Errorf("a concurrent request cancelled the deletion of the bucket")
+	}
+	return Empty{}, err
+}
+
+var errBucketDeleted = ErrNoSuchBucket.Errorf("the bucket was deleted")
+
+func requireNoObjects(reader tablet.Reader, bucket BucketID) error {
+	return objectTable.Scan(reader, table.Span{Prefix: bucket[:]}, func(row table.Row[Object]) (bool, error) {
+		return false, ErrBucketNotEmpty.Errorf("the bucket still holds key %q", parseObjectKey(row.Key))
+	})
+}
+
+func requireOpenMarker(reader tablet.Reader, bucket BucketID) error {
+	current, exists, err := markerTable.Get(reader, bucket[:])
+	switch {
+	case err != nil:
+		return err
+	case !exists:
+		return errBucketDeleted
+	case current.IsClosed:
+		return ErrBucketClosed.Errorf("the bucket is being deleted")
+	}
+	return nil
+}

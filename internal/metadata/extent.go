@@ -1,0 +1,123 @@
+package metadata
+
+import (
+	"restripe/internal/errkind"
+	"restripe/internal/shard"
+	"restripe/internal/table"
+	"restripe/internal/tablet"
+)
+
+// Extent locates one row of an object. It never changes.
+type Extent struct {
+	_      struct{} `cbor:",toarray"`
+	Volume shard.VolumeID
+	// Block is the index of the row's first block in every shard of the volume.
+	Block int64
+	// Length is the row's size in object bytes, which determines its shape.
+	Length int64
+}
+
+func (extent Extent) getRowKey() []byte {
+	return table.AppendInteger(newVolumeKey(extent.Volume), extent.Block)
+}
+
+// rowRecord is the entry of an extent in its volume's live or freed list.
+type rowRecord struct {
+	_           struct{} `cbor:",toarray"`
+	ChunkBlocks int64
+	UsedSlots   int
+}
+
+// registerExtent makes an extent live, provided that its volume is still open.
+func registerExtent(transaction *tablet.Transaction, extent Extent) error {
+	volume, exists, err := volumeTable.Get(transaction, newVolumeKey(extent.Volume))
+	if err != nil {
+		return err
+	}
+	if !exists || volume.IsSealed {
+		return shard.ErrSealed.Errorf("volume %s is sealed", extent.Volume)
+	}
+	shape := shard.GetRowShape(extent.Length, volume.Code.DataSlots)
+	row := rowRecord{ChunkBlocks: shape.ChunkBlocks, UsedSlots: shape.UsedSlots}
+	liveTable.Put(transaction, extent.getRowKey(), row)
+	addUsage(transaction, extent, row, 1)
+	return nil
+}
+
+func freeExtent(transaction *tablet.Transaction, extent Extent) error {
+	row, exists, err := liveTable.Get(transaction, extent.getRowKey())
+	if err == nil && !exists {
+		err = errkind.Corrupt.Errorf("the extent at block %d of volume %s is referenced but not live", extent.Block, extent.Volume)
+	}
+	liveTable.Delete(transaction, extent.getRowKey())
+	freedTable.Put(transaction, extent.getRowKey(), row)
+	addUsage(transaction, extent, row, -1)
+	return err
+}
+
+// IsExtentLive reports whether the extent has not been freed.
+func IsExtentLive(reader tablet.Reader, extent Extent) (bool, error) {
+	version, err := liveTable.GetVersion(reader, extent.getRowKey())
+	return version != 0, err
+}
+
+// RowSet holds the blocks of some rows of a volume, by the number of data slots that the rows use.
+type RowSet map[int]shard.Ranges
+
+// RowBatch is a prefix of a volume's live or freed list.
+type RowBatch struct {
+	Rows RowSet
+	// EndBlock follows the last row of the batch.
+	EndBlock int64
+	IsLast   bool
+}
+
+// ListLiveRows returns the live rows from startBlock on, until their chunks total maxBlocks.
+func ListLiveRows(reader tablet.Reader, id shard.VolumeID, startBlock, maxBlocks int64) (RowBatch, error) {
+	batch := RowBatch{Rows: RowSet{}, EndBlock: startBlock, IsLast: true}
+	span := table.Span{Prefix: newVolumeKey(id), Start: table.AppendInteger(newVolumeKey(id), startBlock)}
+	err := liveTable.Scan(reader, span, func(row table.Row[rowRecord]) (bool, error) {
+		if batch.IsLast = maxBlocks > 0; batch.IsLast {
+			blocks := getRowBlocks(row)
+			batch.Rows[row.Record.UsedSlots] = batch.Rows[row.Record.UsedSlots].AppendRange(blocks)
+			batch.EndBlock, maxBlocks = blocks.GetEnd(), maxBlocks-blocks.Count
+		}
+		return batch.IsLast, nil
+	})
+	return batch, err
+}
+
+// ListExpectedRanges returns, for each of shards, the blocks that it must hold.
+func ListExpectedRanges(reader tablet.Reader, id shard.VolumeID, shards []Shard) ([]shard.Ranges, error) {
+	expected := make([]shard.Ranges, len(shards))
+	err := liveTable.Scan(reader, table.Span{Prefix: newVolumeKey(id)}, func(row table.Row[rowRecord]) (bool, error) {
+		for index := range shards {
+			if shards[index].Role.IsStored(row.Record.UsedSlots) {
+				expected[index] = expected[index].AppendRange(getRowBlocks(row))
+			}
+		}
+		return true, nil
+	})
+	return expected, err
+}
+
+// ListFreedRows returns the blocks of up to limit freed rows, one range per row.
+func ListFreedRows(reader tablet.Reader, id shard.VolumeID, limit int) ([]shard.Range, error) {
+	rows, err := freedTable.List(reader, table.Span{Prefix: newVolumeKey(id)}, limit)
+	freed := make([]shard.Range, len(rows))
+	for index, row := range rows {
+		freed[index] = getRowBlocks(row)
+	}
+	return freed, err
+}
+
+// RemoveFreedRows takes rows that ListFreedRows returned off the freed list.
+func RemoveFreedRows(transaction *tablet.Transaction, id shard.VolumeID, freed []shard.Range) {
+	for _, blocks := range freed {
+		freedTable.Delete(transaction, Extent{Volume: id, Block: blocks.Start}.getRowKey())
+	}
+}
+
+func getRowBlocks(row table.Row[rowRecord]) shard.Range {
+	return shard.Range{Start: table.GetFinalInteger(row.Key), Count: row.Record.ChunkBlocks}
+}

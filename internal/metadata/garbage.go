@@ -1,0 +1,186 @@
+package metadata
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"restripe/internal/table"
+	"restripe/internal/tablet"
+)
+
+const (
+	// collectionBatchSize bounds the queue entries, and the extents, of one transaction.
+	collectionBatchSize = 256
+	timeKeySize         = 8
+)
+
+// enqueueGarbage schedules the extents under prefix, a content ID or a body key, to be freed. The caller
+// guarantees that no record references them and that none can be added.
+func enqueueGarbage(transaction *tablet.Transaction, prefix []byte) {
+	garbageTable.Put(transaction, append(table.AppendInteger(nil, time.Now().UnixNano()), prefix...), Empty{})
+}
+
+// Cutoffs say which records a collection pass treats as expired.
+type Cutoffs struct {
+	// Garbage that was enqueued before this time is freed.
+	Garbage time.Time
+	// Lease is compared with the expiry times of pins and unfinished bodies.
+	Lease time.Time
+	// Upload is compared with the last activity of multipart uploads.
+	Upload time.Time
+}
+
+// CollectGarbage frees the extents of unpinned garbage and reports whether there were any. A freed
+// extent stays in its volume's freed list until its blocks have been punched.
+func CollectGarbage(ctx context.Context, leader *tablet.Leader, cutoffs Cutoffs) (hasFreed bool, err error) {
+	err = scanPages(ctx, leader, garbageTable, func(rows []table.Row[Empty]) (more bool, err error) {
+		dueCount := 0
+		for dueCount < len(rows) && table.GetFinalInteger(rows[dueCount].Key[:timeKeySize]) < cutoffs.Garbage.UnixNano() {
+			dueCount++
+		}
+		for remaining := rows[:dueCount]; len(remaining) > 0; {
+			finishedCount, err := tablet.Update(ctx, leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (int, error) {
+				return collectEntries(transaction, remaining, cutoffs.Lease)
+			})
+			if err != nil {
+				return false, err
+			}
+			remaining, hasFreed = remaining[finishedCount:], true
+		}
+		return dueCount == len(rows), nil
+	})
+	return hasFreed, err
+}
+
+// collectEntries frees at most collectionBatchSize extents and returns how many entries it has finished or skipped.
+func collectEntries(transaction *tablet.Transaction, entries []table.Row[Empty], leaseCutoff time.Time) (int, error) {
+	// A transaction does not see its own writes, and a part's body can be listed by itself and with its content.
+	freedKeys := map[string]bool{}
+	for index, entry := range entries {
+		prefix := entry.Key[timeKeySize:]
+		isContent := len(prefix) == len(ContentID{})
+		if isContent {
+			if isPinned, err := expirePins(transaction, prefix, leaseCutoff); err != nil {
+				return 0, err
+			} else if isPinned {
+				continue
+			}
+		}
+		isFinished := true
+		err := extentTable.Scan(transaction, table.Span{Prefix: prefix}, func(row table.Row[Extent]) (bool, error) {
+			if isFinished = len(freedKeys) < collectionBatchSize; !isFinished || freedKeys[string(row.Key)] {
+				return isFinished, nil
+			}
+			freedKeys[string(row.Key)] = true
+			extentTable.Delete(transaction, row.Key)
+			return true, freeExtent(transaction, row.Record)
+		})
+		if err == nil && isContent {
+			err = recordContentProgress(transaction, prefix, isFinished)
+		}
+		if err != nil || !isFinished {
+			return index, err
+		}
+		garbageTable.Delete(transaction, entry.Key)
+	}
+	return len(entries), nil
+}
+
+// expirePins deletes a content's pins if all of them have expired.
+func expirePins(transaction *tablet.Transaction, content []byte, leaseCutoff time.Time) (isPinned bool, err error) {
+	pins, exists, err := pinTable.Get(transaction, content)
+	for _, expiresAt := range pins {
+		if expiresAt.After(leaseCutoff) {
+			return true, nil
+		}
+	}
+	if exists {
+		pinTable.Delete(transaction, content)
+	}
+	return false, err
+}
+
+func recordContentProgress(transaction *tablet.Transaction, content []byte, isFinished bool) error {
+	if !isFinished {
+		collectingTable.Put(transaction, content, Empty{})
+		return nil
+	}
+	if err := collectingTable.DeletePrefix(transaction, content); err != nil {
+		return err
+	}
+	if err := partTable.DeletePrefix(transaction, content); err != nil {
+		return err
+	}
+	return segmentTable.DeletePrefix(transaction, content)
+}
+
+// ExpireUploads turns abandoned bodies and multipart uploads, and the uploads of deleted buckets, into garbage.
+func ExpireUploads(ctx context.Context, leader *tablet.Leader, cutoffs Cutoffs) error {
+	isBodyExpired := func(_ tablet.Reader, _ []byte, lease bodyLease) (bool, error) {
+		return lease.ExpiresAt.Before(cutoffs.Lease), nil
+	}
+	if err := expireRecords(ctx, leader, bodyLeaseTable, isBodyExpired, discardBody); err != nil {
+		return err
+	}
+	isUploadExpired := func(reader tablet.Reader, key []byte, upload Upload) (bool, error) {
+		if version, err := markerTable.GetVersion(reader, key[:len(BucketID{})]); err != nil || version == 0 {
+			return true, err
+		}
+		if upload.StartedAt.After(cutoffs.Upload) {
+			return false, nil
+		}
+		parts, err := partTable.List(reader, table.Span{Prefix: upload.ID[:]}, math.MaxInt)
+		for _, part := range parts {
+			if part.Record.ModifiedAt.After(cutoffs.Upload) {
+				return false, nil
+			}
+		}
+		return true, err
+	}
+	return expireRecords(ctx, leader, uploadTable, isUploadExpired, discardUpload)
+}
+
+// expireRecords finds candidates in a snapshot, and checks each again in the transaction that discards it.
+func expireRecords[Record any](
+	ctx context.Context, leader *tablet.Leader, records table.Table[Record],
+	isExpired func(tablet.Reader, []byte, Record) (bool, error), discard func(*tablet.Transaction, []byte),
+) error {
+	return scanPages(ctx, leader, records, func(rows []table.Row[Record]) (bool, error) {
+		return true, UpdateLocally(ctx, leader, "", func(transaction *tablet.Transaction) error {
+			for _, row := range rows {
+				// Reading only the candidates keeps renewals of the other records from causing conflicts.
+				if isCandidate, err := isExpired(transaction, row.Key, row.Record); err != nil {
+					return err
+				} else if !isCandidate {
+					continue
+				}
+				if version, err := records.GetVersion(transaction, row.Key); err != nil {
+					return err
+				} else if version == row.Version {
+					discard(transaction, row.Key)
+				}
+			}
+			return nil
+		})
+	})
+}
+
+// scanPages visits a whole table in pages, each from a snapshot of its own.
+func scanPages[Record any](
+	ctx context.Context, leader *tablet.Leader, records table.Table[Record], visit func([]table.Row[Record]) (more bool, err error),
+) error {
+	var span table.Span
+	for {
+		rows, err := tablet.View(ctx, leader, func(reader tablet.Reader) ([]table.Row[Record], error) {
+			return records.List(reader, span, collectionBatchSize)
+		})
+		if err != nil || len(rows) == 0 {
+			return err
+		}
+		if more, err := visit(rows); err != nil || !more || len(rows) < collectionBatchSize {
+			return err
+		}
+		span.Start = append(rows[len(rows)-1].Key, 0)
+	}
+}

@@ -1,0 +1,152 @@
+package metadata
+
+import (
+	"maps"
+	"time"
+
+	"restripe/internal/errkind"
+	"restripe/internal/table"
+	"restripe/internal/tablet"
+)
+
+// maxPieceCount is the size of a page of pieces.
+const maxPieceCount = 64
+
+// Methods that read objects.
+const (
+	GetObject tablet.Method[GetRequest, GetResponse] = "metadata.GetObject"
+	// ListPieces returns a later page of a pinned content.
+	ListPieces tablet.Method[PieceRequest, []Piece] = "metadata.ListPieces"
+	UpdatePin  tablet.Method[PinRequest, Empty]     = "metadata.UpdatePin"
+)
+
+// GetRequest reads the current version of a key and, with IncludePieces, locates the start of Range.
+type GetRequest struct {
+	ObjectAddress
+	IncludePieces bool
+	Range         *ByteRange
+}
+
+// GetResponse holds an object and its first page of pieces, from one snapshot.
+type GetResponse struct {
+	Object Object
+	Pieces []Piece
+}
+
+// Piece is an extent and its position in an object.
+type Piece struct {
+	_      struct{} `cbor:",toarray"`
+	Extent Extent
+	Offset int64
+	// VolumeVersion tells a gateway whether its cached volume record is current.
+	VolumeVersion uint64
+}
+
+// GetEnd returns the object offset after the piece.
+func (piece Piece) GetEnd() int64 { return piece.Offset + piece.Extent.Length }
+
+// PieceRequest selects the pieces that overlap the object bytes [Start, End).
+type PieceRequest struct {
+	Content     ContentID
+	IsMultipart bool
+	Start, End  int64
+}
+
+func getCurrentObject(reader tablet.Reader, address ObjectAddress) (Object, error) {
+	if err := requireOpenMarker(reader, address.Bucket); err != nil {
+		return Object{}, err
+	}
+	object, exists, err := objectTable.Get(reader, address.getObjectKey())
+	if err == nil && !exists {
+		err = ErrNoSuchKey.Errorf("key %q does not exist", address.Key)
+	}
+	return object, err
+}
+
+func getObject(reader tablet.Reader, request GetRequest) (response GetResponse, err error) {
+	if response.Object, err = getCurrentObject(reader, request.ObjectAddress); err != nil {
+		return response, err
+	}
+	object := response.Object
+	if offset, length, _ := request.Range.ResolveRange(object.Size); request.IncludePieces && length > 0 {
+		response.Pieces, err = listPieces(reader, PieceRequest{object.Content, object.PartCount > 0, offset, offset + length})
+	}
+	return response, err
+}
+
+func listPieces(reader tablet.Reader, request PieceRequest) (pieces []Piece, err error) {
+	needsMore := func() bool {
+		return len(pieces) == 0 || len(pieces) < maxPieceCount && pieces[len(pieces)-1].GetEnd() < request.End
+	}
+	appendBody := func(body BodyID, bodyOffset int64) error {
+		span := newOffsetSpan(newBodyKey(request.Content, body), max(0, request.Start-bodyOffset))
+		return extentTable.Scan(reader, span, func(row table.Row[Extent]) (bool, error) {
+			version, err := volumeTable.GetVersion(reader, newVolumeKey(row.Record.Volume))
+			offset := bodyOffset + table.GetFinalInteger(row.Key) - row.Record.Length
+			pieces = append(pieces, Piece{Extent: row.Record, Offset: offset, VolumeVersion: version})
+			return needsMore(), err
+		})
+	}
+	if !request.IsMultipart {
+		err = appendBody(BodyID{}, 0)
+		return pieces, err
+	}
+	err = segmentTable.Scan(reader, newOffsetSpan(request.Content[:], request.Start), func(row table.Row[Part]) (bool, error) {
+		err := appendBody(row.Record.Body, table.GetFinalInteger(row.Key)-row.Record.Size)
+		return needsMore(), err
+	})
+	return pieces, err
+}
+
+// newOffsetSpan selects the keys of prefix whose final integer is greater than offset.
+func newOffsetSpan(prefix []byte, offset int64) table.Span {
+	return table.Span{Prefix: prefix, Start: table.AppendInteger(prefix, offset+1)}
+}
+
+// pinSet holds the expiry time of each reader's pin. Garbage collection skips a pinned content.
+type pinSet map[uint64]time.Time
+
+// PinRequest creates, renews or releases the pin of one reader. It fails with errkind.Conflict if the
+// content may have been freed.
+type PinRequest struct {
+	ContentAddress
+	Pin       uint64
+	IsRelease bool
+}
+
+func (request PinRequest) getLockKey() string { return string(request.Content[:]) }
+
+func updatePin(transaction *tablet.Transaction, request PinRequest) (Empty, error) {
+	stored, _, err := pinTable.Get(transaction, request.Content[:])
+	if err != nil {
+		return Empty{}, err
+	}
+	pins := pinSet{}
+	maps.Copy(pins, stored)
+	if request.IsRelease {
+		delete(pins, request.Pin)
+	} else {
+		pins[request.Pin] = time.Now().Add(LeaseDuration)
+		err = requireUncollected(transaction, request.ContentAddress)
+	}
+	if len(pins) == 0 {
+		pinTable.Delete(transaction, request.Content[:])
+	} else {
+		pinTable.Put(transaction, request.Content[:], pins)
+	}
+	return Empty{}, err
+}
+
+// requireUncollected fails if any extent of the content has been freed. A replaced version can still be
+// pinned until then, so a reader of a busy key does not have to outrun its writers.
+func requireUncollected(reader tablet.Reader, address ContentAddress) error {
+	version, err := collectingTable.GetVersion(reader, address.Content[:])
+	if err != nil {
+		return err
+	}
+	extents, err := extentTable.List(reader, table.Span{Prefix: address.Content[:]}, 1)
+	if err == nil && (version != 0 || len(extents) == 0) {
+		err = errkind.Conflict.Errorf("the version of key %q that was being read has been freed", address.Key)
+	}
+	return err
+}

@@ -1,0 +1,126 @@
+// Package metadata defines the records of buckets, objects, extents and volumes, and the transactions
+// on them. Every transaction runs on the leader of one tablet. docs/architecture.md lists the tables.
+package metadata
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"restripe/internal/shard"
+	"restripe/internal/table"
+	"restripe/internal/tablet"
+)
+
+// RootTablet holds the cluster map and the buckets. Every other tablet holds objects and their volumes.
+const RootTablet tablet.ID = 0
+
+// Table of the root tablet. Package cluster defines the others, with upper-case prefixes too.
+const bucketTable table.Table[Bucket] = 'B' // name
+
+// Tables of an object tablet, with their keys. Prefix 'h' is reserved for noncurrent versions and delete
+// markers, so that objectTable holds only what an ordinary listing shows.
+const (
+	markerTable     table.Table[marker]           = 'b' // bucket
+	objectTable     table.Table[Object]           = 'o' // bucket, key
+	uploadTable     table.Table[Upload]           = 'u' // bucket, key, content
+	partTable       table.Table[Part]             = 'p' // content, part number
+	segmentTable    table.Table[Part]             = 's' // content, end offset in the object
+	extentTable     table.Table[Extent]           = 'e' // content, body, end offset in the body
+	bodyLeaseTable  table.Table[bodyLease]        = 'w' // content, body
+	pinTable        table.Table[pinSet]           = 'r' // content
+	garbageTable    table.Table[Empty]            = 'g' // time, content, optional body
+	collectingTable table.Table[Empty]            = 'k' // content whose extents are partly freed
+	volumeTable     table.Table[Volume]           = 'v' // volume
+	allocationTable table.Table[Allocation]       = 'a' // volume
+	liveTable       table.Table[rowRecord]        = 'l' // volume, first block
+	freedTable      table.Table[rowRecord]        = 'f' // volume, first block
+	usageTable      table.Table[int64]            = 'n' // volume, used slots; tablet counters, not CBOR
+	sequenceTable   table.Table[uint32]           = 'q' // the last volume sequence number
+	conversionTable table.Table[ConversionTotals] = 'c' // single record
+)
+
+// An object key is stored with each zero byte escaped and a terminator appended. That keeps S3's order
+// when an upload ID or a version follows the key.
+const (
+	escapedZero   = "\x00\xff"
+	keyTerminator = "\x00\x01"
+)
+
+func newObjectPrefix(bucket BucketID, keyPrefix string) []byte {
+	return append(bucket[:], strings.ReplaceAll(keyPrefix, "\x00", escapedZero)...)
+}
+
+func newObjectKey(bucket BucketID, key string) []byte {
+	return append(newObjectPrefix(bucket, key), keyTerminator...)
+}
+
+func parseObjectKey(encoded []byte) string {
+	escaped, _, _ := strings.Cut(string(encoded[len(BucketID{}):]), keyTerminator)
+	return strings.ReplaceAll(escaped, escapedZero, "\x00")
+}
+
+func newBodyKey(content ContentID, body BodyID) []byte { return slices.Concat(content[:], body[:]) }
+
+func newVolumeKey(id shard.VolumeID) []byte { return table.AppendInteger(nil, id) }
+
+// HandleView serves method with a linearizable read.
+func HandleView[Request, Response any](
+	host *tablet.Host, method tablet.Method[Request, Response], read func(tablet.Reader, Request) (Response, error),
+) {
+	method.Handle(host, func(ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, request Request) (Response, error) {
+		return tablet.View(ctx, leader, func(reader tablet.Reader) (Response, error) { return read(reader, request) })
+	})
+}
+
+// lockedRequest names the records on which concurrent requests would conflict.
+type lockedRequest interface{ getLockKey() string }
+
+// handleUpdate serves method with a transaction that applies once.
+func handleUpdate[Request lockedRequest, Response any](
+	host *tablet.Host, method tablet.Method[Request, Response], update func(*tablet.Transaction, Request) (Response, error),
+) {
+	method.Handle(host, func(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request Request) (Response, error) {
+		return tablet.Update(ctx, leader, id, request.getLockKey(), func(transaction *tablet.Transaction) (Response, error) {
+			return update(transaction, request)
+		})
+	})
+}
+
+// UpdateLocally runs a transaction of the leader's own background work, which is never retried elsewhere.
+func UpdateLocally(ctx context.Context, leader *tablet.Leader, lockKey string, update func(*tablet.Transaction) error) error {
+	_, err := tablet.Update(ctx, leader, tablet.RequestID{}, lockKey, func(transaction *tablet.Transaction) (Empty, error) {
+		return Empty{}, update(transaction)
+	})
+	return err
+}
+
+// Empty is a request or response without content.
+type Empty struct{}
+
+// RegisterHandlers makes host serve the methods of this package.
+func RegisterHandlers(host *tablet.Host) {
+	HandleView(host, GetBucket, getBucket)
+	HandleView(host, ListBuckets, listBuckets)
+	handleUpdate(host, CreateBucket, createBucket)
+	handleUpdate(host, AdvanceDeletion, advanceDeletion)
+	handleUpdate(host, UpdateMarker, updateMarker)
+
+	HandleView(host, GetObject, getObject)
+	HandleView(host, ListPieces, listPieces)
+	HandleView(host, ListObjects, listObjects)
+	handleUpdate(host, ExtendBody, extendBody)
+	handleUpdate(host, AbortBody, abortBody)
+	handleUpdate(host, CommitObject, commitObject)
+	handleUpdate(host, DeleteObjects, deleteObjects)
+	handleUpdate(host, UpdatePin, updatePin)
+
+	HandleView(host, ListUploads, listUploads)
+	HandleView(host, ListParts, listParts)
+	handleUpdate(host, CreateUpload, createUpload)
+	handleUpdate(host, CommitPart, commitPart)
+	handleUpdate(host, CompleteUpload, completeUpload)
+	handleUpdate(host, AbortUpload, abortUpload)
+
+	HandleView(host, GetVolume, ReadVolume)
+}

@@ -1,0 +1,107 @@
+package metadata
+
+import (
+	"restripe/internal/erasure"
+	"restripe/internal/shard"
+	"restripe/internal/table"
+	"restripe/internal/tablet"
+)
+
+// Usage summarizes the live rows of a volume. It gives exact sizes and costs without a scan of the extents.
+type Usage struct {
+	LogicalBytes int64
+	// BlocksByUsedSlots sums the chunk sizes of the rows that use that many data slots.
+	BlocksByUsedSlots map[int]int64
+}
+
+// logicalBytesIndex stands in a usage key where the other counters have their used slot count.
+const logicalBytesIndex = 0
+
+func addUsage(transaction *tablet.Transaction, extent Extent, row rowRecord, sign int64) {
+	prefix := usageTable.NewKey(newVolumeKey(extent.Volume))
+	transaction.Add(table.AppendInteger(prefix, logicalBytesIndex), sign*extent.Length)
+	transaction.Add(table.AppendInteger(prefix, row.UsedSlots), sign*row.ChunkBlocks)
+}
+
+func getUsage(reader tablet.Reader, id shard.VolumeID) (Usage, error) {
+	usage := Usage{BlocksByUsedSlots: map[int]int64{}}
+	prefix := usageTable.NewKey(newVolumeKey(id))
+	err := reader.Scan(prefix, table.GetPrefixEnd(prefix), func(key, value []byte, _ uint64) (bool, error) {
+		if index := table.GetFinalInteger(key); index == logicalBytesIndex {
+			usage.LogicalBytes = tablet.DecodeCounter(value)
+		} else {
+			usage.BlocksByUsedSlots[int(index)] = tablet.DecodeCounter(value)
+		}
+		return true, nil
+	})
+	return usage, err
+}
+
+// GetMaxUsedSlots returns the used slot count of the widest live row, or 0 if there is none.
+func (usage Usage) GetMaxUsedSlots() int {
+	maxUsedSlots := 0
+	for usedSlots := range usage.BlocksByUsedSlots {
+		maxUsedSlots = max(maxUsedSlots, usedSlots)
+	}
+	return maxUsedSlots
+}
+
+// GetStoredBytes returns the bytes that shards of the given roles hold, without checksums.
+func (usage Usage) GetStoredBytes(roles ...erasure.Role) int64 {
+	var blockCount int64
+	for usedSlots, blocks := range usage.BlocksByUsedSlots {
+		for _, role := range roles {
+			if role.IsStored(usedSlots) {
+				blockCount += blocks
+			}
+		}
+	}
+	return blockCount * shard.BlockSize
+}
+
+// ConversionTotals sums the sizes and theoretical costs of volume conversions.
+type ConversionTotals struct {
+	WaveID            uint64  `cbor:"1,keyasint"`
+	LogicalBytes      int64   `cbor:"2,keyasint"`
+	StoredBytesChange int64   `cbor:"3,keyasint"`
+	Minimum           Traffic `cbor:"4,keyasint"`
+	FullRewrite       Traffic `cbor:"5,keyasint"`
+}
+
+// GetConversionTotals returns the size and costs of converting these rows.
+func (usage Usage) GetConversionTotals(code erasure.Code, from, to erasure.Profile) ConversionTotals {
+	totals := ConversionTotals{
+		LogicalBytes:      usage.LogicalBytes,
+		StoredBytesChange: usage.GetStoredBytes(code.ListRoles(to)...) - usage.GetStoredBytes(code.ListRoles(from)...),
+	}
+	for usedSlots, blockCount := range usage.BlocksByUsedSlots {
+		totals.Minimum = totals.Minimum.AddTraffic(NewTraffic(code.GetConversionCost(from, to, usedSlots), blockCount))
+		totals.FullRewrite = totals.FullRewrite.AddTraffic(NewTraffic(code.GetRewriteCost(to, usedSlots), blockCount))
+	}
+	return totals
+}
+
+// AddTotals adds other to totals, except for its WaveID.
+func (totals *ConversionTotals) AddTotals(other ConversionTotals) {
+	totals.LogicalBytes += other.LogicalBytes
+	totals.StoredBytesChange += other.StoredBytesChange
+	totals.Minimum = totals.Minimum.AddTraffic(other.Minimum)
+	totals.FullRewrite = totals.FullRewrite.AddTraffic(other.FullRewrite)
+}
+
+// GetConvertedTotals returns what this tablet has converted in a wave.
+func GetConvertedTotals(reader tablet.Reader, waveID uint64) (ConversionTotals, error) {
+	totals, _, err := conversionTable.Get(reader, nil)
+	if totals.WaveID != waveID {
+		totals = ConversionTotals{WaveID: waveID}
+	}
+	return totals, err
+}
+
+// RecordConversion adds a committed conversion to the totals of a wave.
+func RecordConversion(transaction *tablet.Transaction, waveID uint64, converted ConversionTotals) error {
+	totals, err := GetConvertedTotals(transaction, waveID)
+	totals.AddTotals(converted)
+	conversionTable.Put(transaction, nil, totals)
+	return err
+}

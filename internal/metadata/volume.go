@@ -1,0 +1,154 @@
+package metadata
+
+import (
+	"slices"
+	"time"
+
+	"restripe/internal/erasure"
+	"restripe/internal/rpc"
+	"restripe/internal/shard"
+)
+
+// Volume is the only record that names the nodes and the parity of its rows.
+type Volume struct {
+	ID      shard.VolumeID  `cbor:"1,keyasint"`
+	Code    erasure.Code    `cbor:"2,keyasint"`
+	Profile erasure.Profile `cbor:"3,keyasint"`
+	// IsSealed never reverts. From the seal on, the set of live rows only shrinks.
+	IsSealed bool `cbor:"4,keyasint,omitempty"`
+	// Shards has one committed shard for each role of Profile, in slot order. The shards of one slot share a node.
+	Shards []Shard `cbor:"5,keyasint"`
+	// Retiring shards were replaced by a commit. They serve reads and repair, and can be reinstated.
+	Retiring []Shard `cbor:"6,keyasint,omitempty"`
+	// RetiringProfile is the profile before the last conversion, until its parity has been retired.
+	RetiringProfile *erasure.Profile `cbor:"7,keyasint,omitempty"`
+	Operation       *Operation       `cbor:"8,keyasint,omitempty"`
+	// ShardCount is the number of shard numbers issued. An unlisted shard below it is garbage.
+	ShardCount uint32    `cbor:"9,keyasint"`
+	CreatedAt  time.Time `cbor:"10,keyasint"`
+	// CreationWave and CreationCollectionEpoch are the cluster's counters when the volume was created.
+	CreationWave            uint64 `cbor:"11,keyasint,omitempty"`
+	CreationCollectionEpoch uint64 `cbor:"12,keyasint,omitempty"`
+	// Verified marks the start of the last complete scrub, or else the creation of the volume.
+	Verified ScrubMark `cbor:"13,keyasint"`
+	// Scrub is the scrub in progress.
+	Scrub *ScrubProgress `cbor:"14,keyasint,omitempty"`
+}
+
+// Shard is the entry of one shard file in a volume record.
+type Shard struct {
+	Number uint32       `cbor:"1,keyasint"`
+	Role   erasure.Role `cbor:"2,keyasint"`
+	Node   rpc.NodeID   `cbor:"3,keyasint"`
+	// AuditedEpoch is the node epoch in which the shard was written or last found to hold every live row.
+	AuditedEpoch uint64 `cbor:"4,keyasint"`
+	// IsTrimmed is true once blocks that belong to no live or freed row have been punched.
+	IsTrimmed bool   `cbor:"5,keyasint,omitempty"`
+	Damage    Damage `cbor:"6,keyasint,omitempty"`
+}
+
+// Damage is what is known to be wrong with a shard. It never decreases: repair builds a new shard.
+type Damage uint8
+
+// The levels of damage.
+const (
+	Intact Damage = iota
+	// Incomplete shards lack blocks or have corrupt ones. Their other blocks remain usable.
+	Incomplete
+	// Inconsistent shards hold parity that passes its checksums but violates the parity equations.
+	Inconsistent
+)
+
+// Operation is the recorded intent to replace a volume's layout.
+type Operation struct {
+	// Class is rpc.ClassConversion, or rpc.ClassRepair for repair and relocation.
+	Class   rpc.Class       `cbor:"1,keyasint"`
+	Profile erasure.Profile `cbor:"2,keyasint"`
+	// Kept lists, by number, the existing shards of the new layout. Pending lists the others.
+	Kept    []uint32 `cbor:"3,keyasint"`
+	Pending []Shard  `cbor:"4,keyasint,omitempty"`
+	// Every live row below NextBlock is durable in the pending shards. IsBuilt says so of all rows.
+	NextBlock int64 `cbor:"5,keyasint,omitempty"`
+	IsBuilt   bool  `cbor:"6,keyasint,omitempty"`
+	Reencode  bool  `cbor:"7,keyasint,omitempty"`
+}
+
+// ScrubMark is a time, and the cluster's count of scrub requests at that time.
+type ScrubMark struct {
+	Time  time.Time `cbor:"1,keyasint"`
+	Epoch uint64    `cbor:"2,keyasint,omitempty"`
+}
+
+// ScrubProgress says that every live row below NextBlock has been verified since Started.
+type ScrubProgress struct {
+	Started   ScrubMark `cbor:"1,keyasint"`
+	NextBlock int64     `cbor:"2,keyasint"`
+}
+
+// GetShardID returns the file name of one of the volume's shards.
+func (volume *Volume) GetShardID(entry Shard) shard.ID {
+	return shard.ID{Volume: volume.ID, Number: entry.Number, Role: entry.Role}
+}
+
+// ListCommittedShards returns the current shards followed by the retiring ones.
+func (volume *Volume) ListCommittedShards() []Shard {
+	return slices.Concat(volume.Shards, volume.Retiring)
+}
+
+// ListAllShards returns the committed shards followed by the pending ones.
+func (volume *Volume) ListAllShards() []Shard {
+	if volume.Operation == nil {
+		return volume.ListCommittedShards()
+	}
+	return append(volume.ListCommittedShards(), volume.Operation.Pending...)
+}
+
+// HasShard reports whether the record lists the shard number, in any state.
+func (volume *Volume) HasShard(number uint32) bool {
+	return slices.ContainsFunc(volume.ListAllShards(), func(entry Shard) bool { return entry.Number == number })
+}
+
+// ListSlotNodes returns the node of each data slot and then of each parity slot.
+func (volume *Volume) ListSlotNodes() []rpc.NodeID {
+	nodes := make([]rpc.NodeID, volume.Code.DataSlots+volume.Profile.ParityCount)
+	for _, entry := range volume.Shards {
+		nodes[volume.Code.GetSlot(entry.Role)] = entry.Node
+	}
+	return nodes
+}
+
+// SortShards puts Shards in slot order.
+func (volume *Volume) SortShards() {
+	slices.SortStableFunc(volume.Shards, func(a, b Shard) int { return volume.Code.GetSlot(a.Role) - volume.Code.GetSlot(b.Role) })
+}
+
+// CloneVolume returns a copy that shares no mutable state with the volume.
+func (volume *Volume) CloneVolume() Volume {
+	clone := *volume
+	clone.Shards, clone.Retiring = slices.Clone(volume.Shards), slices.Clone(volume.Retiring)
+	if volume.Operation != nil {
+		clone.Operation = new(*volume.Operation)
+		clone.Operation.Pending = slices.Clone(volume.Operation.Pending)
+	}
+	return clone
+}
+
+// UpdateShard calls update on the entry with that number, if there is one.
+func (volume *Volume) UpdateShard(number uint32, update func(*Shard)) {
+	lists := [][]Shard{volume.Shards, volume.Retiring}
+	if volume.Operation != nil {
+		lists = append(lists, volume.Operation.Pending)
+	}
+	for _, list := range lists {
+		for index := range list {
+			if list[index].Number == number {
+				update(&list[index])
+			}
+		}
+	}
+}
+
+// MarkDamage raises the damage of the shard with that number.
+func (volume *Volume) MarkDamage(number uint32, damage Damage) {
+	volume.UpdateShard(number, func(entry *Shard) { entry.Damage = max(entry.Damage, damage) })
+}

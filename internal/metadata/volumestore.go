@@ -1,0 +1,154 @@
+package metadata
+
+import (
+	"math"
+	"time"
+
+	"restripe/internal/errkind"
+	"restripe/internal/shard"
+	"restripe/internal/table"
+	"restripe/internal/tablet"
+)
+
+// VersionedVolume is a volume record with the version that fences changes to it.
+type VersionedVolume struct {
+	Volume
+	Version uint64
+}
+
+// GetVolume fails with errkind.NotFound if the volume has been deleted.
+const GetVolume tablet.Method[shard.VolumeID, VersionedVolume] = "metadata.GetVolume"
+
+// ReadVolume is GetVolume on the leader itself.
+func ReadVolume(reader tablet.Reader, id shard.VolumeID) (volume VersionedVolume, err error) {
+	if volume.Version, err = volumeTable.GetVersion(reader, newVolumeKey(id)); err != nil {
+		return volume, err
+	}
+	if volume.Version == 0 {
+		return volume, errkind.NotFound.Errorf("volume %s does not exist", id)
+	}
+	volume.Volume, _, err = volumeTable.Get(reader, newVolumeKey(id))
+	return volume, err
+}
+
+// Allocation is the offset cursor of an open volume. It has a record of its own so that reservations do
+// not conflict with the commits that check the volume record.
+type Allocation struct {
+	NextBlock int64 `cbor:"1,keyasint"`
+	EndBlock  int64 `cbor:"2,keyasint"`
+	// ExhaustedAt is when NextBlock reached EndBlock.
+	ExhaustedAt time.Time `cbor:"3,keyasint,omitzero"`
+}
+
+// VolumeState is everything that the tablet knows about a volume, from one snapshot.
+type VolumeState struct {
+	VersionedVolume
+	Usage        Usage
+	Allocation   Allocation
+	HasFreedRows bool
+}
+
+// ReadVolumeState fails with errkind.NotFound if the volume has been deleted.
+func ReadVolumeState(reader tablet.Reader, id shard.VolumeID) (VolumeState, error) {
+	volume, err := ReadVolume(reader, id)
+	if err != nil {
+		return VolumeState{}, err
+	}
+	return completeVolumeState(reader, volume)
+}
+
+// ListVolumeStates returns all volumes of the tablet.
+func ListVolumeStates(reader tablet.Reader) (states []VolumeState, err error) {
+	err = volumeTable.Scan(reader, table.Span{}, func(row table.Row[Volume]) (bool, error) {
+		state, err := completeVolumeState(reader, VersionedVolume{row.Record, row.Version})
+		states = append(states, state)
+		return true, err
+	})
+	return states, err
+}
+
+func completeVolumeState(reader tablet.Reader, volume VersionedVolume) (state VolumeState, err error) {
+	state.VersionedVolume = volume
+	if state.Usage, err = getUsage(reader, volume.ID); err != nil {
+		return state, err
+	}
+	if state.Allocation, _, err = allocationTable.Get(reader, newVolumeKey(volume.ID)); err != nil {
+		return state, err
+	}
+	freed, err := ListFreedRows(reader, volume.ID, 1)
+	state.HasFreedRows = len(freed) > 0
+	return state, err
+}
+
+// ListWritableVolumes returns the open volumes that have offsets left to reserve.
+func ListWritableVolumes(reader tablet.Reader) ([]Volume, error) {
+	rows, err := allocationTable.List(reader, table.Span{}, math.MaxInt)
+	if err != nil {
+		return nil, err
+	}
+	var volumes []Volume
+	for _, row := range rows {
+		if row.Record.NextBlock < row.Record.EndBlock {
+			volume, _, err := volumeTable.Get(reader, row.Key)
+			if err != nil {
+				return nil, err
+			}
+			volumes = append(volumes, volume)
+		}
+	}
+	return volumes, nil
+}
+
+// GetLastVolumeSequence returns the highest sequence number that the tablet has issued.
+func GetLastVolumeSequence(reader tablet.Reader) (uint32, error) {
+	sequence, _, err := sequenceTable.Get(reader, nil)
+	return sequence, err
+}
+
+// CreateVolume assigns an ID to volume and stores it as open. It returns the allocation to reserve from.
+func CreateVolume(transaction *tablet.Transaction, tabletID tablet.ID, volume *Volume, endBlock int64) (Allocation, error) {
+	sequence, err := GetLastVolumeSequence(transaction)
+	sequenceTable.Put(transaction, nil, sequence+1)
+	volume.ID = shard.NewVolumeID(uint32(tabletID), sequence+1)
+	volumeTable.Put(transaction, newVolumeKey(volume.ID), *volume)
+	return Allocation{EndBlock: endBlock}, err
+}
+
+// GetAllocation returns the offset cursor of an open volume.
+func GetAllocation(reader tablet.Reader, id shard.VolumeID) (Allocation, error) {
+	allocation, _, err := allocationTable.Get(reader, newVolumeKey(id))
+	return allocation, err
+}
+
+// ReserveBlocks hands out the next blockCount blocks of a volume. They are never handed out again.
+func ReserveBlocks(transaction *tablet.Transaction, id shard.VolumeID, allocation Allocation, blockCount int64) shard.Range {
+	reserved := shard.Range{Start: allocation.NextBlock, Count: blockCount}
+	if allocation.NextBlock += blockCount; allocation.NextBlock >= allocation.EndBlock {
+		allocation.ExhaustedAt = time.Now()
+	}
+	allocationTable.Put(transaction, newVolumeKey(id), allocation)
+	return reserved
+}
+
+// SwapVolume replaces a volume record, or deletes it if next is nil. It fails with errkind.Conflict if the
+// record is no longer at the version of current.
+func SwapVolume(transaction *tablet.Transaction, current VersionedVolume, next *Volume) error {
+	key := newVolumeKey(current.ID)
+	if version, err := volumeTable.GetVersion(transaction, key); err != nil {
+		return err
+	} else if version != current.Version {
+		return errkind.Conflict.Errorf("volume %s is at version %d, expected %d", current.ID, version, current.Version)
+	}
+	if next == nil {
+		volumeTable.Delete(transaction, key)
+		transaction.DeleteRange(freedTable.NewKey(key), table.GetPrefixEnd(freedTable.NewKey(key)))
+		return liveTable.Scan(transaction, table.Span{Prefix: key}, func(table.Row[rowRecord]) (bool, error) {
+			return false, errkind.Conflict.Errorf("volume %s still has live rows", current.ID)
+		})
+	}
+	if next.IsSealed && !current.IsSealed {
+		allocationTable.Delete(transaction, key)
+	}
+	volumeTable.Put(transaction, key, *next)
+	return nil
+}
