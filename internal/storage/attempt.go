@@ -1,0 +1,194 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"restripe/internal/errkind"
+	"restripe/internal/rpc"
+	"restripe/internal/shard"
+)
+
+// Timeouts of a client read from one node. A throttled read has none: its duration depends on the cap, and
+// the controller cancels a build when one of its nodes goes down.
+const (
+	readTimeout     = 15 * time.Second
+	downReadTimeout = time.Second
+)
+
+// attempt is one pass of a reconstruction over some ranges. It fetches the inputs of a plan, adds another
+// plan whenever an input fails or is late, and delivers the first plan that has all of its inputs.
+type attempt struct {
+	*reconstruction
+	arena
+	ranges   shard.Ranges
+	position int
+	excluded exclusions
+	fetches  []*fetch
+	plans    []*candidatePlan
+	results  chan fetchResult
+}
+
+// fetch is the read of one plan input.
+type fetch struct {
+	node      rpc.NodeID
+	terms     []shardTerm
+	startedAt time.Time
+	isDone    bool
+	// buffer is nil until the fetch has succeeded.
+	buffer shard.Buffer
+}
+
+type fetchResult struct {
+	fetch  *fetch
+	buffer shard.Buffer
+	err    error
+}
+
+func (job *reconstruction) runAttempt(ctx context.Context, ranges shard.Ranges, position int, excluded exclusions) error {
+	current := &attempt{
+		reconstruction: job, arena: arena{blockCount: ranges.CountBlocks()},
+		ranges: ranges, position: position, excluded: excluded, results: make(chan fetchResult),
+	}
+	defer current.releaseBuffers()
+	fetchCtx, cancel := context.WithCancel(ctx)
+	defer current.abandonFetches(cancel)
+	var hedgeTicks <-chan time.Time
+	if job.hedgeDelay > 0 {
+		ticker := time.NewTicker(job.hedgeDelay)
+		defer ticker.Stop()
+		hedgeTicks = ticker.C
+	}
+	for {
+		if err := current.ensurePlan(fetchCtx); err != nil {
+			return err
+		}
+		if index := slices.IndexFunc(current.plans, (*candidatePlan).hasAllInputs); index >= 0 {
+			err := current.deliverPlan(ctx, current.plans[index])
+			if _, isCorrupt := errors.AsType[*corruptSourceError](err); !isCorrupt {
+				return err
+			}
+			current.dropSources(0, err)
+			continue
+		}
+		select {
+		case result := <-current.results:
+			if current.recordResult(result); result.err != nil && ctx.Err() == nil {
+				current.dropSources(result.fetch.node, result.err)
+			}
+		case <-hedgeTicks:
+			// If too many inputs are late for another plan, the existing plans carry on.
+			_ = current.addPlan(fetchCtx, current.isPrompt)
+		case <-ctx.Done():
+			return errkind.Unavailable.Errorf("read volume %s: %w", job.sources[0].Shard.Volume, context.Cause(ctx))
+		}
+	}
+}
+
+func (plan *candidatePlan) hasAllInputs() bool {
+	return !slices.ContainsFunc(plan.fetches, func(input *fetch) bool { return input.buffer == nil })
+}
+
+// ensurePlan adds a plan if there is none, from the most trusted sources that allow one.
+func (current *attempt) ensurePlan(ctx context.Context) (err error) {
+	if len(current.plans) > 0 {
+		return nil
+	}
+	for _, isUsable := range []func(Location) bool{
+		func(source Location) bool {
+			return current.isPrompt(source) && !current.client.isSuspected(source.Peer.ID)
+		},
+		func(source Location) bool { return !source.IsDown },
+		func(Location) bool { return true },
+	} {
+		if err = current.addPlan(ctx, isUsable); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+func (current *attempt) isPrompt(source Location) bool {
+	return !source.IsDown && !slices.ContainsFunc(current.fetches, func(input *fetch) bool {
+		return input.node == source.Peer.ID && current.isLate(input)
+	})
+}
+
+func (current *attempt) isLate(input *fetch) bool {
+	return current.hedgeDelay > 0 && !input.isDone && time.Since(input.startedAt) >= current.hedgeDelay*9/10
+}
+
+func (current *attempt) addPlan(ctx context.Context, isUsable func(Location) bool) error {
+	plan, err := newPlan(current.request, current.sources, func(source Location) bool {
+		return current.excluded[source.Shard] == nil && isUsable(source)
+	})
+	if err != nil {
+		return err
+	}
+	for _, input := range plan.Inputs {
+		plan.fetches = append(plan.fetches, current.startFetch(ctx, plan.sources[input.Terms[0].Index], plan.newShardTerms(input.Terms)))
+	}
+	if !slices.ContainsFunc(current.plans, func(other *candidatePlan) bool { return slices.Equal(other.fetches, plan.fetches) }) {
+		current.plans = append(current.plans, plan)
+	}
+	return nil
+}
+
+// startFetch reuses an equal fetch of an earlier plan.
+func (current *attempt) startFetch(ctx context.Context, source Location, terms []shardTerm) *fetch {
+	if index := slices.IndexFunc(current.fetches, func(other *fetch) bool { return slices.Equal(other.terms, terms) }); index >= 0 {
+		return current.fetches[index]
+	}
+	input := &fetch{node: source.Peer.ID, terms: terms, startedAt: time.Now()}
+	current.fetches = append(current.fetches, input)
+	go func() {
+		cancel := func() {}
+		if source.IsDown {
+			ctx, cancel = context.WithTimeout(ctx, downReadTimeout)
+		} else if rpc.GetClass(ctx) == rpc.ClassClient {
+			ctx, cancel = context.WithTimeout(ctx, readTimeout)
+		}
+		defer cancel()
+		buffer, err := current.client.readCombination(ctx, source.Peer, readRequest{Terms: terms, Ranges: current.ranges})
+		current.results <- fetchResult{input, buffer, err}
+	}()
+	return input
+}
+
+func (current *attempt) recordResult(result fetchResult) {
+	result.fetch.isDone, result.fetch.buffer = true, result.buffer
+	if result.err == nil {
+		current.buffers = append(current.buffers, result.buffer)
+		current.client.recordReadLatency(time.Since(result.fetch.startedAt))
+	}
+}
+
+// dropSources excludes the sources that a failure implicates, and discards the plans. Their fetches go on,
+// and the next plan reuses those that it needs.
+func (current *attempt) dropSources(node rpc.NodeID, cause error) {
+	current.excludeSources(current.excluded, node, cause)
+	current.plans = nil
+}
+
+func (current *attempt) deliverPlan(ctx context.Context, plan *candidatePlan) error {
+	inputs := make([]shard.Buffer, len(plan.fetches))
+	for index, input := range plan.fetches {
+		inputs[index] = input.buffer
+	}
+	for _, input := range current.fetches {
+		if current.isLate(input) {
+			current.client.SuspectNode(input.node)
+		}
+	}
+	return current.deliver(ctx, current, plan, inputs)
+}
+
+// abandonFetches waits for the fetches that are still running, so that their buffers return to the pool.
+func (current *attempt) abandonFetches(cancel context.CancelFunc) {
+	cancel()
+	for slices.ContainsFunc(current.fetches, func(input *fetch) bool { return !input.isDone }) {
+		current.recordResult(<-current.results)
+	}
+}

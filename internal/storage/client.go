@@ -1,0 +1,161 @@
+package storage
+
+import (
+	"context"
+	"io"
+	"iter"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"restripe/internal/errkind"
+	"restripe/internal/rpc"
+	"restripe/internal/shard"
+)
+
+// suspicionDuration is how long a node that failed or was slow is avoided where there is an alternative.
+const suspicionDuration = 2 * time.Second
+
+// Client calls storage nodes. The traffic class comes from the context of each call.
+type Client struct {
+	rpc *rpc.Client
+	// local, if not nil, serves the shards of this process without a socket.
+	local *Service
+	// suspects maps a node ID to the time until which it is avoided.
+	suspects sync.Map
+	// meanReadLatency is a moving average, in nanoseconds.
+	meanReadLatency atomic.Int64
+}
+
+// NewClient returns a client that calls nodes through client.
+func NewClient(client *rpc.Client) *Client { return &Client{rpc: client} }
+
+// SuspectNode makes requests avoid a node for a short time.
+func (client *Client) SuspectNode(node rpc.NodeID) {
+	client.suspects.Store(node, time.Now().Add(suspicionDuration))
+}
+
+// ListSuspects returns the nodes that have recently failed or been slow.
+func (client *Client) ListSuspects() (nodes []rpc.NodeID) {
+	for node, until := range client.suspects.Range {
+		if time.Now().Before(until.(time.Time)) {
+			nodes = append(nodes, node.(rpc.NodeID))
+		} else {
+			client.suspects.CompareAndDelete(node, until)
+		}
+	}
+	return nodes
+}
+
+func (client *Client) isSuspected(node rpc.NodeID) bool {
+	until, exists := client.suspects.Load(node)
+	return exists && time.Now().Before(until.(time.Time))
+}
+
+// WriteShards durably stores one buffer in each of shards, which are all on peer.
+func (client *Client) WriteShards(ctx context.Context, peer rpc.Peer, shards []shard.ID, ranges shard.Ranges, buffers []shard.Buffer) error {
+	request := writeRequest{Ranges: ranges}
+	for index, id := range shards {
+		coefficients := make([]byte, len(shards))
+		coefficients[index] = 1
+		request.Outputs = append(request.Outputs, output{Shard: id, Coefficients: coefficients})
+	}
+	return client.writeOutputs(ctx, peer, request, buffers)
+}
+
+func (client *Client) isLocal(peer rpc.Peer) bool {
+	return client.local != nil && client.local.self == peer.ID
+}
+
+func (client *Client) writeOutputs(ctx context.Context, peer rpc.Peer, request writeRequest, values []shard.Buffer) error {
+	if client.isLocal(peer) {
+		owner := &arena{blockCount: request.Ranges.CountBlocks()}
+		defer owner.releaseBuffers()
+		return client.local.writeOutputs(ctx, owner, request, values)
+	}
+	report, err := writeMethod.CallStream(ctx, client.rpc, peer, request, rpc.NewPayload(shard.GetByteSlices(values)...), nil)
+	if err != nil {
+		return err
+	}
+	return report.getError()
+}
+
+// readCombination returns a buffer that the caller owns.
+func (client *Client) readCombination(ctx context.Context, peer rpc.Peer, request readRequest) (sum shard.Buffer, err error) {
+	owner := &arena{blockCount: request.Ranges.CountBlocks()}
+	defer owner.releaseBuffers()
+	if client.isLocal(peer) {
+		sum, err = client.local.readCombination(ctx, owner, request)
+	} else {
+		_, err = readMethod.CallStream(ctx, client.rpc, peer, request, nil, func(report sourceReport, payload io.Reader) error {
+			if err := report.getError(); err != nil {
+				return err
+			}
+			sum = owner.allocateBuffer()
+			_, err := io.ReadFull(payload, sum)
+			return err
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	owner.detachBuffer(sum)
+	return sum, nil
+}
+
+// PunchRanges frees blocks of a shard.
+func (client *Client) PunchRanges(ctx context.Context, location Location, ranges shard.Ranges) error {
+	_, err := punchMethod.Call(ctx, client.rpc, location.Peer, punchRequest{Shard: location.Shard, Ranges: ranges})
+	return err
+}
+
+// DeleteShard removes a shard file. The caller has seen that committed metadata no longer lists it.
+func (client *Client) DeleteShard(ctx context.Context, location Location) error {
+	_, err := deleteMethod.Call(ctx, client.rpc, location.Peer, location.Shard)
+	return err
+}
+
+// ListShards returns the shard files that a node holds for the volumes of one tablet.
+func (client *Client) ListShards(ctx context.Context, peer rpc.Peer, tabletID uint32) ([]shard.ID, error) {
+	return listMethod.Call(ctx, client.rpc, peer, tabletID)
+}
+
+// SignRanges verifies blocks of a shard on its node and returns their linear signature. A checksum
+// failure has kind errkind.Corrupt.
+func (client *Client) SignRanges(ctx context.Context, location Location, ranges shard.Ranges, seed uint64) (shard.Buffer, error) {
+	signature, err := signMethod.Call(rpc.WithClass(ctx, rpc.ClassScrub), client.rpc, location.Peer, signatureRequest{location.Shard, ranges, seed})
+	if err == nil && int64(len(signature)) != shard.GetBufferSize(1) {
+		err = errkind.Invalid.Errorf("the signature of shard %s has %d bytes", location.Shard, len(signature))
+	}
+	return signature, err
+}
+
+// AuditShard checks that a shard of a sealed volume holds the expected blocks, and punches all others.
+// It fails with errkind.Corrupt if some are absent. Unless the shard differs, it reads no file contents.
+func (client *Client) AuditShard(ctx context.Context, location Location, expected shard.Ranges) error {
+	report, err := inspectMethod.Call(ctx, client.rpc, location.Peer, inspectRequest{location.Shard, expected.ComputeDigest()})
+	if err != nil || report.IsAsExpected {
+		return err
+	}
+	if unexpected := report.Allocated.SubtractRanges(expected); len(unexpected) > 0 {
+		if err := client.PunchRanges(ctx, location, unexpected); err != nil {
+			return err
+		}
+	}
+	// A file system or a copy may store zero blocks as holes, so only the checksums can tell that a hole is a loss.
+	if holes := expected.SubtractRanges(report.Allocated); len(holes) > 0 {
+		_, err = client.SignRanges(ctx, location, holes, 0)
+	}
+	return err
+}
+
+func iteratePieces(ranges shard.Ranges) iter.Seq[shard.Ranges] {
+	return func(yield func(shard.Ranges) bool) {
+		for len(ranges) > 0 {
+			var piece shard.Ranges
+			if piece, ranges = ranges.SplitAt(MaxPieceBlocks); !yield(piece) {
+				return
+			}
+		}
+	}
+}

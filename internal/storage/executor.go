@@ -1,0 +1,127 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/erasure"
+	"restripe/internal/errkind"
+	"restripe/internal/rpc"
+	"restripe/internal/shard"
+)
+
+// pipelineDepth is the number of pieces of one build in flight, so that reads overlap writes.
+const pipelineDepth = 2
+
+// executor runs one BuildRequest on the node that computes its rows.
+type executor struct {
+	service *Service
+	request BuildRequest
+
+	mutex  sync.Mutex
+	report BuildReport
+}
+
+func (service *Service) executeBuild(ctx context.Context, request BuildRequest) (BuildReport, error) {
+	if len(request.Sources) == 0 || request.Class >= rpc.ClassCount {
+		return BuildReport{}, errkind.Invalid.Errorf("the build request has %d sources and class %d", len(request.Sources), request.Class)
+	}
+	build := &executor{service: service, request: request}
+	pieces, piecesCtx := errgroup.WithContext(rpc.WithClass(ctx, request.Class))
+	pieces.SetLimit(pipelineDepth)
+	for usedSlots, ranges := range request.Rows {
+		for piece := range iteratePieces(ranges) {
+			pieces.Go(func() error { return build.buildPiece(piecesCtx, usedSlots, piece) })
+		}
+	}
+	build.report.Failure = errkind.EncodeError(pieces.Wait())
+	return build.report, nil
+}
+
+func (build *executor) buildPiece(ctx context.Context, usedSlots int, piece shard.Ranges) error {
+	job := &reconstruction{
+		client: build.service.client, sources: build.request.Sources, deliver: build.writeTargets, reportCorrupt: build.reportCorrupt,
+		request: build.request.newPlanRequest(usedSlots, build.service.self),
+	}
+	bufferCount := usedSlots + len(build.request.Targets)
+	if plan, err := newPlan(job.request, job.sources, isUp); err == nil {
+		bufferCount = len(plan.Inputs) + len(plan.Outputs) + 1
+	}
+	memory := build.service.buildMemory[rpc.GetClass(ctx)]
+	byteCount := min(buildMemoryBytes, int64(bufferCount)*shard.GetBufferSize(piece.CountBlocks()))
+	if err := memory.Acquire(ctx, byteCount); err != nil {
+		return err
+	}
+	defer memory.Release(byteCount)
+	return job.run(ctx, piece, 0, nil)
+}
+
+func (build *executor) reportCorrupt(id shard.ID) {
+	build.mutex.Lock()
+	defer build.mutex.Unlock()
+	if !slices.Contains(build.report.CorruptSources, id) {
+		build.report.CorruptSources = append(build.report.CorruptSources, id)
+	}
+}
+
+// writeTargets sends each target node the values that its outputs need, once each.
+func (build *executor) writeTargets(ctx context.Context, current *attempt, plan *candidatePlan, inputs []shard.Buffer) error {
+	values := current.multiplyBuffers(plan.Matrix, inputs)
+	if err := verifyProducts(plan.Matrix, inputs, values, current.ranges); err != nil {
+		return err
+	}
+	outputsByPeer := map[rpc.Peer][]erasure.Output{}
+	for _, output := range plan.Outputs {
+		peer := build.request.Targets[output.Target].Peer
+		outputsByPeer[peer] = append(outputsByPeer[peer], output)
+	}
+	var writes errgroup.Group
+	for peer, outputs := range outputsByPeer {
+		writes.Go(func() error {
+			request, payload := build.newWriteRequest(plan, outputs, values)
+			request.Ranges = current.ranges
+			return build.classifyWriteError(ctx, peer.ID, build.service.client.writeOutputs(ctx, peer, request, payload))
+		})
+	}
+	return writes.Wait()
+}
+
+func (build *executor) newWriteRequest(plan *candidatePlan, outputs []erasure.Output, values []shard.Buffer) (request writeRequest, payload []shard.Buffer) {
+	columns := map[int]int{}
+	for _, planned := range outputs {
+		for _, term := range planned.ValueTerms {
+			if _, isSent := columns[term.Index]; !isSent {
+				columns[term.Index], payload = len(payload), append(payload, values[term.Index])
+			}
+		}
+	}
+	for _, planned := range outputs {
+		coefficients := make([]byte, len(payload))
+		for _, term := range planned.ValueTerms {
+			coefficients[columns[term.Index]] = term.Coefficient
+		}
+		request.Outputs = append(request.Outputs, output{
+			Shard: build.request.Targets[planned.Target].Shard, Coefficients: coefficients, LocalTerms: plan.newShardTerms(planned.SourceTerms),
+		})
+	}
+	return request, payload
+}
+
+func (build *executor) classifyWriteError(ctx context.Context, node rpc.NodeID, err error) error {
+	_, isCorruptSource := errors.AsType[*corruptSourceError](err)
+	switch {
+	case err == nil || isCorruptSource || ctx.Err() != nil || errors.Is(err, errkind.Conflict):
+	case errors.Is(err, errkind.Corrupt):
+		// The target has refused a data block that does not match its tag.
+		return errMismatch.Errorf("%w", err)
+	default:
+		build.mutex.Lock()
+		defer build.mutex.Unlock()
+		build.report.FailedTarget = node
+	}
+	return err
+}

@@ -1,0 +1,105 @@
+// Package storage is the service of a storage node and its client. The service evaluates linear
+// combinations of its shards, and executes build plans from node to node.
+package storage
+
+import (
+	"restripe/internal/errkind"
+	"restripe/internal/rpc"
+	"restripe/internal/shard"
+)
+
+// MaxPieceBlocks bounds the blocks per shard of one read or write. Builds use pieces of this size.
+const MaxPieceBlocks = 1024
+
+// Location is a shard and the node that holds it.
+type Location struct {
+	Shard shard.ID
+	Peer  rpc.Peer
+	// IsDown makes the shard a last resort.
+	IsDown bool `cbor:",omitempty"`
+}
+
+const (
+	readMethod    rpc.Method[readRequest, sourceReport]      = "storage.Read"
+	writeMethod   rpc.Method[writeRequest, sourceReport]     = "storage.Write"
+	buildMethod   rpc.Method[BuildRequest, BuildReport]      = "storage.Build"
+	inspectMethod rpc.Method[inspectRequest, inspectReport]  = "storage.Inspect"
+	signMethod    rpc.Method[signatureRequest, shard.Buffer] = "storage.Sign"
+	punchMethod   rpc.Method[punchRequest, struct{}]         = "storage.Punch"
+	deleteMethod  rpc.Method[shard.ID, struct{}]             = "storage.Delete"
+	listMethod    rpc.Method[uint32, []shard.ID]             = "storage.List"
+)
+
+// shardTerm is a multiple of a shard on the node that receives the request.
+type shardTerm struct {
+	_           struct{} `cbor:",toarray"`
+	Shard       shard.ID
+	Coefficient byte
+}
+
+// readRequest asks for the sum of Terms. The response payload is one shard.Buffer.
+type readRequest struct {
+	_      struct{} `cbor:",toarray"`
+	Terms  []shardTerm
+	Ranges shard.Ranges
+}
+
+// sourceReport names the local shard that failed its checksums, in which case the request was not done.
+type sourceReport struct {
+	Corrupt *shard.ID `cbor:",omitempty"`
+}
+
+// writeRequest stores Outputs durably. Its payload is one shard.Buffer per column of Output.Coefficients.
+type writeRequest struct {
+	_       struct{} `cbor:",toarray"`
+	Outputs []output
+	Ranges  shard.Ranges
+}
+
+// output defines a shard as a combination of the payload buffers plus LocalTerms.
+type output struct {
+	_            struct{} `cbor:",toarray"`
+	Shard        shard.ID
+	Coefficients []byte
+	LocalTerms   []shardTerm
+}
+
+// BuildRequest computes Targets from Sources over some rows of a volume.
+type BuildRequest struct {
+	// Class is the traffic class of the build's reads and writes. The request itself is control traffic.
+	Class            rpc.Class
+	Sources, Targets []Location
+	// Rows holds the blocks to build, by the number of data slots that their rows use.
+	Rows     map[int]shard.Ranges
+	Reencode bool
+}
+
+// BuildReport is the outcome of a build.
+type BuildReport struct {
+	// CorruptSources failed their checksums. The build may still have succeeded without them.
+	CorruptSources []shard.ID
+	// FailedTarget is the node whose disk refused a write.
+	FailedTarget rpc.NodeID
+	Failure      *errkind.Encoded
+}
+
+type inspectRequest struct {
+	Shard          shard.ID
+	ExpectedDigest uint64
+}
+
+type inspectReport struct {
+	IsAsExpected bool
+	Allocated    shard.Ranges
+}
+
+type signatureRequest struct {
+	Shard  shard.ID
+	Ranges shard.Ranges
+	Seed   uint64
+}
+
+type punchRequest struct {
+	Shard  shard.ID
+	Ranges shard.Ranges
+}

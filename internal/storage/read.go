@@ -1,0 +1,87 @@
+package storage
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"restripe/internal/erasure"
+	"restripe/internal/shard"
+)
+
+const (
+	minHedgeDelay = 20 * time.Millisecond
+	maxHedgeDelay = 500 * time.Millisecond
+	// hedgeLatencyFactor keeps hedges, which multiply the bytes read, rare when every node is busy.
+	hedgeLatencyFactor = 5
+	// latencySampleWindow is the time constant of the mean read latency, in samples.
+	latencySampleWindow = 32
+	// readerNode stands for the caller in a plan. No storage node has this ID.
+	readerNode = math.MaxUint64
+)
+
+// DataRequest reads the same blocks of some data slots of one row.
+type DataRequest struct {
+	// Sources are the volume's shards, the preferred ones first.
+	Sources   []Location
+	Slots     []int
+	UsedSlots int
+	Blocks    shard.Range
+	// ReportCorrupt is called for each source that fails its checksums.
+	ReportCorrupt func(shard.ID)
+}
+
+// ReadData returns one verified buffer per slot, which the caller releases. It reads the data shards
+// directly, and decodes around those that fail or are late.
+func (client *Client) ReadData(ctx context.Context, request DataRequest) ([]shard.Buffer, error) {
+	results := make([]shard.Buffer, len(request.Slots))
+	job := &reconstruction{
+		client: client, sources: request.Sources, reportCorrupt: request.ReportCorrupt,
+		request:    erasure.Request{UsedSlots: request.UsedSlots, ComputeNode: readerNode},
+		hedgeDelay: min(max(hedgeLatencyFactor*time.Duration(client.meanReadLatency.Load()), minHedgeDelay), maxHedgeDelay),
+		deliver: func(_ context.Context, current *attempt, plan *candidatePlan, inputs []shard.Buffer) error {
+			return collectData(current, plan, inputs, results, request.Blocks.Count)
+		},
+	}
+	for _, slot := range request.Slots {
+		job.request.Targets = append(job.request.Targets, erasure.Shard{Role: erasure.NewDataRole(slot), Node: readerNode})
+	}
+	if err := job.run(ctx, shard.Ranges{request.Blocks}, 0, nil); err != nil {
+		shard.ReleaseBuffers(results...)
+		return nil, err
+	}
+	return results, nil
+}
+
+// collectData verifies the decoded blocks and moves them into results, which have blockCount blocks each.
+func collectData(current *attempt, plan *candidatePlan, inputs, results []shard.Buffer, blockCount int64) error {
+	values := current.multiplyBuffers(plan.Matrix, inputs)
+	matrix := make([][]byte, len(results))
+	for _, output := range plan.Outputs {
+		matrix[output.Target] = newCoefficients(output.ValueTerms, len(values))
+	}
+	chunks := current.multiplyBuffers(matrix, values)
+	for index, chunk := range chunks {
+		if err := chunk.VerifyDataTags(current.sources[0].Shard.Volume, current.request.Targets[index].Role, current.ranges); err != nil {
+			return errMismatch.Errorf("%w", err)
+		}
+	}
+	for index, chunk := range chunks {
+		if current.blockCount == blockCount {
+			current.detachBuffer(chunk)
+			results[index] = chunk
+			continue
+		}
+		if results[index] == nil {
+			results[index] = shard.AllocateBuffer(blockCount)
+		}
+		results[index].CopyBlocks(current.position, chunk)
+	}
+	return nil
+}
+
+// recordReadLatency tolerates lost updates: the mean only steers hedging.
+func (client *Client) recordReadLatency(latency time.Duration) {
+	mean := client.meanReadLatency.Load()
+	client.meanReadLatency.Store(mean + (int64(min(latency, maxHedgeDelay))-mean)/latencySampleWindow)
+}

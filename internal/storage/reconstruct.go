@@ -1,0 +1,135 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"restripe/internal/erasure"
+	"restripe/internal/errkind"
+	"restripe/internal/rpc"
+	"restripe/internal/shard"
+)
+
+// errMismatch means that a decoded data block failed its tag although every input passed its checksums.
+const errMismatch errkind.Kind = "decoded block mismatch"
+
+// reconstruction computes target shards from whichever sources answer. Direct reads, degraded reads,
+// conversion and repair are all reconstructions; they differ in their targets and in deliver.
+type reconstruction struct {
+	client  *Client
+	sources []Location
+	// request is complete but for its Sources.
+	request erasure.Request
+	// hedgeDelay is how long an input may take before an alternative is fetched too. 0 turns hedging off.
+	hedgeDelay time.Duration
+	// deliver stores the outputs of a plan whose inputs have arrived.
+	deliver       func(context.Context, *attempt, *candidatePlan, []shard.Buffer) error
+	reportCorrupt func(shard.ID)
+}
+
+// exclusions holds the error of each source that may not be used.
+type exclusions map[shard.ID]error
+
+// run delivers ranges, whose first block is at position within the whole request.
+func (job *reconstruction) run(ctx context.Context, ranges shard.Ranges, position int, initial exclusions) error {
+	excluded := exclusions{}
+	maps.Copy(excluded, initial)
+	err := job.runAttempt(ctx, ranges, position, excluded)
+	if errors.Is(err, errMismatch) {
+		return job.bypassInconsistentParity(ctx, ranges, position, excluded, err)
+	}
+	if !errors.Is(err, erasure.ErrUndecodable) {
+		return err
+	}
+	unreachable := maps.Clone(excluded)
+	maps.DeleteFunc(unreachable, func(_ shard.ID, cause error) bool { return errors.Is(cause, errkind.Corrupt) })
+	blockCount := ranges.CountBlocks()
+	if len(unreachable) == len(excluded) || blockCount == 1 {
+		return job.describeFailure(ranges, excluded, len(unreachable))
+	}
+	// The corrupt blocks of different shards may lie in different codewords.
+	head, tail := ranges.SplitAt(blockCount / 2)
+	if err := job.run(ctx, head, position, unreachable); err != nil {
+		return err
+	}
+	return job.run(ctx, tail, position+int(blockCount/2), unreachable)
+}
+
+// bypassInconsistentParity tries again without each parity node in turn.
+func (job *reconstruction) bypassInconsistentParity(ctx context.Context, ranges shard.Ranges, position int, excluded exclusions, cause error) error {
+	for _, suspect := range job.sources {
+		if suspect.Shard.Role.IsData() {
+			continue
+		}
+		narrowed := maps.Clone(excluded)
+		for _, source := range job.sources {
+			if source.Peer.ID == suspect.Peer.ID {
+				narrowed[source.Shard] = cause
+			}
+		}
+		if job.runAttempt(ctx, ranges, position, narrowed) == nil {
+			return nil
+		}
+	}
+	return errkind.Corrupt.Errorf("%w", cause)
+}
+
+func (job *reconstruction) describeFailure(ranges shard.Ranges, excluded exclusions, unreachableCount int) error {
+	kind := errkind.Corrupt
+	if unreachableCount > 0 {
+		kind = errkind.Unavailable
+	}
+	return kind.Errorf("too few shards to decode block %d of volume %s: of %d, %d are unreachable and %d are corrupt",
+		ranges[0].Start, job.sources[0].Shard.Volume, len(job.sources), unreachableCount, len(excluded)-unreachableCount)
+}
+
+// candidatePlan is a plan whose inputs are being fetched.
+type candidatePlan struct {
+	*erasure.Plan
+	// sources are those of the plan's request.
+	sources []Location
+	fetches []*fetch
+}
+
+func (plan *candidatePlan) newShardTerms(terms []erasure.Term) []shardTerm {
+	converted := make([]shardTerm, len(terms))
+	for index, term := range terms {
+		converted[index] = shardTerm{Shard: plan.sources[term.Index].Shard, Coefficient: term.Coefficient}
+	}
+	return converted
+}
+
+// newPlan plans with the sources for which isUsable holds.
+func newPlan(request erasure.Request, sources []Location, isUsable func(Location) bool) (*candidatePlan, error) {
+	plan := &candidatePlan{sources: slices.DeleteFunc(slices.Clone(sources), func(source Location) bool { return !isUsable(source) })}
+	request.Sources = newPlanShards(plan.sources)
+	var err error
+	plan.Plan, err = erasure.NewPlan(request)
+	return plan, err
+}
+
+func newPlanShards(locations []Location) []erasure.Shard {
+	shards := make([]erasure.Shard, len(locations))
+	for index, location := range locations {
+		shards[index] = erasure.Shard{Role: location.Shard.Role, Node: uint64(location.Peer.ID)}
+	}
+	return shards
+}
+
+// excludeSources records the failure of a call to node: a corrupt shard, or else the whole node.
+func (job *reconstruction) excludeSources(excluded exclusions, node rpc.NodeID, cause error) {
+	if corrupt, isCorrupt := errors.AsType[*corruptSourceError](cause); isCorrupt {
+		excluded[corrupt.shard] = cause
+		job.reportCorrupt(corrupt.shard)
+		return
+	}
+	job.client.SuspectNode(node)
+	for _, source := range job.sources {
+		if source.Peer.ID == node {
+			excluded[source.Shard] = cause
+		}
+	}
+}

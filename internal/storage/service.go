@@ -1,0 +1,218 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"restripe/internal/errkind"
+	"restripe/internal/rpc"
+	"restripe/internal/shard"
+	"restripe/internal/shardstore"
+)
+
+// Each class has budgets of its own, so throttled traffic never holds memory that a client waits for.
+// Builds wait for transfers and never the reverse, so the two budgets cannot deadlock.
+const (
+	transferMemoryBytes = 64 << 20
+	buildMemoryBytes    = 128 << 20
+)
+
+// Service serves the shards of one node.
+type Service struct {
+	self           rpc.NodeID
+	store          *shardstore.Store
+	client         *Client
+	fence          *fence
+	transferMemory [rpc.ClassCount]*semaphore.Weighted
+	buildMemory    [rpc.ClassCount]*semaphore.Weighted
+}
+
+// RegisterService makes server serve the shards of store as the node self.
+func RegisterService(server *rpc.Server, client *rpc.Client, self rpc.NodeID, store *shardstore.Store) {
+	service := &Service{self: self, store: store, client: NewClient(client), fence: newFence()}
+	service.client.local = service
+	for class := range rpc.ClassCount {
+		service.transferMemory[class] = semaphore.NewWeighted(transferMemoryBytes)
+		service.buildMemory[class] = semaphore.NewWeighted(buildMemoryBytes)
+	}
+	readMethod.HandleStream(server, service.handleRead)
+	writeMethod.HandleStream(server, service.handleWrite)
+	buildMethod.Handle(server, service.executeBuild)
+	inspectMethod.Handle(server, service.inspectShard)
+	signMethod.Handle(server, service.signShard)
+	punchMethod.Handle(server, func(ctx context.Context, request punchRequest) (struct{}, error) {
+		return struct{}{}, store.Punch(ctx, request.Shard, request.Ranges)
+	})
+	deleteMethod.Handle(server, func(_ context.Context, id shard.ID) (struct{}, error) {
+		service.fence.raiseFence(id, true)
+		return struct{}{}, store.Delete(id)
+	})
+	listMethod.Handle(server, func(_ context.Context, tabletID uint32) ([]shard.ID, error) {
+		return store.ListShards(tabletID)
+	})
+}
+
+// withArena runs work once the transfer budget has room for bufferCount buffers of ranges.
+func (service *Service) withArena(ctx context.Context, ranges shard.Ranges, bufferCount int, work func(*arena) error) error {
+	owner := &arena{blockCount: ranges.CountBlocks()}
+	if owner.blockCount < 1 || owner.blockCount > MaxPieceBlocks {
+		return errkind.Invalid.Errorf("a transfer of %d blocks is outside the range 1 to %d", owner.blockCount, MaxPieceBlocks)
+	}
+	memory := service.transferMemory[rpc.GetClass(ctx)]
+	byteCount := min(transferMemoryBytes, int64(bufferCount)*shard.GetBufferSize(owner.blockCount))
+	if err := memory.Acquire(ctx, byteCount); err != nil {
+		return err
+	}
+	defer memory.Release(byteCount)
+	defer owner.releaseBuffers()
+	return work(owner)
+}
+
+// corruptSourceError attributes a checksum failure to a source shard.
+type corruptSourceError struct{ shard shard.ID }
+
+func (e *corruptSourceError) Error() string {
+	return "shard " + e.shard.String() + " is corrupt or incomplete"
+}
+func (e *corruptSourceError) Unwrap() error { return errkind.Corrupt }
+
+func (report sourceReport) getError() error {
+	if report.Corrupt == nil {
+		return nil
+	}
+	return &corruptSourceError{*report.Corrupt}
+}
+
+func (service *Service) readSource(ctx context.Context, owner *arena, id shard.ID, ranges shard.Ranges) (shard.Buffer, error) {
+	buffer := owner.allocateBuffer()
+	err := service.store.Read(ctx, id, ranges, buffer)
+	if errors.Is(err, errkind.Corrupt) {
+		err = &corruptSourceError{id}
+	}
+	return buffer, err
+}
+
+func (service *Service) readCombination(ctx context.Context, owner *arena, request readRequest) (shard.Buffer, error) {
+	sources, coefficients := make([]shard.Buffer, len(request.Terms)), make([]byte, len(request.Terms))
+	for index, term := range request.Terms {
+		var err error
+		if sources[index], err = service.readSource(ctx, owner, term.Shard, request.Ranges); err != nil {
+			return nil, err
+		}
+		coefficients[index] = term.Coefficient
+	}
+	return owner.multiplyBuffers([][]byte{coefficients}, sources)[0], nil
+}
+
+func (service *Service) handleRead(ctx context.Context, request readRequest, _ io.Reader, respond rpc.Responder[sourceReport]) error {
+	return service.withArena(ctx, request.Ranges, 2*len(request.Terms)-1, func(owner *arena) error {
+		sum, err := service.readCombination(ctx, owner, request)
+		if corrupt, isCorrupt := errors.AsType[*corruptSourceError](err); isCorrupt {
+			return respond(sourceReport{Corrupt: &corrupt.shard}, nil)
+		}
+		if err != nil {
+			return err
+		}
+		return respond(sourceReport{}, rpc.NewPayload(sum))
+	})
+}
+
+func (service *Service) handleWrite(ctx context.Context, request writeRequest, payload io.Reader, respond rpc.Responder[sourceReport]) error {
+	if len(request.Outputs) == 0 {
+		return errkind.Invalid.Errorf("the write request has no outputs")
+	}
+	values := make([]shard.Buffer, len(request.Outputs[0].Coefficients))
+	bufferCount := len(values)
+	for _, output := range request.Outputs {
+		bufferCount += 2 * len(output.LocalTerms)
+	}
+	err := service.withArena(ctx, request.Ranges, bufferCount, func(owner *arena) error {
+		for index := range values {
+			values[index] = owner.allocateBuffer()
+			if _, err := io.ReadFull(payload, values[index]); err != nil {
+				return errkind.Unavailable.Errorf("read the payload of a write: %w", err)
+			}
+		}
+		return service.writeOutputs(ctx, owner, request, values)
+	})
+	if corrupt, isCorrupt := errors.AsType[*corruptSourceError](err); isCorrupt {
+		return respond(sourceReport{Corrupt: &corrupt.shard}, nil)
+	}
+	if err != nil {
+		return err
+	}
+	return respond(sourceReport{}, nil)
+}
+
+// writeOutputs reads each local source once, computes the outputs, and syncs them concurrently.
+func (service *Service) writeOutputs(ctx context.Context, owner *arena, request writeRequest, values []shard.Buffer) error {
+	inputs := slices.Clone(values)
+	columns := map[shard.ID]int{}
+	for _, output := range request.Outputs {
+		for _, term := range output.LocalTerms {
+			if _, isRead := columns[term.Shard]; isRead {
+				continue
+			}
+			source, err := service.readSource(ctx, owner, term.Shard, request.Ranges)
+			if err != nil {
+				return err
+			}
+			columns[term.Shard], inputs = len(inputs), append(inputs, source)
+		}
+	}
+	matrix := make([][]byte, len(request.Outputs))
+	for index, output := range request.Outputs {
+		matrix[index] = make([]byte, len(inputs))
+		copy(matrix[index], output.Coefficients)
+		for _, term := range output.LocalTerms {
+			matrix[index][columns[term.Shard]] = term.Coefficient
+		}
+	}
+	products := owner.multiplyBuffers(matrix, inputs)
+	if len(columns) > 0 {
+		if err := verifyProducts(matrix, inputs, products, request.Ranges); err != nil {
+			return err
+		}
+	}
+	var writes errgroup.Group
+	for index, output := range request.Outputs {
+		writes.Go(func() error {
+			return service.fence.runWrite(output.Shard, rpc.GetClass(ctx) == rpc.ClassClient, func() error {
+				return service.store.Write(ctx, output.Shard, request.Ranges, products[index])
+			})
+		})
+	}
+	return writes.Wait()
+}
+
+// inspectShard is called only for sealed volumes.
+func (service *Service) inspectShard(_ context.Context, request inspectRequest) (inspectReport, error) {
+	service.fence.raiseFence(request.Shard, false)
+	allocated, err := service.store.ListAllocatedRanges(request.Shard)
+	if err == nil && allocated.ComputeDigest() == request.ExpectedDigest {
+		return inspectReport{IsAsExpected: true}, nil
+	}
+	return inspectReport{Allocated: allocated}, err
+}
+
+func (service *Service) signShard(ctx context.Context, request signatureRequest) (shard.Buffer, error) {
+	signature := newSignature()
+	for piece := range iteratePieces(request.Ranges) {
+		err := service.withArena(ctx, piece, 1, func(owner *arena) error {
+			buffer, err := service.readSource(ctx, owner, request.Shard, piece)
+			if err == nil {
+				addSignature(signature, buffer, piece, request.Seed)
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return signature, nil
+}
