@@ -1,0 +1,143 @@
+package cluster
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"restripe/internal/errkind"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/tablet"
+)
+
+const (
+	pollInterval = 500 * time.Millisecond
+	pollTimeout  = 10 * time.Second
+)
+
+// Methods of the root tablet that the controllers and gateways call.
+const (
+	// GetDelta returns the changes after a version, linearizably.
+	GetDelta tablet.Method[uint64, Delta] = "cluster.GetDelta"
+	// PublishTablet records the members of a tablet that has a leader.
+	PublishTablet tablet.Method[Tablet, metadata.Empty] = "cluster.PublishTablet"
+)
+
+// Client routes calls to tablets and caches the map.
+type Client struct {
+	RPC    *rpc.Client
+	Router *tablet.Router
+	seeds  []rpc.Peer
+
+	mutex   sync.RWMutex
+	current *Map
+	changed chan struct{}
+}
+
+// NewClient returns a client that finds the root tablet through the given addresses.
+func NewClient(rpcClient *rpc.Client, seedAddresses []string) *Client {
+	client := &Client{RPC: rpcClient, current: &Map{}, changed: make(chan struct{})}
+	for _, address := range seedAddresses {
+		client.seeds = append(client.seeds, rpc.Peer{Address: address})
+	}
+	client.Router = tablet.NewRouter(rpcClient, client.listCandidates)
+	return client
+}
+
+func (client *Client) listCandidates(id tablet.ID) []rpc.Peer {
+	members := client.GetMap().Tablets[id].Members
+	if id != metadata.RootTablet && len(members) > 0 {
+		return members
+	}
+	// The cached members of the root may all have been replaced, and only the root can say so.
+	isMember := func(seed rpc.Peer) bool {
+		return slices.ContainsFunc(members, func(member rpc.Peer) bool { return member.Address == seed.Address })
+	}
+	return slices.Concat(members, slices.DeleteFunc(slices.Clone(client.seeds), isMember))
+}
+
+// GetMap returns the cached map.
+func (client *Client) GetMap() *Map {
+	current, _ := client.WatchMap()
+	return current
+}
+
+// WatchMap returns the cached map and a channel that is closed when a newer one replaces it.
+func (client *Client) WatchMap() (*Map, <-chan struct{}) {
+	client.mutex.RLock()
+	defer client.mutex.RUnlock()
+	return client.current, client.changed
+}
+
+// SyncMap returns a map that includes every change committed before the call.
+func (client *Client) SyncMap(ctx context.Context) (*Map, error) {
+	delta, err := GetDelta.Call(ctx, client.Router, metadata.RootTablet, client.GetMap().Version)
+	if err != nil {
+		return nil, err
+	}
+	if delta.Config != nil && delta.Config.FormatVersion != FormatVersion {
+		return nil, errkind.Invalid.Errorf("the cluster's metadata has format %d, and this binary reads format %d", delta.Config.FormatVersion, FormatVersion)
+	}
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	if delta.Version > client.current.Version {
+		client.current = client.current.ApplyDelta(delta)
+		close(client.changed)
+		client.changed = make(chan struct{})
+	}
+	return client.current, nil
+}
+
+// SyncMapToVersion returns the cached map if it has reached version, and otherwise calls SyncMap.
+func (client *Client) SyncMapToVersion(ctx context.Context, version uint64) (*Map, error) {
+	if current := client.GetMap(); current.Version >= version {
+		return current, nil
+	}
+	return client.SyncMap(ctx)
+}
+
+// SyncMapForVolume refreshes the map if the volume names a node or an epoch that the map lacks. If that
+// fails, those nodes count as down.
+func (client *Client) SyncMapForVolume(ctx context.Context, volume *metadata.Volume) {
+	nodes := client.GetMap().Nodes
+	if slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool { return entry.AuditedEpoch > nodes[entry.Node].Epoch }) {
+		_, _ = client.SyncMap(ctx)
+	}
+}
+
+// PollMap keeps the cached map fresh until ctx ends.
+func (client *Client) PollMap(ctx context.Context) {
+	RunPeriodically(ctx, "refresh the cluster map", pollInterval, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+		defer cancel()
+		_, err := client.SyncMap(ctx)
+		return err
+	})
+}
+
+// RunPeriodically runs task, with interval between runs, until ctx ends. It logs each distinct failure once.
+func RunPeriodically(ctx context.Context, description string, interval time.Duration, task func(context.Context) error) {
+	lastFailure := ""
+	for ctx.Err() == nil {
+		if err := task(ctx); err == nil {
+			lastFailure = ""
+		} else if ctx.Err() == nil && err.Error() != lastFailure {
+			lastFailure = err.Error()
+			slog.Warn("failed to "+description, "error", err)
+		}
+		_ = Sleep(ctx, interval)
+	}
+}
+
+// Sleep waits for duration. It returns the context's error if that ends first.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}

@@ -1,0 +1,200 @@
+package cluster
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"restripe/internal/config"
+	"restripe/internal/erasure"
+	"restripe/internal/errkind"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+)
+
+// FormatVersion numbers the schema of the records of all tablets.
+const FormatVersion = 1
+
+// Config is the part of the map that administrators change.
+type Config struct {
+	FormatVersion int               `cbor:"1,keyasint"`
+	Settings      metadata.Settings `cbor:"2,keyasint"`
+	// SecretKeys holds the S3 secret key of each access key.
+	SecretKeys map[string]string `cbor:"3,keyasint"`
+	// Policies lacks the cohorts that have never been converted.
+	Policies map[string]Policy `cbor:"4,keyasint,omitempty"`
+	// Wave is the latest wave. Its ID is 0 if there has been none.
+	Wave Wave `cbor:"5,keyasint"`
+	// ScrubEpoch and CollectionEpoch count the requests for a scrub and for garbage collection.
+	ScrubEpoch      uint64 `cbor:"6,keyasint,omitempty"`
+	CollectionEpoch uint64 `cbor:"7,keyasint,omitempty"`
+}
+
+// Policy is the redundancy that a cohort's volumes should have.
+type Policy struct {
+	Profile erasure.Profile `cbor:"1,keyasint"`
+	// IsFrozen leaves existing volumes in whichever profile a cancelled wave found or left them.
+	IsFrozen bool `cbor:"2,keyasint,omitempty"`
+}
+
+// WaveState is the administrative state of a wave.
+type WaveState uint8
+
+// The states of a wave.
+const (
+	WaveFinished WaveState = iota
+	WaveRunning
+	WavePaused
+	WaveCancelled
+)
+
+// Wave is a change of policy whose progress is being tracked.
+type Wave struct {
+	ID        uint64    `cbor:"1,keyasint"`
+	State     WaveState `cbor:"2,keyasint"`
+	StartedAt time.Time `cbor:"3,keyasint"`
+	// Targets and Previous hold each selected cohort's profile after and before the wave.
+	Targets  map[string]erasure.Profile `cbor:"4,keyasint,omitempty"`
+	Previous map[string]erasure.Profile `cbor:"5,keyasint,omitempty"`
+	// Reencode computes all parity from the data. It saves nothing and exists as the benchmark baseline,
+	// so turn it on only to measure; see journal/parity-basis.md.
+	Reencode bool `cbor:"6,keyasint,omitempty"`
+}
+
+// IsActive reports whether the wave is running or paused.
+func (wave Wave) IsActive() bool { return wave.State == WaveRunning || wave.State == WavePaused }
+
+// GetPolicy returns the policy of a cohort.
+func (current *Config) GetPolicy(cohort string) Policy {
+	if policy, exists := current.Policies[cohort]; exists {
+		return policy
+	}
+	return Policy{Profile: current.Settings.DefaultProfile}
+}
+
+// CombineProfiles returns the smallest data count and the largest parity count. A zero a is ignored.
+func CombineProfiles(a, b erasure.Profile) erasure.Profile {
+	if a == (erasure.Profile{}) {
+		return b
+	}
+	return erasure.Profile{DataCount: min(a.DataCount, b.DataCount), ParityCount: max(a.ParityCount, b.ParityCount)}
+}
+
+// GetPolicyProfile returns the profile that satisfies the cohorts of all of nodes.
+func (current *Map) GetPolicyProfile(nodes []rpc.NodeID) (profile erasure.Profile) {
+	for _, id := range nodes {
+		profile = CombineProfiles(profile, current.GetPolicy(current.Nodes[id].Cohort).Profile)
+	}
+	return profile
+}
+
+// GetTargetProfile returns the profile to convert a volume to. A frozen cohort asks for no change.
+func (current *Map) GetTargetProfile(volume *metadata.Volume) (target erasure.Profile) {
+	for _, entry := range volume.Shards {
+		node, exists := current.Nodes[entry.Node]
+		policy := current.GetPolicy(node.Cohort)
+		if policy.IsFrozen || !exists {
+			policy.Profile = volume.Profile
+		}
+		target = CombineProfiles(target, policy.Profile)
+	}
+	return target
+}
+
+// GetWaveProfile returns the profile that the latest wave asks of a volume, if it selects the volume.
+func (current *Map) GetWaveProfile(volume *metadata.Volume) (target erasure.Profile, isSelected bool) {
+	for _, entry := range volume.Shards {
+		if profile, exists := current.Wave.Targets[current.Nodes[entry.Node].Cohort]; exists {
+			target, isSelected = CombineProfiles(target, profile), true
+		}
+	}
+	return target, isSelected
+}
+
+// CountCohortNodes returns the number of storage nodes in each cohort.
+func (current *Map) CountCohortNodes() map[string]int {
+	nodeCounts := map[string]int{}
+	for _, node := range current.Nodes {
+		if node.State != NodeReplaced && node.HasRole(config.RoleStorage) {
+			nodeCounts[node.Cohort]++
+		}
+	}
+	return nodeCounts
+}
+
+// WaveRequest asks for a wave.
+type WaveRequest struct {
+	Profile erasure.Profile
+	// Cohorts is empty to select all of them.
+	Cohorts []string
+	// Reencode is described at Wave.Reencode.
+	Reencode bool
+}
+
+// PlanWave returns the configuration that starts a wave. It takes over the cohorts of an active wave.
+func (current *Map) PlanWave(request WaveRequest, now time.Time) (Config, error) {
+	next := current.Config
+	if err := current.validateWave(request); err != nil {
+		return next, err
+	}
+	next.Wave = Wave{
+		ID: current.Wave.ID + 1, State: WaveRunning, StartedAt: now, Reencode: request.Reencode,
+		Targets: map[string]erasure.Profile{}, Previous: map[string]erasure.Profile{},
+	}
+	if current.Wave.IsActive() {
+		maps.Copy(next.Wave.Targets, current.Wave.Targets)
+		maps.Copy(next.Wave.Previous, current.Wave.Previous)
+	}
+	cohorts := request.Cohorts
+	if len(cohorts) == 0 {
+		cohorts = slices.Collect(maps.Keys(current.CountCohortNodes()))
+	}
+	for _, cohort := range cohorts {
+		if next.Wave.Targets[cohort] != request.Profile {
+			next.Wave.Targets[cohort], next.Wave.Previous[cohort] = request.Profile, current.GetPolicy(cohort).Profile
+		}
+	}
+	next.setPolicies(next.Wave.Targets, false)
+	return next, nil
+}
+
+func (current *Map) validateWave(request WaveRequest) error {
+	if err := current.Settings.Code.ValidateProfile(request.Profile); err != nil {
+		return err
+	}
+	nodeCounts, nodeCount := current.CountCohortNodes(), 0
+	for _, cohort := range request.Cohorts {
+		if nodeCounts[cohort] == 0 {
+			return errkind.Invalid.Errorf("cohort %q does not exist; the cohorts are %s", cohort, strings.Join(slices.Sorted(maps.Keys(nodeCounts)), ", "))
+		}
+	}
+	for _, count := range nodeCounts {
+		nodeCount += count
+	}
+	if width := request.Profile.DataCount + request.Profile.ParityCount; width > nodeCount {
+		return errkind.Invalid.Errorf("profile %s needs %d storage nodes, and the cluster has %d", request.Profile, width, nodeCount)
+	}
+	return nil
+}
+
+// SetWaveState pauses, resumes, cancels or finishes the active wave. A cancellation restores the previous
+// policy for new volumes, and converts nothing back.
+func (current *Config) SetWaveState(state WaveState) error {
+	if !current.Wave.IsActive() {
+		return errkind.Conflict.Errorf("no conversion is in progress")
+	}
+	if current.Wave.State = state; state == WaveCancelled {
+		current.setPolicies(current.Wave.Previous, true)
+	}
+	return nil
+}
+
+func (current *Config) setPolicies(profiles map[string]erasure.Profile, isFrozen bool) {
+	policies := map[string]Policy{}
+	maps.Copy(policies, current.Policies)
+	for cohort, profile := range profiles {
+		policies[cohort] = Policy{Profile: profile, IsFrozen: isFrozen}
+	}
+	current.Policies = policies
+}

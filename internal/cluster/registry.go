@@ -1,0 +1,36 @@
+package cluster
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"restripe/internal/tablet"
+)
+
+const registrationPollInterval = 5 * time.Millisecond
+
+// Registry lets RPC handlers reach the in-memory state that lasts for one term of a tablet's leader.
+type Registry[State any] struct{ states sync.Map }
+
+// Register publishes state until the returned function is called.
+func (registry *Registry[State]) Register(leader *tablet.Leader, state *State) (unregister func()) {
+	registry.states.Store(leader, state)
+	return func() { registry.states.Delete(leader) }
+}
+
+// HandleWithState serves method from the leader's state. A request that precedes Register waits for it.
+func HandleWithState[State, Request, Response any](
+	registry *Registry[State], host *tablet.Host, method tablet.Method[Request, Response],
+	handler func(*State, context.Context, Request) (Response, error),
+) {
+	method.Handle(host, func(ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, request Request) (response Response, err error) {
+		for err == nil {
+			if state, exists := registry.states.Load(leader); exists {
+				return handler(state.(*State), ctx, request)
+			}
+			err = Sleep(ctx, registrationPollInterval)
+		}
+		return response, err
+	})
+}

@@ -1,0 +1,135 @@
+// Package controller is the background work of a tablet's leader: it opens volumes, drives each volume
+// through the steps that package statemachine decides, collects garbage and replaces lost members.
+// It is level-triggered, and keeps nothing in memory that the next leader would miss.
+package controller
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"restripe/internal/cluster"
+	"restripe/internal/controller/statemachine"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/shard"
+	"restripe/internal/storage"
+	"restripe/internal/tablet"
+)
+
+const mapRetryInterval = 100 * time.Millisecond
+
+// Service runs a controller for each object tablet that this process leads.
+type Service struct {
+	self     rpc.NodeID
+	cluster  *cluster.Client
+	storage  *storage.Client
+	registry cluster.Registry[controller]
+}
+
+// NewService returns the service of the node self.
+func NewService(self rpc.NodeID, clusterClient *cluster.Client) *Service {
+	return &Service{self: self, cluster: clusterClient, storage: storage.NewClient(clusterClient.RPC)}
+}
+
+// RegisterHandlers makes host serve the methods of this package.
+func (service *Service) RegisterHandlers(host *tablet.Host) {
+	cluster.HandleWithState(&service.registry, host, ReserveBlocks, (*controller).reserveBlocks)
+	cluster.HandleWithState(&service.registry, host, ReportDamage, (*controller).reportDamage)
+	cluster.HandleWithState(&service.registry, host, GetSummary, (*controller).getSummary)
+	GetMembership.Handle(host, func(_ context.Context, leader *tablet.Leader, _ tablet.RequestID, _ metadata.Empty) (Membership, error) {
+		return Membership{Leader: service.self, Members: leader.ListMembers()}, nil
+	})
+}
+
+// controller is the state of one term of leadership.
+type controller struct {
+	*Service
+	leader    *tablet.Leader
+	logger    *slog.Logger
+	startedAt time.Time
+	// wakeUp asks the scheduler for a pass.
+	wakeUp chan struct{}
+	// collectedEpoch is the collection epoch of the last complete pass that ignored the garbage delay.
+	collectedEpoch atomic.Uint64
+	// deletionCount is the number of steps that have dropped shards from a record, or are about to, and
+	// have not yet deleted their files.
+	deletionCount atomic.Int64
+
+	mutex         sync.Mutex
+	workers       map[shard.VolumeID]*worker
+	backoffs      map[shard.VolumeID]backoff
+	writeFailures map[rpc.NodeID]writeFailure
+	reservedBytes map[rpc.NodeID]int64
+	sweeps        map[rpc.NodeID]sweep
+}
+
+// RunLeader does the work of a tablet's leader until ctx ends.
+func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
+	// A map older than the previous leader's could revert its conversions.
+	for _, err := service.cluster.SyncMap(ctx); err != nil; _, err = service.cluster.SyncMap(ctx) {
+		if cluster.Sleep(ctx, mapRetryInterval) != nil {
+			return
+		}
+	}
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { service.reconcileMembers(ctx, leader) })
+	if leader.GetID() == metadata.RootTablet {
+		return
+	}
+	c := &controller{
+		Service: service, leader: leader, logger: slog.With("tablet", leader.GetID()), startedAt: time.Now(), wakeUp: make(chan struct{}, 1),
+		workers: map[shard.VolumeID]*worker{}, backoffs: map[shard.VolumeID]backoff{},
+		writeFailures: map[rpc.NodeID]writeFailure{}, sweeps: map[rpc.NodeID]sweep{},
+	}
+	defer service.registry.Register(leader, c)()
+	tasks.Go(func() { c.collectGarbage(ctx) })
+	tasks.Go(func() { cluster.RunPeriodically(ctx, "sweep orphan shards", sweepCheckInterval, c.sweepNodes) })
+	c.runScheduler(ctx)
+}
+
+func (c *controller) wakeScheduler() {
+	select {
+	case c.wakeUp <- struct{}{}:
+	default:
+	}
+}
+
+const (
+	// A node is taken out of builds after this many failed writes in a row, or one that found no space.
+	writeFailureLimit    = 3
+	writeFailureDuration = 15 * time.Second
+)
+
+type writeFailure struct {
+	count   int
+	epoch   uint64
+	time    time.Time
+	message string
+}
+
+func (c *controller) recordWriteFailure(node rpc.NodeID, weight int, cause error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.writeFailures[node] = writeFailure{c.writeFailures[node].count + weight, c.cluster.GetMap().Nodes[node].Epoch, time.Now(), cause.Error()}
+}
+
+func (c *controller) getEnvironment(clusterMap *cluster.Map) statemachine.Environment {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	maps.DeleteFunc(c.writeFailures, func(id rpc.NodeID, failure writeFailure) bool {
+		node := clusterMap.Nodes[id]
+		return time.Since(failure.time) > writeFailureDuration || node.State != cluster.NodeUp || node.Epoch > failure.epoch
+	})
+	environment := statemachine.Environment{Map: clusterMap, Now: time.Now(), ReservedBytes: c.reservedBytes, WriteFailures: map[rpc.NodeID]string{}}
+	for id, failure := range c.writeFailures {
+		if failure.count >= writeFailureLimit {
+			environment.WriteFailures[id] = failure.message
+		}
+	}
+	return environment
+}

@@ -1,0 +1,50 @@
+package controller
+
+import (
+	"context"
+	"time"
+
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+)
+
+const (
+	collectionCheckInterval = 100 * time.Millisecond
+	collectionInterval      = 2 * time.Second
+	expiryInterval          = 30 * time.Second
+)
+
+// collectGarbage frees deleted data after the garbage delay, or at once on an administrator's request.
+func (c *controller) collectGarbage(ctx context.Context) {
+	var collectedAt, expiredAt time.Time
+	cluster.RunPeriodically(ctx, "collect garbage", collectionCheckInterval, func(ctx context.Context) error {
+		clusterMap, now := c.cluster.GetMap(), time.Now()
+		isRequested := clusterMap.CollectionEpoch > c.collectedEpoch.Load()
+		if !isRequested && now.Sub(collectedAt) < collectionInterval {
+			return nil
+		}
+		collectedAt = now
+		cutoffs := metadata.Cutoffs{Garbage: now.Add(-clusterMap.Settings.GarbageDelay), Upload: now.Add(-clusterMap.Settings.UploadExpiry)}
+		// Holders could not renew during an election, and earlier leaders had other clocks.
+		if now.Sub(c.startedAt) > metadata.LeaseDuration {
+			cutoffs.Lease = now
+		}
+		if isRequested || now.Sub(expiredAt) > expiryInterval {
+			if err := metadata.ExpireUploads(ctx, c.leader, cutoffs); err != nil {
+				return err
+			}
+			expiredAt = now
+		}
+		if isRequested {
+			cutoffs.Garbage = time.Now()
+		}
+		hasFreed, err := metadata.CollectGarbage(ctx, c.leader, cutoffs)
+		if hasFreed {
+			c.wakeScheduler()
+		}
+		if err == nil {
+			c.collectedEpoch.Store(clusterMap.CollectionEpoch)
+		}
+		return err
+	})
+}

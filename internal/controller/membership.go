@@ -1,0 +1,75 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/tablet"
+)
+
+const (
+	membershipCheckInterval = 500 * time.Millisecond
+	// memberChangeTimeout is how often the choice of new members is reconsidered. Their catch-up goes on.
+	memberChangeTimeout = 10 * time.Second
+)
+
+// GetMembership describes the Raft group of any tablet.
+const GetMembership tablet.Method[metadata.Empty, Membership] = "controller.GetMembership"
+
+// Membership is a leader's view of its group.
+type Membership struct {
+	Leader  rpc.NodeID
+	Members []tablet.Member
+}
+
+func sortPeers(peers []rpc.Peer) []rpc.Peer {
+	return slices.SortedFunc(slices.Values(peers), func(a, b rpc.Peer) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// reconcileMembers replaces the members whose nodes are gone, and keeps the cluster map's list current.
+func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Leader) {
+	var settledVersion uint64
+	cluster.RunPeriodically(ctx, "reconcile tablet members", membershipCheckInterval, func(ctx context.Context) error {
+		clusterMap := service.cluster.GetMap()
+		if clusterMap.Version == settledVersion {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, memberChangeTimeout)
+		defer cancel()
+		var members []rpc.Peer
+		hasLearner := false
+		for _, member := range leader.ListMembers() {
+			members, hasLearner = append(members, member.Peer), hasLearner || !member.IsVoter
+		}
+		members = slices.Compact(sortPeers(members))
+		if published := clusterMap.Tablets[leader.GetID()]; !published.IsReady || !slices.Equal(published.Members, members) {
+			entry := cluster.Tablet{ID: leader.GetID(), Members: members, IsReady: true}
+			if _, err := cluster.PublishTablet.Call(ctx, service.cluster.Router, metadata.RootTablet, entry); err != nil {
+				return err
+			}
+		}
+		desired := sortPeers(clusterMap.PlaceMembers(listPreferredMembers(leader, clusterMap)))
+		if !hasLearner && slices.Equal(desired, members) {
+			settledVersion = clusterMap.Version
+			return nil
+		}
+		slog.Info("changing tablet members", "tablet", leader.GetID(), "members", desired)
+		return leader.ChangeMembers(ctx, desired)
+	})
+}
+
+// listPreferredMembers returns the voters, and the learners that are up, so that a catch-up is not started over.
+func listPreferredMembers(leader *tablet.Leader, clusterMap *cluster.Map) (members []rpc.Peer) {
+	for _, member := range leader.ListMembers() {
+		if (member.IsVoter || clusterMap.Nodes[member.Peer.ID].State == cluster.NodeUp) && !slices.Contains(members, member.Peer) {
+			members = append(members, member.Peer)
+		}
+	}
+	return members
+}

@@ -1,0 +1,148 @@
+package statemachine
+
+import (
+	"slices"
+
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+)
+
+// Finding is what a step learned about one shard.
+type Finding uint8
+
+// The findings. A shard that is absent from Findings was not reached.
+const (
+	NotReached Finding = iota
+	Confirmed
+	FoundIncomplete
+	FoundInconsistent
+)
+
+// Findings holds the finding of each shard number.
+type Findings map[uint32]Finding
+
+func (findings Findings) confirmsAll(shards []metadata.Shard) bool {
+	return !slices.ContainsFunc(shards, func(entry metadata.Shard) bool { return findings[entry.Number] != Confirmed })
+}
+
+// applyDamage returns a copy of volume in which the damage among findings is recorded.
+func applyDamage(volume *metadata.Volume, findings Findings) *metadata.Volume {
+	next := volume.CloneVolume()
+	for number, finding := range findings {
+		switch finding {
+		case FoundIncomplete:
+			next.MarkDamage(number, metadata.Incomplete)
+		case FoundInconsistent:
+			next.MarkDamage(number, metadata.Inconsistent)
+		}
+	}
+	return &next
+}
+
+// commitOperation installs the new layout. No shard leaves the record: the replaced ones are retiring.
+func commitOperation(volume *metadata.Volume) *metadata.Volume {
+	next := volume.CloneVolume()
+	operation := next.Operation
+	next.Shards, next.Retiring, next.Operation = operation.Pending, nil, nil
+	for _, entry := range volume.ListCommittedShards() {
+		if slices.Contains(operation.Kept, entry.Number) {
+			next.Shards = append(next.Shards, entry)
+		} else {
+			next.Retiring = append(next.Retiring, entry)
+		}
+	}
+	next.SortShards()
+	if next.Profile = operation.Profile; next.Profile != volume.Profile {
+		// After two conversions without a retirement, the stronger of the earlier profiles is at stake.
+		if previous := volume.RetiringProfile; previous == nil || !lowersTolerance(*previous, next.Profile) {
+			next.RetiringProfile = new(volume.Profile)
+		}
+	}
+	if len(next.Retiring) == 0 {
+		next.RetiringProfile = nil
+	}
+	return &next
+}
+
+// ApplyBuild records the damage that a build met and, if batch is not nil, that its rows are durable.
+func ApplyBuild(volume *metadata.Volume, findings Findings, batch *metadata.RowBatch) *metadata.Volume {
+	next := applyDamage(volume, findings)
+	if batch != nil {
+		next.Operation.NextBlock, next.Operation.IsBuilt = batch.EndBlock, batch.IsLast
+	}
+	return next
+}
+
+// ApplyAudit records an audit. environment is the one in which the step was decided, so a node that has
+// restarted since is audited again.
+func ApplyAudit(volume *metadata.Volume, environment Environment, findings Findings) *metadata.Volume {
+	next := applyDamage(volume, findings)
+	for number, finding := range findings {
+		if finding == Confirmed {
+			next.UpdateShard(number, func(entry *metadata.Shard) {
+				entry.AuditedEpoch, entry.IsTrimmed = environment.Map.Nodes[entry.Node].Epoch, true
+			})
+		}
+	}
+	return next
+}
+
+// ApplyRetire drops the retiring shards if every current shard has just confirmed that it holds every live
+// row. Their files may be deleted once the returned record is committed.
+func ApplyRetire(volume *metadata.Volume, environment Environment, findings Findings) *metadata.Volume {
+	next := ApplyAudit(volume, environment, findings)
+	if findings.confirmsAll(volume.Shards) {
+		next.Retiring, next.RetiringProfile = nil, nil
+	}
+	return next
+}
+
+// ApplyPunch leaves the shards that missed a punch to their next audit.
+func ApplyPunch(volume *metadata.Volume, findings Findings) *metadata.Volume {
+	next := volume.CloneVolume()
+	for _, entry := range volume.ListAllShards() {
+		if findings[entry.Number] != Confirmed {
+			next.UpdateShard(entry.Number, func(missed *metadata.Shard) { missed.IsTrimmed = false })
+		}
+	}
+	return &next
+}
+
+// GetScrubProgress returns where the next Scrub step starts. A new request restarts a scrub in progress.
+func GetScrubProgress(volume *metadata.Volume, environment Environment) metadata.ScrubProgress {
+	if volume.Scrub != nil && volume.Scrub.Started.Epoch >= environment.Map.ScrubEpoch {
+		return *volume.Scrub
+	}
+	return metadata.ScrubProgress{Started: metadata.ScrubMark{Time: environment.Now, Epoch: environment.Map.ScrubEpoch}}
+}
+
+// ApplyScrub moves past batch only if it was clean, so a damaged batch is verified again after its repair.
+func ApplyScrub(volume *metadata.Volume, environment Environment, findings Findings, batch metadata.RowBatch) *metadata.Volume {
+	next := applyDamage(volume, findings)
+	if !findings.confirmsAll(volume.Shards) {
+		return next
+	}
+	started := GetScrubProgress(volume, environment).Started
+	if next.Scrub = (&metadata.ScrubProgress{Started: started, NextBlock: batch.EndBlock}); batch.IsLast {
+		next.Verified, next.Scrub = started, nil
+	}
+	return next
+}
+
+// ListDroppedShards returns the shards that volume lists and next, which may be nil, does not.
+func ListDroppedShards(volume, next *metadata.Volume) []metadata.Shard {
+	return filterShards(volume.ListAllShards(), func(entry metadata.Shard) bool { return next == nil || !next.HasShard(entry.Number) })
+}
+
+// SumReservedBytes returns the space that the operations of states take on each node, if none of it is built yet.
+func SumReservedBytes(states []metadata.VolumeState) map[rpc.NodeID]int64 {
+	reservedBytes := map[rpc.NodeID]int64{}
+	for _, state := range states {
+		if state.Operation != nil {
+			for _, entry := range state.Operation.Pending {
+				reservedBytes[entry.Node] += state.Usage.GetStoredBytes(entry.Role)
+			}
+		}
+	}
+	return reservedBytes
+}

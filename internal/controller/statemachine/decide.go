@@ -1,0 +1,252 @@
+// Package statemachine decides the next step of a volume, and applies the results of steps to its record.
+// It performs no I/O and keeps no state, so any leader of the volume's tablet resumes where another stopped.
+//
+// Every change of layout takes the same steps: Seal, Begin, Build, Commit, Retire.
+package statemachine
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+)
+
+// sealDelay lets gateways use their reservations in a volume that is exhausted, or that was placed around
+// a node which has not been declared down. It affects only how many rows are written twice.
+const sealDelay = 30 * time.Second
+
+// Action is a kind of step.
+type Action uint8
+
+// The actions. Seal, Begin, Abort and Commit only swap the record for Step.Next.
+const (
+	Wait Action = iota
+	Seal
+	Begin
+	Abort
+	Commit
+	// Build writes the next batch of live rows to Step.Shards; see ApplyBuild.
+	Build
+	// Audit checks Step.Shards against the live rows; see ApplyAudit.
+	Audit
+	// Retire audits Step.Shards, the current layout, and then drops the retiring shards; see ApplyRetire.
+	Retire
+	// Punch frees the blocks of freed rows in Step.Shards; see ApplyPunch.
+	Punch
+	// Scrub verifies the next batch of live rows in Step.Shards; see ApplyScrub.
+	Scrub
+	// Delete removes a volume without live rows.
+	Delete
+)
+
+func (action Action) String() string {
+	return [...]string{"wait", "seal", "begin", "abort", "commit", "build", "audit", "retire", "punch", "scrub", "delete"}[action]
+}
+
+// Step is what to do next with a volume.
+type Step struct {
+	Action Action
+	// Class selects the budget of the step.
+	Class  rpc.Class
+	Next   *metadata.Volume
+	Shards []metadata.Shard
+	// Reason says why some necessary work cannot start. IsBlocked means that waiting will not help.
+	Reason    string
+	IsBlocked bool
+}
+
+// Environment is what a decision depends on besides the volume.
+type Environment struct {
+	Map *cluster.Map
+	Now time.Time
+	// WriteFailures holds the recent error of each node whose disk refuses builds.
+	WriteFailures map[rpc.NodeID]string
+	// ReservedBytes holds the space that operations in progress will still take on each node.
+	ReservedBytes map[rpc.NodeID]int64
+}
+
+// decision is one evaluation of the rules. A rule returns a Wait step if it has nothing to do.
+type decision struct {
+	Environment
+	metadata.VolumeState
+}
+
+// Decide returns the next step of a volume.
+func Decide(state metadata.VolumeState, environment Environment) Step {
+	d := &decision{Environment: environment, VolumeState: state}
+	switch {
+	case !d.IsSealed:
+		return selectStep(d.decideSeal, d.decidePunch)
+	case d.Usage.LogicalBytes == 0:
+		return Step{Action: Delete}
+	case d.Operation != nil:
+		return selectStep(d.decideAbort, d.decidePunch, d.decideProgress, d.decideAudit)
+	default:
+		return selectStep(d.decideRepair, d.decideAudit, d.decidePunch, d.decideConversion, d.decideRelocation, d.decideRetire, d.decideScrub)
+	}
+}
+
+// selectStep returns the first step that is not a Wait. Otherwise it returns the first Wait that has a
+// reason, preferring one that is blocked.
+func selectStep(rules ...func() Step) (waiting Step) {
+	for _, rule := range rules {
+		step := rule()
+		if step.Action != Wait {
+			return step
+		}
+		if waiting.Reason == "" || step.IsBlocked && !waiting.IsBlocked {
+			waiting = step
+		}
+	}
+	return waiting
+}
+
+func newWait(format string, arguments ...any) Step {
+	return Step{Reason: fmt.Sprintf(format, arguments...)}
+}
+
+func newBlocked(format string, arguments ...any) Step {
+	return Step{Reason: fmt.Sprintf(format, arguments...), IsBlocked: true}
+}
+
+// newShortage reports a lack of nodes, which is final unless some node may still come back.
+func (d *decision) newShortage(format string, arguments ...any) Step {
+	step := newBlocked(format, arguments...)
+	for _, node := range d.Map.Nodes {
+		step.IsBlocked = step.IsBlocked && node.State != cluster.NodeDown
+	}
+	return step
+}
+
+func (d *decision) getNodeName(id rpc.NodeID) string {
+	return cmp.Or(d.Map.Nodes[id].Name, id.String())
+}
+
+func (d *decision) isUp(entry metadata.Shard) bool {
+	return d.Map.Nodes[entry.Node].State == cluster.NodeUp
+}
+
+func (d *decision) isUnhealthy(entry metadata.Shard) bool { return !d.Map.IsShardHealthy(entry) }
+
+// requireHealthyLayout returns a Wait that names an unhealthy shard of the current layout, if there is one.
+func (d *decision) requireHealthyLayout() (waiting Step, isHealthy bool) {
+	index := slices.IndexFunc(d.Shards, d.isUnhealthy)
+	if index < 0 {
+		return Step{}, true
+	}
+	return newWait("shard %s on node %s is not healthy", d.Shards[index].Role, d.getNodeName(d.Shards[index].Node)), false
+}
+
+func filterShards(shards []metadata.Shard, isSelected func(metadata.Shard) bool) []metadata.Shard {
+	return slices.DeleteFunc(slices.Clone(shards), func(entry metadata.Shard) bool { return !isSelected(entry) })
+}
+
+func (d *decision) decideSeal() Step {
+	exhaustedAt := d.Allocation.ExhaustedAt
+	needsSeal := slices.ContainsFunc(d.Shards, d.isUnhealthy) ||
+		!exhaustedAt.IsZero() && d.Now.Sub(exhaustedAt) > sealDelay ||
+		d.CreationCollectionEpoch < d.Map.CollectionEpoch ||
+		d.isScrubDue()
+	if !needsSeal {
+		change := selectStep(d.decideConversion, d.decideRelocation)
+		if change.Action == Wait {
+			return change
+		}
+		if d.CreationWave == d.Map.Wave.ID && d.Now.Sub(d.CreatedAt) < sealDelay {
+			return newWait("the volume was placed around unreachable nodes")
+		}
+	}
+	next := d.CloneVolume()
+	next.IsSealed = true
+	return Step{Action: Seal, Next: &next}
+}
+
+// decidePunch skips nodes that are down. Their audit trims them when they come back.
+func (d *decision) decidePunch() Step {
+	if !d.HasFreedRows {
+		return Step{}
+	}
+	return Step{Action: Punch, Shards: filterShards(d.ListAllShards(), d.isUp)}
+}
+
+func (d *decision) decideAudit() Step {
+	shards := filterShards(d.ListCommittedShards(), func(entry metadata.Shard) bool {
+		return d.isUp(entry) && entry.Damage == metadata.Intact && (!entry.IsTrimmed || d.isUnhealthy(entry))
+	})
+	if len(shards) == 0 {
+		return Step{}
+	}
+	return Step{Action: Audit, Shards: shards}
+}
+
+func (d *decision) decideAbort() Step {
+	operation := d.Operation
+	hasFailedTarget := slices.ContainsFunc(operation.Pending, func(entry metadata.Shard) bool {
+		return d.isUnhealthy(entry) || d.WriteFailures[entry.Node] != ""
+	})
+	isObsolete := operation.Class == rpc.ClassConversion &&
+		(d.Map.GetTargetProfile(&d.Volume) != operation.Profile || d.decideRepair().Action != Wait)
+	if !hasFailedTarget && !isObsolete {
+		return Step{}
+	}
+	next := d.CloneVolume()
+	next.Operation = nil
+	return Step{Action: Abort, Next: &next}
+}
+
+func (d *decision) decideProgress() Step {
+	operation := d.Operation
+	switch {
+	case operation.Class == rpc.ClassConversion && d.Map.Wave.State == cluster.WavePaused:
+		return newWait("the conversion is paused")
+	case operation.IsBuilt:
+		return Step{Action: Commit, Class: operation.Class, Next: commitOperation(&d.Volume)}
+	case !d.canBuild(operation.Pending):
+		return d.newShortage("too few shards are reachable to build the pending ones")
+	default:
+		return Step{Action: Build, Class: operation.Class, Shards: operation.Pending}
+	}
+}
+
+// decideRetire is the last check before redundancy is given up. The retiring shards may decode losses that
+// the current layout cannot, so that layout must be whole, well placed and recently verified.
+func (d *decision) decideRetire() Step {
+	if len(d.Retiring) == 0 {
+		return Step{}
+	}
+	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy {
+		return waiting
+	}
+	if previous := d.RetiringProfile; previous != nil && lowersTolerance(*previous, d.Profile) {
+		if *previous == d.Map.GetTargetProfile(&d.Volume) {
+			return newWait("the policy needs the retiring parity again")
+		}
+		if d.losesRackTolerance(*previous, d.Profile, d.listSlots()) {
+			return d.newShortage("too few racks: %s would not survive the loss of a rack", d.Profile)
+		}
+		if d.Now.Sub(d.Verified.Time) > d.Map.Settings.ScrubInterval {
+			return newWait("the volume must be scrubbed before its old parity is deleted")
+		}
+	}
+	return Step{Action: Retire, Shards: d.Shards}
+}
+
+func (d *decision) decideScrub() Step {
+	if !d.isScrubDue() {
+		return Step{}
+	}
+	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy {
+		return waiting
+	}
+	return Step{Action: Scrub, Class: rpc.ClassScrub, Shards: d.Shards}
+}
+
+// isScrubDue spreads periodic scrubs over 50% to 90% of the interval, so that a merge rarely waits for one.
+func (d *decision) isScrubDue() bool {
+	percentage := time.Duration(50 + uint64(d.ID)%41)
+	return d.Verified.Epoch < d.Map.ScrubEpoch || d.Now.Sub(d.Verified.Time) > d.Map.Settings.ScrubInterval/100*percentage
+}

@@ -1,0 +1,286 @@
+package statemachine
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"restripe/internal/cluster"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/placement"
+	"restripe/internal/rpc"
+)
+
+// lowersTolerance reports whether some set of losses is decodable under from and not under to.
+func lowersTolerance(from, to erasure.Profile) bool {
+	return from.DataCount%to.DataCount != 0 || to.ParityCount < from.ParityCount
+}
+
+func (d *decision) listSlots() []placement.Node { return listSlots(d.Map, &d.Volume) }
+
+func listSlots(clusterMap *cluster.Map, volume *metadata.Volume) []placement.Node {
+	var slots []placement.Node
+	for _, id := range volume.ListSlotNodes() {
+		node := clusterMap.Nodes[id].GetPlacementNode()
+		node.ID = uint64(id)
+		slots = append(slots, node)
+	}
+	return slots
+}
+
+// resizeSlots drops the parity slots that profile lacks, and leaves those that it adds empty.
+func (d *decision) resizeSlots(slots []placement.Node, profile erasure.Profile) []placement.Node {
+	resized := make([]placement.Node, d.Code.DataSlots+profile.ParityCount)
+	copy(resized, slots)
+	return resized
+}
+
+// losesRackTolerance compares two profiles on the same slots. It ignores a parity that only from has.
+func (d *decision) losesRackTolerance(from, to erasure.Profile, slots []placement.Node) bool {
+	fromSlots := slots[:min(len(slots), d.Code.DataSlots+from.ParityCount)]
+	for len(fromSlots) < d.Code.DataSlots+from.ParityCount {
+		fromSlots = append(slices.Clip(fromSlots), placement.Node{ID: ^uint64(len(fromSlots)), Rack: "\x00retiring"})
+	}
+	return placement.Evaluate(d.Code.DataSlots, from, fromSlots).IsRackTolerant && !placement.Evaluate(d.Code.DataSlots, to, slots).IsRackTolerant
+}
+
+// getFreeBytes returns the space that a new build of class may take on a node, or -1 if it accepts none.
+func (d *decision) getFreeBytes(id rpc.NodeID, class rpc.Class) int64 {
+	node := d.Map.Nodes[id]
+	switch {
+	case !node.IsUpStorage() || d.WriteFailures[id] != "":
+		return -1
+	case class == rpc.ClassRepair:
+		return max(0, node.RepairFreeBytes-d.ReservedBytes[id])
+	default:
+		return max(0, node.FreeBytes-d.ReservedBytes[id])
+	}
+}
+
+// newPlacementRequest offers the nodes that have room for any one slot of profile.
+func (d *decision) newPlacementRequest(profile erasure.Profile, slots []placement.Node) placement.Request {
+	request := placement.Request{
+		DataSlots: d.Code.DataSlots, Profile: profile, Current: slots, Random: rand.New(rand.NewPCG(uint64(d.ID), d.Version)),
+	}
+	slotBytes := d.Usage.GetStoredBytes(slices.DeleteFunc(d.Code.ListRoles(profile), func(role erasure.Role) bool {
+		return d.Code.GetSlot(role) != d.Code.DataSlots
+	})...)
+	for _, node := range d.Map.ListNodes(func(node cluster.Node) bool { return d.getFreeBytes(node.ID, rpc.ClassRepair) >= slotBytes }) {
+		candidate := node.GetPlacementNode()
+		candidate.FreeBytes = d.getFreeBytes(node.ID, rpc.ClassRepair)
+		request.Candidates = append(request.Candidates, candidate)
+	}
+	return request
+}
+
+// decideRepair rebuilds damaged shards on their own nodes, and moves the slots whose nodes are gone or
+// cannot take the rebuild.
+func (d *decision) decideRepair() Step {
+	var vacated []int
+	hasDamage := false
+	for _, entry := range d.Shards {
+		isDamaged := entry.Damage != metadata.Intact && d.isUp(entry)
+		hasDamage = hasDamage || isDamaged
+		mustMove := d.Map.Nodes[entry.Node].State.IsGone() || isDamaged && !d.hasRoomForSlot(entry)
+		if slot := d.Code.GetSlot(entry.Role); mustMove && !slices.Contains(vacated, slot) {
+			vacated = append(vacated, slot)
+		}
+	}
+	if len(vacated) == 0 && !hasDamage {
+		return Step{}
+	}
+	// A narrower target needs fewer nodes, so it may restore the redundancy that the current profile cannot.
+	step := d.beginRepair(d.Profile, vacated)
+	if target := d.Map.GetTargetProfile(&d.Volume); step.Action == Wait && target != d.Profile && !lowersTolerance(d.Profile, target) {
+		step = selectStep(func() Step { return step }, func() Step { return d.beginRepair(target, vacated) })
+	}
+	for count := len(vacated) - 1; count >= 0 && step.Action == Wait; count-- {
+		if partial := d.beginRepair(d.Profile, vacated[:count]); partial.Action != Wait {
+			return partial
+		}
+	}
+	return step
+}
+
+// hasRoomForSlot reports whether the node of entry can take a second copy of the damaged shards that it holds.
+func (d *decision) hasRoomForSlot(entry metadata.Shard) bool {
+	var requiredBytes int64
+	for _, other := range d.Shards {
+		if other.Node == entry.Node && other.Damage != metadata.Intact {
+			requiredBytes += d.Usage.GetStoredBytes(other.Role)
+		}
+	}
+	return d.getFreeBytes(entry.Node, rpc.ClassRepair) >= requiredBytes
+}
+
+func (d *decision) beginRepair(profile erasure.Profile, vacated []int) Step {
+	slots := d.resizeSlots(d.listSlots(), profile)
+	request := d.newPlacementRequest(profile, slots)
+	for _, slot := range vacated {
+		request.Candidates = slices.DeleteFunc(request.Candidates, func(node placement.Node) bool { return node.ID == slots[slot].ID })
+		slots[slot] = placement.Node{}
+	}
+	placed, err := placement.PlaceSlots(request)
+	if err != nil {
+		return d.newShortage("no node with free space can take a lost shard: %v", err)
+	}
+	return d.beginOperation(rpc.ClassRepair, profile, placed)
+}
+
+func (d *decision) decideConversion() Step {
+	target := d.Map.GetTargetProfile(&d.Volume)
+	if target == d.Profile {
+		return Step{}
+	}
+	if d.Map.Wave.State == cluster.WavePaused {
+		return newWait("the conversion is paused")
+	}
+	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy && lowersTolerance(d.Profile, target) {
+		return waiting
+	}
+	slots := d.resizeSlots(d.listSlots(), target)
+	if target.ParityCount > d.Profile.ParityCount {
+		var err error
+		if slots, err = placement.PlaceSlots(d.newPlacementRequest(d.getCommonProfile(target), slots)); err != nil {
+			return d.newShortage("no node with free space can take the added parity: %v", err)
+		}
+	}
+	if d.checkTargetPlacement(target, slots).Reason == "" {
+		return d.beginOperation(rpc.ClassConversion, target, slots)
+	}
+	if relocated, isBetter := placement.Relocate(d.newPlacementRequest(d.getCommonProfile(target), slots)); isBetter {
+		slots = relocated
+	}
+	if shortage := d.checkTargetPlacement(target, slots); shortage.Reason != "" {
+		return shortage
+	}
+	current := d.listSlots()
+	copy(current, slots)
+	return d.beginOperation(rpc.ClassRepair, d.Profile, current)
+}
+
+// getCommonProfile returns target, widened if necessary so that its placements also suit the current profile.
+func (d *decision) getCommonProfile(target erasure.Profile) erasure.Profile {
+	for step := target.DataCount; target.DataCount%d.Profile.DataCount != 0; {
+		target.DataCount += step
+	}
+	return target
+}
+
+func (d *decision) checkTargetPlacement(target erasure.Profile, slots []placement.Node) Step {
+	if !placement.Evaluate(d.Code.DataSlots, target, slots).HasDistinctNodes {
+		return d.newShortage("too few nodes with free space: %s needs %d", target, target.DataCount+target.ParityCount)
+	}
+	if d.losesRackTolerance(d.Profile, target, slots) {
+		return d.newShortage("too few racks: %s would not survive the loss of a rack", target)
+	}
+	return Step{}
+}
+
+// decideRelocation restores the rack tolerance that a write or a repair during an outage had to give up.
+func (d *decision) decideRelocation() Step {
+	slots := d.listSlots()
+	if slices.ContainsFunc(d.Shards, d.isUnhealthy) || placement.Evaluate(d.Code.DataSlots, d.Profile, slots).IsRackTolerant {
+		return Step{}
+	}
+	relocated, isBetter := placement.Relocate(d.newPlacementRequest(d.Profile, slots))
+	if !isBetter {
+		return Step{}
+	}
+	return d.beginOperation(rpc.ClassRepair, d.Profile, relocated)
+}
+
+// beginOperation records the intent to store profile on slots. It keeps the shards that already fit,
+// reinstates healthy retiring ones, and lists the others as pending under new numbers.
+func (d *decision) beginOperation(class rpc.Class, profile erasure.Profile, slots []placement.Node) Step {
+	next := d.CloneVolume()
+	operation := &metadata.Operation{Class: class, Profile: profile, Reencode: class == rpc.ClassConversion && d.Map.Wave.Reencode}
+	isUnchanged := profile == d.Profile
+	for _, role := range d.Code.ListRoles(profile) {
+		node := rpc.NodeID(slots[d.Code.GetSlot(role)].ID)
+		if kept, exists := d.findReusableShard(role, node, class); exists && (role.IsData() || !operation.Reencode) {
+			operation.Kept = append(operation.Kept, kept.Number)
+			isUnchanged = isUnchanged && slices.Contains(d.Shards, kept)
+			continue
+		}
+		operation.Pending = append(operation.Pending, metadata.Shard{
+			Number: next.ShardCount, Role: role, Node: node, AuditedEpoch: d.Map.Nodes[node].Epoch, IsTrimmed: true,
+		})
+		next.ShardCount, isUnchanged = next.ShardCount+1, false
+	}
+	if isUnchanged {
+		return Step{}
+	}
+	if obstacle := d.checkPendingShards(class, operation.Pending); obstacle.Reason != "" {
+		return obstacle
+	}
+	operation.IsBuilt, next.Operation = len(operation.Pending) == 0, operation
+	return Step{Action: Begin, Class: class, Next: &next}
+}
+
+// findReusableShard keeps a damaged shard only if this operation is not the one to rebuild it.
+func (d *decision) findReusableShard(role erasure.Role, node rpc.NodeID, class rpc.Class) (metadata.Shard, bool) {
+	for index, entry := range d.ListCommittedShards() {
+		if entry.Role != role || entry.Node != node {
+			continue
+		}
+		isCurrent := index < len(d.Shards)
+		needsRebuild := entry.Damage != metadata.Intact && class == rpc.ClassRepair && d.hasRoomForSlot(entry)
+		if isCurrent && !needsRebuild || d.Map.IsShardHealthy(entry) {
+			return entry, true
+		}
+	}
+	return metadata.Shard{}, false
+}
+
+func (d *decision) checkPendingShards(class rpc.Class, pending []metadata.Shard) Step {
+	requiredBytes := map[rpc.NodeID]int64{}
+	for _, entry := range pending {
+		requiredBytes[entry.Node] += d.Usage.GetStoredBytes(entry.Role)
+		name := d.getNodeName(entry.Node)
+		switch freeBytes := d.getFreeBytes(entry.Node, class); {
+		case !d.isUp(entry):
+			return d.newShortage("node %s is %s", name, d.Map.Nodes[entry.Node].State)
+		case d.WriteFailures[entry.Node] != "":
+			return newBlocked("node %s refuses writes: %s", name, d.WriteFailures[entry.Node])
+		case freeBytes < requiredBytes[entry.Node] && d.ReservedBytes[entry.Node] > 0:
+			return newWait("other operations have reserved the free space of node %s", name)
+		case freeBytes < requiredBytes[entry.Node]:
+			return newBlocked("no space: node %s has %d bytes free, and %d are needed", name, freeBytes, requiredBytes[entry.Node])
+		}
+	}
+	if len(pending) > 0 && !d.canBuild(pending) {
+		return d.newShortage("too few shards are reachable to decode the volume")
+	}
+	return Step{}
+}
+
+func (d *decision) canBuild(pending []metadata.Shard) bool {
+	sources := filterShards(d.ListCommittedShards(), func(entry metadata.Shard) bool {
+		return d.isUp(entry) && entry.Damage != metadata.Inconsistent
+	})
+	_, err := erasure.NewPlan(erasure.Request{
+		Sources: newPlanShards(sources), Targets: newPlanShards(pending), UsedSlots: max(1, d.Usage.GetMaxUsedSlots()),
+	})
+	return err == nil
+}
+
+func newPlanShards(shards []metadata.Shard) []erasure.Shard {
+	converted := make([]erasure.Shard, len(shards))
+	for index, entry := range shards {
+		converted[index] = erasure.Shard{Role: entry.Role, Node: uint64(entry.Node)}
+	}
+	return converted
+}
+
+// GetFaultTolerance returns how many further node losses every live row of a volume survives. It counts
+// healthy shards only, and is negative if they do not suffice.
+func GetFaultTolerance(clusterMap *cluster.Map, state metadata.VolumeState) int {
+	healthy := filterShards(state.ListCommittedShards(), clusterMap.IsShardHealthy)
+	return erasure.GetFaultTolerance(newPlanShards(healthy), max(1, state.Usage.GetMaxUsedSlots()))
+}
+
+// IsRackTolerant reports whether each stripe of a volume survives the loss of any one rack.
+func IsRackTolerant(clusterMap *cluster.Map, volume *metadata.Volume) bool {
+	return placement.Evaluate(volume.Code.DataSlots, volume.Profile, listSlots(clusterMap, volume)).IsRackTolerant
+}

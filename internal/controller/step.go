@@ -1,0 +1,274 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"restripe/internal/cluster"
+	"restripe/internal/controller/statemachine"
+	"restripe/internal/erasure"
+	"restripe/internal/errkind"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/shard"
+	"restripe/internal/storage"
+	"restripe/internal/tablet"
+)
+
+const (
+	// A batch is the work that a failover repeats. It is batchDuration at the cap, within these limits per shard.
+	minBatchBlocks = 48
+	maxBatchBlocks = 24 * storage.MaxPieceBlocks
+	batchDuration  = time.Second
+
+	punchBatchRows = 1024
+	// transferTimeout and callTimeout end steps that wait for a hung disk on a node that is still up.
+	transferTimeout = 30 * time.Minute
+	callTimeout     = time.Minute
+)
+
+// stepRunner performs the I/O of one step.
+type stepRunner struct {
+	*controller
+	state       metadata.VolumeState
+	environment statemachine.Environment
+	step        statemachine.Step
+}
+
+// stepResult is what a step leaves to be committed. A step that has failed may still have learned something.
+type stepResult struct {
+	next        *metadata.Volume
+	punchedRows []shard.Range
+	err         error
+}
+
+// runStep does the step's I/O under stepCtx, then swaps the record, and only then deletes the files that
+// the new record no longer lists.
+func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
+	volume := &runner.state.Volume
+	result := runner.performIO(stepCtx)
+	if result.next == nil && runner.step.Action != statemachine.Delete {
+		return result.err
+	}
+	hasChanged := !reflect.DeepEqual(result.next, volume)
+	if !hasChanged && len(result.punchedRows) == 0 {
+		return result.err
+	}
+	dropped := statemachine.ListDroppedShards(volume, result.next)
+	if len(dropped) > 0 {
+		runner.deletionCount.Add(1)
+		defer runner.deletionCount.Add(-1)
+	}
+	err := metadata.UpdateLocally(ctx, runner.leader, "", func(transaction *tablet.Transaction) error {
+		metadata.RemoveFreedRows(transaction, volume.ID, result.punchedRows)
+		if !hasChanged {
+			return nil
+		}
+		if err := runner.recordConversion(transaction, result.next); err != nil {
+			return err
+		}
+		return metadata.SwapVolume(transaction, runner.state.VersionedVolume, result.next)
+	})
+	if err != nil {
+		return err
+	}
+	if hasChanged && runner.step.Action != statemachine.Build {
+		runner.logger.Info("volume step done", "volume", volume.ID, "action", runner.step.Action, "class", runner.step.Class)
+	}
+	runner.deleteShards(stepCtx, dropped)
+	return result.err
+}
+
+func (runner *stepRunner) recordConversion(transaction *tablet.Transaction, next *metadata.Volume) error {
+	state, clusterMap := runner.state, runner.environment.Map
+	if next == nil || next.Profile == state.Profile {
+		return nil
+	}
+	return metadata.RecordConversion(transaction, clusterMap.Wave.ID, state.Usage.GetConversionTotals(state.Code, state.Profile, next.Profile))
+}
+
+func (runner *stepRunner) performIO(ctx context.Context) stepResult {
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	switch runner.step.Action {
+	case statemachine.Build:
+		return runner.buildBatch(ctx)
+	case statemachine.Audit:
+		findings, err := runner.auditShards(ctx)
+		return stepResult{next: statemachine.ApplyAudit(&runner.state.Volume, runner.environment, findings), err: err}
+	case statemachine.Retire:
+		findings, err := runner.auditShards(ctx)
+		// The policy may have been reversed during the audit.
+		if statemachine.Decide(runner.state, runner.getEnvironment(runner.cluster.GetMap())).Action != statemachine.Retire {
+			return stepResult{}
+		}
+		return stepResult{next: statemachine.ApplyRetire(&runner.state.Volume, runner.environment, findings), err: err}
+	case statemachine.Punch:
+		return runner.punchFreedRows(ctx)
+	case statemachine.Scrub:
+		return runner.scrubBatch(ctx)
+	default:
+		return stepResult{next: runner.step.Next}
+	}
+}
+
+// callShards calls each of shards concurrently. An answer that reports a failure of the shard's file is
+// a finding. Any other failure leaves the shard unreached, and is returned.
+func (runner *stepRunner) callShards(shards []metadata.Shard, call func(index int, location storage.Location) error) (statemachine.Findings, error) {
+	failures := make([]error, len(shards))
+	var calls sync.WaitGroup
+	for index, entry := range shards {
+		calls.Go(func() { failures[index] = call(index, runner.environment.Map.LocateShard(&runner.state.Volume, entry)) })
+	}
+	calls.Wait()
+	findings := statemachine.Findings{}
+	for index, failure := range failures {
+		if failure == nil {
+			findings[shards[index].Number] = statemachine.Confirmed
+		} else if errors.Is(failure, errkind.Corrupt) {
+			runner.logger.Warn("shard is damaged", "shard", runner.state.GetShardID(shards[index]), "error", failure)
+			findings[shards[index].Number], failures[index] = statemachine.FoundIncomplete, nil
+		}
+	}
+	return findings, errors.Join(failures...)
+}
+
+func (runner *stepRunner) auditShards(ctx context.Context) (statemachine.Findings, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	expected, err := tablet.View(ctx, runner.leader, func(reader tablet.Reader) ([]shard.Ranges, error) {
+		return metadata.ListExpectedRanges(reader, runner.state.ID, runner.step.Shards)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return runner.callShards(runner.step.Shards, func(index int, location storage.Location) error {
+		return runner.storage.AuditShard(ctx, location, expected[index])
+	})
+}
+
+func (runner *stepRunner) punchFreedRows(ctx context.Context) stepResult {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	rows, err := tablet.View(ctx, runner.leader, func(reader tablet.Reader) ([]shard.Range, error) {
+		return metadata.ListFreedRows(reader, runner.state.ID, punchBatchRows)
+	})
+	if err != nil {
+		return stepResult{err: err}
+	}
+	var ranges shard.Ranges
+	for _, row := range rows {
+		ranges = ranges.AppendRange(row)
+	}
+	findings, err := runner.callShards(runner.step.Shards, func(_ int, location storage.Location) error {
+		return runner.storage.PunchRanges(ctx, location, ranges)
+	})
+	return stepResult{next: statemachine.ApplyPunch(&runner.state.Volume, findings), punchedRows: rows, err: err}
+}
+
+// deleteShards leaves the files that it cannot delete to the sweep of their node.
+func (runner *stepRunner) deleteShards(ctx context.Context, shards []metadata.Shard) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	_, _ = runner.callShards(shards, func(_ int, location storage.Location) error {
+		if location.IsDown || runner.storage.DeleteShard(ctx, location) != nil {
+			runner.requestSweep(location.Peer.ID)
+		}
+		return nil
+	})
+}
+
+func (runner *stepRunner) listLiveRows(ctx context.Context, startBlock, maxBlocks int64) (metadata.RowBatch, error) {
+	return tablet.View(ctx, runner.leader, func(reader tablet.Reader) (metadata.RowBatch, error) {
+		return metadata.ListLiveRows(reader, runner.state.ID, startBlock, maxBlocks)
+	})
+}
+
+// buildBatch never meets the hole of a freed row: this worker alone punches the volume, between its steps.
+func (runner *stepRunner) buildBatch(ctx context.Context) stepResult {
+	volume, clusterMap := &runner.state.Volume, runner.environment.Map
+	operation := volume.Operation
+	batch, err := runner.listLiveRows(ctx, operation.NextBlock, getBatchBlocks(clusterMap, operation))
+	if err != nil {
+		return stepResult{err: err}
+	}
+	request := storage.BuildRequest{Class: operation.Class, Sources: clusterMap.LocateSources(volume), Rows: batch.Rows, Reencode: operation.Reencode}
+	for _, entry := range operation.Pending {
+		request.Targets = append(request.Targets, clusterMap.LocateShard(volume, entry))
+	}
+	report, err := runner.storage.BuildShards(ctx, request)
+	findings := statemachine.Findings{}
+	for _, id := range report.CorruptSources {
+		findings[id.Number] = statemachine.FoundIncomplete
+	}
+	if err == nil {
+		return stepResult{next: statemachine.ApplyBuild(volume, findings, &batch)}
+	}
+	if report.FailedTarget != 0 && errors.Is(err, errkind.NoSpace) {
+		runner.recordWriteFailure(report.FailedTarget, writeFailureLimit, err)
+	} else if report.FailedTarget != 0 {
+		runner.recordWriteFailure(report.FailedTarget, 1, err)
+	}
+	return stepResult{next: statemachine.ApplyBuild(volume, findings, nil), err: err}
+}
+
+func getBatchBlocks(clusterMap *cluster.Map, operation *metadata.Operation) int64 {
+	share := clusterMap.Settings.ConversionCap
+	if operation.Class == rpc.ClassRepair {
+		share = clusterMap.Settings.RepairCap
+	}
+	bytesPerSecond := share * float64(clusterMap.Nodes[operation.Pending[0].Node].LinkBandwidth)
+	return min(max(int64(bytesPerSecond*batchDuration.Seconds())/shard.BlockSize, minBatchBlocks), maxBatchBlocks)
+}
+
+func (runner *stepRunner) scrubBatch(ctx context.Context) stepResult {
+	volume := &runner.state.Volume
+	batch, err := runner.listLiveRows(ctx, statemachine.GetScrubProgress(volume, runner.environment).NextBlock, maxBatchBlocks)
+	if err != nil {
+		return stepResult{err: err}
+	}
+	findings := statemachine.Findings{}
+	for _, entry := range runner.step.Shards {
+		findings[entry.Number] = statemachine.Confirmed
+	}
+	for usedSlots, ranges := range batch.Rows {
+		rowFindings, err := runner.scrubRows(ctx, usedSlots, ranges)
+		if err != nil {
+			return stepResult{err: err}
+		}
+		for number, finding := range rowFindings {
+			findings[number] = max(findings[number], finding)
+		}
+	}
+	return stepResult{next: statemachine.ApplyScrub(volume, runner.environment, findings, batch)}
+}
+
+// scrubRows has each node verify its checksums, and checks the parity equations on the shards' signatures.
+// A data block carries the checksum of its original bytes, so a violated equation is the parity's fault.
+func (runner *stepRunner) scrubRows(ctx context.Context, usedSlots int, ranges shard.Ranges) (statemachine.Findings, error) {
+	stored := slices.DeleteFunc(slices.Clone(runner.step.Shards), func(entry metadata.Shard) bool { return !entry.Role.IsStored(usedSlots) })
+	seed, signatures := rand.Uint64(), make([][]byte, len(stored))
+	findings, err := runner.callShards(stored, func(index int, location storage.Location) (err error) {
+		signatures[index], err = runner.storage.SignRanges(ctx, location, ranges, seed)
+		return err
+	})
+	// Shards are in slot order, so the data shards come first.
+	data := signatures[:usedSlots]
+	if err != nil || slices.ContainsFunc(data, func(signature []byte) bool { return signature == nil }) {
+		return findings, err
+	}
+	expected := make([]byte, shard.GetBufferSize(1))
+	for index := usedSlots; index < len(stored); index++ {
+		erasure.Encode([]erasure.Role{stored[index].Role}, data, [][]byte{expected})
+		if signatures[index] != nil && !slices.Equal(signatures[index], expected) {
+			runner.logger.Error("parity violates its equation", "shard", runner.state.GetShardID(stored[index]), "first_block", ranges[0].Start)
+			findings[stored[index].Number] = statemachine.FoundInconsistent
+		}
+	}
+	return findings, nil
+}

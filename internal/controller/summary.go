@@ -1,0 +1,230 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/cluster"
+	"restripe/internal/controller/statemachine"
+	"restripe/internal/errkind"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/shard"
+	"restripe/internal/tablet"
+)
+
+const (
+	// maxListedVolumes bounds the volumes that a Backlog names.
+	maxListedVolumes   = 20
+	summaryConcurrency = 64
+)
+
+// GetSummary describes the volumes of an object tablet.
+const GetSummary tablet.Method[SummaryRequest, Summary] = "controller.GetSummary"
+
+// SummaryRequest asks for a summary under a cluster map of at least MapVersion.
+type SummaryRequest struct {
+	MapVersion uint64
+	// Preview, if not nil, replaces the map's configuration. It serves dry runs.
+	Preview *cluster.Config
+}
+
+// Summary adds up the volumes of one or more tablets.
+type Summary struct {
+	VolumeCount                                        int
+	LogicalBytes, StoredBytes                          int64
+	LogicalBytesByProfile                              map[string]int64
+	LogicalBytesByFaultTolerance                       map[int]int64
+	LogicalBytesOffPolicy, LogicalBytesNotRackTolerant int64
+	// Converted and Remaining divide the latest wave.
+	Converted, Remaining metadata.ConversionTotals
+	// The backlogs hold the volumes that the latest wave, repair, the latest scrub request and the latest
+	// collection request have yet to finish.
+	Conversion, Repair, Scrub, Collection Backlog
+	// CleanupCount is the number of tablets that have files to delete on nodes that are up.
+	CleanupCount int
+}
+
+// Backlog counts the volumes that await some work.
+type Backlog struct {
+	VolumeCount  int `cbor:"1,keyasint"`
+	BlockedCount int `cbor:"2,keyasint"`
+	// Blocked names some of the blocked volumes.
+	Blocked []BlockedVolume `cbor:"3,keyasint"`
+	// WaitReason says why one of the other volumes is not progressing, if any.
+	WaitReason string `cbor:"4,keyasint"`
+}
+
+// BlockedVolume names a volume and the reason why it cannot proceed.
+type BlockedVolume struct {
+	Volume string `cbor:"1,keyasint" json:"volume"`
+	Reason string `cbor:"2,keyasint" json:"reason"`
+}
+
+// IsBlocked reports whether volumes remain and all of them are blocked.
+func (backlog Backlog) IsBlocked() bool {
+	return backlog.VolumeCount > 0 && backlog.BlockedCount == backlog.VolumeCount
+}
+
+func (backlog *Backlog) addVolume(id shard.VolumeID, step statemachine.Step) {
+	if step.IsBlocked {
+		backlog.addBacklog(Backlog{VolumeCount: 1, BlockedCount: 1, Blocked: []BlockedVolume{{id.String(), step.Reason}}})
+	} else {
+		backlog.addBacklog(Backlog{VolumeCount: 1, WaitReason: step.Reason})
+	}
+}
+
+func (backlog *Backlog) addBacklog(other Backlog) {
+	backlog.VolumeCount += other.VolumeCount
+	backlog.BlockedCount += other.BlockedCount
+	backlog.Blocked = append(backlog.Blocked, other.Blocked[:min(len(other.Blocked), maxListedVolumes-len(backlog.Blocked))]...)
+	backlog.WaitReason = cmp.Or(backlog.WaitReason, other.WaitReason)
+}
+
+func newSummary() Summary {
+	return Summary{LogicalBytesByProfile: map[string]int64{}, LogicalBytesByFaultTolerance: map[int]int64{}}
+}
+
+func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Summary, error) {
+	summary := newSummary()
+	clusterMap, err := c.cluster.SyncMapToVersion(ctx, request.MapVersion)
+	if err != nil {
+		return summary, err
+	}
+	if request.Preview != nil {
+		clusterMap = new(*clusterMap)
+		clusterMap.Config = *request.Preview
+	}
+	// A volume that is being opened under an older policy commits before this lock is granted.
+	if err := metadata.UpdateLocally(ctx, c.leader, allocationLockKey, func(*tablet.Transaction) error { return nil }); err != nil {
+		return summary, err
+	}
+	if c.collectedEpoch.Load() < clusterMap.CollectionEpoch {
+		summary.Collection.VolumeCount++
+	}
+	states, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) (states []metadata.VolumeState, err error) {
+		if summary.Converted, err = metadata.GetConvertedTotals(reader, clusterMap.Wave.ID); err != nil {
+			return nil, err
+		}
+		return metadata.ListVolumeStates(reader)
+	})
+	environment := c.getEnvironment(clusterMap)
+	environment.ReservedBytes = statemachine.SumReservedBytes(states)
+	for _, state := range states {
+		step := c.decideWithFailure(state, environment)
+		summary.addSizes(clusterMap, state)
+		summary.addBacklogs(clusterMap, state, step)
+		summary.addWaveProgress(clusterMap, state, step)
+	}
+	if c.deletionCount.Load() > 0 || len(c.listUnsweptNodes(clusterMap)) > 0 {
+		summary.CleanupCount = 1
+	}
+	return summary, err
+}
+
+// decideWithFailure returns the next step, with the error of the last attempt as its reason.
+func (c *controller) decideWithFailure(state metadata.VolumeState, environment statemachine.Environment) statemachine.Step {
+	step := statemachine.Decide(state, environment)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if failure := c.backoffs[state.ID].failure; failure != nil && step.Action != statemachine.Wait {
+		step.Reason = failure.Error()
+		// Every node answered, and some block has more corrupt chunks than parities.
+		step.IsBlocked = step.Action == statemachine.Build && errkind.GetKind(failure) == errkind.Corrupt
+	}
+	return step
+}
+
+func (summary *Summary) addSizes(clusterMap *cluster.Map, state metadata.VolumeState) {
+	summary.VolumeCount++
+	logicalBytes := state.Usage.LogicalBytes
+	if logicalBytes == 0 {
+		return
+	}
+	summary.LogicalBytes += logicalBytes
+	summary.LogicalBytesByProfile[state.Profile.String()] += logicalBytes
+	summary.LogicalBytesByFaultTolerance[statemachine.GetFaultTolerance(clusterMap, state)] += logicalBytes
+	for _, entry := range state.ListCommittedShards() {
+		summary.StoredBytes += state.Usage.GetStoredBytes(entry.Role)
+	}
+	if clusterMap.GetPolicyProfile(state.ListSlotNodes()) != state.Profile {
+		summary.LogicalBytesOffPolicy += logicalBytes
+	}
+	if !statemachine.IsRackTolerant(clusterMap, &state.Volume) {
+		summary.LogicalBytesNotRackTolerant += logicalBytes
+	}
+}
+
+func (summary *Summary) addBacklogs(clusterMap *cluster.Map, state metadata.VolumeState, step statemachine.Step) {
+	isDegraded := slices.ContainsFunc(state.Shards, func(entry metadata.Shard) bool { return !clusterMap.IsShardHealthy(entry) })
+	isRepairing := step.Class == rpc.ClassRepair || state.Operation != nil && state.Operation.Class == rpc.ClassRepair
+	if isDegraded || isRepairing || step.Action == statemachine.Audit || step.Action == statemachine.Retire {
+		summary.Repair.addVolume(state.ID, step)
+	}
+	if state.Verified.Epoch < clusterMap.ScrubEpoch {
+		summary.Scrub.addVolume(state.ID, step)
+	}
+	isReclaiming := step.Action == statemachine.Audit || step.Action == statemachine.Retire || step.Action == statemachine.Delete
+	if isReclaiming || state.HasFreedRows || !state.IsSealed && state.CreationCollectionEpoch < clusterMap.CollectionEpoch {
+		summary.Collection.addVolume(state.ID, statemachine.Step{Reason: step.Reason})
+	}
+}
+
+func (summary *Summary) addWaveProgress(clusterMap *cluster.Map, state metadata.VolumeState, step statemachine.Step) {
+	requested, isSelected := clusterMap.GetWaveProfile(&state.Volume)
+	if !isSelected || state.Profile == requested && state.RetiringProfile == nil && (state.Operation == nil || state.Operation.Profile == requested) {
+		return
+	}
+	target := clusterMap.GetTargetProfile(&state.Volume)
+	if state.Profile != target {
+		summary.Remaining.AddTotals(state.Usage.GetConversionTotals(state.Code, state.Profile, target))
+	} else if target != requested && state.RetiringProfile == nil {
+		step = statemachine.Step{IsBlocked: true, Reason: fmt.Sprintf("mixed cohorts: the volume also has nodes in a cohort that requires %s", target)}
+	}
+	summary.Conversion.addVolume(state.ID, step)
+}
+
+// CollectSummaries adds up the summaries of all object tablets.
+func CollectSummaries(ctx context.Context, client *cluster.Client, clusterMap *cluster.Map, preview *cluster.Config) (Summary, error) {
+	total := newSummary()
+	var mutex sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(summaryConcurrency)
+	for _, id := range clusterMap.ListObjectTablets() {
+		calls.Go(func() error {
+			summary, err := GetSummary.Call(ctx, client.Router, id, SummaryRequest{MapVersion: clusterMap.Version, Preview: preview})
+			mutex.Lock()
+			defer mutex.Unlock()
+			total.addSummary(summary)
+			return err
+		})
+	}
+	err := calls.Wait()
+	return total, err
+}
+
+func (summary *Summary) addSummary(other Summary) {
+	summary.VolumeCount += other.VolumeCount
+	summary.LogicalBytes += other.LogicalBytes
+	summary.StoredBytes += other.StoredBytes
+	summary.LogicalBytesOffPolicy += other.LogicalBytesOffPolicy
+	summary.LogicalBytesNotRackTolerant += other.LogicalBytesNotRackTolerant
+	summary.CleanupCount += other.CleanupCount
+	for profile, byteCount := range other.LogicalBytesByProfile {
+		summary.LogicalBytesByProfile[profile] += byteCount
+	}
+	for tolerance, byteCount := range other.LogicalBytesByFaultTolerance {
+		summary.LogicalBytesByFaultTolerance[tolerance] += byteCount
+	}
+	summary.Converted.AddTotals(other.Converted)
+	summary.Remaining.AddTotals(other.Remaining)
+	summary.Conversion.addBacklog(other.Conversion)
+	summary.Repair.addBacklog(other.Repair)
+	summary.Scrub.addBacklog(other.Scrub)
+	summary.Collection.addBacklog(other.Collection)
+}

@@ -1,0 +1,65 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+)
+
+// ProbeNode is served by every node. The coordinator's probes are the cluster's only heartbeats.
+const ProbeNode rpc.Method[ProbeRequest, ProbeReply] = "coordinator.ProbeNode"
+
+// ProbeRequest carries the limits that a node enforces, so that storage nodes need no copy of the map.
+type ProbeRequest struct {
+	// Caps is nil unless the caller is the failure detector.
+	Caps *Caps
+}
+
+// Caps are fractions of a node's link.
+type Caps struct{ Conversion, Repair float64 }
+
+// ProbeReply describes a running node.
+type ProbeReply struct {
+	Info cluster.NodeInfo
+	// HasJoined is true if the node's disk has ever been registered in the cluster.
+	HasJoined bool
+	// Traffic is counted from the start of the process.
+	Traffic ClassTraffic
+}
+
+// ClassTraffic is the traffic of the background classes.
+type ClassTraffic struct {
+	Conversion metadata.Traffic `cbor:"1,keyasint,omitzero"`
+	Repair     metadata.Traffic `cbor:"2,keyasint,omitzero"`
+	Scrub      metadata.Traffic `cbor:"3,keyasint,omitzero"`
+}
+
+func (total *ClassTraffic) addDifference(later, earlier ClassTraffic) {
+	total.Conversion = total.Conversion.AddTraffic(later.Conversion).SubtractTraffic(earlier.Conversion)
+	total.Repair = total.Repair.AddTraffic(later.Repair).SubtractTraffic(earlier.Repair)
+	total.Scrub = total.Scrub.AddTraffic(later.Scrub).SubtractTraffic(earlier.Scrub)
+}
+
+// collectReplies probes nodes and returns the replies that arrive within timeout.
+func collectReplies(ctx context.Context, client *rpc.Client, nodes []cluster.Node, timeout time.Duration) map[rpc.NodeID]ProbeReply {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	replies := map[rpc.NodeID]ProbeReply{}
+	var mutex sync.Mutex
+	var probes sync.WaitGroup
+	for _, node := range nodes {
+		probes.Go(func() {
+			if reply, err := ProbeNode.Call(ctx, client, node.GetPeer(), ProbeRequest{}); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				replies[node.ID] = reply
+			}
+		})
+	}
+	probes.Wait()
+	return replies
+}
