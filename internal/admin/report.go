@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"restripe/internal/cluster"
+	"restripe/internal/controller"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 )
@@ -19,9 +21,7 @@ type Status struct {
 	LogicalBytesOffPolicy int64 `json:"logical_bytes_off_policy"`
 	// LogicalBytesNotRackTolerant has more chunks of a stripe in one rack than the stripe has parities.
 	LogicalBytesNotRackTolerant int64 `json:"logical_bytes_not_rack_tolerant"`
-	// MetadataBytes is the size of the live keys and values of all object tablets, not counting replication.
-	MetadataBytes int64 `json:"metadata_bytes"`
-	VolumeCount   int   `json:"volume_count"`
+	VolumeCount                 int   `json:"volume_count"`
 	// IsHealthy is true if Problems is empty.
 	IsHealthy bool `json:"healthy"`
 	// Problems has one line for each reason why the cluster is below full redundancy.
@@ -66,13 +66,7 @@ type TabletStatus struct {
 }
 
 // ConversionRequest selects the cohorts of a wave and their new profile.
-type ConversionRequest struct {
-	Profile erasure.Profile
-	// Cohorts is empty to select all of them.
-	Cohorts []string
-	// Reencode computes all parity from the data. It is the benchmark baseline; see journal/parity-basis.md.
-	Reencode bool
-}
+type ConversionRequest = cluster.WaveRequest
 
 // States of a ConversionReport.
 const (
@@ -106,11 +100,5 @@ type ConversionReport struct {
 	Repair metadata.Traffic `json:"repair"`
 	Scrub  metadata.Traffic `json:"scrub"`
 	// Blocked lists volumes that cannot reach their target until an operator acts.
-	Blocked []BlockedVolume `json:"blocked"`
-}
-
-// BlockedVolume names a volume and the reason why it cannot proceed.
-type BlockedVolume struct {
-	Volume string `json:"volume"`
-	Reason string `json:"reason"`
+	Blocked []controller.BlockedVolume `json:"blocked"`
 }

@@ -1,0 +1,92 @@
+// Package admin is the administrator's client. It calls the tablets' leaders directly, so it works through
+// the loss of any node that the cluster survives.
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"restripe/internal/cluster"
+	"restripe/internal/config"
+	"restripe/internal/coordinator"
+	"restripe/internal/errkind"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/tablet"
+)
+
+const (
+	pollInterval = 100 * time.Millisecond
+	// outageTimeout is how long a wait outlasts a cluster that does not answer.
+	outageTimeout = 2 * time.Minute
+)
+
+// Client administers one cluster.
+type Client struct {
+	cluster *cluster.Client
+	seeds   []string
+}
+
+// NewClient loads the credentials. It makes no call.
+func NewClient(settings config.Admin) (*Client, error) {
+	credentials, err := rpc.LoadCredentials(settings.CredentialsFile)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{cluster: cluster.NewClient(rpc.NewClient(credentials, &rpc.Meter{}), settings.Seeds), seeds: settings.Seeds}, nil
+}
+
+// Close closes the client's connections.
+func (client *Client) Close() { client.cluster.RPC.Close() }
+
+func callRoot[Request, Response any](ctx context.Context, client *Client, method tablet.Method[Request, Response], request Request) (Response, error) {
+	return method.Call(ctx, client.cluster.Router, metadata.RootTablet, request)
+}
+
+// waitUntil polls check until it names nothing that is pending. It retries an unavailable cluster for
+// outageTimeout, and returns any other error at once.
+func waitUntil(ctx context.Context, check func() (pending string, err error)) error {
+	answeredAt, lastPending := time.Now(), "the cluster has not answered"
+	for {
+		pending, err := check()
+		switch {
+		case err == nil && pending == "":
+			return nil
+		case err == nil:
+			answeredAt, lastPending = time.Now(), pending
+		case ctx.Err() != nil:
+		case errors.Is(err, errkind.Unavailable) && time.Since(answeredAt) < outageTimeout:
+			lastPending = err.Error()
+		default:
+			return err
+		}
+		if err := cluster.Sleep(ctx, pollInterval); err != nil {
+			return fmt.Errorf("%s: %w", lastPending, err)
+		}
+	}
+}
+
+// GetSettings returns the cluster's settings.
+func (client *Client) GetSettings(ctx context.Context) (settings metadata.Settings, err error) {
+	err = waitUntil(ctx, func() (string, error) {
+		clusterMap, err := client.cluster.SyncMap(ctx)
+		if err == nil {
+			settings = clusterMap.Settings
+		}
+		return "", err
+	})
+	return settings, err
+}
+
+// UpdateSettings replaces the cluster's settings, and returns once the nodes that are up enforce the new caps.
+func (client *Client) UpdateSettings(ctx context.Context, settings metadata.Settings) error {
+	return waitUntil(ctx, func() (string, error) {
+		if _, err := callRoot(ctx, client, coordinator.UpdateSettings, settings); err != nil {
+			return "", err
+		}
+		_, err := callRoot(ctx, client, coordinator.CheckNodes, metadata.Empty{})
+		return "", err
+	})
+}

@@ -1,0 +1,148 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"restripe/internal/cluster"
+	"restripe/internal/controller"
+	"restripe/internal/coordinator"
+	"restripe/internal/metadata"
+)
+
+// blockedTimeout is how long a wave stays blocked before a wait gives up. It covers the time in which the
+// map learns of freed space or a restarted node.
+const blockedTimeout = 3 * time.Second
+
+func newReport(progress coordinator.WaveProgress) *ConversionReport {
+	total, wave := progress.Converted, progress.Wave
+	total.AddTotals(progress.Remaining)
+	report := &ConversionReport{
+		WaveID: wave.ID, Targets: wave.Targets, LogicalBytes: total.LogicalBytes, ConvertedBytes: progress.Converted.LogicalBytes,
+		RemainingVolumeCount: progress.Backlog.VolumeCount, StoredBytesChange: total.StoredBytesChange,
+		Measured: progress.Measured.Conversion, Repair: progress.Measured.Repair, Scrub: progress.Measured.Scrub,
+		Minimum: total.Minimum, FullRewrite: total.FullRewrite, Blocked: append([]controller.BlockedVolume{}, progress.Backlog.Blocked...),
+		State: map[cluster.WaveState]string{
+			cluster.WaveRunning: ConversionRunning, cluster.WavePaused: ConversionPaused,
+			cluster.WaveCancelled: ConversionCancelled, cluster.WaveFinished: ConversionFinished,
+		}[wave.State],
+	}
+	if wave.State == cluster.WaveRunning && progress.Backlog.IsBlocked() {
+		report.State = ConversionBlocked
+	}
+	if report.DurationSeconds = progress.EndedAt.Sub(wave.StartedAt).Seconds(); wave.IsActive() {
+		report.DurationSeconds = time.Since(wave.StartedAt).Seconds()
+	}
+	return report
+}
+
+// PlanConversion returns the size and costs of a wave without starting it. Its duration is a lower bound:
+// the minimum network bytes at the cap of all selected nodes.
+func (client *Client) PlanConversion(ctx context.Context, request ConversionRequest) (*ConversionReport, error) {
+	clusterMap, err := client.cluster.SyncMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	preview, err := clusterMap.PlanWave(request, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	summary, err := controller.CollectSummaries(ctx, client.cluster, clusterMap, &preview)
+	if err != nil {
+		return nil, err
+	}
+	report := newReport(coordinator.WaveProgress{Wave: preview.Wave, Remaining: summary.Remaining, Backlog: summary.Conversion})
+	report.WaveID, report.State = 0, ConversionPlanned
+	var bytesPerSecond float64
+	for _, node := range clusterMap.ListNodes(cluster.Node.IsUpStorage) {
+		if _, isSelected := preview.Wave.Targets[node.Cohort]; isSelected {
+			bytesPerSecond += clusterMap.Settings.ConversionCap * float64(node.LinkBandwidth)
+		}
+	}
+	report.DurationSeconds = float64(report.Minimum.NetworkBytes) / max(1, bytesPerSecond)
+	return report, nil
+}
+
+// StartConversion records a wave. The tablets' leaders carry it out.
+func (client *Client) StartConversion(ctx context.Context, request ConversionRequest) (*ConversionReport, error) {
+	report, err := client.PlanConversion(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	wave, err := callRoot(ctx, client, coordinator.StartWave, request)
+	if err != nil {
+		return nil, err
+	}
+	report.WaveID, report.State, report.Targets, report.DurationSeconds = wave.ID, ConversionRunning, wave.Targets, 0
+	return report, nil
+}
+
+// GetConversion returns the latest wave.
+func (client *Client) GetConversion(ctx context.Context) (*ConversionReport, error) {
+	progress, err := callRoot(ctx, client, coordinator.GetWaveProgress, metadata.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	return newReport(progress), nil
+}
+
+// WaitForConversion waits until the cohorts of started have their profile and the old parity is deleted. It
+// follows a later wave that keeps those targets. The last report is returned even with an error.
+func (client *Client) WaitForConversion(ctx context.Context, started *ConversionReport, onProgress func(*ConversionReport)) (*ConversionReport, error) {
+	report, unblockedAt := started, time.Now()
+	err := waitUntil(ctx, func() (string, error) {
+		progress, err := callRoot(ctx, client, coordinator.GetWaveProgress, metadata.Empty{})
+		if err != nil {
+			return "", err
+		}
+		for cohort, profile := range started.Targets {
+			if progress.Wave.Targets[cohort] != profile {
+				return "", fmt.Errorf("wave %d has superseded the conversion of cohort %s to %s", progress.Wave.ID, cohort, profile)
+			}
+		}
+		if report = newReport(progress); onProgress != nil {
+			onProgress(report)
+		}
+		description := describeBacklog(progress.Backlog, "conversion")
+		switch {
+		case report.State == ConversionFinished:
+			return "", nil
+		case report.State == ConversionCancelled:
+			return "", errors.New("the conversion was cancelled")
+		case report.State != ConversionBlocked:
+			unblockedAt = time.Now()
+		case time.Since(unblockedAt) > blockedTimeout:
+			return "", errors.New(description)
+		}
+		return description, nil
+	})
+	return report, err
+}
+
+func (client *Client) setWaveState(ctx context.Context, state cluster.WaveState) error {
+	if _, err := callRoot(ctx, client, coordinator.SetWaveState, state); err != nil {
+		return err
+	}
+	// Asking for the summaries makes every tablet's leader adopt the new map now.
+	if clusterMap, err := client.cluster.SyncMap(ctx); err == nil {
+		_, _ = controller.CollectSummaries(ctx, client.cluster, clusterMap, nil)
+	}
+	return nil
+}
+
+// PauseConversion stops the builds of the active wave and keeps their progress.
+func (client *Client) PauseConversion(ctx context.Context) error {
+	return client.setWaveState(ctx, cluster.WavePaused)
+}
+
+// ResumeConversion continues a paused wave.
+func (client *Client) ResumeConversion(ctx context.Context) error {
+	return client.setWaveState(ctx, cluster.WaveRunning)
+}
+
+// CancelConversion ends the active wave. Converted volumes stay converted, and new ones get the earlier profile.
+func (client *Client) CancelConversion(ctx context.Context) error {
+	return client.setWaveState(ctx, cluster.WaveCancelled)
+}

@@ -1,0 +1,97 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"restripe/internal/cluster"
+	"restripe/internal/config"
+	"restripe/internal/controller"
+	"restripe/internal/coordinator"
+	"restripe/internal/errkind"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/tablet"
+)
+
+const probeTimeout = 5 * time.Second
+
+// InitRequest creates a cluster.
+type InitRequest struct {
+	Settings             metadata.Settings
+	AccessKey, SecretKey string
+}
+
+// InitializeCluster waits for all seeds, creates the root tablet on some of them and writes the first map.
+// It can be repeated with the same keys. It never creates a second root once a seed has joined the first.
+func (client *Client) InitializeCluster(ctx context.Context, request InitRequest) error {
+	if err := request.Settings.Validate(); err != nil {
+		return err
+	}
+	initial := coordinator.InitializeRequest{Settings: request.Settings, SecretKeys: map[string]string{request.AccessKey: request.SecretKey}}
+	draft := cluster.Map{Config: cluster.Config{Settings: request.Settings}, Nodes: map[rpc.NodeID]cluster.Node{}}
+	hasJoined := false
+	for _, address := range client.seeds {
+		reply, err := client.waitForSeed(ctx, address)
+		if err != nil {
+			return err
+		}
+		initial.Nodes, hasJoined = append(initial.Nodes, reply.Info), hasJoined || reply.HasJoined
+		draft.Nodes[reply.Info.ID] = cluster.Node{NodeInfo: reply.Info, State: cluster.NodeUp}
+	}
+	return waitUntil(ctx, func() (string, error) {
+		if !hasJoined {
+			if err := tablet.Bootstrap(ctx, client.cluster.RPC, metadata.RootTablet, draft.PlaceMembers(nil)); err != nil {
+				return "", err
+			}
+		}
+		_, err := callRoot(ctx, client, coordinator.Initialize, initial)
+		return "", err
+	})
+}
+
+func (client *Client) waitForSeed(ctx context.Context, address string) (reply coordinator.ProbeReply, err error) {
+	err = waitUntil(ctx, func() (string, error) {
+		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		reply, err = coordinator.ProbeNode.Call(probeCtx, client.cluster.RPC, rpc.Peer{Address: address}, coordinator.ProbeRequest{})
+		return "", err
+	})
+	if err == nil && !reply.Info.HasRole(config.RoleMetadata) {
+		err = errkind.Invalid.Errorf("seed %s does not have the metadata role", address)
+	}
+	return reply, err
+}
+
+// WaitUntilReady waits until the named nodes are up in the map and every tablet serves.
+func (client *Client) WaitUntilReady(ctx context.Context, nodeNames []string) error {
+	return waitUntil(ctx, func() (string, error) {
+		clusterMap, _, err := client.checkNodes(ctx)
+		if err != nil {
+			return "", err
+		}
+		up := clusterMap.ListNodes(func(node cluster.Node) bool { return node.State == cluster.NodeUp })
+		for _, name := range nodeNames {
+			if !slices.ContainsFunc(up, func(node cluster.Node) bool { return node.Name == name }) {
+				return fmt.Sprintf("node %s has not joined", name), nil
+			}
+		}
+		if readyCount := len(clusterMap.ListObjectTablets()); readyCount < clusterMap.Settings.TabletCount {
+			return fmt.Sprintf("%d of %d tablets are ready", readyCount, clusterMap.Settings.TabletCount), nil
+		}
+		_, err = controller.CollectSummaries(ctx, client.cluster, clusterMap, nil)
+		return "", err
+	})
+}
+
+// checkNodes returns a map that reflects a probe of every node, and the nodes that are up but did not answer it.
+func (client *Client) checkNodes(ctx context.Context) (*cluster.Map, []rpc.NodeID, error) {
+	silent, err := callRoot(ctx, client, coordinator.CheckNodes, metadata.Empty{})
+	if err != nil {
+		return nil, nil, err
+	}
+	clusterMap, err := client.cluster.SyncMap(ctx)
+	return clusterMap, silent, err
+}

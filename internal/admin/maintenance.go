@@ -1,0 +1,53 @@
+package admin
+
+import (
+	"context"
+	"errors"
+
+	"restripe/internal/controller"
+	"restripe/internal/coordinator"
+)
+
+// Scrub asks for a verification of every volume. With shouldWait it returns once all are verified and
+// their damage is repaired.
+func (client *Client) Scrub(ctx context.Context, shouldWait bool) error {
+	return client.requestWork(ctx, coordinator.ScrubWork, shouldWait, func(summary controller.Summary) (string, error) {
+		switch description := describeBacklog(summary.Scrub, "a scrub"); {
+		case summary.Scrub.IsBlocked():
+			return "", errors.New(description)
+		case summary.Scrub.VolumeCount > 0:
+			return description, nil
+		}
+		return "", nil
+	})
+}
+
+// CollectGarbage asks for everything that no reader needs to be reclaimed, without the garbage delay.
+func (client *Client) CollectGarbage(ctx context.Context, shouldWait bool) error {
+	return client.requestWork(ctx, coordinator.CollectionWork, shouldWait, func(summary controller.Summary) (string, error) {
+		switch {
+		case summary.Collection.VolumeCount > 0:
+			return describeBacklog(summary.Collection, "garbage collection"), nil
+		case summary.CleanupCount > 0:
+			return "shard files are being deleted", nil
+		}
+		return "", nil
+	})
+}
+
+func (client *Client) requestWork(ctx context.Context, work coordinator.Work, shouldWait bool, check func(controller.Summary) (pending string, err error)) error {
+	if _, err := callRoot(ctx, client, coordinator.RequestWork, work); err != nil || !shouldWait {
+		return err
+	}
+	return waitUntil(ctx, func() (string, error) {
+		clusterMap, err := client.cluster.SyncMap(ctx)
+		if err != nil {
+			return "", err
+		}
+		summary, err := controller.CollectSummaries(ctx, client.cluster, clusterMap, nil)
+		if err != nil {
+			return "", err
+		}
+		return check(summary)
+	})
+}

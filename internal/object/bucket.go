@@ -1,0 +1,155 @@
+package object
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"restripe/internal/errkind"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+// maxBucketAttempts bounds the retries of a request that races with deletions of its bucket.
+const maxBucketAttempts = 8
+
+func (store *Store) fetchBucket(ctx context.Context, name string) (metadata.Bucket, error) {
+	bucket, err := callTablet(ctx, store, metadata.GetBucket, metadata.RootTablet, name)
+	if errors.Is(err, metadata.ErrNoSuchBucket) {
+		store.buckets.Remove(name)
+	}
+	if err != nil {
+		return bucket, err
+	}
+	if _, err := store.cluster.SyncMapToVersion(ctx, bucket.MapVersion); err != nil {
+		return bucket, err
+	}
+	store.buckets.Add(name, bucket)
+	return bucket, nil
+}
+
+func (store *Store) getBucket(ctx context.Context, name string) (metadata.Bucket, error) {
+	if bucket, isCached := store.buckets.Get(name); isCached {
+		return bucket, nil
+	}
+	return store.fetchBucket(ctx, name)
+}
+
+// withBucket runs operation on the cached record of a bucket, and again if a tablet finds that record stale.
+func withBucket[Result any](ctx context.Context, store *Store, name string, operation func(metadata.Bucket) (Result, error)) (result Result, err error) {
+	bucket, err := store.getBucket(ctx, name)
+	for attempt := 0; err == nil; attempt++ {
+		if attempt == maxBucketAttempts {
+			return result, errkind.Unavailable.Errorf("bucket %q is being deleted by concurrent requests", name)
+		}
+		if result, err = operation(bucket); errors.Is(err, metadata.ErrBucketClosed) {
+			_ = store.cancelDeletion(ctx, bucket)
+		} else if !errors.Is(err, metadata.ErrNoSuchBucket) {
+			return result, err
+		}
+		bucket, err = store.fetchBucket(ctx, name)
+	}
+	return result, err
+}
+
+// callForKey calls the tablet that holds a key.
+func callForKey[Request, Response any](
+	ctx context.Context, store *Store, method tablet.Method[Request, Response], bucketName, key string, newRequest func(metadata.ObjectAddress) Request,
+) (Response, error) {
+	return withBucket(ctx, store, bucketName, func(bucket metadata.Bucket) (Response, error) {
+		return callTablet(ctx, store, method, bucket.SelectTablet(key), newRequest(metadata.ObjectAddress{Bucket: bucket.ID, Key: key}))
+	})
+}
+
+func (store *Store) updateMarkers(ctx context.Context, bucket metadata.Bucket, action metadata.MarkerAction) error {
+	request := metadata.MarkerRequest{Bucket: bucket.ID, Action: action, DeletionEpoch: bucket.DeletionEpoch}
+	return runOnTablets(bucket.Tablets, func(_ int, id tablet.ID) error {
+		_, err := callTablet(ctx, store, metadata.UpdateMarker, id, request)
+		return err
+	})
+}
+
+func (store *Store) advanceDeletion(ctx context.Context, bucket metadata.Bucket, step metadata.DeletionStep) (metadata.Bucket, error) {
+	return callTablet(ctx, store, metadata.AdvanceDeletion, metadata.RootTablet, metadata.DeletionRequest{Bucket: bucket, Step: step})
+}
+
+// cancelDeletion reopens the markers only after the root has made the deletion unable to finish.
+func (store *Store) cancelDeletion(ctx context.Context, bucket metadata.Bucket) error {
+	bucket, err := store.advanceDeletion(ctx, bucket, metadata.CancelDeletion)
+	if err != nil {
+		return err
+	}
+	return store.updateMarkers(ctx, bucket, metadata.ReopenMarker)
+}
+
+// CreateBucket spreads a new bucket over all tablets.
+func (store *Store) CreateBucket(ctx context.Context, name string) error {
+	if _, err := store.fetchBucket(ctx, name); err == nil {
+		return metadata.ErrBucketExists.Errorf("bucket %q already exists", name)
+	}
+	clusterMap, err := store.cluster.SyncMap(ctx)
+	if err != nil {
+		return err
+	}
+	bucket := metadata.Bucket{
+		Name: name, ID: metadata.BucketID(metadata.NewContentID()), CreatedAt: time.Now().UTC(),
+		Tablets: clusterMap.ListObjectTablets(), MapVersion: clusterMap.Version,
+	}
+	if len(bucket.Tablets) == 0 {
+		return errkind.Unavailable.Errorf("no object tablet is ready yet")
+	}
+	if err := store.updateMarkers(ctx, bucket, metadata.CreateMarker); err != nil {
+		return err
+	}
+	if _, err = callTablet(ctx, store, metadata.CreateBucket, metadata.RootTablet, bucket); errors.Is(err, metadata.ErrBucketExists) {
+		_ = store.updateMarkers(ctx, bucket, metadata.RemoveMarker)
+	}
+	return err
+}
+
+// HeadBucket checks that a bucket exists.
+func (store *Store) HeadBucket(ctx context.Context, name string) error {
+	_, err := store.fetchBucket(ctx, name)
+	return err
+}
+
+// DeleteBucket deletes a bucket without objects. Its multipart uploads become garbage.
+func (store *Store) DeleteBucket(ctx context.Context, name string) (err error) {
+	for range maxBucketAttempts {
+		if err = store.attemptDeletion(ctx, name); !errors.Is(err, errkind.Conflict) {
+			return err
+		}
+	}
+	return errkind.Unavailable.Errorf("%w", err)
+}
+
+func (store *Store) attemptDeletion(ctx context.Context, name string) error {
+	bucket, err := store.fetchBucket(ctx, name)
+	if err != nil {
+		return err
+	}
+	if bucket, err = store.advanceDeletion(ctx, bucket, metadata.BeginDeletion); err != nil {
+		return err
+	}
+	if err := store.updateMarkers(ctx, bucket, metadata.CloseMarker); err != nil {
+		_ = store.cancelDeletion(ctx, bucket)
+		return err
+	}
+	if _, err := store.advanceDeletion(ctx, bucket, metadata.FinishDeletion); err != nil {
+		return err
+	}
+	store.buckets.Remove(name)
+	// A marker that stays behind is closed, so it admits nothing.
+	_ = store.updateMarkers(ctx, bucket, metadata.RemoveMarker)
+	return nil
+}
+
+// ListBuckets returns all buckets by name.
+func (store *Store) ListBuckets(ctx context.Context) ([]BucketInfo, error) {
+	buckets, err := callTablet(ctx, store, metadata.ListBuckets, metadata.RootTablet, metadata.Empty{})
+	infos := make([]BucketInfo, len(buckets))
+	for index, bucket := range buckets {
+		infos[index] = BucketInfo{Name: bucket.Name, CreatedAt: bucket.CreatedAt}
+	}
+	return infos, err
+}

@@ -1,0 +1,36 @@
+package object
+
+import (
+	"crypto/md5"
+	"hash"
+)
+
+// digester computes an MD5 digest beside the goroutine that produces the bytes, because MD5 is the slowest
+// stage of the write path.
+type digester struct {
+	hash hash.Hash
+	// idle is closed once all bytes passed so far have been hashed.
+	idle chan struct{}
+}
+
+func newDigester() *digester {
+	idle := make(chan struct{})
+	close(idle)
+	return &digester{hash: md5.New(), idle: idle}
+}
+
+// addBytes reads data until the current value of idle is closed.
+func (digest *digester) addBytes(data []byte) {
+	previous, idle := digest.idle, make(chan struct{})
+	digest.idle = idle
+	go func() {
+		<-previous
+		digest.hash.Write(data)
+		close(idle)
+	}()
+}
+
+func (digest *digester) getSum() []byte {
+	<-digest.idle
+	return digest.hash.Sum(nil)
+}

@@ -1,0 +1,188 @@
+package object
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"sync"
+
+	"restripe/internal/errkind"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+const (
+	// A read of at most maxUnpinnedBytes is fetched whole before its first byte is sent, so it can start
+	// again if its version is freed, and needs no pin.
+	maxUnpinnedBytes = 16 << 20
+	maxOpenAttempts  = 8
+)
+
+// GetObject opens the current version of a key. The first bytes have been read when it returns.
+func (store *Store) GetObject(ctx context.Context, request GetRequest) (*Download, error) {
+	return withBucket(ctx, store, request.Bucket, func(bucket metadata.Bucket) (*Download, error) {
+		lookup := metadata.GetRequest{ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: request.Key}, IncludePieces: true, Range: request.Range}
+		id := bucket.SelectTablet(request.Key)
+		var lastErr error
+		for attempt := range maxOpenAttempts {
+			response, err := callTablet(ctx, store, metadata.GetObject, id, lookup)
+			if err != nil {
+				return nil, err
+			}
+			download, err := newDownload(request, response.Object)
+			if err != nil {
+				return nil, err
+			}
+			// A failure may mean that the version was freed in between. A pinned read rules that out.
+			reader := store.newReader(ctx, id, lookup.ObjectAddress, download, response.Pieces)
+			if lastErr = reader.openContent(attempt > 0); lastErr == nil {
+				return download, nil
+			}
+			_ = reader.Close()
+			if attempt > 0 && !errors.Is(lastErr, errkind.Conflict) {
+				return nil, lastErr
+			}
+		}
+		return nil, errkind.Unavailable.Errorf("%w", lastErr)
+	})
+}
+
+func newDownload(request GetRequest, object metadata.Object) (*Download, error) {
+	if request.Check != nil {
+		if err := request.Check(object); err != nil {
+			return nil, err
+		}
+	}
+	offset, length, isSatisfiable := request.Range.ResolveRange(object.Size)
+	if !isSatisfiable {
+		return nil, ErrInvalidRange.Errorf("the range selects none of the object's %d bytes", object.Size)
+	}
+	return &Download{Object: object, Offset: offset, Length: length}, nil
+}
+
+// reader streams a range of one content. It fetches a window of pieces while it sends the previous one.
+type reader struct {
+	*Store
+	ctx      context.Context
+	cancel   context.CancelFunc
+	tabletID tablet.ID
+	address  metadata.ContentAddress
+	// unread selects the bytes that no window has taken, and pieces holds its next page.
+	unread  metadata.PieceRequest
+	pieces  []metadata.Piece
+	current *window
+	unpin   func()
+}
+
+func (store *Store) newReader(ctx context.Context, id tablet.ID, address metadata.ObjectAddress, download *Download, pieces []metadata.Piece) *reader {
+	object := download.Object
+	stream := &reader{
+		Store: store, tabletID: id, address: metadata.ContentAddress{ObjectAddress: address, Content: object.Content}, pieces: pieces, unpin: func() {},
+		unread: metadata.PieceRequest{Content: object.Content, IsMultipart: object.PartCount > 0, Start: download.Offset, End: download.Offset + download.Length},
+	}
+	stream.ctx, stream.cancel = context.WithCancel(ctx)
+	download.Body = stream
+	return stream
+}
+
+// openContent fetches the first window. With isPinnedFirst, a failure other than errkind.Conflict is final.
+func (stream *reader) openContent(isPinnedFirst bool) (err error) {
+	if stream.unread.Start == stream.unread.End {
+		return nil
+	}
+	isWhole := len(stream.pieces) > 0 && stream.pieces[len(stream.pieces)-1].GetEnd() >= stream.unread.End &&
+		stream.unread.End-stream.unread.Start <= maxUnpinnedBytes
+	var pinning sync.WaitGroup
+	var pinErr error
+	if isPinnedFirst || !isWhole {
+		pinning.Go(func() { pinErr = stream.pinContent() })
+	}
+	if isPinnedFirst {
+		if pinning.Wait(); pinErr != nil {
+			return pinErr
+		}
+	}
+	stream.current, err = stream.fetchWindow()
+	pinning.Wait()
+	return errors.Join(pinErr, err)
+}
+
+func (stream *reader) pinContent() error {
+	request := metadata.PinRequest{ContentAddress: stream.address, Pin: rand.Uint64()}
+	updatePin := func(ctx context.Context) error {
+		_, err := callTablet(ctx, stream.Store, metadata.UpdatePin, stream.tabletID, request)
+		return err
+	}
+	// A pin that is cancelled in flight could outlast its release.
+	ctx, cancel := newCleanupContext(stream.ctx)
+	defer cancel()
+	if err := updatePin(ctx); err != nil {
+		return err
+	}
+	stopRenewing := startRenewing(stream.ctx, func(ctx context.Context) { _ = updatePin(ctx) })
+	stream.unpin = func() {
+		stopRenewing()
+		ctx, cancel := newCleanupContext(stream.ctx)
+		defer cancel()
+		request.IsRelease = true
+		_ = updatePin(ctx)
+	}
+	return nil
+}
+
+// fetchWindow reads the next pieces, or returns nil at the end of the range.
+func (stream *reader) fetchWindow() (*window, error) {
+	if stream.unread.Start == stream.unread.End {
+		return nil, nil
+	}
+	if len(stream.pieces) == 0 {
+		var err error
+		if stream.pieces, err = callTablet(stream.ctx, stream.Store, metadata.ListPieces, stream.tabletID, stream.unread); err != nil {
+			return nil, err
+		}
+	}
+	var slices []rowSlice
+	for windowEnd := min(stream.unread.Start+maxUnpinnedBytes, stream.unread.End); len(stream.pieces) > 0; stream.pieces = stream.pieces[1:] {
+		piece, start := stream.pieces[0], stream.unread.Start
+		end := min(piece.GetEnd(), stream.unread.End)
+		if start == stream.unread.End || piece.Offset > start || end <= start || end > windowEnd && len(slices) > 0 {
+			break
+		}
+		slices, stream.unread.Start = append(slices, rowSlice{piece, start - piece.Offset, end - piece.Offset}), end
+	}
+	if len(slices) == 0 {
+		return nil, errkind.Corrupt.Errorf("key %q has no extent at offset %d", stream.address.Key, stream.unread.Start)
+	}
+	return stream.readWindow(stream.ctx, stream.tabletID, slices)
+}
+
+// WriteTo sends the range.
+func (stream *reader) WriteTo(writer io.Writer) (total int64, err error) {
+	for stream.current != nil {
+		sending := stream.current
+		var prefetch sync.WaitGroup
+		var fetchErr error
+		prefetch.Go(func() { stream.current, fetchErr = stream.fetchWindow() })
+		byteCount, err := sending.parts.WriteTo(writer)
+		sending.releaseWindow()
+		if total += byteCount; err != nil {
+			stream.cancel()
+			prefetch.Wait()
+			return total, err
+		}
+		if prefetch.Wait(); fetchErr != nil {
+			return total, fetchErr
+		}
+	}
+	return total, nil
+}
+
+// Close releases the buffers and the pin.
+func (stream *reader) Close() error {
+	stream.cancel()
+	stream.current.releaseWindow()
+	stream.unpin()
+	stream.current, stream.unpin = nil, func() {}
+	return nil
+}

@@ -1,0 +1,126 @@
+package object
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+// HeadObject returns the current version of a key.
+func (store *Store) HeadObject(ctx context.Context, bucketName, key string) (metadata.Object, error) {
+	response, err := callForKey(ctx, store, metadata.GetObject, bucketName, key, func(address metadata.ObjectAddress) metadata.GetRequest {
+		return metadata.GetRequest{ObjectAddress: address}
+	})
+	return response.Object, err
+}
+
+// DeleteObjects deletes keys with one transaction per tablet, and returns the error of each key.
+func (store *Store) DeleteObjects(ctx context.Context, bucketName string, keys []string) ([]error, error) {
+	// A retry must not delete a key again, because it may have been written in between.
+	isDeleted, failures := make([]bool, len(keys)), make([]error, len(keys))
+	return withBucket(ctx, store, bucketName, func(bucket metadata.Bucket) ([]error, error) {
+		indexesByTablet := map[tablet.ID][]int{}
+		for index, key := range keys {
+			if !isDeleted[index] {
+				indexesByTablet[bucket.SelectTablet(key)] = append(indexesByTablet[bucket.SelectTablet(key)], index)
+			}
+		}
+		return failures, runOnTablets(slices.Collect(maps.Keys(indexesByTablet)), func(_ int, id tablet.ID) error {
+			request := metadata.DeleteRequest{Bucket: bucket.ID}
+			for _, index := range indexesByTablet[id] {
+				request.Keys = append(request.Keys, keys[index])
+			}
+			slices.Sort(request.Keys)
+			request.Keys = slices.Compact(request.Keys)
+			_, err := callTablet(ctx, store, metadata.DeleteObjects, id, request)
+			for _, index := range indexesByTablet[id] {
+				isDeleted[index], failures[index] = err == nil, err
+			}
+			if errors.Is(err, metadata.ErrBucketClosed) || errors.Is(err, metadata.ErrNoSuchBucket) {
+				return err
+			}
+			return nil
+		})
+	})
+}
+
+// ListObjects returns a page of a bucket's objects.
+func (store *Store) ListObjects(ctx context.Context, bucketName string, query metadata.ListQuery) (metadata.ListPage, error) {
+	return store.mergePages(ctx, metadata.ListObjects, bucketName, query)
+}
+
+// ListUploads returns a page of a bucket's multipart uploads.
+func (store *Store) ListUploads(ctx context.Context, bucketName string, query metadata.ListQuery) (metadata.ListPage, error) {
+	return store.mergePages(ctx, metadata.ListUploads, bucketName, query)
+}
+
+// mergePages asks every tablet for a whole page, because the first entries may all be on one of them.
+func (store *Store) mergePages(
+	ctx context.Context, method tablet.Method[metadata.ListRequest, metadata.ListPage], bucketName string, query metadata.ListQuery,
+) (metadata.ListPage, error) {
+	return withBucket(ctx, store, bucketName, func(bucket metadata.Bucket) (merged metadata.ListPage, err error) {
+		pages := make([]metadata.ListPage, len(bucket.Tablets))
+		err = runOnTablets(bucket.Tablets, func(index int, id tablet.ID) (err error) {
+			pages[index], err = callTablet(ctx, store, method, id, metadata.ListRequest{Bucket: bucket.ID, ListQuery: query})
+			return err
+		})
+		for _, page := range pages {
+			merged.Entries, merged.IsTruncated = append(merged.Entries, page.Entries...), merged.IsTruncated || page.IsTruncated
+		}
+		slices.SortFunc(merged.Entries, func(a, b metadata.ListEntry) int {
+			return cmp.Or(cmp.Compare(a.Key, b.Key), bytes.Compare(a.Upload[:], b.Upload[:]))
+		})
+		if merged.Entries = slices.Compact(merged.Entries); len(merged.Entries) > query.Limit {
+			merged.Entries, merged.IsTruncated = merged.Entries[:query.Limit], true
+		}
+		return merged, err
+	})
+}
+
+// CreateUpload starts a multipart upload.
+func (store *Store) CreateUpload(ctx context.Context, bucketName, key string, attributes metadata.Attributes) (metadata.Upload, error) {
+	upload := metadata.Upload{Key: key, ID: metadata.NewContentID(), StartedAt: time.Now().UTC(), Attributes: attributes}
+	_, err := callForUpload(ctx, store, metadata.CreateUpload, UploadAddress{bucketName, key, upload.ID},
+		func(address metadata.ContentAddress) metadata.CreateUploadRequest {
+			return metadata.CreateUploadRequest{ContentAddress: address, Upload: upload}
+		})
+	return upload, err
+}
+
+func callForUpload[Request, Response any](
+	ctx context.Context, store *Store, method tablet.Method[Request, Response], upload UploadAddress, newRequest func(metadata.ContentAddress) Request,
+) (Response, error) {
+	return callForKey(ctx, store, method, upload.Bucket, upload.Key, func(address metadata.ObjectAddress) Request {
+		return newRequest(metadata.ContentAddress{ObjectAddress: address, Content: upload.ID})
+	})
+}
+
+// CompleteUpload makes parts, which are in ascending order, the current version of the upload's key.
+func (store *Store) CompleteUpload(
+	ctx context.Context, upload UploadAddress, parts []metadata.PartReference, condition metadata.WriteCondition,
+) (metadata.Object, error) {
+	return callForUpload(ctx, store, metadata.CompleteUpload, upload, func(address metadata.ContentAddress) metadata.CompleteUploadRequest {
+		return metadata.CompleteUploadRequest{ContentAddress: address, Parts: parts, Condition: condition}
+	})
+}
+
+// AbortUpload discards an upload and its parts.
+func (store *Store) AbortUpload(ctx context.Context, upload UploadAddress) error {
+	_, err := callForUpload(ctx, store, metadata.AbortUpload, upload, func(address metadata.ContentAddress) metadata.ContentAddress { return address })
+	return err
+}
+
+// ListParts returns up to limit parts whose number is greater than afterNumber.
+func (store *Store) ListParts(ctx context.Context, upload UploadAddress, afterNumber, limit int) (parts []metadata.Part, isTruncated bool, err error) {
+	parts, err = callForUpload(ctx, store, metadata.ListParts, upload, func(address metadata.ContentAddress) metadata.ListPartsRequest {
+		return metadata.ListPartsRequest{ContentAddress: address, AfterNumber: afterNumber, Limit: limit + 1}
+	})
+	return parts[:min(len(parts), limit)], len(parts) > limit, err
+}

@@ -1,0 +1,167 @@
+package object
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/errkind"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+// PutObject stores an object. It returns once every chunk is synced and the version is committed.
+func (store *Store) PutObject(ctx context.Context, request PutRequest) (object metadata.Object, err error) {
+	writer := store.newBodyWriter(UploadAddress{request.Bucket, request.Key, metadata.NewContentID()}, metadata.BodyID{})
+	err = writer.writeBody(ctx, request.Body, func(id tablet.ID, body metadata.BodyRequest, etag string, checksum metadata.Checksum) error {
+		object = metadata.Object{
+			Content: body.Content, Size: request.Body.Size, ETag: etag, ModifiedAt: time.Now().UTC(), Checksum: checksum, Attributes: request.Attributes,
+		}
+		_, err := callTablet(ctx, store, metadata.CommitObject, id, metadata.CommitObjectRequest{BodyRequest: body, Object: object, Condition: request.Condition})
+		return err
+	})
+	return object, err
+}
+
+// UploadPart stores a part of a multipart upload.
+func (store *Store) UploadPart(ctx context.Context, upload UploadAddress, number int, payload Body) (part metadata.Part, err error) {
+	writer := store.newBodyWriter(upload, metadata.NewBodyID())
+	err = writer.writeBody(ctx, payload, func(id tablet.ID, body metadata.BodyRequest, etag string, checksum metadata.Checksum) error {
+		part = metadata.Part{Number: number, Body: body.Body, Size: payload.Size, ETag: etag, ModifiedAt: time.Now().UTC(), Checksum: checksum}
+		_, err := callTablet(ctx, store, metadata.CommitPart, id, metadata.CommitPartRequest{BodyRequest: body, Part: part})
+		return err
+	})
+	return part, err
+}
+
+// commitFunc registers the last extent of a verified body and publishes the body.
+type commitFunc func(id tablet.ID, body metadata.BodyRequest, etag string, checksum metadata.Checksum) error
+
+// bodyWriter streams one body. It reads a row while it stores the previous one, and registers each row's
+// extent before it releases the row's buffer, so a seal or a node failure only moves that row.
+type bodyWriter struct {
+	*Store
+	address UploadAddress
+	bodyID  metadata.BodyID
+	digest  *digester
+	// lease identifies the body once its first extent has been sent for registration on leaseTablet.
+	lease       *metadata.BodyRequest
+	leaseTablet tablet.ID
+	// stopRenewing is not nil once a registration has succeeded.
+	stopRenewing func()
+}
+
+func (store *Store) newBodyWriter(address UploadAddress, bodyID metadata.BodyID) *bodyWriter {
+	return &bodyWriter{Store: store, address: address, bodyID: bodyID, digest: newDigester()}
+}
+
+func (writer *bodyWriter) writeBody(ctx context.Context, body Body, commit commitFunc) (err error) {
+	if _, err := writer.getBucket(ctx, writer.address.Bucket); err != nil {
+		return err
+	}
+	defer func() { writer.endLease(ctx, err) }()
+	last, err := writer.streamRows(ctx, body)
+	defer func() {
+		<-writer.digest.idle
+		last.releaseRow()
+	}()
+	if err != nil {
+		return err
+	}
+	if err := requireEOF(body.Reader); err != nil {
+		return err
+	}
+	var checksum metadata.Checksum
+	if body.GetChecksum != nil {
+		checksum = body.GetChecksum()
+	}
+	return writer.storeRow(ctx, last, body.Size, func(id tablet.ID, request metadata.BodyRequest) error {
+		sum := writer.digest.getSum()
+		if body.MD5 != nil && !bytes.Equal(sum, body.MD5) {
+			return ErrBadDigest.Errorf("the body has MD5 %x, and Content-MD5 says %x", sum, body.MD5)
+		}
+		return commit(id, request, hex.EncodeToString(sum), checksum)
+	})
+}
+
+// streamRows stores and registers all rows but the last. It returns that one, if any, even with an error.
+func (writer *bodyWriter) streamRows(ctx context.Context, body Body) (current *row, err error) {
+	stores, storeCtx := errgroup.WithContext(ctx)
+	stores.SetLimit(1)
+	defer func() {
+		if storeErr := stores.Wait(); storeErr != nil {
+			err = storeErr
+		}
+	}()
+	for offset := int64(0); offset < body.Size && storeCtx.Err() == nil; {
+		if current, err = writer.writeMemory.allocateRow(storeCtx, writer.cluster.GetMap().Settings, body.Size-offset); err != nil {
+			return nil, err
+		}
+		if err := current.readChunks(body.Reader, writer.digest.addBytes); err != nil {
+			return current, err
+		}
+		if offset += current.length; offset == body.Size {
+			return current, nil
+		}
+		filled, endOffset, hashed := current, offset, writer.digest.idle
+		stores.Go(func() error {
+			defer filled.releaseRow()
+			defer func() { <-hashed }()
+			if storeCtx.Err() != nil {
+				return storeCtx.Err()
+			}
+			return writer.storeRow(ctx, filled, endOffset, func(id tablet.ID, request metadata.BodyRequest) error {
+				return writer.extendBody(ctx, id, request)
+			})
+		})
+	}
+	return nil, storeCtx.Err()
+}
+
+// storeRow writes a row, which is nil for an empty body, and passes its extent to register.
+func (writer *bodyWriter) storeRow(ctx context.Context, buffered *row, endOffset int64, register func(tablet.ID, metadata.BodyRequest) error) error {
+	_, err := withBucket(ctx, writer.Store, writer.address.Bucket, func(bucket metadata.Bucket) (metadata.Empty, error) {
+		request := metadata.BodyRequest{Body: writer.bodyID, HasLease: writer.stopRenewing != nil, EndOffset: endOffset}
+		request.Bucket, request.Key, request.Content = bucket.ID, writer.address.Key, writer.address.ID
+		if request.HasLease && writer.lease.Bucket != bucket.ID {
+			return metadata.Empty{}, errkind.Unavailable.Errorf("bucket %q was deleted and created again during the upload", bucket.Name)
+		}
+		id := bucket.SelectTablet(request.Key)
+		if buffered == nil {
+			return metadata.Empty{}, register(id, request)
+		}
+		return metadata.Empty{}, writer.writeRow(ctx, id, buffered, func(extent metadata.Extent) error {
+			request.Extent = &extent
+			return register(id, request)
+		})
+	})
+	return err
+}
+
+func (writer *bodyWriter) extendBody(ctx context.Context, id tablet.ID, request metadata.BodyRequest) error {
+	lease := metadata.BodyRequest{ContentAddress: request.ContentAddress, Body: request.Body, HasLease: true}
+	writer.lease, writer.leaseTablet = &lease, id
+	_, err := callTablet(ctx, writer.Store, metadata.ExtendBody, id, request)
+	if err == nil && writer.stopRenewing == nil {
+		writer.stopRenewing = startRenewing(ctx, func(ctx context.Context) { _, _ = callTablet(ctx, writer.Store, metadata.ExtendBody, id, lease) })
+	}
+	return err
+}
+
+// endLease aborts a failed body. That is safe even if its commit has an unknown outcome: the abort and the
+// commit both consume the lease, so only one of them takes effect.
+func (writer *bodyWriter) endLease(ctx context.Context, failure error) {
+	if writer.stopRenewing != nil {
+		writer.stopRenewing()
+	}
+	if failure != nil && writer.lease != nil {
+		go func() {
+			ctx, cancel := newCleanupContext(ctx)
+			defer cancel()
+			_, _ = callTablet(ctx, writer.Store, metadata.AbortBody, writer.leaseTablet, *writer.lease)
+		}()
+	}
+}

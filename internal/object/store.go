@@ -1,0 +1,112 @@
+// Package object is the data path of a gateway. It turns S3 operations into rows on storage nodes and
+// transactions on tablets, and keeps no state that a restart would miss.
+package object
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/cluster"
+	"restripe/internal/errkind"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+	"restripe/internal/storage"
+	"restripe/internal/tablet"
+)
+
+const (
+	// Rows that are being written or read take their buffers from these budgets, or wait.
+	writeMemoryBytes = 512 << 20
+	readMemoryBytes  = 512 << 20
+
+	bucketCacheSize   = 1 << 14
+	volumeCacheSize   = 1 << 14
+	tabletConcurrency = 32
+	// cleanupTimeout bounds the calls that outlive their request.
+	cleanupTimeout = 10 * time.Second
+	renewInterval  = metadata.LeaseDuration / 6
+)
+
+// Store serves the S3 operations of one gateway.
+type Store struct {
+	cluster      *cluster.Client
+	storage      *storage.Client
+	buckets      *lru.Cache[string, metadata.Bucket]
+	volumes      *lru.Cache[shard.VolumeID, *metadata.VersionedVolume]
+	reservations *reservationPool
+	writeMemory  *rowBudget
+	readMemory   *readBudget
+	// reportedShards holds the IDs of the shards whose damage is being reported.
+	reportedShards sync.Map
+}
+
+// NewStore returns a store on the cluster that client reaches.
+func NewStore(client *cluster.Client) *Store {
+	buckets, _ := lru.New[string, metadata.Bucket](bucketCacheSize)
+	volumes, _ := lru.New[shard.VolumeID, *metadata.VersionedVolume](volumeCacheSize)
+	return &Store{
+		cluster: client, storage: storage.NewClient(client.RPC), buckets: buckets, volumes: volumes,
+		reservations: newReservationPool(client), writeMemory: newRowBudget(), readMemory: newReadBudget(),
+	}
+}
+
+// GetSecretKey returns the secret of an access key.
+func (store *Store) GetSecretKey(accessKey string) (string, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), cleanupTimeout)
+	defer cancel()
+	clusterMap, err := store.cluster.SyncMapToVersion(ctx, 1)
+	if err != nil {
+		return "", errkind.Unavailable.Errorf("the gateway has not joined the cluster: %v", err.Error())
+	}
+	secretKey, exists := clusterMap.SecretKeys[accessKey]
+	if !exists {
+		return "", errkind.NotFound.Errorf("access key %q does not exist", accessKey)
+	}
+	return secretKey, nil
+}
+
+// callTablet reports a commit whose outcome is unknown as unavailable, so that the client retries it.
+func callTablet[Request, Response any](
+	ctx context.Context, store *Store, method tablet.Method[Request, Response], id tablet.ID, request Request,
+) (Response, error) {
+	response, err := method.Call(ctx, store.cluster.Router, id, request)
+	if errors.Is(err, tablet.ErrUnknownOutcome) {
+		err = errkind.Unavailable.Errorf("%w", err)
+	}
+	return response, err
+}
+
+// runOnTablets calls each of ids concurrently, and returns the first error after all calls have ended.
+func runOnTablets(ids []tablet.ID, call func(index int, id tablet.ID) error) error {
+	var calls errgroup.Group
+	calls.SetLimit(tabletConcurrency)
+	for index, id := range ids {
+		calls.Go(func() error { return call(index, id) })
+	}
+	return calls.Wait()
+}
+
+func newCleanupContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+}
+
+// startRenewing calls renew periodically until the returned function is called. A failed renewal needs no
+// handling here: the lease is checked again by whatever depends on it.
+func startRenewing(ctx context.Context, renew func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var renewals sync.WaitGroup
+	renewals.Go(func() {
+		for cluster.Sleep(ctx, renewInterval) == nil {
+			renew(ctx)
+		}
+	})
+	return func() {
+		cancel()
+		renewals.Wait()
+	}
+}

@@ -1,0 +1,149 @@
+package object
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"restripe/internal/erasure"
+	"restripe/internal/errkind"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/shard"
+	"restripe/internal/tablet"
+)
+
+const (
+	maxWriteAttempts = 32
+	writeTimeout     = 30 * time.Second
+	// A node is a straggler once it has taken stragglerDelay plus stragglerFactor times as long as the
+	// slowest node that has answered. The delay doubles with each straggler of a row, so that a row on a
+	// cluster that is busy everywhere is not written again and again.
+	stragglerDelay  = 500 * time.Millisecond
+	stragglerFactor = 3
+)
+
+// rowWriter moves one row from volume to volume until it is stored at full redundancy and registered.
+type rowWriter struct {
+	*Store
+	*row
+	tabletID tablet.ID
+	// failures holds the nodes that have refused this row, and slowNodes those that were too slow for it.
+	failures  map[rpc.NodeID]error
+	slowNodes []rpc.NodeID
+}
+
+// writeRow calls register with an extent whose chunks are all synced. It tries again elsewhere if a node
+// fails or is slow, or if register finds the volume sealed.
+func (store *Store) writeRow(ctx context.Context, id tablet.ID, buffered *row, register func(metadata.Extent) error) (err error) {
+	writer := &rowWriter{Store: store, row: buffered, tabletID: id, failures: map[rpc.NodeID]error{}}
+	for attempt := 0; attempt < maxWriteAttempts && ctx.Err() == nil; attempt++ {
+		volume, blocks, reserveErr := writer.reserveBlocks(ctx)
+		if reserveErr != nil {
+			return reserveErr
+		}
+		if err = writer.writeChunks(ctx, volume, blocks); err == nil {
+			if err = register(metadata.Extent{Volume: volume.ID, Block: blocks.Start, Length: buffered.length}); !errors.Is(err, shard.ErrSealed) {
+				return err
+			}
+		}
+		if errors.Is(err, shard.ErrSealed) {
+			store.reservations.dropReservations(id)
+		}
+	}
+	return errkind.Unavailable.Errorf("no volume accepted the row: %v", errors.Join(err, ctx.Err()).Error())
+}
+
+// reserveBlocks avoids the nodes that have failed, and also the doubtful ones if enough others remain.
+func (writer *rowWriter) reserveBlocks(ctx context.Context) (*metadata.Volume, shard.Range, error) {
+	failed := slices.Collect(maps.Keys(writer.failures))
+	if doubtful := slices.Concat(writer.slowNodes, writer.storage.ListSuspects()); len(doubtful) > 0 {
+		if volume, blocks, err := writer.reservations.takeBlocks(ctx, writer.tabletID, writer.ChunkBlocks, slices.Concat(failed, doubtful)); err == nil {
+			return volume, blocks, nil
+		}
+	}
+	volume, blocks, err := writer.reservations.takeBlocks(ctx, writer.tabletID, writer.ChunkBlocks, failed)
+	for _, failure := range writer.failures {
+		if err != nil && errors.Is(failure, errkind.NoSpace) {
+			return nil, blocks, errkind.NoSpace.Errorf("too few storage nodes have free space: %w", failure)
+		}
+	}
+	return volume, blocks, err
+}
+
+// nodeWrite is one node's share of a row.
+type nodeWrite struct {
+	shards  []shard.ID
+	buffers []shard.Buffer
+}
+
+// encodeRow returns each node's share of the row, and the parity buffers that the caller releases.
+func (writer *rowWriter) encodeRow(volume *metadata.Volume, ranges shard.Ranges) (writes map[rpc.NodeID]nodeWrite, parity []shard.Buffer) {
+	writes = map[rpc.NodeID]nodeWrite{}
+	var parityRoles []erasure.Role
+	for _, entry := range volume.Shards {
+		if !entry.Role.IsStored(writer.UsedSlots) {
+			continue
+		}
+		var buffer shard.Buffer
+		if entry.Role.IsData() {
+			buffer = writer.chunks[volume.Code.GetSlot(entry.Role)]
+			buffer.SetDataTags(volume.ID, entry.Role, ranges)
+		} else {
+			buffer = shard.AllocateBuffer(writer.ChunkBlocks)
+			parityRoles, parity = append(parityRoles, entry.Role), append(parity, buffer)
+		}
+		write := writes[entry.Node]
+		writes[entry.Node] = nodeWrite{append(write.shards, volume.GetShardID(entry)), append(write.buffers, buffer)}
+	}
+	erasure.Encode(parityRoles, shard.GetByteSlices(writer.chunks), shard.GetByteSlices(parity))
+	return writes, parity
+}
+
+type writeResult struct {
+	node rpc.NodeID
+	err  error
+}
+
+func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volume, blocks shard.Range) (firstErr error) {
+	writes, parity := writer.encodeRow(volume, shard.Ranges{blocks})
+	defer shard.ReleaseBuffers(parity...)
+	writeCtx, cancel := context.WithTimeout(rpc.WithClass(ctx, rpc.ClassClient), writeTimeout)
+	defer cancel()
+	clusterMap, results, startedAt := writer.cluster.GetMap(), make(chan writeResult), time.Now()
+	for node, write := range writes {
+		peer := rpc.Peer{ID: node, Address: clusterMap.Nodes[node].Address}
+		go func() {
+			results <- writeResult{node, writer.storage.WriteShards(writeCtx, peer, write.shards, shard.Ranges{blocks}, write.buffers)}
+		}()
+	}
+	// The timer is extended by each answer. Until the first one it allows for a cluster that is slow everywhere.
+	delay := stragglerDelay << min(len(writer.slowNodes), 6)
+	stragglerTimer := time.AfterFunc(stragglerFactor*delay, cancel)
+	defer stragglerTimer.Stop()
+	for range writes {
+		result := <-results
+		if result.err == nil {
+			stragglerTimer.Reset(delay + (stragglerFactor-1)*time.Since(startedAt))
+			continue
+		}
+		if firstErr == nil || errors.Is(result.err, shard.ErrSealed) {
+			firstErr = result.err
+		}
+		if ctx.Err() == nil && !errors.Is(result.err, shard.ErrSealed) {
+			writer.recordFailure(result, errors.Is(writeCtx.Err(), context.Canceled))
+		}
+	}
+	return firstErr
+}
+
+func (writer *rowWriter) recordFailure(result writeResult, isStraggler bool) {
+	writer.storage.SuspectNode(result.node)
+	if isStraggler {
+		writer.slowNodes = append(writer.slowNodes, result.node)
+	} else {
+		writer.failures[result.node] = result.err
+	}
+}
