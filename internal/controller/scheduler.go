@@ -40,7 +40,8 @@ type worker struct {
 	decidedIn  *cluster.Map
 }
 
-// backoff postpones a volume until a time, or until the cluster map changes after a failure.
+// backoff postpones a volume until a time. After a failure, a new cluster map ends it early. Without one it
+// paces a periodic scrub, and holds back no other class.
 type backoff struct {
 	until      time.Time
 	delay      time.Duration
@@ -48,8 +49,11 @@ type backoff struct {
 	failure    error
 }
 
-func (delayed backoff) isDue(clusterMap *cluster.Map) bool {
-	return time.Now().After(delayed.until) || delayed.failure != nil && delayed.mapVersion != clusterMap.Version
+func (delayed backoff) isDue(clusterMap *cluster.Map, class rpc.Class) bool {
+	if delayed.failure == nil {
+		return class != rpc.ClassScrub || time.Now().After(delayed.until)
+	}
+	return delayed.mapVersion != clusterMap.Version || time.Now().After(delayed.until)
 }
 
 func (c *controller) runScheduler(ctx context.Context) {
@@ -84,9 +88,9 @@ func (c *controller) interruptStaleSteps(clusterMap *cluster.Map) {
 		hasNodeFailed := slices.ContainsFunc(running.volume.ListAllShards(), func(entry metadata.Shard) bool {
 			return running.decidedIn.Nodes[entry.Node].State == cluster.NodeUp && clusterMap.Nodes[entry.Node].State != cluster.NodeUp
 		})
-		isUnwanted := running.step.Action == statemachine.Build && running.step.Class == rpc.ClassConversion &&
+		isObsolete := running.step.Action == statemachine.Build && running.step.Class == rpc.ClassConversion &&
 			(clusterMap.Wave.State == cluster.WavePaused || clusterMap.GetTargetProfile(running.volume) != running.volume.Operation.Profile)
-		if hasNodeFailed || isUnwanted {
+		if hasNodeFailed || isObsolete {
 			running.cancelStep()
 		}
 	}
@@ -96,7 +100,8 @@ type runnableVolume struct {
 	id             shard.VolumeID
 	class          rpc.Class
 	faultTolerance int
-	isNew          int
+	// startRank is 0 for an operation in progress and 1 otherwise, so that started work finishes first.
+	startRank int
 }
 
 // runPass starts workers for the volumes that have a step to run, the most endangered first.
@@ -112,13 +117,13 @@ func (c *controller) runPass(ctx context.Context, clusterMap *cluster.Map, worke
 		if step := statemachine.Decide(state, environment); step.Action != statemachine.Wait {
 			volume := runnableVolume{id: state.ID, class: step.Class, faultTolerance: statemachine.GetFaultTolerance(clusterMap, state)}
 			if state.Operation == nil {
-				volume.isNew = 1
+				volume.startRank = 1
 			}
 			runnable = append(runnable, volume)
 		}
 	}
 	slices.SortStableFunc(runnable, func(a, b runnableVolume) int {
-		return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.faultTolerance, b.faultTolerance), cmp.Compare(a.isNew, b.isNew))
+		return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.faultTolerance, b.faultTolerance), cmp.Compare(a.startRank, b.startRank))
 	})
 
 	c.mutex.Lock()
@@ -130,7 +135,8 @@ func (c *controller) runPass(ctx context.Context, clusterMap *cluster.Map, worke
 	}
 	for _, volume := range runnable {
 		yieldsToRepair := volume.class > rpc.ClassRepair && workerCounts[rpc.ClassRepair] > 0
-		if c.workers[volume.id] != nil || !c.backoffs[volume.id].isDue(clusterMap) || workerCounts[volume.class] >= workerLimits[volume.class] || yieldsToRepair {
+		isIdle := c.workers[volume.id] == nil && c.backoffs[volume.id].isDue(clusterMap, volume.class)
+		if !isIdle || workerCounts[volume.class] >= workerLimits[volume.class] || yieldsToRepair {
 			continue
 		}
 		started := &worker{class: volume.class}

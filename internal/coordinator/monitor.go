@@ -77,7 +77,7 @@ func (m *monitor) probeNode(clusterMap *cluster.Map, peer rpc.Peer) (cluster.Nod
 	case seen.failedAt.IsZero():
 		seen.failedAt, seen.isDown = time.Now(), errors.Is(err, syscall.ECONNREFUSED)
 	default:
-		// Two failures that do not overlap, so that a pause of this process does not condemn every node.
+		// Two failures that do not overlap, so that a pause of this process does not mark every node down.
 		seen.isDown = seen.isDown || errors.Is(err, syscall.ECONNREFUSED) || startedAt.After(seen.failedAt)
 	}
 	return reply.Info, err
@@ -156,7 +156,7 @@ func (m *monitor) registerNode(ctx context.Context, peer rpc.Peer) (metadata.Emp
 	}
 	info, err := m.probeNode(clusterMap, peer)
 	if err != nil {
-		return metadata.Empty{}, errkind.Unavailable.Errorf("the coordinator cannot reach this node at its address: %v", err.Error())
+		return metadata.Empty{}, errkind.Unavailable.Errorf("the coordinator cannot reach this node at its address: %w", err)
 	}
 	return metadata.Empty{}, m.editMap(ctx, m.leader, func(editor mapEditor) error {
 		for _, other := range editor.Nodes {
