@@ -60,11 +60,15 @@ type meteredConnection struct {
 	announcedBytes atomic.Int64
 	// batch holds unsent TLS records, and is nil unless announcedBytes is positive. TLS serializes the calls of Write.
 	batch []byte
+	// The deadlines are enabled only on a server.
+	readDeadline, writeDeadline progressDeadline
 }
 
 func (meter *Meter) wrapConnection(connection net.Conn, class Class) *meteredConnection {
 	wrapped := &meteredConnection{Conn: connection, meter: meter}
 	wrapped.lifetime, wrapped.cancel = context.WithCancel(context.Background())
+	wrapped.readDeadline = progressDeadline{socket: connection, setDeadline: net.Conn.SetReadDeadline}
+	wrapped.writeDeadline = progressDeadline{socket: connection, setDeadline: net.Conn.SetWriteDeadline}
 	wrapped.class.Store(uint32(class))
 	return wrapped
 }
@@ -75,7 +79,7 @@ func (connection *meteredConnection) Read(buffer []byte) (int, error) {
 	if limiter != nil {
 		buffer = buffer[:min(len(buffer), limiter.Burst())]
 	}
-	byteCount, err := connection.Conn.Read(buffer)
+	byteCount, err := connection.readSocket(buffer)
 	if limiter != nil && err == nil {
 		err = limiter.WaitN(connection.lifetime, byteCount)
 	}
@@ -94,7 +98,7 @@ func (connection *meteredConnection) writeThrottled(buffer []byte) (int, error) 
 				return total, err
 			}
 		}
-		byteCount, err := connection.Conn.Write(part)
+		byteCount, err := connection.writeSocket(part)
 		direction.byteCount.Add(int64(byteCount))
 		total += byteCount
 		if err != nil {

@@ -55,6 +55,7 @@ func (method Method[Request, Response]) Handle(server *Server, handler func(cont
 
 // HandleStream registers a handler that may read a request payload and send a response payload.
 // An error returned after respond aborts the connection, so the caller never sees a clean EOF.
+// Reading payload and respond fail once the caller has moved no byte for progressTimeout.
 func (method Method[Request, Response]) HandleStream(
 	server *Server, handler func(ctx context.Context, request Request, payload io.Reader, respond Responder[Response]) error,
 ) {

@@ -91,23 +91,18 @@ func (server *Server) registerHandler(method string, handler rawHandler) {
 		writer.Header()["Date"], writer.Header()["Content-Type"] = nil, nil
 		hasResponded := false
 		ctx := WithClass(request.Context(), parseServerName(request.TLS.ServerName))
-		err := handler(ctx, request.Body, func(message []byte, payload io.Reader) error {
+		connection := ctx.Value(connectionKey{}).(*meteredConnection)
+		body := &requestBody{reader: request.Body, connection: connection}
+		err := handler(ctx, body, func(message []byte, payload io.Reader) error {
 			hasResponded = true
-			if payloadSize, isSizeKnown := getPayloadSize(payload); isSizeKnown {
-				ctx.Value(connectionKey{}).(*meteredConnection).batchWrites(int64(len(message)) + payloadSize)
-			}
-			_, err := writer.Write(message)
-			if err == nil && payload != nil {
-				_, err = io.Copy(writer, payload)
-			}
-			return err
+			return sendResponse(writer, connection, message, payload)
 		})
 		if err != nil && hasResponded {
 			panic(http.ErrAbortHandler)
 		}
 		if err != nil {
 			// With an unread payload the connection would be reset, and the caller could lose the error.
-			_, _ = io.Copy(io.Discard, request.Body)
+			_, _ = io.Copy(io.Discard, body)
 			writer.WriteHeader(http.StatusUnprocessableEntity)
 			_, _ = writer.Write(encodeMessage(errkind.EncodeError(err)))
 		}
