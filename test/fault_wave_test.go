@@ -1,0 +1,133 @@
+package test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/admin"
+	"restripe/internal/erasure"
+	"restripe/internal/workload"
+)
+
+func (cluster *testCluster) getConversion() admin.ConversionReport {
+	cluster.t.Helper()
+	return decodeJSON[admin.ConversionReport](cluster.t, cluster.runAdminCommand("convert", "status", "--json"))
+}
+
+// startSplit returns once a split to 6+3 has moved bytes and is still running.
+func (cluster *testCluster) startSplit() {
+	cluster.t.Helper()
+	cluster.runConversion("6+3")
+	waitUntil(cluster.t, "the split moves bytes", func() bool { return cluster.getConversion().Measured.NetworkBytes > mebibyte })
+	require.Equal(cluster.t, admin.ConversionRunning, cluster.getConversion().State)
+}
+
+func TestThrottledSplitCanBePausedCancelledAndReversed(t *testing.T) {
+	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) {
+		// The cap is 1.25 MB/s per node.
+		cluster := startFaultCluster(t, "--parity-basis", string(basis), "--profile", "12+3", "--chunk-size", "64KiB",
+			"--tablets", "1", "--conversion-cap", "0.1%", "--repair-delay", "1h")
+		objects := cluster.putObjects("objects/", slices.Repeat([]int64{6 * mebibyte}, 10))
+		sumShardBytes := func() int64 { return sumAllocatedBytes(listShardFiles(t, cluster.readManifest().Nodes...)) }
+		wideShardBytes := sumShardBytes()
+		requireWideLayout := func() {
+			cluster.convertAndWait("12+3")
+			cluster.runAdminCommand("gc", "--wait")
+			require.Equal(t, sumSizes(objects), cluster.getStatus().LogicalBytesByProfile["12+3"])
+			require.InEpsilon(t, wideShardBytes, sumShardBytes(), 0.01, "shards of the abandoned split remain")
+			cluster.verifyObjects(objects)
+		}
+
+		cluster.startSplit()
+		cluster.runAdminCommand("convert", "cancel")
+		require.Equal(t, admin.ConversionCancelled, cluster.getConversion().State)
+		requireWideLayout()
+
+		cluster.startSplit()
+		requireWideLayout()
+
+		cluster.startSplit()
+		cluster.runAdminCommand("convert", "pause")
+		// The first interval lets transfers in flight end.
+		time.Sleep(time.Second)
+		paused := cluster.getConversion()
+		require.Equal(t, admin.ConversionPaused, paused.State)
+		cluster.verifyObjects(objects)
+		time.Sleep(time.Second)
+		require.Equal(t, paused.Measured, cluster.getConversion().Measured, "a paused wave moves no bytes")
+
+		cluster.runAdminCommand("convert", "resume")
+		waitUntil(t, "the split finishes", func() bool { return cluster.getConversion().State == admin.ConversionFinished })
+		finished := cluster.getConversion()
+		t.Logf("with a pause: measured %+v, minimum %+v", finished.Measured, finished.Minimum)
+		require.Less(t, finished.Measured.NetworkBytes, finished.FullRewrite.NetworkBytes/2)
+		require.Equal(t, sumSizes(objects), cluster.getStatus().LogicalBytesByProfile["6+3"])
+		cluster.killDataNodes()
+		cluster.verifyObjects(objects)
+	})
+}
+
+func TestTwelveNodesAcceptNarrowWritesAndMergeLater(t *testing.T) {
+	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) {
+		cluster := startFaultCluster(t, "--parity-basis", string(basis), "--nodes", "15", "--racks", "5", "--profile", "12+3", "--repair-delay", "1h")
+		wideObjects := cluster.putObjects("wide/", mixedSizes)
+		killedNodes := cluster.killDataNodes()
+		// Every row uses all 12 data slots. A shorter row can be fully redundant as 12+3 on the remaining nodes.
+		narrowObjects := cluster.putObjects("narrow/", []int64{48 * kibibyte, 512 * kibibyte, 13 * mebibyte})
+		objects := slices.Concat(wideObjects, narrowObjects)
+		cluster.verifyObjects(objects)
+		require.Equal(t, sumSizes(narrowObjects), cluster.getStatus().LogicalBytesByProfile["6+3"])
+
+		cluster.restartNodes(killedNodes)
+		waitUntil(t, "the policy merges the narrow volumes", func() bool {
+			return cluster.getStatus().LogicalBytesByProfile["12+3"] == sumSizes(objects)
+		})
+		cluster.convertAndWait("12+3")
+		cluster.waitUntilHealthy()
+		require.Equal(t, maxFaultyNodeCount, cluster.getStatus().MinFaultTolerance)
+		cluster.killDataNodes()
+		cluster.verifyObjects(objects)
+	})
+}
+
+func TestTooFewNodesGiveServiceUnavailable(t *testing.T) {
+	t.Parallel()
+	const refusalTimeout = 15 * time.Second
+	// 8 nodes keep every tablet's quorum but cannot hold a stripe. 3 nodes have no quorum.
+	for name, liveNodeCount := range map[string]int{"no stripe": 8, "no quorum": 3} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startFaultCluster(t, "--nodes", "9", "--racks", "3", "--repair-delay", "1h")
+			objects := cluster.putObjects("objects/", []int64{3 * mebibyte})
+			killedNodes := listNodeNames(cluster.readManifest().Nodes[liveNodeCount:])
+			require.NoError(t, cluster.openProcessControl().KillNodes(killedNodes...))
+			requireRefusal := func(operation string, sendRequest func() error) {
+				startTime := time.Now()
+				err := sendRequest()
+				t.Logf("%s failed after %s: %v", operation, time.Since(startTime), err)
+				require.Equal(t, 503, getStatusCode(err))
+				require.Less(t, time.Since(startTime), refusalTimeout)
+			}
+			requireRefusal("PUT", func() error {
+				return cluster.client.PutObjects(t.Context(), workload.NewObjects("refused/", []int64{100 * kibibyte}))
+			})
+			if liveNodeCount >= 6 {
+				cluster.verifyObjects(objects)
+			} else {
+				requireRefusal("GET", func() error { return cluster.client.VerifyObjects(t.Context(), objects) })
+			}
+			cluster.restartNodes(killedNodes)
+			cluster.verifyObjects(append(objects, cluster.putObjects("accepted/", []int64{100 * kibibyte})...))
+		})
+	}
+}
+
+// getStatusCode returns the HTTP status of the S3 error that err wraps, or 0.
+func getStatusCode(err error) int {
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	return response.StatusCode
+}
