@@ -222,7 +222,7 @@ func (d *decision) decideRetire() Step {
 		return waiting
 	}
 	if previous := d.RetiringProfile; previous != nil && lowersTolerance(*previous, d.Profile) {
-		if *previous == d.Map.GetTargetProfile(&d.Volume) {
+		if lowersTolerance(d.Map.GetTargetProfile(&d.Volume), d.Profile) {
 			return newWait("the policy needs the retiring parity again")
 		}
 		if d.losesRackTolerance(*previous, d.Profile, d.listSlots()) {

@@ -57,17 +57,17 @@ func (d *decision) getFreeBytes(id rpc.NodeID, class rpc.Class) int64 {
 	}
 }
 
-// newPlacementRequest offers the nodes that have room for any one slot of profile.
-func (d *decision) newPlacementRequest(profile erasure.Profile, slots []placement.Node) placement.Request {
+// newPlacementRequest offers the nodes on which class has room for any one slot of profile.
+func (d *decision) newPlacementRequest(class rpc.Class, profile erasure.Profile, slots []placement.Node) placement.Request {
 	request := placement.Request{
 		DataSlots: d.Code.DataSlots, Profile: profile, Current: slots, Random: rand.New(rand.NewPCG(uint64(d.ID), d.Version)),
 	}
 	slotBytes := d.Usage.GetStoredBytes(slices.DeleteFunc(d.Code.ListRoles(profile), func(role erasure.Role) bool {
 		return d.Code.GetSlot(role) != d.Code.DataSlots
 	})...)
-	for _, node := range d.Map.ListNodes(func(node cluster.Node) bool { return d.getFreeBytes(node.ID, rpc.ClassRepair) >= slotBytes }) {
+	for _, node := range d.Map.ListNodes(func(node cluster.Node) bool { return d.getFreeBytes(node.ID, class) >= slotBytes }) {
 		candidate := node.GetPlacementNode()
-		candidate.FreeBytes = d.getFreeBytes(node.ID, rpc.ClassRepair)
+		candidate.FreeBytes = d.getFreeBytes(node.ID, class)
 		request.Candidates = append(request.Candidates, candidate)
 	}
 	return request
@@ -94,10 +94,19 @@ func (d *decision) decideRepair() Step {
 	if target := d.Map.GetTargetProfile(&d.Volume); step.Action == Wait && target != d.Profile && !lowersTolerance(d.Profile, target) {
 		step = selectStep(func() Step { return step }, func() Step { return d.beginRepair(target, vacated) })
 	}
-	for count := len(vacated) - 1; count >= 0 && step.Action == Wait; count-- {
-		if partial := d.beginRepair(d.Profile, vacated[:count]); partial.Action != Wait {
-			return partial
+	if step.Action != Wait {
+		return step
+	}
+	// A slot that no node can take must not delay the others.
+	var movable []int
+	partial := d.beginRepair(d.Profile, nil)
+	for _, slot := range vacated {
+		if extended := d.beginRepair(d.Profile, append(movable, slot)); extended.Action != Wait {
+			movable, partial = append(movable, slot), extended
 		}
+	}
+	if partial.Action != Wait {
+		return partial
 	}
 	return step
 }
@@ -115,7 +124,7 @@ func (d *decision) hasRoomForSlot(entry metadata.Shard) bool {
 
 func (d *decision) beginRepair(profile erasure.Profile, vacated []int) Step {
 	slots := d.resizeSlots(d.listSlots(), profile)
-	request := d.newPlacementRequest(profile, slots)
+	request := d.newPlacementRequest(rpc.ClassRepair, profile, slots)
 	for _, slot := range vacated {
 		request.Candidates = slices.DeleteFunc(request.Candidates, func(node placement.Node) bool { return node.ID == slots[slot].ID })
 		slots[slot] = placement.Node{}
@@ -140,38 +149,37 @@ func (d *decision) decideConversion() Step {
 	}
 	slots := d.resizeSlots(d.listSlots(), target)
 	if target.ParityCount > d.Profile.ParityCount {
-		var err error
-		if slots, err = placement.PlaceSlots(d.newPlacementRequest(d.getCommonProfile(target), slots)); err != nil {
-			return d.newShortage("no node with free space can take the added parity: %v", err)
+		// After a failure the added slots stay empty, and Relocate fills them.
+		if placed, err := placement.PlaceSlots(d.newPlacementRequest(rpc.ClassConversion, target, slots)); err == nil {
+			slots = placed
 		}
 	}
 	if d.checkTargetPlacement(target, slots).Reason == "" {
 		return d.beginOperation(rpc.ClassConversion, target, slots)
 	}
-	if relocated, isBetter := placement.Relocate(d.newPlacementRequest(d.getCommonProfile(target), slots)); isBetter {
+	// A relocation precedes the conversion only if every placement of target also suits the current profile.
+	// Otherwise one operation does both, so that no committed layout has two chunks of a stripe on a node.
+	class, profile := rpc.ClassConversion, target
+	if target.ParityCount == d.Profile.ParityCount && target.DataCount%d.Profile.DataCount == 0 {
+		class, profile = rpc.ClassRepair, d.Profile
+	}
+	if relocated, isBetter := placement.Relocate(d.newPlacementRequest(class, target, slots)); isBetter {
 		slots = relocated
 	}
 	if shortage := d.checkTargetPlacement(target, slots); shortage.Reason != "" {
 		return shortage
 	}
-	current := d.listSlots()
-	copy(current, slots)
-	return d.beginOperation(rpc.ClassRepair, d.Profile, current)
+	return d.beginOperation(class, profile, slots)
 }
 
-// getCommonProfile returns target, widened if necessary so that its placements also suit the current profile.
-func (d *decision) getCommonProfile(target erasure.Profile) erasure.Profile {
-	for step := target.DataCount; target.DataCount%d.Profile.DataCount != 0; {
-		target.DataCount += step
-	}
-	return target
-}
-
+// checkTargetPlacement refuses slots that give up the rack tolerance that the volume has, or that the
+// current profile would have on them.
 func (d *decision) checkTargetPlacement(target erasure.Profile, slots []placement.Node) Step {
-	if !placement.Evaluate(d.Code.DataSlots, target, slots).HasDistinctNodes {
+	quality := placement.Evaluate(d.Code.DataSlots, target, slots)
+	if !quality.HasDistinctNodes {
 		return d.newShortage("too few nodes with free space: %s needs %d", target, target.DataCount+target.ParityCount)
 	}
-	if d.losesRackTolerance(d.Profile, target, slots) {
+	if !quality.IsRackTolerant && IsRackTolerant(d.Map, &d.Volume) || d.losesRackTolerance(d.Profile, target, slots) {
 		return d.newShortage("too few racks: %s would not survive the loss of a rack", target)
 	}
 	return Step{}
@@ -183,7 +191,7 @@ func (d *decision) decideRelocation() Step {
 	if slices.ContainsFunc(d.Shards, d.isUnhealthy) || placement.Evaluate(d.Code.DataSlots, d.Profile, slots).IsRackTolerant {
 		return Step{}
 	}
-	relocated, isBetter := placement.Relocate(d.newPlacementRequest(d.Profile, slots))
+	relocated, isBetter := placement.Relocate(d.newPlacementRequest(rpc.ClassRepair, d.Profile, slots))
 	if !isBetter {
 		return Step{}
 	}
