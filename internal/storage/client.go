@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,6 +55,11 @@ func (client *Client) isSuspected(node rpc.NodeID) bool {
 
 // WriteShards durably stores one buffer in each of shards, which are all on peer.
 func (client *Client) WriteShards(ctx context.Context, peer rpc.Peer, shards []shard.ID, ranges shard.Ranges, buffers []shard.Buffer) error {
+	// The node splits the payload by ranges, so a buffer of another size would shift the parity after it undetected.
+	expectedSize := shard.GetBufferSize(ranges.CountBlocks())
+	if len(buffers) != len(shards) || slices.ContainsFunc(buffers, func(buffer shard.Buffer) bool { return int64(len(buffer)) != expectedSize }) {
+		return errkind.Invalid.Errorf("a write of %d shards needs as many buffers of %d bytes each, got %d buffers", len(shards), expectedSize, len(buffers))
+	}
 	request := writeRequest{Ranges: ranges}
 	for index, id := range shards {
 		coefficients := make([]byte, len(shards))
@@ -153,7 +159,7 @@ func iteratePieces(ranges shard.Ranges) iter.Seq[shard.Ranges] {
 	return func(yield func(shard.Ranges) bool) {
 		for len(ranges) > 0 {
 			var piece shard.Ranges
-			if piece, ranges = ranges.SplitAt(MaxPieceBlocks); !yield(piece) {
+			if piece, ranges = ranges.SplitAt(MaxPieceBlocks); len(piece) > 0 && !yield(piece) {
 				return
 			}
 		}

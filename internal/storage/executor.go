@@ -70,6 +70,12 @@ func (build *executor) reportCorrupt(id shard.ID) {
 
 // writeTargets sends each target node the values that its outputs need, once each.
 func (build *executor) writeTargets(ctx context.Context, current *attempt, plan *candidatePlan, inputs []shard.Buffer) error {
+	// The node of a data target checks its tags when it stores it.
+	if slices.ContainsFunc(build.request.Targets, func(target Location) bool { return !target.Shard.Role.IsData() }) {
+		if err := verifyParityInputs(current, plan, inputs); err != nil {
+			return err
+		}
+	}
 	values := current.multiplyBuffers(plan.Matrix, inputs)
 	if err := verifyProducts(plan.Matrix, inputs, values, current.ranges); err != nil {
 		return err

@@ -11,6 +11,13 @@ import (
 // MaxPieceBlocks bounds the blocks per shard of one read or write. Builds use pieces of this size.
 const MaxPieceBlocks = 1024
 
+func validateBlockCount(blockCount int64) error {
+	if blockCount < 1 || blockCount > MaxPieceBlocks {
+		return errkind.Invalid.Errorf("a transfer of %d blocks is outside the range 1 to %d", blockCount, MaxPieceBlocks)
+	}
+	return nil
+}
+
 // Location is a shard and the node that holds it.
 type Location struct {
 	Shard shard.ID
@@ -54,6 +61,20 @@ type writeRequest struct {
 	_       struct{} `cbor:",toarray"`
 	Outputs []output
 	Ranges  shard.Ranges
+}
+
+func (request writeRequest) validate() error {
+	if len(request.Outputs) == 0 {
+		return errkind.Invalid.Errorf("the write request has no outputs")
+	}
+	columnCount := len(request.Outputs[0].Coefficients)
+	for _, output := range request.Outputs {
+		if len(output.Coefficients) != columnCount || columnCount+len(output.LocalTerms) == 0 {
+			return errkind.Invalid.Errorf("output %s has %d coefficients and %d local terms, expected %d coefficients and at least one term",
+				output.Shard, len(output.Coefficients), len(output.LocalTerms), columnCount)
+		}
+	}
+	return nil
 }
 
 // output defines a shard as a combination of the payload buffers plus LocalTerms.

@@ -3,9 +3,11 @@ package storage
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"restripe/internal/erasure"
+	"restripe/internal/errkind"
 	"restripe/internal/shard"
 )
 
@@ -31,9 +33,24 @@ type DataRequest struct {
 	ReportCorrupt func(shard.ID)
 }
 
+func (request DataRequest) validate() error {
+	if len(request.Sources) == 0 {
+		return errkind.Invalid.Errorf("the read request has no sources")
+	}
+	for index, slot := range request.Slots {
+		if slot < 0 || slot >= request.UsedSlots || slices.Contains(request.Slots[:index], slot) {
+			return errkind.Invalid.Errorf("slots %v must be distinct and below the used slot count %d", request.Slots, request.UsedSlots)
+		}
+	}
+	return validateBlockCount(request.Blocks.Count)
+}
+
 // ReadData returns one verified buffer per slot, which the caller releases. It reads the data shards
 // directly, and decodes around those that fail or are late.
 func (client *Client) ReadData(ctx context.Context, request DataRequest) ([]shard.Buffer, error) {
+	if err := request.validate(); err != nil {
+		return nil, err
+	}
 	results := make([]shard.Buffer, len(request.Slots))
 	job := &reconstruction{
 		client: client, sources: request.Sources, reportCorrupt: request.ReportCorrupt,
@@ -62,8 +79,8 @@ func collectData(current *attempt, plan *candidatePlan, inputs, results []shard.
 	}
 	chunks := current.multiplyBuffers(matrix, values)
 	for index, chunk := range chunks {
-		if err := chunk.VerifyDataTags(current.sources[0].Shard.Volume, current.request.Targets[index].Role, current.ranges); err != nil {
-			return errMismatch.Errorf("%w", err)
+		if err := current.verifyChunk(current.request.Targets[index].Role, chunk); err != nil {
+			return err
 		}
 	}
 	for index, chunk := range chunks {

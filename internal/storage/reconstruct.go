@@ -39,15 +39,19 @@ func (job *reconstruction) run(ctx context.Context, ranges shard.Ranges, positio
 	maps.Copy(excluded, initial)
 	err := job.runAttempt(ctx, ranges, position, excluded)
 	if errors.Is(err, errMismatch) {
-		return job.bypassInconsistentParity(ctx, ranges, position, excluded, err)
+		err = job.bypassInconsistentParity(ctx, ranges, position, excluded, err)
 	}
-	if !errors.Is(err, erasure.ErrUndecodable) {
+	isMismatch := errors.Is(err, errMismatch)
+	if !isMismatch && !errors.Is(err, erasure.ErrUndecodable) {
 		return err
 	}
 	unreachable := maps.Clone(excluded)
 	maps.DeleteFunc(unreachable, func(_ shard.ID, cause error) bool { return errors.Is(cause, errkind.Corrupt) })
 	blockCount := ranges.CountBlocks()
-	if len(unreachable) == len(excluded) || blockCount == 1 {
+	switch {
+	case isMismatch && blockCount == 1:
+		return errkind.Corrupt.Errorf("no combination of parity shards decodes the original data: %w", err)
+	case !isMismatch && (len(unreachable) == len(excluded) || blockCount == 1):
 		return job.describeFailure(ranges, excluded, len(unreachable))
 	}
 	// The corrupt blocks of different shards may lie in different codewords.
@@ -58,23 +62,28 @@ func (job *reconstruction) run(ctx context.Context, ranges shard.Ranges, positio
 	return job.run(ctx, tail, position+int(blockCount/2), unreachable)
 }
 
-// bypassInconsistentParity tries again without each parity node in turn.
-func (job *reconstruction) bypassInconsistentParity(ctx context.Context, ranges shard.Ranges, position int, excluded exclusions, cause error) error {
-	for _, suspect := range job.sources {
-		if suspect.Shard.Role.IsData() {
-			continue
-		}
-		narrowed := maps.Clone(excluded)
-		for _, source := range job.sources {
-			if source.Peer.ID == suspect.Peer.ID {
-				narrowed[source.Shard] = cause
-			}
-		}
-		if job.runAttempt(ctx, ranges, position, narrowed) == nil {
-			return nil
+// bypassInconsistentParity tries again without each non-empty set of parity indexes, and returns mismatch if
+// none succeeds. It adds the sources that fail on the way to excluded, so that each is waited for only once.
+func (job *reconstruction) bypassInconsistentParity(ctx context.Context, ranges shard.Ranges, position int, excluded exclusions, mismatch error) error {
+	parityCount := 0
+	for _, source := range job.sources {
+		if role := source.Shard.Role; !role.IsData() {
+			parityCount = max(parityCount, int(role.Index)+1)
 		}
 	}
-	return errkind.Corrupt.Errorf("%w", cause)
+	for indexMask := 1; indexMask < 1<<parityCount; indexMask++ {
+		narrowed := *job
+		narrowed.sources = slices.DeleteFunc(slices.Clone(job.sources), func(source Location) bool {
+			return !source.Shard.Role.IsData() && indexMask&(1<<source.Shard.Role.Index) != 0
+		})
+		if len(narrowed.sources) == 0 {
+			continue
+		}
+		if err := narrowed.runAttempt(ctx, ranges, position, excluded); !errors.Is(err, errMismatch) && !errors.Is(err, erasure.ErrUndecodable) {
+			return err
+		}
+	}
+	return mismatch
 }
 
 func (job *reconstruction) describeFailure(ranges shard.Ranges, excluded exclusions, unreachableCount int) error {

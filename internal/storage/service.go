@@ -60,8 +60,8 @@ func RegisterService(server *rpc.Server, client *rpc.Client, self rpc.NodeID, st
 // withArena runs work once the transfer budget has room for bufferCount buffers of ranges.
 func (service *Service) withArena(ctx context.Context, ranges shard.Ranges, bufferCount int, work func(*arena) error) error {
 	owner := &arena{blockCount: ranges.CountBlocks()}
-	if owner.blockCount < 1 || owner.blockCount > MaxPieceBlocks {
-		return errkind.Invalid.Errorf("a transfer of %d blocks is outside the range 1 to %d", owner.blockCount, MaxPieceBlocks)
+	if err := validateBlockCount(owner.blockCount); err != nil {
+		return err
 	}
 	memory := service.transferMemory[rpc.GetClass(ctx)]
 	byteCount := min(transferMemoryBytes, int64(bufferCount)*shard.GetBufferSize(owner.blockCount))
@@ -110,6 +110,9 @@ func (service *Service) readCombination(ctx context.Context, owner *arena, reque
 }
 
 func (service *Service) handleRead(ctx context.Context, request readRequest, _ io.Reader, respond rpc.Responder[sourceReport]) error {
+	if len(request.Terms) == 0 {
+		return errkind.Invalid.Errorf("the read request has no terms")
+	}
 	return service.withArena(ctx, request.Ranges, 2*len(request.Terms)-1, func(owner *arena) error {
 		sum, err := service.readCombination(ctx, owner, request)
 		if corrupt, isCorrupt := errors.AsType[*corruptSourceError](err); isCorrupt {
@@ -123,8 +126,8 @@ func (service *Service) handleRead(ctx context.Context, request readRequest, _ i
 }
 
 func (service *Service) handleWrite(ctx context.Context, request writeRequest, payload io.Reader, respond rpc.Responder[sourceReport]) error {
-	if len(request.Outputs) == 0 {
-		return errkind.Invalid.Errorf("the write request has no outputs")
+	if err := request.validate(); err != nil {
+		return err
 	}
 	values := make([]shard.Buffer, len(request.Outputs[0].Coefficients))
 	bufferCount := len(values)
