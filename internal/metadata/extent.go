@@ -30,6 +30,9 @@ type rowRecord struct {
 
 // registerExtent makes an extent live, provided that its volume is still open.
 func registerExtent(transaction *tablet.Transaction, extent Extent) error {
+	if extent.Length < 1 || extent.Block < 0 {
+		return errkind.Invalid.Errorf("an extent needs a positive length and a non-negative block, got length %d at block %d", extent.Length, extent.Block)
+	}
 	volume, exists, err := volumeTable.Get(transaction, newVolumeKey(extent.Volume))
 	if err != nil {
 		return err

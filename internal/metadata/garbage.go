@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// collectionBatchSize bounds the queue entries, and the extents, of one transaction.
+	// collectionBatchSize bounds the queue entries, and the deleted records, of one transaction.
 	collectionBatchSize = 256
 	timeKeySize         = 8
 )
@@ -40,51 +40,97 @@ func CollectGarbage(ctx context.Context, leader *tablet.Leader, cutoffs Cutoffs)
 			dueCount++
 		}
 		for remaining := rows[:dueCount]; len(remaining) > 0; {
-			finishedCount, err := tablet.Update(ctx, leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (int, error) {
+			result, err := tablet.Update(ctx, leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (collectionResult, error) {
 				return collectEntries(transaction, remaining, cutoffs.Lease)
 			})
 			if err != nil {
 				return false, err
 			}
-			remaining, hasFreed = remaining[finishedCount:], true
+			remaining, hasFreed = remaining[result.finishedCount:], hasFreed || result.hasFreed
 		}
 		return dueCount == len(rows), nil
 	})
 	return hasFreed, err
 }
 
-// collectEntries frees at most collectionBatchSize extents and returns how many entries it has finished or skipped.
-func collectEntries(transaction *tablet.Transaction, entries []table.Row[Empty], leaseCutoff time.Time) (int, error) {
-	// A transaction does not see its own writes, and a part's body can be listed by itself and with its content.
-	freedKeys := map[string]bool{}
+// collectionResult is the outcome of one collection transaction.
+type collectionResult struct {
+	// finishedCount is the number of leading queue entries that were finished or skipped.
+	finishedCount int
+	hasFreed      bool
+}
+
+// collectEntries deletes at most collectionBatchSize extents, parts and segments.
+func collectEntries(transaction *tablet.Transaction, entries []table.Row[Empty], leaseCutoff time.Time) (collectionResult, error) {
+	batch := &collectionBatch{transaction: transaction, deletedKeys: map[string]bool{}}
 	for index, entry := range entries {
-		prefix := entry.Key[timeKeySize:]
-		isContent := len(prefix) == len(ContentID{})
-		if isContent {
-			if isPinned, err := expirePins(transaction, prefix, leaseCutoff); err != nil {
-				return 0, err
-			} else if isPinned {
-				continue
-			}
+		if isFinished, err := batch.collectEntry(entry.Key, leaseCutoff); err != nil || !isFinished {
+			return collectionResult{index, batch.hasFreed}, err
 		}
-		isFinished := true
-		err := extentTable.Scan(transaction, table.Span{Prefix: prefix}, func(row table.Row[Extent]) (bool, error) {
-			if isFinished = len(freedKeys) < collectionBatchSize; !isFinished || freedKeys[string(row.Key)] {
-				return isFinished, nil
-			}
-			freedKeys[string(row.Key)] = true
-			extentTable.Delete(transaction, row.Key)
-			return true, freeExtent(transaction, row.Record)
-		})
-		if err == nil && isContent {
-			err = recordContentProgress(transaction, prefix, isFinished)
-		}
-		if err != nil || !isFinished {
-			return index, err
-		}
-		garbageTable.Delete(transaction, entry.Key)
 	}
-	return len(entries), nil
+	return collectionResult{len(entries), batch.hasFreed}, nil
+}
+
+// collectionBatch bounds the size of one transaction.
+type collectionBatch struct {
+	transaction *tablet.Transaction
+	// deletedKeys is needed because a transaction does not see its own writes, and a part's body can be
+	// enqueued both by itself and with its content.
+	deletedKeys map[string]bool
+	hasFreed    bool
+}
+
+// collectEntry returns false if the batch is full. A pinned entry stays in the queue and counts as finished.
+func (batch *collectionBatch) collectEntry(key []byte, leaseCutoff time.Time) (isFinished bool, err error) {
+	prefix := key[timeKeySize:]
+	isContent := len(prefix) == len(ContentID{})
+	if isContent {
+		if isPinned, err := expirePins(batch.transaction, prefix, leaseCutoff); err != nil || isPinned {
+			return isPinned, err
+		}
+	}
+	isFinished, err = deleteRecords(batch, extentTable, prefix, func(extent Extent) error {
+		batch.hasFreed = true
+		return freeExtent(batch.transaction, extent)
+	})
+	if err == nil && isContent {
+		isFinished, err = batch.finishContent(prefix, isFinished)
+	}
+	if isFinished {
+		garbageTable.Delete(batch.transaction, key)
+	}
+	return isFinished, err
+}
+
+// finishContent deletes the parts and segments of a content without extents. Until that is finished, the
+// content has a record in collectingTable.
+func (batch *collectionBatch) finishContent(content []byte, areExtentsFreed bool) (isFinished bool, err error) {
+	isFinished = areExtentsFreed
+	for _, parts := range []table.Table[Part]{partTable, segmentTable} {
+		if isFinished && err == nil {
+			isFinished, err = deleteRecords(batch, parts, content, func(Part) error { return nil })
+		}
+	}
+	if err != nil || !isFinished {
+		collectingTable.Put(batch.transaction, content, Empty{})
+		return false, err
+	}
+	return true, collectingTable.DeletePrefix(batch.transaction, content)
+}
+
+// deleteRecords deletes the records under prefix until the batch is full, and passes each to release.
+func deleteRecords[Record any](batch *collectionBatch, records table.Table[Record], prefix []byte, release func(Record) error) (isFinished bool, err error) {
+	isFinished = true
+	err = records.Scan(batch.transaction, table.Span{Prefix: prefix}, func(row table.Row[Record]) (bool, error) {
+		key := string(records.NewKey(row.Key))
+		if isFinished = len(batch.deletedKeys) < collectionBatchSize; !isFinished || batch.deletedKeys[key] {
+			return isFinished, nil
+		}
+		batch.deletedKeys[key] = true
+		records.Delete(batch.transaction, row.Key)
+		return true, release(row.Record)
+	})
+	return isFinished, err
 }
 
 // expirePins deletes a content's pins if all of them have expired.
@@ -99,20 +145,6 @@ func expirePins(transaction *tablet.Transaction, content []byte, leaseCutoff tim
 		pinTable.Delete(transaction, content)
 	}
 	return false, err
-}
-
-func recordContentProgress(transaction *tablet.Transaction, content []byte, isFinished bool) error {
-	if !isFinished {
-		collectingTable.Put(transaction, content, Empty{})
-		return nil
-	}
-	if err := collectingTable.DeletePrefix(transaction, content); err != nil {
-		return err
-	}
-	if err := partTable.DeletePrefix(transaction, content); err != nil {
-		return err
-	}
-	return segmentTable.DeletePrefix(transaction, content)
 }
 
 // ExpireUploads turns abandoned bodies and multipart uploads, and the uploads of deleted buckets, into garbage.

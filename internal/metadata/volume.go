@@ -128,7 +128,13 @@ func (volume *Volume) CloneVolume() Volume {
 	clone.Shards, clone.Retiring = slices.Clone(volume.Shards), slices.Clone(volume.Retiring)
 	if volume.Operation != nil {
 		clone.Operation = new(*volume.Operation)
-		clone.Operation.Pending = slices.Clone(volume.Operation.Pending)
+		clone.Operation.Kept, clone.Operation.Pending = slices.Clone(volume.Operation.Kept), slices.Clone(volume.Operation.Pending)
+	}
+	if volume.RetiringProfile != nil {
+		clone.RetiringProfile = new(*volume.RetiringProfile)
+	}
+	if volume.Scrub != nil {
+		clone.Scrub = new(*volume.Scrub)
 	}
 	return clone
 }

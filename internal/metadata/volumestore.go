@@ -141,6 +141,7 @@ func SwapVolume(transaction *tablet.Transaction, current VersionedVolume, next *
 	}
 	if next == nil {
 		volumeTable.Delete(transaction, key)
+		allocationTable.Delete(transaction, key)
 		transaction.DeleteRange(freedTable.NewKey(key), table.GetPrefixEnd(freedTable.NewKey(key)))
 		return liveTable.Scan(transaction, table.Span{Prefix: key}, func(table.Row[rowRecord]) (bool, error) {
 			return false, errkind.Conflict.Errorf("volume %s still has live rows", current.ID)

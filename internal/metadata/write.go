@@ -148,13 +148,16 @@ func replaceObject(transaction *tablet.Transaction, address ObjectAddress, objec
 	return nil
 }
 
-// DeleteRequest deletes at least one key. The keys are distinct and belong to one tablet.
+// DeleteRequest deletes keys that are distinct and belong to one tablet.
 type DeleteRequest struct {
 	Bucket BucketID
 	Keys   []string
 }
 
 func (request DeleteRequest) getLockKey() string {
+	if len(request.Keys) == 0 {
+		return ""
+	}
 	return ObjectAddress{request.Bucket, request.Keys[0]}.getLockKey()
 }
 

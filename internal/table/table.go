@@ -68,7 +68,7 @@ func (table Table[Record]) Scan(reader tablet.Reader, span Span, visit func(Row[
 	if bytes.Compare(span.Start, span.Prefix) > 0 {
 		start = table.NewKey(span.Start)
 	}
-	if bytes.Compare(start, end) >= 0 {
+	if end != nil && bytes.Compare(start, end) >= 0 {
 		return nil
 	}
 	return reader.Scan(start, end, func(key, value []byte, version uint64) (bool, error) {

@@ -1,0 +1,154 @@
+package metadata
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/erasure"
+	"restripe/internal/errkind"
+	"restripe/internal/shard"
+	"restripe/internal/tablet"
+)
+
+func TestSealedVolumeRefusesExtents(t *testing.T) {
+	f := newFixture(t)
+	previous := f.putObject("key", 7)
+	body := f.writeBody(f.newAddress("key"), BodyID{}, 100, 50)
+	f.sealVolume()
+	require.ErrorIs(t, applyUpdate(f, extendBody, body), shard.ErrSealed)
+	require.ErrorIs(t, f.commitBody(body), shard.ErrSealed)
+	require.False(t, f.collectGarbage(time.Time{}))
+	f.requireLiveBytes(107)
+	response, err := f.getObject("key")
+	require.NoError(t, err)
+	require.Equal(t, previous.Content, response.Object.Content)
+
+	sealed := f.volume
+	f.openVolume()
+	body.Extent.Volume = f.volume
+	require.NoError(t, f.commitBody(body))
+	response, err = f.getObject("key")
+	require.NoError(t, err)
+	require.Len(t, response.Pieces, 2)
+	require.Equal(t, []shard.VolumeID{sealed, f.volume}, []shard.VolumeID{response.Pieces[0].Extent.Volume, response.Pieces[1].Extent.Volume})
+}
+
+func TestSealConflictsWithCommitInFlight(t *testing.T) {
+	f := newFixture(t)
+	request := CommitObjectRequest{BodyRequest: f.writeBody(f.newAddress("key"), BodyID{}, 10)}
+	hasRead, isSealed, result := make(chan struct{}), make(chan struct{}), make(chan error)
+	signalRead := sync.OnceFunc(func() { close(hasRead) })
+	go func() {
+		result <- UpdateLocally(t.Context(), f.leader, "", func(transaction *tablet.Transaction) error {
+			_, err := commitObject(transaction, request)
+			signalRead()
+			<-isSealed
+			return err
+		})
+	}()
+	<-hasRead
+	f.sealVolume()
+	close(isSealed)
+	require.ErrorIs(t, <-result, shard.ErrSealed)
+	f.requireNoLeak()
+}
+
+func TestMalformedWritesAreHarmless(t *testing.T) {
+	f := newFixture(t)
+	body := BodyRequest{ContentAddress: f.newAddress("key"), Extent: &Extent{Volume: f.volume}}
+	require.ErrorIs(t, f.commitBody(body), errkind.Invalid)
+	require.Empty(t, DeleteRequest{}.getLockKey())
+	f.requireNoLeak()
+}
+
+func TestExpiredBodyCannotBeCommittedOrRenewed(t *testing.T) {
+	f := newFixture(t)
+	body := f.writeBody(f.newAddress("key"), BodyID{}, 100, 100, 50)
+	f.expireUploads(Cutoffs{Lease: time.Now().Add(-time.Hour)})
+	require.False(t, f.collectGarbage(time.Time{}))
+	f.expireUploads(Cutoffs{Lease: getFutureTime()})
+	require.ErrorIs(t, applyUpdate(f, extendBody, BodyRequest{ContentAddress: body.ContentAddress, HasLease: true}), errkind.Unavailable)
+	require.ErrorIs(t, f.commitBody(body), errkind.Unavailable)
+	f.requireNoLeak()
+}
+
+func TestLateAbortAndRenewalDoNotAffectCommittedBody(t *testing.T) {
+	f := newFixture(t)
+	body := f.writeBody(f.newAddress("key"), BodyID{}, 100, 50)
+	require.NoError(t, f.commitBody(body))
+	lease := BodyRequest{ContentAddress: body.ContentAddress, HasLease: true}
+	require.ErrorIs(t, applyUpdate(f, extendBody, lease), errkind.Unavailable)
+	require.NoError(t, applyUpdate(f, abortBody, lease))
+	f.expireUploads(Cutoffs{Lease: getFutureTime()})
+	require.False(t, f.collectGarbage(getFutureTime()))
+	f.requireLiveBytes(150)
+}
+
+func TestConcurrentExpiryNeverFreesCommittedBody(t *testing.T) {
+	f := newFixture(t)
+	var committedBytes int64
+	for round := range 100 {
+		body := f.writeBody(f.newAddress(fmt.Sprint(round)), BodyID{}, 100, 50)
+		var expiry sync.WaitGroup
+		expiry.Go(func() { assert.NoError(t, ExpireUploads(t.Context(), f.leader, Cutoffs{Lease: getFutureTime()})) })
+		time.Sleep(time.Duration(round) * 5 * time.Microsecond)
+		err := f.commitBody(body)
+		expiry.Wait()
+		if err == nil {
+			committedBytes += 150
+		} else {
+			require.ErrorIs(t, err, errkind.Unavailable)
+		}
+		f.collectGarbage(time.Time{})
+		f.requireLiveBytes(committedBytes)
+	}
+}
+
+func TestUsageFollowsLiveRows(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("wide", 24*shard.BlockSize, 12*shard.BlockSize)
+	f.putObject("narrow", 99)
+	f.putObject("narrow", shard.BlockSize+1)
+	f.putObject("empty")
+	require.True(t, f.collectGarbage(time.Time{}))
+	state := f.getVolumeState()
+	require.Equal(t, Usage{LogicalBytes: 37*shard.BlockSize + 1, BlocksByUsedSlots: map[int]int64{12: 3, 2: 1}}, state.Usage)
+	require.True(t, state.HasFreedRows)
+	require.ErrorIs(t, f.swapVolume(state.VersionedVolume, nil), errkind.Conflict, "a volume with live rows was deleted")
+
+	expected, err := tablet.View(t.Context(), f.leader, func(reader tablet.Reader) ([]shard.Ranges, error) {
+		return ListExpectedRanges(reader, f.volume, []Shard{{Role: erasure.NewDataRole(1)}, {Role: erasure.NewDataRole(2)}})
+	})
+	require.NoError(t, err)
+	require.Equal(t, []shard.Ranges{{{Start: 0, Count: 3}, {Start: 4, Count: 1}}, {{Start: 0, Count: 3}}}, expected)
+
+	f.deleteKeys("absent", "empty", "narrow", "wide")
+	f.requireNoLeak()
+}
+
+func TestStaleVolumeVersionCannotSwap(t *testing.T) {
+	f := newFixture(t)
+	stale := f.getVolumeState().VersionedVolume
+	f.sealVolume()
+	require.ErrorIs(t, f.swapVolume(stale, &stale.Volume), errkind.Conflict)
+	require.True(t, f.getVolumeState().IsSealed)
+}
+
+func TestCloneVolumeSharesNoState(t *testing.T) {
+	newVolume := func() Volume {
+		return Volume{
+			Shards: []Shard{{}}, Retiring: []Shard{{}}, RetiringProfile: &erasure.Profile{}, Scrub: &ScrubProgress{},
+			Operation: &Operation{Kept: []uint32{0}, Pending: []Shard{{}}},
+		}
+	}
+	original := newVolume()
+	clone := original.CloneVolume()
+	clone.MarkDamage(0, Incomplete)
+	clone.RetiringProfile.DataCount, clone.Scrub.NextBlock, clone.Operation.Kept[0], clone.Operation.IsBuilt = 1, 1, 1, true
+	require.Equal(t, newVolume(), original)
+}
