@@ -118,6 +118,26 @@ func TestKillingAllNodesDuringConversionsLosesNoData(t *testing.T) {
 	})
 }
 
+func TestHealthyClusterHasRepairedOldDisks(t *testing.T) {
+	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) {
+		// Every volume has a slot on each of the 15 nodes.
+		cluster := startFaultCluster(t, "--parity-basis", string(basis), "--nodes", "15", "--racks", "5", "--profile", "12+3", "--repair-delay", "1h")
+		run := &faultRun{testCluster: cluster, control: cluster.openProcessControl()}
+		nodes, backupDirectory := cluster.readManifest().Nodes, t.TempDir()
+		oldDiskNodes, otherNodes := nodes[3:6], nodes[6:9]
+		run.addObjects(run.client, "before/")
+		run.copyNodeDirectories(oldDiskNodes, backupDirectory)
+		run.addObjects(run.client, "after/")
+		require.NoError(t, run.control.KillNodes(listNodeNames(oldDiskNodes)...))
+		run.revertNodeDirectories(oldDiskNodes, oldDiskNodes, backupDirectory)
+
+		// No read precedes the second fault, so only the audit can find the missing rows.
+		run.restartNodes(listNodeNames(oldDiskNodes))
+		require.NoError(t, run.control.KillNodes(listNodeNames(otherNodes)...))
+		run.verifyObjects(run.objects)
+	})
+}
+
 func startFaultRun(t *testing.T, basis erasure.Basis) *faultRun {
 	// The low cap makes a split last for seconds, so that faults interrupt its builds.
 	cluster := startFaultCluster(t, "--parity-basis", string(basis), "--chunk-size", "256KiB", "--volume-size", "24MiB",
