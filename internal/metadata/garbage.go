@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"restripe/internal/table"
@@ -213,6 +214,6 @@ func scanPages[Record any](
 		if more, err := visit(rows); err != nil || !more || len(rows) < collectionBatchSize {
 			return err
 		}
-		span.Start = append(rows[len(rows)-1].Key, 0)
+		span.Start = slices.Concat(rows[len(rows)-1].Key, []byte{0})
 	}
 }

@@ -22,7 +22,7 @@ func (store *Store) fetchBucket(ctx context.Context, name string) (metadata.Buck
 		return bucket, err
 	}
 	if _, err := store.cluster.SyncMapToVersion(ctx, bucket.MapVersion); err != nil {
-		return bucket, err
+		return bucket, classifyError(err)
 	}
 	store.buckets.Add(name, bucket)
 	return bucket, nil
@@ -45,7 +45,7 @@ func withBucket[Result any](ctx context.Context, store *Store, name string, oper
 		if result, err = operation(bucket); errors.Is(err, metadata.ErrBucketClosed) {
 			_ = store.cancelDeletion(ctx, bucket)
 		} else if !errors.Is(err, metadata.ErrNoSuchBucket) {
-			return result, err
+			return result, classifyError(err)
 		}
 		bucket, err = store.fetchBucket(ctx, name)
 	}
@@ -89,7 +89,7 @@ func (store *Store) CreateBucket(ctx context.Context, name string) error {
 	}
 	clusterMap, err := store.cluster.SyncMap(ctx)
 	if err != nil {
-		return err
+		return classifyError(err)
 	}
 	bucket := metadata.Bucket{
 		Name: name, ID: metadata.BucketID(metadata.NewContentID()), CreatedAt: time.Now().UTC(),

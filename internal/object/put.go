@@ -69,7 +69,7 @@ func (writer *bodyWriter) writeBody(ctx context.Context, body Body, commit commi
 		last.releaseRow()
 	}()
 	if err != nil {
-		return err
+		return classifyError(err)
 	}
 	if err := requireEOF(body.Reader); err != nil {
 		return err

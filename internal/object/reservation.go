@@ -49,8 +49,8 @@ func (pool *reservationPool) takeBlocks(ctx context.Context, id tablet.ID, block
 	blocks := consumeBlocks(&reservation, blockCount)
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
-	unused := append(pool.unused[id], &reservation)
-	pool.unused[id] = unused[max(0, len(unused)-maxReservations):]
+	unused := pool.unused[id]
+	pool.unused[id] = append(unused[max(0, len(unused)+1-maxReservations):], &reservation)
 	return &reservation.Volume, blocks, nil
 }
 

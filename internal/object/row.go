@@ -2,7 +2,6 @@ package object
 
 import (
 	"context"
-	"errors"
 	"io"
 
 	"golang.org/x/sync/semaphore"
@@ -68,9 +67,9 @@ func (buffered *row) readChunks(reader io.Reader, consume func([]byte)) error {
 		// io.ReadFull would drop an error that comes with the last bytes.
 		for filled := 0; filled < len(data); {
 			byteCount, err := reader.Read(data[filled:])
-			if filled += byteCount; errors.Is(err, io.EOF) && int64(filled) < remainingBytes {
+			if filled += byteCount; isCleanEOF(err) && int64(filled) < remainingBytes {
 				return ErrIncompleteBody.Errorf("the body ended before its declared length")
-			} else if err != nil && !errors.Is(err, io.EOF) {
+			} else if err != nil && !isCleanEOF(err) {
 				return err
 			}
 		}
@@ -87,8 +86,13 @@ func requireEOF(reader io.Reader) error {
 	if excessBytes > 0 {
 		return ErrIncompleteBody.Errorf("the body is longer than its declared length")
 	}
-	if err == io.EOF {
+	if isCleanEOF(err) {
 		return nil
 	}
 	return err
+}
+
+// isCleanEOF rejects an error that wraps io.EOF, such as that of a connection closed before the body's trailer.
+func isCleanEOF(err error) bool {
+	return err == io.EOF //nolint:errorlint // io.Reader reports the end only with io.EOF itself.
 }

@@ -70,15 +70,22 @@ func (store *Store) GetSecretKey(accessKey string) (string, error) {
 	return secretKey, nil
 }
 
-// callTablet reports a commit whose outcome is unknown as unavailable, so that the client retries it.
+// classifyError gives errkind.Unavailable to the transient failures that have no kind or an internal one, so
+// that the S3 client retries them: an expired context, a commit whose outcome is unknown, a lost leadership.
+func classifyError(err error) error {
+	kind := errkind.GetKind(err)
+	isContextError := errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
+	if kind == "" && isContextError || kind == tablet.ErrUnknownOutcome || kind == tablet.ErrLeadershipLost {
+		return errkind.Unavailable.Errorf("%w", err)
+	}
+	return err
+}
+
 func callTablet[Request, Response any](
 	ctx context.Context, store *Store, method tablet.Method[Request, Response], id tablet.ID, request Request,
 ) (Response, error) {
 	response, err := method.Call(ctx, store.cluster.Router, id, request)
-	if errors.Is(err, tablet.ErrUnknownOutcome) {
-		err = errkind.Unavailable.Errorf("%w", err)
-	}
-	return response, err
+	return response, classifyError(err)
 }
 
 // runOnTablets calls each of ids concurrently, and returns the first error after all calls have ended.
