@@ -12,12 +12,7 @@ import (
 	"restripe/internal/tablet"
 )
 
-const (
-	// A read of at most maxUnpinnedBytes is fetched whole before its first byte is sent, so it can start
-	// again if its version is freed, and needs no pin.
-	maxUnpinnedBytes = 16 << 20
-	maxOpenAttempts  = 8
-)
+const maxOpenAttempts = 8
 
 // GetObject opens the current version of a key. The first bytes have been read when it returns.
 func (store *Store) GetObject(ctx context.Context, request GetRequest) (*Download, error) {
@@ -86,24 +81,24 @@ func (store *Store) newReader(ctx context.Context, id tablet.ID, address metadat
 	return stream
 }
 
-// openContent fetches the first window. With isPinnedFirst, a failure other than errkind.Conflict is final.
-func (stream *reader) openContent(isPinnedFirst bool) (err error) {
-	if stream.unread.Start == stream.unread.End {
-		return nil
-	}
-	isWhole := len(stream.pieces) > 0 && stream.pieces[len(stream.pieces)-1].GetEnd() >= stream.unread.End &&
-		stream.unread.End-stream.unread.Start <= maxUnpinnedBytes
-	var pinning sync.WaitGroup
-	var pinErr error
-	if isPinnedFirst || !isWhole {
-		pinning.Go(func() { pinErr = stream.pinContent() })
-	}
-	if isPinnedFirst {
-		if pinning.Wait(); pinErr != nil {
-			return pinErr
+// openContent fetches the first window. A read that fits in it has sent nothing yet, so it can start again
+// if its version is freed, and needs no pin. With isPinnedFirst, a failure other than errkind.Conflict is final.
+func (stream *reader) openContent(isPinnedFirst bool) error {
+	if isPinnedFirst && stream.unread.Start < stream.unread.End {
+		if err := stream.pinContent(); err != nil {
+			return err
 		}
 	}
-	stream.current, err = stream.fetchWindow()
+	next, err := stream.planWindow()
+	if next == nil {
+		return err
+	}
+	var pinning sync.WaitGroup
+	var pinErr error
+	if !isPinnedFirst && stream.unread.Start < stream.unread.End {
+		pinning.Go(func() { pinErr = stream.pinContent() })
+	}
+	stream.current, err = stream.readWindow(stream.ctx, stream.tabletID, next)
 	pinning.Wait()
 	return errors.Join(pinErr, err)
 }
@@ -131,30 +126,47 @@ func (stream *reader) pinContent() error {
 	return nil
 }
 
-// fetchWindow reads the next pieces, or returns nil at the end of the range.
-func (stream *reader) fetchWindow() (*window, error) {
-	if stream.unread.Start == stream.unread.End {
+// planWindow takes memory for the next bytes and locates them. It returns nil at the end of the range.
+func (stream *reader) planWindow() (_ *window, err error) {
+	unread := &stream.unread
+	if unread.Start == unread.End {
 		return nil, nil
 	}
 	if len(stream.pieces) == 0 {
-		var err error
-		if stream.pieces, err = callTablet(stream.ctx, stream.Store, metadata.ListPieces, stream.tabletID, stream.unread); err != nil {
+		if stream.pieces, err = callTablet(stream.ctx, stream.Store, metadata.ListPieces, stream.tabletID, *unread); err != nil {
 			return nil, err
 		}
 	}
-	var slices []rowSlice
-	for windowEnd := min(stream.unread.Start+maxUnpinnedBytes, stream.unread.End); len(stream.pieces) > 0; stream.pieces = stream.pieces[1:] {
-		piece, start := stream.pieces[0], stream.unread.Start
-		end := min(piece.GetEnd(), stream.unread.End)
-		if start == stream.unread.End || piece.Offset > start || end <= start || end > windowEnd && len(slices) > 0 {
+	next := &window{}
+	if next.grant, err = stream.readMemory.acquireWindow(stream.ctx, unread.End-unread.Start); err != nil {
+		return nil, err
+	}
+	dataSlots := stream.cluster.GetMap().Settings.Code.DataSlots
+	for windowEnd := unread.Start + next.byteCount; len(stream.pieces) > 0; {
+		piece := stream.pieces[0]
+		end := min(piece.GetEnd(), windowEnd)
+		// Only the first piece of a window is cut, so that rows are read whole where memory allows.
+		if piece.Offset > unread.Start || end <= unread.Start || len(next.reads) > 0 && end < min(piece.GetEnd(), unread.End) {
 			break
 		}
-		slices, stream.unread.Start = append(slices, rowSlice{piece, start - piece.Offset, end - piece.Offset}), end
+		next.reads = append(next.reads, divideSlice(rowSlice{piece, unread.Start - piece.Offset, end - piece.Offset}, dataSlots)...)
+		if unread.Start = end; end == piece.GetEnd() {
+			stream.pieces = stream.pieces[1:]
+		}
 	}
-	if len(slices) == 0 {
-		return nil, errkind.Corrupt.Errorf("key %q has no extent at offset %d", stream.address.Key, stream.unread.Start)
+	if len(next.reads) == 0 {
+		next.releaseWindow()
+		return nil, errkind.Corrupt.Errorf("key %q has no extent at offset %d", stream.address.Key, unread.Start)
 	}
-	return stream.readWindow(stream.ctx, stream.tabletID, slices)
+	return next, nil
+}
+
+func (stream *reader) fetchWindow() (*window, error) {
+	next, err := stream.planWindow()
+	if next == nil {
+		return nil, err
+	}
+	return stream.readWindow(stream.ctx, stream.tabletID, next)
 }
 
 // WriteTo sends the range.

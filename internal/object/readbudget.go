@@ -6,21 +6,40 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// smallReadBytes is the largest read that has a budget of its own.
-const smallReadBytes = 1 << 20
+const (
+	maxWindowBytes = 16 << 20
+	// smallWindowBytes is the window of a gateway that is short of memory.
+	smallWindowBytes = 1 << 20
+)
 
-// readBudget bounds the buffers of downloads. Small reads do not queue behind large ones, whose clients may
-// be slow to take their bytes.
-type readBudget struct{ large, small *semaphore.Weighted }
+// readBudget bounds the buffers of downloads. Full windows may take only half of it, so a few slow clients
+// cannot block all large reads. Reads that fit one small window never queue behind larger ones.
+type readBudget struct{ full, small, single *semaphore.Weighted }
 
 func newReadBudget() *readBudget {
-	return &readBudget{large: semaphore.NewWeighted(readMemoryBytes * 7 / 8), small: semaphore.NewWeighted(readMemoryBytes / 8)}
+	return &readBudget{
+		full:   semaphore.NewWeighted(readMemoryBytes / 2),
+		small:  semaphore.NewWeighted(readMemoryBytes * 3 / 8),
+		single: semaphore.NewWeighted(readMemoryBytes / 8),
+	}
 }
 
-func (budget *readBudget) acquireBytes(ctx context.Context, byteCount int64) (release func(), err error) {
-	memory := budget.large
-	if byteCount <= smallReadBytes {
-		memory = budget.small
+// grant is a share of the budget.
+type grant struct {
+	memory    *semaphore.Weighted
+	byteCount int64
+}
+
+func (granted grant) releaseBytes() { granted.memory.Release(granted.byteCount) }
+
+// acquireWindow grants the next window of a read that has remainingBytes left.
+func (budget *readBudget) acquireWindow(ctx context.Context, remainingBytes int64) (grant, error) {
+	granted := grant{budget.single, remainingBytes}
+	if remainingBytes > smallWindowBytes {
+		if full := (grant{budget.full, min(remainingBytes, maxWindowBytes)}); full.memory.TryAcquire(full.byteCount) {
+			return full, nil
+		}
+		granted = grant{budget.small, smallWindowBytes}
 	}
-	return func() { memory.Release(byteCount) }, memory.Acquire(ctx, byteCount)
+	return granted, granted.memory.Acquire(ctx, granted.byteCount)
 }

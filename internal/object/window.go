@@ -62,9 +62,9 @@ func (read *chunkRead) appendParts(parts net.Buffers) net.Buffers {
 
 // window is verified object bytes in memory.
 type window struct {
-	parts         net.Buffers
-	reads         []*chunkRead
-	releaseBudget func()
+	parts net.Buffers
+	reads []*chunkRead
+	grant
 }
 
 // releaseWindow accepts a nil window.
@@ -75,20 +75,11 @@ func (loaded *window) releaseWindow() {
 	for _, read := range loaded.reads {
 		shard.ReleaseBuffers(read.buffers...)
 	}
-	loaded.releaseBudget()
+	loaded.releaseBytes()
 }
 
-func (store *Store) readWindow(ctx context.Context, id tablet.ID, slices []rowSlice) (*window, error) {
-	loaded := &window{}
-	var byteCount int64
-	for _, slice := range slices {
-		loaded.reads = append(loaded.reads, divideSlice(slice, store.cluster.GetMap().Settings.Code.DataSlots)...)
-		byteCount += slice.end - slice.start
-	}
-	var err error
-	if loaded.releaseBudget, err = store.readMemory.acquireBytes(ctx, byteCount); err != nil {
-		return nil, err
-	}
+// readWindow fills a planned window, or releases it.
+func (store *Store) readWindow(ctx context.Context, id tablet.ID, loaded *window) (*window, error) {
 	reads, readCtx := errgroup.WithContext(ctx)
 	for _, read := range loaded.reads {
 		reads.Go(func() error { return store.readChunks(readCtx, id, read) })

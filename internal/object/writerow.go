@@ -33,6 +33,8 @@ type rowWriter struct {
 	// failures holds the nodes that have refused this row, and slowNodes those that were too slow for it.
 	failures  map[rpc.NodeID]error
 	slowNodes []rpc.NodeID
+	// hasRetriedFailures is true once the failed nodes have been tried again for lack of others.
+	hasRetriedFailures bool
 }
 
 // writeRow calls register with an extent whose chunks are all synced. It tries again elsewhere if a node
@@ -69,6 +71,11 @@ func (writer *rowWriter) reserveBlocks(ctx context.Context) (*metadata.Volume, s
 		if err != nil && errors.Is(failure, errkind.NoSpace) {
 			return nil, blocks, errkind.NoSpace.Errorf("too few storage nodes have free space: %w", failure)
 		}
+	}
+	if err != nil && len(failed) > 0 && !writer.hasRetriedFailures {
+		writer.hasRetriedFailures = true
+		clear(writer.failures)
+		return writer.reservations.takeBlocks(ctx, writer.tabletID, writer.ChunkBlocks, nil)
 	}
 	return volume, blocks, err
 }
