@@ -53,7 +53,7 @@ func TestThrottledSplitCanBePausedCancelledAndReversed(t *testing.T) {
 
 		cluster.startSplit()
 		cluster.runAdminCommand("convert", "pause")
-		// The first interval lets transfers in flight end.
+		// The first interval lets the coordinator collect the last counters.
 		time.Sleep(time.Second)
 		paused := cluster.getConversion()
 		require.Equal(t, admin.ConversionPaused, paused.State)
@@ -65,7 +65,7 @@ func TestThrottledSplitCanBePausedCancelledAndReversed(t *testing.T) {
 		waitUntil(t, "the split finishes", func() bool { return cluster.getConversion().State == admin.ConversionFinished })
 		finished := cluster.getConversion()
 		t.Logf("with a pause: measured %+v, minimum %+v", finished.Measured, finished.Minimum)
-		require.Less(t, finished.Measured.NetworkBytes, finished.FullRewrite.NetworkBytes/2)
+		require.LessOrEqual(t, finished.Measured.NetworkBytes, finished.Minimum.NetworkBytes*105/100, "a pause moves no byte twice")
 		require.Equal(t, sumSizes(objects), cluster.getStatus().LogicalBytesByProfile["6+3"])
 		cluster.killDataNodes()
 		cluster.verifyObjects(objects)

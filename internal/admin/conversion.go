@@ -121,18 +121,21 @@ func (client *Client) WaitForConversion(ctx context.Context, started *Conversion
 	return report, err
 }
 
+// setWaveState returns once every tablet's leader has adopted the state and, unless the wave runs on, has
+// no conversion step in flight.
 func (client *Client) setWaveState(ctx context.Context, state cluster.WaveState) error {
 	if _, err := callRoot(ctx, client, coordinator.SetWaveState, state); err != nil {
 		return err
 	}
-	// Asking for the summaries makes every tablet's leader adopt the new map now.
-	if clusterMap, err := client.cluster.SyncMap(ctx); err == nil {
-		_, _ = controller.CollectSummaries(ctx, client.cluster, clusterMap, nil)
-	}
-	return nil
+	return client.waitForSummary(ctx, func(summary controller.Summary) (string, error) {
+		if state == cluster.WaveRunning || client.cluster.GetMap().Wave.State != state || summary.ConvertingCount == 0 {
+			return "", nil
+		}
+		return fmt.Sprintf("%d volumes are finishing a batch", summary.ConvertingCount), nil
+	})
 }
 
-// PauseConversion stops the builds of the active wave and keeps their progress.
+// PauseConversion stops the builds of the active wave after their current batches, and keeps their progress.
 func (client *Client) PauseConversion(ctx context.Context) error {
 	return client.setWaveState(ctx, cluster.WavePaused)
 }

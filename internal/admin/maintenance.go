@@ -39,6 +39,11 @@ func (client *Client) requestWork(ctx context.Context, work coordinator.Work, sh
 	if _, err := callRoot(ctx, client, coordinator.RequestWork, work); err != nil || !shouldWait {
 		return err
 	}
+	return client.waitForSummary(ctx, check)
+}
+
+// waitForSummary polls the tablets under the latest map until check names nothing that is pending.
+func (client *Client) waitForSummary(ctx context.Context, check func(controller.Summary) (pending string, err error)) error {
 	return waitUntil(ctx, func() (string, error) {
 		clusterMap, err := client.cluster.SyncMap(ctx)
 		if err != nil {

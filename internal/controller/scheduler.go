@@ -19,7 +19,7 @@ import (
 
 const (
 	// idlePassInterval bounds the delay of the steps that only the passing of time makes due.
-	idlePassInterval = 5 * time.Second
+	idlePassInterval = 2 * time.Second
 	minPassInterval  = 10 * time.Millisecond
 	minBackoff       = 100 * time.Millisecond
 	maxBackoff       = 5 * time.Second
@@ -77,7 +77,8 @@ func (c *controller) runScheduler(ctx context.Context) {
 }
 
 // interruptStaleSteps cancels the steps that may be waiting for a node that has gone down, and the
-// conversion builds that the policy no longer asks for.
+// conversion builds that the policy no longer asks for. A pause lets a batch finish, because its bytes
+// would otherwise move twice.
 func (c *controller) interruptStaleSteps(clusterMap *cluster.Map) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -89,11 +90,23 @@ func (c *controller) interruptStaleSteps(clusterMap *cluster.Map) {
 			return running.decidedIn.Nodes[entry.Node].State == cluster.NodeUp && clusterMap.Nodes[entry.Node].State != cluster.NodeUp
 		})
 		isObsolete := running.step.Action == statemachine.Build && running.step.Class == rpc.ClassConversion &&
-			(clusterMap.Wave.State == cluster.WavePaused || clusterMap.GetTargetProfile(running.volume) != running.volume.Operation.Profile)
+			clusterMap.GetTargetProfile(running.volume) != running.volume.Operation.Profile
 		if hasNodeFailed || isObsolete {
 			running.cancelStep()
 		}
 	}
+}
+
+// countWorkers returns the number of volumes on which class is working.
+func (c *controller) countWorkers(class rpc.Class) (workerCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, running := range c.workers {
+		if running.class == class {
+			workerCount++
+		}
+	}
+	return workerCount
 }
 
 type runnableVolume struct {

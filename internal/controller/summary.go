@@ -48,6 +48,8 @@ type Summary struct {
 	Conversion, Repair, Scrub, Collection Backlog
 	// CleanupCount is the number of tablets that have files to delete on nodes that are up.
 	CleanupCount int
+	// ConvertingCount is the number of volumes with a conversion step in flight.
+	ConvertingCount int
 }
 
 // Backlog counts the volumes that await some work.
@@ -124,6 +126,7 @@ func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Su
 	if c.deletionCount.Load() > 0 || len(c.listUnsweptNodes(clusterMap)) > 0 {
 		summary.CleanupCount = 1
 	}
+	summary.ConvertingCount = c.countWorkers(rpc.ClassConversion)
 	return summary, err
 }
 
@@ -215,6 +218,7 @@ func (summary *Summary) addSummary(other Summary) {
 	summary.LogicalBytesOffPolicy += other.LogicalBytesOffPolicy
 	summary.LogicalBytesNotRackTolerant += other.LogicalBytesNotRackTolerant
 	summary.CleanupCount += other.CleanupCount
+	summary.ConvertingCount += other.ConvertingCount
 	for profile, byteCount := range other.LogicalBytesByProfile {
 		summary.LogicalBytesByProfile[profile] += byteCount
 	}

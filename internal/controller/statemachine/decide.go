@@ -15,9 +15,13 @@ import (
 	"restripe/internal/rpc"
 )
 
-// sealDelay lets gateways use their reservations in a volume that is exhausted, or that was placed around
-// a node which has not been declared down. It affects only how many rows are written twice.
-const sealDelay = 30 * time.Second
+// These delays of a seal affect only how many rows are written twice.
+const (
+	// exhaustedSealDelay lets gateways use up their reservations.
+	exhaustedSealDelay = 30 * time.Second
+	// placementSealDelay lets the failure detector catch up with a gateway that has avoided a node.
+	placementSealDelay = 5 * time.Second
+)
 
 // Action is a kind of step.
 type Action uint8
@@ -148,7 +152,7 @@ func filterShards(shards []metadata.Shard, isSelected func(metadata.Shard) bool)
 func (d *decision) decideSeal() Step {
 	exhaustedAt := d.Allocation.ExhaustedAt
 	needsSeal := slices.ContainsFunc(d.Shards, d.isUnhealthy) ||
-		!exhaustedAt.IsZero() && d.Now.Sub(exhaustedAt) > sealDelay ||
+		!exhaustedAt.IsZero() && d.Now.Sub(exhaustedAt) > exhaustedSealDelay ||
 		d.CreationCollectionEpoch < d.Map.CollectionEpoch ||
 		d.isScrubDue()
 	if !needsSeal {
@@ -156,7 +160,7 @@ func (d *decision) decideSeal() Step {
 		if change.Action == Wait {
 			return change
 		}
-		if d.CreationWave == d.Map.Wave.ID && d.Now.Sub(d.CreatedAt) < sealDelay {
+		if d.CreationWave == d.Map.Wave.ID && d.Now.Sub(d.CreatedAt) < placementSealDelay {
 			return newWait("the volume was placed around unreachable nodes")
 		}
 	}
