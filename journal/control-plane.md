@@ -34,6 +34,13 @@ Summing what each build reports would miss failed and cancelled builds, and woul
 was asked for. The nodes count at sockets and files instead, and the coordinator stores each node's last counters
 with the wave, so that a failover neither loses nor repeats bytes. A crashed node loses its last interval.
 
+At first every `convert` started a new wave. Repeating one in mid-wave then charged the builds in flight to the new
+wave and their volumes to the old one, and a split that had been blocked for space reported 9.27 reads per 12 chunks
+against a minimum of 6.05. A request that the active wave covers now joins it.
+
+A pause at first cancelled the builds in flight. On a 60 MiB split at a 0.1% cap, one pause raised network bytes from
+1.02 to 1.29 times the minimum. A pause now lets each batch finish, and the command waits for that.
+
 ## Confirming a shard without reading it
 
 Retirement needs each shard to confirm that it holds every live row. Reading the checksum pages would cost 0.4% of
@@ -47,3 +54,6 @@ whose age retirement checks.
 A pin is a Raft write, and most reads are small. A read of up to 16 MiB is therefore fetched whole, unpinned, and
 starts again with a pin if it finds its extents freed. A replaced version can be pinned until its first extent is
 freed. Requiring it to be current would make a reader of a hot key race its writers.
+
+With one budget for all windows, 14 stalled downloads could block every large read of a gateway. Past half of the
+budget, reads now advance 1 MiB at a time, and pin if that takes more than one window.

@@ -132,7 +132,8 @@ type WaveRequest struct {
 	Reencode bool
 }
 
-// PlanWave returns the configuration that starts a wave. It takes over the cohorts of an active wave.
+// PlanWave returns the configuration that starts a wave. It takes over the cohorts of an active wave. A
+// request that the active wave already covers resumes that wave, so its measurement stays whole.
 func (current *Map) PlanWave(request WaveRequest, now time.Time) (Config, error) {
 	next := current.Config
 	if err := current.validateWave(request); err != nil {
@@ -154,6 +155,9 @@ func (current *Map) PlanWave(request WaveRequest, now time.Time) (Config, error)
 		if next.Wave.Targets[cohort] != request.Profile {
 			next.Wave.Targets[cohort], next.Wave.Previous[cohort] = request.Profile, current.GetPolicy(cohort).Profile
 		}
+	}
+	if current.Wave.IsActive() && maps.Equal(next.Wave.Targets, current.Wave.Targets) && request.Reencode == current.Wave.Reencode {
+		next.Wave.ID, next.Wave.StartedAt = current.Wave.ID, current.Wave.StartedAt
 	}
 	next.setPolicies(next.Wave.Targets, false)
 	return next, nil

@@ -84,7 +84,9 @@ func (service *Service) startWave(ctx context.Context, leader *tablet.Leader, id
 	return updateMap(ctx, service, leader, id, func(editor mapEditor) (cluster.Wave, error) {
 		next, err := editor.PlanWave(request, time.Now().UTC())
 		editor.putConfig(next)
-		progressTable.Put(editor.transaction, nil, record)
+		if next.Wave.ID != editor.Wave.ID {
+			progressTable.Put(editor.transaction, nil, record)
+		}
 		return next.Wave, err
 	})
 }
