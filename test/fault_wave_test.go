@@ -66,6 +66,8 @@ func TestThrottledSplitCanBePausedCancelledAndReversed(t *testing.T) {
 		finished := cluster.getConversion()
 		t.Logf("with a pause: measured %+v, minimum %+v", finished.Measured, finished.Minimum)
 		require.LessOrEqual(t, finished.Measured.NetworkBytes, finished.Minimum.NetworkBytes*105/100, "a pause moves no byte twice")
+		require.LessOrEqual(t, finished.Measured.DiskReadBytes, finished.Minimum.DiskReadBytes*105/100, "a pause reads no byte twice")
+		require.LessOrEqual(t, finished.Measured.DiskWriteBytes, finished.Minimum.DiskWriteBytes*105/100, "a pause writes no byte twice")
 		require.Equal(t, sumSizes(objects), cluster.getStatus().LogicalBytesByProfile["6+3"])
 		cluster.killDataNodes()
 		cluster.verifyObjects(objects)
@@ -82,6 +84,7 @@ func TestTwelveNodesAcceptNarrowWritesAndMergeLater(t *testing.T) {
 		objects := slices.Concat(wideObjects, narrowObjects)
 		cluster.verifyObjects(objects)
 		require.Equal(t, sumSizes(narrowObjects), cluster.getStatus().LogicalBytesByProfile["6+3"])
+		objects = append(objects, cluster.putObjects("short/", []int64{1, 4 * kibibyte, 20 * kibibyte, 28 * kibibyte, 12*mebibyte + 1})...)
 
 		cluster.restartNodes(killedNodes)
 		waitUntil(t, "the policy merges the narrow volumes", func() bool {

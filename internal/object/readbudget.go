@@ -13,7 +13,7 @@ const (
 )
 
 // readBudget bounds the buffers of downloads. Full windows may take only half of it, so a few slow clients
-// cannot block all large reads. Reads that fit one small window never queue behind larger ones.
+// cannot block all large reads. Reads whose remainder fits one small window have a share of their own.
 type readBudget struct{ full, small, single *semaphore.Weighted }
 
 func newReadBudget() *readBudget {
