@@ -78,8 +78,8 @@ func (client *Client) WaitUntilReady(ctx context.Context, nodeNames []string) er
 				return fmt.Sprintf("node %s has not joined", name), nil
 			}
 		}
-		if readyCount := len(clusterMap.ListObjectTablets()); readyCount < clusterMap.Settings.TabletCount {
-			return fmt.Sprintf("%d of %d tablets are ready", readyCount, clusterMap.Settings.TabletCount), nil
+		if pending := describeUnreadyTablets(clusterMap); pending != "" {
+			return pending, nil
 		}
 		_, err = controller.CollectSummaries(ctx, client.cluster, clusterMap, nil)
 		return "", err

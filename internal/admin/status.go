@@ -39,8 +39,8 @@ func (client *Client) GetStatus(ctx context.Context) (*Status, error) {
 	if summary.Repair.VolumeCount > 0 {
 		status.addProblem("%s", describeBacklog(summary.Repair, "repair or audit"))
 	}
-	if readyCount := len(clusterMap.ListObjectTablets()); readyCount < clusterMap.Settings.TabletCount {
-		status.addProblem("%d of %d tablets are ready", readyCount, clusterMap.Settings.TabletCount)
+	if pending := describeUnreadyTablets(clusterMap); pending != "" {
+		status.addProblem("%s", pending)
 	}
 	for _, id := range silent {
 		status.addProblem("node %s did not answer", clusterMap.Nodes[id].Name)
@@ -121,6 +121,14 @@ func (client *Client) WaitUntilHealthy(ctx context.Context) error {
 		}
 		return strings.Join(status.Problems, "; "), nil
 	})
+}
+
+// describeUnreadyTablets returns "" once every object tablet is ready.
+func describeUnreadyTablets(clusterMap *cluster.Map) string {
+	if readyCount := len(clusterMap.ListObjectTablets()); readyCount < clusterMap.Settings.TabletCount {
+		return fmt.Sprintf("%d of %d tablets are ready", readyCount, clusterMap.Settings.TabletCount)
+	}
+	return ""
 }
 
 func describeBacklog(backlog controller.Backlog, work string) string {
