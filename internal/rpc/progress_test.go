@@ -54,9 +54,11 @@ func startCall(t *testing.T, requestBytes int, handler payloadHandler) *pendingC
 	listener <- serverSocket
 	t.Cleanup(func() {
 		_ = clientSocket.Close()
+		// The server must finish with the connection before Close. Otherwise one of them can wait for tokens
+		// while the other waits for a TLS mutex, and virtual time does not advance during a mutex wait.
+		call.meter.SetLimit(ClassConversion, 0)
+		time.Sleep(time.Hour)
 		_ = server.Close()
-		// net/http lingers before it closes a connection with an unread body.
-		time.Sleep(time.Minute)
 	})
 	tlsConfig := credentials.newTLSConfig()
 	tlsConfig.ServerName = ClassConversion.String() + serverNameSuffix
