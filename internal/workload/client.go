@@ -1,11 +1,16 @@
 package workload
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -20,8 +25,22 @@ const (
 	// Objects above multipartThreshold are uploaded in parts of partSize.
 	multipartThreshold = 24 << 20
 	partSize           = 12 << 20
+	maxPartCount       = 10_000
 
-	requestTimeout = time.Minute
+	defaultRequestTimeout = time.Minute
+	// timeoutByteCount is the length of a response body after which the timeout of its request restarts.
+	timeoutByteCount       = 16 << 20
+	maxIdleConnectionCount = 4096
+)
+
+// PayloadSigning selects which uploads carry SHA-256 signatures of their content.
+type PayloadSigning int
+
+// The zero PayloadSigning covers both forms: it signs the objects whose version is even.
+const (
+	SignEvenVersions PayloadSigning = iota
+	SignNoPayload
+	SignEveryPayload
 )
 
 // Target is a bucket and the gateways that serve it.
@@ -30,6 +49,11 @@ type Target struct {
 	Endpoints            []string
 	AccessKey, SecretKey string
 	Bucket               string
+	// Region is us-east-1 by default.
+	Region string
+	// RequestTimeout limits each HTTP request, and each further 16 MiB of a response. The default is one minute.
+	RequestTimeout time.Duration
+	PayloadSigning PayloadSigning
 }
 
 // Client sends each request once, without retries, to one of several gateways.
@@ -42,6 +66,8 @@ type gateway struct {
 	endpoint string
 	bucket   string
 	core     *minio.Core
+	timeout  time.Duration
+	signing  PayloadSigning
 }
 
 // NewClient returns a client of target. It does not connect.
@@ -49,24 +75,29 @@ func NewClient(target Target) (*Client, error) {
 	if len(target.Endpoints) == 0 {
 		return nil, fmt.Errorf("the target of bucket %q has no endpoints", target.Bucket)
 	}
-	client := &Client{transport: &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: 10 * time.Second, DisableCompression: true}}
+	timeout := cmp.Or(target.RequestTimeout, defaultRequestTimeout)
+	client := &Client{transport: &http.Transport{
+		// The dial fails before the request does, which proves that the request was not sent.
+		DialContext:         (&net.Dialer{Timeout: timeout / 2}).DialContext,
+		MaxIdleConnsPerHost: maxIdleConnectionCount, IdleConnTimeout: 10 * time.Second, DisableCompression: true,
+	}}
 	for _, endpoint := range target.Endpoints {
 		location, err := url.Parse(endpoint)
-		if err != nil {
-			return nil, err
+		if err != nil || (location.Scheme != "http" && location.Scheme != "https") || strings.Trim(location.Path, "/") != "" {
+			return nil, fmt.Errorf("invalid endpoint %q: expected a URL without a path, such as http://127.0.0.1:9000", endpoint)
 		}
 		core, err := minio.NewCore(location.Host, &minio.Options{
 			Creds:        credentials.NewStaticV4(target.AccessKey, target.SecretKey, ""),
 			Secure:       location.Scheme == "https",
 			Transport:    client.transport,
-			Region:       "us-east-1",
+			Region:       cmp.Or(target.Region, "us-east-1"),
 			BucketLookup: minio.BucketLookupPath,
 			MaxRetries:   1, // This is the number of attempts.
 		})
 		if err != nil {
 			return nil, fmt.Errorf("endpoint %q: %w", endpoint, err)
 		}
-		client.gateways = append(client.gateways, gateway{endpoint: endpoint, bucket: target.Bucket, core: core})
+		client.gateways = append(client.gateways, gateway{endpoint: endpoint, bucket: target.Bucket, core: core, timeout: timeout, signing: target.PayloadSigning})
 	}
 	return client, nil
 }
@@ -85,46 +116,83 @@ func (client *Client) CreateBucket(ctx context.Context) error {
 	return nil
 }
 
+// EnsureBucket creates the target's bucket unless it exists. It tries each endpoint once.
+func (client *Client) EnsureBucket(ctx context.Context) error {
+	var failures []error
+	for _, gateway := range client.gateways {
+		err := gateway.ensureBucket(ctx)
+		if err == nil {
+			return nil
+		}
+		failures = append(failures, fmt.Errorf("create bucket %q through %s: %w", gateway.bucket, gateway.endpoint, err))
+	}
+	return errors.Join(failures...)
+}
+
+func (gateway gateway) ensureBucket(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, gateway.timeout)
+	defer cancel()
+	if exists, _ := gateway.core.BucketExists(ctx, gateway.bucket); exists { // The error of MakeBucket has more detail.
+		return nil
+	}
+	err := gateway.core.MakeBucket(ctx, gateway.bucket, minio.MakeBucketOptions{})
+	if minio.ToErrorResponse(err).Code == minio.BucketAlreadyOwnedByYou {
+		return nil
+	}
+	return err
+}
+
+// startTimeout returns a context that ends after the request timeout, and a function that restarts that timeout.
+func (gateway gateway) startTimeout(ctx context.Context) (timeoutContext context.Context, restartTimeout, cancel func()) {
+	ctx, cancelWithCause := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(gateway.timeout, func() { cancelWithCause(context.DeadlineExceeded) })
+	return ctx, func() { timer.Reset(gateway.timeout) }, func() {
+		timer.Stop()
+		cancelWithCause(nil)
+	}
+}
+
 func (gateway gateway) putObject(ctx context.Context, object Object) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, restartTimeout, cancel := gateway.startTimeout(ctx)
 	defer cancel()
 	options := minio.PutObjectOptions{
 		UserMetadata: map[string]string{
 			versionHeader: strconv.FormatUint(object.Version, 10),
 			sizeHeader:    strconv.FormatInt(object.Size, 10),
 		},
-		// Versions alternate between signed chunks and an unsigned payload.
-		DisableContentSha256: object.Version%2 == 1,
+		DisableContentSha256: gateway.signing == SignNoPayload || (gateway.signing == SignEvenVersions && object.Version%2 == 1),
 	}
 	if object.Size > multipartThreshold {
-		return gateway.putMultipartObject(ctx, object, options)
+		return gateway.putMultipartObject(ctx, object, options, restartTimeout)
 	}
 	_, err := gateway.core.PutObject(ctx, gateway.bucket, object.Key, object.NewReader(Range{0, object.Size}), object.Size, "", "", options)
 	return err
 }
 
 // putMultipartObject does not abort a failed upload, so that a fault run also covers abandoned uploads.
-func (gateway gateway) putMultipartObject(ctx context.Context, object Object, options minio.PutObjectOptions) error {
+func (gateway gateway) putMultipartObject(ctx context.Context, object Object, options minio.PutObjectOptions, restartTimeout func()) error {
 	uploadID, err := gateway.core.NewMultipartUpload(ctx, gateway.bucket, object.Key, options)
 	if err != nil {
 		return err
 	}
 	var parts []minio.CompletePart
-	for offset := int64(0); offset < object.Size; offset += partSize {
-		partRange := Range{offset, min(partSize, object.Size-offset)}
+	partLength := max(partSize, object.Size/maxPartCount+1)
+	for offset := int64(0); offset < object.Size; offset += partLength {
+		partRange := Range{offset, min(partLength, object.Size-offset)}
 		part, err := gateway.core.PutObjectPart(ctx, gateway.bucket, object.Key, uploadID, len(parts)+1,
 			object.NewReader(partRange), partRange.Length, minio.PutObjectPartOptions{DisableContentSha256: options.DisableContentSha256})
 		if err != nil {
 			return err
 		}
 		parts = append(parts, minio.CompletePart{PartNumber: len(parts) + 1, ETag: part.ETag})
+		restartTimeout()
 	}
 	_, err = gateway.core.CompleteMultipartUpload(ctx, gateway.bucket, object.Key, uploadID, parts, minio.PutObjectOptions{})
 	return err
 }
 
 func (gateway gateway) deleteObject(ctx context.Context, key string) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, gateway.timeout)
 	defer cancel()
 	return gateway.core.RemoveObject(ctx, gateway.bucket, key, minio.RemoveObjectOptions{})
 }
@@ -142,7 +210,7 @@ type readResult struct {
 // getObject reads byteRange of key, or the whole object if byteRange is the zero Range, and verifies the bytes
 // against the version that the response names.
 func (gateway gateway) getObject(ctx context.Context, key string, byteRange Range) (readResult, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, restartTimeout, cancel := gateway.startTimeout(ctx)
 	defer cancel()
 	var options minio.GetObjectOptions
 	if byteRange != (Range{}) {
@@ -168,11 +236,27 @@ func (gateway gateway) getObject(ctx context.Context, key string, byteRange Rang
 		return result, WrongAnswer.Errorf("object %+v: range %+v is beyond the end but was accepted", result.object, byteRange)
 	}
 	byteRange.Length = min(byteRange.Length, result.object.Size-byteRange.Offset)
-	err = result.object.VerifyContent(body, byteRange)
+	err = result.object.VerifyContent(&progressReader{reader: body, restartTimeout: restartTimeout}, byteRange)
 	if byteRange.Length <= 1<<20 {
 		result.responseTime = time.Now()
 	}
 	return result, err
+}
+
+// progressReader calls restartTimeout after every timeoutByteCount bytes.
+type progressReader struct {
+	reader         io.Reader
+	restartTimeout func()
+	byteCount      int
+}
+
+func (progress *progressReader) Read(buffer []byte) (int, error) {
+	count, err := progress.reader.Read(buffer)
+	if progress.byteCount += count; progress.byteCount >= timeoutByteCount {
+		progress.byteCount = 0
+		progress.restartTimeout()
+	}
+	return count, err
 }
 
 func parseObjectHeader(key string, header http.Header) (Object, error) {
@@ -184,10 +268,16 @@ func parseObjectHeader(key string, header http.Header) (Object, error) {
 	return Object{Key: key, Version: version, Size: size}, nil
 }
 
-// verifyObject is getObject for an object that is known to be the current version of its key.
+func (gateway gateway) verifyWholeObject(ctx context.Context, expected Object) error {
+	_, err := gateway.verifyObject(ctx, expected, Range{})
+	return err
+}
+
+// verifyObject is getObject for an object that is known to be the current version of its key. Version 0 expects
+// that the key does not exist.
 func (gateway gateway) verifyObject(ctx context.Context, expected Object, byteRange Range) (readResult, error) {
 	result, err := gateway.getObject(ctx, expected.Key, byteRange)
-	if err == nil && result.object != expected {
+	if err == nil && (result.object.Version != expected.Version || result.object.Size != expected.Size) {
 		err = WrongAnswer.Errorf("object %+v, range %+v: the response has version %d (0 is absent) and size %d",
 			expected, byteRange, result.object.Version, result.object.Size)
 	}

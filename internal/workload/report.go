@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -13,20 +14,16 @@ import (
 
 const (
 	maxRefusalCount     = 100_000
-	maxWrongAnswerCount = 20
+	slowestRequestCount = 10
 )
 
-// Refusal is a request that failed without giving a wrong answer.
-type Refusal struct {
-	Endpoint           string
-	Operation, Key     string
-	StartTime, EndTime time.Time
-	Err                error
-}
-
-func (refusal Refusal) String() string {
-	return fmt.Sprintf("%s %q through %s at %s failed after %s: %v", refusal.Operation, refusal.Key, refusal.Endpoint,
-		refusal.StartTime.Format("15:04:05.000"), refusal.EndTime.Sub(refusal.StartTime).Round(time.Millisecond), refusal.Err)
+// SlowRequest is a successful request and the time from its sending to its response.
+type SlowRequest struct {
+	Endpoint            string    `json:"endpoint"`
+	Operation           string    `json:"operation"`
+	Key                 string    `json:"key"`
+	StartTime           time.Time `json:"start_time"`
+	LatencyMilliseconds float64   `json:"latency_ms"`
 }
 
 // Report summarizes the requests of a Traffic.
@@ -58,11 +55,14 @@ func (report Report) String() string {
 
 // recorder collects the outcomes of concurrent requests.
 type recorder struct {
-	mutex        sync.Mutex
-	report       Report
-	readLatency  *hdrhistogram.Histogram
-	wrongAnswers []error
-	histories    map[string][]operation
+	mutex       sync.Mutex
+	report      Report
+	readLatency *hdrhistogram.Histogram
+	histories   map[string][]operation
+	log         failureLog
+	// slowestRequests is in descending order of latency.
+	slowestRequests  []SlowRequest
+	writeOnceObjects []Object
 }
 
 func newRecorder() *recorder {
@@ -75,9 +75,22 @@ func (recorder *recorder) recordOperation(key string, operation operation) {
 	recorder.histories[key] = append(recorder.histories[key], operation)
 }
 
-func (recorder *recorder) recordSuccess(kind operationKind, latency time.Duration) {
+func (recorder *recorder) recordWriteOnceObject(object Object) {
 	recorder.mutex.Lock()
 	defer recorder.mutex.Unlock()
+	recorder.writeOnceObjects = append(recorder.writeOnceObjects, object)
+}
+
+func (recorder *recorder) recordSuccess(request request, kind operationKind, key string, responseTime time.Time) {
+	recorder.mutex.Lock()
+	defer recorder.mutex.Unlock()
+	slowest := append(recorder.slowestRequests, SlowRequest{ //nolint:gocritic // It is truncated and assigned below.
+		request.gateway.endpoint, string(kind), key, request.sendTime, getMilliseconds(responseTime.Sub(request.sendTime)),
+	})
+	slices.SortFunc(slowest, func(left, right SlowRequest) int {
+		return cmp.Compare(right.LatencyMilliseconds, left.LatencyMilliseconds)
+	})
+	recorder.slowestRequests = slowest[:min(len(slowest), slowestRequestCount)]
 	switch kind {
 	case putOperation:
 		recorder.report.PutCount++
@@ -85,19 +98,17 @@ func (recorder *recorder) recordSuccess(kind operationKind, latency time.Duratio
 		recorder.report.DeleteCount++
 	default:
 		recorder.report.GetCount++
-		_ = recorder.readLatency.RecordValue(int64(min(latency, time.Hour))) // The value is within the histogram's range.
+		_ = recorder.readLatency.RecordValue(int64(min(responseTime.Sub(request.scheduledTime), time.Hour))) // The value is within the histogram's range.
 	}
 }
 
 func (recorder *recorder) recordFailure(failure Refusal) {
-	recorder.mutex.Lock()
-	defer recorder.mutex.Unlock()
+	recorder.log.recordFailure(failure)
 	if errors.Is(failure.Err, WrongAnswer) {
-		if len(recorder.wrongAnswers) < maxWrongAnswerCount {
-			recorder.wrongAnswers = append(recorder.wrongAnswers, WrongAnswer.Errorf("%s", failure))
-		}
 		return
 	}
+	recorder.mutex.Lock()
+	defer recorder.mutex.Unlock()
 	recorder.report.RefusalCount++
 	if len(recorder.report.Refusals) < maxRefusalCount {
 		recorder.report.Refusals = append(recorder.report.Refusals, failure)
@@ -116,11 +127,21 @@ func (recorder *recorder) getReport() Report {
 }
 
 func (recorder *recorder) checkAnswers() error {
+	var failures []error
+	for _, description := range recorder.log.getFailures().WrongAnswers {
+		failures = append(failures, WrongAnswer.Errorf("%s", description))
+	}
+	return errors.Join(append(failures, recorder.checkHistories()...)...)
+}
+
+// checkHistories returns one error for each key whose history does not pass checkHistory.
+func (recorder *recorder) checkHistories() (failures []error) {
 	recorder.mutex.Lock()
 	defer recorder.mutex.Unlock()
-	failures := slices.Clone(recorder.wrongAnswers)
 	for _, key := range slices.Sorted(maps.Keys(recorder.histories)) {
-		failures = append(failures, checkHistory(key, recorder.histories[key]))
+		if err := checkHistory(key, recorder.histories[key]); err != nil {
+			failures = append(failures, err)
+		}
 	}
-	return errors.Join(failures...)
+	return failures
 }

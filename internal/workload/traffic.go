@@ -7,9 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 )
 
@@ -18,9 +18,10 @@ const (
 	// it. Those reads bound the length of the segments that splitHistory returns.
 	isolatedReadPeriod = 500
 	// refusalBackoff keeps a worker from spinning on a gateway that is down.
-	refusalBackoff = 20 * time.Millisecond
-	zipfExponent   = 1.2
-	maxRangeLength = 1 << 20
+	refusalBackoff   = 20 * time.Millisecond
+	zipfExponent     = 1.2
+	maxRangeLength   = 1 << 20
+	maxWriteOnceSize = 64 << 10
 )
 
 // TrafficOptions describes a mix of 30% puts, 8% deletes, and whole and ranged gets. Zero fields have defaults.
@@ -37,12 +38,18 @@ type TrafficOptions struct {
 	MaxObjectSize int64
 	// StaticObjects exist and do not change during the run. They receive 20% of the requests, as ranged gets.
 	StaticObjects []Object
+	// HasWriteOnceKeys turns 10% of the requests into puts of new keys, all of which RunCheck reads at the end.
+	// On a hot key, the next put can overwrite a lost write before any get detects it.
+	HasWriteOnceKeys bool
+	// HasPinnedWorkers assigns each worker to one gateway, so that one that never answers does not block all workers.
+	HasPinnedWorkers bool
 }
 
 // Traffic is a running workload and its recorded history.
 type Traffic struct {
 	client      *Client
 	options     TrafficOptions
+	runID       string
 	keys        []hotKey
 	recorder    *recorder
 	startTime   time.Time
@@ -65,11 +72,10 @@ func (client *Client) StartTraffic(ctx context.Context, options TrafficOptions) 
 	options.WorkerCount = cmp.Or(options.WorkerCount, 8)
 	traffic := &Traffic{
 		client: client, options: options, keys: make([]hotKey, cmp.Or(options.KeyCount, 32)),
-		recorder: newRecorder(), startTime: time.Now(),
+		recorder: newRecorder(), startTime: time.Now(), runID: cryptorand.Text()[:8],
 	}
-	runID := cryptorand.Text()[:8]
 	for index := range traffic.keys {
-		traffic.keys[index].name = fmt.Sprintf("hot/%s/%04d", runID, index)
+		traffic.keys[index].name = fmt.Sprintf("hot/%s/%04d", traffic.runID, index)
 	}
 	var scheduleContext context.Context
 	scheduleContext, traffic.stopWorkers = context.WithCancel(ctx)
@@ -99,7 +105,7 @@ func (traffic *Traffic) VerifyHistory(ctx context.Context) error {
 	for index := 0; index < len(traffic.keys) && readErr == nil; index++ {
 		gateway := traffic.client.gateways[index%len(traffic.client.gateways)]
 		key := traffic.keys[index].name
-		if err := traffic.getKey(ctx, request{gateway, time.Now()}, key, Range{}); err != nil {
+		if err := traffic.getKey(ctx, request{gateway, time.Now(), time.Now()}, key, Range{}); err != nil {
 			readErr = fmt.Errorf("final read of %q through %s: %w", key, gateway.endpoint, err)
 		}
 	}
@@ -110,6 +116,8 @@ func (traffic *Traffic) VerifyHistory(ctx context.Context) error {
 type request struct {
 	gateway       gateway
 	scheduledTime time.Time
+	// sendTime excludes the wait for a late worker and for an isolated read.
+	sendTime time.Time
 }
 
 func (traffic *Traffic) runWorker(requestContext, scheduleContext context.Context, workerIndex int) {
@@ -119,7 +127,10 @@ func (traffic *Traffic) runWorker(requestContext, scheduleContext context.Contex
 	scheduledTime := traffic.startTime.Add(interval * time.Duration(workerIndex) / time.Duration(traffic.options.WorkerCount))
 	for sleepUntil(scheduleContext, scheduledTime) {
 		gateway := traffic.client.gateways[random.IntN(len(traffic.client.gateways))]
-		err := traffic.sendRequest(requestContext, request{gateway, scheduledTime}, &traffic.keys[keyDistribution.Uint64()], random)
+		if traffic.options.HasPinnedWorkers {
+			gateway = traffic.client.gateways[workerIndex%len(traffic.client.gateways)]
+		}
+		err := traffic.sendRequest(requestContext, request{gateway, scheduledTime, time.Now()}, &traffic.keys[keyDistribution.Uint64()], random)
 		switch {
 		case interval > 0:
 			scheduledTime = scheduledTime.Add(interval)
@@ -145,6 +156,9 @@ func (traffic *Traffic) sendRequest(ctx context.Context, request request, key *h
 	if objects := traffic.options.StaticObjects; percentile >= 80 && len(objects) > 0 {
 		return traffic.getStaticObject(ctx, request, objects[random.IntN(len(objects))], random)
 	}
+	if traffic.options.HasWriteOnceKeys && percentile >= 70 && percentile < 80 {
+		return traffic.putWriteOnceKey(ctx, request, random)
+	}
 	if key.requestCount.Add(1)%isolatedReadPeriod == 0 {
 		key.isolation.Lock()
 		defer key.isolation.Unlock()
@@ -167,10 +181,11 @@ func (traffic *Traffic) sendRequest(ctx context.Context, request request, key *h
 }
 
 func (traffic *Traffic) writeKey(request request, kind operationKind, object Object, send func() error) error {
-	callTime := time.Since(traffic.startTime)
+	request.sendTime = time.Now()
+	callTime := request.sendTime.Sub(traffic.startTime)
 	err := send()
-	// A write whose connection was refused has not been sent.
-	if !errors.Is(err, syscall.ECONNREFUSED) {
+	// A write whose connection was not established has not been sent.
+	if networkErr, isNetworkErr := errors.AsType[*net.OpError](err); !isNetworkErr || networkErr.Op != "dial" {
 		traffic.recorder.recordOperation(object.Key, operation{
 			kind: kind, value: value{object.Version, object.Size}, isOutcomeUnknown: err != nil,
 			callTime: callTime, returnTime: time.Since(traffic.startTime),
@@ -179,9 +194,26 @@ func (traffic *Traffic) writeKey(request request, kind operationKind, object Obj
 	return traffic.recordOutcome(request, kind, object.Key, time.Now(), err)
 }
 
+func (traffic *Traffic) putWriteOnceKey(ctx context.Context, request request, random *rand.Rand) error {
+	version := traffic.lastVersion.Add(1)
+	object := Object{Key: fmt.Sprintf("once/%s/%d", traffic.runID, version), Version: version, Size: selectSize(random, maxWriteOnceSize)}
+	err := request.gateway.putObject(ctx, object)
+	if err == nil {
+		traffic.recorder.recordWriteOnceObject(object)
+	}
+	return traffic.recordOutcome(request, putOperation, object.Key, time.Now(), err)
+}
+
 func (traffic *Traffic) getKey(ctx context.Context, request request, key string, byteRange Range) error {
+	request.sendTime = time.Now()
+	result, err := traffic.readKey(ctx, request.gateway, key, byteRange)
+	return traffic.recordOutcome(request, getOperation, key, result.responseTime, err)
+}
+
+// readKey adds a successful read to the history of key.
+func (traffic *Traffic) readKey(ctx context.Context, gateway gateway, key string, byteRange Range) (readResult, error) {
 	callTime := time.Since(traffic.startTime)
-	result, err := request.gateway.getObject(ctx, key, byteRange)
+	result, err := gateway.getObject(ctx, key, byteRange)
 	if err == nil {
 		read := operation{
 			kind: getOperation, value: value{result.object.Version, result.object.Size},
@@ -192,7 +224,7 @@ func (traffic *Traffic) getKey(ctx context.Context, request request, key string,
 		}
 		traffic.recorder.recordOperation(key, read)
 	}
-	return traffic.recordOutcome(request, getOperation, key, result.responseTime, err)
+	return result, err
 }
 
 func (traffic *Traffic) getStaticObject(ctx context.Context, request request, object Object, random *rand.Rand) error {
@@ -203,12 +235,12 @@ func (traffic *Traffic) getStaticObject(ctx context.Context, request request, ob
 // recordOutcome returns err.
 func (traffic *Traffic) recordOutcome(request request, kind operationKind, key string, responseTime time.Time, err error) error {
 	if err == nil {
-		traffic.recorder.recordSuccess(kind, responseTime.Sub(request.scheduledTime))
+		traffic.recorder.recordSuccess(request, kind, key, responseTime)
 		return nil
 	}
 	traffic.recorder.recordFailure(Refusal{
 		Endpoint: request.gateway.endpoint, Operation: string(kind), Key: key,
-		StartTime: request.scheduledTime, EndTime: time.Now(), Err: err,
+		StartTime: request.sendTime, EndTime: time.Now(), Err: err,
 	})
 	return err
 }

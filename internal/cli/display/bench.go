@@ -1,0 +1,58 @@
+package display
+
+import (
+	"fmt"
+	"io"
+
+	"restripe/internal/workload"
+)
+
+const (
+	clockLayout = "15:04:05.000"
+	// maxPrintedPeriodCount limits the refusal periods per endpoint in text output.
+	maxPrintedPeriodCount = 10
+)
+
+// PrintBatch prints the result of bench load, verify or delete.
+func PrintBatch(output io.Writer, report workload.BatchReport) {
+	fmt.Fprintf(output, "%d objects, %s in %.2f s (%.0f op/s, %.1f MiB/s); %d failed\n",
+		report.ObjectCount, FormatBytes(report.ByteCount), report.DurationSeconds,
+		float64(report.ObjectCount)/report.DurationSeconds, float64(report.ByteCount)/(1<<20)/report.DurationSeconds, report.FailedCount)
+	printFailures(output, report.Failures)
+}
+
+// PrintCheck prints the result of bench check.
+func PrintCheck(output io.Writer, report workload.CheckReport) {
+	fmt.Fprintf(output, "%d gets, %d puts, %d deletes in %.1f s from %s; read latency p50 %.1f ms, p99 %.1f ms\n",
+		report.GetCount, report.PutCount, report.DeleteCount, report.DurationSeconds, report.StartTime.Format(clockLayout),
+		report.ReadLatencyP50Milliseconds, report.ReadLatencyP99Milliseconds)
+	fmt.Fprintf(output, "Final reads: %d succeeded, %d failed\nSlowest successful requests:\n", report.FinalReadCount, report.FailedFinalReadCount)
+	table := newTable(output)
+	for _, request := range report.SlowestRequests {
+		fmt.Fprintf(table, "  %.1f ms\t%s\t%s\t%s %s\n",
+			request.LatencyMilliseconds, request.StartTime.Format(clockLayout), request.Endpoint, request.Operation, request.Key)
+	}
+	table.Flush()
+	printFailures(output, report.Failures)
+}
+
+func printFailures(output io.Writer, failures workload.Failures) {
+	periodCounts := map[string]int{}
+	for _, period := range failures.RefusalPeriods {
+		periodCounts[period.Endpoint]++
+		switch count := periodCounts[period.Endpoint]; {
+		case count == 1:
+			fmt.Fprintf(output, "Refused by %s: %d\n", period.Endpoint, failures.RefusalCountByEndpoint[period.Endpoint])
+			fallthrough
+		case count <= maxPrintedPeriodCount:
+			fmt.Fprintf(output, "  %s to %s  %d x %s  (first: %s)\n",
+				period.StartTime.Format(clockLayout), period.EndTime.Format(clockLayout), period.Count, period.Reason, period.FirstError)
+		case count == maxPrintedPeriodCount+1:
+			fmt.Fprintln(output, "  Further periods are in the output of --json.")
+		}
+	}
+	for _, description := range failures.WrongAnswers {
+		fmt.Fprintln(output, "Wrong answer:", description)
+	}
+	fmt.Fprintf(output, "%d wrong answers, %d refusals\n", failures.WrongAnswerCount, failures.RefusalCount)
+}
