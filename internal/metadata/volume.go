@@ -45,6 +45,8 @@ type Shard struct {
 	// IsTrimmed is true once blocks that belong to no live or freed row have been punched.
 	IsTrimmed bool   `cbor:"5,keyasint,omitempty"`
 	Damage    Damage `cbor:"6,keyasint,omitempty"`
+	// HasMissedScrub is true for a retiring shard that Volume.Verified does not cover. It is never reinstated.
+	HasMissedScrub bool `cbor:"7,keyasint,omitempty"`
 }
 
 // Damage is what is known to be wrong with a shard. It never decreases: repair builds a new shard.

@@ -87,7 +87,8 @@ func (buffer Buffer) CopyBlocks(position int, source Buffer) {
 func (buffer Buffer) SetDataTags(volume VolumeID, role erasure.Role, ranges Ranges) {
 	seed := ComputeSeed(volume, role)
 	for position, blockIndex := range ranges.IterateBlocks {
-		tag := ComputeDataTag(seed, blockIndex, xxh3.Hash(buffer.GetBlock(position)))
+		block := buffer.GetBlock(position)
+		tag := ComputeDataTag(seed, blockIndex, block, xxh3.Hash(block))
 		binary.LittleEndian.PutUint64(buffer.GetTag(position), tag)
 	}
 }
@@ -97,7 +98,8 @@ func (buffer Buffer) SetDataTags(volume VolumeID, role erasure.Role, ranges Rang
 func (buffer Buffer) VerifyDataTags(volume VolumeID, role erasure.Role, ranges Ranges) error {
 	seed := ComputeSeed(volume, role)
 	for position, blockIndex := range ranges.IterateBlocks {
-		tag := ComputeDataTag(seed, blockIndex, xxh3.Hash(buffer.GetBlock(position)))
+		block := buffer.GetBlock(position)
+		tag := ComputeDataTag(seed, blockIndex, block, xxh3.Hash(block))
 		if tag != binary.LittleEndian.Uint64(buffer.GetTag(position)) {
 			return errkind.Corrupt.Errorf("block %d of %s in volume %s does not match its tag", blockIndex, role, volume)
 		}
@@ -110,12 +112,13 @@ func ComputeSeed(volume VolumeID, role erasure.Role) uint64 {
 	return xxh3.HashStringSeed(role.String(), uint64(volume))
 }
 
-// ComputeDataTag returns the tag of a data block from the XXH3-64 hash of its payload.
-func ComputeDataTag(seed uint64, blockIndex int64, payloadHash uint64) uint64 {
+// ComputeDataTag returns the tag of a data block, given its payload and the XXH3-64 hash of that. The low half
+// is a hash that binds the block's address, and the high half is the payload's linear digest.
+func ComputeDataTag(seed uint64, blockIndex int64, payload []byte, payloadHash uint64) uint64 {
 	var input [16]byte
 	binary.LittleEndian.PutUint64(input[0:], payloadHash)
 	binary.LittleEndian.PutUint64(input[8:], uint64(blockIndex))
-	return xxh3.HashSeed(input[:], seed)
+	return uint64(uint32(xxh3.HashSeed(input[:], seed))) | uint64(computeLinearDigest(payload))<<32
 }
 
 // MultiplyBuffers sets outputs to the product of matrix and inputs over GF(256), tags included.

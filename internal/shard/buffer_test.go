@@ -68,3 +68,38 @@ func TestPooledBuffersHaveRequestedSize(t *testing.T) {
 		shard.ReleaseBuffers(buffer, nil)
 	}
 }
+
+func TestLinearDigestVerifiesEveryCombination(t *testing.T) {
+	inputs, parity := []shard.Buffer{generateDataBuffer(0), generateDataBuffer(1)}, shard.AllocateBuffer(testRanges.CountBlocks())
+	for coefficient := range 256 {
+		shard.MultiplyBuffers([][]byte{{byte(coefficient), 0x53}}, inputs, []shard.Buffer{parity})
+		require.NoError(t, parity.VerifyLinearDigests(), "coefficient %d", coefficient)
+	}
+	payload := parity.GetPayload()
+	for offset := range payload {
+		payload[offset] ^= 1 << (offset % 7)
+		require.ErrorIs(t, parity.VerifyLinearDigests(), errkind.Corrupt)
+		// A plain XOR of all words would miss the same bit in a second cache line.
+		payload[offset^64] ^= 1 << (offset % 7)
+		require.ErrorIs(t, parity.VerifyLinearDigests(), errkind.Corrupt)
+		payload[offset] ^= 1 << (offset % 7)
+		payload[offset^64] ^= 1 << (offset % 7)
+	}
+}
+
+func BenchmarkTags(b *testing.B) {
+	ranges, role := shard.NewRanges(0, 256), erasure.NewDataRole(0)
+	buffer := shard.AllocateBuffer(ranges.CountBlocks())
+	for name, run := range map[string]func(){
+		"SetDataTags":         func() { buffer.SetDataTags(testVolume, role, ranges) },
+		"VerifyLinearDigests": func() { _ = buffer.VerifyLinearDigests() },
+	} {
+		b.Run(name, func(b *testing.B) {
+			buffer.SetDataTags(testVolume, role, ranges)
+			b.SetBytes(int64(len(buffer.GetPayload())))
+			for b.Loop() {
+				run()
+			}
+		})
+	}
+}

@@ -28,7 +28,7 @@ func TestFormatOneIsStable(t *testing.T) {
 	contents, err := os.ReadFile(filepath.Join(options.Directory, "7-1-1-d03.v1"))
 	require.NoError(t, err)
 	require.Equal(t, buffer.GetPayload(), contents[259*4096:])
-	require.Equal(t, "745e6de0d885a6a9b83bffd710890a93", hex.EncodeToString(contents[257*4096+16:][:16]))
+	require.Equal(t, "745e6de000dffe636dfdd9dfd90d9e01", hex.EncodeToString(contents[257*4096+16:][:16]))
 }
 
 func TestOpenIgnoresForeignFilesAndRefusesUnknownFormat(t *testing.T) {

@@ -55,7 +55,7 @@ func encodeEntries(id shard.ID, ranges shard.Ranges, buffer shard.Buffer, entrie
 	seed := shard.ComputeSeed(id.Volume, id.Role)
 	for position, blockIndex := range ranges.IterateBlocks {
 		payloadHash, tag := xxh3.Hash(buffer.GetBlock(position)), buffer.GetTag(position)
-		if id.Role.IsData() && binary.LittleEndian.Uint64(tag) != shard.ComputeDataTag(seed, blockIndex, payloadHash) {
+		if id.Role.IsData() && binary.LittleEndian.Uint64(tag) != shard.ComputeDataTag(seed, blockIndex, buffer.GetBlock(position), payloadHash) {
 			return errkind.Corrupt.Errorf("block %d does not match its tag", blockIndex)
 		}
 		entry := entries[position*entrySize:]

@@ -64,7 +64,8 @@ func addSignature(signature, buffer shard.Buffer, ranges shard.Ranges, seed uint
 
 func newSignature() shard.Buffer { return make(shard.Buffer, shard.GetBufferSize(1)) }
 
-// verifyProducts detects a memory or processor fault in multiplyBuffers. Parity has no tag that would.
+// verifyProducts detects a memory or processor fault in multiplyBuffers, also where the linear digests cannot:
+// in the hashes of the tags, and in a block that is zeroed or misplaced together with its tag.
 func verifyProducts(matrix [][]byte, inputs, products []shard.Buffer, ranges shard.Ranges) error {
 	seed := rand.Uint64()
 	signBuffers := func(buffers []shard.Buffer) []shard.Buffer {

@@ -239,7 +239,7 @@ func TestDegradedSplitDoesNotSpreadInconsistentParity(t *testing.T) {
 			_, pending := volume.planLayout(narrowProfile)
 			_, err := volume.buildShards(pending, failedNodes...)
 			require.NoError(t, err)
-			// A node may derive its new parity from its old parity, which only a scrub can find wrong.
+			// A node derives its new parity from its old parity, and this error is one that the linear digest misses.
 			volume.requireDurable(slices.DeleteFunc(pending, func(id shard.ID) bool { return volume.nodeIndexes[id] == 12 }))
 		}
 	}

@@ -283,12 +283,21 @@ func (volume *testVolume) corruptBlock(id shard.ID, blockIndex int64) {
 	require.NoError(volume.t, volume.getNode(id).disk.CorruptByte(path, shardstore.GetBlockOffset(blockIndex)+100))
 }
 
-// falsifyParity changes one block of row in the parity shards of a node, and leaves their checksums valid.
+// falsifyParity adds an error that leaves the linear digest unchanged, so that only the data can reveal it.
 func (volume *testVolume) falsifyParity(nodeIndex int, row testRow, position int) {
+	volume.rewriteParity(nodeIndex, row, position, func(block []byte) {
+		difference := byte(volume.random.Uint64()%255 + 1)
+		block[0] ^= difference
+		block[8] ^= difference
+	})
+}
+
+// rewriteParity changes one block of row in the parity shards of a node, and leaves their checksums valid.
+func (volume *testVolume) rewriteParity(nodeIndex int, row testRow, position int, changeBlock func([]byte)) {
 	for _, id := range volume.listShardsOn(nodeIndex) {
 		ranges, chunk := shard.Ranges{row.blocks}, make(shard.Buffer, shard.GetBufferSize(row.blocks.Count))
 		require.NoError(volume.t, volume.getNode(id).store.Read(volume.ctx, id, ranges, chunk))
-		_, _ = volume.random.Read(chunk.GetBlock(position))
+		changeBlock(chunk.GetBlock(position))
 		require.NoError(volume.t, volume.getNode(id).store.Write(volume.ctx, id, ranges, chunk))
 	}
 }

@@ -91,6 +91,9 @@ func (report sourceReport) getError() error {
 func (service *Service) readSource(ctx context.Context, owner *arena, id shard.ID, ranges shard.Ranges) (shard.Buffer, error) {
 	buffer := owner.allocateBuffer()
 	err := service.store.Read(ctx, id, ranges, buffer)
+	if err == nil {
+		err = verifyParity(id, buffer)
+	}
 	if errors.Is(err, errkind.Corrupt) {
 		err = &corruptSourceError{id}
 	}
@@ -185,6 +188,9 @@ func (service *Service) writeOutputs(ctx context.Context, owner *arena, request 
 	var writes errgroup.Group
 	for index, output := range request.Outputs {
 		writes.Go(func() error {
+			if err := verifyParity(output.Shard, products[index]); err != nil {
+				return err
+			}
 			return service.fence.runWrite(output.Shard, rpc.GetClass(ctx) == rpc.ClassClient, func() error {
 				return service.store.Write(ctx, output.Shard, request.Ranges, products[index])
 			})

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"slices"
 
 	"restripe/internal/erasure"
@@ -57,6 +58,17 @@ func verifyDecoding(current *attempt, role erasure.Role, decoding, plan *candida
 func (current *attempt) verifyChunk(role erasure.Role, chunk shard.Buffer) error {
 	if err := chunk.VerifyDataTags(current.sources[0].Shard.Volume, role, current.ranges); err != nil {
 		return errMismatch.Errorf("%w", err)
+	}
+	return nil
+}
+
+// verifyParity finds parity that was wrong before its checksums were computed. The store verifies the tags of data.
+func verifyParity(id shard.ID, buffer shard.Buffer) error {
+	if id.Role.IsData() {
+		return nil
+	}
+	if err := buffer.VerifyLinearDigests(); err != nil {
+		return fmt.Errorf("parity shard %s: %w", id, err)
 	}
 	return nil
 }

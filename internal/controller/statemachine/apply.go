@@ -122,6 +122,9 @@ func ApplyScrub(volume *metadata.Volume, environment Environment, findings Findi
 	if !findings.confirmsAll(volume.Shards) {
 		return next
 	}
+	for index := range next.Retiring {
+		next.Retiring[index].HasMissedScrub = true
+	}
 	started := GetScrubProgress(volume, environment).Started
 	if next.Scrub = (&metadata.ScrubProgress{Started: started, NextBlock: batch.EndBlock}); batch.IsLast {
 		next.Verified, next.Scrub = started, nil

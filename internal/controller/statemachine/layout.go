@@ -234,7 +234,7 @@ func (d *decision) findReusableShard(role erasure.Role, node rpc.NodeID, class r
 		}
 		isCurrent := index < len(d.Shards)
 		needsRebuild := entry.Damage != metadata.Intact && class == rpc.ClassRepair && d.hasRoomForSlot(entry)
-		if isCurrent && !needsRebuild || d.Map.IsShardHealthy(entry) {
+		if isCurrent && !needsRebuild || d.Map.IsShardHealthy(entry) && !entry.HasMissedScrub {
 			return entry, true
 		}
 	}
