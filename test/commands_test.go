@@ -1,14 +1,9 @@
 package test
 
 import (
-	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
@@ -41,7 +36,7 @@ func TestInvalidCommandsFailWithOneLine(t *testing.T) {
 		"convert --to twelve --all":               `invalid profile "twelve"`,
 		"convert pasue":                           `unknown command "pasue"`,
 		"wait healthy --timeout soon":             `"soon"`,
-		"credentials --dir new ../n00":            `invalid name "../n00"`,
+		"deploy --dir new missing.txt":            "missing.txt",
 		"init --config missing.yaml --tablets -1": "tablet count -1",
 	} {
 		command := newCommand(t, nil, executable, strings.Fields(commandLine)...)
@@ -78,57 +73,4 @@ func TestAdminCommands(t *testing.T) {
 
 	require.NoError(t, cluster.openProcessControl().KillNodes("n00", "n01", "n02"))
 	require.Contains(t, cluster.runAdminCommand("status"), "n17")
-}
-
-// TestManualDeployment follows "Deploy on separate hosts" in docs/cli.md, with loopback ports as the hosts.
-func TestManualDeployment(t *testing.T) {
-	const nodeCount = 9
-	reservation := newCluster(t)
-	formatAddress := func(offset int) string { return fmt.Sprintf("127.0.0.1:%d", reservation.basePort+offset) }
-	var names, seeds []string
-	for index := range nodeCount {
-		names, seeds = append(names, fmt.Sprintf("host%d", index)), append(seeds, formatAddress(index))
-	}
-	writeConfigFile := func(name, serverKeys string) string {
-		path := filepath.Join(reservation.directory, name+".yaml")
-		document := fmt.Sprintf("seeds: [%s]\ncredentials_file: credentials/%s.pem\n%s", strings.Join(seeds, ", "), name, serverKeys)
-		require.NoError(t, os.WriteFile(path, []byte(document), 0o600))
-		return path
-	}
-	credentialsDirectory := filepath.Join(reservation.directory, "credentials")
-	requireSuccess(t, newCommand(t, nil, executable, append([]string{"credentials", "--dir", credentialsDirectory}, names...)...))
-	for index, name := range names {
-		startServer(t, writeConfigFile(name, fmt.Sprintf(
-			"name: %s\nrack: rack%d\nroles: [storage, metadata, gateway]\ndirectory: %s\naddress: %s\ns3_address: %s\nreserved_space: 256MiB\n",
-			name, index%3, name, seeds[index], formatAddress(nodeCount+index))))
-	}
-
-	environment := []string{"RESTRIPE_CONFIG=" + writeConfigFile("admin", "")}
-	var accessKey, secretKey string
-	output := requireSuccess(t, newCommand(t, environment, executable, "init", "--tablets", "1"))
-	_, err := fmt.Sscanf(output, "RESTRIPE_ACCESS_KEY=%s\nRESTRIPE_SECRET_KEY=%s\n", &accessKey, &secretKey)
-	require.NoError(t, err)
-	waitUntil(t, "all nodes are registered", func() bool {
-		stdout, _, err := captureOutput(newCommand(t, environment, executable, "status", "--json"))
-		return err == nil && len(decodeJSON[admin.Status](t, stdout).Nodes) == nodeCount
-	})
-	requireSuccess(t, newCommand(t, environment, executable, "wait", "healthy"))
-
-	reservation.client = newBucketClient(t, []string{"http://" + formatAddress(nodeCount)}, accessKey, secretKey)
-	reservation.verifyObjects(reservation.putObjects("objects/", mixedSizes))
-}
-
-// startServer runs `restripe server` until the end of t, and checks that it exits with 0 on SIGTERM.
-func startServer(t *testing.T, configPath string) {
-	command := newCommand(t, []string{"GOMAXPROCS=2"}, executable, "server", "--config", configPath)
-	var output strings.Builder
-	command.Stderr = &output
-	require.NoError(t, command.Start())
-	t.Cleanup(func() {
-		assert.NoError(t, command.Process.Signal(syscall.SIGTERM))
-		assert.NoError(t, command.Wait())
-		if t.Failed() {
-			t.Logf("log of %s:\n%s", filepath.Base(configPath), output.String())
-		}
-	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/config"
+	"restripe/internal/deploy"
 	"restripe/internal/metadata"
 	"restripe/internal/server"
 )
@@ -68,16 +70,39 @@ func requireNodeNames(command *cobra.Command, names []string) error {
 	return nil
 }
 
-func newCredentialsCommand() *cobra.Command {
+func newDeployCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "credentials --dir DIR NAME...",
-		Short: "Generate the TLS credentials of a new cluster: NAME.pem for each node, and admin.pem",
-		Args:  requireNodeNames,
+		Use:   "deploy --dir DIR HOSTS_FILE",
+		Short: "Write the configuration and credentials of each host in a list. Repeat it with a longer list to add hosts",
+		Args:  cobra.ExactArgs(1),
 	}
-	directory := addDirectoryFlag(command, "output `directory`")
-	command.RunE = func(command *cobra.Command, names []string) error {
-		message := fmt.Sprintf("Wrote the credentials of %d nodes and of %s to %s.", len(names), config.AdminName, *directory)
-		return printOnSuccess(command, message, config.GenerateCredentials(*directory, names))
+	directory, options, flags := addDirectoryFlag(command, "output `directory`"), deploy.NewDefaultOptions(), command.Flags()
+	flags.StringSliceVar(&options.Disks, "disks", options.Disks, "`directories` of a host's nodes, one per disk, unless its line names them")
+	flags.IntVar(&options.MetadataHostCount, "metadata-hosts", options.MetadataHostCount, "number of hosts with the metadata role")
+	flags.IntVar(&options.GatewayCount, "gateways", options.GatewayCount, "number of hosts with the gateway role")
+	flags.IntVar(&options.Port, "port", options.Port, "port of a host's first node; its other nodes use the following ports")
+	flags.IntVar(&options.S3Port, "s3-port", options.S3Port, "port of each gateway")
+	flags.Var(&options.LinkBandwidth, "link-bandwidth", "each host's link, which its nodes share equally")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		text, err := os.ReadFile(arguments[0])
+		if err != nil {
+			return err
+		}
+		hosts, err := deploy.ParseHosts(string(text))
+		if err != nil {
+			return fmt.Errorf("host list %s: %w", arguments[0], err)
+		}
+		nodes, err := deploy.WriteFiles(*directory, hosts, options)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Wrote the files of %d nodes on %d hosts to %s.\n", len(nodes), len(hosts), *directory)
+		for _, node := range nodes {
+			if hostName, _, _ := net.SplitHostPort(node.Address); node.S3Address != "" {
+				fmt.Fprintf(command.OutOrStdout(), "S3 endpoint: http://%s:%d\n", hostName, options.S3Port)
+			}
+		}
+		return nil
 	}
 	return command
 }

@@ -2,9 +2,11 @@ package config
 
 import (
 	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/google/renameio/v2"
 
@@ -12,47 +14,76 @@ import (
 	"restripe/internal/rpc"
 )
 
-// AdminName is the holder name of the administrator's credentials.
-const AdminName = "admin"
+const (
+	// AdminName is the holder name of the administrator's credentials.
+	AdminName         = "admin"
+	authorityFileName = "authority.key"
+)
 
-// GetCredentialsPath returns the file in directory to which GenerateCredentials writes the credentials of name.
+// GetCredentialsPath returns the file in directory that holds the credentials of name.
 func GetCredentialsPath(directory, name string) string {
 	return filepath.Join(directory, name+".pem")
 }
 
-// GenerateCredentials creates a certificate authority and writes one file per node name, then the file of
-// AdminName, whose presence marks a complete set. It refuses to replace a complete set. The authority's key is not stored.
+// GenerateCredentials is IssueCredentials with each node's file in directory.
 func GenerateCredentials(directory string, nodeNames []string) error {
-	names := append(slices.Clone(nodeNames), AdminName)
-	for index, name := range names {
-		if err := validateName("name", name); err != nil {
-			return err
-		}
-		if slices.Contains(names[:index], name) {
-			return errkind.Invalid.Errorf("duplicate name %q: node names must be distinct and differ from %q", name, AdminName)
-		}
+	paths := map[string]string{}
+	for _, name := range nodeNames {
+		paths[name] = GetCredentialsPath(directory, name)
 	}
-	if _, err := os.Lstat(GetCredentialsPath(directory, AdminName)); err == nil {
-		return errkind.Conflict.Errorf("directory %s already holds the credentials of a cluster", directory)
-	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	authority, err := rpc.NewAuthority()
+	return IssueCredentials(directory, paths)
+}
+
+// IssueCredentials writes the missing files of paths, which maps node names to paths, and then the
+// administrator's file in directory. It signs with the authority in directory, which it creates for a new cluster.
+func IssueCredentials(directory string, paths map[string]string) error {
+	authority, err := loadOrCreateAuthority(directory)
 	if err != nil {
 		return err
 	}
-	for _, name := range names {
-		encoded, err := authority.IssueCredentials(name)
-		if err != nil {
-			return err
-		}
-		path := GetCredentialsPath(directory, name)
-		if err := renameio.WriteFile(path, encoded, 0o600, renameio.IgnoreUmask(), renameio.WithTempDir(directory)); err != nil {
-			return err
+	for _, batch := range []map[string]string{paths, {AdminName: GetCredentialsPath(directory, AdminName)}} {
+		for name, path := range batch {
+			if _, err := os.Lstat(path); err == nil {
+				continue
+			}
+			encoded, err := authority.IssueCredentials(name)
+			if err != nil {
+				return err
+			}
+			if err := writeSecretFile(path, encoded); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+func loadOrCreateAuthority(directory string) (*rpc.Authority, error) {
+	path := filepath.Join(directory, authorityFileName)
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Lstat(GetCredentialsPath(directory, AdminName)); err == nil {
+			return nil, errkind.NotFound.Errorf("directory %s holds the credentials of a cluster, but not its %s", directory, authorityFileName)
+		}
+		if encoded, err = rpc.GenerateAuthority(); err == nil {
+			err = writeSecretFile(path, encoded)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	authority, err := rpc.ParseAuthority(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("authority file %s: %w", path, err)
+	}
+	return authority, nil
+}
+
+func writeSecretFile(path string, content []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, content, 0o600, renameio.IgnoreUmask(), renameio.WithTempDir(filepath.Dir(path)))
 }
 
 // GenerateS3Keys returns a random access key and secret key.

@@ -32,9 +32,9 @@ func (admin Admin) Validate() error {
 func (server Server) Validate() error {
 	return cmp.Or(
 		server.Admin.Validate(),
-		validateName("name", server.Name),
-		validateName("rack", server.Rack),
-		validateName("cohort", server.Cohort),
+		ValidateName("name", server.Name),
+		ValidateName("rack", server.Rack),
+		ValidateName("cohort", server.Cohort),
 		validateRoles(server.Roles),
 		validatePresence("directory", server.Directory),
 		validateRemoteAddress("address", server.Address),
@@ -75,7 +75,8 @@ func validatePresence(key, value string) error {
 	return nil
 }
 
-func validateName(key, name string) error {
+// ValidateName returns an errkind.Invalid error that names key unless name is usable as a file name.
+func ValidateName(key, name string) error {
 	if name != "" && !namePattern.MatchString(name) {
 		return errkind.Invalid.Errorf("invalid %s %q: expected at most 63 letters, digits, '.', '_' or '-', starting with a letter or digit", key, name)
 	}

@@ -7,9 +7,9 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 )
 
@@ -30,6 +30,28 @@ func NewAuthority() (*Authority, error) {
 	return &Authority{certificate: certificate, key: key}, err
 }
 
+// GenerateAuthority returns the PEM form of a new authority: its certificate and its private key.
+func GenerateAuthority() ([]byte, error) {
+	authority, err := NewAuthority()
+	if err != nil {
+		return nil, err
+	}
+	return encodePEM(authority.key, authority.certificate)
+}
+
+// ParseAuthority parses the output of GenerateAuthority.
+func ParseAuthority(encoded []byte) (*Authority, error) {
+	pair, err := tls.X509KeyPair(encoded, encoded)
+	if err != nil {
+		return nil, err
+	}
+	key, isEd25519 := pair.PrivateKey.(ed25519.PrivateKey)
+	if !isEd25519 || !pair.Leaf.IsCA {
+		return nil, errors.New("expected the certificate and the Ed25519 key of an authority")
+	}
+	return &Authority{certificate: pair.Leaf, key: key}, nil
+}
+
 // IssueCredentials returns the PEM form of new credentials for name: its certificate, the authority's
 // certificate, and its private key.
 func (authority *Authority) IssueCredentials(name string) ([]byte, error) {
@@ -41,12 +63,15 @@ func (authority *Authority) IssueCredentials(name string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return encodePEM(key, certificate, authority.certificate)
+}
+
+func encodePEM(key ed25519.PrivateKey, certificates ...*x509.Certificate) (encoded []byte, err error) {
+	for _, certificate := range certificates {
+		encoded = append(encoded, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw})...)
+	}
 	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
-	return slices.Concat(
-		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw}),
-		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.certificate.Raw}),
-		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}),
-	), err
+	return append(encoded, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})...), err
 }
 
 func newTemplate(name string) *x509.Certificate {

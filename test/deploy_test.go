@@ -1,0 +1,71 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/admin"
+)
+
+// TestDeployment follows "Deploy on separate hosts" in docs/cli.md, with loopback addresses as the hosts.
+func TestDeployment(t *testing.T) {
+	reservation := newCluster(t)
+	hostsPath, outputDirectory := filepath.Join(reservation.directory, "hosts.txt"), filepath.Join(reservation.directory, "deployment")
+	environment := []string{"RESTRIPE_CONFIG=" + filepath.Join(outputDirectory, "admin.yaml")}
+	var hostList string
+	addHosts := func(firstIndex, endIndex int) {
+		for index := firstIndex; index < endIndex; index++ {
+			hostList += fmt.Sprintf("127.0.0.%d rack=rack%d disks=data\r\n", index+1, index%3)
+		}
+		require.NoError(t, os.WriteFile(hostsPath, []byte(hostList), 0o600))
+		requireSuccess(t, newCommand(t, nil, executable, "deploy", "--dir", outputDirectory, hostsPath,
+			"--port", strconv.Itoa(reservation.basePort), "--s3-port", strconv.Itoa(reservation.basePort+1)))
+		for index := firstIndex; index < endIndex; index++ {
+			hostName := fmt.Sprintf("127.0.0.%d", index+1)
+			startServer(t, filepath.Join(outputDirectory, "hosts", hostName, hostName+"-0.yaml"))
+		}
+	}
+	waitForNodes := func(nodeCount int) {
+		waitUntil(t, "all nodes are registered", func() bool {
+			stdout, _, err := captureOutput(newCommand(t, environment, executable, "status", "--json"))
+			return err == nil && len(decodeJSON[admin.Status](t, stdout).Nodes) == nodeCount
+		})
+		requireSuccess(t, newCommand(t, environment, executable, "wait", "healthy"))
+	}
+
+	addHosts(0, 9)
+	var accessKey, secretKey string
+	output := requireSuccess(t, newCommand(t, environment, executable, "init", "--tablets", "1"))
+	_, err := fmt.Sscanf(output, "RESTRIPE_ACCESS_KEY=%s\nRESTRIPE_SECRET_KEY=%s\n", &accessKey, &secretKey)
+	require.NoError(t, err)
+	waitForNodes(9)
+	reservation.client = newBucketClient(t, []string{fmt.Sprintf("http://127.0.0.1:%d", reservation.basePort+1)}, accessKey, secretKey)
+	objects := reservation.putObjects("objects/", mixedSizes)
+
+	addHosts(9, 10)
+	waitForNodes(10)
+	reservation.verifyObjects(objects)
+}
+
+// startServer runs `restripe server` until the end of t, and checks that it exits with 0 on SIGTERM.
+func startServer(t *testing.T, configPath string) {
+	command := newCommand(t, []string{"GOMAXPROCS=2"}, executable, "server", "--config", configPath)
+	var output strings.Builder
+	command.Stderr = &output
+	require.NoError(t, command.Start())
+	t.Cleanup(func() {
+		assert.NoError(t, command.Process.Signal(syscall.SIGTERM))
+		assert.NoError(t, command.Wait())
+		if t.Failed() {
+			t.Logf("log of %s:\n%s", filepath.Base(configPath), output.String())
+		}
+	})
+}
