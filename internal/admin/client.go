@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"restripe/internal/clock"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/coordinator"
@@ -62,7 +63,7 @@ func waitUntil(ctx context.Context, check func() (pending string, err error)) er
 		default:
 			return err
 		}
-		if err := cluster.Sleep(ctx, pollInterval); err != nil {
+		if err := clock.Sleep(ctx, pollInterval); err != nil {
 			return fmt.Errorf("%s: %w", lastPending, err)
 		}
 	}

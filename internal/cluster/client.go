@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"restripe/internal/clock"
 	"restripe/internal/errkind"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
@@ -128,16 +129,6 @@ func RunPeriodically(ctx context.Context, description string, interval time.Dura
 			lastFailure = err.Error()
 			slog.Warn("failed to "+description, "error", err)
 		}
-		_ = Sleep(ctx, interval)
-	}
-}
-
-// Sleep waits for duration. It returns the context's error if that ends first.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
+		_ = clock.Sleep(ctx, interval)
 	}
 }

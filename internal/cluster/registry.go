@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"restripe/internal/clock"
 	"restripe/internal/tablet"
 )
 
@@ -29,7 +30,7 @@ func HandleWithState[State, Request, Response any](
 			if state, exists := registry.states.Load(leader); exists {
 				return handler(state.(*State), ctx, request)
 			}
-			err = Sleep(ctx, registrationPollInterval)
+			err = clock.Sleep(ctx, registrationPollInterval)
 		}
 		return response, err
 	})

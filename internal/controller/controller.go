@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"restripe/internal/clock"
 	"restripe/internal/cluster"
 	"restripe/internal/controller/statemachine"
 	"restripe/internal/metadata"
@@ -71,7 +72,7 @@ type controller struct {
 func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
 	// A map older than the previous leader's could revert its conversions.
 	for _, err := service.cluster.SyncMap(ctx); err != nil; _, err = service.cluster.SyncMap(ctx) {
-		if cluster.Sleep(ctx, mapRetryInterval) != nil {
+		if clock.Sleep(ctx, mapRetryInterval) != nil {
 			return
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"restripe/internal/clock"
 	"restripe/internal/cluster"
 	"restripe/internal/controller/statemachine"
 	"restripe/internal/errkind"
@@ -66,7 +67,7 @@ func (c *controller) runScheduler(ctx context.Context) {
 		if err := c.runPass(ctx, clusterMap, &workers); err != nil && ctx.Err() == nil {
 			c.logger.Warn("failed to schedule volumes", "error", err)
 		}
-		_ = cluster.Sleep(ctx, max(minPassInterval, time.Since(startedAt)))
+		_ = clock.Sleep(ctx, max(minPassInterval, time.Since(startedAt)))
 		select {
 		case <-ctx.Done():
 		case <-mapChanged:

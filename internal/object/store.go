@@ -11,6 +11,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
+	"restripe/internal/clock"
 	"restripe/internal/cluster"
 	"restripe/internal/errkind"
 	"restripe/internal/metadata"
@@ -108,7 +109,7 @@ func startRenewing(ctx context.Context, renew func(context.Context)) (stop func(
 	ctx, cancel := context.WithCancel(ctx)
 	var renewals sync.WaitGroup
 	renewals.Go(func() {
-		for cluster.Sleep(ctx, renewInterval) == nil {
+		for clock.Sleep(ctx, renewInterval) == nil {
 			renew(ctx)
 		}
 	})

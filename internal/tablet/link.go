@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"restripe/internal/clock"
 	"restripe/internal/codec"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet/replica"
@@ -98,7 +99,7 @@ func (host *Host) runLink(key linkKey, l *link) {
 			continue
 		}
 		// Raft resends what is needed. The pause keeps a dead peer from costing a dial per message.
-		sleepFor(host.ctx, replica.TickInterval/2)
+		_ = clock.Sleep(host.ctx, replica.TickInterval/2)
 		l.takeMessages(2 * maxQueuedBytes)
 		if key.isAppend {
 			for _, d := range host.listDrivers() {
@@ -145,12 +146,4 @@ func (source *frameSource) Read(buffer []byte) (int, error) {
 	byteCount := copy(buffer, source.unread)
 	source.unread = source.unread[byteCount:]
 	return byteCount, nil
-}
-
-// sleepFor returns early if ctx ends.
-func sleepFor(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/clock"
 	"restripe/internal/errkind"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
@@ -69,7 +70,7 @@ func TestSlowHandlerAndItsErrorAreNotRetried(t *testing.T) {
 	var runCount atomic.Int64
 	c.handleScripted(func(ctx context.Context, _ *Leader, _ RequestID, _ string) (int64, error) {
 		runCount.Add(1)
-		sleepFor(ctx, noLeaderTimeout+time.Second)
+		_ = clock.Sleep(ctx, noLeaderTimeout+time.Second)
 		return 0, errkind.Unavailable.Errorf("too few storage nodes")
 	})
 	_, err := scriptedMethod.Call(t.Context(), c.router, testTablet, "")

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"restripe/internal/clock"
 )
 
 const retryDelay = 250 * time.Millisecond
@@ -117,7 +119,7 @@ func (batch *batch) processObject(ctx context.Context, object Object, gatewayInd
 			if time.Now().After(deadline) {
 				batch.hasTimedOut.Store(true)
 			}
-			isRetryable = !batch.hasTimedOut.Load() && sleepUntil(ctx, time.Now().Add(retryDelay))
+			isRetryable = !batch.hasTimedOut.Load() && clock.Sleep(ctx, retryDelay) == nil
 		}
 		if !isRetryable {
 			return fmt.Errorf("%s %q through %s: %w", batch.kind, object.Key, gateway.endpoint, err)

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"restripe/internal/clock"
 )
 
 const (
@@ -125,7 +127,7 @@ func (traffic *Traffic) runWorker(requestContext, scheduleContext context.Contex
 	keyDistribution := rand.NewZipf(random, zipfExponent, 1, uint64(len(traffic.keys)-1))
 	interval := traffic.options.RequestInterval
 	scheduledTime := traffic.startTime.Add(interval * time.Duration(workerIndex) / time.Duration(traffic.options.WorkerCount))
-	for sleepUntil(scheduleContext, scheduledTime) {
+	for clock.Sleep(scheduleContext, time.Until(scheduledTime)) == nil {
 		gateway := traffic.client.gateways[random.IntN(len(traffic.client.gateways))]
 		if traffic.options.HasPinnedWorkers {
 			gateway = traffic.client.gateways[workerIndex%len(traffic.client.gateways)]
@@ -140,15 +142,6 @@ func (traffic *Traffic) runWorker(requestContext, scheduleContext context.Contex
 			scheduledTime = time.Now()
 		}
 	}
-}
-
-// sleepUntil returns false if ctx ends first.
-func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(deadline)):
-	}
-	return ctx.Err() == nil
 }
 
 func (traffic *Traffic) sendRequest(ctx context.Context, request request, key *hotKey, random *rand.Rand) error {
