@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"os"
@@ -27,6 +28,10 @@ const (
 	// incrementMethod adds 1 to a key by read, modify and write, and returns the new count.
 	incrementMethod Method[string, int64] = "increment"
 	getCountMethod  Method[string, int64] = "getCount"
+	// fillMethod sets a key to the result of newFill.
+	fillMethod          Method[fillRequest, bool] = "fill"
+	hasFillMethod       Method[fillRequest, bool] = "hasFill"
+	changeMembersMethod Method[[]rpc.Peer, bool]  = "changeMembers"
 )
 
 func TestMain(m *testing.M) {
@@ -49,6 +54,43 @@ func incrementCount(ctx context.Context, leader *Leader, id RequestID, key strin
 
 func getCount(ctx context.Context, leader *Leader, _ RequestID, key string) (int64, error) {
 	return View(ctx, leader, func(reader Reader) (int64, error) { return readCount(reader, key) })
+}
+
+type fillRequest struct {
+	Key       string
+	ByteCount int
+}
+
+func newFill(byteCount int) []byte {
+	return bytes.Repeat([]byte("restripe"), byteCount/8+1)[:byteCount]
+}
+
+func registerTestMethods(host *Host) {
+	incrementMethod.Handle(host, incrementCount)
+	getCountMethod.Handle(host, getCount)
+	fillMethod.Handle(host, func(ctx context.Context, leader *Leader, id RequestID, request fillRequest) (bool, error) {
+		return Update(ctx, leader, id, "", func(transaction *Transaction) (bool, error) {
+			transaction.Put([]byte(request.Key), newFill(request.ByteCount))
+			return true, nil
+		})
+	})
+	hasFillMethod.Handle(host, func(ctx context.Context, leader *Leader, _ RequestID, request fillRequest) (bool, error) {
+		return View(ctx, leader, func(reader Reader) (bool, error) {
+			value, _, err := reader.Get([]byte(request.Key))
+			return bytes.Equal(value, newFill(request.ByteCount)), err
+		})
+	})
+	changeMembersMethod.Handle(host, func(ctx context.Context, leader *Leader, _ RequestID, desired []rpc.Peer) (bool, error) {
+		return true, leader.ChangeMembers(ctx, desired)
+	})
+}
+
+// requireTrue calls method through the router, which follows the leader if it moves.
+func requireTrue[Request any](c *testCluster, method Method[Request, bool], request Request) {
+	c.t.Helper()
+	isTrue, err := method.Call(c.t.Context(), c.router, testTablet, request)
+	require.NoError(c.t, err)
+	require.True(c.t, isTrue)
 }
 
 type testNode struct {
@@ -106,8 +148,7 @@ func (c *testCluster) startNode(node *testNode) {
 	host, err := OpenHost(options)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = host.Close() })
-	incrementMethod.Handle(host, incrementCount)
-	getCountMethod.Handle(host, getCount)
+	registerTestMethods(host)
 	node.host = host
 }
 
@@ -133,27 +174,39 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 	require.Eventually(t, condition, waitTimeout, 5*time.Millisecond, description)
 }
 
-func (c *testCluster) waitForLeader() (node *testNode, leader *Leader) {
-	waitUntil(c.t, "a leader is elected", func() bool {
-		for _, node = range c.nodes {
-			if node.host != nil {
-				if leader = node.host.GetLeader(testTablet); leader != nil {
-					return true
-				}
+// findLeader returns the leader with the highest term, or nil.
+func (c *testCluster) findLeader() (leaderNode *testNode, leader *Leader) {
+	var highestTerm uint64
+	for _, node := range c.nodes {
+		if node.host == nil {
+			continue
+		}
+		if candidate := node.host.GetLeader(testTablet); candidate != nil {
+			if term := candidate.driver.status.Load().Term; term > highestTerm {
+				leaderNode, leader, highestTerm = node, candidate, term
 			}
 		}
-		return false
+	}
+	return leaderNode, leader
+}
+
+// waitForLeader returns a leader that, unless it is the only member, can be deposed at any time.
+func (c *testCluster) waitForLeader() (node *testNode, leader *Leader) {
+	waitUntil(c.t, "a leader is elected", func() bool {
+		node, leader = c.findLeader()
+		return leader != nil
 	})
 	return node, leader
 }
 
 // waitForCurrentMembers returns the leader's node and the other nodes.
 func (c *testCluster) waitForCurrentMembers() (leaderNode *testNode, others []*testNode) {
-	leaderNode, leader := c.waitForLeader()
 	waitUntil(c.t, "all members are current", func() bool {
-		return !slices.ContainsFunc(leader.ListMembers(), func(member Member) bool {
-			host := c.nodes[member.Peer.ID-1].host
-			return !member.IsCurrent || host.getDriver(testTablet) == nil || !host.getDriver(testTablet).status.Load().IsRecovered
+		var leader *Leader
+		leaderNode, leader = c.findLeader()
+		return leader != nil && !slices.ContainsFunc(leader.ListMembers(), func(member Member) bool {
+			d := c.nodes[member.Peer.ID-1].host.getDriver(testTablet)
+			return !member.IsCurrent || d == nil || !d.status.Load().IsRecovered
 		})
 	})
 	return leaderNode, slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == leaderNode })

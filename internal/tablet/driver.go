@@ -14,8 +14,10 @@ import (
 
 const (
 	inboxCapacity = 1024
-	// maxKeepAliveTicks is how long a member that is blocked on its disk holds off an election.
-	maxKeepAliveTicks = 30
+	// maxLeaderKeepAliveTicks is how long a leader that is blocked on its disk holds off an election.
+	maxLeaderKeepAliveTicks = 30
+	// maxFollowerKeepAliveTicks is longer, because no other leader could commit without that follower either.
+	maxFollowerKeepAliveTicks = 300
 )
 
 // driver does the I/O of one replica. Only its goroutine touches replica and store.
@@ -85,11 +87,19 @@ func (d *driver) runLoop() {
 		case <-d.tickSignal:
 			// Waiting messages come first, or a delay here would look like the leader's silence.
 			d.drainInbox()
-			d.replica.Tick()
+			d.tickReplica()
 			d.publishMembers()
 		}
 		d.drainInbox()
 		d.replica.ReportSynced(d.syncedSequence.Load())
+	}
+}
+
+func (d *driver) tickReplica() {
+	if d.host.areTimeoutsHeld.Load() {
+		d.replica.TickWithoutTimeouts()
+	} else {
+		d.replica.Tick()
 	}
 }
 
@@ -177,9 +187,11 @@ func (d *driver) requestTick() {
 		d.missedTickCount = 0
 		return
 	}
-	d.missedTickCount++
+	if !d.host.areTimeoutsHeld.Load() {
+		d.missedTickCount++
+	}
 	self, status := d.host.options.Self.ID, d.status.Load()
-	if d.missedTickCount > maxKeepAliveTicks {
+	if d.missedTickCount > maxFollowerKeepAliveTicks || status.Leader.ID == self && d.missedTickCount > maxLeaderKeepAliveTicks {
 		return
 	}
 	for _, peer := range status.Membership.Peers {

@@ -42,7 +42,7 @@ func readFrame(reader *bufio.Reader) ([]byte, error) {
 	return frame, nil
 }
 
-// progressReader restarts stallTimer, with timeout, on every read.
+// progressReader runs stallTimer, with timeout, between reads.
 type progressReader struct {
 	reader     io.Reader
 	stallTimer *time.Timer
@@ -50,6 +50,7 @@ type progressReader struct {
 }
 
 func (progress progressReader) Read(buffer []byte) (int, error) {
-	progress.stallTimer.Reset(progress.timeout)
+	progress.stallTimer.Stop()
+	defer progress.stallTimer.Reset(progress.timeout)
 	return progress.reader.Read(buffer)
 }

@@ -13,6 +13,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -76,8 +77,13 @@ type Host struct {
 	// handlers maps a method name to its handlerFunc, and links a linkKey to its *link.
 	handlers, links sync.Map
 
-	mutex   sync.Mutex
-	drivers map[ID]*driver
+	// areTimeoutsHeld is set while the current tick does not count toward timeouts.
+	areTimeoutsHeld atomic.Bool
+
+	// startMutex is held while a driver opens, which can block on the disk. mutex never is.
+	startMutex sync.Mutex
+	mutex      sync.Mutex
+	drivers    map[ID]*driver
 }
 
 // OpenHost opens or creates the database, starts its replicas, and registers with options.Server.
@@ -216,22 +222,6 @@ func (host *Host) startTask(task func()) bool {
 	return true
 }
 
-// runTicker ticks all replicas together, so that their heartbeats share requests.
-func (host *Host) runTicker() {
-	ticker := time.NewTicker(replica.TickInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-host.ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		for _, d := range host.listDrivers() {
-			d.requestTick()
-		}
-	}
-}
-
 // ListTablets returns the tablets of which this host has a replica, in order.
 func (host *Host) ListTablets() []ID {
 	host.mutex.Lock()
@@ -260,9 +250,9 @@ func (host *Host) getDriver(id ID) *driver {
 }
 
 func (host *Host) getOrStartDriver(id ID) (*driver, error) {
-	host.mutex.Lock()
-	defer host.mutex.Unlock()
-	if d := host.drivers[id]; d != nil {
+	host.startMutex.Lock()
+	defer host.startMutex.Unlock()
+	if d := host.getDriver(id); d != nil {
 		return d, nil
 	}
 	if !host.enterTask() {
@@ -275,6 +265,8 @@ func (host *Host) getOrStartDriver(id ID) (*driver, error) {
 		host.fail(err)
 		return nil, err
 	}
+	host.mutex.Lock()
+	defer host.mutex.Unlock()
 	host.drivers[id] = d
 	host.startTask(d.runLoop)
 	return d, nil

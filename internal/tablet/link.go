@@ -20,7 +20,9 @@ const (
 	targetFrameBytes = 1 << 20
 	// streamDuration is how long one request carries frames. Its response shows that the peer is
 	// alive, so a link replaces a dead connection without waiting for TCP's retransmission timer.
-	streamDuration     = time.Second
+	streamDuration = time.Second
+	// maxStreamDuration ends a stream that no successor has replaced.
+	maxStreamDuration  = 3 * time.Second
 	streamStallTimeout = 3 * time.Second
 	linkIdleTimeout    = time.Minute
 )
@@ -83,9 +85,20 @@ func (l *link) takeMessages(maxBytes int) (messages []tabletMessage) {
 	return messages
 }
 
+// stream is one request of a link.
+type stream struct {
+	endBody context.CancelFunc
+	done    chan struct{}
+}
+
+// runLink ends a stream of heartbeats only when the next one is connected, because a round trip or a
+// TLS handshake on a loaded machine can outlast the election timeout. Streams of appends do not
+// overlap, which would reorder them.
 func (host *Host) runLink(key linkKey, l *link) {
 	// A message that is added during the removal is lost, which Raft tolerates.
 	defer host.links.Delete(key)
+	previous := &stream{endBody: func() {}, done: make(chan struct{})}
+	close(previous.done)
 	for {
 		select {
 		case <-host.ctx.Done():
@@ -95,28 +108,55 @@ func (host *Host) runLink(key linkKey, l *link) {
 		case <-l.wakeup:
 			l.wakeup.notifyReceiver()
 		}
-		if err := host.sendStream(key.peer, l); err == nil {
-			continue
+		current := host.startStream(key, l, previous.endBody)
+		select {
+		case <-current.done:
+		case <-time.After(streamDuration):
 		}
-		// Raft resends what is needed. The pause keeps a dead peer from costing a dial per message.
-		_ = clock.Sleep(host.ctx, replica.TickInterval/2)
-		l.takeMessages(2 * maxQueuedBytes)
 		if key.isAppend {
-			for _, d := range host.listDrivers() {
-				d.offerAction(func() { d.replica.ReportUnreachable(key.peer.ID) })
-			}
+			current.endBody()
+			<-current.done
+		}
+		<-previous.done
+		previous = current
+	}
+}
+
+func (host *Host) startStream(key linkKey, l *link, endPrevious func()) *stream {
+	bodyCtx, endBody := context.WithTimeout(host.ctx, maxStreamDuration)
+	started := &stream{endBody: endBody, done: make(chan struct{})}
+	isStarted := host.startTask(func() {
+		defer close(started.done)
+		defer endBody()
+		if host.sendStream(key.peer, &frameSource{link: l, ended: bodyCtx.Done(), onRead: endPrevious}) != nil {
+			endPrevious()
+			host.dropMessages(key, l)
+		}
+	})
+	if !isStarted {
+		close(started.done)
+	}
+	return started
+}
+
+// dropMessages follows a failed stream. Raft resends what is needed.
+func (host *Host) dropMessages(key linkKey, l *link) {
+	// The pause keeps a dead peer from costing a dial per message.
+	_ = clock.Sleep(host.ctx, replica.TickInterval/2)
+	l.takeMessages(2 * maxQueuedBytes)
+	if key.isAppend {
+		for _, d := range host.listDrivers() {
+			d.offerAction(func() { d.replica.ReportUnreachable(key.peer.ID) })
 		}
 	}
 }
 
-func (host *Host) sendStream(peer rpc.Peer, l *link) error {
+func (host *Host) sendStream(peer rpc.Peer, source *frameSource) error {
 	ctx, cancel := context.WithCancel(host.ctx)
 	defer cancel()
 	stallTimer := time.AfterFunc(streamStallTimeout, cancel)
 	defer stallTimer.Stop()
-	streamCtx, endStream := context.WithTimeout(ctx, streamDuration)
-	defer endStream()
-	payload := progressReader{reader: &frameSource{link: l, ended: streamCtx.Done()}, stallTimer: stallTimer, timeout: streamStallTimeout}
+	payload := progressReader{reader: source, stallTimer: stallTimer, timeout: streamStallTimeout}
 	_, err := messagesMethod.CallStream(ctx, host.options.Client, peer, messagesRequest{Format: wireFormat, From: host.options.Self}, payload, nil)
 	return err
 }
@@ -125,11 +165,13 @@ func (host *Host) sendStream(peer rpc.Peer, l *link) error {
 type frameSource struct {
 	link    *link
 	ended   <-chan struct{}
+	onRead  func()
 	unread  []byte
 	isEnded bool
 }
 
 func (source *frameSource) Read(buffer []byte) (int, error) {
+	source.onRead()
 	for len(source.unread) == 0 {
 		if source.isEnded {
 			return 0, io.EOF

@@ -7,6 +7,7 @@ import (
 	"restripe/internal/codec"
 	"restripe/internal/errkind"
 	"restripe/internal/rpc"
+	"restripe/internal/tablet/replica"
 )
 
 const callMethod rpc.Method[callRequest, callReply] = "tablet.call"
@@ -42,10 +43,9 @@ type callReply struct {
 	Applied     uint64           `cbor:"4,keyasint"`
 	Term        uint64           `cbor:"5,keyasint"`
 	// The remaining fields are set only in the reply to a probe.
-	IsLeader        bool       `cbor:"6,keyasint,omitempty"`
-	Leader          rpc.Peer   `cbor:"7,keyasint,omitzero"`
-	Members         []rpc.Peer `cbor:"8,keyasint,omitempty"`
-	MembershipIndex uint64     `cbor:"9,keyasint,omitempty"`
+	IsLeader   bool               `cbor:"6,keyasint,omitempty"`
+	Leader     rpc.Peer           `cbor:"7,keyasint,omitzero"`
+	Membership replica.Membership `cbor:"8,keyasint,omitzero"`
 }
 
 type handlerFunc func(ctx context.Context, leader *Leader, id RequestID, body []byte) ([]byte, error)
@@ -99,7 +99,7 @@ func (host *Host) receiveCall(ctx context.Context, request callRequest) (callRep
 	reply.Applied, reply.Term = status.Applied, status.Term
 	if request.Method == "" {
 		reply.IsLeader, reply.Leader = leader != nil && status.Leader.ID == host.options.Self.ID, status.Leader
-		reply.Members, reply.MembershipIndex = status.Membership.Peers, status.Membership.Index
+		reply.Membership = status.Membership
 	}
 	return reply, nil
 }

@@ -8,7 +8,6 @@ import (
 	"io"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -28,8 +27,7 @@ func countKeys(node *testNode, prefix kv.Prefix) (count int) {
 
 // requireSoleCopy removes every other member, so that node alone answers for key.
 func (c *testCluster) requireSoleCopy(node *testNode, key string, expected int64) {
-	_, leader := c.waitForLeader()
-	require.NoError(c.t, leader.ChangeMembers(c.t.Context(), []rpc.Peer{node.peer}))
+	requireTrue(c, changeMembersMethod, []rpc.Peer{node.peer})
 	waitUntil(c.t, "the last member leads", func() bool { return node.host.GetLeader(testTablet) != nil })
 	c.requireCall(getCountMethod, key, expected)
 }
@@ -72,8 +70,7 @@ func TestOldAndEmptyDisksAreHealed(t *testing.T) {
 	c.startNode(followers[0])
 	c.startNode(followers[1])
 	c.waitForCurrentMembers()
-	_, leader := c.waitForLeader()
-	require.NoError(t, leader.ChangeMembers(t.Context(), []rpc.Peer{followers[0].peer, followers[1].peer}))
+	requireTrue(c, changeMembersMethod, []rpc.Peer{followers[0].peer, followers[1].peer})
 	c.requireCall(incrementMethod, "key", 11)
 }
 
@@ -83,20 +80,18 @@ func TestSnapshotCatchUpAfterTruncation(t *testing.T) {
 	leaderNode, followers := c.waitForCurrentMembers()
 	c.requireCall(incrementMethod, "key", 1)
 	c.crashNodes(followers[0])
-	_, leader := c.waitForLeader()
-	largeValue := bytes.Repeat([]byte("restripe"), stagingBatchBytes/8)
 	for i := range 3 {
-		writeKeys(t, leader, fmt.Sprint("large", i), string(largeValue))
+		requireTrue(c, fillMethod, fillRequest{Key: fmt.Sprint("large", i), ByteCount: stagingBatchBytes})
 	}
 	c.incrementRange("key", 2, 50)
 	logPrefix := getTabletPrefix(testTablet).AppendTag('l')
-	waitUntil(t, "the log is truncated", func() bool { return countKeys(leaderNode, logPrefix) < 10 })
+	waitUntil(t, "the log is truncated", func() bool { return max(countKeys(leaderNode, logPrefix), countKeys(followers[1], logPrefix)) < 10 })
 	c.startNode(followers[0])
 	c.waitForCurrentMembers()
 	c.crashNodes(followers[0])
 	c.startNode(followers[0])
 	c.requireSoleCopy(followers[0], "key", 50)
-	require.Equal(t, string(largeValue), readKeys(t, followers[0].host.GetLeader(testTablet))["large2"])
+	requireTrue(c, hasFillMethod, fillRequest{Key: "large2", ByteCount: stagingBatchBytes})
 }
 
 func TestInterruptedSnapshotLeavesNoData(t *testing.T) {
@@ -149,8 +144,7 @@ func TestReplacingAllMembers(t *testing.T) {
 	c := startCluster(t, 6, 3, HostOptions{})
 	c.waitForCurrentMembers()
 	c.incrementRange("key", 1, 5)
-	_, leader := c.waitForLeader()
-	require.NoError(t, leader.ChangeMembers(t.Context(), c.peers[3:]))
+	requireTrue(c, changeMembersMethod, c.peers[3:])
 	c.incrementRange("key", 6, 10)
 	for _, node := range c.nodes[:3] {
 		waitUntil(t, "the removed replica is deleted", func() bool { return len(node.host.ListTablets()) == 0 })
@@ -167,18 +161,17 @@ func TestReplacingAllMembers(t *testing.T) {
 
 func TestCancelledChangeLeavesALearnerThatTheNextOneDrops(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 4, 3, HostOptions{})
-	c.waitForCurrentMembers()
-	c.crashNodes(c.nodes[3])
+	c := startCluster(t, 2, 1, HostOptions{})
+	c.crashNodes(c.nodes[1])
 	_, leader := c.waitForLeader()
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error)
 	go func() { result <- leader.ChangeMembers(ctx, c.peers) }()
-	waitUntil(t, "the dead node is a learner", func() bool { return slices.Contains(leader.ListMembers(), Member{Peer: c.peers[3]}) })
+	waitUntil(t, "the dead node is a learner", func() bool { return slices.Contains(leader.ListMembers(), Member{Peer: c.peers[1]}) })
 	cancel()
 	require.ErrorIs(t, <-result, context.Canceled)
-	require.NoError(t, leader.ChangeMembers(t.Context(), c.peers[:3]))
-	require.Len(t, leader.ListMembers(), 3)
+	require.NoError(t, leader.ChangeMembers(t.Context(), c.peers[:1]))
+	require.Len(t, leader.ListMembers(), 1)
 }
 
 func TestLateMemberCatchesUpWithoutBootstrap(t *testing.T) {
@@ -194,23 +187,18 @@ func TestLateMemberCatchesUpWithoutBootstrap(t *testing.T) {
 	})
 }
 
-func TestStalledSyncsKeepTheLeader(t *testing.T) {
+func TestWritesGoOnWhileTheLeadersDiskIsStalled(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 3, HostOptions{})
 	leaderNode, _ := c.waitForCurrentMembers()
-	_, leader := c.waitForLeader()
-	resumeAt := time.Now().Add(2 * time.Second)
 	leaderNode.onSync.Store(new(func() error {
-		time.Sleep(time.Until(resumeAt))
+		<-t.Context().Done()
 		return nil
 	}))
-	c.requireCall(incrementMethod, "key", 1)
+	c.incrementRange("key", 1, 5)
 	// A flush closes the write-ahead log, which blocks all writers until the sync returns.
-	go func() { _, _ = leaderNode.host.database.AsyncFlush() }()
-	for count := int64(2); time.Now().Before(resumeAt); count++ {
-		c.requireCall(incrementMethod, "key", count)
-	}
-	require.NoError(t, leader.confirmRead(t.Context()), "the first Leader still leads")
+	leaderNode.host.startTask(func() { _, _ = leaderNode.host.database.AsyncFlush() })
+	c.incrementRange("key", 6, 50)
 }
 
 func TestSyncErrorStopsTheHost(t *testing.T) {

@@ -2,24 +2,16 @@ package tablet
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
 	"restripe/internal/errkind"
 	"restripe/internal/rpc"
+	"restripe/internal/tablet/replica"
 )
 
 const (
-	probeInterval = 100 * time.Millisecond
-	probeTimeout  = 2 * time.Second
-	// failingPathDelay is how long a probe may be unanswered before other paths are tried.
-	failingPathDelay = 400 * time.Millisecond
-	// abandonPathDelay is how long it may be unanswered before calls move to another path to the same leader.
-	abandonPathDelay = 1200 * time.Millisecond
-	noLeaderTimeout  = 5 * time.Second
-	// For quorumLossMemory after a call found no leader, calls wait only quickFailureTimeout.
-	quorumLossMemory    = 10 * time.Second
+	// quickFailureTimeout is how long a call waits even if the tablet was last found without a leader.
 	quickFailureTimeout = 250 * time.Millisecond
 	// relayLifetime is how long a relay is used before the direct path is tried again.
 	relayLifetime = 30 * time.Second
@@ -36,12 +28,6 @@ type target struct {
 	isSuspect bool
 }
 
-type probeState struct {
-	// startedAt is zero unless a probe is in flight.
-	startedAt time.Time
-	hasFailed bool
-}
-
 // route tracks the leader of one tablet. While any call waits, one goroutine probes the members.
 type route struct {
 	router *Router
@@ -52,19 +38,15 @@ type route struct {
 	// changed is closed and replaced when waiting calls have something new to see.
 	changed chan struct{}
 	// term is the highest in which a leader has answered since the tablet last had none.
-	term            uint64
-	members         []rpc.Peer
-	membershipIndex uint64
-	baseIndex       uint64
-	baseIndexAt     time.Time
+	term        uint64
+	membership  replica.Membership
+	baseIndex   uint64
+	baseIndexAt time.Time
 
 	waiterCount  int
 	isMonitoring bool
 	probes       map[path]*probeState
-	// silence is the probing time since a leader last answered. It leaves out pauses of this process.
-	silence time.Duration
-	// quorumLostAt is when the tablet was last found without a leader, or zero if one has answered since.
-	quorumLostAt time.Time
+	outage       outage
 }
 
 func newRoute(router *Router, id ID) *route {
@@ -90,8 +72,8 @@ func (r *route) waitForTarget(ctx context.Context) (*target, uint64, error) {
 		if destination, baseIndex, changed = r.getTarget(); destination != nil {
 			return destination, baseIndex, nil
 		}
-		if mayFail && r.confirmQuorumLoss() {
-			return nil, 0, errkind.Unavailable.Errorf("tablet %d has no leader: a quorum of its members is unreachable", r.id)
+		if cause := r.getOutageCause(); mayFail && cause != "" {
+			return nil, 0, errkind.Unavailable.Errorf("tablet %d has no leader: %s", r.id, cause)
 		}
 	}
 }
@@ -112,14 +94,10 @@ func (r *route) getTarget() (destination *target, baseIndex uint64, changed <-ch
 	return destination, baseIndex, r.changed
 }
 
-func (r *route) confirmQuorumLoss() bool {
+func (r *route) getOutageCause() string {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if time.Since(r.quorumLostAt) > quorumLossMemory {
-		return false
-	}
-	r.quorumLostAt = time.Now()
-	return true
+	return r.outage.cause
 }
 
 func (r *route) suspectTarget(destination *target) {
@@ -140,7 +118,8 @@ func (r *route) addWaiter() (removeWaiter func()) {
 	defer r.mutex.Unlock()
 	r.waiterCount++
 	if !r.isMonitoring {
-		r.isMonitoring, r.silence = true, 0
+		r.isMonitoring = true
+		r.outage.resumeProbing()
 		go r.runMonitor()
 	}
 	return func() {
@@ -148,47 +127,6 @@ func (r *route) addWaiter() (removeWaiter func()) {
 		defer r.mutex.Unlock()
 		r.waiterCount--
 	}
-}
-
-func (r *route) runMonitor() {
-	for r.startProbeRound(r.router.listCandidates(r.id)) {
-		time.Sleep(probeInterval)
-	}
-}
-
-// startProbeRound reports false, and ends the monitoring, if no call waits.
-func (r *route) startProbeRound(candidates []rpc.Peer) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.waiterCount == 0 {
-		r.isMonitoring = false
-		for p, state := range r.probes {
-			if state.startedAt.IsZero() {
-				delete(r.probes, p)
-			}
-		}
-		return false
-	}
-	if r.silence += probeInterval; r.silence > noLeaderTimeout {
-		r.quorumLostAt, r.term, r.membershipIndex = time.Now(), 0, 0
-		r.replaceTarget(nil)
-	}
-	if r.target != nil {
-		r.startProbe(r.target.path)
-	}
-	for _, member := range r.members {
-		r.startProbe(path{node: member})
-	}
-	if len(r.members) == 0 || r.silence > failingPathDelay {
-		for _, candidate := range candidates {
-			if !slices.ContainsFunc(r.members, func(member rpc.Peer) bool {
-				return member == candidate || candidate == rpc.Peer{Address: member.Address}
-			}) {
-				r.startProbe(path{node: candidate})
-			}
-		}
-	}
-	return true
 }
 
 // The methods below require r.mutex.
@@ -206,61 +144,10 @@ func (r *route) wakeWaiters() {
 	r.changed = make(chan struct{})
 }
 
-func (r *route) isFailing(p path, delay time.Duration) bool {
-	state := r.probes[p]
-	return state != nil && (state.hasFailed || !state.startedAt.IsZero() && time.Since(state.startedAt) > delay)
-}
-
-// startProbe keeps at most one probe in flight on each path.
-func (r *route) startProbe(p path) {
-	state := r.probes[p]
-	if state == nil {
-		state = &probeState{}
-		r.probes[p] = state
-	}
-	if !state.startedAt.IsZero() {
-		return
-	}
-	state.startedAt = time.Now()
-	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
-		defer cancel()
-		reply, err := r.sendRequest(ctx, p, callRequest{})
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		*state = probeState{hasFailed: err != nil}
-		if err == nil {
-			r.handleProbeReply(p, reply)
-		}
-	}()
-}
-
-func (r *route) handleProbeReply(p path, reply callReply) {
-	if reply.MembershipIndex > r.membershipIndex {
-		r.members, r.membershipIndex = reply.Members, reply.MembershipIndex
-	}
-	if reply.Leader.ID == 0 || reply.Term < r.term {
-		return
-	}
-	if reply.IsLeader {
-		p.node.ID = reply.Leader.ID
-		r.confirmLeader(p, reply)
-		return
-	}
-	if p.relay != (rpc.Peer{}) || reply.Leader.Address == p.node.Address {
-		return
-	}
-	direct := path{node: reply.Leader}
-	if r.isFailing(direct, failingPathDelay) {
-		r.startProbe(path{node: reply.Leader, relay: p.node})
-	}
-	r.startProbe(direct)
-}
-
 // confirmLeader keeps a working path to the same leader, so that its slow calls go on.
 func (r *route) confirmLeader(p path, reply callReply) {
 	now := time.Now()
-	r.term, r.silence, r.quorumLostAt = reply.Term, 0, time.Time{}
+	r.term, r.outage = reply.Term, outage{}
 	r.baseIndex, r.baseIndexAt = reply.Applied, now
 	switch t := r.target; {
 	case t != nil && t.path == p:

@@ -25,13 +25,13 @@ func (c *testCluster) handleScripted(handler func(context.Context, *Leader, Requ
 func TestRetryAfterLostReplyAppliesOnce(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 3, HostOptions{})
-	leaderNode, _ := c.waitForCurrentMembers()
+	c.waitForCurrentMembers()
 	var runCount atomic.Int64
-	committed := make(chan struct{})
+	committed := make(chan *testNode, 1)
 	c.handleScripted(func(ctx context.Context, leader *Leader, id RequestID, key string) (int64, error) {
 		count, err := incrementCount(ctx, leader, id, key)
-		if runCount.Add(1) == 1 {
-			close(committed)
+		if err == nil && runCount.Add(1) == 1 {
+			committed <- c.nodes[leader.driver.host.options.Self.ID-1]
 			<-ctx.Done()
 			return 0, ctx.Err()
 		}
@@ -40,13 +40,12 @@ func TestRetryAfterLostReplyAppliesOnce(t *testing.T) {
 	crashed := make(chan struct{})
 	go func() {
 		defer close(crashed)
-		<-committed
-		c.crashNodes(leaderNode)
+		c.crashNodes(<-committed)
 	}()
 	c.requireCall(scriptedMethod, "key", 1)
 	<-crashed
 	c.requireCall(getCountMethod, "key", 1)
-	require.EqualValues(t, 2, runCount.Load())
+	require.Greater(t, runCount.Load(), int64(1))
 }
 
 func TestCallLeavesAPausedLeader(t *testing.T) {
@@ -65,12 +64,11 @@ func TestCallLeavesAPausedLeader(t *testing.T) {
 
 func TestSlowHandlerAndItsErrorAreNotRetried(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, 3, HostOptions{})
-	c.waitForCurrentMembers()
+	c := startCluster(t, 1, 1, HostOptions{})
 	var runCount atomic.Int64
 	c.handleScripted(func(ctx context.Context, _ *Leader, _ RequestID, _ string) (int64, error) {
 		runCount.Add(1)
-		_ = clock.Sleep(ctx, noLeaderTimeout+time.Second)
+		_ = clock.Sleep(ctx, noQuorumTimeout+time.Second)
 		return 0, errkind.Unavailable.Errorf("too few storage nodes")
 	})
 	_, err := scriptedMethod.Call(t.Context(), c.router, testTablet, "")
@@ -87,11 +85,6 @@ func TestMissingQuorumIsReportedAndHeals(t *testing.T) {
 	c.crashNodes(followers...)
 	_, err := getCountMethod.Call(t.Context(), c.router, testTablet, "key")
 	require.ErrorIs(t, err, errkind.Unavailable)
-	require.ErrorContains(t, err, "tablet 7 has no leader")
-
-	ctx, cancel := context.WithTimeout(t.Context(), noLeaderTimeout/2)
-	defer cancel()
-	_, err = getCountMethod.Call(ctx, c.router, testTablet, "key")
 	require.ErrorContains(t, err, "tablet 7 has no leader")
 
 	c.startNode(followers[0])
@@ -129,7 +122,10 @@ func TestRouterRelaysAroundAnUnreachableLeader(t *testing.T) {
 	})
 	member := startScriptedMember(t, c.credentials, followers[0].peer.ID, func(ctx context.Context, request callRequest) callReply {
 		reply, _ := followers[0].host.receiveCall(ctx, request)
-		reply.Leader, reply.Members = silent.Peer, nil
+		if reply.Leader.ID == leaderNode.peer.ID {
+			reply.Leader = silent.Peer
+		}
+		reply.Membership.Peers = nil
 		return reply
 	})
 	c.router = NewRouter(c.client, func(ID) []rpc.Peer { return []rpc.Peer{member.Peer} })

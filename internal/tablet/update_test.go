@@ -152,14 +152,11 @@ func TestBatchSizeLimit(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 3, HostOptions{FileSystem: vfs.Default})
 	c.waitForCurrentMembers()
-	_, leader := c.waitForLeader()
-	writeKeys(t, leader, "key", string(make([]byte, MaxBatchBytes-100)))
-	_, err := Update(t.Context(), leader, RequestID{}, "", func(transaction *Transaction) (bool, error) {
-		transaction.Put([]byte("key"), make([]byte, MaxBatchBytes))
-		return true, nil
-	})
+	largest := fillRequest{Key: "key", ByteCount: MaxBatchBytes - 100}
+	requireTrue(c, fillMethod, largest)
+	_, err := fillMethod.Call(t.Context(), c.router, testTablet, fillRequest{Key: "key", ByteCount: MaxBatchBytes})
 	require.ErrorIs(t, err, errkind.Invalid)
-	require.Len(t, readKeys(t, leader)["key"], MaxBatchBytes-100)
+	requireTrue(c, hasFillMethod, largest)
 }
 
 func TestConcurrentIncrementsAreSerializable(t *testing.T) {

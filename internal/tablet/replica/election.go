@@ -18,18 +18,80 @@ func (r *Replica) tickElection() {
 	}
 }
 
+// tickLeader steps down after exactly checkQuorumTicks, where Raft's own check takes up to twice its
+// period. Until then, a leader that can send but not receive holds off an election.
+func (r *Replica) tickLeader() {
+	r.node.Tick()
+	r.observeNode()
+	isHeard := func(id rpc.NodeID) bool {
+		return id == r.options.Self.ID || r.tick-max(r.tenure.responseTicks[id], r.leaderTick) < checkQuorumTicks
+	}
+	if r.tenure != nil && r.role == raft.StateLeader && !r.storage.Membership.HasQuorum(isHeard) {
+		// The first check marks every follower as inactive, so the second fails.
+		for range 2 {
+			r.stepNode(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
+		}
+	}
+}
+
+// TickWithoutTimeouts is a Tick that does not count toward an election or the end of a tenure.
+func (r *Replica) TickWithoutTimeouts() {
+	r.leaderTick++
+	r.campaignTick++
+	if t := r.tenure; t != nil {
+		t.suspendedTick++
+		for id := range t.responseTicks {
+			t.responseTicks[id]++
+		}
+	}
+	r.Tick()
+}
+
 func (r *Replica) forgetLeader() {
 	_ = r.node.ForgetLeader()
 	r.observeNode()
 }
 
+// resetElectionTimer backs off, since a vote needs two syncs, which can outlast any fixed timeout.
 func (r *Replica) resetElectionTimer() {
-	r.campaignTick = r.tick + electionTicks + r.random.Uint64N(electionJitterTicks)
+	backoff := min(max(r.voteCount, 1)-1, maxElectionBackoff)
+	r.campaignTick = r.tick + electionTicks<<backoff + r.random.Uint64N(electionJitterTicks<<backoff)
+}
+
+func (r *Replica) shortenElectionTimer(tickCount uint64) {
+	r.campaignTick = min(r.campaignTick, r.tick+tickCount)
 }
 
 func (r *Replica) noteLeaderContact() {
-	r.leaderTick, r.removalRound = r.tick, 0
+	r.leaderTick, r.removalRound, r.voteCount = r.tick, 0, 0
 	r.resetElectionTimer()
+}
+
+func getCandidateLog(request *raftpb.Message) EntryID {
+	return EntryID{Term: request.GetLogTerm(), Index: request.GetIndex()}
+}
+
+func (r *Replica) notePreVoteRequest(request *raftpb.Message) {
+	switch {
+	case rpc.NodeID(request.GetFrom()) == r.leaderID:
+		// The leader has stepped down. It wins again within the delay, unless it cannot receive.
+		r.forgetLeader()
+		r.shortenElectionTimer(quickCampaignTicks + r.random.Uint64N(quickCampaignTicks))
+	case r.leaderID == 0 && r.voteCount == 0 && getCandidateLog(request).isBefore(r.storage.getLastID()):
+		// The sender may need this replica's vote, which it cannot get.
+		r.shortenElectionTimer(1)
+	}
+}
+
+// noteRival resolves a split vote: only the candidate with the best log, and then the lowest ID, retries early.
+func (r *Replica) noteRival(request *raftpb.Message) {
+	own, rival := r.storage.getLastID(), getCandidateLog(request)
+	if own.isBefore(rival) || own == rival && request.GetFrom() < uint64(r.options.Self.ID) {
+		r.outrankedTerm = r.term
+		r.resetElectionTimer()
+	} else if r.outrankedTerm != r.term {
+		r.shortenElectionTimer(quickCampaignTicks)
+	}
 }
 
 func (r *Replica) startCampaign() {
@@ -61,11 +123,11 @@ func (r *Replica) receiveRaft(message *raftpb.Message) {
 		r.endTenure()
 		r.noteLeaderContact()
 	case kind == raftpb.MsgPreVote && message.GetTerm() > r.term:
-		if from == r.leaderID {
-			r.forgetLeader()
-		}
+		r.notePreVoteRequest(message)
 		// Recovery relies on this: a candidate for term T exists only after a quorum reached T-1.
 		r.raiseTerm(message.GetTerm() - 1)
+	case kind == raftpb.MsgVote && message.GetTerm() == r.term && r.role == raft.StateCandidate:
+		r.noteRival(message)
 	case kind == raftpb.MsgTimeoutNow:
 		r.timeoutNow = message
 		return

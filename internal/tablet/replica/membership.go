@@ -52,8 +52,8 @@ func (membership Membership) isVoter(id rpc.NodeID) bool {
 	return slices.Contains(membership.Voters, uint64(id)) || slices.Contains(membership.OutgoingVoters, uint64(id))
 }
 
-// hasQuorum reports whether the members that satisfy isCounted are a majority of each voter list.
-func (membership Membership) hasQuorum(isCounted func(rpc.NodeID) bool) bool {
+// HasQuorum reports whether the members that satisfy isCounted are a majority of each voter list.
+func (membership Membership) HasQuorum(isCounted func(rpc.NodeID) bool) bool {
 	hasMajority := func(voters []uint64) bool {
 		count := 0
 		for _, id := range voters {
@@ -174,7 +174,7 @@ func (r *Replica) planChange(current Membership, desired []rpc.Peer) *raftpb.Con
 		r.completeChange()
 		return nil
 	}
-	if !isCaughtUp || !(Membership{Voters: listIDs(desired)}).hasQuorum(r.isCurrent) {
+	if !isCaughtUp || !(Membership{Voters: listIDs(desired)}).HasQuorum(r.isCurrent) {
 		return nil
 	}
 	return &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Changes: voterChanges}

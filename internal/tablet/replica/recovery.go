@@ -106,7 +106,7 @@ func (r *Replica) admitDuringRecovery(message *raftpb.Message) bool {
 		return false
 	}
 	if kind := message.GetType(); kind == raftpb.MsgVote || kind == raftpb.MsgPreVote {
-		return !EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()}.isBefore(rec.floor)
+		return !getCandidateLog(message).isBefore(rec.floor)
 	}
 	return true
 }
@@ -175,11 +175,11 @@ func (r *Replica) assessReplies(membership Membership) (hasQuorum, isComplete bo
 	if !rec.hasQuorum {
 		rec.quorumTick = r.tick
 	}
-	rec.hasQuorum = membership.hasQuorum(func(id rpc.NodeID) bool { return isAnswering(id) && r.tick-rec.replies[id].tick < answeringTicks })
-	if !membership.hasQuorum(isCounted) {
+	rec.hasQuorum = membership.HasQuorum(func(id rpc.NodeID) bool { return isAnswering(id) && r.tick-rec.replies[id].tick < answeringTicks })
+	if !membership.HasQuorum(isCounted) {
 		return false, false
 	}
-	if membership.hasQuorum(func(id rpc.NodeID) bool { return isCounted(id) && rec.replies[id].IsRecovered }) {
+	if membership.HasQuorum(func(id rpc.NodeID) bool { return isCounted(id) && rec.replies[id].IsRecovered }) {
 		return true, true
 	}
 	for _, peer := range membership.Peers {

@@ -25,9 +25,16 @@ const (
 	leaderLeaseTicks = 6
 	// A follower campaigns after electionTicks plus up to electionJitterTicks without a leader.
 	electionTicks       = 7
-	electionJitterTicks = 6
-	checkQuorumTicks    = 8
-	responsiveTicks     = 20
+	electionJitterTicks = 4
+	// maxElectionBackoff is how often that timeout doubles while elections end without a leader.
+	maxElectionBackoff = 3
+	// quickCampaignTicks replaces that timeout once a message has shown that waiting is useless.
+	quickCampaignTicks = 2
+	// checkQuorumTicks is how long a leader goes on without responses from a quorum.
+	checkQuorumTicks = 8
+	responsiveTicks  = 20
+	// raftElectionTicks is the period of Raft's own quorum check, which tickLeader preempts.
+	raftElectionTicks = 5 * checkQuorumTicks
 
 	maxAppendBytes   = 1 << 20
 	maxInflightCount = 256
@@ -66,6 +73,11 @@ type Replica struct {
 	leaderTick, campaignTick uint64
 	// eagerTick is until when the replica campaigns on every tick.
 	eagerTick uint64
+	// votedTerm is the last term with a vote of this replica, and voteCount the number of such terms
+	// since a leader was last heard.
+	votedTerm, voteCount uint64
+	// outrankedTerm is the last term in which a rival candidate took precedence.
+	outrankedTerm uint64
 	// timeoutNow is a leadership handover that waits for the committed entries to be applied.
 	timeoutNow *raftpb.Message
 
@@ -125,7 +137,7 @@ func (r *Replica) Bootstrap(members []rpc.Peer) error {
 func (r *Replica) startNode() (err error) {
 	r.node, err = raft.NewRawNode(&raft.Config{
 		ID:                        uint64(r.options.Self.ID),
-		ElectionTick:              checkQuorumTicks,
+		ElectionTick:              raftElectionTicks,
 		HeartbeatTick:             heartbeatTicks,
 		Storage:                   r.storage,
 		Applied:                   r.storage.Applied,
@@ -145,6 +157,7 @@ func (r *Replica) startNode() (err error) {
 	}
 	r.noteMembership()
 	r.observeNode()
+	r.voteCount = 0
 	r.resetElectionTimer()
 	r.startRecovery()
 	return nil
@@ -176,8 +189,7 @@ func (r *Replica) GetDataPrefix() kv.Prefix { return r.storage.getDataPrefix() }
 func (r *Replica) Tick() {
 	r.tick++
 	if r.role == raft.StateLeader {
-		r.node.Tick()
-		r.observeNode()
+		r.tickLeader()
 	} else {
 		r.tickElection()
 	}
@@ -244,6 +256,9 @@ func (r *Replica) observeNode() {
 	status := r.node.BasicStatus()
 	wasLeader := r.role == raft.StateLeader
 	r.term, r.role, r.leaderID = status.GetTerm(), status.RaftState, rpc.NodeID(status.Lead)
+	if status.GetVote() != raft.None && r.votedTerm != r.term {
+		r.votedTerm, r.voteCount = r.term, r.voteCount+1
+	}
 	if isLeader := r.role == raft.StateLeader; isLeader && !wasLeader {
 		r.startTerm()
 	} else if wasLeader && !isLeader {

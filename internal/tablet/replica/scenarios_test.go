@@ -14,18 +14,22 @@ import (
 
 const scenarioSeedCount = 8
 
-// runScenario runs script on a tablet of 7 that node 1 leads, with one write on every disk.
+// startScenario returns a tablet of 7 that node 1 leads, with one write on every disk.
+func startScenario(t *testing.T, seed uint64) *simulator {
+	s := newSimulator(t, seed, 8, 7)
+	for _, node := range s.nodes[:7] {
+		s.bootstrapNode(node)
+	}
+	require.Equal(t, s.getNode(1), s.waitForLeader(1, 2, 3, 4, 5, 6, 7), "the first member campaigns first")
+	s.runFor(time.Second)
+	s.requireWrite(s.getNode(1))
+	s.runFor(time.Second)
+	return s
+}
+
 func runScenario(t *testing.T, script func(s *simulator)) {
 	for seed := range uint64(scenarioSeedCount) {
-		s := newSimulator(t, seed, 8, 7)
-		for _, node := range s.nodes[:7] {
-			s.bootstrapNode(node)
-		}
-		require.Equal(t, s.getNode(1), s.waitForLeader(1, 2, 3, 4, 5, 6, 7), "the first member campaigns first")
-		s.runFor(time.Second)
-		s.requireWrite(s.getNode(1))
-		s.runFor(time.Second)
-		script(s)
+		script(startScenario(t, seed))
 	}
 }
 

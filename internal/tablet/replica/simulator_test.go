@@ -72,6 +72,8 @@ type simulator struct {
 
 	lossRate, duplicationRate float64
 	maxDelay, maxSyncDelay    time.Duration
+	// minSyncDelay is added to every sync.
+	minSyncDelay time.Duration
 	// isBlocked drops a message when it is sent. Snapshots appear as an empty Message.
 	isBlocked func(from, to rpc.NodeID, message Message) bool
 	// getExtraDelay, if set, holds a message back.
@@ -279,7 +281,7 @@ func (s *simulator) flushNode(node *simulatedNode) {
 
 func (s *simulator) startSync(node *simulatedNode, sequence uint64) {
 	stateNumber := node.durableCount + len(node.diskStates) - 1
-	s.scheduleOnReplica(node, s.drawDuration(s.maxSyncDelay), func(r *Replica) {
+	s.scheduleOnReplica(node, s.minSyncDelay+s.drawDuration(s.maxSyncDelay), func(r *Replica) {
 		if stateNumber > node.durableCount {
 			node.diskStates, node.durableCount = node.diskStates[stateNumber-node.durableCount:], stateNumber
 		}

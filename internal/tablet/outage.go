@@ -1,0 +1,95 @@
+package tablet
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"restripe/internal/rpc"
+)
+
+const (
+	// refusalTimeout is how long too many members must refuse connections, all at the same time.
+	refusalTimeout = 3 * probeInterval
+	// noQuorumTimeout is how long too many members must be silent.
+	noQuorumTimeout = 5 * time.Second
+	// noElectionTimeout is how long a quorum may answer without a leader. It covers a cold start.
+	noElectionTimeout = 20 * time.Second
+	// outageMemory is how long a reported outage holds for later calls.
+	outageMemory = 10 * time.Second
+)
+
+// outage is the evidence that has gathered since a leader last answered. Durations are probing time.
+type outage struct {
+	duration time.Duration
+	// refusalDuration and noQuorumDuration are those of conditions that still hold.
+	refusalDuration, noQuorumDuration time.Duration
+	// electionDuration is the time during which a quorum has answered.
+	electionDuration time.Duration
+	// cause, unless it is empty, fails the waiting calls. It was last confirmed at confirmedAt.
+	cause       string
+	confirmedAt time.Time
+}
+
+// resumeProbing keeps recent timeouts, so that not every call has to wait for them again.
+func (o *outage) resumeProbing() {
+	if time.Since(o.confirmedAt) > outageMemory {
+		*o = outage{}
+	}
+	o.cause, o.refusalDuration = "", 0
+}
+
+// assessOutage accounts for one probe round. It requires r.mutex.
+func (r *route) assessOutage() {
+	o := &r.outage
+	answering, refusing := r.classifyMembers()
+	hasQuorum := r.membership.HasQuorum(func(id rpc.NodeID) bool { return slices.Contains(answering, id) })
+	o.duration += probeInterval
+	if hasQuorum {
+		o.electionDuration, o.noQuorumDuration = o.electionDuration+probeInterval, 0
+	} else {
+		o.noQuorumDuration += probeInterval
+	}
+	o.refusalDuration += probeInterval
+	if len(refusing) == 0 || r.membership.HasQuorum(func(id rpc.NodeID) bool { return !slices.Contains(refusing, id) }) {
+		o.refusalDuration = 0
+	}
+	switch memberCount := len(r.membership.Peers); {
+	case o.refusalDuration >= refusalTimeout && !r.mayFindLeader():
+		o.cause = fmt.Sprintf("%d of its %d members refuse connections, which leaves no quorum", len(refusing), memberCount)
+	case o.noQuorumDuration > noQuorumTimeout && memberCount == 0:
+		o.cause = "none of its members answers"
+	case o.noQuorumDuration > noQuorumTimeout:
+		o.cause = fmt.Sprintf("only %d of its %d members answer, which is not a quorum", len(answering), memberCount)
+	case o.electionDuration > noElectionTimeout:
+		o.cause = fmt.Sprintf("%d of its %d members answer, but they have elected none in %v", len(answering), memberCount, noElectionTimeout)
+	default:
+		o.cause = ""
+		return
+	}
+	o.confirmedAt = time.Now()
+}
+
+// classifyMembers counts a member as refusing only if it has done so in the last round.
+func (r *route) classifyMembers() (answering, refusing []rpc.NodeID) {
+	for _, member := range r.membership.Peers {
+		switch state := r.probes[path{node: member}]; {
+		case state == nil:
+		case (state.result == resultFollower || state.result == resultLeader) && state.silence < abandonPathDelay:
+			answering = append(answering, member.ID)
+		case state.result == resultRefused && !state.isInFlight:
+			refusing = append(refusing, member.ID)
+		}
+	}
+	return answering, refusing
+}
+
+// mayFindLeader reports whether a probe in flight could still show a newer membership, or a relay.
+func (r *route) mayFindLeader() bool {
+	for _, state := range r.probes {
+		if state.isInFlight && state.result != resultTimeout && state.result != resultRefused {
+			return true
+		}
+	}
+	return false
+}

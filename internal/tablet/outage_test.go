@@ -1,0 +1,79 @@
+package tablet
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/errkind"
+	"restripe/internal/rpc"
+)
+
+var (
+	refusingMember  = probeState{result: resultRefused}
+	answeringMember = probeState{result: resultFollower}
+	pausedMember    = probeState{isInFlight: true, result: resultTimeout, silence: probeTimeout}
+	// restartedMember refused the last probe, and has accepted the current one.
+	restartedMember = probeState{isInFlight: true, result: resultRefused}
+)
+
+// newProbedRoute returns a route with 7 voters in the first states. Further states are those of other candidates.
+func newProbedRoute(states ...probeState) *route {
+	r := newRoute(nil, testTablet)
+	for index, state := range states {
+		peer := rpc.Peer{ID: rpc.NodeID(index + 1)}
+		r.probes[path{node: peer}] = &state
+		if index < 7 {
+			r.membership.Peers, r.membership.Voters = append(r.membership.Peers, peer), append(r.membership.Voters, uint64(peer.ID))
+		}
+	}
+	return r
+}
+
+func measureOutageDelay(r *route) (delay time.Duration) {
+	for r.outage.cause = ""; r.outage.cause == ""; delay += probeInterval {
+		r.assessOutage()
+	}
+	return delay
+}
+
+func TestOutageIsReportedAsSoonAsItsEvidenceAllows(t *testing.T) {
+	refusing, answering, paused := refusingMember, answeringMember, pausedMember
+	for name, test := range map[string]struct {
+		states        []probeState
+		expectedDelay time.Duration
+		expectedCause string
+	}{
+		"4 refuse":              {[]probeState{refusing, refusing, refusing, refusing, answering, answering, paused}, refusalTimeout, "4 of its 7 members refuse"},
+		"3 refuse":              {[]probeState{refusing, refusing, refusing, answering, answering, answering, answering}, noElectionTimeout, "have elected none"},
+		"3 refuse, 1 is paused": {[]probeState{refusing, refusing, refusing, paused, answering, answering, answering}, noQuorumTimeout, "only 3 of its 7"},
+		"the 4th has restarted": {[]probeState{refusing, refusing, refusing, restartedMember, answering, answering, answering}, noQuorumTimeout, "only 3 of its 7"},
+		"a new member may lead": {[]probeState{refusing, refusing, refusing, refusing, paused, paused, paused, {isInFlight: true}}, noQuorumTimeout, "only 0 of its 7"},
+		"no member is known":    {nil, noQuorumTimeout, "none of its members answers"},
+	} {
+		r := newProbedRoute(test.states...)
+		require.InDelta(t, test.expectedDelay, measureOutageDelay(r), float64(probeInterval), name)
+		require.Contains(t, r.outage.cause, test.expectedCause, name)
+	}
+}
+
+func TestReportedOutageHoldsOnlyUntilAQuorumAnswers(t *testing.T) {
+	r := newProbedRoute(pausedMember, pausedMember, pausedMember, pausedMember, answeringMember, answeringMember, answeringMember)
+	measureOutageDelay(r)
+	r.outage.resumeProbing()
+	require.Equal(t, probeInterval, measureOutageDelay(r))
+	*r.probes[path{node: rpc.Peer{ID: 1}}] = answeringMember
+	require.Greater(t, measureOutageDelay(r), noElectionTimeout)
+}
+
+func TestRefusedConnectionsAreReportedAsTheCause(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, HostOptions{})
+	c.waitForCurrentMembers()
+	c.requireCall(incrementMethod, "key", 1)
+	c.crashNodes(c.nodes...)
+	_, err := getCountMethod.Call(t.Context(), c.router, testTablet, "key")
+	require.ErrorIs(t, err, errkind.Unavailable)
+	require.Regexp(t, "tablet 7 has no leader: [23] of its 3 members refuse connections", err.Error())
+}

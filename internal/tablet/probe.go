@@ -1,0 +1,157 @@
+package tablet
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"syscall"
+	"time"
+
+	"restripe/internal/rpc"
+)
+
+// Delays are counted in probe rounds, which leaves out pauses of this process.
+const (
+	probeInterval = 100 * time.Millisecond
+	probeTimeout  = 2 * time.Second
+	// failingPathDelay is how long a path may be silent before other paths are tried.
+	failingPathDelay = 400 * time.Millisecond
+	// abandonPathDelay is how long it may be silent before calls move to another path to the same leader.
+	abandonPathDelay = time.Second
+)
+
+type probeResult uint8
+
+const (
+	resultNone probeResult = iota
+	resultTimeout
+	resultRefused
+	resultFailed
+	resultNoReplica
+	resultFollower
+	resultLeader
+)
+
+type probeState struct {
+	isInFlight bool
+	// result is that of the last probe that ended.
+	result probeResult
+	// silence is the probing time since the path last gave a reply or an error.
+	silence time.Duration
+}
+
+func classifyProbe(reply callReply, err error) probeResult {
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		return resultTimeout
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return resultRefused
+	case err != nil:
+		return resultFailed
+	case reply.IsLeader:
+		return resultLeader
+	case reply.Membership.Index == 0:
+		return resultNoReplica
+	}
+	return resultFollower
+}
+
+func (r *route) runMonitor() {
+	for r.startProbeRound(r.router.listCandidates(r.id)) {
+		time.Sleep(probeInterval)
+	}
+}
+
+// startProbeRound reports false, and ends the monitoring, if no call waits.
+func (r *route) startProbeRound(candidates []rpc.Peer) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.waiterCount == 0 {
+		r.isMonitoring = false
+		maps.DeleteFunc(r.probes, func(_ path, state *probeState) bool { return !state.isInFlight })
+		return false
+	}
+	for _, state := range r.probes {
+		if state.isInFlight {
+			state.silence += probeInterval
+		}
+	}
+	if r.assessOutage(); r.outage.cause != "" {
+		// The tablet may come back from backups, with a lower term and an older membership.
+		r.term, r.membership.Index = 0, 0
+		r.replaceTarget(nil)
+	}
+	if r.target != nil {
+		r.startProbe(r.target.path)
+	}
+	members := r.membership.Peers
+	for _, member := range members {
+		r.startProbe(path{node: member})
+	}
+	if len(members) == 0 || r.outage.duration > failingPathDelay || r.outage.refusalDuration > 0 {
+		for _, candidate := range candidates {
+			if !slices.ContainsFunc(members, func(member rpc.Peer) bool {
+				return member == candidate || candidate == rpc.Peer{Address: member.Address}
+			}) {
+				r.startProbe(path{node: candidate})
+			}
+		}
+	}
+	return true
+}
+
+// The methods below require r.mutex.
+
+func (r *route) isFailing(p path, delay time.Duration) bool {
+	state := r.probes[p]
+	return state != nil && (state.result == resultRefused || state.result == resultFailed || state.silence >= delay)
+}
+
+// startProbe keeps at most one probe in flight on each path.
+func (r *route) startProbe(p path) {
+	state := r.probes[p]
+	if state == nil {
+		state = &probeState{}
+		r.probes[p] = state
+	}
+	if state.isInFlight {
+		return
+	}
+	state.isInFlight = true
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+		defer cancel()
+		reply, err := r.sendRequest(ctx, p, callRequest{})
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if state.isInFlight, state.result = false, classifyProbe(reply, err); state.result != resultTimeout {
+			state.silence = 0
+		}
+		if err == nil {
+			r.handleProbeReply(p, reply)
+		}
+	}()
+}
+
+func (r *route) handleProbeReply(p path, reply callReply) {
+	if reply.Membership.Index > r.membership.Index {
+		r.membership = reply.Membership
+	}
+	if reply.Leader.ID == 0 || reply.Term < r.term {
+		return
+	}
+	if reply.IsLeader {
+		p.node.ID = reply.Leader.ID
+		r.confirmLeader(p, reply)
+		return
+	}
+	if p.relay != (rpc.Peer{}) || reply.Leader.Address == p.node.Address {
+		return
+	}
+	direct := path{node: reply.Leader}
+	if r.isFailing(direct, failingPathDelay) {
+		r.startProbe(path{node: reply.Leader, relay: p.node})
+	}
+	r.startProbe(direct)
+}

@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/rpc"
+)
+
+const (
+	failoverSeedCount = 300
+	maxFailoverDelay  = 1300 * time.Millisecond
+)
+
+// measureFailover returns the virtual time from injectFault, under writes, to the next leader's first write.
+func measureFailover(t *testing.T, seed uint64, injectFault func(*simulator)) time.Duration {
+	s := startScenario(t, seed)
+	s.maxDelay, s.maxSyncDelay = 3*time.Millisecond, 10*time.Millisecond
+	s.runFor(s.drawDuration(time.Second))
+	if s.drawChance(0.5) {
+		// The last entry reaches only some members.
+		s.isBlocked = func(from, _ rpc.NodeID, _ Message) bool { return from == 1 && s.drawChance(0.5) }
+		s.checker.submitWrite(s.getNode(1))
+		s.runFor(time.Millisecond)
+		s.isBlocked = func(_, _ rpc.NodeID, _ Message) bool { return false }
+	}
+	faultTime := s.now
+	injectFault(s)
+	s.requireWrite(s.waitForLeader(2, 3, 4, 5, 6, 7))
+	return s.now - faultTime
+}
+
+func TestFailoverDelayInVirtualTime(t *testing.T) {
+	for name, injectFault := range map[string]func(*simulator){
+		"leader crashed":     func(s *simulator) { s.crashNode(s.getNode(1)) },
+		"three paused":       func(s *simulator) { s.nodes[0].isPaused, s.nodes[1].isPaused, s.nodes[6].isPaused = true, true, true },
+		"three partitioned":  func(s *simulator) { s.isolateGroup(1, 3, 4) },
+		"leader only sends":  func(s *simulator) { s.isBlocked = func(_, to rpc.NodeID, _ Message) bool { return to == 1 } },
+		"three only send":    func(s *simulator) { s.isBlocked = func(_, to rpc.NodeID, _ Message) bool { return to <= 3 } },
+		"three only receive": func(s *simulator) { s.isBlocked = func(from, _ rpc.NodeID, _ Message) bool { return from <= 3 } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var delays []time.Duration
+			for seed := range uint64(failoverSeedCount) {
+				delays = append(delays, measureFailover(t, seed, injectFault))
+			}
+			slices.Sort(delays)
+			t.Logf("p50 %v, p99 %v, maximum %v", delays[len(delays)/2], delays[len(delays)*99/100], slices.Max(delays))
+			require.LessOrEqual(t, slices.Max(delays), maxFailoverDelay)
+		})
+	}
+}
+
+func TestElectionEndsWhenSyncsOutlastItsTimeout(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		s.minSyncDelay = 1500 * time.Millisecond
+		s.crashNode(s.getNode(1))
+		s.requireWithin(time.Minute, "a leader is elected", func() bool { return len(s.listLeaders()) > 0 })
+	})
+}
+
+func TestKeepAlivesPreserveTheTerm(t *testing.T) {
+	for _, blocked := range [][]rpc.NodeID{{1}, {2, 3, 4, 5, 6, 7}} {
+		runScenario(t, func(s *simulator) {
+			term := s.getNode(1).replica.term
+			for range 30 {
+				for _, id := range blocked {
+					s.getNode(id).isPaused = true
+					for _, peer := range s.members {
+						if (id == 1) != (peer.ID == 1) {
+							s.sendMessage(s.getNode(id), Envelope{To: peer, Message: Message{KeepAliveTerm: term}})
+						}
+					}
+				}
+				s.runFor(TickInterval)
+			}
+			s.requireAgreement(1)
+			require.Equal(t, term, s.waitForLeader(1).replica.term)
+		})
+	}
+}
+
+func TestTicksWithoutTimeoutsDeposeNoLeader(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		for _, node := range s.nodes[:7] {
+			for range 30 {
+				node.replica.TickWithoutTimeouts()
+			}
+			require.EqualValues(t, 1, node.replica.GetStatus().Leader.ID)
+		}
+	})
+}

@@ -1,0 +1,56 @@
+package tablet
+
+import (
+	"time"
+
+	"restripe/internal/tablet/replica"
+)
+
+const (
+	// minTickLateness is the scheduling delay from which the process counts as starved of CPU.
+	minTickLateness = 50 * time.Millisecond
+	// latenessFactor allows for messages, which pass through more goroutines than a tick does.
+	latenessFactor = 2
+	maxTimeoutHold = time.Second
+	// maxTimeoutStretch is the factor by which timeouts grow at most.
+	maxTimeoutStretch = 4
+)
+
+// starvationMeter stretches timeouts while ticks are late: the silence of a peer is then likely to be
+// a delay in this process, and an election would only add load.
+type starvationMeter struct {
+	remainingHold time.Duration
+	heldTickCount int
+}
+
+// recordTick reports whether the tick must not count toward timeouts.
+func (meter *starvationMeter) recordTick(lateness time.Duration) (isHeld bool) {
+	if lateness >= minTickLateness {
+		meter.remainingHold = min(meter.remainingHold+latenessFactor*lateness, maxTimeoutHold)
+	}
+	if meter.remainingHold < replica.TickInterval || meter.heldTickCount == maxTimeoutStretch-1 {
+		meter.heldTickCount = 0
+		return false
+	}
+	meter.remainingHold -= replica.TickInterval
+	meter.heldTickCount++
+	return true
+}
+
+// runTicker ticks all replicas together, so that their heartbeats share requests.
+func (host *Host) runTicker() {
+	ticker := time.NewTicker(replica.TickInterval)
+	defer ticker.Stop()
+	var meter starvationMeter
+	for {
+		select {
+		case <-host.ctx.Done():
+			return
+		case dueAt := <-ticker.C:
+			host.areTimeoutsHeld.Store(meter.recordTick(time.Since(dueAt)))
+		}
+		for _, d := range host.listDrivers() {
+			d.requestTick()
+		}
+	}
+}
