@@ -12,7 +12,7 @@ import (
 	"restripe/internal/rpc"
 )
 
-const bootstrapTimeout = 10 * time.Second
+const bootstrapTimeout = 30 * time.Second
 
 const bootstrapMethod rpc.Method[bootstrapRequest, struct{}] = "tablet.bootstrap"
 

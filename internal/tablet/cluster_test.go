@@ -3,7 +3,9 @@ package tablet
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
@@ -114,13 +116,18 @@ type testCluster struct {
 	peers       []rpc.Peer
 }
 
+// newLoopbackAddress avoids 127.0.0.1, where another socket could take the port of a stopped node.
+func newLoopbackAddress() string {
+	return fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
+}
+
 // startCluster starts nodeCount hosts, and creates testTablet on the first memberCount of them.
 func startCluster(t testing.TB, nodeCount, memberCount int, options HostOptions) *testCluster {
 	c := &testCluster{t: t, credentials: rpctest.NewCredentials(t), options: options}
 	c.client = rpc.NewClient(c.credentials, &rpc.Meter{})
 	t.Cleanup(c.client.Close)
 	for i := range nodeCount {
-		node := &testNode{peer: rpc.Peer{ID: rpc.NodeID(i + 1)}, disk: vfs.NewCrashableMem()}
+		node := &testNode{peer: rpc.Peer{ID: rpc.NodeID(i + 1), Address: newLoopbackAddress()}, disk: vfs.NewCrashableMem()}
 		c.startNode(node)
 		c.nodes, c.peers = append(c.nodes, node), append(c.peers, node.peer)
 	}
