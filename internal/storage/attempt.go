@@ -11,8 +11,7 @@ import (
 	"restripe/internal/shard"
 )
 
-// Timeouts of a client read from one node. A throttled read has none: its duration depends on the cap, and
-// the controller cancels a build when one of its nodes goes down.
+// Timeouts of a client read from one node. A throttled read has none: its duration depends on the cap.
 const (
 	readTimeout     = 15 * time.Second
 	downReadTimeout = time.Second
@@ -144,17 +143,28 @@ func (current *attempt) startFetch(ctx context.Context, source Location, terms [
 	input := &fetch{node: source.Peer.ID, terms: terms, startedAt: time.Now()}
 	current.fetches = append(current.fetches, input)
 	go func() {
-		cancel := func() {}
-		if source.IsDown {
-			ctx, cancel = context.WithTimeout(ctx, downReadTimeout)
-		} else if rpc.GetClass(ctx) == rpc.ClassClient {
-			ctx, cancel = context.WithTimeout(ctx, readTimeout)
-		}
-		defer cancel()
-		buffer, err := current.client.readCombination(ctx, source.Peer, readRequest{Terms: terms, Ranges: current.ranges})
+		buffer, err := current.fetchInput(ctx, source, terms)
 		current.results <- fetchResult{input, buffer, err}
 	}()
 	return input
+}
+
+func (current *attempt) fetchInput(ctx context.Context, source Location, terms []shardTerm) (buffer shard.Buffer, err error) {
+	readInput := func(ctx context.Context) (err error) {
+		buffer, err = current.client.readCombination(ctx, source.Peer, readRequest{Terms: terms, Ranges: current.ranges, Builder: current.builder})
+		return err
+	}
+	timeout := readTimeout
+	if source.IsDown {
+		timeout = downReadTimeout
+	} else if current.builder != nil {
+		err = current.client.runWhileHealthy(ctx, source.Peer, readInput)
+		return buffer, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err = readInput(ctx)
+	return buffer, err
 }
 
 func (current *attempt) recordResult(result fetchResult) {

@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -55,14 +56,28 @@ func (client *Client) BuildShards(ctx context.Context, request BuildRequest) (Bu
 	return combined, err
 }
 
-func (client *Client) runBuildTask(ctx context.Context, request BuildRequest, task buildTask, rows map[int]shard.Ranges) (BuildReport, error) {
+func (request BuildRequest) findPeer(node rpc.NodeID) (peer rpc.Peer, isListed bool) {
+	for _, location := range slices.Concat(request.Targets, request.Sources) {
+		if location.Peer.ID == node {
+			return location.Peer, true
+		}
+	}
+	return peer, false
+}
+
+func (client *Client) runBuildTask(ctx context.Context, request BuildRequest, task buildTask, rows map[int]shard.Ranges) (report BuildReport, err error) {
 	isOnNode := func(location Location) bool { return location.Peer.ID == task.node }
-	candidates := slices.Concat(request.Targets, request.Sources)
-	peer := candidates[slices.IndexFunc(candidates, isOnNode)].Peer
+	peer, _ := request.findPeer(task.node)
 	if request.Rows = rows; task.isLocal {
 		request.Targets = slices.DeleteFunc(slices.Clone(request.Targets), func(target Location) bool { return !isOnNode(target) })
 	}
-	report, err := buildMethod.Call(ctx, client.rpc, peer, request)
+	err = client.runWhileHealthy(ctx, peer, func(ctx context.Context) (err error) {
+		report, err = buildMethod.Call(ctx, client.rpc, peer, request)
+		return err
+	})
+	if errors.Is(err, errNodeStalled) && slices.ContainsFunc(request.Targets, isOnNode) {
+		report.FailedTarget = task.node
+	}
 	if err != nil {
 		return report, err
 	}

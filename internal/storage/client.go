@@ -129,7 +129,11 @@ func (client *Client) ListShards(ctx context.Context, peer rpc.Peer, tabletID ui
 // SignRanges verifies blocks of a shard on its node and returns their linear signature. A checksum
 // failure has kind errkind.Corrupt.
 func (client *Client) SignRanges(ctx context.Context, location Location, ranges shard.Ranges, seed uint64) (shard.Buffer, error) {
-	signature, err := signMethod.Call(rpc.WithClass(ctx, rpc.ClassScrub), client.rpc, location.Peer, signatureRequest{location.Shard, ranges, seed})
+	var signature shard.Buffer
+	err := client.runWhileHealthy(rpc.WithClass(ctx, rpc.ClassScrub), location.Peer, func(ctx context.Context) (err error) {
+		signature, err = signMethod.Call(ctx, client.rpc, location.Peer, signatureRequest{location.Shard, ranges, seed})
+		return err
+	})
 	if err == nil && int64(len(signature)) != shard.GetBufferSize(1) {
 		err = errkind.Invalid.Errorf("the signature of shard %s has %d bytes", location.Shard, len(signature))
 	}

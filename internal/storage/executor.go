@@ -21,6 +21,7 @@ const pipelineDepth = 2
 type executor struct {
 	service *Service
 	request BuildRequest
+	self    rpc.Peer
 
 	mutex  sync.Mutex
 	report BuildReport
@@ -30,7 +31,11 @@ func (service *Service) executeBuild(ctx context.Context, request BuildRequest) 
 	if len(request.Sources) == 0 || request.Class >= rpc.ClassCount {
 		return BuildReport{}, errkind.Invalid.Errorf("the build request has %d sources and class %d", len(request.Sources), request.Class)
 	}
-	build := &executor{service: service, request: request}
+	self, isListed := request.findPeer(service.self)
+	if !isListed {
+		return BuildReport{}, errkind.Invalid.Errorf("node %s holds no source or target of the build request", service.self)
+	}
+	build := &executor{service: service, request: request, self: self}
 	pieces, piecesCtx := errgroup.WithContext(rpc.WithClass(ctx, request.Class))
 	pieces.SetLimit(pipelineDepth)
 	for usedSlots, ranges := range request.Rows {
@@ -45,18 +50,17 @@ func (service *Service) executeBuild(ctx context.Context, request BuildRequest) 
 func (build *executor) buildPiece(ctx context.Context, usedSlots int, piece shard.Ranges) error {
 	job := &reconstruction{
 		client: build.service.client, sources: build.request.Sources, deliver: build.writeTargets, reportCorrupt: build.reportCorrupt,
-		request: build.request.newPlanRequest(usedSlots, build.service.self),
+		request: build.request.newPlanRequest(usedSlots, build.service.self), builder: &build.self,
 	}
 	bufferCount := usedSlots + len(build.request.Targets)
 	if plan, err := newPlan(job.request, job.sources, isUp); err == nil {
 		bufferCount = len(plan.Inputs) + len(plan.Outputs) + 1
 	}
-	memory := build.service.buildMemory[rpc.GetClass(ctx)]
-	byteCount := min(buildMemoryBytes, int64(bufferCount)*shard.GetBufferSize(piece.CountBlocks()))
-	if err := memory.Acquire(ctx, byteCount); err != nil {
+	grant, err := build.service.buildMemory[rpc.GetClass(ctx)].AcquireBytes(ctx, int64(bufferCount)*shard.GetBufferSize(piece.CountBlocks()))
+	if err != nil {
 		return err
 	}
-	defer memory.Release(byteCount)
+	defer grant.ReleaseBytes()
 	return job.run(ctx, piece, 0, nil)
 }
 
@@ -89,8 +93,10 @@ func (build *executor) writeTargets(ctx context.Context, current *attempt, plan 
 	for peer, outputs := range outputsByPeer {
 		writes.Go(func() error {
 			request, payload := build.newWriteRequest(plan, outputs, values)
-			request.Ranges = current.ranges
-			return build.classifyWriteError(ctx, peer.ID, build.service.client.writeOutputs(ctx, peer, request, payload))
+			request.Ranges, request.Builder = current.ranges, &build.self
+			client := build.service.client
+			err := client.runWhileHealthy(ctx, peer, func(ctx context.Context) error { return client.writeOutputs(ctx, peer, request, payload) })
+			return build.classifyWriteError(ctx, peer.ID, err)
 		})
 	}
 	return writes.Wait()

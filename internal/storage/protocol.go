@@ -34,6 +34,7 @@ const (
 	signMethod    rpc.Method[signatureRequest, shard.Buffer] = "storage.Sign"
 	punchMethod   rpc.Method[punchRequest, struct{}]         = "storage.Punch"
 	deleteMethod  rpc.Method[shard.ID, struct{}]             = "storage.Delete"
+	checkMethod   rpc.Method[struct{}, struct{}]             = "storage.Check"
 	listMethod    rpc.Method[uint32, []shard.ID]             = "storage.List"
 )
 
@@ -49,6 +50,8 @@ type readRequest struct {
 	_      struct{} `cbor:",toarray"`
 	Terms  []shardTerm
 	Ranges shard.Ranges
+	// Builder is the calling node, and nil for a gateway.
+	Builder *rpc.Peer
 }
 
 // sourceReport names the local shard that failed its checksums, in which case the request was not done.
@@ -61,6 +64,8 @@ type writeRequest struct {
 	_       struct{} `cbor:",toarray"`
 	Outputs []output
 	Ranges  shard.Ranges
+	// Builder is the calling node, and nil for a gateway.
+	Builder *rpc.Peer
 }
 
 func (request writeRequest) validate() error {

@@ -23,6 +23,8 @@ type reconstruction struct {
 	sources []Location
 	// request is complete but for its Sources.
 	request erasure.Request
+	// builder is this node in a build, and nil in a client read.
+	builder *rpc.Peer
 	// hedgeDelay is how long an input may take before an alternative is fetched too. 0 turns hedging off.
 	hedgeDelay time.Duration
 	// deliver stores the outputs of a plan whose inputs have arrived.

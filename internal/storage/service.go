@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
+	"restripe/internal/budget"
 	"restripe/internal/errkind"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
@@ -20,6 +20,9 @@ import (
 const (
 	transferMemoryBytes = 64 << 20
 	buildMemoryBytes    = 128 << 20
+	// minTransferBytes is the least that a call takes from the transfer budget. That bounds the threads that
+	// a hung disk can block to 256 per class.
+	minTransferBytes = transferMemoryBytes / 256
 )
 
 // Service serves the shards of one node.
@@ -28,8 +31,9 @@ type Service struct {
 	store          *shardstore.Store
 	client         *Client
 	fence          *fence
-	transferMemory [rpc.ClassCount]*semaphore.Weighted
-	buildMemory    [rpc.ClassCount]*semaphore.Weighted
+	disk           diskMonitor
+	transferMemory [rpc.ClassCount]*budget.Pool
+	buildMemory    [rpc.ClassCount]*budget.Pool
 }
 
 // RegisterService makes server serve the shards of store as the node self.
@@ -37,24 +41,56 @@ func RegisterService(server *rpc.Server, client *rpc.Client, self rpc.NodeID, st
 	service := &Service{self: self, store: store, client: NewClient(client), fence: newFence()}
 	service.client.local = service
 	for class := range rpc.ClassCount {
-		service.transferMemory[class] = semaphore.NewWeighted(transferMemoryBytes)
-		service.buildMemory[class] = semaphore.NewWeighted(buildMemoryBytes)
+		service.transferMemory[class] = budget.NewPool(transferMemoryBytes)
+		service.buildMemory[class] = budget.NewPool(buildMemoryBytes)
 	}
 	readMethod.HandleStream(server, service.handleRead)
 	writeMethod.HandleStream(server, service.handleWrite)
 	buildMethod.Handle(server, service.executeBuild)
-	inspectMethod.Handle(server, service.inspectShard)
 	signMethod.Handle(server, service.signShard)
-	punchMethod.Handle(server, func(ctx context.Context, request punchRequest) (struct{}, error) {
-		return struct{}{}, store.Punch(ctx, request.Shard, request.Ranges)
+	checkMethod.Handle(server, func(ctx context.Context, _ struct{}) (struct{}, error) {
+		return struct{}{}, service.disk.checkDisk(ctx)
 	})
-	deleteMethod.Handle(server, func(_ context.Context, id shard.ID) (struct{}, error) {
+	inspectMethod.Handle(server, limitConcurrency(service, service.inspectShard))
+	punchMethod.Handle(server, limitConcurrency(service, func(ctx context.Context, request punchRequest) (struct{}, error) {
+		return struct{}{}, store.Punch(ctx, request.Shard, request.Ranges)
+	}))
+	deleteMethod.Handle(server, limitConcurrency(service, func(_ context.Context, id shard.ID) (struct{}, error) {
 		service.fence.raiseFence(id, true)
 		return struct{}{}, store.Delete(id)
-	})
-	listMethod.Handle(server, func(_ context.Context, tabletID uint32) ([]shard.ID, error) {
+	}))
+	listMethod.Handle(server, limitConcurrency(service, func(_ context.Context, tabletID uint32) ([]shard.ID, error) {
 		return store.ListShards(tabletID)
+	}))
+}
+
+// limitConcurrency makes a handler that uses the disk, but no buffers, count towards the transfer budget.
+func limitConcurrency[Request, Response any](
+	service *Service, handle func(context.Context, Request) (Response, error),
+) func(context.Context, Request) (Response, error) {
+	return func(ctx context.Context, request Request) (response Response, err error) {
+		grant, err := service.acquireTransferMemory(ctx, 0)
+		if err != nil {
+			return response, err
+		}
+		defer grant.ReleaseBytes()
+		return handle(ctx, request)
+	}
+}
+
+// acquireTransferMemory does not wait for a hung disk. The context of a write would not end that wait,
+// because net/http notices a closed connection only after the payload has been read.
+func (service *Service) acquireTransferMemory(ctx context.Context, byteCount int64) (budget.Grant, error) {
+	memory := service.transferMemory[rpc.GetClass(ctx)]
+	grant, isGranted := memory.TryAcquireBytes(max(byteCount, minTransferBytes))
+	if isGranted {
+		return grant, nil
+	}
+	err := runWithWatchdog(ctx, service.disk.checkDisk, func(ctx context.Context) (err error) {
+		grant, err = memory.AcquireBytes(ctx, grant.ByteCount)
+		return err
 	})
+	return grant, err
 }
 
 // withArena runs work once the transfer budget has room for bufferCount buffers of ranges.
@@ -63,12 +99,11 @@ func (service *Service) withArena(ctx context.Context, ranges shard.Ranges, buff
 	if err := validateBlockCount(owner.blockCount); err != nil {
 		return err
 	}
-	memory := service.transferMemory[rpc.GetClass(ctx)]
-	byteCount := min(transferMemoryBytes, int64(bufferCount)*shard.GetBufferSize(owner.blockCount))
-	if err := memory.Acquire(ctx, byteCount); err != nil {
+	grant, err := service.acquireTransferMemory(ctx, int64(bufferCount)*shard.GetBufferSize(owner.blockCount))
+	if err != nil {
 		return err
 	}
-	defer memory.Release(byteCount)
+	defer grant.ReleaseBytes()
 	defer owner.releaseBuffers()
 	return work(owner)
 }
@@ -90,7 +125,7 @@ func (report sourceReport) getError() error {
 
 func (service *Service) readSource(ctx context.Context, owner *arena, id shard.ID, ranges shard.Ranges) (shard.Buffer, error) {
 	buffer := owner.allocateBuffer()
-	err := service.store.Read(ctx, id, ranges, buffer)
+	err := service.disk.runTransfer(ctx, func() error { return service.store.Read(ctx, id, ranges, buffer) })
 	if err == nil {
 		err = verifyParity(id, buffer)
 	}
@@ -124,7 +159,7 @@ func (service *Service) handleRead(ctx context.Context, request readRequest, _ i
 		if err != nil {
 			return err
 		}
-		return respond(sourceReport{}, rpc.NewPayload(sum))
+		return service.exchangeWithCaller(ctx, request.Builder, func() error { return respond(sourceReport{}, rpc.NewPayload(sum)) })
 	})
 }
 
@@ -140,7 +175,11 @@ func (service *Service) handleWrite(ctx context.Context, request writeRequest, p
 	err := service.withArena(ctx, request.Ranges, bufferCount, func(owner *arena) error {
 		for index := range values {
 			values[index] = owner.allocateBuffer()
-			if _, err := io.ReadFull(payload, values[index]); err != nil {
+			err := service.exchangeWithCaller(ctx, request.Builder, func() error {
+				_, err := io.ReadFull(payload, values[index])
+				return err
+			})
+			if err != nil {
 				return errkind.Unavailable.Errorf("read the payload of a write: %w", err)
 			}
 		}
@@ -192,7 +231,7 @@ func (service *Service) writeOutputs(ctx context.Context, owner *arena, request 
 				return err
 			}
 			return service.fence.runWrite(output.Shard, rpc.GetClass(ctx) == rpc.ClassClient, func() error {
-				return service.store.Write(ctx, output.Shard, request.Ranges, products[index])
+				return service.disk.runTransfer(ctx, func() error { return service.store.Write(ctx, output.Shard, request.Ranges, products[index]) })
 			})
 		})
 	}

@@ -1,0 +1,53 @@
+// Package budget bounds the memory of concurrent requests.
+package budget
+
+import (
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// Pool grants bytes in the order of the requests. A request above its capacity takes the whole pool.
+type Pool struct {
+	capacityBytes int64
+	available     *semaphore.Weighted
+	waiterCount   atomic.Int64
+}
+
+// NewPool returns a pool of capacityBytes.
+func NewPool(capacityBytes int64) *Pool {
+	return &Pool{capacityBytes: capacityBytes, available: semaphore.NewWeighted(capacityBytes)}
+}
+
+// Grant is a share of a pool, which must be released once.
+type Grant struct {
+	Pool      *Pool
+	ByteCount int64
+}
+
+// ReleaseBytes returns the grant to its pool.
+func (grant Grant) ReleaseBytes() { grant.Pool.available.Release(grant.ByteCount) }
+
+// TryAcquireBytes grants byteCount bytes only if that needs no wait.
+func (pool *Pool) TryAcquireBytes(byteCount int64) (grant Grant, isGranted bool) {
+	grant = Grant{pool, min(byteCount, pool.capacityBytes)}
+	return grant, pool.available.TryAcquire(grant.ByteCount)
+}
+
+// AcquireBytes waits for byteCount bytes. If ctx ends first, it returns the cause.
+func (pool *Pool) AcquireBytes(ctx context.Context, byteCount int64) (Grant, error) {
+	grant, isGranted := pool.TryAcquireBytes(byteCount)
+	if isGranted {
+		return grant, nil
+	}
+	pool.waiterCount.Add(1)
+	defer pool.waiterCount.Add(-1)
+	if pool.available.Acquire(ctx, grant.ByteCount) != nil {
+		return Grant{}, context.Cause(ctx)
+	}
+	return grant, nil
+}
+
+// HasWaiters reports whether a holder that is stalled delays another request.
+func (pool *Pool) HasWaiters() bool { return pool.waiterCount.Load() > 0 }

@@ -1,0 +1,160 @@
+package storage_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/erasure"
+	"restripe/internal/errkind"
+	"restripe/internal/rpc"
+	"restripe/internal/shard"
+	"restripe/internal/shardstore/memfs"
+	"restripe/internal/storage"
+)
+
+// stallTestTimeout is below the 30 seconds after which package rpc ends any stalled call.
+const stallTestTimeout = 25 * time.Second
+
+// startStallingProxy returns peer with the address of a proxy. Each direction of each connection stops after
+// 256 KiB without being closed, and then sends a value to stalled.
+func startStallingProxy(t *testing.T, peer rpc.Peer, stalled chan<- struct{}) rpc.Peer {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	context.AfterFunc(t.Context(), func() { _ = listener.Close() })
+	forwardBytes := func(destination, source net.Conn) {
+		context.AfterFunc(t.Context(), func() { _ = source.Close() })
+		if _, err := io.CopyN(destination, source, 256<<10); err == nil {
+			stalled <- struct{}{}
+		}
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			if server, err := net.Dial("tcp", peer.Address); err == nil {
+				go forwardBytes(server, client)
+				go forwardBytes(client, server)
+			}
+		}
+	}()
+	return rpc.Peer{ID: peer.ID, Address: listener.Addr().String()}
+}
+
+// newLargestRow returns a row with one used slot that has as many blocks as one transfer can carry.
+func (volume *testVolume) newLargestRow() testRow {
+	row := testRow{blocks: shard.Range{Count: storage.MaxPieceBlocks}}
+	row.chunks = []shard.Buffer{make(shard.Buffer, shard.GetBufferSize(row.blocks.Count))}
+	row.chunks[0].SetDataTags(volumeID, volume.shards[0].Role, shard.Ranges{row.blocks})
+	return row
+}
+
+func TestStalledCallerDoesNotHoldTransferBudget(t *testing.T) {
+	// 15 transfers of the largest size fill the budget of a class.
+	const stalledCount = 15
+	for _, class := range []rpc.Class{rpc.ClassClient, rpc.ClassRepair} {
+		t.Run(class.String(), func(t *testing.T) {
+			t.Parallel()
+			volume := newVolume(t, erasure.Nested, wideProfile)
+			row, ctx := volume.newLargestRow(), rpc.WithClass(volume.ctx, class)
+			writeRow := func(ctx context.Context, peer rpc.Peer) error {
+				return volume.client.WriteShards(ctx, peer, volume.shards[:1], shard.Ranges{row.blocks}, row.chunks)
+			}
+			stalled := make(chan struct{}, stalledCount)
+			proxy := startStallingProxy(t, volume.nodes[0].Peer, stalled)
+			for range stalledCount {
+				go func() { _ = writeRow(ctx, proxy) }()
+				<-stalled
+			}
+			ctx, cancel := context.WithTimeout(ctx, stallTestTimeout)
+			defer cancel()
+			require.NoError(t, writeRow(ctx, volume.nodes[0].Peer))
+		})
+	}
+}
+
+// At the cap the builders keep their receive windows closed for seconds, while others wait for the budget.
+func TestThrottledBuilderIsNotDisconnected(t *testing.T) {
+	t.Parallel()
+	volume := newVolume(t, erasure.Nested, wideProfile)
+	row := volume.newLargestRow()
+	require.NoError(t, volume.nodes[0].store.Write(volume.ctx, volume.shards[0], shard.Ranges{row.blocks}, row.chunks[0]))
+	volume.rows = []testRow{row}
+	for _, builder := range volume.nodes[slotCount:] {
+		builder.Meter.SetLimit(rpc.ClassConversion, 64<<10)
+		time.AfterFunc(4*time.Second, func() { builder.Meter.SetLimit(rpc.ClassConversion, 0) })
+	}
+	var builds errgroup.Group
+	for index := range 27 {
+		target := volume.allocateShard(volume.shards[0].Role, slotCount+index%3)
+		request := volume.newBuildRequest([]shard.ID{target})
+		request.Sources = request.Sources[:1]
+		builds.Go(func() error {
+			_, err := volume.client.BuildShards(t.Context(), request)
+			return err
+		})
+	}
+	require.NoError(t, builds.Wait())
+}
+
+// runHungBuild splits a volume while the disk of one node hangs.
+func runHungBuild(t *testing.T, hungNode int) (*testVolume, []shard.ID, storage.BuildReport, error) {
+	volume := newVolume(t, erasure.Nested, wideProfile)
+	volume.appendFullRow(3)
+	_, pending := volume.planLayout(narrowProfile)
+	volume.hangNodes(hungNode)
+	ctx, cancel := context.WithTimeout(t.Context(), stallTestTimeout)
+	defer cancel()
+	report, err := volume.client.BuildShards(ctx, volume.newBuildRequest(pending))
+	require.NoError(t, ctx.Err())
+	return volume, pending, report, err
+}
+
+func TestBuildBypassesSourceWithHungDisk(t *testing.T) {
+	t.Parallel()
+	volume, pending, report, err := runHungBuild(t, 7)
+	require.NoError(t, err)
+	require.Zero(t, report)
+	volume.requireDurable(pending)
+}
+
+func TestBuildReportsTargetWithHungDisk(t *testing.T) {
+	t.Parallel()
+	volume, _, report, err := runHungBuild(t, 13)
+	require.ErrorIs(t, err, errkind.Unavailable)
+	require.Equal(t, volume.nodes[13].Peer.ID, report.FailedTarget)
+}
+
+// Each blocked file system call holds a thread, and each waiting write holds a goroutine and a socket.
+func TestHungDiskBoundsItsCallsAndRefusesTheRest(t *testing.T) {
+	t.Parallel()
+	const maxBlockedCount, excessCount = 256, 20
+	volume := newVolume(t, erasure.Nested, wideProfile)
+	var blockedCount atomic.Int64
+	volume.nodes[0].disk.SetInjector(func(memfs.Operation, string) error {
+		blockedCount.Add(1)
+		<-volume.ctx.Done()
+		return nil
+	})
+	var writes sync.WaitGroup
+	t.Cleanup(writes.Wait)
+	failures := make(chan error, maxBlockedCount+excessCount)
+	for index := range cap(failures) {
+		writes.Go(func() { failures <- volume.writeBlock(rpc.ClassClient, volume.shards[0], int64(index)) })
+	}
+	timeout := time.After(stallTestTimeout)
+	for range excessCount {
+		select {
+		case err := <-failures:
+			require.ErrorContains(t, err, "disk")
+		case <-timeout:
+			require.FailNow(t, "writes are still waiting for the hung disk")
+		}
+	}
+	require.LessOrEqual(t, blockedCount.Load(), int64(maxBlockedCount))
+}

@@ -1,0 +1,81 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"restripe/internal/clock"
+	"restripe/internal/rpc"
+)
+
+const (
+	// A throttled transfer has no meaningful timeout, so its node is checked instead, outside the throttle.
+	checkInterval = time.Second
+	checkTimeout  = 4 * time.Second
+	// A caller is stalled once its connection has moved no byte in stallPollCount consecutive polls.
+	stallPollInterval = 100 * time.Millisecond
+	stallPollCount    = 5
+)
+
+// errNodeStalled marks the failure of a check of a node.
+var errNodeStalled = errors.New("the node is stalled")
+
+// runWithWatchdog cancels work once check fails, and then returns the error of check.
+func runWithWatchdog(ctx context.Context, check, work func(context.Context) error) error {
+	workCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var checkErr error
+	stopChecks := clock.StartRepeating(ctx, checkInterval, func(ctx context.Context) bool {
+		if err := check(ctx); err != nil && ctx.Err() == nil {
+			checkErr = err
+			cancel()
+		}
+		return checkErr == nil
+	})
+	err := work(workCtx)
+	if stopChecks(); err != nil && checkErr != nil {
+		return checkErr
+	}
+	return err
+}
+
+// checkNode fails if peer is paused or unreachable, or if its disk hangs.
+func (client *Client) checkNode(ctx context.Context, peer rpc.Peer) error {
+	ctx, cancel := context.WithTimeout(rpc.WithClass(ctx, rpc.ClassControl), checkTimeout)
+	defer cancel()
+	if _, err := checkMethod.Call(ctx, client.rpc, peer, struct{}{}); err != nil {
+		return fmt.Errorf("%w: %s: %w", errNodeStalled, peer.Address, err)
+	}
+	return nil
+}
+
+// runWhileHealthy cancels a call without a timeout once checkNode fails for its peer.
+func (client *Client) runWhileHealthy(ctx context.Context, peer rpc.Peer, call func(context.Context) error) error {
+	return runWithWatchdog(ctx, func(ctx context.Context) error { return client.checkNode(ctx, peer) }, call)
+}
+
+// exchangeWithCaller runs socket I/O of a handler that holds transfer memory. It disconnects a stalled caller
+// as soon as another request waits for that memory. The throttle stalls builders too, so a builder is
+// disconnected only if it also fails a check.
+func (service *Service) exchangeWithCaller(ctx context.Context, builder *rpc.Peer, exchange func() error) error {
+	var lastByteCount uint64
+	idlePollCount := 0
+	defer clock.StartRepeating(ctx, stallPollInterval, func(ctx context.Context) bool {
+		byteCount, err := rpc.CountCallerBytes(ctx)
+		if idlePollCount++; err != nil || byteCount != lastByteCount {
+			lastByteCount, idlePollCount = byteCount, 0
+		}
+		if idlePollCount < stallPollCount || !service.transferMemory[rpc.GetClass(ctx)].HasWaiters() {
+			return true
+		}
+		if builder != nil && service.client.checkNode(ctx, *builder) == nil || ctx.Err() != nil {
+			idlePollCount = 0
+			return true
+		}
+		rpc.DisconnectCaller(ctx)
+		return false
+	})()
+	return exchange()
+}
