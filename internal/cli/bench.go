@@ -22,7 +22,7 @@ func newBenchCommand() *cobra.Command {
 		newBatchCommand("load", "Write a data set that is determined by the flags", loadDataSet),
 		newBatchCommand("verify", "Read a data set and check every byte", verifyDataSet),
 		newBatchCommand("delete", "Delete the share --deleted of a data set", deleteDataSet),
-		newBenchCheckCommand())
+		newBenchRunCommand(), newBenchCheckCommand())
 }
 
 type batchAction func(ctx context.Context, client *workload.Client, live, deleted []workload.Object, options workload.BatchOptions) (*workload.BatchReport, error)

@@ -49,11 +49,16 @@ func (client *Client) RemoveObjects(ctx context.Context, objects []Object, optio
 
 // VerifyDataSet reads every byte of live, and checks that the keys of deleted do not exist.
 func (client *Client) VerifyDataSet(ctx context.Context, live, deleted []Object, options BatchOptions) (BatchReport, error) {
+	return client.runBatch(ctx, getOperation, listExpectedObjects(live, deleted), options, &failureLog{}, gateway.verifyWholeObject)
+}
+
+// listExpectedObjects represents each deleted object by version 0, as verifyObject expects.
+func listExpectedObjects(live, deleted []Object) []Object {
 	expected := slices.Grow(slices.Clone(live), len(deleted))
 	for _, object := range deleted {
 		expected = append(expected, Object{Key: object.Key})
 	}
-	return client.runBatch(ctx, getOperation, expected, options, &failureLog{}, gateway.verifyWholeObject)
+	return expected
 }
 
 type objectAction func(gateway, context.Context, Object) error

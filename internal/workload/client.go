@@ -203,7 +203,7 @@ type readResult struct {
 	object Object
 	// isRangeInvalid means that the object exists and ends at or before the offset of the range.
 	isRangeInvalid bool
-	// responseTime is the arrival of the last byte, or of the header for a body above 1 MiB.
+	// responseTime is the arrival of the last byte, or of the first byte of a body above 1 MiB.
 	responseTime time.Time
 }
 
@@ -236,22 +236,28 @@ func (gateway gateway) getObject(ctx context.Context, key string, byteRange Rang
 		return result, WrongAnswer.Errorf("object %+v: range %+v is beyond the end but was accepted", result.object, byteRange)
 	}
 	byteRange.Length = min(byteRange.Length, result.object.Size-byteRange.Offset)
-	err = result.object.VerifyContent(&progressReader{reader: body, restartTimeout: restartTimeout}, byteRange)
+	progress := &progressReader{reader: body, restartTimeout: restartTimeout}
+	err = result.object.VerifyContent(progress, byteRange)
+	result.responseTime = progress.firstReadTime
 	if byteRange.Length <= 1<<20 {
 		result.responseTime = time.Now()
 	}
 	return result, err
 }
 
-// progressReader calls restartTimeout after every timeoutByteCount bytes.
+// progressReader records when the first read returned, and calls restartTimeout after every timeoutByteCount bytes.
 type progressReader struct {
 	reader         io.Reader
 	restartTimeout func()
 	byteCount      int
+	firstReadTime  time.Time
 }
 
 func (progress *progressReader) Read(buffer []byte) (int, error) {
 	count, err := progress.reader.Read(buffer)
+	if progress.firstReadTime.IsZero() {
+		progress.firstReadTime = time.Now()
+	}
 	if progress.byteCount += count; progress.byteCount >= timeoutByteCount {
 		progress.byteCount = 0
 		progress.restartTimeout()

@@ -33,8 +33,8 @@ type Report struct {
 	RefusalCount                    int
 	// Refusals holds the first 100,000 refusals.
 	Refusals []Refusal
-	// The latencies of successful reads run from the scheduled start to the last byte, or to the response header
-	// for a body above 1 MiB.
+	// The latencies of successful reads run from the scheduled start to the last byte, or to the first byte
+	// of a body above 1 MiB.
 	ReadLatencyP50, ReadLatencyP99, ReadLatencyMax time.Duration
 }
 

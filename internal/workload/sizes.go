@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -95,6 +96,11 @@ func (mix SizeMix) String() string {
 func (mix SizeMix) selectSize(random *rand.Rand) int64 {
 	class := selectWeighted(random, mix, func(class SizeClass) uint32 { return class.Weight })
 	return int64(class.Min) + random.Int64N(int64(class.Max-class.Min)+1)
+}
+
+// findClass returns the index of the first class that contains size, or -1.
+func (mix SizeMix) findClass(size int64) int {
+	return slices.IndexFunc(mix, func(class SizeClass) bool { return int64(class.Min) <= size && size <= int64(class.Max) })
 }
 
 // selectWeighted returns one of choices, each with a probability proportional to its weight.

@@ -104,10 +104,41 @@ func writeObject(writer http.ResponseWriter, request *http.Request, object *stor
 	http.ServeContent(writer, request, "", time.Now(), bytes.NewReader(content))
 }
 
+func newFakeStore(fault storeFault) *fakeStore {
+	return &fakeStore{fault: fault, versions: map[string][]*storedObject{}}
+}
+
+// setFault also restarts the count of requests.
+func (store *fakeStore) setFault(fault storeFault) {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	store.fault, store.requestCount = fault, 0
+}
+
+func (store *fakeStore) countObjects() (objectCount int) {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	for _, versions := range store.versions {
+		if versions[len(versions)-1] != nil {
+			objectCount++
+		}
+	}
+	return objectCount
+}
+
 func newFakeClient(t *testing.T, fault storeFault) *Client {
-	server := httptest.NewServer(&fakeStore{fault: fault, versions: map[string][]*storedObject{}})
-	t.Cleanup(server.Close)
-	client, err := NewClient(Target{Endpoints: []string{server.URL}, AccessKey: "access", SecretKey: "secret", Bucket: "bucket"})
+	return newTestClient(t, Target{}, newFakeStore(fault))
+}
+
+// newTestClient returns a client with one endpoint for each of handlers.
+func newTestClient(t testing.TB, target Target, handlers ...http.Handler) *Client {
+	target.AccessKey, target.SecretKey, target.Bucket = "access", "secret", "bucket"
+	for _, handler := range handlers {
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		target.Endpoints = append(target.Endpoints, server.URL)
+	}
+	client, err := NewClient(target)
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	return client

@@ -3,6 +3,7 @@ package display
 import (
 	"fmt"
 	"io"
+	"math"
 
 	"restripe/internal/workload"
 )
@@ -34,6 +35,34 @@ func PrintCheck(output io.Writer, report workload.CheckReport) {
 	}
 	table.Flush()
 	printFailures(output, report.Failures)
+}
+
+// PrintBenchmark prints the result of bench run.
+func PrintBenchmark(output io.Writer, report *workload.BenchmarkReport) {
+	table := newTable(output)
+	fmt.Fprintln(table, "OPERATION\tSIZE\tCOUNT\tMISSES\tOP/S\tMIB/S\tP50 MS\tP99 MS\tP99.9 MS\tMAX MS")
+	for index, row := range report.Measurements {
+		// The last row of an operation is its sum, which repeats the previous row if there is one size class.
+		if index > 0 {
+			previous := report.Measurements[index-1]
+			if previous.SizeClass = workload.AllClasses; previous == row {
+				continue
+			}
+		}
+		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%.1f\t%.1f\t%s\t%s\t%s\t%s\n", row.Operation, row.SizeClass, row.Count, row.MissCount,
+			row.OperationsPerSecond, row.MebibytesPerSecond, formatLatency(row.P50), formatLatency(row.P99), formatLatency(row.P999), formatLatency(row.Max))
+	}
+	table.Flush()
+	fmt.Fprintf(output, "%.1f s from %s; this client used %.2f cores, and its start delay p99 was %s ms; %d keys read back\n", report.DurationSeconds,
+		report.StartTime.Format(clockLayout), report.ClientCPUSeconds/report.DurationSeconds, formatLatency(report.StartDelayP99), report.ReadBackCount)
+	printFailures(output, report.Failures)
+}
+
+func formatLatency(latency workload.Milliseconds) string {
+	if math.IsInf(float64(latency), 1) {
+		return "miss"
+	}
+	return fmt.Sprintf("%.2f", latency)
 }
 
 func printFailures(output io.Writer, failures workload.Failures) {

@@ -1,0 +1,91 @@
+package workload
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runCheck stops the traffic after 600 requests, and then calls onStop.
+func runCheck(t *testing.T, handler http.Handler, retryTimeout time.Duration, onStop func()) (CheckReport, error) {
+	var requestCount atomic.Int64
+	stop := make(chan struct{})
+	countingHandler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) == 600 {
+			onStop()
+			close(stop)
+		}
+		handler.ServeHTTP(writer, request)
+	})
+	options := TrafficOptions{WorkerCount: 4, KeyCount: 8, MaxObjectSize: 4096, HasWriteOnceKeys: true, HasPinnedWorkers: true}
+	return newTestClient(t, Target{}, countingHandler, countingHandler).
+		RunCheck(t.Context(), stop, time.Hour, options, BatchOptions{Concurrency: 4, RetryTimeout: retryTimeout})
+}
+
+// newOutageHandler applies the next remainingCount requests to store, but answers them with 503.
+func newOutageHandler(store *fakeStore, remainingCount *atomic.Int64) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if remainingCount.Add(-1) < 0 {
+			store.ServeHTTP(writer, request)
+			return
+		}
+		store.ServeHTTP(httptest.NewRecorder(), request)
+		writeError(writer, http.StatusServiceUnavailable, "SlowDown")
+	})
+}
+
+func TestCheckRetriesFinalReadsThroughOutage(t *testing.T) {
+	var outageCount atomic.Int64
+	report, err := runCheck(t, newOutageHandler(newFakeStore(noFault), &outageCount), time.Hour, func() { outageCount.Store(30) })
+	require.NoError(t, err)
+	require.Equal(t, 30, report.RefusalCount)
+	require.Len(t, report.RefusalCountByEndpoint, 2)
+	require.Greater(t, report.FinalReadCount, int64(8))
+	require.Len(t, report.SlowestRequests, slowestRequestCount)
+}
+
+func TestCheckFailsIfFinalReadsStayRefused(t *testing.T) {
+	var outageCount atomic.Int64
+	report, err := runCheck(t, newOutageHandler(newFakeStore(noFault), &outageCount), 0, func() { outageCount.Store(1 << 40) })
+	require.ErrorContains(t, err, "final reads")
+	require.Greater(t, report.FailedFinalReadCount, int64(8))
+	require.Zero(t, report.WrongAnswerCount)
+}
+
+func TestCheckDetectsOneLostWrite(t *testing.T) {
+	store := newFakeStore(noFault)
+	var isLost atomic.Bool
+	report, err := runCheck(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !strings.Contains(request.URL.Path, "/once/") || isLost.Swap(true) {
+			store.ServeHTTP(writer, request)
+		}
+	}), 0, func() {})
+	require.ErrorIs(t, err, WrongAnswer)
+	require.Equal(t, 1, report.WrongAnswerCount)
+}
+
+func TestCheckDetectsStaleReads(t *testing.T) {
+	report, err := runCheck(t, newFakeStore(staleRead), 0, func() {})
+	require.ErrorIs(t, err, WrongAnswer)
+	require.Contains(t, report.WrongAnswers[0], "not linearizable")
+}
+
+func TestSilentEndpointIsReportedAsTimeout(t *testing.T) {
+	client := newTestClient(t, Target{RequestTimeout: 20 * time.Millisecond}, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body) // The server detects a closed connection only after the body.
+		<-request.Context().Done()
+	}))
+	objects, options := NewObjects("silent/", []int64{1, 1}), BatchOptions{Concurrency: 1}
+	loadReport, loadErr := client.LoadObjects(t.Context(), objects, options)
+	verifyReport, verifyErr := client.VerifyDataSet(t.Context(), objects, nil, options)
+	require.ErrorContains(t, loadErr, "2 of 2 objects failed")
+	require.NotErrorIs(t, verifyErr, WrongAnswer)
+	require.Equal(t, "timeout", loadReport.RefusalPeriods[0].Reason)
+	require.Equal(t, "timeout", verifyReport.RefusalPeriods[0].Reason)
+}
