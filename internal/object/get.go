@@ -3,7 +3,6 @@ package object
 import (
 	"context"
 	"errors"
-	"io"
 	"math/rand/v2"
 	"sync"
 
@@ -56,7 +55,7 @@ func newDownload(request GetRequest, object metadata.Object) (*Download, error) 
 	return &Download{Object: object, Offset: offset, Length: length}, nil
 }
 
-// reader streams a range of one content. It fetches a window of pieces while it sends the previous one.
+// reader streams a range of one content. It fetches one window of pieces at a time.
 type reader struct {
 	*Store
 	ctx      context.Context
@@ -67,13 +66,16 @@ type reader struct {
 	unread  metadata.PieceRequest
 	pieces  []metadata.Piece
 	current *window
-	unpin   func()
+	// maxRevocableBytes is the size of the next window if that is not a full one.
+	maxRevocableBytes int64
+	// unpin is nil unless the content is pinned.
+	unpin func()
 }
 
 func (store *Store) newReader(ctx context.Context, id tablet.ID, address metadata.ObjectAddress, download *Download, pieces []metadata.Piece) *reader {
 	object := download.Object
 	stream := &reader{
-		Store: store, tabletID: id, address: metadata.ContentAddress{ObjectAddress: address, Content: object.Content}, pieces: pieces, unpin: func() {},
+		Store: store, tabletID: id, address: metadata.ContentAddress{ObjectAddress: address, Content: object.Content}, pieces: pieces, maxRevocableBytes: smallWindowBytes,
 		unread: metadata.PieceRequest{Content: object.Content, IsMultipart: object.PartCount > 0, Start: download.Offset, End: download.Offset + download.Length},
 	}
 	stream.ctx, stream.cancel = context.WithCancel(ctx)
@@ -137,12 +139,12 @@ func (stream *reader) planWindow() (_ *window, err error) {
 			return nil, err
 		}
 	}
-	next := &window{}
-	if next.grant, err = stream.readMemory.acquireWindow(stream.ctx, unread.End-unread.Start); err != nil {
+	next := &window{start: unread.Start, pieces: stream.pieces}
+	if next.grant, err = stream.readMemory.acquireWindow(stream.ctx, unread.End-unread.Start, stream.maxRevocableBytes); err != nil {
 		return nil, err
 	}
 	dataSlots := stream.cluster.GetMap().Settings.Code.DataSlots
-	for windowEnd := unread.Start + next.byteCount; len(stream.pieces) > 0; {
+	for windowEnd := unread.Start + next.grant.ByteCount; len(stream.pieces) > 0; {
 		piece := stream.pieces[0]
 		end := min(piece.GetEnd(), windowEnd)
 		// Only the first piece of a window is cut, so that rows are read whole where memory allows.
@@ -169,32 +171,13 @@ func (stream *reader) fetchWindow() (*window, error) {
 	return stream.readWindow(stream.ctx, stream.tabletID, next)
 }
 
-// WriteTo sends the range.
-func (stream *reader) WriteTo(writer io.Writer) (total int64, err error) {
-	for stream.current != nil {
-		sending := stream.current
-		var prefetch sync.WaitGroup
-		var fetchErr error
-		prefetch.Go(func() { stream.current, fetchErr = stream.fetchWindow() })
-		byteCount, err := sending.parts.WriteTo(writer)
-		sending.releaseWindow()
-		if total += byteCount; err != nil {
-			stream.cancel()
-			prefetch.Wait()
-			return total, err
-		}
-		if prefetch.Wait(); fetchErr != nil {
-			return total, fetchErr
-		}
-	}
-	return total, nil
-}
-
 // Close releases the buffers and the pin.
 func (stream *reader) Close() error {
 	stream.cancel()
 	stream.current.releaseWindow()
-	stream.unpin()
-	stream.current, stream.unpin = nil, func() {}
+	if stream.unpin != nil {
+		stream.unpin()
+	}
+	stream.current, stream.unpin = nil, nil
 	return nil
 }

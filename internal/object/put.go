@@ -2,6 +2,7 @@ package object
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"time"
@@ -69,9 +70,6 @@ func (writer *bodyWriter) writeBody(ctx context.Context, body Body, commit commi
 		last.releaseRow()
 	}()
 	if err != nil {
-		return classifyError(err)
-	}
-	if err := requireEOF(body.Reader); err != nil {
 		return err
 	}
 	var checksum metadata.Checksum
@@ -87,26 +85,19 @@ func (writer *bodyWriter) writeBody(ctx context.Context, body Body, commit commi
 	})
 }
 
-// streamRows stores and registers all rows but the last. It returns that one, if any, even with an error.
-func (writer *bodyWriter) streamRows(ctx context.Context, body Body) (current *row, err error) {
+// streamRows reads the body to its end, and stores and registers all rows but the last. It returns that one,
+// if any, even with an error.
+func (writer *bodyWriter) streamRows(ctx context.Context, body Body) (last *row, err error) {
 	stores, storeCtx := errgroup.WithContext(ctx)
 	stores.SetLimit(1)
-	defer func() {
-		if storeErr := stores.Wait(); storeErr != nil {
-			err = storeErr
+	var offset int64
+	rows := &rowReader{memory: writer.writeMemory, settings: writer.cluster.GetMap().Settings, digest: writer.digest, source: body.Reader, unreadBytes: body.Size}
+	rows.emitRow = func(filled *row) {
+		if offset += filled.length; offset == body.Size {
+			last = filled
+			return
 		}
-	}()
-	for offset := int64(0); offset < body.Size && storeCtx.Err() == nil; {
-		if current, err = writer.writeMemory.allocateRow(storeCtx, writer.cluster.GetMap().Settings, body.Size-offset); err != nil {
-			return nil, err
-		}
-		if err := current.readChunks(body.Reader, writer.digest.addBytes); err != nil {
-			return current, err
-		}
-		if offset += current.length; offset == body.Size {
-			return current, nil
-		}
-		filled, endOffset, hashed := current, offset, writer.digest.idle
+		endOffset, hashed := offset, writer.digest.idle
 		stores.Go(func() error {
 			defer filled.releaseRow()
 			defer func() { <-hashed }()
@@ -118,7 +109,13 @@ func (writer *bodyWriter) streamRows(ctx context.Context, body Body) (current *r
 			})
 		})
 	}
-	return nil, storeCtx.Err()
+	for err = storeCtx.Err(); err == nil && rows.unreadBytes > 0; {
+		err = cmp.Or(rows.readRow(storeCtx), storeCtx.Err())
+	}
+	if err = cmp.Or(stores.Wait(), err); err != nil {
+		return last, classifyError(err)
+	}
+	return last, requireEOF(rows.source)
 }
 
 // storeRow writes a row, which is nil for an empty body, and passes its extent to register.

@@ -3,7 +3,7 @@ package object
 import (
 	"context"
 
-	"golang.org/x/sync/semaphore"
+	"restripe/internal/budget"
 )
 
 const (
@@ -12,34 +12,27 @@ const (
 	smallWindowBytes = 1 << 20
 )
 
-// readBudget bounds the buffers of downloads. Full windows may take only half of it, so a few slow clients
-// cannot block all large reads. Reads whose remainder fits one small window have a share of their own.
-type readBudget struct{ full, small, single *semaphore.Weighted }
+// readBudget bounds the buffers of downloads. Full windows may take only half of it, and no request waits for
+// one. The other windows are revoked from slow clients. Reads whose remainder fits one small window have a
+// share of their own.
+type readBudget struct{ full, small, single *budget.Pool }
 
 func newReadBudget() *readBudget {
 	return &readBudget{
-		full:   semaphore.NewWeighted(readMemoryBytes / 2),
-		small:  semaphore.NewWeighted(readMemoryBytes * 3 / 8),
-		single: semaphore.NewWeighted(readMemoryBytes / 8),
+		full:   budget.NewPool(readMemoryBytes / 2),
+		small:  budget.NewPool(readMemoryBytes * 3 / 8),
+		single: budget.NewPool(readMemoryBytes / 8),
 	}
 }
 
-// grant is a share of the budget.
-type grant struct {
-	memory    *semaphore.Weighted
-	byteCount int64
-}
-
-func (granted grant) releaseBytes() { granted.memory.Release(granted.byteCount) }
-
-// acquireWindow grants the next window of a read that has remainingBytes left.
-func (budget *readBudget) acquireWindow(ctx context.Context, remainingBytes int64) (grant, error) {
-	granted := grant{budget.single, remainingBytes}
-	if remainingBytes > smallWindowBytes {
-		if full := (grant{budget.full, min(remainingBytes, maxWindowBytes)}); full.memory.TryAcquire(full.byteCount) {
-			return full, nil
-		}
-		granted = grant{budget.small, smallWindowBytes}
+// acquireWindow grants the next window of a read that has remainingBytes left. A revocable window has at
+// most maxRevocableBytes.
+func (memory *readBudget) acquireWindow(ctx context.Context, remainingBytes, maxRevocableBytes int64) (budget.Grant, error) {
+	if remainingBytes <= smallWindowBytes {
+		return memory.single.AcquireBytes(ctx, min(remainingBytes, maxRevocableBytes))
 	}
-	return granted, granted.memory.Acquire(ctx, granted.byteCount)
+	if grant, isGranted := memory.full.TryAcquireBytes(min(remainingBytes, maxWindowBytes)); isGranted {
+		return grant, nil
+	}
+	return memory.small.AcquireBytes(ctx, maxRevocableBytes)
 }

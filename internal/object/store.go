@@ -24,6 +24,8 @@ const (
 	// Rows that are being written or read take their buffers from these budgets, or wait.
 	writeMemoryBytes = 512 << 20
 	readMemoryBytes  = 512 << 20
+	// stagingBytes is the buffer, outside the budgets, in which a request waits for its client.
+	stagingBytes = 64 << 10
 
 	bucketCacheSize   = 1 << 14
 	volumeCacheSize   = 1 << 14
@@ -106,15 +108,8 @@ func newCleanupContext(ctx context.Context) (context.Context, context.CancelFunc
 // startRenewing calls renew periodically until the returned function is called. A failed renewal needs no
 // handling here: the lease is checked again by whatever depends on it.
 func startRenewing(ctx context.Context, renew func(context.Context)) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var renewals sync.WaitGroup
-	renewals.Go(func() {
-		for clock.Sleep(ctx, renewInterval) == nil {
-			renew(ctx)
-		}
+	return clock.StartRepeating(ctx, renewInterval, func(ctx context.Context) bool {
+		renew(ctx)
+		return true
 	})
-	return func() {
-		cancel()
-		renewals.Wait()
-	}
 }

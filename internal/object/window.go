@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"restripe/internal/budget"
 	"restripe/internal/controller"
 	"restripe/internal/errkind"
 	"restripe/internal/metadata"
@@ -64,7 +65,10 @@ func (read *chunkRead) appendParts(parts net.Buffers) net.Buffers {
 type window struct {
 	parts net.Buffers
 	reads []*chunkRead
-	grant
+	grant budget.Grant
+	// start is the object offset of the first byte, and pieces locates the bytes from there on.
+	start  int64
+	pieces []metadata.Piece
 }
 
 // releaseWindow accepts a nil window.
@@ -75,7 +79,7 @@ func (loaded *window) releaseWindow() {
 	for _, read := range loaded.reads {
 		shard.ReleaseBuffers(read.buffers...)
 	}
-	loaded.releaseBytes()
+	loaded.grant.ReleaseBytes()
 }
 
 // readWindow fills a planned window, or releases it.
