@@ -6,7 +6,6 @@ package controller
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,7 +63,6 @@ type controller struct {
 	workers       map[shard.VolumeID]*worker
 	backoffs      map[shard.VolumeID]backoff
 	writeFailures map[rpc.NodeID]writeFailure
-	reservedBytes map[rpc.NodeID]int64
 	sweeps        map[rpc.NodeID]sweep
 }
 
@@ -100,37 +98,6 @@ func (c *controller) wakeScheduler() {
 	}
 }
 
-const (
-	// A node is taken out of builds after this many failed writes in a row, or one that found no space.
-	writeFailureLimit    = 3
-	writeFailureDuration = 15 * time.Second
-)
-
-type writeFailure struct {
-	count   int
-	epoch   uint64
-	time    time.Time
-	message string
-}
-
-func (c *controller) recordWriteFailure(node rpc.NodeID, weight int, cause error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.writeFailures[node] = writeFailure{c.writeFailures[node].count + weight, c.cluster.GetMap().Nodes[node].Epoch, time.Now(), cause.Error()}
-}
-
 func (c *controller) getEnvironment(clusterMap *cluster.Map) statemachine.Environment {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	maps.DeleteFunc(c.writeFailures, func(id rpc.NodeID, failure writeFailure) bool {
-		node := clusterMap.Nodes[id]
-		return time.Since(failure.time) > writeFailureDuration || node.State != cluster.NodeUp || node.Epoch > failure.epoch
-	})
-	environment := statemachine.Environment{Map: clusterMap, Now: time.Now(), ReservedBytes: c.reservedBytes, WriteFailures: map[rpc.NodeID]string{}}
-	for id, failure := range c.writeFailures {
-		if failure.count >= writeFailureLimit {
-			environment.WriteFailures[id] = failure.message
-		}
-	}
-	return environment
+	return statemachine.Environment{Map: clusterMap, Now: time.Now(), WriteFailures: c.listExcludedNodes(clusterMap)}
 }

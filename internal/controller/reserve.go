@@ -22,8 +22,9 @@ const (
 	OpenVolumeTarget = 4
 	// maxOpenVolumes bounds the volumes opened for gateways that each avoid different nodes.
 	maxOpenVolumes = 32
-	// capacityFraction keeps a shard below this share of its node's capacity.
-	capacityFraction  = 64
+	// capacityFraction keeps a shard below this share of its node's capacity, so that the two shards of a 6+3
+	// parity slot fit in the 1% that a full node keeps for repair by default.
+	capacityFraction  = 256
 	allocationLockKey = "allocation"
 	// mapSyncTimeout keeps the root tablet off the data path: without an answer, the cached map is used.
 	mapSyncTimeout = 200 * time.Millisecond

@@ -125,7 +125,6 @@ func (c *controller) runPass(ctx context.Context, clusterMap *cluster.Map, worke
 		return err
 	}
 	environment := c.getEnvironment(clusterMap)
-	environment.ReservedBytes = statemachine.SumReservedBytes(states)
 	var runnable []runnableVolume
 	for _, state := range states {
 		if step := statemachine.Decide(state, environment); step.Action != statemachine.Wait {
@@ -142,7 +141,6 @@ func (c *controller) runPass(ctx context.Context, clusterMap *cluster.Map, worke
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.reservedBytes = environment.ReservedBytes
 	var workerCounts [rpc.ClassCount]int
 	for _, running := range c.workers {
 		workerCounts[running.class]++

@@ -9,12 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"restripe/internal/cluster"
 	"restripe/internal/controller/statemachine"
 	"restripe/internal/erasure"
 	"restripe/internal/errkind"
 	"restripe/internal/metadata"
-	"restripe/internal/rpc"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 	"restripe/internal/tablet"
@@ -187,43 +185,6 @@ func (runner *stepRunner) listLiveRows(ctx context.Context, startBlock, maxBlock
 	return tablet.View(ctx, runner.leader, func(reader tablet.Reader) (metadata.RowBatch, error) {
 		return metadata.ListLiveRows(reader, runner.state.ID, startBlock, maxBlocks)
 	})
-}
-
-// buildBatch never meets the hole of a freed row: this worker alone punches the volume, between its steps.
-func (runner *stepRunner) buildBatch(ctx context.Context) stepResult {
-	volume, clusterMap := &runner.state.Volume, runner.environment.Map
-	operation := volume.Operation
-	batch, err := runner.listLiveRows(ctx, operation.NextBlock, getBatchBlocks(clusterMap, operation))
-	if err != nil {
-		return stepResult{err: err}
-	}
-	request := storage.BuildRequest{Class: operation.Class, Sources: clusterMap.LocateSources(volume), Rows: batch.Rows, Reencode: operation.Reencode}
-	for _, entry := range operation.Pending {
-		request.Targets = append(request.Targets, clusterMap.LocateShard(volume, entry))
-	}
-	report, err := runner.storage.BuildShards(ctx, request)
-	findings := statemachine.Findings{}
-	for _, id := range report.CorruptSources {
-		findings[id.Number] = statemachine.FoundIncomplete
-	}
-	if err == nil {
-		return stepResult{next: statemachine.ApplyBuild(volume, findings, &batch)}
-	}
-	if report.FailedTarget != 0 && errors.Is(err, errkind.NoSpace) {
-		runner.recordWriteFailure(report.FailedTarget, writeFailureLimit, err)
-	} else if report.FailedTarget != 0 {
-		runner.recordWriteFailure(report.FailedTarget, 1, err)
-	}
-	return stepResult{next: statemachine.ApplyBuild(volume, findings, nil), err: err}
-}
-
-func getBatchBlocks(clusterMap *cluster.Map, operation *metadata.Operation) int64 {
-	share := clusterMap.Settings.ConversionCap
-	if operation.Class == rpc.ClassRepair {
-		share = clusterMap.Settings.RepairCap
-	}
-	bytesPerSecond := share * float64(clusterMap.Nodes[operation.Pending[0].Node].LinkBandwidth)
-	return min(max(int64(bytesPerSecond*batchDuration.Seconds())/shard.BlockSize, minBatchBlocks), maxBatchBlocks)
 }
 
 func (runner *stepRunner) scrubBatch(ctx context.Context) stepResult {

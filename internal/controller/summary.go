@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -46,7 +47,7 @@ type Summary struct {
 	// The backlogs hold the volumes that the latest wave, repair, the latest scrub request and the latest
 	// collection request have yet to finish.
 	Conversion, Repair, Scrub, Collection Backlog
-	// CleanupCount is the number of tablets that have files to delete on nodes that are up.
+	// CleanupCount is the number of tablets that have files to delete on nodes that are up and able to.
 	CleanupCount int
 	// ConvertingCount is the number of volumes with a conversion step in flight.
 	ConvertingCount int
@@ -116,14 +117,13 @@ func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Su
 		return metadata.ListVolumeStates(reader)
 	})
 	environment := c.getEnvironment(clusterMap)
-	environment.ReservedBytes = statemachine.SumReservedBytes(states)
 	for _, state := range states {
 		step := c.decideWithFailure(state, environment)
 		summary.addSizes(clusterMap, state)
 		summary.addBacklogs(clusterMap, state, step)
 		summary.addWaveProgress(clusterMap, state, step)
 	}
-	if c.deletionCount.Load() > 0 || len(c.listUnsweptNodes(clusterMap)) > 0 {
+	if c.deletionCount.Load() > 0 || c.hasPendingSweeps(clusterMap) {
 		summary.CleanupCount = 1
 	}
 	summary.ConvertingCount = c.countWorkers(rpc.ClassConversion)
@@ -139,6 +139,8 @@ func (c *controller) decideWithFailure(state metadata.VolumeState, environment s
 		step.Reason = failure.Error()
 		// Every node answered, and some block has more corrupt chunks than parities.
 		step.IsBlocked = step.Action == statemachine.Build && errkind.GetKind(failure) == errkind.Corrupt
+		// The map may list slightly more free space than the node has.
+		step.IsBlocked = step.IsBlocked || errors.Is(failure, errkind.NoSpace)
 	}
 	return step
 }

@@ -1,9 +1,11 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +24,8 @@ const (
 	sweepInterval      = 6 * time.Hour
 	sweepTimeout       = 10 * time.Second
 	sweepConcurrency   = 16
+	// Waves and collections stop waiting for a node whose sweeps have deleted nothing for this long. The sweeps go on.
+	sweepFailureTimeout = 5 * time.Second
 )
 
 // sweep records when a node was last searched for shard files that no record lists.
@@ -30,6 +34,13 @@ type sweep struct {
 	nodeEpoch       uint64
 	collectionEpoch uint64
 	requestedAt     time.Time
+	failure         sweepFailure
+}
+
+// sweepFailure describes a run of sweeps that have failed without deleting a file, under the epochs of the latest one.
+type sweepFailure struct {
+	firstAt, lastAt            time.Time
+	nodeEpoch, collectionEpoch uint64
 }
 
 func (c *controller) requestSweep(node rpc.NodeID) {
@@ -51,6 +62,17 @@ func (c *controller) listUnsweptNodes(clusterMap *cluster.Map) []cluster.Node {
 	})
 }
 
+// hasPendingSweeps ignores the nodes whose sweeps fail persistently, just as it ignores those that are down.
+func (c *controller) hasPendingSweeps(clusterMap *cluster.Map) bool {
+	nodes := c.listUnsweptNodes(clusterMap)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.ContainsFunc(nodes, func(node cluster.Node) bool {
+		failure := c.sweeps[node.ID].failure
+		return failure.lastAt.Sub(failure.firstAt) < sweepFailureTimeout || failure.nodeEpoch < node.Epoch || failure.collectionEpoch < clusterMap.CollectionEpoch
+	})
+}
+
 func (c *controller) sweepNodes(ctx context.Context) error {
 	clusterMap := c.cluster.GetMap()
 	var sweeps errgroup.Group
@@ -58,33 +80,46 @@ func (c *controller) sweepNodes(ctx context.Context) error {
 	for _, node := range c.listUnsweptNodes(clusterMap) {
 		sweeps.Go(func() error {
 			startedAt := time.Now()
-			if err := c.sweepNode(ctx, node.GetPeer()); err != nil {
-				return fmt.Errorf("node %s: %w", node.Name, err)
-			}
+			deletedCount, err := c.sweepNode(ctx, node.GetPeer())
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			c.sweeps[node.ID] = sweep{startedAt, node.Epoch, clusterMap.CollectionEpoch, c.sweeps[node.ID].requestedAt}
-			return nil
+			last := c.sweeps[node.ID]
+			if err == nil {
+				c.sweeps[node.ID] = sweep{startedAt: startedAt, nodeEpoch: node.Epoch, collectionEpoch: clusterMap.CollectionEpoch, requestedAt: last.requestedAt}
+				return nil
+			}
+			if deletedCount > 0 || last.failure.firstAt.IsZero() {
+				last.failure.firstAt = time.Now()
+			}
+			last.failure = sweepFailure{last.failure.firstAt, time.Now(), node.Epoch, clusterMap.CollectionEpoch}
+			c.sweeps[node.ID] = last
+			return fmt.Errorf("node %s: %w", node.Name, err)
 		})
 	}
 	return sweeps.Wait()
 }
 
-func (c *controller) sweepNode(ctx context.Context, peer rpc.Peer) error {
+// sweepNode goes on after a file that cannot be deleted, and returns the first error.
+func (c *controller) sweepNode(ctx context.Context, peer rpc.Peer) (deletedCount int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
 	defer cancel()
 	shards, err := c.storage.ListShards(ctx, peer, uint32(c.leader.GetID()))
 	if err != nil || len(shards) == 0 {
-		return err
+		return 0, err
 	}
 	orphans, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) ([]shard.ID, error) { return c.selectOrphans(reader, shards) })
+	if err != nil {
+		return 0, err
+	}
 	for _, orphan := range orphans {
-		if err := c.storage.DeleteShard(ctx, storage.Location{Shard: orphan, Peer: peer}); err != nil {
-			return err
+		if deleteErr := c.storage.DeleteShard(ctx, storage.Location{Shard: orphan, Peer: peer}); deleteErr != nil {
+			err = cmp.Or(err, deleteErr)
+			continue
 		}
+		deletedCount++
 		c.logger.Info("deleted an orphan shard", "shard", orphan, "node", peer.Address)
 	}
-	return err
+	return deletedCount, err
 }
 
 // selectOrphans returns the shards that this tablet issued and has since dropped. A shard that it never

@@ -64,6 +64,7 @@ func (m *monitor) probeNode(clusterMap *cluster.Map, peer rpc.Peer) (cluster.Nod
 	startedAt := time.Now()
 	caps := Caps{Conversion: clusterMap.Settings.ConversionCap, Repair: clusterMap.Settings.RepairCap}
 	reply, err := ProbeNode.Call(ctx, m.cluster.RPC, peer, ProbeRequest{Caps: &caps})
+	isConclusive := errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, ErrDiskFailed)
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -75,10 +76,10 @@ func (m *monitor) probeNode(clusterMap *cluster.Map, peer rpc.Peer) (cluster.Nod
 	case err == nil:
 		*seen = observation{info: &reply.Info, answeredAt: startedAt}
 	case seen.failedAt.IsZero():
-		seen.failedAt, seen.isDown = time.Now(), errors.Is(err, syscall.ECONNREFUSED)
+		seen.failedAt, seen.isDown = time.Now(), isConclusive
 	default:
 		// Two failures that do not overlap, so that a pause of this process does not mark every node down.
-		seen.isDown = seen.isDown || errors.Is(err, syscall.ECONNREFUSED) || startedAt.After(seen.failedAt)
+		seen.isDown = seen.isDown || isConclusive || startedAt.After(seen.failedAt)
 	}
 	return reply.Info, err
 }

@@ -6,12 +6,16 @@ import (
 	"time"
 
 	"restripe/internal/cluster"
+	"restripe/internal/errkind"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 )
 
 // ProbeNode is served by every node. The coordinator's probes are the cluster's only heartbeats.
 const ProbeNode rpc.Method[ProbeRequest, ProbeReply] = "coordinator.ProbeNode"
+
+// ErrDiskFailed is the answer to the failure detector of a node that runs without a working disk.
+const ErrDiskFailed errkind.Kind = "disk failed"
 
 // ProbeRequest carries the limits that a node enforces, so that storage nodes need no copy of the map.
 type ProbeRequest struct {

@@ -25,7 +25,7 @@ const (
 
 // agent is the node's side of membership: it answers probes, applies the caps and registers the node.
 type agent struct {
-	directory string
+	directory nodeDirectory
 	identity  identity
 	info      cluster.NodeInfo
 	meter     *rpc.Meter
@@ -35,8 +35,8 @@ type agent struct {
 	probedAt     atomic.Pointer[time.Time]
 }
 
-func newAgent(settings config.Server, self identity, meter *rpc.Meter) *agent {
-	node := &agent{directory: settings.Directory, identity: self, meter: meter, info: cluster.NodeInfo{
+func newAgent(settings config.Server, directory nodeDirectory, self identity, meter *rpc.Meter) *agent {
+	node := &agent{directory: directory, identity: self, meter: meter, info: cluster.NodeInfo{
 		ID: self.NodeID, Incarnation: rand.Uint64(), Name: settings.Name, Address: settings.Address, Rack: settings.Rack,
 		Cohort: settings.Cohort, Roles: settings.Roles, LinkBandwidth: int64(settings.LinkBandwidth),
 	}}
@@ -55,7 +55,7 @@ func (node *agent) applyCaps(caps coordinator.Caps) {
 	}
 }
 
-func (node *agent) answerProbe(_ context.Context, request coordinator.ProbeRequest) (coordinator.ProbeReply, error) {
+func (node *agent) answerProbe(ctx context.Context, request coordinator.ProbeRequest) (coordinator.ProbeReply, error) {
 	if request.Caps != nil {
 		node.applyCaps(*request.Caps)
 		node.probedAt.Store(new(time.Now()))
@@ -63,6 +63,12 @@ func (node *agent) answerProbe(_ context.Context, request coordinator.ProbeReque
 	reply := coordinator.ProbeReply{Info: node.info, HasJoined: node.identity.HasJoined || node.isRegistered.Load()}
 	if node.store == nil {
 		return reply, nil
+	}
+	// A node without a working disk fails the detector's probes, so that its shards are rebuilt elsewhere.
+	if request.Caps != nil {
+		if err := node.store.CheckDisk(ctx); err != nil {
+			return reply, coordinator.ErrDiskFailed.Errorf("%w", err)
+		}
 	}
 	reply.Traffic = coordinator.ClassTraffic{
 		Conversion: node.getTraffic(rpc.ClassConversion), Repair: node.getTraffic(rpc.ClassRepair), Scrub: node.getTraffic(rpc.ClassScrub),
@@ -92,7 +98,7 @@ func (node *agent) maintainRegistration(ctx context.Context, client *cluster.Cli
 		}
 		if joined := node.identity; !joined.HasJoined && !node.isRegistered.Load() {
 			joined.HasJoined = true
-			if err := saveIdentity(node.directory, joined); err != nil {
+			if err := node.directory.saveIdentity(joined); err != nil {
 				return err
 			}
 		}

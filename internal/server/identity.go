@@ -6,10 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
-
-	"github.com/google/renameio/v2"
 
 	"restripe/internal/rpc"
 )
@@ -28,12 +25,12 @@ type identity struct {
 }
 
 // loadIdentity creates a new node if directory has no identity file. Any other failure to read it is an error.
-func loadIdentity(directory, clusterID string) (loaded identity, err error) {
-	path := filepath.Join(directory, identityFileName)
-	encoded, err := os.ReadFile(path)
+func (directory nodeDirectory) loadIdentity(clusterID string) (loaded identity, err error) {
+	path := filepath.Join(directory.path, identityFileName)
+	encoded, err := directory.readFile(identityFileName)
 	if errors.Is(err, fs.ErrNotExist) {
 		loaded = identity{FormatVersion: identityFormatVersion, ClusterID: clusterID, NodeID: rpc.NodeID(rand.Uint64N(1<<63) + 1)}
-		return loaded, saveIdentity(directory, loaded)
+		return loaded, directory.saveIdentity(loaded)
 	}
 	if err == nil {
 		err = json.Unmarshal(encoded, &loaded)
@@ -44,26 +41,16 @@ func loadIdentity(directory, clusterID string) (loaded identity, err error) {
 	case loaded.FormatVersion != identityFormatVersion:
 		return loaded, fmt.Errorf("%s has format %d, and this binary reads format %d", path, loaded.FormatVersion, identityFormatVersion)
 	case loaded.ClusterID != clusterID:
-		return loaded, fmt.Errorf("directory %s belongs to cluster %s, and the credentials to cluster %s", directory, loaded.ClusterID, clusterID)
+		return loaded, fmt.Errorf("directory %s belongs to cluster %s, and the credentials to cluster %s", directory.path, loaded.ClusterID, clusterID)
 	}
-	return loaded, nil
+	// An earlier process may have failed between the rename and its sync.
+	return loaded, directory.syncEntries()
 }
 
-func saveIdentity(directory string, saved identity) error {
+func (directory nodeDirectory) saveIdentity(saved identity) error {
 	encoded, err := json.Marshal(saved)
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(filepath.Join(directory, identityFileName), encoded, 0o600); err != nil {
-		return err
-	}
-	return errors.Join(syncDirectory(directory), syncDirectory(filepath.Dir(directory)))
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return directory.replaceFile(identityFileName, encoded)
 }

@@ -8,12 +8,11 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 
-	"github.com/gofrs/flock"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/cluster"
@@ -29,45 +28,53 @@ import (
 	"restripe/internal/tablet"
 )
 
-const (
-	lockFileName         = "lock"
-	metadataSubdirectory = "metadata"
-)
+// MetadataSubdirectory is the directory of the tablet replicas within a node's directory.
+const MetadataSubdirectory = "metadata"
+
+// FileSystems hold a node's directory.
+type FileSystems struct {
+	// Metadata holds the node's identity, its lock and its tablet replicas.
+	Metadata vfs.FS
+	Shards   shardstore.FileSystem
+}
 
 // process is a node while it runs.
 type process struct {
-	settings config.Server
-	agent    *agent
-	server   *rpc.Server
-	cluster  *cluster.Client
-	tasks    *errgroup.Group
+	settings    config.Server
+	fileSystems FileSystems
+	agent       *agent
+	server      *rpc.Server
+	cluster     *cluster.Client
+	tasks       *errgroup.Group
 	// closers run in reverse order at shutdown.
 	closers []func() error
 }
 
 // Run serves the node's roles until ctx ends or one of them fails.
 func Run(ctx context.Context, settings config.Server) error {
+	return RunOnFileSystems(ctx, settings, FileSystems{Metadata: vfs.Default, Shards: shardstore.OSFileSystem{}})
+}
+
+// RunOnFileSystems is Run with settings.Directory in fileSystems. The credentials come from the operating system's.
+func RunOnFileSystems(ctx context.Context, settings config.Server, fileSystems FileSystems) error {
 	credentials, err := rpc.LoadCredentials(settings.CredentialsFile)
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(settings.Directory, 0o700); err != nil {
+	directory := nodeDirectory{fileSystems.Metadata, settings.Directory}
+	lock, err := directory.createAndLock()
+	if err != nil {
 		return err
-	}
-	lock := flock.New(filepath.Join(settings.Directory, lockFileName))
-	if isLocked, err := lock.TryLock(); err != nil {
-		return err
-	} else if !isLocked {
-		return fmt.Errorf("another process is using directory %s", settings.Directory)
 	}
 	defer lock.Close()
-	self, err := loadIdentity(settings.Directory, credentials.GetClusterID())
+	self, err := directory.loadIdentity(credentials.GetClusterID())
 	if err != nil {
 		return err
 	}
 	meter := &rpc.Meter{}
 	node := &process{
-		settings: settings, agent: newAgent(settings, self, meter), server: rpc.NewServer(self.NodeID, credentials, meter),
+		settings: settings, fileSystems: fileSystems, agent: newAgent(settings, directory, self, meter),
+		server:  rpc.NewServer(self.NodeID, credentials, meter),
 		cluster: cluster.NewClient(rpc.NewClient(credentials, meter), settings.Seeds),
 	}
 	defer node.cluster.RPC.Close()
@@ -118,7 +125,7 @@ func (node *process) startRoles(ctx context.Context) error {
 
 func (node *process) startStorage(context.Context) error {
 	store, err := shardstore.Open(shardstore.Options{
-		Directory:     filepath.Join(node.settings.Directory, config.ShardSubdirectory),
+		Directory: filepath.Join(node.settings.Directory, config.ShardSubdirectory), FileSystem: node.fileSystems.Shards,
 		CapacityBytes: int64(node.settings.Capacity), ReservedBytes: int64(node.settings.ReservedSpace),
 	})
 	if err != nil {
@@ -126,13 +133,14 @@ func (node *process) startStorage(context.Context) error {
 	}
 	node.agent.store, node.closers = store, append(node.closers, store.Close)
 	storage.RegisterService(node.server, node.cluster.RPC, node.agent.info.ID, store)
-	return syncDirectory(node.settings.Directory)
+	return node.agent.directory.syncEntries()
 }
 
 func (node *process) startMetadata(ctx context.Context) error {
 	controllers, rootCoordinator := controller.NewService(node.agent.info.ID, node.cluster), coordinator.NewService(node.cluster)
 	host, err := tablet.OpenHost(tablet.HostOptions{
-		Directory: filepath.Join(node.settings.Directory, metadataSubdirectory), Self: node.agent.info.GetPeer(), Server: node.server, Client: node.cluster.RPC,
+		Directory: filepath.Join(node.settings.Directory, MetadataSubdirectory), FileSystem: node.fileSystems.Metadata,
+		Self: node.agent.info.GetPeer(), Server: node.server, Client: node.cluster.RPC,
 		OnLeadership: func(ctx context.Context, leader *tablet.Leader) {
 			var tasks sync.WaitGroup
 			defer tasks.Wait()

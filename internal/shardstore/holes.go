@@ -13,6 +13,7 @@ import (
 
 // Punch durably frees the blocks of ranges, and each checksum page that is left without entries.
 // It needs no free space. The file may be missing, and ranges may extend any distance beyond its end.
+// A device error has kind errkind.Corrupt, so that the file is replaced.
 func (store *Store) Punch(ctx context.Context, id shard.ID, ranges shard.Ranges) error {
 	for _, blockRange := range ranges {
 		if blockRange.Start < 0 || blockRange.Count < 0 {
@@ -28,7 +29,7 @@ func (store *Store) Punch(ctx context.Context, id shard.ID, ranges shard.Ranges)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	return wrapError("punch shard", id, err)
+	return wrapReadError("punch shard", id, store.health.observeError(err))
 }
 
 func (store *Store) punchRanges(ctx context.Context, file File, ranges shard.Ranges) error {
@@ -100,7 +101,7 @@ func (store *Store) ListAllocatedRanges(id shard.ID) (shard.Ranges, error) {
 		defer file.Close()
 		ranges, err = listDataRanges(file)
 	}
-	return ranges, wrapReadError("list blocks of shard", id, err)
+	return ranges, wrapReadError("list blocks of shard", id, store.health.observeError(err))
 }
 
 func listDataRanges(file File) (shard.Ranges, error) {

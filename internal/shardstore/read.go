@@ -26,11 +26,12 @@ func (store *Store) Read(ctx context.Context, id shard.ID, ranges shard.Ranges, 
 	}
 	class := rpc.GetClass(ctx)
 	if isBackgroundClass(class) {
-		return wrapReadError("read shard", id, store.readDirectly(class, id, ranges, buffer))
+		return wrapReadError("read shard", id, store.health.observeError(store.readDirectly(class, id, ranges, buffer)))
 	}
-	return wrapReadError("read shard", id, store.handles.runWithFile(id, false, func(file *shardFile) error {
+	err := store.handles.runWithFile(id, false, func(file *shardFile) error {
 		return store.readBlocks(class, file, id, ranges, buffer)
-	}))
+	})
+	return wrapReadError("read shard", id, store.health.observeError(err))
 }
 
 func (store *Store) readDirectly(class rpc.Class, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {

@@ -3,14 +3,19 @@ package shardstore
 import (
 	"cmp"
 	"sync"
+	"time"
 
 	"restripe/internal/errkind"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
 )
 
-// defaultReservePercent is the share of the capacity that is reserved if Options.ReservedBytes is 0.
-const defaultReservePercent = 2
+const (
+	// defaultReservePercent is the share of the capacity that is reserved if Options.ReservedBytes is 0.
+	defaultReservePercent = 2
+	// leaseDuration frees the space of a build that is paused or abandoned.
+	leaseDuration = time.Minute
+)
 
 // Space describes the capacity of a Store. No field is negative.
 type Space struct {
@@ -32,10 +37,20 @@ type spaceAccount struct {
 	usedBytes int64
 	// pendingBytes belongs to admitted writes that have not yet updated usageBytes.
 	pendingBytes int64
+	leases       map[shard.ID]spaceLease
+}
+
+// spaceLease lets a shard grow to sizeBytes. What it has yet to allocate is not free for others.
+type spaceLease struct {
+	sizeBytes int64
+	expiresAt time.Time
 }
 
 func newSpaceAccount(directory Directory, capacityBytes, reservedBytes int64) *spaceAccount {
-	return &spaceAccount{directory: directory, capacityBytes: capacityBytes, reservedBytes: reservedBytes, usageBytes: map[shard.ID]int64{}}
+	return &spaceAccount{
+		directory: directory, capacityBytes: capacityBytes, reservedBytes: reservedBytes,
+		usageBytes: map[shard.ID]int64{}, leases: map[shard.ID]spaceLease{},
+	}
 }
 
 func (account *spaceAccount) getSpace() (Space, error) {
@@ -52,6 +67,9 @@ func (account *spaceAccount) getSpaceLocked() (Space, error) {
 	capacityBytes := cmp.Or(account.capacityBytes, disk.TotalBytes)
 	reservedBytes := cmp.Or(account.reservedBytes, capacityBytes/100*defaultReservePercent)
 	unusedBytes := min(capacityBytes-account.usedBytes, disk.AvailableBytes) - account.pendingBytes
+	for id := range account.leases {
+		unusedBytes -= account.getLeasedBytesLocked(id)
+	}
 	return Space{
 		CapacityBytes:   capacityBytes,
 		FreeBytes:       max(0, unusedBytes-reservedBytes),
@@ -59,10 +77,17 @@ func (account *spaceAccount) getSpaceLocked() (Space, error) {
 	}, nil
 }
 
-// admitWrite subtracts byteCount from the free space until finishWrite, or returns errkind.NoSpace.
-func (account *spaceAccount) admitWrite(class rpc.Class, byteCount int64) error {
-	account.mutex.Lock()
-	defer account.mutex.Unlock()
+// getLeasedBytesLocked returns what the shard may still allocate under its lease, and removes a lease that has expired.
+func (account *spaceAccount) getLeasedBytesLocked(id shard.ID) int64 {
+	lease, exists := account.leases[id]
+	if !exists || time.Now().After(lease.expiresAt) {
+		delete(account.leases, id)
+		return 0
+	}
+	return max(0, lease.sizeBytes-account.usageBytes[id])
+}
+
+func (account *spaceAccount) requireFreeBytesLocked(class rpc.Class, byteCount int64) error {
 	space, err := account.getSpaceLocked()
 	if err != nil {
 		return err
@@ -74,8 +99,47 @@ func (account *spaceAccount) admitWrite(class rpc.Class, byteCount int64) error 
 	if byteCount > freeBytes {
 		return errkind.NoSpace.Errorf("%d bytes exceed the %d bytes that are free for class %s", byteCount, freeBytes, class)
 	}
-	account.pendingBytes += byteCount
 	return nil
+}
+
+// ReserveSpace sets aside the space that the shard lacks to hold payloadBytes, or returns errkind.NoSpace. The
+// lease lasts a minute and is kept in memory, so a build renews it with each batch. Delete ends it.
+func (store *Store) ReserveSpace(id shard.ID, class rpc.Class, payloadBytes int64) error {
+	if payloadBytes < 0 || payloadBytes > maxBlockCount*shard.BlockSize || class >= rpc.ClassCount {
+		return errkind.Invalid.Errorf("reserve space for shard %s: invalid size %d or class %d", id, payloadBytes, class)
+	}
+	return wrapError("reserve space for shard", id, store.space.takeLease(id, class, payloadBytes+payloadBytes/blocksPerSegment))
+}
+
+func (account *spaceAccount) takeLease(id shard.ID, class rpc.Class, sizeBytes int64) error {
+	account.mutex.Lock()
+	defer account.mutex.Unlock()
+	if err := account.requireFreeBytesLocked(class, sizeBytes-account.usageBytes[id]-account.getLeasedBytesLocked(id)); err != nil {
+		return err
+	}
+	account.leases[id] = spaceLease{sizeBytes, time.Now().Add(leaseDuration)}
+	return nil
+}
+
+func (account *spaceAccount) releaseLease(id shard.ID) {
+	account.mutex.Lock()
+	defer account.mutex.Unlock()
+	delete(account.leases, id)
+}
+
+// admitWrite subtracts pendingBytes from the free space until finishWrite, or returns errkind.NoSpace.
+// A shard that has not used up its lease needs no free space.
+func (account *spaceAccount) admitWrite(id shard.ID, class rpc.Class, byteCount int64) (pendingBytes int64, err error) {
+	account.mutex.Lock()
+	defer account.mutex.Unlock()
+	if account.getLeasedBytesLocked(id) > 0 {
+		return 0, nil
+	}
+	if err := account.requireFreeBytesLocked(class, byteCount); err != nil {
+		return 0, err
+	}
+	account.pendingBytes += byteCount
+	return byteCount, nil
 }
 
 func (account *spaceAccount) finishWrite(byteCount int64) {

@@ -33,6 +33,7 @@ type Store struct {
 	directory  Directory
 	handles    *handleCache
 	space      *spaceAccount
+	health     *diskHealth
 	byteCounts [rpc.ClassCount]struct{ read, written atomic.Int64 }
 }
 
@@ -50,6 +51,7 @@ func Open(options Options) (*Store, error) {
 		path:      options.Directory,
 		directory: directory,
 		handles:   newHandleCache(directory),
+		health:    &diskHealth{directory: directory},
 		space:     newSpaceAccount(directory, options.CapacityBytes, options.ReservedBytes),
 	}
 	if err := store.loadUsage(); err != nil {
@@ -86,15 +88,17 @@ func (store *Store) Close() error {
 	return store.directory.Close()
 }
 
-// Delete durably removes the shard's file. A missing file is not an error.
+// Delete durably removes the shard's file, and ends its lease. A missing file is not an error.
 func (store *Store) Delete(id shard.ID) error {
-	return wrapError("delete shard", id, store.handles.runExclusively(id, func() error {
+	store.space.releaseLease(id)
+	err := store.handles.runExclusively(id, func() error {
 		if err := store.directory.RemoveFile(GetFileName(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		store.space.setUsage(id, 0)
 		return store.directory.Sync()
-	}))
+	})
+	return wrapError("delete shard", id, store.health.observeError(err))
 }
 
 // ListShards returns the shards of the tablet's volumes, ordered by volume and number.
@@ -104,7 +108,7 @@ func (store *Store) ListShards(tabletID uint32) ([]shard.ID, error) {
 	slices.SortStableFunc(ids, func(left, right shard.ID) int {
 		return cmp.Or(cmp.Compare(left.Volume, right.Volume), cmp.Compare(left.Number, right.Number))
 	})
-	return ids, wrapError("list shards in", store.path, err)
+	return ids, wrapError("list shards in", store.path, store.health.observeError(err))
 }
 
 func (store *Store) listAllShards() ([]shard.ID, error) {

@@ -24,7 +24,7 @@ func (store *Store) Write(ctx context.Context, id shard.ID, ranges shard.Ranges,
 	if err := ctx.Err(); err != nil {
 		return wrapError("write shard", id, err)
 	}
-	return wrapError("write shard", id, store.writeBlocks(rpc.GetClass(ctx), id, ranges, buffer))
+	return wrapError("write shard", id, store.health.observeError(store.writeBlocks(rpc.GetClass(ctx), id, ranges, buffer)))
 }
 
 func (store *Store) writeBlocks(class rpc.Class, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
@@ -34,10 +34,11 @@ func (store *Store) writeBlocks(class rpc.Class, id shard.ID, ranges shard.Range
 		return err
 	}
 	maxGrowthBytes := int64(len(buffer.GetPayload())) + countSegments(ranges)*checksumPageSize
-	if err := store.space.admitWrite(class, maxGrowthBytes); err != nil {
+	pendingBytes, err := store.space.admitWrite(id, class, maxGrowthBytes)
+	if err != nil {
 		return err
 	}
-	defer store.space.finishWrite(maxGrowthBytes)
+	defer store.space.finishWrite(pendingBytes)
 	transfers := planWrite(ranges, buffer.GetPayload(), entries)
 	return store.handles.runWithFile(id, true, func(file *shardFile) error {
 		err := file.commitChange(func() error {

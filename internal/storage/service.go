@@ -47,6 +47,7 @@ func RegisterService(server *rpc.Server, client *rpc.Client, self rpc.NodeID, st
 	readMethod.HandleStream(server, service.handleRead)
 	writeMethod.HandleStream(server, service.handleWrite)
 	buildMethod.Handle(server, service.executeBuild)
+	reserveMethod.Handle(server, limitConcurrency(service, service.reserveSpace))
 	signMethod.Handle(server, service.signShard)
 	checkMethod.Handle(server, func(ctx context.Context, _ struct{}) (struct{}, error) {
 		return struct{}{}, service.disk.checkDisk(ctx)

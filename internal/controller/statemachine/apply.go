@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"restripe/internal/metadata"
-	"restripe/internal/rpc"
 )
 
 // Finding is what a step learned about one shard.
@@ -135,17 +134,4 @@ func ApplyScrub(volume *metadata.Volume, environment Environment, findings Findi
 // ListDroppedShards returns the shards that volume lists and next, which may be nil, does not.
 func ListDroppedShards(volume, next *metadata.Volume) []metadata.Shard {
 	return filterShards(volume.ListAllShards(), func(entry metadata.Shard) bool { return next == nil || !next.HasShard(entry.Number) })
-}
-
-// SumReservedBytes returns the space that the operations of states take on each node, if none of it is built yet.
-func SumReservedBytes(states []metadata.VolumeState) map[rpc.NodeID]int64 {
-	reservedBytes := map[rpc.NodeID]int64{}
-	for _, state := range states {
-		if state.Operation != nil {
-			for _, entry := range state.Operation.Pending {
-				reservedBytes[entry.Node] += state.Usage.GetStoredBytes(entry.Role)
-			}
-		}
-	}
-	return reservedBytes
 }

@@ -69,8 +69,6 @@ type Environment struct {
 	Now time.Time
 	// WriteFailures holds the recent error of each node whose disk refuses builds.
 	WriteFailures map[rpc.NodeID]string
-	// ReservedBytes holds the space that operations in progress will still take on each node.
-	ReservedBytes map[rpc.NodeID]int64
 }
 
 // decision is one evaluation of the rules. A rule returns a Wait step if it has nothing to do.

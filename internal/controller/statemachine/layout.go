@@ -51,9 +51,9 @@ func (d *decision) getFreeBytes(id rpc.NodeID, class rpc.Class) int64 {
 	case !node.IsUpStorage() || d.WriteFailures[id] != "":
 		return -1
 	case class == rpc.ClassRepair:
-		return max(0, node.RepairFreeBytes-d.ReservedBytes[id])
+		return node.RepairFreeBytes
 	default:
-		return max(0, node.FreeBytes-d.ReservedBytes[id])
+		return node.FreeBytes
 	}
 }
 
@@ -251,8 +251,6 @@ func (d *decision) checkPendingShards(class rpc.Class, pending []metadata.Shard)
 			return d.newShortage("node %s is %s", name, d.Map.Nodes[entry.Node].State)
 		case d.WriteFailures[entry.Node] != "":
 			return newBlocked("node %s refuses writes: %s", name, d.WriteFailures[entry.Node])
-		case freeBytes < requiredBytes[entry.Node] && d.ReservedBytes[entry.Node] > 0:
-			return newWait("other operations have reserved the free space of node %s", name)
 		case freeBytes < requiredBytes[entry.Node]:
 			return newBlocked("no space: node %s has %d bytes free, and %d are needed", name, freeBytes, requiredBytes[entry.Node])
 		}

@@ -141,6 +141,27 @@ func (fileSystem *FileSystem) CorruptByte(path string, offset int64) error {
 	return nil
 }
 
+// FileState describes a file for the assertions of a test.
+type FileState struct {
+	// AllocatedBytes is what processes see, and DurableBytes is what Crash leaves of it.
+	AllocatedBytes, DurableBytes int64
+}
+
+// ListFileStates returns the state of every file by its base name. It does not call the injector.
+func (fileSystem *FileSystem) ListFileStates() map[string]FileState {
+	fileSystem.mutex.Lock()
+	defer fileSystem.mutex.Unlock()
+	states := map[string]FileState{}
+	for path, node := range fileSystem.entries {
+		state := FileState{AllocatedBytes: node.current.getAllocatedBytes()}
+		if fileSystem.durableEntries[path] == node {
+			state.DurableBytes = node.durable.getAllocatedBytes()
+		}
+		states[filepath.Base(path)] = state
+	}
+	return states
+}
+
 // CountOpenFiles returns the number of files that were opened since the latest crash and are not closed.
 func (fileSystem *FileSystem) CountOpenFiles() int {
 	fileSystem.mutex.Lock()

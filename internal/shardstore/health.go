@@ -1,0 +1,105 @@
+package shardstore
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"syscall"
+
+	pool "github.com/libp2p/go-buffer-pool"
+	"golang.org/x/sync/singleflight"
+
+	"restripe/internal/shard"
+)
+
+// checkFileName exists only for the first system calls of a disk check.
+const checkFileName = "disk-check.tmp"
+
+// deviceErrors may mean that the whole disk has failed. ext4 becomes read-only after an error in its journal.
+var deviceErrors = []error{syscall.EIO, syscall.EROFS, syscall.ENODEV, syscall.EUCLEAN, syscall.EBADMSG}
+
+// diskHealth tells a failed disk from a damaged file.
+type diskHealth struct {
+	directory Directory
+	// needsCheck is true from a device error until a check that starts after it has passed.
+	needsCheck atomic.Bool
+	checks     singleflight.Group
+	// failure is the verdict of the latest conclusive check. Only the running check accesses it.
+	failure error
+}
+
+// observeError returns err.
+func (health *diskHealth) observeError(err error) error {
+	if matchesAnyError(err, deviceErrors) {
+		health.needsCheck.Store(true)
+	}
+	return err
+}
+
+// CheckDisk returns an error while the disk cannot write, sync and read back a block of a new file. It performs
+// I/O only if an operation has met a device error since the last check that passed.
+func (store *Store) CheckDisk(ctx context.Context) error {
+	select {
+	case result := <-store.health.checks.DoChan("", func() (any, error) { return nil, store.health.updateVerdict(store.path) }):
+		return wrapError("check the disk of", store.path, result.Err)
+	case <-ctx.Done():
+		return wrapError("check the disk of", store.path, ctx.Err())
+	}
+}
+
+func (health *diskHealth) updateVerdict(path string) error {
+	if !health.needsCheck.Swap(false) {
+		return nil
+	}
+	err := health.writeAndReadBlock()
+	if err != nil {
+		health.needsCheck.Store(true)
+	}
+	// A lack of space or descriptors says nothing about the device.
+	if err != nil && !matchesAnyError(err, deviceErrors) {
+		return health.failure
+	}
+	if err != nil && health.failure == nil {
+		slog.Error("the disk has failed, so this node reports itself down", "directory", path, "error", err)
+	} else if err == nil && health.failure != nil {
+		slog.Info("the disk works again", "directory", path)
+	}
+	health.failure = err
+	return err
+}
+
+func (health *diskHealth) writeAndReadBlock() error {
+	writer, err := health.directory.OpenFile(checkFileName, OpenOrCreate)
+	if err != nil {
+		return err
+	}
+	defer writer.Close()
+	reader, err := health.directory.OpenFile(checkFileName, OpenDirect)
+	if err == nil {
+		defer reader.Close()
+	}
+	if err := errors.Join(err, health.directory.RemoveFile(checkFileName)); err != nil {
+		return err
+	}
+	blocks, allocation := allocateAligned(2 * shard.BlockSize)
+	defer pool.Put(allocation)
+	expected, actual := blocks[:shard.BlockSize], blocks[shard.BlockSize:]
+	_, _ = rand.Read(expected)
+	if _, err := writer.WriteVectors([][]byte{expected}, 0); err != nil {
+		return err
+	}
+	if err := errors.Join(writer.Sync(), health.directory.Sync()); err != nil {
+		return err
+	}
+	if _, err := reader.ReadVectors([][]byte{actual}, 0); err != nil {
+		return err
+	}
+	if !bytes.Equal(expected, actual) {
+		return fmt.Errorf("the block read from %s differs from the block written: %w", checkFileName, syscall.EIO)
+	}
+	return nil
+}
