@@ -1,0 +1,267 @@
+// Package crash tests whole clusters in one process, on file systems that drop unsynced data, fill up and fail.
+package crash
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/admin"
+	"restripe/internal/clock"
+	"restripe/internal/cluster"
+	"restripe/internal/config"
+	"restripe/internal/devcluster"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/shardstore/memfs"
+	"restripe/internal/workload"
+)
+
+const (
+	metadataNodeCount = 7
+	chunkSize         = 16 << 10
+	rowSize           = 12 * chunkSize
+	testTimeout       = 2 * time.Minute
+	pollInterval      = 20 * time.Millisecond
+)
+
+var (
+	narrowProfile = erasure.Profile{DataCount: 6, ParityCount: 3}
+	wideProfile   = erasure.Profile{DataCount: 12, ParityCount: 3}
+	bases         = []erasure.Basis{erasure.Nested, erasure.Separate}
+	// mixedSizes have rows of 1, 2, 6, 7 and 12 data slots.
+	mixedSizes = []int64{1, 4097, 6 << 12, 6<<12 + 1, rowSize - 1, rowSize, rowSize + 1, 3*rowSize + 5000, 5 * rowSize}
+
+	shouldLogNodes = flag.Bool("log-nodes", false, "print the logs of all nodes")
+)
+
+func TestMain(m *testing.M) {
+	if flag.Parse(); !*shouldLogNodes {
+		slog.SetDefault(slog.New(slog.DiscardHandler))
+	}
+	// The heap is small, and collecting it at the default rate wastes CPU time.
+	debug.SetGCPercent(400)
+	os.Exit(m.Run())
+}
+
+type clusterOptions struct {
+	storageNodeCount, rackCount int
+	// capacityBytes is the size of each shard disk, and reservedBytes its reserve.
+	capacityBytes, reservedBytes int64
+	linkBandwidth                config.Bandwidth
+	settings                     metadata.Settings
+}
+
+// newClusterOptions returns 15 storage nodes, so every volume has a slot on each, and no repair of nodes that are down.
+func newClusterOptions(basis erasure.Basis, profile erasure.Profile) clusterOptions {
+	settings := metadata.NewDefaultSettings()
+	settings.Code.Basis, settings.DefaultProfile, settings.ChunkSize, settings.TabletCount = basis, profile, chunkSize, 1
+	return clusterOptions{
+		storageNodeCount: 15, rackCount: 5, capacityBytes: memfs.DefaultCapacityBytes, linkBandwidth: config.DefaultLinkBandwidth, settings: settings,
+	}
+}
+
+// newRepairOptions returns 3 spare storage nodes and 4 tablets, and repairs a node as soon as it is down.
+func newRepairOptions(basis erasure.Basis, profile erasure.Profile) clusterOptions {
+	options := newClusterOptions(basis, profile)
+	options.storageNodeCount, options.rackCount, options.settings.RepairDelay, options.settings.TabletCount = 18, 6, 0, 4
+	return options
+}
+
+// testCluster has separate storage and metadata nodes, so that the loss of a shard costs no election.
+// The first metadata node is also the gateway.
+type testCluster struct {
+	t                           *testing.T
+	ctx                         context.Context
+	storageNodes, metadataNodes []*testNode
+	settings                    metadata.Settings
+	admin                       *admin.Client
+	client                      *cluster.Client
+	s3                          *workload.Client
+}
+
+// startCluster marks t as parallel.
+func startCluster(t *testing.T, options clusterOptions) *testCluster {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	c := &testCluster{t: t, ctx: ctx, settings: options.settings}
+	adminSettings := c.createNodes(options)
+	t.Cleanup(func() { c.stopNodes(c.listNodes()...) })
+	for _, node := range c.listNodes() {
+		node.startServer()
+	}
+	target := workload.Target{Endpoints: []string{"http://" + c.metadataNodes[0].settings.S3Address}, AccessKey: "access", SecretKey: "secret", Bucket: "bucket"}
+	c.createClients(adminSettings, target)
+	require.NoError(t, c.admin.InitializeCluster(ctx, admin.InitRequest{Settings: options.settings, AccessKey: target.AccessKey, SecretKey: target.SecretKey}))
+	c.waitUntilReady(c.listNodes())
+	require.NoError(t, c.s3.CreateBucket(ctx))
+	return c
+}
+
+func (c *testCluster) createNodes(options clusterOptions) config.Admin {
+	nodeCount, directory := metadataNodeCount+options.storageNodeCount, c.t.TempDir()
+	ports, err := devcluster.ReservePorts(nodeCount + 1)
+	require.NoError(c.t, err)
+	c.t.Cleanup(ports.Close)
+	var names, addresses []string
+	for index := range nodeCount + 1 {
+		names, addresses = append(names, fmt.Sprintf("n%02d", index)), append(addresses, fmt.Sprintf("127.0.0.1:%d", ports.BasePort+index))
+	}
+	require.NoError(c.t, config.GenerateCredentials(directory, names[:nodeCount]))
+	seeds := addresses[:metadataNodeCount]
+	for index, name := range names[:nodeCount] {
+		node := newTestNode(config.Server{
+			Admin: config.Admin{Seeds: seeds, CredentialsFile: config.GetCredentialsPath(directory, name)},
+			Name:  name, Rack: fmt.Sprint(index % options.rackCount), Cohort: config.DefaultCohort, Directory: "/node",
+			Address: addresses[index], LinkBandwidth: options.linkBandwidth, ReservedSpace: config.Size(options.reservedBytes),
+		})
+		node.shardDisk.SetCapacity(options.capacityBytes)
+		if index < metadataNodeCount {
+			node.settings.Roles, c.metadataNodes = []config.Role{config.RoleMetadata}, append(c.metadataNodes, node)
+		} else {
+			node.settings.Roles, c.storageNodes = []config.Role{config.RoleStorage}, append(c.storageNodes, node)
+		}
+	}
+	gateway := &c.metadataNodes[0].settings
+	gateway.Roles, gateway.S3Address = append(gateway.Roles, config.RoleGateway), addresses[nodeCount]
+	return config.Admin{Seeds: seeds, CredentialsFile: config.GetCredentialsPath(directory, config.AdminName)}
+}
+
+func (c *testCluster) createClients(settings config.Admin, target workload.Target) {
+	credentials, err := rpc.LoadCredentials(settings.CredentialsFile)
+	require.NoError(c.t, err)
+	c.client = cluster.NewClient(rpc.NewClient(credentials, &rpc.Meter{}), settings.Seeds)
+	c.t.Cleanup(c.client.RPC.Close)
+	c.admin, err = admin.NewClient(settings)
+	require.NoError(c.t, err)
+	c.t.Cleanup(c.admin.Close)
+	c.s3, err = workload.NewClient(target)
+	require.NoError(c.t, err)
+	c.t.Cleanup(c.s3.Close)
+}
+
+func (c *testCluster) listNodes() []*testNode { return slices.Concat(c.metadataNodes, c.storageNodes) }
+
+func (c *testCluster) startNodes(nodes ...*testNode) {
+	c.t.Helper()
+	for _, node := range nodes {
+		node.startServer()
+	}
+	c.waitUntilReady(nodes)
+}
+
+func (c *testCluster) waitUntilReady(nodes []*testNode) {
+	c.t.Helper()
+	var names []string
+	for _, node := range nodes {
+		names = append(names, node.settings.Name)
+	}
+	require.NoError(c.t, c.admin.WaitUntilReady(c.ctx, names))
+}
+
+func (c *testCluster) stopNodes(nodes ...*testNode) {
+	var stops sync.WaitGroup
+	for _, node := range nodes {
+		stops.Go(func() { assert.NoError(c.t, node.stopServer(), "node %s", node.settings.Name) })
+	}
+	stops.Wait()
+}
+
+// waitUntil polls check until it returns "". Any other result describes the state that check found.
+func (c *testCluster) waitUntil(expectation string, check func() string) {
+	c.t.Helper()
+	for state := check(); state != ""; state = check() {
+		require.NoError(c.t, clock.Sleep(c.ctx, pollInterval), "expected that %s, found: %s", expectation, state)
+	}
+}
+
+func (c *testCluster) syncMap() *cluster.Map {
+	c.t.Helper()
+	clusterMap, err := c.client.SyncMap(c.ctx)
+	require.NoError(c.t, err)
+	return clusterMap
+}
+
+// getNodeRecord returns the record of node in the latest map.
+func (c *testCluster) getNodeRecord(node *testNode) cluster.Node {
+	c.t.Helper()
+	records := c.syncMap().ListNodes(func(record cluster.Node) bool { return record.Name == node.settings.Name })
+	require.Len(c.t, records, 1, "node %s has changed its identity", node.settings.Name)
+	return records[0]
+}
+
+func (c *testCluster) waitUntilLost(node *testNode) {
+	c.t.Helper()
+	c.waitUntil("node "+node.settings.Name+" is lost", func() string {
+		if state := c.getNodeRecord(node).State; state != cluster.NodeLost {
+			return state.String()
+		}
+		return ""
+	})
+}
+
+// listFileStates returns the shard files of all nodes by name.
+func (c *testCluster) listFileStates() map[string]memfs.FileState {
+	states := map[string]memfs.FileState{}
+	for _, node := range c.storageNodes {
+		maps.Copy(states, node.shardDisk.ListFileStates())
+	}
+	return states
+}
+
+func (c *testCluster) putObjects(keyPrefix string, sizes []int64) []workload.Object {
+	c.t.Helper()
+	objects := workload.NewObjects(keyPrefix, sizes)
+	require.NoError(c.t, c.s3.PutObjects(c.ctx, objects))
+	return objects
+}
+
+func (c *testCluster) startConversion(profile erasure.Profile) *admin.ConversionReport {
+	c.t.Helper()
+	started, err := c.admin.StartConversion(c.ctx, admin.ConversionRequest{Profile: profile})
+	require.NoError(c.t, err)
+	return started
+}
+
+// waitUntilConversionFinished also waits while the wave is blocked.
+func (c *testCluster) waitUntilConversionFinished() {
+	c.t.Helper()
+	c.waitUntil("the wave finishes", func() string {
+		report, err := c.admin.GetConversion(c.ctx)
+		if err == nil && report.State == admin.ConversionFinished {
+			return ""
+		}
+		return fmt.Sprintf("%+v, error %v", report, err)
+	})
+}
+
+// finishConversion waits for the wave and for repair, and checks that all data is in profile at full redundancy.
+func (c *testCluster) finishConversion(started *admin.ConversionReport, profile erasure.Profile) {
+	c.t.Helper()
+	_, err := c.admin.WaitForConversion(c.ctx, started, nil)
+	require.NoError(c.t, err)
+	status := c.waitUntilHealthy()
+	require.Equal(c.t, map[string]int64{profile.String(): status.LogicalBytes}, status.LogicalBytesByProfile)
+}
+
+func (c *testCluster) waitUntilHealthy() *admin.Status {
+	c.t.Helper()
+	require.NoError(c.t, c.admin.WaitUntilHealthy(c.ctx))
+	status, err := c.admin.GetStatus(c.ctx)
+	require.NoError(c.t, err)
+	require.Equal(c.t, map[int]int64{3: status.LogicalBytes}, status.LogicalBytesByFaultTolerance)
+	return status
+}

@@ -1,0 +1,181 @@
+package crash
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/admin"
+	"restripe/internal/erasure"
+	"restripe/internal/shardstore/memfs"
+	"restripe/internal/workload"
+)
+
+const (
+	smallCapacityBytes = 4 << 20
+	reservedBytes      = 1 << 20
+)
+
+// fillCluster writes objects until one is refused, which must be with status 507, and returns the others.
+func (c *testCluster) fillCluster(keyPrefix string) (objects []workload.Object) {
+	c.t.Helper()
+	for {
+		object := workload.Object{Key: fmt.Sprintf("%s%06d", keyPrefix, len(objects)), Version: 1, Size: 2 * rowSize}
+		if err := c.s3.PutObjects(c.ctx, []workload.Object{object}); err != nil {
+			response, _ := errors.AsType[minio.ErrorResponse](err)
+			require.Equal(c.t, http.StatusInsufficientStorage, response.StatusCode, "error: %v", err)
+			return objects
+		}
+		objects = append(objects, object)
+	}
+}
+
+// limitFreeSpace sizes the disks of nodes so that clients and conversion may write freeBytes more to each,
+// and waits until the map says so.
+func (c *testCluster) limitFreeSpace(freeBytes int64, nodes ...*testNode) {
+	c.t.Helper()
+	for _, node := range nodes {
+		node.shardDisk.SetCapacity(node.sumAllocatedBytes() + reservedBytes + freeBytes)
+	}
+	for _, node := range nodes {
+		c.waitUntil(fmt.Sprintf("the map lists %d free bytes", freeBytes), func() string {
+			if recorded := c.getNodeRecord(node).FreeBytes; recorded != freeBytes {
+				return fmt.Sprintf("node %s has %d", node.settings.Name, recorded)
+			}
+			return ""
+		})
+	}
+}
+
+func TestFullClusterRefusesWritesUntilObjectsAreDeleted(t *testing.T) {
+	options := newClusterOptions(erasure.Nested, narrowProfile)
+	options.capacityBytes, options.reservedBytes, options.settings.TabletCount = smallCapacityBytes, reservedBytes, 2
+	c := startCluster(t, options)
+	objects := c.fillCluster("first/")
+	// 6+3 stores 1.5 bytes per byte.
+	require.Greater(t, len(objects)*3*rowSize, options.storageNodeCount*(smallCapacityBytes-reservedBytes)/2, "the disks are less than half full")
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+
+	// Another program takes the reserve too.
+	for _, node := range c.storageNodes {
+		node.shardDisk.SetCapacity(0)
+	}
+	require.Empty(t, c.fillCluster("refused/"))
+	var kept, deleted []workload.Object
+	for pair := range slices.Chunk(objects, 2) {
+		deleted, kept = append(deleted, pair[0]), append(kept, pair[1:]...)
+	}
+	require.NoError(t, c.s3.DeleteObjects(c.ctx, deleted))
+	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	for _, node := range c.storageNodes {
+		node.shardDisk.SetCapacity(smallCapacityBytes)
+	}
+	c.waitUntilReady(c.storageNodes)
+
+	added := c.fillCluster("second/")
+	require.Greater(t, len(added), len(deleted)/2, "the space of %d deleted objects was not reused", len(deleted))
+	c.waitUntilHealthy()
+	c.verifyWithLossOfAnyNodes(slices.Concat(kept, added))
+}
+
+func TestLostNodeIsRepairedIntoReserveOfFullCluster(t *testing.T) {
+	options := newRepairOptions(erasure.Nested, wideProfile)
+	options.reservedBytes = reservedBytes
+	c := startCluster(t, options)
+	objects := c.putObjects("objects/", slices.Repeat([]int64{2 * rowSize}, 48))
+	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	lostNode := c.listSlotNodes(c.findFullWidthVolume(), 0)[0]
+	// No node has room for all of the lost shards, so the 4 tablets compete for the reserves.
+	require.Greater(t, lostNode.sumAllocatedBytes(), int64(reservedBytes/2))
+	c.limitFreeSpace(0, c.storageNodes...)
+	require.Empty(t, c.fillCluster("refused/"))
+
+	c.stopNodes(lostNode)
+	c.waitUntilLost(lostNode)
+	c.waitUntilHealthy()
+	c.verifyWithLossOfAnyNodes(objects)
+}
+
+func (c *testCluster) requireBlockedBySpace(started *admin.ConversionReport) *admin.ConversionReport {
+	c.t.Helper()
+	report, err := c.admin.WaitForConversion(c.ctx, started, nil)
+	require.ErrorContains(c.t, err, "no space")
+	require.Equal(c.t, admin.ConversionBlocked, report.State)
+	for _, blocked := range report.Blocked {
+		require.Regexp(c.t, `^no space: node n\d+.* \d+ bytes`, blocked.Reason)
+	}
+	return report
+}
+
+func TestSplitThatDoesNotFitIsBlockedUntilSpaceIsFreed(t *testing.T) {
+	t.Parallel()
+	for _, basis := range bases {
+		t.Run(string(basis), func(t *testing.T) {
+			options := newClusterOptions(basis, wideProfile)
+			options.reservedBytes = reservedBytes
+			c := startCluster(t, options)
+			objects := c.putObjects("kept/", mixedSizes)
+			require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+			deleted := c.putObjects("deleted/", slices.Repeat([]int64{2 * rowSize}, 32))
+			require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+			c.limitFreeSpace(0, c.storageNodes...)
+
+			started := c.startConversion(narrowProfile)
+			c.requireBlockedBySpace(started)
+			require.NoError(t, c.s3.VerifyObjects(c.ctx, slices.Concat(objects, deleted)))
+
+			require.NoError(t, c.s3.DeleteObjects(c.ctx, deleted))
+			require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+			c.waitUntilConversionFinished()
+			c.finishConversion(started, narrowProfile)
+			c.verifyWithLossOfAnyNodes(objects)
+		})
+	}
+}
+
+// The map shows every tablet the same free space, so only the nodes can decide which build gets it.
+func TestCompetingBuildsDoNotFillDiskWithPartialShards(t *testing.T) {
+	const rowCount, tabletCount = 512, 2
+	options := newClusterOptions(erasure.Nested, wideProfile)
+	options.reservedBytes, options.settings.TabletCount = reservedBytes, tabletCount
+	// The smallest batches, so that the builds interleave.
+	options.linkBandwidth, options.settings.ConversionCap = 1<<10, 1
+	c := startCluster(t, options)
+	objects := c.putObjects("objects/", slices.Repeat([]int64{8 * rowSize}, rowCount/8))
+	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	// The largest shard fits on every node, but two typical ones do not.
+	var largestBytes int64
+	for _, state := range c.listFileStates() {
+		largestBytes = max(largestBytes, state.AllocatedBytes)
+	}
+	c.limitFreeSpace(largestBytes+largestBytes/16, c.storageNodes...)
+
+	var writtenNames sync.Map
+	c.setShardInjector(func(operation memfs.Operation, path string) error {
+		if operation == memfs.OperationWrite {
+			writtenNames.Store(filepath.Base(path), nil)
+		}
+		return nil
+	})
+	started := c.startConversion(narrowProfile)
+	report := c.requireBlockedBySpace(started)
+	require.Positive(t, report.ConvertedBytes, "no volume was split, although each would fit")
+	files := c.listFileStates()
+	for name := range writtenNames.Range {
+		require.True(t, files[name.(string)].DurableBytes > 0, "shard %s was partly built and then discarded", name)
+	}
+
+	for _, node := range c.storageNodes {
+		node.shardDisk.SetCapacity(memfs.DefaultCapacityBytes)
+	}
+	c.waitUntilConversionFinished()
+	c.finishConversion(started, narrowProfile)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+}

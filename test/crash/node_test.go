@@ -1,0 +1,74 @@
+package crash
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"restripe/internal/config"
+	"restripe/internal/server"
+	"restripe/internal/shardstore/memfs"
+)
+
+// metadataInjector runs before every call to a node's metadata file system. It may block or fail the call.
+type metadataInjector func(disk vfs.FS, operation errorfs.Op) error
+
+// testNode is a real node whose disks are in memory.
+type testNode struct {
+	settings         config.Server
+	shardDisk        *memfs.FileSystem
+	metadataDisk     *vfs.MemFS
+	metadataInjector atomic.Pointer[metadataInjector]
+
+	// cancel is nil while the node is stopped. exited receives the result of the running node.
+	cancel context.CancelFunc
+	exited chan error
+}
+
+func newTestNode(settings config.Server) *testNode {
+	return &testNode{settings: settings, shardDisk: memfs.New(), metadataDisk: vfs.NewCrashableMem()}
+}
+
+// setMetadataInjector replaces the injector. nil removes it.
+func (node *testNode) setMetadataInjector(injector metadataInjector) {
+	node.metadataInjector.Store(&injector)
+}
+
+func (node *testNode) startServer() {
+	disk, exited := node.metadataDisk, make(chan error, 1)
+	fileSystems := server.FileSystems{Shards: node.shardDisk, Metadata: errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if injector := node.metadataInjector.Load(); injector != nil && *injector != nil {
+			return (*injector)(disk, operation)
+		}
+		return nil
+	}))}
+	ctx, cancel := context.WithCancel(context.Background())
+	node.cancel, node.exited = cancel, exited
+	go func() { exited <- server.RunOnFileSystems(ctx, node.settings, fileSystems) }()
+}
+
+// stopServer returns the node's error, also if it had already exited.
+func (node *testNode) stopServer() error {
+	if node.cancel == nil {
+		return nil
+	}
+	node.cancel()
+	node.cancel = nil
+	return <-node.exited
+}
+
+func (node *testNode) hasExited() bool { return len(node.exited) > 0 }
+
+// dropUnsyncedMetadata gives the next start the durable state of the metadata disk. A running server keeps the old disk.
+func (node *testNode) dropUnsyncedMetadata() {
+	node.metadataDisk = node.metadataDisk.CrashClone(vfs.CrashCloneCfg{})
+}
+
+func (node *testNode) sumAllocatedBytes() (allocatedBytes int64) {
+	for _, state := range node.shardDisk.ListFileStates() {
+		allocatedBytes += state.AllocatedBytes
+	}
+	return allocatedBytes
+}

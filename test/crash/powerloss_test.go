@@ -1,0 +1,175 @@
+package crash
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/shardstore/memfs"
+)
+
+// fileCounts describes the files of the volume under test.
+type fileCounts struct {
+	newCount, newSyncedCount, newUnsyncedCount, deletedCount int
+}
+
+// conversionStep is a point of a conversion: the stage of the record, and the state of the files.
+type conversionStep struct {
+	name        string
+	stage       stage
+	shouldBlock func(shardCall) bool
+	hasFiles    func(fileCounts) bool
+	// keepsSomeSectors lets a random half of the unsynced sectors survive the power loss.
+	keepsSomeSectors bool
+}
+
+func isNewShardCall(call shardCall) bool { return call.isNew }
+
+func isNewShardSync(call shardCall) bool { return call.isNew && call.operation == memfs.OperationSync }
+
+func hasOnlyUnsyncedParity(files fileCounts) bool {
+	return files.newUnsyncedCount > 0 && files.newSyncedCount == 0
+}
+
+func hasDeletedNothing(files fileCounts) bool { return files.deletedCount == 0 }
+
+// listConversionSteps omits the steps that a conversion lacks: the nested merge builds nothing, and the nested split retires nothing.
+func listConversionSteps(basis erasure.Basis, target erasure.Profile) []conversionStep {
+	steps := []conversionStep{
+		{name: "sealed", stage: stageSealed, hasFiles: func(files fileCounts) bool { return files == fileCounts{} }},
+		{name: "built", stage: stageBuilt, hasFiles: hasDeletedNothing},
+	}
+	if basis == erasure.Separate || target == narrowProfile {
+		steps = append(steps, conversionStep{
+			name: "pending recorded", stage: stagePending, shouldBlock: isNewShardCall,
+			hasFiles: func(files fileCounts) bool { return files == fileCounts{} },
+		}, conversionStep{
+			name: "parity unsynced", stage: stagePending, shouldBlock: isNewShardSync, hasFiles: hasOnlyUnsyncedParity,
+		}, conversionStep{
+			name: "parity torn", stage: stagePending, shouldBlock: isNewShardSync, hasFiles: hasOnlyUnsyncedParity, keepsSomeSectors: true,
+		}, conversionStep{
+			name: "some parity synced", stage: stagePending,
+			shouldBlock: func(call shardCall) bool { return isNewShardSync(call) && !call.isFirstParity },
+			hasFiles:    func(files fileCounts) bool { return files.newSyncedCount > 0 && files.newUnsyncedCount > 0 },
+		})
+	}
+	if basis == erasure.Nested && target == narrowProfile {
+		return append(steps, conversionStep{name: "committed", stage: stageRetired, hasFiles: hasDeletedNothing})
+	}
+	return append(steps, conversionStep{
+		name: "committed", stage: stageCommitted, hasFiles: hasDeletedNothing,
+	}, conversionStep{
+		name: "retired", stage: stageRetired, hasFiles: hasDeletedNothing,
+		shouldBlock: func(call shardCall) bool { return call.operation == memfs.OperationRemove && !call.isNew },
+	}, conversionStep{
+		name: "some parity deleted", stage: stageRetired, hasFiles: func(files fileCounts) bool { return files.deletedCount > 0 },
+		shouldBlock: func(call shardCall) bool {
+			return call.operation == memfs.OperationRemove && !call.isNew && !call.isFirstParity
+		},
+	})
+}
+
+func runForEachConversion(t *testing.T, test func(t *testing.T, basis erasure.Basis, source, target erasure.Profile)) {
+	t.Parallel()
+	for _, basis := range bases {
+		t.Run(string(basis)+" merge", func(t *testing.T) { test(t, basis, narrowProfile, wideProfile) })
+		t.Run(string(basis)+" split", func(t *testing.T) { test(t, basis, wideProfile, narrowProfile) })
+	}
+}
+
+func TestPowerLossAtEveryConversionStepLosesNoData(t *testing.T) {
+	runForEachConversion(t, func(t *testing.T, basis erasure.Basis, source, target erasure.Profile) {
+		t.Parallel()
+		for _, step := range listConversionSteps(basis, target) {
+			t.Run(step.name, func(t *testing.T) {
+				c := startCluster(t, newClusterOptions(basis, source))
+				objects := c.putObjects("objects/", mixedSizes)
+				volume := c.findFullWidthVolume()
+				b := c.setBreakpoint(volume, target, step.stage, step.shouldBlock)
+				started := c.startConversion(target)
+				c.waitUntilStep(b, step)
+				c.simulatePowerLoss(b, step.keepsSomeSectors)
+				c.verifyWithNodeLosses("after the power loss", volume.ID, objects)
+
+				c.finishConversion(started, target)
+				c.requireOnlyListedFiles(volume.ID)
+				c.verifyWithNodeLosses("after the wave", volume.ID, objects)
+			})
+		}
+	})
+}
+
+func (c *testCluster) countFiles(b *breakpoint) (counts fileCounts) {
+	counts.deletedCount = len(b.initial.Shards)
+	for name, state := range c.listFileStates() {
+		switch call, isVolumeShard := b.describeShardCall("", name); {
+		case !isVolumeShard:
+		case !call.isNew:
+			counts.deletedCount--
+		default:
+			counts.newCount++
+			if state.DurableBytes > 0 {
+				counts.newSyncedCount++
+			} else if state.AllocatedBytes > 0 {
+				counts.newUnsyncedCount++
+			}
+		}
+	}
+	return counts
+}
+
+// waitUntilStep returns when the conversion has reached step. It cannot leave it until b is released.
+func (c *testCluster) waitUntilStep(b *breakpoint, step conversionStep) {
+	c.t.Helper()
+	c.waitUntil(fmt.Sprintf("the conversion stops at step %q", step.name), func() string {
+		record, blockedCallCount := b.getState()
+		// A blocked call shows that the record before it has been committed. The last record has no successor.
+		isCommitted := blockedCallCount > 0
+		if step.stage == stageRetired && step.shouldBlock == nil {
+			isCommitted = getStage(c.getVolume(record.ID), b.target) == stageRetired
+		}
+		recordStage, files := getStage(record, b.target), c.countFiles(b)
+		if isCommitted && recordStage == step.stage && step.hasFiles(files) {
+			return ""
+		}
+		return fmt.Sprintf("stage %s, %d blocked calls, files %+v", recordStage, blockedCallCount, files)
+	})
+}
+
+// simulatePowerLoss drops the unsynced data of all disks at one instant, and starts the cluster without background work.
+func (c *testCluster) simulatePowerLoss(b *breakpoint, keepsSomeSectors bool) {
+	c.t.Helper()
+	b.blockAllCalls()
+	record, _ := b.getState()
+	c.assertShardsAreDurable(record)
+	for index, node := range c.listNodes() {
+		if node.dropUnsyncedMetadata(); keepsSomeSectors {
+			node.shardDisk.CrashPartially(uint64(index))
+		} else {
+			node.shardDisk.Crash()
+		}
+		node.setMetadataInjector(nil)
+	}
+	b.releaseCalls()
+	c.stopNodes(c.listNodes()...)
+	c.s3.Close()
+	c.setShardInjector(refuseBackgroundWork)
+	c.startNodes(c.listNodes()...)
+}
+
+// assertShardsAreDurable checks the files on which record relies. A read cannot see the loss of one while other parity remains.
+func (c *testCluster) assertShardsAreDurable(record *metadata.Volume) {
+	c.t.Helper()
+	shards, files := record.ListCommittedShards(), c.listFileStates()
+	if record.Operation != nil && record.Operation.IsBuilt {
+		shards = record.ListAllShards()
+	}
+	for _, entry := range shards {
+		name := getFileName(record, entry)
+		assert.True(c.t, files[name].DurableBytes > 0 && files[name].DurableBytes == files[name].AllocatedBytes,
+			"the record relies on shard %s, which is not durable: %+v", name, files[name])
+	}
+}

@@ -1,0 +1,139 @@
+package crash
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+	"restripe/internal/shardstore"
+	"restripe/internal/shardstore/memfs"
+	"restripe/internal/tablet"
+	"restripe/internal/workload"
+)
+
+// worstSlotLosses leave a stripe with no spare chunk: data of each half, all parity, and data with parity.
+var worstSlotLosses = [][]int{{6, 7, 11}, {0, 1, 2}, {12, 13, 14}, {0, 6, 12}}
+
+func (c *testCluster) getVolume(id shard.VolumeID) *metadata.Volume {
+	c.t.Helper()
+	volume, err := metadata.GetVolume.Call(c.ctx, c.client.Router, tablet.ID(id.GetTablet()), id)
+	require.NoError(c.t, err)
+	c.syncMap()
+	return &volume.Volume
+}
+
+// findFullWidthVolume returns the volume with the most data in its last data slot.
+func (c *testCluster) findFullWidthVolume() *metadata.Volume {
+	c.t.Helper()
+	var largestName string
+	files := c.listFileStates()
+	for name, state := range files {
+		if strings.Contains(name, "-d11.") && state.AllocatedBytes > files[largestName].AllocatedBytes {
+			largestName = name
+		}
+	}
+	var tabletID, sequence uint32
+	_, err := fmt.Sscanf(largestName, "%d-%d-", &tabletID, &sequence)
+	require.NoError(c.t, err)
+	return c.getVolume(shard.NewVolumeID(tabletID, sequence))
+}
+
+func getFileName(volume *metadata.Volume, entry metadata.Shard) string {
+	return shardstore.GetFileName(volume.GetShardID(entry))
+}
+
+func (c *testCluster) listSlotNodes(volume *metadata.Volume, slots ...int) (nodes []*testNode) {
+	for _, slot := range slots {
+		name := c.client.GetMap().Nodes[volume.ListSlotNodes()[slot]].Name
+		nodes = append(nodes, c.storageNodes[slices.IndexFunc(c.storageNodes, func(node *testNode) bool { return node.settings.Name == name })])
+	}
+	return nodes
+}
+
+func (c *testCluster) setShardInjector(injector memfs.Injector) {
+	for _, node := range c.storageNodes {
+		node.shardDisk.SetInjector(injector)
+	}
+}
+
+// refuseBackgroundWork fails every audit, write, punch and deletion, so that reads see the files as they are now.
+func refuseBackgroundWork(operation memfs.Operation, _ string) error {
+	if slices.Contains([]memfs.Operation{memfs.OperationSeek, memfs.OperationWrite, memfs.OperationPunch, memfs.OperationRemove}, operation) {
+		return syscall.EAGAIN
+	}
+	return nil
+}
+
+// resumeBackgroundWork removes the shard injectors, and publishes a new map, which ends the backoff of failed steps.
+func (c *testCluster) resumeBackgroundWork() {
+	c.setShardInjector(nil)
+	assert.NoError(c.t, c.admin.UpdateSettings(c.ctx, c.settings))
+}
+
+func refuseReadsAndBackgroundWork(operation memfs.Operation, path string) error {
+	if operation == memfs.OperationRead {
+		return syscall.EAGAIN
+	}
+	return refuseBackgroundWork(operation, path)
+}
+
+// verifyWithNodeLosses reads every byte of objects without each set of worstSlotLosses of a volume. No repair runs
+// meanwhile. The nodes of the first set are stopped. The others refuse all reads, which saves their restarts.
+func (c *testCluster) verifyWithNodeLosses(description string, id shard.VolumeID, objects []workload.Object) {
+	c.t.Helper()
+	defer c.resumeBackgroundWork()
+	volume := c.getVolume(id)
+	for index, slots := range worstSlotLosses {
+		c.setShardInjector(refuseBackgroundWork)
+		nodes := c.listSlotNodes(volume, slots...)
+		for _, node := range nodes {
+			node.shardDisk.SetInjector(refuseReadsAndBackgroundWork)
+		}
+		if index == 0 {
+			c.stopNodes(nodes...)
+		}
+		require.NoError(c.t, c.s3.VerifyObjects(c.ctx, objects), "%s, without the nodes of slots %v", description, slots)
+		if index == 0 {
+			c.startNodes(nodes...)
+		}
+	}
+}
+
+// requireOnlyListedFiles checks that the nodes that are up hold exactly the current shards of a volume.
+func (c *testCluster) requireOnlyListedFiles(id shard.VolumeID) {
+	c.t.Helper()
+	volume := c.getVolume(id)
+	var expected, actual []string
+	for _, entry := range volume.Shards {
+		expected = append(expected, getFileName(volume, entry))
+	}
+	for _, node := range c.storageNodes {
+		isUp := c.getNodeRecord(node).IsUpStorage()
+		for name := range node.shardDisk.ListFileStates() {
+			if isUp && strings.HasPrefix(name, id.String()+"-") {
+				actual = append(actual, name)
+			}
+		}
+	}
+	require.ElementsMatch(c.t, expected, actual)
+}
+
+// verifyWithLossOfAnyNodes reads objects without each group of 3 consecutive running nodes.
+func (c *testCluster) verifyWithLossOfAnyNodes(objects []workload.Object) {
+	c.t.Helper()
+	runningNodes := slices.DeleteFunc(slices.Clone(c.storageNodes), func(node *testNode) bool { return node.cancel == nil })
+	for nodes := range slices.Chunk(runningNodes, 3) {
+		c.setShardInjector(refuseBackgroundWork)
+		for _, node := range nodes {
+			node.shardDisk.SetInjector(refuseReadsAndBackgroundWork)
+		}
+		require.NoError(c.t, c.s3.VerifyObjects(c.ctx, objects), "without %d nodes from %s on", len(nodes), nodes[0].settings.Name)
+	}
+	c.resumeBackgroundWork()
+}
