@@ -13,6 +13,8 @@ type Status struct {
 	LogicalBytes          int64            `json:"logical_bytes"`
 	StoredBytes           int64            `json:"stored_bytes"`
 	LogicalBytesByProfile map[string]int64 `json:"logical_bytes_by_profile"`
+	// MetadataBytes is the size of the live keys and values of all tablets, counted once per tablet.
+	MetadataBytes int64 `json:"metadata_bytes"`
 	// MinFaultTolerance is the number of further node losses that every object survives, metadata
 	// included. It is negative if some data is unreadable now.
 	MinFaultTolerance            int           `json:"min_fault_tolerance"`

@@ -107,6 +107,7 @@ func (client *Client) addTablets(ctx context.Context, clusterMap *cluster.Map, s
 			status.addProblem("tablet %d has %d current voters of %d members", entry.ID, entry.CurrentVoterCount, len(entry.Members))
 		}
 		status.MinFaultTolerance = min(status.MinFaultTolerance, entry.CurrentVoterCount-(voterCount/2+1))
+		status.MetadataBytes += membership.MetadataBytes
 		status.Tablets = append(status.Tablets, entry)
 	}
 	return nil

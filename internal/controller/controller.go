@@ -41,7 +41,8 @@ func (service *Service) RegisterHandlers(host *tablet.Host) {
 	cluster.HandleWithState(&service.registry, host, ReportDamage, (*controller).reportDamage)
 	cluster.HandleWithState(&service.registry, host, GetSummary, (*controller).getSummary)
 	GetMembership.Handle(host, func(_ context.Context, leader *tablet.Leader, _ tablet.RequestID, _ metadata.Empty) (Membership, error) {
-		return Membership{Leader: service.self, Members: leader.ListMembers()}, nil
+		byteCount, err := leader.GetByteCount()
+		return Membership{Leader: service.self, Members: leader.ListMembers(), MetadataBytes: byteCount}, err
 	})
 }
 

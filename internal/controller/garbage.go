@@ -42,6 +42,9 @@ func (c *controller) collectGarbage(ctx context.Context) {
 		if hasFreed {
 			c.wakeScheduler()
 		}
+		if err == nil && isRequested {
+			err = c.leader.WaitForReleases(ctx)
+		}
 		if err == nil {
 			c.collectedEpoch.Store(clusterMap.CollectionEpoch)
 		}

@@ -24,8 +24,9 @@ const GetMembership tablet.Method[metadata.Empty, Membership] = "controller.GetM
 
 // Membership is a leader's view of its group.
 type Membership struct {
-	Leader  rpc.NodeID
-	Members []tablet.Member
+	Leader        rpc.NodeID
+	Members       []tablet.Member
+	MetadataBytes int64
 }
 
 func sortPeers(peers []rpc.Peer) []rpc.Peer {

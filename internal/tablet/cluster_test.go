@@ -101,8 +101,8 @@ type testNode struct {
 	endpoint *rpctest.Endpoint
 	// host is nil while the node is stopped.
 	host *Host
-	// onSync, if set, runs before each sync and can fail it.
-	onSync atomic.Pointer[func() error]
+	// onOperation, if set, runs before each file system operation and can fail it.
+	onOperation atomic.Pointer[func(errorfs.Op) error]
 }
 
 // testCluster runs real hosts over loopback, on file systems that lose unsynced data in a crash.
@@ -143,9 +143,8 @@ func (c *testCluster) startNode(node *testNode) {
 	options.Self, options.Server, options.Client = node.peer, node.endpoint.Server, node.endpoint.Client
 	options.Directory = "metadata"
 	options.FileSystem = errorfs.Wrap(node.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		isSync := operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData
-		if onSync := node.onSync.Load(); isSync && onSync != nil {
-			return (*onSync)()
+		if onOperation := node.onOperation.Load(); onOperation != nil {
+			return (*onOperation)(operation)
 		}
 		return nil
 	}))
@@ -157,6 +156,19 @@ func (c *testCluster) startNode(node *testNode) {
 	c.t.Cleanup(func() { _ = host.Close() })
 	registerTestMethods(host)
 	node.host = host
+}
+
+func isSync(operation errorfs.Op) bool {
+	return operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData
+}
+
+func (node *testNode) interceptSyncs(onSync func() error) {
+	node.onOperation.Store(new(func(operation errorfs.Op) error {
+		if isSync(operation) {
+			return onSync()
+		}
+		return nil
+	}))
 }
 
 func (node *testNode) copyDisk() *vfs.MemFS { return node.disk.CrashClone(vfs.CrashCloneCfg{}) }

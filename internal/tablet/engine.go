@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -30,10 +29,9 @@ func getTabletPrefix(id ID) kv.Prefix {
 	return binary.BigEndian.AppendUint32([]byte{tabletTag}, uint32(id))
 }
 
-// openDatabase opens the host's Pebble database. fail receives the errors of its background work.
-func openDatabase(options HostOptions, fail func(error)) (*pebble.DB, error) {
+func openDatabase(options HostOptions, fileSystem *retryingFS) (*pebble.DB, error) {
 	pebbleOptions := &pebble.Options{
-		FS:                 options.FileSystem,
+		FS:                 fileSystem,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize:          options.CacheBytes,
 		MemTableSize:       memTableBytes,
@@ -41,11 +39,9 @@ func openDatabase(options HostOptions, fail func(error)) (*pebble.DB, error) {
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       64,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
-		// An idle host still gives back the space of truncated logs and deleted replicas.
-		FlushDelayDeleteRange: time.Minute,
-		MaxOpenFiles:          256,
-		Logger:                pebbleLogger{fail: fail},
-		EventListener:         &pebble.EventListener{BackgroundError: fail},
+		MaxOpenFiles:                256,
+		Logger:                      pebbleLogger{fail: fileSystem.fail},
+		EventListener:               &pebble.EventListener{BackgroundError: fileSystem.handleBackgroundError},
 	}
 	pebbleOptions.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	database, err := pebble.Open(options.Directory, pebbleOptions)

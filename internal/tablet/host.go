@@ -58,9 +58,10 @@ type HostOptions struct {
 
 // Host runs all replicas of one process.
 type Host struct {
-	options  HostOptions
-	database *pebble.DB
-	syncer   *syncer
+	options    HostOptions
+	fileSystem *retryingFS
+	database   *pebble.DB
+	syncer     *syncer
 	// ctx is cancelled when the host closes or fails.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -99,6 +100,8 @@ func OpenHost(options HostOptions) (*Host, error) {
 		snapshotSlots: make(chan struct{}, maxOutgoingSnapshotCount), drivers: map[ID]*driver{},
 	}
 	host.ctx, host.cancel = context.WithCancel(context.Background())
+	base := cmp.Or(options.FileSystem, vfs.Default)
+	host.fileSystem = &retryingFS{FS: base, ctx: host.ctx, fail: host.fail, reserve: &spaceReserve{fileSystem: base, directory: options.Directory}}
 	host.closeOnce = sync.OnceValue(host.stopAndClose)
 	// A write error can park the opening goroutine; see pebbleLogger.Fatalf.
 	opened := make(chan error, 1)
@@ -114,6 +117,10 @@ func OpenHost(options HostOptions) (*Host, error) {
 			return nil, fmt.Errorf("open metadata directory %s: %w", options.Directory, err)
 		}
 	}
+	host.fileSystem.isServing.Store(true)
+	host.fileSystem.reserve.allocateFiles()
+	releaseMethod.Handle(host, receiveRelease)
+	host.startTask(host.runMaintenance)
 	host.startTask(host.runSyncer)
 	host.startTask(host.runTicker)
 	messagesMethod.HandleStream(options.Server, host.receiveMessages)
@@ -124,7 +131,7 @@ func OpenHost(options HostOptions) (*Host, error) {
 }
 
 func (host *Host) openReplicas() (err error) {
-	if host.database, err = openDatabase(host.options, host.fail); err != nil {
+	if host.database, err = openDatabase(host.options, host.fileSystem); err != nil {
 		return err
 	}
 	if err := host.startStoredReplicas(); err != nil {

@@ -54,6 +54,12 @@ func (leader *Leader) GetID() ID { return leader.driver.id }
 // ListMembers returns the voters and learners, as of at most one tick ago.
 func (leader *Leader) ListMembers() []Member { return slices.Clone(*leader.members.Load()) }
 
+// GetByteCount returns the size of the tablet's live keys and values, request outcomes included.
+func (leader *Leader) GetByteCount() (byteCount int64, err error) {
+	err = leader.readState(func(reader *stateReader) { byteCount = reader.view.GetByteCount() })
+	return byteCount, err
+}
+
 // ChangeMembers makes desired the voters and only members. New ones join as learners, and are
 // promoted by joint consensus once all have caught up. Concurrent calls run one after another. After
 // a cancellation or a leader change, any later call resumes from the step that was reached.

@@ -3,6 +3,7 @@ package tablet
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"restripe/internal/codec"
 	"restripe/internal/errkind"
@@ -42,6 +43,8 @@ type callReply struct {
 	Error       *errkind.Encoded `cbor:"3,keyasint,omitempty"`
 	Applied     uint64           `cbor:"4,keyasint"`
 	Term        uint64           `cbor:"5,keyasint"`
+	// HasOutcome means that the tablet stores the answer under the request ID.
+	HasOutcome bool `cbor:"9,keyasint,omitempty"`
 	// The remaining fields are set only in the reply to a probe.
 	IsLeader   bool               `cbor:"6,keyasint,omitempty"`
 	Leader     rpc.Peer           `cbor:"7,keyasint,omitzero"`
@@ -112,7 +115,8 @@ func (host *Host) runHandler(ctx context.Context, leader *Leader, request callRe
 	if request.Request.BaseIndex == 0 {
 		return callReply{Disposition: dispositionExpired}
 	}
-	ctx, cancel := leader.bindContext(ctx)
+	var hasOutcome atomic.Bool
+	ctx, cancel := leader.bindContext(context.WithValue(ctx, outcomeFlagKey{}, &hasOutcome))
 	defer cancel()
 	body, err := handler.(handlerFunc)(ctx, leader, request.Request, request.Body)
 	switch {
@@ -121,7 +125,7 @@ func (host *Host) runHandler(ctx context.Context, leader *Leader, request callRe
 	case errors.Is(err, errExpired):
 		return callReply{Disposition: dispositionExpired}
 	}
-	return callReply{Disposition: dispositionAnswered, Body: body, Error: errkind.EncodeError(err)}
+	return callReply{Disposition: dispositionAnswered, Body: body, Error: errkind.EncodeError(err), HasOutcome: hasOutcome.Load()}
 }
 
 // relayCall forwards only to a member of the tablet, and only one hop.

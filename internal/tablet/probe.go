@@ -11,10 +11,13 @@ import (
 	"restripe/internal/rpc"
 )
 
-// Delays are counted in probe rounds, which leaves out pauses of this process.
+// Delays are counted in probe rounds, which leaves out pauses and starvation of this process.
 const (
 	probeInterval = 100 * time.Millisecond
-	probeTimeout  = 2 * time.Second
+	// A probe is replaced after probeTimeout, because its connection may be dead.
+	probeTimeout = 2 * time.Second
+	// maxProbeDuration is wall-clock time. It ends a probe that outlives the monitoring.
+	maxProbeDuration = 10 * time.Second
 	// failingPathDelay is how long a path may be silent before other paths are tried.
 	failingPathDelay = 400 * time.Millisecond
 	// abandonPathDelay is how long it may be silent before calls move to another path to the same leader.
@@ -35,6 +38,7 @@ const (
 
 type probeState struct {
 	isInFlight bool
+	cancel     context.CancelFunc
 	// result is that of the last probe that ended.
 	result probeResult
 	// silence is the probing time since the path last gave a reply or an error.
@@ -43,7 +47,7 @@ type probeState struct {
 
 func classifyProbe(reply callReply, err error) probeResult {
 	switch {
-	case errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled):
 		return resultTimeout
 	case errors.Is(err, syscall.ECONNREFUSED):
 		return resultRefused
@@ -58,13 +62,16 @@ func classifyProbe(reply callReply, err error) probeResult {
 }
 
 func (r *route) runMonitor() {
-	for r.startProbeRound(r.router.listCandidates(r.id)) {
+	var meter starvationMeter
+	for isHeld := false; r.startProbeRound(r.router.listCandidates(r.id), isHeld); {
+		dueAt := time.Now().Add(probeInterval)
 		time.Sleep(probeInterval)
+		isHeld = meter.recordTick(time.Since(dueAt))
 	}
 }
 
 // startProbeRound reports false, and ends the monitoring, if no call waits.
-func (r *route) startProbeRound(candidates []rpc.Peer) bool {
+func (r *route) startProbeRound(candidates []rpc.Peer, areTimeoutsHeld bool) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.waiterCount == 0 {
@@ -72,15 +79,8 @@ func (r *route) startProbeRound(candidates []rpc.Peer) bool {
 		maps.DeleteFunc(r.probes, func(_ path, state *probeState) bool { return !state.isInFlight })
 		return false
 	}
-	for _, state := range r.probes {
-		if state.isInFlight {
-			state.silence += probeInterval
-		}
-	}
-	if r.assessOutage(); r.outage.cause != "" {
-		// The tablet may come back from backups, with a lower term and an older membership.
-		r.term, r.membership.Index = 0, 0
-		r.replaceTarget(nil)
+	if !areTimeoutsHeld {
+		r.advanceTimeouts()
 	}
 	if r.target != nil {
 		r.startProbe(r.target.path)
@@ -103,6 +103,22 @@ func (r *route) startProbeRound(candidates []rpc.Peer) bool {
 
 // The methods below require r.mutex.
 
+func (r *route) advanceTimeouts() {
+	for _, state := range r.probes {
+		if !state.isInFlight {
+			continue
+		}
+		if state.silence += probeInterval; state.silence%probeTimeout == 0 {
+			state.cancel()
+		}
+	}
+	if r.assessOutage(); r.outage.cause != "" {
+		// The tablet may come back from backups, with a lower term and an older membership.
+		r.term, r.membership.Index = 0, 0
+		r.replaceTarget(nil)
+	}
+}
+
 func (r *route) isFailing(p path, delay time.Duration) bool {
 	state := r.probes[p]
 	return state != nil && (state.result == resultRefused || state.result == resultFailed || state.silence >= delay)
@@ -118,9 +134,9 @@ func (r *route) startProbe(p path) {
 	if state.isInFlight {
 		return
 	}
-	state.isInFlight = true
+	ctx, cancel := context.WithTimeout(context.Background(), maxProbeDuration)
+	state.isInFlight, state.cancel = true, cancel
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 		defer cancel()
 		reply, err := r.sendRequest(ctx, p, callRequest{})
 		r.mutex.Lock()

@@ -98,8 +98,16 @@ func TestInterruptedSnapshotLeavesNoData(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 1, HostOptions{})
 	c.requireCall(incrementMethod, "key", 1)
-	node, dataPrefix := c.nodes[0], getTabletPrefix(testTablet).AppendTag('d')
-	keyCount := countKeys(node, dataPrefix)
+	node := c.nodes[0]
+	// The tablet's own data is generation 0.
+	countStagedKeys := func() (count int) {
+		source, prefix := &pebbleSource{reader: node.host.database}, getTabletPrefix(testTablet)
+		source.Scan(replica.GetDataPrefix(prefix, 1), prefix.AppendTag('d'+1), func(_, _ []byte) bool {
+			count++
+			return true
+		})
+		return count
+	}
 
 	var stream bytes.Buffer
 	stream.Write([]byte{2, 'u', 'k', 0x80, 0x80, 0x40})
@@ -107,17 +115,18 @@ func TestInterruptedSnapshotLeavesNoData(t *testing.T) {
 	request := snapshotRequest{Format: wireFormat, Tablet: testTablet}
 	_, err := snapshotMethod.CallStream(t.Context(), c.client, node.peer, request, &stream, nil)
 	require.ErrorContains(t, err, "read the length of a frame")
-	require.Equal(t, keyCount, countKeys(node, dataPrefix))
+	require.Zero(t, countStagedKeys())
 
 	// The same data, left by a crash.
 	require.NoError(t, node.host.writeStore(func(store kv.Store) {
 		store.Set(replica.GetDataPrefix(getTabletPrefix(testTablet), 99).AppendTag('u'), []byte("staged"))
 	}))
 	c.requireCall(incrementMethod, "key", 2)
+	require.Equal(t, 1, countStagedKeys())
 	c.crashNodes(node)
 	c.startNode(node)
 	c.requireCall(getCountMethod, "key", 2)
-	require.Equal(t, keyCount+1, countKeys(node, dataPrefix), "only the second outcome is new")
+	require.Zero(t, countStagedKeys())
 }
 
 func TestStalledSnapshotSenderBlocksNoOther(t *testing.T) {
@@ -191,10 +200,10 @@ func TestWritesGoOnWhileTheLeadersDiskIsStalled(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 3, HostOptions{})
 	leaderNode, _ := c.waitForCurrentMembers()
-	leaderNode.onSync.Store(new(func() error {
+	leaderNode.interceptSyncs(func() error {
 		<-t.Context().Done()
 		return nil
-	}))
+	})
 	c.incrementRange("key", 1, 5)
 	// A flush closes the write-ahead log, which blocks all writers until the sync returns.
 	leaderNode.host.startTask(func() { _, _ = leaderNode.host.database.AsyncFlush() })
@@ -205,7 +214,7 @@ func TestSyncErrorStopsTheHost(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 1, HostOptions{})
 	node, leader := c.waitForLeader()
-	node.onSync.Store(new(func() error { return errors.New("injected I/O error") }))
+	node.interceptSyncs(func() error { return errors.New("injected I/O error") })
 	_, err := incrementCount(t.Context(), leader, RequestID{}, "key")
 	require.ErrorIs(t, err, ErrLeadershipLost)
 	require.ErrorContains(t, <-node.host.Failed(), "injected I/O error")

@@ -42,6 +42,8 @@ type route struct {
 	membership  replica.Membership
 	baseIndex   uint64
 	baseIndexAt time.Time
+	// releasedIDs await the next call of releaseMethod.
+	releasedIDs []RequestID
 
 	waiterCount  int
 	isMonitoring bool

@@ -23,8 +23,8 @@ const (
 	maxAttemptCount   = 100
 )
 
-// Router sends calls to the leaders of tablets. It is safe for concurrent use, and has no
-// goroutines while no call is waiting.
+// Router sends calls to the leaders of tablets. It is safe for concurrent use, and its
+// goroutines end within seconds of the last call.
 type Router struct {
 	client         *rpc.Client
 	listCandidates func(ID) []rpc.Peer
@@ -85,6 +85,10 @@ func (r *route) callLeader(ctx context.Context, method string, body []byte) ([]b
 			r.suspectTarget(destination)
 		case reply.Disposition == dispositionAnswered:
 			r.noteLeaderReply(reply)
+			// An earlier attempt could still arrive, and must then find the outcome.
+			if reply.HasOutcome && !mayBeApplied {
+				r.queueRelease(request.Request)
+			}
 			return reply.Body, reply.Error.DecodeError()
 		case reply.Disposition == dispositionExpired && mayBeApplied:
 			return nil, ErrUnknownOutcome.Errorf("%s on tablet %d was retried beyond the deduplication horizon", method, r.id)

@@ -140,12 +140,14 @@ func (d *driver) stageRecords(payload io.Reader, prefix kv.Prefix) error {
 	var records [][2][]byte
 	size, snapshotNumber := 0, d.snapshotCount.Add(1)
 	commitRecords := func() error {
-		defer func() { records, size = nil, 0 }()
+		// The write can outlive this call if the host stops.
+		batch := records
+		records, size = nil, 0
 		if d.isStopped() || d.snapshotCount.Load() != snapshotNumber {
 			return errkind.Unavailable.Errorf("the snapshot of tablet %d was superseded, or its replica has stopped", d.id)
 		}
 		return d.host.writeStore(func(store kv.Store) {
-			for _, record := range records {
+			for _, record := range batch {
 				store.Set(slices.Concat(prefix, record[0]), record[1])
 			}
 		})

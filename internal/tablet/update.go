@@ -3,6 +3,7 @@ package tablet
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"restripe/internal/codec"
 	"restripe/internal/errkind"
@@ -62,6 +63,9 @@ func Update[T any](ctx context.Context, leader *Leader, id RequestID, lockKey st
 		case result.Status == kv.StatusApplied && id.IsZero():
 			return value, nil
 		case result.Status == kv.StatusApplied:
+			if hasOutcome, isCall := ctx.Value(outcomeFlagKey{}).(*atomic.Bool); isCall {
+				hasOutcome.Store(true)
+			}
 			stored, err := codec.Decode[outcome[T]](result.Outcome)
 			if err != nil {
 				return zero, err

@@ -148,8 +148,8 @@ func TestRequestBelowTheHorizonIsRefused(t *testing.T) {
 	require.EqualValues(t, 1, count)
 }
 
+// It runs alone: under the race detector its allocations stop the whole process for seconds.
 func TestBatchSizeLimit(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t, 3, 3, HostOptions{FileSystem: vfs.Default})
 	c.waitForCurrentMembers()
 	largest := fillRequest{Key: "key", ByteCount: MaxBatchBytes - 100}

@@ -53,6 +53,7 @@ func printSummary(table io.Writer, status *admin.Status) {
 	if status.LogicalBytesNotRackTolerant > 0 {
 		fmt.Fprintf(table, "  not rack tolerant:\t%s\n", FormatBytes(status.LogicalBytesNotRackTolerant))
 	}
+	fmt.Fprintf(table, "Metadata:\t%s\n", FormatBytes(status.MetadataBytes))
 	fmt.Fprintf(table, "Fault tolerance:\t%d further node losses\n", status.MinFaultTolerance)
 	for _, tolerance := range slices.Sorted(maps.Keys(status.LogicalBytesByFaultTolerance)) {
 		fmt.Fprintf(table, "  at tolerance %d:\t%s\n", tolerance, FormatBytes(status.LogicalBytesByFaultTolerance[tolerance]))

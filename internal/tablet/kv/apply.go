@@ -1,17 +1,18 @@
 package kv
 
-import (
-	"bytes"
-	"encoding/binary"
-)
-
-// maxPointDeleteCount is the size up to which a range is deleted key by key: each range tombstone
-// slows every read of Pebble's memtable until the next flush.
-const maxPointDeleteCount = 256
+import "encoding/binary"
 
 // ApplyCommand executes the command at a Raft index on the state under prefix.
 func ApplyCommand(store Store, prefix Prefix, index uint64, command *Command) Result {
-	view := View{Source: store, Prefix: prefix}
+	counting := &countingStore{store: store, prefixSize: len(prefix)}
+	result := executeCommand(counting, View{Source: store, Prefix: prefix}, index, command)
+	if counting.byteDelta != 0 {
+		store.Set(prefix.AppendTag(sizeTag), EncodeCounter(View{Source: store, Prefix: prefix}.GetByteCount()+counting.byteDelta))
+	}
+	return result
+}
+
+func executeCommand(store *countingStore, view View, index uint64, command *Command) Result {
 	if result := view.FindOutcome(command.Request); result.Status != StatusUnknown {
 		return result
 	}
@@ -23,6 +24,9 @@ func ApplyCommand(store Store, prefix Prefix, index uint64, command *Command) Re
 	}
 	if !command.Request.IsZero() {
 		store.Set(view.encodeOutcomeKey(command.Request), command.Outcome)
+	}
+	for _, id := range command.Released {
+		store.Delete(view.encodeOutcomeKey(id))
 	}
 	if command.Horizon > 0 {
 		raiseHorizon(store, view, command.Horizon)
@@ -50,7 +54,7 @@ func (view View) CheckConditions(command *Command) bool {
 	return true
 }
 
-func applyWrite(store Store, view View, index uint64, write Write) {
+func applyWrite(store *countingStore, view View, index uint64, write Write) {
 	key := view.encodeKey(write.Key)
 	switch write.Operation {
 	case OperationPut:
@@ -58,7 +62,7 @@ func applyWrite(store Store, view View, index uint64, write Write) {
 	case OperationDelete:
 		store.Delete(key)
 	case OperationDeleteRange:
-		deleteRange(store, key, view.encodeEnd(write.Operand))
+		store.DeleteRange(key, view.encodeEnd(write.Operand))
 	case OperationAdd:
 		value, _ := view.Get(write.Key)
 		if sum := DecodeCounter(value) + DecodeCounter(write.Operand); sum != 0 {
@@ -73,28 +77,10 @@ func encodeValue(version uint64, value []byte) []byte {
 	return append(binary.BigEndian.AppendUint64(make([]byte, 0, versionSize+len(value)), version), value...)
 }
 
-func deleteRange(store Store, start, end []byte) {
-	if bytes.Compare(start, end) >= 0 {
-		return
-	}
-	var keys [][]byte
-	store.Scan(start, end, func(key, _ []byte) bool {
-		keys = append(keys, bytes.Clone(key))
-		return len(keys) <= maxPointDeleteCount
-	})
-	if len(keys) > maxPointDeleteCount {
-		store.DeleteRange(start, end)
-		return
-	}
-	for _, key := range keys {
-		store.Delete(key)
-	}
-}
-
-func raiseHorizon(store Store, view View, horizon uint64) {
+func raiseHorizon(store *countingStore, view View, horizon uint64) {
 	if current := view.getHorizon(); horizon > current {
 		outcomes := view.Prefix.AppendTag(outcomeTag)
-		deleteRange(store, outcomes.AppendNumber(current), outcomes.AppendNumber(horizon))
+		store.DeleteRange(outcomes.AppendNumber(current), outcomes.AppendNumber(horizon))
 		store.Set(view.Prefix.AppendTag(horizonTag), binary.BigEndian.AppendUint64(nil, horizon))
 	}
 }

@@ -64,6 +64,8 @@ type Command struct {
 	Outcome []byte
 	// Horizon, if above the current one, deletes the outcomes of requests with a lower BaseIndex.
 	Horizon uint64
+	// Released requests can never arrive again, so their outcomes are deleted.
+	Released []RequestID
 }
 
 // EncodeCommand serializes command.

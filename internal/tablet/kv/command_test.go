@@ -1,6 +1,8 @@
 package kv_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,9 +37,34 @@ func TestRequestIDIsCheckedBeforeConditionsUntilTheHorizon(t *testing.T) {
 	kv.ApplyCommand(store, prefix, 9, &kv.Command{Horizon: 6})
 	kv.ApplyCommand(store, prefix, 10, &kv.Command{Horizon: 2})
 	require.Equal(t, kv.StatusExpired, kv.ApplyCommand(store, prefix, 11, create).Status)
-	require.Equal(t, 2, store.CountKeys(), "the key and the horizon")
+	require.Equal(t, 3, store.CountKeys(), "the key, the horizon and the byte count")
 	_, version := kv.View{Source: store, Prefix: prefix}.Get([]byte("k"))
 	require.EqualValues(t, 6, version)
+}
+
+func TestByteCountEqualsAScan(t *testing.T) {
+	random, store := rand.New(rand.NewPCG(1, 2)), &kvtest.Store{}
+	drawKey := func() []byte { return fmt.Append(nil, random.IntN(2000)) }
+	for index := uint64(10); index < 1000; index++ {
+		command := &kv.Command{
+			Request: kv.RequestID{BaseIndex: index}, Outcome: drawKey(), Horizon: index / 400 * 400,
+			Released: []kv.RequestID{{BaseIndex: index - random.Uint64N(40)}},
+		}
+		for range 30 {
+			operation := []kv.Operation{kv.OperationPut, kv.OperationPut, kv.OperationDelete, kv.OperationAdd}[random.IntN(4)]
+			if random.IntN(2000) == 0 {
+				operation = kv.OperationDeleteRange
+			}
+			command.Writes = append(command.Writes, kv.Write{Operation: operation, Key: drawKey(), Operand: drawKey()})
+		}
+		kv.ApplyCommand(store, prefix, index, command)
+		expected := -int64(len("s") + 8)
+		store.Scan(prefix, prefix.GetEnd(), func(key, value []byte) bool {
+			expected += int64(len(key) - len(prefix) + len(value))
+			return true
+		})
+		require.Equal(t, expected, kv.View{Source: store, Prefix: prefix}.GetByteCount(), "index %d", index)
+	}
 }
 
 func FuzzApplyCommand(f *testing.F) {

@@ -8,6 +8,7 @@ import (
 const (
 	horizonTag = 'h'
 	outcomeTag = 'o'
+	sizeTag    = 's'
 	userTag    = 'u'
 	// versionSize is the length of the version that precedes each user value.
 	versionSize = 8
@@ -63,6 +64,11 @@ func (view View) getHorizon() uint64 {
 		return 0
 	}
 	return binary.BigEndian.Uint64(stored)
+}
+
+// GetByteCount returns the size of all live keys and values, outcomes included, without Prefix.
+func (view View) GetByteCount() int64 {
+	return DecodeCounter(view.Source.Get(view.Prefix.AppendTag(sizeTag)))
 }
 
 // FindOutcome looks id up in the deduplication table.

@@ -171,11 +171,17 @@ type Status struct {
 	Applied     uint64
 	IsRecovered bool
 	Membership  Membership
+	// Generation selects the data prefix.
+	Generation uint64
+	LogBytes   uint64
 }
 
 // GetStatus returns the current Status.
 func (r *Replica) GetStatus() Status {
-	status := Status{Term: r.term, Applied: r.storage.Applied, IsRecovered: r.recovery == nil, Membership: r.storage.Membership}
+	status := Status{
+		Term: r.term, Applied: r.storage.Applied, IsRecovered: r.recovery == nil, Membership: r.storage.Membership,
+		Generation: r.storage.Generation, LogBytes: r.storage.getLogBytes(),
+	}
 	if r.leaderID != 0 && (r.leaderID != r.options.Self.ID || r.isLeading()) {
 		status.Leader = r.getPeer(r.leaderID)
 	}

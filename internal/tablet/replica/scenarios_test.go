@@ -307,8 +307,8 @@ func TestIdleTabletDropsItsOutcomesAndLog(t *testing.T) {
 	runScenario(t, func(s *simulator) {
 		s.runFor(time.Minute)
 		for _, node := range s.nodes[:7] {
-			// The record, the horizon and the two keys of the write.
-			require.Equal(t, 4, node.store.CountKeys())
+			// The record, the horizon, the byte count and the two keys of the write.
+			require.Equal(t, 5, node.store.CountKeys())
 		}
 	})
 }

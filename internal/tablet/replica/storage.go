@@ -157,6 +157,14 @@ func (s *storage) getID(index uint64) EntryID {
 
 func (s *storage) getLastID() EntryID { return s.getID(s.Truncated.Index + uint64(len(s.slots))) }
 
+// getLogBytes leaves out the first entry.
+func (s *storage) getLogBytes() uint64 {
+	if len(s.slots) == 0 {
+		return 0
+	}
+	return s.slots[len(s.slots)-1].endOffset - s.slots[0].endOffset
+}
+
 func (s *storage) appendSlot(term uint64, size int, cached *raftpb.Entry) {
 	slot := logSlot{term: term, endOffset: uint64(size), cached: cached}
 	if len(s.slots) > 0 {

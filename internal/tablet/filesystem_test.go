@@ -1,0 +1,220 @@
+package tablet
+
+import (
+	"crypto/rand"
+	"fmt"
+	mathrand "math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/rpc"
+)
+
+func needsDescriptor(operation errorfs.Op) bool {
+	return slices.Contains([]errorfs.OpKind{errorfs.OpCreate, errorfs.OpOpen, errorfs.OpOpenDir, errorfs.OpReuseForWrite, errorfs.OpList}, operation.Kind)
+}
+
+func needsSpace(operation errorfs.Op) bool {
+	return slices.Contains([]errorfs.OpKind{errorfs.OpCreate, errorfs.OpRename, errorfs.OpFileWrite, errorfs.OpFilePreallocate}, operation.Kind)
+}
+
+func (c *testCluster) requireCountAfterCrash(expected int64) {
+	node := c.nodes[0]
+	require.Empty(c.t, node.host.Failed())
+	node.onOperation.Store(nil)
+	c.crashNodes(node)
+	c.startNode(node)
+	c.waitForLeader()
+	c.requireCall(getCountMethod, "key", expected)
+}
+
+func TestTransientLackOfResourcesIsRetried(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		errno      syscall.Errno
+		isAffected func(errorfs.Op) bool
+	}{
+		"EMFILE": {syscall.EMFILE, needsDescriptor},
+		"ENOSPC": {syscall.ENOSPC, needsSpace},
+		"ENOSPC in syncs": {syscall.ENOSPC, func(operation errorfs.Op) bool {
+			return isSync(operation) && strings.HasSuffix(operation.Path, tableSuffix)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1, 1, HostOptions{})
+			var operationCount atomic.Int64
+			c.nodes[0].onOperation.Store(new(func(operation errorfs.Op) error {
+				if test.isAffected(operation) && operationCount.Add(1)%2 == 1 {
+					return test.errno
+				}
+				return nil
+			}))
+			for count := int64(1); count <= 3; count++ {
+				c.requireCall(incrementMethod, "key", count)
+				require.NoError(t, c.nodes[0].host.database.Flush())
+			}
+			// Pebble reports a failed manual compaction instead of repeating it.
+			waitUntil(t, "a compaction succeeds", func() bool {
+				return c.nodes[0].host.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false) == nil
+			})
+			require.Greater(t, operationCount.Load(), int64(6))
+			c.requireCountAfterCrash(3)
+		})
+	}
+}
+
+func TestIOErrorInAFlushStopsTheHostAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	for _, suffix := range []string{logSuffix, tableSuffix} {
+		c := startCluster(t, 1, 1, HostOptions{})
+		c.incrementRange("key", 1, 3)
+		node := c.nodes[0]
+		host := node.host
+		node.onOperation.Store(new(func(operation errorfs.Op) error {
+			if strings.HasSuffix(operation.Path, suffix) {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		host.startTask(func() { _, _ = host.database.AsyncFlush() })
+		require.ErrorIs(t, <-host.Failed(), syscall.EIO)
+		c.requireCountAfterCrash(3)
+	}
+}
+
+// fullFS is a file system on which only the deletion of a reserve file makes space.
+type fullFS struct {
+	vfs.FS
+	isFull atomic.Bool
+}
+
+func (full *fullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if full.isFull.Load() {
+		return vfs.DiskUsage{TotalBytes: 1 << 30}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 29}, nil
+}
+
+func (full *fullFS) Remove(name string) error {
+	err := full.FS.Remove(name)
+	if err == nil && strings.HasPrefix(full.PathBase(name), "reserve") {
+		full.isFull.Store(false)
+	}
+	return err
+}
+
+func TestReserveLetsWritesCommitOnAFullFileSystem(t *testing.T) {
+	t.Parallel()
+	full := &fullFS{FS: vfs.NewMem()}
+	c := startCluster(t, 1, 1, HostOptions{Retention: time.Second, FileSystem: errorfs.Wrap(full, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if full.isFull.Load() && needsSpace(operation) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))})
+	reserve := c.nodes[0].host.fileSystem.reserve
+	for count := int64(1); count <= reserveFileCount+2; count++ {
+		waitUntil(t, "the reserve is complete", func() bool {
+			_, err := full.Stat(reserve.getPath(reserveFileCount - 1))
+			return err == nil
+		})
+		full.isFull.Store(true)
+		c.requireCall(incrementMethod, "key", count)
+		require.False(t, full.isFull.Load())
+	}
+}
+
+// readStoredCount opens a host on fileSystem, and returns the count in its only replica.
+func (c *testCluster) readStoredCount(options HostOptions, fileSystem vfs.FS) (int64, error) {
+	t := c.t
+	options.FileSystem, options.Server = fileSystem, rpc.NewServer(options.Self.ID, c.credentials, &rpc.Meter{})
+	host, err := OpenHost(options)
+	if err != nil {
+		return 0, err
+	}
+	// Close takes seconds after a failure.
+	defer func() { go host.Close() }()
+	require.Equal(t, []ID{testTablet}, host.ListTablets())
+	waitUntil(t, "the replica leads or fails", func() bool { return host.GetLeader(testTablet) != nil || host.ctx.Err() != nil })
+	if leader := host.GetLeader(testTablet); leader != nil {
+		return getCount(t.Context(), leader, RequestID{}, "key")
+	}
+	return 0, <-host.Failed()
+}
+
+// Each operation of a start fails in turn. The start must fail or see all data, and so must the next one.
+func TestErrorAtStartupLosesNothing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1, HostOptions{})
+	node := c.nodes[0]
+	c.incrementRange("key", 1, 3)
+	require.NoError(t, node.host.database.Flush())
+	c.incrementRange("key", 4, 6)
+	options := node.host.options
+	c.crashNodes(node)
+	for errno, isAffected := range map[syscall.Errno]func(errorfs.Op) bool{syscall.EIO: func(errorfs.Op) bool { return true }, syscall.EMFILE: needsDescriptor} {
+		for failedNumber := int64(1); ; failedNumber++ {
+			disk := node.copyDisk()
+			var operationCount atomic.Int64
+			count, err := c.readStoredCount(options, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if isAffected(operation) && operationCount.Add(1) == failedNumber {
+					return errno
+				}
+				return nil
+			})))
+			require.True(t, err != nil || count == 6, "%v in operation %d gave the count %d", errno, failedNumber, count)
+			if operationCount.Load() < failedNumber {
+				require.NoError(t, err)
+				break
+			}
+			count, err = c.readStoredCount(options, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: mathrand.New(mathrand.NewPCG(1, 1))}))
+			require.NoError(t, err, "after %v in operation %d", errno, failedNumber)
+			require.EqualValues(t, 6, count, "after %v in operation %d", errno, failedNumber)
+		}
+	}
+}
+
+func TestIdleDatabaseShrinksAfterDeletes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1, HostOptions{Retention: time.Second})
+	node, leader := c.waitForLeader()
+	const valueCount, valueBytes = 24, 256 << 10
+	value := make([]byte, valueBytes)
+	for index := range valueCount {
+		_, _ = rand.Read(value)
+		writeKeys(t, leader, fmt.Sprint("large", index), string(value))
+		if index%8 == 0 {
+			require.NoError(t, node.host.database.Flush())
+		}
+	}
+	sumFileSizes := func(suffix string) (total, largest int64) {
+		names, _ := node.disk.List("metadata")
+		for _, name := range names {
+			if information, err := node.disk.Stat(node.disk.PathJoin("metadata", name)); err == nil && strings.HasSuffix(name, suffix) {
+				total, largest = total+information.Size(), max(largest, information.Size())
+			}
+		}
+		return total, largest
+	}
+	peakBytes, _ := sumFileSizes("")
+	require.Greater(t, peakBytes, int64(valueCount*valueBytes))
+	applyWrites(t, leader, func(transaction *Transaction) { transaction.DeleteRange(nil, nil) })
+	waitUntil(t, "one write-ahead log and the tolerated garbage remain", func() bool {
+		totalBytes, _ := sumFileSizes("")
+		_, logBytes := sumFileSizes(logSuffix)
+		return totalBytes-logBytes < minGarbageBytes+valueBytes
+	})
+	c.incrementRange("key", 1, 2)
+	require.NoError(t, node.host.database.Flush())
+	c.incrementRange("key", 3, 4)
+	c.requireCountAfterCrash(4)
+}

@@ -1,0 +1,55 @@
+package kv
+
+import "bytes"
+
+// maxPointDeleteCount is the size up to which a range is deleted key by key: each range tombstone
+// slows every read of Pebble's memtable until the next flush.
+const maxPointDeleteCount = 256
+
+// countingStore writes to store, and sums the change in live key and value bytes.
+type countingStore struct {
+	store Store
+	// prefixSize bytes of each key are not counted.
+	prefixSize int
+	byteDelta  int64
+}
+
+func (counting *countingStore) measureRecord(key, value []byte) int64 {
+	if value == nil {
+		return 0
+	}
+	return int64(len(key) - counting.prefixSize + len(value))
+}
+
+func (counting *countingStore) Set(key, value []byte) {
+	counting.byteDelta += counting.measureRecord(key, value) - counting.measureRecord(key, counting.store.Get(key))
+	counting.store.Set(key, value)
+}
+
+func (counting *countingStore) Delete(key []byte) {
+	if value := counting.store.Get(key); value != nil {
+		counting.byteDelta -= counting.measureRecord(key, value)
+		counting.store.Delete(key)
+	}
+}
+
+func (counting *countingStore) DeleteRange(start, end []byte) {
+	if bytes.Compare(start, end) >= 0 {
+		return
+	}
+	var keys [][]byte
+	counting.store.Scan(start, end, func(key, value []byte) bool {
+		counting.byteDelta -= counting.measureRecord(key, value)
+		if len(keys) <= maxPointDeleteCount {
+			keys = append(keys, bytes.Clone(key))
+		}
+		return true
+	})
+	if len(keys) > maxPointDeleteCount {
+		counting.store.DeleteRange(start, end)
+		return
+	}
+	for _, key := range keys {
+		counting.store.Delete(key)
+	}
+}

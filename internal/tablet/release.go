@@ -1,0 +1,68 @@
+package tablet
+
+import (
+	"context"
+	"time"
+
+	"restripe/internal/clock"
+	"restripe/internal/tablet/kv"
+)
+
+const (
+	// releaseDelay is how long a router collects request IDs for one batch.
+	releaseDelay         = 500 * time.Millisecond
+	maxReleaseCount      = 1 << 15
+	releaseCallTimeout   = 10 * time.Second
+	releaseWaitTimeout   = 2 * time.Second
+	releaseCheckInterval = 50 * time.Millisecond
+)
+
+// releaseMethod names requests that were answered and of which no other copy exists. An ID that is
+// lost on the way only leaves its outcome to the horizon.
+const releaseMethod Method[[]RequestID, struct{}] = "tablet.release"
+
+// outcomeFlagKey is the context key of an *atomic.Bool that Update sets when it returns a stored outcome.
+type outcomeFlagKey struct{}
+
+// queueRelease drops id if the batch is full.
+func (r *route) queueRelease(id RequestID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.releasedIDs) == 0 {
+		time.AfterFunc(releaseDelay, r.sendReleases)
+	}
+	if len(r.releasedIDs) < maxReleaseCount {
+		r.releasedIDs = append(r.releasedIDs, id)
+	}
+}
+
+func (r *route) sendReleases() {
+	r.mutex.Lock()
+	ids := r.releasedIDs
+	r.releasedIDs = nil
+	r.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(context.Background(), releaseCallTimeout)
+	defer cancel()
+	_, _ = releaseMethod.Call(ctx, r.router, r.id, ids)
+}
+
+func receiveRelease(ctx context.Context, leader *Leader, _ RequestID, ids []RequestID) (struct{}, error) {
+	_, err := leader.proposeCommand(ctx, &kv.Command{Released: ids})
+	return struct{}{}, err
+}
+
+// WaitForReleases waits until the outcomes of earlier requests are deleted, but at most 2 s: those of
+// retried requests and of dead callers stay until the horizon passes them.
+func (leader *Leader) WaitForReleases(ctx context.Context) error {
+	horizon := leader.driver.status.Load().Applied
+	for range releaseWaitTimeout / releaseCheckInterval {
+		var hasOutcomes bool
+		if err := leader.readState(func(reader *stateReader) { hasOutcomes = reader.view.HasOutcomesBelow(horizon) }); err != nil || !hasOutcomes {
+			return err
+		}
+		if err := clock.Sleep(ctx, releaseCheckInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+package tablet
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	reserveFileCount = 8
+	reserveFileBytes = 4 << 20
+	// The reserve takes at most 1/minCapacityRatio of a file system.
+	minCapacityRatio = 8
+	// minAvailableBytes must be free for a file to be allocated, so that a released one stays released.
+	minAvailableBytes = 4 * reserveFileBytes
+)
+
+// spaceReserve holds disk blocks in empty files, for the time when the file system is full.
+type spaceReserve struct {
+	fileSystem vfs.FS
+	directory  string
+
+	mutex sync.Mutex
+	// allocatedCount leading files have been allocated by this process.
+	allocatedCount int
+}
+
+func (reserve *spaceReserve) getPath(index int) string {
+	return reserve.fileSystem.PathJoin(reserve.directory, fmt.Sprintf("reserve-%d", index))
+}
+
+// allocateFiles completes the reserve as far as the free space allows. The next call retries a failure.
+func (reserve *spaceReserve) allocateFiles() {
+	reserve.mutex.Lock()
+	defer reserve.mutex.Unlock()
+	for ; reserve.allocatedCount < reserveFileCount; reserve.allocatedCount++ {
+		usage, err := reserve.fileSystem.GetDiskUsage(reserve.directory)
+		if err != nil || usage.AvailBytes < minAvailableBytes || uint64(reserve.allocatedCount+1)*reserveFileBytes > usage.TotalBytes/minCapacityRatio {
+			return
+		}
+		file, err := reserve.fileSystem.OpenReadWrite(reserve.getPath(reserve.allocatedCount), vfs.WriteCategoryUnspecified)
+		if err != nil || errors.Join(file.Preallocate(0, reserveFileBytes), file.Close()) != nil {
+			return
+		}
+	}
+}
+
+// releaseFile reports false if no file is left. It also finds those of an earlier process.
+func (reserve *spaceReserve) releaseFile() bool {
+	reserve.mutex.Lock()
+	defer reserve.mutex.Unlock()
+	for index := reserveFileCount - 1; index >= 0; index-- {
+		if reserve.fileSystem.Remove(reserve.getPath(index)) == nil {
+			reserve.allocatedCount = min(reserve.allocatedCount, index)
+			slog.Warn("the file system is full; released reserved space for metadata", "directory", reserve.directory, "remaining_bytes", index*reserveFileBytes)
+			return true
+		}
+	}
+	return false
+}
