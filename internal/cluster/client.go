@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	pollInterval = 500 * time.Millisecond
-	pollTimeout  = 10 * time.Second
+	pollInterval   = 500 * time.Millisecond
+	pollTimeout    = 10 * time.Second
+	trySyncTimeout = 200 * time.Millisecond
 )
 
 // Methods of the root tablet that the controllers and gateways call.
@@ -101,12 +102,21 @@ func (client *Client) SyncMapToVersion(ctx context.Context, version uint64) (*Ma
 }
 
 // SyncMapForVolume refreshes the map if the volume names a node or an epoch that the map lacks. If that
-// fails, those nodes count as down.
+// fails, those nodes count as down. It waits for a failover of the root only if it lacks a node's address.
 func (client *Client) SyncMapForVolume(ctx context.Context, volume *metadata.Volume) {
 	nodes := client.GetMap().Nodes
-	if slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool { return entry.AuditedEpoch > nodes[entry.Node].Epoch }) {
+	if slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool { return nodes[entry.Node].Address == "" }) {
 		_, _ = client.SyncMap(ctx)
+	} else if slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool { return entry.AuditedEpoch > nodes[entry.Node].Epoch }) {
+		client.TrySyncMap(ctx)
 	}
+}
+
+// TrySyncMap keeps the root tablet off the data path: without a prompt answer, the cached map stays as it is.
+func (client *Client) TrySyncMap(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, trySyncTimeout)
+	defer cancel()
+	_, _ = client.SyncMap(ctx)
 }
 
 // PollMap keeps the cached map fresh until ctx ends.

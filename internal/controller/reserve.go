@@ -26,8 +26,6 @@ const (
 	// parity slot fit in the 1% that a full node keeps for repair by default.
 	capacityFraction  = 256
 	allocationLockKey = "allocation"
-	// mapSyncTimeout keeps the root tablet off the data path: without an answer, the cached map is used.
-	mapSyncTimeout = 200 * time.Millisecond
 )
 
 // ReserveBlocks hands a gateway an unused range of an open volume.
@@ -59,9 +57,7 @@ func (c *controller) reserveBlocks(ctx context.Context, request ReservationReque
 	}
 	reservation, err := reserve(false)
 	if errors.Is(err, errNeedsFreshMap) {
-		syncCtx, cancel := context.WithTimeout(ctx, mapSyncTimeout)
-		defer cancel()
-		_, _ = c.cluster.SyncMap(syncCtx)
+		c.cluster.TrySyncMap(ctx)
 		return reserve(true)
 	}
 	return reservation, err
