@@ -32,6 +32,8 @@ type Server struct {
 	Address string `yaml:"address"`
 	// ListenAddress is the local address to bind. It defaults to Address.
 	ListenAddress string `yaml:"listen_address,omitempty"`
+	// SourceAddress is the local IP address of connections to other nodes. By default the kernel selects it.
+	SourceAddress string `yaml:"source_address,omitempty"`
 	// S3Address is the local address of the gateway role.
 	S3Address     string    `yaml:"s3_address,omitempty"`
 	LinkBandwidth Bandwidth `yaml:"link_bandwidth"`

@@ -39,8 +39,16 @@ func (server Server) Validate() error {
 		validatePresence("directory", server.Directory),
 		validateRemoteAddress("address", server.Address),
 		validateAddress("listen_address", cmp.Or(server.ListenAddress, server.Address)),
+		server.validateSourceAddress(),
 		server.validateS3Address(),
 	)
+}
+
+func (server Server) validateSourceAddress() error {
+	if server.SourceAddress != "" && net.ParseIP(server.SourceAddress) == nil {
+		return errkind.Invalid.Errorf("source_address %q must be an IP address without a port", server.SourceAddress)
+	}
+	return nil
 }
 
 func (server Server) validateS3Address() error {

@@ -42,6 +42,10 @@ type monitor struct {
 
 	mutex        sync.Mutex
 	observations map[rpc.NodeID]*observation
+	// links holds the links that are suspect or broken.
+	links map[link]*linkObservation
+	// excludedAt holds the nodes that count as down because of broken links, and since when.
+	excludedAt map[rpc.NodeID]time.Time
 }
 
 // observation is the evidence about one node, on this process's monotonic clock.
@@ -55,7 +59,7 @@ type observation struct {
 }
 
 func newMonitor(term context.Context, service *Service, leader *tablet.Leader) *monitor {
-	return &monitor{Service: service, leader: leader, term: term, observations: map[rpc.NodeID]*observation{}}
+	return &monitor{Service: service, leader: leader, term: term, observations: map[rpc.NodeID]*observation{}, links: map[link]*linkObservation{}}
 }
 
 func (m *monitor) probeNode(clusterMap *cluster.Map, peer rpc.Peer) (cluster.NodeInfo, error) {
@@ -75,6 +79,7 @@ func (m *monitor) probeNode(clusterMap *cluster.Map, peer rpc.Peer) (cluster.Nod
 	case startedAt.Before(seen.answeredAt):
 	case err == nil:
 		*seen = observation{info: &reply.Info, answeredAt: startedAt}
+		m.addSuspectLinks(peer.ID, reply.UnansweredPeers)
 	case seen.failedAt.IsZero():
 		seen.failedAt, seen.isDown = time.Now(), isConclusive
 	default:
@@ -104,8 +109,14 @@ func (m *monitor) runRound(ctx context.Context, _ *tablet.Leader, clusterMap *cl
 	return m.editMap(ctx, m.leader, func(editor mapEditor) error {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
+		m.startLinkProbes(editor.Map)
+		m.updateExcludedNodes()
 		for id, node := range editor.Nodes {
-			if seen := m.observations[id]; seen != nil && node.State != cluster.NodeReplaced {
+			seen := m.observations[id]
+			if excludedAt, isExcluded := m.excludedAt[id]; isExcluded {
+				seen = &observation{failedAt: excludedAt, isDown: true}
+			}
+			if seen != nil && node.State != cluster.NodeReplaced {
 				editor.updateNode(node, seen.applyEvidence(node, editor.Settings.RepairDelay))
 			}
 		}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -16,6 +17,19 @@ const ProbeNode rpc.Method[ProbeRequest, ProbeReply] = "coordinator.ProbeNode"
 
 // ErrDiskFailed is the answer to the failure detector of a node that runs without a working disk.
 const ErrDiskFailed errkind.Kind = "disk failed"
+
+// ProbePeer makes a node probe another, and returns whether that one answered.
+const ProbePeer rpc.Method[rpc.Peer, bool] = "coordinator.ProbePeer"
+
+// HandleProbePeer makes server answer ProbePeer with a call through client.
+func HandleProbePeer(server *rpc.Server, client *rpc.Client) {
+	ProbePeer.Handle(server, func(ctx context.Context, peer rpc.Peer) (bool, error) {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		_, err := ProbeNode.Call(ctx, client, peer, ProbeRequest{})
+		return !errors.Is(err, rpc.ErrTransport), nil
+	})
+}
 
 // ProbeRequest carries the limits that a node enforces, so that storage nodes need no copy of the map.
 type ProbeRequest struct {
@@ -33,6 +47,8 @@ type ProbeReply struct {
 	HasJoined bool
 	// Traffic is counted from the start of the process.
 	Traffic ClassTraffic
+	// UnansweredPeers are the nodes that this one may be unable to reach.
+	UnansweredPeers []rpc.NodeID
 }
 
 // ClassTraffic is the traffic of the background classes.

@@ -37,12 +37,21 @@ var (
 // Client makes calls. It is safe for concurrent use.
 type Client struct {
 	transports [ClassCount]*http.Transport
+	unanswered unansweredPeers
 }
 
 // NewClient returns a client that presents credentials and accounts its traffic to meter.
 func NewClient(credentials *Credentials, meter *Meter) *Client {
-	client := &Client{}
-	dialer := &net.Dialer{Timeout: dialTimeout, Control: setUnacknowledgedTimeout}
+	return NewClientFrom(nil, credentials, meter)
+}
+
+// NewClientFrom is NewClient for connections from sourceIP. If that is nil, the kernel selects the address.
+func NewClientFrom(sourceIP net.IP, credentials *Credentials, meter *Meter) *Client {
+	client := &Client{unanswered: unansweredPeers{peers: map[NodeID]unansweredPeer{}}}
+	dialer := &net.Dialer{Timeout: dialTimeout, Control: setSocketOptions}
+	if sourceIP != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: sourceIP}
+	}
 	for class := range ClassCount {
 		tlsConfig := credentials.newTLSConfig()
 		tlsConfig.ServerName = class.String() + serverNameSuffix
@@ -65,10 +74,14 @@ func NewClient(credentials *Credentials, meter *Meter) *Client {
 	return client
 }
 
-func setUnacknowledgedTimeout(_, _ string, connection syscall.RawConn) error {
+func setSocketOptions(_, _ string, connection syscall.RawConn) error {
 	var optionErr error
 	err := connection.Control(func(descriptor uintptr) {
-		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
+		optionErr = errors.Join(
+			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds())),
+			// Otherwise each connection from a fixed source address takes a port that no other destination can share.
+			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1),
+		)
 	})
 	return errors.Join(err, optionErr)
 }

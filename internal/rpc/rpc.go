@@ -82,12 +82,15 @@ func (method Method[Request, Response]) CallStream(
 	ctx context.Context, client *Client, peer Peer, request Request, payload io.Reader, receive func(Response, io.Reader) error,
 ) (Response, error) {
 	var response Response
-	err := client.exchangeMessages(ctx, peer, string(method), encodeMessage(request), payload, func(body io.Reader) error {
+	receiveResponse := func(body io.Reader) error {
 		var err error
 		if response, err = readMessage[Response](body); err != nil || receive == nil {
 			return err
 		}
 		return receive(response, body)
+	}
+	err := client.unanswered.trackCall(ctx, peer.ID, func() error {
+		return client.exchangeMessages(ctx, peer, string(method), encodeMessage(request), payload, receiveResponse)
 	})
 	return response, err
 }

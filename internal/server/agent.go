@@ -29,14 +29,15 @@ type agent struct {
 	identity  identity
 	info      cluster.NodeInfo
 	meter     *rpc.Meter
+	client    *rpc.Client
 	// store is nil without the storage role.
 	store        *shardstore.Store
 	isRegistered atomic.Bool
 	probedAt     atomic.Pointer[time.Time]
 }
 
-func newAgent(settings config.Server, directory nodeDirectory, self identity, meter *rpc.Meter) *agent {
-	node := &agent{directory: directory, identity: self, meter: meter, info: cluster.NodeInfo{
+func newAgent(settings config.Server, directory nodeDirectory, self identity, meter *rpc.Meter, client *rpc.Client) *agent {
+	node := &agent{directory: directory, identity: self, meter: meter, client: client, info: cluster.NodeInfo{
 		ID: self.NodeID, Incarnation: rand.Uint64(), Name: settings.Name, Address: settings.Address, Rack: settings.Rack,
 		Cohort: settings.Cohort, Roles: settings.Roles, LinkBandwidth: int64(settings.LinkBandwidth),
 	}}
@@ -60,7 +61,9 @@ func (node *agent) answerProbe(ctx context.Context, request coordinator.ProbeReq
 		node.applyCaps(*request.Caps)
 		node.probedAt.Store(new(time.Now()))
 	}
-	reply := coordinator.ProbeReply{Info: node.info, HasJoined: node.identity.HasJoined || node.isRegistered.Load()}
+	reply := coordinator.ProbeReply{
+		Info: node.info, HasJoined: node.identity.HasJoined || node.isRegistered.Load(), UnansweredPeers: node.client.ListUnansweredPeers(),
+	}
 	if node.store == nil {
 		return reply, nil
 	}

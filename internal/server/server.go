@@ -72,10 +72,11 @@ func RunOnFileSystems(ctx context.Context, settings config.Server, fileSystems F
 		return err
 	}
 	meter := &rpc.Meter{}
+	client := rpc.NewClientFrom(net.ParseIP(settings.SourceAddress), credentials, meter)
 	node := &process{
-		settings: settings, fileSystems: fileSystems, agent: newAgent(settings, directory, self, meter),
+		settings: settings, fileSystems: fileSystems, agent: newAgent(settings, directory, self, meter, client),
 		server:  rpc.NewServer(self.NodeID, credentials, meter),
-		cluster: cluster.NewClient(rpc.NewClient(credentials, meter), settings.Seeds),
+		cluster: cluster.NewClient(client, settings.Seeds),
 	}
 	defer node.cluster.RPC.Close()
 	ctx, cancel := context.WithCancel(ctx)
@@ -104,6 +105,7 @@ func (node *process) startRoles(ctx context.Context) error {
 		}
 	}
 	coordinator.ProbeNode.Handle(node.server, node.agent.answerProbe)
+	coordinator.HandleProbePeer(node.server, node.cluster.RPC)
 	listener, err := net.Listen("tcp", cmp.Or(node.settings.ListenAddress, node.settings.Address))
 	if err != nil {
 		return err

@@ -1,0 +1,31 @@
+package rpc
+
+import (
+	"context"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestUnansweredPeersAreListedUntilTheirCallsHaveEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := NewClient(newCredentials(t), &Meter{})
+		cancelledCtx, cancel := context.WithCancel(t.Context())
+		cancel()
+		_ = client.unanswered.trackCall(t.Context(), 1, func() error { return io.ErrUnexpectedEOF })
+		_ = client.unanswered.trackCall(cancelledCtx, 2, func() error { return ErrTransport })
+		_ = client.unanswered.trackCall(t.Context(), 3, func() error { return ErrTransport })
+		require.Equal(t, []NodeID{3}, client.ListUnansweredPeers())
+
+		_ = client.unanswered.trackCall(t.Context(), 4, func() error {
+			time.Sleep(time.Hour)
+			require.Equal(t, []NodeID{4}, client.ListUnansweredPeers())
+			return nil
+		})
+		time.Sleep(2 * failureMemory)
+		require.Empty(t, client.ListUnansweredPeers())
+	})
+}
