@@ -8,6 +8,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"restripe/internal/config"
 )
 
 const (
@@ -70,11 +72,16 @@ func checkAddressFree(address string) error {
 	return listener.Close()
 }
 
+// listAddresses returns the addresses that the node binds. Its config file may have been edited, or may not exist yet.
 func (node *Node) listAddresses() []string {
-	if node.S3Address == "" {
-		return []string{node.Address}
+	addresses := []string{node.Address}
+	if server, err := config.LoadServer(node.ConfigFile); err == nil && server.Address == node.Address {
+		addresses[0] = server.ListenAddress
 	}
-	return []string{node.Address, node.S3Address}
+	if node.S3Address != "" {
+		addresses = append(addresses, node.S3Address)
+	}
+	return addresses
 }
 
 func (node *Node) waitUntilPortsFree(ctx context.Context) error {

@@ -15,6 +15,8 @@ import (
 const (
 	maxRefusalCount     = 100_000
 	slowestRequestCount = 10
+	maxSlowRequestCount = 100_000
+	slowRequestLatency  = 2 * time.Second
 )
 
 // SlowRequest is a successful request and the time from its sending to its response.
@@ -33,6 +35,8 @@ type Report struct {
 	RefusalCount                    int
 	// Refusals holds the first 100,000 refusals.
 	Refusals []Refusal
+	// SlowRequests holds the first 100,000 successful requests that took over 2 seconds.
+	SlowRequests []SlowRequest
 	// The latencies of successful reads run from the scheduled start to the last byte, or to the first byte
 	// of a body above 1 MiB.
 	ReadLatencyP50, ReadLatencyP99, ReadLatencyMax time.Duration
@@ -84,9 +88,12 @@ func (recorder *recorder) recordWriteOnceObject(object Object) {
 func (recorder *recorder) recordSuccess(request request, kind operationKind, key string, responseTime time.Time) {
 	recorder.mutex.Lock()
 	defer recorder.mutex.Unlock()
-	slowest := append(recorder.slowestRequests, SlowRequest{ //nolint:gocritic // It is truncated and assigned below.
-		request.gateway.endpoint, string(kind), key, request.sendTime, getMilliseconds(responseTime.Sub(request.sendTime)),
-	})
+	latency := responseTime.Sub(request.sendTime)
+	completed := SlowRequest{request.gateway.endpoint, string(kind), key, request.sendTime, getMilliseconds(latency)}
+	if latency > slowRequestLatency && len(recorder.report.SlowRequests) < maxSlowRequestCount {
+		recorder.report.SlowRequests = append(recorder.report.SlowRequests, completed)
+	}
+	slowest := append(recorder.slowestRequests, completed) //nolint:gocritic // It is truncated and assigned below.
 	slices.SortFunc(slowest, func(left, right SlowRequest) int {
 		return cmp.Compare(right.LatencyMilliseconds, left.LatencyMilliseconds)
 	})
@@ -119,7 +126,7 @@ func (recorder *recorder) getReport() Report {
 	recorder.mutex.Lock()
 	defer recorder.mutex.Unlock()
 	report := recorder.report
-	report.Refusals = slices.Clip(report.Refusals)
+	report.Refusals, report.SlowRequests = slices.Clip(report.Refusals), slices.Clip(report.SlowRequests)
 	report.ReadLatencyP50 = time.Duration(recorder.readLatency.ValueAtPercentile(50))
 	report.ReadLatencyP99 = time.Duration(recorder.readLatency.ValueAtPercentile(99))
 	report.ReadLatencyMax = time.Duration(recorder.readLatency.Max())
