@@ -73,6 +73,10 @@ func (run *faultRun) runNetworkRound(index int, fault networkFault, profile stri
 	run.startWave(index, profile)
 	// Some faults end before they are detected, and some last until the wave has finished.
 	endTime, awaitsWave := time.Now().Add(time.Duration(run.random.Int64N(int64(4*faultRepairDelay)))), run.random.IntN(3) == 0
+	// A gateway that counts as down and is cut off from 3 nodes has 14 left, so it keeps adding 6+3 volumes to a merge.
+	if profile == "12+3" && len(peers) == maxFaultyNodeCount && faultyNodes[0].S3Address != "" {
+		awaitsWave = false
+	}
 	run.injectNetworkFault(index, fault, faultyNodes, peers, func() {
 		if time.Sleep(time.Until(endTime)); awaitsWave {
 			run.logEvent("waiting for the wave")
@@ -100,8 +104,10 @@ func (run *faultRun) injectNetworkFault(roundIndex int, fault networkFault, faul
 	waitForEnd()
 	run.network.setBlockedFlows(nil)
 	run.logEvent("the network fault has ended")
-	time.Sleep(routeRecoveryTimeout)
-	run.recordOutages(partitionedNodes, startTime, time.Now())
+	if slices.ContainsFunc(partitionedNodes, func(node devcluster.Node) bool { return node.S3Address != "" }) {
+		time.Sleep(routeRecoveryTimeout)
+		run.recordOutages(partitionedNodes, startTime, time.Now())
+	}
 }
 
 // listDialFlows returns both directions of the connections from dialerName to listenerName.
