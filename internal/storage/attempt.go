@@ -78,8 +78,10 @@ func (job *reconstruction) runAttempt(ctx context.Context, ranges shard.Ranges, 
 				current.dropSources(result.fetch.node, result.err)
 			}
 		case <-hedgeTicks:
-			// If too many inputs are late for another plan, the existing plans carry on.
-			_ = current.addPlan(fetchCtx, current.isPrompt)
+			// A node that counts as down may answer this one. If too many inputs are late even so, the existing plans carry on.
+			if current.addPlan(fetchCtx, current.isPrompt) != nil {
+				_ = current.addPlan(fetchCtx, current.hasNoLateInput)
+			}
 		case <-ctx.Done():
 			return errkind.Unavailable.Errorf("read volume %s: %w", job.sources[0].Shard.Volume, context.Cause(ctx))
 		}
@@ -110,7 +112,11 @@ func (current *attempt) ensurePlan(ctx context.Context) (err error) {
 }
 
 func (current *attempt) isPrompt(source Location) bool {
-	return !source.IsDown && !slices.ContainsFunc(current.fetches, func(input *fetch) bool {
+	return !source.IsDown && current.hasNoLateInput(source)
+}
+
+func (current *attempt) hasNoLateInput(source Location) bool {
+	return !slices.ContainsFunc(current.fetches, func(input *fetch) bool {
 		return input.node == source.Peer.ID && current.isLate(input)
 	})
 }

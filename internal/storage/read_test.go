@@ -88,6 +88,21 @@ func TestReadHedgesAroundHungNodes(t *testing.T) {
 	})
 }
 
+func TestReadHedgesWithNodeMarkedDown(t *testing.T) {
+	t.Parallel()
+	volume := newVolume(t, erasure.Nested, wideProfile)
+	row := volume.appendFullRow(1)
+	volume.hangNodes(2, 4, 12)
+	sources := volume.locateShards(volume.shards)
+	sources[0].IsDown = true
+	// The deadline is below the time at which a hung node fails its reads, so only a hedge can meet it.
+	ctx, cancel := context.WithTimeout(volume.ctx, 9*time.Second)
+	defer cancel()
+	buffers, err := volume.client.ReadData(ctx, storage.DataRequest{Sources: sources, Slots: []int{2}, UsedSlots: dataSlots, Blocks: row.blocks})
+	require.NoError(t, err)
+	require.True(t, slices.Equal(row.chunks[2], buffers[0]))
+}
+
 func TestCanceledReadReturnsUnavailable(t *testing.T) {
 	t.Parallel()
 	volume := newVolume(t, erasure.Nested, wideProfile)
