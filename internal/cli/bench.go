@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,7 +16,17 @@ import (
 	"restripe/internal/workload"
 )
 
-const maxCheckKeyCount = 1_000_000
+const (
+	maxCheckKeyCount = 1_000_000
+	heapBallastSize  = 64 << 20
+)
+
+// keepHeapBallast makes garbage collections rare until its result is called. With the few MiB that a load generator
+// needs, one would start every few hundred requests. The ballast is never written, so it takes no memory itself.
+func keepHeapBallast() (release func()) {
+	ballast := make([]byte, heapBallastSize)
+	return func() { runtime.KeepAlive(ballast) }
+}
 
 func newBenchCommand() *cobra.Command {
 	return newCommandGroup("bench", "Load, verify and measure any S3 endpoint",
@@ -62,6 +73,7 @@ func newBatchCommand(name, description string, action batchAction) *cobra.Comman
 			return err
 		}
 		defer client.Close()
+		defer keepHeapBallast()()
 		report, err := action(command.Context(), client, live, deleted, options.batch)
 		if report == nil {
 			return err

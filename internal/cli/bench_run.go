@@ -53,6 +53,7 @@ func newBenchRunCommand() *cobra.Command {
 		if err := client.EnsureBucket(ctx); err != nil {
 			return err
 		}
+		defer keepHeapBallast()()
 		report, err := client.RunBenchmark(context.WithoutCancel(ctx), ctx.Done(), *benchmark)
 		if report == nil {
 			return err

@@ -78,7 +78,7 @@ func NewClient(target Target) (*Client, error) {
 	timeout := cmp.Or(target.RequestTimeout, defaultRequestTimeout)
 	client := &Client{transport: &http.Transport{
 		// The dial fails before the request does, which proves that the request was not sent.
-		DialContext:         (&net.Dialer{Timeout: timeout / 2}).DialContext,
+		DialContext:         newDialFunction(&net.Dialer{Timeout: timeout / 2}),
 		MaxIdleConnsPerHost: maxIdleConnectionCount, IdleConnTimeout: 10 * time.Second, DisableCompression: true,
 	}}
 	for _, endpoint := range target.Endpoints {

@@ -1,0 +1,102 @@
+# shellcheck shell=bash
+# Each system defines these functions:
+#   start_SYSTEM wide|narrow    starts it so that new objects have that profile, and sets $endpoints
+#   merge_SYSTEM, split_SYSTEM  convert the data set to the wide profile and back, after a narrow start
+# and optionally prepare_SYSTEM_conversion, which is not timed.
+
+readonly bucket=bench conversion_object_mib=16
+
+run_bench() { run_in_sandbox "$work_directory/restripe" bench "$@" --endpoints "$endpoints" --bucket "$bucket" --concurrency "$concurrency"; }
+
+# record_result COLUMN_GROUP JSON... merges the objects into one line of the results.
+record_result() {
+	jq -c --slurp --arg system "$system" --arg name "$1" 'add + {$system, $name}' <<<"${*:2}" >>"$work_directory/results"
+}
+
+# A system may accept connections before it accepts writes; bench load retries.
+start_system() {
+	"start_$system" "$1"
+	wait_until run_bench load --prefix ready/ --size 4KiB --count "$concurrency"
+}
+
+measure_throughput() {
+	start_system wide
+	local size_kib
+	for size_kib in 4 1024 16384; do measure_object_size "$size_kib"; done
+}
+
+# estimate_put_count SIZE_KIB warms the system up, and prints how many puts take $duration_seconds, within $size_mib.
+estimate_put_count() {
+	local max_count=$((size_mib * 1024 / $1))
+	run_bench run --json --mix put --size "${1}KiB" --duration 1s --requests $((max_count / 4)) --read-back=false --clean-up=false |
+		jq "[.measurements[0].operations_per_second * $duration_seconds | ceil, $max_count] | min"
+}
+
+# The puts are a bench load, so that all of them are verified outside the measurement, and the gets then read them.
+measure_object_size() {
+	local count counters report
+	count=$(estimate_put_count "$1")
+	local data_set=(--prefix "$1/" --size "${1}KiB" --count "$count")
+	sync --file-system "$stage_directory"
+	counters=$(read_counters)
+	report=$(run_bench load --json "${data_set[@]}")
+	record_result "put $1" "$(subtract_counters "$counters")" "$(jq '{count: .object_count, bytes, refusal_count, seconds: .duration_seconds}' <<<"$report")"
+
+	run_bench verify "${data_set[@]}"
+	counters=$(read_counters)
+	report=$(run_bench run --json --mix get --duration "${duration_seconds}s" "${data_set[@]}")
+	record_result "get $1" "$(subtract_counters "$counters")" \
+		"$(jq '(.measurements[0] | {count, bytes}) + {refusal_count, seconds: .duration_seconds}' <<<"$report")"
+}
+
+get_conversion_count() { echo $((size_mib / conversion_object_mib)); }
+
+measure_conversion() {
+	local data_set=(--prefix data/ --size "${conversion_object_mib}MiB" --count "$(get_conversion_count)") direction counters
+	start_system narrow
+	run_bench load "${data_set[@]}"
+	for direction in merge split; do
+		if declare -F "prepare_${system}_conversion" >/dev/null; then "prepare_${system}_conversion"; fi
+		evict_page_cache
+		counters=$(read_counters)
+		"${direction}_$system"
+		counters=$(subtract_counters "$counters")
+		run_bench verify "${data_set[@]}"
+		record_result "$direction" "$counters" "{\"bytes\": $(($(get_conversion_count) * conversion_object_mib << 20))}"
+	done
+}
+
+# rewrite_objects STORAGE_CLASS copies each object of the data set onto itself, which is how S3 changes its class.
+rewrite_objects() {
+	local response_count
+	# CopyObject can fail after the status 200, so this counts the results.
+	response_count=$(seq -f "/$bucket/data/%08.0f" 0 $(($(get_conversion_count) - 1)) |
+		run_in_sandbox xargs -P "$concurrency" -I OBJECT curl --silent --show-error --fail --noproxy '*' --request PUT \
+			--aws-sigv4 "aws:amz:$AWS_REGION:s3" --user "$AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY" \
+			--header 'Content-Length: 0' --header 'x-amz-content-sha256: UNSIGNED-PAYLOAD' \
+			--header 'x-amz-copy-source: OBJECT' --header "x-amz-storage-class: $1" "${endpoints}OBJECT" |
+		grep -o '</CopyObjectResult>' | wc -l)
+	((response_count == $(get_conversion_count))) || exit_with_error "$response_count of $(get_conversion_count) copies to $1 succeeded"
+}
+
+# run_fio OPTION... prints the totals of a fio job, with incompressible data.
+run_fio() {
+	run_in_sandbox fio --directory="$stage_directory/data" --refill_buffers --group_reporting --output-format=json "$@" | jq '.jobs[0]'
+}
+
+measure_limits() {
+	local sequential=(--name=sequential --ioengine=libaio --direct=1 --bs=1M --iodepth=8 --numjobs=8 "--size=$((size_mib / 8))M")
+	local write_rate read_rate sync_rate network_rate
+	write_rate=$(run_fio "${sequential[@]}" --rw=write --end_fsync=1 | jq .write.bw_bytes)
+	read_rate=$(run_fio "${sequential[@]}" --rw=read | jq .read.bw_bytes)
+	sync_rate=$(run_fio --name=sync --rw=write --bs=4K --fdatasync=1 --fallocate=none --size=64M "--numjobs=$concurrency" --runtime=2 | jq .write.iops)
+	start_daemon iperf iperf --server --bind 127.0.0.1 --len 1M
+	wait_until grep -q listening "$stage_directory/logs/iperf.log"
+	network_rate=$(run_in_sandbox iperf --client 127.0.0.1 --len 1M --parallel 16 --time 2 --format b | awk '/SUM/ { printf "%.0f", $(NF - 1) / 8 }')
+	record_result limits "{\"write\": $write_rate, \"read\": $read_rate, \"sync\": $sync_rate, \"network\": $network_rate}"
+}
+
+print_results() {
+	echo "$(nproc) cores; concurrency $concurrency; conversion of $size_mib MiB, cold cache; $SECONDS s"
+	jq --raw-output --slurp --from-file "$repository/bench/lib/table.jq" "$work_directory/results"
+}

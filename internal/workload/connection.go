@@ -1,0 +1,36 @@
+package workload
+
+import (
+	"context"
+	"io"
+	"net"
+
+	pool "github.com/libp2p/go-buffer-pool"
+)
+
+// Larger buffers cost more CPU per byte on loopback; see journal/load-generator.md.
+const uploadBufferSize = 32 << 10
+
+// uploadConnection sends request bodies through a pooled buffer. With a plain TCP connection, net/http allocates
+// one for each body.
+type uploadConnection struct {
+	net.Conn
+}
+
+func (connection uploadConnection) ReadFrom(body io.Reader) (int64, error) {
+	buffer := pool.Get(uploadBufferSize)
+	defer pool.Put(buffer)
+	// The wrapper hides the ReadFrom method of the connection, which would ignore buffer.
+	return io.CopyBuffer(struct{ io.Writer }{connection.Conn}, body, buffer)
+}
+
+// newDialFunction returns a dial function for http.Transport.
+func newDialFunction(dialer *net.Dialer) func(context.Context, string, string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := dialer.DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return uploadConnection{connection}, nil
+	}
+}
