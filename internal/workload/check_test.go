@@ -23,7 +23,7 @@ func runCheck(t *testing.T, handler http.Handler, retryTimeout time.Duration, on
 		}
 		handler.ServeHTTP(writer, request)
 	})
-	options := TrafficOptions{WorkerCount: 4, KeyCount: 8, MaxObjectSize: 4096, HasWriteOnceKeys: true, HasPinnedWorkers: true}
+	options := TrafficOptions{WorkerCount: 4, KeyCount: 8, MaxObjectSize: 4096, HasWriteOnceKeys: true, ToleratesSilentGateways: true}
 	return newTestClient(t, Target{}, countingHandler, countingHandler).
 		RunCheck(t.Context(), stop, time.Hour, options, BatchOptions{Concurrency: 4, RetryTimeout: retryTimeout})
 }
@@ -74,6 +74,19 @@ func TestCheckDetectsStaleReads(t *testing.T) {
 	report, err := runCheck(t, newFakeStore(staleRead), 0, func() {})
 	require.ErrorIs(t, err, WrongAnswer)
 	require.Contains(t, report.WrongAnswers[0], "not linearizable")
+}
+
+func TestSilentGatewayDoesNotBlockOtherWorkers(t *testing.T) {
+	resume := make(chan struct{})
+	silentHandler := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		<-resume
+		writeError(writer, http.StatusServiceUnavailable, "SlowDown")
+	})
+	client := newTestClient(t, Target{RequestTimeout: time.Hour}, newFakeStore(noFault), silentHandler)
+	traffic := client.StartTraffic(t.Context(), TrafficOptions{WorkerCount: 4, KeyCount: 1, MaxObjectSize: 1, ToleratesSilentGateways: true})
+	defer traffic.StopWorkers()
+	defer close(resume)
+	require.Eventually(t, func() bool { return traffic.GetReport().GetCount > isolatedReadPeriod }, time.Minute, 10*time.Millisecond)
 }
 
 func TestSilentEndpointIsReportedAsTimeout(t *testing.T) {

@@ -19,6 +19,7 @@ const (
 	// isolatedReadPeriod is the number of requests on a key between two reads that exclude all other requests on
 	// it. Those reads bound the length of the segments that splitHistory returns.
 	isolatedReadPeriod = 500
+	isolationTimeout   = 250 * time.Millisecond
 	// refusalBackoff keeps a worker from spinning on a gateway that is down.
 	refusalBackoff   = 20 * time.Millisecond
 	zipfExponent     = 1.2
@@ -43,8 +44,9 @@ type TrafficOptions struct {
 	// HasWriteOnceKeys turns 10% of the requests into puts of new keys, all of which RunCheck reads at the end.
 	// On a hot key, the next put can overwrite a lost write before any get detects it.
 	HasWriteOnceKeys bool
-	// HasPinnedWorkers assigns each worker to one gateway, so that one that never answers does not block all workers.
-	HasPinnedWorkers bool
+	// ToleratesSilentGateways keeps a gateway that never answers from blocking the workers of the others: each
+	// worker uses one gateway, and a request delays the others on its key for at most isolationTimeout.
+	ToleratesSilentGateways bool
 }
 
 // Traffic is a running workload and its recorded history.
@@ -129,7 +131,7 @@ func (traffic *Traffic) runWorker(requestContext, scheduleContext context.Contex
 	scheduledTime := traffic.startTime.Add(interval * time.Duration(workerIndex) / time.Duration(traffic.options.WorkerCount))
 	for clock.Sleep(scheduleContext, time.Until(scheduledTime)) == nil {
 		gateway := traffic.client.gateways[random.IntN(len(traffic.client.gateways))]
-		if traffic.options.HasPinnedWorkers {
+		if traffic.options.ToleratesSilentGateways {
 			gateway = traffic.client.gateways[workerIndex%len(traffic.client.gateways)]
 		}
 		err := traffic.sendRequest(requestContext, request{gateway, scheduledTime, time.Now()}, &traffic.keys[keyDistribution.Uint64()], random)
@@ -154,11 +156,11 @@ func (traffic *Traffic) sendRequest(ctx context.Context, request request, key *h
 	}
 	if key.requestCount.Add(1)%isolatedReadPeriod == 0 {
 		key.isolation.Lock()
-		defer key.isolation.Unlock()
+		defer traffic.limitIsolation(key.isolation.Unlock)()
 		return traffic.getKey(ctx, request, key.name, Range{})
 	}
 	key.isolation.RLock()
-	defer key.isolation.RUnlock()
+	defer traffic.limitIsolation(key.isolation.RUnlock)()
 	switch {
 	case percentile < 30:
 		object := Object{Key: key.name, Version: traffic.lastVersion.Add(1), Size: selectSize(random, traffic.options.MaxObjectSize)}
@@ -170,6 +172,20 @@ func (traffic *Traffic) sendRequest(ctx context.Context, request request, key *h
 		return traffic.getKey(ctx, request, key.name, selectRange(random, key.lastSize.Load()))
 	default:
 		return traffic.getKey(ctx, request, key.name, Range{})
+	}
+}
+
+// limitIsolation returns a function that calls unlock, unless isolationTimeout has called it already. An early
+// unlock can only lengthen a segment, because splitHistory finds the isolated reads by their recorded times.
+func (traffic *Traffic) limitIsolation(unlock func()) func() {
+	if !traffic.options.ToleratesSilentGateways {
+		return unlock
+	}
+	timer := time.AfterFunc(isolationTimeout, unlock)
+	return func() {
+		if timer.Stop() {
+			unlock()
+		}
 	}
 }
 
