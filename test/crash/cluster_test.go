@@ -30,11 +30,10 @@ import (
 )
 
 const (
-	metadataNodeCount = 7
-	chunkSize         = 16 << 10
-	rowSize           = 12 * chunkSize
-	testTimeout       = 2 * time.Minute
-	pollInterval      = 20 * time.Millisecond
+	chunkSize    = 16 << 10
+	rowSize      = 12 * chunkSize
+	testTimeout  = 2 * time.Minute
+	pollInterval = 20 * time.Millisecond
 )
 
 var (
@@ -92,9 +91,15 @@ type testCluster struct {
 	s3                          *workload.Client
 }
 
-// startCluster marks t as parallel.
+func markParallel(t *testing.T) {
+	if !isRaceEnabled {
+		t.Parallel()
+	}
+}
+
+// startCluster marks t as parallel, except under the race detector.
 func startCluster(t *testing.T, options clusterOptions) *testCluster {
-	t.Parallel()
+	markParallel(t)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	c := &testCluster{t: t, ctx: ctx, settings: options.settings}

@@ -53,7 +53,7 @@ func (c *testCluster) convertWithFailedDisk(target erasure.Profile, slot int, in
 }
 
 func TestWaveRepairsAroundFailedDiskOfRunningNode(t *testing.T) {
-	t.Parallel()
+	markParallel(t)
 	for _, test := range []struct {
 		name           string
 		basis          erasure.Basis
@@ -132,7 +132,7 @@ func newRandomInjector(errno syscall.Errno, divisor int, failureCount *atomic.In
 }
 
 func TestTransientErrorsOnAllDisksLoseNothing(t *testing.T) {
-	t.Parallel()
+	markParallel(t)
 	for _, errno := range transientErrors {
 		t.Run(errno.Error(), func(t *testing.T) {
 			c := startCluster(t, newClusterOptions(erasure.Separate, narrowProfile))
@@ -203,7 +203,7 @@ func (c *testCluster) startWithFailedCall(node *testNode, callIndex int64, errno
 }
 
 func TestFailureOfAnyCallAtStartDeletesNothing(t *testing.T) {
-	t.Parallel()
+	markParallel(t)
 	for _, errno := range transientErrors {
 		t.Run(errno.Error(), func(t *testing.T) {
 			c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))

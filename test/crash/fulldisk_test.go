@@ -115,7 +115,7 @@ func (c *testCluster) requireBlockedBySpace(started *admin.ConversionReport) *ad
 }
 
 func TestSplitThatDoesNotFitIsBlockedUntilSpaceIsFreed(t *testing.T) {
-	t.Parallel()
+	markParallel(t)
 	for _, basis := range bases {
 		t.Run(string(basis), func(t *testing.T) {
 			options := newClusterOptions(basis, wideProfile)

@@ -73,7 +73,7 @@ func listConversionSteps(basis erasure.Basis, target erasure.Profile) []conversi
 }
 
 func runForEachConversion(t *testing.T, test func(t *testing.T, basis erasure.Basis, source, target erasure.Profile)) {
-	t.Parallel()
+	markParallel(t)
 	for _, basis := range bases {
 		t.Run(string(basis)+" merge", func(t *testing.T) { test(t, basis, narrowProfile, wideProfile) })
 		t.Run(string(basis)+" split", func(t *testing.T) { test(t, basis, wideProfile, narrowProfile) })
@@ -82,7 +82,7 @@ func runForEachConversion(t *testing.T, test func(t *testing.T, basis erasure.Ba
 
 func TestPowerLossAtEveryConversionStepLosesNoData(t *testing.T) {
 	runForEachConversion(t, func(t *testing.T, basis erasure.Basis, source, target erasure.Profile) {
-		t.Parallel()
+		markParallel(t)
 		for _, step := range listConversionSteps(basis, target) {
 			t.Run(step.name, func(t *testing.T) {
 				c := startCluster(t, newClusterOptions(basis, source))

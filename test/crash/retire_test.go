@@ -27,7 +27,7 @@ func (c *testCluster) removeShardFile(volume *metadata.Volume, slot int) {
 
 // Neither merge reads a data shard, so only the audit of the retire step can find that some are gone.
 func TestMergeRepairsUndetectedLossesBeforeRetiringParity(t *testing.T) {
-	t.Parallel()
+	markParallel(t)
 	for _, basis := range bases {
 		t.Run(string(basis), func(t *testing.T) {
 			c := startCluster(t, newClusterOptions(basis, narrowProfile))
@@ -45,7 +45,7 @@ func TestMergeRepairsUndetectedLossesBeforeRetiringParity(t *testing.T) {
 }
 
 func TestCommittedMergeKeepsOldParityWhileNodesAreDown(t *testing.T) {
-	t.Parallel()
+	markParallel(t)
 	for _, basis := range bases {
 		t.Run(string(basis), func(t *testing.T) {
 			c := startCluster(t, newClusterOptions(basis, narrowProfile))

@@ -1,0 +1,8 @@
+//go:build !race
+
+package crash
+
+const (
+	isRaceEnabled     = false
+	metadataNodeCount = 7
+)
