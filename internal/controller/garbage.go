@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"restripe/internal/cluster"
@@ -12,11 +13,12 @@ const (
 	collectionCheckInterval = 100 * time.Millisecond
 	collectionInterval      = 2 * time.Second
 	expiryInterval          = 30 * time.Second
+	markerInterval          = 10 * time.Minute
 )
 
 // collectGarbage frees deleted data after the garbage delay, or at once on an administrator's request.
 func (c *controller) collectGarbage(ctx context.Context) {
-	var collectedAt, expiredAt time.Time
+	var collectedAt, expiredAt, markersCollectedAt time.Time
 	cluster.RunPeriodically(ctx, "collect garbage", collectionCheckInterval, func(ctx context.Context) error {
 		clusterMap, now := c.cluster.GetMap(), time.Now()
 		isRequested := clusterMap.CollectionEpoch > c.collectedEpoch.Load()
@@ -29,8 +31,13 @@ func (c *controller) collectGarbage(ctx context.Context) {
 		if now.Sub(c.startedAt) > metadata.LeaseDuration {
 			cutoffs.Lease = now
 		}
+		// Markers need the root tablet, whose absence must not stop the rest.
+		var markerErr error
+		if isRequested || now.Sub(markersCollectedAt) > markerInterval {
+			markerErr, markersCollectedAt = metadata.CollectMarkers(ctx, c.leader, c.cluster.Router), now
+		}
 		if isRequested || now.Sub(expiredAt) > expiryInterval {
-			if err := metadata.ExpireUploads(ctx, c.leader, cutoffs); err != nil {
+			if err := errors.Join(metadata.ExpireUploads(ctx, c.leader, cutoffs), metadata.ExpirePins(ctx, c.leader, cutoffs.Lease)); err != nil {
 				return err
 			}
 			expiredAt = now
@@ -45,7 +52,7 @@ func (c *controller) collectGarbage(ctx context.Context) {
 		if err == nil && isRequested {
 			err = c.leader.WaitForReleases(ctx)
 		}
-		if err == nil {
+		if err = errors.Join(err, markerErr); err == nil {
 			c.collectedEpoch.Store(clusterMap.CollectionEpoch)
 		}
 		return err

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"errors"
 	"math"
 	"time"
 
@@ -32,6 +33,8 @@ type Bucket struct {
 	IsDeleting    bool   `cbor:"6,keyasint,omitempty"`
 	// MapVersion is a version of the cluster map that lists Tablets.
 	MapVersion uint64 `cbor:"7,keyasint"`
+	// CreationEpoch is the root's creation epoch from before the markers were created.
+	CreationEpoch uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // SelectTablet returns the tablet that holds key.
@@ -45,7 +48,8 @@ func (bucket Bucket) getLockKey() string { return "bucket " + bucket.Name }
 const (
 	GetBucket   tablet.Method[string, Bucket]  = "metadata.GetBucket"
 	ListBuckets tablet.Method[Empty, []Bucket] = "metadata.ListBuckets"
-	// CreateBucket publishes a bucket whose markers already exist.
+	// CreateBucket publishes a bucket whose markers already exist. It fails with errkind.Conflict if the
+	// creation epoch has advanced, because the markers may then have been collected.
 	CreateBucket    tablet.Method[Bucket, Empty]           = "metadata.CreateBucket"
 	AdvanceDeletion tablet.Method[DeletionRequest, Bucket] = "metadata.AdvanceDeletion"
 )
@@ -68,9 +72,15 @@ func listBuckets(reader tablet.Reader, _ Empty) ([]Bucket, error) {
 }
 
 func createBucket(transaction *tablet.Transaction, bucket Bucket) (Empty, error) {
+	epoch, err := getCreationEpoch(transaction, Empty{})
+	if err != nil {
+		return Empty{}, err
+	}
 	_, exists, err := bucketTable.Get(transaction, []byte(bucket.Name))
 	if exists {
 		err = ErrBucketExists.Errorf("bucket %q already exists", bucket.Name)
+	} else if err == nil && epoch != bucket.CreationEpoch {
+		err = errkind.Conflict.Errorf("garbage collection interrupted the creation of bucket %q", bucket.Name)
 	}
 	bucketTable.Put(transaction, []byte(bucket.Name), bucket)
 	return Empty{}, err
@@ -79,8 +89,9 @@ func createBucket(transaction *tablet.Transaction, bucket Bucket) (Empty, error)
 // DeletionStep is a transition of a bucket's root record.
 type DeletionStep uint8
 
-// A deletion begins, closes every marker, and finishes. Any request that meets a closed marker cancels
-// the deletion and reopens that marker, so a gateway that crashes in between blocks nobody.
+// A deletion begins, closes every marker, and finishes. A write that meets a closed marker cancels the deletion
+// and reopens the markers, and a read treats the tablet as empty, so a gateway that crashes in between
+// blocks nobody.
 const (
 	BeginDeletion DeletionStep = iota
 	CancelDeletion
@@ -179,6 +190,14 @@ func requireNoObjects(reader tablet.Reader, bucket BucketID) error {
 	return objectTable.Scan(reader, table.Span{Prefix: bucket[:]}, func(row table.Row[Object]) (bool, error) {
 		return false, ErrBucketNotEmpty.Errorf("the bucket still holds key %q", parseObjectKey(row.Key))
 	})
+}
+
+// requireMarker accepts a closed marker. The bucket may then have been deleted, which only the root can tell.
+func requireMarker(reader tablet.Reader, bucket BucketID) error {
+	if err := requireOpenMarker(reader, bucket); !errors.Is(err, ErrBucketClosed) {
+		return err
+	}
+	return nil
 }
 
 func requireOpenMarker(reader tablet.Reader, bucket BucketID) error {

@@ -86,7 +86,7 @@ func (batch *collectionBatch) collectEntry(key []byte, leaseCutoff time.Time) (i
 	prefix := key[timeKeySize:]
 	isContent := len(prefix) == len(ContentID{})
 	if isContent {
-		if isPinned, err := expirePins(batch.transaction, prefix, leaseCutoff); err != nil || isPinned {
+		if isPinned, err := deletePinsIfExpired(batch.transaction, prefix, leaseCutoff); err != nil || isPinned {
 			return isPinned, err
 		}
 	}
@@ -134,18 +134,36 @@ func deleteRecords[Record any](batch *collectionBatch, records table.Table[Recor
 	return isFinished, err
 }
 
-// expirePins deletes a content's pins if all of them have expired.
-func expirePins(transaction *tablet.Transaction, content []byte, leaseCutoff time.Time) (isPinned bool, err error) {
+// deletePinsIfExpired deletes a content's pins if all of them have expired.
+func deletePinsIfExpired(transaction *tablet.Transaction, content []byte, leaseCutoff time.Time) (isPinned bool, err error) {
 	pins, exists, err := pinTable.Get(transaction, content)
-	for _, expiresAt := range pins {
-		if expiresAt.After(leaseCutoff) {
-			return true, nil
-		}
+	if len(pins.selectUnexpired(leaseCutoff)) > 0 {
+		return true, nil
 	}
 	if exists {
 		pinTable.Delete(transaction, content)
 	}
 	return false, err
+}
+
+// ExpirePins deletes the pins that crashed gateways have left, also on contents that are not garbage.
+func ExpirePins(ctx context.Context, leader *tablet.Leader, leaseCutoff time.Time) error {
+	return scanPages(ctx, leader, pinTable, func(rows []table.Row[pinSet]) (bool, error) {
+		for _, row := range rows {
+			if len(row.Record.selectUnexpired(leaseCutoff)) == len(row.Record) {
+				continue
+			}
+			err := UpdateLocally(ctx, leader, string(row.Key), func(transaction *tablet.Transaction) error {
+				pins, _, err := pinTable.Get(transaction, row.Key)
+				storePins(transaction, row.Key, pins.selectUnexpired(leaseCutoff))
+				return err
+			})
+			if err != nil {
+				return false, err
+			}
+		}
+		return true, nil
+	})
 }
 
 // ExpireUploads turns abandoned bodies and multipart uploads, and the uploads of deleted buckets, into garbage.

@@ -107,3 +107,20 @@ func TestEmptyPartsCountTowardsTheBatchSize(t *testing.T) {
 	require.Equal(t, 5, f.countRecords()[string(rune(partTable))])
 	f.requireNoLeak()
 }
+
+func TestExpiredPinsOfLiveContentAreDeleted(t *testing.T) {
+	f := newFixture(t)
+	address := f.putObject("key", 100)
+	require.NoError(t, f.updatePin(address, 1, false))
+	betweenExpiries := time.Now().Add(LeaseDuration)
+	require.NoError(t, f.updatePin(address, 2, false))
+	require.NoError(t, ExpirePins(t.Context(), f.leader, betweenExpiries))
+	require.Equal(t, 1, f.countRecords()[string(rune(pinTable))], "an unexpired pin was deleted")
+	require.NoError(t, f.updatePin(address, 2, true))
+	require.Zero(t, f.countRecords()[string(rune(pinTable))], "the expired pin was kept")
+
+	require.NoError(t, f.updatePin(address, 3, false))
+	require.NoError(t, ExpirePins(t.Context(), f.leader, getFutureTime()))
+	require.Zero(t, f.countRecords()[string(rune(pinTable))])
+	f.requireLiveBytes(100)
+}

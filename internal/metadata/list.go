@@ -10,6 +10,7 @@ import (
 // Listing methods. Each returns one tablet's share of a page.
 const (
 	ListObjects tablet.Method[ListRequest, ListPage] = "metadata.ListObjects"
+	// ListUploads also answers behind a closed marker, so the caller must then confirm the bucket with the root.
 	ListUploads tablet.Method[ListRequest, ListPage] = "metadata.ListUploads"
 )
 
@@ -20,12 +21,18 @@ type ListRequest struct {
 }
 
 func listObjects(reader tablet.Reader, request ListRequest) (ListPage, error) {
+	if err := requireOpenMarker(reader, request.Bucket); err != nil {
+		return ListPage{}, err
+	}
 	return listEntries(reader, objectTable, request, func(object Object) ListEntry {
 		return ListEntry{Size: object.Size, ETag: object.ETag, ModifiedAt: object.ModifiedAt}
 	})
 }
 
 func listUploads(reader tablet.Reader, request ListRequest) (ListPage, error) {
+	if err := requireMarker(reader, request.Bucket); err != nil {
+		return ListPage{}, err
+	}
 	return listEntries(reader, uploadTable, request, func(upload Upload) ListEntry {
 		return ListEntry{Upload: upload.ID, ModifiedAt: upload.StartedAt}
 	})
@@ -35,9 +42,6 @@ func listUploads(reader tablet.Reader, request ListRequest) (ListPage, error) {
 func listEntries[Record any](
 	reader tablet.Reader, records table.Table[Record], request ListRequest, newEntry func(Record) ListEntry,
 ) (page ListPage, err error) {
-	if err := requireOpenMarker(reader, request.Bucket); err != nil {
-		return page, err
-	}
 	afterKey := newObjectKey(request.Bucket, request.After)
 	if request.AfterUpload != (ContentID{}) {
 		afterKey = append(afterKey, request.AfterUpload[:]...)

@@ -106,6 +106,20 @@ func newOffsetSpan(prefix []byte, offset int64) table.Span {
 // pinSet holds the expiry time of each reader's pin. Garbage collection skips a pinned content.
 type pinSet map[uint64]time.Time
 
+func (pins pinSet) selectUnexpired(leaseCutoff time.Time) pinSet {
+	unexpired := maps.Clone(pins)
+	maps.DeleteFunc(unexpired, func(_ uint64, expiresAt time.Time) bool { return !expiresAt.After(leaseCutoff) })
+	return unexpired
+}
+
+func storePins(transaction *tablet.Transaction, content []byte, pins pinSet) {
+	if len(pins) == 0 {
+		pinTable.Delete(transaction, content)
+	} else {
+		pinTable.Put(transaction, content, pins)
+	}
+}
+
 // PinRequest creates, renews or releases the pin of one reader. It fails with errkind.Conflict if the
 // content may have been freed.
 type PinRequest struct {
@@ -129,11 +143,7 @@ func updatePin(transaction *tablet.Transaction, request PinRequest) (Empty, erro
 		pins[request.Pin] = time.Now().Add(LeaseDuration)
 		err = requireUncollected(transaction, request.ContentAddress)
 	}
-	if len(pins) == 0 {
-		pinTable.Delete(transaction, request.Content[:])
-	} else {
-		pinTable.Put(transaction, request.Content[:], pins)
-	}
+	storePins(transaction, request.Content[:], pins)
 	return Empty{}, err
 }
 

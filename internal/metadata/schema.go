@@ -15,8 +15,11 @@ import (
 // RootTablet holds the cluster map and the buckets. Every other tablet holds objects and their volumes.
 const RootTablet tablet.ID = 0
 
-// Table of the root tablet. Package cluster defines the others, with upper-case prefixes too.
-const bucketTable table.Table[Bucket] = 'B' // name
+// Tables of the root tablet. Package coordinator defines the others, with upper-case prefixes too.
+const (
+	bucketTable        table.Table[Bucket] = 'B' // name
+	creationEpochTable table.Table[uint64] = 'E' // single record
+)
 
 // Tables of an object tablet, with their keys. Prefix 'h' is reserved for noncurrent versions and delete
 // markers, so that objectTable holds only what an ordinary listing shows.
@@ -102,6 +105,9 @@ type Empty struct{}
 func RegisterHandlers(host *tablet.Host) {
 	HandleView(host, GetBucket, getBucket)
 	HandleView(host, ListBuckets, listBuckets)
+	HandleView(host, GetCreationEpoch, getCreationEpoch)
+	HandleView(host, selectUnpublished, selectUnpublishedBuckets)
+	handleUpdate(host, advanceCreationEpoch, incrementCreationEpoch)
 	handleUpdate(host, CreateBucket, createBucket)
 	handleUpdate(host, AdvanceDeletion, advanceDeletion)
 	handleUpdate(host, UpdateMarker, updateMarker)

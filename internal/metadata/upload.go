@@ -19,7 +19,8 @@ const (
 	CommitPart     tablet.Method[CommitPartRequest, Empty]      = "metadata.CommitPart"
 	CompleteUpload tablet.Method[CompleteUploadRequest, Object] = "metadata.CompleteUpload"
 	AbortUpload    tablet.Method[ContentAddress, Empty]         = "metadata.AbortUpload"
-	ListParts      tablet.Method[ListPartsRequest, []Part]      = "metadata.ListParts"
+	// ListParts also answers behind a closed marker, so the caller must then confirm the bucket with the root.
+	ListParts tablet.Method[ListPartsRequest, []Part] = "metadata.ListParts"
 )
 
 func (address ContentAddress) getUploadKey() []byte {
@@ -30,6 +31,10 @@ func getUpload(reader tablet.Reader, address ContentAddress) (Upload, error) {
 	if err := requireOpenMarker(reader, address.Bucket); err != nil {
 		return Upload{}, err
 	}
+	return readUpload(reader, address)
+}
+
+func readUpload(reader tablet.Reader, address ContentAddress) (Upload, error) {
 	upload, exists, err := uploadTable.Get(reader, address.getUploadKey())
 	if err == nil && !exists {
 		err = ErrNoSuchUpload.Errorf("upload %s of key %q does not exist", address.Content, address.Key)
@@ -158,7 +163,10 @@ type ListPartsRequest struct {
 }
 
 func listParts(reader tablet.Reader, request ListPartsRequest) (parts []Part, err error) {
-	if _, err := getUpload(reader, request.ContentAddress); err != nil {
+	if err := requireMarker(reader, request.Bucket); err != nil {
+		return nil, err
+	}
+	if _, err := readUpload(reader, request.ContentAddress); err != nil {
 		return nil, err
 	}
 	err = partTable.Scan(reader, newOffsetSpan(request.Content[:], int64(request.AfterNumber)), func(row table.Row[Part]) (bool, error) {

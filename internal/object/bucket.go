@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -52,13 +53,23 @@ func withBucket[Result any](ctx context.Context, store *Store, name string, oper
 	return result, err
 }
 
-// callForKey calls the tablet that holds a key.
-func callForKey[Request, Response any](
-	ctx context.Context, store *Store, method tablet.Method[Request, Response], bucketName, key string, newRequest func(metadata.ObjectAddress) Request,
-) (Response, error) {
-	return withBucket(ctx, store, bucketName, func(bucket metadata.Bucket) (Response, error) {
-		return callTablet(ctx, store, method, bucket.SelectTablet(key), newRequest(metadata.ObjectAddress{Bucket: bucket.ID, Key: key}))
-	})
+// confirmBucket fails with metadata.ErrNoSuchBucket unless the bucket still exists. It then existed during all
+// earlier calls, which validates the answers of tablets whose markers were closed.
+func (store *Store) confirmBucket(ctx context.Context, bucket metadata.Bucket) error {
+	current, err := store.fetchBucket(ctx, bucket.Name)
+	if err == nil && current.ID != bucket.ID {
+		err = metadata.ErrNoSuchBucket.Errorf("bucket %q was deleted", bucket.Name)
+	}
+	return err
+}
+
+// resolveClosedMarker replaces metadata.ErrBucketClosed with emptyErr, the outcome in a tablet without objects.
+// A request that adds no object thereby leaves a deletion of its bucket running.
+func (store *Store) resolveClosedMarker(ctx context.Context, bucket metadata.Bucket, err, emptyErr error) error {
+	if !errors.Is(err, metadata.ErrBucketClosed) {
+		return err
+	}
+	return cmp.Or(store.confirmBucket(ctx, bucket), emptyErr)
 }
 
 func (store *Store) updateMarkers(ctx context.Context, bucket metadata.Bucket, action metadata.MarkerAction) error {
@@ -82,11 +93,25 @@ func (store *Store) cancelDeletion(ctx context.Context, bucket metadata.Bucket) 
 	return store.updateMarkers(ctx, bucket, metadata.ReopenMarker)
 }
 
-// CreateBucket spreads a new bucket over all tablets.
+// retryConflicts runs attempt again while concurrent requests make it fail with errkind.Conflict.
+func retryConflicts(attempt func() error) (err error) {
+	for range maxBucketAttempts {
+		if err = attempt(); !errors.Is(err, errkind.Conflict) {
+			return err
+		}
+	}
+	return errkind.Unavailable.Errorf("%w", err)
+}
+
+// CreateBucket spreads a new bucket over all tablets. Garbage collection removes the markers of a failed attempt.
 func (store *Store) CreateBucket(ctx context.Context, name string) error {
 	if _, err := store.fetchBucket(ctx, name); err == nil {
 		return metadata.ErrBucketExists.Errorf("bucket %q already exists", name)
 	}
+	return retryConflicts(func() error { return store.attemptCreation(ctx, name) })
+}
+
+func (store *Store) attemptCreation(ctx context.Context, name string) error {
 	clusterMap, err := store.cluster.SyncMap(ctx)
 	if err != nil {
 		return classifyError(err)
@@ -98,10 +123,14 @@ func (store *Store) CreateBucket(ctx context.Context, name string) error {
 	if len(bucket.Tablets) == 0 {
 		return errkind.Unavailable.Errorf("no object tablet is ready yet")
 	}
+	if bucket.CreationEpoch, err = callTablet(ctx, store, metadata.GetCreationEpoch, metadata.RootTablet, metadata.Empty{}); err != nil {
+		return err
+	}
 	if err := store.updateMarkers(ctx, bucket, metadata.CreateMarker); err != nil {
 		return err
 	}
-	if _, err = callTablet(ctx, store, metadata.CreateBucket, metadata.RootTablet, bucket); errors.Is(err, metadata.ErrBucketExists) {
+	_, err = callTablet(ctx, store, metadata.CreateBucket, metadata.RootTablet, bucket)
+	if errors.Is(err, metadata.ErrBucketExists) || errors.Is(err, errkind.Conflict) {
 		_ = store.updateMarkers(ctx, bucket, metadata.RemoveMarker)
 	}
 	return err
@@ -114,13 +143,8 @@ func (store *Store) HeadBucket(ctx context.Context, name string) error {
 }
 
 // DeleteBucket deletes a bucket without objects. Its multipart uploads become garbage.
-func (store *Store) DeleteBucket(ctx context.Context, name string) (err error) {
-	for range maxBucketAttempts {
-		if err = store.attemptDeletion(ctx, name); !errors.Is(err, errkind.Conflict) {
-			return err
-		}
-	}
-	return errkind.Unavailable.Errorf("%w", err)
+func (store *Store) DeleteBucket(ctx context.Context, name string) error {
+	return retryConflicts(func() error { return store.attemptDeletion(ctx, name) })
 }
 
 func (store *Store) attemptDeletion(ctx context.Context, name string) error {
@@ -139,7 +163,7 @@ func (store *Store) attemptDeletion(ctx context.Context, name string) error {
 		return err
 	}
 	store.buckets.Remove(name)
-	// A marker that stays behind is closed, so it admits nothing.
+	// A marker that stays behind is closed, so it admits nothing until garbage collection removes it.
 	_ = store.updateMarkers(ctx, bucket, metadata.RemoveMarker)
 	return nil
 }

@@ -29,6 +29,7 @@ const (
 	nodeCount         = 15
 	rackCount         = 5
 	metadataNodeCount = 7
+	tabletCount       = 2
 	chunkSize         = 64 << 10
 	rowSize           = 12 * chunkSize
 	testTimeout       = 2 * time.Minute
@@ -72,7 +73,7 @@ func startCluster(t *testing.T) *testCluster {
 	require.NoError(t, err)
 	t.Cleanup(c.admin.Close)
 	settings := metadata.NewDefaultSettings()
-	settings.ChunkSize, settings.TabletCount, settings.GarbageDelay = chunkSize, 2, 0
+	settings.ChunkSize, settings.TabletCount, settings.GarbageDelay = chunkSize, tabletCount, 0
 	require.NoError(t, c.admin.InitializeCluster(ctx, admin.InitRequest{Settings: settings, AccessKey: "access", SecretKey: "secret"}))
 	require.NoError(t, c.admin.WaitUntilReady(ctx, names))
 	return c
@@ -93,9 +94,10 @@ func startNode(t *testing.T, settings config.Server) (stop func()) {
 // gateway is a store with caches of its own, and the bucket that a test uses.
 type gateway struct {
 	*object.Store
-	t      *testing.T
-	ctx    context.Context
-	bucket string
+	cluster *cluster.Client
+	t       *testing.T
+	ctx     context.Context
+	bucket  string
 }
 
 func (c *testCluster) startGateway(t *testing.T) *gateway {
@@ -108,7 +110,7 @@ func (c *testCluster) startGateway(t *testing.T) *gateway {
 		polling.Wait()
 		client.RPC.Close()
 	})
-	return &gateway{Store: object.NewStore(client), t: t, ctx: c.ctx, bucket: t.Name()}
+	return &gateway{Store: object.NewStore(client), cluster: client, t: t, ctx: c.ctx, bucket: t.Name()}
 }
 
 // createBucket returns a new gateway, on which it has created the bucket of the test.
@@ -138,16 +140,14 @@ func (g *gateway) putBytes(key string, data []byte) error {
 }
 
 func (g *gateway) putParts(key string, parts ...[]byte) {
-	upload, err := g.CreateUpload(g.ctx, g.bucket, key, metadata.Attributes{})
-	require.NoError(g.t, err)
-	address := object.UploadAddress{Bucket: g.bucket, Key: key, ID: upload.ID}
+	address := g.createUpload(key)
 	var references []metadata.PartReference
 	for index, data := range parts {
 		part, err := g.UploadPart(g.ctx, address, index+1, newBody(data))
 		require.NoError(g.t, err)
 		references = append(references, metadata.PartReference{Number: part.Number, ETag: part.ETag})
 	}
-	_, err = g.CompleteUpload(g.ctx, address, references, metadata.WriteCondition{})
+	_, err := g.CompleteUpload(g.ctx, address, references, metadata.WriteCondition{})
 	require.NoError(g.t, err)
 }
 

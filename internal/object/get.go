@@ -20,7 +20,7 @@ func (store *Store) GetObject(ctx context.Context, request GetRequest) (*Downloa
 		id := bucket.SelectTablet(request.Key)
 		var lastErr error
 		for attempt := range maxOpenAttempts {
-			response, err := callTablet(ctx, store, metadata.GetObject, id, lookup)
+			response, err := store.lookUpObject(ctx, bucket, lookup)
 			if err != nil {
 				return nil, err
 			}

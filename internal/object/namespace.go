@@ -15,10 +15,18 @@ import (
 
 // HeadObject returns the current version of a key.
 func (store *Store) HeadObject(ctx context.Context, bucketName, key string) (metadata.Object, error) {
-	response, err := callForKey(ctx, store, metadata.GetObject, bucketName, key, func(address metadata.ObjectAddress) metadata.GetRequest {
-		return metadata.GetRequest{ObjectAddress: address}
+	return withBucket(ctx, store, bucketName, func(bucket metadata.Bucket) (metadata.Object, error) {
+		response, err := store.lookUpObject(ctx, bucket, metadata.GetRequest{ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: key}})
+		return response.Object, err
 	})
-	return response.Object, err
+}
+
+func (store *Store) lookUpObject(ctx context.Context, bucket metadata.Bucket, request metadata.GetRequest) (metadata.GetResponse, error) {
+	response, err := callTablet(ctx, store, metadata.GetObject, bucket.SelectTablet(request.Key), request)
+	if err != nil {
+		err = store.resolveClosedMarker(ctx, bucket, err, metadata.ErrNoSuchKey.Errorf("key %q does not exist", request.Key))
+	}
+	return response, err
 }
 
 // DeleteObjects deletes keys with one transaction per tablet, and returns the error of each key.
@@ -40,10 +48,11 @@ func (store *Store) DeleteObjects(ctx context.Context, bucketName string, keys [
 			slices.Sort(request.Keys)
 			request.Keys = slices.Compact(request.Keys)
 			_, err := callTablet(ctx, store, metadata.DeleteObjects, id, request)
+			err = store.resolveClosedMarker(ctx, bucket, err, nil)
 			for _, index := range indexesByTablet[id] {
 				isDeleted[index], failures[index] = err == nil, err
 			}
-			if errors.Is(err, metadata.ErrBucketClosed) || errors.Is(err, metadata.ErrNoSuchBucket) {
+			if errors.Is(err, metadata.ErrNoSuchBucket) {
 				return err
 			}
 			return nil
@@ -69,8 +78,11 @@ func (store *Store) mergePages(
 		pages := make([]metadata.ListPage, len(bucket.Tablets))
 		err = runOnTablets(bucket.Tablets, func(index int, id tablet.ID) (err error) {
 			pages[index], err = callTablet(ctx, store, method, id, metadata.ListRequest{Bucket: bucket.ID, ListQuery: query})
-			return err
+			return store.resolveClosedMarker(ctx, bucket, err, nil)
 		})
+		if err == nil && method == metadata.ListUploads {
+			err = store.confirmBucket(ctx, bucket)
+		}
 		for _, page := range pages {
 			merged.Entries, merged.IsTruncated = append(merged.Entries, page.Entries...), merged.IsTruncated || page.IsTruncated
 		}
@@ -97,8 +109,9 @@ func (store *Store) CreateUpload(ctx context.Context, bucketName, key string, at
 func callForUpload[Request, Response any](
 	ctx context.Context, store *Store, method tablet.Method[Request, Response], upload UploadAddress, newRequest func(metadata.ContentAddress) Request,
 ) (Response, error) {
-	return callForKey(ctx, store, method, upload.Bucket, upload.Key, func(address metadata.ObjectAddress) Request {
-		return newRequest(metadata.ContentAddress{ObjectAddress: address, Content: upload.ID})
+	return withBucket(ctx, store, upload.Bucket, func(bucket metadata.Bucket) (Response, error) {
+		address := metadata.ContentAddress{ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: upload.Key}, Content: upload.ID}
+		return callTablet(ctx, store, method, bucket.SelectTablet(upload.Key), newRequest(address))
 	})
 }
 
@@ -119,8 +132,11 @@ func (store *Store) AbortUpload(ctx context.Context, upload UploadAddress) error
 
 // ListParts returns up to limit parts whose number is greater than afterNumber.
 func (store *Store) ListParts(ctx context.Context, upload UploadAddress, afterNumber, limit int) (parts []metadata.Part, isTruncated bool, err error) {
-	parts, err = callForUpload(ctx, store, metadata.ListParts, upload, func(address metadata.ContentAddress) metadata.ListPartsRequest {
-		return metadata.ListPartsRequest{ContentAddress: address, AfterNumber: afterNumber, Limit: limit + 1}
+	parts, err = withBucket(ctx, store, upload.Bucket, func(bucket metadata.Bucket) ([]metadata.Part, error) {
+		request := metadata.ListPartsRequest{AfterNumber: afterNumber, Limit: limit + 1}
+		request.Bucket, request.Key, request.Content = bucket.ID, upload.Key, upload.ID
+		parts, err := callTablet(ctx, store, metadata.ListParts, bucket.SelectTablet(upload.Key), request)
+		return parts, cmp.Or(store.confirmBucket(ctx, bucket), err)
 	})
 	return parts[:min(len(parts), limit)], len(parts) > limit, err
 }
