@@ -14,6 +14,7 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/shardstore"
+	"restripe/internal/storage"
 )
 
 const (
@@ -30,8 +31,9 @@ type agent struct {
 	info      cluster.NodeInfo
 	meter     *rpc.Meter
 	client    *rpc.Client
-	// store is nil without the storage role.
+	// store and storage are nil without the storage role.
 	store        *shardstore.Store
+	storage      *storage.Service
 	isRegistered atomic.Bool
 	probedAt     atomic.Pointer[time.Time]
 }
@@ -69,7 +71,7 @@ func (node *agent) answerProbe(ctx context.Context, request coordinator.ProbeReq
 	}
 	// A node without a working disk fails the detector's probes, so that its shards are rebuilt elsewhere.
 	if request.Caps != nil {
-		if err := node.store.CheckDisk(ctx); err != nil {
+		if err := node.storage.CheckDisk(ctx); err != nil {
 			return reply, coordinator.ErrDiskFailed.Errorf("%w", err)
 		}
 	}

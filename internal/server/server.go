@@ -134,7 +134,7 @@ func (node *process) startStorage(context.Context) error {
 		return err
 	}
 	node.agent.store, node.closers = store, append(node.closers, store.Close)
-	storage.RegisterService(node.server, node.cluster.RPC, node.agent.info.ID, store)
+	node.agent.storage = storage.RegisterService(node.server, node.cluster.RPC, node.agent.info.ID, store)
 	return node.agent.directory.syncEntries()
 }
 

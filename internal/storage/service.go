@@ -37,7 +37,7 @@ type Service struct {
 }
 
 // RegisterService makes server serve the shards of store as the node self.
-func RegisterService(server *rpc.Server, client *rpc.Client, self rpc.NodeID, store *shardstore.Store) {
+func RegisterService(server *rpc.Server, client *rpc.Client, self rpc.NodeID, store *shardstore.Store) *Service {
 	service := &Service{self: self, store: store, client: NewClient(client), fence: newFence()}
 	service.client.local = service
 	for class := range rpc.ClassCount {
@@ -63,6 +63,15 @@ func RegisterService(server *rpc.Server, client *rpc.Client, self rpc.NodeID, st
 	listMethod.Handle(server, limitConcurrency(service, func(_ context.Context, tabletID uint32) ([]shard.ID, error) {
 		return store.ListShards(tabletID)
 	}))
+	return service
+}
+
+// CheckDisk returns an error while the node's disk hangs or has failed.
+func (service *Service) CheckDisk(ctx context.Context) error {
+	if err := service.disk.checkDisk(ctx); err != nil {
+		return err
+	}
+	return service.store.CheckDisk(ctx)
 }
 
 // limitConcurrency makes a handler that uses the disk, but no buffers, count towards the transfer budget.

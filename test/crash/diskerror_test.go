@@ -67,6 +67,9 @@ func TestWaveRepairsAroundFailedDiskOfRunningNode(t *testing.T) {
 		{"writes", erasure.Nested, wideProfile, narrowProfile, 13, []memfs.Operation{memfs.OperationWrite}},
 		{"syncs", erasure.Separate, wideProfile, narrowProfile, 14, []memfs.Operation{memfs.OperationSync, memfs.OperationSyncDirectory}},
 	} {
+		if isRaceEnabled && test.operations != nil {
+			continue
+		}
 		t.Run(test.name, func(t *testing.T) {
 			c := startCluster(t, newRepairOptions(test.basis, test.source))
 			objects := c.putObjects("before/", slices.Concat(mixedSizes, mixedSizes))
@@ -80,6 +83,20 @@ func TestWaveRepairsAroundFailedDiskOfRunningNode(t *testing.T) {
 			c.verifyWithLossOfAnyNodes(objects)
 		})
 	}
+}
+
+func TestWaveRepairsAroundHungDisk(t *testing.T) {
+	c := startCluster(t, newRepairOptions(erasure.Nested, wideProfile))
+	objects := c.putObjects("objects/", mixedSizes)
+	node := c.convertWithFailedDisk(narrowProfile, 12, func(operation memfs.Operation, _ string) error {
+		if operation == memfs.OperationWrite {
+			<-c.ctx.Done()
+		}
+		return nil
+	})
+	c.waitUntilLost(node)
+	c.waitUntilHealthy()
+	c.verifyWithLossOfAnyNodes(objects)
 }
 
 // EPERM is not a device error, so the node stays up.

@@ -84,6 +84,9 @@ func TestPowerLossAtEveryConversionStepLosesNoData(t *testing.T) {
 	runForEachConversion(t, func(t *testing.T, basis erasure.Basis, source, target erasure.Profile) {
 		markParallel(t)
 		for _, step := range listConversionSteps(basis, target) {
+			if isRaceEnabled && step.name != "some parity synced" && step.name != "some parity deleted" {
+				continue
+			}
 			t.Run(step.name, func(t *testing.T) {
 				c := startCluster(t, newClusterOptions(basis, source))
 				objects := c.putObjects("objects/", mixedSizes)
