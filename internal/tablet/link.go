@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -22,7 +23,9 @@ const (
 	// alive, so a link replaces a dead connection without waiting for TCP's retransmission timer.
 	streamDuration = time.Second
 	// maxStreamDuration ends a stream that no successor has replaced.
-	maxStreamDuration  = 3 * time.Second
+	maxStreamDuration = 15 * time.Second
+	// connectTimeout is long because an abandoned TLS handshake goes on, and another would add to the load.
+	connectTimeout     = 10 * time.Second
 	streamStallTimeout = 3 * time.Second
 	linkIdleTimeout    = time.Minute
 )
@@ -39,6 +42,8 @@ type link struct {
 	queue       []tabletMessage
 	queuedBytes int
 	wakeup      signal
+	// hasHeartbeats is set by each heartbeat, response or keep-alive.
+	hasHeartbeats atomic.Bool
 }
 
 // sendMessage never blocks. It drops the message if the peer's queue is full.
@@ -62,6 +67,9 @@ func (host *Host) getLink(key linkKey) *link {
 }
 
 func (l *link) addMessage(message tabletMessage) {
+	if message.Message.IsHeartbeat() {
+		l.hasHeartbeats.Store(true)
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.queuedBytes < maxQueuedBytes {
@@ -87,13 +95,13 @@ func (l *link) takeMessages(maxBytes int) (messages []tabletMessage) {
 
 // stream is one request of a link.
 type stream struct {
-	endBody context.CancelFunc
-	done    chan struct{}
+	endBody         context.CancelFunc
+	connected, done chan struct{}
 }
 
 // runLink ends a stream of heartbeats only when the next one is connected, because a round trip or a
-// TLS handshake on a loaded machine can outlast the election timeout. Streams of appends do not
-// overlap, which would reorder them.
+// TLS handshake on a loaded machine can outlast the election timeout. Other streams do not
+// overlap, which takes a second connection and can reorder messages.
 func (host *Host) runLink(key linkKey, l *link) {
 	// A message that is added during the removal is lost, which Raft tolerates.
 	defer host.links.Delete(key)
@@ -111,9 +119,13 @@ func (host *Host) runLink(key linkKey, l *link) {
 		current := host.startStream(key, l, previous.endBody)
 		select {
 		case <-current.done:
+		case <-current.connected:
+		}
+		select {
+		case <-current.done:
 		case <-time.After(streamDuration):
 		}
-		if key.isAppend {
+		if !l.hasHeartbeats.Swap(false) {
 			current.endBody()
 			<-current.done
 		}
@@ -124,11 +136,15 @@ func (host *Host) runLink(key linkKey, l *link) {
 
 func (host *Host) startStream(key linkKey, l *link, endPrevious func()) *stream {
 	bodyCtx, endBody := context.WithTimeout(host.ctx, maxStreamDuration)
-	started := &stream{endBody: endBody, done: make(chan struct{})}
+	started := &stream{endBody: endBody, connected: make(chan struct{}), done: make(chan struct{})}
+	onRead := sync.OnceFunc(func() {
+		endPrevious()
+		close(started.connected)
+	})
 	isStarted := host.startTask(func() {
 		defer close(started.done)
 		defer endBody()
-		if host.sendStream(key.peer, &frameSource{link: l, ended: bodyCtx.Done(), onRead: endPrevious}) != nil {
+		if host.sendStream(key.peer, &frameSource{link: l, ended: bodyCtx.Done(), onRead: onRead}) != nil {
 			endPrevious()
 			host.dropMessages(key, l)
 		}
@@ -154,7 +170,7 @@ func (host *Host) dropMessages(key linkKey, l *link) {
 func (host *Host) sendStream(peer rpc.Peer, source *frameSource) error {
 	ctx, cancel := context.WithCancel(host.ctx)
 	defer cancel()
-	stallTimer := time.AfterFunc(streamStallTimeout, cancel)
+	stallTimer := time.AfterFunc(connectTimeout, cancel)
 	defer stallTimer.Stop()
 	payload := progressReader{reader: source, stallTimer: stallTimer, timeout: streamStallTimeout}
 	_, err := messagesMethod.CallStream(ctx, host.options.Client, peer, messagesRequest{Format: wireFormat, From: host.options.Self}, payload, nil)

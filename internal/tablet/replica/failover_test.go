@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/rpc"
+	"restripe/internal/tablet/kv"
 )
 
 const (
@@ -93,4 +94,24 @@ func TestTicksWithoutTimeoutsDeposeNoLeader(t *testing.T) {
 			require.EqualValues(t, 1, node.replica.GetStatus().Leader.ID)
 		}
 	})
+}
+
+func TestLargeAppendIsNotRepeatedWhileAFollowerSyncs(t *testing.T) {
+	s := startScenario(t, 0)
+	leader, appendCount := s.getNode(1), 0
+	s.minSyncDelay = 2 * time.Second
+	s.isBlocked = func(_, to rpc.NodeID, message Message) bool {
+		if to == 2 && message.Raft != nil && len(message.Raft.Body.GetEntries()) > 0 {
+			appendCount++
+		}
+		return false
+	}
+	command := kv.EncodeCommand(&kv.Command{Outcome: make([]byte, 8<<20)})
+	s.runOnNode(leader, func() {
+		leader.replica.ReportUnreachable(2)
+		leader.replica.Propose(command, func(kv.Result) {})
+	})
+	s.runFor(3 * time.Second)
+	require.Equal(t, 1, appendCount)
+	require.Equal(t, leader.replica.GetStatus().Applied, s.getNode(2).replica.GetStatus().Applied)
 }

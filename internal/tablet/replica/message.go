@@ -23,6 +23,15 @@ func (message Message) IsFromLeader() bool {
 	return message.Raft != nil && isLeaderMessage(message.Raft.Body)
 }
 
+// IsHeartbeat reports whether the message is a heartbeat, its response, or a keep-alive.
+func (message Message) IsHeartbeat() bool {
+	if message.Raft == nil {
+		return message.KeepAliveTerm != 0
+	}
+	kind := message.Raft.Body.GetType()
+	return kind == raftpb.MsgHeartbeat || kind == raftpb.MsgHeartbeatResp
+}
+
 func isLeaderMessage(message *raftpb.Message) bool {
 	kind := message.GetType()
 	return kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap

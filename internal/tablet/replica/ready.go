@@ -10,6 +10,12 @@ import (
 	"restripe/internal/tablet/kv"
 )
 
+// minAppendBytesPerTick is the lowest speed at which a follower is expected to receive and sync an append.
+const minAppendBytesPerTick = 256 << 10
+
+// largeAppend identifies an append by its term and the index that precedes its entries.
+type largeAppend struct{ term, index, resendTick uint64 }
+
 // deferredAction runs once the sync numbered sequence has finished.
 type deferredAction struct {
 	sequence uint64
@@ -83,12 +89,31 @@ func (r *Replica) processReady() error {
 				}
 			case message.GetType() == raftpb.MsgSnap:
 				r.sendSnapshot(rpc.NodeID(message.GetTo()), message.GetTerm())
+			case message.GetType() == raftpb.MsgApp:
+				r.sendAppend(message)
 			default:
 				r.sendRaft(message)
 			}
 		}
 	}
 	return nil
+}
+
+// sendAppend drops a repetition of a large append that may still be under way. While Raft probes a
+// follower, it repeats the append on every heartbeat response.
+func (r *Replica) sendAppend(message *raftpb.Message) {
+	var byteCount uint64
+	for _, entry := range message.GetEntries() {
+		byteCount += uint64(len(entry.GetData()))
+	}
+	if byteCount >= minAppendBytesPerTick {
+		to, last := message.GetTo(), r.largeAppends[message.GetTo()]
+		if last.term == message.GetTerm() && last.index == message.GetIndex() && r.tick < last.resendTick {
+			return
+		}
+		r.largeAppends[to] = largeAppend{term: message.GetTerm(), index: message.GetIndex(), resendTick: r.tick + byteCount/minAppendBytesPerTick}
+	}
+	r.sendRaft(message)
 }
 
 // writeLog stores Raft's state. Acknowledgements and votes, the leader's own too, wait for the sync.
