@@ -25,7 +25,7 @@ The guess that fewer, larger writes would be cheaper was wrong: 64 KiB and 256 K
 not investigated. The gain of the pool is the allocation of 32 KiB per request that it avoids.
 
 The rest of the profile is flat: signing, header parsing, `net/http` and system calls. A hand-written HTTP client was not built, because
-restripe, Ceph, MinIO and SeaweedFS each used at least 1.2 ms of CPU per 4 KiB request on the same machine. AES-CTR stayed as the content,
+restripe, Ceph, MinIO and SeaweedFS each used at least 1.1 ms of CPU per 4 KiB request on the same machine. AES-CTR stayed as the content,
 at 4 to 6 GB/s per core: it is about a third of the client's cost per byte, and leaves no doubt about compression or deduplication.
 
 ## What `check` adds to the traffic of the tests
