@@ -47,7 +47,7 @@ func TestLateTicksStretchTimeoutsByABoundedFactor(t *testing.T) {
 		return heldCount
 	}
 	require.Zero(t, countHeldTicks(100, 10*time.Millisecond))
-	require.Equal(t, 2, countHeldTicks(1, 100*time.Millisecond)+countHeldTicks(100, 0))
+	require.Equal(t, 2, countHeldTicks(1, time.Minute)+countHeldTicks(100, 0), "one pause is not starvation")
 	require.Equal(t, 75, countHeldTicks(100, time.Second))
 	require.LessOrEqual(t, countHeldTicks(100, 0), int(maxTimeoutHold/replica.TickInterval))
 }

@@ -9,6 +9,8 @@ import (
 const (
 	// minTickLateness is the scheduling delay from which the process counts as starved of CPU.
 	minTickLateness = 50 * time.Millisecond
+	// maxTickLateness keeps a process that resumes from a pause from delaying the next election.
+	maxTickLateness = 100 * time.Millisecond
 	// latenessFactor allows for messages, which pass through more goroutines than a tick does.
 	latenessFactor = 2
 	maxTimeoutHold = time.Second
@@ -26,7 +28,7 @@ type starvationMeter struct {
 // recordTick reports whether the tick must not count toward timeouts.
 func (meter *starvationMeter) recordTick(lateness time.Duration) (isHeld bool) {
 	if lateness >= minTickLateness {
-		meter.remainingHold = min(meter.remainingHold+latenessFactor*lateness, maxTimeoutHold)
+		meter.remainingHold = min(meter.remainingHold+latenessFactor*min(lateness, maxTickLateness), maxTimeoutHold)
 	}
 	if meter.remainingHold < replica.TickInterval || meter.heldTickCount == maxTimeoutStretch-1 {
 		meter.heldTickCount = 0
