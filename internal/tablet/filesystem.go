@@ -17,9 +17,11 @@ import (
 )
 
 const (
-	resourceRetryInterval = 100 * time.Millisecond
-	logSuffix             = ".log"
-	tableSuffix           = ".sst"
+	resourceRetryInterval                         = 100 * time.Millisecond
+	compactionRetryInterval                       = time.Second
+	compactionCategory      vfs.DiskWriteCategory = "pebble-compaction"
+	logSuffix                                     = ".log"
+	tableSuffix                                   = ".sst"
 )
 
 func isOutOfSpace(err error) bool {
@@ -51,9 +53,6 @@ func (fileSystem *retryingFS) handleBackgroundError(err error) {
 	fileSystem.needsBackoff.Store(true)
 	if isOutOfResources(err) && fileSystem.isServing.Load() {
 		slog.Warn("a metadata flush or compaction failed and will be retried", "error", err)
-		if isOutOfSpace(err) {
-			fileSystem.reserve.releaseFile()
-		}
 		return
 	}
 	fileSystem.fail(err)
@@ -100,7 +99,15 @@ func (fileSystem *retryingFS) openForWriting(name string, open func() (vfs.File,
 }
 
 func (fileSystem *retryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if strings.HasSuffix(name, tableSuffix) && fileSystem.needsBackoff.Swap(false) {
+	needsBackoff := strings.HasSuffix(name, tableSuffix) && fileSystem.needsBackoff.Swap(false)
+	if category == compactionCategory && fileSystem.isServing.Load() {
+		if needsBackoff {
+			time.Sleep(compactionRetryInterval)
+		}
+		// A compaction can be larger than the reserve. Its failure frees what it has written.
+		return fileSystem.FS.Create(name, category)
+	}
+	if needsBackoff {
 		time.Sleep(resourceRetryInterval)
 	}
 	return fileSystem.openForWriting(name, func() (vfs.File, error) { return fileSystem.FS.Create(name, category) })

@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -52,8 +54,12 @@ func TestTransientLackOfResourcesIsRetried(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, 1, 1, HostOptions{})
 			var operationCount atomic.Int64
+			var isCompacting atomic.Bool
 			c.nodes[0].onOperation.Store(new(func(operation errorfs.Op) error {
-				if test.isAffected(operation) && operationCount.Add(1)%2 == 1 {
+				if !test.isAffected(operation) {
+					return nil
+				}
+				if number := operationCount.Add(1); number%2 == 1 && (number == 1 || !isCompacting.Load()) {
 					return test.errno
 				}
 				return nil
@@ -62,11 +68,12 @@ func TestTransientLackOfResourcesIsRetried(t *testing.T) {
 				c.requireCall(incrementMethod, "key", count)
 				require.NoError(t, c.nodes[0].host.database.Flush())
 			}
+			require.GreaterOrEqual(t, operationCount.Swap(0), int64(6))
+			isCompacting.Store(true)
 			// Pebble reports a failed manual compaction instead of repeating it.
 			waitUntil(t, "a compaction succeeds", func() bool {
 				return c.nodes[0].host.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false) == nil
 			})
-			require.Greater(t, operationCount.Load(), int64(6))
 			c.requireCountAfterCrash(3)
 		})
 	}
@@ -112,15 +119,19 @@ func (full *fullFS) Remove(name string) error {
 	return err
 }
 
-func TestReserveLetsWritesCommitOnAFullFileSystem(t *testing.T) {
-	t.Parallel()
-	full := &fullFS{FS: vfs.NewMem()}
-	c := startCluster(t, 1, 1, HostOptions{Retention: time.Second, FileSystem: errorfs.Wrap(full, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+func (full *fullFS) injectErrors() vfs.FS {
+	return errorfs.Wrap(full, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if full.isFull.Load() && needsSpace(operation) {
 			return syscall.ENOSPC
 		}
 		return nil
-	}))})
+	}))
+}
+
+func TestReserveLetsWritesCommitOnAFullFileSystem(t *testing.T) {
+	t.Parallel()
+	full := &fullFS{FS: vfs.NewMem()}
+	c := startCluster(t, 1, 1, HostOptions{Retention: time.Second, FileSystem: full.injectErrors()})
 	reserve := c.nodes[0].host.fileSystem.reserve
 	for count := int64(1); count <= reserveFileCount+2; count++ {
 		waitUntil(t, "the reserve is complete", func() bool {
@@ -131,6 +142,23 @@ func TestReserveLetsWritesCommitOnAFullFileSystem(t *testing.T) {
 		c.requireCall(incrementMethod, "key", count)
 		require.False(t, full.isFull.Load())
 	}
+}
+
+func TestFailedCompactionLeavesTheReserveAlone(t *testing.T) {
+	t.Parallel()
+	full := &fullFS{FS: vfs.NewMem()}
+	fileSystem := &retryingFS{FS: full.injectErrors(), ctx: t.Context(), reserve: &spaceReserve{fileSystem: full, directory: "metadata"}}
+	fileSystem.isServing.Store(true)
+	database, err := pebble.Open("metadata", &pebble.Options{FS: fileSystem, DisableAutomaticCompactions: true, Logger: pebbleLogger{}})
+	require.NoError(t, err)
+	defer database.Close()
+	fileSystem.reserve.allocateFiles()
+	for range 2 {
+		require.NoError(t, errors.Join(database.Set([]byte("key"), nil, nil), database.Flush()))
+	}
+	full.isFull.Store(true)
+	require.ErrorIs(t, database.Compact(t.Context(), []byte{0}, []byte{0xff}, false), syscall.ENOSPC)
+	require.True(t, full.isFull.Swap(false), "no reserve file was released")
 }
 
 // readStoredCount opens a host on fileSystem, and returns the count in its only replica.
