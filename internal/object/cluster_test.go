@@ -40,6 +40,7 @@ type testCluster struct {
 	ctx      context.Context
 	settings config.Admin
 	admin    *admin.Client
+	nodes    []config.Server
 	// stopNode[i] returns once node i has stopped.
 	stopNode []func()
 }
@@ -67,7 +68,7 @@ func startCluster(t *testing.T) *testCluster {
 		if index < metadataNodeCount {
 			node.Roles = append(node.Roles, config.RoleMetadata)
 		}
-		c.stopNode = append(c.stopNode, startNode(t, node))
+		c.nodes, c.stopNode = append(c.nodes, node), append(c.stopNode, startNode(t, node))
 	}
 	c.admin, err = admin.NewClient(c.settings)
 	require.NoError(t, err)

@@ -3,7 +3,6 @@ package object
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"sync"
 
 	"restripe/internal/errkind"
@@ -105,27 +104,9 @@ func (stream *reader) openContent(isPinnedFirst bool) error {
 	return errors.Join(pinErr, err)
 }
 
-func (stream *reader) pinContent() error {
-	request := metadata.PinRequest{ContentAddress: stream.address, Pin: rand.Uint64()}
-	updatePin := func(ctx context.Context) error {
-		_, err := callTablet(ctx, stream.Store, metadata.UpdatePin, stream.tabletID, request)
-		return err
-	}
-	// A pin that is cancelled in flight could outlast its release.
-	ctx, cancel := newCleanupContext(stream.ctx)
-	defer cancel()
-	if err := updatePin(ctx); err != nil {
-		return err
-	}
-	stopRenewing := startRenewing(stream.ctx, func(ctx context.Context) { _ = updatePin(ctx) })
-	stream.unpin = func() {
-		stopRenewing()
-		ctx, cancel := newCleanupContext(stream.ctx)
-		defer cancel()
-		request.IsRelease = true
-		_ = updatePin(ctx)
-	}
-	return nil
+func (stream *reader) pinContent() (err error) {
+	stream.unpin, err = stream.acquirePin(stream.ctx, stream.tabletID, stream.address)
+	return err
 }
 
 // planWindow takes memory for the next bytes and locates them. It returns nil at the end of the range.

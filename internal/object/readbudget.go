@@ -17,11 +17,11 @@ const (
 // share of their own.
 type readBudget struct{ full, small, single *budget.Pool }
 
-func newReadBudget() *readBudget {
+func newReadBudget(totalBytes int64) *readBudget {
 	return &readBudget{
-		full:   budget.NewPool(readMemoryBytes / 2),
-		small:  budget.NewPool(readMemoryBytes * 3 / 8),
-		single: budget.NewPool(readMemoryBytes / 8),
+		full:   budget.NewPool(totalBytes / 2),
+		small:  budget.NewPool(totalBytes * 3 / 8),
+		single: budget.NewPool(totalBytes / 8),
 	}
 }
 

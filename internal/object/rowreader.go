@@ -25,8 +25,8 @@ const (
 // The other half serves as small rows, which are truncated and stored if their client is slow.
 type rowBudget struct{ full, small *budget.Pool }
 
-func newRowBudget() *rowBudget {
-	return &rowBudget{full: budget.NewPool(writeMemoryBytes / 2), small: budget.NewPool(writeMemoryBytes / 2)}
+func newRowBudget(totalBytes int64) *rowBudget {
+	return &rowBudget{full: budget.NewPool(totalBytes / 2), small: budget.NewPool(totalBytes / 2)}
 }
 
 // rowReader divides a body into rows.

@@ -15,6 +15,9 @@ import (
 	"restripe/internal/object"
 )
 
+// stallTestBudget has room for 1 full, 12 small and 4 single windows, or for 3 full and 13 small rows.
+const stallTestBudget = 32 << 20
+
 // stalledClients are requests whose clients stop moving bytes until they are resumed.
 type stalledClients struct {
 	requests sync.WaitGroup
@@ -83,6 +86,7 @@ func (g *gateway) assertStalledDownload(key string, byteRange *metadata.ByteRang
 
 // TestStalledClients runs its subtests in order, because each takes a gateway's whole budget.
 func TestStalledClients(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	// Rows are larger than a small window, so that windows end inside rows and chunks.
 	settings, err := c.admin.GetSettings(c.ctx)
@@ -96,14 +100,15 @@ func TestStalledClients(t *testing.T) {
 // Each group of downloads would exhaust one share of the read budget. The last group starts without a pin.
 func testStalledDownloads(t *testing.T, c *testCluster) {
 	g, clients, data := c.createBucket(t), newStalledClients(t), generateBytes(1, 17<<20)
+	g.SetMemoryBudgets(stallTestBudget)
 	require.NoError(t, g.putBytes("large", data))
 	require.NoError(t, g.putBytes("small", data[:1<<20]))
-	clients.startRequests(g, 16, func(_ int, stall func()) { g.assertStalledDownload("large", nil, data, stall) })
-	clients.startRequests(g, 200, func(index int, stall func()) {
-		first, last := int64(index)*54321, int64(index)*54321+1<<20+5000
+	clients.startRequests(g, 1, func(_ int, stall func()) { g.assertStalledDownload("large", nil, data, stall) })
+	clients.startRequests(g, 20, func(index int, stall func()) {
+		first, last := int64(index)*543210, int64(index)*543210+1<<20+5000
 		g.assertStalledDownload("large", &metadata.ByteRange{First: first, Last: last}, data[first:last+1], stall)
 	})
-	clients.startRequests(g, 80, func(_ int, stall func()) { g.assertStalledDownload("small", nil, data[:1<<20], stall) })
+	clients.startRequests(g, 8, func(_ int, stall func()) { g.assertStalledDownload("small", nil, data[:1<<20], stall) })
 	g.requireBytes("large", nil, data)
 	g.requireBytes("small", nil, data[:1<<20])
 	g.deleteKeys("large", "small")
@@ -115,11 +120,12 @@ func testStalledDownloads(t *testing.T, c *testCluster) {
 // The uploads would need more than the write budget for their first rows. They stall before their first
 // byte, within a row, or before their trailer.
 func testStalledUploads(t *testing.T, c *testCluster) {
-	const uploadCount = 520
+	const uploadCount, largeCount = 40, 3
 	g, clients, data := c.createBucket(t), newStalledClients(t), generateBytes(1, 4<<20)
+	g.SetMemoryBudgets(stallTestBudget)
 	// The first uploads take all the memory for full rows.
 	getBody := func(index int) []byte {
-		if index < 47 {
+		if index < largeCount {
 			return data[index:]
 		}
 		return data[index:][:800<<10]
@@ -131,8 +137,8 @@ func testStalledUploads(t *testing.T, c *testCluster) {
 		_, err := g.putBody(fmt.Sprint(index), object.Body{Reader: reader, Size: int64(len(body))}, metadata.WriteCondition{})
 		assert.NoError(t, err)
 	}
-	clients.startRequests(g, 47, putBody)
-	clients.startRequests(g, uploadCount-47, func(index int, stall func()) { putBody(47+index, stall) })
+	clients.startRequests(g, largeCount, putBody)
+	clients.startRequests(g, uploadCount-largeCount, func(index int, stall func()) { putBody(largeCount+index, stall) })
 	require.NoError(t, g.putBytes("other", data))
 	g.requireBytes("other", nil, data)
 	clients.finishRequests()

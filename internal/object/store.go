@@ -44,6 +44,7 @@ type Store struct {
 	reservations *reservationPool
 	writeMemory  *rowBudget
 	readMemory   *readBudget
+	pins         *pinRegistry
 	// reportedShards holds the IDs of the shards whose damage is being reported.
 	reportedShards sync.Map
 }
@@ -54,7 +55,8 @@ func NewStore(client *cluster.Client) *Store {
 	volumes, _ := lru.New[shard.VolumeID, *metadata.VersionedVolume](volumeCacheSize)
 	return &Store{
 		cluster: client, storage: storage.NewClient(client.RPC), buckets: buckets, volumes: volumes,
-		reservations: newReservationPool(client), writeMemory: newRowBudget(), readMemory: newReadBudget(),
+		reservations: newReservationPool(client), writeMemory: newRowBudget(writeMemoryBytes), readMemory: newReadBudget(readMemoryBytes),
+		pins: &pinRegistry{pins: map[metadata.ContentID]*sharedPin{}},
 	}
 }
 
