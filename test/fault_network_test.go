@@ -13,6 +13,7 @@ import (
 	"restripe/internal/devcluster"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/workload"
 )
 
 // routeRecoveryTimeout is how long a gateway may still refuse requests after its partition has ended: it has to
@@ -48,17 +49,21 @@ var linkCuts = []networkFault{
 }
 
 func TestWavesFinishDuringNetworkFaults(t *testing.T) {
-	run := startFaultRun(t, erasure.Nested)
+	// The cap is 1.25 MB/s per node, so that each fault interrupts the builds of a small split.
+	cluster := startFaultCluster(t, "--chunk-size", "256KiB", "--tablets", "1", "--garbage-delay", "1s", "--repair-delay", "1s", "--conversion-cap", "0.1%")
+	run := newFaultRun(cluster, erasure.Nested, []int64{12 * mebibyte, 5000})
 	run.startProxies()
-	traffics := run.startTraffic()
+	traffics := run.startTraffic(workload.TrafficOptions{RequestInterval: time.Second, MaxObjectSize: 256 * kibibyte})
 	for index, fault := range slices.Concat(nodePartitions, linkCuts) {
 		// Only a split makes storage nodes call each other, and the merge before it needs every node of its volume.
 		run.convertAndWait("12+3")
 		faultyNodes, peers := fault.selectNodes(run, index)
 		run.startWave(index, "6+3")
 		run.injectNetworkFault(index, fault, faultyNodes, peers, func() { run.convertAndWait("6+3") })
+		run.deleteExcessObjects(run.staticObjectCount + 6)
 		run.waitUntilHealthy()
 	}
+	require.Positive(t, run.interruptedWaveCount)
 	for _, traffic := range traffics {
 		run.verifyTraffic(traffic)
 	}

@@ -44,7 +44,11 @@ func startFaultRun(t *testing.T, basis erasure.Basis) *faultRun {
 	// The low cap makes a split last for seconds, so that faults interrupt its builds.
 	cluster := startFaultCluster(t, "--parity-basis", string(basis), "--chunk-size", "256KiB", "--volume-size", "24MiB",
 		"--garbage-delay", "1s", "--repair-delay", faultRepairDelay.String(), "--conversion-cap", "0.5%")
-	objects := cluster.putObjects("static/", slices.Repeat([]int64{7*mebibyte + 1, 300 * kibibyte, 5000}, 12))
+	return newFaultRun(cluster, basis, slices.Repeat([]int64{7*mebibyte + 1, 300 * kibibyte, 5000}, 12))
+}
+
+func newFaultRun(cluster *testCluster, basis erasure.Basis, staticObjectSizes []int64) *faultRun {
+	objects := cluster.putObjects("static/", staticObjectSizes)
 	return &faultRun{
 		testCluster: cluster, control: cluster.openProcessControl(), objects: objects, staticObjectCount: len(objects),
 		random: rand.New(rand.NewPCG(*faultSeed, uint64(slices.Index(parityBases, basis)))),
@@ -75,9 +79,9 @@ func (run *faultRun) logEvent(format string, arguments ...any) {
 }
 
 // startTraffic starts one workload across all gateways, and one per gateway, which continues while another is paused.
-// They are closed-loop: an open-loop backlog would extend the intervals of refusals over unrelated outages.
-func (run *faultRun) startTraffic() []*workload.Traffic {
-	options := workload.TrafficOptions{Seed: *faultSeed, WorkerCount: 6, KeyCount: 16, StaticObjects: slices.Clone(run.objects)}
+// The fields of options that it does not set can limit the load.
+func (run *faultRun) startTraffic(options workload.TrafficOptions) []*workload.Traffic {
+	options.Seed, options.WorkerCount, options.KeyCount, options.StaticObjects = *faultSeed, 6, 16, slices.Clone(run.objects)
 	traffics := []*workload.Traffic{run.client.StartTraffic(run.t.Context(), options)}
 	for _, endpoint := range run.readManifest().S3Endpoints {
 		options.Seed, options.WorkerCount = options.Seed+1, 2
@@ -267,16 +271,16 @@ func (run *faultRun) addObjects(client *workload.Client, keyPrefix string) {
 	run.objects = append(run.objects, objects...)
 }
 
-// deleteExcessObjects verifies and deletes random objects until maxObjectCount remain.
-func (run *faultRun) deleteExcessObjects() {
-	if len(run.objects) <= maxObjectCount {
+// deleteExcessObjects verifies and deletes random objects until keptCount remain.
+func (run *faultRun) deleteExcessObjects(keptCount int) {
+	if len(run.objects) <= keptCount {
 		return
 	}
 	added := run.objects[run.staticObjectCount:]
 	run.random.Shuffle(len(added), func(left, right int) { added[left], added[right] = added[right], added[left] })
-	run.verifyObjects(run.objects[maxObjectCount:])
-	require.NoError(run.t, run.client.DeleteObjects(run.t.Context(), run.objects[maxObjectCount:]))
-	run.objects = run.objects[:maxObjectCount]
+	run.verifyObjects(run.objects[keptCount:])
+	require.NoError(run.t, run.client.DeleteObjects(run.t.Context(), run.objects[keptCount:]))
+	run.objects = run.objects[:keptCount]
 }
 
 func listNodeNames(nodes []devcluster.Node) []string {

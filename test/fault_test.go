@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/erasure"
+	"restripe/internal/workload"
 )
 
 var (
@@ -45,7 +46,7 @@ func TestFaultsDuringConversionsLoseNoData(t *testing.T) {
 	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) {
 		run := startFaultRun(t, basis)
 		run.startProxies()
-		traffics := run.startTraffic()
+		traffics := run.startTraffic(workload.TrafficOptions{})
 		// The number of kinds is odd, so a long run combines each kind with both directions.
 		kinds := append(slices.Clone(nodeFaultKinds), mixedFault, partitionFault, linkFault)
 		run.random.Shuffle(len(kinds), func(left, right int) { kinds[left], kinds[right] = kinds[right], kinds[left] })
@@ -60,7 +61,7 @@ func TestFaultsDuringConversionsLoseNoData(t *testing.T) {
 			default:
 				run.runRound(index, kind, profile)
 			}
-			run.deleteExcessObjects()
+			run.deleteExcessObjects(maxObjectCount)
 		}
 		run.logEvent("final checks")
 		assert.Positive(t, run.interruptedWaveCount)
@@ -86,7 +87,7 @@ func TestFaultsDuringConversionsLoseNoData(t *testing.T) {
 func TestKillingAllNodesDuringConversionsLosesNoData(t *testing.T) {
 	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) {
 		run := startFaultRun(t, basis)
-		traffics := run.startTraffic()
+		traffics := run.startTraffic(workload.TrafficOptions{})
 		nodes := run.readManifest().Nodes
 		for index, profile := range []string{"12+3", "6+3"} {
 			// The cold start has to elect leaders although 3 nodes return with old or empty directories.
