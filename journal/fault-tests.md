@@ -1,0 +1,89 @@
+# Fault tests on real processes
+
+```sh
+go test ./test -run 'FaultsDuringConversions|WavesFinishDuringNetworkFaults'
+go test ./test -run FaultsDuringConversions -v -timeout 45m -fault-duration 30m -fault-seed 2 -artifacts   # keeps the node logs
+```
+
+## Long runs
+
+A run of 10 minutes, before there were network faults, passed with both bases on 8 shared cores. The test process used 71 MB of
+memory, and the clusters wrote 12 MB of logs and held 2.4 to 2.8 GB on disk, of which 2 GB were Pebble's preallocated logs. The history checks and
+final reads took under 20 s. Only the verified objects grew without limit, by 7.6 MB per round, so the run now keeps 180 of them and deletes the rest.
+
+## Network faults
+
+The tests must run without root, so there are no namespaces and no packet filter. A TCP proxy in the test listens on each node's
+advertised address, and blocks single directions of the connections from one node to another. It has to know the dialling node.
+
+| Option | Outcome |
+|---|---|
+| The client's certificate | Not built: TLS 1.3 encrypts it |
+| The socket's owner in `/proc` | Not built: a scan of the descriptors of 18 processes for each connection |
+| Dial from the IP of `listen_address` | Not built: a node that listens on loopback behind a proxy could no longer reach other hosts |
+| **A `source_address` key**, and one loopback IP per node | Chosen. It also serves hosts with several networks |
+
+The proxy holds the bytes of a blocked direction, and its close, instead of discarding them. TCP retransmits, so a cut never leaves a gap
+in a stream, but it does deliver requests long after their caller gave up. The proxy's kernel acknowledges what it holds, so
+`TCP_USER_TIMEOUT` never ends a call, which is harsher than a real cut.
+
+| Faults | Who may refuse requests |
+|---|---|
+| 3 nodes (leaders, a rack, or random): full partition, no inbound connections, no outbound connections, lost replies | Their gateways, until 2 s after the end |
+| Links: a gateway and 3 storage nodes, a tablet leader and 3 nodes, the root leader and a rack, two parity nodes of a volume | Nobody |
+
+### A wave never finished across a broken link
+
+Three cases were run against the first version: no outbound connections, a tablet leader and 3 nodes, and two parity nodes. In each, `convert --wait`
+was still waiting when it was killed after 75 s. The root's probes reached every node, so all were up, and builds and audits across the cut waited or were retried on the same nodes.
+
+| Option | Outcome |
+|---|---|
+| Relay calls through a third node, as the tablet router does | Not built: it does not help a node that cannot dial, and the relay's link would carry conversion bytes twice |
+| Probe all pairs | Not built: 16 million pairs at 4,000 nodes |
+| **Probe the links of failed and slow calls, and count one end of each broken link as down** | Chosen. Repair, member replacement and the cancellation of steps already handle a node that is down |
+
+The ends are a greedy vertex cover, so one leader that is cut off from 3 nodes costs one node and not 3. The evidence lives only in the root's leader: after its
+failover the excluded nodes are up until their calls fail again. A tablet leader that counts as down keeps leading until the repair delay has passed.
+
+That fix caused the next two findings, both for a gateway that is cut off from 3 nodes and now also counts as down.
+
+- Its reads waited until the cut ended (3.8 s in one trace; the read timeout is 15 s). Hedges never used a shard on a node that was down, and the stripe needed the gateway's own. They now do.
+- It can use only 14 of 18 nodes, so it writes 6+3, and a merge had 4 volumes left after 64 s, as new ones kept coming. This stays: leaving
+  those volumes out of the wave would let `convert --wait` succeed with data off policy. The seeded run does not await a merge in this case.
+
+## Slow requests
+
+Earlier runs reported single reads of 7.5 to 9.3 s. The first guess was a slow failover. But the maximum included reads through a gateway that was itself paused, and reads that waited in the client
+for another request on their key. The run now lists the requests over 2 s that overlap no outage of their own gateway.
+
+In 4 minutes (nested basis, seed 2, 8 shared cores, about 31,000 requests of the per-gateway workloads), with timers around the gateway's calls, there were 10. None was in a round of
+kills, pauses, or old or empty disks.
+
+| Requests | Longest | Cause | State |
+|---|---|---|---|
+| 3 | 5.2 s | No hedge with a node that is down (above) | Fixed |
+| 6 | 7.6 s | Lost replies. Raft streams need no reply, so a leader whose answers are lost keeps its followers until its streams stall, 3 to 4 s, while neither direct nor relayed calls return. Another such node then won an election over its open connections, which doubled the wait | Open |
+| 1 | 2.0 s | A gateway cut off from 3 nodes: about 1 s to find a relay to the leader, and 0.5 s for each straggler | Open |
+
+Reading the code showed one more: a gateway waited for the root, without a limit, whenever a volume named a newer node epoch than its map. It now waits 200 ms unless it lacks an address.
+
+## Mutations
+
+Each was applied alone to a copy of the source, and the packages' default tests were run: 60 seeds of the tablet simulator and 100 of the volume simulator.
+[Tablet recovery](tablet-recovery.md#mutations) and [volume steps](volume-steps.md#does-the-checker-catch-bugs) have more variants, on more seeds.
+
+| Mutation | Change | Caught by | Message |
+|---|---|---|---|
+| Read without a quorum | `Replica.ConfirmRead` calls `complete()` at once | `TestDeposedLeaderAnswersNoRead`, 2 seeds | `stale read: node1 returned 1 after a client had seen 2` |
+| The same, one layer up | `View` omits `confirmRead` | `TestMissingQuorumIsReportedAndHeals` | `Expected error with "unavailable" in chain but got nil` |
+| A stale member votes | `admitDuringRecovery` admits every vote request, whatever the floor | `TestStaleMemberDoesNotVoteForAShorterLog`, 1 more test, 15 seeds | `divergence: node5 differs from an earlier state at index 4` |
+| Retire before the commit | `beginOperation` drops the parity that it does not keep from `Shards` | `TestConversionBuildsAndRetiresOnlyTheDifference`, 11 more tests, 97 seeds | `incomplete code: profile 6+3 has no shard p0-06-12` |
+| | | `TestMergeRepairsUndetectedLossesBeforeRetiringParity`, on a cluster | `too few shards to decode block 0 of volume 1-1` |
+| No health check in step 4 | `decideRetire` omits `requireHealthyLayout` | `TestRetirementWaits`, 1 more test, 3 seeds | `unsafe retirement: row 0 of profile 12+3 does not survive 3 node losses` |
+| Step 4 ignores its audit | `ApplyRetire` omits `confirmsAll` | `TestRetirementWaits`, 65 seeds | the same |
+| No Raft log sync | `runSyncer` passes `pebble.NoSync` | `TestColdStartOfFourAfterPowerLoss`, `TestErrorAtStartupLosesNothing`, 7 more | `Condition never satisfied: a leader is elected`; a counter of 3 after 6 acknowledged increments |
+| No shard sync | `runSyncLocked` omits `file.Sync()` | `TestFaultAtEveryCallLosesNoAcknowledgedWrite`, `TestCrashAtEveryCallOfBuild`, 17 more | `read shard 7-1-1-d03: block 0 is absent` |
+| No exclusion for broken links | `runRound` omits `updateExcludedNodes` | `TestWavesFinishDuringNetworkFaults`, in each of the three cases above | `convert --wait` is killed at its timeout |
+
+SIGKILL keeps the page cache, so the runs on real processes cannot catch a missing sync. Only the tests on file systems that drop unsynced data do.
