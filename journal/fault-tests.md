@@ -44,9 +44,12 @@ was still waiting when it was killed after 75 s. The root's probes reached every
 | **Probe the links of failed and slow calls, and count one end of each broken link as down** | Chosen. Repair, member replacement and the cancellation of steps already handle a node that is down |
 
 The ends are a greedy vertex cover, so one leader that is cut off from 3 nodes costs one node and not 3. The evidence lives only in the root's leader: after its
-failover the excluded nodes are up until their calls fail again. A tablet leader that counts as down keeps leading until the repair delay has passed.
+failover the excluded nodes are up until their calls fail again.
 
-That fix caused the next two findings, both for a gateway that is cut off from 3 nodes and now also counts as down.
+At first a tablet leader that counted as down kept leading until its member was replaced. That passed several runs, and then stalled a split for over 90 s: the leader
+had chosen a node behind the cut as its replacement, which could never catch up. Such a leader now transfers its leadership at once.
+
+Counting nodes as down caused the next two findings, both for a gateway that is cut off from 3 nodes and now also counts as down.
 
 - Its reads waited until the cut ended (3.8 s in one trace; the read timeout is 15 s). Hedges never used a shard on a node that was down, and the stripe needed the gateway's own. They now do.
 - It can use only 14 of 18 nodes, so it writes 6+3, and a merge had 4 volumes left after 64 s, as new ones kept coming. This stays: leaving

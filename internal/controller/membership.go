@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -43,6 +44,12 @@ func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Lea
 		}
 		ctx, cancel := context.WithTimeout(ctx, memberChangeTimeout)
 		defer cancel()
+		// A leader that counts as down may be unable to reach the nodes of its volumes, or its own replacement.
+		if self, exists := clusterMap.Nodes[service.self]; exists && self.State != cluster.NodeUp {
+			if successors := listSuccessors(leader, clusterMap); len(successors) > 0 {
+				return leader.TransferLeadership(ctx, successors[rand.IntN(len(successors))].Peer.ID)
+			}
+		}
 		var members []rpc.Peer
 		hasLearner := false
 		for _, member := range leader.ListMembers() {
@@ -57,11 +64,20 @@ func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Lea
 		}
 		desired := sortPeers(clusterMap.PlaceMembers(listPreferredMembers(leader, clusterMap)))
 		if !hasLearner && slices.Equal(desired, members) {
-			settledVersion = clusterMap.Version
+			if clusterMap.Nodes[service.self].State == cluster.NodeUp {
+				settledVersion = clusterMap.Version
+			}
 			return nil
 		}
 		slog.Info("changing tablet members", "tablet", leader.GetID(), "members", desired)
 		return leader.ChangeMembers(ctx, desired)
+	})
+}
+
+// listSuccessors returns the voters that are up and have caught up.
+func listSuccessors(leader *tablet.Leader, clusterMap *cluster.Map) []tablet.Member {
+	return slices.DeleteFunc(leader.ListMembers(), func(member tablet.Member) bool {
+		return !member.IsVoter || !member.IsCurrent || clusterMap.Nodes[member.Peer.ID].State != cluster.NodeUp
 	})
 }
 

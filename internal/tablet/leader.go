@@ -86,6 +86,11 @@ func (leader *Leader) ChangeMembers(ctx context.Context, desired []rpc.Peer) err
 	return err
 }
 
+// TransferLeadership starts a handover to the voter successor. It does not wait for the result.
+func (leader *Leader) TransferLeadership(ctx context.Context, successor rpc.NodeID) error {
+	return leader.submitAction(ctx, func() { leader.driver.replica.TransferLeadership(successor) })
+}
+
 // bindContext returns a context that also ends with the leadership.
 func (leader *Leader) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)

@@ -115,3 +115,18 @@ func TestLargeAppendIsNotRepeatedWhileAFollowerSyncs(t *testing.T) {
 	require.Equal(t, 1, appendCount)
 	require.Equal(t, leader.replica.GetStatus().Applied, s.getNode(2).replica.GetStatus().Applied)
 }
+
+func TestTransferMovesLeadershipOrLapses(t *testing.T) {
+	for seed := range uint64(50) {
+		s := startScenario(t, seed)
+		s.checker.submitWrite(s.getNode(1))
+		s.getNode(1).replica.TransferLeadership(5)
+		successor := s.waitForLeader(5)
+		s.requireWrite(successor)
+
+		s.crashNode(s.getNode(2))
+		successor.replica.TransferLeadership(2)
+		s.runFor((raftElectionTicks + 1) * TickInterval)
+		s.requireWrite(successor)
+	}
+}

@@ -95,6 +95,14 @@ func (r *Replica) ChangeMembers(desired []rpc.Peer, complete func()) {
 	}
 }
 
+// TransferLeadership asks the voter successor to take over once it has the whole log. Proposals wait meanwhile.
+// If it has not taken over within raftElectionTicks, this replica goes on leading.
+func (r *Replica) TransferLeadership(successor rpc.NodeID) {
+	if r.isLeading() {
+		r.node.TransferLeader(uint64(successor))
+	}
+}
+
 // ListMembers returns nil unless the replica is leading.
 func (r *Replica) ListMembers() []Member {
 	if !r.isLeading() {
