@@ -69,6 +69,8 @@ kills, pauses, or old or empty disks.
 | 6 | 7.6 s | Lost replies. Raft streams need no reply, so a leader whose answers are lost keeps its followers until its streams stall, 3 to 4 s, while neither direct nor relayed calls return. Another such node then won an election over its open connections, which doubled the wait | Open |
 | 1 | 2.0 s | A gateway cut off from 3 nodes: about 1 s to find a relay to the leader, and 0.5 s for each straggler | Open |
 
+On 2 cores, lost replies delayed a write by 10.5 s. A run on 6 cores had 9 writes of 2.0 to 3.9 s, some outside network faults; they were not traced.
+
 Reading the code showed one more: a gateway waited for the root, without a limit, whenever a volume named a newer node epoch than its map. It now waits 200 ms unless it lacks an address.
 
 ## Mutations
