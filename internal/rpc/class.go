@@ -24,6 +24,9 @@ var classNames = [ClassCount]string{"control", "client", "repair", "conversion",
 
 func (class Class) String() string { return classNames[class] }
 
+// isThrottled reports whether the payloads of class need the receiver's credit.
+func (class Class) isThrottled() bool { return class == ClassRepair || class == ClassConversion }
+
 // serverNameSuffix follows the class name in the TLS server name. That tells the server a connection's
 // class during the handshake.
 const serverNameSuffix = ".restripe.invalid"

@@ -1,30 +1,26 @@
 package rpc
 
 import (
-	"bytes"
+	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
+	"fmt"
 	"net"
-	"net/http"
-	"net/http/httptrace"
-	"net/url"
-	"sync"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"restripe/internal/errkind"
 )
 
 const (
 	dialTimeout = 5 * time.Second
-	// unacknowledgedTimeout closes a connection whose packets vanish, as in a partition.
+	// unacknowledgedTimeout closes a connection whose packets vanish, as in a partition. It also limits a handshake.
 	unacknowledgedTimeout = 30 * time.Second
-	idleTimeout           = 60 * time.Second
-	maxIdlePerPeer        = 64
+	// salvageTimeout is how long the connection of a cancelled call gets to become reusable.
+	salvageTimeout = time.Second
+	// maxSessionCount bounds the peers whose TLS sessions can be resumed.
+	maxSessionCount = 8192
 )
 
 var (
@@ -36,7 +32,13 @@ var (
 
 // Client makes calls. It is safe for concurrent use.
 type Client struct {
-	transports [ClassCount]*http.Transport
+	dialer interface {
+		DialContext(ctx context.Context, network, address string) (net.Conn, error)
+	}
+	tlsConfig  *tls.Config
+	sessions   tls.ClientSessionCache
+	meter      *Meter
+	idle       connectionPool
 	unanswered unansweredPeers
 }
 
@@ -47,31 +49,15 @@ func NewClient(credentials *Credentials, meter *Meter) *Client {
 
 // NewClientFrom is NewClient for connections from sourceIP. If that is nil, the kernel selects the address.
 func NewClientFrom(sourceIP net.IP, credentials *Credentials, meter *Meter) *Client {
-	client := &Client{unanswered: unansweredPeers{peers: map[NodeID]unansweredPeer{}}}
 	dialer := &net.Dialer{Timeout: dialTimeout, Control: setSocketOptions}
 	if sourceIP != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: sourceIP}
 	}
-	for class := range ClassCount {
-		tlsConfig := credentials.newTLSConfig()
-		tlsConfig.ServerName = class.String() + serverNameSuffix
-		tlsConfig.ClientSessionCache = tls.NewLRUClientSessionCache(0)
-		client.transports[class] = &http.Transport{
-			DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-				connection, err := dialer.DialContext(ctx, network, address)
-				if err != nil {
-					return nil, errors.Join(ErrNotDelivered, err)
-				}
-				return meter.wrapConnection(connection, class), nil
-			},
-			TLSClientConfig:     tlsConfig,
-			TLSHandshakeTimeout: unacknowledgedTimeout,
-			MaxIdleConnsPerHost: maxIdlePerPeer,
-			IdleConnTimeout:     idleTimeout,
-			DisableCompression:  true,
-		}
+	return &Client{
+		dialer: dialer, tlsConfig: credentials.newTLSConfig(), sessions: tls.NewLRUClientSessionCache(maxSessionCount), meter: meter,
+		idle:       connectionPool{byKey: map[poolKey][]*list.Element{}},
+		unanswered: unansweredPeers{peers: map[NodeID]unansweredPeer{}},
 	}
-	return client
 }
 
 func setSocketOptions(_, _ string, connection syscall.RawConn) error {
@@ -87,95 +73,98 @@ func setSocketOptions(_, _ string, connection syscall.RawConn) error {
 }
 
 // Close closes the idle connections.
-func (client *Client) Close() {
-	for _, transport := range client.transports {
-		transport.CloseIdleConnections()
+func (client *Client) Close() { client.idle.trimConnections(0) }
+
+// acquireConnection returns an idle or a new connection. A handshake that outlasts ctx ends in the pool.
+func (client *Client) acquireConnection(ctx context.Context, key poolKey) (*connection, error) {
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	if idle := client.idle.takeConnection(key); idle != nil {
+		return idle, nil
+	}
+	type dialResult struct {
+		connection *connection
+		err        error
+	}
+	results := make(chan dialResult)
+	dialCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), unacknowledgedTimeout)
+	go func() {
+		defer cancel()
+		dialed, err := client.dialPeer(dialCtx, key)
+		select {
+		case results <- dialResult{dialed, err}:
+		case <-ctx.Done():
+			if err == nil {
+				client.idle.putConnection(key, dialed)
+			}
+		}
+	}()
+	select {
+	case result := <-results:
+		return result.connection, result.err
+	case <-ctx.Done():
+		time.AfterFunc(salvageTimeout, cancel)
+		return nil, context.Cause(ctx)
 	}
 }
 
-func (client *Client) exchangeMessages(
-	ctx context.Context, peer Peer, method string, message []byte, payload io.Reader, receive func(io.Reader) error,
-) error {
-	wrapError := func(err error) error {
-		return errkind.Unavailable.Errorf("%w from %s to %s: %w", ErrTransport, peer.Address, method, err)
-	}
-	var body io.Reader = bytes.NewReader(message)
-	payloadSize, isSizeKnown := getPayloadSize(payload)
-	if payload != nil {
-		revocable := &revocableReader{reader: io.MultiReader(body, payload)}
-		defer revocable.revokeAccess()
-		body = revocable
-	}
-	target := url.URL{Scheme: "https", Host: peer.Address, Path: pathPrefix + method}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target.String(), body)
+func (client *Client) dialPeer(ctx context.Context, key poolKey) (*connection, error) {
+	tcpConnection, err := client.dialer.DialContext(ctx, "tcp", key.peer.Address)
 	if err != nil {
-		return errkind.Invalid.Errorf("node address %q: %w", peer.Address, err)
+		return nil, err
 	}
-	if isSizeKnown {
-		request.ContentLength = int64(len(message)) + payloadSize
-		request = request.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-			getMeteredConnection(info.Conn).batchWrites(int64(len(message)) + payloadSize)
-		}}))
+	tlsConfig := client.tlsConfig.Clone()
+	tlsConfig.ServerName = key.class.String() + serverNameSuffix
+	tlsConfig.ClientSessionCache = peerSessionCache{client.sessions, key.peer.Address}
+	socket := newSocket(tcpConnection, client.meter, key.class)
+	dialed := newConnection(socket, tls.Client(socket, tlsConfig))
+	stopTimeout := context.AfterFunc(ctx, dialed.Close)
+	if err = dialed.readHello(key.peer.ID); !stopTimeout() {
+		err = fmt.Errorf("TLS handshake: %w", ctx.Err())
 	}
-	request.Header = http.Header{nodeHeader: {peer.ID.String()}, "User-Agent": nil}
-	response, err := client.transports[GetClass(ctx)].RoundTrip(request)
 	if err != nil {
-		return wrapError(err)
+		dialed.Close()
+		return nil, err
 	}
-	defer response.Body.Close()
-	responseBody := &errorWrappingReader{reader: response.Body, wrapError: wrapError}
-	switch response.StatusCode {
-	case http.StatusOK:
-		if err := receive(responseBody); err != nil {
-			return err
-		}
-		// A connection is reused only after its body has reached EOF.
-		_, err := io.Copy(io.Discard, responseBody)
+	return dialed, nil
+}
+
+// readHello runs the handshake and checks the format and the ID of the server.
+func (connection *connection) readHello(expectedID NodeID) error {
+	if err := connection.tls.Handshake(); err != nil {
 		return err
-	case http.StatusUnprocessableEntity:
-		encoded, err := readMessage[errkind.Encoded](responseBody)
-		if err != nil {
-			return wrapError(err)
-		}
-		return encoded.DecodeError()
-	case http.StatusMisdirectedRequest:
-		return wrapError(errors.Join(ErrNotDelivered, errors.New("the node at this address is not "+peer.ID.String())))
-	default:
-		return wrapError(errors.Join(ErrNotDelivered, errors.New("unknown method or wire format: "+response.Status)))
 	}
-}
-
-// revocableReader stops net/http, which may read a request body after RoundTrip has returned, from
-// sending a buffer that its owner has since reused.
-type revocableReader struct {
-	mutex  sync.Mutex
-	reader io.Reader
-}
-
-func (revocable *revocableReader) Read(buffer []byte) (int, error) {
-	revocable.mutex.Lock()
-	defer revocable.mutex.Unlock()
-	if revocable.reader == nil {
-		return 0, context.Canceled
+	if err := connection.checkWireFormat(); err != nil {
+		return err
 	}
-	return revocable.reader.Read(buffer)
-}
-
-func (revocable *revocableReader) revokeAccess() {
-	revocable.mutex.Lock()
-	defer revocable.mutex.Unlock()
-	revocable.reader = nil
-}
-
-type errorWrappingReader struct {
-	reader    io.Reader
-	wrapError func(error) error
-}
-
-func (wrapping *errorWrappingReader) Read(buffer []byte) (int, error) {
-	byteCount, err := wrapping.reader.Read(buffer)
-	if err != nil && err != io.EOF { //nolint:errorlint // Only the unwrapped io.EOF marks a complete body.
-		err = wrapping.wrapError(err)
+	if err := connection.readHeader(); err != nil {
+		return err
 	}
-	return byteCount, err
+	id, err := connection.readNumber(frameHello)
+	if err == nil && expectedID != 0 && NodeID(id) != expectedID {
+		return fmt.Errorf("the node at this address is not %s", expectedID)
+	}
+	return err
+}
+
+func (connection *connection) checkWireFormat() error {
+	if actual := connection.tls.ConnectionState().NegotiatedProtocol; actual != wireFormat {
+		return fmt.Errorf("the peer uses wire format %q, expected %q", actual, wireFormat)
+	}
+	return nil
+}
+
+// peerSessionCache keys sessions by address. crypto/tls would use the server name, which all nodes share.
+type peerSessionCache struct {
+	sessions tls.ClientSessionCache
+	address  string
+}
+
+func (cache peerSessionCache) Get(string) (*tls.ClientSessionState, bool) {
+	return cache.sessions.Get(cache.address)
+}
+
+func (cache peerSessionCache) Put(_ string, session *tls.ClientSessionState) {
+	cache.sessions.Put(cache.address, session)
 }

@@ -143,6 +143,7 @@ func (credentials *Credentials) newTLSConfig() *tls.Config {
 	authorities.AddCert(credentials.authority)
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
+		NextProtos:                  []string{wireFormat},
 		Certificates:                []tls.Certificate{credentials.certificate},
 		RootCAs:                     authorities,
 		ClientCAs:                   authorities,

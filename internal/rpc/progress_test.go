@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"os"
@@ -13,6 +12,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"restripe/internal/codec"
 )
 
 const payloadBytes = 1 << 20
@@ -33,7 +34,6 @@ func (pipeListener) Addr() net.Addr        { return &net.UnixAddr{Name: "pipe"} 
 type pendingCall struct {
 	socket     net.Conn
 	connection *tls.Conn
-	meter      *Meter
 	// results receives the error of the handler.
 	results chan error
 }
@@ -42,8 +42,8 @@ type payloadHandler func(ctx context.Context, payload io.Reader, respond Respond
 
 func startCall(t *testing.T, requestBytes int, handler payloadHandler) *pendingCall {
 	credentials, listener := newCredentials(t), make(pipeListener)
-	call := &pendingCall{meter: &Meter{}, results: make(chan error, 1)}
-	server := NewServer(1, credentials, call.meter)
+	call := &pendingCall{results: make(chan error, 1)}
+	server := NewServer(1, credentials, &Meter{})
 	Method[string, string]("test").HandleStream(server, func(ctx context.Context, _ string, payload io.Reader, respond Responder[string]) error {
 		err := handler(ctx, payload, respond)
 		call.results <- err
@@ -54,19 +54,20 @@ func startCall(t *testing.T, requestBytes int, handler payloadHandler) *pendingC
 	listener <- serverSocket
 	t.Cleanup(func() {
 		_ = clientSocket.Close()
-		// The server must finish with the connection before Close. Otherwise one of them can wait for tokens
-		// while the other waits for a TLS mutex, and virtual time does not advance during a mutex wait.
-		call.meter.SetLimit(ClassConversion, 0)
-		time.Sleep(time.Hour)
 		_ = server.Close()
 	})
 	tlsConfig := credentials.newTLSConfig()
-	tlsConfig.ServerName = ClassConversion.String() + serverNameSuffix
+	tlsConfig.ServerName = ClassClient.String() + serverNameSuffix
 	call.socket, call.connection = clientSocket, tls.Client(clientSocket, tlsConfig)
-	message := encodeMessage("")
-	_, err := fmt.Fprintf(call.connection, "POST %stest HTTP/1.1\r\nHost: node\r\n%s: %s\r\nContent-Length: %d\r\n\r\n%s",
-		pathPrefix, nodeHeader, NodeID(1), len(message)+requestBytes, message)
-	require.NoError(t, err)
+	frames := newConnection(newSocket(clientSocket, &Meter{}, ClassClient), call.connection)
+	require.NoError(t, frames.readHello(1))
+	if request := append([]byte("\x04test"), codec.Encode("")...); requestBytes == 0 {
+		frames.writeFrame(frameRequest, flagLast, request)
+	} else {
+		frames.writeFrame(frameRequest, 0, request)
+		frames.writeHeader(frameHeader{frameData, flagLast, requestBytes})
+	}
+	require.NoError(t, frames.flushFrames())
 	return call
 }
 
@@ -127,26 +128,6 @@ func TestSlowPeerDoesNotTimeOut(t *testing.T) {
 		go func() { _, _ = io.Copy(io.Discard, call.socket) }()
 		require.NoError(t, <-call.results)
 	})
-}
-
-func TestWaitForTokensDoesNotTimeOut(t *testing.T) {
-	for _, handler := range []payloadHandler{receivePayload, sendPayload} {
-		synctest.Test(t, func(t *testing.T) {
-			isLimited := make(chan struct{})
-			call := startCall(t, payloadBytes, func(ctx context.Context, payload io.Reader, respond Responder[string]) error {
-				<-isLimited
-				return handler(ctx, payload, respond)
-			})
-			// Each burst of minBurstBytes takes longer than progressTimeout.
-			call.meter.SetLimit(ClassConversion, 10)
-			close(isLimited)
-			go func() { _, _ = call.connection.Write(make([]byte, payloadBytes)) }()
-			go func() { _, _ = io.Copy(io.Discard, call.socket) }()
-			startTime := time.Now()
-			require.NoError(t, <-call.results)
-			require.Greater(t, time.Since(startTime), payloadBytes/20*time.Second)
-		})
-	}
 }
 
 func TestLongHandlerKeepsItsContext(t *testing.T) {

@@ -4,120 +4,179 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
+	"fmt"
 	"log/slog"
+	"math"
 	"net"
-	"net/http"
+	"runtime/debug"
 	"sync"
+	"sync/atomic"
+	"time"
 
-	"restripe/internal/errkind"
+	pool "github.com/libp2p/go-buffer-pool"
+
+	"restripe/internal/clock"
 )
 
-type rawHandler func(ctx context.Context, body io.Reader, send func(message []byte, payload io.Reader) error) error
+// acceptRetryDelay follows a failed accept, as when the process has no free file descriptor.
+const acceptRetryDelay = 50 * time.Millisecond
 
-type connectionKey struct{}
+type rawHandler func(ctx context.Context, call *incomingCall, message []byte) error
+
+var errUnknownMethod = errors.New("unknown method")
 
 // Server answers calls from holders of the cluster's credentials.
 type Server struct {
-	nodeID     NodeID
-	meter      *Meter
-	tlsConfig  *tls.Config
-	router     *http.ServeMux
-	httpServer *http.Server
+	nodeID          NodeID
+	meter           *Meter
+	tlsConfig       *tls.Config
+	lifetime        context.Context
+	cancel          context.CancelFunc
+	connectionCount atomic.Int64
 
-	mutex          sync.Mutex
-	isClosed       bool
-	activeHandlers sync.WaitGroup
+	mutex    sync.RWMutex
+	handlers map[string]rawHandler
+	// tasks counts the listeners and connections.
+	tasks sync.WaitGroup
 }
 
 // NewServer returns a server for the node nodeID that accounts its traffic to meter.
 func NewServer(nodeID NodeID, credentials *Credentials, meter *Meter) *Server {
-	server := &Server{nodeID: nodeID, meter: meter, tlsConfig: credentials.newTLSConfig(), router: http.NewServeMux()}
+	server := &Server{nodeID: nodeID, meter: meter, tlsConfig: credentials.newTLSConfig(), handlers: map[string]rawHandler{}}
+	server.lifetime, server.cancel = context.WithCancel(context.Background())
 	server.tlsConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		hello.Conn.(*meteredConnection).class.Store(uint32(parseServerName(hello.ServerName)))
+		hello.Conn.(*socket).setClass(meter, parseServerName(hello.ServerName))
 		return nil, nil
-	}
-	server.httpServer = &http.Server{
-		Handler:           server.router,
-		ReadHeaderTimeout: unacknowledgedTimeout,
-		// The client closes first, so that it never sends a call on a connection that is being closed.
-		IdleTimeout: 2 * idleTimeout,
-		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return context.WithValue(ctx, connectionKey{}, getMeteredConnection(connection))
-		},
-		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	return server
 }
 
 // Serve answers calls on listener until Close.
 func (server *Server) Serve(listener net.Listener) error {
-	err := server.httpServer.Serve(tls.NewListener(&meteredListener{listener, server.meter}, server.tlsConfig))
-	if errors.Is(err, http.ErrServerClosed) {
+	closeListener := sync.OnceValue(listener.Close)
+	defer func() { _ = closeListener() }()
+	server.mutex.Lock()
+	if server.lifetime.Err() != nil {
+		server.mutex.Unlock()
 		return nil
 	}
-	return err
+	server.tasks.Add(1)
+	server.mutex.Unlock()
+	defer server.tasks.Done()
+	defer context.AfterFunc(server.lifetime, func() { _ = closeListener() })()
+	for server.lifetime.Err() == nil {
+		accepted, err := listener.Accept()
+		if err == nil {
+			server.tasks.Go(func() { server.serveConnection(accepted) })
+		} else if !errors.Is(err, net.ErrClosed) {
+			slog.Warn("accepting a connection failed", "error", err)
+			_ = clock.Sleep(server.lifetime, acceptRetryDelay)
+		} else if server.lifetime.Err() == nil {
+			return err
+		}
+	}
+	// Close returns only when the address is free.
+	_ = closeListener()
+	return nil
 }
 
 // Close closes all connections and waits for the handlers to return.
 func (server *Server) Close() error {
 	server.mutex.Lock()
-	server.isClosed = true
+	server.cancel()
 	server.mutex.Unlock()
-	defer server.activeHandlers.Wait()
-	return server.httpServer.Close()
-}
-
-func (server *Server) admitHandler() bool {
-	server.mutex.Lock()
-	defer server.mutex.Unlock()
-	if !server.isClosed {
-		server.activeHandlers.Add(1)
-	}
-	return !server.isClosed
+	server.tasks.Wait()
+	return nil
 }
 
 func (server *Server) registerHandler(method string, handler rawHandler) {
-	ownID, anyID := server.nodeID.String(), NodeID(0).String()
-	server.router.HandleFunc("POST "+pathPrefix+method, func(writer http.ResponseWriter, request *http.Request) {
-		if !server.admitHandler() {
-			panic(http.ErrAbortHandler)
-		}
-		defer server.activeHandlers.Done()
-		if target := request.Header.Get(nodeHeader); target != ownID && target != anyID {
-			writer.WriteHeader(http.StatusMisdirectedRequest)
-			return
-		}
-		writer.Header()["Date"], writer.Header()["Content-Type"] = nil, nil
-		hasResponded := false
-		ctx := WithClass(request.Context(), parseServerName(request.TLS.ServerName))
-		connection := ctx.Value(connectionKey{}).(*meteredConnection)
-		body := &requestBody{reader: request.Body, connection: connection}
-		err := handler(ctx, body, func(message []byte, payload io.Reader) error {
-			hasResponded = true
-			return sendResponse(writer, connection, message, payload)
-		})
-		if err != nil && hasResponded {
-			panic(http.ErrAbortHandler)
-		}
-		if err != nil {
-			// With an unread payload the connection would be reset, and the caller could lose the error.
-			_, _ = io.Copy(io.Discard, body)
-			writer.WriteHeader(http.StatusUnprocessableEntity)
-			_, _ = writer.Write(encodeMessage(errkind.EncodeError(err)))
-		}
-	})
-}
-
-type meteredListener struct {
-	net.Listener
-	meter *Meter
-}
-
-func (listener *meteredListener) Accept() (net.Conn, error) {
-	connection, err := listener.Listener.Accept()
-	if err != nil {
-		return nil, err
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	if server.handlers[method] != nil || len(method) > math.MaxUint8 {
+		panic(fmt.Sprintf("method %q is registered twice or longer than %d bytes", method, math.MaxUint8))
 	}
-	return listener.meter.wrapConnection(connection, ClassControl), nil
+	server.handlers[method] = handler
+}
+
+func (server *Server) findHandler(method []byte) rawHandler {
+	server.mutex.RLock()
+	defer server.mutex.RUnlock()
+	if handler := server.handlers[string(method)]; handler != nil {
+		return handler
+	}
+	return func(context.Context, *incomingCall, []byte) error { return errUnknownMethod }
+}
+
+func (server *Server) serveConnection(accepted net.Conn) {
+	socket := newSocket(accepted, server.meter, ClassControl)
+	connection := newConnection(socket, tls.Server(socket, server.tlsConfig))
+	server.connectionCount.Add(1)
+	defer server.connectionCount.Add(-1)
+	defer socket.received.releaseFrame()
+	defer connection.Close()
+	defer context.AfterFunc(server.lifetime, connection.Close)()
+	defer func() {
+		if cause := recover(); cause != nil {
+			slog.Error("a handler panicked", "cause", cause, "stack", string(debug.Stack()))
+		}
+	}()
+	socket.readTimeout, socket.writeTimeout = progressTimeout, progressTimeout
+	err := server.sendHello(connection)
+	ctx := context.WithValue(WithClass(socket.lifetime, socket.class), socketKey{}, socket)
+	for call := (&incomingCall{connection: connection}); err == nil; {
+		err = server.serveRequest(ctx, call)
+	}
+	slog.Debug("a connection ended", "caller", accepted.RemoteAddr(), "error", err)
+}
+
+func (server *Server) sendHello(connection *connection) error {
+	if err := connection.tls.Handshake(); err != nil {
+		return err
+	}
+	if err := connection.checkWireFormat(); err != nil {
+		return err
+	}
+	return connection.sendNumber(frameHello, uint64(server.nodeID))
+}
+
+func (server *Server) serveRequest(ctx context.Context, call *incomingCall) error {
+	connection := call.connection
+	// The client closes first, so that it never sends a call on a connection that is being closed.
+	connection.socket.readTimeout = 2 * idleTimeout
+	if err := connection.readHeader(); err != nil {
+		return err
+	}
+	connection.socket.readTimeout = progressTimeout
+	if connection.header.frameType == frameCancel {
+		// It has crossed the answer of the previous call.
+		return nil
+	}
+	if connection.header.frameType != frameRequest {
+		return connection.newUnexpectedFrameError()
+	}
+	body, err := connection.readBody()
+	defer pool.Put(body)
+	if err != nil {
+		return err
+	}
+	method, message, err := parseRequest(body)
+	if err != nil {
+		return err
+	}
+	lastFlags := flagLast
+	if server.connectionCount.Load() > maxIdleCount {
+		lastFlags |= flagClose
+	}
+	if err := server.lifetime.Err(); err != nil {
+		return err
+	}
+	return call.runHandler(ctx, server.findHandler(method), message, lastFlags)
+}
+
+func parseRequest(body []byte) (method, message []byte, err error) {
+	if len(body) == 0 || len(body) <= int(body[0]) {
+		return nil, nil, fmt.Errorf("request frame of %d bytes ends within its method name", len(body))
+	}
+	methodEnd := 1 + int(body[0])
+	return body[1:methodEnd], body[methodEnd:], nil
 }

@@ -89,7 +89,7 @@ func limitConcurrency[Request, Response any](
 }
 
 // acquireTransferMemory does not wait for a hung disk. The context of a write would not end that wait,
-// because net/http notices a closed connection only after the payload has been read.
+// because package rpc notices a closed connection only after the payload has been read.
 func (service *Service) acquireTransferMemory(ctx context.Context, byteCount int64) (budget.Grant, error) {
 	memory := service.transferMemory[rpc.GetClass(ctx)]
 	grant, isGranted := memory.TryAcquireBytes(max(byteCount, minTransferBytes))

@@ -1,0 +1,128 @@
+package rpc
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"restripe/internal/clock"
+)
+
+const (
+	// windowShare of the cap can be reserved. The rest covers handshakes, messages and TCP acknowledgements,
+	// which arrive unannounced. paceShare is lower, so that the window rarely blocks.
+	windowShare = 0.995
+	paceShare   = 0.985
+	// A connection moves one quantum, 1/quantaPerSecond of the cap, per turn.
+	quantaPerSecond = 160
+	minQuantumBytes = 1 << 10
+	maxQuantumBytes = 1 << 20
+	burstQuanta     = 3
+)
+
+// limiter caps one direction of one class. A token bucket spreads the bytes over time and serves connections
+// in turn. It cannot bound a window, because a peer or the kernel may delay bytes and then move them at once.
+// Bytes therefore also hold room in a window, from before they are sent until one second after they are known
+// to have arrived. All bytes that cross the wire within any second hold room at its end.
+type limiter struct {
+	bytesPerSecond int64
+	quantumBytes   int
+	bucket         *rate.Limiter
+	// turn queues the callers of reserveBytes.
+	turn chan struct{}
+
+	mutex     sync.Mutex
+	heldBytes int
+	// expiries lists the held bytes that have arrived, the oldest first.
+	expiries []expiry
+}
+
+type expiry struct {
+	time      time.Time
+	byteCount int
+}
+
+func newLimiter(bytesPerSecond int64) *limiter {
+	quantumBytes := int(min(max(bytesPerSecond/quantaPerSecond, minQuantumBytes), maxQuantumBytes))
+	return &limiter{
+		bytesPerSecond: bytesPerSecond, quantumBytes: quantumBytes, turn: make(chan struct{}, 1),
+		bucket: rate.NewLimiter(rate.Limit(paceShare*float64(bytesPerSecond)), burstQuanta*quantumBytes),
+	}
+}
+
+// takeTokens returns the delay after which the bucket has paid for byteCount.
+func (limiter *limiter) takeTokens(byteCount int) time.Duration {
+	now, burstBytes := time.Now(), limiter.bucket.Burst()
+	for ; byteCount > burstBytes; byteCount -= burstBytes {
+		limiter.bucket.ReserveN(now, burstBytes)
+	}
+	return limiter.bucket.ReserveN(now, byteCount).DelayFrom(now)
+}
+
+func (limiter *limiter) waitForTokens(ctx context.Context, byteCount int) error {
+	if delay := limiter.takeTokens(byteCount); delay > 0 {
+		return clock.Sleep(ctx, delay)
+	}
+	return nil
+}
+
+func (limiter *limiter) reserveBytes(ctx context.Context, byteCount int) error {
+	select {
+	case limiter.turn <- struct{}{}:
+		defer func() { <-limiter.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for {
+		delay := limiter.tryReserveBytes(byteCount)
+		if delay == 0 {
+			return nil
+		}
+		if err := clock.Sleep(ctx, delay); err != nil {
+			return err
+		}
+	}
+}
+
+// tryReserveBytes returns 0, or the earliest delay after which the window can have more room.
+func (limiter *limiter) tryReserveBytes(byteCount int) time.Duration {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	now := time.Now()
+	limiter.dropExpiredLocked(now)
+	// The test for half of a quantum lets a cap below one quantum make progress.
+	if float64(limiter.heldBytes+byteCount) <= windowShare*float64(limiter.bytesPerSecond) || limiter.heldBytes < minQuantumBytes/2 {
+		limiter.heldBytes += byteCount
+		return 0
+	}
+	if len(limiter.expiries) == 0 {
+		return time.Second
+	}
+	return limiter.expiries[0].time.Sub(now)
+}
+
+func (limiter *limiter) releaseBytes(byteCount int) {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	now := time.Now()
+	limiter.dropExpiredLocked(now)
+	limiter.expiries = append(limiter.expiries, expiry{now.Add(time.Second), byteCount})
+}
+
+// chargeBytes accounts for bytes that have moved without a reservation.
+func (limiter *limiter) chargeBytes(byteCount int) {
+	limiter.takeTokens(byteCount)
+	limiter.mutex.Lock()
+	limiter.heldBytes += byteCount
+	limiter.mutex.Unlock()
+	limiter.releaseBytes(byteCount)
+}
+
+func (limiter *limiter) dropExpiredLocked(now time.Time) {
+	for len(limiter.expiries) > 0 && !now.Before(limiter.expiries[0].time) {
+		limiter.heldBytes -= limiter.expiries[0].byteCount
+		limiter.expiries = limiter.expiries[1:]
+	}
+}

@@ -1,0 +1,171 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pool "github.com/libp2p/go-buffer-pool"
+
+	"restripe/internal/codec"
+	"restripe/internal/errkind"
+)
+
+// outgoingCall is one call on the caller's side. All of its I/O runs on the caller's goroutine.
+type outgoingCall struct {
+	ctx        context.Context
+	key        poolKey
+	method     string
+	connection *connection
+	// isSalvageable says that the request is sent and that the answer can be discarded without credits.
+	isSalvageable atomic.Bool
+	// interruption is done once interruptCall has run.
+	interruption sync.WaitGroup
+	// isAnswered says that the current frame belongs to the answer. readErr is the first error in its payload.
+	isAnswered bool
+	readErr    error
+}
+
+func (client *Client) exchangeMessages(
+	ctx context.Context, peer Peer, method string, message []byte, payload io.Reader, receive func([]byte, io.Reader) error,
+) (err error) {
+	if length := 1 + len(method) + len(message); length > maxBodyBytes {
+		return errkind.Invalid.Errorf("request of %s with %d bytes exceeds the limit of %d", method, length, maxBodyBytes)
+	}
+	call := &outgoingCall{ctx: ctx, key: poolKey{peer, GetClass(ctx)}, method: method}
+	if call.connection, err = client.acquireConnection(ctx, call.key); err != nil {
+		return call.wrapError(errors.Join(ErrNotDelivered, err))
+	}
+	call.interruption.Add(1)
+	defer client.releaseConnection(call, context.AfterFunc(ctx, call.interruptCall))
+	if err := call.sendRequest(message, payload); err != nil {
+		return call.wrapError(err)
+	}
+	call.isSalvageable.Store(!call.key.class.isThrottled())
+	return call.receiveAnswer(receive)
+}
+
+func (call *outgoingCall) interruptCall() {
+	defer call.interruption.Done()
+	if call.isSalvageable.Load() {
+		call.connection.socket.interruptReads()
+	} else {
+		call.connection.Close()
+	}
+}
+
+func (call *outgoingCall) wrapError(err error) error {
+	if cause := context.Cause(call.ctx); cause != nil && !errors.Is(err, ErrNotDelivered) {
+		err = cause
+	}
+	return errkind.Unavailable.Errorf("%w from %s to %s: %w", ErrTransport, call.key.peer.Address, call.method, err)
+}
+
+func (call *outgoingCall) sendRequest(message []byte, payload io.Reader) error {
+	connection := call.connection
+	if err := connection.socket.sent.waitForDebt(call.ctx); err != nil {
+		return err
+	}
+	header := frameHeader{frameType: frameRequest, length: 1 + len(call.method) + len(message)}
+	if payload == nil {
+		header.flags = flagLast
+	}
+	connection.writeHeader(header)
+	_ = connection.plaintext.WriteByte(byte(len(call.method)))
+	_, _ = connection.plaintext.WriteString(call.method)
+	_, _ = connection.plaintext.Write(message)
+	if payload != nil {
+		if err := connection.writePayload(payload, flagLast); errors.Is(err, errStopped) {
+			connection.writeFrame(frameData, flagLast, nil)
+		} else if err != nil {
+			return err
+		}
+	}
+	return connection.flushFrames()
+}
+
+func (call *outgoingCall) receiveAnswer(receive func([]byte, io.Reader) error) error {
+	connection := call.connection
+	connection.header = frameHeader{frameType: frameStop}
+	for connection.header.frameType == frameStop {
+		if err := connection.readHeader(); err != nil {
+			return call.wrapError(err)
+		}
+	}
+	call.isAnswered = true
+	message, err := connection.readBody()
+	defer pool.Put(message)
+	if err != nil {
+		return call.wrapError(err)
+	}
+	switch connection.header.frameType {
+	case frameResponse:
+		if err := receive(message, call); err != nil {
+			return err
+		}
+		// Only the last frame says that the handler has succeeded.
+		_, err := io.Copy(io.Discard, call)
+		return err
+	case frameError:
+		encoded, err := codec.Decode[errkind.Encoded](message)
+		if err != nil {
+			return call.wrapError(err)
+		}
+		return encoded.DecodeError()
+	case frameRefusal:
+		return call.wrapError(errors.Join(ErrNotDelivered, errors.New("unknown method")))
+	default:
+		connection.Close()
+		return call.wrapError(connection.newUnexpectedFrameError())
+	}
+}
+
+// Read reads the response payload.
+func (call *outgoingCall) Read(buffer []byte) (byteCount int, err error) {
+	if call.readErr == nil {
+		byteCount, call.readErr = call.connection.readPayload(buffer)
+		if call.readErr != nil && call.readErr != io.EOF { //nolint:errorlint // Only the unwrapped io.EOF marks a complete payload.
+			call.readErr = call.wrapError(call.readErr)
+		}
+	}
+	return byteCount, call.readErr
+}
+
+func (client *Client) releaseConnection(call *outgoingCall, stopInterruption func() bool) {
+	connection := call.connection
+	connection.socket.received.releaseFrame()
+	if !stopInterruption() {
+		call.interruption.Wait()
+		connection.socket.resumeReads()
+	}
+	switch {
+	case call.isAnswered && connection.isLastFrameRead():
+		client.reuseConnection(call.key, connection)
+	case call.isSalvageable.Load():
+		go client.salvageConnection(call.key, connection)
+	default:
+		connection.Close()
+	}
+}
+
+func (client *Client) reuseConnection(key poolKey, connection *connection) {
+	if connection.header.flags&flagClose != 0 || connection.socket.lifetime.Err() != nil {
+		connection.Close()
+	} else {
+		client.idle.putConnection(key, connection)
+	}
+}
+
+// salvageConnection cancels the handler and discards its answer, which costs less than a new handshake.
+func (client *Client) salvageConnection(key poolKey, connection *connection) {
+	timer := time.AfterFunc(salvageTimeout, connection.Close)
+	if connection.sendFrame(frameCancel, 0, nil) == nil && connection.skipToLastFrame() == nil && timer.Stop() {
+		client.reuseConnection(key, connection)
+	} else {
+		timer.Stop()
+		connection.Close()
+	}
+}

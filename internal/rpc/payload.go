@@ -1,0 +1,209 @@
+package rpc
+
+import (
+	"errors"
+	"io"
+	"net"
+	"slices"
+
+	pool "github.com/libp2p/go-buffer-pool"
+)
+
+// streamChunkBytes bounds the frames of a payload whose size is unknown.
+const streamChunkBytes = 32 << 10
+
+// errStopped says that the handler has answered and does not need the rest of the request payload.
+var errStopped = errors.New("the handler has stopped reading the payload")
+
+// NewPayload concatenates byte slices without copying them. It is cheaper to send than any other reader.
+func NewPayload(parts ...[]byte) io.Reader {
+	return &memoryPayload{slices.Clone(parts)}
+}
+
+// memoryPayload is a payload whose size is known and whose reads never block.
+type memoryPayload struct{ net.Buffers }
+
+// writePayload writes payload as data frames, of which the last has lastFlags and may still need flushFrames.
+// After errStopped, no frame with flagLast has been written.
+func (connection *connection) writePayload(payload io.Reader, lastFlags frameFlags) error {
+	if inMemory, isInMemory := payload.(*memoryPayload); isInMemory {
+		return connection.writeData(inMemory.Buffers, lastFlags)
+	}
+	buffer := pool.Get(streamChunkBytes)
+	defer pool.Put(buffer)
+	for {
+		if err := connection.flushFrames(); err != nil {
+			return err
+		}
+		byteCount, err := payload.Read(buffer)
+		if err == io.EOF { //nolint:errorlint // Only the unwrapped io.EOF marks a complete payload.
+			return connection.writeData([][]byte{buffer[:byteCount]}, lastFlags)
+		}
+		// A caller learns of an early answer or a dead server without losing a chunk to find out.
+		if err == nil && lastFlags&flagLast != 0 && connection.socket.isReadable() {
+			err = connection.readReply(frameStop)
+		}
+		if err == nil {
+			err = connection.writeData([][]byte{buffer[:byteCount]}, 0)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (connection *connection) writeData(parts [][]byte, lastFlags frameFlags) error {
+	unsentBytes := 0
+	for _, part := range parts {
+		unsentBytes += len(part)
+	}
+	if unsentBytes == 0 && lastFlags != 0 {
+		connection.writeFrame(frameData, lastFlags, nil)
+	}
+	account := &connection.socket.sent
+	defer account.releaseFrame()
+	for unsentBytes > 0 {
+		length, err := connection.requestCredit(min(unsentBytes, maxBodyBytes))
+		if err != nil {
+			return err
+		}
+		header := frameHeader{frameType: frameData, length: length}
+		if unsentBytes -= length; unsentBytes == 0 {
+			header.flags = lastFlags
+		}
+		if account.holder != nil {
+			header.flags |= flagReceipt
+		}
+		connection.writeHeader(header)
+		if parts, err = connection.writeParts(parts, length); err != nil {
+			return err
+		}
+		if account.holder != nil {
+			if err := connection.waitForReceipt(); err != nil && (header.flags&flagLast == 0 || !errors.Is(err, errStopped)) {
+				return err
+			}
+			account.releaseFrame()
+		}
+	}
+	return nil
+}
+
+// writeParts writes the first byteCount bytes of parts and returns the rest.
+func (connection *connection) writeParts(parts [][]byte, byteCount int) ([][]byte, error) {
+	for byteCount > 0 {
+		written, err := connection.plaintext.Write(parts[0][:min(byteCount, len(parts[0]))])
+		if err != nil {
+			return nil, err
+		}
+		byteCount -= written
+		if parts[0] = parts[0][written:]; len(parts[0]) == 0 {
+			parts = parts[1:]
+		}
+	}
+	return parts, nil
+}
+
+// requestCredit returns how many of maxBytes both ends' caps allow in the next data frame. The long waits, for
+// tokens, come before the reservations, so that neither end holds room in its window while the other queues.
+func (connection *connection) requestCredit(maxBytes int) (int, error) {
+	socket := connection.socket
+	if !socket.class.isThrottled() {
+		return maxBytes, nil
+	}
+	offeredBytes, err := socket.sent.paceFrame(socket.lifetime, maxBytes)
+	if err != nil {
+		return 0, err
+	}
+	if err := connection.sendNumber(frameOffer, uint64(offeredBytes)); err != nil {
+		return 0, err
+	}
+	if err := connection.readReply(frameCredit); err != nil {
+		return 0, err
+	}
+	credit, err := connection.readNumber(frameCredit)
+	if err != nil {
+		return 0, err
+	}
+	if credit == 0 || credit > uint64(offeredBytes) {
+		return 0, connection.newUnexpectedFrameError()
+	}
+	return int(credit), socket.sent.reserveFrame(socket.lifetime, int(credit))
+}
+
+func (connection *connection) waitForReceipt() error {
+	if err := connection.flushFrames(); err != nil {
+		return err
+	}
+	return connection.readReply(frameReceipt)
+}
+
+// readReply reads the header of the next frame that the receiver of a payload sends.
+func (connection *connection) readReply(expectedType frameType) error {
+	switch err := connection.readHeader(); {
+	case err != nil:
+		return err
+	case connection.header.frameType == frameStop:
+		return errStopped
+	case connection.header.frameType != expectedType:
+		return connection.newUnexpectedFrameError()
+	}
+	return nil
+}
+
+// readPayload reads the payload that follows a request or response frame. It returns io.EOF only after a frame with flagLast.
+func (connection *connection) readPayload(buffer []byte) (int, error) {
+	for connection.unreadBytes == 0 {
+		if connection.isLastFrameRead() {
+			return 0, io.EOF
+		}
+		if err := connection.readHeader(); err != nil {
+			return 0, err
+		}
+		if connection.header.frameType != frameData {
+			if err := connection.grantCredit(); err != nil {
+				return 0, err
+			}
+		}
+	}
+	socket := connection.socket
+	socket.isBulkExpected = connection.unreadBytes > 2*recordBytes
+	byteCount, err := connection.Read(buffer)
+	socket.isBulkExpected = false
+	if err == nil && connection.unreadBytes == 0 {
+		socket.received.releaseFrame()
+		if connection.header.flags&flagReceipt != 0 {
+			err = connection.sendFrame(frameReceipt, 0, nil)
+		}
+	}
+	return byteCount, err
+}
+
+// grantCredit answers the current frame, an offer.
+func (connection *connection) grantCredit() error {
+	socket := connection.socket
+	offeredBytes, err := connection.readNumber(frameOffer)
+	if err != nil {
+		return err
+	}
+	socket.received.releaseFrame()
+	credit, err := socket.received.paceFrame(socket.lifetime, int(min(offeredBytes, maxBodyBytes)))
+	if err == nil {
+		err = socket.received.reserveFrame(socket.lifetime, credit)
+	}
+	if err != nil {
+		return err
+	}
+	return connection.sendNumber(frameCredit, uint64(credit))
+}
+
+// skipToLastFrame discards the rest of a request or an answer, and grants no credit.
+func (connection *connection) skipToLastFrame() error {
+	defer connection.socket.received.releaseFrame()
+	for connection.header.flags&flagLast == 0 {
+		if err := connection.readHeader(); err != nil {
+			return err
+		}
+	}
+	_, err := io.Copy(io.Discard, &connection.frameReader)
+	return err
+}

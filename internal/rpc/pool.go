@@ -1,0 +1,97 @@
+package rpc
+
+import (
+	"container/list"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	idleTimeout = 60 * time.Second
+	// maxIdleCount bounds the idle connections of a client. A server with as many connections closes each
+	// further one after its call.
+	maxIdleCount = 4096
+)
+
+type poolKey struct {
+	peer  Peer
+	class Class
+}
+
+type idleConnection struct {
+	*connection
+	key       poolKey
+	expiresAt time.Time
+}
+
+// connectionPool keeps idle connections. It reuses the newest and closes the oldest.
+type connectionPool struct {
+	mutex sync.Mutex
+	// byAge holds an idleConnection in each element. It and the slices of byKey have the oldest first.
+	byAge       list.List
+	byKey       map[poolKey][]*list.Element
+	expiryTimer *time.Timer
+}
+
+// takeConnection returns nil unless a connection is idle that its server has not closed.
+func (pool *connectionPool) takeConnection(key poolKey) *connection {
+	for {
+		connection := pool.removeNewest(key)
+		if connection == nil || !connection.socket.isReadable() {
+			return connection
+		}
+		connection.Close()
+	}
+}
+
+func (pool *connectionPool) removeNewest(key poolKey) *connection {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if count := len(pool.byKey[key]); count > 0 {
+		return pool.removeLocked(key, count-1)
+	}
+	return nil
+}
+
+func (pool *connectionPool) removeLocked(key poolKey, index int) *connection {
+	elements := pool.byKey[key]
+	idle := pool.byAge.Remove(elements[index]).(idleConnection)
+	if pool.byKey[key] = slices.Delete(elements, index, index+1); len(elements) == 1 {
+		delete(pool.byKey, key)
+	}
+	return idle.connection
+}
+
+func (pool *connectionPool) putConnection(key poolKey, connection *connection) {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	now := time.Now()
+	pool.byKey[key] = append(pool.byKey[key], pool.byAge.PushBack(idleConnection{connection, key, now.Add(idleTimeout)}))
+	pool.trimLocked(maxIdleCount, now)
+}
+
+// trimLocked closes the connections that have expired or exceed maxCount, and schedules the next expiry.
+func (pool *connectionPool) trimLocked(maxCount int, now time.Time) {
+	for pool.byAge.Len() > 0 {
+		oldest := pool.byAge.Front().Value.(idleConnection)
+		if pool.byAge.Len() > maxCount || !now.Before(oldest.expiresAt) {
+			pool.removeLocked(oldest.key, 0).Close()
+			continue
+		}
+		if pool.expiryTimer == nil {
+			pool.expiryTimer = time.AfterFunc(oldest.expiresAt.Sub(now), func() { pool.trimConnections(maxIdleCount) })
+		}
+		return
+	}
+}
+
+func (pool *connectionPool) trimConnections(maxCount int) {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if pool.expiryTimer != nil {
+		pool.expiryTimer.Stop()
+		pool.expiryTimer = nil
+	}
+	pool.trimLocked(maxCount, time.Now())
+}

@@ -1,0 +1,194 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	pool "github.com/libp2p/go-buffer-pool"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// progressTimeout ends a call whose caller moves no byte of a request or response, so that a paused caller
+	// cannot make a handler hold its memory. Only time in socket calls counts, not the wait for the throttle.
+	progressTimeout = 30 * time.Second
+	// writeCheckCount is how often a blocked write is retried within progressTimeout. The kernel wakes a writer
+	// only when a third of its buffer is free, which a slow receiver can take longer than that to reach.
+	writeCheckCount = 6
+	// batchBytes bounds the TLS records that one system call moves. See journal/transport.md.
+	batchBytes = 128 << 10
+)
+
+// socket sits between TLS and the kernel. It batches records, applies timeouts and meters bytes.
+type socket struct {
+	net.Conn
+	// raw is nil for a connection without a file descriptor.
+	raw            syscall.RawConn
+	class          Class
+	sent, received flowAccount
+	// lifetime ends at Close.
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	// readTimeout and writeTimeout limit the time without progress. 0 means no limit.
+	readTimeout, writeTimeout time.Duration
+	hasReadDeadline           bool
+	isInterrupted             atomic.Bool
+
+	// batch is nil outside startBatch and finishBatch.
+	batch *bufio.Writer
+	// isBulkExpected makes Read fetch many records at once into readAhead, of which unread is the rest.
+	isBulkExpected    bool
+	readAhead, unread []byte
+}
+
+func newSocket(connection net.Conn, meter *Meter, class Class) *socket {
+	socket := &socket{Conn: connection}
+	socket.lifetime, socket.cancel = context.WithCancel(context.Background())
+	if kernelConnection, hasDescriptor := connection.(syscall.Conn); hasDescriptor {
+		socket.raw, _ = kernelConnection.SyscallConn()
+	}
+	socket.setClass(meter, class)
+	return socket
+}
+
+func (socket *socket) setClass(meter *Meter, class Class) {
+	segmentBytes := batchBytes
+	if class.isThrottled() {
+		if info, err := socket.getTCPInfo(); err == nil && info.Snd_mss > 0 {
+			segmentBytes = int(info.Snd_mss)
+		}
+	}
+	socket.class = class
+	socket.sent = flowAccount{meter: &meter.classes[class].sent, segmentBytes: segmentBytes}
+	socket.received = flowAccount{meter: &meter.classes[class].received, segmentBytes: segmentBytes}
+}
+
+func (socket *socket) Read(buffer []byte) (int, error) {
+	if len(socket.unread) == 0 {
+		if !socket.isBulkExpected {
+			return socket.readFromKernel(buffer)
+		}
+		socket.readAhead = pool.Get(batchBytes)
+		byteCount, err := socket.readFromKernel(socket.readAhead)
+		if socket.unread = socket.readAhead[:byteCount]; byteCount == 0 {
+			socket.releaseReadAhead()
+			return 0, err
+		}
+	}
+	byteCount := copy(buffer, socket.unread)
+	if socket.unread = socket.unread[byteCount:]; len(socket.unread) == 0 {
+		socket.releaseReadAhead()
+	}
+	return byteCount, nil
+}
+
+func (socket *socket) releaseReadAhead() {
+	pool.Put(socket.readAhead)
+	socket.readAhead, socket.unread = nil, nil
+}
+
+func (socket *socket) readFromKernel(buffer []byte) (int, error) {
+	if socket.readTimeout > 0 {
+		_ = socket.SetReadDeadline(time.Now().Add(socket.readTimeout))
+	} else if socket.hasReadDeadline {
+		_ = socket.SetReadDeadline(time.Time{})
+	}
+	socket.hasReadDeadline = socket.readTimeout > 0
+	// This check follows the calls above, which may have overwritten the deadline of interruptReads.
+	if socket.isInterrupted.Load() {
+		return 0, os.ErrDeadlineExceeded
+	}
+	byteCount, err := socket.Conn.Read(buffer)
+	socket.received.countBytes(byteCount)
+	return byteCount, err
+}
+
+// interruptReads fails reads with os.ErrDeadlineExceeded, which TLS survives, until resumeReads.
+func (socket *socket) interruptReads() {
+	socket.isInterrupted.Store(true)
+	_ = socket.SetReadDeadline(time.Unix(1, 0))
+}
+
+func (socket *socket) resumeReads() {
+	socket.isInterrupted.Store(false)
+	socket.hasReadDeadline = true
+}
+
+var batchWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, batchBytes) }}
+
+func (socket *socket) startBatch() {
+	socket.batch = batchWriters.Get().(*bufio.Writer)
+	socket.batch.Reset(kernelWriter{socket})
+}
+
+func (socket *socket) finishBatch() error {
+	err := socket.batch.Flush()
+	socket.batch.Reset(nil)
+	batchWriters.Put(socket.batch)
+	socket.batch = nil
+	return err
+}
+
+func (socket *socket) Write(record []byte) (int, error) {
+	if socket.batch != nil {
+		return socket.batch.Write(record)
+	}
+	return kernelWriter{socket}.Write(record)
+}
+
+type kernelWriter struct{ socket *socket }
+
+func (writer kernelWriter) Write(buffer []byte) (total int, err error) {
+	socket := writer.socket
+	for stalledCount := 0; stalledCount < writeCheckCount; {
+		if socket.writeTimeout > 0 {
+			_ = socket.SetWriteDeadline(time.Now().Add(socket.writeTimeout / writeCheckCount))
+		}
+		var byteCount int
+		byteCount, err = socket.Conn.Write(buffer[total:])
+		socket.sent.countBytes(byteCount)
+		if total += byteCount; !errors.Is(err, os.ErrDeadlineExceeded) {
+			break
+		}
+		if stalledCount++; byteCount > 0 {
+			stalledCount = 0
+		}
+	}
+	return total, err
+}
+
+// isReadable reports, without blocking, whether the kernel holds bytes, an EOF or an error.
+func (socket *socket) isReadable() bool {
+	if socket.raw == nil {
+		return false
+	}
+	var peekErr error
+	err := socket.raw.Control(func(descriptor uintptr) {
+		var buffer [1]byte
+		_, _, peekErr = unix.Recvfrom(int(descriptor), buffer[:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
+	})
+	return err != nil || !errors.Is(peekErr, unix.EAGAIN)
+}
+
+func (socket *socket) getTCPInfo() (info *unix.TCPInfo, err error) {
+	if socket.raw == nil {
+		return nil, errors.ErrUnsupported
+	}
+	controlErr := socket.raw.Control(func(descriptor uintptr) {
+		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	})
+	return info, errors.Join(controlErr, err)
+}
+
+func (socket *socket) Close() error {
+	socket.cancel()
+	return socket.Conn.Close()
+}
