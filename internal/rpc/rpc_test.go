@@ -202,3 +202,45 @@ func TestSocketBytesAreCountedByClass(t *testing.T) {
 		require.Zero(t, sent+received)
 	}
 }
+
+func TestRestartedPeerFailsNoCall(t *testing.T) {
+	credentials := rpctest.NewCredentials(t)
+	client, peer := rpctest.StartEndpoint(t, credentials, rpc.Peer{ID: 1}), rpc.Peer{ID: 2}
+	for range 3 {
+		server := rpctest.StartEndpoint(t, credentials, peer)
+		peer = server.Peer
+		handleEcho(server)
+		_, err := testMethod.Call(t.Context(), client.Client, peer, "")
+		require.NoError(t, err)
+		server.Close()
+	}
+}
+
+// Handlers stop reading at any point, so their answers cross offers, credits and receipts.
+func TestEarlyAnswersKeepConnectionsConsistent(t *testing.T) {
+	client, server := startEndpoints(t)
+	client.Meter.SetLimit(rpc.ClassRepair, 20<<20)
+	server.Meter.SetLimit(rpc.ClassRepair, 10<<20)
+	expected := make([]byte, 200_000)
+	rand.Read(expected)
+	method := rpc.Method[int, int]("prefix")
+	method.HandleStream(server.Server, func(_ context.Context, length int, payload io.Reader, respond rpc.Responder[int]) error {
+		prefix := make([]byte, length)
+		if _, err := io.ReadFull(payload, prefix); err != nil {
+			return err
+		}
+		return respond(length, rpc.NewPayload(prefix))
+	})
+	for _, class := range []rpc.Class{rpc.ClassClient, rpc.ClassRepair, rpc.ClassConversion} {
+		for _, length := range []int{0, 1, 65536, len(expected) - 1, len(expected)} {
+			for _, payload := range []io.Reader{rpc.NewPayload(expected), bytes.NewReader(expected)} {
+				_, err := method.CallStream(rpc.WithClass(t.Context(), class), client.Client, server.Peer, length, payload, func(_ int, body io.Reader) error {
+					received, err := io.ReadAll(body)
+					require.True(t, bytes.Equal(expected[:length], received))
+					return err
+				})
+				require.NoError(t, err)
+			}
+		}
+	}
+}

@@ -1,0 +1,259 @@
+package rpc
+
+import (
+	"context"
+	"io"
+	"net"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	capBytes         = 2_500_000
+	samplesPerSecond = 200
+	linkDelay        = 250 * time.Microsecond
+	transferMethod   = Method[bool, bool]("transfer")
+)
+
+// simulatedNetwork has unbounded socket buffers, and counts bytes as a switch would: when they cross the link.
+type simulatedNetwork struct {
+	t     *testing.T
+	ctx   context.Context
+	nodes []*simulatedNode
+	tasks sync.WaitGroup
+	// resumeTime, in Unix nanoseconds, is when the links of odd nodes forward the bytes that they have queued.
+	resumeTime atomic.Int64
+}
+
+type simulatedNode struct {
+	network        *simulatedNetwork
+	index          int
+	listener       pipeListener
+	client         *Client
+	meter          Meter
+	sent, received atomic.Int64
+}
+
+// runNetwork runs test with nodeCount nodes in virtual time.
+func runNetwork(t *testing.T, nodeCount int, limit int64, test func(*testing.T, *simulatedNetwork)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		network, credentials := &simulatedNetwork{t: t, ctx: ctx}, newCredentials(t)
+		defer network.tasks.Wait()
+		for index := range nodeCount {
+			node := &simulatedNode{network: network, index: index, listener: make(pipeListener, 64)}
+			node.meter.SetLimit(ClassConversion, limit)
+			node.meter.SetLimit(ClassRepair, limit)
+			node.client = NewClient(credentials, &node.meter)
+			node.client.dialer = node
+			server := NewServer(1, credentials, &node.meter)
+			transferMethod.HandleStream(server, handleTransfer)
+			network.tasks.Go(func() { _ = server.Serve(node.listener) })
+			network.nodes = append(network.nodes, node)
+			defer server.Close()
+			defer node.client.Close()
+		}
+		defer synctest.Wait()
+		defer cancel()
+		test(t, network)
+	})
+}
+
+var transferPayload = make([]byte, 300_000)
+
+func handleTransfer(_ context.Context, isUpload bool, payload io.Reader, respond Responder[bool]) error {
+	if !isUpload {
+		return respond(true, NewPayload(transferPayload))
+	}
+	if _, err := io.Copy(io.Discard, payload); err != nil {
+		return err
+	}
+	return respond(true, nil)
+}
+
+func (node *simulatedNode) DialContext(_ context.Context, _, address string) (net.Conn, error) {
+	index, err := strconv.Atoi(address)
+	server := node.network.nodes[index]
+	clientSocket, clientLink := net.Pipe()
+	serverSocket, serverLink := net.Pipe()
+	node.forwardBytes(server, clientLink, serverLink)
+	server.forwardBytes(node, serverLink, clientLink)
+	server.listener <- serverSocket
+	return clientSocket, err
+}
+
+func (node *simulatedNode) forwardBytes(receiver *simulatedNode, source, destination net.Conn) {
+	type packet struct {
+		data        []byte
+		arrivalTime time.Time
+	}
+	network, sendBuffer, receiveBuffer := node.network, make(chan packet, 1024), make(chan []byte, 1024)
+	network.tasks.Go(func() {
+		defer close(sendBuffer)
+		buffer := make([]byte, 64<<10)
+		for byteCount, err := source.Read(buffer); err == nil; byteCount, err = source.Read(buffer) {
+			sendBuffer <- packet{slices.Clone(buffer[:byteCount]), time.Now().Add(linkDelay)}
+		}
+	})
+	network.tasks.Go(func() {
+		defer close(receiveBuffer)
+		for packet := range sendBuffer {
+			if time.Sleep(time.Until(packet.arrivalTime)); node.index%2 == 1 || receiver.index%2 == 1 {
+				time.Sleep(time.Until(time.Unix(0, network.resumeTime.Load())))
+			}
+			node.sent.Add(int64(len(packet.data) + packetOverheadBytes))
+			receiver.received.Add(int64(len(packet.data) + packetOverheadBytes))
+			receiveBuffer <- packet.data
+		}
+	})
+	network.tasks.Go(func() {
+		defer destination.Close()
+		for data := range receiveBuffer {
+			_, _ = destination.Write(data)
+		}
+	})
+}
+
+func (network *simulatedNetwork) transferOnce(class Class, sender, receiver int, isUpload bool) error {
+	caller, server, payload := receiver, sender, io.Reader(nil)
+	if isUpload {
+		caller, server, payload = sender, receiver, NewPayload(transferPayload)
+	}
+	peer := Peer{Address: strconv.Itoa(server)}
+	_, err := transferMethod.CallStream(WithClass(network.ctx, class), network.nodes[caller].client, peer, isUpload, payload, nil)
+	return err
+}
+
+// startFlows keeps an upload and a download running from sender to receiver.
+func (network *simulatedNetwork) startFlows(class Class, sender, receiver int) {
+	for _, isUpload := range []bool{false, true} {
+		network.tasks.Go(func() {
+			var err error
+			for err == nil {
+				err = network.transferOnce(class, sender, receiver, isUpload)
+			}
+			assert.Error(network.t, network.ctx.Err(), "a transfer failed: %v", err)
+		})
+	}
+}
+
+// measureWindows returns the bytes of each counter in every sampled window of one second.
+func measureWindows(secondCount int, counters ...*atomic.Int64) [][]int64 {
+	totals, windows := make([][]int64, len(counters)), make([][]int64, len(counters))
+	for sample := range secondCount*samplesPerSecond + 1 {
+		for index, counter := range counters {
+			if totals[index] = append(totals[index], counter.Load()); sample >= samplesPerSecond {
+				windows[index] = append(windows[index], totals[index][sample]-totals[index][sample-samplesPerSecond])
+			}
+		}
+		time.Sleep(time.Second / samplesPerSecond)
+		synctest.Wait()
+	}
+	return windows
+}
+
+func assertCapReached(t *testing.T, windows []int64) {
+	assert.LessOrEqual(t, slices.Max(windows), int64(capBytes))
+	var total int64
+	for _, byteCount := range windows[samplesPerSecond:] {
+		total += byteCount
+	}
+	assert.Greater(t, total/int64(len(windows)-samplesPerSecond), int64(0.97*capBytes))
+}
+
+func TestCapHoldsAtTheWireAndIsSharedFairly(t *testing.T) {
+	for _, class := range []Class{ClassConversion, ClassRepair} {
+		runNetwork(t, 9, capBytes, func(t *testing.T, network *simulatedNetwork) {
+			counters := []*atomic.Int64{&network.nodes[0].sent, &network.nodes[0].received}
+			for _, node := range network.nodes[1:] {
+				network.startFlows(class, node.index, 0)
+				network.startFlows(class, 0, node.index)
+				counters = append(counters, &node.sent, &node.received)
+			}
+			windows := measureWindows(5, counters...)
+			assertCapReached(t, windows[0])
+			assertCapReached(t, windows[1])
+			for _, peerWindows := range windows[2:] {
+				assert.InEpsilon(t, capBytes/8, peerWindows[len(peerWindows)-1], 0.15)
+			}
+		})
+	}
+}
+
+// Both ends of every connection are at their caps. A node is not always offered work, so the bound is lower.
+func TestCapHoldsWhenAllNodesExchangeBytes(t *testing.T) {
+	runNetwork(t, 5, capBytes, func(t *testing.T, network *simulatedNetwork) {
+		var counters []*atomic.Int64
+		for _, node := range network.nodes {
+			for offset := 1; offset < len(network.nodes); offset++ {
+				network.startFlows(ClassConversion, node.index, (node.index+offset)%len(network.nodes))
+			}
+			counters = append(counters, &node.sent, &node.received)
+		}
+		for _, windows := range measureWindows(4, counters...) {
+			assert.LessOrEqual(t, slices.Max(windows), int64(capBytes))
+			assert.Greater(t, windows[len(windows)-1], int64(0.93*capBytes))
+		}
+	})
+}
+
+func TestCapHoldsWhenQueuedBytesLeaveAtOnce(t *testing.T) {
+	runNetwork(t, 17, capBytes, func(t *testing.T, network *simulatedNetwork) {
+		for _, node := range network.nodes[1:] {
+			network.startFlows(ClassConversion, node.index, 0)
+			network.startFlows(ClassConversion, 0, node.index)
+		}
+		network.tasks.Go(func() {
+			for range 3 {
+				time.Sleep(1900 * time.Millisecond)
+				network.resumeTime.Store(time.Now().Add(700 * time.Millisecond).UnixNano())
+			}
+		})
+		for _, windows := range measureWindows(8, &network.nodes[0].sent, &network.nodes[0].received) {
+			assert.LessOrEqual(t, slices.Max(windows), int64(capBytes))
+			assert.Greater(t, slices.Min(windows), int64(0.8*capBytes))
+		}
+	})
+}
+
+func TestSettingTheSameLimitKeepsTheWindow(t *testing.T) {
+	runNetwork(t, 2, capBytes, func(t *testing.T, network *simulatedNetwork) {
+		network.nodes[1].meter.SetLimit(ClassConversion, 0)
+		network.startFlows(ClassConversion, 1, 0)
+		network.tasks.Go(func() {
+			for ; network.ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				network.nodes[0].meter.SetLimit(ClassConversion, capBytes)
+			}
+		})
+		assertCapReached(t, measureWindows(4, &network.nodes[0].received)[0])
+	})
+}
+
+func TestWaitForTokensDoesNotTimeOut(t *testing.T) {
+	for _, isUpload := range []bool{false, true} {
+		runNetwork(t, 2, 0, func(t *testing.T, network *simulatedNetwork) {
+			// On the server each quantum takes longer than progressTimeout.
+			server := map[bool]int{false: 0, true: 1}[isUpload]
+			network.nodes[server].meter.SetLimit(ClassConversion, 10)
+			startTime := time.Now()
+			require.NoError(t, network.transferOnce(ClassConversion, 0, 1, isUpload))
+			require.Greater(t, time.Since(startTime), time.Duration(len(transferPayload))/20*time.Second)
+		})
+	}
+}
+
+func TestLimitLeavesOtherClassesUnthrottled(t *testing.T) {
+	runNetwork(t, 2, 1000, func(t *testing.T, network *simulatedNetwork) {
+		startTime := time.Now()
+		require.NoError(t, network.transferOnce(ClassClient, 0, 1, true))
+		require.Less(t, time.Since(startTime), 10*linkDelay)
+	})
+}
