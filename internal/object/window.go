@@ -84,11 +84,7 @@ func (loaded *window) releaseWindow() {
 
 // readWindow fills a planned window, or releases it.
 func (store *Store) readWindow(ctx context.Context, id tablet.ID, loaded *window) (*window, error) {
-	reads, readCtx := errgroup.WithContext(ctx)
-	for _, read := range loaded.reads {
-		reads.Go(func() error { return store.readChunks(readCtx, id, read) })
-	}
-	if err := reads.Wait(); err != nil {
+	if err := store.readConcurrently(ctx, id, loaded.reads); err != nil {
 		loaded.releaseWindow()
 		return nil, err
 	}
@@ -96,6 +92,17 @@ func (store *Store) readWindow(ctx context.Context, id tablet.ID, loaded *window
 		loaded.parts = read.appendParts(loaded.parts)
 	}
 	return loaded, nil
+}
+
+func (store *Store) readConcurrently(ctx context.Context, id tablet.ID, reads []*chunkRead) error {
+	if len(reads) == 1 {
+		return store.readChunks(ctx, id, reads[0])
+	}
+	group, groupCtx := errgroup.WithContext(ctx)
+	for _, read := range reads {
+		group.Go(func() error { return store.readChunks(groupCtx, id, read) })
+	}
+	return group.Wait()
 }
 
 // readChunks tries again whenever the volume's record has changed, because the shards that it used may

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"restripe/internal/budget"
 	"restripe/internal/errkind"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
@@ -16,6 +17,10 @@ const (
 	readTimeout     = 15 * time.Second
 	downReadTimeout = time.Second
 )
+
+// decodeMemoryBytes bounds the extra inputs of client reads that fetch more than twice their size, such as a part
+// of one chunk of a wide row. It thereby also bounds the load that hedges add to an overloaded cluster.
+const decodeMemoryBytes = 96 << 20
 
 // attempt is one pass of a reconstruction over some ranges. It fetches the inputs of a plan, adds another
 // plan whenever an input fails or is late, and delivers the first plan that has all of its inputs.
@@ -28,11 +33,13 @@ type attempt struct {
 	fetches  []*fetch
 	plans    []*candidatePlan
 	results  chan fetchResult
+	// decodeGrant is the attempt's only share of the decode memory, so no holder waits for more.
+	decodeGrant budget.Grant
 }
 
 // fetch is the read of one plan input.
 type fetch struct {
-	node      rpc.NodeID
+	source    Location
 	terms     []shardTerm
 	startedAt time.Time
 	isDone    bool
@@ -51,7 +58,7 @@ func (job *reconstruction) runAttempt(ctx context.Context, ranges shard.Ranges, 
 		reconstruction: job, arena: arena{blockCount: ranges.CountBlocks()},
 		ranges: ranges, position: position, excluded: excluded, results: make(chan fetchResult),
 	}
-	defer current.releaseBuffers()
+	defer current.releaseMemory()
 	fetchCtx, cancel := context.WithCancel(ctx)
 	defer current.abandonFetches(cancel)
 	var hedgeTicks <-chan time.Time
@@ -75,13 +82,10 @@ func (job *reconstruction) runAttempt(ctx context.Context, ranges shard.Ranges, 
 		select {
 		case result := <-current.results:
 			if current.recordResult(result); result.err != nil && ctx.Err() == nil {
-				current.dropSources(result.fetch.node, result.err)
+				current.dropSources(result.fetch.source.Peer.ID, result.err)
 			}
 		case <-hedgeTicks:
-			// A node that counts as down may answer this one. If too many inputs are late even so, the existing plans carry on.
-			if current.addPlan(fetchCtx, current.isPrompt) != nil {
-				_ = current.addPlan(fetchCtx, current.hasNoLateInput)
-			}
+			current.addHedge(fetchCtx)
 		case <-ctx.Done():
 			return errkind.Unavailable.Errorf("read volume %s: %w", job.sources[0].Shard.Volume, context.Cause(ctx))
 		}
@@ -93,22 +97,67 @@ func (plan *candidatePlan) hasAllInputs() bool {
 }
 
 // ensurePlan adds a plan if there is none, from the most trusted sources that allow one.
-func (current *attempt) ensurePlan(ctx context.Context) (err error) {
+func (current *attempt) ensurePlan(ctx context.Context) error {
 	if len(current.plans) > 0 {
 		return nil
 	}
-	for _, isUsable := range []func(Location) bool{
-		func(source Location) bool {
-			return current.isPrompt(source) && !current.client.isSuspected(source.Peer.ID)
-		},
-		func(source Location) bool { return !source.IsDown },
-		func(Location) bool { return true },
-	} {
-		if err = current.addPlan(ctx, isUsable); err == nil {
-			break
+	plan, err := current.findPlan(current.isTrusted, func(source Location) bool { return !source.IsDown }, func(Location) bool { return true })
+	if err != nil {
+		return err
+	}
+	if byteCount := current.countDecodeBytes(plan); byteCount > 0 {
+		if current.decodeGrant, err = current.client.decodeMemory.AcquireBytes(ctx, byteCount); err != nil {
+			return errkind.Unavailable.Errorf("wait for memory to decode volume %s: %w", current.sources[0].Shard.Volume, err)
 		}
 	}
-	return err
+	current.startPlan(ctx, plan)
+	return nil
+}
+
+// addHedge adds a plan without the late inputs, if there is one. A node that counts as down may answer it.
+// One late read does not make a node suspected, because the cause may be a stall of this process.
+func (current *attempt) addHedge(ctx context.Context) {
+	for _, input := range current.fetches {
+		if current.isLate(input) {
+			current.client.startProbe(input.source, current.ranges)
+		}
+	}
+	plan, err := current.findPlan(current.isTrusted, current.isPrompt, current.hasNoLateInput)
+	if err != nil {
+		return
+	}
+	if byteCount := current.countDecodeBytes(plan); byteCount > 0 {
+		grant, isGranted := current.client.decodeMemory.TryAcquireBytes(byteCount)
+		if !isGranted && time.Since(current.fetches[0].startedAt) >= maxHedgeDelay {
+			// The late input may never arrive, so the hedge queues like a read that has no alternative.
+			grant, err = current.client.decodeMemory.AcquireBytes(ctx, byteCount)
+			isGranted = err == nil
+		}
+		if !isGranted {
+			return
+		}
+		current.decodeGrant = grant
+	}
+	current.startPlan(ctx, plan)
+}
+
+// countDecodeBytes returns the decode memory that the attempt must acquire before it starts plan.
+func (current *attempt) countDecodeBytes(plan *candidatePlan) int64 {
+	targetCount := len(current.request.Targets)
+	if current.builder != nil || current.decodeGrant.Pool != nil || len(plan.Inputs) <= 2*targetCount {
+		return 0
+	}
+	return int64(len(plan.Inputs)) * shard.GetBufferSize(current.blockCount)
+}
+
+func (current *attempt) releaseMemory() {
+	if current.releaseBuffers(); current.decodeGrant.Pool != nil {
+		current.decodeGrant.ReleaseBytes()
+	}
+}
+
+func (current *attempt) isTrusted(source Location) bool {
+	return current.isPrompt(source) && !current.client.isSuspected(source.Peer.ID)
 }
 
 func (current *attempt) isPrompt(source Location) bool {
@@ -117,7 +166,7 @@ func (current *attempt) isPrompt(source Location) bool {
 
 func (current *attempt) hasNoLateInput(source Location) bool {
 	return !slices.ContainsFunc(current.fetches, func(input *fetch) bool {
-		return input.node == source.Peer.ID && current.isLate(input)
+		return input.source.Peer.ID == source.Peer.ID && current.isLate(input)
 	})
 }
 
@@ -125,20 +174,26 @@ func (current *attempt) isLate(input *fetch) bool {
 	return current.hedgeDelay > 0 && !input.isDone && time.Since(input.startedAt) >= current.hedgeDelay*9/10
 }
 
-func (current *attempt) addPlan(ctx context.Context, isUsable func(Location) bool) error {
-	plan, err := newPlan(current.request, current.sources, func(source Location) bool {
-		return current.excluded[source.Shard] == nil && isUsable(source)
-	})
-	if err != nil {
-		return err
+// findPlan plans with the sources of the first filter that allows a plan.
+func (current *attempt) findPlan(filters ...func(Location) bool) (plan *candidatePlan, err error) {
+	for _, isUsable := range filters {
+		plan, err = newPlan(current.request, current.sources, func(source Location) bool {
+			return current.excluded[source.Shard] == nil && isUsable(source)
+		})
+		if err == nil {
+			break
+		}
 	}
+	return plan, err
+}
+
+func (current *attempt) startPlan(ctx context.Context, plan *candidatePlan) {
 	for _, input := range plan.Inputs {
 		plan.fetches = append(plan.fetches, current.startFetch(ctx, plan.sources[input.Terms[0].Index], plan.newShardTerms(input.Terms)))
 	}
 	if !slices.ContainsFunc(current.plans, func(other *candidatePlan) bool { return slices.Equal(other.fetches, plan.fetches) }) {
 		current.plans = append(current.plans, plan)
 	}
-	return nil
 }
 
 // startFetch reuses an equal fetch of an earlier plan.
@@ -146,7 +201,7 @@ func (current *attempt) startFetch(ctx context.Context, source Location, terms [
 	if index := slices.IndexFunc(current.fetches, func(other *fetch) bool { return slices.Equal(other.terms, terms) }); index >= 0 {
 		return current.fetches[index]
 	}
-	input := &fetch{node: source.Peer.ID, terms: terms, startedAt: time.Now()}
+	input := &fetch{source: source, terms: terms, startedAt: time.Now()}
 	current.fetches = append(current.fetches, input)
 	go func() {
 		buffer, err := current.fetchInput(ctx, source, terms)
@@ -177,7 +232,7 @@ func (current *attempt) recordResult(result fetchResult) {
 	result.fetch.isDone, result.fetch.buffer = true, result.buffer
 	if result.err == nil {
 		current.buffers = append(current.buffers, result.buffer)
-		current.client.recordReadLatency(time.Since(result.fetch.startedAt))
+		current.client.latencies.recordLatency(current.blockCount, time.Since(result.fetch.startedAt))
 	}
 }
 
@@ -192,11 +247,6 @@ func (current *attempt) deliverPlan(ctx context.Context, plan *candidatePlan) er
 	inputs := make([]shard.Buffer, len(plan.fetches))
 	for index, input := range plan.fetches {
 		inputs[index] = input.buffer
-	}
-	for _, input := range current.fetches {
-		if current.isLate(input) {
-			current.client.SuspectNode(input.node)
-		}
 	}
 	return current.deliver(ctx, current, plan, inputs)
 }

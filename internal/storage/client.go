@@ -6,9 +6,9 @@ import (
 	"iter"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"restripe/internal/budget"
 	"restripe/internal/errkind"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
@@ -24,12 +24,16 @@ type Client struct {
 	local *Service
 	// suspects maps a node ID to the time until which it is avoided.
 	suspects sync.Map
-	// meanReadLatency is a moving average, in nanoseconds.
-	meanReadLatency atomic.Int64
+	// probedNodes holds the IDs of the nodes that have a running or recent probe.
+	probedNodes  sync.Map
+	latencies    readLatencies
+	decodeMemory *budget.Pool
 }
 
 // NewClient returns a client that calls nodes through client.
-func NewClient(client *rpc.Client) *Client { return &Client{rpc: client} }
+func NewClient(client *rpc.Client) *Client {
+	return &Client{rpc: client, decodeMemory: budget.NewPool(decodeMemoryBytes)}
+}
 
 // SuspectNode makes requests avoid a node for a short time.
 func (client *Client) SuspectNode(node rpc.NodeID) {

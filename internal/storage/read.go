@@ -4,23 +4,14 @@ import (
 	"context"
 	"math"
 	"slices"
-	"time"
 
 	"restripe/internal/erasure"
 	"restripe/internal/errkind"
 	"restripe/internal/shard"
 )
 
-const (
-	minHedgeDelay = 20 * time.Millisecond
-	maxHedgeDelay = 500 * time.Millisecond
-	// hedgeLatencyFactor keeps hedges, which multiply the bytes read, rare when every node is busy.
-	hedgeLatencyFactor = 5
-	// latencySampleWindow is the time constant of the mean read latency, in samples.
-	latencySampleWindow = 32
-	// readerNode stands for the caller in a plan. No storage node has this ID.
-	readerNode = math.MaxUint64
-)
+// readerNode stands for the caller in a plan. No storage node has this ID.
+const readerNode = math.MaxUint64
 
 // DataRequest reads the same blocks of some data slots of one row.
 type DataRequest struct {
@@ -51,11 +42,12 @@ func (client *Client) ReadData(ctx context.Context, request DataRequest) ([]shar
 	if err := request.validate(); err != nil {
 		return nil, err
 	}
+	client.probeSuspects(request)
 	results := make([]shard.Buffer, len(request.Slots))
 	job := &reconstruction{
 		client: client, sources: request.Sources, reportCorrupt: request.ReportCorrupt,
 		request:    erasure.Request{UsedSlots: request.UsedSlots, ComputeNode: readerNode},
-		hedgeDelay: min(max(hedgeLatencyFactor*time.Duration(client.meanReadLatency.Load()), minHedgeDelay), maxHedgeDelay),
+		hedgeDelay: client.latencies.getHedgeDelay(request.Blocks.Count),
 		deliver: func(_ context.Context, current *attempt, plan *candidatePlan, inputs []shard.Buffer) error {
 			return collectData(current, plan, inputs, results, request.Blocks.Count)
 		},
@@ -95,10 +87,4 @@ func collectData(current *attempt, plan *candidatePlan, inputs, results []shard.
 		results[index].CopyBlocks(current.position, chunk)
 	}
 	return nil
-}
-
-// recordReadLatency tolerates lost updates: the mean only steers hedging.
-func (client *Client) recordReadLatency(latency time.Duration) {
-	mean := client.meanReadLatency.Load()
-	client.meanReadLatency.Store(mean + (int64(min(latency, maxHedgeDelay))-mean)/latencySampleWindow)
 }
