@@ -1,20 +1,16 @@
 package test
 
 import (
-	"encoding/binary"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
-	"unsafe"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"restripe/internal/devcluster"
+	"restripe/internal/tcpinfo"
 )
 
 // Counters of the kernel, summed over a cluster's processes. All but socketBytes are fields of /proc/PID/io.
@@ -27,15 +23,6 @@ const (
 	socketBytes = "socket_bytes"
 )
 
-// Layout of linux/inet_diag.h.
-const (
-	diagnosticRequestSize  = 56
-	diagnosticMessageSize  = 72
-	diagnosticInodeOffset  = 68
-	diagnosticTCPInfoType  = 2
-	tcpBytesReceivedOffset = unsafe.Offsetof(unix.TCPInfo{}.Bytes_received)
-)
-
 type counterSample struct {
 	time            time.Time
 	processCounters map[string]int64
@@ -45,7 +32,8 @@ type counterSample struct {
 
 func sampleCounters(t *testing.T, nodes []devcluster.Node) counterSample {
 	sample := counterSample{time: time.Now(), processCounters: map[string]int64{}, socketCounters: map[uint32]int64{}}
-	bytesByInode := readSocketCounters(t)
+	countersByInode, err := tcpinfo.ReadCounters()
+	require.NoError(t, err)
 	for _, node := range nodes {
 		content, err := os.ReadFile(fmt.Sprintf("/proc/%d/io", node.PID))
 		require.NoError(t, err)
@@ -56,9 +44,9 @@ func sampleCounters(t *testing.T, nodes []devcluster.Node) counterSample {
 			require.NoError(t, err)
 			sample.processCounters[strings.TrimSuffix(name, ":")] += count
 		}
-		for _, inode := range listSocketInodes(t, node.PID) {
-			if byteCount, isTCP := bytesByInode[inode]; isTCP {
-				sample.socketCounters[inode] = byteCount
+		for _, inode := range tcpinfo.ListSocketInodes(node.PID) {
+			if counters, isTCP := countersByInode[inode]; isTCP {
+				sample.socketCounters[inode] = counters.ReceivedBytes
 			}
 		}
 	}
@@ -75,60 +63,4 @@ func (sample counterSample) getIncrease(start counterSample, name string) int64 
 		increase += byteCount - start.socketCounters[inode]
 	}
 	return increase
-}
-
-func listSocketInodes(t *testing.T, pid int) []uint32 {
-	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
-	require.NoError(t, err)
-	var inodes []uint32
-	for _, path := range paths {
-		target, _ := os.Readlink(path) // The descriptor may have been closed.
-		var inode uint32
-		if _, err := fmt.Sscanf(target, "socket:[%d]", &inode); err == nil {
-			inodes = append(inodes, inode)
-		}
-	}
-	return inodes
-}
-
-// readSocketCounters returns the received bytes of the IPv4 TCP sockets by inode, from sock_diag(7).
-func readSocketCounters(t *testing.T) map[uint32]int64 {
-	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
-	require.NoError(t, err)
-	defer unix.Close(descriptor)
-	request, err := binary.Append(nil, binary.NativeEndian, unix.NlMsghdr{
-		Len: unix.NLMSG_HDRLEN + diagnosticRequestSize, Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP,
-	})
-	require.NoError(t, err)
-	request = append(request, unix.AF_INET, unix.IPPROTO_TCP, 1<<(diagnosticTCPInfoType-1), 0)
-	request = binary.NativeEndian.AppendUint32(request, 1<<unix.BPF_TCP_ESTABLISHED)
-	request = append(request, make([]byte, unix.NLMSG_HDRLEN+diagnosticRequestSize-len(request))...)
-	require.NoError(t, unix.Sendto(descriptor, request, 0, &unix.SockaddrNetlink{Family: unix.AF_NETLINK}))
-
-	bytesByInode := map[uint32]int64{}
-	buffer := make([]byte, 64*kibibyte)
-	for {
-		byteCount, err := unix.Read(descriptor, buffer)
-		require.NoError(t, err)
-		messages, err := syscall.ParseNetlinkMessage(buffer[:byteCount])
-		require.NoError(t, err)
-		for _, message := range messages {
-			if message.Header.Type == unix.NLMSG_DONE {
-				return bytesByInode
-			}
-			require.EqualValues(t, unix.SOCK_DIAG_BY_FAMILY, message.Header.Type, "sock_diag failed: %x", message.Data)
-			bytesByInode[binary.NativeEndian.Uint32(message.Data[diagnosticInodeOffset:])] = parseReceivedBytes(message.Data[diagnosticMessageSize:])
-		}
-	}
-}
-
-func parseReceivedBytes(attributes []byte) int64 {
-	for len(attributes) >= unix.SizeofRtAttr {
-		length := int(binary.NativeEndian.Uint16(attributes))
-		if binary.NativeEndian.Uint16(attributes[2:]) == diagnosticTCPInfoType {
-			return int64(binary.NativeEndian.Uint64(attributes[unix.SizeofRtAttr+tcpBytesReceivedOffset:]))
-		}
-		attributes = attributes[min(len(attributes), (length+unix.RTA_ALIGNTO-1)&^(unix.RTA_ALIGNTO-1)):]
-	}
-	return 0
 }

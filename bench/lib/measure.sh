@@ -15,7 +15,7 @@ record_result() {
 
 # A system may accept connections before it accepts writes; bench load retries.
 start_system() {
-	"start_$system" "$1"
+	"start_$system" "$@"
 	wait_until run_bench load --prefix ready/ --size 4KiB --count "$concurrency"
 }
 
@@ -52,17 +52,22 @@ measure_object_size() {
 get_conversion_count() { echo $((size_mib / conversion_object_mib)); }
 
 measure_conversion() {
-	local data_set=(--prefix data/ --size "${conversion_object_mib}MiB" --count "$(get_conversion_count)") direction counters
 	start_system narrow
-	run_bench load "${data_set[@]}"
+	run_bench load "${large_data_set[@]}"
+	convert_data_set '' "${large_data_set[@]}"
+}
+
+# convert_data_set NAME_PREFIX DATA_SET_FLAG... times a merge and a split. Their size is the live bytes that it verifies.
+convert_data_set() {
+	local direction counters live_bytes
 	for direction in merge split; do
 		if declare -F "prepare_${system}_conversion" >/dev/null; then "prepare_${system}_conversion"; fi
 		evict_page_cache
 		counters=$(read_counters)
 		"${direction}_$system"
 		counters=$(subtract_counters "$counters")
-		run_bench verify "${data_set[@]}"
-		record_result "$direction" "$counters" "{\"bytes\": $(($(get_conversion_count) * conversion_object_mib << 20))}"
+		live_bytes=$(run_bench verify --json "${@:2}" | jq -c '{bytes}')
+		record_result "$1$direction" "$counters" "$live_bytes"
 	done
 }
 
@@ -97,6 +102,6 @@ measure_limits() {
 }
 
 print_results() {
-	echo "$(nproc) cores; concurrency $concurrency; conversion of $size_mib MiB, cold cache; $SECONDS s"
+	echo "$(nproc) cores; concurrency $concurrency; $size_mib MiB; conversion and repair from a cold cache; $SECONDS s"
 	jq --raw-output --slurp --from-file "$repository/bench/lib/table.jq" "$work_directory/results"
 }

@@ -57,7 +57,7 @@ wait_until() {
 	local deadline=$((SECONDS + command_timeout_seconds))
 	until "$@" >/dev/null 2>&1; do
 		((SECONDS < deadline)) || exit_with_error "timeout after $command_timeout_seconds s: $*"
-		sleep 0.2
+		sleep "${poll_seconds:-0.2}"
 	done
 }
 
