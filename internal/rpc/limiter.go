@@ -11,10 +11,13 @@ import (
 )
 
 const (
-	// windowShare of the cap can be reserved. The rest covers handshakes, messages and TCP acknowledgements,
-	// which arrive unannounced. paceShare is lower, so that the window rarely blocks.
-	windowShare = 0.995
-	paceShare   = 0.985
+	// Reservations leave headroomShare of the cap plus headroomBytes for handshakes, messages, credits and TCP
+	// acknowledgements, which arrive unannounced.
+	headroomShare    = 0.005
+	headroomBytes    = 32 << 10
+	maxHeadroomShare = 0.1
+	// paceShare of the window is the rate of the bucket, so that the window rarely blocks.
+	paceShare = 0.995
 	// A connection moves one quantum, 1/quantaPerSecond of the cap, per turn.
 	quantaPerSecond = 160
 	minQuantumBytes = 1 << 10
@@ -29,6 +32,7 @@ const (
 type limiter struct {
 	bytesPerSecond int64
 	quantumBytes   int
+	windowBytes    int
 	bucket         *rate.Limiter
 	// turn queues the callers of reserveBytes.
 	turn chan struct{}
@@ -46,9 +50,11 @@ type expiry struct {
 
 func newLimiter(bytesPerSecond int64) *limiter {
 	quantumBytes := int(min(max(bytesPerSecond/quantaPerSecond, minQuantumBytes), maxQuantumBytes))
+	capBytes := float64(bytesPerSecond)
+	windowBytes := capBytes - min(headroomShare*capBytes+headroomBytes, maxHeadroomShare*capBytes)
 	return &limiter{
-		bytesPerSecond: bytesPerSecond, quantumBytes: quantumBytes, turn: make(chan struct{}, 1),
-		bucket: rate.NewLimiter(rate.Limit(paceShare*float64(bytesPerSecond)), burstQuanta*quantumBytes),
+		bytesPerSecond: bytesPerSecond, windowBytes: int(windowBytes), quantumBytes: quantumBytes, turn: make(chan struct{}, 1),
+		bucket: rate.NewLimiter(rate.Limit(paceShare*windowBytes), burstQuanta*quantumBytes),
 	}
 }
 
@@ -93,7 +99,7 @@ func (limiter *limiter) tryReserveBytes(byteCount int) time.Duration {
 	now := time.Now()
 	limiter.dropExpiredLocked(now)
 	// The test for half of a quantum lets a cap below one quantum make progress.
-	if float64(limiter.heldBytes+byteCount) <= windowShare*float64(limiter.bytesPerSecond) || limiter.heldBytes < minQuantumBytes/2 {
+	if limiter.heldBytes+byteCount <= limiter.windowBytes || limiter.heldBytes < minQuantumBytes/2 {
 		limiter.heldBytes += byteCount
 		return 0
 	}
