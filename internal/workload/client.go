@@ -15,6 +15,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -26,6 +27,9 @@ const (
 	multipartThreshold = 24 << 20
 	partSize           = 12 << 20
 	maxPartCount       = 10_000
+	// An upload has one more part in flight for each bytesPerConcurrentPart of its object.
+	bytesPerConcurrentPart = 128 << 20
+	maxConcurrentPartCount = 8
 
 	defaultRequestTimeout = time.Minute
 	// timeoutByteCount is the length of a response body after which the timeout of its request restarts.
@@ -175,17 +179,25 @@ func (gateway gateway) putMultipartObject(ctx context.Context, object Object, op
 	if err != nil {
 		return err
 	}
-	var parts []minio.CompletePart
 	partLength := max(partSize, object.Size/maxPartCount+1)
-	for offset := int64(0); offset < object.Size; offset += partLength {
-		partRange := Range{offset, min(partLength, object.Size-offset)}
-		part, err := gateway.core.PutObjectPart(ctx, gateway.bucket, object.Key, uploadID, len(parts)+1,
-			object.NewReader(partRange), partRange.Length, minio.PutObjectPartOptions{DisableContentSha256: options.DisableContentSha256})
-		if err != nil {
+	parts := make([]minio.CompletePart, (object.Size+partLength-1)/partLength)
+	uploads, uploadContext := errgroup.WithContext(ctx)
+	uploads.SetLimit(int(min(1+object.Size/bytesPerConcurrentPart, maxConcurrentPartCount)))
+	for index := range parts {
+		uploads.Go(func() error {
+			partContext, cancel := context.WithTimeout(uploadContext, gateway.timeout)
+			defer cancel()
+			offset := int64(index) * partLength
+			partRange := Range{offset, min(partLength, object.Size-offset)}
+			part, err := gateway.core.PutObjectPart(partContext, gateway.bucket, object.Key, uploadID, index+1,
+				object.NewReader(partRange), partRange.Length, minio.PutObjectPartOptions{DisableContentSha256: options.DisableContentSha256})
+			parts[index] = minio.CompletePart{PartNumber: index + 1, ETag: part.ETag}
+			restartTimeout()
 			return err
-		}
-		parts = append(parts, minio.CompletePart{PartNumber: len(parts) + 1, ETag: part.ETag})
-		restartTimeout()
+		})
+	}
+	if err := uploads.Wait(); err != nil {
+		return err
 	}
 	_, err = gateway.core.CompleteMultipartUpload(ctx, gateway.bucket, object.Key, uploadID, parts, minio.PutObjectOptions{})
 	return err
