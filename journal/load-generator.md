@@ -39,3 +39,16 @@ at 4 to 6 GB/s per core: it is about a third of the client's cost per byte, and 
 
 The first comparison showed a Ceph split that read 0 bytes from disk: the verification before it had filled BlueStore's own cache, which
 evicting the page cache does not affect. With `ceph tell osd.* cache drop` it reads 1.00 per logical byte.
+
+## The cap is measured at the kernel
+
+restripe's token buckets count what a process reads and writes, but the link carries what the kernel receives and sends. `compare.sh --measure cap`
+therefore samples `tcpi_bytes_acked` and `tcpi_bytes_received`. A window's duration includes the time that its two samples took, so a busy
+machine can lower the result but not raise it. First results, one run each on 5 cores of a busy machine:
+
+| Cap per node | Data | Highest 1 s window: sent | Received | Without a wave | Speed: even bound | Busiest node's bound |
+|---|---|---|---|---|---|---|
+| 5.07 MiB/s | 4 GiB | 97.8% | 101.9% | 0.7% | 50.2% | 88.1% |
+| 0.6 MiB/s | 64 MiB | 134% | 320% | 6.8% | 27.8% | 94.7% |
+
+The excess is larger at the small cap, which suggests the socket buffers below the token buckets. That was not confirmed.
