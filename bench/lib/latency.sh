@@ -34,7 +34,7 @@ run_open_loop() { concurrency=4096 run_mixed_traffic --rate "$rate" --duration "
 repeat_waves() {
 	local direction
 	while true; do
-		for direction in merge split; do
+		for direction in split merge; do
 			until "${direction}_$system"; do
 				echo '"failed"' >>"$1"
 				sleep 1
@@ -76,7 +76,7 @@ inject_leader() {
 # measure_latency waves|paused|slow|leader|rack. The first also measures without a wave, each for half of $run_seconds.
 measure_latency() {
 	local seconds=$run_seconds wave_file=$stage_directory/logs/waves report fault_pid
-	start_system narrow --conversion-cap "$conversion_cap_percent%"
+	start_system wide --conversion-cap "$conversion_cap_percent%"
 	prepare_latency_runs
 	if [[ $1 == waves ]]; then
 		seconds=$((run_seconds / 2))
@@ -113,7 +113,7 @@ measure_plot() {
 	local logs=$stage_directory/logs traffic_pid kill_time report
 	start_slow_link_system
 	prepare_latency_runs
-	run_open_loop $((run_seconds * 3 / 2)) --series "$logs/series.csv" >"$logs/report.json" &
+	run_open_loop $((run_seconds * 2)) --series "$logs/series.csv" >"$logs/report.json" &
 	traffic_pid=$!
 	sleep $((run_seconds / 12))
 	run_admin convert --all --to 6+3
