@@ -49,6 +49,9 @@ func newAgent(settings config.Server, directory nodeDirectory, self identity, me
 }
 
 func (node *agent) applyCaps(caps coordinator.Caps) {
+	if node.storage != nil {
+		node.storage.SetDiskThrottled(caps.Conversion < 1)
+	}
 	for class, share := range map[rpc.Class]float64{rpc.ClassConversion: caps.Conversion, rpc.ClassRepair: caps.Repair} {
 		if share >= 1 {
 			node.meter.SetLimit(class, 0)

@@ -37,8 +37,9 @@ var (
 
 type testNode struct {
 	*rpctest.Endpoint
-	disk  *memfs.FileSystem
-	store *shardstore.Store
+	disk    *memfs.FileSystem
+	store   *shardstore.Store
+	service *storage.Service
 }
 
 type testRow struct {
@@ -107,7 +108,7 @@ func openStore(t *testing.T, disk *memfs.FileSystem) *shardstore.Store {
 func (volume *testVolume) startNode(index int, disk *memfs.FileSystem) *testNode {
 	endpoint := rpctest.StartEndpoint(volume.t, volume.credentials, rpc.Peer{ID: rpc.NodeID(index + 1)})
 	node := &testNode{Endpoint: endpoint, disk: disk, store: openStore(volume.t, disk)}
-	storage.RegisterService(endpoint.Server, endpoint.Client, endpoint.Peer.ID, node.store)
+	node.service = storage.RegisterService(endpoint.Server, endpoint.Client, endpoint.Peer.ID, node.store)
 	return node
 }
 

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/budget"
+	"restripe/internal/diskthrottle"
 	"restripe/internal/errkind"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
@@ -32,6 +33,7 @@ type Service struct {
 	client         *Client
 	fence          *fence
 	disk           diskMonitor
+	throttle       diskthrottle.Throttle
 	transferMemory [rpc.ClassCount]*budget.Pool
 	buildMemory    [rpc.ClassCount]*budget.Pool
 }
@@ -135,7 +137,7 @@ func (report sourceReport) getError() error {
 
 func (service *Service) readSource(ctx context.Context, owner *arena, id shard.ID, ranges shard.Ranges) (shard.Buffer, error) {
 	buffer := owner.allocateBuffer()
-	err := service.disk.runTransfer(ctx, func() error { return service.store.Read(ctx, id, ranges, buffer) })
+	err := service.readShard(ctx, id, ranges, buffer)
 	if err == nil {
 		err = verifyParity(id, buffer)
 	}
@@ -240,9 +242,7 @@ func (service *Service) writeOutputs(ctx context.Context, owner *arena, request 
 			if err := verifyParity(output.Shard, products[index]); err != nil {
 				return err
 			}
-			return service.fence.runWrite(output.Shard, rpc.GetClass(ctx) == rpc.ClassClient, func() error {
-				return service.disk.runTransfer(ctx, func() error { return service.store.Write(ctx, output.Shard, request.Ranges, products[index]) })
-			})
+			return service.writeShard(ctx, output.Shard, request.Ranges, products[index])
 		})
 	}
 	return writes.Wait()

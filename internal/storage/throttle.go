@@ -1,0 +1,51 @@
+package storage
+
+import (
+	"context"
+
+	"restripe/internal/rpc"
+	"restripe/internal/shard"
+)
+
+// SetDiskThrottled turns the throttle of background disk I/O on or off. It starts off.
+func (service *Service) SetDiskThrottled(isThrottled bool) { service.throttle.SetEnabled(isThrottled) }
+
+// readShard fills buffer with ranges of a local shard, in the slices that the disk throttle allows.
+func (service *Service) readShard(ctx context.Context, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
+	return service.runSlices(ctx, true, ranges, buffer, func(ranges shard.Ranges, buffer shard.Buffer) error {
+		return service.disk.runTransfer(ctx, func() error { return service.store.Read(ctx, id, ranges, buffer) })
+	})
+}
+
+// writeShard durably stores buffer at ranges of a local shard, in the slices that the disk throttle allows.
+func (service *Service) writeShard(ctx context.Context, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
+	return service.runSlices(ctx, false, ranges, buffer, func(ranges shard.Ranges, buffer shard.Buffer) error {
+		return service.fence.runWrite(id, rpc.GetClass(ctx) == rpc.ClassClient, func() error {
+			return service.disk.runTransfer(ctx, func() error { return service.store.Write(ctx, id, ranges, buffer) })
+		})
+	})
+}
+
+// runSlices gives each slice a buffer of its own, because the tags of a buffer follow all of its blocks.
+func (service *Service) runSlices(
+	ctx context.Context, isRead bool, ranges shard.Ranges, buffer shard.Buffer, transfer func(shard.Ranges, shard.Buffer) error,
+) error {
+	byteCount := int64(len(buffer.GetPayload()))
+	return service.throttle.RunTransfer(ctx, isRead, byteCount, func(offset, length int64) error {
+		if length == byteCount {
+			return transfer(ranges, buffer)
+		}
+		position, blockCount := offset/shard.BlockSize, length/shard.BlockSize
+		_, remaining := ranges.SplitAt(position)
+		sliceRanges, _ := remaining.SplitAt(blockCount)
+		slice := shard.AllocateBuffer(blockCount)
+		defer shard.ReleaseBuffers(slice)
+		if isRead {
+			defer buffer.CopyBlocks(int(position), slice)
+		} else {
+			copy(slice.GetPayload(), buffer[offset:])
+			copy(slice[length:], buffer[byteCount+position*shard.TagSize:])
+		}
+		return transfer(sliceRanges, slice)
+	})
+}
