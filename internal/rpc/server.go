@@ -65,13 +65,13 @@ func (server *Server) Serve(listener net.Listener) error {
 	defer server.tasks.Done()
 	defer context.AfterFunc(server.lifetime, func() { _ = closeListener() })()
 	for server.lifetime.Err() == nil {
-		accepted, err := listener.Accept()
-		if err == nil {
+		switch accepted, err := listener.Accept(); {
+		case err == nil:
 			server.tasks.Go(func() { server.serveConnection(accepted) })
-		} else if !errors.Is(err, net.ErrClosed) {
+		case !errors.Is(err, net.ErrClosed):
 			slog.Warn("accepting a connection failed", "error", err)
 			_ = clock.Sleep(server.lifetime, acceptRetryDelay)
-		} else if server.lifetime.Err() == nil {
+		case server.lifetime.Err() == nil:
 			return err
 		}
 	}
