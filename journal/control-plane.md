@@ -26,7 +26,7 @@ adjacent rows, so their I/O size does not depend on it.
 One probe gives liveness, free space and traffic counters, and delivers the caps, so a storage-only node needs no
 cluster map. It also lets `status` and `wait healthy` ask for a fresh round. With pushed heartbeats, `wait healthy`
 right after a `kill -9` would answer "healthy" from stale data. The price is two calls a second per node on the
-root's leader, which has not been tried beyond 18 nodes.
+root's leader, so large clusters delegate them; see [control-plane-scale.md](control-plane-scale.md).
 
 ## Measuring a wave
 

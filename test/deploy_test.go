@@ -2,8 +2,10 @@ package test
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -52,6 +54,29 @@ func TestDeployment(t *testing.T) {
 
 	addHosts(9, 10)
 	waitForNodes(10)
+	reservation.verifyObjects(objects)
+
+	requireFailure(t, newCommand(t, environment, executable, "settings", "--chunk-size", "64KiB"), "--chunk-size cannot change from 1MiB")
+	requireSuccess(t, newCommand(t, environment, executable, "settings", "--tablets", "4", "--conversion-cap", "25%"))
+	requireFailure(t, newCommand(t, environment, executable, "settings", "--tablets", "3"), "cannot fall from 4 to 3")
+	requireSuccess(t, newCommand(t, environment, executable, "settings", "--repair-delay", "1h"))
+	settings := decodeJSON[map[string]string](t, requireSuccess(t, newCommand(t, environment, executable, "settings", "--json")))
+	require.Subset(t, settings, map[string]string{"tablets": "4", "conversion-cap": "25%", "repair-delay": "1h0m0s", "repair-cap": "30%"})
+	waitForNodes(10)
+
+	addHosts(10, 12)
+	waitForNodes(12)
+	waitUntil(t, "the 35 replicas are spread evenly over 12 servers", func() bool {
+		replicaCounts, total := map[string]int{}, 0
+		for _, tablet := range decodeJSON[admin.Status](t, requireSuccess(t, newCommand(t, environment, executable, "status", "--json"))).Tablets {
+			for _, member := range tablet.Members {
+				replicaCounts[member]++
+				total++
+			}
+		}
+		counts := slices.Collect(maps.Values(replicaCounts))
+		return total == 35 && len(counts) == 12 && slices.Max(counts)-slices.Min(counts) <= 1
+	})
 	reservation.verifyObjects(objects)
 }
 

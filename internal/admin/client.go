@@ -20,6 +20,8 @@ import (
 
 const (
 	pollInterval = 100 * time.Millisecond
+	// A check costs in proportion to the cluster, so a large one is polled less often.
+	pollIntervalPerNode = 250 * time.Microsecond
 	// outageTimeout is how long a wait outlasts a cluster that does not answer.
 	outageTimeout = 2 * time.Minute
 )
@@ -48,7 +50,7 @@ func callRoot[Request, Response any](ctx context.Context, client *Client, method
 
 // waitUntil polls check until it names nothing that is pending. It retries an unavailable cluster for
 // outageTimeout, and returns any other error at once.
-func waitUntil(ctx context.Context, check func() (pending string, err error)) error {
+func (client *Client) waitUntil(ctx context.Context, check func() (pending string, err error)) error {
 	answeredAt, lastPending := time.Now(), "the cluster has not answered"
 	for {
 		pending, err := check()
@@ -63,7 +65,7 @@ func waitUntil(ctx context.Context, check func() (pending string, err error)) er
 		default:
 			return err
 		}
-		if err := clock.Sleep(ctx, pollInterval); err != nil {
+		if err := clock.Sleep(ctx, max(pollInterval, time.Duration(len(client.cluster.GetMap().Nodes))*pollIntervalPerNode)); err != nil {
 			return fmt.Errorf("%s: %w", lastPending, err)
 		}
 	}
@@ -71,7 +73,7 @@ func waitUntil(ctx context.Context, check func() (pending string, err error)) er
 
 // GetSettings returns the cluster's settings.
 func (client *Client) GetSettings(ctx context.Context) (settings metadata.Settings, err error) {
-	err = waitUntil(ctx, func() (string, error) {
+	err = client.waitUntil(ctx, func() (string, error) {
 		clusterMap, err := client.cluster.SyncMap(ctx)
 		if err == nil {
 			settings = clusterMap.Settings
@@ -83,11 +85,11 @@ func (client *Client) GetSettings(ctx context.Context) (settings metadata.Settin
 
 // UpdateSettings replaces the cluster's settings, and returns once the nodes that are up enforce the new caps.
 func (client *Client) UpdateSettings(ctx context.Context, settings metadata.Settings) error {
-	return waitUntil(ctx, func() (string, error) {
+	return client.waitUntil(ctx, func() (string, error) {
 		if _, err := callRoot(ctx, client, coordinator.UpdateSettings, settings); err != nil {
 			return "", err
 		}
-		_, err := callRoot(ctx, client, coordinator.CheckNodes, metadata.Empty{})
+		_, err := callRoot(ctx, client, coordinator.CheckNodes, 0)
 		return "", err
 	})
 }

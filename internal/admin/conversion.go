@@ -23,7 +23,7 @@ func newReport(progress coordinator.WaveProgress) *ConversionReport {
 		WaveID: wave.ID, Targets: wave.Targets, LogicalBytes: total.LogicalBytes, ConvertedBytes: progress.Converted.LogicalBytes,
 		RemainingVolumeCount: progress.Backlog.VolumeCount, StoredBytesChange: total.StoredBytesChange,
 		Measured: progress.Measured.Conversion, Repair: progress.Measured.Repair, Scrub: progress.Measured.Scrub,
-		Minimum: total.Minimum, FullRewrite: total.FullRewrite, Blocked: append([]controller.BlockedVolume{}, progress.Backlog.Blocked...),
+		PerNode: progress.NodeLoad, Minimum: total.Minimum, FullRewrite: total.FullRewrite, Blocked: append([]controller.BlockedVolume{}, progress.Backlog.Blocked...),
 		State: map[cluster.WaveState]string{
 			cluster.WaveRunning: ConversionRunning, cluster.WavePaused: ConversionPaused,
 			cluster.WaveCancelled: ConversionCancelled, cluster.WaveFinished: ConversionFinished,
@@ -92,7 +92,7 @@ func (client *Client) GetConversion(ctx context.Context) (*ConversionReport, err
 // follows a later wave that keeps those targets. The last report is returned even with an error.
 func (client *Client) WaitForConversion(ctx context.Context, started *ConversionReport, onProgress func(*ConversionReport)) (*ConversionReport, error) {
 	report, unblockedAt := started, time.Now()
-	err := waitUntil(ctx, func() (string, error) {
+	err := client.waitUntil(ctx, func() (string, error) {
 		progress, err := callRoot(ctx, client, coordinator.GetWaveProgress, metadata.Empty{})
 		if err != nil {
 			return "", err

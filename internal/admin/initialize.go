@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"restripe/internal/cluster"
@@ -41,7 +40,7 @@ func (client *Client) InitializeCluster(ctx context.Context, request InitRequest
 		initial.Nodes, hasJoined = append(initial.Nodes, reply.Info), hasJoined || reply.HasJoined
 		draft.Nodes[reply.Info.ID] = cluster.Node{NodeInfo: reply.Info, State: cluster.NodeUp}
 	}
-	return waitUntil(ctx, func() (string, error) {
+	return client.waitUntil(ctx, func() (string, error) {
 		if !hasJoined {
 			if err := tablet.Bootstrap(ctx, client.cluster.RPC, metadata.RootTablet, draft.PlaceMembers(nil)); err != nil {
 				return "", err
@@ -53,7 +52,7 @@ func (client *Client) InitializeCluster(ctx context.Context, request InitRequest
 }
 
 func (client *Client) waitForSeed(ctx context.Context, address string) (reply coordinator.ProbeReply, err error) {
-	err = waitUntil(ctx, func() (string, error) {
+	err = client.waitUntil(ctx, func() (string, error) {
 		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
 		reply, err = coordinator.ProbeNode.Call(probeCtx, client.cluster.RPC, rpc.Peer{Address: address}, coordinator.ProbeRequest{})
@@ -67,14 +66,20 @@ func (client *Client) waitForSeed(ctx context.Context, address string) (reply co
 
 // WaitUntilReady waits until the named nodes are up in the map and every tablet serves.
 func (client *Client) WaitUntilReady(ctx context.Context, nodeNames []string) error {
-	return waitUntil(ctx, func() (string, error) {
-		clusterMap, _, err := client.checkNodes(ctx)
+	return client.waitUntil(ctx, func() (string, error) {
+		if _, err := callRoot(ctx, client, coordinator.CheckNodes, 0); err != nil {
+			return "", err
+		}
+		clusterMap, err := client.cluster.SyncMap(ctx)
 		if err != nil {
 			return "", err
 		}
-		up := clusterMap.ListNodes(func(node cluster.Node) bool { return node.State == cluster.NodeUp })
+		isUp := map[string]bool{}
+		for _, node := range clusterMap.Nodes {
+			isUp[node.Name] = isUp[node.Name] || node.State == cluster.NodeUp
+		}
 		for _, name := range nodeNames {
-			if !slices.ContainsFunc(up, func(node cluster.Node) bool { return node.Name == name }) {
+			if !isUp[name] {
 				return fmt.Sprintf("node %s has not joined", name), nil
 			}
 		}
@@ -84,14 +89,4 @@ func (client *Client) WaitUntilReady(ctx context.Context, nodeNames []string) er
 		_, err = controller.CollectSummaries(ctx, client.cluster, clusterMap, nil)
 		return "", err
 	})
-}
-
-// checkNodes returns a map that reflects a probe of every node, and the nodes that are up but did not answer it.
-func (client *Client) checkNodes(ctx context.Context) (*cluster.Map, []rpc.NodeID, error) {
-	silent, err := callRoot(ctx, client, coordinator.CheckNodes, metadata.Empty{})
-	if err != nil {
-		return nil, nil, err
-	}
-	clusterMap, err := client.cluster.SyncMap(ctx)
-	return clusterMap, silent, err
 }

@@ -3,9 +3,11 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"restripe/internal/controller"
 	"restripe/internal/coordinator"
+	"restripe/internal/metadata"
 )
 
 // Scrub asks for a verification of every volume. With shouldWait it returns once all are verified and
@@ -31,7 +33,11 @@ func (client *Client) CollectGarbage(ctx context.Context, shouldWait bool) error
 		case summary.CleanupCount > 0:
 			return "shard files are being deleted", nil
 		}
-		return "", nil
+		nodeCount, err := callRoot(ctx, client, coordinator.CountPendingSweeps, metadata.Empty{})
+		if nodeCount == 0 {
+			return "", err
+		}
+		return fmt.Sprintf("%d nodes await a sweep for orphan shards", nodeCount), nil
 	})
 }
 
@@ -44,7 +50,7 @@ func (client *Client) requestWork(ctx context.Context, work coordinator.Work, sh
 
 // waitForSummary polls the tablets under the latest map until check names nothing that is pending.
 func (client *Client) waitForSummary(ctx context.Context, check func(controller.Summary) (pending string, err error)) error {
-	return waitUntil(ctx, func() (string, error) {
+	return client.waitUntil(ctx, func() (string, error) {
 		clusterMap, err := client.cluster.SyncMap(ctx)
 		if err != nil {
 			return "", err

@@ -3,6 +3,7 @@ package admin
 import (
 	"restripe/internal/cluster"
 	"restripe/internal/controller"
+	"restripe/internal/coordinator"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 )
@@ -27,7 +28,9 @@ type Status struct {
 	// IsHealthy is true if Problems is empty.
 	IsHealthy bool `json:"healthy"`
 	// Problems has one line for each reason why the cluster is below full redundancy.
-	Problems    []string       `json:"problems"`
+	Problems []string `json:"problems"`
+	// Warnings has one line for each failure that costs only space, such as that of a sweep.
+	Warnings    []string       `json:"warnings"`
 	ParityBasis erasure.Basis  `json:"parity_basis"`
 	Nodes       []NodeStatus   `json:"nodes"`
 	Cohorts     []CohortStatus `json:"cohorts"`
@@ -45,7 +48,9 @@ type NodeStatus struct {
 	Cohort  string   `json:"cohort"`
 	Roles   []string `json:"roles"`
 	// State is "up", "down", or "lost" once the node has been down for the repair delay.
-	State         string `json:"state"`
+	State string `json:"state"`
+	// Reason is "no answer", "failed disk" or "broken link" unless the node is up.
+	Reason        string `json:"reason,omitempty"`
 	CapacityBytes int64  `json:"capacity_bytes"`
 	FreeBytes     int64  `json:"free_bytes"`
 }
@@ -65,6 +70,8 @@ type TabletStatus struct {
 	Members []string `json:"members"`
 	// CurrentVoterCount is the number of voters that are up and caught up.
 	CurrentVoterCount int `json:"current_voter_count"`
+	// IsHealthy is true if every voter is current and no member is being replaced. A planned move does not count.
+	IsHealthy bool `json:"healthy"`
 }
 
 // ConversionRequest selects the cohorts of a wave and their new profile.
@@ -95,6 +102,8 @@ type ConversionReport struct {
 	StoredBytesChange int64 `json:"stored_bytes_change"`
 	// Measured is counted at the sockets and files of the storage nodes, retries included.
 	Measured metadata.Traffic `json:"measured"`
+	// PerNode compares the busiest node's part of Measured with the mean.
+	PerNode coordinator.NodeLoad `json:"per_node"`
 	// Minimum is the planner's cost of LogicalBytes in the cluster's parity basis.
 	Minimum     metadata.Traffic `json:"minimum"`
 	FullRewrite metadata.Traffic `json:"full_rewrite"`

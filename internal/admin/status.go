@@ -1,37 +1,60 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/cluster"
 	"restripe/internal/controller"
-	"restripe/internal/metadata"
-	"restripe/internal/tablet"
+	"restripe/internal/coordinator"
 )
 
-const tabletConcurrency = 64
+// maxJoinedProblems bounds the problems in the error of a wait.
+const maxJoinedProblems = 10
 
 // GetStatus probes every node and sums the summaries of all tablets.
 func (client *Client) GetStatus(ctx context.Context) (*Status, error) {
-	clusterMap, silent, err := client.checkNodes(ctx)
+	return client.getStatus(ctx, 0)
+}
+
+// getStatus passes maxAge to coordinator.GetReport.
+func (client *Client) getStatus(ctx context.Context, maxAge time.Duration) (*Status, error) {
+	var report coordinator.Report
+	var calls errgroup.Group
+	calls.Go(func() (err error) {
+		report, err = callRoot(ctx, client, coordinator.GetReport, maxAge)
+		return err
+	})
+	// The first transfer of a large map overlaps the report.
+	_, err := client.cluster.SyncMap(ctx)
+	if err = cmp.Or(calls.Wait(), err); err != nil {
+		return nil, err
+	}
+	clusterMap, err := client.cluster.SyncMapToVersion(ctx, report.MapVersion)
 	if err != nil {
 		return nil, err
 	}
-	summary, err := controller.CollectSummaries(ctx, client.cluster, clusterMap, nil)
-	if err != nil {
-		return nil, err
+	status := newStatus(clusterMap, report)
+	if clusterMap.Wave.ID != 0 {
+		status.Conversion, err = client.GetConversion(ctx)
 	}
+	return status, err
+}
+
+func newStatus(clusterMap *cluster.Map, report coordinator.Report) *Status {
+	summary := report.Summary
 	status := &Status{
 		LogicalBytes: summary.LogicalBytes, StoredBytes: summary.StoredBytes, VolumeCount: summary.VolumeCount,
 		LogicalBytesByProfile: summary.LogicalBytesByProfile, LogicalBytesByFaultTolerance: summary.LogicalBytesByFaultTolerance,
 		LogicalBytesOffPolicy: summary.LogicalBytesOffPolicy, LogicalBytesNotRackTolerant: summary.LogicalBytesNotRackTolerant,
-		ParityBasis: clusterMap.Settings.Code.Basis, MinFaultTolerance: clusterMap.Settings.Code.ParitySlots, Problems: []string{},
+		ParityBasis: clusterMap.Settings.Code.Basis, MinFaultTolerance: clusterMap.Settings.Code.ParitySlots, Problems: []string{}, Warnings: []string{},
 	}
 	for tolerance := range summary.LogicalBytesByFaultTolerance {
 		status.MinFaultTolerance = min(status.MinFaultTolerance, tolerance)
@@ -42,17 +65,19 @@ func (client *Client) GetStatus(ctx context.Context) (*Status, error) {
 	if pending := describeUnreadyTablets(clusterMap); pending != "" {
 		status.addProblem("%s", pending)
 	}
-	for _, id := range silent {
+	for _, id := range report.SilentNodes {
 		status.addProblem("node %s did not answer", clusterMap.Nodes[id].Name)
 	}
+	for id, failure := range report.SweepFailures {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("the sweep of node %s is failing: %s", clusterMap.Nodes[id].Name, failure))
+	}
+	slices.Sort(status.Warnings)
 	status.addNodes(clusterMap)
-	if err := client.addTablets(ctx, clusterMap, status); err != nil {
-		return nil, err
+	for _, membership := range report.Memberships {
+		status.addTablet(clusterMap, membership)
 	}
-	if status.IsHealthy = len(status.Problems) == 0; clusterMap.Wave.ID != 0 {
-		status.Conversion, err = client.GetConversion(ctx)
-	}
-	return status, err
+	status.IsHealthy = len(status.Problems) == 0
+	return status
 }
 
 func (status *Status) addProblem(format string, arguments ...any) {
@@ -63,7 +88,7 @@ func (status *Status) addNodes(clusterMap *cluster.Map) {
 	for _, node := range clusterMap.ListNodes(func(node cluster.Node) bool { return node.State != cluster.NodeReplaced }) {
 		entry := NodeStatus{
 			Name: node.Name, ID: node.ID.String(), Address: node.Address, Rack: node.Rack, Cohort: node.Cohort,
-			State: node.State.String(), CapacityBytes: node.CapacityBytes, FreeBytes: node.FreeBytes,
+			State: node.State.String(), Reason: node.DownReason.String(), CapacityBytes: node.CapacityBytes, FreeBytes: node.FreeBytes,
 		}
 		for _, role := range node.Roles {
 			entry.Roles = append(entry.Roles, string(role))
@@ -76,52 +101,50 @@ func (status *Status) addNodes(clusterMap *cluster.Map) {
 	}
 }
 
-func (client *Client) addTablets(ctx context.Context, clusterMap *cluster.Map, status *Status) error {
-	ids := append([]tablet.ID{metadata.RootTablet}, clusterMap.ListObjectTablets()...)
-	memberships := make([]controller.Membership, len(ids))
-	var calls errgroup.Group
-	calls.SetLimit(tabletConcurrency)
-	for index, id := range ids {
-		calls.Go(func() (err error) {
-			memberships[index], err = controller.GetMembership.Call(ctx, client.cluster.Router, id, metadata.Empty{})
-			return err
-		})
-	}
-	if err := calls.Wait(); err != nil {
-		return err
-	}
-	for index, membership := range memberships {
-		entry := TabletStatus{ID: uint32(ids[index]), Leader: clusterMap.Nodes[membership.Leader].Name}
-		voterCount := 0
-		for _, member := range membership.Members {
-			node := clusterMap.Nodes[member.Peer.ID]
-			entry.Members = append(entry.Members, node.Name)
-			if member.IsVoter {
-				voterCount++
-			}
-			if member.IsVoter && member.IsCurrent && node.State == cluster.NodeUp {
-				entry.CurrentVoterCount++
-			}
+func (status *Status) addTablet(clusterMap *cluster.Map, membership controller.Membership) {
+	entry := TabletStatus{ID: uint32(membership.Tablet), Leader: clusterMap.Nodes[membership.Leader].Name, IsHealthy: true}
+	voterCount := 0
+	for _, member := range membership.Members {
+		node := clusterMap.Nodes[member.Peer.ID]
+		entry.Members = append(entry.Members, node.Name)
+		if member.IsVoter {
+			voterCount++
 		}
-		if entry.CurrentVoterCount < len(entry.Members) {
-			status.addProblem("tablet %d has %d current voters of %d members", entry.ID, entry.CurrentVoterCount, len(entry.Members))
+		if member.IsVoter && member.IsCurrent && node.State == cluster.NodeUp {
+			entry.CurrentVoterCount++
+		} else if member.IsVoter || node.ID != clusterMap.Tablets[membership.Tablet].Move.To {
+			entry.IsHealthy = false
 		}
-		status.MinFaultTolerance = min(status.MinFaultTolerance, entry.CurrentVoterCount-(voterCount/2+1))
-		status.MetadataBytes += membership.MetadataBytes
-		status.Tablets = append(status.Tablets, entry)
 	}
-	return nil
+	if !entry.IsHealthy {
+		status.addProblem("tablet %d has %d current voters of %d members", entry.ID, entry.CurrentVoterCount, len(entry.Members))
+	}
+	if membership.DeletionFailure != "" {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("tablet %d cannot delete old shards: %s", entry.ID, membership.DeletionFailure))
+	}
+	status.MinFaultTolerance = min(status.MinFaultTolerance, entry.CurrentVoterCount-(voterCount/2+1))
+	status.MetadataBytes += membership.MetadataBytes
+	status.Tablets = append(status.Tablets, entry)
 }
 
 // WaitUntilHealthy waits until every volume and tablet is at full redundancy and every node that is up is audited.
 func (client *Client) WaitUntilHealthy(ctx context.Context) error {
-	return waitUntil(ctx, func() (string, error) {
-		status, err := client.GetStatus(ctx)
+	startedAt := time.Now()
+	return client.waitUntil(ctx, func() (string, error) {
+		status, err := client.getStatus(ctx, time.Since(startedAt))
 		if err != nil {
 			return "", err
 		}
-		return strings.Join(status.Problems, "; "), nil
+		return strings.Join(LimitLines(status.Problems, maxJoinedProblems), "; "), nil
 	})
+}
+
+// LimitLines returns the first limit of lines, and a line that counts the others.
+func LimitLines(lines []string, limit int) []string {
+	if len(lines) <= limit {
+		return lines
+	}
+	return append(lines[:limit:limit], fmt.Sprintf("and %d more", len(lines)-limit))
 }
 
 // describeUnreadyTablets returns "" once every object tablet is ready.

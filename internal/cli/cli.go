@@ -15,7 +15,7 @@ import (
 func RunCommand(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
 	root := newCommandGroup("restripe", "An S3 object store that converts stored data between erasure code profiles in place",
 		newDemoCommand(), newDevCommand(), newServerCommand(), newDeployCommand(), newInitCommand(),
-		newConvertCommand(), newStatusCommand(), newWaitCommand(), newScrubCommand(), newGarbageCommand(), newBenchCommand())
+		newConvertCommand(), newStatusCommand(), newSettingsCommand(), newWaitCommand(), newScrubCommand(), newGarbageCommand(), newBenchCommand())
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.SetArgs(arguments)
 	root.SetOut(stdout)

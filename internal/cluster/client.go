@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"restripe/internal/clock"
@@ -18,6 +19,10 @@ const (
 	pollInterval   = 500 * time.Millisecond
 	pollTimeout    = 10 * time.Second
 	trySyncTimeout = 200 * time.Millisecond
+
+	announcementCheckInterval = 100 * time.Millisecond
+	announcementLifetime      = 2 * time.Second
+	confirmedPollInterval     = 10 * time.Second
 )
 
 // Methods of the root tablet that the controllers and gateways call.
@@ -30,9 +35,10 @@ const (
 
 // Client routes calls to tablets and caches the map.
 type Client struct {
-	RPC    *rpc.Client
-	Router *tablet.Router
-	seeds  []rpc.Peer
+	RPC       *rpc.Client
+	Router    *tablet.Router
+	seeds     []rpc.Peer
+	announced atomic.Pointer[announcement]
 
 	mutex   sync.RWMutex
 	current *Map
@@ -119,13 +125,38 @@ func (client *Client) TrySyncMap(ctx context.Context) {
 	_, _ = client.SyncMap(ctx)
 }
 
-// PollMap keeps the cached map fresh until ctx ends.
+// announcement is a map version that the coordinator has reported as its latest.
+type announcement struct {
+	version    uint64
+	receivedAt time.Time
+}
+
+// AnnounceVersion tells PollMap the coordinator's latest version.
+func (client *Client) AnnounceVersion(version uint64) {
+	client.announced.Store(&announcement{version, time.Now()})
+}
+
+// PollMap keeps the cached map fresh until ctx ends. It rarely calls the root while announcements confirm that map.
 func (client *Client) PollMap(ctx context.Context) {
-	RunPeriodically(ctx, "refresh the cluster map", pollInterval, func(ctx context.Context) error {
+	var polledAt time.Time
+	var lastErr error
+	RunPeriodically(ctx, "refresh the cluster map", announcementCheckInterval, func(ctx context.Context) error {
+		interval := pollInterval
+		if announced := client.announced.Load(); announced != nil && time.Since(announced.receivedAt) < announcementLifetime {
+			if announced.version <= client.GetMap().Version {
+				interval = confirmedPollInterval
+			} else if announced.receivedAt.After(polledAt) {
+				interval = 0
+			}
+		}
+		if time.Since(polledAt) < interval {
+			return lastErr
+		}
 		ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 		defer cancel()
-		_, err := client.SyncMap(ctx)
-		return err
+		polledAt = time.Now()
+		_, lastErr = client.SyncMap(ctx)
+		return lastErr
 	})
 }
 

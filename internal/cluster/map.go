@@ -20,6 +20,7 @@ type Map struct {
 	Config
 	Nodes   map[rpc.NodeID]Node
 	Tablets map[tablet.ID]Tablet
+	index   nodeIndex
 }
 
 // Delta holds the records that changed after some version. Records are never removed.
@@ -30,21 +31,60 @@ type Delta struct {
 	Tablets []Tablet
 }
 
-// ApplyDelta returns the map at the version of delta.
+// ApplyDelta returns the map at the version of delta. It shares the tables that delta does not change.
 func (current *Map) ApplyDelta(delta Delta) *Map {
-	next := &Map{Version: delta.Version, Config: current.Config, Nodes: map[rpc.NodeID]Node{}, Tablets: map[tablet.ID]Tablet{}}
-	maps.Copy(next.Nodes, current.Nodes)
-	maps.Copy(next.Tablets, current.Tablets)
-	if delta.Config != nil {
+	next := new(*current)
+	if next.Version = delta.Version; delta.Config != nil {
 		next.Config = *delta.Config
 	}
-	for _, node := range delta.Nodes {
-		next.Nodes[node.ID] = node
-	}
-	for _, entry := range delta.Tablets {
-		next.Tablets[entry.ID] = entry
+	next.Nodes = applyRecords(current.Nodes, delta.Nodes, func(node Node) rpc.NodeID { return node.ID })
+	next.Tablets = applyRecords(current.Tablets, delta.Tablets, func(entry Tablet) tablet.ID { return entry.ID })
+	if slices.ContainsFunc(delta.Nodes, func(node Node) bool {
+		previous, exists := current.Nodes[node.ID]
+		return !exists || previous.Name != node.Name || !slices.Equal(previous.Roles, node.Roles)
+	}) {
+		next.index = newNodeIndex(next.Nodes)
 	}
 	return next
+}
+
+func applyRecords[Key comparable, Record any](current map[Key]Record, records []Record, getKey func(Record) Key) map[Key]Record {
+	if current != nil && len(records) == 0 {
+		return current
+	}
+	next := maps.Clone(current)
+	if next == nil {
+		next = make(map[Key]Record, len(records))
+	}
+	for _, record := range records {
+		next[getKey(record)] = record
+	}
+	return next
+}
+
+// nodeIndex lists the IDs of all nodes and of the metadata servers, by name.
+type nodeIndex struct{ all, metadataServers []rpc.NodeID }
+
+func newNodeIndex(nodes map[rpc.NodeID]Node) (index nodeIndex) {
+	sorted := make([]*Node, 0, len(nodes))
+	for _, node := range nodes {
+		sorted = append(sorted, &node)
+	}
+	slices.SortFunc(sorted, func(a, b *Node) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID)) })
+	for _, node := range sorted {
+		if index.all = append(index.all, node.ID); node.HasRole(config.RoleMetadata) {
+			index.metadataServers = append(index.metadataServers, node.ID)
+		}
+	}
+	return index
+}
+
+// getNodeIndex also serves a map that was not built by ApplyDelta.
+func (current *Map) getNodeIndex() nodeIndex {
+	if len(current.index.all) != len(current.Nodes) {
+		return newNodeIndex(current.Nodes)
+	}
+	return current.index
 }
 
 // Tablet routes requests to a Raft group. The group itself is the authority on its members.
@@ -53,6 +93,8 @@ type Tablet struct {
 	Members []rpc.Peer `cbor:"2,keyasint"`
 	// IsReady is true once the tablet has elected a leader.
 	IsReady bool `cbor:"3,keyasint"`
+	// Move is zero unless a replica is moving to even out the replica counts.
+	Move ReplicaMove `cbor:"4,keyasint,omitzero"`
 }
 
 // NodeState is the failure detector's verdict on a node.
@@ -72,6 +114,20 @@ func (state NodeState) String() string { return [...]string{"down", "up", "lost"
 
 // IsGone reports whether the node's shards and replicas should be rebuilt elsewhere.
 func (state NodeState) IsGone() bool { return state >= NodeLost }
+
+// DownReason says why a node is down or lost.
+type DownReason uint8
+
+// The reasons.
+const (
+	NoAnswer DownReason = iota + 1
+	DiskFailed
+	BrokenLink
+)
+
+func (reason DownReason) String() string {
+	return [...]string{"", "no answer", "failed disk", "broken link"}[reason]
+}
 
 // NodeInfo is what a node says about itself.
 type NodeInfo struct {
@@ -97,6 +153,8 @@ type Node struct {
 	// Epoch grows whenever the node restarts or comes back up. It may have lost or missed writes in
 	// between, so its shards count as healthy only after an audit in the current epoch.
 	Epoch uint64 `cbor:"3,keyasint"`
+	// DownReason is zero unless the node is down or lost.
+	DownReason DownReason `cbor:"4,keyasint,omitempty"`
 }
 
 // GetPeer returns the node's RPC destination.
@@ -110,15 +168,22 @@ func (info NodeInfo) GetPlacementNode() placement.Node {
 	return placement.Node{ID: uint64(info.ID), Rack: info.Rack, Cohort: info.Cohort, FreeBytes: info.FreeBytes}
 }
 
-// ListNodes returns the nodes for which isSelected holds, by name.
+// ListNodes returns the nodes for which isSelected holds, by name. It visits every node.
 func (current *Map) ListNodes(isSelected func(Node) bool) []Node {
 	var nodes []Node
-	for _, node := range current.Nodes {
-		if isSelected(node) {
+	for _, id := range current.getNodeIndex().all {
+		if node := current.Nodes[id]; isSelected(node) {
 			nodes = append(nodes, node)
 		}
 	}
-	slices.SortFunc(nodes, func(a, b Node) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID)) })
+	return nodes
+}
+
+// ListMetadataNodes returns the nodes with the metadata role, by name.
+func (current *Map) ListMetadataNodes() (nodes []Node) {
+	for _, id := range current.getNodeIndex().metadataServers {
+		nodes = append(nodes, current.Nodes[id])
+	}
 	return nodes
 }
 
@@ -131,10 +196,10 @@ func (current *Map) ListObjectTablets() []tablet.ID {
 	return slices.DeleteFunc(ids, func(id tablet.ID) bool { return id == metadata.RootTablet || !current.Tablets[id].IsReady })
 }
 
-// PlaceMembers returns the voters that a tablet should have: 2r+1 of them, so that it tolerates as many
-// losses as a stripe. Members that are gone stay only while there is no node to replace them.
+// PlaceMembers returns the voters that a tablet should have. It keeps the first of members if there are too
+// many. Members that are gone stay only while there is no node to replace them.
 func (current *Map) PlaceMembers(members []rpc.Peer) []rpc.Peer {
-	voterCount := 2*current.Settings.Code.ParitySlots + 1
+	voterCount := current.GetVoterCount()
 	var kept, candidates []placement.Node
 	var gone, placed []rpc.Peer
 	for _, member := range members {
@@ -146,16 +211,13 @@ func (current *Map) PlaceMembers(members []rpc.Peer) []rpc.Peer {
 			kept = append(kept, node.GetPlacementNode())
 		}
 	}
-	for _, node := range current.ListNodes(func(node Node) bool { return node.State == NodeUp && node.HasRole(config.RoleMetadata) }) {
-		candidates = append(candidates, node.GetPlacementNode())
-	}
-	replicaCounts := map[uint64]int{}
-	for _, entry := range current.Tablets {
-		for _, member := range entry.Members {
-			replicaCounts[uint64(member.ID)]++
+	for _, node := range current.ListMetadataNodes() {
+		if node.State == NodeUp {
+			candidates = append(candidates, node.GetPlacementNode())
 		}
 	}
-	for _, node := range placement.PlaceMembers(kept, candidates, voterCount, replicaCounts) {
+	kept = kept[:min(len(kept), voterCount)]
+	for _, node := range placement.PlaceMembers(kept, candidates, voterCount, current.countReplicas()) {
 		placed = append(placed, current.Nodes[rpc.NodeID(node.ID)].GetPeer())
 	}
 	return append(placed, gone[:min(len(gone), max(0, voterCount-len(placed)))]...)

@@ -20,18 +20,35 @@ func (registry *Registry[State]) Register(leader *tablet.Leader, state *State) (
 	return func() { registry.states.Delete(leader) }
 }
 
+// GetState returns the state of leader, or nil if it is not registered.
+func (registry *Registry[State]) GetState(leader *tablet.Leader) *State {
+	state, _ := registry.states.Load(leader)
+	registered, _ := state.(*State)
+	return registered
+}
+
+// WaitForState returns the state of leader once it is registered.
+func (registry *Registry[State]) WaitForState(ctx context.Context, leader *tablet.Leader) (*State, error) {
+	for {
+		if state := registry.GetState(leader); state != nil {
+			return state, nil
+		}
+		if err := clock.Sleep(ctx, registrationPollInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
 // HandleWithState serves method from the leader's state. A request that precedes Register waits for it.
 func HandleWithState[State, Request, Response any](
 	registry *Registry[State], host *tablet.Host, method tablet.Method[Request, Response],
 	handler func(*State, context.Context, Request) (Response, error),
 ) {
 	method.Handle(host, func(ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, request Request) (response Response, err error) {
-		for err == nil {
-			if state, exists := registry.states.Load(leader); exists {
-				return handler(state.(*State), ctx, request)
-			}
-			err = clock.Sleep(ctx, registrationPollInterval)
+		state, err := registry.WaitForState(ctx, leader)
+		if err != nil {
+			return response, err
 		}
-		return response, err
+		return handler(state, ctx, request)
 	})
 }

@@ -40,9 +40,14 @@ func (service *Service) RegisterHandlers(host *tablet.Host) {
 	cluster.HandleWithState(&service.registry, host, ReserveBlocks, (*controller).reserveBlocks)
 	cluster.HandleWithState(&service.registry, host, ReportDamage, (*controller).reportDamage)
 	cluster.HandleWithState(&service.registry, host, GetSummary, (*controller).getSummary)
+	metadata.HandleView(host, selectOrphansMethod, selectOrphans)
 	GetMembership.Handle(host, func(_ context.Context, leader *tablet.Leader, _ tablet.RequestID, _ metadata.Empty) (Membership, error) {
 		byteCount, err := leader.GetByteCount()
-		return Membership{Leader: service.self, Members: leader.ListMembers(), MetadataBytes: byteCount}, err
+		membership := Membership{Tablet: leader.GetID(), Leader: service.self, Members: leader.ListMembers(), MetadataBytes: byteCount}
+		if c := service.registry.GetState(leader); c != nil {
+			membership.DeletionFailure = c.deletions.getFailure()
+		}
+		return membership, err
 	})
 }
 
@@ -59,12 +64,12 @@ type controller struct {
 	// deletionCount is the number of steps that have dropped shards from a record, or are about to, and
 	// have not yet deleted their files.
 	deletionCount atomic.Int64
+	deletions     deletionTracker
 
 	mutex         sync.Mutex
 	workers       map[shard.VolumeID]*worker
 	backoffs      map[shard.VolumeID]backoff
 	writeFailures map[rpc.NodeID]writeFailure
-	sweeps        map[rpc.NodeID]sweep
 }
 
 // RunLeader does the work of a tablet's leader until ctx ends.
@@ -84,11 +89,13 @@ func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
 	c := &controller{
 		Service: service, leader: leader, logger: slog.With("tablet", leader.GetID()), startedAt: time.Now(), wakeUp: make(chan struct{}, 1),
 		workers: map[shard.VolumeID]*worker{}, backoffs: map[shard.VolumeID]backoff{},
-		writeFailures: map[rpc.NodeID]writeFailure{}, sweeps: map[rpc.NodeID]sweep{},
+		writeFailures: map[rpc.NodeID]writeFailure{},
 	}
 	defer service.registry.Register(leader, c)()
 	tasks.Go(func() { c.collectGarbage(ctx) })
-	tasks.Go(func() { cluster.RunPeriodically(ctx, "sweep orphan shards", sweepCheckInterval, c.sweepNodes) })
+	tasks.Go(func() {
+		cluster.RunPeriodically(ctx, "delete dropped shards", deletionCheckInterval, c.finishDeletions)
+	})
 	c.runScheduler(ctx)
 }
 

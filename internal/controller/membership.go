@@ -25,16 +25,19 @@ const GetMembership tablet.Method[metadata.Empty, Membership] = "controller.GetM
 
 // Membership is a leader's view of its group.
 type Membership struct {
+	Tablet        tablet.ID
 	Leader        rpc.NodeID
 	Members       []tablet.Member
 	MetadataBytes int64
+	// DeletionFailure is the error of the latest attempt to delete dropped shards, or empty.
+	DeletionFailure string
 }
 
 func sortPeers(peers []rpc.Peer) []rpc.Peer {
 	return slices.SortedFunc(slices.Values(peers), func(a, b rpc.Peer) int { return cmp.Compare(a.ID, b.ID) })
 }
 
-// reconcileMembers replaces the members whose nodes are gone, and keeps the cluster map's list current.
+// reconcileMembers replaces the members whose nodes are gone, carries out the tablet's move, and keeps the cluster map's list current.
 func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Leader) {
 	var settledVersion uint64
 	cluster.RunPeriodically(ctx, "reconcile tablet members", membershipCheckInterval, func(ctx context.Context) error {
@@ -45,8 +48,9 @@ func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Lea
 		ctx, cancel := context.WithTimeout(ctx, memberChangeTimeout)
 		defer cancel()
 		// A leader that counts as down may be unable to reach the nodes of its volumes, or its own replacement.
-		if self, exists := clusterMap.Nodes[service.self]; exists && self.State != cluster.NodeUp {
-			if successors := listSuccessors(leader, clusterMap); len(successors) > 0 {
+		move := clusterMap.Tablets[leader.GetID()].Move
+		if self, exists := clusterMap.Nodes[service.self]; exists && (self.State != cluster.NodeUp || move.From == service.self) {
+			if successors := listSuccessors(leader, clusterMap, move); len(successors) > 0 {
 				return leader.TransferLeadership(ctx, successors[rand.IntN(len(successors))].Peer.ID)
 			}
 		}
@@ -62,7 +66,7 @@ func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Lea
 				return err
 			}
 		}
-		desired := sortPeers(clusterMap.PlaceMembers(listPreferredMembers(leader, clusterMap)))
+		desired := sortPeers(clusterMap.PlaceMembers(listPreferredMembers(leader.ListMembers(), clusterMap, move)))
 		if !hasLearner && slices.Equal(desired, members) {
 			if clusterMap.Nodes[service.self].State == cluster.NodeUp {
 				settledVersion = clusterMap.Version
@@ -74,18 +78,31 @@ func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Lea
 	})
 }
 
-// listSuccessors returns the voters that are up and have caught up.
-func listSuccessors(leader *tablet.Leader, clusterMap *cluster.Map) []tablet.Member {
+// listSuccessors returns the voters that are up and have caught up, and are not moving away.
+func listSuccessors(leader *tablet.Leader, clusterMap *cluster.Map, move cluster.ReplicaMove) []tablet.Member {
 	return slices.DeleteFunc(leader.ListMembers(), func(member tablet.Member) bool {
-		return !member.IsVoter || !member.IsCurrent || clusterMap.Nodes[member.Peer.ID].State != cluster.NodeUp
+		return !member.IsVoter || !member.IsCurrent || member.Peer.ID == move.From || clusterMap.Nodes[member.Peer.ID].State != cluster.NodeUp
 	})
 }
 
-// listPreferredMembers returns the voters, and the learners that are up, so that a catch-up is not started over.
-func listPreferredMembers(leader *tablet.Leader, clusterMap *cluster.Map) (members []rpc.Peer) {
-	for _, member := range leader.ListMembers() {
-		if (member.IsVoter || clusterMap.Nodes[member.Peer.ID].State == cluster.NodeUp) && !slices.Contains(members, member.Peer) {
-			members = append(members, member.Peer)
+// listPreferredMembers returns the voters after move, and then the learners that are up, so that a catch-up is not
+// started over.
+func listPreferredMembers(current []tablet.Member, clusterMap *cluster.Map, move cluster.ReplicaMove) (members []rpc.Peer) {
+	var voters, learners []rpc.Peer
+	for _, member := range current {
+		if member.IsVoter {
+			voters = append(voters, member.Peer)
+		} else if clusterMap.Nodes[member.Peer.ID].State == cluster.NodeUp {
+			learners = append(learners, member.Peer)
+		}
+	}
+	index := slices.IndexFunc(voters, func(voter rpc.Peer) bool { return voter.ID == move.From })
+	if target := clusterMap.Nodes[move.To]; index >= 0 && target.State == cluster.NodeUp {
+		voters[index] = target.GetPeer()
+	}
+	for _, peer := range slices.Concat(voters, learners) {
+		if !slices.Contains(members, peer) {
+			members = append(members, peer)
 		}
 	}
 	return members

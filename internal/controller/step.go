@@ -70,6 +70,7 @@ func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
 		if err := runner.recordConversion(transaction, result.next); err != nil {
 			return err
 		}
+		recordDroppedShards(transaction, volume, dropped)
 		return metadata.SwapVolume(transaction, runner.state.VersionedVolume, result.next)
 	})
 	if err != nil {
@@ -169,14 +170,12 @@ func (runner *stepRunner) punchFreedRows(ctx context.Context) stepResult {
 	return stepResult{next: statemachine.ApplyPunch(&runner.state.Volume, findings), punchedRows: rows, err: err}
 }
 
-// deleteShards leaves the files that it cannot delete to the sweep of their node.
+// deleteShards leaves the files that it cannot delete to finishDeletions.
 func (runner *stepRunner) deleteShards(ctx context.Context, shards []metadata.Shard) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	_, _ = runner.callShards(shards, func(_ int, location storage.Location) error {
-		if location.IsDown || runner.storage.DeleteShard(ctx, location) != nil {
-			runner.requestSweep(location.Peer.ID)
-		}
+		runner.deletions.noteDeletion(location.Shard, !location.IsDown && runner.storage.DeleteShard(ctx, location) == nil)
 		return nil
 	})
 }

@@ -123,7 +123,7 @@ func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Su
 		summary.addBacklogs(clusterMap, state, step)
 		summary.addWaveProgress(clusterMap, state, step)
 	}
-	if c.deletionCount.Load() > 0 || c.hasPendingSweeps(clusterMap) {
+	if c.deletionCount.Load() > 0 || c.deletions.hasPendingDeletions() {
 		summary.CleanupCount = 1
 	}
 	summary.ConvertingCount = c.countWorkers(rpc.ClassConversion)

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"log/slog"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,116 +17,135 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
+	"restripe/internal/shardstore"
 	"restripe/internal/storage"
 	"restripe/internal/tablet"
 )
 
 const (
-	sweepCheckInterval = 250 * time.Millisecond
-	sweepInterval      = 6 * time.Hour
-	sweepTimeout       = 10 * time.Second
-	sweepConcurrency   = 16
-	// Waves and collections stop waiting for a node whose sweeps have deleted nothing for this long. The sweeps go on.
-	sweepFailureTimeout = 5 * time.Second
+	// sweepTimeout bounds the listing of one node, and the deletions on it.
+	sweepTimeout     = 10 * time.Second
+	sweepConcurrency = 32
+	// MaxSweepDuration bounds SweepNodes.
+	MaxSweepDuration = time.Minute
 )
 
-// sweep records when a node was last searched for shard files that no record lists.
-type sweep struct {
-	startedAt       time.Time
-	nodeEpoch       uint64
-	collectionEpoch uint64
-	requestedAt     time.Time
-	failure         sweepFailure
+const selectOrphansMethod tablet.Method[[]shard.ID, []shard.ID] = "controller.SelectOrphans"
+
+// SweepRequest names the nodes to sweep, which the map of MapVersion lists.
+type SweepRequest struct {
+	MapVersion uint64
+	Nodes      []rpc.Peer
 }
 
-// sweepFailure describes a run of sweeps that have failed without deleting a file, under the epochs of the latest one.
-type sweepFailure struct {
-	firstAt, lastAt            time.Time
-	nodeEpoch, collectionEpoch uint64
+// SweepResult describes the sweep of one node. Failure is its first error, or empty.
+type SweepResult struct {
+	DeletedCount int
+	Failure      string
 }
 
-func (c *controller) requestSweep(node rpc.NodeID) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	last := c.sweeps[node]
-	last.requestedAt = time.Now()
-	c.sweeps[node] = last
-}
+// SweepResults holds the result of each node.
+type SweepResults map[rpc.NodeID]SweepResult
 
-// listUnsweptNodes returns the nodes that are up and may hold orphans of this tablet.
-func (c *controller) listUnsweptNodes(clusterMap *cluster.Map) []cluster.Node {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return clusterMap.ListNodes(func(node cluster.Node) bool {
-		last := c.sweeps[node.ID]
-		return node.IsUpStorage() && (last.nodeEpoch < node.Epoch || last.collectionEpoch < clusterMap.CollectionEpoch ||
-			!last.requestedAt.Before(last.startedAt) || time.Since(last.startedAt) > sweepInterval)
+// SweepNodes deletes the shard files that no record lists. It lists each node once, and calls each tablet that has
+// files on them once. It returns an error only if a tablet does not answer.
+func SweepNodes(ctx context.Context, client *cluster.Client, request SweepRequest) (SweepResults, error) {
+	storageClient, results := storage.NewClient(client.RPC), SweepResults{}
+	listings := map[rpc.NodeID][]shard.ID{}
+	var mutex sync.Mutex
+	runOnNodes(ctx, request.Nodes, func(ctx context.Context, peer rpc.Peer) {
+		shards, err := storageClient.ListShards(ctx, peer, shardstore.AllTablets)
+		mutex.Lock()
+		defer mutex.Unlock()
+		listings[peer.ID], results[peer.ID] = shards, newSweepResult(0, err)
 	})
-}
-
-// hasPendingSweeps ignores the nodes whose sweeps fail persistently, just as it ignores those that are down.
-func (c *controller) hasPendingSweeps(clusterMap *cluster.Map) bool {
-	nodes := c.listUnsweptNodes(clusterMap)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return slices.ContainsFunc(nodes, func(node cluster.Node) bool {
-		failure := c.sweeps[node.ID].failure
-		return failure.lastAt.Sub(failure.firstAt) < sweepFailureTimeout || failure.nodeEpoch < node.Epoch || failure.collectionEpoch < clusterMap.CollectionEpoch
+	isOrphan, err := findOrphans(ctx, client, slices.Concat(slices.Collect(maps.Values(listings))...))
+	runOnNodes(ctx, request.Nodes, func(ctx context.Context, peer rpc.Peer) {
+		if orphans := slices.DeleteFunc(listings[peer.ID], func(id shard.ID) bool { return !isOrphan[id] }); len(orphans) > 0 {
+			deleted, err := deleteOrphans(ctx, storageClient, peer, orphans)
+			mutex.Lock()
+			defer mutex.Unlock()
+			results[peer.ID] = newSweepResult(len(deleted), err)
+		}
 	})
+	return results, err
 }
 
-func (c *controller) sweepNodes(ctx context.Context) error {
-	clusterMap := c.cluster.GetMap()
-	var sweeps errgroup.Group
-	sweeps.SetLimit(sweepConcurrency)
-	for _, node := range c.listUnsweptNodes(clusterMap) {
-		sweeps.Go(func() error {
-			startedAt := time.Now()
-			deletedCount, err := c.sweepNode(ctx, node.GetPeer())
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			last := c.sweeps[node.ID]
-			if err == nil {
-				c.sweeps[node.ID] = sweep{startedAt: startedAt, nodeEpoch: node.Epoch, collectionEpoch: clusterMap.CollectionEpoch, requestedAt: last.requestedAt}
-				return nil
-			}
-			if deletedCount > 0 || last.failure.firstAt.IsZero() {
-				last.failure.firstAt = time.Now()
-			}
-			last.failure = sweepFailure{last.failure.firstAt, time.Now(), node.Epoch, clusterMap.CollectionEpoch}
-			c.sweeps[node.ID] = last
-			return fmt.Errorf("node %s: %w", node.Name, err)
+func newSweepResult(deletedCount int, err error) SweepResult {
+	if err != nil {
+		return SweepResult{deletedCount, err.Error()}
+	}
+	return SweepResult{DeletedCount: deletedCount}
+}
+
+// runOnNodes runs task for each of peers under sweepTimeout.
+func runOnNodes(ctx context.Context, peers []rpc.Peer, task func(context.Context, rpc.Peer)) {
+	var tasks errgroup.Group
+	tasks.SetLimit(sweepConcurrency)
+	for _, peer := range peers {
+		tasks.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
+			defer cancel()
+			task(ctx, peer)
+			return nil
 		})
 	}
-	return sweeps.Wait()
+	_ = tasks.Wait()
 }
 
-// sweepNode goes on after a file that cannot be deleted, and returns the first error.
-func (c *controller) sweepNode(ctx context.Context, peer rpc.Peer) (deletedCount int, err error) {
-	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
-	defer cancel()
-	shards, err := c.storage.ListShards(ctx, peer, uint32(c.leader.GetID()))
-	if err != nil || len(shards) == 0 {
-		return 0, err
-	}
-	orphans, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) ([]shard.ID, error) { return c.selectOrphans(reader, shards) })
+// findOrphans returns the orphans that the other tablets have confirmed, even if one tablet fails.
+func findOrphans(ctx context.Context, client *cluster.Client, shards []shard.ID) (map[shard.ID]bool, error) {
+	// The map is newer than the listings, so it has the tablet of every file that this cluster has issued.
+	clusterMap, err := client.SyncMap(ctx)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
+	shardsByTablet, isOrphan := map[tablet.ID][]shard.ID{}, map[shard.ID]bool{}
+	for _, id := range shards {
+		tabletID := tablet.ID(id.Volume.GetTablet())
+		if _, exists := clusterMap.Tablets[tabletID]; exists {
+			shardsByTablet[tabletID] = append(shardsByTablet[tabletID], id)
+		} else {
+			logQuarantine(id)
+		}
+	}
+	var mutex sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(sweepConcurrency)
+	for tabletID, candidates := range shardsByTablet {
+		calls.Go(func() error {
+			orphans, err := selectOrphansMethod.Call(ctx, client.Router, tabletID, candidates)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, id := range orphans {
+				isOrphan[id] = true
+			}
+			return err
+		})
+	}
+	return isOrphan, calls.Wait()
+}
+
+// deleteOrphans goes on after a file that cannot be deleted, and returns the first error.
+func deleteOrphans(ctx context.Context, client *storage.Client, peer rpc.Peer, orphans []shard.ID) (deleted []shard.ID, err error) {
 	for _, orphan := range orphans {
-		if deleteErr := c.storage.DeleteShard(ctx, storage.Location{Shard: orphan, Peer: peer}); deleteErr != nil {
+		if deleteErr := client.DeleteShard(ctx, storage.Location{Shard: orphan, Peer: peer}); deleteErr != nil {
 			err = cmp.Or(err, deleteErr)
 			continue
 		}
-		deletedCount++
-		c.logger.Info("deleted an orphan shard", "shard", orphan, "node", peer.Address)
+		deleted = append(deleted, orphan)
+		slog.Info("deleted an orphan shard", "shard", orphan, "node", peer.Address)
 	}
-	return deletedCount, err
+	return deleted, err
+}
+
+func logQuarantine(id shard.ID) {
+	slog.Error("quarantined a shard that the metadata never issued", "shard", id)
 }
 
 // selectOrphans returns the shards that this tablet issued and has since dropped. A shard that it never
 // issued means that the metadata has lost history, so the file may be the only copy and is left alone.
-func (c *controller) selectOrphans(reader tablet.Reader, shards []shard.ID) ([]shard.ID, error) {
+func selectOrphans(reader tablet.Reader, shards []shard.ID) ([]shard.ID, error) {
 	lastSequence, err := metadata.GetLastVolumeSequence(reader)
 	if err != nil {
 		return nil, err
@@ -137,7 +158,7 @@ func (c *controller) selectOrphans(reader tablet.Reader, shards []shard.ID) ([]s
 		case err != nil && !isDeleted:
 			return nil, err
 		case id.Volume.GetSequence() > lastSequence || !isDeleted && id.Number >= volume.ShardCount:
-			c.logger.Error("quarantined a shard that the metadata never issued", "shard", id)
+			logQuarantine(id)
 		case isDeleted || !volume.HasShard(id.Number):
 			orphans = append(orphans, id)
 		}

@@ -19,13 +19,17 @@ import (
 // brokenLinkFailureCount consecutive probes must fail, so that one pause of the caller breaks no link.
 const brokenLinkFailureCount = 2
 
+// maxSuspectProbeCount bounds the probes of a round for links that have not failed yet. The others are reported again.
+const maxSuspectProbeCount = 256
+
 // link is the path of the calls from one node to another.
 type link struct{ caller, callee rpc.NodeID }
 
 // linkObservation is the evidence about a link since its last successful probe.
 type linkObservation struct {
-	failureCount int
-	isProbing    bool
+	failureCount  int
+	firstFailedAt time.Time
+	isProbing     bool
 }
 
 // The methods below, except probeLink, require m.mutex.
@@ -39,25 +43,36 @@ func (m *monitor) addSuspectLinks(caller rpc.NodeID, callees []rpc.NodeID) {
 }
 
 // startLinkProbes forgets the links to and from nodes that are down anyway, and probes the others.
-func (m *monitor) startLinkProbes(clusterMap *cluster.Map) {
+func (m *monitor) startLinkProbes(clusterMap *cluster.Map, delegates delegateSet) {
 	isReachable := func(id rpc.NodeID) bool {
 		node, exists := clusterMap.Nodes[id]
 		return exists && node.State != cluster.NodeReplaced && m.observations[id] != nil && !m.observations[id].isDown
 	}
+	suspectCount := 0
 	for suspect, seen := range m.links {
 		if !isReachable(suspect.caller) || !isReachable(suspect.callee) {
 			delete(m.links, suspect)
-		} else if !seen.isProbing {
+			continue
+		}
+		if seen.failureCount == 0 {
+			suspectCount++
+		}
+		switch caller := clusterMap.Nodes[suspect.caller]; {
+		case seen.isProbing:
+		case seen.failureCount == 0 && (suspectCount > maxSuspectProbeCount || !m.observations[suspect.callee].failedAt.IsZero()):
+			delete(m.links, suspect)
+		default:
 			seen.isProbing = true
-			go m.probeLink(clusterMap.Nodes[suspect.caller], clusterMap.Nodes[suspect.callee], seen)
+			delegate, _ := delegates.selectDelegates(caller)
+			go m.probeLink(delegate, caller, clusterMap.Nodes[suspect.callee], seen)
 		}
 	}
 }
 
-func (m *monitor) probeLink(caller, callee cluster.Node, seen *linkObservation) {
+func (m *monitor) probeLink(delegate rpc.Peer, caller, callee cluster.Node, seen *linkObservation) {
 	ctx, cancel := context.WithTimeout(m.term, 2*probeTimeout)
 	defer cancel()
-	hasAnswered, err := ProbePeer.Call(ctx, m.cluster.RPC, caller.GetPeer(), callee.GetPeer())
+	hasAnswered, err := callDelegate(ctx, m.Service, delegate, probeLinkMethod, m.relayLinkProbe, linkRequest{caller.GetPeer(), callee.GetPeer()})
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -66,6 +81,7 @@ func (m *monitor) probeLink(caller, callee cluster.Node, seen *linkObservation) 
 	case hasAnswered:
 		delete(m.links, link{caller.ID, callee.ID})
 	default:
+		seen.firstFailedAt = cmp.Or(seen.firstFailedAt, time.Now())
 		if seen.failureCount++; seen.failureCount == brokenLinkFailureCount {
 			slog.Warn("a node cannot reach another", "caller", caller.Name, "callee", callee.Name)
 		}
@@ -76,7 +92,8 @@ func (m *monitor) probeLink(caller, callee cluster.Node, seen *linkObservation) 
 func (m *monitor) updateExcludedNodes() {
 	var brokenLinks []link
 	for suspect, seen := range m.links {
-		if seen.failureCount >= brokenLinkFailureCount {
+		// A callee that has not answered since is probably dead, and must not take its callers down.
+		if seen.failureCount >= brokenLinkFailureCount && m.observations[suspect.callee].hasAnsweredSince(seen.firstFailedAt) {
 			brokenLinks = append(brokenLinks, suspect)
 		}
 	}

@@ -4,33 +4,29 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"reflect"
 	"sync"
-	"syscall"
 	"time"
 
+	"restripe/internal/clock"
 	"restripe/internal/cluster"
-	"restripe/internal/errkind"
-	"restripe/internal/metadata"
+	"restripe/internal/config"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet"
 )
 
 const (
+	// probeInterval doubles in a cluster with delegates while no node is suspect.
 	probeInterval = 500 * time.Millisecond
+	minRoundGap   = 20 * time.Millisecond
 	probeTimeout  = 2 * time.Second
 	// roundTimeout is how long a round waits for its probes. Late ones count in a later round.
 	roundTimeout = 500 * time.Millisecond
-	// spaceChangeFraction is the relative change of free space that is worth a new map version.
-	spaceChangeFraction = 8
-)
-
-// Methods of the root tablet that concern nodes.
-const (
-	// RegisterNode adds a node to the map once the coordinator has reached it at its address.
-	RegisterNode tablet.Method[rpc.Peer, metadata.Empty] = "coordinator.RegisterNode"
-	// CheckNodes probes all nodes now, and returns those that the map lists as up but that did not answer.
-	CheckNodes tablet.Method[metadata.Empty, []rpc.NodeID] = "coordinator.CheckNodes"
+	// delegateMargin is the part of a round's timeout that is left for the call to a delegate.
+	delegateMargin = 150 * time.Millisecond
+	// A node's secondary delegate probes it in one of this many rounds, which keeps their connection open.
+	secondaryRoundInterval = 10
+	// spaceIntervalPerNode times the node count is the least time between versions that only change free space.
+	spaceIntervalPerNode = 2500 * time.Microsecond
 )
 
 // monitor is the failure detector of one term. A wrong verdict costs a seal and an audit, never data.
@@ -42,164 +38,220 @@ type monitor struct {
 
 	mutex        sync.Mutex
 	observations map[rpc.NodeID]*observation
+	roundCount   uint64
+	// spacePublishedAt is when a round last recorded changes of free space.
+	spacePublishedAt time.Time
 	// links holds the links that are suspect or broken.
 	links map[link]*linkObservation
 	// excludedAt holds the nodes that count as down because of broken links, and since when.
 	excludedAt map[rpc.NodeID]time.Time
 }
 
-// observation is the evidence about one node, on this process's monotonic clock.
-type observation struct {
-	// info is from the latest successful probe, which started at answeredAt.
-	info       *cluster.NodeInfo
-	answeredAt time.Time
-	// failedAt is the end of the first failed probe since then.
-	failedAt time.Time
-	isDown   bool
-}
-
 func newMonitor(term context.Context, service *Service, leader *tablet.Leader) *monitor {
 	return &monitor{Service: service, leader: leader, term: term, observations: map[rpc.NodeID]*observation{}, links: map[link]*linkObservation{}}
 }
 
-func (m *monitor) probeNode(clusterMap *cluster.Map, peer rpc.Peer) (cluster.NodeInfo, error) {
-	ctx, cancel := context.WithTimeout(m.term, probeTimeout)
-	defer cancel()
-	startedAt := time.Now()
-	caps := Caps{Conversion: clusterMap.Settings.ConversionCap, Repair: clusterMap.Settings.RepairCap}
-	reply, err := ProbeNode.Call(ctx, m.cluster.RPC, peer, ProbeRequest{Caps: &caps})
-	isConclusive := errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, ErrDiskFailed)
-
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.observations[peer.ID] == nil {
-		m.observations[peer.ID] = &observation{}
+// probeNodes returns once nodes have answered or failed, or after timeout. It does not wait for the delegated
+// probes of nodes that are not up.
+func (m *monitor) probeNodes(ctx context.Context, clusterMap *cluster.Map, nodes []cluster.Node, timeout time.Duration) {
+	delegates := m.listDelegates(clusterMap)
+	request := ProbeRequest{Caps: &Caps{Conversion: clusterMap.Settings.ConversionCap, Repair: clusterMap.Settings.RepairCap}}
+	if len(delegates) > 0 {
+		request.MapVersion = clusterMap.Version
 	}
-	switch seen := m.observations[peer.ID]; {
-	case startedAt.Before(seen.answeredAt):
-	case err == nil:
-		*seen = observation{info: &reply.Info, answeredAt: startedAt}
-		m.addSuspectLinks(peer.ID, reply.UnansweredPeers)
-	case seen.failedAt.IsZero():
-		seen.failedAt, seen.isDown = time.Now(), isConclusive
-	default:
-		// Two failures that do not overlap, so that a pause of this process does not mark every node down.
-		seen.isDown = seen.isDown || isConclusive || startedAt.After(seen.failedAt)
-	}
-	return reply.Info, err
-}
-
-func (m *monitor) runRound(ctx context.Context, _ *tablet.Leader, clusterMap *cluster.Map) error {
-	nodes := clusterMap.ListNodes(func(node cluster.Node) bool { return node.State != cluster.NodeReplaced })
-	finished := make(chan struct{}, len(nodes))
-	for _, node := range nodes {
+	groups := m.assignGroups(delegates, nodes)
+	direct := groups[rpc.Peer{}]
+	delete(groups, rpc.Peer{})
+	signalCount := len(direct.Awaited) + len(groups)
+	finished := make(chan struct{}, signalCount)
+	for index, peer := range append(direct.Awaited, direct.Unawaited...) {
 		go func() {
-			_, _ = m.probeNode(clusterMap, node.GetPeer())
+			if m.addResults(0, time.Now(), runProbe(m.term, m.cluster.RPC, peer, request)); index < len(direct.Awaited) {
+				finished <- struct{}{}
+			}
+		}()
+	}
+	for peer, group := range groups {
+		group.Probe, group.Wait = request, timeout-delegateMargin
+		go func() {
+			m.probeThroughDelegate(peer, group)
 			finished <- struct{}{}
 		}()
 	}
-	waitCtx, cancel := context.WithTimeout(ctx, roundTimeout)
-	defer cancel()
-	for range nodes {
-		select {
-		case <-finished:
-		case <-waitCtx.Done():
+	waitForSignals(ctx, finished, signalCount, timeout)
+}
+
+// assignGroups returns the nodes that each delegate probes, and those of the coordinator under the zero peer.
+func (m *monitor) assignGroups(delegates delegateSet, nodes []cluster.Node) map[rpc.Peer]groupRequest {
+	groups := map[rpc.Peer]groupRequest{}
+	addNode := func(prober rpc.Peer, node cluster.Node, isAwaited bool) {
+		group := groups[prober]
+		if isAwaited {
+			group.Awaited = append(group.Awaited, node.GetPeer())
+		} else {
+			group.Unawaited = append(group.Unawaited, node.GetPeer())
+		}
+		groups[prober] = group
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, node := range nodes {
+		primary, secondary := delegates.selectDelegates(node)
+		addNode(primary, node, node.State == cluster.NodeUp || len(delegates) == 0)
+		isDue := secondary != (rpc.Peer{}) && (uint64(node.ID)+m.roundCount)%secondaryRoundInterval == 0
+		if secondary != primary && (isDue || m.observations[node.ID].isSuspect()) {
+			addNode(secondary, node, false)
 		}
 	}
+	return groups
+}
+
+// probeThroughDelegate learns nothing from a delegate that fails. The coordinator's own probes replace that one.
+func (m *monitor) probeThroughDelegate(peer rpc.Peer, group groupRequest) {
+	ctx, cancel := context.WithTimeout(m.term, group.Wait+probeTimeout)
+	defer cancel()
+	calledAt := time.Now()
+	if results, err := probeGroupMethod.Call(ctx, m.cluster.RPC, peer, group); err == nil {
+		m.addResults(peer.ID, calledAt, results...)
+	}
+}
+
+func (m *monitor) addResults(prober rpc.NodeID, calledAt time.Time, results ...probeResult) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, result := range results {
+		m.getObservation(result.Node).addResult(prober, calledAt.Add(result.StartOffset), result)
+		if result.Reply != nil {
+			m.addSuspectLinks(result.Node, result.Reply.UnansweredPeers)
+		}
+	}
+}
+
+// runPeriodicRound also waits until the next round is due.
+func (m *monitor) runPeriodicRound(ctx context.Context, clusterMap *cluster.Map) error {
+	startedAt := time.Now()
+	err := m.runRound(ctx, clusterMap)
+	delay := probeInterval
+	if hasDelegates(clusterMap) {
+		if delay -= time.Since(startedAt); !m.hasSuspects(clusterMap) {
+			delay += probeInterval
+		}
+	}
+	return errors.Join(err, clock.Sleep(ctx, delay))
+}
+
+func (m *monitor) hasSuspects(clusterMap *cluster.Map) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for id, seen := range m.observations {
+		if seen.isSuspect() && clusterMap.Nodes[id].State == cluster.NodeUp {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *monitor) runRound(ctx context.Context, clusterMap *cluster.Map) error {
+	startedAt := time.Now()
+	m.probeNodes(ctx, clusterMap, clusterMap.ListNodes(func(node cluster.Node) bool { return node.State != cluster.NodeReplaced }), roundTimeout)
+	m.markLateNodes(clusterMap, startedAt)
+	delegates := m.listDelegates(clusterMap)
 	return m.editMap(ctx, m.leader, func(editor mapEditor) error {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		m.startLinkProbes(editor.Map)
+		m.startLinkProbes(editor.Map, delegates)
 		m.updateExcludedNodes()
-		for id, node := range editor.Nodes {
-			seen := m.observations[id]
-			if excludedAt, isExcluded := m.excludedAt[id]; isExcluded {
-				seen = &observation{failedAt: excludedAt, isDown: true}
-			}
-			if seen != nil && node.State != cluster.NodeReplaced {
-				editor.updateNode(node, seen.applyEvidence(node, editor.Settings.RepairDelay))
-			}
-		}
+		m.recordVerdicts(editor)
 		return nil
 	})
 }
 
+func (m *monitor) markLateNodes(clusterMap *cluster.Map, roundStartedAt time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.roundCount++
+	for id := range clusterMap.Nodes {
+		seen := m.getObservation(id)
+		seen.isLate = !seen.hasAnsweredSince(roundStartedAt)
+	}
+}
+
+// getObservation requires m.mutex.
+func (m *monitor) getObservation(id rpc.NodeID) *observation {
+	if m.observations[id] == nil {
+		m.observations[id] = &observation{}
+	}
+	return m.observations[id]
+}
+
+// recordVerdicts requires m.mutex.
+func (m *monitor) recordVerdicts(editor mapEditor) {
+	isSpaceDue := !hasDelegates(editor.Map) || time.Since(m.spacePublishedAt) > time.Duration(len(editor.Nodes))*spaceIntervalPerNode
+	for id, node := range editor.Nodes {
+		seen := m.observations[id]
+		if excludedAt, isExcluded := m.excludedAt[id]; isExcluded {
+			seen = &observation{failedAt: excludedAt, failure: probeFailure{Reason: cluster.BrokenLink}, isDown: true}
+		}
+		if seen == nil || node.State == cluster.NodeReplaced {
+			continue
+		}
+		next := seen.applyEvidence(node, editor.Settings.RepairDelay)
+		if isSpaceDue || hasStateChanged(node, next) || (node.FreeBytes == 0) != (next.FreeBytes == 0) {
+			editor.updateNode(node, next)
+		}
+	}
+	if isSpaceDue {
+		m.spacePublishedAt = time.Now()
+	}
+}
+
+func hasStateChanged(node, next cluster.Node) bool {
+	return next.State != node.State || next.Epoch != node.Epoch || next.DownReason != node.DownReason
+}
+
+// updateNode relies on the rest of a node's description changing only with its epoch.
 func (editor mapEditor) updateNode(node, next cluster.Node) {
-	if next.State != node.State || next.Epoch != node.Epoch {
-		slog.Info("node changed", "node", next.Name, "id", next.ID, "state", next.State, "epoch", next.Epoch)
+	if hasStateChanged(node, next) {
+		slog.Info("node changed", "node", next.Name, "id", next.ID, "state", next.State, "epoch", next.Epoch, "reason", next.DownReason)
+	} else if next.FreeBytes == node.FreeBytes && next.RepairFreeBytes == node.RepairFreeBytes {
+		return
 	}
-	if !reflect.DeepEqual(node, next) {
-		editor.putNode(next)
-	}
+	editor.putNode(next)
 }
 
-func (seen *observation) applyEvidence(node cluster.Node, repairDelay time.Duration) cluster.Node {
-	switch {
-	case seen.isDown && time.Since(seen.failedAt) >= repairDelay:
-		node.State = cluster.NodeLost
-	case seen.isDown && node.State == cluster.NodeUp:
-		node.State = cluster.NodeDown
-	case seen.failedAt.IsZero():
-		return applyInfo(node, *seen.info)
-	}
-	return node
-}
-
-// applyInfo returns the record of a node that has answered with info.
-func applyInfo(node cluster.Node, info cluster.NodeInfo) cluster.Node {
-	if node.State != cluster.NodeUp || node.Incarnation != info.Incarnation {
-		return cluster.Node{NodeInfo: info, State: cluster.NodeUp, Epoch: node.Epoch + 1}
-	}
-	if hasSpaceChanged(node.FreeBytes, info.FreeBytes) || hasSpaceChanged(node.RepairFreeBytes, info.RepairFreeBytes) {
-		node.NodeInfo = info
-	}
-	return node
-}
-
-func hasSpaceChanged(recorded, actual int64) bool {
-	return max(recorded-actual, actual-recorded) > recorded/spaceChangeFraction
-}
-
-// registerNode gives the node its name. An earlier holder of the name is replaced, unless it is still up elsewhere.
-func (m *monitor) registerNode(ctx context.Context, peer rpc.Peer) (metadata.Empty, error) {
-	clusterMap, err := m.viewMap(ctx, m.leader)
-	if err != nil {
-		return metadata.Empty{}, err
-	}
-	info, err := m.probeNode(clusterMap, peer)
-	if err != nil {
-		return metadata.Empty{}, errkind.Unavailable.Errorf("the coordinator cannot reach this node at its address: %w", err)
-	}
-	return metadata.Empty{}, m.editMap(ctx, m.leader, func(editor mapEditor) error {
-		for _, other := range editor.Nodes {
-			if other.Name != info.Name || other.ID == info.ID || other.State == cluster.NodeReplaced {
-				continue
-			}
-			if other.State == cluster.NodeUp && other.Address != info.Address {
-				return errkind.Conflict.Errorf("the node at %s is up and already has the name %q", other.Address, info.Name)
-			}
-			editor.updateNode(other, cluster.Node{NodeInfo: other.NodeInfo, State: cluster.NodeReplaced, Epoch: other.Epoch})
-		}
-		editor.updateNode(editor.Nodes[info.ID], applyInfo(editor.Nodes[info.ID], info))
-		return nil
-	})
-}
-
-func (m *monitor) checkNodes(ctx context.Context, _ metadata.Empty) (silent []rpc.NodeID, err error) {
-	startedAt := time.Now()
+// checkNodes runs a round, and returns the nodes that are up but have not answered. In a cluster with delegates,
+// where some reply is usually late, an answer counts if it precedes the call by at most maxAge.
+func (m *monitor) checkNodes(ctx context.Context, maxAge time.Duration) (silent []rpc.NodeID, err error) {
+	since := time.Now()
 	clusterMap, err := m.viewMap(ctx, m.leader)
 	if err != nil {
 		return nil, err
 	}
-	if err := m.runRound(ctx, m.leader, clusterMap); err != nil {
+	if hasDelegates(clusterMap) {
+		since = since.Add(-min(maxAge, probeTimeout))
+	}
+	if err := m.runRound(ctx, clusterMap); err != nil {
 		return nil, err
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for id, node := range clusterMap.Nodes {
-		if seen := m.observations[id]; node.State == cluster.NodeUp && (seen == nil || !seen.isDown && seen.answeredAt.Before(startedAt)) {
+		if seen := m.observations[id]; node.State == cluster.NodeUp && !seen.hasAnsweredSince(since) && (seen == nil || !seen.isDown) {
 			silent = append(silent, id)
 		}
 	}
 	return silent, nil
+}
+
+// listReplies returns the latest reply of each storage node that has answered since a time.
+func (m *monitor) listReplies(since time.Time) map[rpc.NodeID]*ProbeReply {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	replies := make(map[rpc.NodeID]*ProbeReply, len(m.observations))
+	for id, seen := range m.observations {
+		if seen.hasAnsweredSince(since) && seen.reply.Info.HasRole(config.RoleStorage) {
+			replies[id] = seen.reply
+		}
+	}
+	return replies
 }

@@ -3,8 +3,6 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"sync"
-	"time"
 
 	"restripe/internal/cluster"
 	"restripe/internal/errkind"
@@ -34,7 +32,9 @@ func HandleProbePeer(server *rpc.Server, client *rpc.Client) {
 // ProbeRequest carries the limits that a node enforces, so that storage nodes need no copy of the map.
 type ProbeRequest struct {
 	// Caps is nil unless the caller is the failure detector.
-	Caps *Caps
+	Caps *Caps `cbor:"1,keyasint,omitempty"`
+	// MapVersion, if not 0, is the latest version of the cluster map. It spares the node from polling for it.
+	MapVersion uint64 `cbor:"2,keyasint,omitempty"`
 }
 
 // Caps are fractions of a node's link.
@@ -42,13 +42,13 @@ type Caps struct{ Conversion, Repair float64 }
 
 // ProbeReply describes a running node.
 type ProbeReply struct {
-	Info cluster.NodeInfo
+	Info cluster.NodeInfo `cbor:"1,keyasint"`
 	// HasJoined is true if the node's disk has ever been registered in the cluster.
-	HasJoined bool
+	HasJoined bool `cbor:"2,keyasint"`
 	// Traffic is counted from the start of the process.
-	Traffic ClassTraffic
+	Traffic ClassTraffic `cbor:"3,keyasint,omitzero"`
 	// UnansweredPeers are the nodes that this one may be unable to reach.
-	UnansweredPeers []rpc.NodeID
+	UnansweredPeers []rpc.NodeID `cbor:"4,keyasint,omitempty"`
 }
 
 // ClassTraffic is the traffic of the background classes.
@@ -56,30 +56,12 @@ type ClassTraffic struct {
 	Conversion metadata.Traffic `cbor:"1,keyasint,omitzero"`
 	Repair     metadata.Traffic `cbor:"2,keyasint,omitzero"`
 	Scrub      metadata.Traffic `cbor:"3,keyasint,omitzero"`
+	// ConversionReceivedBytes are also in the NetworkBytes of their senders.
+	ConversionReceivedBytes int64 `cbor:"4,keyasint,omitempty"`
 }
 
 func (total *ClassTraffic) addDifference(later, earlier ClassTraffic) {
 	total.Conversion = total.Conversion.AddTraffic(later.Conversion).SubtractTraffic(earlier.Conversion)
 	total.Repair = total.Repair.AddTraffic(later.Repair).SubtractTraffic(earlier.Repair)
 	total.Scrub = total.Scrub.AddTraffic(later.Scrub).SubtractTraffic(earlier.Scrub)
-}
-
-// collectReplies probes nodes and returns the replies that arrive within timeout.
-func collectReplies(ctx context.Context, client *rpc.Client, nodes []cluster.Node, timeout time.Duration) map[rpc.NodeID]ProbeReply {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	replies := map[rpc.NodeID]ProbeReply{}
-	var mutex sync.Mutex
-	var probes sync.WaitGroup
-	for _, node := range nodes {
-		probes.Go(func() {
-			if reply, err := ProbeNode.Call(ctx, client, node.GetPeer(), ProbeRequest{}); err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				replies[node.ID] = reply
-			}
-		})
-	}
-	probes.Wait()
-	return replies
 }

@@ -9,7 +9,6 @@ import (
 	"restripe/internal/controller"
 	"restripe/internal/errkind"
 	"restripe/internal/metadata"
-	"restripe/internal/rpc"
 	"restripe/internal/tablet"
 )
 
@@ -18,7 +17,6 @@ const (
 	// A wave is checked less often as it gets older, up to maxWaveCheckInterval.
 	waveAgeFraction      = 50
 	maxWaveCheckInterval = 2 * time.Second
-	counterTimeout       = time.Second
 	summaryTimeout       = 10 * time.Second
 )
 
@@ -38,54 +36,26 @@ type WaveProgress struct {
 	Backlog   controller.Backlog        `cbor:"4,keyasint"`
 	Measured  ClassTraffic              `cbor:"5,keyasint"`
 	// EndedAt is zero while the wave is active.
-	EndedAt time.Time `cbor:"6,keyasint,omitzero"`
-}
-
-// progressRecord adds the last counters of each node, so that the next leader continues the measurement.
-// Only what a node moves between its last probe and a crash goes uncounted.
-type progressRecord struct {
-	Progress WaveProgress                `cbor:"1,keyasint"`
-	Counters map[rpc.NodeID]nodeCounters `cbor:"2,keyasint"`
-}
-
-type nodeCounters struct {
-	Incarnation uint64 `cbor:"1,keyasint"`
-	// Traffic is nil if the node has not answered since before the wave.
-	Traffic *ClassTraffic `cbor:"2,keyasint,omitempty"`
-}
-
-func (record *progressRecord) addReplies(replies map[rpc.NodeID]ProbeReply) {
-	for id, reply := range replies {
-		if last := record.Counters[id]; last.Incarnation != reply.Info.Incarnation {
-			record.Progress.Measured.addDifference(reply.Traffic, ClassTraffic{})
-		} else if last.Traffic != nil {
-			record.Progress.Measured.addDifference(reply.Traffic, *last.Traffic)
-		}
-		record.Counters[id] = nodeCounters{reply.Info.Incarnation, &reply.Traffic}
-	}
-}
-
-func (service *Service) collectCounters(ctx context.Context, clusterMap *cluster.Map) map[rpc.NodeID]ProbeReply {
-	return collectReplies(ctx, service.cluster.RPC, clusterMap.ListNodes(cluster.Node.IsUpStorage), counterTimeout)
+	EndedAt  time.Time `cbor:"6,keyasint,omitzero"`
+	NodeLoad NodeLoad  `cbor:"7,keyasint"`
 }
 
 func (service *Service) startWave(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request cluster.WaveRequest) (cluster.Wave, error) {
+	c, err := service.registry.WaitForState(ctx, leader)
+	if err != nil {
+		return cluster.Wave{}, err
+	}
 	clusterMap, err := service.viewMap(ctx, leader)
 	if err != nil {
 		return cluster.Wave{}, err
 	}
-	record := progressRecord{Counters: map[rpc.NodeID]nodeCounters{}}
-	for id, node := range clusterMap.Nodes {
-		record.Counters[id] = nodeCounters{Incarnation: node.Incarnation}
-	}
-	for id, reply := range service.collectCounters(ctx, clusterMap) {
-		record.Counters[id] = nodeCounters{reply.Info.Incarnation, &reply.Traffic}
-	}
+	counters := newWaveCounters(clusterMap, c.collectCounters(ctx, clusterMap))
 	return updateMap(ctx, service, leader, id, func(editor mapEditor) (cluster.Wave, error) {
 		next, err := editor.PlanWave(request, time.Now().UTC())
 		editor.putConfig(next)
-		if next.Wave.ID != editor.Wave.ID {
-			progressTable.Put(editor.transaction, nil, record)
+		if counters.WaveID = next.Wave.ID; next.Wave.ID != editor.Wave.ID {
+			progressTable.Put(editor.transaction, nil, WaveProgress{})
+			counterTable.Put(editor.transaction, nil, counters)
 		}
 		return next.Wave, err
 	})
@@ -99,7 +69,7 @@ func setWaveState(editor mapEditor, state cluster.WaveState) error {
 	editor.putConfig(next)
 	record, _, err := progressTable.Get(editor.transaction, nil)
 	if state == cluster.WaveCancelled {
-		record.Progress.EndedAt = time.Now().UTC()
+		record.EndedAt = time.Now().UTC()
 		progressTable.Put(editor.transaction, nil, record)
 	}
 	return err
@@ -114,48 +84,71 @@ func (service *Service) getWaveProgress(reader tablet.Reader, _ metadata.Empty) 
 		return WaveProgress{}, errkind.NotFound.Errorf("no conversion has been started")
 	}
 	record, _, err := progressTable.Get(reader, nil)
-	record.Progress.Wave = loaded.Wave
-	return record.Progress, err
+	record.Wave = loaded.Wave
+	return record, err
 }
 
 // trackWave records the progress of the active wave, and finishes it once no tablet has work left. It reads
 // the nodes' counters after the tablets' summaries, so a finished wave's measurement is complete.
-func (service *Service) trackWave(ctx context.Context, leader *tablet.Leader, clusterMap *cluster.Map) error {
+func (c *coordinator) trackWave(ctx context.Context, clusterMap *cluster.Map) error {
 	if !clusterMap.Wave.IsActive() {
 		return nil
 	}
 	summaryCtx, cancel := context.WithTimeout(ctx, summaryTimeout)
 	defer cancel()
-	if _, err := service.cluster.SyncMapToVersion(summaryCtx, clusterMap.Version); err != nil {
+	if _, err := c.cluster.SyncMapToVersion(summaryCtx, clusterMap.Version); err != nil {
 		return err
 	}
-	summary, err := controller.CollectSummaries(summaryCtx, service.cluster, clusterMap, nil)
+	summary, err := controller.CollectSummaries(summaryCtx, c.cluster, clusterMap, nil)
 	if err != nil {
 		return err
 	}
-	observedAt, replies := time.Now().UTC(), service.collectCounters(ctx, clusterMap)
-	err = service.editMap(ctx, leader, func(editor mapEditor) error {
-		record, _, err := progressTable.Get(editor.transaction, nil)
-		if err != nil || editor.Wave.ID != clusterMap.Wave.ID || !editor.Wave.IsActive() {
-			return err
-		}
-		previous := record.Progress
-		record.addReplies(replies)
-		record.Progress.Converted, record.Progress.Remaining, record.Progress.Backlog = summary.Converted, summary.Remaining, summary.Conversion
-		if summary.Conversion.VolumeCount == 0 && summary.CleanupCount == 0 {
-			next := editor.Config
-			record.Progress.EndedAt, err = observedAt, next.SetWaveState(cluster.WaveFinished)
-			editor.putConfig(next)
-		}
-		if !reflect.DeepEqual(previous, record.Progress) {
-			progressTable.Put(editor.transaction, nil, record)
-		}
+	observedAt := time.Now().UTC()
+	isFinished := summary.Conversion.VolumeCount == 0 && summary.CleanupCount == 0 && c.sweeper.countPendingSweeps(clusterMap) == 0
+	if err := c.updateCounters(ctx, clusterMap, isFinished); err != nil {
 		return err
-	})
+	}
+	progress := WaveProgress{
+		Converted: summary.Converted, Remaining: summary.Remaining, Backlog: summary.Conversion,
+		Measured: c.counters.Measured, NodeLoad: c.counters.getNodeLoad(clusterMap),
+	}
+	if isFinished {
+		progress.EndedAt = observedAt
+	}
+	err = c.recordProgress(ctx, clusterMap, progress)
 	if err != nil || summary.Conversion.VolumeCount == 0 {
 		return err
 	}
-	return service.waitForNextCheck(ctx, clusterMap)
+	return c.waitForNextCheck(ctx, clusterMap)
+}
+
+// recordProgress finishes the wave of clusterMap if progress has an end. The counters grow with the cluster, so they
+// are stored less often.
+func (c *coordinator) recordProgress(ctx context.Context, clusterMap *cluster.Map, progress WaveProgress) error {
+	isCheckpointDue, hasStored := time.Since(c.counters.storedAt) > time.Duration(len(clusterMap.Nodes))*checkpointIntervalPerNode, false
+	err := c.editMap(ctx, c.leader, func(editor mapEditor) error {
+		previous, _, err := progressTable.Get(editor.transaction, nil)
+		if err != nil || editor.Wave.ID != clusterMap.Wave.ID || !editor.Wave.IsActive() {
+			return err
+		}
+		if !progress.EndedAt.IsZero() {
+			next := editor.Config
+			err = next.SetWaveState(cluster.WaveFinished)
+			editor.putConfig(next)
+		}
+		if reflect.DeepEqual(previous, progress) {
+			return err
+		}
+		progressTable.Put(editor.transaction, nil, progress)
+		if hasStored = isCheckpointDue; hasStored {
+			counterTable.Put(editor.transaction, nil, c.counters)
+		}
+		return err
+	})
+	if err == nil && hasStored {
+		c.counters.storedAt = time.Now()
+	}
+	return err
 }
 
 // waitForNextCheck ends early if the map changes, so that a new wave is picked up at once.

@@ -22,7 +22,7 @@ const (
 )
 
 // Tables of an object tablet, with their keys. Prefix 'h' is reserved for noncurrent versions and delete
-// markers, so that objectTable holds only what an ordinary listing shows.
+// markers, so that objectTable holds only what an ordinary listing shows. Package controller defines 'd'.
 const (
 	markerTable     table.Table[marker]           = 'b' // bucket
 	objectTable     table.Table[Object]           = 'o' // bucket, key

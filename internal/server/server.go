@@ -72,11 +72,11 @@ func RunOnFileSystems(ctx context.Context, settings config.Server, fileSystems F
 		return err
 	}
 	meter := &rpc.Meter{}
-	client := rpc.NewClientFrom(net.ParseIP(settings.SourceAddress), credentials, meter)
+	client := cluster.NewClient(rpc.NewClientFrom(net.ParseIP(settings.SourceAddress), credentials, meter), settings.Seeds)
 	node := &process{
 		settings: settings, fileSystems: fileSystems, agent: newAgent(settings, directory, self, meter, client),
 		server:  rpc.NewServer(self.NodeID, credentials, meter),
-		cluster: cluster.NewClient(client, settings.Seeds),
+		cluster: client,
 	}
 	defer node.cluster.RPC.Close()
 	ctx, cancel := context.WithCancel(ctx)
@@ -113,7 +113,7 @@ func (node *process) startRoles(ctx context.Context) error {
 	node.closers = append(node.closers, node.server.Close)
 	node.tasks.Go(func() error { return node.server.Serve(listener) })
 	node.tasks.Go(func() error {
-		node.agent.maintainRegistration(ctx, node.cluster)
+		node.agent.maintainRegistration(ctx)
 		return nil
 	})
 	if node.agent.info.HasRole(config.RoleMetadata) || node.agent.info.HasRole(config.RoleGateway) {
@@ -158,7 +158,7 @@ func (node *process) startMetadata(ctx context.Context) error {
 	node.closers = append(node.closers, host.Close)
 	metadata.RegisterHandlers(host)
 	controllers.RegisterHandlers(host)
-	rootCoordinator.RegisterHandlers(host)
+	rootCoordinator.RegisterHandlers(host, node.server)
 	node.tasks.Go(func() error {
 		select {
 		case err := <-host.Failed():

@@ -101,10 +101,13 @@ func (store *Store) Delete(id shard.ID) error {
 	return wrapError("delete shard", id, store.health.observeError(err))
 }
 
+// AllTablets makes ListShards return every shard. It is the ID of the root tablet, which has no volumes.
+const AllTablets = 0
+
 // ListShards returns the shards of the tablet's volumes, ordered by volume and number.
 func (store *Store) ListShards(tabletID uint32) ([]shard.ID, error) {
 	ids, err := store.listAllShards()
-	ids = slices.DeleteFunc(ids, func(id shard.ID) bool { return id.Volume.GetTablet() != tabletID })
+	ids = slices.DeleteFunc(ids, func(id shard.ID) bool { return tabletID != AllTablets && id.Volume.GetTablet() != tabletID })
 	slices.SortStableFunc(ids, func(left, right shard.ID) int {
 		return cmp.Or(cmp.Compare(left.Volume, right.Volume), cmp.Compare(left.Number, right.Number))
 	})

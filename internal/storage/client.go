@@ -125,7 +125,7 @@ func (client *Client) DeleteShard(ctx context.Context, location Location) error 
 	return err
 }
 
-// ListShards returns the shard files that a node holds for the volumes of one tablet.
+// ListShards returns the shard files that a node holds for the volumes of one tablet, or of shardstore.AllTablets.
 func (client *Client) ListShards(ctx context.Context, peer rpc.Peer, tabletID uint32) ([]shard.ID, error) {
 	return listMethod.Call(ctx, client.rpc, peer, tabletID)
 }

@@ -1,6 +1,7 @@
 package display
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -8,6 +9,13 @@ import (
 	"strings"
 
 	"restripe/internal/admin"
+	"restripe/internal/cluster"
+)
+
+const (
+	// A cluster with more nodes or tablets than maxListedCount is shown by rack, and by its unhealthy ones only.
+	maxListedCount  = 40
+	maxProblemCount = 10
 )
 
 // PrintStatus prints the summary, the problems, the cohorts, the tablets and the nodes of a cluster.
@@ -15,25 +23,96 @@ func PrintStatus(output io.Writer, status *admin.Status) {
 	table := newTable(output)
 	defer table.Flush()
 	printSummary(table, status)
-	for _, problem := range status.Problems {
+	for _, problem := range admin.LimitLines(status.Problems, maxProblemCount) {
 		fmt.Fprintf(table, "Problem:\t%s\n", problem)
+	}
+	for _, warning := range admin.LimitLines(status.Warnings, maxProblemCount) {
+		fmt.Fprintf(table, "Warning:\t%s\n", warning)
 	}
 	if status.Conversion != nil {
 		fmt.Fprintf(table, "\n%s\n", FormatConversionSummary(status.Conversion))
 	}
-	fmt.Fprintln(table, "\nCOHORT\tPROFILE\tNODES")
+	cohorts := groupNodes(status.Nodes, func(node admin.NodeStatus) string { return node.Cohort })
+	fmt.Fprintln(table, "\nCOHORT\tPROFILE\t"+groupHeader)
 	for _, cohort := range status.Cohorts {
-		fmt.Fprintf(table, "%s\t%s\t%d\n", cohort.Name, cohort.Profile, cohort.NodeCount)
+		fmt.Fprintf(table, "%s\t%s\t%s\n", cohort.Name, cohort.Profile, cohorts[cohort.Name].formatColumns())
 	}
-	fmt.Fprintln(table, "\nTABLET\tLEADER\tCURRENT VOTERS\tMEMBERS")
-	for _, tablet := range status.Tablets {
-		fmt.Fprintf(table, "%d\t%s\t%d\t%s\n", tablet.ID, tablet.Leader, tablet.CurrentVoterCount, strings.Join(tablet.Members, ","))
+	printTablets(table, status.Tablets)
+	printNodes(table, status.Nodes)
+}
+
+const groupHeader = "NODES\tNOT UP\tFREE\tCAPACITY"
+
+// nodeGroup adds up the nodes of a rack or cohort. Its bytes are those of the nodes that are up.
+type nodeGroup struct {
+	nodeCount, downCount     int
+	freeBytes, capacityBytes int64
+}
+
+func isUp(node admin.NodeStatus) bool { return node.State == cluster.NodeUp.String() }
+
+func groupNodes(nodes []admin.NodeStatus, getGroupName func(admin.NodeStatus) string) map[string]nodeGroup {
+	groups := map[string]nodeGroup{}
+	for _, node := range nodes {
+		group := groups[getGroupName(node)]
+		if group.nodeCount++; isUp(node) {
+			group.freeBytes, group.capacityBytes = group.freeBytes+node.FreeBytes, group.capacityBytes+node.CapacityBytes
+		} else {
+			group.downCount++
+		}
+		groups[getGroupName(node)] = group
 	}
-	fmt.Fprintln(table, "\nNODE\tSTATE\tRACK\tCOHORT\tADDRESS\tFREE\tCAPACITY\tROLES")
-	for _, node := range status.Nodes {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.State, node.Rack, node.Cohort, node.Address,
-			FormatBytes(node.FreeBytes), FormatBytes(node.CapacityBytes), strings.Join(node.Roles, ","))
+	return groups
+}
+
+func (group nodeGroup) formatColumns() string {
+	return fmt.Sprintf("%d\t%d\t%s\t%s", group.nodeCount, group.downCount, FormatBytes(group.freeBytes), FormatBytes(group.capacityBytes))
+}
+
+// printRows prints a table of at most maxListedCount rows, unless there are none.
+func printRows(table io.Writer, header string, rows []string) {
+	if len(rows) > 0 {
+		fmt.Fprintf(table, "\n%s\n%s\n", header, strings.Join(admin.LimitLines(rows, maxListedCount), "\n"))
 	}
+}
+
+func printTablets(table io.Writer, tablets []admin.TabletStatus) {
+	var rows []string
+	for _, tablet := range tablets {
+		if len(tablets) <= maxListedCount || !tablet.IsHealthy {
+			rows = append(rows, fmt.Sprintf("%d\t%s\t%d\t%s", tablet.ID, tablet.Leader, tablet.CurrentVoterCount, strings.Join(tablet.Members, ",")))
+		}
+	}
+	if len(tablets) > maxListedCount {
+		fmt.Fprintf(table, "\n%d of %d tablets are healthy.\n", len(tablets)-len(rows), len(tablets))
+	}
+	printRows(table, "TABLET\tLEADER\tCURRENT VOTERS\tMEMBERS", rows)
+}
+
+func printRacks(table io.Writer, nodes []admin.NodeStatus) {
+	racks := groupNodes(nodes, func(node admin.NodeStatus) string { return node.Rack })
+	var rows []string
+	for _, name := range slices.SortedFunc(maps.Keys(racks), func(a, b string) int {
+		return cmp.Or(cmp.Compare(racks[b].downCount, racks[a].downCount), cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
+	}) {
+		rows = append(rows, name+"\t"+racks[name].formatColumns())
+	}
+	printRows(table, "RACK\t"+groupHeader, rows)
+}
+
+func printNodes(table io.Writer, nodes []admin.NodeStatus) {
+	var rows []string
+	for _, node := range nodes {
+		if len(nodes) <= maxListedCount || !isUp(node) {
+			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s", node.Name, strings.TrimSuffix(node.State+": "+node.Reason, ": "),
+				node.Rack, node.Cohort, node.Address, FormatBytes(node.FreeBytes), FormatBytes(node.CapacityBytes), strings.Join(node.Roles, ",")))
+		}
+	}
+	if len(nodes) > maxListedCount {
+		printRacks(table, nodes)
+		fmt.Fprintf(table, "\n%d of %d nodes are up.\n", len(nodes)-len(rows), len(nodes))
+	}
+	printRows(table, "NODE\tSTATE\tRACK\tCOHORT\tADDRESS\tFREE\tCAPACITY\tROLES", rows)
 }
 
 func printSummary(table io.Writer, status *admin.Status) {

@@ -1,0 +1,32 @@
+package display
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/admin"
+)
+
+func TestPrintStatusSummarizesLargeCluster(t *testing.T) {
+	status := &admin.Status{Cohorts: []admin.CohortStatus{{Name: "c0"}}}
+	for index := range 3960 {
+		node := admin.NodeStatus{Name: fmt.Sprint("n", index), Rack: fmt.Sprint("r", index%33), Cohort: "c0", State: "up"}
+		if node.Rack == "r7" {
+			node.State, node.Reason = "down", "no answer"
+		}
+		status.Nodes = append(status.Nodes, node)
+	}
+	for id := range uint32(1000) {
+		status.Tablets = append(status.Tablets, admin.TabletStatus{ID: id, IsHealthy: id%5 != 0})
+		status.Problems = append(status.Problems, fmt.Sprint("problem ", id))
+	}
+	var output strings.Builder
+	PrintStatus(&output, status)
+	require.Less(t, strings.Count(output.String(), "\n"), 150)
+	for _, expected := range []string{`c0 +\S+ +3960 +120 `, `RACK.*\nr7 +120 +120 `, `3840 of 3960 nodes are up`, `n7 +down: no answer`, `800 of 1000 tablets`, `and 990 more`} {
+		require.Regexp(t, expected, output.String())
+	}
+}

@@ -1,0 +1,100 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+
+	"restripe/internal/rpc"
+)
+
+// maxMoveCount is the number of replicas that move at once.
+const maxMoveCount = 4
+
+// ReplicaMove asks a tablet's leader to replace the member From by To.
+type ReplicaMove struct {
+	From rpc.NodeID `cbor:"1,keyasint"`
+	To   rpc.NodeID `cbor:"2,keyasint"`
+}
+
+// HasMember reports whether the node id is a voter or a learner of the tablet.
+func (entry Tablet) HasMember(id rpc.NodeID) bool {
+	return slices.ContainsFunc(entry.Members, func(member rpc.Peer) bool { return member.ID == id })
+}
+
+// GetVoterCount returns 2r+1, with which a tablet tolerates as many losses as a stripe.
+func (current *Config) GetVoterCount() int { return 2*current.Settings.Code.ParitySlots + 1 }
+
+// PlanReplicaMoves returns the tablets whose Move changes. It ends the moves that are complete or impossible, and
+// starts moves to the servers with the fewest replicas. The root stays, because older nodes' seeds may lack a new server.
+func (current *Map) PlanReplicaMoves() (changed []Tablet) {
+	replicaCounts, moveCount := current.countReplicas(), 0
+	var movable []Tablet
+	for _, id := range current.ListObjectTablets() {
+		switch entry := current.Tablets[id]; {
+		case entry.Move == ReplicaMove{}:
+			if len(entry.Members) == current.GetVoterCount() && !slices.ContainsFunc(entry.Members, func(member rpc.Peer) bool {
+				return current.Nodes[member.ID].State != NodeUp
+			}) {
+				movable = append(movable, entry)
+			}
+		case !entry.HasMember(entry.Move.From) || current.Nodes[entry.Move.To].State != NodeUp:
+			entry.Move = ReplicaMove{}
+			changed = append(changed, entry)
+		default:
+			moveCount++
+			if replicaCounts[uint64(entry.Move.From)]--; !entry.HasMember(entry.Move.To) {
+				replicaCounts[uint64(entry.Move.To)]++
+			}
+		}
+	}
+	for ; moveCount < maxMoveCount; moveCount++ {
+		index, move := current.selectMove(movable, replicaCounts)
+		if index < 0 {
+			break
+		}
+		replicaCounts[uint64(move.From)]--
+		replicaCounts[uint64(move.To)]++
+		movable[index].Move = move
+		changed, movable = append(changed, movable[index]), slices.Delete(movable, index, index+1)
+	}
+	return changed
+}
+
+// selectMove returns an index of movable and a move that brings two replica counts closer, or the index -1.
+func (current *Map) selectMove(movable []Tablet, replicaCounts map[uint64]int) (int, ReplicaMove) {
+	servers := slices.DeleteFunc(current.ListMetadataNodes(), func(node Node) bool { return node.State != NodeUp })
+	slices.SortStableFunc(servers, func(a, b Node) int { return cmp.Compare(replicaCounts[uint64(a.ID)], replicaCounts[uint64(b.ID)]) })
+	for _, target := range servers {
+		for _, source := range slices.Backward(servers) {
+			if replicaCounts[uint64(source.ID)]-replicaCounts[uint64(target.ID)] < 2 {
+				break
+			}
+			if index := slices.IndexFunc(movable, func(entry Tablet) bool { return current.canMove(entry, source, target) }); index >= 0 {
+				return index, ReplicaMove{From: source.ID, To: target.ID}
+			}
+		}
+	}
+	return -1, ReplicaMove{}
+}
+
+// canMove requires that the move spreads the tablet's members over racks at least as evenly as before.
+func (current *Map) canMove(entry Tablet, source, target Node) bool {
+	if !entry.HasMember(source.ID) || entry.HasMember(target.ID) {
+		return false
+	}
+	rackCounts := map[string]int{}
+	for _, member := range entry.Members {
+		rackCounts[current.Nodes[member.ID].Rack]++
+	}
+	return source.Rack == target.Rack || rackCounts[target.Rack] < rackCounts[source.Rack]
+}
+
+func (current *Map) countReplicas() map[uint64]int {
+	replicaCounts := map[uint64]int{}
+	for _, entry := range current.Tablets {
+		for _, member := range entry.Members {
+			replicaCounts[uint64(member.ID)]++
+		}
+	}
+	return replicaCounts
+}

@@ -1,0 +1,74 @@
+package cluster
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/config"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/tablet"
+)
+
+func addServers(clusterMap *Map, serverCount, rackCount int) *Map {
+	var delta Delta
+	for range serverCount {
+		index := len(clusterMap.Nodes) + len(delta.Nodes)
+		delta.Nodes = append(delta.Nodes, Node{State: NodeUp, NodeInfo: NodeInfo{
+			ID: rpc.NodeID(index + 1), Name: fmt.Sprint("n", index), Rack: fmt.Sprint(index % rackCount), Roles: []config.Role{config.RoleMetadata},
+		}})
+	}
+	return clusterMap.ApplyDelta(delta)
+}
+
+func newMapWithTablets(serverCount, rackCount, tabletCount int) *Map {
+	clusterMap := addServers(&Map{Config: Config{Settings: metadata.NewDefaultSettings()}}, serverCount, rackCount)
+	for index := range tabletCount {
+		clusterMap = clusterMap.ApplyDelta(Delta{Tablets: []Tablet{{ID: tablet.ID(index + 1), Members: clusterMap.PlaceMembers(nil), IsReady: true}}})
+	}
+	return clusterMap
+}
+
+func TestReplicaMovesEvenOutCountsAndKeepRackTolerance(t *testing.T) {
+	for _, rackCount := range []int{3, 4, 12} {
+		clusterMap := addServers(newMapWithTablets(12, rackCount, 48), 12, rackCount)
+		for changed := clusterMap.PlanReplicaMoves(); len(changed) > 0; changed = clusterMap.PlanReplicaMoves() {
+			clusterMap = clusterMap.ApplyDelta(Delta{Tablets: changed})
+			require.Empty(t, clusterMap.PlanReplicaMoves(), "further moves while %d are in progress", len(changed))
+			moving := slices.DeleteFunc(slices.Collect(maps.Values(clusterMap.Tablets)), func(entry Tablet) bool { return entry.Move == ReplicaMove{} })
+			require.LessOrEqual(t, len(moving), maxMoveCount)
+			for index := range moving {
+				entry := &moving[index]
+				require.False(t, entry.HasMember(entry.Move.To))
+				entry.Members = slices.DeleteFunc(slices.Clone(entry.Members), func(member rpc.Peer) bool { return member.ID == entry.Move.From })
+				entry.Members = append(entry.Members, rpc.Peer{ID: entry.Move.To})
+			}
+			clusterMap = clusterMap.ApplyDelta(Delta{Tablets: moving})
+		}
+		replicaCounts := slices.Collect(maps.Values(clusterMap.countReplicas()))
+		require.Len(t, replicaCounts, 24)
+		require.LessOrEqual(t, slices.Max(replicaCounts)-slices.Min(replicaCounts), 1, "%d racks", rackCount)
+		for _, entry := range clusterMap.Tablets {
+			rackSizes := map[string]int{}
+			for _, member := range entry.Members {
+				rackSizes[clusterMap.Nodes[member.ID].Rack]++
+			}
+			require.Len(t, entry.Members, 7)
+			require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(rackSizes))), 3)
+		}
+	}
+}
+
+func TestReplicaMoveEndsWhenItsTargetIsDown(t *testing.T) {
+	clusterMap := addServers(newMapWithTablets(7, 8, 2), 1, 8)
+	started := clusterMap.PlanReplicaMoves()
+	require.Len(t, started, 1)
+	target := clusterMap.Nodes[started[0].Move.To]
+	target.State = NodeDown
+	ended := clusterMap.ApplyDelta(Delta{Tablets: started, Nodes: []Node{target}}).PlanReplicaMoves()
+	require.Equal(t, []Tablet{clusterMap.Tablets[started[0].ID]}, ended)
+}

@@ -1,0 +1,100 @@
+package coordinator
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"restripe/internal/cluster"
+	"restripe/internal/errkind"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/tablet"
+)
+
+// RegistrationTimeout bounds one attempt to register.
+const RegistrationTimeout = 10 * time.Second
+
+// RelayRegistration makes a metadata server call RegisterNode. A storage node thereby contacts one server,
+// instead of searching all seeds for the root's leader.
+const RelayRegistration rpc.Method[rpc.Peer, metadata.Empty] = "coordinator.RelayRegistration"
+
+const registerNodesMethod tablet.Method[[]rpc.Peer, nodeErrors] = "coordinator.RegisterNodes"
+
+// RegisterNode adds a node to the map once the coordinator or its delegate has reached it at its address.
+func RegisterNode(ctx context.Context, client *cluster.Client, peer rpc.Peer) error {
+	failures, err := registerNodesMethod.Call(ctx, client.Router, metadata.RootTablet, []rpc.Peer{peer})
+	if err != nil {
+		return err
+	}
+	return failures[peer.ID].DecodeError()
+}
+
+func (service *Service) relayRegistration(ctx context.Context, peer rpc.Peer) (metadata.Empty, error) {
+	failures, err := service.registrations.submitRequest(ctx, peer, func(peers []rpc.Peer) (nodeErrors, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), RegistrationTimeout)
+		defer cancel()
+		return registerNodesMethod.Call(ctx, service.cluster.Router, metadata.RootTablet, peers)
+	})
+	if err != nil {
+		return metadata.Empty{}, err
+	}
+	return metadata.Empty{}, failures[peer.ID].DecodeError()
+}
+
+func (m *monitor) registerNodes(ctx context.Context, peers []rpc.Peer) (nodeErrors, error) {
+	clusterMap, err := m.viewMap(ctx, m.leader)
+	if err != nil {
+		return nil, err
+	}
+	nodes := make([]cluster.Node, len(peers))
+	for index, peer := range peers {
+		nodes[index] = cluster.Node{NodeInfo: cluster.NodeInfo{ID: peer.ID, Address: peer.Address}, State: cluster.NodeUp}
+	}
+	startedAt := time.Now()
+	m.probeNodes(ctx, clusterMap, nodes, probeTimeout+roundTimeout)
+	var failures nodeErrors
+	err = m.editMap(ctx, m.leader, func(editor mapEditor) error {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		failures = nodeErrors{}
+		holders := editor.indexNameHolders()
+		for _, peer := range peers {
+			if info, err := m.observations[peer.ID].getInfoSince(startedAt); err != nil {
+				failures[peer.ID] = errkind.EncodeError(errkind.Unavailable.Errorf("the coordinator cannot reach this node at its address: %w", err))
+			} else if err := editor.claimName(holders, info); err != nil {
+				failures[peer.ID] = errkind.EncodeError(err)
+			}
+		}
+		return nil
+	})
+	return failures, err
+}
+
+// indexNameHolders returns the nodes that have not been replaced, by name.
+func (editor mapEditor) indexNameHolders() map[string]cluster.Node {
+	holders := make(map[string]cluster.Node, len(editor.Nodes))
+	for node := range maps.Values(editor.Nodes) {
+		if node.State != cluster.NodeReplaced {
+			holders[node.Name] = node
+		}
+	}
+	return holders
+}
+
+// claimName gives a node its name. An earlier holder of the name is replaced, unless it is still up elsewhere.
+func (editor mapEditor) claimName(holders map[string]cluster.Node, info cluster.NodeInfo) error {
+	if other, exists := holders[info.Name]; exists && other.ID != info.ID {
+		if other.State == cluster.NodeUp && other.Address != info.Address {
+			return errkind.Conflict.Errorf("the node at %s is up and already has the name %q", other.Address, info.Name)
+		}
+		editor.updateNode(other, cluster.Node{NodeInfo: other.NodeInfo, State: cluster.NodeReplaced, Epoch: other.Epoch})
+	}
+	node := editor.Nodes[info.ID]
+	if holders[node.Name].ID == node.ID {
+		delete(holders, node.Name)
+	}
+	holders[info.Name] = applyInfo(node, info)
+	editor.updateNode(node, holders[info.Name])
+	return nil
+}

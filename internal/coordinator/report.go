@@ -1,0 +1,64 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/controller"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/tablet"
+)
+
+const membershipConcurrency = 32
+
+// Methods of the root tablet that describe the cluster. Their request is the maxAge of monitor.checkNodes.
+const (
+	// CheckNodes probes all nodes now, and returns those that the map lists as up but that did not answer.
+	CheckNodes tablet.Method[time.Duration, []rpc.NodeID] = "coordinator.CheckNodes"
+	// GetReport also asks all tablets. Unlike a new client, the coordinator knows their leaders and has connections to them.
+	GetReport tablet.Method[time.Duration, Report] = "coordinator.GetReport"
+)
+
+// Report is the state of the nodes and tablets.
+type Report struct {
+	// MapVersion is that of the map under which the tablets answered.
+	MapVersion  uint64
+	SilentNodes []rpc.NodeID
+	Summary     controller.Summary
+	// Memberships are in the order of the tablet IDs, and lack the tablets that are not ready.
+	Memberships []controller.Membership
+	// SweepFailures holds the error of each node whose latest sweep has failed.
+	SweepFailures map[rpc.NodeID]string
+}
+
+func (c *coordinator) getReport(ctx context.Context, maxAge time.Duration) (report Report, err error) {
+	if report.SilentNodes, err = c.checkNodes(ctx, maxAge); err != nil {
+		return report, err
+	}
+	clusterMap, err := c.viewMap(ctx, c.leader)
+	if err != nil {
+		return report, err
+	}
+	if _, err := c.cluster.SyncMapToVersion(ctx, clusterMap.Version); err != nil {
+		return report, err
+	}
+	ids := append([]tablet.ID{metadata.RootTablet}, clusterMap.ListObjectTablets()...)
+	report.MapVersion, report.Memberships, report.SweepFailures = clusterMap.Version, make([]controller.Membership, len(ids)), c.sweeper.listFailures(clusterMap)
+	var calls errgroup.Group
+	calls.SetLimit(membershipConcurrency)
+	calls.Go(func() (err error) {
+		report.Summary, err = controller.CollectSummaries(ctx, c.cluster, clusterMap, nil)
+		return err
+	})
+	for index, id := range ids {
+		calls.Go(func() (err error) {
+			report.Memberships[index], err = controller.GetMembership.Call(ctx, c.cluster.Router, id, metadata.Empty{})
+			return err
+		})
+	}
+	err = calls.Wait()
+	return report, err
+}

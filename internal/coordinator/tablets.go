@@ -1,0 +1,95 @@
+package coordinator
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/cluster"
+	"restripe/internal/errkind"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+const (
+	tabletCheckInterval  = 200 * time.Millisecond
+	balanceCheckInterval = 500 * time.Millisecond
+	bootstrapTimeout     = 10 * time.Second
+	bootstrapConcurrency = 16
+)
+
+// publishTablet commits the entries that arrive together as one map version.
+func (c *coordinator) publishTablet(ctx context.Context, entry cluster.Tablet) (metadata.Empty, error) {
+	return c.publications.submitRequest(ctx, entry, func(entries []cluster.Tablet) (metadata.Empty, error) {
+		return metadata.Empty{}, c.editMap(c.term, c.leader, func(editor mapEditor) error {
+			for _, entry := range entries {
+				entry.Move = editor.Tablets[entry.ID].Move
+				editor.putTablet(entry)
+			}
+			return nil
+		})
+	})
+}
+
+// createTablets records the members of each missing tablet before it contacts them, so that a retry by any
+// leader bootstraps the same group.
+func (c *coordinator) createTablets(ctx context.Context, clusterMap *cluster.Map) error {
+	if len(clusterMap.ListObjectTablets()) >= clusterMap.Settings.TabletCount {
+		return nil
+	}
+	if err := c.editMap(ctx, c.leader, placeMissingTablets); err != nil {
+		return err
+	}
+	clusterMap, err := c.viewMap(ctx, c.leader)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, bootstrapTimeout)
+	defer cancel()
+	var bootstraps errgroup.Group
+	bootstraps.SetLimit(bootstrapConcurrency)
+	for id, entry := range clusterMap.Tablets {
+		if id != metadata.RootTablet && !entry.IsReady && ctx.Err() == nil {
+			bootstraps.Go(func() error { return tablet.Bootstrap(ctx, c.cluster.RPC, id, entry.Members) })
+		}
+	}
+	return bootstraps.Wait()
+}
+
+func placeMissingTablets(editor mapEditor) error {
+	draft := *editor.Map
+	draft.Tablets = maps.Clone(draft.Tablets)
+	for id := tablet.ID(1); int(id) <= draft.Settings.TabletCount; id++ {
+		if _, exists := draft.Tablets[id]; exists {
+			continue
+		}
+		members := draft.PlaceMembers(nil)
+		if len(members) == 0 {
+			return errkind.Unavailable.Errorf("no metadata node is up")
+		}
+		// The first member campaigns first, so rotating spreads the leaders.
+		first := int(id) % len(members)
+		draft.Tablets[id] = cluster.Tablet{ID: id, Members: append(members[first:], members[:first]...)}
+		editor.putTablet(draft.Tablets[id])
+	}
+	return nil
+}
+
+// balanceReplicas records the moves that the tablets' leaders then carry out.
+func (c *coordinator) balanceReplicas(ctx context.Context, clusterMap *cluster.Map) error {
+	if clusterMap.Version == c.balancedVersion {
+		return nil
+	}
+	err := c.editMap(ctx, c.leader, func(editor mapEditor) error {
+		for _, entry := range editor.PlanReplicaMoves() {
+			editor.putTablet(entry)
+		}
+		return nil
+	})
+	if err == nil {
+		c.balancedVersion = clusterMap.Version
+	}
+	return err
+}

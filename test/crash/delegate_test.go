@@ -1,0 +1,51 @@
+package crash
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/cluster"
+	"restripe/internal/erasure"
+)
+
+// The coordinator reaches the storage nodes of more than 64 nodes only through delegates.
+func TestDelegatesDetectRackLossAndSweepItsNodes(t *testing.T) {
+	options := newClusterOptions(erasure.Nested, narrowProfile)
+	options.storageNodeCount, options.rackCount, options.settings.RepairDelay, options.settings.TabletCount = 66, 11, 0, 2
+	c := startCluster(t, options)
+	objects := c.putObjects("objects/", mixedSizes)
+	c.finishConversion(c.startConversion(wideProfile), wideProfile)
+	c.finishConversion(c.startConversion(narrowProfile), narrowProfile)
+	report, err := c.admin.GetConversion(c.ctx)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, report.Measured.NetworkBytes, report.Minimum.NetworkBytes)
+	require.Equal(t, options.storageNodeCount, report.PerNode.NodeCount)
+	require.InDelta(t, report.Measured.DiskWriteBytes, report.PerNode.Mean.DiskWriteBytes*int64(options.storageNodeCount), float64(options.storageNodeCount))
+	require.Greater(t, report.PerNode.Busiest.NetworkBytes, report.PerNode.Mean.NetworkBytes)
+
+	holder := c.storageNodes[slices.IndexFunc(c.storageNodes, func(node *testNode) bool { return node.sumAllocatedBytes() > 0 })]
+	rack := slices.DeleteFunc(slices.Clone(c.storageNodes), func(node *testNode) bool { return node.settings.Rack != holder.settings.Rack })
+	c.stopNodes(append(rack, c.metadataNodes[1])...)
+	for _, node := range rack {
+		c.waitUntilLost(node)
+		require.Equal(t, cluster.NoAnswer, c.getNodeRecord(node).DownReason)
+	}
+	c.waitUntil("the rack's shards are rebuilt", func() string {
+		if status, err := c.admin.GetStatus(c.ctx); err != nil || status.LogicalBytesByFaultTolerance[3] != status.LogicalBytes {
+			return "a degraded volume"
+		}
+		return ""
+	})
+	require.Len(t, c.syncMap().ListNodes(cluster.Node.IsUpStorage), options.storageNodeCount-len(rack))
+
+	c.startNodes(append(rack, c.metadataNodes[1])...)
+	c.waitUntil("the rack's orphans are deleted", func() string {
+		if index := slices.IndexFunc(rack, func(node *testNode) bool { return node.sumAllocatedBytes() > 0 }); index >= 0 {
+			return "files on node " + rack[index].settings.Name
+		}
+		return ""
+	})
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+}
