@@ -66,3 +66,22 @@ func TestParseHeaderRefusesUnknownValues(t *testing.T) {
 		require.ErrorContains(t, err, expectedError)
 	}
 }
+
+func TestRecordPositionFindsEveryRecordEnd(t *testing.T) {
+	var stream []byte
+	var expectedEnds []int
+	for _, length := range []int{3, 0, 300, 1} {
+		stream = append(binary.BigEndian.AppendUint16(append(stream, 23, 3, 3), uint16(length)), make([]byte, length)...)
+		expectedEnds = append(expectedEnds, len(stream))
+	}
+	for readBytes := 1; readBytes <= len(stream); readBytes++ {
+		var position recordPosition
+		var ends []int
+		for offset := 0; offset < len(stream); {
+			if offset += position.advanceWithinRecord(stream[offset:min(len(stream), offset+readBytes)]); position.offset == 0 {
+				ends = append(ends, offset)
+			}
+		}
+		require.Equal(t, expectedEnds, ends, "reads of %d bytes", readBytes)
+	}
+}

@@ -3,6 +3,7 @@ package rpc
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
 	"errors"
 	"net"
 	"os"
@@ -23,7 +24,7 @@ const (
 	// only when a third of its buffer is free, which a slow receiver can take longer than that to reach.
 	writeCheckCount = 6
 	// batchBytes bounds the TLS records that one system call moves. See journal/transport.md.
-	batchBytes = 128 << 10
+	batchBytes = 256 << 10
 )
 
 // socket sits between TLS and the kernel. It batches records, applies timeouts and meters bytes.
@@ -47,6 +48,7 @@ type socket struct {
 	// isBulkExpected makes Read fetch many records at once into readAhead, of which unread is the rest.
 	isBulkExpected    bool
 	readAhead, unread []byte
+	record            recordPosition
 }
 
 func newSocket(connection net.Conn, meter *Meter, class Class) *socket {
@@ -71,28 +73,50 @@ func (socket *socket) setClass(meter *Meter, class Class) {
 	socket.received = flowAccount{meter: &meter.classes[class].received, segmentBytes: segmentBytes}
 }
 
+// Read returns no byte beyond the end of the current TLS record. Otherwise the input buffer of crypto/tls,
+// which an idle connection keeps, would grow to several records.
 func (socket *socket) Read(buffer []byte) (int, error) {
+	if len(socket.unread) == 0 && !socket.isBulkExpected {
+		byteCount, err := socket.readFromKernel(buffer)
+		recordLength := socket.record.advanceWithinRecord(buffer[:byteCount])
+		if recordLength < byteCount {
+			socket.readAhead = pool.Get(byteCount - recordLength)
+			socket.unread = socket.readAhead[:copy(socket.readAhead, buffer[recordLength:])]
+		}
+		return recordLength, err
+	}
+	var err error
 	if len(socket.unread) == 0 {
-		if !socket.isBulkExpected {
-			return socket.readFromKernel(buffer)
-		}
+		var byteCount int
 		socket.readAhead = pool.Get(batchBytes)
-		byteCount, err := socket.readFromKernel(socket.readAhead)
-		if socket.unread = socket.readAhead[:byteCount]; byteCount == 0 {
-			socket.releaseReadAhead()
-			return 0, err
-		}
+		byteCount, err = socket.readFromKernel(socket.readAhead)
+		socket.unread = socket.readAhead[:byteCount]
 	}
-	byteCount := copy(buffer, socket.unread)
-	if socket.unread = socket.unread[byteCount:]; len(socket.unread) == 0 {
-		socket.releaseReadAhead()
+	recordLength := socket.record.advanceWithinRecord(socket.unread[:min(len(buffer), len(socket.unread))])
+	copy(buffer, socket.unread[:recordLength])
+	if socket.unread = socket.unread[recordLength:]; len(socket.unread) == 0 {
+		pool.Put(socket.readAhead)
+		socket.readAhead, socket.unread = nil, nil
 	}
-	return byteCount, nil
+	return recordLength, err
 }
 
-func (socket *socket) releaseReadAhead() {
-	pool.Put(socket.readAhead)
-	socket.readAhead, socket.unread = nil, nil
+// recordPosition is a position in a stream of TLS records, whose headers end with a 16-bit length.
+type recordPosition struct {
+	header [5]byte
+	offset int
+}
+
+// advanceWithinRecord consumes the bytes of data that belong to the current record, and returns their count.
+func (position *recordPosition) advanceWithinRecord(data []byte) int {
+	if position.offset < len(position.header) && copy(position.header[position.offset:], data) < len(position.header)-position.offset {
+		position.offset += len(data)
+		return len(data)
+	}
+	recordLength := len(position.header) + int(binary.BigEndian.Uint16(position.header[3:]))
+	byteCount := min(len(data), recordLength-position.offset)
+	position.offset = (position.offset + byteCount) % recordLength
+	return byteCount
 }
 
 func (socket *socket) readFromKernel(buffer []byte) (int, error) {
@@ -165,10 +189,10 @@ func (writer kernelWriter) Write(buffer []byte) (total int, err error) {
 	return total, err
 }
 
-// isReadable reports, without blocking, whether the kernel holds bytes, an EOF or an error.
+// isReadable reports, without blocking, whether the socket holds bytes, an EOF or an error.
 func (socket *socket) isReadable() bool {
-	if socket.raw == nil {
-		return false
+	if socket.raw == nil || len(socket.unread) > 0 {
+		return len(socket.unread) > 0
 	}
 	var peekErr error
 	err := socket.raw.Control(func(descriptor uintptr) {
