@@ -14,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"restripe/internal/errkind"
 	"restripe/internal/s3/apierror"
 )
@@ -25,6 +27,8 @@ const (
 	UnsignedPayload = "UNSIGNED-PAYLOAD"
 
 	emptyDigest = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
+
+	signingKeyCacheSize = 256
 )
 
 // KeyStore resolves access keys.
@@ -60,14 +64,22 @@ func VerifyRequest(request *http.Request, query url.Values, keys KeyStore, now t
 	} else if err != nil {
 		return nil, err
 	}
+	credential := keyCredential{secretKey, claims.scope}
+	signingKey, isCached := signingKeys.Get(credential)
+	if !isCached {
+		signingKey = credential.deriveSigningKey()
+	}
 	signature := &Signature{
 		AccessKey: claims.accessKey, PayloadHash: claims.payloadHash,
-		mac:       deriveMAC(secretKey, claims.scope),
+		mac:       hmac.New(sha256.New, signingKey),
 		timestamp: claims.signedAt.Format(timestampFormat), scope: claims.scope,
 	}
 	// Some clients sign the path as they sent it, not its canonical encoding. Both decode to the same key.
 	for _, encodedPath := range []string{EncodePath(request.URL.Path), request.URL.EscapedPath()} {
 		if signature.advanceChain(claims.signature, algorithm, hashCanonicalRequest(request, encodedPath, query, claims)) {
+			if !isCached {
+				signingKeys.Add(credential, signingKey)
+			}
 			return signature, nil
 		}
 	}
@@ -87,13 +99,20 @@ func requireSignedHeaders(header http.Header, signedHeaders []string) error {
 	return nil
 }
 
-func deriveMAC(secretKey, scope string) hash.Hash {
-	mac := hmac.New(sha256.New, []byte("AWS4"+secretKey))
-	for component := range strings.SplitSeq(scope, "/") {
+// keyCredential determines a signing key.
+type keyCredential struct{ secretKey, scope string }
+
+// signingKeys holds only keys that have signed a request, so an unauthenticated client cannot evict any.
+var signingKeys, _ = lru.New[keyCredential, []byte](signingKeyCacheSize)
+
+func (credential keyCredential) deriveSigningKey() []byte {
+	key := []byte("AWS4" + credential.secretKey)
+	for component := range strings.SplitSeq(credential.scope, "/") {
+		mac := hmac.New(sha256.New, key)
 		_, _ = io.WriteString(mac, component)
-		mac = hmac.New(sha256.New, mac.Sum(nil))
+		key = mac.Sum(nil)
 	}
-	return mac
+	return key
 }
 
 // VerifyChunk checks the signature of the next chunk, whose data has the given SHA-256 digest.
