@@ -42,6 +42,7 @@ func newServerCommand() *cobra.Command {
 			return err
 		}
 		slog.SetDefault(slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})))
+		server.TuneGarbageCollector()
 		err = server.Run(command.Context(), serverConfig)
 		if command.Context().Err() != nil && errors.Is(err, context.Canceled) {
 			return nil

@@ -1,0 +1,44 @@
+package server
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// minHeadroomBytes is also the heap size that the runtime assumes for a smaller heap.
+	minHeadroomBytes = 4 << 20
+	maxHeadroomBytes = 48 << 20
+	// collectionInterval is the time between collections that the headroom aims for.
+	collectionInterval = time.Second
+)
+
+// TuneGarbageCollector sets the process's GC percentage after each collection, unless GOGC is set. The default of
+// 100 would collect the few megabytes of a busy storage node many times a second, and would double a gateway's buffers.
+func TuneGarbageCollector() {
+	if os.Getenv("GOGC") == "" {
+		scheduleTuning(minHeadroomBytes)
+	}
+}
+
+// scheduleTuning adjusts the headroom once the next collection has ended.
+func scheduleTuning(headroomBytes int64) {
+	// The object contains a pointer, so the allocator does not combine it with others.
+	runtime.AddCleanup(new(*byte), func(startedAt time.Time) {
+		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		metrics.Read(samples)
+		liveBytes := max(int64(samples[0].Value.Uint64()), minHeadroomBytes)
+		nextHeadroomBytes := computeHeadroom(liveBytes, headroomBytes, time.Since(startedAt))
+		debug.SetGCPercent(int(100 * nextHeadroomBytes / liveBytes))
+		scheduleTuning(nextHeadroomBytes)
+	}, time.Now())
+}
+
+// computeHeadroom returns how far the heap may grow above liveBytes, given that the previous headroom lasted for elapsed.
+func computeHeadroom(liveBytes, previousBytes int64, elapsed time.Duration) int64 {
+	bytesPerInterval := previousBytes * collectionInterval.Milliseconds() / max(elapsed.Milliseconds(), 1)
+	return max(min(bytesPerInterval, maxHeadroomBytes), minHeadroomBytes, liveBytes/10)
+}
