@@ -134,6 +134,15 @@ func (process *process) terminateAndWait() error {
 	return process.killAndWait()
 }
 
+// countProcessors returns the node's GOMAXPROCS. Every client byte passes through one of a few gateways, while
+// the idle processors of the many other nodes would spin on the cores that they all share.
+func (node *Node) countProcessors() int {
+	if node.S3Address != "" {
+		return max(2, runtime.NumCPU()/4)
+	}
+	return max(2, runtime.NumCPU()/16)
+}
+
 // startProcess starts node in its own session and sets node.PID. If the process exits while the caller is alive,
 // onExit receives an error that quotes its log.
 func (node *Node) startProcess(launcher Launcher, onExit func(error)) error {
@@ -152,7 +161,7 @@ func (node *Node) startProcess(launcher Launcher, onExit func(error)) error {
 	command := exec.Command(launcher.Executable, node.getArguments()...)
 	command.Stdout, command.Stderr = logFile, logFile
 	// Of duplicate variables the last applies, so the caller's own GOMAXPROCS takes precedence.
-	command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", max(2, runtime.NumCPU()/4))}, os.Environ()...)
+	command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", node.countProcessors())}, os.Environ()...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if !launcher.IsDetached {
 		command.SysProcAttr.Pdeathsig = syscall.SIGKILL
