@@ -45,12 +45,15 @@ type fetch struct {
 	isDone    bool
 	// buffer is nil until the fetch has succeeded.
 	buffer shard.Buffer
+	// isVerified is true if buffer has matched the tags of the data chunk of source.
+	isVerified bool
 }
 
 type fetchResult struct {
-	fetch  *fetch
-	buffer shard.Buffer
-	err    error
+	fetch      *fetch
+	buffer     shard.Buffer
+	isVerified bool
+	err        error
 }
 
 func (job *reconstruction) runAttempt(ctx context.Context, ranges shard.Ranges, position int, excluded exclusions) error {
@@ -205,7 +208,9 @@ func (current *attempt) startFetch(ctx context.Context, source Location, terms [
 	current.fetches = append(current.fetches, input)
 	go func() {
 		buffer, err := current.fetchInput(ctx, source, terms)
-		current.results <- fetchResult{input, buffer, err}
+		// Here the chunks of a row are verified in parallel, and while they are still in the CPU cache.
+		isVerified := err == nil && current.builder == nil && current.isTarget(source.Shard.Role) && current.verifyChunk(source.Shard.Role, buffer) == nil
+		current.results <- fetchResult{input, buffer, isVerified, err}
 	}()
 	return input
 }
@@ -229,7 +234,7 @@ func (current *attempt) fetchInput(ctx context.Context, source Location, terms [
 }
 
 func (current *attempt) recordResult(result fetchResult) {
-	result.fetch.isDone, result.fetch.buffer = true, result.buffer
+	result.fetch.isDone, result.fetch.buffer, result.fetch.isVerified = true, result.buffer, result.isVerified
 	if result.err == nil {
 		current.buffers = append(current.buffers, result.buffer)
 		current.client.latencies.recordLatency(current.blockCount, time.Since(result.fetch.startedAt))

@@ -71,7 +71,13 @@ func collectData(current *attempt, plan *candidatePlan, inputs, results []shard.
 	}
 	chunks := current.multiplyBuffers(matrix, values)
 	for index, chunk := range chunks {
-		if err := current.verifyChunk(current.request.Targets[index].Role, chunk); err != nil {
+		role := current.request.Targets[index].Role
+		if slices.ContainsFunc(plan.fetches, func(input *fetch) bool {
+			return input.isVerified && input.source.Shard.Role == role && &input.buffer[0] == &chunk[0]
+		}) {
+			continue
+		}
+		if err := current.verifyChunk(role, chunk); err != nil {
 			return err
 		}
 	}

@@ -35,6 +35,10 @@ type reconstruction struct {
 // exclusions holds the error of each source that may not be used.
 type exclusions map[shard.ID]error
 
+func (job *reconstruction) isTarget(role erasure.Role) bool {
+	return slices.ContainsFunc(job.request.Targets, func(target erasure.Shard) bool { return target.Role == role })
+}
+
 // run delivers ranges, whose first block is at position within the whole request.
 func (job *reconstruction) run(ctx context.Context, ranges shard.Ranges, position int, initial exclusions) error {
 	excluded := exclusions{}
