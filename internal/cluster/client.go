@@ -111,11 +111,19 @@ func (client *Client) SyncMapToVersion(ctx context.Context, version uint64) (*Ma
 // fails, those nodes count as down. It waits for a failover of the root only if it lacks a node's address.
 func (client *Client) SyncMapForVolume(ctx context.Context, volume *metadata.Volume) {
 	nodes := client.GetMap().Nodes
-	if slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool { return nodes[entry.Node].Address == "" }) {
-		_, _ = client.SyncMap(ctx)
-	} else if slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool { return entry.AuditedEpoch > nodes[entry.Node].Epoch }) {
+	if !client.SyncMapForAddresses(ctx, volume) && slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool { return entry.AuditedEpoch > nodes[entry.Node].Epoch }) {
 		client.TrySyncMap(ctx)
 	}
+}
+
+// SyncMapForAddresses refreshes the map if it lacks the address of one of the volume's nodes, and reports whether it tried.
+func (client *Client) SyncMapForAddresses(ctx context.Context, volume *metadata.Volume) bool {
+	nodes := client.GetMap().Nodes
+	isIncomplete := slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool { return nodes[entry.Node].Address == "" })
+	if isIncomplete {
+		_, _ = client.SyncMap(ctx)
+	}
+	return isIncomplete
 }
 
 // TrySyncMap keeps the root tablet off the data path: without a prompt answer, the cached map stays as it is.

@@ -90,7 +90,7 @@ func (stream *reader) openContent(isPinnedFirst bool) error {
 			return err
 		}
 	}
-	next, err := stream.planWindow()
+	next, err := stream.planWindow(true)
 	if next == nil {
 		return err
 	}
@@ -110,7 +110,7 @@ func (stream *reader) pinContent() (err error) {
 }
 
 // planWindow takes memory for the next bytes and locates them. It returns nil at the end of the range.
-func (stream *reader) planWindow() (_ *window, err error) {
+func (stream *reader) planWindow(isFirst bool) (_ *window, err error) {
 	unread := &stream.unread
 	if unread.Start == unread.End {
 		return nil, nil
@@ -121,7 +121,7 @@ func (stream *reader) planWindow() (_ *window, err error) {
 		}
 	}
 	next := &window{start: unread.Start, pieces: stream.pieces}
-	if next.grant, err = stream.readMemory.acquireWindow(stream.ctx, unread.End-unread.Start, stream.maxRevocableBytes); err != nil {
+	if next.grant, err = stream.readMemory.acquireWindow(stream.ctx, unread.End-unread.Start, stream.maxRevocableBytes, isFirst); err != nil {
 		return nil, err
 	}
 	dataSlots := stream.cluster.GetMap().Settings.Code.DataSlots
@@ -145,7 +145,7 @@ func (stream *reader) planWindow() (_ *window, err error) {
 }
 
 func (stream *reader) fetchWindow() (*window, error) {
-	next, err := stream.planWindow()
+	next, err := stream.planWindow(false)
 	if next == nil {
 		return nil, err
 	}

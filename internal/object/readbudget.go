@@ -12,27 +12,29 @@ const (
 	smallWindowBytes = 1 << 20
 )
 
-// readBudget bounds the buffers of downloads. Full windows may take only half of it, and no request waits for
-// one. The other windows are revoked from slow clients. Reads whose remainder fits one small window have a
+// readBudget bounds the buffers of downloads. Full windows may take two thirds of it, and no request waits
+// for one. The other windows are revoked from slow clients. Reads whose remainder fits one small window have a
 // share of their own.
 type readBudget struct{ full, small, single *budget.Pool }
 
 func newReadBudget(totalBytes int64) *readBudget {
 	return &readBudget{
-		full:   budget.NewPool(totalBytes / 2),
-		small:  budget.NewPool(totalBytes * 3 / 8),
-		single: budget.NewPool(totalBytes / 8),
+		full:   budget.NewPool(totalBytes * 2 / 3),
+		small:  budget.NewPool(totalBytes / 4),
+		single: budget.NewPool(totalBytes / 12),
 	}
 }
 
 // acquireWindow grants the next window of a read that has remainingBytes left. A revocable window has at
-// most maxRevocableBytes.
-func (memory *readBudget) acquireWindow(ctx context.Context, remainingBytes, maxRevocableBytes int64) (budget.Grant, error) {
+// most maxRevocableBytes. A read that needs several windows starts with a small one, for an early first byte.
+func (memory *readBudget) acquireWindow(ctx context.Context, remainingBytes, maxRevocableBytes int64, isFirst bool) (budget.Grant, error) {
+	if !isFirst || remainingBytes <= maxWindowBytes {
+		if grant, isGranted := memory.full.TryAcquireBytes(min(remainingBytes, maxWindowBytes)); isGranted {
+			return grant, nil
+		}
+	}
 	if remainingBytes <= smallWindowBytes {
 		return memory.single.AcquireBytes(ctx, min(remainingBytes, maxRevocableBytes))
-	}
-	if grant, isGranted := memory.full.TryAcquireBytes(min(remainingBytes, maxWindowBytes)); isGranted {
-		return grant, nil
 	}
 	return memory.small.AcquireBytes(ctx, maxRevocableBytes)
 }

@@ -35,7 +35,9 @@ func (stream *reader) WriteTo(writer io.Writer) (total int64, err error) {
 func (stream *reader) sendFullWindow(writer io.Writer, sending *window) (int64, error) {
 	var prefetch sync.WaitGroup
 	var fetchErr error
-	prefetch.Go(func() { stream.current, fetchErr = stream.fetchWindow() })
+	if stream.unread.Start < stream.unread.End {
+		prefetch.Go(func() { stream.current, fetchErr = stream.fetchWindow() })
+	}
 	byteCount, err := sending.parts.WriteTo(writer)
 	if sending.releaseWindow(); err != nil {
 		stream.cancel()

@@ -15,7 +15,7 @@ import (
 	"restripe/internal/object"
 )
 
-// stallTestBudget has room for 1 full, 12 small and 4 single windows, or for 3 full and 13 small rows.
+// stallTestBudget has room for 3 full and 13 small rows.
 const stallTestBudget = 32 << 20
 
 // stalledClients are requests whose clients stop moving bytes until they are resumed.
@@ -60,14 +60,18 @@ func (clients *stalledClients) finishRequests() {
 	clients.requests.Wait()
 }
 
-// stallingWriter compares the written bytes with expected, and calls stall before each write.
+// stallingWriter compares the written bytes with expected, and calls stall before each write from stallOffset on.
 type stallingWriter struct {
-	expected []byte
-	stall    func()
+	stallOffset int
+	expected    []byte
+	stall       func()
 }
 
 func (writer *stallingWriter) Write(data []byte) (int, error) {
-	if writer.stall(); !bytes.HasPrefix(writer.expected, data) {
+	if writer.stallOffset <= 0 {
+		writer.stall()
+	}
+	if writer.stallOffset -= len(data); !bytes.HasPrefix(writer.expected, data) {
 		return 0, fmt.Errorf("wrong bytes at %d bytes before the end", len(writer.expected))
 	}
 	writer.expected = writer.expected[len(data):]
@@ -75,10 +79,14 @@ func (writer *stallingWriter) Write(data []byte) (int, error) {
 }
 
 func (g *gateway) assertStalledDownload(key string, byteRange *metadata.ByteRange, expected []byte, stall func()) {
+	g.assertDownloadStalledAt(key, byteRange, expected, 0, stall)
+}
+
+func (g *gateway) assertDownloadStalledAt(key string, byteRange *metadata.ByteRange, expected []byte, stallOffset int, stall func()) {
 	download, err := g.GetObject(g.ctx, object.GetRequest{Bucket: g.bucket, Key: key, Range: byteRange})
 	if assert.NoError(g.t, err) {
 		defer download.Body.Close()
-		byteCount, err := download.Body.WriteTo(&stallingWriter{expected, stall})
+		byteCount, err := download.Body.WriteTo(&stallingWriter{stallOffset, expected, stall})
 		assert.NoError(g.t, err)
 		assert.EqualValues(g.t, len(expected), byteCount)
 	}
@@ -98,17 +106,18 @@ func TestStalledClients(t *testing.T) {
 }
 
 // Each group of downloads would exhaust one share of the read budget. The last group starts without a pin.
+// The budget is the real one, because hundreds of readers of one object also test its pin.
 func testStalledDownloads(t *testing.T, c *testCluster) {
-	g, clients, data := c.createBucket(t), newStalledClients(t), generateBytes(1, 17<<20)
-	g.SetMemoryBudgets(stallTestBudget)
+	g, clients, data := c.createBucket(t), newStalledClients(t), generateBytes(1, 18<<20)
 	require.NoError(t, g.putBytes("large", data))
 	require.NoError(t, g.putBytes("small", data[:1<<20]))
-	clients.startRequests(g, 1, func(_ int, stall func()) { g.assertStalledDownload("large", nil, data, stall) })
-	clients.startRequests(g, 20, func(index int, stall func()) {
-		first, last := int64(index)*543210, int64(index)*543210+1<<20+5000
+	// The first MiB is a small window. These downloads stall in the full window after it.
+	clients.startRequests(g, 16, func(_ int, stall func()) { g.assertDownloadStalledAt("large", nil, data, 1<<20, stall) })
+	clients.startRequests(g, 200, func(index int, stall func()) {
+		first, last := int64(index)*54321, int64(index)*54321+1<<20+5000
 		g.assertStalledDownload("large", &metadata.ByteRange{First: first, Last: last}, data[first:last+1], stall)
 	})
-	clients.startRequests(g, 8, func(_ int, stall func()) { g.assertStalledDownload("small", nil, data[:1<<20], stall) })
+	clients.startRequests(g, 80, func(_ int, stall func()) { g.assertStalledDownload("small", nil, data[:1<<20], stall) })
 	g.requireBytes("large", nil, data)
 	g.requireBytes("small", nil, data[:1<<20])
 	g.deleteKeys("large", "small")

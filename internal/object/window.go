@@ -139,7 +139,7 @@ func (store *Store) fetchVolume(ctx context.Context, tabletID tablet.ID, id shar
 	} else if err != nil {
 		return nil, err
 	}
-	store.cluster.SyncMapForVolume(ctx, &volume.Volume)
+	store.cluster.SyncMapForAddresses(ctx, &volume.Volume)
 	store.volumes.Add(id, &volume)
 	return &volume, nil
 }
