@@ -5,14 +5,100 @@
 Every stored byte crosses the transport, so its CPU cost bounds a node's throughput. It also needs mutual TLS, cancellation,
 and byte counts and limits per traffic class that include all framing.
 
-## Method
+## Second design: frames on pooled TLS connections
+
+An S3 request becomes 13 to 16 calls, and a small call over `net/http` cost three times the CPU of raw TCP. Three transports were built with mutual TLS:
+`net/http` (until c90e9cc), frames (7546316, shipped) and gRPC 1.86 (591bd85, in `bench/grpc`, removed afterwards). gRPC had a raw codec,
+16 MiB windows, 256 KiB buffers and stream workers.
+
+Four callers, both ends in one process with `GOMAXPROCS=4`, three alternating runs of 0.4 s. The machine's load average was near 200 on 32 cores, so
+only CPU time is given, for both ends, and its ranges are wide.
+
+| Transport | 4 KiB: CPU µs per call | 1 MiB: CPU s/GiB |
+|---|---|---|
+| Raw TCP without TLS, response | 47 (44 to 53) | 0.49 (0.48 to 0.51) |
+| gRPC, one connection, response | 174 (160 to 205) | 3.96 (3.92 to 4.20) |
+| gRPC, a connection per caller, response | 113 (111 to 114) | 2.48 (2.47 to 2.53) |
+| `net/http`, response | 127 (127 to 132) | 1.86 (1.79 to 2.14) |
+| `net/http`, request | 150 (145 to 153) | 1.89 (1.86 to 2.22) |
+| Frames, response | 73 (54 to 74) | 1.88 (1.59 to 1.96) |
+| Frames, request | 65 (58 to 72) | 1.77 (1.70 to 1.80) |
+
+Frames halve the cost of a small call: it is one write and one read at each end, on the caller's goroutine and on the connection's.
+The server starts a goroutine to watch for cancellation only when a handler has run for 20 ms.
+
+**The guess that bulk data would get much cheaper was wrong.** A profile at 1 MiB has 43% in AES-GCM (0.77 s/GiB for both ends, where 0.4 was assumed),
+37% in system calls and 13% in copies, so HTTP had never been the cost. `crypto/tls` decrypts in its own buffer and cannot
+decrypt into the destination. Kernel TLS was not tried: the test machine's kernel does not offer it.
+
+| Variant at 1 MiB, CPU s/GiB | Request | Response |
+|---|---|---|
+| 256 KiB per system call (shipped) | 1.77 (1.70 to 1.80) | 1.88 (1.59 to 1.96) |
+| 128 KiB per system call | 2.02 (1.94 to 2.12) | 1.81 (1.73 to 1.87) |
+| 256 KiB per write, and no read-ahead below TLS | 2.01 (1.88 to 2.13) | 1.83 (1.73 to 1.88) |
+
+Larger calls and read-ahead gain about 12% for requests, and nothing measurable for responses. Read-ahead saves system calls but adds a copy.
+
+**Multiplexing** was not built. Raft, the one source of many small messages to the same peer, already batches them on a stream. At 4,000 nodes two
+calls rarely wait for the same peer, and gRPC on one connection shows the cost of the hand-offs when there is nothing to batch.
+
+### Connections at 4,000 nodes
+
+| Handshake, one at a time | Wall time, ms | Bytes |
+|---|---|---|
+| X25519MLKEM768, full | 2.52 (2.42 to 2.56) | 4,088 |
+| X25519MLKEM768, resumed | 1.88 (1.86 to 1.90) | 4,788 |
+| X25519, full | 2.02 (1.96 to 2.06) | 1,816 |
+| X25519, resumed | 1.41 (1.20 to 1.50) | 2,516 |
+
+These come from `BenchmarkHandshake`. The post-quantum share costs 0.5 ms and 2.3 KB. It stays, because backups must remain secret for years and
+connections are reused. Resumption saves a quarter of the time and costs 700 bytes for the tickets. The first design could resume only with the peer that it had dialed last:
+`crypto/tls` keys sessions by server name, which all nodes share. They are now keyed by address.
+
+A cancelled call used to cost a handshake. Now the caller sends a cancel frame and a goroutine discards the answer.
+
+| Heap and stack of an idle connection after 1 MiB each way, both ends | Bytes |
+|---|---|
+| `net/http` | 160,352 |
+| Frames, with pooled buffers | 130,879 |
+| The same, passing one record at a time to `crypto/tls`, whose input buffer otherwise grows | 85,050 |
+
+## The cap at the wire
+
+Token buckets between TLS and the socket limit what a process reads, not what its kernel receives: many senders can fill socket buffers at once.
+Bytes queued in a sender's kernel can also leave together. The kernel's counters showed up to 102% of a 5 MiB/s cap; see [load-generator](load-generator.md).
+
+| Option | Result |
+|---|---|
+| Small socket buffers | Rejected on paper: the excess is the buffer size times the number of connections |
+| Credits from a token bucket | Rejected on paper: senders that are delayed use their credits at the same moment |
+| Credits, and a window that a frame occupies from before it is sent until 1 s after it has arrived | Chosen. It bounds every window whatever the delays, and loses the share of a second that a frame is in flight |
+
+Both ends wait for their token bucket first and reserve the window last, so that a queue at one end does not occupy the window of the other.
+
+The first version left 0.5% of the cap for bytes that arrive unannounced. The simulated switch of `limiter_test.go` then counted 100.8% of a 2.5 MB/s cap,
+because credits, receipts and their packet headers do not shrink with the cap. The headroom gained a fixed 32 KiB. With it the simulation stays under the cap,
+also when links stall and release their queues, and averages over 97% of it.
+
+`bench/compare.sh --systems restripe --measure cap`, one run each on 5 cores of a busy machine. It counts all sockets, Raft and probes included.
+
+| Cap per node | Data | Highest 1 s window: sent | Received | Without a wave | Busiest node's bound |
+|---|---|---|---|---|---|
+| 3.8 MiB/s | 1 GiB | 94.6% | 98.3% | 0.9% | 88.6% |
+| 0.08 MiB/s | 64 MiB | 394% | 398% | 43% | 137% |
+
+The second cap is 18 handshakes a second. The likely cause of its excess is handshakes and control traffic, which no credit covers; that was not confirmed.
+
+## First design: HTTP/1.1
+
+### Method
 
 Four callers over loopback, both ends in one process with `GOMAXPROCS=4`, on an AMD EPYC virtual machine shared with other work
 (load average about 5 on 32 cores). CPU time covers both ends. All variants ran alternately, three times for 0.8 s.
 Cells give the median and the range. The `rpc` rows are `BenchmarkCall` in `internal/rpc`. The others came from a scratch benchmark
 that sends the payload and waits for a one-byte reply.
 
-## Options
+### Options
 
 | Transport | 1 MiB: CPU s/GiB | 1 MiB: MB/s | 4 KiB: thousand calls/s |
 |---|---|---|---|
@@ -22,13 +108,11 @@ that sends the payload and waits for a one-byte reply.
 | `rpc` (HTTP/1.1 with TLS), payload in the request | 1.59 (1.33 to 1.64) | 2,671 (2,583 to 3,213) | 27.6 (24.0 to 30.6) |
 | `rpc`, payload in the response | 1.46 (1.29 to 1.62) | 2,929 (2,646 to 3,307) | 34.9 (34.7 to 40.8) |
 
-gRPC was not measured.
-
-HTTP/1.1 was chosen. For bulk data it costs no more than raw TLS, and less than half of HTTP/2, which also puts all callers on one
+HTTP/1.1 was chosen at first. For bulk data it costs no more than raw TLS, and less than half of HTTP/2, which also puts all callers on one
 connection. A connection per running call lets a class be throttled at the socket without stalling another class.
 The price is about half of raw TLS's rate for small calls, and a new handshake after each cancelled call.
 
-## Changes, each on top of the one before
+### Changes, each on top of the one before
 
 | Version | Request, 1 MiB: CPU s/GiB | Response, 1 MiB: CPU s/GiB | Request, 4 KiB: thousand calls/s | Response, 4 KiB: thousand calls/s |
 |---|---|---|---|---|
@@ -44,10 +128,3 @@ per call, which `net.Buffers` does not. Responses get no declared length, becaus
 `crypto/tls` makes one system call per 16 KiB record. The sender now announces the size of an in-memory payload to the connection
 below TLS, which sends up to 256 KiB at a time. A design with an explicit flush was rejected on paper: a flush that blocks outside
 `tls.Conn.Write` would also block `Close`, and with it cancellation.
-
-## Not done
-
-- Requests are still copied once, through a 32 KiB buffer. Writing the caller's slices directly would hold the revocation lock during a
-  blocked socket write, so a cancelled call could not return its buffer.
-- Receiving is unchanged. A larger read buffer below TLS would save system calls, but would cost memory on every idle connection.
-- Raw TCP is 3.4 to 3.7 times cheaper at 1 MiB. Kernel TLS might close part of that gap; `crypto/tls` does not offer it.
