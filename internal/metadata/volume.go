@@ -33,6 +33,8 @@ type Volume struct {
 	Verified ScrubMark `cbor:"13,keyasint"`
 	// Scrub is the scrub in progress.
 	Scrub *ScrubProgress `cbor:"14,keyasint,omitempty"`
+	// Suspended is a conversion that a repair has preempted. Its pending shards keep the rows that were built.
+	Suspended *Operation `cbor:"15,keyasint,omitempty"`
 }
 
 // Shard is the entry of one shard file in a volume record.
@@ -97,12 +99,25 @@ func (volume *Volume) ListCommittedShards() []Shard {
 	return slices.Concat(volume.Shards, volume.Retiring)
 }
 
-// ListAllShards returns the committed shards followed by the pending ones.
+// ListAllShards returns the committed shards followed by the pending ones, those of a suspended operation included.
 func (volume *Volume) ListAllShards() []Shard {
-	if volume.Operation == nil {
-		return volume.ListCommittedShards()
+	return slices.Concat(volume.Shards, volume.Retiring, volume.Operation.getPendingShards(), volume.Suspended.getPendingShards())
+}
+
+func (operation *Operation) getPendingShards() []Shard {
+	if operation == nil {
+		return nil
 	}
-	return append(volume.ListCommittedShards(), volume.Operation.Pending...)
+	return operation.Pending
+}
+
+func (operation *Operation) cloneOperation() *Operation {
+	if operation == nil {
+		return nil
+	}
+	clone := *operation
+	clone.Kept, clone.Pending = slices.Clone(operation.Kept), slices.Clone(operation.Pending)
+	return &clone
 }
 
 // HasShard reports whether the record lists the shard number, in any state.
@@ -128,10 +143,7 @@ func (volume *Volume) SortShards() {
 func (volume *Volume) CloneVolume() Volume {
 	clone := *volume
 	clone.Shards, clone.Retiring = slices.Clone(volume.Shards), slices.Clone(volume.Retiring)
-	if volume.Operation != nil {
-		clone.Operation = new(*volume.Operation)
-		clone.Operation.Kept, clone.Operation.Pending = slices.Clone(volume.Operation.Kept), slices.Clone(volume.Operation.Pending)
-	}
+	clone.Operation, clone.Suspended = volume.Operation.cloneOperation(), volume.Suspended.cloneOperation()
 	if volume.RetiringProfile != nil {
 		clone.RetiringProfile = new(*volume.RetiringProfile)
 	}
@@ -143,11 +155,7 @@ func (volume *Volume) CloneVolume() Volume {
 
 // UpdateShard calls update on the entry with that number, if there is one.
 func (volume *Volume) UpdateShard(number uint32, update func(*Shard)) {
-	lists := [][]Shard{volume.Shards, volume.Retiring}
-	if volume.Operation != nil {
-		lists = append(lists, volume.Operation.Pending)
-	}
-	for _, list := range lists {
+	for _, list := range [][]Shard{volume.Shards, volume.Retiring, volume.Operation.getPendingShards(), volume.Suspended.getPendingShards()} {
 		for index := range list {
 			if list[index].Number == number {
 				update(&list[index])

@@ -88,7 +88,7 @@ func Decide(state metadata.VolumeState, environment Environment) Step {
 	case d.Operation != nil:
 		return selectStep(d.decideAbort, d.decidePunch, d.decideProgress, d.decideAudit)
 	default:
-		return selectStep(d.decideRepair, d.decideAudit, d.decidePunch, d.decideConversion, d.decideRelocation, d.decideRetire, d.decideScrub)
+		return selectStep(d.decideDiscard, d.decideRepair, d.decideAudit, d.decidePunch, d.decideConversion, d.decideRelocation, d.decideRetire, d.decideScrub)
 	}
 }
 
@@ -183,35 +183,6 @@ func (d *decision) decideAudit() Step {
 		return Step{}
 	}
 	return Step{Action: Audit, Shards: shards}
-}
-
-func (d *decision) decideAbort() Step {
-	operation := d.Operation
-	hasFailedTarget := slices.ContainsFunc(operation.Pending, func(entry metadata.Shard) bool {
-		return d.isUnhealthy(entry) || d.WriteFailures[entry.Node] != ""
-	})
-	isObsolete := operation.Class == rpc.ClassConversion &&
-		(d.Map.GetTargetProfile(&d.Volume) != operation.Profile || d.decideRepair().Action != Wait)
-	if !hasFailedTarget && !isObsolete {
-		return Step{}
-	}
-	next := d.CloneVolume()
-	next.Operation = nil
-	return Step{Action: Abort, Next: &next}
-}
-
-func (d *decision) decideProgress() Step {
-	operation := d.Operation
-	switch {
-	case operation.Class == rpc.ClassConversion && d.Map.Wave.State == cluster.WavePaused:
-		return newWait("the conversion is paused")
-	case operation.IsBuilt:
-		return Step{Action: Commit, Class: operation.Class, Next: commitOperation(&d.Volume)}
-	case !d.canBuild(operation.Pending):
-		return d.newShortage("too few shards are reachable to build the pending ones")
-	default:
-		return Step{Action: Build, Class: operation.Class, Shards: operation.Pending}
-	}
 }
 
 // decideRetire is the last check before redundancy is given up. The retiring shards may decode losses that

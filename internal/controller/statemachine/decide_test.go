@@ -2,6 +2,7 @@ package statemachine_test
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -252,4 +253,78 @@ func TestVolumeWithoutLiveRowsIsDeleted(t *testing.T) {
 	m.runThrough(statemachine.Delete)
 	require.True(t, m.isDeleted)
 	require.Zero(t, m.countFiles())
+}
+
+func TestRepairMovesDataSlotToFreeNodeForParity(t *testing.T) {
+	for _, basis := range allBases {
+		for _, rackCount := range []int{1, 3, 5} {
+			m := newModel(t, modelOptions{basis: basis, profile: narrowProfile, nodeCount: 15, rackCount: rackCount})
+			for lostCount := range 6 {
+				m.crashNode(m.getSlotNode(dataSlotCount + lostCount%3))
+				m.syncMaps(cluster.NodeLost)
+				m.checkConvergence(narrowProfile)
+				require.Equal(t, 3, statemachine.GetFaultTolerance(m.cachedMap, m.readVolumeState()), "%d nodes remain", 14-lostCount)
+			}
+		}
+	}
+}
+
+// newSplittingModel returns a nested split that has built the first of its two batches.
+func newSplittingModel(t *testing.T, nodeCount int) *model {
+	m := newModel(t, modelOptions{basis: erasure.Nested, profile: wideProfile, nodeCount: nodeCount, rackCount: 8})
+	m.convertTo(narrowProfile)
+	m.runThrough(statemachine.Build)
+	return m
+}
+
+func TestSplitWaitsForDownNodeAndKeepsProgress(t *testing.T) {
+	for _, slot := range []int{dataSlotCount - 1, dataSlotCount} {
+		m := newSplittingModel(t, 16)
+		m.crashNode(m.getSlotNode(slot))
+		m.syncMaps(cluster.NodeDown)
+		m.requireWait("is down", false)
+		m.restartNode(m.getSlotNode(slot))
+		m.syncMaps(cluster.NodeDown)
+		m.checkConvergence(narrowProfile)
+		require.Equal(t, 2, m.eventCounts["build"], "slot %d", slot)
+	}
+}
+
+func TestSplitIgnoresDownNodeThatItDoesNotRead(t *testing.T) {
+	m := newSplittingModel(t, 16)
+	m.crashNode(m.getSlotNode(0))
+	m.syncMaps(cluster.NodeDown)
+	m.runThrough(statemachine.Commit)
+	require.Equal(t, narrowProfile, m.record.Profile)
+}
+
+func TestSplitRebuildsTargetThatReturnsWithOldDisk(t *testing.T) {
+	m := newSplittingModel(t, 16)
+	target, snapshot := m.getSlotNode(dataSlotCount), maps.Clone(m.getSlotNode(dataSlotCount).files)
+	delete(snapshot, m.record.Operation.Pending[0].Number)
+	m.restoreDisk(target, snapshot)
+	m.restartNode(target)
+	m.syncMaps(cluster.NodeDown)
+	m.runThrough(statemachine.Abort)
+	require.Zero(t, m.eventCounts["commit"])
+	m.checkConvergence(narrowProfile)
+}
+
+func TestSplitResumesAfterRepair(t *testing.T) {
+	m := newSplittingModel(t, 16)
+	m.crashNode(m.getSlotNode(dataSlotCount - 1))
+	m.syncMaps(cluster.NodeLost)
+	m.checkConvergence(narrowProfile)
+	require.Equal(t, 4, m.eventCounts["build"], "the repair and the split take 2 batches each")
+}
+
+func TestSplitDecodesIfRepairIsImpossible(t *testing.T) {
+	m := newSplittingModel(t, 15)
+	for _, node := range m.nodes[:dataSlotCount] {
+		node.setFreeBytes(0)
+	}
+	m.crashNode(m.getSlotNode(dataSlotCount - 1))
+	m.syncMaps(cluster.NodeLost)
+	m.requireWait("no node with free space", true)
+	require.Equal(t, narrowProfile, m.record.Profile)
 }

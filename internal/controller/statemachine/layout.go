@@ -130,7 +130,12 @@ func (d *decision) beginRepair(profile erasure.Profile, vacated []int) Step {
 		slots[slot] = placement.Node{}
 	}
 	placed, err := placement.PlaceSlots(request)
-	if err != nil {
+	// A parity slot needs a node that holds no data slot, and moving data slots may free one.
+	isPlaced := err == nil
+	if !isPlaced && slices.Contains(slots[d.Code.DataSlots:], placement.Node{}) {
+		placed, isPlaced = placement.Relocate(request)
+	}
+	if !isPlaced {
 		return d.newShortage("no node with free space can take a lost shard: %v", err)
 	}
 	return d.beginOperation(rpc.ClassRepair, profile, placed)
@@ -219,10 +224,13 @@ func (d *decision) beginOperation(class rpc.Class, profile erasure.Profile, slot
 	if isUnchanged {
 		return Step{}
 	}
-	if obstacle := d.checkPendingShards(class, operation.Pending); obstacle.Reason != "" {
+	operation.IsBuilt, next.Operation = len(operation.Pending) == 0, operation
+	if class == rpc.ClassConversion {
+		resumeConversion(&next)
+	}
+	if obstacle := d.checkPendingShards(operation); obstacle.Reason != "" {
 		return obstacle
 	}
-	operation.IsBuilt, next.Operation = len(operation.Pending) == 0, operation
 	return Step{Action: Begin, Class: class, Next: &next}
 }
 
@@ -241,12 +249,15 @@ func (d *decision) findReusableShard(role erasure.Role, node rpc.NodeID, class r
 	return metadata.Shard{}, false
 }
 
-func (d *decision) checkPendingShards(class rpc.Class, pending []metadata.Shard) Step {
+func (d *decision) checkPendingShards(operation *metadata.Operation) Step {
 	requiredBytes := map[rpc.NodeID]int64{}
-	for _, entry := range pending {
-		requiredBytes[entry.Node] += d.Usage.GetStoredBytes(entry.Role)
+	for _, entry := range operation.Pending {
+		// A resumed build holds part of its space already, and its lease asks for the rest.
+		if operation.NextBlock == 0 {
+			requiredBytes[entry.Node] += d.Usage.GetStoredBytes(entry.Role)
+		}
 		name := d.getNodeName(entry.Node)
-		switch freeBytes := d.getFreeBytes(entry.Node, class); {
+		switch freeBytes := d.getFreeBytes(entry.Node, operation.Class); {
 		case !d.isUp(entry):
 			return d.newShortage("node %s is %s", name, d.Map.Nodes[entry.Node].State)
 		case d.WriteFailures[entry.Node] != "":
@@ -255,20 +266,10 @@ func (d *decision) checkPendingShards(class rpc.Class, pending []metadata.Shard)
 			return newBlocked("no space: node %s has %d bytes free, and %d are needed", name, freeBytes, requiredBytes[entry.Node])
 		}
 	}
-	if len(pending) > 0 && !d.canBuild(pending) {
-		return d.newShortage("too few shards are reachable to decode the volume")
+	if operation.IsBuilt {
+		return Step{}
 	}
-	return Step{}
-}
-
-func (d *decision) canBuild(pending []metadata.Shard) bool {
-	sources := filterShards(d.ListCommittedShards(), func(entry metadata.Shard) bool {
-		return d.isUp(entry) && entry.Damage != metadata.Inconsistent
-	})
-	_, err := erasure.NewPlan(erasure.Request{
-		Sources: newPlanShards(sources), Targets: newPlanShards(pending), UsedSlots: max(1, d.Usage.GetMaxUsedSlots()),
-	})
-	return err == nil
+	return d.checkSources(operation)
 }
 
 func newPlanShards(shards []metadata.Shard) []erasure.Shard {

@@ -1,0 +1,106 @@
+package statemachine
+
+import (
+	"slices"
+
+	"restripe/internal/cluster"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+)
+
+// hasFailedTarget is false for a target that has only restarted: an audit precedes the commit. A conversion also
+// outlasts a target that is down, because no other node can take its parity. A repair chooses another node.
+func (d *decision) hasFailedTarget(operation *metadata.Operation) bool {
+	return slices.ContainsFunc(operation.Pending, func(entry metadata.Shard) bool {
+		return entry.Damage != metadata.Intact || d.WriteFailures[entry.Node] != "" ||
+			d.Map.Nodes[entry.Node].State.IsGone() || !d.isUp(entry) && operation.Class == rpc.ClassRepair
+	})
+}
+
+func (d *decision) isObsolete(operation *metadata.Operation) bool {
+	return operation.Class == rpc.ClassConversion && (d.Map.GetTargetProfile(&d.Volume) != operation.Profile || d.Profile == operation.Profile)
+}
+
+// decideAbort ends an operation that cannot or need not finish, and suspends a conversion for a repair.
+func (d *decision) decideAbort() Step {
+	operation := d.Operation
+	isUseless := d.hasFailedTarget(operation) || d.isObsolete(operation)
+	if !isUseless && (operation.Class != rpc.ClassConversion || d.decideRepair().Action == Wait) {
+		return Step{}
+	}
+	next := d.CloneVolume()
+	if !isUseless && operation.NextBlock > 0 {
+		next.Suspended = next.Operation
+	}
+	next.Operation = nil
+	return Step{Action: Abort, Next: &next}
+}
+
+// decideDiscard drops a suspended conversion that will not be resumed.
+func (d *decision) decideDiscard() Step {
+	if d.Suspended == nil || !d.hasFailedTarget(d.Suspended) && !d.isObsolete(d.Suspended) {
+		return Step{}
+	}
+	next := d.CloneVolume()
+	next.Suspended = nil
+	return Step{Action: Abort, Next: &next}
+}
+
+// resumeConversion gives the new operation of next the shards and the progress of the suspended one, if both
+// build the same roles on the same nodes. Otherwise the suspended shards are dropped.
+func resumeConversion(next *metadata.Volume) {
+	operation, suspended := next.Operation, next.Suspended
+	isSameTarget := func(a, b metadata.Shard) bool { return a.Role == b.Role && a.Node == b.Node }
+	if suspended != nil && slices.EqualFunc(operation.Pending, suspended.Pending, isSameTarget) {
+		operation.Pending, operation.NextBlock, operation.IsBuilt = suspended.Pending, suspended.NextBlock, suspended.IsBuilt
+	}
+	next.Suspended = nil
+}
+
+func (d *decision) decideProgress() Step {
+	operation := d.Operation
+	if operation.Class == rpc.ClassConversion && d.Map.Wave.State == cluster.WavePaused {
+		return newWait("the conversion is paused")
+	}
+	if index := slices.IndexFunc(operation.Pending, func(entry metadata.Shard) bool { return !d.isUp(entry) }); index >= 0 {
+		return newWait("node %s is down", d.getNodeName(operation.Pending[index].Node))
+	}
+	if !operation.IsBuilt {
+		if obstacle := d.checkSources(operation); obstacle.Reason != "" {
+			return obstacle
+		}
+		return Step{Action: Build, Class: operation.Class, Shards: operation.Pending}
+	}
+	// A target that has restarted may have come back with an old disk.
+	if restarted := filterShards(operation.Pending, d.isUnhealthy); len(restarted) > 0 {
+		return Step{Action: Audit, Shards: restarted}
+	}
+	return Step{Action: Commit, Class: operation.Class, Next: commitOperation(&d.Volume)}
+}
+
+// checkSources returns a Wait if the pending shards cannot be built now. A conversion also waits for a node that is
+// down if it would move more bytes without it. That node returns, or it is gone after the repair delay.
+func (d *decision) checkSources(operation *metadata.Operation) Step {
+	usable := filterShards(d.ListCommittedShards(), func(entry metadata.Shard) bool {
+		return !d.Map.Nodes[entry.Node].State.IsGone() && entry.Damage != metadata.Inconsistent
+	})
+	plan, err := d.planBuild(operation, filterShards(usable, d.isUp))
+	if err != nil {
+		return d.newShortage("too few shards are reachable to decode the volume")
+	}
+	index := slices.IndexFunc(usable, func(entry metadata.Shard) bool { return !d.isUp(entry) })
+	if operation.Class == rpc.ClassConversion && index >= 0 {
+		if best, err := d.planBuild(operation, usable); err == nil && best.Cost != plan.Cost {
+			return newWait("node %s is down", d.getNodeName(usable[index].Node))
+		}
+	}
+	return Step{}
+}
+
+func (d *decision) planBuild(operation *metadata.Operation, sources []metadata.Shard) (*erasure.Plan, error) {
+	return erasure.NewPlan(erasure.Request{
+		Sources: newPlanShards(sources), Targets: newPlanShards(operation.Pending),
+		UsedSlots: max(1, d.Usage.GetMaxUsedSlots()), Reencode: operation.Reencode,
+	})
+}
