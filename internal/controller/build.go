@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"restripe/internal/cluster"
 	"restripe/internal/controller/statemachine"
@@ -14,35 +15,117 @@ import (
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
+	"restripe/internal/tablet"
 )
 
-// buildBatch never meets the hole of a freed row: this worker alone punches the volume, between its steps.
-func (runner *stepRunner) buildBatch(ctx context.Context) stepResult {
-	volume, clusterMap := &runner.state.Volume, runner.environment.Map
-	operation := volume.Operation
-	batch, err := runner.listLiveRows(ctx, operation.NextBlock, getBatchBlocks(clusterMap, operation))
-	if err != nil {
-		return stepResult{err: err}
-	}
+const (
+	// A piece is pieceDuration at the cap, within these limits per shard. It is the unit of load balancing and of lost work.
+	minPieceBlocks = 16
+	pieceDuration  = 250 * time.Millisecond
+	// checkpointInterval is how often a build commits its progress, renews its leases and is decided again.
+	checkpointInterval = time.Second
+)
+
+// volumeBuild is one Build step. It streams pieces for as long as the state machine keeps deciding on Build.
+// It never meets the hole of a freed row: this worker alone punches the volume, between its steps.
+type volumeBuild struct {
+	*stepRunner
+	dispatcher *storage.Dispatcher
+	// started holds the pieces that follow the first recordedCount ones, whose progress has been taken.
+	started       []metadata.RowBatch
+	recordedCount int
+	nextBlock     int64
+}
+
+func (runner *stepRunner) buildShards(ctx context.Context) stepResult {
 	if fullNode, err := runner.reserveSpace(ctx); err != nil {
-		return runner.failBuild(nil, fullNode, err)
+		return runner.failBuild(new(runner.state.CloneVolume()), fullNode, err)
 	}
-	request := storage.BuildRequest{Class: operation.Class, Sources: clusterMap.LocateSources(volume), Rows: batch.Rows, Reencode: operation.Reencode}
-	for _, entry := range operation.Pending {
-		request.Targets = append(request.Targets, clusterMap.LocateShard(volume, entry))
+	build := &volumeBuild{stepRunner: runner, dispatcher: runner.storage.NewDispatcher(ctx), nextBlock: runner.state.Operation.NextBlock}
+	var dispatchErr error
+	for more := true; more; {
+		if more, dispatchErr = build.startPieces(ctx); more {
+			more, dispatchErr = build.commitCheckpoint(ctx)
+		}
 	}
-	report, err := runner.storage.BuildShards(ctx, request)
+	report, err := build.dispatcher.WaitForPieces()
 	findings := statemachine.Findings{}
 	for _, id := range report.CorruptSources {
 		findings[id.Number] = statemachine.FoundIncomplete
 	}
-	if err != nil {
-		return runner.failBuild(findings, report.FailedTarget, err)
+	next := statemachine.ApplyBuild(&runner.state.Volume, findings, build.takeProgress())
+	if err = cmp.Or(err, dispatchErr); err != nil {
+		return runner.failBuild(next, report.FailedTarget, err)
 	}
+	return stepResult{next: next}
+}
+
+// startPieces starts pieces for checkpointInterval. It returns false after the last one.
+func (build *volumeBuild) startPieces(ctx context.Context) (more bool, err error) {
+	waitCtx, cancel := context.WithTimeout(ctx, checkpointInterval)
+	defer cancel()
+	volume, clusterMap := &build.state.Volume, build.environment.Map
+	operation := volume.Operation
+	request := storage.BuildRequest{Class: operation.Class, Sources: clusterMap.LocateSources(volume), Reencode: operation.Reencode}
 	for _, entry := range operation.Pending {
-		runner.recordWriteSuccess(entry.Node)
+		request.Targets = append(request.Targets, clusterMap.LocateShard(volume, entry))
 	}
-	return stepResult{next: statemachine.ApplyBuild(volume, findings, &batch)}
+	for waitCtx.Err() == nil {
+		piece, err := build.listLiveRows(ctx, build.nextBlock, getPieceBlocks(clusterMap, operation))
+		if err != nil {
+			return false, err
+		}
+		request.Rows = piece.Rows
+		if isStarted, err := build.dispatcher.StartPiece(waitCtx, request); !isStarted {
+			return err == nil, err
+		}
+		if build.started, build.nextBlock = append(build.started, piece), piece.EndBlock; piece.IsLast {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// takeProgress returns the last piece up to which all are durable, or nil if that has not changed.
+func (build *volumeBuild) takeProgress() *metadata.RowBatch {
+	newCount := build.dispatcher.CountBuiltPieces() - build.recordedCount
+	if newCount == 0 {
+		return nil
+	}
+	last := build.started[newCount-1]
+	build.started, build.recordedCount = build.started[newCount:], build.recordedCount+newCount
+	for _, entry := range build.state.Operation.Pending {
+		build.recordWriteSuccess(entry.Node)
+	}
+	return &last
+}
+
+// commitCheckpoint records the progress while later pieces run, and reports whether the build is still the next step.
+func (build *volumeBuild) commitCheckpoint(ctx context.Context) (more bool, err error) {
+	if piece := build.takeProgress(); piece != nil {
+		// The outcome must be known even if the step is interrupted, because the step ends with another swap.
+		err = metadata.UpdateLocally(context.WithoutCancel(ctx), build.leader, "", func(transaction *tablet.Transaction) error {
+			return metadata.SwapVolume(transaction, build.state.VersionedVolume, statemachine.ApplyBuild(&build.state.Volume, nil, piece))
+		})
+		if err != nil {
+			return false, err
+		}
+	}
+	state, err := build.readVolumeState(context.WithoutCancel(ctx), build.state.ID)
+	if err != nil {
+		return false, err
+	}
+	// The started pieces count only for the operation that they were started for.
+	if state.Operation == nil || state.ShardCount != build.state.ShardCount {
+		return false, errkind.Conflict.Errorf("the operation of volume %s has been replaced", state.ID)
+	}
+	build.state, build.environment = state, build.getEnvironment(build.cluster.GetMap())
+	if statemachine.Decide(state, build.environment).Action != statemachine.Build || build.dispatcher.HasCorruptSources() {
+		return false, nil
+	}
+	// The next step repeats a lease that fails, and handles its error.
+	_, err = build.reserveSpace(ctx)
+	return err == nil, nil
 }
 
 // reserveSpace leases the whole size of each pending shard on its node, which is the only place where the builds
@@ -61,8 +144,7 @@ func (runner *stepRunner) reserveSpace(ctx context.Context) (failedNode rpc.Node
 }
 
 // failBuild aborts the operation if failedNode, which may be 0, has no space, so that its other targets get theirs back.
-func (runner *stepRunner) failBuild(findings statemachine.Findings, failedNode rpc.NodeID, cause error) stepResult {
-	next := statemachine.ApplyBuild(&runner.state.Volume, findings, nil)
+func (runner *stepRunner) failBuild(next *metadata.Volume, failedNode rpc.NodeID, cause error) stepResult {
 	switch {
 	case failedNode == 0 || errors.Is(cause, context.Canceled):
 	case errors.Is(cause, errkind.NoSpace):
@@ -78,11 +160,11 @@ func (runner *stepRunner) failBuild(findings statemachine.Findings, failedNode r
 	return stepResult{next: next, err: cause}
 }
 
-func getBatchBlocks(clusterMap *cluster.Map, operation *metadata.Operation) int64 {
+func getPieceBlocks(clusterMap *cluster.Map, operation *metadata.Operation) int64 {
 	share := clusterMap.Settings.ConversionCap
 	if operation.Class == rpc.ClassRepair {
 		share = clusterMap.Settings.RepairCap
 	}
 	bytesPerSecond := share * float64(clusterMap.Nodes[operation.Pending[0].Node].LinkBandwidth)
-	return min(max(int64(bytesPerSecond*batchDuration.Seconds())/shard.BlockSize, minBatchBlocks), maxBatchBlocks)
+	return min(max(int64(bytesPerSecond*pieceDuration.Seconds())/shard.BlockSize, minPieceBlocks), storage.MaxPieceBlocks)
 }

@@ -20,7 +20,9 @@ type DamageReport struct {
 // the read too, so its blocks cannot have been punched and the damage is real.
 func (c *controller) reportDamage(ctx context.Context, report DamageReport) (metadata.Empty, error) {
 	defer c.wakeScheduler()
-	return metadata.Empty{}, metadata.UpdateLocally(ctx, c.leader, "", func(transaction *tablet.Transaction) error {
+	defer c.index.markChanged(report.Extent.Volume)
+	// The index must not be marked before the outcome is known, even if the caller gives up.
+	return metadata.Empty{}, metadata.UpdateLocally(context.WithoutCancel(ctx), c.leader, "", func(transaction *tablet.Transaction) error {
 		if isLive, err := metadata.IsExtentLive(transaction, report.Extent); err != nil || !isLive {
 			return err
 		}

@@ -3,6 +3,8 @@ package controller
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"restripe/internal/cluster"
@@ -45,8 +47,9 @@ func (c *controller) collectGarbage(ctx context.Context) {
 		if isRequested {
 			cutoffs.Garbage = time.Now()
 		}
-		hasFreed, err := metadata.CollectGarbage(ctx, c.leader, cutoffs)
-		if hasFreed {
+		volumes, err := metadata.CollectGarbage(ctx, c.leader, cutoffs)
+		if len(volumes) > 0 {
+			c.index.markChanged(slices.Collect(maps.Keys(volumes))...)
 			c.wakeScheduler()
 		}
 		if err == nil && isRequested {

@@ -52,7 +52,7 @@ func (c *controller) reserveBlocks(ctx context.Context, request ReservationReque
 	}
 	reserve := func(mayCreate bool) (Reservation, error) {
 		return tablet.Update(ctx, c.leader, tablet.RequestID{}, allocationLockKey, func(transaction *tablet.Transaction) (Reservation, error) {
-			return (&allocator{c.leader.GetID(), transaction, c.cluster.GetMap(), request}).reserveBlocks(mayCreate)
+			return (&allocator{c.leader.GetID(), transaction, c.cluster.GetMap(), c.splitSourceCounts, request}).reserveBlocks(mayCreate)
 		})
 	}
 	reservation, err := reserve(false)
@@ -65,9 +65,10 @@ func (c *controller) reserveBlocks(ctx context.Context, request ReservationReque
 
 // allocator serves one reservation within one transaction.
 type allocator struct {
-	tabletID    tablet.ID
-	transaction *tablet.Transaction
-	clusterMap  *cluster.Map
+	tabletID          tablet.ID
+	transaction       *tablet.Transaction
+	clusterMap        *cluster.Map
+	splitSourceCounts map[uint64]int
 	ReservationRequest
 }
 
@@ -177,6 +178,7 @@ func (a *allocator) placeVolume() (erasure.Profile, []rpc.NodeID, error) {
 			request.Profile.DataCount /= 2
 			continue
 		}
+		a.balanceSplitSources(slots, request.Candidates)
 		nodes := make([]rpc.NodeID, len(slots))
 		for index, slot := range slots {
 			nodes[index] = rpc.NodeID(slot.ID)
@@ -186,6 +188,24 @@ func (a *allocator) placeVolume() (erasure.Profile, []rpc.NodeID, error) {
 			return required, nodes, nil
 		}
 		request.Profile = required
+	}
+}
+
+// balanceSplitSources spreads the second half of the data slots evenly. Their nodes send most of the bytes of a
+// split, and no other node can do that for them.
+// Each tablet breaks ties by another rotation of a rack's nodes, so that the remainders do not add up on one node.
+func (a *allocator) balanceSplitSources(slots, candidates []placement.Node) {
+	dataSlots := a.clusterMap.Settings.Code.DataSlots
+	rackSizes, rackIndexes := map[string]int{}, map[uint64]int{}
+	for _, node := range candidates {
+		rackIndexes[node.ID] = rackSizes[node.Rack]
+		rackSizes[node.Rack]++
+	}
+	placement.BalanceSlots(slots, func(slot int) bool { return slot >= dataSlots/2 && slot < dataSlots }, func(node placement.Node) int {
+		return a.splitSourceCounts[node.ID]*rackSizes[node.Rack] + (rackIndexes[node.ID]+int(a.tabletID))%rackSizes[node.Rack]
+	})
+	for _, node := range slots[dataSlots/2 : dataSlots] {
+		a.splitSourceCounts[node.ID]++
 	}
 }
 

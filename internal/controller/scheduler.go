@@ -28,15 +28,25 @@ const (
 	scrubIdleFactor = 9
 )
 
-// workerLimits is the number of volumes per tablet on which each class works at once.
-var workerLimits = [rpc.ClassCount]int{rpc.ClassControl: 16, rpc.ClassRepair: 4, rpc.ClassConversion: 4, rpc.ClassScrub: 2}
+// getWorkerLimit returns the number of volumes on which class works at once in one tablet. The nodes admit the
+// pieces of builds, so the limit only has to give each node several volumes to choose from.
+func getWorkerLimit(clusterMap *cluster.Map, class rpc.Class) int {
+	switch class {
+	case rpc.ClassRepair, rpc.ClassConversion:
+		return min(max(2*len(clusterMap.Nodes)/clusterMap.Settings.TabletCount, 4), 64)
+	case rpc.ClassScrub:
+		return 2
+	default:
+		return 16
+	}
+}
 
 // worker runs the steps of one volume, one at a time.
 type worker struct {
 	class rpc.Class
-	// cancelStep, if not nil, interrupts the step that is running, which was decided for volume in decidedIn.
+	// cancelStep, if not nil, interrupts the step that is running, which was decided for state in decidedIn.
 	cancelStep context.CancelFunc
-	volume     *metadata.Volume
+	state      metadata.VolumeState
 	step       statemachine.Step
 	decidedIn  *cluster.Map
 }
@@ -64,7 +74,7 @@ func (c *controller) runScheduler(ctx context.Context) {
 		clusterMap, mapChanged := c.cluster.WatchMap()
 		c.interruptStaleSteps(clusterMap)
 		startedAt := time.Now()
-		if err := c.runPass(ctx, clusterMap, &workers); err != nil && ctx.Err() == nil {
+		if err := c.useIndex(ctx, nil, func(index *volumeIndex) { c.startWorkers(ctx, index, &workers) }); err != nil && ctx.Err() == nil {
 			c.logger.Warn("failed to schedule volumes", "error", err)
 		}
 		_ = clock.Sleep(ctx, max(minPassInterval, time.Since(startedAt)))
@@ -77,25 +87,38 @@ func (c *controller) runScheduler(ctx context.Context) {
 	}
 }
 
-// interruptStaleSteps cancels the steps that may be waiting for a node that has gone down, and the
-// conversion builds that the policy no longer asks for. A pause lets a batch finish, because its bytes
-// would otherwise move twice.
+// interruptStaleSteps cancels the steps that may be waiting for a node that has gone down, unless they are builds
+// that can do without it, and the conversion builds that the policy no longer asks for. A pause lets the started
+// pieces finish, because their bytes would otherwise move twice.
 func (c *controller) interruptStaleSteps(clusterMap *cluster.Map) {
+	environment := c.getEnvironment(clusterMap)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, running := range c.workers {
-		if running.cancelStep == nil {
+		if running.cancelStep == nil || running.decidedIn == clusterMap {
 			continue
 		}
-		hasNodeFailed := slices.ContainsFunc(running.volume.ListAllShards(), func(entry metadata.Shard) bool {
+		hasNodeFailed := slices.ContainsFunc(running.state.ListAllShards(), func(entry metadata.Shard) bool {
 			return running.decidedIn.Nodes[entry.Node].State == cluster.NodeUp && clusterMap.Nodes[entry.Node].State != cluster.NodeUp
 		})
-		isObsolete := running.step.Action == statemachine.Build && running.step.Class == rpc.ClassConversion &&
-			clusterMap.GetTargetProfile(running.volume) != running.volume.Operation.Profile
-		if hasNodeFailed || isObsolete {
+		isBuild := running.step.Action == statemachine.Build
+		isObsolete := isBuild && running.step.Class == rpc.ClassConversion &&
+			clusterMap.GetTargetProfile(&running.state.Volume) != running.state.Operation.Profile
+		if isObsolete || hasNodeFailed && (!isBuild || statemachine.Decide(running.state, environment).Action != statemachine.Build) {
 			running.cancelStep()
 		}
 	}
+}
+
+// listFailures returns the error of each volume whose last step has failed.
+func (c *controller) listFailures() map[shard.VolumeID]error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	failures := map[shard.VolumeID]error{}
+	for id, delayed := range c.backoffs {
+		failures[id] = delayed.failure
+	}
+	return failures
 }
 
 // countWorkers returns the number of volumes on which class is working.
@@ -110,53 +133,47 @@ func (c *controller) countWorkers(class rpc.Class) (workerCount int) {
 	return workerCount
 }
 
-type runnableVolume struct {
-	id             shard.VolumeID
-	class          rpc.Class
-	faultTolerance int
-	// startRank is 0 for an operation in progress and 1 otherwise, so that started work finishes first.
-	startRank int
-}
-
-// runPass starts workers for the volumes that have a step to run, the most endangered first.
-func (c *controller) runPass(ctx context.Context, clusterMap *cluster.Map, workers *sync.WaitGroup) error {
-	states, err := tablet.View(ctx, c.leader, metadata.ListVolumeStates)
-	if err != nil {
-		return err
-	}
-	environment := c.getEnvironment(clusterMap)
-	var runnable []runnableVolume
-	for _, state := range states {
-		if step := statemachine.Decide(state, environment); step.Action != statemachine.Wait {
-			volume := runnableVolume{id: state.ID, class: step.Class, faultTolerance: statemachine.GetFaultTolerance(clusterMap, state)}
-			if state.Operation == nil {
-				volume.startRank = 1
-			}
-			runnable = append(runnable, volume)
+// listRunnable returns the volumes that have a step to run: by class, the most endangered first, and then those
+// with an operation in progress, so that started work finishes first.
+func (index *volumeIndex) listRunnable() (runnable []*indexEntry) {
+	for _, entry := range index.entries {
+		if entry.step.Action != statemachine.Wait {
+			runnable = append(runnable, entry)
 		}
 	}
-	slices.SortStableFunc(runnable, func(a, b runnableVolume) int {
-		return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.faultTolerance, b.faultTolerance), cmp.Compare(a.startRank, b.startRank))
+	getStartRank := func(entry *indexEntry) int {
+		if entry.state.Operation == nil && entry.state.Suspended == nil {
+			return 1
+		}
+		return 0
+	}
+	slices.SortFunc(runnable, func(a, b *indexEntry) int {
+		return cmp.Or(cmp.Compare(a.step.Class, b.step.Class), cmp.Compare(a.summary.faultTolerance, b.summary.faultTolerance),
+			cmp.Compare(getStartRank(a), getStartRank(b)), cmp.Compare(a.state.ID, b.state.ID))
 	})
+	return runnable
+}
 
+// startWorkers starts no scrub during a repair. Conversions yield to repair on the nodes instead.
+func (c *controller) startWorkers(ctx context.Context, index *volumeIndex, workers *sync.WaitGroup) {
+	runnable, clusterMap := index.listRunnable(), index.environment.Map
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var workerCounts [rpc.ClassCount]int
 	for _, running := range c.workers {
 		workerCounts[running.class]++
 	}
-	for _, volume := range runnable {
-		yieldsToRepair := volume.class > rpc.ClassRepair && workerCounts[rpc.ClassRepair] > 0
-		isIdle := c.workers[volume.id] == nil && c.backoffs[volume.id].isDue(clusterMap, volume.class)
-		if !isIdle || workerCounts[volume.class] >= workerLimits[volume.class] || yieldsToRepair {
+	for _, entry := range runnable {
+		id, class := entry.state.ID, entry.step.Class
+		yieldsToRepair := class == rpc.ClassScrub && workerCounts[rpc.ClassRepair] > 0
+		if workerCounts[class] >= getWorkerLimit(clusterMap, class) || yieldsToRepair || c.workers[id] != nil || !c.backoffs[id].isDue(clusterMap, class) {
 			continue
 		}
-		started := &worker{class: volume.class}
-		c.workers[volume.id] = started
-		workerCounts[volume.class]++
-		workers.Go(func() { c.runWorker(ctx, volume.id, started) })
+		started := &worker{class: class}
+		c.workers[id], entry.hasHadWorker = started, true
+		workerCounts[class]++
+		workers.Go(func() { c.runWorker(ctx, id, started) })
 	}
-	return nil
 }
 
 // runWorker runs a volume's steps until it needs none, or one that belongs to another class's workers.
@@ -172,6 +189,7 @@ func (c *controller) runWorker(ctx context.Context, id shard.VolumeID, running *
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	defer c.wakeScheduler()
+	defer c.index.markChanged(id)
 	delete(c.workers, id)
 	if err != nil {
 		idleTime = min(max(2*c.backoffs[id].delay, minBackoff), maxBackoff)
@@ -183,10 +201,12 @@ func (c *controller) runWorker(ctx context.Context, id shard.VolumeID, running *
 	}
 }
 
+func (c *controller) readVolumeState(ctx context.Context, id shard.VolumeID) (metadata.VolumeState, error) {
+	return tablet.View(ctx, c.leader, func(reader tablet.Reader) (metadata.VolumeState, error) { return metadata.ReadVolumeState(reader, id) })
+}
+
 func (c *controller) runNextStep(ctx context.Context, id shard.VolumeID, running *worker) (more bool, idleTime time.Duration, err error) {
-	state, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) (metadata.VolumeState, error) {
-		return metadata.ReadVolumeState(reader, id)
-	})
+	state, err := c.readVolumeState(ctx, id)
 	if err != nil {
 		return false, 0, err
 	}
@@ -198,7 +218,7 @@ func (c *controller) runNextStep(ctx context.Context, id shard.VolumeID, running
 	stepCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c.mutex.Lock()
-	running.cancelStep, running.volume, running.step, running.decidedIn = cancel, &state.Volume, step, environment.Map
+	running.cancelStep, running.state, running.step, running.decidedIn = cancel, state, step, environment.Map
 	c.mutex.Unlock()
 	c.interruptStaleSteps(c.cluster.GetMap())
 

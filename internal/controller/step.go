@@ -19,12 +19,8 @@ import (
 )
 
 const (
-	// A batch is the work that a failover repeats. It is batchDuration at the cap, within these limits per shard.
-	minBatchBlocks = 48
-	maxBatchBlocks = 24 * storage.MaxPieceBlocks
-	batchDuration  = time.Second
-
-	punchBatchRows = 1024
+	scrubBatchBlocks = 24 * storage.MaxPieceBlocks
+	punchBatchRows   = 1024
 	// transferTimeout and callTimeout end steps that wait for a hung disk on a node that is still up.
 	transferTimeout = 30 * time.Minute
 	callTimeout     = time.Minute
@@ -73,7 +69,7 @@ func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
 		recordDroppedShards(transaction, volume, dropped)
 		return metadata.SwapVolume(transaction, runner.state.VersionedVolume, result.next)
 	})
-	if err != nil {
+	if runner.index.markChanged(volume.ID); err != nil {
 		return err
 	}
 	if hasChanged && runner.step.Action != statemachine.Build {
@@ -96,7 +92,7 @@ func (runner *stepRunner) performIO(ctx context.Context) stepResult {
 	defer cancel()
 	switch runner.step.Action {
 	case statemachine.Build:
-		return runner.buildBatch(ctx)
+		return runner.buildShards(ctx)
 	case statemachine.Audit:
 		findings, err := runner.auditShards(ctx)
 		return stepResult{next: statemachine.ApplyAudit(&runner.state.Volume, runner.environment, findings), err: err}
@@ -188,7 +184,7 @@ func (runner *stepRunner) listLiveRows(ctx context.Context, startBlock, maxBlock
 
 func (runner *stepRunner) scrubBatch(ctx context.Context) stepResult {
 	volume := &runner.state.Volume
-	batch, err := runner.listLiveRows(ctx, statemachine.GetScrubProgress(volume, runner.environment).NextBlock, maxBatchBlocks)
+	batch, err := runner.listLiveRows(ctx, statemachine.GetScrubProgress(volume, runner.environment).NextBlock, scrubBatchBlocks)
 	if err != nil {
 		return stepResult{err: err}
 	}

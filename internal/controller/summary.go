@@ -3,7 +3,6 @@ package controller
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -12,7 +11,6 @@ import (
 
 	"restripe/internal/cluster"
 	"restripe/internal/controller/statemachine"
-	"restripe/internal/errkind"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
@@ -110,19 +108,19 @@ func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Su
 	if c.collectedEpoch.Load() < clusterMap.CollectionEpoch {
 		summary.Collection.VolumeCount++
 	}
-	states, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) (states []metadata.VolumeState, err error) {
-		if summary.Converted, err = metadata.GetConvertedTotals(reader, clusterMap.Wave.ID); err != nil {
-			return nil, err
-		}
-		return metadata.ListVolumeStates(reader)
-	})
-	environment := c.getEnvironment(clusterMap)
-	for _, state := range states {
-		step := c.decideWithFailure(state, environment)
-		summary.addSizes(clusterMap, state)
-		summary.addBacklogs(clusterMap, state, step)
-		summary.addWaveProgress(clusterMap, state, step)
+	readConverted := func(reader tablet.Reader) (err error) {
+		summary.Converted, err = metadata.GetConvertedTotals(reader, clusterMap.Wave.ID)
+		return err
 	}
+	err = c.useIndex(ctx, readConverted, func(index *volumeIndex) {
+		for _, entry := range index.entries {
+			if request.Preview != nil {
+				entry = new(*entry)
+				entry.decideStep(c.getEnvironment(clusterMap), nil)
+			}
+			summary.addVolume(entry)
+		}
+	})
 	if c.deletionCount.Load() > 0 || c.deletions.hasPendingDeletions() {
 		summary.CleanupCount = 1
 	}
@@ -130,68 +128,81 @@ func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Su
 	return summary, err
 }
 
-// decideWithFailure returns the next step, with the error of the last attempt as its reason.
-func (c *controller) decideWithFailure(state metadata.VolumeState, environment statemachine.Environment) statemachine.Step {
-	step := statemachine.Decide(state, environment)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if failure := c.backoffs[state.ID].failure; failure != nil && step.Action != statemachine.Wait {
-		step.Reason = failure.Error()
-		// Every node answered, and some block has more corrupt chunks than parities.
-		step.IsBlocked = step.Action == statemachine.Build && errkind.GetKind(failure) == errkind.Corrupt
-		// The map may list slightly more free space than the node has.
-		step.IsBlocked = step.IsBlocked || errors.Is(failure, errkind.NoSpace)
-	}
-	return step
+// volumeSummary is one volume's share of a Summary.
+type volumeSummary struct {
+	storedBytes                           int64
+	faultTolerance                        int
+	profileName                           string
+	isOffPolicy, isRackTolerant           bool
+	remaining                             metadata.ConversionTotals
+	conversion, repair, scrub, collection Backlog
 }
 
-func (summary *Summary) addSizes(clusterMap *cluster.Map, state metadata.VolumeState) {
-	summary.VolumeCount++
-	logicalBytes := state.Usage.LogicalBytes
-	if logicalBytes == 0 {
-		return
+func summarizeVolume(clusterMap *cluster.Map, state metadata.VolumeState, step statemachine.Step) volumeSummary {
+	summary := volumeSummary{
+		faultTolerance: statemachine.GetFaultTolerance(clusterMap, state), profileName: state.Profile.String(),
+		isOffPolicy:    clusterMap.GetPolicyProfile(state.ListSlotNodes()) != state.Profile,
+		isRackTolerant: statemachine.IsRackTolerant(clusterMap, &state.Volume),
 	}
-	summary.LogicalBytes += logicalBytes
-	summary.LogicalBytesByProfile[state.Profile.String()] += logicalBytes
-	summary.LogicalBytesByFaultTolerance[statemachine.GetFaultTolerance(clusterMap, state)] += logicalBytes
 	for _, entry := range state.ListCommittedShards() {
-		summary.StoredBytes += state.Usage.GetStoredBytes(entry.Role)
+		summary.storedBytes += state.Usage.GetStoredBytes(entry.Role)
 	}
-	if clusterMap.GetPolicyProfile(state.ListSlotNodes()) != state.Profile {
-		summary.LogicalBytesOffPolicy += logicalBytes
-	}
-	if !statemachine.IsRackTolerant(clusterMap, &state.Volume) {
-		summary.LogicalBytesNotRackTolerant += logicalBytes
-	}
+	summary.addBacklogs(clusterMap, state, step)
+	summary.addWaveProgress(clusterMap, state, step)
+	return summary
 }
 
-func (summary *Summary) addBacklogs(clusterMap *cluster.Map, state metadata.VolumeState, step statemachine.Step) {
+func (summary *volumeSummary) addBacklogs(clusterMap *cluster.Map, state metadata.VolumeState, step statemachine.Step) {
 	isDegraded := slices.ContainsFunc(state.Shards, func(entry metadata.Shard) bool { return !clusterMap.IsShardHealthy(entry) })
 	isRepairing := step.Class == rpc.ClassRepair || state.Operation != nil && state.Operation.Class == rpc.ClassRepair
 	if isDegraded || isRepairing || step.Action == statemachine.Audit || step.Action == statemachine.Retire {
-		summary.Repair.addVolume(state.ID, step)
+		summary.repair.addVolume(state.ID, step)
 	}
 	if state.Verified.Epoch < clusterMap.ScrubEpoch {
-		summary.Scrub.addVolume(state.ID, step)
+		summary.scrub.addVolume(state.ID, step)
 	}
 	isReclaiming := step.Action == statemachine.Audit || step.Action == statemachine.Retire || step.Action == statemachine.Delete
 	if isReclaiming || state.HasFreedRows || !state.IsSealed && state.CreationCollectionEpoch < clusterMap.CollectionEpoch {
-		summary.Collection.addVolume(state.ID, statemachine.Step{Reason: step.Reason})
+		summary.collection.addVolume(state.ID, statemachine.Step{Reason: step.Reason})
 	}
 }
 
-func (summary *Summary) addWaveProgress(clusterMap *cluster.Map, state metadata.VolumeState, step statemachine.Step) {
+func (summary *volumeSummary) addWaveProgress(clusterMap *cluster.Map, state metadata.VolumeState, step statemachine.Step) {
 	requested, isSelected := clusterMap.GetWaveProfile(&state.Volume)
-	if !isSelected || state.Profile == requested && state.RetiringProfile == nil && (state.Operation == nil || state.Operation.Profile == requested) {
+	isConverting := state.Operation != nil && state.Operation.Profile != requested || state.Suspended != nil
+	if !isSelected || state.Profile == requested && state.RetiringProfile == nil && !isConverting {
 		return
 	}
 	target := clusterMap.GetTargetProfile(&state.Volume)
 	if state.Profile != target {
-		summary.Remaining.AddTotals(state.Usage.GetConversionTotals(state.Code, state.Profile, target))
+		summary.remaining = state.Usage.GetConversionTotals(state.Code, state.Profile, target)
 	} else if target != requested && state.RetiringProfile == nil {
 		step = statemachine.Step{IsBlocked: true, Reason: fmt.Sprintf("mixed cohorts: the volume also has nodes in a cohort that requires %s", target)}
 	}
-	summary.Conversion.addVolume(state.ID, step)
+	summary.conversion.addVolume(state.ID, step)
+}
+
+func (summary *Summary) addVolume(entry *indexEntry) {
+	volume, logicalBytes := &entry.summary, entry.state.Usage.LogicalBytes
+	summary.VolumeCount++
+	summary.Remaining.AddTotals(volume.remaining)
+	summary.Conversion.addBacklog(volume.conversion)
+	summary.Repair.addBacklog(volume.repair)
+	summary.Scrub.addBacklog(volume.scrub)
+	summary.Collection.addBacklog(volume.collection)
+	if logicalBytes == 0 {
+		return
+	}
+	summary.LogicalBytes += logicalBytes
+	summary.StoredBytes += volume.storedBytes
+	summary.LogicalBytesByProfile[volume.profileName] += logicalBytes
+	summary.LogicalBytesByFaultTolerance[volume.faultTolerance] += logicalBytes
+	if volume.isOffPolicy {
+		summary.LogicalBytesOffPolicy += logicalBytes
+	}
+	if !volume.isRackTolerant {
+		summary.LogicalBytesNotRackTolerant += logicalBytes
+	}
 }
 
 // CollectSummaries adds up the summaries of all object tablets.

@@ -75,12 +75,12 @@ type RowBatch struct {
 	IsLast   bool
 }
 
-// ListLiveRows returns the live rows from startBlock on, until their chunks total maxBlocks.
+// ListLiveRows returns the live rows from startBlock on, as many as have at most maxBlocks per shard, but at least one.
 func ListLiveRows(reader tablet.Reader, id shard.VolumeID, startBlock, maxBlocks int64) (RowBatch, error) {
 	batch := RowBatch{Rows: RowSet{}, EndBlock: startBlock, IsLast: true}
 	span := table.Span{Prefix: newVolumeKey(id), Start: table.AppendInteger(newVolumeKey(id), startBlock)}
 	err := liveTable.Scan(reader, span, func(row table.Row[rowRecord]) (bool, error) {
-		if batch.IsLast = maxBlocks > 0; batch.IsLast {
+		if batch.IsLast = len(batch.Rows) == 0 || row.Record.ChunkBlocks <= maxBlocks; batch.IsLast {
 			blocks := getRowBlocks(row)
 			batch.Rows[row.Record.UsedSlots] = batch.Rows[row.Record.UsedSlots].AppendRange(blocks)
 			batch.EndBlock, maxBlocks = blocks.GetEnd(), maxBlocks-blocks.Count

@@ -152,9 +152,9 @@ func getFutureTime() time.Time { return time.Now().Add(time.Hour) }
 
 // collectGarbage ignores the garbage delay, and the pins that expire before leaseCutoff.
 func (f *fixture) collectGarbage(leaseCutoff time.Time) (hasFreed bool) {
-	hasFreed, err := CollectGarbage(f.t.Context(), f.leader, Cutoffs{Garbage: getFutureTime(), Lease: leaseCutoff})
+	volumes, err := CollectGarbage(f.t.Context(), f.leader, Cutoffs{Garbage: getFutureTime(), Lease: leaseCutoff})
 	require.NoError(f.t, err)
-	return hasFreed
+	return len(volumes) > 0
 }
 
 func (f *fixture) expireUploads(cutoffs Cutoffs) {

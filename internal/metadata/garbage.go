@@ -2,10 +2,12 @@ package metadata
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"time"
 
+	"restripe/internal/shard"
 	"restripe/internal/table"
 	"restripe/internal/tablet"
 )
@@ -32,9 +34,10 @@ type Cutoffs struct {
 	Upload time.Time
 }
 
-// CollectGarbage frees the extents of unpinned garbage and reports whether there were any. A freed
+// CollectGarbage frees the extents of unpinned garbage and returns their volumes, also with an error. A freed
 // extent stays in its volume's freed list until its blocks have been punched.
-func CollectGarbage(ctx context.Context, leader *tablet.Leader, cutoffs Cutoffs) (hasFreed bool, err error) {
+func CollectGarbage(ctx context.Context, leader *tablet.Leader, cutoffs Cutoffs) (volumes map[shard.VolumeID]bool, err error) {
+	volumes = map[shard.VolumeID]bool{}
 	err = scanPages(ctx, leader, garbageTable, func(rows []table.Row[Empty]) (more bool, err error) {
 		dueCount := 0
 		for dueCount < len(rows) && table.GetFinalInteger(rows[dueCount].Key[:timeKeySize]) < cutoffs.Garbage.UnixNano() {
@@ -47,29 +50,30 @@ func CollectGarbage(ctx context.Context, leader *tablet.Leader, cutoffs Cutoffs)
 			if err != nil {
 				return false, err
 			}
-			remaining, hasFreed = remaining[result.finishedCount:], hasFreed || result.hasFreed
+			remaining = remaining[result.finishedCount:]
+			maps.Copy(volumes, result.volumes)
 		}
 		return dueCount == len(rows), nil
 	})
-	return hasFreed, err
+	return volumes, err
 }
 
 // collectionResult is the outcome of one collection transaction.
 type collectionResult struct {
 	// finishedCount is the number of leading queue entries that were finished or skipped.
 	finishedCount int
-	hasFreed      bool
+	volumes       map[shard.VolumeID]bool
 }
 
 // collectEntries deletes at most collectionBatchSize extents, parts and segments.
 func collectEntries(transaction *tablet.Transaction, entries []table.Row[Empty], leaseCutoff time.Time) (collectionResult, error) {
-	batch := &collectionBatch{transaction: transaction, deletedKeys: map[string]bool{}}
+	batch := &collectionBatch{transaction: transaction, deletedKeys: map[string]bool{}, volumes: map[shard.VolumeID]bool{}}
 	for index, entry := range entries {
 		if isFinished, err := batch.collectEntry(entry.Key, leaseCutoff); err != nil || !isFinished {
-			return collectionResult{index, batch.hasFreed}, err
+			return collectionResult{index, batch.volumes}, err
 		}
 	}
-	return collectionResult{len(entries), batch.hasFreed}, nil
+	return collectionResult{len(entries), batch.volumes}, nil
 }
 
 // collectionBatch bounds the size of one transaction.
@@ -78,7 +82,8 @@ type collectionBatch struct {
 	// deletedKeys is needed because a transaction does not see its own writes, and a part's body can be
 	// enqueued both by itself and with its content.
 	deletedKeys map[string]bool
-	hasFreed    bool
+	// volumes holds the volumes of the freed extents.
+	volumes map[shard.VolumeID]bool
 }
 
 // collectEntry returns false if the batch is full. A pinned entry stays in the queue and counts as finished.
@@ -91,7 +96,7 @@ func (batch *collectionBatch) collectEntry(key []byte, leaseCutoff time.Time) (i
 		}
 	}
 	isFinished, err = deleteRecords(batch, extentTable, prefix, func(extent Extent) error {
-		batch.hasFreed = true
+		batch.volumes[extent.Volume] = true
 		return freeExtent(batch.transaction, extent)
 	})
 	if err == nil && isContent {

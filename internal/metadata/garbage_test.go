@@ -33,9 +33,9 @@ func TestGarbageWaitsForItsCutoff(t *testing.T) {
 	f := newFixture(t)
 	f.putObject("key", 10)
 	f.deleteKeys("key")
-	hasFreed, err := CollectGarbage(t.Context(), f.leader, Cutoffs{Garbage: time.Now().Add(-time.Hour)})
+	volumes, err := CollectGarbage(t.Context(), f.leader, Cutoffs{Garbage: time.Now().Add(-time.Hour)})
 	require.NoError(t, err)
-	require.False(t, hasFreed)
+	require.Empty(t, volumes)
 	f.requireLiveBytes(10)
 	f.requireNoLeak()
 }

@@ -57,9 +57,9 @@ func ReadVolumeState(reader tablet.Reader, id shard.VolumeID) (VolumeState, erro
 	return completeVolumeState(reader, volume)
 }
 
-// ListVolumeStates returns all volumes of the tablet.
-func ListVolumeStates(reader tablet.Reader) (states []VolumeState, err error) {
-	err = volumeTable.Scan(reader, table.Span{}, func(row table.Row[Volume]) (bool, error) {
+// ListVolumeStates returns the volumes of the tablet from the ID firstID on.
+func ListVolumeStates(reader tablet.Reader, firstID shard.VolumeID) (states []VolumeState, err error) {
+	err = volumeTable.Scan(reader, table.Span{Start: newVolumeKey(firstID)}, func(row table.Row[Volume]) (bool, error) {
 		state, err := completeVolumeState(reader, VersionedVolume{row.Record, row.Version})
 		states = append(states, state)
 		return true, err

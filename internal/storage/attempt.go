@@ -217,6 +217,10 @@ func (current *attempt) startFetch(ctx context.Context, source Location, terms [
 
 func (current *attempt) fetchInput(ctx context.Context, source Location, terms []shardTerm) (buffer shard.Buffer, err error) {
 	readInput := func(ctx context.Context) (err error) {
+		if current.mixedRows != nil {
+			buffer, err = current.readMixedRows(ctx, source.Peer, terms)
+			return err
+		}
 		buffer, err = current.client.readCombination(ctx, source.Peer, readRequest{Terms: terms, Ranges: current.ranges, Builder: current.builder})
 		return err
 	}

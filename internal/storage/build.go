@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -22,38 +23,12 @@ func (request BuildRequest) newPlanRequest(usedSlots int, computeNode rpc.NodeID
 	}
 }
 
-// buildTask is the share of a build that one node computes.
-type buildTask struct {
-	node rpc.NodeID
-	// isLocal limits the task to the targets on node, which needs no other node's shards.
-	isLocal bool
-}
-
-// BuildShards divides a build among the nodes that can compute it at the least cost, and returns when all
-// targets are durable over its rows. No shard bytes pass through the caller. The report is valid even
-// with an error.
-func (client *Client) BuildShards(ctx context.Context, request BuildRequest) (BuildReport, error) {
-	tasks, err := divideBuild(request)
-	if err != nil {
-		return BuildReport{}, err
+func (report *BuildReport) addCorruptSources(ids ...shard.ID) {
+	for _, id := range ids {
+		if !slices.Contains(report.CorruptSources, id) {
+			report.CorruptSources = append(report.CorruptSources, id)
+		}
 	}
-	calls, callsCtx := errgroup.WithContext(ctx)
-	reports := make(chan BuildReport, len(tasks))
-	for task, rows := range tasks {
-		calls.Go(func() error {
-			report, err := client.runBuildTask(callsCtx, request, task, rows)
-			reports <- report
-			return err
-		})
-	}
-	err = calls.Wait()
-	var combined BuildReport
-	for range tasks {
-		report := <-reports
-		combined.CorruptSources = append(combined.CorruptSources, report.CorruptSources...)
-		combined.FailedTarget = cmp.Or(combined.FailedTarget, report.FailedTarget)
-	}
-	return combined, err
 }
 
 func (request BuildRequest) findPeer(node rpc.NodeID) (peer rpc.Peer, isListed bool) {
@@ -65,49 +40,98 @@ func (request BuildRequest) findPeer(node rpc.NodeID) (peer rpc.Peer, isListed b
 	return peer, false
 }
 
-func (client *Client) runBuildTask(ctx context.Context, request BuildRequest, task buildTask, rows map[int]shard.Ranges) (report BuildReport, err error) {
-	isOnNode := func(location Location) bool { return location.Peer.ID == task.node }
-	peer, _ := request.findPeer(task.node)
-	if request.Rows = rows; task.isLocal {
-		request.Targets = slices.DeleteFunc(slices.Clone(request.Targets), func(target Location) bool { return !isOnNode(target) })
+// buildDivision says where the rows of one piece are computed.
+type buildDivision struct {
+	// localRows holds, by target node, the rows that it derives from its own shards.
+	localRows map[rpc.NodeID]map[int]shard.Ranges
+	// sharedRows need the shards of other nodes. Each of computeNodes builds them at the least cost. The first is a target.
+	sharedRows   map[int]shard.Ranges
+	computeNodes []rpc.NodeID
+}
+
+func divideBuild(request BuildRequest) (buildDivision, error) {
+	division := buildDivision{localRows: map[rpc.NodeID]map[int]shard.Ranges{}, sharedRows: map[int]shard.Ranges{}}
+	for _, usedSlots := range slices.Sorted(maps.Keys(request.Rows)) {
+		plan, err := newPlan(request.newPlanRequest(usedSlots, 0), request.Sources, isUp)
+		if err != nil {
+			return division, errkind.Unavailable.Errorf("plan the build: %w", err)
+		}
+		if len(plan.Inputs) > 0 {
+			division.addSharedRows(usedSlots, request.Rows[usedSlots], listComputeNodes(plan.Plan))
+			continue
+		}
+		for _, output := range plan.Outputs {
+			node := request.Targets[output.Target].Peer.ID
+			if division.localRows[node] == nil {
+				division.localRows[node] = map[int]shard.Ranges{}
+			}
+			division.localRows[node][usedSlots] = request.Rows[usedSlots]
+		}
 	}
-	err = client.runWhileHealthy(ctx, peer, func(ctx context.Context) (err error) {
+	return division, nil
+}
+
+// addSharedRows keeps the compute nodes that suit all rows, or else those of the rows that it adds.
+func (division *buildDivision) addSharedRows(usedSlots int, ranges shard.Ranges, nodes []rpc.NodeID) {
+	common := slices.DeleteFunc(slices.Clone(nodes), func(node rpc.NodeID) bool { return !slices.Contains(division.computeNodes, node) })
+	if len(common) > 0 && common[0] == nodes[0] {
+		nodes = common
+	}
+	division.sharedRows[usedSlots], division.computeNodes = ranges, nodes
+}
+
+// listComputeNodes adds the source nodes to the planner's target nodes if each of those saves only one transfer.
+// A source saves one too: its own input.
+func listComputeNodes(plan *erasure.Plan) (nodes []rpc.NodeID) {
+	for _, node := range plan.ComputeNodes {
+		nodes = append(nodes, rpc.NodeID(node))
+	}
+	for _, input := range plan.Inputs {
+		if node := rpc.NodeID(input.Node); plan.Cost.Network == len(plan.Inputs)+len(plan.Matrix)-1 && !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// buildPiece returns when all targets are durable over the rows of division. accepted may be the zero offer.
+func (client *Client) buildPiece(ctx context.Context, request BuildRequest, division buildDivision, accepted offer, addReport func(BuildReport)) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	for node, rows := range division.localRows {
+		local := request
+		local.Rows, local.Targets = rows, slices.DeleteFunc(slices.Clone(request.Targets), func(target Location) bool { return target.Peer.ID != node })
+		calls.Go(func() error { return cmp.Or(client.callBuilder(ctx, node, local, addReport)) })
+	}
+	if request.Rows, request.Ticket = division.sharedRows, accepted.ticket; len(request.Rows) > 0 {
+		calls.Go(func() error {
+			node := cmp.Or(accepted.peer.ID, division.computeNodes[0])
+			callErr, buildErr := client.callBuilder(ctx, node, request, addReport)
+			// A build does not depend on any one source, so a target takes over from one that fails as the builder.
+			if callErr != nil && !request.hasTargetOn(node) {
+				callErr, buildErr = client.callBuilder(ctx, division.computeNodes[0], request, addReport)
+			}
+			return cmp.Or(callErr, buildErr)
+		})
+	}
+	return calls.Wait()
+}
+
+func (request BuildRequest) hasTargetOn(node rpc.NodeID) bool {
+	return slices.ContainsFunc(request.Targets, func(target Location) bool { return target.Peer.ID == node })
+}
+
+// callBuilder distinguishes a node that gave no answer from a build that it reports as failed.
+func (client *Client) callBuilder(ctx context.Context, node rpc.NodeID, request BuildRequest, addReport func(BuildReport)) (callErr, buildErr error) {
+	peer, _ := request.findPeer(node)
+	var report BuildReport
+	callErr = client.runWhileHealthy(ctx, peer, func(ctx context.Context) (err error) {
 		report, err = buildMethod.Call(ctx, client.rpc, peer, request)
 		return err
 	})
-	if errors.Is(err, errNodeStalled) && slices.ContainsFunc(request.Targets, isOnNode) {
-		report.FailedTarget = task.node
+	buildErr = report.Failure.DecodeError()
+	if errors.Is(callErr, errNodeStalled) && request.hasTargetOn(node) {
+		report.FailedTarget, report.Failure = node, errkind.EncodeError(callErr)
 	}
-	if err != nil {
-		return report, err
-	}
-	return report, report.Failure.DecodeError()
-}
-
-func divideBuild(request BuildRequest) (map[buildTask]map[int]shard.Ranges, error) {
-	tasks := map[buildTask]map[int]shard.Ranges{}
-	assignRows := func(task buildTask, usedSlots int, ranges shard.Ranges) {
-		if tasks[task] == nil {
-			tasks[task] = map[int]shard.Ranges{}
-		}
-		tasks[task][usedSlots] = ranges
-	}
-	for usedSlots, ranges := range request.Rows {
-		plan, err := newPlan(request.newPlanRequest(usedSlots, 0), request.Sources, isUp)
-		if err != nil {
-			return nil, errkind.Unavailable.Errorf("plan the build: %w", err)
-		}
-		if len(plan.Inputs) == 0 {
-			for _, output := range plan.Outputs {
-				assignRows(buildTask{node: request.Targets[output.Target].Peer.ID, isLocal: true}, usedSlots, ranges)
-			}
-			continue
-		}
-		for index, part := range ranges.SplitEvenly(len(plan.ComputeNodes)) {
-			if len(part) > 0 {
-				assignRows(buildTask{node: rpc.NodeID(plan.ComputeNodes[index])}, usedSlots, part)
-			}
-		}
-	}
-	return tasks, nil
+	addReport(report)
+	return callErr, buildErr
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 
@@ -14,7 +15,8 @@ import (
 	"restripe/internal/shard"
 )
 
-// pipelineDepth is the number of pieces of one build in flight, so that reads overlap writes.
+// pipelineDepth is the number of parts of one request in flight. A request has several if its rows need
+// different plans, or if one row exceeds MaxPieceBlocks.
 const pipelineDepth = 2
 
 // executor runs one BuildRequest on the node that computes its rows.
@@ -35,19 +37,39 @@ func (service *Service) executeBuild(ctx context.Context, request BuildRequest) 
 	if !isListed {
 		return BuildReport{}, errkind.Invalid.Errorf("node %s holds no source or target of the build request", service.self)
 	}
+	defer service.admission.addLoad(request.Class, pieceLoad)()
+	service.admission.releaseTicket(request.Ticket)
 	build := &executor{service: service, request: request, self: self}
 	pieces, piecesCtx := errgroup.WithContext(rpc.WithClass(ctx, request.Class))
 	pieces.SetLimit(pipelineDepth)
-	for usedSlots, ranges := range request.Rows {
-		for piece := range iteratePieces(ranges) {
-			pieces.Go(func() error { return build.buildPiece(piecesCtx, usedSlots, piece) })
+	for _, rows := range request.groupRows() {
+		for piece := range iteratePieces(rows.selectRanges(func(int) bool { return true })) {
+			pieces.Go(func() error { return build.buildRows(piecesCtx, rows, piece) })
 		}
 	}
 	build.report.Failure = errkind.EncodeError(pieces.Wait())
 	return build.report, nil
 }
 
-func (build *executor) buildPiece(ctx context.Context, usedSlots int, piece shard.Ranges) error {
+// buildRows builds piece, a part of rows. If the plan of the widest rows does not decode all of them, narrower
+// rows may still be decodable by their own.
+func (build *executor) buildRows(ctx context.Context, rows rowGroup, piece shard.Ranges) error {
+	err := build.reconstructRows(ctx, rows, piece)
+	if len(rows) == 1 || !errors.Is(err, errMismatch) && !errors.Is(err, erasure.ErrUndecodable) {
+		return err
+	}
+	for usedSlots, ranges := range rows {
+		if part := intersectRanges(piece, ranges); len(part) > 0 {
+			if err := build.reconstructRows(ctx, rowGroup{usedSlots: part}, part); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (build *executor) reconstructRows(ctx context.Context, rows rowGroup, piece shard.Ranges) error {
+	usedSlots := slices.Max(slices.Collect(maps.Keys(rows)))
 	job := &reconstruction{
 		client: build.service.client, sources: build.request.Sources, deliver: build.writeTargets, reportCorrupt: build.reportCorrupt,
 		request: build.request.newPlanRequest(usedSlots, build.service.self), builder: &build.self,
@@ -61,15 +83,17 @@ func (build *executor) buildPiece(ctx context.Context, usedSlots int, piece shar
 		return err
 	}
 	defer grant.ReleaseBytes()
+	if len(rows) > 1 {
+		job.mixedRows = rows
+		return job.runAttempt(ctx, piece, 0, exclusions{})
+	}
 	return job.run(ctx, piece, 0, nil)
 }
 
 func (build *executor) reportCorrupt(id shard.ID) {
 	build.mutex.Lock()
 	defer build.mutex.Unlock()
-	if !slices.Contains(build.report.CorruptSources, id) {
-		build.report.CorruptSources = append(build.report.CorruptSources, id)
-	}
+	build.report.addCorruptSources(id)
 }
 
 // writeTargets sends each target node the values that its outputs need, once each.

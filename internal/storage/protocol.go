@@ -98,6 +98,8 @@ type BuildRequest struct {
 	// Rows holds the blocks to build, by the number of data slots that their rows use.
 	Rows     map[int]shard.Ranges
 	Reencode bool
+	// Ticket is set by the Dispatcher.
+	Ticket buildTicket
 }
 
 // BuildReport is the outcome of a build.

@@ -23,6 +23,8 @@ type reconstruction struct {
 	sources []Location
 	// request is complete but for its Sources.
 	request erasure.Request
+	// mixedRows is set in a build whose rows differ in their used slots. request is then that of the widest rows.
+	mixedRows rowGroup
 	// builder is this node in a build, and nil in a client read.
 	builder *rpc.Peer
 	// hedgeDelay is how long an input may take before an alternative is fetched too. 0 turns hedging off.

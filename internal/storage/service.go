@@ -32,6 +32,7 @@ type Service struct {
 	store          *shardstore.Store
 	client         *Client
 	fence          *fence
+	admission      admission
 	disk           diskMonitor
 	throttle       diskthrottle.Throttle
 	transferMemory [rpc.ClassCount]*budget.Pool
@@ -48,6 +49,7 @@ func RegisterService(server *rpc.Server, client *rpc.Client, self rpc.NodeID, st
 	}
 	readMethod.HandleStream(server, service.handleRead)
 	writeMethod.HandleStream(server, service.handleWrite)
+	service.registerAdmission(server)
 	buildMethod.Handle(server, service.executeBuild)
 	reserveMethod.Handle(server, limitConcurrency(service, service.reserveSpace))
 	signMethod.Handle(server, service.signShard)
@@ -111,6 +113,7 @@ func (service *Service) withArena(ctx context.Context, ranges shard.Ranges, buff
 	if err := validateBlockCount(owner.blockCount); err != nil {
 		return err
 	}
+	defer service.admission.addLoad(rpc.GetClass(ctx), 1)()
 	grant, err := service.acquireTransferMemory(ctx, int64(bufferCount)*shard.GetBufferSize(owner.blockCount))
 	if err != nil {
 		return err

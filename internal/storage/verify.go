@@ -56,7 +56,17 @@ func verifyDecoding(current *attempt, role erasure.Role, decoding, plan *candida
 
 // verifyChunk checks the tags of a decoded data chunk.
 func (current *attempt) verifyChunk(role erasure.Role, chunk shard.Buffer) error {
-	if err := chunk.VerifyDataTags(current.sources[0].Shard.Volume, role, current.ranges); err != nil {
+	ranges := current.ranges
+	if current.mixedRows != nil {
+		ranges = intersectRanges(ranges, current.mixedRows.selectRanges(role.IsStored))
+		stored := shard.AllocateBuffer(ranges.CountBlocks())
+		defer shard.ReleaseBuffers(stored)
+		for storedPosition, position := range iteratePositions(ranges, current.ranges) {
+			copyBlock(stored, storedPosition, chunk, position)
+		}
+		chunk = stored
+	}
+	if err := chunk.VerifyDataTags(current.sources[0].Shard.Volume, role, ranges); err != nil {
 		return errMismatch.Errorf("%w", err)
 	}
 	return nil

@@ -92,6 +92,16 @@ func Decide(state metadata.VolumeState, environment Environment) Step {
 	}
 }
 
+// Classify is Decide for a scheduler, which needs no Step.Next. It assumes that the repair of a node that is gone
+// can begin, and so saves the placement, whose cost grows with the cluster.
+func Classify(state metadata.VolumeState, environment Environment) Step {
+	isGone := func(entry metadata.Shard) bool { return environment.Map.Nodes[entry.Node].State.IsGone() }
+	if state.IsSealed && state.Operation == nil && slices.ContainsFunc(state.Shards, isGone) {
+		return Step{Action: Begin, Class: rpc.ClassRepair}
+	}
+	return Decide(state, environment)
+}
+
 // selectStep returns the first step that is not a Wait. Otherwise it returns the first Wait that has a
 // reason, preferring one that is blocked.
 func selectStep(rules ...func() Step) (waiting Step) {

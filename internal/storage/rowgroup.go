@@ -1,0 +1,103 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"maps"
+	"slices"
+
+	"restripe/internal/rpc"
+	"restripe/internal/shard"
+)
+
+// rowGroup holds the blocks of rows that are built together, by their used slot count. A row's unused slots are
+// zeros, so the plan of the widest rows computes the others too. Small objects alternate between used slot counts,
+// and would otherwise cost one disk operation per row.
+type rowGroup map[int]shard.Ranges
+
+// groupRows joins the rows for which the target nodes store the same shards, because a write has one set of ranges.
+func (request BuildRequest) groupRows() (groups []rowGroup) {
+	locations := slices.DeleteFunc(slices.Concat(request.Targets, request.Sources), func(location Location) bool {
+		return !request.hasTargetOn(location.Peer.ID)
+	})
+	previous := 0
+	for _, usedSlots := range slices.Sorted(maps.Keys(request.Rows)) {
+		if len(groups) == 0 || slices.ContainsFunc(locations, func(location Location) bool {
+			return location.Shard.Role.IsStored(usedSlots) != location.Shard.Role.IsStored(previous)
+		}) {
+			groups = append(groups, rowGroup{})
+		}
+		groups[len(groups)-1][usedSlots], previous = request.Rows[usedSlots], usedSlots
+	}
+	return groups
+}
+
+// selectRanges returns the coalesced blocks of the rows whose used slot count is selected.
+func (rows rowGroup) selectRanges(isSelected func(usedSlots int) bool) (selected shard.Ranges) {
+	var unsorted shard.Ranges
+	for usedSlots, ranges := range rows {
+		if isSelected(usedSlots) {
+			unsorted = append(unsorted, ranges...)
+		}
+	}
+	slices.SortFunc(unsorted, func(a, b shard.Range) int { return cmp.Compare(a.Start, b.Start) })
+	for _, blocks := range unsorted {
+		selected = selected.AppendRange(blocks)
+	}
+	return selected
+}
+
+func intersectRanges(a, b shard.Ranges) shard.Ranges { return a.SubtractRanges(a.SubtractRanges(b)) }
+
+// iteratePositions yields the position of each block of subset within subset and within whole.
+func iteratePositions(subset, whole shard.Ranges) iter.Seq2[int, int] {
+	return func(yield func(int, int) bool) {
+		var skippedCount int64
+		for position, blockIndex := range subset.IterateBlocks {
+			for ; whole[0].GetEnd() <= blockIndex; whole = whole[1:] {
+				skippedCount += whole[0].Count
+			}
+			if !yield(position, int(skippedCount+blockIndex-whole[0].Start)) {
+				return
+			}
+		}
+	}
+}
+
+func copyBlock(destination shard.Buffer, destinationPosition int, source shard.Buffer, sourcePosition int) {
+	copy(destination.GetBlock(destinationPosition), source.GetBlock(sourcePosition))
+	copy(destination.GetTag(destinationPosition), source.GetTag(sourcePosition))
+}
+
+// readMixedRows returns the sum of terms over the attempt's ranges. It fetches only the blocks that are stored,
+// with one read for each distinct set of stored terms, and fills in the implicit zeros.
+func (current *attempt) readMixedRows(ctx context.Context, peer rpc.Peer, terms []shardTerm) (shard.Buffer, error) {
+	// A wider row stores every term of a narrower one, so the number of stored terms identifies their set.
+	termsByCount, termCounts := map[int][]shardTerm{}, map[int]int{}
+	for usedSlots := range current.mixedRows {
+		stored := slices.DeleteFunc(slices.Clone(terms), func(term shardTerm) bool { return !term.Shard.Role.IsStored(usedSlots) })
+		termsByCount[len(stored)], termCounts[usedSlots] = stored, len(stored)
+	}
+	if len(termsByCount) == 1 {
+		return current.client.readCombination(ctx, peer, readRequest{Terms: terms, Ranges: current.ranges, Builder: current.builder})
+	}
+	sum := shard.AllocateBuffer(current.blockCount)
+	clear(sum)
+	for termCount, stored := range termsByCount {
+		ranges := intersectRanges(current.ranges, current.mixedRows.selectRanges(func(usedSlots int) bool { return termCounts[usedSlots] == termCount }))
+		if termCount == 0 || len(ranges) == 0 {
+			continue
+		}
+		part, err := current.client.readCombination(ctx, peer, readRequest{Terms: stored, Ranges: ranges, Builder: current.builder})
+		if err != nil {
+			shard.ReleaseBuffers(sum)
+			return nil, err
+		}
+		for partPosition, position := range iteratePositions(ranges, current.ranges) {
+			copyBlock(sum, position, part, partPosition)
+		}
+		shard.ReleaseBuffers(part)
+	}
+	return sum, nil
+}
