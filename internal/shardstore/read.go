@@ -1,16 +1,26 @@
 package shardstore
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"sync/atomic"
 	"unsafe"
 
 	pool "github.com/libp2p/go-buffer-pool"
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/errkind"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
+)
+
+const (
+	// maxReadDepth is the number of concurrent transfers of one background read, and readSlotCount that of the
+	// additional ones of all reads.
+	maxReadDepth  = 8
+	readSlotCount = 32
 )
 
 // Read fills buffer with the payload and tags of ranges, and verifies every block. Background classes
@@ -55,12 +65,8 @@ func (store *Store) readBlocks(class rpc.Class, file File, id shard.ID, ranges s
 	pages, allocation := allocateAligned(int(countSegments(ranges)) * checksumPageSize)
 	defer pool.Put(allocation)
 	transfers, partEntries := planRead(ranges, buffer.GetPayload(), pages)
-	for _, read := range transfers {
-		byteCount, err := file.ReadVectors(read.vectors, read.offset)
-		store.byteCounts[class].read.Add(int64(byteCount))
-		if err != nil {
-			return err
-		}
+	if err := store.runReads(class, file, transfers); err != nil {
+		return err
 	}
 	err := verifyEntries(id, ranges, buffer, partEntries)
 	if err != nil {
@@ -68,6 +74,33 @@ func (store *Store) readBlocks(class rpc.Class, file File, id shard.ID, ranges s
 		dropCachedPages(file, transfers)
 	}
 	return err
+}
+
+// runReads overlaps the direct reads of a fragmented range, which get no readahead, so that the disk can sort
+// and merge them. readSlots bounds the extra threads that a hung disk can block.
+func (store *Store) runReads(class rpc.Class, file File, transfers []transfer) error {
+	var nextIndex atomic.Int64
+	readRemaining := func() error {
+		for index := nextIndex.Add(1) - 1; index < int64(len(transfers)); index = nextIndex.Add(1) - 1 {
+			byteCount, err := file.ReadVectors(transfers[index].vectors, transfers[index].offset)
+			if store.byteCounts[class].read.Add(int64(byteCount)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	if !isBackgroundClass(class) {
+		return readRemaining()
+	}
+	var readers errgroup.Group
+	for count := 1; count < min(len(transfers), maxReadDepth) && store.readSlots.TryAcquire(1); count++ {
+		readers.Go(func() error {
+			defer store.readSlots.Release(1)
+			return readRemaining()
+		})
+	}
+	err := readRemaining()
+	return cmp.Or(err, readers.Wait())
 }
 
 // planRead reads each checksum page once and whole, so that one transfer spans consecutive segments.

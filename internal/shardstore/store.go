@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"restripe/internal/errkind"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
@@ -34,6 +36,7 @@ type Store struct {
 	handles    *handleCache
 	space      *spaceAccount
 	health     *diskHealth
+	readSlots  *semaphore.Weighted
 	byteCounts [rpc.ClassCount]struct{ read, written atomic.Int64 }
 }
 
@@ -51,6 +54,7 @@ func Open(options Options) (*Store, error) {
 		path:      options.Directory,
 		directory: directory,
 		handles:   newHandleCache(directory),
+		readSlots: semaphore.NewWeighted(readSlotCount),
 		health:    &diskHealth{directory: directory},
 		space:     newSpaceAccount(directory, options.CapacityBytes, options.ReservedBytes),
 	}

@@ -17,8 +17,8 @@ const (
 
 	// A node's load is pieceLoad per piece that it computes, plus 1 per read or write that it serves for another
 	// builder. It admits a piece while its load is below maxLoad; see journal/build-scheduling.md.
-	pieceLoad = 6
-	maxLoad   = 12
+	pieceLoad = 4
+	maxLoad   = 16
 	// ticketTimeout frees the load of a ticket whose holder neither uses nor declines it.
 	ticketTimeout = 500 * time.Millisecond
 )
