@@ -19,7 +19,10 @@ import (
 )
 
 const (
-	pollInterval = 100 * time.Millisecond
+	// A wait polls less often as it gets older.
+	pollAgeFraction = 20
+	minPollInterval = 5 * time.Millisecond
+	maxPollInterval = 100 * time.Millisecond
 	// A check costs in proportion to the cluster, so a large one is polled less often.
 	pollIntervalPerNode = 250 * time.Microsecond
 	// outageTimeout is how long a wait outlasts a cluster that does not answer.
@@ -51,7 +54,8 @@ func callRoot[Request, Response any](ctx context.Context, client *Client, method
 // waitUntil polls check until it names nothing that is pending. It retries an unavailable cluster for
 // outageTimeout, and returns any other error at once.
 func (client *Client) waitUntil(ctx context.Context, check func() (pending string, err error)) error {
-	answeredAt, lastPending := time.Now(), "the cluster has not answered"
+	startedAt := time.Now()
+	answeredAt, lastPending := startedAt, "the cluster has not answered"
 	for {
 		pending, err := check()
 		switch {
@@ -65,7 +69,8 @@ func (client *Client) waitUntil(ctx context.Context, check func() (pending strin
 		default:
 			return err
 		}
-		if err := clock.Sleep(ctx, max(pollInterval, time.Duration(len(client.cluster.GetMap().Nodes))*pollIntervalPerNode)); err != nil {
+		interval := min(time.Since(startedAt)/pollAgeFraction, maxPollInterval)
+		if err := clock.Sleep(ctx, max(interval, minPollInterval, time.Duration(len(client.cluster.GetMap().Nodes))*pollIntervalPerNode)); err != nil {
 			return fmt.Errorf("%s: %w", lastPending, err)
 		}
 	}

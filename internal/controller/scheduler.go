@@ -21,9 +21,11 @@ import (
 const (
 	// idlePassInterval bounds the delay of the steps that only the passing of time makes due.
 	idlePassInterval = 2 * time.Second
-	minPassInterval  = 10 * time.Millisecond
-	minBackoff       = 100 * time.Millisecond
-	maxBackoff       = 5 * time.Second
+	// passIdleFactor is the pause after a pass, in multiples of its duration, and at most maxPassPause.
+	passIdleFactor = 4
+	maxPassPause   = 100 * time.Millisecond
+	minBackoff     = 100 * time.Millisecond
+	maxBackoff     = 5 * time.Second
 	// scrubIdleFactor is the pause after a batch of a periodic scrub, in multiples of its duration.
 	scrubIdleFactor = 9
 )
@@ -77,7 +79,7 @@ func (c *controller) runScheduler(ctx context.Context) {
 		if err := c.useIndex(ctx, nil, func(index *volumeIndex) { c.startWorkers(ctx, index, &workers) }); err != nil && ctx.Err() == nil {
 			c.logger.Warn("failed to schedule volumes", "error", err)
 		}
-		_ = clock.Sleep(ctx, max(minPassInterval, time.Since(startedAt)))
+		_ = clock.Sleep(ctx, min(passIdleFactor*time.Since(startedAt), maxPassPause))
 		select {
 		case <-ctx.Done():
 		case <-mapChanged:

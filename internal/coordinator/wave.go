@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	waveCheckInterval = 50 * time.Millisecond
+	waveCheckInterval = 10 * time.Millisecond
 	// A wave is checked less often as it gets older, up to maxWaveCheckInterval.
 	waveAgeFraction      = 50
 	maxWaveCheckInterval = 2 * time.Second
@@ -50,6 +50,8 @@ func (service *Service) startWave(ctx context.Context, leader *tablet.Leader, id
 		return cluster.Wave{}, err
 	}
 	counters := newWaveCounters(clusterMap, c.collectCounters(ctx, clusterMap))
+	// The new map wakes trackWave, whose summaries bring it to every tablet.
+	defer service.cluster.TrySyncMap(ctx)
 	return updateMap(ctx, service, leader, id, func(editor mapEditor) (cluster.Wave, error) {
 		next, err := editor.PlanWave(request, time.Now().UTC())
 		editor.putConfig(next)
@@ -92,7 +94,7 @@ func (service *Service) getWaveProgress(reader tablet.Reader, _ metadata.Empty) 
 // the nodes' counters after the tablets' summaries, so a finished wave's measurement is complete.
 func (c *coordinator) trackWave(ctx context.Context, clusterMap *cluster.Map) error {
 	if !clusterMap.Wave.IsActive() {
-		return nil
+		return c.waitForNextCheck(ctx, clusterMap)
 	}
 	summaryCtx, cancel := context.WithTimeout(ctx, summaryTimeout)
 	defer cancel()
@@ -115,8 +117,7 @@ func (c *coordinator) trackWave(ctx context.Context, clusterMap *cluster.Map) er
 	if isFinished {
 		progress.EndedAt = observedAt
 	}
-	err = c.recordProgress(ctx, clusterMap, progress)
-	if err != nil || summary.Conversion.VolumeCount == 0 {
+	if err := c.recordProgress(ctx, clusterMap, progress); err != nil {
 		return err
 	}
 	return c.waitForNextCheck(ctx, clusterMap)

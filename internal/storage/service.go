@@ -20,7 +20,8 @@ import (
 // Builds wait for transfers and never the reverse, so the two budgets cannot deadlock.
 const (
 	transferMemoryBytes = 64 << 20
-	buildMemoryBytes    = 128 << 20
+	// buildMemoryBytes holds two of the largest pieces of a 12+3 repair or of a split.
+	buildMemoryBytes = 114 << 20
 	// minTransferBytes is the least that a call takes from the transfer budget. That bounds the threads that
 	// a hung disk can block to 256 per class.
 	minTransferBytes = transferMemoryBytes / 256
