@@ -39,8 +39,8 @@ type volumeIndex struct {
 
 type indexEntry struct {
 	state metadata.VolumeState
-	// hasHadWorker means that the assumption of statemachine.Classify has been tested.
-	hasHadWorker bool
+	// hasTriedRepair means that a worker has tested the assumption of statemachine.Classify since a node of the volume changed.
+	hasTriedRepair bool
 	// decidedAt is zero if state is newer than the fields below.
 	decidedAt time.Time
 	step      statemachine.Step
@@ -124,10 +124,10 @@ func (index *volumeIndex) updateDecisions(environment statemachine.Environment, 
 	maxAge := min(maxDecisionAge, environment.Map.Settings.ScrubInterval/100)
 	isOnChangedNode := func(entry metadata.Shard) bool { return changedNodes[entry.Node] }
 	for id, entry := range index.entries {
-		isStale := hasConfigChanged || environment.Now.Sub(entry.decidedAt) > maxAge ||
-			hasCapacityChanged && entry.step.Reason != "" ||
-			len(changedNodes) > 0 && (!entry.summary.isRackTolerant || slices.ContainsFunc(entry.state.ListAllShards(), isOnChangedNode))
-		if isStale {
+		hasNodeChanged := len(changedNodes) > 0 && slices.ContainsFunc(entry.state.ListAllShards(), isOnChangedNode)
+		entry.hasTriedRepair = entry.hasTriedRepair && !hasNodeChanged
+		if hasNodeChanged || hasConfigChanged || environment.Now.Sub(entry.decidedAt) > maxAge ||
+			hasCapacityChanged && entry.step.Reason != "" || len(changedNodes) > 0 && !entry.summary.isRackTolerant {
 			entry.decideStep(environment, failures[id])
 		}
 	}
@@ -136,7 +136,7 @@ func (index *volumeIndex) updateDecisions(environment statemachine.Environment, 
 // decideStep makes failure, if not nil, the reason of a step that is not a Wait.
 func (entry *indexEntry) decideStep(environment statemachine.Environment, failure error) {
 	decide := statemachine.Classify
-	if entry.hasHadWorker {
+	if entry.hasTriedRepair {
 		decide = statemachine.Decide
 	}
 	step := decide(entry.state, environment)

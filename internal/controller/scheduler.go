@@ -172,7 +172,7 @@ func (c *controller) startWorkers(ctx context.Context, index *volumeIndex, worke
 			continue
 		}
 		started := &worker{class: class}
-		c.workers[id], entry.hasHadWorker = started, true
+		c.workers[id], entry.hasTriedRepair = started, entry.hasTriedRepair || class == rpc.ClassRepair
 		workerCounts[class]++
 		workers.Go(func() { c.runWorker(ctx, id, started) })
 	}

@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -65,11 +66,13 @@ func (d *decision) newPlacementRequest(class rpc.Class, profile erasure.Profile,
 	slotBytes := d.Usage.GetStoredBytes(slices.DeleteFunc(d.Code.ListRoles(profile), func(role erasure.Role) bool {
 		return d.Code.GetSlot(role) != d.Code.DataSlots
 	})...)
-	for _, node := range d.Map.ListNodes(func(node cluster.Node) bool { return d.getFreeBytes(node.ID, class) >= slotBytes }) {
+	for id, node := range d.Map.Nodes {
 		candidate := node.GetPlacementNode()
-		candidate.FreeBytes = d.getFreeBytes(node.ID, class)
-		request.Candidates = append(request.Candidates, candidate)
+		if candidate.FreeBytes = d.getFreeBytes(id, class); candidate.FreeBytes >= slotBytes {
+			request.Candidates = append(request.Candidates, candidate)
+		}
 	}
+	slices.SortFunc(request.Candidates, func(a, b placement.Node) int { return cmp.Compare(a.ID, b.ID) })
 	return request
 }
 
