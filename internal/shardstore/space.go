@@ -103,7 +103,7 @@ func (account *spaceAccount) requireFreeBytesLocked(class rpc.Class, byteCount i
 }
 
 // ReserveSpace sets aside the space that the shard lacks to hold payloadBytes, or returns errkind.NoSpace. The
-// lease lasts a minute and is kept in memory, so a build renews it with each batch. Delete ends it.
+// lease lasts a minute and is kept in memory, so a build renews it as it runs. Delete ends it.
 func (store *Store) ReserveSpace(id shard.ID, class rpc.Class, payloadBytes int64) error {
 	if payloadBytes < 0 || payloadBytes > maxBlockCount*shard.BlockSize || class >= rpc.ClassCount {
 		return errkind.Invalid.Errorf("reserve space for shard %s: invalid size %d or class %d", id, payloadBytes, class)
