@@ -42,6 +42,9 @@ type link struct {
 	queue       []tabletMessage
 	queuedBytes int
 	wakeup      signal
+	// delayTimer notifies wakeup for messages that may wait. isDelayed is set while it runs.
+	delayTimer *time.Timer
+	isDelayed  bool
 	// hasHeartbeats is set by each heartbeat, response or keep-alive.
 	hasHeartbeats atomic.Bool
 }
@@ -53,7 +56,7 @@ func (host *Host) sendMessage(id ID, envelope replica.Envelope) {
 		// A handover must follow the append that carries the commit index.
 		key.isAppend = raft.Body.GetType() == raftpb.MsgApp || raft.Body.GetType() == raftpb.MsgTimeoutNow
 	}
-	host.getLink(key).addMessage(tabletMessage{Tablet: id, Message: envelope.Message})
+	host.getLink(key).addMessage(tabletMessage{Tablet: id, Message: envelope.Message}, envelope.MayWait)
 }
 
 func (host *Host) getLink(key linkKey) *link {
@@ -66,15 +69,25 @@ func (host *Host) getLink(key linkKey) *link {
 	return stored.(*link)
 }
 
-func (l *link) addMessage(message tabletMessage) {
+func (l *link) addMessage(message tabletMessage, mayWait bool) {
 	if message.Message.IsHeartbeat() {
 		l.hasHeartbeats.Store(true)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.queuedBytes < maxQueuedBytes {
+	if last := len(l.queue) - 1; last >= 0 && l.queue[last].Tablet == message.Tablet && message.Message.Supersedes(l.queue[last].Message) {
+		l.queue[last] = message
+	} else if l.queuedBytes < maxQueuedBytes {
 		l.queue, l.queuedBytes = append(l.queue, message), l.queuedBytes+message.estimateSize()
+	}
+	switch {
+	case !mayWait || l.queuedBytes >= targetFrameBytes:
 		l.wakeup.notifyReceiver()
+	case l.delayTimer == nil:
+		l.delayTimer, l.isDelayed = time.AfterFunc(replica.MaxMessageDelay, func() { l.wakeup.notifyReceiver() }), true
+	case !l.isDelayed:
+		l.delayTimer.Reset(replica.MaxMessageDelay)
+		l.isDelayed = true
 	}
 }
 
@@ -82,6 +95,10 @@ func (l *link) addMessage(message tabletMessage) {
 func (l *link) takeMessages(maxBytes int) (messages []tabletMessage) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.isDelayed {
+		l.delayTimer.Stop()
+		l.isDelayed = false
+	}
 	count, size := 0, 0
 	for ; count < len(l.queue) && size < maxBytes; count++ {
 		size += l.queue[count].estimateSize()

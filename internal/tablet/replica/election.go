@@ -133,6 +133,7 @@ func (r *Replica) receiveRaft(message *raftpb.Message) {
 		return
 	case r.tenure != nil && (kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp):
 		r.tenure.responseTicks[from] = r.tick
+		r.pacing.noteHeartbeatResponse(message)
 	}
 	r.stepNode(message)
 	if message.GetType() == raftpb.MsgVote && r.node.BasicStatus().GetVote() == uint64(from) {

@@ -256,7 +256,7 @@ func (r *Replica) applyChange(entry *raftpb.Entry) error {
 
 // noteMembership records a change of the applied membership.
 func (r *Replica) noteMembership() {
-	r.membershipTick = r.tick
+	r.membershipTick, r.pacing = r.tick, pacing{}
 	for _, peer := range r.storage.Membership.Peers {
 		r.addresses[peer.ID] = peer.Address
 	}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -30,6 +32,12 @@ func (message Message) IsHeartbeat() bool {
 	}
 	kind := message.Raft.Body.GetType()
 	return kind == raftpb.MsgHeartbeat || kind == raftpb.MsgHeartbeatResp
+}
+
+// Supersedes reports whether message makes the earlier one to the same replica unnecessary.
+func (message Message) Supersedes(earlier Message) bool {
+	return message.Raft != nil && earlier.Raft != nil &&
+		message.Raft.Body.GetType() == raftpb.MsgHeartbeat && earlier.Raft.Body.GetType() == raftpb.MsgHeartbeat
 }
 
 func isLeaderMessage(message *raftpb.Message) bool {
@@ -79,10 +87,15 @@ type PollReply struct {
 	IsAuthoritative bool
 }
 
+// MaxMessageDelay is what a commit or read loses once when a member of the fastest quorum becomes slow.
+const MaxMessageDelay = 8 * time.Millisecond
+
 // Envelope is an outgoing message.
 type Envelope struct {
 	To      rpc.Peer
 	Message Message
+	// MayWait allows a delay of MaxMessageDelay, because the quorum normally does without the recipient.
+	MayWait bool
 }
 
 // SnapshotHeader describes the kv state that is streamed after it.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -9,12 +10,6 @@ import (
 	"restripe/internal/rpc"
 	"restripe/internal/tablet/kv"
 )
-
-// minAppendBytesPerTick is the lowest speed at which a follower is expected to receive and sync an append.
-const minAppendBytesPerTick = 256 << 10
-
-// largeAppend identifies an append by its term and the index that precedes its entries.
-type largeAppend struct{ term, index, resendTick uint64 }
 
 // deferredAction runs once the sync numbered sequence has finished.
 type deferredAction struct {
@@ -79,6 +74,9 @@ func (r *Replica) processReady() error {
 		for _, state := range ready.ReadStates {
 			r.confirmReads(state)
 		}
+		if slices.ContainsFunc(ready.Messages, func(message *raftpb.Message) bool { return message.GetType() == raftpb.MsgApp }) {
+			r.rankAppendQuorum()
+		}
 		for _, message := range ready.Messages {
 			switch {
 			case message.GetTo() == raft.LocalAppendThread:
@@ -91,29 +89,14 @@ func (r *Replica) processReady() error {
 				r.sendSnapshot(rpc.NodeID(message.GetTo()), message.GetTerm())
 			case message.GetType() == raftpb.MsgApp:
 				r.sendAppend(message)
+			case message.GetType() == raftpb.MsgHeartbeat:
+				r.sendHeartbeat(message)
 			default:
 				r.sendRaft(message)
 			}
 		}
 	}
 	return nil
-}
-
-// sendAppend drops a repetition of a large append that may still be under way. While Raft probes a
-// follower, it repeats the append on every heartbeat response.
-func (r *Replica) sendAppend(message *raftpb.Message) {
-	var byteCount uint64
-	for _, entry := range message.GetEntries() {
-		byteCount += uint64(len(entry.GetData()))
-	}
-	if byteCount >= minAppendBytesPerTick {
-		to, last := message.GetTo(), r.largeAppends[message.GetTo()]
-		if last.term == message.GetTerm() && last.index == message.GetIndex() && r.tick < last.resendTick {
-			return
-		}
-		r.largeAppends[to] = largeAppend{term: message.GetTerm(), index: message.GetIndex(), resendTick: r.tick + byteCount/minAppendBytesPerTick}
-	}
-	r.sendRaft(message)
 }
 
 // writeLog stores Raft's state. Acknowledgements and votes, the leader's own too, wait for the sync.
@@ -150,6 +133,7 @@ func (r *Replica) applyEntries(message *raftpb.Message) error {
 		}
 		r.storage.Applied, r.storage.isDirty = entry.GetIndex(), true
 	}
+	r.storage.cache.WriteBack()
 	for _, response := range message.GetResponses() {
 		_ = r.node.Step(response)
 	}
@@ -168,6 +152,6 @@ func (r *Replica) applyEntry(entry *raftpb.Entry) error {
 	if err != nil {
 		return err
 	}
-	r.completeProposal(entry.GetIndex(), kv.ApplyCommand(r.options.Store, r.GetDataPrefix(), entry.GetIndex(), command))
+	r.completeProposal(entry.GetIndex(), kv.ApplyCommand(r.storage.cache, r.GetDataPrefix(), entry.GetIndex(), command))
 	return nil
 }

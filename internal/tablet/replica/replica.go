@@ -91,8 +91,7 @@ type Replica struct {
 	polling
 	retention
 
-	// largeAppends holds the last one sent to each follower.
-	largeAppends map[uint64]largeAppend
+	pacing pacing
 	// stagedSnapshot is set only during InstallSnapshot.
 	stagedSnapshot   *stagedSnapshot
 	snapshotRequests []snapshotRequest
@@ -109,11 +108,10 @@ func Open(options Options) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{
-		options:      options,
-		storage:      storage,
-		random:       rand.New(rand.NewPCG(options.Seed, uint64(options.Self.ID))),
-		addresses:    map[rpc.NodeID]string{},
-		largeAppends: map[uint64]largeAppend{},
+		options:   options,
+		storage:   storage,
+		random:    rand.New(rand.NewPCG(options.Seed, uint64(options.Self.ID))),
+		addresses: map[rpc.NodeID]string{},
 	}
 	if r.newestMembership, err = readTombstone(options.Store, options.Prefix); err != nil {
 		return nil, err

@@ -262,6 +262,7 @@ func (s *simulator) flushNode(node *simulatedNode) {
 		s.startSync(node, output.SyncSequence)
 	}
 	for _, envelope := range output.Envelopes {
+		s.counts["messages"]++
 		s.sendMessage(node, envelope)
 	}
 	for _, snapshot := range output.Snapshots {

@@ -56,7 +56,9 @@ type logSlot struct {
 
 // storage implements raft.Storage on a kv.Store.
 type storage struct {
-	store  kv.Store
+	store kv.Store
+	// cache serves apply only, and has no unwritten changes outside it.
+	cache  *kv.Cache
 	prefix kv.Prefix
 	record
 	isDirty bool
@@ -76,7 +78,7 @@ func IsStored(source kv.Source, prefix kv.Prefix) bool {
 
 // loadStorage reads the replica under prefix, and deletes the data of interrupted snapshots.
 func loadStorage(store kv.Store, prefix kv.Prefix) (*storage, error) {
-	s := &storage{store: store, prefix: prefix, isDirty: true}
+	s := &storage{store: store, cache: kv.NewCache(store), prefix: prefix, isDirty: true}
 	if encoded := store.Get(prefix.AppendTag(recordTag)); encoded != nil {
 		var err error
 		if s.record, err = codec.Decode[record](encoded); err != nil {
@@ -189,8 +191,9 @@ func (s *storage) appendEntries(entries []*raftpb.Entry) {
 	}
 }
 
-// evictEntries drops the cached copies of applied entries.
+// evictEntries drops the cached copies of applied entries and of the state.
 func (s *storage) evictEntries() {
+	s.cache.Clear()
 	for index := s.Applied; index > s.Truncated.Index && s.getSlot(index).cached != nil; index-- {
 		s.getSlot(index).cached = nil
 	}
@@ -207,6 +210,7 @@ func (s *storage) truncateLog(index uint64) {
 // installSnapshot switches to the data that is staged under generation.
 func (s *storage) installSnapshot(last EntryID, membership Membership, generation uint64) {
 	s.store.DeleteRange(s.prefix.AppendTag(logTag), s.prefix.AppendTag(logTag+1))
+	s.cache.Clear()
 	s.deleteGeneration(s.Generation)
 	s.slots, s.Truncated, s.Applied, s.Commit = nil, last, last.Index, max(s.Commit, last.Index)
 	s.Membership, s.Generation, s.isDirty = membership, generation, true

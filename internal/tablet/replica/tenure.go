@@ -80,6 +80,7 @@ func (r *Replica) startTerm() {
 	// Raft has just appended the term's empty entry. A candidate's earlier entries are all stored.
 	r.tenure.termStartIndex = r.storage.getLastID().Index + 1
 	r.tenure.lastIndex = r.tenure.termStartIndex
+	r.pacing = pacing{}
 	r.noteLeaderContact()
 }
 
@@ -135,6 +136,7 @@ func (r *Replica) advanceTenure() {
 	if len(t.queuedReads) > 0 && len(t.confirmingReads) == 0 && len(t.confirmedReads) == 0 {
 		t.confirmingReads, t.queuedReads = t.queuedReads, nil
 		t.readSequence++
+		r.rankReadQuorum()
 		r.node.ReadIndex(r.encodeReadContext())
 	}
 }

@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"restripe/internal/rpc"
+)
+
+// minAppendBytesPerTick is the lowest speed at which a follower is expected to receive and sync an append.
+const minAppendBytesPerTick = 256 << 10
+
+// pacing saves a leader's messages during one term. It only drops and delays them, as a network may.
+type pacing struct {
+	followers map[rpc.NodeID]*followerPacing
+	// readQuorum and appendQuorum get their messages at once.
+	readQuorum, appendQuorum fastestQuorum
+}
+
+type followerPacing struct {
+	// appendTick and sentCommit are those of the last append that was sent.
+	appendTick, sentCommit uint64
+	// largeAppendIndex precedes the entries of the last large append, which is not repeated before resendTick.
+	largeAppendIndex, resendTick uint64
+	// readPosition is the highest that a heartbeat response has confirmed.
+	readPosition uint64
+	// match and isReplicating mirror Raft's progress.
+	match         uint64
+	isReplicating bool
+}
+
+// fastestQuorum is the shortest prefix of the members, by descending position, that is a quorum.
+// A member whose messages are delayed enters it by overtaking one that has become slow.
+type fastestQuorum struct {
+	ranking []uint64
+	size    int
+}
+
+func (quorum *fastestQuorum) rankMembers(membership Membership, getPosition func(rpc.NodeID) uint64) {
+	if quorum.ranking == nil {
+		quorum.ranking = listIDs(membership.Peers)
+	}
+	slices.SortStableFunc(quorum.ranking, func(a, b uint64) int {
+		return cmp.Compare(getPosition(rpc.NodeID(b)), getPosition(rpc.NodeID(a)))
+	})
+	for quorum.size = 1; quorum.size < len(quorum.ranking) && !membership.HasQuorum(quorum.hasMember); {
+		quorum.size++
+	}
+}
+
+func (quorum *fastestQuorum) hasMember(id rpc.NodeID) bool {
+	return slices.Contains(quorum.ranking[:quorum.size], uint64(id))
+}
+
+func (p *pacing) getFollower(id rpc.NodeID) *followerPacing {
+	if p.followers == nil {
+		p.followers = map[rpc.NodeID]*followerPacing{}
+	}
+	if p.followers[id] == nil {
+		p.followers[id] = &followerPacing{}
+	}
+	return p.followers[id]
+}
+
+// noteHeartbeatResponse reads Raft's heartbeat context, which is the number of read index requests so far.
+func (p *pacing) noteHeartbeatResponse(response *raftpb.Message) {
+	if context := response.GetContext(); len(context) == 8 {
+		follower := p.getFollower(rpc.NodeID(response.GetFrom()))
+		follower.readPosition = max(follower.readPosition, binary.LittleEndian.Uint64(context))
+	}
+}
+
+func (r *Replica) rankReadQuorum() {
+	r.pacing.getFollower(r.options.Self.ID).readPosition = ^uint64(0)
+	r.pacing.readQuorum.rankMembers(r.storage.Membership, func(id rpc.NodeID) uint64 { return r.pacing.getFollower(id).readPosition })
+}
+
+func (r *Replica) rankAppendQuorum() {
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		follower := r.pacing.getFollower(rpc.NodeID(id))
+		follower.match, follower.isReplicating = progress.Match, progress.State == tracker.StateReplicate
+	})
+	r.pacing.appendQuorum.rankMembers(r.storage.Membership, func(id rpc.NodeID) uint64 { return r.pacing.getFollower(id).match })
+}
+
+func (r *Replica) sendHeartbeat(message *raftpb.Message) {
+	to := rpc.NodeID(message.GetTo())
+	r.sendPaced(message, len(message.GetContext()) > 0 && !r.pacing.readQuorum.hasMember(to))
+}
+
+// sendAppend requires rankAppendQuorum since Raft's last step.
+func (r *Replica) sendAppend(message *raftpb.Message) {
+	to := rpc.NodeID(message.GetTo())
+	follower := r.pacing.getFollower(to)
+	// Elections and handovers wait for the commit of a term's first entry and of membership changes.
+	isSteady := r.isLeading() && follower.isReplicating && follower.sentCommit >= max(r.tenure.termStartIndex, r.tenure.changeIndex)
+	// The next append or heartbeat carries the commit index. One append in a tick suffices to detect a loss.
+	if isSteady && len(message.GetEntries()) == 0 && follower.appendTick == r.tick || r.isRepetition(follower, message) {
+		return
+	}
+	follower.appendTick, follower.sentCommit = r.tick, message.GetCommit()
+	r.sendPaced(message, isSteady && !r.pacing.appendQuorum.hasMember(to))
+}
+
+// isRepetition detects a large append that may still be under way. While Raft probes a follower, it
+// repeats the append on every heartbeat response.
+func (r *Replica) isRepetition(follower *followerPacing, message *raftpb.Message) bool {
+	var byteCount uint64
+	for _, entry := range message.GetEntries() {
+		byteCount += uint64(len(entry.GetData()))
+	}
+	if byteCount < minAppendBytesPerTick {
+		return false
+	}
+	if follower.largeAppendIndex == message.GetIndex() && r.tick < follower.resendTick {
+		return true
+	}
+	follower.largeAppendIndex, follower.resendTick = message.GetIndex(), r.tick+byteCount/minAppendBytesPerTick
+	return false
+}
+
+func (r *Replica) sendPaced(message *raftpb.Message, mayWait bool) {
+	r.output.Envelopes = append(r.output.Envelopes, Envelope{
+		To: r.getPeer(rpc.NodeID(message.GetTo())), Message: Message{Raft: &RaftMessage{Body: message}}, MayWait: mayWait,
+	})
+}
