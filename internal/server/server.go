@@ -48,6 +48,8 @@ type process struct {
 	tasks       *errgroup.Group
 	// closers run in reverse order at shutdown.
 	closers []func() error
+	// host is nil without the metadata role.
+	host *tablet.Host
 }
 
 // Run serves the node's roles until ctx ends or one of them fails.
@@ -111,6 +113,12 @@ func (node *process) startRoles(ctx context.Context) error {
 		return err
 	}
 	node.closers = append(node.closers, node.server.Close)
+	if node.host != nil {
+		node.closers = append(node.closers, func() error {
+			node.host.HandOverLeaders()
+			return nil
+		})
+	}
 	node.tasks.Go(func() error { return node.server.Serve(listener) })
 	node.tasks.Go(func() error {
 		node.agent.maintainRegistration(ctx)
@@ -143,6 +151,7 @@ func (node *process) startMetadata(ctx context.Context) error {
 	host, err := tablet.OpenHost(tablet.HostOptions{
 		Directory: filepath.Join(node.settings.Directory, MetadataSubdirectory), FileSystem: node.fileSystems.Metadata,
 		Self: node.agent.info.GetPeer(), Server: node.server, Client: node.cluster.RPC,
+		MayLead: func(id rpc.NodeID) bool { return node.cluster.GetMap().Nodes[id].State == cluster.NodeUp },
 		OnLeadership: func(ctx context.Context, leader *tablet.Leader) {
 			var tasks sync.WaitGroup
 			defer tasks.Wait()
@@ -155,7 +164,7 @@ func (node *process) startMetadata(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	node.closers = append(node.closers, host.Close)
+	node.host, node.closers = host, append(node.closers, host.Close)
 	metadata.RegisterHandlers(host)
 	controllers.RegisterHandlers(host)
 	rootCoordinator.RegisterHandlers(host, node.server)

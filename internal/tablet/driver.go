@@ -37,6 +37,9 @@ type driver struct {
 	syncedSequence atomic.Uint64
 	// missedTickCount belongs to the host's ticker.
 	missedTickCount int
+	// isIdle lets the ticker skip this driver. skippedTickCount counts the skips since the last tick.
+	isIdle           atomic.Bool
+	skippedTickCount atomic.Int64
 	// afterCommit holds callbacks for the end of the current batch.
 	afterCommit []func()
 
@@ -96,6 +99,7 @@ func (d *driver) runLoop() {
 }
 
 func (d *driver) tickReplica() {
+	d.replica.ReportSkippedTicks(int(d.skippedTickCount.Swap(0)))
 	if d.host.areTimeoutsHeld.Load() {
 		d.replica.TickWithoutTimeouts()
 	} else {
@@ -116,6 +120,7 @@ func (d *driver) flushReplica() error {
 	if err != nil {
 		return cmp.Or(d.store.err, err)
 	}
+	d.isIdle.Store(d.replica.IsIdle())
 	// A Leader must be stopped before a snapshot deletes the generation that it reads, and after its
 	// last completions otherwise.
 	leader := d.leader.Load()

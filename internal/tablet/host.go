@@ -46,6 +46,8 @@ type HostOptions struct {
 	// leadership ends or the host stops. Close waits for it to return.
 	OnLeadership func(ctx context.Context, leader *Leader)
 
+	// MayLead reports whether a node may be handed a leadership. By default every node may.
+	MayLead func(rpc.NodeID) bool
 	// FileSystem defaults to the operating system's.
 	FileSystem vfs.FS
 	// CacheBytes caps the block cache. The default is 64 MiB.
@@ -77,6 +79,9 @@ type Host struct {
 	snapshotSlots chan struct{}
 	// handlers maps a method name to its handlerFunc, and links a linkKey to its *link.
 	handlers, links sync.Map
+	// peerChecks holds each rpc.Peer that checkPeer is calling.
+	peerChecks sync.Map
+	loadMeter  loadMeter
 
 	// areTimeoutsHeld is set while the current tick does not count toward timeouts.
 	areTimeoutsHeld atomic.Bool
@@ -85,6 +90,8 @@ type Host struct {
 	startMutex sync.Mutex
 	mutex      sync.Mutex
 	drivers    map[ID]*driver
+	// driverList caches the values of drivers, or is nil.
+	driverList []*driver
 }
 
 // OpenHost opens or creates the database, starts its replicas, and registers with options.Server.
@@ -123,6 +130,8 @@ func OpenHost(options HostOptions) (*Host, error) {
 	host.startTask(host.runMaintenance)
 	host.startTask(host.runSyncer)
 	host.startTask(host.runTicker)
+	host.startTask(host.runBalancer)
+	loadMethod.Handle(options.Server, host.receiveLoadRequest)
 	messagesMethod.HandleStream(options.Server, host.receiveMessages)
 	snapshotMethod.HandleStream(options.Server, host.receiveSnapshot)
 	bootstrapMethod.Handle(options.Server, host.receiveBootstrap)
@@ -244,10 +253,14 @@ func (host *Host) GetLeader(id ID) *Leader {
 	return nil
 }
 
+// listDrivers returns a slice that the caller must not modify.
 func (host *Host) listDrivers() []*driver {
 	host.mutex.Lock()
 	defer host.mutex.Unlock()
-	return slices.Collect(maps.Values(host.drivers))
+	if host.driverList == nil {
+		host.driverList = slices.Collect(maps.Values(host.drivers))
+	}
+	return host.driverList
 }
 
 func (host *Host) getDriver(id ID) *driver {
@@ -274,7 +287,7 @@ func (host *Host) getOrStartDriver(id ID) (*driver, error) {
 	}
 	host.mutex.Lock()
 	defer host.mutex.Unlock()
-	host.drivers[id] = d
+	host.drivers[id], host.driverList = d, nil
 	host.startTask(d.runLoop)
 	return d, nil
 }
@@ -283,4 +296,5 @@ func (host *Host) removeDriver(id ID) {
 	host.mutex.Lock()
 	defer host.mutex.Unlock()
 	delete(host.drivers, id)
+	host.driverList = nil
 }

@@ -27,7 +27,9 @@ const (
 	// connectTimeout is long because an abandoned TLS handshake goes on, and another would add to the load.
 	connectTimeout     = 10 * time.Second
 	streamStallTimeout = 3 * time.Second
-	linkIdleTimeout    = time.Minute
+	// streamIdleTimeout ends a stream whose heartbeats have stopped.
+	streamIdleTimeout = 700 * time.Millisecond
+	linkIdleTimeout   = time.Minute
 )
 
 // linkKey gives each peer two links, so that large appends never delay heartbeats.
@@ -110,6 +112,17 @@ func (l *link) takeMessages(maxBytes int) (messages []tabletMessage) {
 	return messages
 }
 
+func (l *link) waitForMessage(ctx context.Context, timeout time.Duration) bool {
+	select {
+	case <-l.wakeup:
+		l.wakeup.notifyReceiver()
+		return ctx.Err() == nil
+	case <-ctx.Done():
+	case <-time.After(timeout):
+	}
+	return false
+}
+
 // stream is one request of a link.
 type stream struct {
 	endBody         context.CancelFunc
@@ -125,13 +138,10 @@ func (host *Host) runLink(key linkKey, l *link) {
 	previous := &stream{endBody: func() {}, done: make(chan struct{})}
 	close(previous.done)
 	for {
-		select {
-		case <-host.ctx.Done():
-			return
-		case <-time.After(linkIdleTimeout):
-			return
-		case <-l.wakeup:
-			l.wakeup.notifyReceiver()
+		if !l.waitForMessage(host.ctx, streamIdleTimeout) {
+			if previous.endBody(); !l.waitForMessage(host.ctx, linkIdleTimeout) {
+				return
+			}
 		}
 		current := host.startStream(key, l, previous.endBody)
 		select {
@@ -163,6 +173,7 @@ func (host *Host) startStream(key linkKey, l *link, endPrevious func()) *stream 
 		defer endBody()
 		if host.sendStream(key.peer, &frameSource{link: l, ended: bodyCtx.Done(), onRead: onRead}) != nil {
 			endPrevious()
+			host.checkPeer(key.peer)
 			host.dropMessages(key, l)
 		}
 	})
@@ -179,7 +190,9 @@ func (host *Host) dropMessages(key linkKey, l *link) {
 	l.takeMessages(2 * maxQueuedBytes)
 	if key.isAppend {
 		for _, d := range host.listDrivers() {
-			d.offerAction(func() { d.replica.ReportUnreachable(key.peer.ID) })
+			if d.leader.Load() != nil {
+				d.offerAction(func() { d.replica.ReportUnreachable(key.peer.ID) })
+			}
 		}
 	}
 }

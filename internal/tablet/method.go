@@ -101,6 +101,7 @@ func (host *Host) receiveCall(ctx context.Context, request callRequest) (callRep
 	status := d.status.Load()
 	reply.Applied, reply.Term = status.Applied, status.Term
 	if request.Method == "" {
+		d.offerAction(d.replica.Wake)
 		reply.IsLeader, reply.Leader = leader != nil && status.Leader.ID == host.options.Self.ID, status.Leader
 		reply.Membership = status.Membership
 	}

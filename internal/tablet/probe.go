@@ -14,6 +14,10 @@ import (
 // Delays are counted in probe rounds, which leaves out pauses and starvation of this process.
 const (
 	probeInterval = 100 * time.Millisecond
+	// quickProbeInterval applies for the first quickProbeDuration without a target, in which a handover or
+	// the replacement of a stopped leader normally ends.
+	quickProbeInterval = 10 * time.Millisecond
+	quickProbeDuration = 300 * time.Millisecond
 	// A probe is replaced after probeTimeout, because its connection may be dead.
 	probeTimeout = 2 * time.Second
 	// maxProbeDuration is wall-clock time. It ends a probe that outlives the monitoring.
@@ -65,8 +69,23 @@ func (r *route) runMonitor() {
 	var meter starvationMeter
 	for isHeld := false; r.startProbeRound(r.router.listCandidates(r.id), isHeld); {
 		dueAt := time.Now().Add(probeInterval)
-		time.Sleep(probeInterval)
+		for time.Until(dueAt) > 2*quickProbeInterval {
+			time.Sleep(quickProbeInterval)
+			r.startQuickProbes()
+		}
+		time.Sleep(time.Until(dueAt))
 		isHeld = meter.recordTick(time.Since(dueAt))
+	}
+}
+
+func (r *route) startQuickProbes() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.waiterCount == 0 || r.target != nil && !r.target.isSuspect || r.outage.duration >= quickProbeDuration {
+		return
+	}
+	for _, member := range r.membership.Peers {
+		r.startProbe(path{node: member})
 	}
 }
 

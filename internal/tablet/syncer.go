@@ -3,6 +3,7 @@ package tablet
 import (
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -12,6 +13,9 @@ type syncer struct {
 	mutex     sync.Mutex
 	callbacks []func()
 	wakeup    signal
+	// startedAt is zero unless a sync is running.
+	startedAt       time.Time
+	longestDuration time.Duration
 }
 
 func newSyncer() *syncer { return &syncer{wakeup: newSignal()} }
@@ -24,11 +28,31 @@ func (s *syncer) requestSync(onDurable func()) {
 	s.wakeup.notifyReceiver()
 }
 
-func (s *syncer) takeCallbacks() []func() {
+// takeLongestDuration covers the syncs since its last call, and the running one.
+func (s *syncer) takeLongestDuration() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	longest := s.longestDuration
+	if s.longestDuration = 0; !s.startedAt.IsZero() {
+		return max(longest, time.Since(s.startedAt))
+	}
+	return longest
+}
+
+func (s *syncer) finishSync() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.longestDuration, s.startedAt = max(s.longestDuration, time.Since(s.startedAt)), time.Time{}
+}
+
+// startSync returns the callbacks that the sync serves. Without any, none starts.
+func (s *syncer) startSync() []func() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	callbacks := s.callbacks
-	s.callbacks = nil
+	if s.callbacks = nil; len(callbacks) > 0 {
+		s.startedAt = time.Now()
+	}
 	return callbacks
 }
 
@@ -40,7 +64,7 @@ func (host *Host) runSyncer() {
 			return
 		case <-host.syncer.wakeup:
 		}
-		callbacks := host.syncer.takeCallbacks()
+		callbacks := host.syncer.startSync()
 		if len(callbacks) == 0 {
 			continue
 		}
@@ -48,6 +72,7 @@ func (host *Host) runSyncer() {
 			host.fail(fmt.Errorf("sync the write-ahead log: %w", err))
 			return
 		}
+		host.syncer.finishSync()
 		for _, callback := range callbacks {
 			callback()
 		}

@@ -44,15 +44,21 @@ func (host *Host) runTicker() {
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
 	var meter starvationMeter
-	for {
+	for tickNumber := 0; ; tickNumber++ {
 		select {
 		case <-host.ctx.Done():
 			return
 		case dueAt := <-ticker.C:
-			host.areTimeoutsHeld.Store(meter.recordTick(time.Since(dueAt)))
+			lateness := time.Since(dueAt)
+			host.areTimeoutsHeld.Store(meter.recordTick(lateness))
+			host.loadMeter.recordDelay(max(lateness, host.syncer.takeLongestDuration()), replica.TickInterval)
 		}
 		for _, d := range host.listDrivers() {
-			d.requestTick()
+			if d.isIdle.Load() && tickNumber%replica.IdleTickFactor != 0 {
+				d.skippedTickCount.Add(1)
+			} else {
+				d.requestTick()
+			}
 		}
 	}
 }

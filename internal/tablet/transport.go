@@ -47,6 +47,7 @@ func (host *Host) receiveMessages(_ context.Context, request messagesRequest, pa
 	for {
 		frame, err := readFrame(reader)
 		if err != nil {
+			host.checkPeer(request.From)
 			return err
 		}
 		if len(frame) == 0 {

@@ -1,11 +1,33 @@
 package replica
 
 import (
+	"slices"
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"restripe/internal/rpc"
 )
+
+// campaignSpacing exceeds a round of pre-votes, plus the spread with which members notice a stopped leader.
+const campaignSpacing = 10 * time.Millisecond
+
+// ReportStopped says that the process of member id has ended. If that was the leader, the driver calls
+// campaign after delay, which differs among the members. A wrong report costs at most an election.
+func (r *Replica) ReportStopped(id rpc.NodeID) (delay time.Duration, campaign func()) {
+	if id != r.leaderID || r.role != raft.StateFollower {
+		return 0, nil
+	}
+	r.forgetLeader()
+	others := slices.DeleteFunc(listIDs(r.storage.Membership.Peers), func(other uint64) bool { return other == uint64(id) })
+	term, rank := r.term, slices.Index(others, uint64(r.options.Self.ID))
+	return campaignSpacing/2 + time.Duration(rank)*campaignSpacing, func() {
+		if r.term == term && r.leaderID == 0 {
+			r.startCampaign()
+		}
+	}
+}
 
 // tickElection replaces Raft's own election timer, which draws from an unseeded source and cannot
 // be held during recovery.

@@ -62,6 +62,10 @@ func TestSimulatorIsDeterministic(t *testing.T) {
 }
 
 func runSeed(t *testing.T, seed uint64) *simulator {
+	return runSeedWithClient(t, seed, (*faultRun).runClient)
+}
+
+func runSeedWithClient(t *testing.T, seed uint64, runClient func(*faultRun)) *simulator {
 	defer func() {
 		if value := recover(); value != nil {
 			t.Fatalf("panic: %v", value)
@@ -75,7 +79,7 @@ func runSeed(t *testing.T, seed uint64) *simulator {
 	for _, node := range run.nodes[run.random.IntN(run.toleratedCount+1):memberCount] {
 		run.scheduleEvent(run.drawDuration(TickInterval), func() { run.bootstrapNode(node) })
 	}
-	run.runClient()
+	runClient(run)
 	run.requireProgress("bootstrap")
 	for range episodeCount {
 		if run.toleratedCount > 0 && run.drawChance(0.7) {
@@ -117,8 +121,13 @@ func (run *faultRun) drawMembers() (members []rpc.Peer) {
 	return members
 }
 
-// runClient sends reads, writes and retries to every node that claims to lead, and backs up disks.
 func (run *faultRun) runClient() {
+	run.submitRequests()
+	run.scheduleEvent(run.drawDuration(2*TickInterval), run.runClient)
+}
+
+// submitRequests sends a read, write or retry to every node that claims to lead, and backs up a disk.
+func (run *faultRun) submitRequests() {
 	for _, leader := range run.listLeaders() {
 		switch requests := run.checker.requests; {
 		case leader.replica == nil:
@@ -132,7 +141,6 @@ func (run *faultRun) runClient() {
 	}
 	node := run.nodes[run.random.IntN(len(run.nodes))]
 	run.backups[node] = append(run.backups[node], node.diskStates[0])
-	run.scheduleEvent(run.drawDuration(2*TickInterval), run.runClient)
 }
 
 func (run *faultRun) runEpisode(victims []*simulatedNode, allowsRollback bool) {

@@ -81,6 +81,8 @@ func (membership Membership) buildConfState() *raftpb.ConfState {
 type membershipChange struct {
 	desired  []rpc.Peer
 	complete func()
+	// startTick is when the change was requested.
+	startTick uint64
 }
 
 // ChangeMembers makes desired the voters and only members, and then calls complete. It replaces any
@@ -89,9 +91,10 @@ func (r *Replica) ChangeMembers(desired []rpc.Peer, complete func()) {
 	if r.tenure == nil {
 		return
 	}
+	r.noteActivity()
 	r.tenure.change = nil
 	if desired != nil {
-		r.tenure.change = &membershipChange{desired: desired, complete: complete}
+		r.tenure.change = &membershipChange{desired: desired, complete: complete, startTick: r.tick}
 	}
 }
 
@@ -99,6 +102,7 @@ func (r *Replica) ChangeMembers(desired []rpc.Peer, complete func()) {
 // If it has not taken over within raftElectionTicks, this replica goes on leading.
 func (r *Replica) TransferLeadership(successor rpc.NodeID) {
 	if r.isLeading() {
+		r.noteActivity()
 		r.node.TransferLeader(uint64(successor))
 	}
 }
@@ -182,7 +186,11 @@ func (r *Replica) planChange(current Membership, desired []rpc.Peer) *raftpb.Con
 		r.completeChange()
 		return nil
 	}
-	if !isCaughtUp || !(Membership{Voters: listIDs(desired)}).HasQuorum(r.isCurrent) {
+	// Responses from before the request can be old, if the tablet was idle.
+	isAnswering := func(id rpc.NodeID) bool {
+		return id == r.options.Self.ID || r.isCurrent(id) && r.tenure.responseTicks[id] >= r.tenure.change.startTick
+	}
+	if !isCaughtUp || !(Membership{Voters: listIDs(desired)}).HasQuorum(isAnswering) {
 		return nil
 	}
 	return &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Changes: voterChanges}

@@ -11,13 +11,15 @@ import (
 )
 
 // Message travels between replicas of one tablet, and may be lost, delayed or duplicated. Exactly
-// one field is set.
+// one of the first four fields is set.
 type Message struct {
 	Raft      *RaftMessage `cbor:"1,keyasint,omitempty"`
 	Poll      *Poll        `cbor:"2,keyasint,omitempty"`
 	PollReply *PollReply   `cbor:"3,keyasint,omitempty"`
 	// KeepAliveTerm stands in for the heartbeat, or its response, of a member that is blocked on its disk.
 	KeepAliveTerm uint64 `cbor:"4,keyasint,omitempty"`
+	// IsIdle accompanies a heartbeat whose sender is idle.
+	IsIdle bool `cbor:"5,keyasint,omitempty"`
 }
 
 // IsFromLeader reports whether the message justifies creating an empty replica to receive it.

@@ -125,7 +125,6 @@ func (r *Replica) isRepetition(follower *followerPacing, message *raftpb.Message
 }
 
 func (r *Replica) sendPaced(message *raftpb.Message, mayWait bool) {
-	r.output.Envelopes = append(r.output.Envelopes, Envelope{
-		To: r.getPeer(rpc.NodeID(message.GetTo())), Message: Message{Raft: &RaftMessage{Body: message}}, MayWait: mayWait,
-	})
+	wrapped := Message{Raft: &RaftMessage{Body: message}, IsIdle: r.isIdle && message.GetType() == raftpb.MsgHeartbeat}
+	r.output.Envelopes = append(r.output.Envelopes, Envelope{To: r.getPeer(rpc.NodeID(message.GetTo())), Message: wrapped, MayWait: mayWait})
 }

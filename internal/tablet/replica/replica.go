@@ -31,7 +31,7 @@ const (
 	// quickCampaignTicks replaces that timeout once a message has shown that waiting is useless.
 	quickCampaignTicks = 2
 	// checkQuorumTicks is how long a leader goes on without responses from a quorum.
-	checkQuorumTicks = 8
+	checkQuorumTicks = electionTicks
 	responsiveTicks  = 20
 	// raftElectionTicks is the period of Raft's own quorum check, which tickLeader preempts.
 	raftElectionTicks = 5 * checkQuorumTicks
@@ -78,6 +78,9 @@ type Replica struct {
 	votedTerm, voteCount uint64
 	// outrankedTerm is the last term in which a rival candidate took precedence.
 	outrankedTerm uint64
+	// activeTick is that of the last write, or message other than a heartbeat.
+	activeTick uint64
+	isIdle     bool
 	// timeoutNow is a leadership handover that waits for the committed entries to be applied.
 	timeoutNow *raftpb.Message
 
@@ -197,6 +200,7 @@ func (r *Replica) Tick() {
 	r.tick++
 	if r.role == raft.StateLeader {
 		r.tickLeader()
+		r.tickIdleness()
 	} else {
 		r.tickElection()
 	}
@@ -226,6 +230,7 @@ func (r *Replica) Receive(from rpc.Peer, message Message) {
 		// Without a context, the response confirms no read.
 		r.receiveRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(from.ID)), Term: new(r.term)})
 	}
+	r.noteMessage(from.ID, message)
 }
 
 // ReportUnreachable says that messages to a member were lost.
@@ -265,6 +270,9 @@ func (r *Replica) observeNode() {
 	r.term, r.role, r.leaderID = status.GetTerm(), status.RaftState, rpc.NodeID(status.Lead)
 	if status.GetVote() != raft.None && r.votedTerm != r.term {
 		r.votedTerm, r.voteCount = r.term, r.voteCount+1
+	}
+	if r.leaderID == 0 {
+		r.noteActivity()
 	}
 	if isLeader := r.role == raft.StateLeader; isLeader && !wasLeader {
 		r.startTerm()

@@ -21,12 +21,15 @@ const (
 type retention struct {
 	// appliedSamples holds the applied index at even intervals over the last RetentionTicks.
 	appliedSamples []uint64
+	// elapsedTicks includes the ticks that were skipped in idleness.
+	elapsedTicks uint64
 }
 
 func (r *Replica) tickRetention() {
 	r.storage.evictEntries()
+	r.elapsedTicks++
 	var expiredIndex uint64
-	if interval := (r.options.RetentionTicks + sampleCount - 1) / sampleCount; r.tick%interval == 0 {
+	if interval := (r.options.RetentionTicks + sampleCount - 1) / sampleCount; r.elapsedTicks%interval == 0 {
 		r.appliedSamples = append(r.appliedSamples, r.storage.Applied)
 		if len(r.appliedSamples) > sampleCount {
 			expiredIndex, r.appliedSamples = r.appliedSamples[0], r.appliedSamples[1:]

@@ -47,6 +47,10 @@ type simulatedNode struct {
 	// startCount invalidates the events of an earlier process.
 	startCount int
 	isPaused   bool
+	// skippedTickCount counts the intervals since the last Tick.
+	skippedTickCount int
+	// delayedEnvelopes are queued by recipient, as in a link.
+	delayedEnvelopes map[rpc.NodeID][]Envelope
 	// backlog holds what arrived during a pause.
 	backlog []func()
 
@@ -216,7 +220,13 @@ func (s *simulator) openReplica(node *simulatedNode) {
 
 func (s *simulator) scheduleTick(node *simulatedNode, delay time.Duration) {
 	s.scheduleOnReplica(node, delay, func(r *Replica) {
-		r.Tick()
+		if node.skippedTickCount++; !r.IsIdle() || node.skippedTickCount == IdleTickFactor {
+			r.ReportSkippedTicks(node.skippedTickCount - 1)
+			r.Tick()
+			node.skippedTickCount = 0
+		} else {
+			s.counts["skipped ticks"]++
+		}
 		s.scheduleTick(node, TickInterval-5*time.Millisecond+s.drawDuration(10*time.Millisecond))
 	})
 }
@@ -263,7 +273,12 @@ func (s *simulator) flushNode(node *simulatedNode) {
 	}
 	for _, envelope := range output.Envelopes {
 		s.counts["messages"]++
-		s.sendMessage(node, envelope)
+		if envelope.MayWait {
+			s.delayMessage(node, envelope)
+		} else {
+			s.sendDelayedMessages(node, envelope.To.ID)
+			s.sendMessage(node, envelope)
+		}
 	}
 	for _, snapshot := range output.Snapshots {
 		s.sendSnapshot(node, snapshot)
@@ -278,6 +293,21 @@ func (s *simulator) flushNode(node *simulatedNode) {
 	}
 	s.checker.checkStep(node, output)
 	node.isStale = node.isStale && !node.replica.GetStatus().IsRecovered
+}
+
+func (s *simulator) delayMessage(node *simulatedNode, envelope Envelope) {
+	if node.delayedEnvelopes == nil {
+		node.delayedEnvelopes = map[rpc.NodeID][]Envelope{}
+	}
+	node.delayedEnvelopes[envelope.To.ID] = append(node.delayedEnvelopes[envelope.To.ID], envelope)
+	s.scheduleEvent(MaxMessageDelay, func() { s.sendDelayedMessages(node, envelope.To.ID) })
+}
+
+func (s *simulator) sendDelayedMessages(node *simulatedNode, to rpc.NodeID) {
+	for _, envelope := range node.delayedEnvelopes[to] {
+		s.sendMessage(node, envelope)
+	}
+	delete(node.delayedEnvelopes, to)
 }
 
 func (s *simulator) startSync(node *simulatedNode, sequence uint64) {

@@ -61,6 +61,7 @@ func (r *Replica) HasTenure() bool { return r.tenure != nil && r.tenure.isStarte
 // requires a started tenure, and lapses with it.
 func (r *Replica) Propose(data []byte, complete func(kv.Result)) {
 	if r.tenure != nil {
+		r.noteActivity()
 		r.tenure.queuedProposals = append(r.tenure.queuedProposals, proposal{data: data, complete: complete})
 	}
 }

@@ -1,0 +1,176 @@
+package tablet
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"restripe/internal/clock"
+	"restripe/internal/rpc"
+)
+
+const (
+	healthCheckInterval = 500 * time.Millisecond
+	// balanceInterval is the mean time between two handovers of a host that has too many leaders.
+	balanceInterval = 10 * time.Second
+	// minHealthyDuration keeps balancing away from a host that has just started, or was slow.
+	minHealthyDuration = 30 * time.Second
+	// minSlowDelay is the mean delay from which a host hands over, to one whose delay is slowDelayFactor times lower.
+	minSlowDelay    = 15 * time.Millisecond
+	slowDelayFactor = 8
+	// maxDelaySample and delaySampleCount keep a single pause from counting as slowness.
+	maxDelaySample   = 100 * time.Millisecond
+	delaySampleCount = 16
+	loadCallTimeout  = 250 * time.Millisecond
+	// handoverTimeout bounds HandOverLeaders.
+	handoverTimeout = time.Second
+)
+
+const loadMethod rpc.Method[loadRequest, hostLoad] = "tablet.load"
+
+type loadRequest struct {
+	Format uint8 `cbor:"1,keyasint"`
+}
+
+// hostLoad says how well a host would serve as a leader.
+type hostLoad struct {
+	LeaderCount int `cbor:"1,keyasint"`
+	// Delay is the moving average, over ticks, of the tick's lateness or the longest sync, whichever is greater.
+	Delay time.Duration `cbor:"2,keyasint"`
+	// HealthyDuration is the time since the start, or since Delay was last minSlowDelay or more.
+	HealthyDuration time.Duration `cbor:"3,keyasint"`
+	IsStopping      bool          `cbor:"4,keyasint"`
+}
+
+// loadMeter holds all of hostLoad but LeaderCount.
+type loadMeter struct {
+	mutex sync.Mutex
+	load  hostLoad
+}
+
+func (meter *loadMeter) recordDelay(delay, interval time.Duration) {
+	meter.mutex.Lock()
+	defer meter.mutex.Unlock()
+	meter.load.Delay += (min(delay, maxDelaySample) - meter.load.Delay) / delaySampleCount
+	if meter.load.HealthyDuration += interval; meter.load.Delay >= minSlowDelay {
+		meter.load.HealthyDuration = 0
+	}
+}
+
+func (host *Host) getLoad() hostLoad {
+	leaderCount := len(host.listLeaders())
+	host.loadMeter.mutex.Lock()
+	defer host.loadMeter.mutex.Unlock()
+	load := host.loadMeter.load
+	load.LeaderCount = leaderCount
+	return load
+}
+
+func (host *Host) receiveLoadRequest(_ context.Context, request loadRequest) (hostLoad, error) {
+	return host.getLoad(), checkWireFormat(request.Format)
+}
+
+func (host *Host) listLeaders() (leaders []*Leader) {
+	for _, d := range host.listDrivers() {
+		if leader := d.leader.Load(); leader != nil {
+			leaders = append(leaders, leader)
+		}
+	}
+	return leaders
+}
+
+func (load hostLoad) isSlowerThan(other hostLoad) bool {
+	return load.Delay >= minSlowDelay && other.Delay*slowDelayFactor <= load.Delay
+}
+
+func (load hostLoad) isBusierThan(other hostLoad) bool {
+	return other.HealthyDuration >= minHealthyDuration && other.LeaderCount+2 <= load.LeaderCount
+}
+
+// runBalancer moves all leaders off a slow host, and one at a time off a host that has too many.
+func (host *Host) runBalancer() {
+	for clock.Sleep(host.ctx, healthCheckInterval) == nil {
+		switch load, leaders := host.getLoad(), host.listLeaders(); {
+		case load.Delay >= minSlowDelay:
+			host.transferLeaders(host.ctx, leaders, load.isSlowerThan)
+		case len(leaders) >= 2 && rand.N(balanceInterval) < healthCheckInterval:
+			host.transferLeaders(host.ctx, leaders[rand.IntN(len(leaders)):][:1], load.isBusierThan)
+		}
+	}
+}
+
+// HandOverLeaders prepares a shutdown, while the RPC server still runs. It waits for at most a second.
+func (host *Host) HandOverLeaders() {
+	host.loadMeter.mutex.Lock()
+	host.loadMeter.load.IsStopping = true
+	host.loadMeter.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(host.ctx, handoverTimeout)
+	defer cancel()
+	for _, leader := range host.transferLeaders(ctx, host.listLeaders(), func(hostLoad) bool { return true }) {
+		select {
+		case <-leader.ctx.Done():
+		case <-ctx.Done():
+		}
+	}
+}
+
+// transferLeaders starts a handover of each leader to the current voter with the fewest leaders whose
+// load isAcceptable. It returns the leaders that have such a successor.
+func (host *Host) transferLeaders(ctx context.Context, leaders []*Leader, isAcceptable func(hostLoad) bool) (transferred []*Leader) {
+	loads := host.fetchLoads(ctx, leaders)
+	for _, leader := range leaders {
+		successors := slices.DeleteFunc(host.listSuccessors(leader), func(peer rpc.Peer) bool {
+			return loads[peer] == nil || loads[peer].IsStopping || !isAcceptable(*loads[peer])
+		})
+		if len(successors) == 0 {
+			continue
+		}
+		successor := slices.MinFunc(successors, func(a, b rpc.Peer) int { return cmp.Compare(loads[a].LeaderCount, loads[b].LeaderCount) })
+		if leader.TransferLeadership(ctx, successor.ID) == nil {
+			leader.driver.logger.Info("handing over the leadership of a tablet", "successor", successor.Address)
+			loads[successor].LeaderCount++
+			transferred = append(transferred, leader)
+		}
+	}
+	return transferred
+}
+
+func (host *Host) listSuccessors(leader *Leader) (successors []rpc.Peer) {
+	for _, member := range leader.ListMembers() {
+		if id := member.Peer.ID; member.IsVoter && member.IsCurrent && id != host.options.Self.ID && (host.options.MayLead == nil || host.options.MayLead(id)) {
+			successors = append(successors, member.Peer)
+		}
+	}
+	return successors
+}
+
+// fetchLoads maps each possible successor to its load, or to nil if it does not answer promptly.
+func (host *Host) fetchLoads(ctx context.Context, leaders []*Leader) map[rpc.Peer]*hostLoad {
+	ctx, cancel := context.WithTimeout(ctx, loadCallTimeout)
+	defer cancel()
+	var peers []rpc.Peer
+	for _, leader := range leaders {
+		for _, peer := range host.listSuccessors(leader) {
+			if !slices.Contains(peers, peer) {
+				peers = append(peers, peer)
+			}
+		}
+	}
+	var calls sync.WaitGroup
+	var mutex sync.Mutex
+	loads := map[rpc.Peer]*hostLoad{}
+	for _, peer := range peers {
+		calls.Go(func() {
+			if load, err := loadMethod.Call(ctx, host.options.Client, peer, loadRequest{Format: wireFormat}); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				loads[peer] = &load
+			}
+		})
+	}
+	calls.Wait()
+	return loads
+}

@@ -1,0 +1,67 @@
+package tablet
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"restripe/internal/clock"
+	"restripe/internal/rpc"
+)
+
+const (
+	// A dying process can close its connections before its listener, so a check has several attempts.
+	firstPeerCheckDelay = time.Millisecond
+	peerCheckCount      = 6
+	peerCheckTimeout    = time.Second
+)
+
+// checkPeer follows a broken stream. If peer refuses connections, its process has ended, and the tablets
+// that it led need not wait for their election timeouts.
+func (host *Host) checkPeer(peer rpc.Peer) {
+	if len(host.listFollowersOf(peer.ID)) == 0 {
+		return
+	}
+	if _, isRunning := host.peerChecks.LoadOrStore(peer, struct{}{}); isRunning {
+		return
+	}
+	host.startTask(func() {
+		isRefusing := host.isRefusingConnections(peer)
+		host.peerChecks.Delete(peer)
+		if isRefusing {
+			for _, d := range host.listFollowersOf(peer.ID) {
+				d.offerAction(func() { d.replaceStoppedLeader(peer.ID) })
+			}
+		}
+	})
+}
+
+func (host *Host) listFollowersOf(leaderID rpc.NodeID) (followers []*driver) {
+	for _, d := range host.listDrivers() {
+		if d.status.Load().Leader.ID == leaderID {
+			followers = append(followers, d)
+		}
+	}
+	return followers
+}
+
+func (host *Host) isRefusingConnections(peer rpc.Peer) bool {
+	ctx, cancel := context.WithTimeout(host.ctx, peerCheckTimeout)
+	defer cancel()
+	for attempt := range peerCheckCount {
+		if _, err := loadMethod.Call(ctx, host.options.Client, peer, loadRequest{Format: wireFormat}); errors.Is(err, syscall.ECONNREFUSED) {
+			return true
+		}
+		if clock.Sleep(ctx, firstPeerCheckDelay<<attempt) != nil {
+			break
+		}
+	}
+	return false
+}
+
+func (d *driver) replaceStoppedLeader(leaderID rpc.NodeID) {
+	if delay, campaign := d.replica.ReportStopped(leaderID); campaign != nil {
+		time.AfterFunc(delay, func() { d.offerAction(campaign) })
+	}
+}
