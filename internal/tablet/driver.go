@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"restripe/internal/tablet/replica"
 )
@@ -31,9 +32,11 @@ type driver struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	inbox          chan func()
-	tickSignal     signal
-	syncSignal     signal
+	inbox      chan func()
+	tickSignal signal
+	syncSignal signal
+	// readTimer runs while a read index request is in flight.
+	readTimer      *time.Timer
 	syncedSequence atomic.Uint64
 	// missedTickCount belongs to the host's ticker.
 	missedTickCount int
@@ -52,7 +55,7 @@ type driver struct {
 func openDriver(host *Host, id ID) (*driver, error) {
 	d := &driver{
 		host: host, id: id, store: newBatchStore(host.database), logger: slog.With("tablet", id, "node", host.options.Self.ID),
-		inbox: make(chan func(), inboxCapacity), tickSignal: newSignal(), syncSignal: newSignal(),
+		inbox: make(chan func(), inboxCapacity), tickSignal: newSignal(), syncSignal: newSignal(), readTimer: time.NewTimer(0),
 	}
 	var err error
 	d.replica, err = replica.Open(replica.Options{
@@ -87,6 +90,8 @@ func (d *driver) runLoop() {
 		case action := <-d.inbox:
 			action()
 		case <-d.syncSignal:
+		case <-d.readTimer.C:
+			d.replica.RepeatReadRequest()
 		case <-d.tickSignal:
 			// Waiting messages come first, or a delay here would look like the leader's silence.
 			d.drainInbox()
@@ -135,6 +140,11 @@ func (d *driver) flushReplica() error {
 			d.syncedSequence.Store(sequence)
 			d.syncSignal.notifyReceiver()
 		})
+	}
+	if output.IsReadStarted {
+		d.readTimer.Reset(replica.MaxMessageDelay)
+	} else if !d.replica.HasUnconfirmedRead() {
+		d.readTimer.Stop()
 	}
 	for _, envelope := range output.Envelopes {
 		d.host.sendMessage(d.id, envelope)

@@ -77,9 +77,7 @@ func (l *link) addMessage(message tabletMessage, mayWait bool) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if last := len(l.queue) - 1; last >= 0 && l.queue[last].Tablet == message.Tablet && message.Message.Supersedes(l.queue[last].Message) {
-		l.queue[last] = message
-	} else if l.queuedBytes < maxQueuedBytes {
+	if l.queuedBytes < maxQueuedBytes {
 		l.queue, l.queuedBytes = append(l.queue, message), l.queuedBytes+message.estimateSize()
 	}
 	switch {

@@ -60,7 +60,7 @@ func (r *Replica) noteMessage(from rpc.NodeID, message Message) {
 func (r *Replica) tickIdleness() {
 	wasIdle := r.isIdle
 	if r.isIdle = r.tick-r.activeTick >= idleTicks && r.isSettled(); r.isIdle && !wasIdle {
-		r.stepNode(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
+		r.broadcastHeartbeat()
 	}
 }
 

@@ -36,12 +36,6 @@ func (message Message) IsHeartbeat() bool {
 	return kind == raftpb.MsgHeartbeat || kind == raftpb.MsgHeartbeatResp
 }
 
-// Supersedes reports whether message makes the earlier one to the same replica unnecessary.
-func (message Message) Supersedes(earlier Message) bool {
-	return message.Raft != nil && earlier.Raft != nil &&
-		message.Raft.Body.GetType() == raftpb.MsgHeartbeat && earlier.Raft.Body.GetType() == raftpb.MsgHeartbeat
-}
-
 func isLeaderMessage(message *raftpb.Message) bool {
 	kind := message.GetType()
 	return kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
@@ -123,8 +117,10 @@ type Output struct {
 	IsTenureEnded bool
 	// IsTenureStarted means that this replica leads and has applied an entry of its own term.
 	IsTenureStarted bool
-	Envelopes       []Envelope
-	Snapshots       []OutgoingSnapshot
+	// IsReadStarted asks for a call of RepeatReadRequest after MaxMessageDelay, if HasUnconfirmedRead holds until then.
+	IsReadStarted bool
+	Envelopes     []Envelope
+	Snapshots     []OutgoingSnapshot
 	// SyncSequence, if not 0, is passed to ReportSynced once the writes so far are durable.
 	SyncSequence uint64
 	// Completions are the callbacks of finished proposals, reads and membership changes.

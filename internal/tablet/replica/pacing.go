@@ -20,6 +20,8 @@ type pacing struct {
 	followers map[rpc.NodeID]*followerPacing
 	// readQuorum and appendQuorum get their messages at once.
 	readQuorum, appendQuorum fastestQuorum
+	// isReadStarting is set while Raft's pending heartbeats are those of a new read index request.
+	isReadStarting bool
 }
 
 type followerPacing struct {
@@ -35,7 +37,7 @@ type followerPacing struct {
 }
 
 // fastestQuorum is the shortest prefix of the members, by descending position, that is a quorum.
-// A member whose messages are delayed enters it by overtaking one that has become slow.
+// Another member enters it by overtaking one that has become slow.
 type fastestQuorum struct {
 	ranking []uint64
 	size    int
@@ -75,9 +77,28 @@ func (p *pacing) noteHeartbeatResponse(response *raftpb.Message) {
 	}
 }
 
-func (r *Replica) rankReadQuorum() {
+// requestReadIndex asks only the fastest quorum. Any quorum's responses confirm the leadership.
+func (r *Replica) requestReadIndex(context []byte) {
+	r.node.ReadIndex(context)
+	r.pacing.isReadStarting, r.output.IsReadStarted = true, true
 	r.pacing.getFollower(r.options.Self.ID).readPosition = ^uint64(0)
 	r.pacing.readQuorum.rankMembers(r.storage.Membership, func(id rpc.NodeID) uint64 { return r.pacing.getFollower(id).readPosition })
+}
+
+// HasUnconfirmedRead reports whether a read index request is in flight.
+func (r *Replica) HasUnconfirmedRead() bool {
+	return r.isLeading() && len(r.tenure.confirmingReads) > 0
+}
+
+// RepeatReadRequest sends the read index request in flight to all members.
+func (r *Replica) RepeatReadRequest() {
+	if r.HasUnconfirmedRead() {
+		r.broadcastHeartbeat()
+	}
+}
+
+func (r *Replica) broadcastHeartbeat() {
+	r.stepNode(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
 }
 
 func (r *Replica) rankAppendQuorum() {
@@ -89,8 +110,9 @@ func (r *Replica) rankAppendQuorum() {
 }
 
 func (r *Replica) sendHeartbeat(message *raftpb.Message) {
-	to := rpc.NodeID(message.GetTo())
-	r.sendPaced(message, len(message.GetContext()) > 0 && !r.pacing.readQuorum.hasMember(to))
+	if !r.pacing.isReadStarting || r.pacing.readQuorum.hasMember(rpc.NodeID(message.GetTo())) {
+		r.sendPaced(message, false)
+	}
 }
 
 // sendAppend requires rankAppendQuorum since Raft's last step.

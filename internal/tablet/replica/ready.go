@@ -95,6 +95,7 @@ func (r *Replica) processReady() error {
 				r.sendRaft(message)
 			}
 		}
+		r.pacing.isReadStarting = false
 	}
 	return nil
 }

@@ -271,6 +271,14 @@ func (s *simulator) flushNode(node *simulatedNode) {
 	if output.SyncSequence != 0 {
 		s.startSync(node, output.SyncSequence)
 	}
+	if output.IsReadStarted && node.replica.HasUnconfirmedRead() {
+		sequence := node.replica.tenure.readSequence
+		s.scheduleOnReplica(node, MaxMessageDelay, func(r *Replica) {
+			if r.tenure != nil && r.tenure.readSequence == sequence {
+				r.RepeatReadRequest()
+			}
+		})
+	}
 	for _, envelope := range output.Envelopes {
 		s.counts["messages"]++
 		if envelope.MayWait {

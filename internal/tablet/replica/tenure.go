@@ -137,8 +137,7 @@ func (r *Replica) advanceTenure() {
 	if len(t.queuedReads) > 0 && len(t.confirmingReads) == 0 && len(t.confirmedReads) == 0 {
 		t.confirmingReads, t.queuedReads = t.queuedReads, nil
 		t.readSequence++
-		r.rankReadQuorum()
-		r.node.ReadIndex(r.encodeReadContext())
+		r.requestReadIndex(r.encodeReadContext())
 	}
 }
 
