@@ -1,18 +1,22 @@
 package tablet
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/codec"
 	"restripe/internal/rpc"
+	"restripe/internal/rpc/rpctest"
 	"restripe/internal/tablet/kv"
 	"restripe/internal/tablet/replica"
 )
@@ -208,6 +212,39 @@ func TestWritesGoOnWhileTheLeadersDiskIsStalled(t *testing.T) {
 	// A flush closes the write-ahead log, which blocks all writers until the sync returns.
 	leaderNode.host.startTask(func() { _, _ = leaderNode.host.database.AsyncFlush() })
 	c.incrementRange("key", 6, 50)
+}
+
+func TestLeaderThatIsBlockedOnItsDiskSendsKeepAlives(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1, HostOptions{})
+	node, leader := c.waitForLeader()
+	// The learner never answers, so the sole voter stays the leader, and awake.
+	learner := rpctest.StartEndpoint(t, c.credentials, rpc.Peer{ID: 2})
+	var hasKeepAlive atomic.Bool
+	messagesMethod.HandleStream(learner.Server, func(_ context.Context, _ messagesRequest, payload io.Reader, _ rpc.Responder[struct{}]) error {
+		for reader := bufio.NewReader(payload); ; {
+			frame, err := readFrame(reader)
+			if err != nil {
+				return err
+			}
+			messages, _ := codec.Decode[[]tabletMessage](frame)
+			if slices.ContainsFunc(messages, func(message tabletMessage) bool { return message.Message.KeepAliveTerm != 0 }) {
+				hasKeepAlive.Store(true)
+			}
+		}
+	})
+	go func() { _ = leader.ChangeMembers(t.Context(), []rpc.Peer{node.peer, learner.Peer}) }()
+	waitUntil(t, "node 2 is a learner", func() bool { return len(leader.ListMembers()) == 2 })
+	isClosingLog := newSignal()
+	node.interceptSyncs(func() error {
+		isClosingLog.notifyReceiver()
+		<-t.Context().Done()
+		return nil
+	})
+	node.host.startTask(func() { _, _ = node.host.database.AsyncFlush() })
+	<-isClosingLog
+	go func() { _, _ = incrementCount(t.Context(), leader, RequestID{}, "key") }()
+	waitUntil(t, "a keep-alive arrives", hasKeepAlive.Load)
 }
 
 func TestSyncErrorStopsTheHost(t *testing.T) {

@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -75,6 +76,21 @@ func TestSlowHandlerAndItsErrorAreNotRetried(t *testing.T) {
 	require.ErrorIs(t, err, errkind.Unavailable)
 	require.EqualError(t, err, "too few storage nodes")
 	require.EqualValues(t, 1, runCount.Load())
+}
+
+func TestProbesOfFollowersDoNotRepeatASlowCall(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, HostOptions{})
+	c.waitForCurrentMembers()
+	// Only another Leader may run the handler again.
+	var leaders sync.Map
+	c.handleScripted(func(ctx context.Context, leader *Leader, _ RequestID, _ string) (int64, error) {
+		if _, isRepeated := leaders.LoadOrStore(leader, true); isRepeated {
+			return 0, errkind.Conflict.Errorf("one Leader ran the handler twice")
+		}
+		return 1, clock.Sleep(ctx, abandonPathDelay+failingPathDelay)
+	})
+	c.requireCall(scriptedMethod, "", 1)
 }
 
 func TestMissingQuorumIsReportedAndHeals(t *testing.T) {

@@ -17,10 +17,10 @@ const (
 	peerCheckTimeout    = time.Second
 )
 
-// checkPeer follows a broken stream. If peer refuses connections, its process has ended, and the tablets
+// checkPeer follows a broken stream, or another member's pre-vote. If peer refuses connections, its process has ended, and the tablets
 // that it led need not wait for their election timeouts.
 func (host *Host) checkPeer(peer rpc.Peer) {
-	if len(host.listFollowersOf(peer.ID)) == 0 {
+	if peer.ID == 0 || peer.ID == host.options.Self.ID || len(host.listFollowersOf(peer.ID)) == 0 {
 		return
 	}
 	if _, isRunning := host.peerChecks.LoadOrStore(peer, struct{}{}); isRunning {

@@ -72,6 +72,9 @@ func (host *Host) deliverMessage(from rpc.Peer, id ID, message replica.Message) 
 	}
 	if d != nil {
 		d.offerAction(func() { d.replica.Receive(from, message) })
+		if message.IsPreVote() {
+			host.checkPeer(d.status.Load().Leader)
+		}
 	} else if message.Poll != nil {
 		host.answerPollWithoutReplica(id, from, *message.Poll)
 	}

@@ -36,6 +36,11 @@ func (message Message) IsHeartbeat() bool {
 	return kind == raftpb.MsgHeartbeat || kind == raftpb.MsgHeartbeatResp
 }
 
+// IsPreVote reports whether the sender has given up on its leader.
+func (message Message) IsPreVote() bool {
+	return message.Raft != nil && message.Raft.Body.GetType() == raftpb.MsgPreVote
+}
+
 func isLeaderMessage(message *raftpb.Message) bool {
 	kind := message.GetType()
 	return kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
