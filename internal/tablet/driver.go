@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"restripe/internal/rpc"
 	"restripe/internal/tablet/replica"
 )
 
@@ -50,12 +51,15 @@ type driver struct {
 	leader atomic.Pointer[Leader]
 	// snapshotCount numbers incoming snapshots. Each supersedes the earlier ones, whose senders may be paused.
 	snapshotCount atomic.Uint64
+	// snapshotCancels holds the outgoing snapshot of each member.
+	snapshotCancels map[rpc.NodeID]context.CancelFunc
 }
 
 func openDriver(host *Host, id ID) (*driver, error) {
 	d := &driver{
 		host: host, id: id, store: newBatchStore(host.database), logger: slog.With("tablet", id, "node", host.options.Self.ID),
 		inbox: make(chan func(), inboxCapacity), tickSignal: newSignal(), syncSignal: newSignal(), readTimer: time.NewTimer(0),
+		snapshotCancels: map[rpc.NodeID]context.CancelFunc{},
 	}
 	var err error
 	d.replica, err = replica.Open(replica.Options{

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -96,6 +97,37 @@ func TestSnapshotCatchUpAfterTruncation(t *testing.T) {
 	c.startNode(followers[0])
 	c.requireSoleCopy(followers[0], "key", 50)
 	requireTrue(c, hasFillMethod, fillRequest{Key: "large2", ByteCount: stagingBatchBytes})
+}
+
+// The new member's recovery ends the leader's term, so a second snapshot supersedes the first.
+func TestSnapshotThatOutlastsHeartbeatsIsInstalled(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1, HostOptions{})
+	for i := range 3 {
+		requireTrue(c, fillMethod, fillRequest{Key: fmt.Sprint("large", i), ByteCount: stagingBatchBytes})
+	}
+	// The host registers with an unused server, so that endpoint can delay its snapshots.
+	endpoint := rpctest.StartEndpoint(t, c.credentials, rpc.Peer{ID: 2})
+	host, err := OpenHost(HostOptions{
+		Directory: "metadata", FileSystem: vfs.NewMem(), Self: endpoint.Peer, Server: rpc.NewServer(2, c.credentials, endpoint.Meter), Client: endpoint.Client,
+	})
+	require.NoError(t, err)
+	defer host.Close()
+	messagesMethod.HandleStream(endpoint.Server, host.receiveMessages)
+	snapshotMethod.HandleStream(endpoint.Server, func(ctx context.Context, request snapshotRequest, payload io.Reader, respond rpc.Responder[struct{}]) error {
+		return host.receiveSnapshot(ctx, request, io.MultiReader(delayedEOF{time.Second}, payload), respond)
+	})
+	_, leader := c.waitForLeader()
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	require.NoError(t, leader.ChangeMembers(ctx, append(c.peers, endpoint.Peer)))
+}
+
+type delayedEOF struct{ delay time.Duration }
+
+func (reader delayedEOF) Read([]byte) (int, error) {
+	time.Sleep(reader.delay)
+	return 0, io.EOF
 }
 
 func TestInterruptedSnapshotLeavesNoData(t *testing.T) {

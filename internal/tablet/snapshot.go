@@ -35,29 +35,42 @@ type snapshotRequest struct {
 	Header replica.SnapshotHeader `cbor:"4,keyasint"`
 }
 
-// startSnapshot must run in the driver's goroutine, right after the commit of the flush.
+// startSnapshot must run in the driver's goroutine, right after the commit of the flush. It cancels an earlier
+// transfer to the same member. Reporting that one's failure would make Raft replace the new transfer in turn, without end.
 func (d *driver) startSnapshot(outgoing replica.OutgoingSnapshot) {
+	to := outgoing.To.ID
+	if cancelEarlier := d.snapshotCancels[to]; cancelEarlier != nil {
+		cancelEarlier()
+	}
+	ctx, cancel := context.WithCancel(d.ctx)
+	d.snapshotCancels[to] = cancel
 	state := d.host.database.NewSnapshot()
 	isStarted := d.host.startTask(func() {
-		err := d.sendSnapshot(outgoing, state)
-		if err = errors.Join(err, state.Close()); err != nil && !d.isStopped() {
+		err := d.sendSnapshot(ctx, outgoing, state)
+		if err = errors.Join(err, state.Close()); err != nil && ctx.Err() == nil {
 			d.logger.Warn("sending a tablet snapshot failed", "to", outgoing.To.Address, "error", err)
 		}
-		_ = d.submitAction(d.ctx, func() { d.replica.ReportSnapshot(outgoing.To.ID, err == nil) })
+		_ = d.submitAction(d.ctx, func() {
+			if ctx.Err() == nil {
+				cancel()
+				delete(d.snapshotCancels, to)
+				d.replica.ReportSnapshot(to, err == nil)
+			}
+		})
 	})
 	if !isStarted {
 		d.store.recordError(state.Close())
 	}
 }
 
-func (d *driver) sendSnapshot(outgoing replica.OutgoingSnapshot, state *pebble.Snapshot) error {
+func (d *driver) sendSnapshot(ctx context.Context, outgoing replica.OutgoingSnapshot, state *pebble.Snapshot) error {
 	select {
 	case d.host.snapshotSlots <- struct{}{}:
 		defer func() { <-d.host.snapshotSlots }()
-	case <-d.ctx.Done():
-		return errHostStopped
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	ctx, cancel := context.WithCancel(d.ctx)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stallTimer := time.AfterFunc(snapshotStallTimeout, cancel)
 	defer stallTimer.Stop()
