@@ -29,16 +29,18 @@ const (
 const (
 	// GetDelta returns the changes after a version, linearizably.
 	GetDelta tablet.Method[uint64, Delta] = "cluster.GetDelta"
-	// PublishTablet records the members of a tablet that has a leader.
-	PublishTablet tablet.Method[Tablet, metadata.Empty] = "cluster.PublishTablet"
+	// PublishTablets records the members of tablets that have a leader.
+	PublishTablets tablet.Method[[]Tablet, metadata.Empty] = "cluster.PublishTablets"
 )
 
 // Client routes calls to tablets and caches the map.
 type Client struct {
-	RPC       *rpc.Client
-	Router    *tablet.Router
-	seeds     []rpc.Peer
-	announced atomic.Pointer[announcement]
+	RPC          *rpc.Client
+	Router       *tablet.Router
+	seeds        []rpc.Peer
+	syncs        Batcher[metadata.Empty, *Map]
+	publications Batcher[Tablet, metadata.Empty]
+	announced    atomic.Pointer[announcement]
 
 	mutex   sync.RWMutex
 	current *Map
@@ -82,6 +84,18 @@ func (client *Client) WatchMap() (*Map, <-chan struct{}) {
 
 // SyncMap returns a map that includes every change committed before the call.
 func (client *Client) SyncMap(ctx context.Context) (*Map, error) {
+	return client.syncs.SubmitRequest(ctx, metadata.Empty{}, client.fetchMap)
+}
+
+// PublishTablet calls PublishTablets, together with this process's other leaders.
+func (client *Client) PublishTablet(ctx context.Context, entry Tablet) error {
+	_, err := client.publications.SubmitRequest(ctx, entry, func(ctx context.Context, entries []Tablet) (metadata.Empty, error) {
+		return PublishTablets.Call(ctx, client.Router, metadata.RootTablet, entries)
+	})
+	return err
+}
+
+func (client *Client) fetchMap(ctx context.Context, _ []metadata.Empty) (*Map, error) {
 	delta, err := GetDelta.Call(ctx, client.Router, metadata.RootTablet, client.GetMap().Version)
 	if err != nil {
 		return nil, err

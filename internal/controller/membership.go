@@ -62,7 +62,7 @@ func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Lea
 		members = slices.Compact(sortPeers(members))
 		if published := clusterMap.Tablets[leader.GetID()]; !published.IsReady || !slices.Equal(published.Members, members) {
 			entry := cluster.Tablet{ID: leader.GetID(), Members: members, IsReady: true}
-			if _, err := cluster.PublishTablet.Call(ctx, service.cluster.Router, metadata.RootTablet, entry); err != nil {
+			if err := service.cluster.PublishTablet(ctx, entry); err != nil {
 				return err
 			}
 		}

@@ -38,7 +38,7 @@ const ErrNotInitialized errkind.Kind = "cluster not initialized"
 type Service struct {
 	cluster       *cluster.Client
 	registry      cluster.Registry[coordinator]
-	registrations batcher[rpc.Peer, nodeErrors]
+	registrations cluster.Batcher[rpc.Peer, nodeErrors]
 
 	snapshotMutex sync.Mutex
 	cached        *snapshot
@@ -47,11 +47,11 @@ type Service struct {
 // coordinator is the state of one term of leadership.
 type coordinator struct {
 	*monitor
-	sweeper      sweeper
-	publications batcher[cluster.Tablet, metadata.Empty]
-	// counters belongs to trackWave, and balancedVersion to balanceReplicas.
+	sweeper sweeper
+	// counters belongs to trackWave, balancedVersion to balanceReplicas, and bootstrappedAt to createTablets.
 	counters        waveCounters
 	balancedVersion uint64
+	bootstrappedAt  map[tablet.ID]time.Time
 }
 
 // NewService returns a service that reaches nodes and tablets through client.
@@ -63,12 +63,12 @@ func NewService(client *cluster.Client) *Service {
 func (service *Service) RegisterHandlers(host *tablet.Host, server *rpc.Server) {
 	metadata.HandleView(host, cluster.GetDelta, service.getDelta)
 	metadata.HandleView(host, GetWaveProgress, service.getWaveProgress)
+	handleMapUpdate(service, host, cluster.PublishTablets, publishTablets)
 	handleMapUpdate(service, host, UpdateSettings, updateSettings)
 	handleMapUpdate(service, host, SetWaveState, setWaveState)
 	handleMapUpdate(service, host, RequestWork, requestWork)
 	Initialize.Handle(host, initializeCluster)
 	StartWave.Handle(host, service.startWave)
-	cluster.HandleWithState(&service.registry, host, cluster.PublishTablet, (*coordinator).publishTablet)
 	cluster.HandleWithState(&service.registry, host, registerNodesMethod, (*coordinator).registerNodes)
 	cluster.HandleWithState(&service.registry, host, CheckNodes, (*coordinator).checkNodes)
 	cluster.HandleWithState(&service.registry, host, GetReport, (*coordinator).getReport)
@@ -82,7 +82,7 @@ func (service *Service) RegisterHandlers(host *tablet.Host, server *rpc.Server) 
 
 // RunLeader does the work of the root tablet's leader until ctx ends.
 func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
-	c := &coordinator{monitor: newMonitor(ctx, service, leader)}
+	c := &coordinator{monitor: newMonitor(ctx, service, leader), bootstrappedAt: map[tablet.ID]time.Time{}}
 	defer service.registry.Register(leader, c)()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()

@@ -12,9 +12,6 @@ import (
 	"restripe/internal/tablet"
 )
 
-// RegistrationTimeout bounds one attempt to register.
-const RegistrationTimeout = 10 * time.Second
-
 // RelayRegistration makes a metadata server call RegisterNode. A storage node thereby contacts one server,
 // instead of searching all seeds for the root's leader.
 const RelayRegistration rpc.Method[rpc.Peer, metadata.Empty] = "coordinator.RelayRegistration"
@@ -31,9 +28,7 @@ func RegisterNode(ctx context.Context, client *cluster.Client, peer rpc.Peer) er
 }
 
 func (service *Service) relayRegistration(ctx context.Context, peer rpc.Peer) (metadata.Empty, error) {
-	failures, err := service.registrations.submitRequest(ctx, peer, func(peers []rpc.Peer) (nodeErrors, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), RegistrationTimeout)
-		defer cancel()
+	failures, err := service.registrations.SubmitRequest(ctx, peer, func(ctx context.Context, peers []rpc.Peer) (nodeErrors, error) {
 		return registerNodesMethod.Call(ctx, service.cluster.Router, metadata.RootTablet, peers)
 	})
 	if err != nil {

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"maps"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,21 +17,17 @@ import (
 const (
 	tabletCheckInterval  = 200 * time.Millisecond
 	balanceCheckInterval = 500 * time.Millisecond
+	// bootstrapTimeout bounds a bootstrap, and is the time after which a tablet without a leader gets another.
 	bootstrapTimeout     = 10 * time.Second
 	bootstrapConcurrency = 16
 )
 
-// publishTablet commits the entries that arrive together as one map version.
-func (c *coordinator) publishTablet(ctx context.Context, entry cluster.Tablet) (metadata.Empty, error) {
-	return c.publications.submitRequest(ctx, entry, func(entries []cluster.Tablet) (metadata.Empty, error) {
-		return metadata.Empty{}, c.editMap(c.term, c.leader, func(editor mapEditor) error {
-			for _, entry := range entries {
-				entry.Move = editor.Tablets[entry.ID].Move
-				editor.putTablet(entry)
-			}
-			return nil
-		})
-	})
+func publishTablets(editor mapEditor, entries []cluster.Tablet) error {
+	for _, entry := range entries {
+		entry.Move = editor.Tablets[entry.ID].Move
+		editor.putTablet(entry)
+	}
+	return nil
 }
 
 // createTablets records the members of each missing tablet before it contacts them, so that a retry by any
@@ -46,14 +43,25 @@ func (c *coordinator) createTablets(ctx context.Context, clusterMap *cluster.Map
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, bootstrapTimeout)
-	defer cancel()
 	var bootstraps errgroup.Group
+	var mutex sync.Mutex
 	bootstraps.SetLimit(bootstrapConcurrency)
+	bootstrappedAt := maps.Clone(c.bootstrappedAt)
 	for id, entry := range clusterMap.Tablets {
-		if id != metadata.RootTablet && !entry.IsReady && ctx.Err() == nil {
-			bootstraps.Go(func() error { return tablet.Bootstrap(ctx, c.cluster.RPC, id, entry.Members) })
+		if id == metadata.RootTablet || entry.IsReady || time.Since(bootstrappedAt[id]) < bootstrapTimeout {
+			continue
 		}
+		bootstraps.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, bootstrapTimeout)
+			defer cancel()
+			if err := tablet.Bootstrap(ctx, c.cluster.RPC, id, entry.Members); err != nil {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			c.bootstrappedAt[id] = time.Now()
+			return nil
+		})
 	}
 	return bootstraps.Wait()
 }

@@ -12,7 +12,6 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/coordinator"
-	"restripe/internal/errkind"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/shardstore"
@@ -21,9 +20,11 @@ import (
 
 const (
 	registrationCheckInterval = 200 * time.Millisecond
-	// A node moves to the next seed if its relay does not answer, or after this many other failures.
-	maxRelayFailureCount = 5
-	relayTimeout         = 5 * time.Second
+	// An attempt's timeout doubles after each timeout, so that an overloaded root gets fewer calls and connections.
+	minRegistrationTimeout = 5 * time.Second
+	maxRegistrationTimeout = 40 * time.Second
+	// A node moves to the next seed if its relay does not answer, or has failed for relayFailureTimeout.
+	relayFailureTimeout = 15 * time.Second
 	// A node that has not been probed for silenceTimeout may be missing from the map, and registers again.
 	silenceTimeout = 5 * time.Second
 )
@@ -35,9 +36,8 @@ type agent struct {
 	info      cluster.NodeInfo
 	meter     *rpc.Meter
 	cluster   *cluster.Client
-	// relays are the seeds in order of preference. relayFailureCount selects the one in use.
-	relays            []string
-	relayFailureCount int
+	// relays are the seeds in order of preference.
+	relays []string
 	// store and storage are nil without the storage role.
 	store        *shardstore.Store
 	storage      *storage.Service
@@ -104,33 +104,46 @@ func (node *agent) getTraffic(class rpc.Class) (traffic metadata.Traffic) {
 	return traffic
 }
 
+// registration is the state of the attempts since the last success.
+type registration struct {
+	timeout time.Duration
+	// relayIndex selects the seed that has been the relay since relaySince.
+	relayIndex int
+	relaySince time.Time
+}
+
 // registerNode uses a relay unless the node's roles make it a client of the root anyway.
-func (node *agent) registerNode(ctx context.Context) error {
-	if node.info.HasRole(config.RoleMetadata) || node.info.HasRole(config.RoleGateway) {
-		ctx, cancel := context.WithTimeout(ctx, coordinator.RegistrationTimeout)
-		defer cancel()
-		return coordinator.RegisterNode(ctx, node.cluster, node.info.GetPeer())
+func (node *agent) registerNode(ctx context.Context, state *registration) (err error) {
+	if *state == (registration{}) {
+		*state = registration{timeout: minRegistrationTimeout, relaySince: time.Now()}
 	}
-	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	ctx, cancel := context.WithTimeout(ctx, state.timeout)
 	defer cancel()
-	relayIndex := node.relayFailureCount / maxRelayFailureCount
-	_, err := coordinator.RelayRegistration.Call(ctx, node.cluster.RPC, rpc.Peer{Address: node.relays[relayIndex%len(node.relays)]}, node.info.GetPeer())
-	if errors.Is(err, rpc.ErrTransport) {
-		node.relayFailureCount = (relayIndex + 1) * maxRelayFailureCount
-	} else if errors.Is(err, errkind.Unavailable) {
-		node.relayFailureCount++
+	if node.info.HasRole(config.RoleMetadata) || node.info.HasRole(config.RoleGateway) {
+		err = coordinator.RegisterNode(ctx, node.cluster, node.info.GetPeer())
+	} else {
+		_, err = coordinator.RelayRegistration.Call(ctx, node.cluster.RPC, rpc.Peer{Address: node.relays[state.relayIndex]}, node.info.GetPeer())
+	}
+	if ctx.Err() != nil {
+		state.timeout = min(2*state.timeout, maxRegistrationTimeout)
+	}
+	if err == nil {
+		*state = registration{}
+	} else if errors.Is(err, rpc.ErrTransport) || time.Since(state.relaySince) > relayFailureTimeout {
+		state.relayIndex, state.relaySince = (state.relayIndex+1)%len(node.relays), time.Now()
 	}
 	return err
 }
 
 func (node *agent) maintainRegistration(ctx context.Context) {
+	var state registration
 	cluster.RunPeriodically(ctx, "register the node", registrationCheckInterval, func(ctx context.Context) error {
 		for node.isRegistered.Load() && time.Since(*node.probedAt.Load()) < silenceTimeout {
 			if err := clock.Sleep(ctx, silenceTimeout-time.Since(*node.probedAt.Load())); err != nil {
 				return err
 			}
 		}
-		if err := node.registerNode(ctx); errors.Is(err, coordinator.ErrNotInitialized) {
+		if err := node.registerNode(ctx, &state); errors.Is(err, coordinator.ErrNotInitialized) {
 			return nil
 		} else if err != nil {
 			return err
