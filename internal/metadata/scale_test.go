@@ -21,10 +21,11 @@ import (
 
 var objectCount = flag.Int("objects", 100_000, "number of objects in BenchmarkLargeTablet, a multiple of 1000")
 
+const largeTabletID tablet.ID = 1
+
 const (
-	largeTabletID   tablet.ID = 1
-	loadBatchSize             = 1000
-	sampleCallCount           = 200
+	loadBatchSize   = 1000
+	sampleCallCount = 200
 )
 
 var largeBucket = BucketID{1}

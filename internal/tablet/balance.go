@@ -14,6 +14,8 @@ import (
 
 const (
 	healthCheckInterval = 500 * time.Millisecond
+	// slowRetryInterval limits the calls of hosts that are all slow.
+	slowRetryInterval = 3 * time.Second
 	// balanceInterval is the mean time between two handovers of a host that has too many leaders.
 	balanceInterval = 10 * time.Second
 	// minHealthyDuration keeps balancing away from a host that has just started, or was slow.
@@ -92,10 +94,12 @@ func (load hostLoad) isBusierThan(other hostLoad) bool {
 
 // runBalancer moves all leaders off a slow host, and one at a time off a host that has too many.
 func (host *Host) runBalancer() {
-	for clock.Sleep(host.ctx, healthCheckInterval) == nil {
+	for pause := healthCheckInterval; clock.Sleep(host.ctx, pause) == nil; {
+		pause = healthCheckInterval
 		switch load, leaders := host.getLoad(), host.listLeaders(); {
 		case load.Delay >= minSlowDelay:
 			host.transferLeaders(host.ctx, leaders, load.isSlowerThan)
+			pause = slowRetryInterval
 		case len(leaders) >= 2 && rand.N(balanceInterval) < healthCheckInterval:
 			host.transferLeaders(host.ctx, leaders[rand.IntN(len(leaders)):][:1], load.isBusierThan)
 		}

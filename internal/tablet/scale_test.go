@@ -54,13 +54,18 @@ func BenchmarkManyTablets(b *testing.B) {
 			members[id] = append(members[id], c.peers[index])
 		}
 		ids = append(ids, id)
-		require.NoError(b, Bootstrap(b.Context(), c.client, id, members[id]))
 	}
+	var group errgroup.Group
+	group.SetLimit(32)
+	for _, id := range ids {
+		group.Go(func() error { return Bootstrap(b.Context(), c.client, id, members[id]) })
+	}
+	require.NoError(b, group.Wait())
 	router := NewRouter(c.client, func(id ID) []rpc.Peer { return members[id] })
 	callAllTablets(b, router, ids, 1)
 	b.ReportMetric(time.Since(start).Seconds(), "create-s")
 
-	const settleDuration, idleDuration = 10 * time.Second, 12 * time.Second
+	const settleDuration, idleDuration = 7 * time.Second, 8 * time.Second
 	time.Sleep(settleDuration)
 	processorTime := getProcessorTime(b)
 	time.Sleep(idleDuration)
