@@ -33,6 +33,22 @@ One number controls the throttle: the mean bytes of background I/O in flight. Ab
 The ceiling alone meets 50 ms. The bound of 1.5 times needs the feedback, and costs a hard disk half to nine tenths of the wave's speed.
 Without clients the hard disk moves 72 MB/s. A simulated SSD reaches the network cap alone, with 2,000 reads/s, and shared by 18 processes.
 
+## A local cluster
+
+18 processes on one SSD of a quiet 32-core machine, 3 GiB of objects from 4 KiB to 8 MiB, a warm cache, and `restripe bench run --rate 2000`
+during repeated merges and splits at the 10% cap. Median and range of three runs.
+
+| Set-up | Split without clients, s | Read p99 without a wave, ms | With waves, ms |
+|---|---|---|---|
+| 10 Gbit/s, no disk throttle | 2.02 (1.96 to 2.26) | 7.6 (7.1 to 8.2) | 223 (85 to 289) |
+| 10 Gbit/s | 2.09 (2.00 to 2.15) | 7.9 (7.4 to 7.9) | 134 (86 to 262) |
+| 10 Gbit/s, all files in memory (tmpfs) | | 8.4 (7.5 to 17.2) | 779 (236 to 2,308) |
+| 3 Gbit/s | | 9.1 (8.0 to 9.7) | 355 (225 to 381) |
+
+The throttle does not slow an idle cluster, and **it does not bring this p99 under 50 ms**. The delay is not the disk's: it remains on tmpfs.
+Nor does it follow the cap, which suggests a burst at the start of a wave, such as TLS handshakes or the first use of build memory. The cause was not found.
+The throttle cannot see it, because it times only the shard read. The last two rows are from 6 s runs and the others from 10 s runs.
+
 ## What failed
 
 - The first version took every read that did not overlap a slice as the baseline. Reads that queued behind a delayed read raised that baseline, which
