@@ -69,7 +69,7 @@ func TestWriteFilesSpreadsRolesAndKeepsThem(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, nodes, 18)
 	require.Equal(t, []string{"r0", "r0", "r1", "r2"}, listRacksWithRole(nodes, config.RoleMetadata))
-	require.Equal(t, []string{"r0", "r1"}, listRacksWithRole(nodes, config.RoleGateway))
+	require.Equal(t, []string{"r1", "r2"}, listRacksWithRole(nodes, config.RoleGateway))
 
 	extended, err := WriteFiles(directory, append([]Host{{Name: "new", Rack: "r3"}}, hosts...), options)
 	require.NoError(t, err)

@@ -153,6 +153,8 @@ func assignRoles(directory string, hosts []Host, options Options) []Host {
 		}
 	}
 	addRole(config.RoleMetadata, options.MetadataHostCount)
+	// Gateways go to other hosts first, so that client load does not delay Raft and the delegated probes.
+	slices.SortStableFunc(candidates, func(a, b *Host) int { return cmp.Compare(len(a.Roles), len(b.Roles)) })
 	addRole(config.RoleGateway, options.GatewayCount)
 	return hosts
 }
