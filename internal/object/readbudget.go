@@ -12,16 +12,16 @@ const (
 	smallWindowBytes = 1 << 20
 )
 
-// readBudget bounds the buffers of downloads. Full windows may take two thirds of it, and no request waits
+// readBudget bounds the buffers of downloads. Full windows may take four fifths of it, and no request waits
 // for one. The other windows are revoked from slow clients. Reads whose remainder fits one small window have a
 // share of their own.
 type readBudget struct{ full, small, single *budget.Pool }
 
 func newReadBudget(totalBytes int64) *readBudget {
 	return &readBudget{
-		full:   budget.NewPool(totalBytes * 2 / 3),
-		small:  budget.NewPool(totalBytes / 4),
-		single: budget.NewPool(totalBytes / 12),
+		full:   budget.NewPool(totalBytes * 4 / 5),
+		small:  budget.NewPool(totalBytes * 3 / 20),
+		single: budget.NewPool(totalBytes / 20),
 	}
 }
 
