@@ -28,6 +28,8 @@ All rows have the signing key cache, whose gain is below the noise. `GOMAXPROCS`
 
 The guess that the collector was a lever for CPU time was wrong. Its tuning stays for memory: with it, 256 downloads took 662 MiB instead of 891.
 A download budget of 384 MiB instead of 512, and a headroom of a tenth of the heap instead of a fifth, made that 569.
+256 mixed uploads and downloads of 16 MiB still took 1,056 MiB, and 972 to 1,069 with 320 MiB for downloads. The live heap was 870 MB, the sum of the budgets,
+so the uploads' small rows went from 256 to 128 MiB too. Both budgets keep their 256 MiB of full rows and windows: with 160 MiB, 11 concurrent downloads of 16 MiB no longer fit, and took pins.
 
 ## First byte
 

@@ -21,12 +21,12 @@ const (
 	rowRevocationDelay = time.Second
 )
 
-// rowBudget bounds the buffers of uploads. Full rows may take only half of it, and no request waits for one.
-// The other half serves as small rows, which are truncated and stored if their client is slow.
+// rowBudget bounds the buffers of uploads. Full rows may take two thirds of it, and no request waits for one.
+// The rest serves as small rows, which are truncated and stored if their client is slow.
 type rowBudget struct{ full, small *budget.Pool }
 
 func newRowBudget(totalBytes int64) *rowBudget {
-	return &rowBudget{full: budget.NewPool(totalBytes / 2), small: budget.NewPool(totalBytes / 2)}
+	return &rowBudget{full: budget.NewPool(totalBytes * 2 / 3), small: budget.NewPool(totalBytes / 3)}
 }
 
 // rowReader divides a body into rows.

@@ -15,8 +15,8 @@ import (
 	"restripe/internal/object"
 )
 
-// stallTestBudget has room for 3 full and 13 small rows.
-const stallTestBudget = 32 << 20
+// stallTestBudget has room for 3 full and 6 small rows.
+const stallTestBudget = 24 << 20
 
 // stalledClients are requests whose clients stop moving bytes until they are resumed.
 type stalledClients struct {

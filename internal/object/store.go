@@ -22,7 +22,7 @@ import (
 
 const (
 	// Rows that are being written or read take their buffers from these budgets, or wait.
-	writeMemoryBytes = 512 << 20
+	writeMemoryBytes = 384 << 20
 	readMemoryBytes  = 320 << 20
 	// stagingBytes is the buffer, outside the budgets, in which a request waits for its client.
 	stagingBytes = 64 << 10
