@@ -13,7 +13,8 @@ Each case was reproduced before the fix:
 | `TestStalledCallerDoesNotHoldTransferBudget` | 15 stalled writes blocked a node for the test's 25 s | the test takes 1.1 s |
 | `TestBuildBypassesSourceWithHungDisk`, `TestBuildReportsTargetWithHungDisk` | no result in 25 s | 12.0 and 11.0 s |
 
-The first two rows are for budgets of 512 MiB. The upload test now uses 24 MiB and proportionally fewer clients. The download test keeps its 296, which found the pin queue below.
+The first two rows are for budgets of 512 MiB. The tests now use 20 and 24 MiB and proportionally fewer clients, because 600 MiB of downloads time out under the race detector on an overloaded machine.
+Another 270 downloads of 65 KiB keep the hundreds of pins that found the queue below.
 An earlier fix had split each gateway budget into full and small shares. That only raised the number of clients that it takes.
 
 ## Options

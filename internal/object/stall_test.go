@@ -106,18 +106,24 @@ func TestStalledClients(t *testing.T) {
 }
 
 // Each group of downloads would exhaust one share of the read budget. The last group starts without a pin.
-// The budget is the real one, because hundreds of readers of one object also test its pin.
 func testStalledDownloads(t *testing.T, c *testCluster) {
 	g, clients, data := c.createBucket(t), newStalledClients(t), generateBytes(1, 18<<20)
+	// This budget has room for 1 full, 3 small and 1 single window.
+	g.SetMemoryBudgets(20 << 20)
 	require.NoError(t, g.putBytes("large", data))
 	require.NoError(t, g.putBytes("small", data[:1<<20]))
-	// The first MiB is a small window. These downloads stall in the full window after it.
-	clients.startRequests(g, 16, func(_ int, stall func()) { g.assertDownloadStalledAt("large", nil, data, 1<<20, stall) })
-	clients.startRequests(g, 200, func(index int, stall func()) {
-		first, last := int64(index)*54321, int64(index)*54321+1<<20+5000
+	// The first MiB is a small window. This download stalls in the full window after it.
+	clients.startRequests(g, 1, func(_ int, stall func()) { g.assertDownloadStalledAt("large", nil, data, 1<<20, stall) })
+	clients.startRequests(g, 20, func(index int, stall func()) {
+		first, last := int64(index)*543210, int64(index)*543210+1<<20+5000
 		g.assertStalledDownload("large", &metadata.ByteRange{First: first, Last: last}, data[first:last+1], stall)
 	})
-	clients.startRequests(g, 80, func(_ int, stall func()) { g.assertStalledDownload("small", nil, data[:1<<20], stall) })
+	// Each of these is pinned, because it exceeds the staging buffer. They all release their pins at once.
+	clients.startRequests(g, 270, func(index int, stall func()) {
+		first, last := int64(index)*54321, int64(index)*54321+65<<10
+		g.assertStalledDownload("large", &metadata.ByteRange{First: first, Last: last}, data[first:last+1], stall)
+	})
+	clients.startRequests(g, 8, func(_ int, stall func()) { g.assertStalledDownload("small", nil, data[:1<<20], stall) })
 	g.requireBytes("large", nil, data)
 	g.requireBytes("small", nil, data[:1<<20])
 	g.deleteKeys("large", "small")
