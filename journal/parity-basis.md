@@ -43,6 +43,21 @@ With the sources in slot order, a degraded read of slot 0 under `nested` moves 1
 the first one that covers the slot. The planner also tries the target's own stripe first, with each node's parities
 adjacent, and reduces what a node sends to its rank. The parity node then XORs its two chunks, and the read moves 6.
 
+## Measured
+
+18 processes on one 32-core machine, uncapped, 16 MiB objects. Bytes are per logical byte, as disk read, disk write, network.
+The rates are one run of `bench/compare.sh --measure conversion` at commit `b5fef2e`, with 4 GiB, a cold cache and a quiet machine.
+The durations are three alternating runs of 1 GiB after the change in [build scheduling](build-scheduling.md), at a load average above 400.
+
+| | Merge: bytes | GiB/s | Seconds | Split: bytes | GiB/s | Seconds |
+|---|---|---|---|---|---|---|
+| `nested` | 0, 0, 0 | 10.3 | 0.22 to 1.70 | 0.5, 0.25, 0.67 | 2.82 | 1.01 to 1.66 |
+| `separate` | 0.5, 0.25, 0 | 2.47 | 1.28 to 3.37 | 0.76, 0.5, 0.67 | 1.52 | 1.88 to 2.57 |
+| `--reencode` | 1.01, 0.25, 1.18 | 1.51 | 1.56 to 2.52 | 1.01, 0.5, 1.34 | 1.23 | 1.80 to 3.45 |
+
+The repair of one node at 6+3 read 6.27 bytes per lost byte under `nested` and 6.00 under `separate`, by the kernel's `read_bytes`, in one run each.
+The difference is the seventh read for the first half, which was 26% of the lost bytes. A degraded read uses the same plan; its latency was not measured.
+
 ## Decision
 
 `nested` is the default. A merge and a split together take 9 disk operations per row against 24, with the same network
