@@ -31,6 +31,9 @@ import (
 // MetadataSubdirectory is the directory of the tablet replicas within a node's directory.
 const MetadataSubdirectory = "metadata"
 
+// journalSubdirectory is the directory of the journal of small writes within a node's directory.
+const journalSubdirectory = "journal"
+
 // FileSystems hold a node's directory.
 type FileSystems struct {
 	// Metadata holds the node's identity, its lock and its tablet replicas.
@@ -136,7 +139,8 @@ func (node *process) startRoles(ctx context.Context) error {
 func (node *process) startStorage(context.Context) error {
 	store, err := shardstore.Open(shardstore.Options{
 		Directory: filepath.Join(node.settings.Directory, config.ShardSubdirectory), FileSystem: node.fileSystems.Shards,
-		CapacityBytes: int64(node.settings.Capacity), ReservedBytes: int64(node.settings.ReservedSpace),
+		JournalDirectory: filepath.Join(node.settings.Directory, journalSubdirectory),
+		CapacityBytes:    int64(node.settings.Capacity), ReservedBytes: int64(node.settings.ReservedSpace),
 	})
 	if err != nil {
 		return err

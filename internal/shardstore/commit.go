@@ -31,14 +31,19 @@ func newShardFile(file File) *shardFile {
 
 // commitChange runs change and returns nil once its effects are durable. Concurrent calls share syncs.
 func (file *shardFile) commitChange(change func() error) error {
-	file.changeMutex.Lock()
-	initialFailedCount := file.getFailedCount()
-	err := change()
-	file.changeMutex.Unlock()
+	initialFailedCount, err := file.applyChange(change)
 	if err != nil {
 		return err
 	}
 	return file.waitForSync(initialFailedCount)
+}
+
+// applyChange runs change, and returns the argument for waitForSync.
+func (file *shardFile) applyChange(change func() error) (initialFailedCount uint64, err error) {
+	file.changeMutex.Lock()
+	defer file.changeMutex.Unlock()
+	initialFailedCount = file.getFailedCount()
+	return initialFailedCount, change()
 }
 
 func (file *shardFile) getFailedCount() uint64 {

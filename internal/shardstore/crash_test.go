@@ -24,12 +24,14 @@ const (
 	stepDelete
 )
 
-// crashScript makes neighbours share checksum pages, and frees and reallocates one page.
-var crashScript = []struct {
+type scriptStep struct {
 	kind   stepKind
 	id     shard.ID
 	ranges shard.Ranges
-}{
+}
+
+// crashScript makes neighbours share checksum pages, and frees and reallocates one page.
+var crashScript = []scriptStep{
 	{stepWrite, dataID, shard.NewRanges(0, 2)},
 	{stepWrite, dataID, shard.NewRanges(2, 40)},
 	{stepWrite, parityID, shard.Ranges{{Start: 5, Count: 1}, {Start: 250, Count: 10}}},
@@ -45,14 +47,16 @@ var crashScript = []struct {
 type scriptOutcome struct{ required, allowed blockSet }
 
 // runCrashScript continues after errors, so it also shows that a failed store acknowledges nothing wrongly.
-func runCrashScript(fileSystem *memfs.FileSystem) map[shard.ID]*scriptOutcome {
+func runCrashScript(options shardstore.Options, script []scriptStep) map[shard.ID]*scriptOutcome {
 	outcomes := map[shard.ID]*scriptOutcome{dataID: {}, parityID: {}}
-	store, err := shardstore.Open(newMemoryOptions(fileSystem))
+	store, err := shardstore.Open(options)
 	if err != nil {
 		return outcomes
 	}
 	defer store.Close()
-	for _, step := range crashScript {
+	// Close would empty the journal.
+	defer options.FileSystem.(*memfs.FileSystem).Crash()
+	for _, step := range script {
 		outcome := outcomes[step.id]
 		hasCrashed := errors.Is(err, memfs.ErrCrashed)
 		switch step.kind {
@@ -77,8 +81,9 @@ func runCrashScript(fileSystem *memfs.FileSystem) map[shard.ID]*scriptOutcome {
 	return outcomes
 }
 
-func verifyOutcomes(t *testing.T, fileSystem *memfs.FileSystem, outcomes map[shard.ID]*scriptOutcome) {
-	store := openStore(t, newMemoryOptions(fileSystem))
+func verifyOutcomes(t *testing.T, options shardstore.Options, outcomes map[shard.ID]*scriptOutcome) {
+	store := openStore(t, options)
+	defer store.Close()
 	for id, outcome := range outcomes {
 		require.NoError(t, readBlocks(clientContext, store, id, outcome.required.getRanges()))
 		allocated, err := store.ListAllocatedRanges(id)
@@ -94,6 +99,14 @@ func verifyOutcomes(t *testing.T, fileSystem *memfs.FileSystem, outcomes map[sha
 }
 
 func TestFaultAtEveryCallLosesNoAcknowledgedWrite(t *testing.T) {
+	runWithFaultAtEveryCall(t, 5*len(crashScript), func(fileSystem *memfs.FileSystem) func(*testing.T) {
+		outcomes := runCrashScript(newMemoryOptions(fileSystem), crashScript)
+		return func(t *testing.T) { verifyOutcomes(t, newMemoryOptions(fileSystem), outcomes) }
+	})
+}
+
+// runWithFaultAtEveryCall calls scenario once per kind of fault and file system call, and verify after a final crash.
+func runWithFaultAtEveryCall(t *testing.T, minCallCount int, scenario func(*memfs.FileSystem) (verify func(*testing.T))) {
 	faults := map[string]func(*memfs.FileSystem) error{
 		"crash":  func(fileSystem *memfs.FileSystem) error { fileSystem.Crash(); return nil },
 		"EIO":    func(*memfs.FileSystem) error { return syscall.EIO },
@@ -104,22 +117,22 @@ func TestFaultAtEveryCallLosesNoAcknowledgedWrite(t *testing.T) {
 	}
 	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {
-			callCount := 0
-			for faultIndex := 0; faultIndex <= callCount; faultIndex++ {
+			var callCount atomic.Int64
+			for faultIndex := int64(0); faultIndex <= callCount.Load(); faultIndex++ {
 				fileSystem := memfs.New()
-				callCount = 0
+				callCount.Store(0)
 				fileSystem.SetInjector(func(memfs.Operation, string) error {
-					if callCount++; callCount-1 == faultIndex {
+					if callCount.Add(1)-1 == faultIndex {
 						return injectFault(fileSystem)
 					}
 					return nil
 				})
-				outcomes := runCrashScript(fileSystem)
+				verify := scenario(fileSystem)
 				fileSystem.SetInjector(nil)
 				fileSystem.Crash()
-				verifyOutcomes(t, fileSystem, outcomes)
+				verify(t)
 			}
-			require.Greater(t, callCount, 5*len(crashScript))
+			require.Greater(t, callCount.Load(), int64(minCallCount))
 		})
 	}
 }

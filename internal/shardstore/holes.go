@@ -21,6 +21,9 @@ func (store *Store) Punch(ctx context.Context, id shard.ID, ranges shard.Ranges)
 				id, blockRange.Start, blockRange.Count)
 		}
 	}
+	if err := store.journal.flushOverlap(id, ranges); err != nil {
+		return wrapReadError("punch shard", id, err)
+	}
 	err := store.handles.runWithFile(id, false, func(file *shardFile) error {
 		return file.commitChange(func() error {
 			return errors.Join(store.punchRanges(ctx, file, ranges), store.space.updateUsage(id, file))
@@ -91,6 +94,9 @@ func (store *Store) punchWithinSegment(class rpc.Class, file File, start, count 
 // ListAllocatedRanges returns the coalesced ranges of blocks that occupy disk space, without reading or
 // verifying them. They include every acknowledged block that has not been punched. A missing file has none.
 func (store *Store) ListAllocatedRanges(id shard.ID) (shard.Ranges, error) {
+	if err := store.journal.flushOverlap(id, allBlocks); err != nil {
+		return nil, wrapReadError("list blocks of shard", id, err)
+	}
 	// An audit visits every shard, so it bypasses the handle cache.
 	file, err := store.directory.OpenFile(GetFileName(id), OpenExisting)
 	if errors.Is(err, fs.ErrNotExist) {

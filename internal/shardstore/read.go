@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"sync/atomic"
 	"unsafe"
 
@@ -28,6 +29,19 @@ const (
 //
 // A hole, a short or missing file, EIO and a checksum mismatch have kind errkind.Corrupt.
 func (store *Store) Read(ctx context.Context, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
+	isJournaled := store.journal.hasOverlap(id, ranges)
+	err := store.readShard(ctx, id, ranges, buffer)
+	// A failed sync discards cached writes, which the journal can restore.
+	if isJournaled && errors.Is(err, errkind.Corrupt) {
+		if err := store.journal.flushOverlap(id, ranges); err != nil {
+			return wrapReadError("read shard", id, err)
+		}
+		return store.readShard(ctx, id, ranges, buffer)
+	}
+	return err
+}
+
+func (store *Store) readShard(ctx context.Context, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
 	if err := validateRequest(id, ranges, buffer); err != nil || len(buffer) == 0 {
 		return err
 	}

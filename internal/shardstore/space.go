@@ -59,13 +59,17 @@ func (account *spaceAccount) getSpace() (Space, error) {
 	return account.getSpaceLocked()
 }
 
+func (account *spaceAccount) getReservedBytes(capacityBytes int64) int64 {
+	return cmp.Or(account.reservedBytes, capacityBytes/100*defaultReservePercent)
+}
+
 func (account *spaceAccount) getSpaceLocked() (Space, error) {
 	disk, err := account.directory.GetDiskSpace()
 	if err != nil {
 		return Space{}, err
 	}
 	capacityBytes := cmp.Or(account.capacityBytes, disk.TotalBytes)
-	reservedBytes := cmp.Or(account.reservedBytes, capacityBytes/100*defaultReservePercent)
+	reservedBytes := account.getReservedBytes(capacityBytes)
 	unusedBytes := min(capacityBytes-account.usedBytes, disk.AvailableBytes) - account.pendingBytes
 	for id := range account.leases {
 		unusedBytes -= account.getLeasedBytesLocked(id)

@@ -20,6 +20,8 @@ import (
 type Options struct {
 	// Directory holds the shard files. It is created if it is missing.
 	Directory string
+	// JournalDirectory holds the journal of small client writes. If it is empty, every write syncs its shard file.
+	JournalDirectory string
 	// FileSystem is nil for the operating system's.
 	FileSystem FileSystem
 	// CapacityBytes limits the space of all shard files. 0 selects the size of the file system.
@@ -37,10 +39,11 @@ type Store struct {
 	space      *spaceAccount
 	health     *diskHealth
 	readSlots  *semaphore.Weighted
+	journal    *journal
 	byteCounts [rpc.ClassCount]struct{ read, written atomic.Int64 }
 }
 
-// Open opens the store in options.Directory. It refuses a shard file of an unknown format, and changes no file.
+// Open opens the store in options.Directory. It refuses a shard file of an unknown format, and changes no file except by replaying the journal.
 func Open(options Options) (*Store, error) {
 	if options.Directory == "" || options.CapacityBytes < 0 || options.ReservedBytes < 0 {
 		return nil, errkind.Invalid.Errorf("shard store needs a directory and non-negative sizes, got directory %q, capacity %d, reserve %d",
@@ -58,10 +61,25 @@ func Open(options Options) (*Store, error) {
 		health:    &diskHealth{directory: directory},
 		space:     newSpaceAccount(directory, options.CapacityBytes, options.ReservedBytes),
 	}
-	if err := store.loadUsage(); err != nil {
+	if err = store.loadUsage(); err == nil && options.JournalDirectory != "" {
+		err = store.startJournal(options)
+	}
+	if err != nil {
 		return nil, wrapError("open shard store", options.Directory, errors.Join(err, store.Close()))
 	}
 	return store, nil
+}
+
+func (store *Store) startJournal(options Options) error {
+	space, err := store.space.getSpace()
+	if err != nil {
+		return err
+	}
+	directory, err := cmp.Or[FileSystem](options.FileSystem, OSFileSystem{}).OpenDirectory(options.JournalDirectory)
+	if err == nil {
+		store.journal, err = openJournal(store, directory, store.space.getReservedBytes(space.CapacityBytes))
+	}
+	return err
 }
 
 func (store *Store) loadUsage() error {
@@ -86,8 +104,14 @@ func (store *Store) loadUsage() error {
 
 // Close waits for running writes, punches and deletions, and closes all files. Later calls fail with errkind.Unavailable.
 func (store *Store) Close() error {
+	if store.journal != nil {
+		store.journal.stopCheckpoints()
+	}
 	if !store.handles.closeAll() {
 		return nil
+	}
+	if store.journal != nil {
+		return errors.Join(store.journal.closeFiles(), store.directory.Close())
 	}
 	return store.directory.Close()
 }
@@ -102,6 +126,10 @@ func (store *Store) Delete(id shard.ID) error {
 		store.space.setUsage(id, 0)
 		return store.directory.Sync()
 	})
+	if err == nil {
+		// A replay must not write into a later file of the same name.
+		err = store.journal.flushOverlap(id, allBlocks)
+	}
 	return wrapError("delete shard", id, store.health.observeError(err))
 }
 

@@ -41,9 +41,14 @@ func (store *Store) writeBlocks(class rpc.Class, id shard.ID, ranges shard.Range
 	defer store.space.finishWrite(pendingBytes)
 	transfers := planWrite(ranges, buffer.GetPayload(), entries)
 	return store.handles.runWithFile(id, true, func(file *shardFile) error {
-		err := file.commitChange(func() error {
+		initialFailedCount, err := file.applyChange(func() error {
 			return errors.Join(store.runWrites(class, file, transfers), store.space.updateUsage(id, file))
 		})
+		isJournaled := err == nil && store.journal.acceptsWrite(class, ranges) &&
+			store.journal.appendRecord(journalRecord{id, ranges[0], entries, buffer.GetPayload()}, cacheState{file, initialFailedCount}) == nil
+		if err == nil && !isJournaled {
+			err = file.waitForSync(initialFailedCount)
+		}
 		if isBackgroundClass(class) {
 			dropCachedPages(file, transfers)
 		}

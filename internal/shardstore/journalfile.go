@@ -1,0 +1,171 @@
+package shardstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"math/rand/v2"
+
+	pool "github.com/libp2p/go-buffer-pool"
+	"github.com/zeebo/xxh3"
+
+	"restripe/internal/shard"
+)
+
+// A journal file is a header page, which starts with the salt, followed by batches that are padded to whole pages.
+const (
+	journalHeaderSize = shard.BlockSize
+	// batchHeaderSize covers the checksum and the length of the records.
+	batchHeaderSize = 8 + 4
+	// recordHeaderSize covers the first block index, the block count and the length of the file name.
+	recordHeaderSize = 8 + 2 + 1
+	// journalGrowthBytes is the zero padding that follows a batch that extends the file. A sync of blocks
+	// that are already allocated writes no file system metadata.
+	journalGrowthBytes = 1 << 20
+)
+
+// journalRecord is one write of consecutive blocks.
+type journalRecord struct {
+	id               shard.ID
+	blocks           shard.Range
+	entries, payload []byte
+}
+
+func (record journalRecord) appendEncoding(encoded []byte) []byte {
+	name := GetFileName(record.id)
+	encoded = binary.LittleEndian.AppendUint64(encoded, uint64(record.blocks.Start))
+	encoded = binary.LittleEndian.AppendUint16(encoded, uint16(record.blocks.Count))
+	encoded = append(append(encoded, byte(len(name))), name...)
+	return append(append(encoded, record.entries...), record.payload...)
+}
+
+// decodeRecord returns a record that aliases encoded, and the bytes after it.
+func decodeRecord(encoded []byte) (record journalRecord, remainder []byte, isValid bool) {
+	if len(encoded) < recordHeaderSize {
+		return record, nil, false
+	}
+	record.blocks = shard.Range{Start: int64(binary.LittleEndian.Uint64(encoded)), Count: int64(binary.LittleEndian.Uint16(encoded[8:]))}
+	nameEnd := recordHeaderSize + int(encoded[recordHeaderSize-1])
+	entriesEnd := nameEnd + int(record.blocks.Count)*entrySize
+	payloadEnd := entriesEnd + int(record.blocks.Count)*shard.BlockSize
+	if len(encoded) < payloadEnd || record.blocks.Start < 0 || record.blocks.Start > maxBlockCount {
+		return record, nil, false
+	}
+	record.id, _, isValid = parseFileName(string(encoded[recordHeaderSize:nameEnd]))
+	record.entries, record.payload = encoded[nameEnd:entriesEnd], encoded[entriesEnd:payloadEnd]
+	return record, encoded[payloadEnd:], isValid
+}
+
+// journalFile is a sequence of batches that is overwritten in place after each reset. It is not safe for concurrent use.
+type journalFile struct {
+	// File is nil until the first batch.
+	File
+	name string
+	// salt seeds the checksums, so a new salt invalidates all batches.
+	salt uint64
+	// endOffset is the offset of the next batch, and 0 while the file has no header.
+	endOffset, sizeBytes int64
+}
+
+func roundUpToPage(byteCount int64) int64 {
+	return shard.CountCoveringBlocks(byteCount) * shard.BlockSize
+}
+
+// loadFile opens an existing file and passes its records to visit.
+func (file *journalFile) loadFile(directory Directory, visit func(journalRecord)) (err error) {
+	if file.File, err = directory.OpenFile(file.name, OpenExisting); err != nil {
+		return err
+	}
+	// A killed process may have left a reset unsynced.
+	info, err := file.GetInfo()
+	if err = errors.Join(err, file.Sync()); err != nil || info.SizeBytes < journalHeaderSize {
+		return err
+	}
+	var salt [8]byte
+	if _, err := file.ReadVectors([][]byte{salt[:]}, 0); err != nil {
+		return err
+	}
+	file.salt, file.sizeBytes = binary.LittleEndian.Uint64(salt[:]), info.SizeBytes
+	file.endOffset, err = file.scanRecords(visit)
+	return err
+}
+
+// scanRecords visits the records up to the first invalid batch, and returns the offset of that batch.
+func (file *journalFile) scanRecords(visit func(journalRecord)) (endOffset int64, err error) {
+	for offset := int64(journalHeaderSize); ; {
+		batch, err := file.readBatch(offset)
+		if batch == nil {
+			return offset, err
+		}
+		for record, remainder, isValid := decodeRecord(batch[batchHeaderSize:]); isValid; record, remainder, isValid = decodeRecord(remainder) {
+			visit(record)
+		}
+		offset += roundUpToPage(int64(len(batch)))
+	}
+}
+
+// readBatch returns nil if no valid batch starts at offset.
+func (file *journalFile) readBatch(offset int64) ([]byte, error) {
+	batch := make([]byte, batchHeaderSize)
+	_, err := file.ReadVectors([][]byte{batch}, offset)
+	if batchBytes := batchHeaderSize + int64(binary.LittleEndian.Uint32(batch[8:])); err == nil && offset+batchBytes <= file.sizeBytes {
+		batch = make([]byte, batchBytes)
+		if _, err = file.ReadVectors([][]byte{batch}, offset); err == nil && binary.LittleEndian.Uint64(batch) == file.computeChecksum(batch, offset) {
+			return batch, nil
+		}
+	}
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil, nil
+	}
+	return nil, err
+}
+
+func (file *journalFile) computeChecksum(batch []byte, offset int64) uint64 {
+	return xxh3.HashSeed(batch[8:], file.salt+uint64(offset))
+}
+
+// appendBatch durably writes batch, whose first batchHeaderSize bytes it fills. After an error the file
+// needs a reset, because a scan would not reach a later batch.
+func (file *journalFile) appendBatch(batch []byte, maxSizeBytes int64) (writtenBytes int, err error) {
+	binary.LittleEndian.PutUint32(batch[8:], uint32(len(batch)-batchHeaderSize))
+	binary.LittleEndian.PutUint64(batch, file.computeChecksum(batch, file.endOffset))
+	endOffset := file.endOffset + roundUpToPage(int64(len(batch)))
+	paddedEnd := endOffset
+	if endOffset > file.sizeBytes {
+		paddedEnd = min(endOffset+journalGrowthBytes, maxSizeBytes)
+	}
+	padding := pool.Get(int(paddedEnd-file.endOffset) - len(batch))
+	defer pool.Put(padding)
+	clear(padding)
+	if writtenBytes, err = file.WriteVectors([][]byte{batch, padding}, file.endOffset); err == nil {
+		err = file.Sync()
+	}
+	if err != nil {
+		return writtenBytes, err
+	}
+	if paddedEnd > endOffset {
+		// The padding is cached in large folios, which a small batch would dirty as a whole.
+		file.DropCache(0, 0)
+	}
+	file.endOffset, file.sizeBytes = endOffset, max(file.sizeBytes, paddedEnd)
+	return writtenBytes, nil
+}
+
+// resetFile durably discards all batches, and creates the file if it is missing.
+func (file *journalFile) resetFile(directory Directory) (err error) {
+	if file.File == nil {
+		if file.File, err = createFile(directory, file.name); err != nil {
+			return err
+		}
+	}
+	var header [journalHeaderSize]byte
+	salt := rand.Uint64()
+	binary.LittleEndian.PutUint64(header[:], salt)
+	if _, err = file.WriteVectors([][]byte{header[:]}, 0); err == nil {
+		err = file.Sync()
+	}
+	if err == nil {
+		file.salt, file.endOffset = salt, journalHeaderSize
+	}
+	return err
+}
