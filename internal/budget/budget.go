@@ -13,6 +13,7 @@ type Pool struct {
 	capacityBytes int64
 	available     *semaphore.Weighted
 	waiterCount   atomic.Int64
+	grantedBytes  atomic.Int64
 }
 
 // NewPool returns a pool of capacityBytes.
@@ -27,12 +28,18 @@ type Grant struct {
 }
 
 // ReleaseBytes returns the grant to its pool.
-func (grant Grant) ReleaseBytes() { grant.Pool.available.Release(grant.ByteCount) }
+func (grant Grant) ReleaseBytes() {
+	grant.Pool.grantedBytes.Add(-grant.ByteCount)
+	grant.Pool.available.Release(grant.ByteCount)
+}
 
 // TryAcquireBytes grants byteCount bytes only if that needs no wait.
 func (pool *Pool) TryAcquireBytes(byteCount int64) (grant Grant, isGranted bool) {
 	grant = Grant{pool, min(byteCount, pool.capacityBytes)}
-	return grant, pool.available.TryAcquire(grant.ByteCount)
+	if isGranted = pool.available.TryAcquire(grant.ByteCount); isGranted {
+		pool.grantedBytes.Add(grant.ByteCount)
+	}
+	return grant, isGranted
 }
 
 // AcquireBytes waits for byteCount bytes. If ctx ends first, it returns the cause.
@@ -46,8 +53,12 @@ func (pool *Pool) AcquireBytes(ctx context.Context, byteCount int64) (Grant, err
 	if pool.available.Acquire(ctx, grant.ByteCount) != nil {
 		return Grant{}, context.Cause(ctx)
 	}
+	pool.grantedBytes.Add(grant.ByteCount)
 	return grant, nil
 }
+
+// IsHalfFree reports whether half of the pool could be granted without a wait.
+func (pool *Pool) IsHalfFree() bool { return 2*pool.grantedBytes.Load() <= pool.capacityBytes }
 
 // HasWaiters reports whether a holder that is stalled delays another request.
 func (pool *Pool) HasWaiters() bool { return pool.waiterCount.Load() > 0 }

@@ -5,6 +5,9 @@ import (
 	"hash"
 )
 
+// maxInlineBytes takes less time to hash than to hand to another thread.
+const maxInlineBytes = 16 << 10
+
 // digester computes an MD5 digest beside the goroutine that produces the bytes, because MD5 is the slowest
 // stage of the write path.
 type digester struct {
@@ -21,6 +24,11 @@ func newDigester() *digester {
 
 // addBytes reads data until the current value of idle is closed.
 func (digest *digester) addBytes(data []byte) {
+	if len(data) <= maxInlineBytes {
+		<-digest.idle
+		digest.hash.Write(data)
+		return
+	}
 	previous, idle := digest.idle, make(chan struct{})
 	digest.idle = idle
 	go func() {

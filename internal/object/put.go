@@ -41,13 +41,34 @@ func (store *Store) UploadPart(ctx context.Context, upload UploadAddress, number
 // commitFunc registers the last extent of a verified body and publishes the body.
 type commitFunc func(id tablet.ID, body metadata.BodyRequest, etag string, checksum metadata.Checksum) error
 
-// bodyWriter streams one body. It reads a row while it stores the previous one, and registers each row's
-// extent before it releases the row's buffer, so a seal or a node failure only moves that row.
+// maxStoringRows is the number of rows that a body stores while it reads the next. Storing a row takes
+// longer than hashing it, and two hide that.
+const maxStoringRows = 2
+
+// rowRegistration is the outcome of a row that is being stored.
+type rowRegistration struct {
+	done chan struct{}
+	err  error
+}
+
+// waitForResult accepts nil, which precedes the first row.
+func (registration *rowRegistration) waitForResult() error {
+	if registration == nil {
+		return nil
+	}
+	<-registration.done
+	return registration.err
+}
+
+// bodyWriter streams one body. It writes rows concurrently and registers their extents in order, each before
+// it releases the row's buffer, so a seal or a node failure only moves that row.
 type bodyWriter struct {
 	*Store
 	address UploadAddress
 	bodyID  metadata.BodyID
 	digest  *digester
+	// latest belongs to the newest row that has been started.
+	latest *rowRegistration
 	// lease identifies the body once its first extent has been sent for registration on leaseTablet.
 	lease       *metadata.BodyRequest
 	leaseTablet tablet.ID
@@ -64,19 +85,24 @@ func (writer *bodyWriter) writeBody(ctx context.Context, body Body, commit commi
 		return err
 	}
 	defer func() { writer.endLease(ctx, err) }()
-	last, err := writer.streamRows(ctx, body)
+	stores, storeCtx := errgroup.WithContext(ctx)
+	last, err := writer.streamRows(ctx, storeCtx, stores, body)
 	defer func() {
 		<-writer.digest.idle
 		last.releaseRow()
 	}()
-	if err != nil {
-		return err
+	if err == nil {
+		err = writer.storeLastRow(ctx, last, body, commit)
 	}
+	return classifyError(cmp.Or(stores.Wait(), err))
+}
+
+func (writer *bodyWriter) storeLastRow(ctx context.Context, last *row, body Body, commit commitFunc) error {
 	var checksum metadata.Checksum
 	if body.GetChecksum != nil {
 		checksum = body.GetChecksum()
 	}
-	return writer.storeRow(ctx, last, body.Size, func(id tablet.ID, request metadata.BodyRequest) error {
+	return writer.storeRow(ctx, last, body.Size, writer.latest, func(id tablet.ID, request metadata.BodyRequest) error {
 		sum := writer.digest.getSum()
 		if body.MD5 != nil && !bytes.Equal(sum, body.MD5) {
 			return ErrBadDigest.Errorf("the body has MD5 %x, and Content-MD5 says %x", sum, body.MD5)
@@ -85,11 +111,10 @@ func (writer *bodyWriter) writeBody(ctx context.Context, body Body, commit commi
 	})
 }
 
-// streamRows reads the body to its end, and stores and registers all rows but the last. It returns that one,
-// if any, even with an error.
-func (writer *bodyWriter) streamRows(ctx context.Context, body Body) (last *row, err error) {
-	stores, storeCtx := errgroup.WithContext(ctx)
-	stores.SetLimit(1)
+// streamRows reads the body to its end, and starts to store all rows but the last in stores, whose context is
+// storeCtx. It returns the last row, if any, even with an error.
+func (writer *bodyWriter) streamRows(ctx, storeCtx context.Context, stores *errgroup.Group, body Body) (last *row, err error) {
+	stores.SetLimit(maxStoringRows)
 	var offset int64
 	rows := &rowReader{memory: writer.writeMemory, settings: writer.cluster.GetMap().Settings, digest: writer.digest, source: body.Reader, unreadBytes: body.Size}
 	rows.emitRow = func(filled *row) {
@@ -97,43 +122,52 @@ func (writer *bodyWriter) streamRows(ctx context.Context, body Body) (last *row,
 			last = filled
 			return
 		}
-		endOffset, hashed := offset, writer.digest.idle
+		endOffset, hashed, previous, current := offset, writer.digest.idle, writer.latest, &rowRegistration{done: make(chan struct{})}
+		writer.latest = current
 		stores.Go(func() error {
-			defer filled.releaseRow()
-			defer func() { <-hashed }()
-			if storeCtx.Err() != nil {
-				return storeCtx.Err()
+			if current.err = storeCtx.Err(); current.err == nil {
+				current.err = writer.storeRow(ctx, filled, endOffset, previous, func(id tablet.ID, request metadata.BodyRequest) error {
+					return writer.extendBody(ctx, id, request)
+				})
 			}
-			return writer.storeRow(ctx, filled, endOffset, func(id tablet.ID, request metadata.BodyRequest) error {
-				return writer.extendBody(ctx, id, request)
-			})
+			close(current.done)
+			<-hashed
+			filled.releaseRow()
+			return current.err
 		})
 	}
 	for err = storeCtx.Err(); err == nil && rows.unreadBytes > 0; {
 		err = cmp.Or(rows.readRow(storeCtx), storeCtx.Err())
 	}
-	if err = cmp.Or(stores.Wait(), err); err != nil {
-		return last, classifyError(err)
+	if err != nil {
+		return last, err
 	}
 	return last, requireEOF(rows.source)
 }
 
-// storeRow writes a row, which is nil for an empty body, and passes its extent to register.
-func (writer *bodyWriter) storeRow(ctx context.Context, buffered *row, endOffset int64, register func(tablet.ID, metadata.BodyRequest) error) error {
+// storeRow writes a row, which is nil for an empty body, and passes its extent to register once previous has succeeded.
+func (writer *bodyWriter) storeRow(
+	ctx context.Context, buffered *row, endOffset int64, previous *rowRegistration, register func(tablet.ID, metadata.BodyRequest) error,
+) error {
 	_, err := withBucket(ctx, writer.Store, writer.address.Bucket, func(bucket metadata.Bucket) (metadata.Empty, error) {
-		request := metadata.BodyRequest{Body: writer.bodyID, HasLease: writer.stopRenewing != nil, EndOffset: endOffset}
-		request.Bucket, request.Key, request.Content = bucket.ID, writer.address.Key, writer.address.ID
-		if request.HasLease && writer.lease.Bucket != bucket.ID {
-			return metadata.Empty{}, errkind.Unavailable.Errorf("bucket %q was deleted and created again during the upload", bucket.Name)
-		}
-		id := bucket.SelectTablet(request.Key)
-		if buffered == nil {
-			return metadata.Empty{}, register(id, request)
-		}
-		return metadata.Empty{}, writer.writeRow(ctx, id, buffered, func(extent metadata.Extent) error {
-			request.Extent = &extent
+		id := bucket.SelectTablet(writer.address.Key)
+		registerInOrder := func(extent *metadata.Extent) error {
+			if err := previous.waitForResult(); err != nil {
+				return err
+			}
+			request := metadata.BodyRequest{Body: writer.bodyID, HasLease: writer.stopRenewing != nil, EndOffset: endOffset, Extent: extent}
+			request.Bucket, request.Key, request.Content = bucket.ID, writer.address.Key, writer.address.ID
+			if request.HasLease && writer.lease.Bucket != bucket.ID {
+				// withBucket tries again if this row started with an older record than the previous row ended with.
+				return cmp.Or(writer.confirmBucket(ctx, bucket),
+					errkind.Unavailable.Errorf("bucket %q was deleted and created again during the upload", bucket.Name))
+			}
 			return register(id, request)
-		})
+		}
+		if buffered == nil {
+			return metadata.Empty{}, registerInOrder(nil)
+		}
+		return metadata.Empty{}, writer.writeRow(ctx, id, buffered, func(extent metadata.Extent) error { return registerInOrder(&extent) })
 	})
 	return err
 }

@@ -16,6 +16,8 @@ type row struct {
 	// chunks holds the used slots. The last one is padded with zeros.
 	chunks []shard.Buffer
 	grant  budget.Grant
+	// released, if not nil, is closed by releaseRow.
+	released chan struct{}
 }
 
 // allocateRow returns a row of length > 0 bytes, which owns grant.
@@ -29,6 +31,9 @@ func (buffered *row) releaseRow() {
 	if buffered != nil {
 		shard.ReleaseBuffers(buffered.chunks...)
 		buffered.grant.ReleaseBytes()
+		if buffered.released != nil {
+			close(buffered.released)
+		}
 	}
 }
 

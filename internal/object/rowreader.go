@@ -38,6 +38,8 @@ type rowReader struct {
 	source      io.Reader
 	staging     *bufio.Reader
 	unreadBytes int64
+	// releasedRows has a channel for each emitted full row that may still hold memory, the oldest first.
+	releasedRows []chan struct{}
 	// emitRow takes the ownership of the next row. Its calls do not overlap.
 	emitRow func(*row)
 }
@@ -54,7 +56,7 @@ func (reader *rowReader) planRow(chunkSize int64) (length, memoryBytes int64) {
 // readRow emits one row, unless it fails.
 func (reader *rowReader) readRow(ctx context.Context) error {
 	length, memoryBytes := reader.planRow(reader.settings.ChunkSize)
-	grant, isGranted := reader.memory.full.TryAcquireBytes(memoryBytes)
+	grant, isGranted := reader.acquireFullRow(memoryBytes)
 	if !isGranted {
 		return reader.readSmallRow(ctx)
 	}
@@ -65,8 +67,19 @@ func (reader *rowReader) readRow(ctx context.Context) error {
 		filled.releaseRow()
 		return err
 	}
+	filled.released = make(chan struct{})
+	reader.releasedRows = append(reader.releasedRows[max(0, len(reader.releasedRows)-maxStoringRows):], filled.released)
 	reader.emitRow(filled)
 	return nil
+}
+
+// acquireFullRow leaves half of the pool to bodies that hold no row. If memory is that short it waits for the
+// body's own rows, which no client can delay, because each small row costs as many calls and syncs as a full one.
+func (reader *rowReader) acquireFullRow(memoryBytes int64) (grant budget.Grant, isGranted bool) {
+	for ; len(reader.releasedRows) > 0 && !reader.memory.full.IsHalfFree(); reader.releasedRows = reader.releasedRows[1:] {
+		<-reader.releasedRows[0]
+	}
+	return reader.memory.full.TryAcquireBytes(memoryBytes)
 }
 
 // readSmallRow waits for the client only in peekBytes, which touches no memory of the budget. Meanwhile a

@@ -42,6 +42,7 @@ type Store struct {
 	buckets      *lru.Cache[string, metadata.Bucket]
 	volumes      *lru.Cache[shard.VolumeID, *metadata.VersionedVolume]
 	reservations *reservationPool
+	stragglers   stragglerSet
 	writeMemory  *rowBudget
 	readMemory   *readBudget
 	pins         *pinRegistry

@@ -19,10 +19,11 @@ const (
 	maxWriteAttempts = 32
 	writeTimeout     = 30 * time.Second
 	// A node is a straggler once it has taken stragglerDelay plus stragglerFactor times as long as the
-	// slowest node that has answered. The delay doubles with each straggler of a row, so that a row on a
-	// cluster that is busy everywhere is not written again and again.
+	// slowest node that has answered. After promptAttempts the delay doubles with each attempt, so that a row
+	// on a cluster that is busy everywhere is not written again and again.
 	stragglerDelay  = 500 * time.Millisecond
 	stragglerFactor = 3
+	promptAttempts  = 3
 )
 
 // rowWriter moves one row from volume to volume until it is stored at full redundancy and registered.
@@ -33,6 +34,8 @@ type rowWriter struct {
 	// failures holds the nodes that have refused this row, and slowNodes those that were too slow for it.
 	failures  map[rpc.NodeID]error
 	slowNodes []rpc.NodeID
+	// slowAttemptCount is the number of attempts that had stragglers.
+	slowAttemptCount int
 	// hasRetriedFailures is true once the failed nodes have been tried again for lack of others.
 	hasRetriedFailures bool
 }
@@ -61,7 +64,7 @@ func (store *Store) writeRow(ctx context.Context, id tablet.ID, buffered *row, r
 // reserveBlocks avoids the nodes that have failed, and also the doubtful ones if enough others remain.
 func (writer *rowWriter) reserveBlocks(ctx context.Context) (*metadata.Volume, shard.Range, error) {
 	failed := slices.Collect(maps.Keys(writer.failures))
-	if doubtful := slices.Concat(writer.slowNodes, writer.storage.ListSuspects()); len(doubtful) > 0 {
+	if doubtful := slices.Concat(writer.slowNodes, writer.stragglers.listNodes(), writer.storage.ListSuspects()); len(doubtful) > 0 {
 		if volume, blocks, err := writer.reservations.takeBlocks(ctx, writer.tabletID, writer.ChunkBlocks, slices.Concat(failed, doubtful)); err == nil {
 			return volume, blocks, nil
 		}
@@ -119,7 +122,7 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volum
 	defer shard.ReleaseBuffers(parity...)
 	writeCtx, cancel := context.WithTimeout(rpc.WithClass(ctx, rpc.ClassClient), writeTimeout)
 	defer cancel()
-	clusterMap, results, startedAt := writer.cluster.GetMap(), make(chan writeResult), time.Now()
+	clusterMap, results, startedAt := writer.cluster.GetMap(), make(chan writeResult, len(writes)), time.Now()
 	for node, write := range writes {
 		peer := rpc.Peer{ID: node, Address: clusterMap.Nodes[node].Address}
 		go func() {
@@ -127,7 +130,7 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volum
 		}()
 	}
 	// The timer is extended by each answer. Until the first one it allows for a cluster that is slow everywhere.
-	delay := stragglerDelay << min(len(writer.slowNodes), 6)
+	delay := stragglerDelay << min(max(0, writer.slowAttemptCount+1-promptAttempts), 6)
 	stragglerTimer := time.AfterFunc(stragglerFactor*delay, cancel)
 	defer stragglerTimer.Stop()
 	for range writes {
@@ -143,6 +146,9 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volum
 			writer.recordFailure(result, errors.Is(writeCtx.Err(), context.Canceled))
 		}
 	}
+	if writeCtx.Err() != nil {
+		writer.slowAttemptCount++
+	}
 	return firstErr
 }
 
@@ -150,6 +156,7 @@ func (writer *rowWriter) recordFailure(result writeResult, isStraggler bool) {
 	writer.storage.SuspectNode(result.node)
 	if isStraggler {
 		writer.slowNodes = append(writer.slowNodes, result.node)
+		writer.stragglers.addNode(result.node)
 	} else {
 		writer.failures[result.node] = result.err
 	}
