@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -86,7 +87,7 @@ func (writer *bodyWriter) writeBody(ctx context.Context, body Body, commit commi
 	}
 	defer func() { writer.endLease(ctx, err) }()
 	stores, storeCtx := errgroup.WithContext(ctx)
-	last, err := writer.streamRows(ctx, storeCtx, stores, body)
+	last, err := writer.streamRows(ctx, storeCtx, stores, &body)
 	defer func() {
 		<-writer.digest.idle
 		last.releaseRow()
@@ -98,11 +99,15 @@ func (writer *bodyWriter) writeBody(ctx context.Context, body Body, commit commi
 }
 
 func (writer *bodyWriter) storeLastRow(ctx context.Context, last *row, body Body, commit commitFunc) error {
-	var checksum metadata.Checksum
-	if body.GetChecksum != nil {
-		checksum = body.GetChecksum()
-	}
+	verifyEnd := sync.OnceValue(func() error { return requireEOF(body.Reader) })
 	return writer.storeRow(ctx, last, body.Size, writer.latest, func(id tablet.ID, request metadata.BodyRequest) error {
+		if err := verifyEnd(); err != nil {
+			return err
+		}
+		var checksum metadata.Checksum
+		if body.GetChecksum != nil {
+			checksum = body.GetChecksum()
+		}
 		sum := writer.digest.getSum()
 		if body.MD5 != nil && !bytes.Equal(sum, body.MD5) {
 			return ErrBadDigest.Errorf("the body has MD5 %x, and Content-MD5 says %x", sum, body.MD5)
@@ -111,9 +116,9 @@ func (writer *bodyWriter) storeLastRow(ctx context.Context, last *row, body Body
 	})
 }
 
-// streamRows reads the body to its end, and starts to store all rows but the last in stores, whose context is
-// storeCtx. It returns the last row, if any, even with an error.
-func (writer *bodyWriter) streamRows(ctx, storeCtx context.Context, stores *errgroup.Group, body Body) (last *row, err error) {
+// streamRows reads body.Size bytes, and leaves what follows in body.Reader. It starts to store all rows but the
+// last in stores, whose context is storeCtx. It returns the last row, if any, even with an error.
+func (writer *bodyWriter) streamRows(ctx, storeCtx context.Context, stores *errgroup.Group, body *Body) (last *row, err error) {
 	stores.SetLimit(maxStoringRows)
 	var offset int64
 	rows := &rowReader{memory: writer.writeMemory, settings: writer.cluster.GetMap().Settings, digest: writer.digest, source: body.Reader, unreadBytes: body.Size}
@@ -139,10 +144,8 @@ func (writer *bodyWriter) streamRows(ctx, storeCtx context.Context, stores *errg
 	for err = storeCtx.Err(); err == nil && rows.unreadBytes > 0; {
 		err = cmp.Or(rows.readRow(storeCtx), storeCtx.Err())
 	}
-	if err != nil {
-		return last, err
-	}
-	return last, requireEOF(rows.source)
+	body.Reader = rows.source
+	return last, err
 }
 
 // storeRow writes a row, which is nil for an empty body, and passes its extent to register once previous has succeeded.

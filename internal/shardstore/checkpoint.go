@@ -61,7 +61,7 @@ func (journal *journal) hasOverlap(id shard.ID, ranges shard.Ranges) bool {
 	defer journal.mutex.Unlock()
 	return slices.ContainsFunc(journal.segments[:], func(segment *journalSegment) bool {
 		journaled := segment.shards[id]
-		return journaled != nil && slices.ContainsFunc(journaled.ranges, func(written shard.Range) bool {
+		return segment.needsLoad || journaled != nil && slices.ContainsFunc(journaled.ranges, func(written shard.Range) bool {
 			return slices.ContainsFunc(ranges, func(other shard.Range) bool {
 				return other.Start < written.GetEnd() && written.Start-other.Start < other.Count
 			})
@@ -103,6 +103,9 @@ func (journal *journal) runCheckpoint(includesActive bool) (failures shardErrors
 }
 
 func (journal *journal) emptySegment(segment *journalSegment, failures shardErrors) error {
+	if err := journal.loadSegment(segment); err != nil {
+		return err
+	}
 	stale := map[shard.ID][]journalRecord{}
 	for id, journaled := range segment.shards {
 		if journal.store.syncCachedChanges(id, journaled.cached) != nil {
@@ -112,8 +115,10 @@ func (journal *journal) emptySegment(segment *journalSegment, failures shardErro
 	if err := journal.replayShards(segment, stale, failures); err != nil {
 		return err
 	}
-	if err := segment.resetFile(journal.directory); err != nil {
-		return err
+	if len(segment.shards) > 0 {
+		if err := segment.resetFile(journal.directory); err != nil {
+			return err
+		}
 	}
 	journal.appendMutex.Lock()
 	defer journal.appendMutex.Unlock()
@@ -122,6 +127,21 @@ func (journal *journal) emptySegment(segment *journalSegment, failures shardErro
 	clear(segment.shards)
 	segment.isClosed = false
 	return nil
+}
+
+func (journal *journal) loadSegment(segment *journalSegment) error {
+	if !segment.needsLoad {
+		return nil
+	}
+	err := segment.loadFile(journal.directory, func(record journalRecord) {
+		journal.mutex.Lock()
+		defer journal.mutex.Unlock()
+		segment.addRecord(record, cacheState{})
+	})
+	journal.mutex.Lock()
+	defer journal.mutex.Unlock()
+	segment.needsLoad = err != nil
+	return err
 }
 
 // replayShards collects the records of the shards that are keys of stale, and writes them to their files again.

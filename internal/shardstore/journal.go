@@ -53,7 +53,9 @@ type journal struct {
 type journalSegment struct {
 	journalFile
 	isClosed bool
-	shards   map[shard.ID]*journaledShard
+	// needsLoad is true while the records of an earlier process are unknown. journal.mutex guards it.
+	needsLoad bool
+	shards    map[shard.ID]*journaledShard
 }
 
 // journaledShard describes the records of one shard in one segment.
@@ -88,15 +90,18 @@ func openJournal(store *Store, directory Directory, reservedBytes int64) (*journ
 		name := fmt.Sprintf("%s%d.v%d", journalNamePrefix, index, journalFormatVersion)
 		opened.segments[index] = &journalSegment{journalFile: journalFile{name: name}, shards: map[shard.ID]*journaledShard{}}
 	}
-	if err := opened.loadSegments(); err != nil {
+	if err := opened.findSegments(); err != nil {
 		return nil, errors.Join(err, opened.closeFiles())
 	}
-	opened.runCheckpointOrWarn(true)
+	// Other failures are retried. A node with a damaged journal would stay up and never pass an audit.
+	if failures, err := opened.runCheckpoint(true); len(failures) == 0 && matchesAnyError(err, deviceErrors) {
+		return nil, errors.Join(fmt.Errorf("replay the journal: %w", err), opened.closeFiles())
+	}
 	opened.stopCheckpoints = opened.startCheckpoints()
 	return opened, nil
 }
 
-func (journal *journal) loadSegments() error {
+func (journal *journal) findSegments() error {
 	names, err := journal.directory.ListFiles()
 	if err != nil {
 		return err
@@ -104,13 +109,9 @@ func (journal *journal) loadSegments() error {
 	for _, name := range names {
 		index := slices.IndexFunc(journal.segments[:], func(segment *journalSegment) bool { return segment.name == name })
 		if index >= 0 {
-			segment := journal.segments[index]
-			err = segment.loadFile(journal.directory, func(record journalRecord) { segment.addRecord(record, cacheState{}) })
+			journal.segments[index].isClosed, journal.segments[index].needsLoad = true, true
 		} else if strings.HasPrefix(name, journalNamePrefix) {
-			err = errkind.Invalid.Errorf("file %s is not of journal format %d, the only one that this version supports", name, journalFormatVersion)
-		}
-		if err != nil {
-			return err
+			return errkind.Invalid.Errorf("file %s is not of journal format %d, the only one that this version supports", name, journalFormatVersion)
 		}
 	}
 	// A killed process may have left a directory entry unsynced.

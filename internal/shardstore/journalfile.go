@@ -73,8 +73,10 @@ func roundUpToPage(byteCount int64) int64 {
 
 // loadFile opens an existing file and passes its records to visit.
 func (file *journalFile) loadFile(directory Directory, visit func(journalRecord)) (err error) {
-	if file.File, err = directory.OpenFile(file.name, OpenExisting); err != nil {
-		return err
+	if file.File == nil {
+		if file.File, err = directory.OpenFile(file.name, OpenExisting); err != nil {
+			return err
+		}
 	}
 	// A killed process may have left a reset unsynced.
 	info, err := file.GetInfo()

@@ -225,9 +225,10 @@ func TestFailureOfAnyCallAtStartDeletesNothing(t *testing.T) {
 		t.Run(errno.Error(), func(t *testing.T) {
 			c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
 			objects := c.putObjects("objects/", mixedSizes)
-			files, records := c.listFileStates(), c.syncMap().Nodes
+			records := c.syncMap().Nodes
 
 			c.stopNodes(c.listNodes()...)
+			files := c.listFileStates()
 			for _, node := range []*testNode{c.storageNodes[0], c.metadataNodes[0]} {
 				callIndex := int64(0)
 				for c.startWithFailedCall(node, callIndex, errno) {
