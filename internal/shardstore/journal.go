@@ -18,7 +18,7 @@ const (
 	journalFormatVersion = 1
 	journalNamePrefix    = "journal-"
 	// maxJournaledBlocks is the largest write for which a shared sync is worth writing the bytes twice.
-	maxJournaledBlocks = 16
+	maxJournaledBlocks = 32
 	// maxJournalFileBytes bounds each of the two files, and journalReserveFraction does so on a small disk.
 	maxJournalFileBytes    = 32 << 20
 	journalReserveFraction = 8

@@ -51,9 +51,9 @@ func decodeRecord(encoded []byte) (record journalRecord, remainder []byte, isVal
 	if len(encoded) < payloadEnd || record.blocks.Start < 0 || record.blocks.Start > maxBlockCount {
 		return record, nil, false
 	}
-	record.id, _, isValid = parseFileName(string(encoded[recordHeaderSize:nameEnd]))
-	record.entries, record.payload = encoded[nameEnd:entriesEnd], encoded[entriesEnd:payloadEnd]
-	return record, encoded[payloadEnd:], isValid
+	id, version, isShardFile := parseFileName(string(encoded[recordHeaderSize:nameEnd]))
+	record.id, record.entries, record.payload = id, encoded[nameEnd:entriesEnd], encoded[entriesEnd:payloadEnd]
+	return record, encoded[payloadEnd:], isShardFile && version == formatVersion
 }
 
 // journalFile is a sequence of batches that is overwritten in place after each reset. It is not safe for concurrent use.
@@ -126,11 +126,15 @@ func (file *journalFile) computeChecksum(batch []byte, offset int64) uint64 {
 	return xxh3.HashSeed(batch[8:], file.salt+uint64(offset))
 }
 
+func (file *journalFile) fillBatchHeader(batch []byte) {
+	binary.LittleEndian.PutUint32(batch[8:], uint32(len(batch)-batchHeaderSize))
+	binary.LittleEndian.PutUint64(batch, file.computeChecksum(batch, file.endOffset))
+}
+
 // appendBatch durably writes batch, whose first batchHeaderSize bytes it fills. After an error the file
 // needs a reset, because a scan would not reach a later batch.
 func (file *journalFile) appendBatch(batch []byte, maxSizeBytes int64) (writtenBytes int, err error) {
-	binary.LittleEndian.PutUint32(batch[8:], uint32(len(batch)-batchHeaderSize))
-	binary.LittleEndian.PutUint64(batch, file.computeChecksum(batch, file.endOffset))
+	file.fillBatchHeader(batch)
 	endOffset := file.endOffset + roundUpToPage(int64(len(batch)))
 	paddedEnd := endOffset
 	if endOffset > file.sizeBytes {
