@@ -63,3 +63,18 @@ The difference is the seventh read for the first half, which was 26% of the lost
 `nested` is the default. A merge and a split together take 9 disk operations per row against 24, with the same network
 traffic. The price is one more disk read in half of all 6+3 degraded reads, and more arithmetic in a write.
 `separate` stays, because it is the code to which the published bounds apply.
+
+## On disks capped like hard disks
+
+18 storage machines with 2 cores each, capped at 200 operations and 150 MiB a second, with gateways and metadata on 3 others. 2.3 GiB, mostly
+in objects of 12 MiB, no conversion cap, three runs in turn. The build is from before the streaming scheduler and the framed transport. The runs are short, and the cap lets a small burst pass.
+
+| | `nested` | `separate` | `--reencode` |
+|---|---|---|---|
+| Split, s | 2.57, 2.22, 2.13 | 3.31, 2.62, 2.48 | 4.45, 4.15, 4.23 |
+| Merge, s | 0.35, 0.40, 0.40 | 1.68, 1.70, 1.58 | 2.92, 3.31, 3.07 |
+| Repair of one node at 6+3, from `lost` to the last logged step, MiB/s | 109, 95, 94 | 71, 96, 83 | |
+| 150 cold reads of 256 KiB a second at 6+3, p50 / p99 in ms, 15 nodes | 26 / 98 | 29 / 74 | |
+| The same with one node killed, two runs of 4.5 s | 31 / 86, 31 / 76 | 30 / 92, 30 / 66 | |
+
+The extra local read of `nested` did not show in degraded reads or repair at this load.

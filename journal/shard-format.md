@@ -76,5 +76,5 @@ The model test found the allocated ranges exact after every write and punch on t
 | Verified 4 MiB read, cached | 11.1 to 11.5 GB/s |
 | Verified 4 MiB read, direct (the host may have cached it) | 1.9 to 2.3 GB/s |
 
-Not tried: a sequential journal per disk, for small writes to many files on a hard disk, and concurrent direct reads of a fragmented
+Not tried: concurrent direct reads of a fragmented
 range list, which today costs one I/O per fragment in sequence.
