@@ -25,7 +25,7 @@ func TestDelegatesDetectRackLossAndSweepItsNodes(t *testing.T) {
 	require.InDelta(t, report.Measured.DiskWriteBytes, report.PerNode.Mean.DiskWriteBytes*int64(options.storageNodeCount), float64(options.storageNodeCount))
 	require.Greater(t, report.PerNode.Busiest.NetworkBytes, report.PerNode.Mean.NetworkBytes)
 
-	holder := c.storageNodes[slices.IndexFunc(c.storageNodes, func(node *testNode) bool { return node.sumAllocatedBytes() > 0 })]
+	holder := c.storageNodes[slices.IndexFunc(c.storageNodes, (*testNode).hasShardBytes)]
 	rack := slices.DeleteFunc(slices.Clone(c.storageNodes), func(node *testNode) bool { return node.settings.Rack != holder.settings.Rack })
 	c.stopNodes(append(rack, c.metadataNodes[1])...)
 	for _, node := range rack {
@@ -42,7 +42,7 @@ func TestDelegatesDetectRackLossAndSweepItsNodes(t *testing.T) {
 
 	c.startNodes(append(rack, c.metadataNodes[1])...)
 	c.waitUntil("the rack's orphans are deleted", func() string {
-		if index := slices.IndexFunc(rack, func(node *testNode) bool { return node.sumAllocatedBytes() > 0 }); index >= 0 {
+		if index := slices.IndexFunc(rack, (*testNode).hasShardBytes); index >= 0 {
 			return "files on node " + rack[index].settings.Name
 		}
 		return ""

@@ -2,6 +2,7 @@ package crash
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -71,4 +72,14 @@ func (node *testNode) sumAllocatedBytes() (allocatedBytes int64) {
 		allocatedBytes += state.AllocatedBytes
 	}
 	return allocatedBytes
+}
+
+// hasShardBytes ignores the journal, whose files stay allocated.
+func (node *testNode) hasShardBytes() bool {
+	for name, state := range node.shardDisk.ListFileStates() {
+		if state.AllocatedBytes > 0 && !strings.HasPrefix(name, "journal-") {
+			return true
+		}
+	}
+	return false
 }
