@@ -10,8 +10,8 @@ per PUT of 512 KiB (15 chunks), Raft included.
 
 | Design | Commit | A small write |
 |---|---|---|
-| Direct | DIRECT_COMMIT | Writes its shard file and syncs it, with group commit per file |
-| Journal | JOURNAL_COMMIT | Writes its shard file without a sync, and appends a copy to a journal with group commit per disk |
+| Direct | `c6948d5` | Writes its shard file and syncs it, with group commit per file |
+| Journal | `100b65c` | Writes its shard file without a sync, and appends a copy to a journal with group commit per disk |
 
 The journal was kept. The direct path remains for large writes, and for small ones while the journal is full or failing.
 
