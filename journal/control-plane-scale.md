@@ -23,6 +23,10 @@ With 128 tablets on 32 idle cores, three alternating runs each:
 The steady figures are from the 5 seconds after the start, when the secondary delegates still open their connections.
 The old code never reached the later phases, and the changes below were made together, so their separate gains are unknown.
 
+With 1,000 tablets (`5575aec`, one run on a busy machine) the start took 17 s, the root's leader 16% of a core and another server 13%,
+`status` 0.33 s and 0.52 s with a rack down, and the two rack losses 5.5 s and 5.9 s, with no wrong verdict. Three other attempts, with a load
+average of 340 to 570 on the 32 cores, did not finish the start within 35 to 60 s; in the one profiled, all 66 processes together got 2 cores.
+
 An idle storage process of `dev up --racks 33` took 29 MiB and 0.06% of a core among 200 nodes, and 29 MiB and 0.07% among 500
 (means over 20 s).
 
@@ -72,6 +76,7 @@ Every leader listed every node at each leader change and `gc`: 4 million directo
 a tablet's volumes does not help, because 1,000 volumes touch nearly all nodes. The sweep served two purposes, which are now apart:
 
 - A leader that dies between dropping a shard and deleting its file. The shard is recorded in that transaction, so a leader change costs one scan of an almost empty table.
+  The records were at first removed only by a periodic task, so `gc --wait` could return with 12 KiB of them left.
 - Files that the metadata cannot know of, from an old disk or a late builder. A delegate lists up to 32 nodes and calls each tablet once for all of them.
   The root stores which epochs have been swept, so its failover repeats nothing.
 

@@ -112,10 +112,10 @@ func (tracker *deletionTracker) getFailure() string {
 func (c *controller) finishDeletions(ctx context.Context) error {
 	tracker := &c.deletions
 	tracker.mutex.Lock()
-	finished, requestCount := slices.Collect(maps.Keys(tracker.deleted)), tracker.requestCount
+	requestCount := tracker.requestCount
 	needsPass := !tracker.isListed || tracker.coveredCount < requestCount || len(tracker.failures) > 0
 	tracker.mutex.Unlock()
-	if err := c.removeDroppedRecords(ctx, finished); err != nil || !needsPass {
+	if err := c.removeDroppedRecords(ctx); err != nil || !needsPass {
 		return err
 	}
 	rows, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) ([]table.Row[droppedShard], error) {
@@ -132,11 +132,18 @@ func (c *controller) finishDeletions(ctx context.Context) error {
 			return err
 		}
 		results = c.deleteDroppedShards(ctx, clusterMap, rows)
+		if err := c.removeDroppedRecords(ctx); err != nil {
+			return err
+		}
 	}
 	return tracker.finishPass(c.cluster.GetMap(), requestCount, len(rows) < maxDeletionBatchSize, results)
 }
 
-func (c *controller) removeDroppedRecords(ctx context.Context, shards []shard.ID) error {
+// removeDroppedRecords removes the records of the files that are gone.
+func (c *controller) removeDroppedRecords(ctx context.Context) error {
+	c.deletions.mutex.Lock()
+	shards := slices.Collect(maps.Keys(c.deletions.deleted))
+	c.deletions.mutex.Unlock()
 	if len(shards) == 0 {
 		return nil
 	}

@@ -76,6 +76,10 @@ func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
 		runner.logger.Info("volume step done", "volume", volume.ID, "action", runner.step.Action, "class", runner.step.Class)
 	}
 	runner.deleteShards(stepCtx, dropped)
+	// A collection ends with this step and must leave no records. Other steps save the commit.
+	if runner.step.Action == statemachine.Delete {
+		return errors.Join(result.err, runner.removeDroppedRecords(ctx))
+	}
 	return result.err
 }
 
