@@ -39,7 +39,7 @@ Commit 3d6bb7f sends one HTTP request per batch of messages. Commit 8fa7797 keep
 The guess was that HTTP requests made up most of the CPU time. They made up 18 to 37% at low load and nothing at saturation, where batches
 are large anyway. The stream's median is worse, and so is its read p99 at saturation. It stays for the lower CPU time and tail at the loads
 that a cluster normally has, and because it does not wait a round trip between batches, which loopback cannot show.
-Not tried: dropping the empty appends that carry only a commit index (half of a lone commit's 24 messages), and stopping the heartbeats of idle tablets.
+[tablet-speed.md](tablet-speed.md) and [tablet-scale.md](tablet-scale.md) continue with fewer messages and idle tablets.
 
 ## Stalled syncs
 
