@@ -28,8 +28,8 @@ average near 100. That misses the target of 1%. Every node reads the map twice a
 
 ## One large tablet
 
-The first run of `BenchmarkLargeTablet`, with 500,000 objects, never ended. A new member's recovery ends the leader's term, so the leader starts a second snapshot, which supersedes the first.
-The first one's failure was reported to Raft, which took it for the second's and started a third. No member could join once a transfer outlasted a heartbeat.
+The first run of `BenchmarkLargeTablet`, with 500,000 objects, never ended. A member's recovery ends the leader's term. If a snapshot is under way, the leader starts a second, which supersedes the first.
+The first one's failure was reported to Raft, which took it for the second's and started a third. This never ends if a transfer outlasts a heartbeat.
 Now a new transfer cancels the earlier one, and only the latest reports.
 
 The largest completed run has **300,000 objects** (66 MiB live): one run, 4 cores of a machine with a load average near 200, warm cache.

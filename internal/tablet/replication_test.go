@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -99,11 +100,11 @@ func TestSnapshotCatchUpAfterTruncation(t *testing.T) {
 	requireTrue(c, hasFillMethod, fillRequest{Key: "large2", ByteCount: stagingBatchBytes})
 }
 
-// The new member's recovery ends the leader's term, so a second snapshot supersedes the first.
+// A poll, as from another member's recovery, ends the leader's term, so a second snapshot supersedes the first.
 func TestSnapshotThatOutlastsHeartbeatsIsInstalled(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 1, HostOptions{})
-	for i := range 3 {
+	for i := range 6 {
 		requireTrue(c, fillMethod, fillRequest{Key: fmt.Sprint("large", i), ByteCount: stagingBatchBytes})
 	}
 	// The host registers with an unused server, so that endpoint can delay its snapshots.
@@ -114,8 +115,17 @@ func TestSnapshotThatOutlastsHeartbeatsIsInstalled(t *testing.T) {
 	require.NoError(t, err)
 	defer host.Close()
 	messagesMethod.HandleStream(endpoint.Server, host.receiveMessages)
+	var firstSnapshot sync.Once
 	snapshotMethod.HandleStream(endpoint.Server, func(ctx context.Context, request snapshotRequest, payload io.Reader, respond rpc.Responder[struct{}]) error {
-		return host.receiveSnapshot(ctx, request, io.MultiReader(delayedEOF{time.Second}, payload), respond)
+		firstSnapshot.Do(func() {
+			poll := replica.Message{Poll: &replica.Poll{MinTerm: request.Header.LeaderTerm + 1}}
+			host.sendMessage(testTablet, replica.Envelope{To: request.From, Message: poll})
+		})
+		var parts []io.Reader
+		for range 6 {
+			parts = append(parts, io.LimitReader(payload, stagingBatchBytes), delayedEOF{400 * time.Millisecond})
+		}
+		return host.receiveSnapshot(ctx, request, io.MultiReader(append(parts, payload)...), respond)
 	})
 	_, leader := c.waitForLeader()
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
