@@ -182,9 +182,14 @@ func TestTopologySpreadsCohortsAndSeedsOverRacks(t *testing.T) {
 	}
 }
 
+func TestPortBlocksAvoidEphemeralPorts(t *testing.T) {
+	require.Equal(t, []int{12288, 65280}, listLeasePorts(12544, 65024))
+	require.Len(t, listLeasePorts(1024, 65535), 208)
+}
+
 func TestPortBlocksAreDisjoint(t *testing.T) {
 	basePorts := map[int]bool{}
-	for range portBlockCount / 4 {
+	for range 20 {
 		block, err := ReservePorts(21)
 		require.NoError(t, err)
 		t.Cleanup(block.Close)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"syscall"
 	"time"
 
@@ -13,10 +14,8 @@ import (
 )
 
 const (
-	// Port blocks end below 32768, where Linux's default range of ephemeral ports starts.
 	firstBlockPort = 12288
 	portBlockSize  = 256
-	portBlockCount = 80
 
 	// portReleaseTimeout is how long a busy port may still belong to a process that is exiting.
 	portReleaseTimeout = 2 * time.Second
@@ -36,8 +35,9 @@ func ReservePorts(portCount int) (*PortBlock, error) {
 		return nil, fmt.Errorf("port count %d exceeds the %d ports of a block", portCount, portBlockSize-1)
 	}
 	var err error
-	for _, blockIndex := range rand.Perm(portBlockCount) {
-		block := &PortBlock{BasePort: firstBlockPort + blockIndex*portBlockSize + 1}
+	leasePorts := listLeasePorts(readEphemeralPortRange())
+	for _, blockIndex := range rand.Perm(len(leasePorts)) {
+		block := &PortBlock{BasePort: leasePorts[blockIndex] + 1}
 		if block.lease, err = net.Listen("tcp", formatAddress(block.BasePort-1)); err != nil {
 			continue
 		}
@@ -50,6 +50,31 @@ func ReservePorts(portCount int) (*PortBlock, error) {
 		block.Close()
 	}
 	return nil, fmt.Errorf("no block of %d loopback ports is free: %w", portCount, err)
+}
+
+// readEphemeralPortRange returns Linux's default if the setting is unreadable.
+func readEphemeralPortRange() (firstPort, lastPort int) {
+	setting, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if _, err := fmt.Sscan(string(setting), &firstPort, &lastPort); err != nil {
+		return 32768, 60999
+	}
+	return firstPort, lastPort
+}
+
+// listLeasePorts returns the first port of each block outside the ephemeral range, in which an outgoing connection
+// can take the port of a stopped node. If there is no such block, it returns all blocks.
+func listLeasePorts(firstEphemeralPort, lastEphemeralPort int) []int {
+	var allPorts, outsidePorts []int
+	for port := firstBlockPort; port+portBlockSize-1 <= maxPort; port += portBlockSize {
+		allPorts = append(allPorts, port)
+		if port+portBlockSize <= firstEphemeralPort || port > lastEphemeralPort {
+			outsidePorts = append(outsidePorts, port)
+		}
+	}
+	if len(outsidePorts) == 0 {
+		return allPorts
+	}
+	return outsidePorts
 }
 
 // Close ends the reservation.
