@@ -10,6 +10,7 @@ import (
 
 	"restripe/internal/errkind"
 	"restripe/internal/rpc"
+	"restripe/internal/tablet/replica"
 )
 
 const bootstrapTimeout = 30 * time.Second
@@ -77,5 +78,18 @@ func (host *Host) receiveBootstrap(_ context.Context, request bootstrapRequest) 
 	if err != nil {
 		return struct{}{}, err
 	}
-	return struct{}{}, d.runDurably(func() error { return d.replica.Bootstrap(request.Members) })
+	err = d.runDurably(func() error { return d.replica.Bootstrap(request.Members) })
+	// The empty replica of a removed member can delete itself before the sync. It ignores the request in any case.
+	if err != nil && host.hasTombstone(request.Tablet) {
+		err = nil
+	}
+	return struct{}{}, err
+}
+
+func (host *Host) hasTombstone(id ID) bool {
+	if !host.enterTask() {
+		return false
+	}
+	defer host.tasks.Done()
+	return replica.HasTombstone(&pebbleSource{reader: host.database}, getTabletPrefix(id))
 }

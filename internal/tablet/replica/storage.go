@@ -76,6 +76,11 @@ func IsStored(source kv.Source, prefix kv.Prefix) bool {
 	return source.Get(prefix.AppendTag(recordTag)) != nil
 }
 
+// HasTombstone reports whether a replica under prefix was once removed from its tablet.
+func HasTombstone(source kv.Source, prefix kv.Prefix) bool {
+	return source.Get(prefix.AppendTag(tombstoneTag)) != nil
+}
+
 // loadStorage reads the replica under prefix, and deletes the data of interrupted snapshots.
 func loadStorage(store kv.Store, prefix kv.Prefix) (*storage, error) {
 	s := &storage{store: store, cache: kv.NewCache(store), prefix: prefix, isDirty: true}
