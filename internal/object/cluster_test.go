@@ -32,7 +32,8 @@ const (
 	tabletCount       = 2
 	chunkSize         = 64 << 10
 	rowSize           = 12 * chunkSize
-	testTimeout       = 2 * time.Minute
+	// testTimeout only ends a test that hangs. All subtests of a cluster share it.
+	testTimeout = 15 * time.Minute
 )
 
 // testCluster runs all nodes in this process, so that the race detector covers them.
