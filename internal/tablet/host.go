@@ -81,7 +81,9 @@ type Host struct {
 	handlers, links sync.Map
 	// peerChecks holds each rpc.Peer that checkPeer is calling.
 	peerChecks sync.Map
-	loadMeter  loadMeter
+	// silenceChecks maps each rpc.NodeID that checkLeaderReplies is calling to whether it counts as silent.
+	silenceChecks sync.Map
+	loadMeter     loadMeter
 
 	// areTimeoutsHeld is set while the current tick does not count toward timeouts.
 	areTimeoutsHeld atomic.Bool

@@ -133,7 +133,9 @@ func (host *Host) runHandler(ctx context.Context, leader *Leader, request callRe
 func (d *driver) relayCall(ctx context.Context, request callRequest) (callReply, error) {
 	for _, member := range d.status.Load().Membership.Peers {
 		if member.ID == request.RelayTo {
-			request.RelayTo = 0
+			if request.RelayTo = 0; request.Method == "" {
+				d.host.checkLeaderReplies(member)
+			}
 			return callMethod.Call(ctx, d.host.options.Client, member, request)
 		}
 	}

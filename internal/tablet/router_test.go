@@ -148,6 +148,32 @@ func TestRouterRelaysAroundAnUnreachableLeader(t *testing.T) {
 	c.incrementRange("key", 1, 3)
 }
 
+func TestLeaderWhoseRepliesAreLostIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, HostOptions{})
+	_, followers := c.waitForCurrentMembers()
+	// The new server of this member accepts Raft messages, and answers no other call.
+	faulty := followers[0]
+	faulty.endpoint.Close()
+	server := rpctest.StartEndpoint(t, c.credentials, faulty.peer).Server
+	messagesMethod.HandleStream(server, faulty.host.receiveMessages)
+	callMethod.Handle(server, blockUntilCancelled[callRequest, callReply])
+	loadMethod.Handle(server, blockUntilCancelled[loadRequest, hostLoad])
+	waitUntil(t, "the faulty member leads", func() bool {
+		node, leader := c.findLeader()
+		if leader != nil && node != faulty {
+			_ = leader.TransferLeadership(t.Context(), faulty.peer.ID)
+		}
+		return node == faulty
+	})
+	c.requireCall(incrementMethod, "key", 1)
+}
+
+func blockUntilCancelled[Request, Response any](ctx context.Context, _ Request) (response Response, err error) {
+	<-ctx.Done()
+	return response, ctx.Err()
+}
+
 func TestExpiredRequestIsRestampedOnlyIfNeverApplied(t *testing.T) {
 	t.Parallel()
 	callScript := func(dispositions ...disposition) (baseIndexes []uint64, err error) {

@@ -30,11 +30,16 @@ func (host *Host) checkPeer(peer rpc.Peer) {
 		isRefusing := host.isRefusingConnections(peer)
 		host.peerChecks.Delete(peer)
 		if isRefusing {
-			for _, d := range host.listFollowersOf(peer.ID) {
-				d.offerAction(func() { d.replaceStoppedLeader(peer.ID) })
-			}
+			host.replaceLeader(peer.ID)
 		}
 	})
+}
+
+// replaceLeader makes the followers of leaderID campaign without waiting for their election timeouts.
+func (host *Host) replaceLeader(leaderID rpc.NodeID) {
+	for _, d := range host.listFollowersOf(leaderID) {
+		d.offerAction(func() { d.replaceStoppedLeader(leaderID) })
+	}
 }
 
 func (host *Host) listFollowersOf(leaderID rpc.NodeID) (followers []*driver) {

@@ -66,6 +66,9 @@ func (host *Host) receiveMessages(_ context.Context, request messagesRequest, pa
 }
 
 func (host *Host) deliverMessage(from rpc.Peer, id ID, message replica.Message) (err error) {
+	if host.isFromSilentLeader(from.ID, message) {
+		return nil
+	}
 	d := host.getDriver(id)
 	if d == nil && message.IsFromLeader() {
 		d, err = host.getOrStartDriver(id)

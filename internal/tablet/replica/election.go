@@ -13,7 +13,7 @@ import (
 // campaignSpacing exceeds a round of pre-votes, plus the spread with which members notice a stopped leader.
 const campaignSpacing = 10 * time.Millisecond
 
-// ReportStopped says that the process of member id has ended. If that was the leader, the driver calls
+// ReportStopped says that the process of member id has ended or answers no calls. If that was the leader, the driver calls
 // campaign after delay, which differs among the members. A wrong report costs at most an election.
 func (r *Replica) ReportStopped(id rpc.NodeID) (delay time.Duration, campaign func()) {
 	if id != r.leaderID || r.role != raft.StateFollower {
