@@ -44,6 +44,14 @@ type stepResult struct {
 // runStep does the step's I/O under stepCtx, then swaps the record, and only then deletes the files that
 // the new record no longer lists.
 func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
+	if runner.step.Action == statemachine.Build {
+		// A new leader would move the bytes of the started pieces again.
+		release, err := runner.leader.DelayHandover(stepCtx)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
 	volume := &runner.state.Volume
 	result := runner.performIO(stepCtx)
 	if result.next == nil && runner.step.Action != statemachine.Delete {

@@ -98,10 +98,10 @@ func (host *Host) runBalancer() {
 		pause = healthCheckInterval
 		switch load, leaders := host.getLoad(), host.listLeaders(); {
 		case load.Delay >= minSlowDelay:
-			host.transferLeaders(host.ctx, leaders, load.isSlowerThan)
+			host.transferLeaders(host.ctx, leaders, load.isSlowerThan, (*Leader).runPlannedHandover)
 			pause = slowRetryInterval
 		case len(leaders) >= 2 && rand.N(balanceInterval) < healthCheckInterval:
-			host.transferLeaders(host.ctx, leaders[rand.IntN(len(leaders)):][:1], load.isBusierThan)
+			host.transferLeaders(host.ctx, leaders[rand.IntN(len(leaders)):][:1], load.isBusierThan, (*Leader).runPlannedHandover)
 		}
 	}
 }
@@ -113,17 +113,16 @@ func (host *Host) HandOverLeaders() {
 	host.loadMeter.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(host.ctx, handoverTimeout)
 	defer cancel()
-	for _, leader := range host.transferLeaders(ctx, host.listLeaders(), func(hostLoad) bool { return true }) {
-		select {
-		case <-leader.ctx.Done():
-		case <-ctx.Done():
-		}
-	}
+	host.transferLeaders(ctx, host.listLeaders(), func(hostLoad) bool { return true }, func(leader *Leader, successor rpc.Peer) {
+		leader.runHandover(ctx, successor)
+	})
 }
 
-// transferLeaders starts a handover of each leader to the current voter with the fewest leaders whose
-// load isAcceptable. It returns the leaders that have such a successor.
-func (host *Host) transferLeaders(ctx context.Context, leaders []*Leader, isAcceptable func(hostLoad) bool) (transferred []*Leader) {
+// transferLeaders calls handOver concurrently for each leader, with the current voter that has the fewest
+// leaders and whose load isAcceptable, if there is one.
+func (host *Host) transferLeaders(ctx context.Context, leaders []*Leader, isAcceptable func(hostLoad) bool, handOver func(*Leader, rpc.Peer)) {
+	var handovers sync.WaitGroup
+	defer handovers.Wait()
 	loads := host.fetchLoads(ctx, leaders)
 	for _, leader := range leaders {
 		successors := slices.DeleteFunc(host.listSuccessors(leader), func(peer rpc.Peer) bool {
@@ -133,13 +132,9 @@ func (host *Host) transferLeaders(ctx context.Context, leaders []*Leader, isAcce
 			continue
 		}
 		successor := slices.MinFunc(successors, func(a, b rpc.Peer) int { return cmp.Compare(loads[a].LeaderCount, loads[b].LeaderCount) })
-		if leader.TransferLeadership(ctx, successor.ID) == nil {
-			leader.driver.logger.Info("handing over the leadership of a tablet", "successor", successor.Address)
-			loads[successor].LeaderCount++
-			transferred = append(transferred, leader)
-		}
+		loads[successor].LeaderCount++
+		handovers.Go(func() { handOver(leader, successor) })
 	}
-	return transferred
 }
 
 func (host *Host) listSuccessors(leader *Leader) (successors []rpc.Peer) {

@@ -1,6 +1,8 @@
 package tablet
 
 import (
+	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -42,7 +44,34 @@ func TestHandoverSkipsUnsuitableMembers(t *testing.T) {
 	})
 	leaders := c.nodes[3].host.listLeaders()
 	c.nodes[0].host.HandOverLeaders()
-	require.Empty(t, c.nodes[3].host.transferLeaders(t.Context(), leaders, func(hostLoad) bool { return true }), "1 and 3 are stopping, and 2 may not lead")
+	c.nodes[3].host.transferLeaders(t.Context(), leaders, func(hostLoad) bool { return true }, func(_ *Leader, successor rpc.Peer) {
+		t.Errorf("node %s is the successor, although 1 and 3 are stopping and 2 may not lead", successor.ID)
+	})
+}
+
+func TestPlannedHandoverWaitsForDelayingWork(t *testing.T) {
+	t.Parallel()
+	// No other handover can start, and the only member is never deposed.
+	c := startCluster(t, 1, 1, HostOptions{})
+	_, leader := c.waitForLeader()
+	release, err := leader.DelayHandover(t.Context())
+	require.NoError(t, err)
+	var handover sync.WaitGroup
+	handover.Go(func() { leader.runPlannedHandover(rpc.Peer{ID: 2}) })
+	waitUntil(t, "the waiting handover blocks new work", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+		defer cancel()
+		releaseNew, err := leader.DelayHandover(ctx)
+		if err == nil {
+			releaseNew()
+		}
+		return err != nil && leader.IsHandoverPending()
+	})
+	release()
+	handover.Wait()
+	require.False(t, leader.IsHandoverPending())
+	_, err = leader.DelayHandover(t.Context())
+	require.NoError(t, err, "work resumes after a handover that has lapsed")
 }
 
 func TestRefusedConnectionsAreEvidenceOfAStoppedPeer(t *testing.T) {

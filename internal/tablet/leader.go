@@ -36,12 +36,16 @@ type Leader struct {
 	locks         keyLocks
 	proposedBytes *semaphore.Weighted
 	changeSlot    *semaphore.Weighted
+
+	handoverLock      *semaphore.Weighted
+	isHandoverPending atomic.Bool
 }
 
 func newLeader(d *driver) *Leader {
 	leader := &Leader{
 		driver: d, prefix: d.replica.GetDataPrefix(),
 		proposedBytes: semaphore.NewWeighted(maxProposedBytes), changeSlot: semaphore.NewWeighted(1),
+		handoverLock: semaphore.NewWeighted(handoverLockWeight),
 	}
 	leader.ctx, leader.cancel = context.WithCancel(d.ctx)
 	leader.members.Store(new(d.replica.ListMembers()))
