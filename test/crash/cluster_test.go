@@ -43,6 +43,9 @@ var (
 	// mixedSizes have rows of 1, 2, 6, 7 and 12 data slots.
 	mixedSizes = []int64{1, 4097, 6 << 12, 6<<12 + 1, rowSize - 1, rowSize, rowSize + 1, 3*rowSize + 5000, 5 * rowSize}
 
+	// clusterSemaphore bounds the file descriptors of this process, which holds both ends of each cluster's connections.
+	clusterSemaphore = make(chan struct{}, 4)
+
 	shouldLogNodes = flag.Bool("log-nodes", false, "print the logs of all nodes")
 )
 
@@ -100,6 +103,8 @@ func markParallel(t *testing.T) {
 // startCluster marks t as parallel, except under the race detector.
 func startCluster(t *testing.T, options clusterOptions) *testCluster {
 	markParallel(t)
+	clusterSemaphore <- struct{}{}
+	t.Cleanup(func() { <-clusterSemaphore })
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	c := &testCluster{t: t, ctx: ctx, settings: options.settings}

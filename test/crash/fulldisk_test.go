@@ -38,15 +38,19 @@ func (c *testCluster) fillCluster(keyPrefix string) (objects []workload.Object) 
 }
 
 // limitFreeSpace sizes the disks of nodes so that clients and conversion may write freeBytes more to each,
-// and waits until the map says so.
+// and waits until the map says so. The map ignores changes of less than an eighth.
 func (c *testCluster) limitFreeSpace(freeBytes int64, nodes ...*testNode) {
 	c.t.Helper()
-	for _, node := range nodes {
-		node.shardDisk.SetCapacity(node.sumAllocatedBytes() + reservedBytes + freeBytes)
+	setCapacities := func() {
+		for _, node := range nodes {
+			node.shardDisk.SetCapacity(node.sumAllocatedBytes() + reservedBytes + freeBytes)
+		}
 	}
 	for _, node := range nodes {
 		c.waitUntil(fmt.Sprintf("the map lists %d free bytes", freeBytes), func() string {
-			if recorded := c.getNodeRecord(node).FreeBytes; recorded != freeBytes {
+			// A write that its gateway has abandoned can still change the allocated bytes.
+			setCapacities()
+			if recorded := c.getNodeRecord(node).FreeBytes; max(recorded-freeBytes, freeBytes-recorded) > recorded/8 {
 				return fmt.Sprintf("node %s has %d", node.settings.Name, recorded)
 			}
 			return ""
