@@ -18,6 +18,9 @@ import (
 // whose TCP handshake with the proxy always succeeds.
 const proxyConnectTimeout = 5 * time.Second
 
+// proxySemaphore bounds the file descriptors of this process: the proxies of one cluster hold about 6,000.
+var proxySemaphore = make(chan struct{}, 2)
+
 // flow is one direction of the connections that the node named dialer opens to the node named listener.
 type flow struct {
 	dialer, listener string
@@ -42,6 +45,8 @@ type proxyNetwork struct {
 
 // startProxies restarts the cluster with each node on a loopback address of its own, and a proxy at its advertised address.
 func (run *faultRun) startProxies() {
+	proxySemaphore <- struct{}{}
+	run.t.Cleanup(func() { <-proxySemaphore })
 	nodes := run.readManifest().Nodes
 	network := &proxyNetwork{
 		t: run.t, nodeNames: map[netip.Addr]string{}, listenAddresses: map[string]string{}, listeners: map[string]net.Listener{}, changed: make(chan struct{}),
