@@ -6,11 +6,9 @@ import "time"
 const (
 	// minSliceBytes takes a hard disk about as long to transfer as to seek to.
 	minSliceBytes = 512 << 10
-	// minShare of the time is always open to background I/O, and minRepairShare to repair.
-	minShare       = 0.1
-	minRepairShare = 0.5
-	// maxPause bounds the pause after a slice whose duration was mostly a wait behind other I/O.
-	maxPause = 250 * time.Millisecond
+	// The longest pauses after a slice leave a hard disk to background I/O for a tenth of the time, and to repair for half.
+	maxPause       = 80 * time.Millisecond
+	maxRepairPause = 10 * time.Millisecond
 
 	// queueDuration is the work, at the disk's peak rate, that may be in flight while no client is delayed.
 	queueDuration = 10 * time.Millisecond
@@ -19,73 +17,107 @@ const (
 	ratePeriod          = 10 * time.Second
 	initialCeilingBytes = 8 << 20
 
-	// A read is delayed if it overlaps background I/O and takes delayFactor times the p99 of those that do not.
-	delayFactor       = 1.2
+	// A read is delayed if it takes delayFactor times the p99 of the reads without background I/O.
+	delayFactor       = 1.15
 	minDelayedLatency = 2 * time.Millisecond
-	maxDelayedLatency = 40 * time.Millisecond
+	maxDelayedLatency = 30 * time.Millisecond
 	// quantileStep raises the p99 estimate after a slower read. 99 faster reads undo one step.
-	quantileStep = 0.1
-	// These factors balance when 1 in 357 reads is delayed.
+	quantileStep = 0.05
+	// These factors balance when 1 in 150 reads is delayed.
 	decreaseFactor = 0.7
-	increaseFactor = 1.001
-	// idleDuration without a client read ends the back-off.
+	increaseFactor = 1.0024
+	// slowStartFactor applies after each slice, until a read is delayed.
+	slowStartFactor = 1.05
+	// idleDuration without a client read ends the back-off, and without a slice it starts the next one slowly.
 	idleDuration = 5 * time.Second
+	// activeDuration after a slice, reads still count as affected by background I/O.
+	activeDuration = time.Second
 )
 
 // limit derives from latencies the mean bytes of background I/O that may be in flight. A value below
 // minSliceBytes means that one slice is in flight for that share of the time.
 type limit struct {
-	// backoffBytes is 0 unless reads have been delayed.
-	backoffBytes            float64
-	baselineP99             float64
-	readAt, decreasedAt     time.Time
-	peakRate, priorPeakRate float64
-	rateResetAt             time.Time
+	// backoffBytes applies while clients read.
+	backoffBytes                      float64
+	isSlowStart                       bool
+	baselineP99                       float64
+	readAt, decreasedAt, sliceEndedAt time.Time
+	peakRate, priorPeakRate           float64
+	rateResetAt                       time.Time
+}
+
+func (limit *limit) getPeakRate() float64 {
+	if limit.peakRate == 0 {
+		return initialCeilingBytes / queueDuration.Seconds()
+	}
+	return max(limit.peakRate, limit.priorPeakRate)
 }
 
 func (limit *limit) getCeilingBytes() float64 {
-	if limit.peakRate == 0 {
-		return initialCeilingBytes
-	}
-	return max(minSliceBytes, max(limit.peakRate, limit.priorPeakRate)*queueDuration.Seconds())
+	return max(minSliceBytes, limit.getPeakRate()*queueDuration.Seconds())
+}
+
+// getFloorBytes returns the limit at which a slice at the peak rate is followed by maxPause.
+func (limit *limit) getFloorBytes() float64 {
+	return minSliceBytes * minSliceBytes / (minSliceBytes + limit.getPeakRate()*maxPause.Seconds())
 }
 
 func (limit *limit) getBytes(now time.Time) float64 {
-	if ceilingBytes := limit.getCeilingBytes(); limit.backoffBytes == 0 || limit.backoffBytes >= ceilingBytes || now.Sub(limit.readAt) > idleDuration {
-		limit.backoffBytes = 0
-		return ceilingBytes
+	if now.Sub(limit.readAt) > idleDuration {
+		return limit.getCeilingBytes()
 	}
-	return limit.backoffBytes
+	return min(max(limit.backoffBytes, limit.getFloorBytes()), limit.getCeilingBytes())
 }
 
-// getPause returns the idle time that follows a slice of duration, if at least share of the time is open to it.
-func (limit *limit) getPause(now time.Time, duration time.Duration, share float64) time.Duration {
-	share = min(1, max(share, limit.getBytes(now)/minSliceBytes))
-	return min(maxPause, time.Duration(float64(duration)*(1/share-1)))
+// getPause returns the idle time that follows a slice of duration.
+func (limit *limit) getPause(now time.Time, duration time.Duration) time.Duration {
+	return time.Duration(float64(duration) * (max(1, minSliceBytes/limit.getBytes(now)) - 1))
 }
 
-func (limit *limit) recordSlice(now time.Time, duration time.Duration, byteCount int64) {
+// recordSlice raises the limit only if hasWaiters, because a limit that is not reached has not been tested.
+func (limit *limit) recordSlice(now time.Time, duration time.Duration, byteCount int64, hasWaiters bool) {
 	if now.Sub(limit.rateResetAt) > ratePeriod {
 		limit.rateResetAt, limit.priorPeakRate, limit.peakRate = now, limit.peakRate, 0
 	}
 	limit.peakRate = max(limit.peakRate, float64(byteCount)/max(duration, time.Microsecond).Seconds())
+	if limit.sliceEndedAt = now; limit.isSlowStart && hasWaiters {
+		limit.backoffBytes = limit.getBytes(now) * slowStartFactor
+	}
 }
 
-func (limit *limit) recordRead(startTime, now time.Time, hasOverlapped bool) {
-	currentBytes, latency := limit.getBytes(now), now.Sub(startTime)
-	limit.readAt = now
-	if !hasOverlapped {
-		if float64(latency) > limit.baselineP99 {
-			limit.baselineP99 = max(limit.baselineP99*(1+quantileStep), float64(minDelayedLatency)/delayFactor)
-		} else {
-			limit.baselineP99 /= 1 + quantileStep/99
-		}
+// read describes a client read that has just ended.
+type read struct {
+	latency time.Duration
+	// hasOverlapped is true if it ran or queued behind a slice, and hasWaiters if the limit holds back others.
+	hasOverlapped, hasWaiters bool
+}
+
+func (limit *limit) recordRead(now time.Time, ended read) {
+	currentBytes, sinceSlice := limit.getBytes(now), now.Sub(limit.sliceEndedAt)
+	limit.readAt, limit.backoffBytes = now, currentBytes
+	isActive := ended.hasOverlapped || sinceSlice < activeDuration
+	// The background work of other nodes can delay reads too, through the processors and links that they share.
+	// So the baseline moves during a wave only if this node has nothing more to give up.
+	if !isActive || !ended.hasOverlapped && currentBytes*decreaseFactor < limit.getFloorBytes() {
+		limit.updateBaseline(ended.latency)
 	}
 	threshold := min(max(time.Duration(delayFactor*limit.baselineP99), minDelayedLatency), maxDelayedLatency)
-	if !hasOverlapped || latency <= threshold {
+	switch {
+	case !isActive && sinceSlice > idleDuration:
+		limit.backoffBytes, limit.isSlowStart = 0, true
+	case !isActive:
+	case ended.latency <= threshold && ended.hasWaiters:
 		limit.backoffBytes *= increaseFactor
-	} else if startTime.After(limit.decreasedAt) {
-		// The reads that one slice has delayed together count once.
-		limit.backoffBytes, limit.decreasedAt = max(currentBytes*decreaseFactor, minShare*minSliceBytes), now
+	case ended.latency > threshold && now.Add(-ended.latency).After(limit.decreasedAt):
+		// The reads that were delayed together count once.
+		limit.backoffBytes, limit.decreasedAt, limit.isSlowStart = currentBytes*decreaseFactor, now, false
+	}
+}
+
+func (limit *limit) updateBaseline(latency time.Duration) {
+	if float64(latency) > limit.baselineP99 {
+		limit.baselineP99 = max(limit.baselineP99*(1+quantileStep), float64(minDelayedLatency)/delayFactor)
+	} else {
+		limit.baselineP99 /= 1 + quantileStep/99
 	}
 }

@@ -33,7 +33,9 @@ type Throttle struct {
 	clientCount   int
 	inFlightBytes int64
 	// Clients have had I/O in flight since clientsBusySince. A slice can delay all of it, through the queue that it leaves.
-	clientsBusySince, sliceEndedAt time.Time
+	clientsBusySince time.Time
+	// reportedLatency is from ReportLatency, until the next read ends.
+	reportedLatency atomic.Int64
 }
 
 type waiter struct {
@@ -45,6 +47,12 @@ type waiter struct {
 
 // SetEnabled applies to the transfers that start from now on.
 func (throttle *Throttle) SetEnabled(isEnabled bool) { throttle.isEnabled.Store(isEnabled) }
+
+// ReportLatency passes on the time that a recent client read took at its gateway, which includes the waits for
+// processors and links. The next read that ends counts as having taken at least as long.
+func (throttle *Throttle) ReportLatency(latency time.Duration) {
+	throttle.reportedLatency.Store(int64(latency))
+}
 
 // RunTransfer runs a read or write of byteCount bytes for the class of ctx. For a client it calls transfer once,
 // at once. Otherwise it may call transfer for consecutive slices, whose offsets are multiples of 512 KiB.
@@ -84,8 +92,12 @@ func (throttle *Throttle) startClientTransfer(isRead bool) (finish func()) {
 		throttle.mutex.Lock()
 		defer throttle.mutex.Unlock()
 		if throttle.clientCount--; isRead {
-			isBehindSlice := throttle.sliceEndedAt.After(throttle.clientsBusySince) && startTime.Sub(throttle.sliceEndedAt) < maxPause
-			throttle.limit.recordRead(startTime, now, throttle.inFlightBytes > 0 || isBehindSlice)
+			sliceEndedAt := throttle.limit.sliceEndedAt
+			isBehindSlice := sliceEndedAt.After(throttle.clientsBusySince) && startTime.Sub(sliceEndedAt) < maxPause
+			throttle.limit.recordRead(now, read{
+				latency:       max(now.Sub(startTime), time.Duration(throttle.reportedLatency.Swap(0))),
+				hasOverlapped: throttle.inFlightBytes > 0 || isBehindSlice, hasWaiters: len(throttle.waiters) > 0,
+			})
 		}
 		if throttle.clientCount == 0 {
 			throttle.dispatchLocked()
@@ -120,18 +132,18 @@ func (throttle *Throttle) acquireSlice(ctx context.Context, deadline time.Time, 
 }
 
 func (throttle *Throttle) runSlice(class rpc.Class, length int64, transfer func() error) (err error) {
-	startTime, share := time.Now(), minShare
+	startTime, pauseLimit := time.Now(), maxPause
 	if class == rpc.ClassRepair {
-		share = minRepairShare
+		pauseLimit = maxRepairPause
 	}
 	defer func() {
 		now := time.Now()
 		throttle.mutex.Lock()
 		defer throttle.mutex.Unlock()
 		if throttle.inFlightBytes -= length; err == nil {
-			throttle.limit.recordSlice(now, now.Sub(startTime), length)
+			throttle.limit.recordSlice(now, now.Sub(startTime), length, len(throttle.waiters) > 0)
 		}
-		throttle.sliceEndedAt, throttle.pausedUntil = now, now.Add(throttle.limit.getPause(now, now.Sub(startTime), share))
+		throttle.pausedUntil = now.Add(min(pauseLimit, throttle.limit.getPause(now, now.Sub(startTime))))
 		throttle.dispatchLocked()
 	}()
 	return transfer()

@@ -27,12 +27,13 @@ type Client struct {
 	// probedNodes holds the IDs of the nodes that have a running or recent probe.
 	probedNodes  sync.Map
 	latencies    readLatencies
+	lastReads    lastReads
 	decodeMemory *budget.Pool
 }
 
 // NewClient returns a client that calls nodes through client.
 func NewClient(client *rpc.Client) *Client {
-	return &Client{rpc: client, decodeMemory: budget.NewPool(decodeMemoryBytes)}
+	return &Client{rpc: client, lastReads: lastReads{reads: map[rpc.NodeID]timeSpan{}}, decodeMemory: budget.NewPool(decodeMemoryBytes)}
 }
 
 // SuspectNode makes requests avoid a node for a short time.
@@ -97,6 +98,10 @@ func (client *Client) readCombination(ctx context.Context, peer rpc.Peer, reques
 	if client.isLocal(peer) {
 		sum, err = client.local.readCombination(ctx, owner, request)
 	} else {
+		if rpc.GetClass(ctx) == rpc.ClassClient {
+			request.RecentLatency = client.lastReads.takeLatency(peer.ID)
+			defer client.lastReads.recordRead(peer.ID, time.Now())
+		}
 		_, err = readMethod.CallStream(ctx, client.rpc, peer, request, nil, func(report sourceReport, payload io.Reader) error {
 			if err := report.getError(); err != nil {
 				return err

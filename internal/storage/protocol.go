@@ -3,6 +3,8 @@
 package storage
 
 import (
+	"time"
+
 	"restripe/internal/errkind"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
@@ -52,6 +54,8 @@ type readRequest struct {
 	Ranges shard.Ranges
 	// Builder is the calling node, and nil for a gateway.
 	Builder *rpc.Peer
+	// RecentLatency is the duration of the gateway's previous read from this node, or 0 if none has just ended.
+	RecentLatency time.Duration
 }
 
 // sourceReport names the local shard that failed its checksums, in which case the request was not done.

@@ -167,6 +167,9 @@ func (service *Service) handleRead(ctx context.Context, request readRequest, _ i
 	if len(request.Terms) == 0 {
 		return errkind.Invalid.Errorf("the read request has no terms")
 	}
+	if request.RecentLatency > 0 {
+		service.throttle.ReportLatency(request.RecentLatency)
+	}
 	return service.withArena(ctx, request.Ranges, 2*len(request.Terms)-1, func(owner *arena) error {
 		sum, err := service.readCombination(ctx, owner, request)
 		if corrupt, isCorrupt := errors.AsType[*corruptSourceError](err); isCorrupt {

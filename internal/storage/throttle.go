@@ -2,10 +2,42 @@ package storage
 
 import (
 	"context"
+	"sync"
+	"time"
 
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
 )
+
+// maxReportAge keeps a gateway from reporting a latency that no longer describes the node.
+const maxReportAge = 100 * time.Millisecond
+
+// lastReads holds each node's last client read, until its latency has been reported to that node's throttle.
+type lastReads struct {
+	mutex sync.Mutex
+	reads map[rpc.NodeID]timeSpan
+}
+
+type timeSpan struct{ start, end time.Time }
+
+func (last *lastReads) recordRead(node rpc.NodeID, startTime time.Time) {
+	read := timeSpan{startTime, time.Now()}
+	last.mutex.Lock()
+	defer last.mutex.Unlock()
+	last.reads[node] = read
+}
+
+// takeLatency returns 0 unless a read from node has just ended.
+func (last *lastReads) takeLatency(node rpc.NodeID) time.Duration {
+	last.mutex.Lock()
+	read := last.reads[node]
+	delete(last.reads, node)
+	last.mutex.Unlock()
+	if time.Since(read.end) > maxReportAge {
+		return 0
+	}
+	return read.end.Sub(read.start)
+}
 
 // SetDiskThrottled turns the throttle of background disk I/O on or off. It starts off.
 func (service *Service) SetDiskThrottled(isThrottled bool) { service.throttle.SetEnabled(isThrottled) }
