@@ -53,11 +53,13 @@ func NewClientFrom(sourceIP net.IP, credentials *Credentials, meter *Meter) *Cli
 	if sourceIP != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: sourceIP}
 	}
-	return &Client{
+	client := &Client{
 		dialer: dialer, tlsConfig: credentials.newTLSConfig(), sessions: tls.NewLRUClientSessionCache(maxSessionCount), meter: meter,
-		idle:       connectionPool{byKey: map[poolKey][]*list.Element{}},
+		idle:       connectionPool{byKey: map[poolKey][]*list.Element{}, queues: map[poolKey]*dialQueue{}},
 		unanswered: unansweredPeers{peers: map[NodeID]unansweredPeer{}},
 	}
+	client.idle.dial = client.dialPeer
+	return client
 }
 
 func setSocketOptions(_, _ string, connection syscall.RawConn) error {
@@ -74,40 +76,6 @@ func setSocketOptions(_, _ string, connection syscall.RawConn) error {
 
 // Close closes the idle connections.
 func (client *Client) Close() { client.idle.trimConnections(0) }
-
-// acquireConnection returns an idle or a new connection. A handshake that outlasts ctx ends in the pool.
-func (client *Client) acquireConnection(ctx context.Context, key poolKey) (*connection, error) {
-	if ctx.Err() != nil {
-		return nil, context.Cause(ctx)
-	}
-	if idle := client.idle.takeConnection(key); idle != nil {
-		return idle, nil
-	}
-	type dialResult struct {
-		connection *connection
-		err        error
-	}
-	results := make(chan dialResult)
-	dialCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), unacknowledgedTimeout)
-	go func() {
-		defer cancel()
-		dialed, err := client.dialPeer(dialCtx, key)
-		select {
-		case results <- dialResult{dialed, err}:
-		case <-ctx.Done():
-			if err == nil {
-				client.idle.putConnection(key, dialed)
-			}
-		}
-	}()
-	select {
-	case result := <-results:
-		return result.connection, result.err
-	case <-ctx.Done():
-		time.AfterFunc(salvageTimeout, cancel)
-		return nil, context.Cause(ctx)
-	}
-}
 
 func (client *Client) dialPeer(ctx context.Context, key poolKey) (*connection, error) {
 	tcpConnection, err := client.dialer.DialContext(ctx, "tcp", key.peer.Address)

@@ -36,7 +36,7 @@ func (client *Client) exchangeMessages(
 		return errkind.Invalid.Errorf("request of %s with %d bytes exceeds the limit of %d", method, length, maxBodyBytes)
 	}
 	call := &outgoingCall{ctx: ctx, key: poolKey{peer, GetClass(ctx)}, method: method}
-	if call.connection, err = client.acquireConnection(ctx, call.key); err != nil {
+	if call.connection, err = client.idle.acquireConnection(ctx, call.key); err != nil {
 		return call.wrapError(errors.Join(ErrNotDelivered, err))
 	}
 	call.interruption.Add(1)

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"container/list"
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -32,26 +33,9 @@ type connectionPool struct {
 	byAge       list.List
 	byKey       map[poolKey][]*list.Element
 	expiryTimer *time.Timer
-}
-
-// takeConnection returns nil unless a connection is idle that its server has not closed.
-func (pool *connectionPool) takeConnection(key poolKey) *connection {
-	for {
-		connection := pool.removeNewest(key)
-		if connection == nil || !connection.socket.isReadable() {
-			return connection
-		}
-		connection.Close()
-	}
-}
-
-func (pool *connectionPool) removeNewest(key poolKey) *connection {
-	pool.mutex.Lock()
-	defer pool.mutex.Unlock()
-	if count := len(pool.byKey[key]); count > 0 {
-		return pool.removeLocked(key, count-1)
-	}
-	return nil
+	// queues has the keys for which calls wait or dials run.
+	queues map[poolKey]*dialQueue
+	dial   func(context.Context, poolKey) (*connection, error)
 }
 
 func (pool *connectionPool) removeLocked(key poolKey, index int) *connection {
@@ -63,9 +47,23 @@ func (pool *connectionPool) removeLocked(key poolKey, index int) *connection {
 	return idle.connection
 }
 
+// putConnection takes back the connection of a call that has ended.
 func (pool *connectionPool) putConnection(key poolKey, connection *connection) {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
+	if queue := pool.queues[key]; queue != nil {
+		queue.hasProgress = true
+	}
+	pool.offerLocked(key, connection)
+}
+
+// offerLocked gives connection to the oldest waiter, or else keeps it as idle.
+func (pool *connectionPool) offerLocked(key poolKey, connection *connection) {
+	if queue := pool.queues[key]; queue != nil && len(queue.waiters) > 0 {
+		queue.waiters[0].result <- dialResult{connection: connection}
+		queue.waiters = queue.waiters[1:]
+		return
+	}
 	now := time.Now()
 	pool.byKey[key] = append(pool.byKey[key], pool.byAge.PushBack(idleConnection{connection, key, now.Add(idleTimeout)}))
 	pool.trimLocked(maxIdleCount, now)

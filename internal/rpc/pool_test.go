@@ -12,6 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func takeIdleConnection(t *testing.T, pool *connectionPool, key poolKey) *connection {
+	idle, waiter := pool.takeOrWait(key)
+	require.Nil(t, waiter)
+	return idle
+}
+
 func TestPoolClosesOldestAndExpiredConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		idle := &NewClient(newCredentials(t), &Meter{}).idle
@@ -24,7 +30,7 @@ func TestPoolClosesOldestAndExpiredConnections(t *testing.T) {
 		}
 		require.Error(t, connections[0].socket.lifetime.Err())
 		require.NoError(t, connections[1].socket.lifetime.Err())
-		require.Same(t, connections[maxIdleCount], idle.takeConnection(poolKey{peer: Peer{ID: maxIdleCount % 100}}))
+		require.Same(t, connections[maxIdleCount], takeIdleConnection(t, idle, poolKey{peer: Peer{ID: maxIdleCount % 100}}))
 		time.Sleep(idleTimeout)
 		synctest.Wait()
 		require.NoError(t, connections[maxIdleCount].socket.lifetime.Err())
@@ -38,7 +44,7 @@ func TestCancelledCallKeepsItsConnection(t *testing.T) {
 	runNetwork(t, 2, 0, func(t *testing.T, network *simulatedNetwork) {
 		client, key := network.nodes[0].client, poolKey{peer: Peer{Address: "1"}}
 		require.NoError(t, network.transferOnce(ClassControl, 1, 0, false))
-		expected := client.idle.takeConnection(key)
+		expected := takeIdleConnection(t, &client.idle, key)
 		client.idle.putConnection(key, expected)
 		for _, isCancelledInPayload := range []bool{false, true} {
 			ctx, cancel := context.WithCancel(t.Context())
@@ -54,7 +60,7 @@ func TestCancelledCallKeepsItsConnection(t *testing.T) {
 			require.ErrorIs(t, err, context.Canceled)
 			time.Sleep(2 * salvageTimeout)
 			require.NoError(t, network.transferOnce(ClassControl, 1, 0, false))
-			require.Same(t, expected, client.idle.takeConnection(key))
+			require.Same(t, expected, takeIdleConnection(t, &client.idle, key))
 			client.idle.putConnection(key, expected)
 		}
 	})

@@ -1,0 +1,102 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/clock"
+)
+
+const testDialDuration = 2 * time.Millisecond
+
+// newCountingPool returns a pool whose dials are counted, and end with the result of waitForPeer.
+func newCountingPool(t *testing.T, waitForPeer func(ctx context.Context, dialNumber int64) error) (*connectionPool, *atomic.Int64) {
+	client, dialCount := NewClient(newCredentials(t), &Meter{}), &atomic.Int64{}
+	t.Cleanup(client.Close)
+	client.idle.dial = func(ctx context.Context, _ poolKey) (*connection, error) {
+		if err := waitForPeer(ctx, dialCount.Add(1)); err != nil {
+			return nil, err
+		}
+		pipe, _ := net.Pipe()
+		return &connection{socket: newSocket(pipe, &Meter{}, ClassClient)}, nil
+	}
+	return &client.idle, dialCount
+}
+
+func waitForHandshake(ctx context.Context, _ int64) error { return clock.Sleep(ctx, testDialDuration) }
+
+// runCalls starts callCount calls at once, and returns when the last one got its connection.
+func runCalls(t *testing.T, pool *connectionPool, callCount int, callDuration time.Duration) (longestWait time.Duration) {
+	var calls sync.WaitGroup
+	startTime := time.Now()
+	for range callCount {
+		calls.Go(func() {
+			acquired, err := pool.acquireConnection(t.Context(), poolKey{})
+			if assert.NoError(t, err) {
+				time.Sleep(callDuration)
+				pool.putConnection(poolKey{}, acquired)
+			}
+		})
+	}
+	calls.Wait()
+	return time.Since(startTime) - callDuration
+}
+
+func TestBurstOfShortCallsSharesFewConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, dialCount := newCountingPool(t, waitForHandshake)
+		require.Less(t, runCalls(t, pool, 1000, time.Millisecond), 300*time.Millisecond)
+		require.Less(t, dialCount.Load(), int64(20))
+	})
+}
+
+func TestLongCallsDoNotWaitForEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, _ := newCountingPool(t, waitForHandshake)
+		require.LessOrEqual(t, runCalls(t, pool, 100, time.Minute), 100*testDialDuration/maxConcurrentDials)
+	})
+}
+
+func TestLostDialsDoNotBlockLaterOnesAndAreAbandoned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var abandonedCount atomic.Int64
+		pool, _ := newCountingPool(t, func(ctx context.Context, dialNumber int64) error {
+			if dialNumber <= maxConcurrentDials {
+				<-ctx.Done()
+				abandonedCount.Add(1)
+			}
+			return ctx.Err()
+		})
+		require.Equal(t, slowDialDelay, runCalls(t, pool, maxConcurrentDials, time.Minute))
+		require.EqualValues(t, maxConcurrentDials, abandonedCount.Load())
+		require.Empty(t, pool.queues)
+	})
+}
+
+func TestFailedDialFailsOnlyCallsThatPrecededIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		errRefused := errors.New("refused")
+		pool, _ := newCountingPool(t, func(ctx context.Context, dialNumber int64) error {
+			if dialNumber == 1 {
+				time.Sleep(testDialDuration / 2)
+				return errRefused
+			}
+			return waitForHandshake(ctx, dialNumber)
+		})
+		go func() {
+			_, err := pool.acquireConnection(t.Context(), poolKey{})
+			assert.ErrorIs(t, err, errRefused)
+		}()
+		time.Sleep(testDialDuration / 4)
+		runCalls(t, pool, 1, time.Second)
+	})
+}
