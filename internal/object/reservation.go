@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"restripe/internal/cluster"
 	"restripe/internal/controller"
@@ -17,6 +18,8 @@ import (
 const (
 	// reservationRows is the size of a reservation in full rows. Blocks that go unused stay holes.
 	reservationRows = 4
+	// maxSharingDelay keeps a call that waits for an election from delaying the refusal of others.
+	maxSharingDelay = 200 * time.Millisecond
 	// maxReservations bounds the unused ranges that a gateway keeps per tablet.
 	maxReservations = 4 * controller.OpenVolumeTarget
 )
@@ -25,19 +28,37 @@ const (
 type reservationPool struct {
 	cluster *cluster.Client
 	mutex   sync.Mutex
-	unused  map[tablet.ID][]*controller.Reservation
+	unused  map[tablet.ID][]*heldReservation
+	// lastCalls holds, by tablet, a channel that is closed when the latest running call for a reservation ends.
+	lastCalls map[tablet.ID]chan struct{}
+}
+
+type heldReservation struct {
+	controller.Reservation
+	receivedAt time.Time
 }
 
 func newReservationPool(client *cluster.Client) *reservationPool {
-	return &reservationPool{cluster: client, unused: map[tablet.ID][]*controller.Reservation{}}
+	return &reservationPool{cluster: client, unused: map[tablet.ID][]*heldReservation{}, lastCalls: map[tablet.ID]chan struct{}{}}
 }
 
 // takeBlocks returns blockCount blocks that nobody has written or will write, in a volume that has no shard
 // on the avoided nodes.
 func (pool *reservationPool) takeBlocks(ctx context.Context, id tablet.ID, blockCount int64, avoided []rpc.NodeID) (*metadata.Volume, shard.Range, error) {
-	if volume, blocks := pool.takeUnusedBlocks(id, blockCount, avoided); volume != nil {
+	if volume, blocks := pool.takeUnusedBlocks(id, blockCount, avoided, len(avoided) == 0); volume != nil {
 		return volume, blocks, nil
 	}
+	// A tablet commits reservations one at a time, so the rows that arrive during a call first try to share its result.
+	if running := pool.getRunningCall(id); running != nil {
+		select {
+		case <-running:
+		case <-time.After(maxSharingDelay):
+		}
+		if volume, blocks := pool.takeUnusedBlocks(id, blockCount, avoided, false); volume != nil {
+			return volume, blocks, nil
+		}
+	}
+	defer pool.startCall(id)()
 	request := controller.ReservationRequest{
 		BlockCount: max(blockCount, reservationRows*pool.cluster.GetMap().Settings.ChunkSize/shard.BlockSize), Avoided: avoided,
 	}
@@ -50,30 +71,51 @@ func (pool *reservationPool) takeBlocks(ctx context.Context, id tablet.ID, block
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	unused := pool.unused[id]
-	pool.unused[id] = append(unused[max(0, len(unused)+1-maxReservations):], &reservation)
+	pool.unused[id] = append(unused[max(0, len(unused)+1-maxReservations):], &heldReservation{reservation, time.Now()})
 	return &reservation.Volume, blocks, nil
 }
 
-// takeUnusedBlocks returns nil if no reservation fits, and at times while the gateway has too few to spread its rows.
-func (pool *reservationPool) takeUnusedBlocks(id tablet.ID, blockCount int64, avoided []rpc.NodeID) (*metadata.Volume, shard.Range) {
+func (pool *reservationPool) getRunningCall(id tablet.ID) <-chan struct{} {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	return pool.lastCalls[id]
+}
+
+func (pool *reservationPool) startCall(id tablet.ID) (finish func()) {
+	ended := make(chan struct{})
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	pool.lastCalls[id] = ended
+	return func() {
+		pool.mutex.Lock()
+		defer pool.mutex.Unlock()
+		if close(ended); pool.lastCalls[id] == ended {
+			delete(pool.lastCalls, id)
+		}
+	}
+}
+
+// takeUnusedBlocks returns nil if no reservation fits. With isSpreading it does so at times while the gateway
+// has too few to spread its rows.
+func (pool *reservationPool) takeUnusedBlocks(id tablet.ID, blockCount int64, avoided []rpc.NodeID, isSpreading bool) (*metadata.Volume, shard.Range) {
 	clusterMap := pool.cluster.GetMap()
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
-	pool.unused[id] = slices.DeleteFunc(pool.unused[id], func(reservation *controller.Reservation) bool {
+	pool.unused[id] = slices.DeleteFunc(pool.unused[id], func(reservation *heldReservation) bool {
 		return reservation.Blocks.Count == 0 || slices.ContainsFunc(reservation.Volume.Shards, func(entry metadata.Shard) bool {
 			return !clusterMap.IsShardHealthy(entry)
 		})
 	})
-	fitting := slices.DeleteFunc(slices.Clone(pool.unused[id]), func(reservation *controller.Reservation) bool {
+	fitting := slices.DeleteFunc(slices.Clone(pool.unused[id]), func(reservation *heldReservation) bool {
 		return reservation.Blocks.Count < blockCount || slices.ContainsFunc(reservation.Volume.Shards, func(entry metadata.Shard) bool {
 			return slices.Contains(avoided, entry.Node)
 		})
 	})
-	if len(fitting) == 0 || len(avoided) == 0 && rand.IntN(controller.OpenVolumeTarget) >= len(fitting) {
+	if len(fitting) == 0 || isSpreading && rand.IntN(controller.OpenVolumeTarget) >= len(fitting) {
 		return nil, shard.Range{}
 	}
 	reservation := fitting[rand.IntN(len(fitting))]
-	return &reservation.Volume, consumeBlocks(reservation, blockCount)
+	return &reservation.Volume, consumeBlocks(&reservation.Reservation, blockCount)
 }
 
 func consumeBlocks(reservation *controller.Reservation, blockCount int64) shard.Range {
@@ -82,9 +124,10 @@ func consumeBlocks(reservation *controller.Reservation, blockCount int64) shard.
 	return blocks
 }
 
-// dropReservations forgets all reservations in a tablet. Whatever sealed one volume has usually sealed more.
-func (pool *reservationPool) dropReservations(id tablet.ID) {
+// dropReservations forgets a tablet's reservations that were received by takenAt, when a row took blocks of a
+// volume that has turned out to be sealed. Whatever sealed it has usually sealed the others of that time.
+func (pool *reservationPool) dropReservations(id tablet.ID, takenAt time.Time) {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
-	delete(pool.unused, id)
+	pool.unused[id] = slices.DeleteFunc(pool.unused[id], func(held *heldReservation) bool { return !held.receivedAt.After(takenAt) })
 }

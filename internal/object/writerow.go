@@ -24,6 +24,8 @@ const (
 	stragglerDelay  = 500 * time.Millisecond
 	stragglerFactor = 3
 	promptAttempts  = 3
+	// Other rows avoid stragglers while those are at most one in maxStragglerFraction of the nodes.
+	maxStragglerFraction = 5
 )
 
 // rowWriter moves one row from volume to volume until it is stored at full redundancy and registered.
@@ -49,13 +51,14 @@ func (store *Store) writeRow(ctx context.Context, id tablet.ID, buffered *row, r
 		if reserveErr != nil {
 			return reserveErr
 		}
+		takenAt := time.Now()
 		if err = writer.writeChunks(ctx, volume, blocks); err == nil {
 			if err = register(metadata.Extent{Volume: volume.ID, Block: blocks.Start, Length: buffered.length}); !errors.Is(err, shard.ErrSealed) {
 				return err
 			}
 		}
 		if errors.Is(err, shard.ErrSealed) {
-			store.reservations.dropReservations(id)
+			store.reservations.dropReservations(id, takenAt)
 		}
 	}
 	return errkind.Unavailable.Errorf("no volume accepted the row: %v", errors.Join(err, ctx.Err()).Error())
@@ -64,7 +67,7 @@ func (store *Store) writeRow(ctx context.Context, id tablet.ID, buffered *row, r
 // reserveBlocks avoids the nodes that have failed, and also the doubtful ones if enough others remain.
 func (writer *rowWriter) reserveBlocks(ctx context.Context) (*metadata.Volume, shard.Range, error) {
 	failed := slices.Collect(maps.Keys(writer.failures))
-	if doubtful := slices.Concat(writer.slowNodes, writer.stragglers.listNodes(), writer.storage.ListSuspects()); len(doubtful) > 0 {
+	if doubtful := slices.Concat(writer.slowNodes, writer.listRecentStragglers()); len(doubtful) > 0 {
 		if volume, blocks, err := writer.reservations.takeBlocks(ctx, writer.tabletID, writer.ChunkBlocks, slices.Concat(failed, doubtful)); err == nil {
 			return volume, blocks, nil
 		}
@@ -81,6 +84,16 @@ func (writer *rowWriter) reserveBlocks(ctx context.Context) (*metadata.Volume, s
 		return writer.reservations.takeBlocks(ctx, writer.tabletID, writer.ChunkBlocks, nil)
 	}
 	return volume, blocks, err
+}
+
+// listRecentStragglers returns none if they are more than a rack's worth. The cluster is then slow everywhere, and
+// opening volumes around each set of stragglers would only add to its load.
+func (writer *rowWriter) listRecentStragglers() []rpc.NodeID {
+	nodes, clusterMap := writer.stragglers.listNodes(), writer.cluster.GetMap()
+	if len(nodes) > max(clusterMap.Settings.Code.ParitySlots, len(clusterMap.Nodes)/maxStragglerFraction) {
+		return nil
+	}
+	return nodes
 }
 
 // nodeWrite is one node's share of a row.
@@ -154,9 +167,9 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volum
 
 func (writer *rowWriter) recordFailure(result writeResult, isStraggler bool) {
 	writer.storage.SuspectNode(result.node)
+	writer.stragglers.addNode(result.node)
 	if isStraggler {
 		writer.slowNodes = append(writer.slowNodes, result.node)
-		writer.stragglers.addNode(result.node)
 	} else {
 		writer.failures[result.node] = result.err
 	}

@@ -41,18 +41,6 @@ func (client *Client) SuspectNode(node rpc.NodeID) {
 	client.suspects.Store(node, time.Now().Add(suspicionDuration))
 }
 
-// ListSuspects returns the nodes that have recently failed or been slow.
-func (client *Client) ListSuspects() (nodes []rpc.NodeID) {
-	for node, until := range client.suspects.Range {
-		if time.Now().Before(until.(time.Time)) {
-			nodes = append(nodes, node.(rpc.NodeID))
-		} else {
-			client.suspects.CompareAndDelete(node, until)
-		}
-	}
-	return nodes
-}
-
 func (client *Client) isSuspected(node rpc.NodeID) bool {
 	until, exists := client.suspects.Load(node)
 	return exists && time.Now().Before(until.(time.Time))
