@@ -66,12 +66,37 @@ kills, pauses, or old or empty disks.
 | Requests | Longest | Cause | State |
 |---|---|---|---|
 | 3 | 5.2 s | No hedge with a node that is down (above) | Fixed |
-| 6 | 7.6 s | Lost replies. Raft streams need no reply, so a leader whose answers are lost keeps its followers until its streams stall, 3 to 4 s, while neither direct nor relayed calls return. Another such node then won an election over its open connections, which doubled the wait | Open |
+| 6 | 7.6 s | Lost replies. Raft streams need no reply, so a leader whose answers are lost keeps its followers until its streams stall, 3 to 4 s, while neither direct nor relayed calls return. Another such node then won an election over its open connections, which doubled the wait | Fixed (below) |
 | 1 | 2.0 s | A gateway cut off from 3 nodes: about 1 s to find a relay to the leader, and 0.5 s for each straggler | Open |
 
 On 2 cores, lost replies delayed a write by 10.5 s. A run on 6 cores had 9 writes of 2.0 to 3.9 s, some outside network faults; they were not traced.
 
+### A leader whose replies are lost
+
+With one call per connection it got worse: each stream takes another pooled connection, and needs no new handshake. A 10-minute run had 8 requests of 2.9 to 10.2 s in one such round.
+With the tablets' leaders among the 3 faulty nodes, the fourth round even refused a write ("only 3 are usable"), presumably because a faulty root leader had marked the other nodes down.
+
+| Option | Outcome |
+|---|---|
+| Acknowledge each frame of a stream, and let an unanswered leader step down | Not built: a reply per heartbeat on every link, and another faulty node can win the election |
+| Followers check their leader whenever a router probes them | Not built: the faulty followers get those probes too, and would campaign |
+| **A follower that relays a probe checks its leader, and ignores it after 400 ms without an answer** | Chosen. A router relays only through members whose replies it gets, so only those campaign, while the faulty ones still follow the old leader. It costs nothing without a fault |
+
+In 6 rounds of 8 s, each with leaders among the faulty nodes (8 cores, 18,803 requests), none was refused, the slowest read took 1.3 s, and one write of the per-gateway workloads exceeded 2 s, at 2.15 s.
+A write also waits 500 ms for each row that it sends to a faulty storage node.
+
+### The root's map
+
 Reading the code showed one more: a gateway waited for the root, without a limit, whenever a volume named a newer node epoch than its map. It now waits 200 ms unless it lacks an address.
+
+## The whole suite on loaded machines
+
+| Failure | Cause | Change |
+|---|---|---|
+| A split without faults moved 259 MB, against a bound of 213 MB | A leader change 30 ms long, as in a handover from a slow host. The next leader repeated the started pieces | A planned handover waits for them. Delaying handovers until the builds end was rejected: a wave lasts for days |
+| Nodes could not bind their ports | The machine's ephemeral range began at 16384 | Port blocks avoid the configured range |
+| `too many open files` with `-parallel 32` | The crash tests hold both ends of every connection, and the limit was 20,000 | At most 4 of their clusters run at once (peak 7,481 descriptors), and 2 behind proxies (13,522) |
+| A late bootstrap failed | The removed member's empty replica deleted itself before the sync | A tombstone counts as success |
 
 ## Mutations
 

@@ -149,8 +149,8 @@ func TestCompetingBuildsDoNotFillDiskWithPartialShards(t *testing.T) {
 	const rowCount, tabletCount = 512, 2
 	options := newClusterOptions(erasure.Nested, wideProfile)
 	options.reservedBytes, options.settings.TabletCount = reservedBytes, tabletCount
-	// The smallest batches, so that the builds interleave.
-	options.linkBandwidth, options.settings.ConversionCap = 1<<10, 1
+	// The smallest batches, so that the builds interleave. At that bandwidth, no capped transfer would finish.
+	options.linkBandwidth, options.settings.ConversionCap, options.settings.RepairCap = 1<<10, 1, 1
 	c := startCluster(t, options)
 	objects := c.putObjects("objects/", slices.Repeat([]int64{8 * rowSize}, rowCount/8))
 	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
