@@ -96,6 +96,7 @@ Reading the code showed one more: a gateway waited for the root, without a limit
 | A split without faults moved 259 MB, against a bound of 213 MB | A leader change 30 ms long, as in a handover from a slow host. The next leader repeated the started pieces | A planned handover waits for them. Delaying handovers until the builds end was rejected: a wave lasts for days |
 | Nodes could not bind their ports | The machine's ephemeral range began at 16384 | Port blocks avoid the configured range |
 | `too many open files` with `-parallel 32` | The crash tests hold both ends of every connection, and the limit was 20,000 | At most 4 of their clusters run at once (peak 7,481 descriptors), and 2 behind proxies (13,522) |
+| The test of competing builds timed out twice, once with volumes that awaited repair | Not reproduced in 40 runs, 4 of them beside 40 busy loops. By the code, a row that avoids a straggler among 15 nodes is written as 6+3 and then spread by repair, which the test capped below 1 KiB/s | The test uncaps repair and first waits for 12+3 |
 | A late bootstrap failed | The removed member's empty replica deleted itself before the sync | A tombstone counts as success |
 
 ## Mutations

@@ -153,6 +153,8 @@ func TestCompetingBuildsDoNotFillDiskWithPartialShards(t *testing.T) {
 	options.linkBandwidth, options.settings.ConversionCap, options.settings.RepairCap = 1<<10, 1, 1
 	c := startCluster(t, options)
 	objects := c.putObjects("objects/", slices.Repeat([]int64{8 * rowSize}, rowCount/8))
+	// A row that avoids a straggler has 14 nodes and is written as 6+3. Its repair and merge would change the free space.
+	c.finishConversion(c.startConversion(wideProfile), wideProfile)
 	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
 	// The largest shard fits on every node, but two typical ones do not.
 	var largestBytes int64
