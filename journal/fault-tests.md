@@ -85,6 +85,9 @@ With the tablets' leaders among the 3 faulty nodes, the fourth round even refuse
 In 6 rounds of 8 s, each with leaders among the faulty nodes (8 cores, 18,803 requests), none was refused, the slowest read took 1.3 s, and one write of the per-gateway workloads exceeded 2 s, at 2.15 s.
 A write also waits 500 ms for each row that it sends to a faulty storage node.
 
+A later 10-minute run of both bases at once, which overloaded its 8 cores (load average 45, read p50 190 ms), logged 2 reads of up to 2.2 s and 65 writes of up to 5.4 s,
+in rounds of many kinds. They were not traced.
+
 ### The root's map
 
 Reading the code showed one more: a gateway waited for the root, without a limit, whenever a volume named a newer node epoch than its map. It now waits 200 ms unless it lacks an address.
@@ -94,6 +97,7 @@ Reading the code showed one more: a gateway waited for the root, without a limit
 | Failure | Cause | Change |
 |---|---|---|
 | A split without faults moved 259 MB, against a bound of 213 MB | A leader change 30 ms long, as in a handover from a slow host. The next leader repeated the started pieces | A planned handover waits for them. Delaying handovers until the builds end was rejected: a wave lasts for days |
+| A paused split moved 81 MB, against 44 MB, even after that change | The balancing of replicas moved the leader's own, and handed over at once | That handover waits too. An election still repeats the started pieces |
 | Nodes could not bind their ports | The machine's ephemeral range began at 16384 | Port blocks avoid the configured range |
 | `too many open files` with `-parallel 32` | The crash tests hold both ends of every connection, and the limit was 20,000 | At most 4 of their clusters run at once (peak 7,481 descriptors), and 2 behind proxies (13,522) |
 | The test of competing builds timed out twice, once with volumes that awaited repair | Not reproduced in 40 runs, 4 of them beside 40 busy loops. By the code, a row that avoids a straggler among 15 nodes is written as 6+3 and then spread by repair, which the test capped below 1 KiB/s | The test uncaps repair and first waits for 12+3 |

@@ -51,7 +51,12 @@ func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Lea
 		move := clusterMap.Tablets[leader.GetID()].Move
 		if self, exists := clusterMap.Nodes[service.self]; exists && (self.State != cluster.NodeUp || move.From == service.self) {
 			if successors := listSuccessors(leader, clusterMap, move); len(successors) > 0 {
-				return leader.TransferLeadership(ctx, successors[rand.IntN(len(successors))].Peer.ID)
+				successor := successors[rand.IntN(len(successors))].Peer
+				if self.State != cluster.NodeUp {
+					return leader.TransferLeadership(ctx, successor.ID)
+				}
+				leader.RunPlannedHandover(successor)
+				return nil
 			}
 		}
 		var members []rpc.Peer

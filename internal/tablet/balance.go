@@ -98,10 +98,10 @@ func (host *Host) runBalancer() {
 		pause = healthCheckInterval
 		switch load, leaders := host.getLoad(), host.listLeaders(); {
 		case load.Delay >= minSlowDelay:
-			host.transferLeaders(host.ctx, leaders, load.isSlowerThan, (*Leader).runPlannedHandover)
+			host.transferLeaders(host.ctx, leaders, load.isSlowerThan, (*Leader).RunPlannedHandover)
 			pause = slowRetryInterval
 		case len(leaders) >= 2 && rand.N(balanceInterval) < healthCheckInterval:
-			host.transferLeaders(host.ctx, leaders[rand.IntN(len(leaders)):][:1], load.isBusierThan, (*Leader).runPlannedHandover)
+			host.transferLeaders(host.ctx, leaders[rand.IntN(len(leaders)):][:1], load.isBusierThan, (*Leader).RunPlannedHandover)
 		}
 	}
 }

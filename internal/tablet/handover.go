@@ -27,12 +27,12 @@ func (leader *Leader) DelayHandover(ctx context.Context) (release func(), err er
 }
 
 // IsHandoverPending reports whether a planned handover is waiting or in progress.
-func (leader *Leader) IsHandoverPending() bool { return leader.isHandoverPending.Load() }
+func (leader *Leader) IsHandoverPending() bool { return leader.pendingHandoverCount.Load() > 0 }
 
-// runPlannedHandover waits for the callers of DelayHandover, and then hands over unless successor has fallen behind.
-func (leader *Leader) runPlannedHandover(successor rpc.Peer) {
-	leader.isHandoverPending.Store(true)
-	defer leader.isHandoverPending.Store(false)
+// RunPlannedHandover waits for the callers of DelayHandover, and then hands over unless successor has fallen behind.
+func (leader *Leader) RunPlannedHandover(successor rpc.Peer) {
+	leader.pendingHandoverCount.Add(1)
+	defer leader.pendingHandoverCount.Add(-1)
 	ctx, cancel := context.WithTimeout(leader.ctx, maxHandoverDelay)
 	defer cancel()
 	if leader.handoverLock.Acquire(ctx, handoverLockWeight) == nil {

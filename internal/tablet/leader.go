@@ -37,8 +37,8 @@ type Leader struct {
 	proposedBytes *semaphore.Weighted
 	changeSlot    *semaphore.Weighted
 
-	handoverLock      *semaphore.Weighted
-	isHandoverPending atomic.Bool
+	handoverLock         *semaphore.Weighted
+	pendingHandoverCount atomic.Int32
 }
 
 func newLeader(d *driver) *Leader {
