@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -53,8 +54,9 @@ func TestMain(m *testing.M) {
 	if flag.Parse(); !*shouldLogNodes {
 		slog.SetDefault(slog.New(slog.DiscardHandler))
 	}
-	// The heap is small, and collecting it at the default rate wastes CPU time.
+	// Collecting at the default rate wastes CPU time. The limit allows 1.5 GiB for each concurrent cluster.
 	debug.SetGCPercent(400)
+	debug.SetMemoryLimit(int64(min(runtime.GOMAXPROCS(0), cap(clusterSemaphore))) * 1536 << 20)
 	os.Exit(m.Run())
 }
 
