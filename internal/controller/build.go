@@ -20,8 +20,8 @@ import (
 
 const (
 	// A piece is pieceDuration at the cap, within these limits per shard. It is the unit of load balancing and of lost work.
-	minPieceBlocks = 16
-	pieceDuration  = 250 * time.Millisecond
+	minPieceBlocks = 64
+	pieceDuration  = 125 * time.Millisecond
 	// checkpointInterval is how often a build commits its progress, renews its leases and is decided again.
 	checkpointInterval = time.Second
 )
@@ -35,6 +35,8 @@ type volumeBuild struct {
 	started       []metadata.RowBatch
 	recordedCount int
 	nextBlock     int64
+	// remainder holds the blocks of a partly started row.
+	remainder metadata.RowBatch
 }
 
 func (runner *stepRunner) buildShards(ctx context.Context) stepResult {
@@ -71,7 +73,7 @@ func (build *volumeBuild) startPieces(ctx context.Context) (more bool, err error
 		request.Targets = append(request.Targets, clusterMap.LocateShard(volume, entry))
 	}
 	for waitCtx.Err() == nil {
-		piece, err := build.listLiveRows(ctx, build.nextBlock, getPieceBlocks(clusterMap, operation))
+		piece, remainder, err := build.findNextPiece(ctx, getPieceBlocks(clusterMap, operation))
 		if err != nil {
 			return false, err
 		}
@@ -79,11 +81,35 @@ func (build *volumeBuild) startPieces(ctx context.Context) (more bool, err error
 		if isStarted, err := build.dispatcher.StartPiece(waitCtx, request); !isStarted {
 			return err == nil, err
 		}
-		if build.started, build.nextBlock = append(build.started, piece), piece.EndBlock; piece.IsLast {
+		if build.started, build.nextBlock, build.remainder = append(build.started, piece), piece.EndBlock, remainder; piece.IsLast {
 			return false, nil
 		}
 	}
 	return true, nil
+}
+
+// findNextPiece also returns the remainder of a row that it has cut.
+func (build *volumeBuild) findNextPiece(ctx context.Context, maxBlocks int64) (piece, remainder metadata.RowBatch, err error) {
+	batch := build.remainder
+	if batch.Rows == nil {
+		batch, err = build.listLiveRows(ctx, build.nextBlock, maxBlocks)
+	}
+	piece, remainder = cutBatch(batch, build.nextBlock, maxBlocks)
+	return piece, remainder, err
+}
+
+// cutBatch cuts a batch of more than maxBlocks, which is always a single row. Progress is recorded in whole rows,
+// so it stays at startBlock until the last piece of that row.
+func cutBatch(batch metadata.RowBatch, startBlock, maxBlocks int64) (piece, remainder metadata.RowBatch) {
+	for usedSlots, ranges := range batch.Rows {
+		if blockCount := ranges.CountBlocks(); blockCount > maxBlocks {
+			pieceCount := (blockCount + maxBlocks - 1) / maxBlocks
+			head, tail := ranges.SplitAt(blockCount / pieceCount)
+			batch.Rows = metadata.RowSet{usedSlots: tail}
+			return metadata.RowBatch{Rows: metadata.RowSet{usedSlots: head}, EndBlock: startBlock}, batch
+		}
+	}
+	return batch, metadata.RowBatch{}
 }
 
 // takeProgress returns the last piece up to which all are durable, or nil if that has not changed.

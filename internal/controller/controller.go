@@ -58,8 +58,7 @@ type controller struct {
 	logger    *slog.Logger
 	startedAt time.Time
 	index     *volumeIndex
-	// splitSourceCounts counts, by node, the slots placed in this term that a split reads. allocationLockKey guards it.
-	splitSourceCounts map[uint64]int
+	history   allocationHistory
 	// wakeUp asks the scheduler for a pass.
 	wakeUp chan struct{}
 	// collectedEpoch is the collection epoch of the last complete pass that ignored the garbage delay.
@@ -91,7 +90,7 @@ func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
 	}
 	c := &controller{
 		Service: service, leader: leader, logger: slog.With("tablet", leader.GetID()), startedAt: time.Now(), wakeUp: make(chan struct{}, 1),
-		index: newVolumeIndex(), splitSourceCounts: map[uint64]int{},
+		index: newVolumeIndex(), history: allocationHistory{slotCounts: map[slotKind]int{}},
 		workers: map[shard.VolumeID]*worker{}, backoffs: map[shard.VolumeID]backoff{},
 		writeFailures: map[rpc.NodeID]writeFailure{},
 	}

@@ -52,7 +52,7 @@ func (c *controller) reserveBlocks(ctx context.Context, request ReservationReque
 	}
 	reserve := func(mayCreate bool) (Reservation, error) {
 		return tablet.Update(ctx, c.leader, tablet.RequestID{}, allocationLockKey, func(transaction *tablet.Transaction) (Reservation, error) {
-			return (&allocator{c.leader.GetID(), transaction, c.cluster.GetMap(), c.splitSourceCounts, request}).reserveBlocks(mayCreate)
+			return (&allocator{c.leader.GetID(), transaction, c.cluster.GetMap(), &c.history, request}).reserveBlocks(mayCreate)
 		})
 	}
 	reservation, err := reserve(false)
@@ -63,12 +63,25 @@ func (c *controller) reserveBlocks(ctx context.Context, request ReservationReque
 	return reservation, err
 }
 
+// allocationHistory is what a leader has handed out in its term. It only balances load. allocationLockKey guards it.
+type allocationHistory struct {
+	// slotCounts counts the slots that a split reads or writes.
+	slotCounts map[slotKind]int
+	// reservationCount rotates the reservations over the open volumes.
+	reservationCount int
+}
+
+type slotKind struct {
+	node     uint64
+	isParity bool
+}
+
 // allocator serves one reservation within one transaction.
 type allocator struct {
-	tabletID          tablet.ID
-	transaction       *tablet.Transaction
-	clusterMap        *cluster.Map
-	splitSourceCounts map[uint64]int
+	tabletID    tablet.ID
+	transaction *tablet.Transaction
+	clusterMap  *cluster.Map
+	history     *allocationHistory
 	ReservationRequest
 }
 
@@ -85,7 +98,8 @@ func (a *allocator) reserveBlocks(mayCreate bool) (reservation Reservation, err 
 	var allocation metadata.Allocation
 	switch {
 	case len(usable) >= OpenVolumeTarget || len(usable) > 0 && len(a.Avoided) > 0:
-		reservation.Volume = usable[rand.IntN(len(usable))]
+		reservation.Volume = usable[a.history.reservationCount%len(usable)]
+		a.history.reservationCount++
 		allocation, err = metadata.GetAllocation(a.transaction, reservation.Volume.ID)
 	case !mayCreate:
 		err = errNeedsFreshMap
@@ -178,7 +192,7 @@ func (a *allocator) placeVolume() (erasure.Profile, []rpc.NodeID, error) {
 			request.Profile.DataCount /= 2
 			continue
 		}
-		a.balanceSplitSources(slots, request.Candidates)
+		a.balanceSplitSlots(slots, request)
 		nodes := make([]rpc.NodeID, len(slots))
 		for index, slot := range slots {
 			nodes[index] = rpc.NodeID(slot.ID)
@@ -191,21 +205,24 @@ func (a *allocator) placeVolume() (erasure.Profile, []rpc.NodeID, error) {
 	}
 }
 
-// balanceSplitSources spreads the second half of the data slots evenly. Their nodes send most of the bytes of a
-// split, and no other node can do that for them.
-// Each tablet breaks ties by another rotation of a rack's nodes, so that the remainders do not add up on one node.
-func (a *allocator) balanceSplitSources(slots, candidates []placement.Node) {
-	dataSlots := a.clusterMap.Settings.Code.DataSlots
-	rackSizes, rackIndexes := map[string]int{}, map[uint64]int{}
-	for _, node := range candidates {
-		rackIndexes[node.ID] = rackSizes[node.Rack]
-		rackSizes[node.Rack]++
+// balanceSplitSlots spreads the second half of the data slots evenly, and then the parity slots. In a split their nodes
+// must send and receive, respectively, and no other node can do that for them.
+// Each tablet breaks ties by another rotation of the nodes, so that the remainders do not add up on one node.
+func (a *allocator) balanceSplitSlots(slots []placement.Node, request placement.Request) {
+	nodeCount := len(request.Candidates)
+	rotation, tieBreaks := int(a.tabletID)*nodeCount/a.clusterMap.Settings.TabletCount, map[uint64]int{}
+	for index, node := range request.Candidates {
+		tieBreaks[node.ID] = (index + rotation) % nodeCount
 	}
-	placement.BalanceSlots(slots, func(slot int) bool { return slot >= dataSlots/2 && slot < dataSlots }, func(node placement.Node) int {
-		return a.splitSourceCounts[node.ID]*rackSizes[node.Rack] + (rackIndexes[node.ID]+int(a.tabletID))%rackSizes[node.Rack]
+	var selectedSlots []int
+	for slot := request.DataSlots / 2; slot < len(slots); slot++ {
+		selectedSlots = append(selectedSlots, slot)
+	}
+	placement.BalanceSlots(slots, request.Profile.ParityCount, selectedSlots, func(slot int, node placement.Node) int {
+		return a.history.slotCounts[slotKind{node.ID, slot >= request.DataSlots}]*nodeCount + tieBreaks[node.ID]
 	})
-	for _, node := range slots[dataSlots/2 : dataSlots] {
-		a.splitSourceCounts[node.ID]++
+	for _, slot := range selectedSlots {
+		a.history.slotCounts[slotKind{slots[slot].ID, slot >= request.DataSlots}]++
 	}
 }
 

@@ -1,32 +1,20 @@
 package placement
 
-import (
-	"cmp"
-	"slices"
-)
+import "slices"
 
-// BalanceSlots permutes the slots within each rack, so that those for which isSelected holds go to the nodes with
-// the least load. That changes no Quality. Slots that share a node are left as they are.
-func BalanceSlots(slots []Node, isSelected func(slot int) bool, getLoad func(Node) int) {
+// BalanceSlots gives each of selectedSlots in turn the node of slots with the least load for it, by a permutation that
+// changes no Quality: across racks only if none holds more than parityCount slots. Slots that share a node are left as they are.
+func BalanceSlots(slots []Node, parityCount int, selectedSlots []int, getLoad func(slot int, node Node) int) {
 	if hasDuplicateNode(slots) {
 		return
 	}
-	slotsByRack := map[string][]int{}
-	for _, isFirstPass := range []bool{true, false} {
-		for slot, node := range slots {
-			if isSelected(slot) == isFirstPass {
-				slotsByRack[node.Rack] = append(slotsByRack[node.Rack], slot)
+	mustKeepRacks := slices.ContainsFunc(slots, func(node Node) bool { return countInRack(slots, node.Rack) > parityCount })
+	for position, slot := range selectedSlots {
+		for other := range slots {
+			canSwap := !slices.Contains(selectedSlots[:position], other) && (!mustKeepRacks || slots[other].Rack == slots[slot].Rack)
+			if canSwap && getLoad(slot, slots[other]) < getLoad(slot, slots[slot]) {
+				slots[slot], slots[other] = slots[other], slots[slot]
 			}
-		}
-	}
-	for _, indexes := range slotsByRack {
-		nodes := make([]Node, len(indexes))
-		for position, slot := range indexes {
-			nodes[position] = slots[slot]
-		}
-		slices.SortStableFunc(nodes, func(a, b Node) int { return cmp.Compare(getLoad(a), getLoad(b)) })
-		for position, slot := range indexes {
-			slots[slot] = nodes[position]
 		}
 	}
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -15,10 +16,12 @@ const (
 	admitMethod   rpc.Method[rpc.Class, buildTicket] = "storage.Admit"
 	declineMethod rpc.Method[buildTicket, struct{}]  = "storage.Decline"
 
-	// A node's load is pieceLoad per piece that it computes, plus 1 per read or write that it serves for another
-	// builder. It admits a piece while its load is below maxLoad; see journal/build-scheduling.md.
-	pieceLoad = 4
-	maxLoad   = 16
+	// A node's load is the number of its unfinished transfers, so a piece that waits for one slow source does not keep
+	// the node from receiving others. It admits a piece while its load is below maxLoad; see journal/build-scheduling.md.
+	maxLoad = 24
+	// outputLoad stands for the writes of a piece, and pieceLoad for all transfers of one that has no plan yet.
+	outputLoad = 2
+	pieceLoad  = 8
 	// ticketTimeout frees the load of a ticket whose holder neither uses nor declines it.
 	ticketTimeout = 500 * time.Millisecond
 )
@@ -36,20 +39,39 @@ type admission struct {
 	tickets map[buildTicket]rpc.Class
 }
 
-// addLoad adds load to class until the returned function is called.
-func (a *admission) addLoad(class rpc.Class, load int) (remove func()) {
-	if class != rpc.ClassRepair && class != rpc.ClassConversion {
-		return func() {}
-	}
-	changeLoad := func(difference int) {
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		a.loads[class] += difference
-		a.issueTicketsLocked()
-	}
-	changeLoad(load)
-	return func() { changeLoad(-load) }
+// loadShare is the part of a node's load that one call has added and not yet removed. A nil share is empty.
+type loadShare struct {
+	admission *admission
+	class     rpc.Class
+	// load is guarded by the mutex of admission.
+	load int
 }
+
+// addLoad ignores the classes that run no builds.
+func (a *admission) addLoad(class rpc.Class, load int) *loadShare {
+	if class != rpc.ClassRepair && class != rpc.ClassConversion {
+		return nil
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.loads[class] += load
+	return &loadShare{a, class, load}
+}
+
+// reduceLoad removes at most what is left of the share.
+func (share *loadShare) reduceLoad(load int) {
+	if share == nil {
+		return
+	}
+	share.admission.mutex.Lock()
+	defer share.admission.mutex.Unlock()
+	load = min(load, share.load)
+	share.load -= load
+	share.admission.loads[share.class] -= load
+	share.admission.issueTicketsLocked()
+}
+
+func (share *loadShare) removeLoad() { share.reduceLoad(math.MaxInt) }
 
 // issueTicketsLocked admits no conversion while the node works for a repair.
 func (a *admission) issueTicketsLocked() {

@@ -23,9 +23,9 @@ func TestAdmissionFollowsLoad(t *testing.T) {
 		}
 		require.ErrorIs(t, requestTicket(rpc.ClassCount), errkind.Invalid)
 
-		removeRepair := a.addLoad(rpc.ClassRepair, 1)
+		repair := a.addLoad(rpc.ClassRepair, 1)
 		require.ErrorIs(t, requestTicket(rpc.ClassConversion), context.DeadlineExceeded, "conversion yields to repair")
-		removeRepair()
+		repair.removeLoad()
 
 		for range maxLoad / pieceLoad {
 			require.NoError(t, requestTicket(rpc.ClassConversion))
@@ -35,5 +35,14 @@ func TestAdmissionFollowsLoad(t *testing.T) {
 
 		time.Sleep(2 * ticketTimeout)
 		require.NoError(t, requestTicket(rpc.ClassConversion), "unused tickets expire")
+
+		time.Sleep(2 * ticketTimeout)
+		inputs := a.addLoad(rpc.ClassConversion, maxLoad)
+		require.ErrorIs(t, requestTicket(rpc.ClassConversion), context.DeadlineExceeded)
+		inputs.reduceLoad(1)
+		require.NoError(t, requestTicket(rpc.ClassConversion), "an input that has arrived is no load")
+		inputs.removeLoad()
+		time.Sleep(2 * ticketTimeout)
+		require.Zero(t, a.addLoad(rpc.ClassConversion, 0).admission.loads)
 	})
 }

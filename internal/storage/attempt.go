@@ -241,6 +241,7 @@ func (current *attempt) recordResult(result fetchResult) {
 	result.fetch.isDone, result.fetch.buffer, result.fetch.isVerified = true, result.buffer, result.isVerified
 	if result.err == nil {
 		current.buffers = append(current.buffers, result.buffer)
+		current.inputLoad.reduceLoad(1)
 		current.client.latencies.recordLatency(current.blockCount, time.Since(result.fetch.startedAt))
 	}
 }

@@ -37,8 +37,7 @@ func (service *Service) executeBuild(ctx context.Context, request BuildRequest) 
 	if !isListed {
 		return BuildReport{}, errkind.Invalid.Errorf("node %s holds no source or target of the build request", service.self)
 	}
-	defer service.admission.addLoad(request.Class, pieceLoad)()
-	service.admission.releaseTicket(request.Ticket)
+	defer service.admission.releaseTicket(request.Ticket)
 	build := &executor{service: service, request: request, self: self}
 	pieces, piecesCtx := errgroup.WithContext(rpc.WithClass(ctx, request.Class))
 	pieces.SetLimit(pipelineDepth)
@@ -74,11 +73,16 @@ func (build *executor) reconstructRows(ctx context.Context, rows rowGroup, piece
 		client: build.service.client, sources: build.request.Sources, deliver: build.writeTargets, reportCorrupt: build.reportCorrupt,
 		request: build.request.newPlanRequest(usedSlots, build.service.self), builder: &build.self,
 	}
-	bufferCount := usedSlots + len(build.request.Targets)
+	inputCount, outputCount := usedSlots, len(build.request.Targets)
 	if plan, err := newPlan(job.request, job.sources, isUp); err == nil {
-		bufferCount = len(plan.Inputs) + len(plan.Outputs) + 1
+		inputCount, outputCount = len(plan.Inputs), len(plan.Outputs)
 	}
-	grant, err := build.service.buildMemory[rpc.GetClass(ctx)].AcquireBytes(ctx, int64(bufferCount)*shard.GetBufferSize(piece.CountBlocks()))
+	admission := &build.service.admission
+	defer admission.addLoad(build.request.Class, outputLoad).removeLoad()
+	job.inputLoad = admission.addLoad(build.request.Class, inputCount)
+	defer job.inputLoad.removeLoad()
+	admission.releaseTicket(build.request.Ticket)
+	grant, err := build.service.buildMemory[rpc.GetClass(ctx)].AcquireBytes(ctx, int64(inputCount+outputCount+1)*shard.GetBufferSize(piece.CountBlocks()))
 	if err != nil {
 		return err
 	}

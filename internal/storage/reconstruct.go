@@ -27,6 +27,8 @@ type reconstruction struct {
 	mixedRows rowGroup
 	// builder is this node in a build, and nil in a client read.
 	builder *rpc.Peer
+	// inputLoad is the load of a build's inputs that have yet to arrive.
+	inputLoad *loadShare
 	// hedgeDelay is how long an input may take before an alternative is fetched too. 0 turns hedging off.
 	hedgeDelay time.Duration
 	// deliver stores the outputs of a plan whose inputs have arrived.

@@ -114,7 +114,6 @@ func (service *Service) withArena(ctx context.Context, ranges shard.Ranges, buff
 	if err := validateBlockCount(owner.blockCount); err != nil {
 		return err
 	}
-	defer service.admission.addLoad(rpc.GetClass(ctx), 1)()
 	grant, err := service.acquireTransferMemory(ctx, int64(bufferCount)*shard.GetBufferSize(owner.blockCount))
 	if err != nil {
 		return err
@@ -170,6 +169,7 @@ func (service *Service) handleRead(ctx context.Context, request readRequest, _ i
 	if request.RecentLatency > 0 {
 		service.throttle.ReportLatency(request.RecentLatency)
 	}
+	defer service.admission.addLoad(rpc.GetClass(ctx), 1).removeLoad()
 	return service.withArena(ctx, request.Ranges, 2*len(request.Terms)-1, func(owner *arena) error {
 		sum, err := service.readCombination(ctx, owner, request)
 		if corrupt, isCorrupt := errors.AsType[*corruptSourceError](err); isCorrupt {
@@ -191,6 +191,7 @@ func (service *Service) handleWrite(ctx context.Context, request writeRequest, p
 	for _, output := range request.Outputs {
 		bufferCount += 2 * len(output.LocalTerms)
 	}
+	defer service.admission.addLoad(rpc.GetClass(ctx), 1).removeLoad()
 	err := service.withArena(ctx, request.Ranges, bufferCount, func(owner *arena) error {
 		for index := range values {
 			values[index] = owner.allocateBuffer()
