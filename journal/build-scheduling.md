@@ -30,6 +30,45 @@ That gives 9 or 13 candidates. No tablet knows their backlog, so the dispatcher 
   and 24.6 s with both. One run each. Each active volume holds a waiting call per candidate, so the limit stayed.
 - Not built: telling each node its remaining bytes, so that the busiest source never computes.
 
+## Keeping both directions of each link busy
+
+The socket counters of each node over a capped split showed a plateau of 73 to 83% of the cap, and then a tail of a quarter of the wave.
+Receivers idled for seconds: a piece kept its whole load while it waited for its last source. Pieces of whole rows took seconds each.
+
+Load is now the number of unfinished transfers, rows are cut into pieces, parity slots are balanced too (across racks where that changes no quality),
+and reservations rotate over the open volumes. The sweep ran six clusters at once on a quiet machine, each with 1 GiB, 256 KiB chunks,
+a cap of 2.5 MB/s and the new placement. Figures are shares of the even bound, one run per cluster. Identical settings differed by up to 7 points between clusters.
+
+| Load of a piece | Load limit | Piece, ms of the cap | Share |
+|---|---|---|---|
+| 4 until it ends (before) | 16 | 250 | 65%; 65% with 16 MiB volumes |
+| Its unfinished transfers | 16 | 250 | 78% |
+| The same | 32 | 250 | 77% |
+| All its transfers until it ends | 16 | 60 | 72% |
+| Its unfinished transfers | 16 | 60 | 78, 82% |
+| The same | 32 | 60 | 83% |
+| The same, with a window of 32 pieces | 32 | 60 | 77, 81, 83, 84%; 80% with 16 MiB volumes |
+| The same | 32 | 25 | 86% |
+
+- Placement has no paired measurement. The old scheduler on the old placement reached 58% once, on a busy machine.
+- Wrong guesses, each within 2 points and not kept: admitting the volume with the most remaining bytes first, weighting receives 5 to 2 or sends 4 to 1,
+  a limit of 64, and three times the active volumes.
+- What remains is a plateau near 90%, and the first and last second of the wave.
+
+`bench/compare.sh --systems restripe --measure cap` on a quiet machine, one run each, and four uncapped cold splits of 4 GiB on one cluster:
+
+| Piece, least size, load limit | Even bound | Busiest node's bound | Highest second: sent, received | Uncapped, s |
+|---|---|---|---|---|
+| Before (capped: 2 GiB, 6 cores of a shared machine) | 65.3% | 93.3% | 102.7%, 100.4% | 1.39 to 1.45 |
+| 40 ms, 64 KiB, 32 | 84.7% | 94.3% | 101.3%, 101.5% | 1.44 to 1.52 |
+| The same, at most 1 MiB | | | | 1.53 to 1.63 |
+| 125 ms, 256 KiB, 24 (chosen) | 82.3% | 93.1% | 102.2%, 100.4% | 1.41 to 1.59 |
+
+With 64 KiB pieces a paused split moved 5.6% more than the minimum, over the 5% that its test allows; with 256 KiB it moved 3.7% more.
+The highest second counts all sockets. The likely cause of its excess is Raft and the controller's requests on top of a saturated conversion class; that was not confirmed.
+After the loss of a rack (576 MiB, 100 Mbit/s, one run each), network, disk reads and disk writes were 1.31, 2.41 and 1.02 times the minimum before,
+and 1.32, 1.49 and 1.20 with 40 ms pieces.
+
 ## Failures during a split
 
 576 MiB at 100 Mbit/s. Figures are multiples of the minimum, as network, disk read, disk write. The wave is 19 s long at the cap, and about a
