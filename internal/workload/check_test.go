@@ -90,7 +90,14 @@ func TestSilentGatewayDoesNotBlockOtherWorkers(t *testing.T) {
 }
 
 func TestSilentEndpointIsReportedAsTimeout(t *testing.T) {
-	client := newTestClient(t, Target{RequestTimeout: 20 * time.Millisecond}, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+	// The shortest timeout expires before the request is sent.
+	for _, timeout := range []time.Duration{time.Nanosecond, 20 * time.Millisecond} {
+		checkSilentEndpoint(t, timeout)
+	}
+}
+
+func checkSilentEndpoint(t *testing.T, timeout time.Duration) {
+	client := newTestClient(t, Target{RequestTimeout: timeout}, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		_, _ = io.Copy(io.Discard, request.Body) // The server detects a closed connection only after the body.
 		<-request.Context().Done()
 	}))

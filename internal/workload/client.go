@@ -147,18 +147,22 @@ func (gateway gateway) ensureBucket(ctx context.Context) error {
 }
 
 // startTimeout returns a context that ends after the request timeout, and a function that restarts that timeout.
-func (gateway gateway) startTimeout(ctx context.Context) (timeoutContext context.Context, restartTimeout, cancel func()) {
+// finish replaces the context.Canceled that the client library returns for some requests that have timed out.
+func (gateway gateway) startTimeout(ctx context.Context) (timeoutContext context.Context, restartTimeout func(), finish func(requestErr *error)) {
 	ctx, cancelWithCause := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(gateway.timeout, func() { cancelWithCause(context.DeadlineExceeded) })
-	return ctx, func() { timer.Reset(gateway.timeout) }, func() {
+	return ctx, func() { timer.Reset(gateway.timeout) }, func(requestErr *error) {
 		timer.Stop()
+		if errors.Is(*requestErr, context.Canceled) && errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
+			*requestErr = context.DeadlineExceeded
+		}
 		cancelWithCause(nil)
 	}
 }
 
-func (gateway gateway) putObject(ctx context.Context, object Object) error {
-	ctx, restartTimeout, cancel := gateway.startTimeout(ctx)
-	defer cancel()
+func (gateway gateway) putObject(ctx context.Context, object Object) (err error) {
+	ctx, restartTimeout, finish := gateway.startTimeout(ctx)
+	defer finish(&err)
 	options := minio.PutObjectOptions{
 		UserMetadata: map[string]string{
 			versionHeader: strconv.FormatUint(object.Version, 10),
@@ -169,7 +173,7 @@ func (gateway gateway) putObject(ctx context.Context, object Object) error {
 	if object.Size > multipartThreshold {
 		return gateway.putMultipartObject(ctx, object, options, restartTimeout)
 	}
-	_, err := gateway.core.PutObject(ctx, gateway.bucket, object.Key, object.NewReader(Range{0, object.Size}), object.Size, "", "", options)
+	_, err = gateway.core.PutObject(ctx, gateway.bucket, object.Key, object.NewReader(Range{0, object.Size}), object.Size, "", "", options)
 	return err
 }
 
@@ -221,9 +225,9 @@ type readResult struct {
 
 // getObject reads byteRange of key, or the whole object if byteRange is the zero Range, and verifies the bytes
 // against the version that the response names.
-func (gateway gateway) getObject(ctx context.Context, key string, byteRange Range) (readResult, error) {
-	ctx, restartTimeout, cancel := gateway.startTimeout(ctx)
-	defer cancel()
+func (gateway gateway) getObject(ctx context.Context, key string, byteRange Range) (_ readResult, err error) {
+	ctx, restartTimeout, finish := gateway.startTimeout(ctx)
+	defer finish(&err)
 	var options minio.GetObjectOptions
 	if byteRange != (Range{}) {
 		options.Set("Range", fmt.Sprintf("bytes=%d-%d", byteRange.Offset, byteRange.Offset+byteRange.Length-1))
