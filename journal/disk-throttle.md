@@ -46,7 +46,7 @@ during repeated merges and splits at the 10% cap. Median and range of three runs
 | 3 Gbit/s | | 9.1 (8.0 to 9.7) | 355 (225 to 381) |
 
 The throttle does not slow an idle cluster, and **it does not bring this p99 under 50 ms**. The delay is not the disk's: it remains on tmpfs.
-Nor does it follow the cap, which suggests a burst at the start of a wave, such as TLS handshakes or the first use of build memory. The cause was not found.
+Nor does it follow the cap, which suggests a burst at the start of a wave, such as TLS handshakes or the first use of build memory. [The causes](wave-latency.md) were found later, and changed the feedback.
 The throttle cannot see it, because it times only the shard read. The last two rows are from 6 s runs and the others from 10 s runs.
 
 ## What failed

@@ -128,3 +128,9 @@ per call, which `net.Buffers` does not. Responses get no declared length, becaus
 `crypto/tls` makes one system call per 16 KiB record. The sender now announces the size of an in-memory payload to the connection
 below TLS, which sends up to 256 KiB at a time. A design with an explicit flush was rejected on paper: a flush that blocks outside
 `tls.Conn.Write` would also block `Close`, and with it cancellation.
+
+## Headroom for the wave's metadata traffic
+
+With a headroom of 0.5%, the kernel's counters of all of a node's sockets reached 102.2% (sent) and 100.4% (received) of a cap of 5 MiB/s. Raft and the controller's
+requests are not in the conversion class, but a wave causes them. The headroom is now 3.5%, which costs 3% of a capped wave's speed. The simulation's
+bound on the mean use of the cap went from 97% to 94% with it.

@@ -4,11 +4,13 @@ package diskthrottle
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"restripe/internal/clock"
 	"restripe/internal/rpc"
 )
 
@@ -29,6 +31,8 @@ type Throttle struct {
 	// pausedUntil is the end of the pause after the last slice. timer calls dispatchLocked.
 	pausedUntil time.Time
 	timer       *time.Timer
+	// pieceStartsAt is the end of the latest WaitToBuild of each class.
+	pieceStartsAt [rpc.ClassCount]time.Time
 
 	clientCount   int
 	inFlightBytes int64
@@ -78,6 +82,30 @@ func (throttle *Throttle) RunTransfer(ctx context.Context, isRead bool, byteCoun
 		offset += length
 	}
 	return nil
+}
+
+// WaitToBuild spreads the starts of the pieces that this node builds while it is backing off. Each piece allocates
+// buffers and opens connections before its first slice, and all nodes would do so at once when a wave starts.
+func (throttle *Throttle) WaitToBuild(ctx context.Context, class rpc.Class, shardBytes int64) error {
+	if !throttle.isEnabled.Load() {
+		return nil
+	}
+	throttle.mutex.Lock()
+	now := time.Now()
+	sliceDuration := time.Duration(minSliceBytes / throttle.limit.getPeakRate() * float64(time.Second))
+	// A piece has slices of several shards, so the pauses of one shard do not limit a steady wave.
+	meanInterval := min(getPauseLimit(class), throttle.limit.getPause(now, sliceDuration)) * time.Duration(shardBytes) / minSliceBytes
+	delay := max(0, throttle.pieceStartsAt[class].Sub(now)) + rand.N(2*meanInterval+1)
+	throttle.pieceStartsAt[class] = now.Add(delay)
+	throttle.mutex.Unlock()
+	return clock.Sleep(ctx, delay)
+}
+
+func getPauseLimit(class rpc.Class) time.Duration {
+	if class == rpc.ClassRepair {
+		return maxRepairPause
+	}
+	return maxPause
 }
 
 func (throttle *Throttle) startClientTransfer(isRead bool) (finish func()) {
@@ -132,10 +160,7 @@ func (throttle *Throttle) acquireSlice(ctx context.Context, deadline time.Time, 
 }
 
 func (throttle *Throttle) runSlice(class rpc.Class, length int64, transfer func() error) (err error) {
-	startTime, pauseLimit := time.Now(), maxPause
-	if class == rpc.ClassRepair {
-		pauseLimit = maxRepairPause
-	}
+	startTime := time.Now()
 	defer func() {
 		now := time.Now()
 		throttle.mutex.Lock()
@@ -143,7 +168,7 @@ func (throttle *Throttle) runSlice(class rpc.Class, length int64, transfer func(
 		if throttle.inFlightBytes -= length; err == nil {
 			throttle.limit.recordSlice(now, now.Sub(startTime), length, len(throttle.waiters) > 0)
 		}
-		throttle.pausedUntil = now.Add(min(pauseLimit, throttle.limit.getPause(now, now.Sub(startTime))))
+		throttle.pausedUntil = now.Add(min(getPauseLimit(class), throttle.limit.getPause(now, now.Sub(startTime))))
 		throttle.dispatchLocked()
 	}()
 	return transfer()

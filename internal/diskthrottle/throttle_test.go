@@ -184,3 +184,56 @@ func TestCancelledTransferLeavesTheQueue(t *testing.T) {
 		require.EqualValues(t, pieceBytes-1, nextOffset)
 	})
 }
+
+// TestReportedLatencyPacesFastDisk has a disk whose own reads are always fast.
+func TestReportedLatencyPacesFastDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		throttle, disk := &diskthrottle.Throttle{}, &simulatedDisk{diskModel: solidStateDisk}
+		throttle.SetEnabled(true)
+		measureWave := func(reportedLatency time.Duration) (bytesPerSecond int64) {
+			const seconds = 20
+			ctx, cancel := context.WithTimeout(rpc.WithClass(t.Context(), rpc.ClassConversion), seconds*time.Second)
+			defer cancel()
+			var byteCount atomic.Int64
+			var workers sync.WaitGroup
+			for range 2 {
+				workers.Go(func() {
+					for ctx.Err() == nil {
+						_ = throttle.RunTransfer(ctx, true, pieceBytes, func(offset, length int64) error {
+							byteCount.Add(length)
+							return disk.transferBytes(offset, length)
+						})
+					}
+				})
+			}
+			for clock.Sleep(ctx, time.Millisecond) == nil {
+				throttle.ReportLatency(reportedLatency)
+				_ = throttle.RunTransfer(rpc.WithClass(ctx, rpc.ClassClient), true, readBytes, func(_, _ int64) error { return nil })
+			}
+			workers.Wait()
+			return byteCount.Load() / seconds
+		}
+		runReads(t.Context(), throttle, disk, 100, time.Second)
+		require.InDelta(t, 8e6, measureWave(time.Second/10), 4e6, "delayed reads leave only the minimum")
+		require.Greater(t, measureWave(time.Millisecond), int64(networkCap))
+	})
+}
+
+func TestPiecesStartTogetherOnlyWithoutClients(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		throttle := &diskthrottle.Throttle{}
+		throttle.SetEnabled(true)
+		measureStarts := func() time.Duration {
+			var starts sync.WaitGroup
+			startTime := time.Now()
+			for range 20 {
+				starts.Go(func() { assert.NoError(t, throttle.WaitToBuild(t.Context(), rpc.ClassConversion, pieceBytes)) })
+			}
+			starts.Wait()
+			return time.Since(startTime)
+		}
+		require.Zero(t, measureStarts())
+		runReads(t.Context(), throttle, &simulatedDisk{diskModel: solidStateDisk}, 100, time.Second)
+		require.Greater(t, measureStarts(), 2*time.Second)
+	})
+}

@@ -13,7 +13,7 @@ import (
 const (
 	// Reservations leave headroomShare of the cap plus headroomBytes for handshakes, messages, credits and TCP
 	// acknowledgements, which arrive unannounced.
-	headroomShare    = 0.005
+	headroomShare    = 0.035
 	headroomBytes    = 32 << 10
 	maxHeadroomShare = 0.1
 	// paceShare of the window is the rate of the bucket, so that the window rarely blocks.

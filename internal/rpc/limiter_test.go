@@ -166,7 +166,7 @@ func assertCapReached(t *testing.T, windows []int64) {
 	for _, byteCount := range windows[samplesPerSecond:] {
 		total += byteCount
 	}
-	assert.Greater(t, total/int64(len(windows)-samplesPerSecond), int64(0.97*capBytes))
+	assert.Greater(t, total/int64(len(windows)-samplesPerSecond), int64(0.94*capBytes))
 }
 
 func TestCapHoldsAtTheWireAndIsSharedFairly(t *testing.T) {

@@ -38,6 +38,13 @@ func (service *Service) executeBuild(ctx context.Context, request BuildRequest) 
 		return BuildReport{}, errkind.Invalid.Errorf("node %s holds no source or target of the build request", service.self)
 	}
 	defer service.admission.releaseTicket(request.Ticket)
+	var blockCount int64
+	for _, ranges := range request.Rows {
+		blockCount += ranges.CountBlocks()
+	}
+	if err := service.throttle.WaitToBuild(ctx, request.Class, blockCount*shard.BlockSize); err != nil {
+		return BuildReport{}, err
+	}
 	build := &executor{service: service, request: request, self: self}
 	pieces, piecesCtx := errgroup.WithContext(rpc.WithClass(ctx, request.Class))
 	pieces.SetLimit(pipelineDepth)
