@@ -45,3 +45,9 @@ measured by itself, alternately, in runs of 7 s at 1,600 requests/s with a split
 
 The first second of a split still has a high p99. A trace shows every node syncing its journal for the audits of the volumes that were just sealed; that
 and the handshakes of the admission calls are not paced. The gateway's report covers the chunk reads, but not the metadata lookup.
+
+## The queue's first version livelocked a cold start
+
+A dial stopped counting as concurrent after 250 ms, and was abandoned once its callers had left. When 18 nodes started at once on 2 cores, every handshake outlasted
+both: dials had 45% of the CPU, and no tablet had a leader after 3 minutes. Now a handshake always runs to its end, and the 250 ms double with each slow dial, up
+to 2 s. The same cluster was healthy 3 s after its start.

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sort"
 	"time"
-
-	"restripe/internal/clock"
 )
 
 // A handshake costs as much CPU as 30 calls. If every call without an idle connection dialed, a short stall would
@@ -16,7 +14,9 @@ import (
 const (
 	maxConcurrentDials = 2
 	// slowDialDelay is when a dial stops counting as concurrent, so that lost packets hold up no later dial.
-	slowDialDelay = 250 * time.Millisecond
+	// It doubles with each slow dial that is still running, up to maxSlowDoublings times.
+	slowDialDelay    = 250 * time.Millisecond
+	maxSlowDoublings = 3
 	// dialInterval separates dials while returned connections are serving the queue.
 	dialInterval = 50 * time.Millisecond
 )
@@ -33,8 +33,9 @@ type connectionWaiter struct {
 
 // dialQueue holds the calls that wait for a connection with one key. The pool's mutex protects it.
 type dialQueue struct {
-	waiters   []*connectionWaiter
-	dialCount int
+	waiters []*connectionWaiter
+	// dialCount leaves out the slowCount dials that have become slow.
+	dialCount, slowCount int
 	// hasProgress is true if a call has returned a connection since the last dial began.
 	hasProgress bool
 	// isPaced holds back dials for dialInterval.
@@ -96,15 +97,15 @@ func (pool *connectionPool) startDialsLocked(key poolKey) {
 	if queue == nil {
 		return
 	}
-	for !queue.isPaced && queue.dialCount < min(maxConcurrentDials, len(queue.waiters)) {
+	for !queue.isPaced && queue.dialCount < min(max(1, maxConcurrentDials-queue.slowCount), len(queue.waiters)) {
 		if queue.hasProgress {
 			queue.hasProgress, queue.isPaced = false, true
 			time.AfterFunc(dialInterval, func() { pool.updateQueue(key, func(queue *dialQueue) { queue.isPaced = false }) })
 		}
 		queue.dialCount++
-		go pool.runDial(key, time.Now())
+		go pool.runDial(key, time.Now(), slowDialDelay<<min(queue.slowCount, maxSlowDoublings))
 	}
-	if !queue.isPaced && queue.dialCount == 0 && len(queue.waiters) == 0 {
+	if !queue.isPaced && queue.dialCount+queue.slowCount == 0 && len(queue.waiters) == 0 {
 		delete(pool.queues, key)
 	}
 }
@@ -122,21 +123,25 @@ func (queue *dialQueue) countWaitersBefore(startTime time.Time) int {
 	return sort.Search(len(queue.waiters), func(index int) bool { return queue.waiters[index].queuedAt.After(startTime) })
 }
 
-// runDial gives its connection to the oldest waiter, or its error to all that had queued by startTime.
-func (pool *connectionPool) runDial(key poolKey, startTime time.Time) {
+// runDial gives its connection to the oldest waiter, or its error to all that had queued by startTime. It continues
+// without waiters: on a starved machine every handshake outlasts its call, and would otherwise be wasted.
+func (pool *connectionPool) runDial(key poolKey, startTime time.Time, slowDelay time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), unacknowledgedTimeout)
 	defer cancel()
-	slowTimer := time.AfterFunc(slowDialDelay, func() {
-		pool.updateQueue(key, func(queue *dialQueue) { queue.dialCount-- })
-		// A handshake outlasts its waiters by salvageTimeout, so that it can end in the pool.
-		for isAwaited := true; isAwaited && ctx.Err() == nil; _ = clock.Sleep(ctx, salvageTimeout) {
-			pool.updateQueue(key, func(queue *dialQueue) { isAwaited = queue.countWaitersBefore(startTime) > 0 })
-		}
-		cancel()
+	var isSlow, hasEnded bool
+	slowTimer := time.AfterFunc(slowDelay, func() {
+		pool.updateQueue(key, func(queue *dialQueue) {
+			if isSlow = !hasEnded; isSlow {
+				queue.dialCount, queue.slowCount = queue.dialCount-1, queue.slowCount+1
+			}
+		})
 	})
+	defer slowTimer.Stop()
 	dialed, err := pool.dial(ctx, key)
 	pool.updateQueue(key, func(queue *dialQueue) {
-		if slowTimer.Stop() {
+		if hasEnded = true; isSlow {
+			queue.slowCount--
+		} else {
 			queue.dialCount--
 		}
 		if err == nil {

@@ -82,6 +82,23 @@ func TestLostDialsDoNotBlockLaterOnesAndAreAbandoned(t *testing.T) {
 	})
 }
 
+func TestHandshakesThatOutlastTheirCallsAreKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const handshakeDuration = 10 * time.Second
+		pool, dialCount := newCountingPool(t, func(ctx context.Context, _ int64) error { return clock.Sleep(ctx, handshakeDuration) })
+		startTime := time.Now()
+		for isConnected := false; !isConnected; {
+			require.LessOrEqual(t, time.Since(startTime), handshakeDuration)
+			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			_, err := pool.acquireConnection(ctx, poolKey{})
+			cancel()
+			isConnected = err == nil
+		}
+		require.Less(t, dialCount.Load(), int64(10))
+		time.Sleep(handshakeDuration)
+	})
+}
+
 func TestFailedDialFailsOnlyCallsThatPrecededIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		errRefused := errors.New("refused")
