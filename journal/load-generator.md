@@ -8,7 +8,7 @@ answer, and stay useful while endpoints hang.
 ## CPU
 
 Measured against a trivial in-memory HTTP server on loopback, with `bench run --concurrency 8 --duration 1s` on 5 cores of a machine
-with a load average near 100. Each cell is the range of `client_cpu_seconds` over three runs. Compare only within a session.
+with a load average near 100. Each cell is the range of `client_cpu_seconds` over three runs. Compare only figures that were taken together.
 
 | Session | Client | GET 4 KiB, µs | PUT 4 KiB, µs | PUT 16 MiB, s/GiB |
 |---|---|---|---|---|

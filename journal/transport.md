@@ -133,4 +133,4 @@ below TLS, which sends up to 256 KiB at a time. A design with an explicit flush 
 
 With a headroom of 0.5%, the kernel's counters of all of a node's sockets reached 102.2% (sent) and 100.4% (received) of a cap of 5 MiB/s. Raft and the controller's
 requests are not in the conversion class, but a wave causes them. The headroom is now 3.5%, which costs 3% of a capped wave's speed. The simulation's
-bound on the mean use of the cap went from 97% to 94% with it.
+lower bounds on the use of the cap went from 97% and 93% to 94% and 90% with it.

@@ -15,7 +15,7 @@ import (
 )
 
 func TestParseHostsAcceptsTypedFiles(t *testing.T) {
-	hosts, err := ParseHosts("\ufeff# rack A\r\n\r\n Host1\tRack=A  disks=/a,/b # two disks\r\n10.0.0.2 ROLES=Gateway,metadata cohort=old")
+	hosts, err := ParseHosts("\ufeff# rack A\r\n\r\n Host1\tRack=A  disks=/a,/b # two disks\r10.0.0.2 ROLES=Gateway,metadata cohort=old")
 	require.NoError(t, err)
 	require.Equal(t, []Host{
 		{Name: "host1", Rack: "A", Disks: []string{"/a", "/b"}},

@@ -3,12 +3,15 @@ package deploy
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
 	"restripe/internal/config"
 	"restripe/internal/errkind"
 )
+
+var lineBreakPattern = regexp.MustCompile(`\r\n?|\n`)
 
 // Host is one line of a host list. Empty fields take their defaults in WriteFiles.
 type Host struct {
@@ -26,7 +29,7 @@ type Host struct {
 func ParseHosts(text string) ([]Host, error) {
 	var hosts []Host
 	lineNumbers := map[string]int{}
-	for index, line := range strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n") {
+	for index, line := range lineBreakPattern.Split(strings.TrimPrefix(text, "\ufeff"), -1) {
 		line, _, _ = strings.Cut(line, "#")
 		fields := strings.Fields(line)
 		if len(fields) == 0 {

@@ -200,7 +200,7 @@ func TestCapHoldsWhenAllNodesExchangeBytes(t *testing.T) {
 		}
 		for _, windows := range measureWindows(4, counters...) {
 			assert.LessOrEqual(t, slices.Max(windows), int64(capBytes))
-			assert.Greater(t, windows[len(windows)-1], int64(0.93*capBytes))
+			assert.Greater(t, windows[len(windows)-1], int64(0.90*capBytes))
 		}
 	})
 }
