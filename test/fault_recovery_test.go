@@ -34,10 +34,10 @@ func (cluster *testCluster) killLeaders() {
 }
 
 func TestWaveStateAndDeletesSurviveFailover(t *testing.T) {
-	// The cap is 1.25 MB/s per node.
+	// The cap is 1.25 MB/s per node, so the split takes over 7 s and is still running at the pause and the cancellation.
 	cluster := startFaultCluster(t, "--profile", "12+3", "--chunk-size", "64KiB", "--tablets", "1", "--conversion-cap", "0.1%", "--repair-delay", "1h")
-	objects := cluster.putObjects("objects/", slices.Repeat([]int64{6 * mebibyte}, 10))
-	deletedObjects, keptObjects := objects[:8], objects[8:]
+	objects := cluster.putObjects("objects/", slices.Repeat([]int64{6 * mebibyte}, 40))
+	deletedObjects, keptObjects := objects[:38], objects[38:]
 	sumShardBytes := func() int64 { return sumAllocatedBytes(listShardFiles(t, cluster.readManifest().Nodes...)) }
 
 	cluster.startSplit()
