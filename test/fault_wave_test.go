@@ -32,7 +32,7 @@ func TestThrottledSplitCanBePausedCancelledAndReversed(t *testing.T) {
 		// The cap is 1.25 MB/s per node.
 		cluster := startFaultCluster(t, "--parity-basis", string(basis), "--profile", "12+3", "--chunk-size", "64KiB",
 			"--tablets", "1", "--conversion-cap", "0.1%", "--repair-delay", "1h")
-		objects := cluster.putObjects("objects/", slices.Repeat([]int64{6 * mebibyte}, 10))
+		objects := cluster.putObjects("objects/", slices.Repeat([]int64{6 * mebibyte}, 20))
 		sumShardBytes := func() int64 { return sumAllocatedBytes(listShardFiles(t, cluster.readManifest().Nodes...)) }
 		wideShardBytes := sumShardBytes()
 		requireWideLayout := func() {
