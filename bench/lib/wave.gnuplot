@@ -12,10 +12,12 @@ set multiplot layout 2,1 title ARG4
 
 set ylabel "ms"
 set logscale y
+set key bottom right
 plot ARG1 skip 1 using ($1 - start_time):(strcol(3) eq "get" ? $8 : NaN) with points pointtype 7 pointsize 0.5 title "read p99 of each second", \
 	50 dashtype 3 linecolor "red" title "50 ms"
 
 unset logscale y
+set key top right
 set yrange [0:*]
 set xlabel "seconds"
 set ylabel "MiB/s, all nodes"

@@ -1,0 +1,96 @@
+# Raw figures of the performance page
+
+Output of `bench/compare.sh` with its defaults on a 32-vCPU AMD EPYC virtual machine. No run was dropped. "Wait" is the time in seconds, summed over the vCPUs,
+for which they waited for the host's CPUs during that invocation.
+
+## Conversion and throughput
+
+Commit 66c0e5f, one machine, in this order. The baseline is 86112b7. Conversions are in logical GiB/s (server CPU s/GiB).
+
+| Run | System | Wait | Merge | Read/write/network | Split | Read/write/network |
+|---|---|---|---|---|---|---|
+| 1 | restripe | 93 | 10.9 (0.41) | 0/0/0 | 2.56 (3.56) | 0.5/0.25/0.67 |
+| 2 | Ceph | 84 | 0.7 (18.2) | 1/1.28/4.04 | 0.29 (17.1) | 1/1.52/4.28 |
+| 3 | baseline | 53 | 8.05 (0.59) | 0/0/0 | 2.32 (3.73) | 0.5/0.25/0.67 |
+| 4 | restripe | 91 | 9.44 (0.43) | 0/0/0 | 2.6 (3.55) | 0.5/0.25/0.67 |
+| 5 | MinIO | 1 | 0.57 (7.2) | 1/1.27/0 | 0.59 (6.16) | 1/1.52/0 |
+| 6 | separate | 12 | 2.07 (2.12) | 0.5/0.25/0 | 1.43 (3.78) | 0.76/0.5/0.67 |
+| 6 | reencode | 12 | 1.47 (5.22) | 1.01/0.25/1.18 | 1.28 (5.27) | 1.01/0.5/1.34 |
+| 7 | restripe | 30 | 10.1 (0.42) | 0/0/0 | 2.43 (3.38) | 0.5/0.25/0.67 |
+| 8 | Ceph | 6 | 0.68 (17.2) | 1/1.28/4.04 | 0.6 (17.7) | 1/1.52/4.28 |
+| 8 | baseline | 6 | 8.25 (0.55) | 0/0/0 | 2.48 (3.58) | 0.5/0.25/0.67 |
+| 9 | SeaweedFS | 7 | 0.4 (13.5) | 1/2.57/1.17 | 0.24 (7.08) | 1.01/2.91/0.91 |
+
+4K is in op/s (server CPU ms/op), and the others are in MiB/s (server CPU s/GiB).
+
+| Run | System | PUT 4K | PUT 1M | PUT 16M | GET 4K | GET 1M | GET 16M |
+|---|---|---|---|---|---|---|---|
+| 1 | restripe | 2294 (6.44) | 609 (30.5) | 903 (17.2) | 10276 (1.45) | 2523 (7.56) | 4279 (4.73) |
+| 2 | Ceph | 593 (27.8) | 369 (42.4) | 915 (18.3) | 3173 (6.32) | 1281 (12.3) | 3006 (6.07) |
+| 3 | baseline | 2038 (7.63) | 409 (41.1) | 1283 (11.6) | 8007 (2.28) | 2083 (10.2) | 4827 (4.53) |
+| 4 | restripe | 2350 (6.1) | 566 (22) | 1211 (11.4) | 8515 (1.56) | 2517 (7.53) | 4761 (4.47) |
+| 7 | restripe | 2681 (5.53) | 626 (20.4) | 1205 (10.6) | 10165 (1.42) | 2743 (7.29) | 5425 (4.03) |
+
+| Limits of run | Write, GiB/s | Read | Loopback | Split roofline | Syncs/s |
+|---|---|---|---|---|---|
+| 1 | 2.56 | 3.38 | 18.8 | 4.07 | 14581 |
+| 4 | 1.45 | 2.4 | 20.5 | 2.63 | 16121 |
+| 7 | 1.51 | 2.4 | 22.8 | 2.67 | 16613 |
+| `repair`, below | 1.5 | 2.21 | 22.1 | 2.54 | 17624 |
+
+The split's rate hardly changed while its roofline varied by half, so its share of the roofline mostly reflects the variation of `fio`'s result.
+
+## Waves, faults and memory
+
+Commit eb88c94, a second machine. Each latency invocation measured its own peak rate. Times are in ms, and no request was refused. The baseline's latency was not measured.
+
+| Run | Wait | op/s | Get p50 | Get p99 | Maximum | Start delay p99 | Merges/splits/failed |
+|---|---|---|---|---|---|---|---|
+| idle | 173 | 2042 | 3.95 | 13 | 129 | 1.55 | |
+| waves | the same | 2042 | 6.73 | 72.3 | 306 | 2.88 | 2/3/0 |
+| rack | 31 | 2554 | 5.39 | 32.9 | 511 | 1.9 | 2/2/0 |
+| plot | 115 | 2357 | 5.08 | 28.2 | 751 | 2.15 | |
+| paused | 29 | 2511 | 5.42 | 55.2 | 1565 | 2.18 | 3/3/0 |
+| slow | 27 | 2398 | 4.27 | 19.6 | 748 | 1.57 | 3/3/0 |
+| leader | 8 | 2630 | 5.09 | 58.6 | 741 | 2.02 | 3/3/0 |
+| idle | 244 | 2134 | 5.08 | 20.8 | 112 | 2.79 | |
+| waves | the same | 2134 | 7.31 | 50 | 351 | 3.25 | 2/2/0 |
+
+In the `plot` run, the split stopped from the rack loss until repair had almost ended. The plot was rendered with
+`bench/lib/wave.gnuplot` from the run's series, rounded to 0.1 ms, 0.1 s and 1 MiB.
+
+```
+cap (wait 6)     cap MiB/s  sent   received  idle  seconds  even bound  busiest node bound
+                 5.07       99.5%  97.8%     1.2%  38.2     79.6%       89.4%
+
+repair (wait 9)  lost MiB  seconds  roofline s  share  read/write/network  CPU s
+                 344       2.03     2.05        101%   12/1.01/12.07       23.7
+
+memory (wait 109), MiB  gateway  storage+metadata  storage
+uploads                 660      95                73
+waves                   563      220               191
+overload                927      214               196      17008 op/s offered, 3725 served, 91956 refused
+
+shapes (wait 17)     MiB   seconds  GiB/s  vs large  read/write/network
+large merge          4096  0.41     9.83   1         0/0/0
+large split          4096  1.69     2.37   1         0.5/0.25/0.67
+large-quarter merge  1024  0.27     3.73   0.38      0/0/0
+large-quarter split  1024  0.54     1.86   0.79      0.5/0.25/0.68
+small merge          4096  0.41     9.8    1         0/0/0
+small split          4096  2.08     1.92   0.81      0.5/0.27/0.69
+large-deleted merge  1056  0.23     4.44   0.45      0/0/0
+large-deleted split  1056  0.6      1.71   0.72      0.5/0.25/0.68
+small-deleted merge  1039  0.79     1.29   0.13      0/0/0
+small-deleted split  1039  1.03     0.99   0.42      0.51/0.28/0.69
+```
+
+## Earlier figures
+
+Commit b5fef2e, another machine of the same type, one run each, with waits of 4 to 24 s. A second Ceph run, with a wait of 730 s, reached 20 to 54% of these rates.
+
+| System | PUT 4K | PUT 1M | PUT 16M | GET 4K | GET 1M | GET 16M | Merge | Split |
+|---|---|---|---|---|---|---|---|---|
+| restripe | 1995 | 480 | 1406 | 7677 | 2025 | 4566 | 10.3 | 2.82 |
+| Ceph | 666 | 435 | 757 | 2686 | 1134 | 2839 | 0.7 | 0.68 |
+| MinIO | 556 | 351 | 1053 | 12799 | 4009 | 10784 | 0.75 | 0.23 |
+| SeaweedFS | 4059 | 1142 | 664 | 12874 | 4970 | 7415 | 0.51 | 0.25 |
