@@ -122,3 +122,13 @@ Each was applied alone to a copy of the source, and the packages' default tests 
 | No exclusion for broken links | `runRound` omits `updateExcludedNodes` | `TestWavesFinishDuringNetworkFaults`, in each of the three cases above | `convert --wait` is killed at its timeout |
 
 SIGKILL keeps the page cache, so the runs on real processes cannot catch a missing sync. Only the tests on file systems that drop unsynced data do.
+
+## A 30-minute run that failed
+
+Seed 11 on `fd700e7`, with both bases in one test process on 16 busy cores, ran 28 minutes without a failure. Then new connections timed out in their TLS handshakes in both
+clusters at once, while old ones still worked. The root counted more and more links as broken, and the `nested` merge was reported as blocked with 7 usable nodes. The run was
+stopped, so its histories were not checked.
+
+The two clusters share only the machine and the test process. Its proxies stopped accepting for good, and silently, after any error of `Accept`, and they need two descriptors
+per connection out of 20,000. That fits, but the error was not recorded, so it is not confirmed. A proxy now prints the error and continues. The run has not been repeated.
+The 30-minute runs that [passed](promise-check.md) had one process per basis.

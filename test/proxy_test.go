@@ -2,8 +2,11 @@ package test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -76,7 +79,13 @@ func (network *proxyNetwork) openListeners(nodes []devcluster.Node) {
 		require.NoError(network.t, err)
 		network.listeners[node.Name] = listener
 		go func() {
-			for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			for connection, err := listener.Accept(); !errors.Is(err, net.ErrClosed); connection, err = listener.Accept() {
+				// A proxy that stopped here, as after EMFILE, would cut its node off for the rest of the run.
+				if err != nil {
+					fmt.Fprintf(os.Stderr, "the proxy of %s failed to accept a connection: %v\n", node.Name, err)
+					time.Sleep(pollInterval)
+					continue
+				}
 				go network.forwardConnection(connection, node.Name)
 			}
 		}()
