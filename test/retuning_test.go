@@ -55,11 +55,7 @@ func snapshotShards(t *testing.T, nodes []devcluster.Node) map[string]fileSnapsh
 
 func TestAdviceRetunesOnlyItsCohort(t *testing.T) {
 	cluster := startCluster(t, "--nodes", "32", "--cohorts", "2", "--volume-size", "12MiB", "--tablets", "2")
-	objects := cluster.putObjects("rows/", slices.Repeat([]int64{12 * mebibyte}, 4))
-	for cohorts := cluster.listCohorts(); cohorts[0].LogicalBytes == 0 || cohorts[1].LogicalBytes == 0; cohorts = cluster.listCohorts() {
-		require.Less(t, len(objects), 64, "a cohort gets no volume")
-		objects = append(objects, cluster.putObjects(fmt.Sprint(len(objects), "/"), []int64{12 * mebibyte})...)
-	}
+	objects := cluster.putObjectsInBothCohorts(4, 12*mebibyte)
 	cluster.waitUntilHealthy()
 	before := cluster.listCohorts()
 	require.Equal(t, sumSizes(objects), before[0].LogicalBytes+before[1].LogicalBytes)

@@ -15,29 +15,34 @@ import (
 )
 
 // StartDrain begins to move everything off the selected nodes, unless the other nodes cannot take it.
-func (client *Client) StartDrain(ctx context.Context, selector cluster.NodeSelector) error {
+// Without allowsOtherCohorts, only the nodes of each volume's own cohort count.
+func (client *Client) StartDrain(ctx context.Context, selector cluster.NodeSelector, allowsOtherCohorts bool) error {
 	return client.changeIntents(ctx, selector, func(selected selection) error {
-		reasons, err := client.listDrainObstacles(ctx, selected)
+		reasons, err := client.listDrainObstacles(ctx, selected, allowsOtherCohorts)
 		if err == nil && len(reasons) > 0 {
 			err = errkind.Conflict.Errorf("the drain is refused: %s", joinReasons(reasons))
 		}
 		return err
-	}, (*cluster.Node).StartDrain)
+	}, cluster.NewDrainChange(allowsOtherCohorts))
 }
 
 // CancelDrain returns the selected nodes to service. What has moved stays where it is.
 func (client *Client) CancelDrain(ctx context.Context, selector cluster.NodeSelector) error {
-	return client.changeIntents(ctx, selector, nil, func(node *cluster.Node) { node.Intent.IsDraining = false })
+	return client.changeIntents(ctx, selector, nil, func(node *cluster.Node) { node.Intent.IsDraining, node.Intent.AllowsOtherCohorts = false, false })
 }
 
-func (client *Client) listDrainObstacles(ctx context.Context, selected selection) ([]string, error) {
+func (client *Client) listDrainObstacles(ctx context.Context, selected selection, allowsOtherCohorts bool) ([]string, error) {
 	usage, err := controller.CollectNodeUsage(ctx, client.cluster, selected.Map)
 	if err != nil {
 		return nil, err
 	}
-	preview, err := controller.CollectPreviews(ctx, client.cluster, selected.Map, controller.PreviewRequest{Nodes: selected.listIDs(), IsDrain: true})
-	draining := selected.PreviewNodes(selected.listIDs(), (*cluster.Node).StartDrain)
+	draining := selected.PreviewNodes(selected.listIDs(), cluster.NewDrainChange(allowsOtherCohorts))
 	reasons := slices.Concat(listWriteObstacles(draining), listSpaceObstacles(draining, usage), listReplicaObstacles(draining))
+	if cohortReasons := listCohortObstacles(selected, usage, allowsOtherCohorts); len(cohortReasons) > 0 {
+		return append(reasons, cohortReasons...), nil
+	}
+	request := controller.PreviewRequest{Nodes: selected.listIDs(), IsDrain: true, AllowsOtherCohorts: allowsOtherCohorts}
+	preview, err := controller.CollectPreviews(ctx, client.cluster, selected.Map, request)
 	if preview.Refusals.VolumeCount > 0 {
 		reasons = append(reasons, describeRefusals(preview.Refusals, "cannot move"))
 	}

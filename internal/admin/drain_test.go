@@ -26,7 +26,7 @@ func newDrainingMap(racks string) *cluster.Map {
 		members = append(members, rpc.Peer{ID: id})
 	}
 	clusterMap.Tablets = map[tablet.ID]cluster.Tablet{1: {ID: 1, Members: members[:7]}}
-	return clusterMap.PreviewNodes([]rpc.NodeID{1}, (*cluster.Node).StartDrain)
+	return clusterMap.PreviewNodes([]rpc.NodeID{1}, cluster.NewDrainChange(false))
 }
 
 func TestDrainObstacles(t *testing.T) {

@@ -115,8 +115,9 @@ func (client *Client) tryChangeIntents(ctx context.Context, selector cluster.Nod
 }
 
 // RemoveNodes removes nodes for good. Each must be drained or, with areDead, down. The shards of dead nodes are then
-// rebuilt at once, so they are refused if some volume cannot be decoded without them.
-func (client *Client) RemoveNodes(ctx context.Context, selector cluster.NodeSelector, areDead bool) error {
+// rebuilt at once, so they are refused if some volume cannot be decoded without them. Unless allowsOtherCohorts is
+// set, they are also refused if their cohort would become too small.
+func (client *Client) RemoveNodes(ctx context.Context, selector cluster.NodeSelector, areDead, allowsOtherCohorts bool) error {
 	check := func(selected selection) error {
 		usage, err := controller.CollectNodeUsage(ctx, client.cluster, selected.Map)
 		if err != nil {
@@ -134,6 +135,9 @@ func (client *Client) RemoveNodes(ctx context.Context, selector cluster.NodeSele
 				return errkind.Conflict.Errorf("node %s holds %d shards and %d tablet replicas: drain it, or pass --dead if it will never return",
 					node.Name, node.ShardCount, node.ReplicaCount)
 			}
+		}
+		if shortages := listCohortShortages(selected); len(shortages) > 0 && !allowsOtherCohorts {
+			return errkind.Conflict.Errorf("the removal is refused: %s", shortages[0].describeRefusal(sharingConsequence))
 		}
 		preview, err := controller.CollectPreviews(ctx, client.cluster, selected.Map, controller.PreviewRequest{Nodes: selected.listIDs()})
 		if err == nil && preview.Refusals.VolumeCount > 0 {

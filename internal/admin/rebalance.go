@@ -2,12 +2,15 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"restripe/internal/cluster"
 	"restripe/internal/controller"
 	"restripe/internal/coordinator"
 	"restripe/internal/errkind"
+	"restripe/internal/metadata"
 )
 
 // RebalanceReport holds the moves that would even out the nodes of some cohorts.
@@ -47,7 +50,7 @@ func (client *Client) PlanRebalance(ctx context.Context, cohorts []string) (*Reb
 	}
 	plan, err := controller.RunRebalancePass(ctx, client.cluster, clusterMap, cohorts, usage, 0)
 	report := &RebalanceReport{
-		IsRunning: clusterMap.Rebalance.IsRunning(), MovingCount: usage.MoveCount, Planned: newBacklog(plan.Planned), PlannedBytes: plan.PlannedBytes,
+		IsRunning: clusterMap.Rebalance.IsRunning(), MovingCount: usage.Moves.VolumeCount, Planned: newBacklog(plan.Planned), PlannedBytes: plan.PlannedBytes,
 	}
 	for _, node := range clusterMap.ListNodes(cluster.Node.IsUpStorage) {
 		if load, exists := plan.Balance[node.ID]; exists {
@@ -69,8 +72,9 @@ func (client *Client) StopRebalance(ctx context.Context) error {
 	return err
 }
 
-// WaitForRebalance returns once the rebalance has finished, and fails if it is stopped.
+// WaitForRebalance returns once the rebalance has finished, and fails if it is stopped or blocked.
 func (client *Client) WaitForRebalance(ctx context.Context, onProgress func(pending string)) error {
+	unblockedAt := time.Now()
 	return client.waitUntil(ctx, func() (string, error) {
 		clusterMap, err := client.cluster.SyncMap(ctx)
 		if err != nil {
@@ -82,12 +86,25 @@ func (client *Client) WaitForRebalance(ctx context.Context, onProgress func(pend
 		if !clusterMap.Rebalance.IsRunning() {
 			return "", nil
 		}
-		usage, err := controller.CollectNodeUsage(ctx, client.cluster, clusterMap)
-		pending := fmt.Sprintf("%d volumes are moving", usage.MoveCount)
-		if awaited := clusterMap.ListAwaitedNodes(); len(awaited) > 0 {
-			pending += fmt.Sprintf("; node %s is down or in maintenance", awaited[0].Name)
+		progress, err := callRoot(ctx, client, coordinator.GetRebalanceProgress, metadata.Empty{})
+		if err != nil || !progress.StartedAt.Equal(clusterMap.Rebalance.StartedAt) {
+			return "the moves are being planned", err
+		}
+		pending := describeRebalance(clusterMap, progress.Backlog)
+		if !progress.Backlog.IsBlocked() {
+			unblockedAt = time.Now()
+		} else if time.Since(unblockedAt) > blockedTimeout {
+			return "", errors.New("the rebalance is blocked: " + pending)
 		}
 		onProgress(pending)
-		return pending, err
+		return pending, nil
 	})
+}
+
+func describeRebalance(clusterMap *cluster.Map, backlog controller.Backlog) string {
+	description := describeBacklog(backlog, "a move")
+	if awaited := clusterMap.ListAwaitedNodes(); len(awaited) > 0 {
+		description += fmt.Sprintf("; node %s is down or in maintenance", awaited[0].Name)
+	}
+	return description
 }

@@ -24,6 +24,10 @@ type Status struct {
 	LogicalBytesByFaultTolerance map[int]int64 `json:"logical_bytes_by_fault_tolerance"`
 	// LogicalBytesOffPolicy is stored in a profile other than its cohorts' policy.
 	LogicalBytesOffPolicy int64 `json:"logical_bytes_off_policy"`
+	// LogicalBytesShared is in volumes with slots in several cohorts. LogicalBytesOverridden is the part that is
+	// converted, outside any wave, to a more durable profile than the cohort with most of its slots asks for.
+	LogicalBytesShared     int64 `json:"logical_bytes_shared"`
+	LogicalBytesOverridden int64 `json:"logical_bytes_overridden"`
 	// LogicalBytesNotRackTolerant has more chunks of a stripe in one rack than the stripe has parities.
 	LogicalBytesNotRackTolerant int64 `json:"logical_bytes_not_rack_tolerant"`
 	VolumeCount                 int   `json:"volume_count"`

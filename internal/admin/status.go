@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/cluster"
@@ -54,6 +55,7 @@ func newStatus(clusterMap *cluster.Map, report coordinator.Report) *Status {
 		LogicalBytes: summary.LogicalBytes, StoredBytes: summary.StoredBytes, VolumeCount: summary.VolumeCount,
 		LogicalBytesByProfile: summary.LogicalBytesByProfile, LogicalBytesByFaultTolerance: summary.LogicalBytesByFaultTolerance,
 		LogicalBytesOffPolicy: summary.LogicalBytesOffPolicy, LogicalBytesNotRackTolerant: summary.LogicalBytesNotRackTolerant,
+		LogicalBytesShared: summary.LogicalBytesShared, LogicalBytesOverridden: summary.LogicalBytesOverridden,
 		RepairVolumeCount: summary.Repair.VolumeCount, BlockedRepairCount: summary.Repair.BlockedCount,
 		ParityBasis: clusterMap.Settings.Code.Basis, MinFaultTolerance: clusterMap.Settings.Code.ParitySlots, Problems: []string{}, Warnings: []string{},
 	}
@@ -74,6 +76,10 @@ func newStatus(clusterMap *cluster.Map, report coordinator.Report) *Status {
 	}
 	for id, failure := range report.SweepFailures {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the sweep of node %s is failing: %s", clusterMap.Nodes[id].Name, failure))
+	}
+	if summary.LogicalBytesOverridden > 0 {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("%s in shared volumes are converted to another cohort's more durable profile; "+
+			"`restripe node rebalance` undoes this once their own cohort has enough nodes", humanize.IBytesN(uint64(summary.LogicalBytesOverridden), 3)))
 	}
 	slices.Sort(status.Warnings)
 	status.addNodes(clusterMap)

@@ -19,16 +19,17 @@ func newNodeCommand() *cobra.Command {
 		newCommandGroup("maintenance", "Take nodes out of service for a limited time", newMaintenanceStartCommand(), newMaintenanceEndCommand()))
 }
 
-// setNodeAction is setAdminAction for a command that selects nodes by its arguments, --host and --rack.
+// setNodeAction is setAdminAction for a command that selects nodes by its arguments, --host, --rack and --cohort.
 func setNodeAction(command *cobra.Command, mayBeEmpty bool, action func(context.Context, *admin.Client, cluster.NodeSelector) error) *cobra.Command {
 	var selector cluster.NodeSelector
 	command.Use += " [NAME...]"
 	command.Flags().StringSliceVar(&selector.Hosts, "host", nil, "select the nodes whose address has this `host`")
 	command.Flags().StringSliceVar(&selector.Racks, "rack", nil, "select the nodes of this `rack`")
+	command.Flags().StringSliceVar(&selector.Cohorts, "cohort", nil, "select the nodes of this `cohort`")
 	setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) error { return action(ctx, client, selector) })
 	command.Args = func(_ *cobra.Command, names []string) error {
-		if selector.Names = names; len(names)+len(selector.Hosts)+len(selector.Racks) == 0 && !mayBeEmpty {
-			return fmt.Errorf("%s needs a node name, --host or --rack", command.Name())
+		if selector.Names = names; len(names)+len(selector.Hosts)+len(selector.Racks)+len(selector.Cohorts) == 0 && !mayBeEmpty {
+			return fmt.Errorf("%s needs a node name, --host, --rack or --cohort", command.Name())
 		}
 		return nil
 	}
@@ -55,14 +56,16 @@ func newDrainCommand() *cobra.Command {
 	command := &cobra.Command{Use: "drain", Short: "Copy the shards and tablet replicas of nodes to other nodes, at full redundancy"}
 	shouldWait := command.Flags().Bool("wait", false, "return when the nodes are empty")
 	shouldCancel := command.Flags().Bool("cancel", false, "return the nodes to service")
+	allowsOtherCohorts := command.Flags().Bool("allow-other-cohorts", false, "if a cohort becomes too small for its volumes, move them to other cohorts")
 	command.MarkFlagsMutuallyExclusive("wait", "cancel")
+	command.MarkFlagsMutuallyExclusive("allow-other-cohorts", "cancel")
 	isJSON := addJSONFlag(command.Flags())
-	return setNodeAction(command, false, func(ctx context.Context, client *admin.Client, selector cluster.NodeSelector) error {
-		change := client.StartDrain
+	return setNodeAction(command, false, func(ctx context.Context, client *admin.Client, selector cluster.NodeSelector) (err error) {
 		if *shouldCancel {
-			change = client.CancelDrain
+			err = client.CancelDrain(ctx, selector)
+		} else {
+			err = client.StartDrain(ctx, selector, *allowsOtherCohorts)
 		}
-		err := change(ctx, selector)
 		if err == nil && *shouldWait {
 			err = client.WaitForDrain(ctx, selector, display.NewPendingPrinter(command.ErrOrStderr()))
 		}
@@ -76,8 +79,9 @@ func newDrainCommand() *cobra.Command {
 func newRemoveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "remove", Short: "Remove drained nodes for good"}
 	areDead := command.Flags().Bool("dead", false, "remove nodes that are down and will never return, and rebuild their shards now")
+	allowsOtherCohorts := command.Flags().Bool("allow-other-cohorts", false, "if a cohort becomes too small for its volumes, rebuild their shards in other cohorts")
 	return setNodeAction(command, false, func(ctx context.Context, client *admin.Client, selector cluster.NodeSelector) error {
-		return printOnSuccess(command, "The nodes are removed.", client.RemoveNodes(ctx, selector, *areDead))
+		return printOnSuccess(command, "The nodes are removed.", client.RemoveNodes(ctx, selector, *areDead, *allowsOtherCohorts))
 	})
 }
 
@@ -129,7 +133,7 @@ func newMaintenanceEndCommand() *cobra.Command {
 }
 
 func newRebalanceCommand() *cobra.Command {
-	command := &cobra.Command{Use: "rebalance", Short: "Move shards until the nodes of each cohort are equally full"}
+	command := &cobra.Command{Use: "rebalance", Short: "Return shared volumes to their cohort, and move shards until its nodes are equally full"}
 	cohorts := command.Flags().StringSlice("cohort", nil, "`name` of a cohort to rebalance (default all)")
 	isDryRun := command.Flags().Bool("dry-run", false, "show the moves that remain, and change nothing")
 	shouldWait := command.Flags().Bool("wait", false, "return when it has finished")

@@ -20,9 +20,12 @@ type NodeIntent struct {
 	MaintenanceExpiry int64 `cbor:"2,keyasint,omitempty"`
 	// IsRemoved is final, and implies NodeReplaced. The record is purged once no volume or tablet names the node.
 	IsRemoved bool `cbor:"3,keyasint,omitempty"`
+	// AllowsOtherCohorts implies IsDraining. It lets drains move volumes that the node's cohort cannot hold to other cohorts.
+	AllowsOtherCohorts bool `cbor:"4,keyasint,omitempty"`
 }
 
-// Rebalance is the request to even out the utilization of the nodes within each of some cohorts.
+// Rebalance is the request to even out the utilization of the nodes within each of some cohorts, and to return
+// their shared volumes to them.
 type Rebalance struct {
 	// StartedAt is zero unless a rebalance is running. Volumes created later do not move.
 	StartedAt time.Time `cbor:"1,keyasint,omitzero"`
@@ -59,7 +62,7 @@ func (current *Config) GetRepairDelay(node Node) time.Duration {
 }
 
 // NodeSelector selects the nodes that match any of its entries.
-type NodeSelector struct{ Names, Hosts, Racks []string }
+type NodeSelector struct{ Names, Hosts, Racks, Cohorts []string }
 
 // GetHost returns the host part of the node's address.
 func (info NodeInfo) GetHost() string {
@@ -79,6 +82,7 @@ func (current *Map) SelectNodes(selector NodeSelector) ([]Node, error) {
 		{"name", selector.Names, func(node Node) string { return node.Name }},
 		{"host", selector.Hosts, Node.GetHost},
 		{"rack", selector.Racks, func(node Node) string { return node.Rack }},
+		{"cohort", selector.Cohorts, func(node Node) string { return node.Cohort }},
 	} {
 		for _, value := range field.values {
 			hasMatch := false
@@ -117,5 +121,9 @@ func (current *Map) PreviewNodes(ids []rpc.NodeID, change func(*Node)) *Map {
 	return &preview
 }
 
-// StartDrain is the change that begins a drain.
-func (node *Node) StartDrain() { node.Intent.IsDraining = true }
+// NewDrainChange returns the change that begins a drain. Repeating a drain does not withdraw allowsOtherCohorts.
+func NewDrainChange(allowsOtherCohorts bool) func(*Node) {
+	return func(node *Node) {
+		node.Intent.IsDraining, node.Intent.AllowsOtherCohorts = true, node.Intent.AllowsOtherCohorts || allowsOtherCohorts
+	}
+}

@@ -136,7 +136,7 @@ func newConfigFilter(previous cluster.Config, current *cluster.Map) func(*indexE
 	}
 	isInChangedCohort := func(entry metadata.Shard) bool { return changedCohorts[current.Nodes[entry.Node].Cohort] }
 	return func(entry *indexEntry) bool {
-		isSettled := entry.state.IsSealed && entry.step.Action == statemachine.Wait && entry.step.Reason == "" && entry.summary.conversion.VolumeCount == 0
+		isSettled := entry.state.IsSealed && entry.step.IsIdle() && entry.summary.conversion.VolumeCount == 0
 		return !isSettled || len(changedCohorts) > 0 && entry.state.ContainsShard(isInChangedCohort)
 	}
 }
@@ -181,7 +181,7 @@ func (entry *indexEntry) decideStep(environment statemachine.Environment, failur
 	if step.Next, step.Shards = nil, nil; entry.layout == nil {
 		entry.layout = summarizeLayout(environment.Map, entry.state)
 	}
-	entry.decidedAt, entry.step, entry.summary = environment.Now, step, summarizeVolume(environment.Map, entry.state, step)
+	entry.decidedAt, entry.step, entry.summary = environment.Now, step, summarizeVolume(environment.Map, entry.state, entry.layout, step)
 }
 
 // useIndex refreshes the index from one snapshot, in which read also runs if it is not nil, and then calls use.

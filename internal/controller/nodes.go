@@ -36,8 +36,8 @@ type UsageReport struct {
 	Nodes map[rpc.NodeID]NodeUsage
 	// Drain holds the volumes that name a draining node.
 	Drain Backlog
-	// MoveCount is the number of volumes with a move in progress.
-	MoveCount int
+	// Moves holds the volumes with a move in progress.
+	Moves Backlog
 }
 
 // waitForAllocations returns once any volume that is being opened under an older map has committed.
@@ -88,7 +88,7 @@ func (report *UsageReport) addVolume(clusterMap *cluster.Map, entry *indexEntry)
 		report.Drain.addVolume(state.ID, entry.step)
 	}
 	if operation.IsMove() {
-		report.MoveCount++
+		report.Moves.addVolume(state.ID, entry.step)
 	}
 }
 
@@ -128,8 +128,8 @@ func CollectNodeUsage(ctx context.Context, client *cluster.Client, clusterMap *c
 		for id, usage := range report.Nodes {
 			total.addUsage(id, usage)
 		}
-		total.Drain.addBacklog(report.Drain)
-		total.MoveCount += report.MoveCount
+		total.Drain.AddBacklog(report.Drain)
+		total.Moves.AddBacklog(report.Moves)
 	})
 	return total, err
 }
@@ -138,7 +138,8 @@ func CollectNodeUsage(ctx context.Context, client *cluster.Client, clusterMap *c
 type PreviewRequest struct {
 	MapVersion uint64
 	Nodes      []rpc.NodeID
-	IsDrain    bool
+	// AllowsOtherCohorts applies to a drain; see cluster.NodeIntent.
+	IsDrain, AllowsOtherCohorts bool
 	// In a stop, AlsoStopped count as down too. NeedsMargin applies GetRequiredTolerance, and otherwise 0 suffices.
 	AlsoStopped []rpc.NodeID
 	NeedsMargin bool
@@ -171,7 +172,7 @@ func (c *controller) previewNodes(ctx context.Context, request PreviewRequest) (
 		}
 	})
 	clusterMap := c.cluster.GetMap()
-	preview, draining := &Preview{MinTolerance: math.MaxInt32}, c.getEnvironment(clusterMap.PreviewNodes(request.Nodes, (*cluster.Node).StartDrain))
+	preview, draining := &Preview{MinTolerance: math.MaxInt32}, c.getEnvironment(clusterMap.PreviewNodes(request.Nodes, cluster.NewDrainChange(request.AllowsOtherCohorts)))
 	c.index.limiter.visitEntries(entries, func(entry *indexEntry) {
 		if !entry.state.IsSealed {
 			preview.OpenCount++
@@ -219,7 +220,7 @@ func CollectPreviews(ctx context.Context, client *cluster.Client, clusterMap *cl
 	total := Preview{MinTolerance: math.MaxInt32}
 	request.MapVersion = clusterMap.Version
 	err := callTablets(ctx, client, clusterMap, previewNodesMethod, request, func(preview *Preview) {
-		total.Refusals.addBacklog(preview.Refusals)
+		total.Refusals.AddBacklog(preview.Refusals)
 		total.OpenCount += preview.OpenCount
 		total.MinTolerance = min(total.MinTolerance, preview.MinTolerance)
 	})

@@ -65,8 +65,8 @@ func (c *controller) planRebalance(ctx context.Context, request RebalanceRequest
 		if !isDryRun && len(runners) >= maxBeginCount {
 			return
 		}
-		if step, byteCount := planner.PlanMove(entry.state); byteCount > 0 {
-			plan.Planned.addVolume(entry.state.ID, step)
+		if step, byteCount := planner.PlanMove(entry.state); !step.IsIdle() {
+			plan.Planned.addVolume(entry.state.ID, entry.explainWait(step))
 			if plan.PlannedBytes += byteCount; !isDryRun && step.Action == statemachine.Begin && environment.Map.Rebalance.IsRunning() {
 				runners = append(runners, &stepRunner{c, entry.state, environment, step})
 			}
@@ -105,10 +105,18 @@ func RunRebalancePass(
 			return total, err
 		}
 		maps.Copy(total.Balance, plan.Balance)
-		total.Planned.addBacklog(plan.Planned)
+		total.Planned.AddBacklog(plan.Planned)
 		total.BegunCount, total.PlannedBytes = total.BegunCount+plan.BegunCount, total.PlannedBytes+plan.PlannedBytes
 	}
 	return total, nil
+}
+
+// explainWait adds to a move that cannot begin the reason why the volume's other work stands still, if it does.
+func (entry *indexEntry) explainWait(move statemachine.Step) statemachine.Step {
+	if move.Action == statemachine.Wait && !move.IsBlocked && entry.step.Reason != "" && entry.step.Reason != move.Reason {
+		move.Reason, move.IsBlocked = move.Reason+": "+entry.step.Reason, entry.step.IsBlocked
+	}
+	return move
 }
 
 // isRepairDue is true for a repair that has not failed. Moves stand still while their tablet has one.

@@ -16,7 +16,7 @@ func TestPacedStepFollowsTheLatestMap(t *testing.T) {
 	degraded := newRackEnvironment(healthy, healthy.Map.Nodes[state.Shards[0].Node].Rack, cluster.NodeLost)
 	runner := &stepRunner{state: state, environment: degraded, step: statemachine.Decide(state, degraded)}
 	target, draining := runner.step.Next.Operation.Pending[0].Node, degraded
-	draining.Map = degraded.Map.PreviewNodes([]rpc.NodeID{target}, (*cluster.Node).StartDrain)
+	draining.Map = degraded.Map.PreviewNodes([]rpc.NodeID{target}, cluster.NewDrainChange(false))
 
 	require.True(t, runner.refreshStep(draining))
 	require.NotEqual(t, target, runner.step.Next.Operation.Pending[0].Node)

@@ -39,6 +39,9 @@ type Summary struct {
 	LogicalBytesByProfile                              map[string]int64
 	LogicalBytesByFaultTolerance                       map[int]int64
 	LogicalBytesOffPolicy, LogicalBytesNotRackTolerant int64
+	// LogicalBytesShared is in volumes with slots in several cohorts. For LogicalBytesOverridden of them, another
+	// cohort's policy overrides that of the primary cohort.
+	LogicalBytesShared, LogicalBytesOverridden int64
 	// Converted and Remaining divide the latest wave.
 	Converted, Remaining metadata.ConversionTotals
 	// ForcedMoveBytes is the sum of statemachine.GetForcedMoveBytes in a preview, and otherwise 0.
@@ -78,13 +81,14 @@ func (backlog Backlog) IsBlocked() bool {
 
 func (backlog *Backlog) addVolume(id shard.VolumeID, step statemachine.Step) {
 	if step.IsBlocked {
-		backlog.addBacklog(Backlog{VolumeCount: 1, BlockedCount: 1, Blocked: []BlockedVolume{{id.String(), step.Reason}}})
+		backlog.AddBacklog(Backlog{VolumeCount: 1, BlockedCount: 1, Blocked: []BlockedVolume{{id.String(), step.Reason}}})
 	} else {
-		backlog.addBacklog(Backlog{VolumeCount: 1, WaitReason: step.Reason})
+		backlog.AddBacklog(Backlog{VolumeCount: 1, WaitReason: step.Reason})
 	}
 }
 
-func (backlog *Backlog) addBacklog(other Backlog) {
+// AddBacklog adds the volumes of other.
+func (backlog *Backlog) AddBacklog(other Backlog) {
 	backlog.VolumeCount += other.VolumeCount
 	backlog.BlockedCount += other.BlockedCount
 	backlog.Blocked = append(backlog.Blocked, other.Blocked[:min(len(other.Blocked), maxListedVolumes-len(backlog.Blocked))]...)
@@ -145,7 +149,9 @@ type layoutSummary struct {
 	storedBytes    int64
 	faultTolerance int
 	profileName    string
+	primaryCohort  string
 	isRackTolerant bool
+	isShared       bool
 }
 
 func summarizeLayout(clusterMap *cluster.Map, state metadata.VolumeState) *layoutSummary {
@@ -153,6 +159,7 @@ func summarizeLayout(clusterMap *cluster.Map, state metadata.VolumeState) *layou
 		faultTolerance: statemachine.GetFaultTolerance(clusterMap, state), profileName: state.Profile.String(),
 		isRackTolerant: statemachine.IsRackTolerant(clusterMap, &state.Volume),
 	}
+	layout.primaryCohort, layout.isShared = statemachine.GetPrimaryCohort(clusterMap, &state.Volume)
 	var roles []erasure.Role
 	for _, entry := range state.ListCommittedShards() {
 		roles = append(roles, entry.Role)
@@ -163,15 +170,16 @@ func summarizeLayout(clusterMap *cluster.Map, state metadata.VolumeState) *layou
 
 // volumeSummary is the rest of that share.
 type volumeSummary struct {
-	isOffPolicy bool
-	remaining   metadata.ConversionTotals
+	isOffPolicy, isOverridden bool
+	remaining                 metadata.ConversionTotals
 	// createdInWaveAt is zero if the volume precedes the latest wave.
 	createdInWaveAt                       time.Time
 	conversion, repair, scrub, collection Backlog
 }
 
-func summarizeVolume(clusterMap *cluster.Map, state metadata.VolumeState, step statemachine.Step) volumeSummary {
-	summary := volumeSummary{isOffPolicy: clusterMap.GetPolicyProfile(state.ListSlotNodes()) != state.Profile}
+func summarizeVolume(clusterMap *cluster.Map, state metadata.VolumeState, layout *layoutSummary, step statemachine.Step) volumeSummary {
+	required := clusterMap.GetPolicyProfile(state.ListSlotNodes())
+	summary := volumeSummary{isOffPolicy: required != state.Profile, isOverridden: required != clusterMap.GetPolicy(layout.primaryCohort).Profile}
 	summary.addBacklogs(clusterMap, state, step)
 	summary.addWaveProgress(clusterMap, state, step)
 	return summary
@@ -214,7 +222,7 @@ func (summary *Summary) addConversionBacklog(backlog Backlog, oldestUnconverted 
 	if backlog.VolumeCount > 0 && (summary.Conversion.VolumeCount == 0 || oldestUnconverted.Before(summary.OldestUnconverted)) {
 		summary.OldestUnconverted = oldestUnconverted
 	}
-	summary.Conversion.addBacklog(backlog)
+	summary.Conversion.AddBacklog(backlog)
 }
 
 func (summary *Summary) addVolume(entry *indexEntry) {
@@ -222,9 +230,9 @@ func (summary *Summary) addVolume(entry *indexEntry) {
 	summary.VolumeCount++
 	summary.Remaining.AddTotals(volume.remaining)
 	summary.addConversionBacklog(volume.conversion, volume.createdInWaveAt)
-	summary.Repair.addBacklog(volume.repair)
-	summary.Scrub.addBacklog(volume.scrub)
-	summary.Collection.addBacklog(volume.collection)
+	summary.Repair.AddBacklog(volume.repair)
+	summary.Scrub.AddBacklog(volume.scrub)
+	summary.Collection.AddBacklog(volume.collection)
 	if logicalBytes == 0 {
 		return
 	}
@@ -234,6 +242,12 @@ func (summary *Summary) addVolume(entry *indexEntry) {
 	summary.LogicalBytesByFaultTolerance[entry.layout.faultTolerance] += logicalBytes
 	if volume.isOffPolicy {
 		summary.LogicalBytesOffPolicy += logicalBytes
+	}
+	if entry.layout.isShared {
+		summary.LogicalBytesShared += logicalBytes
+	}
+	if volume.isOverridden {
+		summary.LogicalBytesOverridden += logicalBytes
 	}
 	if !entry.layout.isRackTolerant {
 		summary.LogicalBytesNotRackTolerant += logicalBytes
@@ -253,6 +267,8 @@ func (summary *Summary) addSummary(other Summary) {
 	summary.StoredBytes += other.StoredBytes
 	summary.LogicalBytesOffPolicy += other.LogicalBytesOffPolicy
 	summary.LogicalBytesNotRackTolerant += other.LogicalBytesNotRackTolerant
+	summary.LogicalBytesShared += other.LogicalBytesShared
+	summary.LogicalBytesOverridden += other.LogicalBytesOverridden
 	summary.ForcedMoveBytes += other.ForcedMoveBytes
 	summary.CleanupCount += other.CleanupCount
 	summary.ConvertingCount += other.ConvertingCount
@@ -265,7 +281,7 @@ func (summary *Summary) addSummary(other Summary) {
 	summary.Converted.AddTotals(other.Converted)
 	summary.Remaining.AddTotals(other.Remaining)
 	summary.addConversionBacklog(other.Conversion, other.OldestUnconverted)
-	summary.Repair.addBacklog(other.Repair)
-	summary.Scrub.addBacklog(other.Scrub)
-	summary.Collection.addBacklog(other.Collection)
+	summary.Repair.AddBacklog(other.Repair)
+	summary.Scrub.AddBacklog(other.Scrub)
+	summary.Collection.AddBacklog(other.Collection)
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"restripe/internal/cluster"
@@ -47,7 +48,8 @@ type Service struct {
 // coordinator is the state of one term of leadership.
 type coordinator struct {
 	*monitor
-	sweeper sweeper
+	sweeper           sweeper
+	rebalanceProgress atomic.Pointer[RebalanceProgress]
 	// repairsCheckedAt belongs to observeCohorts.
 	repairsCheckedAt time.Time
 	// counters and wavePass belong to trackWave, balancedVersion to balanceReplicas, and bootstrappedAt to createTablets.
@@ -79,6 +81,7 @@ func (service *Service) RegisterHandlers(host *tablet.Host, server *rpc.Server) 
 	StartWave.Handle(host, service.startWave)
 	cluster.HandleWithState(&service.registry, host, registerNodesMethod, (*coordinator).registerNodes)
 	cluster.HandleWithState(&service.registry, host, ListCohorts, (*coordinator).listCohorts)
+	cluster.HandleWithState(&service.registry, host, GetRebalanceProgress, (*coordinator).getRebalanceProgress)
 	cluster.HandleWithState(&service.registry, host, CheckNodes, (*coordinator).checkNodes)
 	cluster.HandleWithState(&service.registry, host, GetReport, (*coordinator).getReport)
 	cluster.HandleWithState(&service.registry, host, PreviewWave, (*coordinator).previewWave)

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -20,6 +21,21 @@ const (
 
 // SetRebalance starts a rebalance, or stops it and discards the copies in progress.
 const SetRebalance tablet.Method[RebalanceRequest, metadata.Empty] = "coordinator.SetRebalance"
+
+// GetRebalanceProgress returns the result of this leader's latest pass, or the zero value.
+const GetRebalanceProgress tablet.Method[metadata.Empty, RebalanceProgress] = "coordinator.GetRebalanceProgress"
+
+// RebalanceProgress is what one pass of a rebalance has found.
+type RebalanceProgress struct {
+	// StartedAt identifies the rebalance.
+	StartedAt time.Time
+	// Backlog holds the volumes that are moving, and those that the pass has planned. A pass stops at its limit of moves.
+	Backlog controller.Backlog
+}
+
+func (c *coordinator) getRebalanceProgress(context.Context, metadata.Empty) (RebalanceProgress, error) {
+	return *cmp.Or(c.rebalanceProgress.Load(), &RebalanceProgress{}), nil
+}
 
 // RebalanceRequest replaces any rebalance that is running.
 type RebalanceRequest struct {
@@ -46,13 +62,20 @@ func (c *coordinator) advanceRebalance(ctx context.Context, clusterMap *cluster.
 	}
 	defer func() { _ = clock.Sleep(ctx, rebalanceIdleFactor*min(time.Since(startedAt), probeTimeout)) }()
 	usage, err := controller.CollectNodeUsage(ctx, c.cluster, clusterMap)
-	maxBeginCount := max(minMoveLimit, len(clusterMap.Nodes)) - usage.MoveCount
-	if err != nil || maxBeginCount <= 0 {
+	if err != nil {
 		return err
 	}
-	plan, err := controller.RunRebalancePass(ctx, c.cluster, clusterMap, rebalance.Cohorts, usage, maxBeginCount)
-	if err != nil || usage.MoveCount > 0 || plan.Planned.VolumeCount > 0 || len(clusterMap.ListAwaitedNodes()) > 0 {
-		return err
+	backlog := usage.Moves
+	if maxBeginCount := max(minMoveLimit, len(clusterMap.Nodes)) - backlog.VolumeCount; maxBeginCount > 0 {
+		plan, err := controller.RunRebalancePass(ctx, c.cluster, clusterMap, rebalance.Cohorts, usage, maxBeginCount)
+		if err != nil {
+			return err
+		}
+		backlog.AddBacklog(plan.Planned)
+	}
+	c.rebalanceProgress.Store(&RebalanceProgress{rebalance.StartedAt, backlog})
+	if backlog.VolumeCount > 0 || len(clusterMap.ListAwaitedNodes()) > 0 {
+		return nil
 	}
 	return c.editMap(ctx, c.leader, func(editor mapEditor) error {
 		if next := editor.Config; next.Rebalance.StartedAt.Equal(rebalance.StartedAt) {

@@ -53,6 +53,8 @@ func (gauges gaugeWriter) writeStatus(status *admin.Status) {
 	gauges.write("restripe_cluster_healthy", "1 if every volume and tablet is at full redundancy.", convertBool(status.IsHealthy), nil)
 	gauges.write("restripe_min_fault_tolerance", "Further node losses that every object survives. Negative if some data is unreadable.", float64(status.MinFaultTolerance), nil)
 	gauges.write("restripe_stored_bytes", "Bytes of data and parity.", float64(status.StoredBytes), nil)
+	gauges.write("restripe_shared_bytes", "Logical bytes in volumes with slots in several cohorts.", float64(status.LogicalBytesShared), nil)
+	gauges.write("restripe_overridden_bytes", "Shared bytes that another cohort's policy holds in a more durable profile.", float64(status.LogicalBytesOverridden), nil)
 	gauges.write("restripe_off_policy_bytes", "Logical bytes in a profile other than their cohorts' policy.", float64(status.LogicalBytesOffPolicy), nil)
 	gauges.write("restripe_not_rack_tolerant_bytes", "Logical bytes that would not survive the loss of a rack.", float64(status.LogicalBytesNotRackTolerant), nil)
 	gauges.write("restripe_repair_backlog_volumes", "Volumes that await repair or audit.", float64(status.RepairVolumeCount), nil)

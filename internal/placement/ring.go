@@ -17,7 +17,7 @@ func PlaceVolume(request Request, volumeIndex uint64) ([]Node, error) {
 		return nil, err
 	}
 	members := request.Candidates
-	if cohort := drawn[0].Cohort; !slices.ContainsFunc(drawn, func(node Node) bool { return node.Cohort != cohort }) {
+	if cohort := drawn[0].Cohort; !SpansCohorts(drawn) {
 		members = slices.DeleteFunc(slices.Clone(members), func(node Node) bool { return node.Cohort != cohort })
 	}
 	sampled := newVolume(request.DataSlots, request.Profile, sampleRing(members, request.DataSlots, request.Profile.ParityCount, volumeIndex))

@@ -127,7 +127,7 @@ func listCohorts(preferred string, current volume, candidates []candidate) [][]c
 	if preferred != "" {
 		cohorts = append(cohorts, members[preferred])
 	}
-	if cohort, hasKeptNodes := getMostCommonCohort(current.slots); hasKeptNodes {
+	if cohort, hasKeptNodes := GetMostCommonCohort(current.slots); hasKeptNodes {
 		return append(cohorts, members[cohort])
 	}
 	smallestKeys := map[string]float64{}
@@ -142,7 +142,13 @@ func listCohorts(preferred string, current volume, candidates []candidate) [][]c
 	return cohorts
 }
 
-func getMostCommonCohort(slots []Node) (cohort string, found bool) {
+// SpansCohorts reports whether slots, none of which is empty, lie in more than one cohort.
+func SpansCohorts(slots []Node) bool {
+	return slices.ContainsFunc(slots, func(node Node) bool { return node.Cohort != slots[0].Cohort })
+}
+
+// GetMostCommonCohort returns false if all of slots are empty.
+func GetMostCommonCohort(slots []Node) (cohort string, found bool) {
 	slotCounts := map[string]int{}
 	for _, node := range slots {
 		if !isEmpty(node) {

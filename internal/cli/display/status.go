@@ -130,6 +130,9 @@ func printSummary(table io.Writer, status *admin.Status) {
 	if status.LogicalBytesOffPolicy > 0 {
 		fmt.Fprintf(table, "  off policy:\t%s\n", FormatBytes(status.LogicalBytesOffPolicy))
 	}
+	if status.LogicalBytesShared > 0 {
+		fmt.Fprintf(table, "  shared by cohorts:\t%s\n", FormatBytes(status.LogicalBytesShared))
+	}
 	if status.LogicalBytesNotRackTolerant > 0 {
 		fmt.Fprintf(table, "  not rack tolerant:\t%s\n", FormatBytes(status.LogicalBytesNotRackTolerant))
 	}

@@ -65,6 +65,9 @@ type Step struct {
 	IsBlocked bool
 }
 
+// IsIdle reports whether the volume has no work, as opposed to work that cannot start.
+func (step Step) IsIdle() bool { return step.Action == Wait && step.Reason == "" }
+
 // Environment is what a decision depends on besides the volume.
 type Environment struct {
 	Map *cluster.Map

@@ -58,7 +58,11 @@ func (d *decision) decideDrain() Step {
 	if err != nil {
 		return d.newShortage("too few other nodes with free space: %v", err)
 	}
-	if obstacle := d.checkMovedSlots(slots, d.Profile, d.Map.GetTargetProfile(&d.Volume)); obstacle.Reason != "" {
+	obstacle := d.checkMovedSlots(slots, d.Profile, d.Map.GetTargetProfile(&d.Volume))
+	if obstacle.Reason == "" && placement.SpansCohorts(slots) {
+		slots, obstacle = d.resolveSharedDrain(slots)
+	}
+	if obstacle.Reason != "" {
 		return obstacle
 	}
 	return d.beginMove(metadata.DrainMove, slots)
@@ -101,8 +105,7 @@ func (d *decision) isMoveObsolete(operation *metadata.Operation) bool {
 
 // isPreempted reports whether a conversion or a move must make way for a repair, or a paused conversion for a drain.
 func (d *decision) isPreempted(operation *metadata.Operation) bool {
-	isPaused := operation.Class == rpc.ClassConversion && d.Map.Wave.State == cluster.WavePaused
-	return !operation.IsRepair() && d.decideRepair().Action != Wait || isPaused && d.decideDrain().Action != Wait
+	return !operation.IsRepair() && d.decideRepair().Action != Wait || d.isPaused(operation) && d.decideDrain().Action != Wait
 }
 
 // GetToleranceWithout is GetFaultTolerance once the nodes for which isStopped holds have stopped. It does not count

@@ -34,12 +34,22 @@ func (d *decision) decideAbort() Step {
 	if !isUseless && !d.isPreempted(operation) {
 		return Step{}
 	}
+	return Step{Action: Abort, Next: new(d.abortOperation(!isUseless))}
+}
+
+// abortOperation returns the record without its operation. With maySuspend, a conversion keeps what it has built.
+func (d *decision) abortOperation(maySuspend bool) metadata.Volume {
 	next := d.CloneVolume()
-	if !isUseless && operation.Class == rpc.ClassConversion && operation.NextBlock > 0 {
+	if maySuspend && d.Operation.Class == rpc.ClassConversion && d.Operation.NextBlock > 0 {
 		next.Suspended = next.Operation
 	}
 	next.Operation = nil
-	return Step{Action: Abort, Next: &next}
+	return next
+}
+
+// isPaused accepts a nil operation.
+func (d *decision) isPaused(operation *metadata.Operation) bool {
+	return operation != nil && operation.Class == rpc.ClassConversion && d.Map.Wave.State == cluster.WavePaused
 }
 
 // decideDiscard drops a suspended conversion that will not be resumed.
@@ -66,7 +76,7 @@ func resumeConversion(next *metadata.Volume) {
 
 func (d *decision) decideProgress() Step {
 	operation := d.Operation
-	if operation.Class == rpc.ClassConversion && d.Map.Wave.State == cluster.WavePaused {
+	if d.isPaused(operation) {
 		return newWait("the conversion is paused")
 	}
 	if index := slices.IndexFunc(operation.Pending, func(entry metadata.Shard) bool { return !d.isUp(entry) }); index >= 0 {

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"restripe/internal/cluster"
-	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/placement"
 	"restripe/internal/rpc"
@@ -43,19 +42,20 @@ func NewBalance(clusterMap *cluster.Map, cohorts []string, storedBytes map[rpc.N
 	return balance
 }
 
-// AddBytes records that a node has gained byteCount, which may be negative.
+// AddBytes records that a node has gained byteCount, which may be negative. It ignores a node that takes no part.
 func (balance Balance) AddBytes(id rpc.NodeID, byteCount int64) {
-	load := balance[id]
-	load.StoredBytes += byteCount
-	balance[id] = load
+	if load, exists := balance[id]; exists {
+		load.StoredBytes += byteCount
+		balance[id] = load
+	}
 }
 
 func (balance Balance) compareSurpluses(a, b rpc.NodeID) int {
 	return cmp.Or(cmp.Compare(balance[a].getSurplus(), balance[b].getSurplus()), cmp.Compare(a, b))
 }
 
-// Rebalancer plans the moves of successive volumes. Each move lowers the sum of the squared surpluses, so a
-// rebalance ends, and never returns to an earlier distribution.
+// Rebalancer plans the moves of successive volumes. Each move lowers the number of shared volumes or else the sum of
+// the squared surpluses, so a rebalance ends, and never returns to an earlier distribution.
 type Rebalancer struct {
 	Balance
 	environment Environment
@@ -70,32 +70,62 @@ func NewRebalancer(environment Environment, balance Balance) *Rebalancer {
 	return &Rebalancer{balance, environment, targets}
 }
 
-// PlanMove returns the bytes that the volume should move, which may be 0. The step begins that move, or is a Wait
-// with a reason if the volume cannot move yet.
+// PlanMove returns the step that begins the volume's move and the bytes that it copies. The step is a Wait with a reason
+// if the volume cannot move yet, and one without if it need not move. A shared volume first returns to its primary cohort.
 func (planner *Rebalancer) PlanMove(state metadata.VolumeState) (step Step, movedBytes int64) {
 	d := &decision{Environment: planner.environment, VolumeState: state}
-	slots, nodes, slotBytes := d.listSlots(), d.ListSlotNodes(), map[int]int64{}
+	slots, nodes, slotBytes, hasMove := d.listSlots(), d.ListSlotNodes(), map[int]int64{}, false
 	for _, entry := range d.Shards {
 		slotBytes[d.Code.GetSlot(entry.Role)] += d.Usage.GetStoredBytes(entry.Role)
 	}
-	for _, slot := range slices.SortedFunc(maps.Keys(slotBytes), func(a, b int) int { return cmp.Or(planner.compareSurpluses(nodes[b], nodes[a]), a-b) }) {
-		if target := planner.selectTarget(d, slots, slot, slotBytes[slot]); target != 0 {
-			slots[slot], movedBytes = d.Map.Nodes[target].GetPlacementNode(), movedBytes+slotBytes[slot]
+	moveSlot := func(slot int, target rpc.NodeID) {
+		if target != 0 && target != nodes[slot] {
+			slots[slot], movedBytes, hasMove = d.Map.Nodes[target].GetPlacementNode(), movedBytes+slotBytes[slot], true
 			planner.AddBytes(nodes[slot], -slotBytes[slot])
 			planner.AddBytes(target, slotBytes[slot])
 			slices.SortFunc(planner.targets, planner.compareSurpluses)
 		}
 	}
-	if movedBytes == 0 {
+	if placed, isPlaced := planner.placeInPrimaryCohort(d, slots); isPlaced {
+		for slot, node := range placed {
+			moveSlot(slot, rpc.NodeID(node.ID))
+		}
+	} else {
+		for _, slot := range slices.SortedFunc(maps.Keys(slotBytes), func(a, b int) int { return cmp.Or(planner.compareSurpluses(nodes[b], nodes[a]), a-b) }) {
+			moveSlot(slot, planner.selectTarget(d, slots, slot, slotBytes[slot]))
+		}
+	}
+	if !hasMove {
 		return Step{}, 0
 	}
+	return d.beginRebalanceMove(slots), movedBytes
+}
+
+// placeInPrimaryCohort returns false unless slots are shared, and their primary cohort takes part and can hold them all.
+func (planner *Rebalancer) placeInPrimaryCohort(d *decision, slots []placement.Node) ([]placement.Node, bool) {
+	if !placement.SpansCohorts(slots) {
+		return nil, false
+	}
+	cohort, _ := placement.GetMostCommonCohort(slots)
+	isInCohort := func(node placement.Node) bool { return node.Cohort == cohort }
+	return d.placeInOneCohort(isInCohort, func(node placement.Node) bool {
+		_, takesPart := planner.Balance[rpc.NodeID(node.ID)]
+		return takesPart && isInCohort(node)
+	})
+}
+
+// beginRebalanceMove suspends a paused conversion, as a drain does. It waits for any other work on the volume.
+func (d *decision) beginRebalanceMove(slots []placement.Node) Step {
+	if d.isPaused(d.Operation) {
+		d.Volume = d.abortOperation(true)
+	}
 	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy {
-		return waiting, movedBytes
+		return waiting
 	}
-	if d.Operation != nil || d.Suspended != nil || len(d.Retiring) > 0 {
-		return newWait("an earlier operation has not finished"), movedBytes
+	if d.Operation != nil || d.Suspended != nil && !d.isPaused(d.Suspended) || len(d.Retiring) > 0 {
+		return newWait("an earlier operation has not finished")
 	}
-	return d.beginMove(metadata.RebalanceMove, slots), movedBytes
+	return d.beginMove(metadata.RebalanceMove, slots)
 }
 
 // selectTarget returns the emptiest node of the same cohort that should take a slot of byteCount, or 0.
@@ -104,7 +134,6 @@ func (planner *Rebalancer) selectTarget(d *decision, slots []placement.Node, slo
 	if source.getSurplus() <= 0 || byteCount == 0 {
 		return 0
 	}
-	widest := erasure.Profile{DataCount: d.Code.DataSlots, ParityCount: d.Profile.ParityCount}
 	for _, id := range planner.targets {
 		surplus := planner.Balance[id].getSurplus()
 		if surplus >= 0 || source.getSurplus()-surplus <= max(byteCount, source.TargetBytes/balanceToleranceDivisor) {
@@ -117,7 +146,7 @@ func (planner *Rebalancer) selectTarget(d *decision, slots []placement.Node, slo
 		}
 		moved := slices.Clone(slots)
 		moved[slot] = node.GetPlacementNode()
-		if d.checkMovedSlots(moved, d.Profile, d.Map.GetTargetProfile(&d.Volume), widest).Reason == "" {
+		if d.checkMovedSlots(moved, d.Profile, d.Map.GetTargetProfile(&d.Volume), d.getWidestProfile()).Reason == "" {
 			return id
 		}
 	}

@@ -39,17 +39,27 @@ type simulator struct {
 	maxFaultCount int
 	current       *worker
 	staleWorkers  []*worker
+	simulationOptions
+}
+
+type simulationOptions struct {
 	// hasMoves adds drains, maintenance and rebalances to the events.
 	hasMoves bool
+	// hasOtherCohort adds a second cohort, and drains that may move the volume there.
+	hasOtherCohort bool
 }
 
-func TestSimulation(t *testing.T) { runSimulations(t, false) }
+func TestSimulation(t *testing.T) { runSimulations(t, simulationOptions{}) }
 
 func TestSimulationWithMoves(t *testing.T) {
-	runSimulations(t, true, "move begin", "move build", "move commit", "rebalance", "drained node")
+	runSimulations(t, simulationOptions{hasMoves: true}, "move begin", "move build", "move commit", "rebalance", "drained node")
 }
 
-func runSimulations(t *testing.T, hasMoves bool, expectedEvents ...string) {
+func TestSimulationWithCohorts(t *testing.T) {
+	runSimulations(t, simulationOptions{hasMoves: true, hasOtherCohort: true}, "shared volume", "volume in the other cohort", "rebalance of a shared volume")
+}
+
+func runSimulations(t *testing.T, options simulationOptions, expectedEvents ...string) {
 	var mutex sync.Mutex
 	totals := map[string]int{}
 	t.Run("seeds", func(t *testing.T) {
@@ -57,7 +67,9 @@ func runSimulations(t *testing.T, hasMoves bool, expectedEvents ...string) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				s := newSimulator(t, seed)
-				s.hasMoves = hasMoves
+				if s.simulationOptions = options; options.hasOtherCohort {
+					s.addOtherCohortNodes(pickElement(s.random, []int{5, 16, 20}), 8)
+				}
 				s.runEvents()
 				s.recoverCluster()
 				mutex.Lock()
@@ -136,6 +148,11 @@ func (s *simulator) runEvents() {
 		s.now = s.now.Add(time.Second)
 		pickElement(s.random, weighted)()
 		s.checkRows()
+		if slotCounts := s.countCohortSlots(); len(slotCounts) > 1 {
+			s.eventCounts["shared volume"]++
+		} else if slotCounts[otherCohortName] > 0 {
+			s.eventCounts["volume in the other cohort"]++
+		}
 		for isRunnable := true; isRunnable && !s.isDeleted && s.random.IntN(4) != 0; {
 			isRunnable = s.advanceWorker()
 		}
@@ -186,6 +203,9 @@ func (s *simulator) changePolicy() {
 
 func (s *simulator) changeIntent() {
 	node, intent := pickElement(s.random, s.nodes), pickElement(s.random, []cluster.NodeIntent{{}, drainIntent, drainIntent, maintenanceIntent})
+	if s.hasOtherCohort && intent == drainIntent && s.random.IntN(2) == 0 {
+		intent = crossCohortDrainIntent
+	}
 	if node.intent = intent; intent == (cluster.NodeIntent{}) {
 		for _, other := range s.nodes {
 			other.intent = intent
@@ -197,7 +217,9 @@ func (s *simulator) changeIntent() {
 func (s *simulator) advanceRebalance() {
 	s.setRebalance(s.random.IntN(4) != 0)
 	if w := s.startRebalanceWorker(); w.step.Action == statemachine.Begin {
-		s.eventCounts["rebalance"]++
+		if s.eventCounts["rebalance"]++; len(s.countCohortSlots()) > 1 {
+			s.eventCounts["rebalance of a shared volume"]++
+		}
 		w.runRemainingPhases()
 	}
 }
@@ -296,7 +318,9 @@ func (s *simulator) recoverCluster() {
 	for _, node := range s.nodes {
 		node.intent.MaintenanceExpiry = 0
 	}
-	s.addNodes(16, 30)
+	if s.addNodes(16, 30); s.hasOtherCohort {
+		s.addOtherCohortNodes(16, 30)
+	}
 	target := pickElement(s.random, s.profiles)
 	s.convertTo(target)
 	s.now = s.now.Add(scrubInterval + time.Second)
