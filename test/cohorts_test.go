@@ -50,6 +50,7 @@ func TestDrainOfSmallCohortNeedsFlagAndMovesWholeVolumes(t *testing.T) {
 	require.Zero(t, cluster.waitForPolicy().LogicalBytesShared)
 	cohorts := cluster.listCohorts()
 	require.Equal(t, map[string]int64{"6+3": sumSizes(objects)}, cohorts[0].LogicalBytesByProfile)
+	require.Contains(t, cluster.runAdminCommand("cohort", "list"), "14 of 15, 1 draining")
 
 	cluster.runAdminCommand("node", "drain", "--cohort", "c1", "--wait")
 	cluster.runAdminCommand("node", "remove", "--cohort", "c1")
@@ -82,4 +83,20 @@ func TestRebalanceUndoesSharingByRepair(t *testing.T) {
 		require.Equal(t, before[index].CohortBytes, cohort.CohortBytes)
 	}
 	cluster.verifyObjects(objects)
+}
+
+func TestBlockedWaveStopsAdviceOnlyForItsCohort(t *testing.T) {
+	cluster := startCluster(t, "--nodes", "30", "--racks", "15", "--cohorts", "2", "--tablets", "1", "--profile", "12+3", "--chunk-size", "64KiB", "--volume-size", "3MiB")
+	cluster.putObjectsInBothCohorts(4, 3*mebibyte)
+	cluster.destroyShards("n26", "n27", "n28", "n29")
+	cluster.runAdminCommand("convert", "--to", "12+2", "--cohort", "c1")
+	waitUntil(t, "the wave is blocked", func() bool { return cluster.getConversion().State == admin.ConversionBlocked })
+	files := writeSyntheticDriveStats(t)
+	for _, name := range []string{"c0", "c1"} {
+		cluster.runAdminCommand("cohort", "import", "--model", "AGING="+name, files)
+		require.Contains(t, cluster.runAdminCommand("advise", "--cohort", name), "to 6+3")
+	}
+	cluster.runAdminCommand("settings", "--apply-advice")
+	waitUntil(t, "the advice is applied to c0", func() bool { return cluster.listCohorts()[0].LogicalBytesByProfile["12+3"] == 0 })
+	require.Equal(t, "map[c0:6+3 c1:12+2]", fmt.Sprint(cluster.getConversion().Targets))
 }

@@ -1,7 +1,9 @@
 package test
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -172,6 +174,49 @@ func TestMaintenancePostponesRepairUntilItExpires(t *testing.T) {
 	cluster.runAdminCommand("node", "maintenance", "start", names[0], "--duration", "1s", "--force")
 	waitUntil(t, "the first node is rebuilt", func() bool { return cluster.getNodeEntry(names[0]).IsEmpty() })
 	cluster.verifyObjects(objects)
+}
+
+func TestReplacedNodeLeavesTheMapAndItsDiskMayReturn(t *testing.T) {
+	cluster := startCluster(t, "--nodes", "15", "--racks", "5", "--tablets", "1", "--repair-delay", "1h")
+	objects := cluster.putObjects("objects/", slices.Repeat([]int64{mebibyte}, 8))
+	getMapSize, oldID := cluster.newMapSizeGetter(), cluster.getNodeEntry("n14").ID
+	directory, savedDirectory := cluster.getManifestNode("n14").Directory, filepath.Join(t.TempDir(), "n14")
+	for _, isOldDisk := range []bool{false, true} {
+		require.NoError(t, cluster.openProcessControl().KillNodes("n14"))
+		if isOldDisk {
+			require.NoError(t, errors.Join(os.RemoveAll(directory), os.Rename(savedDirectory, directory)))
+		} else {
+			require.NoError(t, os.Rename(directory, savedDirectory))
+		}
+		requireSuccess(t, cluster.newDevCommand("start-node", "n14"))
+		waitUntil(t, "the disk has the name", func() bool { return (cluster.getNodeEntry("n14").ID == oldID) == isOldDisk })
+		cluster.waitUntilHealthy()
+		waitUntil(t, "the replaced node leaves the map", func() bool { return getMapSize() == 15 })
+		require.Positive(t, cluster.listCohorts()[0].Own.FailureCount)
+	}
+	cluster.runAdminCommand("gc", "--wait")
+	require.Len(t, snapshotShards(t, []devcluster.Node{cluster.getManifestNode("n14")}), cluster.getNodeEntry("n14").ShardCount)
+	cluster.verifyObjects(objects)
+}
+
+// A tablet's new leader opens no volume before it has read the map, so it depends on the root's new leader.
+func TestVolumesOpenAfterLossOfBothLeadersAndOneMoreNode(t *testing.T) {
+	cluster := startCluster(t, "--tablets", "1", "--gateways", "4", "--repair-delay", "1h")
+	tablets := cluster.getStatus().Tablets
+	var names, endpoints []string
+	for _, name := range append([]string{tablets[0].Leader, tablets[1].Leader}, tablets[0].Members...) {
+		if len(names) < 3 && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	for _, node := range cluster.readManifest().Nodes {
+		if node.S3Address != "" && !slices.Contains(names, node.Name) {
+			endpoints = append(endpoints, "http://"+node.S3Address)
+		}
+	}
+	require.NoError(t, cluster.openProcessControl().KillNodes(names...))
+	cluster.client = cluster.newGatewayClient(endpoints...)
+	cluster.verifyObjects(cluster.putObjects("objects/", slices.Repeat([]int64{mebibyte}, 8)))
 }
 
 func TestDamagedObjectsAreListedAndLocated(t *testing.T) {

@@ -2,13 +2,13 @@ package test
 
 import (
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
+	"restripe/internal/devcluster"
 	"restripe/internal/workload"
 )
 
@@ -35,22 +35,23 @@ func TestRebalanceFinishesWhileWaveIsPaused(t *testing.T) {
 	cluster.verifyObjects(objects)
 }
 
-func TestBlockedRebalanceFailsWithTheReason(t *testing.T) {
-	cluster, _ := startUnevenCluster(t)
-	// Without the files of 4 nodes no volume can be repaired, so none can move.
+// destroyShards empties the shard files of nodes that all hold the same 12+3 volumes, and that are too many for a repair.
+func (cluster *testCluster) destroyShards(names ...string) {
+	cluster.t.Helper()
 	cluster.runAdminCommand("gc", "--wait")
-	for _, name := range []string{"n11", "n12", "n13", "n14"} {
-		for _, file := range listShardFiles(t, cluster.getManifestNode(name)) {
-			if shardNamePattern.MatchString(filepath.Base(file.path)) {
-				require.NoError(t, os.Truncate(file.path, 0))
-			}
+	for _, name := range names {
+		for path := range snapshotShards(cluster.t, []devcluster.Node{cluster.getManifestNode(name)}) {
+			require.NoError(cluster.t, os.Truncate(path, 0))
 		}
 	}
+	volumeCount := cluster.getNodeEntry(names[0]).ShardCount
 	cluster.runAdminCommand("scrub")
-	waitUntil(t, "every repair is blocked", func() bool {
-		status := cluster.getStatus()
-		return status.BlockedRepairCount == status.VolumeCount
-	})
+	waitUntil(cluster.t, "every repair is blocked", func() bool { return cluster.getStatus().BlockedRepairCount == volumeCount })
+}
+
+func TestBlockedRebalanceFailsWithTheReason(t *testing.T) {
+	cluster, _ := startUnevenCluster(t)
+	cluster.destroyShards("n11", "n12", "n13", "n14")
 	_, stderr, err := captureOutput(cluster.newAdminCommand("node", "rebalance", "--wait", "--timeout", "1m"))
 	require.Error(t, err)
 	require.Regexp(t, "the rebalance is blocked: .* is not healthy: .+", stderr)

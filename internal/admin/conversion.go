@@ -6,15 +6,19 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"restripe/internal/cluster"
 	"restripe/internal/controller"
 	"restripe/internal/coordinator"
 	"restripe/internal/metadata"
 )
 
-// blockedTimeout is how long a wave stays blocked before a wait gives up. It covers the time in which the
+// blockedTimeout is how long a wave or a rebalance stays blocked before a wait gives up. It covers the time in which the
 // map learns of freed space or a restarted node.
 const blockedTimeout = 3 * time.Second
+
+const maxUnfinishedFraction = 0.99
 
 func newReport(progress coordinator.WaveProgress) *ConversionReport {
 	total, wave := progress.Converted, progress.Wave
@@ -35,7 +39,20 @@ func newReport(progress coordinator.WaveProgress) *ConversionReport {
 	if report.DurationSeconds = progress.EndedAt.Sub(wave.StartedAt).Seconds(); wave.IsActive() {
 		report.DurationSeconds = time.Since(wave.StartedAt).Seconds()
 	}
+	report.ProgressFraction = report.estimateProgress()
 	return report
+}
+
+// estimateProgress also counts network bytes, because ConvertedBytes advances only when a whole volume commits.
+func (report *ConversionReport) estimateProgress() float64 {
+	if report.State == ConversionFinished {
+		return 1
+	}
+	fraction := float64(report.ConvertedBytes) / float64(max(1, report.LogicalBytes))
+	if report.State != ConversionCancelled && report.Minimum.NetworkBytes > 0 {
+		fraction = max(fraction, float64(report.Measured.NetworkBytes)/float64(report.Minimum.NetworkBytes))
+	}
+	return min(fraction, maxUnfinishedFraction)
 }
 
 // PlanConversion returns the size and costs of a wave without starting it. Its duration is a lower bound:
@@ -120,7 +137,7 @@ func (client *Client) setWaveState(ctx context.Context, state cluster.WaveState)
 		if state == cluster.WaveRunning || client.cluster.GetMap().Wave.State != state || summary.ConvertingCount == 0 {
 			return "", nil
 		}
-		return fmt.Sprintf("%d volumes are finishing their pieces", summary.ConvertingCount), nil
+		return fmt.Sprintf("%s pieces", english.Plural(summary.ConvertingCount, "volume is finishing its", "volumes are finishing their")), nil
 	})
 }
 

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/dustin/go-humanize/english"
+
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/controller"
@@ -17,18 +19,21 @@ import (
 // StartDrain begins to move everything off the selected nodes, unless the other nodes cannot take it.
 // Without allowsOtherCohorts, only the nodes of each volume's own cohort count.
 func (client *Client) StartDrain(ctx context.Context, selector cluster.NodeSelector, allowsOtherCohorts bool) error {
-	return client.changeIntents(ctx, selector, func(selected selection) error {
+	check := func(selected selection) error {
 		reasons, err := client.listDrainObstacles(ctx, selected, allowsOtherCohorts)
 		if err == nil && len(reasons) > 0 {
 			err = errkind.Conflict.Errorf("the drain is refused: %s", joinReasons(reasons))
 		}
 		return err
-	}, cluster.NewDrainChange(allowsOtherCohorts))
+	}
+	return client.changeIntents(ctx, selector, intentChange{check: check, apply: cluster.NewDrainChange(allowsOtherCohorts)})
 }
 
 // CancelDrain returns the selected nodes to service. What has moved stays where it is.
 func (client *Client) CancelDrain(ctx context.Context, selector cluster.NodeSelector) error {
-	return client.changeIntents(ctx, selector, nil, func(node *cluster.Node) { node.Intent.IsDraining, node.Intent.AllowsOtherCohorts = false, false })
+	return client.changeIntents(ctx, selector, intentChange{apply: func(node *cluster.Node) {
+		node.Intent.IsDraining, node.Intent.AllowsOtherCohorts = false, false
+	}})
 }
 
 func (client *Client) listDrainObstacles(ctx context.Context, selected selection, allowsOtherCohorts bool) ([]string, error) {
@@ -140,7 +145,8 @@ func describeDrain(selected selection, usage controller.UsageReport) (pending st
 	if total.ShardCount > 0 && usage.Drain.IsBlocked() {
 		return "", errors.New("the drain is blocked: " + describeRefusals(usage.Drain, "cannot move"))
 	}
-	pending = fmt.Sprintf("%d shards (%s) and %d tablet replicas remain", total.ShardCount, config.Size(total.StoredBytes), total.ReplicaCount)
+	pending = fmt.Sprintf("%s (%s) and %s remain",
+		english.Plural(total.ShardCount, "shard", ""), config.Size(total.StoredBytes), english.Plural(total.ReplicaCount, "tablet replica", ""))
 	if total.ShardCount == 0 {
 		return joinReasons(append([]string{pending}, listReplicaObstacles(selected.Map)...)), nil
 	}

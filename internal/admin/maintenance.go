@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/dustin/go-humanize/english"
+
 	"restripe/internal/controller"
 	"restripe/internal/coordinator"
 	"restripe/internal/metadata"
@@ -37,7 +39,7 @@ func (client *Client) CollectGarbage(ctx context.Context, shouldWait bool) error
 		if nodeCount == 0 {
 			return "", err
 		}
-		return fmt.Sprintf("%d nodes await a sweep for orphan shards", nodeCount), nil
+		return fmt.Sprintf("%s a sweep for orphan shards", english.Plural(nodeCount, "node awaits", "nodes await")), nil
 	})
 }
 

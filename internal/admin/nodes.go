@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"restripe/internal/cluster"
 	"restripe/internal/controller"
 	"restripe/internal/coordinator"
@@ -82,32 +84,43 @@ func newNodeReport(selected selection, usage controller.UsageReport) *NodeReport
 	return report
 }
 
-// changeIntents applies change to the selected nodes, atomically with check, which may be nil.
-func (client *Client) changeIntents(ctx context.Context, selector cluster.NodeSelector, check func(selection) error, change func(*cluster.Node)) (err error) {
+// intentChange describes a change to each of some nodes. Any field may be zero.
+type intentChange struct {
+	// check is atomic with the change.
+	check               func(selection) error
+	apply               func(*cluster.Node)
+	maintenanceDuration time.Duration
+}
+
+func (client *Client) changeIntents(ctx context.Context, selector cluster.NodeSelector, change intentChange) (err error) {
 	for range maxIntentAttempts {
-		if err = client.tryChangeIntents(ctx, selector, check, change); !errors.Is(err, coordinator.ErrIntentsChanged) {
+		if err = client.tryChangeIntents(ctx, selector, change); !errors.Is(err, coordinator.ErrIntentsChanged) {
 			break
 		}
 	}
 	return err
 }
 
-func (client *Client) tryChangeIntents(ctx context.Context, selector cluster.NodeSelector, check func(selection) error, change func(*cluster.Node)) error {
+func (client *Client) tryChangeIntents(ctx context.Context, selector cluster.NodeSelector, change intentChange) error {
 	selected, err := client.selectNodes(ctx, selector)
-	if err == nil && check != nil {
-		err = check(selected)
+	if err == nil && change.check != nil {
+		err = change.check(selected)
 	}
 	if err != nil {
 		return err
 	}
-	request := coordinator.IntentRequest{Expected: map[rpc.NodeID]cluster.NodeIntent{}, Next: map[rpc.NodeID]cluster.NodeIntent{}}
+	request := coordinator.IntentRequest{
+		Expected: map[rpc.NodeID]cluster.NodeIntent{}, Next: map[rpc.NodeID]cluster.NodeIntent{}, MaintenanceDuration: change.maintenanceDuration,
+	}
 	for id, node := range selected.Nodes {
 		if node.Intent != (cluster.NodeIntent{}) {
 			request.Expected[id] = node.Intent
 		}
 	}
 	for _, node := range selected.nodes {
-		change(&node)
+		if change.apply != nil {
+			change.apply(&node)
+		}
 		request.Next[node.ID] = node.Intent
 	}
 	_, err = callRoot(ctx, client, coordinator.SetIntents, request)
@@ -132,8 +145,8 @@ func (client *Client) RemoveNodes(ctx context.Context, selector cluster.NodeSele
 			case node.IsEmpty():
 				return errkind.Conflict.Errorf("node %s may get new data at any moment: drain it first", node.Name)
 			default:
-				return errkind.Conflict.Errorf("node %s holds %d shards and %d tablet replicas: drain it, or pass --dead if it will never return",
-					node.Name, node.ShardCount, node.ReplicaCount)
+				return errkind.Conflict.Errorf("node %s holds %s and %s: drain it, or pass --dead if it will never return",
+					node.Name, english.Plural(node.ShardCount, "shard", ""), english.Plural(node.ReplicaCount, "tablet replica", ""))
 			}
 		}
 		if shortages := listCohortShortages(selected); len(shortages) > 0 && !allowsOtherCohorts {
@@ -145,12 +158,12 @@ func (client *Client) RemoveNodes(ctx context.Context, selector cluster.NodeSele
 		}
 		return err
 	}
-	return client.changeIntents(ctx, selector, check, func(node *cluster.Node) { node.Intent = cluster.NodeIntent{IsRemoved: true} })
+	return client.changeIntents(ctx, selector, intentChange{check: check, apply: func(node *cluster.Node) { node.Intent = cluster.NodeIntent{IsRemoved: true} }})
 }
 
 // describeRefusals gives the reason of the first volume only, as the others usually share it.
 func describeRefusals(refusals controller.Backlog, predicate string) string {
-	return fmt.Sprintf("%d volumes %s (volume %s: %s)", refusals.VolumeCount, predicate, refusals.Blocked[0].Volume, refusals.Blocked[0].Reason)
+	return fmt.Sprintf("%s %s (volume %s: %s)", english.Plural(refusals.VolumeCount, "volume", ""), predicate, refusals.Blocked[0].Volume, refusals.Blocked[0].Reason)
 }
 
 func joinReasons(reasons []string) string {

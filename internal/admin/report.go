@@ -119,6 +119,8 @@ type ConversionReport struct {
 	ConvertedBytes       int64   `json:"converted_bytes"`
 	RemainingVolumeCount int     `json:"remaining_volume_count"`
 	DurationSeconds      float64 `json:"duration_seconds"`
+	// ProgressFraction estimates the share of the work that is done. It is 1 only if the wave has finished.
+	ProgressFraction float64 `json:"progress_fraction"`
 	// StoredBytesChange is the growth in stored bytes, negative for a merge.
 	StoredBytesChange int64 `json:"stored_bytes_change"`
 	// ForcedMoveBytes, in a plan only, is in the shards that must move to other nodes. Minimum omits them.

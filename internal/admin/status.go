@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/cluster"
@@ -120,7 +121,7 @@ func (status *Status) addTablet(clusterMap *cluster.Map, membership controller.M
 		}
 	}
 	if !entry.IsHealthy {
-		status.addProblem("tablet %d has %d current voters of %d members", entry.ID, entry.CurrentVoterCount, len(entry.Members))
+		status.addProblem("tablet %d has %s of %s", entry.ID, english.Plural(entry.CurrentVoterCount, "current voter", ""), english.Plural(len(entry.Members), "member", ""))
 	}
 	if membership.DeletionFailure != "" {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("tablet %d cannot delete old shards: %s", entry.ID, membership.DeletionFailure))
@@ -159,7 +160,7 @@ func describeUnreadyTablets(clusterMap *cluster.Map) string {
 }
 
 func describeBacklog(backlog controller.Backlog, work string) string {
-	description := fmt.Sprintf("%d volumes await %s", backlog.VolumeCount, work)
+	description := fmt.Sprintf("%s %s", english.Plural(backlog.VolumeCount, "volume awaits", "volumes await"), work)
 	if backlog.BlockedCount == 0 {
 		return strings.TrimSuffix(description+": "+backlog.WaitReason, ": ")
 	}
@@ -167,5 +168,5 @@ func describeBacklog(backlog controller.Backlog, work string) string {
 	for _, blocked := range backlog.Blocked {
 		reasons = append(reasons, fmt.Sprintf("volume %s: %s", blocked.Volume, blocked.Reason))
 	}
-	return fmt.Sprintf("%s, of which %d are blocked (%s)", description, backlog.BlockedCount, strings.Join(reasons, "; "))
+	return fmt.Sprintf("%s, of which %s blocked (%s)", description, english.Plural(backlog.BlockedCount, "is", "are"), strings.Join(reasons, "; "))
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/controller"
@@ -99,7 +101,7 @@ func (client *Client) checkStop(ctx context.Context, selected selection) (*StopR
 		MinFaultTolerance: min(preview.MinTolerance, clusterMap.Settings.Code.ParitySlots), StoppedNodes: []string{}, Reasons: []string{}, openCount: preview.OpenCount,
 	}
 	if preview.Refusals.VolumeCount > 0 {
-		report.Reasons = append(report.Reasons, describeRefusals(preview.Refusals, "are at risk"))
+		report.Reasons = append(report.Reasons, describeRefusals(preview.Refusals, english.PluralWord(preview.Refusals.VolumeCount, "is", "are")+" at risk"))
 	}
 	report.addNodes(stopped, selected.nodes)
 	for _, membership := range health.Memberships {
@@ -171,9 +173,7 @@ func (client *Client) StartMaintenance(ctx context.Context, request MaintenanceR
 		return report.GetError()
 	}
 	err = client.waitUntil(ctx, func() (string, error) {
-		err := client.changeIntents(ctx, request.NodeSelector, check, func(node *cluster.Node) {
-			node.Intent.MaintenanceExpiry = time.Now().Add(request.Duration + time.Second - 1).Unix()
-		})
+		err := client.changeIntents(ctx, request.NodeSelector, intentChange{check: check, maintenanceDuration: request.Duration})
 		if request.ShouldWait && errkind.GetKind(err) == ErrUnsafeStop {
 			onProgress(err.Error())
 			return err.Error(), nil
@@ -204,7 +204,8 @@ func (report *StopReport) describePendingStop(isForced bool) (string, error) {
 	case !report.IsSafe && !isForced:
 		return "maintenance has started, but " + report.GetError().Error(), nil
 	case isBusy:
-		return fmt.Sprintf("maintenance has started, but the nodes still lead %d tablets and have %d open volumes", report.leaderCount, report.openCount), nil
+		return fmt.Sprintf("maintenance has started, but the nodes still lead %s and have %s",
+			english.Plural(report.leaderCount, "tablet", ""), english.Plural(report.openCount, "open volume", "")), nil
 	}
 	return "", nil
 }
@@ -216,7 +217,7 @@ func (client *Client) EndMaintenance(ctx context.Context, selector cluster.NodeS
 			return err
 		}
 	}
-	return client.changeIntents(ctx, selector, nil, func(node *cluster.Node) { node.Intent.MaintenanceExpiry = 0 })
+	return client.changeIntents(ctx, selector, intentChange{apply: func(node *cluster.Node) { node.Intent.MaintenanceExpiry = 0 }})
 }
 
 // describeAbsentNode names a selected node that does not answer a probe now, if there is one.

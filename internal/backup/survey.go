@@ -23,13 +23,24 @@ import (
 	"restripe/internal/storage"
 )
 
-const inspectionTimeout = time.Minute
+const (
+	inspectionTimeout = time.Minute
+	// fileGrowthCount is the step by which a volume's list of files grows. Doubling would reserve 32 entries for 18 files.
+	fileGrowthCount = 6
+)
+
+// shardFile is one file of a volume. A survey holds one for each file of the cluster, so it takes only 16 bytes.
+type shardFile struct {
+	node   rpc.NodeID
+	number uint32
+	role   erasure.Role
+}
 
 // survey compares the shard files on the nodes that have answered with a backup.
 type survey struct {
 	storage *storage.Client
 	nodes   nodeSet
-	files   map[shard.VolumeID][]storage.Location
+	files   map[shard.VolumeID][]shardFile
 	// inspected holds each shard.VolumeID whose files count in unknownBlockCount.
 	inspected sync.Map
 	// unknownBlockCount is the number of allocated blocks that are not live rows of listed shards.
@@ -38,7 +49,7 @@ type survey struct {
 }
 
 func newSurvey(ctx context.Context, client *rpc.Client, nodes nodeSet) (*survey, error) {
-	result := &survey{storage: storage.NewClient(client), nodes: nodes, files: map[shard.VolumeID][]storage.Location{}}
+	result := &survey{storage: storage.NewClient(client), nodes: nodes, files: map[shard.VolumeID][]shardFile{}}
 	var mutex sync.Mutex
 	return result, runOnNodes(ctx, nodes.listInfos(), func(ctx context.Context, info cluster.NodeInfo) error {
 		if !info.HasRole(config.RoleStorage) {
@@ -50,11 +61,19 @@ func newSurvey(ctx context.Context, client *rpc.Client, nodes nodeSet) (*survey,
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		for _, id := range ids {
-			result.files[id.Volume] = append(result.files[id.Volume], storage.Location{Shard: id, Peer: info.GetPeer()})
-		}
+		result.addFiles(info.ID, ids)
 		return nil
 	})
+}
+
+func (s *survey) addFiles(node rpc.NodeID, ids []shard.ID) {
+	for _, id := range ids {
+		files := s.files[id.Volume]
+		if len(files) == cap(files) {
+			files = append(make([]shardFile, 0, len(files)+fileGrowthCount), files...)
+		}
+		s.files[id.Volume] = append(files, shardFile{node, id.Number, id.Role})
+	}
 }
 
 // inspectFiles returns the allocated blocks of each of the volume's files. A file with a device error has none.
@@ -62,8 +81,9 @@ func (s *survey) inspectFiles(ctx context.Context, id shard.VolumeID) ([]shard.R
 	s.inspected.Store(id, struct{}{})
 	allocated := make([]shard.Ranges, len(s.files[id]))
 	var calls errgroup.Group
-	for index, file := range s.files[id] {
+	for index, entry := range s.files[id] {
 		calls.Go(func() (err error) {
+			file := storage.Location{Shard: shard.ID{Volume: id, Number: entry.number, Role: entry.role}, Peer: s.nodes[entry.node].Info.GetPeer()}
 			ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 			defer cancel()
 			if allocated[index], err = s.storage.ListAllocatedRanges(ctx, file); err != nil && !errors.Is(err, errkind.Corrupt) {
@@ -117,8 +137,8 @@ func (s *tabletSurvey) IsRowLost(id shard.VolumeID, blocks shard.Range, usedSlot
 	listedHolderCount := 0
 	for index, file := range s.files[id] {
 		if containsRange(s.allocated[index], blocks) {
-			holders = append(holders, erasure.Shard{Role: file.Shard.Role, Node: uint64(file.Peer.ID)})
-			if slices.ContainsFunc(listed, func(entry metadata.Shard) bool { return entry.Number == file.Shard.Number }) {
+			holders = append(holders, erasure.Shard{Role: file.role, Node: uint64(file.node)})
+			if slices.ContainsFunc(listed, func(entry metadata.Shard) bool { return entry.Number == file.number }) {
 				listedHolderCount++
 			}
 		}
@@ -155,8 +175,8 @@ func containsRange(ranges shard.Ranges, blocks shard.Range) bool {
 func (s *tabletSurvey) UpdateVolume(volume *metadata.Volume) {
 	volume.HasLostRows = s.volumes[volume.ID].HasLostRows
 	for _, file := range s.files[volume.ID] {
-		if !volume.HasShard(file.Shard.Number) {
-			volume.Retiring = append(volume.Retiring, metadata.Shard{Number: file.Shard.Number, Role: file.Shard.Role, Node: file.Peer.ID, HasMissedScrub: true})
+		if !volume.HasShard(file.number) {
+			volume.Retiring = append(volume.Retiring, metadata.Shard{Number: file.number, Role: file.role, Node: file.node, HasMissedScrub: true})
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,4 +56,27 @@ func TestContainsRangeAgreesWithSubtraction(t *testing.T) {
 			require.Equal(t, expected, containsRange(ranges, shard.Range{Start: start, Count: count}), "start %d, count %d", start, count)
 		}
 	}
+}
+
+func getLiveHeapBytes() float64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc)
+}
+
+func TestSurveyMemoryPerFile(t *testing.T) {
+	const volumeCount, filesPerVolume = 100_000, 18
+	s, ids := &survey{files: map[shard.VolumeID][]shardFile{}}, make([]shard.ID, volumeCount)
+	initialBytes := getLiveHeapBytes()
+	for number := range uint32(filesPerVolume) {
+		for index := range ids {
+			ids[index] = shard.ID{Volume: shard.VolumeID(index), Number: number}
+		}
+		s.addFiles(rpc.NodeID(number), ids)
+	}
+	bytesPerFile := (getLiveHeapBytes() - initialBytes) / volumeCount / filesPerVolume
+	t.Logf("%.1f bytes per file", bytesPerFile)
+	require.Less(t, bytesPerFile, 24.0)
+	require.Len(t, s.files[ids[1].Volume], filesPerVolume)
 }

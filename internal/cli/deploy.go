@@ -10,6 +10,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"restripe/internal/access"
@@ -102,7 +103,7 @@ func newDeployCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Wrote the files of %d nodes on %d hosts to %s.\n", len(nodes), len(hosts), *directory)
+		fmt.Fprintf(command.OutOrStdout(), "Wrote the files of %s on %s to %s.\n", english.Plural(len(nodes), "node", ""), english.Plural(len(hosts), "host", ""), *directory)
 		for _, node := range nodes {
 			if hostName, _, _ := net.SplitHostPort(node.Address); node.S3Address != "" {
 				fmt.Fprintf(command.OutOrStdout(), "S3 endpoint: %s://%s:%d\n", node.GetS3Scheme(), hostName, options.S3Port)

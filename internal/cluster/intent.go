@@ -18,7 +18,7 @@ type NodeIntent struct {
 	IsDraining bool `cbor:"1,keyasint,omitempty"`
 	// MaintenanceExpiry, in Unix seconds, is 0 unless the node is in maintenance. The coordinator resets it when it has passed.
 	MaintenanceExpiry int64 `cbor:"2,keyasint,omitempty"`
-	// IsRemoved is final, and implies NodeReplaced. The record is purged once no volume or tablet names the node.
+	// IsRemoved is final, and implies NodeReplaced.
 	IsRemoved bool `cbor:"3,keyasint,omitempty"`
 	// AllowsOtherCohorts implies IsDraining. It lets drains move volumes that the node's cohort cannot hold to other cohorts.
 	AllowsOtherCohorts bool `cbor:"4,keyasint,omitempty"`

@@ -119,7 +119,8 @@ const (
 	NodeUp
 	// NodeLost has been down for the repair delay.
 	NodeLost
-	// NodeReplaced has given its name to a node with a new disk, or has been removed.
+	// NodeReplaced has given its name to a node with a new disk, or has been removed. It leaves the map once no
+	// volume or tablet names it.
 	NodeReplaced
 )
 

@@ -141,7 +141,7 @@ type WaveRequest struct {
 	Cohorts []string
 	// Reencode is described at Wave.Reencode.
 	Reencode bool
-	// ExpectedWaveID, if not nil, refuses the request unless that is still the latest wave.
+	// ExpectedWaveID, if not nil, refuses the request unless that is still the latest wave, and is not paused.
 	ExpectedWaveID *uint64
 }
 
@@ -177,8 +177,8 @@ func (current *Map) PlanWave(request WaveRequest, now time.Time) (Config, error)
 }
 
 func (current *Map) validateWave(request WaveRequest) error {
-	if request.ExpectedWaveID != nil && *request.ExpectedWaveID != current.Wave.ID {
-		return errkind.Conflict.Errorf("wave %d has started since the request was made", current.Wave.ID)
+	if request.ExpectedWaveID != nil && (*request.ExpectedWaveID != current.Wave.ID || current.Wave.State == WavePaused) {
+		return errkind.Conflict.Errorf("wave %d has started or been paused since the request was made", current.Wave.ID)
 	}
 	if err := current.Settings.Code.ValidateProfile(request.Profile); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/cluster"
@@ -212,7 +213,7 @@ func DescribeTolerance(tolerance int) string {
 	if tolerance < 0 {
 		return "would be unavailable"
 	}
-	return fmt.Sprintf("would survive %d further node losses", tolerance)
+	return fmt.Sprintf("would survive %s", english.Plural(tolerance, "further node loss", ""))
 }
 
 // CollectPreviews combines the previews of all object tablets.

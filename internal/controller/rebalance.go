@@ -28,7 +28,7 @@ type RebalanceRequest struct {
 
 // RebalancePlan is the result of a pass, or of one tablet's part of it.
 type RebalancePlan struct {
-	// Balance is that after the planned moves.
+	// Balance is that after the planned moves. A tablet returns only the loads that it has changed.
 	Balance statemachine.Balance
 	// Planned holds the volumes that should move, of which BegunCount have begun in this pass.
 	Planned      Backlog
@@ -51,14 +51,14 @@ func (c *controller) listMovableVolumes(ctx context.Context, mapVersion uint64) 
 	return entries, movingCount, err
 }
 
-func (c *controller) planRebalance(ctx context.Context, request RebalanceRequest) (RebalancePlan, error) {
-	plan := RebalancePlan{Balance: request.Balance}
+func (c *controller) planRebalance(ctx context.Context, request RebalanceRequest) (plan RebalancePlan, err error) {
 	entries, movingCount, err := c.listMovableVolumes(ctx, request.MapVersion)
 	if err != nil {
 		return plan, err
 	}
 	environment := c.getEnvironment(c.cluster.GetMap())
-	planner, isDryRun := statemachine.NewRebalancer(environment, plan.Balance), request.MaxBeginCount == 0
+	planner, isDryRun := statemachine.NewRebalancer(environment, request.Balance), request.MaxBeginCount == 0
+	plan.Balance = planner.ChangedLoads
 	maxBeginCount := min(request.MaxBeginCount, getWorkerLimit(environment.Map, rpc.ClassRepair)-movingCount)
 	var runners []*stepRunner
 	c.index.limiter.visitEntries(entries, func(entry *indexEntry) {

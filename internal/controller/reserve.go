@@ -163,8 +163,9 @@ func (a *allocator) createVolume() (metadata.Volume, metadata.Allocation, error)
 	return volume, allocation, err
 }
 
-// placeVolume draws a cohort by free space and places a volume with its policy. The profile becomes stricter
-// if the volume has to span other cohorts, and narrower if there are too few nodes for the widest stripe.
+// placeVolume draws a cohort by free space and places a volume with its policy, or in another cohort with that one's policy if the
+// first is too small. The profile becomes stricter if the volume has to span cohorts, and
+// narrower if there are too few nodes for the widest stripe.
 func (a *allocator) placeVolume(volumeIndex uint64) (erasure.Profile, []rpc.NodeID, error) {
 	request := placement.Request{DataSlots: a.clusterMap.Settings.Code.DataSlots, Random: rand.New(rand.NewPCG(rand.Uint64(), 0))}
 	var totalFreeBytes int64
@@ -175,13 +176,17 @@ func (a *allocator) placeVolume(volumeIndex uint64) (erasure.Profile, []rpc.Node
 		}
 	}
 	request.Profile = a.clusterMap.GetPolicy(request.Cohort).Profile
-	for {
+	for mayChangeCohort := true; ; {
 		slots, err := placement.PlaceVolume(request, volumeIndex)
 		if err != nil {
 			if request.Profile.DataCount < request.DataSlots || request.DataSlots%2 != 0 {
 				return request.Profile, nil, a.describeShortage(request)
 			}
 			request.Profile.DataCount /= 2
+			continue
+		}
+		if cohort := slots[0].Cohort; mayChangeCohort && cohort != request.Cohort && !placement.SpansCohorts(slots) {
+			request.Cohort, request.Profile, mayChangeCohort = cohort, a.clusterMap.GetPolicy(cohort).Profile, false
 			continue
 		}
 		nodes := make([]rpc.NodeID, len(slots))

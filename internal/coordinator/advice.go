@@ -5,13 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
 	"math"
 	"slices"
 	"time"
 
-	"restripe/internal/clock"
 	"restripe/internal/cluster"
 	"restripe/internal/controller"
 	"restripe/internal/durability"
@@ -21,9 +19,6 @@ import (
 )
 
 const (
-	adviceCheckInterval = 5 * time.Second
-	// Advice visits every volume, so a large cluster waits longer between two checks.
-	adviceIntervalPerNode = 100 * time.Millisecond
 	// A measured repair is scaled to at most maxRepairScale times its size. Fixed delays dominate a much smaller one.
 	maxRepairScale = 10
 	// maxSpaceFraction of a cohort's free space may go to more parity.
@@ -37,8 +32,10 @@ const ListCohorts tablet.Method[metadata.Empty, []Cohort] = "coordinator.ListCoh
 type Cohort struct {
 	Name string `json:"name"`
 	// Nodes are names. They exclude replaced nodes.
-	Nodes       []string `json:"nodes"`
-	UpNodeCount int      `json:"up_node_count"`
+	Nodes []string `json:"nodes"`
+	// UpNodeCount excludes the nodes that are draining or drained.
+	UpNodeCount       int `json:"up_node_count"`
+	DrainingNodeCount int `json:"draining_node_count"`
 	// AgeDays is the time since the cohort's first node joined.
 	AgeDays float64         `json:"age_days"`
 	Policy  erasure.Profile `json:"policy"`
@@ -118,7 +115,9 @@ func (a advisor) describeCohort(now time.Time) Cohort {
 		cohort.LogicalBytesByProfile = map[string]int64{}
 	}
 	for _, node := range a.nodes {
-		if cohort.Nodes = append(cohort.Nodes, node.Name); node.State == cluster.NodeUp {
+		if cohort.Nodes = append(cohort.Nodes, node.Name); node.Intent.IsDraining {
+			cohort.DrainingNodeCount++
+		} else if node.State == cluster.NodeUp {
 			cohort.UpNodeCount++
 		}
 	}
@@ -222,32 +221,4 @@ func (a advisor) sumLinkBandwidths() (bytesPerSecond float64) {
 
 func getTransferTime(byteCount, bytesPerSecond float64) time.Duration {
 	return time.Duration(min(byteCount/max(1, bytesPerSecond)*float64(time.Second), math.MaxInt64/2))
-}
-
-// applyAdvice starts the recommended waves if the settings ask for that. It leaves an active wave alone, and a cohort
-// whose wave an administrator has cancelled.
-func (c *coordinator) applyAdvice(ctx context.Context, clusterMap *cluster.Map) error {
-	if !clusterMap.Settings.Advice.IsAutomatic || clusterMap.Wave.IsActive() {
-		return nil
-	}
-	return errors.Join(c.startAdvisedWaves(ctx, clusterMap.Wave.ID), clock.Sleep(ctx, time.Duration(len(clusterMap.Nodes))*adviceIntervalPerNode))
-}
-
-func (c *coordinator) startAdvisedWaves(ctx context.Context, latestWaveID uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
-	defer cancel()
-	cohorts, err := c.listCohorts(ctx, metadata.Empty{})
-	for _, cohort := range cohorts {
-		request, isChange := cohort.GetWaveRequest()
-		if !isChange || cohort.IsFrozen {
-			continue
-		}
-		request.ExpectedWaveID = new(latestWaveID)
-		wave, startErr := c.startWave(ctx, c.leader, tablet.RequestID{}, request)
-		if err = errors.Join(err, startErr); startErr == nil {
-			slog.Info("applied advice", "cohort", cohort.Name, "profile", request.Profile, "reason", cohort.Advice.Reason)
-			latestWaveID = wave.ID
-		}
-	}
-	return err
 }

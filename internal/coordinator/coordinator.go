@@ -119,7 +119,7 @@ func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
 	runTask("balance tablet replicas", balanceCheckInterval, c.balanceReplicas)
 	runTask("sweep orphan shards", sweepCheckInterval, c.sweepNodes)
 	runTask("expire maintenance", intentCheckInterval, c.expireMaintenance)
-	runTask("purge removed nodes", purgeInterval, c.purgeRemovedNodes)
+	runTask("purge replaced nodes", purgeInterval, c.purgeReplacedNodes)
 	runTask("advance the rebalance", intentCheckInterval, c.advanceRebalance)
 	runTask("track the wave", waveCheckInterval, c.trackWave)
 }

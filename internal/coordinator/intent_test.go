@@ -1,11 +1,14 @@
 package coordinator
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/cluster"
+	"restripe/internal/config"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet"
@@ -81,4 +84,27 @@ func TestMemberThatIsPublishedAfterItsPurgeIsReplaced(t *testing.T) {
 	require.True(t, clusterMap.Nodes[node.ID].State.IsGone())
 	require.True(t, clusterMap.Nodes[node.ID].Intent.IsRemoved)
 	require.NotContains(t, clusterMap.Nodes, rpc.NodeID(2), "a member that has yet to register")
+}
+
+func TestMaintenanceExpiryIsSetByTheRoot(t *testing.T) {
+	clusterMap := newRootFixture(t, cluster.Node{NodeInfo: cluster.NodeInfo{ID: 1}}).editMap(func(editor mapEditor) error {
+		return setIntents(editor, IntentRequest{Next: map[rpc.NodeID]cluster.NodeIntent{1: {MaintenanceExpiry: 1}}, MaintenanceDuration: time.Hour})
+	})
+	require.WithinDuration(t, time.Now().Add(time.Hour), time.Unix(clusterMap.Nodes[1].Intent.MaintenanceExpiry, 0), time.Minute)
+}
+
+func TestReplacedNodeMayReturnBeforeOrAfterItsPurge(t *testing.T) {
+	node := cluster.Node{NodeInfo: cluster.NodeInfo{ID: 1, Name: "replaced", Roles: []config.Role{config.RoleStorage}}, State: cluster.NodeReplaced, Epoch: 5}
+	purge := func(editor mapEditor) error {
+		editor.purgeNodes([]cluster.Node{node})
+		return nil
+	}
+	f := newRootFixture(t, node)
+	require.Empty(t, f.editMap(purge).Nodes)
+	require.Equal(t, node, f.editMap(func(editor mapEditor) error { return editor.reinsertPurgedMember(node.GetPeer()) }).Nodes[1])
+	require.Empty(t, f.editMap(purge).Nodes)
+	f.editMap(func(editor mapEditor) error {
+		return errors.Join(editor.refuseForeignNode(&ProbeReply{Info: node.NodeInfo, HasJoined: true}), editor.claimName(editor.indexNameHolders(), node.NodeInfo))
+	})
+	require.Equal(t, cluster.Node{NodeInfo: node.NodeInfo, State: cluster.NodeUp, Epoch: 6}, f.editMap(purge).Nodes[1])
 }

@@ -74,8 +74,9 @@ func (m *monitor) registerNodes(ctx context.Context, peers []rpc.Peer) (nodeErro
 // refuseForeignNode keeps a cluster that init has created on wiped seeds from overwriting the shards of its predecessor,
 // whose volume IDs it reuses. A restored cluster issues new IDs, and accepts the nodes that its backup lacks.
 func (editor mapEditor) refuseForeignNode(reply *ProbeReply) error {
-	if _, isKnown := editor.Nodes[reply.Info.ID]; isKnown || !reply.HasJoined || !reply.Info.HasRole(config.RoleStorage) || editor.Restore.Epoch > 0 {
-		return nil
+	_, isKnown, err := editor.findNode(reply.Info.ID)
+	if err != nil || isKnown || !reply.HasJoined || !reply.Info.HasRole(config.RoleStorage) || editor.Restore.Epoch > 0 {
+		return err
 	}
 	return errkind.Conflict.Errorf("node %s holds shards from before the latest init: restore the metadata, or empty its directory", reply.Info.Name)
 }
@@ -93,13 +94,16 @@ func (editor mapEditor) indexNameHolders() map[string]cluster.Node {
 
 // claimName gives a node its name. An earlier holder of the name is replaced, unless it is still up elsewhere.
 func (editor mapEditor) claimName(holders map[string]cluster.Node, info cluster.NodeInfo) error {
+	node, _, err := editor.findNode(info.ID)
+	if err != nil {
+		return err
+	}
 	if other, exists := holders[info.Name]; exists && other.ID != info.ID {
 		if other.State == cluster.NodeUp && other.Address != info.Address {
 			return errkind.Conflict.Errorf("the node at %s is up and already has the name %q", other.Address, info.Name)
 		}
 		editor.updateNode(other, cluster.Node{NodeInfo: other.NodeInfo, State: cluster.NodeReplaced, Epoch: other.Epoch})
 	}
-	node := editor.Nodes[info.ID]
 	if holders[node.Name].ID == node.ID {
 		delete(holders, node.Name)
 	}

@@ -6,12 +6,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"restripe/internal/backup"
 )
 
 // PrintBackup describes a backup that has been verified.
 func PrintBackup(output io.Writer, manifest *backup.Manifest) {
-	fmt.Fprintf(output, "The backup of %s is complete: %d tablets, %s.\n", manifest.StartedAt.Format(time.RFC3339), len(manifest.Files), FormatBytes(manifest.CountBytes()))
+	fmt.Fprintf(output, "The backup of %s is complete: %s, %s.\n", manifest.StartedAt.Format(time.RFC3339), english.Plural(len(manifest.Files), "tablet", ""), FormatBytes(manifest.CountBytes()))
 }
 
 // PrintRestore describes a finished restore.
@@ -21,7 +23,7 @@ func PrintRestore(output io.Writer, report *backup.RestoreReport) {
 		fmt.Fprintf(output, "Missing storage nodes: %s.\n", strings.Join(report.MissingNodes, ", "))
 	}
 	if report.LostRowCount > 0 {
-		fmt.Fprintf(output, "%d rows are no longer stored. List their objects with: restripe object damaged --unreadable\n", report.LostRowCount)
+		fmt.Fprintf(output, "%s no longer stored. List the affected objects with: restripe object damaged --unreadable\n", english.Plural(int(report.LostRowCount), "row is", "rows are"))
 	}
 	fmt.Fprintf(output, "%s that the backup does not list are quarantined.\n", FormatBytes(report.QuarantinedBytes))
 }

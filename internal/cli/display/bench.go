@@ -5,6 +5,8 @@ import (
 	"io"
 	"math"
 
+	"github.com/dustin/go-humanize/english"
+
 	"restripe/internal/workload"
 )
 
@@ -83,5 +85,5 @@ func printFailures(output io.Writer, failures workload.Failures) {
 	for _, description := range failures.WrongAnswers {
 		fmt.Fprintln(output, "Wrong answer:", description)
 	}
-	fmt.Fprintf(output, "%d wrong answers, %d refusals\n", failures.WrongAnswerCount, failures.RefusalCount)
+	fmt.Fprintf(output, "%s, %s\n", english.Plural(failures.WrongAnswerCount, "wrong answer", ""), english.Plural(failures.RefusalCount, "refusal", ""))
 }

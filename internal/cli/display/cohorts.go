@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"restripe/internal/admin"
 	"restripe/internal/coordinator"
 	"restripe/internal/drivestats"
@@ -48,7 +50,11 @@ func PrintCohorts(output io.Writer, report admin.AdviceReport) {
 		if request, isChange := cohort.GetWaveRequest(); isChange {
 			advice = "convert to " + request.Profile.String()
 		}
-		fmt.Fprintf(table, "%s\t%d of %d\t%.0f days\t%s\t%s\t%s\t%s\t%s\n", cohort.Name, cohort.UpNodeCount, len(cohort.Nodes), cohort.AgeDays,
+		nodes := fmt.Sprintf("%d of %d", cohort.UpNodeCount, len(cohort.Nodes))
+		if cohort.DrainingNodeCount > 0 {
+			nodes += fmt.Sprintf(", %d draining", cohort.DrainingNodeCount)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", cohort.Name, nodes, english.Plural(int(cohort.AgeDays), "day", ""),
 			policy, formatCohortBytes(cohort), FormatBytes(cohort.StoredBytes), formatInterval(cohort.GetEstimate()), advice)
 	}
 	table.Flush()
@@ -88,7 +94,7 @@ func printEvidence(output io.Writer, cohort admin.Cohort) {
 		source = "imported " + strings.Join(cohort.ImportedModels, ", ")
 	}
 	if cohort.MeasuredRepairCount > 0 {
-		repairSource = fmt.Sprintf("from %d measured repairs", cohort.MeasuredRepairCount)
+		repairSource = fmt.Sprintf("from %s", english.Plural(cohort.MeasuredRepairCount, "measured repair", ""))
 	}
 	trend := "no significant trend"
 	if estimate.Trend != 0 {
@@ -97,8 +103,8 @@ func printEvidence(output io.Writer, cohort admin.Cohort) {
 	table := newTable(output)
 	fmt.Fprintf(table, "  reason\t%s\n", cohort.Advice.Reason)
 	fmt.Fprintf(table, "  failure rate\t%s, %s\n", formatInterval(estimate), trend)
-	fmt.Fprintf(table, "  data\t%s: %d failures in %.0f disk-days, over %d days until %d days ago\n",
-		source, estimate.FailureCount, estimate.DiskDays, estimate.DayCount, estimate.AgeDays)
+	fmt.Fprintf(table, "  data\t%s: %s in %.0f disk-days, over %s until %s ago\n",
+		source, english.Plural(estimate.FailureCount, "failure", ""), estimate.DiskDays, english.Plural(estimate.DayCount, "day", ""), english.Plural(estimate.AgeDays, "day", ""))
 	fmt.Fprintf(table, "  repair time\t%s, %s; the model uses at least --min-repair-time\n", formatSeconds(cohort.RepairSeconds), repairSource)
 	fmt.Fprintf(table, "  target\t%g nines per volume and year\n", cohort.TargetNines)
 	table.Flush()
@@ -126,7 +132,8 @@ func printOptions(output io.Writer, cohort admin.Cohort) {
 
 // PrintImport prints what an import has read and stored.
 func PrintImport(output io.Writer, collector *drivestats.Collector, request coordinator.ImportRequest) {
-	fmt.Fprintf(output, "Read %d rows, of which %d repeat a drive and day.\n", collector.RowCount, collector.DuplicateCount)
+	fmt.Fprintf(output, "Read %s, of which %s a drive and day.\n",
+		english.Plural(collector.RowCount, "row", ""), english.Plural(collector.DuplicateCount, "repeats", "repeat"))
 	table := newTable(output)
 	fmt.Fprintln(table, "COHORT\tMODEL\tDAYS\tLAST DAY\tDISK-DAYS\tFAILURES")
 	for _, cohort := range slices.Sorted(maps.Keys(request.Cohorts)) {

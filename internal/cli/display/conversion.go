@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"restripe/internal/admin"
 	"restripe/internal/metadata"
@@ -49,11 +50,11 @@ func FormatConversionSummary(report *admin.ConversionReport) string {
 	duration := formatSeconds(report.DurationSeconds)
 	switch report.State {
 	case admin.ConversionPlanned:
-		return fmt.Sprintf("%s, %s in %d volumes", heading, FormatBytes(report.LogicalBytes), report.RemainingVolumeCount)
+		return fmt.Sprintf("%s, %s in %s", heading, FormatBytes(report.LogicalBytes), english.Plural(report.RemainingVolumeCount, "volume", ""))
 	case admin.ConversionFinished:
 		if report.RemainingVolumeCount > 0 {
-			return fmt.Sprintf("%s, %s in %s; %d volumes that were written to too few nodes near its end are left to the policy",
-				heading, FormatBytes(report.ConvertedBytes), duration, report.RemainingVolumeCount)
+			return fmt.Sprintf("%s, %s in %s; the policy converts %s written to too few nodes near its end",
+				heading, FormatBytes(report.ConvertedBytes), duration, english.Plural(report.RemainingVolumeCount, "more volume", ""))
 		}
 		return fmt.Sprintf("%s, %s in %s", heading, FormatBytes(report.LogicalBytes), duration)
 	default:
@@ -62,8 +63,8 @@ func FormatConversionSummary(report *admin.ConversionReport) string {
 }
 
 func formatProgress(report *admin.ConversionReport) string {
-	return fmt.Sprintf("%s of %s converted, %d volumes remaining",
-		FormatBytes(report.ConvertedBytes), FormatBytes(report.LogicalBytes), report.RemainingVolumeCount)
+	return fmt.Sprintf("%.0f%% of %s done, %s remaining",
+		100*report.ProgressFraction, FormatBytes(report.LogicalBytes), english.Plural(report.RemainingVolumeCount, "volume", ""))
 }
 
 // PrintConversion prints the summary, the cost table and the blocked volumes of a wave.

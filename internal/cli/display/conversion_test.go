@@ -32,6 +32,9 @@ func TestPrintConversion(t *testing.T) {
   change in stored bytes: 48.0 MiB
 `, output.String())
 
+	report.State, report.ProgressFraction, report.RemainingVolumeCount = admin.ConversionRunning, 0.5, 1
+	require.Equal(t, "Conversion of c0 to 6+3: running, 50% of 192 MiB done, 1 volume remaining after 1.5s", FormatConversionSummary(report))
+
 	output.Reset()
 	PrintConversion(&output, &admin.ConversionReport{State: admin.ConversionPlanned})
 	require.NotContains(t, output.String(), "measured")

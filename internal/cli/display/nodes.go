@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"restripe/internal/admin"
 )
 
@@ -54,7 +56,7 @@ func PrintNodeReport(output io.Writer, report *admin.NodeReport) {
 			node.ShardCount, FormatBytes(node.StoredBytes), FormatBytes(node.FreeBytes), node.ReplicaCount)
 	}
 	if report.Drain.VolumeCount > 0 {
-		fmt.Fprintf(table, "\n%d volumes have yet to leave the draining nodes.\n", report.Drain.VolumeCount)
+		fmt.Fprintf(table, "\n%s yet to leave the draining nodes.\n", english.Plural(report.Drain.VolumeCount, "volume has", "volumes have"))
 		printBacklog(table, report.Drain)
 	}
 	if report.IsRebalancing {
@@ -68,7 +70,8 @@ func PrintStopReport(output io.Writer, report *admin.StopReport) {
 		fmt.Fprintln(output, "Warning:", err)
 		return
 	}
-	fmt.Fprintf(output, "It is safe to stop %s. Their data would survive %d further node losses.\n", admin.JoinNames(report.Nodes), report.MinFaultTolerance)
+	fmt.Fprintf(output, "It is safe to stop %s. Their data would survive %s.\n",
+		admin.JoinNames(report.Nodes), english.Plural(report.MinFaultTolerance, "further node loss", ""))
 }
 
 // PrintRebalance prints the moves that remain, and the nodes that they change.
@@ -76,12 +79,12 @@ func PrintRebalance(output io.Writer, report *admin.RebalanceReport) {
 	table := newTable(output)
 	defer table.Flush()
 	if report.IsRunning {
-		fmt.Fprintf(table, "The rebalance is running, and %d volumes are moving.\n", report.MovingCount)
+		fmt.Fprintf(table, "The rebalance is running, and %s moving.\n", english.Plural(report.MovingCount, "volume is", "volumes are"))
 	}
-	if report.PlannedBytes == 0 {
+	if report.Planned.VolumeCount == 0 {
 		fmt.Fprintln(table, "No further move would make the nodes more even.")
 	} else {
-		fmt.Fprintf(table, "To move: %s of %d volumes.\n", FormatBytes(report.PlannedBytes), report.Planned.VolumeCount)
+		fmt.Fprintf(table, "To move: %s of %s.\n", FormatBytes(report.PlannedBytes), english.Plural(report.Planned.VolumeCount, "volume", ""))
 	}
 	printBacklog(table, report.Planned)
 	var rows []string

@@ -59,7 +59,7 @@ func startProgressBar(output io.Writer, started *admin.ConversionReport) (update
 	updateBar = func(report *admin.ConversionReport) {
 		latest.Store(report)
 		bar.SetTotal(report.LogicalBytes, false)
-		bar.SetCurrent(report.ConvertedBytes)
+		bar.SetCurrent(int64(report.ProgressFraction * float64(report.LogicalBytes)))
 	}
 	return updateBar, func() {
 		bar.Abort(true)

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"restripe/internal/admin"
 	"restripe/internal/cluster"
 )
@@ -123,7 +125,7 @@ func printSummary(table io.Writer, status *admin.Status) {
 	}
 	fmt.Fprintf(table, "Health:\t%s\n", health)
 	fmt.Fprintf(table, "Parity basis:\t%s\n", status.ParityBasis)
-	fmt.Fprintf(table, "Data:\t%s, %d volumes\n", FormatStorage(status), status.VolumeCount)
+	fmt.Fprintf(table, "Data:\t%s, %s\n", FormatStorage(status), english.Plural(status.VolumeCount, "volume", ""))
 	for _, profile := range slices.Sorted(maps.Keys(status.LogicalBytesByProfile)) {
 		fmt.Fprintf(table, "  in profile %s:\t%s\n", profile, FormatBytes(status.LogicalBytesByProfile[profile]))
 	}
@@ -140,7 +142,7 @@ func printSummary(table io.Writer, status *admin.Status) {
 		fmt.Fprintf(table, "Quarantined:\t%s that the backup of %s does not list\n", FormatBytes(quarantine.StoredBytes), quarantine.BackupTime.Format(time.RFC3339))
 	}
 	fmt.Fprintf(table, "Metadata:\t%s\n", FormatBytes(status.MetadataBytes))
-	fmt.Fprintf(table, "Fault tolerance:\t%d further node losses\n", status.MinFaultTolerance)
+	fmt.Fprintf(table, "Fault tolerance:\t%s\n", english.Plural(status.MinFaultTolerance, "further node loss", ""))
 	for _, tolerance := range slices.Sorted(maps.Keys(status.LogicalBytesByFaultTolerance)) {
 		fmt.Fprintf(table, "  at tolerance %d:\t%s\n", tolerance, FormatBytes(status.LogicalBytesByFaultTolerance[tolerance]))
 	}

@@ -200,6 +200,7 @@ func TestRebalanceConvergesWithinCohorts(t *testing.T) {
 	for passCount, previousBytes := 0, int64(-1); totalBytes != previousBytes; passCount++ {
 		require.Less(t, passCount, 5, "the rebalance does not converge")
 		planner := statemachine.NewRebalancer(m.getEnvironment(), getBalance())
+		merged := getBalance()
 		previousBytes = totalBytes
 		for index := range states {
 			if step, byteCount := planner.PlanMove(states[index]); byteCount > 0 {
@@ -211,6 +212,9 @@ func TestRebalanceConvergesWithinCohorts(t *testing.T) {
 				require.True(t, statemachine.IsRackTolerant(m.cachedMap, &states[index].Volume))
 			}
 		}
+		maps.Copy(merged, planner.ChangedLoads)
+		require.Equal(t, getBalance(), merged)
+		require.Equal(t, totalBytes == previousBytes, len(planner.ChangedLoads) == 0)
 	}
 	t.Logf("moved %d bytes, and the minimum is %d", totalBytes, minimumBytes)
 	require.LessOrEqual(t, totalBytes, minimumBytes*105/100)

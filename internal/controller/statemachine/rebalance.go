@@ -42,14 +42,6 @@ func NewBalance(clusterMap *cluster.Map, cohorts []string, storedBytes map[rpc.N
 	return balance
 }
 
-// AddBytes records that a node has gained byteCount, which may be negative. It ignores a node that takes no part.
-func (balance Balance) AddBytes(id rpc.NodeID, byteCount int64) {
-	if load, exists := balance[id]; exists {
-		load.StoredBytes += byteCount
-		balance[id] = load
-	}
-}
-
 func (balance Balance) compareSurpluses(a, b rpc.NodeID) int {
 	return cmp.Or(cmp.Compare(balance[a].getSurplus(), balance[b].getSurplus()), cmp.Compare(a, b))
 }
@@ -58,7 +50,9 @@ func (balance Balance) compareSurpluses(a, b rpc.NodeID) int {
 // the squared surpluses, so a rebalance ends, and never returns to an earlier distribution.
 type Rebalancer struct {
 	Balance
-	environment Environment
+	// ChangedLoads is the part of Balance that the planned moves have changed.
+	ChangedLoads Balance
+	environment  Environment
 	// targets are the nodes that were below their target at the start, the emptiest first.
 	targets []rpc.NodeID
 }
@@ -67,7 +61,23 @@ type Rebalancer struct {
 func NewRebalancer(environment Environment, balance Balance) *Rebalancer {
 	targets := slices.DeleteFunc(slices.Collect(maps.Keys(balance)), func(id rpc.NodeID) bool { return balance[id].getSurplus() >= 0 })
 	slices.SortFunc(targets, balance.compareSurpluses)
-	return &Rebalancer{balance, environment, targets}
+	return &Rebalancer{balance, Balance{}, environment, targets}
+}
+
+// addBytes records that a node has gained byteCount, which may be negative. It ignores a node that takes no part.
+func (planner *Rebalancer) addBytes(id rpc.NodeID, byteCount int64) {
+	load, takesPart := planner.Balance[id]
+	if !takesPart {
+		return
+	}
+	index, isTarget := slices.BinarySearchFunc(planner.targets, id, planner.compareSurpluses)
+	load.StoredBytes += byteCount
+	planner.Balance[id], planner.ChangedLoads[id] = load, load
+	if isTarget {
+		others := slices.Delete(planner.targets, index, index+1)
+		index, _ = slices.BinarySearchFunc(others, id, planner.compareSurpluses)
+		planner.targets = slices.Insert(others, index, id)
+	}
 }
 
 // PlanMove returns the step that begins the volume's move and the bytes that it copies. The step is a Wait with a reason
@@ -81,9 +91,8 @@ func (planner *Rebalancer) PlanMove(state metadata.VolumeState) (step Step, move
 	moveSlot := func(slot int, target rpc.NodeID) {
 		if target != 0 && target != nodes[slot] {
 			slots[slot], movedBytes, hasMove = d.Map.Nodes[target].GetPlacementNode(), movedBytes+slotBytes[slot], true
-			planner.AddBytes(nodes[slot], -slotBytes[slot])
-			planner.AddBytes(target, slotBytes[slot])
-			slices.SortFunc(planner.targets, planner.compareSurpluses)
+			planner.addBytes(nodes[slot], -slotBytes[slot])
+			planner.addBytes(target, slotBytes[slot])
 		}
 	}
 	if placed, isPlaced := planner.placeInPrimaryCohort(d, slots); isPlaced {

@@ -44,17 +44,10 @@ function describeTime(wave, remainingSeconds) {
   return `${duration} elapsed, ${remainingSeconds === null ? "time left unknown" : `about ${formatDuration(remainingSeconds)} left`}`;
 }
 
-// estimateProgress also counts network bytes, because converted bytes advance only when a whole volume ends.
-function estimateProgress(wave) {
-  if (wave.state === "finished") return 1;
-  const movedFraction = wave.state !== "cancelled" && wave.minimum.network_bytes > 0 ? wave.measured.network_bytes / wave.minimum.network_bytes : 0;
-  return Math.min(0.99, Math.max(movedFraction, wave.converted_bytes / wave.logical_bytes || 0));
-}
-
 export function createWave({ status, history }) {
   const wave = status.conversion;
   if (!wave) return [createElement("h2", "", "Wave"), createNote("No conversion has been started.")];
-  const fraction = estimateProgress(wave);
+  const fraction = wave.progress_fraction;
   const targets = Object.entries(wave.targets).map(([cohort, profile]) => `${cohort} to ${profile}`).join(", ");
   return [
     createElement("div", "heading", createElement("h2", "", `Wave ${wave.wave_id}: ${targets}`), createElement("span", `badge ${wave.state}`, wave.state)),

@@ -1,0 +1,35 @@
+package admin
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/cluster"
+	"restripe/internal/controller"
+	"restripe/internal/coordinator"
+	"restripe/internal/metadata"
+)
+
+func TestProgressCountsTrafficOfUncommittedVolumes(t *testing.T) {
+	for _, test := range []struct {
+		state         cluster.WaveState
+		measuredBytes int64
+		expected      float64
+	}{{cluster.WaveRunning, 40, 0.5}, {cluster.WaveRunning, 90, 0.99}, {cluster.WaveCancelled, 40, 0}, {cluster.WaveFinished, 40, 1}} {
+		progress := coordinator.WaveProgress{
+			Wave: cluster.Wave{State: test.state}, Remaining: metadata.ConversionTotals{LogicalBytes: 120, Minimum: metadata.Traffic{NetworkBytes: 80}},
+		}
+		progress.Measured.Conversion.NetworkBytes = test.measuredBytes
+		require.InDelta(t, test.expected, newReport(progress).ProgressFraction, 1e-9, test)
+	}
+}
+
+func TestDescriptionsAgreeInNumber(t *testing.T) {
+	blocked := []controller.BlockedVolume{{Volume: "v", Reason: "r"}}
+	for count, expected := range map[int]string{1: "1 volume awaits a move, of which 1 is blocked", 2: "2 volumes await a move, of which 2 are blocked"} {
+		require.Contains(t, describeBacklog(controller.Backlog{VolumeCount: count, BlockedCount: count, Blocked: blocked}, "a move"), expected)
+	}
+	require.Equal(t, "would survive 1 further node loss", controller.DescribeTolerance(1))
+	require.Equal(t, "would survive 0 further node losses", controller.DescribeTolerance(0))
+}
