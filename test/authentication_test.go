@@ -13,6 +13,7 @@ import (
 	"restripe/internal/coordinator"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
+	"restripe/internal/tablet"
 )
 
 // checkNodePorts connects to every node without a certificate, and with that of another cluster's administrator.
@@ -67,6 +68,8 @@ func checkRoles(t *testing.T, running *testCluster) {
 		t.Cleanup(client.RPC.Close)
 		_, err = access.GetChanges.Call(t.Context(), client.Router, metadata.RootTablet, 0)
 		requireRoleCheck(t, role == config.RoleGateway, err)
+		_, err = tablet.Method[struct{}, struct{}]("test.Undeclared").Call(t.Context(), client.Router, metadata.RootTablet, struct{}{})
+		require.ErrorContains(t, err, "no role may call")
 		_, err = client.SyncMap(t.Context())
 		requireRoleCheck(t, role != config.RoleStorage, err)
 		_, err = rpc.Method[struct{}, struct{}]("tablet.messages").Call(t.Context(), client.RPC, rpc.Peer{Address: settings.Seeds[0]}, struct{}{})

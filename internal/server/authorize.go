@@ -5,45 +5,14 @@ import (
 	"slices"
 	"strings"
 
-	"restripe/internal/access"
 	"restripe/internal/config"
-	"restripe/internal/controller"
 	"restripe/internal/coordinator"
 	"restripe/internal/errkind"
-	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 )
 
 // errMissingRole means that the caller's credentials belong to the cluster, but do not allow the method.
 const errMissingRole errkind.Kind = "missing role"
-
-var (
-	adminRoles = []config.Role{config.RoleAdmin}
-	// tabletClientRoles may call the tablet methods that rolesByTabletMethod lacks.
-	tabletClientRoles = []config.Role{config.RoleAdmin, config.RoleGateway, config.RoleMetadata}
-
-	rolesByTabletMethod = map[string][]config.Role{
-		string(coordinator.Initialize):        adminRoles,
-		string(coordinator.ImportHistories):   adminRoles,
-		string(coordinator.UpdateSettings):    adminRoles,
-		string(coordinator.FinishRestore):     adminRoles,
-		string(coordinator.ReleaseQuarantine): adminRoles,
-		string(metadata.RestoreRecords):       adminRoles,
-		string(coordinator.RequestWork):       adminRoles,
-		string(coordinator.StartWave):         adminRoles,
-		string(coordinator.SetWaveState):      adminRoles,
-		string(coordinator.SetIntents):        adminRoles,
-		string(coordinator.SetRebalance):      adminRoles,
-		string(controller.PlanRebalance):      {config.RoleAdmin, config.RoleMetadata},
-		string(controller.ListDamagedObjects): adminRoles,
-		string(metadata.GetBucketNames):       adminRoles,
-		string(access.CreateKey):              adminRoles,
-		string(access.RevokeKey):              adminRoles,
-		string(access.SetGrant):               adminRoles,
-		string(access.ListKeys):               adminRoles,
-		string(access.GetChanges):             {config.RoleGateway},
-	}
-)
 
 // authorizeNodeCall reserves replication for metadata servers, since it could bypass authorizeTabletCall.
 func authorizeNodeCall(ctx context.Context, method string) error {
@@ -61,10 +30,11 @@ func authorizeNodeCall(ctx context.Context, method string) error {
 // authorizeTabletCall trusts a metadata server to have authorized a call that it relays.
 func authorizeTabletCall(ctx context.Context, method string, isRelayed bool) error {
 	roles, isListed := rolesByTabletMethod[method]
+	if !isListed {
+		return errMissingRole.Errorf("no role may call tablet method %q, which is unknown or declares none", method)
+	}
 	if isRelayed {
 		roles = []config.Role{config.RoleMetadata}
-	} else if !isListed {
-		roles = tabletClientRoles
 	}
 	return requireAnyRole(ctx, method, roles...)
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"restripe/internal/access"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/controller"
@@ -201,10 +200,7 @@ func (node *process) startMetadata(ctx context.Context) error {
 		return err
 	}
 	node.host, node.restore.host, node.closers = host, host, append(node.closers, host.Close)
-	metadata.RegisterHandlers(host)
-	access.RegisterHandlers(host)
-	controllers.RegisterHandlers(host)
-	rootCoordinator.RegisterHandlers(host, node.server)
+	registerTabletHandlers(host, node.server, controllers, rootCoordinator)
 	node.tasks.Go(func() error {
 		select {
 		case err := <-host.Failed():

@@ -74,6 +74,14 @@ func (method Method[Request, Response]) Handle(host *Host, handler func(context.
 	}))
 }
 
+// ListMethods returns the names of the methods that have a handler, in no order.
+func (host *Host) ListMethods() (names []string) {
+	for name := range host.handlers.Range {
+		names = append(names, name.(string))
+	}
+	return names
+}
+
 // Call runs the method on the leader of a tablet, across failovers. It returns the handler's error
 // as it is, errkind.Unavailable if the tablet has no leader, or ErrUnknownOutcome.
 func (method Method[Request, Response]) Call(ctx context.Context, router *Router, id ID, request Request) (response Response, err error) {

@@ -1,0 +1,29 @@
+package server
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/cluster"
+	"restripe/internal/controller"
+	"restripe/internal/coordinator"
+	"restripe/internal/rpc"
+	"restripe/internal/rpc/rpctest"
+	"restripe/internal/tablet"
+)
+
+func TestEveryTabletMethodDeclaresRoles(t *testing.T) {
+	endpoint := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), rpc.Peer{ID: 1})
+	host, err := tablet.OpenHost(tablet.HostOptions{
+		Directory: "metadata", FileSystem: vfs.NewMem(), Self: endpoint.Peer, Server: endpoint.Server, Client: endpoint.Client,
+	})
+	require.NoError(t, err)
+	defer host.Close()
+	client := cluster.NewClient(endpoint.Client, nil)
+	registerTabletHandlers(host, endpoint.Server, controller.NewService(endpoint.Peer.ID, client), coordinator.NewService(client))
+	require.ElementsMatch(t, host.ListMethods(), slices.Collect(maps.Keys(rolesByTabletMethod)))
+}

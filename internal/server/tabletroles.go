@@ -1,0 +1,78 @@
+package server
+
+import (
+	"restripe/internal/access"
+	"restripe/internal/config"
+	"restripe/internal/controller"
+	"restripe/internal/coordinator"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/tablet"
+)
+
+var adminRoles = []config.Role{config.RoleAdmin}
+
+// methodGroup lists the tablet methods that a caller with any one of roles may call.
+type methodGroup struct {
+	roles   []config.Role
+	methods []string
+}
+
+// rolesByTabletMethod has every method that registerTabletHandlers serves. A method that it lacks is denied to all callers.
+var rolesByTabletMethod = indexRolesByMethod(
+	methodGroup{adminRoles, []string{
+		"access.CreateKey", "access.ListKeys", "access.RevokeKey", "access.SetGrant",
+		"controller.ListDamagedObjects",
+		"coordinator.FinishRestore", "coordinator.ImportHistories", "coordinator.Initialize", "coordinator.ReleaseQuarantine",
+		"coordinator.RequestWork", "coordinator.SetIntents", "coordinator.SetRebalance", "coordinator.SetWaveState",
+		"coordinator.StartWave", "coordinator.UpdateSettings",
+		"metadata.GetBucketNames", "metadata.RestoreRecords",
+	}},
+	methodGroup{[]config.Role{config.RoleGateway}, []string{"access.GetChanges"}},
+	methodGroup{[]config.Role{config.RoleAdmin, config.RoleMetadata}, []string{
+		"cluster.PublishTablets",
+		"controller.PlanRebalance", "controller.SelectOrphans",
+		"coordinator.RegisterNodes",
+		"metadata.AdvanceCreationEpoch", "metadata.SelectUnpublished",
+	}},
+	methodGroup{[]config.Role{config.RoleAdmin, config.RoleGateway, config.RoleMetadata}, []string{
+		"cluster.GetDelta", "tablet.release",
+
+		// Reports, which change no setting.
+		"controller.GetCohortUsage", "controller.GetMembership", "controller.GetNodeUsage", "controller.GetSummary", "controller.PreviewNodes",
+		"coordinator.CheckNodes", "coordinator.CountPendingSweeps", "coordinator.GetRebalanceProgress", "coordinator.GetReport",
+		"coordinator.GetWaveProgress", "coordinator.ListCohorts", "coordinator.PreviewWave",
+		"metadata.CheckExtentLost",
+
+		// Buckets.
+		"metadata.AdvanceDeletion", "metadata.BeginChange", "metadata.CreateBucket", "metadata.EndChange", "metadata.GetBucket",
+		"metadata.GetCreationEpoch", "metadata.ListBuckets", "metadata.UpdateMarker",
+
+		// Objects and their volumes.
+		"controller.ReportDamage", "controller.ReserveBlocks",
+		"metadata.AbortBody", "metadata.ChangeAttribute", "metadata.CommitObject", "metadata.DeleteObjects", "metadata.ExtendBody",
+		"metadata.GetObject", "metadata.GetVolume", "metadata.ListObjects", "metadata.ListPieces", "metadata.ListVersions",
+		"metadata.ReplaceAttributes", "metadata.UpdatePin",
+
+		// Multipart uploads.
+		"metadata.AbortUpload", "metadata.CommitPart", "metadata.CompleteUpload", "metadata.CreateUpload", "metadata.GetUpload",
+		"metadata.ListObjectParts", "metadata.ListParts", "metadata.ListUploads",
+	}},
+)
+
+func indexRolesByMethod(groups ...methodGroup) map[string][]config.Role {
+	rolesByMethod := map[string][]config.Role{}
+	for _, group := range groups {
+		for _, method := range group.methods {
+			rolesByMethod[method] = group.roles
+		}
+	}
+	return rolesByMethod
+}
+
+func registerTabletHandlers(host *tablet.Host, server *rpc.Server, controllers *controller.Service, rootCoordinator *coordinator.Service) {
+	metadata.RegisterHandlers(host)
+	access.RegisterHandlers(host)
+	controllers.RegisterHandlers(host)
+	rootCoordinator.RegisterHandlers(host, server)
+}
