@@ -109,3 +109,21 @@ func checkSilentEndpoint(t *testing.T, timeout time.Duration) {
 	require.Equal(t, "timeout", loadReport.RefusalPeriods[0].Reason)
 	require.Equal(t, "timeout", verifyReport.RefusalPeriods[0].Reason)
 }
+
+func TestRequestIntervalPacesVersionedWorkers(t *testing.T) {
+	var requestCount atomic.Int64
+	store := newFakeStore(noFault)
+	client := newTestClient(t, Target{}, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// Only the requests on versioned keys are presigned. Those that set up their bucket get an empty success.
+		if request.URL.Query().Has("X-Amz-Signature") {
+			requestCount.Add(1)
+			writeError(writer, http.StatusServiceUnavailable, "SlowDown")
+		} else if !strings.Contains(request.URL.Path, versionedBucketSuffix) {
+			store.ServeHTTP(writer, request)
+		}
+	}))
+	traffic := client.StartTraffic(t.Context(), TrafficOptions{WorkerCount: 1, MaxObjectSize: 1, RequestInterval: time.Hour, HasVersionedKeys: true})
+	defer traffic.StopWorkers()
+	require.Eventually(t, func() bool { return requestCount.Load() >= versionedWorkerCount }, time.Minute, 10*time.Millisecond)
+	require.Never(t, func() bool { return requestCount.Load() > versionedWorkerCount }, 5*defaultVersionedInterval, 10*time.Millisecond)
+}

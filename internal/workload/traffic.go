@@ -35,7 +35,8 @@ type TrafficOptions struct {
 	// KeyCount is the number of hot keys, which are selected with a Zipf distribution. The default is 32.
 	KeyCount int
 	// RequestInterval is the time between the scheduled starts of one worker's requests. A late start counts as
-	// read latency. With 0, each request starts when the previous one has returned.
+	// read latency. With 0, each request starts when the previous one has returned, and the versioned workers
+	// use defaultVersionedInterval.
 	RequestInterval time.Duration
 	// MaxObjectSize limits the mix of sizes, which otherwise ranges from 0 bytes to multipart uploads of 28 MiB.
 	MaxObjectSize int64

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -15,8 +16,8 @@ import (
 
 const (
 	// The versioned workers send their requests at the same instants, so that those overlap.
-	versionedWorkerCount = 4
-	versionedInterval    = 100 * time.Millisecond
+	versionedWorkerCount     = 4
+	defaultVersionedInterval = 100 * time.Millisecond
 	// A versioned key is replaced after this many requests or failed writes, which bounds the time of its check.
 	maxVersionedRequestCount = 60
 	maxFailedWriteCount      = 2
@@ -87,21 +88,24 @@ func (set *versionedKeys) countAnswers() (count int) {
 func (traffic *Traffic) runVersionedWorker(requestContext, scheduleContext context.Context, workerIndex int) {
 	random := rand.New(rand.NewPCG(^traffic.options.Seed, uint64(workerIndex)))
 	gateway := traffic.client.gateways[workerIndex%len(traffic.client.gateways)]
+	interval := cmp.Or(traffic.options.RequestInterval, defaultVersionedInterval)
 	isBucketReady := false
-	for clock.Sleep(scheduleContext, versionedInterval-time.Since(traffic.startTime)%versionedInterval) == nil {
+	for delay := time.Duration(0); clock.Sleep(scheduleContext, delay) == nil; {
 		failure := Refusal{Endpoint: gateway.endpoint, Operation: "enable versioning", StartTime: time.Now()}
 		if isBucketReady {
 			key, operation := traffic.versioned.planOperation(traffic.runID, random)
 			content := traffic.generateContent(key, &operation, random)
 			failure.Operation, failure.Key = string(operation.kind), key.name
 			_, failure.Err = traffic.runVersionOperation(requestContext, gateway, key, operation, content)
-		} else {
-			failure.Err = gateway.enableVersionedBucket(requestContext)
-			isBucketReady = failure.Err == nil
+		} else if failure.Err = gateway.enableVersionedBucket(requestContext); failure.Err == nil {
+			// The first request follows at once, so that a run shorter than interval checks a version too.
+			isBucketReady, delay = true, 0
+			continue
 		}
 		if failure.EndTime = time.Now(); failure.Err != nil {
 			traffic.recorder.recordFailure(failure)
 		}
+		delay = interval - time.Since(traffic.startTime)%interval
 	}
 }
 
