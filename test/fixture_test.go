@@ -159,7 +159,7 @@ func (cluster *fixtureCluster) putObjects(prefix string) {
 	}
 	cluster.putObject(lockedBucket, "versioned", 3000+len(prefix), minio.PutObjectOptions{})
 	require.NoError(cluster.t, cluster.client.RemoveObject(cluster.t.Context(), lockedBucket, "versioned", minio.RemoveObjectOptions{}))
-	retainUntil := time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC)
+	retainUntil := time.Now().UTC().AddDate(100, 0, 0)
 	cluster.putObject(lockedBucket, prefix+"retained", 9000, minio.PutObjectOptions{Mode: minio.Compliance, RetainUntilDate: retainUntil})
 	cluster.putObject(lockedBucket, prefix+"held", 9000, minio.PutObjectOptions{LegalHold: minio.LegalHoldEnabled})
 }
@@ -238,6 +238,10 @@ func (cluster *fixtureCluster) verifyFixture(stored fixture) {
 		}
 	}
 	require.Equal(t, 4, lockedCount)
+	buckets, err := cluster.client.ListBuckets(t.Context())
+	require.NoError(t, err)
+	require.Len(t, buckets, 2)
+	require.ElementsMatch(t, []string{bucketName, lockedBucket}, []string{buckets[0].Name, buckets[1].Name})
 	rules, err := cluster.client.GetBucketLifecycle(t.Context(), bucketName)
 	require.NoError(t, err)
 	require.Equal(t, "unused/", rules.Rules[0].RuleFilter.Prefix)

@@ -6,7 +6,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"restripe/internal/errkind"
-	"restripe/internal/table"
 	"restripe/internal/tablet"
 )
 
@@ -75,16 +74,6 @@ func getBucketWithID(reader tablet.Reader, name string, id BucketID) (Bucket, er
 	return bucket, err
 }
 
-func listBuckets(reader tablet.Reader, owner string) (buckets []Bucket, err error) {
-	err = bucketTable.Scan(reader, table.Span{}, func(row table.Row[Bucket]) (bool, error) {
-		if row.Record.Owner == owner {
-			buckets = append(buckets, Bucket{Name: row.Record.Name, CreatedAt: row.Record.CreatedAt})
-		}
-		return true, nil
-	})
-	return buckets, err
-}
-
 func createBucket(transaction *tablet.Transaction, bucket Bucket) (Empty, error) {
 	epoch, err := getCreationEpoch(transaction, Empty{})
 	if err != nil {
@@ -98,8 +87,11 @@ func createBucket(transaction *tablet.Transaction, bucket Bucket) (Empty, error)
 		err = ErrBucketExists.Errorf("bucket %q already exists", bucket.Name)
 	case err == nil && epoch != bucket.CreationEpoch:
 		err = errkind.Conflict.Errorf("garbage collection interrupted the creation of bucket %q", bucket.Name)
+	case err == nil:
+		err = checkBucketLimit(transaction, bucket.Owner)
 	}
 	bucketTable.Put(transaction, []byte(bucket.Name), bucket)
+	indexBucket(transaction, bucket)
 	return Empty{}, err
 }
 
@@ -139,6 +131,7 @@ func advanceDeletion(transaction *tablet.Transaction, request DeletionRequest) (
 			return bucket, errkind.Conflict.Errorf("a concurrent request cancelled the deletion of bucket %q", bucket.Name)
 		}
 		bucketTable.Delete(transaction, []byte(bucket.Name))
+		ownerTable.Delete(transaction, bucket.getOwnerKey())
 		return bucket, nil
 	}
 	bucketTable.Put(transaction, []byte(bucket.Name), bucket)

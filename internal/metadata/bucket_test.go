@@ -40,7 +40,7 @@ func TestMarkerAdmitsWritesOnlyWhileOpen(t *testing.T) {
 // The lifecycle rules of 64 buckets can exceed the size limit of a response.
 func TestBucketListOmitsConfigurations(t *testing.T) {
 	f := newFixture(t)
-	require.NoError(t, applyUpdate(f, createBucket, Bucket{Name: "name", Owner: "customer", Configuration: Configuration{Lifecycle: lifecycle.Rules{{ID: "rule"}}}}))
+	require.NoError(t, f.createBucket(Bucket{Name: "name", Owner: "customer", Configuration: Configuration{Lifecycle: lifecycle.Rules{{ID: "rule"}}}}))
 	buckets, err := runView(f, listBuckets, "customer")
 	require.NoError(t, err)
 	require.Equal(t, []Bucket{{Name: "name"}}, buckets)
@@ -49,12 +49,12 @@ func TestBucketListOmitsConfigurations(t *testing.T) {
 func TestDeletionDoesNotAffectRecreatedBucket(t *testing.T) {
 	f := newFixture(t)
 	original, recreated := Bucket{Name: "name", ID: BucketID{1}}, Bucket{Name: "name", ID: BucketID{2}}
-	require.NoError(t, applyUpdate(f, createBucket, original))
-	require.ErrorIs(t, applyUpdate(f, createBucket, recreated), ErrBucketExists)
+	require.NoError(t, f.createBucket(original))
+	require.ErrorIs(t, f.createBucket(recreated), ErrBucketExists)
 	original, err := runUpdate(f, advanceDeletion, DeletionRequest{original, BeginDeletion})
 	require.NoError(t, err)
 	require.NoError(t, applyUpdate(f, advanceDeletion, DeletionRequest{original, FinishDeletion}))
-	require.NoError(t, applyUpdate(f, createBucket, recreated))
+	require.NoError(t, f.createBucket(recreated))
 	require.NoError(t, applyUpdate(f, advanceDeletion, DeletionRequest{recreated, BeginDeletion}))
 	require.ErrorIs(t, applyUpdate(f, advanceDeletion, DeletionRequest{original, FinishDeletion}), ErrNoSuchBucket)
 }
@@ -99,7 +99,7 @@ func TestInterleavedDeletionsNeverLoseAnObject(t *testing.T) {
 	for round := range 300 {
 		f.bucket = BucketID(NewContentID())
 		bucket := Bucket{Name: ContentID(f.bucket).String(), ID: f.bucket}
-		require.NoError(t, errors.Join(f.updateMarker(CreateMarker, 0), applyUpdate(f, createBucket, bucket)))
+		require.NoError(t, errors.Join(f.updateMarker(CreateMarker, 0), f.createBucket(bucket)))
 		var isDeleted, isWritten bool
 		scripts := [][]gatewayStep{
 			f.newDeletionScript(bucket, &isDeleted), f.newDeletionScript(bucket, &isDeleted),

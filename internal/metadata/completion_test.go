@@ -70,7 +70,7 @@ func TestCopyOntoItselfCannotUndoAnotherWrite(t *testing.T) {
 		return WriteCondition{IfContent: response.Object.Content}
 	}
 	f.putObject("key", 1)
-	request := ReplaceAttributesRequest{address, Attributes{Tags: map[string]string{"a": "b"}}, readCondition()}
+	request := ReplaceAttributesRequest{ObjectAddress: address, Attributes: Attributes{Tags: map[string]string{"a": "b"}}, Condition: readCondition()}
 	f.putObject("key", 2)
 	require.ErrorIs(t, applyUpdate(f, replaceAttributes, request), errkind.Unavailable)
 

@@ -19,6 +19,7 @@ type ReplaceAttributesRequest struct {
 	ObjectAddress
 	Attributes Attributes
 	Condition  WriteCondition
+	Inherited  InheritedAttributes `cbor:",omitzero"`
 }
 
 func replaceAttributes(transaction *tablet.Transaction, request ReplaceAttributesRequest) (Object, error) {
@@ -32,18 +33,22 @@ func replaceAttributes(transaction *tablet.Transaction, request ReplaceAttribute
 	if err := cmp.Or(err, versions.marker.ObjectLock.checkAttributes(request.Attributes), request.Condition.checkObject(request.Key, versions.listed)); err != nil {
 		return Object{}, err
 	}
-	object.Attributes, object.ModifiedAt = request.Condition.mergeAttributes(request.Attributes, versions.listed), time.Now().UTC()
+	object.Attributes, object.ModifiedAt = request.Inherited.mergeAttributes(request.Attributes, versions.listed), time.Now().UTC()
 	versions.putVersion(object)
 	object.Expiry, err = versions.getExpiry(object)
 	return object, cmp.Or(err, versions.storeChanges(transaction))
 }
 
+// InheritedAttributes selects what a copy onto itself takes from the current version. The commit reads them, because
+// they can change while the content, which WriteCondition.IfContent fixes, does not.
+type InheritedAttributes struct{ Headers, Tags bool }
+
 // mergeAttributes returns the attributes that a write stores. current is the version that checkObject has accepted.
-func (condition WriteCondition) mergeAttributes(requested Attributes, current *Object) Attributes {
-	if condition.KeepsHeaders && current != nil {
+func (inherited InheritedAttributes) mergeAttributes(requested Attributes, current *Object) Attributes {
+	if inherited.Headers && current != nil {
 		requested.Headers = current.Attributes.Headers
 	}
-	if condition.KeepsTags && current != nil {
+	if inherited.Tags && current != nil {
 		requested.Tags = current.Attributes.Tags
 	}
 	return requested

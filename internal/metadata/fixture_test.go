@@ -25,7 +25,7 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
-	f := &fixture{t: t, leader: tablettest.StartLeader(t), bucket: BucketID{1}}
+	f := &fixture{t: t, leader: tablettest.StartLeader(t), bucket: BucketID(NewContentID())}
 	require.NoError(t, f.updateMarker(CreateMarker, 0))
 	f.openVolume()
 	return f
@@ -45,6 +45,34 @@ func applyUpdate[Request, Response any](f *fixture, update func(*tablet.Transact
 
 func runView[Request, Response any](f *fixture, read func(tablet.Reader, Request) (Response, error), request Request) (Response, error) {
 	return tablet.View(f.t.Context(), f.leader, func(reader tablet.Reader) (Response, error) { return read(reader, request) })
+}
+
+// countingReader counts the records that are read, by table prefix.
+type countingReader struct {
+	tablet.Reader
+	readCounts map[byte]int
+}
+
+func (reader countingReader) Get(key []byte) ([]byte, uint64, error) {
+	reader.readCounts[key[0]]++
+	return reader.Reader.Get(key)
+}
+
+func (reader countingReader) Scan(start, end []byte, visit func(key, value []byte, version uint64) (bool, error)) error {
+	return reader.Reader.Scan(start, end, func(key, value []byte, version uint64) (bool, error) {
+		reader.readCounts[key[0]]++
+		return visit(key, value, version)
+	})
+}
+
+// countReads is runView with a countingReader. It requires that read succeeds.
+func countReads[Request, Response any](f *fixture, read func(tablet.Reader, Request) (Response, error), request Request) (Response, map[byte]int) {
+	readCounts := map[byte]int{}
+	response, err := runView(f, func(reader tablet.Reader, request Request) (Response, error) {
+		return read(countingReader{reader, readCounts}, request)
+	}, request)
+	require.NoError(f.t, err)
+	return response, readCounts
 }
 
 func (f *fixture) requireUpdate(update func(*tablet.Transaction) error) {

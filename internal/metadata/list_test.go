@@ -3,6 +3,7 @@ package metadata
 import (
 	"bytes"
 	"cmp"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -84,9 +85,9 @@ func (f *fixture) requireListingEqualsModel(list listFunc, entries []ListEntry) 
 
 // addAdjacentBuckets stores an object and an upload in the buckets whose keys surround those of the fixture's.
 func (f *fixture) addAdjacentBuckets() {
-	for _, id := range []BucketID{{0, 0xff}, {0: 1, 15: 1}} {
-		adjacent := *f
-		adjacent.bucket = id
+	for _, offset := range []int64{-1, 1} {
+		adjacent, id := *f, new(big.Int).SetBytes(f.bucket[:])
+		id.Add(id, big.NewInt(offset)).FillBytes(adjacent.bucket[:])
 		require.NoError(f.t, adjacent.updateMarker(CreateMarker, 0))
 		adjacent.putObject("a")
 		adjacent.createUpload("a")

@@ -79,7 +79,7 @@ func loadVersionedBucket(b *testing.B, leader *tablet.Leader, keyCount, markerCo
 	}
 	updateKeys(markerCount+keyCount, func(transaction *tablet.Transaction, address ObjectAddress) error {
 		content := NewContentID()
-		return replaceObject(transaction, address, &Object{Content: content, ETag: content.String(), ModifiedAt: time.Now()}, WriteCondition{})
+		return replaceObject(transaction, address, &Object{Content: content, ETag: content.String(), ModifiedAt: time.Now()}, WriteCondition{}, InheritedAttributes{})
 	})
 	updateKeys(markerCount, func(transaction *tablet.Transaction, address ObjectAddress) error {
 		_, err := deleteObjects(transaction, DeleteRequest{largeBucket, []DeleteTarget{{Key: address.Key}}})

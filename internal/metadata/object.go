@@ -68,10 +68,6 @@ type WriteCondition struct {
 	IfNoneMatch string `cbor:",omitempty"`
 	// IfContent is the required content. The write fails with errkind.Unavailable on any other, so that it is retried.
 	IfContent ContentID `cbor:",omitzero"`
-	// KeepsHeaders and KeepsTags need IfContent. The commit takes those attributes from the current version, because
-	// they can change while its content does not.
-	KeepsHeaders bool `cbor:",omitempty"`
-	KeepsTags    bool `cbor:",omitempty"`
 }
 
 // Upload is a multipart upload in progress. Its ID becomes the Content of the completed object.

@@ -74,7 +74,7 @@ func (versions *keyVersions) getExpiry(version Object) (lifecycle.Expiry, error)
 	if !versions.marker.HasLifecycle || version.IsDeleteMarker || !version.NoncurrentAt.IsZero() {
 		return lifecycle.Expiry{}, nil
 	}
-	rules, _, err := lifecycleTable.Get(versions.reader, versions.address.Bucket[:])
+	rules, err := decodedRules.getRules(versions.reader, ruleSetID{versions.address.Bucket, versions.marker.ConfigurationEpoch})
 	return rules.GetCurrentExpiry(newSubject(versions.address.Key, version), version.ModifiedAt), err
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"restripe/internal/lifecycle"
 	"restripe/internal/shard"
@@ -20,6 +21,8 @@ const RootTablet tablet.ID = 0
 const (
 	bucketTable        table.Table[Bucket] = 'B' // name
 	creationEpochTable table.Table[uint64] = 'E' // single record
+	// ownerTable has the creation time of each bucket. The record with the empty key means that it covers all of them.
+	ownerTable table.Table[time.Time] = 'O' // length of the owner, owner, name
 )
 
 // Tables of an object tablet, with their keys. objectTable holds only what an ordinary listing shows.
@@ -116,12 +119,12 @@ type Empty struct{}
 // RegisterHandlers makes host serve the methods of this package.
 func RegisterHandlers(host *tablet.Host) {
 	HandleView(host, GetBucket, getBucket)
-	HandleView(host, ListBuckets, listBuckets)
+	ListBuckets.Handle(host, serveListBuckets)
 	HandleView(host, GetBucketNames, getBucketNames)
 	HandleView(host, GetCreationEpoch, getCreationEpoch)
 	HandleView(host, selectUnpublished, selectUnpublishedBuckets)
 	handleUpdate(host, advanceCreationEpoch, incrementCreationEpoch)
-	handleUpdate(host, CreateBucket, createBucket)
+	CreateBucket.Handle(host, serveCreateBucket)
 	handleUpdate(host, AdvanceDeletion, advanceDeletion)
 	handleUpdate(host, BeginChange, recordChange)
 	handleUpdate(host, endChange, recordChangeEnd)

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"time"
 
@@ -9,6 +10,9 @@ import (
 	"restripe/internal/table"
 	"restripe/internal/tablet"
 )
+
+// maxSearchedVersionCount bounds the cost of a repeated completion to that of a listing page.
+const maxSearchedVersionCount = 1000
 
 // Methods of multipart uploads.
 const (
@@ -82,15 +86,15 @@ type CompleteUploadRequest struct {
 func completeUpload(transaction *tablet.Transaction, request CompleteUploadRequest) (Object, error) {
 	etag, err := request.computeETag()
 	upload, uploadErr := getUpload(transaction, request.ContentAddress)
-	if uploadErr != nil {
+	if errors.Is(uploadErr, ErrNoSuchUpload) {
 		// A client repeats a completion whose response it has lost.
-		object, err := getVersion(transaction, request.ObjectAddress, "")
-		if err == nil && !object.IsDeleteMarker && object.Content == request.Content && object.ETag == etag {
-			return object, nil
+		if version, err := findCompletedVersion(transaction, request.ContentAddress); err != nil {
+			return Object{}, err
+		} else if version != nil && version.ETag == etag {
+			return getVersion(transaction, request.ObjectAddress, version.GetVersionID())
 		}
-		return Object{}, uploadErr
 	}
-	if err != nil {
+	if err := cmp.Or(uploadErr, err); err != nil {
 		return Object{}, err
 	}
 	object := Object{
@@ -107,8 +111,25 @@ func completeUpload(transaction *tablet.Transaction, request CompleteUploadReque
 		return Object{}, err
 	}
 	uploadTable.Delete(transaction, request.getUploadKey())
-	err = replaceObject(transaction, request.ObjectAddress, &object, request.Condition)
+	err = replaceObject(transaction, request.ObjectAddress, &object, request.Condition, InheritedAttributes{})
 	return object, err
+}
+
+// findCompletedVersion returns the version that an upload has become, or nil. It reads the key's versions from the newest on.
+func findCompletedVersion(reader tablet.Reader, upload ContentAddress) (completed *Object, err error) {
+	readCount := 0
+	for _, records := range []table.Table[Object]{objectTable, historyTable} {
+		err = records.Scan(reader, table.Span{Prefix: upload.getObjectKey()}, func(row table.Row[Object]) (bool, error) {
+			if readCount++; row.Record.PartCount > 0 && row.Record.Content == upload.Content {
+				completed = &row.Record
+			}
+			return completed == nil && readCount < maxSearchedVersionCount, nil
+		})
+		if completed != nil || err != nil {
+			break
+		}
+	}
+	return completed, err
 }
 
 // assembleParts renumbers the selected parts, adds a segment that locates each by object offset, and discards

@@ -135,3 +135,26 @@ func TestDeleteMarkerIsNoCompletedUpload(t *testing.T) {
 	_, err := f.completeUpload(ContentAddress{ObjectAddress: ObjectAddress{f.bucket, "key"}}, PartReference{Number: 1, ETag: "invalid"})
 	require.ErrorIs(t, err, ErrNoSuchUpload)
 }
+
+func TestRepeatedCompletionFindsNoncurrentVersion(t *testing.T) {
+	f := newFixture(t)
+	f.configureBucket(Configuration{Versioning: VersioningEnabled})
+	upload := f.createUpload("key")
+	part := f.uploadPart(upload, 1, 10)
+	completed, err := f.completeUpload(upload, part)
+	require.NoError(t, err)
+	f.putObject("key", 1)
+	f.deleteKeys("key")
+	versions := f.listAllVersions()
+
+	repeated, err := f.completeUpload(upload, part)
+	require.NoError(t, err)
+	require.Equal(t, completed.VersionID, repeated.VersionID)
+	require.Equal(t, versions, f.listAllVersions())
+	_, err = f.completeUpload(upload, PartReference{Number: 1, ETag: "00"})
+	require.ErrorIs(t, err, ErrNoSuchUpload)
+
+	f.deleteTargets(DeleteTarget{Key: "key", VersionID: completed.VersionID})
+	_, err = f.completeUpload(upload, part)
+	require.ErrorIs(t, err, ErrNoSuchUpload)
+}

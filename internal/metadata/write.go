@@ -113,6 +113,7 @@ type CommitObjectRequest struct {
 	BodyRequest
 	Object    Object
 	Condition WriteCondition
+	Inherited InheritedAttributes `cbor:",omitzero"`
 }
 
 func (request CommitObjectRequest) getLockKey() string { return request.ObjectAddress.getLockKey() }
@@ -129,12 +130,12 @@ func commitObject(transaction *tablet.Transaction, request CommitObjectRequest) 
 		return CommitResult{}, err
 	}
 	object := &request.Object
-	err := replaceObject(transaction, request.ObjectAddress, object, request.Condition)
+	err := replaceObject(transaction, request.ObjectAddress, object, request.Condition, request.Inherited)
 	return CommitResult{object.VersionID, object.ModifiedAt, object.Expiry}, err
 }
 
 // replaceObject makes object the current version of a key, and sets the fields of object that the commit assigns.
-func replaceObject(transaction *tablet.Transaction, address ObjectAddress, object *Object, condition WriteCondition) error {
+func replaceObject(transaction *tablet.Transaction, address ObjectAddress, object *Object, condition WriteCondition, inherited InheritedAttributes) error {
 	versions, err := loadVersionsForUpdate(transaction, address)
 	if err != nil {
 		return err
@@ -143,7 +144,7 @@ func replaceObject(transaction *tablet.Transaction, address ObjectAddress, objec
 	if err := cmp.Or(lock.checkAttributes(object.Attributes), condition.checkObject(address.Key, versions.listed)); err != nil {
 		return err
 	}
-	object.Attributes = condition.mergeAttributes(object.Attributes, versions.listed)
+	object.Attributes = inherited.mergeAttributes(object.Attributes, versions.listed)
 	if object.Attributes.Retention.Mode == "" {
 		object.Attributes.Retention = lock.getDefaultRetention(now)
 	}

@@ -154,7 +154,8 @@ func (store *Store) attemptCreation(ctx context.Context, name string, configurat
 		return err
 	}
 	_, err = callTablet(ctx, store, metadata.CreateBucket, metadata.RootTablet, bucket)
-	if errors.Is(err, metadata.ErrBucketExists) || errors.Is(err, metadata.ErrBucketNameTaken) || errors.Is(err, errkind.Conflict) {
+	switch errkind.GetKind(err) {
+	case metadata.ErrBucketExists, metadata.ErrBucketNameTaken, metadata.ErrTooManyBuckets, errkind.Conflict:
 		_ = store.updateMarkers(ctx, bucket, metadata.RemoveMarker)
 	}
 	return err

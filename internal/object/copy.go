@@ -15,7 +15,8 @@ import (
 func (store *Store) ReplaceAttributes(ctx context.Context, request PutRequest) (metadata.Object, error) {
 	return withBucket(ctx, store, request.Bucket, func(bucket metadata.Bucket) (metadata.Object, error) {
 		return callTablet(ctx, store, metadata.ReplaceAttributes, bucket.SelectTablet(request.Key), metadata.ReplaceAttributesRequest{
-			ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: request.Key}, Attributes: request.Attributes, Condition: request.Condition,
+			ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: request.Key},
+			Attributes:    request.Attributes, Condition: request.Condition, Inherited: request.Inherited,
 		})
 	})
 }

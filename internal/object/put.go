@@ -22,7 +22,9 @@ func (store *Store) PutObject(ctx context.Context, request PutRequest) (object m
 		object = metadata.Object{
 			Content: body.Content, Size: request.Body.Size, ETag: etag, ModifiedAt: time.Now().UTC(), Checksum: checksum, Attributes: request.Attributes,
 		}
-		result, err := callTablet(ctx, store, metadata.CommitObject, id, metadata.CommitObjectRequest{BodyRequest: body, Object: object, Condition: request.Condition})
+		result, err := callTablet(ctx, store, metadata.CommitObject, id, metadata.CommitObjectRequest{
+			BodyRequest: body, Object: object, Condition: request.Condition, Inherited: request.Inherited,
+		})
 		object.VersionID, object.ModifiedAt, object.Expiry = result.VersionID, result.ModifiedAt, result.Expiry
 		return err
 	})

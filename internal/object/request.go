@@ -39,6 +39,7 @@ type PutRequest struct {
 	Body        Body
 	Attributes  metadata.Attributes
 	Condition   metadata.WriteCondition
+	Inherited   metadata.InheritedAttributes
 }
 
 // UploadAddress identifies a multipart upload.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -71,7 +72,7 @@ func TestEveryRouteDeclaresRights(t *testing.T) {
 }
 
 func TestOperationsNeedTheirRights(t *testing.T) {
-	bypassHeaders := headers{"x-amz-bypass-governance-retention": "true"}
+	bypassHeaders, etagHeaders := headers{"x-amz-bypass-governance-retention": "true"}, headers{"if-match": "etag"}
 	for _, test := range []struct {
 		request  rawRequest
 		required access.Rights
@@ -83,6 +84,19 @@ func TestOperationsNeedTheirRights(t *testing.T) {
 		{rawRequest{method: http.MethodDelete, target: "/bucket/key"}, access.Delete},
 		{rawRequest{method: http.MethodPost, target: "/bucket?delete"}, access.Delete},
 		{rawRequest{method: http.MethodDelete, target: "/bucket/key", headers: bypassHeaders}, access.Delete | access.BypassGovernance},
+		{rawRequest{method: http.MethodPut, target: "/bucket/key", headers: headers{"if-none-match": "*"}}, access.Write},
+		{rawRequest{method: http.MethodPut, target: "/bucket/key", headers: headers{"if-match": "*"}}, access.Write},
+		{rawRequest{method: http.MethodPut, target: "/bucket/key", headers: etagHeaders}, access.Write | access.Read},
+		{rawRequest{method: http.MethodPut, target: "/bucket/key", headers: headers{"if-none-match": "etag"}}, access.Write | access.Read},
+		{rawRequest{method: http.MethodPost, target: "/bucket/key?uploadId=" + strings.Repeat("0", 32), headers: etagHeaders}, access.Write | access.Read},
+		{rawRequest{method: http.MethodDelete, target: "/bucket/key", headers: headers{"if-match": "*"}}, access.Delete},
+		{rawRequest{method: http.MethodDelete, target: "/bucket/key", headers: etagHeaders}, access.Delete | access.Read},
+		{rawRequest{method: http.MethodDelete, target: "/bucket/key", headers: headers{matchSizeHeader: "7"}}, access.Delete | access.Read},
+		{rawRequest{method: http.MethodDelete, target: "/bucket/key", headers: headers{matchModifiedHeader: "2026-01-01T00:00:00Z"}}, access.Delete | access.Read},
+		{
+			rawRequest{method: http.MethodPost, target: "/bucket?delete", body: "<Delete><Object><Key>key</Key></Object><Object><Key>other</Key><ETag>etag</ETag></Object></Delete>"},
+			access.Delete | access.Read,
+		},
 		{rawRequest{method: http.MethodPut, target: "/bucket"}, access.Manage},
 		{rawRequest{method: http.MethodDelete, target: "/bucket"}, access.Manage},
 	} {

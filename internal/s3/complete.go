@@ -70,7 +70,7 @@ func parsePartChecksum(elements []namedElement) (sum metadata.Checksum, err erro
 }
 
 func (call *call) parseCompletion() (completion metadata.Completion, err error) {
-	if completion.Condition, err = parseWriteCondition(call.header); err != nil {
+	if completion.Condition, err = call.parseWriteCondition(); err != nil {
 		return completion, err
 	}
 	if completion.Size, err = parseSizeHeader(call.header, objectSizeHeader); err != nil {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"restripe/internal/access"
 	"restripe/internal/metadata"
 	"restripe/internal/s3/apierror"
 )
@@ -50,19 +51,25 @@ func matchETag(headerValues []string, etag string, allowWeak bool) bool {
 	return false
 }
 
-func parseWriteCondition(header http.Header) (condition metadata.WriteCondition, err error) {
-	if values := header.Values("If-Match"); len(values) > 0 {
+// parseWriteCondition requires the read right for a condition that names an ETag, since the outcome discloses it.
+func (call *call) parseWriteCondition() (condition metadata.WriteCondition, err error) {
+	if values := call.header.Values("If-Match"); len(values) > 0 {
 		if condition.IfMatch, err = parseRequiredETag(strings.Join(values, ",")); err != nil {
 			return condition, err
 		}
 	}
-	if values := header.Values("If-None-Match"); len(values) > 0 {
+	if values := call.header.Values("If-None-Match"); len(values) > 0 {
 		if condition.IfNoneMatch, err = parseRequiredETag(strings.TrimPrefix(strings.Join(values, ","), "W/")); condition.IfNoneMatch == "*" {
 			condition.IfAbsent, condition.IfNoneMatch = true, ""
 		}
 	}
+	if err == nil && (isExplicitETag(condition.IfMatch) || isExplicitETag(condition.IfNoneMatch)) {
+		err = call.requireAnyRight(call.bucket, access.Read)
+	}
 	return condition, err
 }
+
+func isExplicitETag(etag string) bool { return etag != "" && etag != "*" }
 
 // parseRequiredETag parses the If-Match or If-None-Match value of a write or deletion.
 func parseRequiredETag(value string) (string, error) {

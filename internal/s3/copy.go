@@ -141,7 +141,7 @@ func (request objectCopy) buildWrite(version metadata.Object) object.PutRequest 
 	if request.isOntoItself() {
 		// Otherwise a change of metadata could undo a write, deletion or change of tags that is acknowledged during the copy.
 		write.Condition.IfContent = version.Content
-		write.Condition.KeepsHeaders, write.Condition.KeepsTags = !request.replacesMetadata, !request.replacesTags
+		write.Inherited = metadata.InheritedAttributes{Headers: !request.replacesMetadata, Tags: !request.replacesTags}
 	}
 	return write
 }

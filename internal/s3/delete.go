@@ -8,7 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"restripe/internal/access"
 	"restripe/internal/metadata"
+	"restripe/internal/object"
 	"restripe/internal/s3/apierror"
 )
 
@@ -59,6 +61,18 @@ func (call *call) findHeader(name string) *string {
 	return nil
 }
 
+// deleteTargets requires the read right if a condition names an ETag, size or time, since the outcome discloses it.
+func (call *call) deleteTargets(targets ...metadata.DeleteTarget) ([]object.DeleteResult, error) {
+	for _, target := range targets {
+		if condition := target.Condition; isExplicitETag(condition.IfMatch) || condition.Size != nil || !condition.ModifiedAt.IsZero() {
+			if err := call.requireAnyRight(call.bucket, access.Read); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return call.backend.DeleteObjects(call.ctx, call.bucket, targets)
+}
+
 func (call *call) deleteObject() (err error) {
 	target := metadata.DeleteTarget{Key: call.key, BypassesGovernance: call.isBypassRequested()}
 	if target.VersionID, err = parseVersionParameter(call.query); err != nil {
@@ -68,7 +82,7 @@ func (call *call) deleteObject() (err error) {
 	if target.Condition, err = condition.parseCondition(); err != nil {
 		return err
 	}
-	results, err := call.backend.DeleteObjects(call.ctx, call.bucket, []metadata.DeleteTarget{target})
+	results, err := call.deleteTargets(target)
 	if err != nil {
 		return err
 	}
@@ -139,7 +153,7 @@ func (call *call) deleteObjects() error {
 	for index := range targets {
 		targets[index].BypassesGovernance = call.isBypassRequested()
 	}
-	results, err := call.backend.DeleteObjects(call.ctx, call.bucket, targets)
+	results, err := call.deleteTargets(targets...)
 	if err != nil {
 		return err
 	}

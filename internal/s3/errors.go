@@ -19,6 +19,7 @@ var codeByKind = map[errkind.Kind]apierror.Code{
 	metadata.ErrNoSuchBucket:       apierror.NoSuchBucket,
 	metadata.ErrBucketExists:       apierror.BucketAlreadyOwnedByYou,
 	metadata.ErrBucketNameTaken:    apierror.BucketAlreadyExists,
+	metadata.ErrTooManyBuckets:     apierror.TooManyBuckets,
 	access.ErrForeignBucket:        apierror.AccessDenied,
 	metadata.ErrBucketNotEmpty:     apierror.BucketNotEmpty,
 	metadata.ErrNoSuchKey:          apierror.NoSuchKey,

@@ -45,6 +45,7 @@ func TestBackendErrorMapping(t *testing.T) {
 		{Name: "InsufficientStorage", Status: 507}: errkind.NoSpace.Errorf(reason),
 		{Name: "InvalidRequest", Status: 400}:      errkind.Invalid.Errorf(reason),
 		{Name: "EntityTooSmall", Status: 400}:      metadata.ErrPartTooSmall.Errorf(reason),
+		{Name: "TooManyBuckets", Status: 400}:      metadata.ErrTooManyBuckets.Errorf(reason),
 		{Name: "InvalidRange", Status: 416}:        object.ErrInvalidRange.Errorf(reason),
 		{Name: "InternalError", Status: 500}:       errkind.Corrupt.Errorf(reason),
 	} {

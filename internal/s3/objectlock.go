@@ -51,10 +51,15 @@ func (document retentionDocument) parseRetention(code apierror.Code) (metadata.R
 		return metadata.Retention{}, nil
 	}
 	retainUntil, err := time.Parse(time.RFC3339, document.RetainUntilDate)
-	if err != nil || retainUntil.UTC().Year() > 9999 {
+	switch now := time.Now(); {
+	case err != nil || retainUntil.UTC().Year() > 9999:
 		err = code.Errorf("retain-until date %q is not an ISO 8601 time with a time zone", document.RetainUntilDate)
-	} else if !retainUntil.After(time.Now()) {
+	case !retainUntil.After(now):
 		err = apierror.InvalidArgument.Errorf("retain-until date %s is not in the future", document.RetainUntilDate)
+	case document.Mode == metadata.Compliance && retainUntil.After(now.AddDate(maxRetentionYears, 0, 1)):
+		// The extra day allows for a client's clock and time zone. Governance needs no bound, since it can be bypassed.
+		err = apierror.InvalidArgument.Errorf("retain-until date %s is more than %d years ahead, the maximum in %s mode",
+			document.RetainUntilDate, maxRetentionYears, document.Mode)
 	}
 	// Without the truncation, a client could not extend the retention to the time that it has read.
 	return metadata.Retention{Mode: document.Mode, RetainUntil: retainUntil.UTC().Truncate(time.Millisecond)}, cmp.Or(validateRetentionMode(document.Mode, code), err)

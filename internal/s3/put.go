@@ -11,7 +11,7 @@ func (call *call) parsePutRequest() (request object.PutRequest, err error) {
 	if request.Attributes, err = parseAttributes(call.header); err != nil {
 		return request, err
 	}
-	request.Condition, err = parseWriteCondition(call.header)
+	request.Condition, err = call.parseWriteCondition()
 	return request, err
 }
 

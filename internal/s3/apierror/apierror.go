@@ -56,6 +56,7 @@ var (
 	RequestTimeout                    = Code{"RequestTimeout", http.StatusBadRequest}
 	ServiceUnavailable                = Code{"ServiceUnavailable", http.StatusServiceUnavailable}
 	SignatureDoesNotMatch             = Code{"SignatureDoesNotMatch", http.StatusForbidden}
+	TooManyBuckets                    = Code{"TooManyBuckets", http.StatusBadRequest}
 )
 
 // The codes of versioning, Object Lock, tagging and lifecycle rules.
