@@ -131,5 +131,8 @@ func (options *importFlags) runImport(ctx context.Context, command *cobra.Comman
 		return err
 	}
 	display.PrintImport(command.OutOrStdout(), collector, request)
+	if similar := collector.ListSimilarModels(); len(similar) > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "Ignored the rows of the similar models %q. To count one, add a --model for it.\n", similar)
+	}
 	return nil
 }

@@ -57,7 +57,10 @@ func loadFile(path string, validate func(Server) error) (Server, error) {
 	}
 	server, err := decodeServer(encoded)
 	if err == nil {
-		server.applyDefaults(filepath.Dir(absolutePath))
+		server.applyDefaults()
+		err = server.resolvePaths(filepath.Dir(absolutePath))
+	}
+	if err == nil {
 		err = validate(server)
 	}
 	if err != nil {
@@ -100,16 +103,23 @@ func explainSyntaxError(encoded []byte, err error) error {
 	return err
 }
 
-func (server *Server) applyDefaults(baseDirectory string) {
+func (server *Server) applyDefaults() {
 	server.Cohort = cmp.Or(server.Cohort, DefaultCohort)
 	server.ListenAddress = cmp.Or(server.ListenAddress, server.Address)
 	server.LinkBandwidth = cmp.Or(server.LinkBandwidth, DefaultLinkBandwidth)
 	for index, role := range server.Roles {
 		server.Roles[index] = Role(strings.ToLower(string(role)))
 	}
+}
+
+func (server *Server) resolvePaths(baseDirectory string) error {
 	for _, path := range []*string{&server.CredentialsFile, &server.Directory, &server.S3CertificateFile, &server.S3KeyFile, &server.AccessLogFile} {
+		if strings.HasPrefix(*path, "~") || strings.HasPrefix(*path, "$") {
+			return fmt.Errorf("path %q starts with %q, which is not expanded: write the full path", *path, (*path)[0])
+		}
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(baseDirectory, *path)
 		}
 	}
+	return nil
 }

@@ -67,6 +67,8 @@ func TestLoadServerNamesTheCause(t *testing.T) {
 		"s3_address is required":      replaceText("metadata", "gateway"),
 		`unknown role "disk"`:         replaceText("metadata", "disk"),
 		`invalid name "../n00"`:       replaceText("name: n00", "name: ../n00"),
+		`path "~/data" starts with`:   replaceText("directory: data", "directory: ~/data"),
+		`path "$DISK" starts with`:    replaceText("directory: data", "directory: $DISK"),
 		"wildcard host":               replaceText("127.0.0.1:7001", "0.0.0.0:7001"),
 		"expected HOST:PORT":          replaceText("127.0.0.1:7000", "127.0.0.1"),
 	} {

@@ -21,17 +21,29 @@ func TestParseHostsAcceptsTypedFiles(t *testing.T) {
 		{Name: "host1", Rack: "A", Disks: []string{"/a", "/b"}},
 		{Name: "10.0.0.2", Cohort: "old", Roles: []config.Role{config.RoleGateway, config.RoleMetadata}},
 	}, hosts)
+
+	// Windows PowerShell redirects output as UTF-16.
+	hosts, err = ParseHosts("\xff\xfea\x00\r\x00\n\x00")
+	require.NoError(t, err)
+	require.Equal(t, []Host{{Name: "a"}}, hosts)
 }
 
 func TestParseHostsNamesTheCause(t *testing.T) {
 	for text, expectedMessage := range map[string]string{
-		"# nothing":       "no hosts",
-		"a\nb\nA":         "line 3: host a is already on line 1",
-		"a zone=1":        `line 1: unknown key "zone"`,
-		"a rack = 1":      `line 1: invalid field "rack"`,
-		"a rack=1 rack=2": `invalid field "rack=2"`,
-		"a disks=/a, /b":  `invalid field "disks=/a,"`,
-		"../a":            `invalid host "../a"`,
+		"# nothing":              "no hosts",
+		"a\nb\nA":                "line 3: host a is already on line 1",
+		"a zone=1":               `line 1: unknown key "zone"`,
+		"a rack = 1":             `line 1: invalid field "rack"`,
+		"a rack=1 rack=2":        `invalid field "rack=2"`,
+		"a disks=/a, /b":         `invalid field "disks=/a,"`,
+		`a disks="/a,/b"`:        `line 1: disk "\"/a" contains '"'`,
+		"a disks=/mnt/{a,b}":     `contains '{'`,
+		"a disks=/mnt/*":         `contains '*'`,
+		"a disks=/a;/b":          `contains ';'`,
+		"a disks=~/a":            `contains '~'`,
+		"a rack=R1\nb rack=r1":   `line 2: rack "r1" differs from an earlier line's "R1" only in letter case`,
+		"a cohort=x\nb cohort=X": `line 2: cohort "X" differs`,
+		"../a":                   `invalid host "../a"`,
 	} {
 		_, err := ParseHosts(text)
 		require.ErrorIs(t, err, errkind.Invalid, text)
@@ -95,6 +107,13 @@ func TestWriteFilesWritesNothingForAnInvalidList(t *testing.T) {
 	_, err := WriteFiles(directory, []Host{{Name: "a"}, {Name: "b", Roles: []config.Role{"disk"}}}, NewDefaultOptions())
 	require.ErrorContains(t, err, `node b-0: unknown role "disk"`)
 	require.NoDirExists(t, directory)
+}
+
+func TestWriteFilesChecksTheDefaultDisks(t *testing.T) {
+	options := NewDefaultOptions()
+	options.Disks = []string{"/mnt/disk*"}
+	_, err := WriteFiles(t.TempDir(), []Host{{Name: "a"}}, options)
+	require.ErrorContains(t, err, `disk "/mnt/disk*" contains '*'`)
 }
 
 func TestWriteFilesChecksTheS3Domain(t *testing.T) {

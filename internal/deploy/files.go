@@ -46,6 +46,9 @@ func NewDefaultOptions() Options {
 // WriteFiles writes the administrator's files to directory, and those of each host to hosts/HOST in it. It returns
 // the nodes. Repeating it with a longer list keeps the authority, and the default roles that hosts already have.
 func WriteFiles(directory string, hosts []Host, options Options) ([]config.Server, error) {
+	if err := validateDisks(options.Disks); err != nil {
+		return nil, errkind.Invalid.Errorf("%w", err)
+	}
 	hosts = assignRoles(directory, hosts, options)
 	var nodes []config.Server
 	var seeds []string

@@ -2,10 +2,14 @@
 package deploy
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"restripe/internal/config"
 	"restripe/internal/errkind"
@@ -27,9 +31,13 @@ type Host struct {
 // ParseHosts reads lines of the form "HOST [rack=NAME] [cohort=NAME] [roles=ROLE,...] [disks=DIR,...]".
 // It ignores blank lines and the text after "#".
 func ParseHosts(text string) ([]Host, error) {
+	text, _, err := transform.String(unicode.BOMOverride(transform.Nop), text)
+	if err != nil {
+		return nil, errkind.Invalid.Errorf("decode the list: %w", err)
+	}
 	var hosts []Host
-	lineNumbers := map[string]int{}
-	for index, line := range lineBreakPattern.Split(strings.TrimPrefix(text, "\ufeff"), -1) {
+	lineNumbers, racks, cohorts := map[string]int{}, nameSpellings{}, nameSpellings{}
+	for index, line := range lineBreakPattern.Split(text, -1) {
 		line, _, _ = strings.Cut(line, "#")
 		fields := strings.Fields(line)
 		if len(fields) == 0 {
@@ -39,7 +47,7 @@ func ParseHosts(text string) ([]Host, error) {
 		if previous := lineNumbers[host.Name]; err == nil && previous > 0 {
 			err = fmt.Errorf("host %s is already on line %d", host.Name, previous)
 		}
-		if err != nil {
+		if err := cmp.Or(err, racks.addName("rack", host.Rack), cohorts.addName("cohort", host.Cohort)); err != nil {
 			return nil, errkind.Invalid.Errorf("line %d: %w", index+1, err)
 		}
 		hosts, lineNumbers[host.Name] = append(hosts, host), index+1
@@ -48,6 +56,28 @@ func ParseHosts(text string) ([]Host, error) {
 		return nil, errkind.Invalid.Errorf("the list has no hosts")
 	}
 	return hosts, nil
+}
+
+// nameSpellings maps a name in lower case to its spelling in the list.
+type nameSpellings map[string]string
+
+// addName refuses a second spelling, because placement would count one rack as two.
+func (spellings nameSpellings) addName(key, name string) error {
+	if previous, exists := spellings[strings.ToLower(name)]; exists && previous != name {
+		return fmt.Errorf("%s %q differs from an earlier line's %q only in letter case", key, name, previous)
+	}
+	spellings[strings.ToLower(name)] = name
+	return nil
+}
+
+// validateDisks refuses shell syntax, with which a node would store its shards outside the intended disk.
+func validateDisks(disks []string) error {
+	for _, disk := range disks {
+		if index := strings.IndexAny(disk, `"'{}[]*?;~$`); index >= 0 {
+			return fmt.Errorf("disk %q contains %q: expected literal directories separated by commas, without quotes or patterns", disk, disk[index])
+		}
+	}
+	return nil
 }
 
 func parseHost(fields []string) (Host, error) {
@@ -78,5 +108,5 @@ func parseHost(fields []string) (Host, error) {
 			return host, fmt.Errorf("unknown key %q: expected rack, cohort, roles or disks", key)
 		}
 	}
-	return host, nil
+	return host, validateDisks(host.Disks)
 }

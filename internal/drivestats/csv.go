@@ -82,6 +82,9 @@ func readHeader(input *bufio.Reader) (header, error) {
 		if readErr != nil && !errors.Is(readErr, io.EOF) {
 			return header{}, addLine(lineNumber, readErr)
 		}
+		if bytes.ContainsRune(line, 0) {
+			return header{}, addLine(lineNumber, errors.New("the file is not UTF-8 text: decompress it, or save the workbook as CSV"))
+		}
 		for _, delimiter := range ",;\t|" {
 			parsed, missing, err := parseHeader(string(line), delimiter)
 			if parsed.line = lineNumber; len(missing) == 0 {
@@ -151,7 +154,8 @@ func (layout header) visitFields(fields []string, visit func(row) error) error {
 	var values row
 	for column, index := range layout.indexes {
 		if index < len(fields) {
-			values[column] = strings.TrimSpace(fields[index])
+			// Fixed-width exports pad with NUL.
+			values[column] = strings.TrimSpace(strings.TrimRight(fields[index], "\x00"))
 		}
 	}
 	switch {

@@ -165,3 +165,20 @@ func (collector *Collector) GetHistory(model string) (durability.History, error)
 	}
 	return history, nil
 }
+
+// ListSimilarModels returns the ignored models that contain a selected one or are part of it, such as one with its vendor's name.
+func (collector *Collector) ListSimilarModels() (similar []string) {
+	removeSpaces := func(model string) string { return strings.ReplaceAll(NormalizeModel(model), " ", "") }
+	selectedModels := slices.Collect(maps.Keys(collector.models))
+	for text, drives := range collector.modelsByText {
+		ignored := removeSpaces(text)
+		if drives == nil && slices.ContainsFunc(selectedModels, func(model string) bool {
+			selected := removeSpaces(model)
+			return strings.Contains(ignored, selected) || strings.Contains(selected, ignored)
+		}) {
+			similar = append(similar, text)
+		}
+	}
+	slices.Sort(similar)
+	return similar[:min(len(similar), maxListedModels)]
+}

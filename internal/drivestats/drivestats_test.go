@@ -60,6 +60,7 @@ func TestReadCSVAcceptsSavedForms(t *testing.T) {
 		"title, spaces":  {text: "Drives, Q1\n\n" + replaceText(",", " , ", "\n", "\n\n")},
 		"quotes":         {text: replaceText("date", `"date"`, "SYN 100", `"SYN 100"`, "OTHER", `"a,""b"""`)},
 		"names":          {text: replaceText("serial_number", "Serial Number", "failure", "FAILURE", "SYN", "Syn")},
+		"NUL padding":    {text: replaceText("A2,SYN 100", "A2,SYN 100\x00", "13,A1", "13,A1\x00", ",1,", ",1\x00,")},
 		"column order":   {text: "failure,model,date,serial_number\n0,SYN 100,2024-01-02,A1\n0,SYN 100,2024-01-02,A2\n1,SYN 100,2024-01-13,A1"},
 		"concatenated":   {text: syntheticCSV + "\ufeff" + syntheticCSV},
 		"booleans":       {text: replaceText(",0,", ",FALSE,", ",1,", ",1.0,")},
@@ -82,6 +83,7 @@ func TestReadCSVNamesLineAndCause(t *testing.T) {
 	for expectedMessage, text := range map[string]string{
 		"line 1: the header lacks the columns date, serial_number, model, failure": "",
 		"line 2: the header lacks the columns failure":                             "title\n" + replaceText("failure", "failed"),
+		"line 1: the file is not UTF-8 text":                                       "\x1f\x8b\x08\x00",
 		"line 1: the header has column model twice":                                replaceText("capacity_bytes", "Model"),
 		`line 2: date "01/02/2024" is either 2024-02-01 or 2024-01-02`:             replaceDates("01/02/2024", "01/13/2024"),
 		`line 5: invalid date "2024-02-30"`:                                        replaceDates("2024-01-02", "2024-02-30"),
@@ -104,6 +106,13 @@ func TestDriveFailsOnce(t *testing.T) {
 	require.Equal(t, durability.History{firstDay: {DiskDays: 1, FailureCount: 1}, firstDay + 11: {DiskDays: 1}}, history)
 	_, err = collector.GetHistory("absent")
 	require.ErrorContains(t, err, `["OTHER" "SYN 100"]`)
+}
+
+func TestSimilarModelsAreListed(t *testing.T) {
+	collector := newTestCollector("")
+	text := syntheticCSV + "2024-01-02,C1,VENDOR SYN 100,0,0\n2024-01-02,C2,SYN100,0,0\n2024-01-02,C3,100,0,0\n2024-01-02,C4,SYN 200,0,0\n"
+	require.NoError(t, collector.ReadCSV(t.Context(), strings.NewReader(text)))
+	require.Equal(t, []string{"100", "SYN100", "VENDOR SYN 100"}, collector.ListSimilarModels())
 }
 
 func TestReadPathReadsDirectoriesAndArchives(t *testing.T) {

@@ -1,0 +1,34 @@
+# Input files as people save them
+
+Do the server's file, the host list and the drive statistics work as people save them, or name the cause? A language model tried
+120 generated variants of one sample each (encodings, line endings, separators, date forms, pasted markup), and some typed mistakes.
+
+| File | Variants | Same result | Refused, with the cause | Misread |
+|---|---|---|---|---|
+| Server's file | 29 | 16 | 13 | 0 |
+| Host list | 23 | 21 | 2 | 0 |
+| Drive statistics | 68 | 46 | 16 | 6 |
+
+| Input | Before | Now |
+|---|---|---|
+| A model followed by NUL | The row was dropped as another model's | Read |
+| A model with markup or other added text (5 variants) | The same | Still dropped, with a warning that names it. Guessing could merge two real models |
+| `disks="/a,/b"`, `/mnt/{a,b}`, `/mnt/*`, `/a;/b`, `~/a` | Directories with those literal names, outside the intended disks | Refused |
+| `rack=R1` and `rack=r1` | Two racks, so one real rack could hold 6 chunks of a stripe | Refused by `deploy`. Files that are written by other means are not compared |
+| A host list in UTF-16 | "invalid host" | Read |
+| `directory: ~/a` or `$DISK` | A directory of that name beside the file | Refused |
+| A gzip file or a workbook | "the header lacks the columns" | Says that the file is not text |
+
+The typed mistakes found more than the generated variants, which know nothing of a field's meaning.
+
+## Real rows
+
+Rows of Backblaze's public Drive Stats, from copies in public repositories, went through `restripe cohort import`. None needed a change.
+
+| Year | Form | Rows | Disk-days and failures of one model | Compared with |
+|---|---|---|---|---|
+| 2013 | 12 original daily files, 85 columns | 257,531 | 54,310 and 3 | awk: equal |
+| 2019 | An extract of one model, with fewer columns, which marks a failed drive's last 10 days | 5,335 | 5,335 and 79 | awk: 776 marked rows of 79 drives |
+| 2024 | Two pandas extracts with an unnamed index column | 15 | 15 and 10 | |
+
+No complete daily file of a later year was found, so the wider layouts have been tried only with synthetic rows.
