@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"restripe/internal/budget"
 	"restripe/internal/s3/sigv4"
 )
 
@@ -37,7 +38,7 @@ func NewServer(backend Backend, options Options) *http.Server {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	return &http.Server{
-		Handler:                      handler{backend, options},
+		Handler:                      handler{backend, options, budget.NewCPUQueue()},
 		Protocols:                    &protocols,
 		DisableGeneralOptionsHandler: true,
 		ReadHeaderTimeout:            headerTimeout,
@@ -51,6 +52,7 @@ func NewServer(backend Backend, options Options) *http.Server {
 type handler struct {
 	backend Backend
 	options Options
+	queue   *budget.CPUQueue
 }
 
 func (handler handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
@@ -71,11 +73,20 @@ func (handler handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.R
 		defer call.reportOutcome(observe, time.Now())
 	}
 	call.setHeader("x-amz-request-id", call.requestID)
-	if err := call.dispatchRequest(handler.options.Domain); err != nil {
+	if err := handler.admitAndDispatch(call); err != nil {
 		call.writeError(err)
 	}
 	// net/http flushes the buffered part of the response after the handler has returned.
 	call.response.extendDeadline()
+}
+
+func (handler handler) admitAndDispatch(call *call) error {
+	finish, err := handler.queue.AdmitRequest(call.ctx)
+	if err != nil {
+		return err
+	}
+	defer finish()
+	return call.dispatchRequest(handler.options.Domain)
 }
 
 func (call *call) dispatchRequest(domain string) (err error) {

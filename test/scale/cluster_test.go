@@ -28,6 +28,8 @@ const (
 	pollInterval = 100 * time.Millisecond
 	bucketName   = "bucket"
 	holderName   = "node"
+	accessKey    = "access"
+	secretKey    = "secret"
 )
 
 type clusterOptions struct {
@@ -73,7 +75,7 @@ func startCluster(tb testing.TB, options clusterOptions) *scaleCluster {
 	tb.Cleanup(c.client.RPC.Close)
 	c.gateway = object.NewStore(c.client)
 	c.runAsAdmin("start-s", func(ctx context.Context, client *admin.Client) error {
-		request := admin.InitRequest{Settings: metadata.NewDefaultSettings(), AccessKey: "access", SecretKey: "secret"}
+		request := admin.InitRequest{Settings: metadata.NewDefaultSettings(), AccessKey: accessKey, SecretKey: secretKey}
 		request.Settings.TabletCount = options.tabletCount
 		require.NoError(tb, client.InitializeCluster(ctx, request))
 		require.NoError(tb, client.WaitUntilHealthy(ctx))

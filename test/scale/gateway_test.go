@@ -1,0 +1,106 @@
+package scale
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/admin"
+	"restripe/internal/clock"
+	"restripe/internal/config"
+	"restripe/internal/metadata"
+	"restripe/internal/workload"
+)
+
+var gatewayRate = flag.Float64("rate", 300, "requests per second of BenchmarkGateway")
+
+// BenchmarkGateway sends open-loop S3 traffic through a one-core gateway whose objects are spread over all nodes: after
+// its start, in a steady state, around a pause that builds up a backlog, and while a rack falls silent.
+func BenchmarkGateway(b *testing.B) {
+	options := clusterOptions{rackCount: 33, storageNodesPerRack: *nodesPerRack, cohortCount: 1, serverCount: 7, serverCoreCount: 2, tabletCount: 16}
+	runGateway(b, options, 40_000, *gatewayRate, 30*time.Second)
+}
+
+func TestGateway(t *testing.T) {
+	options := clusterOptions{rackCount: 8, storageNodesPerRack: 3, cohortCount: 1, serverCount: 7, serverCoreCount: 1, tabletCount: 2}
+	runGateway(t, options, 50, 50, time.Second)
+}
+
+func runGateway(tb testing.TB, options clusterOptions, objectCount int, rate float64, windowDuration time.Duration) {
+	c := startCluster(tb, options)
+	c.runAsAdmin("settings-s", func(ctx context.Context, client *admin.Client) error {
+		return c.updateSettings(ctx, client, func(settings *metadata.Settings) { settings.VolumeSize = settings.GetRowSize() })
+	})
+	node := c.newNode("gateway", 0, config.RoleGateway, fmt.Sprintf("127.78.0.1:%d", c.port))
+	node.S3Address = fmt.Sprintf("127.78.0.2:%d", c.port)
+	gateway := startProcess(tb, 4, node)
+	client, err := workload.NewClient(workload.Target{
+		Endpoints: []string{"http://" + node.S3Address}, AccessKey: accessKey, SecretKey: secretKey, Bucket: bucketName,
+		RequestTimeout: 30 * time.Second, PayloadSigning: workload.SignNoPayload,
+	})
+	require.NoError(tb, err)
+	defer client.Close()
+	waitForGateway := func(ctx context.Context) error {
+		return waitUntil(ctx, func() (bool, error) { return true, client.EnsureBucket(ctx) })
+	}
+	c.measurePhase("gateway-start-s", waitForGateway)
+
+	sizes := workload.SizeMix{{Min: 48 << 10, Max: 96 << 10, Weight: 1}}
+	objects, _, err := workload.DataSet{KeyPrefix: "data/", Seed: 1, Sizes: sizes, Count: objectCount}.ListObjects()
+	require.NoError(tb, err)
+	c.measurePhase("load-s", func(ctx context.Context) error {
+		_, err := client.LoadObjects(ctx, objects, workload.BatchOptions{Concurrency: 64})
+		return err
+	})
+	operations, err := workload.ParseOperationMix("get:90,put:7,delete:3")
+	require.NoError(tb, err)
+	traffic := workload.BenchmarkOptions{
+		Duration: windowDuration, Rate: rate, Concurrency: 1024, Operations: operations,
+		Objects: objects, Sizes: sizes, PutSizes: sizes, ZipfExponent: 0.99, RangeThreshold: 1 << 20, RangeSize: 1 << 20,
+	}
+
+	gateway.killNodes()
+	gateway = startProcess(tb, 1, node)
+	c.measurePhase("gateway-restart-s", waitForGateway)
+	measureGateway(gateway, "cold", client, traffic)
+	measureGateway(gateway, "steady", client, traffic)
+	gateway.sendSignal(syscall.SIGSTOP)
+	time.AfterFunc(windowDuration/6, func() { gateway.sendSignal(syscall.SIGCONT) })
+	measureGateway(gateway, "backlog", client, traffic)
+	c.racks[1].sendSignal(syscall.SIGSTOP)
+	measureGateway(gateway, "rack-loss", client, traffic)
+}
+
+// measureGateway reports the latency of gets, and the gateway's peak use of resources. A refusal fails tb.
+func measureGateway(gateway *process, name string, client *workload.Client, traffic workload.BenchmarkOptions) {
+	tb, before := gateway.tb, gateway.readUsage()
+	var peakDescriptorCount int
+	stopSampling := clock.StartRepeating(tb.Context(), pollInterval, func(context.Context) bool {
+		descriptors, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", gateway.command.Process.Pid))
+		peakDescriptorCount = max(peakDescriptorCount, len(descriptors))
+		return err == nil
+	})
+	report, err := client.RunBenchmark(tb.Context(), nil, traffic)
+	stopSampling()
+	require.NoError(tb, err, name)
+	for _, measurement := range report.Measurements {
+		if measurement.Operation == "get" {
+			reportMetric(tb, float64(measurement.P50), name+"-p50-ms")
+			reportMetric(tb, float64(measurement.P99), name+"-p99-ms")
+			break
+		}
+	}
+	after := gateway.readUsage()
+	reportMetric(tb, (after.cpuTime - before.cpuTime).Seconds(), name+"-cpu-s")
+	reportMetric(tb, float64(peakDescriptorCount), name+"-descriptors")
+	reportMetric(tb, after.peakResidentMiB, name+"-peak-MiB")
+	if report.RefusalCount > 0 {
+		tb.Errorf("%s: %d requests were refused, the first with: %s", name, report.RefusalCount, report.RefusalPeriods[0].FirstError)
+	}
+}
