@@ -143,14 +143,15 @@ func (current *attempt) dropSilentSources() bool {
 // addHedge adds a plan without the late inputs, if there is one. A node that counts as down may answer it.
 // One late read does not make a node suspected, because the cause may be a stall of this process.
 func (current *attempt) addHedge(ctx context.Context) {
+	plan, err := current.findPlan(current.isTrusted, current.isPrompt, current.hasNoLateInput)
+	if err != nil {
+		// Too many inputs are late to avoid them all, and a probe of each would need another connection.
+		return
+	}
 	for _, input := range current.fetches {
 		if current.isLate(input) {
 			current.client.startProbe(input.source, current.ranges)
 		}
-	}
-	plan, err := current.findPlan(current.isTrusted, current.isPrompt, current.hasNoLateInput)
-	if err != nil {
-		return
 	}
 	if byteCount := current.countDecodeBytes(plan); byteCount > 0 {
 		grant, isGranted := current.client.decodeMemory.TryAcquireBytes(byteCount)

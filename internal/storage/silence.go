@@ -60,7 +60,8 @@ func (client *Client) runWatch(peer rpc.Peer, watch *nodeWatch) {
 	var meter clock.StarvationMeter
 	for !watch.hasAnswered.Load() && time.Since(*watch.requestedAt.Load()) < watchLifetime {
 		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), watchLifetime)
+			// The gateway already has connections of this class, and later reads can use a new one.
+			ctx, cancel := context.WithTimeout(rpc.WithClass(context.Background(), rpc.ClassClient), watchLifetime)
 			defer cancel()
 			_, err := checkMethod.Call(ctx, client.rpc, peer, struct{}{})
 			client.recordAnswer(peer.ID, err)
