@@ -1,4 +1,4 @@
-// Package budget bounds the memory and the CPU demand of concurrent requests.
+// Package budget bounds the number and the memory of concurrent requests.
 package budget
 
 import (

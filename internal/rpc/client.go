@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -17,8 +18,9 @@ const (
 	dialTimeout = 5 * time.Second
 	// unacknowledgedTimeout closes a connection whose packets vanish, as in a partition. It also limits a handshake.
 	unacknowledgedTimeout = 30 * time.Second
-	// salvageTimeout is how long the connection of a cancelled call gets to become reusable.
-	salvageTimeout = time.Second
+	// salvageTimeout is how long the connection of a cancelled call gets to become reusable. It outlasts the delays
+	// of an overload, which new handshakes would prolong.
+	salvageTimeout = 10 * time.Second
 	// maxSessionCount bounds the peers whose TLS sessions can be resumed.
 	maxSessionCount = 8192
 )
@@ -40,6 +42,7 @@ type Client struct {
 	meter      *Meter
 	idle       connectionPool
 	unanswered unansweredPeers
+	callCounts [ClassCount]atomic.Int64
 }
 
 // NewClient returns a client that presents credentials and accounts its traffic to meter.
@@ -73,6 +76,9 @@ func setSocketOptions(_, _ string, connection syscall.RawConn) error {
 	})
 	return errors.Join(err, optionErr)
 }
+
+// CountRunningCalls includes the calls of class that wait for a connection.
+func (client *Client) CountRunningCalls(class Class) int64 { return client.callCounts[class].Load() }
 
 // Close closes the idle connections.
 func (client *Client) Close() { client.idle.trimConnections(0) }

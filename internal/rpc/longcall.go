@@ -9,14 +9,8 @@ type longCallKey struct{}
 
 // ExpectLongCalls returns a context whose calls may wait for a throttle or a queue. Their duration says nothing about
 // the link, so it is no reason for ListUnansweredPeers. frameCount counts the frames that they receive.
-func ExpectLongCalls(ctx context.Context) (callCtx context.Context, frameCount *atomic.Int64) {
-	frameCount = new(atomic.Int64)
-	return context.WithValue(ctx, longCallKey{}, frameCount), frameCount
-}
-
-// ExpectPromptCalls undoes ExpectLongCalls.
-func ExpectPromptCalls(ctx context.Context) context.Context {
-	return context.WithValue(ctx, longCallKey{}, nil)
+func ExpectLongCalls(ctx context.Context, frameCount *atomic.Int64) context.Context {
+	return context.WithValue(ctx, longCallKey{}, frameCount)
 }
 
 // getFrameCount returns nil unless ctx is from ExpectLongCalls.

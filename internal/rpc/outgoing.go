@@ -36,6 +36,8 @@ func (client *Client) exchangeMessages(
 		return errkind.Invalid.Errorf("request of %s with %d bytes exceeds the limit of %d", method, length, maxBodyBytes)
 	}
 	call := &outgoingCall{ctx: ctx, key: poolKey{peer, GetClass(ctx)}, method: method}
+	client.callCounts[call.key.class].Add(1)
+	defer client.callCounts[call.key.class].Add(-1)
 	if call.connection, err = client.acquireConnection(ctx, call.key); err != nil {
 		return call.wrapError(errors.Join(ErrNotDelivered, err))
 	}

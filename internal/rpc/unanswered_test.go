@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"io"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,7 +29,7 @@ func TestUnansweredPeersAreListedUntilTheirCallsHaveEnded(t *testing.T) {
 		time.Sleep(2 * failureMemory)
 		require.Empty(t, client.ListUnansweredPeers())
 
-		longCallCtx, _ := ExpectLongCalls(t.Context())
+		longCallCtx := ExpectLongCalls(t.Context(), new(atomic.Int64))
 		_ = client.unanswered.trackCall(longCallCtx, 5, func() error {
 			time.Sleep(time.Hour)
 			require.Empty(t, client.ListUnansweredPeers())

@@ -60,12 +60,13 @@ type progressWriter struct {
 	status       int
 	byteCount    int64
 	firstWriteAt time.Time
+	onFirstWrite func()
 	// err is the first error of the connection.
 	err error
 }
 
 func newProgressWriter(writer http.ResponseWriter) *progressWriter {
-	return &progressWriter{ResponseWriter: writer, controller: http.NewResponseController(writer)}
+	return &progressWriter{ResponseWriter: writer, controller: http.NewResponseController(writer), onFirstWrite: func() {}}
 }
 
 func (writer *progressWriter) WriteHeader(status int) {
@@ -76,6 +77,7 @@ func (writer *progressWriter) WriteHeader(status int) {
 func (writer *progressWriter) Write(data []byte) (writtenSize int, err error) {
 	if writer.firstWriteAt.IsZero() {
 		writer.firstWriteAt = time.Now()
+		writer.onFirstWrite()
 	}
 	for piece := range slices.Chunk(data, maxTransferSize) {
 		writer.extendDeadline()

@@ -30,6 +30,8 @@ type Options struct {
 	AccessLog slog.Handler
 	// Observe, if set, is called at the end of each request.
 	Observe func(Outcome)
+	// IsBackendSaturated, if set, makes new requests queue, as a saturated CPU does.
+	IsBackendSaturated func() bool
 }
 
 // NewServer returns an HTTP server for the S3 API. The caller supplies the listener and any TLS configuration.
@@ -37,8 +39,9 @@ func NewServer(backend Backend, options Options) *http.Server {
 	// S3 clients expect HTTP/1.1, and HTTP/2 would put their parallel transfers on one TCP connection.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
+	readQueue, writeQueue := budget.NewRequestQueue(options.IsBackendSaturated), budget.NewRequestQueue(options.IsBackendSaturated)
 	return &http.Server{
-		Handler:                      handler{backend, options, budget.NewCPUQueue()},
+		Handler:                      handler{backend, options, readQueue, writeQueue},
 		Protocols:                    &protocols,
 		DisableGeneralOptionsHandler: true,
 		ReadHeaderTimeout:            headerTimeout,
@@ -52,7 +55,8 @@ func NewServer(backend Backend, options Options) *http.Server {
 type handler struct {
 	backend Backend
 	options Options
-	queue   *budget.CPUQueue
+	// A read never queues behind uploads.
+	readQueue, writeQueue *budget.RequestQueue
 }
 
 func (handler handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
@@ -81,11 +85,17 @@ func (handler handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.R
 }
 
 func (handler handler) admitAndDispatch(call *call) error {
-	finish, err := handler.queue.AdmitRequest(call.ctx)
+	queue := handler.writeQueue
+	if method := call.request.Method; method == http.MethodGet || method == http.MethodHead {
+		queue = handler.readQueue
+	}
+	releaseSlot, err := queue.AdmitRequest(call.ctx)
 	if err != nil {
 		return err
 	}
-	defer finish()
+	defer releaseSlot()
+	// From there on the client sets the pace.
+	call.response.onFirstWrite = releaseSlot
 	return call.dispatchRequest(handler.options.Domain)
 }
 

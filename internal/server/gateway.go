@@ -14,8 +14,13 @@ import (
 	"restripe/internal/certificate"
 	"restripe/internal/config"
 	"restripe/internal/object"
+	"restripe/internal/rpc"
 	"restripe/internal/s3"
 )
+
+// saturatedCallCount is the number of running calls to storage nodes from which the gateway's link, or those nodes,
+// count as saturated. Each call holds or awaits a connection.
+const saturatedCallCount = 512
 
 func (node *process) startGateway(ctx context.Context) error {
 	accessLog, err := node.openAccessLog(ctx)
@@ -30,6 +35,7 @@ func (node *process) startGateway(ctx context.Context) error {
 	node.startTask(ctx, keys.PollKeys)
 	gateway := s3.NewServer(object.NewStore(node.cluster), s3.Options{
 		Keys: keys, Domain: node.settings.S3Domain, AccessLog: accessLog, Observe: node.metrics.AddGateway(node.server),
+		IsBackendSaturated: func() bool { return node.cluster.RPC.CountRunningCalls(rpc.ClassClient) >= saturatedCallCount },
 	})
 	readiness := &readinessHandler{next: gateway.Handler, getObstacle: node.getReadinessObstacle}
 	gateway.Handler, node.stopGateway = readiness, func() { readiness.stopGateway(ctx, gateway) }

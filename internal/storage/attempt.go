@@ -124,7 +124,7 @@ func (current *attempt) dropSilentSources() bool {
 	var silent []Location
 	isOverdue := time.Since(current.fetches[0].startedAt) >= maxHedgeDelay
 	for _, source := range current.sources {
-		if (isOverdue || current.client.isSilent(source.Peer.ID)) && current.client.WatchNode(source.Peer) {
+		if (isOverdue && !current.hasInputFrom(source) || current.client.isSilent(source.Peer.ID)) && current.client.WatchNode(source.Peer) {
 			silent = append(silent, source)
 		}
 	}
@@ -195,6 +195,10 @@ func (current *attempt) hasNoLateInput(source Location) bool {
 	return !slices.ContainsFunc(current.fetches, func(input *fetch) bool {
 		return input.source.Peer.ID == source.Peer.ID && current.isLate(input)
 	})
+}
+
+func (current *attempt) hasInputFrom(source Location) bool {
+	return slices.ContainsFunc(current.fetches, func(input *fetch) bool { return input.source.Peer.ID == source.Peer.ID && input.buffer != nil })
 }
 
 func (current *attempt) isLate(input *fetch) bool {

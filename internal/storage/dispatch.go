@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"restripe/internal/rpc"
 )
@@ -47,8 +48,7 @@ type offer struct {
 // NewDispatcher returns a dispatcher whose pieces run until ctx ends. The caller must call WaitForPieces.
 func (client *Client) NewDispatcher(ctx context.Context) *Dispatcher {
 	d := &Dispatcher{client: client, ctx: ctx, offers: make(chan offer), isAsked: map[rpc.NodeID]bool{}, hasRefused: map[rpc.NodeID]bool{}}
-	admissionCtx, _ := rpc.ExpectLongCalls(ctx)
-	d.admissionCtx, d.stopAdmission = context.WithCancel(admissionCtx)
+	d.admissionCtx, d.stopAdmission = context.WithCancel(rpc.ExpectLongCalls(ctx, new(atomic.Int64)))
 	return d
 }
 

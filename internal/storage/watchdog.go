@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"restripe/internal/clock"
@@ -56,9 +57,9 @@ func (client *Client) checkNode(ctx context.Context, peer rpc.Peer) error {
 
 // runWhileHealthy cancels a call without a timeout once checkNode fails for its peer.
 func (client *Client) runWhileHealthy(ctx context.Context, peer rpc.Peer, call func(context.Context) error) error {
-	callCtx, frameCount := rpc.ExpectLongCalls(ctx)
+	var frameCount atomic.Int64
 	quietCount := 0
-	return runWithWatchdog(callCtx, func(checkCtx context.Context) error {
+	return runWithWatchdog(ctx, func(checkCtx context.Context) error {
 		if quietCount++; frameCount.Swap(0) > 0 {
 			quietCount = 0
 		}
@@ -66,8 +67,8 @@ func (client *Client) runWhileHealthy(ctx context.Context, peer rpc.Peer, call f
 			return nil
 		}
 		quietCount = 0
-		return client.checkNode(rpc.ExpectPromptCalls(checkCtx), peer)
-	}, call)
+		return client.checkNode(checkCtx, peer)
+	}, func(callCtx context.Context) error { return call(rpc.ExpectLongCalls(callCtx, &frameCount)) })
 }
 
 // exchangeWithCaller runs socket I/O of a handler that holds transfer memory. It disconnects a stalled caller

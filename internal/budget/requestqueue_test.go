@@ -14,13 +14,13 @@ import (
 )
 
 // runRequests starts requestCount requests of duration in order, and returns how long each waited.
-func runRequests(t *testing.T, queue *CPUQueue, requestCount int, duration time.Duration) []time.Duration {
+func runRequests(t *testing.T, queue *RequestQueue, requestCount int, duration time.Duration) []time.Duration {
 	var requests sync.WaitGroup
 	waits, startTime := make([]time.Duration, requestCount), time.Now()
 	for index := range waits {
 		requests.Go(func() {
-			if finish, err := queue.AdmitRequest(t.Context()); assert.NoError(t, err) {
-				defer finish()
+			if release, err := queue.AdmitRequest(t.Context()); assert.NoError(t, err) {
+				defer release()
 				waits[index] = time.Since(startTime)
 				time.Sleep(duration)
 			}
@@ -34,31 +34,45 @@ func runRequests(t *testing.T, queue *CPUQueue, requestCount int, duration time.
 func TestSaturatedProcessStartsRequestsInOrderAsSlotsEndOrExpire(t *testing.T) {
 	for _, duration := range []time.Duration{10 * time.Millisecond, time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
-			queue := newCPUQueue(1, func() bool { return true })
+			queue := newRequestQueue(1, func() bool { return true })
 			for index, wait := range runRequests(t, queue, 5*slotsPerCore, duration) {
 				require.Equal(t, time.Duration(index/slotsPerCore)*min(duration, maxSlotDuration), wait, "request %d", index)
 			}
-			require.Empty(t, queue.slots)
+			require.Empty(t, queue.fixedSlots)
 		})
 	}
 }
 
-func TestRequestsThatUseNoCPUDoNotDelayOthers(t *testing.T) {
+func TestUnsaturatedProcessAddsSlotsAtALimitedRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const coreCount, requestCount = 4, 1000
-		waits := runRequests(t, newCPUQueue(coreCount, func() bool { return false }), requestCount, time.Hour)
-		require.Zero(t, waits[coreCount*slotsPerCore])
-		require.LessOrEqual(t, waits[requestCount-1], requestCount/(coreCount*startsPerCore)*saturationPollInterval)
+		const immediateCount = 2 * slotsPerCore
+		waits := runRequests(t, newRequestQueue(1, func() bool { return false }), immediateCount+extraSlotsPerSecond, time.Hour)
+		require.Zero(t, waits[immediateCount-1])
+		require.InDelta(t, time.Second, waits[len(waits)-1], float64(saturationPollInterval))
+	})
+}
+
+func TestExtraSlotsAreReusedUntilSaturation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration = 100 * time.Millisecond
+		startTime := time.Now()
+		queue := newRequestQueue(1, func() bool { return time.Since(startTime) >= time.Second })
+		startCounts := map[time.Duration]int{}
+		for _, wait := range runRequests(t, queue, 600, duration) {
+			startCounts[wait.Truncate(duration)]++
+		}
+		require.Greater(t, startCounts[time.Second-duration], extraSlotsPerSecond)
+		require.Equal(t, slotsPerCore, startCounts[time.Second+duration])
 	})
 }
 
 func TestCancelledRequestsLeaveTheQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := newCPUQueue(1, func() bool { return true })
+		queue := newRequestQueue(1, func() bool { return true })
 		for range slotsPerCore {
-			finish, err := queue.AdmitRequest(t.Context())
+			release, err := queue.AdmitRequest(t.Context())
 			require.NoError(t, err)
-			defer finish()
+			defer release()
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), maxSlotDuration/2)
 		defer cancel()
@@ -74,8 +88,9 @@ func TestCancelledRequestsLeaveTheQueue(t *testing.T) {
 	})
 }
 
-func TestSaturationFollowsTheScheduler(t *testing.T) {
-	queue := NewCPUQueue()
+func TestSaturationFollowsTheBackendAndTheScheduler(t *testing.T) {
+	require.True(t, NewRequestQueue(func() bool { return true }).isSaturated())
+	queue := NewRequestQueue(func() bool { return false })
 	var isStopped atomic.Bool
 	var loops sync.WaitGroup
 	for range 4 * maxRunnablePerCore * runtime.GOMAXPROCS(0) {
