@@ -32,11 +32,10 @@ var rolesByTabletMethod = indexRolesByMethod(
 	methodGroup{[]config.Role{config.RoleAdmin, config.RoleMetadata}, []string{
 		"cluster.PublishTablets",
 		"controller.PlanRebalance", "controller.SelectOrphans",
-		"coordinator.RegisterNodes",
 		"metadata.AdvanceCreationEpoch", "metadata.SelectUnpublished",
 	}},
 	methodGroup{[]config.Role{config.RoleAdmin, config.RoleGateway, config.RoleMetadata}, []string{
-		"cluster.GetDelta", "tablet.release",
+		"cluster.GetDelta", "coordinator.RegisterNodes", "tablet.release",
 
 		// Reports, which change no setting.
 		"controller.GetCohortUsage", "controller.GetMembership", "controller.GetNodeUsage", "controller.GetSummary", "controller.PreviewNodes",

@@ -13,6 +13,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/clock"
+	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/metadata"
 	"restripe/internal/workload"
@@ -39,7 +40,14 @@ func runGateway(tb testing.TB, options clusterOptions, objectCount int, rate flo
 	})
 	node := c.newNode("gateway", 0, config.RoleGateway, fmt.Sprintf("127.78.0.1:%d", c.port))
 	node.S3Address = fmt.Sprintf("127.78.0.2:%d", c.port)
+	node.CredentialsFile = config.GetCredentialsPath(c.directory, node.Name)
+	require.NoError(tb, config.IssueCredentials(c.directory, []config.Server{node}))
 	gateway := startProcess(tb, 4, node)
+	c.measurePhase("gateway-registration-s", func(ctx context.Context) error {
+		return c.waitForMap(ctx, func(clusterMap *cluster.Map) bool {
+			return len(clusterMap.ListNodes(func(listed cluster.Node) bool { return listed.Name == node.Name })) > 0
+		})
+	})
 	client, err := workload.NewClient(workload.Target{
 		Endpoints: []string{"http://" + node.S3Address}, AccessKey: accessKey, SecretKey: secretKey, Bucket: bucketName,
 		RequestTimeout: 30 * time.Second, PayloadSigning: workload.SignNoPayload,
