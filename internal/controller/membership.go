@@ -55,7 +55,11 @@ func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Lea
 				if self.State != cluster.NodeUp {
 					return leader.TransferLeadership(ctx, successor.ID)
 				}
-				leader.RunPlannedHandover(successor)
+				maxDelay := tablet.UrgentHandoverDelay
+				if self.IsInService() {
+					maxDelay = tablet.BalancingHandoverDelay
+				}
+				leader.RunPlannedHandover(successor, maxDelay)
 				return nil
 			}
 		}

@@ -94,14 +94,17 @@ func (load hostLoad) isBusierThan(other hostLoad) bool {
 
 // runBalancer moves all leaders off a slow host, and one at a time off a host that has too many.
 func (host *Host) runBalancer() {
+	planHandover := func(maxDelay time.Duration) func(*Leader, rpc.Peer) {
+		return func(leader *Leader, successor rpc.Peer) { leader.RunPlannedHandover(successor, maxDelay) }
+	}
 	for pause := healthCheckInterval; clock.Sleep(host.ctx, pause) == nil; {
 		pause = healthCheckInterval
 		switch load, leaders := host.getLoad(), host.listLeaders(); {
 		case load.Delay >= minSlowDelay:
-			host.transferLeaders(host.ctx, leaders, load.isSlowerThan, (*Leader).RunPlannedHandover)
+			host.transferLeaders(host.ctx, leaders, load.isSlowerThan, planHandover(UrgentHandoverDelay))
 			pause = slowRetryInterval
 		case len(leaders) >= 2 && rand.N(balanceInterval) < healthCheckInterval:
-			host.transferLeaders(host.ctx, leaders[rand.IntN(len(leaders)):][:1], load.isBusierThan, (*Leader).RunPlannedHandover)
+			host.transferLeaders(host.ctx, leaders[rand.IntN(len(leaders)):][:1], load.isBusierThan, planHandover(BalancingHandoverDelay))
 		}
 	}
 }

@@ -57,7 +57,7 @@ func TestPlannedHandoverWaitsForDelayingWork(t *testing.T) {
 	release, err := leader.DelayHandover(t.Context())
 	require.NoError(t, err)
 	var handover sync.WaitGroup
-	handover.Go(func() { leader.RunPlannedHandover(rpc.Peer{ID: 2}) })
+	handover.Go(func() { leader.RunPlannedHandover(rpc.Peer{ID: 2}, UrgentHandoverDelay) })
 	waitUntil(t, "the waiting handover blocks new work", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
 		defer cancel()

@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// maxHandoverDelay is how long a planned handover waits for the callers of DelayHandover.
-	maxHandoverDelay = 15 * time.Second
+	// UrgentHandoverDelay limits the wait of a planned handover on which clients or an operator depend.
+	UrgentHandoverDelay = 15 * time.Second
+	// BalancingHandoverDelay limits that of one which only evens out the load. It outlasts a build's piece under a low cap.
+	BalancingHandoverDelay = 2 * time.Minute
 	// handoverLockWeight makes a handover the exclusive holder of Leader.handoverLock.
 	handoverLockWeight = math.MaxInt64
 )
@@ -29,11 +31,11 @@ func (leader *Leader) DelayHandover(ctx context.Context) (release func(), err er
 // IsHandoverPending reports whether a planned handover is waiting or in progress.
 func (leader *Leader) IsHandoverPending() bool { return leader.pendingHandoverCount.Load() > 0 }
 
-// RunPlannedHandover waits for the callers of DelayHandover, and then hands over unless successor has fallen behind.
-func (leader *Leader) RunPlannedHandover(successor rpc.Peer) {
+// RunPlannedHandover waits up to maxDelay for the callers of DelayHandover, and then hands over unless successor has fallen behind.
+func (leader *Leader) RunPlannedHandover(successor rpc.Peer, maxDelay time.Duration) {
 	leader.pendingHandoverCount.Add(1)
 	defer leader.pendingHandoverCount.Add(-1)
-	ctx, cancel := context.WithTimeout(leader.ctx, maxHandoverDelay)
+	ctx, cancel := context.WithTimeout(leader.ctx, maxDelay)
 	defer cancel()
 	if leader.handoverLock.Acquire(ctx, handoverLockWeight) == nil {
 		defer leader.handoverLock.Release(handoverLockWeight)
