@@ -83,12 +83,12 @@ func (host *Host) deliverMessage(from rpc.Peer, id ID, message replica.Message) 
 			host.checkPeer(d.status.Load().Leader)
 		}
 	} else if message.Poll != nil {
-		host.answerPollWithoutReplica(id, from, *message.Poll)
+		host.answerPollWithoutReplica(id, from, message)
 	}
 	return err
 }
 
-func (host *Host) answerPollWithoutReplica(id ID, from rpc.Peer, poll replica.Poll) {
+func (host *Host) answerPollWithoutReplica(id ID, from rpc.Peer, poll replica.Message) {
 	if !host.enterTask() {
 		return
 	}

@@ -88,6 +88,9 @@ func runSeedWithClient(t *testing.T, seed uint64, runClient func(*faultRun)) *si
 			run.runEpisode(run.nodes, false)
 		}
 	}
+	if run.toleratedCount > 0 {
+		run.runCutRollbackEpisode()
+	}
 	run.requireColdStart(run.requireConvergence())
 	return run.simulator
 }
@@ -143,11 +146,15 @@ func (run *faultRun) submitRequests() {
 	run.backups[node] = append(run.backups[node], node.diskStates[0])
 }
 
-func (run *faultRun) runEpisode(victims []*simulatedNode, allowsRollback bool) {
+func (run *faultRun) drawLossAndDelays() {
 	if run.drawChance(0.6) {
 		run.lossRate, run.duplicationRate = run.random.Float64()*0.1, run.random.Float64()*0.05
 		run.maxDelay, run.maxSyncDelay = run.drawDuration(150*time.Millisecond), run.drawDuration(300*time.Millisecond)
 	}
+}
+
+func (run *faultRun) runEpisode(victims []*simulatedNode, allowsRollback bool) {
+	run.drawLossAndDelays()
 	hasLostPower := false
 	for range 3 + run.random.IntN(12) {
 		switch choice := run.random.IntN(12); {
@@ -169,6 +176,41 @@ func (run *faultRun) runEpisode(victims []*simulatedNode, allowsRollback bool) {
 		}
 		run.runFor(run.drawDuration([]time.Duration{20 * time.Millisecond, 500 * time.Millisecond, 4 * time.Second}[run.random.IntN(3)]))
 	}
+	run.endEpisode()
+}
+
+// runCutRollbackEpisode makes the victims forget acknowledged writes, and cuts their links for longer than recovery
+// waits. The cuts either stay or change several times.
+func (run *faultRun) runCutRollbackEpisode() {
+	run.drawLossAndDelays()
+	victims := run.drawNodes(run.toleratedCount + 1)[run.random.IntN(2):][:1+run.random.IntN(run.toleratedCount)]
+	run.loseAcknowledgements(victims)
+	isHolderMessage := run.isBlocked
+	if run.drawChance(0.2) {
+		run.cutPower(victims)
+	}
+	changeCount := []int{1, 1, 3, 20}[run.random.IntN(4)]
+	for range changeCount {
+		isCut := map[[2]rpc.NodeID]bool{}
+		for _, other := range run.nodes {
+			cutRate := 0.1
+			if isHolderMessage(other.peer.ID, 0, Message{Raft: &RaftMessage{}}) {
+				cutRate = 0.9
+			}
+			for _, victim := range victims {
+				isCut[[2]rpc.NodeID{victim.peer.ID, other.peer.ID}] = run.drawChance(cutRate)
+				isCut[[2]rpc.NodeID{other.peer.ID, victim.peer.ID}] = run.drawChance(cutRate)
+			}
+		}
+		run.isBlocked = func(from, to rpc.NodeID, message Message) bool {
+			return isCut[[2]rpc.NodeID{from, to}] || isHolderMessage(from, to, message)
+		}
+		run.runFor(8 * time.Second / time.Duration(changeCount))
+	}
+	run.endEpisode()
+}
+
+func (run *faultRun) endEpisode() {
 	run.healNetwork()
 	for _, node := range run.nodes {
 		run.startNode(node)

@@ -20,6 +20,14 @@ type Message struct {
 	KeepAliveTerm uint64 `cbor:"4,keyasint,omitempty"`
 	// IsIdle accompanies a heartbeat whose sender is idle.
 	IsIdle bool `cbor:"5,keyasint,omitempty"`
+	// Unreached accompanies a direct poll. The recipient relays the poll to these members.
+	Unreached []rpc.Peer `cbor:"6,keyasint,omitempty"`
+	// Silent accompanies the reply to that poll. It lists those of them that do not answer the sender either.
+	Silent []rpc.NodeID `cbor:"7,keyasint,omitempty"`
+	// Poller is the origin of a relayed poll. It also accompanies the reply back to the relaying member.
+	Poller rpc.NodeID `cbor:"8,keyasint,omitempty"`
+	// Responder is the origin of a reply that the relaying member forwards to the poller.
+	Responder rpc.NodeID `cbor:"9,keyasint,omitempty"`
 }
 
 // IsFromLeader reports whether the message justifies creating an empty replica to receive it.

@@ -22,6 +22,7 @@ type polling struct {
 	// pollID is that of the last round sent.
 	pollID       PollID
 	pendingPolls []pendingPoll
+	silences     map[silenceKey]silence
 	// removalRound is the first round sent since a leader was last heard, or 0.
 	removalRound     uint64
 	isRemoved        bool
@@ -31,31 +32,36 @@ type polling struct {
 type pendingPoll struct {
 	from rpc.NodeID
 	id   PollID
+	// poller and silent accompany the reply.
+	poller rpc.NodeID
+	silent []rpc.NodeID
 }
 
-func (r *Replica) sendPolls(peers []rpc.Peer, minTerm uint64) {
+func (r *Replica) startPollRound(minTerm uint64) *Poll {
 	r.pollID.Round++
 	if r.removalRound == 0 {
 		r.removalRound = r.pollID.Round
 	}
-	for _, peer := range peers {
-		if _, isKnown := r.addresses[peer.ID]; !isKnown {
-			r.addresses[peer.ID] = peer.Address
-		}
-		if peer.ID != r.options.Self.ID {
-			r.sendMessage(peer.ID, Message{Poll: &Poll{ID: r.pollID, MinTerm: minTerm}})
-		}
+	return &Poll{ID: r.pollID, MinTerm: minTerm}
+}
+
+func (r *Replica) sendPoll(to rpc.Peer, message Message) {
+	if to.ID != r.options.Self.ID {
+		r.addAddress(to)
+		r.sendMessage(to.ID, message)
 	}
 }
 
-func (r *Replica) receivePoll(from rpc.NodeID, poll Poll) {
+func (r *Replica) receivePoll(from rpc.NodeID, message Message) {
+	poll := *message.Poll
 	if poll.MinTerm > r.term && r.leaderID != 0 {
 		// The leader whose term ends here gets a full timeout to win the next one.
 		r.resetElectionTimer()
 	}
 	r.raiseTerm(poll.MinTerm)
 	if len(r.pendingPolls) < maxPendingPollCount {
-		r.pendingPolls = append(r.pendingPolls, pendingPoll{from: from, id: poll.ID})
+		silent := r.relayPoll(from, poll, message.Unreached)
+		r.pendingPolls = append(r.pendingPolls, pendingPoll{from: from, id: poll.ID, poller: message.Poller, silent: silent})
 	}
 }
 
@@ -69,11 +75,12 @@ func (r *Replica) answerPolls() {
 			Membership:      r.getNewestMembership(),
 			IsAuthoritative: r.isLeading() && r.tick-r.membershipTick >= removalCheckTicks,
 		}
+		message := Message{PollReply: &reply, Poller: poll.poller, Silent: poll.silent}
 		r.runWhenDurable(func() {
 			if poll.from == r.options.Self.ID {
-				r.receivePollReply(poll.from, reply)
+				r.receivePollReply(poll.from, message)
 			} else {
-				r.sendMessage(poll.from, Message{PollReply: &reply})
+				r.sendMessage(poll.from, message)
 			}
 		})
 	}
@@ -81,12 +88,13 @@ func (r *Replica) answerPolls() {
 }
 
 // AnswerPollWithoutReplica returns the reply of a host that has no replica under prefix.
-func AnswerPollWithoutReplica(source kv.Source, prefix kv.Prefix, poll Poll) (Message, error) {
+func AnswerPollWithoutReplica(source kv.Source, prefix kv.Prefix, message Message) (Message, error) {
 	membership, err := readTombstone(source, prefix)
-	return Message{PollReply: &PollReply{ID: poll.ID, Membership: membership}}, err
+	return Message{PollReply: &PollReply{ID: message.Poll.ID, Membership: membership}, Poller: message.Poller}, err
 }
 
-func (r *Replica) receivePollReply(from rpc.NodeID, reply PollReply) {
+func (r *Replica) receivePollReply(from rpc.NodeID, message Message) {
+	reply := *message.PollReply
 	if reply.ID.Incarnation != r.pollID.Incarnation {
 		return
 	}
@@ -101,7 +109,7 @@ func (r *Replica) receivePollReply(from rpc.NodeID, reply PollReply) {
 		r.isRemoved = true
 	}
 	if r.recovery != nil {
-		r.recovery.recordReply(from, reply, r.tick)
+		r.recovery.recordReply(from, message, r.tick)
 	}
 }
 
@@ -134,6 +142,9 @@ func (r *Replica) tickRemovalCheck() {
 		r.isRemoved = true
 	}
 	if r.recovery == nil && r.leaderID == 0 && r.tick-r.leaderTick >= removalCheckTicks && r.tick%(removalCheckTicks/2) == 0 {
-		r.sendPolls(r.getNewestMembership().Peers, 0)
+		poll := r.startPollRound(0)
+		for _, peer := range r.getNewestMembership().Peers {
+			r.sendPoll(peer, Message{Poll: poll})
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -9,12 +10,10 @@ import (
 )
 
 const (
-	// unreachableTicks is how long a member may leave polls unanswered before recovery goes on
-	// without it, which counts it against the fault limit.
+	// unreachableTicks is how long a member may leave the polls of a quorum unanswered before recovery
+	// goes on without it, which counts it against the fault limit.
 	unreachableTicks = 30
-	// answeringTicks is the age up to which a reply shows that this replica is not cut off itself.
-	answeringTicks = 10
-	pollTicks      = 2
+	pollTicks        = 2
 	// fenceDistance puts the fence above every term that had a candidate: such a term is at most one
 	// above the highest polled.
 	fenceDistance = 2
@@ -44,12 +43,12 @@ type recovery struct {
 	floor EntryID
 	// committed is the last entry that any reply has reported as committed. The floor never goes below it.
 	committed EntryID
-	replies   map[rpc.NodeID]timedReply
+	// replies holds each member's latest reply, direct or relayed.
+	replies       map[rpc.NodeID]timedReply
+	directReplies map[rpc.NodeID]directReply
+	startTick     uint64
 	// heardLogs holds the log that each member has stated in its latest reply or request for a vote.
 	heardLogs map[rpc.NodeID]timedLog
-	// quorumTick is since when a quorum has been answering, if hasQuorum.
-	quorumTick uint64
-	hasQuorum  bool
 	// contacts are leaders that have written to this replica, whose own membership may be obsolete.
 	contacts []rpc.Peer
 	// polledIndex is that of the membership that the last round went to.
@@ -64,36 +63,63 @@ type timedReply struct {
 	tick uint64
 }
 
+type directReply struct {
+	round, tick uint64
+	silent      []rpc.NodeID
+}
+
 type timedLog struct {
 	last EntryID
 	tick uint64
 }
 
-func (rec *recovery) recordReply(from rpc.NodeID, reply PollReply, tick uint64) {
+func (rec *recovery) recordReply(from rpc.NodeID, message Message, tick uint64) {
+	reply, responder := *message.PollReply, cmp.Or(message.Responder, from)
+	if responder == from && reply.ID.Round >= rec.directReplies[from].round {
+		rec.directReplies[from] = directReply{round: reply.ID.Round, tick: tick, silent: message.Silent}
+	}
 	if rec.committed.isBefore(reply.Committed) {
 		rec.committed = reply.Committed
 	}
-	if reply.ID.Round >= rec.replies[from].ID.Round {
-		rec.replies[from], rec.heardLogs[from] = timedReply{PollReply: reply, tick: tick}, timedLog{reply.Last, tick}
+	if reply.ID.Round >= rec.replies[responder].ID.Round {
+		rec.replies[responder], rec.heardLogs[responder] = timedReply{PollReply: reply, tick: tick}, timedLog{reply.Last, tick}
 	}
 }
 
 func (r *Replica) startRecovery() {
-	r.recovery = &recovery{replies: map[rpc.NodeID]timedReply{}, heardLogs: map[rpc.NodeID]timedLog{}}
+	r.recovery = &recovery{
+		replies: map[rpc.NodeID]timedReply{}, directReplies: map[rpc.NodeID]directReply{}, heardLogs: map[rpc.NodeID]timedLog{}, startTick: r.tick,
+	}
 	r.pollMembers()
 }
 
 func (r *Replica) pollMembers() {
-	membership := r.getNewestMembership()
+	rec, membership := r.recovery, r.getNewestMembership()
 	peers := slices.Clone(membership.Peers)
-	for _, contact := range r.recovery.contacts {
+	for _, contact := range rec.contacts {
 		if !containsPeer(peers, contact.ID) {
 			peers = append(peers, contact)
 		}
 	}
-	r.recovery.polledIndex = membership.Index
-	r.sendPolls(peers, r.recovery.minTerm)
-	r.receivePoll(r.options.Self.ID, Poll{ID: r.pollID, MinTerm: r.recovery.minTerm})
+	rec.polledIndex = membership.Index
+	poll, unreached := r.startPollRound(rec.minTerm), r.listUnreachedVoters(membership)
+	for _, peer := range peers {
+		message := Message{Poll: poll}
+		// Only members that answer are asked to relay, or a slow network would get a multiple of the polls.
+		if _, isFound := r.getDirectReply(peer.ID); isFound {
+			message.Unreached = slices.DeleteFunc(slices.Clone(unreached), func(other rpc.Peer) bool { return other.ID == peer.ID })
+		}
+		r.sendPoll(peer, message)
+	}
+	r.receivePoll(r.options.Self.ID, Message{Poll: poll, Unreached: unreached})
+}
+
+// listUnreachedVoters returns the other voters without a direct reply in the last relayTicks.
+func (r *Replica) listUnreachedVoters(membership Membership) []rpc.Peer {
+	return slices.DeleteFunc(slices.Clone(membership.Peers), func(peer rpc.Peer) bool {
+		replyTick := max(r.recovery.directReplies[peer.ID].tick, r.recovery.startTick)
+		return peer.ID == r.options.Self.ID || !membership.isVoter(peer.ID) || r.tick-replyTick < relayTicks
+	})
 }
 
 func (r *Replica) tickRecovery() {
@@ -142,7 +168,6 @@ func (r *Replica) advanceRecovery() {
 func (r *Replica) advanceStage() bool {
 	rec, membership := r.recovery, r.getNewestMembership()
 	if membership.Index > rec.polledIndex {
-		rec.hasQuorum = false
 		return true
 	}
 	// A removed replica must not disturb the tablet. It waits for an authoritative reply.
@@ -183,9 +208,24 @@ func (r *Replica) getReply(id rpc.NodeID) (PollReply, bool) {
 	return reply.PollReply, isFound && r.tick-reply.tick < unreachableTicks
 }
 
+// getDirectReply is like getReply, without relayed replies.
+func (r *Replica) getDirectReply(id rpc.NodeID) (directReply, bool) {
+	reply, isFound := r.recovery.directReplies[id]
+	return reply, isFound && r.tick-reply.tick < unreachableTicks
+}
+
+// isSilentToQuorum reports whether member is certainly faulty: within the fault limit every quorum has a member
+// without a fault, and such members reach each other. This replica's own links have no bearing on that.
+func (r *Replica) isSilentToQuorum(membership Membership, member rpc.NodeID) bool {
+	return membership.HasQuorum(func(id rpc.NodeID) bool {
+		reply, isFound := r.getDirectReply(id)
+		return isFound && slices.Contains(reply.silent, member)
+	})
+}
+
 // assessReplies looks at the replies of non-empty members that have reached minTerm. They are
 // complete if they include a quorum that is not stale: certainly so when a quorum has recovered,
-// and within the fault limit when no reachable voter is missing.
+// and within the fault limit when every missing voter is silent to a quorum.
 func (r *Replica) assessReplies(membership Membership) (hasQuorum, isComplete bool) {
 	rec := r.recovery
 	isAnswering := func(id rpc.NodeID) bool {
@@ -193,10 +233,6 @@ func (r *Replica) assessReplies(membership Membership) (hasQuorum, isComplete bo
 		return isFound && reply.Last.Index > 0
 	}
 	isCounted := func(id rpc.NodeID) bool { return isAnswering(id) && rec.replies[id].Term >= rec.minTerm }
-	if !rec.hasQuorum {
-		rec.quorumTick = r.tick
-	}
-	rec.hasQuorum = membership.HasQuorum(func(id rpc.NodeID) bool { return isAnswering(id) && r.tick-rec.replies[id].tick < answeringTicks })
 	if !membership.HasQuorum(isCounted) {
 		return false, false
 	}
@@ -205,7 +241,7 @@ func (r *Replica) assessReplies(membership Membership) (hasQuorum, isComplete bo
 	}
 	for _, peer := range membership.Peers {
 		_, isFound := r.getReply(peer.ID)
-		isAwaited := isAnswering(peer.ID) && !isCounted(peer.ID) || !isFound && r.tick-rec.quorumTick < unreachableTicks
+		isAwaited := isAnswering(peer.ID) && !isCounted(peer.ID) || !isFound && !r.isSilentToQuorum(membership, peer.ID)
 		if isAwaited && membership.isVoter(peer.ID) {
 			return true, false
 		}

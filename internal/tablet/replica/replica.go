@@ -115,6 +115,7 @@ func Open(options Options) (*Replica, error) {
 		storage:   storage,
 		random:    rand.New(rand.NewPCG(options.Seed, uint64(options.Self.ID))),
 		addresses: map[rpc.NodeID]string{},
+		polling:   polling{silences: map[silenceKey]silence{}},
 	}
 	if r.newestMembership, err = readTombstone(options.Store, options.Prefix); err != nil {
 		return nil, err
@@ -221,9 +222,9 @@ func (r *Replica) Receive(from rpc.Peer, message Message) {
 			r.receiveRaft(body)
 		}
 	case message.Poll != nil:
-		r.receivePoll(from.ID, *message.Poll)
+		r.receivePoll(from.ID, message)
 	case message.PollReply != nil:
-		r.receivePollReply(from.ID, *message.PollReply)
+		r.routePollReply(from.ID, message)
 	case message.KeepAliveTerm == r.term && from.ID == r.leaderID:
 		r.noteLeaderContact()
 	case message.KeepAliveTerm == r.term && r.role == raft.StateLeader:
@@ -241,6 +242,13 @@ func (r *Replica) getPeer(id rpc.NodeID) rpc.Peer {
 		return r.options.Self
 	}
 	return rpc.Peer{ID: id, Address: r.addresses[id]}
+}
+
+// addAddress keeps an address that is already known.
+func (r *Replica) addAddress(peer rpc.Peer) {
+	if _, isKnown := r.addresses[peer.ID]; !isKnown {
+		r.addresses[peer.ID] = peer.Address
+	}
 }
 
 func (r *Replica) sendMessage(to rpc.NodeID, message Message) {

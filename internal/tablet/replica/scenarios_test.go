@@ -15,9 +15,11 @@ import (
 const scenarioSeedCount = 8
 
 // startScenario returns a tablet of 7 that node 1 leads, with one write on every disk.
-func startScenario(t *testing.T, seed uint64) *simulator {
-	s := newSimulator(t, seed, 8, 7)
-	for _, node := range s.nodes[:7] {
+func startScenario(t *testing.T, seed uint64) *simulator { return startScenarioWithVoters(t, seed, 7) }
+
+func startScenarioWithVoters(t *testing.T, seed uint64, voterCount int) *simulator {
+	s := newSimulator(t, seed, voterCount+1, voterCount)
+	for _, node := range s.nodes[:voterCount] {
 		s.bootstrapNode(node)
 	}
 	require.Equal(t, s.getNode(1), s.waitForLeader(1, 2, 3, 4, 5, 6, 7), "the first member campaigns first")
@@ -61,7 +63,7 @@ func (s *simulator) requireAgreement(expected int64) {
 		s.resumeNode(node)
 	}
 	s.runFor(10 * time.Second)
-	for _, node := range s.nodes[:7] {
+	for _, node := range s.nodes[:len(s.members)] {
 		require.True(s.t, node.replica.GetStatus().IsRecovered, node.peer.Address)
 		require.Equal(s.t, expected, readCounter(node), node.peer.Address)
 	}
@@ -74,10 +76,24 @@ func (s *simulator) isolateGroup(ids ...rpc.NodeID) {
 	}
 }
 
+// commitAndRollBack commits a write of leader 1 on stale and holders only. It leaves stale down, with a disk from before the write.
+func (s *simulator) commitAndRollBack(stale rpc.NodeID, holders ...rpc.NodeID) {
+	backup := s.getNode(stale).diskStates[0]
+	s.isolateGroup(append([]rpc.NodeID{stale}, holders...)...)
+	s.requireWrite(s.getNode(1))
+	s.rollBackNode(s.getNode(stale), backup)
+}
+
 // Leader 1 gets member 4's acknowledgement and pauses. Member 4 restarts on an old disk and sees
 // equal logs. Members 4 to 7 elect a leader. Leader 1 resumes and reaches 2 and 3, which have heard
 // nothing of that election.
 func TestForgottenAcknowledgementIsNotCounted(t *testing.T) {
+	t.Run("direct fence", func(t *testing.T) { runForgottenAcknowledgement(t) })
+	t.Run("relayed fence", func(t *testing.T) { runForgottenAcknowledgement(t, 2, 3) })
+}
+
+// runForgottenAcknowledgement cuts the links between member 4 and cutMembers while it recovers.
+func runForgottenAcknowledgement(t *testing.T, cutMembers ...rpc.NodeID) {
 	runScenario(t, func(s *simulator) {
 		backup := s.getNode(4).diskStates[0]
 		s.isolateGroup(1, 4)
@@ -85,7 +101,7 @@ func TestForgottenAcknowledgementIsNotCounted(t *testing.T) {
 		s.runFor(50 * time.Millisecond)
 		s.getNode(1).isPaused = true
 		s.isBlocked = func(from, to rpc.NodeID, message Message) bool {
-			return from == 1 || to == 1 || message.Raft != nil && (from < 4 || to < 4)
+			return from == 1 || to == 1 || message.Raft != nil && (from < 4 || to < 4) || isLinkBetween(from, to, 4, cutMembers...)
 		}
 		s.rollBackNode(s.getNode(4), backup)
 		s.startNode(s.getNode(4))
@@ -153,38 +169,26 @@ func TestColdStartWithThreeStaleDisksKeepsTheWrite(t *testing.T) {
 	})
 }
 
-// Members 5 to 7 never restart, so only the floor keeps the stale member from completing their quorum.
+// Member 3 is the only running holder of the write. Members 5 to 7 never restart, so only the stale member's floor
+// keeps it from completing their quorum.
 func TestStaleMemberDoesNotVoteForAShorterLog(t *testing.T) {
-	runScenario(t, func(s *simulator) {
-		backup := s.getNode(4).diskStates[0]
-		s.isolateGroup(1, 2, 3, 4)
-		s.requireWrite(s.getNode(1))
-		s.crashNode(s.getNode(1))
-		s.crashNode(s.getNode(2))
-		s.rollBackNode(s.getNode(4), backup)
-		s.startNode(s.getNode(4))
-		s.isBlocked = func(from, _ rpc.NodeID, message Message) bool { return from == 3 && message.Raft != nil }
-		s.runFor(10 * time.Second)
-		require.Empty(t, s.listLeaders())
-		s.requireAgreement(2)
-	})
-}
-
-// Member 3 is the only running holder of the write. It receives nothing, so the stale member has only its vote requests.
-func TestStaleMemberHeedsVoterThatItCannotPoll(t *testing.T) {
-	runScenario(t, func(s *simulator) {
-		backup := s.getNode(4).diskStates[0]
-		s.isolateGroup(1, 2, 3, 4)
-		s.requireWrite(s.getNode(1))
-		s.crashNode(s.getNode(1))
-		s.crashNode(s.getNode(2))
-		s.rollBackNode(s.getNode(4), backup)
-		s.isBlocked = func(_, to rpc.NodeID, _ Message) bool { return to == 3 }
-		s.startNode(s.getNode(4))
-		s.runFor(10 * time.Second)
-		require.Empty(t, s.listLeaders())
-		s.requireAgreement(2)
-	})
+	for name, isBlocked := range map[string]func(from, to rpc.NodeID, message Message) bool{
+		"holder only answers polls":  func(from, _ rpc.NodeID, message Message) bool { return from == 3 && message.Raft != nil },
+		"holder only requests votes": func(_, to rpc.NodeID, _ Message) bool { return to == 3 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *simulator) {
+				s.commitAndRollBack(4, 1, 2, 3)
+				s.crashNode(s.getNode(1))
+				s.crashNode(s.getNode(2))
+				s.isBlocked = isBlocked
+				s.startNode(s.getNode(4))
+				s.runFor(10 * time.Second)
+				require.Empty(t, s.listLeaders())
+				s.requireAgreement(2)
+			})
+		})
+	}
 }
 
 // A member that is cut off sees its replies expire one by one, which must not lower its floor.

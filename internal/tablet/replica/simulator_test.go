@@ -355,7 +355,7 @@ func (s *simulator) sendMessage(from *simulatedNode, envelope Envelope) {
 		if node.replica != nil {
 			node.replica.Receive(from.peer, message)
 		} else if message.Poll != nil {
-			reply, err := AnswerPollWithoutReplica(node.store, simulatedPrefix, *message.Poll)
+			reply, err := AnswerPollWithoutReplica(node.store, simulatedPrefix, message)
 			require.NoError(s.t, err)
 			s.sendMessage(node, Envelope{To: from.peer, Message: reply})
 		}

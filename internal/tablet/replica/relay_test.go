@@ -1,0 +1,124 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"restripe/internal/rpc"
+)
+
+// isLinkBetween reports whether a message travels between member and one of others, in either direction.
+func isLinkBetween(from, to, member rpc.NodeID, others ...rpc.NodeID) bool {
+	return from == member && slices.Contains(others, to) || to == member && slices.Contains(others, from)
+}
+
+// The stale member and the members without the write are a quorum. The holders' Raft messages are lost meanwhile.
+func TestStaleMemberCutFromAllHoldersKeepsTheWrite(t *testing.T) {
+	for voterCount, holders := range map[int][]rpc.NodeID{3: {1}, 7: {1, 2, 3}} {
+		t.Run(fmt.Sprint(voterCount, " voters"), func(t *testing.T) {
+			for seed := range uint64(scenarioSeedCount) {
+				s, stale := startScenarioWithVoters(t, seed, voterCount), rpc.NodeID(len(holders)+1)
+				s.commitAndRollBack(stale, holders...)
+				s.isBlocked = func(from, to rpc.NodeID, message Message) bool {
+					return isLinkBetween(from, to, stale, holders...) || message.Raft != nil && from < stale
+				}
+				s.startNode(s.getNode(stale))
+				s.runFor(10 * time.Second)
+				s.requireAgreement(2)
+			}
+		})
+	}
+}
+
+// Member 4's links pass every direct reply of 5 to 7, and are cut whenever a relayed one is sent.
+func TestLossOfRelayedRepliesIsNotSilence(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		s.commitAndRollBack(4, 1, 2, 3)
+		written := s.getNode(1).replica.storage.getLastID()
+		s.isBlocked = func(from, to rpc.NodeID, message Message) bool {
+			isHolderReply := message.PollReply != nil && !message.PollReply.Last.isBefore(written)
+			return isLinkBetween(from, to, 4, 1, 2, 3) || message.Raft != nil && from < 4 || to == 4 && isHolderReply
+		}
+		s.startNode(s.getNode(4))
+		s.runFor(10 * time.Second)
+		s.requireAgreement(2)
+	})
+}
+
+// Members 4 to 6 are faulty and report the holders as silent. Member 7 answers only through them, and so relays nothing.
+func TestMinorityCannotDeclareHoldersSilent(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		s.commitAndRollBack(4, 1, 2, 3)
+		s.isBlocked = func(from, to rpc.NodeID, message Message) bool {
+			isCut := from != 7 && to != 7 && (from < 4) != (to < 4) || isLinkBetween(from, to, 4, 7)
+			return isCut || message.Raft != nil && from < 4
+		}
+		s.startNode(s.getNode(4))
+		s.runFor(10 * time.Second)
+		s.requireAgreement(2)
+	})
+}
+
+// Only members 1 to 3 have seen the terms in which member 4 voted, and it has no link to any of them.
+func TestForgottenVoteIsFoundThroughRelays(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		backup, votedTerm := s.getNode(4).diskStates[0], s.getNode(4).replica.term+4
+		s.isBlocked = func(from, to rpc.NodeID, message Message) bool {
+			if message.Raft == nil || from > 4 || to > 4 {
+				return true
+			}
+			kind := message.Raft.Body.GetType()
+			isDelivered := kind == raftpb.MsgPreVote && from == 2 || kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgVote && to == 4
+			return !isDelivered
+		}
+		s.requireWithin(progressTimeout, "member 4 votes", func() bool {
+			return s.getNode(4).replica.storage.Vote == 2 && s.getNode(4).replica.term == votedTerm
+		})
+		s.rollBackNode(s.getNode(4), backup)
+		s.isBlocked = func(from, to rpc.NodeID, message Message) bool {
+			return isLinkBetween(from, to, 4, 1, 2, 3) || message.Raft != nil
+		}
+		s.startNode(s.getNode(4))
+		s.requireWithin(progressTimeout, "member 4 recovers", func() bool { return !s.getNode(4).isStale })
+		require.Greater(t, s.getNode(4).replica.term, votedTerm, "member 4 could vote again in the term of its forgotten vote")
+		s.requireAgreement(1)
+	})
+}
+
+func (s *simulator) restartAllNodes() {
+	for _, node := range s.nodes {
+		s.crashNode(node)
+	}
+	for _, node := range s.nodes {
+		s.startNode(node)
+	}
+}
+
+func TestColdStartServesWithThreeMembersCut(t *testing.T) {
+	for name, isCut := range map[string]func(from, to rpc.NodeID) bool{
+		"isolated":               func(from, to rpc.NodeID) bool { return from <= 3 || to <= 3 },
+		"only send":              func(_, to rpc.NodeID) bool { return to <= 3 },
+		"only receive":           func(from, _ rpc.NodeID) bool { return from <= 3 },
+		"linked to 4":            func(from, to rpc.NodeID) bool { return from <= 3 && to != 4 || to <= 3 && from != 4 },
+		"send to 4, hear from 5": func(from, to rpc.NodeID) bool { return from <= 3 && to != 4 || to <= 3 && from != 5 },
+		"two isolated, one link": func(from, to rpc.NodeID) bool { return from <= 2 || to <= 2 || isLinkBetween(from, to, 3, 4) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *simulator) {
+				start := s.now
+				s.isBlocked = func(from, to rpc.NodeID, _ Message) bool { return isCut(from, to) }
+				s.restartAllNodes()
+				s.requireWithin(progressTimeout, "members 4 to 7 recover", func() bool {
+					return !slices.ContainsFunc(s.nodes[3:7], func(node *simulatedNode) bool { return !node.replica.GetStatus().IsRecovered })
+				})
+				s.requireWrite(s.waitForLeader(3, 4, 5, 6, 7))
+				require.Less(t, s.now-start, 5*time.Second)
+			})
+		})
+	}
+}
