@@ -47,8 +47,8 @@ type recovery struct {
 	replies       map[rpc.NodeID]timedReply
 	directReplies map[rpc.NodeID]directReply
 	startTick     uint64
-	// heardLogs holds the log that each member has stated in its latest reply or request for a vote.
-	heardLogs map[rpc.NodeID]timedLog
+	// candidateLogs holds the log that each member has stated in its latest request for a vote.
+	candidateLogs map[rpc.NodeID]timedLog
 	// contacts are leaders that have written to this replica, whose own membership may be obsolete.
 	contacts []rpc.Peer
 	// polledIndex is that of the membership that the last round went to.
@@ -82,13 +82,13 @@ func (rec *recovery) recordReply(from rpc.NodeID, message Message, tick uint64) 
 		rec.committed = reply.Committed
 	}
 	if reply.ID.Round >= rec.replies[responder].ID.Round {
-		rec.replies[responder], rec.heardLogs[responder] = timedReply{PollReply: reply, tick: tick}, timedLog{reply.Last, tick}
+		rec.replies[responder] = timedReply{PollReply: reply, tick: tick}
 	}
 }
 
 func (r *Replica) startRecovery() {
 	r.recovery = &recovery{
-		replies: map[rpc.NodeID]timedReply{}, directReplies: map[rpc.NodeID]directReply{}, heardLogs: map[rpc.NodeID]timedLog{}, startTick: r.tick,
+		replies: map[rpc.NodeID]timedReply{}, directReplies: map[rpc.NodeID]directReply{}, candidateLogs: map[rpc.NodeID]timedLog{}, startTick: r.tick,
 	}
 	r.pollMembers()
 }
@@ -106,7 +106,7 @@ func (r *Replica) pollMembers() {
 	for _, peer := range peers {
 		message := Message{Poll: poll}
 		// Only members that answer are asked to relay, or a slow network would get a multiple of the polls.
-		if _, isFound := r.getDirectReply(peer.ID); isFound {
+		if r.hasDirectReply(peer.ID) {
 			message.Unreached = slices.DeleteFunc(slices.Clone(unreached), func(other rpc.Peer) bool { return other.ID == peer.ID })
 		}
 		r.sendPoll(peer, message)
@@ -137,7 +137,7 @@ func (r *Replica) admitDuringRecovery(message *raftpb.Message) bool {
 	}
 	isVoteRequest := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
 	if isVoteRequest {
-		rec.heardLogs[from] = timedLog{getCandidateLog(message), r.tick}
+		rec.candidateLogs[from] = timedLog{getCandidateLog(message), r.tick}
 	}
 	if rec.stage != stageCatchUp || r.term < rec.minTerm {
 		return false
@@ -150,9 +150,17 @@ func (r *Replica) admitDuringRecovery(message *raftpb.Message) bool {
 func (r *Replica) getRequiredLog() EntryID {
 	rec, membership := r.recovery, r.getNewestMembership()
 	required := rec.floor
-	for id, heard := range rec.heardLogs {
-		if r.tick-heard.tick < unreachableTicks && heard.last.Term < rec.minTerm && membership.isVoter(id) && required.isBefore(heard.last) {
-			required = heard.last
+	requireLog := func(id rpc.NodeID, last EntryID) {
+		if last.Term < rec.minTerm && membership.isVoter(id) && required.isBefore(last) {
+			required = last
+		}
+	}
+	for _, peer := range membership.Peers {
+		if reply, isFound := r.getReply(peer.ID); isFound {
+			requireLog(peer.ID, reply.Last)
+		}
+		if candidate := rec.candidateLogs[peer.ID]; r.tick-candidate.tick < unreachableTicks {
+			requireLog(peer.ID, candidate.last)
 		}
 	}
 	return required
@@ -202,24 +210,23 @@ func (r *Replica) advanceStage() bool {
 	return false
 }
 
-// getReply returns a member's latest reply unless it has expired.
+// getReply returns a member's latest reply unless it has expired. It ignores the relayed replies of a member that is
+// silent to a quorum: that member can win no election, so waiting for its log would stop the tablet.
 func (r *Replica) getReply(id rpc.NodeID) (PollReply, bool) {
 	reply, isFound := r.recovery.replies[id]
-	return reply.PollReply, isFound && r.tick-reply.tick < unreachableTicks
+	return reply.PollReply, isFound && r.tick-reply.tick < unreachableTicks && (r.hasDirectReply(id) || !r.isSilentToQuorum(id))
 }
 
-// getDirectReply is like getReply, without relayed replies.
-func (r *Replica) getDirectReply(id rpc.NodeID) (directReply, bool) {
+func (r *Replica) hasDirectReply(id rpc.NodeID) bool {
 	reply, isFound := r.recovery.directReplies[id]
-	return reply, isFound && r.tick-reply.tick < unreachableTicks
+	return isFound && r.tick-reply.tick < unreachableTicks
 }
 
 // isSilentToQuorum reports whether member is certainly faulty: within the fault limit every quorum has a member
 // without a fault, and such members reach each other. This replica's own links have no bearing on that.
-func (r *Replica) isSilentToQuorum(membership Membership, member rpc.NodeID) bool {
-	return membership.HasQuorum(func(id rpc.NodeID) bool {
-		reply, isFound := r.getDirectReply(id)
-		return isFound && slices.Contains(reply.silent, member)
+func (r *Replica) isSilentToQuorum(member rpc.NodeID) bool {
+	return r.getNewestMembership().HasQuorum(func(id rpc.NodeID) bool {
+		return r.hasDirectReply(id) && slices.Contains(r.recovery.directReplies[id].silent, member)
 	})
 }
 
@@ -233,7 +240,8 @@ func (r *Replica) assessReplies(membership Membership) (hasQuorum, isComplete bo
 		return isFound && reply.Last.Index > 0
 	}
 	isCounted := func(id rpc.NodeID) bool { return isAnswering(id) && rec.replies[id].Term >= rec.minTerm }
-	if !membership.HasQuorum(isCounted) {
+	// A replica without links to a quorum can win no election, so it must not fence or request votes either.
+	if !membership.HasQuorum(func(id rpc.NodeID) bool { return isCounted(id) && r.hasDirectReply(id) }) {
 		return false, false
 	}
 	if membership.HasQuorum(func(id rpc.NodeID) bool { return isCounted(id) && rec.replies[id].IsRecovered }) {
@@ -241,7 +249,7 @@ func (r *Replica) assessReplies(membership Membership) (hasQuorum, isComplete bo
 	}
 	for _, peer := range membership.Peers {
 		_, isFound := r.getReply(peer.ID)
-		isAwaited := isAnswering(peer.ID) && !isCounted(peer.ID) || !isFound && !r.isSilentToQuorum(membership, peer.ID)
+		isAwaited := isAnswering(peer.ID) && !isCounted(peer.ID) || !isFound && !r.isSilentToQuorum(peer.ID)
 		if isAwaited && membership.isVoter(peer.ID) {
 			return true, false
 		}

@@ -35,7 +35,7 @@ func TestStaleMemberCutFromAllHoldersKeepsTheWrite(t *testing.T) {
 	}
 }
 
-// Member 4's links pass every direct reply of 5 to 7, and are cut whenever a relayed one is sent.
+// Member 4 gets every direct reply of 5 to 7, and loses every reply that they relay.
 func TestLossOfRelayedRepliesIsNotSilence(t *testing.T) {
 	runScenario(t, func(s *simulator) {
 		s.commitAndRollBack(4, 1, 2, 3)
@@ -50,12 +50,12 @@ func TestLossOfRelayedRepliesIsNotSilence(t *testing.T) {
 	})
 }
 
-// Members 4 to 6 are faulty and report the holders as silent. Member 7 answers only through them, and so relays nothing.
+// Members 4 to 6 are faulty and report the holders as silent. Only member 7 reaches both groups.
 func TestMinorityCannotDeclareHoldersSilent(t *testing.T) {
 	runScenario(t, func(s *simulator) {
 		s.commitAndRollBack(4, 1, 2, 3)
 		s.isBlocked = func(from, to rpc.NodeID, message Message) bool {
-			isCut := from != 7 && to != 7 && (from < 4) != (to < 4) || isLinkBetween(from, to, 4, 7)
+			isCut := from != 7 && to != 7 && (from < 4) != (to < 4)
 			return isCut || message.Raft != nil && from < 4
 		}
 		s.startNode(s.getNode(4))
@@ -120,5 +120,42 @@ func TestColdStartServesWithThreeMembersCut(t *testing.T) {
 				require.Less(t, s.now-start, 5*time.Second)
 			})
 		})
+	}
+}
+
+// Member 1 has the longest log, and can receive from too few members to win an election.
+func TestColdStartDoesNotWaitForALogThatIsSilentToAQuorum(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		s.isolateGroup(1)
+		s.checker.submitWrite(s.getNode(1))
+		s.runFor(50 * time.Millisecond)
+		s.isBlocked = func(from, to rpc.NodeID, _ Message) bool { return to == 1 && from > 3 }
+		s.restartAllNodes()
+		s.requireWrite(s.waitForLeader(4, 5, 6, 7))
+		s.requireAgreement(2)
+	})
+}
+
+func TestSilenceNeedsSteadyPollsOfOneIncarnation(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		gapTicks, pollCount, incarnationCount uint64
+		isSilent                              bool
+	}{
+		"steady polls":     {pollTicks, 16, 1, true},
+		"too early":        {pollTicks, 15, 1, false},
+		"backlog of polls": {0, 100, 1, false},
+		"most polls lost":  {maxPollGapTicks, 8, 1, false},
+		"long gaps":        {maxPollGapTicks + 1, 100, 1, false},
+		"poller restarts":  {pollTicks, 30, 2, false},
+	} {
+		s := startScenario(t, 0)
+		r := s.getNode(2).replica
+		var silent []rpc.NodeID
+		for round := range testCase.pollCount {
+			r.tick += testCase.gapTicks
+			id := PollID{Incarnation: round * testCase.incarnationCount / testCase.pollCount, Round: round}
+			silent = r.relayPoll(3, Poll{ID: id}, s.members[6:])
+		}
+		require.Equal(t, testCase.isSilent, len(silent) > 0, name)
 	}
 }
