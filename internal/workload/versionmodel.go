@@ -112,7 +112,8 @@ func (stack versionStack) isVersionResponse(index int, read versionOperation) bo
 }
 
 // newVersionModel rejects a write at once if a listing in history shows it below a version that precedes it. That listing
-// would reject it too, but only after the search had tried every order of all concurrent writes before it.
+// would reject it too, but only after the search had tried every order of all concurrent writes before it. It only removes
+// steps, so it accepts no wrong history. It rejects no right one, because versions have distinct IDs and keep their order.
 func newVersionModel(history []versionOperation) porcupine.Model {
 	type versionPair struct{ newer, older storedVersion }
 	listedPairs := map[versionPair]bool{}
@@ -135,9 +136,7 @@ func newVersionModel(history []versionOperation) porcupine.Model {
 	}
 }
 
-// checkVersionHistory returns a WrongAnswer error if the history of an initially absent key is not linearizable.
-// Its time is exponential in the number of failed writes.
-func checkVersionHistory(key string, history []versionOperation) error {
+func convertVersionHistory(history []versionOperation) []porcupine.Operation {
 	operations := make([]porcupine.Operation, len(history))
 	for index, current := range history {
 		operations[index] = porcupine.Operation{Input: current, Call: int64(current.callTime), Return: int64(current.returnTime)}
@@ -145,7 +144,31 @@ func checkVersionHistory(key string, history []versionOperation) error {
 			operations[index].Return = math.MaxInt64
 		}
 	}
-	switch porcupine.CheckOperationsTimeout(newVersionModel(history), operations, segmentCheckTimeout) {
+	return operations
+}
+
+// findReusedVersionID returns an ID that two writes have returned or that has two ETags, or "".
+func findReusedVersionID(history []versionOperation) string {
+	etagsByID, isWritten := map[string]string{}, map[string]bool{}
+	for _, operation := range history {
+		isWrite := operation.kind == putOperation || operation.kind == deleteOperation
+		for _, version := range operation.returned {
+			if etag, isFound := etagsByID[version.id]; isFound && etag != version.etag || isWrite && isWritten[version.id] {
+				return version.id
+			}
+			etagsByID[version.id], isWritten[version.id] = version.etag, isWritten[version.id] || isWrite
+		}
+	}
+	return ""
+}
+
+// checkVersionHistory returns a WrongAnswer error if the history of an initially absent key is not linearizable.
+// Its time is exponential in the number of failed writes.
+func checkVersionHistory(key string, history []versionOperation) error {
+	if id := findReusedVersionID(history); id != "" {
+		return WrongAnswer.Errorf("two versions of key %q have the ID %q", key, id)
+	}
+	switch porcupine.CheckOperationsTimeout(newVersionModel(history), convertVersionHistory(history), segmentCheckTimeout) {
 	case porcupine.Illegal:
 		var description strings.Builder
 		for _, current := range history {
