@@ -40,10 +40,42 @@ The schedule generator can still exceed the limit in this way, by cutting a stal
 Seed 333 of the schedules with idle periods did so, once `396fb85` had shifted its timing, and **lost two committed entries**. Of 3 voters, one was rolled back, and its polls to the other holder
 were cut one way. After 3 s it gave that member up and voted for the third, although it was receiving the holder's vote requests, which state its log.
 Those logs now raise the floor while they keep arriving, and so do late poll replies: a first version without them lost the entry when the link healed. That costs availability in one case: such a voter has the longest log and can receive nothing, and the recovering member is needed for a quorum.
-A cut in both directions still loses the entries, as the [fault limit](../docs/metadata.md#fault-limit) says, and another schedule may reach that. The poll replies could name the
-members that their senders still hear, which would narrow the case further; that has not been built.
+A cut in both directions still lost the entries, which the next section covers.
 
-After the last fix, 30,000 seeds pass: 4.1 million acknowledged writes, 2.8 million reads, 268,000 rollbacks, 286,000 snapshots and 58,000 membership changes.
+At that point 30,000 seeds passed: 4.1 million acknowledged writes, 2.8 million reads, 268,000 rollbacks, 286,000 snapshots and 58,000 membership changes.
+
+## A stale member without links to the holders
+
+A model-run review of `37e76a7`, `22681f9` and `09563da` found them safe, since they only raise the floor, but incomplete. They need a message from the holder before recovery ends,
+and a holder that follows a leader or is itself recovering requests no votes. They neither fence the holder nor learn its term, so the forgotten acknowledgement and the forgotten vote both
+came back with one faulty node. And no script covered late replies; `TestLateReplyRaisesTheFloor` does now.
+
+The cause was that the recovering member judged silence on its own links. Every seed now ends with an episode that rolls members back after a write to a bare quorum, drops the holders' Raft messages,
+and cuts the stale members' links at random for 8 s. The old protocol failed 64 of 300 seeds, and 27 of 150 with idle periods, with diverged state or a stale read.
+
+The cost of each option was measured on 300 cold starts of 7 voters. Member 1 alone has the longest log, and 1, 2 or 3 members, it among them, lose each direction of each link with a
+probability of 0.3, 0.5 or 0.7. A start is stalled if it has no leader after 20 s.
+
+| Option | Safe with 3 faulty nodes | Stalled, with 1, 2, 3 faulty |
+|---|---|---|
+| The old protocol | No | 0, 34, 102 |
+| Replies carry the logs that their senders have heard of | Rejected on paper: the holders are not fenced, and followers hear only the leader | |
+| Relay the polls, and keep the poller's own timeout | No: its links can lose just the relayed replies | |
+| Relay, a quorum must report the silence, and every relayed log counts | Yes | 126, 120, 138 |
+| The same, ignoring the relayed log of a member that is silent to a quorum | Yes | 83, 61, 110 |
+| **The same, and a member advances only with a direct quorum** | Yes | 0, 38, 112 |
+| Every relayed log counts, with the direct quorum | Yes | 126, 123, 142 |
+
+The fourth row was the first fix (commit "Relay recovery polls, and let a quorum measure a member's silence"), and passed 600 seeds, which demand progress only on a healed network.
+It let one node with a few broken links stop a tablet. The fifth was expected to cure that, and did not: the faulty member recovered through relays, and its vote requests raised the others' floors.
+
+The choice gives up a member that a minority still reaches. With one stale disk that makes no difference, since the members without the entry are at most a bare quorum, and all must report each holder as silent.
+With more, a loss takes at least 4 faulty nodes, and a write that no reply reports as committed.
+
+The remaining stalls are mostly those of the old protocol: a member that is needed for a quorum hears the longest log directly, and its holder cannot be elected. Ignoring that log would fail
+`TestStaleMemberDoesNotVoteForAShorterLog`. Copying it without a leader would end the stalls in which the holder can be reached; that has not been built.
+
+With the chosen protocol, 10,000 seeds and 5,000 with idle periods pass. The former have 1.4 million acknowledged writes and 101,000 rollbacks.
 
 ## Mutations
 
@@ -62,7 +94,15 @@ Each was applied alone to a copy of the source. Random schedules: 300 seeds.
 | Fence at M | 203 | both `Forgotten` tests |
 | Fence at M + 1 | 0 | `ForgottenVoteElectsNoSecondLeader` |
 | A pre-vote does not raise the term | 0 | `ForgottenVoteElectsNoSecondLeader` |
-| Silence counts while cut off | 0 | `IsolatedMemberKeepsItsFloor` |
+| Silence counts while cut off (before polls were relayed) | 0 | `IsolatedMemberKeepsItsFloor` |
 | The floor ignores reported commits | 0 | `KnownCommitIsKeptBeyondTheFaultLimit` |
+| The floor ignores late replies | 0 | `LateReplyRaisesTheFloor` |
+| Polls are not relayed | 58 | `StaleMemberCutFromAllHoldersKeepsTheWrite` and 4 more |
+| Relayed replies are not forwarded | 0 | `ColdStartServesWithThreeMembersCut` and 2 more |
+| The poller's own timeout ends the wait for a missing reply | 0 | `LossOfRelayedRepliesIsNotSilence` |
+| The poller alone decides who is silent | 1 | `MinorityCannotDeclareHoldersSilent` and 1 more |
+| A reply does not end a silence | 1 | the same two |
+| Every relayed log counts | 0 | `ColdStartDoesNotWaitForALogThatIsSilentToAQuorum` |
+| No direct quorum is needed | 0 | the same |
 
 The zeros show what random schedules miss: those rules rest on the argument and on one script each.

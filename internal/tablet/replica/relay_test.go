@@ -50,15 +50,17 @@ func TestLossOfRelayedRepliesIsNotSilence(t *testing.T) {
 	})
 }
 
-// Members 4 to 6 are faulty and report the holders as silent. Only member 7 reaches both groups.
+// Members 1, 5 and 6 are faulty and report the holders as silent. Only member 7 reaches both groups, and no holder
+// knows that the write is committed.
 func TestMinorityCannotDeclareHoldersSilent(t *testing.T) {
 	runScenario(t, func(s *simulator) {
-		s.commitAndRollBack(4, 1, 2, 3)
+		holders := []rpc.NodeID{2, 3, 4}
+		s.commitAndRollBack(1, holders...)
 		s.isBlocked = func(from, to rpc.NodeID, message Message) bool {
-			isCut := from != 7 && to != 7 && (from < 4) != (to < 4)
-			return isCut || message.Raft != nil && from < 4
+			isFromHolder := slices.Contains(holders, from)
+			return from != 7 && to != 7 && isFromHolder != slices.Contains(holders, to) || message.Raft != nil && isFromHolder
 		}
-		s.startNode(s.getNode(4))
+		s.startNode(s.getNode(1))
 		s.runFor(10 * time.Second)
 		s.requireAgreement(2)
 	})

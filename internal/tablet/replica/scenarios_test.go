@@ -191,6 +191,22 @@ func TestStaleMemberDoesNotVoteForAShorterLog(t *testing.T) {
 	}
 }
 
+// Recovery goes on without member 2, the only running holder. Its poll replies then replace its vote requests.
+func TestLateReplyRaisesTheFloor(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		s.commitAndRollBack(1, 2, 3, 4)
+		s.crashNode(s.getNode(3))
+		s.crashNode(s.getNode(4))
+		s.isBlocked = func(_, to rpc.NodeID, _ Message) bool { return to == 2 }
+		s.startNode(s.getNode(1))
+		s.runFor(5 * time.Second)
+		s.isBlocked = func(from, _ rpc.NodeID, message Message) bool { return from == 2 && message.Raft != nil }
+		s.runFor(10 * time.Second)
+		require.Empty(t, s.listLeaders())
+		s.requireAgreement(2)
+	})
+}
+
 // A member that is cut off sees its replies expire one by one, which must not lower its floor.
 func TestIsolatedMemberKeepsItsFloor(t *testing.T) {
 	runScenario(t, func(s *simulator) {
