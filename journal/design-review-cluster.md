@@ -27,17 +27,26 @@ A search for duplicated blocks listed mostly imports and constants. No file of t
 | While a removed node was rebuilt, the root summed all volumes by node every 5 s | Code | The pause grows by 25 ms per node of the cluster |
 | systemd restarted a removed server without end | Known | It exits with 3, which the unit does not restart |
 | A dry run omitted the moves that rack tolerance forces | Known. For 48 MiB from 6+3 to 4+1 it now adds 8 MiB to the minimum of 8 MiB written, and 16.1 MiB were measured | `forced_move_bytes`. The duration still omits them |
+| A rebalance waited without end for a volume whose earlier operation could not finish, and `--wait` said only "0 volumes are moving" | Two failing tests | A move suspends a paused conversion, as a drain does. The root keeps the backlog of its latest pass, so `--wait` gives the reason without a pass of its own, and fails if all of it is blocked |
+| A blocked wave stopped automatic advice for every cohort | Failing test | Advice starts a wave that keeps the blocked targets, and skips only the cohorts that those have yet to convert |
+| The record of a node that a new disk replaced never left the map | Failing test | It moves to a table outside the map once its failure and repair are recorded. The old disk may still return, and continues its epochs |
+| A maintenance expired by the root's clock, at a time from the administrator's | Code; the test came with the fix | The command sends a duration |
+| A restore held 53 bytes for each shard file | Measured | [19 bytes](metadata-backup.md#speeding-up-the-restore) |
 
 ## Not fixed
 
-All are from reading the code.
-
 | Finding | Why it stays |
 |---|---|
-| A rebalance waits without end for a volume whose earlier operation cannot finish, as in a paused wave, and `--wait` says only "0 volumes are moving" | The planned backlog of `rebalance --dry-run --json` has the reason. Polling that would cost a pass over all volumes |
-| A blocked wave stays active, and so stops automatic advice for every cohort | Advice must not replace an operator's wave, and a wave does not record who started it |
-| A tablet whose leader changes while the root has no quorum opens no volume and hands out no blocks | A map older than the previous leader's could revert its conversions |
-| The record of a node that was replaced by a new disk never leaves the map | It is one small record per disk. The purge would also have to refuse the old disk's return |
-| A rebalance pass sends the loads of all nodes to each tablet in turn | 4 million entries per pass at 4,000 nodes and 1,000 tablets; not measured |
-| A restore holds the names of all shard files in the memory of the command | About 15 million at the target size; not measured |
-| A maintenance expires by the root's clock, at a time from the administrator's | Skew shifts only the start of a repair |
+| A tablet whose leader changes while the root has no quorum opens no volume and hands out no blocks | The root has 7 voters, so this takes 4 losses. Writes succeed in a test that kills both leaders and a third node at once. A map older than the previous leader's could revert its conversions |
+| A rebalance pass sends the loads of all nodes to each tablet in turn | Planning costs more; see below. A tablet now returns only the loads that it has changed |
+
+`go test ./internal/controller -run '^$' -bench RebalancePass`, once on a busy machine, for one tablet of 1,000 volumes among 4,000 nodes:
+
+| Part of a pass | Cost |
+|---|---|
+| Encoding and decoding the loads | 2.7 ms, 112 kB |
+| Planning 750 volumes that need no move | 19 ms |
+| Planning the return of 250 shared volumes | 0.74 s; 1.12 s when each moved slot sorted all targets again |
+
+By extrapolation, a pass over 1,000 tablets takes about 30 s, of which the loads are 3 s and 112 MB. A pass ends once it has begun one move per node,
+so only the last passes and a dry run visit every tablet. At that size a dry run needs a longer `--timeout`.

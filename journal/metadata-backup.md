@@ -58,4 +58,21 @@ Each protection was removed in turn, with `TestRestoreKeepsNewerData/nested`.
 | Restore | 155 s |
 | Peak memory of a server in the restore | 205 MiB |
 
-The restore kept the 3 cores busy, mostly in the 7 servers, which each apply every record. It has not been profiled. Sending sorted tables, as a Raft snapshot does, is the candidate if it is too slow.
+The restore kept the 3 cores busy, mostly in the 7 servers, which each apply every record.
+
+## Speeding up the restore
+
+In 15 s of `perf` on the servers and the command, 38% of the samples looked up the old value of each key, only to keep the tablet's byte count.
+Pebble's flushes and compactions took 27%. The same benchmark then ran alternately, on 6 cores of a machine with a load average above 90.
+
+| Version | Restore (s) | CPU of the whole benchmark, import included (s) | Peak memory of a server (MiB) |
+|---|---|---|---|
+| Before | 69, 68; and 103 and 129 beside other tests | 434, 430 | 216, 209 |
+| One scan replaces the lookups of ascending puts into an empty range | 50, 39, 50 | 305, 295, 303 | 222, 223, 234 |
+| Also 4 batches in flight (chosen) | 40, 36, 36 | 300, 290, 289 | 264, 299, 275 |
+
+The batches in flight were not measured without the scan. A batch that has both live and lost rows is not ascending, and keeps its lookups.
+Compaction remains. Sending sorted tables, as a Raft snapshot does, would avoid it; the benchmark's import builds such tables in 20 s.
+
+The command holds an entry for each shard file. It took 52.7 bytes of live heap, and now takes 18.9 (`TestSurveyMemoryPerFile`):
+340 MB for the 18 million files of a million 6+3 volumes.

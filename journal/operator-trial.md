@@ -31,9 +31,27 @@ The gateways' access logs had no 5xx status.
 1. **Drains mixed the cohorts without a warning.** The last drains left each cohort with 14 nodes, and both were accepted. All 87 volumes became shared,
    and the 12+3 cohort's 485 MiB were split to 6+3: the overhead of that cohort rose from 1.28 to 1.54. `convert status` showed no such wave,
    and `advise` said "keep 12+3". After `drain --cancel` had restored 15 nodes, a rebalance changed nothing about it, and `convert --to 12+3 --dry-run` reported
-   blocked volumes. The manual named only room and racks as conditions. It now names the node count; the behaviour is unchanged.
+   blocked volumes. The manual named only room and racks as conditions.
 2. `bench check` sent 39 versioned requests per second despite `--interval`, so the total was 63 per second instead of the intended 30 at most.
 3. The manual had no load balancer settings, and did not say how to send the dashboard's token. Both were added.
 4. Minor output defects: `cohort list` counts a drained node as up, and after 8 s and half of the wave's traffic, `convert status` still said "0 B converted".
 
-Not tried: systemd, HTTPS, the dashboard's page, adding hosts, and any crash.
+## Fixed
+
+| Obstacle | Fix |
+|---|---|
+| 1: the drain was accepted | It is refused, with the cohort's counts and the consequence. A drain whose cohort shrinks later is blocked. With `--allow-other-cohorts`, whole volumes move |
+| 1: a rebalance changed nothing | It returns each shared volume to the cohort with most of its slots, and the policy merges it again |
+| 1: the splits were invisible | `status` and the metrics have the shared bytes, and those that sharing takes out of their profile. `convert status` still shows only waves |
+| 4 | `cohort list` counts draining nodes apart. `convert status` prints the dashboard's percentage, which also counts network bytes |
+
+Two options were rejected without being built. A rebalance could move a shared volume to any cohort that can hold it, but one dead node of 15 would then
+empty its cohort for good. A repair could stay within its cohort, but would leave data degraded until a node is added.
+So if both cohorts have 14 nodes, as in the trial, each needs its 15th node back before its volumes return.
+
+The fix exposed another defect: a new volume that was drawn for a 6+3 cohort of 14 nodes went to the 12+3 cohort as 6+3, to be sealed and merged 5 s later.
+It now takes the policy of the cohort that holds it.
+
+The fixes are tested on local clusters. The trial has not been repeated.
+
+Not tried in the trial: systemd, HTTPS, the dashboard's page, adding hosts, and any crash.

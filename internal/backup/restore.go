@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -22,6 +23,8 @@ import (
 
 const (
 	batchBytes = 1 << 20
+	// batchConcurrency batches of a tablet are in flight. Their keys are distinct, so they may commit in any order.
+	batchConcurrency = 4
 	// batchBucketCount buckets with the largest lifecycle rules fit in a transaction.
 	batchBucketCount = 8
 )
@@ -198,10 +201,16 @@ func (r *restorer) newTabletSurvey(ctx context.Context, id tablet.ID) (*tabletSu
 func (r *restorer) copyRecords(ctx context.Context, id tablet.ID, rewrite func(tablet.Record) (tablet.Record, error)) error {
 	var batch metadata.RestoreBatch
 	byteCount := 0
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(batchConcurrency)
 	sendBatch := func() error {
-		_, err := metadata.RestoreRecords.Call(ctx, r.router, id, batch)
+		sent := batch
+		calls.Go(func() error {
+			_, err := metadata.RestoreRecords.Call(ctx, r.router, id, sent)
+			return err
+		})
 		batch, byteCount = metadata.RestoreBatch{}, 0
-		return err
+		return context.Cause(ctx)
 	}
 	err := r.visitRecords(id, func(record tablet.Record) error {
 		record, err := rewrite(record)
@@ -213,8 +222,8 @@ func (r *restorer) copyRecords(ctx context.Context, id tablet.ID, rewrite func(t
 		}
 		return sendBatch()
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		err = sendBatch()
 	}
-	return sendBatch()
+	return cmp.Or(calls.Wait(), err)
 }

@@ -4,8 +4,9 @@ import "encoding/binary"
 
 // ApplyCommand executes the command at a Raft index on the state under prefix.
 func ApplyCommand(store Store, prefix Prefix, index uint64, command *Command) Result {
-	counting := &countingStore{store: store, prefixSize: len(prefix)}
-	result := executeCommand(counting, View{Source: store, Prefix: prefix}, index, command)
+	view := View{Source: store, Prefix: prefix}
+	counting := &countingStore{store: store, prefixSize: len(prefix), isInserting: view.isBulkInsert(command.Writes)}
+	result := executeCommand(counting, view, index, command)
 	AddByteCount(store, prefix, counting.byteDelta)
 	return result
 }

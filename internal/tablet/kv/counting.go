@@ -12,6 +12,8 @@ type countingStore struct {
 	// prefixSize bytes of each key are not counted.
 	prefixSize int
 	byteDelta  int64
+	// isInserting means that Set gets only absent keys. That of a new outcome always is.
+	isInserting bool
 }
 
 func (counting *countingStore) measureRecord(key, value []byte) int64 {
@@ -22,7 +24,9 @@ func (counting *countingStore) measureRecord(key, value []byte) int64 {
 }
 
 func (counting *countingStore) Set(key, value []byte) {
-	counting.byteDelta += counting.measureRecord(key, value) - counting.measureRecord(key, counting.store.Get(key))
+	if counting.byteDelta += counting.measureRecord(key, value); !counting.isInserting {
+		counting.byteDelta -= counting.measureRecord(key, counting.store.Get(key))
+	}
 	counting.store.Set(key, value)
 }
 
