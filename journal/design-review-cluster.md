@@ -49,4 +49,4 @@ A search for duplicated blocks listed mostly imports and constants. No file of t
 | Planning the return of 250 shared volumes | 0.74 s; 1.12 s when each moved slot sorted all targets again |
 
 By extrapolation, a pass over 1,000 tablets takes about 30 s, of which the loads are 3 s and 112 MB. A pass ends once it has begun one move per node,
-so only the last passes and a dry run visit every tablet. At that size a dry run needs a longer `--timeout`.
+so only the last passes and a dry run visit every tablet. The command's default timeout rose from 30 s to 5 minutes.

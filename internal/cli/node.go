@@ -13,6 +13,9 @@ import (
 	"restripe/internal/cluster"
 )
 
+// rebalanceTimeout covers the report of a rebalance, which plans every volume.
+const rebalanceTimeout = 5 * time.Minute
+
 func newNodeCommand() *cobra.Command {
 	return newCommandGroup("node", "List, drain, remove and rebalance nodes, and prepare them for a stop",
 		newNodeListCommand(), newDrainCommand(), newRemoveCommand(), newRebalanceCommand(), newSafeToStopCommand(),
@@ -140,7 +143,7 @@ func newRebalanceCommand() *cobra.Command {
 	shouldStop := command.Flags().Bool("stop", false, "stop the rebalance; the command without this flag resumes it")
 	command.MarkFlagsMutuallyExclusive("dry-run", "wait", "stop")
 	isJSON := addJSONFlag(command.Flags())
-	return setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) (err error) {
+	return setAdminAction(command, rebalanceTimeout, func(ctx context.Context, client *admin.Client) (err error) {
 		if *shouldStop {
 			err = client.StopRebalance(ctx)
 		} else if !*isDryRun {
