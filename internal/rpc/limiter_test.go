@@ -190,6 +190,7 @@ func TestCapHoldsAtTheWireAndIsSharedFairly(t *testing.T) {
 			for _, peerWindows := range windows[2:] {
 				// A single window has only 20 quanta of a peer, so its share depends on the order of the turns.
 				assert.InEpsilon(t, capBytes/8, getSteadyMean(peerWindows), 0.1)
+				assert.GreaterOrEqual(t, slices.Min(peerWindows[samplesPerSecond:]), int64(capBytes/8*60/100))
 			}
 		})
 	}
