@@ -11,20 +11,21 @@ import (
 )
 
 // Message travels between replicas of one tablet, and may be lost, delayed or duplicated. Exactly
-// one of the first four fields is set.
+// one of the first five fields is set.
 type Message struct {
-	Raft      *RaftMessage `cbor:"1,keyasint,omitempty"`
-	Poll      *Poll        `cbor:"2,keyasint,omitempty"`
-	PollReply *PollReply   `cbor:"3,keyasint,omitempty"`
+	Raft       *RaftMessage `cbor:"1,keyasint,omitempty"`
+	Poll       *Poll        `cbor:"2,keyasint,omitempty"`
+	PollReply  *PollReply   `cbor:"3,keyasint,omitempty"`
+	LogRequest *LogRequest  `cbor:"10,keyasint,omitempty"`
 	// KeepAliveTerm stands in for the heartbeat, or its response, of a member that is blocked on its disk.
 	KeepAliveTerm uint64 `cbor:"4,keyasint,omitempty"`
 	// IsIdle accompanies a heartbeat whose sender is idle.
 	IsIdle bool `cbor:"5,keyasint,omitempty"`
-	// Unreached accompanies a direct poll. The recipient relays the poll to these members.
+	// Unreached accompanies a direct Poll or LogRequest. The recipient relays it to these members.
 	Unreached []rpc.Peer `cbor:"6,keyasint,omitempty"`
 	// Silent accompanies the reply to that poll. It lists those of them that do not answer the sender either.
 	Silent []rpc.NodeID `cbor:"7,keyasint,omitempty"`
-	// Poller is the origin of a relayed poll. It also accompanies the reply back to the relaying member.
+	// Poller is the origin of a relayed Poll or LogRequest. It also accompanies the reply back to the relaying member.
 	Poller rpc.NodeID `cbor:"8,keyasint,omitempty"`
 	// Responder is the origin of a reply that the relaying member forwards to the poller.
 	Responder rpc.NodeID `cbor:"9,keyasint,omitempty"`
@@ -32,7 +33,12 @@ type Message struct {
 
 // IsFromLeader reports whether the message justifies creating an empty replica to receive it.
 func (message Message) IsFromLeader() bool {
-	return message.Raft != nil && isLeaderMessage(message.Raft.Body)
+	return message.Raft != nil && isLeaderMessage(message.Raft.Body) && !message.isLogCopy()
+}
+
+// isLogCopy reports whether the message is an append without a sender, which carries entries between members that have no leader.
+func (message Message) isLogCopy() bool {
+	return message.Raft != nil && message.Raft.Body.GetType() == raftpb.MsgApp && message.Raft.Body.GetFrom() == 0
 }
 
 // IsHeartbeat reports whether the message is a heartbeat, its response, or a keep-alive.
@@ -94,6 +100,14 @@ type PollReply struct {
 	Membership  Membership
 	// IsAuthoritative is set by a leader whose Membership has had time to reach its followers.
 	IsAuthoritative bool
+}
+
+// LogRequest asks a member whose log is higher than Last for a log copy.
+type LogRequest struct {
+	_ struct{} `cbor:",toarray"`
+	// Last and Commit are the requester's last entry and commit index.
+	Last   EntryID
+	Commit uint64
 }
 
 // ReadRepeatDelay is what a read loses once when a member of the fastest quorum becomes slow.

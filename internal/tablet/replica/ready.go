@@ -27,6 +27,9 @@ func (r *Replica) Flush() (Output, error) {
 		if err := r.processReady(); err != nil {
 			return Output{}, err
 		}
+		if err := r.appendLogCopies(); err != nil {
+			return Output{}, err
+		}
 		r.answerPolls()
 		r.commitNewestMembership()
 		r.acceptHandover()

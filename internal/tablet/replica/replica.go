@@ -69,6 +69,8 @@ type Replica struct {
 	term     uint64
 	role     raft.StateType
 	leaderID rpc.NodeID
+	// lastLeaderTerm is the last term in which leaderID was set.
+	lastLeaderTerm uint64
 	// leaderTick is when a leader was last heard, and campaignTick is when to campaign next.
 	leaderTick, campaignTick uint64
 	// eagerTick is until when the replica campaigns on every tick.
@@ -83,6 +85,10 @@ type Replica struct {
 	isIdle     bool
 	// timeoutNow is a leadership handover that waits for the committed entries to be applied.
 	timeoutNow *raftpb.Message
+	// logCopies were received since the last Flush.
+	logCopies []*raftpb.Message
+	// leaderlessTicks counts the consecutive ticks at which canAcceptLogCopy held.
+	leaderlessTicks uint64
 
 	addresses      map[rpc.NodeID]string
 	membershipTick uint64
@@ -207,6 +213,7 @@ func (r *Replica) Tick() {
 	}
 	r.tickTenure()
 	r.tickRecovery()
+	r.tickLogCopy()
 	r.tickRemovalCheck()
 	r.tickRetention()
 	r.advanceMembership()
@@ -216,6 +223,10 @@ func (r *Replica) Tick() {
 func (r *Replica) Receive(from rpc.Peer, message Message) {
 	r.addresses[from.ID] = from.Address
 	switch {
+	case message.isLogCopy():
+		r.routeLogCopy(message)
+	case message.LogRequest != nil:
+		r.receiveLogRequest(from.ID, message)
 	case message.Raft != nil:
 		// A snapshot is valid only together with its data, through InstallSnapshot.
 		if body := message.Raft.Body; body.GetType() != raftpb.MsgSnap && body.GetFrom() == uint64(from.ID) {
@@ -281,6 +292,8 @@ func (r *Replica) observeNode() {
 	}
 	if r.leaderID == 0 {
 		r.noteActivity()
+	} else {
+		r.lastLeaderTerm = r.term
 	}
 	if isLeader := r.role == raft.StateLeader; isLeader && !wasLeader {
 		r.startTerm()

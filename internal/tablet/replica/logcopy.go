@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"restripe/internal/rpc"
+)
+
+// A recovering replica waits for the highest log that it hears of, whose holder may be unable to win an election.
+// So members without a leader copy higher logs from each other. docs/metadata.md has the safety argument.
+
+const (
+	// logCopyDelayTicks is the time without a leader after which copying starts. It leaves time for the floor
+	// to fall when its holder is unreachable, and for the election after that.
+	logCopyDelayTicks = unreachableTicks + 20
+	logRequestTicks   = 5
+)
+
+func (r *Replica) tickLogCopy() {
+	if !r.canAcceptLogCopy() {
+		r.leaderlessTicks = 0
+		return
+	}
+	if r.leaderlessTicks++; r.leaderlessTicks < logCopyDelayTicks || r.leaderlessTicks%logRequestTicks != 0 {
+		return
+	}
+	membership := r.getNewestMembership()
+	for _, peer := range membership.Peers {
+		if peer.ID == r.options.Self.ID || !membership.isVoter(peer.ID) {
+			continue
+		}
+		message := Message{LogRequest: &LogRequest{Last: r.storage.getLastID(), Commit: r.storage.Commit}}
+		if r.recovery != nil && r.hasDirectReply(peer.ID) {
+			message.Unreached = r.listUnreachedVoters(membership)
+		}
+		r.addAddress(peer)
+		r.sendMessage(peer.ID, message)
+	}
+}
+
+// receiveLogRequest relays the request, and answers it if this replica's log is higher than the requester's.
+func (r *Replica) receiveLogRequest(from rpc.NodeID, message Message) {
+	if r.leaderID != 0 {
+		return
+	}
+	request := message.LogRequest
+	for _, peer := range message.Unreached {
+		r.sendPoll(peer, Message{LogRequest: request, Poller: from})
+	}
+	if !request.Last.isBefore(r.storage.getLastID()) {
+		return
+	}
+	previousIndex := max(request.Commit, r.storage.Truncated.Index)
+	if term, err := r.storage.Term(request.Last.Index); err == nil && term == request.Last.Term {
+		previousIndex = request.Last.Index
+	}
+	if previousIndex > request.Last.Index {
+		return
+	}
+	r.sendLogCopy(from, message.Poller, previousIndex)
+	// The link back to the relaying member may be cut, while the requester gets this replica's vote requests.
+	if _, isKnown := r.addresses[message.Poller]; isKnown {
+		r.sendLogCopy(message.Poller, 0, previousIndex)
+	}
+}
+
+// sendLogCopy sends up to maxAppendBytes of the entries after previousIndex. The recipient forwards them to a non-zero requester.
+func (r *Replica) sendLogCopy(to, requester rpc.NodeID, previousIndex uint64) {
+	s := r.storage
+	entries, err := s.Entries(previousIndex+1, s.getLastID().Index+1, maxAppendBytes)
+	if err != nil {
+		r.options.Logger.Warn("read entries for a log copy", "previous_index", previousIndex, "error", err)
+	}
+	if len(entries) == 0 {
+		return
+	}
+	r.sendMessage(to, Message{Poller: requester, Raft: &RaftMessage{Body: &raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), Term: new(s.CurrentTerm), Commit: new(s.Commit),
+		Index: &previousIndex, LogTerm: new(s.getID(previousIndex).Term), Entries: entries,
+	}}})
+}
+
+// routeLogCopy forwards the answer to a relayed LogRequest, and queues any other copy for Flush.
+func (r *Replica) routeLogCopy(message Message) {
+	if message.Poller == 0 {
+		r.logCopies = append(r.logCopies, message.Raft.Body)
+	} else if _, isKnown := r.addresses[message.Poller]; isKnown {
+		r.sendMessage(message.Poller, Message{Raft: message.Raft})
+	}
+}
+
+// canAcceptLogCopy requires the fence, so that lastLeaderTerm covers every acknowledgement of the current term.
+func (r *Replica) canAcceptLogCopy() bool {
+	rec := r.recovery
+	isFenced := rec == nil || rec.stage == stageCatchUp && r.term >= rec.minTerm
+	return isFenced && r.leaderID == 0 && r.tenure == nil && !r.storage.isEmpty()
+}
+
+// appendLogCopies requires that storage holds all of Raft's state, and preserves that.
+func (r *Replica) appendLogCopies() error {
+	logCopies := r.logCopies
+	r.logCopies = nil
+	for _, logCopy := range logCopies {
+		r.appendLogCopy(logCopy)
+		if err := r.processReady(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// appendLogCopy drops logCopy unless it makes the log higher by Raft's election rule.
+func (r *Replica) appendLogCopy(logCopy *raftpb.Message) {
+	entries, last := logCopy.GetEntries(), r.storage.getLastID()
+	if !r.canAcceptLogCopy() || logCopy.GetTerm() > r.term || len(entries) == 0 || !last.isBefore(getEntryID(entries[len(entries)-1])) {
+		return
+	}
+	// The entries up to retainedIndex must not change: they are committed, or the current term's leader may count them as matched.
+	retainedIndex := r.storage.Commit
+	if r.lastLeaderTerm == r.term {
+		retainedIndex = last.Index
+	}
+	previous := EntryID{Term: logCopy.GetLogTerm(), Index: logCopy.GetIndex()}
+	for len(entries) > 0 && previous.Index < retainedIndex {
+		previous, entries = getEntryID(entries[0]), entries[1:]
+	}
+	if len(entries) == 0 {
+		return
+	}
+	// Raft appends only if the log contains previous. The message has no sender, so sendRaft drops the acknowledgement.
+	r.stepNode(&raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), Term: new(r.term), Commit: new(logCopy.GetCommit()),
+		Index: &previous.Index, LogTerm: &previous.Term, Entries: entries,
+	})
+}
+
+func getEntryID(entry *raftpb.Entry) EntryID {
+	return EntryID{Term: entry.GetTerm(), Index: entry.GetIndex()}
+}
