@@ -73,9 +73,38 @@ The choice gives up a member that a minority still reaches. With one stale disk 
 With more, a loss takes at least 4 faulty nodes, and a write that no reply reports as committed.
 
 The remaining stalls are mostly those of the old protocol: a member that is needed for a quorum hears the longest log directly, and its holder cannot be elected. Ignoring that log would fail
-`TestStaleMemberDoesNotVoteForAShorterLog`. Copying it without a leader would end the stalls in which the holder can be reached; that has not been built.
+`TestStaleMemberDoesNotVoteForAShorterLog`. The next section removes them.
 
 With the chosen protocol, 10,000 seeds and 5,000 with idle periods pass. The former have 1.4 million acknowledged writes and 101,000 rollbacks.
+
+## A holder that cannot be elected
+
+A model-run review of `3aa4df8`, `e602de0` and `c25064c` found no safety defect within the fault limit. A reply is ignored only for a member that a quorum reports as silent,
+and every quorum has a member without a fault. A report can be 3 s old, but then the member was unreachable during that recovery, which the limit counts.
+
+`TestRestartDuringPartialPartitionElectsALeader` reproduces the stalls, with other random cuts than above. It adds a case that had not been measured, in which only the members without a fault
+restart. There the holder keeps requesting votes, and **one** partly cut node was enough for a stall. The table has the stalls in 300 seeds with 1, 2 and 3 faulty nodes.
+
+| Option | Cold start | The holder keeps running | Slowest write |
+|---|---|---|---|
+| No copies | 0, 51, 121 | 118, 116, 138 | 4.5 s |
+| Relay the holder's Raft messages | Rejected on paper: it elects a leader with broken links, and all its traffic then needs relays | | |
+| Request a copy after 2 s | 0, 0, 0 | 3, 4, 11 | 6.1 s |
+| **Request a copy after 5 s** | 0, 0, 0 | 0 of the seeds in which the holder receives from a member without a fault. The test skips the others | 9.1 s |
+| The same, and a recovered member sends its uncommitted entries unasked every 3 s | 0, 0, 0 | 0, 0, 0 | 10.1 s |
+
+With 2 s, `TestColdStartDoesNotWaitForALogThatIsSilentToAQuorum` failed: an unanswered write was copied and committed before its holder was given up. That is allowed, but
+with 5 s copies run only where the tablet would otherwise stall.
+
+The last row is not in the product. `TestStaleMemberDoesNotVoteForAShorterLog` and `TestLateReplyRaisesTheFloor` require that there is no leader while a holder only sends, and with it
+a leader can be elected. Both would have to drop the copies, and that change of two safety tests has had no independent check.
+
+"Accept any higher log" was the first idea, and is wrong in two ways, both found by writing the argument. A member can match the current leader up to an entry of an old term, and a higher log
+can conflict there; that leader's next heartbeat would commit the wrong entry. And a higher log can conflict with an entry that was committed through a later one. A copy must also carry the commit index,
+because etcd raft applies a membership change only when it is committed. Removing any one of the five checks in `appendLogCopy` fails `TestLogCopyAcceptanceRules`.
+
+To make copies frequent, 2,000 seeds and 1,000 with idle periods also ran with a request on every tick without a leader. They passed, with 49,132 copies that extended a log and 180 that replaced a suffix.
+Snapshots without a leader were not built, so a compacted log still cannot be copied.
 
 ## Mutations
 
