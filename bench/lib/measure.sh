@@ -59,13 +59,15 @@ measure_conversion() {
 
 # convert_data_set NAME_PREFIX DATA_SET_FLAG... times a merge and a split. Their size is the live bytes that it verifies.
 convert_data_set() {
-	local direction counters live_bytes
+	local direction counters live_bytes start_time end_time
 	for direction in merge split; do
 		if declare -F "prepare_${system}_conversion" >/dev/null; then "prepare_${system}_conversion"; fi
 		evict_page_cache
 		counters=$(read_counters)
+		start_time=$EPOCHREALTIME
 		"${direction}_$system"
-		counters=$(subtract_counters "$counters")
+		end_time=$EPOCHREALTIME
+		counters=$(subtract_counters "$counters" | jq -c ".seconds = $end_time - $start_time")
 		live_bytes=$(run_bench verify --json "${@:2}" | jq -c '{bytes}')
 		record_result "$1$direction" "$counters" "$live_bytes"
 	done
@@ -84,21 +86,40 @@ rewrite_objects() {
 	((response_count == $(get_conversion_count))) || exit_with_error "$response_count of $(get_conversion_count) copies to $1 succeeded"
 }
 
-# run_fio OPTION... prints the totals of a fio job, with incompressible data.
+# run_fio OPTION... prints the totals of the fio jobs. Their buffers are in huge pages, like those of a build, because
+# a virtual disk's queue can have room for only 256 memory segments; see journal/split-speed.md.
 run_fio() {
-	run_in_sandbox fio --directory="$stage_directory/data" --refill_buffers --group_reporting --output-format=json "$@" | jq '.jobs[0]'
+	GLIBC_TUNABLES=glibc.malloc.hugetlb=1 run_in_sandbox fio --directory="$stage_directory/data" --group_reporting --output-format=json "$@" | jq '.jobs[0]'
 }
 
+# measure_disk_rates BLOCK_SIZE QUEUE_DEPTH JOB_COUNT prints the bytes per second of writes, of reads, of both at once
+# in the proportion of a split (as logical bytes), and of the deletion of the files that this last run has written.
+measure_disk_rates() {
+	local options=(--ioengine=libaio --direct=1 "--bs=$1" "--iodepth=$2" "--numjobs=$3" --end_fsync=1) job_kib=$((size_mib * 1024 / $3)) start_time
+	run_fio "${options[@]}" --name=data --rw=write "--size=${job_kib}K" | jq '{write: .write.bw_bytes}'
+	run_fio "${options[@]}" --name=data --rw=read "--size=${job_kib}K" | jq '{read: .read.bw_bytes}'
+	run_fio "${options[@]}" --name=data --rw=read "--size=$((job_kib / 2))K" --name=parity --rw=write "--size=$((job_kib / 4))K" |
+		jq '{mixed: (.write.io_bytes * 4 * 1000 / ([.read.runtime, .write.runtime] | max))}'
+	start_time=$EPOCHREALTIME
+	run_in_parallel rm "$stage_directory"/data/parity.*
+	jq -n "{unlink: ($((size_mib << 18)) / ($EPOCHREALTIME - $start_time))}"
+	rm "$stage_directory"/data/data.*
+}
+
+# A limit is an upper bound, so each disk rate is the highest of several settings.
 measure_limits() {
-	local sequential=(--name=sequential --ioengine=libaio --direct=1 --bs=1M --iodepth=8 --numjobs=8 "--size=$((size_mib / 8))M")
-	local write_rate read_rate sync_rate network_rate
-	write_rate=$(run_fio "${sequential[@]}" --rw=write --end_fsync=1 | jq .write.bw_bytes)
-	read_rate=$(run_fio "${sequential[@]}" --rw=read | jq .read.bw_bytes)
+	local rates_file=$stage_directory/logs/disk-rates disk_rates sync_rate network_rate
+	{
+		measure_disk_rates 1M 8 16
+		measure_disk_rates 4M 4 4
+		measure_disk_rates 2M 16 8
+	} >"$rates_file"
+	disk_rates=$(jq -c --slurp 'map(to_entries[]) | group_by(.key) | map(max_by(.value)) | from_entries' "$rates_file")
 	sync_rate=$(run_fio --name=sync --rw=write --bs=4K --fdatasync=1 --fallocate=none --size=64M "--numjobs=$concurrency" --runtime=2 | jq .write.iops)
 	start_daemon iperf iperf --server --bind 127.0.0.1 --len 1M
 	wait_until grep -q listening "$stage_directory/logs/iperf.log"
 	network_rate=$(run_in_sandbox iperf --client 127.0.0.1 --len 1M --parallel 16 --time 2 --format b | awk '/SUM/ { printf "%.0f", $(NF - 1) / 8 }')
-	record_result limits "{\"write\": $write_rate, \"read\": $read_rate, \"sync\": $sync_rate, \"network\": $network_rate}"
+	record_result limits "$disk_rates" "{\"sync\": $sync_rate, \"network\": $network_rate}"
 }
 
 print_results() {

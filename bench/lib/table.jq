@@ -33,11 +33,12 @@ def format_conversion:
   | "\($bytes / gibibyte / .seconds | format_number) (\(.cpu_seconds / $bytes * gibibyte | format_number))",
     format_ratios($bytes);
 
-# Per logical byte, a nested split reads 1/2 and writes 1/4 on the one disk, and sends 2/3.
+# Per logical byte, a nested split reads 1/2 and writes 1/4 on the one disk, in turn or at once, and sends 2/3. A merge unlinks 1/4.
 def format_limits:
-  (1 / ([1 / 2 / .read + 1 / 4 / .write, 2 / 3 / .network] | max)) as $split
-  | ([.write, .read, .network, $split] | map(. / gibibyte | format_number)) as [$write, $read, $network, $roofline]
-  | "Limits, GiB/s: disk write \($write), read \($read), loopback \($network), split roofline \($roofline); 4K syncs/s \(.sync | round)";
+  def format_rate: . / gibibyte | format_number;
+  ([([1 / (1 / 2 / .read + 1 / 4 / .write), .mixed] | max), .network * 3 / 2] | min) as $split
+  | "Limits, GiB/s: disk write \(.write | format_rate), read \(.read | format_rate), unlink \(.unlink | format_rate), loopback \(.network | format_rate); 4K syncs/s \(.sync | round)",
+    "Rooflines, logical GiB/s: merge \(.unlink * 4 | format_rate), split \($split | format_rate)";
 
 # Prints a title and one row per result whose name matches $pattern. format_cells gives the cells after the system.
 def format_rows($title; $header; $pattern; format_cells):
