@@ -1,6 +1,9 @@
 package diskthrottle
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // The constants are measured in journal/disk-throttle.md.
 const (
@@ -17,15 +20,19 @@ const (
 	ratePeriod          = 10 * time.Second
 	initialCeilingBytes = 8 << 20
 
-	// A read is delayed if it takes delayFactor times the p99 of the reads without background I/O.
-	delayFactor       = 1.15
+	// A read is delayed if it takes delayFactor times the p99 of the reads without background I/O. It must be
+	// high enough that clearly fewer than 1 in 150 of those count as delayed, or a harmless wave stays at the minimum.
+	delayFactor       = 1.35
 	minDelayedLatency = 2 * time.Millisecond
 	maxDelayedLatency = 30 * time.Millisecond
-	// quantileStep raises the p99 estimate after a slower read. 99 faster reads undo one step.
-	quantileStep = 0.05
 	// These factors balance when 1 in 150 reads is delayed.
 	decreaseFactor = 0.7
 	increaseFactor = 1.0024
+	// Reads that are closer together than fullWeightInterval share the weight of one. The limit of a busy node would
+	// otherwise swing with every chance run of slow reads, and a wave moves at the lowest limit among its nodes.
+	fullWeightInterval = 5 * time.Millisecond
+	// weightSmoothing is the share of each read in the mean interval.
+	weightSmoothing = 0.02
 	// slowStartFactor applies after each slice, until a read is delayed.
 	slowStartFactor = 1.05
 	// idleDuration without a client read ends the back-off, and without a slice it starts the next one slowly.
@@ -38,9 +45,13 @@ const (
 // minSliceBytes means that one slice is in flight for that share of the time.
 type limit struct {
 	// backoffBytes applies while clients read.
-	backoffBytes                      float64
-	isSlowStart                       bool
-	baselineP99                       float64
+	backoffBytes float64
+	isSlowStart  bool
+	baseline     baseline
+	// readDensity is 0 for reads that are at least fullWeightInterval apart, and approaches 1 as they get closer.
+	readDensity float64
+	// reachedAt is the last time at which the limit held back a slice.
+	reachedAt                         time.Time
 	readAt, decreasedAt, sliceEndedAt time.Time
 	peakRate, priorPeakRate           float64
 	rateResetAt                       time.Time
@@ -94,30 +105,32 @@ type read struct {
 
 func (limit *limit) recordRead(now time.Time, ended read) {
 	currentBytes, sinceSlice := limit.getBytes(now), now.Sub(limit.sliceEndedAt)
-	limit.readAt, limit.backoffBytes = now, currentBytes
+	weight := limit.updateReadWeight(now)
+	if limit.backoffBytes = currentBytes; ended.hasWaiters {
+		limit.reachedAt = now
+	}
 	isActive := ended.hasOverlapped || sinceSlice < activeDuration
 	// The background work of other nodes can delay reads too, through the processors and links that they share.
 	// So the baseline moves during a wave only if this node has nothing more to give up.
 	if !isActive || !ended.hasOverlapped && currentBytes*decreaseFactor < limit.getFloorBytes() {
-		limit.updateBaseline(ended.latency)
+		limit.baseline.addRead(ended.latency, weight)
 	}
-	threshold := min(max(time.Duration(delayFactor*limit.baselineP99), minDelayedLatency), maxDelayedLatency)
+	threshold := min(max(time.Duration(delayFactor*limit.baseline.meanP99), minDelayedLatency), maxDelayedLatency)
 	switch {
 	case !isActive && sinceSlice > idleDuration:
 		limit.backoffBytes, limit.isSlowStart = 0, true
 	case !isActive:
-	case ended.latency <= threshold && ended.hasWaiters:
-		limit.backoffBytes *= increaseFactor
+	case ended.latency <= threshold && now.Sub(limit.reachedAt) < maxPause:
+		limit.backoffBytes *= math.Pow(increaseFactor, weight)
 	case ended.latency > threshold && now.Add(-ended.latency).After(limit.decreasedAt):
 		// The reads that were delayed together count once.
-		limit.backoffBytes, limit.decreasedAt, limit.isSlowStart = currentBytes*decreaseFactor, now, false
+		limit.backoffBytes, limit.decreasedAt, limit.isSlowStart = currentBytes*math.Pow(decreaseFactor, weight), now, false
 	}
 }
 
-func (limit *limit) updateBaseline(latency time.Duration) {
-	if float64(latency) > limit.baselineP99 {
-		limit.baselineP99 = max(limit.baselineP99*(1+quantileStep), float64(minDelayedLatency)/delayFactor)
-	} else {
-		limit.baselineP99 /= 1 + quantileStep/99
-	}
+// updateReadWeight returns the share, up to 1, of a full step by which a read that ends at now moves the limit and the baseline.
+func (limit *limit) updateReadWeight(now time.Time) float64 {
+	density := max(0, 1-float64(now.Sub(limit.readAt))/float64(fullWeightInterval))
+	limit.readAt, limit.readDensity = now, limit.readDensity+weightSmoothing*(density-limit.readDensity)
+	return 1 - limit.readDensity
 }
