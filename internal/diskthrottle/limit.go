@@ -19,18 +19,21 @@ const (
 	// it may have waited for other slices or other processes.
 	ratePeriod          = 10 * time.Second
 	initialCeilingBytes = 8 << 20
+	// sliceSmoothing is the share of each slice in their mean duration.
+	sliceSmoothing = 0.1
 
 	// A read is delayed if it takes delayFactor times the p99 of the reads without background I/O. It must be
 	// high enough that clearly fewer than 1 in 150 of those count as delayed, or a harmless wave stays at the minimum.
 	delayFactor       = 1.35
 	minDelayedLatency = 2 * time.Millisecond
 	maxDelayedLatency = 30 * time.Millisecond
-	// These factors balance when 1 in 150 reads is delayed.
-	decreaseFactor = 0.7
-	increaseFactor = 1.0024
+	// These factors balance when 1 in 150 reads is delayed. Dense reads measure that share precisely enough for 1 in 100.
+	decreaseFactor      = 0.7
+	increaseFactor      = 1.0024
+	denseIncreaseFactor = 1.0036
 	// Reads that are closer together than fullWeightInterval share the weight of one. The limit of a busy node would
 	// otherwise swing with every chance run of slow reads, and a wave moves at the lowest limit among its nodes.
-	fullWeightInterval = 5 * time.Millisecond
+	fullWeightInterval = 4 * time.Millisecond
 	// weightSmoothing is the share of each read in the mean interval.
 	weightSmoothing = 0.02
 	// slowStartFactor applies after each slice, until a read is delayed.
@@ -54,7 +57,9 @@ type limit struct {
 	reachedAt                         time.Time
 	readAt, decreasedAt, sliceEndedAt time.Time
 	peakRate, priorPeakRate           float64
-	rateResetAt                       time.Time
+	// meanSliceSeconds is the mean duration of recent slices, per minSliceBytes. A stall counts as queueDuration.
+	meanSliceSeconds float64
+	rateResetAt      time.Time
 }
 
 func (limit *limit) getPeakRate() float64 {
@@ -68,9 +73,10 @@ func (limit *limit) getCeilingBytes() float64 {
 	return max(minSliceBytes, limit.getPeakRate()*queueDuration.Seconds())
 }
 
-// getFloorBytes returns the limit at which a slice at the peak rate is followed by maxPause.
+// getFloorBytes returns the limit at which a slice of the mean duration is followed by maxPause.
 func (limit *limit) getFloorBytes() float64 {
-	return minSliceBytes * minSliceBytes / (minSliceBytes + limit.getPeakRate()*maxPause.Seconds())
+	sliceSeconds := max(limit.meanSliceSeconds, minSliceBytes/limit.getPeakRate())
+	return minSliceBytes * sliceSeconds / (sliceSeconds + maxPause.Seconds())
 }
 
 func (limit *limit) getBytes(now time.Time) float64 {
@@ -91,6 +97,8 @@ func (limit *limit) recordSlice(now time.Time, duration time.Duration, byteCount
 		limit.rateResetAt, limit.priorPeakRate, limit.peakRate = now, limit.peakRate, 0
 	}
 	limit.peakRate = max(limit.peakRate, float64(byteCount)/max(duration, time.Microsecond).Seconds())
+	sliceSeconds := duration.Seconds() / max(1, float64(byteCount)/minSliceBytes)
+	limit.meanSliceSeconds += sliceSmoothing * (min(sliceSeconds, queueDuration.Seconds()) - limit.meanSliceSeconds)
 	if limit.sliceEndedAt = now; limit.isSlowStart && hasWaiters {
 		limit.backoffBytes = limit.getBytes(now) * slowStartFactor
 	}
@@ -121,7 +129,7 @@ func (limit *limit) recordRead(now time.Time, ended read) {
 		limit.backoffBytes, limit.isSlowStart = 0, true
 	case !isActive:
 	case ended.latency <= threshold && now.Sub(limit.reachedAt) < maxPause:
-		limit.backoffBytes *= math.Pow(increaseFactor, weight)
+		limit.backoffBytes *= math.Pow(increaseFactor+limit.readDensity*(denseIncreaseFactor-increaseFactor), weight)
 	case ended.latency > threshold && now.Add(-ended.latency).After(limit.decreasedAt):
 		// The reads that were delayed together count once.
 		limit.backoffBytes, limit.decreasedAt, limit.isSlowStart = currentBytes*math.Pow(decreaseFactor, weight), now, false
