@@ -27,10 +27,9 @@ const (
 	delayFactor       = 1.35
 	minDelayedLatency = 2 * time.Millisecond
 	maxDelayedLatency = 30 * time.Millisecond
-	// These factors balance when 1 in 150 reads is delayed. Dense reads measure that share precisely enough for 1 in 100.
-	decreaseFactor      = 0.7
-	increaseFactor      = 1.0024
-	denseIncreaseFactor = 1.0036
+	// These factors balance when 1 in 150 reads is delayed.
+	decreaseFactor = 0.7
+	increaseFactor = 1.0024
 	// Reads that are closer together than fullWeightInterval share the weight of one. The limit of a busy node would
 	// otherwise swing with every chance run of slow reads, and a wave moves at the lowest limit among its nodes.
 	fullWeightInterval = 4 * time.Millisecond
@@ -129,7 +128,7 @@ func (limit *limit) recordRead(now time.Time, ended read) {
 		limit.backoffBytes, limit.isSlowStart = 0, true
 	case !isActive:
 	case ended.latency <= threshold && now.Sub(limit.reachedAt) < maxPause:
-		limit.backoffBytes *= math.Pow(increaseFactor+limit.readDensity*(denseIncreaseFactor-increaseFactor), weight)
+		limit.backoffBytes *= math.Pow(increaseFactor, weight)
 	case ended.latency > threshold && now.Add(-ended.latency).After(limit.decreasedAt):
 		// The reads that were delayed together count once.
 		limit.backoffBytes, limit.decreasedAt, limit.isSlowStart = currentBytes*math.Pow(decreaseFactor, weight), now, false
