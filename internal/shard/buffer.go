@@ -40,9 +40,7 @@ func AllocateBuffer(blockCount int64) Buffer {
 	if pooled, isPooled := bufferPools[index].Get().(*Buffer); isPooled {
 		return (*pooled)[:GetBufferSize(blockCount)]
 	}
-	buffer := make(Buffer, GetBufferSize(1<<index))
-	requestHugePages(buffer)
-	return buffer[:GetBufferSize(blockCount)]
+	return make(Buffer, GetBufferSize(blockCount), GetBufferSize(1<<index))
 }
 
 // AllocateBuffers returns bufferCount pooled buffers of blockCount blocks each.
