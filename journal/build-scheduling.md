@@ -116,6 +116,10 @@ vary by 20%, and the mean of 12 placements. Unchanged, it gave 77.6% of the even
 The likely cause of the 100.3% is the root, which checked a young wave every 10 to 40 ms outside the cap; that was not confirmed.
 The last row waited 68, 33 and 14 vCPU-seconds for the host, against 7 to 12 in the others. Its two changes were not measured apart.
 
+No choice of builders reaches 90% of the even bound with such a placement. Building a row costs any candidate 2 more chunks sent and 5 more received.
+In one cluster the nodes had to send 91 to 141 MiB as sources, and to receive 38 to 73 MiB as targets. Even if any node could build any row, the busiest direction would carry
+163.4 MiB against a mean of 152.7; the measured one carried 169 MiB, with headers and Raft. With frames at 95.4% of the cap, the limit is 89.2%. That run reached about 82% on a busy machine.
+
 ## Conversion during a repair
 
 A node admitted no conversion while it worked for a repair. A rack's repair involves every node, so the split stood still for 48 s.

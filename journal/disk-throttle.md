@@ -60,3 +60,43 @@ The throttle cannot see it, because it times only the shard read. The last two r
 - A slice is measured in bytes, so one that consists of many small ranges takes a hard disk longer than 10 ms.
 - The simulation measures one disk. A read of 12 chunks sees the slowest of 12.
 - No physical hard disk was measured.
+
+## The feedback reacted to chance
+
+At half of the peak load the wave stayed near 11 MB/s per node. A simulation of 18 throttles (`cluster_test.go`) gave the same rate even when the wave delayed no read at all.
+
+- About 1 in 150 reads exceeds 1.15 times the p99 by chance, which is the share at which the feedback balances.
+- Every delayed read lowered the limit, but another read raised it only if a slice was queued at that instant.
+- A piece waits for 9 nodes, so the wave moves at the lowest of their limits.
+
+Cells give MB/s per node and the ratio of the p99. A part in flight slows the simulated reads by the share in the heading.
+
+| Variant | 0% | 10% | 30% |
+|---|---|---|---|
+| Before | 10, 1.01 | 11, 1.11 | 10, 1.32 |
+| A: delayed from 1.35 times the p99 | 20, 1.01 | 14, 1.14 | 13, 1.42 |
+| A, and B: reads count for 80 ms after a slice has queued | 165, 1.01 | 14, 1.14 | 13, 1.39 |
+| A, and C: dense reads share one step | 48, 1.01 | 13, 1.13 | 11, 1.34 |
+| B and C | 8, 1.01 | 8, 1.09 | 8, 1.27 |
+| A, B and C | 124, 1.01 | 15, 1.15 | 11, 1.37 |
+| And D: the baseline is a mean over several seconds | 136, 1.01 | 16, 1.14 | 9, 1.31 |
+| And E: the floor follows the mean slice, not the fastest (shipped) | 149, 1.01 | 15, 1.14 | 10, 1.32 |
+
+On the simulated hard disk it gives 12.8, 16.4 and 33.7 ms at 6.6, 15.4 and 25.2 MB/s.
+
+`--measure latency --rate 2300` on quiet 32-vCPU machines, with waves of 20 to 30 s. Cells give the wave's MiB/s sent and the ratio. Each row alternated on one machine.
+
+| Variant | Before | The variant |
+|---|---|---|
+| No feedback, pauses of up to 20 ms | 103, 1.78; 191, 1.38; 222, 1.28 | 216, 1.21; 209, 1.20; 216, 1.29 |
+| A to D | 161, 1.37; 201, 1.32; 177, 1.41 | 101, 1.18; 161, 1.18; 106, 1.28 |
+| A to E, balanced at 1 in 100 | | 137, 0.91; 244, 1.41; 255, 1.47 |
+| A to E | 219, 1.24; 170, 1.19; 216, 1.22 | 245, 1.22; 186, 1.00; 128, 1.40 |
+| A to E, without the read-back before the wave | 143, 1.26; 143, 1.16; 135, 1.20 | 143, 1.22; 154, 1.13; 177, 1.17 |
+
+**On this cluster the gain is within the noise.** Its wave shares processors with the clients, and more speed costs latency: 250 MiB/s nearly uses up the factor of 1.5.
+The change was kept for the simulated case of a harmless wave, which was not measured on separate machines. Ratios of 1 and below come from a busy host in the run without a wave.
+
+- A log of the limits showed a threshold of 2.0 to 2.4 ms, which 0.2 to 0.7% of the reads exceeded both with and without the wave. Without E the limit was still rising after 20 s in two of three runs.
+- The benchmark reads its puts back just before the wave. That burst probably raised the old baseline, and with it the old rate; D is meant to ignore it.
+- The demo's split on 2 cores of an overloaded machine took 8.5 to 10.0 s before and 8.8 to 9.6 s after. Its reads took seconds, so the minimum rate is the intended one there.

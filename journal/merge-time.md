@@ -42,3 +42,9 @@ the bytes cannot reach half of the rate: it would have to take half of the time.
 The builds of 1 GiB of live rows took 1.22 s, with reads in the first 0.78 s. Each row is one read per source and one extent per target.
 `fio` did 60,000 random reads or 44,000 random writes of 24 KiB per second on a machine of the same type, which would allow about 0.6 s.
 Not built: one read across the gaps between rows. A gap can hold other rows, and reading those would exceed the stated bound.
+
+## Without the script's overhead
+
+With [only the command timed](split-speed.md#the-roofline), nine merges of unchanged code on three machines gave 11.1 GiB/s (9.6 to 15.4). Runs with unrelated changes
+went down to 7.8, so one run spans the earlier fall from 10.1 to 7.6 GiB/s. Those two commits were not compared.
+Unlinking 1 GiB of contiguous files took 75 ms, a roofline of 52 to 54 GiB/s. The command opens TLS connections to all 18 nodes to find the root; that was not changed.

@@ -86,7 +86,7 @@ rewrite_objects() {
 	((response_count == $(get_conversion_count))) || exit_with_error "$response_count of $(get_conversion_count) copies to $1 succeeded"
 }
 
-# run_fio OPTION... prints the totals of the fio jobs. Their buffers are in huge pages, like those of a build, because
+# run_fio OPTION... prints the totals of the fio jobs. Their buffers are in huge pages, because
 # a virtual disk's queue can have room for only 256 memory segments; see journal/split-speed.md.
 run_fio() {
 	GLIBC_TUNABLES=glibc.malloc.hugetlb=1 run_in_sandbox fio --directory="$stage_directory/data" --group_reporting --output-format=json "$@" | jq '.jobs[0]'

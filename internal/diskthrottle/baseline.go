@@ -8,7 +8,7 @@ import (
 const (
 	// quantileStep raises the p99 estimate after a slower read. 99 faster reads undo one step.
 	quantileStep = 0.05
-	// The mean covers the last meanWindowShare of all reads, and at most maxMeanWindow of full weight: 10 s on a busy node.
+	// The mean covers the last meanWindowShare of all reads, and at most maxMeanWindow of full weight: about 10 s on a busy node.
 	meanWindowShare = 0.25
 	maxMeanWindow   = 2000
 	minBaselineP99  = float64(minDelayedLatency) / delayFactor
