@@ -137,7 +137,7 @@ func (limit *limit) recordRead(now time.Time, ended read) {
 
 // updateReadWeight returns the share, up to 1, of a full step by which a read that ends at now moves the limit and the baseline.
 func (limit *limit) updateReadWeight(now time.Time) float64 {
-	density := max(0, 1-float64(now.Sub(limit.readAt))/float64(fullWeightInterval))
+	density := max(0, 1-float64(max(0, now.Sub(limit.readAt)))/float64(fullWeightInterval))
 	limit.readAt, limit.readDensity = now, limit.readDensity+weightSmoothing*(density-limit.readDensity)
 	return 1 - limit.readDensity
 }
