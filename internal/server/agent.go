@@ -58,7 +58,7 @@ func newAgent(settings config.Server, directory nodeDirectory, self identity, me
 
 func (node *agent) applyCaps(caps coordinator.Caps) {
 	if node.storage != nil {
-		node.storage.SetCaps(caps.Conversion, caps.Repair)
+		node.storage.SetCaps(caps.Conversion, caps.Repair, float64(node.info.LinkBandwidth))
 	}
 	for class, share := range map[rpc.Class]float64{rpc.ClassConversion: caps.Conversion, rpc.ClassRepair: caps.Repair} {
 		if share >= 1 {

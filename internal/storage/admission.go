@@ -19,6 +19,10 @@ const (
 	// A node's load is the number of its unfinished transfers, so a piece that waits for one slow source does not keep
 	// the node from receiving others. It admits a piece while its load is below maxLoad; see journal/build-scheduling.md.
 	maxLoad = 32
+	// Under a low cap each transfer gets minTransferRate bytes per second, down to a load of minLoad. More transfers would
+	// only add connections and checks, and lengthen the pieces that a failure repeats; see journal/scale-machines.md.
+	minLoad         = 4
+	minTransferRate = 40_000
 	// outputLoad stands for the writes of a piece, and pieceLoad for all transfers of one that has no plan yet.
 	outputLoad = 2
 	pieceLoad  = 8
@@ -59,6 +63,8 @@ type admission struct {
 	tickets map[buildTicket]rpc.Class
 	// convertsDuringRepair is true if the link has room for the caps of both classes.
 	convertsDuringRepair bool
+	// capRates holds the cap of each class in bytes per second, or 0 for none.
+	capRates [rpc.ClassCount]float64
 }
 
 // loadShare is the part of a node's load that one call has added and not yet removed. A nil share is empty.
@@ -110,8 +116,15 @@ func (a *admission) addPiece(class rpc.Class, blockCount int64) (removePiece fun
 
 // hasRoomLocked admits no conversion that would slow a repair.
 func (a *admission) hasRoomLocked(class rpc.Class) bool {
-	return a.loads[class] < maxLoad && (class == rpc.ClassRepair || a.convertsDuringRepair || a.loads[rpc.ClassRepair] == 0) &&
+	return a.loads[class] < a.getLoadLimitLocked(class) && (class == rpc.ClassRepair || a.convertsDuringRepair || a.loads[rpc.ClassRepair] == 0) &&
 		(a.buildingBlocks[class] < maxBackoffBlocks || !a.isBackingOff())
+}
+
+func (a *admission) getLoadLimitLocked(class rpc.Class) int {
+	if a.capRates[class] == 0 {
+		return maxLoad
+	}
+	return int(min(max(a.capRates[class]/minTransferRate, minLoad), maxLoad))
 }
 
 func (a *admission) issueTicketsLocked() {
@@ -165,10 +178,15 @@ func (a *admission) waitForTicket(ctx context.Context, request admissionRequest)
 	return 0, context.Cause(ctx)
 }
 
-func (a *admission) setCaps(conversionCap, repairCap float64) {
+func (a *admission) setCaps(conversionCap, repairCap, linkBytesPerSecond float64) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.convertsDuringRepair = conversionCap+repairCap <= 1
+	for class, share := range map[rpc.Class]float64{rpc.ClassConversion: conversionCap, rpc.ClassRepair: repairCap} {
+		if a.capRates[class] = 0; share < 1 {
+			a.capRates[class] = share * linkBytesPerSecond
+		}
+	}
 	a.issueTicketsLocked()
 }
 

@@ -26,7 +26,7 @@ func TestAdmissionFollowsLoad(t *testing.T) {
 
 		repair := a.addLoad(rpc.ClassRepair, 1)
 		require.ErrorIs(t, requestTicket(rpc.ClassConversion), context.DeadlineExceeded, "conversion yields to repair")
-		a.setCaps(0.1, 0.3)
+		a.setCaps(0.1, 0.3, 1e9)
 		require.NoError(t, requestTicket(rpc.ClassConversion), "the link has room for both caps")
 		repair.removeLoad()
 		time.Sleep(2 * ticketTimeout)
@@ -99,4 +99,17 @@ func TestAdmissionServesHighestPriorityUnlessAnotherHasWaitedLong(t *testing.T) 
 		load.reduceLoad(1)
 		require.Equal(t, []float64{0, 0.9, 0.2}, []float64{<-admitted, <-admitted, <-admitted})
 	})
+}
+
+func TestLoadLimitFollowsALowCap(t *testing.T) {
+	for linkBytesPerSecond, expected := range map[float64]int{1e3: minLoad, 2.5e6: 6, 1.25e9: maxLoad} {
+		a := &admission{isBackingOff: func() bool { return false }}
+		a.setCaps(0.1, 0.9, linkBytesPerSecond)
+		a.addLoad(rpc.ClassConversion, expected-1)
+		require.True(t, a.hasRoomLocked(rpc.ClassConversion))
+		a.addLoad(rpc.ClassConversion, 1)
+		require.False(t, a.hasRoomLocked(rpc.ClassConversion))
+		a.setCaps(1, 1, linkBytesPerSecond)
+		require.Equal(t, maxLoad, a.getLoadLimitLocked(rpc.ClassConversion))
+	}
 }

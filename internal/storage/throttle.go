@@ -41,9 +41,9 @@ func (last *lastReads) takeLatency(node rpc.NodeID) time.Duration {
 
 // SetCaps takes the shares of the link for conversion and repair. A conversionCap below 1 turns on the throttle of
 // background disk I/O, which serves repair first. Until the first call both are 1.
-func (service *Service) SetCaps(conversionCap, repairCap float64) {
+func (service *Service) SetCaps(conversionCap, repairCap, linkBytesPerSecond float64) {
 	service.throttle.SetEnabled(conversionCap < 1)
-	service.admission.setCaps(conversionCap, repairCap)
+	service.admission.setCaps(conversionCap, repairCap, linkBytesPerSecond)
 }
 
 // readShard fills buffer with ranges of a local shard, in the slices that the disk throttle allows.

@@ -20,7 +20,7 @@ func TestSlicedBuildStoresTheSameBytes(t *testing.T) {
 		volume.nextBlock += 3
 	}
 	for _, node := range volume.nodes {
-		node.service.SetCaps(0.1, 0.3)
+		node.service.SetCaps(0.1, 0.3, 1e9)
 		node.disk.SetInjector(func(memfs.Operation, string) error {
 			time.Sleep(10 * time.Millisecond)
 			return nil
