@@ -14,6 +14,7 @@ const (
 	// to fall when its holder is unreachable, and for the election after that.
 	logCopyDelayTicks = unreachableTicks + 20
 	logRequestTicks   = 5
+	logPushTicks      = 6 * logRequestTicks
 )
 
 func (r *Replica) tickLogCopy() {
@@ -35,6 +36,11 @@ func (r *Replica) tickLogCopy() {
 		}
 		r.addAddress(peer)
 		r.sendMessage(peer.ID, message)
+		// A replica that receives nothing gets no LogRequest, but its vote requests make others wait for its log.
+		// They can get its committed entries from another member.
+		if r.recovery == nil && r.leaderlessTicks%logPushTicks == 0 {
+			r.sendLogCopy(peer.ID, 0, r.storage.Commit)
+		}
 	}
 }
 

@@ -13,8 +13,7 @@ import (
 )
 
 // cutRandomLinks cuts each direction of each link of members 1 to faultyCount with probability cutRate.
-// It reports whether member 1 still receives from a member without a fault.
-func (s *simulator) cutRandomLinks(faultyCount rpc.NodeID, cutRate float64) bool {
+func (s *simulator) cutRandomLinks(faultyCount rpc.NodeID, cutRate float64) {
 	isCut := map[[2]rpc.NodeID]bool{}
 	for _, from := range s.members {
 		for _, to := range s.members {
@@ -22,7 +21,6 @@ func (s *simulator) cutRandomLinks(faultyCount rpc.NodeID, cutRate float64) bool
 		}
 	}
 	s.isBlocked = func(from, to rpc.NodeID, _ Message) bool { return isCut[[2]rpc.NodeID{from, to}] }
-	return slices.ContainsFunc(s.members[faultyCount:], func(from rpc.Peer) bool { return !isCut[[2]rpc.NodeID{from.ID, 1}] })
 }
 
 // appendUncommittedWrite leaves a write in the log of leader 1 only.
@@ -43,10 +41,7 @@ func TestRestartDuringPartialPartitionElectsALeader(t *testing.T) {
 				for seed := range uint64(min(*seedCount, 300)) {
 					s := startScenario(t, seed)
 					s.appendUncommittedWrite()
-					// A running holder that gets no LogRequest is the outage that docs/guarantees.md names.
-					if isReceiving := s.cutRandomLinks(faultyCount, []float64{0.3, 0.5, 0.7}[seed%3]); !isReceiving && !isColdStart {
-						continue
-					}
+					s.cutRandomLinks(faultyCount, []float64{0.3, 0.5, 0.7}[seed%3])
 					for _, node := range s.nodes {
 						if isColdStart || node.peer.ID > faultyCount {
 							s.crashNode(node)
@@ -141,4 +136,17 @@ func TestLogCopyAcceptanceRules(t *testing.T) {
 			require.Zero(t, r.leaderID)
 		})
 	}
+}
+
+// Member 3 is the only running holder of an acknowledged write, and receives nothing.
+func TestHolderThatOnlySendsKeepsTheWrite(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		s.commitAndRollBack(4, 1, 2, 3)
+		s.crashNode(s.getNode(1))
+		s.crashNode(s.getNode(2))
+		s.isBlocked = func(_, to rpc.NodeID, _ Message) bool { return to == 3 }
+		s.startNode(s.getNode(4))
+		s.runFor(20 * time.Second)
+		s.requireAgreement(2)
+	})
 }

@@ -174,7 +174,7 @@ func TestColdStartWithThreeStaleDisksKeepsTheWrite(t *testing.T) {
 func TestStaleMemberDoesNotVoteForAShorterLog(t *testing.T) {
 	for name, isBlocked := range map[string]func(from, to rpc.NodeID, message Message) bool{
 		"holder only answers polls":  func(from, _ rpc.NodeID, message Message) bool { return from == 3 && message.Raft != nil },
-		"holder only requests votes": func(_, to rpc.NodeID, _ Message) bool { return to == 3 },
+		"holder only requests votes": func(_, to rpc.NodeID, message Message) bool { return to == 3 || message.isLogCopy() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *simulator) {
@@ -197,7 +197,7 @@ func TestLateReplyRaisesTheFloor(t *testing.T) {
 		s.commitAndRollBack(1, 2, 3, 4)
 		s.crashNode(s.getNode(3))
 		s.crashNode(s.getNode(4))
-		s.isBlocked = func(_, to rpc.NodeID, _ Message) bool { return to == 2 }
+		s.isBlocked = func(_, to rpc.NodeID, message Message) bool { return to == 2 || message.isLogCopy() }
 		s.startNode(s.getNode(1))
 		s.runFor(5 * time.Second)
 		s.isBlocked = func(from, _ rpc.NodeID, message Message) bool { return from == 2 && message.Raft != nil }
