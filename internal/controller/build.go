@@ -181,7 +181,7 @@ func joinPieces(pieces []metadata.RowBatch, startBlock int64) (joined metadata.R
 func (build *volumeBuild) decideAgain() bool {
 	build.environment = build.getEnvironment(build.cluster.GetMap())
 	return statemachine.Decide(build.state, build.environment).Action == statemachine.Build &&
-		!build.dispatcher.HasCorruptSources() && !build.leader.IsHandoverPending() && !build.mustYield(build.step)
+		!build.dispatcher.HasCorruptSources() && (!build.delaysHandover() || !build.leader.IsHandoverPending()) && !build.mustYield(build.step)
 }
 
 // commitCheckpoint records the progress while later pieces run, and reports whether the build is still the next step.

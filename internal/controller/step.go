@@ -13,6 +13,7 @@ import (
 	"restripe/internal/erasure"
 	"restripe/internal/errkind"
 	"restripe/internal/metadata"
+	"restripe/internal/rpc"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 	"restripe/internal/tablet"
@@ -41,11 +42,16 @@ type stepResult struct {
 	err         error
 }
 
+// delaysHandover holds for a build, because a new leader would move the bytes of its started pieces again. A repair
+// accepts that, and so never waits for a handover that a slow conversion delays.
+func (runner *stepRunner) delaysHandover() bool {
+	return runner.step.Action == statemachine.Build && runner.step.Class != rpc.ClassRepair
+}
+
 // runStep does the step's I/O under stepCtx, then swaps the record, and only then deletes the files that
 // the new record no longer lists.
 func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
-	if runner.step.Action == statemachine.Build {
-		// A new leader would move the bytes of the started pieces again.
+	if runner.delaysHandover() {
 		release, err := runner.leader.DelayHandover(stepCtx)
 		if err != nil {
 			return err

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"restripe/internal/clock"
 	"restripe/internal/rpc"
 )
@@ -97,6 +99,10 @@ func (host *Host) runBalancer() {
 	planHandover := func(maxDelay time.Duration) func(*Leader, rpc.Peer) {
 		return func(leader *Leader, successor rpc.Peer) { leader.RunPlannedHandover(successor, maxDelay) }
 	}
+	// The long wait of a balancing handover must not delay the detection of a slow host.
+	var balancing errgroup.Group
+	balancing.SetLimit(1)
+	defer func() { _ = balancing.Wait() }()
 	for pause := healthCheckInterval; clock.Sleep(host.ctx, pause) == nil; {
 		pause = healthCheckInterval
 		switch load, leaders := host.getLoad(), host.listLeaders(); {
@@ -104,7 +110,10 @@ func (host *Host) runBalancer() {
 			host.transferLeaders(host.ctx, leaders, load.isSlowerThan, planHandover(UrgentHandoverDelay))
 			pause = slowRetryInterval
 		case len(leaders) >= 2 && rand.N(balanceInterval) < healthCheckInterval:
-			host.transferLeaders(host.ctx, leaders[rand.IntN(len(leaders)):][:1], load.isBusierThan, planHandover(BalancingHandoverDelay))
+			balancing.TryGo(func() error {
+				host.transferLeaders(host.ctx, leaders[rand.IntN(len(leaders)):][:1], load.isBusierThan, planHandover(BalancingHandoverDelay))
+				return nil
+			})
 		}
 	}
 }
