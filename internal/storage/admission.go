@@ -64,7 +64,10 @@ type admission struct {
 	// convertsDuringRepair is true if the link has room for the caps of both classes.
 	convertsDuringRepair bool
 	// capRates holds the cap of each class in bytes per second, or 0 for none.
-	capRates [rpc.ClassCount]float64
+	capRates   [rpc.ClassCount]float64
+	congestion congestionBackoff
+	// startedAt holds the start of the last piece of each class.
+	startedAt [rpc.ClassCount]time.Time
 }
 
 // loadShare is the part of a node's load that one call has added and not yet removed. A nil share is empty.
@@ -105,7 +108,14 @@ func (share *loadShare) removeLoad() { share.reduceLoad(math.MaxInt) }
 func (a *admission) addPiece(class rpc.Class, blockCount int64) (removePiece func()) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.buildingBlocks[class] += blockCount
+	a.buildingBlocks[class], a.startedAt[class] = a.buildingBlocks[class]+blockCount, time.Now()
+	if interval := a.congestion.getPieceInterval(a.capRates[class]); interval > 0 {
+		time.AfterFunc(interval, func() {
+			a.mutex.Lock()
+			defer a.mutex.Unlock()
+			a.issueTicketsLocked()
+		})
+	}
 	return func() {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
@@ -116,6 +126,9 @@ func (a *admission) addPiece(class rpc.Class, blockCount int64) (removePiece fun
 
 // hasRoomLocked admits no conversion that would slow a repair.
 func (a *admission) hasRoomLocked(class rpc.Class) bool {
+	if interval := a.congestion.getPieceInterval(a.capRates[class]); interval > 0 && (len(a.tickets) > 0 || time.Since(a.startedAt[class]) < interval) {
+		return false
+	}
 	return a.loads[class] < a.getLoadLimitLocked(class) && (class == rpc.ClassRepair || a.convertsDuringRepair || a.loads[rpc.ClassRepair] == 0) &&
 		(a.buildingBlocks[class] < maxBackoffBlocks || !a.isBackingOff())
 }
