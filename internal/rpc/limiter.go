@@ -21,14 +21,14 @@ const (
 	// A connection moves one quantum, 1/quantaPerSecond of the cap, per turn. Each costs four packets, so a low cap
 	// has fewer quanta, of up to smallQuantumBytes; see journal/scale-machines.md.
 	quantaPerSecond    = 160
-	minQuantaPerSecond = 8
+	minQuantaPerSecond = 24
 	smallQuantumBytes  = 48 << 10
 	minQuantumBytes    = 1 << 10
 	maxQuantumBytes    = 1 << 20
 	// Calls that find no idle connection start at one per bytesPerDial of the cap, within these limits per second.
 	// All nodes would otherwise spend the first second of a wave on handshakes.
 	bytesPerDial             = 200 << 10
-	minDialRate, maxDialRate = 1, 50
+	minDialRate, maxDialRate = 5, 50
 	burstQuanta              = 3
 )
 
