@@ -2,11 +2,11 @@ package coordinator
 
 import "time"
 
-// The cluster is congested if one in congestedFraction answers of a congestionWindow took over slowProbeDuration.
-// That is more than a rack, and well before probes time out. See journal/scale-machines.md.
+// The cluster is congested if over one in congestedFraction answers of a congestionWindow took over slowProbeDuration.
+// The slowest machines saturate first, and must not start to time out. See journal/scale-machines.md.
 const (
 	slowProbeDuration = 250 * time.Millisecond
-	congestedFraction = 4
+	congestedFraction = 16
 	congestionWindow  = time.Second
 )
 

@@ -7,11 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestCongestionNeedsMoreThanOneSlowRack(t *testing.T) {
-	const nodeCount = 15
+func TestCongestionFollowsTheShareOfSlowAnswers(t *testing.T) {
+	const nodeCount = 100
 	var meter congestionMeter
 	now := time.Now()
-	for _, slowCount := range []int{0, 3, 5, nodeCount, 0} {
+	for _, slowCount := range []int{0, 3, 7, nodeCount, 0} {
 		for index := range 2 * nodeCount {
 			duration := slowProbeDuration
 			if index%nodeCount == 0 {
