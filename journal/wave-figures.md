@@ -3,7 +3,67 @@
 Output of `bench/compare.sh` with its defaults on a 32-vCPU AMD EPYC virtual machine. No run was dropped. "Wait" is the time in seconds, summed over the vCPUs,
 for which they waited for the host's CPUs during that invocation.
 
-## Latest figures
+## The gateway's request queue, and memory
+
+`--systems restripe --measure throughput,memory`, alternating on one machine. 847cefa has no request queue, and 51152d6 has one.
+All six ranges overlap, so these runs show no cost. In overload the gateway needs 37% of the memory, and the cluster serves 1.5 times the requests.
+4K is in op/s (server CPU ms/op), and the others are in MiB/s (server CPU s/GiB).
+
+```
+         wait  PUT 4K       PUT 1M      PUT 16M      GET 4K        GET 1M       GET 16M
+847cefa  90    2690 (5.93)  574 (28.7)  1451 (15.3)  10659 (1.41)  2732 (7.35)  5201 (4.29)
+51152d6  7     2931 (5.31)  619 (18.9)  1425 (9.49)  11682 (1.31)  3013 (6.8)   5145 (4.47)
+847cefa  8     3004 (5.19)  582 (19.2)  1343 (10.4)  12521 (1.25)  2958 (7.11)  5791 (4)
+51152d6  11    2840 (5.51)  613 (18.8)  1290 (10.2)  11363 (1.37)  2875 (7.36)  5668 (4.06)
+847cefa  5     3081 (5.18)  612 (18.7)  1112 (11.3)  12576 (1.29)  3135 (6.97)  5541 (4.14)
+51152d6  6     3043 (5.15)  644 (17.9)  1221 (9.97)  12852 (1.26)  3149 (6.87)  5721 (4.08)
+
+MiB of gateway/storage+metadata/storage
+         uploads    waves        overload     op/s offered  served  refused
+847cefa  615/96/81  566/223/195  978/140/180  18124         3991    98554
+51152d6  597/99/78  587/220/202  361/130/103  20608         5934    81698
+51152d6  633/93/72  552/222/218  362/213/225  20944         6110    81386
+51152d6  636/96/82  597/225/206  313/116/227  21200         6320    82923
+```
+
+## All systems with the corrected rooflines
+
+Commit d445577 and the baseline 86112b7, on a second machine. Only the converting command is timed, and `limits` is [the corrected one](split-speed.md#the-roofline).
+Each round ran MinIO (round 1) or SeaweedFS (round 2), then the baseline, `separate` and `reencode` (waits 108, 73 and 7), and then
+`--systems restripe,ceph` (waits 97, 216 and 233). The host was busier than above, and restripe's medians are 7 to 14% lower.
+
+```
+round  write  read  unlink  loopback  syncs/s  merge roofline  split roofline
+1      2.45   3.98  7.21    21.5      16951    28.8            4.39
+2      2.37   3.73  6.81    22.2      16964    27.2            4.18
+3      2.32   3.86  6.2     20.7      16487    24.8            4.21
+
+             PUT 4K       PUT 1M      PUT 16M      GET 4K        GET 1M       GET 16M
+1 minio      443 (13.9)   354 (20.1)  1321 (5.3)   11845 (1.84)  3898 (5.5)   11985 (1.63)
+1 restripe   2724 (5.58)  572 (19.3)  1274 (10.3)  10540 (1.37)  2899 (6.88)  5719 (3.95)
+1 ceph       672 (26.5)   455 (38.4)  716 (20.2)   3305 (6.12)   1232 (11.7)  2669 (6.55)
+2 seaweedfs  2732 (4.18)  1048 (20)   713 (30)     12445 (1.16)  4821 (3.47)  7017 (2.5)
+2 restripe   2515 (5.92)  549 (19.9)  1137 (10.8)  10247 (1.43)  2653 (7.47)  5264 (4.07)
+2 ceph       568 (28.5)   347 (44.1)  790 (18.8)   2315 (7.16)   996 (12.9)   2827 (6.15)
+3 restripe   2225 (6.29)  540 (20.7)  1011 (11.7)  10325 (1.41)  2414 (7.81)  4803 (4.17)
+3 ceph       514 (29.9)   306 (46.3)  772 (19)     2696 (6.7)    1010 (13)    3048 (5.95)
+
+Logical GiB/s (server CPU s/GiB)
+           merge 1      merge 2      merge 3      split 1      split 2      split 3
+restripe   9.22 (0.38)  9.52 (0.39)  9.41 (0.33)  2.45 (3.25)  2.49 (3.31)  2.41 (3.05)
+baseline   8.35 (0.6)   8.51 (0.56)  7.88 (0.57)  2.48 (3.81)  2.35 (3.7)   2.5 (3.68)
+separate   2.3 (1.9)    2.15 (2)     1.9 (2.16)   1.44 (3.96)  1.38 (3.76)  1.51 (3.49)
+reencode   1.5 (5.18)   1.38 (5.28)  1.49 (4.83)  1.25 (5.43)  1.23 (5.32)  1.38 (4.97)
+ceph       0.72 (17.4)  0.64 (18.4)  0.68 (17.1)  0.61 (18)    0.63 (17.1)  0.29 (15.9)
+minio      0.68 (6.78)                            0.25 (7.2)
+seaweedfs               0.8 (8.3)                              0.26 (6.53)
+```
+
+With the corrected limits, two targets that counted as met are missed: the split's share of its roofline, and that of 16 MiB puts.
+
+## Before the rooflines were corrected
+
+The rooflines from here on are underestimates, and the conversion times include the script's overhead.
 
 Commit 28cd89c, one machine, in this order. These replace the corresponding figures in the later sections, except that `cap` adds to
 [three earlier runs](build-scheduling.md). The peers were not run again. The plot was rendered with `bench/lib/wave.gnuplot` from the run's series, rounded to 0.1 ms, 0.1 s and 1 MiB.
