@@ -186,9 +186,11 @@ func summarizeVolume(clusterMap *cluster.Map, state metadata.VolumeState, layout
 }
 
 func (summary *volumeSummary) addBacklogs(clusterMap *cluster.Map, state metadata.VolumeState, step statemachine.Step) {
-	isDegraded := slices.ContainsFunc(state.Shards, func(entry metadata.Shard) bool { return !clusterMap.IsShardHealthy(entry) })
+	isUnhealthy := func(entry metadata.Shard) bool { return !clusterMap.IsShardHealthy(entry) }
+	// An audit of healthy shards only frees blocks. One follows every seal, so a cluster under writes always has some.
+	isDegraded := slices.ContainsFunc(state.Shards, isUnhealthy) || step.Action == statemachine.Audit && slices.ContainsFunc(step.Shards, isUnhealthy)
 	isRepairing := step.Class == rpc.ClassRepair && !step.IsMove || state.Operation.IsRepair()
-	if isDegraded || isRepairing || step.Action == statemachine.Audit || step.Action == statemachine.Retire {
+	if isDegraded || isRepairing || step.Action == statemachine.Retire {
 		summary.repair.addVolume(state.ID, step)
 	}
 	if state.Verified.Epoch < clusterMap.ScrubEpoch {
