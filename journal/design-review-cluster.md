@@ -54,11 +54,12 @@ so only the last passes and a dry run visit every tablet. The command's default 
 ## Review of the commits after `847cefa`
 
 This review was model-run too, by a model that wrote none of the code. It covered the request queue, the tablet roles, the bucket index, the rule cache,
-drains across cohorts, the purge of replaced nodes, relayed recovery polls and the faster restore. It found no loss of data and no wrong answer.
+drains across cohorts, the purge of replaced nodes, relayed recovery polls, log copies, the throttles and the faster restore. It found no loss of data and no wrong answer.
 A cluster of 30 hosts with one role each served through faults and waves. [The check of the promises](promise-check.md) lists the changed tests.
 
 | Finding | Evidence | Outcome |
 |---|---|---|
 | The request queue has no time limit, and sheds no load | A gateway with one thread on starved cores got 1,500 requests a second for 8 s. 6,121 of 11,429 had no complete answer after 90 s, and none got a 503. It recovered afterwards | Documented as a limit |
-| A handover that only balances leaders stops the tablet's repairs for up to 2 minutes, and that host's handovers for slowness | Code. It takes a piece under a low cap | The first is documented. It is short against the repair delay of 15 minutes |
+| A handover that only balances leaders stops the tablet's repairs for up to 2 minutes, and that host's handovers for slowness | Code. It takes a piece under a low cap | Fixed by `51152d6` |
+| A read that waited for the disk throttle's mutex could get a negative weight, so that delayed reads raised the limit | Failing test | Fixed by `6016767` |
 | The record of a replaced node is never deleted | Code | Stays: one small record per replaced disk |

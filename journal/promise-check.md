@@ -1,96 +1,87 @@
 # Check of the promises
 
-This check is model-run, by a model that wrote none of the product. It tested commit `122c788`, except where another is named.
+This check is model-run, by a model that wrote none of the product except one line of the disk throttle (`6016767`). It tested commit `eeddbe7`, except where another is named.
+The code changed three times during it: `f40cfd1`, `12f6a28` and `eeddbe7` follow `d445577`. They change three constants of the throttles, and what counts as awaiting repair.
 
-The client histories show no lost write, no wrong answer and no refusal within the tolerance. **Two of the documented checks failed on that commit:**
-the tablet simulator lost committed entries in 1 of 15,000 seeds, and the 30-minute fault run reached no verdict for `nested`. See [findings](#findings).
+The client histories show no lost write, no wrong answer and no refusal within the tolerance. Both simulators passed on `d445577`, and were not run again.
+**Read p99 under 50 ms was not shown, and the bound on bytes moved did not hold under very low caps.** See [findings](#findings).
 
 ## Method
 
 The client, its signer and its model of S3 were written for this check, and are not in the repository. They share only porcupine with it.
-A cluster had 18 processes in 6 racks with 6 gateways, on 8 or 9 cores of a busy machine:
+`separate` ran on 18 nodes with 6 HTTPS gateways. `nested` ran on 30 hosts with one role each: 18 storage, 8 metadata and 4 gateway. Two more clusters served the operator's tasks.
+All had 6 racks, 64 MiB volumes, links of 400 Mbit/s, a repair delay of 8 s and a garbage delay of 3 s. Up to 4 clusters and the simulators shared 12 cores of a busy machine, over loopback.
 
-```sh
-restripe dev up --dir DIR --gateways 6 --volume-size 64MiB --link-bandwidth 400Mbit --repair-delay 8s --garbage-delay 3s --parity-basis BASIS
-```
+The load was open-loop, at 80 to 100 requests a second on skewed keys of an unversioned bucket and of one with Object Lock. It had plain, conditional and multipart writes, repeated completions, copies of objects and parts,
+deletes of keys and versions, locks, ranged reads, listings and new buckets. Every byte, ETag, version ID and modification time was compared. Waves ran in both directions, and were paused, cancelled and reversed.
+Each fault hit a rack or 3 nodes in a running wave: a kill, a pause, a rollback of the directory, an empty directory, or a mix. At the end every version was read, with a rack down and again with all nodes, or after a restore.
 
-The load was open-loop, at 150 requests a second on skewed keys of an unversioned bucket and of one with Object Lock. It had plain, conditional and multipart writes, copies,
-deletes of keys and versions, retention, legal holds, ranged reads and listings. Every byte, ETag, version ID and modification time was compared. Waves ran in both directions, and were paused, cancelled and reversed.
-Each fault hit a rack or 3 random nodes: a kill, a pause, a rollback of the directory, an empty directory, or a mix. At the end every version was read, with a rack down and again with all nodes.
-
-| | `122c788`, one run per basis | 4 earlier runs, `396fb85` to `37e8cfa` |
+| | `eeddbe7`, 4 runs | `d445577` to `12f6a28`, 5 longer runs |
 |---|---|---|
-| Faults, and those in a running wave | 15, 14 | 27, 24 |
-| Requests within the tolerance, refusals | 157,802, 0 | 220,000, 0 |
-| Keys: linearizable, not linearizable, undecided | 1,769, 0, 0 | 2,495, 0, 15 |
-| Slowest request | 3.1 s | 2.5 s |
+| Requests within the tolerance, refusals | 111,005, 0 | 417,983, 0 |
+| Keys: linearizable, not linearizable, undecided | 5,155, 0, 0 | 13,735, 0, 0 |
+| Slowest request, at an overloaded gateway | 11.3 s | 12.7 s |
 
-The undecided keys exceeded the checker's timeout, before it limited the concurrency per key. Requests that overlapped an outage of their own gateway are in the histories, and not in the second row.
-To show that the checker can fail, a write that had been read was removed from 1,058 histories of `122c788`. It rejected all of them.
+Requests that overlapped an outage of their own gateway, or of more than the tolerance, are in the histories and not in the first row. A sixth longer run has no verdict: finding 4.
+To show that the checker can fail, 1,970 histories of `eeddbe7` lost a write that had been read, and 1,002 got a stale read. It rejected all of them, and a flipped bit too.
 
 ## Promises
 
 | Source | Promise | Evidence | Verdict |
 |---|---|---|---|
-| Brief 1 | An acknowledged write survives any loss within the tolerance | The histories, which include a kill of all nodes in a split; the simulators | Kept on real processes. **Broken in one simulated schedule**, which the docs except: finding 2 |
-| Brief 2, guarantees | Reads and writes are linearizable and whole, versioned, conditional, copied and multipart ones too | The histories | Kept |
-| Brief 3, guarantees | Old parity outlives the build of the new, and every stripe is decodable | Both volume simulations passed 10,000 seeds, with 119,179 and 140,653 commits. Every read succeeded with 3 nodes down | Kept |
-| Brief 4, guarantees | No refusal within the tolerance | The histories. The fault run passed for `separate`: 35 rounds in 30 minutes | Kept. The fault run has **no verdict** for `nested`: finding 3 |
-| Brief 4, guarantees | Beyond it, a 503 with the reason in 5 to 10 s, and later ones in under 1 s | 6 times 12 of 18 nodes paused: 288 of 288 requests got 503, the first ones within 8.4 s and the later ones within 0.5 s | Kept, after finding 1 |
-| Brief 5, performance | A conversion moves at most 1.05 times the minimum | `separate` under overwrites. Merges: 1.026 and 1.037 read, 1.004 written, no network. Split: 1.032, 1.004, 1.021 | Kept |
+| Brief 1 | An acknowledged write survives any loss within the tolerance | The histories, which include a kill of all nodes in a split, and a start with 2 old disks and 1 node absent. On `d445577`, the tablet simulator passed 10,000 seeds and 5,000 with idle periods | Kept |
+| Brief 2, guarantees | Reads and writes are linearizable and whole | The histories | Kept |
+| Brief 3, guarantees | Old parity outlives the build of the new, and every stripe is decodable | On `d445577`, the three volume simulations passed 10,000 seeds each, with 408,620 commits. Every read succeeded with a rack down | Kept |
+| Brief 4, guarantees | No refusal within the tolerance | The histories, which include 500 requests a second at a one-thread gateway while a rack was paused | Kept. The [limits](../docs/guarantees.md#limits) except some partial partitions, which were not tried |
+| Brief 4, guarantees | Beyond it, a 503 in 5 to 10 s, and later ones in under 1 s | 12 of 18 storage nodes paused: 1,048 requests got 503, the first within 5.5 s and the later ones within 0.35 s | Kept |
+| Brief 5, performance | A conversion moves at most 1.05 times the minimum | Under overwrites, the largest of read, written and network. `separate`: merge 1.035, split 1.028. `nested`: merge no bytes, split 1.028. At most 1.043 in the longer runs | Kept at a cap of 5 MB/s. **Not at 250 kB/s or less**: finding 2 |
+| Brief, architecture | A wave uses at most 10% of a node's link | On `f40cfd1`, the kernel's TCP counters in a split without clients. The busiest second had 0.76, 0.82 and 0.86 of caps of 5 MB/s, 250 kB/s and 100 kB/s, sampled 2 to 4 times a second. Finer samples with the same constants reached 0.96 | Kept, after finding 1 |
+| Brief | Read p99 stays under 50 ms in a wave | 42 to 241 ms in 17 waves of the four commits, and under 50 ms in 2 | **Not shown**: the cores were saturated |
 | Guarantees | Conversion and repair change no bytes, ETag, version ID or time | Compared on every read | Kept |
-| Guarantees | Repair and a cold start need no operator | Healthy within 45 s of the end of each fault | Kept |
-| Guarantees | After a restart of all nodes, the tolerance is negative only for seconds | In a split, -1 for under 1 s | Kept |
-| Guarantees | A wave can be paused, resumed, cancelled and reversed | 40 waves under load. Many were reversed before their end | Kept |
-| Guarantees | A corrupt block never reaches a client, and is repaired | 284 offsets overwritten on 3 nodes, then a scrub and further faults | Kept |
-| Guarantees | Writes continue with 9 to 14 nodes | On `37e8cfa`, 12 nodes: no refusal | Kept |
-| Guarantees | `gc` leaves under 1% | On `37e8cfa`, shards fell from 839,784 to 128 KiB, and metadata from 568,494 to 8,790 bytes | Kept for shards. Metadata kept 1.5% of so small a peak: an empty cluster has 5,578 bytes |
-| Versions | Object Lock protects a version | Part of the model. 2,225 deletes got 403 | Kept |
-| Versions | Lifecycle rules expire only what they select, and no locked version | A past `Date` on 200 of 400 keys while a rack died. All 200 held versions stayed readable | Kept |
-| Versions | A change of configuration applies on all gateways at once | 12 changes of versioning, each followed by a write on every gateway | Kept |
-| Access | Customers are isolated, rights hold, and a revocation takes 2 s | Reads, lists, copies and deletes on 6 gateways; a bucket name that changed its owner | Kept. A gateway that was paused during the revocation accepted the key just after it resumed, within the stated minute |
-| Nodes | A drain keeps full redundancy, and a rebalance survives faults | 2 nodes drained in a wave: tolerance 3 in 75 of 75 samples. A rack was killed in the rebalance | Kept |
-| Nodes | A rolling restart with maintenance fails no request | 6 racks in turn during waves: 19,982 requests | Kept |
-| Backup | A restore never returns other bytes for a version | All metadata deleted 20 s after a backup under load. 5,756 versions were right, 2,230 absent and 5 unreadable. All data from before the load, and every listed `COMPLIANCE` version, was readable | Kept |
+| Guarantees | Repair and a cold start need no operator | Healthy within 32 s of the end of each fault, and 131 s in the longer runs. In those, replaced disks also returned | Kept |
+| Guarantees | A wave can be paused, resumed, cancelled and reversed | At random during the faults | Kept |
+| Guarantees | A corrupt block never reaches a client, and is repaired | 323 offsets overwritten, on 3 nodes per run, then a scrub and further faults | Kept |
+| Guarantees | Full disks lose nothing, and deletes and repair work | On `f40cfd1`, with `--node-capacity`: 70 writes got 507, and a split was blocked with its reason. An emptied node was rebuilt. After deletes, writes and the split succeeded | Kept |
+| Guarantees | `gc` leaves under 1% | On `f40cfd1`: 0.005% of 1.44 GB of shards, and 0.27% of 2.86 MB of metadata | Kept |
+| Versions | Object Lock protects a version until its end | 243 deletes got 403. A retention of 8 s refused a delete, and then allowed it | Kept |
+| Versions | Lifecycle rules expire only what they select, and change on all gateways at once | A past `Date` on 1 of 8 keys; 8 changes, each read on 6 gateways | Kept |
+| Access | Customers are isolated, rights hold, and a revocation takes 2 s | Reads, lists, copies, deletes and conditions on 6 gateways | Kept |
+| Access | An HTTPS gateway needs TLS 1.2 or later | TLS 1.1 and plain HTTP were refused | Kept |
+| Nodes | A drain keeps full redundancy, and a rebalance survives faults | 2 nodes drained in a wave, and a whole cohort: tolerance 3 in 83 of 83 samples. 3 nodes were killed after each rebalance began | Kept |
+| Nodes | A rolling restart with maintenance fails no request | 6 racks in turn during waves | Kept |
+| Backup | A restore changes no shard file, and never returns other bytes for a version | All metadata deleted after a backup and a merge under load. 2,243 files were unchanged. 1,558 reads were right, 124 absent and 34 unreadable. All 300 objects from before the load were readable | Kept |
 
-**Not checked here:** power loss, partitions and separate machines (see [the earlier check](#the-earlier-check)); read p99 under 50 ms; the 10% cap; millions of stripes; full disks, `EIO` and `EMFILE`;
-lifecycle rules that count days; expiry of a retention; `UploadPartCopy`; listings of many keys under faults; HTTPS; that a restore changes no shard file; retuning and monitoring.
-Apart from one run of the tablet simulator, nothing was run on the commits after `122c788`.
+**Not checked here:** the 30-minute fault run; power loss, partitions and separate machines; millions of stripes; more than 36 nodes, and so the back-off under congestion; a full file system, `EIO` and `EMFILE`;
+writes with 9 to 14 nodes; the repair cap; lifecycle rules that count days; renewal of a certificate; retuning and monitoring. The bytes moved are the product's own counts.
 
 ## Findings
 
-1. **A write could wait without limit.** On `396fb85`, with 12 of 18 nodes paused, 7 of 12 writes had no answer after 70 s. It happened in 2 of 5 rounds. A tablet had elected a new leader while
-   the root had none, and its calls waited for a cluster map. `7027201` fixed it, and 18 further rounds had no such write.
-2. **The tablet simulator lost two committed entries**, in seed 333 of the 5,000 with idle periods. The 10,000 others passed. One of 3 voters was rolled back, and could not send to the other holder of the entries.
-   That exceeds the [fault limit](../docs/metadata.md#fault-limit), although only one node is faulty. `37e76a7` and `09563da` [handle a one-way cut](tablet-recovery.md). All 15,000 seeds passed on `f70a2a5`.
-   A cut in both directions can still lose entries.
-3. **The fault run with `-fault-seed 41` failed for `nested`**, after 45 rounds. The check of one versioned key exceeded its timeout, so that history is undecided, and the refusals and later histories were not examined.
-   `0b93d88` [speeds up that check](fault-tests.md#a-30-minute-run-without-a-verdict). The run has not been repeated.
+1. **Low caps were exceeded.** `6aac8cc` allowed larger frames and fewer dials. At a cap of 100 kB/s, the busiest second had 1.10, 1.57 and 1.35 times the cap, against at most 0.94 for its parent in runs side by side.
+   Restoring only the frame size gave 1.03 to 1.05. `f40cfd1` restored both constants.
+2. **Under a low cap, handovers repeat many bytes.** On `f40cfd1`, without injected faults, a split of 71 MB read 1.42 times the minimum at 100 kB/s, and 1.06 times at 250 kB/s. The worst run, on `d38834e`, had 1.85.
+   Each had handovers of tablet leaders, probably because the starved hosts counted as slow. Such a handover waits only 15 s for the pieces. The first guess, that `6aac8cc` caused this, was not confirmed. It is documented and not fixed.
+3. **The request queue has no time limit.** In a rehearsal on `c25064c`, 6,121 requests to a starved gateway timed out after 90 s; see [the review](design-review-cluster.md#review-of-the-commits-after-847cefa).
+   The runs above offered a third of that rate, so they do not show that it is fixed. That rehearsal also left 4 keys undecided, before the checker used the order of listed versions.
+4. **One run has no verdict.** For `separate` on `f40cfd1`, `scrub --wait` exceeded the check's timeout of 3 minutes during a split. The scrub ended about 2 minutes later.
+   The run was stopped for lack of disk space, before its history was checked. Later runs scrubbed earlier, with less data.
 
 ## Changed tests
 
 | Change | As strict as before? |
 |---|---|
-| `a8daedb` raised the limiter tests' cap from 2.5 to 7.9 MB/s | **No.** At the old cap three tests failed: shares were over 15% uneven, use was 89% against a bound of 90%, and 66% after a stall against 80%. The cap itself was never exceeded. `ca281bf` tests the stall at the old cap again, with a bound of 60%. Fairness at low caps is untested |
-| `5c7921b` awaits merges in the fault run again | Yes, and it adds a test. A merge may now finish while the last 6+3 volumes remain, which that test awaits separately |
-| `TestAdviceDoesNotFlapAtSteadyRate` allows 10 reversals, not 5 | **No.** The bound followed the result, 6. It still rejects a single threshold, which gives 100 or more |
-| `TestAdviceProtectsAgingCohort` starts no wave during another | **No.** It dropped the case that failed, advice followed by hand during a split. Its zero unprotected days hold for its 20 cohorts, and [not for 200](advice.md#hysteresis) |
-| `fd46af7` moved `TestOtherProfilesConvertInAnyOrder` to 18 racks | **No.** On 6 racks, dropping parities is now bounded only by a full rewrite. It moved 3.5 times the minimum there, so the stated bound does not hold for it unless those moves count as relocation |
-| `6b5979f` extended `TestFailuresAndRepairsAreRecordedDurably` | Stricter |
+| `b4d2dc6` gives `convert pause` 2 minutes instead of 30 s in a rebalance test | **No**, but the pause is only that test's set-up |
+| `12c3bd0` drops log copies in two scenarios that require no leader | Yes for the vote rule that they test. A new scenario requires the write to survive with copies |
+| `12f6a28` changes the congestion test with its threshold | **No.** It no longer requires that 3 slow nodes of 15 are ignored. With under 16 racks, one slow rack now slows all repair |
+| `72ca6bd` adds a bound on fairness; the simulators gained cut links and a second cohort | Stricter |
 
-The first versions of the two advice tests were never committed, so their rows rest on [the journal](advice.md).
+## Earlier checks
 
-## The earlier check
+Both were model-run too. Neither found a lost write, wrong answer or refusal within the tolerance in its client histories.
 
-It was also model-run, and tested `66c0e5f`. It had 22 virtual machines, both bases, and 17 faults in mid-wave: power losses, one-way and two-way partitions, pauses, and a rack replaced by empty machines.
-About 120,000 requests per basis had no wrong answer, lost write or refusal, and power losses of all nodes lost nothing. Both simulators passed 10,000 seeds, and each basis passed a 30-minute fault run.
-Read p99 during waves was 106 and 129 ms on those overloaded machines. After `gc`, 0.011% of the shards and 0.11% of the metadata remained.
+| Commit | Set-up | Findings |
+|---|---|---|
+| `66c0e5f` | 22 virtual machines; 17 power losses, partitions, pauses and replaced racks; about 120,000 requests per basis. The simulators and the fault run passed | Read p99 was 106 and 129 ms. Fixed since: a merge read 1.084 times the minimum, a 503 took 24 s, `status` showed a tolerance of -1 for 48 s, and the fault run exempted an unfinished merge |
+| `122c788` | 18 processes; 15 faults; 157,802 requests | On the way, a write could wait without limit (fixed by `7027201`). The tablet simulator lost committed entries in 1 of 15,000 seeds ([fixed](tablet-recovery.md)). The fault run had [no verdict](fault-tests.md#a-30-minute-run-without-a-verdict) for `nested` |
 
-| Its finding | Now |
-|---|---|
-| A `separate` merge under overwrites read 1.084 times the minimum | At most 1.037. The minimum now includes rows that were deleted after their conversion |
-| With 12 nodes silent, a read got its 503 after 24 s, and a write had none after 35 s | Fixed; the write only by finding 1 |
-| `status` showed a tolerance of -1 for over 48 s after a restart of all nodes | Under 1 s |
-| `ba84080` exempted a merge that did not finish from the fault run | Reverted by `5c7921b` |
-
-It also found that `2f1c0ab`, `66c0e5f` and `d4bc720` loosened a timeout and two lower bounds, and that the stall tests no longer use the default budgets.
+They also found tests that had become less strict: a timeout and two lower bounds (`2f1c0ab`, `66c0e5f`, `d4bc720`), the budgets of the stall tests, the cap of the limiter tests (`a8daedb`),
+two [advice tests](advice.md#hysteresis), and `fd46af7`, which no longer bounds dropping parities on 6 racks, where it moved 3.5 times the minimum.
