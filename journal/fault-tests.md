@@ -181,4 +181,21 @@ That supports the explanation, but neither run reached the limit.
 
 On `122c788`, `separate` passed. `nested` ran to its end, but the check of one versioned key with 85 operations exceeded its timeout of a minute, so the test stopped before it had examined the refusals.
 The search tried every order of concurrent puts until a listing contradicted it. Since `0b93d88` it rejects a write as soon as any listing of the history does, and checks 15 rounds of 4 concurrent puts in milliseconds.
-The 30-minute run has not been repeated since.
+The same seed, 41, then passed in both bases on `847cefa`.
+
+## A cluster that never became healthy
+
+Seed 42 failed for `nested` on `f40cfd1`, in round 42: `wait healthy` timed out after 3 minutes with 6 volumes that awaited an audit. The run was stopped, so its histories were not checked.
+Other clusters had saturated the machine's one disk, and punches took up to their timeout of a minute. Every seal is followed by an audit that punches the unused blocks, and `status` counted that as a loss of redundancy.
+So under steady writes and slow punches the cluster was never healthy, which would also stop a rolling restart. Since `eeddbe7` only an audit of an unhealthy shard counts.
+
+## Separate machines
+
+18 one-core machines in 6 racks and 2 gateway machines ran one cluster per basis, with 400 MiB, continuous waves in both directions and `bench check`. Their power loss drops unsynced writes.
+
+| Faults, each in a running wave | Commit | Requests, both bases | Refusals | Wrong answers |
+|---|---|---|---|---|
+| Power loss of a rack, and of 3 nodes in different racks; a partition of 3 nodes; a one-way partition of a rack; a rack destroyed and replaced by empty machines | `12f6a28` | 27,718 | 0 | 0 |
+| Two power losses of all 20 machines | From `12f6a28`, restarting as `eeddbe7` | 4,678 | 250, all from the gateways without power | 0 |
+
+The slowest request of the first row took 2.05 s. Afterwards a scrub finished, and every object was read back, also with another rack down.

@@ -43,6 +43,7 @@ The gateways' access logs had no 5xx status.
 | 1: the drain was accepted | It is refused, with the cohort's counts and the consequence. A drain whose cohort shrinks later is blocked. With `--allow-other-cohorts`, whole volumes move |
 | 1: a rebalance changed nothing | It returns each shared volume to the cohort with most of its slots, and the policy merges it again |
 | 1: the splits were invisible | `status` and the metrics have the shared bytes, and those that sharing takes out of their profile. `convert status` still shows only waves |
+| 2 | `--interval` paces the versioned workers too |
 | 4 | `cohort list` counts draining nodes apart. `convert status` prints the dashboard's percentage, which also counts network bytes |
 
 Two options were rejected without being built. A rebalance could move a shared volume to any cohort that can hold it, but one dead node of 15 would then
@@ -52,6 +53,11 @@ So if both cohorts have 14 nodes, as in the trial, each needs its 15th node back
 The fix exposed another defect: a new volume that was drawn for a 6+3 cohort of 14 nodes went to the 12+3 cohort as 6+3, to be sealed and merged 5 s later.
 It now takes the policy of the cohort that holds it.
 
-The fixes are tested on local clusters. The trial has not been repeated.
+## Repetition
+
+The steps were repeated on `eeddbe7`, by a model that knew the code: 18 one-core machines with 2 nodes each in two cohorts, and 2 gateways behind HAProxy without retries.
+It loaded 400 MiB, imported 360,000 synthetic rows with a byte order mark and CRLF, applied the advice, drained a node, and restarted all 20 hosts in turn in 2 minutes.
+**None of the 23,339 requests of `bench check` failed, and no answer was wrong.** A drain of two more hosts, which would have left a cohort 13 nodes, was refused.
+At the end 1.3 MiB were in shared volumes, presumably from writes during the restarts.
 
 Not tried in the trial: systemd, HTTPS, the dashboard's page, adding hosts, and any crash.

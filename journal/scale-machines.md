@@ -1,4 +1,4 @@
-# Waves on 42, 270 and 1,000 machines
+# Waves on 42 to 1,000 machines
 
 The set-up and the results are in [scaling](../docs/scaling.md#waves-on-separate-machines). This entry has the bottlenecks in the order met. Every figure is from one run.
 A packet costs these machines about 0.3 ms of their one core, because it passes a tunnel in user space, so they expose per-packet and per-connection costs that loopback hides.
@@ -54,7 +54,32 @@ They recovered when the open-loop load stopped. Their own storage nodes flapped 
 
 No profile was taken, so the cause is inferred. The idle pool held 4,096 connections for 4,000 nodes, so any second connection evicted a first one. A slow gateway then saw every dial as lost
 and started more, and checked the nodes of each late read on further connections. In a unit test with 4,000 peers and dials of 4 s, the old pool starts 20,000 dials.
-`8db0704` keeps 10,000 idle connections, and allows one dial per peer and class while 512 are running: at most 4,512 in that test. **It has not run on a large cluster**, and its memory was not measured.
+`8db0704` keeps 10,000 idle connections, and allows one dial per peer and class while 512 are running: at most 4,512 in that test. That did not cure it; a [request queue](gateway-overload.md) did.
 
-Still unbounded: a gateway's connections that are in use, which grow with its requests in flight. Multiplexing calls on one connection per node would remove the problem, and has not been tried.
 Rehearsing on 270 machines did not reveal this, because 1,080 nodes fit the pool.
+
+## 6. Twenty nodes per core (220 machines)
+
+The aim was to test gateways against 4,000 nodes on few enough machines that the test network keeps its tunnels open. The gateways held. But 20 nodes have 5 times the frames,
+handshakes and checks of 4 at the same total cap, so the storage machines saturated, and that exposed the builds.
+
+A rehearsal on 10 machines first moved 1.39 times the minimum without a fault. Two handovers for balance had waited 15 s for pieces that took longer. They now wait 2 minutes, and the next split moved 1.04 times.
+
+Each new version below began with a kill and restart of all nodes. After the first of those, the cluster was healthy within 45 s.
+
+| Version | Work | Result |
+|---|---|---|
+| `3cf84ba` | Split | **No progress.** After 414 s it had sent 1.97 times the minimum and converted 30 MiB. Checks timed out from second 13 on, nodes counted as down, and each metadata server lost about 100 leaderships. Each loss discarded its pieces. Read p50 was over 30 s |
+| `6aac8cc` on that: one transfer per 40 KB/s of cap, and lower minimum rates of frames and dials | Split | Finished in 233 s without a refusal |
+| The same | Split and a rack's repair, at 10% and 15% | Collapsed 6 s after the repair began, with the median machine at 92% of its core. A gateway answered about 25 gets a second |
+| When a quarter of the probes take 250 ms, only idle nodes admit pieces. Not committed | The same | A machine still sent 4.5 MB/s, and reads waited 1 to 14 s |
+| Instead, halve the rate of pieces (`d445577`) | The same | p99 0.8 to 3.7 s for 5 minutes, and then a collapse. The slowest machines counted as lost, at `--repair-delay 30s`, and the backlog rose from 1,393 to 4,372 volumes |
+| At 1/16 of the probes, with the minimum rates restored (`12f6a28`), and `--repair-delay 3m` | The same | The backlog fell to 1 volume in 11 minutes, and the split finished. In 5 to 6% of the seconds p99 was over 1 s |
+
+The last row changed three things at once. The lower minimum rates had to go, because with them a node's sockets carried up to 1.57 times a cap of 100 KB/s.
+So **no split has run from its start at this size with the present constants**. The second split took 30 minutes across those versions, and sent 2.8 times the minimum; repair sent 360 GB to write 9.6 GB.
+
+The test network lost a gateway machine and two storage machines during the fifth row, and two more at the end, so the later refusals were beyond the tolerance of one rack. The histories of the third and fourth rows,
+and of the end of the fifth, were discarded unchecked. The others were linearizable.
+
+Not built: a back-off that remembers the rate at which it last met congestion, or that starts low. Audits also wait behind the repairs of their tablet, so `status` showed a tolerance of 0 for data that had lost one shard.
