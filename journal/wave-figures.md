@@ -30,7 +30,7 @@ MiB of gateway/storage+metadata/storage
 
 Commit d445577 and the baseline 86112b7, on a second machine. Only the converting command is timed, and `limits` is [the corrected one](split-speed.md#the-roofline).
 Each round ran MinIO (round 1) or SeaweedFS (round 2), then the baseline, `separate` and `reencode` (waits 108, 73 and 7), and then
-`--systems restripe,ceph` (waits 97, 216 and 233). The host was busier than above, and restripe's medians are 7 to 14% lower.
+`--systems restripe,ceph` (waits 97, 216 and 233). The host was busier than above, and restripe's medians are 7 to 14% lower (the two commits were not compared on one machine).
 
 ```
 round  write  read  unlink  loopback  syncs/s  merge roofline  split roofline
@@ -60,6 +60,61 @@ seaweedfs               0.8 (8.3)                              0.26 (6.53)
 ```
 
 With the corrected limits, two targets that counted as met are missed: the split's share of its roofline, and that of 16 MiB puts.
+
+## Waves and faults at 12f6a28
+
+A third machine ran `cap,shapes,repair` three times (waits 49, 60 and 57), with latency run 1 (wait 51) and `plot` (101) between them.
+A fourth ran latency runs 2 (339) and 3 (13). The plot was rendered with `bench/lib/wave.gnuplot` from the run's series, rounded to 0.1 ms, 0.1 s and 1 MiB.
+
+```
+limits  write  read  unlink  loopback  syncs/s  merge roofline  split roofline
+1       4.81   4.33  14.2    20.8      16252    57              5.97
+2       2.48   4.13  6.79    22.7      19013    27.2            4.51
+3       2.26   3.7   6.31    19.6      17009    25.2            4.07
+
+cap  MiB/s  sent   received  idle  seconds  even bound  busiest node bound
+1    5.07   97.8%  97.3%     0.5%  36.6     83.1%       90.1%
+2    5.07   98.1%  98.1%     0.4%  36.5     83.3%       90.5%
+3    5.07   98.3%  97.6%     0.5%  36.6     83%         90.9%
+
+repair  lost MiB  seconds  roofline s  share  read/write/network  CPU s
+1       311       1.96     0.91        46.3%  12.01/1.01/12.07    19.9
+2       305       2.29     0.98        42.9%  13.7/1.15/13.76     21.9
+3       309       2.32     1.11        47.9%  12.78/1.06/12.72    21.8
+
+shapes, GiB/s (vs large)  MiB   1            2            3
+large merge               4096  11.9         9.13         9.36
+large split               4096  2.92         2.46         2.25
+large-quarter merge       1024  4.77 (0.4)   4.6 (0.5)    4.66 (0.5)
+large-quarter split       1024  2 (0.68)     1.91 (0.77)  1.94 (0.86)
+small merge               4096  11 (0.93)    9.97 (1.09)  5.81 (0.62)
+small split               4096  2.22 (0.76)  1.95 (0.79)  1.99 (0.89)
+large-deleted merge       1056  4.09 (0.35)  3.87 (0.42)  4.34 (0.46)
+large-deleted split       1056  1.83 (0.63)  1.73 (0.7)   1.63 (0.73)
+small-deleted merge       1039  0.99 (0.08)  1.39 (0.15)  1.28 (0.14)
+small-deleted split       1039  1.03 (0.35)  0.95 (0.38)  1.06 (0.47)
+
+latency, ms  op/s  get p50  get p99  maximum  refused  start delay p99  merges/splits/failed  wave MiB/s
+1 idle       2547  3.77     10.8     168      0        1.33
+1 waves      2547  4.43     16.1     178      0        1.65             1/1/0                 181
+1 paused     2547  3.63     10.3     633      0        1.15             1/1/0                 87.7
+1 slow       2547  3.34     8.65     403      0        1                1/2/0                 101
+1 leader     2547  3.42     9.92     203      0        1.02             1/1/0                 93.1
+1 rack       2547  3.76     11.6     136      0        1.08             1/1/0                 92.1
+plot         2283  4.55     21.2     888      0        1.91
+2 idle       2008  3.94     13.1     88.6     0        1.85
+2 waves      2008  4.84     18.3     219      0        2.1              1/2/0                 273
+2 paused     2008  3.64     9.99     578      0        1.12             1/1/0                 70.8
+2 slow       2008  4.61     15.4     579      0        1.92             2/2/0                 130
+2 leader     2008  3.68     11.1     204      0        1.17             2/2/0                 117
+2 rack       2008  3.69     9.77     123      0        0.98             1/1/0                 68.9
+3 idle       2598  3.13     7.98     117      0        0.98
+3 waves      2598  3.55     12.9     459      0        1.21             0/1/0                 133
+3 rack       2598  3.79     11.9     162      0        1.19             1/1/0                 72.4
+```
+
+The repair also misses its corrected roofline. Two of its three runs moved 14% and 6% more than 12 bytes per lost byte, and were slower.
+The two earlier runs below moved no excess. The cause was not investigated.
 
 ## Before the rooflines were corrected
 
