@@ -189,6 +189,10 @@ Seed 42 failed for `nested` on `f40cfd1`, in round 42: `wait healthy` timed out 
 Other clusters had saturated the machine's one disk, and punches took up to their timeout of a minute. Every seal is followed by an audit that punches the unused blocks, and `status` counted that as a loss of redundancy.
 So under steady writes and slow punches the cluster was never healthy, which would also stop a rolling restart. Since `eeddbe7` only an audit of an unhealthy shard counts.
 
+The same seed then ran on `eeddbe7`, each basis alone on an 8-core machine. `nested` passed 54 rounds. **`separate` failed** in round 33, after 29 minutes, with the same message for 10 volumes, so its histories were not checked.
+The ends of its logs show a split still running in one tablet, and no repair step. The likely cause is that a conversion's retirement also counted as awaiting an audit, so `wait healthy` waited for the whole wave.
+That wait grew from 40 s to over 140 s during the run: each round seals volumes, which are never combined, and a metadata server paces a wave at 150 ms per step.
+
 ## Separate machines
 
 18 one-core machines in 6 racks and 2 gateway machines ran one cluster per basis, with 400 MiB, continuous waves in both directions and `bench check`. Their power loss drops unsynced writes.
