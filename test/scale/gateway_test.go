@@ -78,8 +78,12 @@ func runGateway(tb testing.TB, options clusterOptions, objectCount int, rate flo
 	c.measurePhase("gateway-restart-s", waitForGateway)
 	measureGateway(gateway, "cold", client, traffic)
 	measureGateway(gateway, "steady", client, traffic)
-	gateway.sendSignal(syscall.SIGSTOP)
-	time.AfterFunc(windowDuration/6, func() { gateway.sendSignal(syscall.SIGCONT) })
+	// A pause before the measurement would only delay its start.
+	time.AfterFunc(windowDuration/6, func() {
+		gateway.sendSignal(syscall.SIGSTOP)
+		time.Sleep(windowDuration / 6)
+		gateway.sendSignal(syscall.SIGCONT)
+	})
 	measureGateway(gateway, "backlog", client, traffic)
 	c.racks[1].sendSignal(syscall.SIGSTOP)
 	measureGateway(gateway, "rack-loss", client, traffic)
