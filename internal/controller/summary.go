@@ -190,7 +190,8 @@ func (summary *volumeSummary) addBacklogs(clusterMap *cluster.Map, state metadat
 	// An audit of healthy shards only frees blocks. One follows every seal, so a cluster under writes always has some.
 	isDegraded := slices.ContainsFunc(state.Shards, isUnhealthy) || step.Action == statemachine.Audit && slices.ContainsFunc(step.Shards, isUnhealthy)
 	isRepairing := step.Class == rpc.ClassRepair && !step.IsMove || state.Operation.IsRepair()
-	if isDegraded || isRepairing || step.Action == statemachine.Retire {
+	// A conversion that retires its old parity is at full redundancy.
+	if isDegraded || isRepairing || step.Action == statemachine.Retire && state.RetiringProfile == nil {
 		summary.repair.addVolume(state.ID, step)
 	}
 	if state.Verified.Epoch < clusterMap.ScrubEpoch {

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/controller/statemachine"
+	"restripe/internal/erasure"
 )
 
 func TestAuditAwaitsRepairOnlyForAnUnhealthyShard(t *testing.T) {
@@ -19,5 +20,16 @@ func TestAuditAwaitsRepairOnlyForAnUnhealthyShard(t *testing.T) {
 		summary.addBacklogs(index.environment.Map, state, step)
 		require.Equal(t, expectedCount, summary.repair.VolumeCount)
 		require.Equal(t, 1, summary.collection.VolumeCount)
+	}
+}
+
+func TestRetirementOfAConversionAwaitsNoRepair(t *testing.T) {
+	index := newTestIndex(rackCount*cohortCount, 1)
+	state := index.entries[0].state
+	for retiringProfile, expectedCount := range map[*erasure.Profile]int{nil: 1, {DataCount: 6, ParityCount: 3}: 0} {
+		state.RetiringProfile = retiringProfile
+		var summary volumeSummary
+		summary.addBacklogs(index.environment.Map, state, statemachine.Step{Action: statemachine.Retire})
+		require.Equal(t, expectedCount, summary.repair.VolumeCount)
 	}
 }
