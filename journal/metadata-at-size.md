@@ -87,3 +87,17 @@ The second run, with 50 steps, completed. It merged 662 volumes/s, so the first 
 The first summary after two racks became lost took 31 s, which was not profiled at this size. On the slice, handshakes and placement led the profile.
 
 With 4 KiB objects, `BenchmarkGrowth` gave 3,200, 5,500, 6,700 and 6,500 PUT/s. Its storage nodes have 7 cores, so it now writes empty objects: 4,200, 9,500, 12,800 and 13,100.
+
+## A slower run
+
+`BenchmarkControlPlane`, once per column. The last two columns are from one machine.
+
+| | An earlier commit and machine | `847cefa` | `eeddbe7` |
+|---|---|---|---|
+| `status`: idle; in a merge; with a rack down | 0.41; 0.73; 0.94 s | 0.42; 1.5; 4.4 s | 0.73; 11.5; 1.7 s |
+| Merged volumes per second | 660 | 399 | 487 |
+| From detection until all repairs are queued | 6.4 s | 17.5 s | 8.1 s |
+| Repaired slots per second | 650 | 313 | 34 |
+
+`status` took 1.4 s during the repair in the first column, and 40 s in the last. The repair's slowdown is probably the [congestion back-off](scale-machines.md#6-twenty-nodes-per-core-220-machines):
+all nodes share 32 cores, and the back-off spaces empty pieces like full ones. Neither that nor the cause of the slow `status` has been traced.
