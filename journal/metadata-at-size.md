@@ -99,5 +99,5 @@ With 4 KiB objects, `BenchmarkGrowth` gave 3,200, 5,500, 6,700 and 6,500 PUT/s. 
 | From detection until all repairs are queued | 6.4 s | 17.5 s | 8.1 s |
 | Repaired slots per second | 650 | 313 | 34 |
 
-`status` took 1.4 s during the repair in the first column, and 40 s in the last. The repair's slowdown is probably the [congestion back-off](scale-machines.md#6-twenty-nodes-per-core-220-machines):
+`status` took 1.4 s during the repair in the first column, 20 s in the second and 40 s in the last. The repair's slowdown is probably the [congestion back-off](scale-machines.md#6-twenty-nodes-per-core-220-machines):
 all nodes share 32 cores, and the back-off spaces empty pieces like full ones. Neither that nor the cause of the slow `status` has been traced.
