@@ -56,6 +56,9 @@ type File interface {
 	// DropCache evicts the clean cached pages of a byte range, if it can. A length of 0 extends to the end of the file.
 	DropCache(offset, length int64)
 	GetInfo() (FileInfo, error)
+	// CountPreallocatedBytes returns the part of FileInfo.AllocatedBytes that lies beyond the end of a file of
+	// sizeBytes, or 0 if the file system does not report it.
+	CountPreallocatedBytes(sizeBytes int64) int64
 	Close() error
 }
 

@@ -152,11 +152,12 @@ func (account *spaceAccount) finishWrite(byteCount int64) {
 	account.pendingBytes -= byteCount
 }
 
-// updateUsage records the allocated size of file. Calls for one id must not overlap.
+// updateUsage records the allocated size of file. It excludes preallocation, which XFS frees minutes after the
+// last write, when no call would correct the recorded size. Calls for one id must not overlap.
 func (account *spaceAccount) updateUsage(id shard.ID, file File) error {
 	info, err := file.GetInfo()
 	if err == nil {
-		account.setUsage(id, info.AllocatedBytes)
+		account.setUsage(id, info.AllocatedBytes-file.CountPreallocatedBytes(info.SizeBytes))
 	}
 	return err
 }

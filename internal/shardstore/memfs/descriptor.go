@@ -144,12 +144,14 @@ func (opened *file) ReadVectors(vectors [][]byte, offset int64) (totalBytes int,
 
 func (opened *file) WriteVectors(vectors [][]byte, offset int64) (totalBytes int, err error) {
 	err = opened.runOperation(OperationWrite, opened.path, func() error {
+		opened.node.preallocatedBytes = 0
 		for _, vector := range vectors {
 			byteCount := opened.node.writeBytes(vector, offset+int64(totalBytes), opened.fileSystem.getAvailableBytes())
 			if totalBytes += byteCount; byteCount < len(vector) {
 				return syscall.ENOSPC
 			}
 		}
+		opened.node.preallocatedBytes = min(opened.fileSystem.preallocationBytes, opened.fileSystem.getAvailableBytes())
 		return nil
 	})
 	return totalBytes, err
@@ -211,12 +213,18 @@ func (opened *file) GetInfo() (info shardstore.FileInfo, err error) {
 	err = opened.runOperation(OperationGetInfo, opened.path, func() error {
 		info = shardstore.FileInfo{
 			SizeBytes:      opened.node.current.sizeBytes,
-			AllocatedBytes: opened.node.current.getAllocatedBytes(),
+			AllocatedBytes: opened.node.getAllocatedBytes(),
 			IsUnlinked:     opened.fileSystem.entries[opened.path] != opened.node,
 		}
 		return nil
 	})
 	return info, err
+}
+
+func (opened *file) CountPreallocatedBytes(int64) int64 {
+	opened.fileSystem.mutex.Lock()
+	defer opened.fileSystem.mutex.Unlock()
+	return opened.node.preallocatedBytes
 }
 
 func (opened *file) Close() error { return opened.closeDescriptor(1) }

@@ -62,6 +62,12 @@ type inode struct {
 	current, durable contents
 	// dirtyPages holds the index of every page in which current and durable may differ.
 	dirtyPages map[int64]bool
+	// preallocatedBytes are allocated beyond the end of current. A crash frees them.
+	preallocatedBytes int64
+}
+
+func (node *inode) getAllocatedBytes() int64 {
+	return node.current.getAllocatedBytes() + node.preallocatedBytes
 }
 
 func newInode(initial contents) *inode {

@@ -50,6 +50,8 @@ type FileSystem struct {
 	mutex         sync.Mutex
 	injector      Injector
 	capacityBytes int64
+	// preallocationBytes is what a write allocates beyond the end of its file.
+	preallocationBytes int64
 	// crashCount invalidates the directories and files that were opened under an earlier value.
 	crashCount    int
 	openFileCount int
@@ -67,6 +69,17 @@ func (fileSystem *FileSystem) SetCapacity(capacityBytes int64) {
 	fileSystem.mutex.Lock()
 	defer fileSystem.mutex.Unlock()
 	fileSystem.capacityBytes = capacityBytes
+}
+
+// SetPreallocation models the speculative preallocation of XFS: each later write leaves up to byteCount
+// allocated beyond the end of its file. The call frees all earlier preallocation, as XFS does periodically.
+func (fileSystem *FileSystem) SetPreallocation(byteCount int64) {
+	fileSystem.mutex.Lock()
+	defer fileSystem.mutex.Unlock()
+	fileSystem.preallocationBytes = byteCount
+	for _, node := range fileSystem.entries {
+		node.preallocatedBytes = 0
+	}
 }
 
 // SetInjector replaces the injector. nil removes it.
@@ -183,7 +196,7 @@ func (fileSystem *FileSystem) OpenDirectory(path string) (shardstore.Directory, 
 func (fileSystem *FileSystem) getAvailableBytes() int64 {
 	availableBytes := fileSystem.capacityBytes
 	for _, node := range fileSystem.entries {
-		availableBytes -= node.current.getAllocatedBytes()
+		availableBytes -= node.getAllocatedBytes()
 	}
 	return max(0, availableBytes)
 }
