@@ -30,6 +30,7 @@ func newConvertCommand() *cobra.Command {
 	flags.StringArrayVar(&options.request.Cohorts, "cohort", nil, "`name` of a cohort to convert; may be repeated")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "print the cost and change nothing")
 	flags.BoolVar(&options.shouldWait, "wait", false, "return when every selected volume is converted and its old parity is deleted")
+	flags.BoolVar(&options.request.Verify, "verify", false, "scrub each volume before its old parity is deleted; reads all stored bytes")
 	// Re-encoding gains nothing: it reads all data, so it is off except to measure the baseline of journal/parity-basis.md.
 	flags.BoolVar(&options.request.Reencode, "reencode", false, "compute all parity from the data; a slower baseline for benchmarks")
 	isJSON := addJSONFlag(flags)

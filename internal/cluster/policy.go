@@ -37,6 +37,9 @@ type Policy struct {
 	Profile erasure.Profile `cbor:"1,keyasint"`
 	// IsFrozen leaves existing volumes in whichever profile a cancelled wave found or left them.
 	IsFrozen bool `cbor:"2,keyasint,omitempty"`
+	// VerificationWaveID, unless 0, forbids a conversion to retire a volume's parity before a scrub that began in that wave
+	// or a later one. It outlasts the end or cancellation of the wave, because retirements may follow either.
+	VerificationWaveID uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // WaveState is the administrative state of a wave.
@@ -113,6 +116,14 @@ func (current *Map) GetTargetProfile(volume *metadata.Volume) (target erasure.Pr
 	return target
 }
 
+// GetVerificationWaveID returns the highest Policy.VerificationWaveID among the cohorts of a volume.
+func (current *Map) GetVerificationWaveID(volume *metadata.Volume) (waveID uint64) {
+	for _, entry := range volume.Shards {
+		waveID = max(waveID, current.Policies[current.Nodes[entry.Node].Cohort].VerificationWaveID)
+	}
+	return waveID
+}
+
 // GetWaveProfile returns the profile that the latest wave asks of a volume, if it selects the volume.
 func (current *Map) GetWaveProfile(volume *metadata.Volume) (target erasure.Profile, isSelected bool) {
 	for _, entry := range volume.Shards {
@@ -141,12 +152,16 @@ type WaveRequest struct {
 	Cohorts []string
 	// Reencode is described at Wave.Reencode.
 	Reencode bool
+	// Verify scrubs each volume before its old parity is retired. It reads all stored bytes, so it is off by default.
+	// Turn it on if the disks may have bad blocks since their last scrub; see journal/merge-verification.md.
+	Verify bool
 	// ExpectedWaveID, if not nil, refuses the request unless that is still the latest wave, and is not paused.
 	ExpectedWaveID *uint64
 }
 
 // PlanWave returns the configuration that starts a wave. It takes over the cohorts of an active wave. A
-// request that the active wave already covers resumes that wave, so its measurement stays whole.
+// request that the active wave already covers resumes that wave, so its measurement stays whole. It may add
+// verification to the active wave, which starts a new one, and cannot remove it.
 func (current *Map) PlanWave(request WaveRequest, now time.Time) (Config, error) {
 	next := current.Config
 	if err := current.validateWave(request); err != nil {
@@ -164,15 +179,22 @@ func (current *Map) PlanWave(request WaveRequest, now time.Time) (Config, error)
 	if len(cohorts) == 0 {
 		cohorts = slices.Collect(maps.Keys(current.CountCohortNodes()))
 	}
+	next.Policies = current.clonePolicies()
 	for _, cohort := range cohorts {
+		policy := current.GetPolicy(cohort)
 		if next.Wave.Targets[cohort] != request.Profile {
-			next.Wave.Targets[cohort], next.Wave.Previous[cohort] = request.Profile, current.GetPolicy(cohort).Profile
+			next.Wave.Targets[cohort], next.Wave.Previous[cohort] = request.Profile, policy.Profile
+			policy = Policy{Profile: request.Profile}
 		}
+		if request.Verify && policy.VerificationWaveID == 0 {
+			policy.VerificationWaveID = next.Wave.ID
+		}
+		next.Policies[cohort] = policy
 	}
-	if current.Wave.IsActive() && maps.Equal(next.Wave.Targets, current.Wave.Targets) && request.Reencode == current.Wave.Reencode {
+	isCovered := maps.Equal(next.Wave.Targets, current.Wave.Targets) && maps.Equal(next.Policies, current.Policies)
+	if current.Wave.IsActive() && isCovered && request.Reencode == current.Wave.Reencode {
 		next.Wave.ID, next.Wave.StartedAt, next.Wave.JoinCount = current.Wave.ID, current.Wave.StartedAt, current.Wave.JoinCount+1
 	}
-	next.setPolicies(next.Wave.Targets, false)
 	return next, nil
 }
 
@@ -233,16 +255,22 @@ func (current *Config) SetWaveState(state WaveState) error {
 		return errkind.Conflict.Errorf("no conversion is in progress")
 	}
 	if current.Wave.State = state; state == WaveCancelled {
-		current.setPolicies(current.Wave.Previous, true)
+		current.freezePolicies(current.Wave.Previous)
 	}
 	return nil
 }
 
-func (current *Config) setPolicies(profiles map[string]erasure.Profile, isFrozen bool) {
-	policies := map[string]Policy{}
-	maps.Copy(policies, current.Policies)
+func (current *Config) freezePolicies(profiles map[string]erasure.Profile) {
+	policies := current.clonePolicies()
 	for cohort, profile := range profiles {
-		policies[cohort] = Policy{Profile: profile, IsFrozen: isFrozen}
+		policies[cohort] = Policy{Profile: profile, IsFrozen: true, VerificationWaveID: policies[cohort].VerificationWaveID}
 	}
 	current.Policies = policies
+}
+
+// clonePolicies never returns nil.
+func (current *Config) clonePolicies() map[string]Policy {
+	policies := map[string]Policy{}
+	maps.Copy(policies, current.Policies)
+	return policies
 }

@@ -235,8 +235,7 @@ func (c *controller) runNextStep(ctx context.Context, id shard.VolumeID, running
 		}
 	}
 	err = runner.runStep(ctx, stepCtx)
-	isPeriodicScrub := step.Action == statemachine.Scrub && state.Verified.Epoch >= environment.Map.ScrubEpoch && len(state.Retiring) == 0
-	if isPeriodicScrub {
+	if step.IsPeriodic {
 		idleTime = scrubIdleFactor * time.Since(environment.Now)
 	}
 	return true, idleTime, err

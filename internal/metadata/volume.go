@@ -36,6 +36,9 @@ type Volume struct {
 	Scrub *ScrubProgress `cbor:"14,keyasint,omitempty"`
 	// Suspended is a conversion that a repair has preempted. Its pending shards keep the rows that were built.
 	Suspended *Operation `cbor:"15,keyasint,omitempty"`
+	// HasUnscrubbedDamage is true from the discovery of any damage until a scrub completes, even if the shard has been
+	// rebuilt: whatever damaged one shard may have damaged others. While it is true, no conversion retires parity.
+	HasUnscrubbedDamage bool `cbor:"16,keyasint,omitempty"`
 	// HasLostRows is true if a restore has taken rows that are no longer stored off the live list. Usage still counts them.
 	HasLostRows bool `cbor:"30,keyasint,omitempty"`
 }
@@ -111,10 +114,12 @@ func (operation *Operation) CountBuiltRows(rows RowSet) {
 	}
 }
 
-// ScrubMark is a time, and the cluster's count of scrub requests at that time.
+// ScrubMark is a time, and the cluster's count of scrub requests and its latest wave at that time.
 type ScrubMark struct {
 	Time  time.Time `cbor:"1,keyasint"`
 	Epoch uint64    `cbor:"2,keyasint,omitempty"`
+	// WaveID is 0 in the mark of a volume's creation, which no wave accepts as a verification.
+	WaveID uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // ScrubProgress says that every live row below NextBlock has been verified since Started.
@@ -204,7 +209,12 @@ func (volume *Volume) UpdateShard(number uint32, update func(*Shard)) {
 	}
 }
 
-// MarkDamage raises the damage of the shard with that number.
+// MarkDamage raises the damage of the shard with that number. New damage discards the scrub in progress, which may
+// have passed the damaged rows before.
 func (volume *Volume) MarkDamage(number uint32, damage Damage) {
-	volume.UpdateShard(number, func(entry *Shard) { entry.Damage = max(entry.Damage, damage) })
+	volume.UpdateShard(number, func(entry *Shard) {
+		if damage > entry.Damage {
+			entry.Damage, volume.HasUnscrubbedDamage, volume.Scrub = damage, true, nil
+		}
+	})
 }

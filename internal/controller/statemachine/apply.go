@@ -88,7 +88,7 @@ func ApplyAudit(volume *metadata.Volume, environment Environment, findings Findi
 }
 
 // ApplyRetire drops the retiring shards if every current shard has just confirmed that it holds every live
-// row. Their files may be deleted once the returned record is committed.
+// row, and its samples are intact. Their files may be deleted once the returned record is committed.
 func ApplyRetire(volume *metadata.Volume, environment Environment, findings Findings) *metadata.Volume {
 	next := ApplyAudit(volume, environment, findings)
 	if findings.confirmsAll(volume.Shards) {
@@ -108,18 +108,22 @@ func ApplyPunch(volume *metadata.Volume, findings Findings) *metadata.Volume {
 	return &next
 }
 
-// GetScrubProgress returns where the next Scrub step starts. A new request restarts a scrub in progress.
+// GetScrubProgress returns where the next Scrub step starts. A new request, of a scrub or of a verified
+// conversion, restarts a scrub in progress.
 func GetScrubProgress(volume *metadata.Volume, environment Environment) metadata.ScrubProgress {
-	if volume.Scrub != nil && volume.Scrub.Started.Epoch >= environment.Map.ScrubEpoch {
-		return *volume.Scrub
+	clusterMap, progress := environment.Map, volume.Scrub
+	if progress != nil && progress.Started.Epoch >= clusterMap.ScrubEpoch && progress.Started.WaveID >= clusterMap.GetVerificationWaveID(volume) {
+		return *progress
 	}
-	return metadata.ScrubProgress{Started: metadata.ScrubMark{Time: environment.Now, Epoch: environment.Map.ScrubEpoch}}
+	return metadata.ScrubProgress{Started: metadata.ScrubMark{Time: environment.Now, Epoch: clusterMap.ScrubEpoch, WaveID: clusterMap.Wave.ID}}
 }
 
 // ApplyScrub moves past batch only if it was clean, so a damaged batch is verified again after its repair.
 func ApplyScrub(volume *metadata.Volume, environment Environment, findings Findings, batch metadata.RowBatch) *metadata.Volume {
 	next := applyDamage(volume, findings)
 	if !findings.confirmsAll(volume.Shards) {
+		// Damage that the scrub itself has found casts no doubt on its earlier batches.
+		next.Scrub = volume.CloneVolume().Scrub
 		return next
 	}
 	for index := range next.Retiring {
@@ -127,7 +131,7 @@ func ApplyScrub(volume *metadata.Volume, environment Environment, findings Findi
 	}
 	started := GetScrubProgress(volume, environment).Started
 	if next.Scrub = (&metadata.ScrubProgress{Started: started, NextBlock: batch.EndBlock}); batch.IsLast {
-		next.Verified, next.Scrub = started, nil
+		next.Verified, next.Scrub, next.HasUnscrubbedDamage = started, nil, false
 	}
 	return next
 }

@@ -37,7 +37,7 @@ const (
 	Build
 	// Audit checks Step.Shards against the live rows; see ApplyAudit.
 	Audit
-	// Retire audits Step.Shards, the current layout, and then drops the retiring shards; see ApplyRetire.
+	// Retire audits and samples Step.Shards, the current layout, and then drops the retiring shards; see SelectSamples and ApplyRetire.
 	Retire
 	// Punch frees the blocks of freed rows in Step.Shards; see ApplyPunch.
 	Punch
@@ -58,8 +58,10 @@ type Step struct {
 	Class rpc.Class
 	// IsMove marks the steps of the repair class that serve a drain or a rebalance.
 	IsMove bool
-	Next   *metadata.Volume
-	Shards []metadata.Shard
+	// IsPeriodic marks a scrub that no request and no conversion awaits.
+	IsPeriodic bool
+	Next       *metadata.Volume
+	Shards     []metadata.Shard
 	// Reason says why some necessary work cannot start. IsBlocked means that waiting will not help.
 	Reason    string
 	IsBlocked bool
@@ -101,7 +103,7 @@ func Decide(state metadata.VolumeState, environment Environment) Step {
 		return selectStep(d.decideAbort, d.decidePunch, d.decideUrgentAudit, d.decideProgress, d.decideAudit)
 	default:
 		return selectStep(d.decideDiscard, d.decideRepair, d.decideAudit, d.decidePunch,
-			d.decideDrain, d.decideConversion, d.decideRelocation, d.decideRetire, d.decideScrub)
+			d.decideDrain, d.decideVerifiedConversion, d.decideRelocation, d.decideRetire, d.decideScrub)
 	}
 }
 
@@ -221,32 +223,6 @@ func (d *decision) decideUrgentAudit() Step {
 	return audit
 }
 
-// decideRetire is the last check before redundancy is given up. The retiring shards may decode losses that
-// the current layout cannot, so that layout must be whole, well placed and recently verified.
-func (d *decision) decideRetire() Step {
-	if len(d.Retiring) == 0 {
-		return Step{}
-	}
-	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy {
-		return waiting
-	}
-	if waiting := d.requireNoMaintenance(d.Shards); waiting.Reason != "" {
-		return waiting
-	}
-	if previous := d.RetiringProfile; previous != nil && lowersTolerance(*previous, d.Profile) {
-		if lowersTolerance(d.Map.GetTargetProfile(&d.Volume), d.Profile) {
-			return newWait("the policy needs the retiring parity again")
-		}
-		if d.losesRackTolerance(*previous, d.Profile, d.listSlots()) {
-			return d.newShortage("too few racks: %s would not survive the loss of a rack", d.Profile)
-		}
-		if d.Now.Sub(d.Verified.Time) > d.Map.Settings.ScrubInterval {
-			return newWait("the volume must be scrubbed before its old parity is deleted")
-		}
-	}
-	return Step{Action: Retire, Shards: d.Shards}
-}
-
 func (d *decision) decideScrub() Step {
 	if !d.isScrubDue() {
 		return Step{}
@@ -254,7 +230,9 @@ func (d *decision) decideScrub() Step {
 	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy {
 		return waiting
 	}
-	return Step{Action: Scrub, Class: rpc.ClassScrub, Shards: d.Shards}
+	step := d.newScrubStep()
+	step.IsPeriodic = d.Verified.Epoch >= d.Map.ScrubEpoch && len(d.Retiring) == 0
+	return step
 }
 
 // isScrubDue spreads periodic scrubs over 50% to 90% of the interval, so that a merge rarely waits for one.
