@@ -46,6 +46,10 @@ type volumeBuild struct {
 }
 
 func (runner *stepRunner) buildShards(ctx context.Context) stepResult {
+	ctx, err := runner.lineage.authorizeCalls(ctx)
+	if err != nil {
+		return stepResult{err: err}
+	}
 	if fullNode, err := runner.reserveSpace(ctx); err != nil {
 		return runner.failBuild(new(runner.state.CloneVolume()), fullNode, err)
 	}
@@ -229,7 +233,7 @@ func (runner *stepRunner) reserveSpace(ctx context.Context) (failedNode rpc.Node
 // failBuild aborts the operation if failedNode, which may be 0, has no space, so that its other targets get theirs back.
 func (runner *stepRunner) failBuild(next *metadata.Volume, failedNode rpc.NodeID, cause error) stepResult {
 	switch {
-	case failedNode == 0 || errors.Is(cause, context.Canceled):
+	case failedNode == 0 || errors.Is(cause, context.Canceled) || errors.Is(cause, storage.ErrObsoleteLeader):
 	case errors.Is(cause, errkind.NoSpace):
 		cause = fmt.Errorf("no space: node %s: %w", runner.environment.Map.Nodes[failedNode].Name, cause)
 		// A node that is full for conversion still has the reserve for repair.

@@ -21,11 +21,12 @@ import (
 
 // Service runs a controller for each object tablet that this process leads.
 type Service struct {
-	self     rpc.NodeID
-	cluster  *cluster.Client
-	storage  *storage.Client
-	registry cluster.Registry[controller]
-	limits   processLimits
+	self          rpc.NodeID
+	cluster       *cluster.Client
+	storage       *storage.Client
+	registry      cluster.Registry[controller]
+	limits        processLimits
+	confirmations cluster.Batcher[*lineageKeeper, LineageConfirmation]
 }
 
 // NewService returns the service of the node self.
@@ -43,7 +44,7 @@ func (service *Service) RegisterHandlers(host *tablet.Host) {
 	cluster.HandleWithState(&service.registry, host, PlanRebalance, (*controller).planRebalance)
 	cluster.HandleWithState(&service.registry, host, ListDamagedObjects, (*controller).listDamagedObjects)
 	cluster.HandleWithState(&service.registry, host, getCohortUsageMethod, (*controller).getCohortUsage)
-	metadata.HandleView(host, selectOrphansMethod, selectOrphans)
+	cluster.HandleWithState(&service.registry, host, selectOrphansMethod, (*controller).selectConfirmedOrphans)
 	GetMembership.Handle(host, func(_ context.Context, leader *tablet.Leader, _ tablet.RequestID, _ metadata.Empty) (Membership, error) {
 		byteCount, err := leader.GetByteCount()
 		membership := Membership{Tablet: leader.GetID(), Leader: service.self, Members: leader.ListMembers(), MetadataBytes: byteCount}
@@ -58,6 +59,7 @@ func (service *Service) RegisterHandlers(host *tablet.Host) {
 type controller struct {
 	*Service
 	leader    *tablet.Leader
+	lineage   *lineageKeeper
 	logger    *slog.Logger
 	startedAt time.Time
 	index     *volumeIndex
@@ -82,21 +84,25 @@ type controller struct {
 
 // RunLeader does the work of a tablet's leader until ctx ends.
 func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
-	// A map older than the previous leader's could revert its conversions.
+	lineage := &lineageKeeper{service: service, leader: leader}
 	if !service.registry.RetryPreparation(ctx, leader, func(ctx context.Context) error {
-		_, err := service.cluster.SyncMap(ctx)
-		return err
+		// A map older than the previous leader's could revert its conversions.
+		clusterMap, err := service.cluster.SyncMap(ctx)
+		if err != nil {
+			return err
+		}
+		return lineage.loadLineage(ctx, clusterMap.Restore.Epoch)
 	}) {
 		return
 	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() { service.reconcileMembers(ctx, leader) })
+	tasks.Go(func() { service.reconcileMembers(ctx, leader, lineage) })
 	if leader.GetID() == metadata.RootTablet {
 		return
 	}
 	c := &controller{
-		Service: service, leader: leader, logger: slog.With("tablet", leader.GetID()), startedAt: time.Now(), wakeUp: make(chan struct{}, 1),
+		Service: service, leader: leader, lineage: lineage, logger: slog.With("tablet", leader.GetID()), startedAt: time.Now(), wakeUp: make(chan struct{}, 1),
 		index:   newVolumeIndex(bulkLimiter{ctx, service.limits.bulkSlots}),
 		workers: map[shard.VolumeID]*worker{}, backoffs: map[shard.VolumeID]backoff{},
 		writeFailures: map[rpc.NodeID]writeFailure{},

@@ -134,7 +134,11 @@ func (c *controller) finishDeletions(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		results = c.deleteDroppedShards(ctx, clusterMap, rows)
+		callCtx, err := c.lineage.authorizeCalls(ctx)
+		if err != nil {
+			return err
+		}
+		results = c.deleteDroppedShards(callCtx, clusterMap, rows)
 		if err := c.removeDroppedRecords(ctx); err != nil {
 			return err
 		}

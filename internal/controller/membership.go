@@ -38,7 +38,7 @@ func sortPeers(peers []rpc.Peer) []rpc.Peer {
 }
 
 // reconcileMembers replaces the members whose nodes are gone or draining, carries out the tablet's move, and keeps the cluster map's list current.
-func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Leader) {
+func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Leader, lineage *lineageKeeper) {
 	var settledVersion uint64
 	cluster.RunPeriodically(ctx, "reconcile tablet members", membershipCheckInterval, func(ctx context.Context) error {
 		clusterMap := service.cluster.GetMap()
@@ -69,13 +69,16 @@ func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Lea
 			members, hasLearner = append(members, member.Peer), hasLearner || !member.IsVoter
 		}
 		members = slices.Compact(sortPeers(members))
+		desired := sortPeers(clusterMap.PlaceMembers(listPreferredMembers(leader.ListMembers(), clusterMap, move)))
+		if err := lineage.extendLineage(ctx, members, desired); err != nil {
+			return err
+		}
 		if published := clusterMap.Tablets[leader.GetID()]; !published.IsReady || !slices.Equal(published.Members, members) {
 			entry := cluster.Tablet{ID: leader.GetID(), Members: members, IsReady: true}
 			if err := service.cluster.PublishTablet(ctx, entry); err != nil {
 				return err
 			}
 		}
-		desired := sortPeers(clusterMap.PlaceMembers(listPreferredMembers(leader.ListMembers(), clusterMap, move)))
 		if !hasLearner && slices.Equal(desired, members) {
 			if clusterMap.Nodes[service.self].IsInService() {
 				settledVersion = clusterMap.Version

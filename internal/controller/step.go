@@ -163,6 +163,10 @@ func (runner *stepRunner) auditShards(ctx context.Context) (statemachine.Finding
 	if err != nil {
 		return nil, err
 	}
+	ctx, err = runner.lineage.authorizeCalls(ctx)
+	if err != nil {
+		return nil, err
+	}
 	return runner.callShards(runner.step.Shards, func(index int, location storage.Location) error {
 		if runner.environment.Map.Restore.IsQuarantined(location.Shard) {
 			return runner.storage.VerifyShard(ctx, location, expected[index])
@@ -180,6 +184,10 @@ func (runner *stepRunner) punchFreedRows(ctx context.Context) stepResult {
 	if err != nil {
 		return stepResult{err: err}
 	}
+	ctx, err = runner.lineage.authorizeCalls(ctx)
+	if err != nil {
+		return stepResult{err: err}
+	}
 	var ranges shard.Ranges
 	for _, row := range rows {
 		ranges = ranges.AppendRange(row)
@@ -192,10 +200,14 @@ func (runner *stepRunner) punchFreedRows(ctx context.Context) stepResult {
 
 // deleteShards leaves the files that it cannot delete to finishDeletions.
 func (runner *stepRunner) deleteShards(ctx context.Context, shards []metadata.Shard) {
+	if len(shards) == 0 {
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	ctx, err := runner.lineage.authorizeCalls(ctx)
 	_, _ = runner.callShards(shards, func(_ int, location storage.Location) error {
-		runner.deletions.noteDeletion(location.Shard, !location.IsDown && runner.storage.DeleteShard(ctx, location) == nil)
+		runner.deletions.noteDeletion(location.Shard, err == nil && !location.IsDown && runner.storage.DeleteShard(ctx, location) == nil)
 		return nil
 	})
 }

@@ -36,12 +36,16 @@ const selectOrphansMethod tablet.Method[orphanQuery, []shard.ID] = "controller.S
 type orphanQuery struct {
 	Shards       []shard.ID
 	RestoreEpoch metadata.RestoreEpoch
+	// RootLineage is the one that the deletions will carry.
+	RootLineage storage.Lineage
 }
 
 // SweepRequest names the nodes to sweep, which the map of MapVersion lists.
 type SweepRequest struct {
 	MapVersion uint64
 	Nodes      []rpc.Peer
+	// RootLineage is that of the root which has requested the sweep.
+	RootLineage storage.Lineage
 }
 
 // SweepResult describes the sweep of one node. Failure is its first error, or empty.
@@ -59,6 +63,7 @@ func SweepNodes(ctx context.Context, client *cluster.Client, request SweepReques
 	if _, err := client.SyncMapToVersion(ctx, request.MapVersion); err != nil {
 		return nil, err
 	}
+	ctx = storage.WithRootLineage(ctx, request.RootLineage)
 	storageClient, results := storage.NewClient(client.RPC), SweepResults{}
 	listings := map[rpc.NodeID][]shard.ID{}
 	var mutex sync.Mutex
@@ -68,7 +73,7 @@ func SweepNodes(ctx context.Context, client *cluster.Client, request SweepReques
 		defer mutex.Unlock()
 		listings[peer.ID], results[peer.ID] = shards, newSweepResult(0, err)
 	})
-	isOrphan, err := findOrphans(ctx, client, slices.Concat(slices.Collect(maps.Values(listings))...))
+	isOrphan, err := findOrphans(ctx, client, request.RootLineage, slices.Concat(slices.Collect(maps.Values(listings))...))
 	runOnNodes(ctx, client, request.Nodes, func(ctx context.Context, peer rpc.Peer) {
 		if orphans := slices.DeleteFunc(listings[peer.ID], func(id shard.ID) bool { return !isOrphan[id] }); len(orphans) > 0 {
 			deleted, err := deleteOrphans(ctx, storageClient, peer, orphans)
@@ -105,7 +110,7 @@ func runOnNodes(ctx context.Context, client *cluster.Client, peers []rpc.Peer, t
 }
 
 // findOrphans returns the orphans that the other tablets have confirmed, even if one tablet fails.
-func findOrphans(ctx context.Context, client *cluster.Client, shards []shard.ID) (map[shard.ID]bool, error) {
+func findOrphans(ctx context.Context, client *cluster.Client, rootLineage storage.Lineage, shards []shard.ID) (map[shard.ID]bool, error) {
 	// The map is newer than the listings, so it has the tablet of every file that this cluster has issued.
 	clusterMap, err := client.SyncMap(ctx)
 	if err != nil {
@@ -129,7 +134,7 @@ func findOrphans(ctx context.Context, client *cluster.Client, shards []shard.ID)
 	calls.SetLimit(sweepConcurrency)
 	for tabletID, candidates := range shardsByTablet {
 		calls.Go(func() error {
-			orphans, err := selectOrphansMethod.Call(ctx, client.Router, tabletID, orphanQuery{candidates, clusterMap.Restore.Epoch})
+			orphans, err := selectOrphansMethod.Call(ctx, client.Router, tabletID, orphanQuery{candidates, clusterMap.Restore.Epoch, rootLineage.GetHead()})
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, id := range orphans {
@@ -156,6 +161,23 @@ func deleteOrphans(ctx context.Context, client *storage.Client, peer rpc.Peer, o
 
 func logQuarantine(id shard.ID) {
 	slog.Error("quarantined a shard that the metadata never issued", "shard", id)
+}
+
+// selectConfirmedOrphans fails unless the root that has requested the sweep confirms this tablet's group.
+func (c *controller) selectConfirmedOrphans(ctx context.Context, query orphanQuery) ([]shard.ID, error) {
+	orphans, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) ([]shard.ID, error) { return selectOrphans(reader, query) })
+	if err != nil || len(orphans) == 0 {
+		return nil, err
+	}
+	rootLineage, err := c.lineage.confirmLineage(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !rootLineage.HasSameHead(query.RootLineage) {
+		return nil, storage.ErrObsoleteLeader.Errorf("the sweep has root lineage head %x, and the root that confirms tablet %d has head %x",
+			query.RootLineage, c.leader.GetID(), rootLineage.GetHead())
+	}
+	return orphans, nil
 }
 
 // selectOrphans returns the shards that this tablet issued and has since dropped. A shard that it never

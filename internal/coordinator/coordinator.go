@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"restripe/internal/cluster"
+	"restripe/internal/controller"
 	"restripe/internal/errkind"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
@@ -76,6 +77,7 @@ func (service *Service) RegisterHandlers(host *tablet.Host, server *rpc.Server) 
 	handleMapUpdate(service, host, SetIntents, setIntents)
 	handleMapUpdate(service, host, SetRebalance, setRebalance)
 	handleMapUpdate(service, host, ReleaseQuarantine, releaseQuarantine)
+	controller.ConfirmLineages.Handle(host, service.confirmLineages)
 	FinishRestore.Handle(host, finishRestore)
 	Initialize.Handle(host, initializeCluster)
 	StartWave.Handle(host, service.startWave)

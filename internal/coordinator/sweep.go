@@ -14,6 +14,7 @@ import (
 	"restripe/internal/controller"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
+	"restripe/internal/storage"
 	"restripe/internal/table"
 	"restripe/internal/tablet"
 )
@@ -39,6 +40,8 @@ type sweepRecord struct {
 	StartedAt       time.Time `cbor:"1,keyasint"`
 	NodeEpoch       uint64    `cbor:"2,keyasint"`
 	CollectionEpoch uint64    `cbor:"3,keyasint"`
+	// LineageHead is that of the root's lineage which the sweep has shown to the node.
+	LineageHead storage.Lineage `cbor:"4,keyasint,omitzero"`
 }
 
 func (record sweepRecord) coversEpochs(clusterMap *cluster.Map, node cluster.Node) bool {
@@ -52,7 +55,7 @@ type sweepFailure struct {
 	message string
 }
 
-// sweeper has each node swept once per node epoch, collection epoch and sweepInterval.
+// sweeper has each node swept once per node epoch, collection epoch, root lineage and sweepInterval.
 type sweeper struct {
 	// No node was due at idleAt under idleVersion. Both belong to sweepNodes.
 	idleVersion uint64
@@ -77,13 +80,14 @@ func (s *sweeper) countPendingSweeps(clusterMap *cluster.Map) (nodeCount int) {
 	return nodeCount
 }
 
-func (s *sweeper) listDueNodes(clusterMap *cluster.Map) []cluster.Node {
+func (s *sweeper) listDueNodes(clusterMap *cluster.Map, rootLineage storage.Lineage) []cluster.Node {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
 	return clusterMap.ListNodes(func(node cluster.Node) bool {
 		record := s.records[node.ID]
-		return node.IsUpStorage() && (!record.coversEpochs(clusterMap, node) || now.Sub(record.StartedAt) > sweepInterval) &&
+		isCovered := record.coversEpochs(clusterMap, node) && record.LineageHead.HasSameHead(rootLineage)
+		return node.IsUpStorage() && (!isCovered || now.Sub(record.StartedAt) > sweepInterval) &&
 			now.Sub(s.failures[node.ID].attempt.StartedAt) > sweepRetryInterval
 	})
 }
@@ -142,7 +146,11 @@ func (c *coordinator) sweepNodes(ctx context.Context, clusterMap *cluster.Map) e
 	if clusterMap.Version == c.sweeper.idleVersion && time.Since(c.sweeper.idleAt) < idleSweepCheckInterval {
 		return nil
 	}
-	nodes := c.sweeper.listDueNodes(clusterMap)
+	rootLineage, err := tablet.View(ctx, c.leader, c.readRootLineage)
+	if err != nil {
+		return err
+	}
+	nodes := c.sweeper.listDueNodes(clusterMap, rootLineage)
 	if len(nodes) == 0 {
 		c.sweeper.idleVersion, c.sweeper.idleAt = clusterMap.Version, time.Now()
 		return nil
@@ -163,7 +171,7 @@ func (c *coordinator) sweepNodes(ctx context.Context, clusterMap *cluster.Map) e
 			ctx, cancel := c.cluster.BindToNode(ctx, peer.ID)
 			defer cancel()
 			for nodes := range slices.Chunk(group, sweepBatchSize) {
-				err = errors.Join(err, c.sweepBatch(ctx, clusterMap, peer, nodes))
+				err = errors.Join(err, c.sweepBatch(ctx, clusterMap, rootLineage, peer, nodes))
 			}
 			return err
 		})
@@ -172,8 +180,8 @@ func (c *coordinator) sweepNodes(ctx context.Context, clusterMap *cluster.Map) e
 }
 
 // sweepBatch stores the finished sweeps, so that the next leader does not repeat them.
-func (c *coordinator) sweepBatch(ctx context.Context, clusterMap *cluster.Map, delegate rpc.Peer, nodes []cluster.Node) error {
-	request, startedAt := controller.SweepRequest{MapVersion: clusterMap.Version}, time.Now().UTC()
+func (c *coordinator) sweepBatch(ctx context.Context, clusterMap *cluster.Map, rootLineage storage.Lineage, delegate rpc.Peer, nodes []cluster.Node) error {
+	request, startedAt := controller.SweepRequest{MapVersion: clusterMap.Version, RootLineage: rootLineage}, time.Now().UTC()
 	for _, node := range nodes {
 		request.Nodes = append(request.Nodes, node.GetPeer())
 	}
@@ -186,7 +194,7 @@ func (c *coordinator) sweepBatch(ctx context.Context, clusterMap *cluster.Map, d
 	var nodeErr error
 	finished := map[rpc.NodeID]sweepRecord{}
 	for _, node := range nodes {
-		attempt, result := sweepRecord{startedAt, node.Epoch, clusterMap.CollectionEpoch}, results[node.ID]
+		attempt, result := sweepRecord{startedAt, node.Epoch, clusterMap.CollectionEpoch, rootLineage.GetHead()}, results[node.ID]
 		if c.sweeper.addResult(node.ID, attempt, result); result.Failure == "" {
 			finished[node.ID] = attempt
 		} else {

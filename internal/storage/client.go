@@ -111,19 +111,19 @@ func (client *Client) readCombination(ctx context.Context, peer rpc.Peer, reques
 
 // PunchRanges frees blocks of a shard.
 func (client *Client) PunchRanges(ctx context.Context, location Location, ranges shard.Ranges) error {
-	_, err := punchMethod.Call(ctx, client.rpc, location.Peer, punchRequest{Shard: location.Shard, Ranges: ranges})
+	_, err := punchMethod.Call(ctx, client.rpc, location.Peer, punchRequest{Shard: location.Shard, Ranges: ranges, RootLineage: getRootLineage(ctx)})
 	return err
 }
 
 // DeleteShard removes a shard file. The caller has seen that committed metadata no longer lists it.
 func (client *Client) DeleteShard(ctx context.Context, location Location) error {
-	_, err := deleteMethod.Call(ctx, client.rpc, location.Peer, location.Shard)
+	_, err := deleteMethod.Call(ctx, client.rpc, location.Peer, deleteRequest{Shard: location.Shard, RootLineage: getRootLineage(ctx)})
 	return err
 }
 
 // ListShards returns the shard files that a node holds for the volumes of one tablet, or of shardstore.AllTablets.
 func (client *Client) ListShards(ctx context.Context, peer rpc.Peer, tabletID uint32) ([]shard.ID, error) {
-	return listMethod.Call(ctx, client.rpc, peer, tabletID)
+	return listMethod.Call(ctx, client.rpc, peer, listRequest{TabletID: tabletID, RootLineage: getRootLineage(ctx)})
 }
 
 // SignRanges verifies blocks of a shard on its node and returns their linear signature. A checksum
@@ -143,7 +143,9 @@ func (client *Client) SignRanges(ctx context.Context, location Location, ranges 
 // AuditShard checks that a shard of a sealed volume holds the expected blocks, and punches all others.
 // It fails with errkind.Corrupt if some are absent. Unless the shard differs, it reads no file contents.
 func (client *Client) AuditShard(ctx context.Context, location Location, expected shard.Ranges) error {
-	report, err := inspectMethod.Call(ctx, client.rpc, location.Peer, inspectRequest{location.Shard, expected.ComputeDigest()})
+	report, err := inspectMethod.Call(ctx, client.rpc, location.Peer, inspectRequest{
+		Shard: location.Shard, ExpectedDigest: expected.ComputeDigest(), IsSealing: true, RootLineage: getRootLineage(ctx),
+	})
 	if err != nil || report.IsAsExpected {
 		return err
 	}
@@ -155,7 +157,7 @@ func (client *Client) AuditShard(ctx context.Context, location Location, expecte
 	return client.verifyHoles(ctx, location, expected, report.Allocated)
 }
 
-// VerifyShard is AuditShard without the punch.
+// VerifyShard is AuditShard without the seal and the punch.
 func (client *Client) VerifyShard(ctx context.Context, location Location, expected shard.Ranges) error {
 	allocated, err := client.ListAllocatedRanges(ctx, location)
 	if err != nil {
@@ -164,9 +166,9 @@ func (client *Client) VerifyShard(ctx context.Context, location Location, expect
 	return client.verifyHoles(ctx, location, expected, allocated)
 }
 
-// ListAllocatedRanges returns the blocks that a shard of a sealed volume holds.
+// ListAllocatedRanges returns the blocks that a shard holds.
 func (client *Client) ListAllocatedRanges(ctx context.Context, location Location) (shard.Ranges, error) {
-	report, err := inspectMethod.Call(ctx, client.rpc, location.Peer, inspectRequest{location.Shard, shard.Ranges{}.ComputeDigest()})
+	report, err := inspectMethod.Call(ctx, client.rpc, location.Peer, inspectRequest{Shard: location.Shard, ExpectedDigest: shard.Ranges{}.ComputeDigest()})
 	return report.Allocated, err
 }
 

@@ -108,7 +108,8 @@ func openStore(t *testing.T, disk *memfs.FileSystem) *shardstore.Store {
 func (volume *testVolume) startNode(index int, disk *memfs.FileSystem) *testNode {
 	endpoint := rpctest.StartEndpoint(volume.t, volume.credentials, rpc.Peer{ID: rpc.NodeID(index + 1)})
 	node := &testNode{Endpoint: endpoint, disk: disk, store: openStore(volume.t, disk)}
-	node.service = storage.RegisterService(endpoint.Server, endpoint.Client, endpoint.Peer.ID, node.store)
+	node.service = storage.RegisterService(endpoint.Server, endpoint.Client, endpoint.Peer.ID, node.store,
+		storage.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }))
 	return node
 }
 

@@ -35,9 +35,9 @@ const (
 	inspectMethod rpc.Method[inspectRequest, inspectReport]  = "storage.Inspect"
 	signMethod    rpc.Method[signatureRequest, shard.Buffer] = "storage.Sign"
 	punchMethod   rpc.Method[punchRequest, struct{}]         = "storage.Punch"
-	deleteMethod  rpc.Method[shard.ID, struct{}]             = "storage.Delete"
+	deleteMethod  rpc.Method[deleteRequest, struct{}]        = "storage.Delete"
 	checkMethod   rpc.Method[struct{}, struct{}]             = "storage.Check"
-	listMethod    rpc.Method[uint32, []shard.ID]             = "storage.List"
+	listMethod    rpc.Method[listRequest, []shard.ID]        = "storage.List"
 )
 
 // shardTerm is a multiple of a shard on the node that receives the request.
@@ -118,6 +118,9 @@ type BuildReport struct {
 type inspectRequest struct {
 	Shard          shard.ID
 	ExpectedDigest uint64
+	// IsSealing makes the node refuse new rows of the volume, and requires RootLineage.
+	IsSealing   bool
+	RootLineage *Lineage
 }
 
 type inspectReport struct {
@@ -132,6 +135,18 @@ type signatureRequest struct {
 }
 
 type punchRequest struct {
-	Shard  shard.ID
-	Ranges shard.Ranges
+	Shard       shard.ID
+	Ranges      shard.Ranges
+	RootLineage *Lineage
+}
+
+type deleteRequest struct {
+	Shard       shard.ID
+	RootLineage *Lineage
+}
+
+type listRequest struct {
+	TabletID uint32
+	// RootLineage is set by a sweep, through which every node learns the root's lineage.
+	RootLineage *Lineage
 }

@@ -13,14 +13,19 @@ type reserveRequest struct {
 	Shard        shard.ID
 	Class        rpc.Class
 	PayloadBytes int64
+	RootLineage  *Lineage
 }
 
 // ReserveSpace takes or renews a lease on the space of a shard that class is building; see shardstore.Store.ReserveSpace.
 func (client *Client) ReserveSpace(ctx context.Context, location Location, class rpc.Class, payloadBytes int64) error {
-	_, err := reserveMethod.Call(ctx, client.rpc, location.Peer, reserveRequest{location.Shard, class, payloadBytes})
+	_, err := reserveMethod.Call(ctx, client.rpc, location.Peer, reserveRequest{location.Shard, class, payloadBytes, getRootLineage(ctx)})
 	return err
 }
 
+// reserveSpace keeps an obsolete leader from building, because a build takes a lease on each target before its first write.
 func (service *Service) reserveSpace(_ context.Context, request reserveRequest) (struct{}, error) {
+	if err := service.lineage.admitCall(request.RootLineage); err != nil {
+		return struct{}{}, err
+	}
 	return struct{}{}, service.store.ReserveSpace(request.Shard, request.Class, request.PayloadBytes)
 }

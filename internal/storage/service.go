@@ -34,6 +34,7 @@ type Service struct {
 	store          *shardstore.Store
 	client         *Client
 	fence          *fence
+	lineage        *LineageGuard
 	admission      admission
 	disk           diskMonitor
 	throttle       diskthrottle.Throttle
@@ -42,8 +43,8 @@ type Service struct {
 }
 
 // RegisterService makes server serve the shards of store as the node self.
-func RegisterService(server *rpc.Server, client *rpc.Client, self rpc.NodeID, store *shardstore.Store) *Service {
-	service := &Service{self: self, store: store, client: NewClient(client), fence: newFence()}
+func RegisterService(server *rpc.Server, client *rpc.Client, self rpc.NodeID, store *shardstore.Store, lineage *LineageGuard) *Service {
+	service := &Service{self: self, store: store, client: NewClient(client), fence: newFence(), lineage: lineage}
 	service.client.local = service
 	for class := range rpc.ClassCount {
 		service.transferMemory[class] = budget.NewPool(transferMemoryBytes)
@@ -59,16 +60,9 @@ func RegisterService(server *rpc.Server, client *rpc.Client, self rpc.NodeID, st
 		return struct{}{}, service.disk.checkDisk(ctx)
 	})
 	inspectMethod.Handle(server, limitConcurrency(service, service.inspectShard))
-	punchMethod.Handle(server, limitConcurrency(service, func(ctx context.Context, request punchRequest) (struct{}, error) {
-		return struct{}{}, store.Punch(ctx, request.Shard, request.Ranges)
-	}))
-	deleteMethod.Handle(server, limitConcurrency(service, func(_ context.Context, id shard.ID) (struct{}, error) {
-		service.fence.raiseFence(id, true)
-		return struct{}{}, store.Delete(id)
-	}))
-	listMethod.Handle(server, limitConcurrency(service, func(_ context.Context, tabletID uint32) ([]shard.ID, error) {
-		return store.ListShards(tabletID)
-	}))
+	punchMethod.Handle(server, limitConcurrency(service, service.punchRanges))
+	deleteMethod.Handle(server, limitConcurrency(service, service.deleteShard))
+	listMethod.Handle(server, limitConcurrency(service, service.listShards))
 	return service
 }
 
@@ -260,9 +254,37 @@ func (service *Service) writeOutputs(ctx context.Context, owner *arena, request 
 	return cmp.Or(err, writes.Wait())
 }
 
-// inspectShard is called only for sealed volumes.
+func (service *Service) punchRanges(ctx context.Context, request punchRequest) (struct{}, error) {
+	if err := service.lineage.admitCall(request.RootLineage); err != nil {
+		return struct{}{}, err
+	}
+	return struct{}{}, service.store.Punch(ctx, request.Shard, request.Ranges)
+}
+
+func (service *Service) deleteShard(_ context.Context, request deleteRequest) (struct{}, error) {
+	if err := service.lineage.admitCall(request.RootLineage); err != nil {
+		return struct{}{}, err
+	}
+	service.fence.raiseFence(request.Shard, true)
+	return struct{}{}, service.store.Delete(request.Shard)
+}
+
+func (service *Service) listShards(_ context.Context, request listRequest) ([]shard.ID, error) {
+	if request.RootLineage != nil {
+		if err := service.lineage.admitCall(request.RootLineage); err != nil {
+			return nil, err
+		}
+	}
+	return service.store.ListShards(request.TabletID)
+}
+
 func (service *Service) inspectShard(_ context.Context, request inspectRequest) (inspectReport, error) {
-	service.fence.raiseFence(request.Shard, false)
+	if request.IsSealing {
+		if err := service.lineage.admitCall(request.RootLineage); err != nil {
+			return inspectReport{}, err
+		}
+		service.fence.raiseFence(request.Shard, false)
+	}
 	allocated, err := service.store.ListAllocatedRanges(request.Shard)
 	if err == nil && allocated.ComputeDigest() == request.ExpectedDigest {
 		return inspectReport{IsAsExpected: true}, nil
