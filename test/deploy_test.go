@@ -68,7 +68,7 @@ func TestDeployment(t *testing.T) {
 
 	addHosts(10, 12)
 	waitForNodes(12)
-	waitUntil(t, "the 35 replicas are spread evenly over 12 servers", func() bool {
+	waitUntil(t, "the 40 replicas are spread evenly over 12 servers", func() bool {
 		replicaCounts, total := map[string]int{}, 0
 		for _, tablet := range decodeJSON[admin.Status](t, requireSuccess(t, newCommand(t, environment, executable, "status", "--json"))).Tablets {
 			for _, member := range tablet.Members {
@@ -77,7 +77,7 @@ func TestDeployment(t *testing.T) {
 			}
 		}
 		counts := slices.Collect(maps.Values(replicaCounts))
-		return total == 35 && len(counts) == 12 && slices.Max(counts)-slices.Min(counts) <= 1
+		return total == 40 && len(counts) == 12 && slices.Max(counts)-slices.Min(counts) <= 1
 	})
 	reservation.verifyObjects(objects)
 }

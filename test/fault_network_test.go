@@ -105,13 +105,13 @@ func TestSilentNodesBeyondToleranceGiveServiceUnavailable(t *testing.T) {
 	waitUntil(t, "the two tablets have no member in common", func() bool {
 		tablets := run.getStatus().Tablets
 		members = tablets[1].Members
-		return len(members) == 7 && tablets[1].CurrentVoterCount == 7 &&
+		return len(members) == 8 && tablets[1].CurrentVoterCount == 8 &&
 			!slices.ContainsFunc(members, func(name string) bool { return slices.Contains(tablets[0].Members, name) })
 	})
 	gateways, _ := selectGatewayLinks(run, 0)
 	client, runningNames := run.newGatewayClient("http://"+gateways[0].S3Address), []string{gateways[0].Name, run.findLeader(false).Name}
 	run.addObjects(client, "before/")
-	runningNames = append(runningNames, members[:4]...)
+	runningNames = append(runningNames, members[:5]...)
 	silentNames := listNodeNames(run.listShuffledNodes(func(node devcluster.Node) bool { return !slices.Contains(runningNames, node.Name) }))
 	require.NoError(t, run.control.PauseNodes(silentNames...))
 	var requests sync.WaitGroup

@@ -97,19 +97,11 @@ func listReplicaObstacles(clusterMap *cluster.Map) []string {
 		}
 		if placed := clusterMap.PlaceMembers(members); slices.ContainsFunc(placed, isDraining) {
 			return []string{fmt.Sprintf("tablet %d needs %d members, and too few other nodes with the %s role are up", id, len(placed), config.RoleMetadata)}
-		} else if survivesRackLoss(clusterMap, members) && !survivesRackLoss(clusterMap, placed) {
+		} else if clusterMap.SurvivesRackLoss(members) && !clusterMap.SurvivesRackLoss(placed) {
 			return []string{fmt.Sprintf("too few other racks with the %s role: tablet %d would not survive the loss of a rack", config.RoleMetadata, id)}
 		}
 	}
 	return nil
-}
-
-func survivesRackLoss(clusterMap *cluster.Map, members []rpc.Peer) bool {
-	memberCounts := map[string]int{}
-	for _, member := range members {
-		memberCounts[clusterMap.Nodes[member.ID].Rack]++
-	}
-	return 2*slices.Max(slices.Collect(maps.Values(memberCounts))) < len(members)
 }
 
 // WaitForDrain returns once the selected nodes are empty. It fails if their drain is cancelled or blocked.

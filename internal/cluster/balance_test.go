@@ -57,7 +57,7 @@ func TestReplicaMovesEvenOutCountsAndKeepRackTolerance(t *testing.T) {
 			for _, member := range entry.Members {
 				rackSizes[clusterMap.Nodes[member.ID].Rack]++
 			}
-			require.Len(t, entry.Members, 7)
+			require.Len(t, entry.Members, 8)
 			require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(rackSizes))), 3)
 		}
 	}

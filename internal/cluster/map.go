@@ -100,16 +100,6 @@ func (current *Map) getNodeIndex() nodeIndex {
 	return current.index
 }
 
-// Tablet routes requests to a Raft group. The group itself is the authority on its members.
-type Tablet struct {
-	ID      tablet.ID  `cbor:"1,keyasint"`
-	Members []rpc.Peer `cbor:"2,keyasint"`
-	// IsReady is true once the tablet has elected a leader.
-	IsReady bool `cbor:"3,keyasint"`
-	// Move is zero unless a replica is moving to even out the replica counts.
-	Move ReplicaMove `cbor:"4,keyasint,omitzero"`
-}
-
 // NodeState is the failure detector's verdict on a node.
 type NodeState uint8
 
@@ -209,43 +199,6 @@ func (node Node) IsUpStorage() bool { return node.State == NodeUp && node.HasRol
 func (current *Map) ListObjectTablets() []tablet.ID {
 	ids := slices.Sorted(maps.Keys(current.Tablets))
 	return slices.DeleteFunc(ids, func(id tablet.ID) bool { return id == metadata.RootTablet || !current.Tablets[id].IsReady })
-}
-
-// PlaceMembers returns the voters that a tablet should have. It keeps the first of members if there are too
-// many. Members that are gone or draining stay only while there is no node to replace them.
-func (current *Map) PlaceMembers(members []rpc.Peer) []rpc.Peer {
-	voterCount := current.GetVoterCount()
-	var kept, candidates []placement.Node
-	var gone, placed []rpc.Peer
-	for _, member := range members {
-		switch node, exists := current.Nodes[member.ID]; {
-		case !exists:
-			return members
-		case node.State.IsGone():
-			gone = append(gone, member)
-		case node.Intent.IsDraining:
-			gone = slices.Insert(gone, 0, member)
-		default:
-			kept = append(kept, node.GetPlacementNode())
-		}
-	}
-	for _, node := range current.ListMetadataNodes() {
-		if node.IsInService() {
-			candidates = append(candidates, node.GetPlacementNode())
-		}
-	}
-	kept = kept[:min(len(kept), voterCount)]
-	for _, node := range placement.PlaceMembers(kept, candidates, voterCount, current.CountReplicas()) {
-		placed = append(placed, current.Nodes[rpc.NodeID(node.ID)].GetPeer())
-	}
-	return append(placed, gone[:min(len(gone), max(0, voterCount-len(placed)))]...)
-}
-
-// PlaceNewTablet returns the first members of a tablet. The first one campaigns first, so rotating spreads the leaders.
-func (current *Map) PlaceNewTablet(id tablet.ID) []rpc.Peer {
-	members := current.PlaceMembers(nil)
-	first := int(id) % max(1, len(members))
-	return append(members[first:], members[:first]...)
 }
 
 // IsShardHealthy reports whether a shard is reachable and known to hold every live row.

@@ -4,5 +4,5 @@ package crash
 
 const (
 	isRaceEnabled     = false
-	metadataNodeCount = 7
+	metadataNodeCount = 8
 )

@@ -1,0 +1,92 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/replica"
+)
+
+// Tablet is the root's record of a Raft group. The group itself is the authority on its members, so the record can lag.
+type Tablet struct {
+	ID tablet.ID `cbor:"1,keyasint"`
+	// Members lists the voters and the learners.
+	Members []rpc.Peer `cbor:"2,keyasint"`
+	// IsReady is true once the tablet has elected a leader.
+	IsReady bool `cbor:"3,keyasint"`
+	// Move is zero unless a replica is moving to even out the replica counts.
+	Move ReplicaMove `cbor:"4,keyasint,omitzero"`
+
+	// MembershipTerm and MembershipIndex identify the committed entry that produced Members. Both are 0 until a leader
+	// publishes its membership, and again after a restore. Within one restore epoch, MembershipIndex never decreases.
+	MembershipTerm  uint64 `cbor:"5,keyasint,omitempty"`
+	MembershipIndex uint64 `cbor:"6,keyasint,omitempty"`
+	// Learners, Joining and Leaving are disjoint subsets of Members, and are empty except during a change of members.
+	// In a joint membership, Joining vote only in the incoming half, and Leaving only in the outgoing half.
+	Learners []rpc.NodeID `cbor:"7,keyasint,omitempty"`
+	Joining  []rpc.NodeID `cbor:"8,keyasint,omitempty"`
+	Leaving  []rpc.NodeID `cbor:"9,keyasint,omitempty"`
+}
+
+// SortPeers returns a copy of peers in the order of their IDs.
+func SortPeers(peers []rpc.Peer) []rpc.Peer {
+	return slices.SortedFunc(slices.Values(peers), func(a, b rpc.Peer) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// NewTabletRecord returns the record of a tablet whose leader has applied membership.
+func NewTabletRecord(id tablet.ID, membership replica.Membership) Tablet {
+	entry := Tablet{ID: id, Members: SortPeers(membership.Peers), IsReady: true, MembershipTerm: membership.Term, MembershipIndex: membership.Index}
+	for _, member := range entry.Members {
+		isIncoming := slices.Contains(membership.Voters, uint64(member.ID))
+		isOutgoing := slices.Contains(membership.OutgoingVoters, uint64(member.ID))
+		switch {
+		case !isIncoming && !isOutgoing:
+			entry.Learners = append(entry.Learners, member.ID)
+		case !isIncoming:
+			entry.Leaving = append(entry.Leaving, member.ID)
+		case !isOutgoing && len(membership.OutgoingVoters) > 0:
+			entry.Joining = append(entry.Joining, member.ID)
+		}
+	}
+	return entry
+}
+
+// GetMembership is the inverse of NewTabletRecord. The result is zero until a leader has published its membership.
+func (entry Tablet) GetMembership() replica.Membership {
+	if entry.MembershipIndex == 0 {
+		return replica.Membership{}
+	}
+	membership := replica.Membership{Term: entry.MembershipTerm, Index: entry.MembershipIndex, Peers: entry.Members}
+	for _, member := range entry.Members {
+		if slices.Contains(entry.Learners, member.ID) {
+			continue
+		}
+		if !slices.Contains(entry.Leaving, member.ID) {
+			membership.Voters = append(membership.Voters, uint64(member.ID))
+		}
+		if entry.isJoint() && !slices.Contains(entry.Joining, member.ID) {
+			membership.OutgoingVoters = append(membership.OutgoingVoters, uint64(member.ID))
+		}
+	}
+	return membership
+}
+
+// HasMember reports whether the node id is a voter or a learner of the tablet.
+func (entry Tablet) HasMember(id rpc.NodeID) bool {
+	return slices.ContainsFunc(entry.Members, func(member rpc.Peer) bool { return member.ID == id })
+}
+
+func (entry Tablet) isJoint() bool { return len(entry.Joining)+len(entry.Leaving) > 0 }
+
+func (entry Tablet) isChanging() bool { return len(entry.Learners) > 0 || entry.isJoint() }
+
+// GetRecordedMembership implements tablet.HostOptions.GetRecordedMembership for the node self. The root's membership
+// always counts as known, because a map can be fetched only after the root has recovered. A record without a
+// membership cannot tell a former member whom to poll, so it counts as known only on the nodes that it lists.
+func (current *Map) GetRecordedMembership(id tablet.ID, self rpc.NodeID) (membership replica.Membership, isKnown bool) {
+	entry := current.Tablets[id]
+	return entry.GetMembership(), id == metadata.RootTablet || entry.MembershipIndex > 0 || entry.HasMember(self)
+}

@@ -1,0 +1,74 @@
+package cluster
+
+import (
+	"slices"
+
+	"restripe/internal/placement"
+	"restripe/internal/rpc"
+	"restripe/internal/tablet"
+)
+
+// getMinVoterCount returns 2r+1, with which a running tablet tolerates as many losses as a stripe.
+func (current *Config) getMinVoterCount() int { return 2*current.Settings.Code.ParitySlots + 1 }
+
+// GetVoterCount returns 2r+2, with which a tablet also starts without r voters while another has an old disk.
+func (current *Config) GetVoterCount() int { return current.getMinVoterCount() + 1 }
+
+// PlaceMembers returns the voters that a tablet should have. It keeps the first of members if there are too many.
+// The last of the 2r+2 voters raises the quorum, so it is left out if it would be gone or draining, or if the tablet
+// would survive the loss of a rack only without it. Among the other 2r+1, members that are gone or draining stay while
+// there is no node to replace them.
+func (current *Map) PlaceMembers(members []rpc.Peer) []rpc.Peer {
+	var kept, candidates []placement.Node
+	var gone []rpc.Peer
+	for _, member := range members {
+		switch node, exists := current.Nodes[member.ID]; {
+		case !exists:
+			return members
+		case node.State.IsGone():
+			gone = append(gone, member)
+		case node.Intent.IsDraining:
+			gone = slices.Insert(gone, 0, member)
+		default:
+			kept = append(kept, node.GetPlacementNode())
+		}
+	}
+	for _, node := range current.ListMetadataNodes() {
+		if node.IsInService() {
+			candidates = append(candidates, node.GetPlacementNode())
+		}
+	}
+	replicaCounts := current.CountReplicas()
+	placeVoters := func(voterCount int) (voters []rpc.Peer) {
+		for _, node := range placement.PlaceMembers(kept[:min(len(kept), voterCount)], candidates, voterCount, replicaCounts) {
+			voters = append(voters, current.Nodes[rpc.NodeID(node.ID)].GetPeer())
+		}
+		return voters
+	}
+	minVoterCount := current.getMinVoterCount()
+	placed := placeVoters(current.GetVoterCount())
+	if len(placed) > minVoterCount && !current.SurvivesRackLoss(placed) {
+		if fewer := placeVoters(minVoterCount); current.SurvivesRackLoss(fewer) {
+			return fewer
+		}
+	}
+	return append(placed, gone[:min(len(gone), max(0, minVoterCount-len(placed)))]...)
+}
+
+// PlaceNewTablet returns the first members of a tablet. The first one campaigns first, so rotating spreads the leaders.
+func (current *Map) PlaceNewTablet(id tablet.ID) []rpc.Peer {
+	members := current.PlaceMembers(nil)
+	first := int(id) % max(1, len(members))
+	return append(members[first:], members[:first]...)
+}
+
+// SurvivesRackLoss reports whether the loss of any one rack leaves a majority of voters.
+func (current *Map) SurvivesRackLoss(voters []rpc.Peer) bool {
+	voterCounts, maxVoterCount := map[string]int{}, 0
+	for _, voter := range voters {
+		rack := current.Nodes[voter.ID].Rack
+		voterCounts[rack]++
+		maxVoterCount = max(maxVoterCount, voterCounts[rack])
+	}
+	return 2*maxVoterCount < len(voters)
+}

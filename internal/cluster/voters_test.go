@@ -1,0 +1,83 @@
+package cluster
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/config"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/replica"
+)
+
+// newRackMap returns a map with one metadata server for each letter of racks, and those servers.
+func newRackMap(racks string) (*Map, []rpc.Peer) {
+	var delta Delta
+	var peers []rpc.Peer
+	for index, rack := range racks {
+		info := NodeInfo{ID: rpc.NodeID(index + 1), Rack: string(rack), Roles: []config.Role{config.RoleMetadata}}
+		delta.Nodes, peers = append(delta.Nodes, Node{NodeInfo: info, State: NodeUp}), append(peers, info.GetPeer())
+	}
+	return (&Map{Config: Config{Settings: metadata.NewDefaultSettings()}}).ApplyDelta(delta), peers
+}
+
+func TestEighthVoterIsAddedUnlessItCostsRackTolerance(t *testing.T) {
+	for racks, expectedCount := range map[string]int{"aaabbbc": 7, "aaabbbcc": 8, "aaabbbca": 7, "aaabbbcac": 8, "aaaabbbb": 8, "abcdefghi": 8} {
+		clusterMap, peers := newRackMap(racks)
+		placed := clusterMap.PlaceMembers(peers[:7])
+		require.Len(t, placed, expectedCount, racks)
+		require.Equal(t, clusterMap.SurvivesRackLoss(peers[:7]), clusterMap.SurvivesRackLoss(placed), racks)
+		require.ElementsMatch(t, placed, clusterMap.PlaceMembers(placed), "%s: the placement is stable", racks)
+		require.Len(t, clusterMap.PlaceMembers(nil), expectedCount, racks)
+	}
+}
+
+func TestOnlySevenVotersAreKeptWithoutReplacements(t *testing.T) {
+	clusterMap, peers := newRackMap("abcdefgh")
+	loseNode := func(node *Node) { node.State = NodeLost }
+	require.ElementsMatch(t, peers[1:], clusterMap.PreviewNodes([]rpc.NodeID{1}, loseNode).PlaceMembers(peers))
+	require.ElementsMatch(t, peers[1:], clusterMap.PreviewNodes([]rpc.NodeID{1}, NewDrainChange(false)).PlaceMembers(peers))
+	require.ElementsMatch(t, peers, clusterMap.PreviewNodes([]rpc.NodeID{1}, func(node *Node) { node.State = NodeDown }).PlaceMembers(peers))
+	placed := clusterMap.PreviewNodes([]rpc.NodeID{1, 2, 3}, loseNode).PlaceMembers(peers)
+	require.Len(t, placed, 7)
+	require.Subset(t, placed, peers[3:])
+}
+
+func TestReplicaMoveEndsWhenItsTargetHasBecomeTheEighthVoter(t *testing.T) {
+	clusterMap, peers := newRackMap("abcdefgh")
+	entry := Tablet{ID: 1, Members: peers, IsReady: true, Move: ReplicaMove{From: 1, To: 8}, Learners: []rpc.NodeID{8}}
+	require.Empty(t, clusterMap.ApplyDelta(Delta{Tablets: []Tablet{entry}}).PlanReplicaMoves())
+	entry.Learners = nil
+	require.Equal(t, []Tablet{{ID: 1, Members: peers, IsReady: true}}, clusterMap.ApplyDelta(Delta{Tablets: []Tablet{entry}}).PlanReplicaMoves())
+}
+
+func TestTabletRecordKeepsTheMembership(t *testing.T) {
+	_, peers := newRackMap("abcd")
+	for _, membership := range []replica.Membership{
+		{Voters: []uint64{1, 2, 3, 4}},
+		{Voters: []uint64{1, 2, 4}},
+		{Voters: []uint64{1, 2, 3, 4}, OutgoingVoters: []uint64{1, 2, 3}},
+		{Voters: []uint64{2, 3}, OutgoingVoters: []uint64{1, 2, 3}},
+		{Voters: []uint64{2, 3, 4}, OutgoingVoters: []uint64{1, 2, 3}},
+	} {
+		membership.Term, membership.Index, membership.Peers = 3, 9, peers
+		require.Equal(t, membership, NewTabletRecord(1, membership).GetMembership())
+	}
+}
+
+func TestRecordWithoutMembershipIsKnownOnlyToItsMembers(t *testing.T) {
+	clusterMap, peers := newRackMap("abcd")
+	clusterMap.Tablets = map[tablet.ID]Tablet{
+		1: {ID: 1, Members: peers[:3], IsReady: true},
+		2: NewTabletRecord(2, replica.Membership{Index: 5, Peers: peers[:3], Voters: []uint64{1, 2, 3}}),
+	}
+	for self, expectedIDs := range map[rpc.NodeID][]tablet.ID{1: {metadata.RootTablet, 1, 2}, 4: {metadata.RootTablet, 2}} {
+		for id := range tablet.ID(4) {
+			_, isKnown := clusterMap.GetRecordedMembership(id, self)
+			require.Equal(t, slices.Contains(expectedIDs, id), isKnown, "tablet %d on node %d", id, self)
+		}
+	}
+}
