@@ -16,7 +16,9 @@ import (
 )
 
 const (
-	diskFormat = 1
+	// diskFormat 2 adds two optional keys per replica to format 1, so that an upgrade changes only this number.
+	diskFormat       = 2
+	oldestDiskFormat = 1
 
 	identityKey = "identity"
 	tabletTag   = 't'
@@ -57,7 +59,7 @@ func openDatabase(options HostOptions, fileSystem *retryingFS) (*pebble.DB, erro
 	return database, nil
 }
 
-// checkIdentity verifies the format number and the owner of the database, or records them in a new one.
+// checkIdentity verifies the format number and the owner of the database, and records them in a new or older one.
 func checkIdentity(database *pebble.DB, self rpc.NodeID) error {
 	expected := binary.BigEndian.AppendUint64([]byte{diskFormat}, uint64(self))
 	source := pebbleSource{reader: database}
@@ -65,13 +67,14 @@ func checkIdentity(database *pebble.DB, self rpc.NodeID) error {
 	case source.err != nil:
 		return source.err
 	case stored == nil:
-		return database.Set([]byte(identityKey), expected, pebble.Sync)
-	case stored[0] != diskFormat || len(stored) != len(expected):
-		return errkind.Invalid.Errorf("disk format %d is unknown; this version reads format %d", stored[0], diskFormat)
-	case !bytes.Equal(stored, expected):
+	case stored[0] < oldestDiskFormat || stored[0] > diskFormat || len(stored) != len(expected):
+		return errkind.Invalid.Errorf("disk format %d is unknown; this version reads formats %d to %d", stored[0], oldestDiskFormat, diskFormat)
+	case !bytes.Equal(stored[1:], expected[1:]):
 		return errkind.Invalid.Errorf("the database belongs to node %v, not %v", rpc.NodeID(binary.BigEndian.Uint64(stored[1:])), self)
+	case stored[0] == diskFormat:
+		return nil
 	}
-	return nil
+	return database.Set([]byte(identityKey), expected, pebble.Sync)
 }
 
 // listTablets returns the tablets that have any key.

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	wireFormat = 1
+	wireFormat = 2
 	// maxFrameBytes bounds a batch of messages, and a key or value of a snapshot.
 	maxFrameBytes = 2 * MaxBatchBytes
 )

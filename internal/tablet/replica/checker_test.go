@@ -35,6 +35,8 @@ type checker struct {
 	checkedIndexes map[*Replica]uint64
 	// observedIndex is the highest index that was applied where a write was acknowledged.
 	observedIndex uint64
+	// allowsDivergence turns off the checks of each step, for tests beyond the fault limit.
+	allowsDivergence bool
 }
 
 func newChecker(s *simulator) *checker {
@@ -104,6 +106,9 @@ func (c *checker) runOnLeader(node *simulatedNode, action func(*Replica)) {
 }
 
 func (c *checker) checkStep(node *simulatedNode, output Output) {
+	if c.allowsDivergence {
+		return
+	}
 	for _, envelope := range output.Envelopes {
 		if envelope.Message.IsFromLeader() {
 			c.checkLeader(node, envelope.Message.Raft.Body)
@@ -111,6 +116,9 @@ func (c *checker) checkStep(node *simulatedNode, output Output) {
 	}
 	if output.IsTenureStarted {
 		c.simulator.counts["tenures"]++
+	}
+	if node.replica.storage.hasDiverged {
+		c.simulator.failRun("divergence: %s has stopped", node.peer.Address)
 	}
 	applied := node.replica.GetStatus().Applied
 	if applied == c.checkedIndexes[node.replica] {

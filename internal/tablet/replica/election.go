@@ -118,7 +118,7 @@ func (r *Replica) noteRival(request *raftpb.Message) {
 
 func (r *Replica) startCampaign() {
 	r.resetElectionTimer()
-	if r.recovery == nil && r.storage.Membership.isVoter(r.options.Self.ID) {
+	if r.mayLead() && r.storage.Membership.isVoter(r.options.Self.ID) {
 		_ = r.node.Campaign()
 		r.observeNode()
 	}
@@ -136,6 +136,9 @@ func (r *Replica) receiveRaft(message *raftpb.Message) {
 	from := rpc.NodeID(message.GetFrom())
 	if r.storage.isEmpty() && isLeaderMessage(message) {
 		r.leaderTick = r.tick
+	}
+	if isLeaderMessage(message) && message.GetTerm() >= r.term && !r.admitLeaderMessage(message) {
+		return
 	}
 	if r.recovery != nil && !r.admitDuringRecovery(message) {
 		return
@@ -155,6 +158,7 @@ func (r *Replica) receiveRaft(message *raftpb.Message) {
 		return
 	case r.tenure != nil && (kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp):
 		r.tenure.responseTicks[from] = r.tick
+		delete(r.tenure.divergedIDs, from)
 		r.pacing.noteHeartbeatResponse(message)
 	}
 	r.stepNode(message)
@@ -166,7 +170,7 @@ func (r *Replica) receiveRaft(message *raftpb.Message) {
 
 // acceptHandover runs when all committed entries are applied, or Raft would refuse to campaign.
 func (r *Replica) acceptHandover() {
-	if message := r.timeoutNow; message != nil && r.recovery == nil && message.GetTerm() == r.term {
+	if message := r.timeoutNow; message != nil && r.mayLead() && message.GetTerm() == r.term {
 		r.resetElectionTimer()
 		r.stepNode(message)
 	}

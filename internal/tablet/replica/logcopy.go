@@ -6,15 +6,13 @@ import (
 	"restripe/internal/rpc"
 )
 
-// A recovering replica waits for the highest log that it hears of, whose holder may be unable to win an election.
+// A recovering replica waits for a log at its floor, and broken links can keep each holder of one from winning an election.
 // So members without a leader copy higher logs from each other. docs/metadata.md has the safety argument.
 
 const (
-	// logCopyDelayTicks is the time without a leader after which copying starts. It leaves time for the floor
-	// to fall when its holder is unreachable, and for the election after that.
-	logCopyDelayTicks = unreachableTicks + 20
+	// logCopyDelayTicks is the time without a leader after which copying starts. It leaves time for an election.
+	logCopyDelayTicks = 20
 	logRequestTicks   = 5
-	logPushTicks      = 6 * logRequestTicks
 )
 
 func (r *Replica) tickLogCopy() {
@@ -22,24 +20,14 @@ func (r *Replica) tickLogCopy() {
 		r.leaderlessTicks = 0
 		return
 	}
-	if r.leaderlessTicks++; r.leaderlessTicks < logCopyDelayTicks || r.leaderlessTicks%logRequestTicks != 0 {
+	r.leaderlessTicks++
+	if r.leaderlessTicks < logCopyDelayTicks || r.leaderlessTicks%logRequestTicks != 0 {
 		return
 	}
-	membership := r.getNewestMembership()
+	membership, request := r.getNewestMembership(), &LogRequest{Last: r.storage.getLastID(), Commit: r.storage.Commit}
 	for _, peer := range membership.Peers {
-		if peer.ID == r.options.Self.ID || !membership.isVoter(peer.ID) {
-			continue
-		}
-		message := Message{LogRequest: &LogRequest{Last: r.storage.getLastID(), Commit: r.storage.Commit}}
-		if r.recovery != nil && r.hasDirectReply(peer.ID) {
-			message.Unreached = r.listUnreachedVoters(membership)
-		}
-		r.addAddress(peer)
-		r.sendMessage(peer.ID, message)
-		// A replica that receives nothing gets no LogRequest, but its vote requests make others wait for its log.
-		// They can get its committed entries from another member.
-		if r.recovery == nil && r.leaderlessTicks%logPushTicks == 0 {
-			r.sendLogCopy(peer.ID, 0, r.storage.Commit)
+		if membership.isVoter(peer.ID) {
+			r.sendPoll(peer, Message{LogRequest: request, Unreached: r.listRelayTargets(peer.ID)})
 		}
 	}
 }
@@ -50,9 +38,7 @@ func (r *Replica) receiveLogRequest(from rpc.NodeID, message Message) {
 		return
 	}
 	request := message.LogRequest
-	for _, peer := range message.Unreached {
-		r.sendPoll(peer, Message{LogRequest: request, Poller: from})
-	}
+	r.relayRequest(from, message)
 	if !request.Last.isBefore(r.storage.getLastID()) {
 		return
 	}
@@ -63,17 +49,17 @@ func (r *Replica) receiveLogRequest(from rpc.NodeID, message Message) {
 	if previousIndex > request.Last.Index {
 		return
 	}
-	r.sendLogCopy(from, message.Poller, previousIndex)
-	// The link back to the relaying member may be cut, while the requester gets this replica's vote requests.
-	if _, isKnown := r.addresses[message.Poller]; isKnown {
-		r.sendLogCopy(message.Poller, 0, previousIndex)
-	}
+	r.sendLogCopy(from, message.Poller, previousIndex, request.Last)
 }
 
-// sendLogCopy sends up to maxAppendBytes of the entries after previousIndex. The recipient forwards them to a non-zero requester.
-func (r *Replica) sendLogCopy(to, requester rpc.NodeID, previousIndex uint64) {
+// sendLogCopy sends entries after previousIndex. The recipient forwards them to a non-zero requester.
+func (r *Replica) sendLogCopy(to, requester rpc.NodeID, previousIndex uint64, requesterLast EntryID) {
 	s := r.storage
 	entries, err := s.Entries(previousIndex+1, s.getLastID().Index+1, maxAppendBytes)
+	// The requester drops a copy that does not make its log higher.
+	if len(entries) > 0 && !requesterLast.isBefore(getEntryID(entries[len(entries)-1])) {
+		entries, err = s.Entries(previousIndex+1, s.getLastID().Index+1, maxInflightBytes)
+	}
 	if err != nil {
 		r.options.Logger.Warn("read entries for a log copy", "previous_index", previousIndex, "error", err)
 	}

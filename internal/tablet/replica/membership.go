@@ -34,6 +34,8 @@ type Member struct {
 	IsVoter bool
 	// IsCurrent means recently responsive, recovered and caught up.
 	IsCurrent bool
+	// HasDiverged means that the member's committed log conflicts with a leader's. It has stopped, and keeps its data.
+	HasDiverged bool
 }
 
 func listIDs(peers []rpc.Peer) []uint64 {
@@ -114,7 +116,9 @@ func (r *Replica) ListMembers() []Member {
 	}
 	var members []Member
 	for _, peer := range r.storage.Membership.Peers {
-		members = append(members, Member{Peer: peer, IsVoter: r.storage.Membership.isVoter(peer.ID), IsCurrent: r.isCurrent(peer.ID)})
+		members = append(members, Member{
+			Peer: peer, IsVoter: r.storage.Membership.isVoter(peer.ID), IsCurrent: r.isCurrent(peer.ID), HasDiverged: r.tenure.divergedIDs[peer.ID],
+		})
 	}
 	return members
 }

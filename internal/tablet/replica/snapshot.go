@@ -24,7 +24,7 @@ func (r *Replica) sendSnapshot(to rpc.NodeID, term uint64) {
 
 func (r *Replica) emitSnapshots() {
 	for _, request := range r.snapshotRequests {
-		header := SnapshotHeader{LeaderTerm: request.term, Last: r.storage.getID(r.storage.Applied), Membership: r.storage.Membership}
+		header := SnapshotHeader{LeaderTerm: request.term, Last: r.storage.getID(r.storage.Applied), Membership: r.storage.Membership, History: r.storage.history}
 		r.output.Snapshots = append(r.output.Snapshots, OutgoingSnapshot{To: r.getPeer(request.to), Header: header, Prefix: r.GetDataPrefix()})
 	}
 	r.snapshotRequests = nil
@@ -61,7 +61,7 @@ func (r *Replica) InstallSnapshot(from rpc.Peer, header SnapshotHeader, generati
 
 func (r *Replica) switchToSnapshot() {
 	staged := r.stagedSnapshot
-	r.storage.installSnapshot(staged.header.Last, staged.header.Membership, staged.generation)
+	r.storage.installSnapshot(staged.header, staged.generation)
 	r.noteMembership()
 	r.needsSync = true
 }

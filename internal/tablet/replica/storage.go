@@ -16,9 +16,11 @@ import (
 // Tags of the keys under a replica's prefix.
 const (
 	dataTag      = 'd'
+	historyTag   = 'h'
 	logTag       = 'l'
 	recordTag    = 'r'
 	tombstoneTag = 't'
+	divergedTag  = 'x'
 )
 
 // entryHeaderSize covers the term and the entry type that precede an entry's data.
@@ -64,6 +66,10 @@ type storage struct {
 	isDirty bool
 	// slots[i] describes the entry at Truncated.Index+1+i.
 	slots []logSlot
+	// history ends with the term of the entry at Applied.
+	history termHistory
+	// hasDiverged means that the applied entries conflict with a leader's committed ones. It is never cleared.
+	hasDiverged bool
 }
 
 // GetDataPrefix returns the prefix of one generation of a replica's kv state.
@@ -109,7 +115,36 @@ func loadStorage(store kv.Store, prefix kv.Prefix) (*storage, error) {
 	if last := s.getLastID().Index; !isIntact || last < s.Commit {
 		return nil, errkind.Corrupt.Errorf("log entry %d is missing; the commit index is %d", last+1, s.Commit)
 	}
-	return s, nil
+	s.hasDiverged = store.Get(prefix.AppendTag(divergedTag)) != nil
+	return s, s.loadHistory()
+}
+
+// loadHistory starts a history at the last applied entry if none is stored.
+func (s *storage) loadHistory() (err error) {
+	s.history = termHistory{s.getID(s.Applied)}
+	if encoded := s.store.Get(s.prefix.AppendTag(historyTag)); encoded != nil {
+		if s.history, err = codec.Decode[termHistory](encoded); err != nil || len(s.history) == 0 {
+			return errkind.Corrupt.Errorf("the term history %x is not a non-empty list of entry IDs", encoded)
+		}
+	}
+	return nil
+}
+
+func (s *storage) setHistory(history termHistory) {
+	s.history = history
+	s.store.Set(s.prefix.AppendTag(historyTag), codec.Encode(history))
+}
+
+func (s *storage) markApplied(id EntryID) {
+	s.Applied, s.isDirty = id.Index, true
+	if s.history[len(s.history)-1].Term != id.Term {
+		s.setHistory(s.history.appendEntry(id))
+	}
+}
+
+func (s *storage) markDiverged() {
+	s.hasDiverged = true
+	s.store.Set(s.prefix.AppendTag(divergedTag), []byte{1})
 }
 
 // deleteRangeUnlessEmpty avoids a range tombstone, which would keep the tables of a later snapshot out of Pebble's last level.
@@ -129,7 +164,7 @@ func deleteRangeUnlessEmpty(store kv.Store, start, end []byte) {
 func (s *storage) initialize(members []rpc.Peer) {
 	s.CurrentTerm, s.Commit, s.Applied, s.Truncated = max(s.CurrentTerm, 1), 1, 1, EntryID{Term: 1, Index: 1}
 	s.Membership = Membership{Term: 1, Index: 1, Peers: members, Voters: listIDs(members)}
-	s.isDirty = true
+	s.history, s.isDirty = termHistory{s.Truncated}, true
 }
 
 func (s *storage) isEmpty() bool { return s.Truncated.Index == 0 }
@@ -231,12 +266,14 @@ func (s *storage) truncateLog(index uint64) {
 }
 
 // installSnapshot switches to the data that is staged under generation.
-func (s *storage) installSnapshot(last EntryID, membership Membership, generation uint64) {
+func (s *storage) installSnapshot(header SnapshotHeader, generation uint64) {
+	last := header.Last
 	s.store.DeleteRange(s.prefix.AppendTag(logTag), s.prefix.AppendTag(logTag+1))
 	s.cache.Clear()
 	s.deleteGeneration(s.Generation)
 	s.slots, s.Truncated, s.Applied, s.Commit = nil, last, last.Index, max(s.Commit, last.Index)
-	s.Membership, s.Generation, s.isDirty = membership, generation, true
+	s.Membership, s.Generation, s.isDirty = header.Membership, generation, true
+	s.setHistory(header.History)
 }
 
 // InitialState implements raft.Storage.

@@ -25,6 +25,8 @@ type tenure struct {
 	termStartIndex uint64
 	lastIndex      uint64
 	responseTicks  map[rpc.NodeID]uint64
+	// divergedIDs holds the members whose latest response was Message.HasDiverged.
+	divergedIDs map[rpc.NodeID]bool
 
 	queuedProposals []proposal
 	// pendingProposals are in the log, in index order.
@@ -76,7 +78,7 @@ func (r *Replica) ConfirmRead(complete func()) {
 
 func (r *Replica) startTerm() {
 	if r.tenure == nil {
-		r.tenure = &tenure{responseTicks: map[rpc.NodeID]uint64{}}
+		r.tenure = &tenure{responseTicks: map[rpc.NodeID]uint64{}, divergedIDs: map[rpc.NodeID]bool{}}
 	}
 	// Raft has just appended the term's empty entry. A candidate's earlier entries are all stored.
 	r.tenure.termStartIndex = r.storage.getLastID().Index + 1

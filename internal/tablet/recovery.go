@@ -1,0 +1,66 @@
+package tablet
+
+import (
+	"context"
+	"time"
+
+	"restripe/internal/rpc"
+	"restripe/internal/tablet/replica"
+)
+
+// DefaultRepairDelay applies to a host without HostOptions.GetRepairDelay.
+const DefaultRepairDelay = 15 * time.Minute
+
+const declareLostMethod rpc.Method[declareLostRequest, []PendingRecovery] = "tablet.declareLost"
+
+// Membership is a committed Raft configuration with addresses.
+type Membership = replica.Membership
+
+// LossDeclaration is an operator's statement that servers will not return soon.
+type LossDeclaration = replica.LossDeclaration
+
+type declareLostRequest struct {
+	Format      uint8           `cbor:"1,keyasint"`
+	Declaration LossDeclaration `cbor:"2,keyasint"`
+}
+
+// PendingRecovery is a replica that has not recovered since its start.
+type PendingRecovery struct {
+	Tablet       ID         `cbor:"1,keyasint"`
+	AbsentVoters []rpc.Peer `cbor:"2,keyasint"`
+}
+
+func (options *HostOptions) setRecoveryDefaults() {
+	if options.GetRepairDelay == nil {
+		options.GetRepairDelay = func() time.Duration { return DefaultRepairDelay }
+	}
+	if options.GetRecordedMembership == nil {
+		options.GetRecordedMembership = func(ID) (Membership, bool) { return Membership{}, true }
+	}
+}
+
+// GetMembership returns the membership that the leader has applied.
+func (leader *Leader) GetMembership() Membership { return leader.driver.status.Load().Membership }
+
+// DeclareLost passes declaration to the recoveries that are running on host, and returns them. It needs no leader.
+func DeclareLost(ctx context.Context, client *rpc.Client, host rpc.Peer, declaration LossDeclaration) ([]PendingRecovery, error) {
+	return declareLostMethod.Call(ctx, client, host, declareLostRequest{Format: wireFormat, Declaration: declaration})
+}
+
+func (host *Host) receiveLossDeclaration(ctx context.Context, request declareLostRequest) (recoveries []PendingRecovery, err error) {
+	if err := checkWireFormat(request.Format); err != nil {
+		return nil, err
+	}
+	for _, d := range host.listDrivers() {
+		status := d.status.Load()
+		if status.IsRecovered {
+			continue
+		}
+		// A replica that has deleted itself meanwhile needs no declaration.
+		if err := d.submitAction(ctx, func() { d.replica.DeclareLost(request.Declaration) }); err != nil && !d.isStopped() {
+			return nil, err
+		}
+		recoveries = append(recoveries, PendingRecovery{Tablet: d.id, AbsentVoters: status.AbsentVoters})
+	}
+	return recoveries, nil
+}

@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"restripe/internal/rpc"
+)
+
+// This file decides from poll replies alone whether a recovery may go on. A member is stale if its disk has lost
+// acknowledged state and it has not recovered since. Any unrecovered member may be stale, so the rule discounts the
+// largest number of stale members that it has to tolerate. docs/metadata.md has the safety argument.
+
+// replySet is what one recovery knows about the members.
+type replySet struct {
+	// replies holds each member's latest reply, direct or relayed. A reply is a durable promise, so it never expires.
+	replies map[rpc.NodeID]PollReply
+	// minTerm is the term that a member must have reached for its reply to count.
+	minTerm uint64
+	// isLost reports whether a member counts against the fault tolerance.
+	isLost func(rpc.NodeID) bool
+	// assumesNoOldDisk is the operator's override. It applies once only lost and empty voters are uncounted.
+	assumesNoOldDisk bool
+}
+
+func (set replySet) isCounted(id rpc.NodeID) bool {
+	return set.replies[id].Last.Index > 0 && set.replies[id].Term >= set.minTerm
+}
+
+func (set replySet) isEmpty(id rpc.NodeID) bool {
+	reply, isFound := set.replies[id]
+	return isFound && reply.Last.Index == 0
+}
+
+// getMaxStaleCount returns the number of unrecovered voters that are assumed to be stale: the fault tolerance less the
+// known faults, but at least 1. Without the override it is 0 only if so many voters are empty that all others must reply.
+func (set replySet) getMaxStaleCount(voters []uint64) int {
+	emptyCount, lostCount, awaitedCount := 0, 0, 0
+	for _, voter := range voters {
+		switch id := rpc.NodeID(voter); {
+		case set.isEmpty(id):
+			emptyCount++
+		case set.isLost(id):
+			lostCount++
+		case !set.isCounted(id):
+			awaitedCount++
+		}
+	}
+	if set.assumesNoOldDisk && lostCount > 0 && awaitedCount == 0 {
+		return 0
+	}
+	faultTolerance := (len(voters) - 1) / 2
+	staleCount := max(1, faultTolerance-emptyCount-lostCount)
+	return min(staleCount, max(0, len(voters)/2-emptyCount))
+}
+
+// intersectsEveryQuorum reports whether every quorum of voters has a member that is not stale and has replied with a log
+// of at most limit.
+func (set replySet) intersectsEveryQuorum(voters []uint64, limit EntryID) bool {
+	recoveredCount, unrecoveredCount := 0, 0
+	for _, voter := range voters {
+		switch reply := set.replies[rpc.NodeID(voter)]; {
+		case !set.isCounted(rpc.NodeID(voter)) || limit.isBefore(reply.Last):
+		case reply.IsRecovered:
+			recoveredCount++
+		default:
+			unrecoveredCount++
+		}
+	}
+	return recoveredCount+max(0, unrecoveredCount-set.getMaxStaleCount(voters)) >= (len(voters)+1)/2
+}
+
+// findFloor returns the lowest log for which the replies at or below it intersect every quorum of both voter lists.
+// The replies are complete if there is such a log.
+func (set replySet) findFloor(membership Membership) (floor EntryID, isComplete bool) {
+	for _, reply := range set.replies {
+		isLower := !isComplete || reply.Last.isBefore(floor)
+		if isLower && set.intersectsEveryQuorum(membership.Voters, reply.Last) && set.intersectsEveryQuorum(membership.OutgoingVoters, reply.Last) {
+			floor, isComplete = reply.Last, true
+		}
+	}
+	return floor, isComplete
+}

@@ -1,0 +1,114 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/rpc"
+	"restripe/internal/tablet/kv/kvtest"
+)
+
+// replaceAllMembers moves the tablet to new nodes while 3 members are down, and then stops the first members.
+// returning holds those 3, and oldCount more with a disk from before the move. The rest are in retired.
+func replaceAllMembers(t *testing.T, seed uint64, voterCount, oldCount int) (s *simulator, returning, retired []*simulatedNode, recorded Membership) {
+	s = newSimulator(t, seed, 2*voterCount, voterCount)
+	for _, node := range s.nodes[:voterCount] {
+		s.bootstrapNode(node)
+	}
+	s.requireWrite(s.waitForLeader(1))
+	s.runFor(time.Second)
+	followers, newIDs := s.shuffleNodes(s.nodes[1:voterCount]), listNodeIDs(s.nodes[voterCount:])
+	returning, retired = followers[:3+oldCount], append(slices.Clone(followers[3+oldCount:]), s.getNode(1))
+	backups := listDurableStates(returning[3:])
+	for _, node := range returning[:3] {
+		s.crashNode(node)
+	}
+	var successors []rpc.Peer
+	for _, node := range s.nodes[voterCount:] {
+		successors = append(successors, node.peer)
+	}
+	(&faultRun{simulator: s}).requireMembers(successors)
+	s.runFor(s.drawDuration(6 * time.Second))
+	leader := s.waitForLeader(newIDs...)
+	s.requireWrite(leader)
+	for _, node := range retired {
+		s.crashNode(node)
+	}
+	for i, node := range returning[3:] {
+		s.rollBackNode(node, backups[i])
+	}
+	return s, returning, retired, leader.replica.GetStatus().Membership
+}
+
+// One retired member also returns in some seeds, so that the former members are a majority of 8. It is intact or empty.
+func TestFormerMembersWithOneOldDiskElectNoLeader(t *testing.T) {
+	for _, voterCount := range []int{8, 7} {
+		runSeeds(t, fmt.Sprint(voterCount, " voters"), func(t *testing.T, seed uint64) time.Duration {
+			s, returning, retired, _ := replaceAllMembers(t, seed, voterCount, 1)
+			if seed%3 == 1 {
+				s.rollBackNode(retired[0], &kvtest.Store{})
+			}
+			returning = slices.Concat(returning, retired[:min(seed%3, 1)])
+			s.isolateGroup(listNodeIDs(returning)...)
+			s.startNodes(returning)
+			s.requireNoLeader(3*s.repairDelay, returning)
+			return 0
+		})
+	}
+}
+
+// The former members are a majority of their membership. They read the record only after two repair delays, at different times.
+func TestFormerMembersWithSeveralOldDisksWaitForTheRecord(t *testing.T) {
+	for _, voterCount := range []int{8, 7} {
+		runSeeds(t, fmt.Sprint(voterCount, " voters"), func(t *testing.T, seed uint64) time.Duration {
+			s, returning, retired, recorded := replaceAllMembers(t, seed, voterCount, 2+int(seed%2))
+			readTimes := map[*simulatedNode]time.Duration{}
+			for _, node := range returning {
+				readTimes[node] = s.now + 2*s.repairDelay + s.drawDuration(2*s.repairDelay)
+			}
+			s.getRecordedMembership = func(node *simulatedNode) (Membership, bool) {
+				if s.now < readTimes[node] {
+					return Membership{}, false
+				}
+				return recorded, true
+			}
+			s.startNodes(returning)
+			s.declareLost(retired, true)
+			s.requireNoLeader(5*s.repairDelay, returning)
+			for _, node := range returning {
+				require.Nil(t, node.replica, "%s keeps its replica", node.peer.Address)
+			}
+			return 0
+		})
+	}
+}
+
+// The record still shows the first membership, and is known to all. That makes no difference with one old disk.
+func TestRecordThatLagsAChangeElectsNoFormerMember(t *testing.T) {
+	runSeeds(t, "8 voters", func(t *testing.T, seed uint64) time.Duration {
+		s, returning, retired, _ := replaceAllMembers(t, seed, 8, 1)
+		first := Membership{Term: 1, Index: 1, Peers: s.members, Voters: listIDs(s.members)}
+		s.getRecordedMembership = func(*simulatedNode) (Membership, bool) { return first, true }
+		s.startNodes(returning)
+		s.declareLost(retired, false)
+		s.requireNoLeader(3*s.repairDelay, returning)
+		s.requireNextWrite(time.Second)
+		return 0
+	})
+}
+
+// The group is running and has a quorum when its members read a record that lists none of them.
+func TestLeaderThatTheRecordExcludesStepsDown(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		successor := s.getNode(8).peer
+		recorded := Membership{Term: 100, Index: 1000, Peers: []rpc.Peer{successor}, Voters: []uint64{uint64(successor.ID)}}
+		s.getRecordedMembership = func(*simulatedNode) (Membership, bool) { return recorded, true }
+		s.runFor(2 * TickInterval)
+		require.Empty(t, s.listLeaders())
+		s.requireNoLeader(time.Minute, s.nodes)
+	})
+}
