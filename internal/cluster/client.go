@@ -29,9 +29,16 @@ const (
 const (
 	// GetDelta returns the changes after a version, linearizably.
 	GetDelta tablet.Method[uint64, Delta] = "cluster.GetDelta"
-	// PublishTablets records the members of tablets that have a leader.
-	PublishTablets tablet.Method[[]Tablet, metadata.Empty] = "cluster.PublishTablets"
+	// PublishTablets records the memberships of tablets that have a leader. It ignores those that are obsolete.
+	PublishTablets tablet.Method[[]Publication, metadata.Empty] = "cluster.PublishTablets"
 )
+
+// Publication is a leader's record of its tablet.
+type Publication struct {
+	Tablet Tablet
+	// RestoreEpoch is that of the leader's replica. The membership indexes of different epochs cannot be compared.
+	RestoreEpoch metadata.RestoreEpoch
+}
 
 // Client routes calls to tablets and caches the map.
 type Client struct {
@@ -42,7 +49,7 @@ type Client struct {
 
 	seeds        []rpc.Peer
 	syncs        Batcher[metadata.Empty, *Map]
-	publications Batcher[Tablet, metadata.Empty]
+	publications Batcher[Publication, metadata.Empty]
 	announced    atomic.Pointer[announcement]
 
 	mutex   sync.RWMutex
@@ -111,8 +118,9 @@ func (client *Client) SyncMap(ctx context.Context) (*Map, error) {
 
 // PublishTablet calls PublishTablets, together with this process's other leaders.
 func (client *Client) PublishTablet(ctx context.Context, entry Tablet) error {
-	_, err := client.publications.SubmitRequest(ctx, entry, func(ctx context.Context, entries []Tablet) (metadata.Empty, error) {
-		return PublishTablets.Call(ctx, client.Router, metadata.RootTablet, entries)
+	publication := Publication{Tablet: entry, RestoreEpoch: client.GetMap().Restore.Epoch}
+	_, err := client.publications.SubmitRequest(ctx, publication, func(ctx context.Context, batch []Publication) (metadata.Empty, error) {
+		return PublishTablets.Call(ctx, client.Router, metadata.RootTablet, batch)
 	})
 	return err
 }

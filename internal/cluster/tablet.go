@@ -7,7 +7,6 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet"
-	"restripe/internal/tablet/replica"
 )
 
 // Tablet is the root's record of a Raft group. The group itself is the authority on its members, so the record can lag.
@@ -37,7 +36,7 @@ func SortPeers(peers []rpc.Peer) []rpc.Peer {
 }
 
 // NewTabletRecord returns the record of a tablet whose leader has applied membership.
-func NewTabletRecord(id tablet.ID, membership replica.Membership) Tablet {
+func NewTabletRecord(id tablet.ID, membership tablet.Membership) Tablet {
 	entry := Tablet{ID: id, Members: SortPeers(membership.Peers), IsReady: true, MembershipTerm: membership.Term, MembershipIndex: membership.Index}
 	for _, member := range entry.Members {
 		isIncoming := slices.Contains(membership.Voters, uint64(member.ID))
@@ -55,11 +54,11 @@ func NewTabletRecord(id tablet.ID, membership replica.Membership) Tablet {
 }
 
 // GetMembership is the inverse of NewTabletRecord. The result is zero until a leader has published its membership.
-func (entry Tablet) GetMembership() replica.Membership {
+func (entry Tablet) GetMembership() tablet.Membership {
 	if entry.MembershipIndex == 0 {
-		return replica.Membership{}
+		return tablet.Membership{}
 	}
-	membership := replica.Membership{Term: entry.MembershipTerm, Index: entry.MembershipIndex, Peers: entry.Members}
+	membership := tablet.Membership{Term: entry.MembershipTerm, Index: entry.MembershipIndex, Peers: entry.Members}
 	for _, member := range entry.Members {
 		if slices.Contains(entry.Learners, member.ID) {
 			continue
@@ -86,7 +85,7 @@ func (entry Tablet) isChanging() bool { return len(entry.Learners) > 0 || entry.
 // GetRecordedMembership implements tablet.HostOptions.GetRecordedMembership for the node self. The root's membership
 // always counts as known, because a map can be fetched only after the root has recovered. A record without a
 // membership cannot tell a former member whom to poll, so it counts as known only on the nodes that it lists.
-func (current *Map) GetRecordedMembership(id tablet.ID, self rpc.NodeID) (membership replica.Membership, isKnown bool) {
+func (current *Map) GetRecordedMembership(id tablet.ID, self rpc.NodeID) (membership tablet.Membership, isKnown bool) {
 	entry := current.Tablets[id]
 	return entry.GetMembership(), id == metadata.RootTablet || entry.MembershipIndex > 0 || entry.HasMember(self)
 }

@@ -10,7 +10,6 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet"
-	"restripe/internal/tablet/replica"
 )
 
 // newRackMap returns a map with one metadata server for each letter of racks, and those servers.
@@ -56,7 +55,7 @@ func TestReplicaMoveEndsWhenItsTargetHasBecomeTheEighthVoter(t *testing.T) {
 
 func TestTabletRecordKeepsTheMembership(t *testing.T) {
 	_, peers := newRackMap("abcd")
-	for _, membership := range []replica.Membership{
+	for _, membership := range []tablet.Membership{
 		{Voters: []uint64{1, 2, 3, 4}},
 		{Voters: []uint64{1, 2, 4}},
 		{Voters: []uint64{1, 2, 3, 4}, OutgoingVoters: []uint64{1, 2, 3}},
@@ -72,7 +71,7 @@ func TestRecordWithoutMembershipIsKnownOnlyToItsMembers(t *testing.T) {
 	clusterMap, peers := newRackMap("abcd")
 	clusterMap.Tablets = map[tablet.ID]Tablet{
 		1: {ID: 1, Members: peers[:3], IsReady: true},
-		2: NewTabletRecord(2, replica.Membership{Index: 5, Peers: peers[:3], Voters: []uint64{1, 2, 3}}),
+		2: NewTabletRecord(2, tablet.Membership{Index: 5, Peers: peers[:3], Voters: []uint64{1, 2, 3}}),
 	}
 	for self, expectedIDs := range map[rpc.NodeID][]tablet.ID{1: {metadata.RootTablet, 1, 2}, 4: {metadata.RootTablet, 2}} {
 		for id := range tablet.ID(4) {

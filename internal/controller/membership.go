@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -33,16 +32,14 @@ type Membership struct {
 	DeletionFailure string
 }
 
-func sortPeers(peers []rpc.Peer) []rpc.Peer {
-	return slices.SortedFunc(slices.Values(peers), func(a, b rpc.Peer) int { return cmp.Compare(a.ID, b.ID) })
-}
-
-// reconcileMembers replaces the members whose nodes are gone or draining, carries out the tablet's move, and keeps the cluster map's list current.
+// reconcileMembers replaces the members whose nodes are gone or draining, carries out the tablet's move, and keeps the cluster map's record current.
 func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Leader, lineage *lineageKeeper) {
 	var settledVersion uint64
 	cluster.RunPeriodically(ctx, "reconcile tablet members", membershipCheckInterval, func(ctx context.Context) error {
 		clusterMap := service.cluster.GetMap()
-		if clusterMap.Version == settledVersion {
+		membership := leader.GetMembership()
+		isPublished := clusterMap.Tablets[leader.GetID()].MembershipIndex >= membership.Index
+		if clusterMap.Version == 0 || clusterMap.Version == settledVersion && isPublished {
 			return nil
 		}
 		ctx, cancel := context.WithTimeout(ctx, memberChangeTimeout)
@@ -68,14 +65,13 @@ func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Lea
 		for _, member := range leader.ListMembers() {
 			members, hasLearner = append(members, member.Peer), hasLearner || !member.IsVoter
 		}
-		members = slices.Compact(sortPeers(members))
-		desired := sortPeers(clusterMap.PlaceMembers(listPreferredMembers(leader.ListMembers(), clusterMap, move)))
+		members = slices.Compact(cluster.SortPeers(members))
+		desired := cluster.SortPeers(clusterMap.PlaceMembers(listPreferredMembers(leader.ListMembers(), clusterMap, move)))
 		if err := lineage.extendLineage(ctx, members, desired); err != nil {
 			return err
 		}
-		if published := clusterMap.Tablets[leader.GetID()]; !published.IsReady || !slices.Equal(published.Members, members) {
-			entry := cluster.Tablet{ID: leader.GetID(), Members: members, IsReady: true}
-			if err := service.cluster.PublishTablet(ctx, entry); err != nil {
+		if !isPublished {
+			if err := service.cluster.PublishTablet(ctx, cluster.NewTabletRecord(leader.GetID(), membership)); err != nil {
 				return err
 			}
 		}

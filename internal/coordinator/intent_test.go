@@ -79,7 +79,7 @@ func TestMemberThatIsPublishedAfterItsPurgeIsReplaced(t *testing.T) {
 		return nil
 	}).Nodes)
 	clusterMap := f.editMap(func(editor mapEditor) error {
-		return publishTablets(editor, []cluster.Tablet{{ID: 1, Members: []rpc.Peer{{ID: node.ID}, {ID: 2}}, IsReady: true}})
+		return publishTablets(editor, []cluster.Publication{newPublication(1, 0, node.ID, 2)})
 	})
 	require.True(t, clusterMap.Nodes[node.ID].State.IsGone())
 	require.True(t, clusterMap.Nodes[node.ID].Intent.IsRemoved)

@@ -22,8 +22,16 @@ const (
 	bootstrapConcurrency = 16
 )
 
-func publishTablets(editor mapEditor, entries []cluster.Tablet) error {
-	for _, entry := range entries {
+// publishTablets keeps the newest membership of each tablet, so a deposed leader cannot bring former members back.
+func publishTablets(editor mapEditor, publications []cluster.Publication) error {
+	// The editor's map does not reflect this transaction, and a batch can name a tablet twice.
+	publishedIndexes := map[tablet.ID]uint64{}
+	for _, publication := range publications {
+		entry := publication.Tablet
+		if publication.RestoreEpoch != editor.Restore.Epoch || entry.MembershipIndex <= max(editor.Tablets[entry.ID].MembershipIndex, publishedIndexes[entry.ID]) {
+			continue
+		}
+		publishedIndexes[entry.ID] = entry.MembershipIndex
 		entry.Move = editor.Tablets[entry.ID].Move
 		editor.putTablet(entry)
 		for _, member := range entry.Members {

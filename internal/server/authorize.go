@@ -17,7 +17,7 @@ const errMissingRole errkind.Kind = "missing role"
 // authorizeNodeCall reserves replication for metadata servers, since it could bypass authorizeTabletCall.
 func authorizeNodeCall(ctx context.Context, method string) error {
 	switch {
-	case method == "tablet.export" || method == string(coordinator.BeginRestore) || strings.HasPrefix(method, "telemetry."):
+	case method == "tablet.export" || method == "tablet.declareLost" || method == string(coordinator.BeginRestore) || strings.HasPrefix(method, "telemetry."):
 		return requireAnyRole(ctx, method, adminRoles...)
 	case method == "tablet.call" || !strings.HasPrefix(method, "tablet."):
 		return nil

@@ -28,6 +28,7 @@ type declareLostRequest struct {
 type PendingRecovery struct {
 	Tablet       ID         `cbor:"1,keyasint"`
 	AbsentVoters []rpc.Peer `cbor:"2,keyasint"`
+	Members      []rpc.Peer `cbor:"3,keyasint"`
 }
 
 func (options *HostOptions) setRecoveryDefaults() {
@@ -60,7 +61,7 @@ func (host *Host) receiveLossDeclaration(ctx context.Context, request declareLos
 		if err := d.submitAction(ctx, func() { d.replica.DeclareLost(request.Declaration) }); err != nil && !d.isStopped() {
 			return nil, err
 		}
-		recoveries = append(recoveries, PendingRecovery{Tablet: d.id, AbsentVoters: status.AbsentVoters})
+		recoveries = append(recoveries, PendingRecovery{Tablet: d.id, AbsentVoters: status.AbsentVoters, Members: status.Membership.Peers})
 	}
 	return recoveries, nil
 }

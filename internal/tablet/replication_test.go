@@ -52,9 +52,9 @@ func TestWritesSurviveThreeLeaderCrashes(t *testing.T) {
 	c.requireCall(getCountMethod, "key", 13)
 }
 
-func TestColdStartOfFourAfterPowerLoss(t *testing.T) {
+func TestColdStartOfFiveAfterPowerLoss(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 7, 7, HostOptions{})
+	c := startCluster(t, 8, 8, HostOptions{GetRepairDelay: getShortRepairDelay})
 	c.waitForCurrentMembers()
 	c.incrementRange("key", 1, 20)
 	c.crashNodes(c.nodes...)
@@ -239,13 +239,15 @@ func TestCancelledChangeLeavesALearnerThatTheNextOneDrops(t *testing.T) {
 
 func TestLateMemberCatchesUpWithoutBootstrap(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, 1, HostOptions{})
-	c.crashNodes(c.nodes[2])
+	c := startCluster(t, 8, 1, HostOptions{GetRepairDelay: getShortRepairDelay})
+	c.crashNodes(c.nodes[5:]...)
 	require.NoError(t, Bootstrap(t.Context(), c.client, 8, c.peers))
-	waitUntil(t, "the tablet has a leader", func() bool { return c.nodes[0].host.GetLeader(8) != nil || c.nodes[1].host.GetLeader(8) != nil })
-	c.startNode(c.nodes[2])
+	waitUntil(t, "the tablet has a leader", func() bool {
+		return slices.ContainsFunc(c.nodes[:5], func(node *testNode) bool { return node.host.GetLeader(8) != nil })
+	})
+	c.startNode(c.nodes[5])
 	waitUntil(t, "the late member recovers", func() bool {
-		d := c.nodes[2].host.getDriver(8)
+		d := c.nodes[5].host.getDriver(8)
 		return d != nil && d.status.Load().IsRecovered
 	})
 }

@@ -95,10 +95,10 @@ func TestProbesOfFollowersDoNotRepeatASlowCall(t *testing.T) {
 
 func TestMissingQuorumIsReportedAndHeals(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, 3, HostOptions{})
+	c := startCluster(t, 8, 8, HostOptions{})
 	_, followers := c.waitForCurrentMembers()
 	c.requireCall(incrementMethod, "key", 1)
-	c.crashNodes(followers...)
+	c.crashNodes(followers[:4]...)
 	_, err := getCountMethod.Call(t.Context(), c.router, testTablet, "key")
 	require.ErrorIs(t, err, errkind.Unavailable)
 	require.ErrorContains(t, err, "tablet 7 has no leader")
