@@ -49,6 +49,8 @@ const (
 	RemoveMarker
 	FreezeMarker
 	ConfigureMarker
+	// CheckTabletSpace changes nothing, and fails if the tablet may not grow.
+	CheckTabletSpace
 )
 
 // MarkerRequest applies Action to the marker of a bucket. The other fields are those of the root's record.

@@ -99,7 +99,8 @@ func serveListBuckets(ctx context.Context, leader *tablet.Leader, _ tablet.Reque
 func serveCreateBucket(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, bucket Bucket) (Empty, error) {
 	return runWithOwnerIndex(ctx, leader, func() (Empty, error) {
 		return tablet.Update(ctx, leader, id, "owner "+bucket.Owner, func(transaction *tablet.Transaction) (Empty, error) {
-			return createBucket(transaction, bucket)
+			response, err := createBucket(transaction, bucket)
+			return response, cmp.Or(err, admitWrites(transaction, bucket, response))
 		})
 	})
 }

@@ -100,7 +100,11 @@ func handleUpdate[Request lockedRequest, Response any](
 ) {
 	method.Handle(host, func(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request Request) (Response, error) {
 		return tablet.Update(ctx, leader, id, request.getLockKey(), func(transaction *tablet.Transaction) (Response, error) {
-			return update(transaction, request)
+			response, err := update(transaction, request)
+			if err != nil {
+				return response, err
+			}
+			return response, admitWrites(transaction, request, response)
 		})
 	})
 }

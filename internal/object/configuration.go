@@ -22,6 +22,12 @@ func (store *Store) GetConfiguration(ctx context.Context, name string) (metadata
 // ChangeConfiguration applies change to all tablets of a bucket at one instant.
 func (store *Store) ChangeConfiguration(ctx context.Context, name string, change metadata.ConfigurationChange) error {
 	changed, err := withBucket(ctx, store, name, func(bucket metadata.Bucket) (metadata.Bucket, error) {
+		// Every tablet gets a copy of the rules, and none can refuse it once the root has recorded the change.
+		if len(change.Values.Lifecycle) > 0 {
+			if err := store.updateMarkers(ctx, bucket, metadata.CheckTabletSpace); err != nil {
+				return bucket, err
+			}
+		}
 		return callTablet(ctx, store, metadata.BeginChange, metadata.RootTablet, metadata.ChangeRequest{Name: name, ID: bucket.ID, ConfigurationChange: change})
 	})
 	if err != nil {

@@ -24,12 +24,18 @@ const (
 // runMaintenance refills the reserve, and frees the space of deleted keys, which Pebble does only under further writes.
 func (host *Host) runMaintenance() {
 	defer host.failOnPanic()
+	host.startTask(host.runSpaceMonitor)
+	// peakLiveBytes is the largest live size since the last compaction.
+	var peakLiveBytes uint64
 	interval := max(host.options.Retention/maintenancePassesPerRetention, replica.TickInterval)
 	for pause := interval; clock.Sleep(host.ctx, pause) == nil; {
 		startedAt := time.Now()
 		host.fileSystem.reserve.allocateFiles()
+		liveBytes, err := host.countLiveBytes()
+		peakLiveBytes = max(peakLiveBytes, liveBytes)
 		// A snapshot is not counted as live until it is installed.
-		if host.incomingSnapshotCount.Load() == 0 && host.isMostlyGarbage() {
+		if err == nil && host.incomingSnapshotCount.Load() == 0 && host.needsCompaction(liveBytes, peakLiveBytes-liveBytes) {
+			peakLiveBytes = liveBytes
 			if err := host.compactDatabase(); err != nil && host.ctx.Err() == nil {
 				slog.Warn("compacting the metadata database failed", "error", err)
 			}
@@ -38,16 +44,28 @@ func (host *Host) runMaintenance() {
 	}
 }
 
-func (host *Host) isMostlyGarbage() bool {
+func (host *Host) countLiveBytes() (liveBytes uint64, err error) {
 	source := &pebbleSource{reader: host.database}
-	var liveBytes uint64
 	for _, d := range host.listDrivers() {
 		status := d.status.Load()
 		view := kv.View{Source: source, Prefix: replica.GetDataPrefix(getTabletPrefix(d.id), status.Generation)}
 		liveBytes += uint64(view.GetByteCount()) + status.LogBytes
 	}
+	return liveBytes, source.err
+}
+
+// needsCompaction also accepts little garbage on a disk that is low on space, so that deletions let writes resume.
+// The output must then fit. A database too large for that sees enough deletions for Pebble's own compactions.
+func (host *Host) needsCompaction(liveBytes, deletedBytes uint64) bool {
 	metrics := host.database.Metrics()
-	return source.err == nil && metrics.Table.Local.LiveSize+metrics.WAL.Size > maxSpaceAmplification*liveBytes+minGarbageBytes
+	if metrics.Table.Local.LiveSize+metrics.WAL.Size > maxSpaceAmplification*liveBytes+minGarbageBytes {
+		return true
+	}
+	if !host.fileSystem.space.isLow.Load() || deletedBytes < minGarbageBytes {
+		return false
+	}
+	usage, err := host.fileSystem.GetDiskUsage(host.options.Directory)
+	return err == nil && metrics.Table.Local.LiveSize < usage.AvailBytes
 }
 
 func (host *Host) compactDatabase() error {

@@ -22,9 +22,14 @@ type callRequest struct {
 	Body    []byte    `cbor:"5,keyasint,omitempty"`
 	// RelayTo, if not 0, is the member to which the receiver forwards the request.
 	RelayTo rpc.NodeID `cbor:"6,keyasint,omitempty"`
+	// IsOnlyCopy means that no earlier attempt with this ID can have run, or can still run.
+	IsOnlyCopy bool `cbor:"12,keyasint,omitempty"`
 	// IsRelayed means that the sender forwards the request of another process.
 	IsRelayed bool `cbor:"15,keyasint,omitempty"`
 }
+
+// onlyCopyKey is the context key of callRequest.IsOnlyCopy.
+type onlyCopyKey struct{}
 
 // disposition says what became of a call. The numbers are part of the wire format.
 type disposition uint8
@@ -135,6 +140,7 @@ func (host *Host) runHandler(ctx context.Context, leader *Leader, request callRe
 		return callReply{Disposition: dispositionExpired}
 	}
 	var hasOutcome atomic.Bool
+	ctx = context.WithValue(ctx, onlyCopyKey{}, request.IsOnlyCopy)
 	ctx, cancel := leader.bindContext(context.WithValue(ctx, outcomeFlagKey{}, &hasOutcome))
 	defer cancel()
 	body, err := handler.(handlerFunc)(ctx, leader, request.Request, request.Body)

@@ -72,6 +72,7 @@ func (r *route) callLeader(ctx context.Context, method string, body []byte) ([]b
 		if !mayBeApplied {
 			request.Request.BaseIndex = baseIndex
 		}
+		request.IsOnlyCopy = !mayBeApplied
 		reply, err := r.attemptCall(ctx, destination, request)
 		// A leader runs no handler for BaseIndex 0; it only replies with its applied index.
 		mayHaveRun := request.Request.BaseIndex != 0

@@ -41,6 +41,7 @@ func (reader *stateReader) Scan(start, end []byte, visit func(key, value []byte,
 // Transaction records reads as conditions and buffers writes. Its reads do not see its own writes.
 // Writes take effect in the order of the calls. It copies its arguments.
 type Transaction struct {
+	leader  *Leader
 	reader  *stateReader
 	command kv.Command
 }

@@ -22,6 +22,7 @@ type messagesRequest struct {
 	Format       uint8    `cbor:"1,keyasint"`
 	From         rpc.Peer `cbor:"2,keyasint"`
 	RestoreEpoch uint32   `cbor:"3,keyasint,omitempty"`
+	IsLowOnSpace bool     `cbor:"9,keyasint,omitempty"`
 }
 
 type tabletMessage struct {
@@ -44,6 +45,7 @@ func (host *Host) receiveMessages(_ context.Context, request messagesRequest, pa
 	if err := checkWireFormat(request.Format); err != nil {
 		return err
 	}
+	host.fileSystem.space.recordReport(request.From.ID, request.IsLowOnSpace)
 	reader := bufio.NewReader(payload)
 	for {
 		frame, err := readFrame(reader)

@@ -40,8 +40,8 @@ func View[T any](ctx context.Context, leader *Leader, read func(Reader) (T, erro
 // one at a time.
 //
 // With a non-zero id, the outcome is committed too, and every later Update with that id returns it.
-// An error is such an outcome if it has an errkind; the writes are then dropped. Any other error,
-// and every error under a zero id, is returned at once and may rest on a stale read.
+// An error is such an outcome if it has an errkind; the writes are then dropped. Any other error, every
+// error under a zero id, and errkind.NoSpace in the first attempt of a call, is returned at once and may rest on a stale read.
 func Update[T any](ctx context.Context, leader *Leader, id RequestID, lockKey string, function func(*Transaction) (T, error)) (T, error) {
 	var zero T
 	ctx, cancel := leader.bindContext(ctx)
@@ -79,7 +79,7 @@ func Update[T any](ctx context.Context, leader *Leader, id RequestID, lockKey st
 func attemptUpdate[T any](
 	ctx context.Context, leader *Leader, id RequestID, function func(*Transaction) (T, error),
 ) (value T, result kv.Result, err error) {
-	transaction := &Transaction{command: kv.Command{Request: id}}
+	transaction := &Transaction{leader: leader, command: kv.Command{Request: id}}
 	readErr := leader.readState(func(reader *stateReader) {
 		if result = reader.view.FindOutcome(id); result.Status == kv.StatusUnknown {
 			transaction.reader = reader
@@ -91,6 +91,9 @@ func attemptUpdate[T any](
 	case readErr != nil || result.Status != kv.StatusUnknown:
 		return value, result, readErr
 	case err != nil && (id.IsZero() || !isDefinitive(err) || ctx.Err() != nil):
+		return value, result, err
+	case errors.Is(err, errkind.NoSpace) && ctx.Value(onlyCopyKey{}) == true:
+		// No other attempt needs this outcome, and a stream of refused requests must not fill the log.
 		return value, result, err
 	case err != nil:
 		command.Writes, command.Outcome = nil, codec.Encode(outcome[T]{Error: errkind.EncodeError(err)})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -22,6 +23,8 @@ type testNode struct {
 	shardDisk        *memfs.FileSystem
 	metadataDisk     *vfs.MemFS
 	metadataInjector atomic.Pointer[metadataInjector]
+	// metadataCapacityBytes is the size of the metadata disk. While it is 0, the disk has no limit and reports no usage.
+	metadataCapacityBytes atomic.Int64
 
 	// cancel is nil while the node is stopped. exited receives the result of the running node.
 	cancel context.CancelFunc
@@ -39,7 +42,11 @@ func (node *testNode) setMetadataInjector(injector metadataInjector) {
 
 func (node *testNode) startServer() {
 	disk, exited := node.metadataDisk, make(chan error, 1)
-	fileSystems := server.FileSystems{Shards: node.shardDisk, Metadata: errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	limited := limitedDisk{disk, &node.metadataCapacityBytes}
+	fileSystems := server.FileSystems{Shards: node.shardDisk, Metadata: errorfs.Wrap(limited, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite && limited.isFull() {
+			return syscall.ENOSPC
+		}
 		if injector := node.metadataInjector.Load(); injector != nil && *injector != nil {
 			return (*injector)(disk, operation)
 		}

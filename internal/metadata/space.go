@@ -1,0 +1,41 @@
+package metadata
+
+import (
+	"slices"
+
+	"restripe/internal/tablet"
+)
+
+// admitWrites decides whether a client's transaction may commit, after it has buffered its writes. A tablet that
+// is low on space refuses each one that makes it larger, unless isAlwaysAdmitted. The leader's own transactions,
+// such as those of repair and garbage collection, are not checked.
+func admitWrites(transaction *tablet.Transaction, request, response any) error {
+	err := transaction.CheckSpace()
+	if marker, isMarker := request.(MarkerRequest); isMarker && marker.Action == CheckTabletSpace {
+		return err
+	}
+	if err == nil || isAlwaysAdmitted(request, response) || transaction.CountAddedBytes() <= 0 {
+		return nil
+	}
+	return err
+}
+
+// isAlwaysAdmitted reports whether a request is a step of a read, of freeing space, or of a change that has
+// been admitted and blocks its bucket until it ends.
+func isAlwaysAdmitted(request, response any) bool {
+	switch request := request.(type) {
+	case PinRequest, DeletionRequest, epochRequest, ContentAddress:
+		// A ContentAddress is the request of AbortUpload.
+		return true
+	case BodyRequest:
+		return request.Extent == nil
+	case MarkerRequest:
+		return request.Action != CreateMarker
+	case AttributeRequest:
+		return request.Field == LegalHoldAttribute && request.Values.LegalHold == LegalHoldOff
+	case DeleteRequest:
+		// A delete marker is the only record that outlasts a deletion.
+		return !slices.ContainsFunc(response.(DeleteResponse).Outcomes, func(outcome DeleteOutcome) bool { return outcome.Marker != "" })
+	}
+	return false
+}

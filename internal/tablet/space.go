@@ -1,0 +1,119 @@
+package tablet
+
+import (
+	"cmp"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"restripe/internal/clock"
+	"restripe/internal/errkind"
+	"restripe/internal/rpc"
+	"restripe/internal/tablet/kv"
+	"restripe/internal/tablet/replica"
+)
+
+const (
+	// defaultReservePercent is the default of HostOptions.ReservedBytes, and equals that of the shard store.
+	defaultReservePercent = 2
+	// minWorkingBytes holds the flush of all memtables and the write-ahead logs that replace theirs.
+	minWorkingBytes = 8 * memTableBytes
+)
+
+// spaceMonitor knows which hosts are low on space. Each stream of Raft messages reports the state of its sender,
+// so a leader's view of a member that responds is about a second old.
+type spaceMonitor struct {
+	isLow atomic.Bool
+	// lowPeers holds the rpc.NodeID of each peer whose latest report said so.
+	lowPeers sync.Map
+}
+
+func (monitor *spaceMonitor) recordReport(sender rpc.NodeID, isLow bool) {
+	if isLow {
+		monitor.lowPeers.Store(sender, nil)
+	} else {
+		monitor.lowPeers.Delete(sender)
+	}
+}
+
+// getMinAvailableBytes is below reservedBytes, the free space of a disk that clients have filled with shards,
+// so that such a node still indexes the objects that other nodes store. A small disk is the exception.
+func getMinAvailableBytes(totalBytes, reservedBytes uint64) uint64 {
+	reservedBytes = cmp.Or(reservedBytes, totalBytes/100*defaultReservePercent)
+	return max(reservedBytes/4*3, min(minWorkingBytes, totalBytes/4))
+}
+
+// runSpaceMonitor keeps the last state while the file system does not report its usage.
+func (host *Host) runSpaceMonitor() {
+	for clock.Sleep(host.ctx, replica.TickInterval) == nil {
+		usage, err := host.fileSystem.GetDiskUsage(host.options.Directory)
+		if err != nil {
+			continue
+		}
+		minBytes := getMinAvailableBytes(usage.TotalBytes, 0)
+		isLow := usage.AvailBytes < minBytes
+		wasLow := host.fileSystem.space.isLow.Swap(isLow)
+		if isLow && !wasLow {
+			slog.Warn("the metadata disk is low on space", "directory", host.options.Directory, "available_bytes", usage.AvailBytes, "min_bytes", minBytes)
+		}
+	}
+}
+
+func (host *Host) isLowOnSpace(id rpc.NodeID) bool {
+	_, isReported := host.fileSystem.space.lowPeers.Load(id)
+	return isReported || id == host.options.Self.ID && host.fileSystem.space.isLow.Load()
+}
+
+// checkVoterSpace returns nil if the tablet can lose the voters that are low on space, since every voter stores
+// every write and so they will fill up. The others must be a quorum now, and remain one after a further failure.
+func checkVoterSpace(members []Member, isLow func(rpc.NodeID) bool) error {
+	var lowAddresses []string
+	var voterCount, usableCount int
+	for _, member := range members {
+		if !member.IsVoter {
+			continue
+		}
+		voterCount++
+		if isLow(member.Peer.ID) {
+			lowAddresses = append(lowAddresses, member.Peer.Address)
+		} else if member.IsCurrent {
+			usableCount++
+		}
+	}
+	switch quorum := voterCount/2 + 1; {
+	case len(lowAddresses) == 0:
+	case voterCount-len(lowAddresses) <= quorum:
+		return errkind.NoSpace.Errorf("%d of %d metadata servers are low on disk space: %s", len(lowAddresses), voterCount, strings.Join(lowAddresses, ", "))
+	case usableCount < quorum:
+		return errkind.Unavailable.Errorf("%d of %d metadata servers are up to date and have disk space, and a write needs %d", usableCount, voterCount, quorum)
+	}
+	return nil
+}
+
+// CheckSpace returns nil if the tablet may grow. The error is errkind.NoSpace if too many voters are low on space,
+// and errkind.Unavailable if a quorum needs one of them because others do not respond.
+func (transaction *Transaction) CheckSpace() error {
+	leader := transaction.leader
+	return checkVoterSpace(*leader.members.Load(), leader.driver.host.isLowOnSpace)
+}
+
+// CountAddedBytes returns the change in the size of keys and values that the calls of Put and Delete so far make.
+func (transaction *Transaction) CountAddedBytes() (byteCount int) {
+	addedBytesByKey := map[string]int{}
+	for _, write := range transaction.command.Writes {
+		if write.Operation != kv.OperationPut && write.Operation != kv.OperationDelete {
+			continue
+		}
+		addedBytes := 0
+		if write.Operation == kv.OperationPut {
+			addedBytes = len(write.Key) + len(write.Operand)
+		}
+		if value, version := transaction.reader.view.Get(write.Key); version != 0 {
+			addedBytes -= len(write.Key) + len(value)
+		}
+		byteCount += addedBytes - addedBytesByKey[string(write.Key)]
+		addedBytesByKey[string(write.Key)] = addedBytes
+	}
+	return byteCount
+}

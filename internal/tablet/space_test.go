@@ -1,0 +1,132 @@
+package tablet
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/errkind"
+	"restripe/internal/rpc"
+)
+
+func TestTabletGrowsOnlyIfItCanLoseTheVotersThatAreLowOnSpace(t *testing.T) {
+	// Each letter is a member: a voter that is usable (u), low on space (l) or down (d), or a learner that is low (x).
+	for states, expected := range map[string]errkind.Kind{
+		"u": "", "l": errkind.NoSpace, "uul": errkind.NoSpace, "uuuul": "", "uuuxxx": "",
+		"uuuuuull": "", "uuuuulll": errkind.NoSpace, "llllllll": errkind.NoSpace,
+		"uuuuuddd": "", "uuuuuddl": "", "uuuudddl": errkind.Unavailable,
+	} {
+		var members []Member
+		for index, state := range states {
+			members = append(members, Member{Peer: rpc.Peer{ID: rpc.NodeID(index)}, IsVoter: state != 'x', IsCurrent: state != 'd'})
+		}
+		err := checkVoterSpace(members, func(id rpc.NodeID) bool { return states[id] == 'l' || states[id] == 'x' })
+		require.Equal(t, expected, errkind.GetKind(err), "members %s: %v", states, err)
+	}
+}
+
+func TestMinAvailableBytes(t *testing.T) {
+	require.EqualValues(t, 15e9, getMinAvailableBytes(1e12, 0), "a disk that is full of shards has 2% available")
+	require.EqualValues(t, 3e9, getMinAvailableBytes(1e12, 4e9))
+	require.EqualValues(t, 128<<20, getMinAvailableBytes(1<<30, 0))
+	require.EqualValues(t, 16<<20, getMinAvailableBytes(64<<20, 0))
+}
+
+// lowFS reports a disk of 1 GiB on which the tables may use capacityBytes before it is low on space.
+type lowFS struct {
+	vfs.FS
+	capacityBytes int64
+}
+
+func (disk lowFS) GetDiskUsage(directory string) (vfs.DiskUsage, error) {
+	availableBytes := minWorkingBytes + disk.capacityBytes
+	names, err := disk.List(directory)
+	for _, name := range names {
+		if info, err := disk.Stat(disk.PathJoin(directory, name)); err == nil && strings.HasSuffix(name, tableSuffix) {
+			availableBytes -= info.Size()
+		}
+	}
+	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: uint64(availableBytes)}, err
+}
+
+// growMethod stores 64 KiB of random bytes under a key, if the tablet has space.
+const growMethod Method[string, bool] = "grow"
+
+func (c *testCluster) registerGrowMethod() {
+	for _, node := range c.nodes {
+		growMethod.Handle(node.host, func(ctx context.Context, leader *Leader, id RequestID, key string) (bool, error) {
+			return Update(ctx, leader, id, "", func(transaction *Transaction) (bool, error) {
+				transaction.Put([]byte(key), newRandomValue())
+				return true, transaction.CheckSpace()
+			})
+		})
+	}
+}
+
+func (c *testCluster) waitForGrowResult(expected errkind.Kind) {
+	waitUntil(c.t, fmt.Sprintf("a write has error kind %q", expected), func() bool {
+		_, err := growMethod.Call(c.t.Context(), c.router, testTablet, "key")
+		return errkind.GetKind(err) == expected
+	})
+}
+
+func TestLeaderLearnsWhichFollowersAreLowOnSpace(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 5, HostOptions{})
+	c.registerGrowMethod()
+	leaderNode, _ := c.waitForLeader()
+	followers := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == leaderNode })
+	followers[0].host.fileSystem.space.isLow.Store(true)
+	waitUntil(t, "the leader has the report", func() bool { return leaderNode.host.isLowOnSpace(followers[0].peer.ID) })
+	c.waitForGrowResult("")
+
+	followers[1].host.fileSystem.space.isLow.Store(true)
+	c.waitForGrowResult(errkind.NoSpace)
+	// A refusal adds no entry to the log. Releases of earlier outcomes may.
+	status := &leaderNode.host.getDriver(testTablet).status
+	initialIndex := status.Load().Applied
+	for range 50 {
+		c.waitForGrowResult(errkind.NoSpace)
+	}
+	require.Less(t, status.Load().Applied, initialIndex+25)
+
+	followers[1].host.fileSystem.space.isLow.Store(false)
+	c.waitForGrowResult("")
+}
+
+func TestDeletionOfAFewKeysEndsAShortageOfSpace(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1, HostOptions{Retention: time.Second, FileSystem: lowFS{vfs.NewMem(), 7 << 20}})
+	c.registerGrowMethod()
+	_, leader := c.waitForLeader()
+	host := leader.driver.host
+	updateKeys := func(count int, update func(*Transaction, []byte)) {
+		for index := range count {
+			_, err := Update(t.Context(), leader, RequestID{}, "", func(transaction *Transaction) (bool, error) {
+				update(transaction, []byte{byte(index)})
+				return true, nil
+			})
+			require.NoError(t, err)
+		}
+	}
+	updateKeys(128, func(transaction *Transaction, key []byte) { transaction.Put(key, newRandomValue()) })
+	waitUntil(t, "the log is truncated", func() bool { return leader.driver.status.Load().LogBytes == 0 })
+	require.NoError(t, host.database.Flush())
+	waitUntil(t, "the host is low on space", host.fileSystem.space.isLow.Load)
+	c.waitForGrowResult(errkind.NoSpace)
+	updateKeys(32, (*Transaction).Delete)
+	c.waitForGrowResult("")
+}
+
+func newRandomValue() []byte {
+	value := make([]byte, 64<<10)
+	_, _ = rand.Read(value)
+	return value
+}

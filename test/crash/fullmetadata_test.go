@@ -1,0 +1,181 @@
+package crash
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/lifecycle"
+	"github.com/minio/minio-go/v7/pkg/tags"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/erasure"
+	"restripe/internal/server"
+)
+
+// limitedDisk is a disk of 1 GiB, of which other files leave capacityBytes to the metadata.
+type limitedDisk struct {
+	vfs.FS
+	capacityBytes *atomic.Int64
+}
+
+func (disk limitedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	const directory = "/node/" + server.MetadataSubdirectory
+	capacityBytes, usedBytes := disk.capacityBytes.Load(), int64(0)
+	if capacityBytes == 0 {
+		return vfs.DiskUsage{}, vfs.ErrUnsupported
+	}
+	names, err := disk.List(directory)
+	for _, name := range names {
+		if info, err := disk.Stat(disk.PathJoin(directory, name)); err == nil {
+			usedBytes += info.Size()
+		}
+	}
+	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: uint64(max(0, capacityBytes-usedBytes))}, err
+}
+
+func (disk limitedDisk) isFull() bool {
+	usage, err := disk.GetDiskUsage("")
+	return err == nil && usage.AvailBytes == 0
+}
+
+// minAvailableBytes is the free space below which a limitedDisk is low on space.
+const minAvailableBytes = 128 << 20
+
+func setMetadataCapacity(nodes []*testNode, capacityBytes int64) {
+	for _, node := range nodes {
+		node.metadataCapacityBytes.Store(capacityBytes)
+	}
+}
+
+func isInsufficientStorage(err error) bool {
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	return response.StatusCode == http.StatusInsufficientStorage
+}
+
+// metadataClient sends each request once.
+type metadataClient struct {
+	*minio.Core
+	c        *testCluster
+	putCount atomic.Int64
+}
+
+func (c *testCluster) newMetadataClient() *metadataClient {
+	core, err := minio.NewCore(c.metadataNodes[0].settings.S3Address,
+		&minio.Options{Creds: credentials.NewStaticV4("access", "secret", ""), Region: "us-east-1", MaxRetries: 1})
+	require.NoError(c.t, err)
+	return &metadataClient{Core: core, c: c}
+}
+
+// putEmptyObject writes a new key with 2 KB of user metadata.
+func (client *metadataClient) putEmptyObject(bucket string) (minio.UploadInfo, error) {
+	var text strings.Builder
+	for text.Len() < 2000 {
+		text.WriteString(rand.Text())
+	}
+	options := minio.PutObjectOptions{UserMetadata: map[string]string{"a": text.String()}}
+	return client.Client.PutObject(client.c.ctx, bucket, fmt.Sprint("empty/", client.putCount.Add(1)), strings.NewReader(""), 0, options)
+}
+
+func (client *metadataClient) waitUntilWritable() {
+	client.c.waitUntil("writes resume", func() string {
+		if _, err := client.putEmptyObject("bucket"); err != nil {
+			return err.Error()
+		}
+		return ""
+	})
+}
+
+func TestFullMetadataDisksRefuseOnlyGrowth(t *testing.T) {
+	c := startCluster(t, newRepairOptions(erasure.Nested, wideProfile))
+	ctx, client := c.ctx, c.newMetadataClient()
+	// The last object is large enough that its readers pin it.
+	objects := c.putObjects("objects/", []int64{1, rowSize, 2 * rowSize, 17 << 20})
+	require.NoError(t, client.MakeBucket(ctx, "locked", minio.MakeBucketOptions{ObjectLocking: true}))
+	version, err := client.putEmptyObject("locked")
+	require.NoError(t, err)
+	setLegalHold := func(status minio.LegalHoldStatus) error {
+		return client.PutObjectLegalHold(ctx, "locked", version.Key, minio.PutObjectLegalHoldOptions{Status: &status})
+	}
+	require.NoError(t, setLegalHold(minio.LegalHoldEnabled))
+	uploadID, err := client.NewMultipartUpload(ctx, "bucket", "upload", minio.PutObjectOptions{})
+	require.NoError(t, err)
+
+	setMetadataCapacity(c.metadataNodes, minAvailableBytes+4<<20)
+	var writers errgroup.Group
+	for range 16 {
+		writers.Go(func() (err error) {
+			for err == nil {
+				_, err = client.putEmptyObject("bucket")
+			}
+			return err
+		})
+	}
+	err = writers.Wait()
+	require.True(t, isInsufficientStorage(err), "after %d objects: %v", client.putCount.Load(), err)
+
+	// A compaction must not end the shortage.
+	setMetadataCapacity(c.metadataNodes, minAvailableBytes-1)
+	// Each leader hears of the shortage on its own. 100 keys cover all tablets.
+	for refusedCount := 0; refusedCount < 100; refusedCount++ {
+		if _, err := client.putEmptyObject("bucket"); !isInsufficientStorage(err) {
+			require.NoError(t, err)
+			refusedCount = 0
+		}
+	}
+	tagValue := ""
+	c.waitUntil("the root tablet refuses a longer tag", func() string {
+		tagValue += "a"
+		if err := client.SetBucketTagging(ctx, "locked", newTags(t, tagValue)); !isInsufficientStorage(err) {
+			return fmt.Sprint("error ", err)
+		}
+		return ""
+	})
+	rules := &lifecycle.Configuration{Rules: []lifecycle.Rule{{ID: "rule", Status: "Enabled", Expiration: lifecycle.Expiration{Days: 1}}}}
+	source := minio.CopySrcOptions{Bucket: "bucket", Object: objects[0].Key}
+	for name, err := range map[string]error{
+		"PutObject":             getError(client.Client.PutObject(ctx, "bucket", "new", strings.NewReader("a"), 1, minio.PutObjectOptions{})),
+		"CopyObject":            getError(client.Client.CopyObject(ctx, minio.CopyDestOptions{Bucket: "bucket", Object: "copy"}, source)),
+		"CreateMultipartUpload": getError(client.NewMultipartUpload(ctx, "bucket", "new", minio.PutObjectOptions{})),
+		"UploadPart":            getError(client.PutObjectPart(ctx, "bucket", "upload", uploadID, 1, strings.NewReader(""), 0, minio.PutObjectPartOptions{})),
+		"PutObjectTagging":      client.PutObjectTagging(ctx, "bucket", objects[0].Key, newTags(t, "value"), minio.PutObjectTaggingOptions{}),
+		"delete marker":         client.RemoveObject(ctx, "locked", version.Key, minio.RemoveObjectOptions{}),
+		"CreateBucket":          client.MakeBucket(ctx, "new", minio.MakeBucketOptions{}),
+		"PutBucketLifecycle":    client.SetBucketLifecycle(ctx, "bucket", rules),
+	} {
+		assert.True(t, isInsufficientStorage(err), "%s: %v", name, err)
+	}
+
+	require.NoError(t, c.s3.VerifyObjects(ctx, objects))
+	require.NoError(t, client.AbortMultipartUpload(ctx, "bucket", "upload", uploadID))
+	require.NoError(t, setLegalHold(minio.LegalHoldDisabled))
+	require.NoError(t, client.RemoveObject(ctx, "locked", version.Key, minio.RemoveObjectOptions{VersionID: version.VersionID}))
+	require.NoError(t, client.RemoveBucket(ctx, "locked"))
+	require.NoError(t, c.s3.DeleteObjects(ctx, objects[:2]))
+	require.NoError(t, c.admin.CollectGarbage(ctx, true))
+	lostNode := c.listSlotNodes(c.findFullWidthVolume(), 0)[0]
+	c.stopNodes(lostNode)
+	c.waitUntilLost(lostNode)
+	c.waitUntilHealthy()
+	require.NoError(t, c.s3.VerifyObjects(ctx, objects[2:]))
+
+	setMetadataCapacity(c.metadataNodes, 2*minAvailableBytes)
+	client.waitUntilWritable()
+}
+
+func getError[Result any](_ Result, err error) error { return err }
+
+func newTags(t *testing.T, value string) *tags.Tags {
+	set, err := tags.NewTags(map[string]string{"key": value}, false)
+	require.NoError(t, err)
+	return set
+}
