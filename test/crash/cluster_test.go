@@ -102,25 +102,39 @@ func markParallel(t *testing.T) {
 	}
 }
 
-// startCluster marks t as parallel, except under the race detector.
-func startCluster(t *testing.T, options clusterOptions) *testCluster {
+// newTestCluster returns a cluster without nodes. It marks t as parallel, except under the race detector.
+func newTestCluster(t *testing.T, options clusterOptions) *testCluster {
 	markParallel(t)
 	clusterSemaphore <- struct{}{}
 	t.Cleanup(func() { <-clusterSemaphore })
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	c := &testCluster{t: t, ctx: ctx, settings: options.settings}
+	return &testCluster{t: t, ctx: ctx, settings: options.settings}
+}
+
+// startCluster marks t as parallel, except under the race detector.
+func startCluster(t *testing.T, options clusterOptions) *testCluster {
+	c := newTestCluster(t, options)
 	adminSettings := c.createNodes(options)
 	t.Cleanup(func() { c.stopNodes(c.listNodes()...) })
-	for _, node := range c.listNodes() {
+	c.initializeCluster(adminSettings, c.listNodes())
+	return c
+}
+
+func (c *testCluster) getTarget() workload.Target {
+	return workload.Target{Endpoints: []string{"http://" + c.metadataNodes[0].settings.S3Address}, AccessKey: "access", SecretKey: "secret", Bucket: "bucket"}
+}
+
+// initializeCluster starts nodes, and creates the cluster and its bucket.
+func (c *testCluster) initializeCluster(adminSettings config.Admin, nodes []*testNode) {
+	for _, node := range nodes {
 		node.startServer()
 	}
-	target := workload.Target{Endpoints: []string{"http://" + c.metadataNodes[0].settings.S3Address}, AccessKey: "access", SecretKey: "secret", Bucket: "bucket"}
+	target := c.getTarget()
 	c.createClients(adminSettings, target)
-	require.NoError(t, c.admin.InitializeCluster(ctx, admin.InitRequest{Settings: options.settings, AccessKey: target.AccessKey, SecretKey: target.SecretKey}))
-	c.waitUntilReady(c.listNodes())
-	require.NoError(t, c.s3.CreateBucket(ctx))
-	return c
+	require.NoError(c.t, c.admin.InitializeCluster(c.ctx, admin.InitRequest{Settings: c.settings, AccessKey: target.AccessKey, SecretKey: target.SecretKey}))
+	c.waitUntilReady(nodes)
+	require.NoError(c.t, c.s3.CreateBucket(c.ctx))
 }
 
 func (c *testCluster) createNodes(options clusterOptions) config.Admin {
