@@ -182,7 +182,11 @@ func (store *Store) replayRecords(id shard.ID, records []journalRecord) error {
 		return file.commitChange(func() error {
 			var transfers []transfer
 			for _, record := range records {
-				transfers = append(transfers, planWrite(shard.Ranges{record.blocks}, record.payload, record.entries)...)
+				planned, err := store.planReplay(file, record)
+				if err != nil {
+					return err
+				}
+				transfers = append(transfers, planned...)
 			}
 			return errors.Join(store.runWrites(rpc.ClassClient, file, transfers), store.space.updateUsage(id, file))
 		})

@@ -40,7 +40,7 @@ func (store *Store) punchRanges(ctx context.Context, file File, ranges shard.Ran
 	if err != nil {
 		return err
 	}
-	blockLimit := (info.SizeBytes + segmentSize - 1) / segmentSize * blocksPerSegment
+	blockLimit := getBlockLimit(info.SizeBytes)
 	for _, blockRange := range ranges {
 		if err := ctx.Err(); err != nil {
 			return err

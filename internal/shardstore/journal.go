@@ -29,8 +29,8 @@ var errJournalFull = errors.New("the journal has no room")
 // journal makes small client writes to different shards durable with one sequential write and one sync.
 //
 // A journaled write is also applied to its shard file, unsynced, so readers find it there. A checkpoint syncs those
-// files and then resets the segment. Blocks are written once, so replay is idempotent and needs no order. The only
-// conflict is with the removal of blocks, which therefore calls flushOverlap.
+// files and then resets the segment. Whatever removes a block or writes it again first calls flushOverlap, so
+// a block has at most one record, and replay is idempotent and needs no order.
 type journal struct {
 	store        *Store
 	directory    Directory

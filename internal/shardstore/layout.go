@@ -39,6 +39,11 @@ func countBlocksBefore(offset int64) int64 {
 	return offset/segmentSize*blocksPerSegment + shard.CountCoveringBlocks(payloadBytes)
 }
 
+// getBlockLimit returns the index of the first block whose entry and payload both lie in a segment beyond a file's end.
+func getBlockLimit(sizeBytes int64) int64 {
+	return (sizeBytes + segmentSize - 1) / segmentSize * blocksPerSegment
+}
+
 // splitAtSegments yields the parts of ranges that lie within one segment, each with the position of its first block.
 func splitAtSegments(ranges shard.Ranges) iter.Seq2[int64, shard.Range] {
 	return func(yield func(int64, shard.Range) bool) {
@@ -93,6 +98,16 @@ func appendVector(transfers []transfer, offset int64, vector []byte) []transfer 
 
 // validateRequest checks the arguments of a read or write, which come from the network.
 func validateRequest(id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
+	if err := validateRanges(id, ranges); err != nil {
+		return err
+	}
+	if expectedSize := shard.GetBufferSize(ranges.CountBlocks()); int64(len(buffer)) != expectedSize {
+		return errkind.Invalid.Errorf("shard %s: buffer has %d bytes, expected %d for %d blocks", id, len(buffer), expectedSize, ranges.CountBlocks())
+	}
+	return nil
+}
+
+func validateRanges(id shard.ID, ranges shard.Ranges) error {
 	var previousEnd int64
 	for _, blockRange := range ranges {
 		if blockRange.Start < previousEnd || blockRange.Count < 0 || blockRange.Count > maxBlockCount-blockRange.Start {
@@ -100,9 +115,6 @@ func validateRequest(id shard.ID, ranges shard.Ranges, buffer shard.Buffer) erro
 				id, blockRange.Count, blockRange.Start, previousEnd, int64(maxBlockCount))
 		}
 		previousEnd = blockRange.GetEnd()
-	}
-	if expectedSize := shard.GetBufferSize(ranges.CountBlocks()); int64(len(buffer)) != expectedSize {
-		return errkind.Invalid.Errorf("shard %s: buffer has %d bytes, expected %d for %d blocks", id, len(buffer), expectedSize, ranges.CountBlocks())
 	}
 	return id.Role.Validate()
 }

@@ -40,6 +40,7 @@ type Store struct {
 	health     *diskHealth
 	readSlots  *semaphore.Weighted
 	journal    *journal
+	writeLocks rangeLocks
 	byteCounts [rpc.ClassCount]struct{ read, written atomic.Int64 }
 }
 
@@ -54,12 +55,13 @@ func Open(options Options) (*Store, error) {
 		return nil, wrapError("open shard store", options.Directory, err)
 	}
 	store := &Store{
-		path:      options.Directory,
-		directory: directory,
-		handles:   newHandleCache(directory),
-		readSlots: semaphore.NewWeighted(readSlotCount),
-		health:    &diskHealth{directory: directory},
-		space:     newSpaceAccount(directory, options.CapacityBytes, options.ReservedBytes),
+		path:       options.Directory,
+		directory:  directory,
+		handles:    newHandleCache(directory),
+		readSlots:  semaphore.NewWeighted(readSlotCount),
+		writeLocks: rangeLocks{holders: map[shard.ID][]*rangeLock{}},
+		health:     &diskHealth{directory: directory},
+		space:      newSpaceAccount(directory, options.CapacityBytes, options.ReservedBytes),
 	}
 	if err = store.loadUsage(); err == nil && options.JournalDirectory != "" {
 		err = store.startJournal(options)

@@ -15,8 +15,9 @@ import (
 
 // Write stores buffer at ranges and returns once it is durable. It creates the file on first use, and is idempotent.
 //
-// The error kind is errkind.Corrupt if the tags of a data role do not match, in which case nothing was written,
-// errkind.NoSpace if the class of ctx has too little free space, and errkind.Unavailable after an I/O error.
+// Nothing was written if the error kind is errkind.Corrupt, for tags of a data role that do not match, or shard.ErrReused,
+// for a block that is stored with other content. It is errkind.NoSpace if the class of ctx has too little free space,
+// and errkind.Unavailable after an I/O error.
 func (store *Store) Write(ctx context.Context, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
 	if err := validateRequest(id, ranges, buffer); err != nil {
 		return err
@@ -33,6 +34,11 @@ func (store *Store) writeBlocks(class rpc.Class, id shard.ID, ranges shard.Range
 	if err := encodeEntries(id, ranges, buffer, entries); err != nil {
 		return err
 	}
+	defer store.writeLocks.lockRanges(id, ranges)()
+	// After a failed sync, only the journal may hold an acknowledged block.
+	if err := store.journal.flushOverlap(id, ranges); err != nil {
+		return err
+	}
 	maxGrowthBytes := int64(len(buffer.GetPayload())) + countSegments(ranges)*checksumPageSize
 	pendingBytes, err := store.space.admitWrite(id, class, maxGrowthBytes)
 	if err != nil {
@@ -41,6 +47,9 @@ func (store *Store) writeBlocks(class rpc.Class, id shard.ID, ranges shard.Range
 	defer store.space.finishWrite(pendingBytes)
 	transfers := planWrite(ranges, buffer.GetPayload(), entries)
 	return store.handles.runWithFile(id, true, func(file *shardFile) error {
+		if err := store.refuseOverwrite(class, file, id, ranges, entries); err != nil {
+			return err
+		}
 		initialFailedCount, err := file.applyChange(func() error {
 			return errors.Join(store.runWrites(class, file, transfers), store.space.updateUsage(id, file))
 		})

@@ -300,6 +300,7 @@ func (volume *testVolume) rewriteParity(nodeIndex int, row testRow, position int
 		ranges, chunk := shard.Ranges{row.blocks}, make(shard.Buffer, shard.GetBufferSize(row.blocks.Count))
 		require.NoError(volume.t, volume.getNode(id).store.Read(volume.ctx, id, ranges, chunk))
 		changeBlock(chunk.GetBlock(position))
+		require.NoError(volume.t, volume.getNode(id).store.Punch(volume.ctx, id, ranges))
 		require.NoError(volume.t, volume.getNode(id).store.Write(volume.ctx, id, ranges, chunk))
 	}
 }
