@@ -98,8 +98,8 @@ func (backup *Backup) verifyFiles() error {
 	if err := backup.visitRecords(metadata.RootTablet, backup.addRootRecord); err != nil {
 		return err
 	}
-	if config := backup.clusterMap.Config; config == nil || config.FormatVersion != cluster.FormatVersion {
-		return errkind.Invalid.Errorf("the backup in %s has no records of format %d", backup.directory, cluster.FormatVersion)
+	if config := backup.clusterMap.Config; config == nil || config.FormatVersion < cluster.MinFormatVersion || config.FormatVersion > cluster.FormatVersion {
+		return errkind.Invalid.Errorf("the backup in %s has no records of format %d to %d", backup.directory, cluster.MinFormatVersion, cluster.FormatVersion)
 	}
 	for _, entry := range backup.clusterMap.Tablets {
 		if _, exists := backup.Files[entry.ID]; entry.IsReady && !exists {

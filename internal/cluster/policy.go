@@ -13,8 +13,12 @@ import (
 	"restripe/internal/rpc"
 )
 
-// FormatVersion numbers the schema of the records of all tablets.
-const FormatVersion = 1
+const (
+	// FormatVersion numbers the schema of the records of all tablets.
+	FormatVersion = 2
+	// MinFormatVersion is the oldest schema whose records this version reads. The root raises it to FormatVersion.
+	MinFormatVersion = 1
+)
 
 // Config is the part of the map that administrators change.
 type Config struct {

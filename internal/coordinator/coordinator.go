@@ -67,7 +67,7 @@ func NewService(client *cluster.Client) *Service {
 
 // RegisterHandlers makes host serve the methods of the root tablet, and server those of a delegate.
 func (service *Service) RegisterHandlers(host *tablet.Host, server *rpc.Server) {
-	metadata.HandleView(host, cluster.GetDelta, service.getDelta)
+	cluster.GetDelta.Handle(host, service.serveDelta)
 	metadata.HandleView(host, GetWaveProgress, service.getWaveProgress)
 	handleMapUpdate(service, host, cluster.PublishTablets, publishTablets)
 	handleMapUpdate(service, host, ImportHistories, importHistories)

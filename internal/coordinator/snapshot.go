@@ -98,14 +98,6 @@ func listNewerRecords[Record any](all []*versionedRecord[Record], since uint64) 
 	return records
 }
 
-func (service *Service) getDelta(reader tablet.Reader, since uint64) (cluster.Delta, error) {
-	loaded, err := service.loadSnapshot(reader)
-	if err != nil {
-		return cluster.Delta{}, err
-	}
-	return loaded.getDelta(since), nil
-}
-
 func (service *Service) viewMap(ctx context.Context, leader *tablet.Leader) (*cluster.Map, error) {
 	loaded, err := tablet.View(ctx, leader, service.loadSnapshot)
 	if err != nil {

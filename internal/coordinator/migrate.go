@@ -1,0 +1,36 @@
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+
+	"restripe/internal/cluster"
+	"restripe/internal/tablet"
+)
+
+// serveDelta raises an older records format before it answers. A process needs the map before it writes any record, and
+// refuses a map of another format than its own, so no record of the new format precedes the new number.
+//
+// Format 2 only adds fields to records, so the migration rewrites none of them.
+func (service *Service) serveDelta(ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, since uint64) (cluster.Delta, error) {
+	loaded, err := tablet.View(ctx, leader, service.loadSnapshot)
+	if err == nil && loaded.FormatVersion < cluster.FormatVersion {
+		if err = service.editMap(ctx, leader, raiseFormat); err == nil {
+			slog.Info("raised the format of the metadata records", "from", loaded.FormatVersion, "to", cluster.FormatVersion)
+			loaded, err = tablet.View(ctx, leader, service.loadSnapshot)
+		}
+	}
+	if err != nil {
+		return cluster.Delta{}, err
+	}
+	return loaded.getDelta(since), nil
+}
+
+func raiseFormat(editor mapEditor) error {
+	if editor.FormatVersion < cluster.FormatVersion {
+		next := editor.Config
+		next.FormatVersion = cluster.FormatVersion
+		editor.putConfig(next)
+	}
+	return nil
+}
