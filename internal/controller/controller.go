@@ -38,6 +38,7 @@ func NewService(self rpc.NodeID, clusterClient *cluster.Client) *Service {
 func (service *Service) RegisterHandlers(host *tablet.Host) {
 	cluster.HandleWithState(&service.registry, host, ReserveBlocks, (*controller).reserveBlocks)
 	cluster.HandleWithState(&service.registry, host, ReportDamage, (*controller).reportDamage)
+	cluster.HandleWithState(&service.registry, host, ReportReuse, (*controller).reportReuse)
 	cluster.HandleWithState(&service.registry, host, GetSummary, (*controller).getSummary)
 	cluster.HandleWithState(&service.registry, host, getNodeUsageMethod, (*controller).getNodeUsage)
 	cluster.HandleWithState(&service.registry, host, previewNodesMethod, (*controller).previewNodes)

@@ -1,6 +1,10 @@
 package metadata
 
 import (
+	"slices"
+	"time"
+
+	"restripe/internal/codec"
 	"restripe/internal/errkind"
 	"restripe/internal/shard"
 	"restripe/internal/table"
@@ -15,11 +19,29 @@ type Extent struct {
 	Block int64
 	// Length is the row's size in object bytes, which determines its shape.
 	Length int64
+	// Digest is empty in an extent of records format 1, whose blocks are verified only by their tags.
+	Digest shard.RowDigest
 }
 
-func (extent Extent) getRowKey() []byte {
-	return table.AppendInteger(newVolumeKey(extent.Volume), extent.Block)
+// formatOneExtentHeader is the first byte of a CBOR array of 3 elements.
+const formatOneExtentHeader = 0x83
+
+// UnmarshalCBOR also accepts an extent of records format 1, which ends before Digest.
+func (extent *Extent) UnmarshalCBOR(data []byte) error {
+	if len(data) > 0 && data[0] == formatOneExtentHeader {
+		data = slices.Concat([]byte{formatOneExtentHeader + 1}, data[1:], codec.Encode(nil))
+	}
+	type extentFields Extent
+	decoded, err := codec.Decode[extentFields](data)
+	*extent = Extent(decoded)
+	return err
 }
+
+func newRowKey(id shard.VolumeID, block int64) []byte {
+	return table.AppendInteger(newVolumeKey(id), block)
+}
+
+func (extent Extent) getRowKey() []byte { return newRowKey(extent.Volume, extent.Block) }
 
 // rowRecord is the entry of an extent in its volume's live or freed list.
 type rowRecord struct {
@@ -33,8 +55,8 @@ func newRowRecord(volume *Volume, length int64) rowRecord {
 	return rowRecord{ChunkBlocks: shape.ChunkBlocks, UsedSlots: shape.UsedSlots}
 }
 
-// registerExtent makes an extent live, provided that its volume is still open.
-func registerExtent(transaction *tablet.Transaction, extent Extent) error {
+// registerExtent makes an extent live, provided that its volume is still open and its blocks are unused.
+func registerExtent(transaction *tablet.Transaction, extent Extent, volumeCreatedAt time.Time) error {
 	if extent.Length < 1 || extent.Block < 0 {
 		return errkind.Invalid.Errorf("an extent needs a positive length and a non-negative block, got length %d at block %d", extent.Length, extent.Block)
 	}
@@ -46,6 +68,9 @@ func registerExtent(transaction *tablet.Transaction, extent Extent) error {
 		return shard.ErrSealed.Errorf("volume %s is sealed", extent.Volume)
 	}
 	row := newRowRecord(&volume, extent.Length)
+	if err := requireUnusedBlocks(transaction, &volume, volumeCreatedAt, shard.Range{Start: extent.Block, Count: row.ChunkBlocks}); err != nil {
+		return err
+	}
 	liveTable.Put(transaction, extent.getRowKey(), row)
 	addUsage(transaction, extent, row, 1)
 	return nil
@@ -87,7 +112,7 @@ type RowBatch struct {
 // ListLiveRows returns the live rows from startBlock on, as many as have at most maxBlocks per shard, but at least one.
 func ListLiveRows(reader tablet.Reader, id shard.VolumeID, startBlock, maxBlocks int64) (RowBatch, error) {
 	batch := RowBatch{Rows: RowSet{}, EndBlock: startBlock, IsLast: true}
-	span := table.Span{Prefix: newVolumeKey(id), Start: table.AppendInteger(newVolumeKey(id), startBlock)}
+	span := table.Span{Prefix: newVolumeKey(id), Start: newRowKey(id, startBlock)}
 	err := liveTable.Scan(reader, span, func(row table.Row[rowRecord]) (bool, error) {
 		if batch.IsLast = len(batch.Rows) == 0 || row.Record.ChunkBlocks <= maxBlocks; batch.IsLast {
 			blocks := getRowBlocks(row)
@@ -126,7 +151,7 @@ func ListFreedRows(reader tablet.Reader, id shard.VolumeID, limit int) ([]shard.
 // RemoveFreedRows takes rows that ListFreedRows returned off the freed list.
 func RemoveFreedRows(transaction *tablet.Transaction, id shard.VolumeID, freed []shard.Range) {
 	for _, blocks := range freed {
-		freedTable.Delete(transaction, Extent{Volume: id, Block: blocks.Start}.getRowKey())
+		freedTable.Delete(transaction, newRowKey(id, blocks.Start))
 	}
 }
 

@@ -14,6 +14,9 @@ import (
 	"restripe/internal/tablet/tablettest"
 )
 
+// reservedBlockCount is the cursor of a new volume of a fixture.
+const reservedBlockCount = 1 << 30
+
 // fixture is a tablet with the marker of one bucket and one open volume.
 type fixture struct {
 	t         *testing.T
@@ -88,7 +91,7 @@ func (f *fixture) openVolume() {
 	volume := Volume{Code: NewDefaultSettings().Code}
 	f.requireUpdate(func(transaction *tablet.Transaction) error {
 		allocation, err := CreateVolume(transaction, 1, 0, &volume, math.MaxInt32)
-		ReserveBlocks(transaction, volume.ID, allocation, 1)
+		ReserveBlocks(transaction, volume.ID, allocation, reservedBlockCount)
 		return err
 	})
 	f.volume = volume.ID

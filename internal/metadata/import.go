@@ -4,8 +4,15 @@ import "restripe/internal/tablet"
 
 // The functions in this file serve tablet.ImportRecords.
 
-// ImportObject writes the records that CommitObject would.
+// ImportObject writes the records that CommitObject would. It sets request.VolumeCreatedAt itself.
 func ImportObject(transaction *tablet.Transaction, request CommitObjectRequest) error {
+	if request.Extent != nil {
+		volume, err := ReadVolume(transaction, request.Extent.Volume)
+		if err != nil {
+			return err
+		}
+		request.VolumeCreatedAt = volume.CreatedAt
+	}
 	_, err := commitObject(transaction, request)
 	return err
 }

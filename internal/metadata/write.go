@@ -48,6 +48,8 @@ type BodyRequest struct {
 	// Extent, if not nil, holds the bytes of the body that end at EndOffset.
 	Extent    *Extent
 	EndOffset int64
+	// VolumeCreatedAt is from the volume record by which Extent was written.
+	VolumeCreatedAt time.Time `cbor:",omitzero"`
 }
 
 func (request BodyRequest) getBodyKey() []byte { return newBodyKey(request.Content, request.Body) }
@@ -79,7 +81,7 @@ func appendExtent(transaction *tablet.Transaction, request BodyRequest) error {
 		return nil
 	}
 	extentTable.Put(transaction, table.AppendInteger(request.getBodyKey(), request.EndOffset), *request.Extent)
-	return registerExtent(transaction, *request.Extent)
+	return registerExtent(transaction, *request.Extent, request.VolumeCreatedAt)
 }
 
 // finishBody registers the last extent of a body and ends its lease.

@@ -157,11 +157,11 @@ func (writer *bodyWriter) storeRow(
 ) error {
 	_, err := withBucket(ctx, writer.Store, writer.address.Bucket, func(bucket metadata.Bucket) (metadata.Empty, error) {
 		id := bucket.SelectTablet(writer.address.Key)
-		registerInOrder := func(extent *metadata.Extent) error {
+		registerInOrder := func(extent *metadata.Extent, volumeCreatedAt time.Time) error {
 			if err := previous.waitForResult(); err != nil {
 				return err
 			}
-			request := metadata.BodyRequest{Body: writer.bodyID, HasLease: writer.stopRenewing != nil, EndOffset: endOffset, Extent: extent}
+			request := metadata.BodyRequest{Body: writer.bodyID, HasLease: writer.stopRenewing != nil, EndOffset: endOffset, Extent: extent, VolumeCreatedAt: volumeCreatedAt}
 			request.Bucket, request.Key, request.Content = bucket.ID, writer.address.Key, writer.address.ID
 			if request.HasLease && writer.lease.Bucket != bucket.ID {
 				// withBucket tries again if this row started with an older record than the previous row ended with.
@@ -171,9 +171,9 @@ func (writer *bodyWriter) storeRow(
 			return register(id, request)
 		}
 		if buffered == nil {
-			return metadata.Empty{}, registerInOrder(nil)
+			return metadata.Empty{}, registerInOrder(nil, time.Time{})
 		}
-		return metadata.Empty{}, writer.writeRow(ctx, id, buffered, func(extent metadata.Extent) error { return registerInOrder(&extent) })
+		return metadata.Empty{}, writer.writeRow(ctx, id, buffered, registerInOrder)
 	})
 	return err
 }

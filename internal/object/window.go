@@ -119,6 +119,7 @@ func (store *Store) readChunks(ctx context.Context, id tablet.ID, read *chunkRea
 		var readErr error
 		read.buffers, readErr = store.storage.ReadData(rpc.WithClass(ctx, rpc.ClassClient), storage.DataRequest{
 			Sources: store.cluster.GetMap().LocateSources(&volume.Volume), Slots: read.slots, UsedSlots: read.shape.UsedSlots, Blocks: read.getBlocks(),
+			Chunk: shard.Range{Start: read.Extent.Block, Count: read.shape.ChunkBlocks}, Digest: read.Extent.Digest,
 			ReportCorrupt: func(corrupt shard.ID) { store.reportDamage(ctx, id, read.Extent, corrupt) },
 		})
 		if readErr == nil || attempt == maxOpenAttempts {

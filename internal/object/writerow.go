@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"restripe/internal/clock"
+	"restripe/internal/controller"
 	"restripe/internal/erasure"
 	"restripe/internal/errkind"
 	"restripe/internal/metadata"
@@ -46,27 +47,43 @@ type rowWriter struct {
 }
 
 // writeRow calls register with an extent whose chunks are all synced. It tries again elsewhere if a node
-// fails or is slow, or if register finds the volume sealed.
-func (store *Store) writeRow(ctx context.Context, id tablet.ID, buffered *row, register func(metadata.Extent) error) (err error) {
+// fails or is slow, or if a node or register refuses the volume.
+func (store *Store) writeRow(
+	ctx context.Context, id tablet.ID, buffered *row, register func(extent *metadata.Extent, volumeCreatedAt time.Time) error,
+) (err error) {
 	writer := &rowWriter{Store: store, row: buffered, tabletID: id, startedAt: time.Now(), failures: map[rpc.NodeID]error{}}
-	for attempt := 0; attempt < maxWriteAttempts && ctx.Err() == nil; attempt++ {
+	// Any number of volume IDs may have been issued before, and each refusal seals one, so only time limits those attempts.
+	canSkipVolume := func() bool { return errors.Is(err, shard.ErrReused) && time.Since(writer.startedAt) < writeTimeout }
+	for attempt := 0; (attempt < maxWriteAttempts || canSkipVolume()) && ctx.Err() == nil; attempt++ {
 		volume, blocks, reserveErr := writer.reserveBlocks(ctx)
 		if reserveErr != nil {
 			return reserveErr
 		}
 		takenAt := time.Now()
 		if err = writer.writeChunks(ctx, volume, blocks); err == nil {
-			if err = register(metadata.Extent{Volume: volume.ID, Block: blocks.Start, Length: buffered.length}); !errors.Is(err, shard.ErrSealed) {
+			extent := &metadata.Extent{Volume: volume.ID, Block: blocks.Start, Length: buffered.length, Digest: shard.ComputeRowDigest(buffered.chunks)}
+			err = register(extent, volume.CreatedAt)
+			if !isVolumeRefused(err) {
 				return err
 			}
 		}
-		if errors.Is(err, shard.ErrSealed) {
+		if errors.Is(err, shard.ErrReused) {
+			if _, err := callTablet(ctx, store, controller.ReportReuse, id, volume.ID); err != nil {
+				return err
+			}
+		}
+		if isVolumeRefused(err) {
 			store.reservations.dropReservations(id, takenAt)
 		} else if outageErr := writer.checkOutage(writer.slowNodes); outageErr != nil {
 			return outageErr
 		}
 	}
 	return errkind.Unavailable.Errorf("no volume accepted the row: %v", errors.Join(err, ctx.Err()).Error())
+}
+
+// isVolumeRefused reports whether err rules out a volume, and says nothing about the health of its nodes.
+func isVolumeRefused(err error) bool {
+	return errors.Is(err, shard.ErrSealed) || errors.Is(err, shard.ErrReused)
 }
 
 // reserveBlocks never selects a silent node.
@@ -176,10 +193,10 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volum
 			stragglerTimer.Reset(delay + (stragglerFactor-1)*time.Since(startedAt))
 			continue
 		}
-		if firstErr == nil || errors.Is(result.err, shard.ErrSealed) {
+		if firstErr == nil || isVolumeRefused(result.err) {
 			firstErr = result.err
 		}
-		if ctx.Err() == nil && !errors.Is(result.err, shard.ErrSealed) {
+		if ctx.Err() == nil && !isVolumeRefused(result.err) {
 			writer.recordFailure(result, errors.Is(writeCtx.Err(), context.Canceled))
 		}
 	}

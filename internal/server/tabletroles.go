@@ -49,7 +49,7 @@ var rolesByTabletMethod = indexRolesByMethod(
 		"metadata.GetCreationEpoch", "metadata.ListBuckets", "metadata.UpdateMarker",
 
 		// Objects and their volumes.
-		"controller.ReportDamage", "controller.ReserveBlocks",
+		"controller.ReportDamage", "controller.ReportReuse", "controller.ReserveBlocks",
 		"metadata.AbortBody", "metadata.ChangeAttribute", "metadata.CommitObject", "metadata.DeleteObjects", "metadata.ExtendBody",
 		"metadata.GetObject", "metadata.GetVolume", "metadata.ListObjects", "metadata.ListPieces", "metadata.ListVersions",
 		"metadata.ReplaceAttributes", "metadata.UpdatePin",

@@ -45,6 +45,8 @@ type fetch struct {
 	isDone    bool
 	// buffer is nil until the fetch has succeeded.
 	buffer shard.Buffer
+	// unreadTags is the sum over the blocks of the row that the attempt omits, if it has a digestCheck.
+	unreadTags shard.TagSum
 	// isVerified is true if buffer has matched the tags of the data chunk of source.
 	isVerified bool
 }
@@ -52,6 +54,7 @@ type fetch struct {
 type fetchResult struct {
 	fetch      *fetch
 	buffer     shard.Buffer
+	unreadTags shard.TagSum
 	isVerified bool
 	err        error
 }
@@ -75,6 +78,11 @@ func (job *reconstruction) runAttempt(ctx context.Context, ranges shard.Ranges, 
 			return err
 		}
 		if index := slices.IndexFunc(current.plans, (*candidatePlan).hasAllInputs); index >= 0 {
+			if foreign := current.findForeignInput(current.plans[index]); foreign != nil {
+				current.excluded[*foreign] = errForeignChunk
+				current.plans = nil
+				continue
+			}
 			err := current.deliverPlan(ctx, current.plans[index])
 			if _, isCorrupt := errors.AsType[*corruptSourceError](err); !isCorrupt {
 				return err
@@ -235,21 +243,22 @@ func (current *attempt) startFetch(ctx context.Context, source Location, terms [
 	input := &fetch{source: source, terms: terms, startedAt: time.Now()}
 	current.fetches = append(current.fetches, input)
 	go func() {
-		buffer, err := current.fetchInput(ctx, source, terms)
+		buffer, unreadTags, err := current.fetchInput(ctx, source, terms)
 		// Here the chunks of a row are verified in parallel, and while they are still in the CPU cache.
 		isVerified := err == nil && current.builder == nil && current.isTarget(source.Shard.Role) && current.verifyChunk(source.Shard.Role, buffer) == nil
-		current.results <- fetchResult{input, buffer, isVerified, err}
+		current.results <- fetchResult{input, buffer, unreadTags, isVerified, err}
 	}()
 	return input
 }
 
-func (current *attempt) fetchInput(ctx context.Context, source Location, terms []shardTerm) (buffer shard.Buffer, err error) {
+func (current *attempt) fetchInput(ctx context.Context, source Location, terms []shardTerm) (buffer shard.Buffer, unreadTags shard.TagSum, err error) {
 	readInput := func(ctx context.Context) (err error) {
 		if current.mixedRows != nil {
 			buffer, err = current.readMixedRows(ctx, source.Peer, terms)
 			return err
 		}
-		buffer, err = current.client.readCombination(ctx, source.Peer, readRequest{Terms: terms, Ranges: current.ranges, Builder: current.builder})
+		request := readRequest{Terms: terms, Ranges: current.ranges, Unread: current.digestCheck.getUnreadRanges(current.ranges), Builder: current.builder}
+		buffer, unreadTags, err = current.client.readWithUnreadTags(ctx, source.Peer, request)
 		return err
 	}
 	timeout := readTimeout
@@ -257,16 +266,17 @@ func (current *attempt) fetchInput(ctx context.Context, source Location, terms [
 		timeout = downReadTimeout
 	} else if current.builder != nil {
 		err = current.client.runWhileHealthy(ctx, source.Peer, readInput)
-		return buffer, err
+		return buffer, unreadTags, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err = readInput(ctx)
-	return buffer, err
+	return buffer, unreadTags, err
 }
 
 func (current *attempt) recordResult(result fetchResult) {
 	result.fetch.isDone, result.fetch.buffer, result.fetch.isVerified = true, result.buffer, result.isVerified
+	result.fetch.unreadTags = result.unreadTags
 	if result.err == nil {
 		current.buffers = append(current.buffers, result.buffer)
 		current.inputLoad.reduceLoad(1)

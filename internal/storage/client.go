@@ -82,11 +82,17 @@ func (client *Client) writeOutputs(ctx context.Context, peer rpc.Peer, request w
 }
 
 // readCombination returns a buffer that the caller owns.
-func (client *Client) readCombination(ctx context.Context, peer rpc.Peer, request readRequest) (sum shard.Buffer, err error) {
+func (client *Client) readCombination(ctx context.Context, peer rpc.Peer, request readRequest) (shard.Buffer, error) {
+	sum, _, err := client.readWithUnreadTags(ctx, peer, request)
+	return sum, err
+}
+
+// readWithUnreadTags is readCombination that also returns sourceReport.UnreadTags.
+func (client *Client) readWithUnreadTags(ctx context.Context, peer rpc.Peer, request readRequest) (sum shard.Buffer, unreadTags shard.TagSum, err error) {
 	owner := &arena{blockCount: request.Ranges.CountBlocks()}
 	defer owner.releaseBuffers()
 	if client.isLocal(peer) {
-		sum, err = client.local.readCombination(ctx, owner, request)
+		sum, unreadTags, err = client.local.readCombination(ctx, owner, request)
 	} else {
 		if rpc.GetClass(ctx) == rpc.ClassClient {
 			request.RecentLatency = client.lastReads.takeLatency(peer.ID)
@@ -96,17 +102,17 @@ func (client *Client) readCombination(ctx context.Context, peer rpc.Peer, reques
 			if err := report.getError(); err != nil {
 				return err
 			}
-			sum = owner.allocateBuffer()
+			sum, unreadTags = owner.allocateBuffer(), report.UnreadTags
 			_, err := io.ReadFull(payload, sum)
 			return err
 		})
 		client.recordAnswer(peer.ID, err)
 	}
 	if err != nil {
-		return nil, err
+		return nil, unreadTags, err
 	}
 	owner.detachBuffer(sum)
-	return sum, nil
+	return sum, unreadTags, nil
 }
 
 // PunchRanges frees blocks of a shard.

@@ -52,6 +52,8 @@ type readRequest struct {
 	_      struct{} `cbor:",toarray"`
 	Terms  []shardTerm
 	Ranges shard.Ranges
+	// Unread selects the blocks of sourceReport.UnreadTags, whose payloads are not read.
+	Unread shard.Ranges
 	// Builder is the calling node, and nil for a gateway.
 	Builder *rpc.Peer
 	// RecentLatency is the duration of the gateway's previous read from this node, or 0 if none has just ended.
@@ -61,6 +63,8 @@ type readRequest struct {
 // sourceReport names the local shard that failed its checksums, in which case the request was not done.
 type sourceReport struct {
 	Corrupt *shard.ID `cbor:",omitempty"`
+	// UnreadTags is the sum of the terms of a read over the tags of readRequest.Unread.
+	UnreadTags shard.TagSum `cbor:",omitzero"`
 }
 
 // writeRequest stores Outputs durably. Its payload is one shard.Buffer per column of Output.Coefficients.

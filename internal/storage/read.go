@@ -20,6 +20,9 @@ type DataRequest struct {
 	Slots     []int
 	UsedSlots int
 	Blocks    shard.Range
+	// Digest, unless it is empty, is from the row's extent. Chunk is then the blocks of the whole row, and contains Blocks.
+	Digest shard.RowDigest
+	Chunk  shard.Range
 	// ReportCorrupt is called for each source that fails its checksums.
 	ReportCorrupt func(shard.ID)
 }
@@ -33,19 +36,35 @@ func (request DataRequest) validate() error {
 			return errkind.Invalid.Errorf("slots %v must be distinct and below the used slot count %d", request.Slots, request.UsedSlots)
 		}
 	}
+	if len(request.Digest) > 0 {
+		if expectedSize := request.UsedSlots * shard.TagSumSize; len(request.Digest) != expectedSize {
+			return errkind.Invalid.Errorf("the digest has %d bytes, expected %d for %d used slots", len(request.Digest), expectedSize, request.UsedSlots)
+		}
+		if request.Blocks.Start < request.Chunk.Start || request.Blocks.GetEnd() > request.Chunk.GetEnd() {
+			return errkind.Invalid.Errorf("blocks %v are not within the chunk %v", request.Blocks, request.Chunk)
+		}
+	}
 	return validateBlockCount(request.Blocks.Count)
 }
 
 // ReadData returns one verified buffer per slot, which the caller releases. It reads the data shards
-// directly, and decodes around those that fail or are late.
+// directly, and decodes around those that fail, are late or do not match the digest.
 func (client *Client) ReadData(ctx context.Context, request DataRequest) ([]shard.Buffer, error) {
 	if err := request.validate(); err != nil {
 		return nil, err
 	}
 	client.probeSuspects(request)
+	if len(request.Digest) > 0 {
+		return client.readWithDigest(ctx, request)
+	}
+	return client.readSlots(ctx, request, nil)
+}
+
+// readSlots verifies only the tags if check is nil.
+func (client *Client) readSlots(ctx context.Context, request DataRequest, check *digestCheck) ([]shard.Buffer, error) {
 	results := make([]shard.Buffer, len(request.Slots))
 	job := &reconstruction{
-		client: client, sources: request.Sources, reportCorrupt: request.ReportCorrupt,
+		client: client, sources: request.Sources, reportCorrupt: request.ReportCorrupt, digestCheck: check,
 		request:    erasure.Request{UsedSlots: request.UsedSlots, ComputeNode: readerNode},
 		hedgeDelay: client.latencies.getHedgeDelay(request.Blocks.Count),
 		deliver: func(_ context.Context, current *attempt, plan *candidatePlan, inputs []shard.Buffer) error {
@@ -70,6 +89,9 @@ func collectData(current *attempt, plan *candidatePlan, inputs, results []shard.
 		matrix[output.Target] = newCoefficients(output.ValueTerms, len(values))
 	}
 	chunks := current.multiplyBuffers(matrix, values)
+	if err := current.verifyDigest(plan, matrix, chunks); err != nil {
+		return err
+	}
 	for index, chunk := range chunks {
 		role := current.request.Targets[index].Role
 		if slices.ContainsFunc(plan.fetches, func(input *fetch) bool {

@@ -25,6 +25,8 @@ type reconstruction struct {
 	request erasure.Request
 	// mixedRows is set in a build whose rows differ in their used slots. request is then that of the widest rows.
 	mixedRows rowGroup
+	// digestCheck is nil in a build, and in a read of an extent without a digest.
+	digestCheck *digestCheck
 	// builder is this node in a build, and nil in a client read.
 	builder *rpc.Peer
 	// inputLoad is the load of a build's inputs that have yet to arrive.

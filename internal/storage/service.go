@@ -145,16 +145,17 @@ func (service *Service) readSource(ctx context.Context, owner *arena, id shard.I
 	return buffer, err
 }
 
-func (service *Service) readCombination(ctx context.Context, owner *arena, request readRequest) (shard.Buffer, error) {
+func (service *Service) readCombination(ctx context.Context, owner *arena, request readRequest) (shard.Buffer, shard.TagSum, error) {
 	sources, coefficients := make([]shard.Buffer, len(request.Terms)), make([]byte, len(request.Terms))
 	for index, term := range request.Terms {
 		var err error
 		if sources[index], err = service.readSource(ctx, owner, term.Shard, request.Ranges); err != nil {
-			return nil, err
+			return nil, shard.TagSum{}, err
 		}
 		coefficients[index] = term.Coefficient
 	}
-	return owner.multiplyBuffers([][]byte{coefficients}, sources)[0], nil
+	unreadTags, err := service.sumUnreadTags(ctx, request)
+	return owner.multiplyBuffers([][]byte{coefficients}, sources)[0], unreadTags, err
 }
 
 func (service *Service) handleRead(ctx context.Context, request readRequest, _ io.Reader, respond rpc.Responder[sourceReport]) error {
@@ -166,14 +167,16 @@ func (service *Service) handleRead(ctx context.Context, request readRequest, _ i
 	}
 	defer service.admission.addLoad(rpc.GetClass(ctx), 1).removeLoad()
 	return service.withArena(ctx, request.Ranges, 2*len(request.Terms)-1, func(owner *arena) error {
-		sum, err := service.readCombination(ctx, owner, request)
+		sum, unreadTags, err := service.readCombination(ctx, owner, request)
 		if corrupt, isCorrupt := errors.AsType[*corruptSourceError](err); isCorrupt {
 			return respond(sourceReport{Corrupt: &corrupt.shard}, nil)
 		}
 		if err != nil {
 			return err
 		}
-		return service.exchangeWithCaller(ctx, request.Builder, func() error { return respond(sourceReport{}, rpc.NewPayload(sum)) })
+		return service.exchangeWithCaller(ctx, request.Builder, func() error {
+			return respond(sourceReport{UnreadTags: unreadTags}, rpc.NewPayload(sum))
+		})
 	})
 }
 

@@ -18,6 +18,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/controller"
 	"restripe/internal/metadata"
+	"restripe/internal/shard"
 	"restripe/internal/tablet"
 )
 
@@ -93,13 +94,18 @@ func (c *largeTablet) importObjects(volumeCount, volumeObjectCount int) {
 			})
 		}
 		createErr := updateVolumes(func(batch *tablet.ImportBatch, volume *metadata.Volume) (err error) {
-			*volume, err = createVolume(batch, largeTabletID, clusterMap.Settings, slotNodes)
-			return err
+			if *volume, err = createVolume(batch, largeTabletID, clusterMap.Settings, slotNodes); err != nil {
+				return err
+			}
+			return batch.RunTransaction(func(transaction *tablet.Transaction) error {
+				metadata.ReserveBlocks(transaction, volume.ID, metadata.Allocation{}, int64(volumeObjectCount))
+				return nil
+			})
 		})
 		fillErr := runOnAllCores(volumeCount, func(volumeIndex int) error {
 			return importBatch(largeTabletID, func(batch *tablet.ImportBatch) (err error) {
 				for block := 0; block < volumeObjectCount && err == nil; block++ {
-					extent := &metadata.Extent{Volume: volumes[volumeIndex].ID, Block: int64(block), Length: smallObjectSize}
+					extent := &metadata.Extent{Volume: volumes[volumeIndex].ID, Block: int64(block), Length: smallObjectSize, Digest: make(shard.RowDigest, shard.TagSumSize)}
 					err = importObject(batch, c.bucket.ID, volumeIndex*volumeObjectCount+block, extent)
 				}
 				return err

@@ -1,0 +1,67 @@
+package metadata
+
+import (
+	"time"
+
+	"restripe/internal/shard"
+	"restripe/internal/table"
+	"restripe/internal/tablet"
+)
+
+const maxChunkBlocks = maxChunkSize / shard.BlockSize
+
+// requireUnusedBlocks returns shard.ErrReused unless the volume has issued blocks, and lists no row that overlaps them.
+// volumeCreatedAt is from the record that the writer used. It tells apart two volumes with the same ID, which may be on different nodes.
+//
+// The cursor and the preceding rows change with every reservation and commit, so they are read without a condition.
+// That is safe for the cursor, which only advances. Of the rows that commit concurrently, the condition covers those that
+// start within blocks. One that starts before blocks and reaches into them is left to the storage nodes, which accept
+// both rows only if they are identical where they overlap.
+func requireUnusedBlocks(transaction *tablet.Transaction, volume *Volume, volumeCreatedAt time.Time, blocks shard.Range) error {
+	if !volume.CreatedAt.Equal(volumeCreatedAt) {
+		return shard.ErrReused.Errorf("volume %s was created at %s, and the row was written to a volume of that ID from %s", volume.ID, volume.CreatedAt, volumeCreatedAt)
+	}
+	if checkEarlierUse(transaction.GetUnconditionalReader(), volume.ID, blocks) != nil {
+		// The snapshot may be stale, so a refusal needs its conditions.
+		if err := checkEarlierUse(transaction, volume.ID, blocks); err != nil {
+			return err
+		}
+	}
+	_, err := checkRows(transaction, liveTable, volume.ID, blocks.Start, blocks.GetEnd(), blocks)
+	return err
+}
+
+// checkEarlierUse checks the cursor, the freed rows, and the live row that precedes blocks.
+func checkEarlierUse(reader tablet.Reader, id shard.VolumeID, blocks shard.Range) error {
+	allocation, err := GetAllocation(reader, id)
+	if err != nil {
+		return err
+	}
+	if blocks.Count > allocation.NextBlock-blocks.Start {
+		return shard.ErrReused.Errorf("the row of %d blocks at block %d lies beyond the cursor %d of volume %s", blocks.Count, blocks.Start, allocation.NextBlock, id)
+	}
+	// A scan runs only forwards, so the search widens until it meets a row. Rows are disjoint, so no earlier one can reach blocks.
+	firstBlock := blocks.Start
+	for distance, hasRow := int64(4), false; !hasRow && distance <= maxChunkBlocks && firstBlock > 0; distance *= 16 {
+		endBlock := firstBlock
+		firstBlock = max(0, blocks.Start-distance)
+		if hasRow, err = checkRows(reader, liveTable, id, firstBlock, endBlock, blocks); err != nil {
+			return err
+		}
+	}
+	_, err = checkRows(reader, freedTable, id, firstBlock, blocks.GetEnd(), blocks)
+	return err
+}
+
+// checkRows returns shard.ErrReused if a row that starts in [firstBlock, endBlock) overlaps blocks, and reports whether any starts there.
+func checkRows(reader tablet.Reader, rows table.Table[rowRecord], id shard.VolumeID, firstBlock, endBlock int64, blocks shard.Range) (hasRow bool, err error) {
+	err = rows.ScanRange(reader, newRowKey(id, firstBlock), newRowKey(id, endBlock), func(row table.Row[rowRecord]) (bool, error) {
+		hasRow = true
+		if listed := getRowBlocks(row); listed.GetEnd() > blocks.Start {
+			return false, shard.ErrReused.Errorf("the row of %d blocks at block %d overlaps the row of %d blocks at block %d of volume %s",
+				blocks.Count, blocks.Start, listed.Count, listed.Start, id)
+		}
+		return true, nil
+	})
+	return hasRow, err
+}
