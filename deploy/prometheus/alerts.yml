@@ -50,6 +50,11 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "Cohort {{ $labels.cohort }} has less than 10% of free space."}
+      - alert: RestripeClockWrong
+        expr: restripe_max_clock_skew_seconds > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A node's clock is wrong by {{ $value }} seconds. Run restripe status for its name."}
       - alert: RestripeWaveBlocked
         expr: restripe_wave_state{state="blocked"} == 1
         for: 10m

@@ -45,11 +45,11 @@ func GenerateKeyPair() (accessKey, secretKey string) {
 	return rand.Text()[:20], (rand.Text() + rand.Text())[:40]
 }
 
-// NewKey returns a key with one grant.
+// NewKey returns a key with one grant. The root assigns CreatedAt when it stores the key.
 func NewKey(accessKey, secretKey, customer string, grant Grant) Key {
 	return Key{
 		AccessKey: accessKey, SecretKey: secretKey, Customer: customer,
-		Grants: map[string]Rights{grant.Bucket: grant.Rights}, CreatedAt: time.Now().UTC(),
+		Grants: map[string]Rights{grant.Bucket: grant.Rights},
 	}
 }
 

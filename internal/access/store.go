@@ -57,7 +57,7 @@ func RegisterHandlers(host *tablet.Host) {
 }
 
 // handleKeyUpdate stores the key that buildKey returns. The response lacks the secret, because the tablet stores it too.
-func handleKeyUpdate[Request any](host *tablet.Host, method tablet.Method[Request, Key], buildKey func(tablet.Reader, Request) (Key, error)) {
+func handleKeyUpdate[Request any](host *tablet.Host, method tablet.Method[Request, Key], buildKey func(*tablet.Transaction, Request) (Key, error)) {
 	method.Handle(host, func(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request Request) (Key, error) {
 		return tablet.Update(ctx, leader, id, keyLockKey, func(transaction *tablet.Transaction) (Key, error) {
 			key, err := buildKey(transaction, request)
@@ -95,22 +95,23 @@ func newUnknownKeyError(accessKey string) error {
 	return errkind.NotFound.Errorf("access key %q does not exist", accessKey)
 }
 
-func createKey(reader tablet.Reader, key Key) (Key, error) {
-	_, exists, err := keyTable.Get(reader, []byte(key.AccessKey))
+func createKey(transaction *tablet.Transaction, key Key) (Key, error) {
+	key.CreatedAt = transaction.GetTime()
+	_, exists, err := keyTable.Get(transaction, []byte(key.AccessKey))
 	if exists {
 		err = errkind.Conflict.Errorf("access key %q already exists", key.AccessKey)
 	}
 	return key, cmp.Or(err, config.ValidateName("customer", key.Customer))
 }
 
-func revokeKey(reader tablet.Reader, accessKey string) (Key, error) {
-	key, err := getKey(reader, accessKey)
+func revokeKey(transaction *tablet.Transaction, accessKey string) (Key, error) {
+	key, err := getKey(transaction, accessKey)
 	key.SecretKey, key.IsRevoked = "", true
 	return key, err
 }
 
-func setGrant(reader tablet.Reader, request GrantRequest) (Key, error) {
-	key, err := getKey(reader, request.AccessKey)
+func setGrant(transaction *tablet.Transaction, request GrantRequest) (Key, error) {
+	key, err := getKey(transaction, request.AccessKey)
 	if err != nil {
 		return key, err
 	}

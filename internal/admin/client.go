@@ -45,6 +45,11 @@ func NewClient(settings config.Admin) (*Client, error) {
 	return &Client{cluster: cluster.NewClient(rpc.NewClient(credentials, &rpc.Meter{}), settings.Seeds), seeds: settings.Seeds, clusterID: credentials.GetClusterID()}, nil
 }
 
+// GetTime returns the cluster time.
+func (client *Client) GetTime(ctx context.Context) (time.Time, error) {
+	return client.cluster.SyncTime(ctx)
+}
+
 // Close closes the client's connections.
 func (client *Client) Close() { client.cluster.RPC.Close() }
 

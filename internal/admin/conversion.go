@@ -20,7 +20,7 @@ const blockedTimeout = 3 * time.Second
 
 const maxUnfinishedFraction = 0.99
 
-func newReport(progress coordinator.WaveProgress) *ConversionReport {
+func newReport(progress coordinator.WaveProgress, now time.Time) *ConversionReport {
 	total, wave := progress.Converted, progress.Wave
 	total.AddTotals(progress.Remaining)
 	report := &ConversionReport{
@@ -37,7 +37,7 @@ func newReport(progress coordinator.WaveProgress) *ConversionReport {
 		report.State = ConversionBlocked
 	}
 	if report.DurationSeconds = progress.EndedAt.Sub(wave.StartedAt).Seconds(); wave.IsActive() {
-		report.DurationSeconds = time.Since(wave.StartedAt).Seconds()
+		report.DurationSeconds = max(0, now.Sub(wave.StartedAt).Seconds())
 	}
 	report.ProgressFraction = report.estimateProgress()
 	return report
@@ -65,7 +65,7 @@ func (client *Client) PlanConversion(ctx context.Context, request ConversionRequ
 	if err != nil {
 		return nil, err
 	}
-	report := newReport(preview)
+	report := newReport(preview, client.cluster.Router.GetClock().GetTime())
 	report.WaveID, report.State = 0, ConversionPlanned
 	report.DurationSeconds = float64(report.Minimum.NetworkBytes) / max(1, client.SumConversionCaps(report))
 	return report, nil
@@ -91,7 +91,7 @@ func (client *Client) GetConversion(ctx context.Context) (*ConversionReport, err
 	if err != nil {
 		return nil, err
 	}
-	return newReport(progress), nil
+	return newReport(progress, client.cluster.Router.GetClock().GetTime()), nil
 }
 
 // WaitForConversion waits until the cohorts of started have their profile and the old parity is deleted. It
@@ -108,7 +108,7 @@ func (client *Client) WaitForConversion(ctx context.Context, started *Conversion
 				return "", fmt.Errorf("wave %d has superseded the conversion of cohort %s to %s", progress.Wave.ID, cohort, profile)
 			}
 		}
-		if report = newReport(progress); onProgress != nil {
+		if report = newReport(progress, client.cluster.Router.GetClock().GetTime()); onProgress != nil {
 			onProgress(report)
 		}
 		description := describeBacklog(progress.Backlog, "conversion")

@@ -21,7 +21,7 @@ func TestProgressCountsTrafficOfUncommittedVolumes(t *testing.T) {
 			Wave: cluster.Wave{State: test.state}, Remaining: metadata.ConversionTotals{LogicalBytes: 120, Minimum: metadata.Traffic{NetworkBytes: 80}},
 		}
 		progress.Measured.Conversion.NetworkBytes = test.measuredBytes
-		require.InDelta(t, test.expected, newReport(progress).ProgressFraction, 1e-9, test)
+		require.InDelta(t, test.expected, newReport(progress, progress.Wave.StartedAt).ProgressFraction, 1e-9, test)
 	}
 }
 

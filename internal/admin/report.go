@@ -40,7 +40,7 @@ type Status struct {
 	IsHealthy bool `json:"healthy"`
 	// Problems has one line for each reason why the cluster is below full redundancy.
 	Problems []string `json:"problems"`
-	// Warnings has one line for each failure that costs only space, such as that of a sweep.
+	// Warnings has one line for each failure that costs no redundancy, such as that of a sweep or a wrong clock.
 	Warnings    []string       `json:"warnings"`
 	ParityBasis erasure.Basis  `json:"parity_basis"`
 	Nodes       []NodeStatus   `json:"nodes"`
@@ -72,6 +72,8 @@ type NodeStatus struct {
 	CapacityBytes int64  `json:"capacity_bytes"`
 	FreeBytes     int64  `json:"free_bytes"`
 	IsDraining    bool   `json:"draining"`
+	// ClockSkewSeconds is how far the node's wall clock is ahead of the cluster time. It is 0 up to a difference of 5 seconds.
+	ClockSkewSeconds float64 `json:"clock_skew_seconds,omitempty"`
 	// MaintenanceExpiry is zero unless the node is in maintenance.
 	MaintenanceExpiry time.Time `json:"maintenance_expiry,omitzero"`
 }

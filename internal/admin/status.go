@@ -84,6 +84,7 @@ func newStatus(clusterMap *cluster.Map, report coordinator.Report) *Status {
 	}
 	slices.Sort(status.Warnings)
 	status.addNodes(clusterMap)
+	status.addClockSkews(report.ClockSkews)
 	for _, membership := range report.Memberships {
 		status.addTablet(clusterMap, membership)
 	}

@@ -31,13 +31,17 @@ const (
 
 // Create writes a backup into directory, which must not exist, and verifies it. After a failure it removes the directory.
 func Create(ctx context.Context, client *cluster.Client, clusterID, directory string) (*Manifest, error) {
+	startedAt, err := client.SyncTime(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if err := os.Mkdir(directory, 0o700); errors.Is(err, fs.ErrExist) {
 		return nil, errkind.Conflict.Errorf("%s already exists: a backup needs a new directory", directory)
 	} else if err != nil {
 		return nil, err
 	}
 	backup := &Backup{directory: directory, Manifest: Manifest{
-		FormatVersion: formatVersion, ClusterID: clusterID, StartedAt: time.Now().UTC(), Files: map[tablet.ID]TabletFile{},
+		FormatVersion: formatVersion, ClusterID: clusterID, StartedAt: startedAt, Files: map[tablet.ID]TabletFile{},
 	}}
 	if err := backup.writeFiles(ctx, client); err != nil {
 		return nil, errors.Join(err, os.RemoveAll(directory))

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -112,7 +111,11 @@ func (options *importFlags) runImport(ctx context.Context, command *cobra.Comman
 	if err := client.ValidateCohorts(ctx, slices.Sorted(maps.Keys(models))); err != nil {
 		return err
 	}
-	collector := drivestats.NewCollector(slices.Concat(slices.Collect(maps.Values(models))...), options.dateOrder, durability.GetDay(time.Now()))
+	now, err := client.GetTime(ctx)
+	if err != nil {
+		return err
+	}
+	collector := drivestats.NewCollector(slices.Concat(slices.Collect(maps.Values(models))...), options.dateOrder, durability.GetDay(now))
 	for _, path := range command.Flags().Args() {
 		if err := collector.ReadPath(ctx, path); err != nil {
 			return err

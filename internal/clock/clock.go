@@ -1,4 +1,4 @@
-// Package clock provides waits and periodic calls that end with a context.
+// Package clock provides the cluster time, and waits and periodic calls that end with a context.
 package clock
 
 import (

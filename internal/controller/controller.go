@@ -102,6 +102,10 @@ func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
 	if leader.GetID() == metadata.RootTablet {
 		return
 	}
+	// The controller relies on the clock having a time.
+	if _, err := leader.GetClock().WaitForTime(ctx); err != nil {
+		return
+	}
 	c := &controller{
 		Service: service, leader: leader, lineage: lineage, logger: slog.With("tablet", leader.GetID()), startedAt: time.Now(), wakeUp: make(chan struct{}, 1),
 		index:   newVolumeIndex(bulkLimiter{ctx, service.limits.bulkSlots}),
@@ -125,5 +129,5 @@ func (c *controller) wakeScheduler() {
 }
 
 func (c *controller) getEnvironment(clusterMap *cluster.Map) statemachine.Environment {
-	return statemachine.Environment{Map: clusterMap, Now: time.Now(), WriteFailures: c.listExcludedNodes(clusterMap)}
+	return statemachine.Environment{Map: clusterMap, Now: c.leader.GetClock().GetTime(), WriteFailures: c.listExcludedNodes(clusterMap)}
 }

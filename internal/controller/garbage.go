@@ -29,10 +29,11 @@ func (c *controller) collectGarbage(ctx context.Context) {
 			return nil
 		}
 		collectedAt = now
-		cutoffs := metadata.Cutoffs{Garbage: now.Add(-clusterMap.Settings.GarbageDelay), Upload: now.Add(-clusterMap.Settings.UploadExpiry)}
-		// Holders could not renew during an election, and earlier leaders had other clocks.
+		clusterTime := c.leader.GetClock().GetTime()
+		cutoffs := metadata.Cutoffs{Garbage: clusterTime.Add(-clusterMap.Settings.GarbageDelay), Upload: clusterTime.Add(-clusterMap.Settings.UploadExpiry)}
+		// Holders could not renew during an election.
 		if now.Sub(c.startedAt) > metadata.LeaseDuration {
-			cutoffs.Lease = now
+			cutoffs.Lease = clusterTime
 		}
 		// Markers need the root tablet, whose absence must not stop the rest.
 		var markerErr error
@@ -46,7 +47,7 @@ func (c *controller) collectGarbage(ctx context.Context) {
 			expiredAt = now
 		}
 		if isRequested {
-			cutoffs.Garbage = time.Now()
+			cutoffs.Garbage = c.leader.GetClock().GetTime()
 		}
 		volumes, err := metadata.CollectGarbage(ctx, c.leader, cutoffs)
 		if len(volumes) > 0 {
@@ -70,6 +71,6 @@ func (c *controller) applyLifecycle(ctx context.Context) {
 		if c.cluster.GetMap().Restore.HasQuarantine {
 			return nil
 		}
-		return metadata.ApplyLifecycle(ctx, c.leader, c.cluster.Router, time.Now)
+		return metadata.ApplyLifecycle(ctx, c.leader, c.cluster.Router, c.leader.GetClock().GetTime)
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"restripe/internal/cluster"
 	"restripe/internal/erasure"
@@ -137,7 +136,7 @@ func (a *allocator) sealVolume(id shard.VolumeID) error {
 }
 
 func (a *allocator) createVolume() (metadata.Volume, metadata.Allocation, error) {
-	settings, now := a.clusterMap.Settings, time.Now()
+	settings, now := a.clusterMap.Settings, a.transaction.GetTime()
 	sequence, err := metadata.GetLastVolumeSequence(a.transaction)
 	if err != nil {
 		return metadata.Volume{}, metadata.Allocation{}, err

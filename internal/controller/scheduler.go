@@ -236,7 +236,7 @@ func (c *controller) runNextStep(ctx context.Context, id shard.VolumeID, running
 	}
 	err = runner.runStep(ctx, stepCtx)
 	if step.IsPeriodic {
-		idleTime = scrubIdleFactor * time.Since(environment.Now)
+		idleTime = scrubIdleFactor * c.leader.GetClock().GetTime().Sub(environment.Now)
 	}
 	return true, idleTime, err
 }

@@ -87,7 +87,11 @@ func (c *coordinator) listCohorts(ctx context.Context, _ metadata.Empty) ([]Coho
 	if err != nil {
 		return nil, err
 	}
-	now, cohortNodes := time.Now(), listCohortNodes(clusterMap)
+	now, err := c.leader.GetClock().WaitForTime(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cohortNodes := listCohortNodes(clusterMap)
 	return tablet.View(ctx, c.leader, func(reader tablet.Reader) (cohorts []Cohort, err error) {
 		for _, name := range slices.Sorted(maps.Keys(clusterMap.CountCohortNodes())) {
 			record, _, recordErr := cohortTable.Get(reader, []byte(name))

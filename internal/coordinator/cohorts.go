@@ -91,7 +91,7 @@ func (c *coordinator) updateCohortRecords(ctx context.Context, change func(*coho
 			if err != nil {
 				return err
 			}
-			if isDue := record.observeCohort(nodes, loaded.GetPolicy(cohort).Profile, time.Now().UTC()); change(&record) || isDue {
+			if isDue := record.observeCohort(nodes, loaded.GetPolicy(cohort).Profile, transaction.GetTime()); change(&record) || isDue {
 				cohortTable.Put(transaction, []byte(cohort), record)
 			}
 		}
@@ -104,7 +104,7 @@ func (c *coordinator) observeCohorts(ctx context.Context, clusterMap *cluster.Ma
 	isRepairCheckDue := false
 	err := c.updateCohortRecords(ctx, func(record *cohortRecord) bool {
 		lostAt := record.getLatestUnrepairedLoss()
-		isRepairCheckDue = isRepairCheckDue || !lostAt.IsZero() && time.Since(c.repairsCheckedAt) > time.Since(lostAt)/repairAgeFraction
+		isRepairCheckDue = isRepairCheckDue || !lostAt.IsZero() && time.Since(c.repairsCheckedAt) > c.leader.GetClock().GetTime().Sub(lostAt)/repairAgeFraction
 		return false
 	})
 	if err != nil || !isRepairCheckDue {
@@ -117,5 +117,7 @@ func (c *coordinator) observeCohorts(ctx context.Context, clusterMap *cluster.Ma
 	if err != nil {
 		return err
 	}
-	return c.updateCohortRecords(ctx, func(record *cohortRecord) bool { return record.finishRepairs(clusterMap, usage, time.Now()) })
+	return c.updateCohortRecords(ctx, func(record *cohortRecord) bool {
+		return record.finishRepairs(clusterMap, usage, c.leader.GetClock().GetTime())
+	})
 }

@@ -34,6 +34,7 @@ func initializeCluster(ctx context.Context, leader *tablet.Leader, _ tablet.Requ
 		if _, exists, err := configTable.Get(transaction, nil); exists || err != nil {
 			return cmp.Or(err, errkind.Conflict.Errorf("the cluster is already initialized"))
 		}
+		request.FirstKey.CreatedAt = transaction.GetTime()
 		access.PutKey(transaction, request.FirstKey)
 		editor := mapEditor{transaction: transaction}
 		editor.putConfig(cluster.Config{FormatVersion: cluster.FormatVersion, Settings: request.Settings})

@@ -115,6 +115,10 @@ func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
 		})
 	}
 	runTask("monitor nodes", minRoundGap, c.runPeriodicRound)
+	// The other tasks rely on the clock having a time. The monitor does not, because it chooses the nodes that confirm that time.
+	if _, err := leader.GetClock().WaitForTime(ctx); err != nil {
+		return
+	}
 	runTask("observe cohorts", cohortCheckInterval, c.observeCohorts)
 	runTask("apply advice", adviceCheckInterval, c.applyAdvice)
 	runTask("create tablets", tabletCheckInterval, c.createTablets)

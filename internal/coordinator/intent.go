@@ -31,7 +31,7 @@ const SetIntents tablet.Method[IntentRequest, metadata.Empty] = "coordinator.Set
 // Two administrators therefore cannot both act on checks that overlook each other.
 type IntentRequest struct {
 	Expected, Next map[rpc.NodeID]cluster.NodeIntent
-	// MaintenanceDuration, if positive, sets the expiry of each of Next by the root's clock, which also ends the maintenance.
+	// MaintenanceDuration, if positive, sets the expiry of each of Next by the cluster time.
 	MaintenanceDuration time.Duration
 }
 
@@ -53,7 +53,7 @@ func setIntents(editor mapEditor, request IntentRequest) error {
 			removedTable.Put(editor.transaction, table.AppendInteger(nil, id), node.Name)
 		}
 		if request.MaintenanceDuration > 0 {
-			intent.MaintenanceExpiry = time.Now().Add(request.MaintenanceDuration).Add(time.Second - 1).Unix()
+			intent.MaintenanceExpiry = editor.transaction.GetTime().Add(request.MaintenanceDuration).Add(time.Second - 1).Unix()
 		}
 		node.Intent = intent
 		editor.putNode(node)
@@ -72,7 +72,7 @@ func (editor mapEditor) refuseRemovedNode(id rpc.NodeID) error {
 
 func (c *coordinator) expireMaintenance(ctx context.Context, clusterMap *cluster.Map) error {
 	isExpired := func(node cluster.Node) bool {
-		return node.IsInMaintenance() && node.Intent.MaintenanceExpiry <= time.Now().Unix()
+		return node.IsInMaintenance() && node.Intent.MaintenanceExpiry <= c.leader.GetClock().GetTime().Unix()
 	}
 	if len(clusterMap.ListNodes(isExpired)) == 0 {
 		return nil

@@ -17,6 +17,8 @@ type observation struct {
 	// reply is from the latest successful probe, which started at answeredAt.
 	reply      *ProbeReply
 	answeredAt time.Time
+	// answerDuration is the round trip of that probe.
+	answerDuration time.Duration
 	// failedAt is the end of the first failed probe since then, which firstProber made. failure is the latest.
 	failedAt    time.Time
 	firstProber rpc.NodeID
@@ -37,7 +39,7 @@ func (seen *observation) addResult(prober rpc.NodeID, startedAt time.Time, resul
 		return
 	}
 	if result.Failure == nil {
-		*seen = observation{reply: result.Reply, answeredAt: startedAt}
+		*seen = observation{reply: result.Reply, answeredAt: startedAt, answerDuration: result.Duration}
 		return
 	}
 	if seen.failedAt.IsZero() {

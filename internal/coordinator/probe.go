@@ -51,6 +51,8 @@ type ProbeReply struct {
 	Traffic ClassTraffic `cbor:"3,keyasint,omitzero"`
 	// UnansweredPeers are the nodes that this one may be unable to reach.
 	UnansweredPeers []rpc.NodeID `cbor:"4,keyasint,omitempty"`
+	// UnixMilliseconds is the time of the node's own wall clock.
+	UnixMilliseconds int64 `cbor:"10,keyasint,omitempty"`
 }
 
 // ClassTraffic is the traffic of the background classes.

@@ -47,7 +47,7 @@ type RebalanceRequest struct {
 func setRebalance(editor mapEditor, request RebalanceRequest) error {
 	next := editor.Config
 	if next.Rebalance = (cluster.Rebalance{IsStopped: true}); request.IsRunning {
-		next.Rebalance = cluster.Rebalance{StartedAt: time.Now(), Cohorts: request.Cohorts}
+		next.Rebalance = cluster.Rebalance{StartedAt: editor.transaction.GetTime(), Cohorts: request.Cohorts}
 	}
 	editor.putConfig(next)
 	return editor.ValidateCohorts(request.Cohorts)

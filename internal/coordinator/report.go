@@ -37,6 +37,8 @@ type Report struct {
 	Memberships []controller.Membership
 	// SweepFailures holds the error of each node whose latest sweep has failed.
 	SweepFailures map[rpc.NodeID]string
+	// ClockSkews holds how far each wall clock is ahead of the cluster time, unless the difference is within clock.MaxSkew.
+	ClockSkews map[rpc.NodeID]time.Duration
 }
 
 func (c *coordinator) getReport(ctx context.Context, maxAge time.Duration) (report Report, err error) {
@@ -52,6 +54,7 @@ func (c *coordinator) getReport(ctx context.Context, maxAge time.Duration) (repo
 	}
 	ids := append([]tablet.ID{metadata.RootTablet}, clusterMap.ListObjectTablets()...)
 	report.MapVersion, report.Memberships, report.SweepFailures = clusterMap.Version, make([]controller.Membership, len(ids)), c.sweeper.listFailures(clusterMap)
+	report.ClockSkews = c.listClockSkews()
 	var calls errgroup.Group
 	calls.SetLimit(membershipConcurrency)
 	calls.Go(func() (err error) {
@@ -73,7 +76,11 @@ func (c *coordinator) previewWave(ctx context.Context, request cluster.WaveReque
 	if err != nil {
 		return WaveProgress{}, err
 	}
-	preview, err := clusterMap.PlanWave(request, time.Now())
+	now, err := c.leader.GetClock().WaitForTime(ctx)
+	if err != nil {
+		return WaveProgress{}, err
+	}
+	preview, err := clusterMap.PlanWave(request, now)
 	if err != nil {
 		return WaveProgress{}, err
 	}

@@ -80,10 +80,9 @@ func (s *sweeper) countPendingSweeps(clusterMap *cluster.Map) (nodeCount int) {
 	return nodeCount
 }
 
-func (s *sweeper) listDueNodes(clusterMap *cluster.Map, rootLineage storage.Lineage) []cluster.Node {
+func (s *sweeper) listDueNodes(clusterMap *cluster.Map, rootLineage storage.Lineage, now time.Time) []cluster.Node {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now := time.Now()
 	return clusterMap.ListNodes(func(node cluster.Node) bool {
 		record := s.records[node.ID]
 		isCovered := record.coversEpochs(clusterMap, node) && record.LineageHead.HasSameHead(rootLineage)
@@ -150,7 +149,7 @@ func (c *coordinator) sweepNodes(ctx context.Context, clusterMap *cluster.Map) e
 	if err != nil {
 		return err
 	}
-	nodes := c.sweeper.listDueNodes(clusterMap, rootLineage)
+	nodes := c.sweeper.listDueNodes(clusterMap, rootLineage, c.leader.GetClock().GetTime())
 	if len(nodes) == 0 {
 		c.sweeper.idleVersion, c.sweeper.idleAt = clusterMap.Version, time.Now()
 		return nil
@@ -181,7 +180,7 @@ func (c *coordinator) sweepNodes(ctx context.Context, clusterMap *cluster.Map) e
 
 // sweepBatch stores the finished sweeps, so that the next leader does not repeat them.
 func (c *coordinator) sweepBatch(ctx context.Context, clusterMap *cluster.Map, rootLineage storage.Lineage, delegate rpc.Peer, nodes []cluster.Node) error {
-	request, startedAt := controller.SweepRequest{MapVersion: clusterMap.Version, RootLineage: rootLineage}, time.Now().UTC()
+	request, startedAt := controller.SweepRequest{MapVersion: clusterMap.Version, RootLineage: rootLineage}, c.leader.GetClock().GetTime()
 	for _, node := range nodes {
 		request.Nodes = append(request.Nodes, node.GetPeer())
 	}

@@ -58,7 +58,7 @@ func (service *Service) startWave(ctx context.Context, leader *tablet.Leader, id
 	// The new map wakes trackWave, whose summaries bring it to every tablet.
 	defer service.cluster.TrySyncMap(ctx)
 	return updateMap(ctx, service, leader, id, func(editor mapEditor) (cluster.Wave, error) {
-		next, err := editor.PlanWave(request, time.Now().UTC())
+		next, err := editor.PlanWave(request, editor.transaction.GetTime())
 		editor.putConfig(next)
 		if counters.WaveID = next.Wave.ID; next.Wave.ID != editor.Wave.ID {
 			progressTable.Put(editor.transaction, nil, WaveProgress{})
@@ -76,7 +76,7 @@ func setWaveState(editor mapEditor, state cluster.WaveState) error {
 	editor.putConfig(next)
 	record, _, err := progressTable.Get(editor.transaction, nil)
 	if state == cluster.WaveCancelled {
-		record.EndedAt = time.Now().UTC()
+		record.EndedAt = editor.transaction.GetTime()
 		progressTable.Put(editor.transaction, nil, record)
 	}
 	return err
@@ -134,7 +134,7 @@ func (c *coordinator) trackWave(ctx context.Context, clusterMap *cluster.Map) er
 	if err != nil {
 		return err
 	}
-	observedAt := time.Now().UTC()
+	observedAt := c.leader.GetClock().GetTime()
 	isFinished := c.wavePass.advancePass(clusterMap.Wave, summary, observedAt) && summary.CleanupCount == 0 && c.sweeper.countPendingSweeps(clusterMap) == 0
 	if err := c.updateCounters(ctx, clusterMap, isFinished); err != nil {
 		return err
@@ -187,7 +187,7 @@ func (c *coordinator) waitForNextCheck(ctx context.Context, clusterMap *cluster.
 	if current.Version > clusterMap.Version {
 		return nil
 	}
-	interval := min(time.Since(clusterMap.Wave.StartedAt)/waveAgeFraction, maxWaveCheckInterval)
+	interval := min(c.leader.GetClock().GetTime().Sub(clusterMap.Wave.StartedAt)/waveAgeFraction, maxWaveCheckInterval)
 	if clusterMap.Settings.ConversionCap < 1 && c.counters.Measured.Conversion.NetworkBytes > 0 {
 		interval = max(interval, cappedWaveCheckInterval)
 	}

@@ -52,7 +52,7 @@ const (
 	GetBucket tablet.Method[string, Bucket] = "metadata.GetBucket"
 	// ListBuckets returns the Name and CreatedAt of the buckets of one owner.
 	ListBuckets tablet.Method[string, []Bucket] = "metadata.ListBuckets"
-	// CreateBucket publishes a bucket whose markers already exist. It fails with errkind.Conflict if the
+	// CreateBucket publishes a bucket whose markers already exist, and assigns CreatedAt. It fails with errkind.Conflict if the
 	// creation epoch has advanced, because the markers may then have been collected.
 	CreateBucket    tablet.Method[Bucket, Empty]           = "metadata.CreateBucket"
 	AdvanceDeletion tablet.Method[DeletionRequest, Bucket] = "metadata.AdvanceDeletion"
@@ -90,6 +90,7 @@ func createBucket(transaction *tablet.Transaction, bucket Bucket) (Empty, error)
 	case err == nil:
 		err = checkBucketLimit(transaction, bucket.Owner)
 	}
+	bucket.CreatedAt = transaction.GetTime()
 	bucketTable.Put(transaction, []byte(bucket.Name), bucket)
 	indexBucket(transaction, bucket)
 	return Empty{}, err

@@ -43,7 +43,8 @@ func TestBucketListOmitsConfigurations(t *testing.T) {
 	require.NoError(t, f.createBucket(Bucket{Name: "name", Owner: "customer", Configuration: Configuration{Lifecycle: lifecycle.Rules{{ID: "rule"}}}}))
 	buckets, err := runView(f, listBuckets, "customer")
 	require.NoError(t, err)
-	require.Equal(t, []Bucket{{Name: "name"}}, buckets)
+	require.Len(t, buckets, 1)
+	require.Equal(t, Bucket{Name: "name", CreatedAt: buckets[0].CreatedAt}, buckets[0])
 }
 
 func TestDeletionDoesNotAffectRecreatedBucket(t *testing.T) {

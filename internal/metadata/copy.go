@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"cmp"
-	"time"
 
 	"restripe/internal/errkind"
 	"restripe/internal/tablet"
@@ -33,7 +32,8 @@ func replaceAttributes(transaction *tablet.Transaction, request ReplaceAttribute
 	if err := cmp.Or(err, versions.marker.ObjectLock.checkAttributes(request.Attributes), request.Condition.checkObject(request.Key, versions.listed)); err != nil {
 		return Object{}, err
 	}
-	object.Attributes, object.ModifiedAt = request.Inherited.mergeAttributes(request.Attributes, versions.listed), time.Now().UTC()
+	object.Attributes = request.Inherited.mergeAttributes(request.Attributes, versions.listed)
+	object.ModifiedAt = getModificationTime(versions.listed, transaction.GetTime())
 	versions.putVersion(object)
 	object.Expiry, err = versions.getExpiry(object)
 	return object, cmp.Or(err, versions.storeChanges(transaction))

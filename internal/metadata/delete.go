@@ -76,7 +76,7 @@ func deleteObjects(transaction *tablet.Transaction, request DeleteRequest) (Dele
 	if err != nil && (addsMarker || !errors.Is(err, ErrBucketClosed)) {
 		return DeleteResponse{}, err
 	}
-	outcomes, err := deleteTargets(transaction, bucket, request, time.Now())
+	outcomes, err := deleteTargets(transaction, bucket, request, transaction.GetTime())
 	return DeleteResponse{Outcomes: outcomes, IsClosed: bucket.IsClosed}, err
 }
 
@@ -113,7 +113,7 @@ func (versions *keyVersions) deleteTarget(target DeleteTarget, now time.Time) (V
 	case err != nil, version == nil && target.Condition != DeleteCondition{}:
 		return "", err
 	case target.VersionID == "" && versions.hasHistory():
-		deleteMarker := Object{IsDeleteMarker: true, ModifiedAt: now.UTC()}
+		deleteMarker := Object{IsDeleteMarker: true}
 		err := versions.addVersion(&deleteMarker, now)
 		return deleteMarker.GetVersionID(), err
 	case version == nil:

@@ -76,7 +76,7 @@ type lifecyclePass struct {
 
 func (pass *lifecyclePass) finishPass(ctx context.Context, router *tablet.Router) error {
 	for {
-		startedAt := time.Now()
+		startedAt := time.Now() //nolint:forbidigo // It measures a duration.
 		_, err := tablet.View(ctx, pass.leader, func(reader tablet.Reader) (Empty, error) { return Empty{}, pass.loadState(reader) })
 		switch {
 		case err != nil:

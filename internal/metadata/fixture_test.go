@@ -161,14 +161,14 @@ func (f *fixture) getObject(key string) (GetResponse, error) {
 }
 
 func (f *fixture) createUpload(key string) ContentAddress {
-	address := f.newAddress(key)
-	upload := Upload{Key: key, ID: address.Content, StartedAt: time.Now()}
-	require.NoError(f.t, applyUpdate(f, createUpload, CreateUploadRequest{address, upload}))
-	return address
+	address := ObjectAddress{f.bucket, key}
+	upload, err := runUpdate(f, createUpload, CreateUploadRequest{ObjectAddress: address})
+	require.NoError(f.t, err)
+	return ContentAddress{address, upload.ID}
 }
 
 func newPartRequest(body BodyRequest, number int) CommitPartRequest {
-	part := Part{Number: number, Body: body.Body, Size: body.EndOffset, ETag: fmt.Sprintf("%x", md5.Sum(body.Body[:])), ModifiedAt: time.Now()}
+	part := Part{Number: number, Body: body.Body, Size: body.EndOffset, ETag: fmt.Sprintf("%x", md5.Sum(body.Body[:]))}
 	return CommitPartRequest{body, part}
 }
 

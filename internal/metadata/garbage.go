@@ -21,7 +21,7 @@ const (
 // enqueueGarbage schedules the extents under prefix, a content ID or a body key, to be freed. The caller
 // guarantees that no record references them and that none can be added.
 func enqueueGarbage(transaction *tablet.Transaction, prefix []byte) {
-	garbageTable.Put(transaction, append(table.AppendInteger(nil, time.Now().UnixNano()), prefix...), Empty{})
+	garbageTable.Put(transaction, append(table.AppendInteger(nil, transaction.GetTime().UnixNano()), prefix...), Empty{})
 }
 
 // Cutoffs say which records a collection pass treats as expired.

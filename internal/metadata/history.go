@@ -2,9 +2,9 @@ package metadata
 
 import (
 	"math"
-	"slices"
 	"time"
 
+	"restripe/internal/clock"
 	"restripe/internal/table"
 	"restripe/internal/tablet"
 )
@@ -155,19 +155,32 @@ func (versions *keyVersions) removeVersion(version Object, now time.Time, bypass
 	return nil
 }
 
-// addVersion makes version current, and assigns its ID and sequence number. Unless versioning is enabled, it
-// replaces the null version.
+// getModificationTime returns the time of the version that follows previous, which may be nil. It never precedes
+// that of previous, although the times of two leaders differ slightly.
+func getModificationTime(previous *Object, now time.Time) time.Time {
+	switch {
+	case previous == nil || now.After(previous.ModifiedAt):
+		return now
+	case previous.ModifiedAt.Sub(now) <= clock.MaxSkew:
+		return previous.ModifiedAt
+	}
+	// Only a wrong clock can have assigned the previous time. If-Modified-Since compares whole seconds.
+	return previous.ModifiedAt.Add(time.Second)
+}
+
+// addVersion makes version current, and assigns its ID, sequence number and modification time. Unless versioning is
+// enabled, it replaces the null version.
 func (versions *keyVersions) addVersion(version *Object, now time.Time) error {
 	previous, err := versions.findLatest()
 	if err != nil {
 		return err
 	}
+	version.ModifiedAt = getModificationTime(previous, now)
 	if versions.hasHistory() {
 		version.Sequence = 1
 	}
 	if previous != nil && versions.hasHistory() {
-		// Clients order versions by time, and the clocks of gateways differ.
-		version.Sequence, version.ModifiedAt = previous.Sequence+1, slices.MaxFunc([]time.Time{version.ModifiedAt, previous.ModifiedAt}, time.Time.Compare)
+		version.Sequence = previous.Sequence + 1
 		replaced := *previous
 		replaced.NoncurrentAt = now.UTC()
 		versions.putVersion(replaced)

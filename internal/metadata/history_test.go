@@ -235,8 +235,8 @@ func TestLateConfigurationMessagesHaveNoEffect(t *testing.T) {
 
 func TestConditionalDeletes(t *testing.T) {
 	f := newFixture(t)
-	modifiedAt := getFutureTime()
-	f.requireVersion("key", Object{ETag: "etag", ModifiedAt: modifiedAt})
+	f.requireVersion("key", Object{ETag: "etag"})
+	modifiedAt := f.listAllVersions()[0].ModifiedAt
 	for _, condition := range []DeleteCondition{{IfMatch: "other"}, {Size: new(int64(0))}, {IfMatch: "*", ModifiedAt: modifiedAt.AddDate(0, 0, 1)}} {
 		require.ErrorIs(t, f.deleteTargets(DeleteTarget{Key: "key", Condition: condition})[0].Error.DecodeError(), ErrPreconditionFailed)
 		require.Len(t, f.listAllVersions(), 1)

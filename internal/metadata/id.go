@@ -13,10 +13,15 @@ type ContentID [16]byte
 // BodyID names the bytes of one PutObject or UploadPart request within a content.
 type BodyID [16]byte
 
-// NewContentID returns a unique ID. IDs sort by creation time, which is the order of upload listings.
+// NewContentID returns a unique ID. It starts with the local time, which only keeps recent records adjacent in a tablet.
 func NewContentID() ContentID {
+	return newContentID(time.Now()) //nolint:forbidigo // The random bytes make the ID unique, and nothing compares its time.
+}
+
+// newContentID returns a unique ID that sorts by createdAt, which is the order of upload listings.
+func newContentID(createdAt time.Time) ContentID {
 	var id ContentID
-	binary.BigEndian.PutUint64(id[:], uint64(time.Now().UnixMilli())<<16)
+	binary.BigEndian.PutUint64(id[:], uint64(createdAt.UnixMilli())<<16)
 	_, _ = rand.Read(id[6:])
 	return id
 }

@@ -72,7 +72,7 @@ func buildOwnerIndex(ctx context.Context, leader *tablet.Leader) error {
 		return err
 	}
 	return UpdateLocally(ctx, leader, "", func(transaction *tablet.Transaction) error {
-		ownerTable.Put(transaction, nil, time.Now().UTC())
+		ownerTable.Put(transaction, nil, transaction.GetTime())
 		return nil
 	})
 }

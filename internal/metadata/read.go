@@ -159,7 +159,7 @@ func updatePin(transaction *tablet.Transaction, request PinRequest) (Empty, erro
 	if request.IsRelease {
 		delete(pins, request.Pin)
 	} else {
-		pins[request.Pin] = time.Now().Add(LeaseDuration)
+		pins[request.Pin] = transaction.GetTime().Add(LeaseDuration)
 		err = requireUncollected(transaction, request.ContentAddress)
 	}
 	storePins(transaction, request.Content[:], pins)

@@ -16,9 +16,9 @@ const maxSearchedVersionCount = 1000
 
 // Methods of multipart uploads.
 const (
-	CreateUpload   tablet.Method[CreateUploadRequest, Empty]    = "metadata.CreateUpload"
+	CreateUpload   tablet.Method[CreateUploadRequest, Upload]   = "metadata.CreateUpload"
 	GetUpload      tablet.Method[ContentAddress, Upload]        = "metadata.GetUpload"
-	CommitPart     tablet.Method[CommitPartRequest, Empty]      = "metadata.CommitPart"
+	CommitPart     tablet.Method[CommitPartRequest, time.Time]  = "metadata.CommitPart"
 	CompleteUpload tablet.Method[CompleteUploadRequest, Object] = "metadata.CompleteUpload"
 	AbortUpload    tablet.Method[ContentAddress, Empty]         = "metadata.AbortUpload"
 	// ListParts also answers behind a closed marker, so the caller must then confirm the bucket with the root.
@@ -46,16 +46,19 @@ func readUpload(reader tablet.Reader, address ContentAddress) (Upload, error) {
 	return upload, err
 }
 
-// CreateUploadRequest starts an upload.
+// CreateUploadRequest starts an upload. The tablet assigns its ID and its start time.
 type CreateUploadRequest struct {
-	ContentAddress
-	Upload Upload
+	ObjectAddress
+	Attributes     Attributes
+	ChecksumScheme ChecksumScheme
 }
 
-func createUpload(transaction *tablet.Transaction, request CreateUploadRequest) (Empty, error) {
-	uploadTable.Put(transaction, request.getUploadKey(), request.Upload)
+func createUpload(transaction *tablet.Transaction, request CreateUploadRequest) (Upload, error) {
+	now := transaction.GetTime()
+	upload := Upload{Key: request.Key, ID: newContentID(now), StartedAt: now, Attributes: request.Attributes, ChecksumScheme: request.ChecksumScheme}
+	uploadTable.Put(transaction, ContentAddress{request.ObjectAddress, upload.ID}.getUploadKey(), upload)
 	bucket, err := getUnfrozenMarker(transaction, request.Bucket)
-	return Empty{}, cmp.Or(err, bucket.ObjectLock.checkAttributes(request.Upload.Attributes))
+	return upload, cmp.Or(err, bucket.ObjectLock.checkAttributes(request.Attributes))
 }
 
 // CommitPartRequest finishes a body and makes it a part of its upload.
@@ -64,17 +67,19 @@ type CommitPartRequest struct {
 	Part Part
 }
 
-func commitPart(transaction *tablet.Transaction, request CommitPartRequest) (Empty, error) {
+// commitPart returns the modification time that it has assigned to the part.
+func commitPart(transaction *tablet.Transaction, request CommitPartRequest) (time.Time, error) {
 	if err := finishBody(transaction, request.BodyRequest); err != nil {
-		return Empty{}, err
+		return time.Time{}, err
 	}
+	request.Part.ModifiedAt = transaction.GetTime()
 	key := table.AppendInteger(request.Content[:], request.Part.Number)
 	previous, exists, err := partTable.Get(transaction, key)
 	if exists {
 		enqueueGarbage(transaction, newBodyKey(request.Content, previous.Body))
 	}
 	partTable.Put(transaction, key, request.Part)
-	return Empty{}, err
+	return request.Part.ModifiedAt, err
 }
 
 // CompleteUploadRequest makes the given parts, in ascending order, the current version of the key.
@@ -98,7 +103,7 @@ func completeUpload(transaction *tablet.Transaction, request CompleteUploadReque
 		return Object{}, err
 	}
 	object := Object{
-		Content: upload.ID, ETag: etag, ModifiedAt: time.Now().UTC(), Attributes: upload.Attributes, PartCount: len(request.Parts),
+		Content: upload.ID, ETag: etag, Attributes: upload.Attributes, PartCount: len(request.Parts),
 	}
 	parts, err := assembleParts(transaction, request)
 	if err != nil {

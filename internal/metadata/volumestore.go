@@ -125,7 +125,7 @@ func GetAllocation(reader tablet.Reader, id shard.VolumeID) (Allocation, error) 
 func ReserveBlocks(transaction *tablet.Transaction, id shard.VolumeID, allocation Allocation, blockCount int64) shard.Range {
 	reserved := shard.Range{Start: allocation.NextBlock, Count: blockCount}
 	if allocation.NextBlock += blockCount; allocation.NextBlock >= allocation.EndBlock {
-		allocation.ExhaustedAt = time.Now()
+		allocation.ExhaustedAt = transaction.GetTime()
 	}
 	allocationTable.Put(transaction, newVolumeKey(id), allocation)
 	return reserved

@@ -93,7 +93,7 @@ func finishBody(transaction *tablet.Transaction, request BodyRequest) error {
 }
 
 func extendBody(transaction *tablet.Transaction, request BodyRequest) (Empty, error) {
-	bodyLeaseTable.Put(transaction, request.getBodyKey(), bodyLease{ExpiresAt: time.Now().Add(LeaseDuration)})
+	bodyLeaseTable.Put(transaction, request.getBodyKey(), bodyLease{ExpiresAt: transaction.GetTime().Add(LeaseDuration)})
 	return Empty{}, appendExtent(transaction, request)
 }
 
@@ -142,7 +142,7 @@ func replaceObject(transaction *tablet.Transaction, address ObjectAddress, objec
 	if err != nil {
 		return err
 	}
-	lock, now := versions.marker.ObjectLock, time.Now()
+	lock, now := versions.marker.ObjectLock, transaction.GetTime()
 	if err := cmp.Or(lock.checkAttributes(object.Attributes), condition.checkObject(address.Key, versions.listed)); err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"time"
 
 	"restripe/internal/access"
 	"restripe/internal/errkind"
@@ -141,7 +140,7 @@ func (store *Store) attemptCreation(ctx context.Context, name string, configurat
 		return classifyError(err)
 	}
 	bucket := metadata.Bucket{
-		Name: name, ID: metadata.BucketID(metadata.NewContentID()), CreatedAt: time.Now().UTC(), Configuration: configuration,
+		Name: name, ID: metadata.BucketID(metadata.NewContentID()), Configuration: configuration,
 		Tablets: clusterMap.ListObjectTablets(), MapVersion: clusterMap.Version, Owner: access.GetCustomer(ctx),
 	}
 	if len(bucket.Tablets) == 0 {

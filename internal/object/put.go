@@ -20,7 +20,7 @@ func (store *Store) PutObject(ctx context.Context, request PutRequest) (object m
 	writer := store.newBodyWriter(UploadAddress{request.Bucket, request.Key, metadata.NewContentID()}, metadata.BodyID{})
 	err = writer.writeBody(ctx, request.Body, func(id tablet.ID, body metadata.BodyRequest, etag string, checksum metadata.Checksum) error {
 		object = metadata.Object{
-			Content: body.Content, Size: request.Body.Size, ETag: etag, ModifiedAt: time.Now().UTC(), Checksum: checksum, Attributes: request.Attributes,
+			Content: body.Content, Size: request.Body.Size, ETag: etag, Checksum: checksum, Attributes: request.Attributes,
 		}
 		result, err := callTablet(ctx, store, metadata.CommitObject, id, metadata.CommitObjectRequest{
 			BodyRequest: body, Object: object, Condition: request.Condition, Inherited: request.Inherited,
@@ -35,8 +35,9 @@ func (store *Store) PutObject(ctx context.Context, request PutRequest) (object m
 func (store *Store) UploadPart(ctx context.Context, upload UploadAddress, number int, payload Body) (part metadata.Part, err error) {
 	writer := store.newBodyWriter(upload, metadata.NewBodyID())
 	err = writer.writeBody(ctx, payload, func(id tablet.ID, body metadata.BodyRequest, etag string, checksum metadata.Checksum) error {
-		part = metadata.Part{Number: number, Body: body.Body, Size: payload.Size, ETag: etag, ModifiedAt: time.Now().UTC(), Checksum: checksum}
-		_, err := callTablet(ctx, store, metadata.CommitPart, id, metadata.CommitPartRequest{BodyRequest: body, Part: part})
+		part = metadata.Part{Number: number, Body: body.Body, Size: payload.Size, ETag: etag, Checksum: checksum}
+		modifiedAt, err := callTablet(ctx, store, metadata.CommitPart, id, metadata.CommitPartRequest{BodyRequest: body, Part: part})
+		part.ModifiedAt = modifiedAt
 		return err
 	})
 	return part, err

@@ -3,7 +3,6 @@ package object
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
@@ -13,12 +12,10 @@ import (
 func (store *Store) CreateUpload(
 	ctx context.Context, bucketName, key string, attributes metadata.Attributes, scheme metadata.ChecksumScheme,
 ) (metadata.Upload, error) {
-	upload := metadata.Upload{Key: key, ID: metadata.NewContentID(), StartedAt: time.Now().UTC(), Attributes: attributes, ChecksumScheme: scheme}
-	_, err := callForUpload(ctx, store, metadata.CreateUpload, UploadAddress{bucketName, key, upload.ID},
+	return callForUpload(ctx, store, metadata.CreateUpload, UploadAddress{Bucket: bucketName, Key: key},
 		func(address metadata.ContentAddress) metadata.CreateUploadRequest {
-			return metadata.CreateUploadRequest{ContentAddress: address, Upload: upload}
+			return metadata.CreateUploadRequest{ObjectAddress: address.ObjectAddress, Attributes: attributes, ChecksumScheme: scheme}
 		})
-	return upload, err
 }
 
 func callForUpload[Request, Response any](

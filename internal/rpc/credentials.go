@@ -14,7 +14,10 @@ import (
 	"time"
 )
 
-const certificateLifetimeYears = 30
+// Certificates do not expire, so that no wrong clock, of a node or of the issuer, cuts a node off. New ones are valid from
+// 1970 to 9999. Earlier ones are valid from a year before their issue until 30 years after it. A handshake therefore
+// checks validity not now, but verificationYears after the start of the authority's validity.
+const verificationYears = 15
 
 // Role is a function in the cluster that a certificate allows its holder to perform.
 type Role string
@@ -81,11 +84,10 @@ func encodePEM(key ed25519.PrivateKey, certificates ...*x509.Certificate) (encod
 }
 
 func newTemplate(name string) *x509.Certificate {
-	now := time.Now()
 	return &x509.Certificate{
 		Subject:   pkix.Name{CommonName: name},
-		NotBefore: now.AddDate(-1, 0, 0),
-		NotAfter:  now.AddDate(certificateLifetimeYears, 0, 0),
+		NotBefore: time.Unix(0, 0),
+		NotAfter:  time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC),
 	}
 }
 
@@ -158,7 +160,9 @@ func parseRoles(certificate *x509.Certificate) (roles []Role) {
 func (credentials *Credentials) newTLSConfig() *tls.Config {
 	authorities := x509.NewCertPool()
 	authorities.AddCert(credentials.authority)
+	verificationTime := credentials.authority.NotBefore.AddDate(verificationYears, 0, 0)
 	return &tls.Config{
+		Time:                        func() time.Time { return verificationTime },
 		MinVersion:                  tls.VersionTLS13,
 		NextProtos:                  []string{wireFormat},
 		Certificates:                []tls.Certificate{credentials.certificate},

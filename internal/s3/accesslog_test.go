@@ -23,7 +23,7 @@ func (lines lineChannel) Write(line []byte) (int, error) {
 
 func TestAccessLog(t *testing.T) {
 	lines := make(lineChannel, 1)
-	fixture := newOptionsFixture(t, Options{Keys: testOptions.Keys, AccessLog: slog.NewJSONHandler(lines, nil)})
+	fixture := newOptionsFixture(t, Options{Keys: testOptions.Keys, GetTime: testOptions.GetTime, AccessLog: slog.NewJSONHandler(lines, nil)})
 	requireLine := func(header http.Header, expected map[string]any) string {
 		t.Helper()
 		line := <-lines

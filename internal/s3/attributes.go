@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"golang.org/x/net/http/httpguts"
@@ -27,7 +28,7 @@ func listOverrideParameters() (parameters []string) {
 	return parameters
 }
 
-func parseAttributes(header http.Header) (metadata.Attributes, error) {
+func parseAttributes(header http.Header, now time.Time) (metadata.Attributes, error) {
 	stored := map[string]string{}
 	var userMetadataSize, totalSize int
 	for name, values := range header {
@@ -56,7 +57,7 @@ func parseAttributes(header http.Header) (metadata.Attributes, error) {
 	tags, err := parseTaggingHeader(strings.Join(header.Values(taggingHeader), "&"))
 	attributes := metadata.Attributes{Headers: stored, Tags: tags}
 	if err == nil {
-		err = parseLockHeaders(header, &attributes)
+		err = parseLockHeaders(header, now, &attributes)
 	}
 	return attributes, err
 }

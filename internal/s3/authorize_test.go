@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,7 +18,10 @@ import (
 const testCustomer = "restripe"
 
 // testOptions know one key, which has all rights.
-var testOptions = Options{Domain: testDomain, Keys: newSingleKeyStore(access.Grant{Bucket: access.AllBuckets, Rights: access.AllRights})}
+var testOptions = Options{
+	Domain: testDomain, Keys: newSingleKeyStore(access.Grant{Bucket: access.AllBuckets, Rights: access.AllRights}),
+	GetTime: func(context.Context) (time.Time, error) { return time.Now(), nil },
+}
 
 type singleKeyStore struct{ key access.Key }
 
@@ -44,7 +48,7 @@ func (startingKeyStore) GetKey(context.Context, string) (access.Key, error) {
 
 // newKeyFixture is newFixture with other keys.
 func newKeyFixture(t *testing.T, keys KeyStore) *fixture {
-	return newOptionsFixture(t, Options{Keys: keys})
+	return newOptionsFixture(t, Options{Keys: keys, GetTime: testOptions.GetTime})
 }
 
 func newOptionsFixture(t *testing.T, options Options) *fixture {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"golang.org/x/net/http/httpguts"
@@ -20,6 +21,7 @@ import (
 type call struct {
 	backend   Backend
 	keys      KeyStore
+	getTime   func(context.Context) (time.Time, error)
 	ctx       context.Context
 	request   *http.Request
 	body      *progressReader
@@ -30,11 +32,21 @@ type call struct {
 	isObjectRead           bool
 
 	// The remaining fields are set before an operation runs.
+	// now is the cluster time at which the request was authenticated.
+	now         time.Time
 	signature   *sigv4.Signature
 	caller      access.Key
 	header      http.Header
 	query       url.Values
 	bucket, key string
+}
+
+// updateTime sets now. It also sets the Date header, from which clients correct the times of their signatures.
+func (call *call) updateTime() (err error) {
+	if call.now, err = call.getTime(call.ctx); err == nil {
+		call.setHeader("Date", call.now.UTC().Format(http.TimeFormat))
+	}
+	return err
 }
 
 // parseQuery returns parameters that have one value each, in valid UTF-8.

@@ -20,7 +20,7 @@ type uploadFields struct {
 }
 
 func (call *call) createUpload() error {
-	attributes, err := parseAttributes(call.header)
+	attributes, err := parseAttributes(call.header, call.now)
 	if err != nil {
 		return err
 	}

@@ -46,12 +46,12 @@ type retentionDocument struct {
 }
 
 // parseRetention returns the zero retention if both fields are empty.
-func (document retentionDocument) parseRetention(code apierror.Code) (metadata.Retention, error) {
+func (document retentionDocument) parseRetention(now time.Time, code apierror.Code) (metadata.Retention, error) {
 	if document.Mode == "" && document.RetainUntilDate == "" {
 		return metadata.Retention{}, nil
 	}
 	retainUntil, err := time.Parse(time.RFC3339, document.RetainUntilDate)
-	switch now := time.Now(); {
+	switch {
 	case err != nil || retainUntil.UTC().Year() > 9999:
 		err = code.Errorf("retain-until date %q is not an ISO 8601 time with a time zone", document.RetainUntilDate)
 	case !retainUntil.After(now):
@@ -66,14 +66,14 @@ func (document retentionDocument) parseRetention(code apierror.Code) (metadata.R
 }
 
 // parseLockHeaders sets the retention and the legal hold of attributes.
-func parseLockHeaders(header http.Header, attributes *metadata.Attributes) (err error) {
+func parseLockHeaders(header http.Header, now time.Time, attributes *metadata.Attributes) (err error) {
 	if attributes.LegalHold = metadata.LegalHold(header.Get(legalHoldHeader)); attributes.LegalHold != "" {
 		if err := validateLegalHold(attributes.LegalHold, apierror.InvalidArgument); err != nil {
 			return err
 		}
 	}
 	retention := retentionDocument{Mode: metadata.RetentionMode(header.Get(lockModeHeader)), RetainUntilDate: header.Get(retainUntilHeader)}
-	attributes.Retention, err = retention.parseRetention(apierror.InvalidArgument)
+	attributes.Retention, err = retention.parseRetention(now, apierror.InvalidArgument)
 	return err
 }
 
@@ -110,7 +110,7 @@ func (call *call) putRetention() error {
 	if err := call.decodeBody(&request); err != nil {
 		return err
 	}
-	retention, err := request.parseRetention(apierror.MalformedXML)
+	retention, err := request.parseRetention(call.now, apierror.MalformedXML)
 	if err != nil {
 		return err
 	}

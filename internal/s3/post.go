@@ -84,8 +84,12 @@ func (call *call) authorizeForm(domain, boundary string) (*postform.Form, error)
 	if call.signature, err = sigv4.VerifyPolicy(form.Fields, call); err != nil {
 		return nil, err
 	}
+	// The fields may have arrived slowly.
+	if err := call.updateTime(); err != nil {
+		return nil, err
+	}
 	call.key = form.Fields["key"]
-	if err := cmp.Or(validateKey(call.key), form.CheckPolicy(call.bucket, time.Now())); err != nil {
+	if err := cmp.Or(validateKey(call.key), form.CheckPolicy(call.bucket, call.now)); err != nil {
 		return nil, err
 	}
 	if call.header, err = convertFormFields(form.Fields); err != nil {

@@ -8,7 +8,7 @@ import (
 // parsePutRequest returns a request without a body.
 func (call *call) parsePutRequest() (request object.PutRequest, err error) {
 	request = object.PutRequest{Bucket: call.bucket, Key: call.key}
-	if request.Attributes, err = parseAttributes(call.header); err != nil {
+	if request.Attributes, err = parseAttributes(call.header, call.now); err != nil {
 		return request, err
 	}
 	request.Condition, err = call.parseWriteCondition()

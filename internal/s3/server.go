@@ -3,6 +3,7 @@ package s3
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -24,6 +25,8 @@ const (
 // Options configure a server.
 type Options struct {
 	Keys KeyStore
+	// GetTime returns the cluster time, against which signatures and retention dates are checked.
+	GetTime func(context.Context) (time.Time, error)
 	// Domain, in lower case, enables virtual-host addressing as BUCKET.Domain. Path-style addressing always works.
 	Domain string
 	// AccessLog, if set, gets one record per request.
@@ -66,7 +69,7 @@ func (handler handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.R
 		writer.WriteHeader(http.StatusContinue)
 	}
 	call := &call{
-		backend: handler.backend, keys: handler.options.Keys, ctx: httpRequest.Context(), request: httpRequest,
+		backend: handler.backend, keys: handler.options.Keys, getTime: handler.options.GetTime, ctx: httpRequest.Context(), request: httpRequest,
 		body: newProgressReader(writer, httpRequest), response: newProgressWriter(writer),
 		requestID: fmt.Sprintf("%016X", rand.Uint64()),
 	}
@@ -100,13 +103,16 @@ func (handler handler) admitAndDispatch(call *call) error {
 }
 
 func (call *call) dispatchRequest(domain string) (err error) {
+	if err := call.updateTime(); err != nil {
+		return err
+	}
 	if boundary := call.getFormBoundary(); boundary != "" {
 		return call.postObject(domain, boundary)
 	}
 	if call.query, err = parseQuery(call.request.URL.RawQuery); err != nil {
 		return err
 	}
-	if call.signature, err = sigv4.VerifyRequest(call.request, call.query, call, time.Now()); err != nil {
+	if call.signature, err = sigv4.VerifyRequest(call.request, call.query, call, call.now); err != nil {
 		return err
 	}
 	call.header = mergeQueryHeaders(call.request.Header, call.query)

@@ -79,6 +79,7 @@ func (node *agent) answerProbe(ctx context.Context, request coordinator.ProbeReq
 	}
 	reply := coordinator.ProbeReply{
 		Info: node.info, HasJoined: node.identity.HasJoined || node.isRegistered.Load(), UnansweredPeers: node.cluster.RPC.ListUnansweredPeers(),
+		UnixMilliseconds: clock.ReadWallClock().WallTime.UnixMilli(),
 	}
 	if node.store == nil {
 		return reply, nil

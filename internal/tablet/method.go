@@ -52,6 +52,8 @@ type callReply struct {
 	Term        uint64           `cbor:"5,keyasint"`
 	// HasOutcome means that the tablet stores the answer under the request ID.
 	HasOutcome bool `cbor:"9,keyasint,omitempty"`
+	// UnixMicroseconds is the cluster time of a leader that has answered, or 0.
+	UnixMicroseconds int64 `cbor:"14,keyasint,omitempty"`
 	// The remaining fields are set only in the reply to a probe.
 	IsLeader   bool               `cbor:"6,keyasint,omitempty"`
 	Leader     rpc.Peer           `cbor:"7,keyasint,omitzero"`
@@ -113,6 +115,9 @@ func (host *Host) receiveCall(ctx context.Context, request callRequest) (callRep
 		return d.relayCall(ctx, request)
 	} else if leader != nil && request.Method != "" {
 		reply = host.runHandler(ctx, leader, request)
+		if reply.Disposition == dispositionAnswered && host.clock.HasTime() {
+			reply.UnixMicroseconds = host.clock.GetTime().UnixMicro()
+		}
 	}
 	status := d.status.Load()
 	reply.Applied, reply.Term = status.Applied, status.Term

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"restripe/internal/clock"
 	"restripe/internal/errkind"
 	"restripe/internal/rpc"
 )
@@ -29,12 +30,13 @@ type Router struct {
 	client         *rpc.Client
 	listCandidates func(ID) []rpc.Peer
 	routes         sync.Map
+	clock          *clock.Shared
 }
 
 // NewRouter returns a router that starts its search for a leader at listCandidates. Candidates may
 // be stale, dead or non-members, and may have ID 0.
 func NewRouter(client *rpc.Client, listCandidates func(ID) []rpc.Peer) *Router {
-	return &Router{client: client, listCandidates: listCandidates}
+	return &Router{client: client, listCandidates: listCandidates, clock: clock.NewShared()}
 }
 
 func (router *Router) getRoute(id ID) *route {
@@ -113,7 +115,11 @@ func (r *route) attemptCall(ctx context.Context, destination *target, request ca
 		<-ctx.Done()
 	})
 	defer slowTimer.Stop()
+	sentAt := time.Now()
 	reply, err := r.sendRequest(ctx, destination.path, request)
+	if err == nil && reply.UnixMicroseconds != 0 {
+		r.router.clock.ApplyReading(clock.Reading{WallTime: time.UnixMicro(reply.UnixMicroseconds), SentAt: sentAt, ReceivedAt: time.Now()})
+	}
 	if err != nil && ctx.Err() != nil {
 		err = errkind.Unavailable.Errorf("%w", err)
 	}

@@ -3,6 +3,7 @@ package tablet
 import (
 	"bytes"
 	"cmp"
+	"time"
 
 	"restripe/internal/tablet/kv"
 )
@@ -44,6 +45,9 @@ type Transaction struct {
 	leader  *Leader
 	reader  *stateReader
 	command kv.Command
+	// time is the result of GetTime once isTimeRead is set.
+	time       time.Time
+	isTimeRead bool
 }
 
 // Get implements Reader.

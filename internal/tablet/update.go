@@ -90,6 +90,11 @@ func attemptUpdate[T any](
 	switch {
 	case readErr != nil || result.Status != kv.StatusUnknown:
 		return value, result, readErr
+	case transaction.isTimeRead && transaction.time.IsZero():
+		if _, err := leader.GetClock().WaitForTime(ctx); err != nil {
+			return value, result, leader.explainError(err)
+		}
+		return value, kv.Result{Status: kv.StatusConflict}, nil
 	case err != nil && (id.IsZero() || !isDefinitive(err) || ctx.Err() != nil):
 		return value, result, err
 	case errors.Is(err, errkind.NoSpace) && ctx.Value(onlyCopyKey{}) == true:

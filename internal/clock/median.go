@@ -1,0 +1,49 @@
+package clock
+
+import (
+	"slices"
+	"time"
+)
+
+// minMedianCount is the least number of readings whose median lies between two right clocks if one clock is wrong.
+const minMedianCount = 3
+
+// ApplyMedian sets the clock from the readings of distinct wall clocks, out of clockCount that were asked, and reports
+// whether they were sufficient. isFinal means that no further reading will arrive.
+//
+// Until then it needs a majority of all the clocks to agree, so that a minority that replies first decides nothing.
+// One wrong clock never moves the result out of the range of the right ones, with two exceptions: a clock that is
+// the only one is trusted, and of only two readings that agree the earlier is taken.
+func (shared *Shared) ApplyMedian(readings []Reading, clockCount int, isFinal bool) (isApplied bool) {
+	shared.mutex.Lock()
+	defer shared.mutex.Unlock()
+	if len(readings) < min(clockCount, 2) {
+		return false
+	}
+	reference := shared.getReference()
+	offsets := make([]time.Duration, len(readings))
+	for index, reading := range readings {
+		offsets[index] = reading.getOffset(reference)
+	}
+	// The time that earlier readings have confirmed breaks a tie.
+	if shared.HasTime() && len(offsets)%2 == 0 {
+		offsets = append(offsets, 0)
+	}
+	slices.Sort(offsets)
+	median := offsets[(len(offsets)-1)/2]
+	agreeingCount := 0
+	for _, reading := range readings {
+		if reference.WallTime.Add(reading.getOffset(reference)).Sub(reference.WallTime.Add(median)).Abs() <= MaxSkew {
+			agreeingCount++
+		}
+	}
+	if isFinal {
+		isApplied = len(offsets) >= minMedianCount || agreeingCount == len(readings)
+	} else {
+		isApplied = agreeingCount >= minMedianCount && agreeingCount > clockCount/2
+	}
+	if isApplied {
+		shared.setAnchor(reference, median)
+	}
+	return isApplied
+}

@@ -1,0 +1,49 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"restripe/internal/clock"
+	"restripe/internal/errkind"
+	"restripe/internal/rpc"
+)
+
+// SyncTime returns the cluster time. It calls the root only if no tablet has reported that time to this client yet.
+func (client *Client) SyncTime(ctx context.Context) (time.Time, error) {
+	shared := client.Router.GetClock()
+	if shared.HasTime() {
+		return shared.GetTime(), nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	for {
+		_, err := client.SyncMap(ctx)
+		if shared.HasTime() {
+			return shared.GetTime(), nil
+		}
+		if err != nil {
+			return time.Time{}, errkind.Unavailable.Errorf("the cluster time is unknown: %w", err)
+		}
+		if clock.Sleep(ctx, announcementCheckInterval) != nil {
+			return time.Time{}, errkind.Unavailable.Errorf("the cluster time is unknown: too few nodes confirm it")
+		}
+	}
+}
+
+// ListClockWitnesses returns the nodes that are up. One node of each rack comes first, because the nodes of a rack
+// may share a machine, and thereby a clock.
+func (current *Map) ListClockWitnesses() []rpc.Peer {
+	var firstPeers, otherPeers []rpc.Peer
+	isRackListed := map[string]bool{}
+	for _, node := range current.ListNodes(func(node Node) bool { return node.State == NodeUp }) {
+		if isRackListed[node.Rack] {
+			otherPeers = append(otherPeers, node.GetPeer())
+		} else {
+			firstPeers = append(firstPeers, node.GetPeer())
+		}
+		isRackListed[node.Rack] = true
+	}
+	return slices.Concat(firstPeers, otherPeers)
+}

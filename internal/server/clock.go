@@ -1,0 +1,20 @@
+package server
+
+import (
+	"context"
+	"errors"
+
+	"restripe/internal/coordinator"
+	"restripe/internal/rpc"
+)
+
+// listClockWitnesses waits for the first map, so that the only member of a tablet does not trust its own clock after a restart.
+func (node *process) listClockWitnesses(ctx context.Context) ([]rpc.Peer, error) {
+	clusterMap, err := node.cluster.SyncMapToVersion(ctx, 1)
+	if errors.Is(err, coordinator.ErrNotInitialized) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return clusterMap.ListClockWitnesses(), nil
+}
