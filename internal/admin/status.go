@@ -82,10 +82,12 @@ func newStatus(clusterMap *cluster.Map, report coordinator.Report) *Status {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("%s in shared volumes are converted to another cohort's more durable profile; "+
 			"`restripe node rebalance` undoes this once their own cohort has enough nodes", humanize.IBytesN(uint64(summary.LogicalBytesOverridden), 3)))
 	}
+	status.addVoterWarning(clusterMap)
 	slices.Sort(status.Warnings)
 	status.addNodes(clusterMap)
 	status.addClockSkews(report.ClockSkews)
 	for _, membership := range report.Memberships {
+		status.addDivergedReplicas(clusterMap, membership)
 		status.addTablet(clusterMap, membership)
 	}
 	status.IsHealthy = len(status.Problems) == 0

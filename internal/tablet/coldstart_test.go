@@ -1,5 +1,36 @@
 package tablet
 
-import "time"
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/rpc"
+)
 
 func getShortRepairDelay() time.Duration { return 2 * time.Second }
+
+func TestOutageNamesTheVotersThatARecoveryAwaits(t *testing.T) {
+	states := []probeState{refusingMember, pausedMember, answeringMember, answeringMember, answeringMember, answeringMember, answeringMember}
+	// Member 3 answers the router, so its absence from this older reply is over.
+	states[4].absentVoters = []rpc.Peer{{ID: 2, Address: "b:1"}, {ID: 1, Address: "a:1"}, {ID: 3, Address: "c:1"}}
+	r := newProbedRoute(states...)
+	require.InDelta(t, noQuorumTimeout, measureOutageDelay(r), float64(probeInterval))
+	require.Contains(t, r.outage.cause, "`restripe node declare-lost a:1 b:1`")
+}
+
+func TestRouterFindsTheLeaderThroughAFormerMember(t *testing.T) {
+	t.Parallel()
+	var recorded atomic.Pointer[Membership]
+	recorded.Store(&Membership{})
+	c := startCluster(t, 6, 3, HostOptions{GetRecordedMembership: func(ID) (Membership, bool) { return *recorded.Load(), true }})
+	c.requireCall(incrementMethod, "key", 1)
+	requireTrue(c, changeMembersMethod, c.peers[3:])
+	_, leader := c.waitForLeader()
+	recorded.Store(new(leader.GetMembership()))
+	waitUntil(t, "the former member has deleted its replica", func() bool { return len(c.nodes[0].host.ListTablets()) == 0 })
+	c.router = NewRouter(c.client, func(ID) []rpc.Peer { return []rpc.Peer{{Address: c.peers[0].Address}} })
+	c.requireCall(incrementMethod, "key", 2)
+}

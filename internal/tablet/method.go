@@ -58,6 +58,10 @@ type callReply struct {
 	IsLeader   bool               `cbor:"6,keyasint,omitempty"`
 	Leader     rpc.Peer           `cbor:"7,keyasint,omitzero"`
 	Membership replica.Membership `cbor:"8,keyasint,omitzero"`
+	// RecordedMembership is set if it is newer than the node's replica, if any. It leads routers away from former members.
+	RecordedMembership Membership `cbor:"20,keyasint,omitzero"`
+	// AbsentVoters are those for which the replica's recovery is waiting.
+	AbsentVoters []rpc.Peer `cbor:"21,keyasint,omitempty"`
 }
 
 type handlerFunc func(ctx context.Context, leader *Leader, id RequestID, body []byte) ([]byte, error)
@@ -105,7 +109,7 @@ func (host *Host) receiveCall(ctx context.Context, request callRequest) (callRep
 	}
 	d := host.getDriver(request.Tablet)
 	if d == nil || d.isStopped() {
-		return callReply{}, nil
+		return callReply{RecordedMembership: host.getRecordedMembershipAfter(request.Tablet, 0)}, nil
 	}
 	var reply callReply
 	leader := d.leader.Load()
@@ -124,9 +128,18 @@ func (host *Host) receiveCall(ctx context.Context, request callRequest) (callRep
 	if request.Method == "" {
 		d.offerAction(d.replica.Wake)
 		reply.IsLeader, reply.Leader = leader != nil && status.Leader.ID == host.options.Self.ID, status.Leader
-		reply.Membership = status.Membership
+		reply.Membership, reply.AbsentVoters = status.Membership, status.AbsentVoters
+		reply.RecordedMembership = host.getRecordedMembershipAfter(request.Tablet, status.Membership.Index)
 	}
 	return reply, nil
+}
+
+// getRecordedMembershipAfter returns a zero membership unless the recorded one has a higher index than index.
+func (host *Host) getRecordedMembershipAfter(id ID, index uint64) Membership {
+	if recorded, _ := host.options.GetRecordedMembership(id); recorded.Index > index {
+		return recorded
+	}
+	return Membership{}
 }
 
 func (host *Host) authorizeCall(ctx context.Context, request callRequest) error {

@@ -3,6 +3,7 @@ package tablet
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"restripe/internal/rpc"
@@ -11,7 +12,7 @@ import (
 const (
 	// refusalTimeout is how long too many members must refuse connections, all at the same time.
 	refusalTimeout = 3 * probeInterval
-	// noQuorumTimeout is how long too many members must be silent.
+	// noQuorumTimeout is how long too many members must be silent, for a quorum or for the recovery of the others.
 	noQuorumTimeout = 5 * time.Second
 	// noElectionTimeout is how long a quorum may answer without a leader. It covers a cold start.
 	noElectionTimeout = 20 * time.Second
@@ -22,8 +23,8 @@ const (
 // outage is the evidence that has gathered since a leader last answered. Durations are probing time.
 type outage struct {
 	duration time.Duration
-	// refusalDuration and noQuorumDuration are those of conditions that still hold.
-	refusalDuration, noQuorumDuration time.Duration
+	// refusalDuration, noQuorumDuration and recoveryDuration are those of conditions that still hold.
+	refusalDuration, noQuorumDuration, recoveryDuration time.Duration
 	// electionDuration is the time during which a quorum has answered.
 	electionDuration time.Duration
 	// cause, unless it is empty, fails the waiting calls. It was last confirmed at confirmedAt.
@@ -54,6 +55,11 @@ func (r *route) assessOutage() {
 	if len(refusing) == 0 || r.membership.HasQuorum(func(id rpc.NodeID) bool { return !slices.Contains(refusing, id) }) {
 		o.refusalDuration = 0
 	}
+	awaited := r.listAwaitedAddresses(answering)
+	o.recoveryDuration += probeInterval
+	if !hasQuorum || len(awaited) == 0 {
+		o.recoveryDuration = 0
+	}
 	switch memberCount := len(r.membership.Peers); {
 	case o.refusalDuration >= refusalTimeout && !r.mayFindLeader():
 		o.cause = fmt.Sprintf("%d of its %d members refuse connections, which leaves no quorum", len(refusing), memberCount)
@@ -61,6 +67,9 @@ func (r *route) assessOutage() {
 		o.cause = "none of its members answers"
 	case o.noQuorumDuration > noQuorumTimeout:
 		o.cause = fmt.Sprintf("only %d of its %d members answer, which is not a quorum", len(answering), memberCount)
+	case o.recoveryDuration > noQuorumTimeout:
+		o.cause = fmt.Sprintf("%d of its %d members answer, and wait for %s to rule out an old disk: start those servers, or run `restripe node declare-lost %s`",
+			len(answering), memberCount, strings.Join(awaited, ", "), strings.Join(awaited, " "))
 	case o.electionDuration > noElectionTimeout:
 		o.cause = fmt.Sprintf("%d of its %d members answer, but they have elected none in %v", len(answering), memberCount, noElectionTimeout)
 	default:
@@ -82,6 +91,22 @@ func (r *route) classifyMembers() (answering, refusing []rpc.NodeID) {
 		}
 	}
 	return answering, refusing
+}
+
+// listAwaitedAddresses returns the voters that answer neither the recovery of an answering member nor this router.
+func (r *route) listAwaitedAddresses(answering []rpc.NodeID) (addresses []string) {
+	for _, member := range r.membership.Peers {
+		if !slices.Contains(answering, member.ID) {
+			continue
+		}
+		for _, voter := range r.probes[path{node: member}].absentVoters {
+			if !slices.Contains(answering, voter.ID) {
+				addresses = append(addresses, voter.Address)
+			}
+		}
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
 }
 
 // mayFindLeader reports whether a probe in flight could still show a newer membership, or a relay.

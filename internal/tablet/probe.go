@@ -48,6 +48,8 @@ type probeState struct {
 	result probeResult
 	// silence is the probing time since the path last gave a reply or an error.
 	silence time.Duration
+	// absentVoters are those for which the node's recovery was waiting at its last reply.
+	absentVoters []rpc.Peer
 }
 
 func classifyProbe(reply callReply, err error) probeResult {
@@ -165,14 +167,17 @@ func (r *route) startProbe(p path) {
 			state.silence = 0
 		}
 		if err == nil {
+			state.absentVoters = reply.AbsentVoters
 			r.handleProbeReply(p, reply)
 		}
 	}()
 }
 
 func (r *route) handleProbeReply(p path, reply callReply) {
-	if reply.Membership.Index > r.membership.Index {
-		r.membership = reply.Membership
+	for _, membership := range []Membership{reply.Membership, reply.RecordedMembership} {
+		if membership.Index > r.membership.Index {
+			r.membership = membership
+		}
 	}
 	if reply.Leader.ID == 0 || reply.Term < r.term {
 		return
