@@ -154,6 +154,7 @@ func (runner *stepRunner) callShards(shards []metadata.Shard, call func(index in
 	return findings, errors.Join(failures...)
 }
 
+// auditShards also reads the samples of a Retire step.
 func (runner *stepRunner) auditShards(ctx context.Context) (statemachine.Findings, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -167,11 +168,16 @@ func (runner *stepRunner) auditShards(ctx context.Context) (statemachine.Finding
 	if err != nil {
 		return nil, err
 	}
+	samples := statemachine.SelectSamples(&runner.state.Volume, expected)
 	return runner.callShards(runner.step.Shards, func(index int, location storage.Location) error {
+		audit := runner.storage.AuditShard
 		if runner.environment.Map.Restore.IsQuarantined(location.Shard) {
-			return runner.storage.VerifyShard(ctx, location, expected[index])
+			audit = runner.storage.VerifyShard
 		}
-		return runner.storage.AuditShard(ctx, location, expected[index])
+		if err := audit(ctx, location, expected[index]); err != nil || runner.step.Action != statemachine.Retire {
+			return err
+		}
+		return runner.storage.VerifySamples(ctx, location, samples[index])
 	})
 }
 

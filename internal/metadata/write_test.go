@@ -148,8 +148,8 @@ func TestCloneVolumeSharesNoState(t *testing.T) {
 	}
 	original := newVolume()
 	clone := original.CloneVolume()
-	clone.MarkDamage(0, Incomplete)
 	clone.RetiringProfile.DataCount, clone.Scrub.NextBlock, clone.Operation.Kept[0], clone.Operation.IsBuilt = 1, 1, 1, true
+	clone.MarkDamage(0, Incomplete)
 	require.Equal(t, newVolume(), original)
 }
 

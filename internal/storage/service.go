@@ -55,6 +55,7 @@ func RegisterService(server *rpc.Server, client *rpc.Client, self rpc.NodeID, st
 	service.registerAdmission(server)
 	buildMethod.Handle(server, service.executeBuild)
 	reserveMethod.Handle(server, limitConcurrency(service, service.reserveSpace))
+	sampleMethod.Handle(server, limitConcurrency(service, service.verifySamples))
 	signMethod.Handle(server, service.signShard)
 	checkMethod.Handle(server, func(ctx context.Context, _ struct{}) (struct{}, error) {
 		return struct{}{}, service.disk.checkDisk(ctx)

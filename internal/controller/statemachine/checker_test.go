@@ -133,11 +133,12 @@ func (w *worker) checkRetirement() {
 }
 
 // hasUndetectableFault is true for a fault after the worker's I/O, and for corruption that nothing has
-// reported. A merge must have scrubbed within scrubInterval, so older corruption does not excuse it.
+// reported. A merge must have scrubbed within scrubInterval, so older corruption does not excuse it. Nor does
+// corruption that a conversion must find.
 func (w *worker) hasUndetectableFault(entry metadata.Shard) bool {
 	node, previous := w.getNode(entry.Node), w.state.RetiringProfile
 	isMerge := previous != nil && previous.DataCount < w.record.Profile.DataCount
-	isLatent := entry.Damage == metadata.Intact && node.files[entry.Number].corruptRows&w.liveRows != 0
+	isLatent := entry.Damage == metadata.Intact && node.files[entry.Number].corruptRows&w.liveRows != 0 && !w.mustFindCorruption(entry)
 	return !node.faultTime.Before(w.ioTime) || isLatent && (!isMerge || w.environment.Now.Sub(w.corruptionTimes[entry.Number]) <= scrubInterval)
 }
 

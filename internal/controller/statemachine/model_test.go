@@ -78,6 +78,12 @@ type model struct {
 	destroyedRows map[uint32]rowSet
 	// corruptionTimes has, by shard number, the time of the last corruption.
 	corruptionTimes map[uint32]time.Time
+	// corruptionWaves has, by shard number, the latest wave at the last corruption. Later waves began after it.
+	corruptionWaves map[uint32]uint64
+	// discoveryTime is when the record last gained a damaged shard from a step other than a scrub.
+	discoveryTime time.Time
+	// rowScrubs has, by row, the time and the controller's latest wave at its last scrub.
+	rowScrubs [64]metadata.ScrubMark
 	// eventCounts counts the actions and races that have occurred, by name.
 	eventCounts map[string]int
 }
@@ -95,7 +101,7 @@ func newModel(t *testing.T, options modelOptions) *model {
 	m := &model{
 		t: t, random: rand.New(rand.NewPCG(options.seed, 0)), now: time.Unix(1<<30, 0), rootMap: &cluster.Map{},
 		writeFailures: map[rpc.NodeID]string{}, destroyedRows: map[uint32]rowSet{}, corruptionTimes: map[uint32]time.Time{},
-		eventCounts: map[string]int{},
+		corruptionWaves: map[uint32]uint64{}, eventCounts: map[string]int{},
 	}
 	m.rootMap.Settings = metadata.Settings{Code: code, DefaultProfile: options.profile, ScrubInterval: scrubInterval}
 	m.addNodes(options.nodeCount, options.rackCount)
@@ -263,6 +269,7 @@ func (m *model) corruptChunks(entry metadata.Shard, rows rowSet) {
 		node.files[entry.Number] = shardFile{file.rows, file.corruptRows | file.rows&rows}
 		m.destroyedRows[entry.Number] |= file.rows & rows
 		node.faultTime, m.corruptionTimes[entry.Number] = m.now, m.now
+		m.corruptionWaves[entry.Number] = m.rootMap.Wave.ID
 	}
 }
 

@@ -47,6 +47,8 @@ type simulationOptions struct {
 	hasMoves bool
 	// hasOtherCohort adds a second cohort, and drains that may move the volume there.
 	hasOtherCohort bool
+	// hasSilentDamage adds verified waves, and more corruption of whole shards and of single rows.
+	hasSilentDamage bool
 }
 
 func TestSimulation(t *testing.T) { runSimulations(t, simulationOptions{}) }
@@ -140,6 +142,9 @@ func (s *simulator) runEvents() {
 	}
 	if s.hasMoves {
 		weighted = append(weighted, slices.Repeat([]func(){s.changeIntent, s.advanceRebalance}, 6)...)
+	}
+	if s.hasSilentDamage {
+		weighted = append(weighted, slices.Repeat([]func(){s.corruptShard, s.startVerifiedWave}, 6)...)
 	}
 	for range s.random.IntN(4) {
 		s.writeRow(1 + s.random.IntN(dataSlotCount))
@@ -238,20 +243,10 @@ func (s *simulator) changeRows() {
 // injectFault keeps the number of nodes that are down, or lack a listed chunk, within maxFaultCount.
 func (s *simulator) injectFault() {
 	entry := pickElement(s.random, s.record.ListAllShards())
-	node, faultyNodes := s.getNode(entry.Node), map[rpc.NodeID]bool{entry.Node: true}
-	for _, other := range s.nodes {
-		if !other.isUp && !other.isReplaced {
-			faultyNodes[other.ID] = true
-		}
-	}
-	for _, other := range s.record.ListAllShards() {
-		if s.getNode(other.Node).isReplaced || s.destroyedRows[other.Number]&s.liveRows != 0 {
-			faultyNodes[other.Node] = true
-		}
-	}
-	if len(faultyNodes) > s.maxFaultCount || node.isReplaced {
+	if !s.canInjectFault(entry) {
 		return
 	}
+	node := s.getNode(entry.Node)
 	name := pickElement(s.random, []string{"node crash", "node crash", "rollback", "empty disk", "corruption"})
 	switch s.eventCounts[name]++; name {
 	case "node crash":
@@ -264,6 +259,22 @@ func (s *simulator) injectFault() {
 	case "corruption":
 		s.corruptChunks(entry, rowSet(s.random.Uint64()))
 	}
+}
+
+// canInjectFault reports whether the node of entry may be faulty besides those that are.
+func (s *simulator) canInjectFault(entry metadata.Shard) bool {
+	faultyNodes := map[rpc.NodeID]bool{entry.Node: true}
+	for _, other := range s.nodes {
+		if !other.isUp && !other.isReplaced {
+			faultyNodes[other.ID] = true
+		}
+	}
+	for _, other := range s.record.ListAllShards() {
+		if s.getNode(other.Node).isReplaced || s.destroyedRows[other.Number]&s.liveRows != 0 {
+			faultyNodes[other.Node] = true
+		}
+	}
+	return len(faultyNodes) <= s.maxFaultCount && !s.getNode(entry.Node).isReplaced
 }
 
 // limitNode fills a disk, or makes it refuse writes.

@@ -40,6 +40,7 @@ type worker struct {
 	// failurePercent is the probability that a call to a node that is up fails.
 	failurePercent int
 	ioTime         time.Time
+	scrubbedRows   rowSet
 	next           *metadata.Volume
 }
 
@@ -121,6 +122,7 @@ func (w *worker) swapRecord() {
 	}
 	if w.isDeleted = w.next == nil; !w.isDeleted {
 		w.record = metadata.VersionedVolume{Volume: *w.next, Version: w.record.Version + 1}
+		w.checkScrubCoverage()
 		w.checkRetirement()
 	}
 }
@@ -138,6 +140,7 @@ func (w *worker) performIO() *metadata.Volume {
 		return statemachine.ApplyAudit(volume, w.environment, w.auditShards())
 	case statemachine.Retire:
 		findings := w.auditShards()
+		w.sampleShards(findings)
 		if statemachine.Decide(w.state, w.getEnvironment()).Action != statemachine.Retire {
 			return nil
 		}
@@ -146,6 +149,7 @@ func (w *worker) performIO() *metadata.Volume {
 		return statemachine.ApplyPunch(volume, w.callShards(0, w.listedFreedRows, shardFile.getValidRows))
 	case statemachine.Scrub:
 		rows, batch := w.listBatch(statemachine.GetScrubProgress(volume, w.environment).NextBlock)
+		w.scrubbedRows = rows
 		return statemachine.ApplyScrub(volume, w.environment, w.callShards(rows, 0, shardFile.getValidRows), batch)
 	default:
 		return w.step.Next
