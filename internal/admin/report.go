@@ -127,6 +127,8 @@ type ConversionReport struct {
 	StoredBytesChange int64 `json:"stored_bytes_change"`
 	// ForcedMoveBytes, in a plan only, is in the shards that must move to other nodes. Minimum omits them.
 	ForcedMoveBytes int64 `json:"forced_move_bytes,omitempty"`
+	// SpaceShortfalls, in a plan only, lists the nodes on which the wave does not fit, the largest shortfall first.
+	SpaceShortfalls []controller.SpaceShortfall `json:"space_shortfalls,omitempty"`
 	// Measured is counted at the sockets and files of the storage nodes, retries included.
 	Measured metadata.Traffic `json:"measured"`
 	// PerNode compares the busiest node's part of Measured with the mean.

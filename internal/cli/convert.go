@@ -28,7 +28,7 @@ func newConvertCommand() *cobra.Command {
 	flags.Var(newProfileValue(&options.request.Profile), "to", "new profile, such as 12+3 or 12-of-15")
 	flags.BoolVar(&options.isAllSelected, "all", false, "convert all cohorts")
 	flags.StringArrayVar(&options.request.Cohorts, "cohort", nil, "`name` of a cohort to convert; may be repeated")
-	flags.BoolVar(&options.isDryRun, "dry-run", false, "print the cost and change nothing")
+	flags.BoolVar(&options.isDryRun, "dry-run", false, "print the cost and change nothing; fail if the conversion does not fit")
 	flags.BoolVar(&options.shouldWait, "wait", false, "return when every selected volume is converted and its old parity is deleted")
 	flags.BoolVar(&options.request.Verify, "verify", false, "scrub each volume before its old parity is deleted; reads all stored bytes")
 	// Re-encoding gains nothing: it reads all data, so it is off except to measure the baseline of journal/parity-basis.md.
@@ -46,7 +46,7 @@ func newConvertCommand() *cobra.Command {
 		if report == nil {
 			return err
 		}
-		// A blocked or cancelled wave has both a report and an error.
+		// A blocked or cancelled wave, and a plan that does not fit, have both a report and an error.
 		return cmp.Or(err, printReport(command, *isJSON, report, display.PrintConversion))
 	})
 }
@@ -65,7 +65,11 @@ func (options *convertFlags) validate() error {
 
 func (options *convertFlags) runConversion(ctx context.Context, command *cobra.Command, client *admin.Client) (*admin.ConversionReport, error) {
 	if options.isDryRun {
-		return client.PlanConversionWithBounds(ctx, options.request)
+		report, err := client.PlanConversionWithBounds(ctx, options.request)
+		if err == nil && len(report.SpaceShortfalls) > 0 {
+			err = errors.New(display.FormatShortfallSummary(report.SpaceShortfalls))
+		}
+		return report, err
 	}
 	report, err := client.StartConversion(ctx, options.request)
 	if err != nil || !options.shouldWait {

@@ -145,9 +145,10 @@ type NodeInfo struct {
 	Roles         []config.Role `cbor:"7,keyasint"`
 	LinkBandwidth int64         `cbor:"8,keyasint"`
 	CapacityBytes int64         `cbor:"9,keyasint"`
-	// FreeBytes is available to clients and conversion. RepairFreeBytes includes repair's reserve.
+	// FreeBytes is available to clients. RepairFreeBytes includes repair's share of ReservedBytes. See GetFreeBytes.
 	FreeBytes       int64 `cbor:"10,keyasint"`
 	RepairFreeBytes int64 `cbor:"11,keyasint"`
+	ReservedBytes   int64 `cbor:"15,keyasint,omitempty"`
 }
 
 // Node is the root tablet's record of a node.

@@ -223,7 +223,8 @@ func (runner *stepRunner) reserveSpace(ctx context.Context) (failedNode rpc.Node
 	volume := &runner.state.Volume
 	for _, entry := range slices.SortedFunc(slices.Values(volume.Operation.Pending), func(a, b metadata.Shard) int { return cmp.Compare(a.Node, b.Node) }) {
 		location := runner.environment.Map.LocateShard(volume, entry)
-		if err := runner.storage.ReserveSpace(ctx, location, volume.Operation.Class, runner.state.Usage.GetStoredBytes(entry.Role)); err != nil {
+		use := statemachine.GetSpaceUse(&runner.state, volume.Operation, entry.Node)
+		if err := runner.storage.ReserveSpace(ctx, location, use, runner.state.Usage.GetStoredBytes(entry.Role)); err != nil {
 			return entry.Node, err
 		}
 	}

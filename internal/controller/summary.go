@@ -46,6 +46,8 @@ type Summary struct {
 	Converted, Remaining metadata.ConversionTotals
 	// ForcedMoveBytes is the sum of statemachine.GetForcedMoveBytes in a preview, and otherwise 0.
 	ForcedMoveBytes int64
+	// SpaceDemands is empty except in a preview.
+	SpaceDemands SpaceDemands
 	// The backlogs hold the volumes that the latest wave, repair, the latest scrub request and the latest
 	// collection request have yet to finish.
 	Conversion, Repair, Scrub, Collection Backlog
@@ -96,7 +98,7 @@ func (backlog *Backlog) AddBacklog(other Backlog) {
 }
 
 func newSummary() Summary {
-	return Summary{LogicalBytesByProfile: map[string]int64{}, LogicalBytesByFaultTolerance: map[int]int64{}}
+	return Summary{LogicalBytesByProfile: map[string]int64{}, LogicalBytesByFaultTolerance: map[int]int64{}, SpaceDemands: SpaceDemands{}}
 }
 
 func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Summary, error) {
@@ -135,6 +137,7 @@ func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Su
 			preview.decideStep(environment, nil)
 			summary.addVolume(&preview)
 			summary.ForcedMoveBytes += statemachine.GetForcedMoveBytes(entry.state, environment)
+			summary.SpaceDemands.addVolume(clusterMap, &entry.state)
 		})
 	})
 	if c.deletionCount.Load() > 0 || c.deletions.hasPendingDeletions() {
@@ -275,6 +278,9 @@ func (summary *Summary) addSummary(other Summary) {
 	summary.ForcedMoveBytes += other.ForcedMoveBytes
 	summary.CleanupCount += other.CleanupCount
 	summary.ConvertingCount += other.ConvertingCount
+	for node, demand := range other.SpaceDemands {
+		summary.SpaceDemands.addDemand(node, demand)
+	}
 	for profile, byteCount := range other.LogicalBytesByProfile {
 		summary.LogicalBytesByProfile[profile] += byteCount
 	}

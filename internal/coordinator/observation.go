@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"restripe/internal/cluster"
+	"restripe/internal/shard"
 	"restripe/internal/rpc"
 )
 
@@ -86,8 +87,10 @@ func applyInfo(node cluster.Node, info cluster.NodeInfo) cluster.Node {
 	if node.State != cluster.NodeUp || node.Incarnation != info.Incarnation {
 		return cluster.Node{NodeInfo: info, State: cluster.NodeUp, Epoch: node.Epoch + 1, Intent: node.Intent}
 	}
-	if hasSpaceChanged(node.FreeBytes, info.FreeBytes) || hasSpaceChanged(node.RepairFreeBytes, info.RepairFreeBytes) {
-		node.NodeInfo = info
+	for use := range shard.SpaceUseCount {
+		if hasSpaceChanged(node.GetFreeBytes(use), info.GetFreeBytes(use)) {
+			node.NodeInfo = info
+		}
 	}
 	return node
 }

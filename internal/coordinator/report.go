@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/cluster"
+	"restripe/internal/config"
 	"restripe/internal/controller"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
@@ -85,5 +86,21 @@ func (c *coordinator) previewWave(ctx context.Context, request cluster.WaveReque
 		return WaveProgress{}, err
 	}
 	summary, err := controller.CollectSummaries(ctx, c.cluster, clusterMap, &preview)
-	return WaveProgress{Wave: preview.Wave, Remaining: summary.Remaining, Backlog: summary.Conversion, ForcedMoveBytes: summary.ForcedMoveBytes}, err
+	return WaveProgress{
+		Wave: preview.Wave, Remaining: summary.Remaining, Backlog: summary.Conversion, ForcedMoveBytes: summary.ForcedMoveBytes,
+		Shortfalls: summary.SpaceDemands.ListShortfalls(c.probeFreeSpace(ctx, clusterMap)),
+	}, err
+}
+
+// probeFreeSpace describes the storage nodes that are not gone. The map lags and omits small changes of free space, so
+// it serves only for the nodes that do not answer.
+func (c *coordinator) probeFreeSpace(ctx context.Context, clusterMap *cluster.Map) (infos []cluster.NodeInfo) {
+	replies := c.collectCounters(ctx, clusterMap)
+	for _, node := range clusterMap.ListNodes(func(node cluster.Node) bool { return node.HasRole(config.RoleStorage) && !node.State.IsGone() }) {
+		if reply, hasReplied := replies[node.ID]; hasReplied {
+			node.NodeInfo = reply.Info
+		}
+		infos = append(infos, node.NodeInfo)
+	}
+	return infos
 }

@@ -43,6 +43,8 @@ type WaveProgress struct {
 	NodeLoad NodeLoad  `cbor:"7,keyasint"`
 	// ForcedMoveBytes is 0 except in a preview.
 	ForcedMoveBytes int64 `cbor:"20,keyasint,omitempty"`
+	// Shortfalls is empty except in a preview.
+	Shortfalls []controller.SpaceShortfall `cbor:"21,keyasint,omitempty"`
 }
 
 func (service *Service) startWave(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request cluster.WaveRequest) (cluster.Wave, error) {

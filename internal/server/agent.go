@@ -99,6 +99,7 @@ func (node *agent) answerProbe(ctx context.Context, request coordinator.ProbeReq
 	_, reply.Traffic.ConversionReceivedBytes = node.meter.GetByteCounts(rpc.ClassConversion)
 	space, err := node.store.GetSpace()
 	reply.Info.CapacityBytes, reply.Info.FreeBytes, reply.Info.RepairFreeBytes = space.CapacityBytes, space.FreeBytes, space.RepairFreeBytes
+	reply.Info.ReservedBytes = space.ReservedBytes
 	return reply, err
 }
 

@@ -20,10 +20,12 @@ const (
 // Space describes the capacity of a Store. No field is negative.
 type Space struct {
 	CapacityBytes int64
-	// FreeBytes is what every class but repair may still write.
+	// FreeBytes is what clients may still write.
 	FreeBytes int64
 	// RepairFreeBytes is what repair may still write. It includes half of the reserve.
 	RepairFreeBytes int64
+	// ReservedBytes is the size of the reserve, from which the limits of conversion follow; see shard.SpaceUse.
+	ReservedBytes int64
 }
 
 // spaceAccount derives free space from the file system and from the allocated size of each shard file.
@@ -42,6 +44,7 @@ type spaceAccount struct {
 
 // spaceLease lets a shard grow to sizeBytes. What it has yet to allocate is not free for others.
 type spaceLease struct {
+	use       shard.SpaceUse
 	sizeBytes int64
 	expiresAt time.Time
 }
@@ -78,6 +81,7 @@ func (account *spaceAccount) getSpaceLocked() (Space, error) {
 		CapacityBytes:   capacityBytes,
 		FreeBytes:       max(0, unusedBytes-reservedBytes),
 		RepairFreeBytes: max(0, unusedBytes-reservedBytes/2),
+		ReservedBytes:   reservedBytes,
 	}, nil
 }
 
@@ -91,37 +95,34 @@ func (account *spaceAccount) getLeasedBytesLocked(id shard.ID) int64 {
 	return max(0, lease.sizeBytes-account.usageBytes[id])
 }
 
-func (account *spaceAccount) requireFreeBytesLocked(class rpc.Class, byteCount int64) error {
+func (account *spaceAccount) requireFreeBytesLocked(use shard.SpaceUse, byteCount int64) error {
 	space, err := account.getSpaceLocked()
 	if err != nil {
 		return err
 	}
-	freeBytes := space.FreeBytes
-	if class == rpc.ClassRepair {
-		freeBytes = space.RepairFreeBytes
-	}
+	freeBytes := use.GetFreeBytes(space.FreeBytes, space.RepairFreeBytes, space.ReservedBytes)
 	if byteCount > freeBytes {
-		return errkind.NoSpace.Errorf("%d bytes exceed the %d bytes that are free for class %s", byteCount, freeBytes, class)
+		return errkind.NoSpace.Errorf("%d bytes exceed the %d bytes that are free for %s", byteCount, freeBytes, use)
 	}
 	return nil
 }
 
 // ReserveSpace sets aside the space that the shard lacks to hold payloadBytes, or returns errkind.NoSpace. The
 // lease lasts a minute and is kept in memory, so a build renews it as it runs. Delete ends it.
-func (store *Store) ReserveSpace(id shard.ID, class rpc.Class, payloadBytes int64) error {
-	if payloadBytes < 0 || payloadBytes > maxBlockCount*shard.BlockSize || class >= rpc.ClassCount {
-		return errkind.Invalid.Errorf("reserve space for shard %s: invalid size %d or class %d", id, payloadBytes, class)
+func (store *Store) ReserveSpace(id shard.ID, use shard.SpaceUse, payloadBytes int64) error {
+	if payloadBytes < 0 || payloadBytes > maxBlockCount*shard.BlockSize || use >= shard.SpaceUseCount {
+		return errkind.Invalid.Errorf("reserve space for shard %s: invalid size %d or use %d", id, payloadBytes, use)
 	}
-	return wrapError("reserve space for shard", id, store.space.takeLease(id, class, payloadBytes+payloadBytes/blocksPerSegment))
+	return wrapError("reserve space for shard", id, store.space.takeLease(id, use, payloadBytes+payloadBytes/blocksPerSegment))
 }
 
-func (account *spaceAccount) takeLease(id shard.ID, class rpc.Class, sizeBytes int64) error {
+func (account *spaceAccount) takeLease(id shard.ID, use shard.SpaceUse, sizeBytes int64) error {
 	account.mutex.Lock()
 	defer account.mutex.Unlock()
-	if err := account.requireFreeBytesLocked(class, sizeBytes-account.usageBytes[id]-account.getLeasedBytesLocked(id)); err != nil {
+	if err := account.requireFreeBytesLocked(use, sizeBytes-account.usageBytes[id]-account.getLeasedBytesLocked(id)); err != nil {
 		return err
 	}
-	account.leases[id] = spaceLease{sizeBytes, time.Now().Add(leaseDuration)}
+	account.leases[id] = spaceLease{use, sizeBytes, time.Now().Add(leaseDuration)}
 	return nil
 }
 
@@ -139,11 +140,27 @@ func (account *spaceAccount) admitWrite(id shard.ID, class rpc.Class, byteCount 
 	if account.getLeasedBytesLocked(id) > 0 {
 		return 0, nil
 	}
-	if err := account.requireFreeBytesLocked(class, byteCount); err != nil {
+	if err := account.requireFreeBytesLocked(account.getWriteUseLocked(id, class), byteCount); err != nil {
 		return 0, err
 	}
 	account.pendingBytes += byteCount
 	return byteCount, nil
+}
+
+// getWriteUseLocked keeps the limit of a lease that is used up, because a sparse shard has more checksum pages than its
+// lease covers. A conversion without a lease gets the strictest limit.
+func (account *spaceAccount) getWriteUseLocked(id shard.ID, class rpc.Class) shard.SpaceUse {
+	lease, isLeased := account.leases[id]
+	switch {
+	case class == rpc.ClassRepair:
+		return shard.RepairUse
+	case class != rpc.ClassConversion:
+		return shard.ClientUse
+	case isLeased:
+		return lease.use
+	default:
+		return shard.GrowthUse
+	}
 }
 
 func (account *spaceAccount) finishWrite(byteCount int64) {

@@ -21,21 +21,21 @@ func TestLeaseKeepsSpaceUntilDeletionOrExpiry(t *testing.T) {
 		options := newMemoryOptions(memfs.New())
 		options.CapacityBytes, options.ReservedBytes = 104*shard.BlockSize, 4*shard.BlockSize
 		store := openStore(t, options)
-		requireKind(t, errkind.Invalid, store.ReserveSpace(parityID, rpc.ClassConversion, -1))
-		require.NoError(t, store.ReserveSpace(parityID, rpc.ClassConversion, payloadBytes))
-		requireKind(t, errkind.NoSpace, store.ReserveSpace(dataID, rpc.ClassRepair, payloadBytes))
+		requireKind(t, errkind.Invalid, store.ReserveSpace(parityID, shard.GrowthUse, -1))
+		require.NoError(t, store.ReserveSpace(parityID, shard.GrowthUse, payloadBytes))
+		requireKind(t, errkind.NoSpace, store.ReserveSpace(dataID, shard.RepairUse, payloadBytes))
 		requireKind(t, errkind.NoSpace, writeBlocks(clientContext, store, dataID, shard.NewRanges(0, 30)))
 
 		conversionContext := rpc.WithClass(t.Context(), rpc.ClassConversion)
 		require.NoError(t, writeBlocks(conversionContext, store, parityID, shard.NewRanges(0, 40)))
-		require.NoError(t, store.ReserveSpace(parityID, rpc.ClassConversion, payloadBytes), "a renewal needs no further space")
+		require.NoError(t, store.ReserveSpace(parityID, shard.GrowthUse, payloadBytes), "a renewal needs no further space")
 		require.NoError(t, writeBlocks(conversionContext, store, parityID, shard.NewRanges(40, 40)))
 		requireKind(t, errkind.NoSpace, writeBlocks(conversionContext, store, parityID, shard.NewRanges(80, 30)))
 
 		require.NoError(t, store.Delete(parityID))
-		require.NoError(t, store.ReserveSpace(dataID, rpc.ClassRepair, payloadBytes))
+		require.NoError(t, store.ReserveSpace(dataID, shard.RepairUse, payloadBytes))
 		time.Sleep(time.Minute + time.Second)
-		require.NoError(t, store.ReserveSpace(parityID, rpc.ClassConversion, payloadBytes))
+		require.NoError(t, store.ReserveSpace(parityID, shard.GrowthUse, payloadBytes))
 	})
 }
 
@@ -80,4 +80,22 @@ func TestUsageExcludesBlocksBeyondTheEndOfARealFile(t *testing.T) {
 	require.NoError(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(1, 1)))
 	// The tolerance covers the file system's extent tree.
 	require.InDelta(t, options.CapacityBytes-3*shard.BlockSize, getSpace(t, store).FreeBytes, 4*shard.BlockSize)
+}
+
+func TestEachUseStopsAtItsShareOfTheReserve(t *testing.T) {
+	for use, expectedBlocks := range map[shard.SpaceUse]int64{shard.GrowthUse: 20, shard.ClientUse: 60, shard.ReplacementUse: 70, shard.RepairUse: 80} {
+		options := newMemoryOptions(memfs.New())
+		options.CapacityBytes, options.ReservedBytes = 100*shard.BlockSize, 40*shard.BlockSize
+		store := openStore(t, options)
+		requireKind(t, errkind.NoSpace, store.ReserveSpace(parityID, use, (expectedBlocks+1)*shard.BlockSize))
+		require.NoError(t, store.ReserveSpace(parityID, use, (expectedBlocks-1)*shard.BlockSize), use)
+	}
+}
+
+func TestConversionWithoutLeaseLeavesSpaceForClients(t *testing.T) {
+	options := newMemoryOptions(memfs.New())
+	options.CapacityBytes, options.ReservedBytes = 100*shard.BlockSize, 40*shard.BlockSize
+	store := openStore(t, options)
+	requireKind(t, errkind.NoSpace, writeBlocks(rpc.WithClass(t.Context(), rpc.ClassConversion), store, parityID, shard.NewRanges(0, 30)))
+	require.NoError(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(0, 30)))
 }

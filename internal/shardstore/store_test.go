@@ -112,7 +112,7 @@ func TestReserveIsSplitBetweenRepairAndMetadata(t *testing.T) {
 			requireKind(t, errkind.NoSpace, writeBlocks(clientContext, store, dataID, shard.NewRanges(0, 80)))
 			require.NoError(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(0, 79)))
 			store = openStore(t, options)
-			require.Equal(t, shardstore.Space{CapacityBytes: 100 * pageSize, RepairFreeBytes: 10 * pageSize}, getSpace(t, store))
+			require.Equal(t, shardstore.Space{CapacityBytes: 100 * pageSize, RepairFreeBytes: 10 * pageSize, ReservedBytes: 20 * pageSize}, getSpace(t, store))
 			requireKind(t, errkind.NoSpace, writeBlocks(conversionContext, store, parityID, shard.NewRanges(0, 1)))
 			requireKind(t, errkind.NoSpace, writeBlocks(repairContext, store, parityID, shard.NewRanges(0, 10)))
 			require.NoError(t, writeBlocks(repairContext, store, parityID, shard.NewRanges(0, 9)))
@@ -125,7 +125,7 @@ func TestReserveIsSplitBetweenRepairAndMetadata(t *testing.T) {
 func TestDefaultReserveIsTwoPercent(t *testing.T) {
 	options := newMemoryOptions(memfs.New())
 	options.CapacityBytes = 1000
-	require.Equal(t, shardstore.Space{CapacityBytes: 1000, FreeBytes: 980, RepairFreeBytes: 990}, getSpace(t, openStore(t, options)))
+	require.Equal(t, shardstore.Space{CapacityBytes: 1000, FreeBytes: 980, RepairFreeBytes: 990, ReservedBytes: 20}, getSpace(t, openStore(t, options)))
 }
 
 func TestDiskFillsDuringWrite(t *testing.T) {

@@ -93,7 +93,7 @@ func TestNodeRefusesEveryDestructiveCallOfObsoleteLeader(t *testing.T) {
 		require.ErrorIs(t, volume.client.PunchRanges(ctx, location, shard.NewRanges(0, 1)), storage.ErrObsoleteLeader, name)
 		require.ErrorIs(t, volume.client.AuditShard(ctx, location, nil), storage.ErrObsoleteLeader, name)
 		require.ErrorIs(t, volume.client.DeleteShard(ctx, location), storage.ErrObsoleteLeader, name)
-		require.ErrorIs(t, volume.client.ReserveSpace(ctx, location, rpc.ClassRepair, shard.BlockSize), storage.ErrObsoleteLeader, name)
+		require.ErrorIs(t, volume.client.ReserveSpace(ctx, location, shard.RepairUse, shard.BlockSize), storage.ErrObsoleteLeader, name)
 	}
 	// The survey of a restore has no lineage.
 	allocated, err := volume.client.ListAllocatedRanges(volume.ctx, location)

@@ -11,14 +11,14 @@ const reserveMethod rpc.Method[reserveRequest, struct{}] = "storage.Reserve"
 
 type reserveRequest struct {
 	Shard        shard.ID
-	Class        rpc.Class
+	Use          shard.SpaceUse
 	PayloadBytes int64
 	RootLineage  *Lineage
 }
 
-// ReserveSpace takes or renews a lease on the space of a shard that class is building; see shardstore.Store.ReserveSpace.
-func (client *Client) ReserveSpace(ctx context.Context, location Location, class rpc.Class, payloadBytes int64) error {
-	_, err := reserveMethod.Call(ctx, client.rpc, location.Peer, reserveRequest{location.Shard, class, payloadBytes, getRootLineage(ctx)})
+// ReserveSpace takes or renews a lease on the space of a shard that is being built; see shardstore.Store.ReserveSpace.
+func (client *Client) ReserveSpace(ctx context.Context, location Location, use shard.SpaceUse, payloadBytes int64) error {
+	_, err := reserveMethod.Call(ctx, client.rpc, location.Peer, reserveRequest{location.Shard, use, payloadBytes, getRootLineage(ctx)})
 	return err
 }
 
@@ -27,5 +27,5 @@ func (service *Service) reserveSpace(_ context.Context, request reserveRequest) 
 	if err := service.lineage.admitCall(request.RootLineage); err != nil {
 		return struct{}{}, err
 	}
-	return struct{}{}, service.store.ReserveSpace(request.Shard, request.Class, request.PayloadBytes)
+	return struct{}{}, service.store.ReserveSpace(request.Shard, request.Use, request.PayloadBytes)
 }

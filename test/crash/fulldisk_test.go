@@ -37,7 +37,7 @@ func (c *testCluster) fillCluster(keyPrefix string) (objects []workload.Object) 
 	}
 }
 
-// limitFreeSpace sizes the disks of nodes so that clients and conversion may write freeBytes more to each,
+// limitFreeSpace sizes the disks of nodes so that clients may write freeBytes more to each,
 // and waits until the map says so. The map ignores changes of less than an eighth.
 func (c *testCluster) limitFreeSpace(freeBytes int64, nodes ...*testNode) {
 	c.t.Helper()
@@ -127,7 +127,8 @@ func TestSplitThatDoesNotFitIsBlockedUntilSpaceIsFreed(t *testing.T) {
 			c := startCluster(t, options)
 			objects := c.putObjects("kept/", mixedSizes)
 			require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
-			deleted := c.putObjects("deleted/", slices.Repeat([]int64{2 * rowSize}, 32))
+			// Each node gets 1 MiB for the split, and the reservedBytes that it leaves to clients.
+			deleted := c.putObjects("deleted/", slices.Repeat([]int64{2 * rowSize}, 64))
 			require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
 			c.limitFreeSpace(0, c.storageNodes...)
 
@@ -156,12 +157,12 @@ func TestCompetingBuildsDoNotFillDiskWithPartialShards(t *testing.T) {
 	// A row that avoids a straggler has 14 nodes and is written as 6+3. Its repair and merge would change the free space.
 	c.finishConversion(c.startConversion(wideProfile), wideProfile)
 	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
-	// The largest shard fits on every node, but two typical ones do not.
+	// The largest shard fits on every node beside the reservedBytes that are left to clients, but two typical ones do not.
 	var largestBytes int64
 	for _, state := range c.listFileStates() {
 		largestBytes = max(largestBytes, state.AllocatedBytes)
 	}
-	c.limitFreeSpace(largestBytes+largestBytes/16, c.storageNodes...)
+	c.limitFreeSpace(reservedBytes+largestBytes+largestBytes/16, c.storageNodes...)
 
 	var writtenNames sync.Map
 	c.setShardInjector(func(operation memfs.Operation, path string) error {

@@ -14,11 +14,14 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"restripe/internal/admin"
+	"restripe/internal/controller"
 	"restripe/internal/metadata"
 )
 
 // referenceChunkCount is the number of logical chunks per which the design states costs.
 const referenceChunkCount = 12
+
+const maxPrintedShortfalls = 20
 
 // FormatBytes returns the form "1.50 GiB".
 func FormatBytes(byteCount int64) string {
@@ -100,8 +103,40 @@ func PrintConversion(output io.Writer, report *admin.ConversionReport) {
 		fmt.Fprintf(output, "  a full row from %s to %s reads %d chunks and writes %d; the published bound, which writes all new parity, is %d and %d\n",
 			cost.From, cost.To, cost.Planned.DiskRead, cost.Planned.DiskWrite, cost.Bound.DiskRead, cost.Bound.DiskWrite)
 	}
+	printShortfalls(output, report.SpaceShortfalls)
 	for _, blocked := range report.Blocked {
 		fmt.Fprintf(output, "  volume %s is blocked: %s\n", blocked.Volume, blocked.Reason)
+	}
+}
+
+// FormatShortfallSummary returns one line about shortfalls, which must not be empty.
+func FormatShortfallSummary(shortfalls []controller.SpaceShortfall) string {
+	var totalBytes int64
+	for _, shortfall := range shortfalls {
+		totalBytes += shortfall.ShortfallBytes
+	}
+	return fmt.Sprintf("not enough free space: the conversion does not fit by %s, of which %s on %s",
+		FormatBytes(totalBytes), FormatBytes(shortfalls[0].ShortfallBytes), formatShortfallNode(shortfalls[0]))
+}
+
+func formatShortfallNode(shortfall controller.SpaceShortfall) string {
+	if shortfall.Node == "" {
+		return "the nodes for the added parity"
+	}
+	return "node " + shortfall.Node
+}
+
+func printShortfalls(output io.Writer, shortfalls []controller.SpaceShortfall) {
+	if len(shortfalls) == 0 {
+		return
+	}
+	fmt.Fprintf(output, "  %s\n", FormatShortfallSummary(shortfalls))
+	for _, shortfall := range shortfalls[:min(len(shortfalls), maxPrintedShortfalls)] {
+		fmt.Fprintf(output, "    %s: %s needed, %s available, %s kept for clients; add or free %s\n", formatShortfallNode(shortfall),
+			FormatBytes(shortfall.RequiredBytes), FormatBytes(shortfall.AvailableBytes), FormatBytes(shortfall.KeptBytes), FormatBytes(shortfall.ShortfallBytes))
+	}
+	if omittedCount := len(shortfalls) - maxPrintedShortfalls; omittedCount > 0 {
+		fmt.Fprintf(output, "    and %s, which --json lists\n", english.Plural(omittedCount, "more node", ""))
 	}
 }
 

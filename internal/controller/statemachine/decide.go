@@ -89,6 +89,8 @@ type decision struct {
 	metadata.VolumeState
 	// mayUseAnyNode offers a placement the nodes that are draining or in maintenance too.
 	mayUseAnyNode bool
+	// isPlacingConversion keeps a placement of the conversion class out of the space that is left to clients. A drain may use it.
+	isPlacingConversion bool
 }
 
 // Decide returns the next step of a volume.

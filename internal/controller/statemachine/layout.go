@@ -10,6 +10,7 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/placement"
 	"restripe/internal/rpc"
+	"restripe/internal/shard"
 )
 
 // lowersTolerance reports whether some set of losses is decodable under from and not under to.
@@ -53,6 +54,8 @@ func (d *decision) getFreeBytes(id rpc.NodeID, class rpc.Class) int64 {
 		return -1
 	case class == rpc.ClassRepair:
 		return node.RepairFreeBytes
+	case d.isPlacingConversion:
+		return node.GetFreeBytes(shard.GrowthUse)
 	default:
 		return node.FreeBytes
 	}
@@ -175,10 +178,12 @@ func (d *decision) decideConversion() Step {
 	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy && lowersTolerance(d.Profile, target) {
 		return waiting
 	}
+	placer := *d
+	placer.isPlacingConversion = true
 	slots := d.resizeSlots(d.listSlots(), target)
 	if target.ParityCount > d.Profile.ParityCount {
 		// After a failure the added slots stay empty, and Relocate fills them.
-		if placed, err := placement.PlaceSlots(d.newPlacementRequest(rpc.ClassConversion, target, slots)); err == nil {
+		if placed, err := placement.PlaceSlots(placer.newPlacementRequest(rpc.ClassConversion, target, slots)); err == nil {
 			slots = placed
 		}
 	}
@@ -191,7 +196,7 @@ func (d *decision) decideConversion() Step {
 	if target.ParityCount == d.Profile.ParityCount && target.DataCount%d.Profile.DataCount == 0 {
 		class, profile = rpc.ClassRepair, d.Profile
 	}
-	if relocated, isBetter := placement.Relocate(d.newPlacementRequest(class, target, slots)); isBetter {
+	if relocated, isBetter := placement.Relocate(placer.newPlacementRequest(class, target, slots)); isBetter {
 		slots = relocated
 	}
 	if shortage := d.checkTargetPlacement(target, slots); shortage.Reason != "" {
@@ -297,14 +302,14 @@ func (d *decision) checkPendingShards(operation *metadata.Operation) Step {
 		if operation.NextBlock == 0 {
 			requiredBytes[entry.Node] += d.Usage.GetStoredBytes(entry.Role)
 		}
-		name := d.getNodeName(entry.Node)
-		switch freeBytes := d.getFreeBytes(entry.Node, operation.Class); {
+		name, use := d.getNodeName(entry.Node), GetSpaceUse(&d.VolumeState, operation, entry.Node)
+		switch freeBytes := d.Map.Nodes[entry.Node].GetFreeBytes(use); {
 		case !d.isUp(entry):
 			return d.newShortage("node %s is %s", name, d.Map.Nodes[entry.Node].State)
 		case d.WriteFailures[entry.Node] != "":
 			return newBlocked("node %s refuses writes: %s", name, d.WriteFailures[entry.Node])
 		case freeBytes < requiredBytes[entry.Node]:
-			return newBlocked("no space: node %s has %d bytes free, and %d are needed", name, freeBytes, requiredBytes[entry.Node])
+			return newBlocked("no space: node %s has %d bytes free for %s, and %d are needed", name, freeBytes, use, requiredBytes[entry.Node])
 		}
 	}
 	if operation.IsBuilt {
