@@ -14,7 +14,8 @@ committed entry, and it cannot tell that its disk is old. With recovery removed,
 | The starting design: incarnation IDs that every member persists and checks on every message, and a new ID for a member found behind | Not built. It needs a vector on each message, separate rules with and without a leader, and a membership change to heal, since etcd raft never lowers a follower's match index |
 | **Fence by term** | Chosen. Raft's terms already make old messages harmless, and a new term resets every match index. Nothing new is stored, and cold starts, old disks, empty disks and new learners take one path |
 
-`docs/metadata.md` has the protocol, the argument and the limit.
+`docs/metadata.md` has the protocol, the argument and the limit. The sections up to "Mutations" describe the first release, whose rule for silent members was wrong;
+[Counting replies](#counting-replies) replaces it.
 
 The price is one election per tablet whenever a member starts. That would cancel the leader's background work, and adding a learner would abort its own
 membership change. So a `Leader` is bound to a tenure instead of a term: the same replica wins the next term, with its log intact.
@@ -135,3 +136,65 @@ Each was applied alone to a copy of the source. Random schedules: 300 seeds.
 | No direct quorum is needed | 0 | the same |
 
 The zeros show what random schedules miss: those rules rest on the argument and on one script each.
+
+## Counting replies
+
+The first release (`cc0191a`) went on without a voter that a quorum had not heard for 3 s. Its simulator passed because it kept pauses and cuts within the same three nodes as the rollbacks.
+On real processes, one old disk and three paused members lost acknowledged writes, and former members elected a second leader. Each repair above had moved the timeout; none had removed it.
+
+| Option | Outcome |
+|---|---|
+| A longer timeout | Rejected: a pause can be as long as any timeout |
+| Always assume 1 stale disk | No cold start ever waits, but three old disks are within the tolerance, and lose writes: 110 of 600 seeds fail |
+| Always assume 3 | Rejected on paper: a cold start with two dead servers would never end without an operator |
+| **Assume 3 less the empty and lost voters, and at least 1; 8 voters** | Chosen. A wrong verdict of "lost" costs nothing with one old disk |
+| The same without relays and log copies (the prototype) | Stalled in 33 of 300 cold starts with broken links |
+
+Relays and log copies stay, but no longer take part in the safety argument. Gone are the measurement of silence by a quorum, the expiry of replies, the floor that vote requests and late replies raised,
+the direct quorum and the unrequested copies. Copies now start after 2 s, since no floor falls at 3 s any more. A copy also grows to 16 MiB when 1 MiB would not make the log higher.
+
+Time to the first write after a cold start, in virtual time with a repair delay of 15 s, over 60 seeds:
+
+| Voters | Absent | Median | Maximum |
+|---|---|---|---|
+| 8 | 0 or 1 | 0.05 s | 0.7 s |
+| 8 | 2 or 3 | 15.2 s | 15.5 s |
+| 8 | 3, from the operator's declaration | 0.08 s | 0.4 s |
+| 8 | 3 with random cuts | 2.5 s | 15.5 s |
+| 7 | 1 or 2 | 15.2 s | 15.5 s |
+
+The cost is the second row: the first release took 3.5 s there, and production has a repair delay of 15 minutes.
+
+The simulator now pauses, restarts and cuts any node for any time. With one stale disk the repair delay is 0 to 4 s and any node can be declared lost, running or not. With two or three, stale plus declared stay within the tolerance.
+Each seed also replaces all members while a minority is absent, and then lets that minority meet former members on old disks. Half of the seeds have a root record that lags at random, and the others none.
+50,000 seeds pass on `fdde1ef`, in 2.6 core-hours.
+
+| Mutation | Failing seeds of 600 | A failing scripted test |
+|---|---|---|
+| `r` may fall to 0, much as in the first release | 63 | `OneOldDiskAndPausedHoldersKeepTheWrite` |
+| `r` is always 1 | 110 | `SeveralOldDisksWaitForTheHolders` |
+| One reply fewer is complete | 201 | `FormerMembersWithOneOldDiskElectNoLeader` |
+| Unrecovered members count as recovered | 240 | the same |
+| The outgoing voters are ignored | 1 | `RepliesMustCoverBothHalvesOfAJointMembership` |
+| The floor is the lowest reply | 21 | `OneOldDiskAndEmptyDisksKeepTheWrite` |
+| A vote below the floor | 228 | `StaleMemberCutFromAllHoldersKeepsTheWrite` |
+| Recovered below the floor | 276 | `OneOldDiskAndEmptyDisksKeepTheWrite` |
+| Fence at M | 341 | `ForgottenAcknowledgementIsNotCounted` |
+| Replies from before the fence count | 0 | `RepliesFromBeforeTheFenceDoNotCount` |
+| The floor ignores reported commits | 0 | `KnownCommitIsKeptBeyondTheFaultLimit` |
+| Silence counts without a replying quorum | 0 | `OldDisksThatStartFirstKeepTheWrite` |
+| A reply does not end a silence | 0 | `AnyReplyRestartsTheRepairDelay` |
+| Lost without the record; the record is not adopted; the override needs no lost voter | 0 | `FormerMembersWithSeveralOldDisksWaitForTheRecord` |
+| A former member may lead | 0 | `LeaderThatTheRecordExcludesStepsDown` |
+| No check for divergence | 0 | `ReplicaWithConflictingCommitsStopsAndKeepsItsData` |
+| No log copies; no relays | 0 | `PartlyConnectedHighestLogsDoNotBlockAColdStart` |
+
+Two survived at first: replies from before the fence, and reported commits, whose test ended before the repair delay. Both tests were written or lengthened for that.
+
+Left open: the root has no record outside itself. Five former members of the root, two of them on old disks, that hear no current member for a whole repair delay cannot tell that from a cold start with three dead servers.
+
+### Detecting divergence
+
+Raft answers an append below its commit index without comparing terms, and installs any later snapshot. Stopping on every conflicting append was the first idea, and is wrong: a membership that a reply shows to be committed
+can raise the commit index past an entry that a deposed leader of the same or a higher term lacks. So only a conflict with what the sender has committed stops the replica, and any other is dropped.
+A snapshot lies beyond the replica's log, so it carries the first index of its last 128 terms.

@@ -52,8 +52,8 @@ func (set replySet) getMaxStaleCount(voters []uint64) int {
 }
 
 // intersectsEveryQuorum reports whether every quorum of voters has a member that is not stale and has replied with a log
-// of at most limit.
-func (set replySet) intersectsEveryQuorum(voters []uint64, limit EntryID) bool {
+// of at most limit, whichever staleCount of the unrecovered voters are stale.
+func (set replySet) intersectsEveryQuorum(voters []uint64, staleCount int, limit EntryID) bool {
 	recoveredCount, unrecoveredCount := 0, 0
 	for _, voter := range voters {
 		switch reply := set.replies[rpc.NodeID(voter)]; {
@@ -64,15 +64,17 @@ func (set replySet) intersectsEveryQuorum(voters []uint64, limit EntryID) bool {
 			unrecoveredCount++
 		}
 	}
-	return recoveredCount+max(0, unrecoveredCount-set.getMaxStaleCount(voters)) >= (len(voters)+1)/2
+	return recoveredCount+max(0, unrecoveredCount-staleCount) >= (len(voters)+1)/2
 }
 
 // findFloor returns the lowest log for which the replies at or below it intersect every quorum of both voter lists.
 // The replies are complete if there is such a log.
 func (set replySet) findFloor(membership Membership) (floor EntryID, isComplete bool) {
+	staleCount, outgoingStaleCount := set.getMaxStaleCount(membership.Voters), set.getMaxStaleCount(membership.OutgoingVoters)
 	for _, reply := range set.replies {
 		isLower := !isComplete || reply.Last.isBefore(floor)
-		if isLower && set.intersectsEveryQuorum(membership.Voters, reply.Last) && set.intersectsEveryQuorum(membership.OutgoingVoters, reply.Last) {
+		if isLower && set.intersectsEveryQuorum(membership.Voters, staleCount, reply.Last) &&
+			set.intersectsEveryQuorum(membership.OutgoingVoters, outgoingStaleCount, reply.Last) {
 			floor, isComplete = reply.Last, true
 		}
 	}

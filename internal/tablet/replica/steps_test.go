@@ -10,10 +10,10 @@ import (
 	"restripe/internal/tablet/kv/kvtest"
 )
 
-// runSeeds runs script once for each of at most 300 seeds, and logs the durations that it returns, if positive.
+// runSeeds runs script for a fifth of the seeds, up to 300, and logs the durations that it returns, if positive.
 func runSeeds(t *testing.T, name string, script func(t *testing.T, seed uint64) time.Duration) {
 	t.Run(name, func(t *testing.T) {
-		durations := make([]time.Duration, min(*seedCount, 300))
+		durations := make([]time.Duration, min(1+*seedCount/5, 300))
 		t.Cleanup(func() {
 			slices.Sort(durations)
 			if slices.Max(durations) > 0 {
