@@ -91,7 +91,7 @@ func (a *allocator) reserveBlocks(mayCreate bool) (reservation Reservation, err 
 		err = errNeedsFreshMap
 	default:
 		if len(open) >= maxOpenVolumes {
-			err = a.sealVolume(open[0].ID)
+			_, err = sealVolume(a.transaction, open[0].ID)
 		}
 		if err == nil {
 			reservation.Volume, allocation, err = a.createVolume()
@@ -123,16 +123,6 @@ func (a *allocator) selectUsableVolumes(open []metadata.Volume) []metadata.Volum
 				return !a.clusterMap.IsShardHealthy(entry) || !a.isWritable(a.clusterMap.Nodes[entry.Node])
 			})
 	})
-}
-
-func (a *allocator) sealVolume(id shard.VolumeID) error {
-	volume, err := metadata.ReadVolume(a.transaction, id)
-	if err != nil {
-		return err
-	}
-	next := volume.CloneVolume()
-	next.IsSealed = true
-	return metadata.SwapVolume(a.transaction, volume, &next)
 }
 
 func (a *allocator) createVolume() (metadata.Volume, metadata.Allocation, error) {

@@ -53,21 +53,25 @@ func (store *Store) writeRow(
 ) (err error) {
 	writer := &rowWriter{Store: store, row: buffered, tabletID: id, startedAt: time.Now(), failures: map[rpc.NodeID]error{}}
 	// Any number of volume IDs may have been issued before, and each refusal seals one, so only time limits those attempts.
-	canSkipVolume := func() bool { return errors.Is(err, shard.ErrReused) && time.Since(writer.startedAt) < writeTimeout }
+	canSkipVolume := func() bool { return isVolumeRefused(err) && time.Since(writer.startedAt) < writeTimeout }
 	for attempt := 0; (attempt < maxWriteAttempts || canSkipVolume()) && ctx.Err() == nil; attempt++ {
 		volume, blocks, reserveErr := writer.reserveBlocks(ctx)
 		if reserveErr != nil {
 			return reserveErr
 		}
 		takenAt := time.Now()
-		if err = writer.writeChunks(ctx, volume, blocks); err == nil {
+		err = writer.writeChunks(ctx, volume, blocks)
+		// A node's seal needs a report too, because the tablet may have lost its own.
+		needsReport := isVolumeRefused(err)
+		if err == nil {
 			extent := &metadata.Extent{Volume: volume.ID, Block: blocks.Start, Length: buffered.length, Digest: shard.ComputeRowDigest(buffered.chunks)}
 			err = register(extent, volume.CreatedAt)
 			if !isVolumeRefused(err) {
 				return err
 			}
+			needsReport = errors.Is(err, shard.ErrReused)
 		}
-		if errors.Is(err, shard.ErrReused) {
+		if needsReport {
 			if _, err := callTablet(ctx, store, controller.ReportReuse, id, volume.ID); err != nil {
 				return err
 			}
