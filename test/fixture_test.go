@@ -32,8 +32,10 @@ import (
 )
 
 const (
-	fixturePath      = "testdata/cluster-v1.gob.gz"
-	fixtureNodeCount = 15
+	fixturePattern = "testdata/cluster-v*.gob.gz"
+	// currentFixturePath has this build's formats. The other fixtures are those of releases, and are never rewritten.
+	currentFixturePath = "testdata/cluster-v2.gob.gz"
+	fixtureNodeCount   = 15
 	// These test-only keys are stored in the fixture, and protect nothing.
 	fixtureAccessKey = "TESTONLYFIXTUREKEY00"
 	fixtureSecretKey = "test-only-secret-of-the-stored-fixture-0"
@@ -41,7 +43,7 @@ const (
 	fixtureHost = "127.83.0.1"
 )
 
-var shouldWriteFixture = flag.Bool("write-fixture", false, "make TestStoredFixture replace "+fixturePath+" first")
+var shouldWriteFixture = flag.Bool("write-fixture", false, "make TestStoredFixture replace "+currentFixturePath+" first")
 
 // fixture is a stopped cluster and its backup. It holds no certificate, so none can expire.
 type fixture struct {
@@ -207,7 +209,7 @@ func writeFixture(t *testing.T) {
 	stored := fixture{ClusterID: cluster.clusterID, Versions: cluster.readVersions()}
 	cluster.stopNodes()
 	stored.Files = readSparseFiles(t, cluster.directory, func(name string) bool { return !strings.HasPrefix(name, "reserve-") })
-	writeArchive(t, fixturePath, stored)
+	writeArchive(t, currentFixturePath, stored)
 }
 
 // extractFixture replaces the cluster ID, which follows from the certificate authority.
@@ -263,13 +265,22 @@ func (cluster *fixtureCluster) requireInitIsRefused() {
 	require.Contains(t, stderr, "use restripe metadata restore")
 }
 
-// TestStoredFixture fails if this build cannot read what an earlier one has stored under the same format numbers.
+// TestStoredFixture fails if this build cannot read what an earlier one has stored.
 func TestStoredFixture(t *testing.T) {
 	acquireClusterSlot(t)
 	if *shouldWriteFixture {
 		writeFixture(t)
 	}
-	stored, cluster := readArchive[fixture](t, fixturePath), newFixtureCluster(t)
+	paths, err := filepath.Glob(fixturePattern)
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".gob.gz"), func(t *testing.T) { testStoredFixture(t, readArchive[fixture](t, path)) })
+	}
+}
+
+func testStoredFixture(t *testing.T, stored fixture) {
+	cluster := newFixtureCluster(t)
 	cluster.extractFixture(stored)
 	cluster.startNodes()
 	cluster.verifyFixture(stored)
