@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -47,7 +48,15 @@ type testCluster struct {
 }
 
 func startCluster(t *testing.T) *testCluster {
-	ports, err := devcluster.ReservePorts(nodeCount)
+	return startClusterWithRoles(t, slices.Concat(
+		slices.Repeat([][]config.Role{{config.RoleStorage, config.RoleMetadata}}, metadataNodeCount),
+		slices.Repeat([][]config.Role{{config.RoleStorage}}, nodeCount-metadataNodeCount),
+	))
+}
+
+// startClusterWithRoles starts one node for each element of roles.
+func startClusterWithRoles(t *testing.T, roles [][]config.Role) *testCluster {
+	ports, err := devcluster.ReservePorts(len(roles))
 	require.NoError(t, err)
 	t.Cleanup(ports.Close)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
@@ -55,18 +64,17 @@ func startCluster(t *testing.T) *testCluster {
 	directory := t.TempDir()
 	c := &testCluster{ctx: ctx, settings: config.Admin{CredentialsFile: config.GetCredentialsPath(directory, config.AdminName)}}
 	var names, addresses []string
-	for index := range nodeCount {
+	for index := range roles {
 		names, addresses = append(names, fmt.Sprintf("n%02d", index)), append(addresses, fmt.Sprintf("127.0.0.1:%d", ports.BasePort+index))
+		if slices.Contains(roles[index], config.RoleMetadata) {
+			c.settings.Seeds = append(c.settings.Seeds, addresses[index])
+		}
 	}
-	c.settings.Seeds = addresses[:metadataNodeCount]
 	for index, name := range names {
 		node := config.Server{
 			Admin: config.Admin{Seeds: c.settings.Seeds, CredentialsFile: config.GetCredentialsPath(directory, name)},
-			Name:  name, Rack: fmt.Sprint(index % rackCount), Cohort: config.DefaultCohort, Roles: []config.Role{config.RoleStorage},
+			Name:  name, Rack: fmt.Sprint(index % rackCount), Cohort: config.DefaultCohort, Roles: roles[index],
 			Directory: filepath.Join(directory, "nodes", name), Address: addresses[index], LinkBandwidth: config.DefaultLinkBandwidth, ReservedSpace: 1 << 20,
-		}
-		if index < metadataNodeCount {
-			node.Roles = append(node.Roles, config.RoleMetadata)
 		}
 		require.NoError(t, config.IssueCredentials(directory, []config.Server{node}))
 		c.nodes, c.stopNode = append(c.nodes, node), append(c.stopNode, startNode(t, node))

@@ -1,0 +1,30 @@
+package coordinator
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/tablettest"
+)
+
+func TestOlderRecordsFormatIsRaisedBeforeMapIsServed(t *testing.T) {
+	for storedFormat, expectedFormat := range map[int]int{1: 2, 2: 2, 3: 3} {
+		leader, config := tablettest.StartLeader(t), cluster.Config{FormatVersion: storedFormat, Settings: metadata.NewDefaultSettings(), ScrubEpoch: 7}
+		require.NoError(t, metadata.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
+			mapEditor{transaction: transaction}.putConfig(config)
+			return nil
+		}))
+		config.FormatVersion = expectedFormat
+		delta, err := NewService(nil).serveDelta(t.Context(), leader, tablet.RequestID{}, 0)
+		require.NoError(t, err)
+		require.Equal(t, config, *delta.Config)
+		stored, err := NewService(nil).viewMap(t.Context(), leader)
+		require.NoError(t, err)
+		require.Equal(t, config, stored.Config)
+		require.Equal(t, delta.Version, stored.Version)
+	}
+}

@@ -1,0 +1,139 @@
+package metadata
+
+import (
+	"encoding/hex"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/codec"
+	"restripe/internal/shard"
+	"restripe/internal/tablet"
+)
+
+// newRowRequest returns the commit of a new key whose only row occupies blocks.
+func (f *fixture) newRowRequest(blocks shard.Range) CommitObjectRequest {
+	length := blocks.Count * int64(NewDefaultSettings().Code.DataSlots) * shard.BlockSize
+	body := BodyRequest{ContentAddress: f.newAddress(NewContentID().String()), EndOffset: length}
+	body.Extent = &Extent{Volume: f.volume, Block: blocks.Start, Length: length}
+	return CommitObjectRequest{BodyRequest: body, Object: Object{Content: body.Content, Size: length}}
+}
+
+func TestExtentIsRefusedExactlyIfItOverlapsListedRow(t *testing.T) {
+	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
+	var listed []shard.Range
+	outcomeCounts := map[bool]int{}
+	for range 500 {
+		blocks := shard.Range{Start: random.Int64N(20000), Count: 1 + random.Int64N(1<<random.IntN(11))}
+		if len(listed) > 0 && random.IntN(2) == 0 {
+			// The row touches a listed one, or shares one block with it.
+			neighbour := listed[random.IntN(len(listed))]
+			blocks.Start = max(0, []int64{neighbour.GetEnd() - 1, neighbour.Start - blocks.Count}[random.IntN(2)]+random.Int64N(2))
+		}
+		hasOverlap := slices.ContainsFunc(listed, func(other shard.Range) bool { return other.Start < blocks.GetEnd() && blocks.Start < other.GetEnd() })
+		outcomeCounts[hasOverlap]++
+		request := f.newRowRequest(blocks)
+		err := applyUpdate(f, commitObject, request)
+		if hasOverlap {
+			require.ErrorIs(t, err, shard.ErrReused, "blocks %v", blocks)
+			continue
+		}
+		require.NoError(t, err, "blocks %v", blocks)
+		listed = append(listed, blocks)
+		if random.IntN(3) == 0 {
+			f.deleteKeys(request.Key)
+			require.True(t, f.collectGarbage(time.Time{}))
+		}
+	}
+	require.Greater(t, min(outcomeCounts[true], outcomeCounts[false]), 100)
+}
+
+func TestExtentAtEndOfLargestChunkIsRefused(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, applyUpdate(f, commitObject, f.newRowRequest(shard.Range{Start: 5, Count: maxChunkBlocks})))
+	require.ErrorIs(t, applyUpdate(f, commitObject, f.newRowRequest(shard.Range{Start: 4 + maxChunkBlocks, Count: 1})), shard.ErrReused)
+}
+
+func TestExtentMustHaveBeenReservedInThisVolume(t *testing.T) {
+	f := newFixture(t)
+	require.ErrorIs(t, applyUpdate(f, commitObject, f.newRowRequest(shard.Range{Start: reservedBlockCount - 1, Count: 2})), shard.ErrReused)
+	request := f.newRowRequest(shard.Range{Start: reservedBlockCount - 2, Count: 2})
+	ofOtherVolume := request
+	ofOtherVolume.VolumeCreatedAt = time.Unix(1, 0)
+	require.ErrorIs(t, applyUpdate(f, commitObject, ofOtherVolume), shard.ErrReused)
+	require.NoError(t, applyUpdate(f, commitObject, request))
+}
+
+// commitAround runs intervene between the reads and the commit of a row, and returns the number of attempts.
+func (f *fixture) commitAround(blocks shard.Range, intervene func()) (attemptCount int, err error) {
+	request, hasRead, canCommit, result := f.newRowRequest(blocks), make(chan struct{}), make(chan struct{}), make(chan error)
+	signalRead := sync.OnceFunc(func() { close(hasRead) })
+	go func() {
+		result <- UpdateLocally(f.t.Context(), f.leader, "", func(transaction *tablet.Transaction) error {
+			attemptCount++
+			_, err := commitObject(transaction, request)
+			signalRead()
+			<-canCommit
+			return err
+		})
+	}()
+	<-hasRead
+	intervene()
+	close(canCommit)
+	err = <-result
+	return attemptCount, err
+}
+
+func TestConcurrentCommitsConflictOnlyIfTheyOverlap(t *testing.T) {
+	f := newFixture(t)
+	commitRow := func(start, count int64) {
+		require.NoError(t, applyUpdate(f, commitObject, f.newRowRequest(shard.Range{Start: start, Count: count})))
+	}
+	// The first commit of a leader also waits for its clock, and then runs again.
+	commitRow(0, 1)
+	attemptCount, err := f.commitAround(shard.Range{Start: 10, Count: 5}, func() {
+		commitRow(8, 2)
+		commitRow(15, 1)
+		f.requireUpdate(func(transaction *tablet.Transaction) error {
+			allocation, err := GetAllocation(transaction, f.volume)
+			ReserveBlocks(transaction, f.volume, allocation, 1)
+			return err
+		})
+	})
+	require.NoError(t, err)
+	require.Equal(t, 1, attemptCount)
+	for _, rows := range [][2]shard.Range{{{Start: 20, Count: 5}, {Start: 20, Count: 1}}, {{Start: 30, Count: 5}, {Start: 34, Count: 3}}} {
+		_, err = f.commitAround(rows[0], func() { commitRow(rows[1].Start, rows[1].Count) })
+		require.ErrorIs(t, err, shard.ErrReused, "rows %v", rows)
+	}
+}
+
+// A change of these encodings needs a new records format.
+func TestExtentsOfBothFormatsAreDecoded(t *testing.T) {
+	for encoding, expected := range map[string]Extent{
+		"83070c191000":           {Volume: 7, Block: 12, Length: 4096},
+		"84070c1910004401020304": {Volume: 7, Block: 12, Length: 4096, Digest: shard.RowDigest{1, 2, 3, 4}},
+	} {
+		encoded, err := hex.DecodeString(encoding)
+		require.NoError(t, err)
+		decoded, err := codec.Decode[Extent](encoded)
+		require.NoError(t, err)
+		require.Equal(t, expected, decoded)
+	}
+}
+
+func FuzzExtentRoundTrip(f *testing.F) {
+	f.Add([]byte{0x83, 7, 12, 1})
+	f.Add(codec.Encode(Extent{Volume: 7, Length: 1, Digest: shard.RowDigest{1, 2, 3, 4}}))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if extent, err := codec.Decode[Extent](encoded); err == nil {
+			decoded, err := codec.Decode[Extent](codec.Encode(extent))
+			require.NoError(t, err)
+			require.Equal(t, extent, decoded)
+		}
+	})
+}
