@@ -7,6 +7,7 @@ linters:
     - bodyclose
     - copyloopvar
     - errorlint
+    - forbidigo
     - gocritic
     - misspell
     - nilerr
@@ -14,7 +15,18 @@ linters:
     - unconvert
     - usestdlibvars
     - wastedassign
+  settings:
+    forbidigo:
+      forbid:
+        - pattern: ^time\.Now$
+          msg: The local wall clock may be wrong. Use Transaction.GetTime, or a clock.Shared.
   exclusions:
+    rules:
+      # Other packages also use time.Now to measure durations.
+      - linters: [forbidigo]
+        path-except: ^internal/(metadata|lifecycle|controller/statemachine)/
+      - linters: [forbidigo]
+        path: _test\.go$
     presets:
       - std-error-handling
 formatters:

@@ -2,7 +2,9 @@ package test
 
 import (
 	"bytes"
+	"errors"
 	"io"
+	"mime/multipart"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -209,14 +211,14 @@ func testRootAhead(t *testing.T, cluster skewedCluster) {
 	root, maintained := cluster.getLeader(0), nodes[len(nodes)-1].Name
 	cluster.stepClock(root, oneYear)
 	cluster.runAdminCommand("node", "maintenance", "start", maintained, "--duration", "1h")
-	defer cluster.runAdminCommand("node", "maintenance", "end", maintained)
 	for _, node := range cluster.getStatus().Nodes {
 		if node.Name == maintained {
 			assert.WithinDuration(t, time.Now().Add(time.Hour), node.MaintenanceExpiry, timeTolerance)
 		}
 		assert.Equal(t, map[string]float64{root: oneYear.Seconds()}[node.Name], node.ClockSkewSeconds, node.Name)
 	}
-	assert.Less(t, cluster.convertAndWait("12+3").DurationSeconds, commandTimeout.Seconds())
+	cluster.runAdminCommand("node", "maintenance", "end", maintained)
+	assert.InDelta(t, 0, cluster.convertAndWait("12+3").DurationSeconds, commandTimeout.Seconds())
 }
 
 func testAdministratorBehind(t *testing.T, cluster skewedCluster) {
@@ -249,6 +251,22 @@ func testGatewayStartsAhead(t *testing.T, cluster skewedCluster) {
 	date, err := http.ParseTime(response.Header.Get("Date"))
 	require.NoError(t, err)
 	require.WithinDuration(t, time.Now(), date, timeTolerance)
+
+	policy := minio.NewPostPolicy()
+	require.NoError(t, errors.Join(policy.SetBucket(bucketName), policy.SetKey("form"), policy.SetExpires(time.Now().UTC().Add(time.Hour))))
+	target, fields, err := client.PresignedPostPolicy(t.Context(), policy)
+	require.NoError(t, err)
+	var body bytes.Buffer
+	form := multipart.NewWriter(&body)
+	for name, value := range fields {
+		require.NoError(t, form.WriteField(name, value))
+	}
+	_, err = form.CreateFormFile("file", "empty")
+	require.NoError(t, errors.Join(err, form.Close()))
+	response, err = http.Post(target.String(), form.FormDataContentType(), &body)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusNoContent, response.StatusCode)
 
 	uploadID, err := client.NewMultipartUpload(t.Context(), bucket, "upload", minio.PutObjectOptions{})
 	require.NoError(t, err)

@@ -17,8 +17,8 @@ import (
 
 const (
 	clockSampleInterval = 2 * time.Second
-	// clockRetryInterval applies until the host has a time.
-	clockRetryInterval = 20 * time.Millisecond
+	// clockRetryInterval applies while the host leads a tablet and has no time.
+	clockRetryInterval = 50 * time.Millisecond
 	// minClockCount is the number of clocks up to which other nodes are added to the members of a small tablet.
 	minClockCount = 5
 )
@@ -55,17 +55,29 @@ func (transaction *Transaction) GetTime() time.Time {
 
 func (host *Host) runClockSampler() {
 	hasWarned := false
-	for interval := time.Duration(0); clock.Sleep(host.ctx, interval) == nil; {
+	for host.ctx.Err() == nil {
 		membership := host.selectClockMembership()
 		isDisputed := len(membership.Voters) > 0 && host.sampleClocks(membership)
 		if isDisputed && !hasWarned {
 			slog.Warn("too few nodes confirm the time: check their clocks", "has_earlier_time", host.clock.HasTime())
 		}
 		hasWarned = isDisputed
-		interval = clockRetryInterval
-		if host.clock.HasTime() {
-			interval = clockSampleInterval
+		interval := clockSampleInterval
+		if !host.clock.HasTime() && len(host.listLeaders()) > 0 {
+			interval = clockRetryInterval
 		}
+		select {
+		case <-host.ctx.Done():
+		case <-host.clockSignal:
+		case <-time.After(interval):
+		}
+	}
+}
+
+// requestMissingTime starts a round at once if the host has no time, which a new leader needs.
+func (host *Host) requestMissingTime() {
+	if !host.clock.HasTime() {
+		host.clockSignal.notifyReceiver()
 	}
 }
 
