@@ -6,7 +6,10 @@ import (
 	"encoding/base64"
 	"io"
 	"net/http"
+	"slices"
+	"time"
 
+	"restripe/internal/budget"
 	"restripe/internal/object"
 	"restripe/internal/s3/apierror"
 	"restripe/internal/s3/payload"
@@ -55,23 +58,45 @@ func (call *call) openObjectBody() (object.Body, error) {
 	return body, validatePayloadSize(body.Size)
 }
 
-// readDocument returns the whole verified body of an operation that takes XML.
+// readDocument returns the whole verified body of an operation that takes XML, once the call has the memory to decode it.
 func (call *call) readDocument() ([]byte, error) {
 	body, err := call.openBody()
 	if err != nil {
 		return nil, err
 	}
-	var document []byte
+	received := call.memory.received.NewBuffer(call.ctx)
+	defer received.ReleaseChunks()
 	if body.Size <= maxDocumentSize {
-		if document, err = io.ReadAll(io.LimitReader(body.Reader, maxDocumentSize+1)); err != nil {
+		if err := call.receiveBytes(received, io.LimitReader(body.Reader, maxDocumentSize+1)); err != nil {
 			return nil, err
 		}
 	}
-	if max(body.Size, int64(len(document))) > maxDocumentSize {
+	if max(body.Size, int64(received.GetSize())) > maxDocumentSize {
 		return nil, apierror.MaxMessageLengthExceeded.Errorf("the XML document is longer than the maximum of %d bytes", maxDocumentSize)
 	}
+	tagCount := 0
+	for _, chunk := range received.GetChunks() {
+		tagCount += countTags(chunk)
+	}
+	if err := call.acquireDecodedMemory(chargePerDocumentByte*received.GetSize() + chargePerDocumentTag*tagCount); err != nil {
+		return nil, err
+	}
+	document := slices.Concat(received.GetChunks()...)
 	if digest := md5.Sum(document); body.MD5 != nil && !bytes.Equal(digest[:], body.MD5) {
 		return nil, apierror.BadDigest.Errorf("the MD5 digest of the body is %x, but Content-MD5 declares %x", digest, body.MD5)
 	}
 	return document, nil
+}
+
+// receiveBytes copies source, which reads the request body, into received.
+func (call *call) receiveBytes(received *budget.Buffer, source io.Reader) (err error) {
+	isRevoked := received.RunTransfer(
+		func() { _, err = io.Copy(received, source) },
+		func() { _ = call.body.controller.SetReadDeadline(time.Now()) })
+	if isRevoked {
+		// A deadline that is set after the last byte breaks the connection too.
+		call.setHeader("Connection", "close")
+		return apierror.RequestTimeout.Errorf("the XML document took more than %s to arrive while other requests waited for its memory", budget.MaxContendedTransferTime)
+	}
+	return err
 }

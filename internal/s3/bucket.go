@@ -97,6 +97,9 @@ func (call *call) listBuckets() error {
 	if err != nil {
 		return err
 	}
+	if err := call.acquireDecodedMemory(chargePerListedEntry * maxPageSize); err != nil {
+		return err
+	}
 	buckets, err := call.backend.ListBuckets(call.ctx)
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"restripe/internal/access"
+	"restripe/internal/budget"
 	"restripe/internal/s3/apierror"
 	"restripe/internal/s3/sigv4"
 )
@@ -27,6 +28,9 @@ type call struct {
 	body      *progressReader
 	response  *progressWriter
 	requestID string
+	// decodedGrant is the call's share of memory.decoded, or the zero value.
+	memory       *documentMemory
+	decodedGrant budget.Grant
 	// subresource and errorCode are kept for the access log.
 	subresource, errorCode string
 	isObjectRead           bool

@@ -45,6 +45,9 @@ func (call *call) putLifecycle() error {
 }
 
 func (call *call) getLifecycle() error {
+	if err := call.acquireDecodedMemory(2 * maxConfigurationSize); err != nil {
+		return err
+	}
 	configuration, err := call.backend.GetConfiguration(call.ctx, call.bucket)
 	if err != nil {
 		return err

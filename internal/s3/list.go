@@ -50,6 +50,9 @@ func (call *call) fetchListing(list listFunction, query metadata.ListQuery, limi
 	if query.Limit == 0 {
 		return result, call.backend.HeadBucket(call.ctx, call.bucket)
 	}
+	if err := call.acquireDecodedMemory(chargePerListedEntry * query.Limit); err != nil {
+		return result, err
+	}
 	result.page, err = list(call.ctx, call.bucket, query)
 	return result, err
 }

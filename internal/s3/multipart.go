@@ -138,6 +138,9 @@ func (call *call) listParts() error {
 	if result.PartNumberMarker, err = call.parseCount("part-number-marker", 0); err != nil {
 		return err
 	}
+	if err := call.acquireDecodedMemory(chargePerListedEntry * result.MaxParts); err != nil {
+		return err
+	}
 	page, err := call.backend.ListParts(call.ctx, address, result.PartNumberMarker, result.MaxParts)
 	if err != nil {
 		return err

@@ -91,6 +91,9 @@ func (call *call) fetchObjectParts(version metadata.Object) (*objectPartsResult,
 		return nil, err
 	}
 	result := &objectPartsResult{PartsCount: version.PartCount, PartNumberMarker: marker, MaxParts: min(limit, maxPageSize)}
+	if err := call.acquireDecodedMemory(chargePerListedEntry * min(result.MaxParts, version.PartCount)); err != nil {
+		return nil, err
+	}
 	parts, err := call.backend.ListObjectParts(call.ctx, call.bucket, call.key, version, marker, result.MaxParts)
 	for _, part := range parts {
 		result.Parts = append(result.Parts, objectPartEntry{part.Number, part.Size, newChecksumElement(part.Checksum)})

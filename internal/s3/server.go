@@ -44,7 +44,7 @@ func NewServer(backend Backend, options Options) *http.Server {
 	protocols.SetHTTP1(true)
 	readQueue, writeQueue := budget.NewRequestQueue(options.IsBackendSaturated), budget.NewRequestQueue(options.IsBackendSaturated)
 	return &http.Server{
-		Handler:                      handler{backend, options, readQueue, writeQueue},
+		Handler:                      handler{backend, options, readQueue, writeQueue, newDocumentMemory(), newDocumentMemory()},
 		Protocols:                    &protocols,
 		DisableGeneralOptionsHandler: true,
 		ReadHeaderTimeout:            headerTimeout,
@@ -59,7 +59,8 @@ type handler struct {
 	backend Backend
 	options Options
 	// A read never queues behind uploads.
-	readQueue, writeQueue *budget.RequestQueue
+	readQueue, writeQueue   *budget.RequestQueue
+	readMemory, writeMemory *documentMemory
 }
 
 func (handler handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
@@ -89,14 +90,16 @@ func (handler handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.R
 
 func (handler handler) admitAndDispatch(call *call) error {
 	queue := handler.writeQueue
+	call.memory = handler.writeMemory
 	if method := call.request.Method; method == http.MethodGet || method == http.MethodHead {
-		queue = handler.readQueue
+		queue, call.memory = handler.readQueue, handler.readMemory
 	}
 	releaseSlot, err := queue.AdmitRequest(call.ctx)
 	if err != nil {
 		return err
 	}
 	defer releaseSlot()
+	defer call.releaseDecodedMemory()
 	// From there on the client sets the pace.
 	call.response.onFirstWrite = releaseSlot
 	return call.dispatchRequest(handler.options.Domain)

@@ -4,8 +4,7 @@ import (
 	"bytes"
 	"encoding/xml"
 	"fmt"
-	"maps"
-	"slices"
+	"iter"
 	"strings"
 
 	"restripe/internal/s3/apierror"
@@ -17,27 +16,27 @@ const maxConfigurationSize = 1 << 20
 // textSuffix follows the path of an element that has text.
 const textSuffix = "/#text"
 
-// countElements returns how often each path of element names occurs in a well-formed document, and which have text.
-func countElements(document []byte) (map[string]int, error) {
-	const maxDepth = 8
-	counts, decoder := map[string]int{}, xml.NewDecoder(bytes.NewReader(document))
-	var path []string
-	for token, err := decoder.Token(); err == nil; token, err = decoder.Token() {
-		switch element := token.(type) {
-		case xml.StartElement:
-			if path = append(path, element.Name.Local); len(path) > maxDepth {
-				return nil, apierror.MalformedXML.Errorf("the XML document is nested more than %d elements deep", maxDepth)
+// iteratePaths yields the path of names of each element in a well-formed document, and that of each text.
+func iteratePaths(document []byte) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		decoder := newBoundedDecoder(document)
+		var names []string
+		for token, err := decoder.Token(); err == nil; token, err = decoder.Token() {
+			switch element := token.(type) {
+			case xml.StartElement:
+				names = append(names, element.Name.Local)
+				if !yield(strings.Join(names, "/")) {
+					return
+				}
+			case xml.CharData:
+				if len(bytes.TrimSpace(element)) > 0 && len(names) > 0 && !yield(strings.Join(names, "/")+textSuffix) {
+					return
+				}
+			case xml.EndElement:
+				names = names[:len(names)-1]
 			}
-			counts[strings.Join(path, "/")]++
-		case xml.CharData:
-			if len(bytes.TrimSpace(element)) > 0 && len(path) > 0 {
-				counts[strings.Join(path, "/")+textSuffix] = 1
-			}
-		case xml.EndElement:
-			path = path[:len(path)-1]
 		}
 	}
-	return counts, nil
 }
 
 // decodeStrictly is decodeDocument that refuses an element which decoding drops, because target lacks it or
@@ -49,26 +48,25 @@ func decodeStrictly(document []byte, target any) error {
 	if err := decodeDocument(document, target); err != nil {
 		return err
 	}
-	sentCounts, err := countElements(document)
-	if err != nil {
-		return err
-	}
 	encoded, err := xml.Marshal(target)
 	if err != nil {
 		return fmt.Errorf("encode the decoded XML document: %w", err)
 	}
-	keptCounts, err := countElements(encoded)
-	if err != nil {
-		return err
+	keptCounts := map[string]int{}
+	for path := range iteratePaths(encoded) {
+		keptCounts[path]++
 	}
-	for _, path := range slices.Sorted(maps.Keys(sentCounts)) {
-		if parent, isText := strings.CutSuffix(path, textSuffix); isText && keptCounts[path] == 0 {
+	for path := range iteratePaths(document) {
+		remainingCount, isKept := keptCounts[path]
+		switch parent, isText := strings.CutSuffix(path, textSuffix); {
+		case isText && !isKept:
 			return apierror.MalformedXML.Errorf("XML element %q has unexpected text", parent)
-		} else if keptCounts[path] == 0 {
+		case !isKept:
 			return apierror.NotImplemented.Errorf("XML element %q is not implemented", path)
-		} else if keptCounts[path] < sentCounts[path] {
+		case !isText && remainingCount == 0:
 			return apierror.MalformedXML.Errorf("XML element %q is repeated", path)
 		}
+		keptCounts[path]--
 	}
 	return nil
 }

@@ -4,12 +4,11 @@ import (
 	"bytes"
 	"encoding/xml"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
-
-	pool "github.com/libp2p/go-buffer-pool"
 
 	"restripe/internal/s3/apierror"
 )
@@ -32,12 +31,14 @@ func rejectUnknownElements(elements []namedElement) error {
 	return nil
 }
 
+func countTags(text []byte) int { return bytes.Count(text, []byte("<")) }
+
 // decodeDocument ignores namespaces, provided that the field tags of target name none.
 func decodeDocument(document []byte, target any) error {
-	if tagCount := bytes.Count(document, []byte("<")); tagCount > maxDocumentTagCount {
+	if tagCount := countTags(document); tagCount > maxDocumentTagCount {
 		return apierror.MalformedXML.Errorf("the XML document has %d tags, above the maximum of %d", tagCount, maxDocumentTagCount)
 	}
-	if err := xml.Unmarshal(document, target); err != nil {
+	if err := newBoundedDecoder(document).Decode(target); err != nil {
 		return apierror.MalformedXML.Errorf("cannot parse the XML document: %v", err)
 	}
 	return nil
@@ -95,21 +96,30 @@ func (call *call) writeResult(rootName string, result any) error {
 
 // writeDocument returns an error only if it has sent nothing.
 func (call *call) writeDocument(status int, rootName string, content any, attributes ...xml.Attr) error {
-	document := new(pool.Buffer)
-	defer document.Reset()
-	_, _ = document.WriteString(xml.Header)
-	if err := xml.NewEncoder(document).EncodeElement(content, xml.StartElement{Name: xml.Name{Local: rootName}, Attr: attributes}); err != nil {
+	document := call.memory.sent.NewBuffer(call.ctx)
+	defer document.ReleaseChunks()
+	isKeptAlive := call.response.status != 0
+	if !isKeptAlive {
+		// The first chunk needs no wait, so this cannot fail.
+		_, _ = io.WriteString(document, xml.Header)
+	}
+	err := xml.NewEncoder(document).EncodeElement(content, xml.StartElement{Name: xml.Name{Local: rootName}, Attr: attributes})
+	call.releaseDecodedMemory()
+	if err != nil {
 		return fmt.Errorf("encode XML element %s: %w", rootName, err)
 	}
-	if isKeptAlive := call.response.status != 0; isKeptAlive {
-		document.Next(len(xml.Header))
-	} else {
+	if !isKeptAlive {
 		call.setHeader("Content-Type", "application/xml")
-		call.setHeader("Content-Length", strconv.Itoa(document.Len()))
+		call.setHeader("Content-Length", strconv.Itoa(document.GetSize()))
 		call.response.WriteHeader(status)
 	}
-	if _, err := call.response.Write(document.Bytes()); err != nil {
-		call.logFailure(err)
-	}
+	document.RunTransfer(func() {
+		for _, chunk := range document.GetChunks() {
+			if _, err := call.response.Write(chunk); err != nil {
+				call.logFailure(err)
+				return
+			}
+		}
+	}, func() { _ = call.response.controller.SetWriteDeadline(time.Now()) })
 	return nil
 }

@@ -1,0 +1,91 @@
+package s3
+
+import (
+	"bytes"
+	"encoding/xml"
+	"fmt"
+)
+
+// These limits keep the memory of a decoded document, and of an error that quotes it, linear in its size and tag count.
+const (
+	maxElementDepth   = 8
+	maxChildCount     = maxPartNumber
+	maxAttributeCount = 16
+	// maxTagSize ends a start tag before the decoder has collected a long list of attributes.
+	maxTagSize = 4 << 10
+	// maxTextSize applies to each element but the root, whose text no operation reads.
+	maxTextSize = 16 << 10
+)
+
+// documentSource fails a read at endOffset. It is an io.ByteReader, so that the decoder reads nothing ahead.
+type documentSource struct {
+	*bytes.Reader
+	endOffset int64
+}
+
+func (source *documentSource) ReadByte() (byte, error) {
+	if source.Len() > 0 && source.Size()-int64(source.Len()) >= source.endOffset {
+		return 0, fmt.Errorf("a tag is longer than the maximum of %d bytes", maxTagSize)
+	}
+	return source.Reader.ReadByte()
+}
+
+type openElement struct{ childCount, textSize int }
+
+// boundedTokenReader yields the tokens of a document, and fails at the first that exceeds a limit.
+type boundedTokenReader struct {
+	document []byte
+	source   *documentSource
+	decoder  *xml.Decoder
+	// path has an entry for the document itself, and one for each open element.
+	path []openElement
+}
+
+func newBoundedDecoder(document []byte) *xml.Decoder {
+	source := &documentSource{Reader: bytes.NewReader(document)}
+	return xml.NewTokenDecoder(&boundedTokenReader{document, source, xml.NewDecoder(source), make([]openElement, 1)})
+}
+
+func (reader *boundedTokenReader) Token() (xml.Token, error) {
+	offset := reader.decoder.InputOffset()
+	reader.source.endOffset = reader.source.Size()
+	// Text, CDATA and comments may be longer than a tag.
+	if rest := reader.document[offset:]; bytes.HasPrefix(rest, []byte("<")) && !bytes.HasPrefix(rest, []byte("<!")) {
+		reader.source.endOffset = offset + maxTagSize
+	}
+	token, err := reader.decoder.RawToken()
+	if err != nil {
+		return nil, err
+	}
+	if err := reader.countToken(token); err != nil {
+		return nil, err
+	}
+	return token, nil
+}
+
+func (reader *boundedTokenReader) countToken(token xml.Token) error {
+	depth := len(reader.path) - 1
+	current := &reader.path[depth]
+	switch token := token.(type) {
+	case xml.StartElement:
+		current.childCount++
+		switch {
+		case depth == maxElementDepth:
+			return fmt.Errorf("elements are nested more than %d deep", maxElementDepth)
+		case current.childCount > maxChildCount:
+			return fmt.Errorf("an element has more than %d children", maxChildCount)
+		case len(token.Attr) > maxAttributeCount:
+			return fmt.Errorf("element %q has more than %d attributes", token.Name.Local, maxAttributeCount)
+		}
+		reader.path = append(reader.path, openElement{})
+	case xml.EndElement:
+		// The outer decoder refuses an end tag without a start tag.
+		reader.path = reader.path[:max(1, depth)]
+	case xml.CharData:
+		current.textSize += len(token)
+		if depth > 1 && current.textSize > maxTextSize {
+			return fmt.Errorf("an element has more than %d bytes of text", maxTextSize)
+		}
+	}
+	return nil
+}
