@@ -8,6 +8,7 @@ import (
 	"restripe/internal/errkind"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
+	"restripe/internal/tablet"
 )
 
 // ProbeNode is served by every node. The coordinator's probes are the cluster's only heartbeats.
@@ -51,6 +52,8 @@ type ProbeReply struct {
 	Traffic ClassTraffic `cbor:"3,keyasint,omitzero"`
 	// UnansweredPeers are the nodes that this one may be unable to reach.
 	UnansweredPeers []rpc.NodeID `cbor:"4,keyasint,omitempty"`
+	// RecoveringTablets are those whose replica on the node cannot vote freely yet.
+	RecoveringTablets []tablet.ID `cbor:"5,keyasint,omitempty"`
 	// UnixMilliseconds is the time of the node's own wall clock.
 	UnixMilliseconds int64 `cbor:"10,keyasint,omitempty"`
 }

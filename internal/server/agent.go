@@ -16,6 +16,7 @@ import (
 	"restripe/internal/rpc"
 	"restripe/internal/shardstore"
 	"restripe/internal/storage"
+	"restripe/internal/tablet"
 )
 
 const (
@@ -38,6 +39,8 @@ type agent struct {
 	cluster   *cluster.Client
 	// relays are the seeds in order of preference.
 	relays []string
+	// host is nil without the metadata role.
+	host *tablet.Host
 	// store and storage are nil without the storage role.
 	store        *shardstore.Store
 	storage      *storage.Service
@@ -80,6 +83,9 @@ func (node *agent) answerProbe(ctx context.Context, request coordinator.ProbeReq
 	reply := coordinator.ProbeReply{
 		Info: node.info, HasJoined: node.identity.HasJoined || node.isRegistered.Load(), UnansweredPeers: node.cluster.RPC.ListUnansweredPeers(),
 		UnixMilliseconds: clock.ReadWallClock().WallTime.UnixMilli(),
+	}
+	if node.host != nil {
+		reply.RecoveringTablets = node.host.ListRecoveringTablets()
 	}
 	if node.store == nil {
 		return reply, nil

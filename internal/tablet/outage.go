@@ -23,10 +23,10 @@ const (
 // outage is the evidence that has gathered since a leader last answered. Durations are probing time.
 type outage struct {
 	duration time.Duration
-	// refusalDuration, noQuorumDuration and recoveryDuration are those of conditions that still hold.
-	refusalDuration, noQuorumDuration, recoveryDuration time.Duration
-	// electionDuration is the time during which a quorum has answered.
-	electionDuration time.Duration
+	// refusalDuration and noQuorumDuration are those of conditions that still hold.
+	refusalDuration, noQuorumDuration time.Duration
+	// electionDuration is the time during which a quorum has answered. For recoveryDuration of it, they awaited other voters.
+	electionDuration, recoveryDuration time.Duration
 	// cause, unless it is empty, fails the waiting calls. It was last confirmed at confirmedAt.
 	cause       string
 	confirmedAt time.Time
@@ -56,9 +56,9 @@ func (r *route) assessOutage() {
 		o.refusalDuration = 0
 	}
 	awaited := r.listAwaitedAddresses(answering)
-	o.recoveryDuration += probeInterval
-	if !hasQuorum || len(awaited) == 0 {
-		o.recoveryDuration = 0
+	isRecovering := hasQuorum && len(awaited) > 0
+	if isRecovering {
+		o.recoveryDuration += probeInterval
 	}
 	switch memberCount := len(r.membership.Peers); {
 	case o.refusalDuration >= refusalTimeout && !r.mayFindLeader():
@@ -67,7 +67,7 @@ func (r *route) assessOutage() {
 		o.cause = "none of its members answers"
 	case o.noQuorumDuration > noQuorumTimeout:
 		o.cause = fmt.Sprintf("only %d of its %d members answer, which is not a quorum", len(answering), memberCount)
-	case o.recoveryDuration > noQuorumTimeout:
+	case isRecovering && o.recoveryDuration > noQuorumTimeout:
 		o.cause = fmt.Sprintf("%d of its %d members answer, and wait for %s to rule out an old disk: start those servers, or run `restripe node declare-lost %s`",
 			len(answering), memberCount, strings.Join(awaited, ", "), strings.Join(awaited, " "))
 	case o.electionDuration > noElectionTimeout:

@@ -43,6 +43,16 @@ func (options *HostOptions) setRecoveryDefaults() {
 // GetMembership returns the membership that the leader has applied.
 func (leader *Leader) GetMembership() Membership { return leader.driver.status.Load().Membership }
 
+// ListRecoveringTablets returns the tablets whose replica on this host has not recovered since its start.
+func (host *Host) ListRecoveringTablets() (ids []ID) {
+	for _, d := range host.listDrivers() {
+		if !d.status.Load().IsRecovered {
+			ids = append(ids, d.id)
+		}
+	}
+	return ids
+}
+
 // DeclareLost passes declaration to the recoveries that are running on host, and returns them. It needs no leader.
 func DeclareLost(ctx context.Context, client *rpc.Client, host rpc.Peer, declaration LossDeclaration) ([]PendingRecovery, error) {
 	return declareLostMethod.Call(ctx, client, host, declareLostRequest{Format: wireFormat, Declaration: declaration})
