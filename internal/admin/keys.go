@@ -35,7 +35,8 @@ func newKeyReport(key access.Key) KeyReport {
 func (client *Client) CreateKey(ctx context.Context, customer string, grant access.Grant) (KeyReport, error) {
 	accessKey, secretKey := access.GenerateKeyPair()
 	key := access.NewKey(accessKey, secretKey, customer, grant)
-	_, err := callRoot(ctx, client, access.CreateKey, key)
+	stored, err := callRoot(ctx, client, access.CreateKey, key)
+	key.CreatedAt = stored.CreatedAt
 	return newKeyReport(key), err
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"restripe/internal/clock"
 	"restripe/internal/errkind"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet/kv"
@@ -57,6 +58,8 @@ type ImportBatch struct {
 // does not, and it must not call DeleteRange.
 func (batch *ImportBatch) RunTransaction(function func(*Transaction) error) error {
 	transaction := &Transaction{reader: &stateReader{source: batch.store.pebbleSource, view: kv.View{Source: batch.store, Prefix: batch.prefix}}}
+	// There is no leader, and so no cluster time.
+	transaction.time, transaction.isTimeRead = clock.ReadWallClock().WallTime, true
 	if err := function(transaction); err != nil {
 		return err
 	}

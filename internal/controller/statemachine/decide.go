@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"restripe/internal/clock"
 	"restripe/internal/cluster"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
@@ -240,5 +241,11 @@ func (d *decision) decideScrub() Step {
 // isScrubDue spreads periodic scrubs over 50% to 90% of the interval, so that a merge rarely waits for one.
 func (d *decision) isScrubDue() bool {
 	percentage := time.Duration(50 + uint64(d.ID)%41)
-	return d.Verified.Epoch < d.Map.ScrubEpoch || d.Now.Sub(d.Verified.Time) > d.Map.Settings.ScrubInterval/100*percentage
+	return d.Verified.Epoch < d.Map.ScrubEpoch || !d.isVerifiedWithin(d.Map.Settings.ScrubInterval/100*percentage)
+}
+
+// isVerifiedWithin distrusts a time in the future, which only a wrong clock can have stored.
+func (d *decision) isVerifiedWithin(maxAge time.Duration) bool {
+	age := d.Now.Sub(d.Verified.Time)
+	return age >= -clock.MaxSkew && age <= maxAge
 }

@@ -46,7 +46,7 @@ func (d *decision) decideRetire() Step {
 		if d.losesRackTolerance(*d.RetiringProfile, d.Profile, d.listSlots()) {
 			return d.newShortage("too few racks: %s would not survive the loss of a rack", d.Profile)
 		}
-		needsScrub = needsScrub || d.Now.Sub(d.Verified.Time) > d.Map.Settings.ScrubInterval
+		needsScrub = needsScrub || !d.isVerifiedWithin(d.Map.Settings.ScrubInterval)
 	}
 	if needsScrub {
 		return d.newScrubStep()

@@ -1,0 +1,53 @@
+# Cluster time
+
+## The problem
+
+At cc0191a each process trusted its own wall clock. `test/clock_test.go` reproduces what one wrong clock did there:
+
+| Wrong clock | Result at cc0191a |
+|---|---|
+| Tablet leader, 25 hours behind | A default `COMPLIANCE` retention of one day ended an hour before it was stored |
+| Tablet leader, 40 days ahead | A lifecycle rule removed a locked version; `gc` aborted a new upload |
+| Tablet leader, 2 minutes ahead | A running PUT got "the request body expired", and a running GET was cut short |
+| Tablet leader, 10 years ahead from its start | A client could delete a locked version |
+| Gateway, 10 minutes behind | `If-Modified-Since` got 304 for an overwritten key, and for a deleted and rewritten one |
+| Gateway, 3 days behind | A rule of one day expired a new object |
+| Gateway, 40 years ahead | Every signature was refused |
+| Root leader, a year ahead | A maintenance of an hour lasted a year, and a wave showed a negative duration |
+| Command line, 10 years behind | It could not connect: the certificates were not valid yet |
+
+The tests build the binary with `go build -overlay`, which adds an offset from a memory-mapped file to the wall part of `time.Now`. The
+product has no hook, so the same test runs on the old commit. The price is one more build of all dependencies on a cold cache.
+
+## Options
+
+Only the chosen one was built. The others were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| A timestamp in each Raft entry, which followers check | A follower cannot refuse an entry without losing availability, and a leader's decision precedes its entry |
+| A high-water mark per tablet, which the time never falls below | It keeps a wrong time in the future for good, and does nothing against a step forward |
+| A leader with a skewed clock steps down | It needs the same readings, acts only after the step, and leaves gateways as they are |
+| The root as the only time server | Object tablets work without the root today, and its leader needs a quorum time anyway |
+| A median per tablet | 1,000 idle tablets would each sample. The members of any one tablet are as good a sample |
+| A new leader samples before it serves | With three paused members and one wrong clock it waits for a timeout in each failover |
+
+## Details that mattered
+
+- A reading is an interval, from request to reply. The clock moves by the least amount that the interval demands. So a slow reply moves nothing, and
+  processes on one machine have exactly the same time. Taking midpoints would let a volume's creation and the start of a rebalance swap their order under load.
+- A round ends early only when a majority of all clocks agree. Up to three voters share a rack, and perhaps a machine; they could be the first to answer.
+- Two clocks that disagree decide nothing. The earlier cluster time breaks the tie, and small tablets borrow the clocks of storage nodes.
+- Only a transaction that reads the time waits for it. If all did, the root could not mark dead witnesses as down, and would never get live ones.
+- `GetTime` increases strictly across small corrections, because `gc` compares its cutoff with the keys of the garbage queue.
+- A deleted key keeps no time. Two hosts differ by the error of their readings, which matters only within the second in which `If-Modified-Since` is blind anyway.
+- Times that cc0191a stored may lie in the future. An overwrite then adds a second, so that `If-Modified-Since` sees it, and a scrub time in the future counts as no scrub.
+  A garbage entry or lease in the future only holds its space until then.
+- The first version retried every 20 ms while a host had no time, also without replicas or a quorum. Now a new leader wakes the sampler.
+
+## What remains
+
+- If a virtual machine is suspended and its monotonic clock stops too, its time is behind until its next round, at most 2 seconds after it resumes.
+  That ends no protection early, but a version that it commits as leader in those seconds gets an early time.
+- The only metadata server of a new cluster trusts its own clock until other nodes have registered. That affects the creation times of the first key and cohort.
+- Several voters on one machine count as several clocks. A wrong machine with three of eight voters is outvoted only while at least four of the other five answer.
