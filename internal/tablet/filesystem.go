@@ -41,7 +41,6 @@ type retryingFS struct {
 	ctx     context.Context
 	fail    func(error)
 	reserve *spaceReserve
-	space   spaceMonitor
 	// isServing is false during the start, which must end with an error instead of waiting.
 	isServing atomic.Bool
 	// needsBackoff delays the next table, because Pebble repeats a failed flush or compaction at once.

@@ -202,7 +202,7 @@ func (host *Host) sendStream(peer rpc.Peer, source *frameSource) error {
 	defer stallTimer.Stop()
 	payload := progressReader{reader: source, stallTimer: stallTimer, timeout: streamStallTimeout}
 	request := messagesRequest{Format: wireFormat, From: host.options.Self, RestoreEpoch: host.getRestoreEpoch()}
-	request.IsLowOnSpace = host.fileSystem.space.isLow.Load()
+	request.IsLowOnSpace = host.space.isLow.Load()
 	_, err := messagesMethod.CallStream(ctx, host.options.Client, peer, request, payload, nil)
 	return err
 }

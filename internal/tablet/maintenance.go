@@ -24,7 +24,6 @@ const (
 // runMaintenance refills the reserve, and frees the space of deleted keys, which Pebble does only under further writes.
 func (host *Host) runMaintenance() {
 	defer host.failOnPanic()
-	host.startTask(host.runSpaceMonitor)
 	// peakLiveBytes is the largest live size since the last compaction.
 	var peakLiveBytes uint64
 	interval := max(host.options.Retention/maintenancePassesPerRetention, replica.TickInterval)
@@ -61,7 +60,7 @@ func (host *Host) needsCompaction(liveBytes, deletedBytes uint64) bool {
 	if metrics.Table.Local.LiveSize+metrics.WAL.Size > maxSpaceAmplification*liveBytes+minGarbageBytes {
 		return true
 	}
-	if !host.fileSystem.space.isLow.Load() || deletedBytes < minGarbageBytes {
+	if !host.space.isLow.Load() || deletedBytes < minGarbageBytes {
 		return false
 	}
 	usage, err := host.fileSystem.GetDiskUsage(host.options.Directory)

@@ -51,9 +51,9 @@ func (host *Host) runSpaceMonitor() {
 		if err != nil {
 			continue
 		}
-		minBytes := getMinAvailableBytes(usage.TotalBytes, 0)
+		minBytes := getMinAvailableBytes(usage.TotalBytes, uint64(host.options.ReservedBytes))
 		isLow := usage.AvailBytes < minBytes
-		wasLow := host.fileSystem.space.isLow.Swap(isLow)
+		wasLow := host.space.isLow.Swap(isLow)
 		if isLow && !wasLow {
 			slog.Warn("the metadata disk is low on space", "directory", host.options.Directory, "available_bytes", usage.AvailBytes, "min_bytes", minBytes)
 		}
@@ -61,8 +61,8 @@ func (host *Host) runSpaceMonitor() {
 }
 
 func (host *Host) isLowOnSpace(id rpc.NodeID) bool {
-	_, isReported := host.fileSystem.space.lowPeers.Load(id)
-	return isReported || id == host.options.Self.ID && host.fileSystem.space.isLow.Load()
+	_, isReported := host.space.lowPeers.Load(id)
+	return isReported || id == host.options.Self.ID && host.space.isLow.Load()
 }
 
 // checkVoterSpace returns nil if the tablet can lose the voters that are low on space, since every voter stores

@@ -83,11 +83,11 @@ func TestLeaderLearnsWhichFollowersAreLowOnSpace(t *testing.T) {
 	c.registerGrowMethod()
 	leaderNode, _ := c.waitForLeader()
 	followers := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == leaderNode })
-	followers[0].host.fileSystem.space.isLow.Store(true)
+	followers[0].host.space.isLow.Store(true)
 	waitUntil(t, "the leader has the report", func() bool { return leaderNode.host.isLowOnSpace(followers[0].peer.ID) })
 	c.waitForGrowResult("")
 
-	followers[1].host.fileSystem.space.isLow.Store(true)
+	followers[1].host.space.isLow.Store(true)
 	c.waitForGrowResult(errkind.NoSpace)
 	// A refusal adds no entry to the log. Releases of earlier outcomes may.
 	status := &leaderNode.host.getDriver(testTablet).status
@@ -97,7 +97,7 @@ func TestLeaderLearnsWhichFollowersAreLowOnSpace(t *testing.T) {
 	}
 	require.Less(t, status.Load().Applied, initialIndex+25)
 
-	followers[1].host.fileSystem.space.isLow.Store(false)
+	followers[1].host.space.isLow.Store(false)
 	c.waitForGrowResult("")
 }
 
@@ -119,7 +119,7 @@ func TestDeletionOfAFewKeysEndsAShortageOfSpace(t *testing.T) {
 	updateKeys(128, func(transaction *Transaction, key []byte) { transaction.Put(key, newRandomValue()) })
 	waitUntil(t, "the log is truncated", func() bool { return leader.driver.status.Load().LogBytes == 0 })
 	require.NoError(t, host.database.Flush())
-	waitUntil(t, "the host is low on space", host.fileSystem.space.isLow.Load)
+	waitUntil(t, "the host is low on space", host.space.isLow.Load)
 	c.waitForGrowResult(errkind.NoSpace)
 	updateKeys(32, (*Transaction).Delete)
 	c.waitForGrowResult("")

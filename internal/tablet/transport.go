@@ -45,7 +45,7 @@ func (host *Host) receiveMessages(_ context.Context, request messagesRequest, pa
 	if err := checkWireFormat(request.Format); err != nil {
 		return err
 	}
-	host.fileSystem.space.recordReport(request.From.ID, request.IsLowOnSpace)
+	host.space.recordReport(request.From.ID, request.IsLowOnSpace)
 	reader := bufio.NewReader(payload)
 	for {
 		frame, err := readFrame(reader)
