@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/admin"
 	"restripe/internal/erasure"
 	"restripe/internal/shardstore"
 	"restripe/internal/workload"
@@ -88,19 +89,22 @@ func TestMergeRepairsUnnoticedDamageFirst(t *testing.T) {
 
 func TestVerifiedMergeRepairsFourBadBlocksInOneRow(t *testing.T) {
 	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) {
-		cluster := startCluster(t, "--parity-basis", string(basis), "--tablets", "1", "--repair-delay", "1h")
+		cluster := startCluster(t, "--parity-basis", string(basis), "--tablets", "1", "--repair-delay", "1h", "--nodes", "15", "--racks", "5")
 		objects, paths := cluster.putSealedObject("objects/")
 		// A scrub that precedes the wave does not count.
 		cluster.runAdminCommand("scrub", "--wait")
 		for _, path := range paths {
 			flipByte(t, path, shardstore.GetBlockOffset(7))
 		}
+		require.Zero(t, cluster.runConversion("12+3", "--dry-run").Scrub)
+		require.Equal(t, sumSizes(objects)*3/2, cluster.runConversion("12+3", "--dry-run", "--verify").Scrub.DiskReadBytes)
+		// Every volume has a slot on each node, so none can be scrubbed or merged before the restart of the cluster.
+		cluster.killFullestNodes(1)
 		volumeCount := int64(cluster.runConversion("12+3", "--verify").RemainingVolumeCount)
-		cluster.runAdminCommand("convert", "pause")
 		requireSuccess(t, cluster.newDevCommand("down"))
 		requireSuccess(t, cluster.newUpCommand("--detach"))
-		// This request has no --verify, so the restarted cluster must have stored it.
-		report := cluster.convertAndWait("12+3")
+		waitUntil(t, "the merge finishes", func() bool { return cluster.getConversion().State == admin.ConversionFinished })
+		report := cluster.getConversion()
 		require.GreaterOrEqual(t, report.Scrub.DiskReadBytes, sumSizes(objects))
 		require.LessOrEqual(t, report.Measured.DiskReadBytes, report.Minimum.DiskReadBytes*105/100+volumeCount*volumeOverheadBytes)
 		cluster.waitUntilHealthy()

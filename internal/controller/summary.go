@@ -44,8 +44,8 @@ type Summary struct {
 	LogicalBytesShared, LogicalBytesOverridden int64
 	// Converted and Remaining divide the latest wave.
 	Converted, Remaining metadata.ConversionTotals
-	// ForcedMoveBytes is the sum of statemachine.GetForcedMoveBytes in a preview, and otherwise 0.
-	ForcedMoveBytes int64
+	// ForcedMoveBytes and ForcedScrubBytes sum the functions of those names in package statemachine. They are 0 except in a preview.
+	ForcedMoveBytes, ForcedScrubBytes int64
 	// SpaceDemands is empty except in a preview.
 	SpaceDemands SpaceDemands
 	// The backlogs hold the volumes that the latest wave, repair, the latest scrub request and the latest
@@ -137,6 +137,7 @@ func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Su
 			preview.decideStep(environment, nil)
 			summary.addVolume(&preview)
 			summary.ForcedMoveBytes += statemachine.GetForcedMoveBytes(entry.state, environment)
+			summary.ForcedScrubBytes += statemachine.GetForcedScrubBytes(entry.state, environment)
 			summary.SpaceDemands.addVolume(clusterMap, &entry.state)
 		})
 	})
@@ -276,6 +277,7 @@ func (summary *Summary) addSummary(other Summary) {
 	summary.LogicalBytesShared += other.LogicalBytesShared
 	summary.LogicalBytesOverridden += other.LogicalBytesOverridden
 	summary.ForcedMoveBytes += other.ForcedMoveBytes
+	summary.ForcedScrubBytes += other.ForcedScrubBytes
 	summary.CleanupCount += other.CleanupCount
 	summary.ConvertingCount += other.ConvertingCount
 	for node, demand := range other.SpaceDemands {

@@ -15,6 +15,7 @@ import (
 	"restripe/internal/durability"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/shard"
 	"restripe/internal/tablet"
 )
 
@@ -172,7 +173,7 @@ func (a advisor) describeExclusion(current, profile erasure.Profile) string {
 	nodes := slices.DeleteFunc(slices.Clone(a.nodes), func(node cluster.Node) bool { return node.State.IsGone() || node.Intent.IsDraining })
 	var freeBytes int64
 	for _, node := range nodes {
-		freeBytes += node.FreeBytes
+		freeBytes += node.GetFreeBytes(shard.GrowthUse)
 	}
 	isWider := profile.GetWidth() > current.GetWidth()
 	growth := float64(a.usage.Cohorts[a.name].LogicalBytes) * (profile.GetOverhead() - current.GetOverhead())

@@ -24,7 +24,7 @@ const (
 	GetReport tablet.Method[time.Duration, Report] = "coordinator.GetReport"
 )
 
-// PreviewWave returns the progress that a wave would have at its start, and changes nothing. It runs on the root
+// PreviewWave returns the progress that a wave would have at its start, and changes nothing. Its Measured.Scrub is an estimate. It runs on the root
 // for the same reason as GetReport.
 const PreviewWave tablet.Method[cluster.WaveRequest, WaveProgress] = "coordinator.PreviewWave"
 
@@ -88,6 +88,7 @@ func (c *coordinator) previewWave(ctx context.Context, request cluster.WaveReque
 	summary, err := controller.CollectSummaries(ctx, c.cluster, clusterMap, &preview)
 	return WaveProgress{
 		Wave: preview.Wave, Remaining: summary.Remaining, Backlog: summary.Conversion, ForcedMoveBytes: summary.ForcedMoveBytes,
+		Measured:   ClassTraffic{Scrub: metadata.Traffic{DiskReadBytes: summary.ForcedScrubBytes}},
 		Shortfalls: summary.SpaceDemands.ListShortfalls(c.probeFreeSpace(ctx, clusterMap)),
 	}, err
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"restripe/internal/cluster"
+	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
@@ -73,6 +74,16 @@ func (d *decision) decideVerifiedConversion() Step {
 		return d.newScrubStep()
 	}
 	return step
+}
+
+// GetForcedScrubBytes returns about what the scrub reads that must precede the retirement of the volume's next conversion.
+func GetForcedScrubBytes(state metadata.VolumeState, environment Environment) int64 {
+	roles, targetRoles := state.Code.ListRoles(state.Profile), state.Code.ListRoles(environment.Map.GetTargetProfile(&state.Volume))
+	retiresParity := slices.ContainsFunc(roles, func(role erasure.Role) bool { return !slices.Contains(targetRoles, role) })
+	if !retiresParity || !(&decision{Environment: environment, VolumeState: state}).needsConversionScrub() {
+		return 0
+	}
+	return state.Usage.GetStoredBytes(roles...)
 }
 
 // newScrubStep requires a healthy layout.
