@@ -24,4 +24,4 @@ The limit is chosen per node and operation, by comparing the bytes written with 
 Each tablet sums, per node, the net growth and the largest amount of old parity that one volume holds until its retirement. The totals of the cluster are
 not enough, because a split grows only the parity nodes of each volume.
 
-Wrong guess: that the failure detector's latest replies are fresh enough. A test loaded 360 MiB between two probes, and its dry run passed. The preview now probes the nodes.
+Wrong guess: that the failure detector's latest replies are fresh enough. A dry run straight after a load of 360 MiB passed with them. The preview now probes the nodes.
