@@ -27,7 +27,7 @@ func newReport(progress coordinator.WaveProgress, now time.Time) *ConversionRepo
 		WaveID: wave.ID, Targets: wave.Targets, LogicalBytes: total.LogicalBytes, ConvertedBytes: progress.Converted.LogicalBytes,
 		RemainingVolumeCount: progress.Backlog.VolumeCount, StoredBytesChange: total.StoredBytesChange, ForcedMoveBytes: progress.ForcedMoveBytes,
 		SpaceShortfalls: progress.Shortfalls,
-		Measured: progress.Measured.Conversion, Repair: progress.Measured.Repair, Scrub: progress.Measured.Scrub,
+		Measured:        progress.Measured.Conversion, Repair: progress.Measured.Repair, Scrub: progress.Measured.Scrub,
 		PerNode: progress.NodeLoad, Minimum: total.Minimum, FullRewrite: total.FullRewrite, Blocked: append([]controller.BlockedVolume{}, progress.Backlog.Blocked...),
 		State: map[cluster.WaveState]string{
 			cluster.WaveRunning: ConversionRunning, cluster.WavePaused: ConversionPaused,

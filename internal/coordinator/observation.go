@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"restripe/internal/cluster"
-	"restripe/internal/shard"
 	"restripe/internal/rpc"
+	"restripe/internal/shard"
 )
 
 // spaceChangeFraction is the relative change of free space that is worth a new map version.
