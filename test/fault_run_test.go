@@ -129,7 +129,7 @@ func (run *faultRun) logSlowRequests(traffics []*workload.Traffic) {
 	}
 }
 
-// selectNodes returns one rack, the leaders of tablets, or random nodes.
+// selectNodes returns one rack, the leaders of tablets, voters of one tablet, or random nodes.
 func (run *faultRun) selectNodes(roundIndex int) []devcluster.Node {
 	nodes := run.listOtherNodes()
 	var preferredNames []string
@@ -143,6 +143,11 @@ func (run *faultRun) selectNodes(roundIndex int) []devcluster.Node {
 			if node.Rack == nodes[0].Rack {
 				preferredNames = append(preferredNames, node.Name)
 			}
+		}
+	case 2:
+		if roundIndex%2 == 0 {
+			tablets := run.getStatus().Tablets
+			preferredNames = tablets[roundIndex/6%len(tablets)].Members
 		}
 	}
 	isPreferred := func(node devcluster.Node) bool { return slices.Contains(preferredNames, node.Name) }

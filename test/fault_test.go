@@ -75,7 +75,11 @@ func TestFaultsDuringConversionsLoseNoData(t *testing.T) {
 
 		// The parity that the interrupted conversions and repairs left must decode.
 		run.waitUntilHealthy()
-		require.Equal(t, maxFaultyNodeCount, run.getStatus().MinFaultTolerance)
+		status := run.getStatus()
+		require.Equal(t, maxFaultyNodeCount, status.MinFaultTolerance)
+		for _, tablet := range status.Tablets {
+			require.GreaterOrEqual(t, tablet.CurrentVoterCount, 8, "tablet %d", tablet.ID)
+		}
 		run.killDataNodes()
 		run.verifyObjects(run.objects)
 		for _, traffic := range traffics {

@@ -69,6 +69,7 @@ func (c *coordinator) getReport(ctx context.Context, maxAge time.Duration) (repo
 		})
 	}
 	err = calls.Wait()
+	c.markRecoveringMembers(report.Memberships)
 	return report, err
 }
 
