@@ -19,6 +19,7 @@ import (
 	"restripe/internal/erasure"
 	"restripe/internal/server"
 	"restripe/internal/shardstore/memfs"
+	"restripe/internal/tablet"
 	"restripe/internal/workload"
 )
 
@@ -219,6 +220,26 @@ func (c *testCluster) startWithFailedCall(node *testNode, callIndex int64, errno
 	return hasFailedCall
 }
 
+// startWithBareQuorum starts the storage nodes and the first quorum of metadata nodes, and declares the others lost.
+func (c *testCluster) startWithBareQuorum() {
+	const quorum = metadataNodeCount/2 + 1
+	var declaration tablet.LossDeclaration
+	for _, node := range c.metadataNodes[quorum:] {
+		declaration.Addresses = append(declaration.Addresses, node.settings.Address)
+	}
+	nodes := slices.Concat(c.metadataNodes[:quorum], c.storageNodes)
+	for _, node := range nodes {
+		node.startServer()
+	}
+	c.waitUntil("every tablet has a leader", func() string {
+		if _, err := c.admin.DeclareLost(c.ctx, declaration); err != nil {
+			return err.Error()
+		}
+		return ""
+	})
+	c.waitUntilReady(nodes)
+}
+
 func TestFailureOfAnyCallAtStartDeletesNothing(t *testing.T) {
 	markParallel(t)
 	for _, errno := range transientErrors {
@@ -239,7 +260,7 @@ func TestFailureOfAnyCallAtStartDeletesNothing(t *testing.T) {
 			require.Equal(t, files, c.listFileStates())
 			c.s3.Close()
 			// With a bare quorum, no tablet elects a leader if the restarted member has lost its log.
-			c.startNodes(slices.Concat(c.metadataNodes[:metadataNodeCount/2+1], c.storageNodes)...)
+			c.startWithBareQuorum()
 			require.ElementsMatch(t, slices.Collect(maps.Keys(records)), slices.Collect(maps.Keys(c.syncMap().Nodes)), "node IDs")
 			c.verifyWithNodeLosses("after the failed starts", c.findFullWidthVolume().ID, objects)
 		})

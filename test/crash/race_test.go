@@ -6,5 +6,5 @@ package crash
 // goroutines. Clusters therefore run one at a time, with fewer voters, and the largest test matrices shrink.
 const (
 	isRaceEnabled     = true
-	metadataNodeCount = 3
+	metadataNodeCount = 4
 )
