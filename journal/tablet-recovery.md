@@ -151,7 +151,7 @@ On real processes, one old disk and three paused members lost acknowledged write
 | The same without relays and log copies (the prototype) | Stalled in 33 of 300 cold starts with broken links |
 
 Relays and log copies stay, but no longer take part in the safety argument. Gone are the measurement of silence by a quorum, the expiry of replies, the floor that vote requests and late replies raised,
-the direct quorum and the unrequested copies. Copies now start after 2 s, since no floor falls at 3 s any more. A copy also grows to 16 MiB when 1 MiB would not make the log higher.
+the direct quorum and the unrequested copies. Copies now start after 2 s, since no floor falls at 3 s any more. A conflict over more than 1 MiB no longer stalls a tablet: a larger message only moved that limit to 16 MiB, so the requester now joins several copies.
 
 Time to the first write after a cold start, in virtual time with a repair delay of 15 s, over 60 seeds:
 

@@ -1,6 +1,10 @@
 package replica
 
 import (
+	"cmp"
+	"maps"
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"restripe/internal/rpc"
@@ -18,6 +22,7 @@ const (
 func (r *Replica) tickLogCopy() {
 	if !r.canAcceptLogCopy() {
 		r.leaderlessTicks = 0
+		clear(r.partialCopies)
 		return
 	}
 	r.leaderlessTicks++
@@ -25,6 +30,9 @@ func (r *Replica) tickLogCopy() {
 		return
 	}
 	membership, request := r.getNewestMembership(), &LogRequest{Last: r.storage.getLastID(), Commit: r.storage.Commit}
+	request.PartialEnds = slices.SortedFunc(maps.Keys(r.partialCopies), func(a, b EntryID) int {
+		return cmp.Or(cmp.Compare(b.Term, a.Term), cmp.Compare(b.Index, a.Index))
+	})
 	for _, peer := range membership.Peers {
 		if membership.isVoter(peer.ID) {
 			r.sendPoll(peer, Message{LogRequest: request, Unreached: r.listRelayTargets(peer.ID)})
@@ -43,23 +51,20 @@ func (r *Replica) receiveLogRequest(from rpc.NodeID, message Message) {
 		return
 	}
 	previousIndex := max(request.Commit, r.storage.Truncated.Index)
-	if term, err := r.storage.Term(request.Last.Index); err == nil && term == request.Last.Term {
+	if r.storage.containsEntry(request.Last) {
 		previousIndex = request.Last.Index
-	}
-	if previousIndex > request.Last.Index {
+	} else if index := slices.IndexFunc(request.PartialEnds, r.storage.containsEntry); index >= 0 {
+		previousIndex = request.PartialEnds[index].Index
+	} else if previousIndex > request.Last.Index {
 		return
 	}
-	r.sendLogCopy(from, message.Poller, previousIndex, request.Last)
+	r.sendLogCopy(from, message.Poller, previousIndex)
 }
 
-// sendLogCopy sends entries after previousIndex. The recipient forwards them to a non-zero requester.
-func (r *Replica) sendLogCopy(to, requester rpc.NodeID, previousIndex uint64, requesterLast EntryID) {
+// sendLogCopy sends up to maxAppendBytes of the entries after previousIndex. The recipient forwards them to a non-zero requester.
+func (r *Replica) sendLogCopy(to, requester rpc.NodeID, previousIndex uint64) {
 	s := r.storage
 	entries, err := s.Entries(previousIndex+1, s.getLastID().Index+1, maxAppendBytes)
-	// The requester drops a copy that does not make its log higher.
-	if len(entries) > 0 && !requesterLast.isBefore(getEntryID(entries[len(entries)-1])) {
-		entries, err = s.Entries(previousIndex+1, s.getLastID().Index+1, maxInflightBytes)
-	}
 	if err != nil {
 		r.options.Logger.Warn("read entries for a log copy", "previous_index", previousIndex, "error", err)
 	}
@@ -101,12 +106,33 @@ func (r *Replica) appendLogCopies() error {
 	return nil
 }
 
-// appendLogCopy drops logCopy unless it makes the log higher by Raft's election rule.
+// joinPartialCopy returns logCopy with the partial copy that it continues, if any, in front. The sender's log contains the
+// last entry of that copy, and so by Raft's log matching all of it.
+func (r *Replica) joinPartialCopy(logCopy *raftpb.Message) *raftpb.Message {
+	previous := EntryID{Term: logCopy.GetLogTerm(), Index: logCopy.GetIndex()}
+	partial := r.partialCopies[previous]
+	if partial == nil {
+		return logCopy
+	}
+	delete(r.partialCopies, previous)
+	return &raftpb.Message{
+		Term: logCopy.Term, Commit: logCopy.Commit, Index: partial.Index, LogTerm: partial.LogTerm,
+		Entries: slices.Concat(partial.GetEntries(), logCopy.GetEntries()),
+	}
+}
+
+// appendLogCopy changes the log only once the copy makes it higher by Raft's election rule.
 func (r *Replica) appendLogCopy(logCopy *raftpb.Message) {
-	entries, last := logCopy.GetEntries(), r.storage.getLastID()
-	if !r.canAcceptLogCopy() || logCopy.GetTerm() > r.term || len(entries) == 0 || !last.isBefore(getEntryID(entries[len(entries)-1])) {
+	if !r.canAcceptLogCopy() || logCopy.GetTerm() > r.term || len(logCopy.GetEntries()) == 0 {
 		return
 	}
+	logCopy = r.joinPartialCopy(logCopy)
+	entries, last := logCopy.GetEntries(), r.storage.getLastID()
+	if end := getEntryID(entries[len(entries)-1]); !last.isBefore(end) {
+		r.partialCopies[end] = logCopy
+		return
+	}
+	clear(r.partialCopies)
 	// The entries up to retainedIndex must not change: they are committed, or the current term's leader may count them as matched.
 	retainedIndex := r.storage.Commit
 	if r.lastLeaderTerm == r.term {

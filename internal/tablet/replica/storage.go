@@ -215,6 +215,12 @@ func (s *storage) getID(index uint64) EntryID {
 	return EntryID{Term: s.getSlot(index).term, Index: index}
 }
 
+// containsEntry is false for an entry before Truncated.
+func (s *storage) containsEntry(id EntryID) bool {
+	term, err := s.Term(id.Index)
+	return err == nil && term == id.Term
+}
+
 func (s *storage) getLastID() EntryID { return s.getID(s.Truncated.Index + uint64(len(s.slots))) }
 
 // getLogBytes leaves out the first entry.
