@@ -71,6 +71,12 @@ func TestAdminCommands(t *testing.T) {
 	cluster.runAdminCommand("gc", "--wait")
 	require.Equal(t, sumSizes(objects[:len(objects)-1]), cluster.getStatus().LogicalBytes)
 
+	const gzipMagic = "\x1f\x8b"
+	require.True(t, strings.HasPrefix(cluster.runAdminCommand("node", "profile", "n05", "--duration", "100ms"), gzipMagic))
+	require.True(t, strings.HasPrefix(cluster.runAdminCommand("node", "profile", "n05", "--kind", "heap"), gzipMagic))
+	requireFailure(t, cluster.newAdminCommand("node", "profile", "n05", "--kind", "disk"), `profile kind "disk" is unknown`)
+	requireFailure(t, cluster.newAdminCommand("node", "profile", "n99"), `no node is named "n99"`)
+
 	require.NoError(t, cluster.openProcessControl().KillNodes("n00", "n01", "n02"))
 	require.Contains(t, cluster.runAdminCommand("status"), "n17")
 }

@@ -10,6 +10,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/errkind"
+	"restripe/internal/rpc"
 	"restripe/internal/telemetry"
 )
 
@@ -21,11 +22,23 @@ const (
 // GetNodeMetrics returns the metrics of one node in the Prometheus text format. It uses the cached map, so it works
 // while the root has no leader.
 func (client *Client) GetNodeMetrics(ctx context.Context, name string) ([]byte, error) {
+	return callNamedNode(ctx, client, telemetry.GetMetrics, name, struct{}{})
+}
+
+// GetNodeProfile returns a profile of one node's process, in the format of pprof.
+func (client *Client) GetNodeProfile(ctx context.Context, name string, request telemetry.ProfileRequest) ([]byte, error) {
+	if _, err := client.cluster.SyncMap(ctx); err != nil {
+		return nil, err
+	}
+	return callNamedNode(ctx, client, telemetry.GetProfile, name, request)
+}
+
+func callNamedNode[Request any](ctx context.Context, client *Client, method rpc.Method[Request, []byte], name string, request Request) ([]byte, error) {
 	nodes := client.cluster.GetMap().ListNodes(func(node cluster.Node) bool { return node.Name == name && node.State != cluster.NodeReplaced })
 	if len(nodes) == 0 {
 		return nil, errkind.NotFound.Errorf("no node is named %q", name)
 	}
-	return telemetry.GetMetrics.Call(ctx, client.cluster.RPC, nodes[0].GetPeer(), struct{}{})
+	return method.Call(ctx, client.cluster.RPC, nodes[0].GetPeer(), request)
 }
 
 // CollectReadLatencies returns the histogram of each gateway that is up in the cached map and answers, by name.

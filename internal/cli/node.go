@@ -18,7 +18,7 @@ const rebalanceTimeout = 5 * time.Minute
 
 func newNodeCommand() *cobra.Command {
 	return newCommandGroup("node", "List, drain, remove and rebalance nodes, and prepare them for a stop",
-		newNodeListCommand(), newDrainCommand(), newRemoveCommand(), newRebalanceCommand(), newSafeToStopCommand(), newDeclareLostCommand(),
+		newNodeListCommand(), newDrainCommand(), newRemoveCommand(), newRebalanceCommand(), newSafeToStopCommand(), newDeclareLostCommand(), newProfileCommand(),
 		newCommandGroup("maintenance", "Take nodes out of service for a limited time", newMaintenanceStartCommand(), newMaintenanceEndCommand()))
 }
 

@@ -29,6 +29,7 @@ func NewRegistry(server *rpc.Server, meter *rpc.Meter) Registry {
 	metrics.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	metrics.addClassCounters("restripe_node_network_bytes_total", "Bytes exchanged with other nodes.", "sent", "received", meter.GetByteCounts)
 	GetMetrics.Handle(server, metrics.encodeText)
+	GetProfile.Handle(server, recordProfile)
 	return metrics
 }
 
