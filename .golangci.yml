@@ -6,6 +6,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - errorlint
     - forbidigo
     - gocritic
@@ -16,6 +17,150 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    # Each layer may import only the listed packages of this module. The commands and devtools may import any.
+    depguard:
+      rules:
+        base:
+          list-mode: lax
+          files: ["**/internal/base/**", "!$test"]
+          deny: &module [{pkg: restripe/internal, desc: "it is not in a lower layer"}]
+          allow:
+            - restripe/internal/base
+        erasure:
+          list-mode: lax
+          files: ["**/internal/erasure/**", "**/internal/placement/**", "**/internal/shard/**", "!$test"]
+          deny: *module
+          allow:
+            - restripe/internal/base
+            - restripe/internal/erasure
+        rpc:
+          list-mode: lax
+          files: ["**/internal/rpc/**", "!$test"]
+          deny: *module
+          allow:
+            - restripe/internal/base
+            - restripe/internal/rpc
+        config:
+          list-mode: lax
+          files: ["**/internal/config/**", "!$test"]
+          deny: *module
+          allow:
+            - restripe/internal/base
+            - restripe/internal/rpc
+        tablet:
+          list-mode: lax
+          files: ["**/internal/tablet/**", "!$test"]
+          deny: *module
+          allow:
+            - restripe/internal/base
+            - restripe/internal/rpc
+            - restripe/internal/tablet
+        replica:
+          list-mode: lax
+          files: ["**/internal/tablet/kv/**", "**/internal/tablet/replica/**", "!$test"]
+          deny: *module
+          allow:
+            - restripe/internal/base
+            - restripe/internal/tablet/kv
+        storage:
+          list-mode: lax
+          files: ["**/internal/storage/**", "!$test"]
+          deny: *module
+          allow:
+            - restripe/internal/base
+            - restripe/internal/erasure
+            - restripe/internal/shard
+            - restripe/internal/rpc
+            - restripe/internal/storage
+        metadata:
+          list-mode: lax
+          files: ["**/internal/metadata/**", "!$test"]
+          deny: *module
+          allow:
+            - restripe/internal/base
+            - restripe/internal/erasure
+            - restripe/internal/shard
+            - restripe/internal/tablet
+            - restripe/internal/metadata
+        cluster:
+          list-mode: lax
+          files: ["**/internal/cluster/**", "!$test"]
+          deny: *module
+          allow:
+            - restripe/internal/base
+            - restripe/internal/erasure
+            - restripe/internal/placement
+            - restripe/internal/shard
+            - restripe/internal/rpc
+            - restripe/internal/config
+            - restripe/internal/tablet
+            - restripe/internal/storage
+            - restripe/internal/metadata
+            - restripe/internal/cluster
+        control:
+          list-mode: lax
+          files: ["**/internal/control/**", "!$test"]
+          deny: *module
+          allow:
+            - restripe/internal/base
+            - restripe/internal/erasure
+            - restripe/internal/placement
+            - restripe/internal/shard
+            - restripe/internal/rpc
+            - restripe/internal/config
+            - restripe/internal/tablet
+            - restripe/internal/storage
+            - restripe/internal/metadata
+            - restripe/internal/cluster
+            - restripe/internal/control
+        gateway:
+          list-mode: lax
+          files: ["**/internal/gateway/**", "!$test"]
+          deny: *module
+          allow:
+            - restripe/internal/base
+            - restripe/internal/erasure
+            - restripe/internal/shard
+            - restripe/internal/rpc
+            - restripe/internal/config
+            - restripe/internal/tablet
+            - restripe/internal/storage
+            - restripe/internal/metadata
+            - restripe/internal/cluster
+            - restripe/internal/control/controller
+            - restripe/internal/gateway
+        admin:
+          list-mode: lax
+          files: ["**/internal/admin/**", "!$test"]
+          deny: *module
+          allow:
+            - restripe/internal/base
+            - restripe/internal/erasure
+            - restripe/internal/shard
+            - restripe/internal/rpc
+            - restripe/internal/config
+            - restripe/internal/tablet
+            - restripe/internal/storage
+            - restripe/internal/metadata
+            - restripe/internal/cluster
+            - restripe/internal/control
+            - restripe/internal/gateway/s3
+            - restripe/internal/admin
+        server:
+          list-mode: lax
+          files: ["**/internal/server/**", "!$test"]
+          deny: *module
+          allow:
+            - restripe/internal/base
+            - restripe/internal/rpc
+            - restripe/internal/config
+            - restripe/internal/tablet
+            - restripe/internal/storage
+            - restripe/internal/metadata
+            - restripe/internal/cluster
+            - restripe/internal/control
+            - restripe/internal/gateway
+            - restripe/internal/admin/telemetry
     forbidigo:
       forbid:
         - pattern: ^time\.Now$
@@ -24,7 +169,7 @@ linters:
     rules:
       # Other packages also use time.Now to measure durations.
       - linters: [forbidigo]
-        path-except: ^internal/(metadata|lifecycle|controller/statemachine)/
+        path-except: ^internal/(metadata|control/controller/statemachine)/
       - linters: [forbidigo]
         path: _test\.go$
     presets:

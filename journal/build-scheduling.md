@@ -154,7 +154,7 @@ With 75% deleted, the network moved 1.007 and the disks read 1.019 times the min
 
 ## The volume index
 
-`go test ./internal/controller -run - -bench Tablet`, for one tablet of 1,000 volumes on 4,000 nodes, without the reads of changed records:
+`go test ./internal/control/controller -run - -bench Tablet`, for one tablet of 1,000 volumes on 4,000 nodes, without the reads of changed records:
 
 | | Time |
 |---|---|

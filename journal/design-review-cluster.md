@@ -40,7 +40,7 @@ A search for duplicated blocks listed mostly imports and constants. No file of t
 | A tablet whose leader changes while the root has no quorum opens no volume and hands out no blocks | The root has 7 voters, so this takes 4 losses. Writes succeed in a test that kills both leaders and a third node at once. A map older than the previous leader's could revert its conversions |
 | A rebalance pass sends the loads of all nodes to each tablet in turn | Planning costs more; see below. A tablet now returns only the loads that it has changed |
 
-`go test ./internal/controller -run '^$' -bench RebalancePass`, once on a busy machine, for one tablet of 1,000 volumes among 4,000 nodes:
+`go test ./internal/control/controller -run '^$' -bench RebalancePass`, once on a busy machine, for one tablet of 1,000 volumes among 4,000 nodes:
 
 | Part of a pass | Cost |
 |---|---|

@@ -1,6 +1,6 @@
 # Design review of the S3 layer (model-run)
 
-A language model that wrote none of the code read `internal/s3`, `metadata` (buckets, versions, uploads, lifecycle, garbage), `object`,
+A language model that wrote none of the code read `internal/gateway/s3`, `metadata` (buckets, versions, uploads, lifecycle, garbage), `object`,
 `access`, `lifecycle`, `checksum`, the history checks of `workload`, and the authorization in `server`. No person has reviewed the findings.
 It looked where features meet: copies, versions, Object Lock, rights, multipart uploads, lifecycle rules and caches.
 

@@ -17,7 +17,7 @@ One number controls the throttle: the mean bytes of background I/O in flight. Ab
 
 ## Simulation
 
-`go test -v ./internal/diskthrottle`: a FIFO disk with 5 ms per operation and 150 MiB/s, Poisson reads of 88 KiB, and a wave that offers 125 MB/s in
+`go test -v ./internal/storage/diskthrottle`: a FIFO disk with 5 ms per operation and 150 MiB/s, Poisson reads of 88 KiB, and a wave that offers 125 MB/s in
 4 MiB pieces, for 5 minutes of virtual time. Cells give the read p99 in ms and the wave's MB/s. Each of the last four rows changes one thing in the shipped throttle.
 
 | Variant | 5 reads/s | 30 reads/s | 90 reads/s |

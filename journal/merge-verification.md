@@ -46,7 +46,7 @@ A paused wave must move no bytes, so its retirements now wait too, unless a drai
 
 ## Mutations
 
-`go test ./internal/controller/statemachine -run 'SilentDamage|WideCodeCannot'`, with 100 seeds. The first checker looked only at the corrupt rows that remained at a
+`go test ./internal/control/controller/statemachine -run 'SilentDamage|WideCodeCannot'`, with 100 seeds. The first checker looked only at the corrupt rows that remained at a
 retirement. It missed most mutations, because the simulated repairs and periodic scrubs usually found the damage anyway. The second also records when each row was scrubbed.
 
 | Mutation | Failing seeds, first checker | Second |

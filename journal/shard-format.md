@@ -49,7 +49,7 @@ finish writeback and be evicted in between. Punch now reads the entries, under t
 
 ## The page cache
 
-Bytes are from `/proc/self/io`. The tests are in `internal/shardstore/kernel_test.go`.
+Bytes are from `/proc/self/io`. The tests are in `internal/storage/shardstore/kernel_test.go`.
 
 | Choice | Without it | With it |
 |---|---|---|
@@ -65,7 +65,7 @@ The model test found the allocated ranges exact after every write and punch on t
 
 ## Speed of the store
 
-`go test -run '^$' -bench . ./internal/shardstore`, ext4 without a journal, range of three runs.
+`go test -run '^$' -bench . ./internal/storage/shardstore`, ext4 without a journal, range of three runs.
 
 | Operation | Result |
 |---|---|

@@ -29,9 +29,9 @@ The checker reads the disks, and has its own GF(256) elimination.
 | After nodes recover and racks are added | It reaches the policy, is rack tolerant, and leaves no other file |
 
 ```
-go test ./internal/controller/statemachine                                       # 100 seeds
-go test ./internal/controller/statemachine -run Simulation -seeds 10000 -v
-go test ./internal/controller/statemachine -run Simulation -seeds 1 -first-seed 374
+go test ./internal/control/controller/statemachine                                       # 100 seeds
+go test ./internal/control/controller/statemachine -run Simulation -seeds 10000 -v
+go test ./internal/control/controller/statemachine -run Simulation -seeds 1 -first-seed 374
 ```
 
 10,000 seeds pass, in 241 CPU seconds with `GOGC=800`. They made 118,024 commits, 14,727 aborts and 130,732 retirement

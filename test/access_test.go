@@ -18,7 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
-	"restripe/internal/certificate"
+	"restripe/internal/base/certificate"
 	"restripe/internal/config"
 )
 

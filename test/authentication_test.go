@@ -7,10 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/access"
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/access"
 	"restripe/internal/config"
-	"restripe/internal/coordinator"
+	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet"
@@ -72,11 +73,11 @@ func checkRoles(t *testing.T, running *testCluster) {
 		require.ErrorContains(t, err, "no role may call")
 		_, err = client.SyncMap(t.Context())
 		requireRoleCheck(t, role != config.RoleStorage, err)
-		_, err = rpc.Method[struct{}, struct{}]("tablet.messages").Call(t.Context(), client.RPC, rpc.Peer{Address: settings.Seeds[0]}, struct{}{})
+		_, err = rpc.Method[struct{}, struct{}]("tablet.messages").Call(t.Context(), client.RPC, topology.Peer{Address: settings.Seeds[0]}, struct{}{})
 		if role != config.RoleMetadata {
 			requireRoleCheck(t, false, err)
 		}
-		_, err = coordinator.ProbeNode.Call(t.Context(), client.RPC, rpc.Peer{Address: settings.Seeds[0]}, coordinator.ProbeRequest{})
+		_, err = coordinator.ProbeNode.Call(t.Context(), client.RPC, topology.Peer{Address: settings.Seeds[0]}, coordinator.ProbeRequest{})
 		requireRoleCheck(t, true, err)
 	}
 

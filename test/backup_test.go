@@ -18,13 +18,13 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"restripe/internal/admin"
-	"restripe/internal/backup"
+	"restripe/internal/admin/backup"
 	"restripe/internal/config"
-	"restripe/internal/devcluster"
+	"restripe/internal/devtools/devcluster"
+	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 	"restripe/internal/server"
 	"restripe/internal/shard"
-	"restripe/internal/workload"
 )
 
 var backupObjectSizes = slices.Repeat([]int64{1, 5000, 30 * kibibyte, 200 * kibibyte}, 8)

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
-	"restripe/internal/workload"
 )
 
 func TestBoundarySizesSurviveCyclesAndNodeLoss(t *testing.T) {

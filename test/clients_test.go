@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
-	"restripe/internal/workload"
+	"restripe/internal/devtools/workload"
 )
 
 // backupClient is a program with a snippet in docs/s3.md. Its bucket and its customer have the program's name.

@@ -17,7 +17,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/devcluster"
+	"restripe/internal/devtools/devcluster"
 )
 
 // clockOffsetSource is added to package time. It maps a file that holds the offset of the wall clock in seconds: for a

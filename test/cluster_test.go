@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
-	"restripe/internal/devcluster"
-	"restripe/internal/workload"
+	"restripe/internal/devtools/devcluster"
+	"restripe/internal/devtools/workload"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
-	"restripe/internal/workload"
+	"restripe/internal/devtools/workload"
 )
 
 // putObjectsInBothCohorts uploads objectCount objects, and then more until both cohorts hold data.

@@ -12,7 +12,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/config"
-	"restripe/internal/devcluster"
+	"restripe/internal/devtools/devcluster"
 	"restripe/internal/tablet"
 )
 

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
+	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
-	"restripe/internal/workload"
 )
 
 func TestSplitThatDoesNotFitLeavesSpaceForClients(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"restripe/internal/admin"
-	"restripe/internal/devcluster"
+	"restripe/internal/devtools/devcluster"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 )

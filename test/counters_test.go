@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/devcluster"
-	"restripe/internal/tcpinfo"
+	"restripe/internal/base/tcpinfo"
+	"restripe/internal/devtools/devcluster"
 )
 
 // Counters of the kernel, summed over a cluster's processes. All but socketBytes are fields of /proc/PID/io.

@@ -22,9 +22,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/dashboard"
-	"restripe/internal/dashboard/dashboardtest"
-	"restripe/internal/workload"
+	"restripe/internal/admin/dashboard"
+	"restripe/internal/admin/dashboard/dashboardtest"
+	"restripe/internal/devtools/workload"
 )
 
 // dashboardProcess is a running `restripe dashboard`.

@@ -14,10 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
-	"restripe/internal/devcluster"
+	"restripe/internal/devtools/devcluster"
+	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
-	"restripe/internal/workload"
 )
 
 // routeRecoveryTimeout is how long a gateway may still refuse requests after its partition has ended: it has to

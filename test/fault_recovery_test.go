@@ -8,8 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
+	"restripe/internal/base/topology"
 	"restripe/internal/config"
-	"restripe/internal/coordinator"
+	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 )
@@ -92,7 +93,7 @@ func (cluster *testCluster) collectRepairTraffic(skippedName string) (traffics [
 	defer client.Close()
 	for _, node := range manifest.Nodes {
 		if node.Name != skippedName {
-			reply, err := coordinator.ProbeNode.Call(cluster.t.Context(), client, rpc.Peer{Address: node.Address}, coordinator.ProbeRequest{})
+			reply, err := coordinator.ProbeNode.Call(cluster.t.Context(), client, topology.Peer{Address: node.Address}, coordinator.ProbeRequest{})
 			require.NoError(cluster.t, err)
 			traffics = append(traffics, reply.Traffic.Repair)
 		}

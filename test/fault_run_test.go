@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
-	"restripe/internal/devcluster"
+	"restripe/internal/devtools/devcluster"
+	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
-	"restripe/internal/workload"
 )
 
 const eventTimeLayout = "15:04:05.000"

@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
+	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
-	"restripe/internal/shardstore"
-	"restripe/internal/workload"
+	"restripe/internal/storage/shardstore"
 )
 
 type nodeShard struct {

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
-	"restripe/internal/workload"
 )
 
 var (

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
+	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
-	"restripe/internal/workload"
 )
 
 func (cluster *testCluster) getConversion() admin.ConversionReport {

@@ -15,7 +15,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
-	"restripe/internal/devcluster"
+	"restripe/internal/devtools/devcluster"
 )
 
 var dataShardPattern = regexp.MustCompile(`-d\d\d`)

@@ -23,10 +23,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
-	"restripe/internal/backup"
+	"restripe/internal/admin/backup"
+	"restripe/internal/base/topology"
 	"restripe/internal/config"
-	"restripe/internal/coordinator"
-	"restripe/internal/devcluster"
+	"restripe/internal/control/coordinator"
+	"restripe/internal/devtools/devcluster"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 )
@@ -257,7 +258,7 @@ func (cluster *fixtureCluster) requireInitIsRefused() {
 	client := rpc.NewClient(issued, &rpc.Meter{})
 	defer client.Close()
 	waitUntil(t, "all nodes have announced themselves", func() bool {
-		state, err := coordinator.InspectNode.Call(t.Context(), client, rpc.Peer{Address: cluster.nodes[0].Address}, metadata.Empty{})
+		state, err := coordinator.InspectNode.Call(t.Context(), client, topology.Peer{Address: cluster.nodes[0].Address}, metadata.Empty{})
 		return err == nil && len(state.AnnouncedNodes) == fixtureNodeCount-1
 	})
 	_, stderr, err := captureOutput(newCommand(t, nil, executable, "init", "--config", cluster.adminConfigPath))

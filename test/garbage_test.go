@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/workload"
+	"restripe/internal/devtools/workload"
 )
 
 // startUploads begins uploadCount multipart uploads with one part each, and returns a function that aborts them.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
-	"restripe/internal/workload"
 )
 
 func TestHotKeyHistoryIsLinearizableDuringConversions(t *testing.T) {

@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
+	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
-	"restripe/internal/shardstore"
-	"restripe/internal/workload"
+	"restripe/internal/storage/shardstore"
 )
 
 // narrowOnlyLossPattern selects two data shards of each 6+3 stripe, whose loss is fatal as 12+3.

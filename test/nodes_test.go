@@ -14,9 +14,9 @@ import (
 	"restripe/internal/admin"
 	clustermap "restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/devcluster"
+	"restripe/internal/devtools/devcluster"
+	"restripe/internal/devtools/workload"
 	"restripe/internal/rpc"
-	"restripe/internal/workload"
 )
 
 // runNodeCommand runs `restripe node` with the words of commandLine, and decodes its JSON.

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
-	"restripe/internal/workload"
+	"restripe/internal/devtools/workload"
 )
 
 // lagOneDisk commits writes that only the first quorum of metadata servers holds. It kills the others, and gives the last

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"restripe/internal/devcluster"
+	"restripe/internal/devtools/devcluster"
 )
 
 // operationBench times one operation at one size, with one request at a time, in a bucket of its own.

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/config"
-	"restripe/internal/devcluster"
+	"restripe/internal/devtools/devcluster"
 )
 
 // proxyConnectTimeout ends a connection that was opened across a cut. It stands in for the dial timeout of the node,

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
-	"restripe/internal/devcluster"
-	"restripe/internal/workload"
+	"restripe/internal/devtools/devcluster"
+	"restripe/internal/devtools/workload"
 )
 
 // startUnevenCluster has 12+3 volumes on 15 nodes, and the empty node n15.

@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/clock"
-	"restripe/internal/workload"
+	"restripe/internal/base/clock"
+	"restripe/internal/devtools/workload"
 )
 
 func isGatewayReady(endpoint string) bool {

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
-	"restripe/internal/devcluster"
+	"restripe/internal/devtools/devcluster"
 	"restripe/internal/erasure"
 )
 

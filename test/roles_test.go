@@ -15,8 +15,8 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/config"
-	"restripe/internal/devcluster"
-	"restripe/internal/workload"
+	"restripe/internal/devtools/devcluster"
+	"restripe/internal/devtools/workload"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"restripe/internal/tcpinfo"
+	"restripe/internal/base/tcpinfo"
 )
 
 const sampleInterval = 50 * time.Millisecond

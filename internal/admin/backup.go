@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
-	"restripe/internal/backup"
-	"restripe/internal/coordinator"
-	"restripe/internal/errkind"
+	"restripe/internal/admin/backup"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
+	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
-	"restripe/internal/rpc"
 )
 
 // BackUpMetadata writes a backup into a new directory.
@@ -35,7 +35,7 @@ func (client *Client) requireNoEarlierCluster(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout*time.Duration(len(client.seeds)))
 	defer cancel()
 	for _, address := range client.seeds {
-		state, err := coordinator.InspectNode.Call(ctx, client.cluster.RPC, rpc.Peer{Address: address}, metadata.Empty{})
+		state, err := coordinator.InspectNode.Call(ctx, client.cluster.RPC, topology.Peer{Address: address}, metadata.Empty{})
 		if err != nil {
 			return err
 		}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"restripe/internal/coordinator"
+	"restripe/internal/control/coordinator"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 )

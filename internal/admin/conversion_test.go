@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/cluster"
-	"restripe/internal/controller"
-	"restripe/internal/coordinator"
+	"restripe/internal/control/controller"
+	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
 )
 

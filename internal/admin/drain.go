@@ -9,11 +9,11 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/controller"
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
+	"restripe/internal/control/controller"
 )
 
 // StartDrain begins to move everything off the selected nodes, unless the other nodes cannot take it.
@@ -89,7 +89,7 @@ func listReplicaObstacles(clusterMap *cluster.Map) []string {
 	clusterMap = clusterMap.PreviewNodes(cluster.ListNodeIDs(returning), func(node *cluster.Node) {
 		node.State, node.Intent.MaintenanceExpiry = cluster.NodeUp, 0
 	})
-	isDraining := func(member rpc.Peer) bool { return clusterMap.Nodes[member.ID].Intent.IsDraining }
+	isDraining := func(member topology.Peer) bool { return clusterMap.Nodes[member.ID].Intent.IsDraining }
 	for _, id := range slices.Sorted(maps.Keys(clusterMap.Tablets)) {
 		members := clusterMap.Tablets[id].Members
 		if !slices.ContainsFunc(members, isDraining) {

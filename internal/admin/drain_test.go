@@ -6,27 +6,27 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/controller"
+	"restripe/internal/control/controller"
 	"restripe/internal/metadata"
-	"restripe/internal/rpc"
 	"restripe/internal/tablet"
 )
 
 // newDrainingMap has a node in each of racks, with 10 bytes free. The first 7 form a tablet, and node 1 is draining.
 func newDrainingMap(racks string) *cluster.Map {
-	clusterMap := &cluster.Map{Config: cluster.Config{Settings: metadata.NewDefaultSettings()}, Nodes: map[rpc.NodeID]cluster.Node{}}
-	var members []rpc.Peer
+	clusterMap := &cluster.Map{Config: cluster.Config{Settings: metadata.NewDefaultSettings()}, Nodes: map[topology.NodeID]cluster.Node{}}
+	var members []topology.Peer
 	for index, rack := range racks {
-		id := rpc.NodeID(index + 1)
+		id := topology.NodeID(index + 1)
 		clusterMap.Nodes[id] = cluster.Node{State: cluster.NodeUp, NodeInfo: cluster.NodeInfo{
 			ID: id, Name: fmt.Sprint(index), Rack: string(rack), Roles: []config.Role{config.RoleStorage, config.RoleMetadata}, FreeBytes: 10,
 		}}
-		members = append(members, rpc.Peer{ID: id})
+		members = append(members, topology.Peer{ID: id})
 	}
 	clusterMap.Tablets = map[tablet.ID]cluster.Tablet{1: {ID: 1, Members: members[:7]}}
-	return clusterMap.PreviewNodes([]rpc.NodeID{1}, cluster.NewDrainChange(false))
+	return clusterMap.PreviewNodes([]topology.NodeID{1}, cluster.NewDrainChange(false))
 }
 
 func TestDrainObstacles(t *testing.T) {
@@ -38,7 +38,7 @@ func TestDrainObstacles(t *testing.T) {
 	require.Empty(t, listWriteObstacles(newDrainingMap("abcdefghij")))
 
 	for storedBytes, expectedCount := range map[int64]int{60: 0, 61: 1} {
-		usage := controller.UsageReport{Nodes: map[rpc.NodeID]controller.NodeUsage{1: {StoredBytes: storedBytes}}}
+		usage := controller.UsageReport{Nodes: map[topology.NodeID]controller.NodeUsage{1: {StoredBytes: storedBytes}}}
 		require.Len(t, listSpaceObstacles(newDrainingMap("abcdefg"), usage), expectedCount)
 	}
 }

@@ -5,14 +5,14 @@ import (
 	"fmt"
 	"time"
 
-	"restripe/internal/access"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/access"
 	"restripe/internal/config"
-	"restripe/internal/controller"
-	"restripe/internal/coordinator"
-	"restripe/internal/errkind"
+	"restripe/internal/control/controller"
+	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
-	"restripe/internal/rpc"
 	"restripe/internal/tablet"
 )
 
@@ -32,7 +32,7 @@ func (client *Client) InitializeCluster(ctx context.Context, request InitRequest
 	}
 	firstKey := access.NewKey(request.AccessKey, request.SecretKey, access.FirstCustomer, access.Grant{Bucket: access.AllBuckets, Rights: access.AllRights})
 	initial := coordinator.InitializeRequest{Settings: request.Settings, FirstKey: firstKey}
-	draft := cluster.Map{Config: cluster.Config{Settings: request.Settings}, Nodes: map[rpc.NodeID]cluster.Node{}}
+	draft := cluster.Map{Config: cluster.Config{Settings: request.Settings}, Nodes: map[topology.NodeID]cluster.Node{}}
 	hasJoined := false
 	for _, address := range client.seeds {
 		reply, err := client.waitForSeed(ctx, address)
@@ -60,7 +60,7 @@ func (client *Client) waitForSeed(ctx context.Context, address string) (reply co
 	err = client.waitUntil(ctx, func() (string, error) {
 		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
-		reply, err = coordinator.ProbeNode.Call(probeCtx, client.cluster.RPC, rpc.Peer{Address: address}, coordinator.ProbeRequest{})
+		reply, err = coordinator.ProbeNode.Call(probeCtx, client.cluster.RPC, topology.Peer{Address: address}, coordinator.ProbeRequest{})
 		return "", err
 	})
 	if err == nil && !reply.Info.HasRole(config.RoleMetadata) {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"restripe/internal/access"
+	"restripe/internal/cluster/access"
 )
 
 // KeyReport describes an access key. SecretKey is set only at its creation.

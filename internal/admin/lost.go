@@ -8,8 +8,9 @@ import (
 	"slices"
 	"sync"
 
-	"restripe/internal/coordinator"
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
+	"restripe/internal/control/coordinator"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet"
 )
@@ -100,7 +101,7 @@ func (broadcast *lossBroadcast) sendTo(ctx context.Context, address string) {
 	broadcast.calls.Go(func() {
 		callCtx, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
-		recoveries, err := tablet.DeclareLost(callCtx, broadcast.client, rpc.Peer{Address: address}, broadcast.declaration)
+		recoveries, err := tablet.DeclareLost(callCtx, broadcast.client, topology.Peer{Address: address}, broadcast.declaration)
 		broadcast.mutex.Lock()
 		defer broadcast.mutex.Unlock()
 		switch report := &broadcast.report; {
@@ -119,7 +120,7 @@ func (broadcast *lossBroadcast) sendTo(ctx context.Context, address string) {
 
 // addRecovery requires the mutex.
 func (broadcast *lossBroadcast) addRecovery(ctx context.Context, recovery tablet.PendingRecovery) {
-	if slices.ContainsFunc(recovery.AbsentVoters, func(voter rpc.Peer) bool { return slices.Contains(broadcast.declaration.Addresses, voter.Address) }) {
+	if slices.ContainsFunc(recovery.AbsentVoters, func(voter topology.Peer) bool { return slices.Contains(broadcast.declaration.Addresses, voter.Address) }) {
 		broadcast.report.RecoveringTablets = append(broadcast.report.RecoveringTablets, recovery.Tablet)
 	}
 	for _, member := range recovery.Members {

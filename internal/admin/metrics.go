@@ -7,11 +7,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"restripe/internal/admin/telemetry"
+	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/errkind"
 	"restripe/internal/rpc"
-	"restripe/internal/telemetry"
 )
 
 const (

@@ -9,11 +9,11 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/controller"
-	"restripe/internal/coordinator"
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
+	"restripe/internal/control/controller"
+	"restripe/internal/control/coordinator"
 )
 
 // maxIntentAttempts bounds the repetitions of a check that other administrators keep outdating.
@@ -63,7 +63,7 @@ func (client *Client) selectNodes(ctx context.Context, selector cluster.NodeSele
 	return selected, err
 }
 
-func (selected selection) listIDs() []rpc.NodeID { return cluster.ListNodeIDs(selected.nodes) }
+func (selected selection) listIDs() []topology.NodeID { return cluster.ListNodeIDs(selected.nodes) }
 
 // ListNodes describes the selected nodes.
 func (client *Client) ListNodes(ctx context.Context, selector cluster.NodeSelector) (*NodeReport, error) {
@@ -110,7 +110,7 @@ func (client *Client) tryChangeIntents(ctx context.Context, selector cluster.Nod
 		return err
 	}
 	request := coordinator.IntentRequest{
-		Expected: map[rpc.NodeID]cluster.NodeIntent{}, Next: map[rpc.NodeID]cluster.NodeIntent{}, MaintenanceDuration: change.maintenanceDuration,
+		Expected: map[topology.NodeID]cluster.NodeIntent{}, Next: map[topology.NodeID]cluster.NodeIntent{}, MaintenanceDuration: change.maintenanceDuration,
 	}
 	for id, node := range selected.Nodes {
 		if node.Intent != (cluster.NodeIntent{}) {

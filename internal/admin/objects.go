@@ -7,10 +7,10 @@ import (
 	"strconv"
 	"strings"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
-	"restripe/internal/controller"
-	"restripe/internal/coordinator"
-	"restripe/internal/errkind"
+	"restripe/internal/control/controller"
+	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"

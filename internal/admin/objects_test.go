@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
 )
 
 func FuzzParseDamageCursor(f *testing.F) {

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
-	"restripe/internal/controller"
-	"restripe/internal/coordinator"
-	"restripe/internal/errkind"
+	"restripe/internal/control/controller"
+	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
 )
 

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"restripe/internal/cluster"
-	"restripe/internal/controller"
-	"restripe/internal/coordinator"
+	"restripe/internal/control/controller"
+	"restripe/internal/control/coordinator"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 )

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"restripe/internal/cluster"
-	"restripe/internal/controller"
+	"restripe/internal/control/controller"
 )
 
 const sharingConsequence = "its volumes would be shared with other cohorts, and converted to the most durable of their profiles"

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"time"
 
-	"restripe/internal/rpc"
+	"restripe/internal/base/topology"
 )
 
 // addClockSkews requires that the nodes have been added. A wrong clock is only a warning, because the other clocks outvote it.
-func (status *Status) addClockSkews(skews map[rpc.NodeID]time.Duration) {
+func (status *Status) addClockSkews(skews map[topology.NodeID]time.Duration) {
 	skewsByID := map[string]time.Duration{}
 	for id, skew := range skews {
 		skewsByID[id.String()] = skew.Round(time.Second)

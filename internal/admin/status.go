@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/cluster"
-	"restripe/internal/controller"
-	"restripe/internal/coordinator"
+	"restripe/internal/control/controller"
+	"restripe/internal/control/coordinator"
 )
 
 // maxJoinedProblems bounds the problems in the error of a wait.

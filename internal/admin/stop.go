@@ -8,12 +8,12 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/controller"
-	"restripe/internal/coordinator"
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
+	"restripe/internal/control/controller"
+	"restripe/internal/control/coordinator"
 )
 
 // maxProbeCount keeps a node that is late once, as some node of a large cluster usually is, from counting as stopped.
@@ -60,12 +60,12 @@ func (client *Client) CheckStop(ctx context.Context, selector cluster.NodeSelect
 }
 
 // listSilentNodes returns the nodes that are up in the map, and answer none of up to maxProbeCount probes.
-func (client *Client) listSilentNodes(ctx context.Context) ([]rpc.NodeID, error) {
+func (client *Client) listSilentNodes(ctx context.Context) ([]topology.NodeID, error) {
 	silent, err := callRoot(ctx, client, coordinator.CheckNodes, 0)
 	for probeCount := 1; probeCount < maxProbeCount && err == nil && len(silent) > 0; probeCount++ {
-		var latest []rpc.NodeID
+		var latest []topology.NodeID
 		latest, err = callRoot(ctx, client, coordinator.CheckNodes, 0)
-		silent = slices.DeleteFunc(silent, func(id rpc.NodeID) bool { return !slices.Contains(latest, id) })
+		silent = slices.DeleteFunc(silent, func(id topology.NodeID) bool { return !slices.Contains(latest, id) })
 	}
 	return silent, err
 }
@@ -130,7 +130,7 @@ func (report *StopReport) addNodes(stopped *cluster.Map, nodes []cluster.Node) {
 	}
 }
 
-func (report *StopReport) addTablet(stopped *cluster.Map, membership controller.Membership, ids []rpc.NodeID) {
+func (report *StopReport) addTablet(stopped *cluster.Map, membership controller.Membership, ids []topology.NodeID) {
 	voterCount, remainingCount, selectedCount, hasSuccessor := 0, 0, 0, false
 	for _, member := range membership.Members {
 		if !member.IsVoter {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"restripe/internal/cluster"
-	"restripe/internal/controller"
+	"restripe/internal/control/controller"
 	"restripe/internal/metadata"
 )
 

@@ -13,7 +13,7 @@ import (
 
 	"restripe/internal/cli/display"
 	"restripe/internal/config"
-	"restripe/internal/workload"
+	"restripe/internal/devtools/workload"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"restripe/internal/config"
-	"restripe/internal/devcluster"
-	"restripe/internal/workload"
+	"restripe/internal/devtools/devcluster"
+	"restripe/internal/devtools/workload"
 )
 
 const maxBenchConcurrency = 65536

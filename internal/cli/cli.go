@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"restripe/internal/coordinator"
+	"restripe/internal/control/coordinator"
 )
 
 // removedNodeExitCode tells a supervisor that a restart of the server would fail too.

@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"restripe/internal/admin"
+	"restripe/internal/admin/drivestats"
 	"restripe/internal/cli/display"
-	"restripe/internal/coordinator"
-	"restripe/internal/drivestats"
-	"restripe/internal/durability"
+	"restripe/internal/control/coordinator"
+	"restripe/internal/control/durability"
 )
 
 func newCohortCommand() *cobra.Command {

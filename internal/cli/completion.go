@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"restripe/internal/access"
 	"restripe/internal/admin"
+	"restripe/internal/cluster/access"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 )

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"restripe/internal/admin"
-	"restripe/internal/dashboard"
+	"restripe/internal/admin/dashboard"
 )
 
 func newDashboardCommand() *cobra.Command {

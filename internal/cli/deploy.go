@@ -13,10 +13,10 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"restripe/internal/access"
 	"restripe/internal/admin"
+	"restripe/internal/admin/deploy"
+	"restripe/internal/cluster/access"
 	"restripe/internal/config"
-	"restripe/internal/deploy"
 	"restripe/internal/metadata"
 	"restripe/internal/server"
 )

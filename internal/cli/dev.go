@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"restripe/internal/demo"
-	"restripe/internal/devcluster"
+	"restripe/internal/base/errkind"
+	"restripe/internal/devtools/demo"
+	"restripe/internal/devtools/devcluster"
 	"restripe/internal/erasure"
-	"restripe/internal/errkind"
 )
 
 const (

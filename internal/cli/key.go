@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"restripe/internal/access"
 	"restripe/internal/admin"
 	"restripe/internal/cli/display"
+	"restripe/internal/cluster/access"
 	"restripe/internal/config"
-	"restripe/internal/s3"
+	"restripe/internal/gateway/s3"
 )
 
 func newKeyCommand() *cobra.Command {

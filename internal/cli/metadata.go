@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"restripe/internal/admin"
-	"restripe/internal/backup"
+	"restripe/internal/admin/backup"
 	"restripe/internal/cli/display"
 	"restripe/internal/metadata"
 )

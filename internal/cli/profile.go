@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"restripe/internal/admin"
-	"restripe/internal/telemetry"
+	"restripe/internal/admin/telemetry"
 )
 
 const profileTimeout = 5 * time.Minute

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/topology"
 	"restripe/internal/config"
 	"restripe/internal/metadata"
-	"restripe/internal/rpc"
 	"restripe/internal/tablet"
 )
 
@@ -19,7 +19,7 @@ func addServers(clusterMap *Map, serverCount, rackCount int) *Map {
 	for range serverCount {
 		index := len(clusterMap.Nodes) + len(delta.Nodes)
 		delta.Nodes = append(delta.Nodes, Node{State: NodeUp, NodeInfo: NodeInfo{
-			ID: rpc.NodeID(index + 1), Name: fmt.Sprint("n", index), Rack: fmt.Sprint(index % rackCount), Roles: []config.Role{config.RoleMetadata},
+			ID: topology.NodeID(index + 1), Name: fmt.Sprint("n", index), Rack: fmt.Sprint(index % rackCount), Roles: []config.Role{config.RoleMetadata},
 		}})
 	}
 	return clusterMap.ApplyDelta(delta)
@@ -44,8 +44,8 @@ func TestReplicaMovesEvenOutCountsAndKeepRackTolerance(t *testing.T) {
 			for index := range moving {
 				entry := &moving[index]
 				require.False(t, entry.HasMember(entry.Move.To))
-				entry.Members = slices.DeleteFunc(slices.Clone(entry.Members), func(member rpc.Peer) bool { return member.ID == entry.Move.From })
-				entry.Members = append(entry.Members, rpc.Peer{ID: entry.Move.To})
+				entry.Members = slices.DeleteFunc(slices.Clone(entry.Members), func(member topology.Peer) bool { return member.ID == entry.Move.From })
+				entry.Members = append(entry.Members, topology.Peer{ID: entry.Move.To})
 			}
 			clusterMap = clusterMap.ApplyDelta(Delta{Tablets: moving})
 		}

@@ -2,14 +2,14 @@ package cluster
 
 import (
 	"context"
-	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"restripe/internal/clock"
-	"restripe/internal/errkind"
+	"restripe/internal/base/clock"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet"
@@ -47,7 +47,7 @@ type Client struct {
 	// CheckRestoreEpoch, if set before the first call, can refuse each answer of the root.
 	CheckRestoreEpoch func(cached *Map, epoch metadata.RestoreEpoch) error
 
-	seeds        []rpc.Peer
+	seeds        []topology.Peer
 	syncs        Batcher[metadata.Empty, *Map]
 	publications Batcher[Publication, metadata.Empty]
 	announced    atomic.Pointer[announcement]
@@ -61,20 +61,20 @@ type Client struct {
 func NewClient(rpcClient *rpc.Client, seedAddresses []string) *Client {
 	client := &Client{RPC: rpcClient, current: &Map{}, changed: make(chan struct{})}
 	for _, address := range seedAddresses {
-		client.seeds = append(client.seeds, rpc.Peer{Address: address})
+		client.seeds = append(client.seeds, topology.Peer{Address: address})
 	}
 	client.Router = tablet.NewRouter(rpcClient, client.listCandidates)
 	return client
 }
 
-func (client *Client) listCandidates(id tablet.ID) []rpc.Peer {
+func (client *Client) listCandidates(id tablet.ID) []topology.Peer {
 	members := client.GetMap().Tablets[id].Members
 	if id != metadata.RootTablet && len(members) > 0 {
 		return members
 	}
 	// The cached members of the root may all have been replaced, and only the root can say so.
-	isMember := func(seed rpc.Peer) bool {
-		return slices.ContainsFunc(members, func(member rpc.Peer) bool { return member.Address == seed.Address })
+	isMember := func(seed topology.Peer) bool {
+		return slices.ContainsFunc(members, func(member topology.Peer) bool { return member.Address == seed.Address })
 	}
 	return slices.Concat(members, slices.DeleteFunc(slices.Clone(client.seeds), isMember))
 }
@@ -93,7 +93,7 @@ func (client *Client) WatchMap() (*Map, <-chan struct{}) {
 }
 
 // BindToNode returns a context that also ends once the cached map lists the node id as not up.
-func (client *Client) BindToNode(ctx context.Context, id rpc.NodeID) (context.Context, context.CancelFunc) {
+func (client *Client) BindToNode(ctx context.Context, id topology.NodeID) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
@@ -197,7 +197,7 @@ func (client *Client) AnnounceVersion(version uint64) {
 func (client *Client) PollMap(ctx context.Context) {
 	var polledAt time.Time
 	var lastErr error
-	RunPeriodically(ctx, "refresh the cluster map", announcementCheckInterval, func(ctx context.Context) error {
+	clock.RunPeriodically(ctx, "refresh the cluster map", announcementCheckInterval, func(ctx context.Context) error {
 		interval := pollInterval
 		if announced := client.announced.Load(); announced != nil && time.Since(announced.receivedAt) < announcementLifetime {
 			if announced.version <= client.GetMap().Version {
@@ -215,18 +215,4 @@ func (client *Client) PollMap(ctx context.Context) {
 		_, lastErr = client.SyncMap(ctx)
 		return lastErr
 	})
-}
-
-// RunPeriodically runs task, with interval between runs, until ctx ends. It logs each distinct failure once.
-func RunPeriodically(ctx context.Context, description string, interval time.Duration, task func(context.Context) error) {
-	lastFailure := ""
-	for ctx.Err() == nil {
-		if err := task(ctx); err == nil {
-			lastFailure = ""
-		} else if ctx.Err() == nil && err.Error() != lastFailure {
-			lastFailure = err.Error()
-			slog.Warn("failed to "+description, "error", err)
-		}
-		_ = clock.Sleep(ctx, interval)
-	}
 }

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/config"
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
 )
 
 // NodeIntent is what administrators have asked of a node. It outlasts the node's restarts.
@@ -73,7 +73,7 @@ func (info NodeInfo) GetHost() string {
 // SelectNodes returns the selected nodes by name, or all of them for an empty selector. It skips replaced nodes, and
 // fails if an entry matches nothing.
 func (current *Map) SelectNodes(selector NodeSelector) ([]Node, error) {
-	nodes, selected := current.ListNodes(func(node Node) bool { return node.State != NodeReplaced }), map[rpc.NodeID]bool{}
+	nodes, selected := current.ListNodes(func(node Node) bool { return node.State != NodeReplaced }), map[topology.NodeID]bool{}
 	for _, field := range []struct {
 		name     string
 		values   []string
@@ -100,8 +100,8 @@ func (current *Map) SelectNodes(selector NodeSelector) ([]Node, error) {
 }
 
 // ListNodeIDs returns the ID of each of nodes.
-func ListNodeIDs(nodes []Node) []rpc.NodeID {
-	ids := make([]rpc.NodeID, len(nodes))
+func ListNodeIDs(nodes []Node) []topology.NodeID {
+	ids := make([]topology.NodeID, len(nodes))
 	for index, node := range nodes {
 		ids[index] = node.ID
 	}
@@ -109,7 +109,7 @@ func ListNodeIDs(nodes []Node) []rpc.NodeID {
 }
 
 // PreviewNodes returns the map as it would be after change has been applied to the nodes of ids.
-func (current *Map) PreviewNodes(ids []rpc.NodeID, change func(*Node)) *Map {
+func (current *Map) PreviewNodes(ids []topology.NodeID, change func(*Node)) *Map {
 	preview := *current
 	preview.Nodes = maps.Clone(current.Nodes)
 	for _, id := range ids {

@@ -7,10 +7,10 @@ import (
 	"reflect"
 	"slices"
 
+	"restripe/internal/base/topology"
 	"restripe/internal/config"
 	"restripe/internal/metadata"
 	"restripe/internal/placement"
-	"restripe/internal/rpc"
 	"restripe/internal/storage"
 	"restripe/internal/tablet"
 )
@@ -19,7 +19,7 @@ import (
 type Map struct {
 	Version uint64
 	Config
-	Nodes   map[rpc.NodeID]Node
+	Nodes   map[topology.NodeID]Node
 	Tablets map[tablet.ID]Tablet
 	index   nodeIndex
 }
@@ -45,7 +45,7 @@ func (current *Map) ApplyDelta(delta Delta) *Map {
 	if delta.HasAllNodes {
 		next.Nodes = nil
 	}
-	next.Nodes = applyRecords(next.Nodes, delta.Nodes, func(node Node) rpc.NodeID { return node.ID })
+	next.Nodes = applyRecords(next.Nodes, delta.Nodes, func(node Node) topology.NodeID { return node.ID })
 	next.Tablets = applyRecords(current.Tablets, delta.Tablets, func(entry Tablet) tablet.ID { return entry.ID })
 	if delta.HasAllNodes || slices.ContainsFunc(delta.Nodes, func(node Node) bool {
 		previous, exists := current.Nodes[node.ID]
@@ -76,9 +76,9 @@ func applyRecords[Key comparable, Record any](current map[Key]Record, records []
 }
 
 // nodeIndex lists the IDs of all nodes and of the metadata servers, by name.
-type nodeIndex struct{ all, metadataServers []rpc.NodeID }
+type nodeIndex struct{ all, metadataServers []topology.NodeID }
 
-func newNodeIndex(nodes map[rpc.NodeID]Node) (index nodeIndex) {
+func newNodeIndex(nodes map[topology.NodeID]Node) (index nodeIndex) {
 	sorted := make([]*Node, 0, len(nodes))
 	for _, node := range nodes {
 		sorted = append(sorted, &node)
@@ -135,7 +135,7 @@ func (reason DownReason) String() string {
 
 // NodeInfo is what a node says about itself.
 type NodeInfo struct {
-	ID rpc.NodeID `cbor:"1,keyasint"`
+	ID topology.NodeID `cbor:"1,keyasint"`
 	// Incarnation is random and differs at each start of the process.
 	Incarnation   uint64        `cbor:"2,keyasint"`
 	Name          string        `cbor:"3,keyasint"`
@@ -164,7 +164,9 @@ type Node struct {
 }
 
 // GetPeer returns the node's RPC destination.
-func (info NodeInfo) GetPeer() rpc.Peer { return rpc.Peer{ID: info.ID, Address: info.Address} }
+func (info NodeInfo) GetPeer() topology.Peer {
+	return topology.Peer{ID: info.ID, Address: info.Address}
+}
 
 // HasRole reports whether the node runs role.
 func (info NodeInfo) HasRole(role config.Role) bool { return slices.Contains(info.Roles, role) }
@@ -211,7 +213,7 @@ func (current *Map) IsShardHealthy(entry metadata.Shard) bool {
 // LocateShard returns the address of one of a volume's shards.
 func (current *Map) LocateShard(volume *metadata.Volume, entry metadata.Shard) storage.Location {
 	node := current.Nodes[entry.Node]
-	return storage.Location{Shard: volume.GetShardID(entry), Peer: rpc.Peer{ID: entry.Node, Address: node.Address}, IsDown: node.State != NodeUp}
+	return storage.Location{Shard: volume.GetShardID(entry), Peer: topology.Peer{ID: entry.Node, Address: node.Address}, IsDown: node.State != NodeUp}
 }
 
 // LocateSources returns the shards from which a volume can be read or rebuilt, the intact ones first.

@@ -6,11 +6,11 @@ import (
 	"strings"
 	"time"
 
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/config"
 	"restripe/internal/erasure"
-	"restripe/internal/errkind"
 	"restripe/internal/metadata"
-	"restripe/internal/rpc"
 )
 
 const (
@@ -100,7 +100,7 @@ func CombineProfiles(a, b erasure.Profile) erasure.Profile {
 }
 
 // GetPolicyProfile returns the profile that satisfies the cohorts of all of nodes.
-func (current *Map) GetPolicyProfile(nodes []rpc.NodeID) (profile erasure.Profile) {
+func (current *Map) GetPolicyProfile(nodes []topology.NodeID) (profile erasure.Profile) {
 	for _, id := range nodes {
 		profile = CombineProfiles(profile, current.GetPolicy(current.Nodes[id].Cohort).Profile)
 	}

@@ -6,11 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/config"
 	"restripe/internal/erasure"
-	"restripe/internal/errkind"
 	"restripe/internal/metadata"
-	"restripe/internal/rpc"
 )
 
 var (
@@ -20,8 +20,8 @@ var (
 
 // newTestMap returns nodeCount storage nodes that alternate between the cohorts "old" and "young".
 func newTestMap(nodeCount int) *Map {
-	clusterMap := &Map{Config: Config{Settings: metadata.NewDefaultSettings()}, Nodes: map[rpc.NodeID]Node{}}
-	for id := range rpc.NodeID(nodeCount) {
+	clusterMap := &Map{Config: Config{Settings: metadata.NewDefaultSettings()}, Nodes: map[topology.NodeID]Node{}}
+	for id := range topology.NodeID(nodeCount) {
 		info := NodeInfo{ID: id + 1, Cohort: []string{"old", "young"}[id%2], Roles: []config.Role{config.RoleStorage}}
 		clusterMap.Nodes[info.ID] = Node{NodeInfo: info, State: NodeUp}
 	}
@@ -59,7 +59,7 @@ func TestCancellationRestoresThePolicyAndFreezesVolumes(t *testing.T) {
 	clusterMap := newTestMap(30)
 	startWave(t, clusterMap, wideProfile)
 	require.NoError(t, clusterMap.SetWaveState(WaveCancelled))
-	require.Equal(t, narrowProfile, clusterMap.GetPolicyProfile([]rpc.NodeID{1, 2}))
+	require.Equal(t, narrowProfile, clusterMap.GetPolicyProfile([]topology.NodeID{1, 2}))
 	for _, profile := range []erasure.Profile{narrowProfile, wideProfile} {
 		require.Equal(t, profile, clusterMap.GetTargetProfile(&metadata.Volume{Profile: profile, Shards: []metadata.Shard{{Node: 1}}}))
 	}

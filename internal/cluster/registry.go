@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"restripe/internal/clock"
-	"restripe/internal/errkind"
+	"restripe/internal/base/clock"
+	"restripe/internal/base/errkind"
 	"restripe/internal/tablet"
 )
 

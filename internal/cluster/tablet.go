@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"restripe/internal/base/topology"
 	"restripe/internal/metadata"
-	"restripe/internal/rpc"
 	"restripe/internal/tablet"
 )
 
@@ -13,7 +13,7 @@ import (
 type Tablet struct {
 	ID tablet.ID `cbor:"1,keyasint"`
 	// Members lists the voters and the learners.
-	Members []rpc.Peer `cbor:"2,keyasint"`
+	Members []topology.Peer `cbor:"2,keyasint"`
 	// IsReady is true once the tablet has elected a leader.
 	IsReady bool `cbor:"3,keyasint"`
 	// Move is zero unless a replica is moving to even out the replica counts.
@@ -25,14 +25,14 @@ type Tablet struct {
 	MembershipIndex uint64 `cbor:"6,keyasint,omitempty"`
 	// Learners, Joining and Leaving are disjoint subsets of Members, and are empty except during a change of members.
 	// In a joint membership, Joining vote only in the incoming half, and Leaving only in the outgoing half.
-	Learners []rpc.NodeID `cbor:"7,keyasint,omitempty"`
-	Joining  []rpc.NodeID `cbor:"8,keyasint,omitempty"`
-	Leaving  []rpc.NodeID `cbor:"9,keyasint,omitempty"`
+	Learners []topology.NodeID `cbor:"7,keyasint,omitempty"`
+	Joining  []topology.NodeID `cbor:"8,keyasint,omitempty"`
+	Leaving  []topology.NodeID `cbor:"9,keyasint,omitempty"`
 }
 
 // SortPeers returns a copy of peers in the order of their IDs.
-func SortPeers(peers []rpc.Peer) []rpc.Peer {
-	return slices.SortedFunc(slices.Values(peers), func(a, b rpc.Peer) int { return cmp.Compare(a.ID, b.ID) })
+func SortPeers(peers []topology.Peer) []topology.Peer {
+	return slices.SortedFunc(slices.Values(peers), func(a, b topology.Peer) int { return cmp.Compare(a.ID, b.ID) })
 }
 
 // NewTabletRecord returns the record of a tablet whose leader has applied membership.
@@ -74,8 +74,8 @@ func (entry Tablet) GetMembership() tablet.Membership {
 }
 
 // HasMember reports whether the node id is a voter or a learner of the tablet.
-func (entry Tablet) HasMember(id rpc.NodeID) bool {
-	return slices.ContainsFunc(entry.Members, func(member rpc.Peer) bool { return member.ID == id })
+func (entry Tablet) HasMember(id topology.NodeID) bool {
+	return slices.ContainsFunc(entry.Members, func(member topology.Peer) bool { return member.ID == id })
 }
 
 func (entry Tablet) isJoint() bool { return len(entry.Joining)+len(entry.Leaving) > 0 }
@@ -85,7 +85,7 @@ func (entry Tablet) isChanging() bool { return len(entry.Learners) > 0 || entry.
 // GetRecordedMembership implements tablet.HostOptions.GetRecordedMembership for the node self. The root's membership
 // always counts as known, because a map can be fetched only after the root has recovered. A record without a
 // membership cannot tell a former member whom to poll, so it counts as known only on the nodes that it lists.
-func (current *Map) GetRecordedMembership(id tablet.ID, self rpc.NodeID) (membership tablet.Membership, isKnown bool) {
+func (current *Map) GetRecordedMembership(id tablet.ID, self topology.NodeID) (membership tablet.Membership, isKnown bool) {
 	entry := current.Tablets[id]
 	return entry.GetMembership(), id == metadata.RootTablet || entry.MembershipIndex > 0 || entry.HasMember(self)
 }

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"restripe/internal/clock"
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
+	"restripe/internal/base/clock"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 )
 
 // SyncTime returns the cluster time. It calls the root only if no tablet has reported that time to this client yet.
@@ -34,8 +34,8 @@ func (client *Client) SyncTime(ctx context.Context) (time.Time, error) {
 
 // ListClockWitnesses returns the nodes that are up. One node of each rack comes first, because the nodes of a rack
 // may share a machine, and thereby a clock.
-func (current *Map) ListClockWitnesses() []rpc.Peer {
-	var firstPeers, otherPeers []rpc.Peer
+func (current *Map) ListClockWitnesses() []topology.Peer {
+	var firstPeers, otherPeers []topology.Peer
 	isRackListed := map[string]bool{}
 	for _, node := range current.ListNodes(func(node Node) bool { return node.State == NodeUp }) {
 		if isRackListed[node.Rack] {

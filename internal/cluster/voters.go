@@ -3,8 +3,8 @@ package cluster
 import (
 	"slices"
 
+	"restripe/internal/base/topology"
 	"restripe/internal/placement"
-	"restripe/internal/rpc"
 	"restripe/internal/tablet"
 )
 
@@ -18,9 +18,9 @@ func (current *Config) GetVoterCount() int { return current.getMinVoterCount() +
 // The last of the 2r+2 voters raises the quorum, so it is left out if it would be gone or draining, or if the tablet
 // would survive the loss of a rack only without it. Among the other 2r+1, members that are gone or draining stay while
 // there is no node to replace them.
-func (current *Map) PlaceMembers(members []rpc.Peer) []rpc.Peer {
+func (current *Map) PlaceMembers(members []topology.Peer) []topology.Peer {
 	var kept, candidates []placement.Node
-	var gone []rpc.Peer
+	var gone []topology.Peer
 	for _, member := range members {
 		switch node, exists := current.Nodes[member.ID]; {
 		case !exists:
@@ -39,9 +39,9 @@ func (current *Map) PlaceMembers(members []rpc.Peer) []rpc.Peer {
 		}
 	}
 	replicaCounts := current.CountReplicas()
-	placeVoters := func(voterCount int) (voters []rpc.Peer) {
+	placeVoters := func(voterCount int) (voters []topology.Peer) {
 		for _, node := range placement.PlaceMembers(kept[:min(len(kept), voterCount)], candidates, voterCount, replicaCounts) {
-			voters = append(voters, current.Nodes[rpc.NodeID(node.ID)].GetPeer())
+			voters = append(voters, current.Nodes[topology.NodeID(node.ID)].GetPeer())
 		}
 		return voters
 	}
@@ -56,14 +56,14 @@ func (current *Map) PlaceMembers(members []rpc.Peer) []rpc.Peer {
 }
 
 // PlaceNewTablet returns the first members of a tablet. The first one campaigns first, so rotating spreads the leaders.
-func (current *Map) PlaceNewTablet(id tablet.ID) []rpc.Peer {
+func (current *Map) PlaceNewTablet(id tablet.ID) []topology.Peer {
 	members := current.PlaceMembers(nil)
 	first := int(id) % max(1, len(members))
 	return append(members[first:], members[:first]...)
 }
 
 // SurvivesRackLoss reports whether the loss of any one rack leaves a majority of voters.
-func (current *Map) SurvivesRackLoss(voters []rpc.Peer) bool {
+func (current *Map) SurvivesRackLoss(voters []topology.Peer) bool {
 	voterCounts, maxVoterCount := map[string]int{}, 0
 	for _, voter := range voters {
 		rack := current.Nodes[voter.ID].Rack

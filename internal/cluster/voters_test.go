@@ -6,18 +6,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/topology"
 	"restripe/internal/config"
 	"restripe/internal/metadata"
-	"restripe/internal/rpc"
 	"restripe/internal/tablet"
 )
 
 // newRackMap returns a map with one metadata server for each letter of racks, and those servers.
-func newRackMap(racks string) (*Map, []rpc.Peer) {
+func newRackMap(racks string) (*Map, []topology.Peer) {
 	var delta Delta
-	var peers []rpc.Peer
+	var peers []topology.Peer
 	for index, rack := range racks {
-		info := NodeInfo{ID: rpc.NodeID(index + 1), Rack: string(rack), Roles: []config.Role{config.RoleMetadata}}
+		info := NodeInfo{ID: topology.NodeID(index + 1), Rack: string(rack), Roles: []config.Role{config.RoleMetadata}}
 		delta.Nodes, peers = append(delta.Nodes, Node{NodeInfo: info, State: NodeUp}), append(peers, info.GetPeer())
 	}
 	return (&Map{Config: Config{Settings: metadata.NewDefaultSettings()}}).ApplyDelta(delta), peers
@@ -37,17 +37,17 @@ func TestEighthVoterIsAddedUnlessItCostsRackTolerance(t *testing.T) {
 func TestOnlySevenVotersAreKeptWithoutReplacements(t *testing.T) {
 	clusterMap, peers := newRackMap("abcdefgh")
 	loseNode := func(node *Node) { node.State = NodeLost }
-	require.ElementsMatch(t, peers[1:], clusterMap.PreviewNodes([]rpc.NodeID{1}, loseNode).PlaceMembers(peers))
-	require.ElementsMatch(t, peers[1:], clusterMap.PreviewNodes([]rpc.NodeID{1}, NewDrainChange(false)).PlaceMembers(peers))
-	require.ElementsMatch(t, peers, clusterMap.PreviewNodes([]rpc.NodeID{1}, func(node *Node) { node.State = NodeDown }).PlaceMembers(peers))
-	placed := clusterMap.PreviewNodes([]rpc.NodeID{1, 2, 3}, loseNode).PlaceMembers(peers)
+	require.ElementsMatch(t, peers[1:], clusterMap.PreviewNodes([]topology.NodeID{1}, loseNode).PlaceMembers(peers))
+	require.ElementsMatch(t, peers[1:], clusterMap.PreviewNodes([]topology.NodeID{1}, NewDrainChange(false)).PlaceMembers(peers))
+	require.ElementsMatch(t, peers, clusterMap.PreviewNodes([]topology.NodeID{1}, func(node *Node) { node.State = NodeDown }).PlaceMembers(peers))
+	placed := clusterMap.PreviewNodes([]topology.NodeID{1, 2, 3}, loseNode).PlaceMembers(peers)
 	require.Len(t, placed, 7)
 	require.Subset(t, placed, peers[3:])
 }
 
 func TestReplicaMoveEndsWhenItsTargetHasBecomeTheEighthVoter(t *testing.T) {
 	clusterMap, peers := newRackMap("abcdefgh")
-	entry := Tablet{ID: 1, Members: peers, IsReady: true, Move: ReplicaMove{From: 1, To: 8}, Learners: []rpc.NodeID{8}}
+	entry := Tablet{ID: 1, Members: peers, IsReady: true, Move: ReplicaMove{From: 1, To: 8}, Learners: []topology.NodeID{8}}
 	require.Empty(t, clusterMap.ApplyDelta(Delta{Tablets: []Tablet{entry}}).PlanReplicaMoves())
 	entry.Learners = nil
 	require.Equal(t, []Tablet{{ID: 1, Members: peers, IsReady: true}}, clusterMap.ApplyDelta(Delta{Tablets: []Tablet{entry}}).PlanReplicaMoves())
@@ -73,7 +73,7 @@ func TestRecordWithoutMembershipIsKnownOnlyToItsMembers(t *testing.T) {
 		1: {ID: 1, Members: peers[:3], IsReady: true},
 		2: NewTabletRecord(2, tablet.Membership{Index: 5, Peers: peers[:3], Voters: []uint64{1, 2, 3}}),
 	}
-	for self, expectedIDs := range map[rpc.NodeID][]tablet.ID{1: {metadata.RootTablet, 1, 2}, 4: {metadata.RootTablet, 2}} {
+	for self, expectedIDs := range map[topology.NodeID][]tablet.ID{1: {metadata.RootTablet, 1, 2}, 4: {metadata.RootTablet, 2}} {
 		for id := range tablet.ID(4) {
 			_, isKnown := clusterMap.GetRecordedMembership(id, self)
 			require.Equal(t, slices.Contains(expectedIDs, id), isKnown, "tablet %d on node %d", id, self)

@@ -10,7 +10,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
 	"restripe/internal/rpc"
 )
 

@@ -14,7 +14,7 @@ import (
 	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v3"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
 )
 
 // Defaults of a Server.

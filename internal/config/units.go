@@ -8,7 +8,7 @@ import (
 
 	"github.com/docker/go-units"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
 )
 
 // maxQuantity keeps sizes and bit rates far from integer overflow.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
 )
 
 func checkParser[Value any](t *testing.T, parse func(string) (Value, error), validCases map[string]Value, invalidCases []string) {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strconv"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
 )
 
 // MinAccessLogSize is also the most that a gateway writes to its access log at once.

@@ -8,7 +8,7 @@ package erasure
 import (
 	"strings"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
 )
 
 // Limits of a Code. With 5 parities the matrix is MDS only up to 5 data chunks.

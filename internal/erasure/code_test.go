@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/codec"
-	"restripe/internal/errkind"
+	"restripe/internal/base/codec"
+	"restripe/internal/base/errkind"
 )
 
 func TestParseProfile(t *testing.T) {

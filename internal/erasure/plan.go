@@ -3,7 +3,7 @@ package erasure
 import (
 	"slices"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
 )
 
 // ErrUndecodable means that the available shards do not determine a required shard.

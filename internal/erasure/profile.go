@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"strings"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
 )
 
 // Profile is the shape of a stripe: k data chunks and r parity chunks.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
 )
 
 // Role is what a shard holds: one data slot, or one parity of a range of data slots. In CBOR it is the array

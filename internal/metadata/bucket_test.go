@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/errkind"
-	"restripe/internal/lifecycle"
+	"restripe/internal/base/errkind"
+	"restripe/internal/metadata/lifecycle"
 )
 
 func TestMarkerAdmitsWritesOnlyWhileOpen(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"strings"
 
-	"restripe/internal/checksum"
-	"restripe/internal/errkind"
+	"restripe/internal/base/checksum"
+	"restripe/internal/base/errkind"
 )
 
 // ErrBadChecksum means that the parts of an upload contradict the checksum that the client declares for the object.

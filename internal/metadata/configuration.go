@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"restripe/internal/errkind"
-	"restripe/internal/lifecycle"
+	"restripe/internal/base/errkind"
+	"restripe/internal/metadata/lifecycle"
 	"restripe/internal/tablet"
 )
 

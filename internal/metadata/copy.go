@@ -3,7 +3,7 @@ package metadata
 import (
 	"cmp"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
 	"restripe/internal/tablet"
 )
 

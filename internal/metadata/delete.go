@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
 	"restripe/internal/tablet"
 )
 

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"restripe/internal/clock"
-	"restripe/internal/lifecycle"
-	"restripe/internal/table"
+	"restripe/internal/base/clock"
+	"restripe/internal/metadata/lifecycle"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 )
 
 // lifecycleIdleFactor is the pause after a page, as a multiple of its duration.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/lifecycle"
-	"restripe/internal/table"
+	"restripe/internal/metadata/lifecycle"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 )
 
 var (

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"restripe/internal/shard"
-	"restripe/internal/table"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/errkind"
-	"restripe/internal/table"
+	"restripe/internal/base/errkind"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 )
 
 func (f *fixture) updatePin(address ContentAddress, pin uint64, isRelease bool) error {

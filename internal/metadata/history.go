@@ -4,9 +4,9 @@ import (
 	"math"
 	"time"
 
-	"restripe/internal/clock"
-	"restripe/internal/table"
+	"restripe/internal/base/clock"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 )
 
 // keyVersions reads and changes the versions of one key. It buffers changes until storeChanges, and its reads

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"restripe/internal/table"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 )
 
 // Listing methods. Each returns one tablet's share of a page.

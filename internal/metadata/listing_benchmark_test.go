@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/rpc"
+	"restripe/internal/base/topology"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/tablet"
 )
@@ -34,16 +34,16 @@ func BenchmarkListingPage(b *testing.B) {
 }
 
 func startVersionedBucket(b *testing.B, keyCount, markerCount int) *tablet.Router {
-	endpoint := rpctest.StartEndpoint(b, rpctest.NewCredentials(b), rpc.Peer{ID: 1})
+	endpoint := rpctest.StartEndpoint(b, rpctest.NewCredentials(b), topology.Peer{ID: 1})
 	host, err := tablet.OpenHost(tablet.HostOptions{Directory: b.TempDir(), Self: endpoint.Peer, Server: endpoint.Server, Client: endpoint.Client})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, host.Close()) })
 	RegisterHandlers(host)
-	peers := []rpc.Peer{endpoint.Peer}
+	peers := []topology.Peer{endpoint.Peer}
 	require.NoError(b, tablet.Bootstrap(b.Context(), endpoint.Client, largeTabletID, peers))
 	require.Eventually(b, func() bool { return host.GetLeader(largeTabletID) != nil }, time.Minute, time.Millisecond)
 	loadVersionedBucket(b, host.GetLeader(largeTabletID), keyCount, markerCount)
-	return tablet.NewRouter(endpoint.Client, func(tablet.ID) []rpc.Peer { return peers })
+	return tablet.NewRouter(endpoint.Client, func(tablet.ID) []topology.Peer { return peers })
 }
 
 func measureListing(b *testing.B, router *tablet.Router, method tablet.Method[ListRequest, ListPage], limit int) {

@@ -3,7 +3,7 @@ package metadata
 import (
 	"time"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
 )
 
 // ErrLocked means that Object Lock protects the version.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
 )
 
 var lockedConfiguration = Configuration{Versioning: VersioningEnabled, ObjectLock: ObjectLock{IsEnabled: true}}

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"restripe/internal/table"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 )
 
 // Methods of the root tablet that make the collection of markers safe. A marker without a bucket may belong

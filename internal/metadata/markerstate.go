@@ -3,9 +3,9 @@ package metadata
 import (
 	"errors"
 
-	"restripe/internal/errkind"
-	"restripe/internal/table"
+	"restripe/internal/base/errkind"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 )
 
 // ErrBucketClosed means that a deletion of the bucket has closed this tablet's marker.

@@ -3,8 +3,8 @@ package metadata
 import (
 	"time"
 
-	"restripe/internal/errkind"
-	"restripe/internal/lifecycle"
+	"restripe/internal/base/errkind"
+	"restripe/internal/metadata/lifecycle"
 )
 
 // Error kinds of bucket, object and upload operations.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/codec"
+	"restripe/internal/base/codec"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 )

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"time"
 
-	"restripe/internal/errkind"
-	"restripe/internal/table"
+	"restripe/internal/base/errkind"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 )
 
 // maxBucketCount is the limit per owner, and S3's default quota per account.

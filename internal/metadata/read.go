@@ -4,10 +4,10 @@ import (
 	"maps"
 	"time"
 
-	"restripe/internal/errkind"
-	"restripe/internal/lifecycle"
-	"restripe/internal/table"
+	"restripe/internal/base/errkind"
+	"restripe/internal/metadata/lifecycle"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 )
 
 // maxPieceCount is the size of a page of pieces.

@@ -3,11 +3,11 @@ package metadata
 import (
 	"context"
 
-	"restripe/internal/codec"
-	"restripe/internal/errkind"
+	"restripe/internal/base/codec"
+	"restripe/internal/base/errkind"
 	"restripe/internal/shard"
-	"restripe/internal/table"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 )
 
 // RestoreEpoch counts the restores of a cluster's metadata. It is the high byte of the volume sequence numbers

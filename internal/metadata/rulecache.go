@@ -5,8 +5,8 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"restripe/internal/codec"
-	"restripe/internal/lifecycle"
+	"restripe/internal/base/codec"
+	"restripe/internal/metadata/lifecycle"
 	"restripe/internal/tablet"
 )
 

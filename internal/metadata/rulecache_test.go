@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/lifecycle"
+	"restripe/internal/metadata/lifecycle"
 )
 
 func TestLifecycleRulesAreReadOncePerEpoch(t *testing.T) {

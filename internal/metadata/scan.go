@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"slices"
 
-	"restripe/internal/errkind"
-	"restripe/internal/table"
+	"restripe/internal/base/errkind"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 )
 
 // GetBucketNames maps the ID of every bucket to its name. It is a method of the root tablet.

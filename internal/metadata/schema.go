@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"restripe/internal/lifecycle"
+	"restripe/internal/metadata/lifecycle"
 	"restripe/internal/shard"
-	"restripe/internal/table"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 )
 
 // RootTablet holds the cluster map and the buckets. Every other tablet holds objects and their volumes.

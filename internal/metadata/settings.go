@@ -3,8 +3,8 @@ package metadata
 import (
 	"time"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/erasure"
-	"restripe/internal/errkind"
 	"restripe/internal/shard"
 )
 

@@ -6,9 +6,9 @@ import (
 	"math"
 	"time"
 
-	"restripe/internal/errkind"
-	"restripe/internal/table"
+	"restripe/internal/base/errkind"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 )
 
 // maxSearchedVersionCount bounds the cost of a repeated completion to that of a listing page.

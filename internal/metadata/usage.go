@@ -3,8 +3,8 @@ package metadata
 import (
 	"restripe/internal/erasure"
 	"restripe/internal/shard"
-	"restripe/internal/table"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 )
 
 // Usage summarizes the live rows of a volume. It gives exact sizes and costs without a scan of the extents.

@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"strings"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
 )
 
 // Error kinds of requests that select a version.

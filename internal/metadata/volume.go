@@ -5,8 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 	"restripe/internal/erasure"
-	"restripe/internal/rpc"
 	"restripe/internal/shard"
 )
 
@@ -45,9 +46,9 @@ type Volume struct {
 
 // Shard is the entry of one shard file in a volume record.
 type Shard struct {
-	Number uint32       `cbor:"1,keyasint"`
-	Role   erasure.Role `cbor:"2,keyasint"`
-	Node   rpc.NodeID   `cbor:"3,keyasint"`
+	Number uint32          `cbor:"1,keyasint"`
+	Role   erasure.Role    `cbor:"2,keyasint"`
+	Node   topology.NodeID `cbor:"3,keyasint"`
 	// AuditedEpoch is the node epoch in which the shard was written or last found to hold every live row.
 	AuditedEpoch uint64 `cbor:"4,keyasint"`
 	// IsTrimmed is true once blocks that belong to no live or freed row have been punched.
@@ -71,8 +72,8 @@ const (
 
 // Operation is the recorded intent to replace a volume's layout.
 type Operation struct {
-	// Class is rpc.ClassConversion, or rpc.ClassRepair for repair, relocation and moves.
-	Class   rpc.Class       `cbor:"1,keyasint"`
+	// Class is qos.ClassConversion, or qos.ClassRepair for repair, relocation and moves.
+	Class   qos.Class       `cbor:"1,keyasint"`
 	Profile erasure.Profile `cbor:"2,keyasint"`
 	// Kept lists, by number, the existing shards of the new layout. Pending lists the others.
 	Kept    []uint32 `cbor:"3,keyasint"`
@@ -101,7 +102,7 @@ func (operation *Operation) IsMove() bool { return operation != nil && operation
 
 // IsRepair reports whether the operation restores redundancy or rack tolerance.
 func (operation *Operation) IsRepair() bool {
-	return operation != nil && operation.Class == rpc.ClassRepair && !operation.IsMove()
+	return operation != nil && operation.Class == qos.ClassRepair && !operation.IsMove()
 }
 
 // CountBuiltRows adds rows to BuiltBlocks.
@@ -171,8 +172,8 @@ func (volume *Volume) ContainsShard(isSelected func(Shard) bool) bool {
 }
 
 // ListSlotNodes returns the node of each data slot and then of each parity slot.
-func (volume *Volume) ListSlotNodes() []rpc.NodeID {
-	nodes := make([]rpc.NodeID, volume.Code.DataSlots+volume.Profile.ParityCount)
+func (volume *Volume) ListSlotNodes() []topology.NodeID {
+	nodes := make([]topology.NodeID, volume.Code.DataSlots+volume.Profile.ParityCount)
 	for _, entry := range volume.Shards {
 		nodes[volume.Code.GetSlot(entry.Role)] = entry.Node
 	}

@@ -4,10 +4,10 @@ import (
 	"math"
 	"time"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
 	"restripe/internal/shard"
-	"restripe/internal/table"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 )
 
 // VersionedVolume is a volume record with the version that fences changes to it.

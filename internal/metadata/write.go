@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"time"
 
-	"restripe/internal/errkind"
-	"restripe/internal/lifecycle"
-	"restripe/internal/table"
+	"restripe/internal/base/errkind"
+	"restripe/internal/metadata/lifecycle"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 )
 
 // LeaseDuration is how long a body in progress or a pin survives without renewal. Expiry can fail a

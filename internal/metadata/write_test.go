@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/erasure"
-	"restripe/internal/errkind"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 )

@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/erasure"
-	"restripe/internal/errkind"
 )
 
 // ErrTooFewNodes means that some stripe cannot have each of its chunks on a different node.

@@ -12,6 +12,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 )
 
 const (
@@ -42,7 +45,7 @@ type Client struct {
 	meter      *Meter
 	idle       connectionPool
 	unanswered unansweredPeers
-	callCounts [ClassCount]atomic.Int64
+	callCounts [qos.ClassCount]atomic.Int64
 }
 
 // NewClient returns a client that presents credentials and accounts its traffic to meter.
@@ -59,7 +62,7 @@ func NewClientFrom(sourceIP net.IP, credentials *Credentials, meter *Meter) *Cli
 	client := &Client{
 		dialer: dialer, tlsConfig: credentials.newTLSConfig(), sessions: tls.NewLRUClientSessionCache(maxSessionCount), meter: meter,
 		idle:       connectionPool{byKey: map[poolKey][]*list.Element{}, queues: map[poolKey]*dialQueue{}},
-		unanswered: unansweredPeers{peers: map[NodeID]unansweredPeer{}},
+		unanswered: unansweredPeers{peers: map[topology.NodeID]unansweredPeer{}},
 	}
 	client.idle.dial = client.dialPeer
 	return client
@@ -78,7 +81,9 @@ func setSocketOptions(_, _ string, connection syscall.RawConn) error {
 }
 
 // CountRunningCalls includes the calls of class that wait for a connection.
-func (client *Client) CountRunningCalls(class Class) int64 { return client.callCounts[class].Load() }
+func (client *Client) CountRunningCalls(class qos.Class) int64 {
+	return client.callCounts[class].Load()
+}
 
 // Close closes the idle connections.
 func (client *Client) Close() { client.idle.trimConnections(0) }
@@ -106,7 +111,7 @@ func (client *Client) dialPeer(ctx context.Context, key poolKey, onConnected fun
 }
 
 // readHello runs the handshake and checks the format and the ID of the server.
-func (connection *connection) readHello(expectedID NodeID) error {
+func (connection *connection) readHello(expectedID topology.NodeID) error {
 	if err := connection.tls.Handshake(); err != nil {
 		return err
 	}
@@ -117,7 +122,7 @@ func (connection *connection) readHello(expectedID NodeID) error {
 		return err
 	}
 	id, err := connection.readNumber(frameHello)
-	if err == nil && expectedID != 0 && NodeID(id) != expectedID {
+	if err == nil && expectedID != 0 && topology.NodeID(id) != expectedID {
 		return fmt.Errorf("the node at this address is not %s", expectedID)
 	}
 	return err

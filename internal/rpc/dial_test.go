@@ -13,7 +13,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/clock"
+	"restripe/internal/base/clock"
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 )
 
 const testDialDuration = 2 * time.Millisecond
@@ -27,7 +29,7 @@ func newCountingPool(t *testing.T, waitForPeer func(ctx context.Context, dialNum
 			return nil, err
 		}
 		pipe, _ := net.Pipe()
-		return &connection{socket: newSocket(pipe, &Meter{}, ClassClient)}, nil
+		return &connection{socket: newSocket(pipe, &Meter{}, qos.ClassClient)}, nil
 	}
 	return &client.idle, dialCount
 }
@@ -87,9 +89,9 @@ func TestSlowDialsToManyPeersDoNotMultiply(t *testing.T) {
 		const peerCount, callsPerPeer, dialDuration = 4000, 3, 4 * time.Second
 		pool, dialCount := newCountingPool(t, func(ctx context.Context, _ int64) error { return clock.Sleep(ctx, dialDuration) })
 		var calls sync.WaitGroup
-		for index := range NodeID(peerCount * callsPerPeer) {
+		for index := range topology.NodeID(peerCount * callsPerPeer) {
 			calls.Go(func() {
-				key := poolKey{peer: Peer{ID: index % peerCount}}
+				key := poolKey{peer: topology.Peer{ID: index % peerCount}}
 				if acquired, err := pool.acquireConnection(t.Context(), key); assert.NoError(t, err) {
 					pool.putConnection(key, acquired)
 				}

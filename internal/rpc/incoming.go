@@ -7,8 +7,8 @@ import (
 	"os"
 	"time"
 
-	"restripe/internal/codec"
-	"restripe/internal/errkind"
+	"restripe/internal/base/codec"
+	"restripe/internal/base/errkind"
 )
 
 // watchDelay is how long a handler runs before a second goroutine watches for a cancellation.

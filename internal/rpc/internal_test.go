@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/qos"
 )
 
 func newCredentials(t testing.TB) *Credentials {
@@ -30,7 +32,7 @@ func TestServerRequiresCertificateOfItsAuthority(t *testing.T) {
 		"unknown certificate authority": newCredentials(t).certificate,
 	} {
 		tlsConfig := credentials.newTLSConfig()
-		tlsConfig.ServerName = ClassControl.String() + serverNameSuffix
+		tlsConfig.ServerName = qos.ClassControl.String() + serverNameSuffix
 		tlsConfig.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &certificate, nil }
 		// In TLS 1.3 the client finishes its handshake before the server checks its certificate.
 		connection, err := tls.Dial("tcp", listener.Addr().String(), tlsConfig)

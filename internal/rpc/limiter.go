@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"restripe/internal/clock"
+	"restripe/internal/base/clock"
 )
 
 const (

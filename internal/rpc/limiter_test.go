@@ -14,6 +14,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 )
 
 const (
@@ -51,8 +54,8 @@ func runNetwork(t *testing.T, nodeCount int, limit int64, test func(*testing.T, 
 		defer network.tasks.Wait()
 		for index := range nodeCount {
 			node := &simulatedNode{network: network, index: index, listener: make(pipeListener, 64)}
-			node.meter.SetLimit(ClassConversion, limit)
-			node.meter.SetLimit(ClassRepair, limit)
+			node.meter.SetLimit(qos.ClassConversion, limit)
+			node.meter.SetLimit(qos.ClassRepair, limit)
 			node.client = NewClient(credentials, &node.meter)
 			node.client.dialer = node
 			server := NewServer(1, credentials, &node.meter)
@@ -123,18 +126,18 @@ func (node *simulatedNode) forwardBytes(receiver *simulatedNode, source, destina
 	})
 }
 
-func (network *simulatedNetwork) transferOnce(class Class, sender, receiver int, isUpload bool) error {
+func (network *simulatedNetwork) transferOnce(class qos.Class, sender, receiver int, isUpload bool) error {
 	caller, server, payload := receiver, sender, io.Reader(nil)
 	if isUpload {
 		caller, server, payload = sender, receiver, NewPayload(transferPayload)
 	}
-	peer := Peer{Address: strconv.Itoa(server)}
-	_, err := transferMethod.CallStream(WithClass(network.ctx, class), network.nodes[caller].client, peer, isUpload, payload, nil)
+	peer := topology.Peer{Address: strconv.Itoa(server)}
+	_, err := transferMethod.CallStream(qos.WithClass(network.ctx, class), network.nodes[caller].client, peer, isUpload, payload, nil)
 	return err
 }
 
 // startFlows keeps an upload and a download running from sender to receiver.
-func (network *simulatedNetwork) startFlows(class Class, sender, receiver int) {
+func (network *simulatedNetwork) startFlows(class qos.Class, sender, receiver int) {
 	for _, isUpload := range []bool{false, true} {
 		network.tasks.Go(func() {
 			var err error
@@ -176,7 +179,7 @@ func assertCapReached(t *testing.T, windows []int64) {
 }
 
 func TestCapHoldsAtTheWireAndIsSharedFairly(t *testing.T) {
-	for _, class := range []Class{ClassConversion, ClassRepair} {
+	for _, class := range []qos.Class{qos.ClassConversion, qos.ClassRepair} {
 		runNetwork(t, 9, capBytes, func(t *testing.T, network *simulatedNetwork) {
 			counters := []*atomic.Int64{&network.nodes[0].sent, &network.nodes[0].received}
 			for _, node := range network.nodes[1:] {
@@ -202,7 +205,7 @@ func TestCapHoldsWhenAllNodesExchangeBytes(t *testing.T) {
 		var counters []*atomic.Int64
 		for _, node := range network.nodes {
 			for offset := 1; offset < len(network.nodes); offset++ {
-				network.startFlows(ClassConversion, node.index, (node.index+offset)%len(network.nodes))
+				network.startFlows(qos.ClassConversion, node.index, (node.index+offset)%len(network.nodes))
 			}
 			counters = append(counters, &node.sent, &node.received)
 		}
@@ -217,8 +220,8 @@ func TestLowCapHoldsWithFewQuanta(t *testing.T) {
 	const lowCapBytes = minQuantaPerSecond * smallQuantumBytes
 	runNetwork(t, 9, lowCapBytes, func(t *testing.T, network *simulatedNetwork) {
 		for _, node := range network.nodes[1:] {
-			network.startFlows(ClassConversion, node.index, 0)
-			network.startFlows(ClassConversion, 0, node.index)
+			network.startFlows(qos.ClassConversion, node.index, 0)
+			network.startFlows(qos.ClassConversion, 0, node.index)
 		}
 		for _, windows := range measureWindows(5, &network.nodes[0].sent, &network.nodes[0].received) {
 			assert.LessOrEqual(t, slices.Max(windows), int64(lowCapBytes))
@@ -236,8 +239,8 @@ func TestCapHoldsWhenQueuedBytesLeaveAtOnce(t *testing.T) {
 func checkCapAfterStalls(t *testing.T, limit, minPercentage int64) {
 	runNetwork(t, 17, limit, func(t *testing.T, network *simulatedNetwork) {
 		for _, node := range network.nodes[1:] {
-			network.startFlows(ClassConversion, node.index, 0)
-			network.startFlows(ClassConversion, 0, node.index)
+			network.startFlows(qos.ClassConversion, node.index, 0)
+			network.startFlows(qos.ClassConversion, 0, node.index)
 		}
 		network.tasks.Go(func() {
 			for range 3 {
@@ -254,11 +257,11 @@ func checkCapAfterStalls(t *testing.T, limit, minPercentage int64) {
 
 func TestSettingTheSameLimitKeepsTheWindow(t *testing.T) {
 	runNetwork(t, 2, capBytes, func(t *testing.T, network *simulatedNetwork) {
-		network.nodes[1].meter.SetLimit(ClassConversion, 0)
-		network.startFlows(ClassConversion, 1, 0)
+		network.nodes[1].meter.SetLimit(qos.ClassConversion, 0)
+		network.startFlows(qos.ClassConversion, 1, 0)
 		network.tasks.Go(func() {
 			for ; network.ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-				network.nodes[0].meter.SetLimit(ClassConversion, capBytes)
+				network.nodes[0].meter.SetLimit(qos.ClassConversion, capBytes)
 			}
 		})
 		assertCapReached(t, measureWindows(4, &network.nodes[0].received)[0])
@@ -270,9 +273,9 @@ func TestWaitForTokensDoesNotTimeOut(t *testing.T) {
 		runNetwork(t, 2, 0, func(t *testing.T, network *simulatedNetwork) {
 			// On the server each quantum takes longer than progressTimeout.
 			server := map[bool]int{false: 0, true: 1}[isUpload]
-			network.nodes[server].meter.SetLimit(ClassConversion, 10)
+			network.nodes[server].meter.SetLimit(qos.ClassConversion, 10)
 			startTime := time.Now()
-			require.NoError(t, network.transferOnce(ClassConversion, 0, 1, isUpload))
+			require.NoError(t, network.transferOnce(qos.ClassConversion, 0, 1, isUpload))
 			require.Greater(t, time.Since(startTime), time.Duration(len(transferPayload))/20*time.Second)
 		})
 	}
@@ -281,7 +284,7 @@ func TestWaitForTokensDoesNotTimeOut(t *testing.T) {
 func TestLimitLeavesOtherClassesUnthrottled(t *testing.T) {
 	runNetwork(t, 2, 1000, func(t *testing.T, network *simulatedNetwork) {
 		startTime := time.Now()
-		require.NoError(t, network.transferOnce(ClassClient, 0, 1, true))
+		require.NoError(t, network.transferOnce(qos.ClassClient, 0, 1, true))
 		require.Less(t, time.Since(startTime), 10*linkDelay)
 	})
 }

@@ -3,6 +3,8 @@ package rpc
 import (
 	"context"
 	"sync/atomic"
+
+	"restripe/internal/base/qos"
 )
 
 // packetOverheadBytes is what a link carries beside each TCP segment: TCP with timestamps, IPv4, and Ethernet
@@ -11,7 +13,7 @@ const packetOverheadBytes = 32 + 20 + 38
 
 // Meter counts and limits the socket bytes of one node, by class. The zero value has no limits.
 type Meter struct {
-	classes [ClassCount]struct{ sent, received directionMeter }
+	classes [qos.ClassCount]struct{ sent, received directionMeter }
 }
 
 type directionMeter struct {
@@ -20,14 +22,14 @@ type directionMeter struct {
 }
 
 // SetLimit caps the bytes that class sends, and those that it receives, in any one second, packet headers
-// included. 0 removes the cap. It applies to ClassRepair and ClassConversion only.
-func (meter *Meter) SetLimit(class Class, bytesPerSecond int64) {
+// included. 0 removes the cap. It applies to qos.ClassRepair and qos.ClassConversion only.
+func (meter *Meter) SetLimit(class qos.Class, bytesPerSecond int64) {
 	meter.classes[class].sent.setLimit(bytesPerSecond)
 	meter.classes[class].received.setLimit(bytesPerSecond)
 }
 
 // GetByteCounts returns the bytes that class has moved through sockets, TLS and frame headers included.
-func (meter *Meter) GetByteCounts(class Class) (sent, received int64) {
+func (meter *Meter) GetByteCounts(class qos.Class) (sent, received int64) {
 	return meter.classes[class].sent.byteCount.Load(), meter.classes[class].received.byteCount.Load()
 }
 

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"golang.org/x/net/nettest"
+
+	"restripe/internal/base/qos"
 )
 
 func TestNonblockingConnectionBehavesLikeNetConn(t *testing.T) {
@@ -21,6 +23,6 @@ func TestNonblockingConnectionBehavesLikeNetConn(t *testing.T) {
 			return nil, nil, nil, err
 		}
 		stop = func() { _, _ = first.Close(), second.Close() }
-		return newSocket(first, &Meter{}, ClassClient).Conn, newSocket(second, &Meter{}, ClassClient).Conn, stop, nil
+		return newSocket(first, &Meter{}, qos.ClassClient).Conn, newSocket(second, &Meter{}, qos.ClassClient).Conn, stop, nil
 	})
 }

@@ -10,8 +10,10 @@ import (
 
 	pool "github.com/libp2p/go-buffer-pool"
 
-	"restripe/internal/codec"
-	"restripe/internal/errkind"
+	"restripe/internal/base/codec"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 )
 
 // outgoingCall is one call on the caller's side. All of its I/O runs on the caller's goroutine.
@@ -30,12 +32,12 @@ type outgoingCall struct {
 }
 
 func (client *Client) exchangeMessages(
-	ctx context.Context, peer Peer, method string, message []byte, payload io.Reader, receive func([]byte, io.Reader) error,
+	ctx context.Context, peer topology.Peer, method string, message []byte, payload io.Reader, receive func([]byte, io.Reader) error,
 ) (err error) {
 	if length := 1 + len(method) + len(message); length > maxBodyBytes {
 		return errkind.Invalid.Errorf("request of %s with %d bytes exceeds the limit of %d", method, length, maxBodyBytes)
 	}
-	call := &outgoingCall{ctx: ctx, key: poolKey{peer, GetClass(ctx)}, method: method}
+	call := &outgoingCall{ctx: ctx, key: poolKey{peer, qos.GetClass(ctx)}, method: method}
 	client.callCounts[call.key.class].Add(1)
 	defer client.callCounts[call.key.class].Add(-1)
 	if call.connection, err = client.acquireConnection(ctx, call.key); err != nil {
@@ -47,7 +49,7 @@ func (client *Client) exchangeMessages(
 	if err := call.sendRequest(message, payload); err != nil {
 		return call.wrapError(err)
 	}
-	call.isSalvageable.Store(!call.key.class.isThrottled())
+	call.isSalvageable.Store(!isThrottled(call.key.class))
 	return call.receiveAnswer(receive)
 }
 

@@ -107,7 +107,7 @@ func (connection *connection) writeParts(parts [][]byte, byteCount int) ([][]byt
 // tokens, come before the reservations, so that neither end holds room in its window while the other queues.
 func (connection *connection) requestCredit(maxBytes int) (int, error) {
 	socket := connection.socket
-	if !socket.class.isThrottled() {
+	if !isThrottled(socket.class) {
 		return maxBytes, nil
 	}
 	offeredBytes, err := socket.sent.paceFrame(socket.lifetime, maxBytes)

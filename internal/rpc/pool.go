@@ -6,6 +6,9 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 )
 
 const (
@@ -18,8 +21,8 @@ const (
 )
 
 type poolKey struct {
-	peer  Peer
-	class Class
+	peer  topology.Peer
+	class qos.Class
 }
 
 type idleConnection struct {

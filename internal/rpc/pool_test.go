@@ -10,6 +10,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 )
 
 func takeIdleConnection(t *testing.T, pool *connectionPool, key poolKey) *connection {
@@ -22,15 +25,15 @@ func TestPoolClosesOldestAndExpiredConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		idle := &NewClient(newCredentials(t), &Meter{}).idle
 		var connections []*connection
-		for index := range NodeID(maxIdleCount + 1) {
+		for index := range topology.NodeID(maxIdleCount + 1) {
 			pipe, _ := net.Pipe()
-			connections = append(connections, &connection{socket: newSocket(pipe, &Meter{}, ClassClient)})
-			idle.putConnection(poolKey{peer: Peer{ID: index % 100}}, connections[index])
+			connections = append(connections, &connection{socket: newSocket(pipe, &Meter{}, qos.ClassClient)})
+			idle.putConnection(poolKey{peer: topology.Peer{ID: index % 100}}, connections[index])
 			time.Sleep(time.Millisecond)
 		}
 		require.Error(t, connections[0].socket.lifetime.Err())
 		require.NoError(t, connections[1].socket.lifetime.Err())
-		require.Same(t, connections[maxIdleCount], takeIdleConnection(t, idle, poolKey{peer: Peer{ID: maxIdleCount % 100}}))
+		require.Same(t, connections[maxIdleCount], takeIdleConnection(t, idle, poolKey{peer: topology.Peer{ID: maxIdleCount % 100}}))
 		time.Sleep(idleTimeout)
 		synctest.Wait()
 		require.NoError(t, connections[maxIdleCount].socket.lifetime.Err())
@@ -42,8 +45,8 @@ func TestPoolClosesOldestAndExpiredConnections(t *testing.T) {
 
 func TestCancelledCallKeepsItsConnection(t *testing.T) {
 	runNetwork(t, 2, 0, func(t *testing.T, network *simulatedNetwork) {
-		client, key := network.nodes[0].client, poolKey{peer: Peer{Address: "1"}}
-		require.NoError(t, network.transferOnce(ClassControl, 1, 0, false))
+		client, key := network.nodes[0].client, poolKey{peer: topology.Peer{Address: "1"}}
+		require.NoError(t, network.transferOnce(qos.ClassControl, 1, 0, false))
 		expected := takeIdleConnection(t, &client.idle, key)
 		client.idle.putConnection(key, expected)
 		for _, isCancelledInPayload := range []bool{false, true} {
@@ -59,7 +62,7 @@ func TestCancelledCallKeepsItsConnection(t *testing.T) {
 			})
 			require.ErrorIs(t, err, context.Canceled)
 			time.Sleep(2 * salvageTimeout)
-			require.NoError(t, network.transferOnce(ClassControl, 1, 0, false))
+			require.NoError(t, network.transferOnce(qos.ClassControl, 1, 0, false))
 			require.Same(t, expected, takeIdleConnection(t, &client.idle, key))
 			client.idle.putConnection(key, expected)
 		}
@@ -69,7 +72,7 @@ func TestCancelledCallKeepsItsConnection(t *testing.T) {
 func TestSessionsAreResumedPerPeer(t *testing.T) {
 	runNetwork(t, 3, 0, func(t *testing.T, network *simulatedNetwork) {
 		for index, address := range []string{"1", "2", "1", "2"} {
-			dialed, err := network.nodes[0].client.dialPeer(t.Context(), poolKey{peer: Peer{Address: address}}, func() {})
+			dialed, err := network.nodes[0].client.dialPeer(t.Context(), poolKey{peer: topology.Peer{Address: address}}, func() {})
 			require.NoError(t, err)
 			dialed.Close()
 			require.Equal(t, index >= 2, dialed.tls.ConnectionState().DidResume)
@@ -81,7 +84,7 @@ func TestUnknownWireFormatIsRefused(t *testing.T) {
 	runNetwork(t, 2, 0, func(t *testing.T, network *simulatedNetwork) {
 		for _, formats := range [][]string{{"restripe/3"}, nil} {
 			network.nodes[0].client.tlsConfig.NextProtos = formats
-			require.ErrorIs(t, network.transferOnce(ClassControl, 0, 1, true), ErrNotDelivered)
+			require.ErrorIs(t, network.transferOnce(qos.ClassControl, 0, 1, true), ErrNotDelivered)
 		}
 	})
 }
@@ -99,11 +102,11 @@ func BenchmarkHandshake(b *testing.B) {
 				defer server.Close()
 				client.tlsConfig.CurvePreferences, client.tlsConfig.SessionTicketsDisabled = []tls.CurveID{curve}, mode == "full"
 				for b.Loop() {
-					dialed, err := client.dialPeer(b.Context(), poolKey{peer: Peer{Address: listener.Addr().String()}}, func() {})
+					dialed, err := client.dialPeer(b.Context(), poolKey{peer: topology.Peer{Address: listener.Addr().String()}}, func() {})
 					require.NoError(b, err)
 					dialed.Close()
 				}
-				sent, received := meter.GetByteCounts(ClassControl)
+				sent, received := meter.GetByteCounts(qos.ClassControl)
 				b.ReportMetric(float64(sent+received)/float64(b.N), "socket-B/op")
 			})
 		}

@@ -13,7 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/codec"
+	"restripe/internal/base/codec"
+	"restripe/internal/base/qos"
 )
 
 const payloadBytes = 1 << 20
@@ -57,9 +58,9 @@ func startCall(t *testing.T, requestBytes int, handler payloadHandler) *pendingC
 		_ = server.Close()
 	})
 	tlsConfig := credentials.newTLSConfig()
-	tlsConfig.ServerName = ClassClient.String() + serverNameSuffix
+	tlsConfig.ServerName = qos.ClassClient.String() + serverNameSuffix
 	call.socket, call.connection = clientSocket, tls.Client(clientSocket, tlsConfig)
-	frames := newConnection(newSocket(clientSocket, &Meter{}, ClassClient), call.connection)
+	frames := newConnection(newSocket(clientSocket, &Meter{}, qos.ClassClient), call.connection)
 	require.NoError(t, frames.readHello(1))
 	if request := append([]byte("\x04test"), codec.Encode("")...); requestBytes == 0 {
 		frames.writeFrame(frameRequest, flagLast, request)

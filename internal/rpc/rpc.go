@@ -4,23 +4,12 @@ package rpc
 
 import (
 	"context"
-	"fmt"
 	"io"
 
-	"restripe/internal/codec"
-	"restripe/internal/errkind"
+	"restripe/internal/base/codec"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 )
-
-// NodeID identifies one disk for its whole life. A node that starts with an empty disk has a new ID.
-type NodeID uint64
-
-func (id NodeID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
-
-// Peer is the destination of a call. A node refuses a call meant for another ID; ID 0 matches any node.
-type Peer struct {
-	ID      NodeID `cbor:"1,keyasint"`
-	Address string `cbor:"2,keyasint"`
-}
 
 // Method names a call and fixes its message types.
 type Method[Request, Response any] string
@@ -63,14 +52,14 @@ func (method Method[Request, Response]) HandleStream(
 
 // Call sends request once and waits for the response. A transport failure has kind errkind.Unavailable
 // and satisfies errors.Is(err, ErrTransport); a handler's error keeps its own kind.
-func (method Method[Request, Response]) Call(ctx context.Context, client *Client, peer Peer, request Request) (Response, error) {
+func (method Method[Request, Response]) Call(ctx context.Context, client *Client, peer topology.Peer, request Request) (Response, error) {
 	return method.CallStream(ctx, client, peer, request, nil, nil)
 }
 
 // CallStream is Call with an optional request payload and an optional reader of the response payload.
 // It does not touch payload after it has returned. An error of receive is returned unchanged.
 func (method Method[Request, Response]) CallStream(
-	ctx context.Context, client *Client, peer Peer, request Request, payload io.Reader, receive func(Response, io.Reader) error,
+	ctx context.Context, client *Client, peer topology.Peer, request Request, payload io.Reader, receive func(Response, io.Reader) error,
 ) (Response, error) {
 	var response Response
 	receiveResponse := func(message []byte, body io.Reader) error {

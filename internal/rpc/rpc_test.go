@@ -12,7 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
 )
@@ -21,7 +23,7 @@ const testMethod = rpc.Method[string, string]("test")
 
 func startEndpoints(t testing.TB) (client, server *rpctest.Endpoint) {
 	credentials := rpctest.NewCredentials(t)
-	return rpctest.StartEndpoint(t, credentials, rpc.Peer{ID: 1}), rpctest.StartEndpoint(t, credentials, rpc.Peer{ID: 2})
+	return rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1}), rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 2})
 }
 
 // handleEcho responds with the request message and payload, and returns the number of calls so far.
@@ -81,9 +83,9 @@ func TestUndeliveredCalls(t *testing.T) {
 		require.Equal(t, errkind.Unavailable, errkind.GetKind(err))
 		require.Zero(t, callCount.Load())
 	}
-	requireNotDelivered(testMethod.Call(t.Context(), client.Client, rpc.Peer{ID: 3, Address: server.Peer.Address}, ""))
+	requireNotDelivered(testMethod.Call(t.Context(), client.Client, topology.Peer{ID: 3, Address: server.Peer.Address}, ""))
 	requireNotDelivered(rpc.Method[string, string]("unknown").Call(t.Context(), client.Client, server.Peer, ""))
-	response, err := testMethod.Call(t.Context(), client.Client, rpc.Peer{Address: server.Peer.Address}, "any node")
+	response, err := testMethod.Call(t.Context(), client.Client, topology.Peer{Address: server.Peer.Address}, "any node")
 	require.NoError(t, err)
 	require.Equal(t, "any node", response)
 }
@@ -178,9 +180,9 @@ func TestCancellationReachesHandler(t *testing.T) {
 
 func TestClassReachesHandler(t *testing.T) {
 	client, server := startEndpoints(t)
-	testMethod.Handle(server.Server, func(ctx context.Context, _ string) (string, error) { return rpc.GetClass(ctx).String(), nil })
-	for class := range rpc.ClassCount {
-		response, err := testMethod.Call(rpc.WithClass(t.Context(), class), client.Client, server.Peer, "")
+	testMethod.Handle(server.Server, func(ctx context.Context, _ string) (string, error) { return qos.GetClass(ctx).String(), nil })
+	for class := range qos.ClassCount {
+		response, err := testMethod.Call(qos.WithClass(t.Context(), class), client.Client, server.Peer, "")
 		require.NoError(t, err)
 		require.Equal(t, class.String(), response)
 	}
@@ -190,22 +192,22 @@ func TestSocketBytesAreCountedByClass(t *testing.T) {
 	const payloadSize = 4 << 20
 	client, server := startEndpoints(t)
 	handleEcho(server)
-	_, err := exchangePayloads(rpc.WithClass(t.Context(), rpc.ClassConversion), client, server, rpc.NewPayload(make([]byte, payloadSize)))
+	_, err := exchangePayloads(qos.WithClass(t.Context(), qos.ClassConversion), client, server, rpc.NewPayload(make([]byte, payloadSize)))
 	require.NoError(t, err)
 	// A sender counts after its system call, so only the receivers' counts are final here.
 	for _, meter := range []*rpc.Meter{client.Meter, server.Meter} {
-		sent, received := meter.GetByteCounts(rpc.ClassConversion)
+		sent, received := meter.GetByteCounts(qos.ClassConversion)
 		require.Greater(t, received, int64(payloadSize))
 		require.InEpsilon(t, payloadSize, received, 0.005)
 		require.InEpsilon(t, payloadSize, sent, 0.1)
-		sent, received = meter.GetByteCounts(rpc.ClassClient)
+		sent, received = meter.GetByteCounts(qos.ClassClient)
 		require.Zero(t, sent+received)
 	}
 }
 
 func TestRestartedPeerFailsNoCall(t *testing.T) {
 	credentials := rpctest.NewCredentials(t)
-	client, peer := rpctest.StartEndpoint(t, credentials, rpc.Peer{ID: 1}), rpc.Peer{ID: 2}
+	client, peer := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1}), topology.Peer{ID: 2}
 	for range 3 {
 		server := rpctest.StartEndpoint(t, credentials, peer)
 		peer = server.Peer
@@ -219,8 +221,8 @@ func TestRestartedPeerFailsNoCall(t *testing.T) {
 // Handlers stop reading at any point, so their answers cross offers, credits and receipts.
 func TestEarlyAnswersKeepConnectionsConsistent(t *testing.T) {
 	client, server := startEndpoints(t)
-	client.Meter.SetLimit(rpc.ClassRepair, 20<<20)
-	server.Meter.SetLimit(rpc.ClassRepair, 10<<20)
+	client.Meter.SetLimit(qos.ClassRepair, 20<<20)
+	server.Meter.SetLimit(qos.ClassRepair, 10<<20)
 	expected := make([]byte, 200_000)
 	rand.Read(expected)
 	method := rpc.Method[int, int]("prefix")
@@ -231,10 +233,10 @@ func TestEarlyAnswersKeepConnectionsConsistent(t *testing.T) {
 		}
 		return respond(length, rpc.NewPayload(prefix))
 	})
-	for _, class := range []rpc.Class{rpc.ClassClient, rpc.ClassRepair, rpc.ClassConversion} {
+	for _, class := range []qos.Class{qos.ClassClient, qos.ClassRepair, qos.ClassConversion} {
 		for _, length := range []int{0, 1, 65536, len(expected) - 1, len(expected)} {
 			for _, payload := range []io.Reader{rpc.NewPayload(expected), bytes.NewReader(expected)} {
-				_, err := method.CallStream(rpc.WithClass(t.Context(), class), client.Client, server.Peer, length, payload, func(_ int, body io.Reader) error {
+				_, err := method.CallStream(qos.WithClass(t.Context(), class), client.Client, server.Peer, length, payload, func(_ int, body io.Reader) error {
 					received, err := io.ReadAll(body)
 					require.True(t, bytes.Equal(expected[:length], received))
 					return err

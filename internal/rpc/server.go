@@ -15,7 +15,9 @@ import (
 
 	pool "github.com/libp2p/go-buffer-pool"
 
-	"restripe/internal/clock"
+	"restripe/internal/base/clock"
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 )
 
 // acceptRetryDelay follows a failed accept, as when the process has no free file descriptor.
@@ -30,7 +32,7 @@ type Server struct {
 	// Authorize, if set before Serve, runs before each handler. Its error answers the call.
 	Authorize func(handlerCtx context.Context, method string) error
 
-	nodeID          NodeID
+	nodeID          topology.NodeID
 	meter           *Meter
 	tlsConfig       *tls.Config
 	lifetime        context.Context
@@ -44,7 +46,7 @@ type Server struct {
 }
 
 // NewServer returns a server for the node nodeID that accounts its traffic to meter.
-func NewServer(nodeID NodeID, credentials *Credentials, meter *Meter) *Server {
+func NewServer(nodeID topology.NodeID, credentials *Credentials, meter *Meter) *Server {
 	server := &Server{nodeID: nodeID, meter: meter, tlsConfig: credentials.newTLSConfig(), handlers: map[string]rawHandler{}}
 	server.lifetime, server.cancel = context.WithCancel(context.Background())
 	server.tlsConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -118,7 +120,7 @@ func (server *Server) findHandler(method []byte) rawHandler {
 }
 
 func (server *Server) serveConnection(accepted net.Conn) {
-	socket := newSocket(accepted, server.meter, ClassControl)
+	socket := newSocket(accepted, server.meter, qos.ClassControl)
 	connection := newConnection(socket, tls.Server(socket, server.tlsConfig))
 	server.connectionCount.Add(1)
 	defer server.connectionCount.Add(-1)
@@ -132,7 +134,7 @@ func (server *Server) serveConnection(accepted net.Conn) {
 	}()
 	socket.readTimeout, socket.writeTimeout = progressTimeout, progressTimeout
 	err := server.sendHello(connection)
-	ctx := context.WithValue(WithClass(socket.lifetime, socket.class), socketKey{}, socket)
+	ctx := context.WithValue(qos.WithClass(socket.lifetime, socket.class), socketKey{}, socket)
 	for call := (&incomingCall{connection: connection}); err == nil; {
 		err = server.serveRequest(ctx, call)
 	}

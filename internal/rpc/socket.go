@@ -14,6 +14,8 @@ import (
 
 	pool "github.com/libp2p/go-buffer-pool"
 	"golang.org/x/sys/unix"
+
+	"restripe/internal/base/qos"
 )
 
 const (
@@ -32,7 +34,7 @@ type socket struct {
 	net.Conn
 	// raw is nil for a connection without a file descriptor.
 	raw            syscall.RawConn
-	class          Class
+	class          qos.Class
 	sent, received flowAccount
 	// peerRoles is set on a server after the handshake.
 	peerRoles []Role
@@ -53,7 +55,7 @@ type socket struct {
 	record            recordPosition
 }
 
-func newSocket(connection net.Conn, meter *Meter, class Class) *socket {
+func newSocket(connection net.Conn, meter *Meter, class qos.Class) *socket {
 	socket := &socket{Conn: connection}
 	socket.lifetime, socket.cancel = context.WithCancel(context.Background())
 	if kernelConnection, hasDescriptor := connection.(syscall.Conn); hasDescriptor {
@@ -66,9 +68,9 @@ func newSocket(connection net.Conn, meter *Meter, class Class) *socket {
 	return socket
 }
 
-func (socket *socket) setClass(meter *Meter, class Class) {
+func (socket *socket) setClass(meter *Meter, class qos.Class) {
 	segmentBytes := batchBytes
-	if class.isThrottled() {
+	if isThrottled(class) {
 		if info, err := socket.getTCPInfo(); err == nil && info.Snd_mss > 0 {
 			segmentBytes = int(info.Snd_mss)
 		}

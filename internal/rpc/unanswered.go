@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"restripe/internal/base/topology"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 // unansweredPeers tracks the peers that this client may be unable to reach.
 type unansweredPeers struct {
 	mutex sync.Mutex
-	peers map[NodeID]unansweredPeer
+	peers map[topology.NodeID]unansweredPeer
 }
 
 type unansweredPeer struct {
@@ -30,18 +32,18 @@ type unansweredPeer struct {
 
 // ListUnansweredPeers returns the peers of the calls that are slow, or recently were slow or failed in transport.
 // A slow handler has the same effect as a broken link, so the result only says which links are worth a probe.
-func (client *Client) ListUnansweredPeers() []NodeID {
+func (client *Client) ListUnansweredPeers() []topology.NodeID {
 	tracker := &client.unanswered
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	maps.DeleteFunc(tracker.peers, func(_ NodeID, peer unansweredPeer) bool {
+	maps.DeleteFunc(tracker.peers, func(_ topology.NodeID, peer unansweredPeer) bool {
 		return peer.slowCallCount == 0 && time.Since(peer.updatedAt) > failureMemory
 	})
 	return slices.Collect(maps.Keys(tracker.peers))
 }
 
 // trackCall runs call, which goes to the node id.
-func (tracker *unansweredPeers) trackCall(ctx context.Context, id NodeID, call func() error) error {
+func (tracker *unansweredPeers) trackCall(ctx context.Context, id topology.NodeID, call func() error) error {
 	slowDuration := slowCallDuration
 	if getFrameCount(ctx) != nil {
 		slowDuration = math.MaxInt64
@@ -56,7 +58,7 @@ func (tracker *unansweredPeers) trackCall(ctx context.Context, id NodeID, call f
 	return err
 }
 
-func (tracker *unansweredPeers) updatePeer(id NodeID, slowCallDelta int) {
+func (tracker *unansweredPeers) updatePeer(id topology.NodeID, slowCallDelta int) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	tracker.peers[id] = unansweredPeer{tracker.peers[id].slowCallCount + slowCallDelta, time.Now()}

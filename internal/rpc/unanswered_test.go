@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/topology"
 )
 
 func TestUnansweredPeersAreListedUntilTheirCallsHaveEnded(t *testing.T) {
@@ -19,11 +21,11 @@ func TestUnansweredPeersAreListedUntilTheirCallsHaveEnded(t *testing.T) {
 		_ = client.unanswered.trackCall(t.Context(), 1, func() error { return io.ErrUnexpectedEOF })
 		_ = client.unanswered.trackCall(cancelledCtx, 2, func() error { return ErrTransport })
 		_ = client.unanswered.trackCall(t.Context(), 3, func() error { return ErrTransport })
-		require.Equal(t, []NodeID{3}, client.ListUnansweredPeers())
+		require.Equal(t, []topology.NodeID{3}, client.ListUnansweredPeers())
 
 		_ = client.unanswered.trackCall(t.Context(), 4, func() error {
 			time.Sleep(time.Hour)
-			require.Equal(t, []NodeID{4}, client.ListUnansweredPeers())
+			require.Equal(t, []topology.NodeID{4}, client.ListUnansweredPeers())
 			return nil
 		})
 		time.Sleep(2 * failureMemory)
@@ -35,6 +37,6 @@ func TestUnansweredPeersAreListedUntilTheirCallsHaveEnded(t *testing.T) {
 			require.Empty(t, client.ListUnansweredPeers())
 			return ErrTransport
 		})
-		require.Equal(t, []NodeID{5}, client.ListUnansweredPeers())
+		require.Equal(t, []topology.NodeID{5}, client.ListUnansweredPeers())
 	})
 }

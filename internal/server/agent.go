@@ -8,14 +8,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"restripe/internal/clock"
+	"restripe/internal/base/clock"
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/coordinator"
+	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
-	"restripe/internal/shardstore"
 	"restripe/internal/storage"
+	"restripe/internal/storage/shardstore"
 	"restripe/internal/tablet"
 )
 
@@ -63,7 +65,7 @@ func (node *agent) applyCaps(caps coordinator.Caps) {
 	if node.storage != nil {
 		node.storage.SetCaps(caps.Conversion, caps.Repair, float64(node.info.LinkBandwidth))
 	}
-	for class, share := range map[rpc.Class]float64{rpc.ClassConversion: caps.Conversion, rpc.ClassRepair: caps.Repair} {
+	for class, share := range map[qos.Class]float64{qos.ClassConversion: caps.Conversion, qos.ClassRepair: caps.Repair} {
 		if share >= 1 {
 			node.meter.SetLimit(class, 0)
 		} else {
@@ -100,16 +102,16 @@ func (node *agent) answerProbe(ctx context.Context, request coordinator.ProbeReq
 		}
 	}
 	reply.Traffic = coordinator.ClassTraffic{
-		Conversion: node.getTraffic(rpc.ClassConversion), Repair: node.getTraffic(rpc.ClassRepair), Scrub: node.getTraffic(rpc.ClassScrub),
+		Conversion: node.getTraffic(qos.ClassConversion), Repair: node.getTraffic(qos.ClassRepair), Scrub: node.getTraffic(qos.ClassScrub),
 	}
-	_, reply.Traffic.ConversionReceivedBytes = node.meter.GetByteCounts(rpc.ClassConversion)
+	_, reply.Traffic.ConversionReceivedBytes = node.meter.GetByteCounts(qos.ClassConversion)
 	space, err := node.store.GetSpace()
 	reply.Info.CapacityBytes, reply.Info.FreeBytes, reply.Info.RepairFreeBytes = space.CapacityBytes, space.FreeBytes, space.RepairFreeBytes
 	reply.Info.ReservedBytes = space.ReservedBytes
 	return reply, err
 }
 
-func (node *agent) getTraffic(class rpc.Class) (traffic metadata.Traffic) {
+func (node *agent) getTraffic(class qos.Class) (traffic metadata.Traffic) {
 	traffic.NetworkBytes, _ = node.meter.GetByteCounts(class)
 	traffic.DiskReadBytes, traffic.DiskWriteBytes = node.store.GetByteCounts(class)
 	return traffic
@@ -133,7 +135,7 @@ func (node *agent) registerNode(ctx context.Context, state *registration) (err e
 	if node.info.HasRole(config.RoleMetadata) || node.info.HasRole(config.RoleGateway) {
 		err = coordinator.RegisterNode(ctx, node.cluster, node.info.GetPeer())
 	} else {
-		_, err = coordinator.RelayRegistration.Call(ctx, node.cluster.RPC, rpc.Peer{Address: node.relays[state.relayIndex]}, node.info.GetPeer())
+		_, err = coordinator.RelayRegistration.Call(ctx, node.cluster.RPC, topology.Peer{Address: node.relays[state.relayIndex]}, node.info.GetPeer())
 	}
 	if ctx.Err() != nil {
 		state.timeout = min(2*state.timeout, maxRegistrationTimeout)
@@ -151,7 +153,7 @@ func (node *agent) maintainRegistration(ctx context.Context) (removalErr error) 
 	var state registration
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	cluster.RunPeriodically(ctx, "register the node", registrationCheckInterval, func(ctx context.Context) error {
+	clock.RunPeriodically(ctx, "register the node", registrationCheckInterval, func(ctx context.Context) error {
 		for node.isRegistered.Load() && time.Since(*node.probedAt.Load()) < silenceTimeout {
 			if err := clock.Sleep(ctx, silenceTimeout-time.Since(*node.probedAt.Load())); err != nil {
 				return err

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strings"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/config"
-	"restripe/internal/coordinator"
-	"restripe/internal/errkind"
+	"restripe/internal/control/coordinator"
 	"restripe/internal/rpc"
 )
 

@@ -8,16 +8,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/controller"
-	"restripe/internal/coordinator"
-	"restripe/internal/rpc"
+	"restripe/internal/control/controller"
+	"restripe/internal/control/coordinator"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/tablet"
 )
 
 func TestEveryTabletMethodDeclaresRoles(t *testing.T) {
-	endpoint := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), rpc.Peer{ID: 1})
+	endpoint := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 1})
 	host, err := tablet.OpenHost(tablet.HostOptions{
 		Directory: "metadata", FileSystem: vfs.NewMem(), Self: endpoint.Peer, Server: endpoint.Server, Client: endpoint.Client,
 	})

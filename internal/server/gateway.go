@@ -9,13 +9,13 @@ import (
 	"net"
 	"net/http"
 
-	"restripe/internal/access"
-	"restripe/internal/accesslog"
-	"restripe/internal/certificate"
+	"restripe/internal/base/certificate"
+	"restripe/internal/base/qos"
+	"restripe/internal/cluster/access"
 	"restripe/internal/config"
-	"restripe/internal/object"
-	"restripe/internal/rpc"
-	"restripe/internal/s3"
+	"restripe/internal/gateway/accesslog"
+	"restripe/internal/gateway/object"
+	"restripe/internal/gateway/s3"
 )
 
 // saturatedCallCount is the number of running calls to storage nodes from which the gateway's link, or those nodes,
@@ -35,7 +35,7 @@ func (node *process) startGateway(ctx context.Context) error {
 	node.startTask(ctx, keys.PollKeys)
 	gateway := s3.NewServer(object.NewStore(node.cluster), s3.Options{
 		Keys: keys, GetTime: node.cluster.SyncTime, Domain: node.settings.S3Domain, AccessLog: accessLog, Observe: node.metrics.AddGateway(node.server),
-		IsBackendSaturated: func() bool { return node.cluster.RPC.CountRunningCalls(rpc.ClassClient) >= saturatedCallCount },
+		IsBackendSaturated: func() bool { return node.cluster.RPC.CountRunningCalls(qos.ClassClient) >= saturatedCallCount },
 	})
 	readiness := &readinessHandler{next: gateway.Handler, getObstacle: node.getReadinessObstacle}
 	gateway.Handler, node.stopGateway = readiness, func() { readiness.stopGateway(ctx, gateway) }

@@ -8,7 +8,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 
-	"restripe/internal/rpc"
+	"restripe/internal/base/topology"
 )
 
 const (
@@ -18,10 +18,10 @@ const (
 
 // identity ties a node's directory to its node ID and its cluster.
 type identity struct {
-	FormatVersion int        `json:"format_version"`
-	ClusterID     string     `json:"cluster_id"`
-	NodeID        rpc.NodeID `json:"node_id,string"`
-	HasJoined     bool       `json:"has_joined"`
+	FormatVersion int             `json:"format_version"`
+	ClusterID     string          `json:"cluster_id"`
+	NodeID        topology.NodeID `json:"node_id,string"`
+	HasJoined     bool            `json:"has_joined"`
 }
 
 // loadIdentity creates a new node if directory has no identity file. Any other failure to read it is an error.
@@ -29,7 +29,7 @@ func (directory nodeDirectory) loadIdentity(clusterID string) (loaded identity, 
 	path := filepath.Join(directory.path, identityFileName)
 	encoded, err := directory.readFile(identityFileName)
 	if errors.Is(err, fs.ErrNotExist) {
-		loaded = identity{FormatVersion: identityFormatVersion, ClusterID: clusterID, NodeID: rpc.NodeID(rand.Uint64N(1<<63) + 1)}
+		loaded = identity{FormatVersion: identityFormatVersion, ClusterID: clusterID, NodeID: topology.NodeID(rand.Uint64N(1<<63) + 1)}
 		return loaded, directory.saveIdentity(loaded)
 	}
 	if err == nil {

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"restripe/internal/clock"
+	"restripe/internal/base/clock"
 )
 
 const (

@@ -16,11 +16,12 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"restripe/internal/clock"
+	"restripe/internal/base/clock"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/coordinator"
-	"restripe/internal/errkind"
+	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet"
@@ -72,7 +73,7 @@ func (file *epochFile) saveEpoch(epoch metadata.RestoreEpoch) error {
 type restoreGuard struct {
 	agent     *agent
 	startedAt time.Time
-	announced *lru.Cache[rpc.Peer, struct{}]
+	announced *lru.Cache[topology.Peer, struct{}]
 	// failures receives the reason why the process has to stop.
 	failures chan error
 
@@ -87,13 +88,13 @@ type restoreGuard struct {
 }
 
 func newRestoreGuard(node *agent) (*restoreGuard, error) {
-	announced, _ := lru.New[rpc.Peer, struct{}](maxAnnouncedCount)
+	announced, _ := lru.New[topology.Peer, struct{}](maxAnnouncedCount)
 	guard := &restoreGuard{agent: node, startedAt: time.Now(), announced: announced, failures: make(chan error, 1)}
 	return guard, guard.issued.loadEpoch(node.directory)
 }
 
 func (guard *restoreGuard) registerHandlers(server *rpc.Server) {
-	coordinator.AnnounceNode.Handle(server, func(_ context.Context, peer rpc.Peer) (metadata.Empty, error) {
+	coordinator.AnnounceNode.Handle(server, func(_ context.Context, peer topology.Peer) (metadata.Empty, error) {
 		guard.announced.Add(peer, struct{}{})
 		return metadata.Empty{}, nil
 	})
@@ -199,7 +200,7 @@ func (guard *restoreGuard) announceNode(ctx context.Context) {
 		hasJoined := node.identity.HasJoined || node.isRegistered.Load()
 		if hasJoined && time.Since(*cmp.Or(node.probedAt.Load(), &guard.startedAt)) > silenceTimeout {
 			callCtx, cancel := context.WithTimeout(ctx, announcementInterval)
-			seed := rpc.Peer{Address: node.relays[rand.IntN(len(node.relays))]}
+			seed := topology.Peer{Address: node.relays[rand.IntN(len(node.relays))]}
 			_, _ = coordinator.AnnounceNode.Call(callCtx, node.cluster.RPC, seed, node.info.GetPeer())
 			cancel()
 		}

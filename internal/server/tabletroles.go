@@ -1,10 +1,10 @@
 package server
 
 import (
-	"restripe/internal/access"
+	"restripe/internal/cluster/access"
 	"restripe/internal/config"
-	"restripe/internal/controller"
-	"restripe/internal/coordinator"
+	"restripe/internal/control/controller"
+	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet"

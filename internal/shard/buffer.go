@@ -7,8 +7,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/erasure"
-	"restripe/internal/errkind"
 )
 
 const (

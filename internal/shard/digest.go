@@ -3,7 +3,7 @@ package shard
 import (
 	"encoding/binary"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
 )
 
 const digestLineSize = 64

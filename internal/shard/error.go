@@ -1,6 +1,6 @@
 package shard
 
-import "restripe/internal/errkind"
+import "restripe/internal/base/errkind"
 
 // ErrSealed means that a volume no longer accepts new rows. The writer moves its row to another volume.
 const ErrSealed errkind.Kind = "volume sealed"

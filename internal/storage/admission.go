@@ -8,7 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
 	"restripe/internal/rpc"
 )
 
@@ -39,7 +40,7 @@ type buildTicket uint64
 
 // admissionRequest asks for a ticket. Its Priority is from 0 to 1.
 type admissionRequest struct {
-	Class    rpc.Class
+	Class    qos.Class
 	Priority float64
 }
 
@@ -55,32 +56,32 @@ type admission struct {
 	isBackingOff func() bool
 
 	mutex   sync.Mutex
-	loads   [rpc.ClassCount]int
-	waiters [rpc.ClassCount][]ticketWaiter
+	loads   [qos.ClassCount]int
+	waiters [qos.ClassCount][]ticketWaiter
 	// buildingBlocks holds the blocks per shard of the running pieces. A ticket counts as maxBackoffBlocks.
-	buildingBlocks [rpc.ClassCount]int64
+	buildingBlocks [qos.ClassCount]int64
 	// tickets holds the class of each ticket that has been issued and not yet used.
-	tickets map[buildTicket]rpc.Class
+	tickets map[buildTicket]qos.Class
 	// convertsDuringRepair is true if the link has room for the caps of both classes.
 	convertsDuringRepair bool
 	// capRates holds the cap of each class in bytes per second, or 0 for none.
-	capRates   [rpc.ClassCount]float64
+	capRates   [qos.ClassCount]float64
 	congestion congestionBackoff
 	// startedAt holds the start of the last piece of each class.
-	startedAt [rpc.ClassCount]time.Time
+	startedAt [qos.ClassCount]time.Time
 }
 
 // loadShare is the part of a node's load that one call has added and not yet removed. A nil share is empty.
 type loadShare struct {
 	admission *admission
-	class     rpc.Class
+	class     qos.Class
 	// load is guarded by the mutex of admission.
 	load int
 }
 
 // addLoad ignores the classes that run no builds.
-func (a *admission) addLoad(class rpc.Class, load int) *loadShare {
-	if class != rpc.ClassRepair && class != rpc.ClassConversion {
+func (a *admission) addLoad(class qos.Class, load int) *loadShare {
+	if class != qos.ClassRepair && class != qos.ClassConversion {
 		return nil
 	}
 	a.mutex.Lock()
@@ -105,7 +106,7 @@ func (share *loadShare) reduceLoad(load int) {
 func (share *loadShare) removeLoad() { share.reduceLoad(math.MaxInt) }
 
 // addPiece counts a running piece until removePiece is called.
-func (a *admission) addPiece(class rpc.Class, blockCount int64) (removePiece func()) {
+func (a *admission) addPiece(class qos.Class, blockCount int64) (removePiece func()) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.buildingBlocks[class], a.startedAt[class] = a.buildingBlocks[class]+blockCount, time.Now()
@@ -125,15 +126,15 @@ func (a *admission) addPiece(class rpc.Class, blockCount int64) (removePiece fun
 }
 
 // hasRoomLocked admits no conversion that would slow a repair.
-func (a *admission) hasRoomLocked(class rpc.Class) bool {
+func (a *admission) hasRoomLocked(class qos.Class) bool {
 	if interval := a.congestion.getPieceInterval(a.capRates[class]); interval > 0 && (len(a.tickets) > 0 || time.Since(a.startedAt[class]) < interval) {
 		return false
 	}
-	return a.loads[class] < a.getLoadLimitLocked(class) && (class == rpc.ClassRepair || a.convertsDuringRepair || a.loads[rpc.ClassRepair] == 0) &&
+	return a.loads[class] < a.getLoadLimitLocked(class) && (class == qos.ClassRepair || a.convertsDuringRepair || a.loads[qos.ClassRepair] == 0) &&
 		(a.buildingBlocks[class] < maxBackoffBlocks || !a.isBackingOff())
 }
 
-func (a *admission) getLoadLimitLocked(class rpc.Class) int {
+func (a *admission) getLoadLimitLocked(class qos.Class) int {
 	if a.capRates[class] == 0 {
 		return maxLoad
 	}
@@ -141,7 +142,7 @@ func (a *admission) getLoadLimitLocked(class rpc.Class) int {
 }
 
 func (a *admission) issueTicketsLocked() {
-	for _, class := range []rpc.Class{rpc.ClassRepair, rpc.ClassConversion} {
+	for _, class := range []qos.Class{qos.ClassRepair, qos.ClassConversion} {
 		for len(a.waiters[class]) > 0 && a.hasRoomLocked(class) {
 			ticket := buildTicket(rand.Uint64() | 1)
 			a.tickets[ticket] = class
@@ -168,7 +169,7 @@ func (a *admission) releaseTicket(ticket buildTicket) {
 // waitForTicket serves the callers of one class by priority, and then in the order of their arrival.
 func (a *admission) waitForTicket(ctx context.Context, request admissionRequest) (buildTicket, error) {
 	class := request.Class
-	if class != rpc.ClassRepair && class != rpc.ClassConversion {
+	if class != qos.ClassRepair && class != qos.ClassConversion {
 		return 0, errkind.Invalid.Errorf("a build has class %d, expected repair or conversion", class)
 	}
 	waiter := ticketWaiter{time.Now().Add(-time.Duration(request.Priority * float64(maxPrecedence))), make(chan buildTicket, 1)}
@@ -195,7 +196,7 @@ func (a *admission) setCaps(conversionCap, repairCap, linkBytesPerSecond float64
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.convertsDuringRepair = conversionCap+repairCap <= 1
-	for class, share := range map[rpc.Class]float64{rpc.ClassConversion: conversionCap, rpc.ClassRepair: repairCap} {
+	for class, share := range map[qos.Class]float64{qos.ClassConversion: conversionCap, qos.ClassRepair: repairCap} {
 		if a.capRates[class] = 0; share < 1 {
 			a.capRates[class] = share * linkBytesPerSecond
 		}
@@ -204,7 +205,7 @@ func (a *admission) setCaps(conversionCap, repairCap, linkBytesPerSecond float64
 }
 
 func (service *Service) registerAdmission(server *rpc.Server) {
-	service.admission.tickets, service.admission.isBackingOff = map[buildTicket]rpc.Class{}, service.throttle.IsBackingOff
+	service.admission.tickets, service.admission.isBackingOff = map[buildTicket]qos.Class{}, service.throttle.IsBackingOff
 	admitMethod.Handle(server, func(ctx context.Context, request admissionRequest) (buildTicket, error) {
 		if err := service.disk.checkDisk(ctx); err != nil {
 			return 0, err

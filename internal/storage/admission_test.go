@@ -9,56 +9,56 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
 )
 
 func TestAdmissionFollowsLoad(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a := &admission{tickets: map[buildTicket]rpc.Class{}, isBackingOff: func() bool { return false }}
-		requestTicket := func(class rpc.Class) error {
+		a := &admission{tickets: map[buildTicket]qos.Class{}, isBackingOff: func() bool { return false }}
+		requestTicket := func(class qos.Class) error {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 			defer cancel()
 			_, err := a.waitForTicket(ctx, admissionRequest{Class: class})
 			return err
 		}
-		require.ErrorIs(t, requestTicket(rpc.ClassCount), errkind.Invalid)
+		require.ErrorIs(t, requestTicket(qos.ClassCount), errkind.Invalid)
 
-		repair := a.addLoad(rpc.ClassRepair, 1)
-		require.ErrorIs(t, requestTicket(rpc.ClassConversion), context.DeadlineExceeded, "conversion yields to repair")
+		repair := a.addLoad(qos.ClassRepair, 1)
+		require.ErrorIs(t, requestTicket(qos.ClassConversion), context.DeadlineExceeded, "conversion yields to repair")
 		a.setCaps(0.1, 0.3, 1e9)
-		require.NoError(t, requestTicket(rpc.ClassConversion), "the link has room for both caps")
+		require.NoError(t, requestTicket(qos.ClassConversion), "the link has room for both caps")
 		repair.removeLoad()
 		time.Sleep(2 * ticketTimeout)
 
 		for range maxLoad / pieceLoad {
-			require.NoError(t, requestTicket(rpc.ClassConversion))
+			require.NoError(t, requestTicket(qos.ClassConversion))
 		}
-		require.ErrorIs(t, requestTicket(rpc.ClassConversion), context.DeadlineExceeded)
-		require.NoError(t, requestTicket(rpc.ClassRepair), "repair does not wait for conversion")
+		require.ErrorIs(t, requestTicket(qos.ClassConversion), context.DeadlineExceeded)
+		require.NoError(t, requestTicket(qos.ClassRepair), "repair does not wait for conversion")
 
 		time.Sleep(2 * ticketTimeout)
-		require.NoError(t, requestTicket(rpc.ClassConversion), "unused tickets expire")
+		require.NoError(t, requestTicket(qos.ClassConversion), "unused tickets expire")
 
 		time.Sleep(2 * ticketTimeout)
-		inputs := a.addLoad(rpc.ClassConversion, maxLoad)
-		require.ErrorIs(t, requestTicket(rpc.ClassConversion), context.DeadlineExceeded)
+		inputs := a.addLoad(qos.ClassConversion, maxLoad)
+		require.ErrorIs(t, requestTicket(qos.ClassConversion), context.DeadlineExceeded)
 		inputs.reduceLoad(1)
-		require.NoError(t, requestTicket(rpc.ClassConversion), "an input that has arrived is no load")
+		require.NoError(t, requestTicket(qos.ClassConversion), "an input that has arrived is no load")
 		inputs.removeLoad()
 		time.Sleep(2 * ticketTimeout)
-		require.Zero(t, a.addLoad(rpc.ClassConversion, 0).admission.loads)
+		require.Zero(t, a.addLoad(qos.ClassConversion, 0).admission.loads)
 	})
 }
 
 func TestBackingOffNodeAdmitsOneFullPiece(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a := &admission{tickets: map[buildTicket]rpc.Class{}, isBackingOff: func() bool { return true }}
+		a := &admission{tickets: map[buildTicket]qos.Class{}, isBackingOff: func() bool { return true }}
 		var admittedCount atomic.Int64
 		tickets := make(chan buildTicket, 4)
 		for range cap(tickets) {
 			go func() {
-				if ticket, err := a.waitForTicket(t.Context(), admissionRequest{Class: rpc.ClassConversion}); err == nil {
+				if ticket, err := a.waitForTicket(t.Context(), admissionRequest{Class: qos.ClassConversion}); err == nil {
 					admittedCount.Add(1)
 					tickets <- ticket
 				}
@@ -68,7 +68,7 @@ func TestBackingOffNodeAdmitsOneFullPiece(t *testing.T) {
 			ticket := <-tickets
 			defer synctest.Wait()
 			defer a.releaseTicket(ticket)
-			return a.addPiece(rpc.ClassConversion, blockCount)
+			return a.addPiece(qos.ClassConversion, blockCount)
 		}
 		removeFullPiece := startPiece(MaxPieceBlocks)
 		time.Sleep(10 * ticketTimeout)
@@ -83,10 +83,10 @@ func TestBackingOffNodeAdmitsOneFullPiece(t *testing.T) {
 
 func TestAdmissionServesHighestPriorityUnlessAnotherHasWaitedLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a := &admission{tickets: map[buildTicket]rpc.Class{}, isBackingOff: func() bool { return false }}
-		load, admitted := a.addLoad(rpc.ClassConversion, maxLoad), make(chan float64, 3)
+		a := &admission{tickets: map[buildTicket]qos.Class{}, isBackingOff: func() bool { return false }}
+		load, admitted := a.addLoad(qos.ClassConversion, maxLoad), make(chan float64, 3)
 		requestTicket := func(priority float64) {
-			if _, err := a.waitForTicket(t.Context(), admissionRequest{rpc.ClassConversion, priority}); err == nil {
+			if _, err := a.waitForTicket(t.Context(), admissionRequest{qos.ClassConversion, priority}); err == nil {
 				admitted <- priority
 			}
 		}
@@ -105,20 +105,20 @@ func TestLoadLimitFollowsALowCap(t *testing.T) {
 	for linkBytesPerSecond, expected := range map[float64]int{1e3: minLoad, 2.5e6: 6, 1.25e9: maxLoad} {
 		a := &admission{isBackingOff: func() bool { return false }}
 		a.setCaps(0.1, 0.9, linkBytesPerSecond)
-		a.addLoad(rpc.ClassConversion, expected-1)
-		require.True(t, a.hasRoomLocked(rpc.ClassConversion))
-		a.addLoad(rpc.ClassConversion, 1)
-		require.False(t, a.hasRoomLocked(rpc.ClassConversion))
+		a.addLoad(qos.ClassConversion, expected-1)
+		require.True(t, a.hasRoomLocked(qos.ClassConversion))
+		a.addLoad(qos.ClassConversion, 1)
+		require.False(t, a.hasRoomLocked(qos.ClassConversion))
 		a.setCaps(1, 1, linkBytesPerSecond)
-		require.Equal(t, maxLoad, a.getLoadLimitLocked(rpc.ClassConversion))
+		require.Equal(t, maxLoad, a.getLoadLimitLocked(qos.ClassConversion))
 	}
 }
 
 func TestCongestionSpacesPiecesUntilTheShareRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a := &admission{tickets: map[buildTicket]rpc.Class{}, isBackingOff: func() bool { return false }}
+		a := &admission{tickets: map[buildTicket]qos.Class{}, isBackingOff: func() bool { return false }}
 		a.setCaps(0.5, 1, 2*smallPieceBytes)
-		measureInterval := func(class rpc.Class) float64 {
+		measureInterval := func(class qos.Class) float64 {
 			a.addPiece(class, 1)()
 			startTime := time.Now()
 			ticket, err := a.waitForTicket(t.Context(), admissionRequest{Class: class})
@@ -126,17 +126,17 @@ func TestCongestionSpacesPiecesUntilTheShareRecovers(t *testing.T) {
 			a.releaseTicket(ticket)
 			return time.Since(startTime).Seconds()
 		}
-		require.Zero(t, measureInterval(rpc.ClassConversion))
+		require.Zero(t, measureInterval(qos.ClassConversion))
 		a.congestion.recordCongestion()
 		a.congestion.recordCongestion()
-		require.InDelta(t, 2, measureInterval(rpc.ClassConversion), 0.1, "one congestion counts once")
+		require.InDelta(t, 2, measureInterval(qos.ClassConversion), 0.1, "one congestion counts once")
 		for range 10 {
 			time.Sleep(halvingInterval)
 			a.congestion.recordCongestion()
 		}
-		require.Zero(t, measureInterval(rpc.ClassRepair), "repair has no cap")
-		require.InDelta(t, 1/minCapShare, measureInterval(rpc.ClassConversion), 0.1)
+		require.Zero(t, measureInterval(qos.ClassRepair), "repair has no cap")
+		require.InDelta(t, 1/minCapShare, measureInterval(qos.ClassConversion), 0.1)
 		time.Sleep(shareRecoveryDuration)
-		require.Zero(t, measureInterval(rpc.ClassConversion))
+		require.Zero(t, measureInterval(qos.ClassConversion))
 	})
 }

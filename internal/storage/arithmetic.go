@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/erasure"
-	"restripe/internal/errkind"
 	"restripe/internal/shard"
 )
 

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"restripe/internal/budget"
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
+	"restripe/internal/base/budget"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/shard"
 )
 
@@ -286,7 +286,7 @@ func (current *attempt) recordResult(result fetchResult) {
 
 // dropSources excludes the sources that a failure implicates, and discards the plans. Their fetches go on,
 // and the next plan reuses those that it needs.
-func (current *attempt) dropSources(node rpc.NodeID, cause error) {
+func (current *attempt) dropSources(node topology.NodeID, cause error) {
 	current.excludeSources(current.excluded, node, cause)
 	current.plans = nil
 }

@@ -9,15 +9,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/erasure"
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
 	"restripe/internal/shard"
 )
 
 func isUp(source Location) bool { return !source.IsDown }
 
-func (request BuildRequest) newPlanRequest(usedSlots int, computeNode rpc.NodeID) erasure.Request {
+func (request BuildRequest) newPlanRequest(usedSlots int, computeNode topology.NodeID) erasure.Request {
 	return erasure.Request{
 		Targets: newPlanShards(request.Targets), UsedSlots: usedSlots, ComputeNode: uint64(computeNode), Reencode: request.Reencode,
 	}
@@ -31,7 +31,7 @@ func (report *BuildReport) addCorruptSources(ids ...shard.ID) {
 	}
 }
 
-func (request BuildRequest) findPeer(node rpc.NodeID) (peer rpc.Peer, isListed bool) {
+func (request BuildRequest) findPeer(node topology.NodeID) (peer topology.Peer, isListed bool) {
 	for _, location := range slices.Concat(request.Targets, request.Sources) {
 		if location.Peer.ID == node {
 			return location.Peer, true
@@ -43,14 +43,14 @@ func (request BuildRequest) findPeer(node rpc.NodeID) (peer rpc.Peer, isListed b
 // buildDivision says where the rows of one piece are computed.
 type buildDivision struct {
 	// localRows holds, by target node, the rows that it derives from its own shards.
-	localRows map[rpc.NodeID]map[int]shard.Ranges
+	localRows map[topology.NodeID]map[int]shard.Ranges
 	// sharedRows need the shards of other nodes. Each of computeNodes builds them at the least cost. The first is a target.
 	sharedRows   map[int]shard.Ranges
-	computeNodes []rpc.NodeID
+	computeNodes []topology.NodeID
 }
 
 func divideBuild(request BuildRequest) (buildDivision, error) {
-	division := buildDivision{localRows: map[rpc.NodeID]map[int]shard.Ranges{}, sharedRows: map[int]shard.Ranges{}}
+	division := buildDivision{localRows: map[topology.NodeID]map[int]shard.Ranges{}, sharedRows: map[int]shard.Ranges{}}
 	for _, usedSlots := range slices.Sorted(maps.Keys(request.Rows)) {
 		plan, err := newPlan(request.newPlanRequest(usedSlots, 0), request.Sources, isUp)
 		if err != nil {
@@ -72,8 +72,8 @@ func divideBuild(request BuildRequest) (buildDivision, error) {
 }
 
 // addSharedRows keeps the compute nodes that suit all rows, or else those of the rows that it adds.
-func (division *buildDivision) addSharedRows(usedSlots int, ranges shard.Ranges, nodes []rpc.NodeID) {
-	common := slices.DeleteFunc(slices.Clone(nodes), func(node rpc.NodeID) bool { return !slices.Contains(division.computeNodes, node) })
+func (division *buildDivision) addSharedRows(usedSlots int, ranges shard.Ranges, nodes []topology.NodeID) {
+	common := slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool { return !slices.Contains(division.computeNodes, node) })
 	if len(common) > 0 && common[0] == nodes[0] {
 		nodes = common
 	}
@@ -82,12 +82,12 @@ func (division *buildDivision) addSharedRows(usedSlots int, ranges shard.Ranges,
 
 // listComputeNodes adds the source nodes to the planner's target nodes if each of those saves only one transfer.
 // A source saves one too: its own input.
-func listComputeNodes(plan *erasure.Plan) (nodes []rpc.NodeID) {
+func listComputeNodes(plan *erasure.Plan) (nodes []topology.NodeID) {
 	for _, node := range plan.ComputeNodes {
-		nodes = append(nodes, rpc.NodeID(node))
+		nodes = append(nodes, topology.NodeID(node))
 	}
 	for _, input := range plan.Inputs {
-		if node := rpc.NodeID(input.Node); plan.Cost.Network == len(plan.Inputs)+len(plan.Matrix)-1 && !slices.Contains(nodes, node) {
+		if node := topology.NodeID(input.Node); plan.Cost.Network == len(plan.Inputs)+len(plan.Matrix)-1 && !slices.Contains(nodes, node) {
 			nodes = append(nodes, node)
 		}
 	}
@@ -116,12 +116,12 @@ func (client *Client) buildPiece(ctx context.Context, request BuildRequest, divi
 	return calls.Wait()
 }
 
-func (request BuildRequest) hasTargetOn(node rpc.NodeID) bool {
+func (request BuildRequest) hasTargetOn(node topology.NodeID) bool {
 	return slices.ContainsFunc(request.Targets, func(target Location) bool { return target.Peer.ID == node })
 }
 
 // callBuilder distinguishes a node that gave no answer from a build that it reports as failed.
-func (client *Client) callBuilder(ctx context.Context, node rpc.NodeID, request BuildRequest, addReport func(BuildReport)) (callErr, buildErr error) {
+func (client *Client) callBuilder(ctx context.Context, node topology.NodeID, request BuildRequest, addReport func(BuildReport)) (callErr, buildErr error) {
 	peer, _ := request.findPeer(node)
 	var report BuildReport
 	callErr = client.runWhileHealthy(ctx, peer, func(ctx context.Context) (err error) {

@@ -10,13 +10,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
 	"restripe/internal/erasure"
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
 	"restripe/internal/shard"
-	"restripe/internal/shardstore"
-	"restripe/internal/shardstore/memfs"
 	"restripe/internal/storage"
+	"restripe/internal/storage/shardstore"
+	"restripe/internal/storage/shardstore/memfs"
 )
 
 // countDataChanges counts the calls that modify a file on a data node from now on.
@@ -101,8 +101,8 @@ func TestConversionTrafficIsWithinStatedBound(t *testing.T) {
 		volume.convertLayout(otherProfile, false)
 		var actual cost
 		for _, node := range volume.nodes {
-			read, written := node.store.GetByteCounts(rpc.ClassConversion)
-			_, received := node.Meter.GetByteCounts(rpc.ClassConversion)
+			read, written := node.store.GetByteCounts(qos.ClassConversion)
+			_, received := node.Meter.GetByteCounts(qos.ClassConversion)
 			actual = cost{actual.read + read, actual.written + written, actual.network + received}
 		}
 		requireWithinBound := func(chunkCount, byteCount int64) {

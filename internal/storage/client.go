@@ -8,8 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"restripe/internal/budget"
-	"restripe/internal/errkind"
+	"restripe/internal/base/budget"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
 )
@@ -35,21 +37,21 @@ type Client struct {
 
 // NewClient returns a client that calls nodes through client.
 func NewClient(client *rpc.Client) *Client {
-	return &Client{rpc: client, lastReads: lastReads{reads: map[rpc.NodeID]timeSpan{}}, decodeMemory: budget.NewPool(decodeMemoryBytes)}
+	return &Client{rpc: client, lastReads: lastReads{reads: map[topology.NodeID]timeSpan{}}, decodeMemory: budget.NewPool(decodeMemoryBytes)}
 }
 
 // SuspectNode makes requests avoid a node for a short time.
-func (client *Client) SuspectNode(node rpc.NodeID) {
+func (client *Client) SuspectNode(node topology.NodeID) {
 	client.suspects.Store(node, time.Now().Add(suspicionDuration))
 }
 
-func (client *Client) isSuspected(node rpc.NodeID) bool {
+func (client *Client) isSuspected(node topology.NodeID) bool {
 	until, exists := client.suspects.Load(node)
 	return exists && time.Now().Before(until.(time.Time))
 }
 
 // WriteShards durably stores one buffer in each of shards, which are all on peer.
-func (client *Client) WriteShards(ctx context.Context, peer rpc.Peer, shards []shard.ID, ranges shard.Ranges, buffers []shard.Buffer) error {
+func (client *Client) WriteShards(ctx context.Context, peer topology.Peer, shards []shard.ID, ranges shard.Ranges, buffers []shard.Buffer) error {
 	// The node splits the payload by ranges, so a buffer of another size would shift the parity after it undetected.
 	expectedSize := shard.GetBufferSize(ranges.CountBlocks())
 	if len(buffers) != len(shards) || slices.ContainsFunc(buffers, func(buffer shard.Buffer) bool { return int64(len(buffer)) != expectedSize }) {
@@ -64,11 +66,11 @@ func (client *Client) WriteShards(ctx context.Context, peer rpc.Peer, shards []s
 	return client.writeOutputs(ctx, peer, request, buffers)
 }
 
-func (client *Client) isLocal(peer rpc.Peer) bool {
+func (client *Client) isLocal(peer topology.Peer) bool {
 	return client.local != nil && client.local.self == peer.ID
 }
 
-func (client *Client) writeOutputs(ctx context.Context, peer rpc.Peer, request writeRequest, values []shard.Buffer) error {
+func (client *Client) writeOutputs(ctx context.Context, peer topology.Peer, request writeRequest, values []shard.Buffer) error {
 	if client.isLocal(peer) {
 		owner := &arena{blockCount: request.Ranges.CountBlocks()}
 		defer owner.releaseBuffers()
@@ -82,19 +84,19 @@ func (client *Client) writeOutputs(ctx context.Context, peer rpc.Peer, request w
 }
 
 // readCombination returns a buffer that the caller owns.
-func (client *Client) readCombination(ctx context.Context, peer rpc.Peer, request readRequest) (shard.Buffer, error) {
+func (client *Client) readCombination(ctx context.Context, peer topology.Peer, request readRequest) (shard.Buffer, error) {
 	sum, _, err := client.readWithUnreadTags(ctx, peer, request)
 	return sum, err
 }
 
 // readWithUnreadTags is readCombination that also returns sourceReport.UnreadTags.
-func (client *Client) readWithUnreadTags(ctx context.Context, peer rpc.Peer, request readRequest) (sum shard.Buffer, unreadTags shard.TagSum, err error) {
+func (client *Client) readWithUnreadTags(ctx context.Context, peer topology.Peer, request readRequest) (sum shard.Buffer, unreadTags shard.TagSum, err error) {
 	owner := &arena{blockCount: request.Ranges.CountBlocks()}
 	defer owner.releaseBuffers()
 	if client.isLocal(peer) {
 		sum, unreadTags, err = client.local.readCombination(ctx, owner, request)
 	} else {
-		if rpc.GetClass(ctx) == rpc.ClassClient {
+		if qos.GetClass(ctx) == qos.ClassClient {
 			request.RecentLatency = client.lastReads.takeLatency(peer.ID)
 			defer client.lastReads.recordRead(peer.ID, time.Now())
 		}
@@ -128,7 +130,7 @@ func (client *Client) DeleteShard(ctx context.Context, location Location) error 
 }
 
 // ListShards returns the shard files that a node holds for the volumes of one tablet, or of shardstore.AllTablets.
-func (client *Client) ListShards(ctx context.Context, peer rpc.Peer, tabletID uint32) ([]shard.ID, error) {
+func (client *Client) ListShards(ctx context.Context, peer topology.Peer, tabletID uint32) ([]shard.ID, error) {
 	return listMethod.Call(ctx, client.rpc, peer, listRequest{TabletID: tabletID, RootLineage: getRootLineage(ctx)})
 }
 
@@ -136,7 +138,7 @@ func (client *Client) ListShards(ctx context.Context, peer rpc.Peer, tabletID ui
 // failure has kind errkind.Corrupt.
 func (client *Client) SignRanges(ctx context.Context, location Location, ranges shard.Ranges, seed uint64) (shard.Buffer, error) {
 	var signature shard.Buffer
-	err := client.runWhileHealthy(rpc.WithClass(ctx, rpc.ClassScrub), location.Peer, func(ctx context.Context) (err error) {
+	err := client.runWhileHealthy(qos.WithClass(ctx, qos.ClassScrub), location.Peer, func(ctx context.Context) (err error) {
 		signature, err = signMethod.Call(ctx, client.rpc, location.Peer, signatureRequest{location.Shard, ranges, seed})
 		return err
 	})

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
 )
 
 // diskTimeout is the duration of one read or write from which the disk counts as hung.
@@ -24,7 +24,7 @@ type diskMonitor struct {
 // runTransfer runs a read or write of bounded size. Only clients may try a hung disk: they have short timeouts
 // of their own, and a disk that is merely slow may be their last resort.
 func (monitor *diskMonitor) runTransfer(ctx context.Context, transfer func() error) error {
-	if rpc.GetClass(ctx) != rpc.ClassClient {
+	if qos.GetClass(ctx) != qos.ClassClient {
 		if err := monitor.checkDisk(ctx); err != nil {
 			return err
 		}

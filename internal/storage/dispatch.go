@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 )
 
@@ -24,7 +25,7 @@ type Dispatcher struct {
 
 	offers chan offer
 	// isAsked holds the nodes with an admission call in flight, and hasRefused those whose call has failed.
-	isAsked, hasRefused map[rpc.NodeID]bool
+	isAsked, hasRefused map[topology.NodeID]bool
 	admissionCtx        context.Context
 	stopAdmission       context.CancelFunc
 	admissionCalls      sync.WaitGroup
@@ -41,13 +42,13 @@ type runningPiece struct {
 
 // offer is the result of an admission call. Its ticket is 0 if the call has failed.
 type offer struct {
-	peer   rpc.Peer
+	peer   topology.Peer
 	ticket buildTicket
 }
 
 // NewDispatcher returns a dispatcher whose pieces run until ctx ends. The caller must call WaitForPieces.
 func (client *Client) NewDispatcher(ctx context.Context) *Dispatcher {
-	d := &Dispatcher{client: client, ctx: ctx, offers: make(chan offer), isAsked: map[rpc.NodeID]bool{}, hasRefused: map[rpc.NodeID]bool{}}
+	d := &Dispatcher{client: client, ctx: ctx, offers: make(chan offer), isAsked: map[topology.NodeID]bool{}, hasRefused: map[topology.NodeID]bool{}}
 	d.admissionCtx, d.stopAdmission = context.WithCancel(rpc.ExpectLongCalls(ctx, new(atomic.Int64)))
 	return d
 }
@@ -85,8 +86,8 @@ func (d *Dispatcher) StartPiece(waitCtx context.Context, request BuildRequest, p
 
 // waitForOffer returns the zero offer if no node of candidates can be asked. The calls to the other nodes stay in
 // flight, and keep their position in each node's queue for the next piece.
-func (d *Dispatcher) waitForOffer(waitCtx context.Context, request BuildRequest, priority float64, candidates []rpc.NodeID) (accepted offer, isAdmitted bool) {
-	for slices.ContainsFunc(candidates, func(node rpc.NodeID) bool { return !d.hasRefused[node] }) {
+func (d *Dispatcher) waitForOffer(waitCtx context.Context, request BuildRequest, priority float64, candidates []topology.NodeID) (accepted offer, isAdmitted bool) {
+	for slices.ContainsFunc(candidates, func(node topology.NodeID) bool { return !d.hasRefused[node] }) {
 		for _, node := range candidates {
 			if !d.isAsked[node] && !d.hasRefused[node] {
 				peer, _ := request.findPeer(node)
@@ -108,7 +109,7 @@ func (d *Dispatcher) waitForOffer(waitCtx context.Context, request BuildRequest,
 	return offer{}, true
 }
 
-func (d *Dispatcher) requestOffer(peer rpc.Peer, request admissionRequest) {
+func (d *Dispatcher) requestOffer(peer topology.Peer, request admissionRequest) {
 	ticket, _ := admitMethod.Call(d.admissionCtx, d.client.rpc, peer, request)
 	select {
 	case d.offers <- offer{peer, ticket}:

@@ -9,9 +9,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 	"restripe/internal/erasure"
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
 	"restripe/internal/shard"
 )
 
@@ -28,14 +29,14 @@ const (
 type executor struct {
 	service *Service
 	request BuildRequest
-	self    rpc.Peer
+	self    topology.Peer
 
 	mutex  sync.Mutex
 	report BuildReport
 }
 
 func (service *Service) executeBuild(ctx context.Context, request BuildRequest) (BuildReport, error) {
-	if len(request.Sources) == 0 || request.Class >= rpc.ClassCount {
+	if len(request.Sources) == 0 || request.Class >= qos.ClassCount {
 		return BuildReport{}, errkind.Invalid.Errorf("the build request has %d sources and class %d", len(request.Sources), request.Class)
 	}
 	self, isListed := request.findPeer(service.self)
@@ -53,7 +54,7 @@ func (service *Service) executeBuild(ctx context.Context, request BuildRequest) 
 		partBlocks, depth = backoffPartBlocks, 1
 	}
 	build := &executor{service: service, request: request, self: self}
-	pieces, piecesCtx := errgroup.WithContext(rpc.WithClass(ctx, request.Class))
+	pieces, piecesCtx := errgroup.WithContext(qos.WithClass(ctx, request.Class))
 	pieces.SetLimit(depth)
 	for _, rows := range request.groupRows() {
 		for piece := range iteratePieces(rows.selectRanges(func(int) bool { return true }), partBlocks) {
@@ -96,7 +97,7 @@ func (build *executor) reconstructRows(ctx context.Context, rows rowGroup, piece
 	job.inputLoad = admission.addLoad(build.request.Class, inputCount)
 	defer job.inputLoad.removeLoad()
 	admission.releaseTicket(build.request.Ticket)
-	grant, err := build.service.buildMemory[rpc.GetClass(ctx)].AcquireBytes(ctx, int64(inputCount+outputCount+1)*shard.GetBufferSize(piece.CountBlocks()))
+	grant, err := build.service.buildMemory[qos.GetClass(ctx)].AcquireBytes(ctx, int64(inputCount+outputCount+1)*shard.GetBufferSize(piece.CountBlocks()))
 	if err != nil {
 		return err
 	}
@@ -126,7 +127,7 @@ func (build *executor) writeTargets(ctx context.Context, current *attempt, plan 
 	if err := verifyProducts(plan.Matrix, inputs, values, current.ranges); err != nil {
 		return err
 	}
-	outputsByPeer := map[rpc.Peer][]erasure.Output{}
+	outputsByPeer := map[topology.Peer][]erasure.Output{}
 	for _, output := range plan.Outputs {
 		peer := build.request.Targets[output.Target].Peer
 		outputsByPeer[peer] = append(outputsByPeer[peer], output)
@@ -165,7 +166,7 @@ func (build *executor) newWriteRequest(plan *candidatePlan, outputs []erasure.Ou
 	return request, payload
 }
 
-func (build *executor) classifyWriteError(ctx context.Context, node rpc.NodeID, err error) error {
+func (build *executor) classifyWriteError(ctx context.Context, node topology.NodeID, err error) error {
 	_, isCorruptSource := errors.AsType[*corruptSourceError](err)
 	switch {
 	case err == nil || isCorruptSource || ctx.Err() != nil || errors.Is(err, errkind.Conflict):

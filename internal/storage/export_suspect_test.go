@@ -1,12 +1,14 @@
 package storage
 
-import "restripe/internal/rpc"
+import (
+	"restripe/internal/base/topology"
+)
 
 // ListSuspects returns the nodes that reads avoid.
-func (client *Client) ListSuspects() (nodes []rpc.NodeID) {
+func (client *Client) ListSuspects() (nodes []topology.NodeID) {
 	for node := range client.suspects.Range {
-		if client.isSuspected(node.(rpc.NodeID)) {
-			nodes = append(nodes, node.(rpc.NodeID))
+		if client.isSuspected(node.(topology.NodeID)) {
+			nodes = append(nodes, node.(topology.NodeID))
 		}
 	}
 	return nodes

@@ -11,13 +11,15 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 	"restripe/internal/erasure"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/shard"
-	"restripe/internal/shardstore"
-	"restripe/internal/shardstore/memfs"
 	"restripe/internal/storage"
+	"restripe/internal/storage/shardstore"
+	"restripe/internal/storage/shardstore/memfs"
 )
 
 const (
@@ -75,10 +77,10 @@ var volumeID = shard.NewVolumeID(1, 1)
 
 func newVolume(t *testing.T, basis erasure.Basis, profile erasure.Profile) *testVolume {
 	volume := &testVolume{
-		t: t, ctx: rpc.WithClass(t.Context(), rpc.ClassClient), credentials: rpctest.NewCredentials(t), random: rand.NewChaCha8([32]byte{}),
+		t: t, ctx: qos.WithClass(t.Context(), qos.ClassClient), credentials: rpctest.NewCredentials(t), random: rand.NewChaCha8([32]byte{}),
 		code: erasure.Code{DataSlots: dataSlots, ParitySlots: paritySlots, Basis: basis}, nodeIndexes: map[shard.ID]int{},
 	}
-	volume.gateway = rpctest.StartEndpoint(t, volume.credentials, rpc.Peer{ID: gatewayID})
+	volume.gateway = rpctest.StartEndpoint(t, volume.credentials, topology.Peer{ID: gatewayID})
 	volume.client = storage.NewClient(volume.gateway.Client)
 	for index := range nodeCount {
 		volume.nodes = append(volume.nodes, volume.startNode(index, memfs.New()))
@@ -106,7 +108,7 @@ func openStore(t *testing.T, disk *memfs.FileSystem) *shardstore.Store {
 }
 
 func (volume *testVolume) startNode(index int, disk *memfs.FileSystem) *testNode {
-	endpoint := rpctest.StartEndpoint(volume.t, volume.credentials, rpc.Peer{ID: rpc.NodeID(index + 1)})
+	endpoint := rpctest.StartEndpoint(volume.t, volume.credentials, topology.Peer{ID: topology.NodeID(index + 1)})
 	node := &testNode{Endpoint: endpoint, disk: disk, store: openStore(volume.t, disk)}
 	node.service = storage.RegisterService(endpoint.Server, endpoint.Client, endpoint.Peer.ID, node.store,
 		storage.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }))
@@ -195,7 +197,7 @@ func (volume *testVolume) appendFullRow(chunkBlocks int64) testRow {
 
 func (volume *testVolume) newBuildRequest(targets []shard.ID, failedNodes ...int) storage.BuildRequest {
 	request := storage.BuildRequest{
-		Class: rpc.ClassConversion, Sources: volume.locateShards(volume.shards, failedNodes...), Targets: volume.locateShards(targets),
+		Class: qos.ClassConversion, Sources: volume.locateShards(volume.shards, failedNodes...), Targets: volume.locateShards(targets),
 		Rows: map[int]shard.Ranges{},
 	}
 	for _, row := range volume.rows {

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
 	"restripe/internal/shard"
 )
 
@@ -54,7 +54,7 @@ func (client *Client) startProbe(source Location, ranges shard.Ranges) {
 		return
 	}
 	go func() {
-		ctx, cancel := context.WithTimeout(rpc.WithClass(context.Background(), rpc.ClassClient), probeTimeout)
+		ctx, cancel := context.WithTimeout(qos.WithClass(context.Background(), qos.ClassClient), probeTimeout)
 		defer cancel()
 		// A late probe is not cancelled, because the next one would then have to open a connection and be late too.
 		lateTimer := time.AfterFunc(client.latencies.getHedgeDelay(ranges.CountBlocks()), func() { client.SuspectNode(node) })

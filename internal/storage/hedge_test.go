@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/erasure"
-	"restripe/internal/shardstore/memfs"
 	"restripe/internal/storage"
+	"restripe/internal/storage/shardstore/memfs"
 )
 
 // readSlot uses the volume's client, which keeps its suspicions and its decode memory between reads.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
 )
 
 // ErrObsoleteLeader means that the caller's Raft group, or the root that confirmed it, has been superseded.

@@ -8,12 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/topology"
 	"restripe/internal/erasure"
-	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/shard"
-	"restripe/internal/shardstore"
 	"restripe/internal/storage"
+	"restripe/internal/storage/shardstore"
 )
 
 func newLineage(restoreEpoch uint32, tokens ...uint64) storage.Lineage {
@@ -72,7 +72,7 @@ func newGuardedVolume(t *testing.T, head storage.Lineage, store *headStore) *tes
 	volume := newVolume(t, erasure.Nested, wideProfile)
 	node := volume.nodes[0]
 	node.Close()
-	node.Endpoint = rpctest.StartEndpoint(t, volume.credentials, rpc.Peer{ID: node.Peer.ID})
+	node.Endpoint = rpctest.StartEndpoint(t, volume.credentials, topology.Peer{ID: node.Peer.ID})
 	node.service = storage.RegisterService(node.Server, node.Client, node.Peer.ID, node.store, storage.NewLineageGuard(head, store.saveHead))
 	volume.appendFullRow(2)
 	return volume

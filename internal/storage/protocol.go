@@ -5,7 +5,9 @@ package storage
 import (
 	"time"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
 )
@@ -23,7 +25,7 @@ func validateBlockCount(blockCount int64) error {
 // Location is a shard and the node that holds it.
 type Location struct {
 	Shard shard.ID
-	Peer  rpc.Peer
+	Peer  topology.Peer
 	// IsDown makes the shard a last resort.
 	IsDown bool `cbor:",omitempty"`
 }
@@ -55,7 +57,7 @@ type readRequest struct {
 	// Unread selects the blocks of sourceReport.UnreadTags, whose payloads are not read.
 	Unread shard.Ranges
 	// Builder is the calling node, and nil for a gateway.
-	Builder *rpc.Peer
+	Builder *topology.Peer
 	// RecentLatency is the duration of the gateway's previous read from this node, or 0 if none has just ended.
 	RecentLatency time.Duration
 }
@@ -73,7 +75,7 @@ type writeRequest struct {
 	Outputs []output
 	Ranges  shard.Ranges
 	// Builder is the calling node, and nil for a gateway.
-	Builder *rpc.Peer
+	Builder *topology.Peer
 }
 
 func (request writeRequest) validate() error {
@@ -101,7 +103,7 @@ type output struct {
 // BuildRequest computes Targets from Sources over some rows of a volume.
 type BuildRequest struct {
 	// Class is the traffic class of the build's reads and writes. The request itself is control traffic.
-	Class            rpc.Class
+	Class            qos.Class
 	Sources, Targets []Location
 	// Rows holds the blocks to build, by the number of data slots that their rows use.
 	Rows     map[int]shard.Ranges
@@ -115,7 +117,7 @@ type BuildReport struct {
 	// CorruptSources failed their checksums. The build may still have succeeded without them.
 	CorruptSources []shard.ID
 	// FailedTarget is the node whose disk refused a write.
-	FailedTarget rpc.NodeID
+	FailedTarget topology.NodeID
 	Failure      *errkind.Encoded
 }
 

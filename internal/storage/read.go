@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/erasure"
-	"restripe/internal/errkind"
 	"restripe/internal/shard"
 )
 

@@ -8,11 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/erasure"
-	"restripe/internal/errkind"
 	"restripe/internal/shard"
-	"restripe/internal/shardstore/memfs"
 	"restripe/internal/storage"
+	"restripe/internal/storage/shardstore/memfs"
 )
 
 func TestReadSurvivesAnyThreeNodes(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/erasure"
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
 	"restripe/internal/shard"
 )
 
@@ -28,7 +28,7 @@ type reconstruction struct {
 	// digestCheck is nil in a build, and in a read of an extent without a digest.
 	digestCheck *digestCheck
 	// builder is this node in a build, and nil in a client read.
-	builder *rpc.Peer
+	builder *topology.Peer
 	// inputLoad is the load of a build's inputs that have yet to arrive.
 	inputLoad *loadShare
 	// hedgeDelay is how long an input may take before an alternative is fetched too. 0 turns hedging off.
@@ -141,7 +141,7 @@ func newPlanShards(locations []Location) []erasure.Shard {
 }
 
 // excludeSources records the failure of a call to node: a corrupt shard, or else the whole node.
-func (job *reconstruction) excludeSources(excluded exclusions, node rpc.NodeID, cause error) {
+func (job *reconstruction) excludeSources(excluded exclusions, node topology.NodeID, cause error) {
 	if corrupt, isCorrupt := errors.AsType[*corruptSourceError](cause); isCorrupt {
 		excluded[corrupt.shard] = cause
 		job.reportCorrupt(corrupt.shard)

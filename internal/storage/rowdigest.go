@@ -5,7 +5,7 @@ import (
 	"errors"
 	"log/slog"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
 	"restripe/internal/shard"
 )
 

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
 	"restripe/internal/erasure"
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 )
@@ -109,7 +109,7 @@ func TestPartialReadFetchesOnlyTagsOfOtherBlocks(t *testing.T) {
 	// Without other sources, a late answer cannot add a hedge.
 	volume.shards = volume.shards[5:6]
 	require.NoError(t, volume.readWithDigest(row, 5, 100, 1))
-	readBytes, _ := volume.nodes[5].store.GetByteCounts(rpc.ClassClient)
+	readBytes, _ := volume.nodes[5].store.GetByteCounts(qos.ClassClient)
 	require.EqualValues(t, 2*shard.BlockSize+(chunkBlocks-1)*entrySize, readBytes)
 }
 

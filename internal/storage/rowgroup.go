@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"restripe/internal/rpc"
+	"restripe/internal/base/topology"
 	"restripe/internal/shard"
 )
 
@@ -72,7 +72,7 @@ func copyBlock(destination shard.Buffer, destinationPosition int, source shard.B
 
 // readMixedRows returns the sum of terms over the attempt's ranges. It fetches only the blocks that are stored,
 // with one read for each distinct set of stored terms, and fills in the implicit zeros.
-func (current *attempt) readMixedRows(ctx context.Context, peer rpc.Peer, terms []shardTerm) (shard.Buffer, error) {
+func (current *attempt) readMixedRows(ctx context.Context, peer topology.Peer, terms []shardTerm) (shard.Buffer, error) {
 	// A wider row stores every term of a narrower one, so the number of stored terms identifies their set.
 	termsByCount, termCounts := map[int][]shardTerm{}, map[int]int{}
 	for usedSlots := range current.mixedRows {

@@ -3,7 +3,8 @@ package storage
 import (
 	"context"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
 )
@@ -35,6 +36,6 @@ func (service *Service) verifySamples(ctx context.Context, request sampleRequest
 		return struct{}{}, errkind.Invalid.Errorf("a sample of %d blocks is outside the range 1 to %d", owner.blockCount, maxSampleBlocks)
 	}
 	defer owner.releaseBuffers()
-	_, err := service.readSource(rpc.WithClass(ctx, rpc.ClassConversion), owner, request.Shard, request.Ranges)
+	_, err := service.readSource(qos.WithClass(ctx, qos.ClassConversion), owner, request.Shard, request.Ranges)
 	return struct{}{}, err
 }

@@ -9,12 +9,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"restripe/internal/budget"
-	"restripe/internal/diskthrottle"
-	"restripe/internal/errkind"
+	"restripe/internal/base/budget"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
-	"restripe/internal/shardstore"
+	"restripe/internal/storage/diskthrottle"
+	"restripe/internal/storage/shardstore"
 )
 
 // Each class has budgets of its own, so throttled traffic never holds memory that a client waits for.
@@ -30,7 +32,7 @@ const (
 
 // Service serves the shards of one node.
 type Service struct {
-	self           rpc.NodeID
+	self           topology.NodeID
 	store          *shardstore.Store
 	client         *Client
 	fence          *fence
@@ -38,15 +40,15 @@ type Service struct {
 	admission      admission
 	disk           diskMonitor
 	throttle       diskthrottle.Throttle
-	transferMemory [rpc.ClassCount]*budget.Pool
-	buildMemory    [rpc.ClassCount]*budget.Pool
+	transferMemory [qos.ClassCount]*budget.Pool
+	buildMemory    [qos.ClassCount]*budget.Pool
 }
 
 // RegisterService makes server serve the shards of store as the node self.
-func RegisterService(server *rpc.Server, client *rpc.Client, self rpc.NodeID, store *shardstore.Store, lineage *LineageGuard) *Service {
+func RegisterService(server *rpc.Server, client *rpc.Client, self topology.NodeID, store *shardstore.Store, lineage *LineageGuard) *Service {
 	service := &Service{self: self, store: store, client: NewClient(client), fence: newFence(), lineage: lineage}
 	service.client.local = service
-	for class := range rpc.ClassCount {
+	for class := range qos.ClassCount {
 		service.transferMemory[class] = budget.NewPool(transferMemoryBytes)
 		service.buildMemory[class] = budget.NewPool(buildMemoryBytes)
 	}
@@ -92,7 +94,7 @@ func limitConcurrency[Request, Response any](
 // acquireTransferMemory does not wait for a hung disk. The context of a write would not end that wait,
 // because package rpc notices a closed connection only after the payload has been read.
 func (service *Service) acquireTransferMemory(ctx context.Context, byteCount int64) (budget.Grant, error) {
-	memory := service.transferMemory[rpc.GetClass(ctx)]
+	memory := service.transferMemory[qos.GetClass(ctx)]
 	grant, isGranted := memory.TryAcquireBytes(max(byteCount, minTransferBytes))
 	if isGranted {
 		return grant, nil
@@ -166,7 +168,7 @@ func (service *Service) handleRead(ctx context.Context, request readRequest, _ i
 	if request.RecentLatency > 0 {
 		service.throttle.ReportLatency(request.RecentLatency)
 	}
-	defer service.admission.addLoad(rpc.GetClass(ctx), 1).removeLoad()
+	defer service.admission.addLoad(qos.GetClass(ctx), 1).removeLoad()
 	return service.withArena(ctx, request.Ranges, 2*len(request.Terms)-1, func(owner *arena) error {
 		sum, unreadTags, err := service.readCombination(ctx, owner, request)
 		if corrupt, isCorrupt := errors.AsType[*corruptSourceError](err); isCorrupt {
@@ -190,7 +192,7 @@ func (service *Service) handleWrite(ctx context.Context, request writeRequest, p
 	for _, output := range request.Outputs {
 		bufferCount += 2 * len(output.LocalTerms)
 	}
-	defer service.admission.addLoad(rpc.GetClass(ctx), 1).removeLoad()
+	defer service.admission.addLoad(qos.GetClass(ctx), 1).removeLoad()
 	err := service.withArena(ctx, request.Ranges, bufferCount, func(owner *arena) error {
 		for index := range values {
 			values[index] = owner.allocateBuffer()

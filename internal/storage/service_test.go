@@ -8,19 +8,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
 	"restripe/internal/erasure"
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
 	"restripe/internal/shard"
-	"restripe/internal/shardstore/memfs"
+	"restripe/internal/storage/shardstore/memfs"
 )
 
 // writeBlock writes one valid block to a shard.
-func (volume *testVolume) writeBlock(class rpc.Class, id shard.ID, blockIndex int64) error {
+func (volume *testVolume) writeBlock(class qos.Class, id shard.ID, blockIndex int64) error {
 	ranges, buffer := shard.NewRanges(blockIndex, 1), make(shard.Buffer, shard.GetBufferSize(1))
 	buffer[0] = 1
 	buffer.SetDataTags(id.Volume, id.Role, ranges)
-	return volume.client.WriteShards(rpc.WithClass(volume.ctx, class), volume.getNode(id).Peer, []shard.ID{id}, ranges, []shard.Buffer{buffer})
+	return volume.client.WriteShards(qos.WithClass(volume.ctx, class), volume.getNode(id).Peer, []shard.ID{id}, ranges, []shard.Buffer{buffer})
 }
 
 func (volume *testVolume) auditShard(id shard.ID) error {
@@ -33,13 +33,13 @@ func TestFenceRefusesLateWrites(t *testing.T) {
 	volume.appendFullRow(1)
 	audited, deleted := volume.shards[0], volume.shards[1]
 	require.NoError(t, volume.auditShard(audited))
-	require.ErrorIs(t, volume.writeBlock(rpc.ClassClient, audited, 1), shard.ErrSealed)
+	require.ErrorIs(t, volume.writeBlock(qos.ClassClient, audited, 1), shard.ErrSealed)
 	volume.requireDurable([]shard.ID{audited})
-	require.NoError(t, volume.writeBlock(rpc.ClassRepair, audited, 1))
-	require.NoError(t, volume.writeBlock(rpc.ClassClient, shard.ID{Volume: volumeID + 1}, 0))
+	require.NoError(t, volume.writeBlock(qos.ClassRepair, audited, 1))
+	require.NoError(t, volume.writeBlock(qos.ClassClient, shard.ID{Volume: volumeID + 1}, 0))
 
 	require.NoError(t, volume.client.DeleteShard(volume.ctx, volume.locateShard(deleted)))
-	require.ErrorIs(t, volume.writeBlock(rpc.ClassRepair, deleted, 0), errkind.Conflict)
+	require.ErrorIs(t, volume.writeBlock(qos.ClassRepair, deleted, 0), errkind.Conflict)
 	listed, err := volume.client.ListShards(volume.ctx, volume.getNode(deleted).Peer, volumeID.GetTablet())
 	require.NoError(t, err)
 	require.Empty(t, listed)
@@ -59,7 +59,7 @@ func TestAuditPunchesWriteInFlight(t *testing.T) {
 		return nil
 	})
 	writeResult := make(chan error, 1)
-	go func() { writeResult <- volume.writeBlock(rpc.ClassClient, id, 5) }()
+	go func() { writeResult <- volume.writeBlock(qos.ClassClient, id, 5) }()
 	<-blocked
 	// The delay only gives an audit that ignores the write the time to finish.
 	time.AfterFunc(200*time.Millisecond, func() { close(resumed) })

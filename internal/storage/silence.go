@@ -7,7 +7,9 @@ import (
 	"syscall"
 	"time"
 
-	"restripe/internal/clock"
+	"restripe/internal/base/clock"
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 )
 
@@ -28,14 +30,14 @@ type nodeWatch struct {
 	hasAnswered atomic.Bool
 }
 
-func (client *Client) isSilent(node rpc.NodeID) bool {
+func (client *Client) isSilent(node topology.NodeID) bool {
 	stored, _ := client.watches.Load(node)
 	watch, isWatched := stored.(*nodeWatch)
 	return isWatched && watch.tickCount.Load() >= silenceTickCount && !watch.hasAnswered.Load()
 }
 
 // WatchNode checks peer in the background until it answers, and reports whether it is silent by now.
-func (client *Client) WatchNode(peer rpc.Peer) (isSilent bool) {
+func (client *Client) WatchNode(peer topology.Peer) (isSilent bool) {
 	stored, isRunning := client.watches.LoadOrStore(peer.ID, &nodeWatch{})
 	watch := stored.(*nodeWatch)
 	if watch.requestedAt.Store(new(time.Now())); !isRunning {
@@ -45,23 +47,23 @@ func (client *Client) WatchNode(peer rpc.Peer) (isSilent bool) {
 }
 
 // ListSilentNodes returns the watched nodes that are silent.
-func (client *Client) ListSilentNodes() (nodes []rpc.NodeID) {
+func (client *Client) ListSilentNodes() (nodes []topology.NodeID) {
 	for node := range client.watches.Range {
-		if client.isSilent(node.(rpc.NodeID)) {
-			nodes = append(nodes, node.(rpc.NodeID))
+		if client.isSilent(node.(topology.NodeID)) {
+			nodes = append(nodes, node.(topology.NodeID))
 		}
 	}
 	return nodes
 }
 
 // runWatch overlaps its checks, so that a late answer counts, and a dead connection does not hide the node's return.
-func (client *Client) runWatch(peer rpc.Peer, watch *nodeWatch) {
+func (client *Client) runWatch(peer topology.Peer, watch *nodeWatch) {
 	defer client.watches.Delete(peer.ID)
 	var meter clock.StarvationMeter
 	for !watch.hasAnswered.Load() && time.Since(*watch.requestedAt.Load()) < watchLifetime {
 		go func() {
 			// The gateway already has connections of this class, and later reads can use a new one.
-			ctx, cancel := context.WithTimeout(rpc.WithClass(context.Background(), rpc.ClassClient), watchLifetime)
+			ctx, cancel := context.WithTimeout(qos.WithClass(context.Background(), qos.ClassClient), watchLifetime)
 			defer cancel()
 			_, err := checkMethod.Call(ctx, client.rpc, peer, struct{}{})
 			client.recordAnswer(peer.ID, err)
@@ -76,7 +78,7 @@ func (client *Client) runWatch(peer rpc.Peer, watch *nodeWatch) {
 }
 
 // recordAnswer takes the result of a call to node. A refused connection is an answer: such calls fail at once.
-func (client *Client) recordAnswer(node rpc.NodeID, err error) {
+func (client *Client) recordAnswer(node topology.NodeID, err error) {
 	if watch, isWatched := client.watches.Load(node); isWatched && (!errors.Is(err, rpc.ErrTransport) || errors.Is(err, syscall.ECONNREFUSED)) {
 		watch.(*nodeWatch).hasAnswered.Store(true)
 	}

@@ -12,12 +12,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 	"restripe/internal/erasure"
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
 	"restripe/internal/shard"
-	"restripe/internal/shardstore/memfs"
 	"restripe/internal/storage"
+	"restripe/internal/storage/shardstore/memfs"
 )
 
 // stallTestTimeout is below the 30 seconds after which package rpc ends any stalled call.
@@ -25,7 +26,7 @@ const stallTestTimeout = 25 * time.Second
 
 // startStallingProxy returns peer with the address of a proxy. Each direction of each connection stops after
 // 256 KiB without being closed, and then sends a value to stalled.
-func startStallingProxy(t *testing.T, peer rpc.Peer, stalled chan<- struct{}) rpc.Peer {
+func startStallingProxy(t *testing.T, peer topology.Peer, stalled chan<- struct{}) topology.Peer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	context.AfterFunc(t.Context(), func() { _ = listener.Close() })
@@ -43,7 +44,7 @@ func startStallingProxy(t *testing.T, peer rpc.Peer, stalled chan<- struct{}) rp
 			}
 		}
 	}()
-	return rpc.Peer{ID: peer.ID, Address: listener.Addr().String()}
+	return topology.Peer{ID: peer.ID, Address: listener.Addr().String()}
 }
 
 // newLargestRow returns a row with one used slot that has as many blocks as one transfer can carry.
@@ -57,12 +58,12 @@ func (volume *testVolume) newLargestRow() testRow {
 func TestStalledCallerDoesNotHoldTransferBudget(t *testing.T) {
 	// 15 transfers of the largest size fill the budget of a class.
 	const stalledCount = 15
-	for _, class := range []rpc.Class{rpc.ClassClient, rpc.ClassRepair} {
+	for _, class := range []qos.Class{qos.ClassClient, qos.ClassRepair} {
 		t.Run(class.String(), func(t *testing.T) {
 			t.Parallel()
 			volume := newVolume(t, erasure.Nested, wideProfile)
-			row, ctx := volume.newLargestRow(), rpc.WithClass(volume.ctx, class)
-			writeRow := func(ctx context.Context, peer rpc.Peer) error {
+			row, ctx := volume.newLargestRow(), qos.WithClass(volume.ctx, class)
+			writeRow := func(ctx context.Context, peer topology.Peer) error {
 				return volume.client.WriteShards(ctx, peer, volume.shards[:1], shard.Ranges{row.blocks}, row.chunks)
 			}
 			stalled := make(chan struct{}, stalledCount)
@@ -86,8 +87,8 @@ func TestThrottledBuilderIsNotDisconnected(t *testing.T) {
 	require.NoError(t, volume.nodes[0].store.Write(volume.ctx, volume.shards[0], shard.Ranges{row.blocks}, row.chunks[0]))
 	volume.rows = []testRow{row}
 	for _, builder := range volume.nodes[slotCount:] {
-		builder.Meter.SetLimit(rpc.ClassConversion, 64<<10)
-		time.AfterFunc(4*time.Second, func() { builder.Meter.SetLimit(rpc.ClassConversion, 0) })
+		builder.Meter.SetLimit(qos.ClassConversion, 64<<10)
+		time.AfterFunc(4*time.Second, func() { builder.Meter.SetLimit(qos.ClassConversion, 0) })
 	}
 	var builds errgroup.Group
 	for index := range 27 {
@@ -145,7 +146,7 @@ func TestHungDiskBoundsItsCallsAndRefusesTheRest(t *testing.T) {
 	t.Cleanup(writes.Wait)
 	failures := make(chan error, maxBlockedCount+excessCount)
 	for index := range cap(failures) {
-		writes.Go(func() { failures <- volume.writeBlock(rpc.ClassClient, volume.shards[0], int64(index)) })
+		writes.Go(func() { failures <- volume.writeBlock(qos.ClassClient, volume.shards[0], int64(index)) })
 	}
 	timeout := time.After(stallTestTimeout)
 	for range excessCount {

@@ -5,7 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"restripe/internal/rpc"
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 	"restripe/internal/shard"
 )
 
@@ -15,12 +16,12 @@ const maxReportAge = 100 * time.Millisecond
 // lastReads holds each node's last client read, until its latency has been reported to that node's throttle.
 type lastReads struct {
 	mutex sync.Mutex
-	reads map[rpc.NodeID]timeSpan
+	reads map[topology.NodeID]timeSpan
 }
 
 type timeSpan struct{ start, end time.Time }
 
-func (last *lastReads) recordRead(node rpc.NodeID, startTime time.Time) {
+func (last *lastReads) recordRead(node topology.NodeID, startTime time.Time) {
 	read := timeSpan{startTime, time.Now()}
 	last.mutex.Lock()
 	defer last.mutex.Unlock()
@@ -28,7 +29,7 @@ func (last *lastReads) recordRead(node rpc.NodeID, startTime time.Time) {
 }
 
 // takeLatency returns 0 unless a read from node has just ended.
-func (last *lastReads) takeLatency(node rpc.NodeID) time.Duration {
+func (last *lastReads) takeLatency(node topology.NodeID) time.Duration {
 	last.mutex.Lock()
 	read := last.reads[node]
 	delete(last.reads, node)
@@ -56,7 +57,7 @@ func (service *Service) readShard(ctx context.Context, id shard.ID, ranges shard
 // writeShard durably stores buffer at ranges of a local shard, in the slices that the disk throttle allows.
 func (service *Service) writeShard(ctx context.Context, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
 	return service.runSlices(ctx, false, ranges, buffer, func(ranges shard.Ranges, buffer shard.Buffer) error {
-		return service.fence.runWrite(id, rpc.GetClass(ctx) == rpc.ClassClient, func() error {
+		return service.fence.runWrite(id, qos.GetClass(ctx) == qos.ClassClient, func() error {
 			return service.disk.runTransfer(ctx, func() error { return service.store.Write(ctx, id, ranges, buffer) })
 		})
 	})

@@ -8,7 +8,7 @@ import (
 
 	"restripe/internal/erasure"
 	"restripe/internal/shard"
-	"restripe/internal/shardstore/memfs"
+	"restripe/internal/storage/shardstore/memfs"
 )
 
 // After its first transfer, a disk this slow gets slices of 128 blocks, which end inside the ranges.

@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"restripe/internal/clock"
+	"restripe/internal/base/clock"
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 )
 
@@ -46,8 +48,8 @@ func runWithWatchdog(ctx context.Context, check, work func(context.Context) erro
 }
 
 // checkNode fails if peer is paused or unreachable, or if its disk hangs.
-func (client *Client) checkNode(ctx context.Context, peer rpc.Peer) error {
-	ctx, cancel := context.WithTimeout(rpc.WithClass(ctx, rpc.ClassControl), checkTimeout)
+func (client *Client) checkNode(ctx context.Context, peer topology.Peer) error {
+	ctx, cancel := context.WithTimeout(qos.WithClass(ctx, qos.ClassControl), checkTimeout)
 	defer cancel()
 	if _, err := checkMethod.Call(ctx, client.rpc, peer, struct{}{}); err != nil {
 		return fmt.Errorf("%w: %s: %w", errNodeStalled, peer.Address, err)
@@ -56,7 +58,7 @@ func (client *Client) checkNode(ctx context.Context, peer rpc.Peer) error {
 }
 
 // runWhileHealthy cancels a call without a timeout once checkNode fails for its peer.
-func (client *Client) runWhileHealthy(ctx context.Context, peer rpc.Peer, call func(context.Context) error) error {
+func (client *Client) runWhileHealthy(ctx context.Context, peer topology.Peer, call func(context.Context) error) error {
 	var frameCount atomic.Int64
 	quietCount := 0
 	return runWithWatchdog(ctx, func(checkCtx context.Context) error {
@@ -74,7 +76,7 @@ func (client *Client) runWhileHealthy(ctx context.Context, peer rpc.Peer, call f
 // exchangeWithCaller runs socket I/O of a handler that holds transfer memory. It disconnects a stalled caller
 // as soon as another request waits for that memory. The throttle stalls builders too, so a builder is
 // disconnected only if it also fails a check.
-func (service *Service) exchangeWithCaller(ctx context.Context, builder *rpc.Peer, exchange func() error) error {
+func (service *Service) exchangeWithCaller(ctx context.Context, builder *topology.Peer, exchange func() error) error {
 	var lastByteCount uint64
 	idlePollCount := 0
 	defer clock.StartRepeating(ctx, stallPollInterval, func(ctx context.Context) bool {
@@ -82,7 +84,7 @@ func (service *Service) exchangeWithCaller(ctx context.Context, builder *rpc.Pee
 		if idlePollCount++; err != nil || byteCount != lastByteCount {
 			lastByteCount, idlePollCount = byteCount, 0
 		}
-		if idlePollCount < stallPollCount || !service.transferMemory[rpc.GetClass(ctx)].HasWaiters() {
+		if idlePollCount < stallPollCount || !service.transferMemory[qos.GetClass(ctx)].HasWaiters() {
 			return true
 		}
 		if builder != nil && service.client.checkNode(ctx, *builder) == nil || ctx.Err() != nil {

@@ -10,7 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"restripe/internal/clock"
+	"restripe/internal/base/clock"
+	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 )
 
@@ -96,8 +97,8 @@ func (load hostLoad) isBusierThan(other hostLoad) bool {
 
 // runBalancer moves all leaders off a slow host, and one at a time off a host that has too many.
 func (host *Host) runBalancer() {
-	planHandover := func(maxDelay time.Duration) func(*Leader, rpc.Peer) {
-		return func(leader *Leader, successor rpc.Peer) { leader.RunPlannedHandover(successor, maxDelay) }
+	planHandover := func(maxDelay time.Duration) func(*Leader, topology.Peer) {
+		return func(leader *Leader, successor topology.Peer) { leader.RunPlannedHandover(successor, maxDelay) }
 	}
 	// The long wait of a balancing handover must not delay the detection of a slow host.
 	var balancing errgroup.Group
@@ -125,31 +126,31 @@ func (host *Host) HandOverLeaders() {
 	host.loadMeter.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(host.ctx, handoverTimeout)
 	defer cancel()
-	host.transferLeaders(ctx, host.listLeaders(), func(hostLoad) bool { return true }, func(leader *Leader, successor rpc.Peer) {
+	host.transferLeaders(ctx, host.listLeaders(), func(hostLoad) bool { return true }, func(leader *Leader, successor topology.Peer) {
 		leader.runHandover(ctx, successor)
 	})
 }
 
 // transferLeaders calls handOver concurrently for each leader, with the current voter that has the fewest
 // leaders and whose load isAcceptable, if there is one.
-func (host *Host) transferLeaders(ctx context.Context, leaders []*Leader, isAcceptable func(hostLoad) bool, handOver func(*Leader, rpc.Peer)) {
+func (host *Host) transferLeaders(ctx context.Context, leaders []*Leader, isAcceptable func(hostLoad) bool, handOver func(*Leader, topology.Peer)) {
 	var handovers sync.WaitGroup
 	defer handovers.Wait()
 	loads := host.fetchLoads(ctx, leaders)
 	for _, leader := range leaders {
-		successors := slices.DeleteFunc(host.listSuccessors(leader), func(peer rpc.Peer) bool {
+		successors := slices.DeleteFunc(host.listSuccessors(leader), func(peer topology.Peer) bool {
 			return loads[peer] == nil || loads[peer].IsStopping || !isAcceptable(*loads[peer])
 		})
 		if len(successors) == 0 {
 			continue
 		}
-		successor := slices.MinFunc(successors, func(a, b rpc.Peer) int { return cmp.Compare(loads[a].LeaderCount, loads[b].LeaderCount) })
+		successor := slices.MinFunc(successors, func(a, b topology.Peer) int { return cmp.Compare(loads[a].LeaderCount, loads[b].LeaderCount) })
 		loads[successor].LeaderCount++
 		handovers.Go(func() { handOver(leader, successor) })
 	}
 }
 
-func (host *Host) listSuccessors(leader *Leader) (successors []rpc.Peer) {
+func (host *Host) listSuccessors(leader *Leader) (successors []topology.Peer) {
 	for _, member := range leader.ListMembers() {
 		if id := member.Peer.ID; member.IsVoter && member.IsCurrent && id != host.options.Self.ID && (host.options.MayLead == nil || host.options.MayLead(id)) {
 			successors = append(successors, member.Peer)
@@ -159,10 +160,10 @@ func (host *Host) listSuccessors(leader *Leader) (successors []rpc.Peer) {
 }
 
 // fetchLoads maps each possible successor to its load, or to nil if it does not answer promptly.
-func (host *Host) fetchLoads(ctx context.Context, leaders []*Leader) map[rpc.Peer]*hostLoad {
+func (host *Host) fetchLoads(ctx context.Context, leaders []*Leader) map[topology.Peer]*hostLoad {
 	ctx, cancel := context.WithTimeout(ctx, loadCallTimeout)
 	defer cancel()
-	var peers []rpc.Peer
+	var peers []topology.Peer
 	for _, leader := range leaders {
 		for _, peer := range host.listSuccessors(leader) {
 			if !slices.Contains(peers, peer) {
@@ -172,7 +173,7 @@ func (host *Host) fetchLoads(ctx context.Context, leaders []*Leader) map[rpc.Pee
 	}
 	var calls sync.WaitGroup
 	var mutex sync.Mutex
-	loads := map[rpc.Peer]*hostLoad{}
+	loads := map[topology.Peer]*hostLoad{}
 	for _, peer := range peers {
 		calls.Go(func() {
 			if load, err := loadMethod.Call(ctx, host.options.Client, peer, loadRequest{Format: wireFormat}); err == nil {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/rpc"
+	"restripe/internal/base/topology"
 	"restripe/internal/tablet/replica"
 )
 
@@ -32,7 +32,7 @@ func TestOnlyLastingDelaysCountAsSlowness(t *testing.T) {
 
 func TestHandoverSkipsUnsuitableMembers(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 4, 4, HostOptions{MayLead: func(id rpc.NodeID) bool { return id != 2 }})
+	c := startCluster(t, 4, 4, HostOptions{MayLead: func(id topology.NodeID) bool { return id != 2 }})
 	c.nodes[2].host.HandOverLeaders()
 	// A handover can lapse on a starved machine, and an election can have any result.
 	waitUntil(t, "node 4 leads", func() bool {
@@ -44,7 +44,7 @@ func TestHandoverSkipsUnsuitableMembers(t *testing.T) {
 	})
 	leaders := c.nodes[3].host.listLeaders()
 	c.nodes[0].host.HandOverLeaders()
-	c.nodes[3].host.transferLeaders(t.Context(), leaders, func(hostLoad) bool { return true }, func(_ *Leader, successor rpc.Peer) {
+	c.nodes[3].host.transferLeaders(t.Context(), leaders, func(hostLoad) bool { return true }, func(_ *Leader, successor topology.Peer) {
 		t.Errorf("node %s is the successor, although 1 and 3 are stopping and 2 may not lead", successor.ID)
 	})
 }
@@ -57,7 +57,7 @@ func TestPlannedHandoverWaitsForDelayingWork(t *testing.T) {
 	release, err := leader.DelayHandover(t.Context())
 	require.NoError(t, err)
 	var handover sync.WaitGroup
-	handover.Go(func() { leader.RunPlannedHandover(rpc.Peer{ID: 2}, UrgentHandoverDelay) })
+	handover.Go(func() { leader.RunPlannedHandover(topology.Peer{ID: 2}, UrgentHandoverDelay) })
 	waitUntil(t, "the waiting handover blocks new work", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
 		defer cancel()

@@ -8,7 +8,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet/replica"
 )
@@ -18,14 +19,14 @@ const bootstrapTimeout = 30 * time.Second
 const bootstrapMethod rpc.Method[bootstrapRequest, struct{}] = "tablet.bootstrap"
 
 type bootstrapRequest struct {
-	Format  uint8      `cbor:"1,keyasint"`
-	Tablet  ID         `cbor:"2,keyasint"`
-	Members []rpc.Peer `cbor:"3,keyasint"`
+	Format  uint8           `cbor:"1,keyasint"`
+	Tablet  ID              `cbor:"2,keyasint"`
+	Members []topology.Peer `cbor:"3,keyasint"`
 }
 
 // Bootstrap creates a tablet, and returns once a majority of members has stored it. The others catch
 // up later. It may be repeated at any time, but only with the same members.
-func Bootstrap(ctx context.Context, client *rpc.Client, id ID, members []rpc.Peer) error {
+func Bootstrap(ctx context.Context, client *rpc.Client, id ID, members []topology.Peer) error {
 	if err := checkMembers(members); err != nil {
 		return err
 	}
@@ -56,11 +57,11 @@ func Bootstrap(ctx context.Context, client *rpc.Client, id ID, members []rpc.Pee
 	return nil
 }
 
-func checkMembers(members []rpc.Peer) error {
+func checkMembers(members []topology.Peer) error {
 	if len(members) == 0 {
 		return errkind.Invalid.Errorf("a tablet needs at least one member")
 	}
-	isListed := map[rpc.NodeID]bool{}
+	isListed := map[topology.NodeID]bool{}
 	for _, member := range members {
 		if member.ID == 0 || raft.IsLocalMsgTarget(uint64(member.ID)) || member.Address == "" || isListed[member.ID] {
 			return errkind.Invalid.Errorf("member %v at %q needs an address and a distinct, non-reserved ID", member.ID, member.Address)

@@ -7,7 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"restripe/internal/clock"
+	"restripe/internal/base/clock"
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet/replica"
 )
@@ -94,8 +96,8 @@ func (host *Host) selectClockMembership() replica.Membership {
 }
 
 // listClockPeers returns the other nodes whose clocks are read. It fails if a small tablet has to wait for them.
-func (host *Host) listClockPeers(membership replica.Membership) ([]rpc.Peer, error) {
-	peers := slices.DeleteFunc(slices.Clone(membership.Peers), func(peer rpc.Peer) bool { return peer.ID == host.options.Self.ID })
+func (host *Host) listClockPeers(membership replica.Membership) ([]topology.Peer, error) {
+	peers := slices.DeleteFunc(slices.Clone(membership.Peers), func(peer topology.Peer) bool { return peer.ID == host.options.Self.ID })
 	if len(peers)+1 >= minClockCount || host.options.ListClockWitnesses == nil {
 		return peers, nil
 	}
@@ -103,7 +105,7 @@ func (host *Host) listClockPeers(membership replica.Membership) ([]rpc.Peer, err
 	defer cancel()
 	witnesses, err := host.options.ListClockWitnesses(ctx)
 	for _, witness := range witnesses {
-		isListed := witness.ID == host.options.Self.ID || slices.ContainsFunc(peers, func(peer rpc.Peer) bool { return peer.ID == witness.ID })
+		isListed := witness.ID == host.options.Self.ID || slices.ContainsFunc(peers, func(peer topology.Peer) bool { return peer.ID == witness.ID })
 		if !isListed && len(peers)+1 < minClockCount {
 			peers = append(peers, witness)
 		}
@@ -122,7 +124,7 @@ func (host *Host) sampleClocks(membership replica.Membership) (isDisputed bool) 
 		return false
 	}
 	type result struct {
-		node    rpc.NodeID
+		node    topology.NodeID
 		reading clock.Reading
 		err     error
 	}
@@ -137,13 +139,13 @@ func (host *Host) sampleClocks(membership replica.Membership) (isDisputed bool) 
 		}()
 	}
 	var readings []clock.Reading
-	hasAnswered, hasQuorum := map[rpc.NodeID]bool{}, false
+	hasAnswered, hasQuorum := map[topology.NodeID]bool{}, false
 	for index := range clockCount {
 		if next := <-results; next.err == nil {
 			readings = append(readings, next.reading)
 			hasAnswered[next.node] = true
 		}
-		hasQuorum = membership.HasQuorum(func(id rpc.NodeID) bool { return hasAnswered[id] })
+		hasQuorum = membership.HasQuorum(func(id topology.NodeID) bool { return hasAnswered[id] })
 		if hasQuorum && host.clock.ApplyMedian(readings, clockCount, index == clockCount-1) {
 			return false
 		}
@@ -151,8 +153,8 @@ func (host *Host) sampleClocks(membership replica.Membership) (isDisputed bool) 
 	return hasQuorum
 }
 
-func (host *Host) readClock(peer rpc.Peer) (clock.Reading, error) {
-	ctx, cancel := context.WithTimeout(rpc.WithClass(host.ctx, rpc.ClassControl), probeTimeout)
+func (host *Host) readClock(peer topology.Peer) (clock.Reading, error) {
+	ctx, cancel := context.WithTimeout(qos.WithClass(host.ctx, qos.ClassControl), probeTimeout)
 	defer cancel()
 	sentAt := time.Now()
 	wallTime, err := clockMethod.Call(ctx, host.options.Client, peer, clockRequest{Format: wireFormat})

@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/rpc/rpctest"
 )
 
@@ -19,10 +19,10 @@ func TestWitnessesOutvoteTheOnlyMember(t *testing.T) {
 	t.Parallel()
 	const readTime Method[struct{}, time.Time] = "test.ReadTime"
 	credentials := rpctest.NewCredentials(t)
-	var witnesses []rpc.Peer
+	var witnesses []topology.Peer
 	var answeringCount atomic.Int32
 	for index := range int32(2) {
-		witness := rpctest.StartEndpoint(t, credentials, rpc.Peer{ID: rpc.NodeID(2 + index)})
+		witness := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: topology.NodeID(2 + index)})
 		clockMethod.Handle(witness.Server, func(context.Context, clockRequest) (time.Time, error) {
 			if index >= answeringCount.Load() {
 				return time.Time{}, errkind.Unavailable.Errorf("witness %d is down", index)
@@ -31,19 +31,19 @@ func TestWitnessesOutvoteTheOnlyMember(t *testing.T) {
 		})
 		witnesses = append(witnesses, witness.Peer)
 	}
-	member := rpctest.StartEndpoint(t, credentials, rpc.Peer{ID: 1})
+	member := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1})
 	host, err := OpenHost(HostOptions{
 		Directory: "metadata", FileSystem: vfs.NewMem(), Self: member.Peer, Server: member.Server, Client: member.Client,
-		ListClockWitnesses: func(context.Context) ([]rpc.Peer, error) { return witnesses, nil },
+		ListClockWitnesses: func(context.Context) ([]topology.Peer, error) { return witnesses, nil },
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, host.Close()) })
 	readTime.Handle(host, func(ctx context.Context, leader *Leader, id RequestID, _ struct{}) (time.Time, error) {
 		return Update(ctx, leader, id, "", func(transaction *Transaction) (time.Time, error) { return transaction.GetTime(), nil })
 	})
-	require.NoError(t, Bootstrap(t.Context(), member.Client, 1, []rpc.Peer{member.Peer}))
+	require.NoError(t, Bootstrap(t.Context(), member.Client, 1, []topology.Peer{member.Peer}))
 	require.Eventually(t, func() bool { return host.GetLeader(1) != nil }, time.Minute, time.Millisecond)
-	router := NewRouter(member.Client, func(ID) []rpc.Peer { return []rpc.Peer{member.Peer} })
+	router := NewRouter(member.Client, func(ID) []topology.Peer { return []topology.Peer{member.Peer} })
 
 	// While nothing confirms a time, only the transactions that read it wait.
 	for range witnesses {

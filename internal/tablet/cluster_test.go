@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
 )
@@ -31,9 +32,9 @@ const (
 	incrementMethod Method[string, int64] = "increment"
 	getCountMethod  Method[string, int64] = "getCount"
 	// fillMethod sets a key to the result of newFill.
-	fillMethod          Method[fillRequest, bool] = "fill"
-	hasFillMethod       Method[fillRequest, bool] = "hasFill"
-	changeMembersMethod Method[[]rpc.Peer, bool]  = "changeMembers"
+	fillMethod          Method[fillRequest, bool]     = "fill"
+	hasFillMethod       Method[fillRequest, bool]     = "hasFill"
+	changeMembersMethod Method[[]topology.Peer, bool] = "changeMembers"
 )
 
 func TestMain(m *testing.M) {
@@ -82,7 +83,7 @@ func registerTestMethods(host *Host) {
 			return bytes.Equal(value, newFill(request.ByteCount)), err
 		})
 	})
-	changeMembersMethod.Handle(host, func(ctx context.Context, leader *Leader, _ RequestID, desired []rpc.Peer) (bool, error) {
+	changeMembersMethod.Handle(host, func(ctx context.Context, leader *Leader, _ RequestID, desired []topology.Peer) (bool, error) {
 		return true, leader.ChangeMembers(ctx, desired)
 	})
 }
@@ -96,7 +97,7 @@ func requireTrue[Request any](c *testCluster, method Method[Request, bool], requ
 }
 
 type testNode struct {
-	peer     rpc.Peer
+	peer     topology.Peer
 	disk     *vfs.MemFS
 	endpoint *rpctest.Endpoint
 	// host is nil while the node is stopped.
@@ -113,7 +114,7 @@ type testCluster struct {
 	client      *rpc.Client
 	router      *Router
 	nodes       []*testNode
-	peers       []rpc.Peer
+	peers       []topology.Peer
 }
 
 // newLoopbackAddress avoids 127.0.0.1, where another socket could take the port of a stopped node.
@@ -127,11 +128,11 @@ func startCluster(t testing.TB, nodeCount, memberCount int, options HostOptions)
 	c.client = rpc.NewClient(c.credentials, &rpc.Meter{})
 	t.Cleanup(c.client.Close)
 	for i := range nodeCount {
-		node := &testNode{peer: rpc.Peer{ID: rpc.NodeID(i + 1), Address: newLoopbackAddress()}, disk: vfs.NewCrashableMem()}
+		node := &testNode{peer: topology.Peer{ID: topology.NodeID(i + 1), Address: newLoopbackAddress()}, disk: vfs.NewCrashableMem()}
 		c.startNode(node)
 		c.nodes, c.peers = append(c.nodes, node), append(c.peers, node.peer)
 	}
-	c.router = NewRouter(c.client, func(ID) []rpc.Peer { return c.peers })
+	c.router = NewRouter(c.client, func(ID) []topology.Peer { return c.peers })
 	require.NoError(t, Bootstrap(t.Context(), c.client, testTablet, c.peers[:memberCount]))
 	return c
 }

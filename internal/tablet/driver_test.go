@@ -5,13 +5,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/rpc"
+	"restripe/internal/base/topology"
 	"restripe/internal/tablet/replica"
 )
 
 // countKeepAlives ticks a blocked driver of node 1, and returns the keep-alives queued for nodes 2 and 3.
-func countKeepAlives(t *testing.T, leaderID rpc.NodeID) (counts []int) {
-	peers := []rpc.Peer{{ID: 1}, {ID: 2}, {ID: 3}}
+func countKeepAlives(t *testing.T, leaderID topology.NodeID) (counts []int) {
+	peers := []topology.Peer{{ID: 1}, {ID: 2}, {ID: 3}}
 	d := &driver{host: &Host{options: HostOptions{Self: peers[0]}}, tickSignal: newSignal()}
 	d.status.Store(&replica.Status{Term: 5, Leader: peers[leaderID-1], Membership: replica.Membership{Peers: peers}})
 	for _, peer := range peers[1:] {

@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/tablet/kv"
 )
 
@@ -60,7 +60,7 @@ func openDatabase(options HostOptions, fileSystem *retryingFS) (*pebble.DB, erro
 }
 
 // checkIdentity verifies the format number and the owner of the database, and records them in a new or older one.
-func checkIdentity(database *pebble.DB, self rpc.NodeID) error {
+func checkIdentity(database *pebble.DB, self topology.NodeID) error {
 	expected := binary.BigEndian.AppendUint64([]byte{diskFormat}, uint64(self))
 	source := pebbleSource{reader: database}
 	switch stored := source.Get([]byte(identityKey)); {
@@ -70,7 +70,7 @@ func checkIdentity(database *pebble.DB, self rpc.NodeID) error {
 	case stored[0] < oldestDiskFormat || stored[0] > diskFormat || len(stored) != len(expected):
 		return errkind.Invalid.Errorf("disk format %d is unknown; this version reads formats %d to %d", stored[0], oldestDiskFormat, diskFormat)
 	case !bytes.Equal(stored[1:], expected[1:]):
-		return errkind.Invalid.Errorf("the database belongs to node %v, not %v", rpc.NodeID(binary.BigEndian.Uint64(stored[1:])), self)
+		return errkind.Invalid.Errorf("the database belongs to node %v, not %v", topology.NodeID(binary.BigEndian.Uint64(stored[1:])), self)
 	case stored[0] == diskFormat:
 		return nil
 	}

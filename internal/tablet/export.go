@@ -5,7 +5,8 @@ import (
 	"context"
 	"io"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 )
 
@@ -24,7 +25,7 @@ type Record struct {
 
 // ExportRecords writes one linearizable snapshot of a tablet to output, in key order. It fails with
 // errkind.Unavailable unless leader leads the tablet.
-func ExportRecords(ctx context.Context, client *rpc.Client, leader rpc.Peer, id ID, output io.Writer) error {
+func ExportRecords(ctx context.Context, client *rpc.Client, leader topology.Peer, id ID, output io.Writer) error {
 	_, err := exportMethod.CallStream(ctx, client, leader, exportRequest{wireFormat, id}, nil, func(_ struct{}, payload io.Reader) error {
 		_, err := io.Copy(output, payload)
 		return err

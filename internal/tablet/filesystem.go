@@ -13,7 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"restripe/internal/clock"
+	"restripe/internal/base/clock"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 )
 
 func TestUnknownDiskFormatAndForeignDiskAreRefused(t *testing.T) {
@@ -38,8 +38,8 @@ func TestUnknownWireFormatIsRefused(t *testing.T) {
 }
 
 func TestInvalidMembersAreRefused(t *testing.T) {
-	member := rpc.Peer{ID: 1, Address: "127.0.0.1:1"}
-	for _, members := range [][]rpc.Peer{nil, {{ID: 1}}, {{Address: member.Address}}, {member, member}} {
+	member := topology.Peer{ID: 1, Address: "127.0.0.1:1"}
+	for _, members := range [][]topology.Peer{nil, {{ID: 1}}, {{Address: member.Address}}, {member, member}} {
 		require.ErrorIs(t, checkMembers(members), errkind.Invalid)
 	}
 }

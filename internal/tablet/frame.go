@@ -6,7 +6,7 @@ import (
 	"io"
 	"time"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
 )
 
 const (

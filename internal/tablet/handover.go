@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"restripe/internal/clock"
-	"restripe/internal/rpc"
+	"restripe/internal/base/clock"
+	"restripe/internal/base/topology"
 )
 
 const (
@@ -32,7 +32,7 @@ func (leader *Leader) DelayHandover(ctx context.Context) (release func(), err er
 func (leader *Leader) IsHandoverPending() bool { return leader.pendingHandoverCount.Load() > 0 }
 
 // RunPlannedHandover waits up to maxDelay for the callers of DelayHandover, and then hands over unless successor has fallen behind.
-func (leader *Leader) RunPlannedHandover(successor rpc.Peer, maxDelay time.Duration) {
+func (leader *Leader) RunPlannedHandover(successor topology.Peer, maxDelay time.Duration) {
 	leader.pendingHandoverCount.Add(1)
 	defer leader.pendingHandoverCount.Add(-1)
 	ctx, cancel := context.WithTimeout(leader.ctx, maxDelay)
@@ -46,7 +46,7 @@ func (leader *Leader) RunPlannedHandover(successor rpc.Peer, maxDelay time.Durat
 }
 
 // runHandover returns when the leadership has ended, or after handoverTimeout.
-func (leader *Leader) runHandover(ctx context.Context, successor rpc.Peer) {
+func (leader *Leader) runHandover(ctx context.Context, successor topology.Peer) {
 	ctx, cancel := leader.bindContext(ctx)
 	defer cancel()
 	if leader.TransferLeadership(ctx, successor.ID) == nil {

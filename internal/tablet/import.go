@@ -12,9 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"restripe/internal/clock"
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
+	"restripe/internal/base/clock"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/tablet/kv"
 	"restripe/internal/tablet/replica"
 )
@@ -34,7 +34,7 @@ type OfflineDatabase struct {
 }
 
 // OpenOfflineDatabase opens the directory of the stopped host self.
-func OpenOfflineDatabase(directory string, self rpc.NodeID) (*OfflineDatabase, error) {
+func OpenOfflineDatabase(directory string, self topology.NodeID) (*OfflineDatabase, error) {
 	options := newPebbleOptions()
 	options.ErrorIfNotExists, options.Logger = true, pebbleLogger{fail: func(err error) { panic(err) }}
 	database, err := pebble.Open(directory, options)

@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/tablet/kv"
 	"restripe/internal/tablet/replica"
 )
@@ -67,7 +67,7 @@ func (leader *Leader) GetByteCount() (byteCount int64, err error) {
 // ChangeMembers makes desired the voters and only members. New ones join as learners, and are
 // promoted by joint consensus once all have caught up. Concurrent calls run one after another. After
 // a cancellation or a leader change, any later call resumes from the step that was reached.
-func (leader *Leader) ChangeMembers(ctx context.Context, desired []rpc.Peer) error {
+func (leader *Leader) ChangeMembers(ctx context.Context, desired []topology.Peer) error {
 	if err := checkMembers(desired); err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func (leader *Leader) ChangeMembers(ctx context.Context, desired []rpc.Peer) err
 }
 
 // TransferLeadership starts a handover to the voter successor. It does not wait for the result.
-func (leader *Leader) TransferLeadership(ctx context.Context, successor rpc.NodeID) error {
+func (leader *Leader) TransferLeadership(ctx context.Context, successor topology.NodeID) error {
 	return leader.submitAction(ctx, func() { leader.driver.replica.TransferLeadership(successor) })
 }
 

@@ -9,9 +9,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"restripe/internal/clock"
-	"restripe/internal/codec"
-	"restripe/internal/rpc"
+	"restripe/internal/base/clock"
+	"restripe/internal/base/codec"
+	"restripe/internal/base/topology"
 	"restripe/internal/tablet/replica"
 )
 
@@ -34,7 +34,7 @@ const (
 
 // linkKey gives each peer two links, so that large appends never delay heartbeats.
 type linkKey struct {
-	peer     rpc.Peer
+	peer     topology.Peer
 	isAppend bool
 }
 
@@ -195,7 +195,7 @@ func (host *Host) dropMessages(key linkKey, l *link) {
 	}
 }
 
-func (host *Host) sendStream(peer rpc.Peer, source *frameSource) error {
+func (host *Host) sendStream(peer topology.Peer, source *frameSource) error {
 	ctx, cancel := context.WithCancel(host.ctx)
 	defer cancel()
 	stallTimer := time.AfterFunc(connectTimeout, cancel)

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"restripe/internal/clock"
+	"restripe/internal/base/clock"
 	"restripe/internal/tablet/kv"
 	"restripe/internal/tablet/replica"
 )

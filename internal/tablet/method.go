@@ -5,8 +5,9 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"restripe/internal/codec"
-	"restripe/internal/errkind"
+	"restripe/internal/base/codec"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet/replica"
 )
@@ -21,7 +22,7 @@ type callRequest struct {
 	Request RequestID `cbor:"4,keyasint"`
 	Body    []byte    `cbor:"5,keyasint,omitempty"`
 	// RelayTo, if not 0, is the member to which the receiver forwards the request.
-	RelayTo rpc.NodeID `cbor:"6,keyasint,omitempty"`
+	RelayTo topology.NodeID `cbor:"6,keyasint,omitempty"`
 	// IsOnlyCopy means that no earlier attempt with this ID can have run, or can still run.
 	IsOnlyCopy bool `cbor:"12,keyasint,omitempty"`
 	// IsRelayed means that the sender forwards the request of another process.
@@ -56,12 +57,12 @@ type callReply struct {
 	UnixMicroseconds int64 `cbor:"14,keyasint,omitempty"`
 	// The remaining fields are set only in the reply to a probe.
 	IsLeader   bool               `cbor:"6,keyasint,omitempty"`
-	Leader     rpc.Peer           `cbor:"7,keyasint,omitzero"`
+	Leader     topology.Peer      `cbor:"7,keyasint,omitzero"`
 	Membership replica.Membership `cbor:"8,keyasint,omitzero"`
 	// RecordedMembership is set if it is newer than the node's replica, if any. It leads routers away from former members.
 	RecordedMembership Membership `cbor:"20,keyasint,omitzero"`
 	// AbsentVoters are those for which the replica's recovery is waiting.
-	AbsentVoters []rpc.Peer `cbor:"21,keyasint,omitempty"`
+	AbsentVoters []topology.Peer `cbor:"21,keyasint,omitempty"`
 }
 
 type handlerFunc func(ctx context.Context, leader *Leader, id RequestID, body []byte) ([]byte, error)

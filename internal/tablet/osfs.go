@@ -3,7 +3,7 @@ package tablet
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"restripe/internal/blockingio"
+	"restripe/internal/base/blockingio"
 )
 
 // OSFileSystem is the operating system's file system, with syncs that release their processor.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"restripe/internal/rpc"
+	"restripe/internal/base/topology"
 )
 
 const (
@@ -44,7 +44,7 @@ func (o *outage) resumeProbing() {
 func (r *route) assessOutage() {
 	o := &r.outage
 	answering, refusing := r.classifyMembers()
-	hasQuorum := r.membership.HasQuorum(func(id rpc.NodeID) bool { return slices.Contains(answering, id) })
+	hasQuorum := r.membership.HasQuorum(func(id topology.NodeID) bool { return slices.Contains(answering, id) })
 	o.duration += probeInterval
 	if hasQuorum {
 		o.electionDuration, o.noQuorumDuration = o.electionDuration+probeInterval, 0
@@ -52,7 +52,7 @@ func (r *route) assessOutage() {
 		o.noQuorumDuration += probeInterval
 	}
 	o.refusalDuration += probeInterval
-	if len(refusing) == 0 || r.membership.HasQuorum(func(id rpc.NodeID) bool { return !slices.Contains(refusing, id) }) {
+	if len(refusing) == 0 || r.membership.HasQuorum(func(id topology.NodeID) bool { return !slices.Contains(refusing, id) }) {
 		o.refusalDuration = 0
 	}
 	awaited := r.listAwaitedAddresses(answering)
@@ -80,7 +80,7 @@ func (r *route) assessOutage() {
 }
 
 // classifyMembers counts a member as refusing only if it has done so in the last round.
-func (r *route) classifyMembers() (answering, refusing []rpc.NodeID) {
+func (r *route) classifyMembers() (answering, refusing []topology.NodeID) {
 	for _, member := range r.membership.Peers {
 		switch state := r.probes[path{node: member}]; {
 		case state == nil:
@@ -94,7 +94,7 @@ func (r *route) classifyMembers() (answering, refusing []rpc.NodeID) {
 }
 
 // listAwaitedAddresses returns the voters that answer neither the recovery of an answering member nor this router.
-func (r *route) listAwaitedAddresses(answering []rpc.NodeID) (addresses []string) {
+func (r *route) listAwaitedAddresses(answering []topology.NodeID) (addresses []string) {
 	for _, member := range r.membership.Peers {
 		if !slices.Contains(answering, member.ID) {
 			continue

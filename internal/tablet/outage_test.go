@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 )
 
 var (
@@ -22,7 +22,7 @@ var (
 func newProbedRoute(states ...probeState) *route {
 	r := newRoute(nil, testTablet)
 	for index, state := range states {
-		peer := rpc.Peer{ID: rpc.NodeID(index + 1)}
+		peer := topology.Peer{ID: topology.NodeID(index + 1)}
 		r.probes[path{node: peer}] = &state
 		if index < 7 {
 			r.membership.Peers, r.membership.Voters = append(r.membership.Peers, peer), append(r.membership.Voters, uint64(peer.ID))
@@ -63,7 +63,7 @@ func TestReportedOutageHoldsOnlyUntilAQuorumAnswers(t *testing.T) {
 	measureOutageDelay(r)
 	r.outage.resumeProbing()
 	require.Equal(t, probeInterval, measureOutageDelay(r))
-	*r.probes[path{node: rpc.Peer{ID: 1}}] = answeringMember
+	*r.probes[path{node: topology.Peer{ID: 1}}] = answeringMember
 	require.Greater(t, measureOutageDelay(r), noElectionTimeout)
 }
 

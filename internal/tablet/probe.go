@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"time"
 
-	"restripe/internal/clock"
-	"restripe/internal/rpc"
+	"restripe/internal/base/clock"
+	"restripe/internal/base/topology"
 )
 
 // Delays are counted in probe rounds, which leaves out pauses and starvation of this process.
@@ -49,7 +49,7 @@ type probeState struct {
 	// silence is the probing time since the path last gave a reply or an error.
 	silence time.Duration
 	// absentVoters are those for which the node's recovery was waiting at its last reply.
-	absentVoters []rpc.Peer
+	absentVoters []topology.Peer
 }
 
 func classifyProbe(reply callReply, err error) probeResult {
@@ -93,7 +93,7 @@ func (r *route) startQuickProbes() {
 }
 
 // startProbeRound reports false, and ends the monitoring, if no call waits.
-func (r *route) startProbeRound(candidates []rpc.Peer, areTimeoutsHeld bool) bool {
+func (r *route) startProbeRound(candidates []topology.Peer, areTimeoutsHeld bool) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.waiterCount == 0 {
@@ -113,8 +113,8 @@ func (r *route) startProbeRound(candidates []rpc.Peer, areTimeoutsHeld bool) boo
 	}
 	if len(members) == 0 || r.outage.duration > failingPathDelay || r.outage.refusalDuration > 0 {
 		for _, candidate := range candidates {
-			if !slices.ContainsFunc(members, func(member rpc.Peer) bool {
-				return member == candidate || candidate == rpc.Peer{Address: member.Address}
+			if !slices.ContainsFunc(members, func(member topology.Peer) bool {
+				return member == candidate || candidate == topology.Peer{Address: member.Address}
 			}) {
 				r.startProbe(path{node: candidate})
 			}
@@ -187,7 +187,7 @@ func (r *route) handleProbeReply(p path, reply callReply) {
 		r.confirmLeader(p, reply)
 		return
 	}
-	if p.relay != (rpc.Peer{}) || reply.Leader.Address == p.node.Address {
+	if p.relay != (topology.Peer{}) || reply.Leader.Address == p.node.Address {
 		return
 	}
 	direct := path{node: reply.Leader}

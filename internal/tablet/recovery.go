@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet/replica"
 )
@@ -26,9 +27,9 @@ type declareLostRequest struct {
 
 // PendingRecovery is a replica that has not recovered since its start.
 type PendingRecovery struct {
-	Tablet       ID         `cbor:"1,keyasint"`
-	AbsentVoters []rpc.Peer `cbor:"2,keyasint"`
-	Members      []rpc.Peer `cbor:"3,keyasint"`
+	Tablet       ID              `cbor:"1,keyasint"`
+	AbsentVoters []topology.Peer `cbor:"2,keyasint"`
+	Members      []topology.Peer `cbor:"3,keyasint"`
 }
 
 func (options *HostOptions) setRecoveryDefaults() {
@@ -54,7 +55,7 @@ func (host *Host) ListRecoveringTablets() (ids []ID) {
 }
 
 // DeclareLost passes declaration to the recoveries that are running on host, and returns them. It needs no leader.
-func DeclareLost(ctx context.Context, client *rpc.Client, host rpc.Peer, declaration LossDeclaration) ([]PendingRecovery, error) {
+func DeclareLost(ctx context.Context, client *rpc.Client, host topology.Peer, declaration LossDeclaration) ([]PendingRecovery, error) {
 	return declareLostMethod.Call(ctx, client, host, declareLostRequest{Format: wireFormat, Declaration: declaration})
 }
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"restripe/internal/clock"
+	"restripe/internal/base/clock"
 	"restripe/internal/tablet/kv"
 )
 

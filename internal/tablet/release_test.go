@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/codec"
-	"restripe/internal/rpc"
+	"restripe/internal/base/codec"
+	"restripe/internal/base/topology"
 	"restripe/internal/rpc/rpctest"
 )
 
@@ -26,7 +26,7 @@ func TestOutcomeOfARetriedRequestIsNotReleased(t *testing.T) {
 	t.Parallel()
 	requests, releases := make(chan RequestID, 3), make(chan []RequestID, 3)
 	endpoint := startScriptedMember(t, rpctest.NewCredentials(t), 1, func(_ context.Context, request callRequest) callReply {
-		reply := callReply{IsLeader: true, Leader: rpc.Peer{ID: 1}, Term: 1, Applied: 1, Body: []byte{0}, Disposition: dispositionAnswered, HasOutcome: true}
+		reply := callReply{IsLeader: true, Leader: topology.Peer{ID: 1}, Term: 1, Applied: 1, Body: []byte{0}, Disposition: dispositionAnswered, HasOutcome: true}
 		switch request.Method {
 		case string(releaseMethod):
 			ids, _ := codec.Decode[[]RequestID](request.Body)
@@ -39,7 +39,7 @@ func TestOutcomeOfARetriedRequestIsNotReleased(t *testing.T) {
 		}
 		return reply
 	})
-	router := NewRouter(endpoint.Client, func(ID) []rpc.Peer { return []rpc.Peer{endpoint.Peer} })
+	router := NewRouter(endpoint.Client, func(ID) []topology.Peer { return []topology.Peer{endpoint.Peer} })
 	for range 2 {
 		_, err := scriptedMethod.Call(t.Context(), router, testTablet, "")
 		require.NoError(t, err)

@@ -17,7 +17,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/codec"
+	"restripe/internal/base/codec"
+	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/tablet/kv"
@@ -34,7 +35,7 @@ func countKeys(node *testNode, prefix kv.Prefix) (count int) {
 
 // requireSoleCopy removes every other member, so that node alone answers for key.
 func (c *testCluster) requireSoleCopy(node *testNode, key string, expected int64) {
-	requireTrue(c, changeMembersMethod, []rpc.Peer{node.peer})
+	requireTrue(c, changeMembersMethod, []topology.Peer{node.peer})
 	waitUntil(c.t, "the last member leads", func() bool { return node.host.GetLeader(testTablet) != nil })
 	c.requireCall(getCountMethod, key, expected)
 }
@@ -77,7 +78,7 @@ func TestOldAndEmptyDisksAreHealed(t *testing.T) {
 	c.startNode(followers[0])
 	c.startNode(followers[1])
 	c.waitForCurrentMembers()
-	requireTrue(c, changeMembersMethod, []rpc.Peer{followers[0].peer, followers[1].peer})
+	requireTrue(c, changeMembersMethod, []topology.Peer{followers[0].peer, followers[1].peer})
 	c.requireCall(incrementMethod, "key", 11)
 }
 
@@ -111,7 +112,7 @@ func TestSnapshotThatOutlastsHeartbeatsIsInstalled(t *testing.T) {
 		requireTrue(c, fillMethod, fillRequest{Key: fmt.Sprint("large", i), ByteCount: largeValueBytes})
 	}
 	// The host registers with an unused server, so that endpoint can delay its snapshots.
-	endpoint := rpctest.StartEndpoint(t, c.credentials, rpc.Peer{ID: 2})
+	endpoint := rpctest.StartEndpoint(t, c.credentials, topology.Peer{ID: 2})
 	host, err := OpenHost(HostOptions{
 		Directory: "metadata", FileSystem: vfs.NewMem(), Self: endpoint.Peer, Server: rpc.NewServer(2, c.credentials, endpoint.Meter), Client: endpoint.Client,
 	})
@@ -271,7 +272,7 @@ func TestLeaderThatIsBlockedOnItsDiskSendsKeepAlives(t *testing.T) {
 	c := startCluster(t, 1, 1, HostOptions{})
 	node, leader := c.waitForLeader()
 	// The learner never answers, so the sole voter stays the leader, and awake.
-	learner := rpctest.StartEndpoint(t, c.credentials, rpc.Peer{ID: 2})
+	learner := rpctest.StartEndpoint(t, c.credentials, topology.Peer{ID: 2})
 	var hasKeepAlive atomic.Bool
 	messagesMethod.HandleStream(learner.Server, func(_ context.Context, _ messagesRequest, payload io.Reader, _ rpc.Responder[struct{}]) error {
 		for reader := bufio.NewReader(payload); ; {
@@ -285,7 +286,7 @@ func TestLeaderThatIsBlockedOnItsDiskSendsKeepAlives(t *testing.T) {
 			}
 		}
 	})
-	go func() { _ = leader.ChangeMembers(t.Context(), []rpc.Peer{node.peer, learner.Peer}) }()
+	go func() { _ = leader.ChangeMembers(t.Context(), []topology.Peer{node.peer, learner.Peer}) }()
 	waitUntil(t, "node 2 is a learner", func() bool { return len(leader.ListMembers()) == 2 })
 	isClosingLog := newSignal()
 	node.interceptSyncs(func() error {

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/tablet/replica"
 )
 
@@ -84,7 +84,7 @@ func (r *route) waitForTarget(ctx context.Context) (*target, uint64, error) {
 func (r *route) getTarget() (destination *target, baseIndex uint64, changed <-chan struct{}) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if t := r.target; t != nil && t.path.relay != (rpc.Peer{}) && r.waiterCount == 0 && time.Since(t.createdAt) > relayLifetime {
+	if t := r.target; t != nil && t.path.relay != (topology.Peer{}) && r.waiterCount == 0 && time.Since(t.createdAt) > relayLifetime {
 		r.replaceTarget(nil)
 	}
 	if r.target != nil && !r.target.isSuspect {

@@ -7,8 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"restripe/internal/clock"
-	"restripe/internal/errkind"
+	"restripe/internal/base/clock"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 )
 
@@ -28,14 +30,14 @@ const (
 // goroutines end within seconds of the last call.
 type Router struct {
 	client         *rpc.Client
-	listCandidates func(ID) []rpc.Peer
+	listCandidates func(ID) []topology.Peer
 	routes         sync.Map
 	clock          *clock.Shared
 }
 
 // NewRouter returns a router that starts its search for a leader at listCandidates. Candidates may
 // be stale, dead or non-members, and may have ID 0.
-func NewRouter(client *rpc.Client, listCandidates func(ID) []rpc.Peer) *Router {
+func NewRouter(client *rpc.Client, listCandidates func(ID) []topology.Peer) *Router {
 	return &Router{client: client, listCandidates: listCandidates, clock: clock.NewShared()}
 }
 
@@ -49,16 +51,16 @@ func (router *Router) getRoute(id ID) *route {
 
 // path leads to a node, through relay unless that is zero.
 type path struct {
-	node, relay rpc.Peer
+	node, relay topology.Peer
 }
 
 func (r *route) sendRequest(ctx context.Context, p path, request callRequest) (callReply, error) {
 	request.Format, request.Tablet = wireFormat, r.id
 	firstHop := p.node
-	if p.relay != (rpc.Peer{}) {
+	if p.relay != (topology.Peer{}) {
 		firstHop, request.RelayTo = p.relay, p.node.ID
 	}
-	return callMethod.Call(rpc.WithClass(ctx, rpc.ClassControl), r.router.client, firstHop, request)
+	return callMethod.Call(qos.WithClass(ctx, qos.ClassControl), r.router.client, firstHop, request)
 }
 
 // callLeader keeps the RequestID once an attempt may have been applied.

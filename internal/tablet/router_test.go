@@ -9,8 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/clock"
-	"restripe/internal/errkind"
+	"restripe/internal/base/clock"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
 )
@@ -115,14 +116,14 @@ func TestRouterFindsTheLeaderFromUnreliableSeeds(t *testing.T) {
 	c := startCluster(t, 5, 3, HostOptions{})
 	_, others := c.waitForCurrentMembers()
 	c.crashNodes(c.nodes[4])
-	seeds := []rpc.Peer{c.peers[4], {ID: 99, Address: c.peers[0].Address}, {Address: c.peers[3].Address}, {Address: others[0].peer.Address}}
-	c.router = NewRouter(c.client, func(ID) []rpc.Peer { return seeds })
+	seeds := []topology.Peer{c.peers[4], {ID: 99, Address: c.peers[0].Address}, {Address: c.peers[3].Address}, {Address: others[0].peer.Address}}
+	c.router = NewRouter(c.client, func(ID) []topology.Peer { return seeds })
 	c.requireCall(incrementMethod, "key", 1)
 }
 
 // startScriptedMember serves callMethod with answer in place of a host.
-func startScriptedMember(t *testing.T, credentials *rpc.Credentials, id rpc.NodeID, answer func(context.Context, callRequest) callReply) *rpctest.Endpoint {
-	endpoint := rpctest.StartEndpoint(t, credentials, rpc.Peer{ID: id})
+func startScriptedMember(t *testing.T, credentials *rpc.Credentials, id topology.NodeID, answer func(context.Context, callRequest) callReply) *rpctest.Endpoint {
+	endpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: id})
 	callMethod.Handle(endpoint.Server, func(ctx context.Context, request callRequest) (callReply, error) { return answer(ctx, request), nil })
 	return endpoint
 }
@@ -144,7 +145,7 @@ func TestRouterRelaysAroundAnUnreachableLeader(t *testing.T) {
 		reply.Membership.Peers = nil
 		return reply
 	})
-	c.router = NewRouter(c.client, func(ID) []rpc.Peer { return []rpc.Peer{member.Peer} })
+	c.router = NewRouter(c.client, func(ID) []topology.Peer { return []topology.Peer{member.Peer} })
 	c.incrementRange("key", 1, 3)
 }
 
@@ -179,7 +180,7 @@ func TestExpiredRequestIsRestampedOnlyIfNeverApplied(t *testing.T) {
 	callScript := func(dispositions ...disposition) (baseIndexes []uint64, err error) {
 		requests := make(chan uint64, maxAttemptCount)
 		endpoint := startScriptedMember(t, rpctest.NewCredentials(t), 1, func(_ context.Context, request callRequest) callReply {
-			reply := callReply{IsLeader: true, Leader: rpc.Peer{ID: 1}, Term: 1, Body: []byte{0}}
+			reply := callReply{IsLeader: true, Leader: topology.Peer{ID: 1}, Term: 1, Body: []byte{0}}
 			if request.Method != "" {
 				reply.Disposition = dispositions[len(requests)]
 				requests <- request.Request.BaseIndex
@@ -187,7 +188,7 @@ func TestExpiredRequestIsRestampedOnlyIfNeverApplied(t *testing.T) {
 			reply.Applied = 100 + uint64(len(requests))
 			return reply
 		})
-		router := NewRouter(endpoint.Client, func(ID) []rpc.Peer { return []rpc.Peer{endpoint.Peer} })
+		router := NewRouter(endpoint.Client, func(ID) []topology.Peer { return []topology.Peer{endpoint.Peer} })
 		_, err = scriptedMethod.Call(t.Context(), router, testTablet, "")
 		for range len(requests) {
 			baseIndexes = append(baseIndexes, <-requests)

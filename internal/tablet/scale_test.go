@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"restripe/internal/rpc"
+	"restripe/internal/base/topology"
 )
 
 var (
@@ -48,7 +48,7 @@ func BenchmarkManyTablets(b *testing.B) {
 	c := startCluster(b, *hostCount, 7, HostOptions{FileSystem: vfs.Default})
 	initialMemory, start := getLiveMemory(), time.Now()
 	var ids []ID
-	members := map[ID][]rpc.Peer{}
+	members := map[ID][]topology.Peer{}
 	for id := testTablet + 1; len(ids) < *tabletCount; id++ {
 		for _, index := range rand.Perm(*hostCount)[:7] {
 			members[id] = append(members[id], c.peers[index])
@@ -61,7 +61,7 @@ func BenchmarkManyTablets(b *testing.B) {
 		group.Go(func() error { return Bootstrap(b.Context(), c.client, id, members[id]) })
 	}
 	require.NoError(b, group.Wait())
-	router := NewRouter(c.client, func(id ID) []rpc.Peer { return members[id] })
+	router := NewRouter(c.client, func(id ID) []topology.Peer { return members[id] })
 	callAllTablets(b, router, ids, 1)
 	b.ReportMetric(time.Since(start).Seconds(), "create-s")
 

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"restripe/internal/clock"
-	"restripe/internal/rpc"
+	"restripe/internal/base/clock"
+	"restripe/internal/base/topology"
 	"restripe/internal/tablet/replica"
 )
 
@@ -19,7 +19,7 @@ const (
 // checkLeaderReplies follows a relayed probe, which shows that a router gets the replies of this host, but not those of
 // leader. Raft messages need no replies, so such a leader would keep its followers. If it does not answer this host
 // either, the host stops following it. That costs an election only if a quorum does the same.
-func (host *Host) checkLeaderReplies(leader rpc.Peer) {
+func (host *Host) checkLeaderReplies(leader topology.Peer) {
 	if _, isRunning := host.silenceChecks.LoadOrStore(leader.ID, false); isRunning {
 		return
 	}
@@ -49,7 +49,7 @@ func (host *Host) waitForTicks(ctx context.Context, tickCount int) bool {
 }
 
 // isFromSilentLeader reports whether message would keep a silent peer as the leader, or elect it again.
-func (host *Host) isFromSilentLeader(from rpc.NodeID, message replica.Message) bool {
+func (host *Host) isFromSilentLeader(from topology.NodeID, message replica.Message) bool {
 	isSilent, _ := host.silenceChecks.Load(from)
 	return isSilent == true && (message.IsFromLeader() || message.IsPreVote())
 }

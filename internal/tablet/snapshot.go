@@ -11,7 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet/kv"
 	"restripe/internal/tablet/replica"
@@ -31,7 +32,7 @@ const snapshotMethod rpc.Method[snapshotRequest, struct{}] = "tablet.snapshot"
 // snapshotRequest precedes the records. Each is two frames: a key and a value.
 type snapshotRequest struct {
 	Format uint8                  `cbor:"1,keyasint"`
-	From   rpc.Peer               `cbor:"2,keyasint"`
+	From   topology.Peer          `cbor:"2,keyasint"`
 	Tablet ID                     `cbor:"3,keyasint"`
 	Header replica.SnapshotHeader `cbor:"4,keyasint"`
 }

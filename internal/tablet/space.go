@@ -7,9 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"restripe/internal/clock"
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
+	"restripe/internal/base/clock"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/tablet/kv"
 	"restripe/internal/tablet/replica"
 )
@@ -25,11 +25,11 @@ const (
 // so a leader's view of a member that responds is about a second old.
 type spaceMonitor struct {
 	isLow atomic.Bool
-	// lowPeers holds the rpc.NodeID of each peer whose latest report said so.
+	// lowPeers holds the topology.NodeID of each peer whose latest report said so.
 	lowPeers sync.Map
 }
 
-func (monitor *spaceMonitor) recordReport(sender rpc.NodeID, isLow bool) {
+func (monitor *spaceMonitor) recordReport(sender topology.NodeID, isLow bool) {
 	if isLow {
 		monitor.lowPeers.Store(sender, nil)
 	} else {
@@ -60,14 +60,14 @@ func (host *Host) runSpaceMonitor() {
 	}
 }
 
-func (host *Host) isLowOnSpace(id rpc.NodeID) bool {
+func (host *Host) isLowOnSpace(id topology.NodeID) bool {
 	_, isReported := host.space.lowPeers.Load(id)
 	return isReported || id == host.options.Self.ID && host.space.isLow.Load()
 }
 
 // checkVoterSpace returns nil if the tablet can lose the voters that are low on space, since every voter stores
 // every write and so they will fill up. The others must be a quorum now, and remain one after a further failure.
-func checkVoterSpace(members []Member, isLow func(rpc.NodeID) bool) error {
+func checkVoterSpace(members []Member, isLow func(topology.NodeID) bool) error {
 	var lowAddresses []string
 	var voterCount, usableCount int
 	for _, member := range members {

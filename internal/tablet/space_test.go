@@ -12,8 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 )
 
 func TestTabletGrowsOnlyIfItCanLoseTheVotersThatAreLowOnSpace(t *testing.T) {
@@ -25,9 +25,9 @@ func TestTabletGrowsOnlyIfItCanLoseTheVotersThatAreLowOnSpace(t *testing.T) {
 	} {
 		var members []Member
 		for index, state := range states {
-			members = append(members, Member{Peer: rpc.Peer{ID: rpc.NodeID(index)}, IsVoter: state != 'x', IsCurrent: state != 'd'})
+			members = append(members, Member{Peer: topology.Peer{ID: topology.NodeID(index)}, IsVoter: state != 'x', IsCurrent: state != 'd'})
 		}
-		err := checkVoterSpace(members, func(id rpc.NodeID) bool { return states[id] == 'l' || states[id] == 'x' })
+		err := checkVoterSpace(members, func(id topology.NodeID) bool { return states[id] == 'l' || states[id] == 'x' })
 		require.Equal(t, expected, errkind.GetKind(err), "members %s: %v", states, err)
 	}
 }

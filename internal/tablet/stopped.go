@@ -6,8 +6,8 @@ import (
 	"syscall"
 	"time"
 
-	"restripe/internal/clock"
-	"restripe/internal/rpc"
+	"restripe/internal/base/clock"
+	"restripe/internal/base/topology"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 
 // checkPeer follows a broken stream, or another member's pre-vote. If peer refuses connections, its process has ended, and the tablets
 // that it led need not wait for their election timeouts.
-func (host *Host) checkPeer(peer rpc.Peer) {
+func (host *Host) checkPeer(peer topology.Peer) {
 	if peer.ID == 0 || peer.ID == host.options.Self.ID || len(host.listFollowersOf(peer.ID)) == 0 {
 		return
 	}
@@ -36,13 +36,13 @@ func (host *Host) checkPeer(peer rpc.Peer) {
 }
 
 // replaceLeader makes the followers of leaderID campaign without waiting for their election timeouts.
-func (host *Host) replaceLeader(leaderID rpc.NodeID) {
+func (host *Host) replaceLeader(leaderID topology.NodeID) {
 	for _, d := range host.listFollowersOf(leaderID) {
 		d.offerAction(func() { d.replaceStoppedLeader(leaderID) })
 	}
 }
 
-func (host *Host) listFollowersOf(leaderID rpc.NodeID) (followers []*driver) {
+func (host *Host) listFollowersOf(leaderID topology.NodeID) (followers []*driver) {
 	for _, d := range host.listDrivers() {
 		if d.status.Load().Leader.ID == leaderID {
 			followers = append(followers, d)
@@ -51,7 +51,7 @@ func (host *Host) listFollowersOf(leaderID rpc.NodeID) (followers []*driver) {
 	return followers
 }
 
-func (host *Host) isRefusingConnections(peer rpc.Peer) bool {
+func (host *Host) isRefusingConnections(peer topology.Peer) bool {
 	ctx, cancel := context.WithTimeout(host.ctx, peerCheckTimeout)
 	defer cancel()
 	for attempt := range peerCheckCount {
@@ -65,7 +65,7 @@ func (host *Host) isRefusingConnections(peer rpc.Peer) bool {
 	return false
 }
 
-func (d *driver) replaceStoppedLeader(leaderID rpc.NodeID) {
+func (d *driver) replaceStoppedLeader(leaderID topology.NodeID) {
 	if delay, campaign := d.replica.ReportStopped(leaderID); campaign != nil {
 		time.AfterFunc(delay, func() { d.offerAction(campaign) })
 	}

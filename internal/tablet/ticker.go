@@ -3,7 +3,7 @@ package tablet
 import (
 	"time"
 
-	"restripe/internal/clock"
+	"restripe/internal/base/clock"
 	"restripe/internal/tablet/replica"
 )
 

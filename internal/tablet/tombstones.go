@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"restripe/internal/clock"
+	"restripe/internal/base/clock"
 )
 
 const (

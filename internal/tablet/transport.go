@@ -6,8 +6,9 @@ import (
 	"context"
 	"io"
 
-	"restripe/internal/codec"
-	"restripe/internal/errkind"
+	"restripe/internal/base/codec"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet/replica"
 )
@@ -19,10 +20,10 @@ const messagesMethod rpc.Method[messagesRequest, struct{}] = "tablet.messages"
 
 // messagesRequest precedes frames that each hold a list of tabletMessage.
 type messagesRequest struct {
-	Format       uint8    `cbor:"1,keyasint"`
-	From         rpc.Peer `cbor:"2,keyasint"`
-	RestoreEpoch uint32   `cbor:"3,keyasint,omitempty"`
-	IsLowOnSpace bool     `cbor:"9,keyasint,omitempty"`
+	Format       uint8         `cbor:"1,keyasint"`
+	From         topology.Peer `cbor:"2,keyasint"`
+	RestoreEpoch uint32        `cbor:"3,keyasint,omitempty"`
+	IsLowOnSpace bool          `cbor:"9,keyasint,omitempty"`
 }
 
 type tabletMessage struct {
@@ -71,7 +72,7 @@ func (host *Host) receiveMessages(_ context.Context, request messagesRequest, pa
 	}
 }
 
-func (host *Host) deliverMessage(from rpc.Peer, id ID, message replica.Message) (err error) {
+func (host *Host) deliverMessage(from topology.Peer, id ID, message replica.Message) (err error) {
 	if host.isFromSilentLeader(from.ID, message) {
 		return nil
 	}
@@ -90,7 +91,7 @@ func (host *Host) deliverMessage(from rpc.Peer, id ID, message replica.Message) 
 	return err
 }
 
-func (host *Host) answerPollWithoutReplica(id ID, from rpc.Peer, poll replica.Message) {
+func (host *Host) answerPollWithoutReplica(id ID, from topology.Peer, poll replica.Message) {
 	if !host.enterTask() {
 		return
 	}

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"restripe/internal/codec"
-	"restripe/internal/errkind"
+	"restripe/internal/base/codec"
+	"restripe/internal/base/errkind"
 	"restripe/internal/tablet/kv"
 )
 

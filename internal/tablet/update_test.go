@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
 )
 
 func startSingleLeader(t *testing.T, options HostOptions) *Leader {

@@ -17,7 +17,7 @@ import (
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
-	"restripe/internal/shardstore/memfs"
+	"restripe/internal/storage/shardstore/memfs"
 )
 
 // stage is the progress of a conversion according to the volume record.

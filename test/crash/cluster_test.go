@@ -19,15 +19,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
-	"restripe/internal/clock"
+	"restripe/internal/base/clock"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/devcluster"
+	"restripe/internal/devtools/devcluster"
+	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
-	"restripe/internal/shardstore/memfs"
-	"restripe/internal/workload"
+	"restripe/internal/storage/shardstore/memfs"
 )
 
 const (

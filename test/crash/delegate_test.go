@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/cluster"
-	"restripe/internal/coordinator"
+	"restripe/internal/control/coordinator"
 	"restripe/internal/erasure"
 )
 

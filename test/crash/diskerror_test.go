@@ -16,11 +16,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 	"restripe/internal/server"
-	"restripe/internal/shardstore/memfs"
+	"restripe/internal/storage/shardstore/memfs"
 	"restripe/internal/tablet"
-	"restripe/internal/workload"
 )
 
 var transientErrors = []syscall.Errno{syscall.EMFILE, syscall.EIO}

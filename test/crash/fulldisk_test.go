@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
+	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
-	"restripe/internal/shardstore/memfs"
-	"restripe/internal/workload"
+	"restripe/internal/storage/shardstore/memfs"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	"restripe/internal/config"
 	"restripe/internal/server"
-	"restripe/internal/shardstore/memfs"
+	"restripe/internal/storage/shardstore/memfs"
 )
 
 // metadataInjector runs before every call to a node's metadata file system. It may block or fail the call.

@@ -8,7 +8,7 @@ import (
 
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
-	"restripe/internal/shardstore/memfs"
+	"restripe/internal/storage/shardstore/memfs"
 )
 
 // fileCounts describes the files of the volume under test.

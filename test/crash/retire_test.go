@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/config"
-	"restripe/internal/controller"
+	"restripe/internal/control/controller"
 	"restripe/internal/metadata"
 )
 

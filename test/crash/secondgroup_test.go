@@ -13,7 +13,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/config"
-	"restripe/internal/controller"
+	"restripe/internal/control/controller"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"

@@ -9,12 +9,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/devtools/workload"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
-	"restripe/internal/shardstore"
-	"restripe/internal/shardstore/memfs"
+	"restripe/internal/storage/shardstore"
+	"restripe/internal/storage/shardstore/memfs"
 	"restripe/internal/tablet"
-	"restripe/internal/workload"
 )
 
 // worstSlotLosses leave a stripe with no spare chunk: data of each half, all parity, and data with parity.

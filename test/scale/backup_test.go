@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
-	"restripe/internal/coordinator"
+	"restripe/internal/control/coordinator"
 	"restripe/internal/server"
 )
 

@@ -12,13 +12,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
-	"restripe/internal/clock"
+	"restripe/internal/base/clock"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/controller"
-	"restripe/internal/devcluster"
+	"restripe/internal/control/controller"
+	"restripe/internal/devtools/devcluster"
+	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
-	"restripe/internal/object"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet"
 )

@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
+	"restripe/internal/base/codec"
 	"restripe/internal/cluster"
-	"restripe/internal/codec"
-	"restripe/internal/controller"
+	"restripe/internal/control/controller"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"

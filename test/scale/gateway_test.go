@@ -12,11 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
-	"restripe/internal/clock"
+	"restripe/internal/base/clock"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
+	"restripe/internal/devtools/workload"
 	"restripe/internal/metadata"
-	"restripe/internal/workload"
 )
 
 var gatewayRate = flag.Float64("rate", 300, "requests per second of BenchmarkGateway")

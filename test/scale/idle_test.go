@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/config"
-	"restripe/internal/devcluster"
+	"restripe/internal/devtools/devcluster"
 )
 
 const idleWindow = 20 * time.Second

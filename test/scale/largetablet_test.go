@@ -16,7 +16,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/cluster"
-	"restripe/internal/controller"
+	"restripe/internal/control/controller"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"restripe/internal/object"
+	"restripe/internal/gateway/object"
 )
 
 // startLoad repeats request in clientCount closed loops. stop reports their rate and latency, and returns the rate.

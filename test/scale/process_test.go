@@ -27,7 +27,7 @@ import (
 
 	"restripe/internal/config"
 	"restripe/internal/server"
-	"restripe/internal/shardstore/memfs"
+	"restripe/internal/storage/shardstore/memfs"
 )
 
 // childVariable makes the test binary run the nodes that its standard input describes.

@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/metadata"
-	"restripe/internal/rpc"
 	"restripe/internal/server"
 	"restripe/internal/tablet"
 )
@@ -34,7 +34,7 @@ func (c *scaleCluster) importRecords(load func(importFunc) error) {
 		for _, stopped := range c.servers {
 			stopped.sendSignal(syscall.SIGTERM)
 		}
-		databases := map[rpc.NodeID]*tablet.OfflineDatabase{}
+		databases := map[topology.NodeID]*tablet.OfflineDatabase{}
 		for _, stopped := range c.servers {
 			require.NoError(c.tb, stopped.command.Wait())
 			id := findNode(clusterMap, stopped).ID

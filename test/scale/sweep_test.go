@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"restripe/internal/admin"
-	"restripe/internal/controller"
+	"restripe/internal/control/controller"
 	"restripe/internal/metadata"
 )
 

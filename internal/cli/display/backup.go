@@ -8,7 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"restripe/internal/backup"
+	"restripe/internal/admin/backup"
 )
 
 // PrintBackup describes a backup that has been verified.

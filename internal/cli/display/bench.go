@@ -7,7 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"restripe/internal/workload"
+	"restripe/internal/devtools/workload"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"restripe/internal/admin"
-	"restripe/internal/coordinator"
-	"restripe/internal/drivestats"
-	"restripe/internal/durability"
+	"restripe/internal/admin/drivestats"
+	"restripe/internal/control/coordinator"
+	"restripe/internal/control/durability"
 )
 
 // maxPrintedRate, in failures per disk-year, is where a percentage stops being informative.

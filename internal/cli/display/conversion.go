@@ -14,7 +14,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"restripe/internal/admin"
-	"restripe/internal/controller"
+	"restripe/internal/control/controller"
 	"restripe/internal/metadata"
 )
 

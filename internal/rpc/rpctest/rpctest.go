@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 )
 
@@ -23,14 +24,14 @@ func NewCredentials(t testing.TB) *rpc.Credentials {
 
 // Endpoint is a running server and a client that share a meter.
 type Endpoint struct {
-	Peer   rpc.Peer
+	Peer   topology.Peer
 	Server *rpc.Server
 	Client *rpc.Client
 	Meter  *rpc.Meter
 }
 
 // StartEndpoint serves as peer until Close or the end of the test. An empty address selects a free port.
-func StartEndpoint(t testing.TB, credentials *rpc.Credentials, peer rpc.Peer) *Endpoint {
+func StartEndpoint(t testing.TB, credentials *rpc.Credentials, peer topology.Peer) *Endpoint {
 	if peer.Address == "" {
 		peer.Address = "127.0.0.1:0"
 	}

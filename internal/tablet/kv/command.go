@@ -1,8 +1,8 @@
 package kv
 
 import (
-	"restripe/internal/codec"
-	"restripe/internal/errkind"
+	"restripe/internal/base/codec"
+	"restripe/internal/base/errkind"
 )
 
 const commandFormat = 1

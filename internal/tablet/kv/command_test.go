@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/errkind"
+	"restripe/internal/base/errkind"
 	"restripe/internal/tablet/kv"
 	"restripe/internal/tablet/kv/kvtest"
 )

@@ -3,7 +3,7 @@ package replica
 import (
 	"slices"
 
-	"restripe/internal/rpc"
+	"restripe/internal/base/topology"
 )
 
 // A lost voter uses up one of the tolerated faults, so a recovery assumes one stale disk fewer. It always assumes one,
@@ -50,22 +50,22 @@ func (r *Replica) tickAbsences() {
 	}
 }
 
-func (r *Replica) isReplying(id rpc.NodeID) bool {
+func (r *Replica) isReplying(id topology.NodeID) bool {
 	tick, isFound := r.recovery.replyTicks[id]
 	return isFound && r.tick-tick <= responsiveTicks
 }
 
 // isLost requires the recorded membership, because silence is also what former members hear from each other.
-func (r *Replica) isLost(id rpc.NodeID) bool {
+func (r *Replica) isLost(id topology.NodeID) bool {
 	current := r.recovery.absences[id]
 	return r.hasRecordedMembership && (current.isDeclaredLost || current.silentTickCount > max(r.options.GetRepairDelayTicks(), responsiveTicks))
 }
 
 // listAbsentVoters returns the voters that a recovery is polling without success.
-func (r *Replica) listAbsentVoters() []rpc.Peer {
+func (r *Replica) listAbsentVoters() []topology.Peer {
 	if r.recovery == nil {
 		return nil
 	}
 	membership := r.getNewestMembership()
-	return slices.DeleteFunc(slices.Clone(membership.Peers), func(peer rpc.Peer) bool { return !membership.isVoter(peer.ID) || r.isReplying(peer.ID) })
+	return slices.DeleteFunc(slices.Clone(membership.Peers), func(peer topology.Peer) bool { return !membership.isVoter(peer.ID) || r.isReplying(peer.ID) })
 }

@@ -5,7 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"restripe/internal/rpc"
+	"restripe/internal/base/topology"
 )
 
 // Two committed logs can conflict only after more faults than recovery tolerates. Raft assumes that they never do: it
@@ -62,7 +62,7 @@ func (r *Replica) admitLeaderMessage(message *raftpb.Message) bool {
 	case kind == raftpb.MsgSnap && r.conflictsWithSnapshot(r.stagedSnapshot.header),
 		kind == raftpb.MsgApp && r.conflictsWithAppend(message, min(applied, message.GetCommit())):
 		r.options.Logger.Error("stopped a replica whose committed log conflicts with the leader's; its data is kept",
-			"leader", r.getPeer(rpc.NodeID(message.GetFrom())).Address, "leader_term", message.GetTerm(), "applied_index", applied)
+			"leader", r.getPeer(topology.NodeID(message.GetFrom())).Address, "leader_term", message.GetTerm(), "applied_index", applied)
 		r.storage.markDiverged()
 		r.needsSync, r.recovery = true, nil
 		r.forgetLeader()

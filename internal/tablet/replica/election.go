@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"restripe/internal/rpc"
+	"restripe/internal/base/topology"
 )
 
 // campaignSpacing exceeds a round of pre-votes, plus the spread with which members notice a stopped leader.
@@ -15,7 +15,7 @@ const campaignSpacing = 10 * time.Millisecond
 
 // ReportStopped says that the process of member id has ended or answers no calls. If that was the leader, the driver calls
 // campaign after delay, which differs among the members. A wrong report costs at most an election.
-func (r *Replica) ReportStopped(id rpc.NodeID) (delay time.Duration, campaign func()) {
+func (r *Replica) ReportStopped(id topology.NodeID) (delay time.Duration, campaign func()) {
 	if id != r.leaderID || r.role != raft.StateFollower {
 		return 0, nil
 	}
@@ -45,7 +45,7 @@ func (r *Replica) tickElection() {
 func (r *Replica) tickLeader() {
 	r.node.Tick()
 	r.observeNode()
-	isHeard := func(id rpc.NodeID) bool {
+	isHeard := func(id topology.NodeID) bool {
 		return id == r.options.Self.ID || r.tick-max(r.tenure.responseTicks[id], r.leaderTick) < checkQuorumTicks
 	}
 	if r.tenure != nil && r.role == raft.StateLeader && !r.storage.Membership.HasQuorum(isHeard) {
@@ -95,7 +95,7 @@ func getCandidateLog(request *raftpb.Message) EntryID {
 
 func (r *Replica) notePreVoteRequest(request *raftpb.Message) {
 	switch {
-	case rpc.NodeID(request.GetFrom()) == r.leaderID:
+	case topology.NodeID(request.GetFrom()) == r.leaderID:
 		// The leader has stepped down. It wins again within the delay, unless it cannot receive.
 		r.forgetLeader()
 		r.shortenElectionTimer(quickCampaignTicks + r.random.Uint64N(quickCampaignTicks))
@@ -133,7 +133,7 @@ func (r *Replica) raiseTerm(term uint64) {
 }
 
 func (r *Replica) receiveRaft(message *raftpb.Message) {
-	from := rpc.NodeID(message.GetFrom())
+	from := topology.NodeID(message.GetFrom())
 	if r.storage.isEmpty() && isLeaderMessage(message) {
 		r.leaderTick = r.tick
 	}

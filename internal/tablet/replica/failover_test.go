@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/rpc"
+	"restripe/internal/base/topology"
 	"restripe/internal/tablet/kv"
 )
 
@@ -23,10 +23,10 @@ func measureFailover(t *testing.T, seed uint64, injectFault func(*simulator)) ti
 	s.runFor(s.drawDuration(time.Second))
 	if s.drawChance(0.5) {
 		// The last entry reaches only some members.
-		s.isBlocked = func(from, _ rpc.NodeID, _ Message) bool { return from == 1 && s.drawChance(0.5) }
+		s.isBlocked = func(from, _ topology.NodeID, _ Message) bool { return from == 1 && s.drawChance(0.5) }
 		s.checker.submitWrite(s.getNode(1))
 		s.runFor(time.Millisecond)
-		s.isBlocked = func(_, _ rpc.NodeID, _ Message) bool { return false }
+		s.isBlocked = func(_, _ topology.NodeID, _ Message) bool { return false }
 	}
 	faultTime := s.now
 	injectFault(s)
@@ -39,9 +39,9 @@ func TestFailoverDelayInVirtualTime(t *testing.T) {
 		"leader crashed":     func(s *simulator) { s.crashNode(s.getNode(1)) },
 		"three paused":       func(s *simulator) { s.nodes[0].isPaused, s.nodes[1].isPaused, s.nodes[6].isPaused = true, true, true },
 		"three partitioned":  func(s *simulator) { s.isolateGroup(1, 3, 4) },
-		"leader only sends":  func(s *simulator) { s.isBlocked = func(_, to rpc.NodeID, _ Message) bool { return to == 1 } },
-		"three only send":    func(s *simulator) { s.isBlocked = func(_, to rpc.NodeID, _ Message) bool { return to <= 3 } },
-		"three only receive": func(s *simulator) { s.isBlocked = func(from, _ rpc.NodeID, _ Message) bool { return from <= 3 } },
+		"leader only sends":  func(s *simulator) { s.isBlocked = func(_, to topology.NodeID, _ Message) bool { return to == 1 } },
+		"three only send":    func(s *simulator) { s.isBlocked = func(_, to topology.NodeID, _ Message) bool { return to <= 3 } },
+		"three only receive": func(s *simulator) { s.isBlocked = func(from, _ topology.NodeID, _ Message) bool { return from <= 3 } },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -65,7 +65,7 @@ func TestElectionEndsWhenSyncsOutlastItsTimeout(t *testing.T) {
 }
 
 func TestKeepAlivesPreserveTheTerm(t *testing.T) {
-	for _, blocked := range [][]rpc.NodeID{{1}, {2, 3, 4, 5, 6, 7}} {
+	for _, blocked := range [][]topology.NodeID{{1}, {2, 3, 4, 5, 6, 7}} {
 		runScenario(t, func(s *simulator) {
 			term := s.getNode(1).replica.term
 			for range 30 {
@@ -100,7 +100,7 @@ func TestLargeAppendIsNotRepeatedWhileAFollowerSyncs(t *testing.T) {
 	s := startScenario(t, 0)
 	leader, appendCount := s.getNode(1), 0
 	s.minSyncDelay = 2 * time.Second
-	s.isBlocked = func(_, to rpc.NodeID, message Message) bool {
+	s.isBlocked = func(_, to topology.NodeID, message Message) bool {
 		if to == 2 && message.Raft != nil && len(message.Raft.Body.GetEntries()) > 0 {
 			appendCount++
 		}

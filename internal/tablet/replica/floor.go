@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"restripe/internal/rpc"
+	"restripe/internal/base/topology"
 )
 
 // This file decides from poll replies alone whether a recovery may go on. A member is stale if its disk has lost
@@ -11,20 +11,20 @@ import (
 // replySet is what one recovery knows about the members.
 type replySet struct {
 	// replies holds each member's latest reply, direct or relayed. A reply is a durable promise, so it never expires.
-	replies map[rpc.NodeID]PollReply
+	replies map[topology.NodeID]PollReply
 	// minTerm is the term that a member must have reached for its reply to count.
 	minTerm uint64
 	// isLost reports whether a member counts against the fault tolerance.
-	isLost func(rpc.NodeID) bool
+	isLost func(topology.NodeID) bool
 	// assumesNoOldDisk is the operator's override. It applies once only lost and empty voters are uncounted.
 	assumesNoOldDisk bool
 }
 
-func (set replySet) isCounted(id rpc.NodeID) bool {
+func (set replySet) isCounted(id topology.NodeID) bool {
 	return set.replies[id].Last.Index > 0 && set.replies[id].Term >= set.minTerm
 }
 
-func (set replySet) isEmpty(id rpc.NodeID) bool {
+func (set replySet) isEmpty(id topology.NodeID) bool {
 	reply, isFound := set.replies[id]
 	return isFound && reply.Last.Index == 0
 }
@@ -34,7 +34,7 @@ func (set replySet) isEmpty(id rpc.NodeID) bool {
 func (set replySet) getMaxStaleCount(voters []uint64) int {
 	emptyCount, lostCount, awaitedCount := 0, 0, 0
 	for _, voter := range voters {
-		switch id := rpc.NodeID(voter); {
+		switch id := topology.NodeID(voter); {
 		case set.isEmpty(id):
 			emptyCount++
 		case set.isLost(id):
@@ -56,8 +56,8 @@ func (set replySet) getMaxStaleCount(voters []uint64) int {
 func (set replySet) intersectsEveryQuorum(voters []uint64, staleCount int, limit EntryID) bool {
 	recoveredCount, unrecoveredCount := 0, 0
 	for _, voter := range voters {
-		switch reply := set.replies[rpc.NodeID(voter)]; {
-		case !set.isCounted(rpc.NodeID(voter)) || limit.isBefore(reply.Last):
+		switch reply := set.replies[topology.NodeID(voter)]; {
+		case !set.isCounted(topology.NodeID(voter)) || limit.isBefore(reply.Last):
 		case reply.IsRecovered:
 			recoveredCount++
 		default:

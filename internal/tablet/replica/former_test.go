@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/rpc"
+	"restripe/internal/base/topology"
 	"restripe/internal/tablet/kv/kvtest"
 )
 
@@ -27,7 +27,7 @@ func replaceAllMembers(t *testing.T, seed uint64, voterCount, oldCount int) (s *
 	for _, node := range returning[:3] {
 		s.crashNode(node)
 	}
-	var successors []rpc.Peer
+	var successors []topology.Peer
 	for _, node := range s.nodes[voterCount:] {
 		successors = append(successors, node.peer)
 	}
@@ -105,7 +105,7 @@ func TestRecordThatLagsAChangeElectsNoFormerMember(t *testing.T) {
 func TestLeaderThatTheRecordExcludesStepsDown(t *testing.T) {
 	runScenario(t, func(s *simulator) {
 		successor := s.getNode(8).peer
-		recorded := Membership{Term: 100, Index: 1000, Peers: []rpc.Peer{successor}, Voters: []uint64{uint64(successor.ID)}}
+		recorded := Membership{Term: 100, Index: 1000, Peers: []topology.Peer{successor}, Voters: []uint64{uint64(successor.ID)}}
 		s.getRecordedMembership = func(*simulatedNode) (Membership, bool) { return recorded, true }
 		s.runFor(2 * TickInterval)
 		require.Empty(t, s.listLeaders())

@@ -5,7 +5,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"restripe/internal/rpc"
+	"restripe/internal/base/topology"
 )
 
 const (
@@ -44,7 +44,7 @@ func (r *Replica) Wake() {
 func (r *Replica) noteActivity() { r.isIdle, r.activeTick = false, r.tick }
 
 // noteMessage follows the handling of each message. Only heartbeats and their responses preserve idleness.
-func (r *Replica) noteMessage(from rpc.NodeID, message Message) {
+func (r *Replica) noteMessage(from topology.NodeID, message Message) {
 	switch {
 	case message.IsIdle && from == r.leaderID && r.recovery == nil:
 		r.isIdle = true
@@ -71,7 +71,7 @@ func (r *Replica) isSettled() bool {
 	}
 	isSettled := true
 	r.node.WithProgress(func(progressID uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id := rpc.NodeID(progressID); id != r.options.Self.ID && r.isResponsive(id) {
+		if id := topology.NodeID(progressID); id != r.options.Self.ID && r.isResponsive(id) {
 			isSettled = isSettled && progress.Match == r.storage.Applied && r.tick-r.tenure.responseTicks[id] <= heartbeatTicks+1
 		}
 	})

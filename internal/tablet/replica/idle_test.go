@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/rpc"
+	"restripe/internal/base/topology"
 )
 
 func (s *simulator) waitUntilIdle() {
@@ -65,7 +65,7 @@ func TestIdleTabletReplacesItsLeader(t *testing.T) {
 }
 
 // reportStopped tells every replica, rightly or not, that the process of id has ended.
-func (s *simulator) reportStopped(id rpc.NodeID) {
+func (s *simulator) reportStopped(id topology.NodeID) {
 	for _, node := range s.nodes {
 		if node.replica == nil {
 			continue

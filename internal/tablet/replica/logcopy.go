@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"restripe/internal/rpc"
+	"restripe/internal/base/topology"
 )
 
 // A recovering replica waits for a log at its floor, and broken links can keep each holder of one from winning an election.
@@ -41,7 +41,7 @@ func (r *Replica) tickLogCopy() {
 }
 
 // receiveLogRequest relays the request, and answers it if this replica's log is higher than the requester's.
-func (r *Replica) receiveLogRequest(from rpc.NodeID, message Message) {
+func (r *Replica) receiveLogRequest(from topology.NodeID, message Message) {
 	if r.leaderID != 0 {
 		return
 	}
@@ -62,7 +62,7 @@ func (r *Replica) receiveLogRequest(from rpc.NodeID, message Message) {
 }
 
 // sendLogCopy sends up to maxAppendBytes of the entries after previousIndex. The recipient forwards them to a non-zero requester.
-func (r *Replica) sendLogCopy(to, requester rpc.NodeID, previousIndex uint64) {
+func (r *Replica) sendLogCopy(to, requester topology.NodeID, previousIndex uint64) {
 	s := r.storage
 	entries, err := s.Entries(previousIndex+1, s.getLastID().Index+1, maxAppendBytes)
 	if err != nil {

@@ -8,9 +8,9 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
-	"restripe/internal/codec"
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
+	"restripe/internal/base/codec"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 )
 
 // maxCurrentLag is the number of committed entries that a member may lack and still be current.
@@ -22,7 +22,7 @@ type Membership struct {
 	// Term and Index are those of the committed entry that produced this membership.
 	Term, Index uint64
 	// Peers lists all members. Those in neither voter list are learners.
-	Peers  []rpc.Peer
+	Peers  []topology.Peer
 	Voters []uint64
 	// OutgoingVoters is not empty during joint consensus.
 	OutgoingVoters []uint64
@@ -30,7 +30,7 @@ type Membership struct {
 
 // Member is a leader's view of one member.
 type Member struct {
-	Peer    rpc.Peer
+	Peer    topology.Peer
 	IsVoter bool
 	// IsCurrent means recently responsive, recovered and caught up.
 	IsCurrent bool
@@ -38,7 +38,7 @@ type Member struct {
 	HasDiverged bool
 }
 
-func listIDs(peers []rpc.Peer) []uint64 {
+func listIDs(peers []topology.Peer) []uint64 {
 	ids := make([]uint64, len(peers))
 	for i, peer := range peers {
 		ids[i] = uint64(peer.ID)
@@ -46,20 +46,20 @@ func listIDs(peers []rpc.Peer) []uint64 {
 	return ids
 }
 
-func containsPeer(peers []rpc.Peer, id rpc.NodeID) bool {
-	return slices.ContainsFunc(peers, func(peer rpc.Peer) bool { return peer.ID == id })
+func containsPeer(peers []topology.Peer, id topology.NodeID) bool {
+	return slices.ContainsFunc(peers, func(peer topology.Peer) bool { return peer.ID == id })
 }
 
-func (membership Membership) isVoter(id rpc.NodeID) bool {
+func (membership Membership) isVoter(id topology.NodeID) bool {
 	return slices.Contains(membership.Voters, uint64(id)) || slices.Contains(membership.OutgoingVoters, uint64(id))
 }
 
 // HasQuorum reports whether the members that satisfy isCounted are a majority of each voter list.
-func (membership Membership) HasQuorum(isCounted func(rpc.NodeID) bool) bool {
+func (membership Membership) HasQuorum(isCounted func(topology.NodeID) bool) bool {
 	hasMajority := func(voters []uint64) bool {
 		count := 0
 		for _, id := range voters {
-			if isCounted(rpc.NodeID(id)) {
+			if isCounted(topology.NodeID(id)) {
 				count++
 			}
 		}
@@ -81,7 +81,7 @@ func (membership Membership) buildConfState() *raftpb.ConfState {
 }
 
 type membershipChange struct {
-	desired  []rpc.Peer
+	desired  []topology.Peer
 	complete func()
 	// startTick is when the change was requested.
 	startTick uint64
@@ -89,7 +89,7 @@ type membershipChange struct {
 
 // ChangeMembers makes desired the voters and only members, and then calls complete. It replaces any
 // earlier request, and lapses with the tenure. A nil desired only cancels.
-func (r *Replica) ChangeMembers(desired []rpc.Peer, complete func()) {
+func (r *Replica) ChangeMembers(desired []topology.Peer, complete func()) {
 	if r.tenure == nil {
 		return
 	}
@@ -102,7 +102,7 @@ func (r *Replica) ChangeMembers(desired []rpc.Peer, complete func()) {
 
 // TransferLeadership asks the voter successor to take over once it has the whole log. Proposals wait meanwhile.
 // If it has not taken over within raftElectionTicks, this replica goes on leading.
-func (r *Replica) TransferLeadership(successor rpc.NodeID) {
+func (r *Replica) TransferLeadership(successor topology.NodeID) {
 	if r.isLeading() {
 		r.noteActivity()
 		r.node.TransferLeader(uint64(successor))
@@ -124,7 +124,7 @@ func (r *Replica) ListMembers() []Member {
 }
 
 // isCurrent relies on a member that holds an entry of this term being above any recovery floor.
-func (r *Replica) isCurrent(id rpc.NodeID) bool {
+func (r *Replica) isCurrent(id topology.NodeID) bool {
 	if id == r.options.Self.ID {
 		return true
 	}
@@ -137,7 +137,7 @@ func (r *Replica) isCurrent(id rpc.NodeID) bool {
 	return r.isResponsive(id) && match >= r.tenure.termStartIndex && match+maxCurrentLag >= r.storage.Applied
 }
 
-func (r *Replica) isResponsive(id rpc.NodeID) bool {
+func (r *Replica) isResponsive(id topology.NodeID) bool {
 	tick, isKnown := r.tenure.responseTicks[id]
 	return isKnown && r.tick-tick <= responsiveTicks
 }
@@ -159,7 +159,7 @@ func (r *Replica) advanceMembership() {
 }
 
 // planChange returns nil while it has to wait, and when nothing is left to do.
-func (r *Replica) planChange(current Membership, desired []rpc.Peer) *raftpb.ConfChangeV2 {
+func (r *Replica) planChange(current Membership, desired []topology.Peer) *raftpb.ConfChangeV2 {
 	var learnerChanges, voterChanges []*raftpb.ConfChangeSingle
 	isCaughtUp := true
 	for _, peer := range desired {
@@ -191,7 +191,7 @@ func (r *Replica) planChange(current Membership, desired []rpc.Peer) *raftpb.Con
 		return nil
 	}
 	// Responses from before the request can be old, if the tablet was idle.
-	isAnswering := func(id rpc.NodeID) bool {
+	isAnswering := func(id topology.NodeID) bool {
 		return id == r.options.Self.ID || r.isCurrent(id) && r.tenure.responseTicks[id] >= r.tenure.change.startTick
 	}
 	if !isCaughtUp || !(Membership{Voters: listIDs(desired)}).HasQuorum(isAnswering) {
@@ -200,13 +200,13 @@ func (r *Replica) planChange(current Membership, desired []rpc.Peer) *raftpb.Con
 	return &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Changes: voterChanges}
 }
 
-func buildChange(kind raftpb.ConfChangeType, id rpc.NodeID) *raftpb.ConfChangeSingle {
+func buildChange(kind raftpb.ConfChangeType, id topology.NodeID) *raftpb.ConfChangeSingle {
 	return &raftpb.ConfChangeSingle{Type: &kind, NodeId: new(uint64(id))}
 }
 
 // selectPeer returns the address that change sets, if any.
-func selectPeer(desired []rpc.Peer, change *raftpb.ConfChangeSingle) []rpc.Peer {
-	return slices.DeleteFunc(slices.Clone(desired), func(peer rpc.Peer) bool { return uint64(peer.ID) != change.GetNodeId() })
+func selectPeer(desired []topology.Peer, change *raftpb.ConfChangeSingle) []topology.Peer {
+	return slices.DeleteFunc(slices.Clone(desired), func(peer topology.Peer) bool { return uint64(peer.ID) != change.GetNodeId() })
 }
 
 func (r *Replica) proposeChange(change *raftpb.ConfChangeV2) {
@@ -236,10 +236,10 @@ func (r *Replica) applyChange(entry *raftpb.Entry) error {
 	if err := proto.Unmarshal(entry.GetData(), change); err != nil {
 		return errkind.Corrupt.Errorf("membership change: %w", err)
 	}
-	var candidates []rpc.Peer
+	var candidates []topology.Peer
 	if len(change.GetContext()) > 0 {
 		var err error
-		if candidates, err = codec.Decode[[]rpc.Peer](change.GetContext()); err != nil {
+		if candidates, err = codec.Decode[[]topology.Peer](change.GetContext()); err != nil {
 			return errkind.Corrupt.Errorf("membership change: %w", err)
 		}
 	}

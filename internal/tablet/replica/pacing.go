@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"restripe/internal/rpc"
+	"restripe/internal/base/topology"
 )
 
 // minAppendBytesPerTick is the lowest speed at which a follower is expected to receive and sync an append.
@@ -17,7 +17,7 @@ const minAppendBytesPerTick = 256 << 10
 
 // pacing saves a leader's messages during one term. It only drops and delays them, as a network may.
 type pacing struct {
-	followers map[rpc.NodeID]*followerPacing
+	followers map[topology.NodeID]*followerPacing
 	// readQuorum and appendQuorum get their messages at once.
 	readQuorum, appendQuorum fastestQuorum
 	// isReadStarting is set while Raft's pending heartbeats are those of a new read index request.
@@ -43,25 +43,25 @@ type fastestQuorum struct {
 	size    int
 }
 
-func (quorum *fastestQuorum) rankMembers(membership Membership, getPosition func(rpc.NodeID) uint64) {
+func (quorum *fastestQuorum) rankMembers(membership Membership, getPosition func(topology.NodeID) uint64) {
 	if quorum.ranking == nil {
 		quorum.ranking = listIDs(membership.Peers)
 	}
 	slices.SortStableFunc(quorum.ranking, func(a, b uint64) int {
-		return cmp.Compare(getPosition(rpc.NodeID(b)), getPosition(rpc.NodeID(a)))
+		return cmp.Compare(getPosition(topology.NodeID(b)), getPosition(topology.NodeID(a)))
 	})
 	for quorum.size = 1; quorum.size < len(quorum.ranking) && !membership.HasQuorum(quorum.hasMember); {
 		quorum.size++
 	}
 }
 
-func (quorum *fastestQuorum) hasMember(id rpc.NodeID) bool {
+func (quorum *fastestQuorum) hasMember(id topology.NodeID) bool {
 	return slices.Contains(quorum.ranking[:quorum.size], uint64(id))
 }
 
-func (p *pacing) getFollower(id rpc.NodeID) *followerPacing {
+func (p *pacing) getFollower(id topology.NodeID) *followerPacing {
 	if p.followers == nil {
-		p.followers = map[rpc.NodeID]*followerPacing{}
+		p.followers = map[topology.NodeID]*followerPacing{}
 	}
 	if p.followers[id] == nil {
 		p.followers[id] = &followerPacing{}
@@ -72,7 +72,7 @@ func (p *pacing) getFollower(id rpc.NodeID) *followerPacing {
 // noteHeartbeatResponse reads Raft's heartbeat context, which is the number of read index requests so far.
 func (p *pacing) noteHeartbeatResponse(response *raftpb.Message) {
 	if context := response.GetContext(); len(context) == 8 {
-		follower := p.getFollower(rpc.NodeID(response.GetFrom()))
+		follower := p.getFollower(topology.NodeID(response.GetFrom()))
 		follower.readPosition = max(follower.readPosition, binary.LittleEndian.Uint64(context))
 	}
 }
@@ -82,7 +82,7 @@ func (r *Replica) requestReadIndex(context []byte) {
 	r.node.ReadIndex(context)
 	r.pacing.isReadStarting, r.output.IsReadStarted = true, true
 	r.pacing.getFollower(r.options.Self.ID).readPosition = ^uint64(0)
-	r.pacing.readQuorum.rankMembers(r.storage.Membership, func(id rpc.NodeID) uint64 { return r.pacing.getFollower(id).readPosition })
+	r.pacing.readQuorum.rankMembers(r.storage.Membership, func(id topology.NodeID) uint64 { return r.pacing.getFollower(id).readPosition })
 }
 
 // HasUnconfirmedRead reports whether a read index request is in flight.
@@ -103,21 +103,21 @@ func (r *Replica) broadcastHeartbeat() {
 
 func (r *Replica) rankAppendQuorum() {
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		follower := r.pacing.getFollower(rpc.NodeID(id))
+		follower := r.pacing.getFollower(topology.NodeID(id))
 		follower.match, follower.isReplicating = progress.Match, progress.State == tracker.StateReplicate
 	})
-	r.pacing.appendQuorum.rankMembers(r.storage.Membership, func(id rpc.NodeID) uint64 { return r.pacing.getFollower(id).match })
+	r.pacing.appendQuorum.rankMembers(r.storage.Membership, func(id topology.NodeID) uint64 { return r.pacing.getFollower(id).match })
 }
 
 func (r *Replica) sendHeartbeat(message *raftpb.Message) {
-	if !r.pacing.isReadStarting || r.pacing.readQuorum.hasMember(rpc.NodeID(message.GetTo())) {
+	if !r.pacing.isReadStarting || r.pacing.readQuorum.hasMember(topology.NodeID(message.GetTo())) {
 		r.sendPaced(message, false)
 	}
 }
 
 // sendAppend requires rankAppendQuorum since Raft's last step.
 func (r *Replica) sendAppend(message *raftpb.Message) {
-	to := rpc.NodeID(message.GetTo())
+	to := topology.NodeID(message.GetTo())
 	follower := r.pacing.getFollower(to)
 	// Elections and handovers wait for the commit of a term's first entry and of membership changes.
 	isSteady := r.isLeading() && follower.isReplicating && follower.sentCommit >= max(r.tenure.termStartIndex, r.tenure.changeIndex)
@@ -148,5 +148,5 @@ func (r *Replica) isRepetition(follower *followerPacing, message *raftpb.Message
 
 func (r *Replica) sendPaced(message *raftpb.Message, mayWait bool) {
 	wrapped := Message{Raft: &RaftMessage{Body: message}, IsIdle: r.isIdle && message.GetType() == raftpb.MsgHeartbeat}
-	r.output.Envelopes = append(r.output.Envelopes, Envelope{To: r.getPeer(rpc.NodeID(message.GetTo())), Message: wrapped, MayWait: mayWait})
+	r.output.Envelopes = append(r.output.Envelopes, Envelope{To: r.getPeer(topology.NodeID(message.GetTo())), Message: wrapped, MayWait: mayWait})
 }

@@ -4,7 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
-	"restripe/internal/rpc"
+	"restripe/internal/base/topology"
 	"restripe/internal/tablet/kv"
 )
 
@@ -72,7 +72,7 @@ func (r *Replica) findNeededIndex() uint64 {
 		if progress.State == tracker.StateProbe {
 			index = progress.Next - 1
 		}
-		if r.isResponsive(rpc.NodeID(id)) && index >= r.storage.Truncated.Index && !r.exceedsLogBounds(index, catchUpFactor) {
+		if r.isResponsive(topology.NodeID(id)) && index >= r.storage.Truncated.Index && !r.exceedsLogBounds(index, catchUpFactor) {
 			needed = min(needed, index)
 		}
 	})

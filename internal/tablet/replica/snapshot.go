@@ -4,7 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"restripe/internal/rpc"
+	"restripe/internal/base/topology"
 )
 
 type stagedSnapshot struct {
@@ -13,12 +13,12 @@ type stagedSnapshot struct {
 }
 
 type snapshotRequest struct {
-	to   rpc.NodeID
+	to   topology.NodeID
 	term uint64
 }
 
 // sendSnapshot defers the header to the end of Flush, when it matches what the driver will read.
-func (r *Replica) sendSnapshot(to rpc.NodeID, term uint64) {
+func (r *Replica) sendSnapshot(to topology.NodeID, term uint64) {
 	r.snapshotRequests = append(r.snapshotRequests, snapshotRequest{to: to, term: term})
 }
 
@@ -31,7 +31,7 @@ func (r *Replica) emitSnapshots() {
 }
 
 // ReportSnapshot says whether an OutgoingSnapshot reached its recipient.
-func (r *Replica) ReportSnapshot(to rpc.NodeID, isDelivered bool) {
+func (r *Replica) ReportSnapshot(to topology.NodeID, isDelivered bool) {
 	status := raft.SnapshotFailure
 	if isDelivered {
 		status = raft.SnapshotFinish
@@ -41,7 +41,7 @@ func (r *Replica) ReportSnapshot(to rpc.NodeID, isDelivered bool) {
 
 // InstallSnapshot offers the data that the driver has written under a new, non-zero generation.
 // The replica either switches to that generation or deletes it.
-func (r *Replica) InstallSnapshot(from rpc.Peer, header SnapshotHeader, generation uint64) error {
+func (r *Replica) InstallSnapshot(from topology.Peer, header SnapshotHeader, generation uint64) error {
 	if err := r.processReady(); err != nil {
 		return err
 	}

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"restripe/internal/rpc"
+	"restripe/internal/base/topology"
 	"restripe/internal/tablet/kv/kvtest"
 )
 
@@ -36,7 +36,7 @@ func failOnPanic(t *testing.T) {
 	}
 }
 
-func listNodeIDs(nodes []*simulatedNode) (ids []rpc.NodeID) {
+func listNodeIDs(nodes []*simulatedNode) (ids []topology.NodeID) {
 	for _, node := range nodes {
 		ids = append(ids, node.peer.ID)
 	}
@@ -50,7 +50,7 @@ func listDurableStates(nodes []*simulatedNode) (states []*kvtest.Store) {
 	return states
 }
 
-func (s *simulator) listNodes(peers []rpc.Peer) (nodes []*simulatedNode) {
+func (s *simulator) listNodes(peers []topology.Peer) (nodes []*simulatedNode) {
 	for _, peer := range peers {
 		nodes = append(nodes, s.getNode(peer.ID))
 	}
@@ -83,7 +83,7 @@ func (s *simulator) declareLost(lost []*simulatedNode, assumesNoOldDisk bool) {
 }
 
 // findLeader returns the first of candidates that serves within timeout, or nil.
-func (s *simulator) findLeader(timeout time.Duration, candidates ...rpc.NodeID) (leader *simulatedNode) {
+func (s *simulator) findLeader(timeout time.Duration, candidates ...topology.NodeID) (leader *simulatedNode) {
 	s.runUntil(timeout, func() bool {
 		for _, node := range s.listLeaders() {
 			if leader == nil && slices.Contains(candidates, node.peer.ID) && node.replica.isLeading() {

@@ -7,9 +7,9 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"restripe/internal/codec"
-	"restripe/internal/errkind"
-	"restripe/internal/rpc"
+	"restripe/internal/base/codec"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/tablet/kv"
 )
 
@@ -161,7 +161,7 @@ func deleteRangeUnlessEmpty(store kv.Store, start, end []byte) {
 
 // initialize writes the state that all first members share. It acts as a snapshot at index 1, so
 // an empty replica can only start from a snapshot, which carries the membership.
-func (s *storage) initialize(members []rpc.Peer) {
+func (s *storage) initialize(members []topology.Peer) {
 	s.CurrentTerm, s.Commit, s.Applied, s.Truncated = max(s.CurrentTerm, 1), 1, 1, EntryID{Term: 1, Index: 1}
 	s.Membership = Membership{Term: 1, Index: 1, Peers: members, Voters: listIDs(members)}
 	s.history, s.isDirty = termHistory{s.Truncated}, true

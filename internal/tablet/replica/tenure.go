@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"restripe/internal/rpc"
+	"restripe/internal/base/topology"
 	"restripe/internal/tablet/kv"
 )
 
@@ -24,9 +24,9 @@ type tenure struct {
 	// termStartIndex is that of the current term's empty entry.
 	termStartIndex uint64
 	lastIndex      uint64
-	responseTicks  map[rpc.NodeID]uint64
+	responseTicks  map[topology.NodeID]uint64
 	// divergedIDs holds the members whose latest response was Message.HasDiverged.
-	divergedIDs map[rpc.NodeID]bool
+	divergedIDs map[topology.NodeID]bool
 
 	queuedProposals []proposal
 	// pendingProposals are in the log, in index order.
@@ -78,7 +78,7 @@ func (r *Replica) ConfirmRead(complete func()) {
 
 func (r *Replica) startTerm() {
 	if r.tenure == nil {
-		r.tenure = &tenure{responseTicks: map[rpc.NodeID]uint64{}, divergedIDs: map[rpc.NodeID]bool{}}
+		r.tenure = &tenure{responseTicks: map[topology.NodeID]uint64{}, divergedIDs: map[topology.NodeID]bool{}}
 	}
 	// Raft has just appended the term's empty entry. A candidate's earlier entries are all stored.
 	r.tenure.termStartIndex = r.storage.getLastID().Index + 1

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/rpc"
+	"restripe/internal/base/topology"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/tablet"
 )
@@ -20,7 +20,7 @@ const startTimeout = 30 * time.Second
 // system. It stops at the end of the test.
 func StartLeader(t testing.TB) *tablet.Leader {
 	t.Helper()
-	endpoint := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), rpc.Peer{ID: 1})
+	endpoint := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 1})
 	leaders := make(chan *tablet.Leader, 1)
 	host, err := tablet.OpenHost(tablet.HostOptions{
 		Directory: "metadata", FileSystem: vfs.NewMem(), Self: endpoint.Peer, Server: endpoint.Server, Client: endpoint.Client,
@@ -28,7 +28,7 @@ func StartLeader(t testing.TB) *tablet.Leader {
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, host.Close()) })
-	require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, 1, []rpc.Peer{endpoint.Peer}))
+	require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, 1, []topology.Peer{endpoint.Peer}))
 	select {
 	case leader := <-leaders:
 		return leader

@@ -1,0 +1,139 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/base/clock"
+	"restripe/internal/base/errkind"
+	"restripe/internal/cluster"
+	"restripe/internal/control/controller"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+const (
+	maxExportAttemptCount = 10
+	exportRetryDelay      = 200 * time.Millisecond
+	stallTimeout          = 30 * time.Second
+)
+
+// Create writes a backup into directory, which must not exist, and verifies it. After a failure it removes the directory.
+func Create(ctx context.Context, client *cluster.Client, clusterID, directory string) (*Manifest, error) {
+	startedAt, err := client.SyncTime(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Mkdir(directory, 0o700); errors.Is(err, fs.ErrExist) {
+		return nil, errkind.Conflict.Errorf("%s already exists: a backup needs a new directory", directory)
+	} else if err != nil {
+		return nil, err
+	}
+	backup := &Backup{directory: directory, Manifest: Manifest{
+		FormatVersion: formatVersion, ClusterID: clusterID, StartedAt: startedAt, Files: map[tablet.ID]TabletFile{},
+	}}
+	if err := backup.writeFiles(ctx, client); err != nil {
+		return nil, errors.Join(err, os.RemoveAll(directory))
+	}
+	return &backup.Manifest, nil
+}
+
+// writeFiles exports the root last, so that its epochs are at least those in the other tablets' records.
+func (backup *Backup) writeFiles(ctx context.Context, client *cluster.Client) error {
+	clusterMap, err := client.SyncMap(ctx)
+	if err != nil {
+		return err
+	}
+	for _, ids := range [][]tablet.ID{clusterMap.ListObjectTablets(), {metadata.RootTablet}} {
+		if err := backup.exportTablets(ctx, client, ids); err != nil {
+			return err
+		}
+	}
+	if err := backup.verifyFiles(); err != nil {
+		return err
+	}
+	encoded, err := json.MarshalIndent(backup.Manifest, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(filepath.Join(backup.directory, manifestFileName), append(encoded, '\n'), 0o600); err != nil {
+		return err
+	}
+	return errors.Join(syncDirectory(backup.directory), syncDirectory(filepath.Join(backup.directory, "..")))
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func (backup *Backup) exportTablets(ctx context.Context, client *cluster.Client, ids []tablet.ID) error {
+	var mutex sync.Mutex
+	exports, ctx := errgroup.WithContext(ctx)
+	exports.SetLimit(tabletConcurrency)
+	for _, id := range ids {
+		exports.Go(func() error {
+			path := getTabletPath(backup.directory, id)
+			file, err := exportTablet(ctx, client, id, path)
+			// A tablet whose leader has changed or failed is exported again from its start.
+			for attemptCount := 1; attemptCount < maxExportAttemptCount && errors.Is(err, errkind.Unavailable) && clock.Sleep(ctx, exportRetryDelay) == nil; attemptCount++ {
+				file, err = exportTablet(ctx, client, id, path)
+			}
+			if err != nil {
+				return fmt.Errorf("export tablet %d: %w", id, err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			backup.Files[id] = file
+			return nil
+		})
+	}
+	return exports.Wait()
+}
+
+func exportTablet(ctx context.Context, client *cluster.Client, id tablet.ID, path string) (TabletFile, error) {
+	membership, err := controller.GetMembership.Call(ctx, client.Router, id, metadata.Empty{})
+	if err != nil {
+		return TabletFile{}, err
+	}
+	clusterMap, err := client.SyncMap(ctx)
+	if err != nil {
+		return TabletFile{}, err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return TabletFile{}, err
+	}
+	exportCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	digest := newFileDigest()
+	stall := stallTimer{time.AfterFunc(stallTimeout, cancel)}
+	defer stall.Stop()
+	err = tablet.ExportRecords(exportCtx, client.RPC, clusterMap.Nodes[membership.Leader].GetPeer(), id, io.MultiWriter(file, digest, stall))
+	if err != nil && exportCtx.Err() != nil && ctx.Err() == nil {
+		err = errkind.Unavailable.Errorf("the leader sent nothing for %s", stallTimeout)
+	}
+	return digest.describeFile(), errors.Join(err, file.Sync(), file.Close())
+}
+
+// stallTimer restarts with each write.
+type stallTimer struct{ *time.Timer }
+
+func (timer stallTimer) Write(data []byte) (int, error) {
+	timer.Reset(stallTimeout)
+	return len(data), nil
+}

@@ -1,0 +1,230 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/control/controller"
+	"restripe/internal/control/coordinator"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/shard"
+	"restripe/internal/tablet"
+)
+
+const (
+	batchBytes = 1 << 20
+	// batchConcurrency batches of a tablet are in flight. Their keys are distinct, so they may commit in any order.
+	batchConcurrency = 4
+	// batchBucketCount buckets with the largest lifecycle rules fit in a transaction.
+	batchBucketCount = 8
+)
+
+// RestoreOptions name the cluster to restore.
+type RestoreOptions struct {
+	ClusterID string
+	// Seeds are the addresses of the empty metadata servers that get the tablets.
+	Seeds []string
+	// MaxMissingNodeCount bounds the storage nodes of the backup that need not answer.
+	MaxMissingNodeCount int
+}
+
+// RestoreReport describes a finished restore.
+type RestoreReport struct {
+	BackupTime       time.Time `json:"backup_time"`
+	TabletCount      int       `json:"tablet_count"`
+	NodeCount        int       `json:"node_count"`
+	MissingNodes     []string  `json:"missing_nodes"`
+	LostRowCount     int64     `json:"lost_row_count"`
+	QuarantinedBytes int64     `json:"quarantined_bytes"`
+}
+
+// restorer is one restore whose epoch has begun.
+type restorer struct {
+	*Backup
+	rpc     *rpc.Client
+	router  *tablet.Router
+	epoch   metadata.RestoreEpoch
+	survey  *survey
+	tablets map[tablet.ID]cluster.Tablet
+	// volumeNodes holds each topology.NodeID that a volume lists.
+	volumeNodes sync.Map
+}
+
+// Restore creates the backup's tablets on the seeds. Nothing changes until the backup and the nodes have passed
+// their checks, and the cluster serves nothing before the last step.
+func (backup *Backup) Restore(ctx context.Context, client *rpc.Client, options RestoreOptions) (*RestoreReport, error) {
+	if backup.ClusterID != options.ClusterID {
+		return nil, errkind.Invalid.Errorf("the backup belongs to cluster %s, and the credentials to cluster %s", backup.ClusterID, options.ClusterID)
+	}
+	seeds, err := inspectSeeds(ctx, client, options.Seeds)
+	if err != nil {
+		return nil, err
+	}
+	nodes, err := findNodes(ctx, client, seeds, backup.clusterMap.Nodes)
+	if err != nil {
+		return nil, err
+	}
+	report := &RestoreReport{BackupTime: backup.StartedAt, TabletCount: len(backup.Files), NodeCount: len(nodes)}
+	if report.MissingNodes, err = nodes.listMissingNodes(backup.clusterMap.Nodes, options.MaxMissingNodeCount); err != nil {
+		return nil, err
+	}
+	r := &restorer{Backup: backup, rpc: client, tablets: backup.placeTablets(seeds)}
+	r.router = tablet.NewRouter(client, func(id tablet.ID) []topology.Peer { return r.tablets[id].Members })
+	if r.survey, err = newSurvey(ctx, client, nodes); err != nil {
+		return nil, err
+	}
+	if r.epoch, err = nodes.beginEpoch(ctx, client, backup.clusterMap.Config.Restore.Epoch); err == nil {
+		err = r.restoreCluster(ctx, report)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w; empty the metadata servers again before the next attempt", err)
+	}
+	return report, nil
+}
+
+func (backup *Backup) placeTablets(seeds nodeSet) map[tablet.ID]cluster.Tablet {
+	draft := cluster.Map{Config: *backup.clusterMap.Config, Nodes: map[topology.NodeID]cluster.Node{}, Tablets: map[tablet.ID]cluster.Tablet{}}
+	for id, seed := range seeds {
+		draft.Nodes[id] = cluster.Node{NodeInfo: seed.Info, State: cluster.NodeUp}
+	}
+	for _, id := range slices.Sorted(maps.Keys(backup.Files)) {
+		draft.Tablets[id] = cluster.Tablet{ID: id, Members: draft.PlaceNewTablet(id), IsReady: true}
+	}
+	return draft.Tablets
+}
+
+func (r *restorer) restoreCluster(ctx context.Context, report *RestoreReport) (err error) {
+	restores, groupCtx := errgroup.WithContext(ctx)
+	restores.SetLimit(tabletConcurrency)
+	for id := range r.tablets {
+		restores.Go(func() error {
+			if err := r.restoreTablet(groupCtx, id); err != nil {
+				return fmt.Errorf("restore tablet %d: %w", id, err)
+			}
+			return nil
+		})
+	}
+	if err := restores.Wait(); err != nil {
+		return err
+	}
+	if report.QuarantinedBytes, err = r.survey.countUnknownBytes(ctx); err != nil {
+		return err
+	}
+	report.LostRowCount = r.survey.lostRowCount.Load()
+	config := *r.clusterMap.Config
+	config.Restore = cluster.Restore{Epoch: r.epoch, BackupTime: r.StartedAt, HasQuarantine: true, QuarantinedBytes: report.QuarantinedBytes}
+	_, err = coordinator.FinishRestore.Call(ctx, r.router, metadata.RootTablet, coordinator.RestoredMap{
+		Map:          cluster.Delta{Config: &config, Nodes: r.listMapNodes(), Tablets: slices.Collect(maps.Values(r.tablets))},
+		ReachedNodes: r.survey.nodes.listInfos(),
+	})
+	return err
+}
+
+// listMapNodes adds the nodes that were purged between the snapshots of a volume and of the root, so that their shards are repaired.
+func (r *restorer) listMapNodes() []cluster.Node {
+	nodes := slices.Clone(r.clusterMap.Nodes)
+	for _, node := range nodes {
+		r.volumeNodes.Delete(node.ID)
+	}
+	for key := range r.volumeNodes.Range {
+		id := key.(topology.NodeID)
+		nodes = append(nodes, cluster.Node{NodeInfo: cluster.NodeInfo{ID: id, Name: id.String()}, State: cluster.NodeReplaced})
+	}
+	return nodes
+}
+
+func (r *restorer) restoreTablet(ctx context.Context, id tablet.ID) error {
+	if err := tablet.Bootstrap(ctx, r.rpc, id, r.tablets[id].Members); err != nil {
+		return err
+	}
+	rewrite, buckets := rewriteRootRecord, r.buckets
+	if id != metadata.RootTablet {
+		survey, err := r.newTabletSurvey(ctx, id)
+		if err != nil {
+			return err
+		}
+		rewrite = func(record tablet.Record) (tablet.Record, error) {
+			if controller.IsDeletionRecord(record) {
+				return tablet.Record{}, nil
+			}
+			return metadata.RestoreRecord(record, r.epoch, survey)
+		}
+		buckets = slices.DeleteFunc(slices.Clone(buckets), func(bucket metadata.Bucket) bool { return !slices.Contains(bucket.Tablets, id) })
+	}
+	if err := r.copyRecords(ctx, id, rewrite); err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(buckets, batchBucketCount) {
+		if _, err := metadata.RestoreRecords.Call(ctx, r.router, id, metadata.RestoreBatch{Buckets: batch}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rewriteRootRecord leaves the map to coordinator.FinishRestore.
+func rewriteRootRecord(record tablet.Record) (tablet.Record, error) {
+	if isMapRecord, err := coordinator.AddMapRecord(&cluster.Delta{}, record); isMapRecord {
+		return tablet.Record{}, err
+	}
+	return record, nil
+}
+
+func (r *restorer) newTabletSurvey(ctx context.Context, id tablet.ID) (*tabletSurvey, error) {
+	survey := &tabletSurvey{
+		survey: r.survey, volumes: map[shard.VolumeID]*metadata.Volume{},
+		inspectVolume: func(id shard.VolumeID) ([]shard.Ranges, error) { return r.survey.inspectFiles(ctx, id) },
+	}
+	return survey, r.visitRecords(id, func(record tablet.Record) error {
+		volume, isVolume, err := metadata.ParseVolumeRecord(record)
+		if isVolume {
+			survey.volumes[volume.ID] = &volume
+			for _, entry := range volume.ListCommittedShards() {
+				r.volumeNodes.Store(entry.Node, struct{}{})
+			}
+		}
+		return err
+	})
+}
+
+// copyRecords stores the results of rewrite that have a key.
+func (r *restorer) copyRecords(ctx context.Context, id tablet.ID, rewrite func(tablet.Record) (tablet.Record, error)) error {
+	var batch metadata.RestoreBatch
+	byteCount := 0
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(batchConcurrency)
+	sendBatch := func() error {
+		sent := batch
+		calls.Go(func() error {
+			_, err := metadata.RestoreRecords.Call(ctx, r.router, id, sent)
+			return err
+		})
+		batch, byteCount = metadata.RestoreBatch{}, 0
+		return context.Cause(ctx)
+	}
+	err := r.visitRecords(id, func(record tablet.Record) error {
+		record, err := rewrite(record)
+		if err != nil || record.Key == nil {
+			return err
+		}
+		if batch.Records, byteCount = append(batch.Records, record), byteCount+len(record.Key)+len(record.Value); byteCount < batchBytes {
+			return nil
+		}
+		return sendBatch()
+	})
+	if err == nil {
+		err = sendBatch()
+	}
+	return cmp.Or(calls.Wait(), err)
+}

@@ -1,0 +1,183 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/config"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/shard"
+	"restripe/internal/storage"
+	"restripe/internal/storage/shardstore"
+)
+
+const (
+	inspectionTimeout = time.Minute
+	// fileGrowthCount is the step by which a volume's list of files grows. Doubling would reserve 32 entries for 18 files.
+	fileGrowthCount = 6
+)
+
+// shardFile is one file of a volume. A survey holds one for each file of the cluster, so it takes only 16 bytes.
+type shardFile struct {
+	node   topology.NodeID
+	number uint32
+	role   erasure.Role
+}
+
+// survey compares the shard files on the nodes that have answered with a backup.
+type survey struct {
+	storage *storage.Client
+	nodes   nodeSet
+	files   map[shard.VolumeID][]shardFile
+	// inspected holds each shard.VolumeID whose files count in unknownBlockCount.
+	inspected sync.Map
+	// unknownBlockCount is the number of allocated blocks that are not live rows of listed shards.
+	unknownBlockCount atomic.Int64
+	lostRowCount      atomic.Int64
+}
+
+func newSurvey(ctx context.Context, client *rpc.Client, nodes nodeSet) (*survey, error) {
+	result := &survey{storage: storage.NewClient(client), nodes: nodes, files: map[shard.VolumeID][]shardFile{}}
+	var mutex sync.Mutex
+	return result, runOnNodes(ctx, nodes.listInfos(), func(ctx context.Context, info cluster.NodeInfo) error {
+		if !info.HasRole(config.RoleStorage) {
+			return nil
+		}
+		ids, err := result.storage.ListShards(ctx, info.GetPeer(), shardstore.AllTablets)
+		if err != nil {
+			return fmt.Errorf("list the shards of node %s: %w", info.Name, err)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		result.addFiles(info.ID, ids)
+		return nil
+	})
+}
+
+func (s *survey) addFiles(node topology.NodeID, ids []shard.ID) {
+	for _, id := range ids {
+		files := s.files[id.Volume]
+		if len(files) == cap(files) {
+			files = append(make([]shardFile, 0, len(files)+fileGrowthCount), files...)
+		}
+		s.files[id.Volume] = append(files, shardFile{node, id.Number, id.Role})
+	}
+}
+
+// inspectFiles returns the allocated blocks of each of the volume's files. A file with a device error has none.
+func (s *survey) inspectFiles(ctx context.Context, id shard.VolumeID) ([]shard.Ranges, error) {
+	s.inspected.Store(id, struct{}{})
+	allocated := make([]shard.Ranges, len(s.files[id]))
+	var calls errgroup.Group
+	for index, entry := range s.files[id] {
+		calls.Go(func() (err error) {
+			file := storage.Location{Shard: shard.ID{Volume: id, Number: entry.number, Role: entry.role}, Peer: s.nodes[entry.node].Info.GetPeer()}
+			ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+			defer cancel()
+			if allocated[index], err = s.storage.ListAllocatedRanges(ctx, file); err != nil && !errors.Is(err, errkind.Corrupt) {
+				return fmt.Errorf("inspect shard %s on node %s: %w", file.Shard, file.Peer.Address, err)
+			}
+			s.unknownBlockCount.Add(allocated[index].CountBlocks())
+			return nil
+		})
+	}
+	return allocated, calls.Wait()
+}
+
+// countUnknownBytes follows the restore of all tablets.
+func (s *survey) countUnknownBytes(ctx context.Context) (int64, error) {
+	var inspections errgroup.Group
+	inspections.SetLimit(nodeConcurrency)
+	for id := range s.files {
+		if _, isInspected := s.inspected.Load(id); !isInspected {
+			inspections.Go(func() error {
+				_, err := s.inspectFiles(ctx, id)
+				return err
+			})
+		}
+	}
+	err := inspections.Wait()
+	return s.unknownBlockCount.Load() * shard.BlockSize, err
+}
+
+// tabletSurvey implements metadata.ShardSurvey. It holds the allocated blocks of one volume at a time.
+type tabletSurvey struct {
+	*survey
+	inspectVolume func(shard.VolumeID) ([]shard.Ranges, error)
+	volumes       map[shard.VolumeID]*metadata.Volume
+	currentID     shard.VolumeID
+	allocated     []shard.Ranges
+}
+
+func (s *tabletSurvey) IsRowLost(id shard.VolumeID, blocks shard.Range, usedSlots int) (isLost bool, err error) {
+	volume := s.volumes[id]
+	if volume == nil {
+		return false, errkind.Corrupt.Errorf("the backup has a row of volume %s, and no record of that volume", id)
+	}
+	if id != s.currentID {
+		if s.allocated, err = s.inspectVolume(id); err != nil {
+			return false, err
+		}
+		s.currentID = id
+	}
+	listed := volume.ListCommittedShards()
+	var holders []erasure.Shard
+	listedHolderCount := 0
+	for index, file := range s.files[id] {
+		if containsRange(s.allocated[index], blocks) {
+			holders = append(holders, erasure.Shard{Role: file.role, Node: uint64(file.node)})
+			if slices.ContainsFunc(listed, func(entry metadata.Shard) bool { return entry.Number == file.number }) {
+				listedHolderCount++
+			}
+		}
+	}
+	s.unknownBlockCount.Add(-int64(listedHolderCount) * blocks.Count)
+	if isLost = isRowLost(listed, holders, usedSlots, s.nodes); isLost {
+		volume.HasLostRows = true
+		s.lostRowCount.Add(1)
+	}
+	return isLost, nil
+}
+
+// isRowLost assumes that the listed shards on missing nodes hold the row, unless no other shard that should hold it does.
+func isRowLost(listed []metadata.Shard, holders []erasure.Shard, usedSlots int, reachedNodes nodeSet) bool {
+	hasHolder, hasReachedShard := len(holders) > 0, false
+	for _, entry := range listed {
+		if _, isReached := reachedNodes[entry.Node]; !isReached {
+			holders = append(holders, erasure.Shard{Role: entry.Role, Node: uint64(entry.Node)})
+		} else if entry.Role.IsStored(usedSlots) {
+			hasReachedShard = true
+		}
+	}
+	return !hasHolder && hasReachedShard || erasure.GetFaultTolerance(holders, usedSlots) < 0
+}
+
+// containsRange requires sorted and coalesced ranges.
+func containsRange(ranges shard.Ranges, blocks shard.Range) bool {
+	index, _ := slices.BinarySearchFunc(ranges, blocks.GetEnd(), func(candidate shard.Range, end int64) int { return cmp.Compare(candidate.GetEnd(), end) })
+	return index < len(ranges) && ranges[index].Start <= blocks.Start
+}
+
+// UpdateVolume adds the files that were built after the backup as retiring shards. They may have replaced
+// so many listed ones that only they can serve the reads and the repair.
+func (s *tabletSurvey) UpdateVolume(volume *metadata.Volume) {
+	volume.HasLostRows = s.volumes[volume.ID].HasLostRows
+	for _, file := range s.files[volume.ID] {
+		if !volume.HasShard(file.number) {
+			volume.Retiring = append(volume.Retiring, metadata.Shard{Number: file.number, Role: file.role, Node: file.node, HasMissedScrub: true})
+		}
+	}
+}

@@ -1,0 +1,70 @@
+// Package dashboardtest describes clusters that are too large to start in a test.
+package dashboardtest
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"restripe/internal/admin"
+	"restripe/internal/admin/telemetry"
+	"restripe/internal/base/errkind"
+	"restripe/internal/erasure"
+)
+
+// Source is a dashboard.Source with constant answers.
+type Source struct {
+	Status  admin.Status
+	Cohorts []admin.Cohort
+	// Err, if set, is the error of GetRecentStatus.
+	Err error
+}
+
+// NewSource returns a cluster of two cohorts. Its first rack is down, and a few other nodes are in each other state.
+func NewSource(nodeCount, rackCount int) *Source {
+	const cohortBytes = 20 << 50
+	source := &Source{Status: admin.Status{LogicalBytes: 2 * cohortBytes, StoredBytes: 3 * cohortBytes, Problems: []string{}, Warnings: []string{}}}
+	profile := erasure.Profile{DataCount: 6, ParityCount: 3}
+	for _, name := range []string{"old", "new"} {
+		cohort := admin.Cohort{Name: name, Policy: profile, UpNodeCount: nodeCount / 2}
+		cohort.LogicalBytes, cohort.LogicalBytesByProfile = cohortBytes, map[string]int64{profile.String(): cohortBytes}
+		source.Cohorts = append(source.Cohorts, cohort)
+	}
+	for index := range nodeCount {
+		node := admin.NodeStatus{Name: fmt.Sprint("node", index), Rack: fmt.Sprint("rack", index%rackCount), Cohort: source.Cohorts[index%2].Name, State: "up"}
+		switch {
+		case index%rackCount == 0:
+			node.State, node.Reason = "down", "no answer"
+		case index%1000 == 500:
+			node.State, node.Reason = "lost", "failed disk"
+		case index%1000 == 600:
+			node.IsDraining = true
+		case index%1000 == 700:
+			node.State, node.MaintenanceExpiry = "down", time.Now().Add(time.Hour)
+		}
+		source.Status.Nodes = append(source.Status.Nodes, node)
+	}
+	return source
+}
+
+// GetRecentStatus returns Status and Err.
+func (source *Source) GetRecentStatus(context.Context, time.Duration) (*admin.Status, error) {
+	return &source.Status, source.Err
+}
+
+// ListCohorts returns a copy of Cohorts.
+func (source *Source) ListCohorts(context.Context, []string) ([]admin.Cohort, error) {
+	return slices.Clone(source.Cohorts), nil
+}
+
+// SumConversionCaps returns 0.
+func (*Source) SumConversionCaps(*admin.ConversionReport) float64 { return 0 }
+
+// CollectReadLatencies returns no gateway.
+func (*Source) CollectReadLatencies(context.Context) map[string]telemetry.ReadLatency { return nil }
+
+// GetNodeMetrics knows no node.
+func (*Source) GetNodeMetrics(_ context.Context, name string) ([]byte, error) {
+	return nil, errkind.NotFound.Errorf("no node is named %q", name)
+}

@@ -1,0 +1,92 @@
+package dashboard
+
+import (
+	"slices"
+	"time"
+
+	"restripe/internal/admin"
+	"restripe/internal/admin/telemetry"
+)
+
+const (
+	// rateWindow is the time over which rates and the read p99 are computed, unless two polls are further apart.
+	rateWindow = time.Minute
+	// maxPointCount bounds the history.
+	maxPointCount = 360
+)
+
+// sample is the counters at one poll.
+type sample struct {
+	time              time.Time
+	wave              *admin.ConversionReport
+	capBytesPerSecond float64
+	repairVolumeCount int
+	// reads is the sum over all gateways since the first poll.
+	reads telemetry.ReadLatency
+}
+
+// point is the values that are derived from the samples in one window. A nil field is unknown.
+type point struct {
+	Time                     time.Time `json:"time"`
+	ReadP99Seconds           *float64  `json:"read_p99_seconds"`
+	ReadCount                uint64    `json:"read_count"`
+	ConversionBytesPerSecond *float64  `json:"conversion_bytes_per_second"`
+	CapBytesPerSecond        *float64  `json:"cap_bytes_per_second"`
+	RemainingSeconds         *float64  `json:"remaining_seconds"`
+	RepairVolumeCount        int       `json:"repair_volume_count"`
+}
+
+type history struct {
+	window []sample
+	points []point
+	// lastLatencies has the latest histogram of each gateway.
+	lastLatencies map[string]telemetry.ReadLatency
+	reads         telemetry.ReadLatency
+}
+
+// addSample returns a copy of all points, the new one included.
+func (past *history) addSample(current sample, latencies map[string]telemetry.ReadLatency) []point {
+	// A gateway that has missed a poll starts again from its next answer, so that older reads stay out of the window.
+	for name, latency := range latencies {
+		if last, isKnown := past.lastLatencies[name]; isKnown {
+			past.reads.AddIncrease(latency, last)
+		}
+	}
+	past.lastLatencies, current.reads = latencies, past.reads
+	past.window = append(past.window, current)
+	for len(past.window) > 2 && current.time.Sub(past.window[0].time) > rateWindow {
+		past.window = past.window[1:]
+	}
+	past.points = append(past.points[max(0, len(past.points)+1-maxPointCount):], derivePoint(past.window))
+	return slices.Clone(past.points)
+}
+
+func derivePoint(window []sample) point {
+	last := window[len(window)-1]
+	var reads telemetry.ReadLatency
+	reads.AddIncrease(last.reads, window[0].reads)
+	derived := point{Time: last.time, ReadP99Seconds: reads.EstimateQuantile(0.99), ReadCount: reads.CountReads(), RepairVolumeCount: last.repairVolumeCount}
+	if last.wave == nil || last.wave.State == admin.ConversionFinished || last.wave.State == admin.ConversionCancelled {
+		return derived
+	}
+	derived.CapBytesPerSecond = &last.capBytesPerSecond
+	first := window[slices.IndexFunc(window, func(entry sample) bool { return entry.wave != nil && entry.wave.WaveID == last.wave.WaveID })]
+	if seconds := last.time.Sub(first.time).Seconds(); seconds > 0 {
+		derived.ConversionBytesPerSecond = new(float64(max(0, last.wave.Measured.NetworkBytes-first.wave.Measured.NetworkBytes)) / seconds)
+		derived.RemainingSeconds = estimateRemainingSeconds(first.wave, last.wave, seconds)
+	}
+	return derived
+}
+
+// estimateRemainingSeconds extrapolates the progress between two reports that are seconds apart. It prefers network bytes,
+// because converted bytes advance by whole volumes. It returns nil without progress.
+func estimateRemainingSeconds(earlier, later *admin.ConversionReport, seconds float64) *float64 {
+	remainingBytes, progressBytes := later.Minimum.NetworkBytes-later.Measured.NetworkBytes, later.Measured.NetworkBytes-earlier.Measured.NetworkBytes
+	if remainingBytes <= 0 {
+		remainingBytes, progressBytes = later.LogicalBytes-later.ConvertedBytes, later.ConvertedBytes-earlier.ConvertedBytes
+	}
+	if later.State != admin.ConversionRunning || progressBytes <= 0 {
+		return nil
+	}
+	return new(seconds * float64(remainingBytes) / float64(progressBytes))
+}

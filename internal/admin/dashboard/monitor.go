@@ -1,0 +1,93 @@
+// Package dashboard serves a cluster's web dashboard and Prometheus metrics. It polls the cluster at a fixed interval, so
+// the number of viewers and scrapers does not change the cluster's load.
+package dashboard
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"restripe/internal/admin"
+	"restripe/internal/admin/telemetry"
+	"restripe/internal/base/clock"
+)
+
+// pollTimeout bounds one poll of the cluster.
+const pollTimeout = 10 * time.Second
+
+// Source is the part of admin.Client that the dashboard uses.
+type Source interface {
+	GetRecentStatus(ctx context.Context, maxAge time.Duration) (*admin.Status, error)
+	ListCohorts(ctx context.Context, names []string) ([]admin.Cohort, error)
+	SumConversionCaps(*admin.ConversionReport) float64
+	CollectReadLatencies(context.Context) map[string]telemetry.ReadLatency
+	GetNodeMetrics(ctx context.Context, name string) ([]byte, error)
+}
+
+// snapshot is the immutable result of the polls so far.
+type snapshot struct {
+	// Error is that of the latest poll. The other fields are from the latest successful one.
+	Error string `json:"error"`
+	// Status is nil before the first successful poll. Its nodes are in Racks instead.
+	Status     *admin.Status `json:"status"`
+	ObservedAt time.Time     `json:"observed_at"`
+	Racks      []rack        `json:"racks"`
+	// Cohorts lack their nodes too.
+	Cohorts []admin.Cohort `json:"cohorts"`
+	// History is in the order of time, and ends with the values at ObservedAt.
+	History []point `json:"history"`
+}
+
+// Monitor polls a cluster.
+type Monitor struct {
+	source   Source
+	interval time.Duration
+	history  history
+	latest   atomic.Pointer[snapshot]
+}
+
+// NewMonitor returns a monitor that leaves interval between its polls.
+func NewMonitor(source Source, interval time.Duration) *Monitor {
+	monitor := &Monitor{source: source, interval: interval}
+	monitor.latest.Store(&snapshot{})
+	return monitor
+}
+
+// PollUntilDone returns when ctx ends.
+func (monitor *Monitor) PollUntilDone(ctx context.Context) {
+	clock.RunPeriodically(ctx, "poll the cluster", monitor.interval, monitor.pollCluster)
+}
+
+func (monitor *Monitor) pollCluster(ctx context.Context) error {
+	next, err := monitor.collectSnapshot(ctx)
+	if err != nil {
+		next = new(*monitor.latest.Load())
+		next.Error = err.Error()
+	}
+	monitor.latest.Store(next)
+	return err
+}
+
+func (monitor *Monitor) collectSnapshot(ctx context.Context) (*snapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	status, err := monitor.source.GetRecentStatus(ctx, monitor.interval)
+	if err != nil {
+		return nil, err
+	}
+	current := sample{time: time.Now(), wave: status.Conversion, repairVolumeCount: status.RepairVolumeCount}
+	if current.wave != nil {
+		current.capBytesPerSecond = monitor.source.SumConversionCaps(current.wave)
+	}
+	cohorts, err := monitor.source.ListCohorts(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	for index := range cohorts {
+		cohorts[index].Nodes = nil
+	}
+	points := monitor.history.addSample(current, monitor.source.CollectReadLatencies(ctx))
+	withoutNodes := *status
+	withoutNodes.Nodes = nil
+	return &snapshot{Status: &withoutNodes, ObservedAt: current.time, Racks: groupByRack(status.Nodes), Cohorts: cohorts, History: points}, nil
+}

@@ -1,0 +1,147 @@
+package deploy
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/config"
+	"restripe/internal/rpc"
+)
+
+func TestParseHostsAcceptsTypedFiles(t *testing.T) {
+	hosts, err := ParseHosts("\ufeff# rack A\r\n\r\n Host1\tRack=A  disks=/a,/b # two disks\r10.0.0.2 ROLES=Gateway,metadata cohort=old")
+	require.NoError(t, err)
+	require.Equal(t, []Host{
+		{Name: "host1", Rack: "A", Disks: []string{"/a", "/b"}},
+		{Name: "10.0.0.2", Cohort: "old", Roles: []config.Role{config.RoleGateway, config.RoleMetadata}},
+	}, hosts)
+
+	// Windows PowerShell redirects output as UTF-16.
+	hosts, err = ParseHosts("\xff\xfea\x00\r\x00\n\x00")
+	require.NoError(t, err)
+	require.Equal(t, []Host{{Name: "a"}}, hosts)
+}
+
+func TestParseHostsNamesTheCause(t *testing.T) {
+	for text, expectedMessage := range map[string]string{
+		"# nothing":              "no hosts",
+		"a\nb\nA":                "line 3: host a is already on line 1",
+		"a zone=1":               `line 1: unknown key "zone"`,
+		"a rack = 1":             `line 1: invalid field "rack"`,
+		"a rack=1 rack=2":        `invalid field "rack=2"`,
+		"a disks=/a, /b":         `invalid field "disks=/a,"`,
+		`a disks="/a,/b"`:        `line 1: disk "\"/a" contains '"'`,
+		"a disks=/mnt/{a,b}":     `contains '{'`,
+		"a disks=/mnt/*":         `contains '*'`,
+		"a disks=/a;/b":          `contains ';'`,
+		"a disks=~/a":            `contains '~'`,
+		"a rack=R1\nb rack=r1":   `line 2: rack "r1" differs from an earlier line's "R1" only in letter case`,
+		"a cohort=x\nb cohort=X": `line 2: cohort "X" differs`,
+		"../a":                   `invalid host "../a"`,
+	} {
+		_, err := ParseHosts(text)
+		require.ErrorIs(t, err, errkind.Invalid, text)
+		require.ErrorContains(t, err, expectedMessage)
+	}
+}
+
+func FuzzParseHosts(f *testing.F) {
+	f.Add("a rack=1 disks=/a,/b\r\n#\nb roles=storage")
+	f.Fuzz(func(t *testing.T, text string) {
+		hosts, _ := ParseHosts(text)
+		for _, host := range hosts {
+			require.True(t, filepath.IsLocal(host.Name) && filepath.Base(host.Name) == host.Name, host.Name)
+		}
+	})
+}
+
+func listRacksWithRole(nodes []config.Server, role config.Role) (racks []string) {
+	for _, node := range nodes {
+		if slices.Contains(node.Roles, role) {
+			racks = append(racks, node.Rack)
+		}
+	}
+	return racks
+}
+
+func TestWriteFilesSpreadsRolesAndKeepsThem(t *testing.T) {
+	directory, options := t.TempDir(), NewDefaultOptions()
+	options.MetadataHostCount, options.GatewayCount, options.Disks = 4, 2, []string{"/disk0", "/disk1"}
+	var hosts []Host
+	for index := range 9 {
+		hosts = append(hosts, Host{Name: fmt.Sprintf("host%d", index), Rack: fmt.Sprintf("r%d", index/3)})
+	}
+	nodes, err := WriteFiles(directory, hosts, options)
+	require.NoError(t, err)
+	require.Len(t, nodes, 18)
+	require.Equal(t, []string{"r0", "r0", "r1", "r2"}, listRacksWithRole(nodes, config.RoleMetadata))
+	require.Equal(t, []string{"r1", "r2"}, listRacksWithRole(nodes, config.RoleGateway))
+
+	extended, err := WriteFiles(directory, append([]Host{{Name: "new", Rack: "r3"}}, hosts...), options)
+	require.NoError(t, err)
+	require.Equal(t, nodes, extended[2:])
+	var clusterIDs []string
+	for _, path := range []string{"hosts/new/new-1.yaml", "hosts/host0/host0-1.yaml"} {
+		node, err := config.LoadServer(filepath.Join(directory, path))
+		require.NoError(t, err)
+		require.Equal(t, config.DefaultLinkBandwidth/2, node.LinkBandwidth)
+		credentials, err := rpc.LoadCredentials(node.CredentialsFile)
+		require.NoError(t, err)
+		clusterIDs = append(clusterIDs, credentials.GetClusterID())
+	}
+	require.Equal(t, clusterIDs[0], clusterIDs[1])
+
+	require.NoError(t, os.Remove(filepath.Join(directory, "authority.key")))
+	_, err = WriteFiles(directory, hosts, options)
+	require.ErrorContains(t, err, "but not its authority.key")
+}
+
+func TestWriteFilesWritesNothingForAnInvalidList(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "output")
+	_, err := WriteFiles(directory, []Host{{Name: "a"}, {Name: "b", Roles: []config.Role{"disk"}}}, NewDefaultOptions())
+	require.ErrorContains(t, err, `node b-0: unknown role "disk"`)
+	require.NoDirExists(t, directory)
+}
+
+func TestWriteFilesChecksTheDefaultDisks(t *testing.T) {
+	options := NewDefaultOptions()
+	options.Disks = []string{"/mnt/disk*"}
+	_, err := WriteFiles(t.TempDir(), []Host{{Name: "a"}}, options)
+	require.ErrorContains(t, err, `disk "/mnt/disk*" contains '*'`)
+}
+
+func TestWriteFilesChecksTheS3Domain(t *testing.T) {
+	hosts, options := []Host{{Name: "gateway.example.test"}}, NewDefaultOptions()
+	for domain, expectedMessage := range map[string]string{"example.test": "its own host name", "s3.example.test:9000": "must be a DNS name"} {
+		options.S3Domain = domain
+		_, err := WriteFiles(t.TempDir(), hosts, options)
+		require.ErrorContains(t, err, expectedMessage)
+	}
+	options.S3Domain = "s3.example.test"
+	nodes, err := WriteFiles(t.TempDir(), hosts, options)
+	require.NoError(t, err)
+	require.Equal(t, options.S3Domain, nodes[0].S3Domain)
+}
+
+func TestWriteFilesConfiguresOnlyGatewaysForHTTPS(t *testing.T) {
+	options := NewDefaultOptions()
+	options.GatewayCount, options.S3KeyFile = 1, "/etc/s3.key"
+	hosts := []Host{{Name: "a"}, {Name: "b"}}
+	_, err := WriteFiles(t.TempDir(), hosts, options)
+	require.ErrorContains(t, err, "s3_key_file is set, but s3_certificate_file is not")
+
+	options.S3CertificateFile = "/etc/s3.pem"
+	nodes, err := WriteFiles(t.TempDir(), hosts, options)
+	require.NoError(t, err)
+	var files [][]string
+	for _, node := range nodes {
+		files = append(files, []string{node.S3CertificateFile, node.S3KeyFile, node.AccessLogFile})
+	}
+	require.ElementsMatch(t, [][]string{{"/etc/s3.pem", "/etc/s3.key", "/var/lib/restripe/access.jsonl"}, {"", "", ""}}, files)
+}

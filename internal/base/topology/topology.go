@@ -1,0 +1,15 @@
+// Package topology names the nodes of a cluster.
+package topology
+
+import "fmt"
+
+// NodeID identifies one disk for its whole life. A node that starts with an empty disk has a new ID.
+type NodeID uint64
+
+func (id NodeID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// Peer is the destination of a call. A node refuses a call meant for another ID; ID 0 matches any node.
+type Peer struct {
+	ID      NodeID `cbor:"1,keyasint"`
+	Address string `cbor:"2,keyasint"`
+}

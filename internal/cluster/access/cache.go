@@ -1,0 +1,105 @@
+package access
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"restripe/internal/base/clock"
+	"restripe/internal/base/errkind"
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+const (
+	pollInterval = time.Second
+	syncTimeout  = 10 * time.Second
+	// maxCacheAge is how long a gateway that cannot reach the root tablet uses its keys. It bounds the delay of a
+	// revocation there, and is far longer than a failover.
+	maxCacheAge = time.Minute
+)
+
+// Cache is a gateway's copy of all keys that are not revoked.
+type Cache struct {
+	getChanges func(ctx context.Context, afterVersion uint64) (Changes, error)
+	syncs      cluster.Batcher[metadata.Empty, metadata.Empty]
+
+	mutex   sync.RWMutex
+	keys    map[string]Key
+	version uint64
+	// keys includes every change that was committed before syncedAt.
+	syncedAt time.Time
+}
+
+// NewCache returns an empty cache of the root tablet that router reaches.
+func NewCache(router *tablet.Router) *Cache {
+	return &Cache{keys: map[string]Key{}, getChanges: func(ctx context.Context, afterVersion uint64) (Changes, error) {
+		return GetChanges.Call(ctx, router, metadata.RootTablet, afterVersion)
+	}}
+}
+
+// PollKeys keeps the cache fresh until ctx ends.
+func (cache *Cache) PollKeys(ctx context.Context) {
+	clock.RunPeriodically(ctx, "refresh the access keys", pollInterval, cache.syncKeys)
+}
+
+// GetKey is FetchKey without a call to the root tablet, if the key is cached.
+func (cache *Cache) GetKey(ctx context.Context, accessKey string) (Key, error) {
+	if key, isCached := cache.findKey(accessKey); isCached {
+		return key, nil
+	}
+	return cache.FetchKey(ctx, accessKey)
+}
+
+// FetchKey returns the latest state of a key, or errkind.NotFound if it is unknown or revoked.
+// Concurrent calls share one call to the root tablet.
+func (cache *Cache) FetchKey(ctx context.Context, accessKey string) (Key, error) {
+	if err := cache.syncKeys(ctx); err != nil {
+		return Key{}, err
+	}
+	key, isCached := cache.findKey(accessKey)
+	if !isCached {
+		return Key{}, newUnknownKeyError(accessKey)
+	}
+	return key, nil
+}
+
+func (cache *Cache) findKey(accessKey string) (key Key, isCached bool) {
+	cache.mutex.RLock()
+	defer cache.mutex.RUnlock()
+	key, isCached = cache.keys[accessKey]
+	return key, isCached && time.Since(cache.syncedAt) < maxCacheAge
+}
+
+func (cache *Cache) syncKeys(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	if _, err := cache.syncs.SubmitRequest(ctx, metadata.Empty{}, cache.fetchChanges); err != nil {
+		return errkind.Unavailable.Errorf("the gateway cannot read the access keys: %w", err)
+	}
+	return nil
+}
+
+// fetchChanges never runs concurrently with itself.
+func (cache *Cache) fetchChanges(ctx context.Context, _ []metadata.Empty) (metadata.Empty, error) {
+	startedAt := time.Now()
+	changes, err := cache.getChanges(ctx, cache.version)
+	if err != nil {
+		return metadata.Empty{}, err
+	}
+	if changes.Version == 0 {
+		return metadata.Empty{}, errkind.Unavailable.Errorf("the cluster is not initialized")
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	for _, key := range changes.Keys {
+		if key.IsRevoked {
+			delete(cache.keys, key.AccessKey)
+		} else {
+			cache.keys[key.AccessKey] = key
+		}
+	}
+	cache.version, cache.syncedAt = changes.Version, startedAt
+	return metadata.Empty{}, nil
+}

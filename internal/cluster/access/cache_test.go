@@ -1,0 +1,65 @@
+package access
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/errkind"
+)
+
+// memoryRoot holds each change to a key. Its version is their count.
+type memoryRoot struct {
+	mutex         sync.Mutex
+	changes       []Key
+	isUnreachable bool
+}
+
+func (root *memoryRoot) getChanges(_ context.Context, afterVersion uint64) (Changes, error) {
+	root.mutex.Lock()
+	defer root.mutex.Unlock()
+	if root.isUnreachable {
+		return Changes{}, errkind.Unavailable
+	}
+	return Changes{Version: uint64(len(root.changes)), Keys: root.changes[afterVersion:]}, nil
+}
+
+func (root *memoryRoot) setState(isUnreachable bool, changes ...Key) {
+	root.mutex.Lock()
+	defer root.mutex.Unlock()
+	root.isUnreachable, root.changes = isUnreachable, append(root.changes, changes...)
+}
+
+func TestCacheBoundsTheDelayOfRevocation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		root := &memoryRoot{}
+		cache := &Cache{keys: map[string]Key{}, getChanges: root.getChanges}
+		go cache.PollKeys(t.Context())
+		requireOutcome := func(accessKey string, expected error) {
+			t.Helper()
+			synctest.Wait()
+			_, err := cache.GetKey(t.Context(), accessKey)
+			require.ErrorIs(t, err, expected)
+		}
+		requireOutcome("first", errkind.Unavailable)
+		root.setState(false, Key{AccessKey: "first"}, Key{AccessKey: "second"})
+		requireOutcome("first", nil)
+		requireOutcome("unknown", errkind.NotFound)
+
+		root.setState(false, Key{AccessKey: "first", IsRevoked: true})
+		time.Sleep(time.Second)
+		requireOutcome("first", errkind.NotFound)
+
+		root.setState(true, Key{AccessKey: "second", IsRevoked: true})
+		time.Sleep(time.Minute - time.Second)
+		requireOutcome("second", nil)
+		time.Sleep(time.Second)
+		requireOutcome("second", errkind.Unavailable)
+		root.setState(false)
+		requireOutcome("second", errkind.NotFound)
+	})
+}

@@ -1,0 +1,148 @@
+package access
+
+import (
+	"cmp"
+	"context"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/config"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
+)
+
+// Tables of the root tablet.
+const (
+	keyTable table.Table[Key] = 'K' // access key
+	// keyVersionTable's single record is rewritten with each change to keyTable.
+	keyVersionTable table.Table[metadata.Empty] = 'L'
+)
+
+const (
+	keyLockKey = "access keys"
+	// maxGrantCount bounds the size of a key's record.
+	maxGrantCount = 1000
+)
+
+// Methods of the root tablet. Only GetChanges returns secrets.
+const (
+	CreateKey tablet.Method[Key, Key]          = "access.CreateKey"
+	RevokeKey tablet.Method[string, Key]       = "access.RevokeKey"
+	SetGrant  tablet.Method[GrantRequest, Key] = "access.SetGrant"
+	// ListKeys returns the keys of a customer, or all keys for "".
+	ListKeys tablet.Method[string, []Key] = "access.ListKeys"
+	// GetChanges returns the keys that were written after a version.
+	GetChanges tablet.Method[uint64, Changes] = "access.GetChanges"
+)
+
+// GrantRequest replaces one grant of a key.
+type GrantRequest struct {
+	AccessKey string
+	Grant
+}
+
+// Changes brings a copy of the keys to Version.
+type Changes struct {
+	Version uint64
+	Keys    []Key
+}
+
+// RegisterHandlers makes host serve the methods of this package.
+func RegisterHandlers(host *tablet.Host) {
+	handleKeyUpdate(host, CreateKey, createKey)
+	handleKeyUpdate(host, RevokeKey, revokeKey)
+	handleKeyUpdate(host, SetGrant, setGrant)
+	metadata.HandleView(host, ListKeys, listKeys)
+	metadata.HandleView(host, GetChanges, getChanges)
+}
+
+// handleKeyUpdate stores the key that buildKey returns. The response lacks the secret, because the tablet stores it too.
+func handleKeyUpdate[Request any](host *tablet.Host, method tablet.Method[Request, Key], buildKey func(*tablet.Transaction, Request) (Key, error)) {
+	method.Handle(host, func(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request Request) (Key, error) {
+		return tablet.Update(ctx, leader, id, keyLockKey, func(transaction *tablet.Transaction) (Key, error) {
+			key, err := buildKey(transaction, request)
+			if err != nil {
+				return Key{}, err
+			}
+			PutKey(transaction, key)
+			key.SecretKey = ""
+			return key, nil
+		})
+	})
+}
+
+// PutKey stores key in the root tablet.
+func PutKey(transaction *tablet.Transaction, key Key) {
+	keyTable.Put(transaction, []byte(key.AccessKey), key)
+	keyVersionTable.Put(transaction, nil, metadata.Empty{})
+}
+
+// HasKeyPair reports whether the root tablet holds the access key of key with the same secret.
+func HasKeyPair(reader tablet.Reader, key Key) (bool, error) {
+	stored, exists, err := keyTable.Get(reader, []byte(key.AccessKey))
+	return exists && stored.SecretKey == key.SecretKey, err
+}
+
+func getKey(reader tablet.Reader, accessKey string) (Key, error) {
+	key, exists, err := keyTable.Get(reader, []byte(accessKey))
+	if err == nil && !exists {
+		err = newUnknownKeyError(accessKey)
+	}
+	return key, err
+}
+
+func newUnknownKeyError(accessKey string) error {
+	return errkind.NotFound.Errorf("access key %q does not exist", accessKey)
+}
+
+func createKey(transaction *tablet.Transaction, key Key) (Key, error) {
+	key.CreatedAt = transaction.GetTime()
+	_, exists, err := keyTable.Get(transaction, []byte(key.AccessKey))
+	if exists {
+		err = errkind.Conflict.Errorf("access key %q already exists", key.AccessKey)
+	}
+	return key, cmp.Or(err, config.ValidateName("customer", key.Customer))
+}
+
+func revokeKey(transaction *tablet.Transaction, accessKey string) (Key, error) {
+	key, err := getKey(transaction, accessKey)
+	key.SecretKey, key.IsRevoked = "", true
+	return key, err
+}
+
+func setGrant(transaction *tablet.Transaction, request GrantRequest) (Key, error) {
+	key, err := getKey(transaction, request.AccessKey)
+	if err != nil {
+		return key, err
+	}
+	if key.IsRevoked {
+		return key, errkind.Conflict.Errorf("access key %q is revoked", key.AccessKey)
+	}
+	if key.Grants[request.Bucket] = request.Rights; len(key.Grants) > maxGrantCount {
+		return key, errkind.Invalid.Errorf("access key %q already has the maximum of %d grants", key.AccessKey, maxGrantCount)
+	}
+	return key, nil
+}
+
+func listKeys(reader tablet.Reader, customer string) (keys []Key, err error) {
+	err = keyTable.Scan(reader, table.Span{}, func(row table.Row[Key]) (bool, error) {
+		if row.Record.SecretKey = ""; customer == "" || row.Record.Customer == customer {
+			keys = append(keys, row.Record)
+		}
+		return true, nil
+	})
+	return keys, err
+}
+
+func getChanges(reader tablet.Reader, afterVersion uint64) (changes Changes, err error) {
+	if changes.Version, err = keyVersionTable.GetVersion(reader, nil); err != nil || changes.Version == afterVersion {
+		return changes, err
+	}
+	err = keyTable.Scan(reader, table.Span{}, func(row table.Row[Key]) (bool, error) {
+		if row.Version > afterVersion {
+			changes.Keys = append(changes.Keys, row.Record)
+		}
+		return true, nil
+	})
+	return changes, err
+}

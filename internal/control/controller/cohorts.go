@@ -1,0 +1,110 @@
+package controller
+
+import (
+	"context"
+	"maps"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+// getCohortUsageMethod takes the least version of the cluster map.
+const getCohortUsageMethod tablet.Method[uint64, CohortUsage] = "controller.GetCohortUsage"
+
+// CohortUsage divides the volumes of one or more tablets among the cohorts.
+type CohortUsage struct {
+	Cohorts map[string]CohortBytes
+	// UnrepairedNodes holds the nodes that are gone and still have a shard with live rows.
+	UnrepairedNodes map[topology.NodeID]bool
+}
+
+// CohortBytes is the data of one cohort. A volume's logical bytes are divided in proportion to its slots.
+type CohortBytes struct {
+	LogicalBytesByProfile map[string]int64 `json:"logical_bytes_by_profile"`
+	LogicalBytes          int64            `json:"logical_bytes"`
+	// SharedLogicalBytes is in volumes that also have slots in another cohort.
+	SharedLogicalBytes int64 `json:"shared_logical_bytes"`
+	StoredBytes        int64 `json:"stored_bytes"`
+}
+
+// ListProfiles returns the profiles of code in which the cohort has data.
+func (share CohortBytes) ListProfiles(code erasure.Code) (profiles []erasure.Profile) {
+	for _, profile := range code.ListProfiles() {
+		if share.LogicalBytesByProfile[profile.String()] > 0 {
+			profiles = append(profiles, profile)
+		}
+	}
+	return profiles
+}
+
+func newCohortUsage() CohortUsage {
+	return CohortUsage{Cohorts: map[string]CohortBytes{}, UnrepairedNodes: map[topology.NodeID]bool{}}
+}
+
+func (usage CohortUsage) addBytes(cohort string, added CohortBytes) {
+	total := usage.Cohorts[cohort]
+	if total.LogicalBytesByProfile == nil {
+		total.LogicalBytesByProfile = map[string]int64{}
+	}
+	for profile, byteCount := range added.LogicalBytesByProfile {
+		total.LogicalBytesByProfile[profile] += byteCount
+	}
+	total.LogicalBytes += added.LogicalBytes
+	total.SharedLogicalBytes += added.SharedLogicalBytes
+	total.StoredBytes += added.StoredBytes
+	usage.Cohorts[cohort] = total
+}
+
+func (usage CohortUsage) addVolume(clusterMap *cluster.Map, state *metadata.VolumeState) {
+	slotCounts, nodes := map[string]int64{}, state.ListSlotNodes()
+	for _, id := range nodes {
+		node := clusterMap.Nodes[id]
+		slotCounts[node.Cohort]++
+		if node.State.IsGone() {
+			usage.UnrepairedNodes[id] = true
+		}
+	}
+	// Dividing what remains leaves no rounding error in the sums.
+	logicalBytes, storedBytes, remainingCount := state.Usage.LogicalBytes, state.Usage.GetStoredBytes(state.Code.ListRoles(state.Profile)...), int64(len(nodes))
+	for cohort, slotCount := range slotCounts {
+		share := CohortBytes{LogicalBytes: logicalBytes * slotCount / remainingCount, StoredBytes: storedBytes * slotCount / remainingCount}
+		if share.LogicalBytesByProfile = map[string]int64{state.Profile.String(): share.LogicalBytes}; len(slotCounts) > 1 {
+			share.SharedLogicalBytes = share.LogicalBytes
+		}
+		usage.addBytes(cohort, share)
+		logicalBytes, storedBytes, remainingCount = logicalBytes-share.LogicalBytes, storedBytes-share.StoredBytes, remainingCount-slotCount
+	}
+}
+
+func (c *controller) getCohortUsage(ctx context.Context, mapVersion uint64) (CohortUsage, error) {
+	usage := newCohortUsage()
+	clusterMap, err := c.cluster.SyncMapToVersion(ctx, mapVersion)
+	if err != nil {
+		return usage, err
+	}
+	return usage, c.useIndex(ctx, nil, func(index *volumeIndex) {
+		for _, entry := range index.entries {
+			if entry.state.Usage.LogicalBytes > 0 {
+				usage.addVolume(clusterMap, &entry.state)
+			}
+		}
+	})
+}
+
+// CollectCohortUsage adds up the usage of all object tablets.
+func CollectCohortUsage(ctx context.Context, client *cluster.Client, clusterMap *cluster.Map) (CohortUsage, error) {
+	total := newCohortUsage()
+	if _, err := client.SyncMapToVersion(ctx, clusterMap.Version); err != nil {
+		return total, err
+	}
+	err := callTablets(ctx, client, clusterMap, getCohortUsageMethod, clusterMap.Version, func(usage CohortUsage) {
+		for cohort, share := range usage.Cohorts {
+			total.addBytes(cohort, share)
+		}
+		maps.Copy(total.UnrepairedNodes, usage.UnrepairedNodes)
+	})
+	return total, err
+}

@@ -1,0 +1,134 @@
+// Package controller is the background work of a tablet's leader: it opens volumes, drives each volume
+// through the steps that package statemachine decides, collects garbage and replaces lost members.
+// It is level-triggered, and keeps nothing in memory that the next leader would miss.
+package controller
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"restripe/internal/base/clock"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+	"restripe/internal/storage"
+	"restripe/internal/tablet"
+)
+
+// Service runs a controller for each object tablet that this process leads.
+type Service struct {
+	self          topology.NodeID
+	cluster       *cluster.Client
+	storage       *storage.Client
+	registry      cluster.Registry[controller]
+	limits        processLimits
+	confirmations cluster.Batcher[*lineageKeeper, LineageConfirmation]
+}
+
+// NewService returns the service of the node self.
+func NewService(self topology.NodeID, clusterClient *cluster.Client) *Service {
+	return &Service{self: self, cluster: clusterClient, storage: storage.NewClient(clusterClient.RPC), limits: newProcessLimits()}
+}
+
+// RegisterHandlers makes host serve the methods of this package.
+func (service *Service) RegisterHandlers(host *tablet.Host) {
+	cluster.HandleWithState(&service.registry, host, ReserveBlocks, (*controller).reserveBlocks)
+	cluster.HandleWithState(&service.registry, host, ReportDamage, (*controller).reportDamage)
+	cluster.HandleWithState(&service.registry, host, ReportReuse, (*controller).reportReuse)
+	cluster.HandleWithState(&service.registry, host, GetSummary, (*controller).getSummary)
+	cluster.HandleWithState(&service.registry, host, getNodeUsageMethod, (*controller).getNodeUsage)
+	cluster.HandleWithState(&service.registry, host, previewNodesMethod, (*controller).previewNodes)
+	cluster.HandleWithState(&service.registry, host, PlanRebalance, (*controller).planRebalance)
+	cluster.HandleWithState(&service.registry, host, ListDamagedObjects, (*controller).listDamagedObjects)
+	cluster.HandleWithState(&service.registry, host, getCohortUsageMethod, (*controller).getCohortUsage)
+	cluster.HandleWithState(&service.registry, host, selectOrphansMethod, (*controller).selectConfirmedOrphans)
+	GetMembership.Handle(host, func(_ context.Context, leader *tablet.Leader, _ tablet.RequestID, _ metadata.Empty) (Membership, error) {
+		byteCount, err := leader.GetByteCount()
+		membership := Membership{Tablet: leader.GetID(), Leader: service.self, Members: leader.ListMembers(), MetadataBytes: byteCount}
+		if c := service.registry.GetState(leader); c != nil {
+			membership.DeletionFailure = c.deletions.getFailure()
+		}
+		return membership, err
+	})
+}
+
+// controller is the state of one term of leadership.
+type controller struct {
+	*Service
+	leader    *tablet.Leader
+	lineage   *lineageKeeper
+	logger    *slog.Logger
+	startedAt time.Time
+	index     *volumeIndex
+	// reservationCount rotates the reservations over the open volumes. allocationLockKey guards it.
+	reservationCount int
+	// wakeUp asks the scheduler for a pass.
+	wakeUp chan struct{}
+	// collectedEpoch is the collection epoch of the last complete pass that ignored the garbage delay.
+	collectedEpoch atomic.Uint64
+	// deletionCount is the number of steps that have dropped shards from a record, or are about to, and
+	// have not yet deleted their files.
+	deletionCount atomic.Int64
+	deletions     deletionTracker
+	// hasDueRepairs is from the latest pass of the scheduler.
+	hasDueRepairs atomic.Bool
+
+	mutex         sync.Mutex
+	workers       map[shard.VolumeID]*worker
+	backoffs      map[shard.VolumeID]backoff
+	writeFailures map[topology.NodeID]writeFailure
+}
+
+// RunLeader does the work of a tablet's leader until ctx ends.
+func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
+	lineage := &lineageKeeper{service: service, leader: leader}
+	if !service.registry.RetryPreparation(ctx, leader, func(ctx context.Context) error {
+		// A map older than the previous leader's could revert its conversions.
+		clusterMap, err := service.cluster.SyncMap(ctx)
+		if err != nil {
+			return err
+		}
+		return lineage.loadLineage(ctx, clusterMap.Restore.Epoch)
+	}) {
+		return
+	}
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { service.reconcileMembers(ctx, leader, lineage) })
+	if leader.GetID() == metadata.RootTablet {
+		return
+	}
+	// The controller relies on the clock having a time.
+	if _, err := leader.GetClock().WaitForTime(ctx); err != nil {
+		return
+	}
+	c := &controller{
+		Service: service, leader: leader, lineage: lineage, logger: slog.With("tablet", leader.GetID()), startedAt: time.Now(), wakeUp: make(chan struct{}, 1),
+		index:   newVolumeIndex(bulkLimiter{ctx, service.limits.bulkSlots}),
+		workers: map[shard.VolumeID]*worker{}, backoffs: map[shard.VolumeID]backoff{},
+		writeFailures: map[topology.NodeID]writeFailure{},
+	}
+	defer service.registry.Register(leader, c)()
+	tasks.Go(func() { c.collectGarbage(ctx) })
+	tasks.Go(func() { c.applyLifecycle(ctx) })
+	tasks.Go(func() {
+		clock.RunPeriodically(ctx, "delete dropped shards", deletionCheckInterval, c.finishDeletions)
+	})
+	c.runScheduler(ctx)
+}
+
+func (c *controller) wakeScheduler() {
+	select {
+	case c.wakeUp <- struct{}{}:
+	default:
+	}
+}
+
+func (c *controller) getEnvironment(clusterMap *cluster.Map) statemachine.Environment {
+	return statemachine.Environment{Map: clusterMap, Now: c.leader.GetClock().GetTime(), WriteFailures: c.listExcludedNodes(clusterMap)}
+}

@@ -1,0 +1,211 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
+)
+
+// droppedTable lists the shards that have left their volume's record and whose files may still exist, by volume
+// and shard number. A new leader finishes those deletions without searching any node.
+const droppedTable table.Table[droppedShard] = 'd'
+
+const (
+	deletionCheckInterval = 250 * time.Millisecond
+	maxDeletionBatchSize  = 1 << 14
+	// Waves and collections stop waiting for a node that has deleted nothing for this long. The attempts go on.
+	deletionFailureTimeout = 5 * time.Second
+)
+
+type droppedShard struct {
+	Shard shard.ID        `cbor:"1,keyasint"`
+	Node  topology.NodeID `cbor:"2,keyasint"`
+}
+
+func getDroppedKey(id shard.ID) []byte {
+	return table.AppendInteger(table.AppendInteger(nil, id.Volume), id.Number)
+}
+
+// IsDeletionRecord reports whether a record would make the controller delete a file.
+func IsDeletionRecord(record tablet.Record) bool { return droppedTable.HasKey(record.Key) }
+
+// FailureStreak is a run of attempts on a node that have failed without deleting a file.
+type FailureStreak struct{ firstAt, lastAt time.Time }
+
+// AddFailure returns the streak after another failure. An attempt that hasDeleted a file starts a new streak.
+func (streak FailureStreak) AddFailure(hasDeleted bool) FailureStreak {
+	if streak.lastAt = time.Now(); hasDeleted || streak.firstAt.IsZero() {
+		streak.firstAt = streak.lastAt
+	}
+	return streak
+}
+
+// IsPersistent reports whether waves and collections stop waiting for the node.
+func (streak FailureStreak) IsPersistent() bool {
+	return streak.lastAt.Sub(streak.firstAt) >= deletionFailureTimeout
+}
+
+// deletionTracker is one term's knowledge of droppedTable. Its zero value has yet to read the table.
+type deletionTracker struct {
+	mutex sync.Mutex
+	// deleted holds the shards whose files are gone and whose records remain.
+	deleted map[shard.ID]bool
+	// requestCount counts the deletions that steps have left unfinished, and coveredCount those before the last pass.
+	requestCount, coveredCount int
+	// isListed is true if the last pass saw the whole table. failures holds the nodes on which it left files.
+	isListed    bool
+	failures    map[topology.NodeID]FailureStreak
+	lastFailure error
+}
+
+// recordDroppedShards belongs in the transaction that drops shards from the record of volume.
+func recordDroppedShards(transaction *tablet.Transaction, volume *metadata.Volume, shards []metadata.Shard) {
+	for _, entry := range shards {
+		id := volume.GetShardID(entry)
+		droppedTable.Put(transaction, getDroppedKey(id), droppedShard{id, entry.Node})
+	}
+}
+
+// noteDeletion takes the outcome of a step's attempt to delete a dropped shard.
+func (tracker *deletionTracker) noteDeletion(id shard.ID, isDeleted bool) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	if !isDeleted {
+		tracker.requestCount++
+		return
+	}
+	if tracker.deleted == nil {
+		tracker.deleted = map[shard.ID]bool{}
+	}
+	tracker.deleted[id] = true
+}
+
+// hasPendingDeletions ignores the nodes whose deletions fail persistently.
+func (tracker *deletionTracker) hasPendingDeletions() bool {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	isPending := !tracker.isListed || tracker.coveredCount < tracker.requestCount
+	for _, streak := range tracker.failures {
+		isPending = isPending || !streak.IsPersistent()
+	}
+	return isPending
+}
+
+func (tracker *deletionTracker) getFailure() string {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	if tracker.lastFailure == nil {
+		return ""
+	}
+	return tracker.lastFailure.Error()
+}
+
+// finishDeletions deletes the files that the steps have left, and removes the records of the files that are gone.
+func (c *controller) finishDeletions(ctx context.Context) error {
+	tracker := &c.deletions
+	tracker.mutex.Lock()
+	requestCount := tracker.requestCount
+	needsPass := !tracker.isListed || tracker.coveredCount < requestCount || len(tracker.failures) > 0
+	tracker.mutex.Unlock()
+	if err := c.removeDroppedRecords(ctx); err != nil || !needsPass {
+		return err
+	}
+	rows, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) ([]table.Row[droppedShard], error) {
+		return droppedTable.List(reader, table.Span{}, maxDeletionBatchSize)
+	})
+	if err != nil {
+		return err
+	}
+	var results SweepResults
+	if len(rows) > 0 {
+		// A node that is not up in a map newer than rows is swept when it returns, so its records can go.
+		clusterMap, err := c.cluster.SyncMap(ctx)
+		if err != nil {
+			return err
+		}
+		callCtx, err := c.lineage.authorizeCalls(ctx)
+		if err != nil {
+			return err
+		}
+		results = c.deleteDroppedShards(callCtx, clusterMap, rows)
+		if err := c.removeDroppedRecords(ctx); err != nil {
+			return err
+		}
+	}
+	return tracker.finishPass(c.cluster.GetMap(), requestCount, len(rows) < maxDeletionBatchSize, results)
+}
+
+// removeDroppedRecords removes the records of the files that are gone.
+func (c *controller) removeDroppedRecords(ctx context.Context) error {
+	c.deletions.mutex.Lock()
+	shards := slices.Collect(maps.Keys(c.deletions.deleted))
+	c.deletions.mutex.Unlock()
+	if len(shards) == 0 {
+		return nil
+	}
+	err := metadata.UpdateLocally(ctx, c.leader, "", func(transaction *tablet.Transaction) error {
+		for _, id := range shards {
+			droppedTable.Delete(transaction, getDroppedKey(id))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	c.deletions.mutex.Lock()
+	defer c.deletions.mutex.Unlock()
+	for _, id := range shards {
+		delete(c.deletions.deleted, id)
+	}
+	return nil
+}
+
+func (c *controller) deleteDroppedShards(ctx context.Context, clusterMap *cluster.Map, rows []table.Row[droppedShard]) SweepResults {
+	shardsByPeer, results := map[topology.Peer][]shard.ID{}, SweepResults{}
+	for _, row := range rows {
+		if node := clusterMap.Nodes[row.Record.Node]; node.State == cluster.NodeUp {
+			shardsByPeer[node.GetPeer()] = append(shardsByPeer[node.GetPeer()], row.Record.Shard)
+		} else {
+			c.deletions.noteDeletion(row.Record.Shard, true)
+		}
+	}
+	var mutex sync.Mutex
+	runOnNodes(ctx, c.cluster, slices.Collect(maps.Keys(shardsByPeer)), func(ctx context.Context, peer topology.Peer) {
+		deleted, err := deleteOrphans(ctx, c.storage, peer, shardsByPeer[peer])
+		for _, id := range deleted {
+			c.deletions.noteDeletion(id, true)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		results[peer.ID] = newSweepResult(len(deleted), err)
+	})
+	return results
+}
+
+// finishPass returns the failure of the node with the lowest ID, if any.
+func (tracker *deletionTracker) finishPass(clusterMap *cluster.Map, coveredCount int, isListed bool, results SweepResults) (err error) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	failures := map[topology.NodeID]FailureStreak{}
+	for _, id := range slices.Sorted(maps.Keys(results)) {
+		if result := results[id]; result.Failure != "" {
+			failures[id] = tracker.failures[id].AddFailure(result.DeletedCount > 0)
+			err = cmp.Or(err, fmt.Errorf("node %s: %s", clusterMap.Nodes[id].Name, result.Failure))
+		}
+	}
+	// A full batch that fails on every node would be listed again forever.
+	isStuck := len(results) > 0 && len(failures) == len(results)
+	tracker.coveredCount, tracker.isListed, tracker.failures, tracker.lastFailure = coveredCount, isListed || isStuck, failures, err
+	return err
+}

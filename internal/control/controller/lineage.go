@@ -1,0 +1,136 @@
+package controller
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/metadata"
+	"restripe/internal/storage"
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
+)
+
+// lineageTable has a single record in every tablet, the root included.
+const lineageTable table.Table[lineageRecord] = 'j'
+
+// lineageRecord holds the tokens of a tablet's storage.Lineage, and the membership for which the last one was drawn.
+type lineageRecord struct {
+	Tokens         []uint64        `cbor:"1,keyasint"`
+	Members        []topology.Peer `cbor:"2,keyasint"`
+	DesiredMembers []topology.Peer `cbor:"3,keyasint"`
+}
+
+func (record lineageRecord) hasMembership(members, desiredMembers []topology.Peer) bool {
+	return slices.Equal(record.Members, members) && slices.Equal(record.DesiredMembers, desiredMembers)
+}
+
+// ConfirmLineages is a method of the root. It accepts each lineage that extends the last one that it has accepted for the
+// same tablet, and remembers its head.
+const ConfirmLineages tablet.Method[[]LineageClaim, LineageConfirmation] = "coordinator.ConfirmLineages"
+
+// LineageClaim is a leader's claim that its group is the real one of a tablet.
+type LineageClaim struct {
+	Tablet  tablet.ID
+	Lineage storage.Lineage
+}
+
+// LineageConfirmation is the root's answer to a batch of claims.
+type LineageConfirmation struct {
+	// RootLineage is that of the group that answers. Storage nodes decide whether that group is the real root.
+	RootLineage storage.Lineage
+	// Heads holds, for the tablet of each claim, the head that the root has accepted last.
+	Heads map[tablet.ID]storage.Lineage
+}
+
+// ReadLineage returns the lineage of the tablet that reader reads.
+func ReadLineage(reader tablet.Reader, epoch metadata.RestoreEpoch) (storage.Lineage, error) {
+	record, _, err := lineageTable.Get(reader, nil)
+	return storage.Lineage{RestoreEpoch: uint32(epoch), Tokens: record.Tokens}, err
+}
+
+// lineageKeeper proves for one leader that its group has not been superseded.
+//
+// A linearizable read shows only that a quorum of the members that the leader knows agrees, and former members can form
+// such a quorum. So each destructive call follows three steps in this order: the read or commit that justifies it, a
+// confirmation by the root, and the storage node's check of that root. What the real group has committed as dead stays dead
+// until a restore, so a confirmed call is harmless however late it arrives.
+type lineageKeeper struct {
+	service *Service
+	leader  *tablet.Leader
+	// lineage is committed, and includes every token that this leader has shown to the root.
+	lineage atomic.Pointer[storage.Lineage]
+	// confirmed is the record after the last successful extendLineage, to which it belongs.
+	confirmed lineageRecord
+}
+
+// loadLineage precedes the other methods, and fails if the group has been superseded.
+func (keeper *lineageKeeper) loadLineage(ctx context.Context, epoch metadata.RestoreEpoch) error {
+	lineage, err := tablet.View(ctx, keeper.leader, func(reader tablet.Reader) (storage.Lineage, error) { return ReadLineage(reader, epoch) })
+	if err != nil {
+		return err
+	}
+	keeper.lineage.Store(&lineage)
+	_, err = keeper.confirmLineage(ctx)
+	return err
+}
+
+// extendLineage commits a new token unless the last one was drawn for the same members and desiredMembers. Once it has
+// returned, the root refuses every group that lacks that token. Calls must not overlap.
+func (keeper *lineageKeeper) extendLineage(ctx context.Context, members, desiredMembers []topology.Peer) error {
+	if keeper.confirmed.hasMembership(members, desiredMembers) {
+		return nil
+	}
+	record, err := tablet.Update(ctx, keeper.leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (lineageRecord, error) {
+		record, _, err := lineageTable.Get(transaction, nil)
+		if err != nil || record.hasMembership(members, desiredMembers) {
+			return record, err
+		}
+		record = lineageRecord{Tokens: append(record.Tokens, rand.Uint64()), Members: members, DesiredMembers: desiredMembers}
+		lineageTable.Put(transaction, nil, record)
+		return record, nil
+	})
+	if err != nil {
+		return err
+	}
+	keeper.lineage.Store(&storage.Lineage{RestoreEpoch: keeper.lineage.Load().RestoreEpoch, Tokens: record.Tokens})
+	if _, err := keeper.confirmLineage(ctx); err != nil {
+		return err
+	}
+	keeper.confirmed = record
+	return nil
+}
+
+// confirmLineage returns the lineage of the root, which has accepted this group's after the call began. The leaders of a
+// process share one call at a time.
+func (keeper *lineageKeeper) confirmLineage(ctx context.Context) (storage.Lineage, error) {
+	id, client := keeper.leader.GetID(), keeper.service.cluster
+	confirmation, err := keeper.service.confirmations.SubmitRequest(ctx, keeper, func(ctx context.Context, keepers []*lineageKeeper) (LineageConfirmation, error) {
+		var claims []LineageClaim
+		for index, member := range keepers {
+			if !slices.Contains(keepers[:index], member) {
+				claims = append(claims, LineageClaim{member.leader.GetID(), *member.lineage.Load()})
+			}
+		}
+		return ConfirmLineages.Call(ctx, client.Router, metadata.RootTablet, claims)
+	})
+	if err != nil {
+		return storage.Lineage{}, err
+	}
+	if lineage, head := keeper.lineage.Load(), confirmation.Heads[id]; !lineage.Extends(head) {
+		return storage.Lineage{}, storage.ErrObsoleteLeader.Errorf(
+			"this group of tablet %d has lineage head %x, which does not extend the head %x that the root has accepted", id, lineage.GetHead(), head)
+	}
+	return confirmation.RootLineage, nil
+}
+
+// authorizeCalls returns the context for the storage calls that follow from what the leader has read or committed so far.
+func (keeper *lineageKeeper) authorizeCalls(ctx context.Context) (context.Context, error) {
+	rootLineage, err := keeper.confirmLineage(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return storage.WithRootLineage(ctx, rootLineage), nil
+}

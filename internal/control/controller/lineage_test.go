@@ -1,0 +1,125 @@
+package controller
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc/rpctest"
+	"restripe/internal/shard"
+	"restripe/internal/storage"
+	"restripe/internal/storage/shardstore"
+	"restripe/internal/storage/shardstore/memfs"
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/tablettest"
+)
+
+// stubRoot answers ConfirmLineages with head for tablet 1, and fails while head is nil.
+type stubRoot struct {
+	head      atomic.Pointer[storage.Lineage]
+	callCount atomic.Int32
+}
+
+func (root *stubRoot) confirmLineages(context.Context, *tablet.Leader, tablet.RequestID, []LineageClaim) (LineageConfirmation, error) {
+	root.callCount.Add(1)
+	head := root.head.Load()
+	if head == nil {
+		return LineageConfirmation{}, errkind.Unavailable.Errorf("the root has no quorum")
+	}
+	return LineageConfirmation{Heads: map[tablet.ID]storage.Lineage{1: *head}}, nil
+}
+
+// startConfirmedController returns the controller of a new tablet, and the endpoint of its root.
+func startConfirmedController(t *testing.T, root *stubRoot) (*controller, *rpctest.Endpoint) {
+	endpoint := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 2})
+	host, err := tablet.OpenHost(tablet.HostOptions{
+		Directory: "metadata", FileSystem: vfs.NewMem(), Self: endpoint.Peer, Server: endpoint.Server, Client: endpoint.Client,
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, host.Close()) })
+	ConfirmLineages.Handle(host, root.confirmLineages)
+	require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, metadata.RootTablet, []topology.Peer{endpoint.Peer}))
+	c := &controller{Service: NewService(1, cluster.NewClient(endpoint.Client, []string{endpoint.Peer.Address})), leader: tablettest.StartLeader(t)}
+	c.lineage = &lineageKeeper{service: c.Service, leader: c.leader}
+	root.head.Store(&storage.Lineage{})
+	require.NoError(t, c.lineage.loadLineage(t.Context(), 0))
+	return c, endpoint
+}
+
+func TestLineageGrowsOnlyWithTheMembership(t *testing.T) {
+	root := &stubRoot{}
+	c, _ := startConfirmedController(t, root)
+	before, after := []topology.Peer{{ID: 1}}, []topology.Peer{{ID: 2}}
+	for _, step := range [][2][]topology.Peer{{before, before}, {before, before}, {before, after}, {before, after}, {after, after}} {
+		require.NoError(t, c.lineage.extendLineage(t.Context(), step[0], step[1]))
+	}
+	require.Len(t, c.lineage.lineage.Load().Tokens, 3)
+	require.EqualValues(t, 1+3, root.callCount.Load())
+
+	successor := &lineageKeeper{service: c.Service, leader: c.leader}
+	require.NoError(t, successor.loadLineage(t.Context(), 0))
+	require.NoError(t, successor.extendLineage(t.Context(), after, after))
+	require.Equal(t, c.lineage.lineage.Load(), successor.lineage.Load())
+}
+
+// The leader was confirmed at its start, as one is that has since been paused and replaced. The node accepts its root.
+func TestUnconfirmedLeaderDestroysNothing(t *testing.T) {
+	root := &stubRoot{}
+	c, endpoint := startConfirmedController(t, root)
+	store, err := shardstore.Open(shardstore.Options{Directory: "shards", FileSystem: memfs.New()})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, store.Close()) })
+	storage.RegisterService(endpoint.Server, endpoint.Client, endpoint.Peer.ID, store,
+		storage.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return nil }))
+
+	role := erasure.Code{DataSlots: 12, ParitySlots: 3, Basis: erasure.Nested}.ListRoles(erasure.Profile{DataCount: 12, ParityCount: 3})[0]
+	volume := metadata.Volume{Shards: []metadata.Shard{{Role: role, Node: endpoint.Peer.ID}}, ShardCount: 1}
+	require.NoError(t, metadata.UpdateLocally(t.Context(), c.leader, "", func(transaction *tablet.Transaction) error {
+		// The record has dropped the shard, so a sweep would delete its file.
+		dropped := metadata.Volume{ShardCount: 1}
+		_, err := metadata.CreateVolume(transaction, 1, 0, &dropped, 1)
+		volume.ID = dropped.ID
+		return err
+	}))
+	id, blocks, buffer := volume.GetShardID(volume.Shards[0]), shard.NewRanges(0, 1), make(shard.Buffer, shard.GetBufferSize(1))
+	buffer[0] = 1
+	buffer.SetDataTags(id.Volume, id.Role, blocks)
+	require.NoError(t, c.storage.WriteShards(t.Context(), endpoint.Peer, []shard.ID{id}, blocks, []shard.Buffer{buffer}))
+	node := cluster.Node{NodeInfo: cluster.NodeInfo{ID: endpoint.Peer.ID, Address: endpoint.Peer.Address}, State: cluster.NodeUp}
+	runner := &stepRunner{
+		controller: c, state: metadata.VolumeState{VersionedVolume: metadata.VersionedVolume{Volume: volume}}, step: statemachine.Step{Shards: volume.Shards},
+		environment: statemachine.Environment{Map: new(cluster.Map).ApplyDelta(cluster.Delta{Nodes: []cluster.Node{node}})},
+	}
+
+	for expectedError, head := range map[error]*storage.Lineage{storage.ErrObsoleteLeader: {Tokens: []uint64{7}}, errkind.Unavailable: nil} {
+		root.head.Store(head)
+		_, err = runner.auditShards(t.Context())
+		require.ErrorIs(t, err, expectedError)
+		require.ErrorIs(t, runner.punchFreedRows(t.Context()).err, expectedError)
+		require.ErrorIs(t, runner.buildShards(t.Context()).err, expectedError)
+		_, err = c.selectConfirmedOrphans(t.Context(), orphanQuery{Shards: []shard.ID{id}})
+		require.ErrorIs(t, err, expectedError)
+		require.ErrorIs(t, c.lineage.extendLineage(t.Context(), []topology.Peer{{ID: 1}}, nil), expectedError)
+		runner.deleteShards(t.Context(), volume.Shards)
+		allocated, err := store.ListAllocatedRanges(id)
+		require.NoError(t, err)
+		require.Equal(t, blocks, allocated)
+	}
+
+	root.head.Store(&storage.Lineage{})
+	_, err = c.selectConfirmedOrphans(t.Context(), orphanQuery{Shards: []shard.ID{id}, RootLineage: storage.Lineage{Tokens: []uint64{9}}})
+	require.ErrorIs(t, err, storage.ErrObsoleteLeader, "the sweep of another root")
+	runner.deleteShards(t.Context(), volume.Shards)
+	shards, err := store.ListShards(shardstore.AllTablets)
+	require.NoError(t, err)
+	require.Empty(t, shards)
+}

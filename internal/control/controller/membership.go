@@ -1,0 +1,118 @@
+package controller
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"restripe/internal/base/clock"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+const (
+	membershipCheckInterval = 500 * time.Millisecond
+	// memberChangeTimeout is how often the choice of new members is reconsidered. Their catch-up goes on.
+	memberChangeTimeout = 10 * time.Second
+)
+
+// GetMembership describes the Raft group of any tablet.
+const GetMembership tablet.Method[metadata.Empty, Membership] = "controller.GetMembership"
+
+// Membership is a leader's view of its group.
+type Membership struct {
+	Tablet        tablet.ID
+	Leader        topology.NodeID
+	Members       []tablet.Member
+	MetadataBytes int64
+	// DeletionFailure is the error of the latest attempt to delete dropped shards, or empty.
+	DeletionFailure string
+}
+
+// reconcileMembers replaces the members whose nodes are gone or draining, carries out the tablet's move, and keeps the cluster map's record current.
+func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Leader, lineage *lineageKeeper) {
+	var settledVersion uint64
+	clock.RunPeriodically(ctx, "reconcile tablet members", membershipCheckInterval, func(ctx context.Context) error {
+		clusterMap := service.cluster.GetMap()
+		membership := leader.GetMembership()
+		isPublished := clusterMap.Tablets[leader.GetID()].MembershipIndex >= membership.Index
+		if clusterMap.Version == 0 || clusterMap.Version == settledVersion && isPublished {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, memberChangeTimeout)
+		defer cancel()
+		// A leader that counts as down may be unable to reach the nodes of its volumes, or its own replacement.
+		move := clusterMap.Tablets[leader.GetID()].Move
+		if self, exists := clusterMap.Nodes[service.self]; exists && (!self.IsInService() || move.From == service.self) {
+			if successors := listSuccessors(leader, clusterMap, move); len(successors) > 0 {
+				successor := successors[rand.IntN(len(successors))].Peer
+				if self.State != cluster.NodeUp {
+					return leader.TransferLeadership(ctx, successor.ID)
+				}
+				maxDelay := tablet.UrgentHandoverDelay
+				if self.IsInService() {
+					maxDelay = tablet.BalancingHandoverDelay
+				}
+				leader.RunPlannedHandover(successor, maxDelay)
+				return nil
+			}
+		}
+		var members []topology.Peer
+		hasLearner := false
+		for _, member := range leader.ListMembers() {
+			members, hasLearner = append(members, member.Peer), hasLearner || !member.IsVoter
+		}
+		members = slices.Compact(cluster.SortPeers(members))
+		desired := cluster.SortPeers(clusterMap.PlaceMembers(listPreferredMembers(leader.ListMembers(), clusterMap, move)))
+		if err := lineage.extendLineage(ctx, members, desired); err != nil {
+			return err
+		}
+		if !isPublished {
+			if err := service.cluster.PublishTablet(ctx, cluster.NewTabletRecord(leader.GetID(), membership)); err != nil {
+				return err
+			}
+		}
+		if !hasLearner && slices.Equal(desired, members) {
+			if clusterMap.Nodes[service.self].IsInService() {
+				settledVersion = clusterMap.Version
+			}
+			return nil
+		}
+		slog.Info("changing tablet members", "tablet", leader.GetID(), "members", desired)
+		return leader.ChangeMembers(ctx, desired)
+	})
+}
+
+// listSuccessors returns the voters that are in service and have caught up, and are not moving away.
+func listSuccessors(leader *tablet.Leader, clusterMap *cluster.Map, move cluster.ReplicaMove) []tablet.Member {
+	return slices.DeleteFunc(leader.ListMembers(), func(member tablet.Member) bool {
+		return !member.IsVoter || !member.IsCurrent || member.Peer.ID == move.From || !clusterMap.Nodes[member.Peer.ID].IsInService()
+	})
+}
+
+// listPreferredMembers returns the voters after move, and then the learners that are up, so that a catch-up is not
+// started over.
+func listPreferredMembers(current []tablet.Member, clusterMap *cluster.Map, move cluster.ReplicaMove) (members []topology.Peer) {
+	var voters, learners []topology.Peer
+	for _, member := range current {
+		if member.IsVoter {
+			voters = append(voters, member.Peer)
+		} else if clusterMap.Nodes[member.Peer.ID].State == cluster.NodeUp {
+			learners = append(learners, member.Peer)
+		}
+	}
+	index := slices.IndexFunc(voters, func(voter topology.Peer) bool { return voter.ID == move.From })
+	if target := clusterMap.Nodes[move.To]; index >= 0 && target.State == cluster.NodeUp {
+		voters[index] = target.GetPeer()
+	}
+	for _, peer := range slices.Concat(voters, learners) {
+		if !slices.Contains(members, peer) {
+			members = append(members, peer)
+		}
+	}
+	return members
+}

@@ -1,0 +1,229 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/dustin/go-humanize/english"
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+const (
+	getNodeUsageMethod tablet.Method[uint64, UsageReport]      = "controller.GetNodeUsage"
+	previewNodesMethod tablet.Method[PreviewRequest, *Preview] = "controller.PreviewNodes"
+)
+
+// NodeUsage is what volume records place on one node.
+type NodeUsage struct {
+	_ struct{} `cbor:",toarray"`
+	// ShardCount includes pending and retiring shards. It is 0 only if no volume names the node.
+	ShardCount int
+	// StoredBytes is the size of the current shards, and PlannedBytes that size once the operations in progress have committed.
+	StoredBytes, PlannedBytes int64
+}
+
+// UsageReport adds up the volumes of one or more tablets by node.
+type UsageReport struct {
+	Nodes map[topology.NodeID]NodeUsage
+	// Drain holds the volumes that name a draining node.
+	Drain Backlog
+	// Moves holds the volumes with a move in progress.
+	Moves Backlog
+}
+
+// waitForAllocations returns once any volume that is being opened under an older map has committed.
+func (c *controller) waitForAllocations(ctx context.Context) error {
+	return metadata.UpdateLocally(ctx, c.leader, allocationLockKey, func(*tablet.Transaction) error { return nil })
+}
+
+// visitVolumes calls visit for each volume, under a map of at least mapVersion. visit may keep a copy of the entry.
+func (c *controller) visitVolumes(ctx context.Context, mapVersion uint64, visit func(*indexEntry, statemachine.Environment)) error {
+	if _, err := c.cluster.SyncMapToVersion(ctx, mapVersion); err != nil {
+		return err
+	}
+	if err := c.waitForAllocations(ctx); err != nil {
+		return err
+	}
+	return c.useIndex(ctx, nil, func(index *volumeIndex) {
+		for _, entry := range index.entries {
+			visit(entry, index.environment)
+		}
+	})
+}
+
+func (c *controller) getNodeUsage(ctx context.Context, mapVersion uint64) (UsageReport, error) {
+	report := UsageReport{Nodes: map[topology.NodeID]NodeUsage{}}
+	err := c.visitVolumes(ctx, mapVersion, func(entry *indexEntry, environment statemachine.Environment) {
+		report.addVolume(environment.Map, entry)
+	})
+	return report, err
+}
+
+func (report *UsageReport) addVolume(clusterMap *cluster.Map, entry *indexEntry) {
+	state, isDraining := &entry.state, false
+	operation := state.Operation
+	for index, listed := range state.ListAllShards() {
+		usage, byteCount := NodeUsage{ShardCount: 1}, state.Usage.GetStoredBytes(listed.Role)
+		if index < len(state.Shards) {
+			usage.StoredBytes = byteCount
+		}
+		if operation == nil {
+			usage.PlannedBytes = usage.StoredBytes
+		} else if slices.Contains(operation.Kept, listed.Number) || slices.Contains(operation.Pending, listed) {
+			usage.PlannedBytes = byteCount
+		}
+		report.addUsage(listed.Node, usage)
+		isDraining = isDraining || clusterMap.Nodes[listed.Node].Intent.IsDraining
+	}
+	if isDraining {
+		report.Drain.addVolume(state.ID, entry.step)
+	}
+	if operation.IsMove() {
+		report.Moves.addVolume(state.ID, entry.step)
+	}
+}
+
+func (report *UsageReport) addUsage(id topology.NodeID, added NodeUsage) {
+	usage := report.Nodes[id]
+	usage.ShardCount += added.ShardCount
+	usage.StoredBytes += added.StoredBytes
+	usage.PlannedBytes += added.PlannedBytes
+	report.Nodes[id] = usage
+}
+
+// callTablets calls method on all object tablets, and add on one response at a time.
+func callTablets[Request, Response any](
+	ctx context.Context, client *cluster.Client, clusterMap *cluster.Map, method tablet.Method[Request, Response], request Request, add func(Response),
+) error {
+	var mutex sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(summaryConcurrency)
+	for _, id := range clusterMap.ListObjectTablets() {
+		calls.Go(func() error {
+			response, err := method.Call(ctx, client.Router, id, request)
+			if err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				add(response)
+			}
+			return err
+		})
+	}
+	return calls.Wait()
+}
+
+// CollectNodeUsage adds up the usage of all object tablets.
+func CollectNodeUsage(ctx context.Context, client *cluster.Client, clusterMap *cluster.Map) (UsageReport, error) {
+	total := UsageReport{Nodes: map[topology.NodeID]NodeUsage{}}
+	err := callTablets(ctx, client, clusterMap, getNodeUsageMethod, clusterMap.Version, func(report UsageReport) {
+		for id, usage := range report.Nodes {
+			total.addUsage(id, usage)
+		}
+		total.Drain.AddBacklog(report.Drain)
+		total.Moves.AddBacklog(report.Moves)
+	})
+	return total, err
+}
+
+// PreviewRequest asks what a drain or a stop of Nodes would mean for the volumes on them.
+type PreviewRequest struct {
+	MapVersion uint64
+	Nodes      []topology.NodeID
+	// AllowsOtherCohorts applies to a drain; see cluster.NodeIntent.
+	IsDrain, AllowsOtherCohorts bool
+	// In a stop, AlsoStopped count as down too. NeedsMargin applies GetRequiredTolerance, and otherwise 0 suffices.
+	AlsoStopped []topology.NodeID
+	NeedsMargin bool
+}
+
+// Preview is the answer to a PreviewRequest.
+type Preview struct {
+	// Refusals holds the volumes that could not be drained, or would fall below the required tolerance.
+	Refusals Backlog
+	// MinTolerance is the lowest fault tolerance after a stop, or math.MaxInt32 if no data is affected.
+	MinTolerance int
+	// OpenCount is the number of volumes on the nodes that still take writes.
+	OpenCount int
+}
+
+func newNodeSet(ids ...topology.NodeID) map[topology.NodeID]bool {
+	set := map[topology.NodeID]bool{}
+	for _, id := range ids {
+		set[id] = true
+	}
+	return set
+}
+
+func (c *controller) previewNodes(ctx context.Context, request PreviewRequest) (*Preview, error) {
+	selected, stopped := newNodeSet(request.Nodes...), newNodeSet(slices.Concat(request.Nodes, request.AlsoStopped)...)
+	var entries []*indexEntry
+	err := c.visitVolumes(ctx, request.MapVersion, func(entry *indexEntry, _ statemachine.Environment) {
+		if entry.state.ContainsShard(func(listed metadata.Shard) bool { return selected[listed.Node] }) {
+			entries = append(entries, new(*entry))
+		}
+	})
+	clusterMap := c.cluster.GetMap()
+	preview, draining := &Preview{MinTolerance: math.MaxInt32}, c.getEnvironment(clusterMap.PreviewNodes(request.Nodes, cluster.NewDrainChange(request.AllowsOtherCohorts)))
+	c.index.limiter.visitEntries(entries, func(entry *indexEntry) {
+		if !entry.state.IsSealed {
+			preview.OpenCount++
+		}
+		if entry.state.Usage.LogicalBytes == 0 {
+			return
+		}
+		var step statemachine.Step
+		if request.IsDrain {
+			step = statemachine.PlanDrain(entry.state, draining)
+		} else {
+			hasOtherLoss := slices.ContainsFunc(entry.state.Shards, func(listed metadata.Shard) bool {
+				return !selected[listed.Node] && (stopped[listed.Node] || !clusterMap.IsShardHealthy(listed))
+			})
+			tolerance := statemachine.GetToleranceWithout(clusterMap, entry.state, func(id topology.NodeID) bool { return stopped[id] })
+			preview.MinTolerance = min(preview.MinTolerance, tolerance)
+			step = statemachine.Step{IsBlocked: tolerance < GetRequiredTolerance(request.NeedsMargin && hasOtherLoss), Reason: DescribeTolerance(tolerance)}
+		}
+		if step.IsBlocked {
+			preview.Refusals.addVolume(entry.state.ID, step)
+		}
+	})
+	return preview, cmp.Or(err, c.index.limiter.term.Err())
+}
+
+// GetRequiredTolerance returns the fault tolerance that a volume or tablet must have after a stop. A stop may use all
+// of it, as that of a rack does, unless something else is missing too.
+func GetRequiredTolerance(hasOtherLoss bool) int {
+	if hasOtherLoss {
+		return 1
+	}
+	return 0
+}
+
+// DescribeTolerance says what a fault tolerance means for the volume or tablet that would have it.
+func DescribeTolerance(tolerance int) string {
+	if tolerance < 0 {
+		return "would be unavailable"
+	}
+	return fmt.Sprintf("would survive %s", english.Plural(tolerance, "further node loss", ""))
+}
+
+// CollectPreviews combines the previews of all object tablets.
+func CollectPreviews(ctx context.Context, client *cluster.Client, clusterMap *cluster.Map, request PreviewRequest) (Preview, error) {
+	total := Preview{MinTolerance: math.MaxInt32}
+	request.MapVersion = clusterMap.Version
+	err := callTablets(ctx, client, clusterMap, previewNodesMethod, request, func(preview *Preview) {
+		total.Refusals.AddBacklog(preview.Refusals)
+		total.OpenCount += preview.OpenCount
+		total.MinTolerance = min(total.MinTolerance, preview.MinTolerance)
+	})
+	return total, err
+}

@@ -1,0 +1,52 @@
+package controller
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/codec"
+	"restripe/internal/base/topology"
+	"restripe/internal/control/controller/statemachine"
+)
+
+func benchmarkMessage[Message any](b *testing.B, name string, message Message) {
+	b.Run(name, func(b *testing.B) {
+		for b.Loop() {
+			_, err := codec.Decode[Message](codec.Encode(message))
+			require.NoError(b, err)
+		}
+		b.ReportMetric(float64(len(codec.Encode(message))), "B/message")
+	})
+}
+
+// BenchmarkRebalancePass measures one tablet's part of a pass, with 4,000 nodes and 1,000 volumes.
+func BenchmarkRebalancePass(b *testing.B) {
+	const nodeBytes = 20e12
+	index := newTestIndex(4000, 1000)
+	balance, usage := statemachine.Balance{}, UsageReport{Nodes: map[topology.NodeID]NodeUsage{}}
+	// Real node IDs are random, so they take 8 bytes.
+	sentBalance := statemachine.Balance{}
+	for id := range index.environment.Map.Nodes {
+		balance[id] = statemachine.NodeLoad{StoredBytes: nodeBytes + int64(id) - 2000, TargetBytes: nodeBytes}
+		sentBalance[^id] = balance[id]
+	}
+	for _, entry := range index.entries {
+		usage.addVolume(index.environment.Map, entry)
+	}
+	benchmarkMessage(b, "loads", RebalanceRequest{Balance: sentBalance})
+	benchmarkMessage(b, "usage", usage)
+	for name, isShared := range map[string]bool{"plan-750-even-volumes": false, "plan-250-shared-volumes": true} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				planner := statemachine.NewRebalancer(index.environment, maps.Clone(balance))
+				for _, entry := range index.entries {
+					if entry.layout.isShared == isShared {
+						planner.PlanMove(entry.state)
+					}
+				}
+			}
+		})
+	}
+}

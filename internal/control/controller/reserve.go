@@ -1,0 +1,200 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/placement"
+	"restripe/internal/shard"
+	"restripe/internal/tablet"
+)
+
+const (
+	// OpenVolumeTarget is the number of volumes over which a tablet spreads new rows.
+	OpenVolumeTarget = 4
+	// maxOpenVolumes bounds the volumes opened for gateways that each avoid different nodes.
+	maxOpenVolumes = 32
+	// capacityFraction keeps a shard below this share of its node's capacity, so that the two shards of a 6+3
+	// parity slot fit in the 1% that a full node keeps for repair by default.
+	capacityFraction  = 256
+	allocationLockKey = "allocation"
+)
+
+// ReserveBlocks hands a gateway an unused range of an open volume.
+const ReserveBlocks tablet.Method[ReservationRequest, Reservation] = "controller.ReserveBlocks"
+
+// ReservationRequest asks for BlockCount blocks in a volume that has no shard on the Avoided nodes.
+type ReservationRequest struct {
+	BlockCount int64
+	Avoided    []topology.NodeID
+}
+
+// Reservation is a range of blocks that only its holder may write, once.
+type Reservation struct {
+	Volume metadata.Volume
+	Blocks shard.Range
+}
+
+// errNeedsFreshMap restarts a reservation that would open a volume, so that placement sees the newest nodes and policy.
+var errNeedsFreshMap = errors.New("the cached cluster map may be stale")
+
+func (c *controller) reserveBlocks(ctx context.Context, request ReservationRequest) (Reservation, error) {
+	if request.BlockCount < 1 {
+		return Reservation{}, errkind.Invalid.Errorf("cannot reserve %d blocks", request.BlockCount)
+	}
+	reserve := func(mayCreate bool) (Reservation, error) {
+		return tablet.Update(ctx, c.leader, tablet.RequestID{}, allocationLockKey, func(transaction *tablet.Transaction) (Reservation, error) {
+			return (&allocator{c.leader.GetID(), transaction, c.cluster.GetMap(), &c.reservationCount, request}).reserveBlocks(mayCreate)
+		})
+	}
+	reservation, err := reserve(false)
+	if errors.Is(err, errNeedsFreshMap) {
+		c.cluster.TrySyncMap(ctx)
+		return reserve(true)
+	}
+	return reservation, err
+}
+
+// allocator serves one reservation within one transaction.
+type allocator struct {
+	tabletID         tablet.ID
+	transaction      *tablet.Transaction
+	clusterMap       *cluster.Map
+	reservationCount *int
+	ReservationRequest
+}
+
+func (a *allocator) isWritable(node cluster.Node) bool {
+	return node.IsUpStorage() && node.IsInService() && node.FreeBytes > 0 && !slices.Contains(a.Avoided, node.ID)
+}
+
+func (a *allocator) reserveBlocks(mayCreate bool) (reservation Reservation, err error) {
+	open, err := metadata.ListWritableVolumes(a.transaction)
+	if err != nil {
+		return reservation, err
+	}
+	usable := a.selectUsableVolumes(open)
+	var allocation metadata.Allocation
+	switch {
+	case len(usable) >= OpenVolumeTarget || len(usable) > 0 && len(a.Avoided) > 0:
+		reservation.Volume = usable[*a.reservationCount%len(usable)]
+		*a.reservationCount++
+		allocation, err = metadata.GetAllocation(a.transaction, reservation.Volume.ID)
+	case !mayCreate:
+		err = errNeedsFreshMap
+	default:
+		if len(open) >= maxOpenVolumes {
+			_, err = sealVolume(a.transaction, open[0].ID)
+		}
+		if err == nil {
+			reservation.Volume, allocation, err = a.createVolume()
+		}
+	}
+	if err != nil {
+		return reservation, err
+	}
+	reservation.Blocks = metadata.ReserveBlocks(a.transaction, reservation.Volume.ID, allocation, a.BlockCount)
+	return reservation, nil
+}
+
+// selectUsableVolumes drops the volumes that cannot take a row at full redundancy, those that a wave has
+// outdated, and those that share nodes between slots although a new volume would not have to.
+func (a *allocator) selectUsableVolumes(open []metadata.Volume) []metadata.Volume {
+	writableCount := 0
+	for _, node := range a.clusterMap.Nodes {
+		if a.isWritable(node) {
+			writableCount++
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(open), func(volume metadata.Volume) bool {
+		nodes := volume.ListSlotNodes()
+		slotCount := len(nodes)
+		slices.Sort(nodes)
+		return len(slices.Compact(nodes)) < slotCount && writableCount >= slotCount ||
+			volume.CreationWave != a.clusterMap.Wave.ID && volume.Profile != a.clusterMap.GetPolicyProfile(volume.ListSlotNodes()) ||
+			slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool {
+				return !a.clusterMap.IsShardHealthy(entry) || !a.isWritable(a.clusterMap.Nodes[entry.Node])
+			})
+	})
+}
+
+func (a *allocator) createVolume() (metadata.Volume, metadata.Allocation, error) {
+	settings, now := a.clusterMap.Settings, a.transaction.GetTime()
+	sequence, err := metadata.GetLastVolumeSequence(a.transaction)
+	if err != nil {
+		return metadata.Volume{}, metadata.Allocation{}, err
+	}
+	// Keys are hashed over the tablets, so their sequences advance together and these indexes have few gaps.
+	profile, nodes, err := a.placeVolume(uint64(sequence)*uint64(settings.TabletCount) + uint64(a.tabletID) - 1)
+	if err != nil {
+		return metadata.Volume{}, metadata.Allocation{}, err
+	}
+	volume := metadata.Volume{
+		Code: settings.Code, Profile: profile, CreatedAt: now, CreationWave: a.clusterMap.Wave.ID,
+		CreationCollectionEpoch: a.clusterMap.CollectionEpoch, Verified: metadata.ScrubMark{Time: now, Epoch: a.clusterMap.ScrubEpoch},
+	}
+	shardBytes := settings.VolumeSize / int64(settings.Code.DataSlots)
+	for _, role := range settings.Code.ListRoles(profile) {
+		node := a.clusterMap.Nodes[nodes[settings.Code.GetSlot(role)]]
+		volume.Shards = append(volume.Shards, metadata.Shard{Number: volume.ShardCount, Role: role, Node: node.ID, AuditedEpoch: node.Epoch})
+		volume.ShardCount++
+		shardBytes = min(shardBytes, node.CapacityBytes/capacityFraction)
+	}
+	volume.SortShards()
+	allocation, err := metadata.CreateVolume(a.transaction, a.tabletID, a.clusterMap.Restore.Epoch, &volume, max(1, shardBytes/shard.BlockSize))
+	return volume, allocation, err
+}
+
+// placeVolume draws a cohort by free space and places a volume with its policy, or in another cohort with that one's policy if the
+// first is too small. The profile becomes stricter if the volume has to span cohorts, and
+// narrower if there are too few nodes for the widest stripe.
+func (a *allocator) placeVolume(volumeIndex uint64) (erasure.Profile, []topology.NodeID, error) {
+	request := placement.Request{DataSlots: a.clusterMap.Settings.Code.DataSlots, Random: rand.New(rand.NewPCG(rand.Uint64(), 0))}
+	var totalFreeBytes int64
+	for _, node := range a.clusterMap.ListNodes(a.isWritable) {
+		request.Candidates = append(request.Candidates, node.GetPlacementNode())
+		if totalFreeBytes += node.FreeBytes; rand.Int64N(totalFreeBytes) < node.FreeBytes {
+			request.Cohort = node.Cohort
+		}
+	}
+	request.Profile = a.clusterMap.GetPolicy(request.Cohort).Profile
+	for mayChangeCohort := true; ; {
+		slots, err := placement.PlaceVolume(request, volumeIndex)
+		if err != nil {
+			if request.Profile.DataCount < request.DataSlots || request.DataSlots%2 != 0 {
+				return request.Profile, nil, a.describeShortage(request)
+			}
+			request.Profile.DataCount /= 2
+			continue
+		}
+		if cohort := slots[0].Cohort; mayChangeCohort && cohort != request.Cohort && !placement.SpansCohorts(slots) {
+			request.Cohort, request.Profile, mayChangeCohort = cohort, a.clusterMap.GetPolicy(cohort).Profile, false
+			continue
+		}
+		nodes := make([]topology.NodeID, len(slots))
+		for index, slot := range slots {
+			nodes[index] = topology.NodeID(slot.ID)
+		}
+		required := cluster.CombineProfiles(request.Profile, a.clusterMap.GetPolicyProfile(nodes))
+		if required == request.Profile {
+			return required, nodes, nil
+		}
+		request.Profile = required
+	}
+}
+
+func (a *allocator) describeShortage(request placement.Request) error {
+	requiredCount := request.Profile.DataCount + request.Profile.ParityCount
+	fullCount := len(a.clusterMap.ListNodes(func(node cluster.Node) bool { return node.IsUpStorage() && node.FreeBytes == 0 }))
+	if len(request.Candidates)+fullCount >= requiredCount {
+		return errkind.NoSpace.Errorf("a write needs %d storage nodes with free space, and %d have some", requiredCount, len(request.Candidates))
+	}
+	return errkind.Unavailable.Errorf("a write needs %d storage nodes, and only %d are usable", requiredCount, len(request.Candidates))
+}

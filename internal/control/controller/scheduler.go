@@ -1,0 +1,253 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"restripe/internal/base/clock"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/cluster"
+	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+	"restripe/internal/tablet"
+)
+
+const (
+	// idlePassInterval bounds the delay of the steps that only the passing of time makes due.
+	idlePassInterval = 2 * time.Second
+	// passIdleFactor is the pause after a pass, in multiples of its duration, and at most maxPassPause.
+	passIdleFactor = 4
+	maxPassPause   = 100 * time.Millisecond
+	minBackoff     = 100 * time.Millisecond
+	maxBackoff     = 5 * time.Second
+	// scrubIdleFactor is the pause after a batch of a periodic scrub, in multiples of its duration.
+	scrubIdleFactor = 9
+)
+
+// getWorkerLimit returns the number of volumes on which class works at once in one tablet. The nodes admit the
+// pieces of builds, so the limit only has to give each node several volumes to choose from.
+func getWorkerLimit(clusterMap *cluster.Map, class qos.Class) int {
+	switch class {
+	case qos.ClassRepair, qos.ClassConversion:
+		return min(max(2*len(clusterMap.Nodes)/clusterMap.Settings.TabletCount, 4), 64)
+	case qos.ClassScrub:
+		return 2
+	default:
+		return 16
+	}
+}
+
+// worker runs the steps of one volume, one at a time.
+type worker struct {
+	class qos.Class
+	// cancelStep, if not nil, interrupts the step that is running, which was decided for state in decidedIn.
+	cancelStep context.CancelFunc
+	state      metadata.VolumeState
+	step       statemachine.Step
+	decidedIn  *cluster.Map
+}
+
+// backoff postpones a volume until a time. After a failure, a new cluster map ends it early. Without one it
+// paces a periodic scrub, and holds back no other class.
+type backoff struct {
+	until      time.Time
+	delay      time.Duration
+	mapVersion uint64
+	failure    error
+}
+
+func (delayed backoff) isDue(clusterMap *cluster.Map, class qos.Class) bool {
+	if delayed.failure == nil {
+		return class != qos.ClassScrub || time.Now().After(delayed.until)
+	}
+	return delayed.mapVersion != clusterMap.Version || time.Now().After(delayed.until)
+}
+
+func (c *controller) runScheduler(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	for ctx.Err() == nil {
+		clusterMap, mapChanged := c.cluster.WatchMap()
+		c.interruptStaleSteps(clusterMap)
+		startedAt := time.Now()
+		if err := c.useIndex(ctx, nil, func(index *volumeIndex) { c.startWorkers(ctx, index, &workers) }); err != nil && ctx.Err() == nil {
+			c.logger.Warn("failed to schedule volumes", "error", err)
+		}
+		_ = clock.Sleep(ctx, min(passIdleFactor*time.Since(startedAt), maxPassPause))
+		select {
+		case <-ctx.Done():
+		case <-mapChanged:
+		case <-c.wakeUp:
+		case <-time.After(idlePassInterval):
+		}
+	}
+}
+
+// interruptStaleSteps cancels the steps that may be waiting for a node that has gone down, unless they are builds
+// that can do without it, and the conversion builds that the policy no longer asks for. A pause lets the started
+// pieces finish, because their bytes would otherwise move twice.
+func (c *controller) interruptStaleSteps(clusterMap *cluster.Map) {
+	environment := c.getEnvironment(clusterMap)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, running := range c.workers {
+		if running.cancelStep == nil || running.decidedIn == clusterMap {
+			continue
+		}
+		hasNodeFailed := slices.ContainsFunc(running.state.ListAllShards(), func(entry metadata.Shard) bool {
+			return running.decidedIn.Nodes[entry.Node].State == cluster.NodeUp && clusterMap.Nodes[entry.Node].State != cluster.NodeUp
+		})
+		isBuild := running.step.Action == statemachine.Build
+		isObsolete := isBuild && running.step.Class == qos.ClassConversion &&
+			clusterMap.GetTargetProfile(&running.state.Volume) != running.state.Operation.Profile
+		if isObsolete || hasNodeFailed && (!isBuild || statemachine.Decide(running.state, environment).Action != statemachine.Build) {
+			running.cancelStep()
+		}
+	}
+}
+
+// listFailures returns the error of each volume whose last step has failed.
+func (c *controller) listFailures() map[shard.VolumeID]error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	failures := map[shard.VolumeID]error{}
+	for id, delayed := range c.backoffs {
+		failures[id] = delayed.failure
+	}
+	return failures
+}
+
+// countWorkers returns the number of volumes on which class is working.
+func (c *controller) countWorkers(class qos.Class) (workerCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, running := range c.workers {
+		if running.class == class {
+			workerCount++
+		}
+	}
+	return workerCount
+}
+
+// listRunnable returns the volumes that have a step to run: by class, the most endangered first, and then those
+// with an operation in progress, so that started work finishes first.
+func (index *volumeIndex) listRunnable() (runnable []*indexEntry) {
+	for _, entry := range index.entries {
+		if entry.step.Action != statemachine.Wait {
+			runnable = append(runnable, entry)
+		}
+	}
+	getStartRank := func(entry *indexEntry) int {
+		if entry.state.Operation == nil && entry.state.Suspended == nil {
+			return 1
+		}
+		return 0
+	}
+	slices.SortFunc(runnable, func(a, b *indexEntry) int {
+		return cmp.Or(cmp.Compare(a.step.Class, b.step.Class), cmp.Compare(a.layout.faultTolerance, b.layout.faultTolerance),
+			cmp.Compare(getStartRank(a), getStartRank(b)), cmp.Compare(a.state.ID, b.state.ID))
+	})
+	return runnable
+}
+
+// startWorkers starts no scrub or move during a repair. Conversions yield to repair on the nodes instead.
+func (c *controller) startWorkers(ctx context.Context, index *volumeIndex, workers *sync.WaitGroup) {
+	runnable, clusterMap := index.listRunnable(), index.environment.Map
+	c.hasDueRepairs.Store(slices.ContainsFunc(runnable, (*indexEntry).isRepairDue))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var workerCounts [qos.ClassCount]int
+	for _, running := range c.workers {
+		workerCounts[running.class]++
+	}
+	for _, entry := range runnable {
+		id, class := entry.state.ID, entry.step.Class
+		yieldsToRepair := class == qos.ClassScrub && workerCounts[qos.ClassRepair] > 0 || c.mustYield(entry.step)
+		if workerCounts[class] >= getWorkerLimit(clusterMap, class) || yieldsToRepair || c.workers[id] != nil || !c.backoffs[id].isDue(clusterMap, class) {
+			continue
+		}
+		started := &worker{class: class}
+		c.workers[id], entry.hasTriedRepair = started, entry.hasTriedRepair || class == qos.ClassRepair
+		workerCounts[class]++
+		workers.Go(func() { c.runWorker(ctx, id, started) })
+	}
+}
+
+// runWorker runs a volume's steps until it needs none, or one that belongs to another class's workers.
+func (c *controller) runWorker(ctx context.Context, id shard.VolumeID, running *worker) {
+	var idleTime time.Duration
+	var err error
+	for more := true; more && err == nil && idleTime == 0; {
+		more, idleTime, err = c.runNextStep(ctx, id, running)
+	}
+	if errors.Is(err, errkind.NotFound) || errors.Is(err, errkind.Conflict) || errors.Is(err, context.Canceled) {
+		err = nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	defer c.wakeScheduler()
+	defer c.index.markChanged(id)
+	delete(c.workers, id)
+	if err != nil {
+		idleTime = min(max(2*c.backoffs[id].delay, minBackoff), maxBackoff)
+		c.logger.Warn("volume step failed", "volume", id, "action", running.step.Action, "error", err)
+	}
+	if delete(c.backoffs, id); idleTime > 0 {
+		c.backoffs[id] = backoff{until: time.Now().Add(idleTime), delay: idleTime, mapVersion: c.cluster.GetMap().Version, failure: err}
+		time.AfterFunc(idleTime, c.wakeScheduler)
+	}
+}
+
+func (c *controller) readVolumeState(ctx context.Context, id shard.VolumeID) (metadata.VolumeState, error) {
+	return tablet.View(ctx, c.leader, func(reader tablet.Reader) (metadata.VolumeState, error) { return metadata.ReadVolumeState(reader, id) })
+}
+
+func (c *controller) runNextStep(ctx context.Context, id shard.VolumeID, running *worker) (more bool, idleTime time.Duration, err error) {
+	if err := c.limits.waitForStep(ctx, running.class); err != nil {
+		return false, 0, err
+	}
+	state, err := c.readVolumeState(ctx, id)
+	if err != nil {
+		return false, 0, err
+	}
+	environment := c.getEnvironment(c.cluster.GetMap())
+	step := statemachine.Decide(state, environment)
+	if step.Action == statemachine.Wait || step.Class != running.class && step.Class != qos.ClassControl || c.mustYield(step) {
+		return false, 0, nil
+	}
+	stepCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c.mutex.Lock()
+	running.cancelStep, running.state, running.step, running.decidedIn = cancel, state, step, environment.Map
+	c.mutex.Unlock()
+	c.interruptStaleSteps(c.cluster.GetMap())
+
+	runner := &stepRunner{c, state, environment, step}
+	if limiter := c.limits.selectFanOutLimiter(step, environment.Map); limiter != nil {
+		if err := limiter.Wait(stepCtx); err != nil || !runner.refreshStep(c.getEnvironment(c.cluster.GetMap())) {
+			return true, 0, err
+		}
+	}
+	err = runner.runStep(ctx, stepCtx)
+	if step.IsPeriodic {
+		idleTime = scrubIdleFactor * c.leader.GetClock().GetTime().Sub(environment.Now)
+	}
+	return true, idleTime, err
+}
+
+// refreshStep decides a step again after its pacing, which can outlast a drain, a node's return or a cancellation.
+// It reports whether a step of the same action and class is still due.
+func (runner *stepRunner) refreshStep(environment statemachine.Environment) bool {
+	if environment.Map == runner.environment.Map {
+		return true
+	}
+	previous := runner.step
+	runner.environment, runner.step = environment, statemachine.Decide(runner.state, environment)
+	return runner.step.Action == previous.Action && runner.step.Class == previous.Class
+}

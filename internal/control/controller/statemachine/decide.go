@@ -1,0 +1,252 @@
+// Package statemachine decides the next step of a volume, and applies the results of steps to its record.
+// It performs no I/O and keeps no state, so any leader of the volume's tablet resumes where another stopped.
+//
+// Every change of layout takes the same steps: Seal, Begin, Build, Commit, Retire.
+package statemachine
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"restripe/internal/base/clock"
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+)
+
+// These delays of a seal affect only how many rows are written twice.
+const (
+	// exhaustedSealDelay lets gateways use up their reservations.
+	exhaustedSealDelay = 30 * time.Second
+	// placementSealDelay lets the failure detector catch up with a gateway that has avoided a node.
+	placementSealDelay = 5 * time.Second
+)
+
+// Action is a kind of step.
+type Action uint8
+
+// The actions. Seal, Begin, Abort and Commit only swap the record for Step.Next.
+const (
+	Wait Action = iota
+	Seal
+	Begin
+	Abort
+	Commit
+	// Build writes the next batch of live rows to Step.Shards; see ApplyBuild.
+	Build
+	// Audit checks Step.Shards against the live rows; see ApplyAudit.
+	Audit
+	// Retire audits and samples Step.Shards, the current layout, and then drops the retiring shards; see SelectSamples and ApplyRetire.
+	Retire
+	// Punch frees the blocks of freed rows in Step.Shards; see ApplyPunch.
+	Punch
+	// Scrub verifies the next batch of live rows in Step.Shards; see ApplyScrub.
+	Scrub
+	// Delete removes a volume without live rows.
+	Delete
+)
+
+func (action Action) String() string {
+	return [...]string{"wait", "seal", "begin", "abort", "commit", "build", "audit", "retire", "punch", "scrub", "delete"}[action]
+}
+
+// Step is what to do next with a volume.
+type Step struct {
+	Action Action
+	// Class selects the budget of the step.
+	Class qos.Class
+	// IsMove marks the steps of the repair class that serve a drain or a rebalance.
+	IsMove bool
+	// IsPeriodic marks a scrub that no request and no conversion awaits.
+	IsPeriodic bool
+	Next       *metadata.Volume
+	Shards     []metadata.Shard
+	// Reason says why some necessary work cannot start. IsBlocked means that waiting will not help.
+	Reason    string
+	IsBlocked bool
+}
+
+// IsIdle reports whether the volume has no work, as opposed to work that cannot start.
+func (step Step) IsIdle() bool { return step.Action == Wait && step.Reason == "" }
+
+// Environment is what a decision depends on besides the volume.
+type Environment struct {
+	Map *cluster.Map
+	Now time.Time
+	// WriteFailures holds the recent error of each node whose disk refuses builds.
+	WriteFailures map[topology.NodeID]string
+}
+
+// IsQuarantined reports whether a restore forbids the removal of blocks from the shard.
+func (environment Environment) IsQuarantined(volume *metadata.Volume, entry metadata.Shard) bool {
+	return environment.Map.Restore.IsQuarantined(volume.GetShardID(entry))
+}
+
+// decision is one evaluation of the rules. A rule returns a Wait step if it has nothing to do.
+type decision struct {
+	Environment
+	metadata.VolumeState
+	// mayUseAnyNode offers a placement the nodes that are draining or in maintenance too.
+	mayUseAnyNode bool
+	// isPlacingConversion keeps a placement of the conversion class out of the space that is left to clients. A drain may use it.
+	isPlacingConversion bool
+}
+
+// Decide returns the next step of a volume.
+func Decide(state metadata.VolumeState, environment Environment) Step {
+	d := &decision{Environment: environment, VolumeState: state}
+	switch {
+	case !d.IsSealed:
+		return selectStep(d.decideSeal, d.decidePunch)
+	case d.Usage.LogicalBytes == 0:
+		return Step{Action: Delete}
+	case d.Operation != nil:
+		return selectStep(d.decideAbort, d.decidePunch, d.decideUrgentAudit, d.decideProgress, d.decideAudit)
+	default:
+		return selectStep(d.decideDiscard, d.decideRepair, d.decideAudit, d.decidePunch,
+			d.decideDrain, d.decideVerifiedConversion, d.decideRelocation, d.decideRetire, d.decideScrub)
+	}
+}
+
+// Classify is Decide for a scheduler, which needs no Step.Next. It assumes that the repair of a node that is gone
+// can begin, and so saves the placement, whose cost grows with the cluster.
+func Classify(state metadata.VolumeState, environment Environment) Step {
+	isGone := func(entry metadata.Shard) bool { return environment.Map.Nodes[entry.Node].State.IsGone() }
+	if state.IsSealed && state.Operation == nil && slices.ContainsFunc(state.Shards, isGone) {
+		return Step{Action: Begin, Class: qos.ClassRepair}
+	}
+	return Decide(state, environment)
+}
+
+// selectStep returns the first step that is not a Wait. Otherwise it returns the first Wait that has a
+// reason, preferring one that is blocked.
+func selectStep(rules ...func() Step) (waiting Step) {
+	for _, rule := range rules {
+		step := rule()
+		if step.Action != Wait {
+			return step
+		}
+		if waiting.Reason == "" || step.IsBlocked && !waiting.IsBlocked {
+			waiting = step
+		}
+	}
+	return waiting
+}
+
+func newWait(format string, arguments ...any) Step {
+	return Step{Reason: fmt.Sprintf(format, arguments...)}
+}
+
+func newBlocked(format string, arguments ...any) Step {
+	return Step{Reason: fmt.Sprintf(format, arguments...), IsBlocked: true}
+}
+
+// newShortage reports a lack of nodes, which is final unless some node may still come back.
+func (d *decision) newShortage(format string, arguments ...any) Step {
+	step := newBlocked(format, arguments...)
+	for _, node := range d.Map.Nodes {
+		step.IsBlocked = step.IsBlocked && node.State != cluster.NodeDown && (node.State != cluster.NodeUp || !node.IsInMaintenance())
+	}
+	return step
+}
+
+func (d *decision) getNodeName(id topology.NodeID) string {
+	return cmp.Or(d.Map.Nodes[id].Name, id.String())
+}
+
+func (d *decision) isUp(entry metadata.Shard) bool {
+	return d.Map.Nodes[entry.Node].State == cluster.NodeUp
+}
+
+func (d *decision) isUnhealthy(entry metadata.Shard) bool { return !d.Map.IsShardHealthy(entry) }
+
+// requireHealthyLayout returns a Wait that names an unhealthy shard of the current layout, if there is one.
+func (d *decision) requireHealthyLayout() (waiting Step, isHealthy bool) {
+	index := slices.IndexFunc(d.Shards, d.isUnhealthy)
+	if index < 0 {
+		return Step{}, true
+	}
+	return newWait("shard %s on node %s is not healthy", d.Shards[index].Role, d.getNodeName(d.Shards[index].Node)), false
+}
+
+func filterShards(shards []metadata.Shard, isSelected func(metadata.Shard) bool) []metadata.Shard {
+	return slices.DeleteFunc(slices.Clone(shards), func(entry metadata.Shard) bool { return !isSelected(entry) })
+}
+
+func (d *decision) decideSeal() Step {
+	exhaustedAt := d.Allocation.ExhaustedAt
+	needsSeal := slices.ContainsFunc(d.Shards, d.isUnhealthy) || slices.ContainsFunc(d.Shards, d.isOutOfService) ||
+		!exhaustedAt.IsZero() && d.Now.Sub(exhaustedAt) > exhaustedSealDelay ||
+		d.CreationCollectionEpoch < d.Map.CollectionEpoch ||
+		d.isScrubDue()
+	if !needsSeal {
+		change := selectStep(d.decideConversion, d.decideRelocation)
+		if change.Action == Wait {
+			return change
+		}
+		if d.CreationWave == d.Map.Wave.ID && d.Now.Sub(d.CreatedAt) < placementSealDelay {
+			return newWait("the volume was placed around unreachable nodes")
+		}
+	}
+	next := d.CloneVolume()
+	next.IsSealed = true
+	return Step{Action: Seal, Next: &next}
+}
+
+// decidePunch skips nodes that are down, and quarantined shards. A later audit trims them.
+func (d *decision) decidePunch() Step {
+	if !d.HasFreedRows {
+		return Step{}
+	}
+	return Step{Action: Punch, Shards: filterShards(d.ListAllShards(), func(entry metadata.Shard) bool {
+		return d.isUp(entry) && !d.IsQuarantined(&d.Volume, entry)
+	})}
+}
+
+func (d *decision) decideAudit() Step {
+	shards := filterShards(d.ListCommittedShards(), func(entry metadata.Shard) bool {
+		return d.isUp(entry) && entry.Damage == metadata.Intact && (!entry.IsTrimmed && !d.IsQuarantined(&d.Volume, entry) || d.isUnhealthy(entry))
+	})
+	if len(shards) == 0 {
+		return Step{}
+	}
+	return Step{Action: Audit, Shards: shards}
+}
+
+// decideUrgentAudit interrupts an operation to audit the shards of restarted nodes, because they count as missing
+// until then. A repair goes first unless those shards make the volume look unreadable.
+func (d *decision) decideUrgentAudit() Step {
+	audit := d.decideAudit()
+	canWait := d.Operation.IsRepair() && len(filterShards(d.Shards, d.isUnhealthy)) <= d.Profile.ParityCount
+	if canWait || !slices.ContainsFunc(audit.Shards, d.isUnhealthy) {
+		return Step{}
+	}
+	return audit
+}
+
+func (d *decision) decideScrub() Step {
+	if !d.isScrubDue() {
+		return Step{}
+	}
+	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy {
+		return waiting
+	}
+	step := d.newScrubStep()
+	step.IsPeriodic = d.Verified.Epoch >= d.Map.ScrubEpoch && len(d.Retiring) == 0
+	return step
+}
+
+// isScrubDue spreads periodic scrubs over 50% to 90% of the interval, so that a merge rarely waits for one.
+func (d *decision) isScrubDue() bool {
+	percentage := time.Duration(50 + uint64(d.ID)%41)
+	return d.Verified.Epoch < d.Map.ScrubEpoch || !d.isVerifiedWithin(d.Map.Settings.ScrubInterval/100*percentage)
+}
+
+// isVerifiedWithin distrusts a time in the future, which only a wrong clock can have stored.
+func (d *decision) isVerifiedWithin(maxAge time.Duration) bool {
+	age := d.Now.Sub(d.Verified.Time)
+	return age >= -clock.MaxSkew && age <= maxAge
+}

@@ -1,0 +1,340 @@
+package statemachine
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/placement"
+	"restripe/internal/shard"
+)
+
+// lowersTolerance reports whether some set of losses is decodable under from and not under to.
+func lowersTolerance(from, to erasure.Profile) bool {
+	return from.DataCount%to.DataCount != 0 || to.ParityCount < from.ParityCount
+}
+
+func (d *decision) listSlots() []placement.Node { return listSlots(d.Map, &d.Volume) }
+
+func listSlots(clusterMap *cluster.Map, volume *metadata.Volume) []placement.Node {
+	nodes := volume.ListSlotNodes()
+	slots := make([]placement.Node, len(nodes))
+	for index, id := range nodes {
+		slots[index] = clusterMap.Nodes[id].GetPlacementNode()
+		slots[index].ID = uint64(id)
+	}
+	return slots
+}
+
+// resizeSlots drops the parity slots that profile lacks, and leaves those that it adds empty.
+func (d *decision) resizeSlots(slots []placement.Node, profile erasure.Profile) []placement.Node {
+	resized := make([]placement.Node, d.Code.DataSlots+profile.ParityCount)
+	copy(resized, slots)
+	return resized
+}
+
+// losesRackTolerance compares two profiles on the same slots. It ignores a parity that only from has.
+func (d *decision) losesRackTolerance(from, to erasure.Profile, slots []placement.Node) bool {
+	fromSlots := slots[:min(len(slots), d.Code.DataSlots+from.ParityCount)]
+	for len(fromSlots) < d.Code.DataSlots+from.ParityCount {
+		fromSlots = append(slices.Clip(fromSlots), placement.Node{ID: ^uint64(len(fromSlots)), Rack: "\x00retiring"})
+	}
+	return placement.Evaluate(d.Code.DataSlots, from, fromSlots).IsRackTolerant && !placement.Evaluate(d.Code.DataSlots, to, slots).IsRackTolerant
+}
+
+// getFreeBytes returns the space that a new build of class may take on a node, or -1 if it accepts none.
+func (d *decision) getFreeBytes(id topology.NodeID, class qos.Class) int64 {
+	node := d.Map.Nodes[id]
+	switch {
+	case !node.IsUpStorage() || d.WriteFailures[id] != "":
+		return -1
+	case class == qos.ClassRepair:
+		return node.RepairFreeBytes
+	case d.isPlacingConversion:
+		return node.GetFreeBytes(shard.GrowthUse)
+	default:
+		return node.FreeBytes
+	}
+}
+
+// newPlacementRequest offers the nodes on which class has room for any one slot of profile.
+func (d *decision) newPlacementRequest(class qos.Class, profile erasure.Profile, slots []placement.Node) placement.Request {
+	request := placement.Request{
+		DataSlots: d.Code.DataSlots, Profile: profile, Current: slots, Random: rand.New(rand.NewPCG(uint64(d.ID), d.Version)),
+	}
+	slotBytes := d.Usage.GetStoredBytes(slices.DeleteFunc(d.Code.ListRoles(profile), func(role erasure.Role) bool {
+		return d.Code.GetSlot(role) != d.Code.DataSlots
+	})...)
+	request.Candidates = make([]placement.Node, 0, len(d.Map.Nodes))
+	for id, node := range d.Map.Nodes {
+		candidate := node.GetPlacementNode()
+		if candidate.FreeBytes = d.getFreeBytes(id, class); candidate.FreeBytes >= slotBytes && (node.IsInService() || d.mayUseAnyNode) {
+			request.Candidates = append(request.Candidates, candidate)
+		}
+	}
+	slices.SortFunc(request.Candidates, func(a, b placement.Node) int { return cmp.Compare(a.ID, b.ID) })
+	return request
+}
+
+// decideRepair rebuilds damaged shards on their own nodes, and moves the slots whose nodes are gone or
+// cannot take the rebuild.
+func (d *decision) decideRepair() Step {
+	var vacated []int
+	hasDamage := false
+	for _, entry := range d.Shards {
+		isDamaged := entry.Damage != metadata.Intact && d.isUp(entry)
+		hasDamage = hasDamage || isDamaged
+		mustMove := d.Map.Nodes[entry.Node].State.IsGone() || isDamaged && !d.hasRoomForSlot(entry)
+		if slot := d.Code.GetSlot(entry.Role); mustMove && !slices.Contains(vacated, slot) {
+			vacated = append(vacated, slot)
+		}
+	}
+	if len(vacated) == 0 && !hasDamage {
+		return Step{}
+	}
+	if GetFaultTolerance(d.Map, d.VolumeState) < 1 {
+		// The next loss would be fatal, so the repair does not count on the return of nodes in maintenance.
+		vacated = append(vacated, d.listSlotIndexes(func(entry metadata.Shard) bool {
+			return d.isInMaintenance(entry) && d.Map.Nodes[entry.Node].State == cluster.NodeDown
+		})...)
+	}
+	// A narrower target needs fewer nodes, so it may restore the redundancy that the current profile cannot.
+	step := d.beginRepair(d.Profile, vacated)
+	if target := d.Map.GetTargetProfile(&d.Volume); step.Action == Wait && target != d.Profile && !lowersTolerance(d.Profile, target) {
+		step = selectStep(func() Step { return step }, func() Step { return d.beginRepair(target, vacated) })
+	}
+	if step.Action != Wait {
+		return step
+	}
+	// A slot that no node can take must not delay the others.
+	var movable []int
+	partial := d.beginRepair(d.Profile, nil)
+	for _, slot := range vacated {
+		if extended := d.beginRepair(d.Profile, append(movable, slot)); extended.Action != Wait {
+			movable, partial = append(movable, slot), extended
+		}
+	}
+	if partial.Action != Wait {
+		return partial
+	}
+	return step
+}
+
+// hasRoomForSlot reports whether the node of entry can take a second copy of the damaged shards that it holds.
+func (d *decision) hasRoomForSlot(entry metadata.Shard) bool {
+	var requiredBytes int64
+	for _, other := range d.Shards {
+		if other.Node == entry.Node && other.Damage != metadata.Intact {
+			requiredBytes += d.Usage.GetStoredBytes(other.Role)
+		}
+	}
+	return d.getFreeBytes(entry.Node, qos.ClassRepair) >= requiredBytes
+}
+
+// beginRepair uses a node that is draining or in maintenance only if the others do not suffice.
+func (d *decision) beginRepair(profile erasure.Profile, vacated []int) Step {
+	placed, err := d.replaceSlots(qos.ClassRepair, profile, vacated)
+	if err != nil {
+		fallback := *d
+		fallback.mayUseAnyNode = true
+		placed, err = fallback.replaceSlots(qos.ClassRepair, profile, vacated)
+	}
+	if err != nil {
+		return d.newShortage("no node with free space can take a lost shard: %v", err)
+	}
+	return d.beginOperation(qos.ClassRepair, profile, placed)
+}
+
+// replaceSlots returns slots for profile in which other nodes, with room for class, have the vacated ones.
+func (d *decision) replaceSlots(class qos.Class, profile erasure.Profile, vacated []int) ([]placement.Node, error) {
+	slots := d.resizeSlots(d.listSlots(), profile)
+	request := d.newPlacementRequest(class, profile, slots)
+	for _, slot := range vacated {
+		request.Candidates = slices.DeleteFunc(request.Candidates, func(node placement.Node) bool { return node.ID == slots[slot].ID })
+		slots[slot] = placement.Node{}
+	}
+	placed, err := placement.PlaceSlots(request)
+	// A parity slot needs a node that holds no data slot, and moving data slots may free one.
+	if err != nil && slices.Contains(slots[d.Code.DataSlots:], placement.Node{}) {
+		if relocated, isPlaced := placement.Relocate(request); isPlaced {
+			return relocated, nil
+		}
+	}
+	return placed, err
+}
+
+func (d *decision) decideConversion() Step {
+	target := d.Map.GetTargetProfile(&d.Volume)
+	if target == d.Profile {
+		return Step{}
+	}
+	if d.Map.Wave.State == cluster.WavePaused {
+		return newWait("the conversion is paused")
+	}
+	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy && lowersTolerance(d.Profile, target) {
+		return waiting
+	}
+	placer := *d
+	placer.isPlacingConversion = true
+	slots := d.resizeSlots(d.listSlots(), target)
+	if target.ParityCount > d.Profile.ParityCount {
+		// After a failure the added slots stay empty, and Relocate fills them.
+		if placed, err := placement.PlaceSlots(placer.newPlacementRequest(qos.ClassConversion, target, slots)); err == nil {
+			slots = placed
+		}
+	}
+	if d.checkTargetPlacement(target, slots).Reason == "" {
+		return d.beginOperation(qos.ClassConversion, target, slots)
+	}
+	// A relocation precedes the conversion only if every placement of target also suits the current profile.
+	// Otherwise one operation does both, so that no committed layout has two chunks of a stripe on a node.
+	class, profile := qos.ClassConversion, target
+	if target.ParityCount == d.Profile.ParityCount && target.DataCount%d.Profile.DataCount == 0 {
+		class, profile = qos.ClassRepair, d.Profile
+	}
+	if relocated, isBetter := placement.Relocate(placer.newPlacementRequest(class, target, slots)); isBetter {
+		slots = relocated
+	}
+	if shortage := d.checkTargetPlacement(target, slots); shortage.Reason != "" {
+		return shortage
+	}
+	return d.beginOperation(class, profile, slots)
+}
+
+// GetForcedMoveBytes returns the size of the shards that the conversion of a volume has to rebuild on other nodes,
+// because their slots would share a node or lose the rack tolerance.
+func GetForcedMoveBytes(state metadata.VolumeState, environment Environment) (byteCount int64) {
+	step := (&decision{Environment: environment, VolumeState: state}).decideConversion()
+	if step.Action != Begin {
+		return 0
+	}
+	for _, entry := range step.Next.Operation.Pending {
+		if slices.ContainsFunc(state.Shards, func(current metadata.Shard) bool { return current.Role == entry.Role && current.Node != entry.Node }) {
+			byteCount += state.Usage.GetStoredBytes(entry.Role)
+		}
+	}
+	return byteCount
+}
+
+// checkTargetPlacement refuses slots that give up the rack tolerance that the volume has, or that the
+// current profile would have on them.
+func (d *decision) checkTargetPlacement(target erasure.Profile, slots []placement.Node) Step {
+	quality := placement.Evaluate(d.Code.DataSlots, target, slots)
+	if !quality.HasDistinctNodes {
+		return d.newShortage("too few nodes with free space: %s needs %d", target, target.DataCount+target.ParityCount)
+	}
+	if !quality.IsRackTolerant && IsRackTolerant(d.Map, &d.Volume) || d.losesRackTolerance(d.Profile, target, slots) {
+		return d.newShortage("too few racks: %s would not survive the loss of a rack", target)
+	}
+	return Step{}
+}
+
+// decideRelocation restores the rack tolerance that a write or a repair during an outage had to give up.
+func (d *decision) decideRelocation() Step {
+	slots := d.listSlots()
+	if slices.ContainsFunc(d.Shards, d.isUnhealthy) || placement.Evaluate(d.Code.DataSlots, d.Profile, slots).IsRackTolerant {
+		return Step{}
+	}
+	relocated, isBetter := placement.Relocate(d.newPlacementRequest(qos.ClassRepair, d.Profile, slots))
+	if !isBetter {
+		return Step{}
+	}
+	return d.beginOperation(qos.ClassRepair, d.Profile, relocated)
+}
+
+// beginOperation records the intent to store profile on slots. It keeps the shards that already fit,
+// reinstates healthy retiring ones, and lists the others as pending under new numbers.
+func (d *decision) beginOperation(class qos.Class, profile erasure.Profile, slots []placement.Node) Step {
+	next := d.CloneVolume()
+	operation := &metadata.Operation{Class: class, Profile: profile, Reencode: class == qos.ClassConversion && d.Map.Wave.Reencode}
+	isUnchanged := profile == d.Profile
+	for _, role := range d.Code.ListRoles(profile) {
+		node := topology.NodeID(slots[d.Code.GetSlot(role)].ID)
+		if kept, exists := d.findReusableShard(role, node, class); exists && (role.IsData() || !operation.Reencode) {
+			operation.Kept = append(operation.Kept, kept.Number)
+			isUnchanged = isUnchanged && slices.Contains(d.Shards, kept)
+			continue
+		}
+		operation.Pending = append(operation.Pending, metadata.Shard{
+			Number: next.ShardCount, Role: role, Node: node, AuditedEpoch: d.Map.Nodes[node].Epoch, IsTrimmed: true,
+		})
+		next.ShardCount, isUnchanged = next.ShardCount+1, false
+	}
+	if isUnchanged {
+		return Step{}
+	}
+	operation.IsBuilt, next.Operation = len(operation.Pending) == 0, operation
+	if class == qos.ClassConversion {
+		resumeConversion(&next)
+	}
+	if obstacle := d.checkPendingShards(operation); obstacle.Reason != "" {
+		return obstacle
+	}
+	return Step{Action: Begin, Class: class, Next: &next}
+}
+
+// findReusableShard keeps a damaged shard only if this operation is not the one to rebuild it.
+func (d *decision) findReusableShard(role erasure.Role, node topology.NodeID, class qos.Class) (metadata.Shard, bool) {
+	for index, entry := range d.ListCommittedShards() {
+		if entry.Role != role || entry.Node != node {
+			continue
+		}
+		isCurrent := index < len(d.Shards)
+		needsRebuild := entry.Damage != metadata.Intact && class == qos.ClassRepair && d.hasRoomForSlot(entry)
+		if isCurrent && !needsRebuild || d.Map.IsShardHealthy(entry) && !entry.HasMissedScrub {
+			return entry, true
+		}
+	}
+	return metadata.Shard{}, false
+}
+
+func (d *decision) checkPendingShards(operation *metadata.Operation) Step {
+	if waiting := d.requireNoMaintenance(operation.Pending); waiting.Reason != "" && operation.Class == qos.ClassConversion {
+		return waiting
+	}
+	requiredBytes := map[topology.NodeID]int64{}
+	for _, entry := range operation.Pending {
+		// A resumed build holds part of its space already, and its lease asks for the rest.
+		if operation.NextBlock == 0 {
+			requiredBytes[entry.Node] += d.Usage.GetStoredBytes(entry.Role)
+		}
+		name, use := d.getNodeName(entry.Node), GetSpaceUse(&d.VolumeState, operation, entry.Node)
+		switch freeBytes := d.Map.Nodes[entry.Node].GetFreeBytes(use); {
+		case !d.isUp(entry):
+			return d.newShortage("node %s is %s", name, d.Map.Nodes[entry.Node].State)
+		case d.WriteFailures[entry.Node] != "":
+			return newBlocked("node %s refuses writes: %s", name, d.WriteFailures[entry.Node])
+		case freeBytes < requiredBytes[entry.Node]:
+			return newBlocked("no space: node %s has %d bytes free for %s, and %d are needed", name, freeBytes, use, requiredBytes[entry.Node])
+		}
+	}
+	if operation.IsBuilt {
+		return Step{}
+	}
+	return d.checkSources(operation)
+}
+
+func newPlanShards(shards []metadata.Shard) []erasure.Shard {
+	converted := make([]erasure.Shard, len(shards))
+	for index, entry := range shards {
+		converted[index] = erasure.Shard{Role: entry.Role, Node: uint64(entry.Node)}
+	}
+	return converted
+}
+
+// GetFaultTolerance returns how many further node losses every live row of a volume survives. It counts
+// healthy shards only, and is negative if they do not suffice.
+func GetFaultTolerance(clusterMap *cluster.Map, state metadata.VolumeState) int {
+	healthy := filterShards(state.ListCommittedShards(), clusterMap.IsShardHealthy)
+	return erasure.GetFaultTolerance(newPlanShards(healthy), max(1, state.Usage.GetMaxUsedSlots()))
+}
+
+// IsRackTolerant reports whether each stripe of a volume survives the loss of any one rack.
+func IsRackTolerant(clusterMap *cluster.Map, volume *metadata.Volume) bool {
+	return placement.Evaluate(volume.Code.DataSlots, volume.Profile, listSlots(clusterMap, volume)).IsRackTolerant
+}

@@ -1,0 +1,126 @@
+package statemachine
+
+import (
+	"slices"
+
+	"restripe/internal/base/qos"
+	"restripe/internal/cluster"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+)
+
+// hasFailedTarget is false for a target that has only restarted: an audit precedes the commit. A conversion also
+// outlasts a target that is down, because no other node can take its parity. A repair chooses another node.
+// Only a repair goes on with a draining target that has no slot of the volume.
+func (d *decision) hasFailedTarget(operation *metadata.Operation) bool {
+	return slices.ContainsFunc(operation.Pending, func(entry metadata.Shard) bool {
+		hasSlot := slices.ContainsFunc(d.Shards, func(current metadata.Shard) bool { return current.Node == entry.Node })
+		return d.isDraining(entry) && !hasSlot && !operation.IsRepair() || entry.Damage != metadata.Intact || d.WriteFailures[entry.Node] != "" ||
+			d.Map.Nodes[entry.Node].State.IsGone() || !d.isUp(entry) && operation.Class == qos.ClassRepair
+	})
+}
+
+func (d *decision) isObsolete(operation *metadata.Operation) bool {
+	if operation.IsMove() {
+		return d.isMoveObsolete(operation)
+	}
+	return operation.Class == qos.ClassConversion && (d.Map.GetTargetProfile(&d.Volume) != operation.Profile || d.Profile == operation.Profile)
+}
+
+// decideAbort ends an operation that cannot or need not finish, and suspends a conversion that is preempted.
+func (d *decision) decideAbort() Step {
+	operation := d.Operation
+	isUseless := d.hasFailedTarget(operation) || d.isObsolete(operation)
+	if !isUseless && !d.isPreempted(operation) {
+		return Step{}
+	}
+	return Step{Action: Abort, Next: new(d.abortOperation(!isUseless))}
+}
+
+// abortOperation returns the record without its operation. With maySuspend, a conversion keeps what it has built.
+func (d *decision) abortOperation(maySuspend bool) metadata.Volume {
+	next := d.CloneVolume()
+	if maySuspend && d.Operation.Class == qos.ClassConversion && d.Operation.NextBlock > 0 {
+		next.Suspended = next.Operation
+	}
+	next.Operation = nil
+	return next
+}
+
+// isPaused accepts a nil operation.
+func (d *decision) isPaused(operation *metadata.Operation) bool {
+	return operation != nil && operation.Class == qos.ClassConversion && d.Map.Wave.State == cluster.WavePaused
+}
+
+// decideDiscard drops a suspended conversion that will not be resumed.
+func (d *decision) decideDiscard() Step {
+	if d.Suspended == nil || !d.hasFailedTarget(d.Suspended) && !d.isObsolete(d.Suspended) {
+		return Step{}
+	}
+	next := d.CloneVolume()
+	next.Suspended = nil
+	return Step{Action: Abort, Next: &next}
+}
+
+// resumeConversion gives the new operation of next the shards and the progress of the suspended one, if both
+// build the same roles on the same nodes. Otherwise the suspended shards are dropped.
+func resumeConversion(next *metadata.Volume) {
+	operation, suspended := next.Operation, next.Suspended
+	isSameTarget := func(a, b metadata.Shard) bool { return a.Role == b.Role && a.Node == b.Node }
+	if suspended != nil && slices.EqualFunc(operation.Pending, suspended.Pending, isSameTarget) {
+		operation.Pending, operation.NextBlock, operation.IsBuilt = suspended.Pending, suspended.NextBlock, suspended.IsBuilt
+		operation.BuiltBlocks = suspended.BuiltBlocks
+	}
+	next.Suspended = nil
+}
+
+func (d *decision) decideProgress() Step {
+	operation := d.Operation
+	if d.isPaused(operation) {
+		return newWait("the conversion is paused")
+	}
+	if index := slices.IndexFunc(operation.Pending, func(entry metadata.Shard) bool { return !d.isUp(entry) }); index >= 0 {
+		return newWait("node %s is down", d.getNodeName(operation.Pending[index].Node))
+	}
+	if !operation.IsBuilt {
+		if obstacle := d.checkSources(operation); obstacle.Reason != "" {
+			return obstacle
+		}
+		return Step{Action: Build, Class: operation.Class, IsMove: operation.IsMove(), Shards: operation.Pending}
+	}
+	// A target that has restarted may have come back with an old disk.
+	if restarted := filterShards(operation.Pending, d.isUnhealthy); len(restarted) > 0 {
+		return Step{Action: Audit, Shards: restarted}
+	}
+	return Step{Action: Commit, Class: operation.Class, IsMove: operation.IsMove(), Next: commitOperation(&d.Volume)}
+}
+
+// checkSources returns a Wait if the pending shards cannot be built now. A conversion or a move also waits for a node
+// that is down if it would move more bytes without it. That node returns, or it is gone after the repair delay.
+func (d *decision) checkSources(operation *metadata.Operation) Step {
+	// With every data shard at hand a plan exists, and finding it would be most of a decision's cost.
+	if !d.ContainsShard(func(entry metadata.Shard) bool { return !d.isUp(entry) || entry.Damage != metadata.Intact }) {
+		return Step{}
+	}
+	usable := filterShards(d.ListCommittedShards(), func(entry metadata.Shard) bool {
+		return !d.Map.Nodes[entry.Node].State.IsGone() && entry.Damage != metadata.Inconsistent
+	})
+	plan, err := d.planBuild(operation, filterShards(usable, d.isUp))
+	if err != nil {
+		return d.newShortage("too few shards are reachable to decode the volume")
+	}
+	index := slices.IndexFunc(usable, func(entry metadata.Shard) bool { return !d.isUp(entry) })
+	if !operation.IsRepair() && index >= 0 {
+		if best, err := d.planBuild(operation, usable); err == nil && best.Cost != plan.Cost {
+			return newWait("node %s is down", d.getNodeName(usable[index].Node))
+		}
+	}
+	return Step{}
+}
+
+func (d *decision) planBuild(operation *metadata.Operation, sources []metadata.Shard) (*erasure.Plan, error) {
+	return erasure.NewPlan(erasure.Request{
+		Sources: newPlanShards(sources), Targets: newPlanShards(operation.Pending),
+		UsedSlots: max(1, d.Usage.GetMaxUsedSlots()), Reencode: operation.Reencode,
+	})
+}

@@ -1,0 +1,232 @@
+package statemachine_test
+
+import (
+	"maps"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+)
+
+const (
+	batchRowCount = 2
+	// maxStepCount bounds the steps of a volume in an environment that does not change. More is a livelock.
+	maxStepCount = 200
+)
+
+type workerPhase int
+
+const (
+	phaseIO workerPhase = iota
+	phaseSwap
+	phaseDelete
+	phaseDone
+)
+
+// worker runs one step as the controller's stepRunner does, in phases between which anything may happen.
+type worker struct {
+	*model
+	phase       workerPhase
+	state       metadata.VolumeState
+	environment statemachine.Environment
+	step        statemachine.Step
+	// listedRows and listedFreedRows are the live and freed rows when the step was decided.
+	listedRows, listedFreedRows rowSet
+	// failurePercent is the probability that a call to a node that is up fails.
+	failurePercent int
+	ioTime         time.Time
+	scrubbedRows   rowSet
+	next           *metadata.Volume
+}
+
+func (m *model) getEnvironment() statemachine.Environment {
+	return statemachine.Environment{Map: m.cachedMap, Now: m.now, WriteFailures: maps.Clone(m.writeFailures)}
+}
+
+func (m *model) decideStep() statemachine.Step {
+	return statemachine.Decide(m.readVolumeState(), m.getEnvironment())
+}
+
+func (m *model) startWorker() *worker {
+	return &worker{
+		model: m, state: m.readVolumeState(), environment: m.getEnvironment(), step: m.decideStep(),
+		listedRows: m.liveRows, listedFreedRows: m.freedRows,
+	}
+}
+
+// runPhase runs the next phase, and then the checker.
+func (w *worker) runPhase() {
+	w.now = w.now.Add(time.Second)
+	switch w.phase++; w.phase - 1 {
+	case phaseIO:
+		if w.ioTime, w.next = w.now, w.performIO(); w.next == nil && w.step.Action != statemachine.Delete {
+			w.phase = phaseDone
+		}
+	case phaseSwap:
+		w.swapRecord()
+	case phaseDelete:
+		for _, entry := range statemachine.ListDroppedShards(&w.state.Volume, w.next) {
+			if w.isReached(entry) {
+				delete(w.getNode(entry.Node).files, entry.Number)
+			}
+		}
+	}
+	w.checkRows()
+}
+
+func (w *worker) runRemainingPhases() {
+	for w.phase != phaseDone {
+		w.runPhase()
+	}
+}
+
+// runUntil runs steps up to, and not including, the first whose action is expected. It returns that step.
+func (m *model) runUntil(expected statemachine.Action) statemachine.Step {
+	m.t.Helper()
+	for range maxStepCount {
+		w := m.startWorker()
+		if w.step.Action == expected || m.isDeleted {
+			return w.step
+		}
+		require.NotEqual(m.t, statemachine.Wait, w.step.Action, "expected %s, but the volume waits: %q", expected, w.step.Reason)
+		w.runRemainingPhases()
+	}
+	m.t.Fatalf("livelock: no %s within %d steps; the next is %s", expected, maxStepCount, m.decideStep().Action)
+	return statemachine.Step{}
+}
+
+// runThrough runs steps up to and including the first whose action is expected.
+func (m *model) runThrough(expected statemachine.Action) {
+	m.t.Helper()
+	m.runUntil(expected)
+	m.startWorker().runRemainingPhases()
+}
+
+func (w *worker) swapRecord() {
+	if w.isDeleted || w.record.Version != w.state.Version {
+		w.eventCounts["fenced "+w.step.Action.String()]++
+		w.phase = phaseDone
+		return
+	}
+	w.eventCounts[w.step.Action.String()]++
+	if w.step.IsMove {
+		w.eventCounts["move "+w.step.Action.String()]++
+	}
+	if w.step.Action == statemachine.Punch {
+		w.freedRows &^= w.listedFreedRows
+	}
+	if w.isDeleted = w.next == nil; !w.isDeleted {
+		w.record = metadata.VersionedVolume{Volume: *w.next, Version: w.record.Version + 1}
+		w.checkScrubCoverage()
+		w.checkRetirement()
+	}
+}
+
+func (w *worker) isReached(entry metadata.Shard) bool {
+	return w.getNode(entry.Node).isUp && w.random.IntN(100) >= w.failurePercent
+}
+
+func (w *worker) performIO() *metadata.Volume {
+	volume := &w.state.Volume
+	switch w.step.Action {
+	case statemachine.Build:
+		return w.buildBatch()
+	case statemachine.Audit:
+		return statemachine.ApplyAudit(volume, w.environment, w.auditShards())
+	case statemachine.Retire:
+		findings := w.auditShards()
+		w.sampleShards(findings)
+		if statemachine.Decide(w.state, w.getEnvironment()).Action != statemachine.Retire {
+			return nil
+		}
+		return statemachine.ApplyRetire(volume, w.environment, findings)
+	case statemachine.Punch:
+		return statemachine.ApplyPunch(volume, w.callShards(0, w.listedFreedRows, shardFile.getValidRows))
+	case statemachine.Scrub:
+		rows, batch := w.listBatch(statemachine.GetScrubProgress(volume, w.environment).NextBlock)
+		w.scrubbedRows = rows
+		return statemachine.ApplyScrub(volume, w.environment, w.callShards(rows, 0, shardFile.getValidRows), batch)
+	default:
+		return w.step.Next
+	}
+}
+
+func (w *worker) auditShards() statemachine.Findings {
+	return w.callShards(w.listedRows, ^(w.listedRows | w.listedFreedRows), func(file shardFile) rowSet { return file.rows })
+}
+
+// callShards punches punchedRows in each of the step's shards, and checks that it holds expectedRows.
+func (w *worker) callShards(expectedRows, punchedRows rowSet, getHeldRows func(shardFile) rowSet) statemachine.Findings {
+	findings := statemachine.Findings{}
+	for _, entry := range w.step.Shards {
+		if !w.isReached(entry) {
+			continue
+		}
+		files := w.getNode(entry.Node).files
+		file, exists := files[entry.Number]
+		if exists {
+			files[entry.Number] = shardFile{file.rows &^ punchedRows, file.corruptRows &^ punchedRows}
+		}
+		if findings[entry.Number] = statemachine.Confirmed; w.selectStoredRows(entry.Role, expectedRows)&^getHeldRows(file) != 0 {
+			findings[entry.Number] = statemachine.FoundIncomplete
+		}
+	}
+	return findings
+}
+
+func (w *worker) listBatch(startBlock int64) (rows rowSet, batch metadata.RowBatch) {
+	remaining := w.listedRows >> startBlock << startBlock
+	for row := range remaining.iterateRows() {
+		if bits.OnesCount64(uint64(rows)) < batchRowCount {
+			rows, batch.EndBlock = rows|1<<row, int64(row+1)
+		}
+	}
+	batch.IsLast = rows == remaining
+	return rows, batch
+}
+
+// buildBatch writes the chunks that the planner can derive from the sources. Some of its writes may fail.
+func (w *worker) buildBatch() *metadata.Volume {
+	volume, findings, isBuilt := &w.state.Volume, statemachine.Findings{}, true
+	rows, batch := w.listBatch(volume.Operation.NextBlock)
+	for row := range rows.iterateRows() {
+		request := erasure.Request{UsedSlots: w.usedSlots[row]}
+		for _, source := range w.environment.Map.LocateSources(volume) {
+			node, number := w.getNode(source.Peer.ID), source.Shard.Number
+			switch {
+			case !node.isUp || !source.Shard.Role.IsStored(request.UsedSlots):
+			case node.files[number].getValidRows()&(1<<row) != 0:
+				request.Sources = append(request.Sources, erasure.Shard{Role: source.Shard.Role, Node: uint64(node.ID)})
+			case w.random.IntN(2) == 0: // A plan reads only some of the sources.
+				findings[number] = statemachine.FoundIncomplete
+			}
+		}
+		for _, entry := range w.step.Shards {
+			request.Targets = append(request.Targets, erasure.Shard{Role: entry.Role, Node: uint64(entry.Node)})
+		}
+		_, err := erasure.NewPlan(request)
+		for _, entry := range w.step.Shards {
+			isWritten := err == nil && w.isReached(entry) && w.writeChunks(entry, 1<<row)
+			isBuilt = isBuilt && isWritten
+		}
+	}
+	if !isBuilt {
+		return statemachine.ApplyBuild(volume, findings, nil)
+	}
+	return statemachine.ApplyBuild(volume, findings, &batch)
+}
+
+// sweepNodes deletes the files that the record has issued and dropped.
+func (m *model) sweepNodes() {
+	listed := m.record.ListAllShards()
+	for _, node := range m.nodes {
+		maps.DeleteFunc(node.files, func(number uint32, _ shardFile) bool {
+			return node.isUp && (m.isDeleted || !slices.ContainsFunc(listed, func(entry metadata.Shard) bool { return entry.Number == number }))
+		})
+	}
+}

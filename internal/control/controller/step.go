@@ -1,0 +1,272 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+	"restripe/internal/storage"
+	"restripe/internal/tablet"
+)
+
+const (
+	scrubBatchBlocks = 24 * storage.MaxPieceBlocks
+	punchBatchRows   = 1024
+	// transferTimeout and callTimeout end steps that wait for a hung disk on a node that is still up.
+	transferTimeout = 30 * time.Minute
+	callTimeout     = time.Minute
+)
+
+// stepRunner performs the I/O of one step.
+type stepRunner struct {
+	*controller
+	state       metadata.VolumeState
+	environment statemachine.Environment
+	step        statemachine.Step
+}
+
+// stepResult is what a step leaves to be committed. A step that has failed may still have learned something.
+type stepResult struct {
+	next        *metadata.Volume
+	punchedRows []shard.Range
+	err         error
+}
+
+// delaysHandover holds for a build, because a new leader would move the bytes of its started pieces again. A repair
+// accepts that, and so never waits for a handover that a slow conversion delays.
+func (runner *stepRunner) delaysHandover() bool {
+	return runner.step.Action == statemachine.Build && runner.step.Class != qos.ClassRepair
+}
+
+// runStep does the step's I/O under stepCtx, then swaps the record, and only then deletes the files that
+// the new record no longer lists.
+func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
+	if runner.delaysHandover() {
+		release, err := runner.leader.DelayHandover(stepCtx)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	volume := &runner.state.Volume
+	result := runner.performIO(stepCtx)
+	if result.next == nil && runner.step.Action != statemachine.Delete {
+		return result.err
+	}
+	hasChanged := !reflect.DeepEqual(result.next, volume)
+	if !hasChanged && len(result.punchedRows) == 0 {
+		return result.err
+	}
+	// A sweep deletes the quarantined ones after their release.
+	dropped := slices.DeleteFunc(statemachine.ListDroppedShards(volume, result.next), func(entry metadata.Shard) bool {
+		return runner.environment.IsQuarantined(volume, entry)
+	})
+	if len(dropped) > 0 {
+		runner.deletionCount.Add(1)
+		defer runner.deletionCount.Add(-1)
+	}
+	err := metadata.UpdateLocally(ctx, runner.leader, "", func(transaction *tablet.Transaction) error {
+		metadata.RemoveFreedRows(transaction, volume.ID, result.punchedRows)
+		if !hasChanged {
+			return nil
+		}
+		if err := runner.recordConversion(transaction, result.next); err != nil {
+			return err
+		}
+		recordDroppedShards(transaction, volume, dropped)
+		return metadata.SwapVolume(transaction, runner.state.VersionedVolume, result.next)
+	})
+	if runner.index.markChanged(volume.ID); err != nil {
+		return err
+	}
+	if hasChanged && runner.step.Action != statemachine.Build {
+		runner.logger.Info("volume step done", "volume", volume.ID, "action", runner.step.Action, "class", runner.step.Class)
+	}
+	runner.deleteShards(stepCtx, dropped)
+	// A collection ends with this step and must leave no records. Other steps save the commit.
+	if runner.step.Action == statemachine.Delete {
+		return errors.Join(result.err, runner.removeDroppedRecords(ctx))
+	}
+	return result.err
+}
+
+func (runner *stepRunner) recordConversion(transaction *tablet.Transaction, next *metadata.Volume) error {
+	state := &runner.state
+	if state.Operation == nil || state.Operation.Profile == state.Profile || next != nil && next.Profile == state.Profile {
+		return nil
+	}
+	return metadata.RecordConversion(transaction, runner.environment.Map.Wave.ID, state.GetOperationTotals())
+}
+
+func (runner *stepRunner) performIO(ctx context.Context) stepResult {
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	switch runner.step.Action {
+	case statemachine.Build:
+		return runner.buildShards(ctx)
+	case statemachine.Audit:
+		findings, err := runner.auditShards(ctx)
+		return stepResult{next: statemachine.ApplyAudit(&runner.state.Volume, runner.environment, findings), err: err}
+	case statemachine.Retire:
+		findings, err := runner.auditShards(ctx)
+		// The policy may have been reversed during the audit.
+		if statemachine.Decide(runner.state, runner.getEnvironment(runner.cluster.GetMap())).Action != statemachine.Retire {
+			return stepResult{}
+		}
+		return stepResult{next: statemachine.ApplyRetire(&runner.state.Volume, runner.environment, findings), err: err}
+	case statemachine.Punch:
+		return runner.punchFreedRows(ctx)
+	case statemachine.Scrub:
+		return runner.scrubBatch(ctx)
+	default:
+		return stepResult{next: runner.step.Next}
+	}
+}
+
+// callShards calls each of shards concurrently. An answer that reports a failure of the shard's file is
+// a finding. Any other failure leaves the shard unreached, and is returned.
+func (runner *stepRunner) callShards(shards []metadata.Shard, call func(index int, location storage.Location) error) (statemachine.Findings, error) {
+	failures := make([]error, len(shards))
+	var calls sync.WaitGroup
+	for index, entry := range shards {
+		calls.Go(func() { failures[index] = call(index, runner.environment.Map.LocateShard(&runner.state.Volume, entry)) })
+	}
+	calls.Wait()
+	findings := statemachine.Findings{}
+	for index, failure := range failures {
+		if failure == nil {
+			findings[shards[index].Number] = statemachine.Confirmed
+		} else if errors.Is(failure, errkind.Corrupt) {
+			runner.logger.Warn("shard is damaged", "shard", runner.state.GetShardID(shards[index]), "error", failure)
+			findings[shards[index].Number], failures[index] = statemachine.FoundIncomplete, nil
+		}
+	}
+	return findings, errors.Join(failures...)
+}
+
+// auditShards also reads the samples of a Retire step.
+func (runner *stepRunner) auditShards(ctx context.Context) (statemachine.Findings, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	expected, err := tablet.View(ctx, runner.leader, func(reader tablet.Reader) ([]shard.Ranges, error) {
+		return metadata.ListExpectedRanges(reader, runner.state.ID, runner.step.Shards)
+	})
+	if err != nil {
+		return nil, err
+	}
+	ctx, err = runner.lineage.authorizeCalls(ctx)
+	if err != nil {
+		return nil, err
+	}
+	samples := statemachine.SelectSamples(&runner.state.Volume, expected)
+	return runner.callShards(runner.step.Shards, func(index int, location storage.Location) error {
+		audit := runner.storage.AuditShard
+		if runner.environment.Map.Restore.IsQuarantined(location.Shard) {
+			audit = runner.storage.VerifyShard
+		}
+		if err := audit(ctx, location, expected[index]); err != nil || runner.step.Action != statemachine.Retire {
+			return err
+		}
+		return runner.storage.VerifySamples(ctx, location, samples[index])
+	})
+}
+
+func (runner *stepRunner) punchFreedRows(ctx context.Context) stepResult {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	rows, err := tablet.View(ctx, runner.leader, func(reader tablet.Reader) ([]shard.Range, error) {
+		return metadata.ListFreedRows(reader, runner.state.ID, punchBatchRows)
+	})
+	if err != nil {
+		return stepResult{err: err}
+	}
+	ctx, err = runner.lineage.authorizeCalls(ctx)
+	if err != nil {
+		return stepResult{err: err}
+	}
+	var ranges shard.Ranges
+	for _, row := range rows {
+		ranges = ranges.AppendRange(row)
+	}
+	findings, err := runner.callShards(runner.step.Shards, func(_ int, location storage.Location) error {
+		return runner.storage.PunchRanges(ctx, location, ranges)
+	})
+	return stepResult{next: statemachine.ApplyPunch(&runner.state.Volume, findings), punchedRows: rows, err: err}
+}
+
+// deleteShards leaves the files that it cannot delete to finishDeletions.
+func (runner *stepRunner) deleteShards(ctx context.Context, shards []metadata.Shard) {
+	if len(shards) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	ctx, err := runner.lineage.authorizeCalls(ctx)
+	_, _ = runner.callShards(shards, func(_ int, location storage.Location) error {
+		runner.deletions.noteDeletion(location.Shard, err == nil && !location.IsDown && runner.storage.DeleteShard(ctx, location) == nil)
+		return nil
+	})
+}
+
+func (runner *stepRunner) listLiveRows(ctx context.Context, startBlock, maxBlocks int64) (metadata.RowBatch, error) {
+	return tablet.View(ctx, runner.leader, func(reader tablet.Reader) (metadata.RowBatch, error) {
+		return metadata.ListLiveRows(reader, runner.state.ID, startBlock, maxBlocks)
+	})
+}
+
+func (runner *stepRunner) scrubBatch(ctx context.Context) stepResult {
+	volume := &runner.state.Volume
+	batch, err := runner.listLiveRows(ctx, statemachine.GetScrubProgress(volume, runner.environment).NextBlock, scrubBatchBlocks)
+	if err != nil {
+		return stepResult{err: err}
+	}
+	findings := statemachine.Findings{}
+	for _, entry := range runner.step.Shards {
+		findings[entry.Number] = statemachine.Confirmed
+	}
+	for usedSlots, ranges := range batch.Rows {
+		rowFindings, err := runner.scrubRows(ctx, usedSlots, ranges)
+		if err != nil {
+			return stepResult{err: err}
+		}
+		for number, finding := range rowFindings {
+			findings[number] = max(findings[number], finding)
+		}
+	}
+	return stepResult{next: statemachine.ApplyScrub(volume, runner.environment, findings, batch)}
+}
+
+// scrubRows has each node verify its checksums, and checks the parity equations on the shards' signatures.
+// A data block carries the checksum of its original bytes, so a violated equation is the parity's fault.
+func (runner *stepRunner) scrubRows(ctx context.Context, usedSlots int, ranges shard.Ranges) (statemachine.Findings, error) {
+	stored := slices.DeleteFunc(slices.Clone(runner.step.Shards), func(entry metadata.Shard) bool { return !entry.Role.IsStored(usedSlots) })
+	seed, signatures := rand.Uint64(), make([][]byte, len(stored))
+	findings, err := runner.callShards(stored, func(index int, location storage.Location) (err error) {
+		signatures[index], err = runner.storage.SignRanges(ctx, location, ranges, seed)
+		return err
+	})
+	// Shards are in slot order, so the data shards come first.
+	data := signatures[:usedSlots]
+	if err != nil || slices.ContainsFunc(data, func(signature []byte) bool { return signature == nil }) {
+		return findings, err
+	}
+	expected := make([]byte, shard.GetBufferSize(1))
+	for index := usedSlots; index < len(stored); index++ {
+		erasure.Encode([]erasure.Role{stored[index].Role}, data, [][]byte{expected})
+		if signatures[index] != nil && !slices.Equal(signatures[index], expected) {
+			runner.logger.Error("parity violates its equation", "shard", runner.state.GetShardID(stored[index]), "first_block", ranges[0].Start)
+			findings[stored[index].Number] = statemachine.FoundInconsistent
+		}
+	}
+	return findings, nil
+}

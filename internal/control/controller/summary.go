@@ -1,0 +1,298 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"restripe/internal/base/qos"
+	"restripe/internal/cluster"
+	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+	"restripe/internal/tablet"
+)
+
+const (
+	// maxListedVolumes bounds the volumes that a Backlog names.
+	maxListedVolumes   = 20
+	summaryConcurrency = 128
+)
+
+// GetSummary describes the volumes of an object tablet.
+const GetSummary tablet.Method[SummaryRequest, Summary] = "controller.GetSummary"
+
+// SummaryRequest asks for a summary under a cluster map of at least MapVersion.
+type SummaryRequest struct {
+	MapVersion uint64
+	// Preview, if not nil, replaces the map's configuration. It serves dry runs.
+	Preview *cluster.Config
+}
+
+// Summary adds up the volumes of one or more tablets.
+type Summary struct {
+	VolumeCount                                        int
+	LogicalBytes, StoredBytes                          int64
+	LogicalBytesByProfile                              map[string]int64
+	LogicalBytesByFaultTolerance                       map[int]int64
+	LogicalBytesOffPolicy, LogicalBytesNotRackTolerant int64
+	// LogicalBytesShared is in volumes with slots in several cohorts. For LogicalBytesOverridden of them, another
+	// cohort's policy overrides that of the primary cohort.
+	LogicalBytesShared, LogicalBytesOverridden int64
+	// Converted and Remaining divide the latest wave.
+	Converted, Remaining metadata.ConversionTotals
+	// ForcedMoveBytes and ForcedScrubBytes sum the functions of those names in package statemachine. They are 0 except in a preview.
+	ForcedMoveBytes, ForcedScrubBytes int64
+	// SpaceDemands is empty except in a preview.
+	SpaceDemands SpaceDemands
+	// The backlogs hold the volumes that the latest wave, repair, the latest scrub request and the latest
+	// collection request have yet to finish.
+	Conversion, Repair, Scrub, Collection Backlog
+	// CleanupCount is the number of tablets that have files to delete on nodes that are up and able to.
+	CleanupCount int
+	// ConvertingCount is the number of volumes with a conversion step in flight.
+	ConvertingCount int
+	// OldestUnconverted is the earliest creation time in the Conversion backlog. It is zero if that is empty, or has a
+	// volume that precedes the wave.
+	OldestUnconverted time.Time
+}
+
+// Backlog counts the volumes that await some work.
+type Backlog struct {
+	VolumeCount  int `cbor:"1,keyasint"`
+	BlockedCount int `cbor:"2,keyasint"`
+	// Blocked names some of the blocked volumes.
+	Blocked []BlockedVolume `cbor:"3,keyasint"`
+	// WaitReason says why one of the other volumes is not progressing, if any.
+	WaitReason string `cbor:"4,keyasint"`
+}
+
+// BlockedVolume names a volume and the reason why it cannot proceed.
+type BlockedVolume struct {
+	Volume string `cbor:"1,keyasint" json:"volume"`
+	Reason string `cbor:"2,keyasint" json:"reason"`
+}
+
+// IsBlocked reports whether volumes remain and all of them are blocked.
+func (backlog Backlog) IsBlocked() bool {
+	return backlog.VolumeCount > 0 && backlog.BlockedCount == backlog.VolumeCount
+}
+
+func (backlog *Backlog) addVolume(id shard.VolumeID, step statemachine.Step) {
+	if step.IsBlocked {
+		backlog.AddBacklog(Backlog{VolumeCount: 1, BlockedCount: 1, Blocked: []BlockedVolume{{id.String(), step.Reason}}})
+	} else {
+		backlog.AddBacklog(Backlog{VolumeCount: 1, WaitReason: step.Reason})
+	}
+}
+
+// AddBacklog adds the volumes of other.
+func (backlog *Backlog) AddBacklog(other Backlog) {
+	backlog.VolumeCount += other.VolumeCount
+	backlog.BlockedCount += other.BlockedCount
+	backlog.Blocked = append(backlog.Blocked, other.Blocked[:min(len(other.Blocked), maxListedVolumes-len(backlog.Blocked))]...)
+	backlog.WaitReason = cmp.Or(backlog.WaitReason, other.WaitReason)
+}
+
+func newSummary() Summary {
+	return Summary{LogicalBytesByProfile: map[string]int64{}, LogicalBytesByFaultTolerance: map[int]int64{}, SpaceDemands: SpaceDemands{}}
+}
+
+func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Summary, error) {
+	summary := newSummary()
+	clusterMap, err := c.cluster.SyncMapToVersion(ctx, request.MapVersion)
+	if err != nil {
+		return summary, err
+	}
+	if request.Preview != nil {
+		clusterMap = new(*clusterMap)
+		clusterMap.Config = *request.Preview
+	}
+	if err := c.waitForAllocations(ctx); err != nil {
+		return summary, err
+	}
+	if c.collectedEpoch.Load() < clusterMap.CollectionEpoch {
+		summary.Collection.VolumeCount++
+	}
+	readConverted := func(reader tablet.Reader) (err error) {
+		summary.Converted, err = metadata.GetConvertedTotals(reader, clusterMap.Wave.ID)
+		return err
+	}
+	err = c.useIndex(ctx, readConverted, func(index *volumeIndex) {
+		var affectedEntries []*indexEntry
+		isAffected := newConfigFilter(index.environment.Map.Config, clusterMap)
+		for _, entry := range index.entries {
+			if request.Preview != nil && isAffected(entry) {
+				affectedEntries = append(affectedEntries, entry)
+			} else {
+				summary.addVolume(entry)
+			}
+		}
+		environment := c.getEnvironment(clusterMap)
+		index.limiter.visitEntries(affectedEntries, func(entry *indexEntry) {
+			preview := *entry
+			preview.decideStep(environment, nil)
+			summary.addVolume(&preview)
+			summary.ForcedMoveBytes += statemachine.GetForcedMoveBytes(entry.state, environment)
+			summary.ForcedScrubBytes += statemachine.GetForcedScrubBytes(entry.state, environment)
+			summary.SpaceDemands.addVolume(clusterMap, &entry.state)
+		})
+	})
+	if c.deletionCount.Load() > 0 || c.deletions.hasPendingDeletions() {
+		summary.CleanupCount = 1
+	}
+	summary.ConvertingCount = c.countWorkers(qos.ClassConversion)
+	return summary, err
+}
+
+// layoutSummary is the part of a volume's share of a Summary that no policy affects.
+type layoutSummary struct {
+	storedBytes    int64
+	faultTolerance int
+	profileName    string
+	primaryCohort  string
+	isRackTolerant bool
+	isShared       bool
+}
+
+func summarizeLayout(clusterMap *cluster.Map, state metadata.VolumeState) *layoutSummary {
+	layout := &layoutSummary{
+		faultTolerance: statemachine.GetFaultTolerance(clusterMap, state), profileName: state.Profile.String(),
+		isRackTolerant: statemachine.IsRackTolerant(clusterMap, &state.Volume),
+	}
+	layout.primaryCohort, layout.isShared = statemachine.GetPrimaryCohort(clusterMap, &state.Volume)
+	var roles []erasure.Role
+	for _, entry := range state.ListCommittedShards() {
+		roles = append(roles, entry.Role)
+	}
+	layout.storedBytes = state.Usage.GetStoredBytes(roles...)
+	return layout
+}
+
+// volumeSummary is the rest of that share.
+type volumeSummary struct {
+	isOffPolicy, isOverridden bool
+	remaining                 metadata.ConversionTotals
+	// createdInWaveAt is zero if the volume precedes the latest wave.
+	createdInWaveAt                       time.Time
+	conversion, repair, scrub, collection Backlog
+}
+
+func summarizeVolume(clusterMap *cluster.Map, state metadata.VolumeState, layout *layoutSummary, step statemachine.Step) volumeSummary {
+	required := clusterMap.GetPolicyProfile(state.ListSlotNodes())
+	summary := volumeSummary{isOffPolicy: required != state.Profile, isOverridden: required != clusterMap.GetPolicy(layout.primaryCohort).Profile}
+	summary.addBacklogs(clusterMap, state, step)
+	summary.addWaveProgress(clusterMap, state, step)
+	return summary
+}
+
+func (summary *volumeSummary) addBacklogs(clusterMap *cluster.Map, state metadata.VolumeState, step statemachine.Step) {
+	isUnhealthy := func(entry metadata.Shard) bool { return !clusterMap.IsShardHealthy(entry) }
+	// An audit of healthy shards only frees blocks. One follows every seal, so a cluster under writes always has some.
+	isDegraded := slices.ContainsFunc(state.Shards, isUnhealthy) || step.Action == statemachine.Audit && slices.ContainsFunc(step.Shards, isUnhealthy)
+	isRepairing := step.Class == qos.ClassRepair && !step.IsMove || state.Operation.IsRepair()
+	// A conversion that retires its old parity is at full redundancy.
+	if isDegraded || isRepairing || step.Action == statemachine.Retire && state.RetiringProfile == nil {
+		summary.repair.addVolume(state.ID, step)
+	}
+	if state.Verified.Epoch < clusterMap.ScrubEpoch {
+		summary.scrub.addVolume(state.ID, step)
+	}
+	isReclaiming := step.Action == statemachine.Audit || step.Action == statemachine.Retire || step.Action == statemachine.Delete
+	if isReclaiming || state.HasFreedRows || !state.IsSealed && state.CreationCollectionEpoch < clusterMap.CollectionEpoch {
+		summary.collection.addVolume(state.ID, statemachine.Step{Reason: step.Reason})
+	}
+}
+
+func (summary *volumeSummary) addWaveProgress(clusterMap *cluster.Map, state metadata.VolumeState, step statemachine.Step) {
+	requested, isSelected := clusterMap.GetWaveProfile(&state.Volume)
+	isConverting := state.Operation != nil && state.Operation.Profile != requested || state.Suspended != nil
+	if !isSelected || state.Profile == requested && state.RetiringProfile == nil && !isConverting {
+		return
+	}
+	target := clusterMap.GetTargetProfile(&state.Volume)
+	if state.Profile != target {
+		summary.remaining = state.Usage.GetConversionTotals(state.Code, state.Profile, target)
+	} else if target != requested && state.RetiringProfile == nil {
+		step = statemachine.Step{IsBlocked: true, Reason: fmt.Sprintf("mixed cohorts: the volume also has nodes in a cohort that requires %s", target)}
+	}
+	summary.conversion.addVolume(state.ID, step)
+	if state.CreationWave == clusterMap.Wave.ID {
+		summary.createdInWaveAt = state.CreatedAt
+	}
+}
+
+func (summary *Summary) addConversionBacklog(backlog Backlog, oldestUnconverted time.Time) {
+	if backlog.VolumeCount > 0 && (summary.Conversion.VolumeCount == 0 || oldestUnconverted.Before(summary.OldestUnconverted)) {
+		summary.OldestUnconverted = oldestUnconverted
+	}
+	summary.Conversion.AddBacklog(backlog)
+}
+
+func (summary *Summary) addVolume(entry *indexEntry) {
+	volume, logicalBytes := &entry.summary, entry.state.Usage.LogicalBytes
+	summary.VolumeCount++
+	summary.Remaining.AddTotals(volume.remaining)
+	summary.addConversionBacklog(volume.conversion, volume.createdInWaveAt)
+	summary.Repair.AddBacklog(volume.repair)
+	summary.Scrub.AddBacklog(volume.scrub)
+	summary.Collection.AddBacklog(volume.collection)
+	if logicalBytes == 0 {
+		return
+	}
+	summary.LogicalBytes += logicalBytes
+	summary.StoredBytes += entry.layout.storedBytes
+	summary.LogicalBytesByProfile[entry.layout.profileName] += logicalBytes
+	summary.LogicalBytesByFaultTolerance[entry.layout.faultTolerance] += logicalBytes
+	if volume.isOffPolicy {
+		summary.LogicalBytesOffPolicy += logicalBytes
+	}
+	if entry.layout.isShared {
+		summary.LogicalBytesShared += logicalBytes
+	}
+	if volume.isOverridden {
+		summary.LogicalBytesOverridden += logicalBytes
+	}
+	if !entry.layout.isRackTolerant {
+		summary.LogicalBytesNotRackTolerant += logicalBytes
+	}
+}
+
+// CollectSummaries adds up the summaries of all object tablets.
+func CollectSummaries(ctx context.Context, client *cluster.Client, clusterMap *cluster.Map, preview *cluster.Config) (Summary, error) {
+	total := newSummary()
+	err := callTablets(ctx, client, clusterMap, GetSummary, SummaryRequest{MapVersion: clusterMap.Version, Preview: preview}, total.addSummary)
+	return total, err
+}
+
+func (summary *Summary) addSummary(other Summary) {
+	summary.VolumeCount += other.VolumeCount
+	summary.LogicalBytes += other.LogicalBytes
+	summary.StoredBytes += other.StoredBytes
+	summary.LogicalBytesOffPolicy += other.LogicalBytesOffPolicy
+	summary.LogicalBytesNotRackTolerant += other.LogicalBytesNotRackTolerant
+	summary.LogicalBytesShared += other.LogicalBytesShared
+	summary.LogicalBytesOverridden += other.LogicalBytesOverridden
+	summary.ForcedMoveBytes += other.ForcedMoveBytes
+	summary.ForcedScrubBytes += other.ForcedScrubBytes
+	summary.CleanupCount += other.CleanupCount
+	summary.ConvertingCount += other.ConvertingCount
+	for node, demand := range other.SpaceDemands {
+		summary.SpaceDemands.addDemand(node, demand)
+	}
+	for profile, byteCount := range other.LogicalBytesByProfile {
+		summary.LogicalBytesByProfile[profile] += byteCount
+	}
+	for tolerance, byteCount := range other.LogicalBytesByFaultTolerance {
+		summary.LogicalBytesByFaultTolerance[tolerance] += byteCount
+	}
+	summary.Converted.AddTotals(other.Converted)
+	summary.Remaining.AddTotals(other.Remaining)
+	summary.addConversionBacklog(other.Conversion, other.OldestUnconverted)
+	summary.Repair.AddBacklog(other.Repair)
+	summary.Scrub.AddBacklog(other.Scrub)
+	summary.Collection.AddBacklog(other.Collection)
+}

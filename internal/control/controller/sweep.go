@@ -1,0 +1,204 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+	"restripe/internal/storage"
+	"restripe/internal/storage/shardstore"
+	"restripe/internal/tablet"
+)
+
+const (
+	// sweepTimeout bounds the listing of one node, and the deletions on it.
+	sweepTimeout     = 10 * time.Second
+	sweepConcurrency = 32
+	// MaxSweepDuration bounds SweepNodes.
+	MaxSweepDuration = time.Minute
+)
+
+const selectOrphansMethod tablet.Method[orphanQuery, []shard.ID] = "controller.SelectOrphans"
+
+// orphanQuery lists no quarantined shard. Every identifier that precedes RestoreEpoch counts as issued.
+type orphanQuery struct {
+	Shards       []shard.ID
+	RestoreEpoch metadata.RestoreEpoch
+	// RootLineage is the one that the deletions will carry.
+	RootLineage storage.Lineage
+}
+
+// SweepRequest names the nodes to sweep, which the map of MapVersion lists.
+type SweepRequest struct {
+	MapVersion uint64
+	Nodes      []topology.Peer
+	// RootLineage is that of the root which has requested the sweep.
+	RootLineage storage.Lineage
+}
+
+// SweepResult describes the sweep of one node. Failure is its first error, or empty.
+type SweepResult struct {
+	DeletedCount int
+	Failure      string
+}
+
+// SweepResults holds the result of each node.
+type SweepResults map[topology.NodeID]SweepResult
+
+// SweepNodes deletes the shard files that no record lists. It lists each node once, and calls each tablet that has
+// files on them once. It returns an error only if a tablet does not answer.
+func SweepNodes(ctx context.Context, client *cluster.Client, request SweepRequest) (SweepResults, error) {
+	if _, err := client.SyncMapToVersion(ctx, request.MapVersion); err != nil {
+		return nil, err
+	}
+	ctx = storage.WithRootLineage(ctx, request.RootLineage)
+	storageClient, results := storage.NewClient(client.RPC), SweepResults{}
+	listings := map[topology.NodeID][]shard.ID{}
+	var mutex sync.Mutex
+	runOnNodes(ctx, client, request.Nodes, func(ctx context.Context, peer topology.Peer) {
+		shards, err := storageClient.ListShards(ctx, peer, shardstore.AllTablets)
+		mutex.Lock()
+		defer mutex.Unlock()
+		listings[peer.ID], results[peer.ID] = shards, newSweepResult(0, err)
+	})
+	isOrphan, err := findOrphans(ctx, client, request.RootLineage, slices.Concat(slices.Collect(maps.Values(listings))...))
+	runOnNodes(ctx, client, request.Nodes, func(ctx context.Context, peer topology.Peer) {
+		if orphans := slices.DeleteFunc(listings[peer.ID], func(id shard.ID) bool { return !isOrphan[id] }); len(orphans) > 0 {
+			deleted, err := deleteOrphans(ctx, storageClient, peer, orphans)
+			mutex.Lock()
+			defer mutex.Unlock()
+			results[peer.ID] = newSweepResult(len(deleted), err)
+		}
+	})
+	return results, err
+}
+
+func newSweepResult(deletedCount int, err error) SweepResult {
+	if err != nil {
+		return SweepResult{deletedCount, err.Error()}
+	}
+	return SweepResult{DeletedCount: deletedCount}
+}
+
+// runOnNodes runs task for each of peers until sweepTimeout, or until that node is down.
+func runOnNodes(ctx context.Context, client *cluster.Client, peers []topology.Peer, task func(context.Context, topology.Peer)) {
+	var tasks errgroup.Group
+	tasks.SetLimit(sweepConcurrency)
+	for _, peer := range peers {
+		tasks.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
+			defer cancel()
+			ctx, unbind := client.BindToNode(ctx, peer.ID)
+			defer unbind()
+			task(ctx, peer)
+			return nil
+		})
+	}
+	_ = tasks.Wait()
+}
+
+// findOrphans returns the orphans that the other tablets have confirmed, even if one tablet fails.
+func findOrphans(ctx context.Context, client *cluster.Client, rootLineage storage.Lineage, shards []shard.ID) (map[shard.ID]bool, error) {
+	// The map is newer than the listings, so it has the tablet of every file that this cluster has issued.
+	clusterMap, err := client.SyncMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	shardsByTablet, isOrphan := map[tablet.ID][]shard.ID{}, map[shard.ID]bool{}
+	for _, id := range shards {
+		tabletID := tablet.ID(id.Volume.GetTablet())
+		switch _, exists := clusterMap.Tablets[tabletID]; {
+		case clusterMap.Restore.IsQuarantined(id):
+		case exists:
+			shardsByTablet[tabletID] = append(shardsByTablet[tabletID], id)
+		case clusterMap.Restore.Epoch.IsLaterThan(id):
+			isOrphan[id] = true
+		default:
+			logQuarantine(id)
+		}
+	}
+	var mutex sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(sweepConcurrency)
+	for tabletID, candidates := range shardsByTablet {
+		calls.Go(func() error {
+			orphans, err := selectOrphansMethod.Call(ctx, client.Router, tabletID, orphanQuery{candidates, clusterMap.Restore.Epoch, rootLineage.GetHead()})
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, id := range orphans {
+				isOrphan[id] = true
+			}
+			return err
+		})
+	}
+	return isOrphan, calls.Wait()
+}
+
+// deleteOrphans goes on after a file that cannot be deleted, and returns the first error.
+func deleteOrphans(ctx context.Context, client *storage.Client, peer topology.Peer, orphans []shard.ID) (deleted []shard.ID, err error) {
+	for _, orphan := range orphans {
+		if deleteErr := client.DeleteShard(ctx, storage.Location{Shard: orphan, Peer: peer}); deleteErr != nil {
+			err = cmp.Or(err, deleteErr)
+			continue
+		}
+		deleted = append(deleted, orphan)
+		slog.Info("deleted an orphan shard", "shard", orphan, "node", peer.Address)
+	}
+	return deleted, err
+}
+
+func logQuarantine(id shard.ID) {
+	slog.Error("quarantined a shard that the metadata never issued", "shard", id)
+}
+
+// selectConfirmedOrphans fails unless the root that has requested the sweep confirms this tablet's group.
+func (c *controller) selectConfirmedOrphans(ctx context.Context, query orphanQuery) ([]shard.ID, error) {
+	orphans, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) ([]shard.ID, error) { return selectOrphans(reader, query) })
+	if err != nil || len(orphans) == 0 {
+		return nil, err
+	}
+	rootLineage, err := c.lineage.confirmLineage(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !rootLineage.HasSameHead(query.RootLineage) {
+		return nil, storage.ErrObsoleteLeader.Errorf("the sweep has root lineage head %x, and the root that confirms tablet %d has head %x",
+			query.RootLineage, c.leader.GetID(), rootLineage.GetHead())
+	}
+	return orphans, nil
+}
+
+// selectOrphans returns the shards that this tablet issued and has since dropped. A shard that it never
+// issued means that the metadata has lost history, so the file may be the only copy and is left alone.
+func selectOrphans(reader tablet.Reader, query orphanQuery) ([]shard.ID, error) {
+	lastSequence, err := metadata.GetLastVolumeSequence(reader)
+	if err != nil {
+		return nil, err
+	}
+	var orphans []shard.ID
+	for _, id := range query.Shards {
+		volume, err := metadata.ReadVolume(reader, id.Volume)
+		isDeleted := errors.Is(err, errkind.NotFound)
+		switch {
+		case err != nil && !isDeleted:
+			return nil, err
+		case !query.RestoreEpoch.IsLaterThan(id) && (id.Volume.GetSequence() > lastSequence || !isDeleted && id.Number >= volume.ShardCount):
+			logQuarantine(id)
+		case isDeleted || !volume.HasShard(id.Number):
+			orphans = append(orphans, id)
+		}
+	}
+	return orphans, nil
+}

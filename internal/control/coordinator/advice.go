@@ -1,0 +1,229 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"restripe/internal/cluster"
+	"restripe/internal/control/controller"
+	"restripe/internal/control/durability"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+	"restripe/internal/tablet"
+)
+
+const (
+	// A measured repair is scaled to at most maxRepairScale times its size. Fixed delays dominate a much smaller one.
+	maxRepairScale = 10
+	// maxSpaceFraction of a cohort's free space may go to more parity.
+	maxSpaceFraction = 0.9
+)
+
+// ListCohorts describes and advises each cohort, in the order of the names.
+const ListCohorts tablet.Method[metadata.Empty, []Cohort] = "coordinator.ListCohorts"
+
+// Cohort is the state of one cohort.
+type Cohort struct {
+	Name string `json:"name"`
+	// Nodes are names. They exclude replaced nodes.
+	Nodes []string `json:"nodes"`
+	// UpNodeCount excludes the nodes that are draining or drained.
+	UpNodeCount       int `json:"up_node_count"`
+	DrainingNodeCount int `json:"draining_node_count"`
+	// AgeDays is the time since the cohort's first node joined.
+	AgeDays float64         `json:"age_days"`
+	Policy  erasure.Profile `json:"policy"`
+	// IsFrozen means that a cancelled wave has left the volumes in the profiles that they have.
+	IsFrozen bool `json:"frozen"`
+	controller.CohortBytes
+	// Own is estimated from the cluster's record, and Imported from the drive statistics of ImportedModels.
+	Own            durability.Estimate `json:"own_failure_rate"`
+	Imported       durability.Estimate `json:"imported_failure_rate"`
+	ImportedModels []string            `json:"imported_models"`
+	UsesImported   bool                `json:"uses_imported"`
+	// RepairSeconds is the repair delay plus the rebuild of one node. It is estimated from the repair cap if MeasuredRepairCount is 0.
+	RepairSeconds       float64           `json:"repair_seconds"`
+	MeasuredRepairCount int               `json:"measured_repair_count"`
+	TargetNines         float64           `json:"target_nines"`
+	Advice              durability.Advice `json:"advice"`
+}
+
+// GetEstimate returns the failure rate on which the advice rests.
+func (cohort Cohort) GetEstimate() durability.Estimate {
+	if cohort.UsesImported {
+		return cohort.Imported
+	}
+	return cohort.Own
+}
+
+// GetWaveRequest returns the wave that follows the advice, if it recommends a change.
+func (cohort Cohort) GetWaveRequest() (request cluster.WaveRequest, isChange bool) {
+	return cluster.WaveRequest{Profile: cohort.Advice.Recommended, Cohorts: []string{cohort.Name}}, cohort.Advice.Recommended != cohort.Advice.Current
+}
+
+// advisor holds what is known of one cohort.
+type advisor struct {
+	*cluster.Map
+	name string
+	// nodes excludes replaced nodes.
+	nodes    []cluster.Node
+	usage    controller.CohortUsage
+	record   cohortRecord
+	imported ModelHistories
+}
+
+func (c *coordinator) listCohorts(ctx context.Context, _ metadata.Empty) ([]Cohort, error) {
+	clusterMap, err := c.viewMap(ctx, c.leader)
+	if err != nil {
+		return nil, err
+	}
+	usage, err := controller.CollectCohortUsage(ctx, c.cluster, clusterMap)
+	if err != nil {
+		return nil, err
+	}
+	now, err := c.leader.GetClock().WaitForTime(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cohortNodes := listCohortNodes(clusterMap)
+	return tablet.View(ctx, c.leader, func(reader tablet.Reader) (cohorts []Cohort, err error) {
+		for _, name := range slices.Sorted(maps.Keys(clusterMap.CountCohortNodes())) {
+			record, _, recordErr := cohortTable.Get(reader, []byte(name))
+			imported, _, importErr := importTable.Get(reader, []byte(name))
+			if err := errors.Join(recordErr, importErr); err != nil {
+				return nil, err
+			}
+			record.observeCohort(cohortNodes[name], clusterMap.GetPolicy(name).Profile, now)
+			nodes := slices.DeleteFunc(cohortNodes[name], func(node cluster.Node) bool { return node.State == cluster.NodeReplaced })
+			cohorts = append(cohorts, advisor{clusterMap, name, nodes, usage, record, imported}.describeCohort(now))
+		}
+		return cohorts, nil
+	})
+}
+
+func (a advisor) describeCohort(now time.Time) Cohort {
+	today, policy, current := durability.GetDay(now), a.GetPolicy(a.name), a.getCurrentProfile()
+	cohort := Cohort{
+		Name: a.name, AgeDays: now.Sub(a.record.CreatedAt).Hours() / 24, Policy: policy.Profile, IsFrozen: policy.IsFrozen, CohortBytes: a.usage.Cohorts[a.name],
+		Own: durability.EstimateRate(a.record.getHistory(), today), Imported: durability.EstimateRate(a.imported.sumHistories(), today),
+		ImportedModels: append([]string{}, slices.Sorted(maps.Keys(a.imported))...), TargetNines: a.Settings.Advice.TargetNines,
+		RepairSeconds: a.estimateRepair(current).Seconds(), MeasuredRepairCount: len(a.listComparableRepairs()),
+	}
+	if cohort.LogicalBytesByProfile == nil {
+		cohort.LogicalBytesByProfile = map[string]int64{}
+	}
+	for _, node := range a.nodes {
+		if cohort.Nodes = append(cohort.Nodes, node.Name); node.Intent.IsDraining {
+			cohort.DrainingNodeCount++
+		} else if node.State == cluster.NodeUp {
+			cohort.UpNodeCount++
+		}
+	}
+	slices.Sort(cohort.Nodes)
+	cohort.UsesImported = durability.PrefersImported(cohort.Own, cohort.Imported)
+	cohort.Advice = durability.RecommendProfile(durability.Request{
+		Estimate: cohort.GetEstimate(), TargetNines: cohort.TargetNines, Current: current, Candidates: a.listCandidates(current),
+		HeldDays: now.Sub(a.record.StrengthenedAt).Hours() / 24, Obstacle: a.describeObstacle(), EstimateWave: a.estimateWave,
+	})
+	return cohort
+}
+
+// getCurrentProfile returns the policy, unless a cancelled wave has left data in a less durable profile.
+func (a advisor) getCurrentProfile() erasure.Profile {
+	policy := a.GetPolicy(a.name)
+	if !policy.IsFrozen {
+		return policy.Profile
+	}
+	return slices.MinFunc(append(a.usage.Cohorts[a.name].ListProfiles(a.Settings.Code), policy.Profile), func(left, right erasure.Profile) int {
+		return cmp.Or(cmp.Compare(left.ParityCount, right.ParityCount), cmp.Compare(right.DataCount, left.DataCount))
+	})
+}
+
+func (a advisor) describeObstacle() string {
+	switch {
+	case len(a.usage.UnrepairedNodes) > 0 || slices.ContainsFunc(a.nodes, func(node cluster.Node) bool { return node.State == cluster.NodeDown }):
+		return "a node is down or under repair"
+	case a.usage.Cohorts[a.name].SharedLogicalBytes > 0:
+		return "some of its volumes have slots in another cohort, so a wave for this cohort alone would be blocked"
+	}
+	return ""
+}
+
+func (a advisor) listCandidates(current erasure.Profile) (candidates []durability.Candidate) {
+	minParityCount := cmp.Or(a.Settings.Advice.MinParityCount, a.Settings.DefaultProfile.ParityCount)
+	for _, profile := range a.Settings.Code.ListProfiles() {
+		if profile.ParityCount >= minParityCount || profile == current {
+			repairTime := max(a.estimateRepair(profile), a.Settings.Advice.MinRepairTime)
+			model := durability.Model{DataSlots: a.Settings.Code.DataSlots, Profile: profile, RepairTime: repairTime}
+			candidates = append(candidates, durability.Candidate{Model: model, Exclusion: a.describeExclusion(current, profile)})
+		}
+	}
+	return candidates
+}
+
+// describeExclusion returns "" if the cohort has the nodes, racks and space to go from current to profile.
+func (a advisor) describeExclusion(current, profile erasure.Profile) string {
+	nodes := slices.DeleteFunc(slices.Clone(a.nodes), func(node cluster.Node) bool { return node.State.IsGone() || node.Intent.IsDraining })
+	var freeBytes int64
+	for _, node := range nodes {
+		freeBytes += node.GetFreeBytes(shard.GrowthUse)
+	}
+	isWider := profile.GetWidth() > current.GetWidth()
+	growth := float64(a.usage.Cohorts[a.name].LogicalBytes) * (profile.GetOverhead() - current.GetOverhead())
+	switch {
+	case isWider && profile.GetWidth() > len(nodes):
+		return fmt.Sprintf("needs %d nodes in the cohort", profile.GetWidth())
+	case isWider && profile.GetWidth() >= len(a.ListNodes(cluster.Node.IsUpStorage)):
+		return "leaves no spare node for a repair"
+	case cluster.IsRackTolerant(nodes, current) && !cluster.IsRackTolerant(nodes, profile):
+		return "would not survive the loss of a rack"
+	case growth > maxSpaceFraction*float64(freeBytes):
+		return "needs more free space"
+	}
+	return ""
+}
+
+func (a advisor) listComparableRepairs() []repairSample {
+	readBytes := getRepairReadBytes(a.usage.Cohorts[a.name], len(a.nodes), a.record.Profile)
+	return slices.DeleteFunc(slices.Clone(a.record.Repairs), func(sample repairSample) bool { return sample.ReadBytes*maxRepairScale < readBytes })
+}
+
+// estimateRepair returns the repair delay plus the rebuild of one node under profile. The rebuild runs at the mean rate of the
+// measured ones, and at most at the repair cap of the cohort's other nodes.
+func (a advisor) estimateRepair(profile erasure.Profile) time.Duration {
+	bytesPerSecond := a.Settings.RepairCap * a.sumLinkBandwidths() * float64(max(1, len(a.nodes)-1)) / float64(len(a.nodes))
+	var measured repairSample
+	for _, sample := range a.listComparableRepairs() {
+		measured = repairSample{measured.Duration + sample.Duration, measured.ReadBytes + sample.ReadBytes}
+	}
+	if measured.Duration > 0 {
+		bytesPerSecond = min(bytesPerSecond, float64(measured.ReadBytes)/measured.Duration.Seconds())
+	}
+	readBytes := getRepairReadBytes(a.usage.Cohorts[a.name], len(a.nodes), profile)
+	return a.Settings.RepairDelay + getTransferTime(float64(readBytes), bytesPerSecond)
+}
+
+// estimateWave assumes full rows that are spread evenly over the nodes.
+func (a advisor) estimateWave(from, to erasure.Profile) time.Duration {
+	code := a.Settings.Code
+	bytesPerSlot := float64(a.usage.Cohorts[a.name].LogicalBytes) / float64(code.DataSlots)
+	return getTransferTime(bytesPerSlot*float64(code.GetConversionCost(from, to, code.DataSlots).Network), a.Settings.ConversionCap*a.sumLinkBandwidths())
+}
+
+func (a advisor) sumLinkBandwidths() (bytesPerSecond float64) {
+	for _, node := range a.nodes {
+		bytesPerSecond += float64(node.LinkBandwidth)
+	}
+	return bytesPerSecond
+}
+
+func getTransferTime(byteCount, bytesPerSecond float64) time.Duration {
+	return time.Duration(min(byteCount/max(1, bytesPerSecond)*float64(time.Second), math.MaxInt64/2))
+}

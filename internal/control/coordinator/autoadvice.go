@@ -1,0 +1,60 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"restripe/internal/base/clock"
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+const (
+	adviceCheckInterval = 5 * time.Second
+	// Advice visits every volume, so a large cluster waits longer between two checks.
+	adviceIntervalPerNode = 100 * time.Millisecond
+)
+
+// applyAdvice starts the recommended waves if the settings ask for that. It waits for an active wave unless that is
+// blocked. A new wave keeps the targets of the blocked one.
+func (c *coordinator) applyAdvice(ctx context.Context, clusterMap *cluster.Map) error {
+	if !clusterMap.Settings.Advice.IsAutomatic || clusterMap.Wave.State == cluster.WavePaused {
+		return nil
+	}
+	if clusterMap.Wave.IsActive() {
+		progress, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) (WaveProgress, error) { return c.getWaveProgress(reader, metadata.Empty{}) })
+		if err != nil || !progress.Backlog.IsBlocked() {
+			return err
+		}
+	}
+	return errors.Join(c.startAdvisedWaves(ctx, clusterMap.Wave), clock.Sleep(ctx, time.Duration(len(clusterMap.Nodes))*adviceIntervalPerNode))
+}
+
+// mayApplyAdvice is false if an administrator has cancelled the cohort's wave, or the latest wave has yet to convert it.
+func (cohort Cohort) mayApplyAdvice(latest cluster.Wave) bool {
+	target, isSelected := latest.Targets[cohort.Name]
+	isConverting := latest.IsActive() && isSelected && cohort.LogicalBytesByProfile[target.String()] < cohort.LogicalBytes
+	return !cohort.IsFrozen && !isConverting
+}
+
+func (c *coordinator) startAdvisedWaves(ctx context.Context, latest cluster.Wave) error {
+	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
+	defer cancel()
+	cohorts, err := c.listCohorts(ctx, metadata.Empty{})
+	for _, cohort := range cohorts {
+		request, isChange := cohort.GetWaveRequest()
+		if !isChange || !cohort.mayApplyAdvice(latest) {
+			continue
+		}
+		request.ExpectedWaveID = new(latest.ID)
+		wave, startErr := c.startWave(ctx, c.leader, tablet.RequestID{}, request)
+		if err = errors.Join(err, startErr); startErr == nil {
+			slog.Info("applied advice", "cohort", cohort.Name, "profile", request.Profile, "reason", cohort.Advice.Reason)
+			latest = wave
+		}
+	}
+	return err
+}

@@ -1,0 +1,79 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/cluster"
+	"restripe/internal/cluster/access"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+// Methods of the root tablet that change the configuration.
+const (
+	Initialize     tablet.Method[InitializeRequest, metadata.Empty] = "coordinator.Initialize"
+	UpdateSettings tablet.Method[metadata.Settings, metadata.Empty] = "coordinator.UpdateSettings"
+	RequestWork    tablet.Method[Work, metadata.Empty]              = "coordinator.RequestWork"
+)
+
+// InitializeRequest writes the first cluster map. A repeat with the same keys succeeds and changes nothing.
+type InitializeRequest struct {
+	Settings metadata.Settings
+	FirstKey access.Key
+	// Nodes are registered at once, so that the first tablets are spread over all of them.
+	Nodes []cluster.NodeInfo
+}
+
+func initializeCluster(ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, request InitializeRequest) (metadata.Empty, error) {
+	return metadata.Empty{}, metadata.UpdateLocally(ctx, leader, mapLockKey, func(transaction *tablet.Transaction) error {
+		if isRepeat, err := access.HasKeyPair(transaction, request.FirstKey); isRepeat || err != nil {
+			return err
+		}
+		if _, exists, err := configTable.Get(transaction, nil); exists || err != nil {
+			return cmp.Or(err, errkind.Conflict.Errorf("the cluster is already initialized"))
+		}
+		request.FirstKey.CreatedAt = transaction.GetTime()
+		access.PutKey(transaction, request.FirstKey)
+		editor := mapEditor{transaction: transaction}
+		editor.putConfig(cluster.Config{FormatVersion: cluster.FormatVersion, Settings: request.Settings})
+		for _, info := range request.Nodes {
+			editor.putNode(cluster.Node{NodeInfo: info, State: cluster.NodeUp, Epoch: 1})
+		}
+		return request.Settings.Validate()
+	})
+}
+
+func updateSettings(editor mapEditor, settings metadata.Settings) error {
+	next := editor.Config
+	switch {
+	case settings.Code != next.Settings.Code || settings.DefaultProfile != next.Settings.DefaultProfile:
+		return errkind.Invalid.Errorf("the slot counts, the parity basis and the initial profile are fixed when the cluster is created")
+	case settings.TabletCount < next.Settings.TabletCount:
+		return errkind.Invalid.Errorf("the tablet count cannot fall from %d to %d", next.Settings.TabletCount, settings.TabletCount)
+	}
+	next.Settings = settings
+	editor.putConfig(next)
+	return settings.Validate()
+}
+
+// Work is background work that an administrator can ask for.
+type Work uint8
+
+// The kinds of work.
+const (
+	ScrubWork Work = iota
+	CollectionWork
+)
+
+func requestWork(editor mapEditor, work Work) error {
+	next := editor.Config
+	if work == ScrubWork {
+		next.ScrubEpoch++
+	} else {
+		next.CollectionEpoch++
+	}
+	editor.putConfig(next)
+	return nil
+}

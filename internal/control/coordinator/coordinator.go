@@ -1,0 +1,181 @@
+// Package coordinator is the work of the root tablet's leader: it keeps the cluster map, detects node
+// failures, creates and balances tablets, schedules sweeps and tracks waves. It is off the data path and decides
+// nothing about volumes.
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"restripe/internal/base/clock"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/control/controller"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
+)
+
+// Tables of the root tablet, with their keys. Package metadata defines the bucket table.
+const (
+	// versionTable's single record is rewritten with each change to the map. Its version is the map's.
+	versionTable  table.Table[metadata.Empty] = 'V'
+	configTable   table.Table[cluster.Config] = 'C' // single record
+	nodeTable     table.Table[cluster.Node]   = 'N' // node ID
+	tabletTable   table.Table[cluster.Tablet] = 'T' // tablet ID
+	progressTable table.Table[WaveProgress]   = 'W' // single record
+	counterTable  table.Table[waveCounters]   = 'M' // single record
+	sweepTable    table.Table[sweepRecord]    = 'S' // node ID
+)
+
+const mapLockKey = "map"
+
+// ErrNotInitialized means that the root tablet exists but holds no configuration yet.
+const ErrNotInitialized errkind.Kind = "cluster not initialized"
+
+// Service runs the coordinator while this process leads the root tablet, and is a delegate at all times.
+type Service struct {
+	cluster       *cluster.Client
+	registry      cluster.Registry[coordinator]
+	registrations cluster.Batcher[topology.Peer, nodeErrors]
+
+	snapshotMutex sync.Mutex
+	cached        *snapshot
+}
+
+// coordinator is the state of one term of leadership.
+type coordinator struct {
+	*monitor
+	sweeper           sweeper
+	rebalanceProgress atomic.Pointer[RebalanceProgress]
+	// repairsCheckedAt belongs to observeCohorts.
+	repairsCheckedAt time.Time
+	// counters and wavePass belong to trackWave, balancedVersion to balanceReplicas, and bootstrappedAt to createTablets.
+	counters        waveCounters
+	wavePass        wavePass
+	balancedVersion uint64
+	bootstrappedAt  map[tablet.ID]time.Time
+}
+
+// NewService returns a service that reaches nodes and tablets through client.
+func NewService(client *cluster.Client) *Service {
+	return &Service{cluster: client, cached: &snapshot{Map: &cluster.Map{}}}
+}
+
+// RegisterHandlers makes host serve the methods of the root tablet, and server those of a delegate.
+func (service *Service) RegisterHandlers(host *tablet.Host, server *rpc.Server) {
+	cluster.GetDelta.Handle(host, service.serveDelta)
+	metadata.HandleView(host, GetWaveProgress, service.getWaveProgress)
+	handleMapUpdate(service, host, cluster.PublishTablets, publishTablets)
+	handleMapUpdate(service, host, ImportHistories, importHistories)
+	handleMapUpdate(service, host, UpdateSettings, updateSettings)
+	handleMapUpdate(service, host, SetWaveState, setWaveState)
+	handleMapUpdate(service, host, RequestWork, requestWork)
+	handleMapUpdate(service, host, SetIntents, setIntents)
+	handleMapUpdate(service, host, SetRebalance, setRebalance)
+	handleMapUpdate(service, host, ReleaseQuarantine, releaseQuarantine)
+	controller.ConfirmLineages.Handle(host, service.confirmLineages)
+	FinishRestore.Handle(host, finishRestore)
+	Initialize.Handle(host, initializeCluster)
+	StartWave.Handle(host, service.startWave)
+	cluster.HandleWithState(&service.registry, host, registerNodesMethod, (*coordinator).registerNodes)
+	cluster.HandleWithState(&service.registry, host, ListCohorts, (*coordinator).listCohorts)
+	cluster.HandleWithState(&service.registry, host, GetRebalanceProgress, (*coordinator).getRebalanceProgress)
+	cluster.HandleWithState(&service.registry, host, CheckNodes, (*coordinator).checkNodes)
+	cluster.HandleWithState(&service.registry, host, GetReport, (*coordinator).getReport)
+	cluster.HandleWithState(&service.registry, host, PreviewWave, (*coordinator).previewWave)
+	cluster.HandleWithState(&service.registry, host, CountPendingSweeps, (*coordinator).countPendingSweeps)
+
+	probeGroupMethod.Handle(server, (&groupProber{client: service.cluster.RPC}).probeGroup)
+	probeLinkMethod.Handle(server, service.relayLinkProbe)
+	sweepMethod.Handle(server, service.runSweep)
+	RelayRegistration.Handle(server, service.relayRegistration)
+}
+
+// RunLeader does the work of the root tablet's leader until ctx ends.
+func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
+	c := &coordinator{monitor: newMonitor(ctx, service, leader), bootstrappedAt: map[tablet.ID]time.Time{}}
+	defer service.registry.Register(leader, c)()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	runTask := func(description string, interval time.Duration, task func(context.Context, *cluster.Map) error) {
+		tasks.Go(func() {
+			clock.RunPeriodically(ctx, description, interval, func(ctx context.Context) error {
+				clusterMap, err := service.viewMap(ctx, leader)
+				if errors.Is(err, ErrNotInitialized) {
+					return nil
+				} else if err != nil {
+					return err
+				}
+				return task(ctx, clusterMap)
+			})
+		})
+	}
+	runTask("monitor nodes", minRoundGap, c.runPeriodicRound)
+	// The other tasks rely on the clock having a time. The monitor does not, because it chooses the nodes that confirm that time.
+	if _, err := leader.GetClock().WaitForTime(ctx); err != nil {
+		return
+	}
+	runTask("observe cohorts", cohortCheckInterval, c.observeCohorts)
+	runTask("apply advice", adviceCheckInterval, c.applyAdvice)
+	runTask("create tablets", tabletCheckInterval, c.createTablets)
+	runTask("balance tablet replicas", balanceCheckInterval, c.balanceReplicas)
+	runTask("sweep orphan shards", sweepCheckInterval, c.sweepNodes)
+	runTask("expire maintenance", intentCheckInterval, c.expireMaintenance)
+	runTask("purge replaced nodes", purgeInterval, c.purgeReplacedNodes)
+	runTask("advance the rebalance", intentCheckInterval, c.advanceRebalance)
+	runTask("track the wave", waveCheckInterval, c.trackWave)
+}
+
+// mapEditor changes the map within a transaction. Its Map does not reflect the changes.
+type mapEditor struct {
+	*cluster.Map
+	transaction *tablet.Transaction
+}
+
+func (editor mapEditor) putConfig(config cluster.Config) {
+	configTable.Put(editor.transaction, nil, config)
+	versionTable.Put(editor.transaction, nil, metadata.Empty{})
+}
+
+func (editor mapEditor) putNode(node cluster.Node) {
+	nodeTable.Put(editor.transaction, table.AppendInteger(nil, node.ID), node)
+	versionTable.Put(editor.transaction, nil, metadata.Empty{})
+}
+
+func (editor mapEditor) putTablet(entry cluster.Tablet) {
+	tabletTable.Put(editor.transaction, table.AppendInteger(nil, entry.ID), entry)
+	versionTable.Put(editor.transaction, nil, metadata.Empty{})
+}
+
+func updateMap[Result any](
+	ctx context.Context, service *Service, leader *tablet.Leader, id tablet.RequestID, edit func(mapEditor) (Result, error),
+) (Result, error) {
+	return tablet.Update(ctx, leader, id, mapLockKey, func(transaction *tablet.Transaction) (result Result, err error) {
+		loaded, err := service.loadSnapshot(transaction)
+		if err != nil {
+			return result, err
+		}
+		return edit(mapEditor{loaded.Map, transaction})
+	})
+}
+
+func (service *Service) editMap(ctx context.Context, leader *tablet.Leader, edit func(mapEditor) error) error {
+	_, err := updateMap(ctx, service, leader, tablet.RequestID{}, func(editor mapEditor) (metadata.Empty, error) {
+		return metadata.Empty{}, edit(editor)
+	})
+	return err
+}
+
+func handleMapUpdate[Request any](service *Service, host *tablet.Host, method tablet.Method[Request, metadata.Empty], edit func(mapEditor, Request) error) {
+	method.Handle(host, func(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request Request) (metadata.Empty, error) {
+		return updateMap(ctx, service, leader, id, func(editor mapEditor) (metadata.Empty, error) {
+			return metadata.Empty{}, edit(editor, request)
+		})
+	})
+}

@@ -1,0 +1,121 @@
+package coordinator
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+const (
+	counterTimeout = time.Second
+	// checkpointIntervalPerNode times the node count is the least time between two writes of a wave's counters.
+	checkpointIntervalPerNode = 2500 * time.Microsecond
+)
+
+// waveCounters holds the last counters of each node with the sums up to them, so that the next leader can continue
+// the measurement from any stored state. Only what a node moves between that state and its crash goes uncounted.
+type waveCounters struct {
+	WaveID   uint64                           `cbor:"1,keyasint"`
+	Measured ClassTraffic                     `cbor:"2,keyasint"`
+	Nodes    map[topology.NodeID]nodeCounters `cbor:"3,keyasint"`
+	// loadedAt and storedAt are when this leader loaded the record and last stored it.
+	loadedAt, storedAt time.Time
+}
+
+type nodeCounters struct {
+	Incarnation uint64 `cbor:"1,keyasint"`
+	// Traffic is nil if the node has not answered since before the wave.
+	Traffic *ClassTraffic `cbor:"2,keyasint,omitempty"`
+	// Moved is the node's conversion traffic in the wave. Its network bytes are those sent plus those received.
+	Moved metadata.Traffic `cbor:"3,keyasint,omitzero"`
+}
+
+// NodeLoad compares the conversion traffic of single nodes. Its network bytes are those sent plus those received.
+type NodeLoad struct {
+	// Busiest is the traffic of the node BusiestName, which has the largest sum of network and disk bytes.
+	BusiestName string           `cbor:"1,keyasint" json:"busiest_name"`
+	Busiest     metadata.Traffic `cbor:"2,keyasint" json:"busiest"`
+	// Mean covers NodeCount nodes: those that have moved bytes, and the selected cohorts' storage nodes that are up.
+	Mean      metadata.Traffic `cbor:"3,keyasint" json:"mean"`
+	NodeCount int              `cbor:"4,keyasint" json:"node_count"`
+}
+
+func newWaveCounters(clusterMap *cluster.Map, replies map[topology.NodeID]*ProbeReply) waveCounters {
+	counters := waveCounters{Nodes: map[topology.NodeID]nodeCounters{}}
+	for id, node := range clusterMap.Nodes {
+		counters.Nodes[id] = nodeCounters{Incarnation: node.Incarnation}
+	}
+	for id, reply := range replies {
+		counters.Nodes[id] = nodeCounters{Incarnation: reply.Info.Incarnation, Traffic: &reply.Traffic}
+	}
+	return counters
+}
+
+func (counters *waveCounters) addReplies(replies map[topology.NodeID]*ProbeReply) {
+	for id, reply := range replies {
+		last := counters.Nodes[id]
+		if last.Incarnation != reply.Info.Incarnation {
+			last.Traffic = &ClassTraffic{}
+		}
+		if last.Traffic != nil {
+			counters.Measured.addDifference(reply.Traffic, *last.Traffic)
+			last.Moved = last.Moved.AddTraffic(reply.Traffic.Conversion).SubtractTraffic(last.Traffic.Conversion)
+			last.Moved.NetworkBytes += reply.Traffic.ConversionReceivedBytes - last.Traffic.ConversionReceivedBytes
+		}
+		counters.Nodes[id] = nodeCounters{reply.Info.Incarnation, &reply.Traffic, last.Moved}
+	}
+}
+
+func sumBytes(traffic metadata.Traffic) int64 {
+	return traffic.NetworkBytes + traffic.DiskReadBytes + traffic.DiskWriteBytes
+}
+
+func (counters *waveCounters) getNodeLoad(clusterMap *cluster.Map) (load NodeLoad) {
+	var total metadata.Traffic
+	for _, id := range slices.Sorted(maps.Keys(counters.Nodes)) {
+		node, moved := clusterMap.Nodes[id], counters.Nodes[id].Moved
+		if _, isSelected := clusterMap.Wave.Targets[node.Cohort]; isSelected && node.IsUpStorage() || sumBytes(moved) > 0 {
+			total, load.NodeCount = total.AddTraffic(moved), load.NodeCount+1
+		}
+		if sumBytes(moved) > sumBytes(load.Busiest) {
+			load.BusiestName, load.Busiest = node.Name, moved
+		}
+	}
+	divisor := int64(max(1, load.NodeCount))
+	load.Mean = metadata.Traffic{NetworkBytes: total.NetworkBytes / divisor, DiskReadBytes: total.DiskReadBytes / divisor, DiskWriteBytes: total.DiskWriteBytes / divisor}
+	return load
+}
+
+// collectCounters probes the storage nodes that are up, and returns the replies that arrive within counterTimeout.
+func (c *coordinator) collectCounters(ctx context.Context, clusterMap *cluster.Map) map[topology.NodeID]*ProbeReply {
+	startedAt := time.Now()
+	c.probeNodes(ctx, clusterMap, clusterMap.ListNodes(cluster.Node.IsUpStorage), counterTimeout)
+	return c.listReplies(startedAt)
+}
+
+// updateCounters brings c.counters up to date. Until isFinal, a large cluster uses the failure detector's replies.
+func (c *coordinator) updateCounters(ctx context.Context, clusterMap *cluster.Map, isFinal bool) error {
+	if c.counters.WaveID != clusterMap.Wave.ID {
+		stored, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) (waveCounters, error) {
+			stored, _, err := counterTable.Get(reader, nil)
+			return stored, err
+		})
+		if err != nil {
+			return err
+		}
+		// Earlier replies may precede the stored counters.
+		c.counters = stored
+		c.counters.loadedAt = time.Now()
+	}
+	if isFinal || !hasDelegates(clusterMap) {
+		c.collectCounters(ctx, clusterMap)
+	}
+	c.counters.addReplies(c.listReplies(c.counters.loadedAt))
+	return nil
+}

@@ -1,0 +1,80 @@
+package coordinator
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/config"
+)
+
+// maxExcludedFraction keeps the exclusion of a rack to one in this many nodes.
+const maxExcludedFraction = 5
+
+// getExclusionLimit returns how many nodes may count as down for broken links: as many as a stripe has parities or
+// a rack has nodes, but never so many that the reachable nodes left are too few for a write.
+func getExclusionLimit(clusterMap *cluster.Map, reachable []cluster.Node) int {
+	var storageNodes []topology.NodeID
+	rackSizes, maxRackSize := map[string]int{}, 0
+	for _, node := range reachable {
+		rackSizes[node.Rack]++
+		if maxRackSize = max(maxRackSize, rackSizes[node.Rack]); node.HasRole(config.RoleStorage) && node.Intent == (cluster.NodeIntent{}) {
+			storageNodes = append(storageNodes, node.ID)
+		}
+	}
+	spareCount := len(storageNodes) - clusterMap.GetWriteNodeCount(clusterMap.GetPolicyProfile(storageNodes))
+	return max(0, min(spareCount, max(clusterMap.Settings.Code.ParitySlots, min(maxRackSize, len(reachable)/maxExcludedFraction))))
+}
+
+// selectExcludedNodes returns at most limit nodes, which include one end of each of links if it finds such a set.
+// Otherwise the fault is not that of a few nodes, so it adds none to those of previous that still have a broken link.
+func selectExcludedNodes(nodes map[topology.NodeID]cluster.Node, links []link, previous []topology.NodeID, limit int) []topology.NodeID {
+	if cover := selectVertexCover(links, previous, limit+1); len(cover) <= limit {
+		return cover
+	}
+	// The greedy cover is not minimal. It can miss nodes that cannot dial, cannot be dialled, or share a rack.
+	callers, callees := map[topology.NodeID]bool{}, map[topology.NodeID]bool{}
+	for _, broken := range links {
+		callers[broken.caller], callees[broken.callee] = true, true
+	}
+	callerIDs, calleeIDs := slices.Collect(maps.Keys(callers)), slices.Collect(maps.Keys(callees))
+	ends := slices.Compact(slices.Sorted(slices.Values(slices.Concat(callerIDs, calleeIDs))))
+	covers := [][]topology.NodeID{callerIDs, calleeIDs}
+	for _, rack := range slices.Sorted(slices.Values([]string{nodes[links[0].caller].Rack, nodes[links[0].callee].Rack})) {
+		isOutside := func(id topology.NodeID) bool { return nodes[id].Rack != rack }
+		if !slices.ContainsFunc(links, func(broken link) bool { return isOutside(broken.caller) && isOutside(broken.callee) }) {
+			covers = append(covers, slices.DeleteFunc(slices.Clone(ends), isOutside))
+		}
+	}
+	if index := slices.IndexFunc(covers, func(cover []topology.NodeID) bool { return len(cover) <= limit }); index >= 0 {
+		return covers[index]
+	}
+	kept := slices.DeleteFunc(ends, func(id topology.NodeID) bool { return !slices.Contains(previous, id) })
+	return kept[:min(len(kept), limit)]
+}
+
+// selectVertexCover returns few nodes that include one end of each of links. It takes the node with the most
+// uncovered links first. Ties go to a node of previousCover, and then to the one that is more often the caller.
+// It stops at maxCount nodes.
+func selectVertexCover(links []link, previousCover []topology.NodeID, maxCount int) (cover []topology.NodeID) {
+	previousRanks := map[topology.NodeID]int{}
+	for _, id := range previousCover {
+		previousRanks[id] = 1
+	}
+	for uncovered := slices.Clone(links); len(uncovered) > 0 && len(cover) < maxCount; {
+		linkCounts, callerCounts := map[topology.NodeID]int{}, map[topology.NodeID]int{}
+		for _, broken := range uncovered {
+			linkCounts[broken.caller]++
+			linkCounts[broken.callee]++
+			callerCounts[broken.caller]++
+		}
+		selected := slices.MaxFunc(slices.Sorted(maps.Keys(linkCounts)), func(a, b topology.NodeID) int {
+			return cmp.Or(cmp.Compare(linkCounts[a], linkCounts[b]), cmp.Compare(previousRanks[a], previousRanks[b]), cmp.Compare(callerCounts[a], callerCounts[b]))
+		})
+		cover = append(cover, selected)
+		uncovered = slices.DeleteFunc(uncovered, func(broken link) bool { return broken.caller == selected || broken.callee == selected })
+	}
+	return cover
+}

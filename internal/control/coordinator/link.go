@@ -1,0 +1,110 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+)
+
+// Builds, audits and Raft need calls between any two nodes that are up, which the coordinator's own probes do not
+// prove. So each node reports its unanswered peers, the coordinator has it probe them, and one end of every broken
+// link counts as down until that link works again, for at most getExclusionLimit nodes.
+
+// brokenLinkFailureCount consecutive probes must fail, so that one pause of the caller breaks no link.
+const brokenLinkFailureCount = 2
+
+// maxSuspectProbeCount bounds the probes of a round for links that have not failed yet. The others are reported again.
+const maxSuspectProbeCount = 256
+
+// link is the path of the calls from one node to another.
+type link struct{ caller, callee topology.NodeID }
+
+// linkObservation is the evidence about a link since its last successful probe.
+type linkObservation struct {
+	failureCount  int
+	firstFailedAt time.Time
+	isProbing     bool
+}
+
+// The methods below, except probeLink, require m.mutex.
+
+func (m *monitor) addSuspectLinks(caller topology.NodeID, callees []topology.NodeID) {
+	for _, callee := range callees {
+		if suspect := (link{caller, callee}); m.links[suspect] == nil && callee != caller {
+			m.links[suspect] = &linkObservation{}
+		}
+	}
+}
+
+func (m *monitor) isReachable(node cluster.Node) bool {
+	seen := m.observations[node.ID]
+	return node.State != cluster.NodeReplaced && seen != nil && !seen.isDown
+}
+
+// startLinkProbes forgets the links to and from nodes that are down anyway, and probes the others.
+func (m *monitor) startLinkProbes(clusterMap *cluster.Map, delegates delegateSet) {
+	suspectCount := 0
+	for suspect, seen := range m.links {
+		if !m.isReachable(clusterMap.Nodes[suspect.caller]) || !m.isReachable(clusterMap.Nodes[suspect.callee]) {
+			delete(m.links, suspect)
+			continue
+		}
+		if seen.failureCount == 0 {
+			suspectCount++
+		}
+		switch caller := clusterMap.Nodes[suspect.caller]; {
+		case seen.isProbing:
+		case seen.failureCount == 0 && (suspectCount > maxSuspectProbeCount || !m.observations[suspect.callee].failedAt.IsZero()):
+			delete(m.links, suspect)
+		default:
+			seen.isProbing = true
+			delegate, _ := delegates.selectDelegates(caller)
+			go m.probeLink(delegate, caller, clusterMap.Nodes[suspect.callee], seen)
+		}
+	}
+}
+
+func (m *monitor) probeLink(delegate topology.Peer, caller, callee cluster.Node, seen *linkObservation) {
+	ctx, cancel := context.WithTimeout(m.term, 2*probeTimeout)
+	defer cancel()
+	hasAnswered, err := callDelegate(ctx, m.Service, delegate, probeLinkMethod, m.relayLinkProbe, linkRequest{caller.GetPeer(), callee.GetPeer()})
+
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	switch seen.isProbing = false; {
+	case err != nil:
+	case hasAnswered:
+		delete(m.links, link{caller.ID, callee.ID})
+	default:
+		seen.firstFailedAt = cmp.Or(seen.firstFailedAt, time.Now())
+		if seen.failureCount++; seen.failureCount == brokenLinkFailureCount {
+			slog.Warn("a node cannot reach another", "caller", caller.Name, "callee", callee.Name)
+		}
+	}
+}
+
+// updateExcludedNodes recomputes m.excludedAt from the broken links.
+func (m *monitor) updateExcludedNodes(clusterMap *cluster.Map) {
+	var brokenLinks []link
+	for suspect, seen := range m.links {
+		// A callee that has not answered since is probably dead, and must not take its callers down.
+		if seen.failureCount >= brokenLinkFailureCount && m.observations[suspect.callee].hasAnsweredSince(seen.firstFailedAt) {
+			brokenLinks = append(brokenLinks, suspect)
+		}
+	}
+	if len(brokenLinks) == 0 {
+		m.excludedAt = nil
+		return
+	}
+	excludedAt, limit := map[topology.NodeID]time.Time{}, getExclusionLimit(clusterMap, clusterMap.ListNodes(m.isReachable))
+	for _, id := range selectExcludedNodes(clusterMap.Nodes, brokenLinks, slices.Collect(maps.Keys(m.excludedAt)), limit) {
+		excludedAt[id] = cmp.Or(m.excludedAt[id], time.Now())
+	}
+	m.excludedAt = excludedAt
+}

@@ -1,0 +1,92 @@
+package coordinator
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/config"
+	"restripe/internal/metadata"
+)
+
+func listLinks(callers, callees []topology.NodeID) (links []link) {
+	for _, caller := range callers {
+		for _, callee := range callees {
+			links = append(links, link{caller, callee})
+		}
+	}
+	return links
+}
+
+func TestSelectVertexCover(t *testing.T) {
+	type nodes = []topology.NodeID
+	for name, testCase := range map[string]struct {
+		links                        []link
+		previousCover, expectedCover nodes
+	}{
+		"healed link":                  {nil, nodes{1}, nil},
+		"one direction":                {[]link{{2, 1}}, nil, nodes{2}},
+		"tie keeps the previous cover": {[]link{{1, 2}}, nodes{2}, nodes{2}},
+		"one callee of three callers":  {listLinks(nodes{1, 2, 3}, nodes{4}), nodes{1}, nodes{4}},
+		"three nodes that cannot dial": {listLinks(nodes{5, 6, 7}, nodes{1, 2, 3, 4}), nil, nodes{5, 6, 7}},
+		"two racks":                    {append(listLinks(nodes{1, 3, 5}, nodes{2, 4, 6}), listLinks(nodes{2, 4, 6}, nodes{1, 3, 5})...), nil, nodes{1, 3, 5}},
+	} {
+		require.ElementsMatch(t, testCase.expectedCover, selectVertexCover(testCase.links, testCase.previousCover, len(testCase.links)), name)
+	}
+}
+
+func listNodeIDs(first, last, step int) (ids []topology.NodeID) {
+	for id := first; id <= last; id += step {
+		ids = append(ids, topology.NodeID(id))
+	}
+	return ids
+}
+
+func TestExclusionIsBounded(t *testing.T) {
+	type nodes = []topology.NodeID
+	// Node i is in rack i modulo the rack count.
+	firstRack, secondRack := listNodeIDs(1, 3993, 33), listNodeIDs(2, 3993, 33)
+	// The greedy cover takes node 2 and then the whole first rack.
+	partialRackCut := listLinks(nodes{2}, firstRack)
+	for index, id := range firstRack {
+		partialRackCut = append(partialRackCut, link{id, topology.NodeID(3 + 33*index)})
+	}
+	for name, testCase := range map[string]struct {
+		nodeCount, rackCount, downCount int
+		links                           []link
+		previous, expected              nodes
+	}{
+		"all links of 18 nodes":         {18, 6, 0, listLinks(listNodeIDs(1, 9, 1), listNodeIDs(10, 18, 1)), nil, nil},
+		"earlier exclusions stay":       {18, 6, 0, listLinks(listNodeIDs(2, 9, 1), listNodeIDs(10, 18, 1)), nodes{1, 12}, nodes{12}},
+		"three nodes that cannot dial":  {18, 6, 0, []link{{1, 4}, {2, 4}, {3, 4}, {1, 5}, {2, 6}, {3, 7}}, nil, nodes{1, 2, 3}},
+		"9 nodes have none to spare":    {9, 3, 0, []link{{1, 2}}, nil, nil},
+		"nor have 9 of 18":              {18, 6, 9, []link{{1, 2}}, nodes{1}, nil},
+		"10 of 18 have one to spare":    {18, 6, 8, []link{{1, 2}}, nil, nodes{1}},
+		"two racks of 33":               {3993, 33, 0, listLinks(firstRack, secondRack), nil, firstRack},
+		"a rack that is partly cut off": {3993, 33, 0, partialRackCut, nil, firstRack},
+		"200 nodes in all racks":        {3993, 33, 0, listLinks(listNodeIDs(1, 200, 1), listNodeIDs(201, 400, 1)), nil, nil},
+	} {
+		clusterMap := &cluster.Map{Config: cluster.Config{Settings: metadata.NewDefaultSettings()}, Nodes: map[topology.NodeID]cluster.Node{}}
+		m := newMonitor(t.Context(), nil, nil)
+		for index, id := range listNodeIDs(1, testCase.nodeCount, 1) {
+			info := cluster.NodeInfo{ID: id, Rack: fmt.Sprint(index % testCase.rackCount), Roles: []config.Role{config.RoleStorage}}
+			clusterMap.Nodes[id] = cluster.Node{NodeInfo: info, State: cluster.NodeUp}
+			m.observations[id] = &observation{reply: &ProbeReply{}, isDown: index >= testCase.nodeCount-testCase.downCount}
+		}
+		for _, broken := range testCase.links {
+			m.links[broken] = &linkObservation{failureCount: brokenLinkFailureCount}
+		}
+		m.excludedAt = map[topology.NodeID]time.Time{}
+		for _, id := range testCase.previous {
+			m.excludedAt[id] = time.Now()
+		}
+		m.updateExcludedNodes(clusterMap)
+		require.ElementsMatch(t, testCase.expected, slices.Collect(maps.Keys(m.excludedAt)), name)
+	}
+}

@@ -1,0 +1,265 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"restripe/internal/base/clock"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/config"
+	"restripe/internal/tablet"
+)
+
+const (
+	// probeInterval doubles in a cluster with delegates while no node is suspect.
+	probeInterval = 500 * time.Millisecond
+	minRoundGap   = 20 * time.Millisecond
+	probeTimeout  = 2 * time.Second
+	// roundTimeout is how long a round waits for its probes. Late ones count in a later round.
+	roundTimeout = 500 * time.Millisecond
+	// delegateMargin is the part of a round's timeout that is left for the call to a delegate.
+	delegateMargin = 150 * time.Millisecond
+	// A node's secondary delegate probes it in one of this many rounds, which keeps their connection open.
+	secondaryRoundInterval = 10
+	// spaceIntervalPerNode times the node count is the least time between versions that only change free space.
+	spaceIntervalPerNode = 2500 * time.Microsecond
+)
+
+// monitor is the failure detector of one term. A wrong verdict costs a seal and an audit, never data.
+type monitor struct {
+	*Service
+	leader *tablet.Leader
+	// term outlives the requests that start probes.
+	term context.Context
+
+	mutex        sync.Mutex
+	observations map[topology.NodeID]*observation
+	roundCount   uint64
+	congestion   congestionMeter
+	// spacePublishedAt is when a round last recorded changes of free space.
+	spacePublishedAt time.Time
+	// links holds the links that are suspect or broken.
+	links map[link]*linkObservation
+	// excludedAt holds the nodes that count as down because of broken links, and since when.
+	excludedAt map[topology.NodeID]time.Time
+}
+
+func newMonitor(term context.Context, service *Service, leader *tablet.Leader) *monitor {
+	return &monitor{Service: service, leader: leader, term: term, observations: map[topology.NodeID]*observation{}, links: map[link]*linkObservation{}}
+}
+
+// probeNodes returns once nodes have answered or failed, or after timeout. It does not wait for the delegated
+// probes of nodes that are not up.
+func (m *monitor) probeNodes(ctx context.Context, clusterMap *cluster.Map, nodes []cluster.Node, timeout time.Duration) {
+	delegates := m.listDelegates(clusterMap)
+	request := ProbeRequest{Caps: &Caps{Conversion: clusterMap.Settings.ConversionCap, Repair: clusterMap.Settings.RepairCap}}
+	if len(delegates) > 0 {
+		request.MapVersion, request.IsCongested = clusterMap.Version, m.isCongested()
+	}
+	groups := m.assignGroups(delegates, nodes)
+	direct := groups[topology.Peer{}]
+	delete(groups, topology.Peer{})
+	signalCount := len(direct.Awaited) + len(groups)
+	finished := make(chan struct{}, signalCount)
+	for index, peer := range append(direct.Awaited, direct.Unawaited...) {
+		go func() {
+			if m.addResults(0, time.Now(), runProbe(m.term, m.cluster.RPC, peer, request)); index < len(direct.Awaited) {
+				finished <- struct{}{}
+			}
+		}()
+	}
+	for peer, group := range groups {
+		group.Probe, group.Wait = request, timeout-delegateMargin
+		go func() {
+			m.probeThroughDelegate(peer, group)
+			finished <- struct{}{}
+		}()
+	}
+	waitForSignals(ctx, finished, signalCount, timeout)
+}
+
+func (m *monitor) isCongested() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.congestion.isCongested
+}
+
+// assignGroups returns the nodes that each delegate probes, and those of the coordinator under the zero peer.
+func (m *monitor) assignGroups(delegates delegateSet, nodes []cluster.Node) map[topology.Peer]groupRequest {
+	groups := map[topology.Peer]groupRequest{}
+	addNode := func(prober topology.Peer, node cluster.Node, isAwaited bool) {
+		group := groups[prober]
+		if isAwaited {
+			group.Awaited = append(group.Awaited, node.GetPeer())
+		} else {
+			group.Unawaited = append(group.Unawaited, node.GetPeer())
+		}
+		groups[prober] = group
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, node := range nodes {
+		primary, secondary := delegates.selectDelegates(node)
+		addNode(primary, node, node.State == cluster.NodeUp || len(delegates) == 0)
+		isDue := secondary != (topology.Peer{}) && (uint64(node.ID)+m.roundCount)%secondaryRoundInterval == 0
+		if secondary != primary && (isDue || m.observations[node.ID].isSuspect()) {
+			addNode(secondary, node, false)
+		}
+	}
+	return groups
+}
+
+// probeThroughDelegate learns nothing from a delegate that fails. The coordinator's own probes replace that one.
+func (m *monitor) probeThroughDelegate(peer topology.Peer, group groupRequest) {
+	ctx, cancel := context.WithTimeout(m.term, group.Wait+probeTimeout)
+	defer cancel()
+	calledAt := time.Now()
+	if results, err := probeGroupMethod.Call(ctx, m.cluster.RPC, peer, group); err == nil {
+		m.addResults(peer.ID, calledAt, results...)
+	}
+}
+
+func (m *monitor) addResults(prober topology.NodeID, calledAt time.Time, results ...probeResult) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, result := range results {
+		m.getObservation(result.Node).addResult(prober, calledAt.Add(result.StartOffset), result)
+		if result.Reply != nil {
+			m.congestion.addAnswer(time.Now(), result.Duration)
+			m.addSuspectLinks(result.Node, result.Reply.UnansweredPeers)
+		}
+	}
+}
+
+// runPeriodicRound also waits until the next round is due.
+func (m *monitor) runPeriodicRound(ctx context.Context, clusterMap *cluster.Map) error {
+	startedAt := time.Now()
+	err := m.runRound(ctx, clusterMap)
+	delay := probeInterval
+	if hasDelegates(clusterMap) {
+		if delay -= time.Since(startedAt); !m.hasSuspects(clusterMap) {
+			delay += probeInterval
+		}
+	}
+	return errors.Join(err, clock.Sleep(ctx, delay))
+}
+
+func (m *monitor) hasSuspects(clusterMap *cluster.Map) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for id, seen := range m.observations {
+		if seen.isSuspect() && clusterMap.Nodes[id].State == cluster.NodeUp {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *monitor) runRound(ctx context.Context, clusterMap *cluster.Map) error {
+	startedAt := time.Now()
+	m.probeNodes(ctx, clusterMap, clusterMap.ListNodes(func(node cluster.Node) bool { return node.State != cluster.NodeReplaced }), roundTimeout)
+	m.markLateNodes(clusterMap, startedAt)
+	delegates := m.listDelegates(clusterMap)
+	return m.editMap(ctx, m.leader, func(editor mapEditor) error {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.startLinkProbes(editor.Map, delegates)
+		m.updateExcludedNodes(editor.Map)
+		m.recordVerdicts(editor)
+		return nil
+	})
+}
+
+func (m *monitor) markLateNodes(clusterMap *cluster.Map, roundStartedAt time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.roundCount++
+	for id := range clusterMap.Nodes {
+		seen := m.getObservation(id)
+		seen.isLate = !seen.hasAnsweredSince(roundStartedAt)
+	}
+}
+
+// getObservation requires m.mutex.
+func (m *monitor) getObservation(id topology.NodeID) *observation {
+	if m.observations[id] == nil {
+		m.observations[id] = &observation{}
+	}
+	return m.observations[id]
+}
+
+// recordVerdicts requires m.mutex.
+func (m *monitor) recordVerdicts(editor mapEditor) {
+	isSpaceDue := !hasDelegates(editor.Map) || time.Since(m.spacePublishedAt) > time.Duration(len(editor.Nodes))*spaceIntervalPerNode
+	for id, node := range editor.Nodes {
+		seen := m.observations[id]
+		if excludedAt, isExcluded := m.excludedAt[id]; isExcluded {
+			seen = &observation{failedAt: excludedAt, failure: probeFailure{Reason: cluster.BrokenLink}, isDown: true}
+		}
+		if seen == nil || node.State == cluster.NodeReplaced {
+			continue
+		}
+		next := seen.applyEvidence(node, editor.GetRepairDelay(node))
+		if isSpaceDue || hasStateChanged(node, next) || (node.FreeBytes == 0) != (next.FreeBytes == 0) {
+			editor.updateNode(node, next)
+		}
+	}
+	if isSpaceDue {
+		m.spacePublishedAt = time.Now()
+	}
+}
+
+func hasStateChanged(node, next cluster.Node) bool {
+	return next.State != node.State || next.Epoch != node.Epoch || next.DownReason != node.DownReason
+}
+
+// updateNode relies on the rest of a node's description changing only with its epoch.
+func (editor mapEditor) updateNode(node, next cluster.Node) {
+	if hasStateChanged(node, next) {
+		slog.Info("node changed", "node", next.Name, "id", next.ID, "state", next.State, "epoch", next.Epoch, "reason", next.DownReason)
+	} else if next.FreeBytes == node.FreeBytes && next.RepairFreeBytes == node.RepairFreeBytes {
+		return
+	}
+	editor.putNode(next)
+}
+
+// checkNodes runs a round, and returns the nodes that are up but have not answered. In a cluster with delegates,
+// where some reply is usually late, an answer counts if it precedes the call by at most maxAge.
+func (m *monitor) checkNodes(ctx context.Context, maxAge time.Duration) (silent []topology.NodeID, err error) {
+	since := time.Now()
+	clusterMap, err := m.viewMap(ctx, m.leader)
+	if err != nil {
+		return nil, err
+	}
+	if hasDelegates(clusterMap) {
+		since = since.Add(-min(maxAge, probeTimeout))
+	}
+	if err := m.runRound(ctx, clusterMap); err != nil {
+		return nil, err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for id, node := range clusterMap.Nodes {
+		if seen := m.observations[id]; node.State == cluster.NodeUp && !seen.hasAnsweredSince(since) && (seen == nil || !seen.isDown) {
+			silent = append(silent, id)
+		}
+	}
+	return silent, nil
+}
+
+// listReplies returns the latest reply of each storage node that has answered since a time.
+func (m *monitor) listReplies(since time.Time) map[topology.NodeID]*ProbeReply {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	replies := make(map[topology.NodeID]*ProbeReply, len(m.observations))
+	for id, seen := range m.observations {
+		if seen.hasAnsweredSince(since) && seen.reply.Info.HasRole(config.RoleStorage) {
+			replies[id] = seen.reply
+		}
+	}
+	return replies
+}

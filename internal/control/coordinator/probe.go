@@ -1,0 +1,75 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/tablet"
+)
+
+// ProbeNode is served by every node. The coordinator's probes are the cluster's only heartbeats.
+const ProbeNode rpc.Method[ProbeRequest, ProbeReply] = "coordinator.ProbeNode"
+
+// ErrDiskFailed is the answer to the failure detector of a node that runs without a working disk.
+const ErrDiskFailed errkind.Kind = "disk failed"
+
+// ProbePeer makes a node probe another, and returns whether that one answered.
+const ProbePeer rpc.Method[topology.Peer, bool] = "coordinator.ProbePeer"
+
+// HandleProbePeer makes server answer ProbePeer with a call through client.
+func HandleProbePeer(server *rpc.Server, client *rpc.Client) {
+	ProbePeer.Handle(server, func(ctx context.Context, peer topology.Peer) (bool, error) {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		_, err := ProbeNode.Call(ctx, client, peer, ProbeRequest{})
+		return !errors.Is(err, rpc.ErrTransport), nil
+	})
+}
+
+// ProbeRequest carries the limits that a node enforces, so that storage nodes need no copy of the map.
+type ProbeRequest struct {
+	// Caps is nil unless the caller is the failure detector.
+	Caps *Caps `cbor:"1,keyasint,omitempty"`
+	// MapVersion, if not 0, is the latest version of the cluster map. It spares the node from polling for it.
+	MapVersion uint64 `cbor:"2,keyasint,omitempty"`
+	// IsCongested makes the node build less.
+	IsCongested bool `cbor:"3,keyasint,omitempty"`
+}
+
+// Caps are fractions of a node's link.
+type Caps struct{ Conversion, Repair float64 }
+
+// ProbeReply describes a running node.
+type ProbeReply struct {
+	Info cluster.NodeInfo `cbor:"1,keyasint"`
+	// HasJoined is true if the node's disk has ever been registered in the cluster.
+	HasJoined bool `cbor:"2,keyasint"`
+	// Traffic is counted from the start of the process.
+	Traffic ClassTraffic `cbor:"3,keyasint,omitzero"`
+	// UnansweredPeers are the nodes that this one may be unable to reach.
+	UnansweredPeers []topology.NodeID `cbor:"4,keyasint,omitempty"`
+	// RecoveringTablets are those whose replica on the node cannot vote freely yet.
+	RecoveringTablets []tablet.ID `cbor:"5,keyasint,omitempty"`
+	// UnixMilliseconds is the time of the node's own wall clock.
+	UnixMilliseconds int64 `cbor:"10,keyasint,omitempty"`
+}
+
+// ClassTraffic is the traffic of the background classes.
+type ClassTraffic struct {
+	Conversion metadata.Traffic `cbor:"1,keyasint,omitzero"`
+	Repair     metadata.Traffic `cbor:"2,keyasint,omitzero"`
+	Scrub      metadata.Traffic `cbor:"3,keyasint,omitzero"`
+	// ConversionReceivedBytes are also in the NetworkBytes of their senders.
+	ConversionReceivedBytes int64 `cbor:"4,keyasint,omitempty"`
+}
+
+func (total *ClassTraffic) addDifference(later, earlier ClassTraffic) {
+	total.Conversion = total.Conversion.AddTraffic(later.Conversion).SubtractTraffic(earlier.Conversion)
+	total.Repair = total.Repair.AddTraffic(later.Repair).SubtractTraffic(earlier.Repair)
+	total.Scrub = total.Scrub.AddTraffic(later.Scrub).SubtractTraffic(earlier.Scrub)
+}

@@ -1,0 +1,112 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/tablet"
+)
+
+const (
+	// FinishRestore writes the map of a restored cluster, which thereby starts to serve.
+	FinishRestore tablet.Method[RestoredMap, metadata.Empty] = "coordinator.FinishRestore"
+	// ReleaseQuarantine lets garbage collection reclaim what the restored metadata does not list, and requests one.
+	ReleaseQuarantine tablet.Method[metadata.Empty, metadata.Empty] = "coordinator.ReleaseQuarantine"
+)
+
+// RestoredMap is the map of a backup with new tablets, and the nodes that the restore has reached.
+type RestoredMap struct {
+	Map          cluster.Delta
+	ReachedNodes []cluster.NodeInfo
+}
+
+// AddMapRecord adds a record of the root tablet to delta, if it is part of the map.
+func AddMapRecord(delta *cluster.Delta, record tablet.Record) (isMapRecord bool, err error) {
+	config, isConfig, configErr := configTable.ParseRecord(record)
+	node, isNode, nodeErr := nodeTable.ParseRecord(record)
+	entry, isTablet, tabletErr := tabletTable.ParseRecord(record)
+	switch {
+	case isConfig:
+		delta.Config = &config.Record
+	case isNode:
+		delta.Nodes = append(delta.Nodes, node.Record)
+	case isTablet:
+		delta.Tablets = append(delta.Tablets, entry.Record)
+	}
+	return isConfig || isNode || isTablet || versionTable.HasKey(record.Key), errors.Join(configErr, nodeErr, tabletErr)
+}
+
+func finishRestore(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request RestoredMap) (metadata.Empty, error) {
+	return tablet.Update(ctx, leader, id, mapLockKey, func(transaction *tablet.Transaction) (metadata.Empty, error) {
+		if _, exists, err := configTable.Get(transaction, nil); exists || err != nil {
+			return metadata.Empty{}, cmp.Or(err, errkind.Conflict.Errorf("the cluster is already initialized"))
+		}
+		return metadata.Empty{}, putRestoredMap(mapEditor{new(cluster.Map).ApplyDelta(request.Map), transaction}, request.ReachedNodes)
+	})
+}
+
+// putRestoredMap counts every node as down, and then registers reachedNodes.
+func putRestoredMap(editor mapEditor, reachedNodes []cluster.NodeInfo) error {
+	editor.putConfig(editor.Config)
+	for _, entry := range editor.Tablets {
+		editor.putTablet(entry)
+	}
+	for id, node := range editor.Nodes {
+		if node.State == cluster.NodeUp {
+			node.State, node.DownReason = cluster.NodeDown, cluster.NoAnswer
+		}
+		editor.Nodes[id] = node
+		editor.putNode(node)
+	}
+	holders := editor.indexNameHolders()
+	for _, info := range reachedNodes {
+		if editor.refuseRemovedNode(info.ID) != nil {
+			continue
+		}
+		if err := editor.claimName(holders, info); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func releaseQuarantine(editor mapEditor, _ metadata.Empty) error {
+	if !editor.Restore.HasQuarantine {
+		return errkind.Conflict.Errorf("no shard is quarantined")
+	}
+	next := editor.Config
+	next.Restore.HasQuarantine, next.Restore.QuarantinedBytes = false, 0
+	next.CollectionEpoch++
+	editor.putConfig(next)
+	return nil
+}
+
+// Methods of every node that serve a restore.
+const (
+	// AnnounceNode tells a seed about a storage node that the root has stopped probing. A backup may not list that node.
+	AnnounceNode rpc.Method[topology.Peer, metadata.Empty] = "restore.AnnounceNode"
+	InspectNode  rpc.Method[metadata.Empty, RestoreState]  = "restore.InspectNode"
+	// BeginRestore records the epoch on the node's disk. It fails unless the epoch is new to the node, and the node has no replica.
+	BeginRestore rpc.Method[metadata.RestoreEpoch, metadata.Empty] = "restore.Begin"
+)
+
+// AnnouncementPeriod is the time after its start within which the seeds have heard of every storage node that can reach them.
+const AnnouncementPeriod = 8 * time.Second
+
+// RestoreState is what a restore needs to know about a node.
+type RestoreState struct {
+	Info   cluster.NodeInfo
+	Uptime time.Duration
+	// Epoch is the latest one that a restore has begun on the node.
+	Epoch metadata.RestoreEpoch
+	// Obstacle says why BeginRestore would fail, or is empty.
+	Obstacle       string
+	AnnouncedNodes []topology.Peer
+}

@@ -1,0 +1,27 @@
+package coordinator
+
+import (
+	"time"
+
+	"restripe/internal/base/clock"
+	"restripe/internal/base/topology"
+)
+
+// listClockSkews returns the nodes whose wall clock has disagreed with the cluster time in their latest probe.
+func (m *monitor) listClockSkews() map[topology.NodeID]time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	skews := map[topology.NodeID]time.Duration{}
+	for id, seen := range m.observations {
+		if seen.reply == nil || seen.isDown || seen.reply.UnixMilliseconds == 0 {
+			continue
+		}
+		skew := m.leader.GetClock().GetSkew(clock.Reading{
+			WallTime: time.UnixMilli(seen.reply.UnixMilliseconds), SentAt: seen.answeredAt, ReceivedAt: seen.answeredAt.Add(seen.answerDuration),
+		})
+		if skew.Abs() > clock.MaxSkew {
+			skews[id] = skew
+		}
+	}
+	return skews
+}

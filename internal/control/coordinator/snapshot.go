@@ -1,0 +1,107 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+
+	"restripe/internal/base/codec"
+	"restripe/internal/cluster"
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
+)
+
+// snapshot is the map with the version of each of its records, which are in key order.
+type snapshot struct {
+	*cluster.Map
+	configs []*versionedRecord[cluster.Config]
+	nodes   []*versionedRecord[cluster.Node]
+	tablets []*versionedRecord[cluster.Tablet]
+	// purgeVersion is the version in which a node last left the map.
+	purgeVersion uint64
+}
+
+type versionedRecord[Record any] struct {
+	key     string
+	version uint64
+	record  Record
+}
+
+// loadSnapshot decodes only the records that have changed since the last call. A cached
+// snapshot that is newer than reader is a valid result too: a read may be linearized
+// later, and a transaction fails its condition on the map version.
+func (service *Service) loadSnapshot(reader tablet.Reader) (*snapshot, error) {
+	version, err := versionTable.GetVersion(reader, nil)
+	if err != nil {
+		return nil, err
+	}
+	if version == 0 {
+		return nil, ErrNotInitialized.Errorf("the cluster has not been initialized")
+	}
+	service.snapshotMutex.Lock()
+	defer service.snapshotMutex.Unlock()
+	cached := service.cached
+	if cached.Version >= version {
+		return cached, nil
+	}
+	configs, configErr := reloadRecords(reader, configTable, cached.configs)
+	nodes, nodeErr := reloadRecords(reader, nodeTable, cached.nodes)
+	tablets, tabletErr := reloadRecords(reader, tabletTable, cached.tablets)
+	purgeVersion, purgeErr := purgeTable.GetVersion(reader, nil)
+	if err := errors.Join(configErr, nodeErr, tabletErr, purgeErr); err != nil {
+		return nil, err
+	}
+	loaded := &snapshot{&cluster.Map{Version: version}, configs, nodes, tablets, purgeVersion}
+	loaded.Map = cached.ApplyDelta(loaded.getDelta(cached.Version))
+	service.cached = loaded
+	return loaded, nil
+}
+
+// reloadRecords returns all records of source. It reuses those of previous whose version is unchanged.
+func reloadRecords[Record any](reader tablet.Reader, source table.Table[Record], previous []*versionedRecord[Record]) ([]*versionedRecord[Record], error) {
+	records, prefix := make([]*versionedRecord[Record], 0, len(previous)), source.NewKey(nil)
+	err := reader.Scan(prefix, table.GetPrefixEnd(prefix), func(key, value []byte, version uint64) (bool, error) {
+		for len(previous) > 0 && previous[0].key < string(key) {
+			previous = previous[1:]
+		}
+		if len(previous) > 0 && previous[0].key == string(key) && previous[0].version == version {
+			records = append(records, previous[0])
+			return true, nil
+		}
+		record, err := codec.Decode[Record](value)
+		records = append(records, &versionedRecord[Record]{string(key), version, record})
+		return true, err
+	})
+	return records, err
+}
+
+func (loaded *snapshot) getDelta(since uint64) cluster.Delta {
+	delta := cluster.Delta{Version: loaded.Version, RestoreEpoch: loaded.Restore.Epoch}
+	if since >= loaded.Version {
+		return delta
+	}
+	if configs := listNewerRecords(loaded.configs, since); len(configs) > 0 {
+		delta.Config = &configs[0]
+	}
+	delta.Nodes, delta.Tablets = listNewerRecords(loaded.nodes, since), listNewerRecords(loaded.tablets, since)
+	if delta.HasAllNodes = loaded.purgeVersion > since; delta.HasAllNodes {
+		delta.Nodes = listNewerRecords(loaded.nodes, 0)
+	}
+	return delta
+}
+
+func listNewerRecords[Record any](all []*versionedRecord[Record], since uint64) (records []Record) {
+	for _, entry := range all {
+		if entry.version > since {
+			records = append(records, entry.record)
+		}
+	}
+	return records
+}
+
+func (service *Service) viewMap(ctx context.Context, leader *tablet.Leader) (*cluster.Map, error) {
+	loaded, err := tablet.View(ctx, leader, service.loadSnapshot)
+	if err != nil {
+		return nil, err
+	}
+	return loaded.Map, nil
+}

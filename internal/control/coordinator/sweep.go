@@ -1,0 +1,214 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/control/controller"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/storage"
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
+)
+
+const (
+	sweepCheckInterval = 100 * time.Millisecond
+	// idleSweepCheckInterval applies while the map does not change.
+	idleSweepCheckInterval = time.Second
+	sweepRetryInterval     = 250 * time.Millisecond
+	sweepInterval          = 6 * time.Hour
+	// sweepBatchSize nodes share one call to each tablet.
+	sweepBatchSize   = 32
+	sweepConcurrency = 8
+)
+
+// CountPendingSweeps returns the number of nodes that are up and may hold orphans that they are able to delete.
+const CountPendingSweeps tablet.Method[metadata.Empty, int] = "coordinator.CountPendingSweeps"
+
+const sweepMethod rpc.Method[controller.SweepRequest, controller.SweepResults] = "coordinator.Sweep"
+
+// sweepRecord says when a node was last searched for shard files that no record lists.
+type sweepRecord struct {
+	StartedAt       time.Time `cbor:"1,keyasint"`
+	NodeEpoch       uint64    `cbor:"2,keyasint"`
+	CollectionEpoch uint64    `cbor:"3,keyasint"`
+	// LineageHead is that of the root's lineage which the sweep has shown to the node.
+	LineageHead storage.Lineage `cbor:"4,keyasint,omitzero"`
+}
+
+func (record sweepRecord) coversEpochs(clusterMap *cluster.Map, node cluster.Node) bool {
+	return record.NodeEpoch >= node.Epoch && record.CollectionEpoch >= clusterMap.CollectionEpoch
+}
+
+// sweepFailure describes the failures since a node's last complete sweep. attempt is the latest.
+type sweepFailure struct {
+	controller.FailureStreak
+	attempt sweepRecord
+	message string
+}
+
+// sweeper has each node swept once per node epoch, collection epoch, root lineage and sweepInterval.
+type sweeper struct {
+	// No node was due at idleAt under idleVersion. Both belong to sweepNodes.
+	idleVersion uint64
+	idleAt      time.Time
+
+	mutex sync.Mutex
+	// records is nil until sweepTable has been loaded.
+	records  map[topology.NodeID]sweepRecord
+	failures map[topology.NodeID]sweepFailure
+}
+
+// countPendingSweeps ignores the nodes whose sweeps fail persistently, just as it ignores those that are down.
+func (s *sweeper) countPendingSweeps(clusterMap *cluster.Map) (nodeCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id, node := range clusterMap.Nodes {
+		if node.IsUpStorage() && !s.records[id].coversEpochs(clusterMap, node) &&
+			(!s.failures[id].IsPersistent() || !s.failures[id].attempt.coversEpochs(clusterMap, node)) {
+			nodeCount++
+		}
+	}
+	return nodeCount
+}
+
+func (s *sweeper) listDueNodes(clusterMap *cluster.Map, rootLineage storage.Lineage, now time.Time) []cluster.Node {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return clusterMap.ListNodes(func(node cluster.Node) bool {
+		record := s.records[node.ID]
+		isCovered := record.coversEpochs(clusterMap, node) && record.LineageHead.HasSameHead(rootLineage)
+		return node.IsUpStorage() && (!isCovered || now.Sub(record.StartedAt) > sweepInterval) &&
+			now.Sub(s.failures[node.ID].attempt.StartedAt) > sweepRetryInterval
+	})
+}
+
+func (s *sweeper) listFailures(clusterMap *cluster.Map) map[topology.NodeID]string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	messages := map[topology.NodeID]string{}
+	for id, failure := range s.failures {
+		if clusterMap.Nodes[id].State == cluster.NodeUp {
+			messages[id] = failure.message
+		}
+	}
+	return messages
+}
+
+func (s *sweeper) loadRecords(ctx context.Context, leader *tablet.Leader) error {
+	records, err := tablet.View(ctx, leader, func(reader tablet.Reader) (map[topology.NodeID]sweepRecord, error) {
+		records := map[topology.NodeID]sweepRecord{}
+		return records, sweepTable.Scan(reader, table.Span{}, func(row table.Row[sweepRecord]) (bool, error) {
+			records[topology.NodeID(table.GetFinalInteger(row.Key))] = row.Record
+			return true, nil
+		})
+	})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.records, s.failures = records, map[topology.NodeID]sweepFailure{}
+	return err
+}
+
+func (s *sweeper) addResult(id topology.NodeID, attempt sweepRecord, result controller.SweepResult) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if result.Failure == "" {
+		s.records[id] = attempt
+		delete(s.failures, id)
+	} else {
+		s.failures[id] = sweepFailure{s.failures[id].AddFailure(result.DeletedCount > 0), attempt, result.Failure}
+	}
+}
+
+func (c *coordinator) countPendingSweeps(ctx context.Context, _ metadata.Empty) (int, error) {
+	clusterMap, err := c.viewMap(ctx, c.leader)
+	if err != nil {
+		return 0, err
+	}
+	return c.sweeper.countPendingSweeps(clusterMap), nil
+}
+
+func (c *coordinator) sweepNodes(ctx context.Context, clusterMap *cluster.Map) error {
+	if c.sweeper.records == nil {
+		if err := c.sweeper.loadRecords(ctx, c.leader); err != nil {
+			return err
+		}
+	}
+	if clusterMap.Version == c.sweeper.idleVersion && time.Since(c.sweeper.idleAt) < idleSweepCheckInterval {
+		return nil
+	}
+	rootLineage, err := tablet.View(ctx, c.leader, c.readRootLineage)
+	if err != nil {
+		return err
+	}
+	nodes := c.sweeper.listDueNodes(clusterMap, rootLineage, c.leader.GetClock().GetTime())
+	if len(nodes) == 0 {
+		c.sweeper.idleVersion, c.sweeper.idleAt = clusterMap.Version, time.Now()
+		return nil
+	}
+	if _, err := c.cluster.SyncMapToVersion(ctx, clusterMap.Version); err != nil {
+		return err
+	}
+	delegates, groups := c.listDelegates(clusterMap), map[topology.Peer][]cluster.Node{}
+	for _, node := range nodes {
+		primary, _ := delegates.selectDelegates(node)
+		groups[primary] = append(groups[primary], node)
+	}
+	var sweeps errgroup.Group
+	sweeps.SetLimit(sweepConcurrency)
+	for peer, group := range groups {
+		sweeps.Go(func() (err error) {
+			// The next pass gives the nodes of a delegate that has gone down to another.
+			ctx, cancel := c.cluster.BindToNode(ctx, peer.ID)
+			defer cancel()
+			for nodes := range slices.Chunk(group, sweepBatchSize) {
+				err = errors.Join(err, c.sweepBatch(ctx, clusterMap, rootLineage, peer, nodes))
+			}
+			return err
+		})
+	}
+	return sweeps.Wait()
+}
+
+// sweepBatch stores the finished sweeps, so that the next leader does not repeat them.
+func (c *coordinator) sweepBatch(ctx context.Context, clusterMap *cluster.Map, rootLineage storage.Lineage, delegate topology.Peer, nodes []cluster.Node) error {
+	request, startedAt := controller.SweepRequest{MapVersion: clusterMap.Version, RootLineage: rootLineage}, c.leader.GetClock().GetTime()
+	for _, node := range nodes {
+		request.Nodes = append(request.Nodes, node.GetPeer())
+	}
+	callCtx, cancel := context.WithTimeout(ctx, controller.MaxSweepDuration)
+	defer cancel()
+	results, err := callDelegate(callCtx, c.Service, delegate, sweepMethod, c.runSweep, request)
+	if err != nil {
+		return err
+	}
+	var nodeErr error
+	finished := map[topology.NodeID]sweepRecord{}
+	for _, node := range nodes {
+		attempt, result := sweepRecord{startedAt, node.Epoch, clusterMap.CollectionEpoch, rootLineage.GetHead()}, results[node.ID]
+		if c.sweeper.addResult(node.ID, attempt, result); result.Failure == "" {
+			finished[node.ID] = attempt
+		} else {
+			nodeErr = fmt.Errorf("node %s: %s", node.Name, result.Failure)
+		}
+	}
+	return errors.Join(nodeErr, metadata.UpdateLocally(ctx, c.leader, "", func(transaction *tablet.Transaction) error {
+		for id, record := range finished {
+			sweepTable.Put(transaction, table.AppendInteger(nil, id), record)
+		}
+		return nil
+	}))
+}
+
+func (service *Service) runSweep(ctx context.Context, request controller.SweepRequest) (controller.SweepResults, error) {
+	return controller.SweepNodes(ctx, service.cluster, request)
+}

@@ -1,0 +1,114 @@
+package coordinator
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+const (
+	tabletCheckInterval  = 200 * time.Millisecond
+	balanceCheckInterval = 500 * time.Millisecond
+	// bootstrapTimeout bounds a bootstrap, and is the time after which a tablet without a leader gets another.
+	bootstrapTimeout     = 10 * time.Second
+	bootstrapConcurrency = 16
+)
+
+// publishTablets keeps the newest membership of each tablet, so a deposed leader cannot bring former members back.
+func publishTablets(editor mapEditor, publications []cluster.Publication) error {
+	// The editor's map does not reflect this transaction, and a batch can name a tablet twice.
+	publishedIndexes := map[tablet.ID]uint64{}
+	for _, publication := range publications {
+		entry := publication.Tablet
+		if publication.RestoreEpoch != editor.Restore.Epoch || entry.MembershipIndex <= max(editor.Tablets[entry.ID].MembershipIndex, publishedIndexes[entry.ID]) {
+			continue
+		}
+		publishedIndexes[entry.ID] = entry.MembershipIndex
+		entry.Move = editor.Tablets[entry.ID].Move
+		editor.putTablet(entry)
+		for _, member := range entry.Members {
+			if err := editor.reinsertPurgedMember(member); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// createTablets records the members of each missing tablet before it contacts them, so that a retry by any
+// leader bootstraps the same group.
+func (c *coordinator) createTablets(ctx context.Context, clusterMap *cluster.Map) error {
+	if len(clusterMap.ListObjectTablets()) >= clusterMap.Settings.TabletCount {
+		return nil
+	}
+	if err := c.editMap(ctx, c.leader, placeMissingTablets); err != nil {
+		return err
+	}
+	clusterMap, err := c.viewMap(ctx, c.leader)
+	if err != nil {
+		return err
+	}
+	var bootstraps errgroup.Group
+	var mutex sync.Mutex
+	bootstraps.SetLimit(bootstrapConcurrency)
+	bootstrappedAt := maps.Clone(c.bootstrappedAt)
+	for id, entry := range clusterMap.Tablets {
+		if id == metadata.RootTablet || entry.IsReady || time.Since(bootstrappedAt[id]) < bootstrapTimeout {
+			continue
+		}
+		bootstraps.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, bootstrapTimeout)
+			defer cancel()
+			if err := tablet.Bootstrap(ctx, c.cluster.RPC, id, entry.Members); err != nil {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			c.bootstrappedAt[id] = time.Now()
+			return nil
+		})
+	}
+	return bootstraps.Wait()
+}
+
+func placeMissingTablets(editor mapEditor) error {
+	draft := *editor.Map
+	draft.Tablets = maps.Clone(draft.Tablets)
+	for id := tablet.ID(1); int(id) <= draft.Settings.TabletCount; id++ {
+		if _, exists := draft.Tablets[id]; exists {
+			continue
+		}
+		members := draft.PlaceNewTablet(id)
+		if len(members) == 0 {
+			return errkind.Unavailable.Errorf("no metadata node is up")
+		}
+		draft.Tablets[id] = cluster.Tablet{ID: id, Members: members}
+		editor.putTablet(draft.Tablets[id])
+	}
+	return nil
+}
+
+// balanceReplicas records the moves that the tablets' leaders then carry out.
+func (c *coordinator) balanceReplicas(ctx context.Context, clusterMap *cluster.Map) error {
+	if clusterMap.Version == c.balancedVersion {
+		return nil
+	}
+	err := c.editMap(ctx, c.leader, func(editor mapEditor) error {
+		for _, entry := range editor.PlanReplicaMoves() {
+			editor.putTablet(entry)
+		}
+		return nil
+	})
+	if err == nil {
+		c.balancedVersion = clusterMap.Version
+	}
+	return err
+}

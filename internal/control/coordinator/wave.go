@@ -1,0 +1,202 @@
+package coordinator
+
+import (
+	"context"
+	"reflect"
+	"time"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/cluster"
+	"restripe/internal/control/controller"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+const (
+	waveCheckInterval = 10 * time.Millisecond
+	// A wave is checked less often as it gets older, up to maxWaveCheckInterval.
+	waveAgeFraction      = 50
+	maxWaveCheckInterval = 2 * time.Second
+	// cappedWaveCheckInterval keeps the checks of a young wave that uses the network within the headroom of the cap.
+	cappedWaveCheckInterval = 250 * time.Millisecond
+	summaryTimeout          = 10 * time.Second
+	maxCatchUpPassCount     = 2
+)
+
+// Methods of the root tablet that concern waves.
+const (
+	StartWave    tablet.Method[cluster.WaveRequest, cluster.Wave] = "coordinator.StartWave"
+	SetWaveState tablet.Method[cluster.WaveState, metadata.Empty] = "coordinator.SetWaveState"
+	// GetWaveProgress fails with errkind.NotFound if there has been no wave.
+	GetWaveProgress tablet.Method[metadata.Empty, WaveProgress] = "coordinator.GetWaveProgress"
+)
+
+// WaveProgress is the latest wave as the coordinator last saw it.
+type WaveProgress struct {
+	Wave      cluster.Wave              `cbor:"1,keyasint"`
+	Converted metadata.ConversionTotals `cbor:"2,keyasint"`
+	Remaining metadata.ConversionTotals `cbor:"3,keyasint"`
+	Backlog   controller.Backlog        `cbor:"4,keyasint"`
+	Measured  ClassTraffic              `cbor:"5,keyasint"`
+	// EndedAt is zero while the wave is active.
+	EndedAt  time.Time `cbor:"6,keyasint,omitzero"`
+	NodeLoad NodeLoad  `cbor:"7,keyasint"`
+	// ForcedMoveBytes is 0 except in a preview.
+	ForcedMoveBytes int64 `cbor:"20,keyasint,omitempty"`
+	// Shortfalls is empty except in a preview.
+	Shortfalls []controller.SpaceShortfall `cbor:"21,keyasint,omitempty"`
+}
+
+func (service *Service) startWave(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request cluster.WaveRequest) (cluster.Wave, error) {
+	c, err := service.registry.WaitForState(ctx, leader)
+	if err != nil {
+		return cluster.Wave{}, err
+	}
+	clusterMap, err := service.viewMap(ctx, leader)
+	if err != nil {
+		return cluster.Wave{}, err
+	}
+	counters := newWaveCounters(clusterMap, c.collectCounters(ctx, clusterMap))
+	// The new map wakes trackWave, whose summaries bring it to every tablet.
+	defer service.cluster.TrySyncMap(ctx)
+	return updateMap(ctx, service, leader, id, func(editor mapEditor) (cluster.Wave, error) {
+		next, err := editor.PlanWave(request, editor.transaction.GetTime())
+		editor.putConfig(next)
+		if counters.WaveID = next.Wave.ID; next.Wave.ID != editor.Wave.ID {
+			progressTable.Put(editor.transaction, nil, WaveProgress{})
+			counterTable.Put(editor.transaction, nil, counters)
+		}
+		return next.Wave, err
+	})
+}
+
+func setWaveState(editor mapEditor, state cluster.WaveState) error {
+	next := editor.Config
+	if err := next.SetWaveState(state); err != nil {
+		return err
+	}
+	editor.putConfig(next)
+	record, _, err := progressTable.Get(editor.transaction, nil)
+	if state == cluster.WaveCancelled {
+		record.EndedAt = editor.transaction.GetTime()
+		progressTable.Put(editor.transaction, nil, record)
+	}
+	return err
+}
+
+func (service *Service) getWaveProgress(reader tablet.Reader, _ metadata.Empty) (WaveProgress, error) {
+	loaded, err := service.loadSnapshot(reader)
+	if err != nil {
+		return WaveProgress{}, err
+	}
+	if loaded.Wave.ID == 0 {
+		return WaveProgress{}, errkind.NotFound.Errorf("no conversion has been started")
+	}
+	record, _, err := progressTable.Get(reader, nil)
+	record.Wave = loaded.Wave
+	return record, err
+}
+
+// wavePass selects the volumes that a wave waits for. The first pass has those that precede the wave. A gateway that
+// can use too few nodes adds narrow volumes for as long as it writes, so only maxCatchUpPassCount more passes follow,
+// each with the volumes created before it. The policy converts later volumes after the wave has finished.
+type wavePass struct {
+	waveID       uint64
+	joinCount    int
+	catchUpCount int
+	// startedAt is zero in the first pass.
+	startedAt time.Time
+}
+
+// advancePass reports whether the wave has no volume left to wait for. A request that joins it restarts the passes.
+func (pass *wavePass) advancePass(wave cluster.Wave, summary controller.Summary, now time.Time) (isComplete bool) {
+	if pass.waveID != wave.ID || pass.joinCount != wave.JoinCount {
+		*pass = wavePass{waveID: wave.ID, joinCount: wave.JoinCount}
+	}
+	isPassComplete := summary.OldestUnconverted.After(pass.startedAt)
+	if isPassComplete && pass.catchUpCount < maxCatchUpPassCount {
+		pass.catchUpCount, pass.startedAt = pass.catchUpCount+1, now
+		return false
+	}
+	return isPassComplete || summary.Conversion.VolumeCount == 0
+}
+
+// trackWave records the progress of the active wave, and finishes it after its last pass. It reads
+// the nodes' counters after the tablets' summaries, so a finished wave's measurement is complete.
+func (c *coordinator) trackWave(ctx context.Context, clusterMap *cluster.Map) error {
+	if !clusterMap.Wave.IsActive() {
+		return c.waitForNextCheck(ctx, clusterMap)
+	}
+	summaryCtx, cancel := context.WithTimeout(ctx, summaryTimeout)
+	defer cancel()
+	if _, err := c.cluster.SyncMapToVersion(summaryCtx, clusterMap.Version); err != nil {
+		return err
+	}
+	summary, err := controller.CollectSummaries(summaryCtx, c.cluster, clusterMap, nil)
+	if err != nil {
+		return err
+	}
+	observedAt := c.leader.GetClock().GetTime()
+	isFinished := c.wavePass.advancePass(clusterMap.Wave, summary, observedAt) && summary.CleanupCount == 0 && c.sweeper.countPendingSweeps(clusterMap) == 0
+	if err := c.updateCounters(ctx, clusterMap, isFinished); err != nil {
+		return err
+	}
+	progress := WaveProgress{
+		Converted: summary.Converted, Remaining: summary.Remaining, Backlog: summary.Conversion,
+		Measured: c.counters.Measured, NodeLoad: c.counters.getNodeLoad(clusterMap),
+	}
+	if isFinished {
+		progress.EndedAt = observedAt
+	}
+	if err := c.recordProgress(ctx, clusterMap, progress); err != nil {
+		return err
+	}
+	return c.waitForNextCheck(ctx, clusterMap)
+}
+
+// recordProgress finishes the wave of clusterMap if progress has an end. The counters grow with the cluster, so they
+// are stored less often.
+func (c *coordinator) recordProgress(ctx context.Context, clusterMap *cluster.Map, progress WaveProgress) error {
+	isCheckpointDue, hasStored := time.Since(c.counters.storedAt) > time.Duration(len(clusterMap.Nodes))*checkpointIntervalPerNode, false
+	err := c.editMap(ctx, c.leader, func(editor mapEditor) error {
+		previous, _, err := progressTable.Get(editor.transaction, nil)
+		if err != nil || editor.Wave.ID != clusterMap.Wave.ID || editor.Wave.JoinCount != clusterMap.Wave.JoinCount || !editor.Wave.IsActive() {
+			return err
+		}
+		if !progress.EndedAt.IsZero() {
+			next := editor.Config
+			err = next.SetWaveState(cluster.WaveFinished)
+			editor.putConfig(next)
+		}
+		if reflect.DeepEqual(previous, progress) {
+			return err
+		}
+		progressTable.Put(editor.transaction, nil, progress)
+		if hasStored = isCheckpointDue; hasStored {
+			counterTable.Put(editor.transaction, nil, c.counters)
+		}
+		return err
+	})
+	if err == nil && hasStored {
+		c.counters.storedAt = time.Now()
+	}
+	return err
+}
+
+// waitForNextCheck ends early if the map changes, so that a new wave is picked up at once.
+func (c *coordinator) waitForNextCheck(ctx context.Context, clusterMap *cluster.Map) error {
+	current, changed := c.cluster.WatchMap()
+	if current.Version > clusterMap.Version {
+		return nil
+	}
+	interval := min(c.leader.GetClock().GetTime().Sub(clusterMap.Wave.StartedAt)/waveAgeFraction, maxWaveCheckInterval)
+	if clusterMap.Settings.ConversionCap < 1 && c.counters.Measured.Conversion.NetworkBytes > 0 {
+		interval = max(interval, cappedWaveCheckInterval)
+	}
+	select {
+	case <-changed:
+	case <-time.After(interval):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,33 @@
+package devcluster
+
+import (
+	"os"
+	"path/filepath"
+
+	"restripe/internal/base/certificate"
+	"restripe/internal/config"
+)
+
+func getAuthorityPath(directory string) string {
+	return filepath.Join(directory, tlsSubdirectory, "ca.pem")
+}
+
+// getGatewayCertificatePath returns the file that holds the certificate and the key of all gateways.
+func getGatewayCertificatePath(directory string) string {
+	return filepath.Join(directory, tlsSubdirectory, "gateway.pem")
+}
+
+// writeCertificates generates both files unless the one that is written last exists.
+func writeCertificates(directory string) error {
+	if _, err := os.Stat(getAuthorityPath(directory)); err == nil {
+		return nil
+	}
+	authorityPEM, serverPEM, err := certificate.GenerateForLoopback()
+	if err != nil {
+		return err
+	}
+	if err := config.WriteSecretFile(getGatewayCertificatePath(directory), serverPEM); err != nil {
+		return err
+	}
+	return config.WriteSecretFile(getAuthorityPath(directory), authorityPEM)
+}

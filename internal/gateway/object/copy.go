@@ -1,0 +1,53 @@
+package object
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"restripe/internal/base/checksum"
+	"restripe/internal/metadata"
+)
+
+// ReplaceAttributes applies the attributes and condition of request to the current version of its key, and ignores
+// its body. In a versioned bucket it fails with metadata.ErrHasHistory.
+func (store *Store) ReplaceAttributes(ctx context.Context, request PutRequest) (metadata.Object, error) {
+	return withBucket(ctx, store, request.Bucket, func(bucket metadata.Bucket) (metadata.Object, error) {
+		return callTablet(ctx, store, metadata.ReplaceAttributes, bucket.SelectTablet(request.Key), metadata.ReplaceAttributesRequest{
+			ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: request.Key},
+			Attributes:    request.Attributes, Condition: request.Condition, Inherited: request.Inherited,
+		})
+	})
+}
+
+// StreamBody passes the selected bytes to write as the body of an upload. A row belongs to one object, so a copy
+// moves its data. It holds only the windows of a download and the rows of an upload, both within their budgets.
+func (download *Download) StreamBody(write func(Body) error) error {
+	source, sink := io.Pipe()
+	var sending sync.WaitGroup
+	var readErr error
+	sending.Go(func() {
+		_, readErr = download.Body.WriteTo(sink)
+		sink.CloseWithError(readErr)
+	})
+	writeErr := write(Body{Reader: source, Size: download.Length})
+	source.Close()
+	sending.Wait()
+	if readErr != nil && !errors.Is(readErr, io.ErrClosedPipe) {
+		return classifyError(readErr)
+	}
+	return writeErr
+}
+
+// AddChecksum returns a body that computes its own checksum. An empty algorithm changes nothing.
+func (body Body) AddChecksum(algorithm string) Body {
+	if algorithm != "" {
+		hash := checksum.NewHash(algorithm)
+		body.Reader = io.TeeReader(body.Reader, hash)
+		body.GetChecksum = func() metadata.Checksum {
+			return metadata.Checksum{Algorithm: algorithm, Value: checksum.EncodeSum(hash)}
+		}
+	}
+	return body
+}

@@ -1,0 +1,166 @@
+package object
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+const maxOpenAttempts = 8
+
+// GetObject opens a version of a key. The first bytes have been read when it returns.
+func (store *Store) GetObject(ctx context.Context, request GetRequest) (*Download, error) {
+	return withBucket(ctx, store, request.Bucket, func(bucket metadata.Bucket) (*Download, error) {
+		lookup := metadata.GetRequest{
+			ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: request.Key}, VersionID: request.VersionID, IncludePieces: true, Range: request.Range,
+		}
+		id := bucket.SelectTablet(request.Key)
+		var lastErr error
+		for attempt := range maxOpenAttempts {
+			response, err := store.lookUpObject(ctx, bucket, lookup)
+			if err != nil {
+				return nil, err
+			}
+			download, err := newDownload(request, response.Object)
+			if err != nil {
+				return nil, err
+			}
+			// A failure may mean that the version was freed in between. A pinned read rules that out.
+			reader := store.newReader(ctx, id, lookup.ObjectAddress, download, response.Pieces)
+			if lastErr = reader.openContent(attempt > 0); lastErr == nil {
+				return download, nil
+			}
+			_ = reader.Close()
+			if attempt > 0 && !errors.Is(lastErr, errkind.Conflict) {
+				return nil, lastErr
+			}
+		}
+		return nil, errkind.Unavailable.Errorf("%w", lastErr)
+	})
+}
+
+func newDownload(request GetRequest, object metadata.Object) (*Download, error) {
+	if request.Check != nil {
+		if err := request.Check(object); err != nil {
+			return nil, err
+		}
+	}
+	offset, length, isSatisfiable := request.Range.ResolveRange(object.Size)
+	if !isSatisfiable {
+		return nil, ErrInvalidRange.Errorf("the range selects none of the object's %d bytes", object.Size)
+	}
+	return &Download{Object: object, Offset: offset, Length: length}, nil
+}
+
+// reader streams a range of one content. It fetches one window of pieces at a time.
+type reader struct {
+	*Store
+	ctx      context.Context
+	cancel   context.CancelFunc
+	tabletID tablet.ID
+	address  metadata.ContentAddress
+	// unread selects the bytes that no window has taken, and pieces holds its next page.
+	unread  metadata.PieceRequest
+	pieces  []metadata.Piece
+	current *window
+	// maxRevocableBytes is the size of the next window if that is not a full one.
+	maxRevocableBytes int64
+	// unpin is nil unless the content is pinned.
+	unpin func()
+}
+
+func (store *Store) newReader(ctx context.Context, id tablet.ID, address metadata.ObjectAddress, download *Download, pieces []metadata.Piece) *reader {
+	object := download.Object
+	stream := &reader{
+		Store: store, tabletID: id, address: metadata.ContentAddress{ObjectAddress: address, Content: object.Content}, pieces: pieces, maxRevocableBytes: smallWindowBytes,
+		unread: metadata.PieceRequest{Content: object.Content, IsMultipart: object.PartCount > 0, Start: download.Offset, End: download.Offset + download.Length},
+	}
+	stream.ctx, stream.cancel = context.WithCancel(ctx)
+	download.Body = stream
+	return stream
+}
+
+// openContent fetches the first window. A read that fits in it has sent nothing yet, so it can start again
+// if its version is freed, and needs no pin. With isPinnedFirst, a failure other than errkind.Conflict is final.
+func (stream *reader) openContent(isPinnedFirst bool) error {
+	if isPinnedFirst && stream.unread.Start < stream.unread.End {
+		if err := stream.pinContent(); err != nil {
+			return err
+		}
+	}
+	next, err := stream.planWindow(true)
+	if next == nil {
+		return err
+	}
+	var pinning sync.WaitGroup
+	var pinErr error
+	if !isPinnedFirst && stream.unread.Start < stream.unread.End {
+		pinning.Go(func() { pinErr = stream.pinContent() })
+	}
+	stream.current, err = stream.readWindow(stream.ctx, stream.tabletID, next)
+	pinning.Wait()
+	return errors.Join(pinErr, err)
+}
+
+func (stream *reader) pinContent() (err error) {
+	stream.unpin, err = stream.acquirePin(stream.ctx, stream.tabletID, stream.address)
+	return err
+}
+
+// planWindow takes memory for the next bytes and locates them. It returns nil at the end of the range.
+func (stream *reader) planWindow(isFirst bool) (_ *window, err error) {
+	unread := &stream.unread
+	if unread.Start == unread.End {
+		return nil, nil
+	}
+	if len(stream.pieces) == 0 {
+		if stream.pieces, err = callTablet(stream.ctx, stream.Store, metadata.ListPieces, stream.tabletID, *unread); err != nil {
+			return nil, err
+		}
+	}
+	next := &window{start: unread.Start, pieces: stream.pieces}
+	if next.grant, err = stream.readMemory.acquireWindow(stream.ctx, unread.End-unread.Start, stream.maxRevocableBytes, isFirst); err != nil {
+		return nil, err
+	}
+	dataSlots := stream.cluster.GetMap().Settings.Code.DataSlots
+	for windowEnd := unread.Start + next.grant.ByteCount; len(stream.pieces) > 0; {
+		piece := stream.pieces[0]
+		end := min(piece.GetEnd(), windowEnd)
+		// Only the first piece of a window is cut, so that rows are read whole where memory allows.
+		if piece.Offset > unread.Start || end <= unread.Start || len(next.reads) > 0 && end < min(piece.GetEnd(), unread.End) {
+			break
+		}
+		next.reads = append(next.reads, divideSlice(rowSlice{piece, unread.Start - piece.Offset, end - piece.Offset}, dataSlots)...)
+		if unread.Start = end; end == piece.GetEnd() {
+			stream.pieces = stream.pieces[1:]
+		}
+	}
+	if len(next.reads) == 0 {
+		next.releaseWindow()
+		return nil, errkind.Corrupt.Errorf("key %q has no extent at offset %d", stream.address.Key, unread.Start)
+	}
+	return next, nil
+}
+
+func (stream *reader) fetchWindow() (*window, error) {
+	next, err := stream.planWindow(false)
+	if next == nil {
+		return nil, err
+	}
+	return stream.readWindow(stream.ctx, stream.tabletID, next)
+}
+
+// Close releases the buffers and the pin.
+func (stream *reader) Close() error {
+	stream.cancel()
+	stream.current.releaseWindow()
+	if stream.unpin != nil {
+		stream.unpin()
+	}
+	stream.current, stream.unpin = nil, nil
+	return nil
+}

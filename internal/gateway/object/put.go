@@ -1,0 +1,205 @@
+package object
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/hex"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+// PutObject stores an object. It returns once every chunk is synced and the version is committed.
+func (store *Store) PutObject(ctx context.Context, request PutRequest) (object metadata.Object, err error) {
+	writer := store.newBodyWriter(UploadAddress{request.Bucket, request.Key, metadata.NewContentID()}, metadata.BodyID{})
+	err = writer.writeBody(ctx, request.Body, func(id tablet.ID, body metadata.BodyRequest, etag string, checksum metadata.Checksum) error {
+		object = metadata.Object{
+			Content: body.Content, Size: request.Body.Size, ETag: etag, Checksum: checksum, Attributes: request.Attributes,
+		}
+		result, err := callTablet(ctx, store, metadata.CommitObject, id, metadata.CommitObjectRequest{
+			BodyRequest: body, Object: object, Condition: request.Condition, Inherited: request.Inherited,
+		})
+		object.VersionID, object.ModifiedAt, object.Expiry = result.VersionID, result.ModifiedAt, result.Expiry
+		return err
+	})
+	return object, err
+}
+
+// UploadPart stores a part of a multipart upload.
+func (store *Store) UploadPart(ctx context.Context, upload UploadAddress, number int, payload Body) (part metadata.Part, err error) {
+	writer := store.newBodyWriter(upload, metadata.NewBodyID())
+	err = writer.writeBody(ctx, payload, func(id tablet.ID, body metadata.BodyRequest, etag string, checksum metadata.Checksum) error {
+		part = metadata.Part{Number: number, Body: body.Body, Size: payload.Size, ETag: etag, Checksum: checksum}
+		modifiedAt, err := callTablet(ctx, store, metadata.CommitPart, id, metadata.CommitPartRequest{BodyRequest: body, Part: part})
+		part.ModifiedAt = modifiedAt
+		return err
+	})
+	return part, err
+}
+
+// commitFunc registers the last extent of a verified body and publishes the body.
+type commitFunc func(id tablet.ID, body metadata.BodyRequest, etag string, checksum metadata.Checksum) error
+
+// maxStoringRows is the number of rows that a body stores while it reads the next. Storing a row takes
+// longer than hashing it, and two hide that.
+const maxStoringRows = 2
+
+// rowRegistration is the outcome of a row that is being stored.
+type rowRegistration struct {
+	done chan struct{}
+	err  error
+}
+
+// waitForResult accepts nil, which precedes the first row.
+func (registration *rowRegistration) waitForResult() error {
+	if registration == nil {
+		return nil
+	}
+	<-registration.done
+	return registration.err
+}
+
+// bodyWriter streams one body. It writes rows concurrently and registers their extents in order, each before
+// it releases the row's buffer, so a seal or a node failure only moves that row.
+type bodyWriter struct {
+	*Store
+	address UploadAddress
+	bodyID  metadata.BodyID
+	digest  *digester
+	// latest belongs to the newest row that has been started.
+	latest *rowRegistration
+	// lease identifies the body once its first extent has been sent for registration on leaseTablet.
+	lease       *metadata.BodyRequest
+	leaseTablet tablet.ID
+	// stopRenewing is not nil once a registration has succeeded.
+	stopRenewing func()
+}
+
+func (store *Store) newBodyWriter(address UploadAddress, bodyID metadata.BodyID) *bodyWriter {
+	return &bodyWriter{Store: store, address: address, bodyID: bodyID, digest: newDigester()}
+}
+
+func (writer *bodyWriter) writeBody(ctx context.Context, body Body, commit commitFunc) (err error) {
+	if _, err := writer.getBucket(ctx, writer.address.Bucket); err != nil {
+		return err
+	}
+	defer func() { writer.endLease(ctx, err) }()
+	stores, storeCtx := errgroup.WithContext(ctx)
+	last, err := writer.streamRows(ctx, storeCtx, stores, &body)
+	defer func() {
+		<-writer.digest.idle
+		last.releaseRow()
+	}()
+	if err == nil {
+		err = writer.storeLastRow(ctx, last, body, commit)
+	}
+	return classifyError(cmp.Or(stores.Wait(), err))
+}
+
+func (writer *bodyWriter) storeLastRow(ctx context.Context, last *row, body Body, commit commitFunc) error {
+	verifyEnd := sync.OnceValue(func() error { return requireEOF(body.Reader) })
+	return writer.storeRow(ctx, last, body.Size, writer.latest, func(id tablet.ID, request metadata.BodyRequest) error {
+		if err := verifyEnd(); err != nil {
+			return err
+		}
+		var checksum metadata.Checksum
+		if body.GetChecksum != nil {
+			checksum = body.GetChecksum()
+		}
+		sum := writer.digest.getSum()
+		if body.MD5 != nil && !bytes.Equal(sum, body.MD5) {
+			return ErrBadDigest.Errorf("the body has MD5 %x, and Content-MD5 says %x", sum, body.MD5)
+		}
+		return commit(id, request, hex.EncodeToString(sum), checksum)
+	})
+}
+
+// streamRows reads body.Size bytes, and leaves what follows in body.Reader. It starts to store all rows but the
+// last in stores, whose context is storeCtx. It returns the last row, if any, even with an error.
+func (writer *bodyWriter) streamRows(ctx, storeCtx context.Context, stores *errgroup.Group, body *Body) (last *row, err error) {
+	stores.SetLimit(maxStoringRows)
+	var offset int64
+	rows := &rowReader{memory: writer.writeMemory, settings: writer.cluster.GetMap().Settings, digest: writer.digest, source: body.Reader, unreadBytes: body.Size}
+	rows.emitRow = func(filled *row) {
+		if offset += filled.length; offset == body.Size {
+			last = filled
+			return
+		}
+		endOffset, hashed, previous, current := offset, writer.digest.idle, writer.latest, &rowRegistration{done: make(chan struct{})}
+		writer.latest = current
+		stores.Go(func() error {
+			if current.err = storeCtx.Err(); current.err == nil {
+				current.err = writer.storeRow(ctx, filled, endOffset, previous, func(id tablet.ID, request metadata.BodyRequest) error {
+					return writer.extendBody(ctx, id, request)
+				})
+			}
+			close(current.done)
+			<-hashed
+			filled.releaseRow()
+			return current.err
+		})
+	}
+	for err = storeCtx.Err(); err == nil && rows.unreadBytes > 0; {
+		err = cmp.Or(rows.readRow(storeCtx), storeCtx.Err())
+	}
+	body.Reader = rows.source
+	return last, err
+}
+
+// storeRow writes a row, which is nil for an empty body, and passes its extent to register once previous has succeeded.
+func (writer *bodyWriter) storeRow(
+	ctx context.Context, buffered *row, endOffset int64, previous *rowRegistration, register func(tablet.ID, metadata.BodyRequest) error,
+) error {
+	_, err := withBucket(ctx, writer.Store, writer.address.Bucket, func(bucket metadata.Bucket) (metadata.Empty, error) {
+		id := bucket.SelectTablet(writer.address.Key)
+		registerInOrder := func(extent *metadata.Extent, volumeCreatedAt time.Time) error {
+			if err := previous.waitForResult(); err != nil {
+				return err
+			}
+			request := metadata.BodyRequest{Body: writer.bodyID, HasLease: writer.stopRenewing != nil, EndOffset: endOffset, Extent: extent, VolumeCreatedAt: volumeCreatedAt}
+			request.Bucket, request.Key, request.Content = bucket.ID, writer.address.Key, writer.address.ID
+			if request.HasLease && writer.lease.Bucket != bucket.ID {
+				// withBucket tries again if this row started with an older record than the previous row ended with.
+				return cmp.Or(writer.confirmBucket(ctx, bucket),
+					errkind.Unavailable.Errorf("bucket %q was deleted and created again during the upload", bucket.Name))
+			}
+			return register(id, request)
+		}
+		if buffered == nil {
+			return metadata.Empty{}, registerInOrder(nil, time.Time{})
+		}
+		return metadata.Empty{}, writer.writeRow(ctx, id, buffered, registerInOrder)
+	})
+	return err
+}
+
+func (writer *bodyWriter) extendBody(ctx context.Context, id tablet.ID, request metadata.BodyRequest) error {
+	lease := metadata.BodyRequest{ContentAddress: request.ContentAddress, Body: request.Body, HasLease: true}
+	writer.lease, writer.leaseTablet = &lease, id
+	_, err := callTablet(ctx, writer.Store, metadata.ExtendBody, id, request)
+	if err == nil && writer.stopRenewing == nil {
+		writer.stopRenewing = startRenewing(ctx, func(ctx context.Context) { _, _ = callTablet(ctx, writer.Store, metadata.ExtendBody, id, lease) })
+	}
+	return err
+}
+
+// endLease aborts a failed body. That is safe even if its commit has an unknown outcome: the abort and the
+// commit both consume the lease, so only one of them takes effect.
+func (writer *bodyWriter) endLease(ctx context.Context, failure error) {
+	if writer.stopRenewing != nil {
+		writer.stopRenewing()
+	}
+	if failure != nil && writer.lease != nil {
+		go func() {
+			ctx, cancel := newCleanupContext(ctx)
+			defer cancel()
+			_, _ = callTablet(ctx, writer.Store, metadata.AbortBody, writer.leaseTablet, *writer.lease)
+		}()
+	}
+}

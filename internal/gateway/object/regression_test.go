@@ -1,0 +1,169 @@
+package object_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/config"
+	"restripe/internal/erasure"
+	"restripe/internal/gateway/object"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+	"restripe/internal/storage"
+	"restripe/internal/storage/shardstore"
+)
+
+// startSingleVoterCluster has one metadata server, node 0, which stores no shards. Nothing can correct its old disk.
+func startSingleVoterCluster(t *testing.T) *testCluster {
+	roles := [][]config.Role{{config.RoleMetadata}}
+	for range nodeCount {
+		roles = append(roles, []config.Role{config.RoleStorage})
+	}
+	return startClusterWithRoles(t, roles)
+}
+
+// copyMetadata restarts node 0, and returns a function that restarts it with its directory as it is now.
+func (c *testCluster) copyMetadata(t *testing.T) (rollBack func()) {
+	directory, copyDirectory := c.nodes[0].Directory, filepath.Join(t.TempDir(), "copy")
+	c.stopNode[0]()
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(directory)))
+	c.stopNode[0] = startNode(t, c.nodes[0])
+	return func() {
+		c.stopNode[0]()
+		require.NoError(t, os.RemoveAll(directory))
+		require.NoError(t, os.Rename(copyDirectory, directory))
+		c.stopNode[0] = startNode(t, c.nodes[0])
+	}
+}
+
+func TestWritesAfterMetadataRollbackKeepTheirBytes(t *testing.T) {
+	t.Parallel()
+	const roundCount = 40
+	sizes := []int{4096, 100, 7 * 4096, 13 * 4096}
+	// Without earlier rows the volume numbers roll back, and otherwise the cursors of the open volumes.
+	for name, scenario := range map[string]struct {
+		earlierRoundCount int
+		isSealLost        bool
+	}{"VolumeNumber": {}, "Cursor": {earlierRoundCount: roundCount}, "Seal": {earlierRoundCount: roundCount, isSealLost: true}} {
+		t.Run(name, func(t *testing.T) {
+			c := startSingleVoterCluster(t)
+			expected, objectCount := map[string][]byte{}, 0
+			putObjects := func(roundCount int, gateways ...*gateway) (keys []string) {
+				for range roundCount {
+					for _, g := range gateways {
+						objectCount++
+						key := fmt.Sprint("key-", objectCount)
+						expected[key] = generateBytes(byte(objectCount), sizes[objectCount/2%len(sizes)])
+						require.NoError(t, g.putBytes(key, expected[key]))
+						keys = append(keys, key)
+					}
+				}
+				return keys
+			}
+			earlierKeys := putObjects(scenario.earlierRoundCount, c.createBucket(t))
+			rollBack := c.copyMetadata(t)
+			holder := c.startGateway(t)
+			putObjects(roundCount/2, holder)
+			if scenario.isSealLost {
+				require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+			}
+			rollBack()
+			// The new gateway reserves the blocks that holder has used, and those that it still holds.
+			later := c.startGateway(t)
+			laterKeys := append(putObjects(roundCount, later), putObjects(roundCount, holder, later)...)
+			for _, key := range append(earlierKeys, laterKeys...) {
+				holder.requireBytes(key, nil, expected[key])
+				later.requireBytes(key, nil, expected[key])
+			}
+		})
+	}
+}
+
+// replaceRow stores another valid row at the blocks of the last row of key, in the shards of the selected roles.
+func (c *testCluster) replaceRow(g *gateway, key string, isSelected func(erasure.Role) bool) {
+	bucket, err := callTablet(g, metadata.GetBucket, metadata.RootTablet, g.bucket)
+	require.NoError(g.t, err)
+	request := metadata.GetRequest{ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: key}, IncludePieces: true}
+	response, err := callTablet(g, metadata.GetObject, bucket.SelectTablet(key), request)
+	require.NoError(g.t, err)
+	extent := response.Pieces[len(response.Pieces)-1].Extent
+	volume, err := callTablet(g, metadata.GetVolume, bucket.SelectTablet(key), extent.Volume)
+	require.NoError(g.t, err)
+	shape := shard.GetRowShape(extent.Length, volume.Code.DataSlots)
+	ranges, chunks := shard.NewRanges(extent.Block, shape.ChunkBlocks), make([][]byte, shape.UsedSlots)
+	for slot := range chunks {
+		chunks[slot] = generateBytes(byte(100+slot), int(shard.GetBufferSize(shape.ChunkBlocks)))
+		shard.Buffer(chunks[slot]).SetDataTags(volume.ID, erasure.NewDataRole(slot), ranges)
+	}
+	for _, location := range g.cluster.GetMap().LocateSources(&volume.Volume) {
+		id := location.Shard
+		if !id.Role.IsStored(shape.UsedSlots) || !isSelected(id.Role) {
+			continue
+		}
+		// A node replaces only a damaged block.
+		paths, err := filepath.Glob(filepath.Join(filepath.Dir(c.nodes[0].Directory), "*", "*", shardstore.GetFileName(id)))
+		require.NoError(g.t, err)
+		require.Len(g.t, paths, 1)
+		file, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
+		require.NoError(g.t, err)
+		for _, blockIndex := range ranges.IterateBlocks {
+			_, err = file.WriteAt([]byte("damaged"), shardstore.GetBlockOffset(blockIndex))
+			require.NoError(g.t, err)
+		}
+		require.NoError(g.t, file.Close())
+		chunk := make(shard.Buffer, shard.GetBufferSize(shape.ChunkBlocks))
+		erasure.Encode([]erasure.Role{id.Role}, chunks, [][]byte{chunk})
+		client := storage.NewClient(g.cluster.RPC)
+		require.NoError(g.t, client.WriteShards(qos.WithClass(g.ctx, qos.ClassRepair), location.Peer, []shard.ID{id}, ranges, []shard.Buffer{chunk}))
+	}
+}
+
+func (g *gateway) copyObject(sourceKey, key string) error {
+	download, err := g.GetObject(g.ctx, object.GetRequest{Bucket: g.bucket, Key: sourceKey})
+	if err != nil {
+		return err
+	}
+	defer download.Body.Close()
+	return download.StreamBody(func(body object.Body) error {
+		_, err := g.putBody(key, body, metadata.WriteCondition{})
+		return err
+	})
+}
+
+func TestReadReturnsBytesOfItsVersionOrFails(t *testing.T) {
+	t.Parallel()
+	c := startSingleVoterCluster(t)
+	g := c.createBucket(t)
+	// The multipart object needs two windows, so its first bytes are sent before its last row is read.
+	const lastRowSize, partSize = rowSize / 2, 24 * rowSize
+	for key, data := range map[string][]byte{"single": generateBytes(1, lastRowSize), "multipart": generateBytes(2, partSize+lastRowSize)} {
+		if key == "single" {
+			require.NoError(t, g.putBytes(key, data))
+		} else {
+			g.putParts(key, data[:partSize], data[partSize:])
+		}
+		first := int64(len(data) - lastRowSize + 5000)
+		byteRange := &metadata.ByteRange{First: first, Last: first + 99}
+
+		c.replaceRow(g, key, func(role erasure.Role) bool { return role == erasure.NewDataRole(0) || role == erasure.NewDataRole(1) })
+		g.requireBytes(key, byteRange, data[first:][:100])
+		g.requireBytes(key, nil, data)
+		require.NoError(t, g.copyObject(key, "copy"))
+
+		c.replaceRow(g, key, func(erasure.Role) bool { return true })
+		_, err := g.getBytes(key, byteRange)
+		requireKind(t, errkind.Corrupt, err)
+		sent, err := g.getBytes(key, nil)
+		requireKind(t, errkind.Corrupt, err)
+		require.True(t, bytes.HasPrefix(data, sent), "some of the %d bytes before the error are wrong", len(sent))
+		require.Error(t, g.copyObject(key, "copy"))
+		g.requireBytes("copy", nil, data)
+	}
+}

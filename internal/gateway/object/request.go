@@ -1,0 +1,71 @@
+package object
+
+import (
+	"io"
+	"time"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/metadata"
+)
+
+// Error kinds of the data path.
+const (
+	ErrBadDigest      errkind.Kind = "bad digest"
+	ErrIncompleteBody errkind.Kind = "incomplete body"
+	ErrInvalidRange   errkind.Kind = "invalid range"
+)
+
+// BucketInfo describes a bucket to clients.
+type BucketInfo struct {
+	Name      string
+	CreatedAt time.Time
+}
+
+// Body is the payload of a PutObject or UploadPart request.
+type Body struct {
+	// Reader must yield exactly Size bytes and then io.EOF. Nothing is committed before that io.EOF, and
+	// any other error fails the request and stays in the chain of the returned error.
+	Reader io.Reader
+	Size   int64
+	// MD5 is the expected digest, or nil.
+	MD5 []byte
+	// GetChecksum may be nil. The algorithm of its result is valid at once, and the value after io.EOF.
+	GetChecksum func() metadata.Checksum
+}
+
+// PutRequest stores an object.
+type PutRequest struct {
+	Bucket, Key string
+	Body        Body
+	Attributes  metadata.Attributes
+	Condition   metadata.WriteCondition
+	Inherited   metadata.InheritedAttributes
+}
+
+// UploadAddress identifies a multipart upload.
+type UploadAddress struct {
+	Bucket, Key string
+	ID          metadata.ContentID
+}
+
+// GetRequest reads an object.
+type GetRequest struct {
+	Bucket, Key string
+	// VersionID is empty for the current version.
+	VersionID metadata.VersionID
+	// Range is nil for the whole object.
+	Range *metadata.ByteRange
+	// Check, if not nil, can reject the version before any data is read. It may be called more than once.
+	Check func(metadata.Object) error
+}
+
+// Download is an open read of one object version. The caller must close Body.
+type Download struct {
+	Object         metadata.Object
+	Offset, Length int64
+	// Body writes the selected bytes, once.
+	Body interface {
+		io.WriterTo
+		io.Closer
+	}
+}

@@ -1,0 +1,136 @@
+package object
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/control/controller"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+	"restripe/internal/tablet"
+)
+
+const (
+	// reservationRows is the size of a reservation in full rows. Blocks that go unused stay holes.
+	reservationRows = 4
+	// Shorter rows reserve at most 1/minReservationsPerVolume of a volume, so that the gateways do not use up small
+	// volumes with reservations that stay almost empty.
+	minReservationsPerVolume = 64
+	// maxSharingDelay keeps a call that waits for an election from delaying the refusal of others.
+	maxSharingDelay = 200 * time.Millisecond
+	// maxReservations bounds the unused ranges that a gateway keeps per tablet.
+	maxReservations = 4 * controller.OpenVolumeTarget
+)
+
+// reservationPool holds the reserved blocks that this gateway has not used yet.
+type reservationPool struct {
+	cluster *cluster.Client
+	mutex   sync.Mutex
+	unused  map[tablet.ID][]*heldReservation
+	// lastCalls holds, by tablet, a channel that is closed when the latest running call for a reservation ends.
+	lastCalls map[tablet.ID]chan struct{}
+}
+
+type heldReservation struct {
+	controller.Reservation
+	receivedAt time.Time
+}
+
+func newReservationPool(client *cluster.Client) *reservationPool {
+	return &reservationPool{cluster: client, unused: map[tablet.ID][]*heldReservation{}, lastCalls: map[tablet.ID]chan struct{}{}}
+}
+
+// takeBlocks returns blockCount blocks that nobody has written or will write, in a volume that has no shard
+// on the avoided nodes.
+func (pool *reservationPool) takeBlocks(ctx context.Context, id tablet.ID, blockCount int64, avoided []topology.NodeID) (*metadata.Volume, shard.Range, error) {
+	if volume, blocks := pool.takeUnusedBlocks(id, blockCount, avoided, len(avoided) == 0); volume != nil {
+		return volume, blocks, nil
+	}
+	// A tablet commits reservations one at a time, so the rows that arrive during a call first try to share its result.
+	if running := pool.getRunningCall(id); running != nil {
+		select {
+		case <-running:
+		case <-time.After(maxSharingDelay):
+		}
+		if volume, blocks := pool.takeUnusedBlocks(id, blockCount, avoided, false); volume != nil {
+			return volume, blocks, nil
+		}
+	}
+	defer pool.startCall(id)()
+	settings := pool.cluster.GetMap().Settings
+	preferredBytes := min(reservationRows*settings.ChunkSize, settings.VolumeSize/int64(settings.Code.DataSlots)/minReservationsPerVolume)
+	request := controller.ReservationRequest{BlockCount: max(reservationRows*blockCount, preferredBytes/shard.BlockSize), Avoided: avoided}
+	reservation, err := controller.ReserveBlocks.Call(ctx, pool.cluster.Router, id, request)
+	if err != nil {
+		return nil, shard.Range{}, err
+	}
+	pool.cluster.SyncMapForVolume(ctx, &reservation.Volume)
+	blocks := consumeBlocks(&reservation, blockCount)
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	unused := pool.unused[id]
+	pool.unused[id] = append(unused[max(0, len(unused)+1-maxReservations):], &heldReservation{reservation, time.Now()})
+	return &reservation.Volume, blocks, nil
+}
+
+func (pool *reservationPool) getRunningCall(id tablet.ID) <-chan struct{} {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	return pool.lastCalls[id]
+}
+
+func (pool *reservationPool) startCall(id tablet.ID) (finish func()) {
+	ended := make(chan struct{})
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	pool.lastCalls[id] = ended
+	return func() {
+		pool.mutex.Lock()
+		defer pool.mutex.Unlock()
+		if close(ended); pool.lastCalls[id] == ended {
+			delete(pool.lastCalls, id)
+		}
+	}
+}
+
+// takeUnusedBlocks returns nil if no reservation fits. With isSpreading it does so at times while the gateway
+// has too few to spread its rows.
+func (pool *reservationPool) takeUnusedBlocks(id tablet.ID, blockCount int64, avoided []topology.NodeID, isSpreading bool) (*metadata.Volume, shard.Range) {
+	clusterMap := pool.cluster.GetMap()
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	pool.unused[id] = slices.DeleteFunc(pool.unused[id], func(reservation *heldReservation) bool {
+		return reservation.Blocks.Count == 0 || slices.ContainsFunc(reservation.Volume.Shards, func(entry metadata.Shard) bool {
+			return !clusterMap.IsShardHealthy(entry)
+		})
+	})
+	fitting := slices.DeleteFunc(slices.Clone(pool.unused[id]), func(reservation *heldReservation) bool {
+		return reservation.Blocks.Count < blockCount || slices.ContainsFunc(reservation.Volume.Shards, func(entry metadata.Shard) bool {
+			return slices.Contains(avoided, entry.Node)
+		})
+	})
+	if len(fitting) == 0 || isSpreading && rand.IntN(controller.OpenVolumeTarget) >= len(fitting) {
+		return nil, shard.Range{}
+	}
+	reservation := fitting[rand.IntN(len(fitting))]
+	return &reservation.Volume, consumeBlocks(&reservation.Reservation, blockCount)
+}
+
+func consumeBlocks(reservation *controller.Reservation, blockCount int64) shard.Range {
+	blocks := shard.Range{Start: reservation.Blocks.Start, Count: blockCount}
+	reservation.Blocks = shard.Range{Start: blocks.GetEnd(), Count: reservation.Blocks.Count - blockCount}
+	return blocks
+}
+
+// dropReservations forgets a tablet's reservations that were received by takenAt, when a row took blocks of a
+// volume that has turned out to be sealed. Whatever sealed it has usually sealed the others of that time.
+func (pool *reservationPool) dropReservations(id tablet.ID, takenAt time.Time) {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	pool.unused[id] = slices.DeleteFunc(pool.unused[id], func(held *heldReservation) bool { return !held.receivedAt.After(takenAt) })
+}

@@ -1,0 +1,77 @@
+package object
+
+import (
+	"io"
+
+	"restripe/internal/base/budget"
+	"restripe/internal/shard"
+)
+
+var errShortBody = ErrIncompleteBody.Errorf("the body ended before its declared length")
+
+// row is the buffered data of one row.
+type row struct {
+	shard.RowShape
+	length int64
+	// chunks holds the used slots. The last one is padded with zeros.
+	chunks []shard.Buffer
+	grant  budget.Grant
+	// released, if not nil, is closed by releaseRow.
+	released chan struct{}
+}
+
+// allocateRow returns a row of length > 0 bytes, which owns grant.
+func allocateRow(length int64, dataSlots int, grant budget.Grant) *row {
+	shape := shard.GetRowShape(length, dataSlots)
+	return &row{RowShape: shape, length: length, chunks: shard.AllocateBuffers(shape.UsedSlots, shape.ChunkBlocks), grant: grant}
+}
+
+// releaseRow accepts a nil row.
+func (buffered *row) releaseRow() {
+	if buffered != nil {
+		shard.ReleaseBuffers(buffered.chunks...)
+		buffered.grant.ReleaseBytes()
+		if buffered.released != nil {
+			close(buffered.released)
+		}
+	}
+}
+
+// readChunks fills the row from reader, and passes the bytes of each chunk to consume as soon as it has them.
+func (buffered *row) readChunks(reader io.Reader, consume func([]byte)) error {
+	remainingBytes := buffered.length
+	for _, chunk := range buffered.chunks {
+		payload := chunk.GetPayload()
+		data := payload[:min(int64(len(payload)), remainingBytes)]
+		// io.ReadFull would drop an error that comes with the last bytes.
+		for filled := 0; filled < len(data); {
+			byteCount, err := reader.Read(data[filled:])
+			if filled += byteCount; isCleanEOF(err) && int64(filled) < remainingBytes {
+				return errShortBody
+			} else if err != nil && !isCleanEOF(err) {
+				return err
+			}
+		}
+		clear(payload[len(data):])
+		consume(data)
+		remainingBytes -= int64(len(data))
+	}
+	return nil
+}
+
+// requireEOF reads past the declared length, which is where a body reports a bad signature or checksum.
+func requireEOF(reader io.Reader) error {
+	excessBytes, err := io.CopyN(io.Discard, reader, 1)
+	if excessBytes > 0 {
+		return ErrIncompleteBody.Errorf("the body is longer than its declared length")
+	}
+	if isCleanEOF(err) {
+		return nil
+	}
+	return err
+}
+
+// isCleanEOF rejects an error that wraps io.EOF, such as that of a connection closed before the body's trailer.
+func isCleanEOF(err error) bool {
+	return err == io.EOF //nolint:errorlint // io.Reader reports the end only with io.EOF itself.
+}

@@ -1,0 +1,183 @@
+package object
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"io"
+	"sync"
+	"time"
+
+	"restripe/internal/base/budget"
+	"restripe/internal/base/clock"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+)
+
+const (
+	// smallChunkSize is the chunk size of the rows of a gateway that is short of memory.
+	smallChunkSize = 64 << 10
+	// rowRevocationDelay is how long an upload may take to fill a small row that another request needs.
+	rowRevocationDelay = time.Second
+)
+
+// rowBudget bounds the buffers of uploads. Full rows may take two thirds of it, and no request waits for one.
+// The rest serves as small rows, which are truncated and stored if their client is slow.
+type rowBudget struct{ full, small *budget.Pool }
+
+func newRowBudget(totalBytes int64) *rowBudget {
+	return &rowBudget{full: budget.NewPool(totalBytes * 2 / 3), small: budget.NewPool(totalBytes / 3)}
+}
+
+// rowReader divides a body into rows.
+type rowReader struct {
+	memory   *rowBudget
+	settings metadata.Settings
+	digest   *digester
+	// source is the body, behind staging from the first small row on.
+	source      io.Reader
+	staging     *bufio.Reader
+	unreadBytes int64
+	// releasedRows has a channel for each emitted full row that may still hold memory, the oldest first.
+	releasedRows []chan struct{}
+	// emitRow takes the ownership of the next row. Its calls do not overlap.
+	emitRow func(*row)
+}
+
+// planRow returns the length of the next row, and the memory that storing it takes.
+func (reader *rowReader) planRow(chunkSize int64) (length, memoryBytes int64) {
+	code := reader.settings.Code
+	length = min(reader.unreadBytes, chunkSize*int64(code.DataSlots))
+	shape := shard.GetRowShape(length, code.DataSlots)
+	// A narrow profile has up to as many parity chunks as data chunks, and typically half as many.
+	return length, int64(shape.UsedSlots+2*code.ParitySlots) * shard.GetBufferSize(shape.ChunkBlocks)
+}
+
+// readRow emits one row, unless it fails.
+func (reader *rowReader) readRow(ctx context.Context) error {
+	length, memoryBytes := reader.planRow(reader.settings.ChunkSize)
+	grant, isGranted := reader.acquireFullRow(memoryBytes)
+	if !isGranted {
+		return reader.readSmallRow(ctx)
+	}
+	reader.unreadBytes -= length
+	filled := allocateRow(length, reader.settings.Code.DataSlots, grant)
+	if err := filled.readChunks(reader.source, reader.digest.addBytes); err != nil {
+		<-reader.digest.idle
+		filled.releaseRow()
+		return err
+	}
+	filled.released = make(chan struct{})
+	reader.releasedRows = append(reader.releasedRows[max(0, len(reader.releasedRows)-maxStoringRows):], filled.released)
+	reader.emitRow(filled)
+	return nil
+}
+
+// acquireFullRow leaves half of the pool to bodies that hold no row. If memory is that short it waits for the
+// body's own rows, which no client can delay, because each small row costs as many calls and syncs as a full one.
+func (reader *rowReader) acquireFullRow(memoryBytes int64) (grant budget.Grant, isGranted bool) {
+	for ; len(reader.releasedRows) > 0 && !reader.memory.full.IsHalfFree(); reader.releasedRows = reader.releasedRows[1:] {
+		<-reader.releasedRows[0]
+	}
+	return reader.memory.full.TryAcquireBytes(memoryBytes)
+}
+
+// readSmallRow waits for the client only in peekBytes, which touches no memory of the budget. Meanwhile a
+// timer can therefore emit the bytes that have arrived as a shorter row.
+func (reader *rowReader) readSmallRow(ctx context.Context) error {
+	length, memoryBytes := reader.planRow(min(smallChunkSize, reader.settings.ChunkSize))
+	data, err := reader.peekBytes(length)
+	if err != nil {
+		return err
+	}
+	grant, err := reader.memory.small.AcquireBytes(ctx, memoryBytes)
+	if err != nil {
+		return err
+	}
+	partial := &partialRow{reader: reader, grant: grant, buffer: shard.AllocateBuffer(shard.CountCoveringBlocks(length))}
+	defer partial.discardBytes()
+	partial.appendBytes(data)
+	defer clock.StartRepeating(ctx, rowRevocationDelay, func(context.Context) bool {
+		if !reader.memory.small.HasWaiters() {
+			return true
+		}
+		partial.emitBytes()
+		return false
+	})()
+	for isAppended := true; isAppended && partial.length < length; isAppended = partial.appendBytes(data) {
+		if data, err = reader.peekBytes(length - partial.length); err != nil {
+			return err
+		}
+	}
+	partial.emitBytes()
+	return nil
+}
+
+// peekBytes returns the next bytes, up to maxBytes, without consuming them. With the last bytes of the body it
+// waits for the body's end, so that a client cannot hold a whole row by withholding its trailer.
+func (reader *rowReader) peekBytes(maxBytes int64) ([]byte, error) {
+	if reader.staging == nil {
+		reader.staging = bufio.NewReaderSize(reader.source, stagingBytes+1)
+		reader.source = reader.staging
+	}
+	byteCount := min(maxBytes, stagingBytes)
+	peekCount := byteCount
+	if byteCount == reader.unreadBytes {
+		peekCount++
+	}
+	data, err := reader.staging.Peek(int(peekCount))
+	switch {
+	case err != nil && !isCleanEOF(err):
+		return nil, err
+	case int64(len(data)) < byteCount:
+		return nil, errShortBody
+	}
+	return data[:byteCount], nil
+}
+
+// partialRow collects the bytes of a small row, whose shape depends on how many arrive.
+type partialRow struct {
+	reader *rowReader
+	grant  budget.Grant
+	mutex  sync.Mutex
+	// buffer is nil once its bytes have been emitted or discarded.
+	buffer shard.Buffer
+	// length is written only by appendBytes.
+	length int64
+}
+
+// appendBytes consumes the result of peekBytes, unless the row has been emitted.
+func (partial *partialRow) appendBytes(data []byte) (isAppended bool) {
+	partial.mutex.Lock()
+	defer partial.mutex.Unlock()
+	if partial.buffer == nil {
+		return false
+	}
+	partial.length += int64(copy(partial.buffer[partial.length:], data))
+	partial.reader.unreadBytes -= int64(len(data))
+	_, _ = partial.reader.staging.Discard(len(data))
+	return true
+}
+
+// emitBytes passes the grant on to a row, at most once.
+func (partial *partialRow) emitBytes() {
+	partial.mutex.Lock()
+	defer partial.mutex.Unlock()
+	if partial.buffer == nil {
+		return
+	}
+	filled := allocateRow(partial.length, partial.reader.settings.Code.DataSlots, partial.grant)
+	// The buffer holds at least length bytes, so the read cannot fail.
+	_ = filled.readChunks(bytes.NewReader(partial.buffer), partial.reader.digest.addBytes)
+	shard.ReleaseBuffers(partial.buffer)
+	partial.buffer = nil
+	partial.reader.emitRow(filled)
+}
+
+// discardBytes frees a row that has not been emitted. It is called after the timer has stopped.
+func (partial *partialRow) discardBytes() {
+	if partial.buffer != nil {
+		shard.ReleaseBuffers(partial.buffer)
+		partial.grant.ReleaseBytes()
+	}
+}

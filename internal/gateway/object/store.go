@@ -1,0 +1,103 @@
+// Package object is the data path of a gateway. It turns S3 operations into rows on storage nodes and
+// transactions on tablets, and keeps no state that a restart would miss.
+package object
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/base/clock"
+	"restripe/internal/base/errkind"
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+	"restripe/internal/storage"
+	"restripe/internal/tablet"
+)
+
+const (
+	// Rows that are being written or read take their buffers from these budgets, or wait.
+	writeMemoryBytes = 384 << 20
+	readMemoryBytes  = 320 << 20
+	// stagingBytes is the buffer, outside the budgets, in which a request waits for its client.
+	stagingBytes = 64 << 10
+
+	bucketCacheSize   = 1 << 14
+	volumeCacheSize   = 1 << 14
+	tabletConcurrency = 32
+	// cleanupTimeout bounds the calls that outlive their request.
+	cleanupTimeout = 10 * time.Second
+	renewInterval  = metadata.LeaseDuration / 6
+)
+
+// Store serves the S3 operations of one gateway.
+type Store struct {
+	cluster      *cluster.Client
+	storage      *storage.Client
+	buckets      *lru.Cache[string, metadata.Bucket]
+	volumes      *lru.Cache[shard.VolumeID, *metadata.VersionedVolume]
+	reservations *reservationPool
+	stragglers   stragglerSet
+	writeMemory  *rowBudget
+	readMemory   *readBudget
+	pins         *pinRegistry
+	// reportedShards holds the IDs of the shards whose damage is being reported.
+	reportedShards sync.Map
+}
+
+// NewStore returns a store on the cluster that client reaches.
+func NewStore(client *cluster.Client) *Store {
+	buckets, _ := lru.New[string, metadata.Bucket](bucketCacheSize)
+	volumes, _ := lru.New[shard.VolumeID, *metadata.VersionedVolume](volumeCacheSize)
+	return &Store{
+		cluster: client, storage: storage.NewClient(client.RPC), buckets: buckets, volumes: volumes,
+		reservations: newReservationPool(client), writeMemory: newRowBudget(writeMemoryBytes), readMemory: newReadBudget(readMemoryBytes),
+		pins: &pinRegistry{pins: map[metadata.ContentID]*sharedPin{}},
+	}
+}
+
+// classifyError gives errkind.Unavailable to the transient failures that have no kind or an internal one, so
+// that the S3 client retries them: an expired context, a commit whose outcome is unknown, a lost leadership.
+func classifyError(err error) error {
+	kind := errkind.GetKind(err)
+	isContextError := errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
+	if kind == "" && isContextError || kind == tablet.ErrUnknownOutcome || kind == tablet.ErrLeadershipLost {
+		return errkind.Unavailable.Errorf("%w", err)
+	}
+	return err
+}
+
+func callTablet[Request, Response any](
+	ctx context.Context, store *Store, method tablet.Method[Request, Response], id tablet.ID, request Request,
+) (Response, error) {
+	response, err := method.Call(ctx, store.cluster.Router, id, request)
+	return response, classifyError(err)
+}
+
+// runOnTablets calls each of ids concurrently, and returns the first error after all calls have ended.
+func runOnTablets(ids []tablet.ID, call func(index int, id tablet.ID) error) error {
+	var calls errgroup.Group
+	calls.SetLimit(tabletConcurrency)
+	for index, id := range ids {
+		calls.Go(func() error { return call(index, id) })
+	}
+	return calls.Wait()
+}
+
+func newCleanupContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+}
+
+// startRenewing calls renew periodically until the returned function is called. A failed renewal needs no
+// handling here: the lease is checked again by whatever depends on it.
+func startRenewing(ctx context.Context, renew func(context.Context)) (stop func()) {
+	return clock.StartRepeating(ctx, renewInterval, func(ctx context.Context) bool {
+		renew(ctx)
+		return true
+	})
+}

@@ -1,0 +1,223 @@
+package object
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"restripe/internal/base/clock"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
+	"restripe/internal/control/controller"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+	"restripe/internal/tablet"
+)
+
+const (
+	maxWriteAttempts = 32
+	writeTimeout     = 30 * time.Second
+	// A node is a straggler once it has taken stragglerDelay plus stragglerFactor times as long as the
+	// slowest node that has answered. After promptAttempts the delay doubles with each attempt, so that a row
+	// on a cluster that is busy everywhere is not written again and again.
+	stragglerDelay  = 500 * time.Millisecond
+	stragglerFactor = 3
+	promptAttempts  = 3
+	// Other rows avoid stragglers while those are at most one in maxStragglerFraction of the nodes.
+	maxStragglerFraction = 5
+)
+
+// rowWriter moves one row from volume to volume until it is stored at full redundancy and registered.
+type rowWriter struct {
+	*Store
+	*row
+	tabletID  tablet.ID
+	startedAt time.Time
+	// failures holds the nodes that have refused this row, and slowNodes those that were too slow for it.
+	failures  map[topology.NodeID]error
+	slowNodes []topology.NodeID
+	// slowAttemptCount is the number of attempts that had stragglers.
+	slowAttemptCount int
+	// hasRetriedFailures is true once the failed nodes have been tried again for lack of others.
+	hasRetriedFailures bool
+}
+
+// writeRow calls register with an extent whose chunks are all synced. It tries again elsewhere if a node
+// fails or is slow, or if a node or register refuses the volume.
+func (store *Store) writeRow(
+	ctx context.Context, id tablet.ID, buffered *row, register func(extent *metadata.Extent, volumeCreatedAt time.Time) error,
+) (err error) {
+	writer := &rowWriter{Store: store, row: buffered, tabletID: id, startedAt: time.Now(), failures: map[topology.NodeID]error{}}
+	// Any number of volume IDs may have been issued before, and each refusal seals one, so only time limits those attempts.
+	canSkipVolume := func() bool { return isVolumeRefused(err) && time.Since(writer.startedAt) < writeTimeout }
+	for attempt := 0; (attempt < maxWriteAttempts || canSkipVolume()) && ctx.Err() == nil; attempt++ {
+		volume, blocks, reserveErr := writer.reserveBlocks(ctx)
+		if reserveErr != nil {
+			return reserveErr
+		}
+		takenAt := time.Now()
+		err = writer.writeChunks(ctx, volume, blocks)
+		// A node's seal needs a report too, because the tablet may have lost its own.
+		needsReport := isVolumeRefused(err)
+		if err == nil {
+			extent := &metadata.Extent{Volume: volume.ID, Block: blocks.Start, Length: buffered.length, Digest: shard.ComputeRowDigest(buffered.chunks)}
+			err = register(extent, volume.CreatedAt)
+			if !isVolumeRefused(err) {
+				return err
+			}
+			needsReport = errors.Is(err, shard.ErrReused)
+		}
+		if needsReport {
+			if _, err := callTablet(ctx, store, controller.ReportReuse, id, volume.ID); err != nil {
+				return err
+			}
+		}
+		if isVolumeRefused(err) {
+			store.reservations.dropReservations(id, takenAt)
+		} else if outageErr := writer.checkOutage(writer.slowNodes); outageErr != nil {
+			return outageErr
+		}
+	}
+	return errkind.Unavailable.Errorf("no volume accepted the row: %v", errors.Join(err, ctx.Err()).Error())
+}
+
+// isVolumeRefused reports whether err rules out a volume, and says nothing about the health of its nodes.
+func isVolumeRefused(err error) bool {
+	return errors.Is(err, shard.ErrSealed) || errors.Is(err, shard.ErrReused)
+}
+
+// reserveBlocks never selects a silent node.
+func (writer *rowWriter) reserveBlocks(ctx context.Context) (*metadata.Volume, shard.Range, error) {
+	silent := writer.storage.ListSilentNodes()
+	volume, blocks, err := writer.reserveBlocksAround(ctx, silent)
+	if len(silent) > 0 && errors.Is(err, errkind.Unavailable) {
+		// This keeps the evidence, so that the next rows are refused at once.
+		writer.watchNodes(silent...)
+		err = fmt.Errorf("%w; %s", err, describeSilence(silent))
+	}
+	return volume, blocks, err
+}
+
+// reserveBlocksAround avoids the nodes that are silent or have failed, and also the doubtful ones if enough others remain.
+func (writer *rowWriter) reserveBlocksAround(ctx context.Context, silent []topology.NodeID) (*metadata.Volume, shard.Range, error) {
+	failed := slices.AppendSeq(slices.Clone(silent), maps.Keys(writer.failures))
+	if doubtful := slices.Concat(writer.slowNodes, writer.listRecentStragglers()); len(doubtful) > 0 {
+		if volume, blocks, err := writer.reservations.takeBlocks(ctx, writer.tabletID, writer.ChunkBlocks, slices.Concat(failed, doubtful)); err == nil {
+			return volume, blocks, nil
+		}
+	}
+	volume, blocks, err := writer.reservations.takeBlocks(ctx, writer.tabletID, writer.ChunkBlocks, failed)
+	for _, failure := range writer.failures {
+		if err != nil && errors.Is(failure, errkind.NoSpace) {
+			return nil, blocks, errkind.NoSpace.Errorf("too few storage nodes have free space: %w", failure)
+		}
+	}
+	if err != nil && len(writer.failures) > 0 && !writer.hasRetriedFailures {
+		writer.hasRetriedFailures = true
+		clear(writer.failures)
+		return writer.reservations.takeBlocks(ctx, writer.tabletID, writer.ChunkBlocks, silent)
+	}
+	return volume, blocks, err
+}
+
+// listRecentStragglers returns none if they are more than a rack's worth. The cluster is then slow everywhere, and
+// opening volumes around each set of stragglers would only add to its load.
+func (writer *rowWriter) listRecentStragglers() []topology.NodeID {
+	nodes, clusterMap := writer.stragglers.listNodes(), writer.cluster.GetMap()
+	if len(nodes) > max(clusterMap.Settings.Code.ParitySlots, len(clusterMap.Nodes)/maxStragglerFraction) {
+		return nil
+	}
+	return nodes
+}
+
+// nodeWrite is one node's share of a row.
+type nodeWrite struct {
+	shards  []shard.ID
+	buffers []shard.Buffer
+}
+
+// encodeRow returns each node's share of the row, and the parity buffers that the caller releases.
+func (writer *rowWriter) encodeRow(volume *metadata.Volume, ranges shard.Ranges) (writes map[topology.NodeID]nodeWrite, parity []shard.Buffer) {
+	writes = map[topology.NodeID]nodeWrite{}
+	var parityRoles []erasure.Role
+	for _, entry := range volume.Shards {
+		if !entry.Role.IsStored(writer.UsedSlots) {
+			continue
+		}
+		var buffer shard.Buffer
+		if entry.Role.IsData() {
+			buffer = writer.chunks[volume.Code.GetSlot(entry.Role)]
+			buffer.SetDataTags(volume.ID, entry.Role, ranges)
+		} else {
+			buffer = shard.AllocateBuffer(writer.ChunkBlocks)
+			parityRoles, parity = append(parityRoles, entry.Role), append(parity, buffer)
+		}
+		write := writes[entry.Node]
+		writes[entry.Node] = nodeWrite{append(write.shards, volume.GetShardID(entry)), append(write.buffers, buffer)}
+	}
+	erasure.Encode(parityRoles, shard.GetByteSlices(writer.chunks), shard.GetByteSlices(parity))
+	return writes, parity
+}
+
+type writeResult struct {
+	node topology.NodeID
+	err  error
+}
+
+func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volume, blocks shard.Range) (firstErr error) {
+	writes, parity := writer.encodeRow(volume, shard.Ranges{blocks})
+	defer shard.ReleaseBuffers(parity...)
+	writeCtx, cancel := context.WithTimeout(qos.WithClass(ctx, qos.ClassClient), writeTimeout)
+	defer cancel()
+	clusterMap, results, startedAt := writer.cluster.GetMap(), make(chan writeResult, len(writes)), time.Now()
+	for node, write := range writes {
+		peer := topology.Peer{ID: node, Address: clusterMap.Nodes[node].Address}
+		go func() {
+			results <- writeResult{node, writer.storage.WriteShards(writeCtx, peer, write.shards, shard.Ranges{blocks}, write.buffers)}
+		}()
+	}
+	// The timer is extended by each answer. Until the first one it allows for a cluster that is slow everywhere.
+	delay := stragglerDelay << min(max(0, writer.slowAttemptCount+1-promptAttempts), 6)
+	stragglerTimer := time.AfterFunc(stragglerFactor*delay, cancel)
+	defer stragglerTimer.Stop()
+	earlierSlowNodes := writer.slowNodes
+	defer clock.StartRepeating(writeCtx, stragglerDelay, func(context.Context) bool {
+		if writer.watchNodes(slices.Collect(maps.Keys(writes))...) || writer.checkOutage(earlierSlowNodes) != nil {
+			cancel()
+		}
+		return true
+	})()
+	for range writes {
+		result := <-results
+		if result.err == nil {
+			stragglerTimer.Reset(delay + (stragglerFactor-1)*time.Since(startedAt))
+			continue
+		}
+		if firstErr == nil || isVolumeRefused(result.err) {
+			firstErr = result.err
+		}
+		if ctx.Err() == nil && !isVolumeRefused(result.err) {
+			writer.recordFailure(result, errors.Is(writeCtx.Err(), context.Canceled))
+		}
+	}
+	if writeCtx.Err() != nil {
+		writer.slowAttemptCount++
+	}
+	return firstErr
+}
+
+func (writer *rowWriter) recordFailure(result writeResult, isStraggler bool) {
+	writer.storage.SuspectNode(result.node)
+	writer.stragglers.addNode(result.node)
+	if isStraggler {
+		writer.watchNodes(result.node)
+		writer.slowNodes = append(writer.slowNodes, result.node)
+	} else {
+		writer.failures[result.node] = result.err
+	}
+}

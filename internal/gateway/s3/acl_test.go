@@ -1,0 +1,63 @@
+package s3
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/encrypt"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/gateway/s3/apierror"
+)
+
+func TestOnlyTheOwnerACLIsAccepted(t *testing.T) {
+	fixture := newOverwriteFixture(t)
+	for _, target := range []string{"/bucket?acl", "/bucket/key?acl"} {
+		document := fixture.getDocument(target)
+		require.Contains(t, document, `xsi:type="CanonicalUser"><ID>`+testCustomer+"</ID>")
+		fixture.requireStatus(http.StatusOK, rawRequest{method: http.MethodPut, target: target, body: document})
+		fixture.requireStatus(http.StatusOK, rawRequest{method: http.MethodPut, target: target, headers: headers{aclHeader: "private"}})
+		for _, request := range []rawRequest{
+			{headers: headers{aclHeader: "public-read"}},
+			{headers: headers{"x-amz-grant-read": "id=other"}},
+			{body: strings.Replace(document, fullControl, "READ", 1)},
+			{body: strings.Replace(document, `"><ID>`+testCustomer, `"><ID>other`, 1)},
+			{body: strings.Replace(document, "<Owner><ID>"+testCustomer, "<Owner><ID>other", 1)},
+			{body: strings.Replace(document, "</Grant>", "</Grant><Grant><Permission>READ</Permission></Grant>", 1)},
+		} {
+			request.method, request.target = http.MethodPut, target
+			fixture.requireError(apierror.NotImplemented, request)
+		}
+		fixture.requireError(apierror.MalformedXML, rawRequest{method: http.MethodPut, target: target})
+	}
+	fixture.requireError(apierror.NoSuchKey, rawRequest{method: http.MethodGet, target: "/bucket/missing?acl"})
+	fixture.requireError(apierror.NoSuchBucket, rawRequest{method: http.MethodPut, target: "/missing?acl", headers: headers{aclHeader: "private"}})
+}
+
+func TestUnimplementedConfigurationsAreAbsent(t *testing.T) {
+	fixture := newFixture(t)
+	for subresource, codeName := range absentConfigurations {
+		target := "/bucket?" + subresource
+		fixture.requireError(apierror.NotImplemented, rawRequest{method: http.MethodPut, target: target})
+		fixture.requireStatus(http.StatusNoContent, rawRequest{method: http.MethodDelete, target: target})
+		fixture.requireError(apierror.Code{Name: codeName, Status: http.StatusNotFound}, rawRequest{method: http.MethodGet, target: target})
+		fixture.requireError(apierror.NoSuchBucket, rawRequest{method: http.MethodGet, target: "/missing?" + subresource})
+	}
+	assert.Contains(t, fixture.getDocument("/bucket?policyStatus"), "<IsPublic>false</IsPublic>")
+	assert.Contains(t, fixture.getDocument("/bucket?ownershipControls"), "<Rule><ObjectOwnership>BucketOwnerEnforced<")
+}
+
+func TestCustomerEncryptionKeyIsRefused(t *testing.T) {
+	encryption, err := encrypt.NewSSEC(make([]byte, 32))
+	require.NoError(t, err)
+	for expected, start := range map[string]func(*httptest.Server){"InvalidArgument": (*httptest.Server).Start, "NotImplemented": (*httptest.Server).StartTLS} {
+		fixture := newOverwriteFixture(t)
+		fixture.server = startServer(t, fixture.backend, start)
+		_, err := fixture.newClient(false).PutObject(t.Context(), testBucket, "key", strings.NewReader(""), 0, "", "", minio.PutObjectOptions{ServerSideEncryption: encryption})
+		assert.Equal(t, expected, minio.ToErrorResponse(err).Code)
+	}
+}

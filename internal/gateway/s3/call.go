@@ -1,0 +1,114 @@
+package s3
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"golang.org/x/net/http/httpguts"
+
+	"restripe/internal/base/budget"
+	"restripe/internal/cluster/access"
+	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/gateway/s3/sigv4"
+)
+
+// call is the state of one request. The operations are its methods.
+type call struct {
+	backend   Backend
+	keys      KeyStore
+	getTime   func(context.Context) (time.Time, error)
+	ctx       context.Context
+	request   *http.Request
+	body      *progressReader
+	response  *progressWriter
+	requestID string
+	// decodedGrant is the call's share of memory.decoded, or the zero value.
+	memory       *documentMemory
+	decodedGrant budget.Grant
+	// subresource and errorCode are kept for the access log.
+	subresource, errorCode string
+	isObjectRead           bool
+
+	// The remaining fields are set before an operation runs.
+	// now is the cluster time at which the request was authenticated.
+	now         time.Time
+	signature   *sigv4.Signature
+	caller      access.Key
+	header      http.Header
+	query       url.Values
+	bucket, key string
+}
+
+// updateTime sets now. It also sets the Date header, from which clients correct the times of their signatures.
+func (call *call) updateTime() (err error) {
+	if call.now, err = call.getTime(call.ctx); err == nil {
+		call.setHeader("Date", call.now.UTC().Format(http.TimeFormat))
+	}
+	return err
+}
+
+// parseQuery returns parameters that have one value each, in valid UTF-8.
+func parseQuery(rawQuery string) (url.Values, error) {
+	query, err := url.ParseQuery(strings.ReplaceAll(rawQuery, ";", "%3B"))
+	if err != nil {
+		return nil, apierror.InvalidURI.Errorf("cannot parse the query string: %v", err)
+	}
+	for name, values := range query {
+		if len(values) > 1 {
+			return nil, apierror.InvalidArgument.Errorf("query parameter %q has %d values", name, len(values))
+		}
+		if !utf8.ValidString(values[0]) {
+			return nil, apierror.InvalidArgument.Errorf("query parameter %q is not valid UTF-8", name)
+		}
+	}
+	return query, nil
+}
+
+// mergeQueryHeaders removes the x-amz-* parameters from query, and returns header with those added that are
+// not authorization. SDKs move such headers into the query when they presign a URL.
+func mergeQueryHeaders(header http.Header, query url.Values) http.Header {
+	header = header.Clone()
+	for name, values := range query {
+		if !strings.HasPrefix(strings.ToLower(name), amzPrefix) || !httpguts.ValidHeaderFieldName(name) {
+			continue
+		}
+		if !slices.Contains(sigv4.QueryParameters, name) {
+			header.Set(name, values[0])
+		}
+		delete(query, name)
+	}
+	return header
+}
+
+// parseCount returns a non-negative integer parameter, or defaultValue if it is absent or empty.
+func (call *call) parseCount(name string, defaultValue int) (int, error) {
+	return parseCount(name, call.query.Get(name), defaultValue)
+}
+
+func parseCount(name, text string, defaultValue int) (int, error) {
+	if text == "" {
+		return defaultValue, nil
+	}
+	count, err := strconv.ParseUint(text, 10, 31)
+	if err != nil {
+		return 0, apierror.InvalidArgument.Errorf("%s %q is not an integer from 0 to 2147483647", name, text)
+	}
+	return int(count), nil
+}
+
+// parsePageSize returns a page size parameter, capped at maxPageSize.
+func (call *call) parsePageSize(name string) (int, error) {
+	size, err := call.parseCount(name, maxPageSize)
+	return min(size, maxPageSize), err
+}
+
+// setHeader keeps the letter case of name. Clients derive the keys of user metadata from it.
+func (call *call) setHeader(name, value string) {
+	call.response.Header()[name] = []string{value}
+}

@@ -1,0 +1,85 @@
+package s3
+
+import (
+	"net/http"
+	"strings"
+	"time"
+
+	"restripe/internal/cluster/access"
+	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/metadata"
+)
+
+// checkReadConditions evaluates the four conditional headers in the order of RFC 9110, section 13.2.2.
+// Their names start with prefix. A date that does not parse is ignored.
+func checkReadConditions(header http.Header, prefix string, version metadata.Object) error {
+	modifiedAt := version.ModifiedAt.Truncate(time.Second)
+	if etags := header.Values(prefix + "If-Match"); len(etags) > 0 {
+		if !matchETag(etags, version.ETag, false) {
+			return apierror.PreconditionFailed.Errorf("If-Match %q does not match ETag %s", etags, version.ETag)
+		}
+	} else if limit, err := http.ParseTime(header.Get(prefix + "If-Unmodified-Since")); err == nil && modifiedAt.After(limit) {
+		return apierror.PreconditionFailed.Errorf("the object was modified at %s, after If-Unmodified-Since", formatTimestamp(modifiedAt))
+	}
+	if etags := header.Values(prefix + "If-None-Match"); len(etags) > 0 {
+		if matchETag(etags, version.ETag, true) {
+			return apierror.NotModified.Errorf("If-None-Match matches ETag %s", version.ETag)
+		}
+	} else if limit, err := http.ParseTime(header.Get(prefix + "If-Modified-Since")); err == nil && !modifiedAt.After(limit) {
+		return apierror.NotModified.Errorf("the object was modified at %s, not after If-Modified-Since", formatTimestamp(modifiedAt))
+	}
+	return nil
+}
+
+// matchIfRange reports whether the value of If-Range is the strong ETag or the exact modification time of version.
+func matchIfRange(value string, version metadata.Object) bool {
+	if modifiedAt, err := http.ParseTime(value); err == nil {
+		return modifiedAt.Equal(version.ModifiedAt.Truncate(time.Second))
+	}
+	return unquoteETag(value) == version.ETag
+}
+
+func matchETag(headerValues []string, etag string, allowWeak bool) bool {
+	for candidate := range strings.SplitSeq(strings.Join(headerValues, ","), ",") {
+		if candidate = strings.TrimSpace(candidate); allowWeak {
+			candidate = strings.TrimPrefix(candidate, "W/")
+		}
+		if candidate == "*" || unquoteETag(candidate) == etag {
+			return true
+		}
+	}
+	return false
+}
+
+// parseWriteCondition requires the read right for a condition that names an ETag, since the outcome discloses it.
+func (call *call) parseWriteCondition() (condition metadata.WriteCondition, err error) {
+	if values := call.header.Values("If-Match"); len(values) > 0 {
+		if condition.IfMatch, err = parseRequiredETag(strings.Join(values, ",")); err != nil {
+			return condition, err
+		}
+	}
+	if values := call.header.Values("If-None-Match"); len(values) > 0 {
+		if condition.IfNoneMatch, err = parseRequiredETag(strings.TrimPrefix(strings.Join(values, ","), "W/")); condition.IfNoneMatch == "*" {
+			condition.IfAbsent, condition.IfNoneMatch = true, ""
+		}
+	}
+	if err == nil && (isExplicitETag(condition.IfMatch) || isExplicitETag(condition.IfNoneMatch)) {
+		err = call.requireAnyRight(call.bucket, access.Read)
+	}
+	return condition, err
+}
+
+func isExplicitETag(etag string) bool { return etag != "" && etag != "*" }
+
+// parseRequiredETag parses the If-Match or If-None-Match value of a write or deletion.
+func parseRequiredETag(value string) (string, error) {
+	if strings.Contains(value, ",") {
+		return "", apierror.NotImplemented.Errorf("ETag list %q is not implemented for writes; send one ETag or *", value)
+	}
+	// An empty ETag would make the write unconditional.
+	etag := unquoteETag(value)
+	if etag == "" {
+		return "", apierror.InvalidArgument.Errorf("the ETag in the condition is empty")
+	}
+	return etag, validateHeaderValue("the condition", value)
+}

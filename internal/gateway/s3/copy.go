@@ -1,0 +1,212 @@
+package s3
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"net/url"
+	"strings"
+
+	"restripe/internal/cluster/access"
+	"restripe/internal/gateway/object"
+	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/metadata"
+)
+
+const (
+	copySourceHeader        = "x-amz-copy-source"
+	copyConditionPrefix     = copySourceHeader + "-"
+	copyRangeHeader         = "x-amz-copy-source-range"
+	sourceOwnerHeader       = "x-amz-source-expected-bucket-owner"
+	metadataDirectiveHeader = "x-amz-metadata-directive"
+	taggingDirectiveHeader  = "x-amz-tagging-directive"
+)
+
+// parseCopySource parses the value of copySourceHeader: a URL-encoded [/]BUCKET/KEY[?versionId=ID].
+func parseCopySource(value string) (source object.GetRequest, err error) {
+	encodedPath, rawQuery, _ := strings.Cut(value, "?")
+	path, pathErr := url.PathUnescape(encodedPath)
+	query, queryErr := parseQuery(rawQuery)
+	source.Bucket, source.Key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	if pathErr != nil || queryErr != nil || source.Key == "" || len(query) > 1 || len(query) == 1 && !query.Has("versionId") {
+		return source, apierror.InvalidArgument.Errorf("%s %q is not a URL-encoded BUCKET/KEY with an optional ?versionId=ID", copySourceHeader, value)
+	}
+	source.VersionID, err = parseVersionParameter(query)
+	return source, cmp.Or(err, ValidateBucketName(source.Bucket), validateKey(source.Key))
+}
+
+// resolveCopySource returns the read of a source that the caller may read. Its Check applies the conditions and limits.
+func (call *call) resolveCopySource() (object.GetRequest, error) {
+	source, err := parseCopySource(call.header.Get(copySourceHeader))
+	if err != nil {
+		return source, err
+	}
+	if call.request.ContentLength > 0 {
+		return source, apierror.InvalidRequest.Errorf("a request with %s cannot have a body", copySourceHeader)
+	}
+	if text := call.header.Get(copyRangeHeader); text != "" {
+		if source.Range = parseRange(text); source.Range == nil || source.Range.IsSuffix || source.Range.Last == math.MaxInt64 {
+			return source, apierror.InvalidArgument.Errorf("%s %q does not have the form bytes=FIRST-LAST", copyRangeHeader, text)
+		}
+	}
+	source.Check = func(version metadata.Object) error { return call.checkCopySource(version, source.Range) }
+	return source, cmp.Or(call.checkExpectedOwner(sourceOwnerHeader), call.requireAnyRight(source.Bucket, access.Read))
+}
+
+func (call *call) checkCopySource(version metadata.Object, byteRange *metadata.ByteRange) error {
+	if err := checkReadConditions(call.header, copyConditionPrefix, version); err != nil {
+		return apierror.PreconditionFailed.Errorf("%v", err)
+	}
+	if byteRange != nil && byteRange.Last >= version.Size {
+		return apierror.InvalidRange.Errorf("%s ends at byte %d, but the source has %d bytes", copyRangeHeader, byteRange.Last, version.Size)
+	}
+	if _, length, _ := byteRange.ResolveRange(version.Size); length > maxPayloadSize {
+		return apierror.InvalidRequest.Errorf("the source has %d bytes, above the maximum of %d per request; copy ranges of it with UploadPartCopy",
+			length, int64(maxPayloadSize))
+	}
+	return nil
+}
+
+// streamCopy passes the source version and its bytes to write, while it keeps the client's connection active.
+func (call *call) streamCopy(source object.GetRequest, write func(metadata.Object, object.Body) error) error {
+	download, err := call.backend.GetObject(call.ctx, source)
+	if errors.Is(err, metadata.ErrDeleteMarker) {
+		return apierror.InvalidRequest.Errorf("%v", err)
+	} else if err != nil {
+		return err
+	}
+	defer download.Body.Close()
+	if id := cmp.Or(download.Object.VersionID, source.VersionID); id != "" {
+		call.setHeader("x-amz-copy-source-version-id", string(id))
+	}
+	defer call.startKeepAlive()()
+	return download.StreamBody(func(body object.Body) error { return write(download.Object, body) })
+}
+
+// parseDirective reports whether the header selects the values in the request instead of those of the source.
+func (call *call) parseDirective(name string) (isReplaced bool, err error) {
+	switch value := call.header.Get(name); strings.ToUpper(value) {
+	case "", "COPY":
+		return false, nil
+	case "REPLACE":
+		return true, nil
+	default:
+		return false, apierror.InvalidArgument.Errorf("%s %q is neither COPY nor REPLACE", name, value)
+	}
+}
+
+// objectCopy is a CopyObject request.
+type objectCopy struct {
+	source object.GetRequest
+	// target has no Body, and has the attributes in the request.
+	target                         object.PutRequest
+	replacesMetadata, replacesTags bool
+	checksumAlgorithm              string
+}
+
+func (call *call) parseObjectCopy() (request objectCopy, err error) {
+	request.checksumAlgorithm = getChecksumAlgorithm(call.header)
+	if request.source, err = call.resolveCopySource(); err != nil {
+		return request, err
+	}
+	if request.target, err = call.parsePutRequest(); err != nil {
+		return request, err
+	}
+	if request.replacesMetadata, err = call.parseDirective(metadataDirectiveHeader); err != nil {
+		return request, err
+	}
+	if request.replacesTags, err = call.parseDirective(taggingDirectiveHeader); err != nil {
+		return request, err
+	}
+	if request.isOntoItself() && !request.replacesMetadata && request.checksumAlgorithm == "" && call.header.Get(storageClassHeader) == "" {
+		return request, apierror.InvalidRequest.Errorf("a copy of an object onto itself must change its metadata, checksum or storage class")
+	}
+	return request, nil
+}
+
+// isOntoItself reports whether the source is the current version of the target.
+func (request objectCopy) isOntoItself() bool {
+	return request.source.Bucket == request.target.Bucket && request.source.Key == request.target.Key && request.source.VersionID == ""
+}
+
+// buildWrite returns the write of a copy of version, without a body. The copy never inherits a retention period or legal hold.
+func (request objectCopy) buildWrite(version metadata.Object) object.PutRequest {
+	write := request.target
+	if !request.replacesMetadata {
+		write.Attributes.Headers = version.Attributes.Headers
+	}
+	if !request.replacesTags {
+		write.Attributes.Tags = version.Attributes.Tags
+	}
+	if request.isOntoItself() {
+		// Otherwise a change of metadata could undo a write, deletion or change of tags that is acknowledged during the copy.
+		write.Condition.IfContent = version.Content
+		write.Inherited = metadata.InheritedAttributes{Headers: !request.replacesMetadata, Tags: !request.replacesTags}
+	}
+	return write
+}
+
+func (call *call) storeCopy(request objectCopy) (version metadata.Object, err error) {
+	if request.isOntoItself() && request.checksumAlgorithm == "" {
+		if version, err = call.replaceAttributes(request); !errors.Is(err, metadata.ErrHasHistory) {
+			return version, err
+		}
+	}
+	err = call.streamCopy(request.source, func(source metadata.Object, body object.Body) (err error) {
+		write := request.buildWrite(source)
+		write.Body = body.AddChecksum(cmp.Or(request.checksumAlgorithm, source.Checksum.Algorithm))
+		version, err = call.backend.PutObject(call.ctx, write)
+		return err
+	})
+	return version, err
+}
+
+// replaceAttributes copies an object onto itself without moving its data, as rclone does to record a modification time.
+func (call *call) replaceAttributes(request objectCopy) (metadata.Object, error) {
+	source, err := call.backend.HeadObject(call.ctx, call.bucket, call.key, "")
+	if err != nil {
+		return source, err
+	}
+	if err := request.source.Check(source); err != nil {
+		return source, err
+	}
+	return call.backend.ReplaceAttributes(call.ctx, request.buildWrite(source))
+}
+
+type copyResult struct {
+	ETag, LastModified string
+	checksumFields
+}
+
+func (call *call) copyObject() error {
+	request, err := call.parseObjectCopy()
+	if err != nil {
+		return err
+	}
+	version, err := call.storeCopy(request)
+	if err != nil {
+		return err
+	}
+	call.setVersionHeaders(version)
+	return call.writeResult("CopyObjectResult", copyResult{quoteETag(version.ETag), formatTimestamp(version.ModifiedAt), newChecksumFields(version.Checksum)})
+}
+
+func (call *call) copyPart() error {
+	source, err := call.resolveCopySource()
+	if err != nil {
+		return err
+	}
+	target, err := call.fetchPartTarget()
+	if err != nil {
+		return err
+	}
+	var part metadata.Part
+	if err := call.streamCopy(source, func(_ metadata.Object, body object.Body) (err error) {
+		part, err = call.backend.UploadPart(call.ctx, target.address, target.number, body.AddChecksum(target.checksumAlgorithm))
+		return err
+	}); err != nil {
+		return err
+	}
+	return call.writeResult("CopyPartResult",
+		copyResult{quoteETag(part.ETag), formatTimestamp(part.ModifiedAt), checksumFields{Checksum: newChecksumElement(part.Checksum)}})
+}

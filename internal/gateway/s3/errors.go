@@ -1,0 +1,95 @@
+package s3
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/cluster/access"
+	"restripe/internal/gateway/object"
+	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/metadata"
+	"restripe/internal/metadata/lifecycle"
+)
+
+var codeByKind = map[errkind.Kind]apierror.Code{
+	metadata.ErrNoSuchBucket:       apierror.NoSuchBucket,
+	metadata.ErrBucketExists:       apierror.BucketAlreadyOwnedByYou,
+	metadata.ErrBucketNameTaken:    apierror.BucketAlreadyExists,
+	metadata.ErrTooManyBuckets:     apierror.TooManyBuckets,
+	access.ErrForeignBucket:        apierror.AccessDenied,
+	metadata.ErrBucketNotEmpty:     apierror.BucketNotEmpty,
+	metadata.ErrNoSuchKey:          apierror.NoSuchKey,
+	lifecycle.ErrMalformed:         apierror.MalformedXML,
+	lifecycle.ErrInvalidValue:      apierror.InvalidArgument,
+	metadata.ErrNoSuchVersion:      apierror.NoSuchVersion,
+	metadata.ErrDeleteMarker:       apierror.MethodNotAllowed,
+	metadata.ErrLocked:             apierror.AccessDenied,
+	metadata.ErrInvalidBucketState: apierror.InvalidBucketState,
+	metadata.ErrNoSuchUpload:       apierror.NoSuchUpload,
+	metadata.ErrInvalidPart:        apierror.InvalidPart,
+	metadata.ErrPartTooSmall:       apierror.EntityTooSmall,
+	metadata.ErrPreconditionFailed: apierror.PreconditionFailed,
+	metadata.ErrBadChecksum:        apierror.BadDigest,
+	object.ErrBadDigest:            apierror.BadDigest,
+	object.ErrIncompleteBody:       apierror.IncompleteBody,
+	object.ErrInvalidRange:         apierror.InvalidRange,
+	errkind.Unavailable:            apierror.ServiceUnavailable,
+	errkind.NoSpace:                apierror.InsufficientStorage,
+	errkind.Invalid:                apierror.InvalidRequest,
+}
+
+type errorResult struct {
+	Code      string
+	Message   string
+	Resource  string
+	RequestID string `xml:"RequestId"`
+}
+
+// convertError returns the S3 form of err. The text of an unclassified error goes to the log, not to the client.
+func (call *call) convertError(err error) *apierror.Error {
+	if apiError, isAPIError := errors.AsType[*apierror.Error](err); isAPIError {
+		return apiError
+	}
+	if code, isMapped := codeByKind[errkind.GetKind(err)]; isMapped {
+		return &apierror.Error{Code: code, Message: err.Error()}
+	}
+	call.logFailure(err)
+	return &apierror.Error{Code: apierror.InternalError, Message: "internal error; the gateway log has the cause under request ID " + call.requestID}
+}
+
+func (call *call) logFailure(err error) {
+	level := slog.LevelError
+	if isDisconnected := call.response.err != nil || call.ctx.Err() != nil && errors.Is(err, context.Canceled); isDisconnected {
+		level = slog.LevelDebug
+	}
+	slog.Log(call.ctx, level, "S3 request failed",
+		"request_id", call.requestID, "method", call.request.Method, "bucket", call.bucket, "key", call.key, "error", err)
+}
+
+func (call *call) writeError(err error) {
+	apiError := call.convertError(err)
+	call.errorCode = apiError.Code.Name
+	if apiError.Code == apierror.NotModified {
+		call.response.WriteHeader(apiError.Code.Status)
+		return
+	}
+	if !errors.Is(call.body.err, io.EOF) {
+		// Otherwise net/http would wait for the rest of the body before it sends the response.
+		call.setHeader("Connection", "close")
+	}
+	result := errorResult{Code: apiError.Code.Name, Message: apiError.Message, Resource: call.request.URL.EscapedPath(), RequestID: call.requestID}
+	if err := call.writeDocument(apiError.Code.Status, "Error", result); err != nil {
+		call.abortResponse(err)
+	}
+}
+
+// abortResponse closes the connection, so that the client cannot take a partial response for a complete one.
+func (call *call) abortResponse(err error) {
+	call.logFailure(err)
+	call.errorCode = abortedErrorCode
+	panic(http.ErrAbortHandler)
+}

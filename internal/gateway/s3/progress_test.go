@@ -1,0 +1,152 @@
+package s3
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/gateway/object"
+	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/metadata"
+)
+
+// pipeListener accepts in-memory connections, whose deadlines follow the simulated clock of synctest.
+type pipeListener chan net.Conn
+
+func (listener pipeListener) Accept() (net.Conn, error) {
+	if connection, isOpen := <-listener; isOpen {
+		return connection, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (listener pipeListener) Close() error { close(listener); return nil }
+func (pipeListener) Addr() net.Addr        { return &net.UnixAddr{Name: "pipe"} }
+
+// slowBackend takes longer than every timeout before and after a write, and fails if its context ends.
+type slowBackend struct{ *memoryBackend }
+
+func (backend slowBackend) PutObject(ctx context.Context, request object.PutRequest) (metadata.Object, error) {
+	time.Sleep(10 * progressTimeout)
+	version, err := backend.memoryBackend.PutObject(ctx, request)
+	time.Sleep(10 * progressTimeout)
+	if err != nil {
+		return version, err
+	}
+	return version, ctx.Err()
+}
+
+func runWithPipe(t *testing.T, test func(t *testing.T, fixture *fixture, connection net.Conn)) {
+	synctest.Test(t, func(t *testing.T) {
+		backend := newMemoryBackend()
+		require.NoError(t, backend.CreateBucket(t.Context(), testBucket))
+		server, listener := NewServer(slowBackend{backend}, testOptions), make(pipeListener)
+		go func() { _ = server.Serve(listener) }()
+		clientEnd, serverEnd := net.Pipe()
+		listener <- serverEnd
+		defer func() { require.NoError(t, server.Shutdown(t.Context())) }()
+		defer clientEnd.Close()
+		test(t, &fixture{t: t, backend: backend}, clientEnd)
+	})
+}
+
+func writeText(t *testing.T, connection net.Conn, text string) {
+	_, err := io.WriteString(connection, text)
+	require.NoError(t, err)
+}
+
+func TestSlowUploadSucceeds(t *testing.T) {
+	runWithPipe(t, func(t *testing.T, fixture *fixture, connection net.Conn) {
+		for _, content := range []string{newContent, ""} {
+			head, body := rawRequest{method: http.MethodPut, target: "/bucket/key", body: content}.encodeRequest()
+			writeText(t, connection, head)
+			for _, character := range body {
+				time.Sleep(progressTimeout - time.Second)
+				writeText(t, connection, string(character))
+			}
+			require.Equal(t, http.StatusOK, readResponse(connection, http.MethodPut).status)
+			fixture.requireContent("key", content)
+		}
+	})
+}
+
+func TestStalledUploadTimesOut(t *testing.T) {
+	runWithPipe(t, func(t *testing.T, fixture *fixture, connection net.Conn) {
+		fixture.storeObject("key", oldContent)
+		head, body := newPutRequest(signedChunksMode).encodeRequest()
+		writeText(t, connection, head+body[:len(body)-1])
+		readResponse(connection, http.MethodPut).requireCode(t, apierror.RequestTimeout)
+		fixture.requireContent("key", oldContent)
+	})
+}
+
+func TestSlowFormFieldsTimeOut(t *testing.T) {
+	runWithPipe(t, func(t *testing.T, _ *fixture, connection net.Conn) {
+		startedAt := time.Now()
+		writeText(t, connection, "POST /bucket HTTP/1.1\r\nHost: localhost\r\nContent-Type: multipart/form-data; boundary=b\r\nContent-Length: 1000\r\n\r\n")
+		time.Sleep(headerTimeout - time.Second)
+		writeText(t, connection, "--b")
+		readResponse(connection, http.MethodPost).requireCode(t, apierror.RequestTimeout)
+		assert.Equal(t, headerTimeout, time.Since(startedAt))
+	})
+}
+
+func TestStalledConnectionIsClosed(t *testing.T) {
+	for name, encodeRequest := range map[string]func() string{
+		"partial header":       func() string { return "GET / HTTP/1.1\r\n" },
+		"unauthenticated body": func() string { return "PUT /bucket/key HTTP/1.1\r\nHost: localhost\r\nContent-Length: 10\r\n\r\n" },
+		"ignored body": func() string {
+			head, _ := rawRequest{method: http.MethodGet, target: "/", body: "never sent"}.encodeRequest()
+			return head
+		},
+		"idle": func() string {
+			head, _ := rawRequest{method: http.MethodGet, target: "/"}.encodeRequest()
+			return head
+		},
+	} {
+		runWithPipe(t, func(t *testing.T, _ *fixture, connection net.Conn) {
+			require.NoError(t, connection.SetReadDeadline(time.Now().Add(idleTimeout+time.Second)))
+			writeText(t, connection, encodeRequest())
+			_, err := io.ReadAll(connection)
+			assert.NoError(t, err, name)
+		})
+	}
+}
+
+// delayedReader sleeps before each burst, which is large enough for the response header and one write.
+type delayedReader struct {
+	source        io.Reader
+	delay         time.Duration
+	remainingSize int
+}
+
+func (reader *delayedReader) Read(buffer []byte) (int, error) {
+	if reader.remainingSize == 0 {
+		time.Sleep(reader.delay)
+		reader.remainingSize = maxTransferSize + 8<<10
+	}
+	count, err := reader.source.Read(buffer[:min(len(buffer), reader.remainingSize)])
+	reader.remainingSize -= count
+	return count, err
+}
+
+func TestDownloadTimesOutOnlyWithoutProgress(t *testing.T) {
+	content := strings.Repeat("x", 4<<20)
+	for delay, isComplete := range map[time.Duration]bool{progressTimeout - time.Second: true, progressTimeout + time.Second: false} {
+		runWithPipe(t, func(t *testing.T, fixture *fixture, connection net.Conn) {
+			fixture.storeObject("key", content)
+			head, _ := rawRequest{method: http.MethodGet, target: "/bucket/key"}.encodeRequest()
+			writeText(t, connection, head)
+			response := readResponse(&delayedReader{source: connection, delay: delay}, http.MethodGet)
+			assert.Equal(t, isComplete, response.err == nil && response.body == content, "delay %s: %v", delay, response.err)
+		})
+	}
+}

@@ -1,0 +1,140 @@
+// Package s3 serves the S3 HTTP API on top of a Backend.
+package s3
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"time"
+
+	"restripe/internal/base/budget"
+	"restripe/internal/gateway/s3/sigv4"
+)
+
+const (
+	headerTimeout = 30 * time.Second
+	// idleTimeout exceeds the 90 seconds of Go's default transport, so that the client closes first and no
+	// request races with the close.
+	idleTimeout = 2 * time.Minute
+)
+
+// Options configure a server.
+type Options struct {
+	Keys KeyStore
+	// GetTime returns the cluster time, against which signatures and retention dates are checked.
+	GetTime func(context.Context) (time.Time, error)
+	// Domain, in lower case, enables virtual-host addressing as BUCKET.Domain. Path-style addressing always works.
+	Domain string
+	// AccessLog, if set, gets one record per request.
+	AccessLog slog.Handler
+	// Observe, if set, is called at the end of each request.
+	Observe func(Outcome)
+	// IsBackendSaturated, if set, makes new requests queue, as a saturated CPU does.
+	IsBackendSaturated func() bool
+}
+
+// NewServer returns an HTTP server for the S3 API. The caller supplies the listener and any TLS configuration.
+func NewServer(backend Backend, options Options) *http.Server {
+	// S3 clients expect HTTP/1.1, and HTTP/2 would put their parallel transfers on one TCP connection.
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	readQueue, writeQueue := budget.NewRequestQueue(options.IsBackendSaturated), budget.NewRequestQueue(options.IsBackendSaturated)
+	return &http.Server{
+		Handler:                      handler{backend, options, readQueue, writeQueue, newDocumentMemory(), newDocumentMemory()},
+		Protocols:                    &protocols,
+		DisableGeneralOptionsHandler: true,
+		ReadHeaderTimeout:            headerTimeout,
+		IdleTimeout:                  idleTimeout,
+		MaxHeaderBytes:               maxRequestHeaderSize,
+		ErrorLog:                     slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
+	}
+}
+
+// handler does not use http.ServeMux, which would remove "//" and ".." from keys.
+type handler struct {
+	backend Backend
+	options Options
+	// A read never queues behind uploads.
+	readQueue, writeQueue   *budget.RequestQueue
+	readMemory, writeMemory *documentMemory
+}
+
+func (handler handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
+	// net/http omits the interim response for an empty body, and botocore then misparses the next response
+	// on the connection.
+	if httpRequest.ContentLength == 0 && strings.EqualFold(httpRequest.Header.Get("Expect"), "100-continue") {
+		writer.WriteHeader(http.StatusContinue)
+	}
+	call := &call{
+		backend: handler.backend, keys: handler.options.Keys, getTime: handler.options.GetTime, ctx: httpRequest.Context(), request: httpRequest,
+		body: newProgressReader(writer, httpRequest), response: newProgressWriter(writer),
+		requestID: fmt.Sprintf("%016X", rand.Uint64()),
+	}
+	if log := handler.options.AccessLog; log != nil {
+		defer call.logRequest(log, time.Now())
+	}
+	if observe := handler.options.Observe; observe != nil {
+		defer call.reportOutcome(observe, time.Now())
+	}
+	call.setHeader("x-amz-request-id", call.requestID)
+	if err := handler.admitAndDispatch(call); err != nil {
+		call.writeError(err)
+	}
+	// net/http flushes the buffered part of the response after the handler has returned.
+	call.response.extendDeadline()
+}
+
+func (handler handler) admitAndDispatch(call *call) error {
+	queue := handler.writeQueue
+	call.memory = handler.writeMemory
+	if method := call.request.Method; method == http.MethodGet || method == http.MethodHead {
+		queue, call.memory = handler.readQueue, handler.readMemory
+	}
+	releaseSlot, err := queue.AdmitRequest(call.ctx)
+	if err != nil {
+		return err
+	}
+	defer releaseSlot()
+	defer call.releaseDecodedMemory()
+	// From there on the client sets the pace.
+	call.response.onFirstWrite = releaseSlot
+	return call.dispatchRequest(handler.options.Domain)
+}
+
+func (call *call) dispatchRequest(domain string) (err error) {
+	if err := call.updateTime(); err != nil {
+		return err
+	}
+	if boundary := call.getFormBoundary(); boundary != "" {
+		return call.postObject(domain, boundary)
+	}
+	if call.query, err = parseQuery(call.request.URL.RawQuery); err != nil {
+		return err
+	}
+	if call.signature, err = sigv4.VerifyRequest(call.request, call.query, call, call.now); err != nil {
+		return err
+	}
+	call.header = mergeQueryHeaders(call.request.Header, call.query)
+	scope, err := call.parseAddress(domain)
+	if err != nil {
+		return err
+	}
+	route, err := findRoute(call.request.Method, scope, call.query, call.header)
+	if err != nil {
+		return err
+	}
+	call.subresource = route.subresource
+	if err := call.admitRoute(route); err != nil {
+		return err
+	}
+	return route.handle(call)
+}
+
+// admitRoute checks the rights of the caller, and that the route implements every restricted header.
+func (call *call) admitRoute(route *route) error {
+	return cmp.Or(call.authorizeRoute(route), call.checkExpectedOwner(expectedOwnerHeader), call.rejectExposedEncryptionKey(), route.checkHeaders(call.header))
+}

@@ -1,0 +1,81 @@
+package s3
+
+import (
+	"bytes"
+	"encoding/xml"
+	"fmt"
+	"iter"
+	"strings"
+
+	"restripe/internal/gateway/s3/apierror"
+)
+
+// maxConfigurationSize bounds a document whose content is stored.
+const maxConfigurationSize = 1 << 20
+
+// textSuffix follows the path of an element that has text.
+const textSuffix = "/#text"
+
+// iteratePaths yields the path of names of each element in a well-formed document, and that of each text.
+func iteratePaths(document []byte) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		decoder := newBoundedDecoder(document)
+		var names []string
+		for token, err := decoder.Token(); err == nil; token, err = decoder.Token() {
+			switch element := token.(type) {
+			case xml.StartElement:
+				names = append(names, element.Name.Local)
+				if !yield(strings.Join(names, "/")) {
+					return
+				}
+			case xml.CharData:
+				if len(bytes.TrimSpace(element)) > 0 && len(names) > 0 && !yield(strings.Join(names, "/")+textSuffix) {
+					return
+				}
+			case xml.EndElement:
+				names = names[:len(names)-1]
+			}
+		}
+	}
+}
+
+// decodeStrictly is decodeDocument that refuses an element which decoding drops, because target lacks it or
+// holds it only once. It finds those by encoding target again, so no field of target may have omitempty.
+func decodeStrictly(document []byte, target any) error {
+	if len(document) > maxConfigurationSize {
+		return apierror.MaxMessageLengthExceeded.Errorf("the XML document is longer than the maximum of %d bytes", maxConfigurationSize)
+	}
+	if err := decodeDocument(document, target); err != nil {
+		return err
+	}
+	encoded, err := xml.Marshal(target)
+	if err != nil {
+		return fmt.Errorf("encode the decoded XML document: %w", err)
+	}
+	keptCounts := map[string]int{}
+	for path := range iteratePaths(encoded) {
+		keptCounts[path]++
+	}
+	for path := range iteratePaths(document) {
+		remainingCount, isKept := keptCounts[path]
+		switch parent, isText := strings.CutSuffix(path, textSuffix); {
+		case isText && !isKept:
+			return apierror.MalformedXML.Errorf("XML element %q has unexpected text", parent)
+		case !isKept:
+			return apierror.NotImplemented.Errorf("XML element %q is not implemented", path)
+		case !isText && remainingCount == 0:
+			return apierror.MalformedXML.Errorf("XML element %q is repeated", path)
+		}
+		keptCounts[path]--
+	}
+	return nil
+}
+
+// decodeBody reads the XML body of the request into target, with decodeStrictly.
+func (call *call) decodeBody(target any) error {
+	document, err := call.readDocument()
+	if err != nil {
+		return err
+	}
+	return decodeStrictly(document, target)
+}

@@ -1,0 +1,50 @@
+package s3
+
+import (
+	"cmp"
+	"net/http"
+	"strings"
+
+	"restripe/internal/cluster/access"
+	"restripe/internal/gateway/s3/apierror"
+)
+
+// absentConfigurations maps the subresource of each bucket configuration that cannot be set to the error code
+// with which S3 reports its absence. Tools that inspect a bucket expect those.
+var absentConfigurations = map[string]string{
+	"cors":              "NoSuchCORSConfiguration",
+	"encryption":        "ServerSideEncryptionConfigurationNotFoundError",
+	"policy":            "NoSuchBucketPolicy",
+	"publicAccessBlock": "NoSuchPublicAccessBlockConfiguration",
+	"replication":       "ReplicationConfigurationNotFoundError",
+	"website":           "NoSuchWebsiteConfiguration",
+}
+
+// listAbsentConfigurationRoutes returns the routes that read and delete those configurations.
+func listAbsentConfigurationRoutes() (routes []route) {
+	for subresource, codeName := range absentConfigurations {
+		reportAbsence := func(call *call) error {
+			code := apierror.Code{Name: codeName, Status: http.StatusNotFound}
+			return cmp.Or(call.requireResource(), code.Errorf("bucket %q has no %s configuration", call.bucket, subresource))
+		}
+		deleteNothing := func(call *call) error { return call.writeNoContent(call.requireResource()) }
+		routes = append(routes,
+			route{http.MethodGet, bucketScope, subresource, nil, nil, reportAbsence, access.AllRights},
+			route{http.MethodDelete, bucketScope, subresource, nil, nil, deleteNothing, access.Manage})
+	}
+	return routes
+}
+
+// rejectExposedEncryptionKey answers a customer-provided key on a connection without TLS as S3 does. With TLS,
+// such a request gets NotImplemented like any other for encryption.
+func (call *call) rejectExposedEncryptionKey() error {
+	if call.request.TLS != nil {
+		return nil
+	}
+	for name := range call.header {
+		if strings.HasSuffix(name, "-Server-Side-Encryption-Customer-Key") {
+			return apierror.InvalidArgument.Errorf("header %s needs HTTPS, and server-side encryption is not implemented", strings.ToLower(name))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,44 @@
+package s3
+
+import "restripe/internal/base/budget"
+
+const (
+	transferMemoryBytes = 32 << 20
+	decodedMemoryBytes  = 64 << 20
+	// maxUnchargedBytes is about the memory of a request's headers and connection. Smaller requests never wait.
+	maxUnchargedBytes = 128 << 10
+
+	// A request document is charged for its copy, the decoder's buffer, its strings, the messages to the tablets
+	// and the result. An entry of a listing is charged for a key of maxKeySize, fetched twice.
+	chargePerDocumentByte = 6
+	chargePerDocumentTag  = 256
+	chargePerListedEntry  = 2 * maxKeySize
+)
+
+// documentMemory bounds the memory of XML requests and responses. A request acquires from the fields in their
+// order and from decoded only once, so no wait is circular. It holds nothing of decoded while it waits for its client.
+type documentMemory struct {
+	received *budget.BufferPool
+	decoded  *budget.Pool
+	sent     *budget.BufferPool
+}
+
+func newDocumentMemory() *documentMemory {
+	return &documentMemory{budget.NewBufferPool(transferMemoryBytes), budget.NewPool(decodedMemoryBytes), budget.NewBufferPool(transferMemoryBytes)}
+}
+
+// acquireDecodedMemory waits for byteCount bytes, which the call holds until it has encoded its response.
+func (call *call) acquireDecodedMemory(byteCount int) (err error) {
+	if byteCount > maxUnchargedBytes {
+		call.decodedGrant, err = call.memory.decoded.AcquireBytes(call.ctx, int64(byteCount))
+	}
+	return err
+}
+
+// releaseDecodedMemory may be called repeatedly.
+func (call *call) releaseDecodedMemory() {
+	if call.decodedGrant.Pool != nil {
+		call.decodedGrant.ReleaseBytes()
+		call.decodedGrant = budget.Grant{}
+	}
+}

@@ -1,0 +1,198 @@
+package shardstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"restripe/internal/base/qos"
+	"restripe/internal/shard"
+)
+
+// checkpointInterval is below the 30 seconds after which Linux writes back all files at once. A checkpoint
+// syncs one file at a time, so that client I/O does not queue behind all of them.
+const checkpointInterval = 20 * time.Second
+
+var allBlocks = shard.NewRanges(0, math.MaxInt64)
+
+// shardErrors holds the shards whose journaled writes could not be made durable in their files.
+type shardErrors map[shard.ID]error
+
+// startCheckpoints returns a function that runs a last checkpoint.
+func (journal *journal) startCheckpoints() (stop func()) {
+	stopped := make(chan struct{})
+	var loop sync.WaitGroup
+	loop.Go(func() {
+		for {
+			select {
+			case <-stopped:
+				journal.runCheckpointOrWarn(true)
+				return
+			case <-journal.checkpointRequests:
+				journal.runCheckpointOrWarn(false)
+			case <-time.After(checkpointInterval):
+				journal.runCheckpointOrWarn(true)
+			}
+		}
+	})
+	return sync.OnceFunc(func() {
+		close(stopped)
+		loop.Wait()
+	})
+}
+
+func (journal *journal) runCheckpointOrWarn(includesActive bool) {
+	if _, err := journal.runCheckpoint(includesActive); err != nil {
+		slog.Warn("the journal keeps its records because a checkpoint failed", "directory", journal.store.path, "error", err)
+	}
+}
+
+// hasOverlap reports whether a replay could write any of ranges. It accepts a nil journal.
+func (journal *journal) hasOverlap(id shard.ID, ranges shard.Ranges) bool {
+	if journal == nil {
+		return false
+	}
+	journal.mutex.Lock()
+	defer journal.mutex.Unlock()
+	return slices.ContainsFunc(journal.segments[:], func(segment *journalSegment) bool {
+		journaled := segment.shards[id]
+		return segment.needsLoad || journaled != nil && slices.ContainsFunc(journaled.ranges, func(written shard.Range) bool {
+			return slices.ContainsFunc(ranges, func(other shard.Range) bool {
+				return other.Start < written.GetEnd() && written.Start-other.Start < other.Count
+			})
+		})
+	})
+}
+
+// flushOverlap returns nil once the earlier writes to ranges are durable in the shard file and have left the journal.
+// The caller must not hold the shard's file.
+func (journal *journal) flushOverlap(id shard.ID, ranges shard.Ranges) error {
+	if !journal.hasOverlap(id, ranges) {
+		return nil
+	}
+	failures, err := journal.runCheckpoint(true)
+	if err == nil || failures[id] != nil || !journal.hasOverlap(id, ranges) {
+		return failures[id]
+	}
+	// The error is not wrapped, because it says nothing about this shard's data.
+	return fmt.Errorf("checkpoint the journal: %s", err.Error())
+}
+
+// runCheckpoint empties the closed segments. With includesActive, it first closes all that have records.
+func (journal *journal) runCheckpoint(includesActive bool) (failures shardErrors, err error) {
+	journal.checkpointMutex.Lock()
+	defer journal.checkpointMutex.Unlock()
+	var closed []*journalSegment
+	journal.appendMutex.Lock()
+	for _, segment := range journal.segments {
+		if segment.isClosed = segment.isClosed || includesActive && len(segment.shards) > 0; segment.isClosed {
+			closed = append(closed, segment)
+		}
+	}
+	journal.appendMutex.Unlock()
+	failures = shardErrors{}
+	for _, segment := range closed {
+		err = errors.Join(err, journal.emptySegment(segment, failures))
+	}
+	return failures, journal.store.health.observeError(err)
+}
+
+func (journal *journal) emptySegment(segment *journalSegment, failures shardErrors) error {
+	if err := journal.loadSegment(segment); err != nil {
+		return err
+	}
+	stale := map[shard.ID][]journalRecord{}
+	for id, journaled := range segment.shards {
+		if journal.store.syncCachedChanges(id, journaled.cached) != nil {
+			stale[id] = nil
+		}
+	}
+	if err := journal.replayShards(segment, stale, failures); err != nil {
+		return err
+	}
+	if len(segment.shards) > 0 {
+		if err := segment.resetFile(journal.directory); err != nil {
+			return err
+		}
+	}
+	journal.appendMutex.Lock()
+	defer journal.appendMutex.Unlock()
+	journal.mutex.Lock()
+	defer journal.mutex.Unlock()
+	clear(segment.shards)
+	segment.isClosed = false
+	return nil
+}
+
+func (journal *journal) loadSegment(segment *journalSegment) error {
+	if !segment.needsLoad {
+		return nil
+	}
+	err := segment.loadFile(journal.directory, func(record journalRecord) {
+		journal.mutex.Lock()
+		defer journal.mutex.Unlock()
+		segment.addRecord(record, cacheState{})
+	})
+	journal.mutex.Lock()
+	defer journal.mutex.Unlock()
+	segment.needsLoad = err != nil
+	return err
+}
+
+// replayShards collects the records of the shards that are keys of stale, and writes them to their files again.
+func (journal *journal) replayShards(segment *journalSegment, stale map[shard.ID][]journalRecord, failures shardErrors) error {
+	if len(stale) == 0 {
+		return nil
+	}
+	_, err := segment.scanRecords(func(record journalRecord) {
+		if records, isStale := stale[record.id]; isStale {
+			stale[record.id] = append(records, record)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for id := range stale {
+		if replayErr := journal.store.replayRecords(id, stale[id]); replayErr != nil {
+			failures[id], err = replayErr, errors.Join(err, replayErr)
+		}
+	}
+	return err
+}
+
+var errCacheLost = errors.New("the page cache may have lost journaled writes")
+
+func (store *Store) syncCachedChanges(id shard.ID, cached cacheState) error {
+	return store.handles.runWithFile(id, false, func(file *shardFile) error {
+		if file != cached.file {
+			return errCacheLost
+		}
+		return file.waitForSync(cached.failedCount)
+	})
+}
+
+// replayRecords never creates a file. It existed durably before its first record, so a missing one has been deleted.
+func (store *Store) replayRecords(id shard.ID, records []journalRecord) error {
+	err := store.handles.runWithFile(id, false, func(file *shardFile) error {
+		return file.commitChange(func() error {
+			var transfers []transfer
+			for _, record := range records {
+				planned, err := store.planReplay(file, record)
+				if err != nil {
+					return err
+				}
+				transfers = append(transfers, planned...)
+			}
+			return errors.Join(store.runWrites(qos.ClassClient, file, transfers), store.space.updateUsage(id, file))
+		})
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

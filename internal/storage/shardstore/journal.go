@@ -1,0 +1,227 @@
+package shardstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	pool "github.com/libp2p/go-buffer-pool"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/shard"
+)
+
+const (
+	journalFormatVersion = 1
+	journalNamePrefix    = "journal-"
+	// maxJournaledBlocks is the largest write for which a shared sync is worth writing the bytes twice.
+	maxJournaledBlocks = 32
+	// maxJournalFileBytes bounds each of the two files, and journalReserveFraction does so on a small disk.
+	maxJournalFileBytes    = 32 << 20
+	journalReserveFraction = 8
+)
+
+var errJournalFull = errors.New("the journal has no room")
+
+// journal makes small client writes to different shards durable with one sequential write and one sync.
+//
+// A journaled write is also applied to its shard file, unsynced, so readers find it there. A checkpoint syncs those
+// files and then resets the segment. Whatever removes a block or writes it again first calls flushOverlap, so
+// a block has at most one record, and replay is idempotent and needs no order.
+type journal struct {
+	store        *Store
+	directory    Directory
+	maxFileBytes int64
+	segments     [2]*journalSegment
+
+	// mutex guards pending and the shards of each segment.
+	mutex   sync.Mutex
+	pending *journalBatch
+	// appendMutex guards activeIndex, isClosed of each segment, and the files of the segments that are not closed.
+	appendMutex sync.Mutex
+	activeIndex int
+	// checkpointMutex guards the files of the closed segments.
+	checkpointMutex    sync.Mutex
+	checkpointRequests chan struct{}
+	stopCheckpoints    func()
+}
+
+// journalSegment takes batches until it is closed, and again after its checkpoint.
+type journalSegment struct {
+	journalFile
+	isClosed bool
+	// needsLoad is true while the records of an earlier process are unknown. journal.mutex guards it.
+	needsLoad bool
+	shards    map[shard.ID]*journaledShard
+}
+
+// journaledShard describes the records of one shard in one segment.
+type journaledShard struct {
+	// ranges is unordered.
+	ranges []shard.Range
+	// cached holds all of the records, or is zero.
+	cached cacheState
+}
+
+// cacheState identifies unsynced changes. They are intact as long as file is open and has had no further failed sync.
+type cacheState struct {
+	file        *shardFile
+	failedCount uint64
+}
+
+// journalBatch collects the writes that arrive during the sync of the previous batch.
+type journalBatch struct {
+	records []journalRecord
+	states  []cacheState
+	done    chan struct{}
+	err     error
+}
+
+// openJournal replays what a crash has left, and starts the checkpoints.
+func openJournal(store *Store, directory Directory, reservedBytes int64) (*journal, error) {
+	opened := &journal{
+		store: store, directory: directory, checkpointRequests: make(chan struct{}, 1),
+		maxFileBytes: min(maxJournalFileBytes, roundUpToPage(reservedBytes/journalReserveFraction)),
+	}
+	for index := range opened.segments {
+		name := fmt.Sprintf("%s%d.v%d", journalNamePrefix, index, journalFormatVersion)
+		opened.segments[index] = &journalSegment{journalFile: journalFile{name: name}, shards: map[shard.ID]*journaledShard{}}
+	}
+	if err := opened.findSegments(); err != nil {
+		return nil, errors.Join(err, opened.closeFiles())
+	}
+	// Other failures are retried. A node with a damaged journal would stay up and never pass an audit.
+	if failures, err := opened.runCheckpoint(true); len(failures) == 0 && matchesAnyError(err, deviceErrors) {
+		return nil, errors.Join(fmt.Errorf("replay the journal: %w", err), opened.closeFiles())
+	}
+	opened.stopCheckpoints = opened.startCheckpoints()
+	return opened, nil
+}
+
+func (journal *journal) findSegments() error {
+	names, err := journal.directory.ListFiles()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		index := slices.IndexFunc(journal.segments[:], func(segment *journalSegment) bool { return segment.name == name })
+		if index >= 0 {
+			journal.segments[index].isClosed, journal.segments[index].needsLoad = true, true
+		} else if strings.HasPrefix(name, journalNamePrefix) {
+			return errkind.Invalid.Errorf("file %s is not of journal format %d, the only one that this version supports", name, journalFormatVersion)
+		}
+	}
+	// A killed process may have left a directory entry unsynced.
+	return journal.directory.Sync()
+}
+
+func (journal *journal) closeFiles() (err error) {
+	journal.checkpointMutex.Lock()
+	defer journal.checkpointMutex.Unlock()
+	for _, segment := range journal.segments {
+		for _, file := range []File{segment.File, segment.batchWriter} {
+			if file != nil {
+				err = errors.Join(err, file.Close())
+			}
+		}
+	}
+	return errors.Join(err, journal.directory.Close())
+}
+
+func (segment *journalSegment) addRecord(record journalRecord, cached cacheState) {
+	journaled := segment.shards[record.id]
+	if journaled == nil {
+		journaled = &journaledShard{cached: cached}
+		segment.shards[record.id] = journaled
+	} else if journaled.cached != cached {
+		journaled.cached = cacheState{}
+	}
+	journaled.ranges = append(journaled.ranges, record.blocks)
+}
+
+// acceptsWrite accepts a nil journal.
+func (journal *journal) acceptsWrite(class qos.Class, ranges shard.Ranges) bool {
+	return journal != nil && class == qos.ClassClient && len(ranges) == 1 && ranges[0].Count <= maxJournaledBlocks
+}
+
+// appendRecord returns nil once record is durable. It never waits for a checkpoint.
+func (journal *journal) appendRecord(record journalRecord, cached cacheState) error {
+	journal.mutex.Lock()
+	isLeader := journal.pending == nil
+	if isLeader {
+		journal.pending = &journalBatch{done: make(chan struct{})}
+	}
+	batch := journal.pending
+	batch.records, batch.states = append(batch.records, record), append(batch.states, cached)
+	journal.mutex.Unlock()
+	if isLeader {
+		journal.appendMutex.Lock()
+		journal.mutex.Lock()
+		journal.pending = nil
+		journal.mutex.Unlock()
+		batch.err = journal.writeBatchLocked(batch)
+		journal.appendMutex.Unlock()
+		close(batch.done)
+	}
+	<-batch.done
+	return batch.err
+}
+
+func (journal *journal) writeBatchLocked(batch *journalBatch) error {
+	maxBytes := batchHeaderSize
+	for _, record := range batch.records {
+		maxBytes += recordHeaderSize + 255 + len(record.entries) + len(record.payload)
+	}
+	encoded, allocation := allocateAligned(int(roundUpToPage(int64(maxBytes))))
+	defer pool.Put(allocation)
+	encoded = encoded[:batchHeaderSize]
+	for _, record := range batch.records {
+		encoded = record.appendEncoding(encoded)
+	}
+	segment, err := journal.selectSegmentLocked(int64(len(encoded)))
+	if err != nil {
+		return err
+	}
+	// A batch that fails may reach the disk all the same.
+	journal.mutex.Lock()
+	for index, record := range batch.records {
+		segment.addRecord(record, batch.states[index])
+	}
+	journal.mutex.Unlock()
+	writtenBytes, err := segment.appendBatch(journal.directory, encoded, journal.maxFileBytes)
+	journal.store.byteCounts[qos.ClassClient].written.Add(int64(writtenBytes))
+	if err != nil {
+		journal.closeSegmentLocked(segment)
+	}
+	return journal.store.health.observeError(err)
+}
+
+func (journal *journal) selectSegmentLocked(batchBytes int64) (*journalSegment, error) {
+	if journalHeaderSize+batchBytes > journal.maxFileBytes {
+		return nil, errJournalFull
+	}
+	for range journal.segments {
+		switch segment := journal.segments[journal.activeIndex]; {
+		case segment.isClosed:
+		case segment.endOffset == 0:
+			return segment, segment.resetFile(journal.directory)
+		case segment.endOffset+batchBytes <= journal.maxFileBytes:
+			return segment, nil
+		default:
+			journal.closeSegmentLocked(segment)
+		}
+		journal.activeIndex = (journal.activeIndex + 1) % len(journal.segments)
+	}
+	return nil, errJournalFull
+}
+
+func (journal *journal) closeSegmentLocked(segment *journalSegment) {
+	segment.isClosed = true
+	select {
+	case journal.checkpointRequests <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,205 @@
+package shardstore
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"restripe/internal/base/blockingio"
+)
+
+// statBlockSize is the unit of stx_blocks, in bytes.
+const statBlockSize = 512
+
+// OSFileSystem is the FileSystem of the operating system.
+type OSFileSystem struct{}
+
+// OpenDirectory implements FileSystem.
+func (OSFileSystem) OpenDirectory(path string) (Directory, error) {
+	if err := createDirectory(filepath.Clean(path)); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return nil, err
+	}
+	return osDirectory{file}, nil
+}
+
+// createDirectory syncs the parent even if path exists, because its creator may have been killed before doing so.
+func createDirectory(path string) error {
+	parentPath := filepath.Dir(path)
+	err := os.Mkdir(path, 0o700)
+	if errors.Is(err, fs.ErrNotExist) && parentPath != path {
+		if err = createDirectory(parentPath); err == nil {
+			err = os.Mkdir(path, 0o700)
+		}
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	parent, err := os.Open(parentPath)
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
+
+// runSyscall runs call, again after EINTR, and keeps a concurrent Close from releasing the descriptor.
+func runSyscall(file *os.File, syscallName string, call func(descriptor int) error) error {
+	connection, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	callErr := error(unix.EINTR)
+	err = connection.Control(func(descriptor uintptr) {
+		for errors.Is(callErr, unix.EINTR) {
+			callErr = call(int(descriptor))
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return os.NewSyscallError(syscallName, callErr)
+}
+
+type osDirectory struct{ *os.File }
+
+func (directory osDirectory) ListFiles() ([]string, error) {
+	entries, err := os.ReadDir(directory.Name())
+	var names []string
+	for _, entry := range entries {
+		if entry.Type().IsRegular() {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+func (directory osDirectory) OpenFile(name string, mode OpenMode) (File, error) {
+	flags := [...]int{
+		OpenExisting:    unix.O_RDWR,
+		OpenOrCreate:    unix.O_RDWR | unix.O_CREAT,
+		OpenDirect:      unix.O_RDONLY | unix.O_DIRECT,
+		OpenDirectWrite: unix.O_WRONLY | unix.O_DIRECT,
+	}[mode] | unix.O_CLOEXEC
+	var descriptor int
+	err := runSyscall(directory.File, "openat", func(directoryDescriptor int) (err error) {
+		descriptor, err = unix.Openat(directoryDescriptor, name, flags, 0o600)
+		if flags&unix.O_DIRECT != 0 && errors.Is(err, unix.EINVAL) {
+			// tmpfs rejects O_DIRECT before Linux 6.6. It has no cache to bypass.
+			descriptor, err = unix.Openat(directoryDescriptor, name, flags&^unix.O_DIRECT, 0)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	// Readahead would read blocks that nobody requested, and would put checksum pages in large folios,
+	// which a 16-byte write dirties as a whole. See journal/shard-format.md.
+	_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_RANDOM)
+	if flags&unix.O_DIRECT != 0 {
+		return osFile{os.NewFile(uintptr(descriptor), name), blockingio.Preadv, blockingio.Pwritev}, nil
+	}
+	return osFile{os.NewFile(uintptr(descriptor), name), unix.Preadv, unix.Pwritev}, nil
+}
+
+func (directory osDirectory) Sync() error {
+	return runSyscall(directory.File, "fsync", blockingio.Fsync)
+}
+
+func (directory osDirectory) RemoveFile(name string) error {
+	return runSyscall(directory.File, "unlinkat", func(descriptor int) error { return blockingio.Unlinkat(descriptor, name) })
+}
+
+func (directory osDirectory) GetDiskSpace() (DiskSpace, error) {
+	var status unix.Statfs_t
+	err := runSyscall(directory.File, "fstatfs", func(descriptor int) error { return unix.Fstatfs(descriptor, &status) })
+	return DiskSpace{TotalBytes: int64(status.Blocks) * status.Frsize, AvailableBytes: int64(status.Bavail) * status.Frsize}, err
+}
+
+type osFile struct {
+	*os.File
+	preadv, pwritev func(descriptor int, vectors [][]byte, offset int64) (int, error)
+}
+
+func (file osFile) ReadVectors(vectors [][]byte, offset int64) (int, error) {
+	var byteCount int
+	err := runSyscall(file.File, "preadv", func(descriptor int) (err error) {
+		byteCount, err = file.preadv(descriptor, vectors, offset)
+		return err
+	})
+	if err == nil && len(skipBytes(vectors, byteCount)) > 0 {
+		err = io.ErrUnexpectedEOF
+	}
+	return max(0, byteCount), err
+}
+
+func (file osFile) WriteVectors(vectors [][]byte, offset int64) (int, error) {
+	totalBytes := 0
+	err := runSyscall(file.File, "pwritev", func(descriptor int) error {
+		// After a short write, the next call reports the cause.
+		for len(vectors) > 0 {
+			byteCount, err := file.pwritev(descriptor, vectors, offset+int64(totalBytes))
+			if err != nil {
+				return err
+			}
+			if byteCount == 0 {
+				return io.ErrShortWrite
+			}
+			totalBytes += byteCount
+			vectors = skipBytes(vectors, byteCount)
+		}
+		return nil
+	})
+	return totalBytes, err
+}
+
+// skipBytes returns vectors without their first byteCount bytes. It does not modify vectors.
+func skipBytes(vectors [][]byte, byteCount int) [][]byte {
+	for index, vector := range vectors {
+		if byteCount < len(vector) {
+			return append([][]byte{vector[byteCount:]}, vectors[index+1:]...)
+		}
+		byteCount -= len(vector)
+	}
+	return nil
+}
+
+func (file osFile) Sync() error { return runSyscall(file.File, "fdatasync", blockingio.Fdatasync) }
+
+func (file osFile) PunchHole(offset, length int64) error {
+	return runSyscall(file.File, "fallocate", func(descriptor int) error {
+		return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	})
+}
+
+func (file osFile) SeekData(offset int64) (int64, error) {
+	dataOffset, err := file.Seek(offset, unix.SEEK_DATA)
+	if errors.Is(err, unix.ENXIO) {
+		return 0, io.EOF
+	}
+	return dataOffset, err
+}
+
+func (file osFile) SeekHole(offset int64) (int64, error) { return file.Seek(offset, unix.SEEK_HOLE) }
+
+func (file osFile) DropCache(offset, length int64) {
+	_ = runSyscall(file.File, "fadvise", func(descriptor int) error {
+		return unix.Fadvise(descriptor, offset, length, unix.FADV_DONTNEED)
+	})
+}
+
+func (file osFile) GetInfo() (FileInfo, error) {
+	// A query of the timestamps would make the next write update the inode (multigrain timestamps).
+	const fieldMask = unix.STATX_SIZE | unix.STATX_BLOCKS | unix.STATX_NLINK
+	var status unix.Statx_t
+	err := runSyscall(file.File, "statx", func(descriptor int) error {
+		return unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, fieldMask, &status)
+	})
+	return FileInfo{SizeBytes: int64(status.Size), AllocatedBytes: int64(status.Blocks) * statBlockSize, IsUnlinked: status.Nlink == 0}, err
+}

@@ -1,0 +1,190 @@
+package shardstore
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/shard"
+)
+
+const (
+	// defaultReservePercent is the share of the capacity that is reserved if Options.ReservedBytes is 0.
+	defaultReservePercent = 2
+	// leaseDuration frees the space of a build that is paused or abandoned.
+	leaseDuration = time.Minute
+)
+
+// Space describes the capacity of a Store. No field is negative.
+type Space struct {
+	CapacityBytes int64
+	// FreeBytes is what clients may still write.
+	FreeBytes int64
+	// RepairFreeBytes is what repair may still write. It includes half of the reserve.
+	RepairFreeBytes int64
+	// ReservedBytes is the size of the reserve, from which the limits of conversion follow; see shard.SpaceUse.
+	ReservedBytes int64
+}
+
+// spaceAccount derives free space from the file system and from the allocated size of each shard file.
+type spaceAccount struct {
+	directory                    Directory
+	capacityBytes, reservedBytes int64
+
+	mutex      sync.Mutex
+	usageBytes map[shard.ID]int64
+	// usedBytes is the sum of usageBytes.
+	usedBytes int64
+	// pendingBytes belongs to admitted writes that have not yet updated usageBytes.
+	pendingBytes int64
+	leases       map[shard.ID]spaceLease
+}
+
+// spaceLease lets a shard grow to sizeBytes. What it has yet to allocate is not free for others.
+type spaceLease struct {
+	use       shard.SpaceUse
+	sizeBytes int64
+	expiresAt time.Time
+}
+
+func newSpaceAccount(directory Directory, capacityBytes, reservedBytes int64) *spaceAccount {
+	return &spaceAccount{
+		directory: directory, capacityBytes: capacityBytes, reservedBytes: reservedBytes,
+		usageBytes: map[shard.ID]int64{}, leases: map[shard.ID]spaceLease{},
+	}
+}
+
+func (account *spaceAccount) getSpace() (Space, error) {
+	account.mutex.Lock()
+	defer account.mutex.Unlock()
+	return account.getSpaceLocked()
+}
+
+func (account *spaceAccount) getReservedBytes(capacityBytes int64) int64 {
+	return cmp.Or(account.reservedBytes, capacityBytes/100*defaultReservePercent)
+}
+
+func (account *spaceAccount) getSpaceLocked() (Space, error) {
+	disk, err := account.directory.GetDiskSpace()
+	if err != nil {
+		return Space{}, err
+	}
+	capacityBytes := cmp.Or(account.capacityBytes, disk.TotalBytes)
+	reservedBytes := account.getReservedBytes(capacityBytes)
+	unusedBytes := min(capacityBytes-account.usedBytes, disk.AvailableBytes) - account.pendingBytes
+	for id := range account.leases {
+		unusedBytes -= account.getLeasedBytesLocked(id)
+	}
+	return Space{
+		CapacityBytes:   capacityBytes,
+		FreeBytes:       max(0, unusedBytes-reservedBytes),
+		RepairFreeBytes: max(0, unusedBytes-reservedBytes/2),
+		ReservedBytes:   reservedBytes,
+	}, nil
+}
+
+// getLeasedBytesLocked returns what the shard may still allocate under its lease, and removes a lease that has expired.
+func (account *spaceAccount) getLeasedBytesLocked(id shard.ID) int64 {
+	lease, exists := account.leases[id]
+	if !exists || time.Now().After(lease.expiresAt) {
+		delete(account.leases, id)
+		return 0
+	}
+	return max(0, lease.sizeBytes-account.usageBytes[id])
+}
+
+func (account *spaceAccount) requireFreeBytesLocked(use shard.SpaceUse, byteCount int64) error {
+	space, err := account.getSpaceLocked()
+	if err != nil {
+		return err
+	}
+	freeBytes := use.GetFreeBytes(space.FreeBytes, space.RepairFreeBytes, space.ReservedBytes)
+	if byteCount > freeBytes {
+		return errkind.NoSpace.Errorf("%d bytes exceed the %d bytes that are free for %s", byteCount, freeBytes, use)
+	}
+	return nil
+}
+
+// ReserveSpace sets aside the space that the shard lacks to hold payloadBytes, or returns errkind.NoSpace. The
+// lease lasts a minute and is kept in memory, so a build renews it as it runs. Delete ends it.
+func (store *Store) ReserveSpace(id shard.ID, use shard.SpaceUse, payloadBytes int64) error {
+	if payloadBytes < 0 || payloadBytes > maxBlockCount*shard.BlockSize || use >= shard.SpaceUseCount {
+		return errkind.Invalid.Errorf("reserve space for shard %s: invalid size %d or use %d", id, payloadBytes, use)
+	}
+	return wrapError("reserve space for shard", id, store.space.takeLease(id, use, payloadBytes+payloadBytes/blocksPerSegment))
+}
+
+func (account *spaceAccount) takeLease(id shard.ID, use shard.SpaceUse, sizeBytes int64) error {
+	account.mutex.Lock()
+	defer account.mutex.Unlock()
+	if err := account.requireFreeBytesLocked(use, sizeBytes-account.usageBytes[id]-account.getLeasedBytesLocked(id)); err != nil {
+		return err
+	}
+	account.leases[id] = spaceLease{use, sizeBytes, time.Now().Add(leaseDuration)}
+	return nil
+}
+
+func (account *spaceAccount) releaseLease(id shard.ID) {
+	account.mutex.Lock()
+	defer account.mutex.Unlock()
+	delete(account.leases, id)
+}
+
+// admitWrite subtracts pendingBytes from the free space until finishWrite, or returns errkind.NoSpace.
+// A shard that has not used up its lease needs no free space.
+func (account *spaceAccount) admitWrite(id shard.ID, class qos.Class, byteCount int64) (pendingBytes int64, err error) {
+	account.mutex.Lock()
+	defer account.mutex.Unlock()
+	if account.getLeasedBytesLocked(id) > 0 {
+		return 0, nil
+	}
+	if err := account.requireFreeBytesLocked(account.getWriteUseLocked(id, class), byteCount); err != nil {
+		return 0, err
+	}
+	account.pendingBytes += byteCount
+	return byteCount, nil
+}
+
+// getWriteUseLocked keeps the limit of a lease that is used up, because a sparse shard has more checksum pages than its
+// lease covers. A conversion without a lease gets the strictest limit.
+func (account *spaceAccount) getWriteUseLocked(id shard.ID, class qos.Class) shard.SpaceUse {
+	lease, isLeased := account.leases[id]
+	switch {
+	case class == qos.ClassRepair:
+		return shard.RepairUse
+	case class != qos.ClassConversion:
+		return shard.ClientUse
+	case isLeased:
+		return lease.use
+	default:
+		return shard.GrowthUse
+	}
+}
+
+func (account *spaceAccount) finishWrite(byteCount int64) {
+	account.mutex.Lock()
+	defer account.mutex.Unlock()
+	account.pendingBytes -= byteCount
+}
+
+// updateUsage records the allocated size of file. It excludes preallocation, which XFS frees minutes after the
+// last write, when no call would correct the recorded size. Calls for one id must not overlap.
+func (account *spaceAccount) updateUsage(id shard.ID, file File) error {
+	info, err := file.GetInfo()
+	if err == nil {
+		account.setUsage(id, info.AllocatedBytes-file.CountPreallocatedBytes(info.SizeBytes))
+	}
+	return err
+}
+
+func (account *spaceAccount) setUsage(id shard.ID, allocatedBytes int64) {
+	account.mutex.Lock()
+	defer account.mutex.Unlock()
+	account.usedBytes += allocatedBytes - account.usageBytes[id]
+	account.usageBytes[id] = allocatedBytes
+	if allocatedBytes == 0 {
+		delete(account.usageBytes, id)
+	}
+}

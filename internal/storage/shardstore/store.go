@@ -1,0 +1,184 @@
+// Package shardstore keeps checksummed sparse shard files in one directory. docs/formats.md describes their format.
+package shardstore
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/shard"
+)
+
+// Options configure a Store.
+type Options struct {
+	// Directory holds the shard files. It is created if it is missing.
+	Directory string
+	// JournalDirectory holds the journal of small client writes. If it is empty, every write syncs its shard file.
+	JournalDirectory string
+	// FileSystem is nil for the operating system's.
+	FileSystem FileSystem
+	// CapacityBytes limits the space of all shard files. 0 selects the size of the file system.
+	CapacityBytes int64
+	// ReservedBytes is the free space that only repair (one half) and metadata (the other half) may use.
+	// 0 selects 2% of the capacity.
+	ReservedBytes int64
+}
+
+// Store is safe for concurrent use. One directory must have at most one open Store.
+type Store struct {
+	path       string
+	directory  Directory
+	handles    *handleCache
+	space      *spaceAccount
+	health     *diskHealth
+	readSlots  *semaphore.Weighted
+	journal    *journal
+	writeLocks rangeLocks
+	byteCounts [qos.ClassCount]struct{ read, written atomic.Int64 }
+}
+
+// Open opens the store in options.Directory. It refuses a shard file of an unknown format, and changes no file except by replaying the journal.
+func Open(options Options) (*Store, error) {
+	if options.Directory == "" || options.CapacityBytes < 0 || options.ReservedBytes < 0 {
+		return nil, errkind.Invalid.Errorf("shard store needs a directory and non-negative sizes, got directory %q, capacity %d, reserve %d",
+			options.Directory, options.CapacityBytes, options.ReservedBytes)
+	}
+	directory, err := cmp.Or[FileSystem](options.FileSystem, OSFileSystem{}).OpenDirectory(options.Directory)
+	if err != nil {
+		return nil, wrapError("open shard store", options.Directory, err)
+	}
+	store := &Store{
+		path:       options.Directory,
+		directory:  directory,
+		handles:    newHandleCache(directory),
+		readSlots:  semaphore.NewWeighted(readSlotCount),
+		writeLocks: rangeLocks{holders: map[shard.ID][]*rangeLock{}},
+		health:     &diskHealth{directory: directory},
+		space:      newSpaceAccount(directory, options.CapacityBytes, options.ReservedBytes),
+	}
+	if err = store.loadUsage(); err == nil && options.JournalDirectory != "" {
+		err = store.startJournal(options)
+	}
+	if err != nil {
+		return nil, wrapError("open shard store", options.Directory, errors.Join(err, store.Close()))
+	}
+	return store, nil
+}
+
+func (store *Store) startJournal(options Options) error {
+	space, err := store.space.getSpace()
+	if err != nil {
+		return err
+	}
+	directory, err := cmp.Or[FileSystem](options.FileSystem, OSFileSystem{}).OpenDirectory(options.JournalDirectory)
+	if err == nil {
+		store.journal, err = openJournal(store, directory, store.space.getReservedBytes(space.CapacityBytes))
+	}
+	return err
+}
+
+func (store *Store) loadUsage() error {
+	ids, err := store.listAllShards()
+	if err != nil {
+		return err
+	}
+	for _, id := range ids {
+		file, err := store.directory.OpenFile(GetFileName(id), OpenExisting)
+		if err == nil {
+			err = errors.Join(store.space.updateUsage(id, file), file.Close())
+		}
+		// One damaged inode must not make the other shards unavailable.
+		if matchesAnyError(err, dataLossErrors) {
+			slog.Warn("shard file is unreadable", "directory", store.path, "shard", id, "error", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Close waits for running writes, punches and deletions, and closes all files. Later calls fail with errkind.Unavailable.
+func (store *Store) Close() error {
+	if store.journal != nil {
+		store.journal.stopCheckpoints()
+	}
+	if !store.handles.closeAll() {
+		return nil
+	}
+	if store.journal != nil {
+		return errors.Join(store.journal.closeFiles(), store.directory.Close())
+	}
+	return store.directory.Close()
+}
+
+// Delete durably removes the shard's file, and ends its lease. A missing file is not an error.
+func (store *Store) Delete(id shard.ID) error {
+	store.space.releaseLease(id)
+	err := store.handles.runExclusively(id, func() error {
+		if err := store.directory.RemoveFile(GetFileName(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		store.space.setUsage(id, 0)
+		return store.directory.Sync()
+	})
+	if err == nil {
+		// A replay must not write into a later file of the same name.
+		err = store.journal.flushOverlap(id, allBlocks)
+	}
+	return wrapError("delete shard", id, store.health.observeError(err))
+}
+
+// AllTablets makes ListShards return every shard. It is the ID of the root tablet, which has no volumes.
+const AllTablets = 0
+
+// ListShards returns the shards of the tablet's volumes, ordered by volume and number.
+func (store *Store) ListShards(tabletID uint32) ([]shard.ID, error) {
+	ids, err := store.listAllShards()
+	ids = slices.DeleteFunc(ids, func(id shard.ID) bool { return tabletID != AllTablets && id.Volume.GetTablet() != tabletID })
+	slices.SortStableFunc(ids, func(left, right shard.ID) int {
+		return cmp.Or(cmp.Compare(left.Volume, right.Volume), cmp.Compare(left.Number, right.Number))
+	})
+	return ids, wrapError("list shards in", store.path, store.health.observeError(err))
+}
+
+func (store *Store) listAllShards() ([]shard.ID, error) {
+	names, err := store.directory.ListFiles()
+	if err != nil {
+		return nil, err
+	}
+	var ids []shard.ID
+	for _, name := range names {
+		id, version, isShardFile := parseFileName(name)
+		if !isShardFile {
+			continue
+		}
+		if version != formatVersion {
+			return nil, errkind.Invalid.Errorf("file %s has shard format %d, and this version supports only format %d", name, version, formatVersion)
+		}
+		ids = append(ids, id)
+	}
+	return ids, nil
+}
+
+// GetSpace returns the capacity and the free space. It costs one system call.
+func (store *Store) GetSpace() (Space, error) {
+	space, err := store.space.getSpace()
+	return space, wrapError("get free space of", store.path, err)
+}
+
+// GetByteCounts returns the bytes that class has passed to file reads and writes, checksums included.
+func (store *Store) GetByteCounts(class qos.Class) (read, written int64) {
+	return store.byteCounts[class].read.Load(), store.byteCounts[class].written.Load()
+}
+
+// isBackgroundClass reports whether the class must leave the page cache to clients.
+func isBackgroundClass(class qos.Class) bool {
+	return class == qos.ClassRepair || class == qos.ClassConversion || class == qos.ClassScrub
+}

@@ -1,0 +1,112 @@
+package shardstore
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+
+	pool "github.com/libp2p/go-buffer-pool"
+	"github.com/zeebo/xxh3"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/shard"
+)
+
+// Write stores buffer at ranges and returns once it is durable. It creates the file on first use, and is idempotent.
+//
+// Nothing was written if the error kind is errkind.Corrupt, for tags of a data role that do not match, or shard.ErrReused,
+// for a block that is stored with other content. It is errkind.NoSpace if the class of ctx has too little free space,
+// and errkind.Unavailable after an I/O error.
+func (store *Store) Write(ctx context.Context, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
+	if err := validateRequest(id, ranges, buffer); err != nil {
+		return err
+	}
+	if err := ctx.Err(); err != nil {
+		return wrapError("write shard", id, err)
+	}
+	return wrapError("write shard", id, store.health.observeError(store.writeBlocks(qos.GetClass(ctx), id, ranges, buffer)))
+}
+
+func (store *Store) writeBlocks(class qos.Class, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
+	entries := pool.Get(buffer.CountBlocks() * entrySize)
+	defer pool.Put(entries)
+	if err := encodeEntries(id, ranges, buffer, entries); err != nil {
+		return err
+	}
+	defer store.writeLocks.lockRanges(id, ranges)()
+	// After a failed sync, only the journal may hold an acknowledged block.
+	if err := store.journal.flushOverlap(id, ranges); err != nil {
+		return err
+	}
+	maxGrowthBytes := int64(len(buffer.GetPayload())) + countSegments(ranges)*checksumPageSize
+	pendingBytes, err := store.space.admitWrite(id, class, maxGrowthBytes)
+	if err != nil {
+		return err
+	}
+	defer store.space.finishWrite(pendingBytes)
+	transfers := planWrite(ranges, buffer.GetPayload(), entries)
+	return store.handles.runWithFile(id, true, func(file *shardFile) error {
+		if err := store.refuseOverwrite(class, file, id, ranges, entries); err != nil {
+			return err
+		}
+		initialFailedCount, err := file.applyChange(func() error {
+			return errors.Join(store.runWrites(class, file, transfers), store.space.updateUsage(id, file))
+		})
+		isJournaled := err == nil && store.journal.acceptsWrite(class, ranges) &&
+			store.journal.appendRecord(journalRecord{id, ranges[0], entries, buffer.GetPayload()}, cacheState{file, initialFailedCount}) == nil
+		if err == nil && !isJournaled {
+			err = file.waitForSync(initialFailedCount)
+		}
+		if isBackgroundClass(class) {
+			dropCachedPages(file, transfers)
+		}
+		return err
+	})
+}
+
+// encodeEntries fills entries in the order of buffer's blocks, and verifies the tags of a data role.
+func encodeEntries(id shard.ID, ranges shard.Ranges, buffer shard.Buffer, entries []byte) error {
+	seed := shard.ComputeSeed(id.Volume, id.Role)
+	for position, blockIndex := range ranges.IterateBlocks {
+		payloadHash, tag := xxh3.Hash(buffer.GetBlock(position)), buffer.GetTag(position)
+		if id.Role.IsData() && binary.LittleEndian.Uint64(tag) != shard.ComputeDataTag(seed, blockIndex, buffer.GetBlock(position), payloadHash) {
+			return errkind.Corrupt.Errorf("block %d does not match its tag", blockIndex)
+		}
+		entry := entries[position*entrySize:]
+		copy(entry, tag)
+		binary.LittleEndian.PutUint64(entry[shard.TagSize:], computeChecksum(seed, blockIndex, payloadHash, tag))
+	}
+	return nil
+}
+
+// planWrite writes only the entries of ranges, never the rest of their checksum page. The kernel merges them
+// into the page, so every version of each of its sectors holds all the entries that were acknowledged before.
+func planWrite(ranges shard.Ranges, payload, entries []byte) []transfer {
+	var transfers []transfer
+	for position, part := range splitAtSegments(ranges) {
+		transfers = appendVector(transfers, getEntryOffset(part.Start), entries[position*entrySize:][:part.Count*entrySize])
+		transfers = appendVector(transfers, GetBlockOffset(part.Start), payload[position*shard.BlockSize:][:part.Count*shard.BlockSize])
+	}
+	return transfers
+}
+
+func (store *Store) runWrites(class qos.Class, file File, transfers []transfer) error {
+	for _, write := range transfers {
+		byteCount, err := file.WriteVectors(write.vectors, write.offset)
+		store.byteCounts[class].written.Add(int64(byteCount))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dropCachedPages evicts the pages that transfers cover completely.
+func dropCachedPages(file File, transfers []transfer) {
+	for _, finished := range transfers {
+		if finished.length >= shard.BlockSize {
+			file.DropCache(finished.offset, finished.length)
+		}
+	}
+}
