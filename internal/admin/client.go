@@ -38,11 +38,17 @@ type Client struct {
 
 // NewClient loads the credentials. It makes no call.
 func NewClient(settings config.Admin) (*Client, error) {
+	return NewClientWithDialer(rpc.NewOSNetwork(nil), settings)
+}
+
+// NewClientWithDialer is NewClient for the connections of dialer.
+func NewClientWithDialer(dialer rpc.Dialer, settings config.Admin) (*Client, error) {
 	credentials, err := rpc.LoadCredentials(settings.CredentialsFile)
 	if err != nil {
 		return nil, err
 	}
-	return &Client{cluster: cluster.NewClient(rpc.NewClient(credentials, &rpc.Meter{}), settings.Seeds), seeds: settings.Seeds, clusterID: credentials.GetClusterID()}, nil
+	client := cluster.NewClient(rpc.NewClientWithDialer(dialer, credentials, &rpc.Meter{}), settings.Seeds)
+	return &Client{cluster: client, seeds: settings.Seeds, clusterID: credentials.GetClusterID()}, nil
 }
 
 // GetTime returns the cluster time.

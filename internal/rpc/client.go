@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -37,9 +36,7 @@ var (
 
 // Client makes calls. It is safe for concurrent use.
 type Client struct {
-	dialer interface {
-		DialContext(ctx context.Context, network, address string) (net.Conn, error)
-	}
+	dialer     Dialer
 	tlsConfig  *tls.Config
 	sessions   tls.ClientSessionCache
 	meter      *Meter
@@ -50,15 +47,11 @@ type Client struct {
 
 // NewClient returns a client that presents credentials and accounts its traffic to meter.
 func NewClient(credentials *Credentials, meter *Meter) *Client {
-	return NewClientFrom(nil, credentials, meter)
+	return NewClientWithDialer(NewOSNetwork(nil), credentials, meter)
 }
 
-// NewClientFrom is NewClient for connections from sourceIP. If that is nil, the kernel selects the address.
-func NewClientFrom(sourceIP net.IP, credentials *Credentials, meter *Meter) *Client {
-	dialer := &net.Dialer{Timeout: dialTimeout, Control: setSocketOptions}
-	if sourceIP != nil {
-		dialer.LocalAddr = &net.TCPAddr{IP: sourceIP}
-	}
+// NewClientWithDialer is NewClient for the connections of dialer.
+func NewClientWithDialer(dialer Dialer, credentials *Credentials, meter *Meter) *Client {
 	client := &Client{
 		dialer: dialer, tlsConfig: credentials.newTLSConfig(), sessions: tls.NewLRUClientSessionCache(maxSessionCount), meter: meter,
 		idle:       connectionPool{byKey: map[poolKey][]*list.Element{}, queues: map[poolKey]*dialQueue{}},

@@ -198,8 +198,12 @@ func (writer kernelWriter) Write(buffer []byte) (total int, err error) {
 
 // isReadable reports, without blocking, whether the socket holds bytes, an EOF or an error.
 func (socket *socket) isReadable() bool {
-	if socket.raw == nil || len(socket.unread) > 0 {
-		return len(socket.unread) > 0
+	if len(socket.unread) > 0 {
+		return true
+	}
+	if socket.raw == nil {
+		connection, hasState := socket.Conn.(userSpaceConnection)
+		return hasState && connection.IsReadable()
 	}
 	var errno syscall.Errno
 	err := socket.raw.Control(func(descriptor uintptr) {
@@ -211,6 +215,9 @@ func (socket *socket) isReadable() bool {
 
 func (socket *socket) getTCPInfo() (info *unix.TCPInfo, err error) {
 	if socket.raw == nil {
+		if connection, hasState := socket.Conn.(userSpaceConnection); hasState {
+			return connection.GetTCPInfo()
+		}
 		return nil, errors.ErrUnsupported
 	}
 	controlErr := socket.raw.Control(func(descriptor uintptr) {

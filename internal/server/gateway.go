@@ -70,12 +70,16 @@ func (node *process) openAccessLog(ctx context.Context) (slog.Handler, error) {
 func (node *process) listenForS3(ctx context.Context) (net.Listener, error) {
 	settings := node.settings
 	if settings.S3CertificateFile == "" {
-		return net.Listen("tcp", settings.S3Address)
+		return node.network.Listen(settings.S3Address)
 	}
 	certificates, err := certificate.NewReloader(settings.S3CertificateFile, cmp.Or(settings.S3KeyFile, settings.S3CertificateFile))
 	if err != nil {
 		return nil, err
 	}
 	node.startTask(ctx, certificates.PollFiles)
-	return tls.Listen("tcp", settings.S3Address, certificates.NewTLSConfig())
+	listener, err := node.network.Listen(settings.S3Address)
+	if err != nil {
+		return nil, err
+	}
+	return tls.NewListener(listener, certificates.NewTLSConfig()), nil
 }

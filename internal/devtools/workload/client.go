@@ -16,6 +16,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/rpc"
 )
 
 const (
@@ -60,6 +62,8 @@ type Target struct {
 	// RequestTimeout limits each HTTP request, and each further 16 MiB of a response. The default is one minute.
 	RequestTimeout time.Duration
 	PayloadSigning PayloadSigning
+	// Dialer opens the connections. The default is the operating system's TCP.
+	Dialer rpc.Dialer
 }
 
 // Client sends each request once, without retries, to one of several gateways.
@@ -89,7 +93,7 @@ func NewClient(target Target) (*Client, error) {
 	client := &Client{transport: &http.Transport{
 		TLSClientConfig: tlsConfig,
 		// The dial fails before the request does, which proves that the request was not sent.
-		DialContext:         newDialFunction(&net.Dialer{Timeout: timeout / 2}),
+		DialContext:         newDialFunction(cmp.Or[rpc.Dialer](target.Dialer, &net.Dialer{Timeout: timeout / 2})),
 		MaxIdleConnsPerHost: maxIdleConnectionCount, IdleConnTimeout: 10 * time.Second, DisableCompression: true,
 	}}
 	for _, endpoint := range target.Endpoints {

@@ -10,6 +10,8 @@ import (
 	"os"
 
 	pool "github.com/libp2p/go-buffer-pool"
+
+	"restripe/internal/rpc"
 )
 
 // Larger buffers cost more CPU per byte on loopback; see journal/load-generator.md.
@@ -29,7 +31,7 @@ func (connection uploadConnection) ReadFrom(body io.Reader) (int64, error) {
 }
 
 // newDialFunction returns a dial function for http.Transport.
-func newDialFunction(dialer *net.Dialer) func(context.Context, string, string) (net.Conn, error) {
+func newDialFunction(dialer rpc.Dialer) func(context.Context, string, string) (net.Conn, error) {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		connection, err := dialer.DialContext(ctx, network, address)
 		if err != nil {
