@@ -203,3 +203,31 @@ That wait grew from 40 s to over 140 s during the run: each round seals volumes,
 | Two power losses of all 20 machines | From `12f6a28`, restarting as `eeddbe7` | 4,678 | 250, all from the gateways without power | 0 |
 
 The slowest request of the first row took 2.05 s. Afterwards a scrub finished, and every object was read back, also with another rack down.
+
+## Tests that changed with the recovery rule
+
+A model-run review, by a model that wrote none of the change, compared every test of `cc0191a` with its version in `ec47620`. "Forced" means that no rule
+can start a bare majority of an odd number of voters, or start without a wait while two of eight are absent, and be safe with the tolerated old disks.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `SimulatedFaults` | Any node is paused, cut or restarted for any time; episodes of partitions and former members; 8 voters added | Stricter |
+| Its final cold start | An odd number of voters gets the operator's override | Weaker, forced |
+| `RestartDuringPartialPartitionElectsALeader` | 3 faulty of 7 was dropped; 1 to 3 of 8 added | **Weaker without need, restored.** Only the seeds that connect just 4 voters are skipped; they include all 28 of 300 that stall |
+| `ColdStartDoesNotWaitForALogThatIsSilentToAQuorum` | 8 voters instead of 7; members 2 and 3 may lead too | **Weaker without need, restored** for 7 voters, and limited to 5 s. Seven now commit the unanswered write, which is allowed. Members 2 and 3 may lead because the longest log no longer binds them |
+| `ColdStartServesWithThreeMembersCut` | 5 of 8; five of six cases may take the repair delay instead of 5 s | Weaker, forced in four. In "send to 4, hear from 5" the cut members have no link in both directions; replies over a second relay could avoid that wait, and were not built |
+| `RestartWhileThreeAreDownRestoresTheQuorum`, `ColdStartOfFourAfterPowerLoss` (now `OfFive`), `LateMemberCatchesUpWithoutBootstrap`, `MissingQuorumIsReportedAndHeals` | 5 of 8 instead of 4 of 7 or 2 of 3; the second and third wait for a short repair delay | As strict, forced |
+| `SilenceNeedsSteadyPollsOfOneIncarnation` | Removed with the code that it tested | As strict: `AnyReplyRestartsTheRepairDelay` and `OldDisksThatStartFirstKeepTheWrite` test the new rule |
+| `KnownCommitIsKeptBeyondTheFaultLimit` | Waits three repair delays instead of 10 s | Stricter |
+| The replica checker | Fails on a diverged replica; one new test turns it off | Stricter |
+| `FailureOfAnyCallAtStartDeletesNothing` | 5 of 8, with the others declared lost | As strict: an empty member among the five still prevents an election |
+| `test/crash` | 8 metadata nodes instead of 7, and 4 instead of 3 under the race detector; a disk can be full | As strict |
+| `SplitThatDoesNotFitIsBlockedUntilSpaceIsFreed`, `CompetingBuildsDoNotFillDiskWithPartialShards` | More free space | As strict: the addition is what a conversion must now leave to clients. The first still starts from no free space |
+| `FaultsDuringConversionsLoseNoData` | Half of the rounds with random nodes take three voters of one tablet; every tablet must end with 8 current voters | Stricter |
+| `SilentNodesBeyondToleranceGiveServiceUnavailable` | 5 members keep running instead of 4 | As strict: 11 silent nodes still exceed the tolerance |
+| `BucketListOmitsConfigurations` | Compared the creation time with itself | **Weaker without need, restored** |
+| `ConditionalDeletes`, `UploadExpiresAfterItsLastPart` | Use the times that the tablet assigns | As strict; the second is stricter, with a cutoff 1 ns before the part |
+| The volume simulator | Corruption that a conversion must find no longer excuses a retirement | Stricter |
+| `CloneVolumeSharesNoState` | Marks damage last, because that now resets the scrub | As strict |
+| Storage's `rewriteParity` | Punches before it writes | As strict: nodes refuse an overwrite |
+| Format numbers, counts of keys and replicas, fixtures, signatures | Follow the product | As strict |

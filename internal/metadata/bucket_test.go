@@ -44,6 +44,7 @@ func TestBucketListOmitsConfigurations(t *testing.T) {
 	buckets, err := runView(f, listBuckets, "customer")
 	require.NoError(t, err)
 	require.Len(t, buckets, 1)
+	require.WithinDuration(t, time.Now(), buckets[0].CreatedAt, time.Minute)
 	require.Equal(t, Bucket{Name: "name", CreatedAt: buckets[0].CreatedAt}, buckets[0])
 }
 
