@@ -14,6 +14,7 @@ import (
 
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
+	"restripe/internal/rpc/health"
 )
 
 const (
@@ -36,12 +37,14 @@ var (
 
 // Client makes calls. It is safe for concurrent use.
 type Client struct {
+	// Health is fed by every call of this client.
+	Health *health.Table
+
 	dialer     Dialer
 	tlsConfig  *tls.Config
 	sessions   tls.ClientSessionCache
 	meter      *Meter
 	idle       connectionPool
-	unanswered unansweredPeers
 	callCounts [qos.ClassCount]atomic.Int64
 }
 
@@ -54,10 +57,10 @@ func NewClient(credentials *Credentials, meter *Meter) *Client {
 func NewClientWithDialer(dialer Dialer, credentials *Credentials, meter *Meter) *Client {
 	client := &Client{
 		dialer: dialer, tlsConfig: credentials.newTLSConfig(), sessions: tls.NewLRUClientSessionCache(maxSessionCount), meter: meter,
-		idle:       connectionPool{byKey: map[poolKey][]*list.Element{}, queues: map[poolKey]*dialQueue{}},
-		unanswered: unansweredPeers{peers: map[topology.NodeID]unansweredPeer{}},
+		idle: connectionPool{byKey: map[poolKey][]*list.Element{}, queues: map[poolKey]*dialQueue{}},
 	}
 	client.idle.dial = client.dialPeer
+	client.Health = health.NewTable(client.pingPeer)
 	return client
 }
 
@@ -78,8 +81,11 @@ func (client *Client) CountRunningCalls(class qos.Class) int64 {
 	return client.callCounts[class].Load()
 }
 
-// Close closes the idle connections.
-func (client *Client) Close() { client.idle.trimConnections(0) }
+// Close stops the probes and closes the idle connections.
+func (client *Client) Close() {
+	client.Health.Close()
+	client.idle.trimConnections(0)
+}
 
 func (client *Client) dialPeer(ctx context.Context, key poolKey, onConnected func()) (*connection, error) {
 	tcpConnection, err := client.dialer.DialContext(ctx, "tcp", key.peer.Address)

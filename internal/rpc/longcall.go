@@ -7,8 +7,8 @@ import (
 
 type longCallKey struct{}
 
-// ExpectLongCalls returns a context whose calls may wait for a throttle or a queue. Their duration says nothing about
-// the link, so it is no reason for ListUnansweredPeers. frameCount counts the frames that they receive.
+// ExpectLongCalls returns a context whose calls may wait for a throttle or a queue.
+// frameCount counts the frames that they receive.
 func ExpectLongCalls(ctx context.Context, frameCount *atomic.Int64) context.Context {
 	return context.WithValue(ctx, longCallKey{}, frameCount)
 }

@@ -61,6 +61,19 @@ func (method Method[Request, Response]) Call(ctx context.Context, client *Client
 func (method Method[Request, Response]) CallStream(
 	ctx context.Context, client *Client, peer topology.Peer, request Request, payload io.Reader, receive func(Response, io.Reader) error,
 ) (Response, error) {
+	call := client.Health.StartCall(ctx, peer)
+	if getFrameCount(ctx) == nil {
+		ctx = ExpectLongCalls(ctx, &call.FrameCount)
+	}
+	response, err := method.exchangeMessages(ctx, client, peer, request, payload, receive)
+	call.Finish(classifyOutcome(ctx, err))
+	return response, err
+}
+
+// exchangeMessages is CallStream without the health table.
+func (method Method[Request, Response]) exchangeMessages(
+	ctx context.Context, client *Client, peer topology.Peer, request Request, payload io.Reader, receive func(Response, io.Reader) error,
+) (Response, error) {
 	var response Response
 	receiveResponse := func(message []byte, body io.Reader) error {
 		var err error
@@ -69,8 +82,6 @@ func (method Method[Request, Response]) CallStream(
 		}
 		return receive(response, body)
 	}
-	err := client.unanswered.trackCall(ctx, peer.ID, func() error {
-		return client.exchangeMessages(ctx, peer, string(method), codec.Encode(request), payload, receiveResponse)
-	})
+	err := client.exchangeMessages(ctx, peer, string(method), codec.Encode(request), payload, receiveResponse)
 	return response, err
 }

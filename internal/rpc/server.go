@@ -38,6 +38,7 @@ type Server struct {
 	lifetime        context.Context
 	cancel          context.CancelFunc
 	connectionCount atomic.Int64
+	getDiskStatus   atomic.Pointer[func() DiskStatus]
 
 	mutex    sync.RWMutex
 	handlers map[string]rawHandler
@@ -53,6 +54,7 @@ func NewServer(nodeID topology.NodeID, credentials *Credentials, meter *Meter) *
 		hello.Conn.(*socket).setClass(meter, parseServerName(hello.ServerName))
 		return nil, nil
 	}
+	pingMethod.Handle(server, server.answerPing)
 	return server
 }
 

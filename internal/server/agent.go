@@ -16,6 +16,7 @@ import (
 	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
+	"restripe/internal/rpc/health"
 	"restripe/internal/storage"
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/tablet"
@@ -83,7 +84,8 @@ func (node *agent) answerProbe(ctx context.Context, request coordinator.ProbeReq
 		node.cluster.AnnounceVersion(request.MapVersion)
 	}
 	reply := coordinator.ProbeReply{
-		Info: node.info, HasJoined: node.identity.HasJoined || node.isRegistered.Load(), UnansweredPeers: node.cluster.RPC.ListUnansweredPeers(),
+		Info: node.info, HasJoined: node.identity.HasJoined || node.isRegistered.Load(),
+		UnansweredPeers:  node.cluster.RPC.Health.ListPeers(health.Unreachable, health.Refusing),
 		UnixMilliseconds: clock.ReadWallClock().WallTime.UnixMilli(),
 	}
 	if node.host != nil {

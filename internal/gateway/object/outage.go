@@ -8,22 +8,24 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/storage"
+	"restripe/internal/rpc/health"
 )
 
-// outageTimeout is how long a row may look for a volume although it has met more silent nodes than the tolerance.
+// outageTimeout is how long a row may look for a volume although it has met more unreachable nodes than the tolerance.
 const outageTimeout = 7 * time.Second
 
-// checkOutage ends the search of a row in a large cluster, where every volume may have other silent nodes.
+// checkOutage ends the search of a row in a large cluster, where every volume may have other unreachable nodes.
 func (writer *rowWriter) checkOutage(slowNodes []topology.NodeID) error {
 	if time.Since(writer.startedAt) < outageTimeout {
 		return nil
 	}
-	silent := slices.DeleteFunc(writer.storage.ListSilentNodes(), func(node topology.NodeID) bool { return !slices.Contains(slowNodes, node) })
-	if !exceedsTolerance(writer.cluster.GetMap(), silent) {
+	unreachable := slices.DeleteFunc(writer.cluster.RPC.Health.ListPeers(health.Unreachable), func(node topology.NodeID) bool {
+		return !slices.Contains(slowNodes, node)
+	})
+	if !exceedsTolerance(writer.cluster.GetMap(), unreachable) {
 		return nil
 	}
-	return errkind.Unavailable.Errorf("no volume accepted the row: %s", describeSilence(silent))
+	return errkind.Unavailable.Errorf("no volume accepted the row: %s", describeUnreachable(unreachable))
 }
 
 func exceedsTolerance(clusterMap *cluster.Map, nodes []topology.NodeID) bool {
@@ -31,15 +33,28 @@ func exceedsTolerance(clusterMap *cluster.Map, nodes []topology.NodeID) bool {
 	return len(nodes) > clusterMap.Settings.Code.ParitySlots && slices.ContainsFunc(nodes, isInOtherRack)
 }
 
-func describeSilence(silent []topology.NodeID) string {
-	return fmt.Sprintf("%d storage nodes have not answered for %s", len(silent), storage.SilenceTimeout)
+func describeUnreachable(nodes []topology.NodeID) string {
+	return fmt.Sprintf("%d storage nodes have not answered for %s", len(nodes), health.UnreachableTimeout)
 }
 
-// watchNodes reports whether one of nodes is silent.
-func (writer *rowWriter) watchNodes(nodes ...topology.NodeID) (hasSilentNode bool) {
-	clusterMap := writer.cluster.GetMap()
-	for _, node := range nodes {
-		hasSilentNode = writer.storage.WatchNode(topology.Peer{ID: node, Address: clusterMap.Nodes[node].Address}) || hasSilentNode
+// listUnreachable asks about each of nodes, which keeps the probers of the unhealthy ones running.
+func (store *Store) listUnreachable(nodes []topology.NodeID) []topology.NodeID {
+	return slices.DeleteFunc(nodes, func(node topology.NodeID) bool { return store.cluster.RPC.Health.GetState(node) != health.Unreachable })
+}
+
+// selectUpStorage drops the nodes on which no volume is opened anyway.
+func (store *Store) selectUpStorage(nodes []topology.NodeID) []topology.NodeID {
+	clusterMap := store.cluster.GetMap()
+	return slices.DeleteFunc(nodes, func(node topology.NodeID) bool { return !clusterMap.Nodes[node].IsUpStorage() })
+}
+
+// listRackPeers returns the storage nodes that are up in the rack of the node id.
+func listRackPeers(clusterMap *cluster.Map, id topology.NodeID) (peers []topology.Peer) {
+	rack := clusterMap.Nodes[id].Rack
+	for _, node := range clusterMap.Nodes {
+		if node.Rack == rack && node.IsUpStorage() {
+			peers = append(peers, node.GetPeer())
+		}
 	}
-	return hasSilentNode
+	return peers
 }

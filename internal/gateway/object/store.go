@@ -13,6 +13,7 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
@@ -42,7 +43,6 @@ type Store struct {
 	buckets      *lru.Cache[string, metadata.Bucket]
 	volumes      *lru.Cache[shard.VolumeID, *metadata.VersionedVolume]
 	reservations *reservationPool
-	stragglers   stragglerSet
 	writeMemory  *rowBudget
 	readMemory   *readBudget
 	pins         *pinRegistry
@@ -54,6 +54,7 @@ type Store struct {
 func NewStore(client *cluster.Client) *Store {
 	buckets, _ := lru.New[string, metadata.Bucket](bucketCacheSize)
 	volumes, _ := lru.New[shard.VolumeID, *metadata.VersionedVolume](volumeCacheSize)
+	client.RPC.Health.SetRacks(func(id topology.NodeID) []topology.Peer { return listRackPeers(client.GetMap(), id) })
 	return &Store{
 		cluster: client, storage: storage.NewClient(client.RPC), buckets: buckets, volumes: volumes,
 		reservations: newReservationPool(client), writeMemory: newRowBudget(writeMemoryBytes), readMemory: newReadBudget(readMemoryBytes),

@@ -15,6 +15,7 @@ import (
 	"restripe/internal/control/controller"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/rpc"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 )
@@ -22,14 +23,16 @@ import (
 const (
 	maxWriteAttempts = 32
 	writeTimeout     = 30 * time.Second
-	// A node is a straggler once it has taken stragglerDelay plus stragglerFactor times as long as the
-	// slowest node that has answered. After promptAttempts the delay doubles with each attempt, so that a row
+	// A node is too slow for a row once it has taken chunkTimeout plus chunkTimeoutFactor times as long as the
+	// slowest node that has answered. After promptAttempts the timeout doubles with each attempt, so that a row
 	// on a cluster that is busy everywhere is not written again and again.
-	stragglerDelay  = 500 * time.Millisecond
-	stragglerFactor = 3
-	promptAttempts  = 3
-	// Other rows avoid stragglers while those are at most one in maxStragglerFraction of the nodes.
-	maxStragglerFraction = 5
+	chunkTimeout       = 500 * time.Millisecond
+	chunkTimeoutFactor = 3
+	promptAttempts     = 3
+	// minAvoidedDelay is the delay of a slow node from which it is worth opening a volume without it.
+	minAvoidedDelay = 200 * time.Millisecond
+	// Rows avoid slow nodes while those are at most one in maxAvoidedFraction of the nodes.
+	maxAvoidedFraction = 5
 )
 
 // rowWriter moves one row from volume to volume until it is stored at full redundancy and registered.
@@ -41,7 +44,7 @@ type rowWriter struct {
 	// failures holds the nodes that have refused this row, and slowNodes those that were too slow for it.
 	failures  map[topology.NodeID]error
 	slowNodes []topology.NodeID
-	// slowAttemptCount is the number of attempts that had stragglers.
+	// slowAttemptCount is the number of attempts that have timed out.
 	slowAttemptCount int
 	// hasRetriedFailures is true once the failed nodes have been tried again for lack of others.
 	hasRetriedFailures bool
@@ -91,23 +94,27 @@ func isVolumeRefused(err error) bool {
 	return errors.Is(err, shard.ErrSealed) || errors.Is(err, shard.ErrReused)
 }
 
-// reserveBlocks never selects a silent node.
+// reserveBlocks never selects an unreachable node.
 func (writer *rowWriter) reserveBlocks(ctx context.Context) (*metadata.Volume, shard.Range, error) {
-	silent := writer.storage.ListSilentNodes()
-	volume, blocks, err := writer.reserveBlocksAround(ctx, silent)
-	if len(silent) > 0 && errors.Is(err, errkind.Unavailable) {
-		// This keeps the evidence, so that the next rows are refused at once.
-		writer.watchNodes(silent...)
-		err = fmt.Errorf("%w; %s", err, describeSilence(silent))
+	delayed := writer.selectUpStorage(writer.cluster.RPC.Health.ListDelayedPeers(minAvoidedDelay))
+	unreachable := writer.listUnreachable(slices.Clone(delayed))
+	// More delayed nodes than a rack's worth mean that the cluster is slow everywhere, and opening volumes around each
+	// set of them would only add to its load.
+	if clusterMap := writer.cluster.GetMap(); len(delayed) > max(clusterMap.Settings.Code.ParitySlots, len(clusterMap.Nodes)/maxAvoidedFraction) {
+		delayed = nil
+	}
+	volume, blocks, err := writer.reserveBlocksAround(ctx, unreachable, slices.Concat(writer.slowNodes, delayed))
+	if len(unreachable) > 0 && errors.Is(err, errkind.Unavailable) {
+		err = fmt.Errorf("%w; %s", err, describeUnreachable(unreachable))
 	}
 	return volume, blocks, err
 }
 
-// reserveBlocksAround avoids the nodes that are silent or have failed, and also the doubtful ones if enough others remain.
-func (writer *rowWriter) reserveBlocksAround(ctx context.Context, silent []topology.NodeID) (*metadata.Volume, shard.Range, error) {
-	failed := slices.AppendSeq(slices.Clone(silent), maps.Keys(writer.failures))
-	if doubtful := slices.Concat(writer.slowNodes, writer.listRecentStragglers()); len(doubtful) > 0 {
-		if volume, blocks, err := writer.reservations.takeBlocks(ctx, writer.tabletID, writer.ChunkBlocks, slices.Concat(failed, doubtful)); err == nil {
+// reserveBlocksAround avoids the nodes that are unreachable or have failed, and also the slow ones if enough others remain.
+func (writer *rowWriter) reserveBlocksAround(ctx context.Context, unreachable, slow []topology.NodeID) (*metadata.Volume, shard.Range, error) {
+	failed := slices.AppendSeq(slices.Clone(unreachable), maps.Keys(writer.failures))
+	if len(slow) > 0 {
+		if volume, blocks, err := writer.reservations.takeBlocks(ctx, writer.tabletID, writer.ChunkBlocks, slices.Concat(failed, slow)); err == nil {
 			return volume, blocks, nil
 		}
 	}
@@ -120,19 +127,9 @@ func (writer *rowWriter) reserveBlocksAround(ctx context.Context, silent []topol
 	if err != nil && len(writer.failures) > 0 && !writer.hasRetriedFailures {
 		writer.hasRetriedFailures = true
 		clear(writer.failures)
-		return writer.reservations.takeBlocks(ctx, writer.tabletID, writer.ChunkBlocks, silent)
+		return writer.reservations.takeBlocks(ctx, writer.tabletID, writer.ChunkBlocks, unreachable)
 	}
 	return volume, blocks, err
-}
-
-// listRecentStragglers returns none if they are more than a rack's worth. The cluster is then slow everywhere, and
-// opening volumes around each set of stragglers would only add to its load.
-func (writer *rowWriter) listRecentStragglers() []topology.NodeID {
-	nodes, clusterMap := writer.stragglers.listNodes(), writer.cluster.GetMap()
-	if len(nodes) > max(clusterMap.Settings.Code.ParitySlots, len(clusterMap.Nodes)/maxStragglerFraction) {
-		return nil
-	}
-	return nodes
 }
 
 // nodeWrite is one node's share of a row.
@@ -182,12 +179,12 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volum
 		}()
 	}
 	// The timer is extended by each answer. Until the first one it allows for a cluster that is slow everywhere.
-	delay := stragglerDelay << min(max(0, writer.slowAttemptCount+1-promptAttempts), 6)
-	stragglerTimer := time.AfterFunc(stragglerFactor*delay, cancel)
-	defer stragglerTimer.Stop()
+	delay := chunkTimeout << min(max(0, writer.slowAttemptCount+1-promptAttempts), 6)
+	timer := time.AfterFunc(chunkTimeoutFactor*delay, cancel)
+	defer timer.Stop()
 	earlierSlowNodes := writer.slowNodes
-	defer clock.StartRepeating(writeCtx, stragglerDelay, func(context.Context) bool {
-		if writer.watchNodes(slices.Collect(maps.Keys(writes))...) || writer.checkOutage(earlierSlowNodes) != nil {
+	defer clock.StartRepeating(writeCtx, chunkTimeout, func(context.Context) bool {
+		if len(writer.listUnreachable(slices.Collect(maps.Keys(writes)))) > 0 || writer.checkOutage(earlierSlowNodes) != nil {
 			cancel()
 		}
 		return true
@@ -195,7 +192,7 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volum
 	for range writes {
 		result := <-results
 		if result.err == nil {
-			stragglerTimer.Reset(delay + (stragglerFactor-1)*time.Since(startedAt))
+			timer.Reset(delay + (chunkTimeoutFactor-1)*time.Since(startedAt))
 			continue
 		}
 		if firstErr == nil || isVolumeRefused(result.err) {
@@ -211,11 +208,13 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volum
 	return firstErr
 }
 
-func (writer *rowWriter) recordFailure(result writeResult, isStraggler bool) {
+func (writer *rowWriter) recordFailure(result writeResult, isTimeout bool) {
 	writer.storage.SuspectNode(result.node)
-	writer.stragglers.addNode(result.node)
-	if isStraggler {
-		writer.watchNodes(result.node)
+	// The table follows a failure of the transport by itself, and forgets it as soon as the node is back.
+	if isTimeout || !errors.Is(result.err, rpc.ErrTransport) {
+		writer.cluster.RPC.Health.AvoidPeer(writer.cluster.GetMap().Nodes[result.node].GetPeer(), chunkTimeout)
+	}
+	if isTimeout {
 		writer.slowNodes = append(writer.slowNodes, result.node)
 	} else {
 		writer.failures[result.node] = result.err

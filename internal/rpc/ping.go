@@ -1,0 +1,53 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/rpc/health"
+)
+
+// pingMethod is the probe of the health table. Every server answers it.
+const pingMethod Method[struct{}, DiskStatus] = "rpc.Ping"
+
+// DiskStatus lets a node that answers at once say that its disk would not.
+type DiskStatus struct {
+	// Delay is how long the oldest running disk operation has taken.
+	Delay  time.Duration `cbor:"1,keyasint,omitempty"`
+	IsHung bool          `cbor:"2,keyasint,omitempty"`
+}
+
+// SetDiskStatusSource makes the server answer probes with the result of getStatus, which must not block.
+func (server *Server) SetDiskStatusSource(getStatus func() DiskStatus) {
+	server.getDiskStatus.Store(&getStatus)
+}
+
+func (server *Server) answerPing(context.Context, struct{}) (DiskStatus, error) {
+	if getStatus := server.getDiskStatus.Load(); getStatus != nil {
+		return (*getStatus)(), nil
+	}
+	return DiskStatus{}, nil
+}
+
+func (client *Client) pingPeer(ctx context.Context, peer topology.Peer) (health.Outcome, time.Duration) {
+	status, err := pingMethod.exchangeMessages(ctx, client, peer, struct{}{}, nil, nil)
+	if status.IsHung {
+		return health.Refused, status.Delay
+	}
+	return classifyOutcome(ctx, err), status.Delay
+}
+
+func classifyOutcome(ctx context.Context, err error) health.Outcome {
+	switch {
+	case !errors.Is(err, ErrTransport):
+		return health.Answered
+	case ctx.Err() != nil:
+		return health.Cancelled
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return health.Refused
+	}
+	return health.Failed
+}
