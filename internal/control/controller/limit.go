@@ -21,15 +21,14 @@ const (
 	stepsPerCoreSecond = 50
 	// bulkVolumeCount is the number of decisions from which on they need a slot, and after which they yield the core.
 	bulkVolumeCount = 32
-	// These intervals separate the steps that start with calls to most nodes of a volume, which no throttle paces;
-	// see journal/wave-latency.md.
-	waveFanOutInterval   = 150 * time.Millisecond
-	repairFanOutInterval = 50 * time.Millisecond
+	// waveFanOutInterval separates the steps of a capped wave that call most nodes of a volume. Their cost is on the
+	// metadata server and in handshakes, which no node's scheduler can pace; see journal/wave-latency.md.
+	waveFanOutInterval = 150 * time.Millisecond
 )
 
 type processLimits struct {
-	repairSteps, otherSteps    *rate.Limiter
-	waveFanOuts, repairFanOuts *rate.Limiter
+	repairSteps, otherSteps *rate.Limiter
+	waveFanOuts             *rate.Limiter
 	// bulkSlots is a semaphore for the work on many volumes of a tablet.
 	bulkSlots chan struct{}
 }
@@ -41,7 +40,7 @@ func newProcessLimits() processLimits {
 	}
 	return processLimits{
 		repairSteps: newLimiter(), otherSteps: newLimiter(), bulkSlots: make(chan struct{}, max(1, coreCount/2)),
-		waveFanOuts: rate.NewLimiter(rate.Every(waveFanOutInterval), 1), repairFanOuts: rate.NewLimiter(rate.Every(repairFanOutInterval), 1),
+		waveFanOuts: rate.NewLimiter(rate.Every(waveFanOutInterval), 1),
 	}
 }
 
@@ -53,19 +52,10 @@ func (limits processLimits) waitForStep(ctx context.Context, class qos.Class) er
 	return limits.otherSteps.Wait(ctx)
 }
 
-// selectFanOutLimiter returns nil unless step starts a capped build, or is a seal or a retirement in a capped wave.
-func (limits processLimits) selectFanOutLimiter(step statemachine.Step, clusterMap *cluster.Map) *rate.Limiter {
-	beginsBuild := step.Action == statemachine.Begin && len(step.Next.Operation.Pending) > 0
-	isCappedWave := clusterMap.Wave.IsActive() && clusterMap.Settings.ConversionCap < 1
-	switch {
-	case beginsBuild && step.Class == qos.ClassRepair:
-		if clusterMap.Settings.RepairCap < 1 {
-			return limits.repairFanOuts
-		}
-	case isCappedWave && (beginsBuild || step.Action == statemachine.Seal || step.Action == statemachine.Retire):
-		return limits.waveFanOuts
-	}
-	return nil
+// isPaced reports whether step waits for waveFanOuts. No step of a repair does.
+func isPaced(step statemachine.Step, clusterMap *cluster.Map) bool {
+	beginsConversion := step.Action == statemachine.Begin && step.Class == qos.ClassConversion && len(step.Next.Operation.Pending) > 0
+	return (step.IsConversion || beginsConversion) && clusterMap.Wave.IsActive() && clusterMap.Settings.ConversionCap < 1
 }
 
 // bulkLimiter runs the bulk work of one term of leadership, and skips it once that has ended.

@@ -43,9 +43,21 @@ func getWorkerLimit(clusterMap *cluster.Map, class qos.Class) int {
 	}
 }
 
+// workerPool is a set of workers with one limit. Steps that can hold a worker for long have pools of their own, so that
+// the seals, audits and retirements of a repair never wait for them.
+type workerPool struct {
+	class            qos.Class
+	isPunch, isPaced bool
+}
+
+// selectPool returns the zero pool for a short step, which any worker may run.
+func selectPool(step statemachine.Step, clusterMap *cluster.Map) workerPool {
+	return workerPool{class: step.Class, isPunch: step.Action == statemachine.Punch, isPaced: step.Class == qos.ClassControl && isPaced(step, clusterMap)}
+}
+
 // worker runs the steps of one volume, one at a time.
 type worker struct {
-	class qos.Class
+	workerPool
 	// cancelStep, if not nil, interrupts the step that is running, which was decided for state in decidedIn.
 	cancelStep context.CancelFunc
 	state      metadata.VolumeState
@@ -162,24 +174,24 @@ func (c *controller) startWorkers(ctx context.Context, index *volumeIndex, worke
 	c.hasDueRepairs.Store(slices.ContainsFunc(runnable, (*indexEntry).isRepairDue))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	var workerCounts [qos.ClassCount]int
+	workerCounts := map[workerPool]int{}
 	for _, running := range c.workers {
-		workerCounts[running.class]++
+		workerCounts[running.workerPool]++
 	}
 	for _, entry := range runnable {
-		id, class := entry.state.ID, entry.step.Class
-		yieldsToRepair := class == qos.ClassScrub && workerCounts[qos.ClassRepair] > 0 || c.mustYield(entry.step)
-		if workerCounts[class] >= getWorkerLimit(clusterMap, class) || yieldsToRepair || c.workers[id] != nil || !c.backoffs[id].isDue(clusterMap, class) {
+		id, class, pool := entry.state.ID, entry.step.Class, selectPool(entry.step, clusterMap)
+		yieldsToRepair := class == qos.ClassScrub && workerCounts[workerPool{class: qos.ClassRepair}] > 0 || c.mustYield(entry.step)
+		if workerCounts[pool] >= getWorkerLimit(clusterMap, class) || yieldsToRepair || c.workers[id] != nil || !c.backoffs[id].isDue(clusterMap, class) {
 			continue
 		}
-		started := &worker{class: class}
+		started := &worker{workerPool: pool}
 		c.workers[id], entry.hasTriedRepair = started, entry.hasTriedRepair || class == qos.ClassRepair
-		workerCounts[class]++
+		workerCounts[pool]++
 		workers.Go(func() { c.runWorker(ctx, id, started) })
 	}
 }
 
-// runWorker runs a volume's steps until it needs none, or one that belongs to another class's workers.
+// runWorker runs a volume's steps until it needs none, or one that belongs to another pool.
 func (c *controller) runWorker(ctx context.Context, id shard.VolumeID, running *worker) {
 	var idleTime time.Duration
 	var err error
@@ -218,7 +230,8 @@ func (c *controller) runNextStep(ctx context.Context, id shard.VolumeID, running
 	}
 	environment := c.getEnvironment(c.cluster.GetMap())
 	step := statemachine.Decide(state, environment)
-	if step.Action == statemachine.Wait || step.Class != running.class && step.Class != qos.ClassControl || c.mustYield(step) {
+	pool := selectPool(step, environment.Map)
+	if step.Action == statemachine.Wait || pool != running.workerPool && pool != (workerPool{}) || c.mustYield(step) {
 		return false, 0, nil
 	}
 	stepCtx, cancel := context.WithCancel(ctx)
@@ -229,8 +242,8 @@ func (c *controller) runNextStep(ctx context.Context, id shard.VolumeID, running
 	c.interruptStaleSteps(c.cluster.GetMap())
 
 	runner := &stepRunner{c, state, environment, step}
-	if limiter := c.limits.selectFanOutLimiter(step, environment.Map); limiter != nil {
-		if err := limiter.Wait(stepCtx); err != nil || !runner.refreshStep(c.getEnvironment(c.cluster.GetMap())) {
+	if isPaced(step, environment.Map) {
+		if err := c.limits.waveFanOuts.Wait(stepCtx); err != nil || !runner.refreshStep(c.getEnvironment(c.cluster.GetMap())) {
 			return true, 0, err
 		}
 	}

@@ -5,9 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
 )
 
 func TestPacedStepFollowsTheLatestMap(t *testing.T) {
@@ -21,4 +24,68 @@ func TestPacedStepFollowsTheLatestMap(t *testing.T) {
 	require.True(t, runner.refreshStep(draining))
 	require.NotEqual(t, target, runner.step.Next.Operation.Pending[0].Node)
 	require.False(t, runner.refreshStep(healthy), "the lost node has returned")
+}
+
+// newCappedSplit returns an open volume, and an environment in which a capped wave splits it.
+func newCappedSplit(t *testing.T) (metadata.VolumeState, statemachine.Environment) {
+	index := newTestIndex(2*rackCount*cohortCount, 1)
+	state, environment := index.entries[0].state, index.environment
+	state.IsSealed = false
+	environment.Map.Settings.ConversionCap, environment.Map.Settings.RepairCap = 0.1, 0.3
+	config, err := environment.Map.PlanWave(cluster.WaveRequest{Profile: erasure.Profile{DataCount: 6, ParityCount: 3}, Cohorts: []string{"0"}}, environment.Now)
+	require.NoError(t, err)
+	environment.Map.Config = config
+	return state, environment
+}
+
+// runStepsUntil applies the volume's steps, and returns them up to the first one of lastAction.
+func runStepsUntil(t *testing.T, state metadata.VolumeState, environment statemachine.Environment, lastAction statemachine.Action) (steps []statemachine.Step) {
+	for {
+		step := statemachine.Decide(state, environment)
+		steps = append(steps, step)
+		switch step.Action {
+		case lastAction:
+			return steps
+		case statemachine.Build:
+			state.Volume = *statemachine.ApplyBuild(&state.Volume, nil, &metadata.RowBatch{IsLast: true, EndBlock: 256})
+		default:
+			require.NotNil(t, step.Next, "step %d is %s, expected %s first", len(steps), step.Action, lastAction)
+			state.Volume = *step.Next
+		}
+	}
+}
+
+func loseFirstRack(state metadata.VolumeState, environment statemachine.Environment) statemachine.Environment {
+	return newRackEnvironment(environment, environment.Map.Nodes[state.Shards[0].Node].Rack, cluster.NodeLost)
+}
+
+func TestRepairSharesNoLimiterAndNoWorkersWithAWave(t *testing.T) {
+	state, environment := newCappedSplit(t)
+	slowPools := map[workerPool]bool{selectPool(statemachine.Step{Action: statemachine.Punch}, environment.Map): true}
+	for _, step := range runStepsUntil(t, state, environment, statemachine.Begin) {
+		require.True(t, isPaced(step, environment.Map), "the wave's %s", step.Action)
+		slowPools[selectPool(step, environment.Map)] = true
+	}
+
+	environment = loseFirstRack(state, environment)
+	steps := runStepsUntil(t, state, environment, statemachine.Commit)
+	require.Equal(t, statemachine.Seal, steps[0].Action)
+	// The split would precede the retirement. The wave stays active for other volumes.
+	environment.Map.Policies, environment.Map.Wave.Targets = nil, nil
+	state.Volume = *steps[len(steps)-1].Next
+	for _, step := range append(steps, runStepsUntil(t, state, environment, statemachine.Retire)...) {
+		require.False(t, isPaced(step, environment.Map), "the repair's %s", step.Action)
+		require.NotContains(t, slowPools, selectPool(step, environment.Map), "the repair's %s", step.Action)
+	}
+}
+
+func TestRepairCommitsBeforeThePunchBacklog(t *testing.T) {
+	state, environment := newCappedSplit(t)
+	state.HasFreedRows = true
+	environment = loseFirstRack(state, environment)
+	steps := runStepsUntil(t, state, environment, statemachine.Commit)
+	commit := steps[len(steps)-1]
+	require.Equal(t, qos.ClassRepair, commit.Class)
+	state.Volume = *commit.Next
+	require.Equal(t, statemachine.Punch, statemachine.Decide(state, environment).Action)
 }

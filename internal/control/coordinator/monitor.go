@@ -39,7 +39,6 @@ type monitor struct {
 	mutex        sync.Mutex
 	observations map[topology.NodeID]*observation
 	roundCount   uint64
-	congestion   congestionMeter
 	// spacePublishedAt is when a round last recorded changes of free space.
 	spacePublishedAt time.Time
 	// links holds the links that are suspect or broken.
@@ -58,7 +57,7 @@ func (m *monitor) probeNodes(ctx context.Context, clusterMap *cluster.Map, nodes
 	delegates := m.listDelegates(clusterMap)
 	request := ProbeRequest{Caps: &Caps{Conversion: clusterMap.Settings.ConversionCap, Repair: clusterMap.Settings.RepairCap}}
 	if len(delegates) > 0 {
-		request.MapVersion, request.IsCongested = clusterMap.Version, m.isCongested()
+		request.MapVersion = clusterMap.Version
 	}
 	groups := m.assignGroups(delegates, nodes)
 	direct := groups[topology.Peer{}]
@@ -80,12 +79,6 @@ func (m *monitor) probeNodes(ctx context.Context, clusterMap *cluster.Map, nodes
 		}()
 	}
 	waitForSignals(ctx, finished, signalCount, timeout)
-}
-
-func (m *monitor) isCongested() bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.congestion.isCongested
 }
 
 // assignGroups returns the nodes that each delegate probes, and those of the coordinator under the zero peer.
@@ -129,7 +122,6 @@ func (m *monitor) addResults(prober topology.NodeID, calledAt time.Time, results
 	for _, result := range results {
 		m.getObservation(result.Node).addResult(prober, calledAt.Add(result.StartOffset), result)
 		if result.Reply != nil {
-			m.congestion.addAnswer(time.Now(), result.Duration)
 			m.addSuspectLinks(result.Node, result.Reply.UnansweredPeers)
 		}
 	}

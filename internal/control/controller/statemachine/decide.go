@@ -62,8 +62,10 @@ type Step struct {
 	IsMove bool
 	// IsPeriodic marks a scrub that no request and no conversion awaits.
 	IsPeriodic bool
-	Next       *metadata.Volume
-	Shards     []metadata.Shard
+	// IsConversion marks a Seal or a Retire that only a conversion needs.
+	IsConversion bool
+	Next         *metadata.Volume
+	Shards       []metadata.Shard
 	// Reason says why some necessary work cannot start. IsBlocked means that waiting will not help.
 	Reason    string
 	IsBlocked bool
@@ -103,6 +105,8 @@ func Decide(state metadata.VolumeState, environment Environment) Step {
 		return selectStep(d.decideSeal, d.decidePunch)
 	case d.Usage.LogicalBytes == 0:
 		return Step{Action: Delete}
+	case d.Operation.IsRepair():
+		return selectStep(d.decideAbort, d.decideUrgentAudit, d.decideProgress, d.decidePunch, d.decideAudit)
 	case d.Operation != nil:
 		return selectStep(d.decideAbort, d.decidePunch, d.decideUrgentAudit, d.decideProgress, d.decideAudit)
 	default:
@@ -182,6 +186,7 @@ func (d *decision) decideSeal() Step {
 		!exhaustedAt.IsZero() && d.Now.Sub(exhaustedAt) > exhaustedSealDelay ||
 		d.CreationCollectionEpoch < d.Map.CollectionEpoch ||
 		d.isScrubDue()
+	isConversion := false
 	if !needsSeal {
 		change := selectStep(d.decideConversion, d.decideRelocation)
 		if change.Action == Wait {
@@ -190,10 +195,11 @@ func (d *decision) decideSeal() Step {
 		if d.CreationWave == d.Map.Wave.ID && d.Now.Sub(d.CreatedAt) < placementSealDelay {
 			return newWait("the volume was placed around unreachable nodes")
 		}
+		isConversion = change.Class == qos.ClassConversion
 	}
 	next := d.CloneVolume()
 	next.IsSealed = true
-	return Step{Action: Seal, Next: &next}
+	return Step{Action: Seal, Next: &next, IsConversion: isConversion}
 }
 
 // decidePunch skips nodes that are down, and quarantined shards. A later audit trims them.

@@ -52,7 +52,7 @@ func (d *decision) decideRetire() Step {
 	if needsScrub {
 		return d.newScrubStep()
 	}
-	return Step{Action: Retire, Shards: d.Shards}
+	return Step{Action: Retire, Shards: d.Shards, IsConversion: true}
 }
 
 // isRetirementPaused keeps a paused wave from reading, unless a drain, a removal or a rebalance may await the retirement.
