@@ -2,8 +2,10 @@ package metadata
 
 import (
 	"maps"
+	"slices"
 	"time"
 
+	"restripe/internal/base/codec"
 	"restripe/internal/base/errkind"
 	"restripe/internal/metadata/lifecycle"
 	"restripe/internal/tablet"
@@ -42,6 +44,15 @@ type Piece struct {
 	Offset int64
 	// VolumeVersion tells a gateway whether its cached volume record is current.
 	VolumeVersion uint64
+	// VolumeRecord is the stored record at that version, in the first piece of each volume in a page. It stays
+	// encoded, because a gateway usually has it already.
+	VolumeRecord []byte
+}
+
+// DecodeVolume takes a piece that has a VolumeRecord.
+func (piece Piece) DecodeVolume() (*VersionedVolume, error) {
+	volume, err := codec.Decode[Volume](piece.VolumeRecord)
+	return &VersionedVolume{Volume: volume, Version: piece.VolumeVersion}, err
 }
 
 // GetEnd returns the object offset after the piece.
@@ -100,9 +111,14 @@ func listPieces(reader tablet.Reader, request PieceRequest) (pieces []Piece, err
 	appendBody := func(body BodyID, bodyOffset int64) error {
 		span := newOffsetSpan(newBodyKey(request.Content, body), max(0, request.Start-bodyOffset))
 		return extentTable.Scan(reader, span, func(row table.Row[Extent]) (bool, error) {
-			version, err := volumeTable.GetVersion(reader, newVolumeKey(row.Record.Volume))
-			offset := bodyOffset + table.GetFinalInteger(row.Key) - row.Record.Length
-			pieces = append(pieces, Piece{Extent: row.Record, Offset: offset, VolumeVersion: version})
+			piece := Piece{Extent: row.Record, Offset: bodyOffset + table.GetFinalInteger(row.Key) - row.Record.Length}
+			var err error
+			if index := slices.IndexFunc(pieces, func(other Piece) bool { return other.Extent.Volume == piece.Extent.Volume }); index >= 0 {
+				piece.VolumeVersion = pieces[index].VolumeVersion
+			} else {
+				piece.VolumeRecord, piece.VolumeVersion, err = reader.Get(volumeTable.NewKey(newVolumeKey(piece.Extent.Volume)))
+			}
+			pieces = append(pieces, piece)
 			return needsMore(), err
 		})
 	}

@@ -2,6 +2,9 @@ package shard
 
 import (
 	"crypto/subtle"
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
 
 	"restripe/internal/erasure"
 )
@@ -31,18 +34,41 @@ func (sum *TagSum) AddMultiple(coefficient byte, term TagSum) {
 	erasure.MultiplyAdd(coefficient, term[:], sum[:])
 }
 
-// RowDigest ties the bytes of a row to its extent. It is the TagSum of each data chunk, in slot order.
+// RowDigest ties the bytes of a row to its extent. It is the TagSum of each data chunk, in slot order, followed by the
+// row's checksum. The sums add to the nodes' checksums of a partial read. The row's checksum replaces those for a whole row.
 type RowDigest []byte
+
+// rowChecksumSize equals the size of the checksum that a node stores for a block.
+const rowChecksumSize = 8
+
+// GetRowDigestSize returns the length in bytes of the digest of a row with usedSlots data chunks.
+func GetRowDigestSize(usedSlots int) int { return usedSlots*TagSumSize + rowChecksumSize }
+
+// computeRowChecksum chains the XXH3-64 hashes of the payloads, padding included. It does not depend on the row's address.
+func computeRowChecksum(chunks []Buffer) (checksum uint64) {
+	for _, chunk := range chunks {
+		var input [16]byte
+		binary.LittleEndian.PutUint64(input[0:], checksum)
+		binary.LittleEndian.PutUint64(input[8:], xxh3.Hash(chunk.GetPayload()))
+		checksum = xxh3.Hash(input[:])
+	}
+	return checksum
+}
+
+// MatchesPayloads takes all used data chunks of the row, in slot order, and ignores their tags.
+func (digest RowDigest) MatchesPayloads(chunks []Buffer) bool {
+	return len(digest) == GetRowDigestSize(len(chunks)) && binary.LittleEndian.Uint64(digest[len(chunks)*TagSumSize:]) == computeRowChecksum(chunks)
+}
 
 // ComputeRowDigest takes the used data chunks of a row, whose tags must be set.
 func ComputeRowDigest(chunks []Buffer) RowDigest {
-	digest := make(RowDigest, 0, len(chunks)*TagSumSize)
+	digest := make(RowDigest, 0, GetRowDigestSize(len(chunks)))
 	for _, chunk := range chunks {
 		var sum TagSum
 		sum.AddTags(chunk)
 		digest = append(digest, sum[:]...)
 	}
-	return digest
+	return binary.LittleEndian.AppendUint64(digest, computeRowChecksum(chunks))
 }
 
 // GetTagSum returns the sum over the chunk of a used data slot.

@@ -73,6 +73,12 @@ func (job *reconstruction) runAttempt(ctx context.Context, ranges shard.Ranges, 
 		defer ticker.Stop()
 		hedgeTicks = ticker.C
 	}
+	// Once an early hedge is due, it is tried after each event, because it needs all but a few inputs to have arrived.
+	var earlyHedgeDue <-chan time.Time
+	isEarlyHedgeDue := false
+	if job.earlyHedgeDelay > 0 {
+		earlyHedgeDue = time.After(job.earlyHedgeDelay)
+	}
 	for {
 		if err := current.ensurePlan(fetchCtx); err != nil {
 			return err
@@ -90,7 +96,12 @@ func (job *reconstruction) runAttempt(ctx context.Context, ranges shard.Ranges, 
 			current.dropSources(0, err)
 			continue
 		}
+		if isEarlyHedgeDue && current.addEarlyHedge(fetchCtx) {
+			isEarlyHedgeDue, earlyHedgeDue = false, time.After(job.earlyHedgeDelay)
+		}
 		select {
+		case <-earlyHedgeDue:
+			isEarlyHedgeDue = true
 		case result := <-current.results:
 			if current.recordResult(result); result.err != nil && ctx.Err() == nil {
 				current.dropSources(result.fetch.source.Peer.ID, result.err)
@@ -235,17 +246,25 @@ func (current *attempt) startPlan(ctx context.Context, plan *candidatePlan) {
 	}
 }
 
-// startFetch reuses an equal fetch of an earlier plan.
-func (current *attempt) startFetch(ctx context.Context, source Location, terms []shardTerm) *fetch {
+// findFetch returns the fetch of terms that an earlier plan has started, or nil.
+func (current *attempt) findFetch(terms []shardTerm) *fetch {
 	if index := slices.IndexFunc(current.fetches, func(other *fetch) bool { return slices.Equal(other.terms, terms) }); index >= 0 {
 		return current.fetches[index]
+	}
+	return nil
+}
+
+// startFetch reuses an equal fetch of an earlier plan.
+func (current *attempt) startFetch(ctx context.Context, source Location, terms []shardTerm) *fetch {
+	if earlier := current.findFetch(terms); earlier != nil {
+		return earlier
 	}
 	input := &fetch{source: source, terms: terms, startedAt: time.Now()}
 	current.fetches = append(current.fetches, input)
 	go func() {
 		buffer, unreadTags, err := current.fetchInput(ctx, source, terms)
 		// Here the chunks of a row are verified in parallel, and while they are still in the CPU cache.
-		isVerified := err == nil && current.builder == nil && current.isTarget(source.Shard.Role) && current.verifyChunk(source.Shard.Role, buffer) == nil
+		isVerified := err == nil && current.builder == nil && !current.isPayloadOnly && current.isTarget(source.Shard.Role) && current.verifyChunk(source.Shard.Role, buffer) == nil
 		current.results <- fetchResult{input, buffer, unreadTags, isVerified, err}
 	}()
 	return input
@@ -257,7 +276,9 @@ func (current *attempt) fetchInput(ctx context.Context, source Location, terms [
 			buffer, err = current.readMixedRows(ctx, source.Peer, terms)
 			return err
 		}
-		request := readRequest{Terms: terms, Ranges: current.ranges, Unread: current.digestCheck.getUnreadRanges(current.ranges), Builder: current.builder}
+		request := readRequest{
+			Terms: terms, Ranges: current.ranges, Unread: current.digestCheck.getUnreadRanges(current.ranges), IsPayloadOnly: current.isPayloadOnly, Builder: current.builder,
+		}
 		buffer, unreadTags, err = current.client.readWithUnreadTags(ctx, source.Peer, request)
 		return err
 	}
@@ -280,7 +301,9 @@ func (current *attempt) recordResult(result fetchResult) {
 	if result.err == nil {
 		current.buffers = append(current.buffers, result.buffer)
 		current.inputLoad.reduceLoad(1)
-		current.client.latencies.recordLatency(current.blockCount, time.Since(result.fetch.startedAt))
+	}
+	if isAbandoned := errors.Is(result.err, context.Canceled); result.err == nil || isAbandoned {
+		current.client.latencies.recordLatency(current.blockCount, time.Since(result.fetch.startedAt), isAbandoned)
 	}
 }
 

@@ -56,6 +56,8 @@ type readRequest struct {
 	Ranges shard.Ranges
 	// Unread selects the blocks of sourceReport.UnreadTags, whose payloads are not read.
 	Unread shard.Ranges
+	// IsPayloadOnly lets the node skip the checksums and the tags, because the caller verifies the whole row.
+	IsPayloadOnly bool
 	// Builder is the calling node, and nil for a gateway.
 	Builder *topology.Peer
 	// RecentLatency is the duration of the gateway's previous read from this node, or 0 if none has just ended.

@@ -37,7 +37,7 @@ func (request DataRequest) validate() error {
 		}
 	}
 	if len(request.Digest) > 0 {
-		if expectedSize := request.UsedSlots * shard.TagSumSize; len(request.Digest) != expectedSize {
+		if expectedSize := shard.GetRowDigestSize(request.UsedSlots); len(request.Digest) != expectedSize {
 			return errkind.Invalid.Errorf("the digest has %d bytes, expected %d for %d used slots", len(request.Digest), expectedSize, request.UsedSlots)
 		}
 		if request.Blocks.Start < request.Chunk.Start || request.Blocks.GetEnd() > request.Chunk.GetEnd() {
@@ -48,25 +48,40 @@ func (request DataRequest) validate() error {
 }
 
 // ReadData returns one verified buffer per slot, which the caller releases. It reads the data shards
-// directly, and decodes around those that fail, are late or do not match the digest.
+// directly, and decodes around those that fail, are late or do not match the digest. With a digest, the tags of the buffers are undefined.
 func (client *Client) ReadData(ctx context.Context, request DataRequest) ([]shard.Buffer, error) {
 	if err := request.validate(); err != nil {
 		return nil, err
 	}
 	client.probeSuspects(request)
-	if len(request.Digest) > 0 {
-		return client.readWithDigest(ctx, request)
+	if len(request.Digest) == 0 {
+		return client.readSlots(ctx, request, verification{})
 	}
-	return client.readSlots(ctx, request, nil)
+	if len(request.Slots) == request.UsedSlots && slices.IsSorted(request.Slots) && request.Blocks == request.Chunk {
+		chunks, err := client.readSlots(ctx, request, verification{isPayloadOnly: true})
+		if err != nil || request.Digest.MatchesPayloads(chunks) {
+			return chunks, err
+		}
+		// Only the nodes' checksums can tell which shard is damaged.
+		shard.ReleaseBuffers(chunks...)
+	}
+	return client.readWithDigest(ctx, request)
 }
 
-// readSlots verifies only the tags if check is nil.
-func (client *Client) readSlots(ctx context.Context, request DataRequest, check *digestCheck) ([]shard.Buffer, error) {
+// verification selects the checks of a client read. The zero value checks each block's checksum on its node, and its tag here.
+type verification struct {
+	// digestCheck, unless it is nil, also compares the tags with the extent.
+	digestCheck *digestCheck
+	// isPayloadOnly skips all checks, and thereby the disk read of a checksum page. The caller verifies the checksum of the whole row.
+	isPayloadOnly bool
+}
+
+func (client *Client) readSlots(ctx context.Context, request DataRequest, checks verification) ([]shard.Buffer, error) {
 	results := make([]shard.Buffer, len(request.Slots))
 	job := &reconstruction{
-		client: client, sources: request.Sources, reportCorrupt: request.ReportCorrupt, digestCheck: check,
+		client: client, sources: request.Sources, reportCorrupt: request.ReportCorrupt, verification: checks,
 		request:    erasure.Request{UsedSlots: request.UsedSlots, ComputeNode: readerNode},
-		hedgeDelay: client.latencies.getHedgeDelay(request.Blocks.Count),
+		hedgeDelay: client.latencies.getHedgeDelay(request.Blocks.Count), earlyHedgeDelay: client.latencies.getEarlyHedgeDelay(request.Blocks.Count),
 		deliver: func(_ context.Context, current *attempt, plan *candidatePlan, inputs []shard.Buffer) error {
 			return collectData(current, plan, inputs, results, request.Blocks.Count)
 		},
@@ -94,7 +109,7 @@ func collectData(current *attempt, plan *candidatePlan, inputs, results []shard.
 	}
 	for index, chunk := range chunks {
 		role := current.request.Targets[index].Role
-		if slices.ContainsFunc(plan.fetches, func(input *fetch) bool {
+		if current.isPayloadOnly || slices.ContainsFunc(plan.fetches, func(input *fetch) bool {
 			return input.isVerified && input.source.Shard.Role == role && &input.buffer[0] == &chunk[0]
 		}) {
 			continue

@@ -25,14 +25,16 @@ type reconstruction struct {
 	request erasure.Request
 	// mixedRows is set in a build whose rows differ in their used slots. request is then that of the widest rows.
 	mixedRows rowGroup
-	// digestCheck is nil in a build, and in a read of an extent without a digest.
-	digestCheck *digestCheck
+	// verification is the zero value in a build.
+	verification
 	// builder is this node in a build, and nil in a client read.
 	builder *topology.Peer
 	// inputLoad is the load of a build's inputs that have yet to arrive.
 	inputLoad *loadShare
 	// hedgeDelay is how long an input may take before an alternative is fetched too. 0 turns hedging off.
 	hedgeDelay time.Duration
+	// earlyHedgeDelay is the same for an alternative that takes one call per late input.
+	earlyHedgeDelay time.Duration
 	// deliver stores the outputs of a plan whose inputs have arrived.
 	deliver       func(context.Context, *attempt, *candidatePlan, []shard.Buffer) error
 	reportCorrupt func(shard.ID)
@@ -128,7 +130,11 @@ func newPlan(request erasure.Request, sources []Location, isUsable func(Location
 	plan := &candidatePlan{sources: slices.DeleteFunc(slices.Clone(sources), func(source Location) bool { return !isUsable(source) })}
 	request.Sources = newPlanShards(plan.sources)
 	var err error
-	plan.Plan, err = erasure.NewPlan(request)
+	if request.ComputeNode == readerNode {
+		plan.Plan, err = erasure.GetReadPlan(request)
+	} else {
+		plan.Plan, err = erasure.NewPlan(request)
+	}
 	return plan, err
 }
 

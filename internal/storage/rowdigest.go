@@ -86,7 +86,7 @@ func (current *attempt) verifyDigest(plan *candidatePlan, targetMatrix [][]byte,
 // readWithDigest is ReadData for a request with a digest.
 func (client *Client) readWithDigest(ctx context.Context, request DataRequest) ([]shard.Buffer, error) {
 	check := &digestCheck{chunk: request.Chunk, digest: request.Digest}
-	results, err := client.readSlots(ctx, request, check)
+	results, err := client.readSlots(ctx, request, verification{digestCheck: check})
 	if !check.hasFailed {
 		return results, err
 	}
@@ -107,7 +107,7 @@ func (client *Client) readWholeChunks(ctx context.Context, request DataRequest, 
 	for _, slot := range request.Slots {
 		// One slot at a time bounds the memory beyond the request's own size.
 		whole.Slots = []int{slot}
-		chunks, err := client.readSlots(ctx, whole, nil)
+		chunks, err := client.readSlots(ctx, whole, verification{})
 		if err == nil && !check.matchesChunk(slot, chunks[0], shard.TagSum{}) {
 			err = errkind.Corrupt.Errorf("read slot %d at block %d of volume %s: %w", slot, request.Chunk.Start, request.Sources[0].Shard.Volume, errForeignChunk)
 		}

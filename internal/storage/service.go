@@ -142,17 +142,34 @@ func (service *Service) readSource(ctx context.Context, owner *arena, id shard.I
 	if err == nil {
 		err = verifyParity(id, buffer)
 	}
+	return buffer, attributeCorruption(id, err)
+}
+
+// readSourcePayload is readSource without the checksums, for a client read.
+func (service *Service) readSourcePayload(ctx context.Context, owner *arena, id shard.ID, ranges shard.Ranges) (shard.Buffer, error) {
+	buffer := owner.allocateBuffer()
+	err := service.runSlices(ctx, true, ranges, buffer, func(ranges shard.Ranges, buffer shard.Buffer) error {
+		return service.disk.runTransfer(ctx, func() error { return service.store.ReadPayload(ctx, id, ranges, buffer) })
+	})
+	return buffer, attributeCorruption(id, err)
+}
+
+func attributeCorruption(id shard.ID, err error) error {
 	if errors.Is(err, errkind.Corrupt) {
-		err = &corruptSourceError{id}
+		return &corruptSourceError{id}
 	}
-	return buffer, err
+	return err
 }
 
 func (service *Service) readCombination(ctx context.Context, owner *arena, request readRequest) (shard.Buffer, shard.TagSum, error) {
 	sources, coefficients := make([]shard.Buffer, len(request.Terms)), make([]byte, len(request.Terms))
+	readSource := service.readSource
+	if request.IsPayloadOnly {
+		readSource = service.readSourcePayload
+	}
 	for index, term := range request.Terms {
 		var err error
-		if sources[index], err = service.readSource(ctx, owner, term.Shard, request.Ranges); err != nil {
+		if sources[index], err = readSource(ctx, owner, term.Shard, request.Ranges); err != nil {
 			return nil, shard.TagSum{}, err
 		}
 		coefficients[index] = term.Coefficient

@@ -105,7 +105,7 @@ func (c *largeTablet) importObjects(volumeCount, volumeObjectCount int) {
 		fillErr := runOnAllCores(volumeCount, func(volumeIndex int) error {
 			return importBatch(largeTabletID, func(batch *tablet.ImportBatch) (err error) {
 				for block := 0; block < volumeObjectCount && err == nil; block++ {
-					extent := &metadata.Extent{Volume: volumes[volumeIndex].ID, Block: int64(block), Length: smallObjectSize, Digest: make(shard.RowDigest, shard.TagSumSize)}
+					extent := &metadata.Extent{Volume: volumes[volumeIndex].ID, Block: int64(block), Length: smallObjectSize, Digest: make(shard.RowDigest, shard.GetRowDigestSize(1))}
 					err = importObject(batch, c.bucket.ID, volumeIndex*volumeObjectCount+block, extent)
 				}
 				return err

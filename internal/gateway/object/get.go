@@ -122,6 +122,9 @@ func (stream *reader) planWindow(isFirst bool) (_ *window, err error) {
 			return nil, err
 		}
 	}
+	if err := stream.cacheVolumesOfPieces(stream.ctx, stream.pieces); err != nil {
+		return nil, err
+	}
 	next := &window{start: unread.Start, pieces: stream.pieces}
 	if next.grant, err = stream.readMemory.acquireWindow(stream.ctx, unread.End-unread.Start, stream.maxRevocableBytes, isFirst); err != nil {
 		return nil, err

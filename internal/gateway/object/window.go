@@ -140,9 +140,28 @@ func (store *Store) fetchVolume(ctx context.Context, tabletID tablet.ID, id shar
 	} else if err != nil {
 		return nil, err
 	}
-	store.cluster.SyncMapForAddresses(ctx, &volume.Volume)
-	store.volumes.Add(id, &volume)
+	store.cacheVolume(ctx, &volume)
 	return &volume, nil
+}
+
+func (store *Store) cacheVolume(ctx context.Context, volume *metadata.VersionedVolume) {
+	store.cluster.SyncMapForAddresses(ctx, &volume.Volume)
+	store.volumes.Add(volume.ID, volume)
+}
+
+// cacheVolumesOfPieces takes the records that came with a page of pieces, so that reading them needs no further tablet call.
+func (store *Store) cacheVolumesOfPieces(ctx context.Context, pieces []metadata.Piece) error {
+	for _, piece := range pieces {
+		if cached, isCached := store.volumes.Get(piece.Extent.Volume); len(piece.VolumeRecord) == 0 || isCached && cached.Version >= piece.VolumeVersion {
+			continue
+		}
+		volume, err := piece.DecodeVolume()
+		if err != nil {
+			return err
+		}
+		store.cacheVolume(ctx, volume)
+	}
+	return nil
 }
 
 // reportDamage does not delay the read. A report that is lost is repeated by the next read or scrub.

@@ -1,0 +1,68 @@
+package storage
+
+import (
+	"math/bits"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	minHedgeDelay = 10 * time.Millisecond
+	maxHedgeDelay = 500 * time.Millisecond
+	// hedgeLatencyFactor keeps hedges that multiply the bytes read rare when every node is busy.
+	hedgeLatencyFactor = 5
+	// latencySampleWindow is the time constant of a mean read latency, in samples.
+	latencySampleWindow = 64
+	// sizeClassCount covers MaxPieceBlocks.
+	sizeClassCount = 6
+
+	// An early hedge replaces the slowest inputs one for one. It starts at a fixed quantile of the latency, so it adds the
+	// same share of calls under any load, and an overload does not feed itself. See journal/read-path.md.
+	earlyHedgeQuantile = 0.95
+	// quantileStep is the relative change of the estimate by one sample, before it is weighted by the quantile.
+	quantileStep = 0.05
+	// Below minEarlyHedgeDelay a hedge would save less time than it costs.
+	minEarlyHedgeDelay = 5 * time.Millisecond
+	// From maxEarlyHedgeBlocks on, the gateway's own link sets the latency of a chunk, and a hedge would add to it.
+	maxEarlyHedgeBlocks = 32
+)
+
+// readLatencies holds the statistics of each size class of reads.
+type readLatencies [sizeClassCount]struct {
+	// mean is a moving average over the reads that have succeeded, in nanoseconds.
+	mean atomic.Int64
+	// quantile estimates earlyHedgeQuantile, in nanoseconds. Concurrent updates may overwrite each other, which only drops a sample.
+	quantile atomic.Int64
+}
+
+// getSizeClass divides reads into those of 1, 2 to 7, 8 to 31 blocks, and so on.
+func getSizeClass(blockCount int64) int { return bits.Len64(uint64(blockCount)) / 2 }
+
+// getHedgeDelay returns the time after which an input is replaced at any cost.
+func (latencies *readLatencies) getHedgeDelay(blockCount int64) time.Duration {
+	return min(max(hedgeLatencyFactor*time.Duration(latencies[getSizeClass(blockCount)].mean.Load()), minHedgeDelay), maxHedgeDelay)
+}
+
+// getEarlyHedgeDelay returns the time after which an input is replaced if that takes one call, or 0 for never.
+// Nodes that hang raise the quantile without limit, but not the mean, which therefore bounds the result.
+func (latencies *readLatencies) getEarlyHedgeDelay(blockCount int64) time.Duration {
+	if blockCount >= maxEarlyHedgeBlocks {
+		return 0
+	}
+	return min(max(time.Duration(latencies[getSizeClass(blockCount)].quantile.Load()), minEarlyHedgeDelay), latencies.getHedgeDelay(blockCount))
+}
+
+// recordLatency takes a read that has succeeded, or that was abandoned after latency. It limits a sample to twice the
+// hedge delay, so that one stall does not postpone the next hedges.
+func (latencies *readLatencies) recordLatency(blockCount int64, latency time.Duration, isAbandoned bool) {
+	class, estimate := &latencies[getSizeClass(blockCount)], latencies.getEarlyHedgeDelay(blockCount)
+	if latency > estimate {
+		class.quantile.Store(int64(float64(estimate) * (1 + quantileStep*earlyHedgeQuantile)))
+	} else if !isAbandoned {
+		class.quantile.Store(int64(float64(estimate) * (1 - quantileStep*(1-earlyHedgeQuantile))))
+	}
+	if !isAbandoned {
+		sample := min(latency, 2*latencies.getHedgeDelay(blockCount))
+		class.mean.Add((int64(sample) - class.mean.Load()) / latencySampleWindow)
+	}
+}
