@@ -45,9 +45,25 @@ Only the chosen one was built. The others were rejected on paper.
   A garbage entry or lease in the future only holds its space until then.
 - The first version retried every 20 ms while a host had no time, also without replicas or a quorum. Now a new leader wakes the sampler.
 
+## A suspended leader
+
+A virtual machine whose monotonic clock stops is behind until its next round, up to 2 seconds after it resumes, and the leader of an idle tablet stays leader meanwhile.
+The first version committed early times then, and so shortened a default retention by the whole suspension: 24 hours in `TestResumedLeaderCommitsNoEarlyTime`.
+Its answers also set back the clocks of gateways, which then refused signatures.
+
+| Option | Outcome |
+|---|---|
+| Compare the wall clock with the monotonic one | Rejected on paper: a hypervisor's pause stops both |
+| Followers report their time with each acknowledgement | Rejected on paper: by then the entry is committed |
+| A round before every transaction that reads the time | Rejected on paper: 14 more messages and a round trip for each PUT |
+| The request carries the gateway's cluster time | Rejected on paper: the same leader may have set it |
+| **The request carries its sender's wall time and boot ID; a round only if that does not confirm the time** | Chosen. It adds about 20 bytes to a call. A sender on the leader's machine, one whose clock is ahead, and background work wait for a shared round |
+
+A cluster on one machine has no second clock, and needs no rounds. Rounds can now follow each other at once, so a host keeps at most one call to each peer.
+
 ## What remains
 
-- If a virtual machine is suspended and its monotonic clock stops too, its time is behind until its next round, at most 2 seconds after it resumes.
-  That ends no protection early, but a version that it commits as leader in those seconds gets an early time.
+- A suspension of less than 5 seconds can make a time early by that much, until the next round.
+- A resumed gateway checks signatures against its early time until a tablet answers it, which its poll for keys causes within a second.
 - The only metadata server of a new cluster trusts its own clock until other nodes have registered. That affects the creation times of the first key and cohort.
 - Several voters on one machine count as several clocks. A wrong machine with three of eight voters is outvoted only while at least four of the other five answer.

@@ -47,7 +47,11 @@ the tablet goes on issuing, so a node's `volume sealed` is reported in the same 
 
 A condition on the preceding blocks would make neighbouring commits conflict, and small PUTs of one gateway are neighbours. Only the row's own blocks have a condition.
 That misses a concurrent row that starts earlier and reaches into them. Closing the gap needs either about 10 more keys per commit (a dyadic cover of each row) or a new kind
-of condition in the log format. Neither was built, because the nodes accept both rows only if their shared blocks are identical.
+of condition in the log format. Neither was built at first, because the nodes accept both rows only if their shared blocks are identical.
+But then the deletion of one punches the other, and in `TestExactlyOneOfSimultaneousOverlappingRowsCommits` three of four such rows committed.
+
+The gap is closed without either. All commits pass one leader, which locks a row's blocks in memory, repeats the check on its latest state, and holds the lock until the command is applied.
+Neighbours never wait, and the log format is unchanged.
 
 ## Cost
 

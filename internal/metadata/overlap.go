@@ -15,13 +15,14 @@ const maxChunkBlocks = maxChunkSize / shard.BlockSize
 //
 // The cursor and the preceding rows change with every reservation and commit, so they are read without a condition.
 // That is safe for the cursor, which only advances. Of the rows that commit concurrently, the condition covers those that
-// start within blocks. One that starts before blocks and reaches into them is left to the storage nodes, which accept
-// both rows only if they are identical where they overlap.
+// start within blocks, and the range check those that start before blocks and reach into them.
 func requireUnusedBlocks(transaction *tablet.Transaction, volume *Volume, volumeCreatedAt time.Time, blocks shard.Range) error {
 	if !volume.CreatedAt.Equal(volumeCreatedAt) {
 		return shard.ErrReused.Errorf("volume %s was created at %s, and the row was written to a volume of that ID from %s", volume.ID, volume.CreatedAt, volumeCreatedAt)
 	}
-	if checkEarlierUse(transaction.GetUnconditionalReader(), volume.ID, blocks) != nil {
+	isUnused := func(reader tablet.Reader) bool { return checkEarlierUse(reader, volume.ID, blocks) == nil }
+	transaction.SetRangeCheck(newRowKey(volume.ID, blocks.Start), newRowKey(volume.ID, blocks.GetEnd()), isUnused)
+	if !isUnused(transaction.GetUnconditionalReader()) {
 		// The snapshot may be stale, so a refusal needs its conditions.
 		if err := checkEarlierUse(transaction, volume.ID, blocks); err != nil {
 			return err

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"encoding/hex"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -106,9 +107,29 @@ func TestConcurrentCommitsConflictOnlyIfTheyOverlap(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Equal(t, 1, attemptCount)
-	for _, rows := range [][2]shard.Range{{{Start: 20, Count: 5}, {Start: 20, Count: 1}}, {{Start: 30, Count: 5}, {Start: 34, Count: 3}}} {
+	for _, rows := range [][2]shard.Range{
+		{{Start: 20, Count: 5}, {Start: 20, Count: 1}},
+		{{Start: 30, Count: 5}, {Start: 34, Count: 3}},
+		{{Start: 44, Count: 3}, {Start: 40, Count: 5}},
+		{{Start: 52, Count: 1}, {Start: 50, Count: 5}},
+	} {
 		_, err = f.commitAround(rows[0], func() { commitRow(rows[1].Start, rows[1].Count) })
 		require.ErrorIs(t, err, shard.ErrReused, "rows %v", rows)
+	}
+}
+
+func TestExactlyOneOfSimultaneousOverlappingRowsCommits(t *testing.T) {
+	f := newFixture(t)
+	for round := range int64(50) {
+		// Each row starts within all earlier ones.
+		errs := make([]error, 4)
+		var commits sync.WaitGroup
+		for index := range int64(len(errs)) {
+			request := f.newRowRequest(shard.Range{Start: 10*round + index, Count: 5})
+			commits.Go(func() { errs[index] = applyUpdate(f, commitObject, request) })
+		}
+		commits.Wait()
+		require.Equal(t, []error{nil}, slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, shard.ErrReused) }), "round %d", round)
 	}
 }
 

@@ -19,14 +19,14 @@ import (
 
 const (
 	clockSampleInterval = 2 * time.Second
-	// clockRetryInterval applies while the host leads a tablet and has no time.
+	// clockRetryInterval applies while a transaction waits for a round, or the host leads a tablet and has no time.
 	clockRetryInterval = 50 * time.Millisecond
 	// minClockCount is the number of clocks up to which other nodes are added to the members of a small tablet.
 	minClockCount = 5
 )
 
 // clockMethod returns the wall time of a node.
-const clockMethod rpc.Method[clockRequest, time.Time] = "tablet.clock"
+const clockMethod rpc.Method[clockRequest, wallClock] = "tablet.clock"
 
 type clockRequest struct {
 	Format uint8 `cbor:"1,keyasint"`
@@ -34,8 +34,8 @@ type clockRequest struct {
 
 // HandleClockRequests lets hosts read the wall clock of a node. OpenHost calls it for a node that has a Host.
 func HandleClockRequests(server *rpc.Server) {
-	clockMethod.Handle(server, func(_ context.Context, request clockRequest) (time.Time, error) {
-		return clock.ReadWallClock().WallTime, checkWireFormat(request.Format)
+	clockMethod.Handle(server, func(_ context.Context, request clockRequest) (wallClock, error) {
+		return readWallClock(), checkWireFormat(request.Format)
 	})
 }
 
@@ -45,8 +45,8 @@ func (leader *Leader) GetClock() *clock.Shared { return leader.driver.host.clock
 // GetClock returns the cluster time as the leaders have reported it. It has no time before the first answer.
 func (router *Router) GetClock() *clock.Shared { return router.clock }
 
-// GetTime returns the cluster time, which is the same throughout one run of the transaction's function. If the host
-// has none yet, it returns the zero time, and Update discards that run and repeats it once there is one.
+// GetTime returns the cluster time, which is the same throughout one run of the transaction's function. If that time
+// is unconfirmed, or zero because the host has none yet, Update discards the run and repeats it after a quorum has confirmed the time.
 func (transaction *Transaction) GetTime() time.Time {
 	if !transaction.isTimeRead {
 		transaction.isTimeRead = true
@@ -57,20 +57,27 @@ func (transaction *Transaction) GetTime() time.Time {
 
 func (host *Host) runClockSampler() {
 	hasWarned := false
+	var requests []timeRequest
 	for host.ctx.Err() == nil {
-		membership := host.selectClockMembership()
-		isDisputed := len(membership.Voters) > 0 && host.sampleClocks(membership)
+		requests = slices.DeleteFunc(append(requests, host.sampler.takeRequests()...), func(request timeRequest) bool { return request.ctx.Err() != nil })
+		isApplied, isDisputed := host.sampleClocks(host.selectClockMembership(requests))
+		if isApplied {
+			for _, request := range requests {
+				close(request.isConfirmed)
+			}
+			requests = nil
+		}
 		if isDisputed && !hasWarned {
 			slog.Warn("too few nodes confirm the time: check their clocks", "has_earlier_time", host.clock.HasTime())
 		}
 		hasWarned = isDisputed
 		interval := clockSampleInterval
-		if !host.clock.HasTime() && len(host.listLeaders()) > 0 {
+		if len(requests) > 0 || !host.clock.HasTime() && len(host.listLeaders()) > 0 {
 			interval = clockRetryInterval
 		}
 		select {
 		case <-host.ctx.Done():
-		case <-host.clockSignal:
+		case <-host.sampler.signal:
 		case <-time.After(interval):
 		}
 	}
@@ -79,12 +86,15 @@ func (host *Host) runClockSampler() {
 // requestMissingTime starts a round at once if the host has no time, which a new leader needs.
 func (host *Host) requestMissingTime() {
 	if !host.clock.HasTime() {
-		host.clockSignal.notifyReceiver()
+		host.sampler.signal.notifyReceiver()
 	}
 }
 
 // selectClockMembership prefers a tablet that this host leads, because a quorum of its members is reachable.
-func (host *Host) selectClockMembership() replica.Membership {
+func (host *Host) selectClockMembership(requests []timeRequest) replica.Membership {
+	if len(requests) > 0 {
+		return requests[rand.IntN(len(requests))].leader.GetMembership()
+	}
 	drivers := host.listDrivers()
 	if index := slices.IndexFunc(drivers, func(d *driver) bool { return d.leader.Load() != nil }); index >= 0 {
 		return drivers[index].status.Load().Membership
@@ -118,45 +128,58 @@ func (host *Host) listClockPeers(membership replica.Membership) ([]topology.Peer
 
 // sampleClocks corrects the host's clock if a quorum of membership answers. isDisputed means that a quorum has
 // answered, and that the readings were not sufficient.
-func (host *Host) sampleClocks(membership replica.Membership) (isDisputed bool) {
+func (host *Host) sampleClocks(membership replica.Membership) (isApplied, isDisputed bool) {
+	if len(membership.Voters) == 0 {
+		return false, false
+	}
 	peers, err := host.listClockPeers(membership)
 	if err != nil {
-		return false
+		return false, false
 	}
+	roundCtx, cancel := context.WithTimeout(host.ctx, probeTimeout)
+	defer cancel()
 	type result struct {
 		node    topology.NodeID
+		machine clock.MachineID
 		reading clock.Reading
 		err     error
 	}
 	clockCount := len(peers) + 1
 	results := make(chan result, clockCount)
-	results <- result{node: host.options.Self.ID, reading: clock.ReadWallClock()}
+	results <- result{node: host.options.Self.ID, machine: clock.GetMachineID(), reading: clock.ReadWallClock()}
 	for _, peer := range peers {
-		// A call that outlasts the round is not cancelled, which would close its connection.
 		go func() {
-			reading, err := host.readClock(peer)
-			results <- result{peer.ID, reading, err}
+			reading, machine, err := host.readClock(roundCtx, peer)
+			results <- result{peer.ID, machine, reading, err}
 		}()
 	}
 	var readings []clock.Reading
-	hasAnswered, hasQuorum := map[topology.NodeID]bool{}, false
+	hasAnswered, hasQuorum, hasOtherMachines := map[topology.NodeID]bool{}, false, false
 	for index := range clockCount {
 		if next := <-results; next.err == nil {
 			readings = append(readings, next.reading)
 			hasAnswered[next.node] = true
+			hasOtherMachines = hasOtherMachines || next.machine != clock.GetMachineID()
 		}
 		hasQuorum = membership.HasQuorum(func(id topology.NodeID) bool { return hasAnswered[id] })
 		if hasQuorum && host.clock.ApplyMedian(readings, clockCount, index == clockCount-1) {
-			return false
+			host.sampler.hasOtherMachines.Store(hasOtherMachines)
+			return true, false
 		}
 	}
-	return hasQuorum
+	return false, hasQuorum
 }
 
-func (host *Host) readClock(peer topology.Peer) (clock.Reading, error) {
+// readClock makes no call once roundCtx has ended. It does not cancel a call that outlasts the round, which would close its connection.
+func (host *Host) readClock(roundCtx context.Context, peer topology.Peer) (clock.Reading, clock.MachineID, error) {
+	release, err := host.sampler.callLocks.acquireLock(roundCtx, peer.Address)
+	if err != nil {
+		return clock.Reading{}, 0, err
+	}
+	defer release()
 	ctx, cancel := context.WithTimeout(qos.WithClass(host.ctx, qos.ClassControl), probeTimeout)
 	defer cancel()
 	sentAt := time.Now()
-	wallTime, err := clockMethod.Call(ctx, host.options.Client, peer, clockRequest{Format: wireFormat})
-	return clock.Reading{WallTime: wallTime, SentAt: sentAt, ReceivedAt: time.Now()}, err
+	reply, err := clockMethod.Call(ctx, host.options.Client, peer, clockRequest{Format: wireFormat})
+	return clock.Reading{WallTime: time.UnixMicro(reply.UnixMicroseconds), SentAt: sentAt, ReceivedAt: time.Now()}, reply.Machine, err
 }

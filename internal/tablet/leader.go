@@ -34,6 +34,7 @@ type Leader struct {
 
 	members       atomic.Pointer[[]Member]
 	locks         keyLocks
+	ranges        rangeLocks
 	proposedBytes *semaphore.Weighted
 	changeSlot    *semaphore.Weighted
 
@@ -150,14 +151,17 @@ func (leader *Leader) confirmRead(ctx context.Context) error {
 	return leader.awaitAction(ctx, leader.driver.replica.ConfirmRead)
 }
 
-// proposeCommand requires a ctx from bindContext.
-func (leader *Leader) proposeCommand(ctx context.Context, command *kv.Command) (kv.Result, error) {
+// proposeCommand requires a ctx from bindContext. Unless the leadership ends first, it calls release once the command has
+// been applied or cannot be, which may be after it has returned.
+func (leader *Leader) proposeCommand(ctx context.Context, command *kv.Command, release func()) (kv.Result, error) {
 	data := kv.EncodeCommand(command)
 	if len(data) > MaxBatchBytes {
+		release()
 		return kv.Result{}, errkind.Invalid.Errorf("transaction of %d bytes exceeds the limit of %d", len(data), MaxBatchBytes)
 	}
 	weight := int64(len(data) + messageOverheadBytes)
 	if err := leader.proposedBytes.Acquire(ctx, weight); err != nil {
+		release()
 		return kv.Result{}, leader.explainError(err)
 	}
 	// Only completion releases the weight, so the proposal is submitted even if the caller gives up.
@@ -165,6 +169,7 @@ func (leader *Leader) proposeCommand(ctx context.Context, command *kv.Command) (
 	err := leader.submitAction(leader.ctx, func() {
 		leader.driver.replica.Propose(data, func(result kv.Result) {
 			leader.proposedBytes.Release(weight)
+			release()
 			results <- result
 		})
 	})

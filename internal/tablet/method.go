@@ -27,6 +27,8 @@ type callRequest struct {
 	IsOnlyCopy bool `cbor:"12,keyasint,omitempty"`
 	// IsRelayed means that the sender forwards the request of another process.
 	IsRelayed bool `cbor:"15,keyasint,omitempty"`
+	// CallerClock was read when the caller sent the request.
+	CallerClock wallClock `cbor:"16,keyasint,omitzero"`
 }
 
 // onlyCopyKey is the context key of callRequest.IsOnlyCopy.
@@ -160,6 +162,7 @@ func (host *Host) runHandler(ctx context.Context, leader *Leader, request callRe
 	}
 	var hasOutcome atomic.Bool
 	ctx = context.WithValue(ctx, onlyCopyKey{}, request.IsOnlyCopy)
+	ctx = context.WithValue(ctx, callerClockKey{}, request.CallerClock)
 	ctx, cancel := leader.bindContext(context.WithValue(ctx, outcomeFlagKey{}, &hasOutcome))
 	defer cancel()
 	body, err := handler.(handlerFunc)(ctx, leader, request.Request, request.Body)

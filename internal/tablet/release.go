@@ -47,7 +47,7 @@ func (r *route) sendReleases() {
 }
 
 func receiveRelease(ctx context.Context, leader *Leader, _ RequestID, ids []RequestID) (struct{}, error) {
-	_, err := leader.proposeCommand(ctx, &kv.Command{Released: ids})
+	_, err := leader.proposeCommand(ctx, &kv.Command{Released: ids}, func() {})
 	return struct{}{}, err
 }
 

@@ -118,6 +118,7 @@ func (r *route) attemptCall(ctx context.Context, destination *target, request ca
 	})
 	defer slowTimer.Stop()
 	sentAt := time.Now()
+	request.CallerClock = readWallClock()
 	reply, err := r.sendRequest(ctx, destination.path, request)
 	if err == nil && reply.UnixMicroseconds != 0 {
 		r.router.clock.ApplyReading(clock.Reading{WallTime: time.UnixMicro(reply.UnixMicroseconds), SentAt: sentAt, ReceivedAt: time.Now()})

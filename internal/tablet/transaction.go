@@ -48,6 +48,7 @@ type Transaction struct {
 	// time is the result of GetTime once isTimeRead is set.
 	time       time.Time
 	isTimeRead bool
+	rangeCheck *rangeCheck
 }
 
 // Get implements Reader.

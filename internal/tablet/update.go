@@ -13,6 +13,9 @@ import (
 // errExpired means that a request's BaseIndex is below the horizon, and that this attempt had no effect.
 const errExpired errkind.Kind = "request expired"
 
+// errTimeUnconfirmed means that an attempt has read a time that may be behind, and had no effect.
+var errTimeUnconfirmed = errors.New("the cluster time is unconfirmed")
+
 // RequestID identifies a request across retries. The zero value disables deduplication. One ID
 // covers one Update.
 type RequestID = kv.RequestID
@@ -53,9 +56,15 @@ func Update[T any](ctx context.Context, leader *Leader, id RequestID, lockKey st
 		}
 		defer release()
 	}
+	isTimeConfirmed := false
 	for ctx.Err() == nil {
-		value, result, err := attemptUpdate(ctx, leader, id, function)
+		value, result, err := attemptUpdate(ctx, leader, id, isTimeConfirmed, function)
 		switch {
+		case errors.Is(err, errTimeUnconfirmed):
+			if err := leader.confirmTime(ctx); err != nil {
+				return zero, err
+			}
+			isTimeConfirmed = true
 		case err != nil:
 			return zero, err
 		case result.Status == kv.StatusExpired:
@@ -77,7 +86,7 @@ func Update[T any](ctx context.Context, leader *Leader, id RequestID, lockKey st
 }
 
 func attemptUpdate[T any](
-	ctx context.Context, leader *Leader, id RequestID, function func(*Transaction) (T, error),
+	ctx context.Context, leader *Leader, id RequestID, isTimeConfirmed bool, function func(*Transaction) (T, error),
 ) (value T, result kv.Result, err error) {
 	transaction := &Transaction{leader: leader, command: kv.Command{Request: id}}
 	readErr := leader.readState(func(reader *stateReader) {
@@ -90,17 +99,15 @@ func attemptUpdate[T any](
 	switch {
 	case readErr != nil || result.Status != kv.StatusUnknown:
 		return value, result, readErr
-	case transaction.isTimeRead && transaction.time.IsZero():
-		if _, err := leader.GetClock().WaitForTime(ctx); err != nil {
-			return value, result, leader.explainError(err)
-		}
-		return value, kv.Result{Status: kv.StatusConflict}, nil
+	case transaction.isTimeRead && !isTimeConfirmed && !leader.driver.host.isConfirmedByCaller(ctx, transaction.time):
+		return value, result, errTimeUnconfirmed
 	case err != nil && (id.IsZero() || !isDefinitive(err) || ctx.Err() != nil):
 		return value, result, err
 	case errors.Is(err, errkind.NoSpace) && ctx.Value(onlyCopyKey{}) == true:
 		// No other attempt needs this outcome, and a stream of refused requests must not fill the log.
 		return value, result, err
 	case err != nil:
+		transaction.rangeCheck = nil
 		command.Writes, command.Outcome = nil, codec.Encode(outcome[T]{Error: errkind.EncodeError(err)})
 	case !id.IsZero():
 		command.Outcome = codec.Encode(outcome[T]{Value: value})
@@ -108,7 +115,11 @@ func attemptUpdate[T any](
 		result, err = leader.validateReads(ctx, command)
 		return value, result, err
 	}
-	result, err = leader.proposeCommand(ctx, command)
+	isValid, release, err := leader.runRangeCheck(ctx, transaction.rangeCheck)
+	if !isValid {
+		return value, kv.Result{Status: kv.StatusConflict}, err
+	}
+	result, err = leader.proposeCommand(ctx, command, release)
 	return value, result, err
 }
 

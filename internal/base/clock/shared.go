@@ -99,11 +99,17 @@ func (shared *Shared) GetSkew(reading Reading) time.Duration {
 }
 
 // ApplyReading corrects the clock by the least amount that makes it agree with a reading of another Shared clock.
+// That clock is behind if its machine has just resumed from a suspension. So a reading that would move the time back by
+// more than MaxSkew counts only if the local wall clock agrees with it.
 func (shared *Shared) ApplyReading(reading Reading) {
 	shared.mutex.Lock()
 	defer shared.mutex.Unlock()
 	reference := shared.getReference()
-	shared.setAnchor(reference, reading.getOffset(reference))
+	offset := reading.getOffset(reference)
+	if shared.HasTime() && offset < -MaxSkew && reading.getOffset(ReadWallClock()).Abs() > MaxSkew {
+		return
+	}
+	shared.setAnchor(reference, offset)
 }
 
 // getReference returns the reading against which offsets are measured. It requires the mutex, as does setAnchor.

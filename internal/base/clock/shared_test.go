@@ -85,11 +85,20 @@ func TestSlowReplyDoesNotMoveTheClock(t *testing.T) {
 func TestOnlyLargeCorrectionsMoveTheTimeBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shared := NewShared()
-		shared.ApplyReading(ReadWallClock())
+		shared.ApplyReading(newReadings(year)[0])
 		before := shared.GetTime()
-		shared.ApplyReading(newReadings(-time.Second)[0])
+		shared.ApplyReading(newReadings(year - time.Second)[0])
 		require.True(t, shared.GetTime().After(before))
-		shared.ApplyReading(newReadings(-year)[0])
-		require.True(t, shared.GetTime().Equal(time.Now().Add(-year)))
+		shared.ApplyReading(ReadWallClock())
+		require.True(t, shared.GetTime().Equal(time.Now()))
+	})
+}
+
+func TestOneReadingThatIsFarBehindIsIgnored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared := NewShared()
+		shared.ApplyReading(ReadWallClock())
+		shared.ApplyReading(newReadings(-time.Hour)[0])
+		require.True(t, shared.GetTime().Equal(time.Now()))
 	})
 }

@@ -1,0 +1,78 @@
+package tablet
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"restripe/internal/base/clock"
+)
+
+// The monotonic clock of a suspended machine stops, so its cluster time is behind when it resumes, and nothing on that machine
+// shows it. A transaction therefore uses the time only if another machine has confirmed it since the request began. That is
+// normally the caller, whose request carries its wall time. Otherwise the transaction waits for a round of the clock sampler.
+
+// wallClock is a reading of a machine's wall clock. The zero value means that there is none.
+type wallClock struct {
+	_                struct{} `cbor:",toarray"`
+	UnixMicroseconds int64
+	Machine          clock.MachineID
+}
+
+func readWallClock() wallClock {
+	return wallClock{UnixMicroseconds: clock.ReadWallClock().WallTime.UnixMicro(), Machine: clock.GetMachineID()}
+}
+
+// callerClockKey is the context key of callRequest.CallerClock.
+type callerClockKey struct{}
+
+// timeRequest is a transaction's wait for a successful round that starts after the request.
+type timeRequest struct {
+	ctx         context.Context
+	leader      *Leader
+	isConfirmed chan struct{}
+}
+
+// clockSampler is the state that a host shares with its goroutine runClockSampler.
+type clockSampler struct {
+	signal signal
+	// callLocks allows one call per peer, so that frequent rounds do not accumulate calls to a paused peer.
+	callLocks keyLocks
+	// hasOtherMachines means that the last successful round has read a clock on another machine.
+	hasOtherMachines atomic.Bool
+
+	mutex sync.Mutex
+	// requests have arrived since the start of the last round.
+	requests []timeRequest
+}
+
+func (sampler *clockSampler) takeRequests() []timeRequest {
+	sampler.mutex.Lock()
+	defer sampler.mutex.Unlock()
+	requests := sampler.requests
+	sampler.requests = nil
+	return requests
+}
+
+// isConfirmedByCaller reports whether the clock of the caller in ctx shows that now is not behind. A caller that is
+// behind proves that too, because at most one clock is wrong. Background work has the host's own machine as its caller.
+func (host *Host) isConfirmedByCaller(ctx context.Context, now time.Time) bool {
+	caller, _ := ctx.Value(callerClockKey{}).(wallClock)
+	if caller == (wallClock{}) {
+		caller = readWallClock()
+	}
+	isIndependent := caller.Machine != clock.GetMachineID() || !host.sampler.hasOtherMachines.Load()
+	return isIndependent && !now.IsZero() && time.UnixMicro(caller.UnixMicroseconds).Sub(now) <= clock.MaxSkew
+}
+
+// confirmTime returns once a quorum has set the host's clock, in a round that started after the call.
+func (leader *Leader) confirmTime(ctx context.Context) error {
+	sampler, request := &leader.driver.host.sampler, timeRequest{ctx: ctx, leader: leader, isConfirmed: make(chan struct{})}
+	sampler.mutex.Lock()
+	sampler.requests = append(sampler.requests, request)
+	sampler.mutex.Unlock()
+	sampler.signal.notifyReceiver()
+	_, err := awaitResult(ctx, leader, request.isConfirmed)
+	return err
+}
