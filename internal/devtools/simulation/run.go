@@ -1,0 +1,169 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"restripe/internal/admin"
+	"restripe/internal/base/clock"
+	"restripe/internal/cluster"
+	"restripe/internal/devtools/workload"
+)
+
+const (
+	setupTimeout = 10 * time.Minute
+	pollInterval = time.Second
+	pollTimeout  = 5 * time.Second
+)
+
+// Run runs scenario, with the credentials in directory, and writes a line per virtual second to progress.
+// It leaves the nodes running, so the caller should be a process that then exits.
+func Run(scenario Scenario, directory string, progress io.Writer) (*Report, error) {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	defer cancel(nil)
+	c := &simulatedCluster{scenario: scenario, world: newWorld(time.Duration(1000*scenario.LatencyMicroseconds), scenario.SegmentBytes), failRun: cancel}
+	report, err := c.runScenario(ctx, directory, progress)
+	return report, errors.Join(err, context.Cause(ctx))
+}
+
+func (c *simulatedCluster) runScenario(ctx context.Context, directory string, progress io.Writer) (*Report, error) {
+	small, large, err := c.prepareCluster(ctx, directory)
+	if err != nil {
+		return nil, fmt.Errorf("prepare the cluster: %w", err)
+	}
+	c.world.runLocked(func() { c.world.isCharging = true })
+	report, baselineLoad, workLoad := &Report{}, &clientLoad{objects: small, keyPrefix: "baseline/"}, &clientLoad{objects: small, keyPrefix: "work/"}
+	report.Baseline = c.measurePhase(ctx, baselineLoad, func() { time.Sleep(convertSeconds(c.scenario.BaselineSeconds)) })
+	report.Work = c.measurePhase(ctx, workLoad, func() { err = c.runWork(ctx, report, progress) })
+	if err != nil || !report.HasFinished {
+		return report, err
+	}
+	// Packets in flight must not be overtaken, so the charges continue, at no cost.
+	c.world.runLocked(func() {
+		for _, changed := range c.world.machines {
+			changed.model = physicalMachine
+		}
+	})
+	if err := c.clients[0].VerifyObjects(ctx, slices.Concat(small, large, baselineLoad.puts.succeeded, workLoad.puts.succeeded)); err != nil {
+		return report, fmt.Errorf("read all objects back: %w", err)
+	}
+	return report, nil
+}
+
+// prepareCluster starts the cluster and loads the data set.
+func (c *simulatedCluster) prepareCluster(ctx context.Context, directory string) (small, large []workload.Object, err error) {
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	scenario := c.scenario
+	sizes, err := workload.ParseSizeMix(scenario.SmallSizes)
+	if err != nil {
+		return nil, nil, err
+	}
+	small, _, err = workload.DataSet{KeyPrefix: "small/", Seed: uint32(scenario.Seed), Sizes: sizes, Count: scenario.SmallCount}.ListObjects()
+	if err != nil {
+		return nil, nil, err
+	}
+	rowBytes := scenario.ChunkBytes * int64(wideProfile.DataCount)
+	large = workload.NewObjects("large/", slices.Repeat([]int64{rowBytes}, int(scenario.LargeBytes/rowBytes)))
+	if err := c.startCluster(ctx, directory); err != nil {
+		return nil, nil, err
+	}
+	if err := c.clients[0].PutObjects(ctx, slices.Concat(large, small)); err != nil {
+		return nil, nil, err
+	}
+	return small, large, c.admin.WaitUntilHealthy(ctx)
+}
+
+// measurePhase runs load while action runs.
+func (c *simulatedCluster) measurePhase(ctx context.Context, load *clientLoad, action func()) Phase {
+	stop, stopLoad := context.WithCancel(ctx)
+	var loader sync.WaitGroup
+	loader.Go(func() { c.runLoad(ctx, stop, load) })
+	startTime, startCounters := time.Now(), c.sumStorageCounters()
+	action()
+	counters := c.sumStorageCounters()
+	counters.addCounters(startCounters, -1)
+	phase := newPhase(c.scenario, counters, time.Since(startTime))
+	stopLoad()
+	loader.Wait()
+	phase.Gets, phase.Puts = load.gets.getReport(), load.puts.getReport()
+	return phase
+}
+
+// runWork starts the wave and the faults, and waits until the cluster is healthy again or the timeout has passed.
+func (c *simulatedCluster) runWork(ctx context.Context, report *Report, progress io.Writer) error {
+	startTime, hasWave := time.Now(), c.scenario.TargetProfile != c.scenario.InitialProfile
+	if hasWave {
+		if _, err := c.admin.StartConversion(ctx, admin.ConversionRequest{Profile: c.scenario.TargetProfile}); err != nil {
+			return fmt.Errorf("start the wave: %w", err)
+		}
+	}
+	var endedFaultCount atomic.Int64
+	for _, fault := range c.scenario.Faults {
+		go func() {
+			if err := c.runFault(ctx, fault); err != nil {
+				c.failRun(err)
+			}
+			endedFaultCount.Add(1)
+		}()
+	}
+	sampleContext, stopSampling := context.WithCancel(ctx)
+	var sampler sync.WaitGroup
+	sampler.Go(func() { report.Background = c.sampleBackgroundWork(sampleContext, progress) })
+	defer sampler.Wait()
+	defer stopSampling()
+	for !report.HasFinished && time.Since(startTime) < convertSeconds(c.scenario.TimeoutSeconds) {
+		if err := clock.Sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+		// A cluster in overload may not answer, and the next poll asks again.
+		pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
+		isMapCurrent := c.checkNodeStates(pollContext, report)
+		if hasWave {
+			if wave, err := c.admin.GetConversion(pollContext); err == nil {
+				report.Wave = newWaveReport(wave)
+			}
+		}
+		if isMapCurrent && (!hasWave || report.Wave.HasFinished) && int(endedFaultCount.Load()) == len(c.scenario.Faults) {
+			status, err := c.admin.GetStatus(pollContext)
+			report.HasFinished = err == nil && status.IsHealthy
+		}
+		cancel()
+	}
+	return nil
+}
+
+// checkNodeStates records the nodes that count as down or lost without a fault. It reports whether the map shows
+// every node as lost that is stopped or cut off.
+func (c *simulatedCluster) checkNodeStates(ctx context.Context, report *Report) bool {
+	clusterMap, err := c.mapClient.SyncMap(ctx)
+	if err != nil {
+		return false
+	}
+	states := map[string]cluster.NodeState{}
+	for _, record := range clusterMap.Nodes {
+		states[record.Name] = record.State
+	}
+	c.world.mutex.Lock()
+	defer c.world.mutex.Unlock()
+	isMapCurrent := true
+	for _, member := range c.nodes {
+		name := member.settings.Name
+		if states[name] != cluster.NodeLost && (member.process.isStopped || member.machine.isCutOff) {
+			isMapCurrent = false
+		}
+		if !member.hasHadFault && states[name] != cluster.NodeUp && !slices.Contains(report.FalselyDownNodes, name) {
+			report.FalselyDownNodes = append(report.FalselyDownNodes, name)
+		}
+		if !member.hasHadFault && states[name] == cluster.NodeLost && !slices.Contains(report.FalselyLostNodes, name) {
+			report.FalselyLostNodes = append(report.FalselyLostNodes, name)
+		}
+	}
+	return isMapCurrent
+}
