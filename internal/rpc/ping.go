@@ -40,6 +40,14 @@ func (client *Client) pingPeer(ctx context.Context, peer topology.Peer) (health.
 	return classifyOutcome(ctx, err), status.Delay
 }
 
+// ReportFailure makes requests avoid a peer that has answered a call with err, as if it had delayed that call by delay.
+// It ignores a failure of the transport, which the health table follows by itself and forgets once the peer is back.
+func (client *Client) ReportFailure(peer topology.Peer, err error, delay time.Duration) {
+	if !errors.Is(err, ErrTransport) && !errors.Is(err, health.ErrUnreachable) {
+		client.Health.AvoidPeer(peer, delay)
+	}
+}
+
 func classifyOutcome(ctx context.Context, err error) health.Outcome {
 	switch {
 	case !errors.Is(err, ErrTransport):

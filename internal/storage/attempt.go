@@ -9,6 +9,7 @@ import (
 	"restripe/internal/base/budget"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
+	"restripe/internal/rpc/health"
 	"restripe/internal/shard"
 )
 
@@ -107,7 +108,7 @@ func (job *reconstruction) runAttempt(ctx context.Context, ranges shard.Ranges, 
 				current.dropSources(result.fetch.source.Peer.ID, result.err)
 			}
 		case <-hedgeTicks:
-			if !current.dropSilentSources() {
+			if !current.dropUnreachableSources(ctx) {
 				current.addHedge(fetchCtx)
 			}
 		case <-ctx.Done():
@@ -138,29 +139,32 @@ func (current *attempt) ensurePlan(ctx context.Context) error {
 	return nil
 }
 
-// dropSilentSources excludes the silent nodes of a late read, and reports whether it did, once no plan is left without them.
-func (current *attempt) dropSilentSources() bool {
-	var silent []Location
+// dropUnreachableSources excludes the unreachable nodes of a late read, and reports whether it did, once no plan is
+// left without them.
+func (current *attempt) dropUnreachableSources(ctx context.Context) bool {
+	var unreachable []Location
 	isOverdue := time.Since(current.fetches[0].startedAt) >= maxHedgeDelay
 	for _, source := range current.sources {
-		if (isOverdue && !current.hasInputFrom(source) || current.client.isSilent(source.Peer.ID)) && current.client.WatchNode(source.Peer) {
-			silent = append(silent, source)
+		switch state := current.client.rpc.Health.GetState(source.Peer.ID); {
+		case state == health.Unreachable:
+			unreachable = append(unreachable, source)
+		case state == health.Healthy && isOverdue && !current.hasInputFrom(source):
+			current.client.rpc.Health.ReportLate(ctx, source.Peer, maxHedgeDelay)
 		}
 	}
-	if len(silent) == 0 {
+	if len(unreachable) == 0 {
 		return false
 	}
-	if _, err := current.findPlan(func(source Location) bool { return !slices.Contains(silent, source) }); err == nil {
+	if _, err := current.findPlan(func(source Location) bool { return !slices.Contains(unreachable, source) }); err == nil {
 		return false
 	}
-	for _, source := range silent {
-		current.dropSources(source.Peer.ID, errNodeStalled)
+	for _, source := range unreachable {
+		current.dropSources(source.Peer.ID, health.ErrUnreachable)
 	}
 	return true
 }
 
 // addHedge adds a plan without the late inputs, if there is one. A node that counts as down may answer it.
-// One late read does not make a node suspected, because the cause may be a stall of this process.
 func (current *attempt) addHedge(ctx context.Context) {
 	plan, err := current.findPlan(current.isTrusted, current.isPrompt, current.hasNoLateInput)
 	if err != nil {
@@ -169,7 +173,7 @@ func (current *attempt) addHedge(ctx context.Context) {
 	}
 	for _, input := range current.fetches {
 		if current.isLate(input) {
-			current.client.startProbe(input.source, current.ranges)
+			current.client.rpc.Health.ReportLate(ctx, input.source.Peer, current.hedgeDelay)
 		}
 	}
 	if byteCount := current.countDecodeBytes(plan); byteCount > 0 {
@@ -202,8 +206,13 @@ func (current *attempt) releaseMemory() {
 	}
 }
 
+// isTrusted accepts a slow source in a build, because a plan without it would move more bytes.
 func (current *attempt) isTrusted(source Location) bool {
-	return current.isPrompt(source) && !current.client.isSuspected(source.Peer.ID)
+	if !current.isPrompt(source) {
+		return false
+	}
+	state := current.client.rpc.Health.GetState(source.Peer.ID)
+	return state == health.Healthy || state == health.Slow && current.builder != nil
 }
 
 func (current *attempt) isPrompt(source Location) bool {

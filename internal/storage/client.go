@@ -5,7 +5,6 @@ import (
 	"io"
 	"iter"
 	"slices"
-	"sync"
 	"time"
 
 	"restripe/internal/base/budget"
@@ -16,20 +15,11 @@ import (
 	"restripe/internal/shard"
 )
 
-// suspicionDuration is how long a node that failed or was slow is avoided where there is an alternative.
-const suspicionDuration = 2 * time.Second
-
 // Client calls storage nodes. The traffic class comes from the context of each call.
 type Client struct {
 	rpc *rpc.Client
 	// local, if not nil, serves the shards of this process without a socket.
-	local *Service
-	// suspects maps a node ID to the time until which it is avoided.
-	suspects sync.Map
-	// probedNodes holds the IDs of the nodes that have a running or recent probe.
-	probedNodes sync.Map
-	// watches maps a node ID to its *nodeWatch.
-	watches      sync.Map
+	local        *Service
 	latencies    readLatencies
 	lastReads    lastReads
 	decodeMemory *budget.Pool
@@ -38,16 +28,6 @@ type Client struct {
 // NewClient returns a client that calls nodes through client.
 func NewClient(client *rpc.Client) *Client {
 	return &Client{rpc: client, lastReads: lastReads{reads: map[topology.NodeID]timeSpan{}}, decodeMemory: budget.NewPool(decodeMemoryBytes)}
-}
-
-// SuspectNode makes requests avoid a node for a short time.
-func (client *Client) SuspectNode(node topology.NodeID) {
-	client.suspects.Store(node, time.Now().Add(suspicionDuration))
-}
-
-func (client *Client) isSuspected(node topology.NodeID) bool {
-	until, exists := client.suspects.Load(node)
-	return exists && time.Now().Before(until.(time.Time))
 }
 
 // WriteShards durably stores one buffer in each of shards, which are all on peer.
@@ -77,7 +57,7 @@ func (client *Client) writeOutputs(ctx context.Context, peer topology.Peer, requ
 		return client.local.writeOutputs(ctx, owner, request, values)
 	}
 	report, err := writeMethod.CallStream(ctx, client.rpc, peer, request, rpc.NewPayload(shard.GetByteSlices(values)...), nil)
-	if client.recordAnswer(peer.ID, err); err != nil {
+	if err != nil {
 		return err
 	}
 	return report.getError()
@@ -108,7 +88,6 @@ func (client *Client) readWithUnreadTags(ctx context.Context, peer topology.Peer
 			_, err := io.ReadFull(payload, sum)
 			return err
 		})
-		client.recordAnswer(peer.ID, err)
 	}
 	if err != nil {
 		return nil, unreadTags, err

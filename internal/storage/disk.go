@@ -8,13 +8,14 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
+	"restripe/internal/rpc"
 )
 
 // diskTimeout is the duration of one read or write from which the disk counts as hung.
 const diskTimeout = 10 * time.Second
 
 // diskMonitor detects a disk that hangs. A blocked system call cannot be cancelled, so the calls that it
-// already holds stay blocked, and their callers find out through checkMethod.
+// already holds stay blocked, and their callers find out through their health tables.
 type diskMonitor struct {
 	mutex sync.Mutex
 	// startTimes holds the time.Time of each running transfer, the oldest first.
@@ -40,11 +41,20 @@ func (monitor *diskMonitor) runTransfer(ctx context.Context, transfer func() err
 	return transfer()
 }
 
-// checkDisk returns an errkind.Unavailable error while the disk hangs.
-func (monitor *diskMonitor) checkDisk(context.Context) error {
+func (monitor *diskMonitor) getStatus() rpc.DiskStatus {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
-	if oldest := monitor.startTimes.Front(); oldest != nil && time.Since(oldest.Value.(time.Time)) > diskTimeout {
+	oldest := monitor.startTimes.Front()
+	if oldest == nil {
+		return rpc.DiskStatus{}
+	}
+	delay := time.Since(oldest.Value.(time.Time))
+	return rpc.DiskStatus{Delay: delay, IsHung: delay > diskTimeout}
+}
+
+// checkDisk returns an errkind.Unavailable error while the disk hangs.
+func (monitor *diskMonitor) checkDisk(context.Context) error {
+	if monitor.getStatus().IsHung {
 		return errkind.Unavailable.Errorf("a disk read or write has not finished within %s", diskTimeout)
 	}
 	return nil

@@ -15,7 +15,7 @@ import (
 	"restripe/internal/storage/shardstore/memfs"
 )
 
-// readSlot uses the volume's client, which keeps its suspicions and its decode memory between reads.
+// readSlot uses the volume's client, which keeps its health table and its decode memory between reads.
 func (volume *testVolume) readSlot(row testRow, slot int) error {
 	buffers, err := volume.client.ReadData(volume.ctx, storage.DataRequest{
 		Sources: volume.locateShards(volume.shards), Slots: []int{slot}, UsedSlots: len(row.chunks), Blocks: row.blocks,
@@ -26,14 +26,14 @@ func (volume *testVolume) readSlot(row testRow, slot int) error {
 	return err
 }
 
-func TestNodeIsSuspectedOnlyWhileItHangs(t *testing.T) {
+func TestNodeIsAvoidedOnlyWhileItHangs(t *testing.T) {
 	t.Parallel()
 	volume := newVolume(t, erasure.Nested, wideProfile)
 	row, node := volume.appendFullRow(1), volume.nodes[2]
-	readUntil := func(isSuspected bool) {
+	readUntil := func(isAvoided bool) {
 		deadline := time.Now().Add(time.Minute)
-		for slices.Contains(volume.client.ListSuspects(), node.Peer.ID) != isSuspected {
-			require.True(t, time.Now().Before(deadline), "expected isSuspected to become %t", isSuspected)
+		for slices.Contains(volume.client.ListAvoidedNodes(), node.Peer.ID) != isAvoided {
+			require.True(t, time.Now().Before(deadline), "expected isAvoided to become %t", isAvoided)
 			require.NoError(t, volume.readSlot(row, 2))
 			time.Sleep(20 * time.Millisecond)
 		}

@@ -38,7 +38,6 @@ const (
 	signMethod    rpc.Method[signatureRequest, shard.Buffer] = "storage.Sign"
 	punchMethod   rpc.Method[punchRequest, struct{}]         = "storage.Punch"
 	deleteMethod  rpc.Method[deleteRequest, struct{}]        = "storage.Delete"
-	checkMethod   rpc.Method[struct{}, struct{}]             = "storage.Check"
 	listMethod    rpc.Method[listRequest, []shard.ID]        = "storage.List"
 )
 

@@ -53,7 +53,6 @@ func (client *Client) ReadData(ctx context.Context, request DataRequest) ([]shar
 	if err := request.validate(); err != nil {
 		return nil, err
 	}
-	client.probeSuspects(request)
 	if len(request.Digest) == 0 {
 		return client.readSlots(ctx, request, verification{})
 	}

@@ -184,5 +184,5 @@ func TestReadRefusesInvalidRequests(t *testing.T) {
 		_, err := volume.client.ReadData(volume.ctx, request)
 		require.ErrorIs(t, err, errkind.Invalid, name)
 	}
-	require.Empty(t, volume.client.ListSuspects())
+	require.Empty(t, volume.client.ListAvoidedNodes())
 }

@@ -16,6 +16,9 @@ import (
 // errMismatch means that a decoded data block failed its tag although every input passed its checksums.
 const errMismatch errkind.Kind = "decoded block mismatch"
 
+// failedReadDelay is the delay that the health table holds against a node that has answered a read with an error.
+const failedReadDelay = 200 * time.Millisecond
+
 // reconstruction computes target shards from whichever sources answer. Direct reads, degraded reads,
 // conversion and repair are all reconstructions; they differ in their targets and in deliver.
 type reconstruction struct {
@@ -153,10 +156,10 @@ func (job *reconstruction) excludeSources(excluded exclusions, node topology.Nod
 		job.reportCorrupt(corrupt.shard)
 		return
 	}
-	job.client.SuspectNode(node)
 	for _, source := range job.sources {
 		if source.Peer.ID == node {
 			excluded[source.Shard] = cause
+			job.client.rpc.ReportFailure(source.Peer, cause, failedReadDelay)
 		}
 	}
 }

@@ -59,9 +59,7 @@ func RegisterService(server *rpc.Server, client *rpc.Client, self topology.NodeI
 	reserveMethod.Handle(server, limitConcurrency(service, service.reserveSpace))
 	sampleMethod.Handle(server, limitConcurrency(service, service.verifySamples))
 	signMethod.Handle(server, service.signShard)
-	checkMethod.Handle(server, func(ctx context.Context, _ struct{}) (struct{}, error) {
-		return struct{}{}, service.disk.checkDisk(ctx)
-	})
+	server.SetDiskStatusSource(service.disk.getStatus)
 	inspectMethod.Handle(server, limitConcurrency(service, service.inspectShard))
 	punchMethod.Handle(server, limitConcurrency(service, service.punchRanges))
 	deleteMethod.Handle(server, limitConcurrency(service, service.deleteShard))

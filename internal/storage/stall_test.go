@@ -16,6 +16,7 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/erasure"
+	"restripe/internal/rpc/health"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 	"restripe/internal/storage/shardstore/memfs"
@@ -164,7 +165,7 @@ func TestReadWaitsForSlowNodesThatAnswerChecks(t *testing.T) {
 	t.Parallel()
 	volume := newVolume(t, erasure.Nested, wideProfile)
 	row := volume.appendFullRow(1)
-	resumeTime := time.Now().Add(storage.SilenceTimeout + 2*time.Second)
+	resumeTime := time.Now().Add(health.UnreachableTimeout + 2*time.Second)
 	for _, node := range volume.nodes {
 		node.disk.SetInjector(func(memfs.Operation, string) error {
 			time.Sleep(time.Until(resumeTime))

@@ -15,7 +15,6 @@ import (
 	"restripe/internal/control/controller"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
-	"restripe/internal/rpc"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 )
@@ -209,14 +208,12 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volum
 }
 
 func (writer *rowWriter) recordFailure(result writeResult, isTimeout bool) {
-	writer.storage.SuspectNode(result.node)
-	// The table follows a failure of the transport by itself, and forgets it as soon as the node is back.
-	if isTimeout || !errors.Is(result.err, rpc.ErrTransport) {
-		writer.cluster.RPC.Health.AvoidPeer(writer.cluster.GetMap().Nodes[result.node].GetPeer(), chunkTimeout)
-	}
+	peer := writer.cluster.GetMap().Nodes[result.node].GetPeer()
 	if isTimeout {
+		writer.cluster.RPC.Health.AvoidPeer(peer, chunkTimeout)
 		writer.slowNodes = append(writer.slowNodes, result.node)
 	} else {
+		writer.cluster.RPC.ReportFailure(peer, result.err, chunkTimeout)
 		writer.failures[result.node] = result.err
 	}
 }

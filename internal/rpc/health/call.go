@@ -28,39 +28,53 @@ type Call struct {
 	// FrameCount is increased by the transport for each frame that the call receives.
 	FrameCount atomic.Int64
 
-	table     *Table
-	ctx       context.Context
-	peer      topology.Peer
-	hasEnded  atomic.Bool
-	stopTimer atomic.Pointer[func()]
+	table *Table
+	ctx   context.Context
+	peer  topology.Peer
+	// hasResult implies hasEnded. A cancelled call has ended without a result.
+	hasEnded, hasResult atomic.Bool
+	stopTimer           atomic.Pointer[func()]
+}
+
+type pollDurationKey struct{}
+
+// WithLongPoll returns a context for calls whose handler waits up to duration. They cause no probe before that.
+func WithLongPoll(ctx context.Context, duration time.Duration) context.Context {
+	return context.WithValue(ctx, pollDurationKey{}, duration)
 }
 
 // StartCall watches a call to peer until its Finish.
 func (table *Table) StartCall(ctx context.Context, peer topology.Peer) *Call {
 	call := &Call{table: table, ctx: ctx, peer: peer}
+	timeout := idleCallTimeout
 	if qos.GetClass(ctx) == qos.ClassClient {
-		call.startTimer(lateCallTimeout)
-	} else {
-		call.startTimer(idleCallTimeout)
+		timeout = lateCallTimeout
 	}
+	pollDuration, _ := ctx.Value(pollDurationKey{}).(time.Duration)
+	call.startTimer(pollDuration + timeout)
 	return call
 }
 
 func (call *Call) startTimer(timeout time.Duration) {
 	call.stopTimer.Store(new(clock.AfterRunningFor(timeout, func() {
-		if call.hasEnded.Load() {
-			return
-		}
-		if call.FrameCount.Swap(0) == 0 {
+		if call.FrameCount.Swap(0) == 0 && !call.hasResult.Load() {
 			call.table.ReportLate(call.ctx, call.peer, lateCallTimeout)
 		}
-		call.startTimer(idleCallTimeout)
+		if !call.hasEnded.Load() {
+			call.startTimer(idleCallTimeout)
+		}
 	})))
 }
 
 // Finish records the outcome of the call.
 func (call *Call) Finish(outcome Outcome) {
 	call.hasEnded.Store(true)
+	// A hedge cancels a read before it is late. The transport still receives its answer, so the timer keeps running, and
+	// finds a peer that sends none.
+	if outcome == Cancelled && qos.GetClass(call.ctx) == qos.ClassClient {
+		return
+	}
+	call.hasResult.Store(true)
 	(*call.stopTimer.Load())()
 	if outcome == Failed || outcome == Refused {
 		call.table.ReportLate(call.ctx, call.peer, lateCallTimeout)
@@ -73,7 +87,7 @@ func (call *Call) Finish(outcome Outcome) {
 }
 
 type waiter struct {
-	id     topology.NodeID
+	peer   topology.Peer
 	cancel context.CancelCauseFunc
 }
 
@@ -82,7 +96,7 @@ type waiter struct {
 func (table *Table) RunWhileReachable(ctx context.Context, peer topology.Peer, work func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	entry := &waiter{peer.ID, cancel}
+	entry := &waiter{peer, cancel}
 	table.mutex.Lock()
 	table.waiters[entry] = struct{}{}
 	table.mutex.Unlock()
@@ -100,7 +114,7 @@ func (table *Table) cancelWaiters(peer topology.Peer, state State) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	for entry := range table.waiters {
-		if entry.id == peer.ID {
+		if entry.peer == peer {
 			entry.cancel(errkind.Unavailable.Errorf("%w: the node at %s is %s", ErrUnreachable, peer.Address, state))
 		}
 	}

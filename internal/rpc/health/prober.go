@@ -55,6 +55,8 @@ type prober struct {
 	// isLate is true from the timeout or failure of a probe until another is answered within its timeout.
 	isLate     bool
 	isRefusing bool
+	// answeredAt is zero if the peer has answered no call since the prober started.
+	answeredAt time.Time
 	// The peer is slow until penaltyEnd, for having caused penaltyDelay. Its trial then lasts as long as the penalty did.
 	penalty, penaltyDelay time.Duration
 	penaltyEnd            time.Time
@@ -164,6 +166,9 @@ func (p *prober) addWaitDuration(step time.Duration) {
 func (p *prober) recordOutcome(outcome Outcome) {
 	if outcome == Answered || outcome == Refused {
 		p.isAwaitingAnswer, p.waitDuration, p.isRefusing = false, 0, outcome == Refused
+	}
+	if outcome == Answered {
+		p.answeredAt = time.Now()
 	}
 }
 

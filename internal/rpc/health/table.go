@@ -104,6 +104,17 @@ func (table *Table) GetState(id topology.NodeID) State {
 	return running.getState()
 }
 
+// GetAnswerTime returns when a peer last answered a call, or zero if it has not since its prober started.
+func (table *Table) GetAnswerTime(id topology.NodeID) time.Time {
+	running := table.findProber(id)
+	if running == nil {
+		return time.Time{}
+	}
+	running.mutex.Lock()
+	defer running.mutex.Unlock()
+	return running.answeredAt
+}
+
 // ListPeers returns the peers that are in one of states, which must not include Healthy.
 func (table *Table) ListPeers(states ...State) []topology.NodeID {
 	return table.selectPeers(func(running *prober) bool { return slices.Contains(states, running.getState()) })
