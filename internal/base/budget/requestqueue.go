@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"container/list"
 	"context"
 	"runtime"
 	"runtime/metrics"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"restripe/internal/base/errkind"
 )
 
 const (
@@ -19,19 +22,32 @@ const (
 	// maxRunnablePerCore is the number of goroutines waiting for a core from which the CPU counts as saturated.
 	maxRunnablePerCore     = 4
 	saturationPollInterval = 2 * time.Millisecond
+	// MaxWaitingRequests bounds a queue, and thereby the descriptors and the memory of the requests that have not started.
+	MaxWaitingRequests = 4096
 )
+
+// ErrQueueFull refuses a request that finds MaxWaitingRequests others waiting.
+const ErrQueueFull errkind.Kind = "queue full"
 
 // RequestQueue delays the start of requests, in order, while the CPU or the backend is saturated. A wait at a later
 // stage would look like slow nodes, and the resulting hedges, checks and retries would sustain the overload.
 // Each request takes a fixed slot, or an extra one, which exists only while nothing is saturated.
 // See journal/gateway-overload.md.
 type RequestQueue struct {
-	fixedSlots chan struct{}
-	// freedExtraSlots passes the extra slot of a finished request to the oldest waiting one, which holds head.
-	freedExtraSlots, head chan struct{}
-	newExtraSlots         *rate.Limiter
-	isSaturated           func() bool
+	newExtraSlots *rate.Limiter
+	isSaturated   func() bool
+
+	mutex sync.Mutex
+	// waiters holds a requestWaiter in each element, the oldest first. Slots go only to its front.
+	waiters list.List
+	// freeFixedSlots is 0 while there are waiters, because a fixed slot is passed on when it is freed.
+	freeFixedSlots int
+	// isPolling is true while a timer is set to look for extra slots, which is always so while there are waiters.
+	isPolling bool
 }
+
+// requestWaiter receives the function that frees its slot. It has room for that one value.
+type requestWaiter chan func()
 
 // NewRequestQueue returns a queue for the cores of this process. isBackendSaturated may be nil.
 func NewRequestQueue(isBackendSaturated func() bool) *RequestQueue {
@@ -45,55 +61,107 @@ func NewRequestQueue(isBackendSaturated func() bool) *RequestQueue {
 
 func newRequestQueue(coreCount int, isSaturated func() bool) *RequestQueue {
 	slotCount := slotsPerCore * coreCount
-	return &RequestQueue{
-		fixedSlots: make(chan struct{}, slotCount), freedExtraSlots: make(chan struct{}, slotCount), head: make(chan struct{}, 1),
-		newExtraSlots: rate.NewLimiter(rate.Limit(extraSlotsPerSecond*coreCount), slotCount), isSaturated: isSaturated,
-	}
+	return &RequestQueue{freeFixedSlots: slotCount, newExtraSlots: rate.NewLimiter(rate.Limit(extraSlotsPerSecond*coreCount), slotCount), isSaturated: isSaturated}
 }
 
-// AdmitRequest waits until a request may start. If ctx ends first, it returns the cause.
+// TryAdmitRequest is AdmitRequest without waiting. It returns nil if the request may not start yet.
+func (queue *RequestQueue) TryAdmitRequest() (release func()) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if queue.waiters.Len() > 0 {
+		return nil
+	}
+	return queue.takeSlotLocked()
+}
+
+// AdmitRequest waits until a request may start. It fails at once with ErrQueueFull, or with the cause of ctx if that ends first.
 // release frees the request's slot, and may be called repeatedly.
 func (queue *RequestQueue) AdmitRequest(ctx context.Context) (release func(), err error) {
-	select {
-	case queue.fixedSlots <- struct{}{}:
-		return queue.holdFixedSlot(), nil
-	default:
+	waiter := make(requestWaiter, 1)
+	element, err := queue.addWaiter(waiter)
+	if err != nil {
+		return nil, err
 	}
 	select {
-	case queue.head <- struct{}{}:
-		defer func() { <-queue.head }()
+	case release = <-waiter:
+		return release, nil
 	case <-ctx.Done():
-		return nil, context.Cause(ctx)
 	}
-	for queue.isSaturated() || !queue.newExtraSlots.Allow() {
-		select {
-		case queue.fixedSlots <- struct{}{}:
-			return queue.holdFixedSlot(), nil
-		case <-queue.freedExtraSlots:
-			return sync.OnceFunc(queue.releaseExtraSlot), nil
-		case <-time.After(saturationPollInterval):
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
-		}
+	queue.mutex.Lock()
+	queue.waiters.Remove(element)
+	queue.mutex.Unlock()
+	if len(waiter) > 0 {
+		release = <-waiter
+		release()
 	}
-	return sync.OnceFunc(queue.releaseExtraSlot), nil
+	return nil, context.Cause(ctx)
 }
 
-func (queue *RequestQueue) holdFixedSlot() (release func()) {
-	expiry := time.AfterFunc(maxSlotDuration, func() { <-queue.fixedSlots })
-	return func() {
-		if expiry.Stop() {
-			<-queue.fixedSlots
+func (queue *RequestQueue) addWaiter(waiter requestWaiter) (*list.Element, error) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if queue.waiters.Len() >= MaxWaitingRequests {
+		return nil, ErrQueueFull.Errorf("%d requests are waiting for this gateway: reduce the request rate", MaxWaitingRequests)
+	}
+	element := queue.waiters.PushBack(waiter)
+	queue.admitWaitersLocked()
+	return element, nil
+}
+
+// takeSlotLocked returns the function that frees the slot, or nil if there is none.
+func (queue *RequestQueue) takeSlotLocked() (release func()) {
+	if queue.freeFixedSlots > 0 {
+		queue.freeFixedSlots--
+		expiry := time.AfterFunc(maxSlotDuration, queue.releaseFixedSlot)
+		return func() {
+			if expiry.Stop() {
+				queue.releaseFixedSlot()
+			}
 		}
+	}
+	if !queue.isSaturated() && queue.newExtraSlots.Allow() {
+		return sync.OnceFunc(queue.releaseExtraSlot)
+	}
+	return nil
+}
+
+func (queue *RequestQueue) admitWaitersLocked() {
+	for queue.waiters.Len() > 0 {
+		release := queue.takeSlotLocked()
+		if release == nil {
+			break
+		}
+		queue.admitOldestLocked(release)
+	}
+	if queue.waiters.Len() > 0 && !queue.isPolling {
+		queue.isPolling = true
+		time.AfterFunc(saturationPollInterval, queue.pollExtraSlots)
 	}
 }
 
+func (queue *RequestQueue) admitOldestLocked(release func()) {
+	queue.waiters.Remove(queue.waiters.Front()).(requestWaiter) <- release
+}
+
+func (queue *RequestQueue) pollExtraSlots() {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	queue.isPolling = false
+	queue.admitWaitersLocked()
+}
+
+func (queue *RequestQueue) releaseFixedSlot() {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	queue.freeFixedSlots++
+	queue.admitWaitersLocked()
+}
+
+// releaseExtraSlot passes the slot to the oldest waiter, or else removes it.
 func (queue *RequestQueue) releaseExtraSlot() {
-	if len(queue.head) == 0 || queue.isSaturated() {
-		return
-	}
-	select {
-	case queue.freedExtraSlots <- struct{}{}:
-	default:
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if queue.waiters.Len() > 0 && !queue.isSaturated() {
+		queue.admitOldestLocked(sync.OnceFunc(queue.releaseExtraSlot))
 	}
 }

@@ -2,6 +2,7 @@ package budget
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -38,7 +39,9 @@ func TestSaturatedProcessStartsRequestsInOrderAsSlotsEndOrExpire(t *testing.T) {
 			for index, wait := range runRequests(t, queue, 5*slotsPerCore, duration) {
 				require.Equal(t, time.Duration(index/slotsPerCore)*min(duration, maxSlotDuration), wait, "request %d", index)
 			}
-			require.Empty(t, queue.fixedSlots)
+			queue.mutex.Lock()
+			defer queue.mutex.Unlock()
+			require.Equal(t, slotsPerCore, queue.freeFixedSlots)
 		})
 	}
 }
@@ -84,7 +87,65 @@ func TestCancelledRequestsLeaveTheQueue(t *testing.T) {
 			})
 		}
 		requests.Wait()
-		require.Empty(t, queue.head)
+		queue.mutex.Lock()
+		defer queue.mutex.Unlock()
+		require.Zero(t, queue.waiters.Len())
+	})
+}
+
+// The first waiter is still checking for saturation when a slot is freed and a new request arrives.
+func TestNewRequestDoesNotOvertakeWaitingOne(t *testing.T) {
+	for range 200 {
+		checks := make(chan struct{}, 1)
+		queue := newRequestQueue(1, func() bool {
+			select {
+			case checks <- struct{}{}:
+			default:
+			}
+			runtime.Gosched()
+			return true
+		})
+		var releases []func()
+		for range slotsPerCore {
+			release, err := queue.AdmitRequest(t.Context())
+			require.NoError(t, err)
+			releases = append(releases, release)
+		}
+		var waiting sync.WaitGroup
+		waiting.Go(func() {
+			release, err := queue.AdmitRequest(t.Context())
+			assert.NoError(t, err)
+			t.Cleanup(release)
+		})
+		<-checks
+		releases[0]()
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		_, err := queue.AdmitRequest(ctx)
+		require.ErrorIs(t, err, context.Canceled, "the only free slot belongs to the earlier request")
+		waiting.Wait()
+	}
+}
+
+func TestFullQueueRefusesAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := newRequestQueue(1, func() bool { return true })
+		ctx, cancel := context.WithCancel(t.Context())
+		var requests sync.WaitGroup
+		var refusedCount atomic.Int64
+		for range slotsPerCore + MaxWaitingRequests + 3 {
+			requests.Go(func() {
+				if _, err := queue.AdmitRequest(ctx); errors.Is(err, ErrQueueFull) {
+					refusedCount.Add(1)
+				}
+			})
+		}
+		synctest.Wait()
+		require.EqualValues(t, 3, refusedCount.Load())
+		cancel()
+		requests.Wait()
+		_, err := queue.AdmitRequest(t.Context())
+		require.NoError(t, err)
 	})
 }
 

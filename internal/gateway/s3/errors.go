@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 
+	"restripe/internal/base/budget"
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/object"
@@ -37,6 +38,7 @@ var codeByKind = map[errkind.Kind]apierror.Code{
 	object.ErrBadDigest:            apierror.BadDigest,
 	object.ErrIncompleteBody:       apierror.IncompleteBody,
 	object.ErrInvalidRange:         apierror.InvalidRange,
+	budget.ErrQueueFull:            apierror.SlowDown,
 	errkind.Unavailable:            apierror.ServiceUnavailable,
 	errkind.NoSpace:                apierror.InsufficientStorage,
 	errkind.Invalid:                apierror.InvalidRequest,

@@ -45,6 +45,7 @@ func NewServer(backend Backend, options Options) *http.Server {
 	readQueue, writeQueue := budget.NewRequestQueue(options.IsBackendSaturated), budget.NewRequestQueue(options.IsBackendSaturated)
 	return &http.Server{
 		Handler:                      handler{backend, options, readQueue, writeQueue, newDocumentMemory(), newDocumentMemory()},
+		ConnContext:                  withConnection,
 		Protocols:                    &protocols,
 		DisableGeneralOptionsHandler: true,
 		ReadHeaderTimeout:            headerTimeout,
@@ -94,7 +95,7 @@ func (handler handler) admitAndDispatch(call *call) error {
 	if method := call.request.Method; method == http.MethodGet || method == http.MethodHead {
 		queue, call.memory = handler.readQueue, handler.readMemory
 	}
-	releaseSlot, err := queue.AdmitRequest(call.ctx)
+	releaseSlot, err := call.waitInQueue(queue)
 	if err != nil {
 		return err
 	}

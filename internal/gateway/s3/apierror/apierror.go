@@ -56,6 +56,7 @@ var (
 	RequestTimeout                    = Code{"RequestTimeout", http.StatusBadRequest}
 	ServiceUnavailable                = Code{"ServiceUnavailable", http.StatusServiceUnavailable}
 	SignatureDoesNotMatch             = Code{"SignatureDoesNotMatch", http.StatusForbidden}
+	SlowDown                          = Code{"SlowDown", http.StatusServiceUnavailable}
 	TooManyBuckets                    = Code{"TooManyBuckets", http.StatusBadRequest}
 )
 

@@ -1,0 +1,130 @@
+package s3
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/budget"
+)
+
+// saturatedFixture is a server whose write queue admits nothing before resumeQueue.
+type saturatedFixture struct {
+	*fixture
+	finishedCount, waitingCount atomic.Int64
+	resumeQueue                 func()
+}
+
+// newSaturatedFixture fills the fixed slots, and queues fillerCount requests. Those take each slot that expires.
+func newSaturatedFixture(t *testing.T, fillerCount int, start func(*httptest.Server)) *saturatedFixture {
+	saturated := &saturatedFixture{fixture: &fixture{t: t, backend: newMemoryBackend(), server: httptest.NewUnstartedServer(nil)}}
+	require.NoError(t, saturated.backend.CreateBucket(t.Context(), testBucket))
+	ctx, cancel := context.WithCancel(t.Context())
+	options := testOptions
+	options.IsBackendSaturated = func() bool { return ctx.Err() == nil }
+	options.Observe = func(Outcome) { saturated.finishedCount.Add(1) }
+	saturated.server.Config = NewServer(saturated.backend, options)
+	s3Handler := saturated.server.Config.Handler.(handler)
+	saturated.server.Config.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		saturated.waitingCount.Add(1)
+		s3Handler.ServeHTTP(writer, request)
+	})
+	start(saturated.server)
+	var fillers, started sync.WaitGroup
+	started.Add(fillerCount)
+	for range fillerCount {
+		fillers.Go(func() {
+			started.Done()
+			for ctx.Err() == nil {
+				if _, err := s3Handler.writeQueue.AdmitRequest(ctx); err != nil {
+					time.Sleep(time.Millisecond)
+				}
+			}
+		})
+	}
+	started.Wait()
+	saturated.resumeQueue = func() {
+		cancel()
+		fillers.Wait()
+	}
+	t.Cleanup(saturated.server.Close)
+	t.Cleanup(saturated.resumeQueue)
+	return saturated
+}
+
+func TestDisconnectedPutsLeaveTheQueue(t *testing.T) {
+	const putCount = 50
+	for _, isTLS := range []bool{false, true} {
+		for _, sentBody := range []string{"", "x", strings.Repeat("x", 20_000)} {
+			start := (*httptest.Server).Start
+			if isTLS {
+				start = (*httptest.Server).StartTLS
+			}
+			saturated := newSaturatedFixture(t, budget.MaxWaitingRequests-2*putCount, start)
+			var connections []net.Conn
+			for range putCount {
+				connection, err := net.Dial("tcp", saturated.server.Listener.Addr().String())
+				require.NoError(t, err)
+				if isTLS {
+					config := saturated.server.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
+					config.ServerName = "127.0.0.1"
+					connection = tls.Client(connection, config)
+				}
+				_, err = fmt.Fprintf(connection, "PUT /bucket/key HTTP/1.1\r\nHost: h\r\nContent-Length: 20000\r\n\r\n%s", sentBody)
+				require.NoError(t, err)
+				connections = append(connections, connection)
+			}
+			require.Eventually(t, func() bool { return saturated.waitingCount.Load() == putCount }, time.Minute, time.Millisecond)
+			require.Zero(t, saturated.finishedCount.Load())
+			for _, connection := range connections {
+				require.NoError(t, connection.Close())
+			}
+			// The fillers ahead of the PUTs take 2 seconds per set of fixed slots, which is 15 seconds with 64 cores.
+			require.Eventually(t, func() bool { return saturated.finishedCount.Load() == putCount }, 10*time.Second, time.Millisecond,
+				"TLS %t, %d bytes of the body sent", isTLS, len(sentBody))
+			saturated.resumeQueue()
+		}
+	}
+}
+
+func TestQueuedPutKeepsItsBody(t *testing.T) {
+	saturated := newSaturatedFixture(t, budget.MaxWaitingRequests/2, (*httptest.Server).StartTLS)
+	go func() {
+		for saturated.waitingCount.Load() == 0 && t.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(50 * time.Millisecond)
+		saturated.resumeQueue()
+	}()
+	content := strings.Repeat("content", 100_000)
+	_, err := saturated.newClient(false).PutObject(t.Context(), testBucket, "key", strings.NewReader(content), int64(len(content)), "", "", minio.PutObjectOptions{})
+	require.NoError(t, err)
+	saturated.requireContent("key", content)
+}
+
+func TestFullQueueAnswersSlowDown(t *testing.T) {
+	saturated := newSaturatedFixture(t, budget.MaxWaitingRequests+1, (*httptest.Server).Start)
+	client := &http.Client{Timeout: time.Second}
+	// A request that arrives before the queue is full waits, and times out.
+	require.Eventually(t, func() bool {
+		response, err := client.Post(saturated.server.URL+"/bucket/key", "", strings.NewReader("x"))
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		return err == nil && response.StatusCode == http.StatusServiceUnavailable && strings.Contains(string(body), "<Code>SlowDown</Code>")
+	}, time.Minute, time.Millisecond)
+}
