@@ -81,7 +81,7 @@ func main() {
 	}
 	runtime.GOMAXPROCS(processorCount)
 	// Most of the heap is the content of the disks.
-	debug.SetGCPercent(50)
+	debug.SetGCPercent(30)
 	if *profilePath != "" {
 		file, err := os.Create(*profilePath)
 		exitOnError(err)

@@ -25,11 +25,19 @@ func (endpoint *endpoint) waitUntil(deadline *time.Time, isReady func() bool) er
 		case deadline.IsZero():
 			endpoint.changed.Wait()
 		default:
-			timer := time.AfterFunc(time.Until(*deadline), func() { endpoint.machine.world.runLocked(endpoint.changed.Broadcast) })
+			endpoint.scheduleWakeup(*deadline)
 			endpoint.changed.Wait()
-			timer.Stop()
 		}
 	}
+}
+
+// scheduleWakeup signals changed at deadline or before.
+func (endpoint *endpoint) scheduleWakeup(deadline time.Time) {
+	if endpoint.wakeupTime.After(time.Now()) && !endpoint.wakeupTime.After(deadline) {
+		return
+	}
+	endpoint.wakeupTime = deadline
+	endpoint.machine.world.scheduleEvent(deadline, endpoint.changed.Broadcast)
 }
 
 func (endpoint *endpoint) wrapError(operation string, err error) error {
@@ -128,6 +136,7 @@ func (endpoint *endpoint) GetTCPInfo() (*unix.TCPInfo, error) {
 		Rtt: uint32(endpoint.smoothedRTT.Microseconds()), Min_rtt: uint32(minRTT.Microseconds()),
 		Unacked: uint32((endpoint.sentBytes - endpoint.ackedBytes + segmentBytes - 1) / segmentBytes), Notsent_bytes: uint32(endpoint.unsentBytes),
 		Bytes_sent: uint64(endpoint.sentBytes), Bytes_acked: uint64(endpoint.ackedBytes), Bytes_received: uint64(endpoint.receivedBytes),
-		Last_ack_recv: uint32(time.Since(endpoint.lastAckTime).Milliseconds()), Last_data_recv: uint32(time.Since(endpoint.lastDataTime).Milliseconds()),
+		Last_data_sent: uint32(time.Since(endpoint.lastSendTime).Milliseconds()),
+		Last_ack_recv:  uint32(time.Since(endpoint.lastAckTime).Milliseconds()), Last_data_recv: uint32(time.Since(endpoint.lastDataTime).Milliseconds()),
 	}, nil
 }

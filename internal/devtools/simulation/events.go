@@ -10,6 +10,9 @@ import (
 	"time"
 )
 
+// tickInterval is the resolution of events. Those of one tick wake their goroutines together, which then use all cores.
+const tickInterval = 100 * time.Microsecond
+
 type event struct {
 	time     time.Time
 	sequence uint64
@@ -48,10 +51,11 @@ type world struct {
 	mutex        sync.Mutex
 	events       eventHeap
 	lastSequence uint64
-	// timer expires at the time of the first event.
-	timer     *time.Timer
-	listeners map[string]*listener
-	machines  map[string]*machine
+	// timerTicks holds the ticks for which a timer is pending. One of them is no later than the tick of the first event.
+	// Resetting a single timer instead would make the runtime scan all its timers.
+	timerTicks map[int64]bool
+	listeners  map[string]*listener
+	machines   map[string]*machine
 	// latency is the one-way delay between two machines.
 	latency time.Duration
 	// segmentBytes is the largest payload of a packet.
@@ -61,26 +65,36 @@ type world struct {
 }
 
 func newWorld(latency time.Duration, segmentBytes int) *world {
-	created := &world{listeners: map[string]*listener{}, machines: map[string]*machine{}, latency: latency, segmentBytes: segmentBytes}
-	created.timer = time.AfterFunc(time.Hour, created.runDueEvents)
-	return created
+	return &world{timerTicks: map[int64]bool{}, listeners: map[string]*listener{}, machines: map[string]*machine{}, latency: latency, segmentBytes: segmentBytes}
 }
 
 func (world *world) scheduleEvent(eventTime time.Time, action func()) {
 	world.lastSequence++
 	heap.Push(&world.events, event{eventTime, world.lastSequence, action})
 	if world.events[0].sequence == world.lastSequence {
-		world.timer.Reset(time.Until(eventTime))
+		world.startTimer()
 	}
 }
 
-// runDueEvents takes the mutex.
-func (world *world) runDueEvents() {
-	world.mutex.Lock()
-	defer world.mutex.Unlock()
+// startTimer makes sure that a timer expires at the tick of the first event.
+func (world *world) startTimer() {
+	tick := roundUpToTick(world.events[0].time)
+	if world.timerTicks[tick.UnixNano()] {
+		return
+	}
+	world.timerTicks[tick.UnixNano()] = true
+	time.AfterFunc(time.Until(tick), func() { world.runLocked(func() { world.runDueEvents(tick) }) })
+}
+
+func roundUpToTick(exact time.Time) time.Time {
+	return exact.Add(tickInterval - 1).Truncate(tickInterval)
+}
+
+func (world *world) runDueEvents(tick time.Time) {
+	defer delete(world.timerTicks, tick.UnixNano())
 	for now := time.Now(); len(world.events) > 0; {
 		if world.events[0].time.After(now) {
-			world.timer.Reset(world.events[0].time.Sub(now))
+			world.startTimer()
 			return
 		}
 		heap.Pop(&world.events).(event).action()

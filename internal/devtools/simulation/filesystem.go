@@ -167,7 +167,7 @@ func (unlockedFileSystem) Lock(string) (io.Closer, error) { return io.NopCloser(
 func newMetadataFileSystem(inner vfs.FS, process *process) vfs.FS {
 	return errorfs.Wrap(unlockedFileSystem{inner}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
-			time.Sleep(metadataSyncTime)
+			time.Sleep(time.Until(roundUpToTick(time.Now().Add(metadataSyncTime))))
 		}
 		process.world.runLocked(process.waitUntilRunning)
 		return nil

@@ -108,8 +108,8 @@ func (machine *machine) sendPacket(destination *machine, class qos.Class, sent p
 		linkTime := machine.model.getLinkTime(sent)
 		arrivalTime = machine.sendLink.reserveTime(processedTime, linkTime).Add(world.latency - linkTime)
 	default:
-		// Events of the same time run in parallel.
-		arrivalTime = arrivalTime.Truncate(time.Millisecond).Add(time.Millisecond)
+		// This is earlier than any later packet arrives once the charges have begun.
+		arrivalTime = arrivalTime.Truncate(world.latency).Add(world.latency)
 	}
 	world.scheduleEvent(arrivalTime, onArrival)
 }

@@ -21,7 +21,9 @@ const (
 // Report is the result of a scenario. All its times are virtual.
 type Report struct {
 	// HasFinished is true if the wave, the faults and all repair ended before the timeout.
-	HasFinished    bool
+	HasFinished bool
+	// Problems are those of the latest status after the wave and the faults.
+	Problems       []string
 	Baseline, Work Phase
 	Wave           WaveReport
 	Background     BackgroundReport
@@ -143,5 +145,6 @@ func (report *Report) WriteSummary(output io.Writer) {
 		100*wave.ProgressFraction, wave.Seconds, wave.NetworkRatio, wave.ReadRatio, wave.WriteRatio)
 	fmt.Fprintf(output, "background: %d MiB, %.0f packets per MiB, %d connections, %.1f MB/s per disk\n",
 		background.ByteCount>>20, background.PacketsPerMiB, background.ConnectionCount, background.DiskMBPerSecond)
-	fmt.Fprintf(output, "finished: %t; nodes without a fault: %d down, %d lost\n", report.HasFinished, len(report.FalselyDownNodes), len(report.FalselyLostNodes))
+	fmt.Fprintf(output, "finished: %t; nodes without a fault: %d down, %d lost; problems: %q\n",
+		report.HasFinished, len(report.FalselyDownNodes), len(report.FalselyLostNodes), report.Problems)
 }

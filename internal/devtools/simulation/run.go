@@ -44,7 +44,7 @@ func (c *simulatedCluster) runScenario(ctx context.Context, directory string, pr
 	if err != nil || !report.HasFinished {
 		return report, err
 	}
-	// Packets in flight must not be overtaken, so the charges continue, at no cost.
+	// Without charges, packets would overtake those that are queued. Fast machines also shorten the reads.
 	c.world.runLocked(func() {
 		for _, changed := range c.world.machines {
 			changed.model = physicalMachine
@@ -131,8 +131,9 @@ func (c *simulatedCluster) runWork(ctx context.Context, report *Report, progress
 			}
 		}
 		if isMapCurrent && (!hasWave || report.Wave.HasFinished) && int(endedFaultCount.Load()) == len(c.scenario.Faults) {
-			status, err := c.admin.GetStatus(pollContext)
-			report.HasFinished = err == nil && status.IsHealthy
+			if status, err := c.admin.GetStatus(pollContext); err == nil {
+				report.HasFinished, report.Problems = status.IsHealthy, status.Problems
+			}
 		}
 		cancel()
 	}

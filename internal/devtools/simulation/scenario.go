@@ -45,7 +45,7 @@ var (
 	narrowProfile = erasure.Profile{DataCount: 6, ParityCount: 3}
 
 	// tunnelMachine is fitted to the machines of the cohort run, whose packets pass a tunnel in user space.
-	tunnelMachine = MachineModel{CoreCount: 1, LinkBytesPerSecond: 50e6, PacketMicroseconds: 85, ByteNanoseconds: 10, HandshakeMicroseconds: 1500}
+	tunnelMachine = MachineModel{CoreCount: 1, LinkBytesPerSecond: 50e6, PacketMicroseconds: 150, ByteNanoseconds: 10, HandshakeMicroseconds: 1500}
 	// physicalMachine has a kernel network stack and a link of 10 Gbit/s.
 	physicalMachine = MachineModel{CoreCount: 4, LinkBytesPerSecond: 1250e6, PacketMicroseconds: 10, ByteNanoseconds: 1, HandshakeMicroseconds: 700}
 
@@ -60,7 +60,7 @@ func newCohortScenario(machineCount int) Scenario {
 	server.CoreCount, server.LinkBytesPerSecond = 4, 125e6
 	return Scenario{
 		Seed: 1, MachineCount: machineCount, NodesPerMachine: 4, RackCount: min(machineCount, 33), MetadataServerCount: 5, GatewayCount: 1 + machineCount/50,
-		StorageMachine: tunnelMachine, ServerMachine: server, Disk: solidStateDisk, LatencyMicroseconds: 500, SegmentBytes: 59_948,
+		StorageMachine: tunnelMachine, ServerMachine: server, Disk: solidStateDisk, LatencyMicroseconds: 300, SegmentBytes: 59_948,
 		NodeLinkBytesPerSecond: 12.5e6, TabletCount: 2 + machineCount/20, ChunkBytes: 1 << 20, VolumeBytes: 64 << 20, RepairDelaySeconds: 30,
 		InitialProfile: wideProfile, TargetProfile: narrowProfile,
 		LargeBytes: int64(machineCount) * 110 << 20, SmallCount: 100 * machineCount, SmallSizes: "48KiB-256KiB:60,256KiB-1MiB:40",
@@ -80,28 +80,63 @@ func newHardDiskScenario() Scenario {
 	return scenario
 }
 
+// newSmallScenario is a split of little data in many volumes, which takes seconds to simulate.
+func newSmallScenario() Scenario {
+	scenario := newCohortScenario(10)
+	scenario.LargeBytes, scenario.SmallCount, scenario.BaselineSeconds = 400<<20, 300, 3
+	scenario.ChunkBytes, scenario.VolumeBytes, scenario.TabletCount = 256<<10, 24<<20, 4
+	return scenario
+}
+
+// slowDownMachines divides the speed of the storage machines' processors and the client load by factor. An overload
+// then lasts as long as with factor times the data.
+func (scenario *Scenario) slowDownMachines(factor float64) {
+	scenario.StorageMachine.PacketMicroseconds *= factor
+	scenario.StorageMachine.ByteNanoseconds *= factor
+	scenario.StorageMachine.HandshakeMicroseconds *= factor
+	scenario.GetsPerSecond /= factor
+	scenario.PutsPerSecond /= factor
+}
+
+// cutOffRack cuts off the last rack, which has no metadata server.
+func (scenario *Scenario) cutOffRack(startSeconds float64) {
+	scenario.Faults = []Fault{{Kind: FaultCutOff, Target: TargetRack, Index: scenario.RackCount - 1, StartSeconds: startSeconds}}
+}
+
+// addKillsAndPauses kills 4 leaders for 3 seconds each, and pauses 4 storage nodes for 7.
+func (scenario *Scenario) addKillsAndPauses(intervalSeconds float64) {
+	for index := range 4 {
+		startSeconds := 3 + intervalSeconds*float64(index)
+		scenario.Faults = append(scenario.Faults,
+			Fault{Kind: FaultKill, Target: TargetLeader, Index: 1 + index%scenario.TabletCount, StartSeconds: startSeconds, DurationSeconds: 3},
+			Fault{Kind: FaultPause, Target: TargetStorageNode, Index: 5 * index, StartSeconds: startSeconds + 1, DurationSeconds: 7})
+	}
+}
+
 // ListScenarios returns the predefined scenarios by name.
 func ListScenarios() map[string]Scenario {
-	scenarios := map[string]Scenario{"split": newCohortScenario(10), "cohort": newCohortScenario(33), "hard-disk-split": newHardDiskScenario()}
+	scenarios := map[string]Scenario{"split": newSmallScenario(), "cohort": newCohortScenario(33), "hard-disk-split": newHardDiskScenario()}
 	addVariant := func(name, baseName string, modify func(*Scenario)) {
 		scenario := scenarios[baseName]
 		modify(&scenario)
 		scenarios[name] = scenario
 	}
-	cutOffRack := func(scenario *Scenario) {
-		scenario.Faults = []Fault{{Kind: FaultCutOff, Target: TargetRack, Index: 1, StartSeconds: 10}}
-	}
-	addVariant("rack-loss", "split", cutOffRack)
-	addVariant("cohort-rack-loss", "cohort", cutOffRack)
-	addVariant("overstated-link", "split", func(scenario *Scenario) { scenario.NodeLinkBytesPerSecond *= 10 })
-	addVariant("crowded", "rack-loss", func(scenario *Scenario) { scenario.NodesPerMachine = 20 })
+	addVariant("cohort-rack-loss", "cohort", func(scenario *Scenario) { scenario.cutOffRack(10) })
+	addVariant("rack-loss", "split", func(scenario *Scenario) {
+		scenario.MachineCount, scenario.NodesPerMachine, scenario.RackCount, scenario.RepairDelaySeconds = 33, 1, 33, 10
+		scenario.cutOffRack(6)
+	})
 	addVariant("kills-and-pauses", "split", func(scenario *Scenario) {
-		for index := range 4 {
-			startSeconds := float64(3 + 10*index)
-			scenario.Faults = append(scenario.Faults,
-				Fault{Kind: FaultKill, Target: TargetLeader, Index: 1 + index%scenario.TabletCount, StartSeconds: startSeconds, DurationSeconds: 3},
-				Fault{Kind: FaultPause, Target: TargetStorageNode, Index: 5 * index, StartSeconds: startSeconds + 2, DurationSeconds: 7})
-		}
+		scenario.NodeLinkBytesPerSecond /= 2
+		scenario.addKillsAndPauses(8)
+	})
+	addVariant("overstated-link", "split", func(scenario *Scenario) {
+		scenario.LargeBytes, scenario.TimeoutSeconds = 200<<20, 600
+		scenario.slowDownMachines(8)
+	})
+	addVariant("crowded", "split", func(scenario *Scenario) {
+		scenario.NodesPerMachine, scenario.MachineCount, scenario.RackCount, scenario.LargeBytes, scenario.TimeoutSeconds = 20, 6, 6, 200<<20, 600
+		scenario.slowDownMachines(4)
 	})
 	addVariant("hard-disk-repair", "hard-disk-split", func(scenario *Scenario) {
 		scenario.TargetProfile, scenario.RepairDelaySeconds = scenario.InitialProfile, 5

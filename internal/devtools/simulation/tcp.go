@@ -60,6 +60,8 @@ type endpoint struct {
 	// changed is signalled whenever a blocked call may be able to proceed.
 	changed                     sync.Cond
 	readDeadline, writeDeadline time.Time
+	// wakeupTime is that of an event that signals changed.
+	wakeupTime time.Time
 
 	// failure, once set, ends all traffic of the endpoint.
 	failure                                               error
@@ -70,6 +72,7 @@ type endpoint struct {
 	unsentBytes int
 	// The peer has acknowledged ackedBytes of sentBytes, and ackedBytes <= peer.receivedBytes <= sentBytes.
 	sentBytes, ackedBytes int64
+	lastSendTime          time.Time
 	// lost holds the packets from the first that met a cut, in order.
 	lost []packet
 
@@ -128,7 +131,7 @@ func (endpoint *endpoint) sendSegments() {
 			endpoint.classifyConnection(segment.payload)
 		}
 		endpoint.unsent, endpoint.unsentBytes = endpoint.unsent[1:], endpoint.unsentBytes-len(segment.payload)
-		endpoint.sentBytes += int64(len(segment.payload))
+		endpoint.sentBytes, endpoint.lastSendTime = endpoint.sentBytes+int64(len(segment.payload)), time.Now()
 		endpoint.sendPacket(segment)
 		endpoint.changed.Broadcast()
 	}
