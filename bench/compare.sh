@@ -10,7 +10,7 @@ for library in "$repository"/bench/lib/*.sh; do
 done
 
 readonly all_systems=restripe,separate,reencode,other,ceph,minio,seaweedfs cluster_systems=restripe,separate,reencode,other
-readonly default_measurements=limits,throughput,conversion cluster_measurements=cap,shapes,repair,memory,latency,paused,slow,leader,rack,plot
+readonly default_measurements=limits,throughput,conversion cluster_measurements=cap,shapes,repair,memory,latency,split,paused,slow,leader,rack,plot
 systems='' measurements=$default_measurements other_path='' size_mib=4096 duration_seconds=5 run_seconds=60 concurrency=32 rate=''
 parent_directory=${TMPDIR:-/var/tmp} output_directory=$PWD
 

@@ -105,6 +105,29 @@ measure_latency() {
 	record_result "latency $1" "$report" "$(<"$wave_file.json")" "{\"rate\": $rate}"
 }
 
+# stop_traffic ends the measurement of the running load, which then prints its report.
+stop_traffic() {
+	local pid
+	for pid in $(list_sandbox_pids); do
+		if [[ $(tr '\0' ' ' <"/proc/$pid/cmdline") == "$work_directory/restripe bench run "* ]]; then kill -TERM "$pid"; fi
+	done
+}
+
+# measure_split measures the speed of one capped split, and the latency from its start to its end.
+measure_split() {
+	local report_file=$stage_directory/logs/report.json traffic_pid start_time wave
+	start_system wide --conversion-cap "$conversion_cap_percent%"
+	prepare_latency_runs
+	run_open_loop "$duration_seconds" --read-back=false --clean-up=false >/dev/null
+	run_open_loop "$command_timeout_seconds" >"$report_file" &
+	traffic_pid=$! start_time=$EPOCHREALTIME
+	"split_$system"
+	wave=$(get_wave_traffic | jq -c --argjson start "$start_time" '{waves: ["split"], wave_rate: (.bytes / (now - $start))}')
+	stop_traffic
+	wait "$traffic_pid"
+	record_result "latency one-split" "$(<"$report_file")" "$wave" "{\"rate\": $rate}"
+}
+
 # sample_wave_traffic prints the Unix time and the cumulative network bytes of conversion and of repair, once a second.
 sample_wave_traffic() {
 	while sleep 1; do

@@ -1,0 +1,168 @@
+package scheduler
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"time"
+
+	"restripe/internal/base/qos"
+)
+
+const (
+	// The pacer measures the scheduling delay after each sampleInterval, and changes the rates after each controlInterval.
+	sampleInterval  = 25 * time.Millisecond
+	controlInterval = 250 * time.Millisecond
+	// After idleTimeout without background work the pacer forgets what it has measured, and stops measuring.
+	idleTimeout = 10 * time.Second
+
+	// minRate, in bytes per second, lets the transfers under a low cap advance at the lowest share.
+	minRate = 32 << 10
+	// Without a delay the share rises by increaseStep times its square root, so that the steps also suit a machine that
+	// carries only a small part of the cap.
+	increaseStep = 0.05
+	// initialLinkShare doubles after each interval of the slow start.
+	initialLinkShare = 1.0 / 16
+	// repairFactor makes repair back off later than conversion.
+	repairFactor = 2
+)
+
+// delayLimit multiplies the share by target/delay, and at least by minFactor, if the delay exceeds target. It cannot push
+// the share below minShare, because other programs may cause the delay.
+type delayLimit struct {
+	target              time.Duration
+	minFactor, minShare float64
+}
+
+var (
+	// clientLimit leaves a read, which waits for the slowest of its nodes, within 50 ms.
+	clientLimit = delayLimit{target: 20 * time.Millisecond, minFactor: 0.7, minShare: 1.0 / 16}
+	// overloadLimit keeps calls and heartbeats far from their timeouts. It also applies without clients.
+	overloadLimit = delayLimit{target: 100 * time.Millisecond, minFactor: 0.5, minShare: 1.0 / 256}
+)
+
+// getMaxShare returns the highest share that may follow share.
+func (limit delayLimit) getMaxShare(share float64, delay time.Duration) float64 {
+	if delay <= limit.target {
+		return 1
+	}
+	return max(limit.minShare, share*max(limit.minFactor, float64(limit.target)/float64(delay)))
+}
+
+// Link is the network of a node.
+type Link interface {
+	// SetRate paces class in both directions. 0 removes the pace.
+	SetRate(class qos.Class, bytesPerSecond int64)
+	// GetByteCounts returns the totals of class.
+	GetByteCounts(class qos.Class) (sent, received int64)
+	// GetQueueingDelay returns the time that packets to most peers have recently waited in queues.
+	GetQueueingDelay() time.Duration
+}
+
+// pacer is an AIMD controller with slow start.
+type pacer struct {
+	// share is from overloadLimit.minShare to 1.
+	share float64
+	// slowStartShare limits the link's share too. It stays at initialLinkShare while no build uses the link.
+	slowStartShare float64
+}
+
+func newPacer() pacer { return pacer{share: 1, slowStartShare: initialLinkShare} }
+
+// measurement describes one controlInterval.
+type measurement struct {
+	// delay is the largest of the scheduling delays and the link's queueing delay.
+	delay                    time.Duration
+	hasClients, isLinkActive bool
+}
+
+func (pacer *pacer) addMeasurement(measured measurement) {
+	share := pacer.share
+	if measured.isLinkActive {
+		share = min(share, pacer.slowStartShare)
+	}
+	maxShare := overloadLimit.getMaxShare(share, measured.delay)
+	if measured.hasClients {
+		maxShare = min(maxShare, clientLimit.getMaxShare(share, measured.delay))
+	}
+	pacer.share = min(maxShare, pacer.share+increaseStep*math.Sqrt(pacer.share))
+	if measured.isLinkActive {
+		pacer.slowStartShare = min(1, 2*pacer.slowStartShare)
+	} else {
+		pacer.slowStartShare = initialLinkShare
+	}
+}
+
+// getRate returns the pace of a class whose cap is capRate, or 0 if it needs none.
+func (pacer *pacer) getRate(capRate int64, factor float64) int64 {
+	rate := max(minRate, int64(factor*min(pacer.share, pacer.slowStartShare)*float64(capRate)))
+	if rate >= capRate {
+		return 0
+	}
+	return rate
+}
+
+func (scheduler *Scheduler) applyRatesLocked() {
+	if scheduler.link != nil {
+		scheduler.link.SetRate(qos.ClassConversion, scheduler.pacer.getRate(scheduler.caps.Conversion, 1))
+		scheduler.link.SetRate(qos.ClassRepair, scheduler.pacer.getRate(scheduler.caps.Repair, repairFactor))
+	}
+}
+
+// RunPacer sets the rates of link until ctx ends.
+func (scheduler *Scheduler) RunPacer(ctx context.Context, link Link) {
+	for ctx.Err() == nil {
+		scheduler.mutex.Lock()
+		scheduler.link, scheduler.pacer = link, newPacer()
+		scheduler.applyRatesLocked()
+		scheduler.mutex.Unlock()
+		select {
+		case <-ctx.Done():
+		case <-scheduler.activity:
+			scheduler.paceUntilIdle(ctx, link)
+		}
+	}
+}
+
+func (scheduler *Scheduler) paceUntilIdle(ctx context.Context, link Link) {
+	var linkActiveAt time.Time
+	for activeAt := time.Now(); ctx.Err() == nil && time.Since(activeAt) < idleTimeout; {
+		initialLinkBytes := countBuildBytes(link)
+		delay := max(measureSchedulingDelay(), link.GetQueueingDelay())
+		if countBuildBytes(link) != initialLinkBytes {
+			activeAt, linkActiveAt = time.Now(), time.Now()
+		}
+		select {
+		case <-scheduler.activity:
+			activeAt = time.Now()
+		default:
+		}
+		scheduler.mutex.Lock()
+		scheduler.pacer.addMeasurement(measurement{
+			delay: delay, hasClients: scheduler.disk.hasRecentClient(), isLinkActive: time.Since(linkActiveAt) < idleTimeout,
+		})
+		scheduler.applyRatesLocked()
+		scheduler.mutex.Unlock()
+	}
+}
+
+func countBuildBytes(link Link) (byteCount int64) {
+	for _, class := range []qos.Class{qos.ClassRepair, qos.ClassConversion} {
+		sent, received := link.GetByteCounts(class)
+		byteCount += sent + received
+	}
+	return byteCount
+}
+
+// measureSchedulingDelay returns, after controlInterval, the longest time that a goroutine had to wait for a processor.
+// That includes the waits of the process for a core.
+func measureSchedulingDelay() (delay time.Duration) {
+	for startedAt := time.Now(); time.Since(startedAt) < controlInterval; {
+		dueAt := time.Now().Add(sampleInterval)
+		time.Sleep(sampleInterval)
+		// A timer wakes its goroutine ahead of the run queue, in which the handler of a call waits.
+		runtime.Gosched()
+		delay = max(delay, time.Since(dueAt))
+	}
+	return delay
+}
