@@ -94,9 +94,6 @@ func (node *agent) answerProbe(ctx context.Context, request coordinator.ProbeReq
 	if node.store == nil {
 		return reply, nil
 	}
-	if request.IsCongested {
-		node.storage.RecordCongestion()
-	}
 	// A node without a working disk fails the detector's probes, so that its shards are rebuilt elsewhere.
 	if request.Caps != nil {
 		if err := node.storage.CheckDisk(ctx); err != nil {

@@ -65,10 +65,7 @@ type admission struct {
 	// convertsDuringRepair is true if the link has room for the caps of both classes.
 	convertsDuringRepair bool
 	// capRates holds the cap of each class in bytes per second, or 0 for none.
-	capRates   [qos.ClassCount]float64
-	congestion congestionBackoff
-	// startedAt holds the start of the last piece of each class.
-	startedAt [qos.ClassCount]time.Time
+	capRates [qos.ClassCount]float64
 }
 
 // loadShare is the part of a node's load that one call has added and not yet removed. A nil share is empty.
@@ -109,14 +106,7 @@ func (share *loadShare) removeLoad() { share.reduceLoad(math.MaxInt) }
 func (a *admission) addPiece(class qos.Class, blockCount int64) (removePiece func()) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.buildingBlocks[class], a.startedAt[class] = a.buildingBlocks[class]+blockCount, time.Now()
-	if interval := a.congestion.getPieceInterval(a.capRates[class]); interval > 0 {
-		time.AfterFunc(interval, func() {
-			a.mutex.Lock()
-			defer a.mutex.Unlock()
-			a.issueTicketsLocked()
-		})
-	}
+	a.buildingBlocks[class] += blockCount
 	return func() {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
@@ -127,9 +117,6 @@ func (a *admission) addPiece(class qos.Class, blockCount int64) (removePiece fun
 
 // hasRoomLocked admits no conversion that would slow a repair.
 func (a *admission) hasRoomLocked(class qos.Class) bool {
-	if interval := a.congestion.getPieceInterval(a.capRates[class]); interval > 0 && (len(a.tickets) > 0 || time.Since(a.startedAt[class]) < interval) {
-		return false
-	}
 	return a.loads[class] < a.getLoadLimitLocked(class) && (class == qos.ClassRepair || a.convertsDuringRepair || a.loads[qos.ClassRepair] == 0) &&
 		(a.buildingBlocks[class] < maxBackoffBlocks || !a.isBackingOff())
 }
@@ -205,7 +192,7 @@ func (a *admission) setCaps(conversionCap, repairCap, linkBytesPerSecond float64
 }
 
 func (service *Service) registerAdmission(server *rpc.Server) {
-	service.admission.tickets, service.admission.isBackingOff = map[buildTicket]qos.Class{}, service.throttle.IsBackingOff
+	service.admission.tickets, service.admission.isBackingOff = map[buildTicket]qos.Class{}, service.scheduler.HasClients
 	admitMethod.Handle(server, func(ctx context.Context, request admissionRequest) (buildTicket, error) {
 		if err := service.disk.checkDisk(ctx); err != nil {
 			return 0, err

@@ -113,30 +113,3 @@ func TestLoadLimitFollowsALowCap(t *testing.T) {
 		require.Equal(t, maxLoad, a.getLoadLimitLocked(qos.ClassConversion))
 	}
 }
-
-func TestCongestionSpacesPiecesUntilTheShareRecovers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		a := &admission{tickets: map[buildTicket]qos.Class{}, isBackingOff: func() bool { return false }}
-		a.setCaps(0.5, 1, 2*smallPieceBytes)
-		measureInterval := func(class qos.Class) float64 {
-			a.addPiece(class, 1)()
-			startTime := time.Now()
-			ticket, err := a.waitForTicket(t.Context(), admissionRequest{Class: class})
-			require.NoError(t, err)
-			a.releaseTicket(ticket)
-			return time.Since(startTime).Seconds()
-		}
-		require.Zero(t, measureInterval(qos.ClassConversion))
-		a.congestion.recordCongestion()
-		a.congestion.recordCongestion()
-		require.InDelta(t, 2, measureInterval(qos.ClassConversion), 0.1, "one congestion counts once")
-		for range 10 {
-			time.Sleep(halvingInterval)
-			a.congestion.recordCongestion()
-		}
-		require.Zero(t, measureInterval(qos.ClassRepair), "repair has no cap")
-		require.InDelta(t, 1/minCapShare, measureInterval(qos.ClassConversion), 0.1)
-		time.Sleep(shareRecoveryDuration)
-		require.Zero(t, measureInterval(qos.ClassConversion))
-	})
-}

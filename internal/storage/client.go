@@ -5,7 +5,6 @@ import (
 	"io"
 	"iter"
 	"slices"
-	"time"
 
 	"restripe/internal/base/budget"
 	"restripe/internal/base/errkind"
@@ -21,13 +20,12 @@ type Client struct {
 	// local, if not nil, serves the shards of this process without a socket.
 	local        *Service
 	latencies    readLatencies
-	lastReads    lastReads
 	decodeMemory *budget.Pool
 }
 
 // NewClient returns a client that calls nodes through client.
 func NewClient(client *rpc.Client) *Client {
-	return &Client{rpc: client, lastReads: lastReads{reads: map[topology.NodeID]timeSpan{}}, decodeMemory: budget.NewPool(decodeMemoryBytes)}
+	return &Client{rpc: client, decodeMemory: budget.NewPool(decodeMemoryBytes)}
 }
 
 // WriteShards durably stores one buffer in each of shards, which are all on peer.
@@ -76,10 +74,6 @@ func (client *Client) readWithUnreadTags(ctx context.Context, peer topology.Peer
 	if client.isLocal(peer) {
 		sum, unreadTags, err = client.local.readCombination(ctx, owner, request)
 	} else {
-		if qos.GetClass(ctx) == qos.ClassClient {
-			request.RecentLatency = client.lastReads.takeLatency(peer.ID)
-			defer client.lastReads.recordRead(peer.ID, time.Now())
-		}
 		_, err = readMethod.CallStream(ctx, client.rpc, peer, request, nil, func(report sourceReport, payload io.Reader) error {
 			if err := report.getError(); err != nil {
 				return err

@@ -50,7 +50,7 @@ func (service *Service) executeBuild(ctx context.Context, request BuildRequest) 
 	}
 	defer service.admission.addPiece(request.Class, blockCount)()
 	partBlocks, depth := int64(MaxPieceBlocks), pipelineDepth
-	if service.throttle.IsBackingOff() {
+	if service.scheduler.HasClients() {
 		partBlocks, depth = backoffPartBlocks, 1
 	}
 	build := &executor{service: service, request: request, self: self}

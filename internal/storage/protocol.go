@@ -3,8 +3,6 @@
 package storage
 
 import (
-	"time"
-
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
@@ -59,8 +57,6 @@ type readRequest struct {
 	IsPayloadOnly bool
 	// Builder is the calling node, and nil for a gateway.
 	Builder *topology.Peer
-	// RecentLatency is the duration of the gateway's previous read from this node, or 0 if none has just ended.
-	RecentLatency time.Duration
 }
 
 // sourceReport names the local shard that failed its checksums, in which case the request was not done.

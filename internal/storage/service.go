@@ -15,7 +15,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
-	"restripe/internal/storage/diskthrottle"
+	"restripe/internal/storage/scheduler"
 	"restripe/internal/storage/shardstore"
 )
 
@@ -39,14 +39,14 @@ type Service struct {
 	lineage        *LineageGuard
 	admission      admission
 	disk           diskMonitor
-	throttle       diskthrottle.Throttle
+	scheduler      *scheduler.Scheduler
 	transferMemory [qos.ClassCount]*budget.Pool
 	buildMemory    [qos.ClassCount]*budget.Pool
 }
 
 // RegisterService makes server serve the shards of store as the node self.
 func RegisterService(server *rpc.Server, client *rpc.Client, self topology.NodeID, store *shardstore.Store, lineage *LineageGuard) *Service {
-	service := &Service{self: self, store: store, client: NewClient(client), fence: newFence(), lineage: lineage}
+	service := &Service{self: self, store: store, client: NewClient(client), fence: newFence(), scheduler: scheduler.New(), lineage: lineage}
 	service.client.local = service
 	for class := range qos.ClassCount {
 		service.transferMemory[class] = budget.NewPool(transferMemoryBytes)
@@ -180,9 +180,6 @@ func (service *Service) handleRead(ctx context.Context, request readRequest, _ i
 	if len(request.Terms) == 0 {
 		return errkind.Invalid.Errorf("the read request has no terms")
 	}
-	if request.RecentLatency > 0 {
-		service.throttle.ReportLatency(request.RecentLatency)
-	}
 	defer service.admission.addLoad(qos.GetClass(ctx), 1).removeLoad()
 	return service.withArena(ctx, request.Ranges, 2*len(request.Terms)-1, func(owner *arena) error {
 		sum, unreadTags, err := service.readCombination(ctx, owner, request)
@@ -279,15 +276,20 @@ func (service *Service) punchRanges(ctx context.Context, request punchRequest) (
 	if err := service.lineage.admitCall(request.RootLineage); err != nil {
 		return struct{}{}, err
 	}
-	return struct{}{}, service.store.Punch(ctx, request.Shard, request.Ranges)
+	for batch := range slices.Chunk(request.Ranges, punchBatchRanges) {
+		if err := service.scheduler.RunOperation(ctx, func() error { return service.store.Punch(ctx, request.Shard, batch) }); err != nil {
+			return struct{}{}, err
+		}
+	}
+	return struct{}{}, nil
 }
 
-func (service *Service) deleteShard(_ context.Context, request deleteRequest) (struct{}, error) {
+func (service *Service) deleteShard(ctx context.Context, request deleteRequest) (struct{}, error) {
 	if err := service.lineage.admitCall(request.RootLineage); err != nil {
 		return struct{}{}, err
 	}
 	service.fence.raiseFence(request.Shard, true)
-	return struct{}{}, service.store.Delete(request.Shard)
+	return struct{}{}, service.scheduler.RunOperation(ctx, func() error { return service.store.Delete(request.Shard) })
 }
 
 func (service *Service) listShards(_ context.Context, request listRequest) ([]shard.ID, error) {
@@ -299,14 +301,18 @@ func (service *Service) listShards(_ context.Context, request listRequest) ([]sh
 	return service.store.ListShards(request.TabletID)
 }
 
-func (service *Service) inspectShard(_ context.Context, request inspectRequest) (inspectReport, error) {
+func (service *Service) inspectShard(ctx context.Context, request inspectRequest) (inspectReport, error) {
 	if request.IsSealing {
 		if err := service.lineage.admitCall(request.RootLineage); err != nil {
 			return inspectReport{}, err
 		}
 		service.fence.raiseFence(request.Shard, false)
 	}
-	allocated, err := service.store.ListAllocatedRanges(request.Shard)
+	var allocated shard.Ranges
+	err := service.scheduler.RunOperation(ctx, func() (err error) {
+		allocated, err = service.store.ListAllocatedRanges(request.Shard)
+		return err
+	})
 	if err == nil && allocated.ComputeDigest() == request.ExpectedDigest {
 		return inspectReport{IsAsExpected: true}, nil
 	}

@@ -35,7 +35,10 @@ func NewRegistry(server *rpc.Server, meter *rpc.Meter) Registry {
 }
 
 // AddStorage adds the metrics of the storage role.
-func (metrics Registry) AddStorage(store *shardstore.Store) {
+func (metrics Registry) AddStorage(store *shardstore.Store, getBackgroundShare func() float64) {
+	metrics.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "restripe_node_background_share", Help: "Share of the conversion cap that the node's measured delays allow.",
+	}, getBackgroundShare))
 	metrics.addClassCounters("restripe_node_disk_bytes_total", "Bytes moved to and from shard files.", "read", "written", store.GetByteCounts)
 }
 

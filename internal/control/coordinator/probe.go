@@ -37,8 +37,6 @@ type ProbeRequest struct {
 	Caps *Caps `cbor:"1,keyasint,omitempty"`
 	// MapVersion, if not 0, is the latest version of the cluster map. It spares the node from polling for it.
 	MapVersion uint64 `cbor:"2,keyasint,omitempty"`
-	// IsCongested makes the node build less.
-	IsCongested bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Caps are fractions of a node's link.

@@ -2,59 +2,39 @@ package storage
 
 import (
 	"context"
-	"sync"
-	"time"
 
 	"restripe/internal/base/qos"
-	"restripe/internal/base/topology"
 	"restripe/internal/shard"
+	"restripe/internal/storage/scheduler"
 )
 
-// maxReportAge keeps a gateway from reporting a latency that no longer describes the node.
-const maxReportAge = 100 * time.Millisecond
+// punchBatchRanges is the number of ranges that one turn on the disk punches, with one sync.
+const punchBatchRanges = 128
 
-// lastReads holds each node's last client read, until its latency has been reported to that node's throttle.
-type lastReads struct {
-	mutex sync.Mutex
-	reads map[topology.NodeID]timeSpan
-}
+// GetScheduler returns the scheduler of the node's background work. Its owner must run its pacer.
+func (service *Service) GetScheduler() *scheduler.Scheduler { return service.scheduler }
 
-type timeSpan struct{ start, end time.Time }
-
-func (last *lastReads) recordRead(node topology.NodeID, startTime time.Time) {
-	read := timeSpan{startTime, time.Now()}
-	last.mutex.Lock()
-	defer last.mutex.Unlock()
-	last.reads[node] = read
-}
-
-// takeLatency returns 0 unless a read from node has just ended.
-func (last *lastReads) takeLatency(node topology.NodeID) time.Duration {
-	last.mutex.Lock()
-	read := last.reads[node]
-	delete(last.reads, node)
-	last.mutex.Unlock()
-	if time.Since(read.end) > maxReportAge {
-		return 0
-	}
-	return read.end.Sub(read.start)
-}
-
-// SetCaps takes the shares of the link for conversion and repair. A conversionCap below 1 turns on the throttle of
-// background disk I/O, which serves repair first. Until the first call both are 1.
+// SetCaps takes the shares of the link for conversion and repair. A conversionCap below 1 turns on the scheduling of
+// background disk I/O. Until the first call both are 1.
 func (service *Service) SetCaps(conversionCap, repairCap, linkBytesPerSecond float64) {
-	service.throttle.SetEnabled(conversionCap < 1)
+	getCapRate := func(share float64) int64 {
+		if share >= 1 {
+			return 0
+		}
+		return max(1, int64(share*linkBytesPerSecond))
+	}
+	service.scheduler.SetCaps(scheduler.Caps{Conversion: getCapRate(conversionCap), Repair: getCapRate(repairCap)})
 	service.admission.setCaps(conversionCap, repairCap, linkBytesPerSecond)
 }
 
-// readShard fills buffer with ranges of a local shard, in the slices that the disk throttle allows.
+// readShard fills buffer with ranges of a local shard, in the slices that the scheduler allows.
 func (service *Service) readShard(ctx context.Context, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
 	return service.runSlices(ctx, true, ranges, buffer, func(ranges shard.Ranges, buffer shard.Buffer) error {
 		return service.disk.runTransfer(ctx, func() error { return service.store.Read(ctx, id, ranges, buffer) })
 	})
 }
 
-// writeShard durably stores buffer at ranges of a local shard, in the slices that the disk throttle allows.
+// writeShard durably stores buffer at ranges of a local shard, in the slices that the scheduler allows.
 func (service *Service) writeShard(ctx context.Context, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
 	return service.runSlices(ctx, false, ranges, buffer, func(ranges shard.Ranges, buffer shard.Buffer) error {
 		return service.fence.runWrite(id, qos.GetClass(ctx) == qos.ClassClient, func() error {
@@ -68,7 +48,7 @@ func (service *Service) runSlices(
 	ctx context.Context, isRead bool, ranges shard.Ranges, buffer shard.Buffer, transfer func(shard.Ranges, shard.Buffer) error,
 ) error {
 	byteCount := int64(len(buffer.GetPayload()))
-	return service.throttle.RunTransfer(ctx, isRead, byteCount, func(offset, length int64) error {
+	return service.scheduler.RunTransfer(ctx, isRead, byteCount, func(offset, length int64) error {
 		if length == byteCount {
 			return transfer(ranges, buffer)
 		}
