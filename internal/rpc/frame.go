@@ -9,6 +9,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
 )
@@ -36,7 +37,6 @@ const (
 	frameData
 	frameOffer
 	frameCredit
-	frameReceipt
 	frameStop
 	frameCancel
 )
@@ -46,8 +46,8 @@ type frameFlags uint8
 const (
 	// flagLast marks the last frame of a request or of its answer.
 	flagLast frameFlags = 1 << iota
-	// flagReceipt asks for a frameReceipt once the body has been read.
-	flagReceipt
+	// flagDelayed marks a data frame that has waited for the sender's window since its credit came.
+	flagDelayed
 	// flagClose tells the caller not to reuse the connection.
 	flagClose
 	flagLimit
@@ -121,7 +121,7 @@ func (reader *frameReader) readBody() ([]byte, error) {
 	return body, err
 }
 
-// readNumber reads the body of a frameHello, frameOffer or frameCredit.
+// readNumber reads the body of a frameHello or frameOffer.
 func (reader *frameReader) readNumber(expectedType frameType) (uint64, error) {
 	var encoded [8]byte
 	if reader.header.frameType != expectedType || reader.unreadBytes != len(encoded) {
@@ -154,6 +154,8 @@ type connection struct {
 	tls    *tls.Conn
 	// plaintext joins frames into TLS records. It is nil between a flush and the next write.
 	plaintext *bufio.Writer
+	// creditTime is when this end granted the credit whose data frame has not begun, and otherwise zero.
+	creditTime time.Time
 }
 
 var plaintextWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, recordBytes) }}

@@ -60,7 +60,7 @@ func FuzzFrameReader(f *testing.F) {
 
 func TestParseHeaderRefusesUnknownValues(t *testing.T) {
 	for expectedError, header := range map[string]frameHeader{
-		"type 0": {}, "type 12": {frameCancel + 1, 0, 0}, "flags 0x8": {frameData, flagLimit, 0}, "exceeds the limit": {frameData, 0, maxBodyBytes + 1},
+		"type 0": {}, "type 11": {frameCancel + 1, 0, 0}, "flags 0x8": {frameData, flagLimit, 0}, "exceeds the limit": {frameData, 0, maxBodyBytes + 1},
 	} {
 		_, err := parseHeader([headerBytes]byte(encodeFrame(header, nil)))
 		require.ErrorContains(t, err, expectedError)

@@ -14,14 +14,18 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 )
 
 const (
-	// capBytes is the lowest cap that has quantaPerSecond quanta.
-	capBytes         = quantaPerSecond * smallQuantumBytes
+	// capBytes is the lowest cap that has burstsPerSecond bursts.
+	capBytes = burstsPerSecond * efficientBurstBytes
+	// lowCapBytes is that of a storage node with a quarter of a 400 Mbit/s link.
+	lowCapBytes      = 1_250_000
+	segmentBytes     = 64 << 10
 	samplesPerSecond = 200
 	linkDelay        = 250 * time.Microsecond
 	transferMethod   = Method[bool, bool]("transfer")
@@ -44,6 +48,8 @@ type simulatedNode struct {
 	client         *Client
 	meter          Meter
 	sent, received atomic.Int64
+	// packetCount counts the sent packets. The network has no acknowledgements.
+	packetCount atomic.Int64
 }
 
 // runNetwork runs test with nodeCount nodes in virtual time.
@@ -71,7 +77,7 @@ func runNetwork(t *testing.T, nodeCount int, limit int64, test func(*testing.T, 
 	})
 }
 
-var transferPayload = make([]byte, 300_000)
+var transferPayload = make([]byte, 1_450_000)
 
 func handleTransfer(_ context.Context, isUpload bool, payload io.Reader, respond Responder[bool]) error {
 	if !isUpload {
@@ -88,13 +94,30 @@ func (node *simulatedNode) DialContext(_ context.Context, _, address string) (ne
 	server := node.network.nodes[index]
 	clientSocket, clientLink := net.Pipe()
 	serverSocket, serverLink := net.Pipe()
-	node.forwardBytes(server, clientLink, serverLink)
-	server.forwardBytes(node, serverLink, clientLink)
-	server.listener <- serverSocket
-	return clientSocket, err
+	dialed, accepted := &simulatedSocket{Conn: clientSocket}, &simulatedSocket{Conn: serverSocket}
+	node.forwardBytes(server, dialed, clientLink, serverLink)
+	server.forwardBytes(node, accepted, serverLink, clientLink)
+	server.listener <- accepted
+	return dialed, err
 }
 
-func (node *simulatedNode) forwardBytes(receiver *simulatedNode, source, destination net.Conn) {
+// simulatedSocket reports the bytes that have crossed the link, as a kernel does.
+type simulatedSocket struct {
+	net.Conn
+	// lastSendTime is in Unix nanoseconds.
+	forwardedBytes, lastSendTime atomic.Int64
+}
+
+func (*simulatedSocket) IsReadable() bool { return false }
+
+func (socket *simulatedSocket) GetTCPInfo() (*unix.TCPInfo, error) {
+	return &unix.TCPInfo{
+		Snd_mss: segmentBytes, Min_rtt: uint32(2 * linkDelay / time.Microsecond), Bytes_acked: uint64(socket.forwardedBytes.Load()),
+		Last_data_sent: uint32(time.Since(time.Unix(0, socket.lastSendTime.Load())).Milliseconds()),
+	}, nil
+}
+
+func (node *simulatedNode) forwardBytes(receiver *simulatedNode, socket *simulatedSocket, source, destination net.Conn) {
 	type packet struct {
 		data        []byte
 		arrivalTime time.Time
@@ -102,7 +125,7 @@ func (node *simulatedNode) forwardBytes(receiver *simulatedNode, source, destina
 	network, sendBuffer, receiveBuffer := node.network, make(chan packet, 1024), make(chan []byte, 1024)
 	network.tasks.Go(func() {
 		defer close(sendBuffer)
-		buffer := make([]byte, 64<<10)
+		buffer := make([]byte, segmentBytes)
 		for byteCount, err := source.Read(buffer); err == nil; byteCount, err = source.Read(buffer) {
 			sendBuffer <- packet{slices.Clone(buffer[:byteCount]), time.Now().Add(linkDelay)}
 		}
@@ -115,6 +138,9 @@ func (node *simulatedNode) forwardBytes(receiver *simulatedNode, source, destina
 			}
 			node.sent.Add(int64(len(packet.data) + packetOverheadBytes))
 			receiver.received.Add(int64(len(packet.data) + packetOverheadBytes))
+			socket.lastSendTime.Store(time.Now().UnixNano())
+			socket.forwardedBytes.Add(int64(len(packet.data)))
+			node.packetCount.Add(1)
 			receiveBuffer <- packet.data
 		}
 	})
@@ -191,7 +217,7 @@ func TestCapHoldsAtTheWireAndIsSharedFairly(t *testing.T) {
 			assertCapReached(t, windows[0])
 			assertCapReached(t, windows[1])
 			for _, peerWindows := range windows[2:] {
-				// A single window has only 20 quanta of a peer, so its share depends on the order of the turns.
+				// A single window has only 20 bursts of a peer, so its share depends on the order of the turns.
 				assert.InEpsilon(t, capBytes/8, getSteadyMean(peerWindows), 0.1)
 				assert.GreaterOrEqual(t, slices.Min(peerWindows[samplesPerSecond:]), int64(capBytes/8*60/100))
 			}
@@ -216,8 +242,7 @@ func TestCapHoldsWhenAllNodesExchangeBytes(t *testing.T) {
 	})
 }
 
-func TestLowCapHoldsWithFewQuanta(t *testing.T) {
-	const lowCapBytes = minQuantaPerSecond * smallQuantumBytes
+func TestLowCapHoldsWithFewBursts(t *testing.T) {
 	runNetwork(t, 9, lowCapBytes, func(t *testing.T, network *simulatedNetwork) {
 		for _, node := range network.nodes[1:] {
 			network.startFlows(qos.ClassConversion, node.index, 0)
@@ -232,8 +257,9 @@ func TestLowCapHoldsWithFewQuanta(t *testing.T) {
 
 func TestCapHoldsWhenQueuedBytesLeaveAtOnce(t *testing.T) {
 	checkCapAfterStalls(t, capBytes, 80)
-	// A cap with fewer quanta recovers more slowly.
-	checkCapAfterStalls(t, 2_500_000, 60)
+	// Each stalled connection takes one burst from the others, which is a larger share of a lower cap.
+	checkCapAfterStalls(t, 52*efficientBurstBytes, 60)
+	checkCapAfterStalls(t, 2_500_000, 15)
 }
 
 func checkCapAfterStalls(t *testing.T, limit, minPercentage int64) {
@@ -271,7 +297,7 @@ func TestSettingTheSameLimitKeepsTheWindow(t *testing.T) {
 func TestWaitForTokensDoesNotTimeOut(t *testing.T) {
 	for _, isUpload := range []bool{false, true} {
 		runNetwork(t, 2, 0, func(t *testing.T, network *simulatedNetwork) {
-			// On the server each quantum takes longer than progressTimeout.
+			// On the server each burst takes longer than progressTimeout.
 			server := map[bool]int{false: 0, true: 1}[isUpload]
 			network.nodes[server].meter.SetLimit(qos.ClassConversion, 10)
 			startTime := time.Now()

@@ -55,7 +55,7 @@ func (client *Client) exchangeMessages(
 
 // acquireConnection paces the handshakes of a capped class.
 func (client *Client) acquireConnection(ctx context.Context, key poolKey) (*connection, error) {
-	if limiter := client.meter.classes[key.class].sent.limiter.Load(); limiter != nil && !client.idle.hasIdleConnection(key) {
+	if limiter := client.meter.classes[key.class].sent.getLimiter(); limiter != nil && !client.idle.hasIdleConnection(key) {
 		if err := limiter.dials.Wait(ctx); err != nil {
 			return nil, err
 		}
@@ -151,7 +151,7 @@ func (call *outgoingCall) Read(buffer []byte) (byteCount int, err error) {
 
 func (client *Client) releaseConnection(call *outgoingCall, stopInterruption func() bool) {
 	connection := call.connection
-	connection.socket.received.releaseFrame()
+	connection.abandonBursts()
 	if !stopInterruption() {
 		call.interruption.Wait()
 		connection.socket.resumeReads()

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net"
@@ -60,29 +61,24 @@ func (connection *connection) writeData(parts [][]byte, lastFlags frameFlags) er
 	if unsentBytes == 0 && lastFlags != 0 {
 		connection.writeFrame(frameData, lastFlags, nil)
 	}
-	account := &connection.socket.sent
-	defer account.releaseFrame()
 	for unsentBytes > 0 {
-		length, err := connection.requestCredit(min(unsentBytes, maxBodyBytes))
+		header, err := connection.requestCredit(min(unsentBytes, maxBodyBytes))
 		if err != nil {
+			connection.socket.sent.abandonBurst()
 			return err
 		}
-		header := frameHeader{frameType: frameData, length: length}
-		if unsentBytes -= length; unsentBytes == 0 {
-			header.flags = lastFlags
-		}
-		if account.holder != nil {
-			header.flags |= flagReceipt
+		unsentBytes -= header.length
+		if unsentBytes == 0 {
+			header.flags |= lastFlags
 		}
 		connection.writeHeader(header)
-		if parts, err = connection.writeParts(parts, length); err != nil {
-			return err
+		parts, err = connection.writeParts(parts, header.length)
+		// A burst must not wait for the turn of the next one. The flush also ends its reservation after an error.
+		if err != nil || unsentBytes > 0 {
+			err = cmp.Or(err, connection.flushFrames())
 		}
-		if account.holder != nil {
-			if err := connection.waitForReceipt(); err != nil && (header.flags&flagLast == 0 || !errors.Is(err, errStopped)) {
-				return err
-			}
-			account.releaseFrame()
+		if err != nil {
+			return err
 		}
 	}
 	return nil
@@ -101,40 +97,6 @@ func (connection *connection) writeParts(parts [][]byte, byteCount int) ([][]byt
 		}
 	}
 	return parts, nil
-}
-
-// requestCredit returns how many of maxBytes both ends' caps allow in the next data frame. The long waits, for
-// tokens, come before the reservations, so that neither end holds room in its window while the other queues.
-func (connection *connection) requestCredit(maxBytes int) (int, error) {
-	socket := connection.socket
-	if !isThrottled(socket.class) {
-		return maxBytes, nil
-	}
-	offeredBytes, err := socket.sent.paceFrame(socket.lifetime, maxBytes)
-	if err != nil {
-		return 0, err
-	}
-	if err := connection.sendNumber(frameOffer, uint64(offeredBytes)); err != nil {
-		return 0, err
-	}
-	if err := connection.readReply(frameCredit); err != nil {
-		return 0, err
-	}
-	credit, err := connection.readNumber(frameCredit)
-	if err != nil {
-		return 0, err
-	}
-	if credit == 0 || credit > uint64(offeredBytes) {
-		return 0, connection.newUnexpectedFrameError()
-	}
-	return int(credit), socket.sent.reserveFrame(socket.lifetime, int(credit))
-}
-
-func (connection *connection) waitForReceipt() error {
-	if err := connection.flushFrames(); err != nil {
-		return err
-	}
-	return connection.readReply(frameReceipt)
 }
 
 // readReply reads the header of the next frame that the receiver of a payload sends.
@@ -159,46 +121,25 @@ func (connection *connection) readPayload(buffer []byte) (int, error) {
 		if err := connection.readHeader(); err != nil {
 			return 0, err
 		}
-		if connection.header.frameType != frameData {
-			if err := connection.grantCredit(); err != nil {
-				return 0, err
-			}
+		if connection.header.frameType == frameData {
+			connection.recordCreditUse()
+		} else if err := connection.grantCredit(); err != nil {
+			return 0, err
 		}
 	}
 	socket := connection.socket
 	socket.isBulkExpected = connection.unreadBytes > 2*recordBytes
 	byteCount, err := connection.Read(buffer)
 	socket.isBulkExpected = false
-	if err == nil && connection.unreadBytes == 0 {
-		socket.received.releaseFrame()
-		if connection.header.flags&flagReceipt != 0 {
-			err = connection.sendFrame(frameReceipt, 0, nil)
-		}
+	if connection.unreadBytes == 0 {
+		socket.received.finishReceivedBurst(connection.header.length)
 	}
 	return byteCount, err
 }
 
-// grantCredit answers the current frame, an offer.
-func (connection *connection) grantCredit() error {
-	socket := connection.socket
-	offeredBytes, err := connection.readNumber(frameOffer)
-	if err != nil {
-		return err
-	}
-	socket.received.releaseFrame()
-	credit, err := socket.received.paceFrame(socket.lifetime, int(min(offeredBytes, maxBodyBytes)))
-	if err == nil {
-		err = socket.received.reserveFrame(socket.lifetime, credit)
-	}
-	if err != nil {
-		return err
-	}
-	return connection.sendNumber(frameCredit, uint64(credit))
-}
-
 // skipToLastFrame discards the rest of a request or an answer, and grants no credit.
 func (connection *connection) skipToLastFrame() error {
-	defer connection.socket.received.releaseFrame()
+	defer connection.abandonBursts()
 	for connection.header.flags&flagLast == 0 {
 		if err := connection.readHeader(); err != nil {
 			return err

@@ -218,7 +218,7 @@ func TestRestartedPeerFailsNoCall(t *testing.T) {
 	}
 }
 
-// Handlers stop reading at any point, so their answers cross offers, credits and receipts.
+// Handlers stop reading at any point, so their answers cross offers and credits.
 func TestEarlyAnswersKeepConnectionsConsistent(t *testing.T) {
 	client, server := startEndpoints(t)
 	client.Meter.SetLimit(qos.ClassRepair, 20<<20)

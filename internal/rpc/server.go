@@ -126,7 +126,7 @@ func (server *Server) serveConnection(accepted net.Conn) {
 	connection := newConnection(socket, tls.Server(socket, server.tlsConfig))
 	server.connectionCount.Add(1)
 	defer server.connectionCount.Add(-1)
-	defer socket.received.releaseFrame()
+	defer connection.abandonBursts()
 	defer connection.Close()
 	defer context.AfterFunc(server.lifetime, connection.Close)()
 	defer func() {

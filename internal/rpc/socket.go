@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"math"
 	"net"
 	"os"
 	"sync"
@@ -35,7 +36,12 @@ type socket struct {
 	// raw is nil for a connection without a file descriptor.
 	raw            syscall.RawConn
 	class          qos.Class
+	meter          *Meter
 	sent, received flowAccount
+	// writtenBytes counts the bytes that the kernel has accepted.
+	writtenBytes uint64
+	// minRoundTrip is the shortest round trip that the kernel or recordRoundTrip has seen.
+	minRoundTrip time.Duration
 	// peerRoles is set on a server after the handshake.
 	peerRoles []Role
 	// lifetime ends at Close.
@@ -70,12 +76,14 @@ func newSocket(connection net.Conn, meter *Meter, class qos.Class) *socket {
 
 func (socket *socket) setClass(meter *Meter, class qos.Class) {
 	segmentBytes := batchBytes
+	socket.minRoundTrip = math.MaxInt64
 	if isThrottled(class) {
 		if info, err := socket.getTCPInfo(); err == nil && info.Snd_mss > 0 {
 			segmentBytes = int(info.Snd_mss)
+			socket.minRoundTrip = time.Duration(info.Min_rtt) * time.Microsecond
 		}
 	}
-	socket.class = class
+	socket.class, socket.meter = class, meter
 	socket.sent = flowAccount{meter: &meter.classes[class].sent, segmentBytes: segmentBytes}
 	socket.received = flowAccount{meter: &meter.classes[class].received, segmentBytes: segmentBytes}
 }
@@ -139,6 +147,9 @@ func (socket *socket) readFromKernel(buffer []byte) (int, error) {
 	}
 	byteCount, err := socket.Conn.Read(buffer)
 	socket.received.countBytes(byteCount)
+	if byteCount > 0 && socket.received.reserved != nil {
+		socket.received.extendReservation(time.Now())
+	}
 	return byteCount, err
 }
 
@@ -165,7 +176,27 @@ func (socket *socket) finishBatch() error {
 	socket.batch.Reset(nil)
 	batchWriters.Put(socket.batch)
 	socket.batch = nil
+	if socket.sent.reserved != nil {
+		endOffset, writeTime := socket.writtenBytes, time.Now()
+		socket.sent.finishSentBurst(func() (time.Time, bool) { return socket.getDeparture(endOffset, writeTime) })
+	}
 	return err
+}
+
+// getDeparture returns a time by which the bytes before endOffset, which the kernel had at writeTime, had last been
+// sent. It returns false until the peer has acknowledged them. It may be called concurrently with the other methods.
+func (socket *socket) getDeparture(endOffset uint64, writeTime time.Time) (time.Time, bool) {
+	info, err := socket.getTCPInfo()
+	switch now := time.Now(); {
+	case errors.Is(err, errors.ErrUnsupported):
+		return writeTime, true
+	case err != nil:
+		return now, true
+	default:
+		// The kernel's clock has a coarse tick, so its time can precede writeTime.
+		idleTime := min(time.Duration(info.Last_data_sent)*time.Millisecond, now.Sub(writeTime))
+		return now.Add(-idleTime), info.Bytes_acked >= endOffset
+	}
 }
 
 func (socket *socket) Write(record []byte) (int, error) {
@@ -186,6 +217,7 @@ func (writer kernelWriter) Write(buffer []byte) (total int, err error) {
 		var byteCount int
 		byteCount, err = socket.Conn.Write(buffer[total:])
 		socket.sent.countBytes(byteCount)
+		socket.writtenBytes += uint64(byteCount)
 		if total += byteCount; !errors.Is(err, os.ErrDeadlineExceeded) {
 			break
 		}

@@ -1,0 +1,111 @@
+package rpc
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// bucketDepth is the time of idleness that a bucket makes up for, as after a late timer. It is short, so that the
+// bursts of a low cap do not follow each other directly.
+const bucketDepth = 20 * time.Millisecond
+
+// turnQueue is a lock that serves its waiters in order of arrival. Its capacity is 1.
+type turnQueue chan struct{}
+
+func (queue turnQueue) acquireTurn(ctx context.Context) error {
+	select {
+	case queue <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (queue turnQueue) releaseTurn() { <-queue }
+
+// tokenBucket admits a burst whenever it has no debt. Unlike rate.Limiter it promises no waiter a time, so a new
+// rate or a refund applies to those that already wait. Only the first waiter runs a timer.
+type tokenBucket struct {
+	turn turnQueue
+	// changed wakes the first waiter after its delay has become shorter.
+	changed chan struct{}
+
+	mutex sync.Mutex
+	// bytesPerSecond is 0 for a bucket that admits everything.
+	bytesPerSecond, burstBytes float64
+	// tokens was the balance at updatedAt. It is negative in debt, and at most what bucketDepth earns.
+	tokens    float64
+	updatedAt time.Time
+}
+
+func (bucket *tokenBucket) setRate(bytesPerSecond, burstBytes float64) {
+	bucket.mutex.Lock()
+	defer bucket.mutex.Unlock()
+	bucket.refillLocked()
+	if bytesPerSecond == 0 || bytesPerSecond > bucket.bytesPerSecond {
+		bucket.wakeWaiter()
+	}
+	if burstBytes < bucket.burstBytes {
+		// A much lower rate would need many seconds to pay for the last burst.
+		bucket.tokens = max(bucket.tokens, -burstBytes)
+	}
+	bucket.bytesPerSecond, bucket.burstBytes = bytesPerSecond, burstBytes
+}
+
+func (bucket *tokenBucket) wakeWaiter() {
+	select {
+	case bucket.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (bucket *tokenBucket) refillLocked() {
+	now := time.Now()
+	if bucket.bytesPerSecond == 0 {
+		bucket.tokens = 0
+	} else {
+		bucket.tokens = min(bucket.tokens+now.Sub(bucket.updatedAt).Seconds()*bucket.bytesPerSecond, bucketDepth.Seconds()*bucket.bytesPerSecond)
+	}
+	bucket.updatedAt = now
+}
+
+// addTokens refunds a positive byteCount and charges a negative one.
+func (bucket *tokenBucket) addTokens(byteCount int) {
+	bucket.mutex.Lock()
+	defer bucket.mutex.Unlock()
+	bucket.refillLocked()
+	bucket.tokens += float64(byteCount)
+	if byteCount > 0 {
+		bucket.wakeWaiter()
+	}
+}
+
+// getDelay returns the time until the debt is at most burstCount bursts.
+func (bucket *tokenBucket) getDelay(burstCount float64) time.Duration {
+	bucket.mutex.Lock()
+	defer bucket.mutex.Unlock()
+	bucket.refillLocked()
+	if excessBytes := -bucket.tokens - burstCount*bucket.burstBytes; excessBytes > 0 {
+		return time.Duration(excessBytes / bucket.bytesPerSecond * float64(time.Second))
+	}
+	return 0
+}
+
+// takeTokens waits for the caller's turn and for the end of the debt, and then charges the result of getByteCount.
+func (bucket *tokenBucket) takeTokens(ctx context.Context, getByteCount func() int) error {
+	if err := bucket.turn.acquireTurn(ctx); err != nil {
+		return err
+	}
+	defer bucket.turn.releaseTurn()
+	for delay := bucket.getDelay(0); delay > 0; delay = bucket.getDelay(0) {
+		select {
+		case <-time.After(delay):
+		case <-bucket.changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	bucket.addTokens(-getByteCount())
+	return nil
+}
