@@ -50,6 +50,11 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "Cohort {{ $labels.cohort }} has less than 10% of free space."}
+      - alert: RestripeMetadataSpaceLow
+        expr: restripe_low_space_metadata_servers > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} metadata servers are low on disk space. Run restripe status for their names."}
       - alert: RestripeClockWrong
         expr: restripe_max_clock_skew_seconds > 0
         for: 10m

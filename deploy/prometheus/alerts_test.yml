@@ -11,6 +11,7 @@ tests:
       - {series: restripe_min_fault_tolerance, values: 2+0x800}
       - {series: restripe_down_racks, values: 0+0x800}
       - {series: restripe_max_clock_skew_seconds, values: 60+0x5 0+0x795}
+      - {series: restripe_low_space_metadata_servers, values: 1+0x5 0+0x795}
       - {series: 'restripe_nodes{cohort="a",state="down"}', values: 1+0x10 0+0x790}
       - {series: 'restripe_nodes{cohort="a",state="maintenance"}', values: 1+0x800}
       - {series: restripe_degraded_tablets, values: 1+0x10 0+0x790}
@@ -54,6 +55,7 @@ tests:
       - {series: 'restripe_s3_read_latency_seconds_bucket{le="+Inf"}', values: 0+1000x800}
       - {series: 'restripe_s3_requests_total{status="200"}', values: 0+980x800}
       - {series: restripe_max_clock_skew_seconds, values: 60+0x800}
+      - {series: restripe_low_space_metadata_servers, values: 1+0x800}
       - {series: 'restripe_s3_requests_total{status="aborted"}', values: 0+20x800}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -66,6 +68,7 @@ tests:
           - {labels: '{alertname="RestripeRepairBlocked"}', value: 1}
           - {labels: '{alertname="RestripeRepairSlow"}', value: 1}
           - {labels: '{alertname="RestripeSpaceLow"}', value: 1}
+          - {labels: '{alertname="RestripeMetadataSpaceLow"}', value: 1}
           - {labels: '{alertname="RestripeClockWrong"}', value: 1}
           - {labels: '{alertname="RestripeWaveStalled"}', value: 1}
           - {labels: '{alertname="RestripeChangeAdvised"}', value: 1}

@@ -74,6 +74,8 @@ type NodeStatus struct {
 	IsDraining    bool   `json:"draining"`
 	// ClockSkewSeconds is how far the node's wall clock is ahead of the cluster time. It is 0 up to a difference of 5 seconds.
 	ClockSkewSeconds float64 `json:"clock_skew_seconds,omitempty"`
+	// IsLowOnMetadataSpace means that the disk of the node's tablet replicas is low on space.
+	IsLowOnMetadataSpace bool `json:"low_on_metadata_space,omitempty"`
 	// MaintenanceExpiry is zero unless the node is in maintenance.
 	MaintenanceExpiry time.Time `json:"maintenance_expiry,omitzero"`
 }

@@ -86,6 +86,7 @@ func newStatus(clusterMap *cluster.Map, report coordinator.Report) *Status {
 	slices.Sort(status.Warnings)
 	status.addNodes(clusterMap)
 	status.addClockSkews(report.ClockSkews)
+	status.addMetadataShortages(report.Memberships)
 	for _, membership := range report.Memberships {
 		status.addDivergedReplicas(clusterMap, membership)
 		status.addTablet(clusterMap, membership)

@@ -26,3 +26,19 @@ func (status *Status) addDivergedReplicas(clusterMap *cluster.Map, membership co
 		}
 	}
 }
+
+// addMetadataShortages requires that the nodes have been added. A shortage is only a warning, because no redundancy is lost.
+func (status *Status) addMetadataShortages(memberships []controller.Membership) {
+	isLowByID := map[string]bool{}
+	for _, membership := range memberships {
+		for _, id := range membership.MembersLowOnSpace {
+			isLowByID[id.String()] = true
+		}
+	}
+	for index, node := range status.Nodes {
+		if isLowByID[node.ID] {
+			status.Nodes[index].IsLowOnMetadataSpace = true
+			status.Warnings = append(status.Warnings, fmt.Sprintf("the metadata disk of node %s is low on space: free some, or its tablets may refuse writes", node.Name))
+		}
+	}
+}

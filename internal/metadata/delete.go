@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -76,12 +77,21 @@ func deleteObjects(transaction *tablet.Transaction, request DeleteRequest) (Dele
 	if err != nil && (addsMarker || !errors.Is(err, ErrBucketClosed)) {
 		return DeleteResponse{}, err
 	}
-	outcomes, err := deleteTargets(transaction, bucket, request, transaction.GetTime())
+	spaceErr := transaction.CheckSpace()
+	outcomes, err := deleteTargets(transaction, bucket, request, transaction.GetTime(), spaceErr)
+	// A request without any effect fails as a whole, so that it adds no outcome to the log.
+	isRefused := func(outcome DeleteOutcome) bool { return errors.Is(outcome.Error.DecodeError(), errkind.NoSpace) }
+	if len(outcomes) > 0 && !slices.ContainsFunc(outcomes, func(outcome DeleteOutcome) bool { return !isRefused(outcome) }) {
+		return DeleteResponse{}, spaceErr
+	}
 	return DeleteResponse{Outcomes: outcomes, IsClosed: bucket.IsClosed}, err
 }
 
-// deleteTargets reports a locked version or a failed condition in the outcome of its target.
-func deleteTargets(transaction *tablet.Transaction, bucket marker, request DeleteRequest, now time.Time) (outcomes []DeleteOutcome, err error) {
+// deleteTargets reports a locked version or a failed condition in the outcome of its target. A non-nil spaceErr is the
+// outcome of each target that would add a version.
+func deleteTargets(
+	transaction *tablet.Transaction, bucket marker, request DeleteRequest, now time.Time, spaceErr error,
+) (outcomes []DeleteOutcome, err error) {
 	versionsByKey := map[string]*keyVersions{}
 	for _, target := range request.Targets {
 		if versionsByKey[target.Key] == nil {
@@ -89,8 +99,8 @@ func deleteTargets(transaction *tablet.Transaction, bucket marker, request Delet
 				return nil, err
 			}
 		}
-		id, err := versionsByKey[target.Key].deleteTarget(target, now)
-		if err != nil && !errors.Is(err, ErrLocked) && !errors.Is(err, ErrPreconditionFailed) {
+		id, err := versionsByKey[target.Key].deleteTarget(target, now, spaceErr)
+		if err != nil && !errors.Is(err, ErrLocked) && !errors.Is(err, ErrPreconditionFailed) && !errors.Is(err, spaceErr) {
 			return nil, err
 		}
 		outcomes = append(outcomes, DeleteOutcome{Marker: id, Error: errkind.EncodeError(err)})
@@ -104,7 +114,7 @@ func deleteTargets(transaction *tablet.Transaction, bucket marker, request Delet
 }
 
 // deleteTarget returns the ID of the delete marker that it has added or removed, if any.
-func (versions *keyVersions) deleteTarget(target DeleteTarget, now time.Time) (VersionID, error) {
+func (versions *keyVersions) deleteTarget(target DeleteTarget, now time.Time, spaceErr error) (VersionID, error) {
 	version, err := versions.findVersion(target.VersionID)
 	if version != nil {
 		err = target.Condition.checkVersion(target.Key, *version)
@@ -113,13 +123,24 @@ func (versions *keyVersions) deleteTarget(target DeleteTarget, now time.Time) (V
 	case err != nil, version == nil && target.Condition != DeleteCondition{}:
 		return "", err
 	case target.VersionID == "" && versions.hasHistory():
-		deleteMarker := Object{IsDeleteMarker: true}
-		err := versions.addVersion(&deleteMarker, now)
-		return deleteMarker.GetVersionID(), err
+		return versions.addDeleteMarker(now, spaceErr)
 	case version == nil:
 		return "", nil
 	case version.IsDeleteMarker:
 		return target.VersionID, versions.removeVersion(*version, now, false)
 	}
 	return "", versions.removeVersion(*version, now, target.BypassesGovernance)
+}
+
+// addDeleteMarker returns a non-nil spaceErr unless the marker replaces the null version, and so needs no space.
+func (versions *keyVersions) addDeleteMarker(now time.Time, spaceErr error) (VersionID, error) {
+	if spaceErr != nil {
+		null, err := versions.findVersion(NullVersion)
+		if err != nil || null == nil || versions.marker.Versioning == VersioningEnabled {
+			return "", cmp.Or(err, spaceErr)
+		}
+	}
+	deleteMarker := Object{IsDeleteMarker: true}
+	err := versions.addVersion(&deleteMarker, now)
+	return deleteMarker.GetVersionID(), err
 }

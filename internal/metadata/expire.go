@@ -224,7 +224,7 @@ func (pass *lifecyclePass) expireVersions(transaction *tablet.Transaction, rows 
 		}
 		request.Targets = append(request.Targets, target)
 	}
-	_, err := deleteTargets(transaction, pass.marker, request, pass.now)
+	_, err := deleteTargets(transaction, pass.marker, request, pass.now, nil)
 	return err
 }
 

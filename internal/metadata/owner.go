@@ -100,7 +100,7 @@ func serveCreateBucket(ctx context.Context, leader *tablet.Leader, id tablet.Req
 	return runWithOwnerIndex(ctx, leader, func() (Empty, error) {
 		return tablet.Update(ctx, leader, id, "owner "+bucket.Owner, func(transaction *tablet.Transaction) (Empty, error) {
 			response, err := createBucket(transaction, bucket)
-			return response, cmp.Or(err, admitWrites(transaction, bucket, response))
+			return response, cmp.Or(err, admitWrites(transaction, bucket))
 		})
 	})
 }

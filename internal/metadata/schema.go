@@ -104,7 +104,7 @@ func handleUpdate[Request lockedRequest, Response any](
 			if err != nil {
 				return response, err
 			}
-			return response, admitWrites(transaction, request, response)
+			return response, admitWrites(transaction, request)
 		})
 	})
 }

@@ -1,20 +1,18 @@
 package metadata
 
 import (
-	"slices"
-
 	"restripe/internal/tablet"
 )
 
 // admitWrites decides whether a client's transaction may commit, after it has buffered its writes. A tablet that
 // is low on space refuses each one that makes it larger, unless isAlwaysAdmitted. The leader's own transactions,
 // such as those of repair and garbage collection, are not checked.
-func admitWrites(transaction *tablet.Transaction, request, response any) error {
+func admitWrites(transaction *tablet.Transaction, request any) error {
 	err := transaction.CheckSpace()
 	if marker, isMarker := request.(MarkerRequest); isMarker && marker.Action == CheckTabletSpace {
 		return err
 	}
-	if err == nil || isAlwaysAdmitted(request, response) || transaction.CountAddedBytes() <= 0 {
+	if err == nil || isAlwaysAdmitted(request) || transaction.CountAddedBytes() <= 0 {
 		return nil
 	}
 	return err
@@ -22,7 +20,7 @@ func admitWrites(transaction *tablet.Transaction, request, response any) error {
 
 // isAlwaysAdmitted reports whether a request is a step of a read, of freeing space, or of a change that has
 // been admitted and blocks its bucket until it ends.
-func isAlwaysAdmitted(request, response any) bool {
+func isAlwaysAdmitted(request any) bool {
 	switch request := request.(type) {
 	case PinRequest, DeletionRequest, epochRequest, ContentAddress:
 		// A ContentAddress is the request of AbortUpload.
@@ -34,8 +32,8 @@ func isAlwaysAdmitted(request, response any) bool {
 	case AttributeRequest:
 		return request.Field == LegalHoldAttribute && request.Values.LegalHold == LegalHoldOff
 	case DeleteRequest:
-		// A delete marker is the only record that outlasts a deletion.
-		return !slices.ContainsFunc(response.(DeleteResponse).Outcomes, func(outcome DeleteOutcome) bool { return outcome.Marker != "" })
+		// deleteObjects refuses each delete marker by itself, and no other record outlasts a deletion.
+		return true
 	}
 	return false
 }

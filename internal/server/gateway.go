@@ -34,7 +34,7 @@ func (node *process) startGateway(ctx context.Context) error {
 	keys := access.NewCache(node.cluster.Router)
 	node.startTask(ctx, keys.PollKeys)
 	gateway := s3.NewServer(object.NewStore(node.cluster), s3.Options{
-		Keys: keys, GetTime: node.cluster.SyncTime, Domain: node.settings.S3Domain, AccessLog: accessLog, Observe: node.metrics.AddGateway(node.server),
+		Keys: memberKeyStore{keys, node.agent}, GetTime: node.cluster.SyncTime, Domain: node.settings.S3Domain, AccessLog: accessLog, Observe: node.metrics.AddGateway(node.server),
 		IsBackendSaturated: func() bool { return node.cluster.RPC.CountRunningCalls(qos.ClassClient) >= saturatedCallCount },
 	})
 	readiness := &readinessHandler{next: gateway.Handler, getObstacle: node.getReadinessObstacle}

@@ -98,6 +98,16 @@ func (transaction *Transaction) CheckSpace() error {
 	return checkVoterSpace(*leader.members.Load(), leader.driver.host.isLowOnSpace)
 }
 
+// ListMembersLowOnSpace returns the members whose latest report says that their disk is low on space.
+func (leader *Leader) ListMembersLowOnSpace() (ids []topology.NodeID) {
+	for _, member := range *leader.members.Load() {
+		if leader.driver.host.isLowOnSpace(member.Peer.ID) {
+			ids = append(ids, member.Peer.ID)
+		}
+	}
+	return ids
+}
+
 // CountAddedBytes returns the change in the size of keys and values that the calls of Put and Delete so far make.
 func (transaction *Transaction) CountAddedBytes() (byteCount int) {
 	addedBytesByKey := map[string]int{}

@@ -66,6 +66,8 @@ type clusterOptions struct {
 	capacityBytes, reservedBytes int64
 	linkBandwidth                config.Bandwidth
 	settings                     metadata.Settings
+	// hasSharedDisks gives the metadata nodes the storage role too, on the same disk.
+	hasSharedDisks bool
 }
 
 // newClusterOptions returns 15 storage nodes, so every volume has a slot on each, and no repair of nodes that are down.
@@ -156,6 +158,9 @@ func (c *testCluster) createNodes(options clusterOptions) config.Admin {
 		node.shardDisk.SetCapacity(options.capacityBytes)
 		if index < metadataNodeCount {
 			node.settings.Roles, c.metadataNodes = []config.Role{config.RoleMetadata}, append(c.metadataNodes, node)
+			if options.hasSharedDisks {
+				node.settings.Roles = append(node.settings.Roles, config.RoleStorage)
+			}
 		} else {
 			node.settings.Roles, c.storageNodes = []config.Role{config.RoleStorage}, append(c.storageNodes, node)
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -22,15 +23,16 @@ import (
 	"restripe/internal/server"
 )
 
-// limitedDisk is a disk of 1 GiB, of which other files leave capacityBytes to the metadata.
+// limitedDisk is a disk of 1 GiB, of which other files leave node.metadataCapacityBytes to the metadata and the shards of node.
 type limitedDisk struct {
 	vfs.FS
-	capacityBytes *atomic.Int64
+	node *testNode
 }
 
+// GetDiskUsage also leaves the shards only what the metadata does not use.
 func (disk limitedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	const directory = "/node/" + server.MetadataSubdirectory
-	capacityBytes, usedBytes := disk.capacityBytes.Load(), int64(0)
+	capacityBytes, usedBytes := disk.node.metadataCapacityBytes.Load(), int64(0)
 	if capacityBytes == 0 {
 		return vfs.DiskUsage{}, vfs.ErrUnsupported
 	}
@@ -40,6 +42,8 @@ func (disk limitedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 			usedBytes += info.Size()
 		}
 	}
+	disk.node.shardDisk.SetCapacity(max(0, capacityBytes-usedBytes))
+	usedBytes += disk.node.sumAllocatedBytes()
 	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: uint64(max(0, capacityBytes-usedBytes))}, err
 }
 
@@ -155,10 +159,21 @@ func TestFullMetadataDisksRefuseOnlyGrowth(t *testing.T) {
 		assert.True(t, isInsufficientStorage(err), "%s: %v", name, err)
 	}
 
+	c.waitUntilLowOnSpace(c.metadataNodes...)
 	require.NoError(t, c.s3.VerifyObjects(ctx, objects))
 	require.NoError(t, client.AbortMultipartUpload(ctx, "bucket", "upload", uploadID))
 	require.NoError(t, setLegalHold(minio.LegalHoldDisabled))
-	require.NoError(t, client.RemoveObject(ctx, "locked", version.Key, minio.RemoveObjectOptions{VersionID: version.VersionID}))
+	// Only the delete marker of a batch fails. The version is gone, or the bucket could not be removed.
+	targets := slices.Values([]minio.ObjectInfo{{Key: version.Key}, {Key: version.Key, VersionID: version.VersionID}})
+	results, err := client.RemoveObjectsWithIter(ctx, "locked", targets, minio.RemoveObjectsOptions{})
+	require.NoError(t, err)
+	var refusedTargets []string
+	for result := range results {
+		if result.Err != nil {
+			refusedTargets = append(refusedTargets, result.ObjectVersionID+minio.ToErrorResponse(result.Err).Code)
+		}
+	}
+	require.Equal(t, []string{"InsufficientStorage"}, refusedTargets)
 	require.NoError(t, client.RemoveBucket(ctx, "locked"))
 	require.NoError(t, c.s3.DeleteObjects(ctx, objects[:2]))
 	require.NoError(t, c.admin.CollectGarbage(ctx, true))
@@ -170,6 +185,81 @@ func TestFullMetadataDisksRefuseOnlyGrowth(t *testing.T) {
 
 	setMetadataCapacity(c.metadataNodes, 2*minAvailableBytes)
 	client.waitUntilWritable()
+	c.waitUntilLowOnSpace()
+}
+
+// waitUntilLowOnSpace waits until the status warns of exactly nodes.
+func (c *testCluster) waitUntilLowOnSpace(nodes ...*testNode) {
+	var expectedNames []string
+	for _, node := range nodes {
+		expectedNames = append(expectedNames, node.settings.Name)
+	}
+	c.waitUntil(fmt.Sprint("the status warns of ", expectedNames), func() string {
+		status, err := c.admin.GetStatus(c.ctx)
+		if err != nil {
+			return err.Error()
+		}
+		var names []string
+		for _, node := range status.Nodes {
+			if node.IsLowOnMetadataSpace && strings.Contains(strings.Join(status.Warnings, ""), "disk of node "+node.Name+" is low") {
+				names = append(names, node.Name)
+			}
+		}
+		slices.Sort(names)
+		if !slices.Equal(names, expectedNames) {
+			return fmt.Sprint(names)
+		}
+		return ""
+	})
+}
+
+func TestSharedDisksElectLeadersAndFreeSpaceDuringAShortage(t *testing.T) {
+	// Clients stop writing shards at sharedReservedBytes, and the metadata is low on space below three quarters of that.
+	const sharedReservedBytes, shardBytes = 192 << 20, 8 << 20
+	options := newClusterOptions(erasure.Nested, wideProfile)
+	options.hasSharedDisks, options.reservedBytes, options.storageNodeCount = true, sharedReservedBytes, 15-metadataNodeCount
+	c := startCluster(t, options)
+	client := c.newMetadataClient()
+	for _, node := range c.storageNodes {
+		node.shardDisk.SetCapacity(sharedReservedBytes + shardBytes)
+	}
+	setFreeBytes := func(freeBytes int64) {
+		for _, node := range c.metadataNodes {
+			node.metadataCapacityBytes.Store(1 << 30)
+			usage, err := limitedDisk{node.metadataDisk, node}.GetDiskUsage("")
+			require.NoError(t, err)
+			node.metadataCapacityBytes.Store(int64(usage.TotalBytes-usage.AvailBytes) + freeBytes)
+		}
+	}
+	setFreeBytes(sharedReservedBytes + shardBytes)
+	objects := c.fillCluster("objects/")
+	require.NotEmpty(t, objects)
+	_, err := client.putEmptyObject("bucket")
+	require.NoError(t, err, "shards alone cause no shortage")
+
+	// Other files now take more space, but less than the shards hold.
+	setFreeBytes(sharedReservedBytes/4*3 - shardBytes/4)
+	c.waitUntilLowOnSpace(c.metadataNodes...)
+	c.stopNodes(c.metadataNodes...)
+	c.s3.Close()
+	for _, node := range c.metadataNodes {
+		node.dropUnsyncedMetadata()
+	}
+	c.startNodes(c.metadataNodes...)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+	c.waitUntilLowOnSpace(c.metadataNodes...)
+	client = c.newMetadataClient()
+	c.waitUntil("the new leader refuses growth", func() string {
+		if _, err := client.putEmptyObject("bucket"); !isInsufficientStorage(err) {
+			return fmt.Sprint("error ", err)
+		}
+		return ""
+	})
+
+	require.NoError(t, c.s3.DeleteObjects(c.ctx, objects[1:]))
+	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	client.waitUntilWritable()
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects[:1]))
 }
 
 func getError[Result any](_ Result, err error) error { return err }

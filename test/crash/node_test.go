@@ -42,7 +42,7 @@ func (node *testNode) setMetadataInjector(injector metadataInjector) {
 
 func (node *testNode) startServer() {
 	disk, exited := node.metadataDisk, make(chan error, 1)
-	limited := limitedDisk{disk, &node.metadataCapacityBytes}
+	limited := limitedDisk{disk, node}
 	fileSystems := server.FileSystems{Shards: node.shardDisk, Metadata: errorfs.Wrap(limited, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileWrite && limited.isFull() {
 			return syscall.ENOSPC

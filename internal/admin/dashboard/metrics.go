@@ -59,10 +59,14 @@ func (gauges gaugeWriter) writeStatus(status *admin.Status) {
 	gauges.write("restripe_not_rack_tolerant_bytes", "Logical bytes that would not survive the loss of a rack.", float64(status.LogicalBytesNotRackTolerant), nil)
 	gauges.write("restripe_repair_backlog_volumes", "Volumes that await repair or audit.", float64(status.RepairVolumeCount), nil)
 	gauges.write("restripe_repair_blocked_volumes", "Volumes whose repair cannot proceed.", float64(status.BlockedRepairCount), nil)
-	maxSkewSeconds := 0.0
+	maxSkewSeconds, lowOnSpaceCount := 0.0, 0.0
 	for _, node := range status.Nodes {
 		maxSkewSeconds = max(maxSkewSeconds, node.ClockSkewSeconds, -node.ClockSkewSeconds)
+		if node.IsLowOnMetadataSpace {
+			lowOnSpaceCount++
+		}
 	}
+	gauges.write("restripe_low_space_metadata_servers", "Metadata servers whose disk is low on space.", lowOnSpaceCount, nil)
 	gauges.write("restripe_max_clock_skew_seconds", "Greatest difference between a node's clock and the cluster time, or 0 if none exceeds 5 seconds.", maxSkewSeconds, nil)
 	for profile, byteCount := range status.LogicalBytesByProfile {
 		gauges.write("restripe_logical_bytes", "Bytes of objects.", float64(byteCount), labels{"profile": profile})

@@ -50,6 +50,7 @@ func (service *Service) RegisterHandlers(host *tablet.Host) {
 	GetMembership.Handle(host, func(_ context.Context, leader *tablet.Leader, _ tablet.RequestID, _ metadata.Empty) (Membership, error) {
 		byteCount, err := leader.GetByteCount()
 		membership := Membership{Tablet: leader.GetID(), Leader: service.self, Members: leader.ListMembers(), MetadataBytes: byteCount}
+		membership.MembersLowOnSpace = leader.ListMembersLowOnSpace()
 		if c := service.registry.GetState(leader); c != nil {
 			membership.DeletionFailure = c.deletions.getFailure()
 		}

@@ -29,6 +29,8 @@ type Membership struct {
 	Leader        topology.NodeID
 	Members       []tablet.Member
 	MetadataBytes int64
+	// MembersLowOnSpace have reported that their metadata disk is low on space.
+	MembersLowOnSpace []topology.NodeID
 	// DeletionFailure is the error of the latest attempt to delete dropped shards, or empty.
 	DeletionFailure string
 }
