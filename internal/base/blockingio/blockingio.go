@@ -48,6 +48,12 @@ func Fdatasync(descriptor int) error {
 	return err
 }
 
+// SyncFileRange is unix.SyncFileRange on 64-bit machines, with the flags that write the range and wait for it.
+func SyncFileRange(descriptor int, offset, length int64) error {
+	_, err := runSyscall(unix.SYS_SYNC_FILE_RANGE, uintptr(descriptor), uintptr(offset), uintptr(length), unix.SYNC_FILE_RANGE_WRITE_AND_WAIT, 0)
+	return err
+}
+
 // Unlinkat is unix.Unlinkat without flags.
 func Unlinkat(directoryDescriptor int, name string) error {
 	namePointer, err := unix.BytePtrFromString(name)

@@ -139,6 +139,25 @@ func (file timedFile) Sync() error {
 	return file.File.Sync()
 }
 
+func (file timedFile) WriteBack(offset, length int64) {
+	disk := file.fileSystem.disk
+	var written []extent
+	disk.machine.world.runLocked(func() {
+		var remaining []extent
+		for _, dirty := range disk.dirtyExtents[file.path] {
+			start, end := max(dirty.offset, offset), min(dirty.getEnd(), offset+length)
+			if start >= end {
+				remaining = append(remaining, dirty)
+				continue
+			}
+			written = append(written, extent{file.path, start, end - start})
+			remaining = append(remaining, extent{file.path, dirty.offset, start - dirty.offset}, extent{file.path, end, dirty.getEnd() - end})
+		}
+		disk.dirtyExtents[file.path] = slices.DeleteFunc(remaining, func(dirty extent) bool { return dirty.length == 0 })
+	})
+	file.fileSystem.transferExtents(true, mergeExtents(written)...)
+}
+
 func (file timedFile) PunchHole(offset, length int64) error {
 	file.fileSystem.transferExtents(true, fileSystemLog)
 	return file.File.PunchHole(offset, length)

@@ -47,6 +47,9 @@ type File interface {
 	WriteVectors(vectors [][]byte, offset int64) (byteCount int, err error)
 	// Sync makes earlier writes and punches durable. If it fails they may be lost, even if a later Sync succeeds.
 	Sync() error
+	// WriteBack sends the cached writes to a byte range to the disk and waits for them, if it can. It makes nothing durable,
+	// and may hide a failure from the next Sync of this descriptor.
+	WriteBack(offset, length int64)
 	// PunchHole zeroes a byte range and frees the whole blocks in it. The file size does not change.
 	PunchHole(offset, length int64) error
 	// SeekData returns the first allocated offset at or after offset, or io.EOF if there is none.

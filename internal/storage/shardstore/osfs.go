@@ -172,6 +172,10 @@ func skipBytes(vectors [][]byte, byteCount int) [][]byte {
 
 func (file osFile) Sync() error { return runSyscall(file.File, "fdatasync", blockingio.Fdatasync) }
 
+func (file osFile) WriteBack(offset, length int64) {
+	_ = runSyscall(file.File, "sync_file_range", func(descriptor int) error { return blockingio.SyncFileRange(descriptor, offset, length) })
+}
+
 func (file osFile) PunchHole(offset, length int64) error {
 	return runSyscall(file.File, "fallocate", func(descriptor int) error {
 		return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)

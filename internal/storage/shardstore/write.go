@@ -19,16 +19,21 @@ import (
 // for a block that is stored with other content. It is errkind.NoSpace if the class of ctx has too little free space,
 // and errkind.Unavailable after an I/O error.
 func (store *Store) Write(ctx context.Context, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
+	return store.writeShard(ctx, id, ranges, buffer, nil)
+}
+
+// writeShard leaves the sync to its caller if cached is not nil, and stores there what that needs.
+func (store *Store) writeShard(ctx context.Context, id shard.ID, ranges shard.Ranges, buffer shard.Buffer, cached *cacheState) error {
 	if err := validateRequest(id, ranges, buffer); err != nil {
 		return err
 	}
 	if err := ctx.Err(); err != nil {
 		return wrapError("write shard", id, err)
 	}
-	return wrapError("write shard", id, store.health.observeError(store.writeBlocks(qos.GetClass(ctx), id, ranges, buffer)))
+	return wrapError("write shard", id, store.health.observeError(store.writeBlocks(qos.GetClass(ctx), id, ranges, buffer, cached)))
 }
 
-func (store *Store) writeBlocks(class qos.Class, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
+func (store *Store) writeBlocks(class qos.Class, id shard.ID, ranges shard.Ranges, buffer shard.Buffer, cached *cacheState) error {
 	entries := pool.Get(buffer.CountBlocks() * entrySize)
 	defer pool.Put(entries)
 	if err := encodeEntries(id, ranges, buffer, entries); err != nil {
@@ -53,6 +58,10 @@ func (store *Store) writeBlocks(class qos.Class, id shard.ID, ranges shard.Range
 		initialFailedCount, err := file.applyChange(func() error {
 			return errors.Join(store.runWrites(class, file, transfers), store.space.updateUsage(id, file))
 		})
+		if cached != nil {
+			*cached = cacheState{file, initialFailedCount}
+			return err
+		}
 		isJournaled := err == nil && store.journal.acceptsWrite(class, ranges) &&
 			store.journal.appendRecord(journalRecord{id, ranges[0], entries, buffer.GetPayload()}, cacheState{file, initialFailedCount}) == nil
 		if err == nil && !isJournaled {

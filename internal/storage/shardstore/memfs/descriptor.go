@@ -206,6 +206,9 @@ func (opened *file) SeekHole(offset int64) (int64, error) {
 	return offset, err
 }
 
+// WriteBack does nothing: only Sync makes writes durable.
+func (opened *file) WriteBack(_, _ int64) {}
+
 // DropCache does nothing: no clean page ever differs from the disk.
 func (opened *file) DropCache(_, _ int64) {}
 
