@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -93,6 +94,10 @@ func (client *Client) dialPeer(ctx context.Context, key poolKey, onConnected fun
 		return nil, err
 	}
 	onConnected()
+	if kernelConnection, isTCP := tcpConnection.(*net.TCPConn); isTCP && key.class == qos.ClassClient {
+		// An error means a closed connection, which the handshake reports.
+		_ = kernelConnection.SetKeepAlivePeriod(keepAliveDelay)
+	}
 	tlsConfig := client.tlsConfig.Clone()
 	tlsConfig.ServerName = key.class.String() + serverNameSuffix
 	tlsConfig.ClientSessionCache = peerSessionCache{client.sessions, key.peer.Address}

@@ -36,4 +36,7 @@ func NewOSNetwork(sourceIP net.IP) Network {
 	return network
 }
 
-func (*osNetwork) Listen(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+func (*osNetwork) Listen(address string) (net.Listener, error) {
+	config := net.ListenConfig{KeepAlive: keepAliveDelay}
+	return config.Listen(context.Background(), "tcp", address)
+}

@@ -42,6 +42,9 @@ type connectionPool struct {
 	queues map[poolKey]*dialQueue
 	// dialCount is the number of running dials of all keys.
 	dialCount int
+	// Up to sparesPerKey idle connections of each of spareKeys do not expire. They count towards maxIdleCount.
+	spareKeys    map[poolKey]struct{}
+	sparesPerKey int
 	// dial calls onConnected before the TLS handshake.
 	dial func(ctx context.Context, key poolKey, onConnected func()) (*connection, error)
 }
@@ -79,15 +82,24 @@ func (pool *connectionPool) offerLocked(key poolKey, connection *connection) {
 		return
 	}
 	now := time.Now()
-	pool.byKey[key] = append(pool.byKey[key], pool.byAge.PushBack(idleConnection{connection, key, now.Add(idleTimeout)}))
+	pool.appendLocked(key, connection, now)
 	pool.trimLocked(maxIdleCount, now)
+}
+
+func (pool *connectionPool) appendLocked(key poolKey, connection *connection, now time.Time) {
+	pool.byKey[key] = append(pool.byKey[key], pool.byAge.PushBack(idleConnection{connection, key, now.Add(idleTimeout)}))
 }
 
 // trimLocked closes the connections that have expired or exceed maxCount, and schedules the next expiry.
 func (pool *connectionPool) trimLocked(maxCount int, now time.Time) {
 	for pool.byAge.Len() > 0 {
 		oldest := pool.byAge.Front().Value.(idleConnection)
-		if pool.byAge.Len() > maxCount || !now.Before(oldest.expiresAt) {
+		hasExpired := !now.Before(oldest.expiresAt)
+		if hasExpired && pool.isSpareLocked(oldest.key) {
+			pool.appendLocked(oldest.key, pool.removeLocked(oldest.key, 0), now)
+			continue
+		}
+		if pool.byAge.Len() > maxCount || hasExpired {
 			pool.removeLocked(oldest.key, 0).Close()
 			continue
 		}

@@ -33,6 +33,7 @@ func (node *process) startGateway(ctx context.Context) error {
 	}
 	keys := access.NewCache(node.cluster.Router)
 	node.startTask(ctx, keys.PollKeys)
+	node.startTask(ctx, node.cluster.KeepConnections)
 	gateway := s3.NewServer(object.NewStore(node.cluster), s3.Options{
 		Keys: memberKeyStore{keys, node.agent}, GetTime: node.cluster.SyncTime, Domain: node.settings.S3Domain, AccessLog: accessLog, Observe: node.metrics.AddGateway(node.server),
 		IsBackendSaturated: func() bool { return node.cluster.RPC.CountRunningCalls(qos.ClassClient) >= saturatedCallCount },
