@@ -149,19 +149,27 @@ type NodeInfo struct {
 	FreeBytes       int64 `cbor:"10,keyasint"`
 	RepairFreeBytes int64 `cbor:"11,keyasint"`
 	ReservedBytes   int64 `cbor:"15,keyasint,omitempty"`
+	// DiskFailureCount counts the failed disk checks of this incarnation.
+	DiskFailureCount uint64 `cbor:"16,keyasint,omitempty"`
 }
 
 // Node is the root tablet's record of a node.
 type Node struct {
 	NodeInfo `cbor:"1,keyasint"`
 	State    NodeState `cbor:"2,keyasint"`
-	// Epoch grows whenever the node restarts or comes back up. It may have lost or missed writes in
-	// between, so its shards count as healthy only after an audit in the current epoch.
+	// Epoch grows when the node has restarted or failed a disk check. It may then have lost blocks, so its shards count
+	// as healthy only after an audit in the current epoch. A node that was only unreachable keeps its epoch: no write is
+	// acknowledged without it, and a punch that it has missed clears Shard.IsTrimmed.
 	Epoch uint64 `cbor:"3,keyasint"`
+	// ReturnCount counts the times that the node has come back up without a new epoch.
+	ReturnCount uint64 `cbor:"5,keyasint,omitempty"`
 	// DownReason is zero unless the node is down, lost, or has been removed as dead.
 	DownReason DownReason `cbor:"4,keyasint,omitempty"`
 	Intent     NodeIntent `cbor:"20,keyasint,omitzero"`
 }
+
+// GetGeneration returns a number that grows whenever the node restarts or comes back up. It may have missed deletions.
+func (node Node) GetGeneration() uint64 { return node.Epoch + node.ReturnCount }
 
 // GetPeer returns the node's RPC destination.
 func (info NodeInfo) GetPeer() topology.Peer {

@@ -31,6 +31,8 @@ const (
 	relayFailureTimeout = 15 * time.Second
 	// A node that has not been probed for silenceTimeout may be missing from the map, and registers again.
 	silenceTimeout = 5 * time.Second
+	// diskCheckTimeout fails a disk check that hangs, which would otherwise leave every probe unanswered.
+	diskCheckTimeout = 10 * time.Second
 )
 
 // agent is the node's side of membership: it answers probes, applies the caps and registers the node.
@@ -45,10 +47,11 @@ type agent struct {
 	// host is nil without the metadata role.
 	host *tablet.Host
 	// store and storage are nil without the storage role.
-	store        *shardstore.Store
-	storage      *storage.Service
-	isRegistered atomic.Bool
-	probedAt     atomic.Pointer[time.Time]
+	store            *shardstore.Store
+	storage          *storage.Service
+	diskFailureCount atomic.Uint64
+	isRegistered     atomic.Bool
+	probedAt         atomic.Pointer[time.Time]
 }
 
 func newAgent(settings config.Server, directory nodeDirectory, self identity, meter *rpc.Meter, client *cluster.Client) *agent {
@@ -96,10 +99,11 @@ func (node *agent) answerProbe(ctx context.Context, request coordinator.ProbeReq
 	}
 	// A node without a working disk fails the detector's probes, so that its shards are rebuilt elsewhere.
 	if request.Caps != nil {
-		if err := node.storage.CheckDisk(ctx); err != nil {
-			return reply, coordinator.ErrDiskFailed.Errorf("%w", err)
+		if err := node.checkDisk(ctx); err != nil {
+			return reply, err
 		}
 	}
+	reply.Info.DiskFailureCount = node.diskFailureCount.Load()
 	reply.Traffic = coordinator.ClassTraffic{
 		Conversion: node.getTraffic(qos.ClassConversion), Repair: node.getTraffic(qos.ClassRepair), Scrub: node.getTraffic(qos.ClassScrub),
 	}
@@ -108,6 +112,18 @@ func (node *agent) answerProbe(ctx context.Context, request coordinator.ProbeReq
 	reply.Info.CapacityBytes, reply.Info.FreeBytes, reply.Info.RepairFreeBytes = space.CapacityBytes, space.FreeBytes, space.RepairFreeBytes
 	reply.Info.ReservedBytes = space.ReservedBytes
 	return reply, err
+}
+
+// checkDisk counts a failure itself, so that the node gets a new epoch even if the reply is lost.
+func (node *agent) checkDisk(ctx context.Context) error {
+	checkCtx, cancel := clock.WithRunningTimeout(ctx, diskCheckTimeout)
+	defer cancel()
+	err := node.storage.CheckDisk(checkCtx)
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	node.diskFailureCount.Add(1)
+	return coordinator.ErrDiskFailed.Errorf("%w", err)
 }
 
 func (node *agent) getTraffic(class qos.Class) (traffic metadata.Traffic) {

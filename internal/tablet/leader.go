@@ -56,6 +56,9 @@ func newLeader(d *driver) *Leader {
 // GetID returns the ID of the tablet.
 func (leader *Leader) GetID() ID { return leader.driver.id }
 
+// GetNodeID returns the ID of the node on which the leader runs.
+func (leader *Leader) GetNodeID() topology.NodeID { return leader.driver.host.options.Self.ID }
+
 // ListMembers returns the voters and learners, as of at most one tick ago.
 func (leader *Leader) ListMembers() []Member { return slices.Clone(*leader.members.Load()) }
 

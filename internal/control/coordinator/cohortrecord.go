@@ -39,8 +39,8 @@ type outage struct {
 	LostAt     time.Time `cbor:"1,keyasint"`
 	IsFailure  bool      `cbor:"2,keyasint,omitempty"`
 	IsRepaired bool      `cbor:"3,keyasint,omitempty"`
-	// Epoch is the node's. A later one shows a return between two observations.
-	Epoch uint64 `cbor:"4,keyasint"`
+	// Generation is the node's. A later one shows a return between two observations.
+	Generation uint64 `cbor:"4,keyasint"`
 }
 
 // repairSample is the time from the loss of a node until its last shard was rebuilt.
@@ -91,12 +91,12 @@ func (record *cohortRecord) updateOutages(nodes []cluster.Node, now time.Time) (
 	for _, node := range nodes {
 		delete(absent, node.ID)
 		entry, exists := previous[node.ID]
-		exists = exists && entry.Epoch == node.Epoch
+		exists = exists && entry.Generation == node.GetGeneration()
 		if !node.State.IsGone() || !exists && isPlannedOutage(node) {
 			continue
 		}
 		if !exists {
-			entry = outage{LostAt: now, Epoch: node.Epoch}
+			entry = outage{LostAt: now, Generation: node.GetGeneration()}
 		}
 		entry.IsFailure = entry.IsFailure || node.DownReason == cluster.DiskFailed || node.State == cluster.NodeReplaced ||
 			node.DownReason == cluster.NoAnswer && now.Sub(entry.LostAt) >= failureTimeout

@@ -91,7 +91,6 @@ func (service *Service) RegisterHandlers(host *tablet.Host, server *rpc.Server) 
 	cluster.HandleWithState(&service.registry, host, PreviewWave, (*coordinator).previewWave)
 	cluster.HandleWithState(&service.registry, host, CountPendingSweeps, (*coordinator).countPendingSweeps)
 
-	probeGroupMethod.Handle(server, (&groupProber{client: service.cluster.RPC}).probeGroup)
 	probeLinkMethod.Handle(server, service.relayLinkProbe)
 	sweepMethod.Handle(server, service.runSweep)
 	RelayRegistration.Handle(server, service.relayRegistration)
@@ -100,6 +99,7 @@ func (service *Service) RegisterHandlers(host *tablet.Host, server *rpc.Server) 
 // RunLeader does the work of the root tablet's leader until ctx ends.
 func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
 	c := &coordinator{monitor: newMonitor(ctx, service, leader), bootstrappedAt: map[tablet.ID]time.Time{}}
+	c.prober.client = service.cluster.RPC
 	defer service.registry.Register(leader, c)()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()

@@ -3,11 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
-	"sync"
-	"syscall"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -22,109 +18,12 @@ import (
 // highest affinity to the node. The choice does not depend on the root's leader, so a failover opens no
 // connection to those nodes. A delegate collects evidence and decides nothing.
 
-const (
-	// maxDirectNodeCount is the size of the largest cluster that needs no delegates.
-	maxDirectNodeCount = 64
-	// lateResultLifetime discards the results that no coordinator has collected.
-	lateResultLifetime = 5 * time.Second
-)
+// maxDirectNodeCount is the size of the largest cluster that needs no delegates.
+const maxDirectNodeCount = 64
 
-const (
-	probeGroupMethod rpc.Method[groupRequest, []probeResult] = "coordinator.ProbeGroup"
-	probeLinkMethod  rpc.Method[linkRequest, bool]           = "coordinator.ProbeLink"
-)
-
-// groupRequest asks a delegate to probe Awaited and Unawaited. It replies once the former have results, or after Wait.
-type groupRequest struct {
-	Probe              ProbeRequest
-	Awaited, Unawaited []topology.Peer
-	Wait               time.Duration
-}
+const probeLinkMethod rpc.Method[linkRequest, bool] = "coordinator.ProbeLink"
 
 type linkRequest struct{ Caller, Callee topology.Peer }
-
-// probeResult is the outcome of one probe. Exactly one of Reply and Failure is set.
-type probeResult struct {
-	_       struct{} `cbor:",toarray"`
-	Node    topology.NodeID
-	Reply   *ProbeReply
-	Failure *probeFailure
-	// StartOffset is the start of the probe relative to the call that returns the result, so no clocks are compared.
-	StartOffset, Duration time.Duration
-	startedAt             time.Time
-}
-
-type probeFailure struct {
-	Reason       cluster.DownReason
-	Message      string
-	IsConclusive bool
-}
-
-func runProbe(ctx context.Context, client *rpc.Client, peer topology.Peer, request ProbeRequest) probeResult {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	result := probeResult{Node: peer.ID, startedAt: time.Now()}
-	reply, err := ProbeNode.Call(ctx, client, peer, request)
-	switch result.Duration = time.Since(result.startedAt); {
-	case err == nil:
-		result.Reply = &reply
-	case errors.Is(err, ErrDiskFailed):
-		result.Failure = &probeFailure{cluster.DiskFailed, err.Error(), true}
-	default:
-		result.Failure = &probeFailure{cluster.NoAnswer, err.Error(), errors.Is(err, syscall.ECONNREFUSED)}
-	}
-	return result
-}
-
-// groupProber runs probes for the coordinator.
-type groupProber struct {
-	client *rpc.Client
-	mutex  sync.Mutex
-	// lateResults ended after the reply to their request, and go out with the next one.
-	lateResults []probeResult
-}
-
-func (prober *groupProber) probeGroup(ctx context.Context, request groupRequest) ([]probeResult, error) {
-	calledAt, finished := time.Now(), make(chan struct{}, len(request.Awaited))
-	var results []probeResult
-	destination := &results
-	for index, peer := range slices.Concat(request.Awaited, request.Unawaited) {
-		go func() {
-			result := runProbe(context.WithoutCancel(ctx), prober.client, peer, request.Probe)
-			prober.mutex.Lock()
-			defer prober.mutex.Unlock()
-			if *destination = append(*destination, result); index < len(request.Awaited) {
-				finished <- struct{}{}
-			}
-		}()
-	}
-	waitForSignals(ctx, finished, len(request.Awaited), request.Wait)
-
-	prober.mutex.Lock()
-	defer prober.mutex.Unlock()
-	destination = &prober.lateResults
-	results = append(results, slices.DeleteFunc(prober.lateResults, func(late probeResult) bool {
-		return calledAt.Sub(late.startedAt) > lateResultLifetime
-	})...)
-	prober.lateResults = nil
-	for index := range results {
-		results[index].StartOffset = results[index].startedAt.Sub(calledAt)
-	}
-	return results, nil
-}
-
-// waitForSignals returns after signalCount signals, or after timeout.
-func waitForSignals(ctx context.Context, signals <-chan struct{}, signalCount int, timeout time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	for range signalCount {
-		select {
-		case <-signals:
-		case <-ctx.Done():
-			return
-		}
-	}
-}
 
 func (service *Service) relayLinkProbe(ctx context.Context, request linkRequest) (bool, error) {
 	return ProbePeer.Call(ctx, service.cluster.RPC, request.Caller, request.Callee)
@@ -170,7 +69,8 @@ func (m *monitor) listDelegates(clusterMap *cluster.Map) delegateSet {
 		if node.State != cluster.NodeUp {
 			continue
 		}
-		if up = append(up, newDelegate(node.GetPeer())); !m.observations[node.ID].isSuspect() {
+		up = append(up, newDelegate(node.GetPeer()))
+		if m.isResponsive(node.ID) {
 			responsive = append(responsive, newDelegate(node.GetPeer()))
 		}
 	}

@@ -71,7 +71,7 @@ func (m *monitor) startLinkProbes(clusterMap *cluster.Map, delegates delegateSet
 }
 
 func (m *monitor) probeLink(delegate topology.Peer, caller, callee cluster.Node, seen *linkObservation) {
-	ctx, cancel := context.WithTimeout(m.term, 2*probeTimeout)
+	ctx, cancel := context.WithTimeout(m.term, probeLifetime)
 	defer cancel()
 	hasAnswered, err := callDelegate(ctx, m.Service, delegate, probeLinkMethod, m.relayLinkProbe, linkRequest{caller.GetPeer(), callee.GetPeer()})
 

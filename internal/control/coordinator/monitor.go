@@ -18,7 +18,8 @@ const (
 	// probeInterval doubles in a cluster with delegates while no node is suspect.
 	probeInterval = 500 * time.Millisecond
 	minRoundGap   = 20 * time.Millisecond
-	probeTimeout  = 2 * time.Second
+	// probeTimeout is how long a request waits for a probe. The probe itself goes on.
+	probeTimeout = 2 * time.Second
 	// roundTimeout is how long a round waits for its probes. Late ones count in a later round.
 	roundTimeout = 500 * time.Millisecond
 	// delegateMargin is the part of a round's timeout that is left for the call to a delegate.
@@ -29,12 +30,15 @@ const (
 	spaceIntervalPerNode = 2500 * time.Microsecond
 )
 
-// monitor is the failure detector of one term. A wrong verdict costs a seal and an audit, never data.
+// monitor is the failure detector of one term. A wrong verdict costs a seal and a sweep, never data.
 type monitor struct {
 	*Service
 	leader *tablet.Leader
 	// term outlives the requests that start probes.
-	term context.Context
+	term   context.Context
+	prober prober
+	// lateProbers holds the delegates and witnesses that have a late call. They get no other.
+	lateProbers sync.Map
 
 	mutex        sync.Mutex
 	observations map[topology.NodeID]*observation
@@ -54,19 +58,23 @@ func newMonitor(term context.Context, service *Service, leader *tablet.Leader) *
 // probeNodes returns once nodes have answered or failed, or after timeout. It does not wait for the delegated
 // probes of nodes that are not up.
 func (m *monitor) probeNodes(ctx context.Context, clusterMap *cluster.Map, nodes []cluster.Node, timeout time.Duration) {
-	delegates := m.listDelegates(clusterMap)
+	m.probeGroups(ctx, clusterMap, m.assignGroups(m.listDelegates(clusterMap), nodes), timeout)
+}
+
+// probeGroups has each node of groups probe its group. The zero peer stands for the coordinator.
+func (m *monitor) probeGroups(ctx context.Context, clusterMap *cluster.Map, groups map[topology.Peer]groupRequest, timeout time.Duration) {
 	request := ProbeRequest{Caps: &Caps{Conversion: clusterMap.Settings.ConversionCap, Repair: clusterMap.Settings.RepairCap}}
-	if len(delegates) > 0 {
+	if hasDelegates(clusterMap) {
 		request.MapVersion = clusterMap.Version
 	}
-	groups := m.assignGroups(delegates, nodes)
-	direct := groups[topology.Peer{}]
+	direct, getMachine := groups[topology.Peer{}], newMachineLookup(clusterMap)
 	delete(groups, topology.Peer{})
 	signalCount := len(direct.Awaited) + len(groups)
 	finished := make(chan struct{}, signalCount)
 	for index, peer := range append(direct.Awaited, direct.Unawaited...) {
 		go func() {
-			if m.addResults(0, time.Now(), runProbe(m.term, m.cluster.RPC, peer, request)); index < len(direct.Awaited) {
+			m.addResults(getMachine(m.leader.GetNodeID()), time.Now(), m.prober.runProbe(m.term, peer, request)...)
+			if index < len(direct.Awaited) {
 				finished <- struct{}{}
 			}
 		}()
@@ -74,7 +82,7 @@ func (m *monitor) probeNodes(ctx context.Context, clusterMap *cluster.Map, nodes
 	for peer, group := range groups {
 		group.Probe, group.Wait = request, timeout-delegateMargin
 		go func() {
-			m.probeThroughDelegate(peer, group)
+			m.probeThroughNode(peer, getMachine(peer.ID), group)
 			finished <- struct{}{}
 		}()
 	}
@@ -84,43 +92,44 @@ func (m *monitor) probeNodes(ctx context.Context, clusterMap *cluster.Map, nodes
 // assignGroups returns the nodes that each delegate probes, and those of the coordinator under the zero peer.
 func (m *monitor) assignGroups(delegates delegateSet, nodes []cluster.Node) map[topology.Peer]groupRequest {
 	groups := map[topology.Peer]groupRequest{}
-	addNode := func(prober topology.Peer, node cluster.Node, isAwaited bool) {
-		group := groups[prober]
-		if isAwaited {
-			group.Awaited = append(group.Awaited, node.GetPeer())
-		} else {
-			group.Unawaited = append(group.Unawaited, node.GetPeer())
-		}
-		groups[prober] = group
-	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, node := range nodes {
 		primary, secondary := delegates.selectDelegates(node)
-		addNode(primary, node, node.State == cluster.NodeUp || len(delegates) == 0)
-		isDue := secondary != (topology.Peer{}) && (uint64(node.ID)+m.roundCount)%secondaryRoundInterval == 0
-		if secondary != primary && (isDue || m.observations[node.ID].isSuspect()) {
-			addNode(secondary, node, false)
+		groups[primary] = groups[primary].addNode(node, node.State == cluster.NodeUp || len(delegates) == 0)
+		if secondary != (topology.Peer{}) && (uint64(node.ID)+m.roundCount)%secondaryRoundInterval == 0 {
+			groups[secondary] = groups[secondary].addNode(node, false)
 		}
 	}
 	return groups
 }
 
-// probeThroughDelegate learns nothing from a delegate that fails. The coordinator's own probes replace that one.
-func (m *monitor) probeThroughDelegate(peer topology.Peer, group groupRequest) {
-	ctx, cancel := context.WithTimeout(m.term, group.Wait+probeTimeout)
-	defer cancel()
-	calledAt := time.Now()
-	if results, err := probeGroupMethod.Call(ctx, m.cluster.RPC, peer, group); err == nil {
-		m.addResults(peer.ID, calledAt, results...)
+// probeThroughNode learns nothing from a delegate or witness that fails. A later round replaces that one. It waits for
+// a slow one, because its reply holds answers that no other call will bring.
+func (m *monitor) probeThroughNode(peer topology.Peer, from machine, group groupRequest) {
+	if _, isLate := m.lateProbers.Load(peer); isLate {
+		return
 	}
+	ctx, cancel := clock.WithRunningTimeout(m.term, probeLifetime)
+	defer cancel()
+	defer m.lateProbers.CompareAndDelete(peer, &group)
+	defer clock.StartRepeating(ctx, group.Wait+probeTimeout, func(context.Context) bool {
+		m.lateProbers.Store(peer, &group)
+		return false
+	})()
+	calledAt := time.Now()
+	_ = m.cluster.RPC.Health.RunWhileReachable(ctx, peer, func(ctx context.Context) error {
+		results, err := probeGroupMethod.Call(ctx, m.cluster.RPC, peer, group)
+		m.addResults(from, calledAt, results...)
+		return err
+	})
 }
 
-func (m *monitor) addResults(prober topology.NodeID, calledAt time.Time, results ...probeResult) {
+func (m *monitor) addResults(from machine, calledAt time.Time, results ...probeResult) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, result := range results {
-		m.getObservation(result.Node).addResult(prober, calledAt.Add(result.StartOffset), result)
+		m.getObservation(result.Node).addResult(from, calledAt.Add(result.StartOffset), result)
 		if result.Reply != nil {
 			m.addSuspectLinks(result.Node, result.Reply.UnansweredPeers)
 		}
@@ -153,9 +162,12 @@ func (m *monitor) hasSuspects(clusterMap *cluster.Map) bool {
 
 func (m *monitor) runRound(ctx context.Context, clusterMap *cluster.Map) error {
 	startedAt := time.Now()
-	m.probeNodes(ctx, clusterMap, clusterMap.ListNodes(func(node cluster.Node) bool { return node.State != cluster.NodeReplaced }), roundTimeout)
-	m.markLateNodes(clusterMap, startedAt)
 	delegates := m.listDelegates(clusterMap)
+	m.probeGroups(ctx, clusterMap, m.assignGroups(delegates, clusterMap.ListNodes(isMonitored)), roundTimeout)
+	if m.markLateNodes(clusterMap, startedAt) {
+		m.probeGroups(ctx, clusterMap, m.assignWitnesses(clusterMap, delegates), roundTimeout)
+		delegates = m.listDelegates(clusterMap)
+	}
 	return m.editMap(ctx, m.leader, func(editor mapEditor) error {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
@@ -166,14 +178,16 @@ func (m *monitor) runRound(ctx context.Context, clusterMap *cluster.Map) error {
 	})
 }
 
-func (m *monitor) markLateNodes(clusterMap *cluster.Map, roundStartedAt time.Time) {
+func (m *monitor) markLateNodes(clusterMap *cluster.Map, roundStartedAt time.Time) (hasLateNode bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.roundCount++
 	for id := range clusterMap.Nodes {
 		seen := m.getObservation(id)
 		seen.isLate = !seen.hasAnsweredSince(roundStartedAt)
+		hasLateNode = hasLateNode || seen.isLate
 	}
+	return hasLateNode
 }
 
 // getObservation requires m.mutex.
@@ -190,7 +204,7 @@ func (m *monitor) recordVerdicts(editor mapEditor) {
 	for id, node := range editor.Nodes {
 		seen := m.observations[id]
 		if excludedAt, isExcluded := m.excludedAt[id]; isExcluded {
-			seen = &observation{failedAt: excludedAt, failure: probeFailure{Reason: cluster.BrokenLink}, isDown: true}
+			seen = &observation{failedAt: excludedAt, confirmedAt: time.Now(), failure: probeFailure{Reason: cluster.BrokenLink}, isDown: true}
 		}
 		if seen == nil || node.State == cluster.NodeReplaced {
 			continue
@@ -209,7 +223,7 @@ func hasStateChanged(node, next cluster.Node) bool {
 	return next.State != node.State || next.Epoch != node.Epoch || next.DownReason != node.DownReason
 }
 
-// updateNode relies on the rest of a node's description changing only with its epoch.
+// updateNode relies on the rest of a node's description changing only with its state or epoch.
 func (editor mapEditor) updateNode(node, next cluster.Node) {
 	if hasStateChanged(node, next) {
 		slog.Info("node changed", "node", next.Name, "id", next.ID, "state", next.State, "epoch", next.Epoch, "reason", next.DownReason)

@@ -3,9 +3,9 @@ package coordinator
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
-	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/shard"
 )
@@ -20,22 +20,26 @@ type observation struct {
 	answeredAt time.Time
 	// answerDuration is the round trip of that probe.
 	answerDuration time.Duration
-	// failedAt is the end of the first failed probe since then, which firstProber made. failure is the latest.
-	failedAt    time.Time
-	firstProber topology.NodeID
-	failure     probeFailure
-	// hasRepeatedFailure means two failures that do not overlap, so that a pause of the prober marks no node down.
-	hasRepeatedFailure bool
-	// hasConfirmedFailure means a failure at the coordinator, or at two delegates, so that one delegate's broken
-	// network marks no node down.
-	hasConfirmedFailure bool
-	isDown              bool
+	// failedAt is the end of the first failed probe since the node last answered any call of a prober. It is zero
+	// if no probe has failed since reply.
+	failedAt time.Time
+	// failure is the latest one, which lastMachine saw at lastFailedAt.
+	failure      probeFailure
+	lastMachine  machine
+	lastFailedAt time.Time
+	// hasConclusiveFailure also holds after two failures that do not overlap.
+	hasConclusiveFailure bool
+	// confirmedAt is the latest time at or after which probes from two machines have failed. It is zero until then, so
+	// the broken network of one machine marks no node down. A node that reports a failed disk needs no witness.
+	confirmedAt time.Time
+	// isDown is set by a conclusive and confirmed failure, and cleared only by a reply.
+	isDown bool
 	// isLate means no answer within the latest round. It brings further probes, and is no evidence.
 	isLate bool
 }
 
-// addResult takes the result of a probe by the delegate prober, or by the coordinator if that is 0.
-func (seen *observation) addResult(prober topology.NodeID, startedAt time.Time, result probeResult) {
+// addResult takes the result of a probe from a machine.
+func (seen *observation) addResult(from machine, startedAt time.Time, result probeResult) {
 	if startedAt.Before(seen.answeredAt) {
 		return
 	}
@@ -43,13 +47,30 @@ func (seen *observation) addResult(prober topology.NodeID, startedAt time.Time, 
 		*seen = observation{reply: result.Reply, answeredAt: startedAt, answerDuration: result.Duration}
 		return
 	}
-	if seen.failedAt.IsZero() {
-		seen.failedAt, seen.firstProber = startedAt.Add(result.Duration), prober
+	failure, endedAt := *result.Failure, startedAt.Add(result.Duration)
+	previousMachine, previousFailedAt := seen.lastMachine, seen.lastFailedAt
+	// An answer to any call restarts the repair delay.
+	if seen.failedAt.IsZero() || failure.AnswerAge > 0 && endedAt.Add(-failure.AnswerAge).After(seen.failedAt) {
+		seen.failedAt, seen.confirmedAt, previousMachine = endedAt, time.Time{}, ""
 	}
-	seen.failure = *result.Failure
-	seen.hasRepeatedFailure = seen.hasRepeatedFailure || startedAt.After(seen.failedAt)
-	seen.hasConfirmedFailure = seen.hasConfirmedFailure || prober == 0 || prober != seen.firstProber
-	seen.isDown = seen.isDown || seen.failure.IsConclusive || seen.hasRepeatedFailure && seen.hasConfirmedFailure
+	seen.failure, seen.lastMachine, seen.lastFailedAt = failure, from, endedAt
+	seen.hasConclusiveFailure = seen.hasConclusiveFailure || failure.IsConclusive || startedAt.After(seen.failedAt)
+	switch {
+	case failure.Reason == cluster.DiskFailed:
+		seen.confirmFailure(endedAt)
+	case previousMachine != "" && previousMachine != from:
+		seen.confirmFailure(slices.MinFunc([]time.Time{previousFailedAt, endedAt}, time.Time.Compare))
+	default:
+		seen.confirmFailure(seen.confirmedAt)
+	}
+}
+
+// confirmFailure ignores the zero time.
+func (seen *observation) confirmFailure(confirmedAt time.Time) {
+	if !confirmedAt.IsZero() {
+		seen.confirmedAt = slices.MaxFunc([]time.Time{confirmedAt, seen.confirmedAt, seen.failedAt}, time.Time.Compare)
+		seen.isDown = seen.isDown || seen.hasConclusiveFailure
+	}
 }
 
 // isSuspect accepts a nil observation, as do hasAnsweredSince and getInfoSince.
@@ -68,9 +89,10 @@ func (seen *observation) getInfoSince(since time.Time) (cluster.NodeInfo, error)
 	return cluster.NodeInfo{}, errors.New(cmp.Or(cmp.Or(seen, &observation{}).failure.Message, cluster.NoAnswer.String()))
 }
 
+// applyEvidence measures the repair delay between failed probes, so a pause of the probers makes no node lost.
 func (seen *observation) applyEvidence(node cluster.Node, repairDelay time.Duration) cluster.Node {
 	switch {
-	case seen.isDown && time.Since(seen.failedAt) >= repairDelay:
+	case seen.isDown && seen.confirmedAt.Sub(seen.failedAt) >= repairDelay:
 		node.State, node.DownReason = cluster.NodeLost, seen.failure.Reason
 	case seen.isDown && node.State == cluster.NodeUp:
 		node.State, node.DownReason = cluster.NodeDown, seen.failure.Reason
@@ -84,8 +106,12 @@ func (seen *observation) applyEvidence(node cluster.Node, repairDelay time.Durat
 
 // applyInfo returns the record of a node that has answered with info.
 func applyInfo(node cluster.Node, info cluster.NodeInfo) cluster.Node {
-	if node.State != cluster.NodeUp || node.Incarnation != info.Incarnation {
-		return cluster.Node{NodeInfo: info, State: cluster.NodeUp, Epoch: node.Epoch + 1, Intent: node.Intent}
+	// A node that was never listed has epoch 0. The record of a replaced one may lack its description.
+	if node.Epoch == 0 || node.State == cluster.NodeReplaced || node.Incarnation != info.Incarnation || node.DiskFailureCount != info.DiskFailureCount {
+		return cluster.Node{NodeInfo: info, State: cluster.NodeUp, Epoch: node.Epoch + 1, ReturnCount: node.ReturnCount, Intent: node.Intent}
+	}
+	if node.State != cluster.NodeUp {
+		return cluster.Node{NodeInfo: info, State: cluster.NodeUp, Epoch: node.Epoch, ReturnCount: node.ReturnCount + 1, Intent: node.Intent}
 	}
 	for use := range shard.SpaceUseCount {
 		if hasSpaceChanged(node.GetFreeBytes(use), info.GetFreeBytes(use)) {

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"errors"
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
@@ -21,13 +20,13 @@ const ErrDiskFailed errkind.Kind = "disk failed"
 // ProbePeer makes a node probe another, and returns whether that one answered.
 const ProbePeer rpc.Method[topology.Peer, bool] = "coordinator.ProbePeer"
 
-// HandleProbePeer makes server answer ProbePeer with a call through client.
-func HandleProbePeer(server *rpc.Server, client *rpc.Client) {
+// HandleProbeRequests makes server probe other nodes through client, as a delegate, a witness or the caller of a link.
+func HandleProbeRequests(server *rpc.Server, client *rpc.Client) {
+	probeGroupMethod.Handle(server, (&prober{client: client}).probeGroup)
 	ProbePeer.Handle(server, func(ctx context.Context, peer topology.Peer) (bool, error) {
-		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-		defer cancel()
-		_, err := ProbeNode.Call(ctx, client, peer, ProbeRequest{})
-		return !errors.Is(err, rpc.ErrTransport), nil
+		client.Health.ReportLate(ctx, peer, roundTimeout)
+		_, err := callWhileReachable(ctx, client, peer, ProbeRequest{})
+		return !isUnanswered(err), ctx.Err()
 	})
 }
 

@@ -103,7 +103,7 @@ func (editor mapEditor) claimName(holders map[string]cluster.Node, info cluster.
 		if other.State == cluster.NodeUp && other.Address != info.Address {
 			return errkind.Conflict.Errorf("the node at %s is up and already has the name %q", other.Address, info.Name)
 		}
-		editor.updateNode(other, cluster.Node{NodeInfo: other.NodeInfo, State: cluster.NodeReplaced, Epoch: other.Epoch})
+		editor.updateNode(other, cluster.Node{NodeInfo: other.NodeInfo, State: cluster.NodeReplaced, Epoch: other.Epoch, ReturnCount: other.ReturnCount})
 	}
 	if holders[node.Name].ID == node.ID {
 		delete(holders, node.Name)

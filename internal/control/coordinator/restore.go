@@ -52,7 +52,8 @@ func finishRestore(ctx context.Context, leader *tablet.Leader, id tablet.Request
 	})
 }
 
-// putRestoredMap counts every node as down, and then registers reachedNodes.
+// putRestoredMap counts every node as down, and then registers reachedNodes. Rows that the backup lists may have
+// been punched since, so it clears the incarnations, which gives each node a new epoch when it answers.
 func putRestoredMap(editor mapEditor, reachedNodes []cluster.NodeInfo) error {
 	editor.putConfig(editor.Config)
 	for _, entry := range editor.Tablets {
@@ -62,6 +63,7 @@ func putRestoredMap(editor mapEditor, reachedNodes []cluster.NodeInfo) error {
 		if node.State == cluster.NodeUp {
 			node.State, node.DownReason = cluster.NodeDown, cluster.NoAnswer
 		}
+		node.Incarnation = 0
 		editor.Nodes[id] = node
 		editor.putNode(node)
 	}

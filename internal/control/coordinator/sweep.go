@@ -39,14 +39,14 @@ const sweepMethod rpc.Method[controller.SweepRequest, controller.SweepResults] =
 // sweepRecord says when a node was last searched for shard files that no record lists.
 type sweepRecord struct {
 	StartedAt       time.Time `cbor:"1,keyasint"`
-	NodeEpoch       uint64    `cbor:"2,keyasint"`
+	NodeGeneration  uint64    `cbor:"2,keyasint"`
 	CollectionEpoch uint64    `cbor:"3,keyasint"`
 	// LineageHead is that of the root's lineage which the sweep has shown to the node.
 	LineageHead storage.Lineage `cbor:"4,keyasint,omitzero"`
 }
 
 func (record sweepRecord) coversEpochs(clusterMap *cluster.Map, node cluster.Node) bool {
-	return record.NodeEpoch >= node.Epoch && record.CollectionEpoch >= clusterMap.CollectionEpoch
+	return record.NodeGeneration >= node.GetGeneration() && record.CollectionEpoch >= clusterMap.CollectionEpoch
 }
 
 // sweepFailure describes the failures since a node's last complete sweep. attempt is the latest.
@@ -56,7 +56,7 @@ type sweepFailure struct {
 	message string
 }
 
-// sweeper has each node swept once per node epoch, collection epoch, root lineage and sweepInterval.
+// sweeper has each node swept once per node generation, collection epoch, root lineage and sweepInterval.
 type sweeper struct {
 	// No node was due at idleAt under idleVersion. Both belong to sweepNodes.
 	idleVersion uint64
@@ -194,7 +194,7 @@ func (c *coordinator) sweepBatch(ctx context.Context, clusterMap *cluster.Map, r
 	var nodeErr error
 	finished := map[topology.NodeID]sweepRecord{}
 	for _, node := range nodes {
-		attempt, result := sweepRecord{startedAt, node.Epoch, clusterMap.CollectionEpoch, rootLineage.GetHead()}, results[node.ID]
+		attempt, result := sweepRecord{startedAt, node.GetGeneration(), clusterMap.CollectionEpoch, rootLineage.GetHead()}, results[node.ID]
 		if c.sweeper.addResult(node.ID, attempt, result); result.Failure == "" {
 			finished[node.ID] = attempt
 		} else {

@@ -1,0 +1,111 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/rpc/health"
+)
+
+// A failed probe may be the fault of the prober's own network. So a node that has not answered in a round is also
+// probed by a witness on another machine, and is down only if both fail. An answer to either one keeps it up.
+
+// machine identifies a point from which probes are made.
+type machine string
+
+// newMachineLookup returns the machine of each node. If the whole cluster runs on one host, every process is a machine.
+func newMachineLookup(clusterMap *cluster.Map) func(topology.NodeID) machine {
+	firstHost := ""
+	for _, node := range clusterMap.Nodes {
+		firstHost = cmp.Or(firstHost, node.GetHost())
+		if host := node.GetHost(); host != "" && host != firstHost {
+			return func(id topology.NodeID) machine { return machine(clusterMap.Nodes[id].GetHost()) }
+		}
+	}
+	return func(id topology.NodeID) machine { return machine(id.String()) }
+}
+
+// witnessCandidate is a node that is not known to be down.
+type witnessCandidate struct {
+	delegate
+	machine      machine
+	rack         string
+	isResponsive bool
+}
+
+// assignWitnesses returns the late nodes that each witness probes.
+func (m *monitor) assignWitnesses(clusterMap *cluster.Map, delegates delegateSet) map[topology.Peer]groupRequest {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	groups, getMachine := map[topology.Peer]groupRequest{}, newMachineLookup(clusterMap)
+	servers := m.listWitnessCandidates(clusterMap.ListMetadataNodes(), getMachine)
+	var allNodes []witnessCandidate
+	for id, node := range clusterMap.Nodes {
+		seen := m.getObservation(id)
+		if !seen.isLate || !isMonitored(node) || seen.failure.Reason == cluster.DiskFailed {
+			continue
+		}
+		primary, _ := delegates.selectDelegates(node)
+		prober := clusterMap.Nodes[cmp.Or(primary.ID, m.leader.GetNodeID())]
+		witness, exists := selectWitness(servers, node, getMachine(prober.ID), prober.Rack)
+		if !exists && allNodes == nil {
+			allNodes = m.listWitnessCandidates(clusterMap.ListNodes(isMonitored), getMachine)
+		}
+		if !exists {
+			witness, exists = selectWitness(allNodes, node, getMachine(prober.ID), prober.Rack)
+		}
+		if exists {
+			groups[witness] = groups[witness].addNode(node, node.State == cluster.NodeUp)
+		} else {
+			// No other machine runs, so no other machine can be reaching the node.
+			seen.confirmFailure(seen.lastFailedAt)
+		}
+	}
+	return groups
+}
+
+func isMonitored(node cluster.Node) bool { return node.State != cluster.NodeReplaced }
+
+// The methods below require m.mutex.
+
+func (m *monitor) listWitnessCandidates(nodes []cluster.Node, getMachine func(topology.NodeID) machine) (candidates []witnessCandidate) {
+	for _, node := range nodes {
+		if seen := m.getObservation(node.ID); isMonitored(node) && !seen.isDown && !seen.failure.IsRefusal {
+			candidates = append(candidates, witnessCandidate{newDelegate(node.GetPeer()), getMachine(node.ID), node.Rack, m.isResponsive(node.ID)})
+		}
+	}
+	return candidates
+}
+
+// isResponsive is false too for a node that answers only its witness.
+func (m *monitor) isResponsive(id topology.NodeID) bool {
+	return !m.observations[id].isSuspect() && m.cluster.RPC.Health.GetState(id) <= health.Slow
+}
+
+// selectWitness prefers a responsive candidate, then one outside the prober's rack, then the node's next delegate, which
+// has a connection to it.
+func selectWitness(candidates []witnessCandidate, node cluster.Node, proberMachine machine, proberRack string) (witness topology.Peer, exists bool) {
+	candidates = slices.DeleteFunc(slices.Clone(candidates), func(candidate witnessCandidate) bool {
+		return candidate.machine == proberMachine || candidate.peer.ID == node.ID
+	})
+	if len(candidates) == 0 {
+		return witness, false
+	}
+	getRank := func(candidate witnessCandidate) (rank int) {
+		if candidate.isResponsive {
+			rank += 2
+		}
+		if candidate.rack != proberRack {
+			rank++
+		}
+		return rank
+	}
+	nodeHash := xxh3.HashString(node.Address)
+	return slices.MaxFunc(candidates, func(a, b witnessCandidate) int {
+		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), cmp.Compare(getAffinity(nodeHash, a.hash), getAffinity(nodeHash, b.hash)))
+	}).peer, true
+}
