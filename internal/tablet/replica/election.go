@@ -48,11 +48,16 @@ func (r *Replica) tickLeader() {
 	isHeard := func(id topology.NodeID) bool {
 		return id == r.options.Self.ID || r.tick-max(r.tenure.responseTicks[id], r.leaderTick) < checkQuorumTicks
 	}
-	if r.tenure != nil && r.role == raft.StateLeader && !r.storage.Membership.HasQuorum(isHeard) {
-		// The first check marks every follower as inactive, so the second fails.
-		for range 2 {
-			r.stepNode(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
-		}
+	if r.tenure == nil || r.role != raft.StateLeader {
+		return
+	}
+	if r.storage.Membership.HasQuorum(isHeard) {
+		r.checkDelivery(isHeard)
+		return
+	}
+	// The first check marks every follower as inactive, so the second fails.
+	for range 2 {
+		r.stepNode(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
 	}
 }
 
@@ -64,6 +69,11 @@ func (r *Replica) TickWithoutTimeouts() {
 		t.suspendedTick++
 		for id := range t.responseTicks {
 			t.responseTicks[id]++
+		}
+	}
+	for _, follower := range r.pacing.followers {
+		if follower.missing != nil {
+			follower.missing.sinceTick++
 		}
 	}
 	r.Tick()

@@ -20,7 +20,7 @@ func (r *Replica) isFormerMember() bool {
 
 // mayLead reports whether the replica may campaign or keep a leadership.
 func (r *Replica) mayLead() bool {
-	return r.recovery == nil && !r.isFormerMember() && !r.storage.hasDiverged
+	return r.recovery == nil && !r.isFormerMember() && !r.storage.hasDiverged && r.tick >= r.abstentionEndTick
 }
 
 // stepDownUnlessAllowed ends the tenure or the campaign of a replica that may not lead.

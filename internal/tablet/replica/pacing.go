@@ -29,6 +29,10 @@ type followerPacing struct {
 	appendTick, sentCommit uint64
 	// largeAppendIndex precedes the entries of the last large append, which is not repeated before resendTick.
 	largeAppendIndex, resendTick uint64
+	// largeAppendTicks is how long that append may take to arrive.
+	largeAppendTicks uint64
+	// missing is nil unless the follower's latest report lacked an entry.
+	missing *delivery
 	// readPosition is the highest that a heartbeat response has confirmed.
 	readPosition uint64
 	// match and isReplicating mirror Raft's progress.
@@ -142,7 +146,8 @@ func (r *Replica) isRepetition(follower *followerPacing, message *raftpb.Message
 	if follower.largeAppendIndex == message.GetIndex() && r.tick < follower.resendTick {
 		return true
 	}
-	follower.largeAppendIndex, follower.resendTick = message.GetIndex(), r.tick+byteCount/minAppendBytesPerTick
+	follower.largeAppendTicks = byteCount / minAppendBytesPerTick
+	follower.largeAppendIndex, follower.resendTick = message.GetIndex(), r.tick+follower.largeAppendTicks
 	return false
 }
 

@@ -178,6 +178,7 @@ func (r *Replica) completeProposal(index uint64, result kv.Result) {
 	if t == nil || len(t.pendingProposals) == 0 || t.pendingProposals[0].index != index {
 		return
 	}
+	r.deliveryBackoff = 0
 	complete := t.pendingProposals[0].complete
 	t.pendingProposals = t.pendingProposals[1:]
 	r.output.Completions = append(r.output.Completions, func() { complete(result) })
