@@ -39,3 +39,9 @@ exempts what reads and removals need. A refusal of a first attempt is not commit
 **On real file systems.** Eight dedicated servers ran on tmpfs, seven with 320 MiB and one with 96 MiB. The small one filled up and writes went on. After 7,225 empty objects with 7.6 KB of headers, all writes got 507,
 and after 4,000 such refusals the seven had 73 MiB free, of a threshold of 80. A 20 MiB read and the deletion of half of the objects succeeded, and writes resumed 106 s later, when the logs had been truncated.
 The full server stayed full: it cannot apply the deletions.
+
+**Batches.** At first a `DeleteObjects` batch with one delete marker was refused whole, so the version deletions in it, which free space, failed too. Each marker now fails by itself.
+A batch of nothing else still fails as a whole, so that it stores no outcome.
+
+**Shared disks.** `TestSharedDisksElectLeadersAndFreeSpaceDuringAShortage` fills the disks with shards, takes more space for other files, and restarts all metadata servers without their unsynced data.
+It found no defect: leaders are elected, and deleting objects frees enough shards for writes to resume. A new leader can accept growth until its followers have reported, for about a second.

@@ -140,17 +140,16 @@ func (host *Host) sampleClocks(membership replica.Membership) (isApplied, isDisp
 	defer cancel()
 	type result struct {
 		node    topology.NodeID
-		machine clock.MachineID
 		reading clock.Reading
 		err     error
 	}
 	clockCount := len(peers) + 1
 	results := make(chan result, clockCount)
-	results <- result{node: host.options.Self.ID, machine: clock.GetMachineID(), reading: clock.ReadWallClock()}
+	results <- result{node: host.options.Self.ID, reading: clock.ReadWallClock()}
 	for _, peer := range peers {
 		go func() {
-			reading, machine, err := host.readClock(roundCtx, peer)
-			results <- result{peer.ID, machine, reading, err}
+			reading, err := host.readClock(roundCtx, peer)
+			results <- result{peer.ID, reading, err}
 		}()
 	}
 	var readings []clock.Reading
@@ -159,7 +158,7 @@ func (host *Host) sampleClocks(membership replica.Membership) (isApplied, isDisp
 		if next := <-results; next.err == nil {
 			readings = append(readings, next.reading)
 			hasAnswered[next.node] = true
-			hasOtherMachines = hasOtherMachines || next.machine != clock.GetMachineID()
+			hasOtherMachines = hasOtherMachines || next.reading.Machine != clock.GetMachineID()
 		}
 		hasQuorum = membership.HasQuorum(func(id topology.NodeID) bool { return hasAnswered[id] })
 		if hasQuorum && host.clock.ApplyMedian(readings, clockCount, index == clockCount-1) {
@@ -171,15 +170,15 @@ func (host *Host) sampleClocks(membership replica.Membership) (isApplied, isDisp
 }
 
 // readClock makes no call once roundCtx has ended. It does not cancel a call that outlasts the round, which would close its connection.
-func (host *Host) readClock(roundCtx context.Context, peer topology.Peer) (clock.Reading, clock.MachineID, error) {
+func (host *Host) readClock(roundCtx context.Context, peer topology.Peer) (clock.Reading, error) {
 	release, err := host.sampler.callLocks.acquireLock(roundCtx, peer.Address)
 	if err != nil {
-		return clock.Reading{}, 0, err
+		return clock.Reading{}, err
 	}
 	defer release()
 	ctx, cancel := context.WithTimeout(qos.WithClass(host.ctx, qos.ClassControl), probeTimeout)
 	defer cancel()
 	sentAt := time.Now()
 	reply, err := clockMethod.Call(ctx, host.options.Client, peer, clockRequest{Format: wireFormat})
-	return clock.Reading{WallTime: time.UnixMicro(reply.UnixMicroseconds), SentAt: sentAt, ReceivedAt: time.Now()}, reply.Machine, err
+	return clock.Reading{WallTime: time.UnixMicro(reply.UnixMicroseconds), SentAt: sentAt, ReceivedAt: time.Now(), Machine: reply.Machine}, err
 }

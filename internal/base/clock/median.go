@@ -8,7 +8,22 @@ import (
 // minMedianCount is the least number of readings whose median lies between two right clocks if one clock is wrong.
 const minMedianCount = 3
 
-// ApplyMedian sets the clock from the readings of distinct wall clocks, out of clockCount that were asked, and reports
+// selectIndependentReadings returns one reading of each machine, because its processes share a clock. With too few
+// machines for a median it returns all readings.
+func selectIndependentReadings(readings []Reading) []Reading {
+	var selected []Reading
+	for _, reading := range readings {
+		if !slices.ContainsFunc(selected, func(other Reading) bool { return other.Machine == reading.Machine }) {
+			selected = append(selected, reading)
+		}
+	}
+	if len(selected) < minMedianCount {
+		return readings
+	}
+	return selected
+}
+
+// ApplyMedian sets the clock from the wall clocks of distinct processes, out of clockCount that were asked, and reports
 // whether they were sufficient. isFinal means that no further reading will arrive.
 //
 // Until then it needs a majority of all the clocks to agree, so that a minority that replies first decides nothing.
@@ -19,6 +34,9 @@ func (shared *Shared) ApplyMedian(readings []Reading, clockCount int, isFinal bo
 	defer shared.mutex.Unlock()
 	if len(readings) < min(clockCount, 2) {
 		return false
+	}
+	if isFinal {
+		readings = selectIndependentReadings(readings)
 	}
 	reference := shared.getReference()
 	offsets := make([]time.Duration, len(readings))

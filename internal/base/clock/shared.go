@@ -14,12 +14,14 @@ const MaxSkew = 5 * time.Second
 type Reading struct {
 	WallTime           time.Time
 	SentAt, ReceivedAt time.Time
+	// Machine is 0 if it is unknown.
+	Machine MachineID
 }
 
 // ReadWallClock returns a reading of this machine's wall clock, which may be wrong.
 func ReadWallClock() Reading {
 	now := time.Now()
-	return Reading{WallTime: now.UTC(), SentAt: now, ReceivedAt: now}
+	return Reading{WallTime: now.UTC(), SentAt: now, ReceivedAt: now, Machine: GetMachineID()}
 }
 
 // getOffset returns the least difference between the clock that was read and reference that the round trip cannot

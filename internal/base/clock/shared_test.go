@@ -53,6 +53,18 @@ func TestMinorityThatAnswersFirstDecidesNothing(t *testing.T) {
 	})
 }
 
+// Three of 8 voters share a machine with a wrong clock, and three others are down.
+func TestProcessesOfOneMachineCountAsOneClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared, readings := NewShared(), newReadings(year, year, year, 0, 0)
+		for index, machine := range []MachineID{1, 1, 1, 2, 3} {
+			readings[index].Machine = machine
+		}
+		require.True(t, shared.ApplyMedian(readings, 8, true))
+		require.True(t, shared.GetTime().Equal(time.Now()))
+	})
+}
+
 func TestTwoClocksThatDisagreeNeedAnEarlierTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shared := NewShared()
