@@ -20,7 +20,8 @@ func DiscountStarvation(step, lateness time.Duration) time.Duration {
 
 // AfterRunningFor is time.AfterFunc for a timeout that starvation and pauses of this process extend.
 func AfterRunningFor(timeout time.Duration, onTimeout func()) (stop func()) {
-	countdown := &countdown{remaining: timeout, step: max(min(timeout, TickInterval), timeout/timeoutStepCount), onTimeout: onTimeout}
+	stepCount := min(max(timeout/TickInterval, 1), timeoutStepCount)
+	countdown := &countdown{remaining: timeout, step: (timeout + stepCount - 1) / stepCount, onTimeout: onTimeout}
 	countdown.mutex.Lock()
 	defer countdown.mutex.Unlock()
 	countdown.dueAt = time.Now().Add(countdown.step)

@@ -53,7 +53,9 @@ type modelNode struct {
 	cluster.NodeInfo
 	intent           cluster.NodeIntent
 	isUp, isReplaced bool
-	files, snapshot  map[uint32]shardFile
+	// isCutOff means that the node is not up although its process runs. It returns without a restart.
+	isCutOff        bool
+	files, snapshot map[uint32]shardFile
 	// faultTime is the time of the last crash, rollback or corruption.
 	faultTime time.Time
 }
@@ -155,8 +157,10 @@ func (m *model) probeNodes(downState cluster.NodeState) {
 			entry.State = cluster.NodeDown
 		case !node.isUp && entry.State != cluster.NodeLost:
 			entry.State = downState
-		case node.isUp && (entry.State != cluster.NodeUp || entry.Incarnation != node.Incarnation):
+		case node.isUp && (entry.Epoch == 0 || entry.Incarnation != node.Incarnation):
 			entry.State, entry.Epoch = cluster.NodeUp, entry.Epoch+1
+		case node.isUp:
+			entry.State = cluster.NodeUp
 		}
 		entry.NodeInfo, entry.Intent = node.NodeInfo, node.intent
 		delta.Nodes = append(delta.Nodes, entry)
@@ -239,7 +243,22 @@ func (m *model) readVolumeState() metadata.VolumeState {
 	return metadata.VolumeState{VersionedVolume: m.record, Usage: usage, HasFreedRows: m.freedRows != 0}
 }
 
-func (m *model) crashNode(node *modelNode) { node.isUp, node.faultTime = false, m.now }
+func (m *model) crashNode(node *modelNode) {
+	node.isUp, node.isCutOff, node.faultTime = false, false, m.now
+}
+
+func (m *model) cutOffNode(node *modelNode) {
+	node.isUp, node.isCutOff, node.faultTime = false, node.isUp || node.isCutOff, m.now
+}
+
+// reconnectNode restarts a node that has crashed.
+func (m *model) reconnectNode(node *modelNode) {
+	if node.isCutOff {
+		node.isUp, node.isCutOff = true, false
+	} else {
+		m.restartNode(node)
+	}
+}
 
 func (m *model) restartNode(node *modelNode) {
 	node.isUp = !node.isReplaced

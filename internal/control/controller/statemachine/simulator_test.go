@@ -86,7 +86,7 @@ func runSimulations(t *testing.T, options simulationOptions, expectedEvents ...s
 	if *seedCount >= defaultSeedCount {
 		for _, name := range append([]string{
 			"seal", "begin", "abort", "commit", "build", "audit", "retire", "punch", "scrub", "delete", "fenced build", "fenced commit",
-			"fenced retire", "crash before swap", "crash before deletion", "node crash", "rollback", "empty disk", "corruption",
+			"fenced retire", "crash before swap", "crash before deletion", "node crash", "partition", "rollback", "empty disk", "corruption",
 		}, expectedEvents...) {
 			require.Positive(t, totals[name], "no simulation reached the event %q", name)
 		}
@@ -247,10 +247,12 @@ func (s *simulator) injectFault() {
 		return
 	}
 	node := s.getNode(entry.Node)
-	name := pickElement(s.random, []string{"node crash", "node crash", "rollback", "empty disk", "corruption"})
+	name := pickElement(s.random, []string{"node crash", "node crash", "partition", "partition", "rollback", "empty disk", "corruption"})
 	switch s.eventCounts[name]++; name {
 	case "node crash":
 		s.crashNode(node)
+	case "partition":
+		s.cutOffNode(node)
 	case "rollback":
 		s.restoreDisk(node, node.snapshot)
 		s.restartNode(node)
@@ -294,7 +296,7 @@ func (s *simulator) recoverNode() {
 	candidates := slices.DeleteFunc(slices.Clone(s.nodes), func(node *modelNode) bool { return !s.isRecoverable(node) })
 	if len(candidates) > 0 {
 		node := pickElement(s.random, candidates)
-		s.restartNode(node)
+		s.reconnectNode(node)
 		node.setFreeBytes(diskBytes)
 		delete(s.writeFailures, node.ID)
 	}
