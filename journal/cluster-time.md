@@ -59,6 +59,8 @@ Its answers also set back the clocks of gateways, which then refused signatures.
 | The request carries the gateway's cluster time | Rejected on paper: the same leader may have set it |
 | **The request carries its sender's wall time and boot ID; a round only if that does not confirm the time** | Chosen. It adds about 20 bytes to a call. A sender on the leader's machine, one whose clock is ahead, and background work wait for a shared round |
 
+A gateway at first took a large step back only if its own wall clock agreed. One whose clocks had run fast through a long partition would then have stayed ahead for good, so it now waits for the answers to persist.
+
 The boot ID also closes another gap: a wrong machine with three of eight voters decided the time while three other voters were down.
 
 A cluster on one machine has no second clock, and needs no rounds. Rounds can now follow each other at once, so a host keeps at most one call to each peer.
@@ -66,6 +68,6 @@ A cluster on one machine has no second clock, and needs no rounds. Rounds can no
 ## What remains
 
 - A suspension of less than 5 seconds can make a time early by that much, until the next round.
-- A resumed gateway checks signatures against its early time until a tablet answers it, which its poll for keys causes within a second.
+- A resumed gateway checks signatures against its early time until a tablet answers it, which its poll for keys normally causes within a second.
 - The only metadata server of a new cluster trusts its own clock until other nodes have registered. That affects the creation times of the first key and cohort.
 - A round without a majority of all clocks counts each machine once, but only if three machines have answered. Among two machines, the one with more voters decides.

@@ -58,6 +58,9 @@ Only a restore makes dead blocks live again. Its epoch is part of the lineage, a
 The root answers a batch of 10 claims in 34 µs, with one voter and no network. Each metadata server has at most one such call in flight.
 Client reads and writes are unchanged, and a node syncs one small file for each token of the root. The load on the root was not measured at 4,000 nodes.
 
+A model-run review looked for a way in which the real cluster locks itself out within the fault limit, and found none: nodes and the root hold only tokens that the real group has committed,
+its list never shrinks, and a restore begins a higher epoch. `TestLineageRefusesNoLegitimateLeader` runs an absent node, an old disk, five changes of the root's members and a restore.
+
 ## What it does not cover
 
 - Disks that were copied during a change of members, after its first token, can form a group that is accepted if it reaches the root before the

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -50,6 +51,8 @@ type Shared struct {
 	anchor Reading
 	// lastTime is the latest result of GetTime. Each result exceeds it, unless a correction goes back by more than MaxSkew.
 	lastTime time.Time
+	// disputedAt is the monotonic time since which every reading has been more than MaxSkew behind, or zero.
+	disputedAt time.Time
 }
 
 // NewShared returns a clock without a time.
@@ -101,16 +104,20 @@ func (shared *Shared) GetSkew(reading Reading) time.Duration {
 }
 
 // ApplyReading corrects the clock by the least amount that makes it agree with a reading of another Shared clock.
-// That clock is behind if its machine has just resumed from a suspension. So a reading that would move the time back by
-// more than MaxSkew counts only if the local wall clock agrees with it.
+// That clock is behind if its machine has just resumed from a suspension. So readings that would move the time back by
+// more than MaxSkew count only after they have persisted for MaxSkew, which is longer than that machine takes to correct its time.
 func (shared *Shared) ApplyReading(reading Reading) {
 	shared.mutex.Lock()
 	defer shared.mutex.Unlock()
 	reference := shared.getReference()
 	offset := reading.getOffset(reference)
-	if shared.HasTime() && offset < -MaxSkew && reading.getOffset(ReadWallClock()).Abs() > MaxSkew {
-		return
+	if shared.HasTime() && offset < -MaxSkew {
+		shared.disputedAt = cmp.Or(shared.disputedAt, reading.ReceivedAt)
+		if reading.ReceivedAt.Sub(shared.disputedAt) < MaxSkew {
+			return
+		}
 	}
+	shared.disputedAt = time.Time{}
 	shared.setAnchor(reference, offset)
 }
 

@@ -97,20 +97,25 @@ func TestSlowReplyDoesNotMoveTheClock(t *testing.T) {
 func TestOnlyLargeCorrectionsMoveTheTimeBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shared := NewShared()
-		shared.ApplyReading(newReadings(year)[0])
-		before := shared.GetTime()
-		shared.ApplyReading(newReadings(year - time.Second)[0])
-		require.True(t, shared.GetTime().After(before))
 		shared.ApplyReading(ReadWallClock())
-		require.True(t, shared.GetTime().Equal(time.Now()))
+		before := shared.GetTime()
+		shared.ApplyReading(newReadings(-time.Second)[0])
+		require.True(t, shared.GetTime().After(before))
+		shared.ApplyReading(newReadings(-year)[0])
+		time.Sleep(MaxSkew)
+		shared.ApplyReading(newReadings(-year)[0])
+		require.True(t, shared.GetTime().Equal(time.Now().Add(-year)))
 	})
 }
 
 func TestOneReadingThatIsFarBehindIsIgnored(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shared := NewShared()
-		shared.ApplyReading(ReadWallClock())
-		shared.ApplyReading(newReadings(-time.Hour)[0])
-		require.True(t, shared.GetTime().Equal(time.Now()))
+		for range 2 {
+			shared.ApplyReading(ReadWallClock())
+			shared.ApplyReading(newReadings(-time.Hour)[0])
+			require.True(t, shared.GetTime().Equal(time.Now()))
+			time.Sleep(MaxSkew)
+		}
 	})
 }
