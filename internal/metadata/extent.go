@@ -98,12 +98,9 @@ func IsExtentLive(reader tablet.Reader, extent Extent) (bool, error) {
 	return version != 0, err
 }
 
-// RowSet holds the blocks of some rows of a volume, by the number of data slots that the rows use.
-type RowSet map[int]shard.Ranges
-
 // RowBatch is a prefix of a volume's live or freed list.
 type RowBatch struct {
-	Rows RowSet
+	Rows shard.RowSet
 	// EndBlock follows the last row of the batch.
 	EndBlock int64
 	IsLast   bool
@@ -111,7 +108,7 @@ type RowBatch struct {
 
 // ListLiveRows returns the live rows from startBlock on, as many as have at most maxBlocks per shard, but at least one.
 func ListLiveRows(reader tablet.Reader, id shard.VolumeID, startBlock, maxBlocks int64) (RowBatch, error) {
-	batch := RowBatch{Rows: RowSet{}, EndBlock: startBlock, IsLast: true}
+	batch := RowBatch{Rows: shard.RowSet{}, EndBlock: startBlock, IsLast: true}
 	span := table.Span{Prefix: newVolumeKey(id), Start: newRowKey(id, startBlock)}
 	err := liveTable.Scan(reader, span, func(row table.Row[rowRecord]) (bool, error) {
 		if batch.IsLast = len(batch.Rows) == 0 || row.Record.ChunkBlocks <= maxBlocks; batch.IsLast {

@@ -56,6 +56,9 @@ type Shard struct {
 	Damage    Damage `cbor:"6,keyasint,omitempty"`
 	// HasMissedScrub is true for a retiring shard that Volume.Verified does not cover. It is never reinstated.
 	HasMissedScrub bool `cbor:"7,keyasint,omitempty"`
+	// IsUnbuilt marks a pending shard of a suspended conversion that replaces one on a lost node. The conversion's progress
+	// does not hold for it until the repair that builds it has committed.
+	IsUnbuilt bool `cbor:"8,keyasint,omitempty"`
 }
 
 // Damage is what is known to be wrong with a shard. It never decreases: repair builds a new shard.
@@ -78,7 +81,7 @@ type Operation struct {
 	// Kept lists, by number, the existing shards of the new layout. Pending lists the others.
 	Kept    []uint32 `cbor:"3,keyasint"`
 	Pending []Shard  `cbor:"4,keyasint,omitempty"`
-	// Every live row below NextBlock is durable in the pending shards. IsBuilt says so of all rows.
+	// Every live block below NextBlock or in LaterSpans is durable in the pending shards. IsBuilt says so of all blocks.
 	NextBlock int64 `cbor:"5,keyasint,omitempty"`
 	IsBuilt   bool  `cbor:"6,keyasint,omitempty"`
 	Reencode  bool  `cbor:"7,keyasint,omitempty"`
@@ -86,6 +89,15 @@ type Operation struct {
 	BuiltBlocks map[int]int64 `cbor:"8,keyasint,omitempty"`
 	// Move is zero unless the operation copies shards at an administrator's request.
 	Move MovePurpose `cbor:"9,keyasint,omitempty"`
+	// LaterSpans start above NextBlock, and are never changed in place.
+	LaterSpans shard.Ranges `cbor:"10,keyasint,omitempty"`
+}
+
+// BuildProgress says that Rows, the live blocks of Spans, have become durable in all targets of a build.
+type BuildProgress struct {
+	Spans      shard.Ranges
+	Rows       shard.RowSet
+	IsComplete bool
 }
 
 // MovePurpose is the request that a move serves.
@@ -105,9 +117,19 @@ func (operation *Operation) IsRepair() bool {
 	return operation != nil && operation.Class == qos.ClassRepair && !operation.IsMove()
 }
 
-// CountBuiltRows adds rows to BuiltBlocks.
-func (operation *Operation) CountBuiltRows(rows RowSet) {
-	for usedSlots, ranges := range rows {
+// ListBuiltSpans returns the spans whose live blocks are durable in the pending shards.
+func (operation *Operation) ListBuiltSpans() shard.Ranges {
+	return append(shard.Ranges{}.AppendRange(shard.Range{Count: operation.NextBlock}), operation.LaterSpans...)
+}
+
+// AddProgress requires that progress covers no span that is built already.
+func (operation *Operation) AddProgress(progress BuildProgress) {
+	spans := operation.ListBuiltSpans().AddRanges(progress.Spans)
+	if len(spans) > 0 && spans[0].Start == 0 {
+		operation.NextBlock, spans = spans[0].Count, spans[1:]
+	}
+	operation.LaterSpans, operation.IsBuilt = append(shard.Ranges(nil), spans...), progress.IsComplete
+	for usedSlots, ranges := range progress.Rows {
 		if operation.BuiltBlocks == nil {
 			operation.BuiltBlocks = map[int]int64{}
 		}
@@ -142,6 +164,17 @@ func (volume *Volume) ListCommittedShards() []Shard {
 // ListAllShards returns the committed shards followed by the pending ones, those of a suspended operation included.
 func (volume *Volume) ListAllShards() []Shard {
 	return slices.Concat(volume.Shards, volume.Retiring, volume.Operation.getPendingShards(), volume.Suspended.getPendingShards())
+}
+
+// ListBuildTargets returns the shards that the jobs of the volume's operation write.
+func (volume *Volume) ListBuildTargets() []Shard {
+	targets := slices.Clone(volume.Operation.Pending)
+	for _, entry := range volume.Suspended.getPendingShards() {
+		if entry.IsUnbuilt {
+			targets = append(targets, entry)
+		}
+	}
+	return targets
 }
 
 func (operation *Operation) getPendingShards() []Shard {

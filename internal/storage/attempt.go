@@ -212,7 +212,7 @@ func (current *attempt) isTrusted(source Location) bool {
 		return false
 	}
 	state := current.client.rpc.Health.GetState(source.Peer.ID)
-	return state == health.Healthy || state == health.Slow && current.builder != nil
+	return state == health.Healthy || state == health.Slow && current.builder != nil || current.waitsForSources
 }
 
 func (current *attempt) isPrompt(source Location) bool {
@@ -294,6 +294,9 @@ func (current *attempt) fetchInput(ctx context.Context, source Location, terms [
 	timeout := readTimeout
 	if source.IsDown {
 		timeout = downReadTimeout
+	} else if current.waitsForSources {
+		err = callUntilAnswered(ctx, readInput)
+		return buffer, unreadTags, err
 	} else if current.builder != nil {
 		err = current.client.runWhileHealthy(ctx, source.Peer, readInput)
 		return buffer, unreadTags, err
@@ -309,7 +312,6 @@ func (current *attempt) recordResult(result fetchResult) {
 	result.fetch.unreadTags = result.unreadTags
 	if result.err == nil {
 		current.buffers = append(current.buffers, result.buffer)
-		current.inputLoad.reduceLoad(1)
 	}
 	if isAbandoned := errors.Is(result.err, context.Canceled); result.err == nil || isAbandoned {
 		current.client.latencies.recordLatency(current.blockCount, time.Since(result.fetch.startedAt), isAbandoned)

@@ -6,75 +6,127 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/erasure"
+	"restripe/internal/rpc"
 	"restripe/internal/shard"
+	"restripe/internal/storage/build"
 )
 
-const (
-	// pipelineDepth is the number of parts of one request in flight. A request has several if its rows need
-	// different plans, or if one row exceeds MaxPieceBlocks.
-	pipelineDepth = 2
-	// A node that is backing off builds one part of backoffPartBlocks at a time. The decryption, page faults and arithmetic
-	// of a whole piece would keep client reads from its processors for tens of milliseconds; see journal/wave-latency.md.
-	backoffPartBlocks = 128
-)
+// resendInterval separates the calls of a batch to a node whose connection has failed.
+const resendInterval = 500 * time.Millisecond
 
-// executor runs one BuildRequest on the node that computes its rows.
+// executor runs one batch of a job on the node that computes its rows.
 type executor struct {
 	service *Service
-	request BuildRequest
+	layout  BuildLayout
+	class   qos.Class
 	self    topology.Peer
 
 	mutex  sync.Mutex
-	report BuildReport
+	report build.Report
 }
 
-func (service *Service) executeBuild(ctx context.Context, request BuildRequest) (BuildReport, error) {
-	if len(request.Sources) == 0 || request.Class >= qos.ClassCount {
-		return BuildReport{}, errkind.Invalid.Errorf("the build request has %d sources and class %d", len(request.Sources), request.Class)
+func (service *Service) newExecutor(layout BuildLayout, class qos.Class) (*executor, error) {
+	if len(layout.Sources) == 0 || class >= qos.ClassCount {
+		return nil, errkind.Invalid.Errorf("the build has %d sources and class %d", len(layout.Sources), class)
 	}
-	self, isListed := request.findPeer(service.self)
+	self, isListed := layout.findPeer(service.self)
 	if !isListed {
-		return BuildReport{}, errkind.Invalid.Errorf("node %s holds no source or target of the build request", service.self)
+		return nil, errkind.Invalid.Errorf("node %s holds no source or target of the build", service.self)
 	}
-	defer service.admission.releaseTicket(request.Ticket)
-	var blockCount int64
-	for _, ranges := range request.Rows {
-		blockCount += ranges.CountBlocks()
-	}
-	defer service.admission.addPiece(request.Class, blockCount)()
-	partBlocks, depth := int64(MaxPieceBlocks), pipelineDepth
-	if service.scheduler.HasClients() {
-		partBlocks, depth = backoffPartBlocks, 1
-	}
-	build := &executor{service: service, request: request, self: self}
-	pieces, piecesCtx := errgroup.WithContext(qos.WithClass(ctx, request.Class))
-	pieces.SetLimit(depth)
-	for _, rows := range request.groupRows() {
-		for piece := range iteratePieces(rows.selectRanges(func(int) bool { return true }), partBlocks) {
-			pieces.Go(func() error { return build.buildRows(piecesCtx, rows, piece) })
+	return &executor{service: service, layout: layout, class: class, self: self}, nil
+}
+
+func (batch *executor) finishBatch(err error) build.Report {
+	batch.report.Failure = errkind.EncodeError(err)
+	return batch.report
+}
+
+// buildBatch computes the rows that need the shards of several nodes, and leaves the others to their targets.
+func (batch *executor) buildBatch(ctx context.Context, rows shard.RowSet) error {
+	sharedRows, localRows := shard.RowSet{}, map[topology.Peer]shard.RowSet{}
+	for usedSlots, ranges := range rows {
+		plan, err := batch.layout.planRows(usedSlots, batch.self.ID)
+		if err != nil {
+			return err
+		}
+		if len(plan.Inputs) > 0 {
+			sharedRows[usedSlots] = ranges
+			continue
+		}
+		for _, output := range plan.Outputs {
+			peer := batch.layout.Targets[output.Target].Peer
+			if localRows[peer] == nil {
+				localRows[peer] = shard.RowSet{}
+			}
+			localRows[peer][usedSlots] = ranges
 		}
 	}
-	build.report.Failure = errkind.EncodeError(pieces.Wait())
-	return build.report, nil
+	parts, ctx := errgroup.WithContext(ctx)
+	for peer, rows := range localRows {
+		parts.Go(func() error { return batch.deriveRows(ctx, peer, rows) })
+	}
+	parts.Go(func() error { return batch.computeRows(ctx, sharedRows) })
+	return parts.Wait()
 }
 
-// buildRows builds piece, a part of rows. If the plan of the widest rows does not decode all of them, narrower
+func (batch *executor) deriveRows(ctx context.Context, peer topology.Peer, rows shard.RowSet) error {
+	var report build.Report
+	err := callUntilAnswered(ctx, func(ctx context.Context) (err error) {
+		report, err = deriveMethod.Call(ctx, batch.service.client.rpc, peer, batchRequest{batch.layout.selectTargets(peer.ID), batch.class, rows})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	batch.mutex.Lock()
+	defer batch.mutex.Unlock()
+	batch.report.AddCorruptSources(report.CorruptSources...)
+	batch.report.FailedTarget = max(batch.report.FailedTarget, report.FailedTarget)
+	return report.Failure.DecodeError()
+}
+
+// callUntilAnswered waits for a node that is paused or restarting, so that the batch keeps the inputs that it has
+// fetched. The leader cancels the job of a node that stays down, and the job's own timeout ends the wait without a leader.
+func callUntilAnswered(ctx context.Context, call func(context.Context) error) error {
+	for {
+		err := call(ctx)
+		if !errors.Is(err, rpc.ErrTransport) || clock.Sleep(ctx, resendInterval) != nil {
+			return err
+		}
+	}
+}
+
+// computeRows builds rows on this node, in several parts if they need different plans.
+func (batch *executor) computeRows(ctx context.Context, rows shard.RowSet) error {
+	if blockCount := rows.CountBlocks(); blockCount > MaxPieceBlocks {
+		return validateBlockCount(blockCount)
+	}
+	parts, ctx := errgroup.WithContext(qos.WithClass(ctx, batch.class))
+	for _, group := range batch.layout.groupRows(rows) {
+		parts.Go(func() error { return batch.buildRows(ctx, group, shard.RowSet(group).GetRanges()) })
+	}
+	return parts.Wait()
+}
+
+// buildRows takes the union of rows as blocks. If the plan of the widest rows does not decode all of them, narrower
 // rows may still be decodable by their own.
-func (build *executor) buildRows(ctx context.Context, rows rowGroup, piece shard.Ranges) error {
-	err := build.reconstructRows(ctx, rows, piece)
+func (batch *executor) buildRows(ctx context.Context, rows rowGroup, blocks shard.Ranges) error {
+	err := batch.reconstructRows(ctx, rows, blocks)
 	if len(rows) == 1 || !errors.Is(err, errMismatch) && !errors.Is(err, erasure.ErrUndecodable) {
 		return err
 	}
 	for usedSlots, ranges := range rows {
-		if part := intersectRanges(piece, ranges); len(part) > 0 {
-			if err := build.reconstructRows(ctx, rowGroup{usedSlots: part}, part); err != nil {
+		if part := blocks.IntersectRanges(ranges); len(part) > 0 {
+			if err := batch.reconstructRows(ctx, rowGroup{usedSlots: part}, part); err != nil {
 				return err
 			}
 		}
@@ -82,43 +134,38 @@ func (build *executor) buildRows(ctx context.Context, rows rowGroup, piece shard
 	return nil
 }
 
-func (build *executor) reconstructRows(ctx context.Context, rows rowGroup, piece shard.Ranges) error {
+func (batch *executor) reconstructRows(ctx context.Context, rows rowGroup, blocks shard.Ranges) error {
 	usedSlots := slices.Max(slices.Collect(maps.Keys(rows)))
 	job := &reconstruction{
-		client: build.service.client, sources: build.request.Sources, deliver: build.writeTargets, reportCorrupt: build.reportCorrupt,
-		request: build.request.newPlanRequest(usedSlots, build.service.self), builder: &build.self,
+		client: batch.service.client, sources: batch.layout.Sources, deliver: batch.writeTargets, reportCorrupt: batch.reportCorrupt,
+		request: batch.layout.newPlanRequest(usedSlots, batch.service.self), builder: &batch.self, waitsForSources: batch.layout.WaitsForSources,
 	}
-	inputCount, outputCount := usedSlots, len(build.request.Targets)
+	inputCount, outputCount := usedSlots, len(batch.layout.Targets)
 	if plan, err := newPlan(job.request, job.sources, isUp); err == nil {
 		inputCount, outputCount = len(plan.Inputs), len(plan.Outputs)
 	}
-	admission := &build.service.admission
-	defer admission.addLoad(build.request.Class, outputLoad).removeLoad()
-	job.inputLoad = admission.addLoad(build.request.Class, inputCount)
-	defer job.inputLoad.removeLoad()
-	admission.releaseTicket(build.request.Ticket)
-	grant, err := build.service.buildMemory[qos.GetClass(ctx)].AcquireBytes(ctx, int64(inputCount+outputCount+1)*shard.GetBufferSize(piece.CountBlocks()))
+	grant, err := batch.service.buildMemory[qos.GetClass(ctx)].AcquireBytes(ctx, int64(inputCount+outputCount+1)*shard.GetBufferSize(blocks.CountBlocks()))
 	if err != nil {
 		return err
 	}
 	defer grant.ReleaseBytes()
 	if len(rows) > 1 {
 		job.mixedRows = rows
-		return job.runAttempt(ctx, piece, 0, exclusions{})
+		return job.runAttempt(ctx, blocks, 0, exclusions{})
 	}
-	return job.run(ctx, piece, 0, nil)
+	return job.run(ctx, blocks, 0, nil)
 }
 
-func (build *executor) reportCorrupt(id shard.ID) {
-	build.mutex.Lock()
-	defer build.mutex.Unlock()
-	build.report.addCorruptSources(id)
+func (batch *executor) reportCorrupt(id shard.ID) {
+	batch.mutex.Lock()
+	defer batch.mutex.Unlock()
+	batch.report.AddCorruptSources(id)
 }
 
 // writeTargets sends each target node the values that its outputs need, once each.
-func (build *executor) writeTargets(ctx context.Context, current *attempt, plan *candidatePlan, inputs []shard.Buffer) error {
+func (batch *executor) writeTargets(ctx context.Context, current *attempt, plan *candidatePlan, inputs []shard.Buffer) error {
 	// The node of a data target checks its tags when it stores it.
-	if slices.ContainsFunc(build.request.Targets, func(target Location) bool { return !target.Shard.Role.IsData() }) {
+	if slices.ContainsFunc(batch.layout.Targets, func(target Location) bool { return !target.Shard.Role.IsData() }) {
 		if err := verifyParityInputs(current, plan, inputs); err != nil {
 			return err
 		}
@@ -129,23 +176,23 @@ func (build *executor) writeTargets(ctx context.Context, current *attempt, plan 
 	}
 	outputsByPeer := map[topology.Peer][]erasure.Output{}
 	for _, output := range plan.Outputs {
-		peer := build.request.Targets[output.Target].Peer
+		peer := batch.layout.Targets[output.Target].Peer
 		outputsByPeer[peer] = append(outputsByPeer[peer], output)
 	}
 	var writes errgroup.Group
 	for peer, outputs := range outputsByPeer {
 		writes.Go(func() error {
-			request, payload := build.newWriteRequest(plan, outputs, values)
-			request.Ranges, request.Builder = current.ranges, &build.self
-			client := build.service.client
-			err := client.runWhileHealthy(ctx, peer, func(ctx context.Context) error { return client.writeOutputs(ctx, peer, request, payload) })
-			return build.classifyWriteError(ctx, peer.ID, err)
+			request, payload := batch.newWriteRequest(plan, outputs, values)
+			request.Ranges, request.Builder = current.ranges, &batch.self
+			client := batch.service.client
+			err := callUntilAnswered(ctx, func(ctx context.Context) error { return client.writeOutputs(ctx, peer, request, payload) })
+			return batch.classifyWriteError(ctx, peer.ID, err)
 		})
 	}
 	return writes.Wait()
 }
 
-func (build *executor) newWriteRequest(plan *candidatePlan, outputs []erasure.Output, values []shard.Buffer) (request writeRequest, payload []shard.Buffer) {
+func (batch *executor) newWriteRequest(plan *candidatePlan, outputs []erasure.Output, values []shard.Buffer) (request writeRequest, payload []shard.Buffer) {
 	columns := map[int]int{}
 	for _, planned := range outputs {
 		for _, term := range planned.ValueTerms {
@@ -160,13 +207,13 @@ func (build *executor) newWriteRequest(plan *candidatePlan, outputs []erasure.Ou
 			coefficients[columns[term.Index]] = term.Coefficient
 		}
 		request.Outputs = append(request.Outputs, output{
-			Shard: build.request.Targets[planned.Target].Shard, Coefficients: coefficients, LocalTerms: plan.newShardTerms(planned.SourceTerms),
+			Shard: batch.layout.Targets[planned.Target].Shard, Coefficients: coefficients, LocalTerms: plan.newShardTerms(planned.SourceTerms),
 		})
 	}
 	return request, payload
 }
 
-func (build *executor) classifyWriteError(ctx context.Context, node topology.NodeID, err error) error {
+func (batch *executor) classifyWriteError(ctx context.Context, node topology.NodeID, err error) error {
 	_, isCorruptSource := errors.AsType[*corruptSourceError](err)
 	switch {
 	case err == nil || isCorruptSource || ctx.Err() != nil || errors.Is(err, errkind.Conflict):
@@ -174,9 +221,9 @@ func (build *executor) classifyWriteError(ctx context.Context, node topology.Nod
 		// The target has refused a data block that does not match its tag.
 		return errMismatch.Errorf("%w", err)
 	default:
-		build.mutex.Lock()
-		defer build.mutex.Unlock()
-		build.report.FailedTarget = node
+		batch.mutex.Lock()
+		defer batch.mutex.Unlock()
+		batch.report.FailedTarget = node
 	}
 	return err
 }

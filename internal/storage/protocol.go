@@ -4,13 +4,12 @@ package storage
 
 import (
 	"restripe/internal/base/errkind"
-	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
 )
 
-// MaxPieceBlocks bounds the blocks per shard of one read or write. Builds use pieces of this size.
+// MaxPieceBlocks bounds the blocks per shard of one read or write.
 const MaxPieceBlocks = 1024
 
 func validateBlockCount(blockCount int64) error {
@@ -31,7 +30,6 @@ type Location struct {
 const (
 	readMethod    rpc.Method[readRequest, sourceReport]      = "storage.Read"
 	writeMethod   rpc.Method[writeRequest, sourceReport]     = "storage.Write"
-	buildMethod   rpc.Method[BuildRequest, BuildReport]      = "storage.Build"
 	inspectMethod rpc.Method[inspectRequest, inspectReport]  = "storage.Inspect"
 	signMethod    rpc.Method[signatureRequest, shard.Buffer] = "storage.Sign"
 	punchMethod   rpc.Method[punchRequest, struct{}]         = "storage.Punch"
@@ -95,27 +93,6 @@ type output struct {
 	Shard        shard.ID
 	Coefficients []byte
 	LocalTerms   []shardTerm
-}
-
-// BuildRequest computes Targets from Sources over some rows of a volume.
-type BuildRequest struct {
-	// Class is the traffic class of the build's reads and writes. The request itself is control traffic.
-	Class            qos.Class
-	Sources, Targets []Location
-	// Rows holds the blocks to build, by the number of data slots that their rows use.
-	Rows     map[int]shard.Ranges
-	Reencode bool
-	// Ticket is set by the Dispatcher.
-	Ticket buildTicket
-}
-
-// BuildReport is the outcome of a build.
-type BuildReport struct {
-	// CorruptSources failed their checksums. The build may still have succeeded without them.
-	CorruptSources []shard.ID
-	// FailedTarget is the node whose disk refused a write.
-	FailedTarget topology.NodeID
-	Failure      *errkind.Encoded
 }
 
 type inspectRequest struct {

@@ -32,8 +32,8 @@ type reconstruction struct {
 	verification
 	// builder is this node in a build, and nil in a client read.
 	builder *topology.Peer
-	// inputLoad is the load of a build's inputs that have yet to arrive.
-	inputLoad *loadShare
+	// waitsForSources is BuildLayout.WaitsForSources.
+	waitsForSources bool
 	// hedgeDelay is how long an input may take before an alternative is fetched too. 0 turns hedging off.
 	hedgeDelay time.Duration
 	// earlyHedgeDelay is the same for an alternative that takes one call per late input.

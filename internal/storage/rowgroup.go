@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"maps"
@@ -14,41 +13,31 @@ import (
 // rowGroup holds the blocks of rows that are built together, by their used slot count. A row's unused slots are
 // zeros, so the plan of the widest rows computes the others too. Small objects alternate between used slot counts,
 // and would otherwise cost one disk operation per row.
-type rowGroup map[int]shard.Ranges
+type rowGroup shard.RowSet
 
 // groupRows joins the rows for which the target nodes store the same shards, because a write has one set of ranges.
-func (request BuildRequest) groupRows() (groups []rowGroup) {
-	locations := slices.DeleteFunc(slices.Concat(request.Targets, request.Sources), func(location Location) bool {
-		return !request.hasTargetOn(location.Peer.ID)
+func (layout BuildLayout) groupRows(rows shard.RowSet) (groups []rowGroup) {
+	locations := slices.DeleteFunc(slices.Concat(layout.Targets, layout.Sources), func(location Location) bool {
+		return !layout.hasTargetOn(location.Peer.ID)
 	})
 	previous := 0
-	for _, usedSlots := range slices.Sorted(maps.Keys(request.Rows)) {
+	for _, usedSlots := range slices.Sorted(maps.Keys(rows)) {
 		if len(groups) == 0 || slices.ContainsFunc(locations, func(location Location) bool {
 			return location.Shard.Role.IsStored(usedSlots) != location.Shard.Role.IsStored(previous)
 		}) {
 			groups = append(groups, rowGroup{})
 		}
-		groups[len(groups)-1][usedSlots], previous = request.Rows[usedSlots], usedSlots
+		groups[len(groups)-1][usedSlots], previous = rows[usedSlots], usedSlots
 	}
 	return groups
 }
 
 // selectRanges returns the coalesced blocks of the rows whose used slot count is selected.
-func (rows rowGroup) selectRanges(isSelected func(usedSlots int) bool) (selected shard.Ranges) {
-	var unsorted shard.Ranges
-	for usedSlots, ranges := range rows {
-		if isSelected(usedSlots) {
-			unsorted = append(unsorted, ranges...)
-		}
-	}
-	slices.SortFunc(unsorted, func(a, b shard.Range) int { return cmp.Compare(a.Start, b.Start) })
-	for _, blocks := range unsorted {
-		selected = selected.AppendRange(blocks)
-	}
-	return selected
+func (rows rowGroup) selectRanges(isSelected func(usedSlots int) bool) shard.Ranges {
+	selected := shard.RowSet(maps.Clone(rows))
+	maps.DeleteFunc(selected, func(usedSlots int, _ shard.Ranges) bool { return !isSelected(usedSlots) })
+	return selected.GetRanges()
 }
-
-func intersectRanges(a, b shard.Ranges) shard.Ranges { return a.SubtractRanges(a.SubtractRanges(b)) }
 
 // iteratePositions yields the position of each block of subset within subset and within whole.
 func iteratePositions(subset, whole shard.Ranges) iter.Seq2[int, int] {
@@ -85,7 +74,7 @@ func (current *attempt) readMixedRows(ctx context.Context, peer topology.Peer, t
 	sum := shard.AllocateBuffer(current.blockCount)
 	clear(sum)
 	for termCount, stored := range termsByCount {
-		ranges := intersectRanges(current.ranges, current.mixedRows.selectRanges(func(usedSlots int) bool { return termCounts[usedSlots] == termCount }))
+		ranges := current.ranges.IntersectRanges(current.mixedRows.selectRanges(func(usedSlots int) bool { return termCounts[usedSlots] == termCount }))
 		if termCount == 0 || len(ranges) == 0 {
 			continue
 		}

@@ -24,7 +24,6 @@ func (service *Service) SetCaps(conversionCap, repairCap, linkBytesPerSecond flo
 		return max(1, int64(share*linkBytesPerSecond))
 	}
 	service.scheduler.SetCaps(scheduler.Caps{Conversion: getCapRate(conversionCap), Repair: getCapRate(repairCap)})
-	service.admission.setCaps(conversionCap, repairCap, linkBytesPerSecond)
 }
 
 // readShard fills buffer with ranges of a local shard, in the slices that the scheduler allows.

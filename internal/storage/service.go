@@ -15,6 +15,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
+	"restripe/internal/storage/build"
 	"restripe/internal/storage/scheduler"
 	"restripe/internal/storage/shardstore"
 )
@@ -23,7 +24,7 @@ import (
 // Builds wait for transfers and never the reverse, so the two budgets cannot deadlock.
 const (
 	transferMemoryBytes = 64 << 20
-	// buildMemoryBytes holds two of the largest pieces of a 12+3 repair or of a split.
+	// buildMemoryBytes holds two of the largest batches of a 12+3 repair or of a split.
 	buildMemoryBytes = 114 << 20
 	// minTransferBytes is the least that a call takes from the transfer budget. That bounds the threads that
 	// a hung disk can block to 256 per class.
@@ -37,7 +38,7 @@ type Service struct {
 	client         *Client
 	fence          *fence
 	lineage        *LineageGuard
-	admission      admission
+	jobs           *build.Queue
 	disk           diskMonitor
 	scheduler      *scheduler.Scheduler
 	transferMemory [qos.ClassCount]*budget.Pool
@@ -54,8 +55,7 @@ func RegisterService(server *rpc.Server, client *rpc.Client, self topology.NodeI
 	}
 	readMethod.HandleStream(server, service.handleRead)
 	writeMethod.HandleStream(server, service.handleWrite)
-	service.registerAdmission(server)
-	buildMethod.Handle(server, service.executeBuild)
+	service.registerJobs(server)
 	reserveMethod.Handle(server, limitConcurrency(service, service.reserveSpace))
 	sampleMethod.Handle(server, limitConcurrency(service, service.verifySamples))
 	signMethod.Handle(server, service.signShard)
@@ -180,7 +180,7 @@ func (service *Service) handleRead(ctx context.Context, request readRequest, _ i
 	if len(request.Terms) == 0 {
 		return errkind.Invalid.Errorf("the read request has no terms")
 	}
-	defer service.admission.addLoad(qos.GetClass(ctx), 1).removeLoad()
+	defer service.jobs.TrackTransfer(qos.GetClass(ctx))()
 	return service.withArena(ctx, request.Ranges, 2*len(request.Terms)-1, func(owner *arena) error {
 		sum, unreadTags, err := service.readCombination(ctx, owner, request)
 		if corrupt, isCorrupt := errors.AsType[*corruptSourceError](err); isCorrupt {
@@ -204,7 +204,7 @@ func (service *Service) handleWrite(ctx context.Context, request writeRequest, p
 	for _, output := range request.Outputs {
 		bufferCount += 2 * len(output.LocalTerms)
 	}
-	defer service.admission.addLoad(qos.GetClass(ctx), 1).removeLoad()
+	defer service.jobs.TrackTransfer(qos.GetClass(ctx))()
 	err := service.withArena(ctx, request.Ranges, bufferCount, func(owner *arena) error {
 		for index := range values {
 			values[index] = owner.allocateBuffer()

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/erasure"
@@ -125,11 +124,25 @@ func TestBuildBypassesSourceWithHungDisk(t *testing.T) {
 	volume.requireDurable(pending)
 }
 
-func TestBuildReportsTargetWithHungDisk(t *testing.T) {
+// The root's probe marks such a target as down, and the leader then stops the job.
+func TestBuildKeepsItsInputsWhileTheDiskOfATargetHangs(t *testing.T) {
 	t.Parallel()
-	volume, _, report, err := runHungBuild(t, 13)
-	require.ErrorIs(t, err, errkind.Unavailable)
-	require.Equal(t, volume.nodes[13].Peer.ID, report.FailedTarget)
+	volume := newVolume(t, erasure.Nested, wideProfile)
+	const chunkBlocks = 64
+	volume.appendFullRow(chunkBlocks)
+	_, pending := volume.planLayout(narrowProfile)
+	resumeTime := time.Now().Add(12 * time.Second)
+	volume.nodes[13].disk.SetInjector(func(memfs.Operation, string) error {
+		time.Sleep(time.Until(resumeTime))
+		return nil
+	})
+	_, err := volume.buildShards(pending)
+	require.NoError(t, err)
+	volume.requireDurable(pending)
+	for _, node := range volume.nodes[dataSlots/2 : dataSlots] {
+		readBytes, _ := node.store.GetByteCounts(qos.ClassConversion)
+		require.InEpsilon(t, chunkBlocks*shard.BlockSize, readBytes, 0.05)
+	}
 }
 
 // Each blocked file system call holds a thread, and each waiting write holds a goroutine and a socket.

@@ -58,7 +58,7 @@ func verifyDecoding(current *attempt, role erasure.Role, decoding, plan *candida
 func (current *attempt) verifyChunk(role erasure.Role, chunk shard.Buffer) error {
 	ranges := current.ranges
 	if current.mixedRows != nil {
-		ranges = intersectRanges(ranges, current.mixedRows.selectRanges(role.IsStored))
+		ranges = ranges.IntersectRanges(current.mixedRows.selectRanges(role.IsStored))
 		stored := shard.AllocateBuffer(ranges.CountBlocks())
 		defer shard.ReleaseBuffers(stored)
 		for storedPosition, position := range iteratePositions(ranges, current.ranges) {

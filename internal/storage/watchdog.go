@@ -18,9 +18,6 @@ const (
 	stallPollCount    = 5
 )
 
-// errNodeStalled marks a call that runWhileHealthy has cancelled.
-var errNodeStalled = health.ErrUnreachable
-
 // runWithWatchdog cancels work once check fails, and then returns the error of check.
 func runWithWatchdog(ctx context.Context, check, work func(context.Context) error) error {
 	workCtx, cancel := context.WithCancel(ctx)

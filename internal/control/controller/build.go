@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"restripe/internal/base/errkind"
@@ -14,218 +17,285 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/rpc/health"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
+	"restripe/internal/storage/build"
 	"restripe/internal/tablet"
 )
 
 const (
-	// A piece is pieceDuration at the cap, within these limits per shard. It is the unit of load balancing and of lost work.
-	minPieceBlocks = 64
-	pieceDuration  = 50 * time.Millisecond
-	// decisionInterval is how often a build is decided again. It also commits its progress and renews its leases then,
-	// unless its tablet would make more than one such checkpoint per checkpointSpacing.
-	decisionInterval  = time.Second
-	checkpointSpacing = 100 * time.Millisecond
+	// A job reads batchDuration of the cap from each source at a time, within minBatchBlocks and storage.MaxPieceBlocks.
+	// Larger reads need fewer seeks and packets, and a node that is lost wastes the batches in flight.
+	batchDuration  = 50 * time.Millisecond
+	minBatchBlocks = 64
+	// decisionInterval is how often a build is decided again without a new map. That needs no call.
+	decisionInterval = time.Second
+	// recordInterval is how often a build reads its record again, and commits its progress. The builders keep the progress
+	// too, so only the loss of both a builder and the leader repeats work.
+	recordInterval = 5 * time.Second
+	// leaseInterval is a third of the duration of a lease on space.
+	leaseInterval = 20 * time.Second
+	// stopTimeout is how long the batches of a stopped build keep their inputs while they wait for a node.
+	stopTimeout = 30 * time.Second
 )
 
-// volumeBuild is one Build step. It streams pieces for as long as the state machine keeps deciding on Build.
-// It never meets the hole of a freed row: this worker alone punches the volume, between its steps.
+// volumeBuild is one Build step. It drives the volume's jobs for as long as the state machine keeps deciding on Build.
+//
+// What a job reports was synced by every target in some epoch since the operation began. A target that restarts has a
+// later epoch than its pending shard, which is therefore audited before the commit, whoever has recorded the progress.
 type volumeBuild struct {
 	*stepRunner
-	dispatcher *storage.Dispatcher
-	// started holds the pieces that follow the first recordedCount ones, whose progress has been taken.
-	started       []metadata.RowBatch
-	recordedCount int
-	nextBlock     int64
-	// startedBlocks counts the blocks per shard of all started pieces, including those of earlier steps.
-	startedBlocks int64
-	// remainder holds the blocks of a partly started row.
-	remainder metadata.RowBatch
-	// next, if not nil, is the piece before remainder, which no node has admitted yet.
-	next *metadata.RowBatch
+	// rows holds the rows that were live when the step began, and span covers them.
+	rows   shard.RowSet
+	span   shard.Range
+	driver *build.Driver
+	// layout is read by the driver's calls. builders is derived from it.
+	layout   atomic.Pointer[storage.BuildLayout]
+	builders []topology.NodeID
+	// stoppedAt is zero unless the driver is stopping.
+	stoppedAt time.Time
 }
 
-func (runner *stepRunner) buildShards(ctx context.Context) stepResult {
+// buildShards leaves the jobs running if termCtx ends, and cancels them if only ctx does.
+func (runner *stepRunner) buildShards(termCtx, ctx context.Context) stepResult {
 	ctx, err := runner.lineage.authorizeCalls(ctx)
 	if err != nil {
 		return stepResult{err: err}
 	}
-	if fullNode, err := runner.reserveSpace(ctx); err != nil {
-		return runner.failBuild(new(runner.state.CloneVolume()), fullNode, err)
+	if failedNode, err := runner.reserveSpace(ctx, runner.state, runner.environment.Map); err != nil {
+		return runner.failBuild(new(runner.state.CloneVolume()), failedNode, err)
 	}
-	build := &volumeBuild{stepRunner: runner, dispatcher: runner.storage.NewDispatcher(ctx), nextBlock: runner.state.Operation.NextBlock}
-	build.startedBlocks = sumBlocks(runner.state.Operation.BuiltBlocks)
-	var dispatchErr error
-	for more, checkpointTime := true, time.Now(); more; {
-		more, dispatchErr = build.startPieces(ctx)
-		isDue := time.Since(checkpointTime) >= checkpointSpacing*time.Duration(build.countWorkers(build.step.Class))
-		if more && (isDue || !build.decideAgain()) {
-			more, dispatchErr = build.commitCheckpoint(ctx)
-			checkpointTime = time.Now()
+	live, err := runner.listLiveRows(ctx, 0, math.MaxInt64)
+	if err != nil {
+		return stepResult{err: err}
+	}
+	current := &volumeBuild{stepRunner: runner, rows: live.Rows, span: shard.Range{Count: live.EndBlock}}
+	if err := current.updateLayout(); err != nil {
+		return stepResult{err: err}
+	}
+	current.driver = build.NewDriver(termCtx, runner.storage.NewJobNodes(func() storage.BuildLayout { return *current.layout.Load() }), current.newPlan())
+	defer current.driver.Close()
+	if err := current.runJobs(termCtx, ctx); err != nil {
+		return stepResult{err: err}
+	}
+	return current.finishBuild(termCtx)
+}
+
+func (current *volumeBuild) newPlan() build.Plan {
+	operation := current.state.Operation
+	plan := build.Plan{
+		Key: current.layout.Load().GetKey(), Built: operation.ListBuiltSpans(),
+		Job: build.Job{Class: operation.Class, Span: current.span, Rows: current.rows, BatchBlocks: getBatchBlocks(current.environment.Map, operation)},
+	}
+	if !current.followsBegin || len(plan.Built) > 0 {
+		for _, entry := range current.state.ListAllShards() {
+			if !slices.Contains(plan.FormerBuilders, entry.Node) {
+				plan.FormerBuilders = append(plan.FormerBuilders, entry.Node)
+			}
 		}
 	}
-	report, err := build.dispatcher.WaitForPieces()
-	findings := statemachine.Findings{}
-	for _, id := range report.CorruptSources {
-		findings[id.Number] = statemachine.FoundIncomplete
+	return plan
+}
+
+func getBatchBlocks(clusterMap *cluster.Map, operation *metadata.Operation) int64 {
+	share := clusterMap.Settings.ConversionCap
+	if operation.Class == qos.ClassRepair {
+		share = clusterMap.Settings.RepairCap
 	}
-	next := statemachine.ApplyBuild(&runner.state.Volume, findings, build.takeProgress())
-	if err = cmp.Or(err, dispatchErr); err != nil {
-		return runner.failBuild(next, report.FailedTarget, err)
+	bytesPerSecond := share * float64(clusterMap.Nodes[operation.Pending[0].Node].LinkBandwidth)
+	return min(max(int64(bytesPerSecond*batchDuration.Seconds())/shard.BlockSize, minBatchBlocks), storage.MaxPieceBlocks)
+}
+
+// updateLayout plans again only if a source or target has changed.
+func (current *volumeBuild) updateLayout() (err error) {
+	volume, clusterMap := &current.state.Volume, current.environment.Map
+	layout := storage.BuildLayout{Sources: clusterMap.LocateSources(volume), Reencode: volume.Operation.Reencode, WaitsForSources: !volume.Operation.IsRepair()}
+	for _, entry := range volume.ListBuildTargets() {
+		layout.Targets = append(layout.Targets, clusterMap.LocateShard(volume, entry))
+	}
+	if previous := current.layout.Load(); previous != nil && slices.Equal(previous.Sources, layout.Sources) && slices.Equal(previous.Targets, layout.Targets) {
+		return nil
+	}
+	current.layout.Store(&layout)
+	current.builders, err = layout.ListBuilders(current.rows)
+	return err
+}
+
+// runJobs returns once the driver has finished or its jobs have been cancelled. It fails if the leadership or the operation has ended.
+func (current *volumeBuild) runJobs(termCtx, ctx context.Context) error {
+	var renewals sync.WaitGroup
+	defer renewals.Wait()
+	renewalCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	decisionTicks, recordTicks, leaseTicks := time.Tick(decisionInterval), time.Tick(recordInterval), time.Tick(leaseInterval)
+	_, mapChanged := current.cluster.WatchMap()
+	for mayContinue := current.decideAgain(); mayContinue; {
+		if current.driver.IsFinished() {
+			return nil
+		}
+		select {
+		case event := <-current.driver.GetEvents():
+			current.driver.HandleEvent(event)
+		case <-mapChanged:
+			_, mapChanged = current.cluster.WatchMap()
+			mayContinue = current.decideAgain()
+		case <-decisionTicks:
+			mayContinue = current.decideAgain()
+		case <-recordTicks:
+			if err := current.commitProgress(termCtx); err != nil {
+				return err
+			}
+			mayContinue = current.decideAgain()
+		case <-leaseTicks:
+			// A shard that loses its lease competes for free space, and its write fails if there is none.
+			state, clusterMap := current.state, current.environment.Map
+			renewals.Go(func() { _, _ = current.reserveSpace(renewalCtx, state, clusterMap) })
+		case <-ctx.Done():
+			mayContinue = false
+		}
+	}
+	if err := termCtx.Err(); err != nil {
+		return err
+	}
+	current.driver.CancelJobs()
+	return nil
+}
+
+// decideAgain gives the driver the policy for the current map, and returns false if the jobs must be cancelled. For any
+// other step than an abort they are only stopped, because the bytes of their running batches would move twice.
+func (current *volumeBuild) decideAgain() (mayContinue bool) {
+	current.environment = current.getEnvironment(current.cluster.GetMap())
+	step := statemachine.Decide(current.state, current.environment)
+	if step.Action == statemachine.Abort || step.Action == statemachine.Delete {
+		return false
+	}
+	policy := build.Policy{GetPriority: current.newPriorityFunc()}
+	if step.Action == statemachine.Build && !current.mustYield(step) && current.updateLayout() == nil {
+		policy.Builders = current.builders
+	}
+	for _, entry := range current.state.ListAllShards() {
+		if step.Action != statemachine.Wait && current.environment.Map.Nodes[entry.Node].State != cluster.NodeUp {
+			policy.DownNodes = append(policy.DownNodes, entry.Node)
+		}
+	}
+	current.driver.SetPolicy(policy)
+	if !current.driver.IsStopping() {
+		current.stoppedAt = time.Time{}
+	} else if current.stoppedAt.IsZero() {
+		current.stoppedAt = time.Now()
+	}
+	return current.stoppedAt.IsZero() || time.Since(current.stoppedAt) < stopTimeout
+}
+
+// newPriorityFunc puts the most endangered repair first, and moves last. The last volumes of a conversion end together,
+// because one that is left over could use only its own nodes. While more wait for a worker, all have the same priority.
+func (current *volumeBuild) newPriorityFunc() func(unassignedShare float64) float64 {
+	priority, operation, clusterMap := 1.0, current.state.Operation, current.environment.Map
+	switch {
+	case operation.IsMove():
+		priority = -math.MaxFloat32
+	case operation.IsRepair():
+		priority = -float64(statemachine.GetFaultTolerance(clusterMap, current.state))
+	case current.countWorkers(operation.Class) < getWorkerLimit(clusterMap, operation.Class):
+		return func(unassignedShare float64) float64 { return unassignedShare }
+	}
+	return func(float64) float64 { return priority }
+}
+
+// refreshState fails if another writer has ended the operation, to which alone the jobs' progress belongs.
+func (current *volumeBuild) refreshState(ctx context.Context) error {
+	state, err := current.readVolumeState(ctx, current.state.ID)
+	if err != nil {
+		return err
+	}
+	if state.Operation == nil || state.ShardCount != current.state.ShardCount {
+		return errkind.Conflict.Errorf("the operation of volume %s has been replaced", state.ID)
+	}
+	current.state = state
+	return nil
+}
+
+// getProgress returns what the jobs have built and the record lacks.
+func (current *volumeBuild) getProgress() metadata.BuildProgress {
+	built := current.driver.GetBuiltSpans()
+	progress := metadata.BuildProgress{
+		Spans: built.SubtractRanges(current.state.Operation.ListBuiltSpans()), Rows: shard.RowSet{},
+		IsComplete: len(shard.Ranges{}.AppendRange(current.span).SubtractRanges(built)) == 0,
+	}
+	for _, span := range progress.Spans {
+		for usedSlots, ranges := range current.rows.SelectSpan(span) {
+			progress.Rows[usedSlots] = append(progress.Rows[usedSlots], ranges...)
+		}
+	}
+	return progress
+}
+
+// commitProgress leaves the completion to finishBuild, so that it is recorded together with the damage that the jobs have met.
+func (current *volumeBuild) commitProgress(ctx context.Context) error {
+	if progress := current.getProgress(); len(progress.Spans) > 0 && !progress.IsComplete {
+		current.recordWriteSuccesses()
+		err := metadata.UpdateLocally(ctx, current.leader, "", func(transaction *tablet.Transaction) error {
+			return metadata.SwapVolume(transaction, current.state.VersionedVolume, statemachine.ApplyBuild(&current.state.Volume, nil, progress))
+		})
+		// After a conflict with a report of damage, the next commit includes this progress.
+		if err != nil && !errors.Is(err, errkind.Conflict) {
+			return err
+		}
+	}
+	return current.refreshState(ctx)
+}
+
+func (current *volumeBuild) recordWriteSuccesses() {
+	for _, entry := range current.state.Operation.Pending {
+		current.recordWriteSuccess(entry.Node)
+	}
+}
+
+func (current *volumeBuild) finishBuild(ctx context.Context) stepResult {
+	reports := current.driver.GetReports()
+	if len(reports) > 0 {
+		live, err := current.listLiveRows(ctx, 0, math.MaxInt64)
+		if err != nil {
+			return stepResult{err: err}
+		}
+		reports = selectValidReports(reports, live.Rows.GetRanges())
+	}
+	findings, progress := statemachine.Findings{}, current.getProgress()
+	var failed build.Report
+	for _, report := range reports {
+		for _, id := range report.CorruptSources {
+			findings[id.Number] = statemachine.FoundIncomplete
+		}
+		if failed.Failure == nil {
+			failed = report
+		}
+	}
+	next := statemachine.ApplyBuild(&current.state.Volume, findings, progress)
+	if failed.Failure != nil && !progress.IsComplete {
+		return current.failBuild(next, failed.FailedTarget, failed.Failure.DecodeError())
+	}
+	if len(progress.Spans) > 0 {
+		current.recordWriteSuccesses()
 	}
 	return stepResult{next: next}
 }
 
-// startPieces starts pieces for decisionInterval. It returns false after the last one.
-func (build *volumeBuild) startPieces(ctx context.Context) (more bool, err error) {
-	waitCtx, cancel := context.WithTimeout(ctx, decisionInterval)
-	defer cancel()
-	volume, clusterMap := &build.state.Volume, build.environment.Map
-	operation := volume.Operation
-	request := storage.BuildRequest{Class: operation.Class, Sources: clusterMap.LocateSources(volume), Reencode: operation.Reencode}
-	for _, entry := range operation.Pending {
-		request.Targets = append(request.Targets, clusterMap.LocateShard(volume, entry))
-	}
-	for waitCtx.Err() == nil {
-		piece, err := build.findNextPiece(ctx, getPieceBlocks(clusterMap, operation))
-		if err != nil {
-			return false, err
-		}
-		request.Rows = piece.Rows
-		if isStarted, err := build.dispatcher.StartPiece(waitCtx, request, build.getPriority()); !isStarted {
-			return err == nil, err
-		}
-		for _, ranges := range piece.Rows {
-			build.startedBlocks += ranges.CountBlocks()
-		}
-		if build.started, build.nextBlock, build.next = append(build.started, piece), piece.EndBlock, nil; piece.IsLast {
-			return false, nil
-		}
-	}
-	return true, nil
+// selectValidReports takes the blocks that are live after the reports were made. Those were live during the batch too, so
+// no leader can have punched them, and their damage is real. Other batches are built again, without the freed rows.
+func selectValidReports(reports []build.Report, live shard.Ranges) []build.Report {
+	return slices.DeleteFunc(slices.Clone(reports), func(report build.Report) bool { return len(report.Blocks.SubtractRanges(live)) > 0 })
 }
 
-// getPriority makes the last volumes of a conversion end together: one that is left over could use only its own nodes.
-// While more volumes wait for a worker, and in a repair, all have the same priority, so started work finishes first.
-func (build *volumeBuild) getPriority() float64 {
-	class := build.state.Operation.Class
-	if class == qos.ClassRepair || build.countWorkers(class) >= getWorkerLimit(build.environment.Map, class) {
-		return 1
-	}
-	return max(0, 1-float64(build.startedBlocks)/float64(max(1, sumBlocks(build.state.Usage.BlocksByUsedSlots))))
-}
-
-func sumBlocks(blocksByUsedSlots map[int]int64) (blockCount int64) {
-	for _, count := range blocksByUsedSlots {
-		blockCount += count
-	}
-	return blockCount
-}
-
-// findNextPiece returns the same piece until it has been started.
-func (build *volumeBuild) findNextPiece(ctx context.Context, maxBlocks int64) (piece metadata.RowBatch, err error) {
-	if build.next != nil {
-		return *build.next, nil
-	}
-	batch := build.remainder
-	if batch.Rows == nil {
-		if batch, err = build.listLiveRows(ctx, build.nextBlock, maxBlocks); err != nil {
-			return piece, err
-		}
-	}
-	piece, build.remainder = cutBatch(batch, build.nextBlock, maxBlocks)
-	build.next = &piece
-	return piece, nil
-}
-
-// cutBatch cuts a batch of more than maxBlocks, which is always a single row. Progress is recorded in whole rows,
-// so it stays at startBlock until the last piece of that row.
-func cutBatch(batch metadata.RowBatch, startBlock, maxBlocks int64) (piece, remainder metadata.RowBatch) {
-	for usedSlots, ranges := range batch.Rows {
-		if blockCount := ranges.CountBlocks(); blockCount > maxBlocks {
-			pieceCount := (blockCount + maxBlocks - 1) / maxBlocks
-			head, tail := ranges.SplitAt(blockCount / pieceCount)
-			batch.Rows = metadata.RowSet{usedSlots: tail}
-			return metadata.RowBatch{Rows: metadata.RowSet{usedSlots: head}, EndBlock: startBlock}, batch
-		}
-	}
-	return batch, metadata.RowBatch{}
-}
-
-// takeProgress returns the whole rows that have become durable, as one batch, or nil if there are none.
-func (build *volumeBuild) takeProgress() *metadata.RowBatch {
-	progress, newCount := joinPieces(build.started[:build.dispatcher.CountBuiltPieces()-build.recordedCount], build.state.Operation.NextBlock)
-	if newCount == 0 {
-		return nil
-	}
-	build.started, build.recordedCount = build.started[newCount:], build.recordedCount+newCount
-	for _, entry := range build.state.Operation.Pending {
-		build.recordWriteSuccess(entry.Node)
-	}
-	return &progress
-}
-
-// joinPieces joins the consecutive pieces that follow startBlock, except for those of a last row that is incomplete.
-func joinPieces(pieces []metadata.RowBatch, startBlock int64) (joined metadata.RowBatch, pieceCount int) {
-	joined = metadata.RowBatch{Rows: metadata.RowSet{}, EndBlock: startBlock}
-	for index, piece := range pieces {
-		if piece.EndBlock > joined.EndBlock || piece.IsLast {
-			joined.EndBlock, joined.IsLast, pieceCount = piece.EndBlock, piece.IsLast, index+1
-		}
-	}
-	for _, piece := range pieces[:pieceCount] {
-		for usedSlots, ranges := range piece.Rows {
-			joined.Rows[usedSlots] = append(joined.Rows[usedSlots], ranges...)
-		}
-	}
-	return joined, pieceCount
-}
-
-// decideAgain reports whether the build is still the next step in the current cluster map.
-func (build *volumeBuild) decideAgain() bool {
-	build.environment = build.getEnvironment(build.cluster.GetMap())
-	return statemachine.Decide(build.state, build.environment).Action == statemachine.Build &&
-		!build.dispatcher.HasCorruptSources() && (!build.delaysHandover() || !build.leader.IsHandoverPending()) && !build.mustYield(build.step)
-}
-
-// commitCheckpoint records the progress while later pieces run, and reports whether the build is still the next step.
-func (build *volumeBuild) commitCheckpoint(ctx context.Context) (more bool, err error) {
-	if piece := build.takeProgress(); piece != nil {
-		// The outcome must be known even if the step is interrupted, because the step ends with another swap.
-		err = metadata.UpdateLocally(context.WithoutCancel(ctx), build.leader, "", func(transaction *tablet.Transaction) error {
-			return metadata.SwapVolume(transaction, build.state.VersionedVolume, statemachine.ApplyBuild(&build.state.Volume, nil, piece))
-		})
-		if err != nil {
-			return false, err
-		}
-	}
-	state, err := build.readVolumeState(context.WithoutCancel(ctx), build.state.ID)
-	if err != nil {
-		return false, err
-	}
-	// The started pieces count only for the operation that they were started for.
-	if state.Operation == nil || state.ShardCount != build.state.ShardCount {
-		return false, errkind.Conflict.Errorf("the operation of volume %s has been replaced", state.ID)
-	}
-	if build.state = state; !build.decideAgain() {
-		return false, nil
-	}
-	// The next step repeats a lease that fails, and handles its error.
-	_, err = build.reserveSpace(ctx)
-	return err == nil, nil
-}
-
-// reserveSpace leases the whole size of each pending shard on its node, which is the only place where the builds
+// reserveSpace leases the whole size of each target on its node, which is the only place where the builds
 // of all tablets meet. All take their leases in the order of node IDs, so one of two competing builds gets them all.
-func (runner *stepRunner) reserveSpace(ctx context.Context) (failedNode topology.NodeID, err error) {
+func (c *controller) reserveSpace(ctx context.Context, state metadata.VolumeState, clusterMap *cluster.Map) (failedNode topology.NodeID, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	volume := &runner.state.Volume
-	for _, entry := range slices.SortedFunc(slices.Values(volume.Operation.Pending), func(a, b metadata.Shard) int { return cmp.Compare(a.Node, b.Node) }) {
-		location := runner.environment.Map.LocateShard(volume, entry)
-		use := statemachine.GetSpaceUse(&runner.state, volume.Operation, entry.Node)
-		if err := runner.storage.ReserveSpace(ctx, location, use, runner.state.Usage.GetStoredBytes(entry.Role)); err != nil {
+	for _, entry := range slices.SortedStableFunc(slices.Values(state.ListBuildTargets()), func(a, b metadata.Shard) int { return cmp.Compare(a.Node, b.Node) }) {
+		use := statemachine.GetSpaceUse(&state, state.Operation, entry.Node)
+		if err := c.storage.ReserveSpace(ctx, clusterMap.LocateShard(&state.Volume, entry), use, state.Usage.GetStoredBytes(entry.Role)); err != nil {
 			return entry.Node, err
 		}
 	}
@@ -233,13 +303,18 @@ func (runner *stepRunner) reserveSpace(ctx context.Context) (failedNode topology
 }
 
 // failBuild aborts the operation if failedNode, which may be 0, has no space, so that its other targets get theirs back.
+// A node that has not answered has not refused anything.
 func (runner *stepRunner) failBuild(next *metadata.Volume, failedNode topology.NodeID, cause error) stepResult {
 	switch {
 	case failedNode == 0 || errors.Is(cause, context.Canceled) || errors.Is(cause, storage.ErrObsoleteLeader):
+	case errors.Is(cause, rpc.ErrTransport) || errors.Is(cause, health.ErrUnreachable):
 	case errors.Is(cause, errkind.NoSpace):
 		cause = fmt.Errorf("no space: node %s: %w", runner.environment.Map.Nodes[failedNode].Name, cause)
-		// A node that is full for conversion still has the reserve for repair.
-		if next.Operation.Class == qos.ClassRepair {
+		if len(next.ListBuildTargets()) > len(next.Operation.Pending) {
+			// The repair may fit without the shards of the suspended conversion.
+			next.Suspended = nil
+		} else if next.Operation.Class == qos.ClassRepair {
+			// A node that is full for conversion still has the reserve for repair.
 			runner.recordWriteFailure(failedNode, writeFailureLimit, cause)
 		}
 		next.Operation = nil
@@ -247,13 +322,4 @@ func (runner *stepRunner) failBuild(next *metadata.Volume, failedNode topology.N
 		runner.recordWriteFailure(failedNode, 1, cause)
 	}
 	return stepResult{next: next, err: cause}
-}
-
-func getPieceBlocks(clusterMap *cluster.Map, operation *metadata.Operation) int64 {
-	share := clusterMap.Settings.ConversionCap
-	if operation.Class == qos.ClassRepair {
-		share = clusterMap.Settings.RepairCap
-	}
-	bytesPerSecond := share * float64(clusterMap.Nodes[operation.Pending[0].Node].LinkBandwidth)
-	return min(max(int64(bytesPerSecond*pieceDuration.Seconds())/shard.BlockSize, minPieceBlocks), storage.MaxPieceBlocks)
 }

@@ -105,7 +105,7 @@ func TestUnconfirmedLeaderDestroysNothing(t *testing.T) {
 		_, err = runner.auditShards(t.Context())
 		require.ErrorIs(t, err, expectedError)
 		require.ErrorIs(t, runner.punchFreedRows(t.Context()).err, expectedError)
-		require.ErrorIs(t, runner.buildShards(t.Context()).err, expectedError)
+		require.ErrorIs(t, runner.buildShards(t.Context(), t.Context()).err, expectedError)
 		_, err = c.selectConfirmedOrphans(t.Context(), orphanQuery{Shards: []shard.ID{id}})
 		require.ErrorIs(t, err, expectedError)
 		require.ErrorIs(t, c.lineage.extendLineage(t.Context(), []topology.Peer{{ID: 1}}, nil), expectedError)

@@ -69,7 +69,7 @@ func (c *controller) planRebalance(ctx context.Context, request RebalanceRequest
 		if step, byteCount := planner.PlanMove(entry.state); !step.IsIdle() {
 			plan.Planned.addVolume(entry.state.ID, entry.explainWait(step))
 			if plan.PlannedBytes += byteCount; !isDryRun && step.Action == statemachine.Begin && environment.Map.Rebalance.IsRunning() {
-				runners = append(runners, &stepRunner{c, entry.state, environment, step})
+				runners = append(runners, &stepRunner{controller: c, state: entry.state, environment: environment, step: step})
 			}
 		}
 	})

@@ -30,8 +30,8 @@ const (
 	scrubIdleFactor = 9
 )
 
-// getWorkerLimit returns the number of volumes on which class works at once in one tablet. The nodes admit the
-// pieces of builds, so the limit only has to give each node several volumes to choose from.
+// getWorkerLimit returns the number of volumes on which class works at once in one tablet. The nodes queue the
+// jobs of builds, so the limit only has to give each node several volumes to choose from.
 func getWorkerLimit(clusterMap *cluster.Map, class qos.Class) int {
 	switch class {
 	case qos.ClassRepair, qos.ClassConversion:
@@ -101,9 +101,8 @@ func (c *controller) runScheduler(ctx context.Context) {
 	}
 }
 
-// interruptStaleSteps cancels the steps that may be waiting for a node that has gone down, unless they are builds
-// that can do without it, and the conversion builds that the policy no longer asks for. A pause lets the started
-// pieces finish, because their bytes would otherwise move twice.
+// interruptStaleSteps cancels the steps that may be waiting for a node that has gone down. A build follows the map itself
+// once it has its leases, and is cancelled only if its operation ends.
 func (c *controller) interruptStaleSteps(clusterMap *cluster.Map) {
 	environment := c.getEnvironment(clusterMap)
 	c.mutex.Lock()
@@ -115,10 +114,7 @@ func (c *controller) interruptStaleSteps(clusterMap *cluster.Map) {
 		hasNodeFailed := slices.ContainsFunc(running.state.ListAllShards(), func(entry metadata.Shard) bool {
 			return running.decidedIn.Nodes[entry.Node].State == cluster.NodeUp && clusterMap.Nodes[entry.Node].State != cluster.NodeUp
 		})
-		isBuild := running.step.Action == statemachine.Build
-		isObsolete := isBuild && running.step.Class == qos.ClassConversion &&
-			clusterMap.GetTargetProfile(&running.state.Volume) != running.state.Operation.Profile
-		if isObsolete || hasNodeFailed && (!isBuild || statemachine.Decide(running.state, environment).Action != statemachine.Build) {
+		if hasNodeFailed && (running.step.Action != statemachine.Build || statemachine.Decide(running.state, environment).Action == statemachine.Abort) {
 			running.cancelStep()
 		}
 	}
@@ -237,11 +233,12 @@ func (c *controller) runNextStep(ctx context.Context, id shard.VolumeID, running
 	stepCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c.mutex.Lock()
+	followsBegin := running.step.Action == statemachine.Begin && running.state.ShardCount < state.ShardCount
 	running.cancelStep, running.state, running.step, running.decidedIn = cancel, state, step, environment.Map
 	c.mutex.Unlock()
 	c.interruptStaleSteps(c.cluster.GetMap())
 
-	runner := &stepRunner{c, state, environment, step}
+	runner := &stepRunner{c, state, environment, step, followsBegin}
 	if isPaced(step, environment.Map) {
 		if err := c.limits.waveFanOuts.Wait(stepCtx); err != nil || !runner.refreshStep(c.getEnvironment(c.cluster.GetMap())) {
 			return true, 0, err

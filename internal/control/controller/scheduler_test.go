@@ -47,7 +47,7 @@ func runStepsUntil(t *testing.T, state metadata.VolumeState, environment statema
 		case lastAction:
 			return steps
 		case statemachine.Build:
-			state.Volume = *statemachine.ApplyBuild(&state.Volume, nil, &metadata.RowBatch{IsLast: true, EndBlock: 256})
+			state.Volume = *statemachine.ApplyBuild(&state.Volume, nil, metadata.BuildProgress{IsComplete: true})
 		default:
 			require.NotNil(t, step.Next, "step %d is %s, expected %s first", len(steps), step.Action, lastAction)
 			state.Volume = *step.Next

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"restripe/internal/base/errkind"
-	"restripe/internal/base/qos"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -22,9 +21,9 @@ import (
 const (
 	scrubBatchBlocks = 24 * storage.MaxPieceBlocks
 	punchBatchRows   = 1024
-	// transferTimeout and callTimeout end steps that wait for a hung disk on a node that is still up.
-	transferTimeout = 30 * time.Minute
-	callTimeout     = time.Minute
+	// These timeouts end steps of bounded size that wait for a hung disk on a node that is still up. A build has none.
+	scrubBatchTimeout = 30 * time.Minute
+	callTimeout       = time.Minute
 )
 
 // stepRunner performs the I/O of one step.
@@ -33,6 +32,8 @@ type stepRunner struct {
 	state       metadata.VolumeState
 	environment statemachine.Environment
 	step        statemachine.Step
+	// followsBegin is true if the worker's previous step began the operation, so that no other leader has submitted jobs.
+	followsBegin bool
 }
 
 // stepResult is what a step leaves to be committed. A step that has failed may still have learned something.
@@ -42,24 +43,11 @@ type stepResult struct {
 	err         error
 }
 
-// delaysHandover holds for a build, because a new leader would move the bytes of its started pieces again. A repair
-// accepts that, and so never waits for a handover that a slow conversion delays.
-func (runner *stepRunner) delaysHandover() bool {
-	return runner.step.Action == statemachine.Build && runner.step.Class != qos.ClassRepair
-}
-
 // runStep does the step's I/O under stepCtx, then swaps the record, and only then deletes the files that
 // the new record no longer lists.
 func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
-	if runner.delaysHandover() {
-		release, err := runner.leader.DelayHandover(stepCtx)
-		if err != nil {
-			return err
-		}
-		defer release()
-	}
 	volume := &runner.state.Volume
-	result := runner.performIO(stepCtx)
+	result := runner.performIO(ctx, stepCtx)
 	if result.next == nil && runner.step.Action != statemachine.Delete {
 		return result.err
 	}
@@ -108,12 +96,10 @@ func (runner *stepRunner) recordConversion(transaction *tablet.Transaction, next
 	return metadata.RecordConversion(transaction, runner.environment.Map.Wave.ID, state.GetOperationTotals())
 }
 
-func (runner *stepRunner) performIO(ctx context.Context) stepResult {
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
-	defer cancel()
+func (runner *stepRunner) performIO(termCtx, ctx context.Context) stepResult {
 	switch runner.step.Action {
 	case statemachine.Build:
-		return runner.buildShards(ctx)
+		return runner.buildShards(termCtx, ctx)
 	case statemachine.Audit:
 		findings, err := runner.auditShards(ctx)
 		return stepResult{next: statemachine.ApplyAudit(&runner.state.Volume, runner.environment, findings), err: err}
@@ -225,6 +211,8 @@ func (runner *stepRunner) listLiveRows(ctx context.Context, startBlock, maxBlock
 }
 
 func (runner *stepRunner) scrubBatch(ctx context.Context) stepResult {
+	ctx, cancel := context.WithTimeout(ctx, scrubBatchTimeout)
+	defer cancel()
 	volume := &runner.state.Volume
 	batch, err := runner.listLiveRows(ctx, statemachine.GetScrubProgress(volume, runner.environment).NextBlock, scrubBatchBlocks)
 	if err != nil {

@@ -42,6 +42,9 @@ func applyDamage(volume *metadata.Volume, findings Findings) *metadata.Volume {
 func commitOperation(volume *metadata.Volume) *metadata.Volume {
 	next := volume.CloneVolume()
 	operation := next.Operation
+	for _, entry := range volume.ListBuildTargets() {
+		next.UpdateShard(entry.Number, func(built *metadata.Shard) { built.IsUnbuilt = false })
+	}
 	next.Shards, next.Retiring, next.Operation = operation.Pending, nil, nil
 	for _, entry := range volume.ListCommittedShards() {
 		if slices.Contains(operation.Kept, entry.Number) {
@@ -63,13 +66,10 @@ func commitOperation(volume *metadata.Volume) *metadata.Volume {
 	return &next
 }
 
-// ApplyBuild records the damage that a build met and, if batch is not nil, that its rows are durable.
-func ApplyBuild(volume *metadata.Volume, findings Findings, batch *metadata.RowBatch) *metadata.Volume {
+// ApplyBuild records the damage that a build met, and its progress.
+func ApplyBuild(volume *metadata.Volume, findings Findings, progress metadata.BuildProgress) *metadata.Volume {
 	next := applyDamage(volume, findings)
-	if batch != nil {
-		next.Operation.NextBlock, next.Operation.IsBuilt = batch.EndBlock, batch.IsLast
-		next.Operation.CountBuiltRows(batch.Rows)
-	}
+	next.Operation.AddProgress(progress)
 	return next
 }
 
@@ -97,11 +97,12 @@ func ApplyRetire(volume *metadata.Volume, environment Environment, findings Find
 	return next
 }
 
-// ApplyPunch leaves the shards that missed a punch to their next audit.
+// ApplyPunch leaves the shards that missed a punch to their next audit, and also the pending ones, to which a job of an
+// earlier leader may still write the freed rows.
 func ApplyPunch(volume *metadata.Volume, findings Findings) *metadata.Volume {
-	next := volume.CloneVolume()
+	next, committed := volume.CloneVolume(), volume.ListCommittedShards()
 	for _, entry := range volume.ListAllShards() {
-		if findings[entry.Number] != Confirmed {
+		if findings[entry.Number] != Confirmed || !slices.Contains(committed, entry) {
 			next.UpdateShard(entry.Number, func(missed *metadata.Shard) { missed.IsTrimmed = false })
 		}
 	}

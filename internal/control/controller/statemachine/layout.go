@@ -67,9 +67,7 @@ func (d *decision) newPlacementRequest(class qos.Class, profile erasure.Profile,
 	request := placement.Request{
 		DataSlots: d.Code.DataSlots, Profile: profile, Current: slots, Random: rand.New(rand.NewPCG(uint64(d.ID), d.Version)),
 	}
-	slotBytes := d.Usage.GetStoredBytes(slices.DeleteFunc(d.Code.ListRoles(profile), func(role erasure.Role) bool {
-		return d.Code.GetSlot(role) != d.Code.DataSlots
-	})...)
+	slotBytes := d.getSlotBytes(d.Code.DataSlots, profile)
 	request.Candidates = make([]placement.Node, 0, len(d.Map.Nodes))
 	for id, node := range d.Map.Nodes {
 		candidate := node.GetPlacementNode()
@@ -260,10 +258,7 @@ func (d *decision) beginOperation(class qos.Class, profile erasure.Profile, slot
 			isUnchanged = isUnchanged && slices.Contains(d.Shards, kept)
 			continue
 		}
-		operation.Pending = append(operation.Pending, metadata.Shard{
-			Number: next.ShardCount, Role: role, Node: node, AuditedEpoch: d.Map.Nodes[node].Epoch, IsTrimmed: true,
-		})
-		next.ShardCount, isUnchanged = next.ShardCount+1, false
+		operation.Pending, isUnchanged = append(operation.Pending, d.newPendingShard(&next, role, node)), false
 	}
 	if isUnchanged {
 		return Step{}
@@ -271,11 +266,19 @@ func (d *decision) beginOperation(class qos.Class, profile erasure.Profile, slot
 	operation.IsBuilt, next.Operation = len(operation.Pending) == 0, operation
 	if class == qos.ClassConversion {
 		resumeConversion(&next)
+	} else {
+		d.replaceLostTargets(&next, slots)
 	}
 	if obstacle := d.checkPendingShards(operation); obstacle.Reason != "" {
 		return obstacle
 	}
 	return Step{Action: Begin, Class: class, Next: &next}
+}
+
+// newPendingShard issues the next shard number of next.
+func (d *decision) newPendingShard(next *metadata.Volume, role erasure.Role, node topology.NodeID) metadata.Shard {
+	next.ShardCount++
+	return metadata.Shard{Number: next.ShardCount - 1, Role: role, Node: node, AuditedEpoch: d.Map.Nodes[node].Epoch, IsTrimmed: true}
 }
 
 // findReusableShard keeps a damaged shard only if this operation is not the one to rebuild it.
@@ -300,7 +303,7 @@ func (d *decision) checkPendingShards(operation *metadata.Operation) Step {
 	requiredBytes := map[topology.NodeID]int64{}
 	for _, entry := range operation.Pending {
 		// A resumed build holds part of its space already, and its lease asks for the rest.
-		if operation.NextBlock == 0 {
+		if len(operation.ListBuiltSpans()) == 0 {
 			requiredBytes[entry.Node] += d.Usage.GetStoredBytes(entry.Role)
 		}
 		name, use := d.getNodeName(entry.Node), GetSpaceUse(&d.VolumeState, operation, entry.Node)

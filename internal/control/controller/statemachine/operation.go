@@ -4,9 +4,12 @@ import (
 	"slices"
 
 	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/placement"
+	"restripe/internal/shard"
 )
 
 // hasFailedTarget is false for a target that has only restarted: an audit precedes the commit. A conversion also
@@ -27,10 +30,23 @@ func (d *decision) isObsolete(operation *metadata.Operation) bool {
 	return operation.Class == qos.ClassConversion && (d.Map.GetTargetProfile(&d.Volume) != operation.Profile || d.Profile == operation.Profile)
 }
 
+// isUseless is false for a conversion whose failed targets are all lost and about to be repaired; see replaceLostTargets.
+func (d *decision) isUseless(operation *metadata.Operation) bool {
+	if d.isObsolete(operation) {
+		return true
+	}
+	if !d.hasFailedTarget(operation) {
+		return false
+	}
+	survivors := *operation
+	survivors.Pending = filterShards(operation.Pending, func(entry metadata.Shard) bool { return !d.Map.Nodes[entry.Node].State.IsGone() })
+	return operation.Class != qos.ClassConversion || d.hasFailedTarget(&survivors) || d.decideRepair().Action == Wait
+}
+
 // decideAbort ends an operation that cannot or need not finish, and suspends a conversion that is preempted.
 func (d *decision) decideAbort() Step {
 	operation := d.Operation
-	isUseless := d.hasFailedTarget(operation) || d.isObsolete(operation)
+	isUseless := d.isUseless(operation)
 	if !isUseless && !d.isPreempted(operation) {
 		return Step{}
 	}
@@ -40,7 +56,7 @@ func (d *decision) decideAbort() Step {
 // abortOperation returns the record without its operation. With maySuspend, a conversion keeps what it has built.
 func (d *decision) abortOperation(maySuspend bool) metadata.Volume {
 	next := d.CloneVolume()
-	if maySuspend && d.Operation.Class == qos.ClassConversion && d.Operation.NextBlock > 0 {
+	if maySuspend && d.Operation.Class == qos.ClassConversion && len(d.Operation.ListBuiltSpans()) > 0 {
 		next.Suspended = next.Operation
 	}
 	next.Operation = nil
@@ -54,7 +70,7 @@ func (d *decision) isPaused(operation *metadata.Operation) bool {
 
 // decideDiscard drops a suspended conversion that will not be resumed.
 func (d *decision) decideDiscard() Step {
-	if d.Suspended == nil || !d.hasFailedTarget(d.Suspended) && !d.isObsolete(d.Suspended) {
+	if d.Suspended == nil || !d.isUseless(d.Suspended) {
 		return Step{}
 	}
 	next := d.CloneVolume()
@@ -62,14 +78,54 @@ func (d *decision) decideDiscard() Step {
 	return Step{Action: Abort, Next: &next}
 }
 
+// replaceLostTargets follows the beginning of any other operation than a conversion. It moves each lost target of the
+// suspended conversion to the node on which a repair rebuilds its slot. The repair reads every input of that target in
+// any case, so it builds the target too, and what the conversion has built on the other nodes stays valid.
+func (d *decision) replaceLostTargets(next *metadata.Volume, slots []placement.Node) {
+	if next.Suspended == nil {
+		return
+	}
+	for index, entry := range next.Suspended.Pending {
+		if !entry.IsUnbuilt && !d.Map.Nodes[entry.Node].State.IsGone() {
+			continue
+		}
+		slot := d.Code.GetSlot(entry.Role)
+		if next.Operation.Profile != d.Profile || slot >= len(slots) {
+			next.Suspended = nil
+			return
+		}
+		node := topology.NodeID(slots[slot].ID)
+		if !slices.ContainsFunc(next.Operation.Pending, func(pending metadata.Shard) bool { return pending.Node == node }) ||
+			d.Map.Nodes[node].GetFreeBytes(shard.GrowthUse) < d.getSlotBytes(slot, d.Profile, next.Suspended.Profile) {
+			next.Suspended = nil
+			return
+		}
+		next.Suspended.Pending[index] = d.newPendingShard(next, entry.Role, node)
+		next.Suspended.Pending[index].IsUnbuilt = true
+	}
+}
+
+// getSlotBytes returns the size of the shards that a slot has under any of profiles.
+func (d *decision) getSlotBytes(slot int, profiles ...erasure.Profile) int64 {
+	var roles []erasure.Role
+	for _, profile := range profiles {
+		for _, role := range d.Code.ListRoles(profile) {
+			if d.Code.GetSlot(role) == slot && !slices.Contains(roles, role) {
+				roles = append(roles, role)
+			}
+		}
+	}
+	return d.Usage.GetStoredBytes(roles...)
+}
+
 // resumeConversion gives the new operation of next the shards and the progress of the suspended one, if both
 // build the same roles on the same nodes. Otherwise the suspended shards are dropped.
 func resumeConversion(next *metadata.Volume) {
 	operation, suspended := next.Operation, next.Suspended
-	isSameTarget := func(a, b metadata.Shard) bool { return a.Role == b.Role && a.Node == b.Node }
+	isSameTarget := func(a, b metadata.Shard) bool { return a.Role == b.Role && a.Node == b.Node && !b.IsUnbuilt }
 	if suspended != nil && slices.EqualFunc(operation.Pending, suspended.Pending, isSameTarget) {
 		operation.Pending, operation.NextBlock, operation.IsBuilt = suspended.Pending, suspended.NextBlock, suspended.IsBuilt
-		operation.BuiltBlocks = suspended.BuiltBlocks
+		operation.BuiltBlocks, operation.LaterSpans = suspended.BuiltBlocks, suspended.LaterSpans
 	}
 	next.Suspended = nil
 }
@@ -86,7 +142,7 @@ func (d *decision) decideProgress() Step {
 		if obstacle := d.checkSources(operation); obstacle.Reason != "" {
 			return obstacle
 		}
-		return Step{Action: Build, Class: operation.Class, IsMove: operation.IsMove(), Shards: operation.Pending}
+		return Step{Action: Build, Class: operation.Class, IsMove: operation.IsMove(), Shards: d.ListBuildTargets()}
 	}
 	// A target that has restarted may have come back with an old disk.
 	if restarted := filterShards(operation.Pending, d.isUnhealthy); len(restarted) > 0 {

@@ -11,6 +11,7 @@ import (
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/shard"
 )
 
 const (
@@ -215,10 +216,11 @@ func (w *worker) buildBatch() *metadata.Volume {
 			isBuilt = isBuilt && isWritten
 		}
 	}
+	span := shard.Range{Start: volume.Operation.NextBlock, Count: batch.EndBlock - volume.Operation.NextBlock}
 	if !isBuilt {
-		return statemachine.ApplyBuild(volume, findings, nil)
+		return statemachine.ApplyBuild(volume, findings, metadata.BuildProgress{})
 	}
-	return statemachine.ApplyBuild(volume, findings, &batch)
+	return statemachine.ApplyBuild(volume, findings, metadata.BuildProgress{Spans: shard.Ranges{}.AppendRange(span), IsComplete: batch.IsLast})
 }
 
 // sweepNodes deletes the files that the record has issued and dropped.

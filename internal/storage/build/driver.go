@@ -1,0 +1,364 @@
+package build
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"restripe/internal/base/clock"
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
+	"restripe/internal/shard"
+)
+
+const (
+	// A job gets half of its even share of the unassigned blocks, from minJobBlocks to maxJobBatches. The first jobs of a
+	// large volume are thus long sequential runs, and the last ones end together.
+	minJobBlocks  = 128
+	maxJobBatches = 64
+	// A volume with fewer builders than minJobCount gives each several jobs, so that its reads overlap its writes.
+	minJobCount = 8
+	// retryInterval separates the calls for one job to a node that does not answer.
+	retryInterval = 500 * time.Millisecond
+	// answerTimeout gives up a job whose node the leader cannot reach, although the node counts as up.
+	answerTimeout = time.Minute
+	// cancelTimeout bounds how long an operation that ends waits for the last progress of its jobs.
+	cancelTimeout = time.Second
+)
+
+// Nodes calls the Queue of storage nodes for one build.
+type Nodes interface {
+	// PollJob first submits job, unless it is nil.
+	PollJob(ctx context.Context, node topology.NodeID, id JobID, job *Job) (Status, error)
+	ShortenJob(ctx context.Context, node topology.NodeID, id JobID, command Command) (Status, error)
+	ListJobs(ctx context.Context, node topology.NodeID, key Key) ([]Status, error)
+}
+
+// Plan is what a Driver builds.
+type Plan struct {
+	Key Key
+	// Job covers the whole build. Its Priority is ignored.
+	Job
+	// Built holds the parts of Span that are durable already.
+	Built shard.Ranges
+	// FormerBuilders may hold jobs that an earlier driver has submitted.
+	FormerBuilders []topology.NodeID
+}
+
+// Policy is what a Driver does now. It follows from the cluster map.
+type Policy struct {
+	// Builders receive new jobs. Without builders, the running jobs are stopped.
+	Builders []topology.NodeID
+	// DownNodes keep their jobs while the builders have other work. Then what those jobs have not reported is assigned again.
+	DownNodes []topology.NodeID
+	// GetPriority takes the share of the build's blocks that no job has been given.
+	GetPriority func(unassignedShare float64) float64
+}
+
+// Driver keeps one job queued at each builder of a volume, and gives a builder the next range when it has finished one.
+// Once all ranges are assigned, such a builder takes over half of the longest job. Blocks therefore flow to the nodes
+// with the shortest queues, although no leader knows the jobs of other tablets.
+//
+// Only one goroutine may call its methods. Two jobs may overlap, because both write the same bytes.
+type Driver struct {
+	nodes Nodes
+	plan  Plan
+	// ctx ends the calls of the driver, and not its jobs.
+	ctx      context.Context
+	endCalls context.CancelFunc
+	calls    sync.WaitGroup
+	events   chan func()
+	policy   Policy
+	// built only grows, and holds plan.Built and what jobs have reported.
+	built shard.Ranges
+	// jobs holds the unfinished jobs.
+	jobs []*trackedJob
+	// unlisted holds the former builders that have not listed their jobs. No job is submitted before it is empty.
+	unlisted []topology.NodeID
+	// idle holds, the latest last, the nodes that have finished a job by building blocks, and have had none since.
+	idle    []topology.NodeID
+	reports []Report
+}
+
+type trackedJob struct {
+	node     topology.NodeID
+	status   Status
+	ctx      context.Context
+	endCalls context.CancelFunc
+	// command is the last one that was sent. It returns to 0 when a Halve has gained blocks.
+	command   Command
+	isHalving bool
+}
+
+// NewDriver returns a driver that has to be closed. It submits no job before its first policy.
+func NewDriver(ctx context.Context, nodes Nodes, plan Plan) *Driver {
+	d := &Driver{nodes: nodes, plan: plan, events: make(chan func()), built: plan.Built, unlisted: slices.Clone(plan.FormerBuilders)}
+	d.ctx, d.endCalls = context.WithCancel(ctx)
+	for _, node := range plan.FormerBuilders {
+		d.calls.Go(func() { d.adoptJobs(node) })
+	}
+	return d
+}
+
+// Close leaves the unfinished jobs running.
+func (d *Driver) Close() {
+	d.endCalls()
+	d.calls.Wait()
+}
+
+// GetEvents returns the channel of the results of calls. The owner of the driver passes each to HandleEvent.
+func (d *Driver) GetEvents() <-chan func() { return d.events }
+
+// HandleEvent applies the result of a call, and submits the jobs that it allows.
+func (d *Driver) HandleEvent(applyResult func()) {
+	applyResult()
+	d.scheduleJobs()
+}
+
+// SetPolicy replaces the policy.
+func (d *Driver) SetPolicy(policy Policy) {
+	d.policy = policy
+	d.scheduleJobs()
+}
+
+// GetBuiltSpans returns the parts of the span whose live blocks are durable in all targets.
+func (d *Driver) GetBuiltSpans() shard.Ranges { return d.built }
+
+// GetReports returns the batches that have failed or met a corrupt source. After the first, the driver stops its jobs.
+func (d *Driver) GetReports() []Report { return d.reports }
+
+// IsStopping reports whether the driver only waits for the batches that have started.
+func (d *Driver) IsStopping() bool { return len(d.policy.Builders) == 0 || len(d.reports) > 0 }
+
+// IsFinished reports whether the span is built, or the driver has stopped all jobs.
+func (d *Driver) IsFinished() bool {
+	return len(d.jobs) == 0 && len(d.unlisted) == 0
+}
+
+// CancelJobs interrupts all jobs, and collects the progress of the nodes that answer within cancelTimeout.
+func (d *Driver) CancelJobs() {
+	d.policy.Builders, d.unlisted = nil, nil
+	timeout := time.After(cancelTimeout)
+	for len(d.jobs) > 0 {
+		for _, job := range d.jobs {
+			d.sendCommand(job, Cancel)
+		}
+		select {
+		case event := <-d.events:
+			d.HandleEvent(event)
+		case <-timeout:
+			return
+		}
+	}
+}
+
+func (d *Driver) postEvent(applyResult func()) {
+	select {
+	case d.events <- applyResult:
+	case <-d.ctx.Done():
+	}
+}
+
+// retryCall repeats call until it succeeds, fails for good, or has had no answer for answerTimeout.
+func retryCall[Result any](ctx context.Context, call func(context.Context) (Result, error)) (Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	for {
+		result, err := call(ctx)
+		if !errors.Is(err, errkind.Unavailable) || clock.Sleep(ctx, retryInterval) != nil {
+			return result, err
+		}
+	}
+}
+
+// adoptJobs loses nothing but the node's progress if it gets no answer.
+func (d *Driver) adoptJobs(node topology.NodeID) {
+	statuses, _ := retryCall(d.ctx, func(ctx context.Context) ([]Status, error) { return d.nodes.ListJobs(ctx, node, d.plan.Key) })
+	d.postEvent(func() {
+		d.unlisted = slices.DeleteFunc(d.unlisted, func(other topology.NodeID) bool { return other == node })
+		for _, status := range statuses {
+			// An old failure would otherwise end every later driver. If its cause remains, a new job meets it again.
+			d.recordProgress(status)
+			if !status.IsFinished && !slices.ContainsFunc(d.jobs, func(job *trackedJob) bool { return job.status.ID == status.ID }) {
+				d.trackJob(node, status, nil)
+			}
+		}
+	})
+}
+
+func (d *Driver) trackJob(node topology.NodeID, status Status, submission *Job) {
+	job := &trackedJob{node: node, status: status}
+	job.ctx, job.endCalls = context.WithCancel(d.ctx)
+	d.jobs = append(d.jobs, job)
+	d.calls.Go(func() {
+		for job.ctx.Err() == nil {
+			polled, err := retryCall(job.ctx, func(ctx context.Context) (Status, error) { return d.nodes.PollJob(ctx, node, status.ID, submission) })
+			if err != nil {
+				d.postEvent(func() { d.failJob(job, err) })
+				return
+			}
+			d.postEvent(func() { d.recordStatus(job, polled) })
+			if polled.IsFinished {
+				return
+			}
+			submission = nil
+		}
+	})
+}
+
+// failJob reports no failure for a job that its node has lost in a restart.
+func (d *Driver) failJob(job *trackedJob, cause error) {
+	if slices.Contains(d.jobs, job) && !errors.Is(cause, errkind.NotFound) && !d.isDown(job.node) {
+		d.reports = append(d.reports, Report{Failure: errkind.EncodeError(errkind.Unavailable.Errorf("poll a job on node %s: %w", job.node, cause))})
+	}
+	d.removeJob(job)
+}
+
+func (d *Driver) removeJob(job *trackedJob) {
+	d.jobs = slices.DeleteFunc(d.jobs, func(other *trackedJob) bool { return other == job })
+	// The poll of a finished job is about to return, and its connection stays usable if it is not interrupted.
+	time.AfterFunc(cancelTimeout, job.endCalls)
+}
+
+func (d *Driver) recordProgress(status Status) {
+	if status.NextBlock > status.StartBlock {
+		d.built = d.built.AddRanges(shard.NewRanges(status.StartBlock, status.NextBlock-status.StartBlock))
+	}
+}
+
+// recordStatus accepts the statuses of a job in any order.
+func (d *Driver) recordStatus(job *trackedJob, status Status) {
+	d.recordProgress(status)
+	if !slices.Contains(d.jobs, job) {
+		return
+	}
+	job.status.NextBlock, job.status.EndBlock = max(job.status.NextBlock, status.NextBlock), min(job.status.EndBlock, status.EndBlock)
+	if !status.IsFinished {
+		return
+	}
+	d.removeJob(job)
+	if status.Report != nil {
+		d.reports = append(d.reports, *status.Report)
+	}
+	if status.NextBlock > status.StartBlock {
+		d.idle = append(d.idle, job.node)
+	}
+}
+
+// sendCommand repeats a command that has overtaken the submission of its job.
+func (d *Driver) sendCommand(job *trackedJob, command Command) {
+	if job.command >= command {
+		return
+	}
+	job.command, job.isHalving = command, command == Halve
+	id, endBlock := job.status.ID, job.status.EndBlock
+	d.calls.Go(func() {
+		for {
+			status, err := d.nodes.ShortenJob(job.ctx, job.node, id, command)
+			if err == nil {
+				d.postEvent(func() {
+					job.isHalving = false
+					if job.command == Halve && status.EndBlock < endBlock {
+						job.command = 0
+					}
+					d.recordStatus(job, status)
+				})
+				return
+			}
+			if clock.Sleep(job.ctx, retryInterval) != nil {
+				return
+			}
+		}
+	})
+}
+
+func (job *trackedJob) getRemainingSpan() shard.Range {
+	return shard.Range{Start: job.status.NextBlock, Count: job.status.EndBlock - job.status.NextBlock}
+}
+
+func (d *Driver) isDown(node topology.NodeID) bool { return slices.Contains(d.policy.DownNodes, node) }
+
+func (d *Driver) scheduleJobs() {
+	d.unlisted = slices.DeleteFunc(d.unlisted, d.isDown)
+	for _, job := range slices.Clone(d.jobs) {
+		if d.isDown(job.node) && (d.IsStopping() || len(d.listUnassignedSpans()) == 0) {
+			// The command waits for the node's return, for as long as the driver runs.
+			d.sendCommand(job, Cancel)
+			d.jobs = slices.DeleteFunc(d.jobs, func(other *trackedJob) bool { return other == job })
+		} else if d.IsStopping() {
+			d.sendCommand(job, Stop)
+		}
+	}
+	if d.IsStopping() || len(d.unlisted) > 0 {
+		return
+	}
+	d.idle = slices.DeleteFunc(d.idle, func(node topology.NodeID) bool { return !slices.Contains(d.policy.Builders, node) })
+	for unassigned := d.listUnassignedSpans(); len(unassigned) > 0; unassigned = d.listUnassignedSpans() {
+		node, exists := d.takeBuilder()
+		if !exists {
+			return
+		}
+		d.submitJob(node, unassigned)
+	}
+	if slices.ContainsFunc(d.jobs, func(job *trackedJob) bool { return d.isDown(job.node) }) {
+		d.scheduleJobs()
+	}
+	d.halveJobs()
+}
+
+func (d *Driver) listUnassignedSpans() shard.Ranges {
+	unassigned := shard.Ranges{d.plan.Span}.SubtractRanges(d.built)
+	for _, job := range d.jobs {
+		unassigned = unassigned.SubtractRanges(shard.Ranges{}.AppendRange(job.getRemainingSpan()))
+	}
+	return unassigned
+}
+
+func (d *Driver) getJobsPerBuilder() int {
+	return min(max(1, minJobCount/len(d.policy.Builders)), maxLoad/batchLoad)
+}
+
+// takeBuilder prefers a node that has just finished a job, and then the builder with the fewest jobs.
+func (d *Driver) takeBuilder() (node topology.NodeID, exists bool) {
+	if last := len(d.idle) - 1; last >= 0 {
+		node, d.idle = d.idle[last], d.idle[:last]
+		return node, true
+	}
+	jobCounts := map[topology.NodeID]int{}
+	for _, job := range d.jobs {
+		jobCounts[job.node]++
+	}
+	node = slices.MinFunc(d.policy.Builders, func(a, b topology.NodeID) int { return jobCounts[a] - jobCounts[b] })
+	return node, jobCounts[node] < d.getJobsPerBuilder()
+}
+
+func (d *Driver) submitJob(node topology.NodeID, unassigned shard.Ranges) {
+	job := d.plan.Job
+	unassignedShare := float64(unassigned.CountBlocks()) / float64(job.Span.Count)
+	evenBlocks := int64(unassignedShare*float64(job.Rows.CountBlocks())) / int64(len(d.policy.Builders)*d.getJobsPerBuilder())
+	batchCount := min(max(max(evenBlocks/2, minJobBlocks)/job.BatchBlocks, 1), maxJobBatches)
+	endBlock := job.Rows.FindEnd(unassigned[0], batchCount*job.BatchBlocks)
+	job.Span = shard.Range{Start: unassigned[0].Start, Count: endBlock - unassigned[0].Start}
+	job.Rows, job.Priority = job.Rows.SelectSpan(job.Span), d.policy.GetPriority(unassignedShare)
+	id := JobID{Key: d.plan.Key, Nonce: rand.Uint64()}
+	d.trackJob(node, Status{ID: id, StartBlock: job.Span.Start, NextBlock: job.Span.Start, EndBlock: endBlock}, &job)
+}
+
+// halveJobs asks one job for blocks for each idle node. The oldest jobs are the longest, or wait in the longest queues.
+func (d *Driver) halveJobs() {
+	requiredCount := len(d.idle)
+	for _, job := range d.jobs {
+		if job.isHalving {
+			requiredCount--
+		}
+	}
+	for _, job := range d.jobs {
+		if requiredCount > 0 && job.command == 0 {
+			d.sendCommand(job, Halve)
+			requiredCount--
+		}
+	}
+}

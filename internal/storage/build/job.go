@@ -1,0 +1,98 @@
+// Package build schedules the jobs that compute the pending shards of a volume. A Driver on the leader of the volume's
+// tablet divides the volume into jobs, and a Queue on each storage node runs them. A job outlives the leader that
+// submitted it. The package moves no shard bytes. See journal/build-jobs.md.
+package build
+
+import (
+	"slices"
+	"time"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
+	"restripe/internal/shard"
+)
+
+const (
+	// PollDuration is the longest that a node holds a poll of an unfinished job.
+	PollDuration = 10 * time.Second
+	// progressTimeout fails a job that has started a batch and has not finished it. A job that waits in a queue has no timeout.
+	progressTimeout = 5 * time.Minute
+	// retentionDuration is how long a node keeps a job, finished or not, after its last poll.
+	retentionDuration = 10 * time.Minute
+)
+
+// Key names the shards that a build writes. Shard numbers are never reused, so a key never names other files.
+type Key string
+
+// NewKey returns the key of a build of targets.
+func NewKey(targets []shard.ID) (key Key) {
+	for _, id := range targets {
+		key += Key(id.String() + " ")
+	}
+	return key
+}
+
+// JobID identifies a job on its node. Nonce distinguishes the submissions of one range.
+type JobID struct {
+	_     struct{} `cbor:",toarray"`
+	Key   Key
+	Nonce uint64
+}
+
+// Job builds Rows, which hold every block of Span that was live at the submission. The live rows of a sealed volume only
+// shrink, so that stays a superset of the live blocks.
+type Job struct {
+	Class qos.Class
+	// Priority orders the jobs of one class on a node, the highest first.
+	Priority float64
+	Span     shard.Range
+	Rows     shard.RowSet
+	// BatchBlocks is the number of blocks per shard that the job reads, computes and syncs at a time.
+	BatchBlocks int64
+}
+
+// Status is the state of a job. Between two statuses of one job, NextBlock never falls and EndBlock never rises.
+type Status struct {
+	ID JobID
+	// StartBlock <= NextBlock <= EndBlock. The job's rows below NextBlock have been synced by every target.
+	StartBlock, NextBlock, EndBlock int64
+	// IsFinished means that the job will write no more. NextBlock may then be below EndBlock.
+	IsFinished bool
+	// Report, if not nil, describes the last batch, which ended the job by failing or by meeting a corrupt source.
+	Report *Report
+}
+
+// Report is the outcome of one batch.
+type Report struct {
+	// Blocks are those of the batch. If one of them has been freed since the submission, CorruptSources and Failure may
+	// be the result of a punch, and prove nothing.
+	Blocks shard.Ranges
+	// CorruptSources failed their checksums. The batch may still have succeeded without them.
+	CorruptSources []shard.ID
+	// FailedTarget is the node whose disk refused a write.
+	FailedTarget topology.NodeID
+	Failure      *errkind.Encoded
+}
+
+// AddCorruptSources ignores the shards that the report lists already.
+func (report *Report) AddCorruptSources(ids ...shard.ID) {
+	for _, id := range ids {
+		if !slices.Contains(report.CorruptSources, id) {
+			report.CorruptSources = append(report.CorruptSources, id)
+		}
+	}
+}
+
+// Command makes a job give up blocks.
+type Command uint8
+
+// The commands, in ascending order of what they give up.
+const (
+	// Halve gives up the second half of the batches that have not started, rounded up.
+	Halve Command = iota + 1
+	// Stop gives up all batches that have not started. The running batch keeps its inputs, and no longer counts as load.
+	Stop
+	// Cancel also interrupts the running batch, and finishes the job at once. A write that it has sent may still arrive.
+	Cancel
+)

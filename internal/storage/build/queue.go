@@ -1,0 +1,279 @@
+package build
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/shard"
+)
+
+// The load of a class on a node is batchLoad for each batch that it runs, plus 1 for each transfer that it serves to
+// other builders. It starts a batch only while the load is below maxLoad. A node whose link is the bottleneck of other
+// builders thus builds nothing itself, and its queued jobs move to other nodes.
+const (
+	batchLoad = 8
+	maxLoad   = 32
+)
+
+// BatchFunc builds rows, and returns once they are durable in all targets, or have failed.
+type BatchFunc func(ctx context.Context, rows shard.RowSet) Report
+
+// Queue runs the jobs of one node. The classes share nothing, so a repair never waits for a conversion.
+// The node enforces its own load, so no failure of a leader or of a call can raise it.
+type Queue struct {
+	ctx     context.Context
+	cancel  context.CancelFunc
+	batches sync.WaitGroup
+
+	mutex   sync.Mutex
+	jobs    map[JobID]*queuedJob
+	classes [qos.ClassCount]classQueue
+}
+
+type classQueue struct {
+	// waiting holds the unfinished jobs without a running batch, in the order in which they start one.
+	waiting                   []*queuedJob
+	batchCount, transferCount int
+	submissionCount           uint64
+	isPaused                  bool
+}
+
+// queuedJob is guarded by the mutex of its queue. Job.Rows holds the rows from startedBlock to status.EndBlock.
+type queuedJob struct {
+	Job
+	buildBatch BatchFunc
+	sequence   uint64
+	status     Status
+	// startedBlock is the end of the running batch, or else status.NextBlock.
+	startedBlock int64
+	// cancelBatch is not nil while a batch runs, and isCounted is true while classQueue.batchCount includes that batch.
+	cancelBatch context.CancelFunc
+	isCounted   bool
+	finished    chan struct{}
+	expiry      *time.Timer
+}
+
+// NewQueue returns an empty queue.
+func NewQueue() *Queue {
+	queue := &Queue{jobs: map[JobID]*queuedJob{}}
+	queue.ctx, queue.cancel = context.WithCancel(context.Background())
+	return queue
+}
+
+// Close cancels all jobs, and waits for their running batches.
+func (queue *Queue) Close() {
+	queue.mutex.Lock()
+	queue.cancel()
+	for _, job := range queue.jobs {
+		job.expiry.Stop()
+		queue.finishJobLocked(job)
+	}
+	queue.mutex.Unlock()
+	queue.batches.Wait()
+}
+
+// SubmitJob does nothing if the queue already has the job.
+func (queue *Queue) SubmitJob(id JobID, job Job, buildBatch BatchFunc) error {
+	if job.Class != qos.ClassRepair && job.Class != qos.ClassConversion || job.BatchBlocks < 1 || job.Span.Count < 1 {
+		return errkind.Invalid.Errorf("a job has class %d, batches of %d blocks and a span of %d blocks, expected repair or conversion and positive sizes",
+			job.Class, job.BatchBlocks, job.Span.Count)
+	}
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if queue.ctx.Err() != nil {
+		return errkind.Unavailable.Errorf("the node is stopping")
+	}
+	if queue.jobs[id] != nil {
+		return nil
+	}
+	class := &queue.classes[job.Class]
+	class.submissionCount++
+	queued := &queuedJob{
+		Job: job, buildBatch: buildBatch, sequence: class.submissionCount, startedBlock: job.Span.Start, finished: make(chan struct{}),
+		status: Status{ID: id, StartBlock: job.Span.Start, NextBlock: job.Span.Start, EndBlock: job.Span.GetEnd()},
+	}
+	queued.expiry = time.AfterFunc(retentionDuration, func() {
+		queue.mutex.Lock()
+		defer queue.mutex.Unlock()
+		queue.finishJobLocked(queued)
+		delete(queue.jobs, id)
+	})
+	queue.jobs[id] = queued
+	queue.enqueueLocked(queued)
+	return nil
+}
+
+func (queue *Queue) findJobLocked(id JobID) (*queuedJob, error) {
+	job := queue.jobs[id]
+	if job == nil {
+		return nil, errkind.NotFound.Errorf("the node has no job %x for the shards %s", id.Nonce, id.Key)
+	}
+	job.expiry.Reset(retentionDuration)
+	return job, nil
+}
+
+// PollJob returns when the job has finished, or after PollDuration. The job goes on if ctx ends.
+func (queue *Queue) PollJob(ctx context.Context, id JobID) (Status, error) {
+	queue.mutex.Lock()
+	job, err := queue.findJobLocked(id)
+	queue.mutex.Unlock()
+	if err != nil {
+		return Status{}, err
+	}
+	select {
+	case <-job.finished:
+	case <-time.After(PollDuration):
+	case <-ctx.Done():
+	}
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	return job.status, nil
+}
+
+// ListJobs returns the jobs of a build, the finished ones included.
+func (queue *Queue) ListJobs(key Key) (statuses []Status) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	for id, job := range queue.jobs {
+		if id.Key == key {
+			statuses = append(statuses, job.status)
+		}
+	}
+	return statuses
+}
+
+// ShortenJob applies command, and returns without waiting for the running batch.
+func (queue *Queue) ShortenJob(id JobID, command Command) (Status, error) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	job, err := queue.findJobLocked(id)
+	if err != nil {
+		return Status{}, err
+	}
+	var keptBlocks int64
+	if command == Halve {
+		keptBlocks = job.Rows.CountBlocks() / job.BatchBlocks / 2 * job.BatchBlocks
+	} else {
+		queue.uncountBatchLocked(job)
+	}
+	job.status.EndBlock = job.Rows.FindEnd(job.getUnstartedSpan(), keptBlocks)
+	job.Rows = job.Rows.SelectSpan(job.getUnstartedSpan())
+	if command == Cancel || job.status.NextBlock == job.status.EndBlock {
+		queue.finishJobLocked(job)
+	}
+	queue.startBatchesLocked(job.Class)
+	return job.status, nil
+}
+
+// TrackTransfer counts a read or write that the node serves to another builder, until endTransfer is called.
+func (queue *Queue) TrackTransfer(class qos.Class) (endTransfer func()) {
+	if class != qos.ClassRepair && class != qos.ClassConversion {
+		return func() {}
+	}
+	addTransfers := func(count int) {
+		queue.mutex.Lock()
+		defer queue.mutex.Unlock()
+		queue.classes[class].transferCount += count
+		queue.startBatchesLocked(class)
+	}
+	addTransfers(1)
+	return func() { addTransfers(-1) }
+}
+
+// SetPaused keeps the jobs of class from starting batches, also those that no leader polls.
+func (queue *Queue) SetPaused(class qos.Class, isPaused bool) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	queue.classes[class].isPaused = isPaused
+	queue.startBatchesLocked(class)
+}
+
+func (job *queuedJob) getUnstartedSpan() shard.Range {
+	return shard.Range{Start: job.startedBlock, Count: job.status.EndBlock - job.startedBlock}
+}
+
+// enqueueLocked puts a job that has just built a batch before the later jobs of its priority, so its reads stay sequential.
+func (queue *Queue) enqueueLocked(job *queuedJob) {
+	class := &queue.classes[job.Class]
+	index, _ := slices.BinarySearchFunc(class.waiting, job, func(a, b *queuedJob) int {
+		return cmp.Or(cmp.Compare(b.Priority, a.Priority), cmp.Compare(a.sequence, b.sequence))
+	})
+	class.waiting = slices.Insert(class.waiting, index, job)
+	queue.startBatchesLocked(job.Class)
+}
+
+// hasRoomLocked always allows one batch of repair, so that the reads of less urgent repairs cannot starve a node's own.
+func (queue *Queue) hasRoomLocked(class qos.Class) bool {
+	state := &queue.classes[class]
+	return !state.isPaused && (state.batchCount*batchLoad+state.transferCount < maxLoad || class == qos.ClassRepair && state.batchCount == 0)
+}
+
+func (queue *Queue) startBatchesLocked(class qos.Class) {
+	state := &queue.classes[class]
+	for len(state.waiting) > 0 && queue.hasRoomLocked(class) {
+		job := state.waiting[0]
+		state.waiting = slices.Delete(state.waiting, 0, 1)
+		state.batchCount++
+		job.startedBlock = job.Rows.FindEnd(job.getUnstartedSpan(), job.BatchBlocks)
+		rows := job.Rows.SelectSpan(shard.Range{Start: job.status.NextBlock, Count: job.startedBlock - job.status.NextBlock})
+		job.Rows = job.Rows.SelectSpan(job.getUnstartedSpan())
+		ctx, cancel := context.WithTimeout(queue.ctx, progressTimeout)
+		job.cancelBatch, job.isCounted = cancel, true
+		buildBatch := job.buildBatch
+		queue.batches.Go(func() { queue.runBatch(ctx, job, rows, buildBatch) })
+	}
+}
+
+func (queue *Queue) runBatch(ctx context.Context, job *queuedJob, rows shard.RowSet, buildBatch BatchFunc) {
+	report := buildBatch(ctx, rows)
+	if report.Failure != nil && ctx.Err() != nil {
+		report.Failure = errkind.EncodeError(errkind.Unavailable.Errorf("the job has stopped advancing: %w", report.Failure.DecodeError()))
+	}
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	defer queue.startBatchesLocked(job.Class)
+	job.cancelBatch()
+	job.cancelBatch = nil
+	queue.uncountBatchLocked(job)
+	if job.status.IsFinished {
+		return
+	}
+	if report.Failure == nil {
+		job.status.NextBlock = job.startedBlock
+	}
+	if report.Failure != nil || len(report.CorruptSources) > 0 {
+		report.Blocks = rows.GetRanges()
+		job.status.Report = &report
+	}
+	if job.status.Report != nil || job.status.NextBlock == job.status.EndBlock {
+		queue.finishJobLocked(job)
+	} else {
+		queue.enqueueLocked(job)
+	}
+}
+
+func (queue *Queue) uncountBatchLocked(job *queuedJob) {
+	if job.isCounted {
+		job.isCounted = false
+		queue.classes[job.Class].batchCount--
+	}
+}
+
+// finishJobLocked keeps only the status of the job.
+func (queue *Queue) finishJobLocked(job *queuedJob) {
+	if job.status.IsFinished {
+		return
+	}
+	if job.cancelBatch != nil {
+		job.cancelBatch()
+	}
+	class := &queue.classes[job.Class]
+	class.waiting = slices.DeleteFunc(class.waiting, func(other *queuedJob) bool { return other == job })
+	job.status.IsFinished, job.Rows, job.buildBatch = true, nil, nil
+	close(job.finished)
+}

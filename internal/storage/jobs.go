@@ -1,0 +1,137 @@
+package storage
+
+import (
+	"context"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
+	"restripe/internal/rpc"
+	"restripe/internal/rpc/health"
+	"restripe/internal/shard"
+	"restripe/internal/storage/build"
+)
+
+const (
+	pollJobMethod    rpc.Method[pollJobRequest, build.Status]    = "storage.PollJob"
+	shortenJobMethod rpc.Method[shortenJobRequest, build.Status] = "storage.ShortenJob"
+	listJobsMethod   rpc.Method[build.Key, []build.Status]       = "storage.ListJobs"
+	// deriveMethod builds rows that a target derives from its own shards, so that they cost no bytes of the build's class.
+	deriveMethod rpc.Method[batchRequest, build.Report] = "storage.Derive"
+)
+
+// BuildLayout says how Targets are computed.
+type BuildLayout struct {
+	Sources, Targets []Location
+	Reencode         bool
+	// WaitsForSources forbids decoding around a source that does not answer, which would move more bytes.
+	WaitsForSources bool
+}
+
+// GetKey returns the key of the layout's jobs.
+func (layout BuildLayout) GetKey() build.Key {
+	ids := make([]shard.ID, len(layout.Targets))
+	for index, target := range layout.Targets {
+		ids[index] = target.Shard
+	}
+	return build.NewKey(ids)
+}
+
+// batchRequest is one batch of a job. Class is that of its reads and writes.
+type batchRequest struct {
+	BuildLayout
+	Class qos.Class
+	Rows  shard.RowSet
+}
+
+// pollJobRequest submits Job with Layout, unless they are nil.
+type pollJobRequest struct {
+	ID     build.JobID
+	Job    *build.Job   `cbor:",omitempty"`
+	Layout *BuildLayout `cbor:",omitempty"`
+}
+
+type shortenJobRequest struct {
+	ID      build.JobID
+	Command build.Command
+}
+
+func (service *Service) registerJobs(server *rpc.Server) {
+	service.jobs = build.NewQueue()
+	server.AddCloser(service.jobs.Close)
+	pollJobMethod.Handle(server, service.pollJob)
+	shortenJobMethod.Handle(server, func(_ context.Context, request shortenJobRequest) (build.Status, error) {
+		return service.jobs.ShortenJob(request.ID, request.Command)
+	})
+	listJobsMethod.Handle(server, func(_ context.Context, key build.Key) ([]build.Status, error) { return service.jobs.ListJobs(key), nil })
+	deriveMethod.Handle(server, func(ctx context.Context, request batchRequest) (build.Report, error) {
+		batch, err := service.newExecutor(request.BuildLayout, request.Class)
+		if err != nil {
+			return build.Report{}, err
+		}
+		return batch.finishBatch(batch.computeRows(ctx, request.Rows)), nil
+	})
+}
+
+func (service *Service) pollJob(ctx context.Context, request pollJobRequest) (build.Status, error) {
+	if job := request.Job; job != nil {
+		if request.Layout == nil || job.BatchBlocks > MaxPieceBlocks {
+			return build.Status{}, errkind.Invalid.Errorf("a job needs a layout, and batches of at most %d blocks; it has batches of %d", MaxPieceBlocks, job.BatchBlocks)
+		}
+		layout, class := *request.Layout, job.Class
+		err := service.jobs.SubmitJob(request.ID, *job, func(ctx context.Context, rows shard.RowSet) build.Report {
+			batch, err := service.newExecutor(layout, class)
+			if err != nil {
+				return build.Report{Failure: errkind.EncodeError(err)}
+			}
+			return batch.finishBatch(batch.buildBatch(ctx, rows))
+		})
+		if err != nil {
+			return build.Status{}, err
+		}
+	}
+	return service.jobs.PollJob(ctx, request.ID)
+}
+
+// SetConversionPaused holds the node's conversion jobs, so that a pause does not depend on the leaders that submitted them.
+func (service *Service) SetConversionPaused(isPaused bool) {
+	service.jobs.SetPaused(qos.ClassConversion, isPaused)
+}
+
+// jobNodes implements build.Nodes.
+type jobNodes struct {
+	client    *Client
+	getLayout func() BuildLayout
+}
+
+// NewJobNodes returns the nodes of one build. getLayout is called concurrently, for each call, so that a job gets the
+// current addresses and states of the nodes.
+func (client *Client) NewJobNodes(getLayout func() BuildLayout) build.Nodes {
+	return jobNodes{client, getLayout}
+}
+
+func callJobNode[Request, Response any](
+	ctx context.Context, nodes jobNodes, node topology.NodeID, method rpc.Method[Request, Response], request Request,
+) (response Response, err error) {
+	peer, isListed := nodes.getLayout().findPeer(node)
+	if !isListed {
+		return response, errkind.NotFound.Errorf("node %s holds no source or target of the build", node)
+	}
+	return method.Call(ctx, nodes.client.rpc, peer, request)
+}
+
+func (nodes jobNodes) PollJob(ctx context.Context, node topology.NodeID, id build.JobID, job *build.Job) (build.Status, error) {
+	request := pollJobRequest{ID: id, Job: job}
+	if job != nil {
+		request.Layout = new(nodes.getLayout())
+	}
+	return callJobNode(health.WithLongPoll(ctx, build.PollDuration), nodes, node, pollJobMethod, request)
+}
+
+func (nodes jobNodes) ShortenJob(ctx context.Context, node topology.NodeID, id build.JobID, command build.Command) (build.Status, error) {
+	return callJobNode(ctx, nodes, node, shortenJobMethod, shortenJobRequest{id, command})
+}
+
+func (nodes jobNodes) ListJobs(ctx context.Context, node topology.NodeID, key build.Key) ([]build.Status, error) {
+	return callJobNode(ctx, nodes, node, listJobsMethod, key)
+}
