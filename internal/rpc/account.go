@@ -66,7 +66,7 @@ func (account *flowAccount) fitBurst(maxBytes, wireBytes int) int {
 // waitForDebt slows the calls of a class whose unannounced bytes alone exceed its rate.
 func (account *flowAccount) waitForDebt(ctx context.Context) error {
 	for limiter := account.meter.getLimiter(); limiter != nil; {
-		delay := limiter.bucket.getDelay(maxDebtBursts)
+		delay := limiter.bucket.getDelay(maxDebtBursts * limiter.burstBytes.Load())
 		if delay == 0 {
 			break
 		}
@@ -78,21 +78,32 @@ func (account *flowAccount) waitForDebt(ctx context.Context) error {
 	return nil
 }
 
-// paceBurst waits for the turn of a burst of at most maxBytes, and returns its size. A burst that has had its turn keeps it.
-func (account *flowAccount) paceBurst(ctx context.Context, maxBytes int) (int, error) {
-	if account.limiter != nil {
-		return account.fitBurst(maxBytes, account.paidBytes), nil
+// planBurst returns the size of the next burst of at most maxBytes, and an estimate of the wait for its turn.
+func (account *flowAccount) planBurst(maxBytes int) (bodyBytes int, wait time.Duration) {
+	if account.hasTurn() {
+		return account.fitBurst(maxBytes, account.paidBytes), 0
 	}
 	limiter := account.meter.getLimiter()
 	if limiter == nil {
-		return maxBytes, nil
+		return maxBytes, 0
 	}
-	err := limiter.bucket.takeTokens(ctx, func() int {
-		maxBytes = account.fitBurst(maxBytes, max(minBurstBytes, int(limiter.burstBytes.Load())))
-		account.limiter, account.paidBytes = limiter, account.getBurstCost(maxBytes)
-		return account.paidBytes
-	})
-	return maxBytes, err
+	return account.fitBurst(maxBytes, max(minBurstBytes, int(limiter.burstBytes.Load()))), limiter.bucket.estimateWait()
+}
+
+func (account *flowAccount) hasTurn() bool { return account.limiter != nil && account.reserved == nil }
+
+// paceBurst waits for the turn of a burst whose size is from planBurst, unless it has had its turn.
+func (account *flowAccount) paceBurst(ctx context.Context, bodyBytes int) error {
+	limiter := account.meter.getLimiter()
+	if limiter == nil || account.hasTurn() {
+		return nil
+	}
+	paidBytes, err := limiter.bucket.takeTokens(ctx, account.getBurstCost(bodyBytes))
+	if err != nil {
+		return err
+	}
+	account.limiter, account.paidBytes = limiter, paidBytes
+	return nil
 }
 
 // reserveBurst waits until a burst of at most maxBytes fits in the window, and returns its size.
@@ -100,7 +111,7 @@ func (account *flowAccount) reserveBurst(ctx context.Context, maxBytes int) (bod
 	if account.limiter == nil {
 		return maxBytes, false, nil
 	}
-	cost := account.getBurstCost(maxBytes)
+	cost := min(account.getBurstCost(maxBytes), account.paidBytes)
 	minCost := min(cost, max(minBurstBytes, int(minBurstShare*float64(account.limiter.burstBytes.Load()))))
 	if account.reserved, isDelayed, err = account.limiter.window.reserveBytes(ctx, minCost, cost); err != nil {
 		return 0, false, err

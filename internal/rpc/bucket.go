@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -30,6 +31,8 @@ type tokenBucket struct {
 	turn turnQueue
 	// changed wakes the first waiter after its delay has become shorter.
 	changed chan struct{}
+	// queuedBytes is the sum of what the waiters will be charged.
+	queuedBytes atomic.Int64
 
 	mutex sync.Mutex
 	// bytesPerSecond is 0 for a bucket that admits everything.
@@ -81,21 +84,29 @@ func (bucket *tokenBucket) addTokens(byteCount int) {
 	}
 }
 
-// getDelay returns the time until the debt is at most burstCount bursts.
-func (bucket *tokenBucket) getDelay(burstCount float64) time.Duration {
+// getDelay returns the time until the debt is at most maxDebtBytes.
+func (bucket *tokenBucket) getDelay(maxDebtBytes int64) time.Duration {
 	bucket.mutex.Lock()
 	defer bucket.mutex.Unlock()
 	bucket.refillLocked()
-	if excessBytes := -bucket.tokens - burstCount*bucket.burstBytes; excessBytes > 0 {
+	if excessBytes := -bucket.tokens - float64(maxDebtBytes); excessBytes > 0 && bucket.bytesPerSecond > 0 {
 		return time.Duration(excessBytes / bucket.bytesPerSecond * float64(time.Second))
 	}
 	return 0
 }
 
-// takeTokens waits for the caller's turn and for the end of the debt, and then charges the result of getByteCount.
-func (bucket *tokenBucket) takeTokens(ctx context.Context, getByteCount func() int) error {
+// estimateWait returns how long a new caller of takeTokens would wait if the rate stayed the same.
+func (bucket *tokenBucket) estimateWait() time.Duration {
+	return bucket.getDelay(-bucket.queuedBytes.Load())
+}
+
+// takeTokens waits for the caller's turn and for the end of the debt, and then charges and returns
+// byteCount, or the size of a burst if that is now smaller.
+func (bucket *tokenBucket) takeTokens(ctx context.Context, byteCount int) (int, error) {
+	bucket.queuedBytes.Add(int64(byteCount))
+	defer bucket.queuedBytes.Add(-int64(byteCount))
 	if err := bucket.turn.acquireTurn(ctx); err != nil {
-		return err
+		return 0, err
 	}
 	defer bucket.turn.releaseTurn()
 	for delay := bucket.getDelay(0); delay > 0; delay = bucket.getDelay(0) {
@@ -103,9 +114,14 @@ func (bucket *tokenBucket) takeTokens(ctx context.Context, getByteCount func() i
 		case <-time.After(delay):
 		case <-bucket.changed:
 		case <-ctx.Done():
-			return ctx.Err()
+			return 0, ctx.Err()
 		}
 	}
-	bucket.addTokens(-getByteCount())
-	return nil
+	bucket.mutex.Lock()
+	defer bucket.mutex.Unlock()
+	if bucket.burstBytes > 0 {
+		byteCount = min(byteCount, int(bucket.burstBytes))
+	}
+	bucket.tokens -= float64(byteCount)
+	return byteCount, nil
 }

@@ -12,7 +12,7 @@ const (
 	delaySampleAge                   = 500 * time.Millisecond
 )
 
-// delaySampler holds the excess of recent round trips of offers and credits over the minimum of their connections.
+// delaySampler holds the excess of recent round trips, from a credit to its burst, over the minimum of their connections.
 // TCP's smoothed round trip would include the 40 ms of delayed acknowledgements, which idle links have too.
 type delaySampler struct {
 	mutex sync.Mutex
@@ -67,11 +67,9 @@ func (sampler *delaySampler) trackCredit(grantor *connection, creditTime time.Ti
 	}
 }
 
-func (socket *socket) recordRoundTrip(roundTrip time.Duration) {
-	socket.minRoundTrip = min(socket.minRoundTrip, roundTrip)
-	sampler := &socket.meter.delays
+func (sampler *delaySampler) addSample(delay time.Duration) {
 	sampler.mutex.Lock()
 	defer sampler.mutex.Unlock()
-	sampler.samples[sampler.nextIndex] = delaySample{time.Now(), roundTrip - socket.minRoundTrip}
+	sampler.samples[sampler.nextIndex] = delaySample{time.Now(), delay}
 	sampler.nextIndex = (sampler.nextIndex + 1) % maxDelaySamples
 }

@@ -46,7 +46,7 @@ type frameFlags uint8
 const (
 	// flagLast marks the last frame of a request or of its answer.
 	flagLast frameFlags = 1 << iota
-	// flagDelayed marks a data frame that has waited for the sender's window since its credit came.
+	// flagDelayed marks a data frame that has waited for the sender's turn or window since its credit came.
 	flagDelayed
 	// flagClose tells the caller not to reuse the connection.
 	flagClose
@@ -121,7 +121,7 @@ func (reader *frameReader) readBody() ([]byte, error) {
 	return body, err
 }
 
-// readNumber reads the body of a frameHello or frameOffer.
+// readNumber reads the body of a frameHello.
 func (reader *frameReader) readNumber(expectedType frameType) (uint64, error) {
 	var encoded [8]byte
 	if reader.header.frameType != expectedType || reader.unreadBytes != len(encoded) {
@@ -156,6 +156,8 @@ type connection struct {
 	plaintext *bufio.Writer
 	// creditTime is when this end granted the credit whose data frame has not begun, and otherwise zero.
 	creditTime time.Time
+	// queueingDelay is the sample that the next credit reports to the sender.
+	queueingDelay time.Duration
 }
 
 var plaintextWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, recordBytes) }}

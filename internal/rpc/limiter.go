@@ -19,12 +19,15 @@ const (
 	paceShare = 0.995
 	// A burst costs an offer and a credit whatever its size, and delays the client packets behind it. It has
 	// 1/burstsPerSecond of the rate, and at least efficientBurstBytes: four packets at an MTU of 60,000 or more, and
-	// under 5 ms of a 400 Mbit/s link. A window holds minBurstsPerSecond bursts at least. See journal/transport.md.
+	// under 5 ms of a 400 Mbit/s link. See journal/transport.md.
 	burstsPerSecond     = 160
-	minBurstsPerSecond  = 5
 	efficientBurstBytes = 232 << 10
-	minBurstBytes       = 1 << 10
-	maxBurstBytes       = 1 << 20
+	// A window with fewer than minBurstsPerWindow bursts would waste much of a low cap. A low pace keeps
+	// minBurstsPerSecond, so that each of many connections has a turn within progressTimeout.
+	minBurstsPerWindow = 5
+	minBurstsPerSecond = 2
+	minBurstBytes      = 1 << 10
+	maxBurstBytes      = 1 << 20
 	// Calls that find no idle connection start at one per bytesPerDial of the cap, within these limits per second.
 	// All nodes would otherwise spend the first second of a wave on handshakes.
 	bytesPerDial             = 200 << 10
@@ -61,15 +64,15 @@ func (limiter *limiter) updateRates(update func()) {
 	update()
 	capRate, bucketRate, dialRate := float64(limiter.capRate), float64(limiter.paceRate), rate.Inf
 	windowBytes := capRate - min(headroomShare*capRate+headroomBytes, maxHeadroomShare*capRate)
-	// Smaller bursts cost more packets per byte, so a low pace reduces them only to keep one per second.
-	burstBytes := min(max(bucketRate/burstsPerSecond, efficientBurstBytes), bucketRate)
+	maxRate := math.Inf(1)
 	if capRate > 0 {
-		maxRate := paceShare * windowBytes
+		maxRate = paceShare * windowBytes
 		bucketRate = min(cmp.Or(bucketRate, maxRate), maxRate)
-		burstBytes = min(max(bucketRate/burstsPerSecond, efficientBurstBytes), bucketRate, maxRate/minBurstsPerSecond)
 		dialRate = rate.Limit(min(max(capRate/bytesPerDial, minDialRate), maxDialRate))
 	}
+	burstBytes := 0.0
 	if bucketRate > 0 {
+		burstBytes = min(max(bucketRate/burstsPerSecond, efficientBurstBytes), maxRate/minBurstsPerWindow, bucketRate/minBurstsPerSecond)
 		burstBytes = min(max(burstBytes, minBurstBytes), maxBurstBytes)
 	}
 	limiter.window.setCapacity(int(math.Ceil(windowBytes)))

@@ -50,6 +50,8 @@ type simulatedNode struct {
 	sent, received atomic.Int64
 	// packetCount counts the sent packets. The network has no acknowledgements.
 	packetCount atomic.Int64
+	// extraDelay, in nanoseconds, is added to the packets that the node sends.
+	extraDelay atomic.Int64
 }
 
 // runNetwork runs test with nodeCount nodes in virtual time.
@@ -127,7 +129,7 @@ func (node *simulatedNode) forwardBytes(receiver *simulatedNode, socket *simulat
 		defer close(sendBuffer)
 		buffer := make([]byte, segmentBytes)
 		for byteCount, err := source.Read(buffer); err == nil; byteCount, err = source.Read(buffer) {
-			sendBuffer <- packet{slices.Clone(buffer[:byteCount]), time.Now().Add(linkDelay)}
+			sendBuffer <- packet{slices.Clone(buffer[:byteCount]), time.Now().Add(linkDelay + time.Duration(node.extraDelay.Load()))}
 		}
 	})
 	network.tasks.Go(func() {

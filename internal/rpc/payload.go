@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"net"
@@ -72,12 +71,7 @@ func (connection *connection) writeData(parts [][]byte, lastFlags frameFlags) er
 			header.flags |= lastFlags
 		}
 		connection.writeHeader(header)
-		parts, err = connection.writeParts(parts, header.length)
-		// A burst must not wait for the turn of the next one. The flush also ends its reservation after an error.
-		if err != nil || unsentBytes > 0 {
-			err = cmp.Or(err, connection.flushFrames())
-		}
-		if err != nil {
+		if parts, err = connection.writeParts(parts, header.length); err != nil {
 			return err
 		}
 	}

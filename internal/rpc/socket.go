@@ -40,7 +40,7 @@ type socket struct {
 	sent, received flowAccount
 	// writtenBytes counts the bytes that the kernel has accepted.
 	writtenBytes uint64
-	// minRoundTrip is the shortest round trip that the kernel or recordRoundTrip has seen.
+	// minRoundTrip is the shortest round trip that the kernel or recordCreditUse has seen.
 	minRoundTrip time.Duration
 	// peerRoles is set on a server after the handshake.
 	peerRoles []Role
@@ -78,6 +78,7 @@ func (socket *socket) setClass(meter *Meter, class qos.Class) {
 	segmentBytes := batchBytes
 	socket.minRoundTrip = math.MaxInt64
 	if isThrottled(class) {
+		socket.delayKeepAlives()
 		if info, err := socket.getTCPInfo(); err == nil && info.Snd_mss > 0 {
 			segmentBytes = int(info.Snd_mss)
 			socket.minRoundTrip = time.Duration(info.Min_rtt) * time.Microsecond
