@@ -40,3 +40,28 @@ func TestNodesThatOnlyRootLeaderCannotReachStayUp(t *testing.T) {
 	run.network.setBlockedFlows(nil)
 	run.waitUntilHealthy()
 }
+
+func TestPausedNodeKeepsItsEpochAndRestartedNodeDoesNot(t *testing.T) {
+	run := newFaultRun(startFaultCluster(t, "--tablets", "1", "--repair-delay", "1h"), erasure.Nested, []int64{mebibyte})
+	getMap := run.newMapGetter()
+	nodes := run.listShuffledNodes(func(node devcluster.Node) bool { return node.S3Address == "" })[:2]
+	pausedName, restartedName := nodes[0].Name, nodes[1].Name
+	listEpochs := func() map[string]uint64 {
+		epochs := map[string]uint64{}
+		for _, node := range getMap().Nodes {
+			epochs[node.Name] = node.Epoch
+		}
+		return epochs
+	}
+	expected := listEpochs()
+	require.NoError(t, run.control.PauseNodes(pausedName))
+	require.NoError(t, run.control.KillNodes(restartedName))
+	waitUntil(t, "both nodes are down", func() bool { return len(run.listNodesInState("down")) == len(nodes) })
+	require.NoError(t, run.control.ResumeNodes(pausedName))
+	run.restartNodes([]string{restartedName})
+	waitUntil(t, "both nodes are up", func() bool { return len(run.listNodesInState("down")) == 0 })
+	expected[restartedName]++
+	require.Equal(t, expected, listEpochs())
+	run.waitUntilHealthy()
+	run.verifyObjects(run.objects)
+}

@@ -47,16 +47,21 @@ func (cluster *testCluster) locateObject(key string) admin.ObjectLocation {
 
 // newMapSizeGetter returns a function that counts the node records in a cluster map, which it keeps current by deltas.
 func (cluster *testCluster) newMapSizeGetter() func() int {
+	getMap := cluster.newMapGetter()
+	return func() int { return len(getMap().Nodes) }
+}
+
+func (cluster *testCluster) newMapGetter() func() *clustermap.Map {
 	settings, err := config.LoadAdmin(cluster.readManifest().AdminConfig)
 	require.NoError(cluster.t, err)
 	credentials, err := rpc.LoadCredentials(settings.CredentialsFile)
 	require.NoError(cluster.t, err)
 	client := clustermap.NewClient(rpc.NewClient(credentials, &rpc.Meter{}), settings.Seeds)
 	cluster.t.Cleanup(func() { client.RPC.Close() })
-	return func() int {
+	return func() *clustermap.Map {
 		clusterMap, err := client.SyncMap(cluster.t.Context())
 		require.NoError(cluster.t, err)
-		return len(clusterMap.Nodes)
+		return clusterMap
 	}
 }
 

@@ -62,10 +62,7 @@ func (method Method[Request, Response]) CallStream(
 	ctx context.Context, client *Client, peer topology.Peer, request Request, payload io.Reader, receive func(Response, io.Reader) error,
 ) (Response, error) {
 	call := client.Health.StartCall(ctx, peer)
-	if getFrameCount(ctx) == nil {
-		ctx = ExpectLongCalls(ctx, &call.FrameCount)
-	}
-	response, err := method.exchangeMessages(ctx, client, peer, request, payload, receive)
+	response, err := method.exchangeMessages(withFrameCount(ctx, &call.FrameCount), client, peer, request, payload, receive)
 	call.Finish(classifyOutcome(ctx, err))
 	return response, err
 }
