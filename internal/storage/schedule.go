@@ -28,40 +28,34 @@ func (service *Service) SetCaps(conversionCap, repairCap, linkBytesPerSecond flo
 
 // readShard fills buffer with ranges of a local shard, in the slices that the scheduler allows.
 func (service *Service) readShard(ctx context.Context, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
-	return service.runSlices(ctx, true, ranges, buffer, func(ranges shard.Ranges, buffer shard.Buffer) error {
-		return service.disk.runTransfer(ctx, func() error { return service.store.Read(ctx, id, ranges, buffer) })
+	return service.readSlices(ctx, id, ranges, buffer, service.store.Read)
+}
+
+// readSlices gives each slice a buffer of its own, because the tags of a buffer follow all of its blocks.
+func (service *Service) readSlices(
+	ctx context.Context, id shard.ID, ranges shard.Ranges, buffer shard.Buffer, read func(context.Context, shard.ID, shard.Ranges, shard.Buffer) error,
+) error {
+	byteCount := int64(len(buffer.GetPayload()))
+	return service.scheduler.RunTransfer(ctx, true, byteCount, func(offset, length int64) error {
+		sliceRanges, slice := ranges, buffer
+		if length < byteCount {
+			position, blockCount := offset/shard.BlockSize, length/shard.BlockSize
+			_, remaining := ranges.SplitAt(position)
+			sliceRanges, _ = remaining.SplitAt(blockCount)
+			slice = shard.AllocateBuffer(blockCount)
+			defer shard.ReleaseBuffers(slice)
+			defer buffer.CopyBlocks(int(position), slice)
+		}
+		return service.disk.runTransfer(ctx, func() error { return read(ctx, id, sliceRanges, slice) })
 	})
 }
 
 // writeShard durably stores buffer at ranges of a local shard, in the slices that the scheduler allows.
 func (service *Service) writeShard(ctx context.Context, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
-	return service.runSlices(ctx, false, ranges, buffer, func(ranges shard.Ranges, buffer shard.Buffer) error {
+	write := service.store.NewSlicedWrite(id, ranges, buffer)
+	return service.scheduler.RunTransfer(ctx, false, int64(len(buffer.GetPayload())), func(offset, length int64) error {
 		return service.fence.runWrite(id, qos.GetClass(ctx) == qos.ClassClient, func() error {
-			return service.disk.runTransfer(ctx, func() error { return service.store.Write(ctx, id, ranges, buffer) })
+			return service.disk.runTransfer(ctx, func() error { return write.WriteSlice(ctx, offset/shard.BlockSize, length/shard.BlockSize) })
 		})
-	})
-}
-
-// runSlices gives each slice a buffer of its own, because the tags of a buffer follow all of its blocks.
-func (service *Service) runSlices(
-	ctx context.Context, isRead bool, ranges shard.Ranges, buffer shard.Buffer, transfer func(shard.Ranges, shard.Buffer) error,
-) error {
-	byteCount := int64(len(buffer.GetPayload()))
-	return service.scheduler.RunTransfer(ctx, isRead, byteCount, func(offset, length int64) error {
-		if length == byteCount {
-			return transfer(ranges, buffer)
-		}
-		position, blockCount := offset/shard.BlockSize, length/shard.BlockSize
-		_, remaining := ranges.SplitAt(position)
-		sliceRanges, _ := remaining.SplitAt(blockCount)
-		slice := shard.AllocateBuffer(blockCount)
-		defer shard.ReleaseBuffers(slice)
-		if isRead {
-			defer buffer.CopyBlocks(int(position), slice)
-		} else {
-			copy(slice.GetPayload(), buffer[offset:])
-			copy(slice[length:], buffer[byteCount+position*shard.TagSize:])
-		}
-		return transfer(sliceRanges, slice)
 	})
 }

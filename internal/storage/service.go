@@ -146,9 +146,7 @@ func (service *Service) readSource(ctx context.Context, owner *arena, id shard.I
 // readSourcePayload is readSource without the checksums, for a client read.
 func (service *Service) readSourcePayload(ctx context.Context, owner *arena, id shard.ID, ranges shard.Ranges) (shard.Buffer, error) {
 	buffer := owner.allocateBuffer()
-	err := service.runSlices(ctx, true, ranges, buffer, func(ranges shard.Ranges, buffer shard.Buffer) error {
-		return service.disk.runTransfer(ctx, func() error { return service.store.ReadPayload(ctx, id, ranges, buffer) })
-	})
+	err := service.readSlices(ctx, id, ranges, buffer, service.store.ReadPayload)
 	return buffer, attributeCorruption(id, err)
 }
 
