@@ -65,7 +65,7 @@ func NewClientWithDialer(dialer Dialer, credentials *Credentials, meter *Meter) 
 	return client
 }
 
-func setSocketOptions(_, _ string, connection syscall.RawConn) error {
+func setSocketOptions(network, address string, connection syscall.RawConn) error {
 	var optionErr error
 	err := connection.Control(func(descriptor uintptr) {
 		optionErr = errors.Join(
@@ -74,7 +74,7 @@ func setSocketOptions(_, _ string, connection syscall.RawConn) error {
 			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1),
 		)
 	})
-	return errors.Join(err, optionErr)
+	return errors.Join(err, optionErr, enlargeReceiveWindow(network, address, connection))
 }
 
 // CountRunningCalls includes the calls of class that wait for a connection.

@@ -37,6 +37,6 @@ func NewOSNetwork(sourceIP net.IP) Network {
 }
 
 func (*osNetwork) Listen(address string) (net.Listener, error) {
-	config := net.ListenConfig{KeepAlive: keepAliveDelay}
+	config := net.ListenConfig{KeepAlive: keepAliveDelay, Control: enlargeReceiveWindow}
 	return config.Listen(context.Background(), "tcp", address)
 }
