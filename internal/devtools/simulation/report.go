@@ -55,6 +55,14 @@ func newPhase(scenario Scenario, counters Counters, duration time.Duration) Phas
 	return phase
 }
 
+func (phase Phase) writeProgress(output io.Writer, elapsed time.Duration) {
+	line := fmt.Sprintf("%4.0f s: processor %3.0f%%, disk %3.0f%%; MB, packets and new connections:", elapsed.Seconds(), 100*phase.ProcessorFraction, 100*phase.DiskFraction)
+	for class, traffic := range phase.Counters.Traffic {
+		line += fmt.Sprintf(" %s %.1f %d %d;", qos.Class(class), float64(traffic.ByteCount)/1e6, traffic.PacketCount, traffic.ConnectionCount)
+	}
+	fmt.Fprintln(output, line)
+}
+
 // WaveReport is the cluster's own account of its wave.
 type WaveReport struct {
 	HasFinished               bool
@@ -102,11 +110,7 @@ func (c *simulatedCluster) sampleBackgroundWork(ctx context.Context, progress io
 		if elapsed := time.Duration(len(diskBytes)-1) * sampleInterval; elapsed%time.Second == 0 {
 			change := current
 			change.addCounters(printed, -1)
-			phase := newPhase(c.scenario, change, time.Second)
-			fmt.Fprintf(progress, "%4.0f s: processor %3.0f%%, disk %3.0f%%, %5.0f packets/s, %6.2f MB/s; MB of conversion %.1f, repair %.1f, scrub %.1f\n",
-				elapsed.Seconds(), 100*phase.ProcessorFraction, 100*phase.DiskFraction, phase.SentPacketsPerSecond, phase.SentMBPerSecond,
-				float64(change.Traffic[qos.ClassConversion].ByteCount)/1e6, float64(change.Traffic[qos.ClassRepair].ByteCount)/1e6,
-				float64(change.Traffic[qos.ClassScrub].ByteCount)/1e6)
+			newPhase(c.scenario, change, time.Second).writeProgress(progress, elapsed)
 			printed = current
 		}
 	}
