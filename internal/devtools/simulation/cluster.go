@@ -76,7 +76,7 @@ func (c *simulatedCluster) addMachines(role config.Role, count, nodeCount int, m
 			random := rand.New(rand.NewPCG(c.scenario.Seed, uint64(len(c.nodes))))
 			c.nodes = append(c.nodes, &node{
 				settings: settings, machine: added, shardFiles: memfs.New(), metadataFiles: vfs.NewMem(),
-				disk: &disk{machine: added, model: c.scenario.Disk, random: random, dirtyExtents: map[string][]extent{}},
+				disk: &disk{machine: added, model: c.scenario.Disk, random: random, files: map[string]*cachedFile{}},
 			})
 		}
 	}

@@ -26,7 +26,7 @@ type DiskModel struct {
 	IsRotational bool
 	// LatencyMicroseconds follows each request, without occupying the disk.
 	LatencyMicroseconds float64
-	// HasWarmCache serves all reads from memory that do not bypass the page cache. Otherwise only unsynced data is cached.
+	// HasWarmCache serves all reads from memory that do not bypass the page cache. Otherwise only new writes are cached.
 	HasWarmCache bool
 }
 
@@ -56,8 +56,8 @@ type disk struct {
 	// last is the latest request. It ends a run of runBytes without a seek.
 	last                extent
 	runBytes, seekCount int64
-	// dirtyExtents holds the unsynced writes to the page cache, by path.
-	dirtyExtents map[string][]extent
+	// files is keyed by path.
+	files map[string]*cachedFile
 }
 
 // transferExtents takes the world's mutex, and returns when the disk has served all of extents.

@@ -1,10 +1,8 @@
 package simulation
 
 import (
-	"cmp"
 	"io"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -86,95 +84,72 @@ func (file timedFile) getExtent(vectors [][]byte, offset int64) extent {
 	return covered
 }
 
-func (file timedFile) ReadVectors(vectors [][]byte, offset int64) (int, error) {
-	disk, read := file.fileSystem.disk, file.getExtent(vectors, offset)
-	var isCached bool
+// updateCache runs update once the process runs.
+func (file timedFile) updateCache(update func(*cachedFile)) {
+	disk := file.fileSystem.disk
 	disk.machine.world.runLocked(func() {
 		file.fileSystem.process.waitUntilRunning()
-		isCached = disk.model.HasWarmCache || slices.ContainsFunc(disk.dirtyExtents[file.path], func(dirty extent) bool {
-			return dirty.offset <= read.offset && read.getEnd() <= dirty.getEnd()
-		})
+		if disk.files[file.path] == nil {
+			disk.files[file.path] = &cachedFile{}
+		}
+		update(disk.files[file.path])
 	})
-	if file.isDirect || !isCached {
+}
+
+func (file timedFile) ReadVectors(vectors [][]byte, offset int64) (int, error) {
+	disk, read, needsDisk := file.fileSystem.disk, file.getExtent(vectors, offset), file.isDirect
+	file.updateCache(func(cached *cachedFile) {
+		if file.isDirect {
+			disk.machine.counters.BackgroundDiskBytes += read.length
+		} else {
+			needsDisk = !disk.model.HasWarmCache && cached.needsDisk(read)
+		}
+	})
+	if needsDisk {
 		file.fileSystem.transferExtents(false, read)
-	}
-	if file.isDirect {
-		file.countBackgroundBytes(read.length)
 	}
 	return file.File.ReadVectors(vectors, offset)
 }
 
-func (file timedFile) DropCache(_, length int64) { file.countBackgroundBytes(length) }
-
-func (file timedFile) countBackgroundBytes(byteCount int64) {
-	machine := file.fileSystem.disk.machine
-	machine.world.runLocked(func() { machine.counters.BackgroundDiskBytes += byteCount })
-}
-
 func (file timedFile) WriteVectors(vectors [][]byte, offset int64) (int, error) {
-	disk, written := file.fileSystem.disk, file.getExtent(vectors, offset)
+	written := file.getExtent(vectors, offset)
+	file.updateCache(func(cached *cachedFile) {
+		if !file.isDirect {
+			cached.dirtyExtents = append(cached.dirtyExtents, written)
+		}
+		// The data set starts cold.
+		if file.isDirect || !file.fileSystem.process.world.isCharging {
+			cached.setPages(written, pageOnDisk)
+		} else {
+			cached.setPages(written, pageCached)
+		}
+	})
 	if file.isDirect {
 		file.fileSystem.transferExtents(false, written)
-	} else {
-		disk.machine.world.runLocked(func() {
-			file.fileSystem.process.waitUntilRunning()
-			disk.dirtyExtents[file.path] = append(disk.dirtyExtents[file.path], written)
-		})
 	}
 	return file.File.WriteVectors(vectors, offset)
 }
 
 func (file timedFile) Sync() error {
-	disk := file.fileSystem.disk
 	var dirtyExtents []extent
-	disk.machine.world.runLocked(func() {
-		file.fileSystem.process.waitUntilRunning()
-		dirtyExtents = disk.dirtyExtents[file.path]
-		delete(disk.dirtyExtents, file.path)
-	})
+	file.updateCache(func(cached *cachedFile) { dirtyExtents = cached.takeDirtyExtents() })
 	if len(dirtyExtents) > 0 {
-		file.fileSystem.transferExtents(true, mergeExtents(dirtyExtents)...)
+		file.fileSystem.transferExtents(true, dirtyExtents...)
 		file.fileSystem.transferExtents(false, fileSystemLog)
 	}
 	return file.File.Sync()
 }
 
-func (file timedFile) WriteBack(offset, length int64) {
-	disk := file.fileSystem.disk
-	var written []extent
-	disk.machine.world.runLocked(func() {
-		var remaining []extent
-		for _, dirty := range disk.dirtyExtents[file.path] {
-			start, end := max(dirty.offset, offset), min(dirty.getEnd(), offset+length)
-			if start >= end {
-				remaining = append(remaining, dirty)
-				continue
-			}
-			written = append(written, extent{file.path, start, end - start})
-			remaining = append(remaining, extent{file.path, dirty.offset, start - dirty.offset}, extent{file.path, end, dirty.getEnd() - end})
-		}
-		disk.dirtyExtents[file.path] = slices.DeleteFunc(remaining, func(dirty extent) bool { return dirty.length == 0 })
+func (file timedFile) DropCache(offset, length int64) {
+	file.updateCache(func(cached *cachedFile) {
+		cached.setPages(extent{file.path, offset, length}, pageOnDisk)
+		file.fileSystem.disk.machine.counters.BackgroundDiskBytes += length
 	})
-	file.fileSystem.transferExtents(true, mergeExtents(written)...)
 }
 
 func (file timedFile) PunchHole(offset, length int64) error {
 	file.fileSystem.transferExtents(true, fileSystemLog)
 	return file.File.PunchHole(offset, length)
-}
-
-// mergeExtents sorts the extents of one file, and joins those that share a page or are in adjacent pages.
-func mergeExtents(extents []extent) (merged []extent) {
-	slices.SortFunc(extents, func(left, right extent) int { return cmp.Compare(left.offset, right.offset) })
-	for _, next := range extents {
-		lastIndex := len(merged) - 1
-		if lastIndex < 0 || next.offset > merged[lastIndex].getEnd()+shard.BlockSize {
-			merged = append(merged, next)
-		} else {
-			merged[lastIndex].length = max(merged[lastIndex].length, next.getEnd()-merged[lastIndex].offset)
-		}
-	}
-	return merged
 }
 
 // unlockedFileSystem has no locks, because a killed process never releases its own.

@@ -74,8 +74,9 @@ func newHardDiskScenario() Scenario {
 	const nodeCount = 18
 	scenario := newCohortScenario(nodeCount)
 	scenario.NodesPerMachine, scenario.StorageMachine, scenario.ServerMachine, scenario.Disk = 1, physicalMachine, physicalMachine, hardDisk
-	scenario.NodeLinkBytesPerSecond, scenario.LatencyMicroseconds, scenario.VolumeBytes = 1250e6, 100, 256<<20
-	scenario.LargeBytes, scenario.SmallCount, scenario.SmallSizes = 3<<30, 200, "512KiB"
+	scenario.NodeLinkBytesPerSecond, scenario.LatencyMicroseconds, scenario.VolumeBytes = 1250e6, 100, 192<<20
+	scenario.LargeBytes, scenario.SmallCount, scenario.SmallSizes = 4<<30, 200, "512KiB"
+	scenario.BaselineSeconds = 5
 	scenario.GetsPerSecond, scenario.PutsPerSecond = nodeCount*2500.0/4000, nodeCount*4400.0/4000
 	return scenario
 }
