@@ -54,13 +54,6 @@ func (scheduler *Scheduler) GetShare() float64 {
 	return scheduler.pacer.share
 }
 
-// HasClients reports whether background work is capped and a client has recently used the disk.
-func (scheduler *Scheduler) HasClients() bool {
-	scheduler.mutex.Lock()
-	defer scheduler.mutex.Unlock()
-	return scheduler.caps.Conversion > 0 && scheduler.disk.hasRecentClient()
-}
-
 // RunTransfer runs a read or write of byteCount bytes for the class of ctx. For a client it calls transfer once,
 // at once. Otherwise it may call transfer for consecutive slices, whose offsets are multiples of 512 KiB.
 func (scheduler *Scheduler) RunTransfer(ctx context.Context, isRead bool, byteCount int64, transfer func(offset, length int64) error) error {
