@@ -215,7 +215,7 @@ can start a bare majority of an odd number of voters, or start without a wait wh
 | Its final cold start | An odd number of voters gets the operator's override | Weaker, forced |
 | `RestartDuringPartialPartitionElectsALeader` | 3 faulty of 7 was dropped; 1 to 3 of 8 added | **Weaker without need, restored.** Only the seeds that connect just 4 voters are skipped; they include all 28 of 300 that stall |
 | `ColdStartDoesNotWaitForALogThatIsSilentToAQuorum` | 8 voters instead of 7; members 2 and 3 may lead too | **Weaker without need, restored** for 7 voters, and limited to 5 s. Seven now commit the unanswered write, which is allowed. Members 2 and 3 may lead because the longest log no longer binds them |
-| `ColdStartServesWithThreeMembersCut` | 5 of 8; five of six cases may take the repair delay instead of 5 s | Weaker, forced in four. In "send to 4, hear from 5" the cut members have no link in both directions; replies over a second relay could avoid that wait, and were not built |
+| `ColdStartServesWithThreeMembersCut` | 5 of 8; five of six cases may take the repair delay instead of 5 s | Weaker, forced in four. **"Send to 4, hear from 5" was weaker without need, and is back at 5 s:** [replies now take more routes](tablet-recovery.md#replies-over-other-routes) |
 | `RestartWhileThreeAreDownRestoresTheQuorum`, `ColdStartOfFourAfterPowerLoss` (now `OfFive`), `LateMemberCatchesUpWithoutBootstrap`, `MissingQuorumIsReportedAndHeals` | 5 of 8 instead of 4 of 7 or 2 of 3; the second and third wait for a short repair delay | As strict, forced |
 | `SilenceNeedsSteadyPollsOfOneIncarnation` | Removed with the code that it tested | As strict: `AnyReplyRestartsTheRepairDelay` and `OldDisksThatStartFirstKeepTheWrite` test the new rule |
 | `KnownCommitIsKeptBeyondTheFaultLimit` | Waits three repair delays instead of 10 s | Stricter |

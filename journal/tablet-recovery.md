@@ -193,6 +193,21 @@ Two survived at first: replies from before the fence, and reported commits, whos
 
 Left open: the root has no record outside itself. Five former members of the root, two of them on old disks, that hear no current member for a whole repair delay cannot tell that from a cold start with three dead servers.
 
+### Replies over other routes
+
+A reply to a relayed poll at first returned only through its relay. Three members that receive from one voter and send to another were then awaited for the repair delay, although they could answer.
+Cold starts of 8 voters, in virtual time with a repair delay of 15 s:
+
+| The reply also goes | Those three members | Median of 120 seeds, 3 members with random cuts |
+|---|---|---|
+| Nowhere else | The repair delay | 2.5 s |
+| Through one random member other than the poller | The repair delay: the two voters with the links could not recover | 0.9 s |
+| To one random member, which may be the poller | 5.9 s in one seed | 0.9 s |
+| **To the poller, and through one random member** | Under 5 s | 0.7 s |
+
+Log copies take the same routes. Otherwise such a member would never count as lost, and its log could be a floor that nobody can copy.
+The safety argument does not depend on a reply's route. All tests of the package pass with 300 seeds; the long run was not repeated.
+
 ### Detecting divergence
 
 Raft answers an append below its commit index without comparing terms, and installs any later snapshot. Stopping on every conflicting append was the first idea, and is wrong: a membership that a reply shows to be committed

@@ -71,7 +71,7 @@ func (r *Replica) sendLogCopy(to, requester topology.NodeID, previousIndex uint6
 	if len(entries) == 0 {
 		return
 	}
-	r.sendMessage(to, Message{Poller: requester, Raft: &RaftMessage{Body: &raftpb.Message{
+	r.sendResponse(to, Message{Poller: requester, Raft: &RaftMessage{Body: &raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), Term: new(s.CurrentTerm), Commit: new(s.Commit),
 		Index: &previousIndex, LogTerm: new(s.getID(previousIndex).Term), Entries: entries,
 	}}})

@@ -35,6 +35,28 @@ func (r *Replica) relayRequest(poller topology.NodeID, message Message) {
 	}
 }
 
+// sendResponse answers a Poll or LogRequest that sender has sent or relayed. The link back to a relay may be broken, so the
+// response to a relayed request also goes to the requester, and through one other member. Both kinds take the same routes,
+// because a member whose replies arrive never counts as lost, and its log may then have to be copied.
+func (r *Replica) sendResponse(sender topology.NodeID, message Message) {
+	r.sendMessage(sender, message)
+	if message.Poller == 0 {
+		return
+	}
+	var relays []topology.Peer
+	for _, peer := range r.getNewestMembership().Peers {
+		if peer.ID == message.Poller {
+			// Responder tells the requester that its own request has not arrived directly.
+			r.sendPoll(peer, Message{PollReply: message.PollReply, Raft: message.Raft, Responder: r.options.Self.ID})
+		} else if peer.ID != sender && peer.ID != r.options.Self.ID {
+			relays = append(relays, peer)
+		}
+	}
+	if len(relays) > 0 {
+		r.sendPoll(relays[r.random.IntN(len(relays))], message)
+	}
+}
+
 // routePollReply forwards the reply to a relayed poll, and receives any other.
 func (r *Replica) routePollReply(from topology.NodeID, message Message) {
 	if message.Poller == 0 {
