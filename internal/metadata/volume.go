@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -91,6 +92,13 @@ type Operation struct {
 	Move MovePurpose `cbor:"9,keyasint,omitempty"`
 	// LaterSpans start above NextBlock, and are never changed in place.
 	LaterSpans shard.Ranges `cbor:"10,keyasint,omitempty"`
+	// BuildNumber, unless it is 0, is the number that Pending[0] had before a repair replaced lost targets.
+	BuildNumber uint32 `cbor:"11,keyasint,omitempty"`
+}
+
+// GetBuildNumber identifies the operation's jobs within the volume. The operation must have pending shards.
+func (operation *Operation) GetBuildNumber() uint32 {
+	return cmp.Or(operation.BuildNumber, operation.Pending[0].Number)
 }
 
 // BuildProgress says that Rows, the live blocks of Spans, have become durable in all targets of a build.

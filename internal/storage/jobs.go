@@ -2,7 +2,11 @@ package storage
 
 import (
 	"context"
+	"slices"
 
+	"github.com/zeebo/xxh3"
+
+	"restripe/internal/base/codec"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
@@ -28,13 +32,13 @@ type BuildLayout struct {
 	WaitsForSources bool
 }
 
-// GetKey returns the key of the layout's jobs.
-func (layout BuildLayout) GetKey() build.Key {
-	ids := make([]shard.ID, len(layout.Targets))
-	for index, target := range layout.Targets {
-		ids[index] = target.Shard
+// computeDigest ignores which nodes are down: a job outlasts that.
+func (layout BuildLayout) computeDigest() uint64 {
+	locations := slices.Concat(layout.Sources, layout.Targets)
+	for index := range locations {
+		locations[index].IsDown = false
 	}
-	return build.NewKey(ids)
+	return xxh3.Hash(codec.Encode(locations))
 }
 
 // batchRequest is one batch of a job. Class is that of its reads and writes.
@@ -46,9 +50,10 @@ type batchRequest struct {
 
 // pollJobRequest submits Job with Layout, unless they are nil.
 type pollJobRequest struct {
-	ID     build.JobID
-	Job    *build.Job   `cbor:",omitempty"`
-	Layout *BuildLayout `cbor:",omitempty"`
+	ID           build.JobID
+	LayoutDigest uint64
+	Job          *build.Job   `cbor:",omitempty"`
+	Layout       *BuildLayout `cbor:",omitempty"`
 }
 
 type shortenJobRequest struct {
@@ -90,7 +95,7 @@ func (service *Service) pollJob(ctx context.Context, request pollJobRequest) (bu
 			return build.Status{}, err
 		}
 	}
-	return service.jobs.PollJob(ctx, request.ID)
+	return service.jobs.PollJob(ctx, request.ID, request.LayoutDigest)
 }
 
 // SetConversionPaused holds the node's conversion jobs, so that a pause does not depend on the leaders that submitted them.
@@ -121,9 +126,11 @@ func callJobNode[Request, Response any](
 }
 
 func (nodes jobNodes) PollJob(ctx context.Context, node topology.NodeID, id build.JobID, job *build.Job) (build.Status, error) {
-	request := pollJobRequest{ID: id, Job: job}
+	layout := nodes.getLayout()
+	request := pollJobRequest{ID: id, LayoutDigest: layout.computeDigest()}
 	if job != nil {
-		request.Layout = new(nodes.getLayout())
+		request.Job, request.Layout = new(*job), &layout
+		request.Job.LayoutDigest = request.LayoutDigest
 	}
 	return callJobNode(health.WithLongPoll(ctx, build.PollDuration), nodes, node, pollJobMethod, request)
 }

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
@@ -97,24 +95,14 @@ func (load hostLoad) isBusierThan(other hostLoad) bool {
 
 // runBalancer moves all leaders off a slow host, and one at a time off a host that has too many.
 func (host *Host) runBalancer() {
-	planHandover := func(maxDelay time.Duration) func(*Leader, topology.Peer) {
-		return func(leader *Leader, successor topology.Peer) { leader.RunPlannedHandover(successor, maxDelay) }
-	}
-	// The long wait of a balancing handover must not delay the detection of a slow host.
-	var balancing errgroup.Group
-	balancing.SetLimit(1)
-	defer func() { _ = balancing.Wait() }()
 	for pause := healthCheckInterval; clock.Sleep(host.ctx, pause) == nil; {
 		pause = healthCheckInterval
 		switch load, leaders := host.getLoad(), host.listLeaders(); {
 		case load.Delay >= minSlowDelay:
-			host.transferLeaders(host.ctx, leaders, load.isSlowerThan, planHandover(UrgentHandoverDelay))
+			host.transferLeaders(host.ctx, leaders, load.isSlowerThan, (*Leader).RunPlannedHandover)
 			pause = slowRetryInterval
 		case len(leaders) >= 2 && rand.N(balanceInterval) < healthCheckInterval:
-			balancing.TryGo(func() error {
-				host.transferLeaders(host.ctx, leaders[rand.IntN(len(leaders)):][:1], load.isBusierThan, planHandover(BalancingHandoverDelay))
-				return nil
-			})
+			host.transferLeaders(host.ctx, leaders[rand.IntN(len(leaders)):][:1], load.isBusierThan, (*Leader).RunPlannedHandover)
 		}
 	}
 }

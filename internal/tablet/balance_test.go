@@ -1,8 +1,6 @@
 package tablet
 
 import (
-	"context"
-	"sync"
 	"testing"
 	"time"
 
@@ -47,31 +45,6 @@ func TestHandoverSkipsUnsuitableMembers(t *testing.T) {
 	c.nodes[3].host.transferLeaders(t.Context(), leaders, func(hostLoad) bool { return true }, func(_ *Leader, successor topology.Peer) {
 		t.Errorf("node %s is the successor, although 1 and 3 are stopping and 2 may not lead", successor.ID)
 	})
-}
-
-func TestPlannedHandoverWaitsForDelayingWork(t *testing.T) {
-	t.Parallel()
-	// No other handover can start, and the only member is never deposed.
-	c := startCluster(t, 1, 1, HostOptions{})
-	_, leader := c.waitForLeader()
-	release, err := leader.DelayHandover(t.Context())
-	require.NoError(t, err)
-	var handover sync.WaitGroup
-	handover.Go(func() { leader.RunPlannedHandover(topology.Peer{ID: 2}, UrgentHandoverDelay) })
-	waitUntil(t, "the waiting handover blocks new work", func() bool {
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
-		defer cancel()
-		releaseNew, err := leader.DelayHandover(ctx)
-		if err == nil {
-			releaseNew()
-		}
-		return err != nil && leader.IsHandoverPending()
-	})
-	release()
-	handover.Wait()
-	require.False(t, leader.IsHandoverPending())
-	_, err = leader.DelayHandover(t.Context())
-	require.NoError(t, err, "work resumes after a handover that has lapsed")
 }
 
 func TestRefusedConnectionsAreEvidenceOfAStoppedPeer(t *testing.T) {

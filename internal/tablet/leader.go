@@ -37,16 +37,12 @@ type Leader struct {
 	ranges        rangeLocks
 	proposedBytes *semaphore.Weighted
 	changeSlot    *semaphore.Weighted
-
-	handoverLock         *semaphore.Weighted
-	pendingHandoverCount atomic.Int32
 }
 
 func newLeader(d *driver) *Leader {
 	leader := &Leader{
 		driver: d, prefix: d.replica.GetDataPrefix(),
 		proposedBytes: semaphore.NewWeighted(maxProposedBytes), changeSlot: semaphore.NewWeighted(1),
-		handoverLock: semaphore.NewWeighted(handoverLockWeight),
 	}
 	leader.ctx, leader.cancel = context.WithCancel(d.ctx)
 	leader.members.Store(new(d.replica.ListMembers()))

@@ -86,7 +86,7 @@ func (runner *stepRunner) buildShards(termCtx, ctx context.Context) stepResult {
 func (current *volumeBuild) newPlan() build.Plan {
 	operation := current.state.Operation
 	plan := build.Plan{
-		Key: current.layout.Load().GetKey(), Built: operation.ListBuiltSpans(),
+		Key: build.Key{Volume: current.state.ID, ShardNumber: operation.GetBuildNumber()}, Built: operation.ListBuiltSpans(),
 		Job: build.Job{Class: operation.Class, Span: current.span, Rows: current.rows, BatchBlocks: getBatchBlocks(current.environment.Map, operation)},
 	}
 	if !current.followsBegin || len(plan.Built) > 0 {
@@ -123,7 +123,7 @@ func (current *volumeBuild) updateLayout() (err error) {
 	return err
 }
 
-// runJobs returns once the driver has finished or its jobs have been cancelled. It fails if the leadership or the operation has ended.
+// runJobs returns once the step is over. It fails if the leadership or the operation has ended.
 func (current *volumeBuild) runJobs(termCtx, ctx context.Context) error {
 	var renewals sync.WaitGroup
 	defer renewals.Wait()
@@ -131,8 +131,8 @@ func (current *volumeBuild) runJobs(termCtx, ctx context.Context) error {
 	defer cancel()
 	decisionTicks, recordTicks, leaseTicks := time.Tick(decisionInterval), time.Tick(recordInterval), time.Tick(leaseInterval)
 	_, mapChanged := current.cluster.WatchMap()
-	for mayContinue := current.decideAgain(); mayContinue; {
-		if current.driver.IsFinished() {
+	for outcome := current.decideAgain(); outcome != cancelJobs; {
+		if outcome == leaveJobs || current.driver.IsFinished() {
 			return nil
 		}
 		select {
@@ -140,20 +140,20 @@ func (current *volumeBuild) runJobs(termCtx, ctx context.Context) error {
 			current.driver.HandleEvent(event)
 		case <-mapChanged:
 			_, mapChanged = current.cluster.WatchMap()
-			mayContinue = current.decideAgain()
+			outcome = current.decideAgain()
 		case <-decisionTicks:
-			mayContinue = current.decideAgain()
+			outcome = current.decideAgain()
 		case <-recordTicks:
 			if err := current.commitProgress(termCtx); err != nil {
 				return err
 			}
-			mayContinue = current.decideAgain()
+			outcome = current.decideAgain()
 		case <-leaseTicks:
 			// A shard that loses its lease competes for free space, and its write fails if there is none.
 			state, clusterMap := current.state, current.environment.Map
 			renewals.Go(func() { _, _ = current.reserveSpace(renewalCtx, state, clusterMap) })
 		case <-ctx.Done():
-			mayContinue = false
+			outcome = cancelJobs
 		}
 	}
 	if err := termCtx.Err(); err != nil {
@@ -163,13 +163,26 @@ func (current *volumeBuild) runJobs(termCtx, ctx context.Context) error {
 	return nil
 }
 
-// decideAgain gives the driver the policy for the current map, and returns false if the jobs must be cancelled. For any
-// other step than an abort they are only stopped, because the bytes of their running batches would move twice.
-func (current *volumeBuild) decideAgain() (mayContinue bool) {
+// jobOutcome is what a decision means for the jobs of a build.
+type jobOutcome uint8
+
+const (
+	driveJobs jobOutcome = iota
+	// leaveJobs ends the step. The next Build step adopts the jobs, as a new leader would.
+	leaveJobs
+	cancelJobs
+)
+
+// decideAgain gives the driver the policy for the current map. Unless the operation ends, it lets the running batches
+// finish, because their bytes would move twice. A punch waits for them, so that they meet no holes.
+func (current *volumeBuild) decideAgain() jobOutcome {
 	current.environment = current.getEnvironment(current.cluster.GetMap())
 	step := statemachine.Decide(current.state, current.environment)
-	if step.Action == statemachine.Abort || step.Action == statemachine.Delete {
-		return false
+	switch step.Action {
+	case statemachine.Abort, statemachine.Delete:
+		return cancelJobs
+	case statemachine.Audit:
+		return leaveJobs
 	}
 	policy := build.Policy{GetPriority: current.newPriorityFunc()}
 	if step.Action == statemachine.Build && !current.mustYield(step) && current.updateLayout() == nil {
@@ -185,8 +198,10 @@ func (current *volumeBuild) decideAgain() (mayContinue bool) {
 		current.stoppedAt = time.Time{}
 	} else if current.stoppedAt.IsZero() {
 		current.stoppedAt = time.Now()
+	} else if time.Since(current.stoppedAt) >= stopTimeout {
+		return cancelJobs
 	}
-	return current.stoppedAt.IsZero() || time.Since(current.stoppedAt) < stopTimeout
+	return driveJobs
 }
 
 // newPriorityFunc puts the most endangered repair first, and moves last. The last volumes of a conversion end together,

@@ -55,11 +55,7 @@ func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Lea
 				if self.State != cluster.NodeUp {
 					return leader.TransferLeadership(ctx, successor.ID)
 				}
-				maxDelay := tablet.UrgentHandoverDelay
-				if self.IsInService() {
-					maxDelay = tablet.BalancingHandoverDelay
-				}
-				leader.RunPlannedHandover(successor, maxDelay)
+				leader.RunPlannedHandover(successor)
 				return nil
 			}
 		}

@@ -39,7 +39,11 @@ type ProbeRequest struct {
 }
 
 // Caps are fractions of a node's link.
-type Caps struct{ Conversion, Repair float64 }
+type Caps struct {
+	Conversion, Repair float64
+	// IsConversionPaused holds the jobs of a paused wave, also those whose leader has failed.
+	IsConversionPaused bool `cbor:",omitempty"`
+}
 
 // ProbeReply describes a running node.
 type ProbeReply struct {

@@ -18,19 +18,18 @@ const (
 	PollDuration = 10 * time.Second
 	// progressTimeout fails a job that has started a batch and has not finished it. A job that waits in a queue has no timeout.
 	progressTimeout = 5 * time.Minute
-	// retentionDuration is how long a node keeps a job, finished or not, after its last poll.
+	// orphanTimeout cancels a job that no leader polls, because nobody would stop it if one of its nodes were lost.
+	orphanTimeout = 3 * PollDuration
+	// retentionDuration is how long a node keeps the status of a finished job for a later leader.
 	retentionDuration = 10 * time.Minute
 )
 
-// Key names the shards that a build writes. Shard numbers are never reused, so a key never names other files.
-type Key string
-
-// NewKey returns the key of a build of targets.
-func NewKey(targets []shard.ID) (key Key) {
-	for _, id := range targets {
-		key += Key(id.String() + " ")
-	}
-	return key
+// Key names a build by the number of its first pending shard. Shard numbers are never reused, so the progress of a job
+// can never be mistaken for that of a later attempt.
+type Key struct {
+	_           struct{} `cbor:",toarray"`
+	Volume      shard.VolumeID
+	ShardNumber uint32
 }
 
 // JobID identifies a job on its node. Nonce distinguishes the submissions of one range.
@@ -50,6 +49,8 @@ type Job struct {
 	Rows     shard.RowSet
 	// BatchBlocks is the number of blocks per shard that the job reads, computes and syncs at a time.
 	BatchBlocks int64
+	// LayoutDigest identifies the shards and addresses that the job uses. The Nodes of a driver set it.
+	LayoutDigest uint64
 }
 
 // Status is the state of a job. Between two statuses of one job, NextBlock never falls and EndBlock never rises.
@@ -91,7 +92,7 @@ type Command uint8
 const (
 	// Halve gives up the second half of the batches that have not started, rounded up.
 	Halve Command = iota + 1
-	// Stop gives up all batches that have not started. The running batch keeps its inputs, and no longer counts as load.
+	// Stop gives up all batches that have not started. The running batch keeps its inputs, and soon stops counting as load.
 	Stop
 	// Cancel also interrupts the running batch, and finishes the job at once. A write that it has sent may still arrive.
 	Cancel

@@ -18,6 +18,9 @@ import (
 const (
 	batchLoad = 8
 	maxLoad   = 32
+	// The batch of a stopped job may wait for a node that is down, so it stops counting as load. The delay lets the leaders
+	// of all tablets stop their jobs first, which would otherwise take its place and wait for the same node.
+	stoppedLoadDuration = time.Second
 )
 
 // BatchFunc builds rows, and returns once they are durable in all targets, or have failed.
@@ -55,7 +58,8 @@ type queuedJob struct {
 	cancelBatch context.CancelFunc
 	isCounted   bool
 	finished    chan struct{}
-	expiry      *time.Timer
+	// expiry cancels an unfinished job, and removes a finished one.
+	expiry *time.Timer
 }
 
 // NewQueue returns an empty queue.
@@ -70,8 +74,8 @@ func (queue *Queue) Close() {
 	queue.mutex.Lock()
 	queue.cancel()
 	for _, job := range queue.jobs {
-		job.expiry.Stop()
 		queue.finishJobLocked(job)
+		job.expiry.Stop()
 	}
 	queue.mutex.Unlock()
 	queue.batches.Wait()
@@ -97,11 +101,13 @@ func (queue *Queue) SubmitJob(id JobID, job Job, buildBatch BatchFunc) error {
 		Job: job, buildBatch: buildBatch, sequence: class.submissionCount, startedBlock: job.Span.Start, finished: make(chan struct{}),
 		status: Status{ID: id, StartBlock: job.Span.Start, NextBlock: job.Span.Start, EndBlock: job.Span.GetEnd()},
 	}
-	queued.expiry = time.AfterFunc(retentionDuration, func() {
+	queued.expiry = time.AfterFunc(orphanTimeout, func() {
 		queue.mutex.Lock()
 		defer queue.mutex.Unlock()
+		if queued.status.IsFinished {
+			delete(queue.jobs, id)
+		}
 		queue.finishJobLocked(queued)
-		delete(queue.jobs, id)
 	})
 	queue.jobs[id] = queued
 	queue.enqueueLocked(queued)
@@ -111,16 +117,22 @@ func (queue *Queue) SubmitJob(id JobID, job Job, buildBatch BatchFunc) error {
 func (queue *Queue) findJobLocked(id JobID) (*queuedJob, error) {
 	job := queue.jobs[id]
 	if job == nil {
-		return nil, errkind.NotFound.Errorf("the node has no job %x for the shards %s", id.Nonce, id.Key)
+		return nil, errkind.NotFound.Errorf("the node has no job %x for volume %s", id.Nonce, id.Key.Volume)
 	}
-	job.expiry.Reset(retentionDuration)
+	if !job.status.IsFinished {
+		job.expiry.Reset(orphanTimeout)
+	}
 	return job, nil
 }
 
-// PollJob returns when the job has finished, or after PollDuration. The job goes on if ctx ends.
-func (queue *Queue) PollJob(ctx context.Context, id JobID) (Status, error) {
+// PollJob returns when the job has finished, or after PollDuration. The job goes on if ctx ends. It is cancelled if its
+// layout is not that of layoutDigest, because it may be waiting for a node that has moved or has been replaced.
+func (queue *Queue) PollJob(ctx context.Context, id JobID, layoutDigest uint64) (Status, error) {
 	queue.mutex.Lock()
 	job, err := queue.findJobLocked(id)
+	if err == nil && job.LayoutDigest != layoutDigest {
+		queue.finishJobLocked(job)
+	}
 	queue.mutex.Unlock()
 	if err != nil {
 		return Status{}, err
@@ -158,15 +170,19 @@ func (queue *Queue) ShortenJob(id JobID, command Command) (Status, error) {
 	var keptBlocks int64
 	if command == Halve {
 		keptBlocks = job.Rows.CountBlocks() / job.BatchBlocks / 2 * job.BatchBlocks
-	} else {
-		queue.uncountBatchLocked(job)
+	} else if job.isCounted {
+		time.AfterFunc(stoppedLoadDuration, func() {
+			queue.mutex.Lock()
+			defer queue.mutex.Unlock()
+			queue.uncountBatchLocked(job)
+			queue.startBatchesLocked(job.Class)
+		})
 	}
 	job.status.EndBlock = job.Rows.FindEnd(job.getUnstartedSpan(), keptBlocks)
 	job.Rows = job.Rows.SelectSpan(job.getUnstartedSpan())
 	if command == Cancel || job.status.NextBlock == job.status.EndBlock {
 		queue.finishJobLocked(job)
 	}
-	queue.startBatchesLocked(job.Class)
 	return job.status, nil
 }
 
@@ -275,5 +291,6 @@ func (queue *Queue) finishJobLocked(job *queuedJob) {
 	class := &queue.classes[job.Class]
 	class.waiting = slices.DeleteFunc(class.waiting, func(other *queuedJob) bool { return other == job })
 	job.status.IsFinished, job.Rows, job.buildBatch = true, nil, nil
+	job.expiry.Reset(retentionDuration)
 	close(job.finished)
 }

@@ -100,6 +100,7 @@ func (d *decision) replaceLostTargets(next *metadata.Volume, slots []placement.N
 			next.Suspended = nil
 			return
 		}
+		next.Suspended.BuildNumber = next.Suspended.GetBuildNumber()
 		next.Suspended.Pending[index] = d.newPendingShard(next, entry.Role, node)
 		next.Suspended.Pending[index].IsUnbuilt = true
 	}
@@ -125,7 +126,7 @@ func resumeConversion(next *metadata.Volume) {
 	isSameTarget := func(a, b metadata.Shard) bool { return a.Role == b.Role && a.Node == b.Node && !b.IsUnbuilt }
 	if suspended != nil && slices.EqualFunc(operation.Pending, suspended.Pending, isSameTarget) {
 		operation.Pending, operation.NextBlock, operation.IsBuilt = suspended.Pending, suspended.NextBlock, suspended.IsBuilt
-		operation.BuiltBlocks, operation.LaterSpans = suspended.BuiltBlocks, suspended.LaterSpans
+		operation.BuiltBlocks, operation.LaterSpans, operation.BuildNumber = suspended.BuiltBlocks, suspended.LaterSpans, suspended.BuildNumber
 	}
 	next.Suspended = nil
 }
