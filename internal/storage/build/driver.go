@@ -15,9 +15,8 @@ import (
 )
 
 const (
-	// A job gets half of its even share of the unassigned blocks, from minJobBlocks to maxJobBatches. The first jobs of a
+	// A job gets half of its even share of the unassigned blocks, from one batch to maxJobBatches. The first jobs of a
 	// large volume are thus long sequential runs, and the last ones end together.
-	minJobBlocks  = 128
 	maxJobBatches = 64
 	// A volume with fewer builders than minJobCount gives each several jobs, so that its reads overlap its writes.
 	minJobCount = 8
@@ -339,7 +338,7 @@ func (d *Driver) submitJob(node topology.NodeID, unassigned shard.Ranges) {
 	job := d.plan.Job
 	unassignedShare := float64(unassigned.CountBlocks()) / float64(job.Span.Count)
 	evenBlocks := int64(unassignedShare*float64(job.Rows.CountBlocks())) / int64(len(d.policy.Builders)*d.getJobsPerBuilder())
-	batchCount := min(max(max(evenBlocks/2, minJobBlocks)/job.BatchBlocks, 1), maxJobBatches)
+	batchCount := min(max(evenBlocks/2/job.BatchBlocks, 1), maxJobBatches)
 	endBlock := job.Rows.FindEnd(unassigned[0], batchCount*job.BatchBlocks)
 	job.Span = shard.Range{Start: unassigned[0].Start, Count: endBlock - unassigned[0].Start}
 	job.Rows, job.Priority = job.Rows.SelectSpan(job.Span), d.policy.GetPriority(unassignedShare)

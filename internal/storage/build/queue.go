@@ -17,7 +17,7 @@ import (
 // builders thus builds nothing itself, and its queued jobs move to other nodes.
 const (
 	batchLoad = 8
-	maxLoad   = 32
+	maxLoad   = 16
 	// The batch of a stopped job may wait for a node that is down, so it stops counting as load. The delay lets the leaders
 	// of all tablets stop their jobs first, which would otherwise take its place and wait for the same node.
 	stoppedLoadDuration = time.Second
