@@ -23,7 +23,12 @@ func (r *Replica) ReportStopped(id topology.NodeID) (delay time.Duration, campai
 	others := slices.DeleteFunc(listIDs(r.storage.Membership.Peers), func(other uint64) bool { return other == uint64(id) })
 	term, rank := r.term, slices.Index(others, uint64(r.options.Self.ID))
 	return campaignSpacing/2 + time.Duration(rank)*campaignSpacing, func() {
-		if r.term == term && r.leaderID == 0 {
+		switch {
+		case r.term != term || r.leaderID != 0:
+		case r.preVotedTerm == term+1:
+			// The other member asks for votes only after a sync, which can outlast campaignSpacing. A second candidate would split them.
+			r.shortenElectionTimer(quickCampaignTicks)
+		default:
 			r.startCampaign()
 		}
 	}
@@ -95,7 +100,7 @@ func (r *Replica) shortenElectionTimer(tickCount uint64) {
 }
 
 func (r *Replica) noteLeaderContact() {
-	r.leaderTick, r.removalRound, r.voteCount = r.tick, 0, 0
+	r.leaderTick, r.removalRound, r.voteCount, r.preVotedTerm = r.tick, 0, 0, 0
 	r.resetElectionTimer()
 }
 
@@ -104,6 +109,9 @@ func getCandidateLog(request *raftpb.Message) EntryID {
 }
 
 func (r *Replica) notePreVoteRequest(request *raftpb.Message) {
+	if r.leaderID == 0 && !getCandidateLog(request).isBefore(r.storage.getLastID()) {
+		r.preVotedTerm = request.GetTerm()
+	}
 	switch {
 	case topology.NodeID(request.GetFrom()) == r.leaderID:
 		// The leader has stepped down. It wins again within the delay, unless it cannot receive.

@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// With three voters gone, the winner needs every remaining vote. A sync outlasts campaignSpacing, so the second member
+// is due to campaign before the first one's request for votes has been sent.
+func TestSlowSyncsDoNotSplitTheVoteAfterThreeCrashes(t *testing.T) {
+	const syncDelay = 2 * campaignSpacing
+	var delays []time.Duration
+	for seed := range uint64(failoverSeedCount) {
+		delays = append(delays, measureFailover(t, seed, func(s *simulator) {
+			s.minSyncDelay = syncDelay
+			s.crashNode(s.getNode(1))
+			for _, index := range s.random.Perm(6)[:2] {
+				s.crashNode(s.nodes[1+index])
+			}
+			s.reportStopped(1)
+		}))
+	}
+	slices.Sort(delays)
+	t.Logf("p50 %v, p90 %v, p99 %v, maximum %v", delays[len(delays)/2], delays[len(delays)*9/10], delays[len(delays)*99/100], slices.Max(delays))
+	// An election and the first write take about five syncs. A split vote adds two ticks and another election.
+	require.Less(t, slices.Max(delays), 250*time.Millisecond)
+}
