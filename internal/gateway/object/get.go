@@ -69,8 +69,9 @@ type reader struct {
 	current *window
 	// maxRevocableBytes is the size of the next window if that is not a full one.
 	maxRevocableBytes int64
-	// unpin is nil unless the content is pinned.
-	unpin func()
+	// unpin is nil unless the content is pinned. While pinning has a task, only that task may use it.
+	unpin   func()
+	pinning sync.WaitGroup
 }
 
 func (store *Store) newReader(ctx context.Context, id tablet.ID, address metadata.ObjectAddress, download *Download, pieces []metadata.Piece) *reader {
@@ -84,7 +85,7 @@ func (store *Store) newReader(ctx context.Context, id tablet.ID, address metadat
 	return stream
 }
 
-// openContent fetches the first window. A read that fits in it has sent nothing yet, so it can start again
+// openContent fetches the first window. A read that has all of its bytes before it sends any can start again
 // if its version is freed, and needs no pin. With isPinnedFirst, a failure other than errkind.Conflict is final.
 func (stream *reader) openContent(isPinnedFirst bool) error {
 	if isPinnedFirst && stream.unread.Start < stream.unread.End {
@@ -96,13 +97,16 @@ func (stream *reader) openContent(isPinnedFirst bool) error {
 	if next == nil {
 		return err
 	}
-	var pinning sync.WaitGroup
+	isWholeRange := stream.unread.Start == stream.unread.End
+	if !isPinnedFirst && isWholeRange && next.grant.Pool == stream.readMemory.full && next.grant.ByteCount > minEarlyStartBytes {
+		return stream.startEarly(next)
+	}
 	var pinErr error
-	if !isPinnedFirst && stream.unread.Start < stream.unread.End {
-		pinning.Go(func() { pinErr = stream.pinContent() })
+	if !isPinnedFirst && !isWholeRange {
+		stream.pinning.Go(func() { pinErr = stream.pinContent() })
 	}
 	stream.current, err = stream.readWindow(stream.ctx, stream.tabletID, next)
-	pinning.Wait()
+	stream.pinning.Wait()
 	return errors.Join(pinErr, err)
 }
 
@@ -161,6 +165,7 @@ func (stream *reader) fetchWindow() (*window, error) {
 func (stream *reader) Close() error {
 	stream.cancel()
 	stream.current.releaseWindow()
+	stream.pinning.Wait()
 	if stream.unpin != nil {
 		stream.unpin()
 	}

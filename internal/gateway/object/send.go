@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -38,14 +39,13 @@ func (stream *reader) sendFullWindow(writer io.Writer, sending *window) (int64, 
 	if stream.unread.Start < stream.unread.End {
 		prefetch.Go(func() { stream.current, fetchErr = stream.fetchWindow() })
 	}
-	byteCount, err := sending.parts.WriteTo(writer)
-	if sending.releaseWindow(); err != nil {
+	byteCount, err := sending.writeParts(writer)
+	if err != nil {
 		stream.cancel()
-		prefetch.Wait()
-		return byteCount, err
 	}
+	sending.releaseWindow()
 	prefetch.Wait()
-	return byteCount, fetchErr
+	return byteCount, cmp.Or(err, fetchErr)
 }
 
 // sendRevocableWindow sends a window until it ends or is revoked, and then fetches the bytes that follow

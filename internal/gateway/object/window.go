@@ -66,15 +66,20 @@ type window struct {
 	parts net.Buffers
 	reads []*chunkRead
 	grant budget.Grant
+	// tail is nil unless parts holds only the first read, in which case the window is a full one.
+	tail *windowTail
 	// start is the object offset of the first byte, and pieces locates the bytes from there on.
 	start  int64
 	pieces []metadata.Piece
 }
 
-// releaseWindow accepts a nil window.
+// releaseWindow accepts a nil window. It waits for the tail, whose context the caller should have cancelled.
 func (loaded *window) releaseWindow() {
 	if loaded == nil {
 		return
+	}
+	if loaded.tail != nil {
+		<-loaded.tail.done
 	}
 	for _, read := range loaded.reads {
 		shard.ReleaseBuffers(read.buffers...)
