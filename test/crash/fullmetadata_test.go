@@ -163,8 +163,9 @@ func TestFullMetadataDisksRefuseOnlyGrowth(t *testing.T) {
 	require.NoError(t, c.s3.VerifyObjects(ctx, objects))
 	require.NoError(t, client.AbortMultipartUpload(ctx, "bucket", "upload", uploadID))
 	require.NoError(t, setLegalHold(minio.LegalHoldDisabled))
-	// Only the delete marker of a batch fails. The version is gone, or the bucket could not be removed.
-	targets := slices.Values([]minio.ObjectInfo{{Key: version.Key}, {Key: version.Key, VersionID: version.VersionID}})
+	// Only the delete markers of a batch fail, which here exceed the bytes that it frees. The version is gone, or the bucket could not be removed.
+	const markerCount = 100
+	targets := slices.Values(append(slices.Repeat([]minio.ObjectInfo{{Key: version.Key}}, markerCount), minio.ObjectInfo{Key: version.Key, VersionID: version.VersionID}))
 	results, err := client.RemoveObjectsWithIter(ctx, "locked", targets, minio.RemoveObjectsOptions{})
 	require.NoError(t, err)
 	var refusedTargets []string
@@ -173,7 +174,7 @@ func TestFullMetadataDisksRefuseOnlyGrowth(t *testing.T) {
 			refusedTargets = append(refusedTargets, result.ObjectVersionID+minio.ToErrorResponse(result.Err).Code)
 		}
 	}
-	require.Equal(t, []string{"InsufficientStorage"}, refusedTargets)
+	require.Equal(t, slices.Repeat([]string{"InsufficientStorage"}, markerCount), refusedTargets)
 	require.NoError(t, client.RemoveBucket(ctx, "locked"))
 	require.NoError(t, c.s3.DeleteObjects(ctx, objects[:2]))
 	require.NoError(t, c.admin.CollectGarbage(ctx, true))
