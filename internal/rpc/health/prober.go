@@ -16,7 +16,7 @@ const (
 	maxProbeInterval = time.Second
 	// A probe runs on beside later ones for probeLifetime, so that a late answer counts, and a dead connection does not
 	// hide the return of the peer.
-	probeLifetime = 10 * time.Second
+	probeLifetime = 30 * time.Second
 	// proberLifetime is how long a prober continues after the last question about its peer.
 	proberLifetime = 30 * time.Second
 	// rackProbeDelay is how long a peer answers nothing before its rack is probed.
