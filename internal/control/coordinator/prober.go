@@ -82,9 +82,8 @@ func (p *prober) runProbe(ctx context.Context, peer topology.Peer, request Probe
 	ctx, cancel := clock.WithRunningTimeout(ctx, probeLifetime)
 	defer cancel()
 	defer p.latePeers.CompareAndDelete(peer, &result)
-	defer clock.StartRepeating(ctx, roundTimeout, func(ctx context.Context) bool {
+	defer clock.StartRepeating(ctx, roundTimeout, func(context.Context) bool {
 		p.latePeers.Store(peer, &result)
-		p.client.Health.ReportLate(ctx, peer, roundTimeout)
 		return false
 	})()
 	reply, err := callWhileReachable(ctx, p.client, peer, request)
@@ -103,7 +102,7 @@ func (p *prober) runProbe(ctx context.Context, peer topology.Peer, request Probe
 }
 
 func callWhileReachable(ctx context.Context, client *rpc.Client, peer topology.Peer, request ProbeRequest) (reply ProbeReply, err error) {
-	err = client.Health.RunWhileReachable(ctx, peer, func(ctx context.Context) (err error) {
+	err = client.Health.RunAsProbe(ctx, peer, func(ctx context.Context) (err error) {
 		reply, err = ProbeNode.Call(ctx, client, peer, request)
 		return err
 	})

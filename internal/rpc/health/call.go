@@ -15,9 +15,10 @@ import (
 const (
 	// lateCallTimeout is how long a call of the client class runs before its peer is probed.
 	lateCallTimeout = 100 * time.Millisecond
-	// Other calls may wait for a throttle or a queue, so their duration means nothing. Their peer is probed whenever they
-	// have received no frame for idleCallTimeout.
-	idleCallTimeout = 2 * time.Second
+	// Other calls may wait for a throttle or a queue, so their duration means nothing. Their peer is probed once they
+	// have received no frame for idleCallTimeout, and then at intervals that double up to maxIdleCallTimeout.
+	idleCallTimeout    = 2 * time.Second
+	maxIdleCallTimeout = 8 * time.Second
 )
 
 // ErrUnreachable marks a call that RunWhileReachable has cancelled.
@@ -46,22 +47,29 @@ func WithLongPoll(ctx context.Context, duration time.Duration) context.Context {
 // StartCall watches a call to peer until its Finish.
 func (table *Table) StartCall(ctx context.Context, peer topology.Peer) *Call {
 	call := &Call{table: table, ctx: ctx, peer: peer}
-	timeout := idleCallTimeout
-	if qos.GetClass(ctx) == qos.ClassClient {
-		timeout = lateCallTimeout
-	}
 	pollDuration, _ := ctx.Value(pollDurationKey{}).(time.Duration)
-	call.startTimer(pollDuration + timeout)
+	if qos.GetClass(ctx) == qos.ClassClient {
+		call.startTimer(pollDuration, lateCallTimeout, clientDelayFactor)
+	} else {
+		call.startTimer(pollDuration, idleCallTimeout, backgroundDelayFactor)
+	}
 	return call
 }
 
-func (call *Call) startTimer(timeout time.Duration) {
-	call.stopTimer.Store(new(clock.AfterRunningFor(timeout, func() {
+// startTimer checks the call after delay plus timeout.
+func (call *Call) startTimer(delay, timeout, delayFactor time.Duration) {
+	extended := call.table.delays.extendTimeout(timeout, delayFactor)
+	call.stopTimer.Store(new(clock.AfterRunningFor(delay+extended, func() {
+		nextTimeout := idleCallTimeout
 		if call.FrameCount.Swap(0) == 0 && !call.hasResult.Load() {
-			call.table.ReportLate(call.ctx, call.peer, lateCallTimeout)
+			nextTimeout = min(max(2*timeout, idleCallTimeout), maxIdleCallTimeout)
+			// An answer to another call shows that the peer runs, but not that its disk does.
+			if timeout == maxIdleCallTimeout || time.Since(call.table.GetAnswerTime(call.peer.ID)) >= extended {
+				call.table.ReportLate(call.ctx, call.peer, lateCallTimeout)
+			}
 		}
 		if !call.hasEnded.Load() {
-			call.startTimer(idleCallTimeout)
+			call.startTimer(0, nextTimeout, backgroundDelayFactor)
 		}
 	})))
 }
@@ -78,6 +86,9 @@ func (call *Call) Finish(outcome Outcome) {
 	(*call.stopTimer.Load())()
 	if outcome == Failed || outcome == Refused {
 		call.table.ReportLate(call.ctx, call.peer, lateCallTimeout)
+	}
+	if outcome == Answered {
+		call.table.recordAnswerTime(call.peer.ID)
 	}
 	if running := call.table.findProber(call.peer.ID); running != nil {
 		running.mutex.Lock()

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// The interval between probes doubles while the peer is unhealthy.
+	// The interval between answered probes doubles up to maxProbeInterval while the peer is unhealthy, and is at least
+	// clientDelayFactor times the last round trip.
 	minProbeInterval = clock.TickInterval
 	maxProbeInterval = time.Second
 	// A probe runs on beside later ones for probeLifetime, so that a late answer counts, and a dead connection does not
@@ -28,8 +29,8 @@ const (
 )
 
 type probeRequest struct {
-	class qos.Class
-	// timeout is the duration of a probe, or of the peer's oldest disk operation, from which the peer is slow.
+	// timeout is the duration of a probe, or of the peer's oldest disk operation, from which the peer is slow. If it is 0,
+	// any answer makes the peer healthy, and the probe has the control class instead of the client class.
 	timeout time.Duration
 	// mayProbeRack is false in the probes of a rack, so that they cause no further ones.
 	mayProbeRack bool
@@ -55,8 +56,15 @@ type prober struct {
 	// isLate is true from the timeout or failure of a probe until another is answered within its timeout.
 	isLate     bool
 	isRefusing bool
-	// answeredAt is zero if the peer has answered no call since the prober started.
-	answeredAt time.Time
+	// isUnreachable is set once waitDuration has reached the timeout, and is cleared together with it.
+	isUnreachable bool
+	// hasProbedRack limits a prober to one probe of its peer's rack.
+	hasProbedRack bool
+	// answeredIndex and roundTrip are those of the newest answered probe. Older probes no longer affect isLate.
+	answeredIndex int
+	roundTrip     time.Duration
+	// probeCount includes a call that has stood in for the first probe.
+	probeCount int
 	// The peer is slow until penaltyEnd, for having caused penaltyDelay. Its trial then lasts as long as the penalty did.
 	penalty, penaltyDelay time.Duration
 	penaltyEnd            time.Time
@@ -81,10 +89,9 @@ func (p *prober) waitForRound(ctx context.Context, interval time.Duration) {
 		p.mutex.Lock()
 		if p.isAwaitingAnswer {
 			p.addWaitDuration(step)
-			// A repetition of an unanswered probe needs another connection, so it has the longest interval.
-			isDue = elapsed >= maxProbeInterval
+			isDue = elapsed >= p.getRepetitionInterval()
 		} else {
-			isDue = elapsed >= interval || p.getState() == Healthy
+			isDue = elapsed >= max(interval, min(clientDelayFactor*p.roundTrip, UnreachableTimeout)) || p.getState() == Healthy
 		}
 		p.mutex.Unlock()
 	}
@@ -101,41 +108,57 @@ func (p *prober) startRound(ctx context.Context) bool {
 		p.table.probers.Delete(p.peer.ID)
 		return false
 	}
-	if needsProbe {
-		p.isProbeRequested, p.isAwaitingAnswer = false, true
-		go p.runProbe(ctx, p.peer, p.request)
+	if !needsProbe {
+		return true
 	}
+	// An answer is awaited before the first probe only if a call stands in for that probe.
+	if p.probeCount > 0 || !p.isAwaitingAnswer {
+		go p.runProbe(ctx, p.peer, p.request, p.probeCount)
+	}
+	p.isProbeRequested, p.isAwaitingAnswer, p.probeCount = false, true, p.probeCount+1
 	return true
 }
 
-func (p *prober) runProbe(ctx context.Context, peer topology.Peer, request probeRequest) {
-	ctx, cancel := clock.WithRunningTimeout(qos.WithClass(ctx, request.class), probeLifetime)
+// runProbe gives the delay estimate only the first probe, so that a single slow peer counts once.
+func (p *prober) runProbe(ctx context.Context, peer topology.Peer, request probeRequest, index int) {
+	ctx, cancel := clock.WithRunningTimeout(ctx, probeLifetime)
 	defer cancel()
 	var isLate, hasEnded bool
-	stopTimer := clock.AfterRunningFor(request.timeout, func() {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		isLate = !hasEnded
-		p.isLate = p.isLate || isLate
-	})
+	if request.timeout > 0 {
+		// A gateway has connections of this class, and can use a new one for later requests.
+		ctx = qos.WithClass(ctx, qos.ClassClient)
+		defer clock.AfterRunningFor(request.timeout, func() {
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			isLate = !hasEnded
+			p.isLate = p.isLate || isLate && index >= p.answeredIndex
+		})()
+	}
+	startedAt := time.Now()
 	outcome, diskDelay := p.table.probe(ctx, peer)
-	stopTimer()
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	hasEnded = true
-	p.recordOutcome(outcome)
 	switch outcome {
 	case Answered:
-		p.isLate = isLate || diskDelay >= request.timeout
-		if diskDelay >= request.timeout {
+		p.table.recordAnswerTime(peer.ID)
+		if index >= p.answeredIndex {
+			p.answeredIndex, p.roundTrip, p.isLate = index, time.Since(startedAt), isLate
+		}
+		if index == 0 && !p.isUnreachable {
+			p.table.delays.addSample(time.Since(startedAt))
+		}
+		if request.timeout > 0 && diskDelay >= request.timeout {
+			p.isLate = true
 			p.addPenalty(diskDelay)
 		}
 	case Failed:
-		p.isLate = true
+		p.isLate = p.isLate || request.timeout > 0 && index >= p.answeredIndex
 	case Refused:
 		p.table.cancelWaiters(peer, Refusing)
 	}
+	p.recordOutcome(outcome)
 }
 
 func (table *Table) probeRack(id topology.NodeID, request probeRequest) {
@@ -152,23 +175,46 @@ func (table *Table) probeRack(id topology.NodeID, request probeRequest) {
 
 // The methods below require p.mutex.
 
+// addRequest keeps a request of the client class while the peer is not healthy.
+func (p *prober) addRequest(request probeRequest) {
+	if request.timeout > 0 || p.getState() == Healthy {
+		p.request = request
+	}
+	p.isProbeRequested = true
+}
+
+func (p *prober) awaitAnswerSince(startedAt time.Time) {
+	if p.table.GetAnswerTime(p.peer.ID).Before(startedAt) {
+		p.isAwaitingAnswer = true
+	}
+}
+
+// getRepetitionInterval is that of an unanswered probe. Each repetition needs another connection.
+func (p *prober) getRepetitionInterval() time.Duration {
+	if p.request.timeout > 0 {
+		return p.table.delays.extendTimeout(maxProbeInterval, clientDelayFactor)
+	}
+	return p.table.delays.extendTimeout(UnreachableTimeout, backgroundDelayFactor)
+}
+
 func (p *prober) addWaitDuration(step time.Duration) {
-	previous := p.waitDuration
 	p.waitDuration += step
-	if p.waitDuration >= UnreachableTimeout {
+	p.isUnreachable = p.isUnreachable || p.waitDuration >= p.table.delays.extendTimeout(UnreachableTimeout, backgroundDelayFactor)
+	if p.isUnreachable {
 		p.table.cancelWaiters(p.peer, Unreachable)
 	}
-	if previous < rackProbeDelay && p.waitDuration >= rackProbeDelay && p.request.mayProbeRack {
-		go p.table.probeRack(p.peer.ID, probeRequest{class: p.request.class, timeout: rackProbeDelay})
+	if !p.request.mayProbeRack || p.hasProbedRack {
+		return
+	}
+	if timeout := p.table.delays.extendTimeout(rackProbeDelay, clientDelayFactor); p.waitDuration >= timeout {
+		p.hasProbedRack = true
+		go p.table.probeRack(p.peer.ID, probeRequest{timeout: timeout})
 	}
 }
 
 func (p *prober) recordOutcome(outcome Outcome) {
 	if outcome == Answered || outcome == Refused {
-		p.isAwaitingAnswer, p.waitDuration, p.isRefusing = false, 0, outcome == Refused
-	}
-	if outcome == Answered {
-		p.answeredAt = time.Now()
+		p.isAwaitingAnswer, p.waitDuration, p.isUnreachable, p.isRefusing = false, 0, false, outcome == Refused
 	}
 }
 
@@ -189,7 +235,7 @@ func (p *prober) addPenalty(delay time.Duration) {
 
 func (p *prober) getState() State {
 	switch {
-	case p.waitDuration >= UnreachableTimeout:
+	case p.isUnreachable:
 		return Unreachable
 	case p.isRefusing:
 		return Refusing

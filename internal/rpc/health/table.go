@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"restripe/internal/base/clock"
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 )
@@ -53,7 +54,8 @@ const (
 type ProbeFunc func(ctx context.Context, peer topology.Peer) (outcome Outcome, diskDelay time.Duration)
 
 const (
-	// UnreachableTimeout is how long a peer may answer nothing. Starvation of this process extends it.
+	// UnreachableTimeout is how long a peer may answer nothing. Starvation of this process extends it, and so do late
+	// answers of other peers.
 	UnreachableTimeout = 4 * time.Second
 	// At most proberStartRate probers start per second, after a burst that covers a rack. An overload, in which all calls
 	// are late, thereby adds a bounded number of probes.
@@ -68,7 +70,11 @@ type Table struct {
 	cancel       context.CancelFunc
 	proberStarts *rate.Limiter
 	// probers maps a node ID to its running *prober. A peer without one is healthy.
-	probers       sync.Map
+	probers sync.Map
+	// answerTimes maps a node ID to an *atomic.Int64, the time from createdAt to its last answer.
+	answerTimes   sync.Map
+	createdAt     time.Time
+	delays        delayEstimate
 	listRackPeers atomic.Pointer[func(topology.NodeID) []topology.Peer]
 
 	mutex sync.Mutex
@@ -78,7 +84,7 @@ type Table struct {
 
 // NewTable returns a table in which all peers are healthy.
 func NewTable(probe ProbeFunc) *Table {
-	table := &Table{probe: probe, proberStarts: rate.NewLimiter(proberStartRate, proberStartBurst), waiters: map[*waiter]struct{}{}}
+	table := &Table{probe: probe, createdAt: time.Now(), proberStarts: rate.NewLimiter(proberStartRate, proberStartBurst), waiters: map[*waiter]struct{}{}}
 	table.lifetime, table.cancel = context.WithCancel(context.Background())
 	return table
 }
@@ -104,15 +110,21 @@ func (table *Table) GetState(id topology.NodeID) State {
 	return running.getState()
 }
 
-// GetAnswerTime returns when a peer last answered a call, or zero if it has not since its prober started.
+// GetAnswerTime returns when a peer last answered a call, or zero if it never has.
 func (table *Table) GetAnswerTime(id topology.NodeID) time.Time {
-	running := table.findProber(id)
-	if running == nil {
+	stored, exists := table.answerTimes.Load(id)
+	if !exists {
 		return time.Time{}
 	}
-	running.mutex.Lock()
-	defer running.mutex.Unlock()
-	return running.answeredAt
+	return table.createdAt.Add(time.Duration(stored.(*atomic.Int64).Load()))
+}
+
+func (table *Table) recordAnswerTime(id topology.NodeID) {
+	stored, exists := table.answerTimes.Load(id)
+	if !exists {
+		stored, _ = table.answerTimes.LoadOrStore(id, new(atomic.Int64))
+	}
+	stored.(*atomic.Int64).Store(int64(time.Since(table.createdAt)))
 }
 
 // ListPeers returns the peers that are in one of states, which must not include Healthy.
@@ -141,22 +153,32 @@ func (table *Table) selectPeers(isSelected func(*prober) bool) (ids []topology.N
 }
 
 // ReportLate says that a call to peer has taken timeout and still runs. The cause may be in this process, so the peer
-// becomes slow only if a probe, or the peer's disk, takes as long.
+// becomes slow only if a probe, or the peer's disk, takes as long. Outside the client class nobody has an alternative
+// to a slow peer, so the probe only asks whether it answers at all.
 func (table *Table) ReportLate(ctx context.Context, peer topology.Peer, timeout time.Duration) {
-	table.requestProbe(peer, probeRequest{class: selectProbeClass(ctx), timeout: timeout, mayProbeRack: true})
+	if qos.GetClass(ctx) == qos.ClassClient {
+		table.requestProbe(peer, probeRequest{timeout: timeout, mayProbeRack: true})
+	} else {
+		table.requestProbe(peer, probeRequest{})
+	}
+}
+
+// RunAsProbe is RunWhileReachable for a call whose handler answers at once. That call replaces the first probe.
+func (table *Table) RunAsProbe(ctx context.Context, peer topology.Peer, call func(context.Context) error) error {
+	startedAt, wasHealthy := time.Now(), table.GetState(peer.ID) == Healthy
+	defer clock.AfterRunningFor(lateCallTimeout, func() {
+		table.updateProber(peer, func(running *prober) { running.awaitAnswerSince(startedAt) })
+	})()
+	err := table.RunWhileReachable(ctx, peer, call)
+	if err == nil && wasHealthy {
+		table.delays.addSample(time.Since(startedAt))
+	}
+	return err
 }
 
 // AvoidPeer makes peer slow, whatever its probes say, because it has cost a request delay or failed it.
 func (table *Table) AvoidPeer(peer topology.Peer, delay time.Duration) {
-	table.updateProber(peer, probeRequest{class: qos.ClassControl, timeout: delay}, func(running *prober) { running.addPenalty(delay) })
-}
-
-// selectProbeClass avoids the throttled classes. A gateway has connections of the client class, and can use new ones.
-func selectProbeClass(ctx context.Context) qos.Class {
-	if qos.GetClass(ctx) == qos.ClassClient {
-		return qos.ClassClient
-	}
-	return qos.ClassControl
+	table.updateProber(peer, func(running *prober) { running.addPenalty(delay) })
 }
 
 func (table *Table) findProber(id topology.NodeID) *prober {
@@ -167,14 +189,14 @@ func (table *Table) findProber(id topology.NodeID) *prober {
 
 func (table *Table) requestProbe(peer topology.Peer, request probeRequest) {
 	if table.findProber(peer.ID) != nil || table.proberStarts.Allow() {
-		table.updateProber(peer, request, func(running *prober) { running.request, running.isProbeRequested = request, true })
+		table.updateProber(peer, func(running *prober) { running.addRequest(request) })
 	}
 }
 
-// updateProber runs update under the mutex of the peer's prober. A prober that it has to start gets request.
-func (table *Table) updateProber(peer topology.Peer, request probeRequest, update func(*prober)) {
+// updateProber runs update under the mutex of the peer's prober, which it starts if there is none.
+func (table *Table) updateProber(peer topology.Peer, update func(*prober)) {
 	for isUpdated := false; !isUpdated && peer.ID != 0 && table.lifetime.Err() == nil; {
-		stored, isRunning := table.probers.LoadOrStore(peer.ID, &prober{table: table, peer: peer, request: request})
+		stored, isRunning := table.probers.LoadOrStore(peer.ID, &prober{table: table, peer: peer})
 		running := stored.(*prober)
 		running.mutex.Lock()
 		isUpdated = !running.hasEnded

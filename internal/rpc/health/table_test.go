@@ -17,6 +17,8 @@ import (
 
 const rackSize = 120
 
+var clientContext = qos.WithClass(context.Background(), qos.ClassClient)
+
 // peerBehavior describes how a peer answers the probes that start while it applies. The zero value answers at once.
 type peerBehavior struct {
 	isCutOff, isRefusing bool
@@ -81,7 +83,7 @@ func (network *testNetwork) requireStateAfter(t *testing.T, delay time.Duration,
 }
 
 func (network *testNetwork) startClientCall(id topology.NodeID) *Call {
-	return network.StartCall(qos.WithClass(context.Background(), qos.ClassClient), topology.Peer{ID: id})
+	return network.StartCall(clientContext, topology.Peer{ID: id})
 }
 
 func TestPeerThatIsCutOffBecomesSlowThenUnreachableAndReturns(t *testing.T) {
@@ -136,7 +138,7 @@ func TestCallsThatGetAnswersCauseNoProbe(t *testing.T) {
 func TestLateCallToPromptPeerChangesNothing(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		for range 1000 {
-			network.ReportLate(t.Context(), topology.Peer{ID: 1}, 10*time.Millisecond)
+			network.ReportLate(clientContext, topology.Peer{ID: 1}, 10*time.Millisecond)
 			network.requireStateAfter(t, time.Millisecond, Healthy)
 		}
 		require.LessOrEqual(t, network.countProbes(), 11)
@@ -146,7 +148,7 @@ func TestLateCallToPromptPeerChangesNothing(t *testing.T) {
 func TestOverloadStartsBoundedProbes(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		for id := range topology.NodeID(4000) {
-			network.ReportLate(t.Context(), topology.Peer{ID: id + 1}, time.Millisecond)
+			network.ReportLate(clientContext, topology.Peer{ID: id + 1}, time.Millisecond)
 		}
 		synctest.Wait()
 		require.Equal(t, proberStartBurst, network.countProbes())
@@ -156,7 +158,7 @@ func TestOverloadStartsBoundedProbes(t *testing.T) {
 func TestPeerWithLateAnswersIsNeverUnreachable(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		network.setBehavior(1, peerBehavior{delay: 3 * time.Second})
-		network.ReportLate(t.Context(), topology.Peer{ID: 1}, lateCallTimeout)
+		network.ReportLate(clientContext, topology.Peer{ID: 1}, lateCallTimeout)
 		for range 600 {
 			network.requireStateAfter(t, 100*time.Millisecond, Slow)
 		}
@@ -166,7 +168,7 @@ func TestPeerWithLateAnswersIsNeverUnreachable(t *testing.T) {
 func TestSlowDiskIsAvoidedInProportionToItsDelay(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		network.setBehavior(1, peerBehavior{diskDelay: 150 * time.Millisecond})
-		network.ReportLate(t.Context(), topology.Peer{ID: 1}, 10*time.Millisecond)
+		network.ReportLate(clientContext, topology.Peer{ID: 1}, 10*time.Millisecond)
 		network.requireStateAfter(t, 0, Slow)
 		require.Empty(t, network.ListDelayedPeers(200*time.Millisecond))
 		network.setBehavior(1, peerBehavior{})
@@ -223,4 +225,33 @@ func TestRunWhileReachableOutlastsOnlySlowPeers(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each of 12 transfers waits for its pacing, and every answer takes a second.
+func TestOverloadedPeersOfBackgroundCallsGetFewProbes(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		const peerCount, secondCount = 12, 120
+		network.SetRacks(func(topology.NodeID) []topology.Peer { return []topology.Peer{{ID: 1}, {ID: 100}} })
+		for id := range topology.NodeID(peerCount) {
+			network.setBehavior(id+1, peerBehavior{delay: time.Second})
+			defer network.StartCall(qos.WithClass(t.Context(), qos.ClassConversion), topology.Peer{ID: id + 1}).Finish(Answered)
+		}
+		for range secondCount {
+			network.requireStateAfter(t, time.Second, Healthy)
+		}
+		require.LessOrEqual(t, network.countProbes(), peerCount*(2+secondCount/8))
+	})
+}
+
+func TestLateAnswersOfOtherPeersExtendTheTimeout(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		network.setBehavior(1, peerBehavior{isCutOff: true})
+		for id := range topology.NodeID(20) {
+			network.setBehavior(id+2, peerBehavior{delay: time.Second})
+			network.ReportLate(t.Context(), topology.Peer{ID: id + 2}, lateCallTimeout)
+		}
+		network.ReportLate(t.Context(), topology.Peer{ID: 1}, lateCallTimeout)
+		network.requireStateAfter(t, UnreachableTimeout+time.Second, Healthy)
+		network.requireStateAfter(t, UnreachableTimeout, Unreachable)
+	})
 }
