@@ -19,6 +19,10 @@ import (
 // brokenLinkFailureCount consecutive probes must fail, so that one pause of the caller breaks no link.
 const brokenLinkFailureCount = 2
 
+// linkDelayFactor times the round trips of the two nodes' own probes must pass between those failures. A link between
+// overloaded nodes needs a handshake, which takes many of their round trips.
+const linkDelayFactor = 16
+
 // maxSuspectProbeCount bounds the probes of a round for links that have not failed yet. The others are reported again.
 const maxSuspectProbeCount = 256
 
@@ -30,6 +34,8 @@ type linkObservation struct {
 	failureCount  int
 	firstFailedAt time.Time
 	isProbing     bool
+	// roundTrip is the highest sum of the round trips of both nodes in any round since the link became suspect.
+	roundTrip time.Duration
 }
 
 // The methods below, except probeLink, require m.mutex.
@@ -58,8 +64,10 @@ func (m *monitor) startLinkProbes(clusterMap *cluster.Map, delegates delegateSet
 		if seen.failureCount == 0 {
 			suspectCount++
 		}
+		seen.roundTrip = max(seen.roundTrip, m.observations[suspect.caller].answerDuration+m.observations[suspect.callee].answerDuration)
 		switch caller := clusterMap.Nodes[suspect.caller]; {
 		case seen.isProbing:
+		case seen.failureCount == 1 && time.Since(seen.firstFailedAt) < linkDelayFactor*min(seen.roundTrip, probeTimeout):
 		case seen.failureCount == 0 && (suspectCount > maxSuspectProbeCount || !m.observations[suspect.callee].failedAt.IsZero()):
 			delete(m.links, suspect)
 		default:
