@@ -28,6 +28,8 @@ const (
 	maxDelaySample   = 100 * time.Millisecond
 	delaySampleCount = 16
 	loadCallTimeout  = 250 * time.Millisecond
+	// loadPaddingBytes exceeds a jumbo frame.
+	loadPaddingBytes = 16 << 10
 	// handoverTimeout bounds HandOverLeaders.
 	handoverTimeout = time.Second
 )
@@ -36,6 +38,8 @@ const loadMethod rpc.Method[loadRequest, hostLoad] = "tablet.load"
 
 type loadRequest struct {
 	Format uint8 `cbor:"1,keyasint"`
+	// NeedsPadding asks for a reply that fills whole packets.
+	NeedsPadding bool `cbor:"2,keyasint,omitempty"`
 }
 
 // hostLoad says how well a host would serve as a leader.
@@ -46,6 +50,7 @@ type hostLoad struct {
 	// HealthyDuration is the time since the start, or since Delay was last minSlowDelay or more.
 	HealthyDuration time.Duration `cbor:"3,keyasint"`
 	IsStopping      bool          `cbor:"4,keyasint"`
+	Padding         []byte        `cbor:"5,keyasint,omitempty"`
 }
 
 // loadMeter holds all of hostLoad but LeaderCount.
@@ -73,7 +78,17 @@ func (host *Host) getLoad() hostLoad {
 }
 
 func (host *Host) receiveLoadRequest(_ context.Context, request loadRequest) (hostLoad, error) {
-	return host.getLoad(), checkWireFormat(request.Format)
+	load := host.getLoad()
+	if request.NeedsPadding {
+		load.Padding = make([]byte, loadPaddingBytes)
+	}
+	return load, checkWireFormat(request.Format)
+}
+
+// fetchLoad gets no answer from a host whose large packets are dropped. That host could not lead, and is the first
+// choice of balancing once it has stepped down.
+func (host *Host) fetchLoad(ctx context.Context, peer topology.Peer) (hostLoad, error) {
+	return loadMethod.Call(ctx, host.options.Client, peer, loadRequest{Format: wireFormat, NeedsPadding: true})
 }
 
 func (host *Host) listLeaders() (leaders []*Leader) {
@@ -164,7 +179,7 @@ func (host *Host) fetchLoads(ctx context.Context, leaders []*Leader) map[topolog
 	loads := map[topology.Peer]*hostLoad{}
 	for _, peer := range peers {
 		calls.Go(func() {
-			if load, err := loadMethod.Call(ctx, host.options.Client, peer, loadRequest{Format: wireFormat}); err == nil {
+			if load, err := host.fetchLoad(ctx, peer); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				loads[peer] = &load

@@ -24,7 +24,6 @@ const ProbePeer rpc.Method[topology.Peer, bool] = "coordinator.ProbePeer"
 func HandleProbeRequests(server *rpc.Server, client *rpc.Client) {
 	probeGroupMethod.Handle(server, (&prober{client: client}).probeGroup)
 	ProbePeer.Handle(server, func(ctx context.Context, peer topology.Peer) (bool, error) {
-		client.Health.ReportLate(ctx, peer, roundTimeout)
 		_, err := callWhileReachable(ctx, client, peer, ProbeRequest{})
 		return !isUnanswered(err), ctx.Err()
 	})

@@ -1,0 +1,46 @@
+package tablet
+
+import (
+	"context"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/topology"
+)
+
+// startTruncatingProxy returns peer with the address of a proxy that forwards only byteCount bytes of its replies.
+func startTruncatingProxy(t *testing.T, peer topology.Peer, byteCount int64) topology.Peer {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	context.AfterFunc(t.Context(), func() { _ = listener.Close() })
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			if server, err := net.Dial("tcp", peer.Address); err == nil {
+				context.AfterFunc(t.Context(), func() { _, _ = client.Close(), server.Close() })
+				go func() { _, _ = io.Copy(server, client) }()
+				go func() { _, _ = io.CopyN(client, server, byteCount) }()
+			}
+		}
+	}()
+	return topology.Peer{ID: peer.ID, Address: listener.Addr().String()}
+}
+
+func TestHostThatCannotSendLargeRepliesIsNoSuccessor(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, 2, HostOptions{})
+	host, peer := c.nodes[0].host, c.nodes[1].host.options.Self
+	_, err := host.fetchLoad(t.Context(), peer)
+	require.NoError(t, err)
+
+	truncated := startTruncatingProxy(t, peer, 9000)
+	_, err = loadMethod.Call(t.Context(), host.options.Client, truncated, loadRequest{Format: wireFormat})
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err = host.fetchLoad(ctx, truncated)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
