@@ -51,7 +51,8 @@ def list_totals: [.measurements[] | select(.size_class == "all")];
 def format_cap:
   .cap as $cap | .seconds as $seconds
   | $cap / 1048576,
-    (.sent, .received, .idle.sent + .idle.received | map(.max_bytes_per_second) | max / $cap | format_percent),
+    (.sent, .received, .idle.sent + .idle.received | map(.max_bytes_in_second) | max / $cap | format_percent),
+    (.sent + .received | map(.max_bytes_per_second) | max / $cap | format_percent),
     $seconds,
     ((.sent | map(.bytes) | add / length), (.sent + .received | map(.bytes) | max) | . / $cap / $seconds | format_percent);
 
@@ -86,7 +87,7 @@ format_section("4K: op/s (server CPU ms/op); 1M, 16M: MiB/s (server CPU s/GiB); 
 format_section("Logical GiB/s (server CPU s/GiB); disk read/disk write/network per logical byte";
   ["merge", "bytes", "split", "bytes"]; ["merge", "split"]; format_conversion),
 format_rows("Capped split: highest 1 s window of any node, as a share of the cap; speed as a share of each bound";
-  ["cap MiB/s", "sent", "received", "idle", "seconds", "even bound", "busiest node bound"]; "^cap$"; format_cap),
+  ["cap MiB/s", "sent", "received", "idle", "just over 1 s", "seconds", "even bound", "busiest node bound"]; "^cap$"; format_cap),
 format_rows("Shapes, per live byte"; ["", "MiB", "seconds", "GiB/s", "vs large", "read/write/network"]; " (merge|split)$"; format_shape($results)),
 format_rows("Repair of one node"; ["lost MiB", "seconds", "roofline s", "share", "read/write/network", "CPU s"]; "^repair$"; format_repair($limits)),
 format_rows("Open-loop latency, ms; all but idle are during waves";

@@ -16,7 +16,7 @@ import (
 	"restripe/internal/base/tcpinfo"
 )
 
-const sampleInterval = 50 * time.Millisecond
+const sampleInterval = 10 * time.Millisecond
 
 type report struct {
 	Seconds float64 `json:"seconds"`

@@ -13,7 +13,16 @@ func TestBurstAcrossSecondBoundaryIsInOneWindow(t *testing.T) {
 		sampleTime := time.UnixMilli(int64(index) * 500)
 		samples = append(samples, sample{sampleTime, sampleTime, byteCount})
 	}
-	require.Equal(t, []traffic{{ByteCount: 210, MaxBytesPerSecond: 200}}, summarizeTraffic([][]sample{samples}))
+	require.Equal(t, []traffic{{ByteCount: 210, MaxBytesPerSecond: 200, MaxBytesInSecond: 200}}, summarizeTraffic([][]sample{samples}))
+}
+
+func TestBurstsOverASecondApartAreInDifferentSeconds(t *testing.T) {
+	var samples []sample
+	for _, point := range [][2]int64{{0, 0}, {10, 100}, {990, 100}, {1020, 200}} {
+		samples = append(samples, sample{time.UnixMilli(point[0]), time.UnixMilli(point[0]), point[1]})
+	}
+	require.EqualValues(t, 100, findMaxBytes(samples))
+	require.Greater(t, findMaxRate(samples), 190.0)
 }
 
 func TestDelayedSampleDoesNotRaiseRate(t *testing.T) {
