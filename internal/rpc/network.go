@@ -18,11 +18,12 @@ type Network interface {
 	Listen(address string) (net.Listener, error)
 }
 
-// userSpaceConnection is a connection without a file descriptor that reports the state that a kernel would.
+// userSpaceConnection is a connection without a file descriptor that has the state and the options of a kernel's.
 type userSpaceConnection interface {
 	// IsReadable reports, without blocking, whether the connection holds bytes, an EOF or an error.
 	IsReadable() bool
 	GetTCPInfo() (*unix.TCPInfo, error)
+	SetTCPOption(name, value int)
 }
 
 type osNetwork struct{ net.Dialer }

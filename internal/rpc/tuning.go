@@ -32,6 +32,8 @@ func enlargeReceiveWindow(_, _ string, connection syscall.RawConn) error {
 func (socket *socket) setTCPOption(name, value int) {
 	if socket.raw != nil {
 		_ = socket.raw.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, name, value) })
+	} else if connection, hasState := socket.Conn.(userSpaceConnection); hasState {
+		connection.SetTCPOption(name, value)
 	}
 }
 

@@ -119,6 +119,13 @@ func (endpoint *endpoint) IsReadable() bool {
 	return endpoint.hasInput() || endpoint.isClosed
 }
 
+// SetTCPOption ignores all options but TCP_QUICKACK.
+func (endpoint *endpoint) SetTCPOption(name, value int) {
+	if name == unix.TCP_QUICKACK {
+		endpoint.machine.world.runLocked(func() { endpoint.isInteractive = value == 0 })
+	}
+}
+
 // GetTCPInfo returns the fields that the model has. The round trip includes the wait for both processors.
 func (endpoint *endpoint) GetTCPInfo() (*unix.TCPInfo, error) {
 	endpoint.changed.L.Lock()

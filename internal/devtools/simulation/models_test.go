@@ -60,11 +60,11 @@ func TestLinkLimitsTransfer(t *testing.T) {
 
 func TestProcessorLimitsTransfer(t *testing.T) {
 	runOnLink(t, MachineModel{CoreCount: 1, LinkBytesPerSecond: 1e9, PacketMicroseconds: 10_000}, func(t *testing.T, link testLink) {
-		// Each side handles 200 segments and 100 acknowledgements.
+		// Each side handles 200 segments and 108 acknowledgements.
 		require.GreaterOrEqual(t, link.transferBytes(t, 10e6).Seconds(), 3.0)
 		link.world.runLocked(func() {
 			require.InDelta(t, 200, link.client.counters.Traffic[0].PacketCount, 4)
-			require.InDelta(t, 100, link.server.counters.Traffic[0].PacketCount, 4)
+			require.InDelta(t, 108, link.server.counters.Traffic[0].PacketCount, 4)
 		})
 	})
 }

@@ -19,8 +19,10 @@ const (
 	sendBufferBytes       = 512 << 10
 	receiveBufferBytes    = 1 << 20
 	delayedAckTimeout     = 40 * time.Millisecond
-	// retransmissionTimeout doubles after each attempt. A packet after this much idle time is acknowledged at once.
+	// retransmissionTimeout doubles after each attempt.
 	retransmissionTimeout = 200 * time.Millisecond
+	// quickAckCount packets are acknowledged at once after an idle time of retransmissionTimeout.
+	quickAckCount = 16
 	// userTimeout is the TCP_USER_TIMEOUT that package rpc sets.
 	userTimeout = 30 * time.Second
 )
@@ -85,7 +87,10 @@ type endpoint struct {
 	unackedCount              int
 	unackedDelay              time.Duration
 	lastDataTime, lastAckTime time.Time
-	smoothedRTT, minRTT       time.Duration
+	// remainingQuickAcks applies unless isInteractive, which holds from a prompt reply until an acknowledgement has waited in vain.
+	remainingQuickAcks  int
+	isInteractive       bool
+	smoothedRTT, minRTT time.Duration
 }
 
 func newEndpoint(machine *machine, address string) *endpoint {
@@ -132,6 +137,7 @@ func (endpoint *endpoint) sendSegments() {
 		}
 		endpoint.unsent, endpoint.unsentBytes = endpoint.unsent[1:], endpoint.unsentBytes-len(segment.payload)
 		endpoint.sentBytes, endpoint.lastSendTime = endpoint.sentBytes+int64(len(segment.payload)), time.Now()
+		endpoint.isInteractive = endpoint.isInteractive || time.Since(endpoint.lastDataTime) < delayedAckTimeout
 		endpoint.sendPacket(segment)
 		endpoint.changed.Broadcast()
 	}
@@ -259,17 +265,21 @@ func (endpoint *endpoint) handleAcknowledgement(received packet) {
 	endpoint.sendSegments()
 }
 
-// acknowledgeData acknowledges every second packet, and the first after an idle time. For another it awaits a reply.
+// acknowledgeData acknowledges at once in quick mode, and otherwise every second packet. For another it awaits a reply.
 func (endpoint *endpoint) acknowledgeData() {
 	now, receivedBytes := time.Now(), endpoint.receivedBytes
-	wasIdle := now.Sub(endpoint.lastDataTime) > retransmissionTimeout
+	if now.Sub(endpoint.lastDataTime) > retransmissionTimeout {
+		endpoint.remainingQuickAcks = quickAckCount
+	}
 	endpoint.lastDataTime = now
-	if wasIdle || endpoint.unackedCount >= 2 {
+	if endpoint.remainingQuickAcks > 0 && !endpoint.isInteractive || endpoint.unackedCount >= 2 {
+		endpoint.remainingQuickAcks--
 		endpoint.sendPacket(packet{kind: packetAck})
 		return
 	}
 	endpoint.machine.world.scheduleEvent(now.Add(delayedAckTimeout), func() {
 		if endpoint.unackedCount > 0 && endpoint.receivedBytes == receivedBytes && endpoint.failure == nil {
+			endpoint.isInteractive = false
 			endpoint.sendPacket(packet{kind: packetAck})
 		}
 	})
