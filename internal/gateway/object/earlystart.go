@@ -10,7 +10,7 @@ const (
 	// A window of up to minEarlyStartBytes arrives about as soon as its first chunk and a pin would.
 	minEarlyStartBytes = 4 << 20
 	// earlyStartDelay spares a download its pin, which costs two commits, where the link delivers the whole window that soon.
-	earlyStartDelay = 10 * time.Millisecond
+	earlyStartDelay = 20 * time.Millisecond
 )
 
 // windowTail is the fetch of a window's reads after the first.
@@ -18,6 +18,12 @@ type windowTail struct {
 	// done is closed when the fetch has ended. err and the buffers of those reads may be used only after that.
 	done chan struct{}
 	err  error
+}
+
+// mayStartEarly is false on a gateway that is busy with downloads. Every window is slow there, and their pins would add a fifth to its work.
+func (stream *reader) mayStartEarly(next *window) bool {
+	memory := stream.readMemory.full
+	return next.grant.Pool == memory && next.grant.ByteCount > minEarlyStartBytes && memory.IsHalfFree()
 }
 
 // splitFirstChunk makes the first read that of one chunk.

@@ -98,7 +98,7 @@ func (stream *reader) openContent(isPinnedFirst bool) error {
 		return err
 	}
 	isWholeRange := stream.unread.Start == stream.unread.End
-	if !isPinnedFirst && isWholeRange && next.grant.Pool == stream.readMemory.full && next.grant.ByteCount > minEarlyStartBytes {
+	if !isPinnedFirst && isWholeRange && stream.mayStartEarly(next) {
 		return stream.startEarly(next)
 	}
 	var pinErr error
