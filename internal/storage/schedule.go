@@ -35,11 +35,9 @@ func (service *Service) readShard(ctx context.Context, id shard.ID, ranges shard
 func (service *Service) readSlices(
 	ctx context.Context, id shard.ID, ranges shard.Ranges, buffer shard.Buffer, read func(context.Context, shard.ID, shard.Ranges, shard.Buffer) error,
 ) error {
-	byteCount := int64(len(buffer.GetPayload()))
-	return service.scheduler.RunTransfer(ctx, true, byteCount, func(offset, length int64) error {
+	return service.scheduler.RunTransfer(ctx, scheduler.Transfer{Shard: id, Ranges: ranges, IsRead: true}, func(position, blockCount int64) error {
 		sliceRanges, slice := ranges, buffer
-		if length < byteCount {
-			position, blockCount := offset/shard.BlockSize, length/shard.BlockSize
+		if blockCount < int64(buffer.CountBlocks()) {
 			_, remaining := ranges.SplitAt(position)
 			sliceRanges, _ = remaining.SplitAt(blockCount)
 			slice = shard.AllocateBuffer(blockCount)
@@ -53,9 +51,9 @@ func (service *Service) readSlices(
 // writeShard durably stores buffer at ranges of a local shard, in the slices that the scheduler allows.
 func (service *Service) writeShard(ctx context.Context, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
 	write := service.store.NewSlicedWrite(id, ranges, buffer)
-	return service.scheduler.RunTransfer(ctx, false, int64(len(buffer.GetPayload())), func(offset, length int64) error {
+	return service.scheduler.RunTransfer(ctx, scheduler.Transfer{Shard: id, Ranges: ranges}, func(position, blockCount int64) error {
 		return service.fence.runWrite(id, qos.GetClass(ctx) == qos.ClassClient, func() error {
-			return service.disk.runTransfer(ctx, func() error { return write.WriteSlice(ctx, offset/shard.BlockSize, length/shard.BlockSize) })
+			return service.disk.runTransfer(ctx, func() error { return write.WriteSlice(ctx, position, blockCount) })
 		})
 	})
 }

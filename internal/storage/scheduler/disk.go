@@ -2,9 +2,11 @@ package scheduler
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"restripe/internal/base/qos"
+	"restripe/internal/shard"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 	diskDelayTarget = 10 * time.Millisecond
 	// maxPause is the longest time for which clients or the pacer keep a request from an otherwise idle disk.
 	maxPause = 100 * time.Millisecond
+	// maxPromotion is how much earlier a request may be served because it continues another.
+	maxPromotion = 500 * time.Millisecond
 	// clientIdleTimeout is how long after its last operation a client counts as present.
 	clientIdleTimeout = 10 * time.Second
 )
@@ -27,6 +31,7 @@ var classDelays = [qos.ClassCount]time.Duration{qos.ClassConversion: 2 * time.Se
 // request is one background transfer or operation.
 type request struct {
 	class    qos.Class
+	transfer Transfer
 	deadline time.Time
 	// remainingBytes have not been granted yet.
 	remainingBytes int64
@@ -95,15 +100,32 @@ func (queue *diskQueue) finishClient(client clientOperation) {
 	}
 }
 
-func (queue *diskQueue) addRequest(class qos.Class, byteCount int64) *request {
+func (queue *diskQueue) addRequest(class qos.Class, transfer Transfer) *request {
 	now := time.Now()
-	added := &request{class: class, deadline: now.Add(classDelays[class]), remainingBytes: byteCount, changedAt: now, grant: make(chan int64, 1)}
-	index := slices.IndexFunc(queue.requests, func(other *request) bool { return other.deadline.After(added.deadline) })
-	if index < 0 {
-		index = len(queue.requests)
+	added := &request{
+		class: class, transfer: transfer, deadline: now.Add(classDelays[class]), remainingBytes: transfer.Ranges.CountBlocks() * shard.BlockSize,
+		changedAt: now, grant: make(chan int64, 1),
 	}
-	queue.requests = slices.Insert(queue.requests, index, added)
+	queue.requests = slices.Insert(queue.requests, queue.placeRequest(added), added)
 	return added
+}
+
+// placeRequest returns the index for added. Next to a request that is adjacent on the disk it saves a seek, and takes that one's deadline.
+func (queue *diskQueue) placeRequest(added *request) int {
+	for index, other := range queue.requests {
+		if other.class != added.class || added.deadline.Sub(other.deadline) > maxPromotion {
+			continue
+		}
+		if other.transfer.precedes(added.transfer) {
+			added.deadline = other.deadline
+			return index + 1
+		}
+		if other.sliceBytes == 0 && added.transfer.precedes(other.transfer) {
+			added.deadline = other.deadline
+			return index
+		}
+	}
+	return sort.Search(len(queue.requests), func(index int) bool { return queue.requests[index].deadline.After(added.deadline) })
 }
 
 // removeRequest accepts a request that has already been removed.

@@ -16,12 +16,13 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/qos"
+	"restripe/internal/shard"
 	"restripe/internal/storage/scheduler"
 )
 
 const (
 	runBytes    = 4 << 20
-	sliceBytes  = 512 << 10
+	sliceBlocks = 128
 	chunkBytes  = 44 << 10
 	measureTime = 10 * time.Minute
 )
@@ -32,6 +33,10 @@ func newCappedScheduler() *scheduler.Scheduler {
 	capped := scheduler.New()
 	capped.SetCaps(defaultCaps)
 	return capped
+}
+
+func newTransfer(isRead bool, byteCount int64) scheduler.Transfer {
+	return scheduler.Transfer{Ranges: shard.NewRanges(0, byteCount/shard.BlockSize), IsRead: isRead}
 }
 
 // simulatedDisk serves operations in the order of their arrival.
@@ -64,7 +69,7 @@ func (disk *simulatedDisk) transferBytes(stream *int, byteCount int64) {
 
 // transferRunner is a policy for background I/O.
 type transferRunner interface {
-	RunTransfer(ctx context.Context, isRead bool, byteCount int64, transfer func(offset, length int64) error) error
+	RunTransfer(ctx context.Context, transfer scheduler.Transfer, runSlice scheduler.SliceFunc) error
 }
 
 // dutyCycle is the alternative to the scheduler: slices for a fixed share of the time, whatever clients do.
@@ -73,15 +78,15 @@ type dutyCycle struct {
 	turn  chan struct{}
 }
 
-func (cycle dutyCycle) RunTransfer(ctx context.Context, _ bool, byteCount int64, transfer func(offset, length int64) error) error {
+func (cycle dutyCycle) RunTransfer(ctx context.Context, transfer scheduler.Transfer, runSlice scheduler.SliceFunc) error {
 	if qos.GetClass(ctx) == qos.ClassClient {
-		return transfer(0, byteCount)
+		return runSlice(0, transfer.Ranges.CountBlocks())
 	}
 	cycle.turn <- struct{}{}
 	defer func() { <-cycle.turn }()
-	for offset := int64(0); offset < byteCount; offset += sliceBytes {
+	for position := int64(0); position < transfer.Ranges.CountBlocks(); position += sliceBlocks {
 		startedAt := time.Now()
-		_ = transfer(offset, sliceBytes)
+		_ = runSlice(position, sliceBlocks)
 		time.Sleep(time.Duration(float64(time.Since(startedAt)) * (1/cycle.share - 1)))
 	}
 	return nil
@@ -111,8 +116,8 @@ func runDiskLoad(runner transferRunner, disk *simulatedDisk, load clientLoad, du
 	var latencies []time.Duration
 	runTransfer := func(ctx context.Context, isRead bool, stream *int, byteCount int64) {
 		startedAt, class := time.Now(), qos.GetClass(ctx)
-		err := runner.RunTransfer(ctx, isRead, byteCount, func(_, length int64) error {
-			disk.transferBytes(stream, length)
+		err := runner.RunTransfer(ctx, newTransfer(isRead, byteCount), func(_, blockCount int64) error {
+			disk.transferBytes(stream, blockCount*shard.BlockSize)
 			return nil
 		})
 		mutex.Lock()
@@ -212,7 +217,7 @@ func TestOperationWaitsForAClientButNotForever(t *testing.T) {
 			var client sync.WaitGroup
 			defer client.Wait()
 			client.Go(func() {
-				_ = capped.RunTransfer(qos.WithClass(t.Context(), qos.ClassClient), true, 1, func(_, _ int64) error { return clock.Sleep(t.Context(), clientDuration) })
+				_ = capped.RunTransfer(qos.WithClass(t.Context(), qos.ClassClient), newTransfer(true, chunkBytes), func(_, _ int64) error { return clock.Sleep(t.Context(), clientDuration) })
 			})
 			synctest.Wait()
 			startedAt := time.Now()
@@ -227,7 +232,7 @@ func TestFailedAndCancelledRequestsLeaveTheQueue(t *testing.T) {
 		capped, ctx, failure := newCappedScheduler(), qos.WithClass(t.Context(), qos.ClassScrub), errors.New("disk failure")
 		var isRunning atomic.Bool
 		go func() {
-			_ = capped.RunTransfer(ctx, true, runBytes, func(_, _ int64) error {
+			_ = capped.RunTransfer(ctx, newTransfer(true, runBytes), func(_, _ int64) error {
 				isRunning.Store(true)
 				defer isRunning.Store(false)
 				time.Sleep(time.Minute)
@@ -238,13 +243,33 @@ func TestFailedAndCancelledRequestsLeaveTheQueue(t *testing.T) {
 		timeoutCtx, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
 		require.ErrorIs(t, capped.RunOperation(timeoutCtx, func() error { return nil }), context.DeadlineExceeded)
-		var nextOffset int64
-		require.NoError(t, capped.RunTransfer(ctx, false, runBytes-1, func(offset, length int64) error {
+		var nextPosition int64
+		require.NoError(t, capped.RunTransfer(ctx, newTransfer(false, runBytes-shard.BlockSize), func(position, blockCount int64) error {
 			require.False(t, isRunning.Load())
-			require.Equal(t, nextOffset, offset)
-			nextOffset += length
+			require.Equal(t, nextPosition, position)
+			nextPosition += blockCount
 			return nil
 		}))
-		require.EqualValues(t, runBytes-1, nextOffset)
+		require.EqualValues(t, runBytes/shard.BlockSize-1, nextPosition)
+	})
+}
+
+func TestAdjacentTransfersRunInTheOrderOfTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		capped, startBlocks := newCappedScheduler(), make(chan int64, 5)
+		var transfers sync.WaitGroup
+		for _, startBlock := range []int64{0, 21, 50, 1, 20} {
+			transfers.Go(func() {
+				_ = capped.RunTransfer(qos.WithClass(t.Context(), qos.ClassRepair), scheduler.Transfer{Ranges: shard.NewRanges(startBlock, 1)}, func(_, _ int64) error {
+					startBlocks <- startBlock
+					return clock.Sleep(t.Context(), time.Second)
+				})
+			})
+			time.Sleep(time.Millisecond)
+		}
+		transfers.Wait()
+		for _, expected := range []int64{0, 1, 20, 21, 50} {
+			require.Equal(t, expected, <-startBlocks)
+		}
 	})
 }

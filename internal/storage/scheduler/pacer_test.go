@@ -80,7 +80,7 @@ func (machine *simulatedMachine) runBuilds(duration time.Duration, classes ...qo
 		for _, node := range machine.nodes {
 			_ = node.scheduler.RunOperation(context.Background(), func() error { return nil })
 			if machine.hasClients {
-				_ = node.scheduler.RunTransfer(qos.WithClass(context.Background(), qos.ClassClient), true, 1, func(_, _ int64) error { return nil })
+				_ = node.scheduler.RunTransfer(qos.WithClass(context.Background(), qos.ClassClient), newTransfer(true, chunkBytes), func(_, _ int64) error { return nil })
 			}
 		}
 		machine.mutex.Lock()

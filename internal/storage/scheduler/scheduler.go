@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"restripe/internal/base/qos"
+	"restripe/internal/shard"
 )
 
 // Scheduler schedules one node's background work. It passes everything through until SetCaps sets a conversion cap.
@@ -54,20 +55,36 @@ func (scheduler *Scheduler) GetShare() float64 {
 	return scheduler.pacer.share
 }
 
-// RunTransfer runs a read or write of byteCount bytes for the class of ctx. For a client it calls transfer once,
-// at once. Otherwise it may call transfer for consecutive slices, whose offsets are multiples of 512 KiB.
-func (scheduler *Scheduler) RunTransfer(ctx context.Context, isRead bool, byteCount int64, transfer func(offset, length int64) error) error {
+// Transfer describes a read or write of a shard.
+type Transfer struct {
+	Shard  shard.ID
+	Ranges shard.Ranges
+	IsRead bool
+}
+
+// precedes reports whether next begins where transfer ends.
+func (transfer Transfer) precedes(next Transfer) bool {
+	return transfer.Shard == next.Shard && len(transfer.Ranges) > 0 && len(next.Ranges) > 0 &&
+		transfer.Ranges[len(transfer.Ranges)-1].GetEnd() == next.Ranges[0].Start
+}
+
+// SliceFunc moves blockCount blocks of a transfer, from position on.
+type SliceFunc func(position, blockCount int64) error
+
+// RunTransfer runs transfer for the class of ctx. For a client it calls runSlice once, at once. Otherwise it may call
+// runSlice for consecutive slices.
+func (scheduler *Scheduler) RunTransfer(ctx context.Context, transfer Transfer, runSlice SliceFunc) error {
 	class := qos.GetClass(ctx)
 	if class == qos.ClassClient || class == qos.ClassControl {
-		defer scheduler.startClientTransfer(isRead)()
-		return transfer(0, byteCount)
+		defer scheduler.startClientTransfer(transfer.IsRead)()
+		return runSlice(0, transfer.Ranges.CountBlocks())
 	}
-	return scheduler.runRequest(ctx, class, byteCount, transfer)
+	return scheduler.runRequest(ctx, class, transfer, runSlice)
 }
 
 // RunOperation runs a short background operation on file metadata, such as an audit, a punch or an unlink.
 func (scheduler *Scheduler) RunOperation(ctx context.Context, operation func() error) error {
-	return scheduler.runRequest(ctx, qos.ClassControl, 0, func(_, _ int64) error { return operation() })
+	return scheduler.runRequest(ctx, qos.ClassControl, Transfer{}, func(_, _ int64) error { return operation() })
 }
 
 func (scheduler *Scheduler) startClientTransfer(isRead bool) (finish func()) {
@@ -82,27 +99,27 @@ func (scheduler *Scheduler) startClientTransfer(isRead bool) (finish func()) {
 	}
 }
 
-func (scheduler *Scheduler) runRequest(ctx context.Context, class qos.Class, byteCount int64, transfer func(offset, length int64) error) error {
+func (scheduler *Scheduler) runRequest(ctx context.Context, class qos.Class, transfer Transfer, runSlice SliceFunc) error {
 	select {
 	case scheduler.activity <- struct{}{}:
 	default:
 	}
-	queued := scheduler.enqueueRequest(class, byteCount)
+	queued, blockCount := scheduler.enqueueRequest(class, transfer), transfer.Ranges.CountBlocks()
 	if queued == nil {
-		return transfer(0, byteCount)
+		return runSlice(0, blockCount)
 	}
 	defer scheduler.removeRequest(queued)
-	for offset := int64(0); ; {
+	for position := int64(0); ; {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case length := <-queued.grant:
-			if err := transfer(offset, length); err != nil {
+		case sliceBytes := <-queued.grant:
+			if err := runSlice(position, sliceBytes/shard.BlockSize); err != nil {
 				return err
 			}
 			scheduler.finishSlice(queued)
-			offset += length
-			if offset == byteCount {
+			position += sliceBytes / shard.BlockSize
+			if position == blockCount {
 				return nil
 			}
 		}
@@ -110,13 +127,13 @@ func (scheduler *Scheduler) runRequest(ctx context.Context, class qos.Class, byt
 }
 
 // enqueueRequest returns nil if the disk queue is off.
-func (scheduler *Scheduler) enqueueRequest(class qos.Class, byteCount int64) *request {
+func (scheduler *Scheduler) enqueueRequest(class qos.Class, transfer Transfer) *request {
 	scheduler.mutex.Lock()
 	defer scheduler.mutex.Unlock()
 	if scheduler.caps.Conversion == 0 {
 		return nil
 	}
-	queued := scheduler.disk.addRequest(class, byteCount)
+	queued := scheduler.disk.addRequest(class, transfer)
 	scheduler.dispatchLocked()
 	return queued
 }
