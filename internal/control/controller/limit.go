@@ -3,7 +3,6 @@ package controller
 import (
 	"context"
 	"runtime"
-	"time"
 
 	"golang.org/x/time/rate"
 
@@ -21,14 +20,11 @@ const (
 	stepsPerCoreSecond = 50
 	// bulkVolumeCount is the number of decisions from which on they need a slot, and after which they yield the core.
 	bulkVolumeCount = 32
-	// waveFanOutInterval separates the steps of a capped wave that call most nodes of a volume. Their cost is on the
-	// metadata server and in handshakes, which no node's scheduler can pace; see journal/wave-latency.md.
-	waveFanOutInterval = 150 * time.Millisecond
 )
 
 type processLimits struct {
 	repairSteps, otherSteps *rate.Limiter
-	waveFanOuts             *rate.Limiter
+	waveFanOuts             *fanOutPacer
 	// bulkSlots is a semaphore for the work on many volumes of a tablet.
 	bulkSlots chan struct{}
 }
@@ -40,7 +36,7 @@ func newProcessLimits() processLimits {
 	}
 	return processLimits{
 		repairSteps: newLimiter(), otherSteps: newLimiter(), bulkSlots: make(chan struct{}, max(1, coreCount/2)),
-		waveFanOuts: rate.NewLimiter(rate.Every(waveFanOutInterval), 1),
+		waveFanOuts: newFanOutPacer(),
 	}
 }
 
@@ -54,8 +50,7 @@ func (limits processLimits) waitForStep(ctx context.Context, class qos.Class) er
 
 // isPaced reports whether step waits for waveFanOuts. No step of a repair does.
 func isPaced(step statemachine.Step, clusterMap *cluster.Map) bool {
-	beginsConversion := step.Action == statemachine.Begin && step.Class == qos.ClassConversion && len(step.Next.Operation.Pending) > 0
-	return (step.IsConversion || beginsConversion) && clusterMap.Wave.IsActive() && clusterMap.Settings.ConversionCap < 1
+	return step.IsConversion && clusterMap.Wave.IsActive() && clusterMap.Settings.ConversionCap < 1
 }
 
 // bulkLimiter runs the bulk work of one term of leadership, and skips it once that has ended.

@@ -52,7 +52,7 @@ type workerPool struct {
 
 // selectPool returns the zero pool for a short step, which any worker may run.
 func selectPool(step statemachine.Step, clusterMap *cluster.Map) workerPool {
-	return workerPool{class: step.Class, isPunch: step.Action == statemachine.Punch, isPaced: step.Class == qos.ClassControl && isPaced(step, clusterMap)}
+	return workerPool{class: step.Class, isPunch: step.Action == statemachine.Punch, isPaced: isPaced(step, clusterMap)}
 }
 
 // worker runs the steps of one volume, one at a time.
@@ -240,7 +240,7 @@ func (c *controller) runNextStep(ctx context.Context, id shard.VolumeID, running
 
 	runner := &stepRunner{c, state, environment, step, followsBegin}
 	if isPaced(step, environment.Map) {
-		if err := c.limits.waveFanOuts.Wait(stepCtx); err != nil || !runner.refreshStep(c.getEnvironment(c.cluster.GetMap())) {
+		if err := c.limits.waveFanOuts.waitForTurn(stepCtx); err != nil || !runner.refreshStep(c.getEnvironment(c.cluster.GetMap())) {
 			return true, 0, err
 		}
 	}
