@@ -63,7 +63,7 @@ func TestRepairSharesNoLimiterAndNoWorkersWithAWave(t *testing.T) {
 	state, environment := newCappedSplit(t)
 	slowPools := map[workerPool]bool{selectPool(statemachine.Step{Action: statemachine.Punch}, environment.Map): true}
 	for _, step := range runStepsUntil(t, state, environment, statemachine.Begin) {
-		require.True(t, isPaced(step, environment.Map), "the wave's %s", step.Action)
+		require.Equal(t, step.Action == statemachine.Seal, isPaced(step, environment.Map), "the wave's %s", step.Action)
 		slowPools[selectPool(step, environment.Map)] = true
 	}
 

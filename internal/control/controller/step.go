@@ -47,7 +47,11 @@ type stepResult struct {
 // the new record no longer lists.
 func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
 	volume := &runner.state.Volume
+	startedAt := time.Now()
 	result := runner.performIO(ctx, stepCtx)
+	if runner.step.Action == statemachine.Audit || runner.step.Action == statemachine.Retire {
+		runner.limits.waveFanOuts.recordAudit(time.Since(startedAt))
+	}
 	if result.next == nil && runner.step.Action != statemachine.Delete {
 		return result.err
 	}

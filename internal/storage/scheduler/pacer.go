@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"log/slog"
 	"math"
 	"runtime"
 	"time"
@@ -25,6 +26,9 @@ const (
 	initialLinkShare = 1.0 / 16
 	// repairFactor makes repair back off later than conversion.
 	repairFactor = 2
+
+	summaryIntervalCount = 60
+	maxLoggedShare       = 0.95
 )
 
 // delayLimit multiplies the share by target/delay, and at least by minFactor, if the delay exceeds target. It cannot push
@@ -126,9 +130,11 @@ func (scheduler *Scheduler) RunPacer(ctx context.Context, link Link) {
 
 func (scheduler *Scheduler) paceUntilIdle(ctx context.Context, link Link) {
 	var linkActiveAt time.Time
+	var summary paceSummary
 	for activeAt := time.Now(); ctx.Err() == nil && time.Since(activeAt) < idleTimeout; {
 		initialLinkBytes := countBuildBytes(link)
-		delay := max(measureSchedulingDelay(), link.GetQueueingDelay())
+		schedulingDelay := measureSchedulingDelay()
+		queueingDelay := link.GetQueueingDelay()
 		if countBuildBytes(link) != initialLinkBytes {
 			activeAt, linkActiveAt = time.Now(), time.Now()
 		}
@@ -139,11 +145,34 @@ func (scheduler *Scheduler) paceUntilIdle(ctx context.Context, link Link) {
 		}
 		scheduler.mutex.Lock()
 		scheduler.pacer.addMeasurement(measurement{
-			delay: delay, hasClients: scheduler.disk.hasRecentClient(), isLinkActive: time.Since(linkActiveAt) < idleTimeout,
+			delay: max(schedulingDelay, queueingDelay), hasClients: scheduler.disk.hasRecentClient(), isLinkActive: time.Since(linkActiveAt) < idleTimeout,
 		})
 		scheduler.applyRatesLocked()
 		scheduler.mutex.Unlock()
+		summary.addInterval(scheduler.GetShare(), schedulingDelay, queueingDelay)
 	}
+}
+
+// paceSummary logs why the node has used less than maxLoggedShare of its caps in summaryIntervalCount intervals.
+type paceSummary struct {
+	intervalCount                        int
+	meanShare                            float64
+	maxSchedulingDelay, maxQueueingDelay time.Duration
+}
+
+func (summary *paceSummary) addInterval(share float64, schedulingDelay, queueingDelay time.Duration) {
+	summary.intervalCount++
+	summary.meanShare += share / summaryIntervalCount
+	summary.maxSchedulingDelay = max(summary.maxSchedulingDelay, schedulingDelay)
+	summary.maxQueueingDelay = max(summary.maxQueueingDelay, queueingDelay)
+	if summary.intervalCount < summaryIntervalCount {
+		return
+	}
+	if summary.meanShare < maxLoggedShare {
+		slog.Info("delays on this node slow its background work", "mean_share", math.Round(1000*summary.meanShare)/1000,
+			"max_scheduling_delay", summary.maxSchedulingDelay, "max_queueing_delay", summary.maxQueueingDelay)
+	}
+	*summary = paceSummary{}
 }
 
 func countBuildBytes(link Link) (byteCount int64) {
