@@ -177,9 +177,11 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volum
 			results <- writeResult{node, writer.storage.WriteShards(writeCtx, peer, write.shards, shard.Ranges{blocks}, write.buffers)}
 		}()
 	}
-	// The timer is extended by each answer. Until the first one it allows for a cluster that is slow everywhere.
+	// Another volume can help only if few nodes are late, so the timer starts once the others have answered. Each further
+	// answer extends it. After a failure the attempt is lost in any case.
 	delay := chunkTimeout << min(max(0, writer.slowAttemptCount+1-promptAttempts), 6)
-	timer := time.AfterFunc(chunkTimeoutFactor*delay, cancel)
+	maxLateCount := max(volume.Code.ParitySlots, len(writes)/2)
+	timer := time.AfterFunc(writeTimeout, cancel)
 	defer timer.Stop()
 	earlierSlowNodes := writer.slowNodes
 	defer clock.StartRepeating(writeCtx, chunkTimeout, func(context.Context) bool {
@@ -188,10 +190,12 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volum
 		}
 		return true
 	})()
-	for range writes {
+	for runningCount := len(writes) - 1; runningCount >= 0; runningCount-- {
 		result := <-results
-		if result.err == nil {
+		if runningCount <= maxLateCount || result.err != nil {
 			timer.Reset(delay + (chunkTimeoutFactor-1)*time.Since(startedAt))
+		}
+		if result.err == nil {
 			continue
 		}
 		if firstErr == nil || isVolumeRefused(result.err) {
