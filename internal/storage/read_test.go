@@ -174,6 +174,8 @@ func TestReadRefusesInvalidRequests(t *testing.T) {
 	t.Parallel()
 	volume := newVolume(t, erasure.Nested, wideProfile)
 	row, sources := volume.appendRow(2*shard.BlockSize), volume.locateShards(volume.shards)
+	// The writes of the row may have been late, so the reads get a health table of their own.
+	client := storage.NewClient(volume.nodes[len(volume.nodes)-1].Client)
 	for name, request := range map[string]storage.DataRequest{
 		"no sources":      {Slots: []int{0}, UsedSlots: 2, Blocks: row.blocks},
 		"unused slot":     {Sources: sources, Slots: []int{2}, UsedSlots: 2, Blocks: row.blocks},
@@ -181,8 +183,8 @@ func TestReadRefusesInvalidRequests(t *testing.T) {
 		"no blocks":       {Sources: sources, Slots: []int{0}, UsedSlots: 2},
 		"too many blocks": {Sources: sources, Slots: []int{0}, UsedSlots: 2, Blocks: shard.Range{Count: storage.MaxPieceBlocks + 1}},
 	} {
-		_, err := volume.client.ReadData(volume.ctx, request)
+		_, err := client.ReadData(volume.ctx, request)
 		require.ErrorIs(t, err, errkind.Invalid, name)
 	}
-	require.Empty(t, volume.client.ListAvoidedNodes())
+	require.Empty(t, client.ListAvoidedNodes())
 }

@@ -13,9 +13,10 @@ import (
 
 const (
 	checkInterval = time.Second
-	// A caller is stalled once its connection has moved no byte in stallPollCount consecutive polls.
-	stallPollInterval = 100 * time.Millisecond
-	stallPollCount    = 5
+	// stallTimeout is how long a caller's connection may move no byte while another request waits for its memory.
+	stallTimeout = 500 * time.Millisecond
+	// Most transfers of a builder wait for the throttle, and each poll wakes the process.
+	builderPollInterval = health.UnreachableTimeout
 )
 
 // runWithWatchdog cancels work once check fails, and then returns the error of check.
@@ -46,26 +47,34 @@ func (client *Client) runWhileHealthy(ctx context.Context, peer topology.Peer, c
 }
 
 // exchangeWithCaller runs socket I/O of a handler that holds transfer memory. It disconnects a stalled caller
-// as soon as another request waits for that memory. The throttle stalls builders too, so a builder is
-// disconnected only if it is also unreachable or refusing.
+// if another request waits for that memory. The throttle stalls builders too, so a builder is
+// disconnected only if it is unreachable or refusing.
 func (service *Service) exchangeWithCaller(ctx context.Context, builder *topology.Peer, exchange func() error) error {
-	var lastByteCount uint64
-	idlePollCount := 0
-	defer clock.StartRepeating(ctx, stallPollInterval, func(ctx context.Context) bool {
-		byteCount, err := rpc.CountCallerBytes(ctx)
-		if idlePollCount++; err != nil || byteCount != lastByteCount {
-			lastByteCount, idlePollCount = byteCount, 0
+	interval, isStalled := stallTimeout, newStallCheck()
+	if builder != nil {
+		interval = builderPollInterval
+		isStalled = func(ctx context.Context) bool {
+			service.client.rpc.Health.ReportLate(ctx, *builder, interval)
+			return service.client.rpc.Health.GetState(builder.ID) > health.Slow
 		}
-		if idlePollCount < stallPollCount || !service.transferMemory[qos.GetClass(ctx)].HasWaiters() {
-			return true
-		}
-		if table := service.client.rpc.Health; builder != nil && table.GetState(builder.ID) <= health.Slow {
-			table.ReportLate(ctx, *builder, checkInterval)
-			idlePollCount = 0
+	}
+	defer clock.StartRepeating(ctx, interval, func(ctx context.Context) bool {
+		if !service.transferMemory[qos.GetClass(ctx)].HasWaiters() || !isStalled(ctx) {
 			return true
 		}
 		rpc.DisconnectCaller(ctx)
 		return false
 	})()
 	return exchange()
+}
+
+// newStallCheck returns a function that reports whether the caller of a handler has moved no byte since its last call.
+func newStallCheck() func(handlerCtx context.Context) bool {
+	var lastByteCount uint64
+	return func(handlerCtx context.Context) bool {
+		byteCount, err := rpc.CountCallerBytes(handlerCtx)
+		isStalled := err == nil && byteCount == lastByteCount
+		lastByteCount = byteCount
+		return isStalled
+	}
 }
