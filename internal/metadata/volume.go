@@ -57,10 +57,19 @@ type Shard struct {
 	Damage    Damage `cbor:"6,keyasint,omitempty"`
 	// HasMissedScrub is true for a retiring shard that Volume.Verified does not cover. It is never reinstated.
 	HasMissedScrub bool `cbor:"7,keyasint,omitempty"`
-	// IsUnbuilt marks a pending shard of a suspended conversion that replaces one on a lost node. The conversion's progress
-	// does not hold for it until the repair that builds it has committed.
-	IsUnbuilt bool `cbor:"8,keyasint,omitempty"`
+	// Replacement is 0 in every committed shard.
+	Replacement Replacement `cbor:"8,keyasint,omitempty"`
 }
+
+// Replacement is the state of a pending shard of a conversion that replaces a target on a lost node. The repair that
+// has suspended the conversion builds all of its rows, so the conversion's progress does not apply to it.
+type Replacement uint8
+
+// A replacement is built once that repair has committed.
+const (
+	UnbuiltReplacement Replacement = iota + 1
+	BuiltReplacement
+)
 
 // Damage is what is known to be wrong with a shard. It never decreases: repair builds a new shard.
 type Damage uint8
@@ -92,7 +101,7 @@ type Operation struct {
 	Move MovePurpose `cbor:"9,keyasint,omitempty"`
 	// LaterSpans start above NextBlock, and are never changed in place.
 	LaterSpans shard.Ranges `cbor:"10,keyasint,omitempty"`
-	// BuildNumber, unless it is 0, is the number that Pending[0] had before a repair replaced lost targets.
+	// BuildNumber is 0 until a suspended operation resumes or has lost targets replaced. It is then the first number of Pending[0].
 	BuildNumber uint32 `cbor:"11,keyasint,omitempty"`
 }
 
@@ -176,9 +185,9 @@ func (volume *Volume) ListAllShards() []Shard {
 
 // ListBuildTargets returns the shards that the jobs of the volume's operation write.
 func (volume *Volume) ListBuildTargets() []Shard {
-	targets := slices.Clone(volume.Operation.Pending)
+	targets := slices.DeleteFunc(slices.Clone(volume.Operation.Pending), func(entry Shard) bool { return entry.Replacement == BuiltReplacement })
 	for _, entry := range volume.Suspended.getPendingShards() {
-		if entry.IsUnbuilt {
+		if entry.Replacement == UnbuiltReplacement {
 			targets = append(targets, entry)
 		}
 	}

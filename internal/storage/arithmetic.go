@@ -3,12 +3,16 @@ package storage
 import (
 	"bytes"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/erasure"
 	"restripe/internal/shard"
 )
+
+// yieldBlocks is how many blocks background work computes before client reads get a turn on its processor.
+const yieldBlocks = 256
 
 // arena owns the buffers of one piece of work. It is not safe for concurrent use.
 type arena struct {
@@ -56,6 +60,9 @@ func (owner *arena) multiplyBuffers(matrix [][]byte, inputs []shard.Buffer) []sh
 // Signatures are linear over GF(256), so those of a stripe's shards satisfy its parity equations.
 func addSignature(signature, buffer shard.Buffer, ranges shard.Ranges, seed uint64) {
 	for position, blockIndex := range ranges.IterateBlocks {
+		if position%yieldBlocks == yieldBlocks-1 {
+			runtime.Gosched()
+		}
 		coefficient := byte(rand.NewPCG(seed, uint64(blockIndex)).Uint64()%255 + 1)
 		erasure.MultiplyAdd(coefficient, buffer.GetBlock(position), signature.GetBlock(0))
 		erasure.MultiplyAdd(coefficient, buffer.GetTag(position), signature.GetTag(0))

@@ -66,6 +66,11 @@ func (job *reconstruction) runAttempt(ctx context.Context, ranges shard.Ranges, 
 		ranges: ranges, position: position, excluded: excluded, results: make(chan fetchResult),
 	}
 	defer current.releaseMemory()
+	defer func() {
+		if job.waitsForSources && ctx.Err() != nil {
+			current.cacheInputs()
+		}
+	}()
 	fetchCtx, cancel := context.WithCancel(ctx)
 	defer current.abandonFetches(cancel)
 	var hedgeTicks <-chan time.Time
@@ -295,7 +300,9 @@ func (current *attempt) fetchInput(ctx context.Context, source Location, terms [
 	if source.IsDown {
 		timeout = downReadTimeout
 	} else if current.waitsForSources {
-		err = callUntilAnswered(ctx, readInput)
+		if buffer = current.client.local.inputs.takeInput(terms, current.ranges); buffer == nil {
+			err = callUntilAnswered(ctx, readInput)
+		}
 		return buffer, unreadTags, err
 	} else if current.builder != nil {
 		err = current.client.runWhileHealthy(ctx, source.Peer, readInput)

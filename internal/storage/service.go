@@ -39,6 +39,7 @@ type Service struct {
 	fence          *fence
 	lineage        *LineageGuard
 	jobs           *build.Queue
+	inputs         inputCache
 	disk           diskMonitor
 	scheduler      *scheduler.Scheduler
 	transferMemory [qos.ClassCount]*budget.Pool

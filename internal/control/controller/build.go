@@ -27,9 +27,9 @@ import (
 
 const (
 	// A job reads batchDuration of the cap from each source at a time, within minBatchBlocks and storage.MaxPieceBlocks.
-	// Larger reads need fewer seeks and packets, and a node that is lost wastes the batches in flight.
-	batchDuration  = 50 * time.Millisecond
-	minBatchBlocks = 64
+	// Larger reads need fewer seeks and packets, but a builder that fails wastes its batches; see journal/build-jobs.md.
+	batchDuration  = 180 * time.Millisecond
+	minBatchBlocks = 112
 	// decisionInterval is how often a build is decided again without a new map. That needs no call.
 	decisionInterval = time.Second
 	// recordInterval is how often a build reads its record again, and commits its progress. The builders keep the progress
@@ -37,8 +37,9 @@ const (
 	recordInterval = 5 * time.Second
 	// leaseInterval is a third of the duration of a lease on space.
 	leaseInterval = 20 * time.Second
-	// stopTimeout is how long the batches of a stopped build keep their inputs while they wait for a node.
-	stopTimeout = 30 * time.Second
+	// stopTimeout is how long the batches of a stopped build may wait for a node that is down. They hold back their
+	// builders' other jobs meanwhile.
+	stopTimeout = 10 * time.Second
 )
 
 // volumeBuild is one Build step. It drives the volume's jobs for as long as the state machine keeps deciding on Build.
@@ -54,7 +55,7 @@ type volumeBuild struct {
 	// layout is read by the driver's calls. builders is derived from it.
 	layout   atomic.Pointer[storage.BuildLayout]
 	builders []topology.NodeID
-	// stoppedAt is zero unless the driver is stopping.
+	// stoppedAt is zero unless the driver is stopping while a node is down.
 	stoppedAt time.Time
 }
 
@@ -89,7 +90,7 @@ func (current *volumeBuild) newPlan() build.Plan {
 		Key: build.Key{Volume: current.state.ID, ShardNumber: operation.GetBuildNumber()}, Built: operation.ListBuiltSpans(),
 		Job: build.Job{Class: operation.Class, Span: current.span, Rows: current.rows, BatchBlocks: getBatchBlocks(current.environment.Map, operation)},
 	}
-	if !current.followsBegin || len(plan.Built) > 0 {
+	if !current.followsBegin || operation.BuildNumber != 0 {
 		for _, entry := range current.state.ListAllShards() {
 			if !slices.Contains(plan.FormerBuilders, entry.Node) {
 				plan.FormerBuilders = append(plan.FormerBuilders, entry.Node)
@@ -188,13 +189,17 @@ func (current *volumeBuild) decideAgain() jobOutcome {
 	if step.Action == statemachine.Build && !current.mustYield(step) && current.updateLayout() == nil {
 		policy.Builders = current.builders
 	}
+	var downNodes []topology.NodeID
 	for _, entry := range current.state.ListAllShards() {
-		if step.Action != statemachine.Wait && current.environment.Map.Nodes[entry.Node].State != cluster.NodeUp {
-			policy.DownNodes = append(policy.DownNodes, entry.Node)
+		if current.environment.Map.Nodes[entry.Node].State != cluster.NodeUp {
+			downNodes = append(downNodes, entry.Node)
 		}
 	}
+	if step.Action != statemachine.Wait {
+		policy.DownNodes = downNodes
+	}
 	current.driver.SetPolicy(policy)
-	if !current.driver.IsStopping() {
+	if !current.driver.IsStopping() || len(downNodes) == 0 {
 		current.stoppedAt = time.Time{}
 	} else if current.stoppedAt.IsZero() {
 		current.stoppedAt = time.Now()
@@ -325,7 +330,7 @@ func (runner *stepRunner) failBuild(next *metadata.Volume, failedNode topology.N
 	case errors.Is(cause, rpc.ErrTransport) || errors.Is(cause, health.ErrUnreachable):
 	case errors.Is(cause, errkind.NoSpace):
 		cause = fmt.Errorf("no space: node %s: %w", runner.environment.Map.Nodes[failedNode].Name, cause)
-		if len(next.ListBuildTargets()) > len(next.Operation.Pending) {
+		if next.ContainsShard(func(entry metadata.Shard) bool { return entry.Replacement == metadata.UnbuiltReplacement }) {
 			// The repair may fit without the shards of the suspended conversion.
 			next.Suspended = nil
 		} else if next.Operation.Class == qos.ClassRepair {

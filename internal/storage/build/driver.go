@@ -80,6 +80,13 @@ type Driver struct {
 	// idle holds, the latest last, the nodes that have finished a job by building blocks, and have had none since.
 	idle    []topology.NodeID
 	reports []Report
+	// interrupted holds the batches that go back to the nodes that have their inputs.
+	interrupted []interruptedBatch
+}
+
+type interruptedBatch struct {
+	node topology.NodeID
+	span shard.Range
 }
 
 type trackedJob struct {
@@ -180,7 +187,7 @@ func (d *Driver) adoptJobs(node topology.NodeID) {
 		d.unlisted = slices.DeleteFunc(d.unlisted, func(other topology.NodeID) bool { return other == node })
 		for _, status := range statuses {
 			// An old failure would otherwise end every later driver. If its cause remains, a new job meets it again.
-			d.recordProgress(status)
+			d.recordProgress(node, status)
 			if !status.IsFinished && !slices.ContainsFunc(d.jobs, func(job *trackedJob) bool { return job.status.ID == status.ID }) {
 				d.trackJob(node, status, nil)
 			}
@@ -222,7 +229,10 @@ func (d *Driver) removeJob(job *trackedJob) {
 	time.AfterFunc(cancelTimeout, job.endCalls)
 }
 
-func (d *Driver) recordProgress(status Status) {
+func (d *Driver) recordProgress(node topology.NodeID, status Status) {
+	if status.InterruptedBlocks > 0 {
+		d.interrupted = append(d.interrupted, interruptedBatch{node, shard.Range{Start: status.NextBlock, Count: status.InterruptedBlocks}})
+	}
 	if status.NextBlock > status.StartBlock {
 		d.built = d.built.AddRanges(shard.NewRanges(status.StartBlock, status.NextBlock-status.StartBlock))
 	}
@@ -230,7 +240,7 @@ func (d *Driver) recordProgress(status Status) {
 
 // recordStatus accepts the statuses of a job in any order.
 func (d *Driver) recordStatus(job *trackedJob, status Status) {
-	d.recordProgress(status)
+	d.recordProgress(job.node, status)
 	if !slices.Contains(d.jobs, job) {
 		return
 	}
@@ -295,12 +305,18 @@ func (d *Driver) scheduleJobs() {
 		return
 	}
 	d.idle = slices.DeleteFunc(d.idle, func(node topology.NodeID) bool { return !slices.Contains(d.policy.Builders, node) })
+	for _, batch := range d.interrupted {
+		if slices.Contains(d.policy.Builders, batch.node) && len(shard.Ranges{batch.span}.SubtractRanges(d.listUnassignedSpans())) == 0 {
+			d.submitJob(batch.node, batch.span)
+		}
+	}
+	d.interrupted = nil
 	for unassigned := d.listUnassignedSpans(); len(unassigned) > 0; unassigned = d.listUnassignedSpans() {
 		node, exists := d.takeBuilder()
 		if !exists {
 			return
 		}
-		d.submitJob(node, unassigned)
+		d.submitJob(node, d.selectSpan(unassigned[0]))
 	}
 	if slices.ContainsFunc(d.jobs, func(job *trackedJob) bool { return d.isDown(job.node) }) {
 		d.scheduleJobs()
@@ -334,16 +350,22 @@ func (d *Driver) takeBuilder() (node topology.NodeID, exists bool) {
 	return node, jobCounts[node] < d.getJobsPerBuilder()
 }
 
-func (d *Driver) submitJob(node topology.NodeID, unassigned shard.Ranges) {
+func (d *Driver) getUnassignedShare() float64 {
+	return float64(d.listUnassignedSpans().CountBlocks()) / float64(d.plan.Span.Count)
+}
+
+// selectSpan returns the prefix of unassigned that makes the next job.
+func (d *Driver) selectSpan(unassigned shard.Range) shard.Range {
+	evenBlocks := int64(d.getUnassignedShare()*float64(d.plan.Rows.CountBlocks())) / int64(len(d.policy.Builders)*d.getJobsPerBuilder())
+	batchCount := min(max(evenBlocks/2/d.plan.BatchBlocks, 1), maxJobBatches)
+	return shard.Range{Start: unassigned.Start, Count: d.plan.Rows.FindEnd(unassigned, batchCount*d.plan.BatchBlocks) - unassigned.Start}
+}
+
+func (d *Driver) submitJob(node topology.NodeID, span shard.Range) {
 	job := d.plan.Job
-	unassignedShare := float64(unassigned.CountBlocks()) / float64(job.Span.Count)
-	evenBlocks := int64(unassignedShare*float64(job.Rows.CountBlocks())) / int64(len(d.policy.Builders)*d.getJobsPerBuilder())
-	batchCount := min(max(evenBlocks/2/job.BatchBlocks, 1), maxJobBatches)
-	endBlock := job.Rows.FindEnd(unassigned[0], batchCount*job.BatchBlocks)
-	job.Span = shard.Range{Start: unassigned[0].Start, Count: endBlock - unassigned[0].Start}
-	job.Rows, job.Priority = job.Rows.SelectSpan(job.Span), d.policy.GetPriority(unassignedShare)
+	job.Span, job.Rows, job.Priority = span, job.Rows.SelectSpan(span), d.policy.GetPriority(d.getUnassignedShare())
 	id := JobID{Key: d.plan.Key, Nonce: rand.Uint64()}
-	d.trackJob(node, Status{ID: id, StartBlock: job.Span.Start, NextBlock: job.Span.Start, EndBlock: endBlock}, &job)
+	d.trackJob(node, Status{ID: id, StartBlock: span.Start, NextBlock: span.Start, EndBlock: span.GetEnd()}, &job)
 }
 
 // halveJobs asks one job for blocks for each idle node. The oldest jobs are the longest, or wait in the longest queues.

@@ -20,8 +20,8 @@ const (
 	progressTimeout = 5 * time.Minute
 	// orphanTimeout cancels a job that no leader polls, because nobody would stop it if one of its nodes were lost.
 	orphanTimeout = 3 * PollDuration
-	// retentionDuration is how long a node keeps the status of a finished job for a later leader.
-	retentionDuration = 10 * time.Minute
+	// RetentionDuration is how long a node keeps the status of a finished job for a later leader.
+	RetentionDuration = 10 * time.Minute
 )
 
 // Key names a build by the number of its first pending shard. Shard numbers are never reused, so the progress of a job
@@ -60,6 +60,9 @@ type Status struct {
 	StartBlock, NextBlock, EndBlock int64
 	// IsFinished means that the job will write no more. NextBlock may then be below EndBlock.
 	IsFinished bool
+	// InterruptedBlocks, unless it is 0, is the span of the batch at NextBlock that was running when the job was cancelled.
+	// The node may still have its inputs.
+	InterruptedBlocks int64 `cbor:",omitempty"`
 	// Report, if not nil, describes the last batch, which ended the job by failing or by meeting a corrupt source.
 	Report *Report
 }
@@ -92,7 +95,7 @@ type Command uint8
 const (
 	// Halve gives up the second half of the batches that have not started, rounded up.
 	Halve Command = iota + 1
-	// Stop gives up all batches that have not started. The running batch keeps its inputs, and soon stops counting as load.
+	// Stop gives up all batches that have not started.
 	Stop
 	// Cancel also interrupts the running batch, and finishes the job at once. A write that it has sent may still arrive.
 	Cancel

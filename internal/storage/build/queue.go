@@ -18,9 +18,6 @@ import (
 const (
 	batchLoad = 8
 	maxLoad   = 16
-	// The batch of a stopped job may wait for a node that is down, so it stops counting as load. The delay lets the leaders
-	// of all tablets stop their jobs first, which would otherwise take its place and wait for the same node.
-	stoppedLoadDuration = time.Second
 )
 
 // BatchFunc builds rows, and returns once they are durable in all targets, or have failed.
@@ -54,9 +51,8 @@ type queuedJob struct {
 	status     Status
 	// startedBlock is the end of the running batch, or else status.NextBlock.
 	startedBlock int64
-	// cancelBatch is not nil while a batch runs, and isCounted is true while classQueue.batchCount includes that batch.
+	// cancelBatch is not nil while a batch runs.
 	cancelBatch context.CancelFunc
-	isCounted   bool
 	finished    chan struct{}
 	// expiry cancels an unfinished job, and removes a finished one.
 	expiry *time.Timer
@@ -170,13 +166,6 @@ func (queue *Queue) ShortenJob(id JobID, command Command) (Status, error) {
 	var keptBlocks int64
 	if command == Halve {
 		keptBlocks = job.Rows.CountBlocks() / job.BatchBlocks / 2 * job.BatchBlocks
-	} else if job.isCounted {
-		time.AfterFunc(stoppedLoadDuration, func() {
-			queue.mutex.Lock()
-			defer queue.mutex.Unlock()
-			queue.uncountBatchLocked(job)
-			queue.startBatchesLocked(job.Class)
-		})
 	}
 	job.status.EndBlock = job.Rows.FindEnd(job.getUnstartedSpan(), keptBlocks)
 	job.Rows = job.Rows.SelectSpan(job.getUnstartedSpan())
@@ -239,7 +228,7 @@ func (queue *Queue) startBatchesLocked(class qos.Class) {
 		rows := job.Rows.SelectSpan(shard.Range{Start: job.status.NextBlock, Count: job.startedBlock - job.status.NextBlock})
 		job.Rows = job.Rows.SelectSpan(job.getUnstartedSpan())
 		ctx, cancel := context.WithTimeout(queue.ctx, progressTimeout)
-		job.cancelBatch, job.isCounted = cancel, true
+		job.cancelBatch = cancel
 		buildBatch := job.buildBatch
 		queue.batches.Go(func() { queue.runBatch(ctx, job, rows, buildBatch) })
 	}
@@ -255,7 +244,7 @@ func (queue *Queue) runBatch(ctx context.Context, job *queuedJob, rows shard.Row
 	defer queue.startBatchesLocked(job.Class)
 	job.cancelBatch()
 	job.cancelBatch = nil
-	queue.uncountBatchLocked(job)
+	queue.classes[job.Class].batchCount--
 	if job.status.IsFinished {
 		return
 	}
@@ -273,13 +262,6 @@ func (queue *Queue) runBatch(ctx context.Context, job *queuedJob, rows shard.Row
 	}
 }
 
-func (queue *Queue) uncountBatchLocked(job *queuedJob) {
-	if job.isCounted {
-		job.isCounted = false
-		queue.classes[job.Class].batchCount--
-	}
-}
-
 // finishJobLocked keeps only the status of the job.
 func (queue *Queue) finishJobLocked(job *queuedJob) {
 	if job.status.IsFinished {
@@ -287,10 +269,11 @@ func (queue *Queue) finishJobLocked(job *queuedJob) {
 	}
 	if job.cancelBatch != nil {
 		job.cancelBatch()
+		job.status.InterruptedBlocks = job.startedBlock - job.status.NextBlock
 	}
 	class := &queue.classes[job.Class]
 	class.waiting = slices.DeleteFunc(class.waiting, func(other *queuedJob) bool { return other == job })
 	job.status.IsFinished, job.Rows, job.buildBatch = true, nil, nil
-	job.expiry.Reset(retentionDuration)
+	job.expiry.Reset(RetentionDuration)
 	close(job.finished)
 }

@@ -43,7 +43,12 @@ func commitOperation(volume *metadata.Volume) *metadata.Volume {
 	next := volume.CloneVolume()
 	operation := next.Operation
 	for _, entry := range volume.ListBuildTargets() {
-		next.UpdateShard(entry.Number, func(built *metadata.Shard) { built.IsUnbuilt = false })
+		if entry.Replacement == metadata.UnbuiltReplacement {
+			next.UpdateShard(entry.Number, func(built *metadata.Shard) { built.Replacement = metadata.BuiltReplacement })
+		}
+	}
+	for index := range operation.Pending {
+		operation.Pending[index].Replacement = 0
 	}
 	next.Shards, next.Retiring, next.Operation = operation.Pending, nil, nil
 	for _, entry := range volume.ListCommittedShards() {

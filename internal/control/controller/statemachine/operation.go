@@ -53,10 +53,11 @@ func (d *decision) decideAbort() Step {
 	return Step{Action: Abort, Next: new(d.abortOperation(!isUseless))}
 }
 
-// abortOperation returns the record without its operation. With maySuspend, a conversion keeps what it has built.
+// abortOperation returns the record without its operation. With maySuspend, a conversion keeps what it has built,
+// of which its builders may know more than the record.
 func (d *decision) abortOperation(maySuspend bool) metadata.Volume {
 	next := d.CloneVolume()
-	if maySuspend && d.Operation.Class == qos.ClassConversion && len(d.Operation.ListBuiltSpans()) > 0 {
+	if maySuspend && d.Operation.Class == qos.ClassConversion && len(d.Operation.Pending) > 0 {
 		next.Suspended = next.Operation
 	}
 	next.Operation = nil
@@ -86,7 +87,7 @@ func (d *decision) replaceLostTargets(next *metadata.Volume, slots []placement.N
 		return
 	}
 	for index, entry := range next.Suspended.Pending {
-		if !entry.IsUnbuilt && !d.Map.Nodes[entry.Node].State.IsGone() {
+		if entry.Replacement != metadata.UnbuiltReplacement && !d.Map.Nodes[entry.Node].State.IsGone() {
 			continue
 		}
 		slot := d.Code.GetSlot(entry.Role)
@@ -102,7 +103,7 @@ func (d *decision) replaceLostTargets(next *metadata.Volume, slots []placement.N
 		}
 		next.Suspended.BuildNumber = next.Suspended.GetBuildNumber()
 		next.Suspended.Pending[index] = d.newPendingShard(next, entry.Role, node)
-		next.Suspended.Pending[index].IsUnbuilt = true
+		next.Suspended.Pending[index].Replacement = metadata.UnbuiltReplacement
 	}
 }
 
@@ -123,12 +124,17 @@ func (d *decision) getSlotBytes(slot int, profiles ...erasure.Profile) int64 {
 // build the same roles on the same nodes. Otherwise the suspended shards are dropped.
 func resumeConversion(next *metadata.Volume) {
 	operation, suspended := next.Operation, next.Suspended
-	isSameTarget := func(a, b metadata.Shard) bool { return a.Role == b.Role && a.Node == b.Node && !b.IsUnbuilt }
+	isSameTarget := func(a, b metadata.Shard) bool {
+		return a.Role == b.Role && a.Node == b.Node && b.Replacement != metadata.UnbuiltReplacement
+	}
 	if suspended != nil && slices.EqualFunc(operation.Pending, suspended.Pending, isSameTarget) {
 		operation.Pending, operation.NextBlock, operation.IsBuilt = suspended.Pending, suspended.NextBlock, suspended.IsBuilt
-		operation.BuiltBlocks, operation.LaterSpans, operation.BuildNumber = suspended.BuiltBlocks, suspended.LaterSpans, suspended.BuildNumber
+		operation.BuiltBlocks, operation.LaterSpans, operation.BuildNumber = suspended.BuiltBlocks, suspended.LaterSpans, suspended.GetBuildNumber()
 	}
 	next.Suspended = nil
+	if !operation.IsBuilt && len(next.ListBuildTargets()) == 0 {
+		operation.IsBuilt, operation.BuiltBlocks = true, nil
+	}
 }
 
 func (d *decision) decideProgress() Step {
