@@ -32,19 +32,27 @@ func startSingleVoterCluster(t *testing.T) *testCluster {
 // copyMetadata restarts node 0, and returns a function that restarts it with its directory as it is now.
 func (c *testCluster) copyMetadata(t *testing.T) (rollBack func()) {
 	directory, copyDirectory := c.nodes[0].Directory, filepath.Join(t.TempDir(), "copy")
+	startAndWait := func() {
+		c.stopNode[0] = startNode(t, c.nodes[0])
+		var names []string
+		for _, node := range c.nodes {
+			names = append(names, node.Name)
+		}
+		require.NoError(t, c.admin.WaitUntilReady(c.ctx, names))
+	}
 	c.stopNode[0]()
 	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(directory)))
-	c.stopNode[0] = startNode(t, c.nodes[0])
+	startAndWait()
 	return func() {
 		c.stopNode[0]()
 		require.NoError(t, os.RemoveAll(directory))
 		require.NoError(t, os.Rename(copyDirectory, directory))
-		c.stopNode[0] = startNode(t, c.nodes[0])
+		startAndWait()
 	}
 }
 
+// The test is not parallel: its three clusters are quick alone, but take minutes beside the others under the race detector.
 func TestWritesAfterMetadataRollbackKeepTheirBytes(t *testing.T) {
-	t.Parallel()
 	const roundCount = 40
 	sizes := []int{4096, 100, 7 * 4096, 13 * 4096}
 	// Without earlier rows the volume numbers roll back, and otherwise the cursors of the open volumes.
