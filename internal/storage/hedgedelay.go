@@ -17,7 +17,7 @@ const (
 	sizeClassCount = 6
 
 	// An early hedge replaces the slowest inputs one for one. It starts at a fixed quantile of the latency, so it adds the
-	// same share of calls under any load, and an overload does not feed itself. See journal/read-path.md.
+	// same share of calls under any load, and an overload does not feed itself. See journal/read-latency.md.
 	earlyHedgeQuantile = 0.95
 	// quantileStep is the relative change of the estimate by one sample, before it is weighted by the quantile.
 	quantileStep = 0.05

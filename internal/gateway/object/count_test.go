@@ -3,6 +3,7 @@ package object_test
 import (
 	"bytes"
 	"context"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/cluster"
@@ -87,14 +89,14 @@ func TestReadPath(t *testing.T) {
 	t.Run("FirstByteAfterFirstChunk", func(t *testing.T) { testFirstByteAfterFirstChunk(t, c) })
 }
 
-// A busy machine adds hedges and probes to some gets, so the test looks for one without them. Each try has a new gateway, which knows no volume.
+// A busy machine adds probes to some gets, so the test looks for one without them. Each try has a new gateway, which knows no volume.
 func testCallsOfFirstGet(t *testing.T, c *testCluster) {
-	const tryCount, dataSlots = 30, 12
+	// Each of the 3 parities can be a hedge, which also cancels a call.
+	const tryCount, maxStorageWrites = 30, 12 + 2*3
 	writer, data := c.createBucket(t), generateBytes(1, 48<<10)
 	require.NoError(t, writer.putBytes("key", data))
-	var counts [3]int64
-	expected := [3]int64{0, 1, dataSlots}
-	for try := 0; try < tryCount && counts != expected; try++ {
+	dials, metadataWrites, storageWrites := int64(math.MaxInt64), int64(math.MaxInt64), int64(math.MaxInt64)
+	for try := 0; try < tryCount && (dials > 0 || metadataWrites > 1 || storageWrites > maxStorageWrites); try++ {
 		g, dialer := c.startCountedGateway(t)
 		ctx, cancel := context.WithCancel(c.ctx)
 		var keeping sync.WaitGroup
@@ -109,9 +111,12 @@ func testCallsOfFirstGet(t *testing.T, c *testCluster) {
 		dialer.metadataWrites.Store(0)
 		dialer.storageWrites.Store(0)
 		g.requireBytes("key", nil, data)
-		counts = [3]int64{dialer.storageDials.Load(), dialer.metadataWrites.Load(), dialer.storageWrites.Load()}
+		dials, metadataWrites = min(dials, dialer.storageDials.Load()), min(metadataWrites, dialer.metadataWrites.Load())
+		storageWrites = min(storageWrites, dialer.storageWrites.Load())
 	}
-	require.Equal(t, expected, counts, "dials, requests to tablets and requests to storage nodes")
+	assert.Zero(t, dials)
+	assert.EqualValues(t, 1, metadataWrites)
+	assert.LessOrEqual(t, storageWrites, int64(maxStorageWrites))
 }
 
 // The link delivers no more than the first chunk and what its hedges may fetch. The version is then replaced and collected.
