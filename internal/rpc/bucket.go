@@ -7,9 +7,12 @@ import (
 	"time"
 )
 
-// bucketDepth is the time of idleness that a bucket makes up for, as after a late timer. It is short, so that the
-// bursts of a low cap do not follow each other directly.
-const bucketDepth = 20 * time.Millisecond
+// An idle bucket saves up the tokens of bucketDepth, which makes up for a late timer, or else bucketDepthShare of a
+// burst, which makes up for a wait at the other end. That share is below 1, so two full bursts of a low cap are never adjacent.
+const (
+	bucketDepth      = 20 * time.Millisecond
+	bucketDepthShare = 0.9
+)
 
 // turnQueue is a lock that serves its waiters in order of arrival. Its capacity is 1.
 type turnQueue chan struct{}
@@ -37,7 +40,7 @@ type tokenBucket struct {
 	mutex sync.Mutex
 	// bytesPerSecond is 0 for a bucket that admits everything.
 	bytesPerSecond, burstBytes float64
-	// tokens was the balance at updatedAt. It is negative in debt, and at most what bucketDepth earns.
+	// tokens was the balance at updatedAt. It is negative in debt.
 	tokens    float64
 	updatedAt time.Time
 }
@@ -68,7 +71,8 @@ func (bucket *tokenBucket) refillLocked() {
 	if bucket.bytesPerSecond == 0 {
 		bucket.tokens = 0
 	} else {
-		bucket.tokens = min(bucket.tokens+now.Sub(bucket.updatedAt).Seconds()*bucket.bytesPerSecond, bucketDepth.Seconds()*bucket.bytesPerSecond)
+		maxTokens := max(bucketDepth.Seconds()*bucket.bytesPerSecond, bucketDepthShare*bucket.burstBytes)
+		bucket.tokens = min(bucket.tokens+now.Sub(bucket.updatedAt).Seconds()*bucket.bytesPerSecond, maxTokens)
 	}
 	bucket.updatedAt = now
 }

@@ -110,7 +110,10 @@ type simulatedSocket struct {
 	forwardedBytes, lastSendTime atomic.Int64
 }
 
-func (*simulatedSocket) IsReadable() bool { return false }
+var _ userSpaceConnection = (*simulatedSocket)(nil)
+
+func (*simulatedSocket) IsReadable() bool      { return false }
+func (*simulatedSocket) SetTCPOption(int, int) {}
 
 func (socket *simulatedSocket) GetTCPInfo() (*unix.TCPInfo, error) {
 	return &unix.TCPInfo{

@@ -67,3 +67,18 @@ func runSocketCall(number, descriptor uintptr, buffer []byte, flags uintptr) (in
 		}
 	}
 }
+
+// readTCPInfo and writeTCPOption run for each burst, so they also bypass the scheduler.
+func readTCPInfo(descriptor uintptr) (*unix.TCPInfo, error) {
+	info, length := &unix.TCPInfo{}, uint32(unix.SizeofTCPInfo)
+	_, _, errno := unix.RawSyscall6(
+		unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(info)), uintptr(unsafe.Pointer(&length)), 0)
+	if errno != 0 {
+		return nil, os.NewSyscallError("getsockopt", errno)
+	}
+	return info, nil
+}
+
+func writeTCPOption(descriptor, name uintptr, value int32) {
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, name, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
+}

@@ -254,7 +254,7 @@ func (socket *socket) getTCPInfo() (info *unix.TCPInfo, err error) {
 		return nil, errors.ErrUnsupported
 	}
 	controlErr := socket.raw.Control(func(descriptor uintptr) {
-		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		info, err = readTCPInfo(descriptor)
 	})
 	return info, errors.Join(controlErr, err)
 }

@@ -28,10 +28,10 @@ func enlargeReceiveWindow(_, _ string, connection syscall.RawConn) error {
 	return errors.Join(err, resetErr)
 }
 
-// setTCPOption ignores errors, because the options of this file only save packets.
+// setTCPOption ignores errors, because its options only save packets.
 func (socket *socket) setTCPOption(name, value int) {
 	if socket.raw != nil {
-		_ = socket.raw.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, name, value) })
+		_ = socket.raw.Control(func(descriptor uintptr) { writeTCPOption(descriptor, uintptr(name), int32(value)) })
 	} else if connection, hasState := socket.Conn.(userSpaceConnection); hasState {
 		connection.SetTCPOption(name, value)
 	}
