@@ -5,6 +5,80 @@
 Every stored byte crosses the transport, so its CPU cost bounds a node's throughput. It also needs mutual TLS, cancellation,
 and byte counts and limits per traffic class that include all framing.
 
+## Large bursts without receipts
+
+At a cap of 1.25 MB/s each 48 KiB frame needed an offer, a credit and a receipt, and small machines pay per packet. Two tools were used.
+`BenchmarkExchange` runs 12 nodes on loopback, with 6 calls each, and reads the kernel's counters. The network of `limiter_test.go` runs the same
+pattern in virtual time, without acknowledgements, and gives the use of the cap. The machine's load average was over 100, so CPU times are rough.
+
+### What each change gained
+
+Each row adds to the one above. MTU 60,000, 4 MiB per call, one run each.
+
+| Version | Packets per MiB |
+|---|---|
+| 48 KiB frames with receipts | 164 |
+| Bursts of 232 KiB. `TCP_INFO` tells the sender when a burst has left, in place of the receipt | 59 |
+| `TCP_QUICKACK` off before each offer and credit. After a pause Linux had acknowledged every packet | 47 |
+| The offer travels with the previous burst, and names the expected wait. No keep-alives on idle connections (under 1) | 39 |
+| A receive window of 4 bursts from the start | 38 |
+
+The last gains more on short-lived connections: in a split of 33 nodes, 77 to 68 packets per MiB.
+
+| `BenchmarkExchange`, before and after | Packets per MiB | CPU s/GiB, both ends |
+|---|---|---|
+| 1.25 MB/s, 4 MiB, MTU 60,000 | 165, 38 | 6.5, 4.1 |
+| 1.25 MB/s, 1 MiB, MTU 60,000 | 172, 51 | 7.6, 6.0 |
+| 1.25 MB/s, 4 MiB, MTU 1,500 (724 full packets) | 880, 760 | 6.8, 4.6 |
+| The same, in units before segmentation offload | 156, 52 | |
+| 125 MB/s, 4 MiB, three runs | 32, 29 | 1.66 to 1.75, 1.72 to 1.89 |
+| No cap, 4 MiB, three runs | 29, 29 | 1.42 to 1.58, 1.35 to 1.65 |
+
+TLS records were already written and read 256 KiB at a time. Wake-ups fell little (47 to 37 per MiB at 4 MiB, 54 to 60 at 1 MiB): a burst still needs three timers.
+
+A split of 1.5 GiB on 33 local nodes took 405 packets per MiB sent, 326 of them above the idle rate. With bursts and build jobs it took 263 and 178.
+A trace gave 68 to the connections of the conversion class, whose payloads had only 260 KB, or 49 with payloads of 920 KB. The rest is the control class:
+the idle cluster alone sends 1,900 packets a second, which is 80 per MiB at this cap, for probes, clock readings and Raft.
+
+### The request as the credit
+
+The plan was that a reader reserves its cap when it asks, and that the source then only paces. To keep the cap in every second, the reader must count the bytes
+from the request until a second after they arrive, so the wait in the source's queue is lost to it. Even for one burst at a time that costs 5 points.
+It would save the credit's packet, 5 per MiB, because the offer has no packet of its own. A request for more than a second of the cap cannot be bounded at all.
+
+| Variant, 1.25 MB/s, 2 MiB per call | Mean use of the cap, 4 and 10 calls per node | Packets per MiB without acknowledgements |
+|---|---|---|
+| 48 KiB frames | 80%, 84% | 87 |
+| Credit first, then the sender's turn | 75%, 76% | 31 |
+| Sender's turn first, 5 bursts per window | 77%, 81% | 31 |
+| The same, cutting a burst to as little as a quarter, not a half, to fit the window | 80%, 83% | 36 |
+| 7 bursts per window | 79%, 84% | 37 |
+| The sender returns a credit that its window cannot take within 50 ms, with the shrinking below | 82%, 84% | 41 |
+| A third as the smallest cut, and early offers (chosen) | 79%, 81% | 27 |
+
+A bucket that saved up only 20 ms held one flow of 260 KB payloads at 86% of the cap. With 0.9 bursts it reaches 92%, as before.
+A real split of 18 nodes at 3.8 MiB/s took 16.7 to 16.9 s with bursts of 232 KiB, and 16.7 to 17.4 s with 48 KiB.
+
+### Stalled peers
+
+A credit used to be reserved until its connection closed. Five such credits would now fill the window, so credits expire. With half of 6 peers stalled for 20 s,
+the others used 68% of the cap before, and over 85% now. The first second of a stall is worse, because each stalled connection wastes one burst:
+when half of 16 peers stall for 0.7 s at 7.9 MB/s, the lowest second has about 60% of the cap, where it had over 80%.
+
+Dividing the burst by the number of overdue credits restored most of that, but cost 5 to 10 packets per MiB without any stall. It also feeds itself: on an overloaded
+machine all credits are late, and smaller bursts add packets. Charging a quarter of the tokens at the offer and the rest later helped the sender in a stall,
+and cost 3 to 4 points of the cap without one. Neither was kept.
+
+### Measuring the cap
+
+`socketrate` took the rate over the shortest window of at least a second. Such a window can hold one more burst than any second does, so it now also reports
+the most bytes within a second. At 3.8 MiB/s, with all of a node's sockets counted, Raft included: 96.5 to 100.7% within a second, and 100.5 to 104.2% by the older measure (four runs).
+The first release had 96.9% and 98.6% (one run). At 0.64 MiB/s the control class takes both versions to about 120% by the older measure.
+
+### Queueing delay
+
+`Meter.GetQueueingDelay` times the round trip from a credit to its burst. TCP's smoothed round trip was rejected on paper: an offer is acknowledged after 40 ms on an idle link too.
+
 ## Second design: frames on pooled TLS connections
 
 An S3 request becomes 13 to 16 calls, and a small call over `net/http` cost three times the CPU of raw TCP. Three transports were built with mutual TLS:
@@ -63,7 +137,7 @@ A cancelled call used to cost a handshake. Now the caller sends a cancel frame a
 | Frames, with pooled buffers | 130,879 |
 | The same, passing one record at a time to `crypto/tls`, whose input buffer otherwise grows | 85,050 |
 
-## The cap at the wire
+## The cap at the wire, first version
 
 Token buckets between TLS and the socket limit what a process reads, not what its kernel receives: many senders can fill socket buffers at once.
 Bytes queued in a sender's kernel can also leave together. The kernel's counters showed up to 102% of a 5 MiB/s cap; see [load-generator](load-generator.md).
