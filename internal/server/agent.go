@@ -84,6 +84,7 @@ func (node *agent) answerProbe(ctx context.Context, request coordinator.ProbeReq
 		node.applyCaps(*request.Caps)
 		node.probedAt.Store(new(time.Now()))
 	}
+	node.cluster.RPC.Health.RecordOwnDelay(request.LastRoundTrip)
 	if request.MapVersion != 0 {
 		node.cluster.AnnounceVersion(request.MapVersion)
 	}

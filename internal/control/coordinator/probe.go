@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"time"
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
@@ -33,6 +34,8 @@ func HandleProbeRequests(server *rpc.Server, client *rpc.Client) {
 type ProbeRequest struct {
 	// Caps is nil unless the caller is the failure detector.
 	Caps *Caps `cbor:"1,keyasint,omitempty"`
+	// LastRoundTrip is that of the caller's previous probe, or 0 if that has failed.
+	LastRoundTrip time.Duration `cbor:"9,keyasint,omitempty"`
 	// MapVersion, if not 0, is the latest version of the cluster map. It spares the node from polling for it.
 	MapVersion uint64 `cbor:"2,keyasint,omitempty"`
 }

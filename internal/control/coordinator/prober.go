@@ -66,6 +66,8 @@ type prober struct {
 	// latePeers holds the peers that have a probe older than roundTimeout. They get no other, so that a slow node costs
 	// no further connections.
 	latePeers sync.Map
+	// roundTrips maps a node ID to the time.Duration of its last probe, from its answer until the next probe.
+	roundTrips sync.Map
 
 	mutex sync.Mutex
 	// lateResults ended after the reply to their request, and go out with the next one.
@@ -86,11 +88,14 @@ func (p *prober) runProbe(ctx context.Context, peer topology.Peer, request Probe
 		p.latePeers.Store(peer, &result)
 		return false
 	})()
+	lastRoundTrip, _ := p.roundTrips.LoadAndDelete(peer.ID)
+	request.LastRoundTrip, _ = lastRoundTrip.(time.Duration)
 	reply, err := callWhileReachable(ctx, p.client, peer, request)
 	result.Duration = time.Since(result.startedAt)
 	switch {
 	case err == nil:
 		result.Reply = &reply
+		p.roundTrips.Store(peer.ID, result.Duration)
 	case ctx.Err() != nil:
 		return nil
 	case errors.Is(err, ErrDiskFailed):
@@ -102,7 +107,7 @@ func (p *prober) runProbe(ctx context.Context, peer topology.Peer, request Probe
 }
 
 func callWhileReachable(ctx context.Context, client *rpc.Client, peer topology.Peer, request ProbeRequest) (reply ProbeReply, err error) {
-	err = client.Health.RunAsProbe(ctx, peer, func(ctx context.Context) (err error) {
+	err = client.Health.RunAsProbe(ctx, peer, request.LastRoundTrip, func(ctx context.Context) (err error) {
 		reply, err = ProbeNode.Call(ctx, client, peer, request)
 		return err
 	})

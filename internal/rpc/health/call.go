@@ -15,8 +15,9 @@ import (
 const (
 	// lateCallTimeout is how long a call of the client class runs before its peer is probed.
 	lateCallTimeout = 100 * time.Millisecond
-	// Other calls may wait for a throttle or a queue, so their duration means nothing. Their peer is probed once they
-	// have received no frame for idleCallTimeout, and then at intervals that double up to maxIdleCallTimeout.
+	// Other calls may wait for a throttle or a queue, so their duration means nothing. Their peer is probed while they
+	// receive no frame, at intervals that double up to maxIdleCallTimeout. Only RunWhileReachable acts on the result at
+	// once, so only its calls start at idleCallTimeout.
 	idleCallTimeout    = 2 * time.Second
 	maxIdleCallTimeout = 8 * time.Second
 )
@@ -32,6 +33,8 @@ type Call struct {
 	table *Table
 	ctx   context.Context
 	peer  topology.Peer
+	// firstIdleTimeout applies after each frame.
+	firstIdleTimeout time.Duration
 	// hasResult implies hasEnded. A cancelled call has ended without a result.
 	hasEnded, hasResult atomic.Bool
 	stopTimer           atomic.Pointer[func()]
@@ -46,12 +49,15 @@ func WithLongPoll(ctx context.Context, duration time.Duration) context.Context {
 
 // StartCall watches a call to peer until its Finish.
 func (table *Table) StartCall(ctx context.Context, peer topology.Peer) *Call {
-	call := &Call{table: table, ctx: ctx, peer: peer}
+	call := &Call{table: table, ctx: ctx, peer: peer, firstIdleTimeout: maxIdleCallTimeout}
+	if ctx.Value(waiterKey{}) != nil {
+		call.firstIdleTimeout = idleCallTimeout
+	}
 	pollDuration, _ := ctx.Value(pollDurationKey{}).(time.Duration)
 	if qos.GetClass(ctx) == qos.ClassClient {
 		call.startTimer(pollDuration, lateCallTimeout, clientDelayFactor)
 	} else {
-		call.startTimer(pollDuration, idleCallTimeout, backgroundDelayFactor)
+		call.startTimer(pollDuration, call.firstIdleTimeout, backgroundDelayFactor)
 	}
 	return call
 }
@@ -60,11 +66,12 @@ func (table *Table) StartCall(ctx context.Context, peer topology.Peer) *Call {
 func (call *Call) startTimer(delay, timeout, delayFactor time.Duration) {
 	extended := call.table.delays.extendTimeout(timeout, delayFactor)
 	call.stopTimer.Store(new(clock.AfterRunningFor(delay+extended, func() {
-		nextTimeout := idleCallTimeout
+		nextTimeout := call.firstIdleTimeout
 		if call.FrameCount.Swap(0) == 0 && !call.hasResult.Load() {
-			nextTimeout = min(max(2*timeout, idleCallTimeout), maxIdleCallTimeout)
+			nextTimeout = min(max(2*timeout, call.firstIdleTimeout), maxIdleCallTimeout)
 			// An answer to another call shows that the peer runs, but not that its disk does.
-			if timeout == maxIdleCallTimeout || time.Since(call.table.GetAnswerTime(call.peer.ID)) >= extended {
+			needsDiskStatus := timeout == maxIdleCallTimeout && call.firstIdleTimeout < timeout
+			if needsDiskStatus || time.Since(call.table.GetAnswerTime(call.peer.ID)) >= extended {
 				call.table.ReportLate(call.ctx, call.peer, lateCallTimeout)
 			}
 		}
@@ -97,6 +104,8 @@ func (call *Call) Finish(outcome Outcome) {
 	}
 }
 
+type waiterKey struct{}
+
 type waiter struct {
 	peer   topology.Peer
 	cancel context.CancelCauseFunc
@@ -111,7 +120,7 @@ func (table *Table) RunWhileReachable(ctx context.Context, peer topology.Peer, w
 	table.mutex.Lock()
 	table.waiters[entry] = struct{}{}
 	table.mutex.Unlock()
-	err := work(ctx)
+	err := work(context.WithValue(ctx, waiterKey{}, entry))
 	table.mutex.Lock()
 	delete(table.waiters, entry)
 	table.mutex.Unlock()

@@ -58,6 +58,8 @@ type prober struct {
 	isRefusing bool
 	// isUnreachable is set once waitDuration has reached the timeout, and is cleared together with it.
 	isUnreachable bool
+	// minTimeout extends that timeout for a peer that was answering late.
+	minTimeout time.Duration
 	// hasProbedRack limits a prober to one probe of its peer's rack.
 	hasProbedRack bool
 	// answeredIndex and roundTrip are those of the newest answered probe. Older probes no longer affect isLate.
@@ -183,7 +185,8 @@ func (p *prober) addRequest(request probeRequest) {
 	p.isProbeRequested = true
 }
 
-func (p *prober) awaitAnswerSince(startedAt time.Time) {
+func (p *prober) awaitAnswerSince(startedAt time.Time, lastRoundTrip time.Duration) {
+	p.minTimeout = max(p.minTimeout, backgroundDelayFactor*min(lastRoundTrip, maxDelaySample/2))
 	if p.table.GetAnswerTime(p.peer.ID).Before(startedAt) {
 		p.isAwaitingAnswer = true
 	}
@@ -194,12 +197,16 @@ func (p *prober) getRepetitionInterval() time.Duration {
 	if p.request.timeout > 0 {
 		return p.table.delays.extendTimeout(maxProbeInterval, clientDelayFactor)
 	}
-	return p.table.delays.extendTimeout(UnreachableTimeout, backgroundDelayFactor)
+	return p.getUnreachableTimeout()
+}
+
+func (p *prober) getUnreachableTimeout() time.Duration {
+	return p.table.delays.extendTimeout(max(UnreachableTimeout, p.minTimeout), backgroundDelayFactor)
 }
 
 func (p *prober) addWaitDuration(step time.Duration) {
 	p.waitDuration += step
-	p.isUnreachable = p.isUnreachable || p.waitDuration >= p.table.delays.extendTimeout(UnreachableTimeout, backgroundDelayFactor)
+	p.isUnreachable = p.isUnreachable || p.waitDuration >= p.getUnreachableTimeout()
 	if p.isUnreachable {
 		p.table.cancelWaiters(p.peer, Unreachable)
 	}

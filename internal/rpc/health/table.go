@@ -164,16 +164,25 @@ func (table *Table) ReportLate(ctx context.Context, peer topology.Peer, timeout 
 }
 
 // RunAsProbe is RunWhileReachable for a call whose handler answers at once. That call replaces the first probe.
-func (table *Table) RunAsProbe(ctx context.Context, peer topology.Peer, call func(context.Context) error) error {
+// A peer whose previous such call took a long lastRoundTrip is overloaded, and gets more time.
+func (table *Table) RunAsProbe(ctx context.Context, peer topology.Peer, lastRoundTrip time.Duration, call func(context.Context) error) error {
 	startedAt, wasHealthy := time.Now(), table.GetState(peer.ID) == Healthy
 	defer clock.AfterRunningFor(lateCallTimeout, func() {
-		table.updateProber(peer, func(running *prober) { running.awaitAnswerSince(startedAt) })
+		table.updateProber(peer, func(running *prober) { running.awaitAnswerSince(startedAt, lastRoundTrip) })
 	})()
 	err := table.RunWhileReachable(ctx, peer, call)
 	if err == nil && wasHealthy {
 		table.delays.addSample(time.Since(startedAt))
 	}
 	return err
+}
+
+// RecordOwnDelay takes the round trip that another process has measured to this one. A node thereby knows that it is
+// overloaded before it has probed anybody.
+func (table *Table) RecordOwnDelay(roundTrip time.Duration) {
+	if roundTrip > table.delays.extendTimeout(0, 1) {
+		table.delays.addSample(roundTrip)
+	}
 }
 
 // AvoidPeer makes peer slow, whatever its probes say, because it has cost a request delay or failed it.

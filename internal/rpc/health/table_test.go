@@ -255,3 +255,14 @@ func TestLateAnswersOfOtherPeersExtendTheTimeout(t *testing.T) {
 		network.requireStateAfter(t, UnreachableTimeout, Unreachable)
 	})
 }
+
+func TestPeerThatWasAnsweringLateGetsMoreTime(t *testing.T) {
+	for lastRoundTrip, isAnswered := range map[time.Duration]bool{time.Millisecond: false, time.Second: true} {
+		runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+			const delay = 2 * UnreachableTimeout
+			network.setBehavior(1, peerBehavior{delay: delay})
+			err := network.RunAsProbe(t.Context(), topology.Peer{ID: 1}, lastRoundTrip, func(ctx context.Context) error { return clock.Sleep(ctx, delay) })
+			require.Equal(t, isAnswered, err == nil, err)
+		})
+	}
+}
