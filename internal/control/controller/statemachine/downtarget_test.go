@@ -28,3 +28,51 @@ func TestNodeThatWasCutOffIsAuditedOnlyForMissedPunch(t *testing.T) {
 		require.Equal(t, m.liveRows, node.files[m.record.Shards[0].Number].rows)
 	}
 }
+
+// newRepairWithDownTarget returns a repair of lostCount nodes that has built its first batch, and whose first target is cut off.
+func newRepairWithDownTarget(t *testing.T, lostCount int) (m *model, target *modelNode) {
+	m = newModel(t, modelOptions{basis: erasure.Nested, profile: wideProfile, nodeCount: 22, rackCount: 22})
+	for slot := range lostCount {
+		m.crashNode(m.getSlotNode(slot))
+	}
+	m.syncMaps(cluster.NodeLost)
+	m.runThrough(statemachine.Build)
+	target = m.getNode(m.record.Operation.Pending[0].Node)
+	m.cutOffNode(target)
+	m.syncMaps(cluster.NodeDown)
+	return m, target
+}
+
+func TestRepairWaitsForDownTargetAndKeepsProgress(t *testing.T) {
+	m, target := newRepairWithDownTarget(t, 2)
+	m.requireWait("is down", false)
+	m.reconnectNode(target)
+	m.syncMaps(cluster.NodeDown)
+	m.checkConvergence(wideProfile)
+	require.Equal(t, 2, m.eventCounts["build"], "3 rows take 2 batches")
+	require.Zero(t, m.eventCounts["abort"])
+}
+
+func TestRepairReplacesDownTargetThatItCannotWaitFor(t *testing.T) {
+	for name, prepare := range map[string]func() *model{
+		"target is lost": func() *model {
+			m, _ := newRepairWithDownTarget(t, 1)
+			m.syncMaps(cluster.NodeLost)
+			return m
+		},
+		"target is in maintenance": func() *model {
+			m, target := newRepairWithDownTarget(t, 1)
+			target.intent = maintenanceIntent
+			m.syncMaps(cluster.NodeDown)
+			return m
+		},
+		"next loss is fatal": func() *model {
+			m, _ := newRepairWithDownTarget(t, 3)
+			return m
+		},
+	} {
+		m := prepare()
+		require.Equal(t, statemachine.Abort, m.decideStep().Action, name)
+		m.checkConvergence(wideProfile)
+	}
+}

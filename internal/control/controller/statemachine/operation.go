@@ -12,15 +12,20 @@ import (
 	"restripe/internal/shard"
 )
 
-// hasFailedTarget is false for a target that has only restarted: an audit precedes the commit. A conversion also
-// outlasts a target that is down, because no other node can take its parity. A repair chooses another node.
+// hasFailedTarget is false for a target that has only restarted: an audit precedes the commit. It is false too for
+// one that is down, so that the work on it is kept until it is lost, unless a repair cannot wait for it.
 // Only a repair goes on with a draining target that has no slot of the volume.
 func (d *decision) hasFailedTarget(operation *metadata.Operation) bool {
 	return slices.ContainsFunc(operation.Pending, func(entry metadata.Shard) bool {
 		hasSlot := slices.ContainsFunc(d.Shards, func(current metadata.Shard) bool { return current.Node == entry.Node })
 		return d.isDraining(entry) && !hasSlot && !operation.IsRepair() || entry.Damage != metadata.Intact || d.WriteFailures[entry.Node] != "" ||
-			d.Map.Nodes[entry.Node].State.IsGone() || !d.isUp(entry) && operation.Class == qos.ClassRepair
+			d.Map.Nodes[entry.Node].State.IsGone() || !d.isUp(entry) && operation.Class == qos.ClassRepair && !d.canWaitForTarget(entry)
 	})
+}
+
+// canWaitForTarget is false for a node in maintenance, which never becomes lost, and if the next loss would be fatal.
+func (d *decision) canWaitForTarget(entry metadata.Shard) bool {
+	return !d.isInMaintenance(entry) && GetFaultTolerance(d.Map, d.VolumeState) >= 1
 }
 
 func (d *decision) isObsolete(operation *metadata.Operation) bool {
