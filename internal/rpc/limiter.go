@@ -2,11 +2,15 @@ package rpc
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
+
+	"restripe/internal/base/clock"
 )
 
 const (
@@ -32,6 +36,8 @@ const (
 	// All nodes would otherwise spend the first second of a wave on handshakes.
 	bytesPerDial             = 200 << 10
 	minDialRate, maxDialRate = 5, 50
+	// A pace lowers that rate in proportion, down to minPacedDialRate, because handshakes can be most of an overload.
+	minPacedDialRate = 0.5
 )
 
 // limiter paces and caps one direction of one class. The bucket spreads bursts over time and serves connections in
@@ -41,6 +47,8 @@ type limiter struct {
 	bucket tokenBucket
 	window slidingWindow
 	dials  *rate.Limiter
+	// dialTurn queues the callers of waitForDial.
+	dialTurn turnQueue
 	// burstBytes is 0 if and only if there is neither a cap nor a pace.
 	burstBytes atomic.Int64
 
@@ -51,10 +59,26 @@ type limiter struct {
 
 func newLimiter() *limiter {
 	return &limiter{
-		bucket: tokenBucket{turn: make(turnQueue, 1), changed: make(chan struct{}, 1)},
-		window: slidingWindow{turn: make(turnQueue, 1)},
-		dials:  rate.NewLimiter(rate.Inf, 1),
+		bucket:   tokenBucket{turn: make(turnQueue, 1), changed: make(chan struct{}, 1)},
+		window:   slidingWindow{turn: make(turnQueue, 1)},
+		dials:    rate.NewLimiter(rate.Inf, 1),
+		dialTurn: make(turnQueue, 1),
 	}
+}
+
+// waitForDial returns once a handshake may start, or is not needed any more. It reserves no time, so that a higher pace
+// applies to the calls that already wait.
+func (limiter *limiter) waitForDial(ctx context.Context, hasIdleConnection func() bool) error {
+	if err := limiter.dialTurn.acquireTurn(ctx); err != nil {
+		return err
+	}
+	defer limiter.dialTurn.releaseTurn()
+	for !hasIdleConnection() && !limiter.dials.Allow() {
+		if err := clock.Sleep(ctx, time.Second/maxDialRate); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // updateRates calls update, which sets capRate or paceRate, and applies the result. Tokens and reservations remain.
@@ -69,6 +93,9 @@ func (limiter *limiter) updateRates(update func()) {
 		maxRate = paceShare * windowBytes
 		bucketRate = min(cmp.Or(bucketRate, maxRate), maxRate)
 		dialRate = rate.Limit(min(max(capRate/bytesPerDial, minDialRate), maxDialRate))
+	}
+	if capRate > 0 && limiter.paceRate > 0 {
+		dialRate = max(minPacedDialRate, dialRate*rate.Limit(bucketRate/maxRate))
 	}
 	burstBytes := 0.0
 	if bucketRate > 0 {

@@ -56,7 +56,7 @@ func (client *Client) exchangeMessages(
 // acquireConnection paces the handshakes of a capped class.
 func (client *Client) acquireConnection(ctx context.Context, key poolKey) (*connection, error) {
 	if limiter := client.meter.classes[key.class].sent.getLimiter(); limiter != nil && !client.idle.hasIdleConnection(key) {
-		if err := limiter.dials.Wait(ctx); err != nil {
+		if err := limiter.waitForDial(ctx, func() bool { return client.idle.hasIdleConnection(key) }); err != nil {
 			return nil, err
 		}
 	}
