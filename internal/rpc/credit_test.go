@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -46,9 +48,19 @@ func TestStalledPeersLeaveTheCapToOthers(t *testing.T) {
 		sent, received := network.startStar()
 		time.Sleep(3100 * time.Millisecond)
 		network.resumeTime.Store(time.Now().Add(stallDuration).UnixNano())
-		for _, windows := range measureWindows(25, sent, received) {
+		// A burst that was sent with a credit from before the stall stays in the kernel, and so in the sender's window.
+		var queuedBytes atomic.Int64
+		time.AfterFunc(stallDuration/2, func() {
+			node := network.nodes[0]
+			writtenBytes, _ := node.meter.GetByteCounts(qos.ClassConversion)
+			queuedBytes.Store(writtenBytes - (node.sent.Load() - node.packetCount.Load()*packetOverheadBytes))
+		})
+		allWindows := measureWindows(25, sent, received)
+		assert.Less(t, queuedBytes.Load(), int64(lowCapBytes/2))
+		for direction, unusableBytes := range []int64{queuedBytes.Load(), 0} {
+			windows := allWindows[direction]
 			assert.LessOrEqual(t, slices.Max(windows), int64(lowCapBytes))
-			assert.Greater(t, getSteadyMean(windows[5*samplesPerSecond:19*samplesPerSecond]), int64(lowCapBytes*85/100))
+			assert.Greater(t, getSteadyMean(windows[5*samplesPerSecond:19*samplesPerSecond]), lowCapBytes*85/100-unusableBytes)
 		}
 	})
 }
@@ -127,4 +139,27 @@ func TestQueueingDelayCountsCreditsThatStayUnused(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		require.Greater(t, network.nodes[0].meter.GetQueueingDelay(), time.Second)
 	})
+}
+
+// newReadingConnection returns a connection of a throttled class from which one frame with body can be read.
+func newReadingConnection(t *testing.T, frameType frameType, body any) *connection {
+	encoded, err := binary.Append(nil, binary.BigEndian, body)
+	require.NoError(t, err)
+	connection := newConnection(newSocket(nil, &Meter{}, qos.ClassConversion), nil)
+	connection.source = bytes.NewReader(encodeFrame(frameHeader{frameType, 0, len(encoded)}, encoded))
+	return connection
+}
+
+func TestInvalidOffersAndCreditsAreRefused(t *testing.T) {
+	for _, invalid := range []any{offer{0, 0}, offer{maxBodyBytes + 1, 0}, offer{1, -1}, offer{1, maxOfferDelay + 1}, uint64(1)} {
+		_, err := newReadingConnection(t, frameOffer, invalid).readPayload(make([]byte, 1))
+		require.Regexp(t, "invalid offer|unexpected frame", err, invalid)
+	}
+	const offeredBytes = 100
+	for _, invalid := range []any{
+		credit{0, 0, time.Second, 0}, credit{offeredBytes + 1, 0, time.Second, 0}, credit{1, -1, time.Second, 0}, credit{1, 0, 0, 0}, uint64(1),
+	} {
+		_, err := newReadingConnection(t, frameCredit, invalid).readCredit(offeredBytes)
+		require.Regexp(t, "invalid credit|unexpected frame", err, invalid)
+	}
 }
