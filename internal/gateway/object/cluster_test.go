@@ -37,6 +37,9 @@ const (
 	testTimeout = 15 * time.Minute
 )
 
+// clusterSemaphore bounds the clusters that run at once.
+var clusterSemaphore = make(chan struct{}, maxClusterCount)
+
 // testCluster runs all nodes in this process, so that the race detector covers them.
 type testCluster struct {
 	ctx      context.Context
@@ -56,6 +59,8 @@ func startCluster(t *testing.T) *testCluster {
 
 // startClusterWithRoles starts one node for each element of roles.
 func startClusterWithRoles(t *testing.T, roles [][]config.Role) *testCluster {
+	clusterSemaphore <- struct{}{}
+	t.Cleanup(func() { <-clusterSemaphore })
 	ports, err := devcluster.ReservePorts(len(roles))
 	require.NoError(t, err)
 	t.Cleanup(ports.Close)

@@ -51,8 +51,8 @@ func (c *testCluster) copyMetadata(t *testing.T) (rollBack func()) {
 	}
 }
 
-// The test is not parallel: its three clusters are quick alone, but take minutes beside the others under the race detector.
 func TestWritesAfterMetadataRollbackKeepTheirBytes(t *testing.T) {
+	t.Parallel()
 	const roundCount = 40
 	sizes := []int{4096, 100, 7 * 4096, 13 * 4096}
 	// Without earlier rows the volume numbers roll back, and otherwise the cursors of the open volumes.
