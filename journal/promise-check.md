@@ -85,3 +85,44 @@ Both were model-run too. Neither found a lost write, wrong answer or refusal wit
 
 They also found tests that had become less strict: a timeout and two lower bounds (`2f1c0ab`, `66c0e5f`, `d4bc720`), the budgets of the stall tests, the cap of the limiter tests (`a8daedb`),
 two [advice tests](advice.md#hysteresis), and `fd46af7`, which no longer bounds dropping parities on 6 racks, where it moved 3.5 times the minimum.
+
+## Check of old disks, former members and wrong clocks
+
+This later check is model-run too, by a model that wrote none of the product. Its client and checker are new, share only porcupine with the repository, and are not in it.
+It tested `ec47620`, and then `beca175` in 14 shorter runs, one per scenario and two of the costs. **It found no violation in either.**
+
+Each cluster had 18 storage nodes in 6 racks and 3 gateways, as real processes on tmpfs, with a repair delay of 3 or 6 s. Merges and splits alternated under 18 closed-loop clients:
+plain, conditional, multipart and slow writes, deletes of keys and versions, whole and ranged reads, listings, and attempts on locked versions. Every run ended with a read of everything while 3 storage nodes were down.
+
+| Scenario, in both bases on `ec47620` | Faults |
+|---|---|
+| One old metadata disk | Writes commit on a bare quorum. One of its members is rolled back, and the other holders are paused or killed, also beyond the repair delay |
+| Random faults | About half of the members are paused, killed or declared lost, in a set that keeps changing. One node is rolled back repeatedly |
+| Former members | All members of a tablet or of the root are replaced. They return, one on an old disk, while the current ones are paused |
+| Pauses | From 3 nodes to all, for 0.3 to 75 s |
+| One old storage disk | From 2 to 27 other nodes are paused or killed |
+| Three disks | Old, empty or both; a cold start with 3 old disks |
+| Kills | Leaders, a rack, an emptied rack and all nodes, in running, paused and reversed waves |
+| Upgrade | `cc0191a` stops in a wave. After the upgrade, one disk returns to its state from before it |
+| One wrong clock | A leader or a gateway is off by up to 10 years, with restarts, `gc` and lifecycle rules |
+| Damage; cost | Four data shards are overwritten before a merge; waves without faults |
+
+| | `ec47620`, 51 runs | `beca175`, 14 runs |
+|---|---|---|
+| Requests | 542,532 | 83,788 |
+| Requests within the tolerance, refusals | 385,182, 0 | 70,788, 0 |
+| Keys and versions: linearizable, not, undecided | 74,990, 0, 0 | 11,902, 0, 0 |
+| Fault injections, of which in a wave | 698, 638 | 89, 72 |
+| Finished waves | 354 | 61 |
+| Refused attempts on locked versions; none succeeded | 8,628 | 1,258 |
+| Bytes moved over a nonzero minimum, at most | 1.052, within the 256 KiB per volume | 1.044 |
+| Slowest request within the tolerance; longest recovery | 11 s; 22 s | 27 s; 75 s |
+
+The last row is from saturated cores: 4 or 5 clusters shared 8, and 7 did during the first runs of `beca175`.
+
+**The checker can fail.** On `cc0191a`, the old disk lost writes of 48 keys and versions, and made 92 answers or histories wrong. The wrong clock lost 78, and the merge over damage left objects unreadable.
+The checker also rejected all 13,447 stale reads that were injected into the histories above. No run returned foreign bytes, not even on `cc0191a`, so that comparison has not been seen to fail.
+
+One run of `ec47620` reported 12 unreadable objects. That was the checker's error: it read through a gateway of the rack that it had killed. It now skips such gateways, and the same seed passes.
+
+**Not checked:** power loss, partitions, full disks, the bandwidth cap, latency, backups and scale. That old parity outlives the build of the new was checked only by reads with 3 nodes down.
