@@ -16,11 +16,24 @@ func PlaceVolume(request Request, volumeIndex uint64) ([]Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	members := request.Candidates
+	members := slices.Concat(request.Candidates, request.Avoided)
 	if cohort := drawn[0].Cohort; !SpansCohorts(drawn) {
-		members = slices.DeleteFunc(slices.Clone(members), func(node Node) bool { return node.Cohort != cohort })
+		members = slices.DeleteFunc(members, func(node Node) bool { return node.Cohort != cohort })
+		request.Cohort = cohort
 	}
-	sampled := newVolume(request.DataSlots, request.Profile, sampleRing(members, request.DataSlots, request.Profile.ParityCount, volumeIndex))
+	slots := sampleRing(members, request.DataSlots, request.Profile.ParityCount, volumeIndex)
+	for index, node := range slots {
+		if slices.Contains(request.Avoided, node) {
+			slots[index] = Node{}
+		}
+	}
+	if slices.Contains(slots, Node{}) {
+		request.Current = slots
+		if slots, _ = PlaceSlots(request); slots == nil || SpansCohorts(slots) && !SpansCohorts(drawn) {
+			return drawn, nil
+		}
+	}
+	sampled := newVolume(request.DataSlots, request.Profile, slots)
 	// A node or a rack with a large share of the free space is sampled too often.
 	if hasDuplicateNode(sampled.slots) || sampled.getRuleScore() < newVolume(request.DataSlots, request.Profile, drawn).getRuleScore() {
 		return drawn, nil

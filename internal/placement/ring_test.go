@@ -45,6 +45,22 @@ func TestPlaceVolumeBalancesConversionRoles(t *testing.T) {
 	}
 }
 
+func TestAvoidedNodesChangeOnlyTheirOwnSlots(t *testing.T) {
+	request := newRingRequest(160, 33)
+	for volumeIndex := range uint64(120) {
+		expected, err := PlaceVolume(request, volumeIndex)
+		require.NoError(t, err)
+		avoiding := request
+		avoiding.Avoided, avoiding.Candidates = request.Candidates[volumeIndex:][:4], slices.Delete(slices.Clone(request.Candidates), int(volumeIndex), int(volumeIndex)+4)
+		slots, err := PlaceVolume(avoiding, volumeIndex)
+		require.NoError(t, err)
+		for index, node := range slots {
+			require.NotContains(t, avoiding.Avoided, node)
+			require.True(t, node == expected[index] || slices.Contains(avoiding.Avoided, expected[index]), "slot %d of volume %d has moved", index, volumeIndex)
+		}
+	}
+}
+
 func TestPlaceVolumeFollowsFreeSpace(t *testing.T) {
 	request := newRingRequest(60, 10)
 	request.Candidates[0].FreeBytes *= 2

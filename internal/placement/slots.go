@@ -22,6 +22,8 @@ type Request struct {
 	Current []Node
 	// Candidates are the nodes that may receive a slot, each listed once.
 	Candidates []Node
+	// Avoided nodes are no candidates for the moment. PlaceVolume keeps them on its ring, which would otherwise shift.
+	Avoided []Node
 	// Cohort is the preferred cohort, or "" for none.
 	Cohort string
 	// Random makes the result reproducible. If it is nil, a randomly seeded generator is used.

@@ -71,8 +71,12 @@ type allocator struct {
 	ReservationRequest
 }
 
+func acceptsRows(node cluster.Node) bool {
+	return node.IsUpStorage() && node.IsInService() && node.FreeBytes > 0
+}
+
 func (a *allocator) isWritable(node cluster.Node) bool {
-	return node.IsUpStorage() && node.IsInService() && node.FreeBytes > 0 && !slices.Contains(a.Avoided, node.ID)
+	return acceptsRows(node) && !slices.Contains(a.Avoided, node.ID)
 }
 
 func (a *allocator) reserveBlocks(mayCreate bool) (reservation Reservation, err error) {
@@ -162,6 +166,11 @@ func (a *allocator) placeVolume(volumeIndex uint64) (erasure.Profile, []topology
 		request.Candidates = append(request.Candidates, node.GetPlacementNode())
 		if totalFreeBytes += node.FreeBytes; rand.Int64N(totalFreeBytes) < node.FreeBytes {
 			request.Cohort = node.Cohort
+		}
+	}
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(a.Avoided))) {
+		if node := a.clusterMap.Nodes[id]; acceptsRows(node) {
+			request.Avoided = append(request.Avoided, node.GetPlacementNode())
 		}
 	}
 	request.Profile = a.clusterMap.GetPolicy(request.Cohort).Profile
