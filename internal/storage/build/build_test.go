@@ -23,7 +23,7 @@ const (
 	usedSlots   = 12
 	batchBlocks = 1024
 	// maxRunningBatches is the load limit of a node that serves no transfers.
-	maxRunningBatches = 2
+	maxRunningBatches = 3
 )
 
 // testNode is a real queue whose batches take batchDuration and move no bytes.

@@ -17,7 +17,7 @@ import (
 // builders thus builds nothing itself, and its queued jobs move to other nodes.
 const (
 	batchLoad = 8
-	maxLoad   = 16
+	maxLoad   = 24
 )
 
 // BatchFunc builds rows, and returns once they are durable in all targets, or have failed.
