@@ -36,8 +36,9 @@ The last gains more on short-lived connections: in a split of 33 nodes, 77 to 68
 
 TLS records were already written and read 256 KiB at a time. Wake-ups fell little (47 to 37 per MiB at 4 MiB, 54 to 60 at 1 MiB): a burst still needs three timers.
 
-A split of 1.5 GiB on 33 local nodes took 405 packets per MiB sent, 326 of them above the idle rate. With bursts and build jobs it took 263 and 178.
-A trace gave 68 to the connections of the conversion class, whose payloads had only 260 KB, or 49 with payloads of 920 KB. The rest is the control class:
+A split of 1.5 GiB on 33 local nodes took 47 s and 405 packets per MiB sent, 326 of them above the idle rate, and 80 CPU s/GiB above it. With bursts, build jobs and no polling of
+transfers it took 47 s, 245 and 160 packets, and 35 CPU s/GiB (one run each). In traces of 15 s the connections of the conversion class had 68 packets per MiB with payloads of 260 KB,
+58 with 460 KB and 49 with 920 KB. The rest is the control class:
 the idle cluster alone sends 1,900 packets a second, which is 80 per MiB at this cap, for probes, clock readings and Raft.
 
 ### The request as the credit
