@@ -126,8 +126,9 @@ func (disk *disk) serveNextRequest() {
 	disk.last, disk.runBytes = request.extent, disk.runBytes+request.length
 	counters.DiskOperationCount, counters.DiskTime = counters.DiskOperationCount+1, counters.DiskTime+duration
 	world.scheduleEvent(time.Now().Add(duration), func() {
-		endTime := disk.machine.reserveProcessor(time.Now(), diskOperationCost).Add(time.Duration(1000 * disk.model.LatencyMicroseconds))
-		world.scheduleEvent(endTime, func() { close(request.done) })
+		// The request does not wait behind the packets, which a kernel would handle in other threads.
+		disk.machine.reserveProcessor(time.Now(), diskOperationCost)
+		world.scheduleEvent(time.Now().Add(time.Duration(1000*disk.model.LatencyMicroseconds)), func() { close(request.done) })
 		disk.serveNextRequest()
 	})
 }

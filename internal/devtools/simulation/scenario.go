@@ -90,7 +90,7 @@ func newSmallScenario() Scenario {
 }
 
 // slowDownMachines divides the speed of the storage machines' processors and the client load by factor. An overload
-// then lasts as long as with factor times the data.
+// then lasts as long as with factor times the data. Probes and handshakes also cost factor times as much.
 func (scenario *Scenario) slowDownMachines(factor float64) {
 	scenario.StorageMachine.PacketMicroseconds *= factor
 	scenario.StorageMachine.ByteNanoseconds *= factor
@@ -136,6 +136,11 @@ func ListScenarios() map[string]Scenario {
 		scenario.slowDownMachines(8)
 	})
 	addVariant("crowded", "split", func(scenario *Scenario) {
+		scenario.NodesPerMachine, scenario.MachineCount, scenario.RackCount, scenario.RepairDelaySeconds = 20, 7, 7, 10
+		scenario.LargeBytes, scenario.VolumeBytes = 600<<20, 12<<20
+		scenario.cutOffRack(2)
+	})
+	addVariant("crowded-slow", "split", func(scenario *Scenario) {
 		scenario.NodesPerMachine, scenario.MachineCount, scenario.RackCount, scenario.LargeBytes, scenario.TimeoutSeconds = 20, 6, 6, 200<<20, 600
 		scenario.slowDownMachines(4)
 	})
