@@ -63,18 +63,22 @@ func (phase Phase) writeProgress(output io.Writer, elapsed time.Duration) {
 	fmt.Fprintln(output, line)
 }
 
-// WaveReport is the cluster's own account of its wave.
+// WaveReport compares a wave with its minimum cost.
 type WaveReport struct {
 	HasFinished               bool
 	Seconds, ProgressFraction float64
-	// The ratios compare the measured bytes with the minimum.
+	// The ratios are those of the cluster's own account.
 	NetworkRatio, ReadRatio, WriteRatio float64
+	// WireRatio is NetworkRatio by the simulator's own count, which includes what killed nodes never reported. It
+	// omits the bytes between nodes of one machine.
+	WireRatio float64
 }
 
-func newWaveReport(wave *admin.ConversionReport) WaveReport {
+func newWaveReport(wave *admin.ConversionReport, counters Counters) WaveReport {
 	return WaveReport{
 		HasFinished: wave.State == admin.ConversionFinished, Seconds: wave.DurationSeconds, ProgressFraction: wave.ProgressFraction,
 		NetworkRatio: divideCounts(wave.Measured.NetworkBytes, wave.Minimum.NetworkBytes),
+		WireRatio:    divideCounts(counters.Traffic[qos.ClassConversion].ByteCount, wave.Minimum.NetworkBytes),
 		ReadRatio:    divideCounts(wave.Measured.DiskReadBytes, wave.Minimum.DiskReadBytes),
 		WriteRatio:   divideCounts(wave.Measured.DiskWriteBytes, wave.Minimum.DiskWriteBytes),
 	}
@@ -145,8 +149,8 @@ func (report *Report) WriteSummary(output io.Writer) {
 			phase.Counters.DiskOperationCount, phase.Counters.SeekCount)
 	}
 	wave, background := report.Wave, report.Background
-	fmt.Fprintf(output, "wave: %.0f%% in %.1f s; times the minimum: network %.3f, read %.3f, written %.3f\n",
-		100*wave.ProgressFraction, wave.Seconds, wave.NetworkRatio, wave.ReadRatio, wave.WriteRatio)
+	fmt.Fprintf(output, "wave: %.0f%% in %.1f s; times the minimum: network %.3f (on the wire %.3f), read %.3f, written %.3f\n",
+		100*wave.ProgressFraction, wave.Seconds, wave.NetworkRatio, wave.WireRatio, wave.ReadRatio, wave.WriteRatio)
 	fmt.Fprintf(output, "background: %d MiB, %.0f packets per MiB, %d connections, %.1f MB/s per disk\n",
 		background.ByteCount>>20, background.PacketsPerMiB, background.ConnectionCount, background.DiskMBPerSecond)
 	fmt.Fprintf(output, "finished: %t; nodes without a fault: %d down, %d lost; problems: %q\n",

@@ -127,7 +127,7 @@ func (c *simulatedCluster) runWork(ctx context.Context, report *Report, progress
 		isMapCurrent := c.checkNodeStates(pollContext, report)
 		if hasWave {
 			if wave, err := c.admin.GetConversion(pollContext); err == nil {
-				report.Wave = newWaveReport(wave)
+				report.Wave = newWaveReport(wave, c.sumStorageCounters())
 			}
 		}
 		if isMapCurrent && (!hasWave || report.Wave.HasFinished) && int(endedFaultCount.Load()) == len(c.scenario.Faults) {

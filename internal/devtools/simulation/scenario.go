@@ -54,16 +54,16 @@ var (
 )
 
 // newCohortScenario is the split of the cohort run on machineCount machines, with the same client load per machine,
-// and a quarter of the data.
+// and a sixth of the data.
 func newCohortScenario(machineCount int) Scenario {
 	server := tunnelMachine
 	server.CoreCount, server.LinkBytesPerSecond = 4, 125e6
 	return Scenario{
 		Seed: 1, MachineCount: machineCount, NodesPerMachine: 4, RackCount: min(machineCount, 33), MetadataServerCount: 5, GatewayCount: 1 + machineCount/50,
 		StorageMachine: tunnelMachine, ServerMachine: server, Disk: solidStateDisk, LatencyMicroseconds: 300, SegmentBytes: 59_948,
-		NodeLinkBytesPerSecond: 12.5e6, TabletCount: 2 + machineCount/20, ChunkBytes: 1 << 20, VolumeBytes: 64 << 20, RepairDelaySeconds: 30,
+		NodeLinkBytesPerSecond: 12.5e6, TabletCount: 2 + machineCount/20, ChunkBytes: 1 << 20, VolumeBytes: 48 << 20, RepairDelaySeconds: 30,
 		InitialProfile: wideProfile, TargetProfile: narrowProfile,
-		LargeBytes: int64(machineCount) * 110 << 20, SmallCount: 100 * machineCount, SmallSizes: "48KiB-256KiB:60,256KiB-1MiB:40",
+		LargeBytes: int64(machineCount) * 75 << 20, SmallCount: 65 * machineCount, SmallSizes: "48KiB-256KiB:60,256KiB-1MiB:40",
 		GetsPerSecond: 2.8 * float64(machineCount), PutsPerSecond: 0.2 * float64(machineCount),
 		BaselineSeconds: 10, TimeoutSeconds: 300,
 	}
@@ -126,6 +126,10 @@ func ListScenarios() map[string]Scenario {
 	addVariant("rack-loss", "split", func(scenario *Scenario) {
 		scenario.MachineCount, scenario.NodesPerMachine, scenario.RackCount, scenario.RepairDelaySeconds = 33, 1, 33, 10
 		scenario.cutOffRack(6)
+	})
+	// In rack-loss every volume is being built when the rack is cut off. Here most wait for their turn, as on full disks.
+	addVariant("rack-loss-many-volumes", "rack-loss", func(scenario *Scenario) {
+		scenario.LargeBytes, scenario.VolumeBytes, scenario.SmallCount = 900e6, 12<<20, 200
 	})
 	addVariant("kills-and-pauses", "split", func(scenario *Scenario) {
 		scenario.NodeLinkBytesPerSecond /= 2

@@ -1,0 +1,143 @@
+// Package simulation tests waves, faults and overload on simulated clusters. Every duration here is virtual, so
+// the limits do not depend on the speed of the machine that runs the tests.
+package simulation
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/devtools/simulation"
+)
+
+// maxByteRatio is the stated bound on the bytes of a wave, relative to the minimum.
+const maxByteRatio = 1.05
+
+var (
+	executable string
+	// runSemaphore bounds the memory of the simulated disks.
+	runSemaphore = make(chan struct{}, 2)
+)
+
+func TestMain(m *testing.M) {
+	exitCode, err := buildAndRunTests(m)
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+	}
+	os.Exit(exitCode)
+}
+
+func buildAndRunTests(m *testing.M) (exitCode int, err error) {
+	directory, err := os.MkdirTemp("", "restripe-simulate")
+	if err != nil {
+		return 1, err
+	}
+	defer os.RemoveAll(directory)
+	executable = filepath.Join(directory, "simulate")
+	output, err := exec.Command("go", "build", "-tags", "simulation", "-ldflags=-checklinkname=0", "-o", executable, "restripe/bench/simulate").CombinedOutput()
+	if err != nil {
+		return 1, fmt.Errorf("build the simulator: %w\n%s", err, output)
+	}
+	return m.Run(), nil
+}
+
+// runScenario applies the JSON objects in changes to the scenario with name, and runs it. It checks that all work has
+// ended, that every request got the right answer, and that no node without a fault counted as lost.
+func runScenario(t testing.TB, name string, changes ...string) *simulation.Report {
+	runSemaphore <- struct{}{}
+	defer func() { <-runSemaphore }()
+	var errorOutput bytes.Buffer
+	command := exec.CommandContext(t.Context(), executable, append([]string{"-json", name}, changes...)...)
+	command.Env, command.Stderr = append(os.Environ(), "TMPDIR="+t.TempDir()), &errorOutput
+	output, err := command.Output()
+	require.NoError(t, err, errorOutput.String())
+	report := &simulation.Report{}
+	require.NoError(t, json.Unmarshal(output, report))
+	var summary strings.Builder
+	report.WriteSummary(&summary)
+	t.Log("\n" + summary.String())
+
+	assert.True(t, report.HasFinished, "the wave or a repair has not ended")
+	assert.Empty(t, report.FalselyLostNodes)
+	assert.Positive(t, report.Work.Gets.Count)
+	for _, requests := range []simulation.RequestReport{report.Baseline.Gets, report.Baseline.Puts, report.Work.Gets, report.Work.Puts} {
+		assert.Zero(t, requests.RefusalCount+requests.WrongAnswerCount, requests.FirstError)
+	}
+	return report
+}
+
+func checkByteBound(t *testing.T, wave simulation.WaveReport) {
+	for name, ratio := range map[string]float64{"network": wave.NetworkRatio, "wire": wave.WireRatio, "read": wave.ReadRatio, "written": wave.WriteRatio} {
+		assert.LessOrEqual(t, ratio, maxByteRatio, "%s bytes relative to the minimum", name)
+	}
+}
+
+func TestOverloadEndsWithoutLostNodesOrRefusals(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"overstated-link", "crowded"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, name)
+		})
+	}
+}
+
+func TestByteBoundHoldsUnderLeaderKillsAndPauses(t *testing.T) {
+	t.Parallel()
+	checkByteBound(t, runScenario(t, "kills-and-pauses").Wave)
+}
+
+func TestNetworkBoundHoldsUnderRackLoss(t *testing.T) {
+	t.Parallel()
+	report := runScenario(t, "rack-loss-many-volumes")
+	// Disk reads exceed the bound here; see journal/simulated-cluster.md.
+	assert.LessOrEqual(t, max(report.Wave.NetworkRatio, report.Wave.WireRatio), maxByteRatio)
+	assert.Less(t, report.Work.Gets.P99Milliseconds, 50.0)
+}
+
+func TestCappedSplitSendsFewPackets(t *testing.T) {
+	t.Parallel()
+	report := runScenario(t, "split")
+	checkByteBound(t, report.Wave)
+	// The count includes handshakes, which weigh more in this short wave than in a real one.
+	assert.Less(t, report.Background.PacketsPerMiB, 70.0)
+	assert.Less(t, report.Work.Gets.P99Milliseconds, 50.0)
+}
+
+func TestHardDisksTransferLongRuns(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"hard-disk-split", "hard-disk-repair"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// Such a short run is mostly its start and its tail. BenchmarkScenarios has the full size.
+			assert.Greater(t, runScenario(t, name, `{"LargeBytes": 1500000000}`).Background.DiskMBPerSecond, 20.0)
+		})
+	}
+}
+
+// BenchmarkScenarios reports virtual figures. The largest scenario needs 8 GiB of memory.
+func BenchmarkScenarios(b *testing.B) {
+	for _, name := range slices.Sorted(maps.Keys(simulation.ListScenarios())) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				report := runScenario(b, name)
+				b.ReportMetric(report.Work.Seconds, "virtual-s")
+				b.ReportMetric(report.Work.Gets.P99Milliseconds, "get-p99-ms")
+				b.ReportMetric(100*report.Work.ProcessorFraction, "processor-%")
+				b.ReportMetric(report.Wave.NetworkRatio, "network/minimum")
+				b.ReportMetric(report.Background.PacketsPerMiB, "packets/MiB")
+				b.ReportMetric(report.Background.DiskMBPerSecond, "MB/s/disk")
+			}
+		})
+	}
+}
