@@ -149,7 +149,7 @@ func (endpoint *endpoint) sendSegments() {
 
 // classifyConnection finds the class in the server name of a TLS client hello.
 func (endpoint *endpoint) classifyConnection(clientHello []byte) {
-	for class := range qos.Class(qos.ClassCount) {
+	for class := range qos.ClassCount {
 		if bytes.Contains(clientHello, []byte(class.String()+".")) {
 			endpoint.class, endpoint.peer.class = class, class
 		}
