@@ -2,7 +2,9 @@ package scheduler_test
 
 import (
 	"context"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -165,4 +167,26 @@ func TestForeignDelaySlowsOnlyItsMachineAndStopsNothing(t *testing.T) {
 			require.EqualValues(t, 1, machine.nodes[0].scheduler.GetShare())
 		})
 	}
+}
+
+// The Go runtime preempts a goroutine after 10 ms, so the run queue delays each one for several times the target.
+func TestBusyProcessorLowersTheShareWithoutALinkDelay(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	ctx, cancel := context.WithCancel(t.Context())
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel()
+	capped := newCappedScheduler()
+	tasks.Go(func() { capped.RunPacer(ctx, &simulatedNode{machine: &simulatedMachine{bytesPerSecond: 1}}) })
+	var spinCount atomic.Int64
+	for range 20 {
+		tasks.Go(func() {
+			for ctx.Err() == nil {
+				spinCount.Add(1)
+			}
+		})
+	}
+	require.Eventually(t, func() bool {
+		return capped.RunOperation(ctx, func() error { return nil }) == nil && capped.GetShare() < 0.5
+	}, time.Minute, tickInterval)
 }
