@@ -65,8 +65,11 @@ func (runner *stepRunner) buildShards(termCtx, ctx context.Context) stepResult {
 	if err != nil {
 		return stepResult{err: err}
 	}
-	if failedNode, err := runner.reserveSpace(ctx, runner.state, runner.environment.Map); err != nil {
-		return runner.failBuild(new(runner.state.CloneVolume()), failedNode, err)
+	// The step of a paused conversion only collects jobs, and must not wait for a target.
+	if len(runner.step.Shards) > 0 {
+		if failedNode, err := runner.reserveSpace(ctx, runner.state, runner.environment.Map); err != nil {
+			return runner.failBuild(new(runner.state.CloneVolume()), failedNode, err)
+		}
 	}
 	live, err := runner.listLiveRows(ctx, 0, math.MaxInt64)
 	if err != nil {
@@ -186,7 +189,7 @@ func (current *volumeBuild) decideAgain() jobOutcome {
 		return leaveJobs
 	}
 	policy := build.Policy{GetPriority: current.newPriorityFunc()}
-	if step.Action == statemachine.Build && !current.mustYield(step) && current.updateLayout() == nil {
+	if step.Action == statemachine.Build && len(current.step.Shards) > 0 && !current.mustYield(step) && current.updateLayout() == nil {
 		policy.Builders = current.builders
 	}
 	var downNodes []topology.NodeID
@@ -195,7 +198,7 @@ func (current *volumeBuild) decideAgain() jobOutcome {
 			downNodes = append(downNodes, entry.Node)
 		}
 	}
-	if step.Action != statemachine.Wait {
+	if step.Action != statemachine.Wait || len(current.step.Shards) == 0 {
 		policy.DownNodes = downNodes
 	}
 	current.driver.SetPolicy(policy)

@@ -58,6 +58,8 @@ func selectPool(step statemachine.Step, clusterMap *cluster.Map) workerPool {
 // worker runs the steps of one volume, one at a time.
 type worker struct {
 	workerPool
+	// collectsJobs is true until the first step of a worker that collectPausedJobsLocked has started.
+	collectsJobs bool
 	// cancelStep, if not nil, interrupts the step that is running, which was decided for state in decidedIn.
 	cancelStep context.CancelFunc
 	state      metadata.VolumeState
@@ -170,6 +172,7 @@ func (c *controller) startWorkers(ctx context.Context, index *volumeIndex, worke
 	c.hasDueRepairs.Store(slices.ContainsFunc(runnable, (*indexEntry).isRepairDue))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.collectPausedJobsLocked(ctx, index, workers)
 	workerCounts := map[workerPool]int{}
 	for _, running := range c.workers {
 		workerCounts[running.workerPool]++
@@ -226,6 +229,10 @@ func (c *controller) runNextStep(ctx context.Context, id shard.VolumeID, running
 	}
 	environment := c.getEnvironment(c.cluster.GetMap())
 	step := statemachine.Decide(state, environment)
+	if running.collectsJobs && step.Action == statemachine.Wait && state.Operation != nil && !state.Operation.IsBuilt {
+		step = statemachine.Step{Action: statemachine.Build, Class: state.Operation.Class}
+	}
+	running.collectsJobs = false
 	pool := selectPool(step, environment.Map)
 	if step.Action == statemachine.Wait || pool != running.workerPool && pool != (workerPool{}) || c.mustYield(step) {
 		return false, 0, nil
