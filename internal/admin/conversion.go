@@ -138,11 +138,11 @@ func (client *Client) setWaveState(ctx context.Context, state cluster.WaveState)
 		if state == cluster.WaveRunning || client.cluster.GetMap().Wave.State != state || summary.ConvertingCount == 0 {
 			return "", nil
 		}
-		return fmt.Sprintf("%s pieces", english.Plural(summary.ConvertingCount, "volume is finishing its", "volumes are finishing their")), nil
+		return fmt.Sprintf("%s batches", english.Plural(summary.ConvertingCount, "volume is finishing its", "volumes are finishing their")), nil
 	})
 }
 
-// PauseConversion stops the builds of the active wave after their current pieces, and keeps their progress.
+// PauseConversion stops the builds of the active wave after their current batches, and keeps their progress.
 func (client *Client) PauseConversion(ctx context.Context) error {
 	return client.setWaveState(ctx, cluster.WavePaused)
 }

@@ -297,14 +297,15 @@ func (current *attempt) fetchInput(ctx context.Context, source Location, terms [
 		return err
 	}
 	timeout := readTimeout
-	if source.IsDown {
+	switch {
+	case source.IsDown:
 		timeout = downReadTimeout
-	} else if current.waitsForSources {
+	case current.waitsForSources:
 		if buffer = current.client.local.inputs.takeInput(terms, current.ranges); buffer == nil {
 			err = callUntilAnswered(ctx, readInput)
 		}
 		return buffer, unreadTags, err
-	} else if current.builder != nil {
+	case current.builder != nil:
 		err = current.client.runWhileHealthy(ctx, source.Peer, readInput)
 		return buffer, unreadTags, err
 	}

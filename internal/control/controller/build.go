@@ -202,11 +202,12 @@ func (current *volumeBuild) decideAgain() jobOutcome {
 		policy.DownNodes = downNodes
 	}
 	current.driver.SetPolicy(policy)
-	if !current.driver.IsStopping() || len(downNodes) == 0 {
+	switch {
+	case !current.driver.IsStopping() || len(downNodes) == 0:
 		current.stoppedAt = time.Time{}
-	} else if current.stoppedAt.IsZero() {
+	case current.stoppedAt.IsZero():
 		current.stoppedAt = time.Now()
-	} else if time.Since(current.stoppedAt) >= stopTimeout {
+	case time.Since(current.stoppedAt) >= stopTimeout:
 		return cancelJobs
 	}
 	return driveJobs
