@@ -1,5 +1,7 @@
 # The disk throttle
 
+The [scheduler](scheduler.md) has replaced it. Its code and tests are in commit `cc0191a`.
+
 ## Problem
 
 The network cap of 125 MB/s is most of a hard disk. On a simulated one, a wave at that cap raised the read p99 from 24 to 606 ms.
