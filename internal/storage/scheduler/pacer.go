@@ -16,6 +16,8 @@ const (
 	controlInterval = 250 * time.Millisecond
 	// After idleTimeout without background work the pacer forgets what it has measured, and stops measuring.
 	idleTimeout = 10 * time.Second
+	// idlePollInterval is how often an idle pacer reads the link's byte counts.
+	idlePollInterval = time.Second
 
 	// minRate, in bytes per second, lets the transfers under a low cap advance at the lowest share.
 	minRate = 32 << 10
@@ -120,10 +122,21 @@ func (scheduler *Scheduler) RunPacer(ctx context.Context, link Link) {
 		scheduler.link, scheduler.pacer = link, newPacer()
 		scheduler.applyRatesLocked()
 		scheduler.mutex.Unlock()
+		scheduler.waitForActivity(ctx, link)
+		scheduler.paceUntilIdle(ctx, link)
+	}
+}
+
+// waitForActivity returns once ctx has ended, or background work uses the disk or the link. The link alone counts,
+// because a builder or a target may receive megabytes before it first uses its disk.
+func (scheduler *Scheduler) waitForActivity(ctx context.Context, link Link) {
+	for idleByteCount := countBuildBytes(link); countBuildBytes(link) == idleByteCount; {
 		select {
 		case <-ctx.Done():
+			return
 		case <-scheduler.activity:
-			scheduler.paceUntilIdle(ctx, link)
+			return
+		case <-time.After(idlePollInterval):
 		}
 	}
 }

@@ -121,6 +121,24 @@ func TestPacerStartsSlowlyAndReachesTheCap(t *testing.T) {
 	})
 }
 
+// The target of a write uses its disk only once the whole request has arrived.
+func TestLinkTrafficAloneEndsSlowStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		machine := &simulatedMachine{bytesPerSecond: 1e10}
+		machine.startNodes(t, 1)
+		node := machine.nodes[0]
+		for range 3 * time.Second / tickInterval {
+			machine.mutex.Lock()
+			node.byteCounts[qos.ClassConversion]++
+			machine.mutex.Unlock()
+			time.Sleep(tickInterval)
+		}
+		machine.mutex.Lock()
+		defer machine.mutex.Unlock()
+		require.Zero(t, node.rates[qos.ClassConversion], "expected no pace below the cap")
+	})
+}
+
 func TestPacerFindsWhatTheMachineCarries(t *testing.T) {
 	for name, test := range map[string]struct {
 		nodeCount                  int
