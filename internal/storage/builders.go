@@ -14,6 +14,9 @@ import (
 // the short rows that have no chunk on it. That adds less than 1% to a split.
 const excessRowDivisor = 16
 
+// A repair may send 1/extraRepairCostDivisor more than the minimum in order to use more builders.
+const extraRepairCostDivisor = 10
+
 func isUp(source Location) bool { return !source.IsDown }
 
 func (layout BuildLayout) newPlanRequest(usedSlots int, computeNode topology.NodeID) erasure.Request {
@@ -49,7 +52,7 @@ func (layout BuildLayout) selectTargets(node topology.NodeID) BuildLayout {
 	return layout
 }
 
-// ListBuilders returns the nodes that compute rows at the minimum cost, in ascending order. The layout must
+// ListBuilders returns the nodes that compute rows at the minimum cost, or in a repair near it, in ascending order. The layout must
 // have a target, and then has a builder.
 func (layout BuildLayout) ListBuilders(rows shard.RowSet) ([]topology.NodeID, error) {
 	// cheapBlocks holds the number of blocks for which each node is among the cheapest.
@@ -62,7 +65,7 @@ func (layout BuildLayout) ListBuilders(rows shard.RowSet) ([]topology.NodeID, er
 		if err != nil {
 			return nil, err
 		}
-		for _, node := range listComputeNodes(plan.Plan) {
+		for _, node := range layout.listComputeNodes(plan.Plan) {
 			cheapBlocks[node] += ranges.CountBlocks()
 		}
 	}
@@ -74,13 +77,16 @@ func (layout BuildLayout) ListBuilders(rows shard.RowSet) ([]topology.NodeID, er
 }
 
 // listComputeNodes adds the source nodes to the planner's target nodes if each of those saves only one transfer.
-// A source saves one too: its own input.
-func listComputeNodes(plan *erasure.Plan) (nodes []topology.NodeID) {
+// A source saves one too: its own input. A repair also accepts sources that cost slightly more, because a target that
+// built two shards alone would receive all inputs through its own cap, and take a dozen times as long.
+func (layout BuildLayout) listComputeNodes(plan *erasure.Plan) (nodes []topology.NodeID) {
+	extraTransferCount := len(plan.Inputs) + len(plan.Matrix) - 1 - plan.Cost.Network
+	areSourcesCheap := extraTransferCount == 0 || !layout.WaitsForSources && extraTransferCount*extraRepairCostDivisor <= plan.Cost.Network
 	for _, node := range plan.ComputeNodes {
 		nodes = append(nodes, topology.NodeID(node))
 	}
 	for _, input := range plan.Inputs {
-		if node := topology.NodeID(input.Node); plan.Cost.Network == len(plan.Inputs)+len(plan.Matrix)-1 && !slices.Contains(nodes, node) {
+		if node := topology.NodeID(input.Node); areSourcesCheap && !slices.Contains(nodes, node) {
 			nodes = append(nodes, node)
 		}
 	}
