@@ -14,6 +14,9 @@ Asking each node for its queue length would give a stale number, since no leader
 node that can build it, and a node gets the next range when it finishes. The submission is also the long poll. The node alone limits its load.
 
 - Progress is a set of spans, not one offset. With 9 builders, most of a small volume's progress lies above the first gap.
+- A batch first had 5 minutes in all. At 15 KB/s every attempt exceeded that, and a simulated repair had not ended after 1,500 s. By calculation, so would one
+  at the lowest pace of a 1 Gbit/s link. Now each frame that the batch's calls receive restarts the timeout, and that repair takes 500 s.
+  Rows that another target derives from its own shards send the builder no frames, and still have 5 minutes.
 - Not built: reading progress from the targets' allocated blocks. An allocated block need not be synced.
 - A report of corruption counts only if all blocks of its batch are still live afterwards. A punch marks pending shards as untrimmed, so their first audit removes late writes.
 - Not built: refusing the writes of jobs without a lease. It would close one gap, a write after both an abort and a restart of the target, which the sweep cleans up. It would also waste the batches in flight at each restart.

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
@@ -78,8 +77,8 @@ type frameReader struct {
 	unreadBytes   int
 	partialHeader [headerBytes]byte
 	partialLength int
-	// frameCount, if not nil, belongs to the current call.
-	frameCount *atomic.Int64
+	// frameCounts belong to the current call.
+	frameCounts frameCounts
 }
 
 // readHeader discards the rest of the current frame and advances to the next.
@@ -98,9 +97,7 @@ func (reader *frameReader) readHeader() error {
 		return err
 	}
 	reader.header, reader.unreadBytes, reader.partialLength = header, header.length, 0
-	if reader.frameCount != nil {
-		reader.frameCount.Add(1)
-	}
+	reader.frameCounts.addFrame()
 	return nil
 }
 

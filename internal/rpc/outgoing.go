@@ -43,7 +43,7 @@ func (client *Client) exchangeMessages(
 	if call.connection, err = client.acquireConnection(ctx, call.key); err != nil {
 		return call.wrapError(errors.Join(ErrNotDelivered, err))
 	}
-	call.connection.frameCount = getFrameCount(ctx)
+	call.connection.frameCounts = getFrameCounts(ctx)
 	call.interruption.Add(1)
 	defer client.releaseConnection(call, context.AfterFunc(ctx, call.interruptCall))
 	if err := call.sendRequest(message, payload); err != nil {

@@ -80,8 +80,14 @@ func (batch *executor) buildBatch(ctx context.Context, rows shard.RowSet) error 
 
 func (batch *executor) deriveRows(ctx context.Context, peer topology.Peer, rows shard.RowSet) error {
 	var report build.Report
+	request := batchRequest{batch.layout.selectTargets(peer.ID), batch.class, rows}
 	err := callUntilAnswered(ctx, func(ctx context.Context) (err error) {
-		report, err = deriveMethod.Call(ctx, batch.service.client.rpc, peer, batchRequest{batch.layout.selectTargets(peer.ID), batch.class, rows})
+		if peer == batch.self {
+			// The reads that replace a damaged local source thus count as progress of the batch.
+			report, err = batch.service.deriveBatch(ctx, request)
+		} else {
+			report, err = deriveMethod.Call(ctx, batch.service.client.rpc, peer, request)
+		}
 		return err
 	})
 	if err != nil {

@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -69,13 +70,15 @@ func (service *Service) registerJobs(server *rpc.Server) {
 		return service.jobs.ShortenJob(request.ID, request.Command)
 	})
 	listJobsMethod.Handle(server, func(_ context.Context, key build.Key) ([]build.Status, error) { return service.jobs.ListJobs(key), nil })
-	deriveMethod.Handle(server, func(ctx context.Context, request batchRequest) (build.Report, error) {
-		batch, err := service.newExecutor(request.BuildLayout, request.Class)
-		if err != nil {
-			return build.Report{}, err
-		}
-		return batch.finishBatch(batch.computeRows(ctx, request.Rows)), nil
-	})
+	deriveMethod.Handle(server, service.deriveBatch)
+}
+
+func (service *Service) deriveBatch(ctx context.Context, request batchRequest) (build.Report, error) {
+	batch, err := service.newExecutor(request.BuildLayout, request.Class)
+	if err != nil {
+		return build.Report{}, err
+	}
+	return batch.finishBatch(batch.computeRows(ctx, request.Rows)), nil
 }
 
 func (service *Service) pollJob(ctx context.Context, request pollJobRequest) (build.Status, error) {
@@ -84,12 +87,12 @@ func (service *Service) pollJob(ctx context.Context, request pollJobRequest) (bu
 			return build.Status{}, errkind.Invalid.Errorf("a job needs a layout, and batches of at most %d blocks; it has batches of %d", MaxPieceBlocks, job.BatchBlocks)
 		}
 		layout, class := *request.Layout, job.Class
-		err := service.jobs.SubmitJob(request.ID, *job, func(ctx context.Context, rows shard.RowSet) build.Report {
+		err := service.jobs.SubmitJob(request.ID, *job, func(ctx context.Context, rows shard.RowSet, progressCount *atomic.Int64) build.Report {
 			batch, err := service.newExecutor(layout, class)
 			if err != nil {
 				return build.Report{Failure: errkind.EncodeError(err)}
 			}
-			return batch.finishBatch(batch.buildBatch(ctx, rows))
+			return batch.finishBatch(batch.buildBatch(rpc.WithTotalFrameCount(ctx, progressCount), rows))
 		})
 		if err != nil {
 			return build.Status{}, err

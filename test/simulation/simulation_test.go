@@ -125,6 +125,14 @@ func TestHardDisksTransferLongRuns(t *testing.T) {
 	}
 }
 
+// At 15 KB/s one batch takes over 6 minutes, as a full batch does at the lowest pace of a 1 Gbit/s link.
+func TestSlowRepairOutlastsTheProgressTimeout(t *testing.T) {
+	t.Parallel()
+	report := runScenario(t, "hard-disk-repair", `{"MachineCount": 16, "RackCount": 16, "MetadataServerCount": 3, "TabletCount": 1}`,
+		`{"NodeLinkBytesPerSecond": 50000, "LargeBytes": 20000000, "SmallCount": 2, "GetsPerSecond": 0.1, "PutsPerSecond": 0.0001, "TimeoutSeconds": 900}`)
+	assert.Greater(t, report.Work.Seconds, 360.0, "the killed node holds no full batch")
+}
+
 // BenchmarkScenarios reports virtual figures. The largest scenario needs 8 GiB of memory.
 func BenchmarkScenarios(b *testing.B) {
 	for _, name := range slices.Sorted(maps.Keys(simulation.ListScenarios())) {

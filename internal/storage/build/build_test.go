@@ -68,7 +68,7 @@ func runWithCluster(t *testing.T, nodeCount int, batchDuration time.Duration, te
 }
 
 func (c *testCluster) newBatchFunc(id topology.NodeID, key build.Key) build.BatchFunc {
-	return func(ctx context.Context, rows shard.RowSet) build.Report {
+	return func(ctx context.Context, rows shard.RowSet, _ *atomic.Int64) build.Report {
 		node, ranges := c.nodes[id], rows.GetRanges()
 		c.mutex.Lock()
 		node.runningCount++

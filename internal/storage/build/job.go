@@ -16,7 +16,7 @@ import (
 const (
 	// PollDuration is the longest that a node holds a poll of an unfinished job.
 	PollDuration = 10 * time.Second
-	// progressTimeout fails a job that has started a batch and has not finished it. A job that waits in a queue has no timeout.
+	// progressTimeout fails a job whose running batch has moved no bytes for that long. A job that waits in a queue has no timeout.
 	progressTimeout = 5 * time.Minute
 	// orphanTimeout cancels a job that no leader polls, because nobody would stop it if one of its nodes were lost.
 	orphanTimeout = 3 * PollDuration

@@ -5,8 +5,10 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
 	"restripe/internal/shard"
@@ -20,8 +22,9 @@ const (
 	maxLoad   = 24
 )
 
-// BatchFunc builds rows, and returns once they are durable in all targets, or have failed.
-type BatchFunc func(ctx context.Context, rows shard.RowSet) Report
+// BatchFunc builds rows, and returns once they are durable in all targets, or have failed. It increases progressCount
+// whenever it has moved bytes.
+type BatchFunc func(ctx context.Context, rows shard.RowSet, progressCount *atomic.Int64) Report
 
 // Queue runs the jobs of one node. The classes share nothing, so a repair never waits for a conversion.
 // The node enforces its own load, so no failure of a leader or of a call can raise it.
@@ -227,18 +230,37 @@ func (queue *Queue) startBatchesLocked(class qos.Class) {
 		job.startedBlock = job.Rows.FindEnd(job.getUnstartedSpan(), job.BatchBlocks)
 		rows := job.Rows.SelectSpan(shard.Range{Start: job.status.NextBlock, Count: job.startedBlock - job.status.NextBlock})
 		job.Rows = job.Rows.SelectSpan(job.getUnstartedSpan())
-		ctx, cancel := context.WithTimeout(queue.ctx, progressTimeout)
+		ctx, cancel := context.WithCancel(queue.ctx)
 		job.cancelBatch = cancel
 		buildBatch := job.buildBatch
 		queue.batches.Go(func() { queue.runBatch(ctx, job, rows, buildBatch) })
 	}
 }
 
-func (queue *Queue) runBatch(ctx context.Context, job *queuedJob, rows shard.RowSet, buildBatch BatchFunc) {
-	report := buildBatch(ctx, rows)
+// buildWhileAdvancing cancels a batch after progressTimeout without progress. Its total duration has no limit, because
+// under a low cap or pace every attempt would exceed that limit.
+func buildWhileAdvancing(ctx context.Context, rows shard.RowSet, buildBatch BatchFunc) Report {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var progressCount atomic.Int64
+	advancedAt := time.Now()
+	defer clock.StartRepeating(ctx, PollDuration, func(context.Context) bool {
+		if progressCount.Swap(0) > 0 {
+			advancedAt = time.Now()
+		} else if time.Since(advancedAt) >= progressTimeout {
+			cancel()
+		}
+		return true
+	})()
+	report := buildBatch(ctx, rows, &progressCount)
 	if report.Failure != nil && ctx.Err() != nil {
 		report.Failure = errkind.EncodeError(errkind.Unavailable.Errorf("the job has stopped advancing: %w", report.Failure.DecodeError()))
 	}
+	return report
+}
+
+func (queue *Queue) runBatch(ctx context.Context, job *queuedJob, rows shard.RowSet, buildBatch BatchFunc) {
+	report := buildWhileAdvancing(ctx, rows, buildBatch)
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	defer queue.startBatchesLocked(job.Class)
