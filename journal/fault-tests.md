@@ -231,3 +231,29 @@ can start a bare majority of an odd number of voters, or start without a wait wh
 | `CloneVolumeSharesNoState` | Marks damage last, because that now resets the scrub | As strict |
 | Storage's `rewriteParity` | Punches before it writes | As strict: nodes refuse an overwrite |
 | Format numbers, counts of keys and replicas, fixtures, signatures | Follow the product | As strict |
+
+## Tests that changed with the wave's engine
+
+A second model-run review, by a model that wrote none of the change, compared every test of `7329d51` with its version in `d312747`.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The limiter tests: the upper bound | Cap and payload 5 times larger | **Restored.** `CapHoldsForShortPayloads` has the former caps and payload. No window exceeded its cap in 150 runs |
+| Their lower bounds | The same; the worst second of a stall at 2.5 MB/s needs 15% of the cap instead of 60% | **Weaker, because the product is.** At 7.9 MB/s one peer's worst second falls to 45% of its share, against a former bound of 60%. The worst second of a stall has 54% of that cap, against 80%, and 27% of 2.5 MB/s. At 1.2 MB/s the mean falls to 84%, against 85% |
+| `bench/socketrate` | Reports the bytes of at most one second, sampled every 10 ms | **Weaker:** a lower bound, which misses up to two samples of a second. The former figure, which can exceed the truth by a burst, is still printed |
+| `diskthrottle` | Removed with its code; `scheduler` has other models | **Weaker in three bounds.** A hard disk's p99 may rise by 26 ms, where it had to stay under both 50 ms and 1.5 times the baseline. A solid-state disk's may be 10 ms instead of 2. An overloaded disk owes each class 0.1 MB/s instead of 0.5. Stricter in speed: 50 MB/s beside clients instead of 5 |
+| `ReadPath` (new) | 18 writes to storage nodes instead of exactly 12; each count may come from another of 30 tries | **Weaker than its first version:** it would miss 6 needless calls per get |
+| `BuildReportsTargetWithHungDisk` | Now expects the build to wait and keep its inputs | Follows the product. `WaveRepairsAroundHungDisk` is unchanged, and still requires that the cluster ends the wait |
+| `OnlyLargeCorrectionsMoveTheTimeBack` | Needs two readings 5 s apart | Follows the product; `OneReadingThatIsFarBehindIsIgnored` tests the other side |
+| `FullMetadataDisksRefuseOnlyGrowth` | Deleted its version in a batch, and checks the warnings | Stricter. **The single delete of a version was dropped without need, and is restored** |
+| The crash tests' disk | Shards and metadata can share its capacity | As strict: the metadata nodes of the earlier tests hold no shards |
+| The volume simulator | Adds partitions, which keep the epoch | Stricter in kind. Each earlier fault has 5/7 of its former share. It models neither jobs nor progress out of order |
+| `ConcurrentCommitsConflictOnlyIfTheyOverlap` | Two more cases | Stricter |
+| `ObservationVerdict` | 11 cases instead of 8, with the lost state | As strict; one refusal now needs a witness |
+| The request queue, `WitnessesOutvoteTheOnlyMember`, `NodeIsAvoidedOnlyWhileItHangs`, `ReadRefusesInvalidRequests` | Other fields, helpers and names | As strict |
+| The metadata rollback test | Waits until the restarted server is ready | The same assertions, but no write races with the restart any more |
+| Storage's `BuildShards` | Runs real jobs on one target | As strict. Sources build only in the cluster tests |
+| Admission, pieces of a row, congestion, stragglers, unanswered peers, delayed handovers | Removed | The code is gone. `build`, `scheduler` and `health` test what replaces it |
+| The promise check's `readAllRegisters` | Skips killed gateways | As strict: it still reads every key and version |
+
+No test holds disk reads to 1.05 under the loss of 3 of 18 nodes, or in the simulated rack loss. Both exceed it: see [build jobs](build-jobs.md#bytes-under-faults) and [the simulated cluster](simulated-cluster.md).

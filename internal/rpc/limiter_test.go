@@ -39,6 +39,8 @@ type simulatedNetwork struct {
 	tasks sync.WaitGroup
 	// resumeTime, in Unix nanoseconds, is when the links of odd nodes forward the bytes that they have queued.
 	resumeTime atomic.Int64
+	// payload is that of every transfer. It may change only before the first one.
+	payload []byte
 }
 
 type simulatedNode struct {
@@ -58,7 +60,7 @@ type simulatedNode struct {
 func runNetwork(t *testing.T, nodeCount int, limit int64, test func(*testing.T, *simulatedNetwork)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		network, credentials := &simulatedNetwork{t: t, ctx: ctx}, newCredentials(t)
+		network, credentials := &simulatedNetwork{t: t, ctx: ctx, payload: transferPayload}, newCredentials(t)
 		defer network.tasks.Wait()
 		for index := range nodeCount {
 			node := &simulatedNode{network: network, index: index, listener: make(pipeListener, 64)}
@@ -67,7 +69,7 @@ func runNetwork(t *testing.T, nodeCount int, limit int64, test func(*testing.T, 
 			node.client = NewClient(credentials, &node.meter)
 			node.client.dialer = node
 			server := NewServer(1, credentials, &node.meter)
-			transferMethod.HandleStream(server, handleTransfer)
+			transferMethod.HandleStream(server, network.handleTransfer)
 			network.tasks.Go(func() { _ = server.Serve(node.listener) })
 			network.nodes = append(network.nodes, node)
 			defer server.Close()
@@ -81,9 +83,9 @@ func runNetwork(t *testing.T, nodeCount int, limit int64, test func(*testing.T, 
 
 var transferPayload = make([]byte, 1_450_000)
 
-func handleTransfer(_ context.Context, isUpload bool, payload io.Reader, respond Responder[bool]) error {
+func (network *simulatedNetwork) handleTransfer(_ context.Context, isUpload bool, payload io.Reader, respond Responder[bool]) error {
 	if !isUpload {
-		return respond(true, NewPayload(transferPayload))
+		return respond(true, NewPayload(network.payload))
 	}
 	if _, err := io.Copy(io.Discard, payload); err != nil {
 		return err
@@ -160,7 +162,7 @@ func (node *simulatedNode) forwardBytes(receiver *simulatedNode, socket *simulat
 func (network *simulatedNetwork) transferOnce(class qos.Class, sender, receiver int, isUpload bool) error {
 	caller, server, payload := receiver, sender, io.Reader(nil)
 	if isUpload {
-		caller, server, payload = sender, receiver, NewPayload(transferPayload)
+		caller, server, payload = sender, receiver, NewPayload(network.payload)
 	}
 	peer := topology.Peer{Address: strconv.Itoa(server)}
 	_, err := transferMethod.CallStream(qos.WithClass(network.ctx, class), network.nodes[caller].client, peer, isUpload, payload, nil)
@@ -267,18 +269,41 @@ func TestCapHoldsWhenQueuedBytesLeaveAtOnce(t *testing.T) {
 	checkCapAfterStalls(t, 2_500_000, 15)
 }
 
+// A short payload ends in a partial burst, and has more unannounced bytes per byte.
+func TestCapHoldsForShortPayloads(t *testing.T) {
+	for _, testCase := range []struct {
+		limit, minMeanPercentage int64
+		nodeCount                int
+		hasStalls                bool
+	}{{7_864_320, 94, 9, false}, {1_179_648, 80, 9, false}, {7_864_320, 85, 17, true}, {2_500_000, 80, 17, true}} {
+		runNetwork(t, testCase.nodeCount, testCase.limit, func(t *testing.T, network *simulatedNetwork) {
+			network.payload = transferPayload[:300_000]
+			sent, received := network.startStar()
+			if testCase.hasStalls {
+				network.tasks.Go(network.stallRepeatedly)
+			}
+			for _, windows := range measureWindows(8, sent, received) {
+				assert.LessOrEqual(t, slices.Max(windows), testCase.limit, "%+v", testCase)
+				assert.Greater(t, getSteadyMean(windows), testCase.limit*testCase.minMeanPercentage/100, "%+v", testCase)
+			}
+		})
+	}
+}
+
+func (network *simulatedNetwork) stallRepeatedly() {
+	for range 3 {
+		time.Sleep(1900 * time.Millisecond)
+		network.resumeTime.Store(time.Now().Add(700 * time.Millisecond).UnixNano())
+	}
+}
+
 func checkCapAfterStalls(t *testing.T, limit, minPercentage int64) {
 	runNetwork(t, 17, limit, func(t *testing.T, network *simulatedNetwork) {
 		for _, node := range network.nodes[1:] {
 			network.startFlows(qos.ClassConversion, node.index, 0)
 			network.startFlows(qos.ClassConversion, 0, node.index)
 		}
-		network.tasks.Go(func() {
-			for range 3 {
-				time.Sleep(1900 * time.Millisecond)
-				network.resumeTime.Store(time.Now().Add(700 * time.Millisecond).UnixNano())
-			}
-		})
+		network.tasks.Go(network.stallRepeatedly)
 		for _, windows := range measureWindows(8, &network.nodes[0].sent, &network.nodes[0].received) {
 			assert.LessOrEqual(t, slices.Max(windows), limit)
 			assert.Greater(t, slices.Min(windows), limit*minPercentage/100)

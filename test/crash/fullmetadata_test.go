@@ -107,6 +107,8 @@ func TestFullMetadataDisksRefuseOnlyGrowth(t *testing.T) {
 	require.NoError(t, client.MakeBucket(ctx, "locked", minio.MakeBucketOptions{ObjectLocking: true}))
 	version, err := client.putEmptyObject("locked")
 	require.NoError(t, err)
+	otherVersion, err := client.putEmptyObject("locked")
+	require.NoError(t, err)
 	setLegalHold := func(status minio.LegalHoldStatus) error {
 		return client.PutObjectLegalHold(ctx, "locked", version.Key, minio.PutObjectLegalHoldOptions{Status: &status})
 	}
@@ -163,6 +165,7 @@ func TestFullMetadataDisksRefuseOnlyGrowth(t *testing.T) {
 	require.NoError(t, c.s3.VerifyObjects(ctx, objects))
 	require.NoError(t, client.AbortMultipartUpload(ctx, "bucket", "upload", uploadID))
 	require.NoError(t, setLegalHold(minio.LegalHoldDisabled))
+	require.NoError(t, client.RemoveObject(ctx, "locked", otherVersion.Key, minio.RemoveObjectOptions{VersionID: otherVersion.VersionID}))
 	// Only the delete markers of a batch fail, which here exceed the bytes that it frees. The version is gone, or the bucket could not be removed.
 	const markerCount = 100
 	targets := slices.Values(append(slices.Repeat([]minio.ObjectInfo{{Key: version.Key}}, markerCount), minio.ObjectInfo{Key: version.Key, VersionID: version.VersionID}))
