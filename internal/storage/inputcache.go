@@ -1,10 +1,12 @@
 package storage
 
 import (
+	"context"
 	"sync"
 	"time"
 
 	"restripe/internal/base/codec"
+	"restripe/internal/base/qos"
 	"restripe/internal/shard"
 	"restripe/internal/storage/build"
 )
@@ -13,7 +15,8 @@ import (
 const inputCacheBytes = 24 << 20
 
 // inputCache keeps the inputs of interrupted batches. A conversion that a repair has suspended thereby fetches only
-// what the lost node still owed it. A block of a shard is written once, so an entry cannot become stale.
+// what the lost node still owed it. A source likewise keeps what it has read but could not send, because under a cap
+// most inputs wait at their source. A block of a shard is written once, so an entry cannot become stale.
 type inputCache struct {
 	mutex   sync.Mutex
 	buffers map[string]shard.Buffer
@@ -63,4 +66,15 @@ func (current *attempt) cacheInputs() {
 			current.detachBuffer(input.buffer)
 		}
 	}
+}
+
+// readUnlessCached answers a conversion from the cache if an earlier call for the same input has failed.
+func (service *Service) readUnlessCached(ctx context.Context, owner *arena, request readRequest) (shard.Buffer, shard.TagSum, error) {
+	if qos.GetClass(ctx) == qos.ClassConversion {
+		if buffer := service.inputs.takeInput(request.Terms, request.Ranges); buffer != nil {
+			owner.buffers = append(owner.buffers, buffer)
+			return buffer, shard.TagSum{}, nil
+		}
+	}
+	return service.readCombination(ctx, owner, request)
 }

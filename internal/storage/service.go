@@ -181,16 +181,20 @@ func (service *Service) handleRead(ctx context.Context, request readRequest, _ i
 	}
 	defer service.jobs.TrackTransfer(qos.GetClass(ctx))()
 	return service.withArena(ctx, request.Ranges, 2*len(request.Terms)-1, func(owner *arena) error {
-		sum, unreadTags, err := service.readCombination(ctx, owner, request)
+		sum, unreadTags, err := service.readUnlessCached(ctx, owner, request)
 		if corrupt, isCorrupt := errors.AsType[*corruptSourceError](err); isCorrupt {
 			return respond(sourceReport{Corrupt: &corrupt.shard}, nil)
 		}
 		if err != nil {
 			return err
 		}
-		return service.exchangeWithCaller(ctx, request.Builder, func() error {
+		err = service.exchangeWithCaller(ctx, request.Builder, func() error {
 			return respond(sourceReport{UnreadTags: unreadTags}, rpc.NewPayload(sum))
 		})
+		if err != nil && qos.GetClass(ctx) == qos.ClassConversion && service.inputs.addInput(request.Terms, request.Ranges, sum) {
+			owner.detachBuffer(sum)
+		}
+		return err
 	})
 }
 
