@@ -203,7 +203,7 @@ func writeFixture(t *testing.T) {
 	cluster.runAdminCommand("convert", "--to", "12+3", "--all", "--wait")
 	cluster.runAdminCommand("settings", "--conversion-cap", "0.01%")
 	cluster.runAdminCommand("convert", "--to", "6+3", "--all")
-	cluster.runAdminCommand("convert", "pause")
+	cluster.runAdminCommand("convert", "pause", "--timeout", "3m")
 	cluster.runAdminCommand("settings", "--conversion-cap", "10%")
 	cluster.putObjects("narrow/")
 	cluster.runAdminCommand("metadata", "backup", filepath.Join(cluster.directory, "backup"))
