@@ -39,6 +39,9 @@ What remains is the batches of the builders that die, a constant per lost node, 
 from 1.5 to 2.25 GiB, still less per node than the cohort run has, and from a rack of 3 nodes to one of 2, which is 11% of the nodes against the 3% of the promise.
 With that rack it measures 1.011, 1.042, 0.978. A ratio below 1 is work that the repair did: it wrote 611 instead of 494 MB, and sent the same 2.72 GB.
 
+The resized test then failed on 8 cores with 1.082. Reads exceeded the network's excess because under a cap most inputs wait at their source, already read, and the suspension cancelled those calls.
+The source now keeps them in the input cache. With the test unchanged, reads were 1.052, 1.071 and 1.076 before, and 1.027, 1.033, 1.037 and 1.039 after, in runs side by side.
+
 - Wrong guess: that lost progress caused the excess of the second row. A trace showed 3 repeated batches and 50 cancelled ones, of 512.
 - No gain, not kept: letting the healthy batches of a suspended conversion finish. Simulated reads were 1.049 to 1.060 with it, and 1.050 without.
 - A handover during a pause left the jobs unpolled, and the wave's minimum then missed the rows that were freed after their build: 4 MB instead of 69. A leader now collects once per pause.

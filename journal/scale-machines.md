@@ -1,6 +1,6 @@
 # Waves on 42 to 1,000 machines
 
-The set-up and the results are in [scaling](../docs/scaling.md#waves-on-separate-machines). This entry has the bottlenecks in the order met. Every figure is from one run.
+The set-up and the results are in [the last section](#set-up-and-results). All runs here are of the first release or earlier; [the cohort run](cohort-run.md) has the later ones. This entry has the bottlenecks in the order met. Every figure is from one run.
 A packet costs these machines about 0.3 ms of their one core, because it passes a tunnel in user space, so they expose per-packet and per-connection costs that loopback hides.
 
 ## 1. The first split collapsed (42 machines, `d9eae9a`)
@@ -83,3 +83,51 @@ The test network lost a gateway machine and two storage machines during the fift
 and of the end of the fifth, were discarded unchecked. The others were linearizable.
 
 Not built: a back-off that remembers the rate at which it last met congestion, or that starts low. Audits also wait behind the repairs of their tablet, so `status` showed a tolerance of 0 for data that had lost one shard.
+
+## Set-up and results
+
+Each machine ran 4 storage nodes, [deployed from a host list](../docs/cli.md#deploy-on-separate-hosts) in 33 racks, with `--link-bandwidth 400Mbit`: a cap of 1.25 MB/s per node.
+Storage machines had one virtual core, which their tunnelled network also uses: they carry 460 to 1,270 Mbit/s, and their speed varies by a factor of 2.
+Those that also served metadata or S3 had 4 cores. Volumes were 128 MiB, and the basis `nested`.
+
+The data was 12 MiB objects and 48 to 256 KiB objects, from `restripe bench load`. On each gateway, `bench run --rate 150 --mix get:90,put:7,delete:3` sent
+Zipf traffic to the small objects, and `bench check` recorded histories of overwrites and deletes through three gateways. Each column is one run.
+
+| | 42 machines | 270 machines | 1,000 machines |
+|---|---|---|---|
+| Storage nodes; metadata servers; gateways; tablets | 168; 7; 2; 4 | 1,080; 9; 6; 36 | 4,000; 28; 24 (19 with clients); 64 |
+| Data; narrow stripes | 30 GiB; 80,000 | 162 GiB; 265,000 | 638 GiB; over 2 million |
+| Round trip of the network in the split: p50, p99 | 2.3, 8.6 ms | 3.1, 13 ms | 2.2, 10 ms; 30 to 50 ms after 30 idle seconds |
+| Read p99 without a wave, by gateway | 23 to 29 ms | 29 to 47 ms | 52 to 882 ms, median 101 |
+| Merge; read p99 in it | 11 s; 31 to 32 ms | 11 s; 144 to 174 ms | 82 s; 46 to 107 ms |
+| Steady split, sent per node | 0.99 MB/s | 1.0 MB/s | 0.86 MB/s |
+| Read p99 in the split, before any fault | 35 to 45 ms | 70 to 96 ms | 196 to 413 ms; **2 gateways timed out** |
+| Whole split without faults: network bytes / minimum; busiest node / mean | 1.011; 1.04 | 1.012; 1.05 after 70 s | Not run; 1.23 after 91 s |
+| Split with a rack destroyed and two leaders killed: duration; bytes / minimum; busiest / mean | 208 s; 1.14; 1.12 | Not run | 397 s; 1.17; 1.53 |
+| Repair traffic beside it | 11.7 GB | | 366 GB, with `--repair-cap 15%` |
+| Read p99 from just before that loss on | 212 to 275 ms | | 827 to 905 ms on 5 gateways; **14 timed out** |
+| Wrong answers; objects lost | 0; 0 | 0; not read back | 0; 0 of the 761,533 read back, of 1,008,533 |
+
+![Bytes sent per node during a split on 42, 270 and 1,000 machines](scaling-split.svg)
+
+In the largest run, the gateways that timed out had used up their 20,000 file descriptors. That run predates the gateways' [request queue](../docs/architecture.md#throttle), which the next one has.
+Give a gateway the file limit of the [systemd unit](../docs/install.md#run-under-systemd), and start the metadata servers and run `init` before thousands of storage nodes.
+
+The 270-machine run predates the pacing of a wave per metadata server. The sections above have the commits, the cap's measurement and each bottleneck.
+
+### 4,000 nodes on overloaded machines
+
+This run put 20 nodes on each of 200 one-core machines, so the cap was 0.25 MB/s per node. It had 14 metadata servers, 6 gateways, 32 tablets, 93 GiB in 32 MiB volumes, and the same clients.
+The split alone used 40 to 96% of each sampled core, so **the two caps together exceeded what the machines could carry**. The software changed between the rows; [the journal](#6-twenty-nodes-per-core-220-machines) has each version.
+
+| Phase | Read p99, by gateway | Refusals | Result |
+|---|---|---|---|
+| No wave; the network's round trip had a p99 of 6 to 10 ms | 46 to 60 ms | 0 | |
+| Two merges | 82 to 96 ms; 52 to 77 ms | 0 | 50 s; 76 s. No shard bytes moved |
+| A split, and 5 idle minutes; round trip p99 22 ms | 60 to 115 ms | 0 | 233 s; network 1.065 times the minimum, which the 256 KiB per volume covers; disk reads 1.076, at the bound; busiest node 1.63 times the mean |
+| A rack destroyed in a second split, until its repair began | 95 to 117 ms in the median second, 1.1 s in the worst | 0 | |
+| That repair beside the split, without the first release's congestion back-off | Most requests timed out | Thousands | Hardly any progress |
+| The last 10 minutes of both, with it | 53 to 72 ms in the median second; **3.5 to 4.6 s** overall | 19 of 450,000 | The split finished, and all but one volume were repaired |
+
+All 304,200 objects were then read back intact, after 5 more machines had been lost. No answer was wrong, and no gateway exceeded 12,600 descriptors.
+The back-off acts only after the delays begin, and tries a higher rate again and again. **Set `link_bandwidth` to what a node's processor and network sustain.**
