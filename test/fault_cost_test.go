@@ -98,3 +98,31 @@ func TestPauseRecordsTheProgressOfAFailedLeader(t *testing.T) {
 	require.Greater(t, finished.Minimum.DiskWriteBytes, finished.Measured.DiskWriteBytes/2)
 	cluster.verifyObjects(objects[:1])
 }
+
+// Each new leader finds freed rows, and jobs of its predecessor that include them.
+func TestSplitStaysWithinBoundThroughDeletesAndLeaderChanges(t *testing.T) {
+	cluster, objects := startLongSplit(t, "1h")
+	control := cluster.openProcessControl()
+	var kept, deleted []workload.Object
+	for index, object := range objects {
+		if index%10 == 0 {
+			deleted = append(deleted, object)
+		} else {
+			kept = append(kept, object)
+		}
+	}
+	cluster.runAdminCommand("settings", "--garbage-delay", "3s")
+	var leaders []string
+	for _, tablet := range cluster.getStatus().Tablets[1:4] {
+		leaders = append(leaders, tablet.Leader)
+	}
+	require.NoError(t, cluster.client.DeleteObjects(t.Context(), deleted))
+	require.NoError(t, control.PauseNodes(leaders...))
+	time.Sleep(7 * time.Second)
+	require.NoError(t, control.ResumeNodes(leaders...))
+	report := cluster.convertAndWait("6+3")
+	// Rows that are built and then freed may be missing from the reported minimum, so the bound counts all objects.
+	minReadBytes := sumSizes(objects) / 2
+	assertInRange(t, "disk_read_bytes", report.Measured.DiskReadBytes, minReadBytes*8/10, int64(costBoundFactor*float64(minReadBytes)))
+	cluster.verifyObjects(kept)
+}

@@ -7,6 +7,7 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/metadata"
 )
 
 // collectPausedJobsLocked runs one Build step per pause for each volume that is half converted. Such a step submits
@@ -26,4 +27,17 @@ func (c *controller) collectPausedJobsLocked(ctx context.Context, index *volumeI
 		c.workers[id], c.collectedVolumes[id] = started, true
 		workers.Go(func() { c.runWorker(ctx, id, started) })
 	}
+}
+
+// mustCollectJobs reports whether a Build step that only stops and collects jobs has to precede step. A worker does that
+// before its first punch of a volume that is being built: the jobs of an earlier leader or step would meet the holes, and
+// would read many times their bytes to decode around them.
+func (running *worker) mustCollectJobs(state metadata.VolumeState, step statemachine.Step) bool {
+	if state.Operation == nil || state.Operation.IsBuilt {
+		return false
+	}
+	if step.Action == statemachine.Punch {
+		return running.step.Action != statemachine.Build && running.step.Action != statemachine.Punch
+	}
+	return running.collectsJobs && step.Action == statemachine.Wait
 }

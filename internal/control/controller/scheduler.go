@@ -229,11 +229,11 @@ func (c *controller) runNextStep(ctx context.Context, id shard.VolumeID, running
 	}
 	environment := c.getEnvironment(c.cluster.GetMap())
 	step := statemachine.Decide(state, environment)
-	if running.collectsJobs && step.Action == statemachine.Wait && state.Operation != nil && !state.Operation.IsBuilt {
-		step = statemachine.Step{Action: statemachine.Build, Class: state.Operation.Class}
+	pool := selectPool(step, environment.Map)
+	if running.mustCollectJobs(state, step) {
+		step, pool = statemachine.Step{Action: statemachine.Build, Class: state.Operation.Class}, running.workerPool
 	}
 	running.collectsJobs = false
-	pool := selectPool(step, environment.Map)
 	if step.Action == statemachine.Wait || pool != running.workerPool && pool != (workerPool{}) || c.mustYield(step) {
 		return false, 0, nil
 	}
