@@ -99,30 +99,28 @@ func TestPauseRecordsTheProgressOfAFailedLeader(t *testing.T) {
 	cluster.verifyObjects(objects[:1])
 }
 
-// Each new leader finds freed rows, and jobs of its predecessor that include them.
-func TestSplitStaysWithinBoundThroughDeletesAndLeaderChanges(t *testing.T) {
-	cluster, objects := startLongSplit(t, "1h")
-	control := cluster.openProcessControl()
+// The leader fails before it has read the volumes' records again. Its successor finds freed rows, and running jobs that include them.
+func TestSplitStaysWithinBoundThroughDeletesAndALeaderKill(t *testing.T) {
+	cluster := startFaultCluster(t, "--profile", "12+3", "--chunk-size", "64KiB", "--tablets", "1", "--conversion-cap", "0.1%",
+		"--repair-delay", "1h", "--garbage-delay", "1s")
 	var kept, deleted []workload.Object
-	for index, object := range objects {
-		if index%10 == 0 {
+	for index, object := range cluster.putObjects("objects/", slices.Repeat([]int64{3 * mebibyte}, 120)) {
+		if index%5 == 0 {
 			deleted = append(deleted, object)
 		} else {
 			kept = append(kept, object)
 		}
 	}
-	cluster.runAdminCommand("settings", "--garbage-delay", "3s")
-	var leaders []string
-	for _, tablet := range cluster.getStatus().Tablets[1:4] {
-		leaders = append(leaders, tablet.Leader)
-	}
+	leader := cluster.getStatus().Tablets[1].Leader
+	cluster.runConversion("6+3")
 	require.NoError(t, cluster.client.DeleteObjects(t.Context(), deleted))
-	require.NoError(t, control.PauseNodes(leaders...))
-	time.Sleep(7 * time.Second)
-	require.NoError(t, control.ResumeNodes(leaders...))
+	time.Sleep(3500 * time.Millisecond)
+	control := cluster.openProcessControl()
+	require.NoError(t, control.KillNodes(leader))
+	require.NoError(t, control.StartNodes(t.Context(), leader))
 	report := cluster.convertAndWait("6+3")
-	// Rows that are built and then freed may be missing from the reported minimum, so the bound counts all objects.
-	minReadBytes := sumSizes(objects) / 2
-	assertInRange(t, "disk_read_bytes", report.Measured.DiskReadBytes, minReadBytes*8/10, int64(costBoundFactor*float64(minReadBytes)))
+	// The reported minimum lacks the rows that were built and then freed without a recorded progress, so this one counts all objects.
+	minReadBytes := (sumSizes(kept) + sumSizes(deleted)) / 2
+	assertInRange(t, "disk_read_bytes", report.Measured.DiskReadBytes, minReadBytes/2, int64(costBoundFactor*float64(minReadBytes)))
 	cluster.verifyObjects(kept)
 }

@@ -188,6 +188,8 @@ func TestConcurrentDocumentsShareABudget(t *testing.T) {
 }
 
 func TestStalledSendersHoldBoundedMemoryAndDelayOthersBriefly(t *testing.T) {
+	// The request queue grows with the cores, and must admit all senders at once, so that only the memory budget delays others.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(32))
 	runWithPipeServer(t, func(t *testing.T, server pipeServer) {
 		const senderCount = 200
 		request := encodeBytes(newDeleteRequest(newLargeDeletion()))
