@@ -77,3 +77,15 @@ Avoided nodes now stay on the ring, and only their own slots are drawn again. Th
 
 Splits of 2 GiB, alternating, without the first of each cluster: 1.00 to 1.93 s and 5.4 to 6.1 CPU seconds released, 0.98 to 1.10 s and 5.3 to 5.7 with jobs.
 The machine was too busy for a roofline, and neither the split nor the repair was profiled.
+
+## A punch under an earlier leader's jobs
+
+The [promise check](promise-check.md) found that deletes together with a change of leader made a split read 1.8 to 2.2 times the minimum, although each alone gave 1.03. A Build step lets its batches finish before a punch,
+but a new leader decided on the punch first. The jobs that it had not yet adopted took the holes for damage, and decoded around them.
+
+| Option | Outcome |
+|---|---|
+| Punch only after the build, as in a repair | No repeated bytes in 9 runs. Not chosen: deleted bytes would stay for the hours that a 64 GiB volume takes |
+| **Stop and collect the volume's jobs before a worker's first punch** | The test reads 183 and 185 MB, against 203 and 272 MB before. It costs a call to each node of the volume per punch during a build |
+
+The report still shows up to 1.14 in that case. The new leader credits only rows that are still live, so rows that were built and freed since the last recorded progress are missing from the minimum. That is not fixed.
