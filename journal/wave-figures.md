@@ -3,6 +3,80 @@
 Output of `bench/compare.sh` with its defaults on a 32-vCPU AMD EPYC virtual machine. No run was dropped. "Wait" is the time in seconds, summed over the vCPUs,
 for which they waited for the host's CPUs during that invocation.
 
+## The new wave engine against the first release
+
+The two versions alternated, the release cc0191a first. Both used the new commit's client, scripts and `socketrate`, with the release as `--other`.
+Runs 1 to 3 are d312747 on one machine, with `--measure limits,conversion,repair,throughput`. Runs 4 to 6 are ea64e72 on another, with
+`--measure split --rate 1500 --size-mib 8192`, `--measure throughput,cap` and `--measure rack --rate 1500 --run-seconds 16 --size-mib 2048`.
+
+```
+           wait  PUT 4K       PUT 1M      PUT 16M      GET 4K        GET 1M       GET 16M
+1 release  176   1938 (6.72)  485 (30.6)  1242 (16.6)  7493 (1.67)   2118 (8.49)  4610 (4.39)
+1 new      43    2553 (6.23)  584 (20.9)  333 (14.1)   10511 (1.45)  2642 (7.62)  4696 (4.63)
+2 release  31    2627 (5.87)  513 (20.6)  1271 (11.1)  10785 (1.42)  2540 (7.83)  5114 (4.41)
+2 new      24    2387 (6.6)   555 (20.9)  1291 (10)    9466 (1.53)   2873 (7.24)  4998 (4.59)
+3 release  18    2876 (5.58)  585 (19.7)  1151 (11.3)  11362 (1.39)  2938 (7.38)  5118 (4.47)
+3 new      161   1836 (7.66)  430 (24.8)  1037 (11.7)  7861 (1.69)   2129 (8.44)  4118 (5)
+4 release  156   2672 (5.64)  632 (18.7)  1445 (10.3)  11511 (1.35)  2973 (6.97)  5439 (4.1)
+4 new      24    2687 (6.29)  535 (21.2)  1065 (11.5)  11382 (1.43)  2869 (7.18)  4953 (4.57)
+5 release  9     3139 (5.16)  606 (19)    1237 (10.2)  12879 (1.28)  3191 (7.07)  5647 (4.16)
+5 new      17    2732 (6.12)  609 (19.9)  1020 (11.5)  11577 (1.42)  3132 (7.07)  5081 (4.63)
+6 release  25    2933 (5.51)  573 (19.5)  1160 (10.8)  11861 (1.36)  2958 (7.23)  5512 (4.19)
+6 new      77    2580 (6.15)  572 (19.9)  1195 (10.2)  11132 (1.38)  2990 (7.04)  5399 (4.26)
+
+           write  read  unlink  loopback  syncs/s  merge roofline  split roofline  merge (CPU)  split (CPU)
+1 release  4.24   4.02  13.5    18.4      15601    53.8            5.46            11.8 (0.37)  2.71 (3.37)
+1 new      2.74   4.14  10.4    21.9      17916    41.7            5.05            9.06 (0.69)  2.26 (3.22)
+2 release  2.2    3.52  6.16    21.8      14206    24.6            4.02            11 (0.38)    2.27 (3.48)
+2 new      2.29   3.95  6.38    22.5      16593    25.5            4.24            7.84 (0.78)  2.23 (3.22)
+3 release  2.45   3.91  6.44    21.3      17017    25.8            4.35            11.2 (0.38)  2.39 (3.39)
+3 new      2.33   3.68  5.96    18.7      13619    23.8            4.11            8.61 (0.68)  2.34 (3.18)
+
+repair     lost MiB  seconds  roofline s  share  read/write/network  CPU s
+1 release  306       1.75     0.96        55%    12.01/1.01/12.09    19.4
+1 new      328       2.09     1.04        50%    12.01/1.01/12.07    22.9
+2 release  316       2.16     1.19        55.3%  14.43/1.13/13.8     22.2
+2 new      309       1.96     1.05        53.6%  12.01/1.01/12.07    21.2
+3 release  306       2.52     1.04        41.1%  16.46/1.21/14.46    25
+3 new      313       1.77     1.13        63.9%  12.01/1.01/12.06    21.6
+
+cap        sent   received  idle  just over 1 s  seconds  even bound  busiest node bound
+4 release  95.9%  96.1%     0.5%  98.5%          36.6     83.1%       90.9%
+4 new      97.7%  96.8%     2.9%  105.7%         46.7     64.8%       86%
+5 release  96%    96%       0.5%  98.8%          37.4     81.2%       90.3%
+5 new      99.1%  100.6%    3.5%  107.8%         42.7     70.9%       88.1%
+6 release  96.1%  96.5%     0.5%  98.8%          36.5     83.1%       91%
+6 new      99.3%  97.8%     3.5%  105.3%         45.7     66.3%       89.3%
+
+latency, ms      get p50  get p99  maximum  refused  start delay p99  merges/splits/failed  wave MiB/s
+4 release split  4.14     13.5     116      0        1.6              0/1/0                 196
+4 new split      4.45     23.4     115      0        1.77             0/1/0                 682
+5 release split  3.76     8.35     112      0        0.96             0/1/0                 175
+5 new split      5.3      21.7     114      0        1.82             0/1/0                 1066
+6 release split  3.76     8.19     514      0        0.96             0/1/0                 165
+6 new split      3.98     17.3     362      0        1.37             0/1/0                 501
+4 release rack   3.55     8.3      90.9     0        0.88             0/0/0                 26.4
+4 new rack       3.55     28.6     416      0        1.05             0/1/0                 85.6
+5 release rack   3.8      9.74     114      0        0.94             0/0/0                 23.4
+5 new rack       3.99     13.6     128      0        1.08             0/1/0                 86
+6 release rack   3.71     8.73     77       0        0.96             0/0/0                 27.5
+6 new rack       4.63     16.6     134      0        2.08             0/0/0                 85.3
+```
+
+- The split under load is 3.9 times as fast as the release's here. The target was set from an earlier measurement of the release, 386 to 581 MiB/s,
+  which these runs did not reproduce. Against that range, the median is only 1.2 to 1.8 times as fast.
+- The merge is 23% slower, outside the release's range. One CPU profile of all nodes, over 4 s around a merge on a busy machine, shows no single cause:
+  25% in the tablets' tasks, 24% in Go's scheduler, 6% in TLS handshakes and 6% in deleting shards. The release was not profiled beside it.
+- The traffic of an idle cluster's busiest node is 6 to 7 times the release's, and about as large as the 3.5% that bursts leave free.
+  That may explain the second at 100.6%, but the wave's bytes were not counted separately.
+- The capped split without clients takes 25% longer. The busiest node's share fell by only 3 points, so most of the loss is a less even distribution of the bytes.
+- The killed rack fell into a split, not a merge. The baseline 86112b7, `shapes`, `memory` and the other latency runs were not repeated.
+
+All later sections are from the first release and the commits before it. Its demo:
+
+`go run ./cmd/restripe demo` converts about 510 MiB at the default cap, 10% of 10 Gbit/s. On 2 cores of a busy machine it runs for 22 to 25 s (three runs),
+of which the split takes 7 to 8 s, because delayed reads hold it at its minimum rate. With an empty build cache the whole command took 147 s there (one run).
+
 ## The gateway's request queue, and memory
 
 `--systems restripe --measure throughput,memory`, alternating on one machine. 847cefa has no request queue, and 51152d6 has one.
