@@ -126,3 +126,37 @@ The checker also rejected all 13,447 stale reads that were injected into the his
 One run of `ec47620` reported 12 unreadable objects. That was the checker's error: it read through a gateway of the rack that it had killed. It now skips such gateways, and the same seed passes.
 
 **Not checked:** power loss, partitions, full disks, the bandwidth cap, latency, backups and scale. That old parity outlives the build of the new was checked only by reads with 3 nodes down.
+
+## Check of the final code
+
+Another model, which wrote none of the product, repeated the previous section's check with the same harness and limits, and new seeds. Each run had all 14 scenarios in both bases.
+**The histories show no lost write, no wrong answer and no refusal within the tolerance. The bound on bytes moved failed in a case that those scenarios do not cover.**
+
+| | `ea64e72`, seed 7301 | `ea64e72`, seed 7302 | `f683c6e`, seed 7303 |
+|---|---|---|---|
+| Scenarios passed | 28 of 28 | 28 of 28 | 28 of 28 |
+| Requests | 283,776 | 293,562 | 208,444 |
+| Requests within the tolerance, refusals | 215,715, 0 | 205,370, 0 | 172,928, 0 |
+| Keys and versions, all linearizable | 38,977 | 40,151 | 28,838 |
+| Fault injections, of which in a wave | 425, 390 | 419, 385 | 267, 233 |
+| Finished waves | 164 | 187 | 135 |
+| Slowest request within the tolerance; longest recovery | 3 s; 10 s | 4 s; 15 s | 21 s; 56 s |
+
+Without faults, waves moved at most 1.042 times a nonzero minimum. The last run began on cores that other tests saturated, so its old-disk and random scenarios had about a third of the requests and half of the faults.
+
+**Both untested comparisons can fail.** A copy of the product that flipped one bit in each of 53 responses got 53 reports. A copy that built each node's first and every fifth batch twice failed 10 of 16 checks of the bound, the kernel's counters included.
+
+### Deletes together with a change of leader
+
+An earlier run with flipped bits also read 2.24 times the minimum, in a split without faults that overlapped a voluntary handover. A new scenario reproduced it on unmodified code:
+it deletes a tenth of the objects in a `separate` split, and kills the leaders. Deletes alone and the kill alone gave 1.03. `cc0191a` gave 1.70, in one run.
+
+1. **A new leader punched under its predecessor's jobs**, and `7bb8191` [fixed that](build-jobs.md#a-punch-under-an-earlier-leaders-jobs). It needs a punch that is due at the change, so the first version of the scenario hit it in only 4 of 13 runs.
+   With earlier deletes and half the cap, three runs each, side by side: `ea64e72` read 1.86 to 2.08 times the minimum, and `f683c6e` 1.09 to 1.12.
+2. **The reported ratio still exceeds the bound, and that is not fixed.** On `f683c6e`, 11 of 12 runs of the first version failed, with 1.09 to 1.12 in both bases. They read no more than a split without deletes.
+   The minimum omits freed rows that the jobs have built, where it includes them without a change of leader.
+
+No row of the [guarantees](../docs/guarantees.md) admits a wrong answer or a lost write for one old disk or one wrong clock. The operator's [`--risk-losing-writes`](../docs/nodes.md#start-without-some-metadata-servers) does, for 4 of 7 or 2 of 3 voters.
+
+**Not checked:** power loss, partitions, full disks, the bandwidth cap, latency, backups, drains and scale; bytes moved under other faults; a suspended virtual machine; the time to a 503.
+That old parity outlives the build of the new was again checked only by reads with 3 nodes down. Five runs of the new scenario have no result, because two harnesses chose the same loopback addresses.
