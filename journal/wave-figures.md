@@ -70,7 +70,16 @@ latency, ms      get p50  get p99  maximum  refused  start delay p99  merges/spl
 - The traffic of an idle cluster's busiest node is 6 to 7 times the release's, and about as large as the 3.5% that bursts leave free.
   That may explain the second at 100.6%, but the wave's bytes were not counted separately.
 - The capped split without clients takes 25% longer. The busiest node's share fell by only 3 points, so most of the loss is a less even distribution of the bytes.
-- The killed rack fell into a split, not a merge. The baseline 86112b7, `shapes`, `memory` and the other latency runs were not repeated.
+- The killed rack fell into a split, not a merge. `shapes`, `memory` and the other latency runs were not repeated.
+
+On a third machine, bc3dedf alternated with the baseline 86112b7 in `--measure conversion`. Its merges there are 14% faster than in runs 1 to 3,
+but the release did not run there. Its CPU is still at least 1.5 times the release's.
+
+```
+          waits     merge 1      merge 2      merge 3      split 1      split 2      split 3
+baseline  75, 1, 1  10.5 (0.54)  8.51 (0.57)  8.57 (0.53)  2.48 (4.25)  2.85 (3.67)  2.65 (3.62)
+new       1, 0, 0   11 (0.56)    9.82 (0.6)   9.04 (0.71)  2.3 (3.17)   2.68 (2.98)  2.68 (2.86)
+```
 
 All later sections are from the first release and the commits before it. Its demo:
 
