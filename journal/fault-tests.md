@@ -257,3 +257,11 @@ A second model-run review, by a model that wrote none of the change, compared ev
 | The promise check's `readAllRegisters` | Skips killed gateways | As strict: it still reads every key and version |
 
 No test holds disk reads to 1.05 under the loss of 3 of 18 nodes, or in the simulated rack loss. Both exceed it: see [build jobs](build-jobs.md#bytes-under-faults) and [the simulated cluster](simulated-cluster.md).
+
+## Long runs with eight voters and the new wave engine
+
+`go test ./test -run FaultsDuringConversions/BASIS -timeout 50m -fault-duration 30m -fault-seed 42`, each basis on a machine of its own with 8 cores.
+Both bases passed on each of `7329d51` (before the new engine), `ede91f3`, `ea64e72` and `7bb8191`. The last has 52 and 41 rounds, and 476,000 and 503,000 answered requests.
+Every refusal overlapped an outage of its own gateway. Late in a run a round still takes up to 2 minutes, most of it waiting for a wave.
+
+On `ea64e72` the tablet and volume simulators each pass 10,000 seeds.
