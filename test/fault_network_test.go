@@ -25,7 +25,7 @@ import (
 const routeRecoveryTimeout = 2 * time.Second
 
 // firstParityPattern captures the tablet and volume number in the name of a parity shard that covers slot 0.
-var firstParityPattern = regexp.MustCompile(`^(\d+-\d+)-\d+-p\d-00-`)
+var firstParityPattern = regexp.MustCompile(`^(\d+-\d+p?)-\d+-p\d-00-`)
 
 // networkFault blocks flows between each of some faulty nodes and each of their peers.
 type networkFault struct {

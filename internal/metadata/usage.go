@@ -9,7 +9,12 @@ import (
 
 // Usage summarizes the live rows of a volume. It gives exact sizes and costs without a scan of the extents.
 type Usage struct {
+	// LogicalBytes includes OldCopyBytes, so it is 0 exactly if the volume has no live row.
 	LogicalBytes int64
+	// OldCopyBytes belong to extents that have moved away, and await the garbage delay.
+	OldCopyBytes int64
+	// UnpackedBytes belong to the members with IsUnpacked.
+	UnpackedBytes int64
 	// BlocksByUsedSlots sums the chunk sizes of the rows that use that many data slots.
 	BlocksByUsedSlots map[int]int64
 }

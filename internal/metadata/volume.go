@@ -41,9 +41,24 @@ type Volume struct {
 	// HasUnscrubbedDamage is true from the discovery of any damage until a scrub completes, even if the shard has been
 	// rebuilt: whatever damaged one shard may have damaged others. While it is true, no conversion retires parity.
 	HasUnscrubbedDamage bool `cbor:"16,keyasint,omitempty"`
+	// Kind never changes. It is PackedVolume exactly if ID.IsPacked.
+	Kind VolumeKind `cbor:"17,keyasint,omitempty"`
 	// HasLostRows is true if a restore has taken rows that are no longer stored off the live list. Usage still counts them.
 	HasLostRows bool `cbor:"30,keyasint,omitempty"`
 }
+
+// VolumeKind says which rows an open volume accepts.
+type VolumeKind uint8
+
+// The kinds of volume.
+const (
+	// GeneralVolume takes the large rows of gateways. One that was written in records format 1 also has small rows.
+	GeneralVolume VolumeKind = iota
+	// StagingVolume takes the small rows of gateways, until moves have packed them.
+	StagingVolume
+	// PackedVolume takes only the rows of moves.
+	PackedVolume
+)
 
 // Shard is the entry of one shard file in a volume record.
 type Shard struct {

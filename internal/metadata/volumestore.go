@@ -57,13 +57,17 @@ func ReadVolumeState(reader tablet.Reader, id shard.VolumeID) (VolumeState, erro
 	return completeVolumeState(reader, volume)
 }
 
-// ListVolumeStates returns the volumes of the tablet from the ID firstID on.
+// ListVolumeStates returns the volumes of the tablet, of any kind, whose ID without the packed flag is at least firstID.
 func ListVolumeStates(reader tablet.Reader, firstID shard.VolumeID) (states []VolumeState, err error) {
-	err = volumeTable.Scan(reader, table.Span{Start: newVolumeKey(firstID)}, func(row table.Row[Volume]) (bool, error) {
+	appendState := func(row table.Row[Volume]) (bool, error) {
 		state, err := completeVolumeState(reader, VersionedVolume{row.Record, row.Version})
 		states = append(states, state)
 		return true, err
-	})
+	}
+	err = volumeTable.ScanRange(reader, newVolumeKey(firstID), newVolumeKey(shard.VolumeID(0).SetPackedFlag()), appendState)
+	if err == nil {
+		err = volumeTable.Scan(reader, table.Span{Start: newVolumeKey(firstID.SetPackedFlag())}, appendState)
+	}
 	return states, err
 }
 
@@ -105,12 +109,15 @@ func GetLastVolumeSequence(reader tablet.Reader) (uint32, error) {
 	return sequence, err
 }
 
-// CreateVolume assigns an ID to volume and stores it as open. It returns the allocation to reserve from.
+// CreateVolume assigns an ID of its Kind to volume and stores it as open. It returns the allocation to reserve from.
 func CreateVolume(transaction *tablet.Transaction, tabletID tablet.ID, epoch RestoreEpoch, volume *Volume, endBlock int64) (Allocation, error) {
 	sequence, err := GetLastVolumeSequence(transaction)
 	sequence = max(sequence, epoch.getFirstNumber())
 	sequenceTable.Put(transaction, nil, sequence+1)
 	volume.ID = shard.NewVolumeID(uint32(tabletID), sequence+1)
+	if volume.Kind == PackedVolume {
+		volume.ID = volume.ID.SetPackedFlag()
+	}
 	volumeTable.Put(transaction, newVolumeKey(volume.ID), *volume)
 	return Allocation{EndBlock: endBlock}, err
 }

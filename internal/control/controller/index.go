@@ -100,7 +100,7 @@ func (index *volumeIndex) loadStates(reader tablet.Reader, ids []shard.VolumeID)
 	for _, state := range states {
 		previous := index.entries[state.ID]
 		index.entries[state.ID] = &indexEntry{state: state, hasTriedRepair: previous != nil && previous.hasTriedRepair}
-		index.nextID = max(index.nextID, state.ID+1)
+		index.nextID = max(index.nextID, state.ID.ClearPackedFlag()+1)
 	}
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 // formatVersion is the only shard file format that this package reads and writes.
 const formatVersion = 1
 
-var fileNamePattern = regexp.MustCompile(`^(\d+)-(\d+)-(\d+)-([^.]+)\.v(\d+)$`)
+var fileNamePattern = regexp.MustCompile(`^(\d+)-(\d+)(` + shard.PackedSuffix + `)?-(\d+)-([^.]+)\.v(\d+)$`)
 
 // GetFileName returns the name of the shard's file within the store's directory.
 func GetFileName(id shard.ID) string { return formatFileName(id, formatVersion) }
@@ -30,8 +30,11 @@ func parseFileName(name string) (id shard.ID, version uint32, isShardFile bool) 
 		number, _ := strconv.ParseUint(text, 10, 32)
 		return uint32(number)
 	}
-	role, err := erasure.ParseRole(fields[4])
-	id = shard.ID{Volume: shard.NewVolumeID(parseNumber(fields[1]), parseNumber(fields[2])), Number: parseNumber(fields[3]), Role: role}
-	version = parseNumber(fields[5])
+	role, err := erasure.ParseRole(fields[5])
+	id = shard.ID{Volume: shard.NewVolumeID(parseNumber(fields[1]), parseNumber(fields[2])), Number: parseNumber(fields[4]), Role: role}
+	if fields[3] != "" {
+		id.Volume = id.Volume.SetPackedFlag()
+	}
+	version = parseNumber(fields[6])
 	return id, version, err == nil && formatFileName(id, version) == name
 }
