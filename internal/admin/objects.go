@@ -112,7 +112,7 @@ func (client *Client) probeAndSyncMap(ctx context.Context) (*cluster.Map, error)
 }
 
 func locateRow(clusterMap *cluster.Map, volume *metadata.Volume, piece metadata.Piece, health cluster.Health) RowLocation {
-	shape := shard.GetRowShape(piece.Extent.Length, volume.Code.DataSlots)
+	shape := piece.Extent.GetShape(volume.Code.DataSlots)
 	row := RowLocation{
 		Offset: piece.Offset, Length: piece.Extent.Length, Volume: volume.ID.String(), Profile: volume.Profile.String(),
 		Block: piece.Extent.Block, ChunkBytes: shape.ChunkBlocks * shard.BlockSize, Condition: health.Condition.String(),

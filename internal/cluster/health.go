@@ -3,7 +3,6 @@ package cluster
 import (
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
-	"restripe/internal/shard"
 )
 
 // Condition says what is known about the redundancy of a row or an object.
@@ -40,7 +39,7 @@ func CombineHealth(a, b Health) Health {
 
 // GetRowHealth returns the health of the row of extent in volume.
 func (current *Map) GetRowHealth(volume *metadata.Volume, extent metadata.Extent) Health {
-	usedSlots := shard.GetRowShape(extent.Length, volume.Code.DataSlots).UsedSlots
+	usedSlots := extent.GetShape(volume.Code.DataSlots).UsedSlots
 	var healthy, reachable []erasure.Shard
 	for _, entry := range volume.ListCommittedShards() {
 		held := erasure.Shard{Role: entry.Role, Node: uint64(entry.Node)}

@@ -1,47 +1,22 @@
 package metadata
 
 import (
-	"slices"
 	"time"
 
-	"restripe/internal/base/codec"
 	"restripe/internal/base/errkind"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
 
-// Extent locates one row of an object. It never changes.
-type Extent struct {
-	_      struct{} `cbor:",toarray"`
-	Volume shard.VolumeID
-	// Block is the index of the row's first block in every shard of the volume.
-	Block int64
-	// Length is the row's size in object bytes, which determines its shape.
-	Length int64
-	// Digest is empty in an extent of records format 1, whose blocks are verified only by their tags.
-	Digest shard.RowDigest
-}
-
-// formatOneExtentHeader is the first byte of a CBOR array of 3 elements.
-const formatOneExtentHeader = 0x83
-
-// UnmarshalCBOR also accepts an extent of records format 1, which ends before Digest.
-func (extent *Extent) UnmarshalCBOR(data []byte) error {
-	if len(data) > 0 && data[0] == formatOneExtentHeader {
-		data = slices.Concat([]byte{formatOneExtentHeader + 1}, data[1:], codec.Encode(nil))
-	}
-	type extentFields Extent
-	decoded, err := codec.Decode[extentFields](data)
-	*extent = Extent(decoded)
-	return err
-}
+// Extent locates consecutive bytes of an object within one row.
+type Extent = shard.Extent
 
 func newRowKey(id shard.VolumeID, block int64) []byte {
 	return table.AppendInteger(newVolumeKey(id), block)
 }
 
-func (extent Extent) getRowKey() []byte { return newRowKey(extent.Volume, extent.Block) }
+func getRowKey(extent Extent) []byte { return newRowKey(extent.Volume, extent.Block) }
 
 // rowRecord is the entry of an extent in its volume's live or freed list.
 type rowRecord struct {
@@ -50,8 +25,8 @@ type rowRecord struct {
 	UsedSlots   int
 }
 
-func newRowRecord(volume *Volume, length int64) rowRecord {
-	shape := shard.GetRowShape(length, volume.Code.DataSlots)
+func newRowRecord(volume *Volume, extent Extent) rowRecord {
+	shape := extent.GetShape(volume.Code.DataSlots)
 	return rowRecord{ChunkBlocks: shape.ChunkBlocks, UsedSlots: shape.UsedSlots}
 }
 
@@ -67,34 +42,34 @@ func registerExtent(transaction *tablet.Transaction, extent Extent, volumeCreate
 	if !exists || volume.IsSealed {
 		return shard.ErrSealed.Errorf("volume %s is sealed", extent.Volume)
 	}
-	row := newRowRecord(&volume, extent.Length)
+	row := newRowRecord(&volume, extent)
 	if err := requireUnusedBlocks(transaction, &volume, volumeCreatedAt, shard.Range{Start: extent.Block, Count: row.ChunkBlocks}); err != nil {
 		return err
 	}
-	liveTable.Put(transaction, extent.getRowKey(), row)
+	liveTable.Put(transaction, getRowKey(extent), row)
 	addUsage(transaction, extent, row, 1)
 	return nil
 }
 
 func freeExtent(transaction *tablet.Transaction, extent Extent) error {
 	rows := liveTable
-	row, exists, err := rows.Get(transaction, extent.getRowKey())
+	row, exists, err := rows.Get(transaction, getRowKey(extent))
 	if err == nil && !exists {
 		rows = lostTable
-		row, exists, err = rows.Get(transaction, extent.getRowKey())
+		row, exists, err = rows.Get(transaction, getRowKey(extent))
 	}
 	if err == nil && !exists {
 		err = errkind.Corrupt.Errorf("the extent at block %d of volume %s is referenced but not live", extent.Block, extent.Volume)
 	}
-	rows.Delete(transaction, extent.getRowKey())
-	freedTable.Put(transaction, extent.getRowKey(), row)
+	rows.Delete(transaction, getRowKey(extent))
+	freedTable.Put(transaction, getRowKey(extent), row)
 	addUsage(transaction, extent, row, -1)
 	return err
 }
 
 // IsExtentLive reports whether the extent has not been freed.
 func IsExtentLive(reader tablet.Reader, extent Extent) (bool, error) {
-	version, err := liveTable.GetVersion(reader, extent.getRowKey())
+	version, err := liveTable.GetVersion(reader, getRowKey(extent))
 	return version != 0, err
 }
 

@@ -20,5 +20,5 @@ func ImportObject(transaction *tablet.Transaction, request CommitObjectRequest) 
 // ImportUsage counts rowCount rows of rowLength bytes in a volume, but lists none as live. The controller plans and
 // runs every step of such a volume, and no step needs shard data.
 func ImportUsage(transaction *tablet.Transaction, volume *Volume, rowLength, rowCount int64) {
-	addUsage(transaction, Extent{Volume: volume.ID, Length: rowLength}, newRowRecord(volume, rowLength), rowCount)
+	addUsage(transaction, Extent{Volume: volume.ID, Length: rowLength}, newRowRecord(volume, Extent{Length: rowLength}), rowCount)
 }

@@ -128,6 +128,6 @@ const CheckExtentLost tablet.Method[Extent, bool] = "metadata.CheckExtentLost"
 
 // IsExtentLost reports whether a restore has found the extent's row to be undecodable.
 func IsExtentLost(reader tablet.Reader, extent Extent) (bool, error) {
-	version, err := lostTable.GetVersion(reader, extent.getRowKey())
+	version, err := lostTable.GetVersion(reader, getRowKey(extent))
 	return version != 0, err
 }

@@ -21,3 +21,19 @@ func TestRowShapeIsSmallestThatHoldsLength(t *testing.T) {
 		}
 	}
 }
+
+func TestStagedRowUsesTheFewestChunks(t *testing.T) {
+	const stagingChunkSize = 128 << 10
+	for length, expected := range map[int64]shard.RowShape{
+		1:           {ChunkBlocks: 1, UsedSlots: 1},
+		128 << 10:   {ChunkBlocks: 32, UsedSlots: 1},
+		128<<10 + 1: {ChunkBlocks: 17, UsedSlots: 2},
+		1 << 20:     {ChunkBlocks: 32, UsedSlots: 8},
+		3 << 20:     {ChunkBlocks: 64, UsedSlots: 12},
+	} {
+		require.Equal(t, expected, shard.GetStagedRowShape(length, 12, stagingChunkSize), "length %d", length)
+	}
+	for length := int64(1); length < 2<<20; length += 1000 {
+		require.Equal(t, shard.GetRowShape(length, 12), shard.GetStagedRowShape(length, 12, shard.BlockSize), "length %d", length)
+	}
+}
