@@ -18,7 +18,7 @@ func newRowKey(id shard.VolumeID, block int64) []byte {
 
 func getRowKey(extent Extent) []byte { return newRowKey(extent.Volume, extent.Block) }
 
-// rowRecord is the entry of an extent in its volume's live or freed list.
+// rowRecord is the entry of a row in its volume's live or freed list.
 type rowRecord struct {
 	_           struct{} `cbor:",toarray"`
 	ChunkBlocks int64
@@ -30,44 +30,84 @@ func newRowRecord(volume *Volume, extent Extent) rowRecord {
 	return rowRecord{ChunkBlocks: shape.ChunkBlocks, UsedSlots: shape.UsedSlots}
 }
 
-// registerExtent makes an extent live, provided that its volume is still open and its blocks are unused.
-func registerExtent(transaction *tablet.Transaction, extent Extent, volumeCreatedAt time.Time) error {
-	if extent.Length < 1 || extent.Block < 0 {
-		return errkind.Invalid.Errorf("an extent needs a positive length and a non-negative block, got length %d at block %d", extent.Length, extent.Block)
+// registerExtent makes the row that a gateway has written live, and its extent a member.
+func registerExtent(transaction *tablet.Transaction, request BodyRequest) error {
+	extent := *request.Extent
+	if extent.IsMoved() {
+		return errkind.Invalid.Errorf("the extent of a body must start its row, got offset %d", extent.Offset)
 	}
-	volume, exists, err := volumeTable.Get(transaction, newVolumeKey(extent.Volume))
+	volume, row, err := requireRegistrableRow(transaction, extent, request.VolumeCreatedAt)
 	if err != nil {
 		return err
 	}
-	if !exists || volume.IsSealed {
-		return shard.ErrSealed.Errorf("volume %s is sealed", extent.Volume)
-	}
-	row := newRowRecord(&volume, extent)
-	if err := requireUnusedBlocks(transaction, &volume, volumeCreatedAt, shard.Range{Start: extent.Block, Count: row.ChunkBlocks}); err != nil {
-		return err
-	}
-	liveTable.Put(transaction, getRowKey(extent), row)
-	addUsage(transaction, extent, row, 1)
+	key := table.AppendInteger(request.getBodyKey(), request.EndOffset)
+	extentTable.Put(transaction, key, extent)
+	putMember(transaction, extent, memberRecord{
+		ExtentKey: key, Bucket: request.Bucket, RegisteredSeconds: transaction.GetTime().Unix(), IsUnpacked: volume.Kind == StagingVolume,
+	})
+	putLiveRow(transaction, extent, row)
+	addCounter(transaction, extent.Volume, logicalBytesIndex, extent.Length)
 	return nil
 }
 
-func freeExtent(transaction *tablet.Transaction, extent Extent) error {
+// requireRegistrableRow checks that the volume of the extent's row is still open, and that its blocks are unused.
+func requireRegistrableRow(transaction *tablet.Transaction, extent Extent, volumeCreatedAt time.Time) (volume Volume, row rowRecord, err error) {
+	if extent.Length < 1 || extent.Block < 0 {
+		return volume, row, errkind.Invalid.Errorf("an extent needs a positive length and a non-negative block, got length %d at block %d", extent.Length, extent.Block)
+	}
+	if extent.IsMoved() != extent.Volume.IsPacked() {
+		return volume, row, errkind.Invalid.Errorf("packed volumes take all moved rows and no others, got an extent at offset %d of a row of volume %s", extent.Offset, extent.Volume)
+	}
+	volume, exists, err := volumeTable.Get(transaction, newVolumeKey(extent.Volume))
+	if err != nil {
+		return volume, row, err
+	}
+	if !exists || volume.IsSealed {
+		return volume, row, shard.ErrSealed.Errorf("volume %s is sealed", extent.Volume)
+	}
+	row = newRowRecord(&volume, extent)
+	return volume, row, requireUnusedBlocks(transaction, &volume, volumeCreatedAt, shard.Range{Start: extent.Block, Count: row.ChunkBlocks})
+}
+
+func putLiveRow(transaction *tablet.Transaction, extent Extent, row rowRecord) {
+	liveTable.Put(transaction, getRowKey(extent), row)
+	addCounter(transaction, extent.Volume, row.UsedSlots, row.ChunkBlocks)
+}
+
+// releaseExtent takes the extent at key, whose record the caller deletes, from its volume's counters and adds it to changes.
+func releaseExtent(transaction *tablet.Transaction, changes rowChanges, key []byte, extent Extent) error {
+	addCounter(transaction, extent.Volume, logicalBytesIndex, -extent.Length)
+	if IsOldCopyKey(key) {
+		addCounter(transaction, extent.Volume, oldCopyBytesIndex, -extent.Length)
+		changes.subtractFromRow(extent, 0, 1)
+		return nil
+	}
+	changes.subtractFromRow(extent, extent.Length, 1)
+	_, err := deleteMember(transaction, extent)
+	return err
+}
+
+// freeRow puts the extent's row on the freed list, from which it is punched.
+func freeRow(transaction *tablet.Transaction, extent Extent) error {
 	rows := liveTable
 	row, exists, err := rows.Get(transaction, getRowKey(extent))
 	if err == nil && !exists {
 		rows = lostTable
 		row, exists, err = rows.Get(transaction, getRowKey(extent))
 	}
-	if err == nil && !exists {
-		err = errkind.Corrupt.Errorf("the extent at block %d of volume %s is referenced but not live", extent.Block, extent.Volume)
+	if err != nil {
+		return err
+	}
+	if !exists {
+		return errkind.Corrupt.Errorf("the extent at block %d of volume %s is referenced but not live", extent.Block, extent.Volume)
 	}
 	rows.Delete(transaction, getRowKey(extent))
 	freedTable.Put(transaction, getRowKey(extent), row)
-	addUsage(transaction, extent, row, -1)
-	return err
+	addCounter(transaction, extent.Volume, row.UsedSlots, -row.ChunkBlocks)
+	return nil
 }
 
-// IsExtentLive reports whether the extent has not been freed.
+// IsExtentLive reports whether the extent's row has not been freed. The extent itself may have been, or may have moved.
 func IsExtentLive(reader tablet.Reader, extent Extent) (bool, error) {
 	version, err := liveTable.GetVersion(reader, getRowKey(extent))
 	return version != 0, err

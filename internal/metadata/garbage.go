@@ -34,8 +34,8 @@ type Cutoffs struct {
 	Upload time.Time
 }
 
-// CollectGarbage frees the extents of unpinned garbage and returns their volumes, also with an error. A freed
-// extent stays in its volume's freed list until its blocks have been punched.
+// CollectGarbage frees the extents of unpinned garbage and the old copies of moves, and returns their volumes, also with
+// an error. A freed row stays in its volume's freed list until its blocks have been punched.
 func CollectGarbage(ctx context.Context, leader *tablet.Leader, cutoffs Cutoffs) (volumes map[shard.VolumeID]bool, err error) {
 	volumes = map[shard.VolumeID]bool{}
 	err = scanPages(ctx, leader, garbageTable, func(rows []table.Row[Empty]) (more bool, err error) {
@@ -67,13 +67,22 @@ type collectionResult struct {
 
 // collectEntries deletes at most collectionBatchSize extents, parts and segments.
 func collectEntries(transaction *tablet.Transaction, entries []table.Row[Empty], leaseCutoff time.Time) (collectionResult, error) {
-	batch := &collectionBatch{transaction: transaction, deletedKeys: map[string]bool{}, volumes: map[shard.VolumeID]bool{}}
-	for index, entry := range entries {
-		if isFinished, err := batch.collectEntry(entry.Key, leaseCutoff); err != nil || !isFinished {
-			return collectionResult{index, batch.volumes}, err
+	batch := &collectionBatch{transaction: transaction, deletedKeys: map[string]bool{}, rows: rowChanges{}}
+	result := collectionResult{volumes: map[shard.VolumeID]bool{}}
+	for _, entry := range entries {
+		isFinished, err := batch.collectEntry(entry.Key, leaseCutoff)
+		if err != nil {
+			return result, err
 		}
+		if !isFinished {
+			break
+		}
+		result.finishedCount++
 	}
-	return collectionResult{len(entries), batch.volumes}, nil
+	for _, change := range batch.rows {
+		result.volumes[change.extent.Volume] = true
+	}
+	return result, batch.rows.applyChanges(transaction)
 }
 
 // collectionBatch bounds the size of one transaction.
@@ -82,8 +91,8 @@ type collectionBatch struct {
 	// deletedKeys is needed because a transaction does not see its own writes, and a part's body can be
 	// enqueued both by itself and with its content.
 	deletedKeys map[string]bool
-	// volumes holds the volumes of the freed extents.
-	volumes map[shard.VolumeID]bool
+	// rows holds the rows of the released extents.
+	rows rowChanges
 }
 
 // collectEntry returns false if the batch is full. A pinned entry stays in the queue and counts as finished.
@@ -95,9 +104,8 @@ func (batch *collectionBatch) collectEntry(key []byte, leaseCutoff time.Time) (i
 			return isPinned, err
 		}
 	}
-	isFinished, err = deleteRecords(batch, extentTable, prefix, func(extent Extent) error {
-		batch.volumes[extent.Volume] = true
-		return freeExtent(batch.transaction, extent)
+	isFinished, err = deleteRecords(batch, extentTable, prefix, func(row table.Row[Extent]) error {
+		return releaseExtent(batch.transaction, batch.rows, row.Key, row.Record)
 	})
 	if err == nil && isContent {
 		isFinished, err = batch.finishContent(prefix, isFinished)
@@ -114,7 +122,7 @@ func (batch *collectionBatch) finishContent(content []byte, areExtentsFreed bool
 	isFinished = areExtentsFreed
 	for _, parts := range []table.Table[Part]{partTable, segmentTable} {
 		if isFinished && err == nil {
-			isFinished, err = deleteRecords(batch, parts, content, func(Part) error { return nil })
+			isFinished, err = deleteRecords(batch, parts, content, func(table.Row[Part]) error { return nil })
 		}
 	}
 	if err != nil || !isFinished {
@@ -125,7 +133,7 @@ func (batch *collectionBatch) finishContent(content []byte, areExtentsFreed bool
 }
 
 // deleteRecords deletes the records under prefix until the batch is full, and passes each to release.
-func deleteRecords[Record any](batch *collectionBatch, records table.Table[Record], prefix []byte, release func(Record) error) (isFinished bool, err error) {
+func deleteRecords[Record any](batch *collectionBatch, records table.Table[Record], prefix []byte, release func(table.Row[Record]) error) (isFinished bool, err error) {
 	isFinished = true
 	err = records.Scan(batch.transaction, table.Span{Prefix: prefix}, func(row table.Row[Record]) (bool, error) {
 		key := string(records.NewKey(row.Key))
@@ -134,7 +142,7 @@ func deleteRecords[Record any](batch *collectionBatch, records table.Table[Recor
 		}
 		batch.deletedKeys[key] = true
 		records.Delete(batch.transaction, row.Key)
-		return true, release(row.Record)
+		return true, release(row)
 	})
 	return isFinished, err
 }

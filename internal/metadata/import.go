@@ -20,5 +20,7 @@ func ImportObject(transaction *tablet.Transaction, request CommitObjectRequest) 
 // ImportUsage counts rowCount rows of rowLength bytes in a volume, but lists none as live. The controller plans and
 // runs every step of such a volume, and no step needs shard data.
 func ImportUsage(transaction *tablet.Transaction, volume *Volume, rowLength, rowCount int64) {
-	addUsage(transaction, Extent{Volume: volume.ID, Length: rowLength}, newRowRecord(volume, Extent{Length: rowLength}), rowCount)
+	row := newRowRecord(volume, Extent{Length: rowLength})
+	addCounter(transaction, volume.ID, logicalBytesIndex, rowCount*rowLength)
+	addCounter(transaction, volume.ID, row.UsedSlots, rowCount*row.ChunkBlocks)
 }

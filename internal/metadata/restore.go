@@ -7,7 +7,6 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
-	"restripe/internal/tablet/table"
 )
 
 // RestoreEpoch counts the restores of a cluster's metadata. It is the high byte of the volume sequence numbers
@@ -47,8 +46,7 @@ func RestoreRecord(record tablet.Record, epoch RestoreEpoch, survey ShardSurvey)
 	if row, isRow, err := liveTable.ParseRecord(record); err != nil {
 		return record, err
 	} else if isRow {
-		id := shard.VolumeID(table.GetFinalInteger(row.Key[:len(newVolumeKey(0))]))
-		isLost, err := survey.IsRowLost(id, getRowBlocks(row), row.Record.UsedSlots)
+		isLost, err := survey.IsRowLost(parseVolumeKey(row.Key), getRowBlocks(row), row.Record.UsedSlots)
 		if isLost {
 			record.Key = lostTable.NewKey(row.Key)
 		}
@@ -100,6 +98,8 @@ func restoreBatch(transaction *tablet.Transaction, id tablet.ID, batch RestoreBa
 	for _, record := range batch.Records {
 		transaction.Put(record.Key, record.Value)
 	}
+	// The backup may be of records format 1, and a scan of the empty tablet may have finished.
+	memberScanTable.Delete(transaction, nil)
 	for _, bucket := range batch.Buckets {
 		if id == RootTablet {
 			// Map versions start again, and the first one lists all tablets.

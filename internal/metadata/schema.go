@@ -4,6 +4,7 @@ package metadata
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 	"strings"
 	"time"
@@ -47,6 +48,10 @@ const (
 	liveTable       table.Table[rowRecord]        = 'l' // volume, first block
 	freedTable      table.Table[rowRecord]        = 'f' // volume, first block
 	lostTable       table.Table[rowRecord]        = 'm' // volume, first block
+	memberTable     table.Table[memberRecord]     = 't' // volume, first block, offset in the row
+	movedRowTable   table.Table[movedRow]         = '1' // volume, first block
+	rewriteTable    table.Table[Empty]            = '2' // reason, time, volume, first block
+	memberScanTable table.Table[memberScan]       = '3' // single record
 	usageTable      table.Table[int64]            = 'n' // volume, used slots; tablet counters, not CBOR
 	sequenceTable   table.Table[uint32]           = 'q' // the last volume sequence number
 	conversionTable table.Table[ConversionTotals] = 'c' // single record
@@ -75,6 +80,9 @@ func parseObjectKey(encoded []byte) string {
 func newBodyKey(content ContentID, body BodyID) []byte { return slices.Concat(content[:], body[:]) }
 
 func newVolumeKey(id shard.VolumeID) []byte { return table.AppendInteger(nil, id) }
+
+// parseVolumeKey takes any key that begins with the result of newVolumeKey.
+func parseVolumeKey(key []byte) shard.VolumeID { return shard.VolumeID(binary.BigEndian.Uint64(key)) }
 
 // HandleView serves method with a linearizable read.
 func HandleView[Request, Response any](

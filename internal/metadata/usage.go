@@ -15,27 +15,40 @@ type Usage struct {
 	OldCopyBytes int64
 	// UnpackedBytes belong to the members with IsUnpacked.
 	UnpackedBytes int64
+	// DeadBytes belong to members that have been freed or moved away, in packed rows that still have another member.
+	DeadBytes int64
 	// BlocksByUsedSlots sums the chunk sizes of the rows that use that many data slots.
 	BlocksByUsedSlots map[int]int64
 }
 
-// logicalBytesIndex stands in a usage key where the other counters have their used slot count.
-const logicalBytesIndex = 0
+// These stand in a usage key where the counters of BlocksByUsedSlots have their used slot count.
+const (
+	logicalBytesIndex = 0
+	oldCopyBytesIndex = 1<<16 + iota
+	unpackedBytesIndex
+	deadBytesIndex
+)
 
-func addUsage(transaction *tablet.Transaction, extent Extent, row rowRecord, rowCount int64) {
-	prefix := usageTable.NewKey(newVolumeKey(extent.Volume))
-	transaction.Add(table.AppendInteger(prefix, logicalBytesIndex), rowCount*extent.Length)
-	transaction.Add(table.AppendInteger(prefix, row.UsedSlots), rowCount*row.ChunkBlocks)
+// addCounter reads nothing, so transactions on one volume do not conflict.
+func addCounter(transaction *tablet.Transaction, id shard.VolumeID, index int, delta int64) {
+	transaction.Add(table.AppendInteger(usageTable.NewKey(newVolumeKey(id)), index), delta)
 }
 
 func getUsage(reader tablet.Reader, id shard.VolumeID) (Usage, error) {
 	usage := Usage{BlocksByUsedSlots: map[int]int64{}}
 	prefix := usageTable.NewKey(newVolumeKey(id))
 	err := reader.Scan(prefix, table.GetPrefixEnd(prefix), func(key, value []byte, _ uint64) (bool, error) {
-		if index := table.GetFinalInteger(key); index == logicalBytesIndex {
-			usage.LogicalBytes = tablet.DecodeCounter(value)
-		} else {
-			usage.BlocksByUsedSlots[int(index)] = tablet.DecodeCounter(value)
+		switch index, count := table.GetFinalInteger(key), tablet.DecodeCounter(value); index {
+		case logicalBytesIndex:
+			usage.LogicalBytes = count
+		case oldCopyBytesIndex:
+			usage.OldCopyBytes = count
+		case unpackedBytesIndex:
+			usage.UnpackedBytes = count
+		case deadBytesIndex:
+			usage.DeadBytes = count
+		default:
+			usage.BlocksByUsedSlots[int(index)] = count
 		}
 		return true, nil
 	})

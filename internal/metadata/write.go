@@ -7,7 +7,6 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/metadata/lifecycle"
 	"restripe/internal/tablet"
-	"restripe/internal/tablet/table"
 )
 
 // LeaseDuration is how long a body in progress or a pin survives without renewal. Expiry can fail a
@@ -80,8 +79,7 @@ func appendExtent(transaction *tablet.Transaction, request BodyRequest) error {
 	if request.Extent == nil {
 		return nil
 	}
-	extentTable.Put(transaction, table.AppendInteger(request.getBodyKey(), request.EndOffset), *request.Extent)
-	return registerExtent(transaction, *request.Extent, request.VolumeCreatedAt)
+	return registerExtent(transaction, request)
 }
 
 // finishBody registers the last extent of a body and ends its lease.

@@ -1,0 +1,186 @@
+package metadata
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"restripe/internal/shard"
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
+)
+
+// memberRecord leads from a position in a row to the extent record that points at it. Once IndexMembers has finished,
+// every extent of a content has exactly one, which is written and deleted in the same transactions as that extent.
+// Old copies have none.
+type memberRecord struct {
+	_ struct{} `cbor:",toarray"`
+	// ExtentKey is a key of extentTable.
+	ExtentKey []byte
+	// Bucket and RegisteredSeconds are zero for an extent of records format 1. A move keeps both.
+	Bucket            BucketID
+	RegisteredSeconds int64
+	IsUnpacked        bool
+}
+
+func newMemberKey(extent Extent) []byte { return table.AppendInteger(getRowKey(extent), extent.Offset) }
+
+// putMember reads nothing, so it adds no conflict to a PUT.
+func putMember(transaction *tablet.Transaction, extent Extent, member memberRecord) {
+	memberTable.Put(transaction, newMemberKey(extent), member)
+	if member.IsUnpacked {
+		addCounter(transaction, extent.Volume, unpackedBytesIndex, extent.Length)
+	}
+}
+
+// deleteMember returns the record that it has deleted, or the zero record if IndexMembers has not reached the extent.
+func deleteMember(transaction *tablet.Transaction, extent Extent) (memberRecord, error) {
+	member, _, err := memberTable.Get(transaction, newMemberKey(extent))
+	memberTable.Delete(transaction, newMemberKey(extent))
+	if member.IsUnpacked {
+		addCounter(transaction, extent.Volume, unpackedBytesIndex, -extent.Length)
+	}
+	return member, err
+}
+
+// Member is an extent that a move can copy. It may belong to an unfinished body, to a part of an upload, or to
+// garbage that is pinned or awaits its delay: all of them keep their rows live, so all of them must be able to move.
+type Member struct {
+	// Key is the key of the extent's record.
+	Key    []byte
+	Extent Extent
+	// Bucket and RegisteredAt are zero for an extent of records format 1. RegisteredAt is when a gateway wrote the bytes.
+	Bucket       BucketID
+	RegisteredAt time.Time
+	// IsUnpacked is true for a row of a staging volume, and for a small row of records format 1.
+	IsUnpacked bool
+}
+
+// MemberQuery selects the members of a volume's rows from StartBlock on.
+type MemberQuery struct {
+	Volume     shard.VolumeID
+	StartBlock int64
+	// Limit is the number of visited members after which no further row is started.
+	Limit        int
+	OnlyUnpacked bool
+}
+
+// MemberPage holds all selected members of consecutive rows, in the order of their blocks and offsets.
+type MemberPage struct {
+	Members []Member
+	// NextBlock is the StartBlock of the following page, unless IsLast.
+	NextBlock int64
+	IsLast    bool
+}
+
+// ListMembers omits the members of rows that a restore has found to be lost. A page may be empty without being the last.
+func ListMembers(reader tablet.Reader, query MemberQuery) (MemberPage, error) {
+	page, visitedCount := MemberPage{NextBlock: query.StartBlock, IsLast: true}, 0
+	span := table.Span{Prefix: newVolumeKey(query.Volume), Start: newRowKey(query.Volume, query.StartBlock)}
+	err := memberTable.Scan(reader, span, func(row table.Row[memberRecord]) (bool, error) {
+		block := table.GetFinalInteger(row.Key[:len(span.Start)])
+		if block >= page.NextBlock && visitedCount >= max(1, query.Limit) {
+			page.NextBlock, page.IsLast = block, false
+			return false, nil
+		}
+		page.NextBlock = block + 1
+		visitedCount++
+		if query.OnlyUnpacked && !row.Record.IsUnpacked {
+			return true, nil
+		}
+		member, isMovable, err := readMember(reader, row)
+		if isMovable {
+			page.Members = append(page.Members, member)
+		}
+		return true, err
+	})
+	return page, err
+}
+
+// ListRowMembers is ListMembers for the row at block.
+func ListRowMembers(reader tablet.Reader, id shard.VolumeID, block int64) ([]Member, error) {
+	var members []Member
+	err := memberTable.Scan(reader, table.Span{Prefix: newRowKey(id, block)}, func(row table.Row[memberRecord]) (bool, error) {
+		member, isMovable, err := readMember(reader, row)
+		if isMovable {
+			members = append(members, member)
+		}
+		return true, err
+	})
+	return members, err
+}
+
+func readMember(reader tablet.Reader, row table.Row[memberRecord]) (member Member, isMovable bool, err error) {
+	record := row.Record
+	member = Member{Key: record.ExtentKey, Bucket: record.Bucket, IsUnpacked: record.IsUnpacked}
+	if record.RegisteredSeconds != 0 {
+		member.RegisteredAt = time.Unix(record.RegisteredSeconds, 0)
+	}
+	member.Extent, _, err = extentTable.Get(reader, record.ExtentKey)
+	if err != nil || !bytes.Equal(newMemberKey(member.Extent), row.Key) {
+		return member, false, err
+	}
+	isMovable, err = IsExtentLive(reader, member.Extent)
+	return member, isMovable, err
+}
+
+// memberScan is the progress of IndexMembers. Every extent with a key below NextKey has its member record.
+type memberScan struct {
+	NextKey    []byte `cbor:"1,keyasint,omitempty"`
+	IsComplete bool   `cbor:"2,keyasint,omitempty"`
+}
+
+// IndexMembers adds the member records of the extents of records format 1, and marks those of at most maxSmallLength bytes
+// as unpacked. It resumes where an earlier leader stopped, and costs one read once it has finished. It returns the volumes
+// whose Usage it has changed, also with an error.
+func IndexMembers(ctx context.Context, leader *tablet.Leader, maxSmallLength int64) (map[shard.VolumeID]bool, error) {
+	volumes := map[shard.VolumeID]bool{}
+	for {
+		var scan memberScan
+		// The page is read outside the transaction, in which a range would conflict with every PUT into it.
+		rows, err := tablet.View(ctx, leader, func(reader tablet.Reader) (_ []table.Row[Extent], err error) {
+			scan, _, err = memberScanTable.Get(reader, nil)
+			if err != nil || scan.IsComplete {
+				return nil, err
+			}
+			return extentTable.List(reader, table.Span{Start: scan.NextKey}, collectionBatchSize)
+		})
+		if err != nil || scan.IsComplete {
+			return volumes, err
+		}
+		for _, row := range rows {
+			volumes[row.Record.Volume] = true
+		}
+		err = UpdateLocally(ctx, leader, "", func(transaction *tablet.Transaction) error {
+			return indexExtents(transaction, rows, maxSmallLength)
+		})
+		if err != nil {
+			return volumes, err
+		}
+	}
+}
+
+// indexExtents skips an extent that has changed since rows was read: it has been freed, or a move has given it a member record.
+func indexExtents(transaction *tablet.Transaction, rows []table.Row[Extent], maxSmallLength int64) error {
+	scan := memberScan{IsComplete: len(rows) < collectionBatchSize}
+	for _, row := range rows {
+		scan.NextKey = append(bytes.Clone(row.Key), 0)
+		if IsOldCopyKey(row.Key) {
+			continue
+		}
+		extentVersion, err := extentTable.GetVersion(transaction, row.Key)
+		if err != nil {
+			return err
+		}
+		memberVersion, err := memberTable.GetVersion(transaction, newMemberKey(row.Record))
+		if err != nil {
+			return err
+		}
+		if extentVersion == row.Version && memberVersion == 0 {
+			isUnpacked := !row.Record.IsMoved() && row.Record.Length <= maxSmallLength
+			putMember(transaction, row.Record, memberRecord{ExtentKey: row.Key, IsUnpacked: isUnpacked})
+		}
+	}
+	memberScanTable.Put(transaction, nil, scan)
+	return nil
+}
