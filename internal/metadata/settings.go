@@ -12,6 +12,7 @@ const (
 	maxChunkSize   = 4 << 20
 	maxRowSize     = 96 << 20
 	maxTabletCount = 4096
+	maxPackDelay   = 365 * 24 * time.Hour
 )
 
 // Settings are the cluster-wide parameters. Code is fixed when the cluster is created.
@@ -34,6 +35,8 @@ type Settings struct {
 	ScrubInterval time.Duration `cbor:"9,keyasint"`
 	// GarbageDelay is how long deleted data is kept, so that reads in flight rarely have to start again.
 	GarbageDelay time.Duration `cbor:"10,keyasint"`
+	// PackDelay is the age from which small rows are packed, and sparse volumes are compacted.
+	PackDelay time.Duration `cbor:"12,keyasint"`
 	// UploadExpiry is how long a multipart upload may go without a new part before it is aborted.
 	UploadExpiry time.Duration `cbor:"11,keyasint"`
 
@@ -53,6 +56,7 @@ func NewDefaultSettings() Settings {
 		RepairDelay:    15 * time.Minute,
 		ScrubInterval:  30 * 24 * time.Hour,
 		GarbageDelay:   time.Minute,
+		PackDelay:      10 * time.Minute,
 		UploadExpiry:   7 * 24 * time.Hour,
 		Advice:         newDefaultAdviceSettings(),
 	}
@@ -87,6 +91,8 @@ func (settings Settings) Validate() error {
 		return invalid("repair cap %g%% must be above 0%% and at most 100%%", 100*settings.RepairCap)
 	case settings.RepairDelay < 0 || settings.GarbageDelay < 0:
 		return invalid("repair delay %s and garbage delay %s must not be negative", settings.RepairDelay, settings.GarbageDelay)
+	case settings.PackDelay < 0 || settings.PackDelay > maxPackDelay:
+		return invalid("pack delay %s must be between 0s and %s", settings.PackDelay, maxPackDelay)
 	case settings.ScrubInterval < time.Minute || settings.UploadExpiry < time.Second:
 		return invalid("scrub interval %s must be at least 1m, and upload expiry %s at least 1s", settings.ScrubInterval, settings.UploadExpiry)
 	}

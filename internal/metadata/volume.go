@@ -43,6 +43,8 @@ type Volume struct {
 	HasUnscrubbedDamage bool `cbor:"16,keyasint,omitempty"`
 	// Kind never changes. It is PackedVolume exactly if ID.IsPacked.
 	Kind VolumeKind `cbor:"17,keyasint,omitempty"`
+	// CapacityBlocks is the number of blocks per shard at which reservations end. It is 0 in records format 1.
+	CapacityBlocks int64 `cbor:"18,keyasint,omitempty"`
 	// HasLostRows is true if a restore has taken rows that are no longer stored off the live list. Usage still counts them.
 	HasLostRows bool `cbor:"30,keyasint,omitempty"`
 }

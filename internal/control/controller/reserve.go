@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// OpenVolumeTarget is the number of volumes over which a tablet spreads new rows.
+	// OpenVolumeTarget is the number of volumes of each kind over which a tablet spreads the rows of gateways.
 	OpenVolumeTarget = 4
-	// maxOpenVolumes bounds the volumes opened for gateways that each avoid different nodes.
+	// maxOpenVolumes bounds the volumes of one kind that are opened for gateways that each avoid different nodes.
 	maxOpenVolumes = 32
 	// capacityFraction keeps a shard below this share of its node's capacity, so that the two shards of a 6+3
 	// parity slot fit in the 1% that a full node keeps for repair by default.
@@ -30,10 +30,11 @@ const (
 // ReserveBlocks hands a gateway an unused range of an open volume.
 const ReserveBlocks tablet.Method[ReservationRequest, Reservation] = "controller.ReserveBlocks"
 
-// ReservationRequest asks for BlockCount blocks in a volume that has no shard on the Avoided nodes.
+// ReservationRequest asks for BlockCount blocks in a volume of Kind that has no shard on the Avoided nodes.
 type ReservationRequest struct {
 	BlockCount int64
 	Avoided    []topology.NodeID
+	Kind       metadata.VolumeKind
 }
 
 // Reservation is a range of blocks that only its holder may write, once.
@@ -49,6 +50,22 @@ func (c *controller) reserveBlocks(ctx context.Context, request ReservationReque
 	if request.BlockCount < 1 {
 		return Reservation{}, errkind.Invalid.Errorf("cannot reserve %d blocks", request.BlockCount)
 	}
+	if request.Kind != metadata.GeneralVolume && request.Kind != metadata.StagingVolume {
+		return Reservation{}, errkind.Invalid.Errorf("a gateway cannot reserve blocks in a volume of kind %d", request.Kind)
+	}
+	return c.allocateBlocks(ctx, allocationRequest{request, OpenVolumeTarget, shard.ClientUse})
+}
+
+// allocationRequest adds what the controller chooses for a gateway or a move.
+type allocationRequest struct {
+	ReservationRequest
+	// openTarget is the number of usable volumes below which a new one is opened.
+	openTarget int
+	// Only nodes that have free space for use are written to.
+	use shard.SpaceUse
+}
+
+func (c *controller) allocateBlocks(ctx context.Context, request allocationRequest) (Reservation, error) {
 	reserve := func(mayCreate bool) (Reservation, error) {
 		return tablet.Update(ctx, c.leader, tablet.RequestID{}, allocationLockKey, func(transaction *tablet.Transaction) (Reservation, error) {
 			return (&allocator{c.leader.GetID(), transaction, c.cluster.GetMap(), &c.reservationCount, request}).reserveBlocks(mayCreate)
@@ -68,15 +85,21 @@ type allocator struct {
 	transaction      *tablet.Transaction
 	clusterMap       *cluster.Map
 	reservationCount *int
-	ReservationRequest
+	allocationRequest
 }
 
-func acceptsRows(node cluster.Node) bool {
-	return node.IsUpStorage() && node.IsInService() && node.FreeBytes > 0
+func (a *allocator) acceptsRows(node cluster.Node) bool {
+	return node.IsUpStorage() && node.IsInService() && node.GetFreeBytes(a.use) > 0
+}
+
+func (a *allocator) getPlacementNode(node cluster.Node) placement.Node {
+	placed := node.GetPlacementNode()
+	placed.FreeBytes = node.GetFreeBytes(a.use)
+	return placed
 }
 
 func (a *allocator) isWritable(node cluster.Node) bool {
-	return acceptsRows(node) && !slices.Contains(a.Avoided, node.ID)
+	return a.acceptsRows(node) && !slices.Contains(a.Avoided, node.ID)
 }
 
 func (a *allocator) reserveBlocks(mayCreate bool) (reservation Reservation, err error) {
@@ -84,10 +107,11 @@ func (a *allocator) reserveBlocks(mayCreate bool) (reservation Reservation, err 
 	if err != nil {
 		return reservation, err
 	}
+	open = slices.DeleteFunc(open, func(volume metadata.Volume) bool { return volume.Kind != a.Kind })
 	usable := a.selectUsableVolumes(open)
 	var allocation metadata.Allocation
 	switch {
-	case len(usable) >= OpenVolumeTarget || len(usable) > 0 && len(a.Avoided) > 0:
+	case len(usable) >= a.openTarget || len(usable) > 0 && len(a.Avoided) > 0:
 		reservation.Volume = usable[*a.reservationCount%len(usable)]
 		*a.reservationCount++
 		allocation, err = metadata.GetAllocation(a.transaction, reservation.Volume.ID)
@@ -108,8 +132,8 @@ func (a *allocator) reserveBlocks(mayCreate bool) (reservation Reservation, err 
 	return reservation, nil
 }
 
-// selectUsableVolumes drops the volumes that cannot take a row at full redundancy, those that a wave has
-// outdated, and those that share nodes between slots although a new volume would not have to.
+// selectUsableVolumes drops the volumes that cannot take a row at full redundancy, those that a wave or a
+// collection has outdated, and those that share nodes between slots although a new volume would not have to.
 func (a *allocator) selectUsableVolumes(open []metadata.Volume) []metadata.Volume {
 	writableCount := 0
 	for _, node := range a.clusterMap.Nodes {
@@ -122,6 +146,7 @@ func (a *allocator) selectUsableVolumes(open []metadata.Volume) []metadata.Volum
 		slotCount := len(nodes)
 		slices.Sort(nodes)
 		return len(slices.Compact(nodes)) < slotCount && writableCount >= slotCount ||
+			volume.CreationCollectionEpoch < a.clusterMap.CollectionEpoch ||
 			volume.CreationWave != a.clusterMap.Wave.ID && volume.Profile != a.clusterMap.GetPolicyProfile(volume.ListSlotNodes()) ||
 			slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool {
 				return !a.clusterMap.IsShardHealthy(entry) || !a.isWritable(a.clusterMap.Nodes[entry.Node])
@@ -141,19 +166,30 @@ func (a *allocator) createVolume() (metadata.Volume, metadata.Allocation, error)
 		return metadata.Volume{}, metadata.Allocation{}, err
 	}
 	volume := metadata.Volume{
-		Code: settings.Code, Profile: profile, CreatedAt: now, CreationWave: a.clusterMap.Wave.ID,
+		Kind: a.Kind, Code: settings.Code, Profile: profile, CreatedAt: now, CreationWave: a.clusterMap.Wave.ID,
 		CreationCollectionEpoch: a.clusterMap.CollectionEpoch, Verified: metadata.ScrubMark{Time: now, Epoch: a.clusterMap.ScrubEpoch},
 	}
-	shardBytes := settings.VolumeSize / int64(settings.Code.DataSlots)
 	for _, role := range settings.Code.ListRoles(profile) {
 		node := a.clusterMap.Nodes[nodes[settings.Code.GetSlot(role)]]
 		volume.Shards = append(volume.Shards, metadata.Shard{Number: volume.ShardCount, Role: role, Node: node.ID, AuditedEpoch: node.Epoch})
 		volume.ShardCount++
-		shardBytes = min(shardBytes, node.CapacityBytes/capacityFraction)
 	}
 	volume.SortShards()
-	allocation, err := metadata.CreateVolume(a.transaction, a.tabletID, a.clusterMap.Restore.Epoch, &volume, max(1, shardBytes/shard.BlockSize))
+	volume.CapacityBlocks = getCapacityBlocks(a.clusterMap, &volume)
+	allocation, err := metadata.CreateVolume(a.transaction, a.tabletID, a.clusterMap.Restore.Epoch, &volume, volume.CapacityBlocks)
 	return volume, allocation, err
+}
+
+// getCapacityBlocks derives Volume.CapacityBlocks from the settings and the nodes if the record lacks it.
+func getCapacityBlocks(clusterMap *cluster.Map, volume *metadata.Volume) int64 {
+	if volume.CapacityBlocks > 0 {
+		return volume.CapacityBlocks
+	}
+	shardBytes := clusterMap.Settings.VolumeSize / int64(volume.Code.DataSlots)
+	for _, entry := range volume.Shards {
+		shardBytes = min(shardBytes, clusterMap.Nodes[entry.Node].CapacityBytes/capacityFraction)
+	}
+	return max(1, shardBytes/shard.BlockSize)
 }
 
 // placeVolume draws a cohort by free space and places a volume with its policy, or in another cohort with that one's policy if the
@@ -163,14 +199,16 @@ func (a *allocator) placeVolume(volumeIndex uint64) (erasure.Profile, []topology
 	request := placement.Request{DataSlots: a.clusterMap.Settings.Code.DataSlots, Random: rand.New(rand.NewPCG(rand.Uint64(), 0))}
 	var totalFreeBytes int64
 	for _, node := range a.clusterMap.ListNodes(a.isWritable) {
-		request.Candidates = append(request.Candidates, node.GetPlacementNode())
-		if totalFreeBytes += node.FreeBytes; rand.Int64N(totalFreeBytes) < node.FreeBytes {
+		candidate := a.getPlacementNode(node)
+		request.Candidates = append(request.Candidates, candidate)
+		totalFreeBytes += candidate.FreeBytes
+		if rand.Int64N(totalFreeBytes) < candidate.FreeBytes {
 			request.Cohort = node.Cohort
 		}
 	}
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(a.Avoided))) {
-		if node := a.clusterMap.Nodes[id]; acceptsRows(node) {
-			request.Avoided = append(request.Avoided, node.GetPlacementNode())
+		if node := a.clusterMap.Nodes[id]; a.acceptsRows(node) {
+			request.Avoided = append(request.Avoided, a.getPlacementNode(node))
 		}
 	}
 	request.Profile = a.clusterMap.GetPolicy(request.Cohort).Profile
@@ -201,7 +239,7 @@ func (a *allocator) placeVolume(volumeIndex uint64) (erasure.Profile, []topology
 
 func (a *allocator) describeShortage(request placement.Request) error {
 	requiredCount := request.Profile.DataCount + request.Profile.ParityCount
-	fullCount := len(a.clusterMap.ListNodes(func(node cluster.Node) bool { return node.IsUpStorage() && node.FreeBytes == 0 }))
+	fullCount := len(a.clusterMap.ListNodes(func(node cluster.Node) bool { return node.IsUpStorage() && node.GetFreeBytes(a.use) == 0 }))
 	if len(request.Candidates)+fullCount >= requiredCount {
 		return errkind.NoSpace.Errorf("a write needs %d storage nodes with free space, and %d have some", requiredCount, len(request.Candidates))
 	}

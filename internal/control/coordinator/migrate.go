@@ -5,13 +5,14 @@ import (
 	"log/slog"
 
 	"restripe/internal/cluster"
+	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
 
 // serveDelta raises an older records format before it answers. A process needs the map before it writes any record, and
 // refuses a map of another format than its own, so no record of the new format precedes the new number.
 //
-// Format 2 only adds fields to records, so the migration rewrites none of them.
+// Format 2 only adds fields to records, so the migration rewrites none but the settings.
 func (service *Service) serveDelta(ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, since uint64) (cluster.Delta, error) {
 	loaded, err := tablet.View(ctx, leader, service.loadSnapshot)
 	if err == nil && loaded.FormatVersion < cluster.FormatVersion {
@@ -30,6 +31,7 @@ func raiseFormat(editor mapEditor) error {
 	if editor.FormatVersion < cluster.FormatVersion {
 		next := editor.Config
 		next.FormatVersion = cluster.FormatVersion
+		next.Settings.PackDelay = metadata.NewDefaultSettings().PackDelay
 		editor.putConfig(next)
 	}
 	return nil

@@ -15,7 +15,11 @@ func TestOlderRecordsFormatIsRaisedBeforeMapIsServed(t *testing.T) {
 	for storedFormat, expectedFormat := range map[int]int{1: 2, 2: 2, 3: 3} {
 		leader, config := tablettest.StartLeader(t), cluster.Config{FormatVersion: storedFormat, Settings: metadata.NewDefaultSettings(), ScrubEpoch: 7}
 		require.NoError(t, metadata.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
-			mapEditor{transaction: transaction}.putConfig(config)
+			stored := config
+			if storedFormat == 1 {
+				stored.Settings.PackDelay = 0
+			}
+			mapEditor{transaction: transaction}.putConfig(stored)
 			return nil
 		}))
 		config.FormatVersion = expectedFormat
