@@ -6,11 +6,6 @@ import (
 	"restripe/internal/base/qos"
 )
 
-// isThrottled reports whether the payloads of class need the receiver's credit.
-func isThrottled(class qos.Class) bool {
-	return class == qos.ClassRepair || class == qos.ClassConversion
-}
-
 // serverNameSuffix follows the class name in the TLS server name. That tells the server a connection's
 // class during the handshake.
 const serverNameSuffix = ".restripe.invalid"

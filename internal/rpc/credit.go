@@ -37,7 +37,7 @@ type credit struct {
 // long waits, for tokens, come before the reservations, so that neither end occupies its window while the other queues.
 func (connection *connection) requestCredit(maxBytes int) (frameHeader, error) {
 	socket, header := connection.socket, frameHeader{frameType: frameData, length: maxBytes}
-	if !isThrottled(socket.class) {
+	if !socket.class.IsThrottled() {
 		return header, nil
 	}
 	for {

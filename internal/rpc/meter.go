@@ -19,7 +19,7 @@ type directionMeter struct {
 }
 
 // SetLimit caps the bytes that class sends, and those that it receives, in any one second, packet headers
-// included. 0 removes the cap. It applies to qos.ClassRepair and qos.ClassConversion only.
+// included. 0 removes the cap. It applies to qos.ThrottledClasses only.
 func (meter *Meter) SetLimit(class qos.Class, bytesPerSecond int64) {
 	meter.updateLimiters(class, func(limiter *limiter) { limiter.capRate = bytesPerSecond })
 }

@@ -49,7 +49,7 @@ func (client *Client) exchangeMessages(
 	if err := call.sendRequest(message, payload); err != nil {
 		return call.wrapError(err)
 	}
-	call.isSalvageable.Store(!isThrottled(call.key.class))
+	call.isSalvageable.Store(!call.key.class.IsThrottled())
 	return call.receiveAnswer(receive)
 }
 

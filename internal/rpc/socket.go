@@ -77,7 +77,7 @@ func newSocket(connection net.Conn, meter *Meter, class qos.Class) *socket {
 func (socket *socket) setClass(meter *Meter, class qos.Class) {
 	segmentBytes := batchBytes
 	socket.minRoundTrip = math.MaxInt64
-	if isThrottled(class) {
+	if class.IsThrottled() {
 		socket.delayKeepAlives()
 		if info, err := socket.getTCPInfo(); err == nil && info.Snd_mss > 0 {
 			segmentBytes = int(info.Snd_mss)

@@ -70,7 +70,7 @@ func (node *agent) applyCaps(caps coordinator.Caps) {
 		node.storage.SetCaps(caps.Conversion, caps.Repair, float64(node.info.LinkBandwidth))
 		node.storage.SetConversionPaused(caps.IsConversionPaused)
 	}
-	for class, share := range map[qos.Class]float64{qos.ClassConversion: caps.Conversion, qos.ClassRepair: caps.Repair} {
+	for class, share := range map[qos.Class]float64{qos.ClassConversion: caps.Conversion, qos.ClassPacking: caps.Conversion, qos.ClassRepair: caps.Repair} {
 		if share >= 1 {
 			node.meter.SetLimit(class, 0)
 		} else {

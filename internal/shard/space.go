@@ -1,5 +1,7 @@
 package shard
 
+import "context"
+
 // SpaceUse says how much of a node's unused space a writer may take.
 type SpaceUse uint8
 
@@ -35,4 +37,17 @@ func (use SpaceUse) GetFreeBytes(clientFreeBytes, repairFreeBytes, reservedBytes
 	default:
 		return clientFreeBytes
 	}
+}
+
+type spaceUseKey struct{}
+
+// WithSpaceUse returns a context whose writes of qos.ClassPacking are limited by use.
+func WithSpaceUse(ctx context.Context, use SpaceUse) context.Context {
+	return context.WithValue(ctx, spaceUseKey{}, use)
+}
+
+// GetSpaceUse returns the use of WithSpaceUse, or else GrowthUse.
+func GetSpaceUse(ctx context.Context) SpaceUse {
+	use, _ := ctx.Value(spaceUseKey{}).(SpaceUse)
+	return use
 }

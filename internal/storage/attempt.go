@@ -199,7 +199,7 @@ func (current *attempt) addHedge(ctx context.Context) {
 // countDecodeBytes returns the decode memory that the attempt must acquire before it starts plan.
 func (current *attempt) countDecodeBytes(plan *candidatePlan) int64 {
 	targetCount := len(current.request.Targets)
-	if current.builder != nil || current.decodeGrant.Pool != nil || len(plan.Inputs) <= 2*targetCount {
+	if current.request.ComputeNode != readerNode || current.decodeGrant.Pool != nil || len(plan.Inputs) <= 2*targetCount {
 		return 0
 	}
 	return int64(len(plan.Inputs)) * shard.GetBufferSize(current.blockCount)

@@ -18,7 +18,9 @@ import (
 type Client struct {
 	rpc *rpc.Client
 	// local, if not nil, serves the shards of this process without a socket.
-	local        *Service
+	local *Service
+	// builder is nil unless the client comes from NewBuilderClient.
+	builder      *topology.Peer
 	latencies    readLatencies
 	decodeMemory *budget.Pool
 }
@@ -35,7 +37,7 @@ func (client *Client) WriteShards(ctx context.Context, peer topology.Peer, shard
 	if len(buffers) != len(shards) || slices.ContainsFunc(buffers, func(buffer shard.Buffer) bool { return int64(len(buffer)) != expectedSize }) {
 		return errkind.Invalid.Errorf("a write of %d shards needs as many buffers of %d bytes each, got %d buffers", len(shards), expectedSize, len(buffers))
 	}
-	request := writeRequest{Ranges: ranges}
+	request := writeRequest{Ranges: ranges, Builder: client.builder, SpaceUse: shard.GetSpaceUse(ctx)}
 	for index, id := range shards {
 		coefficients := make([]byte, len(shards))
 		coefficients[index] = 1

@@ -71,6 +71,8 @@ type writeRequest struct {
 	Ranges  shard.Ranges
 	// Builder is the calling node, and nil for a gateway.
 	Builder *topology.Peer
+	// SpaceUse applies to qos.ClassPacking.
+	SpaceUse shard.SpaceUse
 }
 
 func (request writeRequest) validate() error {

@@ -79,11 +79,14 @@ func (client *Client) readSlots(ctx context.Context, request DataRequest, checks
 	results := make([]shard.Buffer, len(request.Slots))
 	job := &reconstruction{
 		client: client, sources: request.Sources, reportCorrupt: request.ReportCorrupt, verification: checks,
-		request:    erasure.Request{UsedSlots: request.UsedSlots, ComputeNode: readerNode},
-		hedgeDelay: client.latencies.getHedgeDelay(request.Blocks.Count), earlyHedgeDelay: client.latencies.getEarlyHedgeDelay(request.Blocks.Count),
+		request: erasure.Request{UsedSlots: request.UsedSlots, ComputeNode: readerNode},
+		builder: client.builder,
 		deliver: func(_ context.Context, current *attempt, plan *candidatePlan, inputs []shard.Buffer) error {
 			return collectData(current, plan, inputs, results, request.Blocks.Count)
 		},
+	}
+	if client.builder == nil {
+		job.hedgeDelay, job.earlyHedgeDelay = client.latencies.getHedgeDelay(request.Blocks.Count), client.latencies.getEarlyHedgeDelay(request.Blocks.Count)
 	}
 	for _, slot := range request.Slots {
 		job.request.Targets = append(job.request.Targets, erasure.Shard{Role: erasure.NewDataRole(slot), Node: readerNode})

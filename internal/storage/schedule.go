@@ -50,9 +50,11 @@ func (service *Service) readSlices(
 
 // writeShard durably stores buffer at ranges of a local shard, in the slices that the scheduler allows.
 func (service *Service) writeShard(ctx context.Context, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
+	class := qos.GetClass(ctx)
+	isNewRow := class == qos.ClassClient || class == qos.ClassPacking
 	write := service.store.NewSlicedWrite(id, ranges, buffer)
 	return service.scheduler.RunTransfer(ctx, scheduler.Transfer{Shard: id, Ranges: ranges}, func(position, blockCount int64) error {
-		return service.fence.runWrite(id, qos.GetClass(ctx) == qos.ClassClient, func() error {
+		return service.fence.runWrite(id, isNewRow, func() error {
 			return service.disk.runTransfer(ctx, func() error { return write.WriteSlice(ctx, position, blockCount) })
 		})
 	})

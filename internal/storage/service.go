@@ -202,6 +202,7 @@ func (service *Service) handleWrite(ctx context.Context, request writeRequest, p
 	if err := request.validate(); err != nil {
 		return err
 	}
+	ctx = shard.WithSpaceUse(ctx, request.SpaceUse)
 	values := make([]shard.Buffer, len(request.Outputs[0].Coefficients))
 	bufferCount := len(values)
 	for _, output := range request.Outputs {

@@ -16,13 +16,21 @@ const (
 	ClassRepair
 	ClassConversion
 	ClassScrub
+	// ClassPacking copies objects into packed volumes, for packing and for compaction.
+	ClassPacking
 	// ClassCount is the number of classes.
 	ClassCount
 )
 
-var classNames = [ClassCount]string{"control", "client", "repair", "conversion", "scrub"}
+var classNames = [ClassCount]string{"control", "client", "repair", "conversion", "scrub", "packing"}
 
 func (class Class) String() string { return classNames[class] }
+
+// ThrottledClasses have a cap on the link, and their payloads need the receiver's credit.
+var ThrottledClasses = []Class{ClassRepair, ClassConversion, ClassPacking}
+
+// IsThrottled reports whether class is one of ThrottledClasses.
+func (class Class) IsThrottled() bool { return slices.Contains(ThrottledClasses, class) }
 
 // ParseClass returns ClassControl for an unknown name.
 func ParseClass(name string) Class { return Class(max(0, slices.Index(classNames[:], name))) }

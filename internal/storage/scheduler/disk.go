@@ -26,7 +26,7 @@ const (
 )
 
 // classDelays orders the classes. A request goes before all that arrive this much later, so each class has a minimum share.
-var classDelays = [qos.ClassCount]time.Duration{qos.ClassConversion: 2 * time.Second, qos.ClassScrub: 4 * time.Second}
+var classDelays = [qos.ClassCount]time.Duration{qos.ClassConversion: 2 * time.Second, qos.ClassPacking: 3 * time.Second, qos.ClassScrub: 4 * time.Second}
 
 // request is one background transfer or operation.
 type request struct {

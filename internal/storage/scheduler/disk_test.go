@@ -200,8 +200,9 @@ func TestWindowShrinksWhenTheDiskSlowsDown(t *testing.T) {
 func TestRepairGoesFirstAndNoClassStarves(t *testing.T) {
 	for _, load := range []clientLoad{{}, meanLoad, {readRate: 75}} {
 		synctest.Test(t, func(t *testing.T) {
-			rates := runDiskLoad(newCappedScheduler(), newHardDisk(), load, 2*time.Minute, qos.ClassRepair, qos.ClassConversion, qos.ClassScrub).bytesPerSecond
+			rates := runDiskLoad(newCappedScheduler(), newHardDisk(), load, 2*time.Minute, qos.ClassRepair, qos.ClassConversion, qos.ClassScrub, qos.ClassPacking).bytesPerSecond
 			require.GreaterOrEqual(t, rates[qos.ClassRepair], rates[qos.ClassConversion], "load %v", load)
+			require.GreaterOrEqual(t, rates[qos.ClassConversion], rates[qos.ClassPacking], "load %v", load)
 			require.Greater(t, slices.Min(rates[qos.ClassRepair:]), 1e5, "load %v", load)
 			if load.readRate < 75 {
 				require.Greater(t, rates[qos.ClassRepair], 4*rates[qos.ClassConversion], "load %v", load)

@@ -111,6 +111,7 @@ func (pacer *pacer) getRate(capRate int64, factor float64) int64 {
 func (scheduler *Scheduler) applyRatesLocked() {
 	if scheduler.link != nil {
 		scheduler.link.SetRate(qos.ClassConversion, scheduler.pacer.getRate(scheduler.caps.Conversion, 1))
+		scheduler.link.SetRate(qos.ClassPacking, scheduler.pacer.getRate(scheduler.caps.Conversion, 1))
 		scheduler.link.SetRate(qos.ClassRepair, scheduler.pacer.getRate(scheduler.caps.Repair, repairFactor))
 	}
 }
@@ -189,7 +190,7 @@ func (summary *paceSummary) addInterval(share float64, schedulingDelay, queueing
 }
 
 func countBuildBytes(link Link) (byteCount int64) {
-	for _, class := range []qos.Class{qos.ClassRepair, qos.ClassConversion} {
+	for _, class := range qos.ThrottledClasses {
 		sent, received := link.GetByteCounts(class)
 		byteCount += sent + received
 	}

@@ -31,6 +31,7 @@ type Scheduler struct {
 }
 
 // Caps are upper limits in bytes per second. 0 turns off the pace of the class, and for Conversion the disk queue too.
+// Packing has a cap of its own, which equals Conversion.
 type Caps struct{ Conversion, Repair int64 }
 
 // New returns a scheduler without caps.

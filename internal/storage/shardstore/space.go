@@ -2,6 +2,7 @@ package shardstore
 
 import (
 	"cmp"
+	"context"
 	"sync"
 	"time"
 
@@ -134,13 +135,13 @@ func (account *spaceAccount) releaseLease(id shard.ID) {
 
 // admitWrite subtracts pendingBytes from the free space until finishWrite, or returns errkind.NoSpace.
 // A shard that has not used up its lease needs no free space.
-func (account *spaceAccount) admitWrite(id shard.ID, class qos.Class, byteCount int64) (pendingBytes int64, err error) {
+func (account *spaceAccount) admitWrite(ctx context.Context, id shard.ID, byteCount int64) (pendingBytes int64, err error) {
 	account.mutex.Lock()
 	defer account.mutex.Unlock()
 	if account.getLeasedBytesLocked(id) > 0 {
 		return 0, nil
 	}
-	if err := account.requireFreeBytesLocked(account.getWriteUseLocked(id, class), byteCount); err != nil {
+	if err := account.requireFreeBytesLocked(account.getWriteUseLocked(ctx, id), byteCount); err != nil {
 		return 0, err
 	}
 	account.pendingBytes += byteCount
@@ -149,11 +150,15 @@ func (account *spaceAccount) admitWrite(id shard.ID, class qos.Class, byteCount 
 
 // getWriteUseLocked keeps the limit of a lease that is used up, because a sparse shard has more checksum pages than its
 // lease covers. A conversion without a lease gets the strictest limit.
-func (account *spaceAccount) getWriteUseLocked(id shard.ID, class qos.Class) shard.SpaceUse {
+func (account *spaceAccount) getWriteUseLocked(ctx context.Context, id shard.ID) shard.SpaceUse {
+	class := qos.GetClass(ctx)
 	lease, isLeased := account.leases[id]
 	switch {
 	case class == qos.ClassRepair:
 		return shard.RepairUse
+	case class == qos.ClassPacking:
+		// No move takes the space of a repair.
+		return min(shard.GetSpaceUse(ctx), shard.ReplacementUse)
 	case class != qos.ClassConversion:
 		return shard.ClientUse
 	case isLeased:

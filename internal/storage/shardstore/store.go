@@ -180,5 +180,5 @@ func (store *Store) GetByteCounts(class qos.Class) (read, written int64) {
 
 // isBackgroundClass reports whether the class must leave the page cache to clients.
 func isBackgroundClass(class qos.Class) bool {
-	return class == qos.ClassRepair || class == qos.ClassConversion || class == qos.ClassScrub
+	return class.IsThrottled() || class == qos.ClassScrub
 }

@@ -30,10 +30,11 @@ func (store *Store) writeShard(ctx context.Context, id shard.ID, ranges shard.Ra
 	if err := ctx.Err(); err != nil {
 		return wrapError("write shard", id, err)
 	}
-	return wrapError("write shard", id, store.health.observeError(store.writeBlocks(qos.GetClass(ctx), id, ranges, buffer, cached)))
+	return wrapError("write shard", id, store.health.observeError(store.writeBlocks(ctx, id, ranges, buffer, cached)))
 }
 
-func (store *Store) writeBlocks(class qos.Class, id shard.ID, ranges shard.Ranges, buffer shard.Buffer, cached *cacheState) error {
+func (store *Store) writeBlocks(ctx context.Context, id shard.ID, ranges shard.Ranges, buffer shard.Buffer, cached *cacheState) error {
+	class := qos.GetClass(ctx)
 	entries := pool.Get(buffer.CountBlocks() * entrySize)
 	defer pool.Put(entries)
 	if err := encodeEntries(id, ranges, buffer, entries); err != nil {
@@ -45,7 +46,7 @@ func (store *Store) writeBlocks(class qos.Class, id shard.ID, ranges shard.Range
 		return err
 	}
 	maxGrowthBytes := int64(len(buffer.GetPayload())) + countSegments(ranges)*checksumPageSize
-	pendingBytes, err := store.space.admitWrite(id, class, maxGrowthBytes)
+	pendingBytes, err := store.space.admitWrite(ctx, id, maxGrowthBytes)
 	if err != nil {
 		return err
 	}

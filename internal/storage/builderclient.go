@@ -1,0 +1,49 @@
+package storage
+
+import (
+	"context"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/shard"
+)
+
+// NewBuilderClient returns a client for throttled work of the node self, which serves the service. The duration of its calls
+// depends on the cap, so they are not hedged, and they last for as long as their peer is reachable.
+func (service *Service) NewBuilderClient(self topology.Peer) *Client {
+	client := NewClient(service.client.rpc)
+	client.local, client.builder = service, &self
+	return client
+}
+
+// ReadShard returns ranges of one shard, which its node has verified by their checksums. The caller releases the buffer.
+func (client *Client) ReadShard(ctx context.Context, source Location, ranges shard.Ranges) (buffer shard.Buffer, err error) {
+	request := readRequest{Terms: []shardTerm{{Shard: source.Shard, Coefficient: 1}}, Ranges: ranges, Builder: client.builder}
+	err = client.runWhileHealthy(ctx, source.Peer, func(ctx context.Context) (err error) {
+		buffer, err = client.readCombination(ctx, source.Peer, request)
+		return err
+	})
+	return buffer, err
+}
+
+// WriteShardsWhileHealthy is WriteShards for any number of blocks, cancelled once peer is unreachable or refusing.
+func (client *Client) WriteShardsWhileHealthy(ctx context.Context, peer topology.Peer, write NodeWrite, ranges shard.Ranges) error {
+	return client.runWhileHealthy(ctx, peer, func(ctx context.Context) error {
+		if ranges.CountBlocks() <= MaxPieceBlocks {
+			return client.WriteShards(ctx, peer, write.Shards, ranges, write.Buffers)
+		}
+		for piece := range iteratePieces(ranges, MaxPieceBlocks) {
+			buffers := shard.AllocateBuffers(len(write.Buffers), piece.CountBlocks())
+			for position, rowPosition := range iteratePositions(piece, ranges) {
+				for index, buffer := range buffers {
+					copyBlock(buffer, position, write.Buffers[index], rowPosition)
+				}
+			}
+			err := client.WriteShards(ctx, peer, write.Shards, piece, buffers)
+			shard.ReleaseBuffers(buffers...)
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

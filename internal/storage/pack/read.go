@@ -1,0 +1,240 @@
+package pack
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/erasure"
+	"restripe/internal/shard"
+	"restripe/internal/storage"
+)
+
+// readConcurrency lets the chunks of a row arrive together.
+const readConcurrency = 16
+
+// segment is the blocks of one chunk that a member needs.
+type segment struct {
+	slot   int
+	blocks shard.Range
+	// buffer is nil until the blocks have been read.
+	buffer shard.Buffer
+}
+
+// memberRead fetches and verifies the bytes of one extent.
+type memberRead struct {
+	extent  shard.Extent
+	shape   shard.RowShape
+	sources []storage.Location
+	// segments cover a packed member, or else the whole row, which is what a digest verifies. They are in slot order.
+	segments []segment
+	// err and corruptSources are set once readMembers has returned. The segments are verified if err is nil.
+	err            error
+	corruptSources []shard.ID
+}
+
+func newMemberRead(extent shard.Extent, dataSlots int, sources []storage.Location) *memberRead {
+	read := &memberRead{extent: extent, shape: extent.GetShape(dataSlots), sources: sources}
+	chunkSize := read.shape.GetChunkSize()
+	start, end := int64(0), read.shape.GetCapacity()
+	if extent.IsPacked() {
+		start, end = extent.Offset, extent.Offset+extent.Length
+	}
+	for slot := start / chunkSize; slot*chunkSize < end; slot++ {
+		firstBlock := max(start-slot*chunkSize, 0) / shard.BlockSize
+		endBlock := shard.CountCoveringBlocks(min(end-slot*chunkSize, chunkSize))
+		read.segments = append(read.segments, segment{slot: int(slot), blocks: shard.Range{Start: extent.Block + firstBlock, Count: endBlock - firstBlock}})
+	}
+	return read
+}
+
+func (read *memberRead) countBufferBytes() (byteCount int64) {
+	for _, part := range read.segments {
+		byteCount += shard.GetBufferSize(part.blocks.Count)
+	}
+	return byteCount
+}
+
+func (read *memberRead) listBuffers() (buffers []shard.Buffer) {
+	for _, part := range read.segments {
+		buffers = append(buffers, part.buffer)
+	}
+	return buffers
+}
+
+// listParts returns the extent's bytes within the buffers.
+func (read *memberRead) listParts() (parts [][]byte) {
+	for _, part := range read.segments {
+		payload := part.buffer.GetPayload()
+		rowOffset := int64(part.slot)*read.shape.GetChunkSize() + (part.blocks.Start-read.extent.Block)*shard.BlockSize
+		start := max(read.extent.Offset-rowOffset, 0)
+		end := min(read.extent.Offset+read.extent.Length-rowOffset, int64(len(payload)))
+		if start < end {
+			parts = append(parts, payload[start:end])
+		}
+	}
+	return parts
+}
+
+// isVerified accepts an extent of records format 1 by the tags, which every read has checked.
+func (read *memberRead) isVerified() bool {
+	switch {
+	case slices.ContainsFunc(read.segments, func(part segment) bool { return part.buffer == nil }):
+		return false
+	case read.extent.IsPacked():
+		return shard.ComputeMemberChecksum(read.listParts()...) == read.extent.Checksum
+	default:
+		return len(read.extent.Digest) == 0 || read.extent.Digest.MatchesPayloads(read.listBuffers())
+	}
+}
+
+func (read *memberRead) releaseBuffers() {
+	shard.ReleaseBuffers(read.listBuffers()...)
+	for index := range read.segments {
+		read.segments[index].buffer = nil
+	}
+}
+
+func releaseMembers(reads []*memberRead) {
+	for _, read := range reads {
+		read.releaseBuffers()
+	}
+}
+
+// readMembers first reads each shard's segments together. Only a member that this leaves unverified is read by itself, and decoded.
+func readMembers(ctx context.Context, client *storage.Client, reads []*memberRead) {
+	runConcurrently(planBatches(reads), func(planned *batch) { planned.readSegments(ctx, client) })
+	runConcurrently(reads, func(read *memberRead) {
+		if !read.isVerified() {
+			read.err = read.decodeSegments(ctx, client)
+		}
+	})
+}
+
+func runConcurrently[Item any](items []Item, task func(Item)) {
+	var tasks errgroup.Group
+	tasks.SetLimit(readConcurrency)
+	for _, item := range items {
+		tasks.Go(func() error {
+			task(item)
+			return nil
+		})
+	}
+	_ = tasks.Wait() // No task fails.
+}
+
+func (read *memberRead) decodeSegments(ctx context.Context, client *storage.Client) error {
+	read.releaseBuffers()
+	var mutex sync.Mutex
+	request := storage.DataRequest{
+		Sources: read.sources, UsedSlots: read.shape.UsedSlots, Digest: read.extent.Digest, Chunk: shard.Range{Start: read.extent.Block, Count: read.shape.ChunkBlocks},
+		ReportCorrupt: func(id shard.ID) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if !slices.Contains(read.corruptSources, id) {
+				read.corruptSources = append(read.corruptSources, id)
+			}
+		},
+	}
+	// Segments with the same blocks serve as each other's inputs.
+	for remaining := read.segments; len(remaining) > 0; remaining = remaining[len(request.Slots):] {
+		request.Blocks, request.Slots = remaining[0].blocks, nil
+		for index := 0; index < len(remaining) && remaining[index].blocks == request.Blocks; index++ {
+			request.Slots = append(request.Slots, remaining[index].slot)
+		}
+		buffers, err := client.ReadData(ctx, request)
+		if err != nil {
+			return err
+		}
+		for index, buffer := range buffers {
+			remaining[index].buffer = buffer
+		}
+	}
+	if !read.isVerified() {
+		return errkind.Corrupt.Errorf("the %d bytes at offset %d of block %d of volume %s do not match their extent", read.extent.Length, read.extent.Offset, read.extent.Block, read.extent.Volume)
+	}
+	return nil
+}
+
+// batch is one call that reads segments of one data slot of one volume.
+type batch struct {
+	sources []storage.Location
+	role    erasure.Role
+	// maxUsedSlots is that of the widest row.
+	maxUsedSlots int
+	// ranges is the union of the segments' blocks, and positions has the position of each segment in it.
+	ranges     shard.Ranges
+	blockCount int64
+	segments   []*segment
+	positions  []int
+}
+
+func planBatches(reads []*memberRead) (batches []*batch) {
+	type entry struct {
+		*memberRead
+		*segment
+	}
+	var entries []entry
+	for _, read := range reads {
+		for index := range read.segments {
+			entries = append(entries, entry{read, &read.segments[index]})
+		}
+	}
+	slices.SortFunc(entries, func(a, b entry) int {
+		return cmp.Or(cmp.Compare(a.extent.Volume, b.extent.Volume), cmp.Compare(a.slot, b.slot), cmp.Compare(a.blocks.Start, b.blocks.Start))
+	})
+	var current *batch
+	for index, next := range entries {
+		isSameShard := index > 0 && entries[index-1].extent.Volume == next.extent.Volume && entries[index-1].slot == next.slot
+		if !isSameShard || current.blockCount+next.blocks.Count > storage.MaxPieceBlocks {
+			current = &batch{sources: next.sources, role: erasure.NewDataRole(next.slot)}
+			batches = append(batches, current)
+		}
+		current.addSegment(next.segment, next.shape.UsedSlots)
+	}
+	return batches
+}
+
+// addSegment takes segments in the order of their first blocks. Those of a packed row may share blocks.
+func (planned *batch) addSegment(next *segment, usedSlots int) {
+	var overlapBlocks int64
+	if len(planned.ranges) > 0 {
+		overlapBlocks = max(0, planned.ranges[len(planned.ranges)-1].GetEnd()-next.blocks.Start)
+	}
+	planned.segments, planned.positions = append(planned.segments, next), append(planned.positions, int(planned.blockCount-overlapBlocks))
+	planned.ranges = planned.ranges.AppendRange(shard.Range{Start: next.blocks.Start + overlapBlocks, Count: next.blocks.Count - overlapBlocks})
+	planned.blockCount += max(0, next.blocks.Count-overlapBlocks)
+	planned.maxUsedSlots = max(planned.maxUsedSlots, usedSlots)
+}
+
+// listCopies returns the shards on nodes that are up whose blocks equal the data slot's. Each parity of a row with one used
+// slot is such a copy, so staged rows are read from four nodes instead of one.
+func (planned *batch) listCopies() []storage.Location {
+	expected := planned.role.GetCoefficients(planned.maxUsedSlots)
+	return slices.DeleteFunc(slices.Clone(planned.sources), func(source storage.Location) bool {
+		return source.IsDown || !slices.Equal(source.Shard.Role.GetCoefficients(planned.maxUsedSlots), expected)
+	})
+}
+
+// readSegments leaves the buffers nil after any failure, which decodeSegments then meets again and attributes to a member.
+func (planned *batch) readSegments(ctx context.Context, client *storage.Client) {
+	copies := planned.listCopies()
+	if len(copies) == 0 {
+		return
+	}
+	source := copies[rand.IntN(len(copies))]
+	buffer, err := client.ReadShard(ctx, source, planned.ranges)
+	defer shard.ReleaseBuffers(buffer)
+	if err != nil || buffer.VerifyDataTags(source.Shard.Volume, planned.role, planned.ranges) != nil {
+		return
+	}
+	for index, part := range planned.segments {
+		part.buffer = shard.AllocateBuffer(part.blocks.Count)
+		copy(part.buffer.GetPayload(), buffer.GetPayload()[planned.positions[index]*shard.BlockSize:])
+	}
+}
