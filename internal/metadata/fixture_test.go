@@ -87,14 +87,16 @@ func (f *fixture) updateMarker(action MarkerAction, epoch uint64) error {
 	return applyUpdate(f, updateMarker, MarkerRequest{Bucket: f.bucket, Action: action, DeletionEpoch: epoch})
 }
 
-func (f *fixture) openVolume() {
-	volume := Volume{Code: NewDefaultSettings().Code}
+func (f *fixture) openVolume() { f.volume = f.createVolume(GeneralVolume) }
+
+func (f *fixture) createVolume(kind VolumeKind) shard.VolumeID {
+	volume := Volume{Code: NewDefaultSettings().Code, Kind: kind}
 	f.requireUpdate(func(transaction *tablet.Transaction) error {
 		allocation, err := CreateVolume(transaction, 1, 0, &volume, math.MaxInt32)
 		ReserveBlocks(transaction, volume.ID, allocation, reservedBlockCount)
 		return err
 	})
-	f.volume = volume.ID
+	return volume.ID
 }
 
 func (f *fixture) getVolumeState() VolumeState {

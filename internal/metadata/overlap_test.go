@@ -71,12 +71,21 @@ func TestExtentMustHaveBeenReservedInThisVolume(t *testing.T) {
 
 // commitAround runs intervene between the reads and the commit of a row, and returns the number of attempts.
 func (f *fixture) commitAround(blocks shard.Range, intervene func()) (attemptCount int, err error) {
-	request, hasRead, canCommit, result := f.newRowRequest(blocks), make(chan struct{}), make(chan struct{}), make(chan error)
+	request := f.newRowRequest(blocks)
+	return f.updateAround(func(transaction *tablet.Transaction) error {
+		_, err := commitObject(transaction, request)
+		return err
+	}, intervene)
+}
+
+// updateAround is commitAround for any transaction.
+func (f *fixture) updateAround(update func(*tablet.Transaction) error, intervene func()) (attemptCount int, err error) {
+	hasRead, canCommit, result := make(chan struct{}), make(chan struct{}), make(chan error)
 	signalRead := sync.OnceFunc(func() { close(hasRead) })
 	go func() {
 		result <- UpdateLocally(f.t.Context(), f.leader, "", func(transaction *tablet.Transaction) error {
 			attemptCount++
-			_, err := commitObject(transaction, request)
+			err := update(transaction)
 			signalRead()
 			<-canCommit
 			return err
