@@ -414,7 +414,9 @@ func TestScanIndexesExtentsOfFormatOneOnce(t *testing.T) {
 	stalePage = slices.DeleteFunc(stalePage, func(row table.Row[Extent]) bool { return row.Record.Length != 20 })
 	f.deleteKeys("freed")
 	f.collectGarbage(time.Time{})
-	f.requireUpdate(func(transaction *tablet.Transaction) error { return indexExtents(transaction, stalePage, maxSmallLength) })
+	f.requireUpdate(func(transaction *tablet.Transaction) error {
+		return indexExtents(transaction, stalePage, maxSmallLength)
+	})
 	require.NoError(t, applyUpdate(f.fixture, CommitMove, f.planMove(f.listMembers(f.packedVolume)...)))
 
 	// A restore starts the scan again, also over the members that exist.

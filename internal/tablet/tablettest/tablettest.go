@@ -20,6 +20,13 @@ const startTimeout = 30 * time.Second
 // system. It stops at the end of the test.
 func StartLeader(t testing.TB) *tablet.Leader {
 	t.Helper()
+	leader, _ := StartLeaderWithRouter(t, func(*tablet.Host) {})
+	return leader
+}
+
+// StartLeaderWithRouter is StartLeader for a test that also calls the methods that registerHandlers serves.
+func StartLeaderWithRouter(t testing.TB, registerHandlers func(*tablet.Host)) (*tablet.Leader, *tablet.Router) {
+	t.Helper()
 	endpoint := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 1})
 	leaders := make(chan *tablet.Leader, 1)
 	host, err := tablet.OpenHost(tablet.HostOptions{
@@ -28,12 +35,13 @@ func StartLeader(t testing.TB) *tablet.Leader {
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, host.Close()) })
+	registerHandlers(host)
 	require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, 1, []topology.Peer{endpoint.Peer}))
 	select {
 	case leader := <-leaders:
-		return leader
+		return leader, tablet.NewRouter(endpoint.Client, func(tablet.ID) []topology.Peer { return []topology.Peer{endpoint.Peer} })
 	case <-time.After(startTimeout):
 		require.FailNow(t, "the tablet elected no leader", "timeout %v", startTimeout)
-		return nil
+		return nil, nil
 	}
 }

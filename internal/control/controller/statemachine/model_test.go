@@ -76,6 +76,8 @@ type model struct {
 	// usedSlots has the used slot count of each row ever written.
 	usedSlots           []int
 	liveRows, freedRows rowSet
+	// uncommittedRows have been written by a move that may still commit. Faults count against them as against live rows.
+	uncommittedRows rowSet
 	// destroyedRows has, by shard number, the rows that injected faults have destroyed.
 	destroyedRows map[uint32]rowSet
 	// corruptionTimes has, by shard number, the time of the last corruption.

@@ -62,21 +62,33 @@ func TestSimulationWithCohorts(t *testing.T) {
 }
 
 func runSimulations(t *testing.T, options simulationOptions, expectedEvents ...string) {
+	expectedEvents = append([]string{
+		"seal", "begin", "abort", "commit", "build", "audit", "retire", "punch", "scrub", "delete", "fenced build", "fenced commit",
+		"fenced retire", "crash before swap", "crash before deletion", "node crash", "partition", "rollback", "empty disk", "corruption",
+	}, expectedEvents...)
+	runSeeds(t, expectedEvents, func(t *testing.T, seed uint64) map[string]int {
+		s := newSimulator(t, seed)
+		if s.simulationOptions = options; options.hasOtherCohort {
+			s.addOtherCohortNodes(pickElement(s.random, []int{5, 16, 20}), 8)
+		}
+		s.runEvents()
+		s.recoverCluster()
+		return s.eventCounts
+	})
+}
+
+// runSeeds requires each of expectedEvents to occur in the event counts of some simulation.
+func runSeeds(t *testing.T, expectedEvents []string, simulate func(t *testing.T, seed uint64) map[string]int) {
 	var mutex sync.Mutex
 	totals := map[string]int{}
 	t.Run("seeds", func(t *testing.T) {
 		for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				s := newSimulator(t, seed)
-				if s.simulationOptions = options; options.hasOtherCohort {
-					s.addOtherCohortNodes(pickElement(s.random, []int{5, 16, 20}), 8)
-				}
-				s.runEvents()
-				s.recoverCluster()
+				eventCounts := simulate(t, seed)
 				mutex.Lock()
 				defer mutex.Unlock()
-				for name, count := range s.eventCounts {
+				for name, count := range eventCounts {
 					totals[name] += count
 				}
 			})
@@ -84,10 +96,7 @@ func runSimulations(t *testing.T, options simulationOptions, expectedEvents ...s
 	})
 	t.Log(totals)
 	if *seedCount >= defaultSeedCount {
-		for _, name := range append([]string{
-			"seal", "begin", "abort", "commit", "build", "audit", "retire", "punch", "scrub", "delete", "fenced build", "fenced commit",
-			"fenced retire", "crash before swap", "crash before deletion", "node crash", "partition", "rollback", "empty disk", "corruption",
-		}, expectedEvents...) {
+		for _, name := range expectedEvents {
 			require.Positive(t, totals[name], "no simulation reached the event %q", name)
 		}
 	}
@@ -118,12 +127,22 @@ func pickElement[Element any](random *rand.Rand, elements []Element) Element {
 	return elements[random.IntN(len(elements))]
 }
 
-func (s *simulator) runEvents() {
-	var weighted []func()
-	for _, event := range []struct {
-		weight int
-		run    func()
-	}{
+type weightedEvent struct {
+	weight int
+	run    func()
+}
+
+// repeatEvents lists each event as often as its weight says.
+func repeatEvents(events []weightedEvent) (repeated []func()) {
+	for _, event := range events {
+		repeated = append(repeated, slices.Repeat([]func(){event.run}, event.weight)...)
+	}
+	return repeated
+}
+
+// listEvents takes the event that adds and frees rows.
+func (s *simulator) listEvents(changeRows func()) []func() {
+	weighted := repeatEvents([]weightedEvent{
 		{8, s.interruptWorker},
 		{8, s.resumeStaleWorker},
 		{20, func() { s.probeNodes(pickElement(s.random, []cluster.NodeState{cluster.NodeDown, cluster.NodeLost})) }},
@@ -131,36 +150,44 @@ func (s *simulator) runEvents() {
 		{8, s.changePolicy},
 		{8, s.injectFault},
 		{10, s.recoverNode},
-		{4, s.changeRows},
+		{4, changeRows},
 		{2, s.limitNode},
 		{3, s.snapshotDisks},
 		{3, s.sweepNodes},
 		{1, s.growCluster},
 		{3, func() { s.now = s.now.Add(time.Duration(s.random.Int64N(int64(scrubInterval)))) }},
-	} {
-		weighted = append(weighted, slices.Repeat([]func(){event.run}, event.weight)...)
-	}
+	})
 	if s.hasMoves {
 		weighted = append(weighted, slices.Repeat([]func(){s.changeIntent, s.advanceRebalance}, 6)...)
 	}
 	if s.hasSilentDamage {
 		weighted = append(weighted, slices.Repeat([]func(){s.corruptShard, s.startVerifiedWave}, 6)...)
 	}
+	return weighted
+}
+
+func (s *simulator) runEvents() {
+	events := s.listEvents(s.changeRows)
 	for range s.random.IntN(4) {
 		s.writeRow(1 + s.random.IntN(dataSlotCount))
 	}
 	for index := 0; index < eventCount && !s.isDeleted; index++ {
-		s.now = s.now.Add(time.Second)
-		pickElement(s.random, weighted)()
-		s.checkRows()
-		if slotCounts := s.countCohortSlots(); len(slotCounts) > 1 {
-			s.eventCounts["shared volume"]++
-		} else if slotCounts[otherCohortName] > 0 {
-			s.eventCounts["volume in the other cohort"]++
-		}
-		for isRunnable := true; isRunnable && !s.isDeleted && s.random.IntN(4) != 0; {
-			isRunnable = s.advanceWorker()
-		}
+		s.runEvent(events)
+	}
+}
+
+// runEvent runs one of events, and then some phases of the volume's steps.
+func (s *simulator) runEvent(events []func()) {
+	s.now = s.now.Add(time.Second)
+	pickElement(s.random, events)()
+	s.checkRows()
+	if slotCounts := s.countCohortSlots(); len(slotCounts) > 1 {
+		s.eventCounts["shared volume"]++
+	} else if slotCounts[otherCohortName] > 0 {
+		s.eventCounts["volume in the other cohort"]++
+	}
+	for isRunnable := true; isRunnable && !s.isDeleted && s.random.IntN(4) != 0; {
+		isRunnable = s.advanceWorker()
 	}
 }
 
@@ -272,7 +299,7 @@ func (s *simulator) canInjectFault(entry metadata.Shard) bool {
 		}
 	}
 	for _, other := range s.record.ListAllShards() {
-		if s.getNode(other.Node).isReplaced || s.destroyedRows[other.Number]&s.liveRows != 0 {
+		if s.getNode(other.Node).isReplaced || s.destroyedRows[other.Number]&(s.liveRows|s.uncommittedRows) != 0 {
 			faultyNodes[other.Node] = true
 		}
 	}
