@@ -55,6 +55,7 @@ func addSettingsFlags(flags *pflag.FlagSet, settings *metadata.Settings) {
 	flags.IntVar(&settings.Code.DataSlots, "data-slots", settings.Code.DataSlots, "data slots per volume; a profile's data count must divide it")
 	flags.IntVar(&settings.Code.ParitySlots, "parity-slots", settings.Code.ParitySlots, "parity slots per volume; the largest parity count of a profile")
 	flags.Var((*config.Size)(&settings.ChunkSize), "chunk-size", "largest chunk")
+	flags.Var((*config.Size)(&settings.StagingChunkSize), "staging-chunk-size", "bytes of a small object that go to one disk until it is packed")
 	flags.Var((*config.Size)(&settings.VolumeSize), "volume-size", "logical size at which a volume is sealed")
 	flags.IntVar(&settings.TabletCount, "tablets", settings.TabletCount, "number of Raft groups that hold object metadata")
 	flags.Var((*config.Fraction)(&settings.ConversionCap), "conversion-cap", "share of each node's link for conversion; 100% turns the throttle off")

@@ -22,6 +22,9 @@ type Settings struct {
 	DefaultProfile erasure.Profile `cbor:"2,keyasint"`
 	// ChunkSize is the largest chunk, in bytes.
 	ChunkSize int64 `cbor:"3,keyasint"`
+	// StagingChunkSize is the size up to which the chunks of a small row grow before the row takes another data slot.
+	// Larger chunks mean fewer disks per request, and more parity until the row is packed. See journal/small-objects.md.
+	StagingChunkSize int64 `cbor:"20,keyasint"`
 	// VolumeSize is the number of logical bytes at which a volume is sealed. Small disks lower it.
 	VolumeSize int64 `cbor:"4,keyasint"`
 	// TabletCount is the number of tablets that hold objects and volumes. It can only grow.
@@ -46,19 +49,20 @@ type Settings struct {
 // NewDefaultSettings returns the settings of a production cluster.
 func NewDefaultSettings() Settings {
 	return Settings{
-		Code:           erasure.Code{DataSlots: 12, ParitySlots: 3, Basis: erasure.Nested},
-		DefaultProfile: erasure.Profile{DataCount: 6, ParityCount: 3},
-		ChunkSize:      1 << 20,
-		VolumeSize:     64 << 30,
-		TabletCount:    4,
-		ConversionCap:  0.1,
-		RepairCap:      0.3,
-		RepairDelay:    15 * time.Minute,
-		ScrubInterval:  30 * 24 * time.Hour,
-		GarbageDelay:   time.Minute,
-		PackDelay:      10 * time.Minute,
-		UploadExpiry:   7 * 24 * time.Hour,
-		Advice:         newDefaultAdviceSettings(),
+		Code:             erasure.Code{DataSlots: 12, ParitySlots: 3, Basis: erasure.Nested},
+		DefaultProfile:   erasure.Profile{DataCount: 6, ParityCount: 3},
+		ChunkSize:        1 << 20,
+		StagingChunkSize: shard.BlockSize,
+		VolumeSize:       64 << 30,
+		TabletCount:      4,
+		ConversionCap:    0.1,
+		RepairCap:        0.3,
+		RepairDelay:      15 * time.Minute,
+		ScrubInterval:    30 * 24 * time.Hour,
+		GarbageDelay:     time.Minute,
+		PackDelay:        10 * time.Minute,
+		UploadExpiry:     7 * 24 * time.Hour,
+		Advice:           newDefaultAdviceSettings(),
 	}
 }
 
@@ -79,6 +83,8 @@ func (settings Settings) Validate() error {
 	switch {
 	case settings.ChunkSize < shard.BlockSize || settings.ChunkSize > maxChunkSize || settings.ChunkSize%shard.BlockSize != 0:
 		return invalid("chunk size %d must be a multiple of %d bytes and at most %d", settings.ChunkSize, shard.BlockSize, maxChunkSize)
+	case settings.StagingChunkSize < shard.BlockSize || settings.StagingChunkSize > maxChunkSize || settings.StagingChunkSize%shard.BlockSize != 0:
+		return invalid("staging chunk size %d must be a multiple of %d bytes and at most %d", settings.StagingChunkSize, shard.BlockSize, maxChunkSize)
 	case settings.GetRowSize() > maxRowSize:
 		return invalid("chunk size %d times %d data slots exceeds %d bytes", settings.ChunkSize, settings.Code.DataSlots, maxRowSize)
 	case settings.VolumeSize < settings.GetRowSize():

@@ -23,11 +23,13 @@ type Client struct {
 	builder      *topology.Peer
 	latencies    readLatencies
 	decodeMemory *budget.Pool
+	// A holder of memberMemory may wait for decodeMemory, and never the reverse.
+	memberMemory *budget.Pool
 }
 
 // NewClient returns a client that calls nodes through client.
 func NewClient(client *rpc.Client) *Client {
-	return &Client{rpc: client, decodeMemory: budget.NewPool(decodeMemoryBytes)}
+	return &Client{rpc: client, decodeMemory: budget.NewPool(decodeMemoryBytes), memberMemory: budget.NewPool(memberMemoryBytes)}
 }
 
 // WriteShards durably stores one buffer in each of shards, which are all on peer.

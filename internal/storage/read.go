@@ -13,6 +13,9 @@ import (
 // readerNode stands for the caller in a plan. No storage node has this ID.
 const readerNode = math.MaxUint64
 
+// maxReadBlocks covers a chunk of a packed row, which exceeds the chunk size by up to one member and its index.
+const maxReadBlocks = 3 * MaxPieceBlocks
+
 // DataRequest reads the same blocks of some data slots of one row.
 type DataRequest struct {
 	// Sources are the volume's shards, the preferred ones first.
@@ -44,7 +47,10 @@ func (request DataRequest) validate() error {
 			return errkind.Invalid.Errorf("blocks %v are not within the chunk %v", request.Blocks, request.Chunk)
 		}
 	}
-	return validateBlockCount(request.Blocks.Count)
+	if request.Blocks.Count < 1 || request.Blocks.Count > maxReadBlocks {
+		return errkind.Invalid.Errorf("a read of %d blocks is outside the range 1 to %d", request.Blocks.Count, maxReadBlocks)
+	}
+	return nil
 }
 
 // ReadData returns one verified buffer per slot, which the caller releases. It reads the data shards
@@ -56,7 +62,7 @@ func (client *Client) ReadData(ctx context.Context, request DataRequest) ([]shar
 	if len(request.Digest) == 0 {
 		return client.readSlots(ctx, request, verification{})
 	}
-	if len(request.Slots) == request.UsedSlots && slices.IsSorted(request.Slots) && request.Blocks == request.Chunk {
+	if client.builder == nil && len(request.Slots) == request.UsedSlots && slices.IsSorted(request.Slots) && request.Blocks == request.Chunk {
 		chunks, err := client.readSlots(ctx, request, verification{isPayloadOnly: true})
 		if err != nil || request.Digest.MatchesPayloads(chunks) {
 			return chunks, err
@@ -86,14 +92,17 @@ func (client *Client) readSlots(ctx context.Context, request DataRequest, checks
 		},
 	}
 	if client.builder == nil {
-		job.hedgeDelay, job.earlyHedgeDelay = client.latencies.getHedgeDelay(request.Blocks.Count), client.latencies.getEarlyHedgeDelay(request.Blocks.Count)
+		blockCount := min(request.Blocks.Count, MaxPieceBlocks)
+		job.hedgeDelay, job.earlyHedgeDelay = client.latencies.getHedgeDelay(blockCount), client.latencies.getEarlyHedgeDelay(blockCount)
 	}
 	for _, slot := range request.Slots {
 		job.request.Targets = append(job.request.Targets, erasure.Shard{Role: erasure.NewDataRole(slot), Node: readerNode})
 	}
-	if err := job.run(ctx, shard.Ranges{request.Blocks}, 0, nil); err != nil {
-		shard.ReleaseBuffers(results...)
-		return nil, err
+	for piece := range iteratePieces(shard.Ranges{request.Blocks}, MaxPieceBlocks) {
+		if err := job.run(ctx, piece, int(piece[0].Start-request.Blocks.Start), nil); err != nil {
+			shard.ReleaseBuffers(results...)
+			return nil, err
+		}
 	}
 	return results, nil
 }

@@ -181,7 +181,7 @@ func TestReadRefusesInvalidRequests(t *testing.T) {
 		"unused slot":     {Sources: sources, Slots: []int{2}, UsedSlots: 2, Blocks: row.blocks},
 		"repeated slot":   {Sources: sources, Slots: []int{1, 1}, UsedSlots: 2, Blocks: row.blocks},
 		"no blocks":       {Sources: sources, Slots: []int{0}, UsedSlots: 2},
-		"too many blocks": {Sources: sources, Slots: []int{0}, UsedSlots: 2, Blocks: shard.Range{Count: storage.MaxPieceBlocks + 1}},
+		"too many blocks": {Sources: sources, Slots: []int{0}, UsedSlots: 2, Blocks: shard.Range{Count: 3*storage.MaxPieceBlocks + 1}},
 	} {
 		_, err := client.ReadData(volume.ctx, request)
 		require.ErrorIs(t, err, errkind.Invalid, name)

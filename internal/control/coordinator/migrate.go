@@ -31,7 +31,8 @@ func raiseFormat(editor mapEditor) error {
 	if editor.FormatVersion < cluster.FormatVersion {
 		next := editor.Config
 		next.FormatVersion = cluster.FormatVersion
-		next.Settings.PackDelay = metadata.NewDefaultSettings().PackDelay
+		defaults := metadata.NewDefaultSettings()
+		next.Settings.PackDelay, next.Settings.StagingChunkSize = defaults.PackDelay, defaults.StagingChunkSize
 		editor.putConfig(next)
 	}
 	return nil

@@ -17,7 +17,7 @@ func TestOlderRecordsFormatIsRaisedBeforeMapIsServed(t *testing.T) {
 		require.NoError(t, metadata.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
 			stored := config
 			if storedFormat == 1 {
-				stored.Settings.PackDelay = 0
+				stored.Settings.PackDelay, stored.Settings.StagingChunkSize = 0, 0
 			}
 			mapEditor{transaction: transaction}.putConfig(stored)
 			return nil

@@ -26,11 +26,14 @@ func (stream *reader) mayStartEarly(next *window) bool {
 	return next.grant.Pool == memory && next.grant.ByteCount > minEarlyStartBytes && memory.IsHalfFree()
 }
 
-// splitFirstChunk makes the first read that of one chunk.
-func (loaded *window) splitFirstChunk() {
-	if first := *loaded.reads[0]; len(first.slots) > 1 {
-		first.slots, loaded.reads[0].slots = first.slots[:1], first.slots[1:]
-		loaded.reads = append([]*chunkRead{&first}, loaded.reads...)
+// splitFirstChunk makes the first read that of one chunk. A packed extent is verified as a whole, and is not split.
+func (loaded *window) splitFirstChunk(dataSlots int) {
+	first := *loaded.reads[0]
+	chunkSize := first.Extent.GetShape(dataSlots).GetChunkSize()
+	chunkEnd := first.start + chunkSize - (first.Extent.Offset+first.start)%chunkSize
+	if chunkEnd < first.end && !first.Extent.IsPacked() {
+		first.end, loaded.reads[0].start = chunkEnd, chunkEnd
+		loaded.reads = append([]*pieceRead{&first}, loaded.reads...)
 	}
 }
 
@@ -38,16 +41,16 @@ func (loaded *window) splitFirstChunk() {
 // only a content that cannot be freed may be sent before all of it has arrived. The first chunk goes ahead, so that it has the link to itself.
 func (stream *reader) startEarly(next *window) error {
 	stream.current = next
-	next.splitFirstChunk()
-	if err := stream.readChunks(stream.ctx, stream.tabletID, next.reads[0]); err != nil {
+	next.splitFirstChunk(stream.cluster.GetMap().Settings.Code.DataSlots)
+	if err := stream.readPiece(stream.ctx, next.reads[0]); err != nil {
 		return err
 	}
-	next.parts = next.reads[0].appendParts(nil)
+	next.appendParts(next.reads[:1])
 	tail := &windowTail{done: make(chan struct{})}
 	next.tail = tail
 	go func() {
 		defer close(tail.done)
-		tail.err = stream.readConcurrently(stream.ctx, stream.tabletID, next.reads[1:])
+		tail.err = stream.readConcurrently(next.reads[1:])
 	}()
 	pinned := make(chan struct{})
 	stream.pinning.Go(func() {
@@ -79,9 +82,7 @@ func (loaded *window) writeParts(writer io.Writer) (int64, error) {
 	if loaded.tail.err != nil {
 		return headBytes, loaded.tail.err
 	}
-	for _, read := range loaded.reads[1:] {
-		loaded.parts = read.appendParts(loaded.parts)
-	}
+	loaded.appendParts(loaded.reads[1:])
 	tailBytes, err := loaded.parts.WriteTo(writer)
 	return headBytes + tailBytes, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/metadata"
@@ -59,14 +60,17 @@ func newDownload(request GetRequest, object metadata.Object) (*Download, error) 
 // reader streams a range of one content. It fetches one window of pieces at a time.
 type reader struct {
 	*Store
-	ctx      context.Context
-	cancel   context.CancelFunc
-	tabletID tablet.ID
-	address  metadata.ContentAddress
+	ctx         context.Context
+	cancel      context.CancelFunc
+	tabletID    tablet.ID
+	address     metadata.ContentAddress
+	isMultipart bool
 	// unread selects the bytes that no window has taken, and pieces holds its next page.
-	unread  metadata.PieceRequest
-	pieces  []metadata.Piece
-	current *window
+	unread metadata.PieceRequest
+	pieces []metadata.Piece
+	// hasStalePieces is set by a read that finds its extent moved. The rest of the page has usually moved too.
+	hasStalePieces atomic.Bool
+	current        *window
 	// maxRevocableBytes is the size of the next window if that is not a full one.
 	maxRevocableBytes int64
 	// unpin is nil unless the content is pinned. While pinning has a task, only that task may use it.
@@ -78,7 +82,8 @@ func (store *Store) newReader(ctx context.Context, id tablet.ID, address metadat
 	object := download.Object
 	stream := &reader{
 		Store: store, tabletID: id, address: metadata.ContentAddress{ObjectAddress: address, Content: object.Content}, pieces: pieces, maxRevocableBytes: smallWindowBytes,
-		unread: metadata.PieceRequest{Content: object.Content, IsMultipart: object.PartCount > 0, Start: download.Offset, End: download.Offset + download.Length},
+		isMultipart: object.PartCount > 0,
+		unread:      metadata.PieceRequest{Content: object.Content, IsMultipart: object.PartCount > 0, Start: download.Offset, End: download.Offset + download.Length},
 	}
 	stream.ctx, stream.cancel = context.WithCancel(ctx)
 	download.Body = stream
@@ -105,7 +110,7 @@ func (stream *reader) openContent(isPinnedFirst bool) error {
 	if !isPinnedFirst && !isWholeRange {
 		stream.pinning.Go(func() { pinErr = stream.pinContent() })
 	}
-	stream.current, err = stream.readWindow(stream.ctx, stream.tabletID, next)
+	stream.current, err = stream.readWindow(next)
 	stream.pinning.Wait()
 	return errors.Join(pinErr, err)
 }
@@ -121,7 +126,8 @@ func (stream *reader) planWindow(isFirst bool) (_ *window, err error) {
 	if unread.Start == unread.End {
 		return nil, nil
 	}
-	if len(stream.pieces) == 0 {
+	isStale := stream.hasStalePieces.Swap(false)
+	if len(stream.pieces) == 0 || isStale {
 		if stream.pieces, err = callTablet(stream.ctx, stream.Store, metadata.ListPieces, stream.tabletID, *unread); err != nil {
 			return nil, err
 		}
@@ -133,7 +139,6 @@ func (stream *reader) planWindow(isFirst bool) (_ *window, err error) {
 	if next.grant, err = stream.readMemory.acquireWindow(stream.ctx, unread.End-unread.Start, stream.maxRevocableBytes, isFirst); err != nil {
 		return nil, err
 	}
-	dataSlots := stream.cluster.GetMap().Settings.Code.DataSlots
 	for windowEnd := unread.Start + next.grant.ByteCount; len(stream.pieces) > 0; {
 		piece := stream.pieces[0]
 		end := min(piece.GetEnd(), windowEnd)
@@ -141,7 +146,7 @@ func (stream *reader) planWindow(isFirst bool) (_ *window, err error) {
 		if piece.Offset > unread.Start || end <= unread.Start || len(next.reads) > 0 && end < min(piece.GetEnd(), unread.End) {
 			break
 		}
-		next.reads = append(next.reads, divideSlice(rowSlice{piece, unread.Start - piece.Offset, end - piece.Offset}, dataSlots)...)
+		next.reads = append(next.reads, &pieceRead{Piece: piece, start: unread.Start - piece.Offset, end: end - piece.Offset})
 		if unread.Start = end; end == piece.GetEnd() {
 			stream.pieces = stream.pieces[1:]
 		}
@@ -158,7 +163,7 @@ func (stream *reader) fetchWindow() (*window, error) {
 	if next == nil {
 		return nil, err
 	}
-	return stream.readWindow(stream.ctx, stream.tabletID, next)
+	return stream.readWindow(next)
 }
 
 // Close releases the buffers and the pin.

@@ -104,7 +104,7 @@ func (c *testCluster) replaceRow(g *gateway, key string, isSelected func(erasure
 	extent := response.Pieces[len(response.Pieces)-1].Extent
 	volume, err := callTablet(g, metadata.GetVolume, bucket.SelectTablet(key), extent.Volume)
 	require.NoError(g.t, err)
-	shape := shard.GetRowShape(extent.Length, volume.Code.DataSlots)
+	shape := extent.GetShape(volume.Code.DataSlots)
 	ranges, chunks := shard.NewRanges(extent.Block, shape.ChunkBlocks), make([][]byte, shape.UsedSlots)
 	for slot := range chunks {
 		chunks[slot] = generateBytes(byte(100+slot), int(shard.GetBufferSize(shape.ChunkBlocks)))

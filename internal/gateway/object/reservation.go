@@ -23,7 +23,7 @@ const (
 	minReservationsPerVolume = 64
 	// maxSharingDelay keeps a call that waits for an election from delaying the refusal of others.
 	maxSharingDelay = 200 * time.Millisecond
-	// maxReservations bounds the unused ranges that a gateway keeps per tablet.
+	// maxReservations bounds the unused ranges that a gateway keeps per tablet and volume kind.
 	maxReservations = 4 * controller.OpenVolumeTarget
 )
 
@@ -31,9 +31,14 @@ const (
 type reservationPool struct {
 	cluster *cluster.Client
 	mutex   sync.Mutex
-	unused  map[tablet.ID][]*heldReservation
-	// lastCalls holds, by tablet, a channel that is closed when the latest running call for a reservation ends.
-	lastCalls map[tablet.ID]chan struct{}
+	unused  map[reservationKey][]*heldReservation
+	// lastCalls holds a channel that is closed when the latest running call for a reservation ends.
+	lastCalls map[reservationKey]chan struct{}
+}
+
+type reservationKey struct {
+	tabletID   tablet.ID
+	volumeKind metadata.VolumeKind
 }
 
 type heldReservation struct {
@@ -42,30 +47,35 @@ type heldReservation struct {
 }
 
 func newReservationPool(client *cluster.Client) *reservationPool {
-	return &reservationPool{cluster: client, unused: map[tablet.ID][]*heldReservation{}, lastCalls: map[tablet.ID]chan struct{}{}}
+	return &reservationPool{cluster: client, unused: map[reservationKey][]*heldReservation{}, lastCalls: map[reservationKey]chan struct{}{}}
 }
 
 // takeBlocks returns blockCount blocks that nobody has written or will write, in a volume that has no shard
 // on the avoided nodes.
-func (pool *reservationPool) takeBlocks(ctx context.Context, id tablet.ID, blockCount int64, avoided []topology.NodeID) (*metadata.Volume, shard.Range, error) {
-	if volume, blocks := pool.takeUnusedBlocks(id, blockCount, avoided, len(avoided) == 0); volume != nil {
+func (pool *reservationPool) takeBlocks(ctx context.Context, key reservationKey, blockCount int64, avoided []topology.NodeID) (*metadata.Volume, shard.Range, error) {
+	if volume, blocks := pool.takeUnusedBlocks(key, blockCount, avoided, len(avoided) == 0); volume != nil {
 		return volume, blocks, nil
 	}
 	// A tablet commits reservations one at a time, so the rows that arrive during a call first try to share its result.
-	if running := pool.getRunningCall(id); running != nil {
+	if running := pool.getRunningCall(key); running != nil {
 		select {
 		case <-running:
 		case <-time.After(maxSharingDelay):
 		}
-		if volume, blocks := pool.takeUnusedBlocks(id, blockCount, avoided, false); volume != nil {
+		if volume, blocks := pool.takeUnusedBlocks(key, blockCount, avoided, false); volume != nil {
 			return volume, blocks, nil
 		}
 	}
-	defer pool.startCall(id)()
+	defer pool.startCall(key)()
 	settings := pool.cluster.GetMap().Settings
-	preferredBytes := min(reservationRows*settings.ChunkSize, settings.VolumeSize/int64(settings.Code.DataSlots)/minReservationsPerVolume)
-	request := controller.ReservationRequest{BlockCount: max(reservationRows*blockCount, preferredBytes/shard.BlockSize), Avoided: avoided}
-	reservation, err := controller.ReserveBlocks.Call(ctx, pool.cluster.Router, id, request)
+	preferredBytes := reservationRows * settings.ChunkSize
+	if key.volumeKind == metadata.StagingVolume {
+		// Staged rows may use one data slot, so the same object bytes take more blocks.
+		preferredBytes = reservationRows * settings.GetRowSize()
+	}
+	preferredBytes = min(preferredBytes, settings.VolumeSize/int64(settings.Code.DataSlots)/minReservationsPerVolume)
+	request := controller.ReservationRequest{BlockCount: max(reservationRows*blockCount, preferredBytes/shard.BlockSize), Avoided: avoided, Kind: key.volumeKind}
+	reservation, err := controller.ReserveBlocks.Call(ctx, pool.cluster.Router, key.tabletID, request)
 	if err != nil {
 		return nil, shard.Range{}, err
 	}
@@ -73,43 +83,43 @@ func (pool *reservationPool) takeBlocks(ctx context.Context, id tablet.ID, block
 	blocks := consumeBlocks(&reservation, blockCount)
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
-	unused := pool.unused[id]
-	pool.unused[id] = append(unused[max(0, len(unused)+1-maxReservations):], &heldReservation{reservation, time.Now()})
+	unused := pool.unused[key]
+	pool.unused[key] = append(unused[max(0, len(unused)+1-maxReservations):], &heldReservation{reservation, time.Now()})
 	return &reservation.Volume, blocks, nil
 }
 
-func (pool *reservationPool) getRunningCall(id tablet.ID) <-chan struct{} {
+func (pool *reservationPool) getRunningCall(key reservationKey) <-chan struct{} {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
-	return pool.lastCalls[id]
+	return pool.lastCalls[key]
 }
 
-func (pool *reservationPool) startCall(id tablet.ID) (finish func()) {
+func (pool *reservationPool) startCall(key reservationKey) (finish func()) {
 	ended := make(chan struct{})
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
-	pool.lastCalls[id] = ended
+	pool.lastCalls[key] = ended
 	return func() {
 		pool.mutex.Lock()
 		defer pool.mutex.Unlock()
-		if close(ended); pool.lastCalls[id] == ended {
-			delete(pool.lastCalls, id)
+		if close(ended); pool.lastCalls[key] == ended {
+			delete(pool.lastCalls, key)
 		}
 	}
 }
 
 // takeUnusedBlocks returns nil if no reservation fits. With isSpreading it does so at times while the gateway
 // has too few to spread its rows.
-func (pool *reservationPool) takeUnusedBlocks(id tablet.ID, blockCount int64, avoided []topology.NodeID, isSpreading bool) (*metadata.Volume, shard.Range) {
+func (pool *reservationPool) takeUnusedBlocks(key reservationKey, blockCount int64, avoided []topology.NodeID, isSpreading bool) (*metadata.Volume, shard.Range) {
 	clusterMap := pool.cluster.GetMap()
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
-	pool.unused[id] = slices.DeleteFunc(pool.unused[id], func(reservation *heldReservation) bool {
+	pool.unused[key] = slices.DeleteFunc(pool.unused[key], func(reservation *heldReservation) bool {
 		return reservation.Blocks.Count == 0 || slices.ContainsFunc(reservation.Volume.Shards, func(entry metadata.Shard) bool {
 			return !clusterMap.IsShardHealthy(entry)
 		})
 	})
-	fitting := slices.DeleteFunc(slices.Clone(pool.unused[id]), func(reservation *heldReservation) bool {
+	fitting := slices.DeleteFunc(slices.Clone(pool.unused[key]), func(reservation *heldReservation) bool {
 		return reservation.Blocks.Count < blockCount || slices.ContainsFunc(reservation.Volume.Shards, func(entry metadata.Shard) bool {
 			return slices.Contains(avoided, entry.Node)
 		})
@@ -127,10 +137,10 @@ func consumeBlocks(reservation *controller.Reservation, blockCount int64) shard.
 	return blocks
 }
 
-// dropReservations forgets a tablet's reservations that were received by takenAt, when a row took blocks of a
+// dropReservations forgets the reservations of key that were received by takenAt, when a row took blocks of a
 // volume that has turned out to be sealed. Whatever sealed it has usually sealed the others of that time.
-func (pool *reservationPool) dropReservations(id tablet.ID, takenAt time.Time) {
+func (pool *reservationPool) dropReservations(key reservationKey, takenAt time.Time) {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
-	pool.unused[id] = slices.DeleteFunc(pool.unused[id], func(held *heldReservation) bool { return !held.receivedAt.After(takenAt) })
+	pool.unused[key] = slices.DeleteFunc(pool.unused[key], func(held *heldReservation) bool { return !held.receivedAt.After(takenAt) })
 }

@@ -4,15 +4,31 @@ import (
 	"io"
 
 	"restripe/internal/base/budget"
+	"restripe/internal/metadata"
 	"restripe/internal/shard"
 )
 
 var errShortBody = ErrIncompleteBody.Errorf("the body ended before its declared length")
 
+// rowLayout is how a row of length > 0 bytes is stored.
+type rowLayout struct {
+	shard.RowShape
+	length     int64
+	volumeKind metadata.VolumeKind
+}
+
+// planLayout stages a row of at most the cluster's chunk size, in chunks of at most maxChunkSize bytes.
+func planLayout(settings metadata.Settings, length, maxChunkSize int64) rowLayout {
+	dataSlots := settings.Code.DataSlots
+	if length > settings.ChunkSize {
+		return rowLayout{shard.GetRowShape(length, dataSlots), length, metadata.GeneralVolume}
+	}
+	return rowLayout{shard.GetStagedRowShape(length, dataSlots, min(settings.StagingChunkSize, maxChunkSize)), length, metadata.StagingVolume}
+}
+
 // row is the buffered data of one row.
 type row struct {
-	shard.RowShape
-	length int64
+	rowLayout
 	// chunks holds the used slots. The last one is padded with zeros.
 	chunks []shard.Buffer
 	grant  budget.Grant
@@ -20,10 +36,9 @@ type row struct {
 	released chan struct{}
 }
 
-// allocateRow returns a row of length > 0 bytes, which owns grant.
-func allocateRow(length int64, dataSlots int, grant budget.Grant) *row {
-	shape := shard.GetRowShape(length, dataSlots)
-	return &row{RowShape: shape, length: length, chunks: shard.AllocateBuffers(shape.UsedSlots, shape.ChunkBlocks), grant: grant}
+// allocateRow returns a row that owns grant.
+func allocateRow(layout rowLayout, grant budget.Grant) *row {
+	return &row{rowLayout: layout, chunks: shard.AllocateBuffers(layout.UsedSlots, layout.ChunkBlocks), grant: grant}
 }
 
 // releaseRow accepts a nil row.

@@ -44,24 +44,31 @@ type rowReader struct {
 	emitRow func(*row)
 }
 
-// planRow returns the length of the next row, and the memory that storing it takes.
-func (reader *rowReader) planRow(chunkSize int64) (length, memoryBytes int64) {
+// planRow returns the layout of the next row, and the memory that storing it takes.
+func (reader *rowReader) planRow(maxChunkSize int64) (layout rowLayout, memoryBytes int64) {
 	code := reader.settings.Code
-	length = min(reader.unreadBytes, chunkSize*int64(code.DataSlots))
-	shape := shard.GetRowShape(length, code.DataSlots)
-	// A narrow profile has up to as many parity chunks as data chunks, and typically half as many.
-	return length, int64(shape.UsedSlots+2*code.ParitySlots) * shard.GetBufferSize(shape.ChunkBlocks)
+	layout = planLayout(reader.settings, min(reader.unreadBytes, maxChunkSize*int64(code.DataSlots)), maxChunkSize)
+	// A narrow profile has up to as many parity chunks as data chunks, and typically half as many. Few slots need one stripe.
+	stripeCount := 1
+	if 2*layout.UsedSlots > code.DataSlots {
+		stripeCount = 2
+	}
+	return layout, int64(layout.UsedSlots+stripeCount*code.ParitySlots) * shard.GetBufferSize(layout.ChunkBlocks)
+}
+
+func (reader *rowReader) getSmallChunkSize() int64 {
+	return min(smallChunkSize, reader.settings.ChunkSize)
 }
 
 // readRow emits one row, unless it fails.
 func (reader *rowReader) readRow(ctx context.Context) error {
-	length, memoryBytes := reader.planRow(reader.settings.ChunkSize)
+	layout, memoryBytes := reader.planRow(reader.settings.ChunkSize)
 	grant, isGranted := reader.acquireFullRow(memoryBytes)
 	if !isGranted {
 		return reader.readSmallRow(ctx)
 	}
-	reader.unreadBytes -= length
-	filled := allocateRow(length, reader.settings.Code.DataSlots, grant)
+	reader.unreadBytes -= layout.length
+	filled := allocateRow(layout, grant)
 	if err := filled.readChunks(reader.source, reader.digest.addBytes); err != nil {
 		<-reader.digest.idle
 		filled.releaseRow()
@@ -85,7 +92,8 @@ func (reader *rowReader) acquireFullRow(memoryBytes int64) (grant budget.Grant, 
 // readSmallRow waits for the client only in peekBytes, which touches no memory of the budget. Meanwhile a
 // timer can therefore emit the bytes that have arrived as a shorter row.
 func (reader *rowReader) readSmallRow(ctx context.Context) error {
-	length, memoryBytes := reader.planRow(min(smallChunkSize, reader.settings.ChunkSize))
+	layout, memoryBytes := reader.planRow(reader.getSmallChunkSize())
+	length := layout.length
 	data, err := reader.peekBytes(length)
 	if err != nil {
 		return err
@@ -166,7 +174,7 @@ func (partial *partialRow) emitBytes() {
 	if partial.buffer == nil {
 		return
 	}
-	filled := allocateRow(partial.length, partial.reader.settings.Code.DataSlots, partial.grant)
+	filled := allocateRow(planLayout(partial.reader.settings, partial.length, partial.reader.getSmallChunkSize()), partial.grant)
 	// The buffer holds at least length bytes, so the read cannot fail.
 	_ = filled.readChunks(bytes.NewReader(partial.buffer), partial.reader.digest.addBytes)
 	shard.ReleaseBuffers(partial.buffer)

@@ -67,7 +67,7 @@ func (store *Store) writeRow(
 		// A node's seal needs a report too, because the tablet may have lost its own.
 		needsReport := isVolumeRefused(err)
 		if err == nil {
-			extent := &metadata.Extent{Volume: volume.ID, Block: blocks.Start, Length: buffered.length, Digest: shard.ComputeRowDigest(buffered.chunks)}
+			extent := &metadata.Extent{Volume: volume.ID, Block: blocks.Start, Length: buffered.length, Shape: buffered.RowShape, Digest: shard.ComputeRowDigest(buffered.chunks)}
 			err = register(extent, volume.CreatedAt)
 			if !isVolumeRefused(err) {
 				return err
@@ -80,7 +80,7 @@ func (store *Store) writeRow(
 			}
 		}
 		if isVolumeRefused(err) {
-			store.reservations.dropReservations(id, takenAt)
+			store.reservations.dropReservations(writer.getReservationKey(), takenAt)
 		} else if outageErr := writer.checkOutage(writer.slowNodes); outageErr != nil {
 			return outageErr
 		}
@@ -91,6 +91,10 @@ func (store *Store) writeRow(
 // isVolumeRefused reports whether err rules out a volume, and says nothing about the health of its nodes.
 func isVolumeRefused(err error) bool {
 	return errors.Is(err, shard.ErrSealed) || errors.Is(err, shard.ErrReused)
+}
+
+func (writer *rowWriter) getReservationKey() reservationKey {
+	return reservationKey{writer.tabletID, writer.volumeKind}
 }
 
 // reserveBlocks never selects an unreachable node.
@@ -113,11 +117,11 @@ func (writer *rowWriter) reserveBlocks(ctx context.Context) (*metadata.Volume, s
 func (writer *rowWriter) reserveBlocksAround(ctx context.Context, unreachable, slow []topology.NodeID) (*metadata.Volume, shard.Range, error) {
 	failed := slices.AppendSeq(slices.Clone(unreachable), maps.Keys(writer.failures))
 	if len(slow) > 0 {
-		if volume, blocks, err := writer.reservations.takeBlocks(ctx, writer.tabletID, writer.ChunkBlocks, slices.Concat(failed, slow)); err == nil {
+		if volume, blocks, err := writer.reservations.takeBlocks(ctx, writer.getReservationKey(), writer.ChunkBlocks, slices.Concat(failed, slow)); err == nil {
 			return volume, blocks, nil
 		}
 	}
-	volume, blocks, err := writer.reservations.takeBlocks(ctx, writer.tabletID, writer.ChunkBlocks, failed)
+	volume, blocks, err := writer.reservations.takeBlocks(ctx, writer.getReservationKey(), writer.ChunkBlocks, failed)
 	for _, failure := range writer.failures {
 		if err != nil && errors.Is(failure, errkind.NoSpace) {
 			return nil, blocks, errkind.NoSpace.Errorf("too few storage nodes have free space: %w", failure)
@@ -126,7 +130,7 @@ func (writer *rowWriter) reserveBlocksAround(ctx context.Context, unreachable, s
 	if err != nil && len(writer.failures) > 0 && !writer.hasRetriedFailures {
 		writer.hasRetriedFailures = true
 		clear(writer.failures)
-		return writer.reservations.takeBlocks(ctx, writer.tabletID, writer.ChunkBlocks, unreachable)
+		return writer.reservations.takeBlocks(ctx, writer.getReservationKey(), writer.ChunkBlocks, unreachable)
 	}
 	return volume, blocks, err
 }

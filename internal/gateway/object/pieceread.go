@@ -1,0 +1,76 @@
+package object
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/base/qos"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+	"restripe/internal/storage"
+)
+
+// pieceRead is the bytes [start, end) of a piece's extent.
+type pieceRead struct {
+	metadata.Piece
+	start, end int64
+	data       storage.ExtentData
+}
+
+func (stream *reader) readConcurrently(reads []*pieceRead) error {
+	if len(reads) == 1 {
+		return stream.readPiece(stream.ctx, reads[0])
+	}
+	group, groupCtx := errgroup.WithContext(stream.ctx)
+	for _, read := range reads {
+		group.Go(func() error { return stream.readPiece(groupCtx, read) })
+	}
+	return group.Wait()
+}
+
+// readPiece looks its piece up again after a failure. It tries again if the extent has been moved, whose old copy may be
+// gone, or if the volume's record has changed, whose earlier shards may have been retired.
+func (stream *reader) readPiece(ctx context.Context, read *pieceRead) error {
+	for attempt := 1; ; attempt++ {
+		volume, readErr := stream.getVolumeOfPiece(ctx, stream.tabletID, read.Piece)
+		if readErr == nil {
+			read.VolumeVersion = volume.Version
+			read.data, readErr = stream.readExtent(ctx, read, volume)
+		}
+		if readErr == nil || attempt == maxOpenAttempts {
+			return readErr
+		}
+		fresh, exists, err := stream.lookUpPiece(ctx, read.Piece)
+		if err != nil {
+			// Whether the read can succeed is unknown, so its own error would be too final.
+			return err
+		}
+		hasMoved := fresh.Extent.Volume != read.Extent.Volume || fresh.Extent.Block != read.Extent.Block
+		if !exists || !hasMoved && fresh.VolumeVersion == read.VolumeVersion {
+			return readErr
+		}
+		if hasMoved {
+			stream.hasStalePieces.Store(true)
+		}
+		read.Piece = fresh
+	}
+}
+
+func (stream *reader) readExtent(ctx context.Context, read *pieceRead, volume *metadata.VersionedVolume) (storage.ExtentData, error) {
+	extent := read.Extent
+	return stream.storage.ReadExtent(qos.WithClass(ctx, qos.ClassClient), storage.ExtentRequest{
+		Extent: extent, Start: read.start, End: read.end, DataSlots: volume.Code.DataSlots, Sources: stream.cluster.GetMap().LocateSources(&volume.Volume),
+		ReportCorrupt: func(corrupt shard.ID) { stream.reportDamage(ctx, stream.tabletID, extent, corrupt) },
+	})
+}
+
+// lookUpPiece returns the current piece with the same object bytes as earlier, unless those have been freed.
+func (stream *reader) lookUpPiece(ctx context.Context, earlier metadata.Piece) (fresh metadata.Piece, exists bool, err error) {
+	request := metadata.PieceRequest{Content: stream.address.Content, IsMultipart: stream.isMultipart, Start: earlier.Offset, End: earlier.GetEnd()}
+	pieces, err := callTablet(ctx, stream.Store, metadata.ListPieces, stream.tabletID, request)
+	if err != nil || len(pieces) == 0 || pieces[0].Offset != earlier.Offset || pieces[0].GetEnd() != earlier.GetEnd() {
+		return fresh, false, err
+	}
+	return pieces[0], true, stream.cacheVolumesOfPieces(ctx, pieces)
+}
