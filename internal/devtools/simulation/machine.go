@@ -20,9 +20,10 @@ type MachineModel struct {
 // Counters are totals of one or more machines. They omit the traffic within a machine.
 type Counters struct {
 	// Traffic is what the machines sent, by the class of the connection.
-	Traffic                       [qos.ClassCount]TrafficCounters
-	ProcessorTime, DiskTime       time.Duration
-	DiskOperationCount, SeekCount int64
+	Traffic                             [qos.ClassCount]TrafficCounters
+	ReceivedPacketCount, HandshakeCount int64
+	ProcessorTime, DiskTime             time.Duration
+	DiskOperationCount, SeekCount       int64
 	// BackgroundDiskBytes were read past the page cache, or written and then dropped from it. Clients cause neither.
 	BackgroundDiskBytes int64
 }
@@ -39,6 +40,8 @@ func (counters *Counters) addCounters(other Counters, factor int64) {
 		counters.Traffic[class].ByteCount += factor * traffic.ByteCount
 		counters.Traffic[class].ConnectionCount += factor * traffic.ConnectionCount
 	}
+	counters.ReceivedPacketCount += factor * other.ReceivedPacketCount
+	counters.HandshakeCount += factor * other.HandshakeCount
 	counters.ProcessorTime += time.Duration(factor) * other.ProcessorTime
 	counters.DiskTime += time.Duration(factor) * other.DiskTime
 	counters.DiskOperationCount += factor * other.DiskOperationCount
@@ -123,7 +126,9 @@ func (machine *machine) receivePacket(source *machine, received packet, onDelive
 	}
 	world.scheduleEvent(machine.receiveLink.reserveTime(time.Now(), machine.model.getLinkTime(received)), func() {
 		cost := machine.model.getPacketCost(received)
+		machine.counters.ReceivedPacketCount++
 		if received.isHandshake {
+			machine.counters.HandshakeCount++
 			cost += time.Duration(1000 * machine.model.HandshakeMicroseconds)
 		}
 		world.scheduleEvent(machine.reserveProcessor(time.Now(), cost), onDelivery)

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	sampleInterval = 100 * time.Millisecond
+	sampleInterval   = 100 * time.Millisecond
+	samplesPerSecond = int(time.Second / sampleInterval)
 	// The steady part of background work lies between these fractions of its bytes.
 	steadyStartFraction, steadyEndFraction = 0.1, 0.8
 )
@@ -27,6 +28,7 @@ type Report struct {
 	Baseline, Work Phase
 	Wave           WaveReport
 	Background     BackgroundReport
+	Peaks          PeakReport
 	// These nodes had no fault, but the map showed them as down or lost in some second.
 	FalselyDownNodes, FalselyLostNodes []string
 }
@@ -55,8 +57,8 @@ func newPhase(scenario Scenario, counters Counters, duration time.Duration) Phas
 	return phase
 }
 
-func (phase Phase) writeProgress(output io.Writer, elapsed time.Duration) {
-	line := fmt.Sprintf("%4.0f s: processor %3.0f%%, disk %3.0f%%; MB, packets and new connections:", elapsed.Seconds(), 100*phase.ProcessorFraction, 100*phase.DiskFraction)
+func (phase Phase) writeProgress(output io.Writer, elapsed time.Duration, load PeakReport) {
+	line := fmt.Sprintf("%4.0f s: processor %3.0f%%, disk %3.0f%%; %s; MB, packets and new connections:", elapsed.Seconds(), 100*phase.ProcessorFraction, 100*phase.DiskFraction, load)
 	for class, traffic := range phase.Counters.Traffic {
 		line += fmt.Sprintf(" %s %.1f %d %d;", qos.Class(class), float64(traffic.ByteCount)/1e6, traffic.PacketCount, traffic.ConnectionCount)
 	}
@@ -105,16 +107,18 @@ func (counters Counters) sumBackgroundTraffic() TrafficCounters {
 }
 
 // sampleBackgroundWork runs until ctx ends, and writes a line per second to progress.
-func (c *simulatedCluster) sampleBackgroundWork(ctx context.Context, progress io.Writer) BackgroundReport {
-	first := c.sumStorageCounters()
+func (c *simulatedCluster) sampleBackgroundWork(ctx context.Context, progress io.Writer) (BackgroundReport, PeakReport) {
+	samples := []loadSample{c.takeLoadSample()}
+	first := samples[0].storage
 	printed, diskBytes := first, []int64{0}
 	for clock.Sleep(ctx, sampleInterval) == nil {
-		current := c.sumStorageCounters()
+		samples = append(samples, c.takeLoadSample())
+		current := samples[len(samples)-1].storage
 		diskBytes = append(diskBytes, current.BackgroundDiskBytes-first.BackgroundDiskBytes)
 		if elapsed := time.Duration(len(diskBytes)-1) * sampleInterval; elapsed%time.Second == 0 {
 			change := current
 			change.addCounters(printed, -1)
-			newPhase(c.scenario, change, time.Second).writeProgress(progress, elapsed)
+			newPhase(c.scenario, change, time.Second).writeProgress(progress, elapsed, findPeaks(samples[len(samples)-1-samplesPerSecond:], c.scenario.MachineCount))
 			printed = current
 		}
 	}
@@ -124,7 +128,7 @@ func (c *simulatedCluster) sampleBackgroundWork(ctx context.Context, progress io
 	return BackgroundReport{
 		TrafficCounters: traffic, PacketsPerMiB: divideCounts(traffic.PacketCount<<20, traffic.ByteCount),
 		DiskMBPerSecond: computeSteadyRate(diskBytes) / 1e6 / float64(c.scenario.MachineCount*c.scenario.NodesPerMachine),
-	}
+	}, findPeaks(samples, c.scenario.MachineCount)
 }
 
 // computeSteadyRate returns the growth per second of totals, which has one value per sampleInterval.
@@ -153,6 +157,7 @@ func (report *Report) WriteSummary(output io.Writer) {
 		100*wave.ProgressFraction, wave.Seconds, wave.NetworkRatio, wave.WireRatio, wave.ReadRatio, wave.WriteRatio)
 	fmt.Fprintf(output, "background: %d MiB, %.0f packets per MiB, %d connections, %.1f MB/s per disk\n",
 		background.ByteCount>>20, background.PacketsPerMiB, background.ConnectionCount, background.DiskMBPerSecond)
+	fmt.Fprintf(output, "busiest second: %s\n", report.Peaks)
 	fmt.Fprintf(output, "finished: %t; nodes without a fault: %d down, %d lost; problems: %q\n",
 		report.HasFinished, len(report.FalselyDownNodes), len(report.FalselyLostNodes), report.Problems)
 }

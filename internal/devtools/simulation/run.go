@@ -115,7 +115,7 @@ func (c *simulatedCluster) runWork(ctx context.Context, report *Report, progress
 	}
 	sampleContext, stopSampling := context.WithCancel(ctx)
 	var sampler sync.WaitGroup
-	sampler.Go(func() { report.Background = c.sampleBackgroundWork(sampleContext, progress) })
+	sampler.Go(func() { report.Background, report.Peaks = c.sampleBackgroundWork(sampleContext, progress) })
 	defer sampler.Wait()
 	defer stopSampling()
 	for !report.HasFinished && time.Since(startTime) < convertSeconds(c.scenario.TimeoutSeconds) {
