@@ -40,7 +40,7 @@ func (client *Client) exchangeMessages(
 	call := &outgoingCall{ctx: ctx, key: poolKey{peer, qos.GetClass(ctx)}, method: method}
 	client.callCounts[call.key.class].Add(1)
 	defer client.callCounts[call.key.class].Add(-1)
-	if call.connection, err = client.acquireConnection(ctx, call.key); err != nil {
+	if call.connection, err = client.idle.acquireConnection(ctx, call.key); err != nil {
 		return call.wrapError(errors.Join(ErrNotDelivered, err))
 	}
 	call.connection.frameCounts = getFrameCounts(ctx)
@@ -53,14 +53,18 @@ func (client *Client) exchangeMessages(
 	return call.receiveAnswer(receive)
 }
 
-// acquireConnection paces the handshakes of a capped class.
-func (client *Client) acquireConnection(ctx context.Context, key poolKey) (*connection, error) {
-	if limiter := client.meter.classes[key.class].sent.getLimiter(); limiter != nil && !client.idle.hasIdleConnection(key) {
-		if err := limiter.waitForDial(ctx, func() bool { return client.idle.hasIdleConnection(key) }); err != nil {
-			return nil, err
-		}
+// paceHandshake delays a call of a capped class that has no idle connection. That wait says nothing about the peer, so
+// it precedes the health table's watch of the call, whose probe would need a handshake too.
+func (client *Client) paceHandshake(ctx context.Context, peer topology.Peer, method string) error {
+	key := poolKey{peer, qos.GetClass(ctx)}
+	limiter := client.meter.classes[key.class].sent.getLimiter()
+	if limiter == nil || client.idle.hasIdleConnection(key) {
+		return nil
 	}
-	return client.idle.acquireConnection(ctx, key)
+	if err := limiter.waitForDial(ctx, func() bool { return client.idle.hasIdleConnection(key) }); err != nil {
+		return (&outgoingCall{ctx: ctx, key: key, method: method}).wrapError(errors.Join(ErrNotDelivered, err))
+	}
+	return nil
 }
 
 func (call *outgoingCall) interruptCall() {

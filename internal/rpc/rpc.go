@@ -61,6 +61,9 @@ func (method Method[Request, Response]) Call(ctx context.Context, client *Client
 func (method Method[Request, Response]) CallStream(
 	ctx context.Context, client *Client, peer topology.Peer, request Request, payload io.Reader, receive func(Response, io.Reader) error,
 ) (Response, error) {
+	if err := client.paceHandshake(ctx, peer, string(method)); err != nil {
+		return *new(Response), err
+	}
 	call := client.Health.StartCall(ctx, peer)
 	response, err := method.exchangeMessages(withFrameCount(ctx, &call.FrameCount), client, peer, request, payload, receive)
 	call.Finish(classifyOutcome(ctx, err))
