@@ -24,7 +24,7 @@ const (
 	// Without a delay the share rises by increaseStep times its square root, so that the steps also suit a machine that
 	// carries only a small part of the cap.
 	increaseStep = 0.05
-	// initialLinkShare doubles after each interval of the slow start.
+	// A class starts at initialLinkShare of its cap, which doubles after each interval of its slow start.
 	initialLinkShare = 1.0 / 16
 	// repairFactor makes repair back off later than conversion.
 	repairFactor = 2
@@ -65,43 +65,59 @@ type Link interface {
 	GetQueueingDelay() time.Duration
 }
 
-// pacer is an AIMD controller with slow start.
+// pacer is an AIMD controller. Each class has a slow start, so that one that joins another does not begin at its cap.
 type pacer struct {
 	// share is from overloadLimit.minShare to 1.
 	share float64
-	// slowStartShare limits the link's share too. It stays at initialLinkShare while no build uses the link.
-	slowStartShare float64
+	// slowStartShares limit the link's share too. Each stays at its initial value while its class does not use the link.
+	slowStartShares [qos.ClassCount]float64
 }
 
-func newPacer() pacer { return pacer{share: 1, slowStartShare: initialLinkShare} }
+func newPacer() pacer {
+	created := pacer{share: 1}
+	for _, class := range qos.ThrottledClasses {
+		created.slowStartShares[class] = initialLinkShare / getRateFactor(class)
+	}
+	return created
+}
+
+// getRateFactor returns the part of its cap that class gets per share.
+func getRateFactor(class qos.Class) float64 {
+	if class == qos.ClassRepair {
+		return repairFactor
+	}
+	return 1
+}
 
 // measurement describes one controlInterval.
 type measurement struct {
 	// delay is the largest of the scheduling delays and the link's queueing delay.
-	delay                    time.Duration
-	hasClients, isLinkActive bool
+	delay        time.Duration
+	hasClients   bool
+	isLinkActive [qos.ClassCount]bool
 }
 
 func (pacer *pacer) addMeasurement(measured measurement) {
+	// A delay lowers the share from what the class that started last has used, so that it slows that class at once.
 	share := pacer.share
-	if measured.isLinkActive {
-		share = min(share, pacer.slowStartShare)
+	for _, class := range qos.ThrottledClasses {
+		if measured.isLinkActive[class] {
+			share = min(share, pacer.slowStartShares[class])
+			pacer.slowStartShares[class] = min(1, 2*pacer.slowStartShares[class])
+		} else {
+			pacer.slowStartShares[class] = initialLinkShare / getRateFactor(class)
+		}
 	}
 	maxShare := overloadLimit.getMaxShare(share, measured.delay)
 	if measured.hasClients {
 		maxShare = min(maxShare, clientLimit.getMaxShare(share, measured.delay))
 	}
 	pacer.share = min(maxShare, pacer.share+increaseStep*math.Sqrt(pacer.share))
-	if measured.isLinkActive {
-		pacer.slowStartShare = min(1, 2*pacer.slowStartShare)
-	} else {
-		pacer.slowStartShare = initialLinkShare
-	}
 }
 
-// getRate returns the pace of a class whose cap is capRate, or 0 if it needs none.
-func (pacer *pacer) getRate(capRate int64, factor float64) int64 {
-	rate := max(minRate, int64(factor*min(pacer.share, pacer.slowStartShare)*float64(capRate)))
+// getRate returns the pace of class, whose cap is capRate, or 0 if it needs none.
+func (pacer *pacer) getRate(class qos.Class, capRate int64) int64 {
+	rate := max(minRate, int64(getRateFactor(class)*min(pacer.share, pacer.slowStartShares[class])*float64(capRate)))
 	if rate >= capRate {
 		return 0
 	}
@@ -109,10 +125,15 @@ func (pacer *pacer) getRate(capRate int64, factor float64) int64 {
 }
 
 func (scheduler *Scheduler) applyRatesLocked() {
-	if scheduler.link != nil {
-		scheduler.link.SetRate(qos.ClassConversion, scheduler.pacer.getRate(scheduler.caps.Conversion, 1))
-		scheduler.link.SetRate(qos.ClassPacking, scheduler.pacer.getRate(scheduler.caps.Conversion, 1))
-		scheduler.link.SetRate(qos.ClassRepair, scheduler.pacer.getRate(scheduler.caps.Repair, repairFactor))
+	if scheduler.link == nil {
+		return
+	}
+	for _, class := range qos.ThrottledClasses {
+		capRate := scheduler.caps.Conversion
+		if class == qos.ClassRepair {
+			capRate = scheduler.caps.Repair
+		}
+		scheduler.link.SetRate(class, scheduler.pacer.getRate(class, capRate))
 	}
 }
 
@@ -131,7 +152,7 @@ func (scheduler *Scheduler) RunPacer(ctx context.Context, link Link) {
 // waitForActivity returns once ctx has ended, or background work uses the disk or the link. The link alone counts,
 // because a builder or a target may receive megabytes before it first uses its disk.
 func (scheduler *Scheduler) waitForActivity(ctx context.Context, link Link) {
-	for idleByteCount := countBuildBytes(link); countBuildBytes(link) == idleByteCount; {
+	for idleByteCounts := countBuildBytes(link); countBuildBytes(link) == idleByteCounts; {
 		select {
 		case <-ctx.Done():
 			return
@@ -143,14 +164,18 @@ func (scheduler *Scheduler) waitForActivity(ctx context.Context, link Link) {
 }
 
 func (scheduler *Scheduler) paceUntilIdle(ctx context.Context, link Link) {
-	var linkActiveAt time.Time
+	var linkActiveAt [qos.ClassCount]time.Time
 	var summary paceSummary
 	for activeAt := time.Now(); ctx.Err() == nil && time.Since(activeAt) < idleTimeout; {
 		initialLinkBytes := countBuildBytes(link)
 		schedulingDelay := measureSchedulingDelay()
 		queueingDelay := link.GetQueueingDelay()
-		if countBuildBytes(link) != initialLinkBytes {
-			activeAt, linkActiveAt = time.Now(), time.Now()
+		measured := measurement{delay: max(schedulingDelay, queueingDelay)}
+		for class, byteCount := range countBuildBytes(link) {
+			if byteCount != initialLinkBytes[class] {
+				activeAt, linkActiveAt[class] = time.Now(), time.Now()
+			}
+			measured.isLinkActive[class] = time.Since(linkActiveAt[class]) < idleTimeout
 		}
 		select {
 		case <-scheduler.activity:
@@ -158,9 +183,8 @@ func (scheduler *Scheduler) paceUntilIdle(ctx context.Context, link Link) {
 		default:
 		}
 		scheduler.mutex.Lock()
-		scheduler.pacer.addMeasurement(measurement{
-			delay: max(schedulingDelay, queueingDelay), hasClients: scheduler.disk.hasRecentClient(), isLinkActive: time.Since(linkActiveAt) < idleTimeout,
-		})
+		measured.hasClients = scheduler.disk.hasRecentClient()
+		scheduler.pacer.addMeasurement(measured)
 		scheduler.applyRatesLocked()
 		scheduler.mutex.Unlock()
 		summary.addInterval(scheduler.GetShare(), schedulingDelay, queueingDelay)
@@ -189,12 +213,12 @@ func (summary *paceSummary) addInterval(share float64, schedulingDelay, queueing
 	*summary = paceSummary{}
 }
 
-func countBuildBytes(link Link) (byteCount int64) {
+func countBuildBytes(link Link) (byteCounts [qos.ClassCount]int64) {
 	for _, class := range qos.ThrottledClasses {
 		sent, received := link.GetByteCounts(class)
-		byteCount += sent + received
+		byteCounts[class] = sent + received
 	}
-	return byteCount
+	return byteCounts
 }
 
 // measureSchedulingDelay returns, after controlInterval, the longest time that a goroutine had to wait for a processor.

@@ -208,3 +208,16 @@ func TestBusyProcessorLowersTheShareWithoutALinkDelay(t *testing.T) {
 		return capped.RunOperation(ctx, func() error { return nil }) == nil && capped.GetShare() < 0.5
 	}, time.Minute, tickInterval)
 }
+
+// The machine carries a split at its cap, and a third of a repair beside it.
+func TestRepairBesideASplitStartsSlowly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		machine := &simulatedMachine{bytesPerSecond: 250e6, hasClients: true}
+		machine.startNodes(t, 1)
+		machine.runBuilds(time.Minute, qos.ClassConversion)
+		result := machine.runBuilds(10*time.Second, qos.ClassConversion, qos.ClassRepair)
+		t.Logf("%+v", result)
+		require.Less(t, result.maxDelay, 200*time.Millisecond)
+		require.Greater(t, result.bytesPerSecond[qos.ClassRepair], 0.6*machine.bytesPerSecond)
+	})
+}
