@@ -37,7 +37,8 @@ func CombineHealth(a, b Health) Health {
 	return Health{max(a.Condition, b.Condition), min(a.FaultTolerance, b.FaultTolerance)}
 }
 
-// GetRowHealth returns the health of the row of extent in volume.
+// GetRowHealth returns the health of the row of extent in volume. A packed member needs only its own chunks, so it
+// can be readable in a row that is not.
 func (current *Map) GetRowHealth(volume *metadata.Volume, extent metadata.Extent) Health {
 	usedSlots := extent.GetShape(volume.Code.DataSlots).UsedSlots
 	var healthy, reachable []erasure.Shard
@@ -55,11 +56,26 @@ func (current *Map) GetRowHealth(volume *metadata.Volume, extent metadata.Extent
 		return Health{Healthy, tolerance}
 	case tolerance >= 0:
 		return Health{Degraded, tolerance}
-	case erasure.GetFaultTolerance(reachable, usedSlots) >= 0:
+	case isMemberDecodable(healthy, extent):
+		return Health{Degraded, 0}
+	case erasure.GetFaultTolerance(reachable, usedSlots) >= 0 || isMemberDecodable(reachable, extent):
 		return Health{Unverified, tolerance}
 	default:
 		return Health{Unreadable, tolerance}
 	}
+}
+
+// isMemberDecodable reports whether extent is a packed member whose chunks follow from available.
+func isMemberDecodable(available []erasure.Shard, extent metadata.Extent) bool {
+	if !extent.IsPacked() || len(available) == 0 {
+		return false
+	}
+	request, chunkSize := erasure.Request{Sources: available, UsedSlots: extent.Shape.UsedSlots}, extent.Shape.GetChunkSize()
+	for slot := extent.Offset / chunkSize; slot*chunkSize < extent.Offset+extent.Length; slot++ {
+		request.Targets = append(request.Targets, erasure.Shard{Role: erasure.NewDataRole(int(slot)), Node: available[0].Node})
+	}
+	_, err := erasure.NewPlan(request)
+	return err == nil
 }
 
 // DescribeShard returns "healthy", or the reason why a shard is not.

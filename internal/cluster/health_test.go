@@ -1,0 +1,39 @@
+package cluster
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+)
+
+func TestPackedMemberIsReadableIfItsOwnChunksAre(t *testing.T) {
+	code, profile := metadata.NewDefaultSettings().Code, erasure.Profile{DataCount: 6, ParityCount: 3}
+	volume, current := &metadata.Volume{Code: code, Profile: profile}, &Map{Nodes: map[topology.NodeID]Node{}}
+	// The first stripe has lost 4 chunks, and the second 1.
+	for _, role := range code.ListRoles(profile) {
+		slot, node := code.GetSlot(role), Node{State: NodeUp}
+		if slices.Contains([]int{1, 2, 3, 4, 8}, slot) {
+			node.State = NodeLost
+		}
+		current.Nodes[topology.NodeID(slot+1)] = node
+		volume.Shards = append(volume.Shards, metadata.Shard{Role: role, Node: topology.NodeID(slot + 1)})
+	}
+	shape := shard.RowShape{ChunkBlocks: 1, UsedSlots: 12}
+	for offset, expected := range map[int64]Health{
+		100:                    {Degraded, 0},
+		shard.BlockSize - 10:   {Degraded, 0},
+		shard.BlockSize - 9:    {Unreadable, -1},
+		5*shard.BlockSize - 1:  {Unreadable, -1},
+		5 * shard.BlockSize:    {Degraded, 0},
+		8*shard.BlockSize + 10: {Degraded, 0},
+	} {
+		require.Equal(t, expected, current.GetRowHealth(volume, metadata.Extent{Shape: shape, Offset: offset, Length: 10}), "offset %d", offset)
+	}
+	require.Equal(t, Health{Unreadable, -1}, current.GetRowHealth(volume, metadata.Extent{Shape: shape, Length: shape.GetCapacity()}))
+}
