@@ -111,6 +111,12 @@ func (client *Client) ListShards(ctx context.Context, peer topology.Peer, tablet
 	return listMethod.Call(ctx, client.rpc, peer, listRequest{TabletID: tabletID, RootLineage: getRootLineage(ctx)})
 }
 
+// EraseJournal removes the copies of earlier writes from a node's journal. It changes no shard, so it needs no lineage.
+func (client *Client) EraseJournal(ctx context.Context, peer topology.Peer) error {
+	_, err := eraseMethod.Call(ctx, client.rpc, peer, struct{}{})
+	return err
+}
+
 // SignRanges verifies blocks of a shard on its node and returns their linear signature. A checksum
 // failure has kind errkind.Corrupt.
 func (client *Client) SignRanges(ctx context.Context, location Location, ranges shard.Ranges, seed uint64) (shard.Buffer, error) {

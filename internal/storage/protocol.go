@@ -35,6 +35,7 @@ const (
 	punchMethod   rpc.Method[punchRequest, struct{}]         = "storage.Punch"
 	deleteMethod  rpc.Method[deleteRequest, struct{}]        = "storage.Delete"
 	listMethod    rpc.Method[listRequest, []shard.ID]        = "storage.List"
+	eraseMethod   rpc.Method[struct{}, struct{}]             = "storage.EraseJournal"
 )
 
 // shardTerm is a multiple of a shard on the node that receives the request.

@@ -65,6 +65,7 @@ func RegisterService(server *rpc.Server, client *rpc.Client, self topology.NodeI
 	punchMethod.Handle(server, limitConcurrency(service, service.punchRanges))
 	deleteMethod.Handle(server, limitConcurrency(service, service.deleteShard))
 	listMethod.Handle(server, limitConcurrency(service, service.listShards))
+	eraseMethod.Handle(server, limitConcurrency(service, func(context.Context, struct{}) (struct{}, error) { return struct{}{}, service.store.EraseJournal() }))
 	return service
 }
 

@@ -57,8 +57,8 @@ type SweepResult struct {
 // SweepResults holds the result of each node.
 type SweepResults map[topology.NodeID]SweepResult
 
-// SweepNodes deletes the shard files that no record lists. It lists each node once, and calls each tablet that has
-// files on them once. It returns an error only if a tablet does not answer.
+// SweepNodes deletes the shard files that no record lists, and erases the journals. It lists each node once, and calls
+// each tablet that has files on them once. It returns an error only if a tablet does not answer.
 func SweepNodes(ctx context.Context, client *cluster.Client, request SweepRequest) (SweepResults, error) {
 	if _, err := client.SyncMapToVersion(ctx, request.MapVersion); err != nil {
 		return nil, err
@@ -74,13 +74,14 @@ func SweepNodes(ctx context.Context, client *cluster.Client, request SweepReques
 		listings[peer.ID], results[peer.ID] = shards, newSweepResult(0, err)
 	})
 	isOrphan, err := findOrphans(ctx, client, request.RootLineage, slices.Concat(slices.Collect(maps.Values(listings))...))
-	runOnNodes(ctx, client, request.Nodes, func(ctx context.Context, peer topology.Peer) {
-		if orphans := slices.DeleteFunc(listings[peer.ID], func(id shard.ID) bool { return !isOrphan[id] }); len(orphans) > 0 {
-			deleted, err := deleteOrphans(ctx, storageClient, peer, orphans)
-			mutex.Lock()
-			defer mutex.Unlock()
-			results[peer.ID] = newSweepResult(len(deleted), err)
-		}
+	listed := slices.DeleteFunc(slices.Clone(request.Nodes), func(peer topology.Peer) bool { return results[peer.ID].Failure != "" })
+	runOnNodes(ctx, client, listed, func(ctx context.Context, peer topology.Peer) {
+		orphans := slices.DeleteFunc(listings[peer.ID], func(id shard.ID) bool { return !isOrphan[id] })
+		deleted, err := deleteOrphans(ctx, storageClient, peer, orphans)
+		err = cmp.Or(err, storageClient.EraseJournal(ctx, peer))
+		mutex.Lock()
+		defer mutex.Unlock()
+		results[peer.ID] = newSweepResult(len(deleted), err)
 	})
 	return results, err
 }

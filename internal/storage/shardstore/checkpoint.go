@@ -97,9 +97,41 @@ func (journal *journal) runCheckpoint(includesActive bool) (failures shardErrors
 	journal.appendMutex.Unlock()
 	failures = shardErrors{}
 	for _, segment := range closed {
-		err = errors.Join(err, journal.emptySegment(segment, failures))
+		if emptyErr := journal.emptySegment(segment, failures); emptyErr != nil {
+			err = errors.Join(err, emptyErr)
+		} else {
+			journal.reopenSegment(segment)
+		}
 	}
 	return failures, journal.store.health.observeError(err)
+}
+
+// EraseJournal removes the bytes of all earlier writes from the journal, once they are durable in their shard files.
+// A checkpoint only invalidates them, so without this call a deleted object could stay in a journal file for ever.
+func (store *Store) EraseJournal() error {
+	journal := store.journal
+	if journal == nil {
+		return nil
+	}
+	journal.checkpointMutex.Lock()
+	defer journal.checkpointMutex.Unlock()
+	var err error
+	// The other segment takes the writes meanwhile.
+	for _, segment := range journal.segments {
+		err = errors.Join(err, journal.eraseSegment(segment))
+	}
+	return wrapError("erase the journal of", store.path, store.health.observeError(err))
+}
+
+func (journal *journal) eraseSegment(segment *journalSegment) error {
+	journal.appendMutex.Lock()
+	segment.isClosed = true
+	journal.appendMutex.Unlock()
+	if err := journal.emptySegment(segment, shardErrors{}); err != nil {
+		return err
+	}
+	defer journal.reopenSegment(segment)
+	return segment.punchBatches()
 }
 
 func (journal *journal) emptySegment(segment *journalSegment, failures shardErrors) error {
@@ -115,18 +147,20 @@ func (journal *journal) emptySegment(segment *journalSegment, failures shardErro
 	if err := journal.replayShards(segment, stale, failures); err != nil {
 		return err
 	}
-	if len(segment.shards) > 0 {
-		if err := segment.resetFile(journal.directory); err != nil {
-			return err
-		}
+	if len(segment.shards) == 0 {
+		return nil
 	}
+	return segment.resetFile(journal.directory)
+}
+
+// reopenSegment follows a successful emptySegment.
+func (journal *journal) reopenSegment(segment *journalSegment) {
 	journal.appendMutex.Lock()
 	defer journal.appendMutex.Unlock()
 	journal.mutex.Lock()
 	defer journal.mutex.Unlock()
 	clear(segment.shards)
 	segment.isClosed = false
-	return nil
 }
 
 func (journal *journal) loadSegment(segment *journalSegment) error {

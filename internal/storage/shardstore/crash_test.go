@@ -22,6 +22,7 @@ const (
 	stepWrite stepKind = iota
 	stepPunch
 	stepDelete
+	stepEraseJournal
 )
 
 type scriptStep struct {
@@ -66,6 +67,8 @@ func runCrashScript(options shardstore.Options, script []scriptStep) map[shard.I
 			err = store.Punch(clientContext, step.id, step.ranges)
 		case stepDelete:
 			err = store.Delete(step.id)
+		case stepEraseJournal:
+			err = store.EraseJournal()
 		}
 		if hasCrashed && err != nil {
 			continue

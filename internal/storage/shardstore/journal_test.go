@@ -43,6 +43,7 @@ var journalScript = []scriptStep{
 	{stepWrite, dataID, shard.NewRanges(30, 1)},
 	{stepDelete, dataID, shard.NewRanges(0, blocksPerSegment)},
 	{stepWrite, dataID, shard.NewRanges(50, 2)},
+	{stepEraseJournal, dataID, nil},
 	{stepWrite, parityID, shard.NewRanges(300, 1)},
 	{stepPunch, parityID, shard.NewRanges(254, 2)},
 }
@@ -143,4 +144,22 @@ func TestOpenRefusesUnknownJournalFormat(t *testing.T) {
 	_, err = shardstore.Open(newJournalOptions(fileSystem))
 	requireKind(t, errkind.Invalid, err)
 	require.ErrorContains(t, err, "journal-0.v2")
+}
+
+func TestErasedJournalKeepsOnlyHeadersAndLosesNoWrite(t *testing.T) {
+	const blockCount = 8
+	fileSystem := memfs.New()
+	store := openStore(t, newJournalOptions(fileSystem))
+	require.NoError(t, store.EraseJournal())
+	for blockIndex := range int64(blockCount) {
+		require.NoError(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(blockIndex, 1)))
+	}
+	require.NoError(t, store.EraseJournal())
+	for _, name := range []string{"journal-0.v1", "journal-1.v1"} {
+		require.Equal(t, memfs.FileState{AllocatedBytes: shard.BlockSize, DurableBytes: shard.BlockSize}, fileSystem.ListFileStates()[name])
+	}
+	require.NoError(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(blockCount, 1)))
+	fileSystem.Crash()
+	store = openStore(t, newJournalOptions(fileSystem))
+	require.NoError(t, readBlocks(scrubContext, store, dataID, shard.NewRanges(0, blockCount+1)))
 }

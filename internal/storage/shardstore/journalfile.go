@@ -65,7 +65,8 @@ type journalFile struct {
 	name        string
 	// salt seeds the checksums, so a new salt invalidates all batches.
 	salt uint64
-	// endOffset is the offset of the next batch, and 0 while the file has no header.
+	// endOffset is the offset of the next batch, and 0 while the file has no header. A batch that ends beyond
+	// sizeBytes allocates blocks.
 	endOffset, sizeBytes int64
 }
 
@@ -180,4 +181,20 @@ func (file *journalFile) resetFile(directory Directory) (err error) {
 		file.salt, file.endOffset = salt, journalHeaderSize
 	}
 	return err
+}
+
+// punchBatches durably frees all but the header of a file that has no valid batch.
+func (file *journalFile) punchBatches() error {
+	if file.File == nil {
+		return nil
+	}
+	info, err := file.GetInfo()
+	if err != nil || info.SizeBytes <= journalHeaderSize {
+		return err
+	}
+	if err := file.PunchHole(journalHeaderSize, roundUpToPage(info.SizeBytes)-journalHeaderSize); err != nil {
+		return err
+	}
+	file.sizeBytes = journalHeaderSize
+	return file.Sync()
 }
