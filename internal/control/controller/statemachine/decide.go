@@ -182,8 +182,9 @@ func filterShards(shards []metadata.Shard, isSelected func(metadata.Shard) bool)
 
 func (d *decision) decideSeal() Step {
 	exhaustedAt := d.Allocation.ExhaustedAt
-	needsSeal := slices.ContainsFunc(d.Shards, d.isUnhealthy) || slices.ContainsFunc(d.Shards, d.isOutOfService) ||
-		!exhaustedAt.IsZero() && d.Now.Sub(exhaustedAt) > exhaustedSealDelay ||
+	// A move can take longer than the delay, so a packed volume is sealed when the moves into it have ended.
+	isExhausted := d.Kind != metadata.PackedVolume && !exhaustedAt.IsZero() && d.Now.Sub(exhaustedAt) > exhaustedSealDelay
+	needsSeal := slices.ContainsFunc(d.Shards, d.isUnhealthy) || slices.ContainsFunc(d.Shards, d.isOutOfService) || isExhausted ||
 		d.CreationCollectionEpoch < d.Map.CollectionEpoch ||
 		d.isScrubDue()
 	isConversion := false
