@@ -19,9 +19,15 @@ const inputCacheBytes = 24 << 20
 // most inputs wait at their source. A block of a shard is written once, so an entry cannot become stale.
 type inputCache struct {
 	mutex   sync.Mutex
-	buffers map[string]shard.Buffer
-	// byteCount is the size of buffers, and at most inputCacheBytes.
+	entries map[string]*cachedInput
+	// byteCount is the size of the buffers of entries, and at most inputCacheBytes.
 	byteCount int
+}
+
+// cachedInput is in its cache until it is taken, or until expiry fires.
+type cachedInput struct {
+	buffer shard.Buffer
+	expiry *time.Timer
 }
 
 func newInputKey(terms []shardTerm, ranges shard.Ranges) string {
@@ -33,30 +39,47 @@ func (cache *inputCache) addInput(terms []shardTerm, ranges shard.Ranges, buffer
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	key := newInputKey(terms, ranges)
-	if cache.buffers[key] != nil || cache.byteCount+len(buffer) > inputCacheBytes {
+	if cache.entries[key] != nil || cache.byteCount+len(buffer) > inputCacheBytes {
 		return false
 	}
-	if cache.buffers == nil {
-		cache.buffers = map[string]shard.Buffer{}
+	if cache.entries == nil {
+		cache.entries = map[string]*cachedInput{}
 	}
-	cache.buffers[key] = buffer
+	entry := &cachedInput{buffer: buffer}
+	entry.expiry = time.AfterFunc(build.RetentionDuration, func() { cache.expireInput(key, entry) })
+	cache.entries[key] = entry
 	cache.byteCount += len(buffer)
-	time.AfterFunc(build.RetentionDuration, func() { shard.ReleaseBuffers(cache.takeInput(terms, ranges)) })
 	return true
+}
+
+// expireInput does nothing if entry was taken after its timer had fired.
+func (cache *inputCache) expireInput(key string, entry *cachedInput) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.entries[key] == entry {
+		shard.ReleaseBuffers(cache.removeInputLocked(key))
+	}
 }
 
 // takeInput passes the ownership of an input to the caller, or returns nil.
 func (cache *inputCache) takeInput(terms []shardTerm, ranges shard.Ranges) shard.Buffer {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if len(cache.buffers) == 0 {
+	if len(cache.entries) == 0 {
 		return nil
 	}
-	key := newInputKey(terms, ranges)
-	buffer := cache.buffers[key]
-	delete(cache.buffers, key)
-	cache.byteCount -= len(buffer)
-	return buffer
+	return cache.removeInputLocked(newInputKey(terms, ranges))
+}
+
+func (cache *inputCache) removeInputLocked(key string) shard.Buffer {
+	entry := cache.entries[key]
+	if entry == nil {
+		return nil
+	}
+	entry.expiry.Stop()
+	delete(cache.entries, key)
+	cache.byteCount -= len(entry.buffer)
+	return entry.buffer
 }
 
 // cacheInputs requires that all fetches have ended.
