@@ -119,8 +119,10 @@ func TestSplitStaysWithinBoundThroughDeletesAndALeaderKill(t *testing.T) {
 	require.NoError(t, control.KillNodes(leader))
 	require.NoError(t, control.StartNodes(t.Context(), leader))
 	report := cluster.convertAndWait("6+3")
-	// The reported minimum lacks the rows that were built and then freed without a recorded progress, so this one counts all objects.
 	minReadBytes := (sumSizes(kept) + sumSizes(deleted)) / 2
 	assertInRange(t, "disk_read_bytes", report.Measured.DiskReadBytes, minReadBytes/2, int64(costBoundFactor*float64(minReadBytes)))
+	// The reported minimum includes the rows that were built and then freed, although no leader had recorded that progress.
+	assertInRange(t, "the minimum of disk_read_bytes", report.Minimum.DiskReadBytes, sumSizes(kept)/2, minReadBytes)
+	t.Logf("the split read %.3f times the reported minimum", float64(report.Measured.DiskReadBytes)/float64(report.Minimum.DiskReadBytes))
 	cluster.verifyObjects(kept)
 }

@@ -20,7 +20,7 @@ import (
 const (
 	pollJobMethod    rpc.Method[pollJobRequest, build.Status]    = "storage.PollJob"
 	shortenJobMethod rpc.Method[shortenJobRequest, build.Status] = "storage.ShortenJob"
-	listJobsMethod   rpc.Method[build.Key, []build.Status]       = "storage.ListJobs"
+	listJobsMethod   rpc.Method[build.Key, []build.ListedJob]    = "storage.ListJobs"
 	// deriveMethod builds rows that a target derives from its own shards, so that they cost no bytes of the build's class.
 	deriveMethod rpc.Method[batchRequest, build.Report] = "storage.Derive"
 )
@@ -69,7 +69,9 @@ func (service *Service) registerJobs(server *rpc.Server) {
 	shortenJobMethod.Handle(server, func(_ context.Context, request shortenJobRequest) (build.Status, error) {
 		return service.jobs.ShortenJob(request.ID, request.Command)
 	})
-	listJobsMethod.Handle(server, func(_ context.Context, key build.Key) ([]build.Status, error) { return service.jobs.ListJobs(key), nil })
+	listJobsMethod.Handle(server, func(_ context.Context, key build.Key) ([]build.ListedJob, error) {
+		return service.jobs.ListJobs(key), nil
+	})
 	deriveMethod.Handle(server, service.deriveBatch)
 }
 
@@ -142,6 +144,6 @@ func (nodes jobNodes) ShortenJob(ctx context.Context, node topology.NodeID, id b
 	return callJobNode(ctx, nodes, node, shortenJobMethod, shortenJobRequest{id, command})
 }
 
-func (nodes jobNodes) ListJobs(ctx context.Context, node topology.NodeID, key build.Key) ([]build.Status, error) {
+func (nodes jobNodes) ListJobs(ctx context.Context, node topology.NodeID, key build.Key) ([]build.ListedJob, error) {
 	return callJobNode(ctx, nodes, node, listJobsMethod, key)
 }

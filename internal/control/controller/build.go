@@ -65,8 +65,8 @@ func (runner *stepRunner) buildShards(termCtx, ctx context.Context) stepResult {
 	if err != nil {
 		return stepResult{err: err}
 	}
-	// The step of a paused conversion only collects jobs, and must not wait for a target.
-	if len(runner.step.Shards) > 0 {
+	// A collection must not wait for a target, and needs no builders.
+	if !isCollection(runner.step) {
 		if failedNode, err := runner.reserveSpace(ctx, runner.state, runner.environment.Map); err != nil {
 			return runner.failBuild(new(runner.state.CloneVolume()), failedNode, err)
 		}
@@ -76,7 +76,7 @@ func (runner *stepRunner) buildShards(termCtx, ctx context.Context) stepResult {
 		return stepResult{err: err}
 	}
 	current := &volumeBuild{stepRunner: runner, rows: live.Rows, span: shard.Range{Count: live.EndBlock}}
-	if err := current.updateLayout(); err != nil {
+	if err := current.updateLayout(); err != nil && !isCollection(runner.step) {
 		return stepResult{err: err}
 	}
 	current.driver = build.NewDriver(termCtx, runner.storage.NewJobNodes(func() storage.BuildLayout { return *current.layout.Load() }), current.newPlan())
@@ -136,7 +136,11 @@ func (current *volumeBuild) runJobs(termCtx, ctx context.Context) error {
 	decisionTicks, recordTicks, leaseTicks := time.Tick(decisionInterval), time.Tick(recordInterval), time.Tick(leaseInterval)
 	_, mapChanged := current.cluster.WatchMap()
 	for outcome := current.decideAgain(); outcome != cancelJobs; {
-		if outcome == leaveJobs || current.driver.IsFinished() {
+		if outcome == leaveJobs {
+			return nil
+		}
+		if current.driver.IsFinished() {
+			current.recordStoppedBuild()
 			return nil
 		}
 		select {
@@ -164,6 +168,7 @@ func (current *volumeBuild) runJobs(termCtx, ctx context.Context) error {
 		return err
 	}
 	current.driver.CancelJobs()
+	current.recordStoppedBuild()
 	return nil
 }
 
@@ -177,19 +182,19 @@ const (
 	cancelJobs
 )
 
-// decideAgain gives the driver the policy for the current map. Unless the operation ends, it lets the running batches
-// finish, because their bytes would move twice. A punch waits for them, so that they meet no holes.
+// decideAgain gives the driver the policy for the current map. Unless the operation is aborted, it lets the running batches
+// finish, because their bytes would move twice, or count for no row.
 func (current *volumeBuild) decideAgain() jobOutcome {
 	current.environment = current.getEnvironment(current.cluster.GetMap())
 	step := statemachine.Decide(current.state, current.environment)
-	switch step.Action {
-	case statemachine.Abort, statemachine.Delete:
+	switch {
+	case step.Action == statemachine.Abort:
 		return cancelJobs
-	case statemachine.Audit:
+	case step.Action != statemachine.Build && !requiresStoppedJobs(&current.state, step):
 		return leaveJobs
 	}
 	policy := build.Policy{GetPriority: current.newPriorityFunc()}
-	if step.Action == statemachine.Build && len(current.step.Shards) > 0 && !current.mustYield(step) && current.updateLayout() == nil {
+	if step.Action == statemachine.Build && !isCollection(current.step) && !current.mustYield(step) && current.updateLayout() == nil {
 		policy.Builders = current.builders
 	}
 	var downNodes []topology.NodeID
@@ -198,7 +203,7 @@ func (current *volumeBuild) decideAgain() jobOutcome {
 			downNodes = append(downNodes, entry.Node)
 		}
 	}
-	if step.Action != statemachine.Wait || len(current.step.Shards) == 0 {
+	if step.Action != statemachine.Wait || isCollection(current.step) {
 		policy.DownNodes = downNodes
 	}
 	current.driver.SetPolicy(policy)
@@ -248,9 +253,9 @@ func (current *volumeBuild) getProgress() metadata.BuildProgress {
 		Spans: built.SubtractRanges(current.state.Operation.ListBuiltSpans()), Rows: shard.RowSet{},
 		IsComplete: len(shard.Ranges{}.AppendRange(current.span).SubtractRanges(built)) == 0,
 	}
-	for _, span := range progress.Spans {
-		for usedSlots, ranges := range current.rows.SelectSpan(span) {
-			progress.Rows[usedSlots] = append(progress.Rows[usedSlots], ranges...)
+	for usedSlots, ranges := range current.driver.GetBuiltRows() {
+		if unrecorded := ranges.IntersectRanges(progress.Spans); len(unrecorded) > 0 {
+			progress.Rows[usedSlots] = unrecorded
 		}
 	}
 	return progress

@@ -1,43 +1,67 @@
 package controller
 
 import (
-	"context"
-	"sync"
-
-	"restripe/internal/base/qos"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/metadata"
 )
 
-// collectPausedJobsLocked runs one Build step per pause for each volume that is half converted. Such a step submits
-// nothing. It stops the jobs that an earlier leader has left, and commits their progress, which a node keeps only for a time.
-func (c *controller) collectPausedJobsLocked(ctx context.Context, index *volumeIndex, workers *sync.WaitGroup) {
-	if index.environment.Map.Wave.State != cluster.WavePaused {
-		clear(c.collectedVolumes)
-		return
-	}
-	for _, entry := range index.entries {
-		id, operation := entry.state.ID, entry.state.Operation
-		isHalfConverted := operation != nil && operation.Class == qos.ClassConversion && !operation.IsBuilt
-		if !isHalfConverted || entry.step.Action != statemachine.Wait || c.collectedVolumes[id] || c.workers[id] != nil {
-			continue
-		}
-		started := &worker{workerPool: workerPool{class: qos.ClassConversion}, collectsJobs: true}
-		c.workers[id], c.collectedVolumes[id] = started, true
-		workers.Go(func() { c.runWorker(ctx, id, started) })
+// requiresStoppedJobs reports whether the jobs of the volume's build, if it has one, have to be stopped and their progress
+// committed before step.
+//
+// Every step that removes the blocks of freed rows requires that, be it a punch, an audit or the volume's deletion: a job
+// would take the holes for damage, and read many times its bytes to decode around them. A wait requires it because it has
+// no bound, and a node keeps the progress of a job only for build.RetentionDuration.
+func requiresStoppedJobs(state *metadata.VolumeState, step statemachine.Step) bool {
+	switch step.Action {
+	case statemachine.Build, statemachine.Abort:
+		return false
+	case statemachine.Audit:
+		return state.HasFreedRows
+	default:
+		return true
 	}
 }
 
-// mustCollectJobs reports whether a Build step that only stops and collects jobs has to precede step. A worker does that
-// before its first punch of a volume that is being built: the jobs of an earlier leader or step would meet the holes, and
-// would read many times their bytes to decode around them.
-func (running *worker) mustCollectJobs(state metadata.VolumeState, step statemachine.Step) bool {
-	if state.Operation == nil || state.Operation.IsBuilt {
-		return false
+func hasUnfinishedBuild(state *metadata.VolumeState) bool {
+	return state.Operation != nil && !state.Operation.IsBuilt
+}
+
+// isCollection reports whether step submits no jobs, and only stops and collects those that exist. It does not apply to the
+// steps of the index, which omit their shards.
+func isCollection(step statemachine.Step) bool {
+	return step.Action == statemachine.Build && len(step.Shards) == 0
+}
+
+// mayHaveJobsLocked is true unless this leader knows that no job of the volume is running.
+func (c *controller) mayHaveJobsLocked(state *metadata.VolumeState) bool {
+	return hasUnfinishedBuild(state) && !c.stoppedBuilds[state.ID]
+}
+
+// selectStepLocked returns step, or the collection that has to precede it, and its pool. A collection waits for no build's worker.
+func (c *controller) selectStepLocked(state *metadata.VolumeState, step statemachine.Step, clusterMap *cluster.Map) (statemachine.Step, workerPool) {
+	if c.mayHaveJobsLocked(state) && requiresStoppedJobs(state, step) {
+		class := state.Operation.Class
+		return statemachine.Step{Action: statemachine.Build, Class: class}, workerPool{class: class, isPunch: true}
 	}
-	if step.Action == statemachine.Punch {
-		return running.step.Action != statemachine.Build && running.step.Action != statemachine.Punch
+	return step, selectPool(step, clusterMap)
+}
+
+// decideStep returns the next step of a worker, its pool, and whether jobs may be running meanwhile.
+func (c *controller) decideStep(state *metadata.VolumeState, environment statemachine.Environment) (step statemachine.Step, pool workerPool, mayHaveJobs bool) {
+	step = statemachine.Decide(*state, environment)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	step, pool = c.selectStepLocked(state, step, environment.Map)
+	mayHaveJobs = c.mayHaveJobsLocked(state)
+	if !hasUnfinishedBuild(state) || step.Action == statemachine.Build || step.Action == statemachine.Delete {
+		delete(c.stoppedBuilds, state.ID)
 	}
-	return running.collectsJobs && step.Action == statemachine.Wait
+	return step, pool, mayHaveJobs
+}
+
+func (runner *stepRunner) recordStoppedBuild() {
+	runner.mutex.Lock()
+	defer runner.mutex.Unlock()
+	runner.stoppedBuilds[runner.state.ID] = true
 }

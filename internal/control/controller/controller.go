@@ -83,8 +83,8 @@ type controller struct {
 	workers       map[shard.VolumeID]*worker
 	backoffs      map[shard.VolumeID]backoff
 	writeFailures map[topology.NodeID]writeFailure
-	// collectedVolumes holds the volumes whose jobs have been collected in the current pause.
-	collectedVolumes map[shard.VolumeID]bool
+	// stoppedBuilds holds the volumes with an unfinished build whose jobs this leader has stopped, and has submitted none since.
+	stoppedBuilds map[shard.VolumeID]bool
 }
 
 // RunLeader does the work of a tablet's leader until ctx ends.
@@ -114,7 +114,7 @@ func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
 		Service: service, leader: leader, lineage: lineage, logger: slog.With("tablet", leader.GetID()), startedAt: time.Now(), wakeUp: make(chan struct{}, 1),
 		index:   newVolumeIndex(bulkLimiter{ctx, service.limits.bulkSlots}),
 		workers: map[shard.VolumeID]*worker{}, backoffs: map[shard.VolumeID]backoff{},
-		writeFailures: map[topology.NodeID]writeFailure{}, collectedVolumes: map[shard.VolumeID]bool{},
+		writeFailures: map[topology.NodeID]writeFailure{}, stoppedBuilds: map[shard.VolumeID]bool{},
 	}
 	defer service.registry.Register(leader, c)()
 	tasks.Go(func() { c.collectGarbage(ctx) })

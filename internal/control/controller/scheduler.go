@@ -58,8 +58,6 @@ func selectPool(step statemachine.Step, clusterMap *cluster.Map) workerPool {
 // worker runs the steps of one volume, one at a time.
 type worker struct {
 	workerPool
-	// collectsJobs is true until the first step of a worker that collectPausedJobsLocked has started.
-	collectsJobs bool
 	// cancelStep, if not nil, interrupts the step that is running, which was decided for state in decidedIn.
 	cancelStep context.CancelFunc
 	state      metadata.VolumeState
@@ -145,11 +143,11 @@ func (c *controller) countWorkers(class qos.Class) (workerCount int) {
 	return workerCount
 }
 
-// listRunnable returns the volumes that have a step to run: by class, the most endangered first, and then those
+// listRunnable returns the volumes that have a step to run, or may have jobs to stop: by class, the most endangered first, and then those
 // with an operation in progress, so that started work finishes first.
 func (index *volumeIndex) listRunnable() (runnable []*indexEntry) {
 	for _, entry := range index.entries {
-		if entry.step.Action != statemachine.Wait {
+		if entry.step.Action != statemachine.Wait || hasUnfinishedBuild(&entry.state) {
 			runnable = append(runnable, entry)
 		}
 	}
@@ -172,14 +170,17 @@ func (c *controller) startWorkers(ctx context.Context, index *volumeIndex, worke
 	c.hasDueRepairs.Store(slices.ContainsFunc(runnable, (*indexEntry).isRepairDue))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.collectPausedJobsLocked(ctx, index, workers)
 	workerCounts := map[workerPool]int{}
 	for _, running := range c.workers {
 		workerCounts[running.workerPool]++
 	}
 	for _, entry := range runnable {
-		id, class, pool := entry.state.ID, entry.step.Class, selectPool(entry.step, clusterMap)
-		yieldsToRepair := class == qos.ClassScrub && workerCounts[workerPool{class: qos.ClassRepair}] > 0 || c.mustYield(entry.step)
+		step, pool := c.selectStepLocked(&entry.state, entry.step, clusterMap)
+		if step.Action == statemachine.Wait {
+			continue
+		}
+		id, class := entry.state.ID, step.Class
+		yieldsToRepair := class == qos.ClassScrub && workerCounts[workerPool{class: qos.ClassRepair}] > 0 || c.mustYield(step)
 		if workerCounts[pool] >= getWorkerLimit(clusterMap, class) || yieldsToRepair || c.workers[id] != nil || !c.backoffs[id].isDue(clusterMap, class) {
 			continue
 		}
@@ -228,12 +229,7 @@ func (c *controller) runNextStep(ctx context.Context, id shard.VolumeID, running
 		return false, 0, err
 	}
 	environment := c.getEnvironment(c.cluster.GetMap())
-	step := statemachine.Decide(state, environment)
-	pool := selectPool(step, environment.Map)
-	if running.mustCollectJobs(state, step) {
-		step, pool = statemachine.Step{Action: statemachine.Build, Class: state.Operation.Class}, running.workerPool
-	}
-	running.collectsJobs = false
+	step, pool, mayHaveJobs := c.decideStep(&state, environment)
 	if step.Action == statemachine.Wait || pool != running.workerPool && pool != (workerPool{}) || c.mustYield(step) {
 		return false, 0, nil
 	}
@@ -245,7 +241,7 @@ func (c *controller) runNextStep(ctx context.Context, id shard.VolumeID, running
 	c.mutex.Unlock()
 	c.interruptStaleSteps(c.cluster.GetMap())
 
-	runner := &stepRunner{c, state, environment, step, followsBegin}
+	runner := &stepRunner{c, state, environment, step, followsBegin, mayHaveJobs}
 	if isPaced(step, environment.Map) {
 		if err := c.limits.waveFanOuts.waitForTurn(stepCtx); err != nil || !runner.refreshStep(c.getEnvironment(c.cluster.GetMap())) {
 			return true, 0, err

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -34,6 +35,8 @@ type stepRunner struct {
 	step        statemachine.Step
 	// followsBegin is true if the worker's previous step began the operation, so that no other leader has submitted jobs.
 	followsBegin bool
+	// mayHaveJobs is true if jobs of the volume may be running when the step begins.
+	mayHaveJobs bool
 }
 
 // stepResult is what a step leaves to be committed. A step that has failed may still have learned something.
@@ -149,6 +152,11 @@ func (runner *stepRunner) auditShards(ctx context.Context) (statemachine.Finding
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	expected, err := tablet.View(ctx, runner.leader, func(reader tablet.Reader) ([]shard.Ranges, error) {
+		if runner.mayHaveJobs {
+			if freed, err := metadata.ListFreedRows(reader, runner.state.ID, 1); err != nil || len(freed) > 0 {
+				return nil, cmp.Or(err, errkind.Conflict.Errorf("volume %s has freed a row that its jobs may read", runner.state.ID))
+			}
+		}
 		return metadata.ListExpectedRanges(reader, runner.state.ID, runner.step.Shards)
 	})
 	if err != nil {

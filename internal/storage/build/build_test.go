@@ -120,8 +120,8 @@ func (c *testCluster) ShortenJob(_ context.Context, node topology.NodeID, id bui
 	return runCall(c, func() (build.Status, error) { return c.nodes[node].ShortenJob(id, command) })
 }
 
-func (c *testCluster) ListJobs(_ context.Context, node topology.NodeID, key build.Key) ([]build.Status, error) {
-	return runCall(c, func() ([]build.Status, error) { return c.nodes[node].ListJobs(key), nil })
+func (c *testCluster) ListJobs(_ context.Context, node topology.NodeID, key build.Key) ([]build.ListedJob, error) {
+	return runCall(c, func() ([]build.ListedJob, error) { return c.nodes[node].ListJobs(key), nil })
 }
 
 func (c *testCluster) getWrittenBlocks() int64 {
@@ -202,6 +202,21 @@ func TestNewLeaderAdoptsJobsAndRepeatsNothing(t *testing.T) {
 		runDriver(driver, time.Hour)
 		c.requireBuilt(t, driver, plan)
 		require.Equal(t, plan.Span.Count, c.getWrittenBlocks())
+	})
+}
+
+func TestNewLeaderCountsRowsThatWereBuiltAndThenFreed(t *testing.T) {
+	runWithCluster(t, 9, time.Second, func(t *testing.T, c *testCluster) {
+		plan := newPlan(1, qos.ClassConversion, 900*batchBlocks)
+		driver := c.startDriver(t, plan, 0)
+		runDriver(driver, 11500*time.Millisecond)
+		driver.Close()
+		// The first batch is built, and no job has been given the last.
+		plan.Rows, plan.FormerBuilders = shard.RowSet{usedSlots: shard.NewRanges(batchBlocks, 898*batchBlocks)}, c.builders
+		driver = c.startDriver(t, plan, 0)
+		runDriver(driver, time.Hour)
+		require.Equal(t, shard.RowSet{usedSlots: shard.NewRanges(0, 899*batchBlocks)}, driver.GetBuiltRows())
+		require.Equal(t, driver.GetBuiltRows().CountBlocks(), c.getWrittenBlocks())
 	})
 }
 

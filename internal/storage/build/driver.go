@@ -33,7 +33,7 @@ type Nodes interface {
 	// PollJob first submits job, unless it is nil.
 	PollJob(ctx context.Context, node topology.NodeID, id JobID, job *Job) (Status, error)
 	ShortenJob(ctx context.Context, node topology.NodeID, id JobID, command Command) (Status, error)
-	ListJobs(ctx context.Context, node topology.NodeID, key Key) ([]Status, error)
+	ListJobs(ctx context.Context, node topology.NodeID, key Key) ([]ListedJob, error)
 }
 
 // Plan is what a Driver builds.
@@ -73,6 +73,8 @@ type Driver struct {
 	policy   Policy
 	// built only grows, and holds plan.Built and what jobs have reported.
 	built shard.Ranges
+	// builtRows holds the rows that jobs have built outside plan.Built. Those of an adopted job may be absent from plan.Rows.
+	builtRows shard.RowSet
 	// jobs holds the unfinished jobs.
 	jobs []*trackedJob
 	// unlisted holds the former builders that have not listed their jobs. No job is submitted before it is empty.
@@ -92,6 +94,7 @@ type interruptedBatch struct {
 type trackedJob struct {
 	node     topology.NodeID
 	status   Status
+	rows     shard.RowSet
 	ctx      context.Context
 	endCalls context.CancelFunc
 	// command is the last one that was sent. It returns to 0 when a Halve has gained blocks.
@@ -101,7 +104,7 @@ type trackedJob struct {
 
 // NewDriver returns a driver that has to be closed. It submits no job before its first policy.
 func NewDriver(ctx context.Context, nodes Nodes, plan Plan) *Driver {
-	d := &Driver{nodes: nodes, plan: plan, events: make(chan func()), built: plan.Built, unlisted: slices.Clone(plan.FormerBuilders)}
+	d := &Driver{nodes: nodes, plan: plan, events: make(chan func()), built: plan.Built, builtRows: shard.RowSet{}, unlisted: slices.Clone(plan.FormerBuilders)}
 	d.ctx, d.endCalls = context.WithCancel(ctx)
 	for _, node := range plan.FormerBuilders {
 		d.calls.Go(func() { d.adoptJobs(node) })
@@ -132,6 +135,9 @@ func (d *Driver) SetPolicy(policy Policy) {
 
 // GetBuiltSpans returns the parts of the span whose live blocks are durable in all targets.
 func (d *Driver) GetBuiltSpans() shard.Ranges { return d.built }
+
+// GetBuiltRows returns the rows that jobs have built outside the plan's Built, the ones that were freed afterwards included.
+func (d *Driver) GetBuiltRows() shard.RowSet { return d.builtRows }
 
 // GetReports returns the batches that have failed or met a corrupt source. After the first, the driver stops its jobs.
 func (d *Driver) GetReports() []Report { return d.reports }
@@ -182,21 +188,21 @@ func retryCall[Result any](ctx context.Context, call func(context.Context) (Resu
 
 // adoptJobs loses nothing but the node's progress if it gets no answer.
 func (d *Driver) adoptJobs(node topology.NodeID) {
-	statuses, _ := retryCall(d.ctx, func(ctx context.Context) ([]Status, error) { return d.nodes.ListJobs(ctx, node, d.plan.Key) })
+	jobs, _ := retryCall(d.ctx, func(ctx context.Context) ([]ListedJob, error) { return d.nodes.ListJobs(ctx, node, d.plan.Key) })
 	d.postEvent(func() {
 		d.unlisted = slices.DeleteFunc(d.unlisted, func(other topology.NodeID) bool { return other == node })
-		for _, status := range statuses {
+		for _, listed := range jobs {
 			// An old failure would otherwise end every later driver. If its cause remains, a new job meets it again.
-			d.recordProgress(node, status)
-			if !status.IsFinished && !slices.ContainsFunc(d.jobs, func(job *trackedJob) bool { return job.status.ID == status.ID }) {
-				d.trackJob(node, status, nil)
+			d.recordProgress(node, listed.Status, listed.Rows)
+			if !listed.IsFinished && !slices.ContainsFunc(d.jobs, func(job *trackedJob) bool { return job.status.ID == listed.ID }) {
+				d.trackJob(node, listed.Status, listed.Rows, nil)
 			}
 		}
 	})
 }
 
-func (d *Driver) trackJob(node topology.NodeID, status Status, submission *Job) {
-	job := &trackedJob{node: node, status: status}
+func (d *Driver) trackJob(node topology.NodeID, status Status, rows shard.RowSet, submission *Job) {
+	job := &trackedJob{node: node, status: status, rows: rows}
 	job.ctx, job.endCalls = context.WithCancel(d.ctx)
 	d.jobs = append(d.jobs, job)
 	d.calls.Go(func() {
@@ -229,18 +235,23 @@ func (d *Driver) removeJob(job *trackedJob) {
 	time.AfterFunc(cancelTimeout, job.endCalls)
 }
 
-func (d *Driver) recordProgress(node topology.NodeID, status Status) {
+func (d *Driver) recordProgress(node topology.NodeID, status Status, rows shard.RowSet) {
 	if status.InterruptedBlocks > 0 {
 		d.interrupted = append(d.interrupted, interruptedBatch{node, shard.Range{Start: status.NextBlock, Count: status.InterruptedBlocks}})
 	}
-	if status.NextBlock > status.StartBlock {
-		d.built = d.built.AddRanges(shard.NewRanges(status.StartBlock, status.NextBlock-status.StartBlock))
+	if status.NextBlock == status.StartBlock {
+		return
+	}
+	added := shard.NewRanges(status.StartBlock, status.NextBlock-status.StartBlock).SubtractRanges(d.built)
+	d.built = d.built.AddRanges(added)
+	for usedSlots, ranges := range rows {
+		d.builtRows[usedSlots] = d.builtRows[usedSlots].AddRanges(ranges.IntersectRanges(added))
 	}
 }
 
 // recordStatus accepts the statuses of a job in any order.
 func (d *Driver) recordStatus(job *trackedJob, status Status) {
-	d.recordProgress(job.node, status)
+	d.recordProgress(job.node, status, job.rows)
 	if !slices.Contains(d.jobs, job) {
 		return
 	}
@@ -365,7 +376,7 @@ func (d *Driver) submitJob(node topology.NodeID, span shard.Range) {
 	job := d.plan.Job
 	job.Span, job.Rows, job.Priority = span, job.Rows.SelectSpan(span), d.policy.GetPriority(d.getUnassignedShare())
 	id := JobID{Key: d.plan.Key, Nonce: rand.Uint64()}
-	d.trackJob(node, Status{ID: id, StartBlock: span.Start, NextBlock: span.Start, EndBlock: span.GetEnd()}, &job)
+	d.trackJob(node, Status{ID: id, StartBlock: span.Start, NextBlock: span.Start, EndBlock: span.GetEnd()}, job.Rows, &job)
 }
 
 // halveJobs asks one job for blocks for each idle node. The oldest jobs are the longest, or wait in the longest queues.

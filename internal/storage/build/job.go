@@ -67,6 +67,13 @@ type Status struct {
 	Report *Report
 }
 
+// ListedJob describes a job to a driver that has not submitted it.
+type ListedJob struct {
+	Status
+	// Rows are those of the submission, some of which may have been freed since.
+	Rows shard.RowSet
+}
+
 // Report is the outcome of one batch.
 type Report struct {
 	// Blocks are those of the batch. If one of them has been freed since the submission, CorruptSources and Failure may

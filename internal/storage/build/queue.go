@@ -49,9 +49,11 @@ type classQueue struct {
 // queuedJob is guarded by the mutex of its queue. Job.Rows holds the rows from startedBlock to status.EndBlock.
 type queuedJob struct {
 	Job
-	buildBatch BatchFunc
-	sequence   uint64
-	status     Status
+	// submittedRows outlive the job, so that a later leader can count the rows that were built and then freed.
+	submittedRows shard.RowSet
+	buildBatch    BatchFunc
+	sequence      uint64
+	status        Status
 	// startedBlock is the end of the running batch, or else status.NextBlock.
 	startedBlock int64
 	// cancelBatch is not nil while a batch runs.
@@ -97,7 +99,7 @@ func (queue *Queue) SubmitJob(id JobID, job Job, buildBatch BatchFunc) error {
 	class := &queue.classes[job.Class]
 	class.submissionCount++
 	queued := &queuedJob{
-		Job: job, buildBatch: buildBatch, sequence: class.submissionCount, startedBlock: job.Span.Start, finished: make(chan struct{}),
+		Job: job, submittedRows: job.Rows, buildBatch: buildBatch, sequence: class.submissionCount, startedBlock: job.Span.Start, finished: make(chan struct{}),
 		status: Status{ID: id, StartBlock: job.Span.Start, NextBlock: job.Span.Start, EndBlock: job.Span.GetEnd()},
 	}
 	queued.expiry = time.AfterFunc(orphanTimeout, func() {
@@ -147,15 +149,15 @@ func (queue *Queue) PollJob(ctx context.Context, id JobID, layoutDigest uint64) 
 }
 
 // ListJobs returns the jobs of a build, the finished ones included.
-func (queue *Queue) ListJobs(key Key) (statuses []Status) {
+func (queue *Queue) ListJobs(key Key) (jobs []ListedJob) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	for id, job := range queue.jobs {
 		if id.Key == key {
-			statuses = append(statuses, job.status)
+			jobs = append(jobs, ListedJob{job.status, job.submittedRows})
 		}
 	}
-	return statuses
+	return jobs
 }
 
 // ShortenJob applies command, and returns without waiting for the running batch.
@@ -284,7 +286,7 @@ func (queue *Queue) runBatch(ctx context.Context, job *queuedJob, rows shard.Row
 	}
 }
 
-// finishJobLocked keeps only the status of the job.
+// finishJobLocked keeps only the status and the submitted rows of the job.
 func (queue *Queue) finishJobLocked(job *queuedJob) {
 	if job.status.IsFinished {
 		return

@@ -1,0 +1,63 @@
+package controller
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/cluster"
+	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+)
+
+func TestJobsAreStoppedOnceBeforeEachStepThatNeedsIt(t *testing.T) {
+	restartSource := func(state *metadata.VolumeState, clusterMap *cluster.Map) {
+		node := clusterMap.Nodes[state.Shards[0].Node]
+		node.Epoch++
+		clusterMap.Nodes[node.ID] = node
+	}
+	for name, test := range map[string]struct {
+		change           func(*metadata.VolumeState, *cluster.Map)
+		action           statemachine.Action
+		expectCollection bool
+	}{
+		"punch": {func(state *metadata.VolumeState, _ *cluster.Map) { state.HasFreedRows = true }, statemachine.Punch, true},
+		"deletion": {func(state *metadata.VolumeState, _ *cluster.Map) {
+			state.HasFreedRows, state.Usage = true, metadata.Usage{}
+		}, statemachine.Delete, true},
+		"pause":                    {func(_ *metadata.VolumeState, clusterMap *cluster.Map) { clusterMap.Wave.State = cluster.WavePaused }, statemachine.Wait, true},
+		"audit that trims nothing": {restartSource, statemachine.Audit, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			state, environment := newCappedSplit(t)
+			steps := runStepsUntil(t, state, environment, statemachine.Begin)
+			state.Volume = *steps[len(steps)-1].Next
+			building, buildingState := environment, state
+			environment.Map = new(*environment.Map)
+			environment.Map.Nodes = maps.Clone(environment.Map.Nodes)
+			test.change(&state, environment.Map)
+			c := &controller{stoppedBuilds: map[shard.VolumeID]bool{}}
+			// Each Build step may leave jobs behind.
+			for range 2 {
+				step, _, _ := c.decideStep(&state, environment)
+				require.Equal(t, test.expectCollection, isCollection(step))
+				(&stepRunner{controller: c, state: state}).recordStoppedBuild()
+				step, _, mayHaveJobs := c.decideStep(&state, environment)
+				require.Equal(t, test.action, step.Action)
+				require.False(t, mayHaveJobs)
+				step, _, _ = c.decideStep(&buildingState, building)
+				require.Equal(t, statemachine.Build, step.Action)
+			}
+		})
+	}
+}
+
+// A repair audits restarted nodes before it punches, and that audit trims the freed rows.
+func TestAuditThatTrimsFreedRowsRequiresStoppedJobs(t *testing.T) {
+	state := &metadata.VolumeState{HasFreedRows: true}
+	state.Operation = &metadata.Operation{}
+	step, _ := (&controller{}).selectStepLocked(state, statemachine.Step{Action: statemachine.Audit}, &cluster.Map{})
+	require.True(t, isCollection(step))
+}
