@@ -92,9 +92,12 @@ const RestoreRecords tablet.Method[RestoreBatch, Empty] = "metadata.RestoreRecor
 type RestoreBatch struct {
 	Records []tablet.Record
 	Buckets []Bucket
+	// RecoveredRow follows all Records of its tablet. The first row of a volume that the backup lacks comes with RecoveredVolume.
+	RecoveredRow    *RecoveredRow `cbor:",omitempty"`
+	RecoveredVolume *Volume       `cbor:",omitempty"`
 }
 
-func restoreBatch(transaction *tablet.Transaction, id tablet.ID, batch RestoreBatch) {
+func restoreBatch(transaction *tablet.Transaction, id tablet.ID, batch RestoreBatch) error {
 	for _, record := range batch.Records {
 		transaction.Put(record.Key, record.Value)
 	}
@@ -111,14 +114,22 @@ func restoreBatch(transaction *tablet.Transaction, id tablet.ID, batch RestoreBa
 		restored.installConfiguration(transaction, MarkerRequest{Bucket: bucket.ID, Configuration: bucket.Configuration, ConfigurationEpoch: bucket.ConfigurationEpoch})
 		markerTable.Put(transaction, bucket.ID[:], restored)
 	}
+	if batch.RecoveredVolume != nil {
+		if err := putRecoveredVolume(transaction, *batch.RecoveredVolume); err != nil {
+			return err
+		}
+	}
+	if batch.RecoveredRow == nil {
+		return nil
+	}
+	return putRecoveredRow(transaction, *batch.RecoveredRow)
 }
 
 func handleRestore(host *tablet.Host) {
 	HandleView(host, CheckExtentLost, IsExtentLost)
 	RestoreRecords.Handle(host, func(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, batch RestoreBatch) (Empty, error) {
 		return tablet.Update(ctx, leader, id, "", func(transaction *tablet.Transaction) (Empty, error) {
-			restoreBatch(transaction, leader.GetID(), batch)
-			return Empty{}, nil
+			return Empty{}, restoreBatch(transaction, leader.GetID(), batch)
 		})
 	})
 }

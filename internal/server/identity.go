@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"path/filepath"
 
 	"restripe/internal/base/topology"
@@ -29,7 +28,7 @@ func (directory nodeDirectory) loadIdentity(clusterID string) (loaded identity, 
 	path := filepath.Join(directory.path, identityFileName)
 	encoded, err := directory.readFile(identityFileName)
 	if errors.Is(err, fs.ErrNotExist) {
-		loaded = identity{FormatVersion: identityFormatVersion, ClusterID: clusterID, NodeID: topology.NodeID(rand.Uint64N(1<<63) + 1)}
+		loaded = identity{FormatVersion: identityFormatVersion, ClusterID: clusterID, NodeID: topology.NewNodeID()}
 		return loaded, directory.saveIdentity(loaded)
 	}
 	if err == nil {

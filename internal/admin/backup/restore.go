@@ -41,12 +41,14 @@ type RestoreOptions struct {
 
 // RestoreReport describes a finished restore.
 type RestoreReport struct {
-	BackupTime       time.Time `json:"backup_time"`
-	TabletCount      int       `json:"tablet_count"`
-	NodeCount        int       `json:"node_count"`
-	MissingNodes     []string  `json:"missing_nodes"`
-	LostRowCount     int64     `json:"lost_row_count"`
-	QuarantinedBytes int64     `json:"quarantined_bytes"`
+	BackupTime   time.Time `json:"backup_time"`
+	TabletCount  int       `json:"tablet_count"`
+	NodeCount    int       `json:"node_count"`
+	MissingNodes []string  `json:"missing_nodes"`
+	LostRowCount int64     `json:"lost_row_count"`
+	// MovedExtentCount is the number of extents that were found where packing or compaction has put them since the backup.
+	MovedExtentCount int64 `json:"moved_extent_count"`
+	QuarantinedBytes int64 `json:"quarantined_bytes"`
 }
 
 // restorer is one restore whose epoch has begun.
@@ -59,6 +61,8 @@ type restorer struct {
 	tablets map[tablet.ID]cluster.Tablet
 	// volumeNodes holds each topology.NodeID that a volume lists.
 	volumeNodes sync.Map
+	// placeholderNode is a node that never existed. It has the slots of recovered volumes for which no file was found.
+	placeholderNode topology.NodeID
 }
 
 // Restore creates the backup's tablets on the seeds. Nothing changes until the backup and the nodes have passed
@@ -79,7 +83,7 @@ func (backup *Backup) Restore(ctx context.Context, client *rpc.Client, options R
 	if report.MissingNodes, err = nodes.listMissingNodes(backup.clusterMap.Nodes, options.MaxMissingNodeCount); err != nil {
 		return nil, err
 	}
-	r := &restorer{Backup: backup, rpc: client, tablets: backup.placeTablets(seeds)}
+	r := &restorer{Backup: backup, rpc: client, tablets: backup.placeTablets(seeds), placeholderNode: topology.NewNodeID()}
 	r.router = tablet.NewRouter(client, func(id tablet.ID) []topology.Peer { return r.tablets[id].Members })
 	if r.survey, err = newSurvey(ctx, client, nodes); err != nil {
 		return nil, err
@@ -121,7 +125,7 @@ func (r *restorer) restoreCluster(ctx context.Context, report *RestoreReport) (e
 	if report.QuarantinedBytes, err = r.survey.countUnknownBytes(ctx); err != nil {
 		return err
 	}
-	report.LostRowCount = r.survey.lostRowCount.Load()
+	report.LostRowCount, report.MovedExtentCount = r.survey.lostRowCount.Load(), r.survey.movedExtentCount.Load()
 	config := *r.clusterMap.Config
 	config.Restore = cluster.Restore{Epoch: r.epoch, BackupTime: r.StartedAt, HasQuarantine: true, QuarantinedBytes: report.QuarantinedBytes}
 	_, err = coordinator.FinishRestore.Call(ctx, r.router, metadata.RootTablet, coordinator.RestoredMap{
@@ -131,7 +135,7 @@ func (r *restorer) restoreCluster(ctx context.Context, report *RestoreReport) (e
 	return err
 }
 
-// listMapNodes adds the nodes that were purged between the snapshots of a volume and of the root, so that their shards are repaired.
+// listMapNodes adds the nodes that were purged between the snapshots of a volume and of the root, and the placeholder, so that their shards are repaired.
 func (r *restorer) listMapNodes() []cluster.Node {
 	nodes := slices.Clone(r.clusterMap.Nodes)
 	for _, node := range nodes {
@@ -148,21 +152,15 @@ func (r *restorer) restoreTablet(ctx context.Context, id tablet.ID) error {
 	if err := tablet.Bootstrap(ctx, r.rpc, id, r.tablets[id].Members); err != nil {
 		return err
 	}
-	rewrite, buckets := rewriteRootRecord, r.buckets
-	if id != metadata.RootTablet {
-		survey, err := r.newTabletSurvey(ctx, id)
-		if err != nil {
-			return err
-		}
-		rewrite = func(record tablet.Record) (tablet.Record, error) {
-			if controller.IsDeletionRecord(record) {
-				return tablet.Record{}, nil
-			}
-			return metadata.RestoreRecord(record, r.epoch, survey)
-		}
+	var err error
+	buckets := r.buckets
+	if id == metadata.RootTablet {
+		err = r.copyRecords(ctx, id, rewriteRootRecord)
+	} else {
+		err = r.restoreObjectRecords(ctx, id)
 		buckets = slices.DeleteFunc(slices.Clone(buckets), func(bucket metadata.Bucket) bool { return !slices.Contains(bucket.Tablets, id) })
 	}
-	if err := r.copyRecords(ctx, id, rewrite); err != nil {
+	if err != nil {
 		return err
 	}
 	for batch := range slices.Chunk(buckets, batchBucketCount) {
@@ -171,6 +169,23 @@ func (r *restorer) restoreTablet(ctx context.Context, id tablet.ID) error {
 		}
 	}
 	return nil
+}
+
+func (r *restorer) restoreObjectRecords(ctx context.Context, id tablet.ID) error {
+	survey, err := r.newTabletSurvey(ctx, id)
+	if err != nil {
+		return err
+	}
+	err = r.copyRecords(ctx, id, func(record tablet.Record) (tablet.Record, error) {
+		if controller.IsDeletionRecord(record) {
+			return tablet.Record{}, nil
+		}
+		return metadata.RestoreRecord(record, r.epoch, survey)
+	})
+	if err != nil {
+		return err
+	}
+	return r.restoreMoves(ctx, id, survey)
 }
 
 // rewriteRootRecord leaves the map to coordinator.FinishRestore.
@@ -185,8 +200,18 @@ func (r *restorer) newTabletSurvey(ctx context.Context, id tablet.ID) (*tabletSu
 	survey := &tabletSurvey{
 		survey: r.survey, volumes: map[shard.VolumeID]*metadata.Volume{},
 		inspectVolume: func(id shard.VolumeID) ([]shard.Ranges, error) { return r.survey.inspectFiles(ctx, id) },
+		impairedRows:  map[metadata.RowAddress]impairedRow{}, listedPackedBlocks: map[shard.VolumeID]shard.Ranges{},
+	}
+	for volumeID := range r.survey.files {
+		if volumeID.IsPacked() && tablet.ID(volumeID.GetTablet()) == id {
+			survey.listedPackedBlocks[volumeID] = nil
+		}
 	}
 	return survey, r.visitRecords(id, func(record tablet.Record) error {
+		if row, isRow, err := metadata.ParseRowRecord(record); isRow {
+			survey.addListedRow(row)
+			return err
+		}
 		volume, isVolume, err := metadata.ParseVolumeRecord(record)
 		if isVolume {
 			survey.volumes[volume.ID] = &volume

@@ -37,6 +37,10 @@ type shardFile struct {
 	role   erasure.Role
 }
 
+func (file shardFile) getPlanShard() erasure.Shard {
+	return erasure.Shard{Role: file.role, Node: uint64(file.node)}
+}
+
 // survey compares the shard files on the nodes that have answered with a backup.
 type survey struct {
 	storage *storage.Client
@@ -47,6 +51,7 @@ type survey struct {
 	// unknownBlockCount is the number of allocated blocks that are not live rows of listed shards.
 	unknownBlockCount atomic.Int64
 	lostRowCount      atomic.Int64
+	movedExtentCount  atomic.Int64
 }
 
 func newSurvey(ctx context.Context, client *rpc.Client, nodes nodeSet) (*survey, error) {
@@ -77,20 +82,26 @@ func (s *survey) addFiles(node topology.NodeID, ids []shard.ID) {
 	}
 }
 
+func (s *survey) locateFile(id shard.VolumeID, file shardFile) storage.Location {
+	return storage.Location{Shard: shard.ID{Volume: id, Number: file.number, Role: file.role}, Peer: s.nodes[file.node].Info.GetPeer()}
+}
+
 // inspectFiles returns the allocated blocks of each of the volume's files. A file with a device error has none.
 func (s *survey) inspectFiles(ctx context.Context, id shard.VolumeID) ([]shard.Ranges, error) {
-	s.inspected.Store(id, struct{}{})
+	_, isCounted := s.inspected.LoadOrStore(id, struct{}{})
 	allocated := make([]shard.Ranges, len(s.files[id]))
 	var calls errgroup.Group
 	for index, entry := range s.files[id] {
 		calls.Go(func() (err error) {
-			file := storage.Location{Shard: shard.ID{Volume: id, Number: entry.number, Role: entry.role}, Peer: s.nodes[entry.node].Info.GetPeer()}
+			file := s.locateFile(id, entry)
 			ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 			defer cancel()
 			if allocated[index], err = s.storage.ListAllocatedRanges(ctx, file); err != nil && !errors.Is(err, errkind.Corrupt) {
 				return fmt.Errorf("inspect shard %s on node %s: %w", file.Shard, file.Peer.Address, err)
 			}
-			s.unknownBlockCount.Add(allocated[index].CountBlocks())
+			if !isCounted {
+				s.unknownBlockCount.Add(allocated[index].CountBlocks())
+			}
 			return nil
 		})
 	}
@@ -120,6 +131,29 @@ type tabletSurvey struct {
 	volumes       map[shard.VolumeID]*metadata.Volume
 	currentID     shard.VolumeID
 	allocated     []shard.Ranges
+	// impairedRows has the rows of the backup that have lost redundancy, as those do whose extents have moved away.
+	impairedRows map[metadata.RowAddress]impairedRow
+	// listedPackedBlocks has the blocks of the backup's rows for each packed volume of the tablet that has a file.
+	listedPackedBlocks map[shard.VolumeID]shard.Ranges
+}
+
+type impairedRow struct {
+	// tolerance counts only the nodes that have answered.
+	tolerance int
+	// isLost is true if this restore has found the row to be lost, and not an earlier one.
+	isLost bool
+}
+
+// addListedRow takes the live rows of the backup in order, and then the lost ones.
+func (s *tabletSurvey) addListedRow(row metadata.ListedRow) {
+	if listed, hasFile := s.listedPackedBlocks[row.Volume]; hasFile && row.IsLost {
+		s.listedPackedBlocks[row.Volume] = listed.AddRanges(shard.Ranges{row.Blocks})
+	} else if hasFile {
+		s.listedPackedBlocks[row.Volume] = listed.AppendRange(row.Blocks)
+	}
+	if row.IsLost {
+		s.impairedRows[metadata.RowAddress{Volume: row.Volume, Block: row.Blocks.Start}] = impairedRow{tolerance: -1}
+	}
 }
 
 func (s *tabletSurvey) IsRowLost(id shard.VolumeID, blocks shard.Range, usedSlots int) (isLost bool, err error) {
@@ -138,22 +172,25 @@ func (s *tabletSurvey) IsRowLost(id shard.VolumeID, blocks shard.Range, usedSlot
 	listedHolderCount := 0
 	for index, file := range s.files[id] {
 		if containsRange(s.allocated[index], blocks) {
-			holders = append(holders, erasure.Shard{Role: file.role, Node: uint64(file.node)})
+			holders = append(holders, file.getPlanShard())
 			if slices.ContainsFunc(listed, func(entry metadata.Shard) bool { return entry.Number == file.number }) {
 				listedHolderCount++
 			}
 		}
 	}
 	s.unknownBlockCount.Add(-int64(listedHolderCount) * blocks.Count)
-	if isLost = isRowLost(listed, holders, usedSlots, s.nodes); isLost {
-		volume.HasLostRows = true
-		s.lostRowCount.Add(1)
+	tolerance := estimateTolerance(listed, holders, usedSlots, s.nodes)
+	isLost = tolerance < 0
+	volume.HasLostRows = volume.HasLostRows || isLost
+	if tolerance < volume.Profile.ParityCount {
+		s.impairedRows[metadata.RowAddress{Volume: id, Block: blocks.Start}] = impairedRow{erasure.GetFaultTolerance(holders, usedSlots), isLost}
 	}
 	return isLost, nil
 }
 
-// isRowLost assumes that the listed shards on missing nodes hold the row, unless no other shard that should hold it does.
-func isRowLost(listed []metadata.Shard, holders []erasure.Shard, usedSlots int, reachedNodes nodeSet) bool {
+// estimateTolerance returns -1 for a row that is lost. It assumes that the listed shards on missing nodes hold the row,
+// unless no other shard that should hold it does.
+func estimateTolerance(listed []metadata.Shard, holders []erasure.Shard, usedSlots int, reachedNodes nodeSet) int {
 	hasHolder, hasReachedShard := len(holders) > 0, false
 	for _, entry := range listed {
 		if _, isReached := reachedNodes[entry.Node]; !isReached {
@@ -162,7 +199,10 @@ func isRowLost(listed []metadata.Shard, holders []erasure.Shard, usedSlots int, 
 			hasReachedShard = true
 		}
 	}
-	return !hasHolder && hasReachedShard || erasure.GetFaultTolerance(holders, usedSlots) < 0
+	if !hasHolder && hasReachedShard {
+		return -1
+	}
+	return erasure.GetFaultTolerance(holders, usedSlots)
 }
 
 // containsRange requires sorted and coalesced ranges.
@@ -175,9 +215,5 @@ func containsRange(ranges shard.Ranges, blocks shard.Range) bool {
 // so many listed ones that only they can serve the reads and the repair.
 func (s *tabletSurvey) UpdateVolume(volume *metadata.Volume) {
 	volume.HasLostRows = s.volumes[volume.ID].HasLostRows
-	for _, file := range s.files[volume.ID] {
-		if !volume.HasShard(file.number) {
-			volume.Retiring = append(volume.Retiring, metadata.Shard{Number: file.number, Role: file.role, Node: file.node, HasMissedScrub: true})
-		}
-	}
+	addUnlistedFiles(volume, s.files[volume.ID])
 }

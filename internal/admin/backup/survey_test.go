@@ -44,7 +44,7 @@ func TestRowIsLostOnlyIfNoReturningNodeCanHelp(t *testing.T) {
 				}
 			}
 		}
-		require.Equal(t, testCase.isLost, isRowLost(listed, holders, testCase.usedSlots, reachedNodes), testCase)
+		require.Equal(t, testCase.isLost, estimateTolerance(listed, holders, testCase.usedSlots, reachedNodes) < 0, testCase)
 	}
 }
 

@@ -1,10 +1,16 @@
 // Package topology names the nodes of a cluster.
 package topology
 
-import "fmt"
+import (
+	"fmt"
+	"math/rand/v2"
+)
 
 // NodeID identifies one disk for its whole life. A node that starts with an empty disk has a new ID.
 type NodeID uint64
+
+// NewNodeID returns a random ID, which is not 0.
+func NewNodeID() NodeID { return NodeID(rand.Uint64N(1<<63) + 1) }
 
 func (id NodeID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 

@@ -22,6 +22,9 @@ func PrintRestore(output io.Writer, report *backup.RestoreReport) {
 	if len(report.MissingNodes) > 0 {
 		fmt.Fprintf(output, "Missing storage nodes: %s.\n", strings.Join(report.MissingNodes, ", "))
 	}
+	if report.MovedExtentCount > 0 {
+		fmt.Fprintf(output, "Found %s that packing or compaction has moved since the backup.\n", english.Plural(int(report.MovedExtentCount), "extent", ""))
+	}
 	if report.LostRowCount > 0 {
 		fmt.Fprintf(output, "%s no longer stored. List the affected objects with: restripe object damaged --unreadable\n", english.Plural(int(report.LostRowCount), "row is", "rows are"))
 	}

@@ -1,0 +1,217 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+	"restripe/internal/storage"
+	"restripe/internal/storage/pack"
+)
+
+// volumeConcurrency packed volumes of a tablet are searched at once. Each holds one row in memory, twice.
+const volumeConcurrency = 4
+
+// soughtExtent is an extent of the backup whose row is lost or has less than full redundancy.
+type soughtExtent struct {
+	extent metadata.Extent
+	// tolerance is that of the best position known: the extent's own row, or else that of copyRow.
+	tolerance int
+	// copyRow is nil until a better copy has been verified, which is at copyExtent.
+	copyRow    *foundRow
+	copyExtent metadata.Extent
+}
+
+// foundRow is a decodable moved row that the backup does not list.
+type foundRow struct {
+	metadata.RowAddress
+	shape      shard.RowShape
+	tolerance  int
+	totalBytes int64
+	// holders says for each of the volume's survey.files whether it holds all of the row's blocks.
+	holders []bool
+}
+
+// copySearch finds where the moves that followed a backup have put the extents of one tablet.
+//
+// It trusts an index only at a block of data slot 0 of a packed volume, where a builder puts no client's bytes that look
+// like one. It accepts a copy only if the whole row decodes from the nodes that have answered, and the copy matches both
+// its index and the digest of the extent in the backup.
+type copySearch struct {
+	*survey
+	dataSlots int
+	// sought has the extents by key. Its set of keys is fixed, and mutex guards its values.
+	sought map[string]*soughtExtent
+	mutex  sync.Mutex
+}
+
+// searchVolumes takes the blocks of each packed volume that the backup lists, and which therefore hold no later copy.
+func (search *copySearch) searchVolumes(ctx context.Context, listedBlocks map[shard.VolumeID]shard.Ranges) error {
+	searches, ctx := errgroup.WithContext(qos.WithClass(ctx, qos.ClassClient))
+	searches.SetLimit(volumeConcurrency)
+	for id, listed := range listedBlocks {
+		searches.Go(func() error {
+			allocated, err := search.inspectFiles(ctx, id)
+			if err != nil {
+				return err
+			}
+			if err := (&volumeSearch{search, id, allocated}).searchBlocks(ctx, listed); err != nil {
+				return fmt.Errorf("search volume %s for moved objects: %w", id, err)
+			}
+			return nil
+		})
+	}
+	return searches.Wait()
+}
+
+// volumeSearch has the allocated blocks of each file of one packed volume.
+type volumeSearch struct {
+	*copySearch
+	id        shard.VolumeID
+	allocated []shard.Ranges
+}
+
+// searchBlocks goes from row to row, and block by block through what an interrupted write or punch has left.
+func (search *volumeSearch) searchBlocks(ctx context.Context, listed shard.Ranges) error {
+	var candidates shard.Ranges
+	for index, file := range search.files[search.id] {
+		if file.role.IsStored(1) {
+			candidates = candidates.AddRanges(search.allocated[index])
+		}
+	}
+	var block int64
+	for _, blocks := range candidates.SubtractRanges(listed) {
+		for block = max(block, blocks.Start); block < blocks.GetEnd(); {
+			shape, indexSize, err := search.readHeader(ctx, block)
+			if err == nil {
+				err = search.searchRow(ctx, block, shape, indexSize)
+			}
+			if err != nil && !errors.Is(err, errkind.Corrupt) {
+				return err
+			}
+			block += max(1, shape.ChunkBlocks)
+		}
+	}
+	return nil
+}
+
+// listHolders returns the files that hold all of blocks, in three forms.
+func (search *volumeSearch) listHolders(blocks shard.Range) (sources []storage.Location, shards []erasure.Shard, holders []bool) {
+	for index, file := range search.files[search.id] {
+		holders = append(holders, containsRange(search.allocated[index], blocks))
+		if holders[index] {
+			sources, shards = append(sources, search.locateFile(search.id, file)), append(shards, file.getPlanShard())
+		}
+	}
+	return sources, shards, holders
+}
+
+// readHeader fails with errkind.Corrupt unless a row starts at block. A decode needs the row's used slot count, which only
+// the header has. A count that is too high decodes correctly if at all, and one that is too low fails the block's tag.
+func (search *volumeSearch) readHeader(ctx context.Context, block int64) (shape shard.RowShape, indexSize int64, err error) {
+	sources, shards, _ := search.listHolders(shard.Range{Start: block, Count: 1})
+	for usedSlots := search.dataSlots; usedSlots > 0; usedSlots-- {
+		if erasure.GetFaultTolerance(shards, usedSlots) < 0 {
+			continue
+		}
+		firstBlock := pack.StoredRow{Sources: sources, Block: block, Shape: shard.RowShape{ChunkBlocks: 1, UsedSlots: usedSlots}}
+		data, _, err := firstBlock.ReadPrefix(ctx, search.storage, shard.BlockSize)
+		if err == nil {
+			return shard.ParseRowIndexHeader(data, search.id, block)
+		} else if !errors.Is(err, errkind.Corrupt) {
+			return shape, 0, err
+		}
+	}
+	return shape, 0, errkind.Corrupt.Errorf("block %d cannot be decoded", block)
+}
+
+// searchRow reads the whole row only if it is a better position for one of its members.
+func (search *volumeSearch) searchRow(ctx context.Context, block int64, shape shard.RowShape, indexSize int64) error {
+	sources, shards, holders := search.listHolders(shard.Range{Start: block, Count: shape.ChunkBlocks})
+	if shape.UsedSlots > search.dataSlots {
+		return errkind.Corrupt.Errorf("the row at block %d has %d of %d data slots", block, shape.UsedSlots, search.dataSlots)
+	}
+	found := &foundRow{
+		RowAddress: metadata.RowAddress{Volume: search.id, Block: block}, shape: shape, holders: holders,
+		tolerance: erasure.GetFaultTolerance(shards, shape.UsedSlots),
+	}
+	if found.tolerance < 0 {
+		return nil
+	}
+	stored := pack.StoredRow{Sources: sources, Block: block, Shape: shape}
+	data, _, err := stored.ReadPrefix(ctx, search.storage, indexSize)
+	if err != nil {
+		return err
+	}
+	index, err := shard.ParseRowIndex(data, search.id, block)
+	if err != nil || !slices.ContainsFunc(index.Members, func(member shard.Member) bool { return search.isImprovedBy(member.Key, found) }) {
+		return err
+	}
+	data, digest, err := stored.ReadPrefix(ctx, search.storage, shape.GetCapacity())
+	if err != nil {
+		return err
+	}
+	for position, extent := range index.GetExtents(search.id, block, digest) {
+		member := index.Members[position]
+		found.totalBytes += member.Length
+		sought, copied := search.sought[string(member.Key)], data[member.Offset:][:member.Length]
+		if sought != nil && shard.ComputeMemberChecksum(copied) == member.Checksum &&
+			(pack.Member{Key: member.Key, Extent: sought.extent}).MatchesBytes(copied, search.dataSlots) {
+			search.offerCopy(sought, found, extent)
+		}
+	}
+	return nil
+}
+
+func (search *copySearch) isImprovedBy(key []byte, found *foundRow) bool {
+	search.mutex.Lock()
+	defer search.mutex.Unlock()
+	sought := search.sought[string(key)]
+	return sought != nil && sought.isImprovedBy(found)
+}
+
+func (search *copySearch) offerCopy(sought *soughtExtent, found *foundRow, extent metadata.Extent) {
+	search.mutex.Lock()
+	defer search.mutex.Unlock()
+	if sought.isImprovedBy(found) {
+		sought.tolerance, sought.copyRow, sought.copyExtent = found.tolerance, found, extent
+	}
+}
+
+// isImprovedBy prefers the later of two equally redundant copies, so that the result does not depend on the order of the search.
+func (sought *soughtExtent) isImprovedBy(found *foundRow) bool {
+	if sought.copyRow == nil || found.tolerance != sought.tolerance {
+		return found.tolerance > sought.tolerance
+	}
+	return compareRows(found, sought.copyRow) > 0
+}
+
+func compareRows(a, b *foundRow) int {
+	return cmp.Or(cmp.Compare(a.Volume, b.Volume), cmp.Compare(a.Block, b.Block))
+}
+
+// listRecoveredRows returns the rows with a chosen copy, in order, and the members of each in the order of their offsets.
+func (search *copySearch) listRecoveredRows() ([]*foundRow, map[*foundRow][]metadata.MovedMember) {
+	members := map[*foundRow][]metadata.MovedMember{}
+	for key, sought := range search.sought {
+		if sought.copyRow != nil {
+			member := metadata.MovedMember{Member: metadata.Member{Key: []byte(key), Extent: sought.extent}, NewExtent: sought.copyExtent}
+			members[sought.copyRow] = append(members[sought.copyRow], member)
+		}
+	}
+	for _, moved := range members {
+		slices.SortFunc(moved, func(a, b metadata.MovedMember) int { return cmp.Compare(a.NewExtent.Offset, b.NewExtent.Offset) })
+	}
+	return slices.SortedFunc(maps.Keys(members), compareRows), members
+}

@@ -1,0 +1,73 @@
+package backup
+
+import (
+	"cmp"
+	"slices"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+)
+
+// inferProfile returns the profile for a volume of which only files are known. It is at least as tolerant as the policy and
+// as every file suggests, so any parity is given up by an ordinary conversion, with its checks. Its stripes fit nodeCount nodes.
+func inferProfile(code erasure.Code, files []shardFile, policy erasure.Profile, nodeCount int) erasure.Profile {
+	bound := policy
+	for _, file := range files {
+		if role := file.role; !role.IsData() {
+			bound.DataCount, bound.ParityCount = min(bound.DataCount, int(role.End-role.Start)), max(bound.ParityCount, int(role.Index)+1)
+		}
+	}
+	// The list has the widest stripes first.
+	profiles := slices.DeleteFunc(code.ListProfiles(), func(profile erasure.Profile) bool {
+		return profile.DataCount > bound.DataCount || profile.ParityCount != bound.ParityCount
+	})
+	if index := slices.IndexFunc(profiles, func(profile erasure.Profile) bool { return profile.GetWidth() <= nodeCount }); index >= 0 {
+		return profiles[index]
+	}
+	return policy
+}
+
+// inferShards lists files in volume, whose profile is set. Each slot goes to the node of its file that holds the most of rows, and
+// all other files become retiring shards, which serve reads and repair. A role without a file gets a new number, so that the
+// audit finds what it lacks. A slot without any goes to placeholder, a node that is gone, so that repair places it.
+func inferShards(volume *metadata.Volume, files []shardFile, rows []*foundRow, placeholder topology.NodeID) {
+	roles := volume.Code.ListRoles(volume.Profile)
+	heldRowCounts := map[shardFile]int{}
+	for index, file := range files {
+		for _, row := range rows {
+			if row.holders[index] {
+				heldRowCounts[file]++
+			}
+		}
+	}
+	// A later file replaces an equally complete one, which may have failed a scrub.
+	ranked := slices.SortedFunc(slices.Values(files), func(a, b shardFile) int {
+		return cmp.Or(cmp.Compare(heldRowCounts[b], heldRowCounts[a]), cmp.Compare(b.number, a.number))
+	})
+	for _, role := range roles {
+		entry := metadata.Shard{Role: role, Node: placeholder}
+		if index := slices.IndexFunc(ranked, func(file shardFile) bool {
+			return volume.Code.GetSlot(file.role) == volume.Code.GetSlot(role) && slices.Contains(roles, file.role)
+		}); index >= 0 {
+			entry.Node = ranked[index].node
+		}
+		if index := slices.IndexFunc(ranked, func(file shardFile) bool { return file.role == role && file.node == entry.Node }); index >= 0 {
+			entry.Number = ranked[index].number
+		} else {
+			entry.Number = volume.ShardCount
+			volume.ShardCount++
+		}
+		volume.Shards = append(volume.Shards, entry)
+	}
+	addUnlistedFiles(volume, files)
+}
+
+// addUnlistedFiles adds those of files that volume does not list as retiring shards.
+func addUnlistedFiles(volume *metadata.Volume, files []shardFile) {
+	for _, file := range files {
+		if !volume.HasShard(file.number) {
+			volume.Retiring = append(volume.Retiring, metadata.Shard{Number: file.number, Role: file.role, Node: file.node, HasMissedScrub: true})
+		}
+	}
+}
