@@ -224,6 +224,15 @@ func (current *Map) LocateShard(volume *metadata.Volume, entry metadata.Shard) s
 	return storage.Location{Shard: volume.GetShardID(entry), Peer: topology.Peer{ID: entry.Node, Address: node.Address}, IsDown: node.State != NodeUp}
 }
 
+// LocateShards is LocateShard for each of entries.
+func (current *Map) LocateShards(volume *metadata.Volume, entries []metadata.Shard) []storage.Location {
+	locations := make([]storage.Location, len(entries))
+	for index, entry := range entries {
+		locations[index] = current.LocateShard(volume, entry)
+	}
+	return locations
+}
+
 // LocateSources returns the shards from which a volume can be read or rebuilt, the intact ones first.
 func (current *Map) LocateSources(volume *metadata.Volume) []storage.Location {
 	var sources []storage.Location

@@ -13,9 +13,9 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/control/controller"
-	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
+	"restripe/internal/storage"
 	"restripe/internal/tablet"
 )
 
@@ -135,33 +135,11 @@ func (writer *rowWriter) reserveBlocksAround(ctx context.Context, unreachable, s
 	return volume, blocks, err
 }
 
-// nodeWrite is one node's share of a row.
-type nodeWrite struct {
-	shards  []shard.ID
-	buffers []shard.Buffer
-}
-
-// encodeRow returns each node's share of the row, and the parity buffers that the caller releases.
-func (writer *rowWriter) encodeRow(volume *metadata.Volume, ranges shard.Ranges) (writes map[topology.NodeID]nodeWrite, parity []shard.Buffer) {
-	writes = map[topology.NodeID]nodeWrite{}
-	var parityRoles []erasure.Role
-	for _, entry := range volume.Shards {
-		if !entry.Role.IsStored(writer.UsedSlots) {
-			continue
-		}
-		var buffer shard.Buffer
-		if entry.Role.IsData() {
-			buffer = writer.chunks[volume.Code.GetSlot(entry.Role)]
-			buffer.SetDataTags(volume.ID, entry.Role, ranges)
-		} else {
-			buffer = shard.AllocateBuffer(writer.ChunkBlocks)
-			parityRoles, parity = append(parityRoles, entry.Role), append(parity, buffer)
-		}
-		write := writes[entry.Node]
-		writes[entry.Node] = nodeWrite{append(write.shards, volume.GetShardID(entry)), append(write.buffers, buffer)}
+func listNodeIDs(writes map[topology.Peer]storage.NodeWrite) (nodes []topology.NodeID) {
+	for peer := range writes {
+		nodes = append(nodes, peer.ID)
 	}
-	erasure.Encode(parityRoles, shard.GetByteSlices(writer.chunks), shard.GetByteSlices(parity))
-	return writes, parity
+	return nodes
 }
 
 type writeResult struct {
@@ -170,15 +148,14 @@ type writeResult struct {
 }
 
 func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volume, blocks shard.Range) (firstErr error) {
-	writes, parity := writer.encodeRow(volume, shard.Ranges{blocks})
+	writes, parity := storage.EncodeRow(writer.cluster.GetMap().LocateShards(volume, volume.Shards), shard.Ranges{blocks}, writer.chunks)
 	defer shard.ReleaseBuffers(parity...)
 	writeCtx, cancel := context.WithTimeout(qos.WithClass(ctx, qos.ClassClient), writeTimeout)
 	defer cancel()
-	clusterMap, results, startedAt := writer.cluster.GetMap(), make(chan writeResult, len(writes)), time.Now()
-	for node, write := range writes {
-		peer := topology.Peer{ID: node, Address: clusterMap.Nodes[node].Address}
+	results, startedAt := make(chan writeResult, len(writes)), time.Now()
+	for peer, write := range writes {
 		go func() {
-			results <- writeResult{node, writer.storage.WriteShards(writeCtx, peer, write.shards, shard.Ranges{blocks}, write.buffers)}
+			results <- writeResult{peer.ID, writer.storage.WriteShards(writeCtx, peer, write.Shards, shard.Ranges{blocks}, write.Buffers)}
 		}()
 	}
 	// Another volume can help only if few nodes are late, so the timer starts once the others have answered. Each further
@@ -189,7 +166,7 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volum
 	defer timer.Stop()
 	earlierSlowNodes := writer.slowNodes
 	defer clock.StartRepeating(writeCtx, chunkTimeout, func(context.Context) bool {
-		if len(writer.listUnreachable(slices.Collect(maps.Keys(writes)))) > 0 || writer.checkOutage(earlierSlowNodes) != nil {
+		if len(writer.listUnreachable(listNodeIDs(writes))) > 0 || writer.checkOutage(earlierSlowNodes) != nil {
 			cancel()
 		}
 		return true

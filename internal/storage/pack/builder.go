@@ -46,7 +46,7 @@ func (b *builder) buildRow(ctx context.Context, request Request) (Result, error)
 		return Result{}, err
 	}
 	defer grant.ReleaseBytes()
-	readMembers(ctx, b.client, reads)
+	readMembers(ctx, b.client, request.Code.DataSlots, reads)
 	defer releaseMembers(reads)
 	if err := ctx.Err(); err != nil {
 		return Result{}, err
@@ -56,7 +56,7 @@ func (b *builder) buildRow(ctx context.Context, request Request) (Result, error)
 	for index, read := range reads {
 		result.Members[index] = MemberResult{Failure: errkind.EncodeError(read.err), CorruptSources: read.corruptSources}
 		if read.err == nil {
-			copies = append(copies, memberCopy{request.Members[index], read.listParts()})
+			copies = append(copies, memberCopy{request.Members[index], read.parts})
 		}
 	}
 	if len(copies) == 0 {

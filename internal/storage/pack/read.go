@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"restripe/internal/base/errkind"
 	"restripe/internal/erasure"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
@@ -33,7 +32,10 @@ type memberRead struct {
 	sources []storage.Location
 	// segments cover a packed member, or else the whole row, which is what a digest verifies. They are in slot order.
 	segments []segment
-	// err and corruptSources are set once readMembers has returned. The segments are verified if err is nil.
+	// decoded replaces the segments if they have failed.
+	decoded storage.ExtentData
+	// The other fields are set once readMembers has returned. parts holds the verified bytes, unless err is set.
+	parts          [][]byte
 	err            error
 	corruptSources []shard.ID
 }
@@ -103,15 +105,18 @@ func (read *memberRead) releaseBuffers() {
 func releaseMembers(reads []*memberRead) {
 	for _, read := range reads {
 		read.releaseBuffers()
+		read.decoded.ReleaseBuffers()
 	}
 }
 
 // readMembers first reads each shard's segments together. Only a member that this leaves unverified is read by itself, and decoded.
-func readMembers(ctx context.Context, client *storage.Client, reads []*memberRead) {
+func readMembers(ctx context.Context, client *storage.Client, dataSlots int, reads []*memberRead) {
 	runConcurrently(planBatches(reads), func(planned *batch) { planned.readSegments(ctx, client) })
 	runConcurrently(reads, func(read *memberRead) {
-		if !read.isVerified() {
-			read.err = read.decodeSegments(ctx, client)
+		if read.isVerified() {
+			read.parts = read.listParts()
+		} else {
+			read.decodeExtent(ctx, client, dataSlots)
 		}
 	})
 }
@@ -128,11 +133,11 @@ func runConcurrently[Item any](items []Item, task func(Item)) {
 	_ = tasks.Wait() // No task fails.
 }
 
-func (read *memberRead) decodeSegments(ctx context.Context, client *storage.Client) error {
+func (read *memberRead) decodeExtent(ctx context.Context, client *storage.Client, dataSlots int) {
 	read.releaseBuffers()
 	var mutex sync.Mutex
-	request := storage.DataRequest{
-		Sources: read.sources, UsedSlots: read.shape.UsedSlots, Digest: read.extent.Digest, Chunk: shard.Range{Start: read.extent.Block, Count: read.shape.ChunkBlocks},
+	read.decoded, read.err = client.ReadExtent(ctx, storage.ExtentRequest{
+		Extent: read.extent, End: read.extent.Length, DataSlots: dataSlots, Sources: read.sources,
 		ReportCorrupt: func(id shard.ID) {
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -140,25 +145,8 @@ func (read *memberRead) decodeSegments(ctx context.Context, client *storage.Clie
 				read.corruptSources = append(read.corruptSources, id)
 			}
 		},
-	}
-	// Segments with the same blocks serve as each other's inputs.
-	for remaining := read.segments; len(remaining) > 0; remaining = remaining[len(request.Slots):] {
-		request.Blocks, request.Slots = remaining[0].blocks, nil
-		for index := 0; index < len(remaining) && remaining[index].blocks == request.Blocks; index++ {
-			request.Slots = append(request.Slots, remaining[index].slot)
-		}
-		buffers, err := client.ReadData(ctx, request)
-		if err != nil {
-			return err
-		}
-		for index, buffer := range buffers {
-			remaining[index].buffer = buffer
-		}
-	}
-	if !read.isVerified() {
-		return errkind.Corrupt.Errorf("the %d bytes at offset %d of block %d of volume %s do not match their extent", read.extent.Length, read.extent.Offset, read.extent.Block, read.extent.Volume)
-	}
-	return nil
+	})
+	read.parts = read.decoded.Parts
 }
 
 // batch is one call that reads segments of one data slot of one volume.
@@ -221,7 +209,7 @@ func (planned *batch) listCopies() []storage.Location {
 	})
 }
 
-// readSegments leaves the buffers nil after any failure, which decodeSegments then meets again and attributes to a member.
+// readSegments leaves the buffers nil after any failure, which decodeExtent then meets again and attributes to a member.
 func (planned *batch) readSegments(ctx context.Context, client *storage.Client) {
 	copies := planned.listCopies()
 	if len(copies) == 0 {
