@@ -79,6 +79,14 @@ func completeVolumeState(reader tablet.Reader, volume VersionedVolume) (state Vo
 	if state.Allocation, _, err = allocationTable.Get(reader, newVolumeKey(volume.ID)); err != nil {
 		return state, err
 	}
+	// The record's flag outlasts the last lost row, which goes when its extents are deleted, or are found elsewhere by the restore.
+	if state.HasLostRows {
+		lost, err := lostTable.List(reader, table.Span{Prefix: newVolumeKey(volume.ID)}, 1)
+		if err != nil {
+			return state, err
+		}
+		state.HasLostRows = len(lost) > 0
+	}
 	freed, err := ListFreedRows(reader, volume.ID, 1)
 	state.HasFreedRows = len(freed) > 0
 	return state, err

@@ -1,0 +1,307 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/config"
+	"restripe/internal/control/coordinator"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/rpc/rpctest"
+	"restripe/internal/shard"
+	"restripe/internal/storage"
+	"restripe/internal/storage/shardstore"
+	"restripe/internal/storage/shardstore/memfs"
+)
+
+const (
+	testChunkSize  = 16 << 10
+	shardDirectory = "shards"
+)
+
+var (
+	narrowProfile = erasure.Profile{DataCount: 6, ParityCount: 3}
+	wideProfile   = erasure.Profile{DataCount: 12, ParityCount: 3}
+	packedVolume  = shard.NewVolumeID(1, 1).SetPackedFlag()
+)
+
+// testVolume is packedVolume on real storage services. Node i+1 has slot i.
+type testVolume struct {
+	t         *testing.T
+	ctx       context.Context
+	code      erasure.Code
+	client    *rpc.Client
+	nodes     nodeSet
+	disks     []*memfs.FileSystem
+	stores    []*shardstore.Store
+	shards    []storage.Location
+	random    *rand.ChaCha8
+	nextBlock int64
+	keyCount  int
+}
+
+func newTestVolume(t *testing.T, basis erasure.Basis, profile erasure.Profile) *testVolume {
+	credentials := rpctest.NewCredentials(t)
+	volume := &testVolume{
+		t: t, ctx: qos.WithClass(t.Context(), qos.ClassClient), code: erasure.Code{DataSlots: 12, ParitySlots: 3, Basis: basis},
+		client: rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1000}).Client, nodes: nodeSet{}, random: rand.NewChaCha8([32]byte{}),
+	}
+	for slot := range 15 {
+		endpoint, disk := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: topology.NodeID(slot + 1)}), memfs.New()
+		store, err := shardstore.Open(shardstore.Options{Directory: shardDirectory, FileSystem: disk})
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = store.Close() })
+		storage.RegisterService(endpoint.Server, endpoint.Client, endpoint.Peer.ID, store, storage.NewLineageGuard(storage.Lineage{}, nil))
+		info := cluster.NodeInfo{ID: endpoint.Peer.ID, Address: endpoint.Peer.Address, Roles: []config.Role{config.RoleStorage}}
+		volume.nodes[info.ID], volume.disks, volume.stores = coordinator.RestoreState{Info: info}, append(volume.disks, disk), append(volume.stores, store)
+	}
+	for number, role := range volume.code.ListRoles(profile) {
+		peer := volume.nodes[topology.NodeID(volume.code.GetSlot(role)+1)].Info.GetPeer()
+		volume.shards = append(volume.shards, storage.Location{Shard: shard.ID{Volume: packedVolume, Number: uint32(number), Role: role}, Peer: peer})
+	}
+	return volume
+}
+
+// testMember is an extent's key and bytes.
+type testMember struct {
+	key     string
+	content []byte
+}
+
+func (volume *testVolume) newMembers(memberCount int, length int64) (members []testMember) {
+	for range memberCount {
+		volume.keyCount++
+		member := testMember{fmt.Sprintf("%040d", volume.keyCount), make([]byte, length)}
+		_, _ = volume.random.Read(member.content)
+		members = append(members, member)
+	}
+	return members
+}
+
+// encodeRow returns the index of a row at block, and its bytes without the padding.
+func (volume *testVolume) encodeRow(members []testMember, block int64) (shard.RowIndex, []byte) {
+	var entries []shard.Member
+	var contents []byte
+	for _, member := range members {
+		entries = append(entries, shard.Member{Key: []byte(member.key), Length: int64(len(member.content)), Checksum: shard.ComputeMemberChecksum(member.content)})
+		contents = append(contents, member.content...)
+	}
+	index, err := shard.PlanMovedRow(entries, volume.code.DataSlots, testChunkSize)
+	require.NoError(volume.t, err)
+	return index, append(index.Encode(packedVolume, block), contents...)
+}
+
+// appendRow returns the extents of members.
+func (volume *testVolume) appendRow(members []testMember) []shard.Extent {
+	return volume.appendBytes(volume.encodeRow(members, volume.nextBlock))
+}
+
+func (volume *testVolume) appendBytes(index shard.RowIndex, data []byte) []shard.Extent {
+	chunks, ranges := shard.AllocateBuffers(index.Shape.UsedSlots, index.Shape.ChunkBlocks), shard.NewRanges(volume.nextBlock, index.Shape.ChunkBlocks)
+	for _, chunk := range chunks {
+		clear(chunk)
+		data = data[copy(chunk.GetPayload(), data):]
+	}
+	writes, _ := storage.EncodeRow(volume.shards, ranges, chunks)
+	for peer, write := range writes {
+		require.NoError(volume.t, storage.NewClient(volume.client).WriteShards(volume.ctx, peer, write.Shards, ranges, write.Buffers))
+	}
+	volume.nextBlock += index.Shape.ChunkBlocks
+	return index.GetExtents(packedVolume, ranges[0].Start, shard.ComputeRowDigest(chunks))
+}
+
+// punchBlock punches one block from all shards of slots.
+func (volume *testVolume) punchBlock(block int64, slots ...int) {
+	for _, location := range volume.shards {
+		if slot := volume.code.GetSlot(location.Shard.Role); slices.Contains(slots, slot) {
+			require.NoError(volume.t, volume.stores[slot].Punch(volume.ctx, location.Shard, shard.NewRanges(block, 1)))
+		}
+	}
+}
+
+// searchCopies seeks members as extents of records format 1, which have no digest, unless adjust changes them.
+func (volume *testVolume) searchCopies(members []testMember, adjust func(*soughtExtent), missingSlots ...int) (copies []shard.Extent, err error) {
+	nodes := nodeSet{}
+	for id, node := range volume.nodes {
+		if !slices.Contains(missingSlots, int(id)-1) {
+			nodes[id] = node
+		}
+	}
+	found, err := newSurvey(volume.ctx, volume.client, nodes)
+	require.NoError(volume.t, err)
+	search := &copySearch{survey: found, dataSlots: volume.code.DataSlots, sought: map[string]*soughtExtent{}}
+	for _, member := range members {
+		search.sought[member.key] = &soughtExtent{extent: shard.Extent{Length: int64(len(member.content))}, tolerance: -1}
+		if adjust != nil {
+			adjust(search.sought[member.key])
+		}
+	}
+	err = search.searchVolumes(volume.ctx, map[shard.VolumeID]shard.Ranges{packedVolume: nil})
+	for _, member := range members {
+		copies = append(copies, search.sought[member.key].copyExtent)
+	}
+	return copies, err
+}
+
+// requireCopies expects the zero extent for a member without a copy.
+func (volume *testVolume) requireCopies(members []testMember, expected []shard.Extent, missingSlots ...int) {
+	volume.t.Helper()
+	copies, err := volume.searchCopies(members, nil, missingSlots...)
+	require.NoError(volume.t, err)
+	require.Equal(volume.t, expected, copies, "without slots %v", missingSlots)
+}
+
+func TestCopiesAreFoundWithoutAnyThreeNodes(t *testing.T) {
+	for _, basis := range []erasure.Basis{erasure.Nested, erasure.Separate} {
+		for _, profile := range []erasure.Profile{narrowProfile, wideProfile} {
+			t.Run(string(basis)+"/"+profile.String(), func(t *testing.T) {
+				t.Parallel()
+				volume := newTestVolume(t, basis, profile)
+				// The rows use 1 to 12 data slots. The last but one has an index of several chunks, and the last a large member.
+				var rows [][]testMember
+				for memberCount := 1; memberCount <= 13; memberCount++ {
+					rows = append(rows, volume.newMembers(memberCount, testChunkSize-100))
+				}
+				rows = append(rows, volume.newMembers(300, 10), volume.newMembers(1, 12*testChunkSize))
+				var extents []shard.Extent
+				for _, members := range rows {
+					extents = append(extents, volume.appendRow(members)...)
+				}
+				for _, missingSlots := range [][]int{nil, {0}, {0, 1, 2}, {0, 12, 13}, {0, 6, 14}, {0, 10, 11}, {12, 13, 14}} {
+					volume.requireCopies(slices.Concat(rows...), extents, missingSlots...)
+				}
+			})
+		}
+	}
+}
+
+func TestTornRowHidesNoOtherRow(t *testing.T) {
+	volume := newTestVolume(t, erasure.Nested, wideProfile)
+	var members []testMember
+	var expected []shard.Extent
+	// Each torn row lacks one of its blocks in 4 slots, and an intact row follows it.
+	for _, slots := range [][]int{{0, 1, 2, 3}, {0, 12, 13, 14}, {6, 7, 8, 9}} {
+		for offset := range int64(3) {
+			torn, intact := volume.newMembers(12, testChunkSize), volume.newMembers(2, 100)
+			volume.punchBlock(volume.appendRow(torn)[0].Block+offset, slots...)
+			members = slices.Concat(members, torn, intact)
+			expected = slices.Concat(expected, make([]shard.Extent, len(torn)), volume.appendRow(intact))
+		}
+	}
+	volume.requireCopies(members, expected)
+}
+
+func TestMostRedundantCopyIsChosen(t *testing.T) {
+	volume := newTestVolume(t, erasure.Nested, wideProfile)
+	members := volume.newMembers(12, testChunkSize)
+	volume.appendRow(members)
+	later, latest := volume.appendRow(members), volume.appendRow(members)
+	volume.punchBlock(latest[0].Block+1, 5)
+	volume.requireCopies(members, later)
+
+	// A row whose blocks are allocated may still be undecodable.
+	for slot := 1; slot <= 4; slot++ {
+		path := filepath.Join(shardDirectory, shardstore.GetFileName(volume.shards[slot].Shard))
+		require.NoError(t, volume.disks[slot].CorruptByte(path, shardstore.GetBlockOffset(later[0].Block+2)))
+		require.NoError(t, volume.disks[slot].CorruptByte(path, shardstore.GetBlockOffset(2)))
+	}
+	volume.requireCopies(members, latest)
+	copies, err := volume.searchCopies(members, func(sought *soughtExtent) { sought.tolerance = 2 })
+	require.NoError(t, err)
+	require.Equal(t, make([]shard.Extent, len(members)), copies, "the copy is no better than the extent's own row")
+}
+
+func TestCopyWithOtherBytesIsRefused(t *testing.T) {
+	volume := newTestVolume(t, erasure.Nested, wideProfile)
+	members := volume.newMembers(3, 1000)
+	index, data := volume.encodeRow(members, 0)
+	data[index.Members[1].Offset] ^= 1
+	extents := volume.appendBytes(index, data)
+	volume.requireCopies(members, []shard.Extent{extents[0], {}, extents[2]})
+
+	copies, err := volume.searchCopies(members, func(sought *soughtExtent) { sought.extent = extents[0] })
+	require.NoError(t, err)
+	require.Equal(t, []shard.Extent{extents[0], {}, {}}, copies, "only the first member has the checksum that the backup expects")
+}
+
+// A builder keeps a false index out of data slot 0. This one is in slot 1, and the other slots are zeros, so the first parity has it too.
+func TestIndexWithinAnObjectIsIgnored(t *testing.T) {
+	volume := newTestVolume(t, erasure.Nested, wideProfile)
+	victim := volume.newMembers(1, 100)
+	_, falseRow := volume.encodeRow([]testMember{{victim[0].key, make([]byte, 100)}}, 1)
+	carrier := []testMember{{"carrier", make([]byte, 12*testChunkSize)}}
+	index, _ := volume.encodeRow(carrier, 0)
+	copy(carrier[0].content[index.Shape.GetChunkSize()+shard.BlockSize-index.Members[0].Offset:], falseRow)
+	volume.appendRow(carrier)
+	allSlots := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14}
+	volume.punchBlock(0, allSlots...)
+	for _, missingSlots := range [][]int{nil, {0}, allSlots[:12], slices.Delete(slices.Clone(allSlots), 12, 13)} {
+		volume.requireCopies(victim, []shard.Extent{{}}, missingSlots...)
+	}
+}
+
+func TestIndexOfUnknownFormatFailsTheSearch(t *testing.T) {
+	volume := newTestVolume(t, erasure.Nested, wideProfile)
+	members := volume.newMembers(1, 100)
+	index, data := volume.encodeRow(members, 0)
+	const formatOffset = 20
+	data[formatOffset]++
+	volume.appendBytes(index, data)
+	_, err := volume.searchCopies(members, nil)
+	require.ErrorIs(t, err, errkind.Invalid)
+	require.ErrorContains(t, err, "format 2")
+}
+
+func TestProfileIsInferredFromFiles(t *testing.T) {
+	for _, basis := range []erasure.Basis{erasure.Nested, erasure.Separate} {
+		code := erasure.Code{DataSlots: 12, ParitySlots: 3, Basis: basis}
+		listFiles := func(profiles ...erasure.Profile) (files []shardFile) {
+			for _, profile := range profiles {
+				for _, role := range code.ListRoles(profile) {
+					files = append(files, shardFile{role: role})
+				}
+			}
+			return files
+		}
+		lowProfile := erasure.Profile{DataCount: 12, ParityCount: 2}
+		require.Equal(t, wideProfile, inferProfile(code, listFiles(wideProfile), wideProfile, 15))
+		require.Equal(t, narrowProfile, inferProfile(code, listFiles(wideProfile), narrowProfile, 15))
+		require.Equal(t, narrowProfile, inferProfile(code, listFiles(narrowProfile, wideProfile), wideProfile, 15))
+		require.Equal(t, wideProfile, inferProfile(code, listFiles(lowProfile), wideProfile, 15), "the node of the third parity may be missing")
+		require.Equal(t, wideProfile, inferProfile(code, listFiles(wideProfile), lowProfile, 15))
+		require.Equal(t, narrowProfile, inferProfile(code, listFiles(wideProfile)[:1], wideProfile, 14))
+	}
+}
+
+func TestShardsAreInferredFromFiles(t *testing.T) {
+	const placeholder = 99
+	settings := metadata.NewDefaultSettings()
+	volume := metadata.NewRecoveredVolume(packedVolume, settings, 1)
+	volume.Profile = narrowProfile
+	firstNumber := volume.ShardCount
+	data, whole, half := erasure.NewDataRole, erasure.NewParityRole(0, 0, 12), erasure.NewParityRole(0, 6, 12)
+	// Slot 0 has been repaired, the repair of slot 1 is unfinished, and the two shards of a parity slot are on different nodes.
+	files := []shardFile{{1, 0, data(0)}, {21, 20, data(0)}, {2, 1, data(1)}, {22, 21, data(1)}, {13, 13, half}, {23, 22, whole}}
+	inferShards(&volume, files, []*foundRow{{holders: []bool{true, true, true, false, true, true}}}, placeholder)
+	require.Equal(t, []topology.NodeID{21, 2, 99, 99, 99, 99, 99, 99, 99, 99, 99, 99, 23, 99, 99}, volume.ListSlotNodes())
+	numbers := map[uint32]bool{}
+	for _, entry := range volume.ListAllShards() {
+		numbers[entry.Number] = true
+		require.Less(t, entry.Number, volume.ShardCount)
+		require.Equal(t, entry.Number < firstNumber, slices.Contains(files, shardFile{entry.Node, entry.Number, entry.Role}))
+	}
+	require.Len(t, numbers, 18+3)
+	require.Len(t, volume.Retiring, 3)
+}
