@@ -43,6 +43,7 @@ type Store struct {
 	buckets      *lru.Cache[string, metadata.Bucket]
 	volumes      *lru.Cache[shard.VolumeID, *metadata.VersionedVolume]
 	reservations *reservationPool
+	failedNodes  failedNodeSet
 	writeMemory  *rowBudget
 	readMemory   *readBudget
 	pins         *pinRegistry

@@ -14,6 +14,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/control/controller"
 	"restripe/internal/metadata"
+	"restripe/internal/rpc/health"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 	"restripe/internal/tablet"
@@ -47,6 +48,8 @@ type rowWriter struct {
 	slowAttemptCount int
 	// hasRetriedFailures is true once the failed nodes have been tried again for lack of others.
 	hasRetriedFailures bool
+	// spareCount is the result of countSpareNodes for the current attempt.
+	spareCount int
 }
 
 // writeRow calls register with an extent whose chunks are all synced. It tries again elsewhere if a node
@@ -101,10 +104,19 @@ func (writer *rowWriter) getReservationKey() reservationKey {
 func (writer *rowWriter) reserveBlocks(ctx context.Context) (*metadata.Volume, shard.Range, error) {
 	delayed := writer.selectUpStorage(writer.cluster.RPC.Health.ListDelayedPeers(minAvoidedDelay))
 	unreachable := writer.listUnreachable(slices.Clone(delayed))
+	failed := writer.failedNodes.selectFailed(delayed)
+	if len(delayed) > 0 {
+		failed = append(failed, writer.selectUpStorage(writer.cluster.RPC.Health.ListDelayedPeers(health.UnreachableTimeout))...)
+	}
+	lateCount := len(slices.DeleteFunc(slices.Clone(delayed), func(id topology.NodeID) bool { return slices.Contains(failed, id) }))
+	clusterMap := writer.cluster.GetMap()
+	writer.spareCount = countSpareNodes(clusterMap, failed, lateCount+clusterMap.Settings.Code.DataSlots)
 	// More delayed nodes than a rack's worth mean that the cluster is slow everywhere, and opening volumes around each
 	// set of them would only add to its load.
-	if clusterMap := writer.cluster.GetMap(); len(delayed) > max(clusterMap.Settings.Code.ParitySlots, len(clusterMap.Nodes)/maxAvoidedFraction) {
+	if len(delayed) > max(clusterMap.Settings.Code.ParitySlots, len(clusterMap.Nodes)/maxAvoidedFraction) {
 		delayed = nil
+	} else if lateCount > writer.spareCount {
+		delayed = failed
 	}
 	volume, blocks, err := writer.reserveBlocksAround(ctx, unreachable, slices.Concat(writer.slowNodes, delayed))
 	if len(unreachable) > 0 && errors.Is(err, errkind.Unavailable) {
@@ -159,7 +171,7 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volum
 		}()
 	}
 	// Another volume can help only if few nodes are late, so the timer starts once the others have answered. Each further
-	// answer extends it. After a failure the attempt is lost in any case.
+	// answer extends it. After a failure the attempt is lost in any case. Nodes without a spare get as long as any call.
 	delay := chunkTimeout << min(max(0, writer.slowAttemptCount+1-promptAttempts), 6)
 	maxLateCount := max(volume.Code.ParitySlots, len(writes)/2)
 	timer := time.AfterFunc(writeTimeout, cancel)
@@ -174,7 +186,11 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volum
 	for runningCount := len(writes) - 1; runningCount >= 0; runningCount-- {
 		result := <-results
 		if runningCount <= maxLateCount || result.err != nil {
-			timer.Reset(delay + (chunkTimeoutFactor-1)*time.Since(startedAt))
+			timeout := delay
+			if runningCount > writer.spareCount && firstErr == nil && result.err == nil {
+				timeout = max(delay, health.UnreachableTimeout)
+			}
+			timer.Reset(timeout + (chunkTimeoutFactor-1)*time.Since(startedAt))
 		}
 		if result.err == nil {
 			continue
@@ -194,6 +210,7 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volum
 
 func (writer *rowWriter) recordFailure(result writeResult, isTimeout bool) {
 	peer := writer.cluster.GetMap().Nodes[result.node].GetPeer()
+	defer writer.failedNodes.addNode(result.node)
 	if isTimeout {
 		writer.cluster.RPC.Health.AvoidPeer(peer, chunkTimeout)
 		writer.slowNodes = append(writer.slowNodes, result.node)
