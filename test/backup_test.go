@@ -121,7 +121,7 @@ func TestRestoreKeepsNewerData(t *testing.T) {
 		cluster := startCluster(t, "--tablets", "2", "--parity-basis", string(basis))
 		// Both kinds of volume lose all their rows after the backup: by a deletion of their files, and by punches.
 		deleted := cluster.putObjects("deleted-volume/", backupObjectSizes[:4])
-		cluster.runAdminCommand("gc", "--wait")
+		cluster.runAdminCommand("gc", "--wait", "--no-pack")
 		kept, garbage := cluster.putObjects("kept/", backupObjectSizes), cluster.putObjects("garbage/", backupObjectSizes)
 		deleted = append(deleted, cluster.putObjects("deleted-row/", backupObjectSizes[:4])...)
 		require.NoError(t, cluster.client.DeleteObjects(t.Context(), garbage))
@@ -129,7 +129,7 @@ func TestRestoreKeepsNewerData(t *testing.T) {
 
 		newer := cluster.putObjects("same-volume/", backupObjectSizes)
 		require.NoError(t, cluster.client.DeleteObjects(t.Context(), deleted))
-		cluster.runAdminCommand("gc", "--wait")
+		cluster.runAdminCommand("gc", "--wait", "--no-pack")
 		newer = append(newer, cluster.putObjects("new-volume/", backupObjectSizes)...)
 		cluster.convertAndWait("12+3")
 		cluster.replaceShards()

@@ -92,7 +92,7 @@ func TestPauseRecordsTheProgressOfAFailedLeader(t *testing.T) {
 	cluster.waitUntilHealthy()
 	cluster.runAdminCommand("convert", "pause")
 	require.NoError(t, cluster.client.DeleteObjects(t.Context(), objects[1:]))
-	cluster.runAdminCommand("gc", "--wait")
+	cluster.runAdminCommand("gc", "--wait", "--no-pack")
 	finished := cluster.convertAndWait("6+3")
 	t.Logf("measured %+v, minimum %+v", finished.Measured, finished.Minimum)
 	require.Greater(t, finished.Minimum.DiskWriteBytes, finished.Measured.DiskWriteBytes/2)

@@ -37,7 +37,7 @@ func TestThrottledSplitCanBePausedCancelledAndReversed(t *testing.T) {
 		wideShardBytes := sumShardBytes()
 		requireWideLayout := func() {
 			cluster.convertAndWait("12+3")
-			cluster.runAdminCommand("gc", "--wait")
+			cluster.runAdminCommand("gc", "--wait", "--no-pack")
 			require.Equal(t, sumSizes(objects), cluster.getStatus().LogicalBytesByProfile["12+3"])
 			require.InEpsilon(t, wideShardBytes, sumShardBytes(), 0.01, "shards of the abandoned split remain")
 			cluster.verifyObjects(objects)
@@ -142,7 +142,7 @@ func TestMinimumIncludesRowsThatAreFreedAfterTheirBuild(t *testing.T) {
 	cluster.startSplit()
 	cluster.runAdminCommand("convert", "pause")
 	require.NoError(t, cluster.client.DeleteObjects(t.Context(), objects[1:]))
-	cluster.runAdminCommand("gc", "--wait")
+	cluster.runAdminCommand("gc", "--wait", "--no-pack")
 
 	finished := cluster.convertAndWait("6+3")
 	require.Equal(t, objects[0].Size, finished.LogicalBytes)

@@ -29,7 +29,7 @@ func (cluster *testCluster) putSealedObject(keyPrefix string) (objects []workloa
 	}
 	objects = cluster.putObjects(keyPrefix, []int64{48 * mebibyte})
 	// The seal and its audit precede the damage, so only the merge can find it.
-	cluster.runAdminCommand("gc", "--wait")
+	cluster.runAdminCommand("gc", "--wait", "--no-pack")
 	for _, file := range selectDataShards(listShardFiles(cluster.t, cluster.readManifest().Nodes...)) {
 		if !earlierPaths[file.path] && narrowOnlyLossPattern.MatchString(filepath.Base(file.path)) {
 			paths = append(paths, file.path)

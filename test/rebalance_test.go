@@ -40,7 +40,7 @@ func TestRebalanceFinishesWhileWaveIsPaused(t *testing.T) {
 // destroyShards empties the shard files of nodes that all hold the same 12+3 volumes, and that are too many for a repair.
 func (cluster *testCluster) destroyShards(names ...string) {
 	cluster.t.Helper()
-	cluster.runAdminCommand("gc", "--wait")
+	cluster.runAdminCommand("gc", "--wait", "--no-pack")
 	for _, name := range names {
 		for path := range snapshotShards(cluster.t, []devcluster.Node{cluster.getManifestNode(name)}) {
 			require.NoError(cluster.t, os.Truncate(path, 0))

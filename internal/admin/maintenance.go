@@ -26,10 +26,22 @@ func (client *Client) Scrub(ctx context.Context, shouldWait bool) error {
 	})
 }
 
-// CollectGarbage asks for everything that no reader needs to be reclaimed, without the garbage delay.
+// CollectGarbage asks for everything that no reader needs to be reclaimed, without the garbage delay, and for all
+// packing and compaction. It also returns if those cannot proceed, which GetPackingFailure then says.
 func (client *Client) CollectGarbage(ctx context.Context, shouldWait bool) error {
-	return client.requestWork(ctx, coordinator.CollectionWork, shouldWait, func(summary controller.Summary) (string, error) {
+	return client.requestCollection(ctx, coordinator.PackingWork, shouldWait)
+}
+
+// FreeGarbage is CollectGarbage without packing and compaction, so it copies nothing.
+func (client *Client) FreeGarbage(ctx context.Context, shouldWait bool) error {
+	return client.requestCollection(ctx, coordinator.CollectionWork, shouldWait)
+}
+
+func (client *Client) requestCollection(ctx context.Context, work coordinator.Work, shouldWait bool) error {
+	return client.requestWork(ctx, work, shouldWait, func(summary controller.Summary) (string, error) {
 		switch {
+		case summary.Collection.VolumeCount > 0 && summary.Packing.MovingCount > 0:
+			return fmt.Sprintf("%s being packed or compacted", english.Plural(summary.Packing.MovingCount, "row is", "rows are")), nil
 		case summary.Collection.VolumeCount > 0:
 			return describeBacklog(summary.Collection, "garbage collection"), nil
 		case summary.CleanupCount > 0:
@@ -41,6 +53,15 @@ func (client *Client) CollectGarbage(ctx context.Context, shouldWait bool) error
 		}
 		return fmt.Sprintf("%s a sweep for orphan shards", english.Plural(nodeCount, "node awaits", "nodes await")), nil
 	})
+}
+
+// GetPackingFailure returns PackingStatus.Failure without probing the nodes.
+func (client *Client) GetPackingFailure(ctx context.Context) (failure string, err error) {
+	err = client.waitForSummary(ctx, func(summary controller.Summary) (string, error) {
+		failure = summary.Packing.Failure
+		return "", nil
+	})
+	return failure, err
 }
 
 func (client *Client) requestWork(ctx context.Context, work coordinator.Work, shouldWait bool, check func(controller.Summary) (pending string, err error)) error {

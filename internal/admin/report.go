@@ -29,8 +29,9 @@ type Status struct {
 	LogicalBytesShared     int64 `json:"logical_bytes_shared"`
 	LogicalBytesOverridden int64 `json:"logical_bytes_overridden"`
 	// LogicalBytesNotRackTolerant has more chunks of a stripe in one rack than the stripe has parities.
-	LogicalBytesNotRackTolerant int64 `json:"logical_bytes_not_rack_tolerant"`
-	VolumeCount                 int   `json:"volume_count"`
+	LogicalBytesNotRackTolerant int64         `json:"logical_bytes_not_rack_tolerant"`
+	VolumeCount                 int           `json:"volume_count"`
+	Packing                     PackingStatus `json:"packing"`
 	// Quarantine is nil except between a restore and its release.
 	Quarantine *QuarantineStatus `json:"quarantine,omitempty"`
 	// RepairVolumeCount volumes await repair or audit, of which BlockedRepairCount cannot proceed.
@@ -48,6 +49,21 @@ type Status struct {
 	Tablets     []TabletStatus `json:"tablets"`
 	// Conversion is the latest wave, or nil.
 	Conversion *ConversionReport `json:"conversion,omitempty"`
+}
+
+// PackingStatus describes packing and compaction, whose bytes are part of no wave.
+type PackingStatus struct {
+	// UnpackedBytes are in small rows that have yet to be packed.
+	UnpackedBytes int64 `json:"unpacked_bytes"`
+	// DeadBytes belong to deleted objects, and stay in packed rows until those are rewritten.
+	DeadBytes int64 `json:"dead_bytes"`
+	// PackedBytes and CompactedBytes are the logical bytes that have been moved since the cluster was created.
+	PackedBytes    int64 `json:"packed_bytes"`
+	CompactedBytes int64 `json:"compacted_bytes"`
+	// MovingCount is the number of rows that are being written.
+	MovingCount int `json:"moving_row_count"`
+	// Failure is the error of a tablet's latest pass, if any.
+	Failure string `json:"failure,omitempty"`
 }
 
 // QuarantineStatus describes the data that a restore protects from garbage collection.

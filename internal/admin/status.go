@@ -57,7 +57,7 @@ func newStatus(clusterMap *cluster.Map, report coordinator.Report) *Status {
 		LogicalBytesByProfile: summary.LogicalBytesByProfile, LogicalBytesByFaultTolerance: summary.LogicalBytesByFaultTolerance,
 		LogicalBytesOffPolicy: summary.LogicalBytesOffPolicy, LogicalBytesNotRackTolerant: summary.LogicalBytesNotRackTolerant,
 		LogicalBytesShared: summary.LogicalBytesShared, LogicalBytesOverridden: summary.LogicalBytesOverridden,
-		RepairVolumeCount: summary.Repair.VolumeCount, BlockedRepairCount: summary.Repair.BlockedCount,
+		Packing: PackingStatus(summary.Packing), RepairVolumeCount: summary.Repair.VolumeCount, BlockedRepairCount: summary.Repair.BlockedCount,
 		ParityBasis: clusterMap.Settings.Code.Basis, MinFaultTolerance: clusterMap.Settings.Code.ParitySlots, Problems: []string{}, Warnings: []string{},
 	}
 	if restore := clusterMap.Restore; restore.HasQuarantine {
@@ -81,6 +81,9 @@ func newStatus(clusterMap *cluster.Map, report coordinator.Report) *Status {
 	if summary.LogicalBytesOverridden > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("%s in shared volumes are converted to another cohort's more durable profile; "+
 			"`restripe node rebalance` undoes this once their own cohort has enough nodes", humanize.IBytesN(uint64(summary.LogicalBytesOverridden), 3)))
+	}
+	if summary.Packing.Failure != "" {
+		status.Warnings = append(status.Warnings, "packing or compaction is failing: "+summary.Packing.Failure)
 	}
 	status.addVoterWarning(clusterMap)
 	slices.Sort(status.Warnings)

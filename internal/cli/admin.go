@@ -105,7 +105,24 @@ func newScrubCommand() *cobra.Command {
 }
 
 func newGarbageCommand() *cobra.Command {
-	return newMaintenanceCommand("gc", "Reclaim now what no reader needs", "Garbage collection", (*admin.Client).CollectGarbage)
+	var command *cobra.Command
+	var skipsPacking bool
+	collectGarbage := func(client *admin.Client, ctx context.Context, shouldWait bool) error {
+		if skipsPacking {
+			return client.FreeGarbage(ctx, shouldWait)
+		}
+		if err := client.CollectGarbage(ctx, shouldWait); err != nil || !shouldWait {
+			return err
+		}
+		failure, err := client.GetPackingFailure(ctx)
+		if failure != "" {
+			command.PrintErrln("Warning: packing or compaction is incomplete, so deleted bytes may remain in packed rows:", failure)
+		}
+		return err
+	}
+	command = newMaintenanceCommand("gc", "Reclaim now what no reader needs, pack small objects and compact volumes", "Garbage collection", collectGarbage)
+	command.Flags().BoolVar(&skipsPacking, "no-pack", false, "copy nothing: leave packing, compaction and the deleted bytes in packed rows to the background")
+	return command
 }
 
 func newMaintenanceCommand(name, description, taskName string, startTask func(*admin.Client, context.Context, bool) error) *cobra.Command {

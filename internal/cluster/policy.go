@@ -31,6 +31,8 @@ type Config struct {
 	// ScrubEpoch and CollectionEpoch count the requests for a scrub and for garbage collection.
 	ScrubEpoch      uint64 `cbor:"6,keyasint,omitempty"`
 	CollectionEpoch uint64 `cbor:"7,keyasint,omitempty"`
+	// PackingEpoch counts the requests for garbage collection that include packing and compaction.
+	PackingEpoch uint64 `cbor:"8,keyasint,omitempty"`
 
 	Rebalance Rebalance `cbor:"20,keyasint,omitzero"`
 	Restore   Restore   `cbor:"30,keyasint,omitzero"`

@@ -113,7 +113,7 @@ func TestWaveFinishesAlthoughNodeCannotDeleteFiles(t *testing.T) {
 	})
 	require.True(t, c.getNodeRecord(node).IsUpStorage())
 	node.shardDisk.SetInjector(nil)
-	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
 	c.requireOnlyListedFiles(id)
 	c.verifyWithNodeLosses("after the wave", id, objects)
 }

@@ -94,7 +94,7 @@ func TestLostNodeIsRepairedIntoReserveOfFullCluster(t *testing.T) {
 	options.reservedBytes = reservedBytes
 	c := startCluster(t, options)
 	objects := c.putObjects("objects/", slices.Repeat([]int64{2 * rowSize}, 48))
-	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
 	lostNode := c.listSlotNodes(c.findFullWidthVolume(), 0)[0]
 	// No node has room for all of the lost shards, so the 4 tablets compete for the reserves.
 	require.Greater(t, lostNode.sumAllocatedBytes(), int64(reservedBytes/2))
@@ -126,10 +126,10 @@ func TestSplitThatDoesNotFitIsBlockedUntilSpaceIsFreed(t *testing.T) {
 			options.reservedBytes = reservedBytes
 			c := startCluster(t, options)
 			objects := c.putObjects("kept/", mixedSizes)
-			require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+			require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
 			// Each node gets 1 MiB for the split, and the reservedBytes that it leaves to clients.
 			deleted := c.putObjects("deleted/", slices.Repeat([]int64{2 * rowSize}, 64))
-			require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+			require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
 			c.limitFreeSpace(0, c.storageNodes...)
 
 			started := c.startConversion(narrowProfile)
@@ -156,7 +156,7 @@ func TestCompetingBuildsDoNotFillDiskWithPartialShards(t *testing.T) {
 	objects := c.putObjects("objects/", slices.Repeat([]int64{8 * rowSize}, rowCount/8))
 	// A row that avoids a straggler has 14 nodes and is written as 6+3. Its repair and merge would change the free space.
 	c.finishConversion(c.startConversion(wideProfile), wideProfile)
-	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
 	// The largest shard fits on every node beside the reservedBytes that are left to clients, but two typical ones do not.
 	var largestBytes int64
 	for _, state := range c.listFileStates() {

@@ -33,7 +33,7 @@ func TestMergeRepairsUndetectedLossesBeforeRetiringParity(t *testing.T) {
 			c := startCluster(t, newClusterOptions(basis, narrowProfile))
 			objects := c.putObjects("objects/", mixedSizes)
 			// This seals and audits the volumes.
-			require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+			require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
 			volume := c.findFullWidthVolume()
 			for _, slot := range narrowOnlySlotLosses {
 				c.removeShardFile(volume, slot)

@@ -60,7 +60,7 @@ func runControlPlane(tb testing.TB, options clusterOptions, volumeCount int, win
 	c.measureSteadyState()
 	require.Equal(tb, c.volumeCount, c.measureStatus("status-s").VolumeCount)
 	c.measurePhase("list-page-s", func(ctx context.Context) error { return c.listPage(ctx, 0, c.volumeCount) })
-	c.runAsAdmin("gc-s", func(ctx context.Context, client *admin.Client) error { return client.CollectGarbage(ctx, true) })
+	c.runAsAdmin("gc-s", func(ctx context.Context, client *admin.Client) error { return client.FreeGarbage(ctx, true) })
 	c.measureAudit(c.waitUntilHealthy)
 	c.measureFailover()
 	c.startWave()

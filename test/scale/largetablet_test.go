@@ -75,7 +75,7 @@ func runLargeTablet(tb testing.TB, volumeCount, volumeObjectCount int, windowDur
 		return c.waitForSummary(ctx, func(summary controller.Summary) bool { return summary.LogicalBytes > status.LogicalBytes })
 	})
 	c.measureLoad("get-after-failover", clientCount, windowDuration, c.lookUpRandomObject)
-	c.runAsAdmin("gc-s", func(ctx context.Context, client *admin.Client) error { return client.CollectGarbage(ctx, true) })
+	c.runAsAdmin("gc-s", func(ctx context.Context, client *admin.Client) error { return client.FreeGarbage(ctx, true) })
 }
 
 // importObjects puts data slot 1 of every volume on c.singleNode. Its audit reads all rows, and expects no blocks.

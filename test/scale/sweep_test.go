@@ -17,6 +17,6 @@ func TestSweepsMoveAwayFromPausedDelegate(t *testing.T) {
 	c.runAsAdmin("gc-s", func(ctx context.Context, client *admin.Client) error {
 		ctx, cancel := context.WithTimeout(ctx, controller.MaxSweepDuration)
 		defer cancel()
-		return client.CollectGarbage(ctx, true)
+		return client.FreeGarbage(ctx, true)
 	})
 }

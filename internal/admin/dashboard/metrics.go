@@ -59,6 +59,7 @@ func (gauges gaugeWriter) writeStatus(status *admin.Status) {
 	gauges.write("restripe_not_rack_tolerant_bytes", "Logical bytes that would not survive the loss of a rack.", float64(status.LogicalBytesNotRackTolerant), nil)
 	gauges.write("restripe_repair_backlog_volumes", "Volumes that await repair or audit.", float64(status.RepairVolumeCount), nil)
 	gauges.write("restripe_repair_blocked_volumes", "Volumes whose repair cannot proceed.", float64(status.BlockedRepairCount), nil)
+	gauges.writePacking(status.Packing)
 	maxSkewSeconds, lowOnSpaceCount := 0.0, 0.0
 	for _, node := range status.Nodes {
 		maxSkewSeconds = max(maxSkewSeconds, node.ClockSkewSeconds, -node.ClockSkewSeconds)
@@ -76,6 +77,15 @@ func (gauges gaugeWriter) writeStatus(status *admin.Status) {
 		degradedCount += convertBool(!tablet.IsHealthy)
 	}
 	gauges.write("restripe_degraded_tablets", "Metadata tablets that lack a current replica.", degradedCount, nil)
+}
+
+func (gauges gaugeWriter) writePacking(packing admin.PackingStatus) {
+	gauges.write("restripe_unpacked_bytes", "Logical bytes of small objects that have yet to be packed.", float64(packing.UnpackedBytes), nil)
+	gauges.write("restripe_dead_bytes", "Bytes of deleted objects that are still stored in packed rows.", float64(packing.DeadBytes), nil)
+	for purpose, byteCount := range map[string]int64{"packing": packing.PackedBytes, "compaction": packing.CompactedBytes} {
+		gauges.write("restripe_moved_bytes", "Logical bytes that have been moved since the cluster was created.", float64(byteCount), labels{"purpose": purpose})
+	}
+	gauges.write("restripe_packing_failing", "1 if the latest pass of packing and compaction has failed on some tablet.", convertBool(packing.Failure != ""), nil)
 }
 
 func (gauges gaugeWriter) writeCohort(cohort admin.Cohort) {

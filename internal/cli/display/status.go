@@ -138,6 +138,10 @@ func printSummary(table io.Writer, status *admin.Status) {
 	if status.LogicalBytesNotRackTolerant > 0 {
 		fmt.Fprintf(table, "  not rack tolerant:\t%s\n", FormatBytes(status.LogicalBytesNotRackTolerant))
 	}
+	if packing := status.Packing; packing != (admin.PackingStatus{}) {
+		fmt.Fprintf(table, "Packing:\t%s waiting, %s moved so far\n", FormatBytes(packing.UnpackedBytes), FormatBytes(packing.PackedBytes))
+		fmt.Fprintf(table, "Compaction:\t%s deleted in packed rows, %s moved so far\n", FormatBytes(packing.DeadBytes), FormatBytes(packing.CompactedBytes))
+	}
 	if quarantine := status.Quarantine; quarantine != nil {
 		fmt.Fprintf(table, "Quarantined:\t%s that the backup of %s does not list\n", FormatBytes(quarantine.StoredBytes), quarantine.BackupTime.Format(time.RFC3339))
 	}

@@ -68,7 +68,8 @@ func (usage CohortUsage) addVolume(clusterMap *cluster.Map, state *metadata.Volu
 		}
 	}
 	// Dividing what remains leaves no rounding error in the sums.
-	logicalBytes, storedBytes, remainingCount := state.Usage.LogicalBytes, state.Usage.GetStoredBytes(state.Code.ListRoles(state.Profile)...), int64(len(nodes))
+	logicalBytes := state.Usage.LogicalBytes - state.Usage.OldCopyBytes
+	storedBytes, remainingCount := state.Usage.GetStoredBytes(state.Code.ListRoles(state.Profile)...), int64(len(nodes))
 	for cohort, slotCount := range slotCounts {
 		share := CohortBytes{LogicalBytes: logicalBytes * slotCount / remainingCount, StoredBytes: storedBytes * slotCount / remainingCount}
 		if share.LogicalBytesByProfile = map[string]int64{state.Profile.String(): share.LogicalBytes}; len(slotCounts) > 1 {

@@ -1,5 +1,5 @@
 // Package controller is the background work of a tablet's leader: it opens volumes, drives each volume
-// through the steps that package statemachine decides, collects garbage and replaces lost members.
+// through the steps that package statemachine decides, collects garbage, packs, compacts and replaces lost members.
 // It is level-triggered, and keeps nothing in memory that the next leader would miss.
 package controller
 
@@ -66,12 +66,14 @@ type controller struct {
 	logger    *slog.Logger
 	startedAt time.Time
 	index     *volumeIndex
-	// reservationCount rotates the reservations over the open volumes. allocationLockKey guards it.
-	reservationCount int
+	mover     *mover
+	// reservationCounts rotate the reservations over the open volumes of each kind. allocationLockKey guards them.
+	reservationCounts [metadata.PackedVolume + 1]int
 	// wakeUp asks the scheduler for a pass.
 	wakeUp chan struct{}
 	// collectedEpoch is the collection epoch of the last complete pass that ignored the garbage delay.
 	collectedEpoch atomic.Uint64
+	garbageMutex   sync.Mutex
 	// deletionCount is the number of steps that have dropped shards from a record, or are about to, and
 	// have not yet deleted their files.
 	deletionCount atomic.Int64
@@ -116,8 +118,10 @@ func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
 		workers: map[shard.VolumeID]*worker{}, backoffs: map[shard.VolumeID]backoff{},
 		writeFailures: map[topology.NodeID]writeFailure{}, stoppedBuilds: map[shard.VolumeID]bool{},
 	}
+	c.mover = newMover(c)
 	defer service.registry.Register(leader, c)()
 	tasks.Go(func() { c.collectGarbage(ctx) })
+	tasks.Go(func() { c.mover.runMoves(ctx) })
 	tasks.Go(func() { c.applyLifecycle(ctx) })
 	tasks.Go(func() {
 		clock.RunPeriodically(ctx, "delete dropped shards", deletionCheckInterval, c.finishDeletions)

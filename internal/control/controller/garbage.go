@@ -9,6 +9,7 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/metadata"
+	"restripe/internal/shard"
 )
 
 const (
@@ -30,10 +31,8 @@ func (c *controller) collectGarbage(ctx context.Context) {
 		}
 		collectedAt = now
 		clusterTime := c.leader.GetClock().GetTime()
-		cutoffs := metadata.Cutoffs{Garbage: clusterTime.Add(-clusterMap.Settings.GarbageDelay), Upload: clusterTime.Add(-clusterMap.Settings.UploadExpiry)}
-		// Holders could not renew during an election.
-		if now.Sub(c.startedAt) > metadata.LeaseDuration {
-			cutoffs.Lease = clusterTime
+		cutoffs := metadata.Cutoffs{
+			Garbage: clusterTime.Add(-clusterMap.Settings.GarbageDelay), Upload: clusterTime.Add(-clusterMap.Settings.UploadExpiry), Lease: c.getLeaseCutoff(),
 		}
 		// Markers need the root tablet, whose absence must not stop the rest.
 		var markerErr error
@@ -49,11 +48,7 @@ func (c *controller) collectGarbage(ctx context.Context) {
 		if isRequested {
 			cutoffs.Garbage = c.leader.GetClock().GetTime()
 		}
-		volumes, err := metadata.CollectGarbage(ctx, c.leader, cutoffs)
-		if len(volumes) > 0 {
-			c.index.markChanged(slices.Collect(maps.Keys(volumes))...)
-			c.wakeScheduler()
-		}
+		err := c.freeGarbage(ctx, cutoffs.Garbage)
 		if err == nil && isRequested {
 			err = c.leader.WaitForReleases(ctx)
 		}
@@ -62,6 +57,32 @@ func (c *controller) collectGarbage(ctx context.Context) {
 		}
 		return err
 	})
+}
+
+// getLeaseCutoff expires no lease early in a term, because holders could not renew during the election.
+func (c *controller) getLeaseCutoff() time.Time {
+	if time.Since(c.startedAt) <= metadata.LeaseDuration {
+		return time.Time{}
+	}
+	return c.leader.GetClock().GetTime()
+}
+
+// freeGarbage frees the unpinned garbage, old copies included, that was enqueued before cutoff. When it returns, the index
+// knows of all that has been freed, also by a concurrent call.
+func (c *controller) freeGarbage(ctx context.Context, cutoff time.Time) error {
+	c.garbageMutex.Lock()
+	defer c.garbageMutex.Unlock()
+	volumes, err := metadata.CollectGarbage(ctx, c.leader, metadata.Cutoffs{Garbage: cutoff, Lease: c.getLeaseCutoff()})
+	c.noteChanges(slices.Collect(maps.Keys(volumes))...)
+	return err
+}
+
+// noteChanges follows a commit that may have made a step of the volumes due.
+func (c *controller) noteChanges(ids ...shard.VolumeID) {
+	if len(ids) > 0 {
+		c.index.markChanged(ids...)
+		c.wakeScheduler()
+	}
 }
 
 // applyLifecycle runs the daily pass of each bucket's lifecycle rules, and the pass that follows a change of the rules.

@@ -123,7 +123,8 @@ func listChangedNodes(previous, current *cluster.Map) map[topology.NodeID]bool {
 // or a collection cannot affect a sealed volume that awaits nothing, unless the policy of one of its cohorts changes.
 func newConfigFilter(previous cluster.Config, current *cluster.Map) func(*indexEntry) bool {
 	remainder := previous
-	remainder.Wave, remainder.Policies, remainder.CollectionEpoch = current.Wave, current.Policies, current.CollectionEpoch
+	remainder.Wave, remainder.Policies = current.Wave, current.Policies
+	remainder.CollectionEpoch, remainder.PackingEpoch = current.CollectionEpoch, current.PackingEpoch
 	if isEqual := reflect.DeepEqual(previous, current.Config); isEqual || !reflect.DeepEqual(remainder, current.Config) {
 		return func(*indexEntry) bool { return !isEqual }
 	}

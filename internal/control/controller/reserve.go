@@ -53,7 +53,11 @@ func (c *controller) reserveBlocks(ctx context.Context, request ReservationReque
 	if request.Kind != metadata.GeneralVolume && request.Kind != metadata.StagingVolume {
 		return Reservation{}, errkind.Invalid.Errorf("a gateway cannot reserve blocks in a volume of kind %d", request.Kind)
 	}
-	return c.allocateBlocks(ctx, allocationRequest{request, OpenVolumeTarget, shard.ClientUse})
+	openTarget := OpenVolumeTarget
+	if len(request.Avoided) > 0 {
+		openTarget = 1
+	}
+	return c.allocateBlocks(ctx, allocationRequest{request, openTarget, shard.ClientUse})
 }
 
 // allocationRequest adds what the controller chooses for a gateway or a move.
@@ -68,7 +72,7 @@ type allocationRequest struct {
 func (c *controller) allocateBlocks(ctx context.Context, request allocationRequest) (Reservation, error) {
 	reserve := func(mayCreate bool) (Reservation, error) {
 		return tablet.Update(ctx, c.leader, tablet.RequestID{}, allocationLockKey, func(transaction *tablet.Transaction) (Reservation, error) {
-			return (&allocator{c.leader.GetID(), transaction, c.cluster.GetMap(), &c.reservationCount, request}).reserveBlocks(mayCreate)
+			return (&allocator{c.leader.GetID(), transaction, c.cluster.GetMap(), &c.reservationCounts[request.Kind], request}).reserveBlocks(mayCreate)
 		})
 	}
 	reservation, err := reserve(false)
@@ -88,8 +92,8 @@ type allocator struct {
 	allocationRequest
 }
 
-func (a *allocator) acceptsRows(node cluster.Node) bool {
-	return node.IsUpStorage() && node.IsInService() && node.GetFreeBytes(a.use) > 0
+func acceptsRows(node cluster.Node, use shard.SpaceUse) bool {
+	return node.IsUpStorage() && node.IsInService() && node.GetFreeBytes(use) > 0
 }
 
 func (a *allocator) getPlacementNode(node cluster.Node) placement.Node {
@@ -99,7 +103,7 @@ func (a *allocator) getPlacementNode(node cluster.Node) placement.Node {
 }
 
 func (a *allocator) isWritable(node cluster.Node) bool {
-	return a.acceptsRows(node) && !slices.Contains(a.Avoided, node.ID)
+	return acceptsRows(node, a.use) && !slices.Contains(a.Avoided, node.ID)
 }
 
 func (a *allocator) reserveBlocks(mayCreate bool) (reservation Reservation, err error) {
@@ -111,7 +115,7 @@ func (a *allocator) reserveBlocks(mayCreate bool) (reservation Reservation, err 
 	usable := a.selectUsableVolumes(open)
 	var allocation metadata.Allocation
 	switch {
-	case len(usable) >= a.openTarget || len(usable) > 0 && len(a.Avoided) > 0:
+	case len(usable) >= a.openTarget:
 		reservation.Volume = usable[*a.reservationCount%len(usable)]
 		*a.reservationCount++
 		allocation, err = metadata.GetAllocation(a.transaction, reservation.Volume.ID)
@@ -207,7 +211,7 @@ func (a *allocator) placeVolume(volumeIndex uint64) (erasure.Profile, []topology
 		}
 	}
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(a.Avoided))) {
-		if node := a.clusterMap.Nodes[id]; a.acceptsRows(node) {
+		if node := a.clusterMap.Nodes[id]; acceptsRows(node, a.use) {
 			request.Avoided = append(request.Avoided, a.getPlacementNode(node))
 		}
 	}

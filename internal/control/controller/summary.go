@@ -51,6 +51,7 @@ type Summary struct {
 	// The backlogs hold the volumes that the latest wave, repair, the latest scrub request and the latest
 	// collection request have yet to finish.
 	Conversion, Repair, Scrub, Collection Backlog
+	Packing                               PackingSummary
 	// CleanupCount is the number of tablets that have files to delete on nodes that are up and able to.
 	CleanupCount int
 	// ConvertingCount is the number of volumes with a conversion step in flight.
@@ -114,14 +115,14 @@ func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Su
 	if err := c.waitForAllocations(ctx); err != nil {
 		return summary, err
 	}
-	if c.collectedEpoch.Load() < clusterMap.CollectionEpoch {
+	if c.mover.finishedEpoch.Load() < clusterMap.CollectionEpoch {
 		summary.Collection.VolumeCount++
 	}
-	readConverted := func(reader tablet.Reader) (err error) {
+	readTotals := func(reader tablet.Reader) (err error) {
 		summary.Converted, err = metadata.GetConvertedTotals(reader, clusterMap.Wave.ID)
-		return err
+		return cmp.Or(err, c.mover.readSummary(reader, &summary.Packing))
 	}
-	err = c.useIndex(ctx, readConverted, func(index *volumeIndex) {
+	err = c.useIndex(ctx, readTotals, func(index *volumeIndex) {
 		var affectedEntries []*indexEntry
 		isAffected := newConfigFilter(index.environment.Map.Config, clusterMap)
 		for _, entry := range index.entries {
@@ -233,18 +234,20 @@ func (summary *Summary) addConversionBacklog(backlog Backlog, oldestUnconverted 
 }
 
 func (summary *Summary) addVolume(entry *indexEntry) {
-	volume, logicalBytes := &entry.summary, entry.state.Usage.LogicalBytes
+	volume, usage := &entry.summary, entry.state.Usage
+	logicalBytes := usage.LogicalBytes - usage.OldCopyBytes
 	summary.VolumeCount++
 	summary.Remaining.AddTotals(volume.remaining)
 	summary.addConversionBacklog(volume.conversion, volume.createdInWaveAt)
 	summary.Repair.AddBacklog(volume.repair)
 	summary.Scrub.AddBacklog(volume.scrub)
 	summary.Collection.AddBacklog(volume.collection)
+	summary.Packing.addSummary(PackingSummary{UnpackedBytes: usage.UnpackedBytes, DeadBytes: usage.DeadBytes})
+	summary.StoredBytes += entry.layout.storedBytes
 	if logicalBytes == 0 {
 		return
 	}
 	summary.LogicalBytes += logicalBytes
-	summary.StoredBytes += entry.layout.storedBytes
 	summary.LogicalBytesByProfile[entry.layout.profileName] += logicalBytes
 	summary.LogicalBytesByFaultTolerance[entry.layout.faultTolerance] += logicalBytes
 	if volume.isOffPolicy {
@@ -295,4 +298,5 @@ func (summary *Summary) addSummary(other Summary) {
 	summary.Repair.AddBacklog(other.Repair)
 	summary.Scrub.AddBacklog(other.Scrub)
 	summary.Collection.AddBacklog(other.Collection)
+	summary.Packing.addSummary(other.Packing)
 }

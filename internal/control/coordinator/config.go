@@ -65,14 +65,22 @@ type Work uint8
 const (
 	ScrubWork Work = iota
 	CollectionWork
+	// PackingWork includes CollectionWork.
+	PackingWork
 )
 
 func requestWork(editor mapEditor, work Work) error {
 	next := editor.Config
-	if work == ScrubWork {
+	switch work {
+	case ScrubWork:
 		next.ScrubEpoch++
-	} else {
+	case CollectionWork:
 		next.CollectionEpoch++
+	case PackingWork:
+		next.CollectionEpoch++
+		next.PackingEpoch++
+	default:
+		return errkind.Invalid.Errorf("unknown kind of work %d", work)
 	}
 	editor.putConfig(next)
 	return nil

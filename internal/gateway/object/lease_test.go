@@ -90,7 +90,7 @@ func TestSlowDownloadOutlivesLeasesOfCrashedGateway(t *testing.T) {
 		// The end of another download must not release the pin that the two share.
 		g.requireBytes("key", nil, data)
 		require.NoError(t, g.putBytes("key", bytes.Repeat([]byte{1}, 100)))
-		require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+		require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
 		c.convertTo(t, 12)
 		g.deleteKeys("key")
 		c.convertTo(t, 6)
@@ -100,7 +100,7 @@ func TestSlowDownloadOutlivesLeasesOfCrashedGateway(t *testing.T) {
 		require.NoError(t, c.admin.UpdateSettings(c.ctx, settings))
 		c.replaceLeader(g, id, tail.Pieces[0].Extent.Volume)
 		c.waitUntil(t, "the expiry of the crashed gateway's leases", func() bool {
-			require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+			require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
 			status, err := c.admin.GetStatus(c.ctx)
 			return err == nil && status.LogicalBytes <= int64(len(data))
 		})

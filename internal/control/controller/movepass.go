@@ -1,0 +1,296 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/cluster"
+	"restripe/internal/config"
+	"restripe/internal/control/controller/packing"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+	"restripe/internal/tablet"
+)
+
+const (
+	// memberPageSize is about a row of small objects, so that concurrent moves read from different volumes.
+	memberPageSize = 32
+	// maxQueuedRows bounds the rows that a pass takes from each queue.
+	maxQueuedRows = 1 << 14
+)
+
+// movePass lists the members that its policy selects, and moves each row as soon as it is full.
+type movePass struct {
+	*mover
+	policy      packing.Policy
+	epoch       uint64
+	deadline    time.Time
+	concurrency int
+	moves       errgroup.Group
+
+	// These fields belong to the goroutine of moveMembers.
+	packer  *packing.Packer
+	volumes map[shard.VolumeID]*packing.Volume
+	// takenRows holds the packed rows whose members have been added, so that no member is added twice.
+	takenRows map[rowAddress]bool
+	// remainingBytes estimates the members that have yet to be given to a move.
+	remainingBytes int64
+	startedCount   int
+	hasSurplus     bool
+
+	// outcomeMutex guards the other fields.
+	outcomeMutex sync.Mutex
+	// fillerRows holds the partial rows that are rewritten only because another row would be partial too.
+	fillerRows    map[rowAddress]bool
+	hasProgressed bool
+	// failureCount counts the moves that have failed since the last success.
+	failureCount int
+}
+
+type rowAddress struct {
+	volume shard.VolumeID
+	block  int64
+}
+
+func getRowAddress(extent metadata.Extent) rowAddress { return rowAddress{extent.Volume, extent.Block} }
+
+// newMovePass allows as many moves as builds of a conversion, which gives each node about two.
+func newMovePass(m *mover, policy packing.Policy, epoch uint64, deadline time.Time) *movePass {
+	pass := &movePass{
+		mover: m, policy: policy, epoch: epoch, deadline: deadline, concurrency: getWorkerLimit(m.cluster.GetMap(), qos.ClassConversion),
+		packer: packing.NewPacker(policy.Settings), volumes: map[shard.VolumeID]*packing.Volume{}, takenRows: map[rowAddress]bool{}, fillerRows: map[rowAddress]bool{},
+	}
+	pass.moves.SetLimit(pass.concurrency)
+	return pass
+}
+
+// moveMembers returns the first error once all moves have ended.
+func (pass *movePass) moveMembers(ctx context.Context) error {
+	err := pass.startAllMoves(ctx)
+	return cmp.Or(pass.moves.Wait(), err)
+}
+
+func (pass *movePass) startAllMoves(ctx context.Context) error {
+	plan, queues, err := pass.planMoves(ctx)
+	if err != nil {
+		return err
+	}
+	if err := pass.addRows(ctx, queues[metadata.DirtyRow], packing.Candidate{IsUrgent: true, FreesSpace: true}); err != nil {
+		return err
+	}
+	sparseRows := queues[metadata.SparseRow]
+	if err := pass.addRows(ctx, sparseRows, packing.Candidate{IsUrgent: pass.policy.AreSparseRowsUrgent(sparseRows), FreesSpace: true}); err != nil {
+		return err
+	}
+	if err := pass.addVolumes(ctx, plan.Unpacked, true, pass.policy.SelectUnpacked); err != nil {
+		return err
+	}
+	if err := pass.addVolumes(ctx, plan.Sparse, false, packing.SelectCompacted); err != nil {
+		return err
+	}
+	pass.startMoves(ctx, pass.packer.MergeBuckets())
+	if err := pass.addPartialRows(ctx, queues[metadata.PartialRow], plan.Sparse); err != nil {
+		return err
+	}
+	pass.startMoves(ctx, pass.packer.Finish())
+	return nil
+}
+
+// planMoves takes three reads if there is no work, however many volumes and rows the tablet has.
+func (pass *movePass) planMoves(ctx context.Context) (plan packing.Plan, queues map[metadata.RewriteReason][]metadata.RewritableRow, err error) {
+	indexed, err := metadata.IndexMembers(ctx, pass.leader, pass.policy.ChunkSize)
+	pass.noteChanges(slices.Collect(maps.Keys(indexed))...)
+	if err != nil {
+		return plan, nil, err
+	}
+	volumes, err := pass.listVolumes(ctx)
+	if err != nil {
+		return plan, nil, err
+	}
+	for index := range volumes {
+		pass.volumes[volumes[index].ID] = &volumes[index]
+	}
+	plan, pass.hasSurplus = pass.policy.PlanPass(volumes), len(pass.policy.SelectSurplus(volumes, OpenVolumeTarget)) > 0
+	// Compaction frees no space, so it must leave the clients theirs. In the background it also waits for repair.
+	if len(plan.Sparse) > 0 && (!hasEnoughNodes(pass.cluster.GetMap(), shard.GrowthUse) || !pass.deadline.IsZero() && pass.hasDueRepairs.Load()) {
+		plan.Sparse, plan.SparseBytes = nil, 0
+	}
+	pass.remainingBytes = plan.UnpackedBytes + plan.SparseBytes
+	queues, err = tablet.View(ctx, pass.leader, pass.readQueues)
+	for _, row := range queues[metadata.SparseRow] {
+		if !pass.policy.IsOverdue(row) {
+			pass.remainingBytes += row.LiveBytes
+		}
+	}
+	for _, row := range queues[metadata.DirtyRow] {
+		pass.remainingBytes += row.LiveBytes
+	}
+	return plan, queues, err
+}
+
+// readQueues returns the rows of each queue that may be rewritten. An operation does not delay the removal of deleted bytes.
+func (pass *movePass) readQueues(reader tablet.Reader) (map[metadata.RewriteReason][]metadata.RewritableRow, error) {
+	queues := map[metadata.RewriteReason][]metadata.RewritableRow{}
+	for _, reason := range []metadata.RewriteReason{metadata.DirtyRow, metadata.SparseRow, metadata.PartialRow} {
+		err := metadata.ScanRewritableRows(reader, reason, func(row metadata.RewritableRow) (bool, error) {
+			if reason == metadata.DirtyRow && !pass.policy.IsOverdue(row) || reason == metadata.SparseRow && !pass.policy.IsDue(row.Since) {
+				return false, nil
+			}
+			if volume := pass.volumes[row.Volume]; volume != nil && (volume.IsMovable() || reason == metadata.DirtyRow && !volume.IsUnreadable) {
+				queues[reason] = append(queues[reason], row)
+			}
+			return len(queues[reason]) < maxQueuedRows, nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return queues, nil
+}
+
+// hasEnoughNodes reports whether a new volume would be as wide as on a cluster without outages and full disks.
+func hasEnoughNodes(clusterMap *cluster.Map, use shard.SpaceUse) bool {
+	storageCount, writableCount := 0, 0
+	for _, node := range clusterMap.Nodes {
+		if node.HasRole(config.RoleStorage) && !node.State.IsGone() && !node.Intent.IsDraining {
+			storageCount++
+		}
+		if acceptsRows(node, use) {
+			writableCount++
+		}
+	}
+	return writableCount >= min(storageCount, clusterMap.Settings.Code.DataSlots+clusterMap.Settings.Code.ParitySlots)
+}
+
+// addRows adds the members of packed rows, with the flags of template.
+func (pass *movePass) addRows(ctx context.Context, rows []metadata.RewritableRow, template packing.Candidate) error {
+	for _, row := range rows {
+		address := rowAddress{row.Volume, row.Block}
+		if pass.takenRows[address] || pass.isPastDeadline() || pass.isInterrupted(ctx) {
+			continue
+		}
+		members, err := tablet.View(ctx, pass.leader, func(reader tablet.Reader) ([]metadata.Member, error) {
+			return metadata.ListRowMembers(reader, row.Volume, row.Block)
+		})
+		if err != nil {
+			return err
+		}
+		candidates := make([]packing.Candidate, len(members))
+		for index, member := range members {
+			candidates[index] = template
+			candidates[index].Member = member
+		}
+		pass.addMembers(ctx, candidates)
+		pass.takenRows[address] = true
+	}
+	return nil
+}
+
+// addPartialRows keeps a tablet from collecting partial rows. Those of compacted volumes have been added already.
+func (pass *movePass) addPartialRows(ctx context.Context, rows []metadata.RewritableRow, compacted []shard.VolumeID) error {
+	rows = slices.DeleteFunc(rows, func(row metadata.RewritableRow) bool {
+		return pass.takenRows[rowAddress{row.Volume, row.Block}] || slices.Contains(compacted, row.Volume)
+	})
+	if !pass.policy.MustMergePartialRows(rows) {
+		if !pass.packer.HasUrgentRemainder() {
+			return nil
+		}
+		pass.outcomeMutex.Lock()
+		for _, row := range rows {
+			pass.fillerRows[rowAddress{row.Volume, row.Block}] = true
+		}
+		pass.outcomeMutex.Unlock()
+	}
+	return pass.addRows(ctx, rows, packing.Candidate{IsUrgent: true, FreesSpace: true})
+}
+
+// addVolumes takes a page from each of the first volumes in turn, and leaves a volume once an operation has begun on it.
+func (pass *movePass) addVolumes(ctx context.Context, ids []shard.VolumeID, onlyUnpacked bool, selectMembers func([]metadata.Member) []packing.Candidate) error {
+	var queries []metadata.MemberQuery
+	for len(ids)+len(queries) > 0 && !pass.isPastDeadline() && !pass.isInterrupted(ctx) {
+		for len(ids) > 0 && len(queries) < pass.concurrency {
+			queries = append(queries, metadata.MemberQuery{Volume: ids[0], Limit: memberPageSize, OnlyUnpacked: onlyUnpacked})
+			ids = ids[1:]
+		}
+		query := queries[0]
+		queries = queries[1:]
+		page, err := tablet.View(ctx, pass.leader, func(reader tablet.Reader) (metadata.MemberPage, error) {
+			volume, err := metadata.ReadVolume(reader, query.Volume)
+			if errors.Is(err, errkind.NotFound) || err == nil && packing.HasOperation(&volume.Volume) {
+				return metadata.MemberPage{IsLast: true}, nil
+			} else if err != nil {
+				return metadata.MemberPage{}, err
+			}
+			return metadata.ListMembers(reader, query)
+		})
+		if err != nil {
+			return err
+		}
+		pass.addMembers(ctx, selectMembers(page.Members))
+		if !page.IsLast {
+			query.StartBlock = page.NextBlock
+			queries = append(queries, query)
+		}
+	}
+	return nil
+}
+
+func (pass *movePass) addMembers(ctx context.Context, members []packing.Candidate) {
+	pass.stateMutex.Lock()
+	deleteExpired(pass.unreadableMembers)
+	members = slices.DeleteFunc(members, func(member packing.Candidate) bool {
+		return pass.takenRows[getRowAddress(member.Extent)] || !pass.unreadableMembers[string(member.Key)].IsZero()
+	})
+	pass.stateMutex.Unlock()
+	pass.startMoves(ctx, pass.packer.AddMembers(members))
+}
+
+// startMoves waits while the pass has as many moves running as it may.
+func (pass *movePass) startMoves(ctx context.Context, rows []packing.Row) {
+	for _, row := range rows {
+		if pass.isInterrupted(ctx) {
+			return
+		}
+		openTarget := pass.policy.GetOpenTarget(pass.remainingBytes, pass.concurrency)
+		pass.remainingBytes -= row.GetByteCount()
+		pass.startedCount++
+		pass.moves.Go(func() error {
+			moved, err := pass.moveRow(ctx, row, openTarget)
+			pass.recordOutcome(moved, err)
+			return err
+		})
+	}
+}
+
+func (pass *movePass) recordOutcome(moved []metadata.MovedMember, err error) {
+	pass.outcomeMutex.Lock()
+	defer pass.outcomeMutex.Unlock()
+	for _, member := range moved {
+		pass.hasProgressed = pass.hasProgressed || !pass.fillerRows[getRowAddress(member.Extent)]
+	}
+	if len(moved) > 0 {
+		pass.failureCount = 0
+	} else if err != nil {
+		pass.failureCount++
+	}
+}
+
+func (pass *movePass) isPastDeadline() bool {
+	return !pass.deadline.IsZero() && time.Now().After(pass.deadline)
+}
+
+// isInterrupted also ends a pass in which more moves have failed in a row than one fault can hit at once.
+func (pass *movePass) isInterrupted(ctx context.Context) bool {
+	pass.outcomeMutex.Lock()
+	defer pass.outcomeMutex.Unlock()
+	return ctx.Err() != nil || pass.failureCount > pass.concurrency || pass.cluster.GetMap().CollectionEpoch != pass.epoch
+}

@@ -1,0 +1,254 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"restripe/internal/base/clock"
+	"restripe/internal/base/topology"
+	"restripe/internal/control/controller/packing"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
+)
+
+// finishedRequestTable has a single record: the Config.PackingEpoch whose moves have ended. It keeps each new leader from
+// rewriting every row that has a dead byte. The counters of PackingSummary share its prefix.
+const finishedRequestTable table.Table[uint64] = 'i'
+
+var (
+	packedBytesKey    = finishedRequestTable.NewKey([]byte("packed"))
+	compactedBytesKey = finishedRequestTable.NewKey([]byte("compacted"))
+)
+
+// PackingSummary describes the moves of one or more tablets. No part of it belongs to a wave.
+type PackingSummary struct {
+	// UnpackedBytes are in small rows. DeadBytes were deleted from packed rows that are still stored.
+	UnpackedBytes, DeadBytes int64
+	// PackedBytes have been moved out of small rows, and CompactedBytes out of other rows, since the cluster was created.
+	PackedBytes, CompactedBytes int64
+	// MovingCount is the number of rows that are being built.
+	MovingCount int
+	// Failure is the error of a tablet's latest pass, if there is one.
+	Failure string
+}
+
+func (summary *PackingSummary) addSummary(other PackingSummary) {
+	summary.UnpackedBytes += other.UnpackedBytes
+	summary.DeadBytes += other.DeadBytes
+	summary.PackedBytes += other.PackedBytes
+	summary.CompactedBytes += other.CompactedBytes
+	summary.MovingCount += other.MovingCount
+	summary.Failure = max(summary.Failure, other.Failure)
+}
+
+// mover packs and compacts for one term of leadership. It runs one pass at a time, and no move outlasts its pass.
+type mover struct {
+	*controller
+	// finishedEpoch is the latest collection epoch whose moves have ended, and whose old copies have been freed.
+	finishedEpoch atomic.Uint64
+	// reservationMutex keeps the moves from queueing ahead of a gateway's reservation.
+	reservationMutex sync.Mutex
+
+	// stateMutex guards the other fields.
+	stateMutex sync.Mutex
+	// builderLoads counts the running moves of each node that has any. startedCount counts all moves.
+	builderLoads map[topology.NodeID]int
+	startedCount int
+	// failedNodes and unreadableMembers hold the times until which they are avoided. The key of a member is Member.Key.
+	failedNodes       map[topology.NodeID]time.Time
+	unreadableMembers map[string]time.Time
+	lastFailure       error
+}
+
+func newMover(c *controller) *mover {
+	return &mover{
+		controller: c, builderLoads: map[topology.NodeID]int{}, failedNodes: map[topology.NodeID]time.Time{}, unreadableMembers: map[string]time.Time{},
+	}
+}
+
+// readSummary fills in the fields that do not follow from the volumes.
+func (m *mover) readSummary(reader tablet.Reader, summary *PackingSummary) error {
+	packed, _, packedErr := reader.Get(packedBytesKey)
+	compacted, _, compactedErr := reader.Get(compactedBytesKey)
+	summary.PackedBytes, summary.CompactedBytes = tablet.DecodeCounter(packed), tablet.DecodeCounter(compacted)
+	m.stateMutex.Lock()
+	defer m.stateMutex.Unlock()
+	summary.MovingCount = 0
+	for _, load := range m.builderLoads {
+		summary.MovingCount += load
+	}
+	if m.lastFailure != nil {
+		summary.Failure = m.lastFailure.Error()
+	}
+	return errors.Join(packedErr, compactedErr)
+}
+
+// runMoves serves each collection request once its garbage has been freed, and otherwise runs background passes.
+func (m *mover) runMoves(ctx context.Context) {
+	passEndedAt := time.Now()
+	clock.RunPeriodically(ctx, "pack and compact", collectionCheckInterval, func(ctx context.Context) error {
+		if epoch := m.collectedEpoch.Load(); epoch > m.finishedEpoch.Load() {
+			return m.serveRequest(ctx, epoch)
+		}
+		settings := m.cluster.GetMap().Settings
+		if time.Since(passEndedAt) < packing.GetPassInterval(settings) {
+			return nil
+		}
+		policy := packing.NewBackgroundPolicy(settings, m.leader.GetClock().GetTime())
+		// A pass ends in time for the small rows that become due meanwhile, however much there is to compact.
+		deadline := time.Now().Add(max(settings.PackDelay, time.Minute))
+		_, err := m.runPass(ctx, policy, m.finishedEpoch.Load(), deadline)
+		if time.Now().Before(deadline) {
+			passEndedAt = time.Now()
+		}
+		return err
+	})
+}
+
+// serveRequest returns without finishing epoch if a later request has replaced it.
+func (m *mover) serveRequest(ctx context.Context, epoch uint64) error {
+	clusterMap := m.cluster.GetMap()
+	if clusterMap.CollectionEpoch != epoch {
+		return nil
+	}
+	storedEpoch, err := tablet.View(ctx, m.leader, func(reader tablet.Reader) (uint64, error) {
+		storedEpoch, _, err := finishedRequestTable.Get(reader, nil)
+		return storedEpoch, err
+	})
+	if err != nil {
+		return err
+	}
+	if storedEpoch != clusterMap.PackingEpoch {
+		err = m.runRequestedPasses(ctx, epoch)
+		if err != nil || m.cluster.GetMap().CollectionEpoch != epoch {
+			return err
+		}
+		// The audit that follows a seal punches the blocks of failed moves, which may hold bytes that are deleted later.
+		err = m.sealVolumes(ctx, func(volumes []packing.Volume) (open []shard.VolumeID) {
+			for _, volume := range volumes {
+				if volume.Kind == metadata.PackedVolume && !volume.IsSealed {
+					open = append(open, volume.ID)
+				}
+			}
+			return open
+		})
+		if err != nil {
+			return err
+		}
+		err = metadata.UpdateLocally(ctx, m.leader, "", func(transaction *tablet.Transaction) error {
+			finishedRequestTable.Put(transaction, nil, clusterMap.PackingEpoch)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	m.finishedEpoch.Store(epoch)
+	return nil
+}
+
+// runRequestedPasses runs passes until one finds no work. Like the deletion of files, it gives up once they have failed
+// for a time without any progress, and leaves the failure to the summary.
+func (m *mover) runRequestedPasses(ctx context.Context, epoch uint64) error {
+	m.stateMutex.Lock()
+	clear(m.unreadableMembers)
+	m.stateMutex.Unlock()
+	policy := packing.NewRequestedPolicy(m.cluster.GetMap().Settings, m.leader.GetClock().GetTime())
+	var streak FailureStreak
+	for {
+		hasProgressed, passErr := m.runPass(ctx, policy, epoch, time.Time{})
+		if !hasProgressed && passErr == nil {
+			return nil
+		}
+		// The old copies may occupy the space that the next pass needs.
+		if err := m.freeGarbage(ctx, m.leader.GetClock().GetTime()); err != nil {
+			return err
+		}
+		streak = streak.AddFailure(hasProgressed)
+		if streak.IsPersistent() {
+			m.logger.Warn("garbage collection ends with moves left", "error", passErr)
+			return nil
+		}
+		if !hasProgressed {
+			if err := clock.Sleep(ctx, deletionCheckInterval); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// runPass starts no move after deadline, unless that is zero, or once the collection epoch is no longer epoch.
+// hasProgressed ignores the members of partial rows that were copied only because others were.
+func (m *mover) runPass(ctx context.Context, policy packing.Policy, epoch uint64, deadline time.Time) (hasProgressed bool, err error) {
+	// The quarantine keeps old copies from being punched, and a second restore may need them to be the only ones.
+	if m.cluster.GetMap().Restore.HasQuarantine {
+		return false, nil
+	}
+	pass := newMovePass(m, policy, epoch, deadline)
+	err = pass.moveMembers(ctx)
+	if pass.hasSurplus || pass.startedCount > 0 {
+		err = errors.Join(err, m.sealVolumes(ctx, func(volumes []packing.Volume) []shard.VolumeID {
+			return policy.SelectSurplus(volumes, OpenVolumeTarget)
+		}))
+	}
+	m.stateMutex.Lock()
+	defer m.stateMutex.Unlock()
+	m.lastFailure = err
+	return pass.hasProgressed, err
+}
+
+// listVolumes describes all volumes from the index.
+func (m *mover) listVolumes(ctx context.Context) (volumes []packing.Volume, err error) {
+	err = m.useIndex(ctx, nil, func(index *volumeIndex) {
+		clusterMap := index.environment.Map
+		volumes = make([]packing.Volume, 0, len(index.entries))
+		for _, entry := range index.entries {
+			state := &entry.state
+			volumes = append(volumes, packing.Volume{
+				VolumeState: *state, CapacityBlocks: getCapacityBlocks(clusterMap, &state.Volume),
+				IsClosed:         state.IsSealed || state.CreationCollectionEpoch < clusterMap.CollectionEpoch,
+				AwaitsConversion: clusterMap.Wave.IsActive() && entry.summary.conversion.VolumeCount > 0,
+				IsUnreadable:     entry.layout.faultTolerance < 0,
+			})
+		}
+	})
+	return volumes, err
+}
+
+func (m *mover) sealVolumes(ctx context.Context, selectVolumes func([]packing.Volume) []shard.VolumeID) error {
+	volumes, err := m.listVolumes(ctx)
+	if err != nil {
+		return err
+	}
+	for _, id := range selectVolumes(volumes) {
+		err := metadata.UpdateLocally(ctx, m.leader, "", func(transaction *tablet.Transaction) error {
+			_, err := sealVolume(transaction, id)
+			return err
+		})
+		m.noteChanges(id)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listFailedNodes returns the nodes that a recent move has failed on.
+func (m *mover) listFailedNodes() []topology.NodeID {
+	m.stateMutex.Lock()
+	defer m.stateMutex.Unlock()
+	deleteExpired(m.failedNodes)
+	return slices.Collect(maps.Keys(m.failedNodes))
+}
+
+func deleteExpired[Key comparable](expiries map[Key]time.Time) {
+	now := time.Now()
+	maps.DeleteFunc(expiries, func(_ Key, expiry time.Time) bool { return now.After(expiry) })
+}

@@ -1,0 +1,214 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/control/controller/packing"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+	"restripe/internal/storage"
+	"restripe/internal/storage/pack"
+	"restripe/internal/tablet"
+)
+
+// unreadableRetryDelay keeps a member that cannot be decoded from causing a move in every pass.
+const unreadableRetryDelay = time.Hour
+
+// moveRow has a storage node copy the members of row to a packed volume, and then swaps their extents. It returns the
+// members that were copied, unless all of them have changed meanwhile, also with the error of another member.
+func (m *mover) moveRow(ctx context.Context, row packing.Row, openTarget int) ([]metadata.MovedMember, error) {
+	request, members, err := m.prepareRequest(ctx, row)
+	if err != nil || len(members) == 0 {
+		return nil, err
+	}
+	volume, err := m.reserveTarget(ctx, &request, openTarget)
+	if err != nil {
+		return nil, err
+	}
+	result, err := m.buildRow(ctx, request)
+	if errors.Is(err, shard.ErrSealed) || errors.Is(err, shard.ErrReused) {
+		_, sealErr := m.reportReuse(ctx, volume.ID)
+		return nil, errors.Join(err, sealErr)
+	} else if err != nil {
+		return nil, err
+	}
+	move := metadata.Move{VolumeCreatedAt: volume.CreatedAt, IsPartial: row.IsPartial}
+	var memberErr error
+	for index, outcome := range result.Members {
+		memberErr = cmp.Or(memberErr, m.handleReadOutcome(ctx, members[index], outcome))
+		if outcome.Extent != nil {
+			move.Members = append(move.Members, metadata.MovedMember{Member: members[index], NewExtent: *outcome.Extent})
+		}
+	}
+	if len(move.Members) == 0 {
+		return nil, memberErr
+	}
+	committed, err := m.commitMove(ctx, move)
+	if errors.Is(err, shard.ErrReused) {
+		_, sealErr := m.reportReuse(ctx, volume.ID)
+		err = errors.Join(err, sealErr)
+	}
+	if err != nil || committed.MovedCount == 0 {
+		return nil, cmp.Or(err, memberErr)
+	}
+	return move.Members, memberErr
+}
+
+// prepareRequest locates the members of row, and omits those whose volume has been deleted.
+func (m *mover) prepareRequest(ctx context.Context, row packing.Row) (request pack.Request, members []metadata.Member, err error) {
+	clusterMap := m.cluster.GetMap()
+	request = pack.Request{Code: clusterMap.Settings.Code, ChunkSize: clusterMap.Settings.ChunkSize, SpaceUse: shard.GrowthUse}
+	if row.FreesSpace() {
+		request.SpaceUse = shard.ClientUse
+		// Otherwise a full cluster could never free the deleted members of packed rows.
+		if !hasEnoughNodes(clusterMap, shard.ClientUse) {
+			request.SpaceUse = shard.ReplacementUse
+		}
+	}
+	request.Sources, err = tablet.View(ctx, m.leader, func(reader tablet.Reader) (map[shard.VolumeID][]storage.Location, error) {
+		sources := map[shard.VolumeID][]storage.Location{}
+		for _, member := range row.Members {
+			id := member.Extent.Volume
+			if sources[id] != nil {
+				continue
+			}
+			volume, err := metadata.ReadVolume(reader, id)
+			if err == nil {
+				sources[id] = clusterMap.LocateSources(&volume.Volume)
+			} else if !errors.Is(err, errkind.NotFound) {
+				return nil, err
+			}
+		}
+		return sources, nil
+	})
+	for _, member := range row.Members {
+		if request.Sources[member.Extent.Volume] != nil {
+			members = append(members, member.Member)
+			request.Members = append(request.Members, pack.Member{Key: member.Key, Extent: member.Extent})
+		}
+	}
+	return request, members, err
+}
+
+// reserveTarget sets the targets and blocks of request. It avoids the nodes that have failed, if enough others remain.
+func (m *mover) reserveTarget(ctx context.Context, request *pack.Request, openTarget int) (metadata.Volume, error) {
+	index, err := pack.PlanRow(request.Members, request.Code.DataSlots, request.ChunkSize)
+	if err != nil {
+		return metadata.Volume{}, err
+	}
+	m.reservationMutex.Lock()
+	defer m.reservationMutex.Unlock()
+	allocation := allocationRequest{
+		ReservationRequest{BlockCount: index.Shape.ChunkBlocks, Avoided: m.listFailedNodes(), Kind: metadata.PackedVolume}, openTarget, request.SpaceUse,
+	}
+	reservation, err := m.allocateBlocks(ctx, allocation)
+	if err != nil && len(allocation.Avoided) > 0 {
+		allocation.Avoided = nil
+		reservation, err = m.allocateBlocks(ctx, allocation)
+	}
+	clusterMap := m.cluster.GetMap()
+	request.Blocks = reservation.Blocks
+	for _, entry := range reservation.Volume.Shards {
+		request.Targets = append(request.Targets, clusterMap.LocateShard(&reservation.Volume, entry))
+	}
+	return reservation.Volume, err
+}
+
+// buildRow calls a builder, and notes the nodes to blame for an error.
+func (m *mover) buildRow(ctx context.Context, request pack.Request) (pack.Result, error) {
+	builder, err := m.acquireBuilder()
+	if err != nil {
+		return pack.Result{}, err
+	}
+	result, err := pack.BuildRow(ctx, m.cluster.RPC, builder.GetPeer(), request)
+	m.stateMutex.Lock()
+	defer m.stateMutex.Unlock()
+	m.builderLoads[builder.ID]--
+	if m.builderLoads[builder.ID] == 0 {
+		delete(m.builderLoads, builder.ID)
+	}
+	if err == nil && len(result.Members) != len(request.Members) {
+		err = errkind.Invalid.Errorf("the result has %d members, expected %d", len(result.Members), len(request.Members))
+	}
+	if err == nil || errors.Is(err, shard.ErrSealed) || errors.Is(err, shard.ErrReused) {
+		return result, err
+	}
+	// A builder that cannot reach many targets is itself at fault.
+	blamed := result.FailedTargets
+	if len(blamed) == 0 || len(blamed) > request.Code.ParitySlots && !errors.Is(err, errkind.NoSpace) {
+		blamed = []topology.NodeID{builder.ID}
+	}
+	for _, id := range blamed {
+		m.failedNodes[id] = time.Now().Add(maxExclusion)
+	}
+	return result, fmt.Errorf("builder %s: %w", builder.Name, err)
+}
+
+// acquireBuilder counts a move on the node that it returns.
+func (m *mover) acquireBuilder() (cluster.Node, error) {
+	clusterMap, failed := m.cluster.GetMap(), m.listFailedNodes()
+	isInService := func(node cluster.Node) bool { return node.IsUpStorage() && node.IsInService() }
+	nodes := clusterMap.ListNodes(func(node cluster.Node) bool { return isInService(node) && !slices.Contains(failed, node.ID) })
+	if len(nodes) == 0 {
+		nodes = clusterMap.ListNodes(isInService)
+	}
+	if len(nodes) == 0 {
+		return cluster.Node{}, errkind.Unavailable.Errorf("no storage node is up and in service")
+	}
+	m.stateMutex.Lock()
+	defer m.stateMutex.Unlock()
+	builder := nodes[packing.SelectBuilder(cluster.ListNodeIDs(nodes), m.builderLoads, int(m.leader.GetID())-1, clusterMap.Settings.TabletCount, m.startedCount)]
+	m.builderLoads[builder.ID]++
+	m.startedCount++
+	return builder, nil
+}
+
+// handleReadOutcome reports the damage that the builder has met. It returns the failure of a member that is still live.
+func (m *mover) handleReadOutcome(ctx context.Context, member metadata.Member, outcome pack.MemberResult) error {
+	for _, source := range outcome.CorruptSources {
+		if _, err := m.reportDamage(ctx, DamageReport{Extent: member.Extent, ShardNumber: source.Number}); err != nil {
+			return err
+		}
+	}
+	failure := outcome.Failure.DecodeError()
+	if failure == nil {
+		return nil
+	}
+	isLive, err := tablet.View(ctx, m.leader, func(reader tablet.Reader) (bool, error) { return metadata.IsExtentLive(reader, member.Extent) })
+	if err != nil || !isLive {
+		return err
+	}
+	if errkind.GetKind(failure) == errkind.Corrupt {
+		m.stateMutex.Lock()
+		defer m.stateMutex.Unlock()
+		m.unreadableMembers[string(member.Key)] = time.Now().Add(unreadableRetryDelay)
+	}
+	return fmt.Errorf("cannot read the row at block %d of volume %s: %w", member.Extent.Block, member.Extent.Volume, failure)
+}
+
+func (m *mover) commitMove(ctx context.Context, move metadata.Move) (metadata.MoveResult, error) {
+	var unpackedBytes int64
+	for _, member := range move.Members {
+		if member.IsUnpacked {
+			unpackedBytes += member.Extent.Length
+		}
+	}
+	result, err := tablet.Update(ctx, m.leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (metadata.MoveResult, error) {
+		result, err := metadata.CommitMove(transaction, move)
+		packedBytes := min(unpackedBytes, result.MovedBytes)
+		transaction.Add(packedBytesKey, packedBytes)
+		transaction.Add(compactedBytesKey, result.MovedBytes-packedBytes)
+		return result, err
+	})
+	// No step is due before the old copies are freed, so the scheduler need not wake up.
+	m.index.markChanged(result.Volumes...)
+	return result, err
+}
