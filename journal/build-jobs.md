@@ -88,4 +88,14 @@ but a new leader decided on the punch first. The jobs that it had not yet adopte
 | Punch only after the build, as in a repair | No repeated bytes in 9 runs. Not chosen: deleted bytes would stay for the hours that a 64 GiB volume takes |
 | **Stop and collect the volume's jobs before a worker's first punch** | The test reads 183 and 185 MB, against 203 and 272 MB before. It costs a call to each node of the volume per punch during a build |
 
-The report still shows up to 1.14 in that case. The new leader credits only rows that are still live, so rows that were built and freed since the last recorded progress are missing from the minimum. That is not fixed.
+That was a special case beside the pause's. It listed the jobs again after a Build step had stopped them, and missed the audit of a repair, which trims freed rows too, and the deletion of a volume.
+Now a leader remembers the builds whose jobs it has stopped, and one rule inserts a collection before any wait and any step that removes freed rows. An audit without freed rows removes nothing that a job reads,
+so it still runs beside the jobs: under a low cap a batch would delay the health of a restarted node by many seconds.
+
+The report still showed up to 1.14. A new leader credited only the rows that were still live, so those that were built and freed since the last recorded progress were missing from the minimum.
+
+| Option | Outcome |
+|---|---|
+| A job reports its count of built blocks | Not built. Jobs overlap, and the leader cannot tell which part of the count its predecessor has recorded |
+| Credit the freed rows that await a punch | Not built. It misses the jobs of a node that was down during the punch, and those of a suspended conversion |
+| **A node lists each job with the rows of its submission** | Chosen. With a fifth of the objects deleted and the leader killed, the reads were 1.05 times the reported minimum, against 1.22. A node keeps those ranges for 10 minutes |

@@ -25,3 +25,22 @@ Each tablet sums, per node, the net growth and the largest amount of old parity 
 not enough, because a split grows only the parity nodes of each volume.
 
 Wrong guess: that the failure detector's latest replies are fresh enough. A dry run straight after a load of 360 MiB passed with them. The preview now probes the nodes.
+
+## Narrow volumes on a busy machine
+
+On a slow machine, `TestSplitThatDoesNotFitLeavesSpaceForClients` once got 507 within the space that is kept for clients. Its logs showed repairs although no node had failed.
+The first guesses were the split's leases and the blocks of refused rows. But the repairs preceded the split, and on an idle machine the split left each node 6.2 MiB, of which 8 puts needed 2.4.
+
+The load had used the space. A gateway avoided any node that was 200 ms late, and with 14 of 15 nodes a volume is 6+3: 1.5 times its bytes instead of 1.25, and two data slots on one node.
+A repair spreads it out 5 seconds later, and a merge follows, which adds to the load that made the node late. A split that starts before that leaves such volumes as they are.
+
+| Loading 420 MiB at 12+3 on one busy core | Volumes moved and merged | Free for clients afterwards, per node |
+|---|---|---|
+| Before, 2 runs | 60 of 108, 28 of 91 | 3.5 to 8.2 MiB |
+| After | 0 | 6.8 MiB on each |
+
+| Option | Result |
+|---|---|
+| Avoid slow nodes only while there is space for growth | Not built. The narrow volumes of the early load are still there when the space ends, and a busy cluster still gets the extra repairs |
+| Never narrow a volume for a slow node | Not built. One node with a very slow disk would delay every write |
+| Narrow it only for a node that has failed a row or is 4 seconds late (kept) | That is the time after which a silent node counts as unreachable, so it is no new threshold. Without a spare node, the first writes after a stall wait 4 seconds instead of 0.5 |

@@ -153,8 +153,8 @@ it deletes a tenth of the objects in a `separate` split, and kills the leaders. 
 
 1. **A new leader punched under its predecessor's jobs**, and `7bb8191` [fixed that](build-jobs.md#a-punch-under-an-earlier-leaders-jobs). It needs a punch that is due at the change, so the first version of the scenario hit it in only 4 of 13 runs.
    With earlier deletes and half the cap, three runs each, side by side: `ea64e72` read 1.86 to 2.08 times the minimum, and `f683c6e` 1.09 to 1.12.
-2. **The reported ratio still exceeds the bound, and that is not fixed.** On `f683c6e`, 11 of 12 runs of the first version failed, with 1.09 to 1.12 in both bases. They read no more than a split without deletes.
-   The minimum omits freed rows that the jobs have built, where it includes them without a change of leader.
+2. **The reported ratio still exceeded the bound.** On `f683c6e`, 11 of 12 runs of the first version failed, with 1.09 to 1.12 in both bases. They read no more than a split without deletes.
+   The minimum omits freed rows that the jobs have built, where it includes them without a change of leader. A later commit [fixed that](build-jobs.md#a-punch-under-an-earlier-leaders-jobs).
 
 No row of the [guarantees](../docs/guarantees.md) admits a wrong answer or a lost write for one old disk or one wrong clock. The operator's [`--risk-losing-writes`](../docs/nodes.md#start-without-some-metadata-servers) does, for 4 of 7 or 2 of 3 voters.
 
