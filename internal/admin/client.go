@@ -20,9 +20,9 @@ import (
 
 const (
 	// A wait polls less often as it gets older.
-	pollAgeFraction = 20
+	pollAgeFraction = 40
 	minPollInterval = 5 * time.Millisecond
-	maxPollInterval = 100 * time.Millisecond
+	maxPollInterval = time.Second
 	// A check costs in proportion to the cluster, so a large one is polled less often.
 	pollIntervalPerNode = 250 * time.Microsecond
 	// outageTimeout is how long a wait outlasts a cluster that does not answer.

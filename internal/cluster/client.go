@@ -29,6 +29,8 @@ const (
 const (
 	// GetDelta returns the changes after a version, linearizably.
 	GetDelta tablet.Method[uint64, Delta] = "cluster.GetDelta"
+	// PollDelta is GetDelta from tablet.ViewUnconfirmed, so the root sends no Raft messages for it.
+	PollDelta tablet.Method[uint64, Delta] = "cluster.PollDelta"
 	// PublishTablets records the memberships of tablets that have a leader. It ignores those that are obsolete.
 	PublishTablets tablet.Method[[]Publication, metadata.Empty] = "cluster.PublishTablets"
 )
@@ -113,7 +115,9 @@ func (client *Client) BindToNode(ctx context.Context, id topology.NodeID) (conte
 
 // SyncMap returns a map that includes every change committed before the call.
 func (client *Client) SyncMap(ctx context.Context) (*Map, error) {
-	return client.syncs.SubmitRequest(ctx, metadata.Empty{}, client.fetchMap)
+	return client.syncs.SubmitRequest(ctx, metadata.Empty{}, func(ctx context.Context, _ []metadata.Empty) (*Map, error) {
+		return client.fetchMap(ctx, GetDelta)
+	})
 }
 
 // PublishTablet calls PublishTablets, together with this process's other leaders.
@@ -125,8 +129,9 @@ func (client *Client) PublishTablet(ctx context.Context, entry Tablet) error {
 	return err
 }
 
-func (client *Client) fetchMap(ctx context.Context, _ []metadata.Empty) (*Map, error) {
-	delta, err := GetDelta.Call(ctx, client.Router, metadata.RootTablet, client.GetMap().Version)
+// fetchMap may run concurrently: a delta also applies to any version between the requested one and its own.
+func (client *Client) fetchMap(ctx context.Context, method tablet.Method[uint64, Delta]) (*Map, error) {
+	delta, err := method.Call(ctx, client.Router, metadata.RootTablet, client.GetMap().Version)
 	if err != nil {
 		return nil, err
 	}
@@ -212,7 +217,12 @@ func (client *Client) PollMap(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 		defer cancel()
 		polledAt = time.Now()
-		_, lastErr = client.SyncMap(ctx)
+		// The first map must be linearizable, because recovering replicas rely on its memberships being newer than their start.
+		if client.GetMap().Version == 0 {
+			_, lastErr = client.SyncMap(ctx)
+		} else {
+			_, lastErr = client.fetchMap(ctx, PollDelta)
+		}
 		return lastErr
 	})
 }

@@ -36,7 +36,7 @@ var rolesByTabletMethod = indexRolesByMethod(
 		"metadata.AdvanceCreationEpoch", "metadata.SelectUnpublished",
 	}},
 	methodGroup{[]config.Role{config.RoleAdmin, config.RoleGateway, config.RoleMetadata}, []string{
-		"cluster.GetDelta", "coordinator.RegisterNodes", "tablet.release",
+		"cluster.GetDelta", "cluster.PollDelta", "coordinator.RegisterNodes", "tablet.release",
 
 		// Reports, which change no setting.
 		"controller.GetCohortUsage", "controller.GetMembership", "controller.GetNodeUsage", "controller.GetSummary", "controller.PreviewNodes",

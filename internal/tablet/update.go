@@ -27,11 +27,19 @@ type outcome[T any] struct {
 }
 
 // View runs read on a consistent state that holds every write committed before the call.
-func View[T any](ctx context.Context, leader *Leader, read func(Reader) (T, error)) (value T, err error) {
-	var zero T
+func View[T any](ctx context.Context, leader *Leader, read func(Reader) (T, error)) (T, error) {
 	if err := leader.confirmRead(ctx); err != nil {
+		var zero T
 		return zero, err
 	}
+	return ViewUnconfirmed(leader, read)
+}
+
+// ViewUnconfirmed is View without its messages to a quorum. The state is committed, and holds every write of leader and its
+// predecessors. It lacks those of a successor that leader has not heard of yet, as does the result of a View whose caller is then paused.
+// It therefore suits polling, and no answer that must be linearizable.
+func ViewUnconfirmed[T any](leader *Leader, read func(Reader) (T, error)) (value T, err error) {
+	var zero T
 	if err := leader.readState(func(reader *stateReader) { value, err = read(reader) }); err != nil {
 		return zero, err
 	}

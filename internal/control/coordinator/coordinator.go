@@ -70,6 +70,7 @@ func NewService(client *cluster.Client) *Service {
 // RegisterHandlers makes host serve the methods of the root tablet, and server those of a delegate.
 func (service *Service) RegisterHandlers(host *tablet.Host, server *rpc.Server) {
 	cluster.GetDelta.Handle(host, service.serveDelta)
+	cluster.PollDelta.Handle(host, service.servePoll)
 	metadata.HandleView(host, GetWaveProgress, service.getWaveProgress)
 	handleMapUpdate(service, host, cluster.PublishTablets, publishTablets)
 	handleMapUpdate(service, host, ImportHistories, importHistories)
@@ -106,13 +107,13 @@ func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
 	runTask := func(description string, interval time.Duration, task func(context.Context, *cluster.Map) error) {
 		tasks.Go(func() {
 			clock.RunPeriodically(ctx, description, interval, func(ctx context.Context) error {
-				clusterMap, err := service.viewMap(ctx, leader)
+				loaded, err := tablet.ViewUnconfirmed(leader, service.loadSnapshot)
 				if errors.Is(err, ErrNotInitialized) {
 					return nil
 				} else if err != nil {
 					return err
 				}
-				return task(ctx, clusterMap)
+				return task(ctx, loaded.Map)
 			})
 		})
 	}

@@ -99,7 +99,7 @@ func (c *coordinator) collectCounters(ctx context.Context, clusterMap *cluster.M
 	return c.listReplies(startedAt)
 }
 
-// updateCounters brings c.counters up to date. Until isFinal, a large cluster uses the failure detector's replies.
+// updateCounters brings c.counters up to date. Until isFinal, it uses the failure detector's replies.
 func (c *coordinator) updateCounters(ctx context.Context, clusterMap *cluster.Map, isFinal bool) error {
 	if c.counters.WaveID != clusterMap.Wave.ID {
 		stored, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) (waveCounters, error) {
@@ -113,7 +113,7 @@ func (c *coordinator) updateCounters(ctx context.Context, clusterMap *cluster.Ma
 		c.counters = stored
 		c.counters.loadedAt = time.Now()
 	}
-	if isFinal || !hasDelegates(clusterMap) {
+	if isFinal {
 		c.collectCounters(ctx, clusterMap)
 	}
 	c.counters.addReplies(c.listReplies(c.counters.loadedAt))

@@ -138,10 +138,14 @@ func (m *monitor) addResults(from machine, calledAt time.Time, results ...probeR
 	}
 }
 
-// runPeriodicRound also waits until the next round is due.
-func (m *monitor) runPeriodicRound(ctx context.Context, clusterMap *cluster.Map) error {
+// runPeriodicRound also waits until the next round is due. It confirms the leadership first, because its probes set the nodes' caps.
+func (m *monitor) runPeriodicRound(ctx context.Context, _ *cluster.Map) error {
+	clusterMap, err := m.viewMap(ctx, m.leader)
+	if err != nil {
+		return err
+	}
 	startedAt := time.Now()
-	err := m.runRound(ctx, clusterMap)
+	err = m.runRound(ctx, clusterMap)
 	delay := probeInterval
 	if hasDelegates(clusterMap) {
 		if delay -= time.Since(startedAt); !m.hasSuspects(clusterMap) {

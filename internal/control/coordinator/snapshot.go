@@ -98,6 +98,15 @@ func listNewerRecords[Record any](all []*versionedRecord[Record], since uint64) 
 	return records
 }
 
+// servePoll leaves a map of an older format to serveDelta, which migrates it.
+func (service *Service) servePoll(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, since uint64) (cluster.Delta, error) {
+	loaded, err := tablet.ViewUnconfirmed(leader, service.loadSnapshot)
+	if err != nil || loaded.FormatVersion < cluster.FormatVersion {
+		return service.serveDelta(ctx, leader, id, since)
+	}
+	return loaded.getDelta(since), nil
+}
+
 func (service *Service) viewMap(ctx context.Context, leader *tablet.Leader) (*cluster.Map, error) {
 	loaded, err := tablet.View(ctx, leader, service.loadSnapshot)
 	if err != nil {
