@@ -19,7 +19,7 @@ type directionMeter struct {
 }
 
 // SetLimit caps the bytes that class sends, and those that it receives, in any one second, packet headers
-// included. 0 removes the cap. It applies to qos.ThrottledClasses only.
+// and the control class included. 0 removes the cap. It applies to qos.ThrottledClasses only.
 func (meter *Meter) SetLimit(class qos.Class, bytesPerSecond int64) {
 	meter.updateLimiters(class, func(limiter *limiter) { limiter.capRate = bytesPerSecond })
 }
@@ -31,9 +31,12 @@ func (meter *Meter) SetRate(class qos.Class, bytesPerSecond int64) {
 }
 
 func (meter *Meter) updateLimiters(class qos.Class, update func(*limiter)) {
-	for _, direction := range []*directionMeter{&meter.classes[class].sent, &meter.classes[class].received} {
+	limited, control := &meter.classes[class], &meter.classes[qos.ClassControl]
+	for direction, controlDirection := range map[*directionMeter]*directionMeter{&limited.sent: &control.sent, &limited.received: &control.received} {
 		if direction.limiter.Load() == nil {
-			direction.limiter.CompareAndSwap(nil, newLimiter())
+			created := newLimiter()
+			created.window.control.total = &controlDirection.byteCount
+			direction.limiter.CompareAndSwap(nil, created)
 		}
 		limiter := direction.limiter.Load()
 		limiter.updateRates(func() { update(limiter) })

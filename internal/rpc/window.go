@@ -26,6 +26,8 @@ type slidingWindow struct {
 	pending []*reservation
 	// crossed is sorted by expiry.
 	crossed []crossedBytes
+	// control measures the node's control class in the same direction. It takes up to 1/maxControlFraction of capacity.
+	control recentBytes
 }
 
 // reservation is a burst in a window. The window's mutex protects its fields.
@@ -76,7 +78,7 @@ func (window *slidingWindow) tryReserveBytes(minBytes, maxBytes int) (*reservati
 	now := time.Now()
 	window.updatePendingLocked(now)
 	window.dropExpiredLocked(now)
-	freeBytes := window.capacity - window.countedBytes
+	freeBytes := window.capacity - window.countedBytes - min(window.control.countLastSecond(now), window.capacity/maxControlFraction)
 	// The test for half of a burst lets a cap below one burst make progress.
 	if window.capacity == 0 || window.capacity < minBytes && window.countedBytes < minBurstBytes/2 {
 		freeBytes = maxBytes

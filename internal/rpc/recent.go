@@ -1,0 +1,49 @@
+package rpc
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A wave causes control traffic, so its bursts leave room for that. Clients cause control traffic too, and must not
+	// stop a wave or a repair, so at most 1/maxControlFraction of a window is left.
+	maxControlFraction = 4
+	// minSampleInterval bounds the number of samples in a second.
+	minSampleInterval = 20 * time.Millisecond
+)
+
+// recentBytes derives the bytes of the last second from samples of a counter, so that the counted sockets take no lock.
+// The zero value counts nothing.
+type recentBytes struct {
+	total *atomic.Int64
+	// samples is sorted by time. At most the first was over a second old at the last call.
+	samples []totalSample
+}
+
+type totalSample struct {
+	takenAt time.Time
+	total   int64
+}
+
+// countLastSecond assumes a constant rate between two samples. Its first call returns 0.
+func (recent *recentBytes) countLastSecond(now time.Time) int {
+	if recent.total == nil {
+		return 0
+	}
+	current, startTime := totalSample{now, recent.total.Load()}, now.Add(-time.Second)
+	if count := len(recent.samples); count == 0 || now.Sub(recent.samples[count-1].takenAt) >= minSampleInterval {
+		recent.samples = append(recent.samples, current)
+	}
+	// The last sample is after startTime.
+	for len(recent.samples) > 1 && !recent.samples[1].takenAt.After(startTime) {
+		recent.samples = recent.samples[1:]
+	}
+	first := recent.samples[0]
+	byteCount := float64(current.total - first.total)
+	if first.takenAt.Before(startTime) {
+		second := recent.samples[1]
+		byteCount -= float64(second.total-first.total) * float64(startTime.Sub(first.takenAt)) / float64(second.takenAt.Sub(first.takenAt))
+	}
+	return int(byteCount)
+}
