@@ -38,7 +38,9 @@ func scheduleTuning(headroomBytes int64) {
 }
 
 // computeHeadroom returns how far the heap may grow above liveBytes, given that the previous headroom lasted for elapsed.
+// A process that is starved of CPU allocates slowly while its backlog enlarges the heap. The headroom must not fall
+// with that rate, or each request would cost more collections, and the backlog would never end.
 func computeHeadroom(liveBytes, previousBytes int64, elapsed time.Duration) int64 {
 	bytesPerInterval := previousBytes * collectionInterval.Milliseconds() / max(elapsed.Milliseconds(), 1)
-	return max(min(bytesPerInterval, maxHeadroomBytes), minHeadroomBytes, liveBytes/10)
+	return max(min(max(bytesPerInterval, liveBytes), maxHeadroomBytes), minHeadroomBytes, liveBytes/10)
 }
