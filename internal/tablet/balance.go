@@ -85,10 +85,13 @@ func (host *Host) receiveLoadRequest(_ context.Context, request loadRequest) (ho
 	return load, checkWireFormat(request.Format)
 }
 
-// fetchLoad gets no answer from a host whose large packets are dropped. That host could not lead, and is the first
-// choice of balancing once it has stepped down.
-func (host *Host) fetchLoad(ctx context.Context, peer topology.Peer) (hostLoad, error) {
-	return loadMethod.Call(ctx, host.options.Client, peer, loadRequest{Format: wireFormat, NeedsPadding: true})
+// canSendLargePackets is false for a host whose large packets are dropped. That host could not lead, and is the first
+// choice of balancing once it has stepped down. Only a chosen successor is asked, because the reply counts toward the cap.
+func (host *Host) canSendLargePackets(ctx context.Context, peer topology.Peer) bool {
+	ctx, cancel := context.WithTimeout(ctx, loadCallTimeout)
+	defer cancel()
+	_, err := loadMethod.Call(ctx, host.options.Client, peer, loadRequest{Format: wireFormat, NeedsPadding: true})
+	return err == nil
 }
 
 func (host *Host) listLeaders() (leaders []*Leader) {
@@ -139,17 +142,21 @@ func (host *Host) HandOverLeaders() {
 func (host *Host) transferLeaders(ctx context.Context, leaders []*Leader, isAcceptable func(hostLoad) bool, handOver func(*Leader, topology.Peer)) {
 	var handovers sync.WaitGroup
 	defer handovers.Wait()
-	loads := host.fetchLoads(ctx, leaders)
+	loads, isVerified := host.fetchLoads(ctx, leaders), map[topology.Peer]bool{}
 	for _, leader := range leaders {
 		successors := slices.DeleteFunc(host.listSuccessors(leader), func(peer topology.Peer) bool {
 			return loads[peer] == nil || loads[peer].IsStopping || !isAcceptable(*loads[peer])
 		})
-		if len(successors) == 0 {
-			continue
+		slices.SortStableFunc(successors, func(a, b topology.Peer) int { return cmp.Compare(loads[a].LeaderCount, loads[b].LeaderCount) })
+		for _, successor := range successors {
+			isVerified[successor] = isVerified[successor] || host.canSendLargePackets(ctx, successor)
+			if isVerified[successor] {
+				loads[successor].LeaderCount++
+				handovers.Go(func() { handOver(leader, successor) })
+				break
+			}
+			delete(loads, successor)
 		}
-		successor := slices.MinFunc(successors, func(a, b topology.Peer) int { return cmp.Compare(loads[a].LeaderCount, loads[b].LeaderCount) })
-		loads[successor].LeaderCount++
-		handovers.Go(func() { handOver(leader, successor) })
 	}
 }
 
@@ -179,7 +186,7 @@ func (host *Host) fetchLoads(ctx context.Context, leaders []*Leader) map[topolog
 	loads := map[topology.Peer]*hostLoad{}
 	for _, peer := range peers {
 		calls.Go(func() {
-			if load, err := host.fetchLoad(ctx, peer); err == nil {
+			if load, err := loadMethod.Call(ctx, host.options.Client, peer, loadRequest{Format: wireFormat}); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				loads[peer] = &load

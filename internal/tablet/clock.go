@@ -19,6 +19,9 @@ import (
 
 const (
 	clockSampleInterval = 2 * time.Second
+	// followerSampleInterval applies to a host that has a time and leads no tablet. It uses that time only as a new leader,
+	// until the round that its election starts has ended.
+	followerSampleInterval = 20 * time.Second
 	// clockRetryInterval applies while a transaction waits for a round, or the host leads a tablet and has no time.
 	clockRetryInterval = 50 * time.Millisecond
 	// minClockCount is the number of clocks up to which other nodes are added to the members of a small tablet.
@@ -72,21 +75,17 @@ func (host *Host) runClockSampler() {
 		}
 		hasWarned = isDisputed
 		interval := clockSampleInterval
-		if len(requests) > 0 || !host.clock.HasTime() && len(host.listLeaders()) > 0 {
+		switch isLeader := len(host.listLeaders()) > 0; {
+		case len(requests) > 0 || isLeader && !host.clock.HasTime():
 			interval = clockRetryInterval
+		case isApplied && !isLeader:
+			interval = followerSampleInterval
 		}
 		select {
 		case <-host.ctx.Done():
 		case <-host.sampler.signal:
 		case <-time.After(interval):
 		}
-	}
-}
-
-// requestMissingTime starts a round at once if the host has no time, which a new leader needs.
-func (host *Host) requestMissingTime() {
-	if !host.clock.HasTime() {
-		host.sampler.signal.notifyReceiver()
 	}
 }
 

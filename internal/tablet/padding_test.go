@@ -33,14 +33,10 @@ func TestHostThatCannotSendLargeRepliesIsNoSuccessor(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2, 2, HostOptions{})
 	host, peer := c.nodes[0].host, c.nodes[1].host.options.Self
-	_, err := host.fetchLoad(t.Context(), peer)
-	require.NoError(t, err)
+	require.Eventually(t, func() bool { return host.canSendLargePackets(t.Context(), peer) }, time.Minute, time.Millisecond)
 
 	truncated := startTruncatingProxy(t, peer, 9000)
-	_, err = loadMethod.Call(t.Context(), host.options.Client, truncated, loadRequest{Format: wireFormat})
+	_, err := loadMethod.Call(t.Context(), host.options.Client, truncated, loadRequest{Format: wireFormat})
 	require.NoError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	_, err = host.fetchLoad(ctx, truncated)
-	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.False(t, host.canSendLargePackets(t.Context(), truncated))
 }

@@ -48,6 +48,8 @@ type probeState struct {
 	result probeResult
 	// silence is the probing time since the path last gave a reply or an error.
 	silence time.Duration
+	// quickProbeAt follows the last probe by a multiple of its round trip, so that a loaded machine gets few quick probes.
+	quickProbeAt time.Time
 	// absentVoters are those for which the node's recovery was waiting at its last reply.
 	absentVoters []topology.Peer
 }
@@ -88,7 +90,9 @@ func (r *route) startQuickProbes() {
 		return
 	}
 	for _, member := range r.membership.Peers {
-		r.startProbe(path{node: member})
+		if state := r.probes[path{node: member}]; state == nil || time.Now().After(state.quickProbeAt) {
+			r.startProbe(path{node: member})
+		}
 	}
 }
 
@@ -100,6 +104,10 @@ func (r *route) startProbeRound(candidates []topology.Peer, areTimeoutsHeld bool
 		r.isMonitoring = false
 		maps.DeleteFunc(r.probes, func(_ path, state *probeState) bool { return !state.isInFlight })
 		return false
+	}
+	// A leader that still replies is only slow, and probes would add to the load that delays it.
+	if r.target != nil && !r.target.isSuspect && time.Since(r.leaderRepliedAt)+probeInterval < r.probeRoundTrip.getTimeout() {
+		return true
 	}
 	if !areTimeoutsHeld {
 		r.advanceTimeouts()
@@ -160,11 +168,17 @@ func (r *route) startProbe(p path) {
 	state.isInFlight, state.cancel = true, cancel
 	go func() {
 		defer cancel()
+		sentAt := time.Now()
 		reply, err := r.sendRequest(ctx, p, callRequest{})
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if state.isInFlight, state.result = false, classifyProbe(reply, err); state.result != resultTimeout {
 			state.silence = 0
+		}
+		roundTrip := time.Since(sentAt)
+		state.quickProbeAt = time.Now().Add(lateFactor * roundTrip)
+		if state.result == resultLeader {
+			r.probeRoundTrip.addSample(roundTrip)
 		}
 		if err == nil {
 			state.absentVoters = reply.AbsentVoters

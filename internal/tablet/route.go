@@ -38,10 +38,11 @@ type route struct {
 	// changed is closed and replaced when waiting calls have something new to see.
 	changed chan struct{}
 	// term is the highest in which a leader has answered since the tablet last had none.
-	term        uint64
-	membership  replica.Membership
-	baseIndex   uint64
-	baseIndexAt time.Time
+	term       uint64
+	membership replica.Membership
+	// baseIndex is from the last reply of a leader, which arrived at leaderRepliedAt.
+	baseIndex       uint64
+	leaderRepliedAt time.Time
 	// releasedIDs await the next call of releaseMethod.
 	releasedIDs []RequestID
 
@@ -49,10 +50,15 @@ type route struct {
 	isMonitoring bool
 	probes       map[path]*probeState
 	outage       outage
+	// probeRoundTrip is that of the probes that a leader has answered. Its timeout applies to calls.
+	probeRoundTrip roundTripEstimate
 }
 
 func newRoute(router *Router, id ID) *route {
-	return &route{router: router, id: id, changed: make(chan struct{}), probes: map[path]*probeState{}}
+	return &route{
+		router: router, id: id, changed: make(chan struct{}), probes: map[path]*probeState{},
+		probeRoundTrip: roundTripEstimate{minTimeout: minSlowCallDelay, maxTimeout: probeTimeout},
+	}
 }
 
 // waitForTarget also returns a recent applied index of the tablet, or 0.
@@ -90,7 +96,7 @@ func (r *route) getTarget() (destination *target, baseIndex uint64, changed <-ch
 	if r.target != nil && !r.target.isSuspect {
 		destination = r.target
 	}
-	if time.Since(r.baseIndexAt) < baseIndexLifetime {
+	if time.Since(r.leaderRepliedAt) < baseIndexLifetime {
 		baseIndex = r.baseIndex
 	}
 	return destination, baseIndex, r.changed
@@ -111,7 +117,20 @@ func (r *route) suspectTarget(destination *target) {
 func (r *route) noteLeaderReply(reply callReply) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.baseIndex, r.baseIndexAt = reply.Applied, time.Now()
+	r.baseIndex, r.leaderRepliedAt = reply.Applied, time.Now()
+}
+
+func (r *route) getSlowCallDelay() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.probeRoundTrip.getTimeout()
+}
+
+// noteCallDuration lets the estimate fall after an overload, when no probes run. A probe would have been no slower than the call.
+func (r *route) noteCallDuration(duration time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.probeRoundTrip.addSample(min(duration, r.probeRoundTrip.mean))
 }
 
 // addWaiter keeps the probes running until removeWaiter is called.
@@ -150,7 +169,7 @@ func (r *route) wakeWaiters() {
 func (r *route) confirmLeader(p path, reply callReply) {
 	now := time.Now()
 	r.term, r.outage = reply.Term, outage{}
-	r.baseIndex, r.baseIndexAt = reply.Applied, now
+	r.baseIndex, r.leaderRepliedAt = reply.Applied, now
 	switch t := r.target; {
 	case t != nil && t.path == p:
 		if t.isSuspect {

@@ -19,8 +19,8 @@ import (
 const ErrUnknownOutcome errkind.Kind = "unknown outcome"
 
 const (
-	// slowCallDelay is how long a call waits for its reply before the members are probed.
-	slowCallDelay = 150 * time.Millisecond
+	// minSlowCallDelay is how long a call waits for its reply before the members are probed, unless probes have been slow.
+	minSlowCallDelay = 150 * time.Millisecond
 	// baseIndexLifetime keeps a new request far above the horizon.
 	baseIndexLifetime = 20 * time.Second
 	maxAttemptCount   = 100
@@ -112,7 +112,7 @@ func (r *route) attemptCall(ctx context.Context, destination *target, request ca
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(destination.ctx, cancel)()
-	slowTimer := time.AfterFunc(slowCallDelay, func() {
+	slowTimer := time.AfterFunc(r.getSlowCallDelay(), func() {
 		defer r.addWaiter()()
 		<-ctx.Done()
 	})
@@ -120,6 +120,9 @@ func (r *route) attemptCall(ctx context.Context, destination *target, request ca
 	sentAt := time.Now()
 	request.CallerClock = readWallClock()
 	reply, err := r.sendRequest(ctx, destination.path, request)
+	if err == nil {
+		r.noteCallDuration(time.Since(sentAt))
+	}
 	if err == nil && reply.UnixMicroseconds != 0 {
 		r.router.clock.ApplyReading(clock.Reading{WallTime: time.UnixMicro(reply.UnixMicroseconds), SentAt: sentAt, ReceivedAt: time.Now()})
 	}
