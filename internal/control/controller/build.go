@@ -104,11 +104,7 @@ func (current *volumeBuild) newPlan() build.Plan {
 }
 
 func getBatchBlocks(clusterMap *cluster.Map, operation *metadata.Operation) int64 {
-	share := clusterMap.Settings.ConversionCap
-	if operation.Class == qos.ClassRepair {
-		share = clusterMap.Settings.RepairCap
-	}
-	bytesPerSecond := share * float64(clusterMap.Nodes[operation.Pending[0].Node].LinkBandwidth)
+	bytesPerSecond := getCapShare(clusterMap, operation.Class) * float64(clusterMap.Nodes[operation.Pending[0].Node].LinkBandwidth)
 	return min(max(int64(bytesPerSecond*batchDuration.Seconds())/shard.BlockSize, minBatchBlocks), storage.MaxPieceBlocks)
 }
 

@@ -25,6 +25,7 @@ const (
 type processLimits struct {
 	repairSteps, otherSteps *rate.Limiter
 	waveFanOuts             *fanOutPacer
+	repairRamp, otherRamp   *buildRamp
 	// bulkSlots is a semaphore for the work on many volumes of a tablet.
 	bulkSlots chan struct{}
 }
@@ -36,7 +37,7 @@ func newProcessLimits() processLimits {
 	}
 	return processLimits{
 		repairSteps: newLimiter(), otherSteps: newLimiter(), bulkSlots: make(chan struct{}, max(1, coreCount/2)),
-		waveFanOuts: newFanOutPacer(),
+		waveFanOuts: newFanOutPacer(), repairRamp: newBuildRamp(coreCount), otherRamp: newBuildRamp(coreCount),
 	}
 }
 
@@ -51,6 +52,17 @@ func (limits processLimits) waitForStep(ctx context.Context, class qos.Class) er
 // isPaced reports whether step waits for waveFanOuts. No step of a repair does.
 func isPaced(step statemachine.Step, clusterMap *cluster.Map) bool {
 	return step.IsConversion && clusterMap.Wave.IsActive() && clusterMap.Settings.ConversionCap < 1
+}
+
+// selectPacer returns the wait that precedes step, or nil.
+func (limits processLimits) selectPacer(step statemachine.Step, clusterMap *cluster.Map) (waitForTurn func(context.Context) error) {
+	switch {
+	case isPaced(step, clusterMap):
+		return limits.waveFanOuts.waitForTurn
+	case beginsCappedBuild(step, clusterMap):
+		return limits.selectRamp(step).waitForTurn
+	}
+	return nil
 }
 
 // bulkLimiter runs the bulk work of one term of leadership, and skips it once that has ended.

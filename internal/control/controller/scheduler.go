@@ -242,12 +242,15 @@ func (c *controller) runNextStep(ctx context.Context, id shard.VolumeID, running
 	c.interruptStaleSteps(c.cluster.GetMap())
 
 	runner := &stepRunner{c, state, environment, step, followsBegin, mayHaveJobs}
-	if isPaced(step, environment.Map) {
-		if err := c.limits.waveFanOuts.waitForTurn(stepCtx); err != nil || !runner.refreshStep(c.getEnvironment(c.cluster.GetMap())) {
+	if waitForTurn := c.limits.selectPacer(step, environment.Map); waitForTurn != nil {
+		if err := waitForTurn(stepCtx); err != nil || !runner.refreshStep(c.getEnvironment(c.cluster.GetMap())) {
 			return true, 0, err
 		}
 	}
 	err = runner.runStep(ctx, stepCtx)
+	if step.Action == statemachine.Commit && err == nil {
+		c.limits.selectRamp(step).addVacancy()
+	}
 	if step.IsPeriodic {
 		idleTime = scrubIdleFactor * c.leader.GetClock().GetTime().Sub(environment.Now)
 	}
