@@ -10,6 +10,7 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/shard"
 )
@@ -100,6 +101,9 @@ type trackedJob struct {
 	// command is the last one that was sent. It returns to 0 when a Halve has gained blocks.
 	command   Command
 	isHalving bool
+	// hasInputs marks an interrupted batch on the node that keeps its inputs. Another node would read them again, so no
+	// idle node takes it over.
+	hasInputs bool
 }
 
 // NewDriver returns a driver that has to be closed. It submits no job before its first policy.
@@ -318,7 +322,7 @@ func (d *Driver) scheduleJobs() {
 	d.idle = slices.DeleteFunc(d.idle, func(node topology.NodeID) bool { return !slices.Contains(d.policy.Builders, node) })
 	for _, batch := range d.interrupted {
 		if slices.Contains(d.policy.Builders, batch.node) && len(shard.Ranges{batch.span}.SubtractRanges(d.listUnassignedSpans())) == 0 {
-			d.submitJob(batch.node, batch.span)
+			d.resumeBatch(batch)
 		}
 	}
 	d.interrupted = nil
@@ -327,7 +331,7 @@ func (d *Driver) scheduleJobs() {
 		if !exists {
 			return
 		}
-		d.submitJob(node, d.selectSpan(unassigned[0]))
+		d.submitJob(node, d.selectSpan(unassigned[0]), d.policy.GetPriority(d.getUnassignedShare()))
 	}
 	if slices.ContainsFunc(d.jobs, func(job *trackedJob) bool { return d.isDown(job.node) }) {
 		d.scheduleJobs()
@@ -372,9 +376,16 @@ func (d *Driver) selectSpan(unassigned shard.Range) shard.Range {
 	return shard.Range{Start: unassigned.Start, Count: d.plan.Rows.FindEnd(unassigned, batchCount*d.plan.BatchBlocks) - unassigned.Start}
 }
 
-func (d *Driver) submitJob(node topology.NodeID, span shard.Range) {
+// resumeBatch gives batch the priority of a build that has just begun, because its volume has to wait for that one node.
+// A repair keeps no inputs.
+func (d *Driver) resumeBatch(batch interruptedBatch) {
+	d.submitJob(batch.node, batch.span, d.policy.GetPriority(1))
+	d.jobs[len(d.jobs)-1].hasInputs = d.plan.Class != qos.ClassRepair
+}
+
+func (d *Driver) submitJob(node topology.NodeID, span shard.Range, priority float64) {
 	job := d.plan.Job
-	job.Span, job.Rows, job.Priority = span, job.Rows.SelectSpan(span), d.policy.GetPriority(d.getUnassignedShare())
+	job.Span, job.Rows, job.Priority = span, job.Rows.SelectSpan(span), priority
 	id := JobID{Key: d.plan.Key, Nonce: rand.Uint64()}
 	d.trackJob(node, Status{ID: id, StartBlock: span.Start, NextBlock: span.Start, EndBlock: span.GetEnd()}, job.Rows, &job)
 }
@@ -388,7 +399,7 @@ func (d *Driver) halveJobs() {
 		}
 	}
 	for _, job := range d.jobs {
-		if requiredCount > 0 && job.command == 0 {
+		if requiredCount > 0 && job.command == 0 && !job.hasInputs {
 			d.sendCommand(job, Halve)
 			requiredCount--
 		}
