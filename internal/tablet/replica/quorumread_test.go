@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/tablet/kv"
+)
+
+// submitQuorumRead asks every node, former members included, each after its own delay.
+func (run *faultRun) submitQuorumRead() {
+	var reads kv.ReadSet
+	reads.AddKey(counterKey)
+	tally, minCount, isConfirmed := &ReadTally{}, run.checker.minCount, false
+	for _, node := range run.nodes {
+		if run.drawChance(0.15) {
+			continue
+		}
+		run.scheduleOnProcess(node, run.drawDuration(run.maxDelay), func() {
+			if node.replica == nil || isConfirmed {
+				return
+			}
+			tail, isUsable := node.replica.GetLogTail()
+			if !isUsable || tail.MayChange(&reads) {
+				return
+			}
+			count := readCounter(node)
+			isConfirmed = tally.AddAnswer(node.peer.ID, tail.Membership, count)
+			if !isConfirmed {
+				return
+			}
+			if count < minCount {
+				run.failRun("stale quorum read: it returned %d after a client had seen %d", count, minCount)
+			}
+			run.checker.minCount = max(run.checker.minCount, count)
+			run.counts["quorum reads"]++
+			if len(run.listLeaders()) == 0 {
+				run.counts["quorum reads without a leader"]++
+			}
+		})
+	}
+}
+
+func (run *faultRun) runQuorumReader() {
+	run.submitQuorumRead()
+	run.scheduleEvent(run.drawDuration(TickInterval), run.runQuorumReader)
+}
+
+func TestSimulatedFaultsWithQuorumReads(t *testing.T) {
+	var mutex sync.Mutex
+	leaderlessCount := 0
+	t.Run("seed", func(t *testing.T) {
+		for seed := range uint64(*seedCount / 2) {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				counts := runSeedWithClient(t, seed, func(run *faultRun) {
+					run.runClient()
+					run.runQuorumReader()
+				}).counts
+				require.Positive(t, counts["quorum reads"])
+				mutex.Lock()
+				defer mutex.Unlock()
+				leaderlessCount += counts["quorum reads without a leader"]
+			})
+		}
+	})
+	require.Positive(t, leaderlessCount)
+}
