@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -107,6 +108,8 @@ func (c *simulatedCluster) startCluster(ctx context.Context, directory string) e
 	settings := metadata.NewDefaultSettings()
 	settings.DefaultProfile, settings.ChunkSize, settings.VolumeSize = scenario.InitialProfile, scenario.ChunkBytes, scenario.VolumeBytes
 	settings.TabletCount, settings.RepairDelay = scenario.TabletCount, convertSeconds(scenario.RepairDelaySeconds)
+	settings.StagingChunkSize = cmp.Or(scenario.StagingChunkBytes, settings.StagingChunkSize)
+	settings.PackDelay = cmp.Or(convertSeconds(scenario.PackDelaySeconds), settings.PackDelay)
 	if err := c.admin.InitializeCluster(ctx, admin.InitRequest{Settings: settings, AccessKey: accessKey, SecretKey: secretKey}); err != nil {
 		return err
 	}

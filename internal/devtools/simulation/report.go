@@ -39,6 +39,8 @@ type Phase struct {
 	Gets, Puts                            RequestReport
 	ProcessorFraction, DiskFraction       float64
 	SentPacketsPerSecond, SentMBPerSecond float64
+	// The sizes are those at the end of the period.
+	LogicalBytes, StoredBytes int64
 	// Counters are the totals of all storage machines.
 	Counters Counters
 }
@@ -144,13 +146,15 @@ func computeSteadyRate(totals []int64) float64 {
 // WriteSummary writes the main figures as text.
 func (report *Report) WriteSummary(output io.Writer) {
 	for index, phase := range []Phase{report.Baseline, report.Work} {
-		fmt.Fprintf(output, "%-8s %5.1f s: get p50 %.1f, p99 %.1f, max %.0f ms; put p99 %.0f, max %.0f ms; %d of %d refused, %d wrong %s%s\n",
+		fmt.Fprintf(output, "%-8s %5.1f s: get p50 %.1f, p99 %.1f, max %.0f ms; put p50 %.0f, p99 %.0f, max %.0f ms; %d of %d refused, %d wrong %s%s\n",
 			[]string{"baseline", "work"}[index], phase.Seconds, phase.Gets.P50Milliseconds, phase.Gets.P99Milliseconds, phase.Gets.MaxMilliseconds,
-			phase.Puts.P99Milliseconds, phase.Puts.MaxMilliseconds, phase.Gets.RefusalCount+phase.Puts.RefusalCount, phase.Gets.Count+phase.Puts.Count,
+			phase.Puts.P50Milliseconds, phase.Puts.P99Milliseconds, phase.Puts.MaxMilliseconds, phase.Gets.RefusalCount+phase.Puts.RefusalCount, phase.Gets.Count+phase.Puts.Count,
 			phase.Gets.WrongAnswerCount+phase.Puts.WrongAnswerCount, phase.Gets.FirstError, phase.Puts.FirstError)
 		fmt.Fprintf(output, "  storage machine: processor %.0f%%, disk %.0f%%, sent %.0f packets/s and %.2f MB/s; in all %d disk operations, %d seeks\n",
 			100*phase.ProcessorFraction, 100*phase.DiskFraction, phase.SentPacketsPerSecond, phase.SentMBPerSecond,
 			phase.Counters.DiskOperationCount, phase.Counters.SeekCount)
+		fmt.Fprintf(output, "  %d MiB stored for %d MiB; sent %d MiB for conversion, %d for repair and %d for packing\n", phase.StoredBytes>>20, phase.LogicalBytes>>20,
+			phase.Counters.Traffic[qos.ClassConversion].ByteCount>>20, phase.Counters.Traffic[qos.ClassRepair].ByteCount>>20, phase.Counters.Traffic[qos.ClassPacking].ByteCount>>20)
 	}
 	wave, background := report.Wave, report.Background
 	fmt.Fprintf(output, "wave: %.0f%% in %.1f s; times the minimum: network %.3f (on the wire %.3f), read %.3f, written %.3f\n",

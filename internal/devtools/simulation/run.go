@@ -77,6 +77,11 @@ func (c *simulatedCluster) prepareCluster(ctx context.Context, directory string)
 	if err := c.clients[0].PutObjects(ctx, slices.Concat(large, small)); err != nil {
 		return nil, nil, err
 	}
+	if scenario.PacksDataSet {
+		if err := c.admin.CollectGarbage(ctx, true); err != nil {
+			return nil, nil, err
+		}
+	}
 	return small, large, c.admin.WaitUntilHealthy(ctx)
 }
 
@@ -93,6 +98,12 @@ func (c *simulatedCluster) measurePhase(ctx context.Context, load *clientLoad, a
 	stopLoad()
 	loader.Wait()
 	phase.Gets, phase.Puts = load.gets.getReport(), load.puts.getReport()
+	// A cluster in overload may not answer, which leaves the sizes at 0.
+	statusContext, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	if status, err := c.admin.GetStatus(statusContext); err == nil {
+		phase.LogicalBytes, phase.StoredBytes = status.LogicalBytes, status.StoredBytes
+	}
 	return phase
 }
 

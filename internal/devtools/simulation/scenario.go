@@ -24,11 +24,16 @@ type Scenario struct {
 	ChunkBytes, VolumeBytes int64
 	RepairDelaySeconds      float64
 	InitialProfile          erasure.Profile
+	// StagingChunkBytes and PackDelaySeconds keep their defaults if they are 0.
+	StagingChunkBytes int64
+	PackDelaySeconds  float64
 
 	// The data set has LargeBytes in full rows, and SmallCount objects of SmallSizes, which the gets read.
 	LargeBytes int64
 	SmallCount int
 	SmallSizes string
+	// PacksDataSet runs a garbage collection before the baseline. Otherwise the small objects are read where they were staged.
+	PacksDataSet bool
 	// The rates are those of the whole cluster. A put has 512 KiB.
 	GetsPerSecond, PutsPerSecond float64
 
@@ -39,6 +44,9 @@ type Scenario struct {
 	// TimeoutSeconds limits the wait for the end of the wave, the faults and all repair.
 	TimeoutSeconds float64
 }
+
+// cohortSizes are those of the small objects of the cohort run.
+const cohortSizes = "48KiB-256KiB:60,256KiB-1MiB:40"
 
 var (
 	wideProfile   = erasure.Profile{DataCount: 12, ParityCount: 3}
@@ -63,7 +71,7 @@ func newCohortScenario(machineCount int) Scenario {
 		StorageMachine: tunnelMachine, ServerMachine: server, Disk: solidStateDisk, LatencyMicroseconds: 300, SegmentBytes: 59_948,
 		NodeLinkBytesPerSecond: 12.5e6, TabletCount: 2 + machineCount/20, ChunkBytes: 1 << 20, VolumeBytes: 48 << 20, RepairDelaySeconds: 30,
 		InitialProfile: wideProfile, TargetProfile: narrowProfile,
-		LargeBytes: int64(machineCount) * 75 << 20, SmallCount: 65 * machineCount, SmallSizes: "48KiB-256KiB:60,256KiB-1MiB:40",
+		LargeBytes: int64(machineCount) * 75 << 20, SmallCount: 65 * machineCount, SmallSizes: cohortSizes,
 		GetsPerSecond: 2.8 * float64(machineCount), PutsPerSecond: 0.2 * float64(machineCount),
 		BaselineSeconds: 10, TimeoutSeconds: 300,
 	}
@@ -147,6 +155,15 @@ func ListScenarios() map[string]Scenario {
 	addVariant("crowded-slow", "split", func(scenario *Scenario) {
 		scenario.NodesPerMachine, scenario.MachineCount, scenario.RackCount, scenario.LargeBytes, scenario.TimeoutSeconds = 20, 6, 6, 200<<20, 600
 		scenario.slowDownMachines(4)
+	})
+	// The nightly peak of 4,000 nodes. A short pack delay gives the packing that a long peak would see.
+	addVariant("hard-disk-peak", "hard-disk-split", func(scenario *Scenario) {
+		const nodeCount = 33
+		scenario.MachineCount, scenario.RackCount, scenario.RepairDelaySeconds = nodeCount, nodeCount, 5
+		scenario.GetsPerSecond, scenario.PutsPerSecond = nodeCount*2500.0/4000, nodeCount*13000.0/4000
+		scenario.LargeBytes, scenario.VolumeBytes, scenario.SmallCount, scenario.SmallSizes = 4<<30, 768<<20, 2000, cohortSizes
+		scenario.PacksDataSet, scenario.PackDelaySeconds, scenario.BaselineSeconds = true, 5, 15
+		scenario.cutOffRack(2)
 	})
 	addVariant("hard-disk-repair", "hard-disk-split", func(scenario *Scenario) {
 		scenario.TargetProfile, scenario.RepairDelaySeconds = scenario.InitialProfile, 5
