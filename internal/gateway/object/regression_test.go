@@ -80,7 +80,7 @@ func TestWritesAfterMetadataRollbackKeepTheirBytes(t *testing.T) {
 			holder := c.startGateway(t)
 			putObjects(roundCount/2, holder)
 			if scenario.isSealLost {
-				require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+				require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
 			}
 			rollBack()
 			// The new gateway reserves the blocks that holder has used, and those that it still holds.
@@ -96,13 +96,8 @@ func TestWritesAfterMetadataRollbackKeepTheirBytes(t *testing.T) {
 
 // replaceRow stores another valid row at the blocks of the last row of key, in the shards of the selected roles.
 func (c *testCluster) replaceRow(g *gateway, key string, isSelected func(erasure.Role) bool) {
-	bucket, err := callTablet(g, metadata.GetBucket, metadata.RootTablet, g.bucket)
-	require.NoError(g.t, err)
-	request := metadata.GetRequest{ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: key}, IncludePieces: true}
-	response, err := callTablet(g, metadata.GetObject, bucket.SelectTablet(key), request)
-	require.NoError(g.t, err)
-	extent := response.Pieces[len(response.Pieces)-1].Extent
-	volume, err := callTablet(g, metadata.GetVolume, bucket.SelectTablet(key), extent.Volume)
+	tabletID, extent := g.getLastExtent(key)
+	volume, err := callTablet(g, metadata.GetVolume, tabletID, extent.Volume)
 	require.NoError(g.t, err)
 	shape := extent.GetShape(volume.Code.DataSlots)
 	ranges, chunks := shard.NewRanges(extent.Block, shape.ChunkBlocks), make([][]byte, shape.UsedSlots)
