@@ -1,11 +1,13 @@
 package devcluster
 
 import (
+	"encoding/json"
 	"fmt"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -159,6 +161,18 @@ func TestUnknownManifestFormatIsRefused(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, manifestFileName), []byte(`{"format_version": 2}`), 0o600))
 	_, err := ReadManifest(directory)
 	require.ErrorContains(t, err, "format version 2")
+}
+
+func TestManifestWithoutNewerSettingsGetsTheirDefaults(t *testing.T) {
+	encoded, err := json.Marshal(Manifest{FormatVersion: manifestFormatVersion, Options: NewDefaultOptions()})
+	require.NoError(t, err)
+	earlier := regexp.MustCompile(`"(StagingChunkSize|PackDelay)":\d+,`).ReplaceAll(encoded, nil)
+	require.NotContains(t, string(earlier), "StagingChunkSize")
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, manifestFileName), earlier, 0o600))
+	manifest, err := ReadManifest(directory)
+	require.NoError(t, err)
+	require.Equal(t, NewDefaultOptions(), manifest.Options)
 }
 
 func TestTopologySpreadsCohortsAndSeedsOverRacks(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/config"
+	"restripe/internal/metadata"
 )
 
 const (
@@ -73,7 +74,8 @@ func ReadManifest(directory string) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	var manifest Manifest
+	// A manifest of an earlier release lacks the newer settings, which keep their defaults.
+	manifest := Manifest{Options: Options{Settings: metadata.NewDefaultSettings()}}
 	if err := json.Unmarshal(encoded, &manifest); err != nil {
 		return nil, fmt.Errorf("parse %s: %w", path, err)
 	}
