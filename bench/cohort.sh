@@ -7,8 +7,9 @@ usage='Usage: cohort.sh STEP ARGUMENTS...
   deploy HOST...    Anywhere. Writes $DEPLOYMENT, which every machine then needs. The first 4 hosts are gateways,
                     the next 8 metadata servers, and the others have 4 storage nodes each, in 33 racks
   start HOST        On every machine. Starts its nodes, and samples its processor and network once a second
-  init              On one gateway
+  init [FLAG...]    On one gateway. The flags are passed to `restripe init`
   load INDEX        On each gateway, with INDEX from 0 to 3. Writes a quarter of the data
+  pack              On one gateway. Packs the small objects, as the pack delay would
   measure INDEX NAME SECONDS [PROFILE]
                     On each gateway at once. Measures reads for SECONDS, or else through a conversion to PROFILE,
                     and for at least SECONDS, and until the cluster is healthy
@@ -76,7 +77,7 @@ run_start() {
 }
 
 run_init() {
-	"$RESTRIPE" init --profile 12+3 --tablets "$(scale_to_cluster 14)" --volume-size 256MiB --repair-delay 30s >/dev/null
+	"$RESTRIPE" init --profile 12+3 --tablets "$(scale_to_cluster 14)" --volume-size 256MiB --repair-delay 30s "$@" >/dev/null
 	"$RESTRIPE" wait healthy
 }
 
@@ -84,6 +85,12 @@ run_init() {
 run_load() {
 	"$RESTRIPE" bench load "${endpoint[@]}" --concurrency 12 $(print_large_flags "$1")
 	"$RESTRIPE" bench load "${endpoint[@]}" --concurrency 32 $(print_small_flags "$1")
+}
+
+run_pack() {
+	local start_time=$EPOCHSECONDS
+	"$RESTRIPE" gc --wait
+	echo "pack: from $start_time to $EPOCHSECONDS"
 }
 
 # shellcheck disable=SC2046
@@ -122,7 +129,7 @@ run_usage() {
 }
 
 case ${1:-} in
-deploy | start | init | load | verify | measure | usage) "run_$1" "${@:2}" ;;
+deploy | start | init | load | pack | verify | measure | usage) "run_$1" "${@:2}" ;;
 *)
 	echo "$usage" >&2
 	exit 2
