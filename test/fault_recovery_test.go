@@ -59,10 +59,10 @@ func TestWaveStateAndDeletesSurviveFailover(t *testing.T) {
 	// The cancelled wave must not block the next, which has built parity for rows that are then deleted.
 	cluster.startSplit()
 	require.NoError(t, cluster.client.DeleteObjects(t.Context(), deletedObjects))
-	cluster.runAdminCommand("gc")
+	cluster.runAdminCommand("gc", "--no-pack")
 	cluster.killLeaders()
 	cluster.convertAndWait("6+3")
-	cluster.runAdminCommand("gc", "--wait")
+	cluster.runAdminCommand("gc", "--wait", "--no-pack")
 	require.Zero(t, cluster.getStatus().LogicalBytesOffPolicy)
 	assertInRange(t, "bytes in shard directories", sumShardBytes(), sumSizes(keptObjects)*3/2, sumSizes(keptObjects)*8/5)
 	for index := range deletedObjects {

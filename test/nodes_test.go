@@ -199,7 +199,7 @@ func TestReplacedNodeLeavesTheMapAndItsDiskMayReturn(t *testing.T) {
 		waitUntil(t, "the replaced node leaves the map", func() bool { return getMapSize() == 15 })
 		require.Positive(t, cluster.listCohorts()[0].Own.FailureCount)
 	}
-	cluster.runAdminCommand("gc", "--wait")
+	cluster.runAdminCommand("gc", "--wait", "--no-pack")
 	require.Len(t, snapshotShards(t, []devcluster.Node{cluster.getManifestNode("n14")}), cluster.getNodeEntry("n14").ShardCount)
 	cluster.verifyObjects(objects)
 }

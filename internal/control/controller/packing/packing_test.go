@@ -1,0 +1,200 @@
+package packing
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+)
+
+const gibibyte = 1 << 30
+
+var (
+	settings = metadata.NewDefaultSettings()
+	now      = time.Unix(1<<30, 0)
+	policy   = NewBackgroundPolicy(settings, now)
+)
+
+// newVolume returns an old, sealed volume with byteCount bytes in full rows.
+func newVolume(id shard.VolumeID, byteCount int64) Volume {
+	const blockRowSize = 12 * shard.BlockSize
+	volume := Volume{CapacityBlocks: settings.VolumeSize / blockRowSize, IsClosed: true}
+	volume.ID, volume.CreatedAt = id, now.Add(-settings.PackDelay)
+	volume.Usage = metadata.Usage{LogicalBytes: byteCount, BlocksByUsedSlots: map[int]int64{12: (byteCount + blockRowSize - 1) / blockRowSize}}
+	return volume
+}
+
+func newVolumes(byteCounts ...int64) (volumes []Volume) {
+	for index, byteCount := range byteCounts {
+		volumes = append(volumes, newVolume(shard.VolumeID(index), byteCount))
+	}
+	return volumes
+}
+
+func TestSparseVolumesAreCompactedOnlyForAGain(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		byteCounts []int64
+		expected   []shard.VolumeID
+	}{
+		"half full":              {[]int64{32 * gibibyte, 33 * gibibyte}, nil},
+		"alone":                  {[]int64{1, 40 * gibibyte}, nil},
+		"smallest first":         {[]int64{31 * gibibyte, 20 * gibibyte, 40 * gibibyte}, []shard.VolumeID{1, 0}},
+		"tiny beside a big one":  {[]int64{10 * gibibyte, 1000}, nil},
+		"negligible":             {[]int64{10 * gibibyte, 1000, 200 << 20}, []shard.VolumeID{1, 2}},
+		"small ones add up":      {[]int64{10 * gibibyte, 2 * gibibyte, 3 * gibibyte}, []shard.VolumeID{1, 2, 0}},
+		"empty ones are dropped": {[]int64{0, 1000}, nil},
+	} {
+		require.Equal(t, scenario.expected, policy.PlanPass(newVolumes(scenario.byteCounts...)).Sparse, name)
+	}
+}
+
+func TestBusyVolumesAreNotCompacted(t *testing.T) {
+	for name, change := range map[string]func(*Volume){
+		"open":       func(volume *Volume) { volume.IsClosed = false },
+		"young":      func(volume *Volume) { volume.CreatedAt = volume.CreatedAt.Add(time.Second) },
+		"operation":  func(volume *Volume) { volume.Operation = &metadata.Operation{} },
+		"suspended":  func(volume *Volume) { volume.Suspended = &metadata.Operation{} },
+		"in a wave":  func(volume *Volume) { volume.AwaitsConversion = true },
+		"unreadable": func(volume *Volume) { volume.IsUnreadable = true },
+		"lost rows":  func(volume *Volume) { volume.HasLostRows = true },
+		"moved away": func(volume *Volume) { volume.Usage.OldCopyBytes = volume.Usage.LogicalBytes },
+	} {
+		volumes := newVolumes(1000, 2000, 3000)
+		change(&volumes[1])
+		require.Equal(t, []shard.VolumeID{0, 2}, policy.PlanPass(volumes).Sparse, name)
+	}
+}
+
+// Each step seals a new volume, as a restart or `gc` does, and compacts to completion.
+func TestCompactionConvergesAndCopiesLittle(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var byteCounts []int64
+	var writtenBytes, copiedBytes int64
+	for range 3000 {
+		byteCounts = append(byteCounts, 1+random.Int64N(gibibyte>>random.IntN(8)))
+		writtenBytes += byteCounts[len(byteCounts)-1]
+		for passCount := 0; ; passCount++ {
+			plan := policy.PlanPass(newVolumes(byteCounts...))
+			if len(plan.Sparse) == 0 {
+				break
+			}
+			require.Less(t, passCount, 2)
+			for _, id := range plan.Sparse {
+				byteCounts[id] = 0
+			}
+			byteCounts = slices.DeleteFunc(byteCounts, func(byteCount int64) bool { return byteCount == 0 })
+			for remaining := plan.SparseBytes; remaining > 0; remaining -= settings.VolumeSize {
+				byteCounts = append(byteCounts, min(remaining, settings.VolumeSize))
+			}
+			copiedBytes += plan.SparseBytes
+		}
+		// The sizes of the sparse volumes that remain more than double from maxNegligibleBytes on.
+		require.LessOrEqual(t, int64(len(byteCounts)), 2*writtenBytes/settings.VolumeSize+6)
+	}
+	t.Logf("each byte was copied %.1f times", float64(copiedBytes)/float64(writtenBytes))
+	require.Less(t, copiedBytes, 7*writtenBytes)
+}
+
+func TestSurplusIsTheEmptiestOpenVolumesOfEachKind(t *testing.T) {
+	volumes := newVolumes(5, 1, 9, 2, 7, 7, 0, 0)
+	for index := range volumes {
+		volumes[index].IsClosed = false
+	}
+	volumes[4].Kind, volumes[5].Kind = metadata.StagingVolume, metadata.PackedVolume
+	volumes[5].Allocation.ExhaustedAt, volumes[6].Allocation.ExhaustedAt = now, now
+	volumes[7].CreatedAt = now
+	require.Equal(t, []shard.VolumeID{1, 3, 5}, policy.SelectSurplus(volumes, 2))
+}
+
+func TestSmallRowsWaitForTheDelayAndThenForAFullRow(t *testing.T) {
+	for age, expectedCounts := range map[time.Duration][2]int{9 * time.Minute: {0, 0}, 10 * time.Minute: {1, 0}, time.Hour: {1, 1}} {
+		members := slices.Repeat([]metadata.Member{{IsUnpacked: true, RegisteredAt: now.Add(-age), Extent: shard.Extent{Length: 1 << 20}}}, 13)
+		packer := NewPacker(settings)
+		fullRows := packer.AddMembers(policy.SelectUnpacked(members))
+		require.Equal(t, expectedCounts, [2]int{len(fullRows), len(packer.Finish())}, "full and partial rows at age %s", age)
+		require.Len(t, NewRequestedPolicy(settings, now).SelectUnpacked(members), len(members))
+		require.Empty(t, NewRequestedPolicy(settings, now.Add(-age-time.Second)).SelectUnpacked(members))
+	}
+}
+
+func TestDeletedBytesAreRewrittenWithinThirtyDays(t *testing.T) {
+	require.False(t, policy.IsOverdue(metadata.RewritableRow{Since: now.AddDate(0, 0, -27)}))
+	require.True(t, policy.IsOverdue(metadata.RewritableRow{Since: now.AddDate(0, 0, -29)}))
+}
+
+func TestPackerPutsEachMemberInOneValidRow(t *testing.T) {
+	for seed := range uint64(40) {
+		random, packer := rand.New(rand.NewPCG(seed, 0)), NewPacker(settings)
+		bucketCount, maxLength := 1+random.IntN(1<<random.IntN(9)), int64(4<<20)>>random.IntN(12)
+		var rows []Row
+		var expectedKeys, actualKeys []string
+		for index := range 3000 {
+			member := metadata.Member{Key: fmt.Append(nil, index), Bucket: metadata.BucketID{byte(random.IntN(bucketCount))}}
+			member.Extent.Length = 1 + random.Int64N(maxLength)
+			expectedKeys = append(expectedKeys, string(member.Key))
+			rows = append(rows, packer.AddMembers([]Candidate{{Member: member, IsUrgent: true}})...)
+		}
+		rows = append(rows, packer.Finish()...)
+		mixedCount := 0
+		for index, row := range rows {
+			var members []shard.Member
+			for _, member := range row.Members {
+				actualKeys, members = append(actualKeys, string(member.Key)), append(members, shard.Member{Key: member.Key, Length: member.Extent.Length})
+			}
+			planned, err := shard.PlanMovedRow(members, settings.Code.DataSlots, settings.ChunkSize)
+			require.NoError(t, err)
+			require.LessOrEqual(t, len(members), MaxRowMembers)
+			isFull := !planned.IsPacked || len(members) == MaxRowMembers || row.GetByteCount() >= settings.GetRowSize()
+			require.Equal(t, !isFull, row.IsPartial)
+			require.True(t, isFull || index == len(rows)-1, "seed %d: row %d of %d is partial", seed, index, len(rows))
+			if slices.ContainsFunc(row.Members, func(member Candidate) bool { return member.Bucket != row.Members[0].Bucket }) {
+				mixedCount++
+			}
+		}
+		slices.Sort(expectedKeys)
+		slices.Sort(actualKeys)
+		require.Equal(t, expectedKeys, actualKeys, "seed %d", seed)
+		require.LessOrEqual(t, mixedCount, bucketCount, "seed %d", seed)
+	}
+}
+
+func TestTabletsShareBuildersEvenly(t *testing.T) {
+	for _, size := range []struct{ nodeCount, tabletCount, moveCount, expectedMaxLoad int }{{792, 14, 64, 2}, {18, 4, 9, 3}, {16, 64, 1, 4}} {
+		nodes, totalLoads := make([]topology.NodeID, size.nodeCount), make([]int, size.nodeCount)
+		for index := range nodes {
+			nodes[index] = topology.NodeID(index)
+		}
+		for tabletIndex := range size.tabletCount {
+			loads := map[topology.NodeID]int{}
+			for rotation := range size.moveCount {
+				index := SelectBuilder(nodes, loads, tabletIndex, size.tabletCount, rotation)
+				loads[nodes[index]]++
+				totalLoads[index]++
+			}
+		}
+		require.Positive(t, slices.Min(totalLoads), "%+v", size)
+		require.Equal(t, size.expectedMaxLoad, slices.Max(totalLoads), "%+v", size)
+	}
+}
+
+func TestOnlyVolumesThatWillBeFilledAreOpened(t *testing.T) {
+	require.Equal(t, 1, policy.GetOpenTarget(100*gibibyte, 64))
+	require.Equal(t, 7, policy.GetOpenTarget(500*gibibyte, 64))
+	require.Equal(t, 2, policy.GetOpenTarget(500*gibibyte, 9))
+}
+
+// BenchmarkIdlePass plans a tablet of 1,000 dense volumes.
+func BenchmarkIdlePass(b *testing.B) {
+	volumes := newVolumes(slices.Repeat([]int64{60 * gibibyte}, 1000)...)
+	for b.Loop() {
+		policy.PlanPass(volumes)
+		policy.SelectSurplus(volumes, 4)
+	}
+}
