@@ -103,7 +103,7 @@ func (directory osDirectory) OpenFile(name string, mode OpenMode) (File, error) 
 	// which a 16-byte write dirties as a whole. See journal/shard-format.md.
 	_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_RANDOM)
 	if flags&unix.O_DIRECT != 0 {
-		return osFile{os.NewFile(uintptr(descriptor), name), blockingio.Preadv, blockingio.Pwritev}, nil
+		return osFile{os.NewFile(uintptr(descriptor), name), readDirectVectors, blockingio.Pwritev}, nil
 	}
 	return osFile{os.NewFile(uintptr(descriptor), name), unix.Preadv, unix.Pwritev}, nil
 }
