@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/cluster"
 	"restripe/internal/cluster/access"
 )
 
@@ -20,24 +21,32 @@ func (store memberKeyStore) GetKey(ctx context.Context, accessKey string) (acces
 	if err != nil {
 		return key, err
 	}
-	if err := store.agent.requireMembership(ctx); err != nil {
+	if err := store.agent.requireMembership(ctx, store.agent.cluster); err != nil {
 		return access.Key{}, err
 	}
 	return key, nil
 }
 
+// mapSource is the part of a cluster.Client that provides the map.
+type mapSource interface {
+	GetMap() *cluster.Map
+	SyncMap(context.Context) (*cluster.Map, error)
+}
+
 // requireMembership needs no call once the node has a map that lists it.
-func (node *agent) requireMembership(ctx context.Context) error {
-	self, exists := node.cluster.GetMap().Nodes[node.info.ID]
+func (node *agent) requireMembership(ctx context.Context, maps mapSource) error {
+	// Only a map that is read after a registration must list the node, so this precedes the read.
+	hasJoined := node.identity.HasJoined || node.isRegistered.Load()
+	self, exists := maps.GetMap().Nodes[node.info.ID]
 	if !exists {
-		clusterMap, err := node.cluster.SyncMap(ctx)
+		clusterMap, err := maps.SyncMap(ctx)
 		if err != nil {
 			return errkind.Unavailable.Errorf("the gateway cannot read the cluster map: %w", err)
 		}
 		self, exists = clusterMap.Nodes[node.info.ID]
 	}
 	// A removed node soon leaves the map. So does a replaced one, which may register again.
-	if self.Intent.IsRemoved || !exists && (node.identity.HasJoined || node.isRegistered.Load()) {
+	if self.Intent.IsRemoved || !exists && hasJoined {
 		return errkind.Unavailable.Errorf("node %s is not a member of the cluster", node.info.Name)
 	}
 	return nil
