@@ -246,6 +246,8 @@ func TestStalledReceiversDoNotBlockListings(t *testing.T) {
 		startedAt := time.Now()
 		server.requireSuccess(request)
 		require.LessOrEqual(t, time.Since(startedAt), 3*time.Second)
+		// A request that still waits for memory would complete once the reads below free some, although it was not kept.
+		time.Sleep(10 * time.Second)
 		completeCount := 0
 		for _, connection := range connections {
 			if readResponse(connection, http.MethodGet).err == nil {
