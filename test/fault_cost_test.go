@@ -123,6 +123,8 @@ func TestSplitStaysWithinBoundThroughDeletesAndALeaderKill(t *testing.T) {
 	assertInRange(t, "disk_read_bytes", report.Measured.DiskReadBytes, minReadBytes/2, int64(costBoundFactor*float64(minReadBytes)))
 	// The reported minimum includes the rows that were built and then freed, although no leader had recorded that progress.
 	assertInRange(t, "the minimum of disk_read_bytes", report.Minimum.DiskReadBytes, sumSizes(kept)/2, minReadBytes)
-	t.Logf("the split read %.3f times the reported minimum", float64(report.Measured.DiskReadBytes)/float64(report.Minimum.DiskReadBytes))
+	// The killed leader is a builder too, which repeats its running batches and its unrecorded progress.
+	const repeatedBytes = 14 * mebibyte
+	require.LessOrEqual(t, float64(report.Measured.DiskReadBytes), costBoundFactor*float64(report.Minimum.DiskReadBytes)+repeatedBytes)
 	cluster.verifyObjects(kept)
 }
