@@ -52,7 +52,7 @@ func NewDefaultSettings() Settings {
 		Code:             erasure.Code{DataSlots: 12, ParitySlots: 3, Basis: erasure.Nested},
 		DefaultProfile:   erasure.Profile{DataCount: 6, ParityCount: 3},
 		ChunkSize:        1 << 20,
-		StagingChunkSize: shard.BlockSize,
+		StagingChunkSize: 128 << 10,
 		VolumeSize:       64 << 30,
 		TabletCount:      4,
 		ConversionCap:    0.1,
