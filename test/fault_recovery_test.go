@@ -102,8 +102,8 @@ func (cluster *testCluster) collectRepairTraffic(skippedName string) (traffics [
 }
 
 func TestRepairOfSmallObjectsStreamsRangesFromManyNodes(t *testing.T) {
-	// Every volume has a slot on each of the 15 nodes, and every object is one block in each slot.
-	cluster := startFaultCluster(t, "--nodes", "15", "--racks", "5", "--profile", "12+3", "--tablets", "1", "--repair-delay", "1h")
+	// Every volume has a slot on each of the 15 nodes, and every object is one block in each slot, as in the first release.
+	cluster := startFaultCluster(t, "--nodes", "15", "--racks", "5", "--profile", "12+3", "--tablets", "1", "--repair-delay", "1h", "--staging-chunk-size", "4KiB")
 	objects := cluster.putObjects("objects/", slices.Repeat([]int64{48 * kibibyte}, 600))
 	node := cluster.readManifest().Nodes[7]
 	require.NoError(t, cluster.openProcessControl().KillNodes(node.Name))

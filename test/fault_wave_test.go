@@ -80,7 +80,7 @@ func TestTwelveNodesAcceptNarrowWritesAndMergeLater(t *testing.T) {
 		wideObjects := cluster.putObjects("wide/", mixedSizes)
 		killedNodes := cluster.killDataNodes()
 		// Every row uses all 12 data slots. A shorter row can be fully redundant as 12+3 on the remaining nodes.
-		narrowObjects := cluster.putObjects("narrow/", []int64{48 * kibibyte, 512 * kibibyte, 13 * mebibyte})
+		narrowObjects := cluster.putObjects("narrow/", []int64{mebibyte + 48*kibibyte, 3 * mebibyte, 14 * mebibyte})
 		objects := slices.Concat(wideObjects, narrowObjects)
 		cluster.verifyObjects(objects)
 		require.Equal(t, sumSizes(narrowObjects), cluster.getStatus().LogicalBytesByProfile["6+3"])

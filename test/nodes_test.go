@@ -135,7 +135,7 @@ func TestDrainAndRebalanceDuringWaves(t *testing.T) {
 
 func TestMaintenancePostponesRepairUntilItExpires(t *testing.T) {
 	cluster := startCluster(t, "--profile", "12+3", "--tablets", "2", "--repair-delay", "1s")
-	objects, control := cluster.putObjects("objects/", slices.Repeat([]int64{mebibyte}, 16)), cluster.openProcessControl()
+	objects, control := cluster.putObjects("objects/", slices.Repeat([]int64{2 * mebibyte}, 16)), cluster.openProcessControl()
 	require.Zero(t, runNodeCommand[admin.StopReport](cluster, "safe-to-stop --rack r4").MinFaultTolerance)
 	cluster.requireCommandFailure("node safe-to-stop n00 n01 n02", "no gateway would be left")
 	cluster.requireCommandFailure("node maintenance start --host 127.0.0.1", "would be unavailable")
@@ -161,7 +161,7 @@ func TestMaintenancePostponesRepairUntilItExpires(t *testing.T) {
 		require.NotContains(t, names, tablet.Leader)
 	}
 	before := cluster.getNodeEntry(names[0])
-	objects = append(objects, cluster.putObjects("later/", slices.Repeat([]int64{mebibyte}, 16))...)
+	objects = append(objects, cluster.putObjects("later/", slices.Repeat([]int64{2 * mebibyte}, 16))...)
 	require.Equal(t, before.StoredBytes, cluster.getNodeEntry(names[0]).StoredBytes, "a node in maintenance gets no writes")
 
 	// The second node returns to service while it is down. Its repair shows that the repair delay has passed.
@@ -183,7 +183,8 @@ func TestMaintenancePostponesRepairUntilItExpires(t *testing.T) {
 
 func TestReplacedNodeLeavesTheMapAndItsDiskMayReturn(t *testing.T) {
 	cluster := startCluster(t, "--nodes", "15", "--racks", "5", "--tablets", "1", "--repair-delay", "1h")
-	objects := cluster.putObjects("objects/", slices.Repeat([]int64{mebibyte}, 8))
+	// These rows use all data slots, so every shard has a file.
+	objects := cluster.putObjects("objects/", slices.Repeat([]int64{2 * mebibyte}, 8))
 	getMapSize, oldID := cluster.newMapSizeGetter(), cluster.getNodeEntry("n14").ID
 	directory, savedDirectory := cluster.getManifestNode("n14").Directory, filepath.Join(t.TempDir(), "n14")
 	for _, isOldDisk := range []bool{false, true} {

@@ -13,16 +13,17 @@ var storageRatios = map[string]float64{"6+3": 1.5, "12+3": 1.25}
 
 func TestStorageOverheadOfLargeObjects(t *testing.T) {
 	sizes := slices.Repeat([]int64{4 * mebibyte, 4 * mebibyte, 4*mebibyte + 1, 5*mebibyte + 123, 12*mebibyte + 1, 25 * mebibyte}, 2)
-	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) { checkStorageOverhead(t, basis, sizes, 0.03) })
+	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) { checkStorageOverhead(t, basis, sizes, 0.03, false) })
 }
 
+// The tolerance is that of 1.35 times the size at 12+3.
 func TestStorageOverheadOfSmallObjects(t *testing.T) {
-	sizes := slices.Repeat([]int64{512 * kibibyte}, 128)
-	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) { checkStorageOverhead(t, basis, sizes, 0.10) })
+	sizes := slices.Repeat([]int64{4 * kibibyte, 4*kibibyte + 1, 20 * kibibyte, 64 * kibibyte, 130 * kibibyte, 512 * kibibyte, 512 * kibibyte, mebibyte}, 48)
+	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) { checkStorageOverhead(t, basis, sizes, 0.08, true) })
 }
 
-// checkStorageOverhead writes sizes in each profile and converts them to the other.
-func checkStorageOverhead(t *testing.T, basis erasure.Basis, sizes []int64, tolerance float64) {
+// checkStorageOverhead writes sizes in each profile, packs them if shouldPack is set, and converts them to the other profile.
+func checkStorageOverhead(t *testing.T, basis erasure.Basis, sizes []int64, tolerance float64, shouldPack bool) {
 	cluster := startCluster(t, "--parity-basis", string(basis), "--tablets", "2")
 	nodes := cluster.readManifest().Nodes
 	var logicalBytes, allocatedBytes int64
@@ -40,6 +41,9 @@ func checkStorageOverhead(t *testing.T, basis erasure.Basis, sizes []int64, tole
 		previousAllocatedBytes := allocatedBytes
 		writtenBytes := sumSizes(cluster.putObjects(step.writeProfile+"/", sizes))
 		logicalBytes += writtenBytes
+		if shouldPack {
+			cluster.runAdminCommand("gc", "--wait")
+		}
 		measureStorage(step.writeProfile)
 		assert.InEpsilon(t, storageRatios[step.writeProfile], float64(allocatedBytes-previousAllocatedBytes)/float64(writtenBytes), tolerance,
 			"bytes allocated by direct writes in %s", step.writeProfile)
