@@ -241,6 +241,8 @@ func TestSharedDisksElectLeadersAndFreeSpaceDuringAShortage(t *testing.T) {
 	_, err := client.putEmptyObject("bucket")
 	require.NoError(t, err, "shards alone cause no shortage")
 
+	// The sweep after the restart would otherwise end the shortage, because it erases the journals.
+	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
 	// Other files now take more space, but less than the shards hold.
 	setFreeBytes(sharedReservedBytes/4*3 - shardBytes/4)
 	c.waitUntilLowOnSpace(c.metadataNodes...)
