@@ -44,3 +44,5 @@ A repair spreads it out 5 seconds later, and a merge follows, which adds to the 
 | Avoid slow nodes only while there is space for growth | Not built. The narrow volumes of the early load are still there when the space ends, and a busy cluster still gets the extra repairs |
 | Never narrow a volume for a slow node | Not built. One node with a very slow disk would delay every write |
 | Narrow it only for a node that has failed a row or is 4 seconds late (kept) | That is the time after which a silent node counts as unreachable, so it is no new threshold. Without a spare node, the first writes after a stall wait 4 seconds instead of 0.5 |
+
+The rule holds under a 6+3 policy too, where shared nodes force a move before the merge. The same cause fits one failure of the power loss test, whose volume had the target profile before its split began.

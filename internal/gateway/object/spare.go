@@ -8,12 +8,12 @@ import (
 	"restripe/internal/cluster"
 )
 
-// countSpareNodes returns how many nodes a row can avoid besides excluded, up to maxCount, before its volume gets a
-// narrower profile than the policy's. That takes a fifth more space until a repair and a merge have undone it, so a
-// short delay does not justify it. The result is maxCount if the profile is narrower in any case.
+// countSpareNodes returns how many nodes a row can avoid besides excluded, up to maxCount, before the slots of its
+// volume have to share nodes. Such a volume needs a repair before it can be merged, and takes a fifth more space than
+// one of 12+3, so a short delay does not justify it. The result is maxCount if the slots share nodes in any case.
 func countSpareNodes(clusterMap *cluster.Map, excluded []topology.NodeID, maxCount int) int {
 	code := clusterMap.Settings.Code
-	usableCount, width := 0, 0
+	usableCount, slotCount := 0, 0
 	for id, node := range clusterMap.Nodes {
 		if !node.IsUpStorage() || !node.IsInService() || node.FreeBytes == 0 || slices.Contains(excluded, id) {
 			continue
@@ -22,12 +22,12 @@ func countSpareNodes(clusterMap *cluster.Map, excluded []topology.NodeID, maxCou
 		if usableCount >= code.DataSlots+code.ParitySlots+maxCount {
 			return maxCount
 		}
-		width = max(width, clusterMap.GetPolicy(node.Cohort).Profile.GetWidth())
+		slotCount = max(slotCount, code.DataSlots+clusterMap.GetPolicy(node.Cohort).Profile.ParityCount)
 	}
-	if usableCount < width {
+	if usableCount < slotCount {
 		return maxCount
 	}
-	return min(usableCount-width, maxCount)
+	return min(usableCount-slotCount, maxCount)
 }
 
 // failedNodeSet holds the nodes that have refused a row or let it time out, for as long as they then count as delayed.

@@ -12,12 +12,12 @@ import (
 	"restripe/internal/metadata"
 )
 
-func TestSpareNodesKeepThePolicyProfile(t *testing.T) {
+func TestSpareNodesLeaveANodeForEachSlot(t *testing.T) {
 	const maxCount = 12
 	for _, test := range []struct{ dataCount, nodeCount, excludedCount, expected int }{
-		{12, 15, 0, 0}, {12, 18, 0, 3}, {12, 18, 3, 0}, {6, 15, 1, 5}, {12, 100, 3, maxCount},
-		// The volumes are narrower already.
-		{12, 15, 1, maxCount},
+		{12, 15, 0, 0}, {12, 18, 0, 3}, {12, 18, 3, 0}, {6, 16, 0, 1}, {12, 100, 3, maxCount},
+		// The slots share nodes already.
+		{12, 15, 1, maxCount}, {6, 14, 0, maxCount},
 	} {
 		clusterMap := &cluster.Map{Config: cluster.Config{Settings: metadata.NewDefaultSettings()}, Nodes: map[topology.NodeID]cluster.Node{}}
 		clusterMap.Settings.DefaultProfile = erasure.Profile{DataCount: test.dataCount, ParityCount: 3}
