@@ -68,18 +68,28 @@ type breakpoint struct {
 	target      erasure.Profile
 	lastStage   stage
 	shouldBlock func(shardCall) bool
-	released    chan struct{}
+	*callBlocker
+	// record is the most advanced record whose sync was not blocked. The mutex of callBlocker guards it.
+	record *metadata.Volume
+}
 
-	mutex sync.Mutex
-	// record is the most advanced record whose sync was not blocked.
-	record             *metadata.Volume
+// callBlocker holds file system calls until releaseCalls, or the end of the test.
+type callBlocker struct {
+	released chan struct{}
+
+	mutex              sync.Mutex
 	blockedCallCount   int
 	isBlockingAllCalls bool
 }
 
+func (c *testCluster) newCallBlocker() *callBlocker {
+	blocker := &callBlocker{released: make(chan struct{})}
+	c.t.Cleanup(blocker.releaseCalls)
+	return blocker
+}
+
 func (c *testCluster) setBreakpoint(initial *metadata.Volume, target erasure.Profile, lastStage stage, shouldBlock func(shardCall) bool) *breakpoint {
-	b := &breakpoint{initial: initial, target: target, lastStage: lastStage, shouldBlock: shouldBlock, record: initial, released: make(chan struct{})}
-	c.t.Cleanup(b.releaseCalls)
+	b := &breakpoint{initial: initial, target: target, lastStage: lastStage, shouldBlock: shouldBlock, record: initial, callBlocker: c.newCallBlocker()}
 	for _, node := range c.listNodes() {
 		node.shardDisk.SetInjector(b.interceptShardCall)
 		node.setMetadataInjector(b.interceptMetadataCall)
@@ -94,13 +104,13 @@ func (b *breakpoint) getState() (record *metadata.Volume, blockedCallCount int) 
 }
 
 // blockAllCalls fixes one instant for all disks: a call that is running may still finish, but none that depends on it.
-func (b *breakpoint) blockAllCalls() {
+func (b *callBlocker) blockAllCalls() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.isBlockingAllCalls = true
 }
 
-func (b *breakpoint) releaseCalls() {
+func (b *callBlocker) releaseCalls() {
 	select {
 	case <-b.released:
 	default:
@@ -108,7 +118,7 @@ func (b *breakpoint) releaseCalls() {
 	}
 }
 
-func (b *breakpoint) blockCall(isSelected bool) {
+func (b *callBlocker) blockCall(isSelected bool) {
 	b.mutex.Lock()
 	if isSelected {
 		b.blockedCallCount++
@@ -133,7 +143,7 @@ func (b *breakpoint) interceptShardCall(operation memfs.Operation, path string) 
 
 func (b *breakpoint) interceptMetadataCall(disk vfs.FS, operation errorfs.Op) error {
 	isBeyondLastStage := false
-	if (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) && filepath.Ext(operation.Path) == ".log" {
+	if isLogSync(operation) {
 		records := findVolumeRecords(readWriteAheadLogs(disk, filepath.Dir(operation.Path)), b.initial.ID)
 		b.mutex.Lock()
 		for _, record := range records {
@@ -147,6 +157,10 @@ func (b *breakpoint) interceptMetadataCall(disk vfs.FS, operation errorfs.Op) er
 	}
 	b.blockCall(isBeyondLastStage)
 	return nil
+}
+
+func isLogSync(operation errorfs.Op) bool {
+	return (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) && filepath.Ext(operation.Path) == ".log"
 }
 
 // readWriteAheadLogs returns the batches in Pebble's logs. A log ends at its first error, which is the unwritten tail.

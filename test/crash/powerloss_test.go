@@ -30,7 +30,7 @@ func isNewShardCall(call shardCall) bool { return call.isNew }
 
 func isNewShardSync(call shardCall) bool { return call.isNew && call.operation == memfs.OperationSync }
 
-func hasOnlyUnsyncedParity(files fileCounts) bool {
+func hasOnlyUnsyncedFiles(files fileCounts) bool {
 	return files.newUnsyncedCount > 0 && files.newSyncedCount == 0
 }
 
@@ -47,9 +47,9 @@ func listConversionSteps(basis erasure.Basis, target erasure.Profile) []conversi
 			name: "pending recorded", stage: stagePending, shouldBlock: isNewShardCall,
 			hasFiles: func(files fileCounts) bool { return files == fileCounts{} },
 		}, conversionStep{
-			name: "parity unsynced", stage: stagePending, shouldBlock: isNewShardSync, hasFiles: hasOnlyUnsyncedParity,
+			name: "parity unsynced", stage: stagePending, shouldBlock: isNewShardSync, hasFiles: hasOnlyUnsyncedFiles,
 		}, conversionStep{
-			name: "parity torn", stage: stagePending, shouldBlock: isNewShardSync, hasFiles: hasOnlyUnsyncedParity, keepsSomeSectors: true,
+			name: "parity torn", stage: stagePending, shouldBlock: isNewShardSync, hasFiles: hasOnlyUnsyncedFiles, keepsSomeSectors: true,
 		}, conversionStep{
 			name: "some parity synced", stage: stagePending,
 			shouldBlock: func(call shardCall) bool { return isNewShardSync(call) && !call.isFirstParity },
@@ -105,12 +105,13 @@ func TestPowerLossAtEveryConversionStepLosesNoData(t *testing.T) {
 	})
 }
 
-func (c *testCluster) countFiles(b *breakpoint) (counts fileCounts) {
-	counts.deletedCount = len(b.initial.Shards)
+// countFiles takes the number of counted files that were not new at the start.
+func (c *testCluster) countFiles(oldCount int, classify func(name string) (isNew, isCounted bool)) (counts fileCounts) {
+	counts.deletedCount = oldCount
 	for name, state := range c.listFileStates() {
-		switch call, isVolumeShard := b.describeShardCall("", name); {
-		case !isVolumeShard:
-		case !call.isNew:
+		switch isNew, isCounted := classify(name); {
+		case !isCounted:
+		case !isNew:
 			counts.deletedCount--
 		default:
 			counts.newCount++
@@ -134,7 +135,11 @@ func (c *testCluster) waitUntilStep(b *breakpoint, step conversionStep) {
 		if step.stage == stageRetired && step.shouldBlock == nil {
 			isCommitted = getStage(c.getVolume(record.ID), b.target) == stageRetired
 		}
-		recordStage, files := getStage(record, b.target), c.countFiles(b)
+		recordStage := getStage(record, b.target)
+		files := c.countFiles(len(b.initial.Shards), func(name string) (isNew, isCounted bool) {
+			call, isVolumeShard := b.describeShardCall("", name)
+			return call.isNew, isVolumeShard
+		})
 		if isCommitted && recordStage == step.stage && step.hasFiles(files) {
 			return ""
 		}
@@ -142,12 +147,19 @@ func (c *testCluster) waitUntilStep(b *breakpoint, step conversionStep) {
 	})
 }
 
-// simulatePowerLoss drops the unsynced data of all disks at one instant, and starts the cluster without background work.
+// simulatePowerLoss is restartAfterPowerLoss at the breakpoint of a conversion.
 func (c *testCluster) simulatePowerLoss(b *breakpoint, keepsSomeSectors bool) {
 	c.t.Helper()
 	b.blockAllCalls()
 	record, _ := b.getState()
 	c.assertShardsAreDurable(record)
+	c.restartAfterPowerLoss(b.callBlocker, keepsSomeSectors)
+}
+
+// restartAfterPowerLoss drops the unsynced data of all disks at one instant, and starts the cluster without background work.
+func (c *testCluster) restartAfterPowerLoss(b *callBlocker, keepsSomeSectors bool) {
+	c.t.Helper()
+	b.blockAllCalls()
 	for index, node := range c.listNodes() {
 		if node.dropUnsyncedMetadata(); keepsSomeSectors {
 			node.shardDisk.CrashPartially(uint64(index))

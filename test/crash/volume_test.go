@@ -38,10 +38,20 @@ func (c *testCluster) findFullWidthVolume() *metadata.Volume {
 			largestName = name
 		}
 	}
+	return c.getVolume(c.parseVolumeName(largestName))
+}
+
+// parseVolumeName takes the name of a volume or of one of its shard files.
+func (c *testCluster) parseVolumeName(name string) shard.VolumeID {
+	c.t.Helper()
 	var tabletID, sequence uint32
-	_, err := fmt.Sscanf(largestName, "%d-%d-", &tabletID, &sequence)
+	_, err := fmt.Sscanf(name, "%d-%d", &tabletID, &sequence)
 	require.NoError(c.t, err)
-	return c.getVolume(shard.NewVolumeID(tabletID, sequence))
+	id := shard.NewVolumeID(tabletID, sequence)
+	if strings.HasPrefix(name, id.SetPackedFlag().String()) {
+		return id.SetPackedFlag()
+	}
+	return id
 }
 
 func getFileName(volume *metadata.Volume, entry metadata.Shard) string {
