@@ -30,6 +30,7 @@ import (
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
+	"restripe/internal/shard"
 )
 
 const (
@@ -231,6 +232,12 @@ func (cluster *fixtureCluster) verifyFixture(stored fixture) {
 	t := cluster.t
 	profileBytes := cluster.waitForNodes().LogicalBytesByProfile
 	require.Greater(t, min(profileBytes["6+3"], profileBytes["12+3"]), int64(mebibyte), profileBytes)
+	cluster.verifyVersions(stored)
+}
+
+// verifyVersions compares the bytes, ETags, version IDs, times and locks of all versions, and the buckets, with the stored ones.
+func (cluster *fixtureCluster) verifyVersions(stored fixture) {
+	t := cluster.t
 	require.Equal(t, stored.Versions, cluster.readVersions())
 	lockedCount := 0
 	for _, version := range stored.Versions {
@@ -248,6 +255,27 @@ func (cluster *fixtureCluster) verifyFixture(stored fixture) {
 	rules, err := cluster.client.GetBucketLifecycle(t.Context(), bucketName)
 	require.NoError(t, err)
 	require.Equal(t, "unused/", rules.Rules[0].RuleFilter.Prefix)
+}
+
+// packFixture requires a collection to move every small row, those of noncurrent and locked versions too.
+func (cluster *fixtureCluster) packFixture(stored fixture) {
+	t := cluster.t
+	cluster.runAdminCommand("gc", "--wait")
+	smallRowCount := 0
+	for _, version := range stored.Versions {
+		isDeleteMarker := version.SHA256 == [sha256.Size]byte{}
+		if isDeleteMarker {
+			continue
+		}
+		output := cluster.runAdminCommand("object", "locate", version.Bucket, version.Key, "--version", version.VersionID, "--json")
+		for _, row := range decodeJSON[admin.ObjectLocation](t, output).Rows {
+			if row.Length <= mebibyte {
+				require.True(t, strings.HasSuffix(row.Volume, shard.PackedSuffix), "key %s has %d bytes in volume %s", version.Key, row.Length, row.Volume)
+				smallRowCount++
+			}
+		}
+	}
+	require.Equal(t, 14, smallRowCount)
 }
 
 // requireInitIsRefused runs init on a seed with a new disk, once the storage nodes have announced themselves.
@@ -289,6 +317,8 @@ func testStoredFixture(t *testing.T, stored fixture) {
 	// The scrub compares all stored checksums and parity with what this build computes, and repairs a shard that differs.
 	cluster.runAdminCommand("scrub", "--wait")
 	require.Equal(t, stored.Versions, cluster.readVersions())
+	cluster.packFixture(stored)
+	cluster.verifyVersions(stored)
 	cluster.putObjects("added/")
 	processes := cluster.processes
 	cluster.stopNodes()
