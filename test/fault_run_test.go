@@ -41,9 +41,10 @@ type faultRun struct {
 }
 
 func startFaultRun(t *testing.T, basis erasure.Basis) *faultRun {
-	// The low cap makes a split last for seconds, so that faults interrupt its builds.
+	// The low cap makes a split last for seconds, so that faults interrupt its builds. The short delays make
+	// packing, compaction and the release of old copies run throughout.
 	cluster := startFaultCluster(t, "--parity-basis", string(basis), "--chunk-size", "256KiB", "--volume-size", "24MiB",
-		"--garbage-delay", "1s", "--repair-delay", faultRepairDelay.String(), "--conversion-cap", "0.5%")
+		"--garbage-delay", "1s", "--pack-delay", "500ms", "--repair-delay", faultRepairDelay.String(), "--conversion-cap", "0.5%")
 	return newFaultRun(cluster, basis, slices.Repeat([]int64{7*mebibyte + 1, 300 * kibibyte, 5000}, 12))
 }
 
@@ -101,8 +102,12 @@ func (run *faultRun) verifyTraffic(traffic *workload.Traffic) {
 	run.t.Log(report)
 	require.Positive(run.t, report.PutCount)
 	require.Positive(run.t, report.GetCount)
+	run.assertRefusalsOverlapOutages(report.Refusals)
+}
+
+func (run *faultRun) assertRefusalsOverlapOutages(refusals []workload.Refusal) {
 	var unexpectedRefusals []string
-	for _, refusal := range report.Refusals {
+	for _, refusal := range refusals {
 		if !run.overlapsOutage(refusal.Endpoint, refusal.StartTime, refusal.EndTime) {
 			unexpectedRefusals = append(unexpectedRefusals, refusal.String())
 		}

@@ -47,6 +47,7 @@ func TestFaultsDuringConversionsLoseNoData(t *testing.T) {
 		run := startFaultRun(t, basis)
 		run.startProxies()
 		traffics := run.startTraffic(workload.TrafficOptions{HasVersionedKeys: true})
+		readers := run.startSlowReaders()
 		// The number of kinds is odd, so a long run combines each kind with both directions.
 		kinds := append(slices.Clone(nodeFaultKinds), mixedFault, partitionFault, linkFault)
 		run.random.Shuffle(len(kinds), func(left, right int) { kinds[left], kinds[right] = kinds[right], kinds[left] })
@@ -65,8 +66,10 @@ func TestFaultsDuringConversionsLoseNoData(t *testing.T) {
 		}
 		run.logEvent("final checks")
 		assert.Positive(t, run.interruptedWaveCount)
+		run.verifySlowReaders(readers)
 		run.waitUntilHealthy()
 		run.convertAndWait(profile)
+		run.assertDataHasMoved()
 		for _, traffic := range traffics {
 			run.verifyTraffic(traffic)
 		}
