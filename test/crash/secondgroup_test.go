@@ -1,6 +1,7 @@
 package crash
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
+	"restripe/internal/base/errkind"
 	"restripe/internal/config"
 	"restripe/internal/control/controller"
 	"restripe/internal/erasure"
@@ -119,7 +121,7 @@ func TestSecondGroupDestroysNothing(t *testing.T) {
 		if err != nil {
 			return err.Error()
 		}
-		return describeMissingRefusal(status)
+		return describeMissingRefusal(status, "repair or audit", "cannot delete old shards", "the sweep of node")
 	})
 	c.stopNodes(first, second)
 
@@ -138,10 +140,52 @@ func TestSecondGroupDestroysNothing(t *testing.T) {
 	}
 }
 
-// describeMissingRefusal returns "" once status reports that an audit, a deletion and a sweep have been refused.
-func describeMissingRefusal(status *admin.Status) string {
+// The storage nodes keep running, so the second group needs no audit before it moves rows that the real group still references.
+func TestMovesOfSecondGroupDestroyNothing(t *testing.T) {
+	c := startSoleVoterCluster(t)
+	gateway, first, second := c.metadataNodes[0], c.metadataNodes[1], c.metadataNodes[2]
+	objects := c.putObjects("objects/", memberSizes)
+	sources := c.listObjectVolumes(objects...)
+	oldLineage := c.waitForNewLineage("")
+	oldDisk := first.metadataDisk.CrashClone(vfs.CrashCloneCfg{})
+	c.startNodes(second)
+	c.waitForVoterCount(2)
+	c.waitForNewLineage(oldLineage)
+	c.stopNodes(gateway, first, second)
+	firstDisk := first.metadataDisk
+
+	first.metadataDisk = oldDisk
+	c.replaceAdminClients()
+	c.startNodes(first)
+	require.NoError(t, c.admin.CollectGarbage(c.ctx, false))
+	c.waitUntil("the second group has released the old copies, and has tried to delete them", func() string {
+		for _, source := range sources {
+			if _, err := metadata.GetVolume.Call(c.ctx, c.client.Router, 1, c.parseVolumeName(source)); !errors.Is(err, errkind.NotFound) {
+				return fmt.Sprintf("volume %s, error %v", source, err)
+			}
+		}
+		status, err := c.admin.GetStatus(c.ctx)
+		if err != nil {
+			return err.Error()
+		}
+		return describeMissingRefusal(status, "cannot delete old shards")
+	})
+	c.stopNodes(first)
+
+	first.metadataDisk = firstDisk
+	c.replaceAdminClients()
+	c.startNodes(gateway, first, second)
+	c.verifyWithLossOfAnyNodes(objects)
+	// The real group now issues the volume ID that the second group has written to.
+	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	require.NotSubset(t, sources, c.listObjectVolumes(objects...))
+	c.verifyWithLossOfAnyNodes(objects)
+}
+
+// describeMissingRefusal returns "" once status reports a refused lineage with each of subjects.
+func describeMissingRefusal(status *admin.Status, subjects ...string) string {
 	lines := slices.Concat(status.Problems, status.Warnings)
-	for _, subject := range []string{"repair or audit", "cannot delete old shards", "the sweep of node"} {
+	for _, subject := range subjects {
 		if !slices.ContainsFunc(lines, func(line string) bool { return strings.Contains(line, subject) && strings.Contains(line, "lineage") }) {
 			return fmt.Sprintf("no refusal with %q in %q", subject, lines)
 		}
