@@ -164,7 +164,7 @@ func hasEnoughNodes(clusterMap *cluster.Map, use shard.SpaceUse) bool {
 		if node.HasRole(config.RoleStorage) && !node.State.IsGone() && !node.Intent.IsDraining {
 			storageCount++
 		}
-		if acceptsRows(node, use) {
+		if acceptsRows(clusterMap, node, use) {
 			writableCount++
 		}
 	}

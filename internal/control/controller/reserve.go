@@ -92,8 +92,16 @@ type allocator struct {
 	allocationRequest
 }
 
-func acceptsRows(node cluster.Node, use shard.SpaceUse) bool {
-	return node.IsUpStorage() && node.IsInService() && node.GetFreeBytes(use) > 0
+// hasRoomForRow requires room for the node's share of a full row in a parity slot, with checksum pages. A node refuses
+// a row while it still has a few bytes, and each refusal would otherwise open a volume around it.
+func hasRoomForRow(clusterMap *cluster.Map, node cluster.Node, use shard.SpaceUse) bool {
+	settings := &clusterMap.Settings
+	stripeCount := settings.Code.DataSlots / clusterMap.GetPolicy(node.Cohort).Profile.DataCount
+	return node.GetFreeBytes(use) >= int64(stripeCount)*(settings.ChunkSize+2*shard.BlockSize)
+}
+
+func acceptsRows(clusterMap *cluster.Map, node cluster.Node, use shard.SpaceUse) bool {
+	return node.IsUpStorage() && node.IsInService() && hasRoomForRow(clusterMap, node, use)
 }
 
 func (a *allocator) getPlacementNode(node cluster.Node) placement.Node {
@@ -103,7 +111,7 @@ func (a *allocator) getPlacementNode(node cluster.Node) placement.Node {
 }
 
 func (a *allocator) isWritable(node cluster.Node) bool {
-	return acceptsRows(node, a.use) && !slices.Contains(a.Avoided, node.ID)
+	return acceptsRows(a.clusterMap, node, a.use) && !slices.Contains(a.Avoided, node.ID)
 }
 
 func (a *allocator) reserveBlocks(mayCreate bool) (reservation Reservation, err error) {
@@ -211,7 +219,7 @@ func (a *allocator) placeVolume(volumeIndex uint64) (erasure.Profile, []topology
 		}
 	}
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(a.Avoided))) {
-		if node := a.clusterMap.Nodes[id]; acceptsRows(node, a.use) {
+		if node := a.clusterMap.Nodes[id]; acceptsRows(a.clusterMap, node, a.use) {
 			request.Avoided = append(request.Avoided, a.getPlacementNode(node))
 		}
 	}
@@ -243,7 +251,7 @@ func (a *allocator) placeVolume(volumeIndex uint64) (erasure.Profile, []topology
 
 func (a *allocator) describeShortage(request placement.Request) error {
 	requiredCount := request.Profile.DataCount + request.Profile.ParityCount
-	fullCount := len(a.clusterMap.ListNodes(func(node cluster.Node) bool { return node.IsUpStorage() && node.GetFreeBytes(a.use) == 0 }))
+	fullCount := len(a.clusterMap.ListNodes(func(node cluster.Node) bool { return node.IsUpStorage() && !hasRoomForRow(a.clusterMap, node, a.use) }))
 	if len(request.Candidates)+fullCount >= requiredCount {
 		return errkind.NoSpace.Errorf("a write needs %d storage nodes with free space, and %d have some", requiredCount, len(request.Candidates))
 	}
