@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -129,7 +130,10 @@ func (current *volumeBuild) runJobs(termCtx, ctx context.Context) error {
 	defer renewals.Wait()
 	renewalCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	decisionTicks, recordTicks, leaseTicks := time.Tick(decisionInterval), time.Tick(recordInterval), time.Tick(leaseInterval)
+	decisionTicks, leaseTicks := time.Tick(decisionInterval), time.Tick(leaseInterval)
+	// A tablet's builds start together. If they also committed together, its leader would exceed a low cap.
+	recordTicker := time.NewTicker(recordInterval - rand.N(recordInterval/2))
+	defer recordTicker.Stop()
 	_, mapChanged := current.cluster.WatchMap()
 	for outcome := current.decideAgain(); outcome != cancelJobs; {
 		if outcome == leaveJobs {
@@ -147,7 +151,8 @@ func (current *volumeBuild) runJobs(termCtx, ctx context.Context) error {
 			outcome = current.decideAgain()
 		case <-decisionTicks:
 			outcome = current.decideAgain()
-		case <-recordTicks:
+		case <-recordTicker.C:
+			recordTicker.Reset(recordInterval)
 			if err := current.commitProgress(termCtx); err != nil {
 				return err
 			}
