@@ -241,7 +241,6 @@ func TestPowerLossAtEveryMoveStepLosesNoDataAndLeavesNoDeletedByte(t *testing.T)
 
 				require.NotEmpty(t, c.findMarker())
 				c.deleteKey(markedKey)
-				c.waitUntilHealthy()
 				require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
 				require.Empty(t, c.findMarker(), "deleted bytes remain")
 				volumes = c.listObjectVolumes(objects...)

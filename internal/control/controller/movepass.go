@@ -157,6 +157,22 @@ func (pass *movePass) readQueues(reader tablet.Reader) (map[metadata.RewriteReas
 	return queues, nil
 }
 
+// errAwaitsAudit follows the restart of many nodes. A request waits for the audit, which may make a volume readable.
+var errAwaitsAudit = errors.New("an unreadable volume awaits an audit")
+
+// checkSkippedVolumes fails if the pass has left deleted bytes or small rows in a volume because it is unreadable.
+func (pass *movePass) checkSkippedVolumes() (err error) {
+	for _, volume := range pass.volumes {
+		if volume.IsUnreadable && volume.IsAuditing {
+			return errAwaitsAudit
+		}
+		if volume.IsUnreadable && volume.Usage.UnpackedBytes+volume.Usage.DeadBytes > 0 {
+			err = errkind.Unavailable.Errorf("volume %s has too few healthy shards to be read", volume.ID)
+		}
+	}
+	return err
+}
+
 // hasEnoughNodes reports whether a new volume would be as wide as on a cluster without outages and full disks.
 func hasEnoughNodes(clusterMap *cluster.Map, use shard.SpaceUse) bool {
 	storageCount, writableCount := 0, 0

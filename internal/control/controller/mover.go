@@ -12,6 +12,7 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
 	"restripe/internal/control/controller/packing"
+	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
@@ -171,7 +172,7 @@ func (m *mover) runRequestedPasses(ctx context.Context, epoch uint64) error {
 		if err := m.freeGarbage(ctx, m.leader.GetClock().GetTime()); err != nil {
 			return err
 		}
-		streak = streak.AddFailure(hasProgressed)
+		streak = streak.AddFailure(hasProgressed || errors.Is(passErr, errAwaitsAudit))
 		if streak.IsPersistent() {
 			m.logger.Warn("garbage collection ends with moves left", "error", passErr)
 			return nil
@@ -193,6 +194,9 @@ func (m *mover) runPass(ctx context.Context, policy packing.Policy, epoch uint64
 	}
 	pass := newMovePass(m, policy, epoch, deadline)
 	err = pass.moveMembers(ctx)
+	if err == nil && deadline.IsZero() {
+		err = pass.checkSkippedVolumes()
+	}
 	if pass.hasSurplus || pass.startedCount > 0 {
 		err = errors.Join(err, m.sealVolumes(ctx, func(volumes []packing.Volume) []shard.VolumeID {
 			return policy.SelectSurplus(volumes, OpenVolumeTarget)
@@ -215,7 +219,7 @@ func (m *mover) listVolumes(ctx context.Context) (volumes []packing.Volume, err 
 				VolumeState: *state, CapacityBlocks: getCapacityBlocks(clusterMap, &state.Volume),
 				IsClosed:         state.IsSealed || state.CreationCollectionEpoch < clusterMap.CollectionEpoch,
 				AwaitsConversion: clusterMap.Wave.IsActive() && entry.summary.conversion.VolumeCount > 0,
-				IsUnreadable:     entry.layout.faultTolerance < 0,
+				IsUnreadable:     entry.layout.faultTolerance < 0, IsAuditing: entry.step.Action == statemachine.Audit && entry.step.Reason == "",
 			})
 		}
 	})

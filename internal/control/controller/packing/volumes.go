@@ -20,8 +20,8 @@ type Volume struct {
 	IsClosed bool
 	// AwaitsConversion is true until the latest wave has finished the volume.
 	AwaitsConversion bool
-	// IsUnreadable is true if too few of its shards are healthy.
-	IsUnreadable bool
+	// IsUnreadable is true if too few of its shards are healthy. IsAuditing means that an audit is about to check some.
+	IsUnreadable, IsAuditing bool
 }
 
 // HasOperation reports whether shards are being built, which would be wasted on rows that move away.
