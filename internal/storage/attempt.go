@@ -20,7 +20,7 @@ const (
 )
 
 // decodeMemoryBytes bounds the extra inputs of client reads that fetch more than twice their size, such as a part
-// of one chunk of a wide row. It thereby also bounds the load that hedges add to an overloaded cluster.
+// of one chunk of a wide row.
 const decodeMemoryBytes = 96 << 20
 
 // attempt is one pass of a reconstruction over some ranges. It fetches the inputs of a plan, adds another
@@ -109,9 +109,7 @@ func (job *reconstruction) runAttempt(ctx context.Context, ranges shard.Ranges, 
 		case <-earlyHedgeDue:
 			isEarlyHedgeDue = true
 		case result := <-current.results:
-			if current.recordResult(result); result.err != nil && ctx.Err() == nil {
-				current.dropSources(result.fetch.source.Peer.ID, result.err)
-			}
+			current.handleResult(ctx, result)
 		case <-hedgeTicks:
 			if !current.dropUnreachableSources(ctx) {
 				current.addHedge(fetchCtx)
@@ -134,6 +132,11 @@ func (current *attempt) ensurePlan(ctx context.Context) error {
 	plan, err := current.findPlan(current.isTrusted, func(source Location) bool { return !source.IsDown }, func(Location) bool { return true })
 	if err != nil {
 		return err
+	}
+	if current.isAmplifying(plan) && current.builder == nil {
+		if direct, err := current.findPlan(func(source Location) bool { return !current.isCauseOfDelay(source) }); err == nil && !current.isAmplifying(direct) {
+			plan = direct
+		}
 	}
 	if byteCount := current.countDecodeBytes(plan); byteCount > 0 {
 		if current.decodeGrant, err = current.client.decodeMemory.AcquireBytes(ctx, byteCount); err != nil {
@@ -170,36 +173,63 @@ func (current *attempt) dropUnreachableSources(ctx context.Context) bool {
 }
 
 // addHedge adds a plan without the late inputs, if there is one. A node that counts as down may answer it.
+//
+// A late input may be waiting for the reader's own link, and a plan that multiplies the bytes would then make more inputs
+// late. So such a plan needs a node that is the cause, or an input that is overdue even for a busy reader.
 func (current *attempt) addHedge(ctx context.Context) {
 	plan, err := current.findPlan(current.isTrusted, current.isPrompt, current.hasNoLateInput)
 	if err != nil {
 		// Too many inputs are late to avoid them all, and a probe of each would need another connection.
 		return
 	}
+	isNodeTheCause := false
 	for _, input := range current.fetches {
 		if current.isLate(input) {
+			isNodeTheCause = isNodeTheCause || current.isCauseOfDelay(input.source)
 			current.client.rpc.Health.ReportLate(ctx, input.source.Peer, current.hedgeDelay)
 		}
 	}
 	if byteCount := current.countDecodeBytes(plan); byteCount > 0 {
-		grant, isGranted := current.client.decodeMemory.TryAcquireBytes(byteCount)
-		if !isGranted && time.Since(current.fetches[0].startedAt) >= maxHedgeDelay {
-			// The late input may never arrive, so the hedge queues like a read that has no alternative.
-			grant, err = current.client.decodeMemory.AcquireBytes(ctx, byteCount)
-			isGranted = err == nil
-		}
-		if !isGranted {
+		isOverdue := time.Since(current.fetches[0].startedAt) >= current.client.latencies.getOverdueDelay(current.blockCount)
+		if !isNodeTheCause && !isOverdue || !current.acquireUnlessAnswered(ctx, byteCount) {
 			return
 		}
-		current.decodeGrant = grant
 	}
 	current.startPlan(ctx, plan)
 }
 
+// acquireUnlessAnswered queues for decode memory like a read that has no alternative, because the late input may never
+// arrive. It gives up and reports false once any input does.
+func (current *attempt) acquireUnlessAnswered(ctx context.Context, byteCount int64) bool {
+	waitCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	grants := make(chan budget.Grant, 1)
+	go func() {
+		// After an error the grant has no pool.
+		grant, _ := current.client.decodeMemory.AcquireBytes(waitCtx, byteCount)
+		grants <- grant
+	}()
+	select {
+	case current.decodeGrant = <-grants:
+		return current.decodeGrant.Pool != nil
+	case result := <-current.results:
+		cancel()
+		if grant := <-grants; grant.Pool != nil {
+			grant.ReleaseBytes()
+		}
+		current.handleResult(ctx, result)
+		return false
+	}
+}
+
+// isAmplifying reports whether plan fetches more than twice the bytes of its targets.
+func (current *attempt) isAmplifying(plan *candidatePlan) bool {
+	return len(plan.Inputs) > 2*len(current.request.Targets)
+}
+
 // countDecodeBytes returns the decode memory that the attempt must acquire before it starts plan.
 func (current *attempt) countDecodeBytes(plan *candidatePlan) int64 {
-	targetCount := len(current.request.Targets)
-	if current.request.ComputeNode != readerNode || current.decodeGrant.Pool != nil || len(plan.Inputs) <= 2*targetCount {
+	if current.request.ComputeNode != readerNode || current.decodeGrant.Pool != nil || !current.isAmplifying(plan) {
 		return 0
 	}
 	return int64(len(plan.Inputs)) * shard.GetBufferSize(current.blockCount)
@@ -218,6 +248,11 @@ func (current *attempt) isTrusted(source Location) bool {
 	}
 	state := current.client.rpc.Health.GetState(source.Peer.ID)
 	return state == health.Healthy || state == health.Slow && current.builder != nil || current.waitsForSources
+}
+
+// isCauseOfDelay holds for the sources that are worth a plan that multiplies the bytes.
+func (current *attempt) isCauseOfDelay(source Location) bool {
+	return source.IsDown || current.client.rpc.Health.IsCauseOfDelay(source.Peer.ID)
 }
 
 func (current *attempt) isPrompt(source Location) bool {
@@ -313,6 +348,13 @@ func (current *attempt) fetchInput(ctx context.Context, source Location, terms [
 	defer cancel()
 	err = readInput(ctx)
 	return buffer, unreadTags, err
+}
+
+func (current *attempt) handleResult(ctx context.Context, result fetchResult) {
+	current.recordResult(result)
+	if result.err != nil && ctx.Err() == nil {
+		current.dropSources(result.fetch.source.Peer.ID, result.err)
+	}
 }
 
 func (current *attempt) recordResult(result fetchResult) {

@@ -25,11 +25,12 @@ type Client struct {
 	decodeMemory *budget.Pool
 	// A holder of memberMemory may wait for decodeMemory, and never the reverse.
 	memberMemory *budget.Pool
+	decoded      *decodedCache
 }
 
 // NewClient returns a client that calls nodes through client.
 func NewClient(client *rpc.Client) *Client {
-	return &Client{rpc: client, decodeMemory: budget.NewPool(decodeMemoryBytes), memberMemory: budget.NewPool(memberMemoryBytes)}
+	return &Client{rpc: client, decodeMemory: budget.NewPool(decodeMemoryBytes), memberMemory: budget.NewPool(memberMemoryBytes), decoded: newDecodedCache()}
 }
 
 // WriteShards durably stores one buffer in each of shards, which are all on peer.

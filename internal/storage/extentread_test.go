@@ -172,6 +172,28 @@ func TestPackedMemberIsDecodedAroundAHungNode(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestOnlyDecodedMembersAreCached(t *testing.T) {
+	t.Parallel()
+	volume := newVolume(t, erasure.Nested, wideProfile)
+	row := volume.appendFullRow(packedChunkBlocks)
+	direct, decoded := row.getPackedMember(100, 5000), row.getPackedMember(packedChunkSize+100, 5000)
+	readFrom := func(member testMember, shards ...shard.ID) error {
+		data, err := volume.client.ReadExtent(volume.ctx, storage.ExtentRequest{
+			Extent: member.Extent, Start: 10, End: member.Length, DataSlots: dataSlots, Sources: volume.locateShards(shards),
+		})
+		defer data.ReleaseBuffers()
+		require.True(t, err != nil || bytes.Equal(member.data[10:], bytes.Join(data.Parts, nil)))
+		return err
+	}
+	require.NoError(t, readFrom(direct, volume.shards[0]))
+	require.NoError(t, readFrom(decoded, volume.shards[paritySlots:]...))
+	unrelatedShard := volume.shards[5]
+	require.Error(t, readFrom(direct, unrelatedShard))
+	require.NoError(t, readFrom(decoded, unrelatedShard))
+	decoded.Checksum++
+	require.Error(t, readFrom(decoded, unrelatedShard), "another extent at the same address")
+}
+
 // At the largest chunk size, a member that is not aligned covers more blocks than one call may read.
 func TestLargestPackedMemberIsReadInSeveralCalls(t *testing.T) {
 	t.Parallel()

@@ -23,14 +23,16 @@ const (
 	quantileStep = 0.05
 	// Below minEarlyHedgeDelay a hedge would save less time than it costs.
 	minEarlyHedgeDelay = 5 * time.Millisecond
-	// From maxEarlyHedgeBlocks on, the gateway's own link sets the latency of a chunk, and a hedge would add to it.
-	maxEarlyHedgeBlocks = 32
+	// From maxEarlyHedgeBlocks in all chunks of a read, the gateway's own link sets their latency, and a hedge would add to it.
+	maxEarlyHedgeBlocks = 384
 )
 
 // readLatencies holds the statistics of each size class of reads.
 type readLatencies [sizeClassCount]struct {
 	// mean is a moving average over the reads that have succeeded, in nanoseconds.
 	mean atomic.Int64
+	// sampleCount lets the first samples weigh more, so that a new process does not find every read late.
+	sampleCount atomic.Int64
 	// quantile estimates earlyHedgeQuantile, in nanoseconds. Concurrent updates may overwrite each other, which only drops a sample.
 	quantile atomic.Int64
 }
@@ -38,17 +40,28 @@ type readLatencies [sizeClassCount]struct {
 // getSizeClass divides reads into those of 1, 2 to 7, 8 to 31 blocks, and so on.
 func getSizeClass(blockCount int64) int { return bits.Len64(uint64(blockCount)) / 2 }
 
-// getHedgeDelay returns the time after which an input is replaced at any cost.
+// getHedgeDelay returns the time after which an input is late.
 func (latencies *readLatencies) getHedgeDelay(blockCount int64) time.Duration {
 	return min(max(hedgeLatencyFactor*time.Duration(latencies[getSizeClass(blockCount)].mean.Load()), minHedgeDelay), maxHedgeDelay)
 }
 
-// getEarlyHedgeDelay returns the time after which an input is replaced if that takes one call, or 0 for never.
+// getOverdueDelay returns the time after which an input is replaced at any cost, although its node answers probes.
+func (latencies *readLatencies) getOverdueDelay(blockCount int64) time.Duration {
+	return max(hedgeLatencyFactor*time.Duration(latencies[getSizeClass(blockCount)].mean.Load()), maxHedgeDelay)
+}
+
+// getDelaysOfRead returns the hedge delays of a read of blockCount blocks from each of slotCount slots. 0 means never.
+func (latencies *readLatencies) getDelaysOfRead(slotCount int, blockCount int64) (hedgeDelay, earlyHedgeDelay time.Duration) {
+	blockCount = min(blockCount, MaxPieceBlocks)
+	if int64(slotCount)*blockCount < maxEarlyHedgeBlocks {
+		earlyHedgeDelay = latencies.getEarlyHedgeDelay(blockCount)
+	}
+	return latencies.getHedgeDelay(blockCount), earlyHedgeDelay
+}
+
+// getEarlyHedgeDelay returns the time after which an input is replaced if that takes one call.
 // Nodes that hang raise the quantile without limit, but not the mean, which therefore bounds the result.
 func (latencies *readLatencies) getEarlyHedgeDelay(blockCount int64) time.Duration {
-	if blockCount >= maxEarlyHedgeBlocks {
-		return 0
-	}
 	return min(max(time.Duration(latencies[getSizeClass(blockCount)].quantile.Load()), minEarlyHedgeDelay), latencies.getHedgeDelay(blockCount))
 }
 
@@ -63,6 +76,6 @@ func (latencies *readLatencies) recordLatency(blockCount int64, latency time.Dur
 	}
 	if !isAbandoned {
 		sample := min(latency, 2*latencies.getHedgeDelay(blockCount))
-		class.mean.Add((int64(sample) - class.mean.Load()) / latencySampleWindow)
+		class.mean.Add((int64(sample) - class.mean.Load()) / min(class.sampleCount.Add(1), latencySampleWindow))
 	}
 }

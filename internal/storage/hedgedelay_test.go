@@ -38,5 +38,19 @@ func TestHungNodesDoNotPostponeEarlyHedges(t *testing.T) {
 		}
 	}
 	require.LessOrEqual(t, latencies.getEarlyHedgeDelay(1), hedgeLatencyFactor*latency)
-	require.Zero(t, latencies.getEarlyHedgeDelay(maxEarlyHedgeBlocks))
+}
+
+func TestOnlySmallReadsAreHedgedEarly(t *testing.T) {
+	var latencies readLatencies
+	_, earlyHedgeDelay := latencies.getDelaysOfRead(12, 32)
+	require.Zero(t, earlyHedgeDelay)
+	_, earlyHedgeDelay = latencies.getDelaysOfRead(8, 32)
+	require.Positive(t, earlyHedgeDelay, "a staged row of 1 MiB")
+}
+
+func TestFirstSamplesSetTheHedgeDelay(t *testing.T) {
+	const latency = 15 * time.Millisecond
+	var latencies readLatencies
+	latencies.recordLatency(1, latency, false)
+	require.Equal(t, hedgeLatencyFactor*latency, latencies.getHedgeDelay(1))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/erasure"
@@ -28,6 +29,8 @@ type DataRequest struct {
 	Chunk  shard.Range
 	// ReportCorrupt is called for each source that fails its checksums.
 	ReportCorrupt func(shard.ID)
+	// isAmplified, unless it is nil, is set if the result was decoded from more than twice its size.
+	isAmplified *atomic.Bool
 }
 
 func (request DataRequest) validate() error {
@@ -88,12 +91,14 @@ func (client *Client) readSlots(ctx context.Context, request DataRequest, checks
 		request: erasure.Request{UsedSlots: request.UsedSlots, ComputeNode: readerNode},
 		builder: client.builder,
 		deliver: func(_ context.Context, current *attempt, plan *candidatePlan, inputs []shard.Buffer) error {
+			if request.isAmplified != nil && current.isAmplifying(plan) {
+				request.isAmplified.Store(true)
+			}
 			return collectData(current, plan, inputs, results, request.Blocks.Count)
 		},
 	}
 	if client.builder == nil {
-		blockCount := min(request.Blocks.Count, MaxPieceBlocks)
-		job.hedgeDelay, job.earlyHedgeDelay = client.latencies.getHedgeDelay(blockCount), client.latencies.getEarlyHedgeDelay(blockCount)
+		job.hedgeDelay, job.earlyHedgeDelay = client.latencies.getDelaysOfRead(len(request.Slots), request.Blocks.Count)
 	}
 	for _, slot := range request.Slots {
 		job.request.Targets = append(job.request.Targets, erasure.Shard{Role: erasure.NewDataRole(slot), Node: readerNode})

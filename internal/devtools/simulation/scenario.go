@@ -161,8 +161,8 @@ func ListScenarios() map[string]Scenario {
 		const nodeCount = 33
 		scenario.MachineCount, scenario.RackCount, scenario.RepairDelaySeconds = nodeCount, nodeCount, 5
 		scenario.GetsPerSecond, scenario.PutsPerSecond = nodeCount*2500.0/4000, nodeCount*13000.0/4000
-		scenario.LargeBytes, scenario.VolumeBytes, scenario.SmallCount, scenario.SmallSizes = 4<<30, 768<<20, 2000, cohortSizes
-		scenario.PacksDataSet, scenario.PackDelaySeconds, scenario.BaselineSeconds = true, 5, 15
+		scenario.LargeBytes, scenario.VolumeBytes, scenario.SmallCount, scenario.SmallSizes = 3<<30, 768<<20, 1000, cohortSizes
+		scenario.PacksDataSet, scenario.PackDelaySeconds, scenario.BaselineSeconds = true, 5, 10
 		scenario.cutOffRack(2)
 	})
 	addVariant("hard-disk-repair", "hard-disk-split", func(scenario *Scenario) {

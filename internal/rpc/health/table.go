@@ -110,6 +110,19 @@ func (table *Table) GetState(id topology.NodeID) State {
 	return running.getState()
 }
 
+// IsCauseOfDelay reports whether the evidence against a peer is more than a late probe, which a burst on this process's own
+// link explains too. The peer has failed a request or reported a slow disk, or has answered nothing for much longer than others take.
+func (table *Table) IsCauseOfDelay(id topology.NodeID) bool {
+	running := table.findProber(id)
+	if running == nil {
+		return false
+	}
+	running.mutex.Lock()
+	defer running.mutex.Unlock()
+	return running.getState() > Slow || time.Now().Before(running.penaltyEnd) ||
+		running.waitDuration >= table.delays.extendTimeout(lateCallTimeout, clientDelayFactor)
+}
+
 // GetAnswerTime returns when a peer last answered a call, or zero if it never has.
 func (table *Table) GetAnswerTime(id topology.NodeID) time.Time {
 	stored, exists := table.answerTimes.Load(id)

@@ -145,6 +145,24 @@ func TestLateCallToPromptPeerChangesNothing(t *testing.T) {
 	})
 }
 
+func TestLateProbeAloneIsNoEvidenceOfTheCause(t *testing.T) {
+	for name, test := range map[string]struct {
+		behavior peerBehavior
+		isCause  bool
+	}{
+		"late answer": {peerBehavior{delay: 50 * time.Millisecond}, false},
+		"no answer":   {peerBehavior{delay: time.Hour}, true},
+		"slow disk":   {peerBehavior{diskDelay: 20 * time.Millisecond}, true},
+	} {
+		runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+			network.setBehavior(1, test.behavior)
+			network.ReportLate(clientContext, topology.Peer{ID: 1}, 10*time.Millisecond)
+			network.requireStateAfter(t, lateCallTimeout+20*time.Millisecond, Slow)
+			require.Equal(t, test.isCause, network.IsCauseOfDelay(1), name)
+		})
+	}
+}
+
 func TestOverloadStartsBoundedProbes(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		for id := range topology.NodeID(4000) {
