@@ -37,7 +37,9 @@ A repair spreads it out 5 seconds later, and a merge follows, which adds to the 
 | Loading 420 MiB at 12+3 on one busy core | Volumes moved and merged | Free for clients afterwards, per node |
 |---|---|---|
 | Before, 2 runs | 60 of 108, 28 of 91 | 3.5 to 8.2 MiB |
-| After | 0 | 6.8 MiB on each |
+| After, 2 runs | 0 | 6.8 MiB on each |
+
+A slow core alone gave no 507, because the merges kept up. Pausing one node for 650 ms of every 1.65 s during the load gave the same error in 3 of 3 runs, before the split, and in none of 3 afterwards.
 
 | Option | Result |
 |---|---|
