@@ -88,9 +88,7 @@ func parseVolumeKey(key []byte) shard.VolumeID { return shard.VolumeID(binary.Bi
 func HandleView[Request, Response any](
 	host *tablet.Host, method tablet.Method[Request, Response], read func(tablet.Reader, Request) (Response, error),
 ) {
-	method.Handle(host, func(ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, request Request) (Response, error) {
-		return tablet.View(ctx, leader, func(reader tablet.Reader) (Response, error) { return read(reader, request) })
-	})
+	method.HandleView(host, read)
 }
 
 func handleListing(host *tablet.Host, method tablet.Method[ListRequest, ListPage], list func(tablet.Reader, ListRequest) (ListPage, error)) {

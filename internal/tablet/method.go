@@ -27,6 +27,8 @@ type callRequest struct {
 	IsOnlyCopy bool `cbor:"12,keyasint,omitempty"`
 	// IsRelayed means that the sender forwards the request of another process.
 	IsRelayed bool `cbor:"15,keyasint,omitempty"`
+	// IsQuorumRead asks any member for its own answer to a method of HandleView.
+	IsQuorumRead bool `cbor:"22,keyasint,omitempty"`
 	// CallerClock was read when the caller sent the request.
 	CallerClock wallClock `cbor:"16,keyasint,omitzero"`
 }
@@ -57,7 +59,7 @@ type callReply struct {
 	HasOutcome bool `cbor:"9,keyasint,omitempty"`
 	// UnixMicroseconds is the cluster time of a leader that has answered, or 0.
 	UnixMicroseconds int64 `cbor:"14,keyasint,omitempty"`
-	// The remaining fields are set only in the reply to a probe.
+	// The remaining fields are set only in the reply to a probe. An answer to a quorum read has Membership too.
 	IsLeader   bool               `cbor:"6,keyasint,omitempty"`
 	Leader     topology.Peer      `cbor:"7,keyasint,omitzero"`
 	Membership replica.Membership `cbor:"8,keyasint,omitzero"`
@@ -120,6 +122,8 @@ func (host *Host) receiveCall(ctx context.Context, request callRequest) (callRep
 		reply = callReply{Disposition: dispositionAnswered, Error: errkind.EncodeError(err)}
 	} else if request.RelayTo != 0 {
 		return d.relayCall(ctx, request)
+	} else if request.IsQuorumRead {
+		reply = d.answerQuorumRead(ctx, request)
 	} else if leader != nil && request.Method != "" {
 		reply = host.runHandler(ctx, leader, request)
 		if reply.Disposition == dispositionAnswered && host.clock.HasTime() {

@@ -52,12 +52,15 @@ type route struct {
 	outage       outage
 	// probeRoundTrip is that of the probes that a leader has answered. Its timeout applies to calls.
 	probeRoundTrip roundTripEstimate
+	// viewRoundTrip is that of the calls of CallView that a leader has answered. A quorum read starts after its timeout.
+	viewRoundTrip roundTripEstimate
 }
 
 func newRoute(router *Router, id ID) *route {
 	return &route{
 		router: router, id: id, changed: make(chan struct{}), probes: map[path]*probeState{},
 		probeRoundTrip: roundTripEstimate{minTimeout: minSlowCallDelay, maxTimeout: probeTimeout},
+		viewRoundTrip:  roundTripEstimate{minTimeout: minQuorumReadDelay, maxTimeout: probeTimeout},
 	}
 }
 

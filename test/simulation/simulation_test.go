@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/qos"
 	"restripe/internal/devtools/simulation"
 )
 
@@ -100,9 +101,22 @@ func TestByteBoundHoldsUnderLeaderKillsAndPauses(t *testing.T) {
 func TestNetworkBoundHoldsUnderRackLoss(t *testing.T) {
 	t.Parallel()
 	report := runScenario(t, "rack-loss-many-volumes")
-	// Disk reads exceed the bound here; see journal/simulated-cluster.md.
+	// Disk reads are 1.03 to 1.045, too near the bound for a random placement: the samples of a retirement and the checksum
+	// pages weigh much in such small volumes. See journal/repair-start.md.
 	assert.LessOrEqual(t, max(report.Wave.NetworkRatio, report.Wave.WireRatio), maxByteRatio)
 	assert.Less(t, report.Work.Gets.P99Milliseconds, 50.0)
+}
+
+// The baseline outlasts the seals and the idle connections, so the wave and the repair find every volume ready and must dial.
+func TestSplitAndRepairStartWithoutABurst(t *testing.T) {
+	t.Parallel()
+	report := runScenario(t, "cohort", `{"MachineCount": 16, "RackCount": 16, "MetadataServerCount": 3, "TabletCount": 1}`,
+		`{"ChunkBytes": 524288, "VolumeBytes": 25165824, "LargeBytes": 1000000000, "SmallCount": 20, "GetsPerSecond": 2, "PutsPerSecond": 0.01}`,
+		`{"BaselineSeconds": 95, "RepairDelaySeconds": 2, "Faults": [{"Kind": "cut-off", "Target": "rack", "Index": 15, "StartSeconds": 0.1}]}`)
+	// Storage nodes dial connections of the control class only to probe each other.
+	assert.Less(t, report.Work.Counters.Traffic[qos.ClassControl].ConnectionCount, int64(150))
+	assert.Less(t, report.Peaks.Metadata.HandshakeCount, 150.0)
+	assert.Less(t, report.Peaks.Metadata.PacketCount, 3000.0)
 }
 
 func TestCappedSplitSendsFewPackets(t *testing.T) {

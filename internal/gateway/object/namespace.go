@@ -27,9 +27,9 @@ func (store *Store) HeadObject(ctx context.Context, bucketName, key string, vers
 }
 
 func (store *Store) lookUpObject(ctx context.Context, bucket metadata.Bucket, request metadata.GetRequest) (metadata.GetResponse, error) {
-	response, err := callTablet(ctx, store, metadata.GetObject, bucket.SelectTablet(request.Key), request)
+	response, err := metadata.GetObject.CallView(ctx, store.cluster.Router, bucket.SelectTablet(request.Key), request)
 	if err != nil {
-		err = store.resolveClosedMarker(ctx, bucket, err, metadata.NewMissingError(request.Key, request.VersionID))
+		err = store.resolveClosedMarker(ctx, bucket, classifyError(err), metadata.NewMissingError(request.Key, request.VersionID))
 	} else if response.Object.IsDeleteMarker {
 		err = DeleteMarkerError{metadata.NewMarkerError(request.Key, request.VersionID), response.Object}
 	}

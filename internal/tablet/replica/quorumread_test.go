@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/topology"
 	"restripe/internal/tablet/kv"
 )
 
@@ -42,6 +43,48 @@ func (run *faultRun) submitQuorumRead() {
 			}
 		})
 	}
+}
+
+// readFromNodes returns the count on which the nodes agree, at one instant.
+func (s *simulator) readFromNodes(key []byte, ids ...topology.NodeID) (count int64, isConfirmed bool) {
+	var reads kv.ReadSet
+	reads.AddKey(key)
+	var tally ReadTally
+	for _, id := range ids {
+		node := s.getNode(id)
+		tail, isUsable := node.replica.GetLogTail()
+		if isUsable && !tail.MayChange(&reads) && tally.AddAnswer(id, tail.Membership, readCounter(node)) {
+			return readCounter(node), true
+		}
+	}
+	return 0, false
+}
+
+func TestQuorumReadIgnoresAMemberWithAnOldDisk(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		s.commitAndRollBack(4, 1, 2, 3)
+		s.isolateGroup(1, 2, 3)
+		s.startNode(s.getNode(4))
+		for range 50 {
+			_, isConfirmed := s.readFromNodes(counterKey, 4, 5, 6, 7)
+			require.False(t, isConfirmed)
+			s.runFor(TickInterval)
+		}
+	})
+}
+
+func TestQuorumReadIsHeldBackOnlyByUnappliedWritesToItsKeys(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		s.isolateGroup(1, 2, 3, 4)
+		s.requireWrite(s.getNode(1))
+		s.crashNode(s.getNode(1))
+		_, isConfirmed := s.readFromNodes([]byte("other"), 2, 5, 6)
+		require.False(t, isConfirmed)
+		count, isConfirmed := s.readFromNodes(counterKey, 4, 5, 6, 7)
+		require.False(t, isConfirmed, "count %d", count)
+		_, isConfirmed = s.readFromNodes([]byte("other"), 4, 5, 6, 7)
+		require.True(t, isConfirmed)
+	})
 }
 
 func (run *faultRun) runQuorumReader() {
