@@ -10,7 +10,7 @@ for library in "$repository"/bench/lib/*.sh; do
 done
 
 readonly all_systems=restripe,separate,reencode,other,ceph,minio,seaweedfs cluster_systems=restripe,separate,reencode,other
-readonly default_measurements=limits,throughput,conversion cluster_measurements=cap,shapes,repair,memory,latency,split,paused,slow,leader,rack,plot
+readonly default_measurements=limits,throughput,conversion cluster_measurements=cap,shapes,repair,memory,latency,split,paused,slow,leader,rack,merge-killed,merge-paused,plot
 systems='' measurements=$default_measurements other_path='' size_mib=4096 duration_seconds=5 run_seconds=60 concurrency=32 rate=''
 parent_directory=${TMPDIR:-/var/tmp} output_directory=$PWD
 
@@ -134,6 +134,8 @@ run_measurement() {
 	shapes) for shape in large large-quarter small large-deleted small-deleted; do run_stage "$1" shape "$shape"; done ;;
 	latency) run_stage "$1" latency waves ;;
 	paused | slow | leader | rack) run_stage "$1" latency "$2" ;;
+	merge-killed) run_stage "$1" merge_fault KILL ;;
+	merge-paused) run_stage "$1" merge_fault STOP ;;
 	*) run_stage "$1" "$2" ;;
 	esac
 }

@@ -105,6 +105,24 @@ measure_latency() {
 	record_result "latency $1" "$report" "$(<"$wave_file.json")" "{\"rate\": $rate}"
 }
 
+# measure_merge_fault KILL|STOP starts a merge after a quarter of the run, and then signals the 3 nodes without a gateway
+# that lead the most object tablets.
+measure_merge_fault() {
+	local report_file=$stage_directory/logs/report.json traffic_pid faulty_nodes
+	start_system narrow --conversion-cap "$conversion_cap_percent%"
+	prepare_latency_runs
+	run_open_loop "$duration_seconds" --read-back=false --clean-up=false >/dev/null
+	run_open_loop "$run_seconds" --series "$stage_directory/logs/series.csv" >"$report_file" &
+	traffic_pid=$!
+	sleep $((run_seconds / 4))
+	faulty_nodes=$(run_admin status --json | jq -c '[.tablets[] | select(.id > 0).leader] as $leaders
+		| [.nodes[] | select(.roles | index("gateway") | not).name] | sort_by(. as $name | $leaders | map(select(. == $name)) | length) | .[-3:]')
+	run_admin convert --all --to 12+3
+	signal_nodes "$1" ".name | IN(${faulty_nodes}[])"
+	wait "$traffic_pid"
+	record_result "latency merge-$1" "$(<"$report_file")" "{\"waves\": [\"merge\"], \"rate\": $rate}"
+}
+
 # stop_traffic ends the measurement of the running load, which then prints its report.
 stop_traffic() {
 	local pid
