@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"restripe/internal/base/clock"
 	"restripe/internal/base/codec"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
@@ -47,8 +48,12 @@ func (method Method[Request, Response]) CallView(ctx context.Context, router *Ro
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r, startedAt, confirmed := router.getRoute(id), time.Now(), make(chan viewAnswer[Response], 1)
-	timer := time.AfterFunc(r.getQuorumReadDelay(), func() {
-		if answer, isConfirmed := readFromQuorum[Response](ctx, r, string(method), codec.Encode(request)); isConfirmed {
+	timer := time.AfterFunc(r.getQuorumReadDelay(startedAt), func() {
+		if r.waitForLeaderSilence(ctx, startedAt) != nil {
+			return
+		}
+		answer, isConfirmed := readFromQuorum[Response](ctx, r, string(method), codec.Encode(request))
+		if isConfirmed {
 			confirmed <- answer
 			cancel()
 		}
@@ -71,7 +76,7 @@ func readFromQuorum[Response any](ctx context.Context, r *route, method string, 
 		member topology.NodeID
 		reply  callReply
 	}
-	members := r.listMembers()
+	members, startedAt := r.listMembers(), time.Now()
 	replies := make(chan memberReply, len(members))
 	for _, member := range members {
 		go func() {
@@ -93,6 +98,7 @@ func readFromQuorum[Response any](ctx context.Context, r *route, method string, 
 		if err == nil && tally.AddAnswer(received.member, received.reply.Membership, answer) {
 			// The call to the leader ends before it starts the probes, which wake an idle tablet and find its next leader.
 			time.AfterFunc(probeInterval, r.addWaiter())
+			r.noteViewDuration(time.Since(startedAt))
 			return answer, true
 		}
 	}
@@ -105,10 +111,21 @@ func (r *route) listMembers() []topology.Peer {
 	return r.membership.Peers
 }
 
-func (r *route) getQuorumReadDelay() time.Duration {
+// getQuorumReadDelay returns how much longer a call that began at startedAt waits for the leader alone. A leader that
+// still replies to other calls is only slow, and quorum reads would add to the load that delays it.
+func (r *route) getQuorumReadDelay(startedAt time.Time) time.Duration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.viewRoundTrip.getTimeout()
+	return r.viewRoundTrip.getTimeout() - min(time.Since(startedAt), time.Since(r.leaderRepliedAt))
+}
+
+func (r *route) waitForLeaderSilence(ctx context.Context, startedAt time.Time) error {
+	for delay := r.getQuorumReadDelay(startedAt); delay > 0; delay = r.getQuorumReadDelay(startedAt) {
+		if err := clock.Sleep(ctx, delay); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 func (r *route) noteViewDuration(duration time.Duration) {

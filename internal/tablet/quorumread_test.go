@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -65,4 +66,18 @@ func TestQuorumAnswersTheReadsThatTheLeaderDoesNot(t *testing.T) {
 	}
 	_, err := callUntilConfirmed(c, listCountsMethod, "g")
 	require.ErrorIs(t, err, errkind.NotFound)
+}
+
+func TestQuorumReadWaitsWhileTheLeaderAnswersOtherCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, startedAt := newRoute(nil, testTablet), time.Now()
+		go func() {
+			for range 100 {
+				time.Sleep(10 * time.Millisecond)
+				r.noteLeaderReply(callReply{})
+			}
+		}()
+		require.NoError(t, r.waitForLeaderSilence(t.Context(), startedAt))
+		require.Equal(t, time.Second+minQuorumReadDelay, time.Since(startedAt))
+	})
 }

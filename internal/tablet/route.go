@@ -52,7 +52,8 @@ type route struct {
 	outage       outage
 	// probeRoundTrip is that of the probes that a leader has answered. Its timeout applies to calls.
 	probeRoundTrip roundTripEstimate
-	// viewRoundTrip is that of the calls of CallView that a leader has answered. A quorum read starts after its timeout.
+	// viewRoundTrip is that of the calls of CallView that a leader has answered, and of confirmed quorum reads.
+	// A quorum read starts after its timeout.
 	viewRoundTrip roundTripEstimate
 }
 

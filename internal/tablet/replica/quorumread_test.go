@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 
@@ -10,6 +11,8 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/tablet/kv"
 )
+
+var unwrittenKey = []byte("unwritten")
 
 // submitQuorumRead asks every node, former members included, each after its own delay.
 func (run *faultRun) submitQuorumRead() {
@@ -45,19 +48,20 @@ func (run *faultRun) submitQuorumRead() {
 	}
 }
 
-// readFromNodes returns the count on which the nodes agree, at one instant.
-func (s *simulator) readFromNodes(key []byte, ids ...topology.NodeID) (count int64, isConfirmed bool) {
+// confirmsRead reports whether the nodes confirm a value of key, at one instant.
+func (s *simulator) confirmsRead(key []byte, ids ...topology.NodeID) bool {
 	var reads kv.ReadSet
 	reads.AddKey(key)
 	var tally ReadTally
 	for _, id := range ids {
 		node := s.getNode(id)
 		tail, isUsable := node.replica.GetLogTail()
-		if isUsable && !tail.MayChange(&reads) && tally.AddAnswer(id, tail.Membership, readCounter(node)) {
-			return readCounter(node), true
+		value, _ := kv.View{Source: node.store, Prefix: node.replica.GetDataPrefix()}.Get(key)
+		if isUsable && !tail.MayChange(&reads) && tally.AddAnswer(id, tail.Membership, value) {
+			return true
 		}
 	}
-	return 0, false
+	return false
 }
 
 func TestQuorumReadIgnoresAMemberWithAnOldDisk(t *testing.T) {
@@ -66,8 +70,7 @@ func TestQuorumReadIgnoresAMemberWithAnOldDisk(t *testing.T) {
 		s.isolateGroup(1, 2, 3)
 		s.startNode(s.getNode(4))
 		for range 50 {
-			_, isConfirmed := s.readFromNodes(counterKey, 4, 5, 6, 7)
-			require.False(t, isConfirmed)
+			require.False(t, s.confirmsRead(unwrittenKey, 4, 5, 6, 7))
 			s.runFor(TickInterval)
 		}
 	})
@@ -78,13 +81,31 @@ func TestQuorumReadIsHeldBackOnlyByUnappliedWritesToItsKeys(t *testing.T) {
 		s.isolateGroup(1, 2, 3, 4)
 		s.requireWrite(s.getNode(1))
 		s.crashNode(s.getNode(1))
-		_, isConfirmed := s.readFromNodes([]byte("other"), 2, 5, 6)
-		require.False(t, isConfirmed)
-		count, isConfirmed := s.readFromNodes(counterKey, 4, 5, 6, 7)
-		require.False(t, isConfirmed, "count %d", count)
-		_, isConfirmed = s.readFromNodes([]byte("other"), 4, 5, 6, 7)
-		require.True(t, isConfirmed)
+		require.False(t, s.confirmsRead(counterKey, 4, 5, 6, 7))
+		require.False(t, s.confirmsRead(unwrittenKey, 5, 6, 7))
+		require.True(t, s.confirmsRead(unwrittenKey, 4, 5, 6, 7))
 	})
+}
+
+// The members that follow the change may commit writes of which the earlier ones hear nothing.
+func TestQuorumReadIsHeldBackByAnUnappliedMembershipChange(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		require.True(t, s.confirmsRead(unwrittenKey, 2, 5, 6, 7))
+		s.isolateGroup(1, 2)
+		s.runOnNode(s.getNode(1), func() { s.getNode(1).replica.ChangeMembers(append(slices.Clone(s.members), s.getNode(8).peer), func() {}) })
+		s.runFor(2 * TickInterval)
+		require.False(t, s.confirmsRead(unwrittenKey, 2, 5, 6, 7))
+	})
+}
+
+func TestQuorumReadCountsOnlyAnswersUnderOneMembership(t *testing.T) {
+	earlier := Membership{Index: 1, Voters: []uint64{1, 2, 3}}
+	joint := Membership{Index: 2, Voters: []uint64{3, 4, 5}, OutgoingVoters: earlier.Voters}
+	var tally ReadTally
+	require.False(t, tally.AddAnswer(3, joint, "answer"))
+	require.False(t, tally.AddAnswer(1, earlier, "answer"))
+	require.False(t, tally.AddAnswer(4, joint, "answer"))
+	require.True(t, tally.AddAnswer(2, joint, "answer"))
 }
 
 func (run *faultRun) runQuorumReader() {
