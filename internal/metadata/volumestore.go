@@ -117,6 +117,14 @@ func GetLastVolumeSequence(reader tablet.Reader) (uint32, error) {
 	return sequence, err
 }
 
+// TakeVolumeIndex returns the number of its earlier calls for kind in the tablet.
+func TakeVolumeIndex(transaction *tablet.Transaction, kind VolumeKind) (uint32, error) {
+	key := []byte{byte(kind)}
+	index, _, err := sequenceTable.Get(transaction, key)
+	sequenceTable.Put(transaction, key, index+1)
+	return index, err
+}
+
 // CreateVolume assigns an ID of its Kind to volume and stores it as open. It returns the allocation to reserve from.
 func CreateVolume(transaction *tablet.Transaction, tabletID tablet.ID, epoch RestoreEpoch, volume *Volume, endBlock int64) (Allocation, error) {
 	sequence, err := GetLastVolumeSequence(transaction)

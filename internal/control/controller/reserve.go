@@ -168,12 +168,13 @@ func (a *allocator) selectUsableVolumes(open []metadata.Volume) []metadata.Volum
 
 func (a *allocator) createVolume() (metadata.Volume, metadata.Allocation, error) {
 	settings, now := a.clusterMap.Settings, a.transaction.GetTime()
-	sequence, err := metadata.GetLastVolumeSequence(a.transaction)
+	// Each kind has its own pass over the placement ring, which is even only for consecutive indexes.
+	index, err := metadata.TakeVolumeIndex(a.transaction, a.Kind)
 	if err != nil {
 		return metadata.Volume{}, metadata.Allocation{}, err
 	}
-	// Keys are hashed over the tablets, so their sequences advance together and these indexes have few gaps.
-	profile, nodes, err := a.placeVolume(uint64(sequence)*uint64(settings.TabletCount) + uint64(a.tabletID) - 1)
+	// Keys are hashed over the tablets, so their indexes advance together and these have few gaps.
+	profile, nodes, err := a.placeVolume(uint64(index)*uint64(settings.TabletCount) + uint64(a.tabletID) - 1)
 	if err != nil {
 		return metadata.Volume{}, metadata.Allocation{}, err
 	}

@@ -1,13 +1,19 @@
 package controller
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/erasure"
+	"restripe/internal/metadata"
 	"restripe/internal/shard"
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/tablettest"
 )
 
 func TestNewVolumeIgnoresPolicyOfCohortThatIsTooSmall(t *testing.T) {
@@ -20,4 +26,26 @@ func TestNewVolumeIgnoresPolicyOfCohortThatIsTooSmall(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "12+3", profile.String())
 	}
+}
+
+// The busiest source of a split sets its duration, and staging volumes are not split.
+func TestStagingVolumesKeepTheSourcesOfASplitEven(t *testing.T) {
+	const nodeCount = 18
+	leader, clusterMap := tablettest.StartLeader(t), newTestIndex(nodeCount, 0).environment.Map
+	clusterMap.Settings.TabletCount = 1
+	sourceCounts := map[topology.NodeID]int{}
+	for _, kind := range slices.Repeat([]metadata.VolumeKind{metadata.GeneralVolume, metadata.StagingVolume}, nodeCount) {
+		volume, err := tablet.Update(t.Context(), leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (metadata.Volume, error) {
+			request := allocationRequest{ReservationRequest: ReservationRequest{Kind: kind}, use: shard.ClientUse}
+			volume, _, err := (&allocator{tabletID: 1, transaction: transaction, clusterMap: clusterMap, allocationRequest: request}).createVolume()
+			return volume, err
+		})
+		require.NoError(t, err)
+		if kind == metadata.GeneralVolume {
+			for _, node := range volume.ListSlotNodes()[6:12] {
+				sourceCounts[node]++
+			}
+		}
+	}
+	require.Equal(t, slices.Repeat([]int{6}, nodeCount), slices.Collect(maps.Values(sourceCounts)))
 }
