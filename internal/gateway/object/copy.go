@@ -21,7 +21,7 @@ func (store *Store) ReplaceAttributes(ctx context.Context, request PutRequest) (
 	})
 }
 
-// StreamBody passes the selected bytes to write as the body of an upload. A row belongs to one object, so a copy
+// StreamBody passes the selected bytes to write as the body of an upload. An extent belongs to one object, so a copy
 // moves its data. It holds only the windows of a download and the rows of an upload, both within their budgets.
 func (download *Download) StreamBody(write func(Body) error) error {
 	source, sink := io.Pipe()
