@@ -68,8 +68,9 @@ func startCluster(t *testing.T, flags ...string) *testCluster {
 	return cluster
 }
 
+// newUpCommand turns the read cache off unless flags turn it on, because it would hide lost shards from a repeated verification.
 func (cluster *testCluster) newUpCommand(flags ...string) *exec.Cmd {
-	return cluster.newDevCommand("up", append([]string{"--base-port", strconv.Itoa(cluster.basePort)}, flags...)...)
+	return cluster.newDevCommand("up", append([]string{"--base-port", strconv.Itoa(cluster.basePort), "--read-cache-size", "0"}, flags...)...)
 }
 
 func (cluster *testCluster) createBucket() {

@@ -60,6 +60,7 @@ func newClusterFlags(options *devcluster.Options) *pflag.FlagSet {
 	flags.StringVar(&options.S3Domain, "s3-domain", options.S3Domain, "`domain` under which the gateways serve a host name BUCKET.DOMAIN as that bucket")
 	flags.Var(&options.LinkBandwidth, "link-bandwidth", "link speed of each node, to which the caps refer")
 	flags.Var(&options.NodeCapacity, "node-capacity", "limit on each node's shard files; 0 is the size of the file system")
+	flags.Var(&options.ReadCacheSize, "read-cache-size", "memory of each gateway for packed objects that are read repeatedly")
 	flags.BoolVar(&options.HasTLS, "tls", options.HasTLS, "serve S3 over HTTPS, with a certificate authority that cluster.json names as ca_file")
 	addSettingsFlags(flags, &options.Settings)
 	return flags

@@ -47,8 +47,10 @@ type Server struct {
 	S3CertificateFile string `yaml:"s3_certificate_file,omitempty"`
 	S3KeyFile         string `yaml:"s3_key_file,omitempty"`
 	// AccessLogFile, if set, gets one line per S3 request. It is rotated at AccessLogSize.
-	AccessLogFile string    `yaml:"access_log_file,omitempty"`
-	AccessLogSize Size      `yaml:"access_log_size,omitempty"`
+	AccessLogFile string `yaml:"access_log_file,omitempty"`
+	AccessLogSize Size   `yaml:"access_log_size,omitempty"`
+	// ReadCacheSize bounds a gateway's cache of packed objects. nil means DefaultReadCacheSize.
+	ReadCacheSize *Size     `yaml:"read_cache_size,omitempty"`
 	LinkBandwidth Bandwidth `yaml:"link_bandwidth"`
 	// Capacity limits the bytes of shard files. 0 means the size of the file system.
 	Capacity Size `yaml:"capacity,omitempty"`
@@ -62,6 +64,14 @@ func (server Server) GetS3Scheme() string {
 		return "https"
 	}
 	return "http"
+}
+
+// GetReadCacheSize applies the default to ReadCacheSize.
+func (server Server) GetReadCacheSize() Size {
+	if server.ReadCacheSize == nil {
+		return DefaultReadCacheSize
+	}
+	return *server.ReadCacheSize
 }
 
 // ShardSubdirectory is the directory of shard files within Server.Directory.

@@ -21,6 +21,7 @@ import (
 const (
 	DefaultLinkBandwidth Bandwidth = 10_000_000_000 / 8
 	DefaultAccessLogSize Size      = 1 << 30
+	DefaultReadCacheSize Size      = 128 << 20
 	DefaultCohort                  = "default"
 )
 

@@ -34,7 +34,8 @@ func (node *process) startGateway(ctx context.Context) error {
 	keys := access.NewCache(node.cluster.Router)
 	node.startTask(ctx, keys.PollKeys)
 	node.startTask(ctx, node.cluster.KeepConnections)
-	gateway := s3.NewServer(object.NewStore(node.cluster), s3.Options{
+	store := object.NewStore(node.cluster, int64(node.settings.GetReadCacheSize()))
+	gateway := s3.NewServer(store, s3.Options{
 		Keys: memberKeyStore{keys, node.agent}, GetTime: node.cluster.SyncTime, Domain: node.settings.S3Domain, AccessLog: accessLog, Observe: node.metrics.AddGateway(node.server),
 		IsBackendSaturated: func() bool { return node.cluster.RPC.CountRunningCalls(qos.ClassClient) >= saturatedCallCount },
 	})

@@ -25,12 +25,15 @@ type Client struct {
 	decodeMemory *budget.Pool
 	// A holder of memberMemory may wait for decodeMemory, and never the reverse.
 	memberMemory *budget.Pool
-	decoded      *decodedCache
+	cache        *extentCache
 }
 
 // NewClient returns a client that calls nodes through client.
-func NewClient(client *rpc.Client) *Client {
-	return &Client{rpc: client, decodeMemory: budget.NewPool(decodeMemoryBytes), memberMemory: budget.NewPool(memberMemoryBytes), decoded: newDecodedCache()}
+func NewClient(client *rpc.Client) *Client { return NewCachingClient(client, 0) }
+
+// NewCachingClient is NewClient with cacheBytes of memory for the packed extents that are read repeatedly.
+func NewCachingClient(client *rpc.Client, cacheBytes int64) *Client {
+	return &Client{rpc: client, decodeMemory: budget.NewPool(decodeMemoryBytes), memberMemory: budget.NewPool(memberMemoryBytes), cache: newExtentCache(cacheBytes)}
 }
 
 // WriteShards durably stores one buffer in each of shards, which are all on peer.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -68,13 +67,11 @@ func (client *Client) ReadExtent(ctx context.Context, request ExtentRequest) (Ex
 func (client *Client) readPackedExtent(ctx context.Context, request ExtentRequest) (ExtentData, error) {
 	extent := request.Extent
 	request.Start, request.End = 0, extent.Length
-	var isAmplified atomic.Bool
 	readAndVerify := func(checks verification) (data ExtentData, isMismatch bool, err error) {
 		data, err = readChunkRanges(ctx, request, func(ctx context.Context, request DataRequest) ([]shard.Buffer, error) {
 			if err := request.validate(); err != nil {
 				return nil, err
 			}
-			request.isAmplified = &isAmplified
 			return client.readSlots(ctx, request, checks)
 		})
 		if err == nil && shard.ComputeMemberChecksum(data.Parts...) != extent.Checksum {
@@ -85,12 +82,13 @@ func (client *Client) readPackedExtent(ctx context.Context, request ExtentReques
 		return data, false, err
 	}
 	if client.builder == nil {
-		if cached, isCached := client.decoded.getBytes(extent); isCached {
+		cached, isAdmitted := client.cache.getBytes(extent)
+		if cached != nil {
 			return ExtentData{Parts: [][]byte{cached}}, nil
 		}
 		data, isMismatch, err := readAndVerify(verification{isPayloadOnly: true})
-		if err == nil && isAmplified.Load() {
-			client.decoded.addBytes(extent, slices.Concat(data.Parts...))
+		if err == nil && isAdmitted {
+			client.cache.addBytes(extent, data.Parts)
 		}
 		if !isMismatch {
 			return data, err

@@ -172,23 +172,28 @@ func TestPackedMemberIsDecodedAroundAHungNode(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestOnlyDecodedMembersAreCached(t *testing.T) {
+func TestMemberIsCachedByItsSecondRead(t *testing.T) {
 	t.Parallel()
 	volume := newVolume(t, erasure.Nested, wideProfile)
 	row := volume.appendFullRow(packedChunkBlocks)
 	direct, decoded := row.getPackedMember(100, 5000), row.getPackedMember(packedChunkSize+100, 5000)
+	client := storage.NewCachingClient(volume.gateway.Client, 1<<20)
 	readFrom := func(member testMember, shards ...shard.ID) error {
-		data, err := volume.client.ReadExtent(volume.ctx, storage.ExtentRequest{
+		data, err := client.ReadExtent(volume.ctx, storage.ExtentRequest{
 			Extent: member.Extent, Start: 10, End: member.Length, DataSlots: dataSlots, Sources: volume.locateShards(shards),
 		})
 		defer data.ReleaseBuffers()
 		require.True(t, err != nil || bytes.Equal(member.data[10:], bytes.Join(data.Parts, nil)))
 		return err
 	}
-	require.NoError(t, readFrom(direct, volume.shards[0]))
-	require.NoError(t, readFrom(decoded, volume.shards[paritySlots:]...))
 	unrelatedShard := volume.shards[5]
+	require.NoError(t, readFrom(direct, volume.shards[0]))
 	require.Error(t, readFrom(direct, unrelatedShard))
+	require.NoError(t, readFrom(direct, volume.shards[0]))
+	require.NoError(t, readFrom(direct, unrelatedShard))
+	for range 2 {
+		require.NoError(t, readFrom(decoded, volume.shards[paritySlots:]...))
+	}
 	require.NoError(t, readFrom(decoded, unrelatedShard))
 	decoded.Checksum++
 	require.Error(t, readFrom(decoded, unrelatedShard), "another extent at the same address")

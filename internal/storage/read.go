@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"slices"
-	"sync/atomic"
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/erasure"
@@ -29,8 +28,6 @@ type DataRequest struct {
 	Chunk  shard.Range
 	// ReportCorrupt is called for each source that fails its checksums.
 	ReportCorrupt func(shard.ID)
-	// isAmplified, unless it is nil, is set if the result was decoded from more than twice its size.
-	isAmplified *atomic.Bool
 }
 
 func (request DataRequest) validate() error {
@@ -91,9 +88,6 @@ func (client *Client) readSlots(ctx context.Context, request DataRequest, checks
 		request: erasure.Request{UsedSlots: request.UsedSlots, ComputeNode: readerNode},
 		builder: client.builder,
 		deliver: func(_ context.Context, current *attempt, plan *candidatePlan, inputs []shard.Buffer) error {
-			if request.isAmplified != nil && current.isAmplifying(plan) {
-				request.isAmplified.Store(true)
-			}
 			return collectData(current, plan, inputs, results, request.Blocks.Count)
 		},
 	}

@@ -151,8 +151,10 @@ func (c *testCluster) createNodes(options clusterOptions) config.Admin {
 	seeds := addresses[:metadataNodeCount]
 	for index, name := range names[:nodeCount] {
 		node := newTestNode(config.Server{
-			Admin: config.Admin{Seeds: seeds, CredentialsFile: config.GetCredentialsPath(directory, name)},
-			Name:  name, Rack: fmt.Sprint(index % options.rackCount), Cohort: config.DefaultCohort, Directory: "/node",
+			// A cache would hide lost shards from a repeated verification.
+			ReadCacheSize: new(config.Size),
+			Admin:         config.Admin{Seeds: seeds, CredentialsFile: config.GetCredentialsPath(directory, name)},
+			Name:          name, Rack: fmt.Sprint(index % options.rackCount), Cohort: config.DefaultCohort, Directory: "/node",
 			Address: addresses[index], LinkBandwidth: options.linkBandwidth, ReservedSpace: config.Size(options.reservedBytes),
 		})
 		node.shardDisk.SetCapacity(options.capacityBytes)

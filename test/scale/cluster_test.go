@@ -73,7 +73,7 @@ func startCluster(tb testing.TB, options clusterOptions) *scaleCluster {
 	require.NoError(tb, err)
 	c.client = cluster.NewClient(rpc.NewClient(credentials, &rpc.Meter{}), c.settings.Seeds)
 	tb.Cleanup(c.client.RPC.Close)
-	c.gateway = object.NewStore(c.client)
+	c.gateway = object.NewStore(c.client, 0)
 	c.runAsAdmin("start-s", func(ctx context.Context, client *admin.Client) error {
 		request := admin.InitRequest{Settings: metadata.NewDefaultSettings(), AccessKey: accessKey, SecretKey: secretKey}
 		request.Settings.TabletCount = options.tabletCount

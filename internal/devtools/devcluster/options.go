@@ -29,9 +29,10 @@ type Options struct {
 	S3Domain      string           `json:"s3_domain"`
 	LinkBandwidth config.Bandwidth `json:"link_bandwidth"`
 	// NodeCapacity is 0 for the size of the file system.
-	NodeCapacity config.Size       `json:"node_capacity"`
-	HasTLS       bool              `json:"tls"`
-	Settings     metadata.Settings `json:"settings"`
+	NodeCapacity  config.Size       `json:"node_capacity"`
+	ReadCacheSize config.Size       `json:"read_cache_size"`
+	HasTLS        bool              `json:"tls"`
+	Settings      metadata.Settings `json:"settings"`
 }
 
 // NewDefaultOptions returns 18 nodes in 6 racks, with smaller volumes and a shorter repair delay than in production.
@@ -41,7 +42,7 @@ func NewDefaultOptions() Options {
 	settings.RepairDelay = 15 * time.Second
 	return Options{
 		NodeCount: 18, RackCount: 6, CohortCount: 1, GatewayCount: 3, BasePort: 9000, S3Domain: "localhost",
-		LinkBandwidth: config.DefaultLinkBandwidth, Settings: settings,
+		LinkBandwidth: config.DefaultLinkBandwidth, ReadCacheSize: config.DefaultReadCacheSize, Settings: settings,
 	}
 }
 
@@ -140,7 +141,7 @@ func (options Options) newServerConfig(directory string, index int) config.Serve
 	}
 	if index < options.GatewayCount {
 		server.Roles, server.S3Address = append(server.Roles, config.RoleGateway), formatAddress(options.BasePort+index)
-		server.S3Domain = options.S3Domain
+		server.S3Domain, server.ReadCacheSize = options.S3Domain, &options.ReadCacheSize
 		server.AccessLogFile, server.AccessLogSize = filepath.Join(directory, logSubdirectory, name+".access.jsonl"), accessLogSize
 		if options.HasTLS {
 			server.S3CertificateFile = getGatewayCertificatePath(directory)

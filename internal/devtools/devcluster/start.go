@@ -44,8 +44,8 @@ func (cluster *Cluster) startAllNodes(ctx context.Context, options Options) erro
 	}
 	stored := manifest.Options
 	if len(nodes) < options.NodeCount && (options.LinkBandwidth != stored.LinkBandwidth || options.NodeCapacity != stored.NodeCapacity ||
-		options.S3Domain != stored.S3Domain) {
-		slog.Warn("running nodes keep their link bandwidth, capacity and S3 domain until they restart", "running_count", options.NodeCount-len(nodes))
+		options.S3Domain != stored.S3Domain || options.ReadCacheSize != stored.ReadCacheSize) {
+		slog.Warn("running nodes keep their link bandwidth, capacity, S3 domain and read cache size until they restart", "running_count", options.NodeCount-len(nodes))
 	}
 	manifest.Options = options
 	if err := manifest.writeConfigFiles(cluster.directory); err != nil {

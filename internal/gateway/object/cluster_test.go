@@ -125,7 +125,7 @@ func (c *testCluster) startGateway(t *testing.T) *gateway {
 		polling.Wait()
 		client.RPC.Close()
 	})
-	return &gateway{Store: object.NewStore(client), cluster: client, t: t, ctx: c.ctx, bucket: t.Name()}
+	return &gateway{Store: object.NewStore(client, 0), cluster: client, t: t, ctx: c.ctx, bucket: t.Name()}
 }
 
 // createBucket returns a new gateway, on which it has created the bucket of the test.

@@ -77,7 +77,7 @@ func (c *testCluster) startCountedGateway(t *testing.T) (*gateway, *countingDial
 	t.Cleanup(client.RPC.Close)
 	_, err = client.SyncMap(c.ctx)
 	require.NoError(t, err)
-	return &gateway{Store: object.NewStore(client), cluster: client, t: t, ctx: c.ctx, bucket: t.Name()}, dialer
+	return &gateway{Store: object.NewStore(client, 0), cluster: client, t: t, ctx: c.ctx, bucket: t.Name()}, dialer
 }
 
 func TestReadPath(t *testing.T) {

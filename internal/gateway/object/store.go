@@ -51,13 +51,13 @@ type Store struct {
 	reportedShards sync.Map
 }
 
-// NewStore returns a store on the cluster that client reaches.
-func NewStore(client *cluster.Client) *Store {
+// NewStore returns a store on the cluster that client reaches. readCacheBytes bounds its cache of packed objects.
+func NewStore(client *cluster.Client, readCacheBytes int64) *Store {
 	buckets, _ := lru.New[string, metadata.Bucket](bucketCacheSize)
 	volumes, _ := lru.New[shard.VolumeID, *metadata.VersionedVolume](volumeCacheSize)
 	client.RPC.Health.SetRacks(func(id topology.NodeID) []topology.Peer { return listRackPeers(client.GetMap(), id) })
 	return &Store{
-		cluster: client, storage: storage.NewClient(client.RPC), buckets: buckets, volumes: volumes,
+		cluster: client, storage: storage.NewCachingClient(client.RPC, readCacheBytes), buckets: buckets, volumes: volumes,
 		reservations: newReservationPool(client), writeMemory: newRowBudget(writeMemoryBytes), readMemory: newReadBudget(readMemoryBytes),
 		pins: &pinRegistry{pins: map[metadata.ContentID]*sharedPin{}},
 	}

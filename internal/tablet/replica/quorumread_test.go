@@ -92,7 +92,9 @@ func TestQuorumReadIsHeldBackByAnUnappliedMembershipChange(t *testing.T) {
 	runScenario(t, func(s *simulator) {
 		require.True(t, s.confirmsRead(unwrittenKey, 2, 5, 6, 7))
 		s.isolateGroup(1, 2)
-		s.runOnNode(s.getNode(1), func() { s.getNode(1).replica.ChangeMembers(append(slices.Clone(s.members), s.getNode(8).peer), func() {}) })
+		s.runOnNode(s.getNode(1), func() {
+			s.getNode(1).replica.ChangeMembers(append(slices.Clone(s.members), s.getNode(8).peer), func() {})
+		})
 		s.runFor(2 * TickInterval)
 		require.False(t, s.confirmsRead(unwrittenKey, 2, 5, 6, 7))
 	})
