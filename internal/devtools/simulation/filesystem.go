@@ -140,6 +140,12 @@ func (file timedFile) Sync() error {
 	return file.File.Sync()
 }
 
+func (file timedFile) WriteBack(offset, length int64) {
+	var dirtyExtents []extent
+	file.updateCache(func(cached *cachedFile) { dirtyExtents = cached.takeDirtyExtentsWithin(extent{file.path, offset, length}) })
+	file.fileSystem.transferExtents(true, dirtyExtents...)
+}
+
 func (file timedFile) DropCache(offset, length int64) {
 	file.updateCache(func(cached *cachedFile) {
 		cached.setPages(extent{file.path, offset, length}, pageOnDisk)

@@ -119,3 +119,11 @@ func TestHardDiskSeeksOnlyBetweenRuns(t *testing.T) {
 		require.InDelta(t, 12.3, time.Since(startTime).Seconds(), 0.5)
 	})
 }
+
+func TestWriteBackLeavesTheOtherBytesToTheSync(t *testing.T) {
+	const mebibyte = 1 << 20
+	file := &cachedFile{dirtyExtents: []extent{{"shard", 0, 3 * mebibyte}, {"shard", 5 * mebibyte, mebibyte}}}
+	middle := extent{"shard", mebibyte, mebibyte}
+	require.Equal(t, []extent{middle}, file.takeDirtyExtentsWithin(middle))
+	require.Equal(t, []extent{{"shard", 0, mebibyte}, {"shard", 2 * mebibyte, mebibyte}, {"shard", 5 * mebibyte, mebibyte}}, file.takeDirtyExtents())
+}

@@ -55,3 +55,19 @@ func (file *cachedFile) takeDirtyExtents() (merged []extent) {
 	file.dirtyExtents = nil
 	return merged
 }
+
+// takeDirtyExtentsWithin is takeDirtyExtents for the bytes of covered. The others stay dirty.
+func (file *cachedFile) takeDirtyExtentsWithin(covered extent) (taken []extent) {
+	appendPart := func(extents []extent, start, end int64) []extent {
+		if start < end {
+			return append(extents, extent{covered.path, start, end - start})
+		}
+		return extents
+	}
+	for _, dirty := range file.takeDirtyExtents() {
+		taken = appendPart(taken, max(dirty.offset, covered.offset), min(dirty.getEnd(), covered.getEnd()))
+		file.dirtyExtents = appendPart(file.dirtyExtents, dirty.offset, min(dirty.getEnd(), covered.offset))
+		file.dirtyExtents = appendPart(file.dirtyExtents, max(dirty.offset, covered.getEnd()), dirty.getEnd())
+	}
+	return taken
+}
