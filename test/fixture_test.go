@@ -324,11 +324,23 @@ func testStoredFixture(t *testing.T, stored fixture) {
 	cluster.stopNodes()
 	require.NotContains(t, fmt.Sprint(processes[0].Stderr), "class=repair")
 
+	// The backup precedes the moves, which have deleted the rows that it names.
+	cluster.restoreBackup()
+	cluster.waitForNodes()
+	cluster.verifyVersions(stored)
+	cluster.stopNodes()
+
 	cluster.extractFixture(stored)
+	cluster.restoreBackup()
+	cluster.verifyFixture(stored)
+}
+
+// restoreBackup starts the stopped cluster without its metadata server's directory.
+func (cluster *fixtureCluster) restoreBackup() {
+	t := cluster.t
 	require.NoError(t, os.RemoveAll(cluster.nodes[0].Directory))
 	cluster.startNodes()
 	cluster.requireInitIsRefused()
 	report := decodeJSON[backup.RestoreReport](t, cluster.runAdminCommand("metadata", "restore", filepath.Join(cluster.directory, "backup"), "--json"))
 	require.Zero(t, report.LostRowCount)
-	cluster.verifyFixture(stored)
 }
