@@ -45,6 +45,5 @@ In the same seconds the leaders suspend 200 conversions, ask every node of each 
 | Cause of the misses | Next step |
 |---|---|
 | The p99 without a wave is 29 to 49 ms, because a small read waits for 12 nodes | Store a small object in one or two chunks |
-| The start of a repair, 2 to 3 s | Profile it with `restripe node profile`. The conversion and the repair also share one slow start, so a repair beside a split starts at its full cap |
-| The election after a leader is cut off, 0.5 to 0.9 s for an eighth of the keys | Quorum reads through followers |
-| The first second of a split, up to 180 ms | Not traced |
+| The start of a repair, 2 to 3 s, and the first second of a split, up to 180 ms | [Traced and changed](repair-start.md) in the simulated cluster after these runs |
+| The election after a leader is cut off, 0.5 to 0.9 s for an eighth of the keys | [Quorum reads](quorum-reads.md), built after these runs |

@@ -88,8 +88,8 @@ The reported p99 of 680 ms does not come from decoding. It is the election of a 
 A second guess was split votes after a kill. With 3 voters gone and syncs of 20 ms they occurred in a few seeds of 300. A member now waits for a candidate whose pre-vote it has granted,
 which took the slowest failover from 322 to 165 ms, and left the median at 117.
 
-**A silent leader still misses 50 ms.** No election timeout that survives an overload is that short. Reads would have to be answered by a quorum of followers, each of which compares the keys read
-with its unapplied entries. That interacts with recovery and with changes of members, and was not built.
+**A silent leader still missed 50 ms.** No election timeout that survives an overload is that short. Reads would have to be answered by a quorum of followers, each of which compares the keys read
+with its unapplied entries. That was built later: see [quorum reads](quorum-reads.md).
 
 ## The gateway's queue
 

@@ -71,7 +71,7 @@ What is still missed:
 
 - **Hard disks stay below 50 MB/s.** In the steady part they are 70 to 85% busy, with runs of 4 MiB that clients interrupt. About 20 volumes load 18 disks unevenly, and memory allows no more.
 - **A rack loss can cost more than 1.05.** In `rack-loss` all 31 volumes are being built at the cut, and each lost builder or target costs 1 to 2%. Over 9 runs the network bytes were 1.011 to 1.054,
-  once above the bound, and the reads 1.018 to 1.083. So the test uses 92 volumes, where 11 runs sent 1.010 to 1.038. There the reads are always 1.05 to 1.10, for a cause that was not traced.
+  once above the bound, and the reads 1.018 to 1.083. So the test uses 92 volumes, where 11 runs sent 1.010 to 1.038. There the reads were 1.05 to 1.10, for [a cause that was found later](repair-start.md#bytes-after-a-rack-loss).
 - **A short wave is slower than before,** because of the slow start and the tail.
 - A builder that is cut off never reports its last bytes, so a wave's written bytes can show 0.95 of the minimum. The simulator therefore also counts bytes on the wire.
 

@@ -116,7 +116,7 @@ func TestSplitAndRepairStartWithoutABurst(t *testing.T) {
 	// Storage nodes dial connections of the control class only to probe each other.
 	assert.Less(t, report.Work.Counters.Traffic[qos.ClassControl].ConnectionCount, int64(150))
 	assert.Less(t, report.Peaks.Metadata.HandshakeCount, 150.0)
-	assert.Less(t, report.Peaks.Metadata.PacketCount, 3000.0)
+	assert.Less(t, report.Peaks.Storage.HandshakeCount, 42.0)
 }
 
 func TestCappedSplitSendsFewPackets(t *testing.T) {

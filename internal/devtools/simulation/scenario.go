@@ -97,6 +97,21 @@ func newSmallScenario() Scenario {
 	return scenario
 }
 
+// newSilentLeadersScenario pauses the leaders of 3 tablets during a merge on fast machines.
+func newSilentLeadersScenario() Scenario {
+	scenario := newCohortScenario(18)
+	scenario.NodesPerMachine, scenario.StorageMachine, scenario.ServerMachine = 1, physicalMachine, physicalMachine
+	scenario.MetadataServerCount, scenario.GatewayCount, scenario.TabletCount = 8, 3, 8
+	scenario.NodeLinkBytesPerSecond, scenario.LatencyMicroseconds = 1250e6, 100
+	scenario.InitialProfile, scenario.TargetProfile, scenario.ChunkBytes, scenario.VolumeBytes = narrowProfile, wideProfile, 256<<10, 24<<20
+	scenario.LargeBytes, scenario.SmallCount, scenario.SmallSizes = 200e6, 1000, "4KiB-64KiB:70,64KiB-256KiB:30"
+	scenario.GetsPerSecond, scenario.PutsPerSecond, scenario.BaselineSeconds = 1400, 50, 1
+	for index := range 3 {
+		scenario.Faults = append(scenario.Faults, Fault{Kind: FaultPause, Target: TargetLeader, Index: 1 + index, StartSeconds: 0.3, DurationSeconds: 3})
+	}
+	return scenario
+}
+
 // slowDownMachines divides the speed of the storage machines' processors and the client load by factor. An overload
 // then lasts as long as with factor times the data. Probes and handshakes also cost factor times as much.
 func (scenario *Scenario) slowDownMachines(factor float64) {
@@ -125,6 +140,7 @@ func (scenario *Scenario) addKillsAndPauses(intervalSeconds float64) {
 // ListScenarios returns the predefined scenarios by name.
 func ListScenarios() map[string]Scenario {
 	scenarios := map[string]Scenario{"split": newSmallScenario(), "cohort": newCohortScenario(33), "hard-disk-split": newHardDiskScenario()}
+	scenarios["silent-leaders"] = newSilentLeadersScenario()
 	addVariant := func(name, baseName string, modify func(*Scenario)) {
 		scenario := scenarios[baseName]
 		modify(&scenario)
