@@ -142,7 +142,9 @@ func (file timedFile) Sync() error {
 
 func (file timedFile) WriteBack(offset, length int64) {
 	var dirtyExtents []extent
-	file.updateCache(func(cached *cachedFile) { dirtyExtents = cached.takeDirtyExtentsWithin(extent{file.path, offset, length}) })
+	file.updateCache(func(cached *cachedFile) {
+		dirtyExtents = cached.takeDirtyExtentsWithin(extent{file.path, offset, length})
+	})
 	file.fileSystem.transferExtents(true, dirtyExtents...)
 }
 

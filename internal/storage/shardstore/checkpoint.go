@@ -1,6 +1,7 @@
 package shardstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,6 +18,10 @@ import (
 // checkpointInterval is below the 30 seconds after which Linux writes back all files at once. A checkpoint
 // syncs one file at a time, so that client I/O does not queue behind all of them.
 const checkpointInterval = 20 * time.Second
+
+// checkpointSliceBlocks bounds what a checkpoint gives the disk at once. Staged rows put most of a journal file into one
+// shard, and one sync of that delayed the reads of a hard disk by over 100 ms. See journal/small-objects.md.
+const checkpointSliceBlocks = 256
 
 var allBlocks = shard.NewRanges(0, math.MaxInt64)
 
@@ -140,6 +145,7 @@ func (journal *journal) emptySegment(segment *journalSegment, failures shardErro
 	}
 	stale := map[shard.ID][]journalRecord{}
 	for id, journaled := range segment.shards {
+		journal.store.writeBackInSlices(id, journaled.ranges)
 		if journal.store.syncCachedChanges(id, journaled.cached) != nil {
 			stale[id] = nil
 		}
@@ -197,6 +203,19 @@ func (journal *journal) replayShards(segment *journalSegment, stale map[shard.ID
 		}
 	}
 	return err
+}
+
+// writeBackInSlices leaves about one slice of ranges, which are unordered, to the next sync of the shard.
+func (store *Store) writeBackInSlices(id shard.ID, ranges []shard.Range) {
+	var startOffset, blockCount int64
+	for _, blocks := range slices.SortedFunc(slices.Values(ranges), func(a, b shard.Range) int { return cmp.Compare(a.Start, b.Start) }) {
+		// A length of 0 would write back the whole file.
+		if endOffset := GetBlockOffset(blocks.Start); blockCount >= checkpointSliceBlocks && endOffset > startOffset {
+			store.writeBack(id, startOffset, endOffset)
+			startOffset, blockCount = endOffset, 0
+		}
+		blockCount += blocks.Count
+	}
 }
 
 var errCacheLost = errors.New("the page cache may have lost journaled writes")

@@ -42,18 +42,20 @@ func (write *SlicedWrite) WriteSlice(ctx context.Context, position, blockCount i
 		return write.syncBlocks(ctx)
 	}
 	_, remaining := write.ranges.SplitAt(position + blockCount)
-	write.flushBefore(GetBlockOffset(remaining[0].Start))
+	endOffset := GetBlockOffset(remaining[0].Start)
+	store.writeBack(write.id, write.flushedOffset, endOffset)
+	write.flushedOffset = endOffset
 	return nil
 }
 
-// flushBefore uses a descriptor of its own. The kernel reports a writeback error once per descriptor, so the
+// writeBack sends the cached writes to the file offsets [start, end) of a shard to the disk, and waits for them.
+// It uses a descriptor of its own. The kernel reports a writeback error once per descriptor, so the
 // shard's descriptor still gets it from its next sync. Any failure here thus only leaves more work to that sync.
-func (write *SlicedWrite) flushBefore(offset int64) {
-	if file, err := write.store.directory.OpenFile(GetFileName(write.id), OpenExisting); err == nil {
-		file.WriteBack(write.flushedOffset, offset-write.flushedOffset)
+func (store *Store) writeBack(id shard.ID, start, end int64) {
+	if file, err := store.directory.OpenFile(GetFileName(id), OpenExisting); err == nil {
+		file.WriteBack(start, end-start)
 		_ = file.Close()
 	}
-	write.flushedOffset = offset
 }
 
 func (write *SlicedWrite) syncBlocks(ctx context.Context) error {
