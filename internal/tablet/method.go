@@ -118,13 +118,15 @@ func (host *Host) receiveCall(ctx context.Context, request callRequest) (callRep
 	}
 	var reply callReply
 	leader := d.leader.Load()
-	if err := host.authorizeCall(ctx, request); err != nil {
+	err := host.authorizeCall(ctx, request)
+	switch {
+	case err != nil:
 		reply = callReply{Disposition: dispositionAnswered, Error: errkind.EncodeError(err)}
-	} else if request.RelayTo != 0 {
+	case request.RelayTo != 0:
 		return d.relayCall(ctx, request)
-	} else if request.IsQuorumRead {
+	case request.IsQuorumRead:
 		reply = d.answerQuorumRead(ctx, request)
-	} else if leader != nil && request.Method != "" {
+	case leader != nil && request.Method != "":
 		reply = host.runHandler(ctx, leader, request)
 		if reply.Disposition == dispositionAnswered && host.clock.HasTime() {
 			reply.UnixMicroseconds = host.clock.GetTime().UnixMicro()
