@@ -9,6 +9,8 @@ const (
 	// A wave causes control traffic, so its bursts leave room for that. Clients cause control traffic too, and must not
 	// stop a wave or a repair, so at most 1/maxControlFraction of a window is left.
 	maxControlFraction = 4
+	// Control traffic needs no credit, so the room for it allows for a second with controlGrowthFactor times the last one's.
+	controlGrowthFactor = 2
 	// minSampleInterval bounds the number of samples in a second.
 	minSampleInterval = 20 * time.Millisecond
 )

@@ -78,7 +78,8 @@ func (window *slidingWindow) tryReserveBytes(minBytes, maxBytes int) (*reservati
 	now := time.Now()
 	window.updatePendingLocked(now)
 	window.dropExpiredLocked(now)
-	freeBytes := window.capacity - window.countedBytes - min(window.control.countLastSecond(now), window.capacity/maxControlFraction)
+	controlBytes := min(controlGrowthFactor*window.control.countLastSecond(now), window.capacity/maxControlFraction)
+	freeBytes := window.capacity - window.countedBytes - controlBytes
 	// The test for half of a burst lets a cap below one burst make progress.
 	if window.capacity == 0 || window.capacity < minBytes && window.countedBytes < minBurstBytes/2 {
 		freeBytes = maxBytes
