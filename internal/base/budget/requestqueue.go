@@ -10,12 +10,14 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
 )
 
 const (
 	slotsPerCore = 8
-	// maxSlotDuration keeps long transfers and slow clients from holding the fixed slots.
+	// maxSlotDuration keeps long transfers and slow clients from holding the fixed slots. Starvation extends it, because
+	// every request is slow then.
 	maxSlotDuration = 2 * time.Second
 	// The load of a request appears only after its first calls. So each core adds at most extraSlotsPerSecond.
 	extraSlotsPerSecond = 50
@@ -44,6 +46,9 @@ type RequestQueue struct {
 	freeFixedSlots int
 	// isPolling is true while a timer is set to look for extra slots, which is always so while there are waiters.
 	isPolling bool
+	// starvedUntil follows a late poll. While other processes hold the core, the goroutines of this one are often not
+	// runnable, so their number alone would admit the whole backlog. See journal/crowded-core.md.
+	starvedUntil time.Time
 }
 
 // requestWaiter receives the function that frees its slot. It has room for that one value.
@@ -112,14 +117,14 @@ func (queue *RequestQueue) addWaiter(waiter requestWaiter) (*list.Element, error
 func (queue *RequestQueue) takeSlotLocked() (release func()) {
 	if queue.freeFixedSlots > 0 {
 		queue.freeFixedSlots--
-		expiry := time.AfterFunc(maxSlotDuration, queue.releaseFixedSlot)
+		releaseOnce := sync.OnceFunc(queue.releaseFixedSlot)
+		stopExpiry := clock.AfterRunningFor(maxSlotDuration, releaseOnce)
 		return func() {
-			if expiry.Stop() {
-				queue.releaseFixedSlot()
-			}
+			stopExpiry()
+			releaseOnce()
 		}
 	}
-	if !queue.isSaturated() && queue.newExtraSlots.Allow() {
+	if !queue.isSaturatedLocked() && queue.newExtraSlots.Allow() {
 		return sync.OnceFunc(queue.releaseExtraSlot)
 	}
 	return nil
@@ -135,7 +140,8 @@ func (queue *RequestQueue) admitWaitersLocked() {
 	}
 	if queue.waiters.Len() > 0 && !queue.isPolling {
 		queue.isPolling = true
-		time.AfterFunc(saturationPollInterval, queue.pollExtraSlots)
+		dueAt := time.Now().Add(saturationPollInterval)
+		time.AfterFunc(saturationPollInterval, func() { queue.pollExtraSlots(time.Since(dueAt)) })
 	}
 }
 
@@ -143,9 +149,16 @@ func (queue *RequestQueue) admitOldestLocked(release func()) {
 	queue.waiters.Remove(queue.waiters.Front()).(requestWaiter) <- release
 }
 
-func (queue *RequestQueue) pollExtraSlots() {
+func (queue *RequestQueue) isSaturatedLocked() bool {
+	return time.Now().Before(queue.starvedUntil) || queue.isSaturated()
+}
+
+func (queue *RequestQueue) pollExtraSlots(lateness time.Duration) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
+	if end := time.Now().Add(clock.GetStarvationHold(lateness)); end.After(queue.starvedUntil) {
+		queue.starvedUntil = end
+	}
 	queue.isPolling = false
 	queue.admitWaitersLocked()
 }
@@ -161,7 +174,7 @@ func (queue *RequestQueue) releaseFixedSlot() {
 func (queue *RequestQueue) releaseExtraSlot() {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	if queue.waiters.Len() > 0 && !queue.isSaturated() {
+	if queue.waiters.Len() > 0 && !queue.isSaturatedLocked() {
 		queue.admitOldestLocked(sync.OnceFunc(queue.releaseExtraSlot))
 	}
 }

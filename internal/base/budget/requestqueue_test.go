@@ -69,6 +69,18 @@ func TestExtraSlotsAreReusedUntilSaturation(t *testing.T) {
 	})
 }
 
+func TestLatePollHoldsBackExtraSlotsForALimitedTime(t *testing.T) {
+	for lateness, expectedWait := range map[time.Duration]time.Duration{10 * time.Millisecond: 0, 100 * time.Millisecond: 400 * time.Millisecond, time.Minute: time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			queue := newRequestQueue(1, func() bool { return false })
+			queue.pollExtraSlots(lateness)
+			waits := runRequests(t, queue, slotsPerCore+1, time.Hour)
+			require.Zero(t, waits[slotsPerCore-1])
+			require.InDelta(t, expectedWait, waits[slotsPerCore], float64(saturationPollInterval))
+		})
+	}
+}
+
 func TestCancelledRequestsLeaveTheQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue := newRequestQueue(1, func() bool { return true })

@@ -17,6 +17,14 @@ const (
 	maxTimeoutStretch = 4
 )
 
+// GetStarvationHold returns how long a process counts as starved of CPU after a timer has fired lateness too late.
+func GetStarvationHold(lateness time.Duration) time.Duration {
+	if lateness < minTickLateness {
+		return 0
+	}
+	return min(maxTimeoutStretch*lateness, maxTimeoutHold)
+}
+
 // StarvationMeter stretches timeouts while ticks are late: the silence of a peer is then likely to be
 // a delay in this process, and acting on it would only add load.
 type StarvationMeter struct {
