@@ -1,0 +1,329 @@
+package crash
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/admin"
+	"restripe/internal/admin/backup"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/config"
+	"restripe/internal/control/coordinator"
+	"restripe/internal/devtools/workload"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/server"
+	"restripe/internal/shard"
+	"restripe/internal/storage/shardstore"
+	"restripe/internal/storage/shardstore/memfs"
+)
+
+var (
+	smallSizes = slices.Repeat([]int64{1, 3000, 4097, chunkSize - 1, chunkSize}, 12)
+	largeSizes = []int64{chunkSize + 1, rowSize, rowSize + 1, 2*rowSize + 3*chunkSize}
+)
+
+// largeExtentCount is the number of rows of largeSizes.
+const largeExtentCount = 7
+
+func isPackedFile(path string) bool {
+	return strings.Contains(filepath.Base(path), shard.PackedSuffix+"-")
+}
+
+func (c *testCluster) backUpMetadata() (directory string) {
+	c.t.Helper()
+	directory = filepath.Join(c.t.TempDir(), "backup")
+	_, err := c.admin.BackUpMetadata(c.ctx, directory)
+	require.NoError(c.t, err)
+	return directory
+}
+
+// wipeMetadata stops the metadata servers and removes their replicas.
+func (c *testCluster) wipeMetadata() {
+	c.t.Helper()
+	c.stopNodes(c.metadataNodes...)
+	for _, node := range c.metadataNodes {
+		require.NoError(c.t, node.metadataDisk.RemoveAll(filepath.Join(node.settings.Directory, server.MetadataSubdirectory)))
+	}
+}
+
+// restoreMetadata follows wipeMetadata. It replaces the clients, which have cached the earlier map, and gives the restored
+// cluster a testTimeout of its own.
+func (c *testCluster) restoreMetadata(directory string) *backup.RestoreReport {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
+	c.t.Cleanup(cancel)
+	c.ctx = ctx
+	for _, node := range c.metadataNodes {
+		node.startServer()
+	}
+	settings := c.metadataNodes[0].settings.Admin
+	settings.CredentialsFile = config.GetCredentialsPath(filepath.Dir(settings.CredentialsFile), config.AdminName)
+	c.createClients(settings, c.getTarget())
+	for _, node := range c.metadataNodes {
+		c.waitUntil("node "+node.settings.Name+" answers", func() string {
+			if _, err := coordinator.InspectNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: node.settings.Address}, metadata.Empty{}); err != nil {
+				return err.Error()
+			}
+			return ""
+		})
+	}
+	report, err := c.admin.RestoreMetadata(c.ctx, directory, 3)
+	require.NoError(c.t, err)
+	return report
+}
+
+// listVolumeNames returns the volumes that hold the rows of objects.
+func (c *testCluster) listVolumeNames(objects []workload.Object) map[string]bool {
+	c.t.Helper()
+	names := map[string]bool{}
+	for _, object := range objects {
+		location, err := c.admin.LocateObject(c.ctx, c.getTarget().Bucket, object.Key, "")
+		require.NoError(c.t, err)
+		for _, row := range location.Rows {
+			names[row.Volume] = true
+		}
+	}
+	return names
+}
+
+// moveObjects runs a collection, after which no row of objects may be in its earlier volume.
+func (c *testCluster) moveObjects(objects []workload.Object) {
+	c.t.Helper()
+	earlier := c.listVolumeNames(objects)
+	require.NoError(c.t, c.admin.CollectGarbage(c.ctx, true))
+	for name := range c.listVolumeNames(objects) {
+		require.NotContains(c.t, earlier, name)
+	}
+}
+
+func (c *testCluster) listShardFileStates() map[string]memfs.FileState {
+	states := c.listFileStates()
+	maps.DeleteFunc(states, func(name string, _ memfs.FileState) bool { return strings.HasPrefix(name, "journal-") })
+	return states
+}
+
+func (c *testCluster) requireUnreadable(expected []workload.Object) {
+	c.t.Helper()
+	report, err := c.admin.ListDamagedObjects(c.ctx, admin.DamageRequest{MinCondition: cluster.Degraded, Limit: 1000})
+	require.NoError(c.t, err)
+	var keys, expectedKeys []string
+	for _, object := range report.Objects {
+		keys = append(keys, object.Key)
+	}
+	for _, object := range expected {
+		expectedKeys = append(expectedKeys, object.Key)
+	}
+	require.ElementsMatch(c.t, expectedKeys, keys)
+	for _, object := range expected[:min(1, len(expected))] {
+		err := c.s3.VerifyObjects(c.ctx, []workload.Object{object})
+		require.Error(c.t, err)
+		require.NotErrorIs(c.t, err, workload.WrongAnswer)
+	}
+}
+
+// requireQuarantineHolds runs all background work, which must move no object and free no block of files.
+func (c *testCluster) requireQuarantineHolds(files map[string]memfs.FileState, objects []workload.Object) {
+	c.t.Helper()
+	initial := c.waitUntilHealthy().Packing
+	added := c.putObjects("added/", smallSizes)
+	require.NoError(c.t, c.admin.CollectGarbage(c.ctx, true))
+	require.NoError(c.t, c.admin.Scrub(c.ctx, true))
+	final := c.waitUntilHealthy().Packing
+	require.Equal(c.t, initial.PackedBytes+initial.CompactedBytes, final.PackedBytes+final.CompactedBytes)
+	remaining := c.listShardFileStates()
+	for name, state := range files {
+		require.GreaterOrEqual(c.t, remaining[name].AllocatedBytes, state.AllocatedBytes, "quarantined file %s", name)
+	}
+	require.NoError(c.t, c.s3.VerifyObjects(c.ctx, slices.Concat(objects, added)))
+	require.NoError(c.t, c.s3.DeleteObjects(c.ctx, added))
+}
+
+// releaseQuarantine requires that objects are all that remains, and that their deletion empties the disks.
+func (c *testCluster) releaseQuarantine(objects []workload.Object) {
+	c.t.Helper()
+	require.NoError(c.t, c.admin.ReleaseQuarantine(c.ctx))
+	require.NoError(c.t, c.admin.CollectGarbage(c.ctx, true))
+	require.NoError(c.t, c.admin.Scrub(c.ctx, true))
+	status := c.waitUntilHealthy()
+	var logicalBytes int64
+	for _, object := range objects {
+		logicalBytes += object.Size
+	}
+	require.Equal(c.t, logicalBytes, status.LogicalBytes)
+	require.Zero(c.t, status.Packing.DeadBytes+status.Packing.UnpackedBytes)
+	c.verifyWithLossOfAnyNodes(objects)
+	c.resumeBackgroundWork()
+	require.NoError(c.t, c.s3.DeleteObjects(c.ctx, objects))
+	require.NoError(c.t, c.admin.CollectGarbage(c.ctx, true))
+	for _, node := range c.storageNodes {
+		require.False(c.t, node.hasShardBytes(), "node %s has %v", node.settings.Name, node.shardDisk.ListFileStates())
+	}
+}
+
+// replaceShards has repair rebuild the shards of nodes on others, and starts them again with empty disks.
+func (c *testCluster) replaceShards(nodes ...*testNode) {
+	c.t.Helper()
+	c.stopNodes(nodes...)
+	for _, node := range nodes {
+		c.waitUntilLost(node)
+	}
+	c.waitUntilHealthy()
+	c.startNodes(nodes...)
+}
+
+// The older backup precedes all moves, and the newer one a second packing and compaction. A merge and a repair follow both.
+func TestRestoreFindsMovedObjects(t *testing.T) {
+	options := newRepairOptions(erasure.Nested, narrowProfile)
+	options.settings.TabletCount = 2
+	c := startCluster(t, options)
+	kept, deleted := c.putObjects("kept/", slices.Concat(smallSizes, largeSizes)), c.putObjects("deleted/", slices.Concat(smallSizes, largeSizes))
+	olderBackup := c.backUpMetadata()
+	c.moveObjects(kept)
+	newer := c.putObjects("newer/", smallSizes)
+	newerBackup := c.backUpMetadata()
+	require.NoError(t, c.s3.DeleteObjects(c.ctx, deleted))
+	c.putObjects("newest/", smallSizes)
+	c.moveObjects(slices.Concat(kept, newer))
+	c.finishConversion(c.startConversion(wideProfile), wideProfile)
+	c.replaceShards(c.storageNodes[:3]...)
+
+	c.wipeMetadata()
+	missing := c.storageNodes[3:6]
+	c.stopNodes(missing...)
+	files := c.listShardFileStates()
+	report := c.restoreMetadata(olderBackup)
+	require.Len(t, report.MissingNodes, 3)
+	extentCount := len(smallSizes) + largeExtentCount
+	require.EqualValues(t, extentCount, report.MovedExtentCount)
+	require.EqualValues(t, extentCount, report.LostRowCount)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, kept))
+	c.startNodes(missing...)
+	c.requireQuarantineHolds(files, kept)
+	c.requireUnreadable(deleted)
+
+	c.wipeMetadata()
+	files = c.listShardFileStates()
+	c.restoreMetadata(newerBackup)
+	c.requireQuarantineHolds(files, slices.Concat(kept, newer))
+	c.requireUnreadable(deleted)
+	require.NoError(t, c.s3.DeleteObjects(c.ctx, deleted))
+	c.releaseQuarantine(slices.Concat(kept, newer))
+}
+
+func (c *testCluster) setPackDelay(delay time.Duration) {
+	c.t.Helper()
+	c.settings.PackDelay = delay
+	require.NoError(c.t, c.admin.UpdateSettings(c.ctx, c.settings))
+}
+
+func (c *testCluster) waitUntilPacked(objects []workload.Object) {
+	c.t.Helper()
+	c.waitUntil("all objects are in packed volumes", func() string {
+		for name := range c.listVolumeNames(objects) {
+			if !strings.HasSuffix(name, shard.PackedSuffix) {
+				return "rows in volume " + name
+			}
+		}
+		return ""
+	})
+}
+
+// punchChunk frees one chunk of row on a node that is stopped.
+func (c *testCluster) punchChunk(node *testNode, row admin.RowLocation, chunk admin.ChunkLocation) {
+	c.t.Helper()
+	store, err := shardstore.Open(shardstore.Options{
+		Directory: filepath.Join(node.settings.Directory, config.ShardSubdirectory), JournalDirectory: filepath.Join(node.settings.Directory, "journal"), FileSystem: node.shardDisk,
+	})
+	require.NoError(c.t, err)
+	ids, err := store.ListShards(shardstore.AllTablets)
+	require.NoError(c.t, err)
+	id := ids[slices.IndexFunc(ids, func(id shard.ID) bool { return id.String() == chunk.Shard })]
+	require.NoError(c.t, store.Punch(c.ctx, id, shard.NewRanges(row.Block, row.ChunkBytes/shard.BlockSize)))
+	require.NoError(c.t, store.Close())
+}
+
+// interruptMoves lets the moves of new objects write their chunks on all nodes but 7, which is too few to decode a row
+// or to open another volume. It returns once a row is torn, and keeps its chunks from being removed.
+func (c *testCluster) interruptMoves() {
+	c.t.Helper()
+	var refusedCount atomic.Int64
+	for index, node := range c.storageNodes {
+		node.shardDisk.SetInjector(func(operation memfs.Operation, path string) error {
+			isRefusedWrite := operation == memfs.OperationWrite && index < 7
+			if !isPackedFile(path) || !isRefusedWrite && operation != memfs.OperationPunch && operation != memfs.OperationRemove {
+				return nil
+			}
+			if isRefusedWrite {
+				refusedCount.Add(1)
+			}
+			return syscall.EAGAIN
+		})
+	}
+	c.putObjects("newer/", smallSizes)
+	c.waitUntil("a move has failed", func() string {
+		if failure, err := c.admin.GetPackingFailure(c.ctx); failure == "" || refusedCount.Load() == 0 {
+			return fmt.Sprintf("%d refused writes, error %v", refusedCount.Load(), err)
+		}
+		return ""
+	})
+}
+
+// The backup lists an open packed volume, which then gets more rows and a torn one. The punch of an old row reaches two nodes.
+func TestRestoreAfterInterruptedMoveAndPunch(t *testing.T) {
+	options := newClusterOptions(erasure.Nested, wideProfile)
+	options.settings.GarbageDelay, options.settings.PackDelay, options.settings.StagingChunkSize = time.Hour, 0, shard.BlockSize
+	c := startCluster(t, options)
+	packed := c.putObjects("packed/", smallSizes)
+	c.waitUntilPacked(packed)
+	c.setPackDelay(time.Hour)
+	c.waitUntilHealthy()
+	unpacked := c.putObjects("unpacked/", smallSizes)
+	// A gateway that has avoided a slow node leaves a 6+3 volume, whose shards must not move once the row has been located.
+	c.finishConversion(c.startConversion(wideProfile), wideProfile)
+	directory := c.backUpMetadata()
+	location, err := c.admin.LocateObject(c.ctx, c.getTarget().Bucket, unpacked[len(unpacked)-1].Key, "")
+	require.NoError(t, err)
+	c.setPackDelay(0)
+	c.waitUntilPacked(unpacked)
+	c.interruptMoves()
+	c.wipeMetadata()
+	c.setShardInjector(nil)
+
+	// The row has 4 data chunks and 3 parities. Without two of them it would be decodable, if three more nodes were not missing.
+	oldRow := location.Rows[0]
+	require.Len(t, oldRow.Chunks, 7)
+	var missing []*testNode
+	for index, chunk := range oldRow.Chunks[:5] {
+		node := c.storageNodes[slices.IndexFunc(c.storageNodes, func(node *testNode) bool { return node.settings.Name == chunk.Node })]
+		c.stopNodes(node)
+		if index < 2 {
+			c.punchChunk(node, oldRow, chunk)
+			node.startServer()
+		} else {
+			missing = append(missing, node)
+		}
+	}
+	files, objects := c.listShardFileStates(), slices.Concat(packed, unpacked)
+	report := c.restoreMetadata(directory)
+	require.Len(t, report.MissingNodes, 3)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+	require.Zero(t, report.LostRowCount)
+	require.EqualValues(t, 1, report.MovedExtentCount)
+	c.startNodes(missing...)
+	c.settings.PackDelay = time.Hour
+	c.requireQuarantineHolds(files, objects)
+	c.requireUnreadable(nil)
+	c.releaseQuarantine(objects)
+}
