@@ -422,8 +422,7 @@ func TestScanIndexesExtentsOfFormatOneOnce(t *testing.T) {
 	// A restore starts the scan again, also over the members that exist.
 	for range 2 {
 		f.requireUpdate(func(transaction *tablet.Transaction) error {
-			restoreBatch(transaction, 1, RestoreBatch{})
-			return nil
+			return restoreBatch(transaction, 1, RestoreBatch{})
 		})
 		volumes, err := IndexMembers(t.Context(), f.leader, maxSmallLength)
 		require.NoError(t, err)
