@@ -73,6 +73,7 @@ func (c *simulatedCluster) addMachines(role config.Role, count, nodeCount int, m
 			}
 			if role == config.RoleGateway {
 				settings.Rack, settings.S3Address = "gateways", fmt.Sprintf("%s:%d", added.host, s3Port)
+				settings.ReadCacheSize = new(config.Size(c.scenario.ReadCacheBytes))
 			}
 			random := rand.New(rand.NewPCG(c.scenario.Seed, uint64(len(c.nodes))))
 			c.nodes = append(c.nodes, &node{

@@ -78,6 +78,8 @@ func (c *simulatedCluster) prepareCluster(ctx context.Context, directory string)
 		return nil, nil, err
 	}
 	if scenario.PacksDataSet {
+		// Background work on disks that take no time would open the schedulers' windows to their maximum.
+		c.world.runLocked(func() { c.world.isCharging = true })
 		if err := c.admin.CollectGarbage(ctx, true); err != nil {
 			return nil, nil, err
 		}

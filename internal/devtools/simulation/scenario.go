@@ -24,6 +24,8 @@ type Scenario struct {
 	ChunkBytes, VolumeBytes int64
 	RepairDelaySeconds      float64
 	InitialProfile          erasure.Profile
+	// ReadCacheBytes is the read_cache_size of each gateway. A simulated data set would fit the default, and a real one does not.
+	ReadCacheBytes int64
 	// StagingChunkBytes and PackDelaySeconds keep their defaults if they are 0.
 	StagingChunkBytes int64
 	PackDelaySeconds  float64
