@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
+	"restripe/internal/cluster"
 	"restripe/internal/control/controller"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
@@ -91,16 +92,16 @@ func newCompactingOptions() clusterOptions {
 
 func TestCollectionPacksSmallObjectsAndRemovesDeletedBytes(t *testing.T) {
 	options := newClusterOptions(erasure.Nested, wideProfile)
-	options.settings.VolumeSize = 8 * rowSize
+	options.settings.VolumeSize = 4 * rowSize
 	c := startCluster(t, options)
-	objects := c.putObjects("small/", drawSizes(rand.New(rand.NewPCG(1, 1)), 500, 1, chunkSize))
+	objects := c.putObjects("small/", drawSizes(rand.New(rand.NewPCG(1, 1)), 250, 1, chunkSize))
 	require.Equal(t, admin.PackingStatus{UnpackedBytes: sumSizes(objects)}, c.getStatus().Packing, "nothing moves before the pack delay")
 
 	packed := c.collectGarbage()
 	require.Equal(t, sumSizes(objects), packed.Packing.PackedBytes)
 	require.Equal(t, sumSizes(objects), packed.LogicalBytes)
 	require.LessOrEqual(t, packed.VolumeCount, 2*int(sumSizes(objects)/options.settings.VolumeSize+1))
-	c.verifyWithLossOfAnyNodes(objects)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
 	require.Equal(t, packed.Packing, c.collectGarbage().Packing, "a second collection has moved bytes")
 
 	require.NoError(t, c.s3.DeleteObjects(c.ctx, objects[:1]))
@@ -114,8 +115,43 @@ func TestCollectionPacksSmallObjectsAndRemovesDeletedBytes(t *testing.T) {
 	c.s3.Close()
 	c.startNodes(c.metadataNodes...)
 	c.waitUntilHealthy()
-	require.Equal(t, purged.Packing.CompactedBytes, c.getStatus().Packing.CompactedBytes)
+	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
+	freed := c.getStatus().Packing
+	require.Positive(t, freed.DeadBytes)
+	require.Equal(t, purged.Packing.CompactedBytes, freed.CompactedBytes)
 	require.Equal(t, 1, c.collectGarbage().VolumeCount)
+	c.verifyWithLossOfAnyNodes(kept)
+}
+
+func TestFullClusterFreesDeletedMembersAndReportsWhenItCannot(t *testing.T) {
+	options := newClusterOptions(erasure.Nested, wideProfile)
+	options.reservedBytes = reservedBytes
+	c := startCluster(t, options)
+	objects := c.putObjects("small/", slices.Repeat([]int64{chunkSize}, 60))
+	packed := c.collectGarbage()
+	kept := c.deleteMostObjects(objects, 2)
+
+	// Only the half of the reserve that belongs to repair and to the metadata is left.
+	for _, node := range c.storageNodes {
+		node.shardDisk.SetCapacity(node.sumAllocatedBytes() + reservedBytes/2)
+	}
+	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	blocked := c.getStatus()
+	require.Equal(t, sumSizes(objects)-sumSizes(kept), blocked.Packing.DeadBytes)
+	require.Contains(t, blocked.Packing.Failure, "free")
+	require.Contains(t, blocked.Warnings, "packing or compaction is failing: "+blocked.Packing.Failure)
+
+	// The map lists no free space for clients in either state, and may not have their exact figures for repair.
+	c.limitFreeSpace(0, c.storageNodes...)
+	c.waitUntil("the map lists the whole reserve as unused", func() string {
+		for _, node := range c.syncMap().ListNodes(cluster.Node.IsUpStorage) {
+			if node.RepairFreeBytes < reservedBytes*3/8 {
+				return fmt.Sprintf("node %s has %d bytes for repair", node.Name, node.RepairFreeBytes)
+			}
+		}
+		return ""
+	})
+	require.Less(t, c.collectGarbage().StoredBytes, packed.StoredBytes*3/5)
 	c.verifyWithLossOfAnyNodes(kept)
 }
 

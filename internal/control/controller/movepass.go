@@ -13,6 +13,7 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/control/controller/packing"
@@ -121,7 +122,7 @@ func (pass *movePass) planMoves(ctx context.Context) (plan packing.Plan, queues 
 	}
 	plan, pass.hasSurplus = pass.policy.PlanPass(volumes), len(pass.policy.SelectSurplus(volumes, OpenVolumeTarget)) > 0
 	// Compaction frees no space, so it must leave the clients theirs. In the background it also waits for repair.
-	if len(plan.Sparse) > 0 && (!hasEnoughNodes(pass.cluster.GetMap(), shard.GrowthUse) || !pass.deadline.IsZero() && pass.hasDueRepairs.Load()) {
+	if len(plan.Sparse) > 0 && (!hasEnoughSpace(pass.cluster.GetMap(), shard.GrowthUse) || !pass.deadline.IsZero() && pass.hasDueRepairs.Load()) {
 		plan.Sparse, plan.SparseBytes = nil, 0
 	}
 	pass.remainingBytes = plan.UnpackedBytes + plan.SparseBytes
@@ -173,14 +174,20 @@ func (pass *movePass) checkSkippedVolumes() (err error) {
 	return err
 }
 
-// hasEnoughNodes reports whether a new volume would be as wide as on a cluster without outages and full disks.
-func hasEnoughNodes(clusterMap *cluster.Map, use shard.SpaceUse) bool {
+// hasEnoughSpace reports whether hasEnoughNodes holds for those that accept rows for use, without the avoided ones.
+func hasEnoughSpace(clusterMap *cluster.Map, use shard.SpaceUse, avoided ...topology.NodeID) bool {
+	return hasEnoughNodes(clusterMap, func(node cluster.Node) bool { return acceptsRows(clusterMap, node, use) && !slices.Contains(avoided, node.ID) })
+}
+
+// hasEnoughNodes reports whether a new volume on the writable nodes would be as wide as one on all nodes. Slots that
+// share a node cost space, a repair and a merge, which a move can avoid by waiting.
+func hasEnoughNodes(clusterMap *cluster.Map, isWritable func(cluster.Node) bool) bool {
 	storageCount, writableCount := 0, 0
 	for _, node := range clusterMap.Nodes {
 		if node.HasRole(config.RoleStorage) && !node.State.IsGone() && !node.Intent.IsDraining {
 			storageCount++
 		}
-		if acceptsRows(clusterMap, node, use) {
+		if isWritable(node) {
 			writableCount++
 		}
 	}

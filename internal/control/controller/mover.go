@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -86,7 +87,7 @@ func (m *mover) readSummary(reader tablet.Reader, summary *PackingSummary) error
 		summary.MovingCount += load
 	}
 	if m.lastFailure != nil {
-		summary.Failure = m.lastFailure.Error()
+		summary.Failure = strings.ReplaceAll(m.lastFailure.Error(), "\n", "; ")
 	}
 	return errors.Join(packedErr, compactedErr)
 }
@@ -100,6 +101,10 @@ func (m *mover) runMoves(ctx context.Context) {
 		}
 		settings := m.cluster.GetMap().Settings
 		if time.Since(passEndedAt) < packing.GetPassInterval(settings) {
+			return nil
+		}
+		if !hasEnoughNodes(m.cluster.GetMap(), isServingStorage) {
+			passEndedAt = time.Now()
 			return nil
 		}
 		policy := packing.NewBackgroundPolicy(settings, m.leader.GetClock().GetTime())

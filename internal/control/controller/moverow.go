@@ -69,7 +69,7 @@ func (m *mover) prepareRequest(ctx context.Context, row packing.Row) (request pa
 	if row.FreesSpace() {
 		request.SpaceUse = shard.ClientUse
 		// Otherwise a full cluster could never free the deleted members of packed rows.
-		if !hasEnoughNodes(clusterMap, shard.ClientUse) {
+		if !hasEnoughSpace(clusterMap, shard.ClientUse) {
 			request.SpaceUse = shard.ReplacementUse
 		}
 	}
@@ -109,11 +109,10 @@ func (m *mover) reserveTarget(ctx context.Context, request *pack.Request, openTa
 	allocation := allocationRequest{
 		ReservationRequest{BlockCount: index.Shape.ChunkBlocks, Avoided: m.listFailedNodes(), Kind: metadata.PackedVolume}, openTarget, request.SpaceUse,
 	}
-	reservation, err := m.allocateBlocks(ctx, allocation)
-	if err != nil && len(allocation.Avoided) > 0 {
+	if len(allocation.Avoided) > 0 && !hasEnoughSpace(m.cluster.GetMap(), request.SpaceUse, allocation.Avoided...) {
 		allocation.Avoided = nil
-		reservation, err = m.allocateBlocks(ctx, allocation)
 	}
+	reservation, err := m.allocateBlocks(ctx, allocation)
 	clusterMap := m.cluster.GetMap()
 	request.Blocks = reservation.Blocks
 	for _, entry := range reservation.Volume.Shards {
@@ -152,13 +151,14 @@ func (m *mover) buildRow(ctx context.Context, request pack.Request) (pack.Result
 	return result, fmt.Errorf("builder %s: %w", builder.Name, err)
 }
 
+func isServingStorage(node cluster.Node) bool { return node.IsUpStorage() && node.IsInService() }
+
 // acquireBuilder counts a move on the node that it returns.
 func (m *mover) acquireBuilder() (cluster.Node, error) {
 	clusterMap, failed := m.cluster.GetMap(), m.listFailedNodes()
-	isInService := func(node cluster.Node) bool { return node.IsUpStorage() && node.IsInService() }
-	nodes := clusterMap.ListNodes(func(node cluster.Node) bool { return isInService(node) && !slices.Contains(failed, node.ID) })
+	nodes := clusterMap.ListNodes(func(node cluster.Node) bool { return isServingStorage(node) && !slices.Contains(failed, node.ID) })
 	if len(nodes) == 0 {
-		nodes = clusterMap.ListNodes(isInService)
+		nodes = clusterMap.ListNodes(isServingStorage)
 	}
 	if len(nodes) == 0 {
 		return cluster.Node{}, errkind.Unavailable.Errorf("no storage node is up and in service")
