@@ -64,7 +64,7 @@ Real processes, at 40 requests/s. Cells give the split's MiB/s, the get p50 and 
 **The last row collapses with both.** Its p99 is 54 to 236 ms without a wave. The kernel wakes an idle process promptly even on a saturated core, so the lightly loaded nodes
 saw little lateness and kept most of their share, while the gateways starved. The ratio of waiting to running time in `/proc/self/task/*/schedstat` did see it, and
 held the wave at 1.7 MiB/s. But the core stayed saturated and the gets still took 21 s, so the rate of the wave is not what sustains that collapse. With 10 storage nodes on a core that
-signal halved the wave's speed for a p99 of 29 instead of 34 ms. It was dropped.
+signal halved the wave's speed for a p99 of 29 instead of 34 ms. It was dropped. [The causes of that collapse](crowded-core.md) were found later.
 
 ## The leaders' steps
 
