@@ -265,3 +265,16 @@ Both bases passed on each of `7329d51` (before the new engine), `ede91f3`, `ea64
 Every refusal overlapped an outage of its own gateway. Late in a run a round still takes up to 2 minutes, most of it waiting for a wave.
 
 On `ea64e72` the tablet and volume simulators each pass 10,000 seeds.
+
+## Why late rounds were slow
+
+A wave's builds ended within about 15 seconds, and the rest was its retirements. A metadata server spaces those by up to 300 ms on a busy machine, so a wave's duration followed the number of volumes, whatever their size.
+Each fault and wave seals the open volumes, and one live row keeps a volume. Seed 42 with `separate`, on a saturated machine, with about 300 MiB of objects:
+
+| Compaction | Volumes | Waves |
+|---|---|---|
+| None | 700 after 12 minutes, and growing | 34 to 63 s |
+| After the default `--pack-delay` of 10 minutes | 1,000 to 1,350 from the 12th minute on | Up to 151 s |
+| After 500 ms, as the test now sets it | 105 to 164 in the first 5 minutes, where the previous row had reached 566 | Not measured |
+
+The pacing stays: it protects the reads, and a volume of the default size takes far longer to build. The second run has no verdict on refusals, because other programs filled the machine's disk near its end.
