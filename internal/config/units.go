@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -43,25 +44,30 @@ func (size Size) MarshalText() ([]byte, error) { return []byte(size.String()), n
 // UnmarshalText accepts what ParseSize accepts.
 func (size *Size) UnmarshalText(text []byte) error { return size.Set(string(text)) }
 
-// ParseBandwidth accepts bit rates in powers of 1000 ("10Gbit", "10Gbit/s", "10Gbps") and a size per second
-// ("100MiB/s"), in any letter case. It rejects a value without a unit, which could mean either.
+// The first group of each pattern is the number with its prefix. Letter case matters only where it tells bits from bytes.
+// Neither pattern matches "10G", "10G/s", "10Gib/s" or "100MBps", which people use for both.
+var (
+	bitRatePattern  = regexp.MustCompile(`^([\d.]+ ?(?i:[kmgtp])?)(?:(?i:bits?(?:/s|/sec)?|be)|b(?i:/s|/sec|ps)|BPS)$`)
+	byteRatePattern = regexp.MustCompile(`^([\d.]+ ?(?:(?i:[kmgtp]i?)?B|[kmgtp]ib))(?i:/s|/sec)$`)
+)
+
+// ParseBandwidth accepts bit rates in powers of 1000 ("10Gbit", "10Gb/s", "10Gbps", "10GbE") and a size per second
+// ("100MiB/s", "1GB/s"). It rejects a value whose unit could mean either, because a rate that is 8 times too high voids the caps.
 func ParseBandwidth(text string) (Bandwidth, error) {
-	byteRate, err := parseByteRate(strings.ToLower(strings.TrimSpace(text)))
+	byteRate, err := parseByteRate(strings.TrimSpace(text))
 	if err != nil || byteRate < 1 || byteRate >= maxQuantity/8 {
-		return 0, errkind.Invalid.Errorf("invalid bandwidth %q: expected a positive rate such as 10Gbit or 100MiB/s", text)
+		return 0, errkind.Invalid.Errorf("invalid bandwidth %q: expected a positive rate in bits, such as 10Gbit, or in bytes, such as 100MiB/s", text)
 	}
 	return Bandwidth(byteRate), nil
 }
 
 func parseByteRate(text string) (int64, error) {
-	for _, suffix := range []string{"bit", "bit/s", "bps"} {
-		if quantity, isBitRate := strings.CutSuffix(text, suffix); isBitRate {
-			bitRate, err := units.FromHumanSize(quantity)
-			return bitRate / 8, err
-		}
+	if match := bitRatePattern.FindStringSubmatch(text); match != nil {
+		bitRate, err := units.FromHumanSize(strings.TrimSpace(match[1]))
+		return bitRate / 8, err
 	}
-	if quantity, isByteRate := strings.CutSuffix(text, "/s"); isByteRate {
-		return units.RAMInBytes(quantity)
+	if match := byteRatePattern.FindStringSubmatch(text); match != nil {
+		return units.RAMInBytes(match[1])
 	}
 	return 0, errkind.Invalid
 }

@@ -30,8 +30,12 @@ func TestParseSize(t *testing.T) {
 
 func TestParseBandwidth(t *testing.T) {
 	checkParser(t, ParseBandwidth,
-		map[string]Bandwidth{"10Gbit": 1_250_000_000, "10GBIT/S": 1_250_000_000, "800 mbps": 100_000_000, "100MiB/s": 100 << 20},
-		[]string{"", "10", "10G", "0Gbit", "-1Gbit", "1bit", "1e30bit"})
+		map[string]Bandwidth{
+			"10Gbit": 1_250_000_000, "10GBIT/S": 1_250_000_000, "800 mbps": 100_000_000, "100MiB/s": 100 << 20,
+			"10Gb/s": 1_250_000_000, "10 gb/s": 1_250_000_000, "10GBPS": 1_250_000_000, "2.5GbE": 312_500_000, "9.4 Gbits/sec": 1_175_000_000,
+			"1000Mb/s": 125_000_000, "1GB/s": 1 << 30, "100 MB/sec": 100 << 20, "100mib/s": 100 << 20, "100MIB/S": 100 << 20, "4096B/s": 4096,
+		},
+		[]string{"", "10", "10G", "0Gbit", "-1Gbit", "1bit", "1e30bit", "10G/s", "1000/s", "10Gib/s", "100MBps", "10Gb", "10GB", "2,5Gbit"})
 }
 
 func TestParseFraction(t *testing.T) {
