@@ -29,7 +29,7 @@ type Host struct {
 }
 
 // ParseHosts reads lines of the form "HOST [rack=NAME] [cohort=NAME] [roles=ROLE,...] [disks=DIR,...]".
-// It ignores blank lines and the text after "#".
+// It ignores blank lines and comments.
 func ParseHosts(text string) ([]Host, error) {
 	text, _, err := transform.String(unicode.BOMOverride(transform.Nop), text)
 	if err != nil {
@@ -38,8 +38,7 @@ func ParseHosts(text string) ([]Host, error) {
 	var hosts []Host
 	lineNumbers, racks, cohorts := map[string]int{}, nameSpellings{}, nameSpellings{}
 	for index, line := range lineBreakPattern.Split(text, -1) {
-		line, _, _ = strings.Cut(line, "#")
-		fields := strings.Fields(line)
+		fields := splitFields(line)
 		if len(fields) == 0 {
 			continue
 		}
@@ -56,6 +55,15 @@ func ParseHosts(text string) ([]Host, error) {
 		return nil, errkind.Invalid.Errorf("the list has no hosts")
 	}
 	return hosts, nil
+}
+
+// splitFields omits a comment. As in a shell, that begins with a field that starts with "#", so a directory may contain the character.
+func splitFields(line string) []string {
+	fields := strings.Fields(line)
+	if index := slices.IndexFunc(fields, func(field string) bool { return strings.HasPrefix(field, "#") }); index >= 0 {
+		return fields[:index]
+	}
+	return fields
 }
 
 // nameSpellings maps a name in lower case to its spelling in the list.
