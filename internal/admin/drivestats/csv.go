@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// The header must be among the first maxHeaderLine lines, and end within bufferSize bytes of its start.
+	// The header must be among the first maxHeaderLine lines, and it and each row must end within bufferSize bytes of their start.
 	maxHeaderLine = 20
 	bufferSize    = 256 << 10
 )
@@ -131,18 +131,30 @@ func scanRows(ctx context.Context, input io.Reader, visit func(row) error) error
 	if err != nil {
 		return err
 	}
-	reader := newCSVReader(buffered, layout.delimiter)
+	// encoding/csv buffers a whole row, which after an unclosed quote is the rest of the file.
+	rowInput := &io.LimitedReader{R: buffered}
+	reader := newCSVReader(rowInput, layout.delimiter)
+	lineNumber := 0
 	for ctx.Err() == nil {
+		rowInput.N = bufferSize
 		fields, err := reader.Read()
-		if parseErr, isParseErr := errors.AsType[*csv.ParseError](err); isParseErr {
-			return addLine(layout.line+parseErr.StartLine, parseErr.Err)
-		} else if errors.Is(err, io.EOF) {
+		parseErr, isParseErr := errors.AsType[*csv.ParseError](err)
+		if isParseErr {
+			lineNumber, err = parseErr.StartLine, parseErr.Err
+		} else if err == nil {
+			lineNumber, _ = reader.FieldPos(0)
+		}
+		switch {
+		case rowInput.N == 0:
+			err = fmt.Errorf("the row is longer than %d bytes: check it for an unclosed quote", bufferSize)
+		case errors.Is(err, io.EOF):
 			return nil
-		} else if err != nil {
+		case err == nil:
+			err = layout.visitFields(fields, visit)
+		case !isParseErr:
 			return err
 		}
-		if err := layout.visitFields(fields, visit); err != nil {
-			lineNumber, _ := reader.FieldPos(0)
+		if err != nil {
 			return addLine(layout.line+lineNumber, err)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math/big"
 	"regexp"
 	"slices"
 	"strconv"
@@ -40,7 +39,7 @@ type Collector struct {
 type driveSet struct {
 	indexes map[string]int
 	// presence has a bit set of drive indexes per day.
-	presence    map[durability.Day]*big.Int
+	presence    map[durability.Day][]byte
 	history     durability.History
 	failureDays map[int]durability.Day
 }
@@ -57,7 +56,7 @@ func NewCollector(models []string, order DateOrder, today durability.Day) *Colle
 	}
 	for _, model := range models {
 		collector.models[NormalizeModel(model)] = &driveSet{
-			indexes: map[string]int{}, presence: map[durability.Day]*big.Int{}, history: durability.History{}, failureDays: map[int]durability.Day{},
+			indexes: map[string]int{}, presence: map[durability.Day][]byte{}, history: durability.History{}, failureDays: map[int]durability.Day{},
 		}
 	}
 	return collector
@@ -139,13 +138,14 @@ func (drives *driveSet) addDay(index int, day durability.Day, hasFailed bool) (i
 	if failureDay, exists := drives.failureDays[index]; hasFailed && (!exists || day < failureDay) {
 		drives.failureDays[index] = day
 	}
-	presence := drives.presence[day]
-	if presence == nil {
-		presence = new(big.Int)
+	presence, byteIndex, mask := drives.presence[day], index/8, byte(1)<<(index%8)
+	if byteIndex >= len(presence) {
+		presence = append(presence, make([]byte, byteIndex+1-len(presence))...)
 		drives.presence[day] = presence
 	}
-	if isNew = presence.Bit(index) == 0; isNew {
-		presence.SetBit(presence, index, 1)
+	isNew = presence[byteIndex]&mask == 0
+	if isNew {
+		presence[byteIndex] |= mask
 		drives.history.AddSample(day, durability.Sample{DiskDays: 1})
 	}
 	return isNew

@@ -165,3 +165,29 @@ func BenchmarkReadCSV(b *testing.B) {
 		require.NoError(b, newTestCollector("").ReadCSV(b.Context(), bytes.NewReader(file.Bytes())))
 	}
 }
+
+func TestOversizedRowIsRefusedWithoutReadingOn(t *testing.T) {
+	for name, remainder := range map[string]string{
+		"unclosed quote":    `2024-01-14,"A2` + strings.Repeat("\n2024-01-14,A2,SYN 100,0,0,", 200_000),
+		"no line separator": strings.Repeat("2024-01-14,A2,SYN 100,0,0,", 200_000),
+	} {
+		input := strings.NewReader(syntheticCSV + remainder)
+		require.ErrorContains(t, newTestCollector("").ReadCSV(t.Context(), input), "line 6: the row is longer than", name)
+		require.Less(t, input.Size()-int64(input.Len()), int64(1<<20), name)
+	}
+	// The limit applies to each row, not to the file.
+	require.NoError(t, newTestCollector("").ReadCSV(t.Context(), strings.NewReader(strings.Repeat(syntheticCSV, 5000))))
+}
+
+// A set that grows by a constant amount is copied a linear number of times, which takes quadratic time.
+func TestPresenceSetGrowsGeometrically(t *testing.T) {
+	const driveCount = 500_000
+	allocationCount := testing.AllocsPerRun(1, func() {
+		drives := newTestCollector("").models["SYN 100"]
+		for index := range 2 * driveCount {
+			drives.addDay(index%driveCount, firstDay, false)
+		}
+		require.Equal(t, durability.History{firstDay: {DiskDays: driveCount}}, drives.history)
+	})
+	require.Less(t, allocationCount, 100.0)
+}
