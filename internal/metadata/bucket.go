@@ -88,7 +88,7 @@ func createBucket(transaction *tablet.Transaction, bucket Bucket) (Empty, error)
 	case err == nil && epoch != bucket.CreationEpoch:
 		err = errkind.Conflict.Errorf("garbage collection interrupted the creation of bucket %q", bucket.Name)
 	case err == nil:
-		err = checkBucketLimit(transaction, bucket.Owner)
+		err = incrementBucketCount(transaction, bucket.Owner)
 	}
 	bucket.CreatedAt = transaction.GetTime()
 	bucketTable.Put(transaction, []byte(bucket.Name), bucket)
@@ -132,8 +132,7 @@ func advanceDeletion(transaction *tablet.Transaction, request DeletionRequest) (
 			return bucket, errkind.Conflict.Errorf("a concurrent request cancelled the deletion of bucket %q", bucket.Name)
 		}
 		bucketTable.Delete(transaction, []byte(bucket.Name))
-		ownerTable.Delete(transaction, bucket.getOwnerKey())
-		return bucket, nil
+		return bucket, unindexBucket(transaction, bucket)
 	}
 	bucketTable.Put(transaction, []byte(bucket.Name), bucket)
 	return bucket, nil

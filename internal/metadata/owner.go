@@ -44,10 +44,35 @@ func listBuckets(reader tablet.Reader, owner string) (buckets []Bucket, err erro
 	return buckets, err
 }
 
-func checkBucketLimit(reader tablet.Reader, owner string) error {
+// countBuckets scans the buckets of owner only if it has no stored count.
+func countBuckets(reader tablet.Reader, owner string) (int, error) {
+	bucketCount, exists, err := bucketCountTable.Get(reader, []byte(owner))
+	if exists || err != nil {
+		return bucketCount, err
+	}
 	buckets, err := listBuckets(reader, owner)
-	if err == nil && len(buckets) >= maxBucketCount {
-		err = ErrTooManyBuckets.Errorf("customer %q has %d buckets, and the maximum is %d", owner, len(buckets), maxBucketCount)
+	return len(buckets), err
+}
+
+// incrementBucketCount must precede indexBucket for the new bucket.
+func incrementBucketCount(transaction *tablet.Transaction, owner string) error {
+	bucketCount, err := countBuckets(transaction, owner)
+	if err != nil {
+		return err
+	}
+	if bucketCount >= maxBucketCount {
+		return ErrTooManyBuckets.Errorf("customer %q has %d buckets, and the maximum is %d", owner, bucketCount, maxBucketCount)
+	}
+	bucketCountTable.Put(transaction, []byte(owner), bucketCount+1)
+	return nil
+}
+
+// unindexBucket leaves an absent count absent, because the index may be incomplete.
+func unindexBucket(transaction *tablet.Transaction, bucket Bucket) error {
+	ownerTable.Delete(transaction, bucket.getOwnerKey())
+	bucketCount, exists, err := bucketCountTable.Get(transaction, []byte(bucket.Owner))
+	if exists {
+		bucketCountTable.Put(transaction, []byte(bucket.Owner), bucketCount-1)
 	}
 	return err
 }
@@ -95,7 +120,7 @@ func serveListBuckets(ctx context.Context, leader *tablet.Leader, _ tablet.Reque
 	})
 }
 
-// serveCreateBucket serializes the creations of one owner, which conflict on that owner's range of the index.
+// serveCreateBucket serializes the creations of one owner, which conflict on that owner's bucket count.
 func serveCreateBucket(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, bucket Bucket) (Empty, error) {
 	return runWithOwnerIndex(ctx, leader, func() (Empty, error) {
 		return tablet.Update(ctx, leader, id, "owner "+bucket.Owner, func(transaction *tablet.Transaction) (Empty, error) {

@@ -55,3 +55,25 @@ func TestBucketCountIsLimitedPerOwner(t *testing.T) {
 	require.NoError(t, applyUpdate(f, advanceDeletion, DeletionRequest{last, FinishDeletion}))
 	require.NoError(t, f.createBucket(excess))
 }
+
+func TestBucketCreationReadsNoOtherBuckets(t *testing.T) {
+	f := newFixture(t)
+	f.storeUnindexedBuckets("owner", 50)
+	require.NoError(t, f.createBucket(Bucket{Name: "first", Owner: "owner"}))
+	bucketCount, readCounts := countReads(f, countBuckets, "owner")
+	require.Equal(t, 51, bucketCount)
+	require.Equal(t, map[byte]int{byte(bucketCountTable): 1}, readCounts)
+}
+
+func TestDeletionBeforeFirstCountKeepsCountExact(t *testing.T) {
+	f := newFixture(t)
+	buckets := f.storeUnindexedBuckets("owner", 3)
+	deleted, err := runUpdate(f, advanceDeletion, DeletionRequest{Bucket{Name: buckets[0].Name}, BeginDeletion})
+	require.NoError(t, err)
+	require.NoError(t, applyUpdate(f, advanceDeletion, DeletionRequest{deleted, FinishDeletion}))
+	created := Bucket{Name: "created", Owner: "owner"}
+	require.NoError(t, f.createBucket(created))
+	require.ErrorIs(t, f.createBucket(created), ErrBucketExists)
+	bucketCount, _ := countReads(f, countBuckets, "owner")
+	require.Equal(t, 3, bucketCount)
+}

@@ -24,6 +24,8 @@ const (
 	creationEpochTable table.Table[uint64] = 'E' // single record
 	// ownerTable has the creation time of each bucket. The record with the empty key means that it covers all of them.
 	ownerTable table.Table[time.Time] = 'O' // length of the owner, owner, name
+	// bucketCountTable has the number of an owner's records in ownerTable. An owner has none until its next creation of a bucket.
+	bucketCountTable table.Table[int] = 'G' // owner
 )
 
 // Tables of an object tablet, with their keys. objectTable holds only what an ordinary listing shows.
