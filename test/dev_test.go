@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,6 +25,7 @@ func TestDevUpResumesAfterDevDown(t *testing.T) {
 
 	requireSuccess(t, cluster.newDevCommand("up", "--detach"))
 	require.Equal(t, original, cluster.readManifest(), "dev up restarts no running node")
+	cluster.runAdminCommand("settings", "--scrub-interval", "100h", "--repair-cap", "50%")
 
 	require.NoError(t, cluster.openProcessControl().PauseNodes("n05"))
 	requireSuccess(t, cluster.newDevCommand("down"))
@@ -36,7 +38,7 @@ func TestDevUpResumesAfterDevDown(t *testing.T) {
 	requireSuccess(t, cluster.newDevCommand("start-node", "n07"))
 	require.Equal(t, 1, cluster.countRunningNodes(), "start-node needs no quorum")
 
-	requireSuccess(t, cluster.newDevCommand("up", "--detach", "--conversion-cap", "100%", "--link-bandwidth", "1Gbit"))
+	requireSuccess(t, cluster.newDevCommand("up", "--detach", "--conversion-cap", "100%", "--repair-cap", "30%", "--link-bandwidth", "1Gb/s"))
 	require.Equal(t, 16, cluster.countRunningNodes())
 	cluster.verifyObjects(append(objects, cluster.putObjects("after/", mixedSizes)...))
 	require.Equal(t, 2*sumSizes(objects), cluster.getStatus().LogicalBytesByProfile["12+3"])
@@ -46,7 +48,8 @@ func TestDevUpResumesAfterDevDown(t *testing.T) {
 	defer client.Close()
 	settings, err := client.GetSettings(t.Context())
 	require.NoError(t, err)
-	original.Options.Settings.ConversionCap = 1
+	// A setting without a flag keeps the cluster's value. A flag applies even if it equals the value in cluster.json, as --repair-cap does.
+	original.Options.Settings.ConversionCap, original.Options.Settings.ScrubInterval = 1, 100*time.Hour
 	require.Equal(t, original.Options.Settings, settings)
 	server, err := config.LoadServer(original.Nodes[0].ConfigFile)
 	require.NoError(t, err)

@@ -58,13 +58,15 @@ func BenchmarkOperations(b *testing.B) {
 }
 
 func startBenchmarkCluster(b *testing.B) *minio.Core {
-	options := devcluster.NewDefaultOptions()
-	options.NodeCount, options.RackCount, options.GatewayCount, options.Settings.GarbageDelay = 15, 5, 1, 0
-	ports, err := devcluster.ReservePorts(options.GetPortCount())
+	ports, err := devcluster.ReservePorts(devcluster.NewDefaultOptions().GetPortCount())
 	require.NoError(b, err)
 	b.Cleanup(ports.Close)
-	options.BasePort = ports.BasePort
-	cluster, err := devcluster.StartCluster(b.Context(), b.TempDir(), options, devcluster.Launcher{Executable: executable})
+	change := func(options *devcluster.Options) error {
+		options.NodeCount, options.RackCount, options.GatewayCount, options.Settings.GarbageDelay = 15, 5, 1, 0
+		options.BasePort = ports.BasePort
+		return nil
+	}
+	cluster, err := devcluster.StartCluster(b.Context(), b.TempDir(), change, devcluster.Launcher{Executable: executable})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, cluster.StopCluster(context.Background())) })
 	manifest, err := cluster.ReadManifest()

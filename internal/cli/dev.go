@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"restripe/internal/base/errkind"
 	"restripe/internal/devtools/demo"
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/erasure"
@@ -66,21 +65,15 @@ func newClusterFlags(options *devcluster.Options) *pflag.FlagSet {
 	return flags
 }
 
-// resolveOptions returns the options stored in directory, or else the defaults, overridden by the flags that were passed.
-func resolveOptions(directory string, passedFlags *pflag.FlagSet) (devcluster.Options, error) {
-	options := devcluster.NewDefaultOptions()
-	if manifest, err := devcluster.ReadManifest(directory); err == nil {
-		options = manifest.Options
-	} else if !errors.Is(err, errkind.NotFound) {
-		return options, err
-	}
+// applyPassedOptions overrides options with the changed ones of passedFlags.
+func applyPassedOptions(options *devcluster.Options, passedFlags *pflag.FlagSet) error {
 	var failures []error
-	newClusterFlags(&options).VisitAll(func(flag *pflag.Flag) {
+	newClusterFlags(options).VisitAll(func(flag *pflag.Flag) {
 		if passed := passedFlags.Lookup(flag.Name); passed.Changed {
 			failures = append(failures, flag.Value.Set(passed.Value.String()))
 		}
 	})
-	return options, errors.Join(failures...)
+	return errors.Join(failures...)
 }
 
 func newDevUpCommand() *cobra.Command {
@@ -90,17 +83,14 @@ func newDevUpCommand() *cobra.Command {
 	timeout := command.Flags().Duration("timeout", startTimeout, "time limit of the start; 0 is none")
 	command.Flags().AddFlagSet(newClusterFlags(new(devcluster.NewDefaultOptions())))
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		options, err := resolveOptions(*directory, command.Flags())
-		if err != nil {
-			return err
-		}
+		change := func(options *devcluster.Options) error { return applyPassedOptions(options, command.Flags()) }
 		launcher, err := newLauncher(*isDetached)
 		if err != nil {
 			return err
 		}
 		var cluster *devcluster.Cluster
 		err = runWithTimeout(command.Context(), *timeout, func(ctx context.Context) (err error) {
-			cluster, err = devcluster.StartCluster(ctx, *directory, options, launcher)
+			cluster, err = devcluster.StartCluster(ctx, *directory, change, launcher)
 			return err
 		})
 		if err != nil {

@@ -70,9 +70,12 @@ func (run *demoRun) runOnNewCluster(ctx context.Context, directory string) (err 
 		return err
 	}
 	defer ports.Close()
-	options.BasePort, options.Settings.Code.Basis = ports.BasePort, run.Basis
+	change := func(options *devcluster.Options) error {
+		options.BasePort, options.Settings.Code.Basis = ports.BasePort, run.Basis
+		return nil
+	}
 	run.printStep("Starting %d node processes in %d racks, with the %s parity basis, in %s", options.NodeCount, options.RackCount, run.Basis, directory)
-	if run.cluster, err = devcluster.StartCluster(ctx, directory, options, devcluster.Launcher{Executable: run.Executable}); err != nil {
+	if run.cluster, err = devcluster.StartCluster(ctx, directory, change, devcluster.Launcher{Executable: run.Executable}); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, run.cluster.StopCluster(context.WithoutCancel(ctx))) }()
