@@ -16,7 +16,9 @@ type completeRequest struct {
 	Parts   []struct {
 		PartNumber int
 		ETag       string
-		Checksums  []namedElement `xml:",any"`
+		// Some clients repeat the Size and LastModified of ListParts. The ETag identifies the part without them.
+		Size, LastModified string
+		Checksums          []namedElement `xml:",any"`
 	} `xml:"Part"`
 }
 

@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"encoding/xml"
+	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
@@ -94,20 +95,31 @@ func (call *call) deleteObject() (err error) {
 	return call.writeNoContent(results[0].Err)
 }
 
+type deleteEntry struct {
+	Key       string
+	VersionID string `xml:"VersionId"`
+	deleteCondition
+	Unknown []namedElement `xml:",any"`
+}
+
+func (entry deleteEntry) parseTarget() (target metadata.DeleteTarget, err error) {
+	target.Key = entry.Key
+	target.Condition, err = entry.parseCondition()
+	if err == nil && entry.VersionID != "" {
+		target.VersionID, err = parseVersionID(entry.VersionID)
+	}
+	return target, cmp.Or(validateKey(entry.Key), rejectUnknownElements(entry.Unknown), err)
+}
+
 type deleteRequest struct {
 	XMLName xml.Name `xml:"Delete"`
 	Quiet   bool
-	Objects []struct {
-		Key       string
-		VersionID string `xml:"VersionId"`
-		deleteCondition
-		Unknown []namedElement `xml:",any"`
-	} `xml:"Object"`
+	Entries []deleteEntry `xml:"Object"`
 }
 
 type deleteOutcome struct {
 	Key          keyText
-	VersionID    metadata.VersionID `xml:"VersionId,omitempty"`
+	VersionID    string             `xml:"VersionId,omitempty"`
 	DeleteMarker bool               `xml:",omitempty"`
 	MarkerID     metadata.VersionID `xml:"DeleteMarkerVersionId,omitempty"`
 	Code         string             `xml:",omitempty"`
@@ -119,26 +131,21 @@ type deleteResult struct {
 	Errors  []deleteOutcome `xml:"Error"`
 }
 
-// parseDeleteRequest rejects the whole request if any entry is invalid or not implemented.
-func parseDeleteRequest(document []byte) (targets []metadata.DeleteTarget, isQuiet bool, err error) {
-	var request deleteRequest
+// addError shortens the message, because one that quotes an invalid value can be larger than the memory that the request is charged for.
+func (result *deleteResult) addError(outcome deleteOutcome, apiError *apierror.Error) {
+	outcome.Code, outcome.Message = apiError.Code.Name, fmt.Sprintf("%.512s", apiError.Message)
+	result.Errors = append(result.Errors, outcome)
+}
+
+// parseDeleteRequest does not validate the entries, each of which fails alone.
+func parseDeleteRequest(document []byte) (request deleteRequest, err error) {
 	if err := decodeDocument(document, &request); err != nil {
-		return nil, false, err
+		return request, err
 	}
-	if len(request.Objects) == 0 || len(request.Objects) > maxDeleteKeyCount {
-		return nil, false, apierror.MalformedXML.Errorf("the request has %d objects, outside the range 1 to %d", len(request.Objects), maxDeleteKeyCount)
+	if len(request.Entries) == 0 || len(request.Entries) > maxDeleteKeyCount {
+		return request, apierror.MalformedXML.Errorf("the request has %d objects, outside the range 1 to %d", len(request.Entries), maxDeleteKeyCount)
 	}
-	for _, entry := range request.Objects {
-		target := metadata.DeleteTarget{Key: entry.Key}
-		if target.Condition, err = entry.parseCondition(); err == nil && entry.VersionID != "" {
-			target.VersionID, err = parseVersionID(entry.VersionID)
-		}
-		if err := cmp.Or(validateKey(entry.Key), rejectUnknownElements(entry.Unknown), err); err != nil {
-			return nil, false, err
-		}
-		targets = append(targets, target)
-	}
-	return targets, request.Quiet, nil
+	return request, nil
 }
 
 func (call *call) deleteObjects() error {
@@ -146,25 +153,31 @@ func (call *call) deleteObjects() error {
 	if err != nil {
 		return err
 	}
-	targets, isQuiet, err := parseDeleteRequest(document)
+	request, err := parseDeleteRequest(document)
 	if err != nil {
 		return err
 	}
-	for index := range targets {
-		targets[index].BypassesGovernance = call.isBypassRequested()
+	var response deleteResult
+	var targets []metadata.DeleteTarget
+	for _, entry := range request.Entries {
+		target, err := entry.parseTarget()
+		if err != nil {
+			response.addError(deleteOutcome{Key: keyText(entry.Key), VersionID: entry.VersionID}, call.convertError(err))
+			continue
+		}
+		target.BypassesGovernance = call.isBypassRequested()
+		targets = append(targets, target)
 	}
 	results, err := call.deleteTargets(targets...)
 	if err != nil {
 		return err
 	}
-	var response deleteResult
 	for index, result := range results {
-		outcome := deleteOutcome{Key: keyText(targets[index].Key), VersionID: targets[index].VersionID, DeleteMarker: result.Marker != "", MarkerID: result.Marker}
+		target := targets[index]
+		outcome := deleteOutcome{Key: keyText(target.Key), VersionID: string(target.VersionID), DeleteMarker: result.Marker != "", MarkerID: result.Marker}
 		if result.Err != nil {
-			apiError := call.convertError(result.Err)
-			outcome.Code, outcome.Message = apiError.Code.Name, apiError.Message
-			response.Errors = append(response.Errors, outcome)
-		} else if !isQuiet {
+			response.addError(outcome, call.convertError(result.Err))
+		} else if !request.Quiet {
 			response.Deleted = append(response.Deleted, outcome)
 		}
 	}

@@ -27,8 +27,9 @@ var (
 		"x-amz-date", "x-amz-content-sha256", "x-amz-user-agent", "x-amz-api-version", "x-amz-te", "x-amz-request-payer", expectedOwnerHeader,
 	}
 
+	checksumRules     = newChecksumRules()
 	checksumTypeRules = headerRules{checksumAlgorithmHeader: checksum.Algorithms, checksumTypeHeader: {"COMPOSITE", "FULL_OBJECT"}}
-	payloadRules      = mergeRules(newChecksumRules(), checksumTypeRules, headerRules{
+	payloadRules      = mergeRules(checksumRules, checksumTypeRules, headerRules{
 		"x-amz-decoded-content-length": nil, "x-amz-trailer": nil, "x-amz-sdk-checksum-algorithm": checksum.Algorithms,
 	})
 	aclRules       = headerRules{aclHeader: {"private", "bucket-owner-full-control", "bucket-owner-read"}}
@@ -56,17 +57,24 @@ func isRestrictedHeader(name string) bool {
 		strings.HasPrefix(name, "if-") || name == "content-range"
 }
 
-func (rules headerRules) checkHeader(name, value string) error {
-	ruleName := name
-	if strings.HasPrefix(name, userMetadataPrefix) {
-		ruleName = userMetadataPrefix
+func getRuleName(headerName string) string {
+	if strings.HasPrefix(headerName, userMetadataPrefix) {
+		return userMetadataPrefix
 	}
-	allowedValues, isImplemented := rules[ruleName]
-	if !isImplemented {
+	return headerName
+}
+
+func (rules headerRules) allowsHeader(name, value string) bool {
+	allowedValues, exists := rules[getRuleName(name)]
+	return exists && (allowedValues == nil || slices.ContainsFunc(allowedValues, func(allowed string) bool { return strings.EqualFold(allowed, value) }))
+}
+
+func (rules headerRules) checkHeader(name, value string) error {
+	if _, exists := rules[getRuleName(name)]; !exists {
 		return apierror.NotImplemented.Errorf("header %s is not implemented for this operation", name)
 	}
-	if allowedValues != nil && !slices.ContainsFunc(allowedValues, func(allowed string) bool { return strings.EqualFold(allowed, value) }) {
-		return apierror.NotImplemented.Errorf("value %q of header %s is not implemented; the implemented values are %q", value, name, allowedValues)
+	if !rules.allowsHeader(name, value) {
+		return apierror.NotImplemented.Errorf("value %q of header %s is not implemented; the implemented values are %q", value, name, rules[name])
 	}
 	return nil
 }

@@ -21,7 +21,7 @@ const (
 )
 
 // route declares one operation and everything that it implements. A request with any other query parameter
-// or restricted header gets NotImplemented, so it can never run as a different operation.
+// or restricted header that cannot be ignored gets NotImplemented, so it can never run as a different operation.
 type route struct {
 	method string
 	scope  scope
@@ -98,9 +98,6 @@ var routes = append(listAbsentConfigurationRoutes(), []route{
 	{http.MethodGet, objectScope, "uploadId", []string{"max-parts", "part-number-marker"}, nil, (*call).listParts, access.Write},
 }...)
 
-// operationNameParameter is added by some SDKs, and has no effect.
-const operationNameParameter = "x-id"
-
 func findRoute(method string, scope scope, query url.Values, header http.Header) (*route, error) {
 	for index := range routes {
 		if route := &routes[index]; route.method == method && route.scope == scope && route.matchQuery(query) && route.matchCopySource(header) {
@@ -110,10 +107,13 @@ func findRoute(method string, scope scope, query url.Values, header http.Header)
 	return nil, apierror.NotImplemented.Errorf("%s on %s with query parameters %q is not implemented", method, scope, slices.Sorted(maps.Keys(query)))
 }
 
+func (route *route) hasParameter(name string) bool {
+	return name == route.subresource && name != "" || slices.Contains(route.parameters, name)
+}
+
 func (route *route) matchQuery(query url.Values) bool {
 	for name := range query {
-		isSubresource := name == route.subresource && name != ""
-		if !isSubresource && name != operationNameParameter && !slices.Contains(route.parameters, name) {
+		if !route.hasParameter(name) && !route.canIgnoreParameter(name, query.Get(name)) {
 			return false
 		}
 	}

@@ -135,7 +135,8 @@ func (call *call) dispatchRequest(domain string) (err error) {
 	return route.handle(call)
 }
 
-// admitRoute checks the rights of the caller, and that the route implements every restricted header.
+// admitRoute checks the rights of the caller, and that the route implements every restricted header that it cannot ignore.
 func (call *call) admitRoute(route *route) error {
+	call.removeIgnoredInput(route)
 	return cmp.Or(call.authorizeRoute(route), call.checkExpectedOwner(expectedOwnerHeader), call.rejectExposedEncryptionKey(), route.checkHeaders(call.header))
 }

@@ -16,12 +16,16 @@ func FuzzRequestDocuments(f *testing.F) {
 	f.Add([]byte("<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>a</ETag><ChecksumSHA1>b</ChecksumSHA1></Part>" +
 		"<Part><PartNumber>2</PartNumber></Part></CompleteMultipartUpload>"))
 	f.Fuzz(func(t *testing.T, document []byte) {
-		if targets, _, err := parseDeleteRequest(document); err != nil {
+		if request, err := parseDeleteRequest(document); err != nil {
 			require.ErrorAs(t, err, new(*apierror.Error))
 		} else {
-			require.NotEmpty(t, targets)
-			for _, entry := range targets {
-				require.True(t, entry.Key != "" && len(entry.Key) <= 1024 && utf8.ValidString(entry.Key), "key %q", entry.Key)
+			require.NotEmpty(t, request.Entries)
+			for _, entry := range request.Entries {
+				if target, err := entry.parseTarget(); err != nil {
+					require.ErrorAs(t, err, new(*apierror.Error))
+				} else {
+					require.True(t, target.Key != "" && len(target.Key) <= 1024 && utf8.ValidString(target.Key), "key %q", target.Key)
+				}
 			}
 		}
 		references, err := parsePartReferences(document)

@@ -42,7 +42,7 @@ func repeatNumbered(format string, count int) string {
 
 func TestRefusedDocumentsAllocateLittle(t *testing.T) {
 	parseDeletion := func(document []byte) error {
-		_, _, err := parseDeleteRequest(document)
+		_, err := parseDeleteRequest(document)
 		return err
 	}
 	parseRules := func(document []byte) error {
@@ -74,9 +74,9 @@ func newLargeDeletion() string {
 }
 
 func TestLargestValidDocumentsAreAccepted(t *testing.T) {
-	targets, _, err := parseDeleteRequest([]byte(strings.ReplaceAll(newLargeDeletion(), "0", "&quot;")))
+	request, err := parseDeleteRequest([]byte(strings.ReplaceAll(newLargeDeletion(), "0", "&quot;")))
 	require.NoError(t, err)
-	require.Len(t, targets, maxDeleteKeyCount)
+	require.Len(t, request.Entries, maxDeleteKeyCount)
 	parts := repeatNumbered("\n  <Part"+namespaceAttribute+">\n    <PartNumber>%d</PartNumber>\n    <ETag>a</ETag>\n  </Part>", maxPartNumber+1)
 	references, err := parsePartReferences([]byte("<CompleteMultipartUpload>" + strings.SplitN(parts, "</Part>", 2)[1] + "</CompleteMultipartUpload>"))
 	require.NoError(t, err)

@@ -30,6 +30,30 @@ func (source *documentSource) ReadByte() (byte, error) {
 	return source.Reader.ReadByte()
 }
 
+// rootNamesByAlias maps the type names of the AWS SDKs, which some clients send as the root element, to the documented names.
+var rootNamesByAlias = map[string]string{
+	"CompletedMultipartUpload":     "CompleteMultipartUpload",
+	"BucketLifecycleConfiguration": "LifecycleConfiguration",
+	"ObjectLockRetention":          "Retention",
+	"ObjectLockLegalHold":          "LegalHold",
+}
+
+func replaceAlias(token xml.Token) xml.Token {
+	switch element := token.(type) {
+	case xml.StartElement:
+		if name, isAlias := rootNamesByAlias[element.Name.Local]; isAlias {
+			element.Name.Local = name
+			return element
+		}
+	case xml.EndElement:
+		if name, isAlias := rootNamesByAlias[element.Name.Local]; isAlias {
+			element.Name.Local = name
+			return element
+		}
+	}
+	return token
+}
+
 type openElement struct{ childCount, textSize int }
 
 // boundedTokenReader yields the tokens of a document, and fails at the first that exceeds a limit.
@@ -57,6 +81,7 @@ func (reader *boundedTokenReader) Token() (xml.Token, error) {
 	if err != nil {
 		return nil, err
 	}
+	token = replaceAlias(token)
 	if err := reader.countToken(token); err != nil {
 		return nil, err
 	}

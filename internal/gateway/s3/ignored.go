@@ -1,0 +1,100 @@
+package s3
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+)
+
+// Clients send headers and query parameters for which an operation has no use. This file decides which of those cannot
+// change the stored data, its protection or the meaning of the response. They are removed before the operation runs.
+
+// customParameterPrefix starts the query parameters that S3 ignores in every operation, such as the x-id of some SDKs.
+const customParameterPrefix = "x-"
+
+var (
+	// selectorParameters select an operation or its target, even with an empty value.
+	selectorParameters = append(listSubresources(), "versionId", "partNumber",
+		"accelerate", "analytics", "events", "intelligent-tiering", "inventory", "logging", "metrics", "notification",
+		"requestPayment", "restore", "select", "session", "torrent")
+	// cursorParameters continue a listing. A client whose cursor is ignored would receive the first page forever.
+	cursorParameters = []string{
+		"marker", "continuation-token", "start-after", "key-marker", "version-id-marker", "upload-id-marker", "part-number-marker",
+	}
+
+	// inertRules has the headers that only other operations read, and the values that request what is always the case.
+	inertRules = mergeRules(aclRules, headerRules{
+		storageClassHeader: {storageClass}, metadataDirectiveHeader: nil, taggingDirectiveHeader: nil, bypassHeader: nil,
+		"x-amz-checksum-mode": nil, "x-amz-sdk-checksum-algorithm": nil, "x-amz-bucket-object-lock-token": nil,
+		"x-amz-server-side-encryption-bucket-key-enabled": {"false"}, "x-amz-cf-id": nil, "x-amz-request-id": nil,
+	})
+	// descriptionRules has the headers that some clients repeat in each request for an object. They apply only when it or its upload is created.
+	descriptionRules = headerRules{userMetadataPrefix: nil, taggingHeader: nil}
+)
+
+func listSubresources() (names []string) {
+	for _, route := range routes {
+		names = append(names, route.subresource)
+	}
+	return names
+}
+
+func (route *route) isRead() bool {
+	return route.method == http.MethodGet || route.method == http.MethodHead
+}
+
+// canIgnoreParameter applies to a parameter that route does not implement.
+func (route *route) canIgnoreParameter(name, value string) bool {
+	switch {
+	case strings.HasPrefix(name, customParameterPrefix):
+		return true
+	case !route.isRead() || slices.ContainsFunc(selectorParameters, func(selector string) bool { return strings.EqualFold(selector, name) }):
+		return false
+	case slices.Contains(cursorParameters, name):
+		return value == ""
+	}
+	// An unknown name without a value may be the subresource of an operation that is not implemented.
+	return value != "" || route.subresource != "" || slices.Contains(listParameters, name)
+}
+
+// isConditionHeader takes a name in lower case.
+func isConditionHeader(name string) bool {
+	return strings.HasPrefix(name, "if-") || strings.HasPrefix(name, amzPrefix+"if-")
+}
+
+// isEmptyValueSignificant reports whether an empty header differs from an absent one. Without an empty condition, copy source or
+// checksum, a write would succeed that the client meant to restrict.
+func isEmptyValueSignificant(name string) bool {
+	_, isChecksum := checksumRules[name]
+	return isChecksum || isConditionHeader(name) || strings.HasPrefix(name, copySourceHeader) || strings.HasPrefix(name, userMetadataPrefix)
+}
+
+// canIgnoreHeader applies to a restricted header, whose name is in lower case.
+func (route *route) canIgnoreHeader(name, value string) bool {
+	switch {
+	case route.headers.allowsHeader(name, value):
+		return false
+	case value == "" && !isEmptyValueSignificant(name):
+		return true
+	case inertRules.allowsHeader(name, value):
+		return true
+	case route.isRead() && isConditionHeader(name):
+		// The full response is always a valid answer to a cache's revalidation.
+		return name == "if-none-match" || name == "if-modified-since" || name == "if-range"
+	case route.isRead():
+		return !strings.HasPrefix(name, amzPrefix+"server-side-encryption") && name != amzPrefix+"security-token"
+	case route.method == http.MethodDelete:
+		return descriptionRules.allowsHeader(name, value) || payloadRules.allowsHeader(name, value)
+	}
+	return route.subresource == "uploadId" && descriptionRules.allowsHeader(name, value)
+}
+
+// removeIgnoredInput leaves in the header and query of the call only what route implements, and what it must refuse.
+func (call *call) removeIgnoredInput(route *route) {
+	maps.DeleteFunc(call.query, func(name string, _ []string) bool { return !route.hasParameter(name) })
+	maps.DeleteFunc(call.header, func(name string, values []string) bool {
+		name = strings.ToLower(name)
+		return isRestrictedHeader(name) && route.canIgnoreHeader(name, strings.Join(values, ","))
+	})
+}
