@@ -27,10 +27,13 @@ import (
 )
 
 const (
-	// A job reads batchDuration of the cap from each source at a time, within minBatchBlocks and storage.MaxPieceBlocks.
-	// Larger reads need fewer seeks and packets, but a builder that fails wastes its batches; see journal/build-jobs.md.
-	batchDuration  = 180 * time.Millisecond
-	minBatchBlocks = 112
+	// The batches that a node runs at once read inFlightDuration of the cap from each source. Each has from minBatchBlocks
+	// to storage.MaxPieceBlocks. Larger reads need fewer seeks and packets, but a builder that fails wastes its batches;
+	// see journal/build-jobs.md.
+	inFlightDuration = 540 * time.Millisecond
+	minBatchBlocks   = 112
+	// A conversion divides those bytes into up to conversionBatchCount batches, because with fewer its links are idle more often.
+	conversionBatchCount = 6
 	// decisionInterval is how often a build is decided again without a new map. That needs no call.
 	decisionInterval = time.Second
 	// recordInterval is how often a build reads its record again, and commits its progress. The builders keep the progress
@@ -92,8 +95,9 @@ func (current *volumeBuild) newPlan() build.Plan {
 	operation := current.state.Operation
 	plan := build.Plan{
 		Key: build.Key{Volume: current.state.ID, ShardNumber: operation.GetBuildNumber()}, Built: operation.ListBuiltSpans(),
-		Job: build.Job{Class: operation.Class, Span: current.span, Rows: current.rows, BatchBlocks: getBatchBlocks(current.environment.Map, operation)},
+		Job: build.Job{Class: operation.Class, Span: current.span, Rows: current.rows},
 	}
+	plan.BatchBlocks, plan.ExtraBatchCount = sizeBatches(operation.Class, getCapRate(current.environment.Map, operation))
 	if !current.followsBegin || operation.BuildNumber != 0 {
 		for _, entry := range current.state.ListAllShards() {
 			if !slices.Contains(plan.FormerBuilders, entry.Node) {
@@ -104,9 +108,20 @@ func (current *volumeBuild) newPlan() build.Plan {
 	return plan
 }
 
-func getBatchBlocks(clusterMap *cluster.Map, operation *metadata.Operation) int64 {
-	bytesPerSecond := getCapShare(clusterMap, operation.Class) * float64(clusterMap.Nodes[operation.Pending[0].Node].LinkBandwidth)
-	return min(max(int64(bytesPerSecond*batchDuration.Seconds())/shard.BlockSize, minBatchBlocks), storage.MaxPieceBlocks)
+// getCapRate returns bytes per second.
+func getCapRate(clusterMap *cluster.Map, operation *metadata.Operation) float64 {
+	return getCapShare(clusterMap, operation.Class) * float64(clusterMap.Nodes[operation.Pending[0].Node].LinkBandwidth)
+}
+
+// sizeBatches allows extra batches only while all together are no larger than build.MinBatchCount of the largest size.
+func sizeBatches(class qos.Class, capRate float64) (batchBlocks int64, extraBatchCount int) {
+	inFlightBlocks, maxBatchCount := int64(capRate*inFlightDuration.Seconds())/shard.BlockSize, int64(build.MinBatchCount)
+	if class == qos.ClassConversion {
+		maxBatchCount = conversionBatchCount
+	}
+	batchBlocks = min(max(inFlightBlocks/maxBatchCount, minBatchBlocks), storage.MaxPieceBlocks)
+	batchCount := min(inFlightBlocks, build.MinBatchCount*storage.MaxPieceBlocks) / batchBlocks
+	return batchBlocks, max(0, int(batchCount)-build.MinBatchCount)
 }
 
 // updateLayout plans again only if a source or target has changed.

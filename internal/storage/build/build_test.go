@@ -242,6 +242,17 @@ func TestFailedCallsDoNotRaiseTheLoadOfANode(t *testing.T) {
 	})
 }
 
+func TestJobsWithSmallBatchesRunMoreAtOnce(t *testing.T) {
+	runWithCluster(t, 1, time.Second, func(t *testing.T, c *testCluster) {
+		plan := newPlan(1, qos.ClassConversion, 40*batchBlocks)
+		plan.ExtraBatchCount = 2
+		driver := c.startDriver(t, plan, 0)
+		runDriver(driver, time.Hour)
+		c.requireBuilt(t, driver, plan)
+		require.Equal(t, maxRunningBatches+2, c.nodes[1].maxRunningCount)
+	})
+}
+
 // measureBuild returns the duration of a build of one batch per builder, behind 10 long builds of busyClass.
 func measureBuild(t *testing.T, busyClass, class qos.Class, priority float64) (duration time.Duration) {
 	runWithCluster(t, 9, time.Second, func(t *testing.T, c *testCluster) {

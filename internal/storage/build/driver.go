@@ -348,7 +348,7 @@ func (d *Driver) listUnassignedSpans() shard.Ranges {
 }
 
 func (d *Driver) getJobsPerBuilder() int {
-	return min(max(1, minJobCount/len(d.policy.Builders)), maxLoad/batchLoad)
+	return min(max(1, minJobCount/len(d.policy.Builders)), d.plan.getBatchCount())
 }
 
 // takeBuilder prefers a node that has just finished a job, and then the builder with the fewest jobs.

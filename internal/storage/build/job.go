@@ -49,6 +49,8 @@ type Job struct {
 	Rows     shard.RowSet
 	// BatchBlocks is the number of blocks per shard that the job reads, computes and syncs at a time.
 	BatchBlocks int64
+	// ExtraBatchCount is how many batches beyond MinBatchCount the node may run when it starts one of this job.
+	ExtraBatchCount int
 	// LayoutDigest identifies the shards and addresses that the job uses. The Nodes of a driver set it.
 	LayoutDigest uint64
 }

@@ -15,12 +15,15 @@ import (
 )
 
 // The load of a class on a node is batchLoad for each batch that it runs, plus 1 for each transfer that it serves to
-// other builders. It starts a batch only while the load is below maxLoad. A node whose link is the bottleneck of other
-// builders thus builds nothing itself, and its queued jobs move to other nodes.
+// other builders. It starts a batch only while the load is below that of the job's batch count. A node whose link is the
+// bottleneck of other builders thus builds nothing itself, and its queued jobs move to other nodes.
 const (
 	batchLoad = 8
-	maxLoad   = 24
+	// MinBatchCount is the number of batches that a node runs at once, unless their jobs allow more.
+	MinBatchCount = 3
 )
+
+func (job *Job) getBatchCount() int { return MinBatchCount + job.ExtraBatchCount }
 
 // BatchFunc builds rows, and returns once they are durable in all targets, or have failed. It increases progressCount
 // whenever it has moved bytes.
@@ -217,9 +220,11 @@ func (queue *Queue) enqueueLocked(job *queuedJob) {
 	queue.startBatchesLocked(job.Class)
 }
 
-// hasRoomLocked always allows one batch of repair, so that the reads of less urgent repairs cannot starve a node's own.
+// hasRoomLocked requires a waiting job. It always allows one batch of repair, so that the reads of less urgent repairs
+// cannot starve a node's own.
 func (queue *Queue) hasRoomLocked(class qos.Class) bool {
 	state := &queue.classes[class]
+	maxLoad := state.waiting[0].getBatchCount() * batchLoad
 	return !state.isPaused && (state.batchCount*batchLoad+state.transferCount < maxLoad || class == qos.ClassRepair && state.batchCount == 0)
 }
 
