@@ -25,7 +25,7 @@ The collector frees up to 256 extents in a transaction, often several of one row
 ## Cost
 
 A member record has 91 bytes of key and value. `TestLargeTablet` reports 377 live bytes for an object of one row, and `BenchmarkLargeTablet` with 500,000 objects
-184 bytes on disk. The first release had 259 and 149, with 50 million objects; the digest and the shape in the extent account for the rest of the difference.
+184 bytes on disk. The last figures before this change were 259 and 149, with 50 million objects and an older extent, so they are not strictly comparable.
 A PUT writes one more record, and one more counter if it is staged. A packed object saves the 20 bytes of its row's record. Throughput was not measured.
 
 ## What the tests found
