@@ -20,6 +20,18 @@ since a member's cache of lifecycle rules changes them, so the router compares t
 
 Four of 8 would intersect every quorum. The read needs 5 anyway, so that a group that has lost its quorum, and may have been replaced from a backup, answers nothing.
 
+## Real processes
+
+`bench/compare.sh --measure merge-paused,merge-killed --rate 200 --size-mib 256 --run-seconds 12 --seconds 2`, alternating, at a load average of 165 to 230 on 32 cores. Cells are the read p99 of 3 runs, in ms.
+
+| 3 of 18 nodes, those with the most leaders | Without quorum reads | With them |
+|---|---|---|
+| Paused | 609, 574, 663 | 38, 39, 30 |
+| Killed | 53, 32, 56 | 69, 29, 41 |
+
+**The target's 1,500 requests/s could not be measured on that machine,** where even the median was 37 ms or more. With paused leaders, the p99 was 1,285 and 1,207 ms without quorum reads,
+2,781 ms with their [first version](#load), and 518 ms with the final one. The second run without them refused 9 requests.
+
 ## What still waits
 
 - Followers learn of a commit with the next message, so the leader's last entry is usually in their tails. In a merge that can be a volume record, which every lookup in that volume reads.
