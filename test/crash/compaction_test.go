@@ -167,6 +167,7 @@ func TestVolumesStayDenseUnderChurn(t *testing.T) {
 	// A restart seals the exhausted volumes, which otherwise stay open for 30 seconds.
 	c.stopNodes(c.storageNodes[0])
 	c.startNodes(c.storageNodes[0])
+	c.waitUntilHealthy()
 	c.waitUntilCompacted(kept)
 	neededCount := int(sumSizes(kept)/options.settings.VolumeSize + 1)
 	require.LessOrEqual(t, c.collectGarbage().VolumeCount, 2*neededCount)

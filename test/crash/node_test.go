@@ -11,6 +11,7 @@ import (
 
 	"restripe/internal/config"
 	"restripe/internal/server"
+	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
 )
 
@@ -25,6 +26,9 @@ type testNode struct {
 	metadataInjector atomic.Pointer[metadataInjector]
 	// metadataCapacityBytes is the size of the metadata disk. While it is 0, the disk has no limit and reports no usage.
 	metadataCapacityBytes atomic.Int64
+
+	// shardFileSystem, if not nil, is what the server uses instead of shardDisk.
+	shardFileSystem shardstore.FileSystem
 
 	// cancel is nil while the node is stopped. exited receives the result of the running node.
 	cancel context.CancelFunc
@@ -52,6 +56,9 @@ func (node *testNode) startServer() {
 		}
 		return nil
 	}))}
+	if node.shardFileSystem != nil {
+		fileSystems.Shards = node.shardFileSystem
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	node.cancel, node.exited = cancel, exited
 	go func() { exited <- server.RunOnFileSystems(ctx, node.settings, fileSystems) }()

@@ -176,7 +176,9 @@ func (pass *movePass) checkSkippedVolumes() (err error) {
 
 // hasEnoughSpace reports whether hasEnoughNodes holds for those that accept rows for use, without the avoided ones.
 func hasEnoughSpace(clusterMap *cluster.Map, use shard.SpaceUse, avoided ...topology.NodeID) bool {
-	return hasEnoughNodes(clusterMap, func(node cluster.Node) bool { return acceptsRows(clusterMap, node, use) && !slices.Contains(avoided, node.ID) })
+	return hasEnoughNodes(clusterMap, func(node cluster.Node) bool {
+		return acceptsRows(clusterMap, node, use) && !slices.Contains(avoided, node.ID)
+	})
 }
 
 // hasEnoughNodes reports whether a new volume on the writable nodes would be as wide as one on all nodes. Slots that
