@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"restripe/internal/control/durability"
 )
 
@@ -44,9 +46,9 @@ type driveSet struct {
 	failureDays map[int]durability.Day
 }
 
-// NormalizeModel makes the spellings of a model equal that differ in letter case or spaces.
+// NormalizeModel makes the spellings of a model equal that differ in letter case, spaces or character width.
 func NormalizeModel(model string) string {
-	return strings.ToUpper(strings.Join(strings.Fields(model), " "))
+	return strings.ToUpper(strings.Join(strings.Fields(norm.NFKC.String(model)), " "))
 }
 
 // NewCollector returns a collector for models. It refuses dates after tomorrow, which allows for any time zone.

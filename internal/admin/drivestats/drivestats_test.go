@@ -60,6 +60,7 @@ func TestReadCSVAcceptsSavedForms(t *testing.T) {
 		"title, spaces":  {text: "Drives, Q1\n\n" + replaceText(",", " , ", "\n", "\n\n")},
 		"quotes":         {text: replaceText("date", `"date"`, "SYN 100", `"SYN 100"`, "OTHER", `"a,""b"""`)},
 		"names":          {text: replaceText("serial_number", "Serial Number", "failure", "FAILURE", "SYN", "Syn")},
+		"full width":     {text: replaceText("A2,SYN", "A2,\uff33\uff39\uff2e")},
 		"NUL padding":    {text: replaceText("A2,SYN 100", "A2,SYN 100\x00", "13,A1", "13,A1\x00", ",1,", ",1\x00,")},
 		"column order":   {text: "failure,model,date,serial_number\n0,SYN 100,2024-01-02,A1\n0,SYN 100,2024-01-02,A2\n1,SYN 100,2024-01-13,A1"},
 		"concatenated":   {text: syntheticCSV + "\ufeff" + syntheticCSV},
