@@ -32,3 +32,23 @@ Rows of Backblaze's public Drive Stats, from copies in public repositories, went
 | 2024 | Two pandas extracts with an unnamed index column | 15 | 15 and 10 | |
 
 No complete daily file of a later year was found, so the wider layouts have been tried only with synthetic rows.
+
+## Second pass: typed values and large files
+
+| Input | Before | Now |
+|---|---|---|
+| `link_bandwidth: 10Gb/s` | 86 Gbit/s, because the text was lower-cased and then read as a size | Bits. Forms that people use for both bits and bytes are refused. Guessing was rejected, because a guess of bytes voids the caps |
+| `disks=/mnt/d#1,/mnt/d#2` | One disk, `/mnt/d` | Two. A comment starts only at a field, as in a shell |
+| A model in full-width letters | Dropped without a warning | Read |
+| 1 and 4 million drives of a model on one day | 0.32 and 4.0 s in the bit set, since `big.Int` grows by a constant | 0.02 and 0.07 s (one run each, on a busy machine) |
+| An unclosed quote in a 630 MB file | 2.6 GB of memory, as reported | Refused with its line, in 39 MiB |
+| `dev up` after `restripe settings` | Reverted the settings to the copy in `cluster.json` | Applies only the passed flags. Comparing the options with that copy would miss a flag that equals it |
+
+## S3 input without effect
+
+Refusing everything unknown broke `mc mirror --preserve`. Ignoring everything unknown, as S3 does, would store an object without the encryption
+that its client asked for. The rule therefore differs by method: a read ignores input unless it is known to matter, and a write refuses
+input unless it is known not to. `mc mirror --preserve` now copies a directory to a bucket, between buckets and back, with file modes.
+
+CreateBucket scanned up to 10,000 index records of its owner. It now reads a stored count, which the first creation after the index is complete
+derives from one scan. Building the index therefore needs no exact counter, which had been the reason for the scan.
