@@ -65,6 +65,9 @@ A script outside the repository replayed one node's writes, punches and moves on
 | Mixed, compacting below 70%, with 8 MiB preallocated | 646 | | 1.56 |
 | Mixed, 60% full | 2,004 | | 0.71 |
 
+`TestMeasureAging` then ran a whole cluster, with one node on 448 MiB of ext4 and so with shards of only about 7 MiB. It found 897 KiB per seek for 1 MiB objects and 478 KiB for mixed ones, so the target of 1 MiB is missed.
+In an earlier run a wrong reserve kept volumes from being compacted, and rewriting rows alone left 373 KiB after three fills of 1 MiB objects.
+
 At 80% there is about one seek per chunk, because new chunks have to reuse the holes of old ones. Packing makes small objects' chunks 1 MiB, but an object of 4 MiB still has chunks of 344 KiB.
 Preallocation was expected to help, and made it worse. A higher threshold doubles the copying for a gain of a third. Neither was adopted.
 Reaching 1 MiB for such objects on a full disk probably needs them packed into full rows too.
