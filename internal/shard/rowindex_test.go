@@ -17,7 +17,7 @@ import (
 
 const (
 	indexVolume shard.VolumeID = 7
-	indexBlock                 = 12
+	indexBlock  int64          = 12
 )
 
 func planSampleRow(t testing.TB) shard.RowIndex {

@@ -147,7 +147,7 @@ func TestSlowRepairOutlastsTheProgressTimeout(t *testing.T) {
 	assert.Greater(t, report.Work.Seconds, 360.0, "the killed node holds no full batch")
 }
 
-// BenchmarkScenarios reports virtual figures. The largest scenario needs 8 GiB of memory.
+// BenchmarkScenarios reports virtual figures. The largest scenario needs 20 GiB of memory.
 func BenchmarkScenarios(b *testing.B) {
 	for _, name := range slices.Sorted(maps.Keys(simulation.ListScenarios())) {
 		b.Run(name, func(b *testing.B) {
