@@ -117,7 +117,8 @@ func TestTooFewNodesGiveServiceUnavailable(t *testing.T) {
 				require.Less(t, time.Since(startTime), refusalTimeout)
 			}
 			requireRefusal("PUT", func() error {
-				return cluster.client.PutObjects(t.Context(), workload.NewObjects("refused/", []int64{100 * kibibyte}))
+				// A staged row needs only its own 4 nodes until the killed node counts as down. This row needs all 9.
+				return cluster.client.PutObjects(t.Context(), workload.NewObjects("refused/", []int64{3 * mebibyte}))
 			})
 			if liveNodeCount >= 6 {
 				cluster.verifyObjects(objects)
