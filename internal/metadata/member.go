@@ -3,6 +3,7 @@ package metadata
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"time"
 
 	"restripe/internal/shard"
@@ -132,7 +133,8 @@ type memberScan struct {
 
 // IndexMembers adds the member records of the extents of records format 1, and marks those of at most maxSmallLength bytes
 // as unpacked. It resumes where an earlier leader stopped, and costs one read once it has finished. It returns the volumes
-// whose Usage it has changed, also with an error.
+// whose Usage it has changed, also with an error. The records enlarge the tablet by a large share, so it fails instead of
+// adding one while tablet.Transaction.CheckSpace does.
 func IndexMembers(ctx context.Context, leader *tablet.Leader, maxSmallLength int64) (map[shard.VolumeID]bool, error) {
 	volumes := map[shard.VolumeID]bool{}
 	for {
@@ -163,6 +165,7 @@ func IndexMembers(ctx context.Context, leader *tablet.Leader, maxSmallLength int
 // indexExtents skips an extent that has changed since rows was read: it has been freed, or a move has given it a member record.
 func indexExtents(transaction *tablet.Transaction, rows []table.Row[Extent], maxSmallLength int64) error {
 	scan := memberScan{IsComplete: len(rows) < collectionBatchSize}
+	spaceErr := transaction.CheckSpace()
 	for _, row := range rows {
 		scan.NextKey = append(bytes.Clone(row.Key), 0)
 		if IsOldCopyKey(row.Key) {
@@ -177,6 +180,9 @@ func indexExtents(transaction *tablet.Transaction, rows []table.Row[Extent], max
 			return err
 		}
 		if extentVersion == row.Version && memberVersion == 0 {
+			if spaceErr != nil {
+				return fmt.Errorf("index the extents of records format 1: %w", spaceErr)
+			}
 			isUnpacked := !row.Record.IsMoved() && row.Record.Length <= maxSmallLength
 			putMember(transaction, row.Record, memberRecord{ExtentKey: row.Key, IsUnpacked: isUnpacked})
 		}

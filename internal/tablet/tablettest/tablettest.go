@@ -27,10 +27,22 @@ func StartLeader(t testing.TB) *tablet.Leader {
 // StartLeaderWithRouter is StartLeader for a test that also calls the methods that registerHandlers serves.
 func StartLeaderWithRouter(t testing.TB, registerHandlers func(*tablet.Host)) (*tablet.Leader, *tablet.Router) {
 	t.Helper()
+	return startLeader(t, vfs.NewMem(), registerHandlers)
+}
+
+// StartLeaderOnFileSystem is StartLeader for a test that provides the file system.
+func StartLeaderOnFileSystem(t testing.TB, fileSystem vfs.FS) *tablet.Leader {
+	t.Helper()
+	leader, _ := startLeader(t, fileSystem, func(*tablet.Host) {})
+	return leader
+}
+
+func startLeader(t testing.TB, fileSystem vfs.FS, registerHandlers func(*tablet.Host)) (*tablet.Leader, *tablet.Router) {
+	t.Helper()
 	endpoint := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 1})
 	leaders := make(chan *tablet.Leader, 1)
 	host, err := tablet.OpenHost(tablet.HostOptions{
-		Directory: "metadata", FileSystem: vfs.NewMem(), Self: endpoint.Peer, Server: endpoint.Server, Client: endpoint.Client,
+		Directory: "metadata", FileSystem: fileSystem, Self: endpoint.Peer, Server: endpoint.Server, Client: endpoint.Client,
 		OnLeadership: func(_ context.Context, leader *tablet.Leader) { leaders <- leader },
 	})
 	require.NoError(t, err)
