@@ -47,6 +47,8 @@ type movePass struct {
 	remainingBytes int64
 	startedCount   int
 	hasSurplus     bool
+	// omissionErr is not nil if a member has been omitted because an earlier pass could not read it.
+	omissionErr error
 
 	// outcomeMutex guards the other fields.
 	outcomeMutex sync.Mutex
@@ -74,10 +76,11 @@ func newMovePass(m *mover, policy packing.Policy, epoch uint64, deadline time.Ti
 	return pass
 }
 
-// moveMembers returns the first error once all moves have ended.
+// moveMembers returns the first error once all moves have ended. An omitted member is an error too, because it stays
+// unpacked, or keeps the deleted bytes of its row.
 func (pass *movePass) moveMembers(ctx context.Context) error {
 	err := pass.startAllMoves(ctx)
-	return cmp.Or(pass.moves.Wait(), err)
+	return cmp.Or(pass.moves.Wait(), err, pass.omissionErr)
 }
 
 func (pass *movePass) startAllMoves(ctx context.Context) error {
@@ -120,7 +123,7 @@ func (pass *movePass) planMoves(ctx context.Context) (plan packing.Plan, queues 
 	for index := range volumes {
 		pass.volumes[volumes[index].ID] = &volumes[index]
 	}
-	plan, pass.hasSurplus = pass.policy.PlanPass(volumes), len(pass.policy.SelectSurplus(volumes, OpenVolumeTarget)) > 0
+	plan, pass.hasSurplus = pass.policy.PlanPass(volumes), len(pass.selectSurplus(volumes)) > 0
 	// Compaction frees no space, so it must leave the clients theirs. In the background it also waits for repair.
 	if len(plan.Sparse) > 0 && (!hasEnoughSpace(pass.cluster.GetMap(), shard.GrowthUse) || !pass.deadline.IsZero() && pass.hasDueRepairs.Load()) {
 		plan.Sparse, plan.SparseBytes = nil, 0
@@ -136,6 +139,11 @@ func (pass *movePass) planMoves(ctx context.Context) (plan packing.Plan, queues 
 		pass.remainingBytes += row.LiveBytes
 	}
 	return plan, queues, err
+}
+
+// selectSurplus keeps the packed volumes open that the next pass needs for remainingBytes.
+func (pass *movePass) selectSurplus(volumes []packing.Volume) []shard.VolumeID {
+	return pass.policy.SelectSurplus(volumes, OpenVolumeTarget, pass.policy.GetOpenTarget(pass.remainingBytes, pass.concurrency))
 }
 
 // readQueues returns the rows of each queue that may be rewritten. An operation does not delay the removal of deleted bytes.
@@ -273,7 +281,11 @@ func (pass *movePass) addMembers(ctx context.Context, members []packing.Candidat
 	pass.stateMutex.Lock()
 	deleteExpired(pass.unreadableMembers)
 	members = slices.DeleteFunc(members, func(member packing.Candidate) bool {
-		return pass.takenRows[getRowAddress(member.Extent)] || !pass.unreadableMembers[string(member.Key)].IsZero()
+		isUnreadable := !pass.unreadableMembers[string(member.Key)].IsZero()
+		if isUnreadable && pass.omissionErr == nil {
+			pass.omissionErr = wrapReadError(member.Extent, errkind.Corrupt.Errorf("an earlier move could not decode or verify the extent at offset %d", member.Extent.Offset))
+		}
+		return isUnreadable || pass.takenRows[getRowAddress(member.Extent)]
 	})
 	pass.stateMutex.Unlock()
 	pass.startMoves(ctx, pass.packer.AddMembers(members))

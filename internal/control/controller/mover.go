@@ -170,12 +170,13 @@ func (m *mover) runRequestedPasses(ctx context.Context, epoch uint64) error {
 	var streak FailureStreak
 	for {
 		hasProgressed, passErr := m.runPass(ctx, policy, epoch, time.Time{})
-		if !hasProgressed && passErr == nil {
-			return nil
-		}
-		// The old copies may occupy the space that the next pass needs.
+		// The old copies may occupy the space that the next pass needs. Even a pass without work can follow some: the last
+		// background moves may have committed after the request freed the garbage.
 		if err := m.freeGarbage(ctx, m.leader.GetClock().GetTime()); err != nil {
 			return err
+		}
+		if !hasProgressed && passErr == nil {
+			return nil
 		}
 		streak = streak.AddFailure(hasProgressed || errors.Is(passErr, errAwaitsAudit))
 		if streak.IsPersistent() {
@@ -203,9 +204,7 @@ func (m *mover) runPass(ctx context.Context, policy packing.Policy, epoch uint64
 		err = pass.checkSkippedVolumes()
 	}
 	if pass.hasSurplus || pass.startedCount > 0 {
-		err = errors.Join(err, m.sealVolumes(ctx, func(volumes []packing.Volume) []shard.VolumeID {
-			return policy.SelectSurplus(volumes, OpenVolumeTarget)
-		}))
+		err = errors.Join(err, m.sealVolumes(ctx, pass.selectSurplus))
 	}
 	m.stateMutex.Lock()
 	defer m.stateMutex.Unlock()

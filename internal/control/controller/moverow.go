@@ -191,7 +191,11 @@ func (m *mover) handleReadOutcome(ctx context.Context, member metadata.Member, o
 		defer m.stateMutex.Unlock()
 		m.unreadableMembers[string(member.Key)] = time.Now().Add(unreadableRetryDelay)
 	}
-	return fmt.Errorf("cannot read the row at block %d of volume %s: %w", member.Extent.Block, member.Extent.Volume, failure)
+	return wrapReadError(member.Extent, failure)
+}
+
+func wrapReadError(extent metadata.Extent, err error) error {
+	return fmt.Errorf("cannot read the row at block %d of volume %s: %w", extent.Block, extent.Volume, err)
 }
 
 func (m *mover) commitMove(ctx context.Context, move metadata.Move) (metadata.MoveResult, error) {

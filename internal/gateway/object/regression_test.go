@@ -170,3 +170,43 @@ func TestReadReturnsBytesOfItsVersionOrFails(t *testing.T) {
 		g.requireBytes("copy", nil, data)
 	}
 }
+
+// The nodes accept every block of the row, so no shard counts as damaged, and only the move notices the mismatch.
+func TestCollectionReportsRowThatCannotBeMoved(t *testing.T) {
+	t.Parallel()
+	c := startSingleVoterCluster(t)
+	g, data := c.createBucket(t), generateBytes(1, 1000)
+	require.NoError(t, g.putBytes("intact", data))
+	require.NoError(t, g.putBytes("replaced", data))
+	c.replaceRow(g, "replaced", func(erasure.Role) bool { return true })
+
+	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	_, intact := g.getLastExtent("intact")
+	require.True(t, intact.IsPacked())
+	_, replaced := g.getLastExtent("replaced")
+	require.False(t, replaced.IsMoved())
+	failure, err := c.admin.GetPackingFailure(c.ctx)
+	require.NoError(t, err)
+	require.Contains(t, failure, fmt.Sprintf("cannot read the row at block %d of volume %s", replaced.Block, replaced.Volume))
+}
+
+// The tablet loses the records of a move, and issues the ID and the blocks of its packed volume again.
+func TestReadsAfterRollbackOfMoveReturnTheirBytesOrFail(t *testing.T) {
+	t.Parallel()
+	c := startSingleVoterCluster(t)
+	g, earlier, later := c.createBucket(t), generateBytes(1, 1000), generateBytes(2, 1000)
+	require.NoError(t, g.putBytes("key", earlier))
+	rollBack := c.copyMetadata(t)
+	c.packAndDrop(g, "key")
+	rollBack()
+
+	g = c.startGateway(t)
+	received, err := g.getBytes("key", nil)
+	require.Error(t, err, "the only copy is in a row that the tablet does not list")
+	require.Empty(t, received)
+	require.NoError(t, g.putBytes("key", later))
+	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	_, extent := g.getLastExtent("key")
+	require.True(t, extent.IsPacked())
+	g.requireBytes("key", nil, later)
+}

@@ -110,7 +110,45 @@ func TestSurplusIsTheEmptiestOpenVolumesOfEachKind(t *testing.T) {
 	volumes[4].Kind, volumes[5].Kind = metadata.StagingVolume, metadata.PackedVolume
 	volumes[5].Allocation.ExhaustedAt, volumes[6].Allocation.ExhaustedAt = now, now
 	volumes[7].CreatedAt = now
-	require.Equal(t, []shard.VolumeID{1, 3, 5}, policy.SelectSurplus(volumes, 2))
+	require.Equal(t, []shard.VolumeID{1, 3, 5}, policy.SelectSurplus(volumes, 2, 1))
+}
+
+// Each pass reaches its deadline long before it has filled the volumes over which it spreads its moves.
+func TestCompactionOfLargeBacklogCopiesMostBytesOnce(t *testing.T) {
+	const sourceCount, sourceBytes, gibibytesPerPass, concurrency, openTarget = 200, 25 * gibibyte, 50, 64, 4
+	volumes, copiedBytes := newVolumes(slices.Repeat([]int64{sourceBytes}, sourceCount)...), int64(0)
+	addBytes := func(id shard.VolumeID, byteCount int64) {
+		volume := &volumes[id]
+		volume.Usage = newVolume(id, volume.Usage.LogicalBytes+byteCount).Usage
+		volume.IsClosed = volume.IsClosed || volume.Usage.LogicalBytes >= settings.VolumeSize
+	}
+	selectDestination := func(backlogTarget int) shard.VolumeID {
+		open := slices.DeleteFunc(slices.Clone(volumes[sourceCount:]), func(volume Volume) bool { return volume.IsClosed })
+		if len(open) >= backlogTarget {
+			return open[int(copiedBytes/gibibyte)%len(open)].ID
+		}
+		created := newVolume(shard.VolumeID(len(volumes)), 0)
+		created.Kind, created.IsClosed = metadata.PackedVolume, false
+		volumes = append(volumes, created)
+		return created.ID
+	}
+	for plan := policy.PlanPass(volumes); len(plan.Sparse) > 0 && copiedBytes < 10*sourceCount*sourceBytes; plan = policy.PlanPass(volumes) {
+		for count := 0; count < gibibytesPerPass && len(plan.Sparse) > 0; count++ {
+			addBytes(selectDestination(policy.GetOpenTarget(plan.SparseBytes, concurrency)), gibibyte)
+			addBytes(plan.Sparse[0], -gibibyte)
+			copiedBytes += gibibyte
+			plan.SparseBytes -= gibibyte
+			if volumes[plan.Sparse[0]].Usage.LogicalBytes == 0 {
+				plan.Sparse = plan.Sparse[1:]
+			}
+		}
+		for _, id := range policy.SelectSurplus(volumes, openTarget, policy.GetOpenTarget(plan.SparseBytes, concurrency)) {
+			volumes[id].IsClosed = true
+		}
+	}
+	copyCount := float64(copiedBytes) / (sourceCount * sourceBytes)
+	t.Logf("each byte was copied %.2f times", copyCount)
+	require.Less(t, copyCount, 1.1)
 }
 
 func TestSmallRowsWaitForTheDelayAndThenForAFullRow(t *testing.T) {
@@ -195,6 +233,6 @@ func BenchmarkIdlePass(b *testing.B) {
 	volumes := newVolumes(slices.Repeat([]int64{60 * gibibyte}, 1000)...)
 	for b.Loop() {
 		policy.PlanPass(volumes)
-		policy.SelectSurplus(volumes, 4)
+		policy.SelectSurplus(volumes, 4, 1)
 	}
 }

@@ -107,7 +107,10 @@ func (policy Policy) PlanPass(volumes []Volume) (plan Plan) {
 
 // SelectSurplus returns the open volumes to seal while no move is running: packed volumes without blocks to reserve,
 // and the emptiest due volumes beyond openTarget of a kind. Gateways leave those when they have avoided nodes.
-func (policy Policy) SelectSurplus(volumes []Volume, openTarget int) (surplus []shard.VolumeID) {
+//
+// backlogTarget is the GetOpenTarget of the moves that remain. So many packed volumes stay open too, because they would
+// otherwise be sealed while they are sparse, and be compacted again ahead of that backlog.
+func (policy Policy) SelectSurplus(volumes []Volume, openTarget, backlogTarget int) (surplus []shard.VolumeID) {
 	writable := map[metadata.VolumeKind][]*Volume{}
 	for index := range volumes {
 		volume := &volumes[index]
@@ -119,11 +122,15 @@ func (policy Policy) SelectSurplus(volumes []Volume, openTarget int) (surplus []
 			writable[volume.Kind] = append(writable[volume.Kind], volume)
 		}
 	}
-	for _, group := range writable {
+	for kind, group := range writable {
+		keptCount := openTarget
+		if kind == metadata.PackedVolume {
+			keptCount = max(openTarget, backlogTarget)
+		}
 		slices.SortFunc(group, func(a, b *Volume) int {
 			return cmp.Or(cmp.Compare(b.Usage.LogicalBytes, a.Usage.LogicalBytes), cmp.Compare(b.ID, a.ID))
 		})
-		for _, volume := range group[min(openTarget, len(group)):] {
+		for _, volume := range group[min(keptCount, len(group)):] {
 			surplus = append(surplus, volume.ID)
 		}
 	}

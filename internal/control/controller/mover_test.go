@@ -1,0 +1,62 @@
+package controller
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/tablettest"
+)
+
+// A background move can commit after a request has freed the garbage, and leave the requested passes no work.
+func TestRequestFreesOldCopyOfMoveThatPrecedesItsPasses(t *testing.T) {
+	ctx := t.Context()
+	leader, router := tablettest.StartLeaderWithRouter(t, metadata.RegisterHandlers)
+	_, err := metadata.UpdateMarker.Call(ctx, router, leader.GetID(), metadata.MarkerRequest{Action: metadata.CreateMarker})
+	require.NoError(t, err)
+	requireUpdate := func(update func(*tablet.Transaction) error) {
+		require.NoError(t, metadata.UpdateLocally(ctx, leader, "", update))
+	}
+	createExtent := func(kind metadata.VolumeKind, offset int64) metadata.Extent {
+		volume := metadata.Volume{Kind: kind, Code: metadata.NewDefaultSettings().Code, Profile: metadata.NewDefaultSettings().DefaultProfile}
+		requireUpdate(func(transaction *tablet.Transaction) error {
+			allocation, err := metadata.CreateVolume(transaction, leader.GetID(), 0, &volume, 100)
+			metadata.ReserveBlocks(transaction, volume.ID, allocation, 1)
+			return err
+		})
+		return metadata.Extent{Volume: volume.ID, Length: 10, Shape: shard.RowShape{ChunkBlocks: 1, UsedSlots: 1}, Offset: offset}
+	}
+	staged, packed := createExtent(metadata.StagingVolume, 0), createExtent(metadata.PackedVolume, 100)
+	address := metadata.ContentAddress{ObjectAddress: metadata.ObjectAddress{Key: "key"}, Content: metadata.NewContentID()}
+	requireUpdate(func(transaction *tablet.Transaction) error {
+		return metadata.ImportObject(transaction, metadata.CommitObjectRequest{
+			BodyRequest: metadata.BodyRequest{ContentAddress: address, Extent: &staged, EndOffset: staged.Length},
+			Object:      metadata.Object{Content: address.Content, Size: staged.Length},
+		})
+	})
+	requireUpdate(func(transaction *tablet.Transaction) error {
+		members, err := metadata.ListRowMembers(transaction, staged.Volume, staged.Block)
+		require.NoError(t, err)
+		_, err = metadata.CommitMove(transaction, metadata.Move{Members: []metadata.MovedMember{{Member: members[0], NewExtent: packed}}})
+		return err
+	})
+	getOldCopyBytes := func() int64 {
+		state, err := tablet.View(ctx, leader, func(reader tablet.Reader) (metadata.VolumeState, error) {
+			return metadata.ReadVolumeState(reader, staged.Volume)
+		})
+		require.NoError(t, err)
+		return state.Usage.OldCopyBytes
+	}
+	require.Equal(t, staged.Length, getOldCopyBytes())
+
+	service := &Service{cluster: cluster.NewClient(nil, nil), limits: newProcessLimits()}
+	service.cluster.GetMap().Settings = metadata.NewDefaultSettings()
+	c := &controller{Service: service, leader: leader, logger: slog.Default(), index: newVolumeIndex(bulkLimiter{ctx, service.limits.bulkSlots})}
+	require.NoError(t, newMover(c).runRequestedPasses(ctx, 0))
+	require.Zero(t, getOldCopyBytes())
+}
