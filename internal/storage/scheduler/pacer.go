@@ -137,15 +137,15 @@ func (scheduler *Scheduler) applyRatesLocked() {
 	}
 }
 
-// RunPacer sets the rates of link until ctx ends.
-func (scheduler *Scheduler) RunPacer(ctx context.Context, link Link) {
+// RunPacer sets the rates of link until ctx ends. readStealTime returns a total, as clock.ReadStealTime does.
+func (scheduler *Scheduler) RunPacer(ctx context.Context, link Link, readStealTime func() time.Duration) {
 	for ctx.Err() == nil {
 		scheduler.mutex.Lock()
 		scheduler.link, scheduler.pacer = link, newPacer()
 		scheduler.applyRatesLocked()
 		scheduler.mutex.Unlock()
 		scheduler.waitForActivity(ctx, link)
-		scheduler.paceUntilIdle(ctx, link)
+		scheduler.paceUntilIdle(ctx, link, readStealTime)
 	}
 }
 
@@ -163,12 +163,17 @@ func (scheduler *Scheduler) waitForActivity(ctx context.Context, link Link) {
 	}
 }
 
-func (scheduler *Scheduler) paceUntilIdle(ctx context.Context, link Link) {
+func (scheduler *Scheduler) paceUntilIdle(ctx context.Context, link Link, readStealTime func() time.Duration) {
 	var linkActiveAt [qos.ClassCount]time.Time
 	var summary paceSummary
+	stealTime := readStealTime()
 	for activeAt := time.Now(); ctx.Err() == nil && time.Since(activeAt) < idleTimeout; {
 		initialLinkBytes := countBuildBytes(link)
-		schedulingDelay := measureSchedulingDelay()
+		initialStealTime := stealTime
+		lateness := measureTimerLateness()
+		stealTime = readStealTime()
+		// A lower rate does not shorten the time that a hypervisor takes from the machine. See journal/split-duration.md.
+		schedulingDelay := max(0, lateness-max(0, stealTime-initialStealTime))
 		queueingDelay := link.GetQueueingDelay()
 		measured := measurement{delay: max(schedulingDelay, queueingDelay)}
 		for class, byteCount := range countBuildBytes(link) {
@@ -221,9 +226,9 @@ func countBuildBytes(link Link) (byteCounts [qos.ClassCount]int64) {
 	return byteCounts
 }
 
-// measureSchedulingDelay returns, after controlInterval, the longest time that a goroutine had to wait for a processor.
+// measureTimerLateness returns, after controlInterval, the longest time that a goroutine had to wait for a processor.
 // That includes the waits of the process for a core.
-func measureSchedulingDelay() (delay time.Duration) {
+func measureTimerLateness() (delay time.Duration) {
 	for startedAt := time.Now(); time.Since(startedAt) < controlInterval; {
 		dueAt := time.Now().Add(sampleInterval)
 		time.Sleep(sampleInterval)

@@ -64,7 +64,7 @@ func (machine *simulatedMachine) startNodes(t *testing.T, nodeCount int) {
 	for range nodeCount {
 		node := &simulatedNode{machine: machine, scheduler: newCappedScheduler()}
 		machine.nodes = append(machine.nodes, node)
-		pacers.Go(func() { node.scheduler.RunPacer(ctx, node) })
+		pacers.Go(func() { node.scheduler.RunPacer(ctx, node, func() time.Duration { return 0 }) })
 	}
 	synctest.Wait()
 }
@@ -187,15 +187,18 @@ func TestForeignDelaySlowsOnlyItsMachineAndStopsNothing(t *testing.T) {
 	}
 }
 
-// The Go runtime preempts a goroutine after 10 ms, so the run queue delays each one for several times the target.
-func TestBusyProcessorLowersTheShareWithoutALinkDelay(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	ctx, cancel := context.WithCancel(t.Context())
+// startOnBusyProcessor returns a scheduler whose timers are late. The Go runtime preempts a goroutine after 10 ms, so
+// the run queue delays each one for several times the target.
+func startOnBusyProcessor(t *testing.T, readStealTime func() time.Duration) *scheduler.Scheduler {
+	processorCount := runtime.GOMAXPROCS(1)
+	t.Cleanup(func() { runtime.GOMAXPROCS(processorCount) })
+	ctx := t.Context()
 	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	defer cancel()
+	t.Cleanup(tasks.Wait)
 	capped := newCappedScheduler()
-	tasks.Go(func() { capped.RunPacer(ctx, &simulatedNode{machine: &simulatedMachine{bytesPerSecond: 1}}) })
+	tasks.Go(func() {
+		capped.RunPacer(ctx, &simulatedNode{machine: &simulatedMachine{bytesPerSecond: 1}}, readStealTime)
+	})
 	var spinCount atomic.Int64
 	for range 20 {
 		tasks.Go(func() {
@@ -204,9 +207,29 @@ func TestBusyProcessorLowersTheShareWithoutALinkDelay(t *testing.T) {
 			}
 		})
 	}
+	return capped
+}
+
+// Steal time from before the work began explains no lateness.
+func TestBusyProcessorLowersTheShareWithoutALinkDelay(t *testing.T) {
+	capped := startOnBusyProcessor(t, func() time.Duration { return time.Hour })
 	require.Eventually(t, func() bool {
-		return capped.RunOperation(ctx, func() error { return nil }) == nil && capped.GetShare() < 0.5
+		return capped.RunOperation(t.Context(), func() error { return nil }) == nil && capped.GetShare() < 0.5
 	}, time.Minute, tickInterval)
+}
+
+// All elapsed time counts as steal time, which thus explains any lateness.
+func TestStealTimeDoesNotLowerTheShare(t *testing.T) {
+	startedAt := time.Now()
+	var readCount atomic.Int64
+	capped := startOnBusyProcessor(t, func() time.Duration {
+		readCount.Add(1)
+		return time.Since(startedAt)
+	})
+	require.Eventually(t, func() bool {
+		return capped.RunOperation(t.Context(), func() error { return nil }) == nil && readCount.Load() > 4
+	}, time.Minute, tickInterval)
+	require.EqualValues(t, 1, capped.GetShare())
 }
 
 // The machine carries a split at its cap, and a third of a repair beside it.
