@@ -41,3 +41,5 @@ and "Allocate the buffers of builds in small pages again" removes them.
 - Not built: direct writes. With a sync per 4 MiB, `fio` took 1.75 to 2.16 s buffered and 1.81 to 1.91 s direct.
 
 What separates the split from the bound was not isolated.
+
+[A later profile](wave-speed.md#the-uncapped-split-and-repair) showed that small pages do limit it, once a read really lies in huge ones.
