@@ -37,7 +37,7 @@ No complete daily file of a later year was found, so the wider layouts have been
 
 | Input | Before | Now |
 |---|---|---|
-| `link_bandwidth: 10Gb/s` | 86 Gbit/s, because the text was lower-cased and then read as a size | Bits. Forms that people use for both bits and bytes are refused. Guessing was rejected, because a guess of bytes voids the caps |
+| `link_bandwidth: 10Gb/s` | 86 Gbit/s, because the text was lower-cased and then read as a size | Bits. Flags refuse the forms that people use for both bits and bytes, because a guess of bytes voids the caps. A file keeps their former meaning, or an upgraded node would not start |
 | `disks=/mnt/d#1,/mnt/d#2` | One disk, `/mnt/d` | Two. A comment starts only at a field, as in a shell |
 | A model in full-width letters | Dropped without a warning | Read |
 | 1 and 4 million drives of a model on one day | 0.32 and 4.0 s in the bit set, since `big.Int` grows by a constant | 0.02 and 0.07 s (one run each, on a busy machine) |

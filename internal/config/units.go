@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"log/slog"
 	"math"
 	"regexp"
 	"strconv"
@@ -55,10 +56,25 @@ var (
 // ("100MiB/s", "1GB/s"). It rejects a value whose unit could mean either, because a rate that is 8 times too high voids the caps.
 func ParseBandwidth(text string) (Bandwidth, error) {
 	byteRate, err := parseByteRate(strings.TrimSpace(text))
-	if err != nil || byteRate < 1 || byteRate >= maxQuantity/8 {
+	if err != nil || !isValidByteRate(byteRate) {
 		return 0, errkind.Invalid.Errorf("invalid bandwidth %q: expected a positive rate in bits, such as 10Gbit, or in bytes, such as 100MiB/s", text)
 	}
 	return Bandwidth(byteRate), nil
+}
+
+func isValidByteRate(byteRate int64) bool { return byteRate >= 1 && byteRate < maxQuantity/8 }
+
+// parseAmbiguousByteRate ignores letter case, as the first release did: "100MBps" is in bits, and "10G/s" in bytes.
+func parseAmbiguousByteRate(text string) (int64, error) {
+	text = strings.ToLower(strings.TrimSpace(text))
+	if quantity, isBitRate := strings.CutSuffix(text, "bps"); isBitRate {
+		bitRate, err := units.FromHumanSize(quantity)
+		return bitRate / 8, err
+	}
+	if quantity, isByteRate := strings.CutSuffix(text, "/s"); isByteRate {
+		return units.RAMInBytes(quantity)
+	}
+	return 0, errkind.Invalid
 }
 
 func parseByteRate(text string) (int64, error) {
@@ -89,8 +105,21 @@ func (*Bandwidth) Type() string { return "bandwidth" }
 // MarshalText returns the result of String.
 func (bandwidth Bandwidth) MarshalText() ([]byte, error) { return []byte(bandwidth.String()), nil }
 
-// UnmarshalText accepts what ParseBandwidth accepts.
-func (bandwidth *Bandwidth) UnmarshalText(text []byte) error { return bandwidth.Set(string(text)) }
+// UnmarshalText accepts what ParseBandwidth accepts. It also keeps the meaning of an ambiguous unit that the first release
+// accepted, because a node must start with its existing configuration file.
+func (bandwidth *Bandwidth) UnmarshalText(text []byte) error {
+	err := bandwidth.Set(string(text))
+	if err == nil {
+		return nil
+	}
+	byteRate, ambiguousErr := parseAmbiguousByteRate(string(text))
+	if ambiguousErr != nil || !isValidByteRate(byteRate) {
+		return err
+	}
+	*bandwidth = Bandwidth(byteRate)
+	slog.Warn("the unit of a bandwidth could mean bits or bytes; write 10Gbit or 100MiB/s", "text", string(text), "assumed", bandwidth.String())
+	return nil
+}
 
 // Fraction is a value above 0 and at most 1 whose text form is a percentage.
 type Fraction float64
