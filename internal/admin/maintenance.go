@@ -27,7 +27,7 @@ func (client *Client) Scrub(ctx context.Context, shouldWait bool) error {
 }
 
 // CollectGarbage asks for everything that no reader needs to be reclaimed, without the garbage delay, and for all
-// packing and compaction. It also returns if those cannot proceed, which GetPackingFailure then says.
+// packing and compaction. It also returns if those cannot proceed, which CheckPacking then says.
 func (client *Client) CollectGarbage(ctx context.Context, shouldWait bool) error {
 	return client.requestCollection(ctx, coordinator.PackingWork, shouldWait)
 }
@@ -55,13 +55,18 @@ func (client *Client) requestCollection(ctx context.Context, work coordinator.Wo
 	})
 }
 
-// GetPackingFailure returns PackingStatus.Failure without probing the nodes.
-func (client *Client) GetPackingFailure(ctx context.Context) (failure string, err error) {
+// CheckPacking follows CollectGarbage, and returns PackingStatus.Failure without probing the nodes. It fails if that
+// failure has left deleted bytes in packed rows, which the caller has asked to erase.
+func (client *Client) CheckPacking(ctx context.Context) (failure string, err error) {
+	var packing controller.PackingSummary
 	err = client.waitForSummary(ctx, func(summary controller.Summary) (string, error) {
-		failure = summary.Packing.Failure
+		packing = summary.Packing
 		return "", nil
 	})
-	return failure, err
+	if err == nil && packing.Failure != "" && packing.DeadBytes > 0 {
+		err = fmt.Errorf("%d bytes of deleted objects remain in packed rows, because packing or compaction is failing: %s", packing.DeadBytes, packing.Failure)
+	}
+	return packing.Failure, err
 }
 
 func (client *Client) requestWork(ctx context.Context, work coordinator.Work, shouldWait bool, check func(controller.Summary) (pending string, err error)) error {

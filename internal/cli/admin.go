@@ -114,9 +114,9 @@ func newGarbageCommand() *cobra.Command {
 		if err := client.CollectGarbage(ctx, shouldWait); err != nil || !shouldWait {
 			return err
 		}
-		failure, err := client.GetPackingFailure(ctx)
-		if failure != "" {
-			command.PrintErrln("Warning: packing or compaction is incomplete, so deleted bytes may remain in packed rows:", failure)
+		failure, err := client.CheckPacking(ctx)
+		if err == nil && failure != "" {
+			command.PrintErrln("Warning: packing or compaction is incomplete:", failure)
 		}
 		return err
 	}

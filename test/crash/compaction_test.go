@@ -140,6 +140,8 @@ func TestFullClusterFreesDeletedMembersAndReportsWhenItCannot(t *testing.T) {
 	require.Equal(t, sumSizes(objects)-sumSizes(kept), blocked.Packing.DeadBytes)
 	require.Contains(t, blocked.Packing.Failure, "free")
 	require.Contains(t, blocked.Warnings, "packing or compaction is failing: "+blocked.Packing.Failure)
+	_, err := c.admin.CheckPacking(c.ctx)
+	require.ErrorContains(t, err, fmt.Sprintf("%d bytes of deleted objects remain", blocked.Packing.DeadBytes))
 
 	// The map lists no free space for clients in either state, and may not have their exact figures for repair.
 	c.limitFreeSpace(0, c.storageNodes...)

@@ -273,7 +273,7 @@ func (c *testCluster) interruptMoves() {
 	}
 	c.putObjects("newer/", smallSizes)
 	c.waitUntil("a move has failed", func() string {
-		if failure, err := c.admin.GetPackingFailure(c.ctx); failure == "" || refusedCount.Load() == 0 {
+		if failure, err := c.admin.CheckPacking(c.ctx); failure == "" || refusedCount.Load() == 0 {
 			return fmt.Sprintf("%d refused writes, error %v", refusedCount.Load(), err)
 		}
 		return ""

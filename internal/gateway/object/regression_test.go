@@ -185,7 +185,7 @@ func TestCollectionReportsRowThatCannotBeMoved(t *testing.T) {
 	require.True(t, intact.IsPacked())
 	_, replaced := g.getLastExtent("replaced")
 	require.False(t, replaced.IsMoved())
-	failure, err := c.admin.GetPackingFailure(c.ctx)
+	failure, err := c.admin.CheckPacking(c.ctx)
 	require.NoError(t, err)
 	require.Contains(t, failure, fmt.Sprintf("cannot read the row at block %d of volume %s", replaced.Block, replaced.Volume))
 }
