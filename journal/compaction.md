@@ -11,6 +11,9 @@ Fill is counted in blocks: by bytes, a full volume of short rows would look spar
 **A sparse volume needs a partner.** Merging all sparse volumes whenever there are two would copy 30 GiB to absorb the 1 KB that a restart has sealed, and again at the next restart.
 So a volume of over 256 MiB waits until the smaller ones have half of its size. In the unit test's worst case, a seal and a compaction after each of 3,000 writes of up to 1 GiB, a byte is copied 5.7 times.
 
+**A backlog keeps its packed volumes open.** A pass spreads a large backlog over up to 16 volumes, and at first its end sealed all but four. If they were less than half full, the next pass
+compacted them first, as the smallest. In a model of 200 volumes of 25 GiB and 50 GiB per pass, each byte was copied 4.5 times, and now 1.02 times.
+
 **`gc` selects by the time of its request,** so that clients cannot keep it running. The tablet stores the last request that it has served. The older collection keeps that in memory only,
 which costs nothing there, but would make every new leader rewrite all rows with a dead byte.
 

@@ -278,3 +278,24 @@ Each fault and wave seals the open volumes, and one live row keeps a volume. See
 | After 500 ms, as the test now sets it | 105 to 164 in the first 5 minutes, where the previous row had reached 566 | Not measured |
 
 The pacing stays: it protects the reads, and a volume of the default size takes far longer to build. The second run has no verdict on refusals, because other programs filled the machine's disk near its end.
+
+## Tests that changed with packing
+
+A third model-run review, by a model that wrote none of the change, compared every test of `2460044` with its version in `db93620`. It read the diffs, and ran no mutations.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TooFewNodesGiveServiceUnavailable` | The refused PUT has 3 MiB instead of 100 KiB | **Weaker without need, restored.** A staged row may succeed on its 4 nodes at first, but must then be refused too |
+| `StorageOverheadOfSmallObjects` | Mixed sizes within 8% after `gc`, instead of 512 KiB within 10% at once | **Weaker, because the product is:** a staged row exceeds the former bound, and only the test of its shape limits it. Stricter once packed |
+| `FaultsDuringConversionsLoseNoData` | Packs after 500 ms; adds slow readers and a check that data has moved | Stricter in its checks, but **another workload:** it has about a tenth of the volumes, and staged rows rarely last until a wave. A cache of 512 KiB can answer a few repeated reads |
+| `RepairOfSmallObjectsStreamsRangesFromManyNodes` | Sets the staging chunk size of the first release | As strict, but no test bounds the repair traffic of the default staged shape |
+| `gc --no-pack` or `FreeGarbage` in the wave, repair, space, lease, rollback, backup and scale tests | That is the former `gc` | As strict. The scale tests' rows have no data, so they time no move |
+| The test clusters | No read cache | As strict; a cache would have hidden lost shards |
+| `TwelveNodesAcceptNarrowWritesAndMergeLater`, two tests of `nodes_test.go` | Objects above 1 MiB | As strict: the rows use all data slots, as before |
+| `SharedDisksElectLeadersAndFreeSpaceDuringAShortage` | A `gc` before the shortage | The same assertions, with empty journals |
+| `InvalidDeleteRequestDeletesNothing`, `UnimplementedRequestsChangeNothing`, `FuzzRequestDocuments` | An invalid entry fails alone, and a read ignores `unknown=1` | Follows the product. All four removed entries are in `ignored_test.go`, and writes still refuse the parameter |
+| `ReadRefusesInvalidRequests`, the idle case of the heap's headroom | A read limit 3 times larger; an idle heap of 3 MiB instead of 8 | Follows the product |
+| `HostThatCannotSendLargeRepliesIsNoSuccessor` | Retries the healthy peer, and accepts any error from the truncated one | Slightly weaker, since the function now has its own timeout and returns a boolean. A small call still shows that the peer is reachable |
+| `SliceReadsEqualByteModel` | Moved to `storage`, with staged and moved extents | Stricter |
+| The stored fixtures, `DevUpResumesAfterDevDown`, the split with a leader kill, the scheduler's classes, the migration, bandwidths, early hedges | More cases or bounds | Stricter |
+| The volume simulator, the breakpoints, the survey, the second group, the other fixtures | Other helpers and signatures | As strict: the same weights, events and assertions |

@@ -34,6 +34,11 @@ A PUT writes one more record, and one more counter if it is staged. A packed obj
   offset. The first release has the same fault. Zeroing at each checkpoint would write every journaled byte again, so the sweep now punches the files.
 - **`gc --wait` skipped volumes whose nodes had just restarted,** because unaudited shards looked unreadable. It now waits for the audit.
 - **The list of damaged objects used the health of the whole row,** although a packed member needs only its own chunks.
+- **The scan of format 1 ignored a shortage of metadata space,** although it adds a record for every extent. It now stops like a client's write.
+- **A member that could not be verified was reported by one pass only.** The next pass omitted it, found no work, and ended `gc --wait` without a warning.
+- **`gc --wait` could leave old copies,** if a background move committed after the request had freed the garbage and no work remained.
+- **Regressed metadata now loses older objects too,** as `TestReadsAfterRollbackOfMoveReturnTheirBytesOrFail` shows. That is beyond the fault limit, and no wrong byte is returned. It is not fixed:
+  the audit would have to search the unlisted rows of a packed volume, as a restore does, before it punches them.
 - A wrong guess: `TestSecondGroupDestroysNothing` cannot show a move by an obsolete leader. Its storage nodes restart, the second group's audits are refused, and it never
   moves anything. `TestMovesOfSecondGroupDestroyNothing` keeps them running.
 

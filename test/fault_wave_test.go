@@ -120,6 +120,9 @@ func TestTooFewNodesGiveServiceUnavailable(t *testing.T) {
 				// A staged row needs only its own 4 nodes until the killed node counts as down. This row needs all 9.
 				return cluster.client.PutObjects(t.Context(), workload.NewObjects("refused/", []int64{3 * mebibyte}))
 			})
+			waitUntil(t, "a staged row is refused too", func() bool {
+				return getStatusCode(cluster.client.PutObjects(t.Context(), workload.NewObjects("staged/", []int64{100 * kibibyte}))) == 503
+			})
 			if liveNodeCount >= 6 {
 				cluster.verifyObjects(objects)
 			} else {
