@@ -12,6 +12,15 @@ import (
 // Extent locates consecutive bytes of an object within one row.
 type Extent = shard.Extent
 
+// RowAddress identifies a row.
+type RowAddress struct {
+	Volume shard.VolumeID
+	Block  int64
+}
+
+// GetRowAddress returns the address of the extent's row.
+func GetRowAddress(extent Extent) RowAddress { return RowAddress{extent.Volume, extent.Block} }
+
 func newRowKey(id shard.VolumeID, block int64) []byte {
 	return table.AppendInteger(newVolumeKey(id), block)
 }

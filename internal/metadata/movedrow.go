@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"restripe/internal/base/errkind"
-	"restripe/internal/shard"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -125,8 +124,7 @@ func (changes rowChanges) applyChanges(transaction *tablet.Transaction) error {
 
 // RewritableRow is an entry of a queue. Since is the time by which that queue is ordered.
 type RewritableRow struct {
-	Volume                shard.VolumeID
-	Block                 int64
+	RowAddress
 	LiveBytes, TotalBytes int64
 	Since                 time.Time
 }
@@ -143,8 +141,8 @@ func ScanRewritableRows(reader tablet.Reader, reason RewriteReason, visit func(R
 			return false, err
 		}
 		return visit(RewritableRow{
-			Volume: parseVolumeKey(rowKey), Block: table.GetFinalInteger(rowKey),
-			LiveBytes: row.LiveBytes, TotalBytes: row.TotalBytes, Since: time.Unix(0, table.GetFinalInteger(timeKey)),
+			RowAddress: RowAddress{parseVolumeKey(rowKey), table.GetFinalInteger(rowKey)},
+			LiveBytes:  row.LiveBytes, TotalBytes: row.TotalBytes, Since: time.Unix(0, table.GetFinalInteger(timeKey)),
 		})
 	})
 }

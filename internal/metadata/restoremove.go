@@ -8,12 +8,6 @@ import (
 	"restripe/internal/tablet"
 )
 
-// RowAddress identifies a row.
-type RowAddress struct {
-	Volume shard.VolumeID
-	Block  int64
-}
-
 // ListedRow is an entry of a volume's live or lost list.
 type ListedRow struct {
 	Volume shard.VolumeID

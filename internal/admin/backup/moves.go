@@ -21,7 +21,7 @@ func (r *restorer) restoreMoves(ctx context.Context, id tablet.ID, survey *table
 	}
 	err := r.visitRecords(id, func(record tablet.Record) error {
 		member, isExtent, err := metadata.ParseExtentRecord(record)
-		if impaired, isImpaired := survey.impairedRows[getRowAddress(member.Extent)]; isExtent && isImpaired {
+		if impaired, isImpaired := survey.impairedRows[metadata.GetRowAddress(member.Extent)]; isExtent && isImpaired {
 			search.sought[string(member.Key)] = &soughtExtent{extent: member.Extent, tolerance: impaired.tolerance}
 		}
 		return err
@@ -34,7 +34,7 @@ func (r *restorer) restoreMoves(ctx context.Context, id tablet.ID, survey *table
 	}
 	lostRows := map[metadata.RowAddress]bool{}
 	for _, sought := range search.sought {
-		if address := getRowAddress(sought.extent); sought.copyRow != nil {
+		if address := metadata.GetRowAddress(sought.extent); sought.copyRow != nil {
 			r.survey.movedExtentCount.Add(1)
 		} else if survey.impairedRows[address].isLost {
 			lostRows[address] = true
@@ -53,10 +53,6 @@ func (r *restorer) restoreMoves(ctx context.Context, id tablet.ID, survey *table
 		rows = rows[rowCount:]
 	}
 	return nil
-}
-
-func getRowAddress(extent metadata.Extent) metadata.RowAddress {
-	return metadata.RowAddress{Volume: extent.Volume, Block: extent.Block}
 }
 
 // storeRecoveredRows takes the rows of one volume. Each is a transaction of its own, and they share counters of old rows, so they commit in turn.

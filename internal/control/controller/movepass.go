@@ -42,7 +42,7 @@ type movePass struct {
 	packer  *packing.Packer
 	volumes map[shard.VolumeID]*packing.Volume
 	// takenRows holds the packed rows whose members have been added, so that no member is added twice.
-	takenRows map[rowAddress]bool
+	takenRows map[metadata.RowAddress]bool
 	// remainingBytes estimates the members that have yet to be given to a move.
 	remainingBytes int64
 	startedCount   int
@@ -53,24 +53,18 @@ type movePass struct {
 	// outcomeMutex guards the other fields.
 	outcomeMutex sync.Mutex
 	// fillerRows holds the partial rows that are rewritten only because another row would be partial too.
-	fillerRows    map[rowAddress]bool
+	fillerRows    map[metadata.RowAddress]bool
 	hasProgressed bool
 	// failureCount counts the moves that have failed since the last success.
 	failureCount int
 }
 
-type rowAddress struct {
-	volume shard.VolumeID
-	block  int64
-}
-
-func getRowAddress(extent metadata.Extent) rowAddress { return rowAddress{extent.Volume, extent.Block} }
-
 // newMovePass allows as many moves as builds of a conversion, which gives each node about two.
 func newMovePass(m *mover, policy packing.Policy, epoch uint64, deadline time.Time) *movePass {
 	pass := &movePass{
 		mover: m, policy: policy, epoch: epoch, deadline: deadline, concurrency: getWorkerLimit(m.cluster.GetMap(), qos.ClassConversion),
-		packer: packing.NewPacker(policy.Settings), volumes: map[shard.VolumeID]*packing.Volume{}, takenRows: map[rowAddress]bool{}, fillerRows: map[rowAddress]bool{},
+		packer: packing.NewPacker(policy.Settings), volumes: map[shard.VolumeID]*packing.Volume{},
+		takenRows: map[metadata.RowAddress]bool{}, fillerRows: map[metadata.RowAddress]bool{},
 	}
 	pass.moves.SetLimit(pass.concurrency)
 	return pass
@@ -207,8 +201,7 @@ func hasEnoughNodes(clusterMap *cluster.Map, isWritable func(cluster.Node) bool)
 // addRows adds the members of packed rows, with the flags of template.
 func (pass *movePass) addRows(ctx context.Context, rows []metadata.RewritableRow, template packing.Candidate) error {
 	for _, row := range rows {
-		address := rowAddress{row.Volume, row.Block}
-		if pass.takenRows[address] || pass.isPastDeadline() || pass.isInterrupted(ctx) {
+		if pass.takenRows[row.RowAddress] || pass.isPastDeadline() || pass.isInterrupted(ctx) {
 			continue
 		}
 		members, err := tablet.View(ctx, pass.leader, func(reader tablet.Reader) ([]metadata.Member, error) {
@@ -223,7 +216,7 @@ func (pass *movePass) addRows(ctx context.Context, rows []metadata.RewritableRow
 			candidates[index].Member = member
 		}
 		pass.addMembers(ctx, candidates)
-		pass.takenRows[address] = true
+		pass.takenRows[row.RowAddress] = true
 	}
 	return nil
 }
@@ -231,7 +224,7 @@ func (pass *movePass) addRows(ctx context.Context, rows []metadata.RewritableRow
 // addPartialRows keeps a tablet from collecting partial rows. Those of compacted volumes have been added already.
 func (pass *movePass) addPartialRows(ctx context.Context, rows []metadata.RewritableRow, compacted []shard.VolumeID) error {
 	rows = slices.DeleteFunc(rows, func(row metadata.RewritableRow) bool {
-		return pass.takenRows[rowAddress{row.Volume, row.Block}] || slices.Contains(compacted, row.Volume)
+		return pass.takenRows[row.RowAddress] || slices.Contains(compacted, row.Volume)
 	})
 	if !pass.policy.MustMergePartialRows(rows) {
 		if !pass.packer.HasUrgentRemainder() {
@@ -239,7 +232,7 @@ func (pass *movePass) addPartialRows(ctx context.Context, rows []metadata.Rewrit
 		}
 		pass.outcomeMutex.Lock()
 		for _, row := range rows {
-			pass.fillerRows[rowAddress{row.Volume, row.Block}] = true
+			pass.fillerRows[row.RowAddress] = true
 		}
 		pass.outcomeMutex.Unlock()
 	}
@@ -285,7 +278,7 @@ func (pass *movePass) addMembers(ctx context.Context, members []packing.Candidat
 		if isUnreadable && pass.omissionErr == nil {
 			pass.omissionErr = wrapReadError(member.Extent, errkind.Corrupt.Errorf("an earlier move could not decode or verify the extent at offset %d", member.Extent.Offset))
 		}
-		return isUnreadable || pass.takenRows[getRowAddress(member.Extent)]
+		return isUnreadable || pass.takenRows[metadata.GetRowAddress(member.Extent)]
 	})
 	pass.stateMutex.Unlock()
 	pass.startMoves(ctx, pass.packer.AddMembers(members))
@@ -312,7 +305,7 @@ func (pass *movePass) recordOutcome(moved []metadata.MovedMember, err error) {
 	pass.outcomeMutex.Lock()
 	defer pass.outcomeMutex.Unlock()
 	for _, member := range moved {
-		pass.hasProgressed = pass.hasProgressed || !pass.fillerRows[getRowAddress(member.Extent)]
+		pass.hasProgressed = pass.hasProgressed || !pass.fillerRows[metadata.GetRowAddress(member.Extent)]
 	}
 	if len(moved) > 0 {
 		pass.failureCount = 0
