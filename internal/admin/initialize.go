@@ -16,12 +16,34 @@ import (
 	"restripe/internal/tablet"
 )
 
-const probeTimeout = 5 * time.Second
+const (
+	probeTimeout = 5 * time.Second
+	// tabletsPerServer spreads the leaders evenly, and holds 200 million objects for each server and its 120 storage nodes.
+	// A listing calls every tablet of its bucket, so more would make small buckets expensive.
+	tabletsPerServer = 4
+)
 
 // InitRequest creates a cluster.
 type InitRequest struct {
 	Settings             metadata.Settings
 	AccessKey, SecretKey string
+	// ScalesTabletCount raises Settings.TabletCount if the seeds indicate a large cluster; see selectTabletCount.
+	ScalesTabletCount bool
+}
+
+// selectTabletCount derives the size of a cluster from its seeds, because the storage nodes join only after init. A cluster
+// is large if it has more dedicated metadata servers than one tablet has voters. Any other keeps the count of its settings.
+func selectTabletCount(clusterConfig cluster.Config, seeds []cluster.NodeInfo) int {
+	dedicatedCount := 0
+	for _, seed := range seeds {
+		if !seed.HasRole(config.RoleStorage) {
+			dedicatedCount++
+		}
+	}
+	if dedicatedCount <= clusterConfig.GetVoterCount() {
+		return clusterConfig.Settings.TabletCount
+	}
+	return max(clusterConfig.Settings.TabletCount, min(tabletsPerServer*dedicatedCount, metadata.MaxTabletCount))
 }
 
 // InitializeCluster waits for all seeds, creates the root tablet on some of them and writes the first map.
@@ -41,6 +63,9 @@ func (client *Client) InitializeCluster(ctx context.Context, request InitRequest
 		}
 		initial.Nodes, hasJoined = append(initial.Nodes, reply.Info), hasJoined || reply.HasJoined
 		draft.Nodes[reply.Info.ID] = cluster.Node{NodeInfo: reply.Info, State: cluster.NodeUp}
+	}
+	if request.ScalesTabletCount {
+		initial.Settings.TabletCount = selectTabletCount(draft.Config, initial.Nodes)
 	}
 	return client.waitUntil(ctx, func() (string, error) {
 		if !hasJoined {

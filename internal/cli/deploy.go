@@ -123,7 +123,9 @@ func newInitCommand() *cobra.Command {
 	}
 	request := admin.InitRequest{Settings: metadata.NewDefaultSettings()}
 	addSettingsFlags(command.Flags(), &request.Settings)
+	command.Flags().Lookup("tablets").Usage += "; without this flag, a large cluster gets 4 per dedicated metadata server"
 	command.PreRunE = func(*cobra.Command, []string) error {
+		request.ScalesTabletCount = !command.Flags().Changed("tablets")
 		request.AccessKey, request.SecretKey = os.Getenv(accessKeyVariable), os.Getenv(secretKeyVariable)
 		if (request.AccessKey == "") != (request.SecretKey == "") {
 			return fmt.Errorf("set both or neither of %s and %s", accessKeyVariable, secretKeyVariable)

@@ -9,11 +9,13 @@ import (
 )
 
 const (
-	maxChunkSize   = 4 << 20
-	maxRowSize     = 96 << 20
-	maxTabletCount = 4096
-	maxPackDelay   = 365 * 24 * time.Hour
+	maxChunkSize = 4 << 20
+	maxRowSize   = 96 << 20
+	maxPackDelay = 365 * 24 * time.Hour
 )
+
+// MaxTabletCount bounds Settings.TabletCount.
+const MaxTabletCount = 4096
 
 // Settings are the cluster-wide parameters. Code is fixed when the cluster is created.
 type Settings struct {
@@ -89,8 +91,8 @@ func (settings Settings) Validate() error {
 		return invalid("chunk size %d times %d data slots exceeds %d bytes", settings.ChunkSize, settings.Code.DataSlots, maxRowSize)
 	case settings.VolumeSize < settings.GetRowSize():
 		return invalid("volume size %d is less than one row of %d bytes", settings.VolumeSize, settings.GetRowSize())
-	case settings.TabletCount < 1 || settings.TabletCount > maxTabletCount:
-		return invalid("tablet count %d must be between 1 and %d", settings.TabletCount, maxTabletCount)
+	case settings.TabletCount < 1 || settings.TabletCount > MaxTabletCount:
+		return invalid("tablet count %d must be between 1 and %d", settings.TabletCount, MaxTabletCount)
 	case !(settings.ConversionCap > 0 && settings.ConversionCap <= 1):
 		return invalid("conversion cap %g%% must be above 0%% and at most 100%%", 100*settings.ConversionCap)
 	case !(settings.RepairCap > 0 && settings.RepairCap <= 1):

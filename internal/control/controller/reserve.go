@@ -19,6 +19,8 @@ import (
 const (
 	// OpenVolumeTarget is the number of volumes of each kind over which a tablet spreads the rows of gateways.
 	OpenVolumeTarget = 4
+	// clusterOpenVolumeTarget is the number of open volumes of each kind that have a slot on each of about 4,000 nodes.
+	clusterOpenVolumeTarget = 256
 	// maxOpenVolumes bounds the volumes of one kind that are opened for gateways that each avoid different nodes.
 	maxOpenVolumes = 32
 	// capacityFraction keeps a shard below this share of its node's capacity, so that the two shards of a 6+3
@@ -53,11 +55,16 @@ func (c *controller) reserveBlocks(ctx context.Context, request ReservationReque
 	if request.Kind != metadata.GeneralVolume && request.Kind != metadata.StagingVolume {
 		return Reservation{}, errkind.Invalid.Errorf("a gateway cannot reserve blocks in a volume of kind %d", request.Kind)
 	}
-	openTarget := OpenVolumeTarget
+	openTarget := getOpenVolumeTarget(c.cluster.GetMap().Settings.TabletCount)
 	if len(request.Avoided) > 0 {
 		openTarget = 1
 	}
 	return c.allocateBlocks(ctx, allocationRequest{request, openTarget, shard.ClientUse})
+}
+
+// getOpenVolumeTarget lowers OpenVolumeTarget if the tablets are so many that they spread the rows by themselves.
+func getOpenVolumeTarget(tabletCount int) int {
+	return min(OpenVolumeTarget, (clusterOpenVolumeTarget+tabletCount-1)/tabletCount)
 }
 
 // allocationRequest adds what the controller chooses for a gateway or a move.
