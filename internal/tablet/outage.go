@@ -62,11 +62,13 @@ func (r *route) assessOutage() {
 	}
 	switch memberCount := len(r.membership.Peers); {
 	case o.refusalDuration >= refusalTimeout && !r.mayFindLeader():
-		o.cause = fmt.Sprintf("%d of its %d members refuse connections, which leaves no quorum", len(refusing), memberCount)
+		o.cause = fmt.Sprintf("%d of its %d members refuse connections, which leaves no quorum (no answer from %s)",
+			len(refusing), memberCount, r.joinAbsentAddresses(answering))
 	case o.noQuorumDuration > noQuorumTimeout && memberCount == 0:
 		o.cause = "none of its members answers"
 	case o.noQuorumDuration > noQuorumTimeout:
-		o.cause = fmt.Sprintf("only %d of its %d members answer, which is not a quorum", len(answering), memberCount)
+		o.cause = fmt.Sprintf("only %d of its %d members answer, which is not a quorum (no answer from %s)",
+			len(answering), memberCount, r.joinAbsentAddresses(answering))
 	case isRecovering && o.recoveryDuration > noQuorumTimeout:
 		o.cause = fmt.Sprintf("%d of its %d members answer, and wait for %s to rule out an old disk: start those servers, or run `restripe node declare-lost %s`",
 			len(answering), memberCount, strings.Join(awaited, ", "), strings.Join(awaited, " "))
@@ -91,6 +93,17 @@ func (r *route) classifyMembers() (answering, refusing []topology.NodeID) {
 		}
 	}
 	return answering, refusing
+}
+
+// joinAbsentAddresses lists the members that are not in answering. If the root has no quorum, nothing else can name them.
+func (r *route) joinAbsentAddresses(answering []topology.NodeID) string {
+	var addresses []string
+	for _, member := range r.membership.Peers {
+		if !slices.Contains(answering, member.ID) {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	return strings.Join(addresses, ", ")
 }
 
 // listAwaitedAddresses returns the voters that answer neither the recovery of an answering member nor this router.

@@ -76,4 +76,5 @@ func TestRefusedConnectionsAreReportedAsTheCause(t *testing.T) {
 	_, err := getCountMethod.Call(t.Context(), c.router, testTablet, "key")
 	require.ErrorIs(t, err, errkind.Unavailable)
 	require.Regexp(t, "tablet 7 has no leader: [23] of its 3 members refuse connections", err.Error())
+	require.Regexp(t, `\(no answer from [^ ,]+(, [^ ,]+){1,2}\)`, err.Error())
 }
