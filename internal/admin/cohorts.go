@@ -53,11 +53,14 @@ func (client *Client) ImportHistories(ctx context.Context, request coordinator.I
 
 // ApplyAdvice starts one wave for all cohorts whose advice is a change. It returns nil if there is none.
 func (client *Client) ApplyAdvice(ctx context.Context, cohorts []Cohort) (report *ConversionReport, err error) {
+	var requestedCohorts []string
 	for _, cohort := range cohorts {
 		if request, isChange := cohort.GetWaveRequest(); isChange {
 			if report, err = client.StartConversion(ctx, request); err != nil {
 				return nil, err
 			}
+			requestedCohorts = append(requestedCohorts, request.Cohorts...)
+			report.requestedCohorts = requestedCohorts
 		}
 	}
 	return report, nil

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -34,7 +36,17 @@ func newReport(progress coordinator.WaveProgress, now time.Time) *ConversionRepo
 			cluster.WaveCancelled: ConversionCancelled, cluster.WaveFinished: ConversionFinished,
 		}[wave.State],
 	}
-	if wave.State == cluster.WaveRunning && progress.Backlog.IsBlocked() {
+	if wave.IsActive() {
+		report.PausedCohorts = progress.PausedCohorts
+		report.FinishedCohorts = slices.DeleteFunc(slices.Clone(progress.FinishedCohorts), func(cohort string) bool {
+			return !wave.HasActiveCohort(cohort) || slices.Contains(progress.PausedCohorts, cohort)
+		})
+	}
+	switch {
+	case wave.State != cluster.WaveRunning:
+	case len(report.PausedCohorts) > 0 && len(report.PausedCohorts)+len(report.FinishedCohorts) == len(wave.Targets):
+		report.State = ConversionPaused
+	case progress.Backlog.IsBlocked() || progress.UnpausedBacklog.IsBlocked():
 		report.State = ConversionBlocked
 	}
 	if report.DurationSeconds = progress.EndedAt.Sub(wave.StartedAt).Seconds(); wave.IsActive() {
@@ -83,6 +95,7 @@ func (client *Client) StartConversion(ctx context.Context, request ConversionReq
 		return nil, err
 	}
 	report.WaveID, report.State, report.Targets, report.DurationSeconds = wave.ID, ConversionRunning, wave.Targets, 0
+	report.requestedCohorts = request.Cohorts
 	return report, nil
 }
 
@@ -95,26 +108,35 @@ func (client *Client) GetConversion(ctx context.Context) (*ConversionReport, err
 	return newReport(progress, client.cluster.Router.GetClock().GetTime()), nil
 }
 
-// WaitForConversion waits until the cohorts of started have their profile and the old parity is deleted. It
+// WaitForConversion waits until the requested cohorts of started have their profile and the old parity is deleted. It
 // follows a later wave that keeps those targets. The last report is returned even with an error.
 func (client *Client) WaitForConversion(ctx context.Context, started *ConversionReport, onProgress func(*ConversionReport)) (*ConversionReport, error) {
 	report, unblockedAt := started, time.Now()
+	cohorts := started.requestedCohorts
+	if len(cohorts) == 0 {
+		cohorts = slices.Collect(maps.Keys(started.Targets))
+	}
 	err := client.waitUntil(ctx, func() (string, error) {
 		progress, err := callRoot(ctx, client, coordinator.GetWaveProgress, metadata.Empty{})
 		if err != nil {
 			return "", err
 		}
-		for cohort, profile := range started.Targets {
-			if progress.Wave.Targets[cohort] != profile {
-				return "", fmt.Errorf("wave %d has superseded the conversion of cohort %s to %s", progress.Wave.ID, cohort, profile)
+		for _, cohort := range cohorts {
+			target, isSelected := progress.Wave.Targets[cohort]
+			if !isSelected && progress.Wave.ID == started.WaveID {
+				return "", fmt.Errorf("the conversion of cohort %s was cancelled", cohort)
+			}
+			if target != started.Targets[cohort] {
+				return "", fmt.Errorf("wave %d has superseded the conversion of cohort %s to %s", progress.Wave.ID, cohort, started.Targets[cohort])
 			}
 		}
 		if report = newReport(progress, client.cluster.Router.GetClock().GetTime()); onProgress != nil {
 			onProgress(report)
 		}
 		description := describeBacklog(progress.Backlog, "conversion")
+		isUnfinished := func(cohort string) bool { return !slices.Contains(report.FinishedCohorts, cohort) }
 		switch {
-		case report.State == ConversionFinished:
+		case report.State == ConversionFinished, !slices.ContainsFunc(cohorts, isUnfinished):
 			return "", nil
 		case report.State == ConversionCancelled:
 			return "", errors.New("the conversion was cancelled")
@@ -128,31 +150,37 @@ func (client *Client) WaitForConversion(ctx context.Context, started *Conversion
 	return report, err
 }
 
-// setWaveState returns once every tablet's leader has adopted the state and, unless the wave runs on, has
-// no conversion step in flight.
-func (client *Client) setWaveState(ctx context.Context, state cluster.WaveState) error {
-	if _, err := callRoot(ctx, client, coordinator.SetWaveState, state); err != nil {
+// setWaveState returns once every tablet's leader has adopted the state, and has no conversion step in flight in a
+// cohort that the request has stopped and that is still stopped. An empty cohorts selects all of them.
+func (client *Client) setWaveState(ctx context.Context, state cluster.WaveState, cohorts []string) error {
+	if _, err := callRoot(ctx, client, coordinator.SetWaveState, coordinator.WaveStateRequest{State: state, Cohorts: cohorts}); err != nil {
 		return err
 	}
 	return client.waitForSummary(ctx, func(summary controller.Summary) (string, error) {
-		if state == cluster.WaveRunning || client.cluster.GetMap().Wave.State != state || summary.ConvertingCount == 0 {
-			return "", nil
+		clusterMap := client.cluster.GetMap()
+		for cohort, volumeCount := range summary.ConvertingCounts {
+			isStopped := state == cluster.WavePaused && clusterMap.IsCohortPaused(cohort) || state == cluster.WaveCancelled && clusterMap.GetPolicy(cohort).IsFrozen
+			if isStopped && (len(cohorts) == 0 || slices.Contains(cohorts, cohort)) {
+				return fmt.Sprintf("%s batches in cohort %s", english.Plural(volumeCount, "volume is finishing its", "volumes are finishing their"), cohort), nil
+			}
 		}
-		return fmt.Sprintf("%s batches", english.Plural(summary.ConvertingCount, "volume is finishing its", "volumes are finishing their")), nil
+		return "", nil
 	})
 }
 
-// PauseConversion stops the builds of the active wave after their current batches, and keeps their progress.
-func (client *Client) PauseConversion(ctx context.Context) error {
-	return client.setWaveState(ctx, cluster.WavePaused)
+// PauseConversion stops the conversions of cohorts, or of all cohorts if there are none, after their current batches.
+// They keep their progress. It also holds the conversions that belong to no wave, and those that become due later.
+func (client *Client) PauseConversion(ctx context.Context, cohorts ...string) error {
+	return client.setWaveState(ctx, cluster.WavePaused, cohorts)
 }
 
-// ResumeConversion continues a paused wave.
-func (client *Client) ResumeConversion(ctx context.Context) error {
-	return client.setWaveState(ctx, cluster.WaveRunning)
+// ResumeConversion ends the pause of cohorts, or of all cohorts if there are none.
+func (client *Client) ResumeConversion(ctx context.Context, cohorts ...string) error {
+	return client.setWaveState(ctx, cluster.WaveRunning, cohorts)
 }
 
-// CancelConversion ends the active wave. Converted volumes stay converted, and new ones get the earlier profile.
-func (client *Client) CancelConversion(ctx context.Context) error {
-	return client.setWaveState(ctx, cluster.WaveCancelled)
+// CancelConversion takes cohorts out of the active wave, or ends it if there are none. Converted volumes stay converted,
+// and new ones get the earlier profile.
+func (client *Client) CancelConversion(ctx context.Context, cohorts ...string) error {
+	return client.setWaveState(ctx, cluster.WaveCancelled, cohorts)
 }

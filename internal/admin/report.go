@@ -88,6 +88,8 @@ type NodeStatus struct {
 	CapacityBytes int64  `json:"capacity_bytes"`
 	FreeBytes     int64  `json:"free_bytes"`
 	IsDraining    bool   `json:"draining"`
+	// UnconfirmedLabels is nil unless the node's configuration file has another rack or cohort than Rack and Cohort.
+	UnconfirmedLabels *cluster.NodeLabels `json:"unconfirmed,omitempty"`
 	// ClockSkewSeconds is how far the node's wall clock is ahead of the cluster time. It is 0 up to a difference of 5 seconds.
 	ClockSkewSeconds float64 `json:"clock_skew_seconds,omitempty"`
 	// IsLowOnMetadataSpace means that the disk of the node's tablet replicas is low on space.
@@ -101,6 +103,8 @@ type CohortStatus struct {
 	Name      string          `json:"name"`
 	Profile   erasure.Profile `json:"profile"`
 	NodeCount int             `json:"node_count"`
+	// IsPaused means that no conversion runs in the cohort.
+	IsPaused bool `json:"paused"`
 }
 
 // TabletStatus describes one Raft group. Tablet 0 is the root.
@@ -134,6 +138,12 @@ type ConversionReport struct {
 	State  string `json:"state"`
 	// Targets is the new profile of each selected cohort.
 	Targets map[string]erasure.Profile `json:"targets"`
+	// PausedCohorts are those of Targets that are paused. While they keep the wave active, FinishedCohorts lists the
+	// others once all of them are converted.
+	PausedCohorts   []string `json:"paused_cohorts,omitempty"`
+	FinishedCohorts []string `json:"finished_cohorts,omitempty"`
+	// requestedCohorts, unless empty, are the only ones of Targets that the request has selected.
+	requestedCohorts []string
 	// LogicalBytes is the sum of ConvertedBytes and the bytes that remain.
 	LogicalBytes         int64   `json:"logical_bytes"`
 	ConvertedBytes       int64   `json:"converted_bytes"`

@@ -85,6 +85,10 @@ func newStatus(clusterMap *cluster.Map, report coordinator.Report) *Status {
 	if summary.Packing.Failure != "" {
 		status.Warnings = append(status.Warnings, "packing or compaction is failing: "+summary.Packing.Failure)
 	}
+	if cohorts := clusterMap.ListPausedCohorts(); len(cohorts) > 0 {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("conversions are paused in %s until `restripe convert resume`", JoinNames(cohorts)))
+	}
+	status.addLabelWarnings(clusterMap)
 	status.addVoterWarning(clusterMap)
 	slices.Sort(status.Warnings)
 	status.addNodes(clusterMap)
@@ -108,7 +112,9 @@ func (status *Status) addNodes(clusterMap *cluster.Map) {
 	}
 	nodeCounts := clusterMap.CountCohortNodes()
 	for _, cohort := range slices.Sorted(maps.Keys(nodeCounts)) {
-		status.Cohorts = append(status.Cohorts, CohortStatus{Name: cohort, Profile: clusterMap.GetPolicy(cohort).Profile, NodeCount: nodeCounts[cohort]})
+		status.Cohorts = append(status.Cohorts, CohortStatus{
+			Name: cohort, Profile: clusterMap.GetPolicy(cohort).Profile, NodeCount: nodeCounts[cohort], IsPaused: clusterMap.IsCohortPaused(cohort),
+		})
 	}
 }
 

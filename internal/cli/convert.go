@@ -36,9 +36,9 @@ func newConvertCommand() *cobra.Command {
 	isJSON := addJSONFlag(flags)
 	command.PreRunE = func(*cobra.Command, []string) error { return options.validate() }
 	command.AddCommand(
-		newConversionControlCommand("pause", "Pause the current conversion", "Conversion paused.", (*admin.Client).PauseConversion),
-		newConversionControlCommand("resume", "Resume a paused conversion", "Conversion resumed.", (*admin.Client).ResumeConversion),
-		newConversionControlCommand("cancel", "Cancel the current conversion", "Conversion cancelled.", (*admin.Client).CancelConversion),
+		newConversionControlCommand("pause", "Pause all conversions, with or without a wave", "Conversion paused.", (*admin.Client).PauseConversion),
+		newConversionControlCommand("resume", "Resume paused conversions", "Conversion resumed.", (*admin.Client).ResumeConversion),
+		newConversionControlCommand("cancel", "Cancel the current wave", "Conversion cancelled.", (*admin.Client).CancelConversion),
 		newConversionStatusCommand(),
 	)
 	return setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) error {
@@ -78,10 +78,11 @@ func (options *convertFlags) runConversion(ctx context.Context, command *cobra.C
 	return display.WaitWithProgress(ctx, command.ErrOrStderr(), client, report)
 }
 
-func newConversionControlCommand(name, description, message string, control func(*admin.Client, context.Context) error) *cobra.Command {
+func newConversionControlCommand(name, description, message string, control func(*admin.Client, context.Context, ...string) error) *cobra.Command {
 	command := &cobra.Command{Use: name, Short: description}
+	cohorts := command.Flags().StringArray("cohort", nil, "`name` of a cohort to "+name+"; may be repeated (default all)")
 	return setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) error {
-		return printOnSuccess(command, message, control(client, ctx))
+		return printOnSuccess(command, message, control(client, ctx, *cohorts...))
 	})
 }
 

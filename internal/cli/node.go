@@ -18,7 +18,7 @@ const rebalanceTimeout = 5 * time.Minute
 
 func newNodeCommand() *cobra.Command {
 	return newCommandGroup("node", "List, drain, remove and rebalance nodes, and prepare them for a stop",
-		newNodeListCommand(), newDrainCommand(), newRemoveCommand(), newRebalanceCommand(), newSafeToStopCommand(), newDeclareLostCommand(), newProfileCommand(),
+		newNodeListCommand(), newConfirmCommand(), newDrainCommand(), newRemoveCommand(), newRebalanceCommand(), newSafeToStopCommand(), newDeclareLostCommand(), newProfileCommand(),
 		newCommandGroup("maintenance", "Take nodes out of service for a limited time", newMaintenanceStartCommand(), newMaintenanceEndCommand()))
 }
 
@@ -52,6 +52,17 @@ func newNodeListCommand() *cobra.Command {
 	isJSON := addJSONFlag(command.Flags())
 	return setNodeAction(command, true, func(ctx context.Context, client *admin.Client, selector cluster.NodeSelector) error {
 		return printNodes(ctx, command, client, selector, *isJSON)
+	})
+}
+
+func newConfirmCommand() *cobra.Command {
+	command := &cobra.Command{Use: "confirm", Short: "Accept the changed rack or cohort of nodes, which may move or convert their volumes"}
+	return setNodeAction(command, false, func(ctx context.Context, client *admin.Client, selector cluster.NodeSelector) error {
+		changed, err := client.ConfirmLabels(ctx, selector)
+		for _, node := range changed {
+			fmt.Fprintf(command.OutOrStdout(), "Node %s now has %s, instead of rack %s and cohort %s.\n", node.Name, node.UnconfirmedLabels, node.Rack, node.Cohort)
+		}
+		return err
 	})
 }
 

@@ -166,6 +166,9 @@ type Node struct {
 	// DownReason is zero unless the node is down, lost, or has been removed as dead.
 	DownReason DownReason `cbor:"4,keyasint,omitempty"`
 	Intent     NodeIntent `cbor:"20,keyasint,omitzero"`
+	// UnconfirmedLabels is nil unless the node's configuration has another rack or cohort than this record. Only an
+	// administrator's confirmation changes the recorded ones.
+	UnconfirmedLabels *NodeLabels `cbor:"21,keyasint,omitempty"`
 }
 
 // GetGeneration returns a number that grows whenever the node restarts or comes back up. It may have missed deletions.

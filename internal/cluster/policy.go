@@ -33,6 +33,7 @@ type Config struct {
 	CollectionEpoch uint64 `cbor:"7,keyasint,omitempty"`
 	// PackingEpoch counts the requests for garbage collection that include packing and compaction.
 	PackingEpoch uint64 `cbor:"8,keyasint,omitempty"`
+	Pause        Pause  `cbor:"9,keyasint,omitzero"`
 
 	Rebalance Rebalance `cbor:"20,keyasint,omitzero"`
 	Restore   Restore   `cbor:"30,keyasint,omitzero"`
@@ -61,7 +62,8 @@ const (
 
 // Wave is a change of policy whose progress is being tracked.
 type Wave struct {
-	ID        uint64    `cbor:"1,keyasint"`
+	ID uint64 `cbor:"1,keyasint"`
+	// State of an active wave is WavePaused if and only if Config.Pause selects every cohort of Targets.
 	State     WaveState `cbor:"2,keyasint"`
 	StartedAt time.Time `cbor:"3,keyasint"`
 	// Targets and Previous hold each selected cohort's profile after and before the wave.
@@ -76,6 +78,12 @@ type Wave struct {
 
 // IsActive reports whether the wave is running or paused.
 func (wave Wave) IsActive() bool { return wave.State == WaveRunning || wave.State == WavePaused }
+
+// HasActiveCohort reports whether the wave is active and selects cohort.
+func (wave Wave) HasActiveCohort(cohort string) bool {
+	_, isSelected := wave.Targets[cohort]
+	return isSelected && wave.IsActive()
+}
 
 // GetPolicy returns the policy of a cohort.
 func (current *Config) GetPolicy(cohort string) Policy {
@@ -161,13 +169,13 @@ type WaveRequest struct {
 	// Verify scrubs each volume before its old parity is retired. It reads all stored bytes, so it is off by default.
 	// Turn it on if the disks may have bad blocks since their last scrub; see journal/merge-verification.md.
 	Verify bool
-	// ExpectedWaveID, if not nil, refuses the request unless that is still the latest wave, and is not paused.
+	// ExpectedWaveID, if not nil, refuses the request unless that is still the latest wave, and neither it nor one of Cohorts is paused.
 	ExpectedWaveID *uint64
 }
 
-// PlanWave returns the configuration that starts a wave. It takes over the cohorts of an active wave. A
-// request that the active wave already covers resumes that wave, so its measurement stays whole. It may add
-// verification to the active wave, which starts a new one, and cannot remove it.
+// PlanWave returns the configuration that starts a wave. It takes over the cohorts of an active wave, and ends the pause
+// of the requested cohorts only. A request that the active wave already covers joins that wave, so its measurement
+// stays whole. It may add verification to the active wave, which starts a new one, and cannot remove it.
 func (current *Map) PlanWave(request WaveRequest, now time.Time) (Config, error) {
 	next := current.Config
 	if err := current.validateWave(request); err != nil {
@@ -201,11 +209,13 @@ func (current *Map) PlanWave(request WaveRequest, now time.Time) (Config, error)
 	if current.Wave.IsActive() && isCovered && request.Reencode == current.Wave.Reencode {
 		next.Wave.ID, next.Wave.StartedAt, next.Wave.JoinCount = current.Wave.ID, current.Wave.StartedAt, current.Wave.JoinCount+1
 	}
+	next.setPause(current.planPause(request.Cohorts, false))
 	return next, nil
 }
 
 func (current *Map) validateWave(request WaveRequest) error {
-	if request.ExpectedWaveID != nil && (*request.ExpectedWaveID != current.Wave.ID || current.Wave.State == WavePaused) {
+	isPaused := current.Wave.State == WavePaused || slices.ContainsFunc(request.Cohorts, current.IsCohortPaused)
+	if request.ExpectedWaveID != nil && (*request.ExpectedWaveID != current.Wave.ID || isPaused) {
 		return errkind.Conflict.Errorf("wave %d has started or been paused since the request was made", current.Wave.ID)
 	}
 	if err := current.Settings.Code.ValidateProfile(request.Profile); err != nil {
@@ -252,26 +262,6 @@ func (current *Map) ValidateCohorts(cohorts []string) error {
 		}
 	}
 	return nil
-}
-
-// SetWaveState pauses, resumes, cancels or finishes the active wave. A cancellation restores the previous
-// policy for new volumes, and converts nothing back.
-func (current *Config) SetWaveState(state WaveState) error {
-	if !current.Wave.IsActive() {
-		return errkind.Conflict.Errorf("no conversion is in progress")
-	}
-	if current.Wave.State = state; state == WaveCancelled {
-		current.freezePolicies(current.Wave.Previous)
-	}
-	return nil
-}
-
-func (current *Config) freezePolicies(profiles map[string]erasure.Profile) {
-	policies := current.clonePolicies()
-	for cohort, profile := range profiles {
-		policies[cohort] = Policy{Profile: profile, IsFrozen: true, VerificationWaveID: policies[cohort].VerificationWaveID}
-	}
-	current.Policies = policies
 }
 
 // clonePolicies never returns nil.

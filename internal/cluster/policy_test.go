@@ -63,7 +63,8 @@ func TestCancellationRestoresThePolicyAndFreezesVolumes(t *testing.T) {
 	for _, profile := range []erasure.Profile{narrowProfile, wideProfile} {
 		require.Equal(t, profile, clusterMap.GetTargetProfile(&metadata.Volume{Profile: profile, Shards: []metadata.Shard{{Node: 1}}}))
 	}
-	require.ErrorIs(t, clusterMap.SetWaveState(WavePaused), errkind.Conflict)
+	require.ErrorIs(t, clusterMap.SetWaveState(WaveRunning), errkind.Conflict)
+	require.ErrorIs(t, clusterMap.SetWaveState(WaveCancelled), errkind.Conflict)
 }
 
 func TestImpossibleWavesAreRefused(t *testing.T) {

@@ -23,7 +23,7 @@ var rolesByTabletMethod = indexRolesByMethod(
 	methodGroup{adminRoles, []string{
 		"access.CreateKey", "access.ListKeys", "access.RevokeKey", "access.SetGrant",
 		"controller.ListDamagedObjects",
-		"coordinator.FinishRestore", "coordinator.ImportHistories", "coordinator.Initialize", "coordinator.ReleaseQuarantine",
+		"coordinator.ConfirmLabels", "coordinator.FinishRestore", "coordinator.ImportHistories", "coordinator.Initialize", "coordinator.ReleaseQuarantine",
 		"coordinator.RequestWork", "coordinator.SetIntents", "coordinator.SetRebalance", "coordinator.SetWaveState",
 		"coordinator.StartWave", "coordinator.UpdateSettings",
 		"metadata.GetBucketNames", "metadata.RestoreRecords",

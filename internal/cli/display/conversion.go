@@ -49,7 +49,7 @@ func FormatConversionSummary(report *admin.ConversionReport) string {
 	for _, cohort := range slices.Sorted(maps.Keys(report.Targets)) {
 		targets = append(targets, fmt.Sprintf("%s to %s", cohort, report.Targets[cohort]))
 	}
-	heading := fmt.Sprintf("Conversion of %s: %s", strings.Join(targets, ", "), report.State)
+	heading := fmt.Sprintf("Conversion of %s: %s", strings.Join(targets, ", "), formatConversionState(report))
 	duration := formatSeconds(report.DurationSeconds)
 	switch report.State {
 	case admin.ConversionPlanned:
@@ -63,6 +63,18 @@ func FormatConversionSummary(report *admin.ConversionReport) string {
 	default:
 		return fmt.Sprintf("%s, %s after %s", heading, formatProgress(report), duration)
 	}
+}
+
+// formatConversionState names the cohorts if only some of them are paused.
+func formatConversionState(report *admin.ConversionReport) string {
+	if len(report.PausedCohorts) == 0 || len(report.PausedCohorts) == len(report.Targets) {
+		return report.State
+	}
+	paused := "paused in " + strings.Join(report.PausedCohorts, ", ")
+	if report.State == admin.ConversionPaused {
+		return paused + ", finished in " + strings.Join(report.FinishedCohorts, ", ")
+	}
+	return report.State + ", but " + paused
 }
 
 func formatProgress(report *admin.ConversionReport) string {

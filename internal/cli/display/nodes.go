@@ -27,6 +27,9 @@ func formatNodeState(node admin.NodeStatus) string {
 	if node.IsDraining {
 		text += ", draining"
 	}
+	if node.UnconfirmedLabels != nil {
+		text += ", unconfirmed " + node.UnconfirmedLabels.String()
+	}
 	if !node.MaintenanceExpiry.IsZero() {
 		text += ", maintenance until " + node.MaintenanceExpiry.Format(time.RFC3339)
 	}

@@ -143,6 +143,27 @@ func (c *controller) countWorkers(class qos.Class) (workerCount int) {
 	return workerCount
 }
 
+// countConvertingVolumes returns, by cohort, the number of volumes with a conversion step in flight.
+func (c *controller) countConvertingVolumes(index *volumeIndex, clusterMap *cluster.Map) map[string]int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	volumeCounts := map[string]int{}
+	for id, running := range c.workers {
+		entry := index.entries[id]
+		if running.class != qos.ClassConversion || entry == nil {
+			continue
+		}
+		cohorts := map[string]bool{}
+		for _, node := range entry.state.ListSlotNodes() {
+			cohorts[clusterMap.Nodes[node].Cohort] = true
+		}
+		for cohort := range cohorts {
+			volumeCounts[cohort]++
+		}
+	}
+	return volumeCounts
+}
+
 // listRunnable returns the volumes that have a step to run, or may have jobs to stop: by class, the most endangered first, and then those
 // with an operation in progress, so that started work finishes first.
 func (index *volumeIndex) listRunnable() (runnable []*indexEntry) {

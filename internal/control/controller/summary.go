@@ -54,11 +54,26 @@ type Summary struct {
 	Packing                               PackingSummary
 	// CleanupCount is the number of tablets that have files to delete on nodes that are up and able to.
 	CleanupCount int
-	// ConvertingCount is the number of volumes with a conversion step in flight.
-	ConvertingCount int
+	// ConvertingCounts holds, by cohort, the number of volumes with a conversion step in flight.
+	ConvertingCounts map[string]int
+	// Unpaused is the part of Conversion that a cohort of the wave awaits which is not paused.
+	Unpaused ConversionBacklog
 	// OldestUnconverted is the earliest creation time in the Conversion backlog. It is zero if that is empty, or has a
 	// volume that precedes the wave.
 	OldestUnconverted time.Time
+}
+
+// ConversionBacklog is a part of Summary.Conversion, with the Summary.OldestUnconverted of that part.
+type ConversionBacklog struct {
+	Backlog         Backlog
+	OldestCreatedAt time.Time
+}
+
+func (total *ConversionBacklog) addBacklog(other ConversionBacklog) {
+	if other.Backlog.VolumeCount > 0 && (total.Backlog.VolumeCount == 0 || other.OldestCreatedAt.Before(total.OldestCreatedAt)) {
+		total.OldestCreatedAt = other.OldestCreatedAt
+	}
+	total.Backlog.AddBacklog(other.Backlog)
 }
 
 // Backlog counts the volumes that await some work.
@@ -99,7 +114,7 @@ func (backlog *Backlog) AddBacklog(other Backlog) {
 }
 
 func newSummary() Summary {
-	return Summary{LogicalBytesByProfile: map[string]int64{}, LogicalBytesByFaultTolerance: map[int]int64{}, SpaceDemands: SpaceDemands{}}
+	return Summary{LogicalBytesByProfile: map[string]int64{}, LogicalBytesByFaultTolerance: map[int]int64{}, SpaceDemands: SpaceDemands{}, ConvertingCounts: map[string]int{}}
 }
 
 func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Summary, error) {
@@ -123,6 +138,7 @@ func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Su
 		return cmp.Or(err, c.mover.readSummary(reader, &summary.Packing))
 	}
 	err = c.useIndex(ctx, readTotals, func(index *volumeIndex) {
+		summary.ConvertingCounts = c.countConvertingVolumes(index, clusterMap)
 		var affectedEntries []*indexEntry
 		isAffected := newConfigFilter(index.environment.Map.Config, clusterMap)
 		for _, entry := range index.entries {
@@ -145,7 +161,6 @@ func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Su
 	if c.deletionCount.Load() > 0 || c.deletions.hasPendingDeletions() {
 		summary.CleanupCount = 1
 	}
-	summary.ConvertingCount = c.countWorkers(qos.ClassConversion)
 	return summary, err
 }
 
@@ -180,6 +195,8 @@ type volumeSummary struct {
 	// createdInWaveAt is zero if the volume precedes the latest wave.
 	createdInWaveAt                       time.Time
 	conversion, repair, scrub, collection Backlog
+	// isUnpaused means that conversion belongs to Summary.Unpaused too.
+	isUnpaused bool
 }
 
 func summarizeVolume(clusterMap *cluster.Map, state metadata.VolumeState, layout *layoutSummary, step statemachine.Step) volumeSummary {
@@ -221,16 +238,19 @@ func (summary *volumeSummary) addWaveProgress(clusterMap *cluster.Map, state met
 		step = statemachine.Step{IsBlocked: true, Reason: fmt.Sprintf("mixed cohorts: the volume also has nodes in a cohort that requires %s", target)}
 	}
 	summary.conversion.addVolume(state.ID, step)
+	summary.isUnpaused = slices.ContainsFunc(state.Shards, func(entry metadata.Shard) bool {
+		cohort := clusterMap.Nodes[entry.Node].Cohort
+		return clusterMap.Wave.HasActiveCohort(cohort) && !clusterMap.IsCohortPaused(cohort)
+	})
 	if state.CreationWave == clusterMap.Wave.ID {
 		summary.createdInWaveAt = state.CreatedAt
 	}
 }
 
 func (summary *Summary) addConversionBacklog(backlog Backlog, oldestUnconverted time.Time) {
-	if backlog.VolumeCount > 0 && (summary.Conversion.VolumeCount == 0 || oldestUnconverted.Before(summary.OldestUnconverted)) {
-		summary.OldestUnconverted = oldestUnconverted
-	}
-	summary.Conversion.AddBacklog(backlog)
+	total := ConversionBacklog{summary.Conversion, summary.OldestUnconverted}
+	total.addBacklog(ConversionBacklog{backlog, oldestUnconverted})
+	summary.Conversion, summary.OldestUnconverted = total.Backlog, total.OldestCreatedAt
 }
 
 func (summary *Summary) addVolume(entry *indexEntry) {
@@ -239,6 +259,9 @@ func (summary *Summary) addVolume(entry *indexEntry) {
 	summary.VolumeCount++
 	summary.Remaining.AddTotals(volume.remaining)
 	summary.addConversionBacklog(volume.conversion, volume.createdInWaveAt)
+	if volume.isUnpaused {
+		summary.Unpaused.addBacklog(ConversionBacklog{volume.conversion, volume.createdInWaveAt})
+	}
 	summary.Repair.AddBacklog(volume.repair)
 	summary.Scrub.AddBacklog(volume.scrub)
 	summary.Collection.AddBacklog(volume.collection)
@@ -282,7 +305,10 @@ func (summary *Summary) addSummary(other Summary) {
 	summary.ForcedMoveBytes += other.ForcedMoveBytes
 	summary.ForcedScrubBytes += other.ForcedScrubBytes
 	summary.CleanupCount += other.CleanupCount
-	summary.ConvertingCount += other.ConvertingCount
+	summary.Unpaused.addBacklog(other.Unpaused)
+	for cohort, volumeCount := range other.ConvertingCounts {
+		summary.ConvertingCounts[cohort] += volumeCount
+	}
 	for node, demand := range other.SpaceDemands {
 		summary.SpaceDemands.addDemand(node, demand)
 	}

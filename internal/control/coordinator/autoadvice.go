@@ -30,7 +30,7 @@ func (c *coordinator) applyAdvice(ctx context.Context, clusterMap *cluster.Map) 
 			return err
 		}
 	}
-	return errors.Join(c.startAdvisedWaves(ctx, clusterMap.Wave), clock.Sleep(ctx, time.Duration(len(clusterMap.Nodes))*adviceIntervalPerNode))
+	return errors.Join(c.startAdvisedWaves(ctx, clusterMap), clock.Sleep(ctx, time.Duration(len(clusterMap.Nodes))*adviceIntervalPerNode))
 }
 
 // mayApplyAdvice is false if an administrator has cancelled the cohort's wave, or the latest wave has yet to convert it.
@@ -40,13 +40,14 @@ func (cohort Cohort) mayApplyAdvice(latest cluster.Wave) bool {
 	return !cohort.IsFrozen && !isConverting
 }
 
-func (c *coordinator) startAdvisedWaves(ctx context.Context, latest cluster.Wave) error {
+func (c *coordinator) startAdvisedWaves(ctx context.Context, clusterMap *cluster.Map) error {
+	latest := clusterMap.Wave
 	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
 	defer cancel()
 	cohorts, err := c.listCohorts(ctx, metadata.Empty{})
 	for _, cohort := range cohorts {
 		request, isChange := cohort.GetWaveRequest()
-		if !isChange || !cohort.mayApplyAdvice(latest) {
+		if !isChange || !cohort.mayApplyAdvice(latest) || clusterMap.IsCohortPaused(cohort.Name) {
 			continue
 		}
 		request.ExpectedWaveID = new(latest.ID)

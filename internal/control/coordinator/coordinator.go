@@ -55,9 +55,12 @@ type coordinator struct {
 	rebalanceProgress atomic.Pointer[RebalanceProgress]
 	// repairsCheckedAt belongs to observeCohorts.
 	repairsCheckedAt time.Time
-	// counters and wavePass belong to trackWave, balancedVersion to balanceReplicas, and bootstrappedAt to createTablets.
+	// hadFinishedCohorts belongs to trackWave, which collects fresh counters when it first finds some cohorts finished.
+	hadFinishedCohorts bool
+	// counters, wavePass and unpausedPass belong to trackWave, balancedVersion to balanceReplicas, and bootstrappedAt to createTablets.
 	counters        waveCounters
 	wavePass        wavePass
+	unpausedPass    wavePass
 	balancedVersion uint64
 	bootstrappedAt  map[tablet.ID]time.Time
 }
@@ -77,6 +80,7 @@ func (service *Service) RegisterHandlers(host *tablet.Host, server *rpc.Server) 
 	handleMapUpdate(service, host, UpdateSettings, updateSettings)
 	handleMapUpdate(service, host, SetWaveState, setWaveState)
 	handleMapUpdate(service, host, RequestWork, requestWork)
+	handleMapUpdate(service, host, ConfirmLabels, confirmLabels)
 	handleMapUpdate(service, host, SetIntents, setIntents)
 	handleMapUpdate(service, host, SetRebalance, setRebalance)
 	handleMapUpdate(service, host, ReleaseQuarantine, releaseQuarantine)

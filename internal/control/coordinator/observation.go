@@ -106,19 +106,27 @@ func (seen *observation) applyEvidence(node cluster.Node, repairDelay time.Durat
 
 // applyInfo returns the record of a node that has answered with info.
 func applyInfo(node cluster.Node, info cluster.NodeInfo) cluster.Node {
+	switch {
 	// A node that was never listed has epoch 0. The record of a replaced one may lack its description.
-	if node.Epoch == 0 || node.State == cluster.NodeReplaced || node.Incarnation != info.Incarnation || node.DiskFailureCount != info.DiskFailureCount {
-		return cluster.Node{NodeInfo: info, State: cluster.NodeUp, Epoch: node.Epoch + 1, ReturnCount: node.ReturnCount, Intent: node.Intent}
+	case node.Epoch == 0 || node.State == cluster.NodeReplaced || node.Incarnation != info.Incarnation || node.DiskFailureCount != info.DiskFailureCount:
+		node.Epoch++
+	case node.State != cluster.NodeUp:
+		node.ReturnCount++
+	case !hasAnySpaceChanged(node.NodeInfo, info):
+		return node
 	}
-	if node.State != cluster.NodeUp {
-		return cluster.Node{NodeInfo: info, State: cluster.NodeUp, Epoch: node.Epoch, ReturnCount: node.ReturnCount + 1, Intent: node.Intent}
-	}
+	node.State, node.DownReason = cluster.NodeUp, 0
+	node.SetInfo(info)
+	return node
+}
+
+func hasAnySpaceChanged(recorded, actual cluster.NodeInfo) bool {
 	for use := range shard.SpaceUseCount {
-		if hasSpaceChanged(node.GetFreeBytes(use), info.GetFreeBytes(use)) {
-			node.NodeInfo = info
+		if hasSpaceChanged(recorded.GetFreeBytes(use), actual.GetFreeBytes(use)) {
+			return true
 		}
 	}
-	return node
+	return false
 }
 
 func hasSpaceChanged(recorded, actual int64) bool {

@@ -43,7 +43,7 @@ type ProbeRequest struct {
 // Caps are fractions of a node's link.
 type Caps struct {
 	Conversion, Repair float64
-	// IsConversionPaused holds the jobs of a paused wave, also those whose leader has failed.
+	// IsConversionPaused holds the conversion jobs while all cohorts are paused, also those whose leader has failed.
 	IsConversionPaused bool `cbor:",omitempty"`
 }
 

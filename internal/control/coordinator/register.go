@@ -94,14 +94,18 @@ func (editor mapEditor) indexNameHolders() map[string]cluster.Node {
 }
 
 // claimName gives a node its name. An earlier holder of the name is replaced, unless it is still up elsewhere.
+// A new node inherits that holder's rack and cohort, so that an empty disk does not bypass their confirmation.
 func (editor mapEditor) claimName(holders map[string]cluster.Node, info cluster.NodeInfo) error {
-	node, _, err := editor.findNode(info.ID)
+	node, isKnown, err := editor.findNode(info.ID)
 	if err != nil {
 		return err
 	}
 	if other, exists := holders[info.Name]; exists && other.ID != info.ID {
 		if other.State == cluster.NodeUp && other.Address != info.Address {
 			return errkind.Conflict.Errorf("the node at %s is up and already has the name %q", other.Address, info.Name)
+		}
+		if !isKnown {
+			node.Rack, node.Cohort = other.Rack, other.Cohort
 		}
 		editor.updateNode(other, cluster.Node{NodeInfo: other.NodeInfo, State: cluster.NodeReplaced, Epoch: other.Epoch, ReturnCount: other.ReturnCount})
 	}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"maps"
 	"reflect"
 	"time"
 
@@ -26,10 +27,16 @@ const (
 // Methods of the root tablet that concern waves.
 const (
 	StartWave    tablet.Method[cluster.WaveRequest, cluster.Wave] = "coordinator.StartWave"
-	SetWaveState tablet.Method[cluster.WaveState, metadata.Empty] = "coordinator.SetWaveState"
+	SetWaveState tablet.Method[WaveStateRequest, metadata.Empty]  = "coordinator.SetWaveState"
 	// GetWaveProgress fails with errkind.NotFound if there has been no wave.
 	GetWaveProgress tablet.Method[metadata.Empty, WaveProgress] = "coordinator.GetWaveProgress"
 )
+
+// WaveStateRequest holds the parameters of cluster.Map.SetWaveState.
+type WaveStateRequest struct {
+	State   cluster.WaveState
+	Cohorts []string
+}
 
 // WaveProgress is the latest wave as the coordinator last saw it.
 type WaveProgress struct {
@@ -41,6 +48,12 @@ type WaveProgress struct {
 	// EndedAt is zero while the wave is active.
 	EndedAt  time.Time `cbor:"6,keyasint,omitzero"`
 	NodeLoad NodeLoad  `cbor:"7,keyasint"`
+	// UnpausedBacklog is the part of Backlog in the cohorts that are not paused.
+	UnpausedBacklog controller.Backlog `cbor:"8,keyasint,omitzero"`
+	// FinishedCohorts is empty unless the wave is active only because of its paused cohorts. It then holds the others.
+	FinishedCohorts []string `cbor:"9,keyasint,omitempty"`
+	// PausedCohorts holds the paused cohorts of an active wave. Like Wave, it is taken from the map and not stored.
+	PausedCohorts []string `cbor:"10,keyasint,omitempty"`
 	// ForcedMoveBytes is 0 except in a preview.
 	ForcedMoveBytes int64 `cbor:"20,keyasint,omitempty"`
 	// Shortfalls is empty except in a preview.
@@ -61,23 +74,31 @@ func (service *Service) startWave(ctx context.Context, leader *tablet.Leader, id
 	defer service.cluster.TrySyncMap(ctx)
 	return updateMap(ctx, service, leader, id, func(editor mapEditor) (cluster.Wave, error) {
 		next, err := editor.PlanWave(request, editor.transaction.GetTime())
+		if err != nil {
+			return cluster.Wave{}, err
+		}
 		editor.putConfig(next)
 		if counters.WaveID = next.Wave.ID; next.Wave.ID != editor.Wave.ID {
 			progressTable.Put(editor.transaction, nil, WaveProgress{})
 			counterTable.Put(editor.transaction, nil, counters)
+			return next.Wave, nil
 		}
+		// A request that joins the wave also waits for the volumes that were created after its cohorts had finished.
+		record, _, err := progressTable.Get(editor.transaction, nil)
+		record.FinishedCohorts = nil
+		progressTable.Put(editor.transaction, nil, record)
 		return next.Wave, err
 	})
 }
 
-func setWaveState(editor mapEditor, state cluster.WaveState) error {
-	next := editor.Config
-	if err := next.SetWaveState(state); err != nil {
+func setWaveState(editor mapEditor, request WaveStateRequest) error {
+	next := *editor.Map
+	if err := next.SetWaveState(request.State, request.Cohorts...); err != nil {
 		return err
 	}
-	editor.putConfig(next)
+	editor.putConfig(next.Config)
 	record, _, err := progressTable.Get(editor.transaction, nil)
-	if state == cluster.WaveCancelled {
+	if editor.Wave.IsActive() && !next.Wave.IsActive() {
 		record.EndedAt = editor.transaction.GetTime()
 		progressTable.Put(editor.transaction, nil, record)
 	}
@@ -94,6 +115,9 @@ func (service *Service) getWaveProgress(reader tablet.Reader, _ metadata.Empty) 
 	}
 	record, _, err := progressTable.Get(reader, nil)
 	record.Wave = loaded.Wave
+	if loaded.Wave.IsActive() {
+		record.PausedCohorts, _ = loaded.PartitionWaveCohorts()
+	}
 	return record, err
 }
 
@@ -137,11 +161,21 @@ func (c *coordinator) trackWave(ctx context.Context, clusterMap *cluster.Map) er
 		return err
 	}
 	observedAt := c.leader.GetClock().GetTime()
-	isFinished := c.wavePass.advancePass(clusterMap.Wave, summary, observedAt) && summary.CleanupCount == 0 && c.sweeper.countPendingSweeps(clusterMap) == 0
-	if err := c.updateCounters(ctx, clusterMap, isFinished); err != nil {
+	isClean := summary.CleanupCount == 0 && c.sweeper.countPendingSweeps(clusterMap) == 0
+	isFinished := c.wavePass.advancePass(clusterMap.Wave, summary, observedAt) && isClean
+	var finishedCohorts []string
+	if paused, unpaused := clusterMap.PartitionWaveCohorts(); len(paused) > 0 && !isFinished {
+		unpausedSummary := controller.Summary{Conversion: summary.Unpaused.Backlog, OldestUnconverted: summary.Unpaused.OldestCreatedAt}
+		if c.unpausedPass.advancePass(clusterMap.Wave, unpausedSummary, observedAt) && isClean {
+			finishedCohorts = unpaused
+		}
+	}
+	if err := c.updateCounters(ctx, clusterMap, isFinished || len(finishedCohorts) > 0 && !c.hadFinishedCohorts); err != nil {
 		return err
 	}
+	c.hadFinishedCohorts = len(finishedCohorts) > 0
 	progress := WaveProgress{
+		UnpausedBacklog: summary.Unpaused.Backlog, FinishedCohorts: finishedCohorts,
 		Converted: summary.Converted, Remaining: summary.Remaining, Backlog: summary.Conversion,
 		Measured: c.counters.Measured, NodeLoad: c.counters.getNodeLoad(clusterMap),
 	}
@@ -164,10 +198,11 @@ func (c *coordinator) recordProgress(ctx context.Context, clusterMap *cluster.Ma
 			return err
 		}
 		if !progress.EndedAt.IsZero() {
-			next := editor.Config
+			next := *editor.Map
 			err = next.SetWaveState(cluster.WaveFinished)
-			editor.putConfig(next)
+			editor.putConfig(next.Config)
 		}
+		editor.keepFinishedPolicies(progress.FinishedCohorts)
 		if reflect.DeepEqual(previous, progress) {
 			return err
 		}
@@ -181,6 +216,20 @@ func (c *coordinator) recordProgress(ctx context.Context, clusterMap *cluster.Ma
 		c.counters.storedAt = time.Now()
 	}
 	return err
+}
+
+// keepFinishedPolicies keeps a later cancellation of the wave from restoring the previous policy of finishedCohorts.
+func (editor mapEditor) keepFinishedPolicies(finishedCohorts []string) {
+	next := editor.Config
+	next.Wave.Previous = maps.Clone(next.Wave.Previous)
+	for _, cohort := range finishedCohorts {
+		if next.Wave.HasActiveCohort(cohort) {
+			next.Wave.Previous[cohort] = next.Wave.Targets[cohort]
+		}
+	}
+	if !maps.Equal(next.Wave.Previous, editor.Wave.Previous) {
+		editor.putConfig(next)
+	}
 }
 
 // waitForNextCheck ends early if the map changes, so that a new wave is picked up at once.

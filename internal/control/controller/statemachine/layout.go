@@ -171,7 +171,7 @@ func (d *decision) decideConversion() Step {
 	if target == d.Profile {
 		return Step{}
 	}
-	if d.Map.Wave.State == cluster.WavePaused {
+	if d.Map.IsVolumePaused(&d.Volume) {
 		return newWait("the conversion is paused")
 	}
 	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy && lowersTolerance(d.Profile, target) {

@@ -187,9 +187,9 @@ func (m *model) startWave(request cluster.WaveRequest) error {
 }
 
 func (m *model) setWaveState(state cluster.WaveState) error {
-	next := m.rootMap.Config
+	next := *m.rootMap
 	err := next.SetWaveState(state)
-	m.publishConfig(next)
+	m.publishConfig(next.Config)
 	return err
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
-	"restripe/internal/cluster"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/placement"
@@ -71,7 +70,7 @@ func (d *decision) abortOperation(maySuspend bool) metadata.Volume {
 
 // isPaused accepts a nil operation.
 func (d *decision) isPaused(operation *metadata.Operation) bool {
-	return operation != nil && operation.Class == qos.ClassConversion && d.Map.Wave.State == cluster.WavePaused
+	return operation != nil && operation.Class == qos.ClassConversion && d.Map.IsVolumePaused(&d.Volume)
 }
 
 // decideDiscard drops a suspended conversion that will not be resumed.

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"restripe/internal/base/qos"
-	"restripe/internal/cluster"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
@@ -58,7 +57,7 @@ func (d *decision) decideRetire() Step {
 // isRetirementPaused keeps a paused wave from reading, unless a drain, a removal or a rebalance may await the retirement.
 func (d *decision) isRetirementPaused() bool {
 	isLeaving := func(entry metadata.Shard) bool { return d.isDraining(entry) || d.Map.Nodes[entry.Node].State.IsGone() }
-	return d.Map.Wave.State == cluster.WavePaused && !d.Map.Rebalance.IsRunning() && !slices.ContainsFunc(d.Retiring, isLeaving)
+	return d.Map.IsVolumePaused(&d.Volume) && !d.Map.Rebalance.IsRunning() && !slices.ContainsFunc(d.Retiring, isLeaving)
 }
 
 // needsConversionScrub reports whether condition 2 or 3 is unmet.

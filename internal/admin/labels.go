@@ -1,0 +1,42 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/control/coordinator"
+)
+
+// ConfirmLabels accepts the changed racks and cohorts of the selected nodes. It returns the changed nodes as they were before.
+func (client *Client) ConfirmLabels(ctx context.Context, selector cluster.NodeSelector) (changed []NodeStatus, err error) {
+	selected, err := client.selectNodes(ctx, selector)
+	if err != nil {
+		return nil, err
+	}
+	request := map[topology.NodeID]cluster.NodeLabels{}
+	for _, node := range selected.nodes {
+		if node.UnconfirmedLabels != nil {
+			request[node.ID] = *node.UnconfirmedLabels
+			changed = append(changed, newNodeStatus(node))
+		}
+	}
+	if len(changed) == 0 {
+		return nil, errkind.Conflict.Errorf("no selected node has an unconfirmed rack or cohort: change its configuration file and restart it first")
+	}
+	if _, err := callRoot(ctx, client, coordinator.ConfirmLabels, request); err != nil {
+		return nil, err
+	}
+	return changed, nil
+}
+
+func (status *Status) addLabelWarnings(clusterMap *cluster.Map) {
+	for _, node := range clusterMap.ListNodes(func(node cluster.Node) bool {
+		return node.State != cluster.NodeReplaced && node.UnconfirmedLabels != nil
+	}) {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("node %s is configured with %s, and keeps %s: correct its file, or run `restripe node confirm %s`",
+			node.Name, node.UnconfirmedLabels, node.GetLabels(), node.Name))
+	}
+}

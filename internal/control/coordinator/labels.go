@@ -1,0 +1,27 @@
+package coordinator
+
+import (
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+// ConfirmLabels gives each node the requested labels, provided that its configuration still has them.
+const ConfirmLabels tablet.Method[map[topology.NodeID]cluster.NodeLabels, metadata.Empty] = "coordinator.ConfirmLabels"
+
+func confirmLabels(editor mapEditor, request map[topology.NodeID]cluster.NodeLabels) error {
+	for id, labels := range request {
+		node, exists := editor.Nodes[id]
+		if !exists {
+			return errkind.NotFound.Errorf("node %s does not exist", id)
+		}
+		if node.UnconfirmedLabels == nil || *node.UnconfirmedLabels != labels {
+			return errkind.Conflict.Errorf("node %s no longer awaits the confirmation of %s", node.Name, labels)
+		}
+		node.Rack, node.Cohort, node.UnconfirmedLabels = labels.Rack, labels.Cohort, nil
+		editor.putNode(node)
+	}
+	return nil
+}
