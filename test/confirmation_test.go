@@ -60,8 +60,9 @@ func TestChangedCohortNeedsConfirmationAndPauseHoldsItsConversion(t *testing.T) 
 func TestConversionOfOneCohortKeepsAnotherPaused(t *testing.T) {
 	cluster, objects := startCohortCluster(t)
 	narrowBytes := cluster.getStatus().LogicalBytesByProfile["6+3"]
-	// Every volume of c0 has a shard on n14, so no merge can commit before the pause.
+	// Every volume of c0 has a shard on n14, so no merge can begin before the pause.
 	require.NoError(t, cluster.openProcessControl().KillNodes("n14"))
+	waitUntil(t, "n14 is down", func() bool { return cluster.getNodeEntry("n14").State == "down" })
 	cluster.runAdminCommand("convert", "--to", "12+3", "--cohort", "c0")
 	cluster.runAdminCommand("convert", "pause")
 	cluster.restartNodes([]string{"n14"})

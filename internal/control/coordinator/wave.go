@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"reflect"
+	"slices"
 	"time"
 
 	"restripe/internal/base/errkind"
@@ -50,7 +51,8 @@ type WaveProgress struct {
 	NodeLoad NodeLoad  `cbor:"7,keyasint"`
 	// UnpausedBacklog is the part of Backlog in the cohorts that are not paused.
 	UnpausedBacklog controller.Backlog `cbor:"8,keyasint,omitzero"`
-	// FinishedCohorts is empty unless the wave is active only because of its paused cohorts. It then holds the others.
+	// FinishedCohorts holds the cohorts that have finished while paused ones kept the wave active. It only grows until
+	// a request joins the wave.
 	FinishedCohorts []string `cbor:"9,keyasint,omitempty"`
 	// PausedCohorts holds the paused cohorts of an active wave. Like Wave, it is taken from the map and not stored.
 	PausedCohorts []string `cbor:"10,keyasint,omitempty"`
@@ -201,8 +203,10 @@ func (c *coordinator) recordProgress(ctx context.Context, clusterMap *cluster.Ma
 			next := *editor.Map
 			err = next.SetWaveState(cluster.WaveFinished)
 			editor.putConfig(next.Config)
+		} else {
+			editor.keepFinishedPolicies(progress.FinishedCohorts)
 		}
-		editor.keepFinishedPolicies(progress.FinishedCohorts)
+		progress.FinishedCohorts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(previous.FinishedCohorts, progress.FinishedCohorts))))
 		if reflect.DeepEqual(previous, progress) {
 			return err
 		}
