@@ -50,7 +50,9 @@ func TestCancellationKeepsThePolicyOfFinishedCohorts(t *testing.T) {
 		editor.keepFinishedPolicies([]string{"finished"})
 		return nil
 	})
-	clusterMap := f.editMap(func(editor mapEditor) error { return setWaveState(editor, WaveStateRequest{State: cluster.WaveCancelled}) })
+	clusterMap := f.editMap(func(editor mapEditor) error {
+		return setWaveState(editor, WaveStateRequest{State: cluster.WaveCancelled})
+	})
 	require.Equal(t, 6, clusterMap.GetPolicy("paused").Profile.DataCount)
 	require.Equal(t, 12, clusterMap.GetPolicy("finished").Profile.DataCount)
 }
