@@ -11,6 +11,15 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "The cluster does not answer. Run restripe status."}
+      - alert: RestripeOutage
+        expr: restripe_cluster_outage == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No gateway is available, or writes are refused. Run restripe status."}
+      - alert: RestripeCertificateInvalid
+        expr: restripe_invalid_certificates > 0
+        labels: {severity: critical}
+        annotations: {summary: "A gateway's S3 certificate has expired or is not valid yet. Run restripe status."}
       - alert: RestripeDataUnreadable
         expr: restripe_min_fault_tolerance < 0
         labels: {severity: critical}

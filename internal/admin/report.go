@@ -37,8 +37,10 @@ type Status struct {
 	// RepairVolumeCount volumes await repair or audit, of which BlockedRepairCount cannot proceed.
 	RepairVolumeCount  int `json:"repair_volume_count"`
 	BlockedRepairCount int `json:"blocked_repair_count"`
-	// IsHealthy is true if Problems is empty.
+	// IsHealthy is true if Outages and Problems are empty.
 	IsHealthy bool `json:"healthy"`
+	// Outages has one line for each reason why clients are refused at any redundancy, such as a full cluster.
+	Outages []string `json:"outages"`
 	// Problems has one line for each reason why the cluster is below full redundancy.
 	Problems []string `json:"problems"`
 	// Warnings has one line for each failure that costs no redundancy, such as that of a sweep or a wrong clock.
@@ -94,6 +96,8 @@ type NodeStatus struct {
 	ClockSkewSeconds float64 `json:"clock_skew_seconds,omitempty"`
 	// IsLowOnMetadataSpace means that the disk of the node's tablet replicas is low on space.
 	IsLowOnMetadataSpace bool `json:"low_on_metadata_space,omitempty"`
+	// HasInvalidCertificate means that the gateway's S3 certificate has expired or is not valid yet.
+	HasInvalidCertificate bool `json:"invalid_certificate,omitempty"`
 	// MaintenanceExpiry is zero unless the node is in maintenance.
 	MaintenanceExpiry time.Time `json:"maintenance_expiry,omitzero"`
 }

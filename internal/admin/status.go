@@ -93,12 +93,14 @@ func newStatus(clusterMap *cluster.Map, report coordinator.Report) *Status {
 	slices.Sort(status.Warnings)
 	status.addNodes(clusterMap)
 	status.addClockSkews(report.ClockSkews)
+	status.addCertificateFailures(report.CertificateFailures)
 	status.addMetadataShortages(report.Memberships)
 	for _, membership := range report.Memberships {
 		status.addDivergedReplicas(clusterMap, membership)
 		status.addTablet(clusterMap, membership)
 	}
-	status.IsHealthy = len(status.Problems) == 0
+	status.Outages = listOutages(clusterMap, report)
+	status.IsHealthy = len(status.Problems) == 0 && len(status.Outages) == 0
 	return status
 }
 
@@ -145,6 +147,7 @@ func (status *Status) addTablet(clusterMap *cluster.Map, membership controller.M
 }
 
 // WaitUntilHealthy waits until every volume and tablet is at full redundancy and every node that is up is audited.
+// It ignores Status.Outages, so that it also serves an operator who restarts the only gateway or extends a full cluster.
 func (client *Client) WaitUntilHealthy(ctx context.Context) error {
 	startedAt := time.Now()
 	return client.waitUntil(ctx, func() (string, error) {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"restripe/internal/base/certificate"
 	"restripe/internal/base/clock"
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
@@ -52,6 +53,8 @@ type agent struct {
 	diskFailureCount atomic.Uint64
 	isRegistered     atomic.Bool
 	probedAt         atomic.Pointer[time.Time]
+	// certificates is nil unless the node serves S3 over HTTPS.
+	certificates atomic.Pointer[certificate.Reloader]
 }
 
 func newAgent(settings config.Server, directory nodeDirectory, self identity, meter *rpc.Meter, client *cluster.Client) *agent {
@@ -95,6 +98,11 @@ func (node *agent) answerProbe(ctx context.Context, request coordinator.ProbeReq
 	}
 	if node.host != nil {
 		reply.RecoveringTablets = node.host.ListRecoveringTablets()
+	}
+	if certificates := node.certificates.Load(); certificates != nil {
+		if err := certificates.CheckValidity(); err != nil {
+			reply.CertificateFailure = err.Error()
+		}
 	}
 	if node.store == nil {
 		return reply, nil

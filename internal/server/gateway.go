@@ -78,6 +78,7 @@ func (node *process) listenForS3(ctx context.Context) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
+	node.agent.certificates.Store(certificates)
 	node.startTask(ctx, certificates.PollFiles)
 	listener, err := node.network.Listen(settings.S3Address)
 	if err != nil {

@@ -66,7 +66,8 @@ func (handler *readinessHandler) stopGateway(ctx context.Context, gateway *http.
 
 // getReadinessObstacle needs no call, so an outage of the root does not take every gateway out of the load balancers.
 func (node *process) getReadinessObstacle() string {
-	self, exists := node.cluster.GetMap().Nodes[node.agent.info.ID]
+	clusterMap := node.cluster.GetMap()
+	self, exists := clusterMap.Nodes[node.agent.info.ID]
 	switch {
 	case !exists || self.Incarnation != node.agent.info.Incarnation:
 		return "starting"
@@ -75,6 +76,6 @@ func (node *process) getReadinessObstacle() string {
 	case self.Intent.IsRemoved:
 		return "removed"
 	default:
-		return ""
+		return node.detectIsolation(clusterMap)
 	}
 }

@@ -65,9 +65,9 @@ func (host *Host) isLowOnSpace(id topology.NodeID) bool {
 	return isReported || id == host.options.Self.ID && host.space.isLow.Load()
 }
 
-// checkVoterSpace returns nil if the tablet can lose the voters that are low on space, since every voter stores
+// CheckVoterSpace returns nil if the tablet can lose the voters that are low on space, since every voter stores
 // every write and so they will fill up. The others must be a quorum now, and remain one after a further failure.
-func checkVoterSpace(members []Member, isLow func(topology.NodeID) bool) error {
+func CheckVoterSpace(members []Member, isLow func(topology.NodeID) bool) error {
 	var lowAddresses []string
 	var voterCount, usableCount int
 	for _, member := range members {
@@ -95,7 +95,7 @@ func checkVoterSpace(members []Member, isLow func(topology.NodeID) bool) error {
 // and errkind.Unavailable if a quorum needs one of them because others do not respond.
 func (transaction *Transaction) CheckSpace() error {
 	leader := transaction.leader
-	return checkVoterSpace(*leader.members.Load(), leader.driver.host.isLowOnSpace)
+	return CheckVoterSpace(*leader.members.Load(), leader.driver.host.isLowOnSpace)
 }
 
 // ListMembersLowOnSpace returns the members whose latest report says that their disk is low on space.

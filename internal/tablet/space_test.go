@@ -27,7 +27,7 @@ func TestTabletGrowsOnlyIfItCanLoseTheVotersThatAreLowOnSpace(t *testing.T) {
 		for index, state := range states {
 			members = append(members, Member{Peer: topology.Peer{ID: topology.NodeID(index)}, IsVoter: state != 'x', IsCurrent: state != 'd'})
 		}
-		err := checkVoterSpace(members, func(id topology.NodeID) bool { return states[id] == 'l' || states[id] == 'x' })
+		err := CheckVoterSpace(members, func(id topology.NodeID) bool { return states[id] == 'l' || states[id] == 'x' })
 		require.Equal(t, expected, errkind.GetKind(err), "members %s: %v", states, err)
 	}
 }

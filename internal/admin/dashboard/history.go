@@ -79,13 +79,14 @@ func derivePoint(window []sample) point {
 }
 
 // estimateRemainingSeconds extrapolates the progress between two reports that are seconds apart. It prefers network bytes,
-// because converted bytes advance by whole volumes. It returns nil without progress.
+// because converted bytes advance by whole volumes. It returns nil without progress, and once a wave has sent its
+// minimum network bytes: the rate of the transfers says nothing about the commits and retries that remain.
 func estimateRemainingSeconds(earlier, later *admin.ConversionReport, seconds float64) *float64 {
 	remainingBytes, progressBytes := later.Minimum.NetworkBytes-later.Measured.NetworkBytes, later.Measured.NetworkBytes-earlier.Measured.NetworkBytes
-	if remainingBytes <= 0 {
+	if later.Minimum.NetworkBytes == 0 {
 		remainingBytes, progressBytes = later.LogicalBytes-later.ConvertedBytes, later.ConvertedBytes-earlier.ConvertedBytes
 	}
-	if later.State != admin.ConversionRunning || progressBytes <= 0 {
+	if later.State != admin.ConversionRunning || progressBytes <= 0 || remainingBytes <= 0 {
 		return nil
 	}
 	return new(seconds * float64(remainingBytes) / float64(progressBytes))

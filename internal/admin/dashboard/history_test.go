@@ -55,7 +55,7 @@ func TestWaveRateAndTimeLeft(t *testing.T) {
 	}{
 		"split":             {newWave(1, running, 0, 100, 600), newWave(1, running, 0, 200, 600), new(10.0), new(40.0)},
 		"merge":             {newWave(1, running, 100, 0, 0), newWave(1, running, 400, 0, 0), new(0.0), new(20.0)},
-		"above the minimum": {newWave(1, running, 400, 600, 600), newWave(1, running, 500, 800, 600), new(20.0), new(50.0)},
+		"above the minimum": {newWave(1, running, 400, 600, 600), newWave(1, running, 500, 800, 600), new(20.0), nil},
 		"stalled":           {newWave(1, running, 0, 100, 600), newWave(1, running, 0, 100, 600), new(0.0), nil},
 		"paused":            {newWave(1, running, 0, 100, 600), newWave(1, admin.ConversionPaused, 0, 200, 600), new(10.0), nil},
 		"finished":          {newWave(1, running, 0, 100, 600), newWave(1, admin.ConversionFinished, 1000, 600, 600), nil, nil},

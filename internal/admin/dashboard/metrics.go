@@ -25,6 +25,7 @@ func (collector clusterCollector) Collect(output chan<- prometheus.Metric) {
 		return
 	}
 	gauges.writeStatus(latest.Status)
+	gauges.writeNodeWarnings(latest.nodes)
 	gauges.writeNodes(latest.Racks)
 	for _, cohort := range latest.Cohorts {
 		gauges.writeCohort(cohort)
@@ -50,7 +51,8 @@ func convertBool(isTrue bool) float64 {
 }
 
 func (gauges gaugeWriter) writeStatus(status *admin.Status) {
-	gauges.write("restripe_cluster_healthy", "1 if every volume and tablet is at full redundancy.", convertBool(status.IsHealthy), nil)
+	gauges.write("restripe_cluster_healthy", "1 if every volume and tablet is at full redundancy, and there is no outage.", convertBool(status.IsHealthy), nil)
+	gauges.write("restripe_cluster_outage", "1 if no gateway is available or writes are refused.", convertBool(len(status.Outages) > 0), nil)
 	gauges.write("restripe_min_fault_tolerance", "Further node losses that every object survives. Negative if some data is unreadable.", float64(status.MinFaultTolerance), nil)
 	gauges.write("restripe_stored_bytes", "Bytes of data and parity.", float64(status.StoredBytes), nil)
 	gauges.write("restripe_shared_bytes", "Logical bytes in volumes with slots in several cohorts.", float64(status.LogicalBytesShared), nil)
@@ -60,15 +62,6 @@ func (gauges gaugeWriter) writeStatus(status *admin.Status) {
 	gauges.write("restripe_repair_backlog_volumes", "Volumes that await repair or audit.", float64(status.RepairVolumeCount), nil)
 	gauges.write("restripe_repair_blocked_volumes", "Volumes whose repair cannot proceed.", float64(status.BlockedRepairCount), nil)
 	gauges.writePacking(status.Packing)
-	maxSkewSeconds, lowOnSpaceCount := 0.0, 0.0
-	for _, node := range status.Nodes {
-		maxSkewSeconds = max(maxSkewSeconds, node.ClockSkewSeconds, -node.ClockSkewSeconds)
-		if node.IsLowOnMetadataSpace {
-			lowOnSpaceCount++
-		}
-	}
-	gauges.write("restripe_low_space_metadata_servers", "Metadata servers whose disk is low on space.", lowOnSpaceCount, nil)
-	gauges.write("restripe_max_clock_skew_seconds", "Greatest difference between a node's clock and the cluster time, or 0 if none exceeds 5 seconds.", maxSkewSeconds, nil)
 	for profile, byteCount := range status.LogicalBytesByProfile {
 		gauges.write("restripe_logical_bytes", "Bytes of objects.", float64(byteCount), labels{"profile": profile})
 	}
@@ -77,6 +70,20 @@ func (gauges gaugeWriter) writeStatus(status *admin.Status) {
 		degradedCount += convertBool(!tablet.IsHealthy)
 	}
 	gauges.write("restripe_degraded_tablets", "Metadata tablets that lack a current replica.", degradedCount, nil)
+}
+
+func (gauges gaugeWriter) writeNodeWarnings(nodes []admin.NodeStatus) {
+	maxSkewSeconds, lowOnSpaceCount, invalidCertificateCount := 0.0, 0.0, 0.0
+	for _, node := range nodes {
+		maxSkewSeconds = max(maxSkewSeconds, node.ClockSkewSeconds, -node.ClockSkewSeconds)
+		if node.IsLowOnMetadataSpace {
+			lowOnSpaceCount++
+		}
+		invalidCertificateCount += convertBool(node.HasInvalidCertificate)
+	}
+	gauges.write("restripe_invalid_certificates", "Gateways whose S3 certificate has expired or is not valid yet.", invalidCertificateCount, nil)
+	gauges.write("restripe_low_space_metadata_servers", "Metadata servers whose disk is low on space.", lowOnSpaceCount, nil)
+	gauges.write("restripe_max_clock_skew_seconds", "Greatest difference between a node's clock and the cluster time, or 0 if none exceeds 5 seconds.", maxSkewSeconds, nil)
 }
 
 func (gauges gaugeWriter) writePacking(packing admin.PackingStatus) {

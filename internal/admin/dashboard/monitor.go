@@ -32,6 +32,11 @@ type snapshot struct {
 	Status     *admin.Status `json:"status"`
 	ObservedAt time.Time     `json:"observed_at"`
 	Racks      []rack        `json:"racks"`
+	// FreeBytes and CapacityBytes are those of the nodes that are up, as in `restripe status`.
+	FreeBytes     int64 `json:"free_bytes"`
+	CapacityBytes int64 `json:"capacity_bytes"`
+	// nodes are those of Status, for the metrics. The page gets only Racks.
+	nodes []admin.NodeStatus
 	// Cohorts lack their nodes too.
 	Cohorts []admin.Cohort `json:"cohorts"`
 	// History is in the order of time, and ends with the values at ObservedAt.
@@ -89,5 +94,12 @@ func (monitor *Monitor) collectSnapshot(ctx context.Context) (*snapshot, error) 
 	points := monitor.history.addSample(current, monitor.source.CollectReadLatencies(ctx))
 	withoutNodes := *status
 	withoutNodes.Nodes = nil
-	return &snapshot{Status: &withoutNodes, ObservedAt: current.time, Racks: groupByRack(status.Nodes), Cohorts: cohorts, History: points}, nil
+	next := &snapshot{Status: &withoutNodes, ObservedAt: current.time, Racks: groupByRack(status.Nodes), nodes: status.Nodes, Cohorts: cohorts, History: points}
+	for _, node := range status.Nodes {
+		if node.State == stateUp {
+			next.FreeBytes += node.FreeBytes
+			next.CapacityBytes += node.CapacityBytes
+		}
+	}
+	return next, nil
 }

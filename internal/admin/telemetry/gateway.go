@@ -55,7 +55,9 @@ func (gateway gatewayMetrics) observeRequest(outcome s3.Outcome) {
 	gateway.durations.WithLabelValues(method).Observe(outcome.Duration.Seconds())
 	gateway.receivedBytes.Add(float64(outcome.ReceivedBytes))
 	gateway.sentBytes.Add(float64(outcome.SentBytes))
-	if isClientError := outcome.Status/100 == 4; outcome.IsObjectRead && !isClientError {
+	// An abandoned read counts, because the slowest reads are the ones that clients abandon.
+	isClientError := outcome.Status/100 == 4 && outcome.Status != s3.StatusClientDisconnected
+	if outcome.IsObjectRead && !isClientError {
 		gateway.readLatency.Observe(outcome.TimeToFirstByte.Seconds())
 	}
 }

@@ -109,7 +109,7 @@ func PrintConversion(output io.Writer, report *admin.ConversionReport) {
 		fmt.Fprintf(output, "  besides the minimum, %s must move to other nodes or racks\n", FormatBytes(report.ForcedMoveBytes))
 	}
 	if report.State == admin.ConversionPlanned {
-		fmt.Fprintf(output, "  duration under the cap: at least %s; allow twice that\n", formatSeconds(report.DurationSeconds))
+		fmt.Fprintf(output, "  %s\n", describePlannedDuration(report))
 	}
 	for _, cost := range report.RowCosts {
 		fmt.Fprintf(output, "  a full row from %s to %s reads %d chunks and writes %d; the published bound, which writes all new parity, is %d and %d\n",
@@ -159,4 +159,12 @@ func formatChunkCounts(traffic metadata.Traffic, logicalBytes int64) string {
 	scale := referenceChunkCount / float64(logicalBytes)
 	return fmt.Sprintf("%5.2f  %5.2f  %5.2f",
 		scale*float64(traffic.DiskReadBytes), scale*float64(traffic.DiskWriteBytes), scale*float64(traffic.NetworkBytes))
+}
+
+// describePlannedDuration gives no figure if the transfers take under a second, as those of a merge do, because other work then dominates.
+func describePlannedDuration(report *admin.ConversionReport) string {
+	if report.DurationSeconds < 1 {
+		return "duration: not estimated, because the cap does not limit this wave; it grows with the number of volumes and the bytes to scrub"
+	}
+	return fmt.Sprintf("duration under the cap: at least %s; allow twice that", formatSeconds(report.DurationSeconds))
 }

@@ -26,6 +26,9 @@ func PrintStatus(output io.Writer, status *admin.Status) {
 	table := newTable(output)
 	defer table.Flush()
 	printSummary(table, status)
+	for _, outage := range admin.LimitLines(status.Outages, maxProblemCount) {
+		fmt.Fprintf(table, "Outage:\t%s\n", outage)
+	}
 	for _, problem := range admin.LimitLines(status.Problems, maxProblemCount) {
 		fmt.Fprintf(table, "Problem:\t%s\n", problem)
 	}
@@ -122,6 +125,8 @@ func printSummary(table io.Writer, status *admin.Status) {
 	health := "degraded"
 	if status.IsHealthy {
 		health = "healthy"
+	} else if len(status.Outages) > 0 {
+		health = "outage"
 	}
 	fmt.Fprintf(table, "Health:\t%s\n", health)
 	fmt.Fprintf(table, "Parity basis:\t%s\n", status.ParityBasis)

@@ -60,6 +60,8 @@ type ProbeReply struct {
 	RecoveringTablets []tablet.ID `cbor:"5,keyasint,omitempty"`
 	// UnixMilliseconds is the time of the node's own wall clock.
 	UnixMilliseconds int64 `cbor:"10,keyasint,omitempty"`
+	// CertificateFailure is empty unless the S3 certificate of the node is outside its validity period.
+	CertificateFailure string `cbor:"20,keyasint,omitempty"`
 }
 
 // ClassTraffic is the traffic of the background classes.

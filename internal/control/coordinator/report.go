@@ -40,6 +40,8 @@ type Report struct {
 	SweepFailures map[topology.NodeID]string
 	// ClockSkews holds how far each wall clock is ahead of the cluster time, unless the difference is within clock.MaxSkew.
 	ClockSkews map[topology.NodeID]time.Duration
+	// CertificateFailures holds each ProbeReply.CertificateFailure that is not empty.
+	CertificateFailures map[topology.NodeID]string
 }
 
 func (c *coordinator) getReport(ctx context.Context, maxAge time.Duration) (report Report, err error) {
@@ -56,6 +58,7 @@ func (c *coordinator) getReport(ctx context.Context, maxAge time.Duration) (repo
 	ids := append([]tablet.ID{metadata.RootTablet}, clusterMap.ListObjectTablets()...)
 	report.MapVersion, report.Memberships, report.SweepFailures = clusterMap.Version, make([]controller.Membership, len(ids)), c.sweeper.listFailures(clusterMap)
 	report.ClockSkews = c.listClockSkews()
+	report.CertificateFailures = c.listCertificateFailures()
 	var calls errgroup.Group
 	calls.SetLimit(membershipConcurrency)
 	calls.Go(func() (err error) {
@@ -105,4 +108,16 @@ func (c *coordinator) probeFreeSpace(ctx context.Context, clusterMap *cluster.Ma
 		infos = append(infos, node.NodeInfo)
 	}
 	return infos
+}
+
+func (m *monitor) listCertificateFailures() map[topology.NodeID]string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	failures := map[topology.NodeID]string{}
+	for id, seen := range m.observations {
+		if seen.reply != nil && !seen.isDown && seen.reply.CertificateFailure != "" {
+			failures[id] = seen.reply.CertificateFailure
+		}
+	}
+	return failures
 }

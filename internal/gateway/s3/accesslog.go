@@ -1,9 +1,7 @@
 package s3
 
 import (
-	"cmp"
 	"log/slog"
-	"net/http"
 	"time"
 )
 
@@ -26,7 +24,7 @@ func (call *call) logRequest(log slog.Handler, startedAt time.Time) {
 		slog.String("bucket", truncateField(call.bucket)),
 		slog.String("path", truncateField(call.request.URL.Path)),
 		slog.String("subresource", call.subresource),
-		slog.Int("status", cmp.Or(call.response.status, http.StatusOK)),
+		slog.Int("status", call.getRecordedStatus()),
 		slog.String("error", call.errorCode),
 		slog.Int64("received_bytes", call.body.byteCount),
 		slog.Int64("sent_bytes", call.response.byteCount),

@@ -34,6 +34,8 @@ type call struct {
 	// subresource and errorCode are kept for the access log.
 	subresource, errorCode string
 	isObjectRead           bool
+	// isAbandoned means that the client had disconnected when the request failed with a server error.
+	isAbandoned bool
 
 	// The remaining fields are set before an operation runs.
 	// now is the cluster time at which the request was authenticated.

@@ -75,6 +75,10 @@ func (call *call) logFailure(err error) {
 func (call *call) writeError(err error) {
 	apiError := call.convertError(err)
 	call.errorCode = apiError.Code.Name
+	isDisconnected := call.request.Context().Err() != nil || errors.Is(err, errClientDisconnected)
+	if isDisconnected && (apiError.Code == apierror.ServiceUnavailable || apiError.Code == apierror.InternalError) {
+		call.isAbandoned, call.errorCode = true, disconnectedErrorCode
+	}
 	if apiError.Code == apierror.NotModified {
 		call.response.WriteHeader(apiError.Code.Status)
 		return

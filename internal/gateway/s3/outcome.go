@@ -6,8 +6,14 @@ import (
 	"time"
 )
 
-// abortedErrorCode stands for a response whose body was cut short.
-const abortedErrorCode = "ResponseAborted"
+const (
+	// abortedErrorCode stands for a response whose body was cut short.
+	abortedErrorCode = "ResponseAborted"
+	// StatusClientDisconnected and disconnectedErrorCode are recorded, and never sent, for a request that its client
+	// has abandoned. The status is that of nginx.
+	StatusClientDisconnected = 499
+	disconnectedErrorCode    = "ClientDisconnected"
+)
 
 // Outcome describes a finished request.
 type Outcome struct {
@@ -25,9 +31,17 @@ type Outcome struct {
 func (call *call) reportOutcome(observe func(Outcome), startedAt time.Time) {
 	now := time.Now()
 	observe(Outcome{
-		Method: call.request.Method, Status: cmp.Or(call.response.status, http.StatusOK), IsObjectRead: call.isObjectRead,
+		Method: call.request.Method, Status: call.getRecordedStatus(), IsObjectRead: call.isObjectRead,
 		IsAborted: call.errorCode == abortedErrorCode && call.response.err == nil && call.ctx.Err() == nil,
 		Duration:  now.Sub(startedAt), TimeToFirstByte: cmp.Or(call.response.firstWriteAt, now).Sub(startedAt),
 		ReceivedBytes: call.body.byteCount, SentBytes: call.response.byteCount,
 	})
+}
+
+// getRecordedStatus returns the status for the access log and the metrics.
+func (call *call) getRecordedStatus() int {
+	if call.isAbandoned {
+		return StatusClientDisconnected
+	}
+	return cmp.Or(call.response.status, http.StatusOK)
 }

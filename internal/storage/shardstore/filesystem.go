@@ -30,6 +30,8 @@ type Directory interface {
 	// Sync makes all earlier creations and removals durable.
 	Sync() error
 	GetDiskSpace() (DiskSpace, error)
+	// IsDetached reports whether the path that was opened now names nothing, or another file. It is false if that is unknown.
+	IsDetached() bool
 	Close() error
 }
 

@@ -22,6 +22,8 @@ const checkFileName = "disk-check.tmp"
 // deviceErrors may mean that the whole disk has failed. ext4 becomes read-only after an error in its journal.
 var deviceErrors = []error{syscall.EIO, syscall.EROFS, syscall.ENODEV, syscall.EUCLEAN, syscall.EBADMSG}
 
+var errDirectoryDetached = fmt.Errorf("the shard directory has been removed, unmounted or replaced; restore it, or restart the node: %w", syscall.ENODEV)
+
 // diskHealth tells a failed disk from a damaged file.
 type diskHealth struct {
 	directory Directory
@@ -40,8 +42,9 @@ func (health *diskHealth) observeError(err error) error {
 	return err
 }
 
-// CheckDisk returns an error while the disk cannot write, sync and read back a block of a new file. It performs
-// I/O only if an operation has met a device error since the last check that passed.
+// CheckDisk returns an error while the disk cannot write, sync and read back a block of a new file, and while
+// the shard directory is no longer at its path. It writes only if an operation has met a device error since the last
+// check that passed.
 func (store *Store) CheckDisk(ctx context.Context) error {
 	select {
 	case result := <-store.health.checks.DoChan("", func() (any, error) { return nil, store.health.updateVerdict(store.path) }):
@@ -52,10 +55,15 @@ func (store *Store) CheckDisk(ctx context.Context) error {
 }
 
 func (health *diskHealth) updateVerdict(path string) error {
-	if !health.needsCheck.Swap(false) {
+	var err error
+	switch {
+	case health.directory.IsDetached():
+		err = errDirectoryDetached
+	case health.needsCheck.Swap(false):
+		err = health.writeAndReadBlock()
+	default:
 		return nil
 	}
-	err := health.writeAndReadBlock()
 	if err != nil {
 		health.needsCheck.Store(true)
 	}

@@ -122,6 +122,15 @@ func (directory osDirectory) GetDiskSpace() (DiskSpace, error) {
 	return DiskSpace{TotalBytes: int64(status.Blocks) * status.Frsize, AvailableBytes: int64(status.Bavail) * status.Frsize}, err
 }
 
+func (directory osDirectory) IsDetached() bool {
+	named, err := os.Stat(directory.Name())
+	if err != nil {
+		return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR)
+	}
+	opened, err := directory.Stat()
+	return err == nil && !os.SameFile(named, opened)
+}
+
 type osFile struct {
 	*os.File
 	preadv, pwritev func(descriptor int, vectors [][]byte, offset int64) (int, error)

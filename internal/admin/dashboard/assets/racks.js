@@ -34,8 +34,10 @@ function createNodeList(nodes) {
 }
 
 // createRackSection shows the racks with failures first. It lists the nodes that match filter, or else those that are not up.
+// A lost node also matches "down", as it does in the counts.
 export function createRackSection(allRacks, filter) {
-  const isSelected = (node) => [node.name, node.rack.name, node.cohort, node.state].some((text) => text.toLowerCase().includes(filter));
+  const isSelected = (node) => [node.name, node.rack.name, node.cohort, node.state, hasFailed(node) ? "down" : ""]
+    .some((text) => text.toLowerCase().includes(filter));
   const racks = allRacks
     .map((rack) => ({ ...rack, nodes: rack.nodes.map((node) => ({ ...node, rack })) }))
     .filter((rack) => rack.nodes.some(isSelected))

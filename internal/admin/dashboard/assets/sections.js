@@ -3,6 +3,8 @@ import { hasFailed } from "./racks.js";
 
 const readTargetSeconds = 0.05;
 const maxProblemCount = 5;
+// lowSpaceFraction is the threshold of the alert RestripeSpaceLow.
+const lowSpaceFraction = 0.1;
 
 const formatRate = (bytesPerSecond) => `${formatBytes(bytesPerSecond)}/s`;
 const formatLatency = (seconds) => `${(1000 * seconds).toFixed(seconds < 0.01 ? 1 : 0)} ms`;
@@ -12,20 +14,36 @@ function createTile(title, value, isBad, note, ...children) {
   return createElement("div", "card", createElement("h2", "", title), createElement("p", isBad ? "figure bad" : "figure", value), createNote(note), ...children);
 }
 
-export function createSummary({ status, racks }) {
+function createToleranceShares(status) {
+  const shares = Object.entries(status.logical_bytes_by_fault_tolerance ?? {}).sort(([left], [right]) => left - right);
+  return createElement("div", "cost", ...shares.flatMap(([tolerance, byteCount]) => [
+    createElement("span", "note", tolerance < 0 ? "unreadable" : `survives ${tolerance}`),
+    createBar(byteCount / status.logical_bytes || 0, "value"), createElement("span", "", formatBytes(byteCount))]));
+}
+
+function createRackToleranceNote({ logical_bytes_not_rack_tolerant: byteCount }) {
+  return createElement("p", byteCount > 0 ? "bad" : "note", `${formatBytes(byteCount)} not rack tolerant`);
+}
+
+function createSpaceTile(freeBytes, capacityBytes) {
+  return createTile("Free space", formatBytes(freeBytes), freeBytes < lowSpaceFraction * capacityBytes, `of ${formatBytes(capacityBytes)} on the nodes that are up`);
+}
+
+export function createSummary({ status, racks, free_bytes: freeBytes, capacity_bytes: capacityBytes }) {
   const nodes = racks.flatMap((rack) => rack.nodes), failedCount = nodes.filter(hasFailed).length, tolerance = status.min_fault_tolerance;
   const overhead = status.logical_bytes > 0 ? `, ${(status.stored_bytes / status.logical_bytes).toFixed(2)}×` : "";
   return [
     createTile("Fault tolerance", tolerance < 0 ? "Data unreadable" : formatCount(tolerance, "node"), tolerance < 1,
-      tolerance < 0 ? "too many nodes are down" : "further losses that every object survives"),
+      tolerance < 0 ? "too many nodes are down" : "further losses that every object survives", createToleranceShares(status), createRackToleranceNote(status)),
     createTile("Nodes down", `${failedCount.toLocaleString("en")} of ${nodes.length.toLocaleString("en")}`, failedCount > 0,
       `${racks.filter((rack) => rack.down).length} of ${formatCount(racks.length, "rack")} down`),
     createTile("Data", formatBytes(status.logical_bytes), false, `${formatBytes(status.stored_bytes)} stored${overhead}`),
+    createSpaceTile(freeBytes, capacityBytes),
   ];
 }
 
 export function createProblems({ status }) {
-  const lines = [...status.problems, ...status.warnings];
+  const lines = [...status.outages, ...status.problems, ...status.warnings];
   if (lines.length === 0) return [];
   const shown = lines.length > maxProblemCount ? [...lines.slice(0, maxProblemCount), `and ${lines.length - maxProblemCount} more; see restripe status`] : lines;
   return [createElement("h2", "", "Problems"), createElement("ul", "", ...shown.map((line) => createElement("li", "", line)))];

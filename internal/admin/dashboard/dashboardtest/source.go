@@ -24,7 +24,7 @@ type Source struct {
 // NewSource returns a cluster of two cohorts. Its first rack is down, and a few other nodes are in each other state.
 func NewSource(nodeCount, rackCount int) *Source {
 	const cohortBytes = 20 << 50
-	source := &Source{Status: admin.Status{LogicalBytes: 2 * cohortBytes, StoredBytes: 3 * cohortBytes, Problems: []string{}, Warnings: []string{}}}
+	source := &Source{Status: admin.Status{LogicalBytes: 2 * cohortBytes, StoredBytes: 3 * cohortBytes, Outages: []string{}, Problems: []string{}, Warnings: []string{}}}
 	profile := erasure.Profile{DataCount: 6, ParityCount: 3}
 	for _, name := range []string{"old", "new"} {
 		cohort := admin.Cohort{Name: name, Policy: profile, UpNodeCount: nodeCount / 2}
@@ -33,6 +33,7 @@ func NewSource(nodeCount, rackCount int) *Source {
 	}
 	for index := range nodeCount {
 		node := admin.NodeStatus{Name: fmt.Sprint("node", index), Rack: fmt.Sprint("rack", index%rackCount), Cohort: source.Cohorts[index%2].Name, State: "up"}
+		node.CapacityBytes, node.FreeBytes = 20<<40, 5<<40
 		switch {
 		case index%rackCount == 0:
 			node.State, node.Reason = "down", "no answer"

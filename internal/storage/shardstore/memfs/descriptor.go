@@ -122,6 +122,9 @@ func (opened *directory) GetDiskSpace() (space shardstore.DiskSpace, err error) 
 	return space, err
 }
 
+// IsDetached returns false, because a FileSystem cannot remove or rename a directory.
+func (*directory) IsDetached() bool { return false }
+
 func (opened *directory) Close() error { return opened.closeDescriptor(0) }
 
 type file struct {

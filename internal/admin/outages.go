@@ -1,0 +1,49 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/config"
+	"restripe/internal/control/controller"
+	"restripe/internal/control/coordinator"
+	"restripe/internal/tablet"
+)
+
+// listOutages returns a line for each reason why clients are refused although no data need be lost. It applies the
+// checks of the write path itself, so that the two cannot disagree. The result is never nil.
+func listOutages(clusterMap *cluster.Map, report coordinator.Report) []string {
+	outages := []string{}
+	gateways := clusterMap.ListNodes(func(node cluster.Node) bool {
+		return node.HasRole(config.RoleGateway) && node.State == cluster.NodeUp && !node.IsInMaintenance() && !slices.Contains(report.SilentNodes, node.ID)
+	})
+	if len(gateways) == 0 {
+		outages = append(outages, "S3 is unavailable: no gateway is up and out of maintenance")
+	}
+	if err := controller.CheckWritable(clusterMap); err != nil {
+		outages = append(outages, "writes are refused: "+err.Error())
+	}
+	for _, membership := range report.Memberships {
+		isLowOnSpace := func(id topology.NodeID) bool { return slices.Contains(membership.MembersLowOnSpace, id) }
+		if err := tablet.CheckVoterSpace(membership.Members, isLowOnSpace); err != nil {
+			outages = append(outages, fmt.Sprintf("tablet %d refuses writes: %v", membership.Tablet, err))
+		}
+	}
+	return outages
+}
+
+// addCertificateFailures requires that the nodes have been added.
+func (status *Status) addCertificateFailures(failures map[topology.NodeID]string) {
+	failuresByID := map[string]string{}
+	for id, failure := range failures {
+		failuresByID[id.String()] = failure
+	}
+	for index, node := range status.Nodes {
+		if failure, hasFailure := failuresByID[node.ID]; hasFailure {
+			status.Nodes[index].HasInvalidCertificate = true
+			status.Warnings = append(status.Warnings, fmt.Sprintf("S3 clients will reject gateway %s: %s", node.Name, failure))
+		}
+	}
+}

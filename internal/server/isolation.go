@@ -1,0 +1,49 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/config"
+	"restripe/internal/rpc/health"
+)
+
+// detectIsolation returns the result of describeIsolation for this node, and waits for no call. A gateway without
+// requests calls few peers, so it probes the metadata servers itself while the coordinator does not probe it.
+func (node *process) detectIsolation(clusterMap *cluster.Map) string {
+	table := node.cluster.RPC.Health
+	if probedAt := node.agent.probedAt.Load(); probedAt != nil && time.Since(*probedAt) > silenceTimeout {
+		ctx := qos.WithClass(context.Background(), qos.ClassControl)
+		for _, server := range clusterMap.ListMetadataNodes() {
+			if server.State == cluster.NodeUp {
+				table.ReportLate(ctx, server.GetPeer(), 0)
+			}
+		}
+	}
+	return describeIsolation(clusterMap, table.GetState)
+}
+
+// describeIsolation returns "" unless at least half of the metadata servers, or of the storage nodes, that are up in
+// clusterMap do not answer. Smaller failures, such as that of a rack or of one tablet, leave the gateway useful.
+func describeIsolation(clusterMap *cluster.Map, getState func(topology.NodeID) health.State) string {
+	for _, role := range []config.Role{config.RoleMetadata, config.RoleStorage} {
+		var upCount, unreachableCount int
+		for id, peer := range clusterMap.Nodes {
+			if peer.State != cluster.NodeUp || !peer.HasRole(role) {
+				continue
+			}
+			upCount++
+			if getState(id) > health.Slow {
+				unreachableCount++
+			}
+		}
+		if unreachableCount > 0 && 2*unreachableCount >= upCount {
+			return fmt.Sprintf("cut off: %d of %d %s nodes do not answer", unreachableCount, upCount, role)
+		}
+	}
+	return ""
+}
