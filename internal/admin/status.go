@@ -16,22 +16,29 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/metadata"
 )
 
 // maxJoinedProblems bounds the problems in the error of a wait.
 const maxJoinedProblems = 10
 
-// GetStatus probes every node and sums the summaries of all tablets.
+// GetStatus probes every node and sums the summaries of all tablets; see coordinator.GetStatusReport.
 func (client *Client) GetStatus(ctx context.Context) (*Status, error) {
-	return client.getStatus(ctx, 0)
+	return client.buildStatus(ctx, func() (coordinator.Report, error) {
+		return callRoot(ctx, client, coordinator.GetStatusReport, metadata.Empty{})
+	})
 }
 
 // getStatus passes maxAge to coordinator.GetReport.
 func (client *Client) getStatus(ctx context.Context, maxAge time.Duration) (*Status, error) {
+	return client.buildStatus(ctx, func() (coordinator.Report, error) { return callRoot(ctx, client, coordinator.GetReport, maxAge) })
+}
+
+func (client *Client) buildStatus(ctx context.Context, getReport func() (coordinator.Report, error)) (*Status, error) {
 	var report coordinator.Report
 	var calls errgroup.Group
 	calls.Go(func() (err error) {
-		report, err = callRoot(ctx, client, coordinator.GetReport, maxAge)
+		report, err = getReport()
 		return err
 	})
 	// The first transfer of a large map overlaps the report.
@@ -72,6 +79,7 @@ func newStatus(clusterMap *cluster.Map, report coordinator.Report) *Status {
 	if pending := describeUnreadyTablets(clusterMap); pending != "" {
 		status.addProblem("%s", pending)
 	}
+	status.addReportGaps(clusterMap, report)
 	for _, id := range report.SilentNodes {
 		status.addProblem("node %s did not answer", clusterMap.Nodes[id].Name)
 	}

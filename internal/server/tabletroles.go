@@ -42,7 +42,7 @@ var rolesByTabletMethod = indexRolesByMethod(
 		"controller.GetCohortUsage", "controller.GetMembership", "controller.GetNodeUsage", "controller.GetSummary", "controller.PreviewNodes",
 		"coordinator.CheckNodes", "coordinator.CountPendingSweeps", "coordinator.GetRebalanceProgress", "coordinator.GetReport",
 		"coordinator.GetWaveProgress", "coordinator.ListCohorts", "coordinator.PreviewWave",
-		"metadata.CheckExtentLost",
+		"controller.GetTabletReport", "coordinator.GetStatusReport", "metadata.CheckExtentLost",
 
 		// Buckets.
 		"metadata.AdvanceDeletion", "metadata.BeginChange", "metadata.CreateBucket", "metadata.EndChange", "metadata.GetBucket",

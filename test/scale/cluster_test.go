@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -152,6 +153,8 @@ func (c *scaleCluster) measureStatus(metric string) (status *admin.Status) {
 		status, err = client.GetStatus(ctx)
 		return err
 	})
+	answeredTablets := slices.DeleteFunc(slices.Clone(status.Tablets), func(entry admin.TabletStatus) bool { return entry.Leader == "" })
+	reportMetric(c.tb, float64(len(status.Tablets)-len(answeredTablets)), strings.TrimSuffix(metric, "-s")+"-unanswered-tablets")
 	return status
 }
 

@@ -47,15 +47,27 @@ func (service *Service) RegisterHandlers(host *tablet.Host) {
 	cluster.HandleWithState(&service.registry, host, ListDamagedObjects, (*controller).listDamagedObjects)
 	cluster.HandleWithState(&service.registry, host, getCohortUsageMethod, (*controller).getCohortUsage)
 	cluster.HandleWithState(&service.registry, host, selectOrphansMethod, (*controller).selectConfirmedOrphans)
+	cluster.HandleWithState(&service.registry, host, GetTabletReport, (*controller).getTabletReport)
 	GetMembership.Handle(host, func(_ context.Context, leader *tablet.Leader, _ tablet.RequestID, _ metadata.Empty) (Membership, error) {
-		byteCount, err := leader.GetByteCount()
-		membership := Membership{Tablet: leader.GetID(), Leader: service.self, Members: leader.ListMembers(), MetadataBytes: byteCount}
-		membership.MembersLowOnSpace = leader.ListMembersLowOnSpace()
-		if c := service.registry.GetState(leader); c != nil {
-			membership.DeletionFailure = c.deletions.getFailure()
-		}
-		return membership, err
+		return service.getMembership(leader)
 	})
+}
+
+// NewMembership describes the tablet of leader, except for DeletionFailure.
+func NewMembership(leader *tablet.Leader) (Membership, error) {
+	byteCount, err := leader.GetByteCount()
+	return Membership{
+		Tablet: leader.GetID(), Leader: leader.GetNodeID(), Members: leader.ListMembers(), MetadataBytes: byteCount,
+		MembersLowOnSpace: leader.ListMembersLowOnSpace(),
+	}, err
+}
+
+func (service *Service) getMembership(leader *tablet.Leader) (Membership, error) {
+	membership, err := NewMembership(leader)
+	if c := service.registry.GetState(leader); c != nil {
+		membership.DeletionFailure = c.deletions.getFailure()
+	}
+	return membership, err
 }
 
 // controller is the state of one term of leadership.
@@ -80,6 +92,7 @@ type controller struct {
 	deletions     deletionTracker
 	// hasDueRepairs is from the latest pass of the scheduler.
 	hasDueRepairs atomic.Bool
+	publisher     summaryPublisher
 
 	mutex         sync.Mutex
 	workers       map[shard.VolumeID]*worker

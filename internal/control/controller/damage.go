@@ -20,7 +20,13 @@ type DamageReport struct {
 // the read too, so its blocks cannot have been punched and the damage is real.
 func (c *controller) reportDamage(ctx context.Context, report DamageReport) (metadata.Empty, error) {
 	defer c.wakeScheduler()
-	defer c.index.markChanged(report.Extent.Volume)
+	isNew := false
+	defer func() {
+		c.index.markChanged(report.Extent.Volume)
+		if isNew {
+			c.publisher.recordDamage()
+		}
+	}()
 	// The index must not be marked before the outcome is known, even if the caller gives up.
 	return metadata.Empty{}, metadata.UpdateLocally(context.WithoutCancel(ctx), c.leader, "", func(transaction *tablet.Transaction) error {
 		if isLive, err := metadata.IsExtentLive(transaction, report.Extent); err != nil || !isLive {
@@ -30,7 +36,7 @@ func (c *controller) reportDamage(ctx context.Context, report DamageReport) (met
 		if err != nil {
 			return err
 		}
-		next, isNew := volume.CloneVolume(), false
+		next := volume.CloneVolume()
 		next.UpdateShard(report.ShardNumber, func(entry *metadata.Shard) { isNew = entry.Damage == metadata.Intact })
 		if !isNew {
 			return nil

@@ -88,7 +88,12 @@ func (c *controller) runScheduler(ctx context.Context) {
 		clusterMap, mapChanged := c.cluster.WatchMap()
 		c.interruptStaleSteps(clusterMap)
 		startedAt := time.Now()
-		if err := c.useIndex(ctx, nil, func(index *volumeIndex) { c.startWorkers(ctx, index, &workers) }); err != nil && ctx.Err() == nil {
+		basis := c.publisher.getBasis(clusterMap)
+		err := c.useIndex(ctx, nil, func(index *volumeIndex) {
+			c.publisher.publishSummary(index, basis)
+			c.startWorkers(ctx, index, &workers)
+		})
+		if err != nil && ctx.Err() == nil {
 			c.logger.Warn("failed to schedule volumes", "error", err)
 		}
 		_ = clock.Sleep(ctx, min(passIdleFactor*time.Since(startedAt), maxPassPause))

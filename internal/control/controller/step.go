@@ -81,7 +81,11 @@ func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
 		recordDroppedShards(transaction, volume, dropped)
 		return metadata.SwapVolume(transaction, runner.state.VersionedVolume, result.next)
 	})
-	if runner.index.markChanged(volume.ID); err != nil {
+	runner.index.markChanged(volume.ID)
+	if countDamagedShards(result.next) > countDamagedShards(volume) {
+		runner.publisher.recordDamage()
+	}
+	if err != nil {
 		return err
 	}
 	if hasChanged && runner.step.Action != statemachine.Build {

@@ -93,6 +93,7 @@ func (service *Service) RegisterHandlers(host *tablet.Host, server *rpc.Server) 
 	cluster.HandleWithState(&service.registry, host, GetRebalanceProgress, (*coordinator).getRebalanceProgress)
 	cluster.HandleWithState(&service.registry, host, CheckNodes, (*coordinator).checkNodes)
 	cluster.HandleWithState(&service.registry, host, GetReport, (*coordinator).getReport)
+	cluster.HandleWithState(&service.registry, host, GetStatusReport, (*coordinator).getStatusReport)
 	cluster.HandleWithState(&service.registry, host, PreviewWave, (*coordinator).previewWave)
 	cluster.HandleWithState(&service.registry, host, CountPendingSweeps, (*coordinator).countPendingSweeps)
 

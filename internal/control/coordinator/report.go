@@ -1,11 +1,16 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
@@ -14,27 +19,45 @@ import (
 	"restripe/internal/tablet"
 )
 
-const membershipConcurrency = 64
+const (
+	reportConcurrency = 128
+	// maxExactReportSize is the largest product of the node count and the tablet count for which every report is exact.
+	maxExactReportSize = 2048
+	// boundedReportTimeout leaves the rest of a second to the client's connection and its copy of the map.
+	boundedReportTimeout = 700 * time.Millisecond
+)
 
 // Methods of the root tablet that describe the cluster. Their request is the maxAge of monitor.checkNodes.
 const (
 	// CheckNodes probes all nodes now, and returns those that the map lists as up but that did not answer.
 	CheckNodes tablet.Method[time.Duration, []topology.NodeID] = "coordinator.CheckNodes"
 	// GetReport also asks all tablets. Unlike a new client, the coordinator knows their leaders and has connections to them.
+	// It is exact, and fails if any tablet is unavailable.
 	GetReport tablet.Method[time.Duration, Report] = "coordinator.GetReport"
 )
+
+// GetStatusReport is GetReport for display. It omits the tablets without a quorum. A large cluster answers from published
+// summaries within boundedReportTimeout, and omits the late tablets too.
+const GetStatusReport tablet.Method[metadata.Empty, Report] = "coordinator.GetStatusReport"
 
 // PreviewWave returns the progress that a wave would have at its start, and changes nothing. Its Measured.Scrub is an estimate. It runs on the root
 // for the same reason as GetReport.
 const PreviewWave tablet.Method[cluster.WaveRequest, WaveProgress] = "coordinator.PreviewWave"
 
-// Report is the state of the nodes and tablets.
+// Report is the state of the nodes and tablets. Summary can overstate the redundancy only if the report
+// has a silent or restarted node, or an unanswered or outdated tablet.
 type Report struct {
 	// MapVersion is that of the map under which the tablets answered.
 	MapVersion  uint64
 	SilentNodes []topology.NodeID
-	Summary     controller.Summary
-	// Memberships are in the order of the tablet IDs, and lack the tablets that are not ready.
+	// RestartedNodes have answered with a new epoch that the map does not have yet.
+	RestartedNodes []topology.NodeID
+	// Summary lacks the volumes of UnansweredTablets.
+	Summary           controller.Summary
+	UnansweredTablets []tablet.ID
+	// OutdatedTabletCount counts the tablets with controller.TabletReport.IsOutdated.
+	OutdatedTabletCount int
+	// Memberships are in the order of the tablet IDs, and lack the tablets that are unanswered or not ready.
 	Memberships []controller.Membership
 	// SweepFailures holds the error of each node whose latest sweep has failed.
 	SweepFailures map[topology.NodeID]string
@@ -44,36 +67,131 @@ type Report struct {
 	CertificateFailures map[topology.NodeID]string
 }
 
-func (c *coordinator) getReport(ctx context.Context, maxAge time.Duration) (report Report, err error) {
-	if report.SilentNodes, err = c.checkNodes(ctx, maxAge); err != nil {
-		return report, err
+func (c *coordinator) getReport(ctx context.Context, maxAge time.Duration) (Report, error) {
+	return c.getExactReport(ctx, maxAge, false)
+}
+
+func (c *coordinator) getStatusReport(ctx context.Context, _ metadata.Empty) (Report, error) {
+	deadline := time.Now().Add(boundedReportTimeout)
+	if !needsBoundedReport(c.cluster.GetMap()) {
+		return c.getExactReport(ctx, 0, true)
+	}
+	return c.getBoundedReport(ctx, deadline)
+}
+
+// needsBoundedReport is true if the slowest node or leader is likely to delay an exact report.
+func needsBoundedReport(clusterMap *cluster.Map) bool {
+	return hasDelegates(clusterMap) && len(clusterMap.Nodes)*clusterMap.Settings.TabletCount > maxExactReportSize
+}
+
+// getExactReport records the verdicts of a fresh round, and then has each tablet refresh its index under the resulting map.
+// With mayOmitTablets, an unavailable tablet is no error if too few of its members answer for a quorum.
+func (c *coordinator) getExactReport(ctx context.Context, maxAge time.Duration, mayOmitTablets bool) (Report, error) {
+	silent, err := c.checkNodes(ctx, maxAge)
+	if err != nil {
+		return Report{}, err
 	}
 	clusterMap, err := c.viewMap(ctx, c.leader)
 	if err != nil {
-		return report, err
+		return Report{}, err
 	}
-	if _, err := c.cluster.SyncMapToVersion(ctx, clusterMap.Version); err != nil {
-		return report, err
-	}
-	ids := append([]tablet.ID{metadata.RootTablet}, clusterMap.ListObjectTablets()...)
-	report.MapVersion, report.Memberships, report.SweepFailures = clusterMap.Version, make([]controller.Membership, len(ids)), c.sweeper.listFailures(clusterMap)
-	report.ClockSkews = c.listClockSkews()
-	report.CertificateFailures = c.listCertificateFailures()
-	var calls errgroup.Group
-	calls.SetLimit(membershipConcurrency)
-	calls.Go(func() (err error) {
-		report.Summary, err = controller.CollectSummaries(ctx, c.cluster, clusterMap, nil)
-		return err
+	report, err := c.collectTabletReports(ctx, clusterMap, false, func(id tablet.ID, err error) bool {
+		members := clusterMap.Tablets[id].Members
+		return mayOmitTablets && errors.Is(err, errkind.Unavailable) && 2*len(ListAbsentMembers(clusterMap, id, silent)) >= len(members)
 	})
+	report.SilentNodes = silent
+	return report, err
+}
+
+// getBoundedReport probes the nodes while it collects the published summaries, and omits the tablets that have not
+// answered by deadline. It records no verdict, so it lists each node that contradicts the map.
+func (c *coordinator) getBoundedReport(ctx context.Context, deadline time.Time) (Report, error) {
+	startedAt := time.Now()
+	clusterMap, err := c.viewMap(ctx, c.leader)
+	if err != nil {
+		return Report{}, err
+	}
+	boundedCtx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	nodes := clusterMap.ListNodes(func(node cluster.Node) bool { return node.State == cluster.NodeUp })
+	var probes sync.WaitGroup
+	probes.Go(func() { c.probeNodes(boundedCtx, clusterMap, nodes, roundTimeout) })
+	report, err := c.collectTabletReports(boundedCtx, clusterMap, true, func(_ tablet.ID, err error) bool {
+		return errors.Is(err, errkind.Unavailable) || boundedCtx.Err() != nil
+	})
+	probes.Wait()
+	report.SilentNodes, report.RestartedNodes = c.listUnconfirmedNodes(nodes, startedAt)
+	return report, cmp.Or(err, ctx.Err())
+}
+
+// listUnconfirmedNodes returns those of nodes that have not answered since a time, and those whose answer starts a new epoch.
+func (m *monitor) listUnconfirmedNodes(nodes []cluster.Node, since time.Time) (silent, restarted []topology.NodeID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, node := range nodes {
+		seen := m.observations[node.ID]
+		if !seen.hasAnsweredSince(since) {
+			silent = append(silent, node.ID)
+		} else if applyInfo(node, seen.reply.Info).Epoch != node.Epoch {
+			restarted = append(restarted, node.ID)
+		}
+	}
+	return silent, restarted
+}
+
+// ListAbsentMembers returns the members of tablet id that are not up in clusterMap, or are in silent.
+func ListAbsentMembers(clusterMap *cluster.Map, id tablet.ID, silent []topology.NodeID) []topology.Peer {
+	return slices.DeleteFunc(slices.Clone(clusterMap.Tablets[id].Members), func(member topology.Peer) bool {
+		return clusterMap.Nodes[member.ID].State == cluster.NodeUp && !slices.Contains(silent, member.ID)
+	})
+}
+
+// collectTabletReports returns a Report without silent and restarted nodes. An object tablet whose error mayOmit accepts is listed as unanswered.
+func (c *coordinator) collectTabletReports(
+	ctx context.Context, clusterMap *cluster.Map, usesPublishedSummaries bool, mayOmit func(tablet.ID, error) bool,
+) (Report, error) {
+	report := Report{MapVersion: clusterMap.Version}
+	root, err := controller.NewMembership(c.leader)
+	if err != nil {
+		return report, err
+	}
+	ids := clusterMap.ListObjectTablets()
+	tabletReports, failures := make([]controller.TabletReport, len(ids)), make([]error, len(ids))
+	request := controller.TabletReportRequest{MapVersion: clusterMap.Version, UsesPublishedSummary: usesPublishedSummaries}
+	// The router finds the members of a new tablet in the cached map.
+	_, syncErr := c.cluster.SyncMapToVersion(ctx, clusterMap.Version)
+	var calls errgroup.Group
+	calls.SetLimit(reportConcurrency)
 	for index, id := range ids {
-		calls.Go(func() (err error) {
-			report.Memberships[index], err = controller.GetMembership.Call(ctx, c.cluster.Router, id, metadata.Empty{})
-			return err
+		calls.Go(func() error {
+			failures[index] = syncErr
+			if syncErr == nil {
+				tabletReports[index], failures[index] = controller.GetTabletReport.Call(ctx, c.cluster.Router, id, request)
+			}
+			if failures[index] == nil || mayOmit(id, failures[index]) {
+				return nil
+			}
+			return failures[index]
 		})
 	}
-	err = calls.Wait()
+	if err := calls.Wait(); err != nil {
+		return report, err
+	}
+	report.Summary, report.Memberships = controller.SumReports(tabletReports), []controller.Membership{root}
+	for index, tabletReport := range tabletReports {
+		if failures[index] != nil {
+			report.UnansweredTablets = append(report.UnansweredTablets, ids[index])
+			continue
+		}
+		report.Memberships = append(report.Memberships, tabletReport.Membership)
+		if tabletReport.IsOutdated {
+			report.OutdatedTabletCount++
+		}
+	}
+	report.SweepFailures, report.ClockSkews = c.sweeper.listFailures(clusterMap), c.listClockSkews()
+	report.CertificateFailures = c.listCertificateFailures()
 	c.markRecoveringMembers(report.Memberships)
-	return report, err
+	return report, nil
 }
 
 func (c *coordinator) previewWave(ctx context.Context, request cluster.WaveRequest) (WaveProgress, error) {

@@ -1,0 +1,42 @@
+package admin
+
+import (
+	"github.com/dustin/go-humanize/english"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/control/coordinator"
+	"restripe/internal/tablet"
+)
+
+// addReportGaps makes a problem of everything that report could not confirm, so an incomplete status is never healthy.
+func (status *Status) addReportGaps(clusterMap *cluster.Map, report coordinator.Report) {
+	for _, id := range report.UnansweredTablets {
+		status.addUnansweredTablet(clusterMap, id, report.SilentNodes)
+	}
+	if report.OutdatedTabletCount > 0 {
+		status.addProblem("the figures of %s precede the latest change of leader, nodes or shards", english.Plural(report.OutdatedTabletCount, "tablet", ""))
+	}
+	for _, id := range report.RestartedNodes {
+		status.addProblem("node %s has restarted and awaits its audit", clusterMap.Nodes[id].Name)
+	}
+}
+
+// addUnansweredTablet takes the members from clusterMap, and counts each as a voter.
+func (status *Status) addUnansweredTablet(clusterMap *cluster.Map, id tablet.ID, silent []topology.NodeID) {
+	listNames := func(peers []topology.Peer) (names []string) {
+		for _, peer := range peers {
+			names = append(names, clusterMap.Nodes[peer.ID].Name)
+		}
+		return names
+	}
+	members, absent := listNames(clusterMap.Tablets[id].Members), listNames(coordinator.ListAbsentMembers(clusterMap, id, silent))
+	tolerance := len(members) - len(absent) - (len(members)/2 + 1)
+	if tolerance < 0 {
+		status.addProblem("tablet %d has no quorum without %s; the totals lack its volumes", id, english.WordSeries(absent, "and"))
+	} else {
+		status.addProblem("tablet %d did not answer in time; the totals lack its volumes", id)
+	}
+	status.MinFaultTolerance = min(status.MinFaultTolerance, tolerance)
+	status.Tablets = append(status.Tablets, TabletStatus{ID: uint32(id), Members: members})
+}

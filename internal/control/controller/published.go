@@ -1,0 +1,124 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+// GetTabletReport returns what the status of the cluster needs from an object tablet.
+const GetTabletReport tablet.Method[TabletReportRequest, TabletReport] = "controller.GetTabletReport"
+
+// TabletReportRequest asks for a report under a cluster map of at least MapVersion.
+type TabletReportRequest struct {
+	MapVersion uint64
+	// UsesPublishedSummary selects the summary of the scheduler's latest pass, which needs neither the index's mutex nor
+	// any decision. It lacks the fields that only waves and collections wait for.
+	UsesPublishedSummary bool
+}
+
+// TabletReport describes the members and the volumes of an object tablet.
+type TabletReport struct {
+	Membership Membership
+	Summary    Summary
+	// IsOutdated means that Summary may overstate the redundancy: it is missing, or precedes damage or a change of a node.
+	IsOutdated bool
+}
+
+// summaryPublisher holds the sum of the index after the scheduler's latest pass. It is safe for concurrent use.
+type summaryPublisher struct {
+	latest atomic.Pointer[publishedSummary]
+	// damageCount is the number of commits that may have recorded damage. A volume loses redundancy only by
+	// such a commit, or by a change of one of its nodes in the map.
+	damageCount atomic.Uint64
+}
+
+// summaryBasis is taken before a refresh of the index, which therefore reflects at least this map and this damage.
+type summaryBasis struct {
+	clusterMap  *cluster.Map
+	damageCount uint64
+}
+
+// publishedSummary is immutable.
+type publishedSummary struct {
+	summaryBasis
+	summary Summary
+}
+
+// recordDamage must follow the markChanged of the damaged volume.
+func (publisher *summaryPublisher) recordDamage() { publisher.damageCount.Add(1) }
+
+func (publisher *summaryPublisher) getBasis(clusterMap *cluster.Map) summaryBasis {
+	return summaryBasis{clusterMap, publisher.damageCount.Load()}
+}
+
+// publishSummary requires index.mutex.
+func (publisher *summaryPublisher) publishSummary(index *volumeIndex, basis summaryBasis) {
+	published := &publishedSummary{basis, newSummary()}
+	for _, entry := range index.entries {
+		published.summary.addVolume(entry)
+	}
+	publisher.latest.Store(published)
+}
+
+// getSummary never blocks. isOutdated is TabletReport.IsOutdated under clusterMap. The caller must not change the summary's maps or slices.
+func (publisher *summaryPublisher) getSummary(clusterMap *cluster.Map) (summary Summary, isOutdated bool) {
+	published := publisher.latest.Load()
+	if published == nil {
+		return newSummary(), true
+	}
+	hasChangedNodes := published.clusterMap.Version < clusterMap.Version && len(listChangedNodes(published.clusterMap, clusterMap)) > 0
+	return published.summary, hasChangedNodes || published.damageCount != publisher.damageCount.Load()
+}
+
+// countDamagedShards accepts nil, which is the record of a deleted volume.
+func countDamagedShards(volume *metadata.Volume) (damagedCount int) {
+	if volume == nil {
+		return 0
+	}
+	for _, entry := range volume.ListAllShards() {
+		if entry.Damage != metadata.Intact {
+			damagedCount++
+		}
+	}
+	return damagedCount
+}
+
+func (c *controller) getTabletReport(ctx context.Context, request TabletReportRequest) (report TabletReport, err error) {
+	if request.UsesPublishedSummary {
+		report, err = c.readPublishedSummary(ctx, request.MapVersion)
+	} else {
+		report.Summary, err = c.getSummary(ctx, SummaryRequest{MapVersion: request.MapVersion})
+	}
+	if err != nil {
+		return report, err
+	}
+	report.Membership, err = c.getMembership(c.leader)
+	return report, err
+}
+
+// readPublishedSummary reads through the quorum, so a deposed leader does not answer.
+func (c *controller) readPublishedSummary(ctx context.Context, mapVersion uint64) (TabletReport, error) {
+	clusterMap, err := c.cluster.SyncMapToVersion(ctx, mapVersion)
+	if err != nil {
+		return TabletReport{}, err
+	}
+	return tablet.View(ctx, c.leader, func(reader tablet.Reader) (report TabletReport, err error) {
+		report.Summary, report.IsOutdated = c.publisher.getSummary(clusterMap)
+		report.Summary.Converted, err = metadata.GetConvertedTotals(reader, clusterMap.Wave.ID)
+		return report, cmp.Or(err, c.mover.readSummary(reader, &report.Summary.Packing))
+	})
+}
+
+// SumReports adds up the summaries of reports.
+func SumReports(reports []TabletReport) Summary {
+	total := newSummary()
+	for _, report := range reports {
+		total.addSummary(report.Summary)
+	}
+	return total
+}

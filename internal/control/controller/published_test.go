@@ -1,0 +1,45 @@
+package controller
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/cluster"
+)
+
+func TestPublishedSummaryIsOutdatedByLossOfRedundancy(t *testing.T) {
+	const volumeCount = 10
+	index := newTestIndex(rackCount*cohortCount, volumeCount)
+	clusterMap := index.environment.Map
+	changeNode := func(change func(*cluster.Node)) *cluster.Map {
+		node := clusterMap.Nodes[1]
+		change(&node)
+		return clusterMap.ApplyDelta(cluster.Delta{Version: clusterMap.Version + 1, Nodes: []cluster.Node{node}})
+	}
+	var publisher summaryPublisher
+	isOutdated := func(current *cluster.Map) bool {
+		_, isOutdated := publisher.getSummary(current)
+		return isOutdated
+	}
+	require.True(t, isOutdated(clusterMap), "before the first pass")
+
+	// The index stays locked, as during a long pass.
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	publisher.publishSummary(index, publisher.getBasis(clusterMap))
+	summary, _ := publisher.getSummary(clusterMap)
+	require.Equal(t, map[int]int64{3: volumeCount * 12 << 20}, summary.LogicalBytesByFaultTolerance)
+	require.False(t, isOutdated(clusterMap))
+	require.False(t, isOutdated(changeNode(func(node *cluster.Node) { node.FreeBytes /= 2 })))
+	require.True(t, isOutdated(changeNode(func(node *cluster.Node) { node.State = cluster.NodeDown })))
+	require.True(t, isOutdated(changeNode(func(node *cluster.Node) { node.Epoch++ })))
+
+	basis := publisher.getBasis(clusterMap)
+	publisher.recordDamage()
+	require.True(t, isOutdated(clusterMap))
+	publisher.publishSummary(index, basis)
+	require.True(t, isOutdated(clusterMap), "the pass began before the damage")
+	publisher.publishSummary(index, publisher.getBasis(clusterMap))
+	require.False(t, isOutdated(clusterMap))
+}

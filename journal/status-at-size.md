@@ -1,0 +1,49 @@
+# Status and the tablet count in a large cluster
+
+## The problem
+
+With a million volumes on 1,000 tablets, `status` took 11 s in a wave and 40 s in a repair. It ran one or two rounds of probes, and then asked each
+leader to refresh its index. That takes the index's mutex, which the scheduler holds across a quorum read and while it waits for a slot for bulk work.
+The slowest of 1,000 leaders set the time, and one tablet without a quorum failed the command with an error that named no node.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Try an exact summary for 200 ms, then fall back | Not built. 1,000 such waits exceed a second at 128 calls at once, and the figures would depend on timing |
+| The root caches every tablet's summary | Not built. It needs constant polling, and the cache is empty after the root's failover, when it is needed most |
+| Published summaries in every cluster | Not built. Scripts read `logical_bytes` right after a write, and an exact answer is cheap in a small cluster |
+| Published summaries and a deadline, in large clusters only | Chosen |
+
+A published summary must never make a degraded cluster look healthy. A volume loses redundancy only when one of its nodes changes in the map or a commit
+records damage. So a summary carries the map and the count of such commits from before its pass, and a difference in either is a problem in `status`.
+Treating any changed volume as a difference would make a cluster unhealthy for a whole wave.
+`wait healthy`, `node declare-lost`, the check before a stop and the metrics keep the exact report, because they act on its completeness.
+
+## Measurements
+
+`go test ./test/scale -run '^$' -bench ControlPlane -benchtime 1x -v -nodes-per-rack 30 -servers 8 -tablets 128 -volumes 128000`, one run each on 24 cores
+shared with other jobs. The load differed widely between the runs, as the first row shows, so they give no ratio. The full size was not run again.
+
+| | Before | After |
+|---|---|---|
+| Restart of all servers, until healthy, which this change does not affect | 5.6 s | 13.3 s |
+| `status`, idle | 0.23 s | 0.08 s |
+| In a merge | 0.29 s | **1.32 s**, without 9 late tablets |
+| With a rack down | 0.26 s | 0.44 s |
+| In the repair of two racks | 1.54 s | 0.37 s |
+
+The load average was about 200 in the second run. The deadline bounds only the wait for tablets and nodes. The client's connection, the root's own
+quorum read and the transfer of the map are outside it, and which of them took the rest of the 1.32 s was not traced.
+
+## Audits after a restart of the metadata servers
+
+This was not reproduced. A node's epoch, which triggers audits, rises only when its process restarts or its disk fails a check, and no longer when it is wrongly marked down.
+`TestStatusOfLargeCluster` now checks the epochs after all servers restart, and passes with all its processes on 2 cores.
+
+## The tablet count
+
+Storage nodes join after `init`, so the seeds are the only measure of size. Seeds that also store shards do not count, because a small cluster may give every node every role.
+The sizing rule allows 30 tablets per server, but keys are hashed, so each listing calls all tablets of its bucket and a small bucket opens volumes in all of them.
+4 per server hold 6.6 billion objects on 33 servers, with 132 calls per listing. Making a listing independent of the count needs buckets that grow, which is not built.
+With many tablets each opens fewer volumes: 264 of a kind on 132 tablets instead of 528, and 1,000 on 1,000 tablets instead of 4,000.

@@ -1,0 +1,89 @@
+package scale
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/admin"
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+// TestStatusOfLargeCluster has enough nodes and tablets for status to use the published summaries.
+func TestStatusOfLargeCluster(t *testing.T) {
+	options := clusterOptions{rackCount: 8, storageNodesPerRack: 8, cohortCount: 2, serverCount: 12, serverCoreCount: 1, tabletCount: 28}
+	c := &controlPlane{scaleCluster: startCluster(t, options), volumeCount: 56, volumeCountsByRack: make([]atomic.Int64, options.rackCount)}
+
+	// The import stops and restarts all metadata servers. A volume is audited only if the epoch of one of its nodes rises.
+	storageNodes := c.client.GetMap().ListNodes(cluster.Node.IsUpStorage)
+	require.Len(t, storageNodes, c.rackCount*c.storageNodesPerRack)
+	c.importVolumes()
+	c.runAsAdmin("cold-start-s", c.waitUntilHealthy)
+	for _, node := range storageNodes {
+		require.Equal(t, node.Epoch, c.client.GetMap().Nodes[node.ID].Epoch, node.Name)
+	}
+	status := c.waitForStatus(func(status *admin.Status) bool { return len(status.Problems) == 0 })
+	require.Equal(t, c.volumeCount, status.VolumeCount)
+	require.Len(t, status.Tablets, 1+c.tabletCount)
+
+	// Every status that follows the death of a node has a problem, whether or not the map and the summaries reflect it yet.
+	c.singleNode.killNodes()
+	c.waitForStatus(func(status *admin.Status) bool {
+		require.NotEmpty(t, status.Problems)
+		return status.RepairVolumeCount > 0
+	})
+
+	id, victims := c.selectQuorumVictims()
+	for _, victim := range victims {
+		victim.killNodes()
+	}
+	status = c.waitForStatus(func(status *admin.Status) bool {
+		return slices.ContainsFunc(status.Problems, func(problem string) bool {
+			namesAllVictims := !slices.ContainsFunc(victims, func(victim *process) bool { return !strings.Contains(problem, victim.nodes[0].Name) })
+			return strings.HasPrefix(problem, fmt.Sprintf("tablet %d has no quorum without", id)) && namesAllVictims
+		})
+	})
+	require.Negative(t, status.MinFaultTolerance)
+	require.Less(t, status.VolumeCount, c.volumeCount)
+}
+
+// waitForStatus returns the first status for which isExpected holds.
+func (c *scaleCluster) waitForStatus(isExpected func(*admin.Status) bool) (status *admin.Status) {
+	c.runAsAdmin("status-wait-s", func(ctx context.Context, client *admin.Client) error {
+		return waitUntil(ctx, func() (isDone bool, err error) {
+			status, err = client.GetStatus(ctx)
+			return err == nil && isExpected(status), err
+		})
+	})
+	return status
+}
+
+// selectQuorumVictims returns an object tablet and half of its servers, of which at most 3 are members of the root.
+func (c *scaleCluster) selectQuorumVictims() (tablet.ID, []*process) {
+	clusterMap, err := c.client.SyncMap(c.tb.Context())
+	require.NoError(c.tb, err)
+	for _, id := range clusterMap.ListObjectTablets() {
+		var rootServers, otherServers []*process
+		for _, server := range c.servers {
+			switch node := findNode(clusterMap, server); {
+			case !clusterMap.Tablets[id].HasMember(node.ID):
+			case clusterMap.Tablets[metadata.RootTablet].HasMember(node.ID):
+				rootServers = append(rootServers, server)
+			default:
+				otherServers = append(otherServers, server)
+			}
+		}
+		if len(otherServers) > 0 {
+			return id, append(otherServers, rootServers...)[:4]
+		}
+	}
+	require.FailNow(c.tb, "no tablet has a member outside the root")
+	return 0, nil
+}
