@@ -56,13 +56,23 @@ func checkEarlierUse(reader tablet.Reader, id shard.VolumeID, blocks shard.Range
 
 // checkRows returns shard.ErrReused if a row that starts in [firstBlock, endBlock) overlaps blocks, and reports whether any starts there.
 func checkRows(reader tablet.Reader, rows table.Table[rowRecord], id shard.VolumeID, firstBlock, endBlock int64, blocks shard.Range) (hasRow bool, err error) {
-	err = rows.ScanRange(reader, newRowKey(id, firstBlock), newRowKey(id, endBlock), func(row table.Row[rowRecord]) (bool, error) {
+	checkRow := func(row table.Row[rowRecord]) (bool, error) {
 		hasRow = true
 		if listed := getRowBlocks(row); listed.GetEnd() > blocks.Start {
 			return false, shard.ErrReused.Errorf("the row of %d blocks at block %d overlaps the row of %d blocks at block %d of volume %s",
 				blocks.Count, blocks.Start, listed.Count, listed.Start, id)
 		}
 		return true, nil
-	})
+	}
+	firstKey := newRowKey(id, firstBlock)
+	if endBlock-firstBlock != 1 {
+		err = rows.ScanRange(reader, firstKey, newRowKey(id, endBlock), checkRow)
+		return hasRow, err
+	}
+	// The range has one possible key. A condition on it costs a replica nothing, since it reads that key anyway before it writes the row.
+	record, exists, err := rows.Get(reader, firstKey)
+	if exists {
+		_, err = checkRow(table.Row[rowRecord]{Key: firstKey, Record: record})
+	}
 	return hasRow, err
 }

@@ -121,9 +121,37 @@ func TestConcurrentCommitsConflictOnlyIfTheyOverlap(t *testing.T) {
 		{{Start: 30, Count: 5}, {Start: 34, Count: 3}},
 		{{Start: 44, Count: 3}, {Start: 40, Count: 5}},
 		{{Start: 52, Count: 1}, {Start: 50, Count: 5}},
+		{{Start: 60, Count: 1}, {Start: 60, Count: 1}},
+		{{Start: 70, Count: 1}, {Start: 70, Count: 5}},
 	} {
 		_, err = f.commitAround(rows[0], func() { commitRow(rows[1].Start, rows[1].Count) })
 		require.ErrorIs(t, err, shard.ErrReused, "rows %v", rows)
+	}
+}
+
+// scanCounter counts the scans of its Reader.
+type scanCounter struct {
+	tablet.Reader
+	scanCount int
+}
+
+func (counter *scanCounter) Scan(start, end []byte, visit func(key, value []byte, version uint64) (bool, error)) error {
+	counter.scanCount++
+	return counter.Reader.Scan(start, end, visit)
+}
+
+// Every replica repeats each scan of a transaction, and first writes back its cache for it.
+func TestRowOfOneBlockIsCheckedWithoutScan(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, applyUpdate(f, commitObject, f.newRowRequest(shard.Range{Start: 5, Count: 1})))
+	for block, expectedErr := range map[int64]error{4: nil, 5: shard.ErrReused, 6: nil} {
+		var counter scanCounter
+		_, err := tablet.View(t.Context(), f.leader, func(reader tablet.Reader) (bool, error) {
+			counter.Reader = reader
+			return checkRows(&counter, liveTable, f.volume, block, block+1, shard.Range{Start: block, Count: 1})
+		})
+		require.ErrorIs(t, err, expectedErr, "block %d", block)
+		require.Zero(t, counter.scanCount, "block %d", block)
 	}
 }
 
