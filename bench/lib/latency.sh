@@ -136,6 +136,8 @@ measure_split() {
 	local report_file=$stage_directory/logs/report.json traffic_pid start_time wave
 	start_system wide --conversion-cap "$conversion_cap_percent%"
 	prepare_latency_runs
+	# A split sends no bytes for staged rows, so without packing the rate would depend on the age of the data set.
+	run_admin gc --wait
 	run_open_loop "$duration_seconds" --read-back=false --clean-up=false >/dev/null
 	run_open_loop "$command_timeout_seconds" >"$report_file" &
 	traffic_pid=$! start_time=$EPOCHREALTIME
