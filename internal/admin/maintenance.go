@@ -55,7 +55,7 @@ func (client *Client) requestCollection(ctx context.Context, work coordinator.Wo
 	})
 }
 
-// CheckPacking follows CollectGarbage, and returns PackingStatus.Failure without probing the nodes. It fails if that
+// CheckPacking follows CollectGarbage, and returns the failure with which that has left moves undone, if any. It fails if that
 // failure has left deleted bytes in packed rows, which the caller has asked to erase.
 func (client *Client) CheckPacking(ctx context.Context) (failure string, err error) {
 	var packing controller.PackingSummary
@@ -63,10 +63,10 @@ func (client *Client) CheckPacking(ctx context.Context) (failure string, err err
 		packing = summary.Packing
 		return "", nil
 	})
-	if err == nil && packing.Failure != "" && packing.DeadBytes > 0 {
-		err = fmt.Errorf("%d bytes of deleted objects remain in packed rows, because packing or compaction is failing: %s", packing.DeadBytes, packing.Failure)
+	if err == nil && packing.RequestFailure != "" && packing.DeadBytes > 0 {
+		err = fmt.Errorf("%d bytes of deleted objects remain in packed rows, because packing or compaction is failing: %s", packing.DeadBytes, packing.RequestFailure)
 	}
-	return packing.Failure, err
+	return packing.RequestFailure, err
 }
 
 func (client *Client) requestWork(ctx context.Context, work coordinator.Work, shouldWait bool, check func(controller.Summary) (pending string, err error)) error {

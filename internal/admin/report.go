@@ -66,6 +66,8 @@ type PackingStatus struct {
 	MovingCount int `json:"moving_row_count"`
 	// Failure is the error of a tablet's latest pass, if any.
 	Failure string `json:"failure,omitempty"`
+	// RequestFailure is only for CheckPacking.
+	RequestFailure string `json:"-"`
 }
 
 // QuarantineStatus describes the data that a restore protects from garbage collection.

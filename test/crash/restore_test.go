@@ -273,8 +273,8 @@ func (c *testCluster) interruptMoves() {
 	}
 	c.putObjects("newer/", smallSizes)
 	c.waitUntil("a move has failed", func() string {
-		if failure, err := c.admin.CheckPacking(c.ctx); failure == "" || refusedCount.Load() == 0 {
-			return fmt.Sprintf("%d refused writes, error %v", refusedCount.Load(), err)
+		if failure := c.getStatus().Packing.Failure; failure == "" || refusedCount.Load() == 0 {
+			return fmt.Sprintf("%d refused writes, failure %q", refusedCount.Load(), failure)
 		}
 		return ""
 	})

@@ -39,6 +39,8 @@ type PackingSummary struct {
 	MovingCount int
 	// Failure is the error of a tablet's latest pass, if there is one.
 	Failure string
+	// RequestFailure is the error with which a tablet has given up the moves of the latest `gc`. No background pass changes it.
+	RequestFailure string
 }
 
 func (summary *PackingSummary) addSummary(other PackingSummary) {
@@ -48,6 +50,7 @@ func (summary *PackingSummary) addSummary(other PackingSummary) {
 	summary.CompactedBytes += other.CompactedBytes
 	summary.MovingCount += other.MovingCount
 	summary.Failure = max(summary.Failure, other.Failure)
+	summary.RequestFailure = max(summary.RequestFailure, other.RequestFailure)
 }
 
 // mover packs and compacts for one term of leadership. It runs one pass at a time, and no move outlasts its pass.
@@ -66,7 +69,8 @@ type mover struct {
 	// failedNodes and unreadableMembers hold the times until which they are avoided. The key of a member is Member.Key.
 	failedNodes       map[topology.NodeID]time.Time
 	unreadableMembers map[string]time.Time
-	lastFailure       error
+	// lastFailure and requestFailure are the errors that PackingSummary reports.
+	lastFailure, requestFailure error
 }
 
 func newMover(c *controller) *mover {
@@ -86,10 +90,16 @@ func (m *mover) readSummary(reader tablet.Reader, summary *PackingSummary) error
 	for _, load := range m.builderLoads {
 		summary.MovingCount += load
 	}
-	if m.lastFailure != nil {
-		summary.Failure = strings.ReplaceAll(m.lastFailure.Error(), "\n", "; ")
-	}
+	summary.Failure, summary.RequestFailure = formatFailure(m.lastFailure), formatFailure(m.requestFailure)
 	return errors.Join(packedErr, compactedErr)
+}
+
+// formatFailure returns one line, which is empty for nil.
+func formatFailure(err error) string {
+	if err == nil {
+		return ""
+	}
+	return strings.ReplaceAll(err.Error(), "\n", "; ")
 }
 
 // runMoves serves each collection request once its garbage has been freed, and otherwise runs background passes.
@@ -165,6 +175,7 @@ func (m *mover) serveRequest(ctx context.Context, epoch uint64) error {
 func (m *mover) runRequestedPasses(ctx context.Context, epoch uint64) error {
 	m.stateMutex.Lock()
 	clear(m.unreadableMembers)
+	m.requestFailure = nil
 	m.stateMutex.Unlock()
 	policy := packing.NewRequestedPolicy(m.cluster.GetMap().Settings, m.leader.GetClock().GetTime())
 	var streak FailureStreak
@@ -181,6 +192,9 @@ func (m *mover) runRequestedPasses(ctx context.Context, epoch uint64) error {
 		streak = streak.AddFailure(hasProgressed || errors.Is(passErr, errAwaitsAudit))
 		if streak.IsPersistent() {
 			m.logger.Warn("garbage collection ends with moves left", "error", passErr)
+			m.stateMutex.Lock()
+			m.requestFailure = passErr
+			m.stateMutex.Unlock()
 			return nil
 		}
 		if !hasProgressed {
@@ -206,10 +220,17 @@ func (m *mover) runPass(ctx context.Context, policy packing.Policy, epoch uint64
 	if pass.hasSurplus || pass.startedCount > 0 {
 		err = errors.Join(err, m.sealVolumes(ctx, pass.selectSurplus))
 	}
+	m.recordPassOutcome(err)
+	return pass.hasProgressed, err
+}
+
+// recordPassOutcome ignores a destination that was sealed during its move. Every wave does that, and the next pass uses another volume.
+func (m *mover) recordPassOutcome(err error) {
 	m.stateMutex.Lock()
 	defer m.stateMutex.Unlock()
-	m.lastFailure = err
-	return pass.hasProgressed, err
+	if !errors.Is(err, shard.ErrSealed) {
+		m.lastFailure = err
+	}
 }
 
 // listVolumes describes all volumes from the index.

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
 
@@ -12,6 +13,23 @@ import (
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/tablettest"
 )
+
+func TestBackgroundPassFailsNoRequest(t *testing.T) {
+	leader, _ := tablettest.StartLeaderWithRouter(t, metadata.RegisterHandlers)
+	m := newMover(&controller{})
+	getSummaryAfterPass := func(passErr error) PackingSummary {
+		m.recordPassOutcome(passErr)
+		summary, err := tablet.View(t.Context(), leader, func(reader tablet.Reader) (summary PackingSummary, err error) {
+			err = m.readSummary(reader, &summary)
+			return summary, err
+		})
+		require.NoError(t, err)
+		return summary
+	}
+	require.Zero(t, getSummaryAfterPass(shard.ErrSealed.Errorf("volume 1-1p is sealed")))
+	require.Equal(t, PackingSummary{Failure: "no space"}, getSummaryAfterPass(errors.New("no space")))
+	require.Zero(t, getSummaryAfterPass(nil))
+}
 
 // A background move can commit after a request has freed the garbage, and leave the requested passes no work.
 func TestRequestFreesOldCopyOfMoveThatPrecedesItsPasses(t *testing.T) {
