@@ -33,6 +33,9 @@ Only the chosen design was built. The others were rejected on paper:
 | Spool to a temporary file | DeleteObjects must work on a full disk |
 | **Charge as bytes arrive, let 4 overdraw, serve the newest first** | Chosen. Under sustained overload the oldest waiter can starve until its client gives up |
 
+A buffer keeps its priority from its first wait until it has an overdraft. It first left the queue with each granted chunk, so overdrafts that were freed while it filled
+that chunk went to older, stalled buffers. In about 1 of 100 runs with 200 stalled senders, a new request then waited for a second revocation.
+
 A transfer is revoked after 2 s in total, not after a pause, because a client could otherwise keep its memory by sending a byte now and then. That applies only while another request waits.
 
 Responses had the same fault: a listing of 1,000 long keys was held, encoded, for as long as its client made progress. They now use the same buffers.

@@ -32,8 +32,11 @@ type BufferPool struct {
 
 	mutex                              sync.Mutex
 	freeChunkCount, freeOverdraftCount int
-	// waiters is ordered by Buffer.number. It is empty unless both counts are 0.
-	waiters []*Buffer
+	// contenders holds, ordered by Buffer.number, the buffers that have ever waited and have no overdraft. A buffer stays
+	// while it fills a granted chunk, because an overdraft that is freed meanwhile would otherwise go to an older one.
+	contenders []*Buffer
+	// waiterCount is the number of contenders that wait now. It is 0 unless both free counts are 0.
+	waiterCount int
 }
 
 // NewBufferPool returns a pool of capacityBytes.
@@ -49,7 +52,7 @@ type Buffer struct {
 	chunks [][]byte
 	size   int
 
-	// pool.mutex guards the remaining fields. granted is not nil while the buffer is among the waiters.
+	// pool.mutex guards the remaining fields. granted is not nil while the buffer waits.
 	chargedChunkCount int
 	hasOverdraft      bool
 	granted           chan struct{}
@@ -94,7 +97,7 @@ func (buffer *Buffer) chargeChunk() error {
 	case <-granted:
 		return nil
 	case <-buffer.ctx.Done():
-		// ReleaseChunks removes the buffer from the waiters, or returns a grant that has arrived meanwhile.
+		// ReleaseChunks removes the buffer from the contenders, or returns a grant that has arrived meanwhile.
 		return context.Cause(buffer.ctx)
 	}
 }
@@ -107,9 +110,25 @@ func (buffer *Buffer) chargeOrEnqueue() <-chan struct{} {
 	if buffer.hasOverdraft || buffer.takeChunkLocked() || buffer.takeOverdraftLocked() {
 		return nil
 	}
-	index, _ := slices.BinarySearchFunc(buffers.waiters, buffer, func(left, right *Buffer) int { return cmp.Compare(left.number, right.number) })
-	buffers.waiters, buffer.granted = slices.Insert(buffers.waiters, index, buffer), make(chan struct{})
+	if index, isFound := buffer.findContenderIndexLocked(); !isFound {
+		buffers.contenders = slices.Insert(buffers.contenders, index, buffer)
+	}
+	buffers.waiterCount++
+	buffer.granted = make(chan struct{})
 	return buffer.granted
+}
+
+func (buffer *Buffer) findContenderIndexLocked() (index int, isFound bool) {
+	return slices.BinarySearchFunc(buffer.pool.contenders, buffer, func(left, right *Buffer) int { return cmp.Compare(left.number, right.number) })
+}
+
+// endWaitLocked does nothing if the buffer does not wait.
+func (buffer *Buffer) endWaitLocked() {
+	if buffer.granted != nil {
+		close(buffer.granted)
+		buffer.granted = nil
+		buffer.pool.waiterCount--
+	}
 }
 
 func (buffer *Buffer) takeChunkLocked() bool {
@@ -138,20 +157,22 @@ func (buffer *Buffer) ReleaseChunks() {
 	buffers := buffer.pool
 	buffers.mutex.Lock()
 	defer buffers.mutex.Unlock()
-	if buffer.granted != nil {
-		buffers.waiters = slices.DeleteFunc(buffers.waiters, func(waiter *Buffer) bool { return waiter == buffer })
+	buffer.endWaitLocked()
+	if index, isFound := buffer.findContenderIndexLocked(); isFound {
+		buffers.contenders = slices.Delete(buffers.contenders, index, index+1)
 	}
 	buffers.freeChunkCount += buffer.chargedChunkCount
 	if buffer.hasOverdraft {
 		buffers.freeOverdraftCount++
 	}
-	for last := len(buffers.waiters) - 1; last >= 0; last-- {
-		waiter := buffers.waiters[last]
-		if !waiter.takeOverdraftLocked() && !waiter.takeChunkLocked() {
-			return
+	for index := len(buffers.contenders) - 1; index >= 0 && buffers.freeChunkCount+buffers.freeOverdraftCount > 0; index-- {
+		contender := buffers.contenders[index]
+		if contender.takeOverdraftLocked() {
+			buffers.contenders = slices.Delete(buffers.contenders, index, index+1)
+			contender.endWaitLocked()
+		} else if contender.granted != nil && contender.takeChunkLocked() {
+			contender.endWaitLocked()
 		}
-		close(waiter.granted)
-		buffers.waiters, waiter.granted = slices.Delete(buffers.waiters, last, last+1), nil
 	}
 }
 
@@ -163,7 +184,7 @@ func (buffer *Buffer) RunTransfer(transfer, interrupt func()) (isRevoked bool) {
 	stop := clock.StartRepeating(context.WithoutCancel(buffer.ctx), revocationCheckInterval, func(context.Context) bool {
 		buffer.pool.mutex.Lock()
 		isHolding := buffer.granted == nil && (buffer.chargedChunkCount > 0 || buffer.hasOverdraft)
-		hasWaiters := len(buffer.pool.waiters) > 0
+		hasWaiters := buffer.pool.waiterCount > 0
 		buffer.pool.mutex.Unlock()
 		if isHolding {
 			heldTime += revocationCheckInterval

@@ -50,6 +50,43 @@ func TestBuffersStayWithinTheirPoolAndAllFinish(t *testing.T) {
 		writers.Wait()
 		require.GreaterOrEqual(t, finishedCount.Load(), int64(bufferCount*3/4))
 		require.Less(t, finishedCount.Load(), int64(bufferCount), "no wait was cancelled")
-		require.Equal(t, []int{poolChunkCount, OverdraftCount, 0}, []int{buffers.freeChunkCount, buffers.freeOverdraftCount, len(buffers.waiters)})
+		require.Equal(t, []int{poolChunkCount, OverdraftCount, 0, 0}, []int{buffers.freeChunkCount, buffers.freeOverdraftCount, len(buffers.contenders), buffers.waiterCount})
+	})
+}
+
+func TestFreedOverdraftGoesToTheNewestBufferWhileItFillsAChunk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		buffers := NewBufferPool(ChunkBytes)
+		// startWrite returns a buffer and the number of chunks that it has accepted. It pauses for 1 ms after each chunk.
+		startWrite := func(chunkCount int) (*Buffer, *atomic.Int64) {
+			buffer, writtenChunkCount := buffers.NewBuffer(t.Context()), new(atomic.Int64)
+			go func() {
+				for range chunkCount {
+					if _, err := buffer.Write(make([]byte, ChunkBytes)); err != nil {
+						return
+					}
+					writtenChunkCount.Add(1)
+					time.Sleep(time.Millisecond)
+				}
+			}()
+			time.Sleep(time.Second)
+			synctest.Wait()
+			return buffer, writtenChunkCount
+		}
+		chunkHolder, _ := startWrite(2)
+		var overdraftHolder *Buffer
+		for range OverdraftCount {
+			overdraftHolder, _ = startWrite(2)
+		}
+		_, olderChunkCount := startWrite(10)
+		_, newestChunkCount := startWrite(10)
+
+		chunkHolder.ReleaseChunks()
+		synctest.Wait()
+		require.EqualValues(t, 2, newestChunkCount.Load())
+		overdraftHolder.ReleaseChunks()
+		time.Sleep(time.Second)
+		require.EqualValues(t, 10, newestChunkCount.Load())
+		require.EqualValues(t, 1, olderChunkCount.Load())
 	})
 }
