@@ -59,6 +59,8 @@ and then its own seek, and the reads of the lost rack wait for 12 disks. The rea
 
 Here striping wins. One link takes 21 ms for 1 MiB, and a degraded read of 512 KiB takes 50 ms of the gateway's. Packing is a choice for hard disks behind fast links.
 
+[The cohort run](cohort-run.md#three-layouts) compares the layouts on separate machines.
+
 ## Local processes
 
 18 processes at 12+3 on one SSD, without a read cache; median of 3 alternating runs, or of 2 where the disk had filled up. The machine's load average was 200 to 300 on 24 cores, and rates varied by a factor of up to 6, so processor time is the better guide.
