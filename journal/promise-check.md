@@ -160,3 +160,53 @@ No row of the [guarantees](../docs/guarantees.md) admits a wrong answer or a los
 
 **Not checked:** power loss, partitions, full disks, the bandwidth cap, latency, backups, drains and scale; bytes moved under other faults; a suspended virtual machine; the time to a 503.
 That old parity outlives the build of the new was again checked only by reads with 3 nodes down. Five runs of the new scenario have no result, because two harnesses chose the same loopback addresses.
+
+## Check of moves, restores and reads without a leader
+
+This check is model-run, by a model that wrote none of the product. It extended the previous harness, kept its limits, and tested `acda9ae` with seed 8201: 23 scenarios in both bases.
+**The histories show no lost write, no wrong answer and no refusal within the tolerance. `gc --wait` is unreliable under load**: see [findings](#findings-on-gc).
+Of the 46 runs, 38 passed, 3 failed in `gc --wait`, and 5 were [disturbed by the harness](#errors-of-the-checker) and passed when repeated. Nine clusters shared 16 cores with other tests, at load averages up to 250.
+
+Clusters had `--pack-delay 1s`, 64 KiB chunks and 16 KiB staging chunks, and the load gained copies. The move and restore scenarios start with a delay of an hour, to record the state before any move.
+Every completed run had to count packed bytes; together they packed 0.56 GB and compacted 6.9 GB. Final reads went through gateways with `read_cache_size: 0`, while 3 storage nodes were down.
+Partitions were routing rules in a private network namespace, and clients reached both sides.
+
+| Promise | Evidence | Verdict |
+|---|---|---|
+| Durable, linearizable and whole; no refusal within the tolerance | 396,273 requests, 331,383 of them within the tolerance; 62,361 keys and versions; 538 faults, 379 in a wave; 224 waves. Two runs had kills, pauses, partitions, old and empty disks during continuous `gc` | Kept |
+| Reads stay linearizable while a leader is paused or cut off | The leader alone, or with up to 3 followers and a gateway, under extra reads and writes of 3 keys. 202 reads ended within half a second of such a fault, before an election can | Kept |
+| A move changes no ETag, version ID, time or lock | Listings and retentions of all versions before and after `gc`. `object locate` showed that 93 of 119 sampled versions had moved. All 6,180 attempts on locked versions were refused | Kept |
+| Slow readers survive moves | 24 readers of 42 MiB at 128 KiB/s, half of them of a deleted object, across `gc`. Half also saw a kill of the leaders, a merge and 3 dead nodes | Kept |
+| Deleted bytes leave the disks with `gc --wait` | After the load had stopped, a scan of all shard files and journals found all 43,216 live values and none of 42,863 deleted ones. One more, of over 4 MiB, left only with a second `gc` 65 s later; it was probably pinned | Kept on an idle cluster. **Not shown under load** |
+| A wave moves no data shard | Inode, time and checksum of 1,096 files of staged, packed and large rows, across idle waves | Kept |
+| A restore from before moves reads every object not deleted since | 6 runs: all nodes up; 3 down; or 2 down, the metadata killed amid moves, and restored twice. 10,143 reads, before and after the release of the quarantine. No quarantined file changed its content | Kept |
+| Conversion stays within the bound | 68 comparisons, at most 1.040 times a nonzero minimum. Deletes together with a kill of the leaders gave at most 1.026 | Kept |
+
+**The new checks can fail.** A copy of the product had four mutations, and each was reported:
+
+| Mutation | Reports |
+|---|---|
+| A quorum read takes the first answer | 2 keys not linearizable |
+| A reader does not follow a moved extent | 12 of 12 slow readers failed |
+| A sweep leaves the journal | 262 deleted values found in one run |
+| A restore does not look for copies | 1,328 of 1,434 reads failed |
+
+### Findings on gc
+
+1. **`gc --wait` can fail although no node has.** It exited with "bytes of deleted objects remain in packed rows, because packing or compaction is failing: volume 2-91p is sealed", once on `6fad242` and once on `acda9ae`.
+   Both runs had clients, waves and one wrong clock. A move whose destination is sealed meanwhile counts as a failure of its pass, and `status` shows that also with right clocks and without waves.
+   From the code, `CheckPacking` combines the failure of any latest pass with the dead bytes of later deletions. It is not fixed in `acda9ae`.
+2. **The same race can end a collection early.** In that run of `acda9ae`, a tablet logged "garbage collection ends with moves left" for a sealed volume, and that `gc --wait` exited with 0. Whether deleted bytes remained was not observed.
+3. **`gc --wait` exceeded the check's timeout of 90 s** in both runs that call it under load and waves at a cap of 1.25 MB/s. It was still moving rows, and the cores were saturated. Four runs on `1b64997` timed out likewise.
+   On less busy cores, `6fad242` took 16 to 33 s in the six calls that were inspected.
+
+### Errors of the checker
+
+- Paused nodes got `SIGHUP` when the shell that had started the harness ended, and were reported as having exited. That hit 5 runs, whose histories were right. They passed when repeated in the foreground, with 68,098 more requests.
+  The first guess, that another program had killed them, was wrong.
+- Objects of one byte had equal ETags, which looked like a lost version. The objects that these scenarios add now have at least 1,000 bytes.
+- For a time the restore scenario required no reads, because of a shadowed variable. The mutation revealed that, and the scenario now fails without such reads.
+- A killed node replays its journal, which changes the times of quarantined files and not their content. Those times are no longer compared on such nodes.
+
+**Not checked:** power loss, full disks, the bandwidth caps, latency, drains and scale; the default chunk sizes; the 30 days for deleted bytes without `gc`; parity of deleted bytes, which the scan cannot recognize, and values under 256 bytes.
+The comparisons of listings and of data shards have not been seen to fail.
