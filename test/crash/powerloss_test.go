@@ -2,12 +2,16 @@ package crash
 
 import (
 	"fmt"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"restripe/internal/config"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
 )
 
@@ -105,6 +109,15 @@ func TestPowerLossAtEveryConversionStepLosesNoData(t *testing.T) {
 	})
 }
 
+// No audit or checkpoint precedes this power loss, so the acknowledged rows are durable only in the journals.
+func TestPowerLossBeforeAJournalCheckpointLosesNoData(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
+	objects := c.putObjects("objects/", mixedSizes)
+	volume := c.findFullWidthVolume()
+	c.restartAfterPowerLoss(c.newCallBlocker(), false)
+	c.verifyWithNodeLosses("after the power loss", volume.ID, objects)
+}
+
 // countFiles takes the number of counted files that were not new at the start.
 func (c *testCluster) countFiles(oldCount int, classify func(name string) (isNew, isCounted bool)) (counts fileCounts) {
 	counts.deletedCount = oldCount
@@ -171,8 +184,24 @@ func (c *testCluster) restartAfterPowerLoss(b *callBlocker, keepsSomeSectors boo
 	b.releaseCalls()
 	c.stopNodes(c.listNodes()...)
 	c.s3.Close()
+	c.replayJournals()
 	c.setShardInjector(refuseBackgroundWork)
 	c.startNodes(c.listNodes()...)
+}
+
+// replayJournals opens and closes the shard store of each stopped storage node. A node replays its journal when it
+// starts, but refuseBackgroundWork would fail those writes too, and with them every read of a journaled block.
+func (c *testCluster) replayJournals() {
+	c.t.Helper()
+	c.setShardInjector(nil)
+	for _, node := range c.storageNodes {
+		store, err := shardstore.Open(shardstore.Options{
+			FileSystem: node.shardDisk, Directory: filepath.Join(node.settings.Directory, config.ShardSubdirectory),
+			JournalDirectory: filepath.Join(node.settings.Directory, "journal"),
+		})
+		require.NoError(c.t, err, "node %s", node.settings.Name)
+		require.NoError(c.t, store.Close(), "node %s", node.settings.Name)
+	}
 }
 
 // assertShardsAreDurable checks the files on which record relies. A read cannot see the loss of one while other parity remains.
