@@ -189,7 +189,7 @@ func (m *mover) runRequestedPasses(ctx context.Context, epoch uint64) error {
 		if !hasProgressed && passErr == nil {
 			return nil
 		}
-		streak = streak.AddFailure(hasProgressed || errors.Is(passErr, errAwaitsAudit))
+		streak = streak.AddFailure(hasProgressed || errors.Is(passErr, errAwaitsAudit) || errors.Is(passErr, shard.ErrSealed))
 		if streak.IsPersistent() {
 			m.logger.Warn("garbage collection ends with moves left", "error", passErr)
 			m.stateMutex.Lock()
