@@ -27,14 +27,16 @@ func listCounts(reader Reader, start string) (map[string]int64, error) {
 	return counts, err
 }
 
-// callUntilConfirmed repeats a read whose members had an unapplied write to its keys. Its timeout doubles, because
-// the router waits longer for the leader after slow reads, and a quorum read that never starts cannot shorten that wait.
+// callUntilConfirmed repeats a read whose members had an unapplied write to its keys. Each attempt resets the
+// router's estimate: the leader's replies to probes restart the delay, so a long one would never end in a quorum read.
 func callUntilConfirmed[Response any](c *testCluster, method Method[string, Response], key string) (response Response, err error) {
-	timeout := 300 * time.Millisecond
 	waitUntil(c.t, "a quorum confirms the read", func() bool {
-		ctx, cancel := context.WithTimeout(c.t.Context(), timeout)
+		r := c.router.getRoute(testTablet)
+		r.mutex.Lock()
+		r.viewRoundTrip.mean = 0
+		r.mutex.Unlock()
+		ctx, cancel := context.WithTimeout(c.t.Context(), 300*time.Millisecond)
 		defer cancel()
-		timeout *= 2
 		response, err = method.CallView(ctx, c.router, testTablet, key)
 		return !errors.Is(err, context.DeadlineExceeded)
 	})
