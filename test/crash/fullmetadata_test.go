@@ -183,7 +183,9 @@ func TestFullMetadataDisksRefuseOnlyGrowth(t *testing.T) {
 	require.NoError(t, c.s3.DeleteObjects(ctx, objects[:2]))
 	require.NoError(t, c.admin.CollectGarbage(ctx, true))
 	// The collection may have compacted every row into fewer than 12 slots. The fullest node has a shard in any layout.
-	lostNode := slices.MaxFunc(c.storageNodes, func(left, right *testNode) int { return cmp.Compare(left.sumAllocatedBytes(), right.sumAllocatedBytes()) })
+	lostNode := slices.MaxFunc(c.storageNodes, func(left, right *testNode) int {
+		return cmp.Compare(left.sumAllocatedBytes(), right.sumAllocatedBytes())
+	})
 	c.stopNodes(lostNode)
 	c.waitUntilLost(lostNode)
 	c.waitUntilHealthy()
