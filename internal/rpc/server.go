@@ -127,8 +127,10 @@ func (server *Server) serveConnection(accepted net.Conn) {
 	server.connectionCount.Add(1)
 	defer server.connectionCount.Add(-1)
 	defer connection.abandonBursts()
-	defer connection.Close()
-	defer context.AfterFunc(server.lifetime, connection.Close)()
+	// A second Close of a socket returns before the first has closed its descriptor, and Server.Close must not.
+	closeConnection := sync.OnceFunc(connection.Close)
+	defer closeConnection()
+	defer context.AfterFunc(server.lifetime, closeConnection)()
 	defer func() {
 		if cause := recover(); cause != nil {
 			slog.Error("a handler panicked", "cause", cause, "stack", string(debug.Stack()))
