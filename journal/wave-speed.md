@@ -79,7 +79,7 @@ which compete with the discards of the unlinks. The benchmark's small objects no
 
 ## Final runs
 
-Commit 2a774be. The first release alternated with it in the first two tables. Waits for the host's CPUs were 1 to 13 s there, and 466, 242 and 147 s in the three runs of `split`, whose results are on the performance page.
+Commit 2a774be. The first release alternated with it in the first two tables. Waits for the host's CPUs were 1 to 13 s there, and 466, 242 and 147 s in the three runs of `split`.
 
 ```
 run  split roofline  merge, release  merge  split, release  split  repair s (roofline), release  repair
@@ -96,4 +96,4 @@ run  split roofline  merge, release  merge  split, release  split  repair s (roo
 3 new      2722 (6.12)  622 (17.8)  1450 (9.5)   12022 (1.34)  3524 (6.05)  5678 (4.09)
 ```
 
-The stall of 16 MiB puts did not recur in 7 runs. The slower small puts were not profiled.
+The stall of 16 MiB puts did not recur in 7 runs. The slower small puts were [profiled later](put-cost.md), where the split was also repeated with packed data. Here it sent 366, 682 and 407 MiB/s, against 196, 175 and 165 in earlier runs of the first release.
