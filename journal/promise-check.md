@@ -210,3 +210,8 @@ Partitions were routing rules in a private network namespace, and clients reache
 
 **Not checked:** power loss, full disks, the bandwidth caps, latency, drains and scale; the default chunk sizes; the 30 days for deleted bytes without `gc`; parity of deleted bytes, which the scan cannot recognize, and values under 256 bytes.
 The comparisons of listings and of data shards have not been seen to fail.
+
+### After the fixes of gc
+
+A request now has its own outcome, and repeats a move whose destination was sealed. The same harness then ran on `cc4c1f6` (seed 8301): 44 of 46 runs passed, and findings 1 and 2 did not recur.
+Finding 3 remains. Both `loaded-gc` runs exceeded 90 s beside 7 other clusters on 16 cores, and one did again on `8fde08e` (seed 8302). Alone, their eight calls took 19 to 69 s. Moves of rows under 1 MiB stood still for up to 15 s; the cause was not traced.
