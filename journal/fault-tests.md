@@ -313,3 +313,5 @@ The whole suite ran about 25 times on machines of 8 cores, on changing commits. 
 | `QuorumAnswersTheReads` | After slow reads, the leader's replies to probes keep restarting the delay. A longer timeout was a wrong guess | The test resets the estimate |
 | `ConversionWaitsForASource` | A cancelled job is finished before its batch has cached its inputs, so a job that follows at once reads them again: 4 of 150 runs | **Weaker:** the test waits for the cache, and passes 640 runs. The race remains, and costs one batch's reads |
 | `ReadSurvivesAnyThreeNodes` | A fourth node counted as unreachable, once, in a run that took 37 s. Not traced | None |
+
+The 30-minute fault runs with seed 42, which now include moves, passed in both bases on `acda9ae` and on `8fde08e`. Their slowest puts took over 4 s.
