@@ -54,6 +54,16 @@ func (host *Host) ListRecoveringTablets() (ids []ID) {
 	return ids
 }
 
+// ListRecoveredTablets returns the tablets of which this host has a replica that holds data and has recovered since its start.
+func (host *Host) ListRecoveredTablets() (ids []ID) {
+	for _, d := range host.listDrivers() {
+		if status := d.status.Load(); status.IsRecovered && status.Membership.Index > 0 && !d.isStopped() {
+			ids = append(ids, d.id)
+		}
+	}
+	return ids
+}
+
 // DeclareLost passes declaration to the recoveries that are running on host, and returns them. It needs no leader.
 func DeclareLost(ctx context.Context, client *rpc.Client, host topology.Peer, declaration LossDeclaration) ([]PendingRecovery, error) {
 	return declareLostMethod.Call(ctx, client, host, declareLostRequest{Format: wireFormat, Declaration: declaration})

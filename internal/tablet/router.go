@@ -77,6 +77,9 @@ func (r *route) callLeader(ctx context.Context, method string, body []byte) ([]b
 			request.Request.BaseIndex = baseIndex
 		}
 		request.IsOnlyCopy = !mayBeApplied
+		if err := runAttemptCheck(ctx); err != nil {
+			return nil, err
+		}
 		reply, err := r.attemptCall(ctx, destination, request)
 		// A leader runs no handler for BaseIndex 0; it only replies with its applied index.
 		mayHaveRun := request.Request.BaseIndex != 0

@@ -39,6 +39,16 @@ func (s *syncer) takeLongestDuration() time.Duration {
 	return longest
 }
 
+// GetRunningSyncDuration returns how long the running sync of the write-ahead log has taken so far, or 0 if none is running.
+func (host *Host) GetRunningSyncDuration() time.Duration {
+	host.syncer.mutex.Lock()
+	defer host.syncer.mutex.Unlock()
+	if host.syncer.startedAt.IsZero() {
+		return 0
+	}
+	return time.Since(host.syncer.startedAt)
+}
+
 func (s *syncer) finishSync() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
