@@ -15,7 +15,7 @@ import (
 
 const (
 	// FormatVersion numbers the schema of the records of all tablets.
-	FormatVersion = 2
+	FormatVersion = 3
 	// MinFormatVersion is the oldest schema whose records this version reads. The root raises it to FormatVersion.
 	MinFormatVersion = 1
 )

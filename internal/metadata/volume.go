@@ -45,6 +45,9 @@ type Volume struct {
 	Kind VolumeKind `cbor:"17,keyasint,omitempty"`
 	// CapacityBlocks is the number of blocks per shard at which reservations end. It is 0 in records format 1.
 	CapacityBlocks int64 `cbor:"18,keyasint,omitempty"`
+	// UndecodableBlocks are the blocks of live rows that a repair could not decode, and that its shards therefore lack.
+	// The slice is never changed in place.
+	UndecodableBlocks shard.Ranges `cbor:"19,keyasint,omitempty"`
 	// HasLostRows is true if a restore has taken rows that are no longer stored off the live list. Usage still counts them.
 	HasLostRows bool `cbor:"30,keyasint,omitempty"`
 }
@@ -120,6 +123,9 @@ type Operation struct {
 	LaterSpans shard.Ranges `cbor:"10,keyasint,omitempty"`
 	// BuildNumber is 0 until a suspended operation resumes or has lost targets replaced. It is then the first number of Pending[0].
 	BuildNumber uint32 `cbor:"11,keyasint,omitempty"`
+	// SpaceUse, if not nil, is the limit that applies to the pending shards. Otherwise that follows from Class. The value is
+	// never changed in place.
+	SpaceUse *shard.SpaceUse `cbor:"12,keyasint,omitzero"`
 }
 
 // GetBuildNumber identifies the operation's jobs within the volume. The operation must have pending shards.

@@ -56,6 +56,9 @@ type Summary struct {
 	CleanupCount int
 	// ConvertingCounts holds, by cohort, the number of volumes with a conversion step in flight.
 	ConvertingCounts map[string]int
+	// ConversionByCohort holds, for each cohort of the active wave, the part of Conversion that has a shard in it, paused or
+	// not. A cohort without such a volume is absent.
+	ConversionByCohort map[string]ConversionBacklog
 	// Unpaused is the part of Conversion that a cohort of the wave awaits which is not paused.
 	Unpaused ConversionBacklog
 	// OldestUnconverted is the earliest creation time in the Conversion backlog. It is zero if that is empty, or has a
@@ -114,7 +117,10 @@ func (backlog *Backlog) AddBacklog(other Backlog) {
 }
 
 func newSummary() Summary {
-	return Summary{LogicalBytesByProfile: map[string]int64{}, LogicalBytesByFaultTolerance: map[int]int64{}, SpaceDemands: SpaceDemands{}, ConvertingCounts: map[string]int{}}
+	return Summary{
+		LogicalBytesByProfile: map[string]int64{}, LogicalBytesByFaultTolerance: map[int]int64{}, SpaceDemands: SpaceDemands{},
+		ConvertingCounts: map[string]int{}, ConversionByCohort: map[string]ConversionBacklog{},
+	}
 }
 
 func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Summary, error) {
@@ -195,6 +201,8 @@ type volumeSummary struct {
 	// createdInWaveAt is zero if the volume precedes the latest wave.
 	createdInWaveAt                       time.Time
 	conversion, repair, scrub, collection Backlog
+	// waveCohorts are the keys of Summary.ConversionByCohort to which conversion belongs.
+	waveCohorts []string
 	// isUnpaused means that conversion belongs to Summary.Unpaused too.
 	isUnpaused bool
 }
@@ -238,10 +246,12 @@ func (summary *volumeSummary) addWaveProgress(clusterMap *cluster.Map, state met
 		step = statemachine.Step{IsBlocked: true, Reason: fmt.Sprintf("mixed cohorts: the volume also has nodes in a cohort that requires %s", target)}
 	}
 	summary.conversion.addVolume(state.ID, step)
-	summary.isUnpaused = slices.ContainsFunc(state.Shards, func(entry metadata.Shard) bool {
-		cohort := clusterMap.Nodes[entry.Node].Cohort
-		return clusterMap.Wave.HasActiveCohort(cohort) && !clusterMap.IsCohortPaused(cohort)
-	})
+	for _, entry := range state.Shards {
+		if cohort := clusterMap.Nodes[entry.Node].Cohort; clusterMap.Wave.HasActiveCohort(cohort) && !slices.Contains(summary.waveCohorts, cohort) {
+			summary.waveCohorts = append(summary.waveCohorts, cohort)
+			summary.isUnpaused = summary.isUnpaused || !clusterMap.IsCohortPaused(cohort)
+		}
+	}
 	if state.CreationWave == clusterMap.Wave.ID {
 		summary.createdInWaveAt = state.CreatedAt
 	}
@@ -253,12 +263,21 @@ func (summary *Summary) addConversionBacklog(backlog Backlog, oldestUnconverted 
 	summary.Conversion, summary.OldestUnconverted = total.Backlog, total.OldestCreatedAt
 }
 
+func (summary *Summary) addCohortBacklog(cohort string, backlog ConversionBacklog) {
+	total := summary.ConversionByCohort[cohort]
+	total.addBacklog(backlog)
+	summary.ConversionByCohort[cohort] = total
+}
+
 func (summary *Summary) addVolume(entry *indexEntry) {
 	volume, usage := &entry.summary, entry.state.Usage
 	logicalBytes := usage.LogicalBytes - usage.OldCopyBytes
 	summary.VolumeCount++
 	summary.Remaining.AddTotals(volume.remaining)
 	summary.addConversionBacklog(volume.conversion, volume.createdInWaveAt)
+	for _, cohort := range volume.waveCohorts {
+		summary.addCohortBacklog(cohort, ConversionBacklog{volume.conversion, volume.createdInWaveAt})
+	}
 	if volume.isUnpaused {
 		summary.Unpaused.addBacklog(ConversionBacklog{volume.conversion, volume.createdInWaveAt})
 	}
@@ -306,6 +325,9 @@ func (summary *Summary) addSummary(other Summary) {
 	summary.ForcedScrubBytes += other.ForcedScrubBytes
 	summary.CleanupCount += other.CleanupCount
 	summary.Unpaused.addBacklog(other.Unpaused)
+	for cohort, backlog := range other.ConversionByCohort {
+		summary.addCohortBacklog(cohort, backlog)
+	}
 	for cohort, volumeCount := range other.ConvertingCounts {
 		summary.ConvertingCounts[cohort] += volumeCount
 	}

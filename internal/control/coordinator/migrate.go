@@ -12,7 +12,7 @@ import (
 // serveDelta raises an older records format before it answers. A process needs the map before it writes any record, and
 // refuses a map of another format than its own, so no record of the new format precedes the new number.
 //
-// Format 2 only adds fields to records, so the migration rewrites none but the settings.
+// Formats 2 and 3 only add fields and tables, so the migration rewrites no record but the configuration.
 func (service *Service) serveDelta(ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, since uint64) (cluster.Delta, error) {
 	loaded, err := tablet.View(ctx, leader, service.loadSnapshot)
 	if err == nil && loaded.FormatVersion < cluster.FormatVersion {
@@ -31,8 +31,10 @@ func raiseFormat(editor mapEditor) error {
 	if editor.FormatVersion < cluster.FormatVersion {
 		next := editor.Config
 		next.FormatVersion = cluster.FormatVersion
-		defaults := metadata.NewDefaultSettings()
-		next.Settings.PackDelay, next.Settings.StagingChunkSize = defaults.PackDelay, defaults.StagingChunkSize
+		if editor.FormatVersion == 1 {
+			defaults := metadata.NewDefaultSettings()
+			next.Settings.PackDelay, next.Settings.StagingChunkSize = defaults.PackDelay, defaults.StagingChunkSize
+		}
 		editor.putConfig(next)
 	}
 	return nil

@@ -12,8 +12,12 @@ import (
 )
 
 func TestOlderRecordsFormatIsRaisedBeforeMapIsServed(t *testing.T) {
-	for storedFormat, expectedFormat := range map[int]int{1: 2, 2: 2, 3: 3} {
+	for storedFormat, expectedFormat := range map[int]int{1: 3, 2: 3, 3: 3, 4: 4} {
 		leader, config := tablettest.StartLeader(t), cluster.Config{FormatVersion: storedFormat, Settings: metadata.NewDefaultSettings(), ScrubEpoch: 7}
+		if storedFormat > 1 {
+			config.Settings.PackDelay *= 2
+			config.Settings.StagingChunkSize /= 2
+		}
 		require.NoError(t, metadata.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
 			stored := config
 			if storedFormat == 1 {

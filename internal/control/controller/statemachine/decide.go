@@ -80,6 +80,8 @@ type Environment struct {
 	Now time.Time
 	// WriteFailures holds the recent error of each node whose disk refuses builds.
 	WriteFailures map[topology.NodeID]string
+	// FailedAction is the action of the volume's last step if that has failed, and otherwise Wait.
+	FailedAction Action
 }
 
 // IsQuarantined reports whether a restore forbids the removal of blocks from the shard.
