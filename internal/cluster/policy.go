@@ -34,9 +34,17 @@ type Config struct {
 	// PackingEpoch counts the requests for garbage collection that include packing and compaction.
 	PackingEpoch uint64 `cbor:"8,keyasint,omitempty"`
 	Pause        Pause  `cbor:"9,keyasint,omitzero"`
+	// CollectionRequestedAt is the cluster time at which CollectionEpoch last grew. Records formats 1 and 2 lack it.
+	CollectionRequestedAt time.Time `cbor:"10,keyasint,omitzero"`
 
 	Rebalance Rebalance `cbor:"20,keyasint,omitzero"`
 	Restore   Restore   `cbor:"30,keyasint,omitzero"`
+}
+
+// RequestCollection asks all tablets to free what has been deleted until now, without the garbage delay.
+func (current *Config) RequestCollection(now time.Time) {
+	current.CollectionEpoch++
+	current.CollectionRequestedAt = now
 }
 
 // Policy is the redundancy that a cohort's volumes should have.
@@ -240,17 +248,6 @@ func (current *Map) validateWave(request WaveRequest) error {
 		}
 	}
 	return nil
-}
-
-// IsRackTolerant reports whether nodes can hold a stripe of profile that survives the loss of any rack.
-func IsRackTolerant(nodes []Node, profile erasure.Profile) bool {
-	rackSizes, chunkCount := map[string]int{}, 0
-	for _, node := range nodes {
-		if rackSizes[node.Rack]++; rackSizes[node.Rack] <= profile.ParityCount {
-			chunkCount++
-		}
-	}
-	return chunkCount >= profile.GetWidth()
 }
 
 // ValidateCohorts fails if one of cohorts has no storage node.

@@ -75,9 +75,9 @@ func requestWork(editor mapEditor, work Work) error {
 	case ScrubWork:
 		next.ScrubEpoch++
 	case CollectionWork:
-		next.CollectionEpoch++
+		next.RequestCollection(editor.transaction.GetTime())
 	case PackingWork:
-		next.CollectionEpoch++
+		next.RequestCollection(editor.transaction.GetTime())
 		next.PackingEpoch++
 	default:
 		return errkind.Invalid.Errorf("unknown kind of work %d", work)

@@ -85,7 +85,7 @@ func releaseQuarantine(editor mapEditor, _ metadata.Empty) error {
 	}
 	next := editor.Config
 	next.Restore.HasQuarantine, next.Restore.QuarantinedBytes = false, 0
-	next.CollectionEpoch++
+	next.RequestCollection(editor.transaction.GetTime())
 	editor.putConfig(next)
 	return nil
 }
