@@ -64,15 +64,13 @@ func ParseBandwidth(text string) (Bandwidth, error) {
 
 func isValidByteRate(byteRate int64) bool { return byteRate >= 1 && byteRate < maxQuantity/8 }
 
-// parseAmbiguousByteRate ignores letter case, as the first release did: "100MBps" is in bits, and "10G/s" in bytes.
+// parseAmbiguousByteRate takes the lowest reading, bits in powers of 1000, so that a wrong guess cannot raise a cap.
 func parseAmbiguousByteRate(text string) (int64, error) {
-	text = strings.ToLower(strings.TrimSpace(text))
-	if quantity, isBitRate := strings.CutSuffix(text, "bps"); isBitRate {
-		bitRate, err := units.FromHumanSize(quantity)
-		return bitRate / 8, err
-	}
-	if quantity, isByteRate := strings.CutSuffix(text, "/s"); isByteRate {
-		return units.RAMInBytes(quantity)
+	for _, suffix := range []string{"bps", "/s"} {
+		if quantity, isRate := strings.CutSuffix(strings.ToLower(strings.TrimSpace(text)), suffix); isRate {
+			bitRate, err := units.FromHumanSize(strings.TrimRight(quantity, "ib "))
+			return bitRate / 8, err
+		}
 	}
 	return 0, errkind.Invalid
 }
@@ -105,8 +103,8 @@ func (*Bandwidth) Type() string { return "bandwidth" }
 // MarshalText returns the result of String.
 func (bandwidth Bandwidth) MarshalText() ([]byte, error) { return []byte(bandwidth.String()), nil }
 
-// UnmarshalText accepts what ParseBandwidth accepts. It also keeps the meaning of an ambiguous unit that the first release
-// accepted, because a node must start with its existing configuration file.
+// UnmarshalText accepts what ParseBandwidth accepts. It also accepts an ambiguous unit, as bits,
+// because a node must start with its existing configuration file.
 func (bandwidth *Bandwidth) UnmarshalText(text []byte) error {
 	err := bandwidth.Set(string(text))
 	if err == nil {

@@ -67,12 +67,14 @@ func FuzzUnitsRoundTrip(f *testing.F) {
 	})
 }
 
-func TestFileKeepsAmbiguousBandwidthOfFirstRelease(t *testing.T) {
+func TestFileTakesLowestReadingOfAmbiguousBandwidth(t *testing.T) {
 	unmarshalBandwidth := func(text string) (bandwidth Bandwidth, err error) {
 		err = bandwidth.UnmarshalText([]byte(text))
 		return bandwidth, err
 	}
 	checkParser(t, unmarshalBandwidth,
-		map[string]Bandwidth{"100MBps": 12_500_000, "10G/s": 10 << 30, "10Gib/s": 10 << 30, "1000/s": 1000, "10Gb/s": 1_250_000_000},
+		map[string]Bandwidth{
+			"100MBps": 12_500_000, "10G/s": 1_250_000_000, "10 g/s": 1_250_000_000, "10Gib/s": 1_250_000_000, "1000/s": 125, "10Gb/s": 1_250_000_000,
+		},
 		[]string{"", "10", "10G", "0G/s", "-1G/s", "1Bps", "1e30/s"})
 }
