@@ -1,6 +1,7 @@
 package test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,4 +23,31 @@ func TestRemovedGatewayRefusesRequestsBeforeItExits(t *testing.T) {
 		return err != nil
 	})
 	require.ErrorContains(t, err, "node n01 is not a member of the cluster")
+}
+
+func TestDeadNodeIsNotRemovedWhileOtherHoldersAreSilent(t *testing.T) {
+	cluster := startCluster(t, "--nodes", "24", "--profile", "12+3", "--tablets", "1")
+	objects, control := cluster.putObjects("objects/", []int64{12 * mebibyte}), cluster.openProcessControl()
+	var holders []string
+	for _, chunk := range cluster.locateObject(objects[0].Key).Rows[0].Chunks {
+		holders = append(holders, chunk.Node)
+	}
+	// The holders with the fewest replicas lead no tablet, and leave each its quorum.
+	ranks := map[string]int{}
+	for _, entry := range cluster.getStatus().Tablets {
+		ranks[entry.Leader] += len(holders)
+		for _, name := range entry.Members {
+			ranks[name]++
+		}
+	}
+	slices.SortFunc(holders, func(a, b string) int { return ranks[a] - ranks[b] })
+	stopped, silent := holders[0], holders[1:4]
+	require.NoError(t, control.KillNodes(stopped))
+	waitUntil(t, "the node is down", func() bool { return cluster.getNodeEntry(stopped).State == "down" })
+
+	require.NoError(t, control.PauseNodes(silent...))
+	cluster.requireCommandFailure("node remove --dead "+stopped, "cannot be decoded")
+	require.NoError(t, control.KillNodes(silent...))
+	requireSuccess(t, cluster.newDevCommand("start-node", stopped))
+	waitUntil(t, "the object is readable", func() bool { return cluster.client.VerifyObjects(t.Context(), objects) == nil })
 }

@@ -37,12 +37,21 @@ func (client *Client) CancelDrain(ctx context.Context, selector cluster.NodeSele
 }
 
 func (client *Client) listDrainObstacles(ctx context.Context, selected selection, allowsOtherCohorts bool) ([]string, error) {
+	selected, silent, err := client.probeSelection(ctx, selected)
+	if err != nil {
+		return nil, err
+	}
+	selected.Map = selected.PreviewNodes(silent, markStopped)
 	usage, err := controller.CollectNodeUsage(ctx, client.cluster, selected.Map)
 	if err != nil {
 		return nil, err
 	}
 	draining := selected.PreviewNodes(selected.listIDs(), cluster.NewDrainChange(allowsOtherCohorts))
-	reasons := slices.Concat(listWriteObstacles(draining), listSpaceObstacles(draining, usage), listReplicaObstacles(draining))
+	drainingIDs := cluster.ListNodeIDs(draining.ListNodes(func(node cluster.Node) bool { return node.Intent.IsDraining }))
+	reasons := slices.Concat(
+		listWriteObstacles(draining), listPlacementObstacles(selected.Map, selected.listIDs(), cluster.NewDrainChange(allowsOtherCohorts)),
+		listGatewayObstacles(draining.PreviewNodes(drainingIDs, markStopped), selected.nodes), listSpaceObstacles(draining, usage), listReplicaObstacles(draining),
+	)
 	if cohortReasons := listCohortObstacles(selected, usage, allowsOtherCohorts); len(cohortReasons) > 0 {
 		return append(reasons, cohortReasons...), nil
 	}
@@ -86,9 +95,7 @@ func listSpaceObstacles(clusterMap *cluster.Map, usage controller.UsageReport) [
 func listReplicaObstacles(clusterMap *cluster.Map) []string {
 	// Maintenance only delays a replacement.
 	returning := clusterMap.ListNodes(func(node cluster.Node) bool { return node.IsInMaintenance() && !node.State.IsGone() })
-	clusterMap = clusterMap.PreviewNodes(cluster.ListNodeIDs(returning), func(node *cluster.Node) {
-		node.State, node.Intent.MaintenanceExpiry = cluster.NodeUp, 0
-	})
+	clusterMap = clusterMap.PreviewNodes(cluster.ListNodeIDs(returning), markReturned)
 	isDraining := func(member topology.Peer) bool { return clusterMap.Nodes[member.ID].Intent.IsDraining }
 	for _, id := range slices.Sorted(maps.Keys(clusterMap.Tablets)) {
 		members := clusterMap.Tablets[id].Members

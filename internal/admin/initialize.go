@@ -54,7 +54,7 @@ func (client *Client) InitializeCluster(ctx context.Context, request InitRequest
 	}
 	firstKey := access.NewKey(request.AccessKey, request.SecretKey, access.FirstCustomer, access.Grant{Bucket: access.AllBuckets, Rights: access.AllRights})
 	initial := coordinator.InitializeRequest{Settings: request.Settings, FirstKey: firstKey}
-	draft := cluster.Map{Config: cluster.Config{Settings: request.Settings}, Nodes: map[topology.NodeID]cluster.Node{}}
+	draft := &cluster.Map{Config: cluster.Config{Settings: request.Settings}}
 	hasJoined := false
 	for _, address := range client.seeds {
 		reply, err := client.waitForSeed(ctx, address)
@@ -62,7 +62,7 @@ func (client *Client) InitializeCluster(ctx context.Context, request InitRequest
 			return err
 		}
 		initial.Nodes, hasJoined = append(initial.Nodes, reply.Info), hasJoined || reply.HasJoined
-		draft.Nodes[reply.Info.ID] = cluster.Node{NodeInfo: reply.Info, State: cluster.NodeUp}
+		draft = draft.ApplyDelta(cluster.Delta{Nodes: []cluster.Node{{NodeInfo: reply.Info, State: cluster.NodeUp}}})
 	}
 	if request.ScalesTabletCount {
 		initial.Settings.TabletCount = selectTabletCount(draft.Config, initial.Nodes)

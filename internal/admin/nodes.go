@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -64,6 +65,17 @@ func (client *Client) selectNodes(ctx context.Context, selector cluster.NodeSele
 }
 
 func (selected selection) listIDs() []topology.NodeID { return cluster.ListNodeIDs(selected.nodes) }
+
+// updateMap returns the same nodes under a later map. One that has left the map keeps its record.
+func (selected selection) updateMap(clusterMap *cluster.Map) selection {
+	nodes := slices.Clone(selected.nodes)
+	for index, node := range nodes {
+		if latest, exists := clusterMap.Nodes[node.ID]; exists {
+			nodes[index] = latest
+		}
+	}
+	return selection{clusterMap, nodes}
+}
 
 // ListNodes describes the selected nodes.
 func (client *Client) ListNodes(ctx context.Context, selector cluster.NodeSelector) (*NodeReport, error) {
@@ -128,10 +140,14 @@ func (client *Client) tryChangeIntents(ctx context.Context, selector cluster.Nod
 }
 
 // RemoveNodes removes nodes for good. Each must be drained or, with areDead, down. The shards of dead nodes are then
-// rebuilt at once, so they are refused if some volume cannot be decoded without them. Unless allowsOtherCohorts is
+// rebuilt at once, so they are refused if some volume cannot be decoded without them and the silent nodes. Unless allowsOtherCohorts is
 // set, they are also refused if their cohort would become too small.
 func (client *Client) RemoveNodes(ctx context.Context, selector cluster.NodeSelector, areDead, allowsOtherCohorts bool) error {
 	check := func(selected selection) error {
+		selected, silent, err := client.probeSelection(ctx, selected)
+		if err != nil {
+			return err
+		}
 		usage, err := controller.CollectNodeUsage(ctx, client.cluster, selected.Map)
 		if err != nil {
 			return err
@@ -152,7 +168,11 @@ func (client *Client) RemoveNodes(ctx context.Context, selector cluster.NodeSele
 		if shortages := listCohortShortages(selected); len(shortages) > 0 && !allowsOtherCohorts {
 			return errkind.Conflict.Errorf("the removal is refused: %s", shortages[0].describeRefusal(sharingConsequence))
 		}
-		preview, err := controller.CollectPreviews(ctx, client.cluster, selected.Map, controller.PreviewRequest{Nodes: selected.listIDs()})
+		stopped := slices.Concat(selected.listIDs(), silent, cluster.ListNodeIDs(selected.ListNodes(cluster.Node.IsInMaintenance)))
+		if reasons := listGatewayObstacles(selected.PreviewNodes(stopped, markStopped), selected.nodes); len(reasons) > 0 {
+			return errkind.Conflict.Errorf("the removal is refused: %s", joinReasons(reasons))
+		}
+		preview, err := controller.CollectPreviews(ctx, client.cluster, selected.Map, controller.PreviewRequest{Nodes: selected.listIDs(), AlsoStopped: silent})
 		if err == nil && preview.Refusals.VolumeCount > 0 {
 			err = errkind.Conflict.Errorf("without these nodes, %s", describeRefusals(preview.Refusals, "cannot be decoded"))
 		}

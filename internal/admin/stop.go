@@ -11,7 +11,6 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/config"
 	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
 )
@@ -70,6 +69,19 @@ func (client *Client) listSilentNodes(ctx context.Context) ([]topology.NodeID, e
 	return silent, err
 }
 
+// probeSelection returns selected under a map that has the verdicts of fresh probes, and the nodes that are silent.
+func (client *Client) probeSelection(ctx context.Context, selected selection) (selection, []topology.NodeID, error) {
+	silent, err := client.listSilentNodes(ctx)
+	if err != nil {
+		return selected, nil, err
+	}
+	clusterMap, err := client.cluster.SyncMap(ctx)
+	if err != nil {
+		return selected, nil, err
+	}
+	return selected.updateMap(clusterMap), silent, nil
+}
+
 func (client *Client) checkStop(ctx context.Context, selected selection) (*StopReport, error) {
 	// Every node is probed first, so a restart that the map has missed counts too.
 	silent, err := client.listSilentNodes(ctx)
@@ -92,18 +104,18 @@ func (client *Client) checkStop(ctx context.Context, selected selection) (*StopR
 	if err != nil {
 		return nil, err
 	}
-	stopped := clusterMap.PreviewNodes(slices.Concat(request.Nodes, request.AlsoStopped), func(node *cluster.Node) {
-		if node.State == cluster.NodeUp {
-			node.State = cluster.NodeDown
-		}
-	})
+	stopped := clusterMap.PreviewNodes(slices.Concat(request.Nodes, request.AlsoStopped), markStopped)
 	report := &StopReport{
 		MinFaultTolerance: min(preview.MinTolerance, clusterMap.Settings.Code.ParitySlots), StoppedNodes: []string{}, Reasons: []string{}, openCount: preview.OpenCount,
 	}
 	if preview.Refusals.VolumeCount > 0 {
 		report.Reasons = append(report.Reasons, describeRefusals(preview.Refusals, english.PluralWord(preview.Refusals.VolumeCount, "is", "are")+" at risk"))
 	}
+	selected = selected.updateMap(clusterMap)
 	report.addNodes(stopped, selected.nodes)
+	if slices.ContainsFunc(selected.nodes, cluster.Node.IsUpStorage) {
+		report.Reasons = append(report.Reasons, listPlacementObstacles(clusterMap.PreviewNodes(silent, markStopped), request.Nodes, markStopped)...)
+	}
 	for _, membership := range health.Memberships {
 		report.addTablet(stopped, membership, request.Nodes)
 	}
@@ -124,10 +136,7 @@ func (report *StopReport) addNodes(stopped *cluster.Map, nodes []cluster.Node) {
 	if slices.ContainsFunc(nodes, cluster.Node.IsUpStorage) {
 		report.Reasons = append(report.Reasons, listWriteObstacles(stopped)...)
 	}
-	isUpGateway := func(node cluster.Node) bool { return node.State == cluster.NodeUp && node.HasRole(config.RoleGateway) }
-	if slices.ContainsFunc(nodes, isUpGateway) && len(stopped.ListNodes(isUpGateway)) == 0 {
-		report.Reasons = append(report.Reasons, "no gateway would be left")
-	}
+	report.Reasons = append(report.Reasons, listGatewayObstacles(stopped, nodes)...)
 }
 
 func (report *StopReport) addTablet(stopped *cluster.Map, membership controller.Membership, ids []topology.NodeID) {

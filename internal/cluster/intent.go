@@ -75,19 +75,19 @@ func (info NodeInfo) GetHost() string {
 func (current *Map) SelectNodes(selector NodeSelector) ([]Node, error) {
 	nodes, selected := current.ListNodes(func(node Node) bool { return node.State != NodeReplaced }), map[topology.NodeID]bool{}
 	for _, field := range []struct {
-		name     string
-		values   []string
-		getValue func(Node) string
+		name    string
+		values  []string
+		isMatch func(Node, string) bool
 	}{
-		{"name", selector.Names, func(node Node) string { return node.Name }},
-		{"host", selector.Hosts, Node.GetHost},
-		{"rack", selector.Racks, func(node Node) string { return node.Rack }},
-		{"cohort", selector.Cohorts, func(node Node) string { return node.Cohort }},
+		{"name", selector.Names, func(node Node, name string) bool { return node.Name == name }},
+		{"host", selector.Hosts, func(node Node, host string) bool { return node.GetHost() == host }},
+		{"rack", selector.Racks, func(node Node, rack string) bool { return IsSameRack(node.Rack, rack) }},
+		{"cohort", selector.Cohorts, func(node Node, cohort string) bool { return node.Cohort == cohort }},
 	} {
 		for _, value := range field.values {
 			hasMatch := false
 			for _, node := range nodes {
-				if field.getValue(node) == value {
+				if field.isMatch(node, value) {
 					selected[node.ID], hasMatch = true, true
 				}
 			}

@@ -1,6 +1,11 @@
 package cluster
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+
+	"restripe/internal/base/topology"
+)
 
 // NodeLabels are the parts of a node's configuration that decide where shards are placed and which profile they have.
 // A change can move or convert every volume of the node, so it needs an administrator's confirmation.
@@ -21,7 +26,25 @@ func (info NodeInfo) GetLabels() NodeLabels { return NodeLabels{Rack: info.Rack,
 func (node *Node) SetInfo(info NodeInfo) {
 	recorded := node.GetLabels()
 	node.NodeInfo, node.UnconfirmedLabels = info, nil
-	if recorded != (NodeLabels{}) && recorded != info.GetLabels() {
+	if recorded != (NodeLabels{}) && (!IsSameRack(recorded.Rack, info.Rack) || recorded.Cohort != info.Cohort) {
 		node.Rack, node.Cohort, node.UnconfirmedLabels = recorded.Rack, recorded.Cohort, new(info.GetLabels())
+	}
+}
+
+// IsSameRack reports whether two names denote one rack. Letter case does not matter.
+func IsSameRack(a, b string) bool { return strings.EqualFold(a, b) }
+
+// unifyRackNames gives all nodes of a rack one of its spellings, so that users of a Map can compare racks with ==.
+func unifyRackNames(nodes map[topology.NodeID]Node) {
+	spellings := map[string]string{}
+	for _, node := range nodes {
+		key := strings.ToLower(node.Rack)
+		spellings[key] = max(spellings[key], node.Rack)
+	}
+	for id, node := range nodes {
+		if spelling := spellings[strings.ToLower(node.Rack)]; spelling != node.Rack {
+			node.Rack = spelling
+			nodes[id] = node
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"time"
 
 	"restripe/internal/base/topology"
 	"restripe/internal/config"
@@ -37,6 +38,7 @@ type Delta struct {
 }
 
 // ApplyDelta returns the map at the version of delta. It shares the tables that delta does not change.
+// All nodes of a rack have the same Rack in the result, even if their records differ in letter case.
 func (current *Map) ApplyDelta(delta Delta) *Map {
 	next := new(*current)
 	if next.Version = delta.Version; delta.Config != nil {
@@ -46,6 +48,9 @@ func (current *Map) ApplyDelta(delta Delta) *Map {
 		next.Nodes = nil
 	}
 	next.Nodes = applyRecords(next.Nodes, delta.Nodes, func(node Node) topology.NodeID { return node.ID })
+	if slices.ContainsFunc(delta.Nodes, func(node Node) bool { return node.Rack != current.Nodes[node.ID].Rack }) {
+		unifyRackNames(next.Nodes)
+	}
 	next.Tablets = applyRecords(current.Tablets, delta.Tablets, func(entry Tablet) tablet.ID { return entry.ID })
 	if delta.HasAllNodes || slices.ContainsFunc(delta.Nodes, func(node Node) bool {
 		previous, exists := current.Nodes[node.ID]
@@ -169,6 +174,9 @@ type Node struct {
 	// UnconfirmedLabels is nil unless the node's configuration has another rack or cohort than this record. Only an
 	// administrator's confirmation changes the recorded ones.
 	UnconfirmedLabels *NodeLabels `cbor:"21,keyasint,omitempty"`
+	// OutageDuration is how long probes have confirmed that the node is down, so that the root's next leader continues the
+	// repair delay. Unlike a timestamp, it omits the time in which nobody probed. It is 0 while the node is up.
+	OutageDuration time.Duration `cbor:"22,keyasint,omitempty"`
 }
 
 // GetGeneration returns a number that grows whenever the node restarts or comes back up. It may have missed deletions.

@@ -97,7 +97,12 @@ func (node *agent) answerProbe(ctx context.Context, request coordinator.ProbeReq
 		UnixMilliseconds: clock.ReadWallClock().WallTime.UnixMilli(),
 	}
 	if node.host != nil {
-		reply.RecoveringTablets = node.host.ListRecoveringTablets()
+		// A full disk stalls the replicas too, but the node stays up: it serves reads, and the punches that free space.
+		if disk := node.host.CheckDisk(); disk.SyncDuration < diskCheckTimeout {
+			reply.RecoveredTablets = node.host.ListRecoveredTablets()
+		} else if request.Caps != nil && !disk.IsLowOnSpace {
+			return reply, coordinator.ErrDiskFailed.Errorf("a sync of the metadata has taken %v", disk.SyncDuration.Round(time.Second))
+		}
 	}
 	if certificates := node.certificates.Load(); certificates != nil {
 		if err := certificates.CheckValidity(); err != nil {

@@ -44,16 +44,6 @@ func (options *HostOptions) setRecoveryDefaults() {
 // GetMembership returns the membership that the leader has applied.
 func (leader *Leader) GetMembership() Membership { return leader.driver.status.Load().Membership }
 
-// ListRecoveringTablets returns the tablets whose replica on this host has not recovered since its start.
-func (host *Host) ListRecoveringTablets() (ids []ID) {
-	for _, d := range host.listDrivers() {
-		if !d.status.Load().IsRecovered {
-			ids = append(ids, d.id)
-		}
-	}
-	return ids
-}
-
 // ListRecoveredTablets returns the tablets of which this host has a replica that holds data and has recovered since its start.
 func (host *Host) ListRecoveredTablets() (ids []ID) {
 	for _, d := range host.listDrivers() {

@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
+const idleSyncInterval = 5 * time.Second
+
 // syncer shares each sync of the write-ahead log among all replicas that wrote before it began.
 type syncer struct {
 	mutex     sync.Mutex
@@ -15,6 +17,7 @@ type syncer struct {
 	wakeup    signal
 	// startedAt is zero unless a sync is running.
 	startedAt       time.Time
+	finishedAt      time.Time
 	longestDuration time.Duration
 }
 
@@ -39,20 +42,33 @@ func (s *syncer) takeLongestDuration() time.Duration {
 	return longest
 }
 
-// GetRunningSyncDuration returns how long the running sync of the write-ahead log has taken so far, or 0 if none is running.
-func (host *Host) GetRunningSyncDuration() time.Duration {
+// DiskState describes the disk of a host's replicas.
+type DiskState struct {
+	// SyncDuration is how long the running sync of the write-ahead log has taken so far, or 0 if none is running.
+	SyncDuration time.Duration
+	// IsLowOnSpace means that a sync may be waiting for free space.
+	IsLowOnSpace bool
+}
+
+// CheckDisk does not block. It starts a sync if none has run for idleSyncInterval, so that later calls find a hung disk without writes.
+func (host *Host) CheckDisk() DiskState {
+	state := DiskState{IsLowOnSpace: host.space.isLow.Load()}
 	host.syncer.mutex.Lock()
-	defer host.syncer.mutex.Unlock()
-	if host.syncer.startedAt.IsZero() {
-		return 0
+	startedAt, finishedAt := host.syncer.startedAt, host.syncer.finishedAt
+	host.syncer.mutex.Unlock()
+	if !startedAt.IsZero() {
+		state.SyncDuration = time.Since(startedAt)
+	} else if time.Since(finishedAt) >= idleSyncInterval {
+		host.syncer.requestSync(func() {})
 	}
-	return time.Since(host.syncer.startedAt)
+	return state
 }
 
 func (s *syncer) finishSync() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.longestDuration, s.startedAt = max(s.longestDuration, time.Since(s.startedAt)), time.Time{}
+	s.finishedAt = time.Now()
 }
 
 // startSync returns the callbacks that the sync serves. Without any, none starts.

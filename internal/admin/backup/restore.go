@@ -98,10 +98,11 @@ func (backup *Backup) Restore(ctx context.Context, client *rpc.Client, options R
 }
 
 func (backup *Backup) placeTablets(seeds nodeSet) map[tablet.ID]cluster.Tablet {
-	draft := cluster.Map{Config: *backup.clusterMap.Config, Nodes: map[topology.NodeID]cluster.Node{}, Tablets: map[tablet.ID]cluster.Tablet{}}
-	for id, seed := range seeds {
-		draft.Nodes[id] = cluster.Node{NodeInfo: seed.Info, State: cluster.NodeUp}
+	delta := cluster.Delta{Config: backup.clusterMap.Config}
+	for _, seed := range seeds {
+		delta.Nodes = append(delta.Nodes, cluster.Node{NodeInfo: seed.Info, State: cluster.NodeUp})
 	}
+	draft := new(cluster.Map).ApplyDelta(delta)
 	for _, id := range slices.Sorted(maps.Keys(backup.Files)) {
 		draft.Tablets[id] = cluster.Tablet{ID: id, Members: draft.PlaceNewTablet(id), IsReady: true}
 	}

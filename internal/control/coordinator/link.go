@@ -112,7 +112,7 @@ func (m *monitor) updateExcludedNodes(clusterMap *cluster.Map) {
 	}
 	excludedAt, limit := map[topology.NodeID]time.Time{}, getExclusionLimit(clusterMap, clusterMap.ListNodes(m.isReachable))
 	for _, id := range selectExcludedNodes(clusterMap.Nodes, brokenLinks, slices.Collect(maps.Keys(m.excludedAt)), limit) {
-		excludedAt[id] = cmp.Or(m.excludedAt[id], time.Now())
+		excludedAt[id] = cmp.Or(m.excludedAt[id], time.Now().Add(-m.takeInheritedExclusion(id)))
 	}
 	m.excludedAt = excludedAt
 }

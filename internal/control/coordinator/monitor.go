@@ -26,7 +26,7 @@ const (
 	delegateMargin = 150 * time.Millisecond
 	// A node's secondary delegate probes it in one of this many rounds, which keeps their connection open.
 	secondaryRoundInterval = 10
-	// spaceIntervalPerNode times the node count is the least time between versions that only change free space.
+	// spaceIntervalPerNode times the node count is the least time between versions that only change free space or outage durations.
 	spaceIntervalPerNode = 2500 * time.Microsecond
 )
 
@@ -49,6 +49,10 @@ type monitor struct {
 	links map[link]*linkObservation
 	// excludedAt holds the nodes that count as down because of broken links, and since when.
 	excludedAt map[topology.NodeID]time.Time
+	// inheritedAt is when this term took over the outages of earlier terms. inheritedExclusions holds the durations of
+	// those that broken links had caused.
+	inheritedAt         time.Time
+	inheritedExclusions map[topology.NodeID]time.Duration
 }
 
 func newMonitor(term context.Context, service *Service, leader *tablet.Leader) *monitor {
@@ -177,6 +181,7 @@ func (m *monitor) runRound(ctx context.Context, clusterMap *cluster.Map) error {
 	return m.editMap(ctx, m.leader, func(editor mapEditor) error {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
+		m.inheritOutages(editor.Map)
 		m.startLinkProbes(editor.Map, delegates)
 		m.updateExcludedNodes(editor.Map)
 		m.recordVerdicts(editor)
@@ -216,7 +221,8 @@ func (m *monitor) recordVerdicts(editor mapEditor) {
 			continue
 		}
 		next := seen.applyEvidence(node, editor.GetRepairDelay(node))
-		if isSpaceDue || hasStateChanged(node, next) || (node.FreeBytes == 0) != (next.FreeBytes == 0) {
+		next.OutageDuration = seen.getRecordedOutage(next, editor.Settings.RepairDelay)
+		if isSpaceDue || next.OutageDuration < node.OutageDuration || hasStateChanged(node, next) || (node.FreeBytes == 0) != (next.FreeBytes == 0) {
 			editor.updateNode(node, next)
 		}
 	}
@@ -233,7 +239,7 @@ func hasStateChanged(node, next cluster.Node) bool {
 func (editor mapEditor) updateNode(node, next cluster.Node) {
 	if hasStateChanged(node, next) {
 		slog.Info("node changed", "node", next.Name, "id", next.ID, "state", next.State, "epoch", next.Epoch, "reason", next.DownReason)
-	} else if next.FreeBytes == node.FreeBytes && next.RepairFreeBytes == node.RepairFreeBytes {
+	} else if next.FreeBytes == node.FreeBytes && next.RepairFreeBytes == node.RepairFreeBytes && next.OutageDuration == node.OutageDuration {
 		return
 	}
 	editor.putNode(next)

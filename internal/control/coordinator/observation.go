@@ -32,6 +32,8 @@ type observation struct {
 	// confirmedAt is the latest time at or after which probes from two machines have failed. It is zero until then, so
 	// the broken network of one machine marks no node down. A node that reports a failed disk needs no witness.
 	confirmedAt time.Time
+	// inheritedOutage is the part of the current outage that earlier leaders have confirmed.
+	inheritedOutage time.Duration
 	// isDown is set by a conclusive and confirmed failure, and cleared only by a reply.
 	isDown bool
 	// isLate means no answer within the latest round. It brings further probes, and is no evidence.
@@ -50,7 +52,11 @@ func (seen *observation) addResult(from machine, startedAt time.Time, result pro
 	failure, endedAt := *result.Failure, startedAt.Add(result.Duration)
 	previousMachine, previousFailedAt := seen.lastMachine, seen.lastFailedAt
 	// An answer to any call restarts the repair delay.
-	if seen.failedAt.IsZero() || failure.AnswerAge > 0 && endedAt.Add(-failure.AnswerAge).After(seen.failedAt) {
+	hasAnswered := !seen.failedAt.IsZero() && failure.AnswerAge > 0 && endedAt.Add(-failure.AnswerAge).After(seen.failedAt)
+	if hasAnswered {
+		seen.inheritedOutage = 0
+	}
+	if seen.failedAt.IsZero() || hasAnswered {
 		seen.failedAt, seen.confirmedAt, previousMachine = endedAt, time.Time{}, ""
 	}
 	seen.failure, seen.lastMachine, seen.lastFailedAt = failure, from, endedAt
@@ -92,7 +98,7 @@ func (seen *observation) getInfoSince(since time.Time) (cluster.NodeInfo, error)
 // applyEvidence measures the repair delay between failed probes, so a pause of the probers makes no node lost.
 func (seen *observation) applyEvidence(node cluster.Node, repairDelay time.Duration) cluster.Node {
 	switch {
-	case seen.isDown && seen.confirmedAt.Sub(seen.failedAt) >= repairDelay:
+	case seen.isDown && !seen.confirmedAt.IsZero() && seen.getOutageDuration() >= repairDelay:
 		node.State, node.DownReason = cluster.NodeLost, seen.failure.Reason
 	case seen.isDown && node.State == cluster.NodeUp:
 		node.State, node.DownReason = cluster.NodeDown, seen.failure.Reason
@@ -115,7 +121,7 @@ func applyInfo(node cluster.Node, info cluster.NodeInfo) cluster.Node {
 	case !hasAnySpaceChanged(node.NodeInfo, info):
 		return node
 	}
-	node.State, node.DownReason = cluster.NodeUp, 0
+	node.State, node.DownReason, node.OutageDuration = cluster.NodeUp, 0, 0
 	node.SetInfo(info)
 	return node
 }

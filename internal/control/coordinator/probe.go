@@ -56,8 +56,8 @@ type ProbeReply struct {
 	Traffic ClassTraffic `cbor:"3,keyasint,omitzero"`
 	// UnansweredPeers are the nodes that this one may be unable to reach.
 	UnansweredPeers []topology.NodeID `cbor:"4,keyasint,omitempty"`
-	// RecoveringTablets are those whose replica on the node cannot vote freely yet.
-	RecoveringTablets []tablet.ID `cbor:"5,keyasint,omitempty"`
+	// RecoveredTablets are those whose replica on the node has data, can vote freely, and can sync its log.
+	RecoveredTablets []tablet.ID `cbor:"6,keyasint,omitempty"`
 	// UnixMilliseconds is the time of the node's own wall clock.
 	UnixMilliseconds int64 `cbor:"10,keyasint,omitempty"`
 	// CertificateFailure is empty unless the S3 certificate of the node is outside its validity period.

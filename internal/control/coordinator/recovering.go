@@ -1,21 +1,45 @@
 package coordinator
 
 import (
+	"context"
+	"maps"
 	"slices"
 
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
 	"restripe/internal/control/controller"
+	"restripe/internal/tablet"
 )
 
-// markRecoveringMembers clears IsCurrent for each member whose node has reported that it is still recovering. After a quick
-// restart, a leader remembers the responses of the earlier process, so an operator could stop more voters than the tablet can spare.
-func (m *monitor) markRecoveringMembers(memberships []controller.Membership) {
+// confirmCurrentMembers clears IsCurrent for each member of report whose node has not reported a recovered replica. A leader
+// remembers the responses of an earlier process, whose disk may be gone, so an operator could stop more voters than the tablet
+// can spare. It follows the probes of report, and probes again the nodes whose replicas may have recovered since.
+func (m *monitor) confirmCurrentMembers(ctx context.Context, clusterMap *cluster.Map, report Report) {
+	nodes := map[topology.NodeID]cluster.Node{}
+	for _, member := range m.listUnconfirmedMembers(report.Memberships) {
+		if node := clusterMap.Nodes[member.Peer.ID]; node.State == cluster.NodeUp && !slices.Contains(report.SilentNodes, node.ID) {
+			nodes[node.ID] = node
+		}
+	}
+	if len(nodes) > 0 {
+		m.probeNodes(ctx, clusterMap, slices.Collect(maps.Values(nodes)), roundTimeout)
+	}
+	for _, member := range m.listUnconfirmedMembers(report.Memberships) {
+		member.IsCurrent = false
+	}
+}
+
+// listUnconfirmedMembers returns the members that are current for their leader, and not in the latest reply of their node.
+func (m *monitor) listUnconfirmedMembers(memberships []controller.Membership) (members []*tablet.Member) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, membership := range memberships {
 		for index, member := range membership.Members {
-			if seen := m.observations[member.Peer.ID]; seen != nil && seen.reply != nil && slices.Contains(seen.reply.RecoveringTablets, membership.Tablet) {
-				membership.Members[index].IsCurrent = false
+			seen := m.observations[member.Peer.ID]
+			if member.IsCurrent && (seen == nil || seen.reply == nil || !slices.Contains(seen.reply.RecoveredTablets, membership.Tablet)) {
+				members = append(members, &membership.Members[index])
 			}
 		}
 	}
+	return members
 }

@@ -100,6 +100,7 @@ func (c *coordinator) getExactReport(ctx context.Context, maxAge time.Duration, 
 		return mayOmitTablets && errors.Is(err, errkind.Unavailable) && 2*len(ListAbsentMembers(clusterMap, id, silent)) >= len(members)
 	})
 	report.SilentNodes = silent
+	c.confirmCurrentMembers(ctx, clusterMap, report)
 	return report, err
 }
 
@@ -121,6 +122,7 @@ func (c *coordinator) getBoundedReport(ctx context.Context, deadline time.Time) 
 	})
 	probes.Wait()
 	report.SilentNodes, report.RestartedNodes = c.listUnconfirmedNodes(nodes, startedAt)
+	c.confirmCurrentMembers(boundedCtx, clusterMap, report)
 	return report, cmp.Or(err, ctx.Err())
 }
 
@@ -190,7 +192,6 @@ func (c *coordinator) collectTabletReports(
 	}
 	report.SweepFailures, report.ClockSkews = c.sweeper.listFailures(clusterMap), c.listClockSkews()
 	report.CertificateFailures = c.listCertificateFailures()
-	c.markRecoveringMembers(report.Memberships)
 	return report, nil
 }
 

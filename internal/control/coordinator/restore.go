@@ -63,7 +63,7 @@ func putRestoredMap(editor mapEditor, reachedNodes []cluster.NodeInfo) error {
 		if node.State == cluster.NodeUp {
 			node.State, node.DownReason = cluster.NodeDown, cluster.NoAnswer
 		}
-		node.Incarnation = 0
+		node.Incarnation, node.OutageDuration = 0, 0
 		editor.Nodes[id] = node
 		editor.putNode(node)
 	}
