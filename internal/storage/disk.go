@@ -1,25 +1,24 @@
 package storage
 
 import (
-	"container/list"
 	"context"
-	"sync"
 	"time"
 
+	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
 	"restripe/internal/rpc"
+	"restripe/internal/storage/shardstore"
 )
 
-// diskTimeout is the duration of one read or write from which the disk counts as hung.
+// diskTimeout is the duration of one transfer or system call from which the disk counts as hung.
 const diskTimeout = 10 * time.Second
 
 // diskMonitor detects a disk that hangs. A blocked system call cannot be cancelled, so the calls that it
 // already holds stay blocked, and their callers find out through their health tables.
 type diskMonitor struct {
-	mutex sync.Mutex
-	// startTimes holds the time.Time of each running transfer, the oldest first.
-	startTimes list.List
+	store     *shardstore.Store
+	transfers clock.CallTracker
 }
 
 // runTransfer runs a read or write of bounded size. Only clients may try a hung disk: they have short timeouts
@@ -30,32 +29,20 @@ func (monitor *diskMonitor) runTransfer(ctx context.Context, transfer func() err
 			return err
 		}
 	}
-	monitor.mutex.Lock()
-	entry := monitor.startTimes.PushBack(time.Now())
-	monitor.mutex.Unlock()
-	defer func() {
-		monitor.mutex.Lock()
-		defer monitor.mutex.Unlock()
-		monitor.startTimes.Remove(entry)
-	}()
+	defer monitor.transfers.StartCall().Finish()
 	return transfer()
 }
 
+// getStatus takes the delay from the transfers alone, because clients do not wait for a slow punch or checkpoint.
 func (monitor *diskMonitor) getStatus() rpc.DiskStatus {
-	monitor.mutex.Lock()
-	defer monitor.mutex.Unlock()
-	oldest := monitor.startTimes.Front()
-	if oldest == nil {
-		return rpc.DiskStatus{}
-	}
-	delay := time.Since(oldest.Value.(time.Time))
-	return rpc.DiskStatus{Delay: delay, IsHung: delay > diskTimeout}
+	delay := monitor.transfers.GetOldestAge()
+	return rpc.DiskStatus{Delay: delay, IsHung: max(delay, monitor.store.GetOldestCallAge()) > diskTimeout}
 }
 
 // checkDisk returns an errkind.Unavailable error while the disk hangs.
 func (monitor *diskMonitor) checkDisk(context.Context) error {
 	if monitor.getStatus().IsHung {
-		return errkind.Unavailable.Errorf("a disk read or write has not finished within %s", diskTimeout)
+		return errkind.Unavailable.Errorf("a disk operation has not finished within %s", diskTimeout)
 	}
 	return nil
 }

@@ -49,7 +49,7 @@ type Service struct {
 // RegisterService makes server serve the shards of store as the node self.
 func RegisterService(server *rpc.Server, client *rpc.Client, self topology.NodeID, store *shardstore.Store, lineage *LineageGuard) *Service {
 	service := &Service{self: self, store: store, client: NewClient(client), fence: newFence(), scheduler: scheduler.New(), lineage: lineage}
-	service.client.local = service
+	service.client.local, service.disk.store = service, store
 	for class := range qos.ClassCount {
 		service.transferMemory[class] = budget.NewPool(transferMemoryBytes)
 		service.buildMemory[class] = budget.NewPool(buildMemoryBytes)

@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
 	"golang.org/x/sync/singleflight"
@@ -18,6 +20,9 @@ import (
 
 // checkFileName exists only for the first system calls of a disk check.
 const checkFileName = "disk-check.tmp"
+
+// diskSampleInterval bounds the time for which a disk that no request uses can fail or hang unnoticed.
+const diskSampleInterval = 30 * time.Second
 
 // deviceErrors may mean that the whole disk has failed. ext4 becomes read-only after an error in its journal.
 var deviceErrors = []error{syscall.EIO, syscall.EROFS, syscall.ENODEV, syscall.EUCLEAN, syscall.EBADMSG}
@@ -32,6 +37,10 @@ type diskHealth struct {
 	checks     singleflight.Group
 	// failure is the verdict of the latest conclusive check. Only the running check accesses it.
 	failure error
+	// sampledAt is the start of the latest sample. Only the running check accesses it.
+	sampledAt time.Time
+	// checkFileMutex is held during writeAndReadBlock.
+	checkFileMutex sync.Mutex
 }
 
 // observeError returns err.
@@ -43,8 +52,8 @@ func (health *diskHealth) observeError(err error) error {
 }
 
 // CheckDisk returns an error while the disk cannot write, sync and read back a block of a new file, and while
-// the shard directory is no longer at its path. It writes only if an operation has met a device error since the last
-// check that passed.
+// the shard directory is no longer at its path. It waits for that write only if an operation has met a device error since the last
+// check that passed. Otherwise it starts one such operation per diskSampleInterval.
 func (store *Store) CheckDisk(ctx context.Context) error {
 	select {
 	case result := <-store.health.checks.DoChan("", func() (any, error) { return nil, store.health.updateVerdict(store.path) }):
@@ -60,8 +69,11 @@ func (health *diskHealth) updateVerdict(path string) error {
 	case health.directory.IsDetached():
 		err = errDirectoryDetached
 	case health.needsCheck.Swap(false):
+		health.checkFileMutex.Lock()
 		err = health.writeAndReadBlock()
+		health.checkFileMutex.Unlock()
 	default:
+		health.startSampleIfDue()
 		return nil
 	}
 	if err != nil {
@@ -78,6 +90,18 @@ func (health *diskHealth) updateVerdict(path string) error {
 	}
 	health.failure = err
 	return err
+}
+
+// startSampleIfDue does not wait for the sample, because a busy disk must not delay the node's probes.
+func (health *diskHealth) startSampleIfDue() {
+	if time.Since(health.sampledAt) < diskSampleInterval || !health.checkFileMutex.TryLock() {
+		return
+	}
+	health.sampledAt = time.Now()
+	go func() {
+		defer health.checkFileMutex.Unlock()
+		_ = health.observeError(health.writeAndReadBlock())
+	}()
 }
 
 func (health *diskHealth) writeAndReadBlock() error {

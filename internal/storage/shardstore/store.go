@@ -8,9 +8,11 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
 	"restripe/internal/shard"
@@ -35,6 +37,7 @@ type Options struct {
 type Store struct {
 	path       string
 	directory  Directory
+	calls      *clock.CallTracker
 	handles    *handleCache
 	space      *spaceAccount
 	health     *diskHealth
@@ -50,17 +53,20 @@ func Open(options Options) (*Store, error) {
 		return nil, errkind.Invalid.Errorf("shard store needs a directory and non-negative sizes, got directory %q, capacity %d, reserve %d",
 			options.Directory, options.CapacityBytes, options.ReservedBytes)
 	}
-	directory, err := cmp.Or[FileSystem](options.FileSystem, OSFileSystem{}).OpenDirectory(options.Directory)
+	calls := &clock.CallTracker{}
+	options.FileSystem = timedFileSystem{cmp.Or[FileSystem](options.FileSystem, OSFileSystem{}), calls}
+	directory, err := options.FileSystem.OpenDirectory(options.Directory)
 	if err != nil {
 		return nil, wrapError("open shard store", options.Directory, err)
 	}
 	store := &Store{
 		path:       options.Directory,
 		directory:  directory,
+		calls:      calls,
 		handles:    newHandleCache(directory),
 		readSlots:  semaphore.NewWeighted(readSlotCount),
 		writeLocks: rangeLocks{holders: map[shard.ID][]*rangeLock{}},
-		health:     &diskHealth{directory: directory},
+		health:     &diskHealth{directory: directory, sampledAt: time.Now()},
 		space:      newSpaceAccount(directory, options.CapacityBytes, options.ReservedBytes),
 	}
 	if err = store.loadUsage(); err == nil && options.JournalDirectory != "" {
@@ -77,7 +83,7 @@ func (store *Store) startJournal(options Options) error {
 	if err != nil {
 		return err
 	}
-	directory, err := cmp.Or[FileSystem](options.FileSystem, OSFileSystem{}).OpenDirectory(options.JournalDirectory)
+	directory, err := options.FileSystem.OpenDirectory(options.JournalDirectory)
 	if err == nil {
 		store.journal, err = openJournal(store, directory, store.space.getReservedBytes(space.CapacityBytes))
 	}
@@ -112,6 +118,9 @@ func (store *Store) Close() error {
 	if !store.handles.closeAll() {
 		return nil
 	}
+	// A running disk check needs the directory to remove its file.
+	store.health.checkFileMutex.Lock()
+	defer store.health.checkFileMutex.Unlock()
 	if store.journal != nil {
 		return errors.Join(store.journal.closeFiles(), store.directory.Close())
 	}
@@ -172,6 +181,9 @@ func (store *Store) GetSpace() (Space, error) {
 	space, err := store.space.getSpace()
 	return space, wrapError("get free space of", store.path, err)
 }
+
+// GetOldestCallAge returns how long the oldest running call to the file system has taken.
+func (store *Store) GetOldestCallAge() time.Duration { return store.calls.GetOldestAge() }
 
 // GetByteCounts returns the bytes that class has passed to file reads and writes, checksums included.
 func (store *Store) GetByteCounts(class qos.Class) (read, written int64) {
