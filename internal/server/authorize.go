@@ -14,9 +14,24 @@ import (
 // errMissingRole means that the caller's credentials belong to the cluster, but do not allow the method.
 const errMissingRole errkind.Kind = "missing role"
 
-// authorizeNodeCall reserves replication for metadata servers, since it could bypass authorizeTabletCall.
+// rolesByShardMethod lists the calls on shards that are not reserved for metadata servers. Gateways and builders transfer
+// blocks, and a restore surveys and reads them.
+var rolesByShardMethod = map[string][]config.Role{
+	"storage.Read":    {config.RoleGateway, config.RoleStorage, config.RoleAdmin, config.RoleMetadata},
+	"storage.Write":   {config.RoleGateway, config.RoleStorage},
+	"storage.Derive":  {config.RoleStorage},
+	"storage.List":    {config.RoleMetadata, config.RoleAdmin},
+	"storage.Inspect": {config.RoleMetadata, config.RoleAdmin},
+}
+
+// authorizeNodeCall reserves replication for metadata servers, since it could bypass authorizeTabletCall, and so the calls
+// that punch, delete or build shards.
 func authorizeNodeCall(ctx context.Context, method string) error {
 	switch {
+	case rolesByShardMethod[method] != nil:
+		return requireAnyRole(ctx, method, rolesByShardMethod[method]...)
+	case strings.HasPrefix(method, "storage.") || strings.HasPrefix(method, "pack.") || method == "coordinator.Sweep":
+		return requireAnyRole(ctx, method, config.RoleMetadata)
 	case method == "tablet.export" || method == "tablet.declareLost" || method == string(coordinator.BeginRestore) || strings.HasPrefix(method, "telemetry."):
 		return requireAnyRole(ctx, method, adminRoles...)
 	case method == "tablet.call" || !strings.HasPrefix(method, "tablet."):
