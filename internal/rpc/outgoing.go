@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -46,6 +47,16 @@ func (client *Client) exchangeMessages(
 	call.connection.frameCounts = getFrameCounts(ctx)
 	call.interruption.Add(1)
 	defer client.releaseConnection(call, context.AfterFunc(ctx, call.interruptCall))
+	err = call.sendAndReceive(message, payload, receive)
+	if call.hasStaleConnection(err) {
+		// The pool hands out its newest connection, so the others are stale too.
+		client.idle.closeIdleConnections(call.key)
+		return fmt.Errorf("%w: %w", err, errStaleConnection)
+	}
+	return err
+}
+
+func (call *outgoingCall) sendAndReceive(message []byte, payload io.Reader, receive func([]byte, io.Reader) error) error {
 	if err := call.sendRequest(message, payload); err != nil {
 		return call.wrapError(err)
 	}

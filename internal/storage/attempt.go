@@ -13,7 +13,7 @@ import (
 	"restripe/internal/shard"
 )
 
-// Timeouts of a client read from one node. A throttled read has none: its duration depends on the cap.
+// Timeouts of a client read that receives nothing from its node. A throttled read has none: its duration depends on the cap.
 const (
 	readTimeout     = 15 * time.Second
 	downReadTimeout = time.Second
@@ -344,9 +344,7 @@ func (current *attempt) fetchInput(ctx context.Context, source Location, terms [
 		err = current.client.runWhileHealthy(ctx, source.Peer, readInput)
 		return buffer, unreadTags, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	err = readInput(ctx)
+	err = current.client.runClientRead(ctx, source.Peer.ID, current.blockCount, timeout, readInput)
 	return buffer, unreadTags, err
 }
 

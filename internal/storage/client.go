@@ -22,6 +22,7 @@ type Client struct {
 	// builder is nil unless the client comes from NewBuilderClient.
 	builder      *topology.Peer
 	latencies    readLatencies
+	readCounts   readCounts
 	decodeMemory *budget.Pool
 	// A holder of memberMemory may wait for decodeMemory, and never the reverse.
 	memberMemory *budget.Pool
@@ -62,11 +63,13 @@ func (client *Client) writeOutputs(ctx context.Context, peer topology.Peer, requ
 		defer owner.releaseBuffers()
 		return client.local.writeOutputs(ctx, owner, request, values)
 	}
-	report, err := writeMethod.CallStream(ctx, client.rpc, peer, request, rpc.NewPayload(shard.GetByteSlices(values)...), nil)
-	if err != nil {
-		return err
-	}
-	return report.getError()
+	return rpc.RepeatIfStale(func() error {
+		report, err := writeMethod.CallStream(ctx, client.rpc, peer, request, rpc.NewPayload(shard.GetByteSlices(values)...), nil)
+		if err != nil {
+			return err
+		}
+		return report.getError()
+	})
 }
 
 // readCombination returns a buffer that the caller owns.
@@ -82,12 +85,16 @@ func (client *Client) readWithUnreadTags(ctx context.Context, peer topology.Peer
 	if client.isLocal(peer) {
 		sum, unreadTags, err = client.local.readCombination(ctx, owner, request)
 	} else {
-		_, err = readMethod.CallStream(ctx, client.rpc, peer, request, nil, func(report sourceReport, payload io.Reader) error {
+		receiveSum := func(report sourceReport, payload io.Reader) error {
 			if err := report.getError(); err != nil {
 				return err
 			}
 			sum, unreadTags = owner.allocateBuffer(), report.UnreadTags
-			_, err := io.ReadFull(payload, sum)
+			_, err := io.ReadFull(progressReader{ctx, payload, client.rpc.Health, peer.ID}, sum)
+			return err
+		}
+		err = rpc.RepeatIfStale(func() error {
+			_, err := readMethod.CallStream(ctx, client.rpc, peer, request, nil, receiveSum)
 			return err
 		})
 	}

@@ -20,13 +20,17 @@ func DiscountStarvation(step, lateness time.Duration) time.Duration {
 
 // AfterRunningFor is time.AfterFunc for a timeout that starvation and pauses of this process extend.
 func AfterRunningFor(timeout time.Duration, onTimeout func()) (stop func()) {
+	return startCountdown(timeout, onTimeout).stopTimer
+}
+
+func startCountdown(timeout time.Duration, onTimeout func()) *countdown {
 	stepCount := min(max(timeout/TickInterval, 1), timeoutStepCount)
 	countdown := &countdown{remaining: timeout, step: (timeout + stepCount - 1) / stepCount, onTimeout: onTimeout}
 	countdown.mutex.Lock()
 	defer countdown.mutex.Unlock()
 	countdown.dueAt = time.Now().Add(countdown.step)
 	countdown.timer = time.AfterFunc(countdown.step, countdown.finishStep)
-	return countdown.stopTimer
+	return countdown
 }
 
 // WithRunningTimeout is context.WithTimeout for the timeout of AfterRunningFor. The context's cause is then
@@ -37,6 +41,25 @@ func WithRunningTimeout(ctx context.Context, timeout time.Duration) (context.Con
 	return ctx, func() {
 		stop()
 		cancel(nil)
+	}
+}
+
+type progressKey struct{}
+
+// WithProgressTimeout is WithRunningTimeout for a timeout that each RecordProgress restarts.
+func WithProgressTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	countdown := startCountdown(timeout, func() { cancel(context.DeadlineExceeded) })
+	return context.WithValue(ctx, progressKey{}, func() { countdown.restartTimer(timeout) }), func() {
+		countdown.stopTimer()
+		cancel(nil)
+	}
+}
+
+// RecordProgress restarts the timeout of the innermost WithProgressTimeout of ctx, if it has one.
+func RecordProgress(ctx context.Context) {
+	if restartTimer, exists := ctx.Value(progressKey{}).(func()); exists {
+		restartTimer()
 	}
 }
 
@@ -63,6 +86,15 @@ func (countdown *countdown) finishStep() {
 	countdown.mutex.Unlock()
 	if wasRunning && !isRunning {
 		countdown.onTimeout()
+	}
+}
+
+// restartTimer has no effect after the expiry. The running step does not count.
+func (countdown *countdown) restartTimer(timeout time.Duration) {
+	countdown.mutex.Lock()
+	defer countdown.mutex.Unlock()
+	if countdown.remaining > 0 {
+		countdown.remaining = timeout + countdown.step
 	}
 }
 

@@ -94,10 +94,17 @@ func (call *Call) Finish(outcome Outcome) {
 	if outcome == Failed || outcome == Refused {
 		call.table.ReportLate(call.ctx, call.peer, lateCallTimeout)
 	}
+	call.table.recordOutcome(call.peer.ID, outcome)
+}
+
+// RecordProgress counts a part of an answer as an answer, so that a peer whose transfers are merely long is not unreachable.
+func (table *Table) RecordProgress(id topology.NodeID) { table.recordOutcome(id, Answered) }
+
+func (table *Table) recordOutcome(id topology.NodeID, outcome Outcome) {
 	if outcome == Answered {
-		call.table.recordAnswerTime(call.peer.ID)
+		table.recordAnswerTime(id)
 	}
-	if running := call.table.findProber(call.peer.ID); running != nil {
+	if running := table.findProber(id); running != nil {
 		running.mutex.Lock()
 		defer running.mutex.Unlock()
 		running.recordOutcome(outcome)
