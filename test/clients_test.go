@@ -158,6 +158,10 @@ func (run *clientRun) listVersions(t *testing.T) (versions []objectVersion) {
 
 func createSourceDirectory(t *testing.T, directory string) string {
 	sizes := map[string]int64{"empty": 0, "one byte": 1, "a+b=c&d%20/größe": 4097, "large/single": 5 * mebibyte, "large/multipart": 37*mebibyte + 11}
+	// The clients move these on the server, so each name passes through a copy source. A wrong decoding selects another of them.
+	for index, name := range []string{"a b", "a+b", "a%20b", "a%2Bb", "only space/+ +"} {
+		sizes["large/"+name] = int64(1000 + index)
+	}
 	for index := range 30 {
 		sizes[fmt.Sprintf("small/%02d", index)] = int64(index * index * 300)
 	}

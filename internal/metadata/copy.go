@@ -19,6 +19,8 @@ type ReplaceAttributesRequest struct {
 	Attributes Attributes
 	Condition  WriteCondition
 	Inherited  InheritedAttributes `cbor:",omitzero"`
+	// Checksum, unless it is zero, is a new checksum of Condition.IfContent.
+	Checksum Checksum `cbor:",omitzero"`
 }
 
 func replaceAttributes(transaction *tablet.Transaction, request ReplaceAttributesRequest) (Object, error) {
@@ -29,27 +31,30 @@ func replaceAttributes(transaction *tablet.Transaction, request ReplaceAttribute
 		return Object{}, ErrHasHistory.Errorf("a copy of key %q onto itself must add a version", request.Key)
 	}
 	object, err := versions.requireVersion("")
-	if err := cmp.Or(err, versions.marker.ObjectLock.checkAttributes(request.Attributes), request.Condition.checkObject(request.Key, versions.listed)); err != nil {
+	if err == nil {
+		object.Attributes, err = versions.admitWrite(request.Attributes, request.Condition, request.Inherited)
+	}
+	if err != nil {
 		return Object{}, err
 	}
-	object.Attributes = request.Inherited.mergeAttributes(request.Attributes, versions.listed)
+	object.Checksum = cmp.Or(request.Checksum, object.Checksum)
 	object.ModifiedAt = getModificationTime(versions.listed, transaction.GetTime())
 	versions.putVersion(object)
 	object.Expiry, err = versions.getExpiry(object)
 	return object, cmp.Or(err, versions.storeChanges(transaction))
 }
 
-// InheritedAttributes selects what a copy onto itself takes from the current version. The commit reads them, because
+// InheritedAttributes selects what a copy onto itself takes from its source. The commit reads them, because
 // they can change while the content, which WriteCondition.IfContent fixes, does not.
 type InheritedAttributes struct{ Headers, Tags bool }
 
-// mergeAttributes returns the attributes that a write stores. current is the version that checkObject has accepted.
-func (inherited InheritedAttributes) mergeAttributes(requested Attributes, current *Object) Attributes {
-	if inherited.Headers && current != nil {
-		requested.Headers = current.Attributes.Headers
+// mergeAttributes returns the attributes that a write stores.
+func (inherited InheritedAttributes) mergeAttributes(requested, source Attributes) Attributes {
+	if inherited.Headers {
+		requested.Headers = source.Headers
 	}
-	if inherited.Tags && current != nil {
-		requested.Tags = current.Attributes.Tags
+	if inherited.Tags {
+		requested.Tags = source.Tags
 	}
 	return requested
 }

@@ -141,6 +141,6 @@ func (versions *keyVersions) addDeleteMarker(now time.Time, spaceErr error) (Ver
 		}
 	}
 	deleteMarker := Object{IsDeleteMarker: true}
-	err := versions.addVersion(&deleteMarker, now)
+	err := versions.addVersion(&deleteMarker, now, nil)
 	return deleteMarker.GetVersionID(), err
 }

@@ -169,8 +169,8 @@ func getModificationTime(previous *Object, now time.Time) time.Time {
 }
 
 // addVersion makes version current, and assigns its ID, sequence number and modification time. Unless versioning is
-// enabled, it replaces the null version.
-func (versions *keyVersions) addVersion(version *Object, now time.Time) error {
+// enabled, it replaces the null version. proposedID is that of assignVersionID.
+func (versions *keyVersions) addVersion(version *Object, now time.Time, proposedID *VersionID) error {
 	previous, err := versions.findLatest()
 	if err != nil {
 		return err
@@ -185,12 +185,15 @@ func (versions *keyVersions) addVersion(version *Object, now time.Time) error {
 		replaced.NoncurrentAt = now.UTC()
 		versions.putVersion(replaced)
 	}
-	if versions.marker.Versioning == VersioningEnabled {
-		version.VersionID = newVersionID(version.Sequence)
-	} else if null, err := versions.findVersion(NullVersion); err != nil {
+	if err := versions.assignVersionID(version, proposedID); err != nil {
 		return err
-	} else if null != nil {
-		if err := versions.removeVersion(*null, now, false); err != nil {
+	}
+	if versions.marker.Versioning != VersioningEnabled {
+		null, err := versions.findVersion(NullVersion)
+		if err == nil && null != nil {
+			err = versions.removeVersion(*null, now, false)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -66,8 +66,12 @@ type WriteCondition struct {
 	IfAbsent bool
 	// IfNoneMatch is an ETag that the key must not have.
 	IfNoneMatch string `cbor:",omitempty"`
-	// IfContent is the required content. The write fails with errkind.Unavailable on any other, so that it is retried.
-	IfContent ContentID `cbor:",omitzero"`
+	// IfContent is the required content of SourceVersion, or of the current version if that is empty. The write fails with
+	// errkind.Unavailable on any other, so that it is retried.
+	IfContent     ContentID `cbor:",omitzero"`
+	SourceVersion VersionID `cbor:",omitempty"`
+	// ProposedID, if not nil, is the result of ProposeVersionID that the new version must get.
+	ProposedID *VersionID `cbor:",omitzero"`
 }
 
 // Upload is a multipart upload in progress. Its ID becomes the Content of the completed object.

@@ -144,6 +144,7 @@ func RegisterHandlers(host *tablet.Host) {
 
 	HandleView(host, GetObject, getObject)
 	HandleView(host, ListPieces, listPieces)
+	HandleView(host, ProposeVersionID, proposeVersionID)
 	handleListing(host, ListObjects, listObjects)
 	handleListing(host, ListVersions, listVersions)
 	handleUpdate(host, ChangeAttribute, changeAttribute)

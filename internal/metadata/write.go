@@ -141,20 +141,32 @@ func replaceObject(transaction *tablet.Transaction, address ObjectAddress, objec
 		return err
 	}
 	lock, now := versions.marker.ObjectLock, transaction.GetTime()
-	if err := cmp.Or(lock.checkAttributes(object.Attributes), condition.checkObject(address.Key, versions.listed)); err != nil {
+	if object.Attributes, err = versions.admitWrite(object.Attributes, condition, inherited); err != nil {
 		return err
 	}
-	object.Attributes = inherited.mergeAttributes(object.Attributes, versions.listed)
 	if object.Attributes.Retention.Mode == "" {
 		object.Attributes.Retention = lock.getDefaultRetention(now)
 	}
-	if err := versions.addVersion(object, now); err != nil {
+	if err := versions.addVersion(object, now, condition.ProposedID); err != nil {
 		return err
 	}
 	if object.Expiry, err = versions.getExpiry(*object); err != nil {
 		return err
 	}
 	return versions.storeChanges(transaction)
+}
+
+// admitWrite checks the attributes and the condition of a write, and returns the attributes that it stores.
+func (versions *keyVersions) admitWrite(requested Attributes, condition WriteCondition, inherited InheritedAttributes) (Attributes, error) {
+	err := cmp.Or(versions.marker.ObjectLock.checkAttributes(requested), condition.checkObject(versions.address.Key, versions.listed))
+	if err != nil || condition.IfContent == (ContentID{}) {
+		return requested, err
+	}
+	source, err := versions.findVersion(condition.SourceVersion)
+	if err != nil || source == nil || source.Content != condition.IfContent {
+		return requested, cmp.Or(err, errkind.Unavailable.Errorf("key %q was written or deleted while it was being copied onto itself", versions.address.Key))
+	}
+	return inherited.mergeAttributes(requested, source.Attributes), nil
 }
 
 // checkObject takes nil for a key that is absent or whose current version is a delete marker.
@@ -164,8 +176,6 @@ func (condition WriteCondition) checkObject(key string, current *Object) error {
 		return ErrPreconditionFailed.Errorf("key %q already exists", key)
 	case condition.IfNoneMatch != "" && current != nil && condition.IfNoneMatch == current.ETag:
 		return ErrPreconditionFailed.Errorf("key %q has the excluded ETag %q", key, current.ETag)
-	case condition.IfContent != ContentID{} && (current == nil || condition.IfContent != current.Content):
-		return errkind.Unavailable.Errorf("key %q was written or deleted while it was being copied onto itself", key)
 	case condition.IfMatch != "" && current == nil:
 		return NewMissingError(key, "")
 	case condition.IfMatch != "" && condition.IfMatch != "*" && condition.IfMatch != current.ETag:

@@ -52,7 +52,7 @@ var rolesByTabletMethod = indexRolesByMethod(
 		"controller.ReportDamage", "controller.ReportReuse", "controller.ReserveBlocks",
 		"metadata.AbortBody", "metadata.ChangeAttribute", "metadata.CommitObject", "metadata.DeleteObjects", "metadata.ExtendBody",
 		"metadata.GetObject", "metadata.GetVolume", "metadata.ListObjects", "metadata.ListPieces", "metadata.ListVersions",
-		"metadata.ReplaceAttributes", "metadata.UpdatePin",
+		"metadata.ProposeVersionID", "metadata.ReplaceAttributes", "metadata.UpdatePin",
 
 		// Multipart uploads.
 		"metadata.AbortUpload", "metadata.CommitPart", "metadata.CompleteUpload", "metadata.CreateUpload", "metadata.GetUpload",

@@ -3,6 +3,7 @@ package codec
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -26,13 +27,29 @@ func requireMode[Mode any](mode Mode, err error) Mode {
 	return mode
 }
 
-// Encode serializes value. It panics if the type has no CBOR form, which is a programming error.
+// Encode is TryEncode for a value that this program has computed or decoded. It panics on an error, which is then a programming error.
 func Encode(value any) []byte {
-	data, err := encodingMode.Marshal(value)
+	data, err := TryEncode(value)
 	if err != nil {
-		panic(fmt.Sprintf("encode %T: %v", value, err))
+		panic(err.Error())
 	}
 	return data
+}
+
+// TryEncode serializes value, which may hold input from outside the cluster. It fails if the type has no CBOR form, or if
+// CanEncodeTime is false for one of its times.
+func TryEncode(value any) ([]byte, error) {
+	data, err := encodingMode.Marshal(value)
+	if err != nil {
+		return nil, fmt.Errorf("encode %T: %w", value, err)
+	}
+	return data, nil
+}
+
+// CanEncodeTime reports whether instant fits RFC 3339: a year of 0 to 9999 and an offset below 24 hours. time.Parse accepts more.
+func CanEncodeTime(instant time.Time) bool {
+	_, err := TryEncode(instant)
+	return err == nil
 }
 
 // Decode parses data as a T. The result does not alias data.

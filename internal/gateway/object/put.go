@@ -22,6 +22,9 @@ func (store *Store) PutObject(ctx context.Context, request PutRequest) (object m
 		object = metadata.Object{
 			Content: body.Content, Size: request.Body.Size, ETag: etag, Checksum: checksum, Attributes: request.Attributes,
 		}
+		if request.BeginCommit != nil {
+			request.Condition.ProposedID = request.BeginCommit()
+		}
 		result, err := callTablet(ctx, store, metadata.CommitObject, id, metadata.CommitObjectRequest{
 			BodyRequest: body, Object: object, Condition: request.Condition, Inherited: request.Inherited,
 		})
@@ -108,15 +111,11 @@ func (writer *bodyWriter) storeLastRow(ctx context.Context, last *row, body Body
 		if err := verifyEnd(); err != nil {
 			return err
 		}
-		var checksum metadata.Checksum
-		if body.GetChecksum != nil {
-			checksum = body.GetChecksum()
-		}
 		sum := writer.digest.getSum()
 		if body.MD5 != nil && !bytes.Equal(sum, body.MD5) {
 			return ErrBadDigest.Errorf("the body has MD5 %x, and Content-MD5 says %x", sum, body.MD5)
 		}
-		return commit(id, request, hex.EncodeToString(sum), checksum)
+		return commit(id, request, hex.EncodeToString(sum), body.resolveChecksum())
 	})
 }
 

@@ -33,6 +33,14 @@ type Body struct {
 	GetChecksum func() metadata.Checksum
 }
 
+// resolveChecksum returns the result of GetChecksum, or the zero checksum.
+func (body Body) resolveChecksum() metadata.Checksum {
+	if body.GetChecksum == nil {
+		return metadata.Checksum{}
+	}
+	return body.GetChecksum()
+}
+
 // PutRequest stores an object.
 type PutRequest struct {
 	Bucket, Key string
@@ -40,6 +48,8 @@ type PutRequest struct {
 	Attributes  metadata.Attributes
 	Condition   metadata.WriteCondition
 	Inherited   metadata.InheritedAttributes
+	// BeginCommit, if not nil, is called before each attempt to commit. It returns Condition.ProposedID.
+	BeginCommit func() *metadata.VersionID
 }
 
 // UploadAddress identifies a multipart upload.

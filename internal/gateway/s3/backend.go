@@ -51,6 +51,8 @@ type VersionBackend interface {
 	ChangeConfiguration(ctx context.Context, bucket string, change metadata.ConfigurationChange) error
 	// ChangeAttribute returns the ID of the changed version, or "" in an unversioned bucket.
 	ChangeAttribute(ctx context.Context, bucket, key string, versionID metadata.VersionID, change metadata.AttributeChange) (metadata.VersionID, error)
+	// ProposeVersionID returns an ID for object.PutRequest.BeginCommit, or "" unless the bucket's versioning is enabled.
+	ProposeVersionID(ctx context.Context, bucket, key string) (metadata.VersionID, error)
 	// ListVersions needs a Limit of at least 1.
 	ListVersions(ctx context.Context, bucket string, query metadata.ListQuery) (metadata.ListPage, error)
 }

@@ -5,10 +5,50 @@ import (
 	"strings"
 	"time"
 
+	"restripe/internal/base/codec"
 	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/metadata"
 )
+
+// conditionTimeFormats holds the three forms of an HTTP date, and the variants that clients send.
+var conditionTimeFormats = []string{
+	"Mon, 2 Jan 2006 15:04:05 GMT", "Monday, 02-Jan-06 15:04:05 GMT", time.ANSIC,
+	"Mon, 2 Jan 2006 15:04:05 UTC", "Mon, 2 Jan 2006 15:04:05 -0700", time.RFC3339,
+}
+
+// parseConditionTime returns a time in UTC that is not zero and that a message to a tablet can hold.
+func parseConditionTime(text string) (parsed time.Time, isValid bool) {
+	for _, format := range conditionTimeFormats {
+		if parsed, err := time.Parse(format, text); err == nil {
+			return parsed.UTC(), !parsed.IsZero() && codec.CanEncodeTime(parsed.UTC())
+		}
+	}
+	return time.Time{}, false
+}
+
+// parseTimeHeader is parseConditionTime for a header that may be absent.
+func parseTimeHeader(header http.Header, name string) (parsed time.Time, isValid bool) {
+	if values := header.Values(name); len(values) == 1 {
+		return parseConditionTime(values[0])
+	}
+	return time.Time{}, false
+}
+
+// validateCopyConditions refuses the source conditions that checkReadConditions would ignore, because the write would go ahead.
+func (call *call) validateCopyConditions() error {
+	for _, name := range []string{copyConditionPrefix + "if-modified-since", copyConditionPrefix + "if-unmodified-since"} {
+		if _, isValid := parseTimeHeader(call.header, name); !isValid && call.findHeader(name) != nil {
+			return apierror.InvalidArgument.Errorf("%s %q is not an HTTP or ISO 8601 date", name, *call.findHeader(name))
+		}
+	}
+	for _, name := range []string{copyConditionPrefix + "if-match", copyConditionPrefix + "if-none-match"} {
+		if etags := call.findHeader(name); etags != nil && unquoteETag(*etags) == "" {
+			return apierror.InvalidArgument.Errorf("the ETag in %s is empty", name)
+		}
+	}
+	return nil
+}
 
 // checkReadConditions evaluates the four conditional headers in the order of RFC 9110, section 13.2.2.
 // Their names start with prefix. A date that does not parse is ignored.
@@ -18,14 +58,14 @@ func checkReadConditions(header http.Header, prefix string, version metadata.Obj
 		if !matchETag(etags, version.ETag, false) {
 			return apierror.PreconditionFailed.Errorf("If-Match %q does not match ETag %s", etags, version.ETag)
 		}
-	} else if limit, err := http.ParseTime(header.Get(prefix + "If-Unmodified-Since")); err == nil && modifiedAt.After(limit) {
+	} else if limit, isValid := parseTimeHeader(header, prefix+"If-Unmodified-Since"); isValid && modifiedAt.After(limit) {
 		return apierror.PreconditionFailed.Errorf("the object was modified at %s, after If-Unmodified-Since", formatTimestamp(modifiedAt))
 	}
 	if etags := header.Values(prefix + "If-None-Match"); len(etags) > 0 {
 		if matchETag(etags, version.ETag, true) {
 			return apierror.NotModified.Errorf("If-None-Match matches ETag %s", version.ETag)
 		}
-	} else if limit, err := http.ParseTime(header.Get(prefix + "If-Modified-Since")); err == nil && !modifiedAt.After(limit) {
+	} else if limit, isValid := parseTimeHeader(header, prefix+"If-Modified-Since"); isValid && !modifiedAt.After(limit) {
 		return apierror.NotModified.Errorf("the object was modified at %s, not after If-Modified-Since", formatTimestamp(modifiedAt))
 	}
 	return nil
@@ -33,7 +73,7 @@ func checkReadConditions(header http.Header, prefix string, version metadata.Obj
 
 // matchIfRange reports whether the value of If-Range is the strong ETag or the exact modification time of version.
 func matchIfRange(value string, version metadata.Object) bool {
-	if modifiedAt, err := http.ParseTime(value); err == nil {
+	if modifiedAt, isTime := parseConditionTime(value); isTime {
 		return modifiedAt.Equal(version.ModifiedAt.Truncate(time.Second))
 	}
 	return unquoteETag(value) == version.ETag

@@ -2,7 +2,9 @@ package s3
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"io"
 	"math"
 	"net/url"
 	"strings"
@@ -22,10 +24,11 @@ const (
 	taggingDirectiveHeader  = "x-amz-tagging-directive"
 )
 
-// parseCopySource parses the value of copySourceHeader: a URL-encoded [/]BUCKET/KEY[?versionId=ID].
+// parseCopySource parses the value of copySourceHeader: a URL-encoded [/]BUCKET/KEY[?versionId=ID]. A plus sign stands
+// for a space, as in a query. Trying it as a plus sign too could copy another object.
 func parseCopySource(value string) (source object.GetRequest, err error) {
 	encodedPath, rawQuery, _ := strings.Cut(value, "?")
-	path, pathErr := url.PathUnescape(encodedPath)
+	path, pathErr := url.QueryUnescape(encodedPath)
 	query, queryErr := parseQuery(rawQuery)
 	source.Bucket, source.Key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if pathErr != nil || queryErr != nil || source.Key == "" || len(query) > 1 || len(query) == 1 && !query.Has("versionId") {
@@ -44,9 +47,12 @@ func (call *call) resolveCopySource() (object.GetRequest, error) {
 	if call.request.ContentLength > 0 {
 		return source, apierror.InvalidRequest.Errorf("a request with %s cannot have a body", copySourceHeader)
 	}
-	if text := call.header.Get(copyRangeHeader); text != "" {
-		if source.Range = parseRange(text); source.Range == nil || source.Range.IsSuffix || source.Range.Last == math.MaxInt64 {
-			return source, apierror.InvalidArgument.Errorf("%s %q does not have the form bytes=FIRST-LAST", copyRangeHeader, text)
+	if err := call.validateCopyConditions(); err != nil {
+		return source, err
+	}
+	if text := call.findHeader(copyRangeHeader); text != nil {
+		if source.Range = parseRange(*text); source.Range == nil || source.Range.IsSuffix || source.Range.Last == math.MaxInt64 {
+			return source, apierror.InvalidArgument.Errorf("%s %q does not have the form bytes=FIRST-LAST", copyRangeHeader, *text)
 		}
 	}
 	source.Check = func(version metadata.Object) error { return call.checkCopySource(version, source.Range) }
@@ -67,20 +73,31 @@ func (call *call) checkCopySource(version metadata.Object, byteRange *metadata.B
 	return nil
 }
 
-// streamCopy passes the source version and its bytes to write, while it keeps the client's connection active.
-func (call *call) streamCopy(source object.GetRequest, write func(metadata.Object, object.Body) error) error {
-	download, err := call.backend.GetObject(call.ctx, source)
+// noteCopySource takes the result of a lookup of source. It sets the source's ID in the response, or returns the error of the copy.
+func (call *call) noteCopySource(source object.GetRequest, version metadata.Object, err error) error {
 	if errors.Is(err, metadata.ErrDeleteMarker) {
 		return apierror.InvalidRequest.Errorf("%v", err)
-	} else if err != nil {
-		return err
 	}
-	defer download.Body.Close()
-	if id := cmp.Or(download.Object.VersionID, source.VersionID); id != "" {
+	if id := cmp.Or(version.VersionID, source.VersionID); err == nil && id != "" {
 		call.setHeader("x-amz-copy-source-version-id", string(id))
 	}
-	defer call.startKeepAlive()()
-	return download.StreamBody(func(body object.Body) error { return write(download.Object, body) })
+	return err
+}
+
+// streamCopy passes the source version and its bytes to write, while it keeps the client's connection active.
+// prepareHeaders is that of startKeepAlive.
+func (call *call) streamCopy(source object.GetRequest, prepareHeaders func(context.Context) bool, write func(metadata.Object, object.Body) error) error {
+	download, err := call.backend.GetObject(call.ctx, source)
+	var version metadata.Object
+	if err == nil {
+		defer download.Body.Close()
+		version = download.Object
+	}
+	if err := call.noteCopySource(source, version, err); err != nil {
+		return err
+	}
+	defer call.startKeepAlive(prepareHeaders)()
+	return download.StreamBody(func(body object.Body) error { return write(version, body) })
 }
 
 // parseDirective reports whether the header selects the values in the request instead of those of the source.
@@ -124,9 +141,13 @@ func (call *call) parseObjectCopy() (request objectCopy, err error) {
 	return request, nil
 }
 
-// isOntoItself reports whether the source is the current version of the target.
+func (request objectCopy) hasSameKey() bool {
+	return request.source.Bucket == request.target.Bucket && request.source.Key == request.target.Key
+}
+
+// isOntoItself reports whether the request selects the current version of the target as its source.
 func (request objectCopy) isOntoItself() bool {
-	return request.source.Bucket == request.target.Bucket && request.source.Key == request.target.Key && request.source.VersionID == ""
+	return request.hasSameKey() && request.source.VersionID == ""
 }
 
 // buildWrite returns the write of a copy of version, without a body. The copy never inherits a retention period or legal hold.
@@ -138,23 +159,25 @@ func (request objectCopy) buildWrite(version metadata.Object) object.PutRequest 
 	if !request.replacesTags {
 		write.Attributes.Tags = version.Attributes.Tags
 	}
-	if request.isOntoItself() {
-		// Otherwise a change of metadata could undo a write, deletion or change of tags that is acknowledged during the copy.
-		write.Condition.IfContent = version.Content
+	if request.hasSameKey() {
+		// Otherwise the copy could undo a write, deletion or change of tags that is acknowledged while it runs. A version ID
+		// does not rule that out: a write can replace the null version, and any version can be removed.
+		write.Condition.IfContent, write.Condition.SourceVersion = version.Content, request.source.VersionID
 		write.Inherited = metadata.InheritedAttributes{Headers: !request.replacesMetadata, Tags: !request.replacesTags}
 	}
 	return write
 }
 
 func (call *call) storeCopy(request objectCopy) (version metadata.Object, err error) {
-	if request.isOntoItself() && request.checksumAlgorithm == "" {
-		if version, err = call.replaceAttributes(request); !errors.Is(err, metadata.ErrHasHistory) {
+	announcement := &versionAnnouncement{call: call}
+	if request.hasSameKey() {
+		if version, err = call.replaceAttributes(request, announcement); !errors.Is(err, metadata.ErrHasHistory) {
 			return version, err
 		}
 	}
-	err = call.streamCopy(request.source, func(source metadata.Object, body object.Body) (err error) {
+	err = call.streamCopy(request.source, announcement.announceID, func(source metadata.Object, body object.Body) (err error) {
 		write := request.buildWrite(source)
-		write.Body = body.AddChecksum(cmp.Or(request.checksumAlgorithm, source.Checksum.Algorithm))
+		write.Body, write.BeginCommit = body.AddChecksum(cmp.Or(request.checksumAlgorithm, source.Checksum.Algorithm)), announcement.beginCommit
 		version, err = call.backend.PutObject(call.ctx, write)
 		return err
 	})
@@ -162,15 +185,30 @@ func (call *call) storeCopy(request objectCopy) (version metadata.Object, err er
 }
 
 // replaceAttributes copies an object onto itself without moving its data, as rclone does to record a modification time.
-func (call *call) replaceAttributes(request objectCopy) (metadata.Object, error) {
-	source, err := call.backend.HeadObject(call.ctx, call.bucket, call.key, "")
-	if err != nil {
+// It reads the data only to compute a checksum. In a versioned bucket it fails with metadata.ErrHasHistory.
+func (call *call) replaceAttributes(request objectCopy, announcement *versionAnnouncement) (version metadata.Object, err error) {
+	source, err := call.backend.HeadObject(call.ctx, call.bucket, call.key, request.source.VersionID)
+	if err := call.noteCopySource(request.source, source, err); err != nil {
 		return source, err
 	}
-	if err := request.source.Check(source); err != nil {
-		return source, err
+	if source.VersionID != "" {
+		return source, metadata.ErrHasHistory
 	}
-	return call.backend.ReplaceAttributes(call.ctx, request.buildWrite(source))
+	if request.checksumAlgorithm == "" {
+		if err := request.source.Check(source); err != nil {
+			return source, err
+		}
+		return call.backend.ReplaceAttributes(call.ctx, request.buildWrite(source))
+	}
+	err = call.streamCopy(request.source, announcement.announceID, func(source metadata.Object, body object.Body) (err error) {
+		write := request.buildWrite(source)
+		write.Body = body.AddChecksum(request.checksumAlgorithm)
+		if _, err = io.Copy(io.Discard, write.Body.Reader); err == nil {
+			version, err = call.backend.ReplaceAttributes(call.ctx, write)
+		}
+		return err
+	})
+	return version, err
 }
 
 type copyResult struct {
@@ -201,7 +239,7 @@ func (call *call) copyPart() error {
 		return err
 	}
 	var part metadata.Part
-	if err := call.streamCopy(source, func(_ metadata.Object, body object.Body) (err error) {
+	if err := call.streamCopy(source, nil, func(_ metadata.Object, body object.Body) (err error) {
 		part, err = call.backend.UploadPart(call.ctx, target.address, target.number, body.AddChecksum(target.checksumAlgorithm))
 		return err
 	}); err != nil {

@@ -163,9 +163,11 @@ func FuzzParseCopySource(f *testing.F) {
 			require.NoError(t, ValidateBucketName(source.Bucket))
 			require.NoError(t, validateKey(source.Key))
 		}
-		source, err := parseCopySource("bucket/" + url.PathEscape(text))
-		if require.Equal(t, validateKey(text) == nil, err == nil); err == nil {
-			require.Equal(t, text, source.Key)
+		for _, encoded := range []string{strings.ReplaceAll(url.PathEscape(text), "+", "%2B"), url.QueryEscape(text)} {
+			source, err := parseCopySource("bucket/" + encoded)
+			if require.Equal(t, validateKey(text) == nil, err == nil); err == nil {
+				require.Equal(t, text, source.Key)
+			}
 		}
 	})
 }

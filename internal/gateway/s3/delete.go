@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"encoding/xml"
 	"fmt"
-	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/object"
@@ -44,10 +42,8 @@ func (text deleteCondition) parseCondition() (condition metadata.DeleteCondition
 		}
 	}
 	if text.LastModifiedTime != nil {
-		if condition.ModifiedAt, err = http.ParseTime(*text.LastModifiedTime); err != nil {
-			condition.ModifiedAt, err = time.Parse(time.RFC3339, *text.LastModifiedTime)
-		}
-		if err != nil || condition.ModifiedAt.IsZero() {
+		var isValid bool
+		if condition.ModifiedAt, isValid = parseConditionTime(*text.LastModifiedTime); !isValid {
 			return condition, apierror.InvalidArgument.Errorf("time %q of a conditional deletion is not an HTTP or ISO 8601 date", *text.LastModifiedTime)
 		}
 	}

@@ -117,7 +117,7 @@ func (read *readCall) checkVersion(version metadata.Object) error {
 	if err := checkReadConditions(read.header, "", version); err != nil {
 		return err
 	}
-	if dependsOnVersion := read.partNumber > 0 || read.header.Get("If-Range") != ""; dependsOnVersion && version.Content != read.selectedContent {
+	if dependsOnVersion := read.partNumber > 0 || read.findHeader("If-Range") != nil; dependsOnVersion && version.Content != read.selectedContent {
 		return errStaleSelection
 	}
 	return read.checkRange()

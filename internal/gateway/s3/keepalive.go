@@ -16,10 +16,14 @@ const keepAliveInterval = 20 * time.Second
 
 // startKeepAlive makes a long operation respond as S3 does: with status 200, white space at intervals, and
 // finally the result or the error. The caller must not use the response until stop has returned.
-func (call *call) startKeepAlive() (stop func()) {
-	return clock.StartRepeating(call.ctx, keepAliveInterval, func(context.Context) (more bool) {
+// If prepareHeaders is not nil, the response starts only after it has returned true.
+func (call *call) startKeepAlive(prepareHeaders func(context.Context) bool) (stop func()) {
+	return clock.StartRepeating(call.ctx, keepAliveInterval, func(ctx context.Context) (more bool) {
 		padding := " "
 		if call.response.status == 0 {
+			if prepareHeaders != nil && !prepareHeaders(ctx) {
+				return true
+			}
 			padding = xml.Header
 			call.setHeader("Content-Type", "application/xml")
 			call.response.WriteHeader(http.StatusOK)

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"restripe/internal/base/codec"
 	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/metadata"
@@ -52,7 +53,7 @@ func (document retentionDocument) parseRetention(now time.Time, code apierror.Co
 	}
 	retainUntil, err := time.Parse(time.RFC3339, document.RetainUntilDate)
 	switch {
-	case err != nil || retainUntil.UTC().Year() > 9999:
+	case err != nil || !codec.CanEncodeTime(retainUntil.UTC()):
 		err = code.Errorf("retain-until date %q is not an ISO 8601 time with a time zone", document.RetainUntilDate)
 	case !retainUntil.After(now):
 		err = apierror.InvalidArgument.Errorf("retain-until date %s is not in the future", document.RetainUntilDate)

@@ -3,7 +3,6 @@ package s3
 import (
 	"bytes"
 	"encoding/xml"
-	"fmt"
 	"iter"
 	"strings"
 
@@ -50,7 +49,7 @@ func decodeStrictly(document []byte, target any) error {
 	}
 	encoded, err := xml.Marshal(target)
 	if err != nil {
-		return fmt.Errorf("encode the decoded XML document: %w", err)
+		return apierror.MalformedXML.Errorf("a value of the XML document is out of range: %v", err)
 	}
 	keptCounts := map[string]int{}
 	for path := range iteratePaths(encoded) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"unicode/utf8"
 
+	"restripe/internal/base/codec"
 	"restripe/internal/base/errkind"
 )
 
@@ -108,7 +109,9 @@ func (rule Rule) validateActions() (err error) {
 		if countTrue(expiration.Days != nil, expiration.Date != nil, expiration.ExpiredObjectDeleteMarker != nil) != 1 {
 			return ErrMalformed.Errorf("an Expiration needs exactly one of Days, Date and ExpiredObjectDeleteMarker")
 		}
-		if date := expiration.Date; date != nil && (date.Unix() < 0 || !date.Equal(GetMidnight(*date))) {
+		if date := expiration.Date; date != nil && (!codec.CanEncodeTime(*date) || !codec.CanEncodeTime(date.UTC())) {
+			return ErrInvalidValue.Errorf("the Date %s is after the year 9999, or has an offset of 24 hours or more", date)
+		} else if date != nil && (date.Unix() < 0 || !date.Equal(GetMidnight(*date))) {
 			return ErrInvalidValue.Errorf("the Date %s is not a midnight UTC since 1970", date)
 		}
 		err = validateCount("Days", expiration.Days, maxDayCount)
