@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// diskFormat 2 adds two optional keys per replica to format 1, so that an upgrade changes only this number.
-	diskFormat       = 2
+	// diskFormat 2 adds two optional keys per replica, and 3 the optional files of checksumFS, so that an upgrade changes only this number.
+	diskFormat       = 3
 	oldestDiskFormat = 1
 
 	identityKey = "identity"
@@ -46,9 +46,17 @@ func newPebbleOptions() *pebble.Options {
 }
 
 func openDatabase(options HostOptions, fileSystem *retryingFS) (*pebble.DB, error) {
+	checksums := &checksumFS{retryingFS: fileSystem, directory: options.Directory}
+	if err := checksums.verifyFiles(); err != nil {
+		return nil, err
+	}
 	pebbleOptions := newPebbleOptions()
-	pebbleOptions.FS, pebbleOptions.CacheSize, pebbleOptions.Logger = fileSystem, options.CacheBytes, pebbleLogger{fail: fileSystem.fail}
-	pebbleOptions.EventListener = &pebble.EventListener{BackgroundError: fileSystem.handleBackgroundError}
+	pebbleOptions.FS, pebbleOptions.CacheSize, pebbleOptions.Logger = checksums, options.CacheBytes, pebbleLogger{fail: fileSystem.fail}
+	pebbleOptions.EventListener = &pebble.EventListener{
+		BackgroundError: fileSystem.handleBackgroundError,
+		// The default calls Fatalf, which would park the reader instead of returning the error to it.
+		DataCorruption: func(corruption pebble.DataCorruptionInfo) { fileSystem.fail(corruption.Details) },
+	}
 	database, err := pebble.Open(options.Directory, pebbleOptions)
 	if err != nil {
 		return nil, err
@@ -57,6 +65,14 @@ func openDatabase(options HostOptions, fileSystem *retryingFS) (*pebble.DB, erro
 		return nil, errors.Join(err, database.Close())
 	}
 	return database, nil
+}
+
+// addCorruptionAdvice tells the operator how to proceed if err reports a damaged database.
+func addCorruptionAdvice(err error) error {
+	if errors.Is(err, errkind.Corrupt) || pebble.IsCorruptionError(err) {
+		return fmt.Errorf("%w; the directory is corrupt: if every tablet has a leader on another server, move it aside and start this node again", err)
+	}
+	return err
 }
 
 // checkIdentity verifies the format number and the owner of the database, and records them in a new or older one.

@@ -49,9 +49,10 @@ type retryingFS struct {
 	logMutex sync.Mutex
 }
 
+// handleBackgroundError fails a host that is closing, because writers that wait for a flush would block Close for as long as Pebble retries it.
 func (fileSystem *retryingFS) handleBackgroundError(err error) {
 	fileSystem.needsBackoff.Store(true)
-	if isOutOfResources(err) && fileSystem.isServing.Load() {
+	if isOutOfResources(err) && fileSystem.isServing.Load() && fileSystem.ctx.Err() == nil {
 		slog.Warn("a metadata flush or compaction failed and will be retried", "error", err)
 		return
 	}

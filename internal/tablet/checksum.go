@@ -1,0 +1,158 @@
+package tablet
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const manifestPrefix = "MANIFEST-"
+
+var (
+	castagnoliTable     = crc32.MakeTable(crc32.Castagnoli)
+	checksumNamePattern = regexp.MustCompile(`^checksum\.(.+)\.([0-9]{1,18})\.([0-9a-f]{8})$`)
+)
+
+// prefixChecksum describes the first byteCount bytes of a file. It is stored as the name of an empty file, so that
+// a power loss cannot tear it and a full disk needs no block for it.
+type prefixChecksum struct {
+	fileName  string
+	byteCount int64
+	crc       uint32
+}
+
+// Write extends the prefix by data.
+func (checksum *prefixChecksum) Write(data []byte) (int, error) {
+	checksum.byteCount, checksum.crc = checksum.byteCount+int64(len(data)), crc32.Update(checksum.crc, castagnoliTable, data)
+	return len(data), nil
+}
+
+func (checksum *prefixChecksum) formatName() string {
+	return fmt.Sprintf("checksum.%s.%d.%08x", checksum.fileName, checksum.byteCount, checksum.crc)
+}
+
+func parseChecksumName(name string) (checksum prefixChecksum, isChecksum bool) {
+	fields := checksumNamePattern.FindStringSubmatch(name)
+	if fields == nil {
+		return checksum, false
+	}
+	// checksumNamePattern admits only numbers that are in range.
+	byteCount, _ := strconv.ParseInt(fields[2], 10, 64)
+	crc, _ := strconv.ParseUint(fields[3], 16, 32)
+	return prefixChecksum{fileName: fields[1], byteCount: byteCount, crc: uint32(crc)}, true
+}
+
+// checksumFS stores the checksum of a manifest after each sync, and that of a write-ahead log when it is closed.
+// Either is durable before Pebble writes anything that depends on those bytes, which lets verifyFiles tell corruption from a torn tail.
+type checksumFS struct {
+	*retryingFS
+	directory string
+	// checksumNames maps the name of a file to that of its checksum file.
+	checksumNames sync.Map
+}
+
+func (fileSystem *checksumFS) getPath(name string) string {
+	return fileSystem.PathJoin(fileSystem.directory, name)
+}
+
+func (fileSystem *checksumFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fileSystem.retryingFS.Create(path, category)
+	if err != nil {
+		return nil, err
+	}
+	return fileSystem.wrapFile(file, fileSystem.PathBase(path)), nil
+}
+
+func (fileSystem *checksumFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	fileSystem.removeChecksum(fileSystem.PathBase(oldPath))
+	file, err := fileSystem.retryingFS.ReuseForWrite(oldPath, newPath, category)
+	if err != nil {
+		return nil, err
+	}
+	return fileSystem.wrapFile(file, fileSystem.PathBase(newPath)), nil
+}
+
+func (fileSystem *checksumFS) Remove(path string) error {
+	fileSystem.removeChecksum(fileSystem.PathBase(path))
+	return fileSystem.retryingFS.Remove(path)
+}
+
+func (fileSystem *checksumFS) wrapFile(file vfs.File, name string) vfs.File {
+	summed := &checksumFile{File: file, fileSystem: fileSystem, checksum: prefixChecksum{fileName: name}}
+	switch {
+	case strings.HasPrefix(name, manifestPrefix):
+		return manifestFile{summed}
+	case strings.HasSuffix(name, logSuffix):
+		return logFile{summed}
+	}
+	return file
+}
+
+// storeChecksum does not sync the directory.
+func (fileSystem *checksumFS) storeChecksum(checksum prefixChecksum) error {
+	name := checksum.formatName()
+	switch previousName, exists := fileSystem.checksumNames.Swap(checksum.fileName, name); {
+	case previousName == name:
+		return nil
+	case exists:
+		return fileSystem.Rename(fileSystem.getPath(previousName.(string)), fileSystem.getPath(name))
+	}
+	file, err := fileSystem.retryingFS.Create(fileSystem.getPath(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// removeChecksum ignores errors, because verifyFiles removes the checksums of obsolete files too.
+func (fileSystem *checksumFS) removeChecksum(fileName string) {
+	if name, exists := fileSystem.checksumNames.LoadAndDelete(fileName); exists {
+		_ = fileSystem.retryingFS.Remove(fileSystem.getPath(name.(string)))
+	}
+}
+
+func (fileSystem *checksumFS) syncDirectory() error {
+	directory, err := fileSystem.OpenDir(fileSystem.directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// checksumFile is a file that is written sequentially, and not again after an error.
+type checksumFile struct {
+	vfs.File
+	fileSystem *checksumFS
+	checksum   prefixChecksum
+}
+
+// Write updates the checksum first, because a vfs.File may modify data.
+func (file *checksumFile) Write(data []byte) (int, error) {
+	_, _ = file.checksum.Write(data)
+	return file.File.Write(data)
+}
+
+type manifestFile struct{ *checksumFile }
+
+func (file manifestFile) Sync() error {
+	if err := file.File.Sync(); err != nil {
+		return err
+	}
+	return cmp.Or(file.fileSystem.storeChecksum(file.checksum), file.fileSystem.syncDirectory())
+}
+
+type logFile struct{ *checksumFile }
+
+// Close relies on Pebble, which has synced the log, and syncs the directory before it writes to the next one.
+func (file logFile) Close() error {
+	file.fileSystem.stopOnError(file.File.Close())
+	file.fileSystem.stopOnError(file.fileSystem.storeChecksum(file.checksum))
+	return nil
+}

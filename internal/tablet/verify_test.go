@@ -1,0 +1,218 @@
+package tablet
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/errkind"
+)
+
+const (
+	testDirectory = "metadata"
+	// sequenceKeyCount keys are written by writeSequence.
+	sequenceKeyCount = 10
+)
+
+func getSequenceKey(index int) []byte { return fmt.Appendf(nil, "key%02d", index) }
+
+func openTestDatabase(t *testing.T, disk vfs.FS) (*pebble.DB, error) {
+	fileSystem := &retryingFS{FS: disk, ctx: t.Context(), fail: func(error) {}, reserve: &spaceReserve{fileSystem: disk, directory: testDirectory}}
+	options := HostOptions{Directory: testDirectory, CacheBytes: 1 << 20}
+	options.Self.ID = 1
+	return openDatabase(options, fileSystem)
+}
+
+// writeSequence returns the disk of a power loss, with 2 keys in each of 2 tables and of 3 unflushed logs. It calls
+// onOperation before each file system operation, with the number of keys that are synced.
+func writeSequence(t *testing.T, onOperation func(disk *vfs.MemFS, syncedKeyCount int)) *vfs.MemFS {
+	const flushedKeyCount = 4
+	var mutex sync.Mutex
+	disk, syncedKeyCount, isCopied := vfs.NewCrashableMem(), 0, make(chan struct{})
+	database, err := openTestDatabase(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		mutex.Lock()
+		onOperation(disk, syncedKeyCount)
+		isFlushBlocked := syncedKeyCount > flushedKeyCount
+		mutex.Unlock()
+		if isFlushBlocked && operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, tableSuffix) {
+			<-isCopied
+		}
+		return nil
+	})))
+	require.NoError(t, err)
+	defer func() {
+		close(isCopied)
+		require.NoError(t, database.Close())
+	}()
+	for count := 1; count <= sequenceKeyCount; count++ {
+		require.NoError(t, database.Set(getSequenceKey(count-1), []byte("value"), pebble.Sync))
+		mutex.Lock()
+		syncedKeyCount = count
+		mutex.Unlock()
+		if count%2 == 0 && count < sequenceKeyCount {
+			isFlushed, err := database.AsyncFlush()
+			require.NoError(t, err)
+			if count <= flushedKeyCount {
+				<-isFlushed
+			}
+		}
+	}
+	return disk.CrashClone(vfs.CrashCloneCfg{})
+}
+
+// readSequence returns the error of the open or of a read. Without one, it requires that the keys are a prefix of those written.
+func readSequence(t *testing.T, disk vfs.FS, description string) (keyCount int, err error) {
+	database, err := openTestDatabase(t, disk)
+	if err != nil {
+		return 0, err
+	}
+	defer database.Close()
+	var keys [][]byte
+	source := &pebbleSource{reader: database}
+	source.Scan(getSequenceKey(0), getSequenceKey(sequenceKeyCount), func(key, _ []byte) bool {
+		keys = append(keys, bytes.Clone(key))
+		return true
+	})
+	if source.err != nil {
+		return 0, source.err
+	}
+	for index, key := range keys {
+		require.Equal(t, string(getSequenceKey(index)), string(key), "the database has a gap after: %s", description)
+	}
+	return len(keys), nil
+}
+
+func listTestFiles(t *testing.T, disk vfs.FS, prefix, suffix string) []string {
+	names, err := disk.List(testDirectory)
+	require.NoError(t, err)
+	slices.Sort(names)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) || !strings.HasSuffix(name, suffix) })
+}
+
+func readTestFile(t *testing.T, disk vfs.FS, name string) []byte {
+	file, err := disk.Open(disk.PathJoin(testDirectory, name))
+	require.NoError(t, err)
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	require.NoError(t, err)
+	return content
+}
+
+// replaceTestFile returns a copy of disk in which the file name has content, or is removed if content is nil.
+func replaceTestFile(t *testing.T, disk *vfs.MemFS, name string, content []byte) *vfs.MemFS {
+	disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+	path := disk.PathJoin(testDirectory, name)
+	require.NoError(t, disk.Remove(path))
+	if content != nil {
+		file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.Write(bytes.Clone(content))
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+	}
+	return disk
+}
+
+func flipBit(content []byte, offset int) []byte {
+	content = bytes.Clone(content)
+	content[offset] ^= 1
+	return content
+}
+
+func TestDamagedFileNeverOpensWithAGap(t *testing.T) {
+	t.Parallel()
+	disk := writeSequence(t, func(*vfs.MemFS, int) {})
+	require.GreaterOrEqual(t, len(listTestFiles(t, disk, "", logSuffix)), 3)
+	require.NotEmpty(t, listTestFiles(t, disk, "", tableSuffix))
+	for _, name := range listTestFiles(t, disk, "", "") {
+		t.Run(name, func(t *testing.T) {
+			isNewestLog := name == slices.Max(listTestFiles(t, disk, "", logSuffix))
+			checkContent := func(description string, content []byte) {
+				if keyCount, err := readSequence(t, replaceTestFile(t, disk, name, content), description); err == nil && !isNewestLog {
+					require.Equal(t, sequenceKeyCount, keyCount, description)
+				}
+			}
+			checkContent("removal", nil)
+			content := readTestFile(t, disk, name)
+			for offset := 0; offset < len(content); offset += 1 + len(content)/200*10 {
+				checkContent(fmt.Sprint("truncation at ", offset), content[:offset])
+				checkContent(fmt.Sprint("flipped bit at ", offset), flipBit(content, offset))
+			}
+		})
+	}
+}
+
+func TestPowerLossAtAnyOperationOpensWithAllSyncedKeys(t *testing.T) {
+	t.Parallel()
+	random, syncedKeyCounts := rand.New(rand.NewPCG(1, 1)), map[*vfs.MemFS]int{}
+	writeSequence(t, func(disk *vfs.MemFS, syncedKeyCount int) {
+		for _, percent := range []int{0, 50, 100} {
+			// Pebble's creation of a database relies on the order of directory entries, which MemFS does not keep.
+			if percent != 50 || syncedKeyCount > 0 {
+				syncedKeyCounts[disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})] = syncedKeyCount
+			}
+		}
+	})
+	for disk, syncedKeyCount := range syncedKeyCounts {
+		keyCount, err := readSequence(t, disk, "power loss")
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, keyCount, syncedKeyCount)
+	}
+}
+
+func TestTornTailOpens(t *testing.T) {
+	t.Parallel()
+	disk := writeSequence(t, func(*vfs.MemFS, int) {})
+	for _, name := range []string{slices.Max(listTestFiles(t, disk, manifestPrefix, "")), slices.Max(listTestFiles(t, disk, "", logSuffix))} {
+		content := readTestFile(t, disk, name)
+		for _, tail := range [][]byte{content[:3], content[:20], make([]byte, 512)} {
+			torn := replaceTestFile(t, disk, name, slices.Concat(content, tail))
+			for range 2 {
+				keyCount, err := readSequence(t, torn, "torn tail")
+				require.NoError(t, err, name)
+				require.Equal(t, sequenceKeyCount, keyCount, name)
+			}
+		}
+	}
+}
+
+func TestRefusedDatabaseIsLeftUnchanged(t *testing.T) {
+	t.Parallel()
+	disk := writeSequence(t, func(*vfs.MemFS, int) {})
+	name := slices.Max(listTestFiles(t, disk, manifestPrefix, ""))
+	content := readTestFile(t, disk, name)
+	damaged := replaceTestFile(t, disk, name, flipBit(content, len(content)-1))
+	_, err := openTestDatabase(t, damaged)
+	require.ErrorIs(t, err, errkind.Corrupt)
+	require.ErrorContains(t, err, name)
+	require.Equal(t, listTestFiles(t, disk, "", ""), listTestFiles(t, damaged, "", ""))
+}
+
+// An earlier version replaces the manifest and the logs before it reads the format number, and stores no checksums.
+func TestManifestWithoutChecksumOpensOnlyIfAllRecordsAreValid(t *testing.T) {
+	t.Parallel()
+	disk, options := writeSequence(t, func(*vfs.MemFS, int) {}), newPebbleOptions()
+	options.FS, options.Logger = disk, pebbleLogger{}
+	database, err := pebble.Open(testDirectory, options)
+	require.NoError(t, err)
+	require.NoError(t, database.Close())
+
+	name := slices.Max(listTestFiles(t, disk, manifestPrefix, ""))
+	content := readTestFile(t, disk, name)
+	_, err = openTestDatabase(t, replaceTestFile(t, disk, name, flipBit(content, len(content)-1)))
+	require.ErrorIs(t, err, errkind.Corrupt)
+
+	keyCount, err := readSequence(t, disk, "an open without checksums")
+	require.NoError(t, err)
+	require.Equal(t, sequenceKeyCount, keyCount)
+}
