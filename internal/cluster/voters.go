@@ -3,7 +3,9 @@ package cluster
 import (
 	"slices"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
+	"restripe/internal/config"
 	"restripe/internal/placement"
 	"restripe/internal/tablet"
 )
@@ -14,18 +16,28 @@ func (current *Config) getMinVoterCount() int { return 2*current.Settings.Code.P
 // GetVoterCount returns 2r+2, with which a tablet also starts without r voters while another has an old disk.
 func (current *Config) GetVoterCount() int { return current.getMinVoterCount() + 1 }
 
+// AcceptsReplicas reports whether an existing tablet may add the node as a member.
+func (node Node) AcceptsReplicas() bool {
+	return node.IsInService() && node.HasRole(config.RoleMetadata)
+}
+
 // PlaceMembers returns the voters that a tablet should have. It keeps the first of members if there are too many.
 // The last of the 2r+2 voters raises the quorum, so it is left out if it would be gone or draining, or if the tablet
 // would survive the loss of a rack only without it. Among the other 2r+1, members that are gone or draining stay while
-// there is no node to replace them.
+// there is no node to replace them. A node without the metadata role counts as gone.
 func (current *Map) PlaceMembers(members []topology.Peer) []topology.Peer {
+	return current.placeMembers(members, Node.AcceptsReplicas)
+}
+
+// placeMembers adds only metadata servers that satisfy isCandidate.
+func (current *Map) placeMembers(members []topology.Peer, isCandidate func(Node) bool) []topology.Peer {
 	var kept, candidates []placement.Node
 	var gone []topology.Peer
 	for _, member := range members {
 		switch node, exists := current.Nodes[member.ID]; {
 		case !exists:
 			return members
-		case node.State.IsGone():
+		case node.State.IsGone() || !node.HasRole(config.RoleMetadata):
 			gone = append(gone, member)
 		case node.Intent.IsDraining:
 			gone = slices.Insert(gone, 0, member)
@@ -34,7 +46,7 @@ func (current *Map) PlaceMembers(members []topology.Peer) []topology.Peer {
 		}
 	}
 	for _, node := range current.ListMetadataNodes() {
-		if node.IsInService() {
+		if isCandidate(node) {
 			candidates = append(candidates, node.GetPlacementNode())
 		}
 	}
@@ -56,10 +68,30 @@ func (current *Map) PlaceMembers(members []topology.Peer) []topology.Peer {
 }
 
 // PlaceNewTablet returns the first members of a tablet. The first one campaigns first, so rotating spreads the leaders.
+// Servers that are up and in maintenance or draining take part if the tablet would otherwise tolerate fewer losses, as they do in existing tablets.
 func (current *Map) PlaceNewTablet(id tablet.ID) []topology.Peer {
+	var draining []topology.Peer
+	for _, node := range current.ListMetadataNodes() {
+		if node.State == NodeUp && node.Intent.IsDraining {
+			draining = append(draining, node.GetPeer())
+		}
+	}
 	members := current.PlaceMembers(nil)
+	extended := current.placeMembers(draining, func(node Node) bool { return node.State == NodeUp && !node.Intent.IsDraining })
+	if len(extended) > len(members) || current.SurvivesRackLoss(extended) && !current.SurvivesRackLoss(members) {
+		members = extended
+	}
 	first := int(id) % max(1, len(members))
 	return append(members[first:], members[:first]...)
+}
+
+// CheckNewTablet returns errkind.Unavailable if members are fewer than 2r+1 only because servers are down.
+func (current *Map) CheckNewTablet(members []topology.Peer) error {
+	servers := slices.DeleteFunc(current.ListMetadataNodes(), func(node Node) bool { return node.State.IsGone() })
+	if minCount := min(current.getMinVoterCount(), max(1, len(servers))); len(members) < minCount {
+		return errkind.Unavailable.Errorf("a new tablet needs %d metadata servers, and %d are up", minCount, len(members))
+	}
+	return nil
 }
 
 // SurvivesRackLoss reports whether the loss of any one rack leaves a majority of voters.

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
@@ -87,8 +86,8 @@ func placeMissingTablets(editor mapEditor) error {
 			continue
 		}
 		members := draft.PlaceNewTablet(id)
-		if len(members) == 0 {
-			return errkind.Unavailable.Errorf("no metadata node is up")
+		if err := draft.CheckNewTablet(members); err != nil {
+			return err
 		}
 		draft.Tablets[id] = cluster.Tablet{ID: id, Members: members}
 		editor.putTablet(draft.Tablets[id])
