@@ -128,7 +128,8 @@ func restoreBatch(transaction *tablet.Transaction, id tablet.ID, batch RestoreBa
 func handleRestore(host *tablet.Host) {
 	HandleView(host, CheckExtentLost, IsExtentLost)
 	RestoreRecords.Handle(host, func(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, batch RestoreBatch) (Empty, error) {
-		return tablet.Update(ctx, leader, id, "", func(transaction *tablet.Transaction) (Empty, error) {
+		// A large batch can be slow to arrive, and a node accepts it only during a restore.
+		return tablet.Update(tablet.WithoutDeadline(ctx), leader, id, "", func(transaction *tablet.Transaction) (Empty, error) {
 			return Empty{}, restoreBatch(transaction, leader.GetID(), batch)
 		})
 	})

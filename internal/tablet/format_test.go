@@ -22,18 +22,18 @@ func TestUnknownDiskFormatAndForeignDiskAreRefused(t *testing.T) {
 	require.NoError(t, node.host.database.Set([]byte(identityKey), []byte{diskFormat + 1}, pebble.Sync))
 	options.FileSystem, options.Self = node.copyDisk(), node.peer
 	_, err = OpenHost(options)
-	require.ErrorContains(t, err, "disk format 3 is unknown")
+	require.ErrorContains(t, err, "disk format 4 is unknown")
 }
 
 func TestUnknownWireFormatIsRefused(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 1, HostOptions{})
-	_, callErr := callMethod.Call(t.Context(), c.client, c.peers[0], callRequest{Format: 3})
-	_, messagesErr := messagesMethod.Call(t.Context(), c.client, c.peers[0], messagesRequest{Format: 3})
-	_, snapshotErr := snapshotMethod.Call(t.Context(), c.client, c.peers[0], snapshotRequest{Format: 3})
-	_, bootstrapErr := bootstrapMethod.Call(t.Context(), c.client, c.peers[0], bootstrapRequest{Format: 3, Members: c.peers})
+	_, callErr := callMethod.Call(t.Context(), c.client, c.peers[0], callRequest{Format: 4})
+	_, messagesErr := messagesMethod.Call(t.Context(), c.client, c.peers[0], messagesRequest{Format: 4})
+	_, snapshotErr := snapshotMethod.Call(t.Context(), c.client, c.peers[0], snapshotRequest{Format: 4})
+	_, bootstrapErr := bootstrapMethod.Call(t.Context(), c.client, c.peers[0], bootstrapRequest{Format: 4, Members: c.peers})
 	for _, err := range []error{callErr, messagesErr, snapshotErr, bootstrapErr} {
-		require.ErrorContains(t, err, "wire format 3 is unknown")
+		require.ErrorContains(t, err, "wire format 4 is unknown")
 	}
 }
 

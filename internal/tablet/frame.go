@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	wireFormat = 2
+	wireFormat = 3
 	// maxFrameBytes bounds a batch of messages, and a key or value of a snapshot.
 	maxFrameBytes = 2 * MaxBatchBytes
 )

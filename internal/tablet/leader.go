@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -164,18 +165,29 @@ func (leader *Leader) proposeCommand(ctx context.Context, command *kv.Command, r
 		return kv.Result{}, leader.explainError(err)
 	}
 	// Only completion releases the weight, so the proposal is submitted even if the caller gives up.
-	results := make(chan kv.Result, 1)
+	type completion struct {
+		result kv.Result
+		err    error
+	}
+	completions, deadline := make(chan completion, 1), getDeadline(ctx, command.Request)
+	complete := func(result kv.Result, err error) {
+		leader.proposedBytes.Release(weight)
+		release()
+		completions <- completion{result, err}
+	}
 	err := leader.submitAction(leader.ctx, func() {
-		leader.driver.replica.Propose(data, func(result kv.Result) {
-			leader.proposedBytes.Release(weight)
-			release()
-			results <- result
-		})
+		// The driver's goroutine fixes the order of the log, so no later write can pass between this check and the proposal.
+		if err := leader.checkDeadline(deadline); err != nil {
+			complete(kv.Result{}, err)
+			return
+		}
+		leader.driver.replica.Propose(data, func(result kv.Result) { complete(result, nil) })
 	})
 	if err != nil {
 		return kv.Result{}, leader.explainError(err)
 	}
-	return awaitResult(ctx, leader, results)
+	completed, err := awaitResult(ctx, leader, completions)
+	return completed.result, cmp.Or(err, completed.err)
 }
 
 // readState runs read on a consistent snapshot of the applied state.

@@ -31,6 +31,8 @@ type callRequest struct {
 	IsQuorumRead bool `cbor:"22,keyasint,omitempty"`
 	// CallerClock was read when the caller sent the request.
 	CallerClock wallClock `cbor:"16,keyasint,omitzero"`
+	// Deadline applies to this attempt only.
+	Deadline attemptDeadline `cbor:"23,keyasint,omitempty"`
 }
 
 // onlyCopyKey is the context key of callRequest.IsOnlyCopy.
@@ -47,6 +49,8 @@ const (
 	dispositionInterrupted
 	// dispositionExpired means that the request needs a newer BaseIndex.
 	dispositionExpired
+	// dispositionLate means that this attempt has passed its deadline, and had no effect.
+	dispositionLate
 )
 
 type callReply struct {
@@ -128,7 +132,7 @@ func (host *Host) receiveCall(ctx context.Context, request callRequest) (callRep
 		reply = d.answerQuorumRead(ctx, request)
 	case leader != nil && request.Method != "":
 		reply = host.runHandler(ctx, leader, request)
-		if reply.Disposition == dispositionAnswered && host.clock.HasTime() {
+		if (reply.Disposition == dispositionAnswered || reply.Disposition == dispositionLate) && host.clock.HasTime() {
 			reply.UnixMicroseconds = host.clock.GetTime().UnixMicro()
 		}
 	}
@@ -169,6 +173,7 @@ func (host *Host) runHandler(ctx context.Context, leader *Leader, request callRe
 	var hasOutcome atomic.Bool
 	ctx = context.WithValue(ctx, onlyCopyKey{}, request.IsOnlyCopy)
 	ctx = context.WithValue(ctx, callerClockKey{}, request.CallerClock)
+	ctx = context.WithValue(ctx, deadlineKey{}, request.Deadline)
 	ctx, cancel := leader.bindContext(context.WithValue(ctx, outcomeFlagKey{}, &hasOutcome))
 	defer cancel()
 	body, err := handler.(handlerFunc)(ctx, leader, request.Request, request.Body)
@@ -177,6 +182,8 @@ func (host *Host) runHandler(ctx context.Context, leader *Leader, request callRe
 		return callReply{Disposition: dispositionInterrupted}
 	case errors.Is(err, errExpired):
 		return callReply{Disposition: dispositionExpired}
+	case errors.Is(err, errLate):
+		return callReply{Disposition: dispositionLate}
 	}
 	return callReply{Disposition: dispositionAnswered, Body: body, Error: errkind.EncodeError(err), HasOutcome: hasOutcome.Load()}
 }

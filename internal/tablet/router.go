@@ -76,7 +76,7 @@ func (r *route) callLeader(ctx context.Context, method string, body []byte) ([]b
 		if !mayBeApplied {
 			request.Request.BaseIndex = baseIndex
 		}
-		request.IsOnlyCopy = !mayBeApplied
+		request.IsOnlyCopy, request.Deadline = !mayBeApplied, r.router.newDeadline()
 		if err := runAttemptCheck(ctx); err != nil {
 			return nil, err
 		}
@@ -100,7 +100,7 @@ func (r *route) callLeader(ctx context.Context, method string, body []byte) ([]b
 			return reply.Body, reply.Error.DecodeError()
 		case reply.Disposition == dispositionExpired && mayBeApplied:
 			return nil, ErrUnknownOutcome.Errorf("%s on tablet %d was retried beyond the deduplication horizon", method, r.id)
-		case reply.Disposition == dispositionExpired:
+		case reply.Disposition == dispositionExpired || reply.Disposition == dispositionLate:
 			r.noteLeaderReply(reply)
 		default:
 			mayBeApplied = mayBeApplied || reply.Disposition == dispositionInterrupted

@@ -53,6 +53,7 @@ func ViewUnconfirmed[T any](leader *Leader, read func(Reader) (T, error)) (value
 // With a non-zero id, the outcome is committed too, and every later Update with that id returns it.
 // An error is such an outcome if it has an errkind; the writes are then dropped. Any other error, every
 // error under a zero id, and errkind.NoSpace in the first attempt of a call, is returned at once and may rest on a stale read.
+// In a handler, an Update with a non-zero id is not proposed after the deadline of the call's attempt.
 func Update[T any](ctx context.Context, leader *Leader, id RequestID, lockKey string, function func(*Transaction) (T, error)) (T, error) {
 	var zero T
 	ctx, cancel := leader.bindContext(ctx)
@@ -103,11 +104,11 @@ func attemptUpdate[T any](
 			value, err = function(transaction)
 		}
 	})
-	command := &transaction.command
+	command, needsTime := &transaction.command, transaction.isTimeRead || getDeadline(ctx, id) != 0
 	switch {
 	case readErr != nil || result.Status != kv.StatusUnknown:
 		return value, result, readErr
-	case transaction.isTimeRead && !isTimeConfirmed && !leader.driver.host.isConfirmedByCaller(ctx, transaction.time):
+	case needsTime && !isTimeConfirmed && !leader.driver.host.isConfirmedByCaller(ctx, transaction.GetTime()):
 		return value, result, errTimeUnconfirmed
 	case err != nil && (id.IsZero() || !isDefinitive(err) || ctx.Err() != nil):
 		return value, result, err
