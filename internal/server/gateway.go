@@ -70,9 +70,26 @@ func (node *process) openAccessLog(ctx context.Context) (slog.Handler, error) {
 }
 
 func (node *process) listenForS3(ctx context.Context) (net.Listener, error) {
+	tlsConfig, err := node.loadS3Certificate(ctx)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := node.network.Listen(node.settings.S3Address)
+	if err != nil {
+		return nil, err
+	}
+	listener = s3.NewListener(listener)
+	if tlsConfig == nil {
+		return listener, nil
+	}
+	return tls.NewListener(listener, tlsConfig), nil
+}
+
+// loadS3Certificate returns nil if the gateway serves plain HTTP.
+func (node *process) loadS3Certificate(ctx context.Context) (*tls.Config, error) {
 	settings := node.settings
 	if settings.S3CertificateFile == "" {
-		return node.network.Listen(settings.S3Address)
+		return nil, nil
 	}
 	certificates, err := certificate.NewReloader(settings.S3CertificateFile, cmp.Or(settings.S3KeyFile, settings.S3CertificateFile))
 	if err != nil {
@@ -80,9 +97,5 @@ func (node *process) listenForS3(ctx context.Context) (net.Listener, error) {
 	}
 	node.agent.certificates.Store(certificates)
 	node.startTask(ctx, certificates.PollFiles)
-	listener, err := node.network.Listen(settings.S3Address)
-	if err != nil {
-		return nil, err
-	}
-	return tls.NewListener(listener, certificates.NewTLSConfig()), nil
+	return certificates.NewTLSConfig(), nil
 }

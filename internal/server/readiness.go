@@ -40,6 +40,10 @@ func (handler *readinessHandler) ServeHTTP(writer http.ResponseWriter, request *
 		handler.next.ServeHTTP(writer, request)
 		return
 	}
+	if request.ContentLength != 0 {
+		// Otherwise net/http would wait for the body before it sends the response.
+		writer.Header().Set("Connection", "close")
+	}
 	handler.polledAt.Store(new(time.Now()))
 	if handler.isStopping.Load() {
 		http.Error(writer, "stopping", http.StatusServiceUnavailable)

@@ -149,6 +149,13 @@ func (queue *RequestQueue) admitOldestLocked(release func()) {
 	queue.waiters.Remove(queue.waiters.Front()).(requestWaiter) <- release
 }
 
+// IsSaturated reports whether the CPU or the backend is saturated, so that requests start only in fixed slots.
+func (queue *RequestQueue) IsSaturated() bool {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	return queue.isSaturatedLocked()
+}
+
 func (queue *RequestQueue) isSaturatedLocked() bool {
 	return time.Now().Before(queue.starvedUntil) || queue.isSaturated()
 }

@@ -47,7 +47,8 @@ type testCluster struct {
 	admin    *admin.Client
 	nodes    []config.Server
 	// stopNode[i] returns once node i has stopped.
-	stopNode []func()
+	stopNode               []func()
+	gatewayCredentialsFile string
 }
 
 func startCluster(t *testing.T) *testCluster {
@@ -84,6 +85,9 @@ func startClusterWithRoles(t *testing.T, roles [][]config.Role) *testCluster {
 		require.NoError(t, config.IssueCredentials(directory, []config.Server{node}))
 		c.nodes, c.stopNode = append(c.nodes, node), append(c.stopNode, startNode(t, node))
 	}
+	c.gatewayCredentialsFile = config.GetCredentialsPath(directory, "gateway")
+	gatewayNode := config.Server{Admin: config.Admin{CredentialsFile: c.gatewayCredentialsFile}, Name: "gateway", Roles: []config.Role{config.RoleGateway}}
+	require.NoError(t, config.IssueCredentials(directory, []config.Server{gatewayNode}))
 	c.admin, err = admin.NewClient(c.settings)
 	require.NoError(t, err)
 	t.Cleanup(c.admin.Close)
@@ -116,7 +120,7 @@ type gateway struct {
 }
 
 func (c *testCluster) startGateway(t *testing.T) *gateway {
-	credentials, err := rpc.LoadCredentials(c.settings.CredentialsFile)
+	credentials, err := rpc.LoadCredentials(c.gatewayCredentialsFile)
 	require.NoError(t, err)
 	client := cluster.NewClient(rpc.NewClient(credentials, &rpc.Meter{}), c.settings.Seeds)
 	var polling sync.WaitGroup

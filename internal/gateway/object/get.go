@@ -98,7 +98,7 @@ func (stream *reader) openContent(isPinnedFirst bool) error {
 			return err
 		}
 	}
-	next, err := stream.planWindow(true)
+	next, err := stream.planWindow(firstWindow)
 	if next == nil {
 		return err
 	}
@@ -121,7 +121,7 @@ func (stream *reader) pinContent() (err error) {
 }
 
 // planWindow takes memory for the next bytes and locates them. It returns nil at the end of the range.
-func (stream *reader) planWindow(isFirst bool) (_ *window, err error) {
+func (stream *reader) planWindow(purpose windowPurpose) (_ *window, err error) {
 	unread := &stream.unread
 	if unread.Start == unread.End {
 		return nil, nil
@@ -136,7 +136,7 @@ func (stream *reader) planWindow(isFirst bool) (_ *window, err error) {
 		return nil, err
 	}
 	next := &window{start: unread.Start, pieces: stream.pieces}
-	if next.grant, err = stream.readMemory.acquireWindow(stream.ctx, unread.End-unread.Start, stream.maxRevocableBytes, isFirst); err != nil {
+	if next.grant, err = stream.readMemory.acquireWindow(stream.ctx, unread.End-unread.Start, stream.maxRevocableBytes, purpose); err != nil {
 		return nil, err
 	}
 	for windowEnd := unread.Start + next.grant.ByteCount; len(stream.pieces) > 0; {
@@ -158,8 +158,8 @@ func (stream *reader) planWindow(isFirst bool) (_ *window, err error) {
 	return next, nil
 }
 
-func (stream *reader) fetchWindow() (*window, error) {
-	next, err := stream.planWindow(false)
+func (stream *reader) fetchWindow(purpose windowPurpose) (*window, error) {
+	next, err := stream.planWindow(purpose)
 	if next == nil {
 		return nil, err
 	}

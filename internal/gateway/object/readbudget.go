@@ -2,6 +2,7 @@ package object
 
 import (
 	"context"
+	"errors"
 
 	"restripe/internal/base/budget"
 )
@@ -25,13 +26,29 @@ func newReadBudget(totalBytes int64) *readBudget {
 	}
 }
 
+// windowPurpose says when a download needs a window.
+type windowPurpose uint8
+
+const (
+	firstWindow windowPurpose = iota
+	// nextWindow follows a window that has been sent.
+	nextWindow
+	// prefetchedWindow follows a window that is still being sent. Nothing revokes it meanwhile, so it must be a full one.
+	prefetchedWindow
+)
+
+var errNoFullWindow = errors.New("no memory is free for a full window")
+
 // acquireWindow grants the next window of a read that has remainingBytes left. A revocable window has at
 // most maxRevocableBytes. A read that needs several windows starts with a small one, for an early first byte.
-func (memory *readBudget) acquireWindow(ctx context.Context, remainingBytes, maxRevocableBytes int64, isFirst bool) (budget.Grant, error) {
-	if !isFirst || remainingBytes <= maxWindowBytes {
+func (memory *readBudget) acquireWindow(ctx context.Context, remainingBytes, maxRevocableBytes int64, purpose windowPurpose) (budget.Grant, error) {
+	if purpose != firstWindow || remainingBytes <= maxWindowBytes {
 		if grant, isGranted := memory.full.TryAcquireBytes(min(remainingBytes, maxWindowBytes)); isGranted {
 			return grant, nil
 		}
+	}
+	if purpose == prefetchedWindow {
+		return budget.Grant{}, errNoFullWindow
 	}
 	if remainingBytes <= smallWindowBytes {
 		return memory.single.AcquireBytes(ctx, min(remainingBytes, maxRevocableBytes))

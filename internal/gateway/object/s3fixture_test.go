@@ -61,14 +61,21 @@ type s3Gateway struct {
 
 // createS3Bucket returns a new gateway, on which it has created the bucket of the test.
 func (c *testCluster) createS3Bucket(t *testing.T) *s3Gateway {
-	g := &s3Gateway{gateway: c.startGateway(t), server: httptest.NewUnstartedServer(nil)}
+	g := &s3Gateway{gateway: c.startGateway(t)}
 	g.bucket = "bucket-" + metadata.NewContentID().String()
 	require.NoError(t, g.CreateBucket(g.ctx, g.bucket))
 	g.backend = &interceptingStore{Store: g.Store}
-	g.server.Config = s3.NewServer(g.backend, s3.Options{Keys: unrestrictedKeyStore{}, GetTime: g.cluster.SyncTime})
-	g.server.Start()
-	t.Cleanup(g.server.Close)
+	g.server = g.startS3Server(g.backend)
 	return g
+}
+
+func (g *gateway) startS3Server(backend s3.Backend) *httptest.Server {
+	server := httptest.NewUnstartedServer(nil)
+	server.Listener = s3.NewListener(server.Listener)
+	server.Config = s3.NewServer(backend, s3.Options{Keys: unrestrictedKeyStore{}, GetTime: g.cluster.SyncTime})
+	server.Start()
+	g.t.Cleanup(server.Close)
+	return server
 }
 
 type s3Response struct {

@@ -32,12 +32,12 @@ func (stream *reader) WriteTo(writer io.Writer) (total int64, err error) {
 	return total, err
 }
 
-// sendFullWindow fetches the next window while it sends this one.
+// sendFullWindow fetches the next window while it sends this one, or afterwards if memory is short.
 func (stream *reader) sendFullWindow(writer io.Writer, sending *window) (int64, error) {
 	var prefetch sync.WaitGroup
 	var fetchErr error
 	if stream.unread.Start < stream.unread.End {
-		prefetch.Go(func() { stream.current, fetchErr = stream.fetchWindow() })
+		prefetch.Go(func() { stream.current, fetchErr = stream.fetchWindow(prefetchedWindow) })
 	}
 	byteCount, err := sending.writeParts(writer)
 	if err != nil {
@@ -45,6 +45,9 @@ func (stream *reader) sendFullWindow(writer io.Writer, sending *window) (int64, 
 	}
 	sending.releaseWindow()
 	prefetch.Wait()
+	if err == nil && errors.Is(fetchErr, errNoFullWindow) {
+		stream.current, fetchErr = stream.fetchWindow(nextWindow)
+	}
 	return byteCount, cmp.Or(err, fetchErr)
 }
 
@@ -71,7 +74,7 @@ func (stream *reader) sendRevocableWindow(writer io.Writer, sending *window) (in
 	} else {
 		stream.maxRevocableBytes = min(2*stream.maxRevocableBytes, smallWindowBytes)
 	}
-	stream.current, err = stream.fetchWindow()
+	stream.current, err = stream.fetchWindow(nextWindow)
 	return byteCount, err
 }
 

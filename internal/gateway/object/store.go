@@ -91,8 +91,9 @@ func runOnTablets(ids []tablet.ID, call func(index int, id tablet.ID) error) err
 	return calls.Wait()
 }
 
+// newCleanupContext returns a context for calls that must run although the client has disconnected.
 func newCleanupContext(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	return context.WithTimeout(tablet.WithAttemptCheck(context.WithoutCancel(ctx), func() error { return nil }), cleanupTimeout)
 }
 
 // startRenewing calls renew periodically until the returned function is called. A failed renewal needs no

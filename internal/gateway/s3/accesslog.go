@@ -10,9 +10,9 @@ const maxLoggedSize = maxKeySize + 128
 
 // logRequest writes the request's line. It omits the query and the headers, which can hold signatures.
 func (call *call) logRequest(log slog.Handler, startedAt time.Time) {
-	var customer, accessKey string
+	var customer, accessKey, bucket string
 	if call.signature != nil {
-		customer, accessKey = call.caller.Customer, call.caller.AccessKey
+		customer, accessKey, bucket = call.caller.Customer, call.caller.AccessKey, call.bucket
 	}
 	record := slog.NewRecord(startedAt.UTC(), slog.LevelInfo, "request", 0)
 	record.AddAttrs(
@@ -21,7 +21,7 @@ func (call *call) logRequest(log slog.Handler, startedAt time.Time) {
 		slog.String("customer", customer),
 		slog.String("access_key", accessKey),
 		slog.String("method", truncateField(call.request.Method)),
-		slog.String("bucket", truncateField(call.bucket)),
+		slog.String("bucket", truncateField(bucket)),
 		slog.String("path", truncateField(call.request.URL.Path)),
 		slog.String("subresource", call.subresource),
 		slog.Int("status", call.getRecordedStatus()),

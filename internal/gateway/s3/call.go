@@ -25,6 +25,7 @@ type call struct {
 	getTime   func(context.Context) (time.Time, error)
 	ctx       context.Context
 	request   *http.Request
+	socket    clientSocket
 	body      *progressReader
 	response  *progressWriter
 	requestID string

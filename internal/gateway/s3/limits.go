@@ -18,6 +18,8 @@ const (
 	maxPartNumber        = 10_000
 	maxPageSize          = 1000
 	maxDeleteKeyCount    = 1000
+	// maxRequestFieldCount admits maxStoredHeaderSize bytes of the shortest user metadata.
+	maxRequestFieldCount = 1000
 	// maxDocumentSize admits maxDeleteKeyCount keys of maxKeySize in which every byte is escaped.
 	maxDocumentSize = 8 << 20
 	// maxDocumentTagCount admits maxPartNumber parts, and bounds the memory of a decoded document.

@@ -98,11 +98,7 @@ func (call *call) authorizeForm(domain, boundary string) (*postform.Form, error)
 	return form, call.admitRoute(&formRoute)
 }
 
-func (call *call) postObject(domain, boundary string) error {
-	form, err := call.authorizeForm(domain, boundary)
-	if err != nil {
-		return err
-	}
+func (call *call) postObject(form *postform.Form) error {
 	request, err := call.parsePutRequest()
 	if err != nil {
 		return err

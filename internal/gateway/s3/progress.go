@@ -2,10 +2,14 @@ package s3
 
 import (
 	"cmp"
+	"context"
 	"io"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"restripe/internal/base/clock"
 )
 
 const (
@@ -13,6 +17,8 @@ const (
 	progressTimeout = time.Minute
 	// maxTransferSize bounds the bytes under one deadline, since one call can block until all have been transferred.
 	maxTransferSize = 256 << 10
+	// progressCheckInterval is how often a response checks whether its client has acknowledged further bytes.
+	progressCheckInterval = time.Second
 )
 
 // progressReader fails a read of the request body that blocks for progressTimeout.
@@ -20,6 +26,8 @@ type progressReader struct {
 	body       io.Reader
 	byteCount  int64
 	controller *http.ResponseController
+	// isReading may be read by any goroutine.
+	isReading atomic.Bool
 	// fixedDeadline, unless it is zero, replaces the deadline that progress extends.
 	fixedDeadline time.Time
 	// err is the first error of body. After io.EOF, net/http reads from the connection to detect a disconnect,
@@ -40,8 +48,14 @@ func newProgressReader(writer http.ResponseWriter, request *http.Request) *progr
 
 func (reader *progressReader) Read(buffer []byte) (count int, err error) {
 	if reader.err == nil {
+		if reader.byteCount == 0 {
+			// The first read may send 100 Continue.
+			extendWriteDeadline(reader.controller)
+		}
 		reader.extendDeadline()
+		reader.isReading.Store(true)
 		count, reader.err = reader.body.Read(buffer[:min(len(buffer), maxTransferSize)])
+		reader.isReading.Store(false)
 		reader.byteCount += int64(count)
 	}
 	return count, reader.err
@@ -52,10 +66,13 @@ func (reader *progressReader) extendDeadline() {
 	_ = reader.controller.SetReadDeadline(cmp.Or(reader.fixedDeadline, time.Now().Add(progressTimeout)))
 }
 
-// progressWriter fails a write of the response that blocks for progressTimeout.
+// progressWriter fails a write of the response that blocks while the client acknowledges nothing for progressTimeout.
 type progressWriter struct {
 	http.ResponseWriter
 	controller *http.ResponseController
+	socket     clientSocket
+	// stopChecks is nil until the first write.
+	stopChecks func()
 	// status is 0 until WriteHeader is called.
 	status       int
 	byteCount    int64
@@ -65,8 +82,8 @@ type progressWriter struct {
 	err error
 }
 
-func newProgressWriter(writer http.ResponseWriter) *progressWriter {
-	return &progressWriter{ResponseWriter: writer, controller: http.NewResponseController(writer), onFirstWrite: func() {}}
+func newProgressWriter(writer http.ResponseWriter, socket clientSocket) *progressWriter {
+	return &progressWriter{ResponseWriter: writer, controller: http.NewResponseController(writer), socket: socket, onFirstWrite: func() {}}
 }
 
 func (writer *progressWriter) WriteHeader(status int) {
@@ -78,9 +95,10 @@ func (writer *progressWriter) Write(data []byte) (writtenSize int, err error) {
 	if writer.firstWriteAt.IsZero() {
 		writer.firstWriteAt = time.Now()
 		writer.onFirstWrite()
+		writer.startProgressChecks()
 	}
 	for piece := range slices.Chunk(data, maxTransferSize) {
-		writer.extendDeadline()
+		extendWriteDeadline(writer.controller)
 		count, err := writer.ResponseWriter.Write(piece)
 		writer.byteCount += int64(count)
 		if writtenSize += count; err != nil {
@@ -91,7 +109,35 @@ func (writer *progressWriter) Write(data []byte) (writtenSize int, err error) {
 	return writtenSize, nil
 }
 
-func (writer *progressWriter) extendDeadline() {
+// startProgressChecks extends the deadline of a blocked write while the client receives bytes. The return of a write is
+// no measure of that: Linux wakes a writer only when a third of the send buffer is free, which can be over a megabyte.
+func (writer *progressWriter) startProgressChecks() {
+	var previousBytes uint64
+	writer.stopChecks = clock.StartRepeating(context.Background(), progressCheckInterval, func(context.Context) (more bool) {
+		if acknowledgedBytes := writer.socket.getAcknowledgedBytes(); acknowledgedBytes > previousBytes {
+			previousBytes = acknowledgedBytes
+			extendWriteDeadline(writer.controller)
+		}
+		return true
+	})
+}
+
+func (writer *progressWriter) stopProgressChecks() {
+	if writer.stopChecks != nil {
+		writer.stopChecks()
+	}
+}
+
+// finishResponse sends the buffered end of a body while its progress is still checked. net/http sends a response
+// without a body after the handler has returned.
+func (writer *progressWriter) finishResponse() {
+	extendWriteDeadline(writer.controller)
+	if writer.byteCount > 0 && writer.err == nil {
+		writer.err = writer.controller.Flush()
+	}
+}
+
+func extendWriteDeadline(controller *http.ResponseController) {
 	// An error means a closed connection, which the next write reports.
-	_ = writer.controller.SetWriteDeadline(time.Now().Add(progressTimeout))
+	_ = controller.SetWriteDeadline(time.Now().Add(progressTimeout))
 }

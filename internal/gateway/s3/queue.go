@@ -2,66 +2,68 @@ package s3
 
 import (
 	"context"
-	"crypto/tls"
-	"net"
 	"sync"
-	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"restripe/internal/base/budget"
-	"restripe/internal/base/errkind"
+	"restripe/internal/base/clock"
 )
 
-var errClientDisconnected = errkind.Unavailable.Errorf("the client closed its connection while the request waited")
+const (
+	// maxQueueTime bounds the wait for a slot. Most clients abandon a silent request by then.
+	maxQueueTime = time.Minute
+	// stallCheckInterval is how long a request keeps its slot at least, if it waits for its body.
+	stallCheckInterval = 100 * time.Millisecond
+)
 
-type connectionKey struct{}
+var errQueueTimeout = budget.ErrQueueFull.Errorf("the request has waited %s for this gateway: reduce the request rate", maxQueueTime)
 
-// withConnection adds the connection below TLS to the context of its requests.
-func withConnection(ctx context.Context, connection net.Conn) context.Context {
-	if tlsConnection, isTLS := connection.(*tls.Conn); isTLS {
-		connection = tlsConnection.NetConn()
-	}
-	return context.WithValue(ctx, connectionKey{}, connection)
-}
-
-// waitInQueue is AdmitRequest that also ends if the client disconnects. net/http detects that only for a request without an unread body.
+// waitInQueue is AdmitRequest that also ends after maxQueueTime, or if the client disconnects.
 func (call *call) waitInQueue(queue *budget.RequestQueue) (release func(), err error) {
 	if release := queue.TryAdmitRequest(); release != nil {
 		return release, nil
 	}
-	connection, hasDescriptor := call.ctx.Value(connectionKey{}).(syscall.Conn)
-	if !hasDescriptor || call.request.ContentLength == 0 {
-		return queue.AdmitRequest(call.ctx)
-	}
 	ctx, cancel := context.WithCancelCause(call.ctx)
 	defer cancel(nil)
-	// The errors of both calls mean a closed connection, which the next read reports.
+	defer clock.AfterRunningFor(maxQueueTime, func() { cancel(errQueueTimeout) })()
+	defer call.watchForDisconnect(func() { cancel(errClientDisconnected) })()
+	return queue.AdmitRequest(ctx)
+}
+
+// watchForDisconnect covers a request with an unread body, whose connection net/http does not watch. The caller must not
+// read the body until stop has returned.
+func (call *call) watchForDisconnect(onDisconnect func()) (stop func()) {
+	raw := call.socket.getRawConnection()
+	if raw == nil || call.body.err != nil {
+		return func() {}
+	}
+	// The errors of both deadlines mean a closed connection, which the next read reports.
 	_ = call.body.controller.SetReadDeadline(time.Time{})
 	var watching sync.WaitGroup
 	watching.Go(func() {
-		if waitForDisconnect(connection) {
-			cancel(errClientDisconnected)
+		// The runtime polls again after each new event of the socket, until the read deadline.
+		if raw.Read(pollDisconnect) == nil {
+			onDisconnect()
 		}
 	})
-	release, err = queue.AdmitRequest(ctx)
-	_ = call.body.controller.SetReadDeadline(time.Unix(1, 0))
-	watching.Wait()
-	call.body.extendDeadline()
-	return release, err
+	return func() {
+		_ = call.body.controller.SetReadDeadline(time.Unix(1, 0))
+		watching.Wait()
+		call.body.extendDeadline()
+	}
 }
 
-// waitForDisconnect consumes no bytes. It returns false at the read deadline. The end of a body that exceeds the socket
-// buffers stays with the client's kernel, and so does its FIN: only a reset, or the bound of the queue, limits such a request.
-func waitForDisconnect(connection syscall.Conn) (isDisconnected bool) {
-	raw, err := connection.SyscallConn()
-	if err != nil {
-		return false
+// releaseSlotIfStalled frees the slot of a request that is found waiting for its body, so that slow clients do not limit the
+// admission of others. A saturated gateway keeps the slot, because it must not admit requests faster.
+func (call *call) releaseSlotIfStalled(queue *budget.RequestQueue, release func()) (stop func()) {
+	if call.body.err != nil {
+		return func() {}
 	}
-	// The runtime calls the function again after each new event of the socket.
-	return raw.Read(func(descriptor uintptr) bool {
-		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
-		return err == nil && readyCount > 0
-	}) == nil
+	return clock.StartRepeating(call.ctx, stallCheckInterval, func(context.Context) (more bool) {
+		if !call.body.isReading.Load() || queue.IsSaturated() {
+			return true
+		}
+		release()
+		return false
+	})
 }

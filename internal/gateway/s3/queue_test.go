@@ -3,7 +3,6 @@ package s3
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -15,6 +14,7 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/signer"
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/budget"
@@ -82,7 +82,8 @@ func TestDisconnectedPutsLeaveTheQueue(t *testing.T) {
 					config.ServerName = "127.0.0.1"
 					connection = tls.Client(connection, config)
 				}
-				_, err = fmt.Fprintf(connection, "PUT /bucket/key HTTP/1.1\r\nHost: h\r\nContent-Length: 20000\r\n\r\n%s", sentBody)
+				head, _ := rawRequest{method: http.MethodPut, target: "/bucket/key", body: strings.Repeat("x", 20_000)}.encodeRequest()
+				_, err = io.WriteString(connection, head+sentBody)
 				require.NoError(t, err)
 				connections = append(connections, connection)
 			}
@@ -117,9 +118,10 @@ func TestQueuedPutKeepsItsBody(t *testing.T) {
 func TestFullQueueAnswersSlowDown(t *testing.T) {
 	saturated := newSaturatedFixture(t, budget.MaxWaitingRequests+1, (*httptest.Server).Start)
 	client := &http.Client{Timeout: time.Second}
+	target := signer.PreSignV4(*httptest.NewRequest(http.MethodPost, saturated.server.URL+"/bucket/key?uploads", nil), testAccessKey, testSecretKey, "", "any-region", 3600).URL
 	// A request that arrives before the queue is full waits, and times out.
 	require.Eventually(t, func() bool {
-		response, err := client.Post(saturated.server.URL+"/bucket/key", "", strings.NewReader("x"))
+		response, err := client.Post(target.String(), "", strings.NewReader("x"))
 		if err != nil {
 			return false
 		}

@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"restripe/internal/base/budget"
+	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/gateway/s3/sigv4"
+	"restripe/internal/tablet"
 )
 
 const (
@@ -37,7 +39,7 @@ type Options struct {
 	IsBackendSaturated func() bool
 }
 
-// NewServer returns an HTTP server for the S3 API. The caller supplies the listener and any TLS configuration.
+// NewServer returns an HTTP server for the S3 API. The caller supplies a listener from NewListener, and any TLS configuration.
 func NewServer(backend Backend, options Options) *http.Server {
 	// S3 clients expect HTTP/1.1, and HTTP/2 would put their parallel transfers on one TCP connection.
 	var protocols http.Protocols
@@ -48,10 +50,14 @@ func NewServer(backend Backend, options Options) *http.Server {
 		ConnContext:                  withConnection,
 		Protocols:                    &protocols,
 		DisableGeneralOptionsHandler: true,
+		ConnState:                    noteConnectionState,
 		ReadHeaderTimeout:            headerTimeout,
-		IdleTimeout:                  idleTimeout,
-		MaxHeaderBytes:               maxRequestHeaderSize,
-		ErrorLog:                     slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
+		// These two bound the requests that net/http or an outer handler answers. This handler extends them.
+		ReadTimeout:    progressTimeout,
+		WriteTimeout:   progressTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxRequestHeaderSize,
+		ErrorLog:       slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
 }
 
@@ -70,9 +76,10 @@ func (handler handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.R
 	if httpRequest.ContentLength == 0 && strings.EqualFold(httpRequest.Header.Get("Expect"), "100-continue") {
 		writer.WriteHeader(http.StatusContinue)
 	}
+	socket := getSocket(httpRequest.Context())
 	call := &call{
 		backend: handler.backend, keys: handler.options.Keys, getTime: handler.options.GetTime, ctx: httpRequest.Context(), request: httpRequest,
-		body: newProgressReader(writer, httpRequest), response: newProgressWriter(writer),
+		body: newProgressReader(writer, httpRequest), response: newProgressWriter(writer, socket), socket: socket,
 		requestID: fmt.Sprintf("%016X", rand.Uint64()),
 	}
 	if log := handler.options.AccessLog; log != nil {
@@ -81,58 +88,84 @@ func (handler handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.R
 	if observe := handler.options.Observe; observe != nil {
 		defer call.reportOutcome(observe, time.Now())
 	}
+	defer call.response.stopProgressChecks()
 	call.setHeader("x-amz-request-id", call.requestID)
 	if err := handler.admitAndDispatch(call); err != nil {
 		call.writeError(err)
 	}
-	// net/http flushes the buffered part of the response after the handler has returned.
-	call.response.extendDeadline()
+	call.response.finishResponse()
 }
 
+// admitAndDispatch authenticates first, so that an anonymous request takes neither a slot nor a place in a queue.
 func (handler handler) admitAndDispatch(call *call) error {
-	queue := handler.writeQueue
-	call.memory = handler.writeMemory
-	if method := call.request.Method; method == http.MethodGet || method == http.MethodHead {
-		queue, call.memory = handler.readQueue, handler.readMemory
+	queue := handler.readQueue
+	call.memory = handler.readMemory
+	if method := call.request.Method; method != http.MethodGet && method != http.MethodHead {
+		queue, call.memory = handler.writeQueue, handler.writeMemory
+		// Each attempt of a call has a new deadline, so only this check keeps an abandoned request from replacing a later write.
+		call.ctx = tablet.WithAttemptCheck(call.ctx, call.socket.checkConnected)
 	}
+	if err := call.checkFieldCount(); err != nil {
+		return err
+	}
+	runOperation, err := call.authenticateRequest(handler.options.Domain)
+	if err != nil {
+		return err
+	}
+	call.socket.budgeted.noteAuthentication()
 	releaseSlot, err := call.waitInQueue(queue)
 	if err != nil {
 		return err
 	}
 	defer releaseSlot()
+	defer call.releaseSlotIfStalled(queue, releaseSlot)()
 	defer call.releaseDecodedMemory()
 	// From there on the client sets the pace.
 	call.response.onFirstWrite = releaseSlot
-	return call.dispatchRequest(handler.options.Domain)
+	return runOperation()
 }
 
-func (call *call) dispatchRequest(domain string) (err error) {
+// checkFieldCount bounds the memory of a request, which depends more on the number of its fields than on their size.
+func (call *call) checkFieldCount() error {
+	fieldCount := strings.Count(call.request.URL.RawQuery, "&") + len(call.request.Trailer)
+	for _, values := range call.request.Header {
+		fieldCount += len(values)
+	}
+	if fieldCount <= maxRequestFieldCount {
+		call.socket.budgeted.noteParsedHeader(fieldCount)
+		return nil
+	}
+	// net/http keeps the request while it discards the body and closes the connection.
+	call.request.Header, call.request.Trailer = http.Header{}, nil
+	return apierror.RequestHeaderFieldsTooLarge.Errorf("the request has %d header fields and parameters, above the maximum of %d", fieldCount, maxRequestFieldCount)
+}
+
+// authenticateRequest checks the signature and the rights of the caller, and returns the operation.
+func (call *call) authenticateRequest(domain string) (runOperation func() error, err error) {
 	if err := call.updateTime(); err != nil {
-		return err
+		return nil, err
 	}
 	if boundary := call.getFormBoundary(); boundary != "" {
-		return call.postObject(domain, boundary)
+		form, err := call.authorizeForm(domain, boundary)
+		return func() error { return call.postObject(form) }, err
 	}
 	if call.query, err = parseQuery(call.request.URL.RawQuery); err != nil {
-		return err
+		return nil, err
 	}
 	if call.signature, err = sigv4.VerifyRequest(call.request, call.query, call, call.now); err != nil {
-		return err
+		return nil, err
 	}
 	call.header = mergeQueryHeaders(call.request.Header, call.query)
 	scope, err := call.parseAddress(domain)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	route, err := findRoute(call.request.Method, scope, call.query, call.header)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	call.subresource = route.subresource
-	if err := call.admitRoute(route); err != nil {
-		return err
-	}
-	return route.handle(call)
+	return func() error { return route.handle(call) }, call.admitRoute(route)
 }
 
 // admitRoute checks the rights of the caller, and that the route implements every restricted header that it cannot ignore.

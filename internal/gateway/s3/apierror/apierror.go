@@ -51,6 +51,7 @@ var (
 	NotImplemented                    = Code{"NotImplemented", http.StatusNotImplemented}
 	NotModified                       = Code{"NotModified", http.StatusNotModified}
 	PreconditionFailed                = Code{"PreconditionFailed", http.StatusPreconditionFailed}
+	RequestHeaderFieldsTooLarge       = Code{"RequestHeaderSectionTooLarge", http.StatusRequestHeaderFieldsTooLarge}
 	RequestHeaderSectionTooLarge      = Code{"RequestHeaderSectionTooLarge", http.StatusBadRequest}
 	RequestTimeTooSkewed              = Code{"RequestTimeTooSkewed", http.StatusForbidden}
 	RequestTimeout                    = Code{"RequestTimeout", http.StatusBadRequest}

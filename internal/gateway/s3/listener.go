@@ -1,0 +1,175 @@
+package s3
+
+import (
+	"container/list"
+	"errors"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// anonymousMemoryBytes bounds the sum of the charges of anonymous connections.
+	anonymousMemoryBytes = 256 << 20
+	// minConnectionCharge covers the goroutine and the buffers of a connection.
+	minConnectionCharge = 16 << 10
+	// Anonymous connections take at most one in anonymousDescriptorFraction of the process's file descriptors.
+	anonymousDescriptorFraction = 4
+	// chargePerUnparsedByte is the memory that net/http needs for one byte of the shortest header fields.
+	chargePerUnparsedByte = 20
+	// Once a header is complete, its fields can be counted.
+	chargePerParsedByte  = 2
+	chargePerParsedField = 128
+	// maxReadAheadBytes is about how much of the next request TLS and net/http can hold when a request ends.
+	maxReadAheadBytes = 20 << 10
+)
+
+// budgetListener bounds the memory and the descriptors that clients without a key can hold. It works below net/http,
+// which parses a header before any handler sees it.
+//
+// A connection is anonymous from its start, or from the first byte of a later request, until that request's signature has
+// been verified. No connection waits for the budget: if it is exceeded, the oldest anonymous connections are closed. A client
+// with a key sends its headers at once, so those are the connections of other clients.
+type budgetListener struct {
+	net.Listener
+	connectionCharge int
+
+	mutex sync.Mutex
+	// charged holds each *budgetConnection whose chargedBytes is positive, the oldest first. totalChargedBytes is their sum.
+	charged           list.List
+	totalChargedBytes int
+}
+
+// NewListener returns the listener for the server of NewServer. TLS must be layered on the result.
+func NewListener(listener net.Listener) net.Listener {
+	connectionCharge := minConnectionCharge
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) == nil {
+		connectionCharge = max(connectionCharge, int(anonymousDescriptorFraction*anonymousMemoryBytes/limit.Cur))
+	}
+	return &budgetListener{Listener: listener, connectionCharge: connectionCharge}
+}
+
+func (listener *budgetListener) Accept() (net.Conn, error) {
+	accepted, err := listener.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	connection := &budgetConnection{Conn: accepted, listener: listener}
+	connection.setRequestCharge(0)
+	return connection, nil
+}
+
+type budgetConnection struct {
+	net.Conn
+	listener        *budgetListener
+	isAuthenticated atomic.Bool
+	// receivedBytes counts the anonymous bytes of the current request, and requestCharge is the charge for them.
+	receivedBytes, requestCharge atomic.Int64
+
+	// listener.mutex guards the remaining fields. element is nil while chargedBytes is 0.
+	chargedBytes int
+	element      *list.Element
+	isClosed     bool
+}
+
+func (connection *budgetConnection) Read(buffer []byte) (int, error) {
+	count, err := connection.Conn.Read(buffer)
+	if count > 0 && !connection.isAuthenticated.Load() {
+		connection.receivedBytes.Add(int64(count))
+		connection.setRequestCharge(connection.requestCharge.Load() + chargePerUnparsedByte*int64(count))
+	}
+	return count, err
+}
+
+// CloseWrite lets net/http deliver a response before it closes a connection that has unread bytes.
+func (connection *budgetConnection) CloseWrite() error {
+	if halfCloser, canHalfClose := connection.Conn.(interface{ CloseWrite() error }); canHalfClose {
+		return halfCloser.CloseWrite()
+	}
+	return errors.ErrUnsupported
+}
+
+func (connection *budgetConnection) Close() error {
+	connection.listener.mutex.Lock()
+	connection.isClosed = true
+	connection.removeChargeLocked()
+	connection.listener.mutex.Unlock()
+	return connection.Conn.Close()
+}
+
+// setRequestCharge replaces the charge of an anonymous connection, and closes the oldest ones until the charges fit the budget.
+func (connection *budgetConnection) setRequestCharge(requestCharge int64) {
+	connection.requestCharge.Store(requestCharge)
+	listener := connection.listener
+	listener.mutex.Lock()
+	if !connection.isClosed && !connection.isAuthenticated.Load() {
+		if connection.element == nil {
+			connection.element = listener.charged.PushBack(connection)
+		}
+		charge := listener.connectionCharge + int(requestCharge)
+		listener.totalChargedBytes += charge - connection.chargedBytes
+		connection.chargedBytes = charge
+	}
+	var evicted []*budgetConnection
+	for listener.totalChargedBytes > anonymousMemoryBytes {
+		oldest := listener.charged.Front().Value.(*budgetConnection)
+		oldest.removeChargeLocked()
+		evicted = append(evicted, oldest)
+	}
+	listener.mutex.Unlock()
+	for _, oldest := range evicted {
+		_ = oldest.Close()
+	}
+}
+
+func (connection *budgetConnection) removeChargeLocked() {
+	if connection.element != nil {
+		connection.listener.charged.Remove(connection.element)
+		connection.listener.totalChargedBytes -= connection.chargedBytes
+		connection.element, connection.chargedBytes = nil, 0
+	}
+}
+
+func (connection *budgetConnection) removeCharge() {
+	connection.listener.mutex.Lock()
+	defer connection.listener.mutex.Unlock()
+	connection.removeChargeLocked()
+}
+
+// noteParsedHeader lowers the charge, so that requests fit the budget while they wait for their keys. connection may be nil.
+func (connection *budgetConnection) noteParsedHeader(fieldCount int) {
+	if connection != nil {
+		connection.setRequestCharge(chargePerParsedByte*connection.receivedBytes.Load() + chargePerParsedField*int64(fieldCount))
+	}
+}
+
+// noteAuthentication exempts the rest of the request from the budget. connection may be nil.
+func (connection *budgetConnection) noteAuthentication() {
+	if connection != nil {
+		connection.isAuthenticated.Store(true)
+		connection.removeCharge()
+	}
+}
+
+// noteConnectionState starts the accounting of a connection's next request. After an authenticated request, the
+// connection has no charge while it is idle.
+func noteConnectionState(accepted net.Conn, state http.ConnState) {
+	connection := newClientSocket(accepted).budgeted
+	if connection == nil || state != http.StateIdle {
+		return
+	}
+	if connection.isAuthenticated.Swap(false) {
+		connection.receivedBytes.Store(0)
+		connection.requestCharge.Store(0)
+		return
+	}
+	readAheadBytes := min(connection.receivedBytes.Load(), maxReadAheadBytes)
+	connection.receivedBytes.Store(readAheadBytes)
+	// The connection becomes the newest.
+	connection.removeCharge()
+	connection.setRequestCharge(chargePerUnparsedByte * readAheadBytes)
+}
