@@ -105,7 +105,11 @@ func (host *Host) ListMethods() (names []string) {
 // Call runs the method on the leader of a tablet, across failovers. It returns the handler's error
 // as it is, errkind.Unavailable if the tablet has no leader, or ErrUnknownOutcome.
 func (method Method[Request, Response]) Call(ctx context.Context, router *Router, id ID, request Request) (response Response, err error) {
-	body, err := router.getRoute(id).callLeader(ctx, string(method), codec.Encode(request))
+	encoded, err := codec.TryEncode(request)
+	if err != nil {
+		return response, errkind.Invalid.Errorf("request of %s: %w", method, err)
+	}
+	body, err := router.getRoute(id).callLeader(ctx, string(method), encoded)
 	if err != nil {
 		return response, err
 	}

@@ -5,10 +5,12 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/metadata"
 )
 
@@ -85,6 +87,10 @@ func TestExtremeRequestValuesCauseNoServerError(t *testing.T) {
 	g := startCluster(t).createS3Bucket(t)
 	require.NoError(t, g.changeVersioning(metadata.VersioningEnabled))
 	g.putParts("key", []byte("content"))
+	unencodable := metadata.DeleteCondition{ModifiedAt: time.Date(10_000, 1, 1, 0, 0, 0, 0, time.UTC)}
+	results, err := g.DeleteObjects(g.ctx, g.bucket, []metadata.DeleteTarget{{Key: "key", Condition: unencodable}})
+	require.NoError(t, err)
+	requireKind(t, errkind.Invalid, results[0].Err)
 	for _, template := range listRequestTemplates(g.bucket) {
 		upload := g.createUpload("upload")
 		_, err := g.UploadPart(g.ctx, upload, 1, newBody([]byte("x")))
