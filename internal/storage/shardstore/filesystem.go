@@ -73,4 +73,6 @@ type FileInfo struct {
 	AllocatedBytes int64
 	// IsUnlinked is true if the file no longer has a directory entry.
 	IsUnlinked bool
+	// Inode tells the files of one file system apart. It may be 0 where files cannot be renamed.
+	Inode uint64
 }

@@ -3,6 +3,7 @@ package shardstore
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync"
@@ -24,7 +25,10 @@ const (
 	journalReserveFraction = 8
 )
 
-var errJournalFull = errors.New("the journal has no room")
+var (
+	errJournalFull     = errors.New("the journal has no room")
+	errJournalDetached = errors.New("the journal directory has been removed or replaced")
+)
 
 // journal makes small client writes to different shards durable with one sequential write and one sync.
 //
@@ -41,8 +45,9 @@ type journal struct {
 	mutex   sync.Mutex
 	pending *journalBatch
 	// appendMutex guards activeIndex, isClosed of each segment, and the files of the segments that are not closed.
-	appendMutex sync.Mutex
-	activeIndex int
+	appendMutex     sync.Mutex
+	activeIndex     int
+	detachedWarning sync.Once
 	// checkpointMutex guards the files of the closed segments.
 	checkpointMutex    sync.Mutex
 	checkpointRequests chan struct{}
@@ -122,11 +127,7 @@ func (journal *journal) closeFiles() (err error) {
 	journal.checkpointMutex.Lock()
 	defer journal.checkpointMutex.Unlock()
 	for _, segment := range journal.segments {
-		for _, file := range []File{segment.File, segment.batchWriter} {
-			if file != nil {
-				err = errors.Join(err, file.Close())
-			}
-		}
+		err = errors.Join(err, segment.closeDescriptors())
 	}
 	return errors.Join(err, journal.directory.Close())
 }
@@ -203,8 +204,18 @@ func (journal *journal) selectSegmentLocked(batchBytes int64) (*journalSegment, 
 	if journalHeaderSize+batchBytes > journal.maxFileBytes {
 		return nil, errJournalFull
 	}
+	if journal.directory.IsDetached() {
+		journal.detachedWarning.Do(func() {
+			slog.Warn("small writes sync their shard files until the node restarts", "directory", journal.store.path, "error", errJournalDetached)
+		})
+		return nil, errJournalDetached
+	}
 	for range journal.segments {
-		switch segment := journal.segments[journal.activeIndex]; {
+		segment := journal.segments[journal.activeIndex]
+		if err := journal.abandonDetachedFileLocked(segment); err != nil {
+			return nil, err
+		}
+		switch {
 		case segment.isClosed:
 		case segment.endOffset == 0:
 			return segment, segment.resetFile(journal.directory)
@@ -216,6 +227,25 @@ func (journal *journal) selectSegmentLocked(batchBytes int64) (*journalSegment, 
 		journal.activeIndex = (journal.activeIndex + 1) % len(journal.segments)
 	}
 	return nil, errJournalFull
+}
+
+// abandonDetachedFileLocked keeps further batches out of a file that a restart would not replay. The segment
+// gets a new file once a checkpoint has made its records durable in their shards.
+func (journal *journal) abandonDetachedFileLocked(segment *journalSegment) error {
+	if segment.isClosed {
+		return nil
+	}
+	if isDetached, err := segment.isDetached(journal.directory); err != nil || !isDetached {
+		return err
+	}
+	if len(segment.shards) > 0 {
+		journal.closeSegmentLocked(segment)
+		return nil
+	}
+	slog.Warn("creating a journal file again, because another process has removed or changed it", "directory", journal.store.path, "file", segment.name)
+	err := segment.closeDescriptors()
+	segment.journalFile = journalFile{name: segment.name}
+	return err
 }
 
 func (journal *journal) closeSegmentLocked(segment *journalSegment) {

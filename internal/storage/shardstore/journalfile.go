@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 
 	pool "github.com/libp2p/go-buffer-pool"
@@ -162,6 +163,34 @@ func (file *journalFile) appendBatch(directory Directory, batch []byte, maxSizeB
 	}
 	file.endOffset, file.sizeBytes = endOffset, max(file.sizeBytes, paddedEnd)
 	return writtenBytes, nil
+}
+
+// isDetached reports whether a restart would miss the next batch, because another process has removed, renamed, replaced
+// or truncated the file.
+func (file *journalFile) isDetached(directory Directory) (bool, error) {
+	if file.File == nil {
+		return false, nil
+	}
+	named, err := directory.OpenFile(file.name, OpenExisting)
+	if errors.Is(err, fs.ErrNotExist) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer named.Close()
+	namedInfo, namedErr := named.GetInfo()
+	info, err := file.GetInfo()
+	return info.IsUnlinked || info.Inode != namedInfo.Inode || info.SizeBytes < file.endOffset, errors.Join(namedErr, err)
+}
+
+// closeDescriptors leaves them in place, so that later calls fail.
+func (file *journalFile) closeDescriptors() (err error) {
+	for _, descriptor := range []File{file.File, file.batchWriter} {
+		if descriptor != nil {
+			err = errors.Join(err, descriptor.Close())
+		}
+	}
+	return err
 }
 
 // resetFile durably discards all batches, and creates the file if it is missing.

@@ -209,10 +209,10 @@ func (file osFile) DropCache(offset, length int64) {
 
 func (file osFile) GetInfo() (FileInfo, error) {
 	// A query of the timestamps would make the next write update the inode (multigrain timestamps).
-	const fieldMask = unix.STATX_SIZE | unix.STATX_BLOCKS | unix.STATX_NLINK
+	const fieldMask = unix.STATX_SIZE | unix.STATX_BLOCKS | unix.STATX_NLINK | unix.STATX_INO
 	var status unix.Statx_t
 	err := runSyscall(file.File, "statx", func(descriptor int) error {
 		return unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, fieldMask, &status)
 	})
-	return FileInfo{SizeBytes: int64(status.Size), AllocatedBytes: int64(status.Blocks) * statBlockSize, IsUnlinked: status.Nlink == 0}, err
+	return FileInfo{SizeBytes: int64(status.Size), AllocatedBytes: int64(status.Blocks) * statBlockSize, IsUnlinked: status.Nlink == 0, Inode: status.Ino}, err
 }
