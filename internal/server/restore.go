@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -29,8 +28,11 @@ import (
 
 const (
 	epochFileName = "restore-epoch"
-	// announcementInterval and silenceTimeout add up to less than coordinator.AnnouncementPeriod.
-	announcementInterval = 2 * time.Second
+	// announcementInterval, announcementTimeout and silenceTimeout add up to coordinator.AnnouncementPeriod.
+	announcementInterval = time.Second
+	announcementTimeout  = 2 * time.Second
+	seedGroupSize        = 8
+	seedGroupDelay       = 200 * time.Millisecond
 	maxAnnouncedCount    = 1 << 16
 )
 
@@ -98,15 +100,29 @@ func (guard *restoreGuard) registerHandlers(server *rpc.Server) {
 		guard.announced.Add(peer, struct{}{})
 		return metadata.Empty{}, nil
 	})
-	coordinator.InspectNode.Handle(server, func(context.Context, metadata.Empty) (coordinator.RestoreState, error) {
-		return coordinator.RestoreState{
-			Info: guard.agent.info, Uptime: time.Since(guard.startedAt), Epoch: guard.issued.getEpoch(),
-			Obstacle: guard.describeObstacle(), AnnouncedNodes: guard.announced.Keys(),
-		}, nil
-	})
+	coordinator.InspectNode.Handle(server, guard.inspectNode)
 	coordinator.BeginRestore.Handle(server, func(_ context.Context, epoch metadata.RestoreEpoch) (metadata.Empty, error) {
 		return metadata.Empty{}, guard.beginRestore(epoch)
 	})
+}
+
+// inspectNode rehearses the write of beginRestore, so that a failed disk shows before a restore has claimed any server.
+func (guard *restoreGuard) inspectNode(ctx context.Context, _ metadata.Empty) (coordinator.RestoreState, error) {
+	state := coordinator.RestoreState{
+		Info: guard.agent.info, Uptime: time.Since(guard.startedAt), Epoch: guard.issued.getEpoch(),
+		Obstacle: guard.describeObstacle(), AnnouncedNodes: guard.announced.Keys(),
+	}
+	if state.Obstacle != "" {
+		return state, nil
+	}
+	if guard.agent.storage != nil {
+		if err := guard.agent.checkDisk(ctx); err != nil {
+			return state, err
+		}
+	}
+	guard.mutex.Lock()
+	defer guard.mutex.Unlock()
+	return state, guard.issued.saveEpoch(guard.issued.getEpoch())
 }
 
 func (guard *restoreGuard) describeObstacle() string {
@@ -193,16 +209,38 @@ func (guard *restoreGuard) authorizeTabletCall(ctx context.Context, method strin
 
 var restoreMethods = []string{string(metadata.RestoreRecords), string(coordinator.FinishRestore), string(cluster.GetDelta), "tablet.release"}
 
-// announceNode calls random seeds while no coordinator probes a node that has joined.
+// announceNode calls seeds while no coordinator probes a node that has joined.
 func (guard *restoreGuard) announceNode(ctx context.Context) {
 	node := guard.agent
 	for clock.Sleep(ctx, announcementInterval) == nil {
 		hasJoined := node.identity.HasJoined || node.isRegistered.Load()
 		if hasJoined && time.Since(*cmp.Or(node.probedAt.Load(), &guard.startedAt)) > silenceTimeout {
-			callCtx, cancel := context.WithTimeout(ctx, announcementInterval)
-			seed := topology.Peer{Address: node.relays[rand.IntN(len(node.relays))]}
-			_, _ = coordinator.AnnounceNode.Call(callCtx, node.cluster.RPC, seed, node.info.GetPeer())
-			cancel()
+			callSeedGroups(ctx, node.relays, func(ctx context.Context, address string) error {
+				_, err := coordinator.AnnounceNode.Call(ctx, node.cluster.RPC, topology.Peer{Address: address}, node.info.GetPeer())
+				return err
+			})
+		}
+	}
+}
+
+// callSeedGroups calls a group of seeds concurrently, and adds the next group while no call has succeeded. So silent seeds
+// delay no announcement, and the nodes of a large cluster do not all connect to all of its seeds when the root fails.
+func callSeedGroups(ctx context.Context, seeds []string, call func(ctx context.Context, address string) error) {
+	ctx, cancel := context.WithTimeout(ctx, announcementTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	var hasSucceeded atomic.Bool
+	for group := range slices.Chunk(seeds, seedGroupSize) {
+		for _, address := range group {
+			calls.Go(func() {
+				if call(ctx, address) == nil {
+					hasSucceeded.Store(true)
+				}
+			})
+		}
+		if clock.Sleep(ctx, seedGroupDelay) != nil || hasSucceeded.Load() {
+			return
 		}
 	}
 }

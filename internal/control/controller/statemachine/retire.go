@@ -32,6 +32,10 @@ func (d *decision) decideRetire() Step {
 	if waiting := d.requireNoMaintenance(d.Shards); waiting.Reason != "" {
 		return waiting
 	}
+	// A restore cannot tell whether a current shard or a retiring one of its role is intact, and leaves such a volume never scrubbed.
+	if d.Verified.Time.IsZero() {
+		return d.newScrubStep()
+	}
 	if d.RetiringProfile == nil {
 		return Step{Action: Retire, Shards: d.Shards}
 	}
