@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dustin/go-humanize/english"
+
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
@@ -24,6 +26,9 @@ func listOutages(clusterMap *cluster.Map, report coordinator.Report) []string {
 	}
 	if err := controller.CheckWritable(clusterMap); err != nil {
 		outages = append(outages, "writes are refused: "+err.Error())
+	}
+	if blockCount := report.Summary.UndecodableBlockCount; blockCount > 0 {
+		outages = append(outages, english.Plural(int(blockCount), "block", "")+" cannot be decoded: `restripe object damaged --unreadable` lists the objects")
 	}
 	for _, membership := range report.Memberships {
 		isLowOnSpace := func(id topology.NodeID) bool { return slices.Contains(membership.MembersLowOnSpace, id) }

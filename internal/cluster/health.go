@@ -52,6 +52,10 @@ func (current *Map) GetRowHealth(volume *metadata.Volume, extent metadata.Extent
 		}
 	}
 	switch tolerance := erasure.GetFaultTolerance(healthy, usedSlots); {
+	case volume.HasUndecodableBlock(extent) && extent.IsPacked():
+		return Health{Unverified, min(tolerance, -1)}
+	case volume.HasUndecodableBlock(extent):
+		return Health{Unreadable, min(tolerance, -1)}
 	case tolerance >= volume.Profile.ParityCount:
 		return Health{Healthy, tolerance}
 	case tolerance >= 0:

@@ -21,6 +21,8 @@ type movedRow struct {
 	DirtySince time.Time `cbor:"4,keyasint,omitzero"`
 	// PartialSince is when the row was written if the move had too few members to fill it, and zero otherwise.
 	PartialSince time.Time `cbor:"5,keyasint,omitzero"`
+	// IsDamaged means that the row has had an undecodable block. The readable members that touch it have no redundancy.
+	IsDamaged bool `cbor:"6,keyasint,omitempty"`
 }
 
 // RewriteReason names a queue of packed rows whose members are worth moving again. A row can be in several.
@@ -29,6 +31,7 @@ type RewriteReason byte
 // The reasons. No queue holds a row whose members have all been freed or moved away.
 const (
 	// DirtyRow holds bytes of a member that has been freed or moved away. The queue is ordered by the first such event.
+	// It begins with the rows that have an undecodable block, which are always overdue.
 	DirtyRow RewriteReason = iota + 1
 	// SparseRow is a DirtyRow of which at least half is dead, so that its rewrite frees at least as many bytes as it copies.
 	SparseRow
@@ -43,7 +46,8 @@ func (row movedRow) listQueueKeys(rowKey []byte) (keys [][]byte) {
 			keys = append(keys, append(table.AppendInteger([]byte{byte(reason)}, since.UnixNano()), rowKey...))
 		}
 	}
-	addKey(row.LiveBytes < row.TotalBytes, DirtyRow, row.DirtySince)
+	addKey(row.IsDamaged, DirtyRow, time.Unix(0, 0))
+	addKey(!row.IsDamaged && row.LiveBytes < row.TotalBytes, DirtyRow, row.DirtySince)
 	addKey(2*row.LiveBytes <= row.TotalBytes, SparseRow, row.DirtySince)
 	addKey(!row.PartialSince.IsZero(), PartialRow, row.PartialSince)
 	return keys

@@ -45,9 +45,11 @@ type Volume struct {
 	Kind VolumeKind `cbor:"17,keyasint,omitempty"`
 	// CapacityBlocks is the number of blocks per shard at which reservations end. It is 0 in records format 1.
 	CapacityBlocks int64 `cbor:"18,keyasint,omitempty"`
-	// UndecodableBlocks are the blocks of live rows that a repair could not decode, and that its shards therefore lack.
-	// The slice is never changed in place.
+	// UndecodableBlocks are the blocks of live rows that a repair could not decode, and that any shard may lack.
+	// ReadVolumeState omits those whose rows have been freed. The slice is never changed in place.
 	UndecodableBlocks shard.Ranges `cbor:"19,keyasint,omitempty"`
+	// Decoding is the latest attempt to decode UndecodableBlocks.
+	Decoding DecodeProgress `cbor:"20,keyasint,omitzero"`
 	// HasLostRows is true if a restore has taken rows that are no longer stored off the live list. Usage still counts them.
 	HasLostRows bool `cbor:"30,keyasint,omitempty"`
 }
@@ -138,6 +140,8 @@ type BuildProgress struct {
 	Spans      shard.Ranges
 	Rows       shard.RowSet
 	IsComplete bool
+	// UndecodableBlocks are the exception: the build has skipped them.
+	UndecodableBlocks shard.Ranges
 }
 
 // MovePurpose is the request that a move serves.

@@ -87,6 +87,13 @@ func completeVolumeState(reader tablet.Reader, volume VersionedVolume) (state Vo
 		}
 		state.HasLostRows = len(lost) > 0
 	}
+	if len(state.UndecodableBlocks) > 0 {
+		live, err := ListLiveRows(reader, volume.ID, 0, math.MaxInt64)
+		if err != nil {
+			return state, err
+		}
+		state.UndecodableBlocks = state.UndecodableBlocks.IntersectRanges(live.Rows.GetRanges())
+	}
 	freed, err := ListFreedRows(reader, volume.ID, 1)
 	state.HasFreedRows = len(freed) > 0
 	return state, err

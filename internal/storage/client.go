@@ -142,21 +142,28 @@ func (client *Client) SignRanges(ctx context.Context, location Location, ranges 
 	return signature, err
 }
 
-// AuditShard checks that a shard of a sealed volume holds the expected blocks, and punches all others.
-// It fails with errkind.Corrupt if some are absent. Unless the shard differs, it reads no file contents.
-func (client *Client) AuditShard(ctx context.Context, location Location, expected shard.Ranges) error {
+// AuditShard checks that a shard of a sealed volume holds the expected blocks, of which it may lack the optional ones, and
+// punches all others. It fails with errkind.Corrupt if some are absent. Unless the shard differs, it reads no file contents.
+func (client *Client) AuditShard(ctx context.Context, location Location, expected shard.Ranges, optional ...shard.Range) error {
+	allocated, err := client.TrimShard(ctx, location, expected)
+	if err != nil {
+		return err
+	}
+	return client.verifyHoles(ctx, location, expected.SubtractRanges(optional), allocated)
+}
+
+// TrimShard punches all blocks but the expected ones in a shard of a sealed volume. It returns the blocks that the shard held.
+func (client *Client) TrimShard(ctx context.Context, location Location, expected shard.Ranges) (allocated shard.Ranges, err error) {
 	report, err := inspectMethod.Call(ctx, client.rpc, location.Peer, inspectRequest{
 		Shard: location.Shard, ExpectedDigest: expected.ComputeDigest(), IsSealing: true, RootLineage: getRootLineage(ctx),
 	})
 	if err != nil || report.IsAsExpected {
-		return err
+		return expected, err
 	}
 	if unexpected := report.Allocated.SubtractRanges(expected); len(unexpected) > 0 {
-		if err := client.PunchRanges(ctx, location, unexpected); err != nil {
-			return err
-		}
+		err = client.PunchRanges(ctx, location, unexpected)
 	}
-	return client.verifyHoles(ctx, location, expected, report.Allocated)
+	return report.Allocated, err
 }
 
 // VerifyShard is AuditShard without the seal and the punch.

@@ -93,6 +93,7 @@ func (batch *executor) deriveRows(ctx context.Context, peer topology.Peer, rows 
 	if err != nil {
 		return err
 	}
+	batch.reportUndecodable(report.UndecodableBlocks)
 	batch.mutex.Lock()
 	defer batch.mutex.Unlock()
 	batch.report.AddCorruptSources(report.CorruptSources...)
@@ -146,6 +147,9 @@ func (batch *executor) reconstructRows(ctx context.Context, rows rowGroup, block
 		client: batch.service.client, sources: batch.layout.Sources, deliver: batch.writeTargets, reportCorrupt: batch.reportCorrupt,
 		request: batch.layout.newPlanRequest(usedSlots, batch.service.self), builder: &batch.self, waitsForSources: batch.layout.WaitsForSources,
 	}
+	if batch.layout.SkipsUndecodableBlocks {
+		job.skipBlocks = batch.reportUndecodable
+	}
 	inputCount, outputCount := usedSlots, len(batch.layout.Targets)
 	if plan, err := newPlan(job.request, job.sources, isUp); err == nil {
 		inputCount, outputCount = len(plan.Inputs), len(plan.Outputs)
@@ -166,6 +170,12 @@ func (batch *executor) reportCorrupt(id shard.ID) {
 	batch.mutex.Lock()
 	defer batch.mutex.Unlock()
 	batch.report.AddCorruptSources(id)
+}
+
+func (batch *executor) reportUndecodable(blocks shard.Ranges) {
+	batch.mutex.Lock()
+	defer batch.mutex.Unlock()
+	batch.report.UndecodableBlocks = batch.report.UndecodableBlocks.AddRanges(blocks)
 }
 
 // writeTargets sends each target node the values that its outputs need, once each.

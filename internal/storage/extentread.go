@@ -95,6 +95,12 @@ func (client *Client) readPackedExtent(ctx context.Context, request ExtentReques
 		}
 	}
 	data, isMismatch, mismatchErr := readAndVerify(verification{})
+	if mismatchErr != nil && !isMismatch && client.builder != nil {
+		// The damage of an undecodable block may lie in the bytes of another member.
+		if data, _, err := readAndVerify(verification{isPayloadOnly: true}); err == nil {
+			return data, nil
+		}
+	}
 	if !isMismatch {
 		return data, mismatchErr
 	}

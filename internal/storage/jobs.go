@@ -23,6 +23,8 @@ const (
 	listJobsMethod   rpc.Method[build.Key, []build.ListedJob]    = "storage.ListJobs"
 	// deriveMethod builds rows that a target derives from its own shards, so that they cost no bytes of the build's class.
 	deriveMethod rpc.Method[batchRequest, build.Report] = "storage.Derive"
+	// rebuildMethod is deriveMethod for a tablet's leader.
+	rebuildMethod rpc.Method[batchRequest, build.Report] = "storage.Rebuild"
 )
 
 // BuildLayout says how Targets are computed.
@@ -31,6 +33,8 @@ type BuildLayout struct {
 	Reencode         bool
 	// WaitsForSources forbids decoding around a source that does not answer, which would move more bytes.
 	WaitsForSources bool
+	// SkipsUndecodableBlocks continues after a block that lacks too many sources, if each of those is corrupt or has IsDown.
+	SkipsUndecodableBlocks bool `cbor:",omitempty"`
 }
 
 // computeDigest ignores which nodes are down: a job outlasts that.
@@ -73,6 +77,7 @@ func (service *Service) registerJobs(server *rpc.Server) {
 		return service.jobs.ListJobs(key), nil
 	})
 	deriveMethod.Handle(server, service.deriveBatch)
+	rebuildMethod.Handle(server, service.deriveBatch)
 }
 
 func (service *Service) deriveBatch(ctx context.Context, request batchRequest) (build.Report, error) {
@@ -81,6 +86,17 @@ func (service *Service) deriveBatch(ctx context.Context, request batchRequest) (
 		return build.Report{}, err
 	}
 	return batch.finishBatch(batch.computeRows(ctx, request.Rows)), nil
+}
+
+// RebuildBlocks has the first target of layout write rows, which have at most MaxPieceBlocks, to all targets, as repair
+// traffic. It returns the blocks that cannot be decoded.
+func (client *Client) RebuildBlocks(ctx context.Context, layout BuildLayout, rows shard.RowSet) (undecodable shard.Ranges, err error) {
+	layout.SkipsUndecodableBlocks = true
+	report, err := rebuildMethod.Call(ctx, client.rpc, layout.Targets[0].Peer, batchRequest{layout, qos.ClassRepair, rows})
+	if err != nil {
+		return nil, err
+	}
+	return report.UndecodableBlocks, report.Failure.DecodeError()
 }
 
 func (service *Service) pollJob(ctx context.Context, request pollJobRequest) (build.Status, error) {

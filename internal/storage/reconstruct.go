@@ -41,6 +41,8 @@ type reconstruction struct {
 	// deliver stores the outputs of a plan whose inputs have arrived.
 	deliver       func(context.Context, *attempt, *candidatePlan, []shard.Buffer) error
 	reportCorrupt func(shard.ID)
+	// skipBlocks, if not nil, takes the blocks of BuildLayout.SkipsUndecodableBlocks.
+	skipBlocks func(shard.Ranges)
 }
 
 // exclusions holds the error of each source that may not be used.
@@ -65,10 +67,15 @@ func (job *reconstruction) run(ctx context.Context, ranges shard.Ranges, positio
 	unreachable := maps.Clone(excluded)
 	maps.DeleteFunc(unreachable, func(_ shard.ID, cause error) bool { return errors.Is(cause, errkind.Corrupt) })
 	blockCount := ranges.CountBlocks()
+	isIndivisible := blockCount == 1 || !isMismatch && len(unreachable) == len(excluded)
+	mayAnswerLater := func(source Location) bool { return unreachable[source.Shard] != nil && !source.IsDown }
 	switch {
-	case isMismatch && blockCount == 1:
+	case isIndivisible && job.skipBlocks != nil && !slices.ContainsFunc(job.sources, mayAnswerLater):
+		job.skipBlocks(ranges)
+		return nil
+	case isIndivisible && isMismatch:
 		return errkind.Corrupt.Errorf("no combination of parity shards decodes the original data: %w", err)
-	case !isMismatch && (len(unreachable) == len(excluded) || blockCount == 1):
+	case isIndivisible:
 		return job.describeFailure(ranges, excluded, len(unreachable))
 	}
 	// The corrupt blocks of different shards may lie in different codewords.

@@ -52,7 +52,7 @@ const (
 // later epoch than its pending shard, which is therefore audited before the commit, whoever has recorded the progress.
 type volumeBuild struct {
 	*stepRunner
-	// rows holds the rows that were live when the step began, and span covers them.
+	// rows holds the rows that were live when the step began, without their undecodable blocks, and span covers them.
 	rows   shard.RowSet
 	span   shard.Range
 	driver *build.Driver
@@ -79,7 +79,7 @@ func (runner *stepRunner) buildShards(termCtx, ctx context.Context) stepResult {
 	if err != nil {
 		return stepResult{err: err}
 	}
-	current := &volumeBuild{stepRunner: runner, rows: live.Rows, span: shard.Range{Count: live.EndBlock}}
+	current := &volumeBuild{stepRunner: runner, rows: live.Rows.SubtractRanges(runner.state.UndecodableBlocks), span: shard.Range{Count: live.EndBlock}}
 	if err := current.updateLayout(); err != nil && !isCollection(runner.step) {
 		return stepResult{err: err}
 	}
@@ -128,6 +128,7 @@ func sizeBatches(class qos.Class, capRate float64) (batchBlocks int64, extraBatc
 func (current *volumeBuild) updateLayout() (err error) {
 	volume, clusterMap := &current.state.Volume, current.environment.Map
 	layout := storage.BuildLayout{Sources: clusterMap.LocateSources(volume), Reencode: volume.Operation.Reencode, WaitsForSources: !volume.Operation.IsRepair()}
+	layout.SkipsUndecodableBlocks = statemachine.MaySkipBlocks(volume, clusterMap)
 	for _, entry := range volume.ListBuildTargets() {
 		layout.Targets = append(layout.Targets, clusterMap.LocateShard(volume, entry))
 	}
@@ -266,7 +267,7 @@ func (current *volumeBuild) refreshState(ctx context.Context) error {
 func (current *volumeBuild) getProgress() metadata.BuildProgress {
 	built := current.driver.GetBuiltSpans()
 	progress := metadata.BuildProgress{
-		Spans: built.SubtractRanges(current.state.Operation.ListBuiltSpans()), Rows: shard.RowSet{},
+		Spans: built.SubtractRanges(current.state.Operation.ListBuiltSpans()), Rows: shard.RowSet{}, UndecodableBlocks: current.driver.GetUndecodableBlocks(),
 		IsComplete: len(shard.Ranges{}.AppendRange(current.span).SubtractRanges(built)) == 0,
 	}
 	for usedSlots, ranges := range current.driver.GetBuiltRows() {

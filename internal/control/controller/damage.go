@@ -33,7 +33,8 @@ func (c *controller) reportDamage(ctx context.Context, report DamageReport) (met
 			return err
 		}
 		volume, err := metadata.ReadVolume(transaction, report.Extent.Volume)
-		if err != nil {
+		// No repair can fill the holes at undecodable blocks. A scrub finds any other damage within the extent.
+		if err != nil || volume.HasUndecodableBlock(report.Extent) {
 			return err
 		}
 		next := volume.CloneVolume()

@@ -3,16 +3,22 @@ package controller
 import (
 	"context"
 	"math"
+	"slices"
 
+	"restripe/internal/base/qos"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
+	"restripe/internal/storage"
 	"restripe/internal/tablet"
 )
 
 // maxScannedRecords bounds the versions and extents after which one call of ListDamagedObjects starts no other version.
 const maxScannedRecords = 1 << 15
+
+// maxProbedObjects bounds the versions of which one call reads extents.
+const maxProbedObjects = 8
 
 // ListDamagedObjects returns a page, which may be empty, of the versions that are below full redundancy. No index leads
 // from a volume to its objects, so it scans them, but only in a tablet that has a damaged volume.
@@ -48,33 +54,76 @@ func (c *controller) listDamagedObjects(ctx context.Context, query DamageQuery) 
 		if query.MinCondition > cluster.Degraded {
 			maxTolerance = -1
 		}
-		if clusterMap = environment.Map; (entry.layout.faultTolerance <= maxTolerance || entry.state.HasLostRows) && entry.state.Usage.LogicalBytes > 0 {
+		hasLostBlocks := entry.state.HasLostRows || len(entry.state.UndecodableBlocks) > 0
+		if clusterMap = environment.Map; (entry.layout.faultTolerance <= maxTolerance || hasLostBlocks) && entry.state.Usage.LogicalBytes > 0 {
 			volumes[entry.state.ID] = new(entry.state.Volume)
 		}
 	})
 	if err != nil || len(volumes) == 0 {
 		return DamagePage{}, err
 	}
-	return tablet.View(ctx, c.leader, func(reader tablet.Reader) (page DamagePage, err error) {
-		recordCount := 0
-		page.Cursor, err = metadata.ScanVersions(reader, query.Cursor, func(address metadata.ObjectAddress, version metadata.Object) (bool, error) {
-			health := cluster.Health{FaultTolerance: math.MaxInt}
-			err := metadata.VisitLocalPieces(reader, version, func(piece metadata.Piece) error {
-				if recordCount++; volumes[piece.Extent.Volume] == nil {
-					return nil
-				}
-				isLost, err := metadata.IsExtentLost(reader, piece.Extent)
-				health = cluster.CombineHealth(health, clusterMap.GetRowHealth(volumes[piece.Extent.Volume], piece.Extent))
-				if isLost {
-					health = cluster.CombineHealth(health, cluster.LostRowHealth)
-				}
-				return err
-			})
-			if recordCount++; health.Condition >= max(query.MinCondition, cluster.Degraded) {
-				page.Objects = append(page.Objects, DamagedObject{address, version.GetVersionID(), version.Size, health})
+	scan, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) (damageScan, error) { return scanDamage(reader, query, clusterMap, volumes) })
+	if err != nil {
+		return DamagePage{}, err
+	}
+	for index, extents := range scan.doubtfulExtents {
+		health := &scan.Objects[index].Health
+		for _, extent := range extents {
+			if health.Condition != cluster.Unreadable {
+				*health = cluster.CombineHealth(*health, c.probeExtent(ctx, clusterMap, volumes[extent.Volume], extent))
 			}
-			return recordCount < maxScannedRecords && len(page.Objects) < query.Limit, err
+		}
+	}
+	scan.Objects = slices.DeleteFunc(scan.Objects, func(object DamagedObject) bool { return object.Health.Condition < query.MinCondition })
+	return scan.DamagePage, ctx.Err()
+}
+
+// damageScan is a page whose objects' health omits doubtfulExtents.
+type damageScan struct {
+	DamagePage
+	// doubtfulExtents holds, by the index in Objects, the extents that touch an undecodable block. They are readable if their
+	// own chunks of that block are intact, which only a read can tell.
+	doubtfulExtents map[int][]metadata.Extent
+}
+
+func scanDamage(reader tablet.Reader, query DamageQuery, clusterMap *cluster.Map, volumes map[shard.VolumeID]*metadata.Volume) (scan damageScan, err error) {
+	recordCount := 0
+	scan.doubtfulExtents = map[int][]metadata.Extent{}
+	scan.Cursor, err = metadata.ScanVersions(reader, query.Cursor, func(address metadata.ObjectAddress, version metadata.Object) (bool, error) {
+		health, index := cluster.Health{FaultTolerance: math.MaxInt}, len(scan.Objects)
+		err := metadata.VisitLocalPieces(reader, version, func(piece metadata.Piece) error {
+			volume := volumes[piece.Extent.Volume]
+			if recordCount++; volume == nil {
+				return nil
+			}
+			isLost, err := metadata.IsExtentLost(reader, piece.Extent)
+			if isLost {
+				health = cluster.CombineHealth(health, cluster.LostRowHealth)
+			}
+			if volume.HasUndecodableBlock(piece.Extent) {
+				scan.doubtfulExtents[index] = append(scan.doubtfulExtents[index], piece.Extent)
+			} else {
+				health = cluster.CombineHealth(health, clusterMap.GetRowHealth(volume, piece.Extent))
+			}
+			return err
 		})
-		return page, err
+		if recordCount++; health.Condition >= max(query.MinCondition, cluster.Degraded) || scan.doubtfulExtents[index] != nil {
+			scan.Objects = append(scan.Objects, DamagedObject{address, version.GetVersionID(), version.Size, health})
+		}
+		return recordCount < maxScannedRecords && len(scan.Objects) < query.Limit && len(scan.doubtfulExtents) < maxProbedObjects, err
 	})
+	return scan, err
+}
+
+// probeExtent reads an extent that touches an undecodable block from the nodes that are up.
+func (c *controller) probeExtent(ctx context.Context, clusterMap *cluster.Map, volume *metadata.Volume, extent metadata.Extent) cluster.Health {
+	data, err := c.storage.ReadExtent(qos.WithClass(ctx, qos.ClassClient), storage.ExtentRequest{
+		Extent: extent, End: extent.Length, DataSlots: volume.Code.DataSlots, ReportCorrupt: func(shard.ID) {},
+		Sources: slices.DeleteFunc(clusterMap.LocateSources(volume), func(source storage.Location) bool { return source.IsDown }),
+	})
+	if err != nil {
+		return cluster.Health{Condition: cluster.Unreadable, FaultTolerance: -1}
+	}
+	data.ReleaseBuffers()
+	return cluster.Health{Condition: cluster.Degraded}
 }

@@ -125,6 +125,7 @@ func newConfigFilter(previous cluster.Config, current *cluster.Map) func(*indexE
 	remainder := previous
 	remainder.Wave, remainder.Policies, remainder.Pause = current.Wave, current.Policies, current.Pause
 	remainder.CollectionEpoch, remainder.PackingEpoch = current.CollectionEpoch, current.PackingEpoch
+	remainder.CollectionRequestedAt = current.CollectionRequestedAt
 	if isEqual := reflect.DeepEqual(previous, current.Config); isEqual || !reflect.DeepEqual(remainder, current.Config) {
 		return func(*indexEntry) bool { return !isEqual }
 	}

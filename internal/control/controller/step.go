@@ -125,6 +125,8 @@ func (runner *stepRunner) performIO(termCtx, ctx context.Context) stepResult {
 		return runner.punchFreedRows(ctx)
 	case statemachine.Scrub:
 		return runner.scrubBatch(ctx)
+	case statemachine.Decode:
+		return runner.decodeBlocks(ctx)
 	default:
 		return stepResult{next: runner.step.Next}
 	}
@@ -170,13 +172,18 @@ func (runner *stepRunner) auditShards(ctx context.Context) (statemachine.Finding
 	if err != nil {
 		return nil, err
 	}
-	samples := statemachine.SelectSamples(&runner.state.Volume, expected)
-	return runner.callShards(runner.step.Shards, func(index int, location storage.Location) error {
-		audit := runner.storage.AuditShard
+	required := make([]shard.Ranges, len(expected))
+	for index, ranges := range expected {
+		required[index] = ranges.SubtractRanges(runner.state.UndecodableBlocks)
+	}
+	samples := statemachine.SelectSamples(&runner.state.Volume, required)
+	return runner.callShards(runner.step.Shards, func(index int, location storage.Location) (err error) {
 		if runner.environment.Map.Restore.IsQuarantined(location.Shard) {
-			audit = runner.storage.VerifyShard
+			err = runner.storage.VerifyShard(ctx, location, required[index])
+		} else {
+			err = runner.storage.AuditShard(ctx, location, expected[index], runner.state.UndecodableBlocks...)
 		}
-		if err := audit(ctx, location, expected[index]); err != nil || runner.step.Action != statemachine.Retire {
+		if err != nil || runner.step.Action != statemachine.Retire {
 			return err
 		}
 		return runner.storage.VerifySamples(ctx, location, samples[index])
@@ -238,7 +245,7 @@ func (runner *stepRunner) scrubBatch(ctx context.Context) stepResult {
 	for _, entry := range runner.step.Shards {
 		findings[entry.Number] = statemachine.Confirmed
 	}
-	for usedSlots, ranges := range batch.Rows {
+	for usedSlots, ranges := range batch.Rows.SubtractRanges(volume.UndecodableBlocks) {
 		rowFindings, err := runner.scrubRows(ctx, usedSlots, ranges)
 		if err != nil {
 			return stepResult{err: err}
@@ -259,9 +266,9 @@ func (runner *stepRunner) scrubRows(ctx context.Context, usedSlots int, ranges s
 		signatures[index], err = runner.storage.SignRanges(ctx, location, ranges, seed)
 		return err
 	})
-	// Shards are in slot order, so the data shards come first.
-	data := signatures[:usedSlots]
-	if err != nil || slices.ContainsFunc(data, func(signature []byte) bool { return signature == nil }) {
+	// Shards are in slot order, so the data shards come first. The equations need all of them.
+	data := signatures[:min(usedSlots, len(stored))]
+	if err != nil || len(stored) < usedSlots || !stored[usedSlots-1].Role.IsData() || slices.ContainsFunc(data, func(signature []byte) bool { return signature == nil }) {
 		return findings, err
 	}
 	expected := make([]byte, shard.GetBufferSize(1))

@@ -39,6 +39,8 @@ type Summary struct {
 	LogicalBytesByProfile                              map[string]int64
 	LogicalBytesByFaultTolerance                       map[int]int64
 	LogicalBytesOffPolicy, LogicalBytesNotRackTolerant int64
+	// UndecodableBlockCount sums metadata.Volume.UndecodableBlocks, which LogicalBytesByFaultTolerance ignores.
+	UndecodableBlockCount int64
 	// LogicalBytesShared is in volumes with slots in several cohorts. For LogicalBytesOverridden of them, another
 	// cohort's policy overrides that of the primary cohort.
 	LogicalBytesShared, LogicalBytesOverridden int64
@@ -273,6 +275,7 @@ func (summary *Summary) addVolume(entry *indexEntry) {
 	volume, usage := &entry.summary, entry.state.Usage
 	logicalBytes := usage.LogicalBytes - usage.OldCopyBytes
 	summary.VolumeCount++
+	summary.UndecodableBlockCount += entry.state.UndecodableBlocks.CountBlocks()
 	summary.Remaining.AddTotals(volume.remaining)
 	summary.addConversionBacklog(volume.conversion, volume.createdInWaveAt)
 	for _, cohort := range volume.waveCohorts {
@@ -315,6 +318,7 @@ func CollectSummaries(ctx context.Context, client *cluster.Client, clusterMap *c
 
 func (summary *Summary) addSummary(other Summary) {
 	summary.VolumeCount += other.VolumeCount
+	summary.UndecodableBlockCount += other.UndecodableBlockCount
 	summary.LogicalBytes += other.LogicalBytes
 	summary.StoredBytes += other.StoredBytes
 	summary.LogicalBytesOffPolicy += other.LogicalBytesOffPolicy

@@ -76,6 +76,8 @@ type Driver struct {
 	built shard.Ranges
 	// builtRows holds the rows that jobs have built outside plan.Built. Those of an adopted job may be absent from plan.Rows.
 	builtRows shard.RowSet
+	// undecodableBlocks holds the blocks of built that jobs have skipped.
+	undecodableBlocks shard.Ranges
 	// jobs holds the unfinished jobs.
 	jobs []*trackedJob
 	// unlisted holds the former builders that have not listed their jobs. No job is submitted before it is empty.
@@ -142,6 +144,9 @@ func (d *Driver) GetBuiltSpans() shard.Ranges { return d.built }
 
 // GetBuiltRows returns the rows that jobs have built outside the plan's Built, the ones that were freed afterwards included.
 func (d *Driver) GetBuiltRows() shard.RowSet { return d.builtRows }
+
+// GetUndecodableBlocks returns the blocks of GetBuiltSpans that jobs have skipped.
+func (d *Driver) GetUndecodableBlocks() shard.Ranges { return d.undecodableBlocks }
 
 // GetReports returns the batches that have failed or met a corrupt source. After the first, the driver stops its jobs.
 func (d *Driver) GetReports() []Report { return d.reports }
@@ -248,6 +253,7 @@ func (d *Driver) recordProgress(node topology.NodeID, status Status, rows shard.
 	}
 	added := shard.NewRanges(status.StartBlock, status.NextBlock-status.StartBlock).SubtractRanges(d.built)
 	d.built = d.built.AddRanges(added)
+	d.undecodableBlocks = d.undecodableBlocks.AddRanges(status.UndecodableBlocks.IntersectRanges(added))
 	for usedSlots, ranges := range rows {
 		d.builtRows[usedSlots] = d.builtRows[usedSlots].AddRanges(ranges.IntersectRanges(added))
 	}

@@ -65,6 +65,8 @@ type Status struct {
 	// InterruptedBlocks, unless it is 0, is the span of the batch at NextBlock that was running when the job was cancelled.
 	// The node may still have its inputs.
 	InterruptedBlocks int64 `cbor:",omitempty"`
+	// UndecodableBlocks are the exception to NextBlock: the targets may lack them. The slice is never changed in place.
+	UndecodableBlocks shard.Ranges `cbor:",omitempty"`
 	// Report, if not nil, describes the last batch, which ended the job by failing or by meeting a corrupt source.
 	Report *Report
 }
@@ -83,6 +85,8 @@ type Report struct {
 	Blocks shard.Ranges
 	// CorruptSources failed their checksums. The batch may still have succeeded without them.
 	CorruptSources []shard.ID
+	// UndecodableBlocks have been skipped, which is no failure.
+	UndecodableBlocks shard.Ranges `cbor:",omitempty"`
 	// FailedTarget is the node whose disk refused a write.
 	FailedTarget topology.NodeID
 	Failure      *errkind.Encoded

@@ -279,6 +279,7 @@ func (queue *Queue) runBatch(ctx context.Context, job *queuedJob, rows shard.Row
 	}
 	if report.Failure == nil {
 		job.status.NextBlock = job.startedBlock
+		job.status.UndecodableBlocks = job.status.UndecodableBlocks.AddRanges(report.UndecodableBlocks)
 	}
 	if report.Failure != nil || len(report.CorruptSources) > 0 {
 		report.Blocks = rows.GetRanges()

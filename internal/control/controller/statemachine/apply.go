@@ -68,6 +68,10 @@ func commitOperation(volume *metadata.Volume) *metadata.Volume {
 	if len(next.Retiring) == 0 {
 		next.RetiringProfile = nil
 	}
+	// A Decode step does not write to the shards of a suspended conversion.
+	if len(next.UndecodableBlocks) > 0 {
+		next.Suspended = nil
+	}
 	return &next
 }
 
@@ -75,6 +79,7 @@ func commitOperation(volume *metadata.Volume) *metadata.Volume {
 func ApplyBuild(volume *metadata.Volume, findings Findings, progress metadata.BuildProgress) *metadata.Volume {
 	next := applyDamage(volume, findings)
 	next.Operation.AddProgress(progress)
+	next.SetUndecodableBlocks(volume.UndecodableBlocks.AddRanges(progress.UndecodableBlocks))
 	return next
 }
 

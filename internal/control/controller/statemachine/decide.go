@@ -47,10 +47,12 @@ const (
 	Scrub
 	// Delete removes a volume without live rows.
 	Delete
+	// Decode tries a batch of undecodable blocks again, and writes those that it decodes to Step.Shards; see ApplyDecode.
+	Decode
 )
 
 func (action Action) String() string {
-	return [...]string{"wait", "seal", "begin", "abort", "commit", "build", "audit", "retire", "punch", "scrub", "delete"}[action]
+	return [...]string{"wait", "seal", "begin", "abort", "commit", "build", "audit", "retire", "punch", "scrub", "delete", "decode"}[action]
 }
 
 // Step is what to do next with a volume.
@@ -112,7 +114,7 @@ func Decide(state metadata.VolumeState, environment Environment) Step {
 	case d.Operation != nil:
 		return selectStep(d.decideAbort, d.decidePunch, d.decideUrgentAudit, d.decideProgress, d.decideAudit)
 	default:
-		return selectStep(d.decideDiscard, d.decideRepair, d.decideAudit, d.decidePunch,
+		return selectStep(d.decideDiscard, d.decideRepair, d.decideAudit, d.decidePunch, d.decideDecode,
 			d.decideDrain, d.decideVerifiedConversion, d.decideRelocation, d.decideRetire, d.decideScrub)
 	}
 }

@@ -29,6 +29,9 @@ func (d *decision) decideRetire() Step {
 	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy {
 		return waiting
 	}
+	if blocked := d.requireDecodableBlocks(); blocked.IsBlocked {
+		return blocked
+	}
 	if waiting := d.requireNoMaintenance(d.Shards); waiting.Reason != "" {
 		return waiting
 	}
@@ -73,6 +76,9 @@ func (d *decision) needsConversionScrub() bool {
 // the waiting volumes does not fill the disks. decideRetire remains the check that safety depends on.
 func (d *decision) decideVerifiedConversion() Step {
 	step := d.decideConversion()
+	if blocked := d.requireDecodableBlocks(); step.Action == Begin && blocked.IsBlocked {
+		return blocked
+	}
 	if step.Action == Begin && lowersTolerance(d.Profile, step.Next.Operation.Profile) && d.needsConversionScrub() {
 		return d.newScrubStep()
 	}

@@ -1,0 +1,84 @@
+package statemachine
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/zeebo/xxh3"
+
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+)
+
+// A repair skips a block that has lost more chunks than it has parities, and lists it in Volume.UndecodableBlocks. The
+// remaining chunks of that block may be in any committed shard, also on a lost node that returns. So no shard retires
+// until the block has been decoded or its row has been freed.
+
+// maxDecodeBlocks is the size of a Decode step.
+const maxDecodeBlocks = 256
+
+// requireDecodableBlocks returns a blocked Wait if the volume has an undecodable block.
+func (d *decision) requireDecodableBlocks() Step {
+	if len(d.UndecodableBlocks) == 0 {
+		return Step{}
+	}
+	return newBlocked("%s cannot be decoded: see `restripe object damaged --unreadable`", english.Plural(int(d.UndecodableBlocks.CountBlocks()), "block", ""))
+}
+
+// MaySkipBlocks reports whether the operation of volume may skip undecodable blocks. It first waits for a node that is
+// only down, because that node soon returns or is lost.
+func MaySkipBlocks(volume *metadata.Volume, clusterMap *cluster.Map) bool {
+	return volume.Operation.IsRepair() && !volume.ContainsShard(func(entry metadata.Shard) bool {
+		node := clusterMap.Nodes[entry.Node]
+		return node.State == cluster.NodeDown && !node.IsInMaintenance()
+	})
+}
+
+// computeSourceDigest changes whenever another attempt may decode more: when a node of the volume returns or restarts,
+// and, because a read error may have been transient, with each scrub.
+func computeSourceDigest(volume *metadata.Volume, clusterMap *cluster.Map) uint64 {
+	encoded := binary.AppendVarint(nil, volume.Verified.Time.UnixMilli())
+	for _, entry := range volume.ListCommittedShards() {
+		if node := clusterMap.Nodes[entry.Node]; node.IsUpStorage() {
+			encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(entry.Number)), node.GetGeneration())
+		}
+	}
+	return xxh3.Hash(encoded)
+}
+
+// SelectDecodeBlocks returns the blocks of the next Decode step, and none if the present sources have failed on all.
+func SelectDecodeBlocks(volume *metadata.Volume, clusterMap *cluster.Map) shard.Ranges {
+	blocks := volume.UndecodableBlocks
+	if len(blocks) > 0 && volume.Decoding.SourceDigest == computeSourceDigest(volume, clusterMap) {
+		blocks = blocks.SubtractRanges(shard.NewRanges(0, volume.Decoding.NextBlock))
+	}
+	blocks, _ = blocks.SplitAt(maxDecodeBlocks)
+	return blocks
+}
+
+// decideDecode must not run during an operation, whose pending shards would lack the decoded blocks.
+func (d *decision) decideDecode() Step {
+	if len(SelectDecodeBlocks(&d.Volume, d.Map)) == 0 || GetToleranceWithout(d.Map, d.VolumeState, func(topology.NodeID) bool { return false }) < 0 {
+		return Step{}
+	}
+	return Step{Action: Decode, Class: qos.ClassRepair, Shards: filterShards(d.Shards, d.Map.IsShardHealthy)}
+}
+
+// ApplyDecode records that the shards of the step now hold all of SelectDecodeBlocks but undecodable. The other shards
+// may lack those blocks, so they need another audit.
+func ApplyDecode(volume *metadata.Volume, clusterMap *cluster.Map, shards []metadata.Shard, undecodable shard.Ranges) *metadata.Volume {
+	next, blocks := volume.CloneVolume(), SelectDecodeBlocks(volume, clusterMap)
+	next.Decoding = metadata.DecodeProgress{SourceDigest: computeSourceDigest(volume, clusterMap), NextBlock: blocks[len(blocks)-1].GetEnd()}
+	decoded := blocks.SubtractRanges(undecodable)
+	next.SetUndecodableBlocks(volume.UndecodableBlocks.SubtractRanges(decoded))
+	for _, entry := range volume.ListCommittedShards() {
+		if len(decoded) > 0 && !slices.Contains(shards, entry) {
+			next.UpdateShard(entry.Number, func(omitted *metadata.Shard) { omitted.AuditedEpoch = 0 })
+		}
+	}
+	return &next
+}

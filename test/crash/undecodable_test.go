@@ -1,0 +1,143 @@
+package crash
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/admin"
+	"restripe/internal/cluster"
+	"restripe/internal/config"
+	"restripe/internal/devtools/workload"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/storage/shardstore"
+)
+
+func getShardFilePath(node *testNode, volume *metadata.Volume, entry metadata.Shard) string {
+	return filepath.Join(node.settings.Directory, config.ShardSubdirectory, getFileName(volume, entry))
+}
+
+// corruptDataBlock changes one byte of a block of the data shard of slot.
+func (c *testCluster) corruptDataBlock(volume *metadata.Volume, slot int, block int64) {
+	node := c.listSlotNodes(volume, slot)[0]
+	require.NoError(c.t, node.shardDisk.CorruptByte(getShardFilePath(node, volume, volume.Shards[slot]), shardstore.GetBlockOffset(block)))
+}
+
+// locateFirstRow returns the volume and the first block of the first row of object.
+func (c *testCluster) locateFirstRow(object workload.Object) (*metadata.Volume, int64) {
+	location, err := c.admin.LocateObject(c.ctx, c.getTarget().Bucket, object.Key, "")
+	require.NoError(c.t, err)
+	return c.getVolume(c.parseVolumeName(location.Rows[0].Volume)), location.Rows[0].Block
+}
+
+// loseBlock corrupts one chunk of a block, stops the nodes of three others, and waits until the repair has committed.
+func (c *testCluster) loseBlock(volume *metadata.Volume, block int64) (lostNodes []*testNode) {
+	c.corruptDataBlock(volume, 0, block)
+	lostNodes = c.listSlotNodes(volume, 1, 2, 12)
+	c.stopNodes(lostNodes...)
+	for _, node := range lostNodes {
+		c.waitUntilLost(node)
+	}
+	status := c.waitUntilHealthy()
+	require.False(c.t, status.IsHealthy)
+	require.Contains(c.t, fmt.Sprint(status.Outages), "1 block cannot be decoded")
+	return lostNodes
+}
+
+// partitionByReadability requires that exactly the objects whose reads fail are listed as unreadable.
+func (c *testCluster) partitionByReadability(objects []workload.Object) (readable, unreadable []workload.Object) {
+	var expectedKeys, listedKeys []string
+	for _, object := range objects {
+		if c.s3.VerifyObjects(c.ctx, []workload.Object{object}) == nil {
+			readable = append(readable, object)
+		} else {
+			unreadable, expectedKeys = append(unreadable, object), append(expectedKeys, object.Key)
+		}
+	}
+	report, err := c.admin.ListDamagedObjects(c.ctx, admin.DamageRequest{MinCondition: cluster.Unverified, Limit: len(objects)})
+	require.NoError(c.t, err)
+	for _, object := range report.Objects {
+		listedKeys = append(listedKeys, object.Key)
+	}
+	require.ElementsMatch(c.t, expectedKeys, listedKeys)
+	return readable, unreadable
+}
+
+func startClusterWithSpareNodes(t *testing.T) *testCluster {
+	options := newRepairOptions(erasure.Nested, wideProfile)
+	options.storageNodeCount, options.rackCount, options.settings.TabletCount = 20, 10, 1
+	return startCluster(t, options)
+}
+
+func TestUndecodableBlockIsSkippedAndDecodedAfterANodeReturns(t *testing.T) {
+	c := startClusterWithSpareNodes(t)
+	objects := c.putObjects("objects/", slices.Repeat([]int64{rowSize}, 20))
+	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
+	volume, block := c.locateFirstRow(objects[0])
+	lostNodes := c.loseBlock(volume, block+1)
+
+	// The second repair skips the block too, so that its chunk of slot 3 exists only on a lost node.
+	laterLostNode := c.listSlotNodes(volume, 3)[0]
+	c.stopNodes(laterLostNode)
+	c.waitUntilLost(laterLostNode)
+	c.waitUntilHealthy()
+	shardCount := c.getVolume(volume.ID).ShardCount
+	_, unreadable := c.partitionByReadability(objects)
+	require.Equal(t, objects[:1], unreadable)
+	require.NoError(t, c.admin.Scrub(c.ctx, true))
+	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
+	c.waitUntilHealthy()
+	require.Equal(t, shardCount, c.getVolume(volume.ID).ShardCount, "a read, a scrub or an audit has taken the skipped block for new damage")
+	selector := cluster.NodeSelector{Names: []string{lostNodes[0].settings.Name}}
+	require.ErrorContains(t, c.admin.RemoveNodes(c.ctx, selector, true, true), "undecodable blocks")
+
+	c.startNodes(lostNodes[0], laterLostNode)
+	require.Empty(t, c.waitUntilHealthy().Outages)
+	require.Empty(t, c.getVolume(volume.ID).Retiring)
+	c.verifyWithLossOfAnyNodes(objects)
+}
+
+func TestPackedRowWithUndecodableBlockIsFreedWithItsUnreadableMembers(t *testing.T) {
+	c := startClusterWithSpareNodes(t)
+	objects := c.putObjects("objects/", slices.Repeat([]int64{6000}, 64))
+	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	volume := c.findFullWidthVolume()
+	require.True(t, volume.ID.IsPacked())
+	c.loseBlock(volume, 0)
+	readable, unreadable := c.partitionByReadability(objects)
+	require.NotEmpty(t, unreadable)
+	require.LessOrEqual(t, len(unreadable), 6, "3 data chunks of the block are lost, and each has at most 2 members")
+
+	require.NoError(t, c.s3.DeleteObjects(c.ctx, unreadable))
+	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	status := c.waitUntilHealthy()
+	require.True(t, status.IsHealthy, "problems %q, outages %q", status.Problems, status.Outages)
+	c.verifyWithLossOfAnyNodes(readable)
+}
+
+// A restore leaves this state if a row was freed after the backup, and a node that does not answer may still hold it.
+func TestRowThatMostShardsLackCostsOnlyItsObject(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
+	objects := c.putObjects("objects/", slices.Repeat([]int64{rowSize}, 20))
+	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
+	volume, block := c.locateFirstRow(objects[0])
+	c.stopNodes(c.storageNodes...)
+	for _, entry := range volume.Shards[1:] {
+		node := c.listSlotNodes(volume, volume.Code.GetSlot(entry.Role))[0]
+		directory, err := node.shardDisk.OpenDirectory(filepath.Dir(getShardFilePath(node, volume, entry)))
+		require.NoError(t, err)
+		file, err := directory.OpenFile(getFileName(volume, entry), shardstore.OpenExisting)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(file.PunchHole(shardstore.GetBlockOffset(block), chunkSize), file.Sync(), file.Close(), directory.Close()))
+	}
+	c.startNodes(c.storageNodes...)
+	c.waitUntilHealthy()
+	readable, unreadable := c.partitionByReadability(objects)
+	require.Equal(t, objects[:1], unreadable)
+	c.verifyWithLossOfAnyNodes(readable)
+}
