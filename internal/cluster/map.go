@@ -192,7 +192,7 @@ func (info NodeInfo) HasRole(role config.Role) bool { return slices.Contains(inf
 
 // GetPlacementNode describes the node to package placement.
 func (info NodeInfo) GetPlacementNode() placement.Node {
-	return placement.Node{ID: uint64(info.ID), Rack: info.Rack, Cohort: info.Cohort, FreeBytes: info.FreeBytes}
+	return placement.Node{ID: uint64(info.ID), Rack: info.Rack, Host: info.GetHost(), Cohort: info.Cohort, FreeBytes: info.FreeBytes}
 }
 
 // ListNodes returns the nodes for which isSelected holds, by name. It visits every node.

@@ -11,6 +11,7 @@ import (
 	"restripe/internal/config"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/placement"
 )
 
 const (
@@ -101,14 +102,6 @@ func (current *Config) GetPolicy(cohort string) Policy {
 	return Policy{Profile: current.Settings.DefaultProfile}
 }
 
-// GetWriteNodeCount returns the least number of nodes for a new volume under profile. The widest stripe can be halved.
-func (current *Config) GetWriteNodeCount(profile erasure.Profile) int {
-	if profile.DataCount == current.Settings.Code.DataSlots && profile.DataCount%2 == 0 {
-		profile.DataCount /= 2
-	}
-	return profile.GetWidth()
-}
-
 // CombineProfiles returns the smallest data count and the largest parity count. A zero a is ignored.
 func CombineProfiles(a, b erasure.Profile) erasure.Profile {
 	if a == (erasure.Profile{}) {
@@ -123,6 +116,11 @@ func (current *Map) GetPolicyProfile(nodes []topology.NodeID) (profile erasure.P
 		profile = CombineProfiles(profile, current.GetPolicy(current.Nodes[id].Cohort).Profile)
 	}
 	return profile
+}
+
+// IsBelowPolicy reports whether volume has a wider stripe or fewer parities than the policy of one of its cohorts.
+func (current *Map) IsBelowPolicy(volume *metadata.Volume) bool {
+	return CombineProfiles(volume.Profile, current.GetPolicyProfile(volume.ListSlotNodes())) != volume.Profile
 }
 
 // GetTargetProfile returns the profile to convert a volume to. A frozen cohort asks for no change.
@@ -232,22 +230,31 @@ func (current *Map) validateWave(request WaveRequest) error {
 	if err := current.ValidateCohorts(request.Cohorts); err != nil {
 		return err
 	}
-	nodeCount := 0
-	for _, count := range current.CountCohortNodes() {
-		nodeCount += count
+	nodes := current.ListNodes(Node.IsRemainingStorage)
+	if width := request.Profile.GetWidth(); width > len(nodes) {
+		return errkind.Invalid.Errorf("profile %s needs %d storage nodes, and the cluster has %d that are neither lost nor draining", request.Profile, width, len(nodes))
 	}
-	if width := request.Profile.DataCount + request.Profile.ParityCount; width > nodeCount {
-		return errkind.Invalid.Errorf("profile %s needs %d storage nodes, and the cluster has %d", request.Profile, width, nodeCount)
-	}
-	nodes := current.ListNodes(func(node Node) bool { return node.State != NodeReplaced && node.HasRole(config.RoleStorage) })
+	domain := GetAttainableDomain(nodes, request.Profile)
 	for cohort := range current.CountCohortNodes() {
-		isSelected := len(request.Cohorts) == 0 || slices.Contains(request.Cohorts, cohort)
-		if previous := current.GetPolicy(cohort).Profile; isSelected && IsRackTolerant(nodes, previous) && !IsRackTolerant(nodes, request.Profile) {
-			return errkind.Invalid.Errorf("too few racks: %s survives the loss of a rack, and %s would not; it needs %d nodes with at most %d in each rack",
-				previous, request.Profile, request.Profile.GetWidth(), request.Profile.ParityCount)
+		if len(request.Cohorts) > 0 && !slices.Contains(request.Cohorts, cohort) {
+			continue
+		}
+		// The lost nodes may return or be removed, and the request must lower the tolerance in neither case.
+		previous := current.GetPolicy(cohort).Profile
+		if tolerated := current.GetRequiredDomain(previous); tolerated > current.GetRequiredDomain(request.Profile) {
+			return newDomainError(nodes, tolerated, previous, request.Profile)
+		}
+		if tolerated := GetAttainableDomain(nodes, previous); tolerated > domain {
+			return newDomainError(nodes, tolerated, previous, request.Profile)
 		}
 	}
 	return nil
+}
+
+func newDomainError(nodes []Node, domain placement.Domain, previous, requested erasure.Profile) error {
+	return errkind.Invalid.Errorf(
+		"too few %ss: %s survives the loss of a %[1]s, and %[3]s would not; it needs %d nodes with at most %d in each %[1]s, and those that are neither lost nor draining are %[6]s",
+		domain, previous, requested, requested.GetWidth(), requested.ParityCount, DescribeDomains(nodes, domain))
 }
 
 // ValidateCohorts fails if one of cohorts has no storage node.

@@ -8,45 +8,71 @@ import (
 
 	"restripe/internal/config"
 	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/placement"
 )
-
-// CanSpreadOverRacks reports whether nodeCount of nodes can be chosen with at most rackLimit in each rack.
-func CanSpreadOverRacks(nodes []Node, nodeCount, rackLimit int) bool {
-	positionCount := 0
-	for _, rackSize := range countRackNodes(nodes) {
-		positionCount += min(rackSize, rackLimit)
-	}
-	return positionCount >= nodeCount
-}
 
 // IsRackTolerant reports whether nodes can hold a stripe of profile that survives the loss of any rack.
 func IsRackTolerant(nodes []Node, profile erasure.Profile) bool {
-	return CanSpreadOverRacks(nodes, profile.GetWidth(), profile.ParityCount)
+	return GetAttainableDomain(nodes, profile) == placement.RackDomain
+}
+
+// GetAttainableDomain returns the largest failure domain whose loss a stripe of profile on nodes can survive.
+func GetAttainableDomain(nodes []Node, profile erasure.Profile) placement.Domain {
+	candidates := make([]placement.Node, len(nodes))
+	for index := range nodes {
+		candidates[index] = nodes[index].GetPlacementNode()
+	}
+	return placement.GetAttainableDomain(candidates, profile)
 }
 
 // IsPermanent reports whether the node is neither replaced nor draining. It may be down, lost, full or in maintenance.
 func (node Node) IsPermanent() bool { return node.State != NodeReplaced && !node.Intent.IsDraining }
 
-// RequiresRackTolerance reports whether every new volume under a policy of profile must survive the loss of any rack.
-// That depends only on the permanent storage nodes, so no fault ends the requirement.
-func (current *Map) RequiresRackTolerance(profile erasure.Profile) bool {
-	return IsRackTolerant(current.ListNodes(func(node Node) bool { return node.IsPermanent() && node.HasRole(config.RoleStorage) }), profile)
+// IsRemainingStorage reports whether the node is a storage node that is permanent and not lost.
+func (node Node) IsRemainingStorage() bool {
+	return node.HasRole(config.RoleStorage) && node.IsPermanent() && !node.State.IsGone()
 }
 
-// DescribeRacks returns the number of nodes in each rack, such as "4 in r0, 3 in r1".
-func DescribeRacks(nodes []Node) string {
-	rackSizes := countRackNodes(nodes)
+// GetRequiredDomain returns the failure domain whose loss every new volume under a policy of profile must survive.
+// It depends only on the permanent storage nodes, so no fault lowers it.
+func (current *Map) GetRequiredDomain(profile erasure.Profile) placement.Domain {
+	return GetAttainableDomain(current.ListNodes(func(node Node) bool { return node.IsPermanent() && node.HasRole(config.RoleStorage) }), profile)
+}
+
+// RequiresRackTolerance reports whether GetRequiredDomain is the rack.
+func (current *Map) RequiresRackTolerance(profile erasure.Profile) bool {
+	return current.GetRequiredDomain(profile) == placement.RackDomain
+}
+
+// ListSlots describes the node of each slot of volume to package placement.
+func (current *Map) ListSlots(volume *metadata.Volume) []placement.Node {
+	nodes := volume.ListSlotNodes()
+	slots := make([]placement.Node, len(nodes))
+	for index, id := range nodes {
+		slots[index] = current.Nodes[id].GetPlacementNode()
+		slots[index].ID = uint64(id)
+	}
+	return slots
+}
+
+// GetToleratedDomain returns the largest failure domain whose loss each stripe of volume survives while its other shards are healthy.
+func (current *Map) GetToleratedDomain(volume *metadata.Volume) placement.Domain {
+	return placement.GetToleratedDomain(volume.Code.DataSlots, volume.Profile, current.ListSlots(volume))
+}
+
+// DescribeRacks is DescribeDomains for racks.
+func DescribeRacks(nodes []Node) string { return DescribeDomains(nodes, placement.RackDomain) }
+
+// DescribeDomains returns the number of nodes in each rack or host, such as "4 in r0, 3 in r1".
+func DescribeDomains(nodes []Node, domain placement.Domain) string {
+	nodeCounts := map[string]int{}
+	for _, node := range nodes {
+		nodeCounts[node.GetPlacementNode().GetDomainName(domain)]++
+	}
 	var parts []string
-	for _, rack := range slices.Sorted(maps.Keys(rackSizes)) {
-		parts = append(parts, fmt.Sprintf("%d in %s", rackSizes[rack], rack))
+	for _, name := range slices.Sorted(maps.Keys(nodeCounts)) {
+		parts = append(parts, fmt.Sprintf("%d in %s", nodeCounts[name], name))
 	}
 	return strings.Join(parts, ", ")
-}
-
-func countRackNodes(nodes []Node) map[string]int {
-	rackSizes := map[string]int{}
-	for _, node := range nodes {
-		rackSizes[node.Rack]++
-	}
-	return rackSizes
 }

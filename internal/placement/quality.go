@@ -12,9 +12,9 @@ import (
 
 // Node is a storage or metadata node. ID 0 marks an empty slot.
 type Node struct {
-	ID           uint64
-	Rack, Cohort string
-	FreeBytes    int64
+	ID                 uint64
+	Rack, Host, Cohort string
+	FreeBytes          int64
 }
 
 // Quality says which failures every stripe of a profile survives.

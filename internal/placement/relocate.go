@@ -5,9 +5,9 @@ import (
 	"slices"
 )
 
-// Relocate returns a placement with distinct nodes in each stripe and a strictly better Quality than
-// request.Current, or false if the candidates allow none. HasDistinctNodes outranks IsRackTolerant. The strict
-// improvement means that at most two successive calls succeed.
+// Relocate returns a placement with distinct nodes in each stripe that is strictly better than request.Current,
+// or false if the candidates allow none. Distinct nodes outrank a larger GetToleratedDomain. The strict
+// improvement means that at most three successive calls succeed.
 //
 // It keeps the parity slots and a maximal valid subset of each stripe, preferring low slots, which hold the most
 // bytes. The valid subsets of a stripe form a matroid, so that subset extends to a valid stripe if any does.
@@ -22,6 +22,14 @@ func Relocate(request Request) ([]Node, bool) {
 	slots, err := replaceConflicts(request, request.Profile.ParityCount)
 	if err == nil && Evaluate(request.DataSlots, request.Profile, slots).IsRackTolerant {
 		return slots, true
+	}
+	if !before.HasDistinctNodes || GetToleratedDomain(request.DataSlots, request.Profile, request.Current) == NodeDomain {
+		replaceExcess := func(relabelled Request) ([]Node, error) {
+			return replaceConflicts(relabelled, request.Profile.ParityCount)
+		}
+		if slots, isHostTolerant := placeOverHosts(request, replaceExcess); isHostTolerant {
+			return slots, true
+		}
 	}
 	if before.HasDistinctNodes {
 		return nil, false

@@ -15,7 +15,6 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/config"
 	"restripe/internal/control/controller/packing"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
@@ -183,19 +182,17 @@ func hasEnoughSpace(clusterMap *cluster.Map, use shard.SpaceUse, avoided ...topo
 	})
 }
 
-// hasEnoughNodes reports whether a new volume on the writable nodes would be as wide as one on all nodes. Slots that
-// share a node cost space, a repair and a merge, which a move can avoid by waiting.
+// hasEnoughNodes reports whether a new volume on the writable nodes would be as wide as one on all nodes that are neither lost
+// nor draining. Slots that share a node and narrower stripes cost space, a repair and a merge, which a move can avoid by waiting.
+// The protection of a move's destination does not depend on it.
 func hasEnoughNodes(clusterMap *cluster.Map, isWritable func(cluster.Node) bool) bool {
-	storageCount, writableCount := 0, 0
-	for _, node := range clusterMap.Nodes {
-		if node.HasRole(config.RoleStorage) && !node.State.IsGone() && !node.Intent.IsDraining {
-			storageCount++
-		}
-		if isWritable(node) {
-			writableCount++
+	remaining, writable := clusterMap.ListNodes(cluster.Node.IsRemainingStorage), clusterMap.ListNodes(isWritable)
+	for cohort := range clusterMap.CountCohortNodes() {
+		if policy := clusterMap.GetPolicy(cohort).Profile; cluster.GetAttainableDomain(writable, policy) < cluster.GetAttainableDomain(remaining, policy) {
+			return false
 		}
 	}
-	return writableCount >= min(storageCount, clusterMap.Settings.Code.DataSlots+clusterMap.Settings.Code.ParitySlots)
+	return len(writable) >= min(len(remaining), clusterMap.Settings.Code.DataSlots+clusterMap.Settings.Code.ParitySlots)
 }
 
 // addRows adds the members of packed rows, with the flags of template.

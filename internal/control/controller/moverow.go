@@ -25,11 +25,12 @@ const unreadableRetryDelay = time.Hour
 // moveRow has a storage node copy the members of row to a packed volume, and then swaps their extents. It returns the
 // members that were copied, unless all of them have changed meanwhile, also with the error of another member.
 func (m *mover) moveRow(ctx context.Context, row packing.Row, openTarget int) ([]metadata.MovedMember, error) {
-	request, members, err := m.prepareRequest(ctx, row)
-	if err != nil || len(members) == 0 {
+	sources, err := m.readSources(ctx, row)
+	if err != nil || len(sources) == 0 {
 		return nil, err
 	}
-	volume, err := m.reserveTarget(ctx, &request, openTarget)
+	request, members := m.prepareRequest(row, sources)
+	volume, err := m.reserveTarget(ctx, &request, sources, openTarget)
 	if err != nil {
 		return nil, err
 	}
@@ -62,8 +63,31 @@ func (m *mover) moveRow(ctx context.Context, row packing.Row, openTarget int) ([
 	return move.Members, memberErr
 }
 
-// prepareRequest locates the members of row, and omits those whose volume has been deleted.
-func (m *mover) prepareRequest(ctx context.Context, row packing.Row) (request pack.Request, members []metadata.Member, err error) {
+// sourceVolumes holds the volumes of the members of a move.
+type sourceVolumes map[shard.VolumeID]*metadata.Volume
+
+// readSources omits the volumes that have been deleted.
+func (m *mover) readSources(ctx context.Context, row packing.Row) (sourceVolumes, error) {
+	return tablet.View(ctx, m.leader, func(reader tablet.Reader) (sourceVolumes, error) {
+		sources := sourceVolumes{}
+		for _, member := range row.Members {
+			id := member.Extent.Volume
+			if sources[id] != nil {
+				continue
+			}
+			volume, err := metadata.ReadVolume(reader, id)
+			if err == nil {
+				sources[id] = &volume.Volume
+			} else if !errors.Is(err, errkind.NotFound) {
+				return nil, err
+			}
+		}
+		return sources, nil
+	})
+}
+
+// prepareRequest locates the members of row, and omits those whose volume is not among sources.
+func (m *mover) prepareRequest(row packing.Row, sources sourceVolumes) (request pack.Request, members []metadata.Member) {
 	clusterMap := m.cluster.GetMap()
 	request = pack.Request{Code: clusterMap.Settings.Code, ChunkSize: clusterMap.Settings.ChunkSize, SpaceUse: shard.GrowthUse}
 	if row.FreesSpace() {
@@ -73,33 +97,22 @@ func (m *mover) prepareRequest(ctx context.Context, row packing.Row) (request pa
 			request.SpaceUse = shard.ReplacementUse
 		}
 	}
-	request.Sources, err = tablet.View(ctx, m.leader, func(reader tablet.Reader) (map[shard.VolumeID][]storage.Location, error) {
-		sources := map[shard.VolumeID][]storage.Location{}
-		for _, member := range row.Members {
-			id := member.Extent.Volume
-			if sources[id] != nil {
-				continue
-			}
-			volume, err := metadata.ReadVolume(reader, id)
-			if err == nil {
-				sources[id] = clusterMap.LocateSources(&volume.Volume)
-			} else if !errors.Is(err, errkind.NotFound) {
-				return nil, err
-			}
-		}
-		return sources, nil
-	})
+	request.Sources = map[shard.VolumeID][]storage.Location{}
+	for id, volume := range sources {
+		request.Sources[id] = clusterMap.LocateSources(volume)
+	}
 	for _, member := range row.Members {
 		if request.Sources[member.Extent.Volume] != nil {
 			members = append(members, member.Member)
 			request.Members = append(request.Members, pack.Member{Key: member.Key, Extent: member.Extent})
 		}
 	}
-	return request, members, err
+	return request, members
 }
 
 // reserveTarget sets the targets and blocks of request. It avoids the nodes that have failed, if enough others remain.
-func (m *mover) reserveTarget(ctx context.Context, request *pack.Request, openTarget int) (metadata.Volume, error) {
+// The destination survives the loss of every kind of failure domain that one of sources does.
+func (m *mover) reserveTarget(ctx context.Context, request *pack.Request, sources sourceVolumes, openTarget int) (metadata.Volume, error) {
 	index, err := pack.PlanRow(request.Members, request.Code.DataSlots, request.ChunkSize)
 	if err != nil {
 		return metadata.Volume{}, err
@@ -107,7 +120,11 @@ func (m *mover) reserveTarget(ctx context.Context, request *pack.Request, openTa
 	m.reservationMutex.Lock()
 	defer m.reservationMutex.Unlock()
 	allocation := allocationRequest{
-		ReservationRequest{BlockCount: index.Shape.ChunkBlocks, Avoided: m.listFailedNodes(), Kind: metadata.PackedVolume}, openTarget, request.SpaceUse,
+		ReservationRequest: ReservationRequest{BlockCount: index.Shape.ChunkBlocks, Avoided: m.listFailedNodes(), Kind: metadata.PackedVolume},
+		openTarget:         openTarget, use: request.SpaceUse,
+	}
+	for _, source := range sources {
+		allocation.minDomain = max(allocation.minDomain, m.cluster.GetMap().GetToleratedDomain(source))
 	}
 	if len(allocation.Avoided) > 0 && !hasEnoughSpace(m.cluster.GetMap(), request.SpaceUse, allocation.Avoided...) {
 		allocation.Avoided = nil

@@ -3,8 +3,9 @@ package controller
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
+	"math"
 	"slices"
+	"sync"
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
@@ -23,9 +24,9 @@ const (
 	clusterOpenVolumeTarget = 256
 	// maxOpenVolumes bounds the volumes of one kind that are opened for gateways that each avoid different nodes.
 	maxOpenVolumes = 32
-	// capacityFraction keeps a shard below this share of its node's capacity, so that the two shards of a 6+3
-	// parity slot fit in the 1% that a full node keeps for repair by default.
-	capacityFraction  = 256
+	// capacityFraction keeps a parity slot below this share of its node's capacity, also after a split into two stripes, so
+	// that it fits in the 1% that a full node keeps for repair by default.
+	capacityFraction  = 128
 	allocationLockKey = "allocation"
 )
 
@@ -59,7 +60,7 @@ func (c *controller) reserveBlocks(ctx context.Context, request ReservationReque
 	if len(request.Avoided) > 0 {
 		openTarget = 1
 	}
-	return c.allocateBlocks(ctx, allocationRequest{request, openTarget, shard.ClientUse})
+	return c.allocateBlocks(ctx, allocationRequest{ReservationRequest: request, openTarget: openTarget, use: shard.ClientUse})
 }
 
 // getOpenVolumeTarget lowers OpenVolumeTarget if the tablets are so many that they spread the rows by themselves.
@@ -74,6 +75,8 @@ type allocationRequest struct {
 	openTarget int
 	// Only nodes that have free space for use are written to.
 	use shard.SpaceUse
+	// minDomain is a failure domain whose loss the volume must survive, even if its policy does not require that.
+	minDomain placement.Domain
 }
 
 func (c *controller) allocateBlocks(ctx context.Context, request allocationRequest) (Reservation, error) {
@@ -99,16 +102,8 @@ type allocator struct {
 	allocationRequest
 }
 
-// hasRoomForRow requires room for the node's share of a full row in a parity slot, with checksum pages. A node refuses
-// a row while it still has a few bytes, and each refusal would otherwise open a volume around it.
-func hasRoomForRow(clusterMap *cluster.Map, node cluster.Node, use shard.SpaceUse) bool {
-	settings := &clusterMap.Settings
-	stripeCount := settings.Code.DataSlots / clusterMap.GetPolicy(node.Cohort).Profile.DataCount
-	return node.GetFreeBytes(use) >= int64(stripeCount)*(settings.ChunkSize+2*shard.BlockSize)
-}
-
 func acceptsRows(clusterMap *cluster.Map, node cluster.Node, use shard.SpaceUse) bool {
-	return node.IsUpStorage() && node.IsInService() && hasRoomForRow(clusterMap, node, use)
+	return node.IsUpStorage() && node.IsInService() && clusterMap.HasRoomForRow(node, clusterMap.GetPolicy(node.Cohort).Profile, use)
 }
 
 func (a *allocator) getPlacementNode(node cluster.Node) placement.Node {
@@ -151,26 +146,47 @@ func (a *allocator) reserveBlocks(mayCreate bool) (reservation Reservation, err 
 	return reservation, nil
 }
 
-// selectUsableVolumes drops the volumes that cannot take a row at full redundancy, those that a wave or a
-// collection has outdated, and those that share nodes between slots although a new volume would not have to.
+// selectUsableVolumes drops the volumes that cannot take a row with the required protection, those that a wave or a
+// collection has outdated, and those that are narrower or share nodes between slots although a new volume would not.
 func (a *allocator) selectUsableVolumes(open []metadata.Volume) []metadata.Volume {
-	writableCount := 0
-	for _, node := range a.clusterMap.Nodes {
-		if a.isWritable(node) {
-			writableCount++
+	getNewCost := sync.OnceValue(func() int {
+		profile, nodes, err := a.placeVolume(0)
+		if err != nil {
+			return math.MaxInt
 		}
-	}
+		return a.getLayoutCost(profile, nodes)
+	})
 	return slices.DeleteFunc(slices.Clone(open), func(volume metadata.Volume) bool {
 		nodes := volume.ListSlotNodes()
-		slotCount := len(nodes)
-		slices.Sort(nodes)
-		return len(slices.Compact(nodes)) < slotCount && writableCount >= slotCount ||
-			volume.CreationCollectionEpoch < a.clusterMap.CollectionEpoch ||
-			volume.CreationWave != a.clusterMap.Wave.ID && volume.Profile != a.clusterMap.GetPolicyProfile(volume.ListSlotNodes()) ||
-			slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool {
-				return !a.clusterMap.IsShardHealthy(entry) || !a.isWritable(a.clusterMap.Nodes[entry.Node])
-			})
+		isOutdated := volume.CreationCollectionEpoch < a.clusterMap.CollectionEpoch ||
+			volume.CreationWave != a.clusterMap.Wave.ID && volume.Profile != a.clusterMap.GetPolicyProfile(nodes)
+		cost := a.getLayoutCost(volume.Profile, nodes)
+		return isOutdated || !a.canStoreRow(&volume) || !a.isProtected(&volume) || cost > 0 && cost > getNewCost()
 	})
+}
+
+// getLayoutCost orders layouts by how much narrower than their policy they are, and then by whether slots share a node.
+// It is 0 for a layout that is neither.
+func (a *allocator) getLayoutCost(profile erasure.Profile, nodes []topology.NodeID) int {
+	cost := 2 * max(0, a.clusterMap.GetPolicyProfile(nodes).DataCount/profile.DataCount-1)
+	if len(slices.Compact(slices.Sorted(slices.Values(nodes)))) < len(nodes) {
+		cost++
+	}
+	return cost
+}
+
+func (a *allocator) canStoreRow(volume *metadata.Volume) bool {
+	return !slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool {
+		node := a.clusterMap.Nodes[entry.Node]
+		return !a.clusterMap.IsShardHealthy(entry) || !a.isWritable(node) || !entry.Role.IsData() && !a.clusterMap.HasRoomForRow(node, volume.Profile, a.use)
+	})
+}
+
+// isProtected can be false for an open volume after a change of the policy, of a node's rack, or of the set of racks.
+func (a *allocator) isProtected(volume *metadata.Volume) bool {
+	domain := a.clusterMap.GetToleratedDomain(volume)
+	return !a.clusterMap.IsBelowPolicy(volume) &&
+		(domain == placement.RackDomain || domain >= a.getRequiredDomain(a.clusterMap.GetPolicyProfile(volume.ListSlotNodes())))
 }
 
 func (a *allocator) createVolume() (metadata.Volume, metadata.Allocation, error) {
@@ -206,62 +222,9 @@ func getCapacityBlocks(clusterMap *cluster.Map, volume *metadata.Volume) int64 {
 		return volume.CapacityBlocks
 	}
 	shardBytes := clusterMap.Settings.VolumeSize / int64(volume.Code.DataSlots)
+	stripeCount := int64(max(2, volume.Code.DataSlots/volume.Profile.DataCount))
 	for _, entry := range volume.Shards {
-		shardBytes = min(shardBytes, clusterMap.Nodes[entry.Node].CapacityBytes/capacityFraction)
+		shardBytes = min(shardBytes, clusterMap.Nodes[entry.Node].CapacityBytes/capacityFraction/stripeCount)
 	}
 	return max(1, shardBytes/shard.BlockSize)
-}
-
-// placeVolume draws a cohort by free space and places a volume with its policy, or in another cohort with that one's policy if the
-// first is too small. The profile becomes stricter if the volume has to span cohorts, and
-// narrower if there are too few nodes for the widest stripe.
-func (a *allocator) placeVolume(volumeIndex uint64) (erasure.Profile, []topology.NodeID, error) {
-	request := placement.Request{DataSlots: a.clusterMap.Settings.Code.DataSlots, Random: rand.New(rand.NewPCG(rand.Uint64(), 0))}
-	var totalFreeBytes int64
-	for _, node := range a.clusterMap.ListNodes(a.isWritable) {
-		candidate := a.getPlacementNode(node)
-		request.Candidates = append(request.Candidates, candidate)
-		totalFreeBytes += candidate.FreeBytes
-		if rand.Int64N(totalFreeBytes) < candidate.FreeBytes {
-			request.Cohort = node.Cohort
-		}
-	}
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(a.Avoided))) {
-		if node := a.clusterMap.Nodes[id]; acceptsRows(a.clusterMap, node, a.use) {
-			request.Avoided = append(request.Avoided, a.getPlacementNode(node))
-		}
-	}
-	request.Profile = a.clusterMap.GetPolicy(request.Cohort).Profile
-	for mayChangeCohort := true; ; {
-		slots, err := placement.PlaceVolume(request, volumeIndex)
-		if err != nil {
-			if request.Profile.DataCount < request.DataSlots || request.DataSlots%2 != 0 {
-				return request.Profile, nil, a.describeShortage(request)
-			}
-			request.Profile.DataCount /= 2
-			continue
-		}
-		if cohort := slots[0].Cohort; mayChangeCohort && cohort != request.Cohort && !placement.SpansCohorts(slots) {
-			request.Cohort, request.Profile, mayChangeCohort = cohort, a.clusterMap.GetPolicy(cohort).Profile, false
-			continue
-		}
-		nodes := make([]topology.NodeID, len(slots))
-		for index, slot := range slots {
-			nodes[index] = topology.NodeID(slot.ID)
-		}
-		required := cluster.CombineProfiles(request.Profile, a.clusterMap.GetPolicyProfile(nodes))
-		if required == request.Profile {
-			return required, nodes, nil
-		}
-		request.Profile = required
-	}
-}
-
-func (a *allocator) describeShortage(request placement.Request) error {
-	requiredCount := request.Profile.DataCount + request.Profile.ParityCount
-	fullCount := len(a.clusterMap.ListNodes(func(node cluster.Node) bool { return node.IsUpStorage() && !hasRoomForRow(a.clusterMap, node, a.use) }))
-	if len(request.Candidates)+fullCount >= requiredCount {
-		return errkind.NoSpace.Errorf("a write needs %d storage nodes with free space, and %d have some", requiredCount, len(request.Candidates))
-	}
-	return errkind.Unavailable.Errorf("a write needs %d storage nodes, and only %d are usable", requiredCount, len(request.Candidates))
 }

@@ -15,7 +15,7 @@ import (
 
 // GetPrimaryCohort also reports whether the volume is shared.
 func GetPrimaryCohort(clusterMap *cluster.Map, volume *metadata.Volume) (cohort string, isShared bool) {
-	slots := listSlots(clusterMap, volume)
+	slots := clusterMap.ListSlots(volume)
 	cohort, _ = placement.GetMostCommonCohort(slots)
 	return cohort, placement.SpansCohorts(slots)
 }

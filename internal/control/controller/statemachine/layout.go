@@ -19,17 +19,7 @@ func lowersTolerance(from, to erasure.Profile) bool {
 	return from.DataCount%to.DataCount != 0 || to.ParityCount < from.ParityCount
 }
 
-func (d *decision) listSlots() []placement.Node { return listSlots(d.Map, &d.Volume) }
-
-func listSlots(clusterMap *cluster.Map, volume *metadata.Volume) []placement.Node {
-	nodes := volume.ListSlotNodes()
-	slots := make([]placement.Node, len(nodes))
-	for index, id := range nodes {
-		slots[index] = clusterMap.Nodes[id].GetPlacementNode()
-		slots[index].ID = uint64(id)
-	}
-	return slots
-}
+func (d *decision) listSlots() []placement.Node { return d.Map.ListSlots(&d.Volume) }
 
 // resizeSlots drops the parity slots that profile lacks, and leaves those that it adds empty.
 func (d *decision) resizeSlots(slots []placement.Node, profile erasure.Profile) []placement.Node {
@@ -62,7 +52,8 @@ func (d *decision) getFreeBytes(id topology.NodeID, class qos.Class) int64 {
 	}
 }
 
-// newPlacementRequest offers the nodes on which class has room for any one slot of profile.
+// newPlacementRequest offers the nodes on which class has room for any one slot of profile. An open volume is offered
+// only nodes that a new volume may use too, because each of its successors would otherwise be sealed for the same reason.
 func (d *decision) newPlacementRequest(class qos.Class, profile erasure.Profile, slots []placement.Node) placement.Request {
 	request := placement.Request{
 		DataSlots: d.Code.DataSlots, Profile: profile, Current: slots, Random: rand.New(rand.NewPCG(uint64(d.ID), d.Version)),
@@ -70,6 +61,9 @@ func (d *decision) newPlacementRequest(class qos.Class, profile erasure.Profile,
 	slotBytes := d.getSlotBytes(d.Code.DataSlots, profile)
 	request.Candidates = make([]placement.Node, 0, len(d.Map.Nodes))
 	for id, node := range d.Map.Nodes {
+		if !d.IsSealed && !d.Map.HasRoomForRow(node, profile, shard.ClientUse) {
+			continue
+		}
 		candidate := node.GetPlacementNode()
 		if candidate.FreeBytes = d.getFreeBytes(id, class); candidate.FreeBytes >= slotBytes && (node.IsInService() || d.mayUseAnyNode) {
 			request.Candidates = append(request.Candidates, candidate)
@@ -189,19 +183,18 @@ func (d *decision) decideConversion() Step {
 	if d.checkTargetPlacement(target, slots).Reason == "" {
 		return d.beginOperation(qos.ClassConversion, target, slots)
 	}
-	// A relocation precedes the conversion only if every placement of target also suits the current profile.
-	// Otherwise one operation does both, so that no committed layout has two chunks of a stripe on a node.
-	class, profile := qos.ClassConversion, target
-	if target.ParityCount == d.Profile.ParityCount && target.DataCount%d.Profile.DataCount == 0 {
-		class, profile = qos.ClassRepair, d.Profile
-	}
-	if relocated, isBetter := placement.Relocate(placer.newPlacementRequest(class, target, slots)); isBetter {
+	if relocated, isBetter := placement.Relocate(placer.newPlacementRequest(qos.ClassConversion, target, slots)); isBetter {
 		slots = relocated
 	}
 	if shortage := d.checkTargetPlacement(target, slots); shortage.Reason != "" {
 		return shortage
 	}
-	return d.beginOperation(class, profile, slots)
+	// A relocation precedes the conversion only if every placement of target also suits the current profile.
+	// Otherwise one operation does both, so that no committed layout has two chunks of a stripe on a node.
+	if target.ParityCount == d.Profile.ParityCount && target.DataCount%d.Profile.DataCount == 0 {
+		return d.beginRelocation(shard.GrowthUse, slots)
+	}
+	return d.beginOperation(qos.ClassConversion, target, slots)
 }
 
 // GetForcedMoveBytes returns the size of the shards that the conversion of a volume has to rebuild on other nodes,
@@ -229,27 +222,45 @@ func (d *decision) checkTargetPlacement(target erasure.Profile, slots []placemen
 	if !quality.IsRackTolerant && IsRackTolerant(d.Map, &d.Volume) || d.losesRackTolerance(d.Profile, target, slots) {
 		return d.newShortage("too few racks: %s would not survive the loss of a rack", target)
 	}
+	return d.checkHostTolerance(target, slots)
+}
+
+// checkHostTolerance refuses slots on which profile does not survive the loss of a host, if the volume does now and a new one must.
+func (d *decision) checkHostTolerance(profile erasure.Profile, slots []placement.Node) Step {
+	if placement.GetToleratedDomain(d.Code.DataSlots, profile, slots) == placement.NodeDomain &&
+		d.Map.GetToleratedDomain(&d.Volume) >= placement.HostDomain && d.Map.GetRequiredDomain(profile) >= placement.HostDomain {
+		return d.newShortage("too few hosts: %s would not survive the loss of a host", profile)
+	}
 	return Step{}
 }
 
-// decideRelocation restores the rack tolerance that a write or a repair during an outage had to give up.
+// decideRelocation restores the tolerance of a rack or a host that a repair had to give up, or that added nodes allow.
 func (d *decision) decideRelocation() Step {
 	slots := d.listSlots()
 	if slices.ContainsFunc(d.Shards, d.isUnhealthy) || placement.Evaluate(d.Code.DataSlots, d.Profile, slots).IsRackTolerant {
 		return Step{}
 	}
-	relocated, isBetter := placement.Relocate(d.newPlacementRequest(qos.ClassRepair, d.Profile, slots))
+	relocated, isBetter := placement.Relocate(d.newPlacementRequest(qos.ClassConversion, d.Profile, slots))
 	if !isBetter {
 		return Step{}
 	}
-	return d.beginOperation(qos.ClassRepair, d.Profile, relocated)
+	return d.beginRelocation(shard.ClientUse, relocated)
 }
 
-// beginOperation records the intent to store profile on slots. It keeps the shards that already fit,
-// reinstates healthy retiring ones, and lists the others as pending under new numbers.
+// beginRelocation copies shards to other nodes within the bandwidth of repair. It restores no lost shard, so it must leave
+// the space that is reserved for that, and takes only the space of use.
+func (d *decision) beginRelocation(use shard.SpaceUse, slots []placement.Node) Step {
+	return d.recordOperation(&metadata.Operation{Class: qos.ClassRepair, Profile: d.Profile, SpaceUse: &use}, slots)
+}
+
 func (d *decision) beginOperation(class qos.Class, profile erasure.Profile, slots []placement.Node) Step {
-	next := d.CloneVolume()
-	operation := &metadata.Operation{Class: class, Profile: profile, Reencode: class == qos.ClassConversion && d.Map.Wave.Reencode}
+	return d.recordOperation(&metadata.Operation{Class: class, Profile: profile, Reencode: class == qos.ClassConversion && d.Map.Wave.Reencode}, slots)
+}
+
+// recordOperation records the intent to store the operation's profile on slots. It keeps the shards that already fit,
+// reinstates healthy retiring ones, and lists the others as pending under new numbers.
+func (d *decision) recordOperation(operation *metadata.Operation, slots []placement.Node) Step {
+	next, class, profile := d.CloneVolume(), operation.Class, operation.Profile
 	isUnchanged := profile == d.Profile
 	for _, role := range d.Code.ListRoles(profile) {
 		node := topology.NodeID(slots[d.Code.GetSlot(role)].ID)
@@ -339,5 +350,5 @@ func GetFaultTolerance(clusterMap *cluster.Map, state metadata.VolumeState) int 
 
 // IsRackTolerant reports whether each stripe of a volume survives the loss of any one rack.
 func IsRackTolerant(clusterMap *cluster.Map, volume *metadata.Volume) bool {
-	return placement.Evaluate(volume.Code.DataSlots, volume.Profile, listSlots(clusterMap, volume)).IsRackTolerant
+	return placement.Evaluate(volume.Code.DataSlots, volume.Profile, clusterMap.ListSlots(volume)).IsRackTolerant
 }

@@ -9,6 +9,7 @@ import (
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/placement"
+	"restripe/internal/shard"
 )
 
 // A move is an operation that copies healthy shards to other nodes. The originals retire like any replaced shard.
@@ -81,11 +82,11 @@ func (d *decision) checkMovedSlots(slots []placement.Node, profiles ...erasure.P
 			return d.newShortage("too few other racks: %s would not survive the loss of a rack", profile)
 		}
 	}
-	return Step{}
+	return d.checkHostTolerance(d.Profile, slots)
 }
 
 func (d *decision) beginMove(purpose metadata.MovePurpose, slots []placement.Node) Step {
-	step := d.beginOperation(qos.ClassRepair, d.Profile, slots)
+	step := d.beginRelocation(shard.ClientUse, slots)
 	if step.Action != Begin {
 		return step
 	}

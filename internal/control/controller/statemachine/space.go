@@ -25,6 +25,9 @@ func (change SpaceChange) GetConversionUse() shard.SpaceUse {
 
 // GetSpaceUse returns the limit that applies to the pending shards of operation on a node.
 func GetSpaceUse(state *metadata.VolumeState, operation *metadata.Operation, node topology.NodeID) shard.SpaceUse {
+	if operation.SpaceUse != nil {
+		return *operation.SpaceUse
+	}
 	if operation.Class == qos.ClassRepair {
 		return shard.RepairUse
 	}

@@ -1,0 +1,107 @@
+package controller
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/erasure"
+	"restripe/internal/placement"
+)
+
+// placeVolume draws a cohort by free space and places a volume with its policy, or in another cohort with that one's policy if the
+// first is too small. The policy becomes stricter if the volume has to span cohorts.
+func (a *allocator) placeVolume(volumeIndex uint64) (erasure.Profile, []topology.NodeID, error) {
+	writable := a.clusterMap.ListNodes(a.isWritable)
+	var cohort string
+	var totalFreeBytes int64
+	for _, node := range writable {
+		totalFreeBytes += node.GetFreeBytes(a.use)
+		if rand.Int64N(totalFreeBytes) < node.GetFreeBytes(a.use) {
+			cohort = node.Cohort
+		}
+	}
+	policy := a.clusterMap.GetPolicy(cohort).Profile
+	for mayChangeCohort := true; ; {
+		profile, slots, err := a.placeUnderPolicy(writable, cohort, policy, volumeIndex)
+		if err != nil {
+			return policy, nil, err
+		}
+		if mayChangeCohort && slots[0].Cohort != cohort && !placement.SpansCohorts(slots) {
+			cohort, policy, mayChangeCohort = slots[0].Cohort, a.clusterMap.GetPolicy(slots[0].Cohort).Profile, false
+			continue
+		}
+		nodes := make([]topology.NodeID, len(slots))
+		for index, slot := range slots {
+			nodes[index] = topology.NodeID(slot.ID)
+		}
+		required := cluster.CombineProfiles(policy, a.clusterMap.GetPolicyProfile(nodes))
+		if required == policy {
+			return profile, nodes, nil
+		}
+		policy = required
+	}
+}
+
+// getRequiredDomain returns the failure domain whose loss a volume under policy must survive to serve the request.
+func (a *allocator) getRequiredDomain(policy erasure.Profile) placement.Domain {
+	return max(a.minDomain, a.clusterMap.GetRequiredDomain(policy))
+}
+
+// placeUnderPolicy returns the widest of the policy's write profiles that survives the loss of the required domain, and its slots.
+func (a *allocator) placeUnderPolicy(writable []cluster.Node, cohort string, policy erasure.Profile, volumeIndex uint64) (erasure.Profile, []placement.Node, error) {
+	domain := a.getRequiredDomain(policy)
+	for _, profile := range cluster.ListWriteProfiles(policy) {
+		request := a.newPlacementRequest(writable, cohort, profile)
+		if len(request.Candidates) < a.clusterMap.GetWriteNodeCount(policy) || placement.GetAttainableDomain(request.Candidates, profile) < domain {
+			continue
+		}
+		slots, err := placement.PlaceVolume(request, volumeIndex)
+		if err == nil && placement.GetToleratedDomain(request.DataSlots, profile, slots) >= domain {
+			return profile, slots, nil
+		}
+	}
+	return policy, nil, a.describeShortage(writable, policy, domain)
+}
+
+func (a *allocator) newPlacementRequest(writable []cluster.Node, cohort string, profile erasure.Profile) placement.Request {
+	request := placement.Request{
+		DataSlots: a.clusterMap.Settings.Code.DataSlots, Profile: profile, Cohort: cohort, Random: rand.New(rand.NewPCG(rand.Uint64(), 0)),
+	}
+	for _, node := range writable {
+		if a.clusterMap.HasRoomForRow(node, profile, a.use) {
+			request.Candidates = append(request.Candidates, a.getPlacementNode(node))
+		}
+	}
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(a.Avoided))) {
+		if node := a.clusterMap.Nodes[id]; acceptsRows(a.clusterMap, node, a.use) {
+			request.Avoided = append(request.Avoided, a.getPlacementNode(node))
+		}
+	}
+	return request
+}
+
+// describeShortage explains why the writable nodes hold no volume. The kind is NoSpace if they would with the full ones.
+func (a *allocator) describeShortage(writable []cluster.Node, policy erasure.Profile, domain placement.Domain) error {
+	profiles, requiredCount := cluster.ListWriteProfiles(policy), a.clusterMap.GetWriteNodeCount(policy)
+	narrowest := profiles[len(profiles)-1]
+	serving := a.clusterMap.ListNodes(func(node cluster.Node) bool {
+		return a.isWritable(node) || isServingStorage(node) && !acceptsRows(a.clusterMap, node, a.use)
+	})
+	isForSpace := len(serving) >= requiredCount && cluster.GetAttainableDomain(serving, narrowest) >= domain
+	const spreadFormat = "a write must survive the loss of a %s, which needs %d storage nodes with at most %d in each %[1]s; the nodes that %[4]s are %s"
+	switch {
+	case len(writable) < requiredCount && isForSpace:
+		return errkind.NoSpace.Errorf("a write needs %d storage nodes with free space, and %d have some", requiredCount, len(writable))
+	case len(writable) < requiredCount:
+		return errkind.Unavailable.Errorf("a write needs %d storage nodes, and only %d are usable", requiredCount, len(writable))
+	case !isForSpace:
+		return errkind.Unavailable.Errorf(spreadFormat, domain, narrowest.GetWidth(), policy.ParityCount, "are usable", cluster.DescribeDomains(writable, domain))
+	case cluster.GetAttainableDomain(writable, narrowest) < domain:
+		return errkind.NoSpace.Errorf(spreadFormat, domain, narrowest.GetWidth(), policy.ParityCount, "have free space", cluster.DescribeDomains(writable, domain))
+	default:
+		return errkind.NoSpace.Errorf("a write needs a narrower stripe than %s, and too few storage nodes have free space for its parity", policy)
+	}
+}

@@ -1,0 +1,163 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/config"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/placement"
+	"restripe/internal/shard"
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/tablettest"
+)
+
+// newRackMap returns empty storage nodes in racks r0, r1 and so on, under a policy of dataCount+3.
+func newRackMap(dataCount int, rackSizes ...int) *cluster.Map {
+	delta := cluster.Delta{Version: 1, Config: &cluster.Config{Settings: metadata.NewDefaultSettings()}}
+	delta.Config.Settings.DefaultProfile = erasure.Profile{DataCount: dataCount, ParityCount: 3}
+	for rack, size := range rackSizes {
+		for range size {
+			id := len(delta.Nodes) + 1
+			delta.Nodes = append(delta.Nodes, cluster.Node{State: cluster.NodeUp, Epoch: 1, NodeInfo: cluster.NodeInfo{
+				ID: topology.NodeID(id), Name: fmt.Sprint(id), Rack: fmt.Sprint("r", rack), Roles: []config.Role{config.RoleStorage},
+				CapacityBytes: 1 << 40, FreeBytes: 1 << 40, RepairFreeBytes: 1 << 40,
+			}})
+		}
+	}
+	return new(cluster.Map).ApplyDelta(delta)
+}
+
+func changeRack(clusterMap *cluster.Map, rack int, change func(*cluster.Node)) *cluster.Map {
+	nodes := clusterMap.ListNodes(func(node cluster.Node) bool { return node.Rack == fmt.Sprint("r", rack) })
+	return clusterMap.PreviewNodes(cluster.ListNodeIDs(nodes), change)
+}
+
+// nodeOutages are the ways in which the map keeps rows off a node.
+var nodeOutages = map[string]func(*cluster.Node){
+	"down":        func(node *cluster.Node) { node.State = cluster.NodeDown },
+	"lost":        func(node *cluster.Node) { node.State = cluster.NodeLost },
+	"maintenance": func(node *cluster.Node) { node.Intent.MaintenanceExpiry = 1 },
+	"full":        func(node *cluster.Node) { node.FreeBytes = 0 },
+}
+
+func newClientAllocator(clusterMap *cluster.Map, avoided ...topology.NodeID) *allocator {
+	return &allocator{tabletID: 1, clusterMap: clusterMap, reservationCount: new(0), allocationRequest: allocationRequest{
+		ReservationRequest: ReservationRequest{BlockCount: 1, Avoided: avoided}, openTarget: 1, use: shard.ClientUse,
+	}}
+}
+
+func reserveVolume(t *testing.T, leader *tablet.Leader, a *allocator) metadata.Volume {
+	t.Helper()
+	reservation, err := tablet.Update(t.Context(), leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (Reservation, error) {
+		a.transaction = transaction
+		return a.reserveBlocks(true)
+	})
+	require.NoError(t, err)
+	return reservation.Volume
+}
+
+func requireRackTolerantSlots(t *testing.T, clusterMap *cluster.Map, profile erasure.Profile, nodes []topology.NodeID) {
+	t.Helper()
+	dataSlots := clusterMap.Settings.Code.DataSlots
+	for data := range slices.Chunk(nodes[:dataSlots], profile.DataCount) {
+		chunkCounts := map[string]int{}
+		for _, id := range slices.Concat(data, nodes[dataSlots:]) {
+			rack := clusterMap.Nodes[id].Rack
+			chunkCounts[rack]++
+			require.LessOrEqual(t, chunkCounts[rack], 3, "chunks of a %s stripe in rack %s", profile, rack)
+		}
+	}
+}
+
+func TestNewVolumeSurvivesRackLossDuringEveryOutage(t *testing.T) {
+	for dataCount, layouts := range map[int][][]int{12: {{4, 3, 3, 3, 3}, {4, 4, 4, 4, 4}, {9, 5, 3, 3, 2, 1}}, 6: {{8, 8, 8}, {9, 5, 4}, {7, 7, 2, 1}}} {
+		for _, rackSizes := range layouts {
+			healthy := newRackMap(dataCount, rackSizes...)
+			var allocators []*allocator
+			for _, change := range nodeOutages {
+				for rack := range rackSizes {
+					allocators = append(allocators, newClientAllocator(changeRack(healthy, rack, change)))
+				}
+				for id := range healthy.Nodes {
+					allocators = append(allocators, newClientAllocator(healthy.PreviewNodes([]topology.NodeID{id}, change)), newClientAllocator(healthy, id, id+4, id+8))
+				}
+			}
+			for volumeIndex, a := range allocators {
+				profile, nodes, err := a.placeVolume(uint64(volumeIndex))
+				require.NoError(t, err, "racks of %v", rackSizes)
+				requireRackTolerantSlots(t, healthy, profile, nodes)
+				require.GreaterOrEqual(t, 2*profile.DataCount, dataCount)
+			}
+		}
+	}
+}
+
+func TestClusterWithTooFewRacksKeepsItsProfile(t *testing.T) {
+	for _, clusterMap := range []*cluster.Map{newRackMap(6, 12), newRackMap(6, 8, 8), newRackMap(12, 6, 6, 6), newRackMap(12, 4, 4, 4, 4)} {
+		profile, _, err := newClientAllocator(clusterMap).placeVolume(0)
+		require.NoError(t, err)
+		require.Equal(t, clusterMap.Settings.DefaultProfile, profile)
+	}
+}
+
+func TestWriteWithoutRackTolerantPlacementIsRefused(t *testing.T) {
+	for outage, expectedKind := range map[string]errkind.Kind{"full": errkind.NoSpace, "down": errkind.Unavailable, "lost": errkind.Unavailable} {
+		err := CheckWritable(changeRack(changeRack(newRackMap(6, 3, 3, 10, 2), 0, nodeOutages[outage]), 1, nodeOutages[outage]))
+		require.ErrorIs(t, err, expectedKind)
+		require.ErrorContains(t, err, "the loss of a rack, which needs 6 storage nodes with at most 3 in each rack")
+		require.ErrorContains(t, err, "10 in r2, 2 in r3")
+	}
+}
+
+func TestWideStripeNarrowsDownToNineNodes(t *testing.T) {
+	for _, dataSlots := range []int{12, 24} {
+		for nodeCount, expected := range map[int]string{15: "12+3", 14: "6+3", 9: "6+3", 8: ""} {
+			clusterMap := newRackMap(12, slices.Repeat([]int{1}, nodeCount)...)
+			clusterMap.Settings.Code.DataSlots = dataSlots
+			profile, _, err := newClientAllocator(clusterMap).placeVolume(0)
+			if expected == "" {
+				require.ErrorContains(t, err, "a write needs 9 storage nodes")
+			} else {
+				require.NoError(t, err)
+				require.Equal(t, expected, profile.String())
+			}
+		}
+	}
+}
+
+func TestOpenVolumeIsUsedUntilBetterOneCanBePlaced(t *testing.T) {
+	leader, uneven := tablettest.StartLeader(t), newRackMap(6, 9, 3, 3)
+	require.Equal(t, reserveVolume(t, leader, newClientAllocator(uneven)).ID, reserveVolume(t, leader, newClientAllocator(uneven)).ID)
+
+	leader, healthy := tablettest.StartLeader(t), newRackMap(6, 8, 8, 8)
+	degraded := changeRack(healthy, 0, nodeOutages["down"])
+	narrow := reserveVolume(t, leader, newClientAllocator(degraded))
+	require.Equal(t, "3+3", narrow.Profile.String())
+	require.Equal(t, narrow.ID, reserveVolume(t, leader, newClientAllocator(degraded)).ID)
+	require.Equal(t, "6+3", reserveVolume(t, leader, newClientAllocator(healthy)).Profile.String())
+}
+
+func TestOpenVolumeWithoutRequiredRackToleranceTakesNoRows(t *testing.T) {
+	leader, extended := tablettest.StartLeader(t), newRackMap(12, 4, 4, 4, 4, 3)
+	reserveVolume(t, leader, newClientAllocator(newRackMap(12, 4, 4, 4, 4)))
+	volume := reserveVolume(t, leader, newClientAllocator(extended))
+	requireRackTolerantSlots(t, extended, volume.Profile, volume.ListSlotNodes())
+}
+
+func TestMoveKeepsRackToleranceThatPolicyLacks(t *testing.T) {
+	leader, clusterMap := tablettest.StartLeader(t), newRackMap(12, 4, 4, 4, 4)
+	a := newClientAllocator(clusterMap)
+	reserveVolume(t, leader, a)
+	a.minDomain = placement.RackDomain
+	volume := reserveVolume(t, leader, a)
+	requireRackTolerantSlots(t, clusterMap, volume.Profile, volume.ListSlotNodes())
+	require.Equal(t, volume.ID, reserveVolume(t, leader, a).ID)
+}
