@@ -45,9 +45,3 @@ func (client *Client) requireNoEarlierCluster(ctx context.Context) error {
 	}
 	return nil
 }
-
-// ReleaseQuarantine lets garbage collection delete what the restored metadata does not list.
-func (client *Client) ReleaseQuarantine(ctx context.Context) error {
-	_, err := callRoot(ctx, client, coordinator.ReleaseQuarantine, metadata.Empty{})
-	return err
-}

@@ -62,10 +62,15 @@ func newRestoreCommand() *cobra.Command {
 func newReleaseCommand() *cobra.Command {
 	command := &cobra.Command{Use: "release-quarantine --delete-newer-data", Short: "End the quarantine of a restore, which deletes the data that the backup does not list"}
 	isConfirmed := command.Flags().Bool("delete-newer-data", false, "confirm that no newer backup will be restored")
-	return setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) error {
+	isForced := command.Flags().Bool("abandon-unreadable", false, "release even if unreadable objects may need shard files that the restore has not seen")
+	return setAdminAction(command, 0, func(ctx context.Context, client *admin.Client) error {
 		if !*isConfirmed {
 			return errors.New("the release deletes for good all data that was written between the backup and the restore: pass --delete-newer-data")
 		}
-		return printOnSuccess(command, "The quarantine is released, and garbage collection has started.", client.ReleaseQuarantine(ctx))
+		release := client.ReleaseQuarantine
+		if *isForced {
+			release = client.ForceQuarantineRelease
+		}
+		return printOnSuccess(command, "The quarantine is released, and garbage collection has started.", release(ctx))
 	})
 }

@@ -177,6 +177,8 @@ type Node struct {
 	// OutageDuration is how long probes have confirmed that the node is down, so that the root's next leader continues the
 	// repair delay. Unlike a timestamp, it omits the time in which nobody probed. It is 0 while the node is up.
 	OutageDuration time.Duration `cbor:"22,keyasint,omitempty"`
+	// SurveyedEpoch is that of the latest restore that has seen the node's shard files.
+	SurveyedEpoch metadata.RestoreEpoch `cbor:"23,keyasint,omitempty"`
 }
 
 // GetGeneration returns a number that grows whenever the node restarts or comes back up. It may have missed deletions.

@@ -15,6 +15,9 @@ type Restore struct {
 	HasQuarantine bool `cbor:"3,keyasint,omitempty"`
 	// QuarantinedBytes were in shard files at the restore, and unknown to the backup.
 	QuarantinedBytes int64 `cbor:"4,keyasint,omitempty"`
+	// HasAbsentFiles means that the restore found some files of a volume, and too few to decode it. The others may be on
+	// a node that neither the backup nor the map lists.
+	HasAbsentFiles bool `cbor:"5,keyasint,omitempty"`
 }
 
 // IsQuarantined reports whether the file of id must not be deleted, punched or trimmed. Any block of a file

@@ -30,7 +30,7 @@ func (epoch RestoreEpoch) IsLaterThan(id shard.ID) bool {
 // ShardSurvey knows the shard files that exist at a restore.
 type ShardSurvey interface {
 	// IsRowLost reports whether a row can no longer be decoded, which is normally because it was freed after the backup.
-	// The rows of a tablet are passed in order, and before its volumes.
+	// A tablet's live rows are passed in order, then those that an earlier restore has found lost, and then its volumes.
 	IsRowLost(id shard.VolumeID, blocks shard.Range, usedSlots int) (bool, error)
 	// UpdateVolume records what the survey has found in volume.
 	UpdateVolume(volume *Volume)
@@ -43,11 +43,11 @@ func RestoreRecord(record tablet.Record, epoch RestoreEpoch, survey ShardSurvey)
 	} else if isVolume {
 		return restoreVolume(volume.Record, epoch, survey)
 	}
-	if row, isRow, err := liveTable.ParseRecord(record); err != nil {
+	if row, isRow, err := parseListedRow(record); err != nil {
 		return record, err
 	} else if isRow {
 		isLost, err := survey.IsRowLost(parseVolumeKey(row.Key), getRowBlocks(row), row.Record.UsedSlots)
-		if isLost {
+		if record.Key = liveTable.NewKey(row.Key); isLost {
 			record.Key = lostTable.NewKey(row.Key)
 		}
 		return record, err
@@ -65,6 +65,8 @@ func restoreVolume(volume Volume, epoch RestoreEpoch, survey ShardSurvey) (table
 		return tablet.Record{}, errkind.Invalid.Errorf("volume %s with shard count %d exceeds the numbers that precede restore epoch %d", volume.ID, volume.ShardCount, epoch)
 	}
 	volume.IsSealed, volume.Operation, volume.Suspended, volume.ShardCount = true, nil, nil, epoch.getFirstNumber()
+	// The survey may find files from which those blocks decode.
+	volume.UndecodableBlocks = nil
 	survey.UpdateVolume(&volume)
 	for _, entry := range volume.ListAllShards() {
 		volume.UpdateShard(entry.Number, func(restored *Shard) { restored.AuditedEpoch, restored.IsTrimmed = 0, false })

@@ -6,6 +6,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 )
 
 // ListedRow is an entry of a volume's live or lost list.
@@ -17,15 +18,18 @@ type ListedRow struct {
 
 // ParseRowRecord returns false for a record of another table.
 func ParseRowRecord(record tablet.Record) (ListedRow, bool, error) {
-	rows := liveTable
-	if lostTable.HasKey(record.Key) {
-		rows = lostTable
-	}
-	row, isRow, err := rows.ParseRecord(record)
+	row, isRow, err := parseListedRow(record)
 	if !isRow || err != nil {
 		return ListedRow{}, isRow, err
 	}
-	return ListedRow{Volume: parseVolumeKey(row.Key), Blocks: getRowBlocks(row), IsLost: rows == lostTable}, true, nil
+	return ListedRow{Volume: parseVolumeKey(row.Key), Blocks: getRowBlocks(row), IsLost: lostTable.HasKey(record.Key)}, true, nil
+}
+
+func parseListedRow(record tablet.Record) (table.Row[rowRecord], bool, error) {
+	if lostTable.HasKey(record.Key) {
+		return lostTable.ParseRecord(record)
+	}
+	return liveTable.ParseRecord(record)
 }
 
 // ParseExtentRecord returns false for an old copy, and for a record of another table. It sets Key and Extent.

@@ -109,6 +109,9 @@ func completeUpload(transaction *tablet.Transaction, request CompleteUploadReque
 	if err != nil {
 		return Object{}, err
 	}
+	if err := requireStoredParts(transaction, request.Content, parts); err != nil {
+		return Object{}, err
+	}
 	for _, part := range parts {
 		object.Size += part.Size
 	}
@@ -195,9 +198,13 @@ func listParts(reader tablet.Reader, request ListPartsRequest) (PartPage, error)
 	if err != nil {
 		return PartPage{}, err
 	}
+	finder, err := newLostPartFinder(reader, request.Content)
+	if err != nil {
+		return PartPage{}, err
+	}
 	limit := request.Limit
 	request.Limit++
-	parts, err := scanParts(reader, request)
+	parts, err := scanFilteredParts(reader, request, finder.isPartLost)
 	return PartPage{upload.ChecksumScheme, parts[:min(len(parts), limit)], len(parts) > limit}, err
 }
 
@@ -209,13 +216,20 @@ func listObjectParts(reader tablet.Reader, request ListPartsRequest) ([]Part, er
 	return parts, err
 }
 
-func scanParts(reader tablet.Reader, request ListPartsRequest) (parts []Part, err error) {
+func scanParts(reader tablet.Reader, request ListPartsRequest) ([]Part, error) {
+	return scanFilteredParts(reader, request, func(Part) (bool, error) { return false, nil })
+}
+
+func scanFilteredParts(reader tablet.Reader, request ListPartsRequest, isOmitted func(Part) (bool, error)) (parts []Part, err error) {
 	if request.Limit == 0 {
 		return nil, nil
 	}
 	err = partTable.Scan(reader, newOffsetSpan(request.Content[:], int64(request.AfterNumber)), func(row table.Row[Part]) (bool, error) {
-		parts = append(parts, row.Record)
-		return len(parts) < request.Limit, nil
+		shouldOmit, err := isOmitted(row.Record)
+		if !shouldOmit {
+			parts = append(parts, row.Record)
+		}
+		return len(parts) < request.Limit, err
 	})
 	return parts, err
 }

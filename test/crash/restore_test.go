@@ -62,6 +62,11 @@ func (c *testCluster) wipeMetadata() {
 // cluster a testTimeout of its own.
 func (c *testCluster) restoreMetadata(directory string) *backup.RestoreReport {
 	c.t.Helper()
+	return c.restoreWithMissingNodes(directory, 3)
+}
+
+func (c *testCluster) restoreWithMissingNodes(directory string, maxMissingCount int) *backup.RestoreReport {
+	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
 	c.t.Cleanup(cancel)
 	c.ctx = ctx
@@ -79,7 +84,7 @@ func (c *testCluster) restoreMetadata(directory string) *backup.RestoreReport {
 			return ""
 		})
 	}
-	report, err := c.admin.RestoreMetadata(c.ctx, directory, 3)
+	report, err := c.admin.RestoreMetadata(c.ctx, directory, maxMissingCount)
 	require.NoError(c.t, err)
 	return report
 }

@@ -85,11 +85,16 @@ type volumeSearch struct {
 // searchBlocks goes from row to row, and block by block through what an interrupted write or punch has left.
 func (search *volumeSearch) searchBlocks(ctx context.Context, listed shard.Ranges) error {
 	var candidates shard.Ranges
+	minUsedSlots := 1
 	for index, file := range search.files[search.id] {
+		for len(search.allocated[index]) > 0 && !file.role.IsStored(minUsedSlots) && minUsedSlots < search.dataSlots {
+			minUsedSlots++
+		}
 		if file.role.IsStored(1) {
 			candidates = candidates.AddRanges(search.allocated[index])
 		}
 	}
+	search.recordAbsentFiles(search.id, minUsedSlots)
 	var block int64
 	for _, blocks := range candidates.SubtractRanges(listed) {
 		for block = max(block, blocks.Start); block < blocks.GetEnd(); {
@@ -147,6 +152,7 @@ func (search *volumeSearch) searchRow(ctx context.Context, block int64, shape sh
 		tolerance: erasure.GetFaultTolerance(shards, shape.UsedSlots),
 	}
 	if found.tolerance < 0 {
+		search.recordAbsentFiles(search.id, shape.UsedSlots)
 		return nil
 	}
 	stored := pack.StoredRow{Sources: sources, Block: block, Shape: shape}

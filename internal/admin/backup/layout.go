@@ -63,11 +63,13 @@ func inferShards(volume *metadata.Volume, files []shardFile, rows []*foundRow, p
 	addUnlistedFiles(volume, files)
 }
 
-// addUnlistedFiles adds those of files that volume does not list as retiring shards.
+// addUnlistedFiles adds those of files that volume does not list as retiring shards. Such a file may be the repaired
+// copy of a corrupt shard that volume lists, so the volume then counts as never scrubbed.
 func addUnlistedFiles(volume *metadata.Volume, files []shardFile) {
 	for _, file := range files {
 		if !volume.HasShard(file.number) {
 			volume.Retiring = append(volume.Retiring, metadata.Shard{Number: file.number, Role: file.role, Node: file.node, HasMissedScrub: true})
+			volume.Verified, volume.Scrub = metadata.ScrubMark{}, nil
 		}
 	}
 }

@@ -60,9 +60,10 @@ func inspectNodes(ctx context.Context, client *rpc.Client, addresses []string) (
 	})
 }
 
-// inspectSeeds returns once the storage nodes have had the time to announce themselves.
+// inspectSeeds returns once the storage nodes that were running at the call have had the time to announce themselves.
 func inspectSeeds(ctx context.Context, client *rpc.Client, addresses []string) (nodeSet, error) {
-	for {
+	for startedAt := time.Now(); ; {
+		elapsed := time.Since(startedAt)
 		seeds, err := inspectNodes(ctx, client, addresses)
 		if err != nil {
 			return nil, fmt.Errorf("a restore needs every seed: %w", err)
@@ -72,7 +73,7 @@ func inspectSeeds(ctx context.Context, client *rpc.Client, addresses []string) (
 			if !seed.Info.HasRole(config.RoleMetadata) {
 				return nil, errkind.Invalid.Errorf("seed %s does not have the metadata role", seed.Info.Address)
 			}
-			delay = max(delay, coordinator.AnnouncementPeriod-seed.Uptime)
+			delay = max(delay, coordinator.AnnouncementPeriod-min(elapsed, seed.Uptime))
 		}
 		if err := seeds.requireNoObstacles(); err != nil || delay <= 0 {
 			return seeds, err
@@ -91,14 +92,31 @@ func findNodes(ctx context.Context, client *rpc.Client, seeds nodeSet, backupNod
 			addresses = append(addresses, node.Address)
 		}
 	}
-	for _, seed := range seeds {
-		for _, peer := range seed.AnnouncedNodes {
+	nodes, isInspected := maps.Clone(seeds), map[string]bool{}
+	// A node may have announced itself only to a metadata server that is not among seeds.
+	for {
+		for peer := range nodes.listAnnouncedNodes() {
 			addresses = append(addresses, peer.Address)
 		}
+		if addresses = slices.DeleteFunc(addresses, func(address string) bool { return isInspected[address] }); len(addresses) == 0 {
+			return nodes, cmp.Or(ctx.Err(), nodes.requireNoObstacles())
+		}
+		found, _ := inspectNodes(ctx, client, addresses)
+		maps.Copy(nodes, found)
+		for _, address := range addresses {
+			isInspected[address] = true
+		}
 	}
-	nodes, _ := inspectNodes(ctx, client, addresses)
-	maps.Copy(nodes, seeds)
-	return nodes, cmp.Or(ctx.Err(), nodes.requireNoObstacles())
+}
+
+func (nodes nodeSet) listAnnouncedNodes() map[topology.Peer]bool {
+	peers := map[topology.Peer]bool{}
+	for _, node := range nodes {
+		for _, peer := range node.AnnouncedNodes {
+			peers[peer] = true
+		}
+	}
+	return peers
 }
 
 func (nodes nodeSet) listInfos() (infos []cluster.NodeInfo) {
@@ -118,11 +136,17 @@ func (nodes nodeSet) requireNoObstacles() error {
 	return nil
 }
 
-// listMissingNodes returns the names of the backup's storage nodes whose disks have not answered. It fails if they are
-// more than maxMissingCount, or no minority: some node must have seen the epoch of every earlier restore.
+// listMissingNodes returns the names of the backup's storage nodes whose disks have not answered, and the addresses of such announced
+// nodes. It fails if they are more than maxMissingCount, or no minority of the backup's: some node must have seen the epoch of every earlier restore.
 func (nodes nodeSet) listMissingNodes(backupNodes []cluster.Node, maxMissingCount int) (names []string, err error) {
-	storageCount := 0
+	storageCount, laterAddresses := 0, map[topology.NodeID]string{}
+	for peer := range nodes.listAnnouncedNodes() {
+		if _, hasAnswered := nodes[peer.ID]; !hasAnswered {
+			laterAddresses[peer.ID] = peer.Address
+		}
+	}
 	for _, node := range backupNodes {
+		delete(laterAddresses, node.ID)
 		if node.State.IsGone() || !node.HasRole(config.RoleStorage) {
 			continue
 		}
@@ -131,18 +155,21 @@ func (nodes nodeSet) listMissingNodes(backupNodes []cluster.Node, maxMissingCoun
 		}
 	}
 	slices.Sort(names)
-	description := fmt.Sprintf("%d of the backup's %d storage nodes are unreachable or have a new disk (%s)", len(names), storageCount, strings.Join(names, ", "))
-	switch {
-	case len(names) > 0 && 2*len(names) >= storageCount:
-		err = errkind.Unavailable.Errorf("%s, and a restore needs a majority", description)
-	case len(names) > maxMissingCount:
+	description := fmt.Sprintf("%d of the backup's %d storage nodes are unreachable or have a new or failed disk (%s)", len(names), storageCount, strings.Join(names, ", "))
+	if len(names) > 0 && 2*len(names) >= storageCount {
+		return names, errkind.Unavailable.Errorf("%s, and a restore needs a majority", description)
+	}
+	if addresses := slices.Sorted(maps.Values(laterAddresses)); len(addresses) > 0 {
+		names, description = append(names, addresses...), description+", and so are later ones at "+strings.Join(addresses, ", ")
+	}
+	if len(names) > maxMissingCount {
 		err = errkind.Unavailable.Errorf("%s: start them, or pass --max-missing-nodes %d", description, len(names))
 	}
 	return names, err
 }
 
-// beginEpoch records on every node an epoch that follows backupEpoch and all that the nodes have seen.
-func (nodes nodeSet) beginEpoch(ctx context.Context, client *rpc.Client, backupEpoch metadata.RestoreEpoch) (metadata.RestoreEpoch, error) {
+// selectEpoch returns the epoch that follows backupEpoch and all that the nodes have seen.
+func (nodes nodeSet) selectEpoch(backupEpoch metadata.RestoreEpoch) (metadata.RestoreEpoch, error) {
 	epoch := backupEpoch + 1
 	for _, node := range nodes {
 		epoch = max(epoch, node.Epoch+1)
@@ -150,7 +177,13 @@ func (nodes nodeSet) beginEpoch(ctx context.Context, client *rpc.Client, backupE
 	if epoch > metadata.MaxRestoreEpoch {
 		return 0, errkind.Invalid.Errorf("the cluster has had the maximum of %d restores", metadata.MaxRestoreEpoch)
 	}
-	return epoch, runOnNodes(ctx, nodes.listInfos(), func(ctx context.Context, info cluster.NodeInfo) error {
+	return epoch, nil
+}
+
+// beginEpoch records epoch on the nodes with the metadata role, or on all others.
+func (nodes nodeSet) beginEpoch(ctx context.Context, client *rpc.Client, epoch metadata.RestoreEpoch, hasMetadataRole bool) error {
+	infos := slices.DeleteFunc(nodes.listInfos(), func(info cluster.NodeInfo) bool { return info.HasRole(config.RoleMetadata) != hasMetadataRole })
+	return runOnNodes(ctx, infos, func(ctx context.Context, info cluster.NodeInfo) error {
 		if _, err := coordinator.BeginRestore.Call(ctx, client, info.GetPeer(), epoch); err != nil {
 			return fmt.Errorf("node %s: %w", info.Name, err)
 		}

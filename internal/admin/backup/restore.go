@@ -19,6 +19,7 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
+	"restripe/internal/storage"
 	"restripe/internal/tablet"
 )
 
@@ -35,7 +36,7 @@ type RestoreOptions struct {
 	ClusterID string
 	// Seeds are the addresses of the empty metadata servers that get the tablets.
 	Seeds []string
-	// MaxMissingNodeCount bounds the storage nodes of the backup that need not answer.
+	// MaxMissingNodeCount bounds the storage nodes that need not answer.
 	MaxMissingNodeCount int
 }
 
@@ -79,16 +80,28 @@ func (backup *Backup) Restore(ctx context.Context, client *rpc.Client, options R
 	if err != nil {
 		return nil, err
 	}
-	report := &RestoreReport{BackupTime: backup.StartedAt, TabletCount: len(backup.Files), NodeCount: len(nodes)}
-	if report.MissingNodes, err = nodes.listMissingNodes(backup.clusterMap.Nodes, options.MaxMissingNodeCount); err != nil {
-		return nil, err
-	}
 	r := &restorer{Backup: backup, rpc: client, tablets: backup.placeTablets(seeds), placeholderNode: topology.NewNodeID()}
 	r.router = tablet.NewRouter(client, func(id tablet.ID) []topology.Peer { return r.tablets[id].Members })
-	if r.survey, err = newSurvey(ctx, client, nodes); err != nil {
+	r.survey, err = newSurvey(ctx, client, nodes)
+	nodes = r.survey.nodes
+	for id, seed := range seeds {
+		if _, isSurveyed := nodes[id]; !isSurveyed {
+			return nil, fmt.Errorf("a restore needs every seed, and node %s cannot list its shards: %w", seed.Info.Name, err)
+		}
+	}
+	report := &RestoreReport{BackupTime: backup.StartedAt, TabletCount: len(backup.Files), NodeCount: len(nodes)}
+	report.MissingNodes, err = nodes.listMissingNodes(backup.clusterMap.Nodes, options.MaxMissingNodeCount)
+	if err := cmp.Or(ctx.Err(), err); err != nil {
 		return nil, err
 	}
-	if r.epoch, err = nodes.beginEpoch(ctx, client, backup.clusterMap.Config.Restore.Epoch); err == nil {
+	if r.epoch, err = nodes.selectEpoch(backup.clusterMap.Config.Restore.Epoch); err != nil {
+		return nil, err
+	}
+	// The metadata servers come last, because one that a restore has claimed accepts no other.
+	if err := nodes.beginEpoch(ctx, client, r.epoch, false); err != nil {
+		return nil, fmt.Errorf("%w; the metadata servers are unchanged, so repeat the command", err)
+	}
+	if err = nodes.beginEpoch(ctx, client, r.epoch, true); err == nil {
 		err = r.restoreCluster(ctx, report)
 	}
 	if err != nil {
@@ -128,7 +141,9 @@ func (r *restorer) restoreCluster(ctx context.Context, report *RestoreReport) (e
 	}
 	report.LostRowCount, report.MovedExtentCount = r.survey.lostRowCount.Load(), r.survey.movedExtentCount.Load()
 	config := *r.clusterMap.Config
-	config.Restore = cluster.Restore{Epoch: r.epoch, BackupTime: r.StartedAt, HasQuarantine: true, QuarantinedBytes: report.QuarantinedBytes}
+	config.Restore = cluster.Restore{
+		Epoch: r.epoch, BackupTime: r.StartedAt, HasQuarantine: true, QuarantinedBytes: report.QuarantinedBytes, HasAbsentFiles: r.survey.hasAbsentFiles.Load(),
+	}
 	_, err = coordinator.FinishRestore.Call(ctx, r.router, metadata.RootTablet, coordinator.RestoredMap{
 		Map:          cluster.Delta{Config: &config, Nodes: r.listMapNodes(), Tablets: slices.Collect(maps.Values(r.tablets))},
 		ReachedNodes: r.survey.nodes.listInfos(),
@@ -201,7 +216,10 @@ func (r *restorer) newTabletSurvey(ctx context.Context, id tablet.ID) (*tabletSu
 	survey := &tabletSurvey{
 		survey: r.survey, volumes: map[shard.VolumeID]*metadata.Volume{},
 		inspectVolume: func(id shard.VolumeID) ([]shard.Ranges, error) { return r.survey.inspectFiles(ctx, id) },
-		impairedRows:  map[metadata.RowAddress]impairedRow{}, listedPackedBlocks: map[shard.VolumeID]shard.Ranges{},
+		verifyBlock: func(file storage.Location, block int64) (bool, error) {
+			return r.survey.isBlockStored(ctx, file, block)
+		},
+		impairedRows: map[metadata.RowAddress]impairedRow{}, listedPackedBlocks: map[shard.VolumeID]shard.Ranges{},
 	}
 	for volumeID := range r.survey.files {
 		if volumeID.IsPacked() && tablet.ID(volumeID.GetTablet()) == id {
@@ -215,6 +233,7 @@ func (r *restorer) newTabletSurvey(ctx context.Context, id tablet.ID) (*tabletSu
 		}
 		volume, isVolume, err := metadata.ParseVolumeRecord(record)
 		if isVolume {
+			volume.HasLostRows = false
 			survey.volumes[volume.ID] = &volume
 			for _, entry := range volume.ListCommittedShards() {
 				r.volumeNodes.Store(entry.Node, struct{}{})

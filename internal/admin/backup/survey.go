@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
@@ -48,25 +50,31 @@ type survey struct {
 	files   map[shard.VolumeID][]shardFile
 	// inspected holds each shard.VolumeID whose files count in unknownBlockCount.
 	inspected sync.Map
+	// unreadableFiles holds the shard.ID of each file whose inspection has met a device error.
+	unreadableFiles sync.Map
+	// hasAbsentFiles becomes cluster.Restore.HasAbsentFiles.
+	hasAbsentFiles atomic.Bool
 	// unknownBlockCount is the number of allocated blocks that are not live rows of listed shards.
 	unknownBlockCount atomic.Int64
 	lostRowCount      atomic.Int64
 	movedExtentCount  atomic.Int64
 }
 
+// newSurvey omits the nodes that cannot list their shards, and returns the error of one of them.
 func newSurvey(ctx context.Context, client *rpc.Client, nodes nodeSet) (*survey, error) {
-	result := &survey{storage: storage.NewClient(client), nodes: nodes, files: map[shard.VolumeID][]shardFile{}}
+	result := &survey{storage: storage.NewClient(client), nodes: maps.Clone(nodes), files: map[shard.VolumeID][]shardFile{}}
 	var mutex sync.Mutex
 	return result, runOnNodes(ctx, nodes.listInfos(), func(ctx context.Context, info cluster.NodeInfo) error {
 		if !info.HasRole(config.RoleStorage) {
 			return nil
 		}
 		ids, err := result.storage.ListShards(ctx, info.GetPeer(), shardstore.AllTablets)
-		if err != nil {
-			return fmt.Errorf("list the shards of node %s: %w", info.Name, err)
-		}
 		mutex.Lock()
 		defer mutex.Unlock()
+		if err != nil {
+			delete(result.nodes, info.ID)
+			return fmt.Errorf("list the shards of node %s: %w", info.Name, err)
+		}
 		result.addFiles(info.ID, ids)
 		return nil
 	})
@@ -96,7 +104,9 @@ func (s *survey) inspectFiles(ctx context.Context, id shard.VolumeID) ([]shard.R
 			file := s.locateFile(id, entry)
 			ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 			defer cancel()
-			if allocated[index], err = s.storage.ListAllocatedRanges(ctx, file); err != nil && !errors.Is(err, errkind.Corrupt) {
+			if allocated[index], err = s.storage.ListAllocatedRanges(ctx, file); errors.Is(err, errkind.Corrupt) {
+				s.unreadableFiles.Store(file.Shard, struct{}{})
+			} else if err != nil {
 				return fmt.Errorf("inspect shard %s on node %s: %w", file.Shard, file.Peer.Address, err)
 			}
 			if !isCounted {
@@ -106,6 +116,32 @@ func (s *survey) inspectFiles(ctx context.Context, id shard.VolumeID) ([]shard.R
 		})
 	}
 	return allocated, calls.Wait()
+}
+
+// isBlockStored tells a punched block from zeros that a file system or a copy has stored as a hole, by its checksum.
+func (s *survey) isBlockStored(ctx context.Context, file storage.Location, block int64) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	buffer, err := s.storage.ReadShard(qos.WithClass(ctx, qos.ClassClient), file, shard.NewRanges(block, 1))
+	shard.ReleaseBuffers(buffer)
+	if err != nil && !errors.Is(err, errkind.Corrupt) {
+		return false, fmt.Errorf("verify block %d of shard %s on node %s: %w", block, file.Shard, file.Peer.Address, err)
+	}
+	return err == nil, nil
+}
+
+// recordAbsentFiles sets hasAbsentFiles if the volume has too few files for a row of usedSlots, whatever they hold.
+func (s *survey) recordAbsentFiles(id shard.VolumeID, usedSlots int) {
+	if s.hasAbsentFiles.Load() {
+		return
+	}
+	var shards []erasure.Shard
+	for _, file := range s.files[id] {
+		shards = append(shards, file.getPlanShard())
+	}
+	if erasure.GetFaultTolerance(shards, usedSlots) < 0 {
+		s.hasAbsentFiles.Store(true)
+	}
 }
 
 // countUnknownBytes follows the restore of all tablets.
@@ -128,9 +164,12 @@ func (s *survey) countUnknownBytes(ctx context.Context) (int64, error) {
 type tabletSurvey struct {
 	*survey
 	inspectVolume func(shard.VolumeID) ([]shard.Ranges, error)
+	verifyBlock   func(storage.Location, int64) (isStored bool, err error)
 	volumes       map[shard.VolumeID]*metadata.Volume
 	currentID     shard.VolumeID
 	allocated     []shard.Ranges
+	// readableNodes are the nodes of the current volume that have answered, and have no device error in its files.
+	readableNodes nodeSet
 	// impairedRows has the rows of the backup that have lost redundancy, as those do whose extents have moved away.
 	impairedRows map[metadata.RowAddress]impairedRow
 	// listedPackedBlocks has the blocks of the backup's rows for each packed volume of the tablet that has a file.
@@ -140,8 +179,7 @@ type tabletSurvey struct {
 type impairedRow struct {
 	// tolerance counts only the nodes that have answered.
 	tolerance int
-	// isLost is true if this restore has found the row to be lost, and not an earlier one.
-	isLost bool
+	isLost    bool
 }
 
 // addListedRow takes the live rows of the backup in order, and then the lost ones.
@@ -151,9 +189,35 @@ func (s *tabletSurvey) addListedRow(row metadata.ListedRow) {
 	} else if hasFile {
 		s.listedPackedBlocks[row.Volume] = listed.AppendRange(row.Blocks)
 	}
-	if row.IsLost {
-		s.impairedRows[metadata.RowAddress{Volume: row.Volume, Block: row.Blocks.Start}] = impairedRow{tolerance: -1}
+}
+
+func (s *tabletSurvey) loadVolume(volume *metadata.Volume) (err error) {
+	if s.allocated, err = s.inspectVolume(volume.ID); err != nil {
+		return err
 	}
+	s.currentID, s.readableNodes = volume.ID, nodeSet{}
+	listed := volume.ListCommittedShards()
+	for _, entry := range listed {
+		if state, isReached := s.nodes[entry.Node]; isReached {
+			s.readableNodes[entry.Node] = state
+		}
+	}
+	for _, entry := range listed {
+		if _, isUnreadable := s.unreadableFiles.Load(volume.GetShardID(entry)); isUnreadable {
+			delete(s.readableNodes, entry.Node)
+		}
+	}
+	return nil
+}
+
+// hasSparseHole reports whether the first hole that a file of the current volume has in a row is a stored block of zeros.
+func (s *tabletSurvey) hasSparseHole(blocks shard.Range, usedSlots int) (bool, error) {
+	for index, file := range s.files[s.currentID] {
+		if file.role.IsStored(usedSlots) && !containsRange(s.allocated[index], blocks) {
+			return s.verifyBlock(s.locateFile(s.currentID, file), findHole(s.allocated[index], blocks.Start))
+		}
+	}
+	return false, nil
 }
 
 func (s *tabletSurvey) IsRowLost(id shard.VolumeID, blocks shard.Range, usedSlots int) (isLost bool, err error) {
@@ -162,10 +226,9 @@ func (s *tabletSurvey) IsRowLost(id shard.VolumeID, blocks shard.Range, usedSlot
 		return false, errkind.Corrupt.Errorf("the backup has a row of volume %s, and no record of that volume", id)
 	}
 	if id != s.currentID {
-		if s.allocated, err = s.inspectVolume(id); err != nil {
+		if err := s.loadVolume(volume); err != nil {
 			return false, err
 		}
-		s.currentID = id
 	}
 	listed := volume.ListCommittedShards()
 	var holders []erasure.Shard
@@ -179,11 +242,21 @@ func (s *tabletSurvey) IsRowLost(id shard.VolumeID, blocks shard.Range, usedSlot
 		}
 	}
 	s.unknownBlockCount.Add(-int64(listedHolderCount) * blocks.Count)
-	tolerance := estimateTolerance(listed, holders, usedSlots, s.nodes)
-	isLost = tolerance < 0
+	estimated, confirmed := estimateTolerance(listed, holders, usedSlots, s.readableNodes), erasure.GetFaultTolerance(holders, usedSlots)
+	if estimated < 0 {
+		isSparse, err := s.hasSparseHole(blocks, usedSlots)
+		if err != nil {
+			return false, err
+		}
+		isLost = !isSparse
+	}
 	volume.HasLostRows = volume.HasLostRows || isLost
-	if tolerance < volume.Profile.ParityCount {
-		s.impairedRows[metadata.RowAddress{Volume: id, Block: blocks.Start}] = impairedRow{erasure.GetFaultTolerance(holders, usedSlots), isLost}
+	if confirmed < 0 && len(holders) > 0 {
+		s.recordAbsentFiles(id, usedSlots)
+	}
+	// A row that lacks only missing nodes, and is decodable without them, is not sought: in a small cluster nearly every row would be.
+	if estimated < volume.Profile.ParityCount || confirmed < 0 {
+		s.impairedRows[metadata.RowAddress{Volume: id, Block: blocks.Start}] = impairedRow{confirmed, isLost}
 	}
 	return isLost, nil
 }
@@ -207,8 +280,16 @@ func estimateTolerance(listed []metadata.Shard, holders []erasure.Shard, usedSlo
 
 // containsRange requires sorted and coalesced ranges.
 func containsRange(ranges shard.Ranges, blocks shard.Range) bool {
-	index, _ := slices.BinarySearchFunc(ranges, blocks.GetEnd(), func(candidate shard.Range, end int64) int { return cmp.Compare(candidate.GetEnd(), end) })
-	return index < len(ranges) && ranges[index].Start <= blocks.Start
+	return findHole(ranges, blocks.Start) >= blocks.GetEnd()
+}
+
+// findHole returns the first block from start on that ranges, which are sorted and coalesced, lack.
+func findHole(ranges shard.Ranges, start int64) int64 {
+	index, _ := slices.BinarySearchFunc(ranges, start+1, func(candidate shard.Range, end int64) int { return cmp.Compare(candidate.GetEnd(), end) })
+	if index < len(ranges) && ranges[index].Start <= start {
+		return ranges[index].GetEnd()
+	}
+	return start
 }
 
 // UpdateVolume adds the files that were built after the backup as retiring shards. They may have replaced

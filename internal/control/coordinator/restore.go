@@ -75,6 +75,9 @@ func putRestoredMap(editor mapEditor, reachedNodes []cluster.NodeInfo) error {
 		if err := editor.claimName(holders, info); err != nil {
 			return err
 		}
+		surveyed := holders[info.Name]
+		surveyed.SurveyedEpoch = editor.Restore.Epoch
+		editor.putNode(surveyed)
 	}
 	return nil
 }
@@ -94,12 +97,13 @@ func releaseQuarantine(editor mapEditor, _ metadata.Empty) error {
 const (
 	// AnnounceNode tells a seed about a storage node that the root has stopped probing. A backup may not list that node.
 	AnnounceNode rpc.Method[topology.Peer, metadata.Empty] = "restore.AnnounceNode"
-	InspectNode  rpc.Method[metadata.Empty, RestoreState]  = "restore.InspectNode"
+	// InspectNode fails if the node's disk does.
+	InspectNode rpc.Method[metadata.Empty, RestoreState] = "restore.InspectNode"
 	// BeginRestore records the epoch on the node's disk. It fails unless the epoch is new to the node, and the node has no replica.
 	BeginRestore rpc.Method[metadata.RestoreEpoch, metadata.Empty] = "restore.Begin"
 )
 
-// AnnouncementPeriod is the time after its start within which the seeds have heard of every storage node that can reach them.
+// AnnouncementPeriod is the time within which running seeds have heard of every running storage node that can reach one of them.
 const AnnouncementPeriod = 8 * time.Second
 
 // RestoreState is what a restore needs to know about a node.

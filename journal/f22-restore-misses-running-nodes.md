@@ -1,0 +1,12 @@
+# F22: a restore missed running storage nodes
+
+- **Found by** a model-run test of backup and restore.
+- **Symptom.** With 5 of 8 metadata hosts dead, a restore reached 32 to 35 of 40 running nodes, reported none missing, and wrote off up to 15 of 32 objects.
+- **Cause.** A node announced itself to one random seed at a time, and each silent seed cost 4 s of the 8 that the restore waited after the seeds' start.
+- **Fix.** A node calls 8 seeds at once, and the next 8 after 200 ms without an answer. Calling all 33 seeds of 4,000 nodes would open 132,000 connections whenever the root fails.
+  The restore waits 8 s from its own start, which covers a node that has just been started. It collects announcements from every node that it reaches, and counts an announced node that does not answer as missing.
+- **The release** deleted whatever a restore had missed. It is now refused while an object is unreadable and there is evidence of missed files: an unsurveyed storage node
+  that is down or holds earlier files, or a volume with too few files. Refusing for every unreadable object was rejected: each restore of a busy cluster lists deleted ones, so operators would always override it.
+- **What remains.** A volume that is wholly on nodes which joined after the backup, and which stay down through the release, leaves no evidence.
+- **Cost.** Up to 8 s per restore, and 8 calls a second from a storage node that nobody probes.
+- **Tests.** `TestRestoreReachesLaterNodesWhoseSeedsAreMostlyDead`, `TestRowsOnLaterNodesSurviveReleaseAndReturnInSecondRestore`.

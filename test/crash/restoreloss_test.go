@@ -1,0 +1,181 @@
+package crash
+
+import (
+	"fmt"
+	"maps"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/admin"
+	"restripe/internal/base/topology"
+	"restripe/internal/config"
+	"restripe/internal/control/coordinator"
+	"restripe/internal/devtools/workload"
+	"restripe/internal/erasure"
+	"restripe/internal/storage/shardstore"
+	"restripe/internal/storage/shardstore/memfs"
+)
+
+// newSpareNodeOptions returns a rack for each of 20 storage nodes, so that any 5 can be drained.
+func newSpareNodeOptions() clusterOptions {
+	options := newClusterOptions(erasure.Nested, wideProfile)
+	options.storageNodeCount, options.rackCount = 20, 20
+	return options
+}
+
+// locateRowHolders returns the first row of object, and the node of each of its chunks.
+func (c *testCluster) locateRowHolders(object workload.Object) (admin.RowLocation, []*testNode) {
+	location, err := c.admin.LocateObject(c.ctx, c.getTarget().Bucket, object.Key, "")
+	require.NoError(c.t, err)
+	var holders []*testNode
+	for _, chunk := range location.Rows[0].Chunks {
+		holders = append(holders, c.storageNodes[slices.IndexFunc(c.storageNodes, func(node *testNode) bool { return node.settings.Name == chunk.Node })])
+	}
+	return location.Rows[0], holders
+}
+
+func (c *testCluster) drainNodes(nodes ...*testNode) {
+	require.NoError(c.t, c.admin.StartDrain(c.ctx, selectNodes(nodes...), false))
+	require.NoError(c.t, c.admin.WaitForDrain(c.ctx, selectNodes(nodes...), func(string) {}))
+}
+
+func TestRestoreFindsMovedObjectWhoseFormerNodesAreMissing(t *testing.T) {
+	c := startCluster(t, newSpareNodeOptions())
+	objects := c.putObjects("small/", []int64{3000})
+	c.finishConversion(c.startConversion(wideProfile), wideProfile)
+	_, holders := c.locateRowHolders(objects[0])
+	require.Len(t, holders, 4)
+	directory := c.backUpMetadata()
+	c.moveObjects(objects)
+	c.drainNodes(holders...)
+	c.stopNodes(holders...)
+
+	c.wipeMetadata()
+	require.EqualValues(t, 1, c.restoreWithMissingNodes(directory, len(holders)).MovedExtentCount)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+}
+
+func TestRowsOnLaterNodesSurviveReleaseAndReturnInSecondRestore(t *testing.T) {
+	options := newSpareNodeOptions()
+	c := newTestCluster(t, options)
+	adminSettings := c.createNodes(options)
+	t.Cleanup(func() { c.stopNodes(c.listNodes()...) })
+	drained, later := c.storageNodes[:5], c.storageNodes[15:]
+	c.initializeCluster(adminSettings, slices.Concat(c.metadataNodes, c.storageNodes[:15]))
+	objects := c.putObjects("large/", []int64{rowSize, 2 * rowSize})
+	c.finishConversion(c.startConversion(wideProfile), wideProfile)
+	directory := c.backUpMetadata()
+	c.startNodes(later...)
+	c.drainNodes(drained...)
+	c.waitUntil("the drained nodes are empty", func() string {
+		if slices.ContainsFunc(drained, (*testNode).hasShardBytes) {
+			return "a shard file"
+		}
+		return ""
+	})
+
+	c.wipeMetadata()
+	c.stopNodes(later...)
+	require.EqualValues(t, 3, c.restoreMetadata(directory).LostRowCount)
+	require.NoError(t, c.admin.WaitUntilHealthy(c.ctx))
+	require.ErrorContains(t, c.admin.ReleaseQuarantine(c.ctx), "has not found some shard files")
+	c.startNodes(later...)
+	require.ErrorContains(t, c.admin.ReleaseQuarantine(c.ctx), "has not seen the shard files of node")
+
+	objects = append(objects, c.putObjects("newer/", []int64{rowSize})...)
+	directory = c.backUpMetadata()
+	c.wipeMetadata()
+	require.Zero(t, c.restoreMetadata(directory).LostRowCount)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+	c.waitUntilHealthy()
+	c.requireUnreadable(nil)
+	require.NoError(t, c.admin.ReleaseQuarantine(c.ctx))
+	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+}
+
+func (c *testCluster) corruptChunk(node *testNode, row admin.RowLocation, chunk admin.ChunkLocation) {
+	names := slices.Collect(maps.Keys(node.shardDisk.ListFileStates()))
+	name := names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, chunk.Shard+".") })]
+	require.NoError(c.t, node.shardDisk.CorruptByte(filepath.Join(node.settings.Directory, config.ShardSubdirectory, name), shardstore.GetBlockOffset(row.Block)))
+}
+
+func TestSecondRestoreKeepsRepairedCopiesOfCorruptShards(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
+	objects := c.putObjects("large/", []int64{rowSize})
+	c.finishConversion(c.startConversion(wideProfile), wideProfile)
+	row, holders := c.locateRowHolders(objects[0])
+	directory := c.backUpMetadata()
+	c.wipeMetadata()
+	c.restoreMetadata(directory)
+	for index, chunk := range row.Chunks[:4] {
+		c.waitUntilHealthy()
+		c.corruptChunk(holders[index], row, chunk)
+		require.NoError(t, c.admin.Scrub(c.ctx, true))
+	}
+	c.waitUntilHealthy()
+
+	c.wipeMetadata()
+	c.restoreMetadata(directory)
+	c.waitUntil("the volume has no retiring shard", func() string {
+		if restored, _ := c.locateRowHolders(objects[0]); len(restored.Chunks) > len(row.Chunks) {
+			return "a retiring shard"
+		}
+		return ""
+	})
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+}
+
+func TestRestoreCountsNodesWithFailedDisksAsMissing(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
+	objects := c.putObjects("large/", []int64{rowSize})
+	directory := c.backUpMetadata()
+	c.wipeMetadata()
+	c.storageNodes[0].setMetadataInjector(func(vfs.FS, errorfs.Op) error { return syscall.EIO })
+	c.storageNodes[1].shardDisk.SetInjector(func(memfs.Operation, string) error { return syscall.EIO })
+	defer c.setShardInjector(nil)
+	require.Equal(t, selectNodes(c.storageNodes[:2]...).Names, c.restoreMetadata(directory).MissingNodes)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+}
+
+func TestRestoreReachesLaterNodesWhoseSeedsAreMostlyDead(t *testing.T) {
+	options := newSpareNodeOptions()
+	c := newTestCluster(t, options)
+	adminSettings := c.createNodes(options)
+	t.Cleanup(func() { c.stopNodes(c.listNodes()...) })
+	c.initializeCluster(adminSettings, slices.Concat(c.metadataNodes, c.storageNodes[:15]))
+	directory, later := c.backUpMetadata(), c.storageNodes[15:]
+	c.startNodes(later...)
+	c.waitUntil("the later nodes know that they have joined", func() string {
+		for _, node := range later {
+			reply, err := coordinator.ProbeNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: node.settings.Address}, coordinator.ProbeRequest{})
+			if err != nil || !reply.HasJoined {
+				return fmt.Sprintf("node %s, error %v", node.settings.Name, err)
+			}
+		}
+		return ""
+	})
+	c.wipeMetadata()
+	c.stopNodes(later...)
+	// A listener that accepts no connection is as silent as a dead host.
+	seeds := []string{adminSettings.Seeds[0]}
+	for range 20 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		defer listener.Close()
+		seeds = append(seeds, listener.Addr().String())
+	}
+	for _, node := range later {
+		node.settings.Seeds = seeds
+		node.startServer()
+	}
+	require.Len(t, c.listNodes(), c.restoreMetadata(directory).NodeCount)
+}
