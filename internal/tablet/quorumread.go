@@ -116,7 +116,7 @@ func (r *route) listMembers() []topology.Peer {
 func (r *route) getQuorumReadDelay(startedAt time.Time) time.Duration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.viewRoundTrip.getTimeout() - min(time.Since(startedAt), time.Since(r.leaderRepliedAt))
+	return r.viewRoundTrip.getTimeout() - min(time.Since(startedAt), time.Since(r.callAnsweredAt))
 }
 
 func (r *route) waitForLeaderSilence(ctx context.Context, startedAt time.Time) error {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 )
 
 // listCountsMethod returns the counts of the keys from its request on, and fails if there are none.
@@ -28,7 +29,7 @@ func listCounts(reader Reader, start string) (map[string]int64, error) {
 }
 
 // callUntilConfirmed repeats a read whose members had an unapplied write to its keys. Each attempt resets the
-// router's estimate: the leader's replies to probes restart the delay, so a long one would never end in a quorum read.
+// router's estimate, which slow reads can raise above the attempt's timeout.
 func callUntilConfirmed[Response any](c *testCluster, method Method[string, Response], key string) (response Response, err error) {
 	waitUntil(c.t, "a quorum confirms the read", func() bool {
 		r := c.router.getRoute(testTablet)
@@ -84,5 +85,18 @@ func TestQuorumReadWaitsWhileTheLeaderAnswersOtherCalls(t *testing.T) {
 		}()
 		require.NoError(t, r.waitForLeaderSilence(t.Context(), startedAt))
 		require.Equal(t, time.Second+minQuorumReadDelay, time.Since(startedAt))
+	})
+}
+
+func TestRepliesToProbesDoNotPostponeAQuorumRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, startedAt := newRoute(nil, testTablet), time.Now()
+		time.AfterFunc(minQuorumReadDelay/2, func() {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.handleProbeReply(path{}, callReply{IsLeader: true, Leader: topology.Peer{ID: 1}})
+		})
+		require.NoError(t, r.waitForLeaderSilence(t.Context(), startedAt))
+		require.Equal(t, minQuorumReadDelay, time.Since(startedAt))
 	})
 }

@@ -43,6 +43,8 @@ type route struct {
 	// baseIndex is from the last reply of a leader, which arrived at leaderRepliedAt.
 	baseIndex       uint64
 	leaderRepliedAt time.Time
+	// callAnsweredAt is like leaderRepliedAt, but leaves out probes, which a leader answers even if it can serve no call.
+	callAnsweredAt time.Time
 	// releasedIDs await the next call of releaseMethod.
 	releasedIDs []RequestID
 
@@ -121,7 +123,8 @@ func (r *route) suspectTarget(destination *target) {
 func (r *route) noteLeaderReply(reply callReply) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.baseIndex, r.leaderRepliedAt = reply.Applied, time.Now()
+	now := time.Now()
+	r.baseIndex, r.leaderRepliedAt, r.callAnsweredAt = reply.Applied, now, now
 }
 
 func (r *route) getSlowCallDelay() time.Duration {

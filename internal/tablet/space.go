@@ -77,7 +77,7 @@ func CheckVoterSpace(members []Member, isLow func(topology.NodeID) bool) error {
 		voterCount++
 		if isLow(member.Peer.ID) {
 			lowAddresses = append(lowAddresses, member.Peer.Address)
-		} else if member.IsCurrent {
+		} else if member.IsCurrent || member.IsAwaited {
 			usableCount++
 		}
 	}

@@ -34,6 +34,8 @@ type Member struct {
 	IsVoter bool
 	// IsCurrent means recently responsive, recovered and caught up.
 	IsCurrent bool
+	// IsAwaited means that the member is not current, in a term that has begun too recently for all answers to have arrived.
+	IsAwaited bool
 	// HasDiverged means that the member's committed log conflicts with a leader's. It has stopped, and keeps its data.
 	HasDiverged bool
 }
@@ -115,9 +117,12 @@ func (r *Replica) ListMembers() []Member {
 		return nil
 	}
 	var members []Member
+	isTermNew := r.tick-r.tenure.termStartTick <= responsiveTicks
 	for _, peer := range r.storage.Membership.Peers {
+		isCurrent := r.isCurrent(peer.ID)
 		members = append(members, Member{
-			Peer: peer, IsVoter: r.storage.Membership.isVoter(peer.ID), IsCurrent: r.isCurrent(peer.ID), HasDiverged: r.tenure.divergedIDs[peer.ID],
+			Peer: peer, IsVoter: r.storage.Membership.isVoter(peer.ID), IsCurrent: isCurrent, IsAwaited: isTermNew && !isCurrent,
+			HasDiverged: r.tenure.divergedIDs[peer.ID],
 		})
 	}
 	return members

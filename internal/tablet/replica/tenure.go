@@ -21,10 +21,10 @@ type tenure struct {
 	isStarted bool
 	// suspendedTick is when the last term ended, and campaignTerm the term of the last retry.
 	suspendedTick, campaignTerm uint64
-	// termStartIndex is that of the current term's empty entry.
-	termStartIndex uint64
-	lastIndex      uint64
-	responseTicks  map[topology.NodeID]uint64
+	// termStartIndex is that of the current term's empty entry, which was applied at termStartTick.
+	termStartIndex, termStartTick uint64
+	lastIndex                     uint64
+	responseTicks                 map[topology.NodeID]uint64
 	// divergedIDs holds the members whose latest response was Message.HasDiverged.
 	divergedIDs map[topology.NodeID]bool
 
@@ -127,6 +127,9 @@ func (r *Replica) advanceTenure() {
 		r.startCampaign()
 	}
 	if !r.isLeading() {
+		if t != nil {
+			t.termStartTick = r.tick
+		}
 		return
 	}
 	if !t.isStarted {
