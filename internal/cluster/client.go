@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -49,14 +50,16 @@ type Client struct {
 	// CheckRestoreEpoch, if set before the first call, can refuse each answer of the root.
 	CheckRestoreEpoch func(cached *Map, epoch metadata.RestoreEpoch) error
 
-	seeds        []topology.Peer
-	syncs        Batcher[metadata.Empty, *Map]
-	publications Batcher[Publication, metadata.Empty]
-	announced    atomic.Pointer[announcement]
+	seeds             []topology.Peer
+	syncs             Batcher[metadata.Empty, *Map]
+	publications      Batcher[Publication, metadata.Empty]
+	announced         atomic.Pointer[announcement]
+	isRootUnavailable atomic.Bool
 
 	mutex   sync.RWMutex
 	current *Map
 	changed chan struct{}
+	root    RootRecord
 }
 
 // NewClient returns a client that finds the root tablet through the given addresses.
@@ -74,7 +77,9 @@ func (client *Client) listCandidates(id tablet.ID) []topology.Peer {
 	if id != metadata.RootTablet && len(members) > 0 {
 		return members
 	}
-	// The cached members of the root may all have been replaced, and only the root can say so.
+	// The cached members of the root may all have been replaced, and the seeds too.
+	announced := slices.Clone(client.GetRootRecord().Membership.Peers)
+	members = slices.Concat(members, slices.DeleteFunc(announced, func(peer topology.Peer) bool { return slices.Contains(members, peer) }))
 	isMember := func(seed topology.Peer) bool {
 		return slices.ContainsFunc(members, func(member topology.Peer) bool { return member.Address == seed.Address })
 	}
@@ -132,6 +137,9 @@ func (client *Client) PublishTablet(ctx context.Context, entry Tablet) error {
 // fetchMap may run concurrently: a delta also applies to any version between the requested one and its own.
 func (client *Client) fetchMap(ctx context.Context, method tablet.Method[uint64, Delta]) (*Map, error) {
 	delta, err := method.Call(ctx, client.Router, metadata.RootTablet, client.GetMap().Version)
+	if ctx.Err() == nil {
+		client.isRootUnavailable.Store(errors.Is(err, errkind.Unavailable))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -152,6 +160,9 @@ func (client *Client) fetchMap(ctx context.Context, method tablet.Method[uint64,
 	}
 	return client.current, nil
 }
+
+// IsRootUnavailable reports whether the latest attempt to fetch the map has found no leader of the root.
+func (client *Client) IsRootUnavailable() bool { return client.isRootUnavailable.Load() }
 
 // SyncMapToVersion returns the cached map if it has reached version, and otherwise calls SyncMap.
 func (client *Client) SyncMapToVersion(ctx context.Context, version uint64) (*Map, error) {

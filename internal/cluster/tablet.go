@@ -83,7 +83,7 @@ func (entry Tablet) isJoint() bool { return len(entry.Joining)+len(entry.Leaving
 func (entry Tablet) isChanging() bool { return len(entry.Learners) > 0 || entry.isJoint() }
 
 // GetRecordedMembership implements tablet.HostOptions.GetRecordedMembership for the node self. The root's membership
-// always counts as known, because a map can be fetched only after the root has recovered. A record without a
+// counts as known, because the map has come from the root; see RootRecord for the time before. A record without a
 // membership cannot tell a former member whom to poll, so it counts as known only on the nodes that it lists.
 func (current *Map) GetRecordedMembership(id tablet.ID, self topology.NodeID) (membership tablet.Membership, isKnown bool) {
 	entry := current.Tablets[id]

@@ -133,7 +133,7 @@ func (host *Host) HandOverLeaders() {
 	ctx, cancel := context.WithTimeout(host.ctx, handoverTimeout)
 	defer cancel()
 	host.transferLeaders(ctx, host.listLeaders(), func(hostLoad) bool { return true }, func(leader *Leader, successor topology.Peer) {
-		leader.runHandover(ctx, successor)
+		leader.RunHandover(ctx, successor)
 	})
 }
 

@@ -11,12 +11,12 @@ import (
 // RunPlannedHandover hands over unless successor has fallen behind.
 func (leader *Leader) RunPlannedHandover(successor topology.Peer) {
 	if slices.Contains(leader.driver.host.listSuccessors(leader), successor) {
-		leader.runHandover(leader.ctx, successor)
+		leader.RunHandover(leader.ctx, successor)
 	}
 }
 
-// runHandover returns when the leadership has ended, or after handoverTimeout.
-func (leader *Leader) runHandover(ctx context.Context, successor topology.Peer) {
+// RunHandover returns when the leadership has ended, or after handoverTimeout.
+func (leader *Leader) RunHandover(ctx context.Context, successor topology.Peer) {
 	ctx, cancel := leader.bindContext(ctx)
 	defer cancel()
 	if leader.TransferLeadership(ctx, successor.ID) == nil {

@@ -109,6 +109,8 @@ func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
 		// A map older than the previous leader's could revert its conversions.
 		clusterMap, err := service.cluster.SyncMap(ctx)
 		if err != nil {
+			// The waiting calls fail only with the returned error, so after a handover they move to the successor.
+			service.handOverWithoutRoot(ctx, leader)
 			return err
 		}
 		return lineage.loadLineage(ctx, clusterMap.Restore.Epoch)
@@ -121,6 +123,7 @@ func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
 	if leader.GetID() == metadata.RootTablet {
 		return
 	}
+	tasks.Go(func() { service.watchRoot(ctx, leader) })
 	// The controller relies on the clock having a time.
 	if _, err := leader.GetClock().WaitForTime(ctx); err != nil {
 		return

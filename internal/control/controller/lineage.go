@@ -103,6 +103,14 @@ func (keeper *lineageKeeper) extendLineage(ctx context.Context, members, desired
 	return nil
 }
 
+// changeMembers follows the change with its second token at once. Until the root has that, it accepts a group of disks that were copied during the change.
+func (keeper *lineageKeeper) changeMembers(ctx context.Context, desiredMembers []topology.Peer) error {
+	if err := keeper.leader.ChangeMembers(ctx, desiredMembers); err != nil {
+		return err
+	}
+	return keeper.extendLineage(ctx, desiredMembers, desiredMembers)
+}
+
 // confirmLineage returns the lineage of the root, which has accepted this group's after the call began. The leaders of a
 // process share one call at a time.
 func (keeper *lineageKeeper) confirmLineage(ctx context.Context) (storage.Lineage, error) {

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/knownbug"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
@@ -122,4 +124,32 @@ func TestUnconfirmedLeaderDestroysNothing(t *testing.T) {
 	shards, err := store.ListShards(shardstore.AllTablets)
 	require.NoError(t, err)
 	require.Empty(t, shards)
+}
+
+func TestChangeOfMembersEndsWithItsSecondTokenAtTheRoot(t *testing.T) {
+	root := &stubRoot{}
+	c, _ := startConfirmedController(t, root)
+	desired := []topology.Peer{{ID: 1, Address: "127.0.0.1:1"}}
+	require.NoError(t, c.lineage.extendLineage(t.Context(), c.leader.GetMembership().Peers, desired))
+	callCount := root.callCount.Load()
+	require.NoError(t, c.lineage.changeMembers(t.Context(), desired))
+	require.Len(t, c.lineage.lineage.Load().Tokens, 2)
+	require.Equal(t, callCount+1, root.callCount.Load())
+}
+
+// The real group stops between its change of members and its second token.
+func TestRootRefusesDisksThatWereCopiedDuringAChangeOfMembers(t *testing.T) {
+	root := &stubRoot{}
+	c, _ := startConfirmedController(t, root)
+	desired := []topology.Peer{{ID: 1, Address: "127.0.0.1:1"}}
+	require.NoError(t, c.lineage.extendLineage(t.Context(), c.leader.GetMembership().Peers, desired))
+	copied := &lineageKeeper{service: c.Service, leader: c.leader}
+	copied.lineage.Store(c.lineage.lineage.Load())
+	root.head.Store(c.lineage.lineage.Load())
+	require.NoError(t, c.leader.ChangeMembers(t.Context(), desired))
+	var violation error
+	if _, err := copied.authorizeCalls(t.Context()); err == nil {
+		violation = errors.New("the copied group may punch and delete")
+	}
+	knownbug.ExpectFailure(t, "K4", violation)
 }

@@ -81,11 +81,7 @@ func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Lea
 			return nil
 		}
 		slog.Info("changing tablet members", "tablet", leader.GetID(), "members", desired)
-		if err := leader.ChangeMembers(ctx, desired); err != nil {
-			return err
-		}
-		// Until the root has the next token, it accepts a group of disks that were copied during the change.
-		return lineage.extendLineage(ctx, desired, desired)
+		return lineage.changeMembers(ctx, desired)
 	})
 }
 
