@@ -34,6 +34,8 @@ var (
 	ErrTransport = errors.New("no answer")
 	// ErrNotDelivered marks a transport failure in which no handler can have run.
 	ErrNotDelivered = errors.New("request not delivered")
+	// ErrWrongNode marks a call that was not delivered because another node of the cluster has the address.
+	ErrWrongNode = errors.New("wrong node")
 )
 
 // Client makes calls. It is safe for concurrent use.
@@ -127,7 +129,7 @@ func (connection *connection) readHello(expectedID topology.NodeID) error {
 	}
 	id, err := connection.readNumber(frameHello)
 	if err == nil && expectedID != 0 && topology.NodeID(id) != expectedID {
-		return fmt.Errorf("the node at this address is not %s", expectedID)
+		return fmt.Errorf("%w: the node at this address is not %s", ErrWrongNode, expectedID)
 	}
 	return err
 }

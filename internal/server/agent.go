@@ -43,6 +43,7 @@ type agent struct {
 	info      cluster.NodeInfo
 	meter     *rpc.Meter
 	cluster   *cluster.Client
+	rootFile  *rootFile
 	// relays are the seeds in order of preference.
 	relays []string
 	// host is nil without the metadata role.
@@ -91,9 +92,13 @@ func (node *agent) answerProbe(ctx context.Context, request coordinator.ProbeReq
 	if request.MapVersion != 0 {
 		node.cluster.AnnounceVersion(request.MapVersion)
 	}
+	if request.Root != nil {
+		node.rootFile.addRecord(*request.Root)
+	}
 	reply := coordinator.ProbeReply{
 		Info: node.info, HasJoined: node.identity.HasJoined || node.isRegistered.Load(),
 		UnansweredPeers:  node.cluster.RPC.Health.ListPeers(health.Unreachable, health.Refusing),
+		RootVersion:      node.cluster.GetRootRecord().GetVersion(),
 		UnixMilliseconds: clock.ReadWallClock().WallTime.UnixMilli(),
 	}
 	if node.host != nil {

@@ -178,6 +178,6 @@ func (host *Host) readClock(roundCtx context.Context, peer topology.Peer) (clock
 	ctx, cancel := context.WithTimeout(qos.WithClass(host.ctx, qos.ClassControl), probeTimeout)
 	defer cancel()
 	sentAt := time.Now()
-	reply, err := clockMethod.Call(ctx, host.options.Client, peer, clockRequest{Format: wireFormat})
+	reply, err := clockMethod.Call(ctx, host.options.Client, host.resolvePeer(peer), clockRequest{Format: wireFormat})
 	return clock.Reading{WallTime: time.UnixMicro(reply.UnixMicroseconds), SentAt: sentAt, ReceivedAt: time.Now(), Machine: reply.Machine}, err
 }

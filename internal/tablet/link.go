@@ -36,6 +36,8 @@ const (
 type linkKey struct {
 	peer     topology.Peer
 	isAppend bool
+	// minRestoreEpoch is 0 except on the link of answerPollsOfLaterEpoch.
+	minRestoreEpoch uint32
 }
 
 // link sends the messages of all replicas to one peer.
@@ -169,9 +171,11 @@ func (host *Host) startStream(key linkKey, l *link, endPrevious func()) *stream 
 	isStarted := host.startTask(func() {
 		defer close(started.done)
 		defer endBody()
-		if host.sendStream(key.peer, &frameSource{link: l, ended: bodyCtx.Done(), onRead: onRead}) != nil {
+		dialed, restoreEpoch := host.resolvePeer(key.peer), max(key.minRestoreEpoch, host.getRestoreEpoch())
+		if err := host.sendStream(dialed, restoreEpoch, &frameSource{link: l, ended: bodyCtx.Done(), onRead: onRead}); err != nil {
 			endPrevious()
-			host.checkPeer(key.peer)
+			host.handleDialError(key.peer, dialed, err)
+			host.checkPeer(host.resolvePeer(key.peer))
 			host.dropMessages(key, l)
 		}
 	})
@@ -195,13 +199,13 @@ func (host *Host) dropMessages(key linkKey, l *link) {
 	}
 }
 
-func (host *Host) sendStream(peer topology.Peer, source *frameSource) error {
+func (host *Host) sendStream(peer topology.Peer, restoreEpoch uint32, source *frameSource) error {
 	ctx, cancel := context.WithCancel(host.ctx)
 	defer cancel()
 	stallTimer := time.AfterFunc(connectTimeout, cancel)
 	defer stallTimer.Stop()
 	payload := progressReader{reader: source, stallTimer: stallTimer, timeout: streamStallTimeout}
-	request := messagesRequest{Format: wireFormat, From: host.options.Self, RestoreEpoch: host.getRestoreEpoch()}
+	request := messagesRequest{Format: wireFormat, From: host.options.Self, RestoreEpoch: restoreEpoch}
 	request.IsLowOnSpace = host.space.isLow.Load()
 	_, err := messagesMethod.CallStream(ctx, host.options.Client, peer, request, payload, nil)
 	return err

@@ -10,6 +10,7 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
+	"restripe/internal/rpc"
 )
 
 // Delays are counted in probe rounds, which leaves out pauses and starvation of this process.
@@ -183,6 +184,9 @@ func (r *route) startProbe(p path) {
 		if err == nil {
 			state.absentVoters = reply.AbsentVoters
 			r.handleProbeReply(p, reply)
+		} else if errors.Is(err, rpc.ErrWrongNode) {
+			// Members may have exchanged their addresses.
+			r.startProbe(path{node: topology.Peer{Address: p.node.Address}})
 		}
 	}()
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet/replica"
@@ -36,6 +38,9 @@ func (options *HostOptions) setRecoveryDefaults() {
 	if options.GetRepairDelay == nil {
 		options.GetRepairDelay = func() time.Duration { return DefaultRepairDelay }
 	}
+	if options.ListAddresses == nil {
+		options.ListAddresses = func(topology.NodeID) []string { return nil }
+	}
 	if options.GetRecordedMembership == nil {
 		options.GetRecordedMembership = func(ID) (Membership, bool) { return Membership{}, true }
 	}
@@ -54,6 +59,34 @@ func (host *Host) ListRecoveredTablets() (ids []ID) {
 	return ids
 }
 
+// HasAbsentVoters reports whether the host's replica of a tablet is recovering, and has a voter that does not reply.
+func (host *Host) HasAbsentVoters(id ID) bool {
+	d := host.getDriver(id)
+	return d != nil && len(d.status.Load().AbsentVoters) > 0
+}
+
+// HasLossDeclaration reports whether DeclareLost has reached the host since its start.
+func (host *Host) HasLossDeclaration() bool { return host.hasLossDeclaration.Load() }
+
+// DeleteTombstones durably forgets the replicas that were removed from the host. It must precede a change of the restore
+// epoch, because the membership indexes of different epochs cannot be compared.
+func (host *Host) DeleteTombstones() error {
+	return host.runTask(func() error {
+		ids, err := listTablets(host.database)
+		if err != nil || len(ids) == 0 {
+			return err
+		}
+		store := newBatchStore(host.database)
+		for _, id := range ids {
+			replica.DeleteTombstone(store, getTabletPrefix(id))
+		}
+		if err := store.commitWrites(); err != nil {
+			return err
+		}
+		return host.database.LogData(nil, pebble.Sync)
+	})
+}
+
 // DeclareLost passes declaration to the recoveries that are running on host, and returns them. It needs no leader.
 func DeclareLost(ctx context.Context, client *rpc.Client, host topology.Peer, declaration LossDeclaration) ([]PendingRecovery, error) {
 	return declareLostMethod.Call(ctx, client, host, declareLostRequest{Format: wireFormat, Declaration: declaration})
@@ -62,6 +95,9 @@ func DeclareLost(ctx context.Context, client *rpc.Client, host topology.Peer, de
 func (host *Host) receiveLossDeclaration(ctx context.Context, request declareLostRequest) (recoveries []PendingRecovery, err error) {
 	if err := checkWireFormat(request.Format); err != nil {
 		return nil, err
+	}
+	if len(request.Declaration.Addresses) > 0 {
+		host.hasLossDeclaration.Store(true)
 	}
 	for _, d := range host.listDrivers() {
 		status := d.status.Load()

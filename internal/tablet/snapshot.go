@@ -88,7 +88,7 @@ func (d *driver) sendSnapshot(ctx context.Context, outgoing replica.OutgoingSnap
 	}()
 	request := snapshotRequest{Format: wireFormat, From: d.host.options.Self, Tablet: d.id, Header: outgoing.Header}
 	payload := progressReader{reader: reader, stallTimer: stallTimer, timeout: snapshotStallTimeout}
-	_, err := snapshotMethod.CallStream(ctx, d.host.options.Client, outgoing.To, request, payload, nil)
+	_, err := snapshotMethod.CallStream(ctx, d.host.options.Client, d.host.resolvePeer(outgoing.To), request, payload, nil)
 	reader.Close()
 	<-written
 	return err

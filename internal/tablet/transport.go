@@ -57,12 +57,15 @@ func (host *Host) receiveMessages(_ context.Context, request messagesRequest, pa
 		if len(frame) == 0 {
 			return respond(struct{}{}, nil)
 		}
-		if epoch := host.getRestoreEpoch(); request.RestoreEpoch != epoch {
-			return errkind.Conflict.Errorf("the sender is in restore epoch %d, and this node in epoch %d", request.RestoreEpoch, epoch)
-		}
 		messages, err := codec.Decode[[]tabletMessage](frame)
 		if err != nil {
 			return errkind.Invalid.Errorf("%w", err)
+		}
+		if epoch := host.getRestoreEpoch(); request.RestoreEpoch != epoch {
+			if request.RestoreEpoch > epoch {
+				host.answerPollsOfLaterEpoch(request, messages)
+			}
+			return errkind.Conflict.Errorf("the sender is in restore epoch %d, and this node in epoch %d", request.RestoreEpoch, epoch)
 		}
 		for _, message := range messages {
 			if err := host.deliverMessage(request.From, message.Tablet, message.Message); err != nil {
@@ -89,6 +92,17 @@ func (host *Host) deliverMessage(from topology.Peer, id ID, message replica.Mess
 		host.answerPollWithoutReplica(id, from, message)
 	}
 	return err
+}
+
+// answerPollsOfLaterEpoch says that the host has no data of the sender's restore epoch. A host that has lost its directory
+// learns that epoch only from the root, whose recovery may be waiting for this answer.
+func (host *Host) answerPollsOfLaterEpoch(request messagesRequest, messages []tabletMessage) {
+	for _, message := range messages {
+		if message.Message.Poll != nil {
+			reply := tabletMessage{Tablet: message.Tablet, Message: replica.AnswerPollAsEmpty(message.Message, Membership{})}
+			host.getLink(linkKey{peer: request.From, minRestoreEpoch: request.RestoreEpoch}).addMessage(reply, false)
+		}
+	}
 }
 
 func (host *Host) answerPollWithoutReplica(id ID, from topology.Peer, poll replica.Message) {

@@ -67,7 +67,7 @@ func (m *monitor) probeNodes(ctx context.Context, clusterMap *cluster.Map, nodes
 
 // probeGroups has each node of groups probe its group. The zero peer stands for the coordinator.
 func (m *monitor) probeGroups(ctx context.Context, clusterMap *cluster.Map, groups map[topology.Peer]groupRequest, timeout time.Duration) {
-	request := ProbeRequest{Caps: &Caps{
+	request := ProbeRequest{Root: new(clusterMap.GetRootRecord()), Caps: &Caps{
 		Conversion: clusterMap.Settings.ConversionCap, Repair: clusterMap.Settings.RepairCap, IsConversionPaused: clusterMap.IsEveryCohortPaused(),
 	}}
 	if hasDelegates(clusterMap) {

@@ -38,6 +38,8 @@ type ProbeRequest struct {
 	LastRoundTrip time.Duration `cbor:"9,keyasint,omitempty"`
 	// MapVersion, if not 0, is the latest version of the cluster map. It spares the node from polling for it.
 	MapVersion uint64 `cbor:"2,keyasint,omitempty"`
+	// Root is nil if the node's last reply has shown that it has this record.
+	Root *cluster.RootRecord `cbor:"31,keyasint,omitempty"`
 }
 
 // Caps are fractions of a node's link.
@@ -60,6 +62,8 @@ type ProbeReply struct {
 	RecoveredTablets []tablet.ID `cbor:"6,keyasint,omitempty"`
 	// UnixMilliseconds is the time of the node's own wall clock.
 	UnixMilliseconds int64 `cbor:"10,keyasint,omitempty"`
+	// RootVersion is that of the node's cluster.RootRecord.
+	RootVersion cluster.RootVersion `cbor:"31,keyasint,omitzero"`
 	// CertificateFailure is empty unless the S3 certificate of the node is outside its validity period.
 	CertificateFailure string `cbor:"20,keyasint,omitempty"`
 }

@@ -68,6 +68,8 @@ type prober struct {
 	latePeers sync.Map
 	// roundTrips maps a node ID to the time.Duration of its last probe, from its answer until the next probe.
 	roundTrips sync.Map
+	// rootVersions maps a node ID to the cluster.RootVersion of its last reply.
+	rootVersions sync.Map
 
 	mutex sync.Mutex
 	// lateResults ended after the reply to their request, and go out with the next one.
@@ -90,12 +92,16 @@ func (p *prober) runProbe(ctx context.Context, peer topology.Peer, request Probe
 	})()
 	lastRoundTrip, _ := p.roundTrips.LoadAndDelete(peer.ID)
 	request.LastRoundTrip, _ = lastRoundTrip.(time.Duration)
+	if version, isKnown := p.rootVersions.Load(peer.ID); isKnown && request.Root != nil && !request.Root.GetVersion().IsAfter(version.(cluster.RootVersion)) {
+		request.Root = nil
+	}
 	reply, err := callWhileReachable(ctx, p.client, peer, request)
 	result.Duration = time.Since(result.startedAt)
 	switch {
 	case err == nil:
 		result.Reply = &reply
 		p.roundTrips.Store(peer.ID, result.Duration)
+		p.rootVersions.Store(peer.ID, reply.RootVersion)
 	case ctx.Err() != nil:
 		return nil
 	case errors.Is(err, ErrDiskFailed):

@@ -9,12 +9,17 @@ import (
 // A lost voter uses up one of the tolerated faults, so a recovery assumes one stale disk fewer. It always assumes one,
 // unless an operator overrides that. A wrong verdict in this file therefore cannot lose a write to a single old disk.
 
+// replacedDelayTicks takes the place of the repair delay for a replaced member. It leaves the time to find one that has only moved.
+const replacedDelayTicks = 50
+
 // absence describes a member since its latest reply. Any reply resets it.
 type absence struct {
 	// silentTickCount counts only the ticks at which a quorum was replying. Otherwise an isolated replica would count
 	// every member as lost, and would recover from the first replies after the partition.
 	silentTickCount uint64
 	isDeclaredLost  bool
+	// isReplaced means that another node answers at the member's address.
+	isReplaced bool
 }
 
 // LossDeclaration is an operator's statement that servers will not return soon.
@@ -38,6 +43,15 @@ func (r *Replica) DeclareLost(declaration LossDeclaration) {
 	}
 }
 
+// ReportReplaced says that another node of the cluster has the address of a member, as it does after the loss of that member's directory.
+func (r *Replica) ReportReplaced(id topology.NodeID) {
+	if r.recovery != nil {
+		current := r.recovery.absences[id]
+		current.isReplaced = true
+		r.recovery.absences[id] = current
+	}
+}
+
 func (r *Replica) tickAbsences() {
 	rec, membership := r.recovery, r.getNewestMembership()
 	if !membership.HasQuorum(r.isReplying) {
@@ -57,8 +71,11 @@ func (r *Replica) isReplying(id topology.NodeID) bool {
 
 // isLost requires the recorded membership, because silence is also what former members hear from each other.
 func (r *Replica) isLost(id topology.NodeID) bool {
-	current := r.recovery.absences[id]
-	return r.hasRecordedMembership && (current.isDeclaredLost || current.silentTickCount > max(r.options.GetRepairDelayTicks(), responsiveTicks))
+	current, delayTicks := r.recovery.absences[id], r.options.GetRepairDelayTicks()
+	if current.isReplaced {
+		delayTicks = min(delayTicks, replacedDelayTicks)
+	}
+	return r.hasRecordedMembership && (current.isDeclaredLost || current.silentTickCount > max(delayTicks, responsiveTicks))
 }
 
 // listAbsentVoters returns the voters that a recovery is polling without success.

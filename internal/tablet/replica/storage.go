@@ -93,6 +93,9 @@ func HasTombstone(source kv.Source, prefix kv.Prefix) bool {
 	return source.Get(prefix.AppendTag(tombstoneTag)) != nil
 }
 
+// DeleteTombstone deletes the tombstone under prefix, if there is one.
+func DeleteTombstone(store kv.Store, prefix kv.Prefix) { store.Delete(prefix.AppendTag(tombstoneTag)) }
+
 // loadStorage reads the replica under prefix, and deletes the data of interrupted snapshots.
 func loadStorage(store kv.Store, prefix kv.Prefix) (*storage, error) {
 	s := &storage{store: store, cache: kv.NewCache(store), prefix: prefix, isDirty: true}
