@@ -150,6 +150,14 @@ func (guard *restoreGuard) beginRestore(epoch metadata.RestoreEpoch) error {
 		return err
 	}
 	guard.hasBegun.Store(true)
+	return guard.joinEpoch(epoch)
+}
+
+// joinEpoch moves a host without replicas to epoch.
+func (guard *restoreGuard) joinEpoch(epoch metadata.RestoreEpoch) error {
+	if err := guard.host.DeleteTombstones(); err != nil {
+		return err
+	}
 	return guard.replicated.saveEpoch(epoch)
 }
 
@@ -162,7 +170,7 @@ func (guard *restoreGuard) checkMapEpoch(cached *cluster.Map, epoch metadata.Res
 		err = errors.New("the cluster's metadata has been restored, and this process has cached the earlier state: start it again")
 	case guard.host == nil || guard.replicated.getEpoch() == epoch:
 	case guard.host.CountReplicas() == 0:
-		return guard.replicated.saveEpoch(epoch)
+		return guard.joinEpoch(epoch)
 	default:
 		err = fmt.Errorf("the replicas in %s are of restore epoch %d, and the cluster is in epoch %d: move that directory away",
 			guard.replicated.directory.path, guard.replicated.getEpoch(), epoch)
