@@ -156,6 +156,8 @@ type NodeInfo struct {
 	ReservedBytes   int64 `cbor:"15,keyasint,omitempty"`
 	// DiskFailureCount counts the failed disk checks of this incarnation.
 	DiskFailureCount uint64 `cbor:"16,keyasint,omitempty"`
+	// MetadataSpace describes the disk of the node's tablet replicas.
+	MetadataSpace tablet.SpaceLevel `cbor:"31,keyasint,omitempty"`
 }
 
 // Node is the root tablet's record of a node.

@@ -18,7 +18,7 @@ func (current *Config) GetVoterCount() int { return current.getMinVoterCount() +
 
 // AcceptsReplicas reports whether an existing tablet may add the node as a member.
 func (node Node) AcceptsReplicas() bool {
-	return node.IsInService() && node.HasRole(config.RoleMetadata)
+	return node.IsInService() && node.HasRole(config.RoleMetadata) && node.MetadataSpace != tablet.SpaceFull
 }
 
 // PlaceMembers returns the voters that a tablet should have. It keeps the first of members if there are too many.
@@ -45,12 +45,16 @@ func (current *Map) placeMembers(members []topology.Peer, isCandidate func(Node)
 			kept = append(kept, node.GetPlacementNode())
 		}
 	}
+	replicaCounts := current.CountReplicas()
 	for _, node := range current.ListMetadataNodes() {
 		if isCandidate(node) {
 			candidates = append(candidates, node.GetPlacementNode())
 		}
+		// A server that lacks space ranks after every other with an equally suitable rack.
+		if node.MetadataSpace != tablet.SpaceSufficient {
+			replicaCounts[uint64(node.ID)] += len(current.Tablets) + 1
+		}
 	}
-	replicaCounts := current.CountReplicas()
 	placeVoters := func(voterCount int) (voters []topology.Peer) {
 		for _, node := range placement.PlaceMembers(kept[:min(len(kept), voterCount)], candidates, voterCount, replicaCounts) {
 			voters = append(voters, current.Nodes[topology.NodeID(node.ID)].GetPeer())

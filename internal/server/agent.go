@@ -102,10 +102,12 @@ func (node *agent) answerProbe(ctx context.Context, request coordinator.ProbeReq
 		UnixMilliseconds: clock.ReadWallClock().WallTime.UnixMilli(),
 	}
 	if node.host != nil {
+		disk := node.host.CheckDisk()
+		reply.Info.MetadataSpace = disk.Space
 		// A full disk stalls the replicas too, but the node stays up: it serves reads, and the punches that free space.
-		if disk := node.host.CheckDisk(); disk.SyncDuration < diskCheckTimeout {
+		if disk.SyncDuration < diskCheckTimeout {
 			reply.RecoveredTablets = node.host.ListRecoveredTablets()
-		} else if request.Caps != nil && !disk.IsLowOnSpace {
+		} else if request.Caps != nil && disk.Space == tablet.SpaceSufficient {
 			return reply, coordinator.ErrDiskFailed.Errorf("a sync of the metadata has taken %v", disk.SyncDuration.Round(time.Second))
 		}
 	}

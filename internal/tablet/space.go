@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
@@ -19,14 +20,38 @@ const (
 	defaultReservePercent = 2
 	// minWorkingBytes holds the flush of all memtables and the write-ahead logs that replace theirs.
 	minWorkingBytes = 8 * memTableBytes
+	// fullHoldDuration is how long a disk counts as full after it was. A flush that fails frees its output until the next attempt.
+	fullHoldDuration = 10 * time.Second
+)
+
+// SpaceLevel classifies the free space of a host's disk. The numbers are stored in the cluster map.
+type SpaceLevel uint8
+
+// The levels.
+const (
+	SpaceSufficient SpaceLevel = iota
+	// SpaceLow is below getMinAvailableBytes.
+	SpaceLow
+	// SpaceFull is also below the size of one file of the reserve, so the host's writes may stall.
+	SpaceFull
 )
 
 // spaceMonitor knows which hosts are low on space. Each stream of Raft messages reports the state of its sender,
 // so a leader's view of a member that responds is about a second old.
 type spaceMonitor struct {
-	isLow atomic.Bool
+	isLow, isFull atomic.Bool
 	// lowPeers holds the topology.NodeID of each peer whose latest report said so.
 	lowPeers sync.Map
+}
+
+func (monitor *spaceMonitor) getLevel() SpaceLevel {
+	switch {
+	case !monitor.isLow.Load():
+		return SpaceSufficient
+	case monitor.isFull.Load():
+		return SpaceFull
+	}
+	return SpaceLow
 }
 
 func (monitor *spaceMonitor) recordReport(sender topology.NodeID, isLow bool) {
@@ -46,11 +71,16 @@ func getMinAvailableBytes(totalBytes, reservedBytes uint64) uint64 {
 
 // runSpaceMonitor keeps the last state while the file system does not report its usage.
 func (host *Host) runSpaceMonitor() {
+	var fullAt time.Time
 	for clock.Sleep(host.ctx, replica.TickInterval) == nil {
 		usage, err := host.fileSystem.GetDiskUsage(host.options.Directory)
 		if err != nil {
 			continue
 		}
+		if usage.AvailBytes < reserveFileBytes {
+			fullAt = time.Now()
+		}
+		host.space.isFull.Store(time.Since(fullAt) < fullHoldDuration)
 		minBytes := getMinAvailableBytes(usage.TotalBytes, uint64(host.options.ReservedBytes))
 		isLow := usage.AvailBytes < minBytes
 		wasLow := host.space.isLow.Swap(isLow)

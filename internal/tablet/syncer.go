@@ -46,13 +46,13 @@ func (s *syncer) takeLongestDuration() time.Duration {
 type DiskState struct {
 	// SyncDuration is how long the running sync of the write-ahead log has taken so far, or 0 if none is running.
 	SyncDuration time.Duration
-	// IsLowOnSpace means that a sync may be waiting for free space.
-	IsLowOnSpace bool
+	// Space other than SpaceSufficient means that a sync may be waiting for free space.
+	Space SpaceLevel
 }
 
 // CheckDisk does not block. It starts a sync if none has run for idleSyncInterval, so that later calls find a hung disk without writes.
 func (host *Host) CheckDisk() DiskState {
-	state := DiskState{IsLowOnSpace: host.space.isLow.Load()}
+	state := DiskState{Space: host.space.getLevel()}
 	host.syncer.mutex.Lock()
 	startedAt, finishedAt := host.syncer.startedAt, host.syncer.finishedAt
 	host.syncer.mutex.Unlock()

@@ -92,19 +92,22 @@ func listSuccessors(leader *tablet.Leader, clusterMap *cluster.Map, move cluster
 	})
 }
 
-// listPreferredMembers returns the voters after move, and then the learners that are up, so that a catch-up is not
+// listPreferredMembers returns the voters after move, and then the learners that can catch up, so that a catch-up is not
 // started over.
 func listPreferredMembers(current []tablet.Member, clusterMap *cluster.Map, move cluster.ReplicaMove) (members []topology.Peer) {
 	var voters, learners []topology.Peer
+	canCatchUp := func(node cluster.Node) bool {
+		return node.State == cluster.NodeUp && node.MetadataSpace != tablet.SpaceFull
+	}
 	for _, member := range current {
 		if member.IsVoter {
 			voters = append(voters, member.Peer)
-		} else if clusterMap.Nodes[member.Peer.ID].State == cluster.NodeUp {
+		} else if canCatchUp(clusterMap.Nodes[member.Peer.ID]) {
 			learners = append(learners, member.Peer)
 		}
 	}
 	index := slices.IndexFunc(voters, func(voter topology.Peer) bool { return voter.ID == move.From })
-	if target := clusterMap.Nodes[move.To]; index >= 0 && target.State == cluster.NodeUp {
+	if target := clusterMap.Nodes[move.To]; index >= 0 && canCatchUp(target) {
 		voters[index] = target.GetPeer()
 	}
 	for _, peer := range slices.Concat(voters, learners) {

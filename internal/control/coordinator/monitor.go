@@ -239,7 +239,8 @@ func hasStateChanged(node, next cluster.Node) bool {
 func (editor mapEditor) updateNode(node, next cluster.Node) {
 	if hasStateChanged(node, next) {
 		slog.Info("node changed", "node", next.Name, "id", next.ID, "state", next.State, "epoch", next.Epoch, "reason", next.DownReason)
-	} else if next.FreeBytes == node.FreeBytes && next.RepairFreeBytes == node.RepairFreeBytes && next.OutageDuration == node.OutageDuration {
+	} else if next.FreeBytes == node.FreeBytes && next.RepairFreeBytes == node.RepairFreeBytes && next.MetadataSpace == node.MetadataSpace &&
+		next.OutageDuration == node.OutageDuration {
 		return
 	}
 	editor.putNode(next)

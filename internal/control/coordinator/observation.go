@@ -132,7 +132,7 @@ func hasAnySpaceChanged(recorded, actual cluster.NodeInfo) bool {
 			return true
 		}
 	}
-	return false
+	return recorded.MetadataSpace != actual.MetadataSpace
 }
 
 func hasSpaceChanged(recorded, actual int64) bool {

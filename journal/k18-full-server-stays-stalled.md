@@ -1,0 +1,14 @@
+# K18: a metadata server whose disk has filled stays stalled
+
+Open. A model-run test of full disks found it. The tablets go on without up to two full voters. The deletions that would free such a voter's space follow, in its log, the entries that do not fit,
+and Pebble needs space to write a deletion too. `status` reports the server, and it recovers once it has space or an empty `metadata/`.
+
+Three fixes were designed, and none was built:
+
+| Option | Obstacle |
+|---|---|
+| The server discards its database | It decides alone. A shortage on four servers would lose tablets |
+| It stops appending before the disk is full, and takes a snapshot later | The snapshot needs space beside the old generation |
+| The tablets remove it before the disk is full, so that it deletes its replicas | The most promising. But it then has space and is added again, without end, until placement knows the sizes of tablets |
+
+Such a server [no longer receives further replicas](f52-full-spare.md). `TestFullVoterCatchesUpAfterTheTabletHasShrunk` is expected to fail.
