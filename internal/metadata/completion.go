@@ -74,10 +74,17 @@ func (completion Completion) selectParts(uploaded []Part) (selected, unused []Pa
 	if len(references) > 0 {
 		return nil, nil, ErrInvalidPart.Errorf("part %d has not been uploaded", references[0].Number)
 	}
-	if completion.Size != nil && *completion.Size != offset {
-		return nil, nil, errkind.Invalid.Errorf("the parts have %d bytes, but the declared object size is %d", offset, *completion.Size)
+	if err := completion.checkSize(offset); err != nil {
+		return nil, nil, err
 	}
 	return selected, unused, nil
+}
+
+func (completion Completion) checkSize(size int64) error {
+	if completion.Size != nil && *completion.Size != size {
+		return errkind.Invalid.Errorf("the parts have %d bytes, but the declared object size is %d", size, *completion.Size)
+	}
+	return nil
 }
 
 // resolveScheme returns the scheme of the upload, or for an upload without one the scheme of the declared checksum.
@@ -115,12 +122,21 @@ func (completion Completion) computeChecksum(scheme ChecksumScheme, parts []Part
 	if scheme.Type == FullObjectChecksum {
 		computed = combiner.GetFullObject()
 	}
-	// Some clients omit the part count of a composite checksum.
-	digest, _, _ := strings.Cut(computed, "-")
-	if declared := completion.Checksum; declared.Algorithm != "" && declared.Value != computed && declared.Value != digest {
-		return Checksum{}, ErrBadChecksum.Errorf("the %s checksum of the object is %s, but the request declares %q", scheme.Algorithm, computed, declared.Value)
+	sum := Checksum{scheme.Algorithm, computed}
+	if err := completion.checkChecksum(sum); err != nil {
+		return Checksum{}, err
 	}
-	return Checksum{scheme.Algorithm, computed}, nil
+	return sum, nil
+}
+
+func (completion Completion) checkChecksum(computed Checksum) error {
+	// Some clients omit the part count of a composite checksum.
+	digest, _, _ := strings.Cut(computed.Value, "-")
+	declared := completion.Checksum
+	if declared.Algorithm == "" || declared == computed || declared == (Checksum{computed.Algorithm, digest}) {
+		return nil
+	}
+	return ErrBadChecksum.Errorf("the object has checksum %s %q, but the request declares %s %q", computed.Algorithm, computed.Value, declared.Algorithm, declared.Value)
 }
 
 func (completion Completion) computeETag() (string, error) {

@@ -92,7 +92,7 @@ func (change ConfigurationChange) applyChange(configuration Configuration) (Conf
 // A change is recorded by the root, freezes every marker, is installed in every marker, and ends at the root.
 // It takes effect at the instant when the last marker is frozen, because a frozen marker admits no change of
 // a version. A write that meets a frozen marker, a read of the configuration and the next change each finish
-// it first, so a gateway that crashes in between blocks nobody.
+// it first, so a gateway that crashes in between blocks nobody. FinishAbandonedChanges does so in an idle bucket.
 const (
 	// BeginChange fails with ErrBucketFrozen while an earlier change is unfinished.
 	BeginChange tablet.Method[ChangeRequest, Bucket] = "metadata.BeginChange"
@@ -122,6 +122,7 @@ func recordChange(transaction *tablet.Transaction, request ChangeRequest) (Bucke
 	}
 	if request.Field != TagsField && !reflect.DeepEqual(previous, bucket.Configuration) {
 		bucket.ConfigurationEpoch, bucket.IsChanging = bucket.ConfigurationEpoch+1, true
+		pendingChangeTable.Put(transaction, []byte(bucket.Name), Empty{})
 	}
 	bucketTable.Put(transaction, []byte(bucket.Name), bucket)
 	return bucket, nil
@@ -131,6 +132,7 @@ func recordChangeEnd(transaction *tablet.Transaction, changed Bucket) (Empty, er
 	bucket, err := getBucketWithID(transaction, changed.Name, changed.ID)
 	if err == nil && bucket.ConfigurationEpoch == changed.ConfigurationEpoch {
 		bucket.IsChanging = false
+		pendingChangeTable.Delete(transaction, []byte(bucket.Name))
 		bucketTable.Put(transaction, []byte(bucket.Name), bucket)
 	}
 	return Empty{}, err

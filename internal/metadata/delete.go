@@ -44,17 +44,22 @@ func (condition DeleteCondition) checkVersion(key string, version Object) error 
 	return nil
 }
 
-// DeleteRequest lists targets of one bucket.
+// MaxDeleteTargetCount keeps a transaction below tablet.MaxBatchBytes. A target can rewrite one version with all of its
+// attributes, and names its key in about 15 conditions and writes.
+const MaxDeleteTargetCount = tablet.MaxBatchBytes / (64 << 10)
+
+// DeleteRequest lists up to MaxDeleteTargetCount targets of one bucket.
 type DeleteRequest struct {
 	Bucket  BucketID
 	Targets []DeleteTarget
 }
 
-func (request DeleteRequest) getLockKey() string {
-	if len(request.Targets) == 0 {
-		return ""
+func (request DeleteRequest) listLockKeys() []string {
+	keys := make([]string, len(request.Targets))
+	for index, target := range request.Targets {
+		keys[index] = ObjectAddress{request.Bucket, target.Key}.getLockKey()
 	}
-	return ObjectAddress{request.Bucket, request.Targets[0].Key}.getLockKey()
+	return keys
 }
 
 // DeleteOutcome is the result for one target.

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -116,7 +117,7 @@ func (batch *collectionBatch) collectEntry(key []byte, leaseCutoff time.Time) (i
 	return isFinished, err
 }
 
-// finishContent deletes the parts and segments of a content without extents. Until that is finished, the
+// finishContent deletes the parts, segments and receipt of a content without extents. Until that is finished, the
 // content has a record in collectingTable.
 func (batch *collectionBatch) finishContent(content []byte, areExtentsFreed bool) (isFinished bool, err error) {
 	isFinished = areExtentsFreed
@@ -129,7 +130,7 @@ func (batch *collectionBatch) finishContent(content []byte, areExtentsFreed bool
 		collectingTable.Put(batch.transaction, content, Empty{})
 		return false, err
 	}
-	return true, collectingTable.DeletePrefix(batch.transaction, content)
+	return true, errors.Join(receiptTable.DeletePrefix(batch.transaction, content), collectingTable.DeletePrefix(batch.transaction, content))
 }
 
 // deleteRecords deletes the records under prefix until the batch is full, and passes each to release.

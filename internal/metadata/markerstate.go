@@ -120,10 +120,15 @@ func removeLifecycle(transaction *tablet.Transaction, bucket BucketID) {
 	cursorTable.Delete(transaction, bucket[:])
 }
 
+// NewNotEmptyError returns the error of a deletion of a bucket that has version id of key.
+func NewNotEmptyError(key string, id VersionID) error {
+	return ErrBucketNotEmpty.Errorf("the bucket still holds version %s of key %q", id, key)
+}
+
 func requireNoObjects(reader tablet.Reader, bucket BucketID) error {
 	for _, records := range []table.Table[Object]{objectTable, historyTable} {
 		err := records.Scan(reader, table.Span{Prefix: bucket[:]}, func(row table.Row[Object]) (bool, error) {
-			return false, ErrBucketNotEmpty.Errorf("the bucket still holds version %s of key %q", row.Record.GetVersionID(), parseObjectKey(row.Key))
+			return false, NewNotEmptyError(parseObjectKey(row.Key), row.Record.GetVersionID())
 		})
 		if err != nil {
 			return err

@@ -29,12 +29,20 @@ type GetRequest struct {
 	VersionID     VersionID `cbor:",omitempty"`
 	IncludePieces bool
 	Range         *ByteRange
+	// Parts selects parts of a multipart version. If it selects any, the first of them replaces Range.
+	Parts PartSelection `cbor:",omitzero"`
 }
 
-// GetResponse holds a version, which may be a delete marker, and its first page of pieces, from one snapshot.
+// PartSelection selects up to Limit parts whose number is greater than AfterNumber.
+type PartSelection struct {
+	AfterNumber, Limit int
+}
+
+// GetResponse holds a version, which may be a delete marker, its selected parts and its first page of pieces, from one snapshot.
 type GetResponse struct {
 	Object Object
 	Pieces []Piece
+	Parts  []Part `cbor:",omitempty"`
 }
 
 // Piece is an extent and its position in an object.
@@ -98,7 +106,15 @@ func getObject(reader tablet.Reader, request GetRequest) (response GetResponse, 
 		return response, err
 	}
 	object := response.Object
-	if offset, length, _ := request.Range.ResolveRange(object.Size); request.IncludePieces && length > 0 {
+	offset, length, _ := request.Range.ResolveRange(object.Size)
+	if partCount := min(request.Parts.Limit, object.PartCount-request.Parts.AfterNumber); partCount > 0 {
+		address := ContentAddress{request.ObjectAddress, object.Content}
+		if response.Parts, err = listObjectParts(reader, ListPartsRequest{address, request.Parts.AfterNumber, partCount}); err != nil {
+			return response, err
+		}
+		offset, length = response.Parts[0].Offset, response.Parts[0].Size
+	}
+	if request.IncludePieces && length > 0 {
 		response.Pieces, err = listPieces(reader, PieceRequest{object.Content, object.PartCount > 0, offset, offset + length})
 	}
 	return response, err

@@ -26,37 +26,40 @@ const (
 	ownerTable table.Table[time.Time] = 'O' // length of the owner, owner, name
 	// bucketCountTable has the number of an owner's records in ownerTable. An owner has none until its next creation of a bucket.
 	bucketCountTable table.Table[int] = 'G' // owner
+	// pendingChangeTable lists the buckets that have IsChanging set.
+	pendingChangeTable table.Table[Empty] = 'U' // name
 )
 
 // Tables of an object tablet, with their keys. objectTable holds only what an ordinary listing shows.
 // Package controller defines 'd'.
 const (
-	markerTable     table.Table[marker]           = 'b' // bucket
-	objectTable     table.Table[Object]           = 'o' // bucket, key
-	historyTable    table.Table[Object]           = 'h' // bucket, key, inverted sequence number
-	nullTable       table.Table[uint64]           = 'z' // bucket, key
-	lifecycleTable  table.Table[lifecycle.Rules]  = 'x' // bucket
-	cursorTable     table.Table[lifecycleCursor]  = 'y' // bucket
-	uploadTable     table.Table[Upload]           = 'u' // bucket, key, content
-	partTable       table.Table[Part]             = 'p' // content, part number
-	segmentTable    table.Table[Part]             = 's' // content, end offset in the object
-	extentTable     table.Table[Extent]           = 'e' // content, body, end offset in the body
-	bodyLeaseTable  table.Table[bodyLease]        = 'w' // content, body
-	pinTable        table.Table[pinSet]           = 'r' // content
-	garbageTable    table.Table[Empty]            = 'g' // time, content, optional body
-	collectingTable table.Table[Empty]            = 'k' // content whose extents are partly freed
-	volumeTable     table.Table[Volume]           = 'v' // volume
-	allocationTable table.Table[Allocation]       = 'a' // volume
-	liveTable       table.Table[rowRecord]        = 'l' // volume, first block
-	freedTable      table.Table[rowRecord]        = 'f' // volume, first block
-	lostTable       table.Table[rowRecord]        = 'm' // volume, first block
-	memberTable     table.Table[memberRecord]     = 't' // volume, first block, offset in the row
-	movedRowTable   table.Table[movedRow]         = '1' // volume, first block
-	rewriteTable    table.Table[Empty]            = '2' // reason, time, volume, first block
-	memberScanTable table.Table[memberScan]       = '3' // single record
-	usageTable      table.Table[int64]            = 'n' // volume, used slots; tablet counters, not CBOR
-	sequenceTable   table.Table[uint32]           = 'q' // the last volume sequence number
-	conversionTable table.Table[ConversionTotals] = 'c' // single record
+	markerTable     table.Table[marker]            = 'b' // bucket
+	objectTable     table.Table[Object]            = 'o' // bucket, key
+	historyTable    table.Table[Object]            = 'h' // bucket, key, inverted sequence number
+	nullTable       table.Table[uint64]            = 'z' // bucket, key
+	lifecycleTable  table.Table[lifecycle.Rules]   = 'x' // bucket
+	cursorTable     table.Table[lifecycleCursor]   = 'y' // bucket
+	uploadTable     table.Table[Upload]            = 'u' // bucket, key, content
+	partTable       table.Table[Part]              = 'p' // content, part number
+	segmentTable    table.Table[Part]              = 's' // content, end offset in the object
+	extentTable     table.Table[Extent]            = 'e' // content, body, end offset in the body
+	bodyLeaseTable  table.Table[bodyLease]         = 'w' // content, body
+	pinTable        table.Table[pinSet]            = 'r' // content
+	garbageTable    table.Table[Empty]             = 'g' // time, content, optional body
+	collectingTable table.Table[Empty]             = 'k' // content whose extents are partly freed
+	volumeTable     table.Table[Volume]            = 'v' // volume
+	allocationTable table.Table[Allocation]        = 'a' // volume
+	liveTable       table.Table[rowRecord]         = 'l' // volume, first block
+	freedTable      table.Table[rowRecord]         = 'f' // volume, first block
+	lostTable       table.Table[rowRecord]         = 'm' // volume, first block
+	memberTable     table.Table[memberRecord]      = 't' // volume, first block, offset in the row
+	movedRowTable   table.Table[movedRow]          = '1' // volume, first block
+	rewriteTable    table.Table[Empty]             = '2' // reason, time, volume, first block
+	memberScanTable table.Table[memberScan]        = '3' // single record
+	receiptTable    table.Table[completionReceipt] = '7' // content
+	usageTable      table.Table[int64]             = 'n' // volume, used slots; tablet counters, not CBOR
+	sequenceTable   table.Table[uint32]            = 'q' // the last volume sequence number
+	conversionTable table.Table[ConversionTotals]  = 'c' // single record
 )
 
 // An object key is stored with each zero byte escaped and a terminator appended. That keeps S3's order
@@ -102,12 +105,22 @@ func handleListing(host *tablet.Host, method tablet.Method[ListRequest, ListPage
 // lockedRequest names the records on which concurrent requests would conflict.
 type lockedRequest interface{ getLockKey() string }
 
+func listLockKeys[Request lockedRequest](request Request) []string {
+	return []string{request.getLockKey()}
+}
+
 // handleUpdate serves method with a transaction that applies once.
 func handleUpdate[Request lockedRequest, Response any](
 	host *tablet.Host, method tablet.Method[Request, Response], update func(*tablet.Transaction, Request) (Response, error),
 ) {
+	handleUpdateWithLocks(host, method, listLockKeys, update)
+}
+
+func handleUpdateWithLocks[Request, Response any](
+	host *tablet.Host, method tablet.Method[Request, Response], listKeys func(Request) []string, update func(*tablet.Transaction, Request) (Response, error),
+) {
 	method.Handle(host, func(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request Request) (Response, error) {
-		return tablet.Update(ctx, leader, id, request.getLockKey(), func(transaction *tablet.Transaction) (Response, error) {
+		return tablet.UpdateWithLocks(ctx, leader, id, listKeys(request), func(transaction *tablet.Transaction) (Response, error) {
 			response, err := update(transaction, request)
 			if err != nil {
 				return response, err
@@ -151,14 +164,13 @@ func RegisterHandlers(host *tablet.Host) {
 	handleUpdate(host, ExtendBody, extendBody)
 	handleUpdate(host, AbortBody, abortBody)
 	handleUpdate(host, CommitObject, commitObject)
-	handleUpdate(host, DeleteObjects, deleteObjects)
+	handleUpdateWithLocks(host, DeleteObjects, DeleteRequest.listLockKeys, deleteObjects)
 	handleUpdate(host, ReplaceAttributes, replaceAttributes)
 	handleUpdate(host, UpdatePin, updatePin)
 
 	handleListing(host, ListUploads, listUploads)
 	HandleView(host, GetUpload, getUpload)
 	HandleView(host, ListParts, listParts)
-	HandleView(host, ListObjectParts, listObjectParts)
 	handleUpdate(host, CreateUpload, createUpload)
 	handleUpdate(host, CommitPart, commitPart)
 	handleUpdate(host, CompleteUpload, completeUpload)

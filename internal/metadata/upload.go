@@ -11,9 +11,6 @@ import (
 	"restripe/internal/tablet/table"
 )
 
-// maxSearchedVersionCount bounds the cost of a repeated completion to that of a listing page.
-const maxSearchedVersionCount = 1000
-
 // Methods of multipart uploads.
 const (
 	CreateUpload   tablet.Method[CreateUploadRequest, Upload]   = "metadata.CreateUpload"
@@ -23,8 +20,6 @@ const (
 	AbortUpload    tablet.Method[ContentAddress, Empty]         = "metadata.AbortUpload"
 	// ListParts also answers behind a closed marker, so the caller must then confirm the bucket with the root.
 	ListParts tablet.Method[ListPartsRequest, PartPage] = "metadata.ListParts"
-	// ListObjectParts returns exactly Limit parts of a completed object.
-	ListObjectParts tablet.Method[ListPartsRequest, []Part] = "metadata.ListObjectParts"
 )
 
 func (address ContentAddress) getUploadKey() []byte {
@@ -92,12 +87,7 @@ func completeUpload(transaction *tablet.Transaction, request CompleteUploadReque
 	etag, err := request.computeETag()
 	upload, uploadErr := getUpload(transaction, request.ContentAddress)
 	if errors.Is(uploadErr, ErrNoSuchUpload) {
-		// A client repeats a completion whose response it has lost.
-		if version, err := findCompletedVersion(transaction, request.ContentAddress); err != nil {
-			return Object{}, err
-		} else if version != nil && version.ETag == etag {
-			return getVersion(transaction, request.ObjectAddress, version.GetVersionID())
-		}
+		return repeatCompletion(transaction, request, etag, uploadErr)
 	}
 	if err := cmp.Or(uploadErr, err); err != nil {
 		return Object{}, err
@@ -120,24 +110,8 @@ func completeUpload(transaction *tablet.Transaction, request CompleteUploadReque
 	}
 	uploadTable.Delete(transaction, request.getUploadKey())
 	err = replaceObject(transaction, request.ObjectAddress, &object, request.Condition, InheritedAttributes{})
+	storeReceipt(transaction, request.ContentAddress, object)
 	return object, err
-}
-
-// findCompletedVersion returns the version that an upload has become, or nil. It reads the key's versions from the newest on.
-func findCompletedVersion(reader tablet.Reader, upload ContentAddress) (completed *Object, err error) {
-	readCount := 0
-	for _, records := range []table.Table[Object]{objectTable, historyTable} {
-		err = records.Scan(reader, table.Span{Prefix: upload.getObjectKey()}, func(row table.Row[Object]) (bool, error) {
-			if readCount++; row.Record.PartCount > 0 && row.Record.Content == upload.Content {
-				completed = &row.Record
-			}
-			return completed == nil && readCount < maxSearchedVersionCount, nil
-		})
-		if completed != nil || err != nil {
-			break
-		}
-	}
-	return completed, err
 }
 
 // assembleParts renumbers the selected parts, adds a segment that locates each by object offset, and discards
@@ -208,6 +182,7 @@ func listParts(reader tablet.Reader, request ListPartsRequest) (PartPage, error)
 	return PartPage{upload.ChecksumScheme, parts[:min(len(parts), limit)], len(parts) > limit}, err
 }
 
+// listObjectParts returns exactly Limit parts of a completed object.
 func listObjectParts(reader tablet.Reader, request ListPartsRequest) ([]Part, error) {
 	parts, err := scanParts(reader, request)
 	if err == nil && (len(parts) < request.Limit || len(parts) > 0 && parts[0].Number != request.AfterNumber+1) {

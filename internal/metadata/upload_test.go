@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/shard"
 )
 
@@ -155,6 +156,41 @@ func TestRepeatedCompletionFindsNoncurrentVersion(t *testing.T) {
 	require.ErrorIs(t, err, ErrNoSuchUpload)
 
 	f.deleteTargets(DeleteTarget{Key: "key", VersionID: completed.VersionID})
+	versions = f.listAllVersions()
+	repeated, err = f.completeUpload(upload, part)
+	require.NoError(t, err)
+	require.Equal(t, completed.VersionID, repeated.VersionID)
+	require.Equal(t, versions, f.listAllVersions())
+	f.collectGarbage(getFutureTime())
 	_, err = f.completeUpload(upload, part)
 	require.ErrorIs(t, err, ErrNoSuchUpload)
+}
+
+func TestRepeatedCompletionSucceedsAfterOverwrites(t *testing.T) {
+	for versioning, overwriteCount := range map[Versioning]int{Unversioned: 1, VersioningEnabled: 1001} {
+		t.Run(string(versioning), func(t *testing.T) {
+			f := newFixture(t)
+			f.configureBucket(Configuration{Versioning: versioning})
+			upload := f.createUpload("key")
+			part := f.uploadPart(upload, 1, 10)
+			completed, err := f.completeUpload(upload, part)
+			require.NoError(t, err)
+			f.deleteKeys(slices.Repeat([]string{"key"}, overwriteCount)...)
+			current := f.putObject("key", 1)
+
+			repeated, err := f.completeUpload(upload, part)
+			require.NoError(t, err)
+			require.Equal(t, []any{completed.ETag, completed.VersionID}, []any{repeated.ETag, repeated.VersionID})
+			response, err := f.getObject("key")
+			require.NoError(t, err)
+			require.Equal(t, current.Content, response.Object.Content)
+
+			parts := []PartReference{part}
+			require.ErrorIs(t, applyUpdate(f, completeUpload, CompleteUploadRequest{upload, Completion{Parts: parts, Size: new(int64(11))}}), errkind.Invalid)
+			require.ErrorIs(t, applyUpdate(f, completeUpload, CompleteUploadRequest{upload, Completion{Parts: parts, Checksum: Checksum{"CRC32", "AAAAAA=="}}}), ErrBadChecksum)
+			upload.Key = "other"
+			_, err = f.completeUpload(upload, part)
+			require.ErrorIs(t, err, ErrNoSuchUpload)
+		})
+	}
 }

@@ -61,11 +61,16 @@ type bodyLease struct {
 
 // appendExtent checks that the body may still grow, and registers the request's extent.
 func appendExtent(transaction *tablet.Transaction, request BodyRequest) error {
-	if err := requireOpenMarker(transaction, request.Bucket); err != nil {
+	checkMarker := requireOpenMarker
+	if request.HasLease && request.Extent == nil {
+		// A renewal adds nothing to the bucket, and must not fail behind a marker that an abandoned deletion has closed.
+		checkMarker = requireMarker
+	}
+	if err := checkMarker(transaction, request.Bucket); err != nil {
 		return err
 	}
 	if request.Body != (BodyID{}) {
-		if _, err := getUpload(transaction, request.ContentAddress); err != nil {
+		if _, err := readUpload(transaction, request.ContentAddress); err != nil {
 			return err
 		}
 	}

@@ -62,7 +62,7 @@ func TestMalformedWritesAreHarmless(t *testing.T) {
 	f := newFixture(t)
 	body := BodyRequest{ContentAddress: f.newAddress("key"), Extent: &Extent{Volume: f.volume}}
 	require.ErrorIs(t, f.commitBody(body), errkind.Invalid)
-	require.Empty(t, DeleteRequest{}.getLockKey())
+	require.Empty(t, DeleteRequest{}.listLockKeys())
 	f.requireNoLeak()
 }
 

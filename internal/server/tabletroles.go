@@ -56,7 +56,7 @@ var rolesByTabletMethod = indexRolesByMethod(
 
 		// Multipart uploads.
 		"metadata.AbortUpload", "metadata.CommitPart", "metadata.CompleteUpload", "metadata.CreateUpload", "metadata.GetUpload",
-		"metadata.ListObjectParts", "metadata.ListParts", "metadata.ListUploads",
+		"metadata.ListParts", "metadata.ListUploads",
 	}},
 )
 

@@ -21,12 +21,15 @@ const (
 	// MaxContendedTransferTime is how long a client may take in all to fill or drain a buffer whose memory others wait for.
 	MaxContendedTransferTime = 2 * time.Second
 	revocationCheckInterval  = MaxContendedTransferTime / 8
+	// starvationTime is the wait after which the oldest contender precedes newer ones.
+	starvationTime = 5 * time.Second
 )
 
 // BufferPool bounds the memory of buffers that are filled or drained at a client's pace. A buffer is charged as it
 // grows, so a client holds no more than it has sent. Partly filled buffers can exhaust the pool; a few may then
 // overdraw it and never wait again, which rules out deadlock. The newest waiter is served first, so that a backlog
-// of stalled clients delays a later one by one revocation and not by all of theirs. See journal/xml-memory.md.
+// of stalled clients delays a later one by one revocation and not by all of theirs. One overdraft at a time goes to the
+// oldest waiter instead, once that has waited for starvationTime, so every wait ends. See journal/xml-memory.md.
 type BufferPool struct {
 	bufferCount atomic.Uint64
 
@@ -37,6 +40,8 @@ type BufferPool struct {
 	contenders []*Buffer
 	// waiterCount is the number of contenders that wait now. It is 0 unless both free counts are 0.
 	waiterCount int
+	// starvedHolder is the buffer that has its overdraft because of its age, or nil.
+	starvedHolder *Buffer
 }
 
 // NewBufferPool returns a pool of capacityBytes.
@@ -56,6 +61,7 @@ type Buffer struct {
 	chargedChunkCount int
 	hasOverdraft      bool
 	granted           chan struct{}
+	firstWaitAt       time.Time
 }
 
 // NewBuffer returns an empty buffer whose writes wait for memory until ctx ends.
@@ -112,6 +118,7 @@ func (buffer *Buffer) chargeOrEnqueue() <-chan struct{} {
 	}
 	if index, isFound := buffer.findContenderIndexLocked(); !isFound {
 		buffers.contenders = slices.Insert(buffers.contenders, index, buffer)
+		buffer.firstWaitAt = time.Now()
 	}
 	buffers.waiterCount++
 	buffer.granted = make(chan struct{})
@@ -165,6 +172,10 @@ func (buffer *Buffer) ReleaseChunks() {
 	if buffer.hasOverdraft {
 		buffers.freeOverdraftCount++
 	}
+	if buffers.starvedHolder == buffer {
+		buffers.starvedHolder = nil
+	}
+	buffers.serveStarvedLocked()
 	for index := len(buffers.contenders) - 1; index >= 0 && buffers.freeChunkCount+buffers.freeOverdraftCount > 0; index-- {
 		contender := buffers.contenders[index]
 		if contender.takeOverdraftLocked() {
@@ -173,6 +184,17 @@ func (buffer *Buffer) ReleaseChunks() {
 		} else if contender.granted != nil && contender.takeChunkLocked() {
 			contender.endWaitLocked()
 		}
+	}
+}
+
+func (buffers *BufferPool) serveStarvedLocked() {
+	if buffers.starvedHolder != nil || len(buffers.contenders) == 0 {
+		return
+	}
+	oldest := buffers.contenders[0]
+	if time.Since(oldest.firstWaitAt) >= starvationTime && oldest.takeOverdraftLocked() {
+		buffers.starvedHolder, buffers.contenders = oldest, slices.Delete(buffers.contenders, 0, 1)
+		oldest.endWaitLocked()
 	}
 }
 

@@ -4,14 +4,19 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster/access"
 	"restripe/internal/metadata"
 )
 
-// maxBucketAttempts bounds the retries of a request that races with deletions or configuration changes of its bucket.
-const maxBucketAttempts = 8
+const (
+	// maxBucketAttempts bounds the attempts of a request on one state of its bucket.
+	maxBucketAttempts = 8
+	// conflictTimeout bounds the retries of a creation or deletion. Uploads can cancel a deletion any number of times.
+	conflictTimeout = 20 * time.Second
+)
 
 // fetchBucket and getBucket are the only sources of bucket records. They return only those of the customer in ctx.
 func (store *Store) fetchBucket(ctx context.Context, name string) (metadata.Bucket, error) {
@@ -49,11 +54,12 @@ func isBucketError(err error) bool {
 }
 
 // withBucket runs operation on the cached record of a bucket, and again if a tablet finds that record stale.
+// An attempt that has lost to a new deletion or change of the configuration does not count.
 func withBucket[Result any](ctx context.Context, store *Store, name string, operation func(metadata.Bucket) (Result, error)) (result Result, err error) {
 	bucket, err := store.getBucket(ctx, name)
 	for attempt := 0; err == nil; attempt++ {
 		if attempt == maxBucketAttempts {
-			return result, errkind.Unavailable.Errorf("bucket %q is being deleted or configured by concurrent requests", name)
+			return result, errkind.Unavailable.Errorf("a deletion or configuration change of bucket %q makes no progress", name)
 		}
 		if result, err = operation(bucket); !isBucketError(err) {
 			return result, classifyError(err)
@@ -61,9 +67,12 @@ func withBucket[Result any](ctx context.Context, store *Store, name string, oper
 		if errors.Is(err, metadata.ErrBucketClosed) {
 			_ = store.cancelDeletion(ctx, bucket)
 		}
-		isFrozen := errors.Is(err, metadata.ErrBucketFrozen)
+		previous, isFrozen := bucket, errors.Is(err, metadata.ErrBucketFrozen)
 		if bucket, err = store.fetchBucket(ctx, name); err == nil && isFrozen {
 			err = store.finishChange(ctx, bucket)
+		}
+		if bucket.ID != previous.ID || bucket.DeletionEpoch != previous.DeletionEpoch || bucket.ConfigurationEpoch != previous.ConfigurationEpoch {
+			attempt = 0
 		}
 	}
 	return result, err
@@ -107,7 +116,8 @@ func (store *Store) cancelDeletion(ctx context.Context, bucket metadata.Bucket) 
 
 // retryConflicts runs attempt again while concurrent requests make it fail with errkind.Conflict.
 func retryConflicts(attempt func() error) (err error) {
-	for range maxBucketAttempts {
+	startedAt := time.Now()
+	for attemptCount := 0; attemptCount < maxBucketAttempts || time.Since(startedAt) < conflictTimeout; attemptCount++ {
 		if err = attempt(); !errors.Is(err, errkind.Conflict) {
 			return err
 		}
@@ -176,11 +186,19 @@ func (store *Store) attemptDeletion(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	// Closing the markers would find this too, but would make concurrent writes to the empty tablets start again.
+	if page, err := store.ListVersions(ctx, name, metadata.ListQuery{Limit: 1}); err != nil {
+		return err
+	} else if len(page.Entries) > 0 {
+		return metadata.NewNotEmptyError(page.Entries[0].Key, page.Entries[0].Version.ID)
+	}
 	if bucket, err = store.advanceDeletion(ctx, bucket, metadata.BeginDeletion); err != nil {
 		return err
 	}
 	if err := store.updateMarkers(ctx, bucket, metadata.CloseMarker); err != nil {
-		_ = store.cancelDeletion(ctx, bucket)
+		cleanupCtx, cancel := newCleanupContext(ctx)
+		defer cancel()
+		_ = store.cancelDeletion(cleanupCtx, bucket)
 		return err
 	}
 	if _, err := store.advanceDeletion(ctx, bucket, metadata.FinishDeletion); err != nil {

@@ -11,32 +11,38 @@ import (
 	"restripe/internal/tablet"
 )
 
+// maxOpenAttempts bounds the attempts to read one content.
 const maxOpenAttempts = 8
 
 // GetObject opens a version of a key. The first bytes have been read when it returns.
 func (store *Store) GetObject(ctx context.Context, request GetRequest) (*Download, error) {
 	return withBucket(ctx, store, request.Bucket, func(bucket metadata.Bucket) (*Download, error) {
 		lookup := metadata.GetRequest{
-			ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: request.Key}, VersionID: request.VersionID, IncludePieces: true, Range: request.Range,
+			ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: request.Key}, VersionID: request.VersionID,
+			IncludePieces: true, Range: request.Range, Parts: request.Parts,
 		}
 		id := bucket.SelectTablet(request.Key)
 		var lastErr error
-		for attempt := range maxOpenAttempts {
+		var lastContent metadata.ContentID
+		for attemptCount := 0; attemptCount < maxOpenAttempts; attemptCount++ {
 			response, err := store.lookUpObject(ctx, bucket, lookup)
 			if err != nil {
 				return nil, err
 			}
-			download, err := newDownload(request, response.Object)
+			if response.Object.Content != lastContent {
+				lastContent, attemptCount = response.Object.Content, 0
+			}
+			download, err := newDownload(request, response)
 			if err != nil {
 				return nil, err
 			}
 			// A failure may mean that the version was freed in between. A pinned read rules that out.
-			reader := store.newReader(ctx, id, lookup.ObjectAddress, download, response.Pieces)
-			if lastErr = reader.openContent(attempt > 0); lastErr == nil {
+			reader, isRetry := store.newReader(ctx, id, lookup.ObjectAddress, download, response.Pieces), lastErr != nil
+			if lastErr = reader.openContent(isRetry); lastErr == nil {
 				return download, nil
 			}
 			_ = reader.Close()
-			if attempt > 0 && !errors.Is(lastErr, errkind.Conflict) {
+			if isRetry && !errors.Is(lastErr, errkind.Conflict) {
 				return nil, lastErr
 			}
 		}
@@ -44,13 +50,13 @@ func (store *Store) GetObject(ctx context.Context, request GetRequest) (*Downloa
 	})
 }
 
-func newDownload(request GetRequest, object metadata.Object) (*Download, error) {
-	if request.Check != nil {
-		if err := request.Check(object); err != nil {
-			return nil, err
-		}
+func newDownload(request GetRequest, response metadata.GetResponse) (*Download, error) {
+	object := response.Object
+	byteRange, err := request.SelectBytes(object, response.Parts)
+	if err != nil {
+		return nil, err
 	}
-	offset, length, isSatisfiable := request.Range.ResolveRange(object.Size)
+	offset, length, isSatisfiable := byteRange.ResolveRange(object.Size)
 	if !isSatisfiable {
 		return nil, ErrInvalidRange.Errorf("the range selects none of the object's %d bytes", object.Size)
 	}
@@ -80,6 +86,10 @@ type reader struct {
 
 func (store *Store) newReader(ctx context.Context, id tablet.ID, address metadata.ObjectAddress, download *Download, pieces []metadata.Piece) *reader {
 	object := download.Object
+	if len(pieces) > 0 && (download.Offset < pieces[0].Offset || download.Offset >= pieces[0].GetEnd()) {
+		// SelectRange has chosen other bytes than the lookup has located.
+		pieces = nil
+	}
 	stream := &reader{
 		Store: store, tabletID: id, address: metadata.ContentAddress{ObjectAddress: address, Content: object.Content}, pieces: pieces, maxRevocableBytes: smallWindowBytes,
 		isMultipart: object.PartCount > 0,

@@ -19,11 +19,19 @@ func (e DeleteMarkerError) Unwrap() error { return e.error }
 
 // HeadObject returns a version of a key, or the current version if versionID is empty.
 func (store *Store) HeadObject(ctx context.Context, bucketName, key string, versionID metadata.VersionID) (metadata.Object, error) {
-	return withBucket(ctx, store, bucketName, func(bucket metadata.Bucket) (metadata.Object, error) {
-		request := metadata.GetRequest{ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: key}, VersionID: versionID}
-		response, err := store.lookUpObject(ctx, bucket, request)
-		return response.Object, err
+	version, _, err := store.HeadObjectParts(ctx, bucketName, key, versionID, metadata.PartSelection{})
+	return version, err
+}
+
+// HeadObjectParts is HeadObject that also returns the selected parts of a multipart version, from the same snapshot.
+func (store *Store) HeadObjectParts(
+	ctx context.Context, bucketName, key string, versionID metadata.VersionID, selection metadata.PartSelection,
+) (metadata.Object, []metadata.Part, error) {
+	response, err := withBucket(ctx, store, bucketName, func(bucket metadata.Bucket) (metadata.GetResponse, error) {
+		request := metadata.GetRequest{ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: key}, VersionID: versionID, Parts: selection}
+		return store.lookUpObject(ctx, bucket, request)
 	})
+	return response.Object, response.Parts, err
 }
 
 func (store *Store) lookUpObject(ctx context.Context, bucket metadata.Bucket, request metadata.GetRequest) (metadata.GetResponse, error) {
@@ -54,7 +62,7 @@ type DeleteResult struct {
 	Err    error
 }
 
-// DeleteObjects deletes targets with one transaction per tablet, and returns the result of each.
+// DeleteObjects deletes targets in their order within each tablet, and returns the result of each.
 func (store *Store) DeleteObjects(ctx context.Context, bucketName string, targets []metadata.DeleteTarget) ([]DeleteResult, error) {
 	// A retry must not delete a key again, because it may have been written in between.
 	isFinished, results := make([]bool, len(targets)), make([]DeleteResult, len(targets))
@@ -66,25 +74,37 @@ func (store *Store) DeleteObjects(ctx context.Context, bucketName string, target
 			}
 		}
 		return results, runOnTablets(slices.Collect(maps.Keys(indexesByTablet)), func(_ int, id tablet.ID) error {
-			request := metadata.DeleteRequest{Bucket: bucket.ID}
-			for _, index := range indexesByTablet[id] {
-				request.Targets = append(request.Targets, targets[index])
-			}
-			response, err := callTablet(ctx, store, metadata.DeleteObjects, id, request)
-			if err == nil && response.IsClosed {
-				err = store.confirmBucket(ctx, bucket)
-			}
-			if isBucketError(err) {
-				return err
-			}
-			for position, index := range indexesByTablet[id] {
-				if isFinished[index], results[index].Err = true, err; err == nil {
-					results[index] = DeleteResult{response.Outcomes[position].Marker, response.Outcomes[position].Error.DecodeError()}
+			// The later batches share the failure of an earlier one, so that each does not wait for a lost tablet again.
+			var err error
+			for indexes := range slices.Chunk(indexesByTablet[id], metadata.MaxDeleteTargetCount) {
+				request := metadata.DeleteRequest{Bucket: bucket.ID}
+				for _, index := range indexes {
+					request.Targets = append(request.Targets, targets[index])
+				}
+				var outcomes []metadata.DeleteOutcome
+				if err == nil {
+					outcomes, err = store.deleteBatch(ctx, bucket, id, request)
+				}
+				if isBucketError(err) {
+					return err
+				}
+				for position, index := range indexes {
+					if isFinished[index], results[index].Err = true, err; err == nil {
+						results[index] = DeleteResult{outcomes[position].Marker, outcomes[position].Error.DecodeError()}
+					}
 				}
 			}
 			return nil
 		})
 	})
+}
+
+func (store *Store) deleteBatch(ctx context.Context, bucket metadata.Bucket, id tablet.ID, request metadata.DeleteRequest) ([]metadata.DeleteOutcome, error) {
+	response, err := callTablet(ctx, store, metadata.DeleteObjects, id, request)
+	if err == nil && response.IsClosed {
+		err = store.confirmBucket(ctx, bucket)
+	}
+	return response.Outcomes, err
 }
 
 // ListVersions returns a page of a bucket's versions and delete markers.

@@ -67,6 +67,23 @@ type GetRequest struct {
 	Range *metadata.ByteRange
 	// Check, if not nil, can reject the version before any data is read. It may be called more than once.
 	Check func(metadata.Object) error
+	// SelectRange, if not nil, follows each Check and returns the range to read of that version. Range is then only the
+	// likely result. parts are those that Parts selects in the same snapshot.
+	SelectRange func(version metadata.Object, parts []metadata.Part) (*metadata.ByteRange, error)
+	Parts       metadata.PartSelection
+}
+
+// SelectBytes applies Check and SelectRange to a version that a lookup has found.
+func (request GetRequest) SelectBytes(version metadata.Object, parts []metadata.Part) (*metadata.ByteRange, error) {
+	if request.Check != nil {
+		if err := request.Check(version); err != nil {
+			return nil, err
+		}
+	}
+	if request.SelectRange == nil {
+		return request.Range, nil
+	}
+	return request.SelectRange(version, parts)
 }
 
 // Download is an open read of one object version. The caller must close Body.

@@ -56,12 +56,3 @@ func (store *Store) ListParts(ctx context.Context, upload UploadAddress, afterNu
 		return page, cmp.Or(store.confirmBucket(ctx, bucket), err)
 	})
 }
-
-// ListObjectParts returns up to limit parts of a version of key whose number is greater than afterNumber.
-// It fails with errkind.Unavailable if the version has been freed.
-func (store *Store) ListObjectParts(ctx context.Context, bucketName, key string, version metadata.Object, afterNumber, limit int) ([]metadata.Part, error) {
-	return callForUpload(ctx, store, metadata.ListObjectParts, UploadAddress{bucketName, key, version.Content},
-		func(address metadata.ContentAddress) metadata.ListPartsRequest {
-			return metadata.ListPartsRequest{ContentAddress: address, AfterNumber: afterNumber, Limit: max(0, min(limit, version.PartCount-afterNumber))}
-		})
-}

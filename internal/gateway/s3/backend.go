@@ -38,8 +38,8 @@ type Backend interface {
 	CompleteUpload(ctx context.Context, address object.UploadAddress, completion metadata.Completion) (metadata.Object, error)
 	AbortUpload(ctx context.Context, address object.UploadAddress) error
 	ListParts(ctx context.Context, address object.UploadAddress, afterNumber, limit int) (metadata.PartPage, error)
-	// ListObjectParts returns the parts of a multipart version. They are numbered from 1 without gaps.
-	ListObjectParts(ctx context.Context, bucket, key string, version metadata.Object, afterNumber, limit int) ([]metadata.Part, error)
+	// HeadObjectParts is HeadObject with the selected parts of a multipart version. They are numbered from 1 without gaps.
+	HeadObjectParts(ctx context.Context, bucket, key string, versionID metadata.VersionID, selection metadata.PartSelection) (metadata.Object, []metadata.Part, error)
 	// ListUploads needs a Limit of at least 1.
 	ListUploads(ctx context.Context, bucket string, query metadata.ListQuery) (metadata.ListPage, error)
 }

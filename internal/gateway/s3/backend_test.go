@@ -164,10 +164,11 @@ func (backend *memoryBackend) GetObject(_ context.Context, request object.GetReq
 	if err != nil {
 		return nil, err
 	}
-	if err := request.Check(stored.Object); err != nil {
+	byteRange, err := request.SelectBytes(stored.Object, nil)
+	if err != nil {
 		return nil, err
 	}
-	offset, length, _ := request.Range.ResolveRange(stored.Size)
+	offset, length, _ := byteRange.ResolveRange(stored.Size)
 	return &object.Download{Object: stored.Object, Offset: offset, Length: length, Body: downloadBody{bytes.NewReader(stored.data[offset:][:length])}}, nil
 }
 

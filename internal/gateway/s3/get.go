@@ -7,17 +7,13 @@ import (
 	"strconv"
 	"strings"
 
-	"restripe/internal/base/errkind"
 	"restripe/internal/gateway/object"
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/metadata"
 )
 
-// maxSelectionAttempts bounds how often a read selects its bytes while the key is being overwritten.
-const maxSelectionAttempts = 8
-
-// errStaleSelection means that the bytes of a read have to be selected for the version that it has found.
-const errStaleSelection errkind.Kind = "stale selection"
+// errEmptyPart ends a read that has selected a part without bytes, which no range can express.
+var errEmptyPart = errors.New("the part is empty")
 
 // readCall is a GetObject or HeadObject request.
 type readCall struct {
@@ -29,10 +25,9 @@ type readCall struct {
 	// version is the latest argument of checkVersion.
 	version metadata.Object
 
-	// byteRange is nil for the whole object. With partNumber or If-Range, it and part apply only to selectedContent.
-	byteRange       *metadata.ByteRange
-	part            metadata.Part
-	selectedContent metadata.ContentID
+	// byteRange is nil for the whole object. It and part are the latest results of selectRange.
+	byteRange *metadata.ByteRange
+	part      metadata.Part
 }
 
 func (call *call) parseRead() (read *readCall, err error) {
@@ -57,14 +52,12 @@ func (call *call) headObject() error {
 	if err != nil {
 		return err
 	}
-	version, err := call.backend.HeadObject(call.ctx, call.bucket, call.key, read.versionID)
-	if err != nil {
-		return read.annotateError(err)
+	request := read.buildRequest()
+	version, parts, err := call.lookUpVersion(read.versionID, request.Parts)
+	if err == nil {
+		_, err = request.SelectBytes(version, parts)
 	}
-	if err = read.checkVersion(version); errors.Is(err, errStaleSelection) {
-		err = read.selectBytes()
-	}
-	if err != nil {
+	if err != nil && !errors.Is(err, errEmptyPart) {
 		return read.annotateError(err)
 	}
 	read.writeObjectHeader()
@@ -91,70 +84,64 @@ func (call *call) getObject() error {
 	return nil
 }
 
-// openDownload returns nil for an empty part.
-func (read *readCall) openDownload() (*object.Download, error) {
-	for range maxSelectionAttempts {
-		download, err := read.backend.GetObject(read.ctx, object.GetRequest{
-			Bucket: read.bucket, Key: read.key, VersionID: read.versionID, Range: read.byteRange, Check: read.checkVersion,
-		})
-		if err == nil {
-			read.version = download.Object
-			return download, nil
-		} else if !errors.Is(err, errStaleSelection) {
-			return nil, err
-		}
-		if err := read.selectBytes(); err != nil || read.isEmptyPart() {
-			return nil, err
-		}
+func (read *readCall) buildRequest() object.GetRequest {
+	request := object.GetRequest{
+		Bucket: read.bucket, Key: read.key, VersionID: read.versionID, Range: read.byteRange, Check: read.checkVersion, SelectRange: read.selectRange,
 	}
-	return nil, errkind.Unavailable.Errorf("key %q was overwritten %d times during the read", read.key, maxSelectionAttempts)
+	if read.partNumber > 0 {
+		request.Parts = metadata.PartSelection{AfterNumber: read.partNumber - 1, Limit: 1}
+	}
+	return request
 }
 
-func (read *readCall) isEmptyPart() bool { return read.partNumber > 0 && read.part.Size == 0 }
+// openDownload returns nil for an empty part.
+func (read *readCall) openDownload() (*object.Download, error) {
+	download, err := read.backend.GetObject(read.ctx, read.buildRequest())
+	if errors.Is(err, errEmptyPart) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	read.version = download.Object
+	return download, nil
+}
 
 func (read *readCall) checkVersion(version metadata.Object) error {
 	read.version = version
-	if err := checkReadConditions(read.header, "", version); err != nil {
-		return err
-	}
-	if dependsOnVersion := read.partNumber > 0 || read.findHeader("If-Range") != nil; dependsOnVersion && version.Content != read.selectedContent {
-		return errStaleSelection
-	}
-	return read.checkRange()
+	return checkReadConditions(read.header, "", version)
 }
 
-func (read *readCall) checkRange() error {
-	if _, _, isSatisfiable := read.byteRange.ResolveRange(read.version.Size); !isSatisfiable {
-		return apierror.InvalidRange.Errorf("range %q selects none of the object's %d bytes", read.header.Get("Range"), read.version.Size)
+// selectRange applies partNumber, or Range and If-Range, to version.
+func (read *readCall) selectRange(version metadata.Object, parts []metadata.Part) (*metadata.ByteRange, error) {
+	read.byteRange = nil
+	if read.partNumber > 0 {
+		return read.selectPart(version, parts)
 	}
-	return nil
+	if validator := read.findHeader("If-Range"); validator == nil || matchIfRange(*validator, version) {
+		read.byteRange = parseRange(read.header.Get("Range"))
+	}
+	if _, _, isSatisfiable := read.byteRange.ResolveRange(version.Size); !isSatisfiable {
+		return nil, apierror.InvalidRange.Errorf("range %q selects none of the object's %d bytes", read.header.Get("Range"), version.Size)
+	}
+	return read.byteRange, nil
 }
 
-// selectBytes applies partNumber or If-Range to the latest version that checkVersion has seen.
-func (read *readCall) selectBytes() error {
-	version := read.version
-	read.selectedContent, read.byteRange = version.Content, nil
+func (read *readCall) selectPart(version metadata.Object, parts []metadata.Part) (*metadata.ByteRange, error) {
 	switch {
-	case read.partNumber == 0:
-		if matchIfRange(read.header.Get("If-Range"), version) {
-			read.byteRange = parseRange(read.header.Get("Range"))
-		}
-		return read.checkRange()
-	case read.partNumber > max(1, version.PartCount):
-		return apierror.InvalidPart.Errorf("part %d does not exist; the object has %d", read.partNumber, max(1, version.PartCount))
-	case version.PartCount == 0:
+	case len(parts) > 0:
+		read.part = parts[0]
+	case version.PartCount == 0 && read.partNumber == 1:
 		read.part = metadata.Part{Size: version.Size, Checksum: version.Checksum}
 	default:
-		parts, err := read.backend.ListObjectParts(read.ctx, read.bucket, read.key, version, read.partNumber-1, 1)
-		if err != nil {
-			return err
-		}
-		read.part = parts[0]
+		return nil, apierror.InvalidPart.Errorf("part %d does not exist; the object has %d", read.partNumber, max(1, version.PartCount))
 	}
 	if version.Size > 0 {
 		read.byteRange = &metadata.ByteRange{First: read.part.Offset, Last: read.part.Offset + read.part.Size - 1}
 	}
-	return nil
+	if read.part.Size == 0 {
+		return nil, errEmptyPart
+	}
+	return read.byteRange, nil
 }
 
 // annotateError sets the headers that describe the version that checkVersion has rejected, and returns err.

@@ -54,7 +54,13 @@ func (call *call) getObjectAttributes() error {
 	if err != nil {
 		return err
 	}
-	version, err := call.fetchVersion()
+	var selection metadata.PartSelection
+	if isSelected["ObjectParts"] {
+		if selection, err = call.admitPartSelection(); err != nil {
+			return err
+		}
+	}
+	version, parts, err := call.fetchVersionWithParts(selection)
 	if err != nil {
 		return err
 	}
@@ -71,9 +77,7 @@ func (call *call) getObjectAttributes() error {
 		result.Checksum = new(newChecksumFields(version.Checksum))
 	}
 	if isSelected["ObjectParts"] && version.PartCount > 0 {
-		if result.ObjectParts, err = call.fetchObjectParts(version); err != nil {
-			return err
-		}
+		result.ObjectParts = newObjectPartsResult(version, selection, parts)
 	}
 	if isSelected["StorageClass"] {
 		result.StorageClass = storageClass
@@ -84,20 +88,22 @@ func (call *call) getObjectAttributes() error {
 	return call.writeResult("GetObjectAttributesResponse", result)
 }
 
-func (call *call) fetchObjectParts(version metadata.Object) (*objectPartsResult, error) {
+// admitPartSelection returns the parts that the request selects, once the call has the memory for them.
+func (call *call) admitPartSelection() (metadata.PartSelection, error) {
 	limit, limitErr := parseCount(maxPartsHeader, call.header.Get(maxPartsHeader), maxPageSize)
 	marker, markerErr := parseCount(partMarkerHeader, call.header.Get(partMarkerHeader), 0)
+	selection := metadata.PartSelection{AfterNumber: marker, Limit: min(limit, maxPageSize)}
 	if err := cmp.Or(limitErr, markerErr); err != nil {
-		return nil, err
+		return selection, err
 	}
-	result := &objectPartsResult{PartsCount: version.PartCount, PartNumberMarker: marker, MaxParts: min(limit, maxPageSize)}
-	if err := call.acquireDecodedMemory(chargePerListedEntry * min(result.MaxParts, version.PartCount)); err != nil {
-		return nil, err
-	}
-	parts, err := call.backend.ListObjectParts(call.ctx, call.bucket, call.key, version, marker, result.MaxParts)
+	return selection, call.acquireDecodedMemory(chargePerListedEntry * selection.Limit)
+}
+
+func newObjectPartsResult(version metadata.Object, selection metadata.PartSelection, parts []metadata.Part) *objectPartsResult {
+	result := &objectPartsResult{PartsCount: version.PartCount, PartNumberMarker: selection.AfterNumber, MaxParts: selection.Limit}
 	for _, part := range parts {
 		result.Parts = append(result.Parts, objectPartEntry{part.Number, part.Size, newChecksumElement(part.Checksum)})
 		result.NextPartNumberMarker, result.IsTruncated = part.Number, part.Number < version.PartCount
 	}
-	return result, err
+	return result
 }

@@ -60,17 +60,30 @@ func (call *call) annotateDeleteMarker(err error) error {
 	return err
 }
 
-// fetchVersion returns the version that the request selects, and sets its ID in the response.
-func (call *call) fetchVersion() (metadata.Object, error) {
-	id, err := parseVersionParameter(call.query)
-	if err != nil {
-		return metadata.Object{}, err
+func (call *call) lookUpVersion(id metadata.VersionID, selection metadata.PartSelection) (metadata.Object, []metadata.Part, error) {
+	if selection.Limit > 0 {
+		return call.backend.HeadObjectParts(call.ctx, call.bucket, call.key, id, selection)
 	}
 	version, err := call.backend.HeadObject(call.ctx, call.bucket, call.key, id)
+	return version, nil, err
+}
+
+// fetchVersion returns the version that the request selects, and sets its ID in the response.
+func (call *call) fetchVersion() (metadata.Object, error) {
+	version, _, err := call.fetchVersionWithParts(metadata.PartSelection{})
+	return version, err
+}
+
+func (call *call) fetchVersionWithParts(selection metadata.PartSelection) (metadata.Object, []metadata.Part, error) {
+	id, err := parseVersionParameter(call.query)
+	if err != nil {
+		return metadata.Object{}, nil, err
+	}
+	version, parts, err := call.lookUpVersion(id, selection)
 	if err == nil {
 		call.setVersionID(version.VersionID)
 	}
-	return version, call.annotateDeleteMarker(err)
+	return version, parts, call.annotateDeleteMarker(err)
 }
 
 // changeAttribute changes the version that the request selects, and sets its ID in the response.

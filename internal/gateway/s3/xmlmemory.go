@@ -1,6 +1,10 @@
 package s3
 
-import "restripe/internal/base/budget"
+import (
+	"sync"
+
+	"restripe/internal/base/budget"
+)
 
 const (
 	transferMemoryBytes = 32 << 20
@@ -21,17 +25,29 @@ type documentMemory struct {
 	received *budget.BufferPool
 	decoded  *budget.Pool
 	sent     *budget.BufferPool
+	// waitPermits holds a *budget.Pool of one permit per access key, which a request holds while it waits for decoded.
+	// Keys are thereby served in rotation, and the backlog of one does not delay the others.
+	waitPermits sync.Map
 }
 
 func newDocumentMemory() *documentMemory {
-	return &documentMemory{budget.NewBufferPool(transferMemoryBytes), budget.NewPool(decodedMemoryBytes), budget.NewBufferPool(transferMemoryBytes)}
+	return &documentMemory{
+		received: budget.NewBufferPool(transferMemoryBytes), decoded: budget.NewPool(decodedMemoryBytes), sent: budget.NewBufferPool(transferMemoryBytes),
+	}
 }
 
 // acquireDecodedMemory waits for byteCount bytes, which the call holds until it has encoded its response.
-func (call *call) acquireDecodedMemory(byteCount int) (err error) {
-	if byteCount > maxUnchargedBytes {
-		call.decodedGrant, err = call.memory.decoded.AcquireBytes(call.ctx, int64(byteCount))
+func (call *call) acquireDecodedMemory(byteCount int) error {
+	if byteCount <= maxUnchargedBytes {
+		return nil
 	}
+	permits, _ := call.memory.waitPermits.LoadOrStore(call.caller.AccessKey, budget.NewPool(1))
+	permit, err := permits.(*budget.Pool).AcquireBytes(call.ctx, 1)
+	if err != nil {
+		return err
+	}
+	defer permit.ReleaseBytes()
+	call.decodedGrant, err = call.memory.decoded.AcquireBytes(call.ctx, int64(byteCount))
 	return err
 }
 

@@ -4,6 +4,10 @@ import (
 	"bytes"
 	"encoding/xml"
 	"fmt"
+	"regexp"
+	"strconv"
+	"unicode/utf16"
+	"unicode/utf8"
 )
 
 // These limits keep the memory of a decoded document, and of an error that quotes it, linear in its size and tag count.
@@ -81,11 +85,35 @@ func (reader *boundedTokenReader) Token() (xml.Token, error) {
 	if err != nil {
 		return nil, err
 	}
+	if text, isText := token.(xml.CharData); isText && bytes.ContainsRune(text, utf8.RuneError) {
+		if reference := findSurrogateReference(reader.document[offset:reader.decoder.InputOffset()]); reference != nil {
+			return nil, fmt.Errorf("character reference %.20s names a surrogate", reference)
+		}
+	}
 	token = replaceAlias(token)
 	if err := reader.countToken(token); err != nil {
 		return nil, err
 	}
 	return token, nil
+}
+
+var characterReferencePattern = regexp.MustCompile(`&#(x?)([[:xdigit:]]+);`)
+
+// findSurrogateReference returns nil if the source of a text has none. encoding/xml decodes one as U+FFFD, which names another key.
+func findSurrogateReference(source []byte) []byte {
+	if bytes.HasPrefix(source, []byte("<![CDATA[")) {
+		return nil
+	}
+	for _, match := range characterReferencePattern.FindAllSubmatch(source, maxTextSize) {
+		base := 10
+		if len(match[1]) > 0 {
+			base = 16
+		}
+		if codePoint, _ := strconv.ParseInt(string(match[2]), base, 32); utf16.IsSurrogate(rune(codePoint)) {
+			return match[0]
+		}
+	}
+	return nil
 }
 
 func (reader *boundedTokenReader) countToken(token xml.Token) error {
