@@ -3,12 +3,16 @@ package certificate
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -46,28 +50,61 @@ func (reloader *Reloader) PollFiles(ctx context.Context) {
 	})
 }
 
-// CheckValidity returns an error if the certificate in use has expired or is not valid yet, by this machine's clock.
+// CheckValidity returns an error if a certificate of the chain in use has expired or is not valid yet, by this machine's clock.
 func (reloader *Reloader) CheckValidity() error {
-	return reloader.checkValidityPeriod(reloader.current.Load().Leaf)
+	_, err := reloader.countValidCertificates(reloader.current.Load())
+	return err
 }
 
-func (reloader *Reloader) checkValidityPeriod(leaf *x509.Certificate) error {
-	switch now := time.Now(); {
-	case now.After(leaf.NotAfter):
-		return fmt.Errorf("certificate %s expired at %s", reloader.certificatePath, leaf.NotAfter.Format(time.RFC3339))
-	case now.Before(leaf.NotBefore):
-		return fmt.Errorf("certificate %s is not valid before %s", reloader.certificatePath, leaf.NotBefore.Format(time.RFC3339))
+// countValidCertificates returns the index of the first invalid certificate of chain and its error, or else math.MaxInt.
+func (reloader *Reloader) countValidCertificates(chain *tls.Certificate) (int, error) {
+	for index, encoded := range chain.Certificate {
+		name := "certificate " + reloader.certificatePath
+		if index > 0 {
+			name = fmt.Sprintf("issuer %d of %s", index, name)
+		}
+		parsed, err := x509.ParseCertificate(encoded)
+		switch now := time.Now(); {
+		case err != nil:
+			return index, fmt.Errorf("parse %s: %w", name, err)
+		case now.After(parsed.NotAfter):
+			return index, fmt.Errorf("%s expired at %s", name, parsed.NotAfter.Format(time.RFC3339))
+		case now.Before(parsed.NotBefore):
+			return index, fmt.Errorf("%s is not valid before %s", name, parsed.NotBefore.Format(time.RFC3339))
+		}
 	}
-	return nil
+	return math.MaxInt, nil
+}
+
+// readKeyPair refuses a PEM block that is truncated or damaged, which crypto/tls would skip.
+func (reloader *Reloader) readKeyPair() (tls.Certificate, error) {
+	chainPEM, chainErr := os.ReadFile(reloader.certificatePath)
+	keyPEM, keyErr := os.ReadFile(reloader.keyPath)
+	if err := cmp.Or(chainErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	blockCount := 0
+	block, remainder := pem.Decode(chainPEM)
+	for ; block != nil; block, remainder = pem.Decode(remainder) {
+		blockCount++
+	}
+	if blockCount < bytes.Count(chainPEM, []byte("-----BEGIN ")) || bytes.HasPrefix(bytes.TrimSpace(remainder), []byte("-")) {
+		return tls.Certificate{}, errors.New("a PEM block of the chain is truncated or damaged")
+	}
+	return tls.X509KeyPair(chainPEM, keyPEM)
 }
 
 func (reloader *Reloader) loadFiles() error {
-	loaded, err := tls.LoadX509KeyPair(reloader.certificatePath, reloader.keyPath)
+	loaded, err := reloader.readKeyPair()
 	if err != nil {
 		return fmt.Errorf("load certificate %s with key %s: %w", reloader.certificatePath, reloader.keyPath, err)
 	}
-	if err := reloader.checkValidityPeriod(loaded.Leaf); err != nil && reloader.current.Load() != nil && reloader.CheckValidity() == nil {
-		return err
+	// Clients may not need the end of a chain, so an invalid certificate there must not block the renewal of an equal chain.
+	if current := reloader.current.Load(); current != nil {
+		currentValidCount, _ := reloader.countValidCertificates(current)
+		if loadedValidCount, err := reloader.countValidCertificates(&loaded); loadedValidCount < currentValidCount {
+			return err
+		}
 	}
 	if previous := reloader.current.Swap(&loaded); previous == nil || !slices.EqualFunc(previous.Certificate, loaded.Certificate, bytes.Equal) {
 		slog.Info("loaded the certificate", "path", reloader.certificatePath, "expires_at", loaded.Leaf.NotAfter)
