@@ -64,13 +64,13 @@ func startCluster(tb testing.TB, options clusterOptions) *scaleCluster {
 	require.NoError(tb, err)
 	tb.Cleanup(ports.Close)
 	c := &scaleCluster{clusterOptions: options, tb: tb, directory: tb.TempDir(), port: ports.BasePort}
-	// All nodes share one certificate.
-	holder := config.Server{Name: holderName, Roles: []config.Role{config.RoleStorage, config.RoleMetadata, config.RoleGateway}}
+	// All nodes and this process share one certificate.
+	holder := config.Server{Name: holderName, Roles: []config.Role{config.RoleStorage, config.RoleMetadata, config.RoleGateway, config.RoleAdmin}}
 	holder.CredentialsFile = config.GetCredentialsPath(c.directory, holderName)
 	require.NoError(tb, config.IssueCredentials(c.directory, []config.Server{holder}))
 	c.settings.CredentialsFile = config.GetCredentialsPath(c.directory, config.AdminName)
 	c.addServers(options.serverCount)
-	credentials, err := rpc.LoadCredentials(c.settings.CredentialsFile)
+	credentials, err := rpc.LoadCredentials(holder.CredentialsFile)
 	require.NoError(tb, err)
 	c.client = cluster.NewClient(rpc.NewClient(credentials, &rpc.Meter{}), c.settings.Seeds)
 	tb.Cleanup(c.client.RPC.Close)
