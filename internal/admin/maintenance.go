@@ -40,6 +40,8 @@ func (client *Client) FreeGarbage(ctx context.Context, shouldWait bool) error {
 func (client *Client) requestCollection(ctx context.Context, work coordinator.Work, shouldWait bool) error {
 	return client.requestWork(ctx, work, shouldWait, func(summary controller.Summary) (string, error) {
 		switch {
+		case summary.Collection.IsBlocked():
+			return "", errors.New(describeBacklog(summary.Collection, "garbage collection"))
 		case summary.Collection.VolumeCount > 0 && summary.Packing.MovingCount > 0:
 			return fmt.Sprintf("%s being packed or compacted", english.Plural(summary.Packing.MovingCount, "row is", "rows are")), nil
 		case summary.Collection.VolumeCount > 0:

@@ -86,6 +86,10 @@ func newStatus(clusterMap *cluster.Map, report coordinator.Report) *Status {
 	for id, failure := range report.SweepFailures {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the sweep of node %s is failing: %s", clusterMap.Nodes[id].Name, failure))
 	}
+	if summary.LogicalBytesNotRackTolerant > 0 {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("%s would not survive the loss of a rack, and are relocated once enough racks have nodes "+
+			"in service with free space", humanize.IBytesN(uint64(summary.LogicalBytesNotRackTolerant), 3)))
+	}
 	if summary.LogicalBytesOverridden > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("%s in shared volumes are converted to another cohort's more durable profile; "+
 			"`restripe node rebalance` undoes this once their own cohort has enough nodes", humanize.IBytesN(uint64(summary.LogicalBytesOverridden), 3)))

@@ -32,7 +32,7 @@ type Volume struct {
 	// CreationWave and CreationCollectionEpoch are the cluster's counters when the volume was created.
 	CreationWave            uint64 `cbor:"11,keyasint,omitempty"`
 	CreationCollectionEpoch uint64 `cbor:"12,keyasint,omitempty"`
-	// Verified marks the start of the last complete scrub, or else the creation of the volume.
+	// Verified marks the start of the last finished scrub, or else the creation of the volume.
 	Verified ScrubMark `cbor:"13,keyasint"`
 	// Scrub is the scrub in progress.
 	Scrub *ScrubProgress `cbor:"14,keyasint,omitempty"`
@@ -81,6 +81,8 @@ type Shard struct {
 	HasMissedScrub bool `cbor:"7,keyasint,omitempty"`
 	// Replacement is 0 in every committed shard.
 	Replacement Replacement `cbor:"8,keyasint,omitempty"`
+	// HasAllPunches is IsTrimmed for a pending or damaged shard, but does not spare it an audit once that is possible.
+	HasAllPunches bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Replacement is the state of a pending shard of a conversion that replaces a target on a lost node. The repair that
@@ -187,6 +189,8 @@ type ScrubMark struct {
 	Epoch uint64    `cbor:"2,keyasint,omitempty"`
 	// WaveID is 0 in the mark of a volume's creation, which no wave accepts as a verification.
 	WaveID uint64 `cbor:"3,keyasint,omitempty"`
+	// IsPartial means that the scrub has omitted shards that could not be repaired.
+	IsPartial bool `cbor:"4,keyasint,omitempty"`
 }
 
 // ScrubProgress says that every live row below NextBlock has been verified since Started.

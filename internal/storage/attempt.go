@@ -92,6 +92,7 @@ func (job *reconstruction) runAttempt(ctx context.Context, ranges shard.Ranges, 
 		if index := slices.IndexFunc(current.plans, (*candidatePlan).hasAllInputs); index >= 0 {
 			if foreign := current.findForeignInput(current.plans[index]); foreign != nil {
 				current.excluded[*foreign] = errForeignChunk
+				current.reportCorrupt(*foreign)
 				current.plans = nil
 				continue
 			}

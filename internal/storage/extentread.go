@@ -106,12 +106,18 @@ func (client *Client) readPackedExtent(ctx context.Context, request ExtentReques
 	}
 	chunkSize := extent.Shape.GetChunkSize()
 	first, last := erasure.NewDataRole(int(extent.Offset/chunkSize)), erasure.NewDataRole(int((extent.Offset+extent.Length-1)/chunkSize))
-	request.Sources = slices.DeleteFunc(slices.Clone(request.Sources), func(source Location) bool { return source.Shard.Role == first || source.Shard.Role == last })
+	allSources, isOwnChunk := request.Sources, func(source Location) bool { return source.Shard.Role == first || source.Shard.Role == last }
+	request.Sources = slices.DeleteFunc(slices.Clone(allSources), isOwnChunk)
 	data, _, err := readAndVerify(verification{})
 	if err != nil {
 		return ExtentData{}, mismatchErr
 	}
 	slog.Warn("decoded around shards that do not match the checksum in their extent", "volume", extent.Volume, "block", extent.Block)
+	for _, source := range allSources {
+		if isOwnChunk(source) {
+			request.ReportCorrupt(source.Shard)
+		}
+	}
 	return data, nil
 }
 

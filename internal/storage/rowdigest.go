@@ -9,8 +9,7 @@ import (
 	"restripe/internal/shard"
 )
 
-// errForeignChunk means that the tags of a data shard are not those that the extent describes. It is not reported
-// as damage: a build knows no digests, so it would copy the same blocks.
+// errForeignChunk means that the tags of a data shard are not those that the extent describes.
 var errForeignChunk = errkind.Corrupt.Errorf("the chunk does not match the digest in its extent")
 
 // digestCheck ties the attempts of one client read to an extent. Only the goroutine of the read uses hasFailed.

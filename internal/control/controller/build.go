@@ -202,10 +202,10 @@ const (
 // decideAgain gives the driver the policy for the current map. Unless the operation is aborted, it lets the running batches
 // finish, because their bytes would move twice, or count for no row.
 func (current *volumeBuild) decideAgain() jobOutcome {
-	current.environment = current.getEnvironment(current.cluster.GetMap())
+	current.environment = current.getVolumeEnvironment(current.state.ID)
 	step := statemachine.Decide(current.state, current.environment)
 	switch {
-	case step.Action == statemachine.Abort:
+	case step.Action == statemachine.Abort && !step.NeedsStoppedJobs:
 		return cancelJobs
 	case step.Action != statemachine.Build && !requiresStoppedJobs(&current.state, step):
 		return leaveJobs
@@ -282,6 +282,7 @@ func (current *volumeBuild) getProgress() metadata.BuildProgress {
 func (current *volumeBuild) commitProgress(ctx context.Context) error {
 	if progress := current.getProgress(); len(progress.Spans) > 0 && !progress.IsComplete {
 		current.recordWriteSuccesses()
+		current.recordProgress(current.state.ID, statemachine.Build)
 		err := metadata.UpdateLocally(ctx, current.leader, "", func(transaction *tablet.Transaction) error {
 			return metadata.SwapVolume(transaction, current.state.VersionedVolume, statemachine.ApplyBuild(&current.state.Volume, nil, progress))
 		})
@@ -359,13 +360,13 @@ func (runner *stepRunner) failBuild(next *metadata.Volume, failedNode topology.N
 		if next.ContainsShard(func(entry metadata.Shard) bool { return entry.Replacement == metadata.UnbuiltReplacement }) {
 			// The repair may fit without the shards of the suspended conversion.
 			next.Suspended = nil
-		} else if next.Operation.Class == qos.ClassRepair {
-			// A node that is full for conversion still has the reserve for repair.
+		} else if next.Operation.Class == qos.ClassRepair && next.Operation.SpaceUse == nil {
+			// A node that is full for a conversion or a relocation still has the reserve for repair.
 			runner.recordWriteFailure(failedNode, writeFailureLimit, cause)
 		}
 		next.Operation = nil
 	default:
 		runner.recordWriteFailure(failedNode, 1, cause)
 	}
-	return stepResult{next: next, err: cause}
+	return stepResult{next: next, err: storageError{cause}}
 }

@@ -15,7 +15,7 @@ import (
 func requiresStoppedJobs(state *metadata.VolumeState, step statemachine.Step) bool {
 	switch step.Action {
 	case statemachine.Build, statemachine.Abort:
-		return false
+		return step.NeedsStoppedJobs
 	case statemachine.Audit:
 		return state.HasFreedRows
 	default:

@@ -2,47 +2,84 @@ package controller
 
 import (
 	"context"
+	"slices"
+	"time"
 
+	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/metadata"
+	"restripe/internal/shard"
 	"restripe/internal/tablet"
 )
 
 // ReportDamage tells a volume's controller that a shard failed a read, so that it is rebuilt.
 const ReportDamage tablet.Method[DamageReport, metadata.Empty] = "controller.ReportDamage"
 
-// DamageReport names a shard of the extent's volume that failed its checksums within the extent.
+// DamageReport names a shard of the extent's volume that failed its checksums within the extent, or differs from its digest.
 type DamageReport struct {
 	Extent      metadata.Extent
 	ShardNumber uint32
 }
 
+// verificationTimeout bounds the delay of a reported shard's repair.
+const verificationTimeout = 10 * time.Second
+
+// verifyReport returns the shards that report shows to be newly damaged. If the reported blocks pass their checksums, it
+// compares them with the tablet's own copy of the extent.
+func (c *controller) verifyReport(ctx context.Context, report DamageReport) (statemachine.Findings, error) {
+	ctx, cancel := context.WithTimeout(ctx, verificationTimeout)
+	defer cancel()
+	volume, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) (metadata.VersionedVolume, error) {
+		if isLive, err := metadata.IsExtentLive(reader, report.Extent); err != nil || !isLive {
+			return metadata.VersionedVolume{}, err
+		}
+		return metadata.ReadVolume(reader, report.Extent.Volume)
+	})
+	shards := volume.ListAllShards()
+	index := slices.IndexFunc(shards, func(entry metadata.Shard) bool {
+		return entry.Number == report.ShardNumber && entry.Damage == metadata.Intact
+	})
+	// No repair can fill the holes at undecodable blocks. A scrub finds any other damage within the extent.
+	if err != nil || index < 0 || volume.HasUndecodableBlock(report.Extent) {
+		return nil, err
+	}
+	blocks := shard.NewRanges(report.Extent.Block, report.Extent.GetShape(volume.Code.DataSlots).ChunkBlocks)
+	if _, err := c.storage.SignRanges(ctx, c.cluster.GetMap().LocateShard(&volume.Volume, shards[index]), blocks, 0); err == nil {
+		findings, isReported := statemachine.Findings{}, func(extent metadata.Extent) bool { return extent.Offset == report.Extent.Offset }
+		return findings, c.verifyRowMembers(ctx, &volume.Volume, report.Extent.Block, isReported, findings)
+	}
+	return statemachine.Findings{report.ShardNumber: statemachine.FoundIncomplete}, nil
+}
+
 // reportDamage ignores a report whose extent has been freed. An extent that is still live was live during
 // the read too, so its blocks cannot have been punched and the damage is real.
 func (c *controller) reportDamage(ctx context.Context, report DamageReport) (metadata.Empty, error) {
-	defer c.wakeScheduler()
-	isNew := false
-	defer func() {
-		c.index.markChanged(report.Extent.Volume)
-		if isNew {
-			c.publisher.recordDamage()
-		}
-	}()
 	// The index must not be marked before the outcome is known, even if the caller gives up.
-	return metadata.Empty{}, metadata.UpdateLocally(context.WithoutCancel(ctx), c.leader, "", func(transaction *tablet.Transaction) error {
+	ctx = context.WithoutCancel(ctx)
+	findings, err := c.verifyReport(ctx, report)
+	if err != nil {
+		c.logger.Warn("failed to verify a report of damage", "volume", report.Extent.Volume, "block", report.Extent.Block, "error", err)
+	}
+	if len(findings) == 0 {
+		return metadata.Empty{}, nil
+	}
+	defer c.wakeScheduler()
+	defer c.publisher.recordDamage()
+	defer c.index.markChanged(report.Extent.Volume)
+	return metadata.Empty{}, metadata.UpdateLocally(ctx, c.leader, "", func(transaction *tablet.Transaction) error {
 		if isLive, err := metadata.IsExtentLive(transaction, report.Extent); err != nil || !isLive {
 			return err
 		}
 		volume, err := metadata.ReadVolume(transaction, report.Extent.Volume)
-		// No repair can fill the holes at undecodable blocks. A scrub finds any other damage within the extent.
-		if err != nil || volume.HasUndecodableBlock(report.Extent) {
+		if err != nil {
 			return err
 		}
 		next := volume.CloneVolume()
-		next.UpdateShard(report.ShardNumber, func(entry *metadata.Shard) { isNew = entry.Damage == metadata.Intact })
-		if !isNew {
+		for number := range findings {
+			next.MarkDamage(number, metadata.Incomplete)
+		}
+		if countDamagedShards(&next) == countDamagedShards(&volume.Volume) {
 			return nil
 		}
-		next.MarkDamage(report.ShardNumber, metadata.Incomplete)
 		return metadata.SwapVolume(transaction, volume, &next)
 	})
 }

@@ -13,12 +13,13 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 )
 
-// maxDecisionAge bounds the delay of a periodic scrub, and of a relocation that freed space allows.
+// maxDecisionAge bounds the delay of a periodic scrub.
 const maxDecisionAge = time.Minute
 
 // volumeIndex caches the state, the next step and the summary of each volume of a tablet. A sealed volume changes
@@ -143,9 +144,8 @@ func newConfigFilter(previous cluster.Config, current *cluster.Map) func(*indexE
 	}
 }
 
-// updateDecisions decides again the volumes whose step may differ in environment. failures holds the error of
-// each volume's last step.
-func (index *volumeIndex) updateDecisions(environment statemachine.Environment, failures map[shard.VolumeID]error) {
+// updateDecisions decides again the volumes whose step may differ in environment.
+func (index *volumeIndex) updateDecisions(environment statemachine.Environment, failures map[shard.VolumeID]*stepFailure) {
 	previous := index.environment
 	index.environment = environment
 	changedNodes := listChangedNodes(previous.Map, environment.Map)
@@ -153,13 +153,22 @@ func (index *volumeIndex) updateDecisions(environment statemachine.Environment, 
 	hasCapacityChanged := !previous.Map.HasSameNodes(environment.Map) || !maps.Equal(previous.WriteFailures, environment.WriteFailures)
 	maxAge := min(maxDecisionAge, environment.Map.Settings.ScrubInterval/100)
 	isOnChangedNode := func(entry metadata.Shard) bool { return changedNodes[entry.Node] }
+	// Free space decides on a relocation only if the cluster has enough racks.
+	hasEnoughRacks := map[erasure.Profile]bool{}
+	mayRelocate := func(profile erasure.Profile) bool {
+		if _, isKnown := hasEnoughRacks[profile]; !isKnown {
+			hasEnoughRacks[profile] = environment.Map.RequiresRackTolerance(profile)
+		}
+		return hasEnoughRacks[profile]
+	}
 	var staleEntries []*indexEntry
 	for _, entry := range index.entries {
 		if len(changedNodes) > 0 && entry.state.ContainsShard(isOnChangedNode) {
 			entry.hasTriedRepair, entry.layout = false, nil
 		}
 		if entry.layout == nil || isAffectedByConfig(entry) || environment.Now.Sub(entry.decidedAt) > maxAge ||
-			hasCapacityChanged && entry.step.Reason != "" || len(changedNodes) > 0 && !entry.layout.isRackTolerant {
+			hasCapacityChanged && entry.step.Reason != "" ||
+			!entry.layout.isRackTolerant && (len(changedNodes) > 0 || hasCapacityChanged && mayRelocate(entry.state.Profile)) {
 			staleEntries = append(staleEntries, entry)
 		}
 	}
@@ -167,18 +176,15 @@ func (index *volumeIndex) updateDecisions(environment statemachine.Environment, 
 }
 
 // decideStep makes failure, if not nil, the reason of a step that is not a Wait.
-func (entry *indexEntry) decideStep(environment statemachine.Environment, failure error) {
+func (entry *indexEntry) decideStep(environment statemachine.Environment, failure *stepFailure) {
 	decide := statemachine.Classify
 	if entry.hasTriedRepair {
 		decide = statemachine.Decide
 	}
+	environment.FailedActions = failure.listYieldingActions()
 	step := decide(entry.state, environment)
 	if failure != nil && step.Action != statemachine.Wait {
-		step.Reason = failure.Error()
-		// Every node answered, and some block has more corrupt chunks than parities.
-		step.IsBlocked = step.Action == statemachine.Build && errkind.GetKind(failure) == errkind.Corrupt
-		// The map may list slightly more free space than the node has.
-		step.IsBlocked = step.IsBlocked || errors.Is(failure, errkind.NoSpace)
+		step.Reason, step.IsBlocked = failure.cause.Error(), failure.blocksAction(step.Action, environment.Map)
 	}
 	if step.Next, step.Shards = nil, nil; entry.layout == nil {
 		entry.layout = summarizeLayout(environment.Map, entry.state)

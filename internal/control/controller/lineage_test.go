@@ -108,7 +108,7 @@ func TestUnconfirmedLeaderDestroysNothing(t *testing.T) {
 		require.ErrorIs(t, err, expectedError)
 		require.ErrorIs(t, runner.punchFreedRows(t.Context()).err, expectedError)
 		require.ErrorIs(t, runner.buildShards(t.Context(), t.Context()).err, expectedError)
-		_, err = c.selectConfirmedOrphans(t.Context(), orphanQuery{Shards: []shard.ID{id}})
+		_, err = c.selectConfirmedOrphans(t.Context(), orphanQuery{Shards: []shard.ID{id}, Nodes: []topology.NodeID{node.ID}})
 		require.ErrorIs(t, err, expectedError)
 		require.ErrorIs(t, c.lineage.extendLineage(t.Context(), []topology.Peer{{ID: 1}}, nil), expectedError)
 		runner.deleteShards(t.Context(), volume.Shards)
@@ -118,7 +118,7 @@ func TestUnconfirmedLeaderDestroysNothing(t *testing.T) {
 	}
 
 	root.head.Store(&storage.Lineage{})
-	_, err = c.selectConfirmedOrphans(t.Context(), orphanQuery{Shards: []shard.ID{id}, RootLineage: storage.Lineage{Tokens: []uint64{9}}})
+	_, err = c.selectConfirmedOrphans(t.Context(), orphanQuery{Shards: []shard.ID{id}, Nodes: []topology.NodeID{node.ID}, RootLineage: storage.Lineage{Tokens: []uint64{9}}})
 	require.ErrorIs(t, err, storage.ErrObsoleteLeader, "the sweep of another root")
 	runner.deleteShards(t.Context(), volume.Shards)
 	shards, err := store.ListShards(shardstore.AllTablets)

@@ -71,7 +71,7 @@ type backoff struct {
 	until      time.Time
 	delay      time.Duration
 	mapVersion uint64
-	failure    error
+	failure    *stepFailure
 }
 
 func (delayed backoff) isDue(clusterMap *cluster.Map, class qos.Class) bool {
@@ -125,15 +125,34 @@ func (c *controller) interruptStaleSteps(clusterMap *cluster.Map) {
 	}
 }
 
-// listFailures returns the error of each volume whose last step has failed.
-func (c *controller) listFailures() map[shard.VolumeID]error {
+// listFailures returns the failure of each volume whose last step has failed.
+func (c *controller) listFailures() map[shard.VolumeID]*stepFailure {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	failures := map[shard.VolumeID]error{}
+	failures := map[shard.VolumeID]*stepFailure{}
 	for id, delayed := range c.backoffs {
 		failures[id] = delayed.failure
 	}
 	return failures
+}
+
+// getVolumeEnvironment returns the present environment of one volume.
+func (c *controller) getVolumeEnvironment(id shard.VolumeID) statemachine.Environment {
+	environment := c.getEnvironment(c.cluster.GetMap())
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	environment.FailedActions = c.backoffs[id].failure.listYieldingActions()
+	return environment
+}
+
+// recordProgress discards the failure of a volume once an action that had failed has advanced.
+func (c *controller) recordProgress(id shard.VolumeID, action statemachine.Action) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if delayed := c.backoffs[id]; delayed.failure != nil && slices.Contains(delayed.failure.actions, action) {
+		delete(c.backoffs, id)
+		c.index.markChanged(id)
+	}
 }
 
 // countWorkers returns the number of volumes on which class is working.
@@ -221,7 +240,9 @@ func (c *controller) startWorkers(ctx context.Context, index *volumeIndex, worke
 func (c *controller) runWorker(ctx context.Context, id shard.VolumeID, running *worker) {
 	var idleTime time.Duration
 	var err error
+	var stepStartedAt time.Time
 	for more := true; more && err == nil && idleTime == 0; {
+		stepStartedAt = time.Now()
 		more, idleTime, err = c.runNextStep(ctx, id, running)
 	}
 	if errors.Is(err, errkind.NotFound) || errors.Is(err, errkind.Conflict) || errors.Is(err, context.Canceled) {
@@ -232,12 +253,16 @@ func (c *controller) runWorker(ctx context.Context, id shard.VolumeID, running *
 	defer c.wakeScheduler()
 	defer c.index.markChanged(id)
 	delete(c.workers, id)
+	var failure *stepFailure
 	if err != nil {
 		idleTime = min(max(2*c.backoffs[id].delay, minBackoff), maxBackoff)
+		yieldDuration := idleTime + min(max(time.Since(stepStartedAt), minYieldDuration), maxYieldDuration)
+		failure = c.backoffs[id].failure.addFailure(running.step, err, time.Now().Add(yieldDuration), c.cluster.GetMap())
+		time.AfterFunc(yieldDuration, func() { c.noteChanges(id) })
 		c.logger.Warn("volume step failed", "volume", id, "action", running.step.Action, "error", err)
 	}
 	if delete(c.backoffs, id); idleTime > 0 {
-		c.backoffs[id] = backoff{until: time.Now().Add(idleTime), delay: idleTime, mapVersion: c.cluster.GetMap().Version, failure: err}
+		c.backoffs[id] = backoff{until: time.Now().Add(idleTime), delay: idleTime, mapVersion: c.cluster.GetMap().Version, failure: failure}
 		time.AfterFunc(idleTime, c.wakeScheduler)
 	}
 }
@@ -254,7 +279,7 @@ func (c *controller) runNextStep(ctx context.Context, id shard.VolumeID, running
 	if err != nil {
 		return false, 0, err
 	}
-	environment := c.getEnvironment(c.cluster.GetMap())
+	environment := c.getVolumeEnvironment(id)
 	step, pool, mayHaveJobs := c.decideStep(&state, environment)
 	if step.Action == statemachine.Wait || pool != running.workerPool && pool != (workerPool{}) || c.mustYield(step) {
 		return false, 0, nil
@@ -269,18 +294,22 @@ func (c *controller) runNextStep(ctx context.Context, id shard.VolumeID, running
 
 	runner := &stepRunner{c, state, environment, step, followsBegin, mayHaveJobs}
 	if waitForTurn := c.limits.selectPacer(step, environment.Map); waitForTurn != nil {
-		if err := waitForTurn(stepCtx); err != nil || !runner.refreshStep(c.getEnvironment(c.cluster.GetMap())) {
+		if err := waitForTurn(stepCtx); err != nil || !runner.refreshStep(c.getVolumeEnvironment(id)) {
 			return true, 0, err
 		}
 	}
 	err = runner.runStep(ctx, stepCtx)
+	if err == nil && !isCollection(step) {
+		c.recordProgress(id, step.Action)
+	}
 	if step.Action == statemachine.Commit && err == nil {
 		c.limits.selectRamp(step).addVacancy()
 	}
 	if step.IsPeriodic {
 		idleTime = scrubIdleFactor * c.leader.GetClock().GetTime().Sub(environment.Now)
 	}
-	return true, idleTime, err
+	// Many undecodable blocks must not keep a worker from the repairs of other volumes.
+	return step.Action != statemachine.Decode, idleTime, err
 }
 
 // refreshStep decides a step again after its pacing, which can outlast a drain, a node's return or a cancellation.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -117,7 +118,9 @@ func (runner *stepRunner) performIO(termCtx, ctx context.Context) stepResult {
 	case statemachine.Retire:
 		findings, err := runner.auditShards(ctx)
 		// The policy may have been reversed during the audit.
-		if statemachine.Decide(runner.state, runner.getEnvironment(runner.cluster.GetMap())).Action != statemachine.Retire {
+		environment := runner.getEnvironment(runner.cluster.GetMap())
+		environment.FailedActions = runner.environment.FailedActions
+		if statemachine.Decide(runner.state, environment).Action != statemachine.Retire {
 			return stepResult{}
 		}
 		return stepResult{next: statemachine.ApplyRetire(&runner.state.Volume, runner.environment, findings), err: err}
@@ -125,6 +128,9 @@ func (runner *stepRunner) performIO(termCtx, ctx context.Context) stepResult {
 		return runner.punchFreedRows(ctx)
 	case statemachine.Scrub:
 		return runner.scrubBatch(ctx)
+	case statemachine.Trim:
+		findings, err := runner.trimShards(ctx)
+		return stepResult{next: statemachine.ApplyTrim(&runner.state.Volume, findings), err: err}
 	case statemachine.Decode:
 		return runner.decodeBlocks(ctx)
 	default:
@@ -148,12 +154,14 @@ func (runner *stepRunner) callShards(shards []metadata.Shard, call func(index in
 		} else if errors.Is(failure, errkind.Corrupt) {
 			runner.logger.Warn("shard is damaged", "shard", runner.state.GetShardID(shards[index]), "error", failure)
 			findings[shards[index].Number], failures[index] = statemachine.FoundIncomplete, nil
+		} else {
+			failures[index] = storageError{fmt.Errorf("node %s: %w", runner.environment.Map.Nodes[shards[index].Node].Name, failure)}
 		}
 	}
 	return findings, errors.Join(failures...)
 }
 
-// auditShards also reads the samples of a Retire step.
+// auditShards also reads the samples of a Retire step. In a Trim step it only punches.
 func (runner *stepRunner) auditShards(ctx context.Context) (statemachine.Findings, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -178,9 +186,12 @@ func (runner *stepRunner) auditShards(ctx context.Context) (statemachine.Finding
 	}
 	samples := statemachine.SelectSamples(&runner.state.Volume, required)
 	return runner.callShards(runner.step.Shards, func(index int, location storage.Location) (err error) {
-		if runner.environment.Map.Restore.IsQuarantined(location.Shard) {
+		switch {
+		case runner.environment.Map.Restore.IsQuarantined(location.Shard):
 			err = runner.storage.VerifyShard(ctx, location, required[index])
-		} else {
+		case runner.step.Action == statemachine.Trim:
+			_, err = runner.storage.TrimShard(ctx, location, expected[index])
+		default:
 			err = runner.storage.AuditShard(ctx, location, expected[index], runner.state.UndecodableBlocks...)
 		}
 		if err != nil || runner.step.Action != statemachine.Retire {
@@ -188,6 +199,17 @@ func (runner *stepRunner) auditShards(ctx context.Context) (statemachine.Finding
 		}
 		return runner.storage.VerifySamples(ctx, location, samples[index])
 	})
+}
+
+// trimShards also fails for a file that is too damaged to be punched, because that shard stays due.
+func (runner *stepRunner) trimShards(ctx context.Context) (statemachine.Findings, error) {
+	findings, err := runner.auditShards(ctx)
+	for _, entry := range runner.step.Shards {
+		if findings[entry.Number] == statemachine.FoundIncomplete {
+			err = errors.Join(err, errkind.Corrupt.Errorf("the damaged shard %s cannot be punched", runner.state.GetShardID(entry)))
+		}
+	}
+	return findings, err
 }
 
 func (runner *stepRunner) punchFreedRows(ctx context.Context) stepResult {
@@ -258,7 +280,7 @@ func (runner *stepRunner) scrubBatch(ctx context.Context) stepResult {
 }
 
 // scrubRows has each node verify its checksums, and checks the parity equations on the shards' signatures.
-// A data block carries the checksum of its original bytes, so a violated equation is the parity's fault.
+// A violated equation is the parity's fault, unless a data shard differs from the digest in an extent.
 func (runner *stepRunner) scrubRows(ctx context.Context, usedSlots int, ranges shard.Ranges) (statemachine.Findings, error) {
 	stored := slices.DeleteFunc(slices.Clone(runner.step.Shards), func(entry metadata.Shard) bool { return !entry.Role.IsStored(usedSlots) })
 	seed, signatures := rand.Uint64(), make([][]byte, len(stored))
@@ -271,12 +293,17 @@ func (runner *stepRunner) scrubRows(ctx context.Context, usedSlots int, ranges s
 	if err != nil || len(stored) < usedSlots || !stored[usedSlots-1].Role.IsData() || slices.ContainsFunc(data, func(signature []byte) bool { return signature == nil }) {
 		return findings, err
 	}
-	expected := make([]byte, shard.GetBufferSize(1))
+	expected, isViolated := make([]byte, shard.GetBufferSize(1)), false
 	for index := usedSlots; index < len(stored); index++ {
 		erasure.Encode([]erasure.Role{stored[index].Role}, data, [][]byte{expected})
 		if signatures[index] != nil && !slices.Equal(signatures[index], expected) {
 			runner.logger.Error("parity violates its equation", "shard", runner.state.GetShardID(stored[index]), "first_block", ranges[0].Start)
-			findings[stored[index].Number] = statemachine.FoundInconsistent
+			findings[stored[index].Number], isViolated = statemachine.FoundInconsistent, true
+		}
+	}
+	if isViolated {
+		if foreign, err := runner.verifyDataShards(ctx, ranges); err != nil || len(foreign) > 0 {
+			return foreign, err
 		}
 	}
 	return findings, nil

@@ -223,15 +223,18 @@ func (summary *volumeSummary) addBacklogs(clusterMap *cluster.Map, state metadat
 	isDegraded := slices.ContainsFunc(state.Shards, isUnhealthy) || step.Action == statemachine.Audit && slices.ContainsFunc(step.Shards, isUnhealthy)
 	isRepairing := step.Class == qos.ClassRepair && !step.IsMove || state.Operation.IsRepair()
 	// A conversion that retires its old parity is at full redundancy.
-	if isDegraded || isRepairing || step.Action == statemachine.Retire && state.RetiringProfile == nil {
+	if isDegraded || isRepairing || step.Action == statemachine.Retire && state.RetiringProfile == nil || statemachine.AwaitsRepairStep(state, clusterMap) {
 		summary.repair.addVolume(state.ID, step)
 	}
-	if state.Verified.Epoch < clusterMap.ScrubEpoch {
+	if state.Verified.Epoch < clusterMap.ScrubEpoch || state.Verified.IsPartial {
 		summary.scrub.addVolume(state.ID, step)
 	}
 	isReclaiming := step.Action == statemachine.Audit || step.Action == statemachine.Retire || step.Action == statemachine.Delete
-	if isReclaiming || state.HasFreedRows || !state.IsSealed && state.CreationCollectionEpoch < clusterMap.CollectionEpoch {
-		summary.collection.addVolume(state.ID, statemachine.Step{Reason: step.Reason})
+	precedesRequest := state.CreationCollectionEpoch < clusterMap.CollectionEpoch
+	if isReclaiming || state.HasFreedRows || precedesRequest && (!state.IsSealed || statemachine.NeedsTrim(state, clusterMap)) {
+		// Any other blocked step yields to those of the collection.
+		isBlocked := step.IsBlocked && (isReclaiming || step.Action == statemachine.Punch || step.Action == statemachine.Trim)
+		summary.collection.addVolume(state.ID, statemachine.Step{Reason: step.Reason, IsBlocked: isBlocked})
 	}
 }
 

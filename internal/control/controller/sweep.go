@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -30,14 +29,23 @@ const (
 	MaxSweepDuration = time.Minute
 )
 
-const selectOrphansMethod tablet.Method[orphanQuery, []shard.ID] = "controller.SelectOrphans"
+const selectOrphansMethod tablet.Method[orphanQuery, []shardFile] = "controller.SelectOrphans"
 
 // orphanQuery lists no quarantined shard. Every identifier that precedes RestoreEpoch counts as issued.
 type orphanQuery struct {
-	Shards       []shard.ID
+	Shards []shard.ID
+	// Nodes holds the node on which each of Shards was found.
+	Nodes        []topology.NodeID
 	RestoreEpoch metadata.RestoreEpoch
 	// RootLineage is the one that the deletions will carry.
 	RootLineage storage.Lineage
+}
+
+// shardFile is a shard on one node. Another node has a file of the same name only if a directory has been copied.
+type shardFile struct {
+	_     struct{} `cbor:",toarray"`
+	Shard shard.ID
+	Node  topology.NodeID
 }
 
 // SweepRequest names the nodes to sweep, which the map of MapVersion lists.
@@ -73,10 +81,10 @@ func SweepNodes(ctx context.Context, client *cluster.Client, request SweepReques
 		defer mutex.Unlock()
 		listings[peer.ID], results[peer.ID] = shards, newSweepResult(0, err)
 	})
-	isOrphan, err := findOrphans(ctx, client, request.RootLineage, slices.Concat(slices.Collect(maps.Values(listings))...))
+	isOrphan, err := findOrphans(ctx, client, request.RootLineage, listings)
 	listed := slices.DeleteFunc(slices.Clone(request.Nodes), func(peer topology.Peer) bool { return results[peer.ID].Failure != "" })
 	runOnNodes(ctx, client, listed, func(ctx context.Context, peer topology.Peer) {
-		orphans := slices.DeleteFunc(listings[peer.ID], func(id shard.ID) bool { return !isOrphan[id] })
+		orphans := slices.DeleteFunc(listings[peer.ID], func(id shard.ID) bool { return !isOrphan[shardFile{Shard: id, Node: peer.ID}] })
 		deleted, err := deleteOrphans(ctx, storageClient, peer, orphans)
 		err = cmp.Or(err, storageClient.EraseJournal(ctx, peer))
 		mutex.Lock()
@@ -111,35 +119,38 @@ func runOnNodes(ctx context.Context, client *cluster.Client, peers []topology.Pe
 }
 
 // findOrphans returns the orphans that the other tablets have confirmed, even if one tablet fails.
-func findOrphans(ctx context.Context, client *cluster.Client, rootLineage storage.Lineage, shards []shard.ID) (map[shard.ID]bool, error) {
+func findOrphans(ctx context.Context, client *cluster.Client, rootLineage storage.Lineage, listings map[topology.NodeID][]shard.ID) (map[shardFile]bool, error) {
 	// The map is newer than the listings, so it has the tablet of every file that this cluster has issued.
 	clusterMap, err := client.SyncMap(ctx)
 	if err != nil {
 		return nil, err
 	}
-	shardsByTablet, isOrphan := map[tablet.ID][]shard.ID{}, map[shard.ID]bool{}
-	for _, id := range shards {
-		tabletID := tablet.ID(id.Volume.GetTablet())
-		switch _, exists := clusterMap.Tablets[tabletID]; {
-		case clusterMap.Restore.IsQuarantined(id):
-		case exists:
-			shardsByTablet[tabletID] = append(shardsByTablet[tabletID], id)
-		case clusterMap.Restore.Epoch.IsLaterThan(id):
-			isOrphan[id] = true
-		default:
-			logQuarantine(id)
+	queries, isOrphan := map[tablet.ID]orphanQuery{}, map[shardFile]bool{}
+	for node, shards := range listings {
+		for _, id := range shards {
+			tabletID := tablet.ID(id.Volume.GetTablet())
+			switch _, exists := clusterMap.Tablets[tabletID]; {
+			case clusterMap.Restore.IsQuarantined(id):
+			case exists:
+				query := queries[tabletID]
+				queries[tabletID] = orphanQuery{append(query.Shards, id), append(query.Nodes, node), clusterMap.Restore.Epoch, rootLineage.GetHead()}
+			case clusterMap.Restore.Epoch.IsLaterThan(id):
+				isOrphan[shardFile{Shard: id, Node: node}] = true
+			default:
+				logQuarantine(id)
+			}
 		}
 	}
 	var mutex sync.Mutex
 	var calls errgroup.Group
 	calls.SetLimit(sweepConcurrency)
-	for tabletID, candidates := range shardsByTablet {
+	for tabletID, query := range queries {
 		calls.Go(func() error {
-			orphans, err := selectOrphansMethod.Call(ctx, client.Router, tabletID, orphanQuery{candidates, clusterMap.Restore.Epoch, rootLineage.GetHead()})
+			orphans, err := selectOrphansMethod.Call(ctx, client.Router, tabletID, query)
 			mutex.Lock()
 			defer mutex.Unlock()
-			for _, id := range orphans {
-				isOrphan[id] = true
+			for _, file := range orphans {
+				isOrphan[file] = true
 			}
 			return err
 		})
@@ -165,8 +176,13 @@ func logQuarantine(id shard.ID) {
 }
 
 // selectConfirmedOrphans fails unless the root that has requested the sweep confirms this tablet's group.
-func (c *controller) selectConfirmedOrphans(ctx context.Context, query orphanQuery) ([]shard.ID, error) {
-	orphans, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) ([]shard.ID, error) { return selectOrphans(reader, query) })
+func (c *controller) selectConfirmedOrphans(ctx context.Context, query orphanQuery) ([]shardFile, error) {
+	if len(query.Nodes) != len(query.Shards) {
+		return nil, errkind.Invalid.Errorf("the query has %d nodes for %d shards", len(query.Nodes), len(query.Shards))
+	}
+	orphans, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) ([]shardFile, error) {
+		return selectOrphans(reader, c.cluster.GetMap(), query)
+	})
 	if err != nil || len(orphans) == 0 {
 		return nil, err
 	}
@@ -183,13 +199,19 @@ func (c *controller) selectConfirmedOrphans(ctx context.Context, query orphanQue
 
 // selectOrphans returns the shards that this tablet issued and has since dropped. A shard that it never
 // issued means that the metadata has lost history, so the file may be the only copy and is left alone.
-func selectOrphans(reader tablet.Reader, query orphanQuery) ([]shard.ID, error) {
+//
+// A copy on another node than the record names would never be punched. It is an orphan too, if the original is healthy.
+func selectOrphans(reader tablet.Reader, clusterMap *cluster.Map, query orphanQuery) ([]shardFile, error) {
 	lastSequence, err := metadata.GetLastVolumeSequence(reader)
 	if err != nil {
 		return nil, err
 	}
-	var orphans []shard.ID
-	for _, id := range query.Shards {
+	var orphans []shardFile
+	for index, id := range query.Shards {
+		file := shardFile{Shard: id, Node: query.Nodes[index]}
+		isHealthyOriginal := func(entry metadata.Shard) bool {
+			return entry.Number == id.Number && entry.Node != file.Node && clusterMap.IsShardHealthy(entry)
+		}
 		volume, err := metadata.ReadVolume(reader, id.Volume)
 		isDeleted := errors.Is(err, errkind.NotFound)
 		switch {
@@ -197,8 +219,8 @@ func selectOrphans(reader tablet.Reader, query orphanQuery) ([]shard.ID, error) 
 			return nil, err
 		case !query.RestoreEpoch.IsLaterThan(id) && (id.Volume.GetSequence() > lastSequence || !isDeleted && id.Number >= volume.ShardCount):
 			logQuarantine(id)
-		case isDeleted || !volume.HasShard(id.Number):
-			orphans = append(orphans, id)
+		case isDeleted || !volume.HasShard(id.Number) || volume.ContainsShard(isHealthyOriginal):
+			orphans = append(orphans, file)
 		}
 	}
 	return orphans, nil

@@ -154,14 +154,24 @@ func TestReadReturnsBytesOfItsVersionOrFails(t *testing.T) {
 		}
 		first := int64(len(data) - lastRowSize + 5000)
 		byteRange := &metadata.ByteRange{First: first, Last: first + 99}
+		tabletID, extent := g.getLastExtent(key)
+		original, err := callTablet(g, metadata.GetVolume, tabletID, extent.Volume)
+		require.NoError(t, err)
 
 		c.replaceRow(g, key, func(role erasure.Role) bool { return role == erasure.NewDataRole(0) || role == erasure.NewDataRole(1) })
 		g.requireBytes(key, byteRange, data[first:][:100])
 		g.requireBytes(key, nil, data)
 		require.NoError(t, g.copyObject(key, "copy"))
+		// The reads have the two shards rebuilt, which must not overlap the next replacement.
+		for isRebuilt := false; !isRebuilt; {
+			g.requireBytes(key, byteRange, data[first:][:100])
+			volume, err := callTablet(g, metadata.GetVolume, tabletID, extent.Volume)
+			require.NoError(t, err)
+			isRebuilt = volume.Shards[0].Number >= original.ShardCount && volume.Shards[1].Number >= original.ShardCount && len(volume.Retiring) == 0
+		}
 
 		c.replaceRow(g, key, func(erasure.Role) bool { return true })
-		_, err := g.getBytes(key, byteRange)
+		_, err = g.getBytes(key, byteRange)
 		requireKind(t, errkind.Corrupt, err)
 		sent, err := g.getBytes(key, nil)
 		requireKind(t, errkind.Corrupt, err)

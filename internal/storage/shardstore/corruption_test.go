@@ -88,7 +88,7 @@ func TestExternallyRemovedFileIsNotUsed(t *testing.T) {
 func TestReadErrorKinds(t *testing.T) {
 	expectedKinds := map[syscall.Errno]errkind.Kind{
 		syscall.EIO: errkind.Corrupt, syscall.EUCLEAN: errkind.Corrupt,
-		syscall.EMFILE: errkind.Unavailable, syscall.ENOMEM: errkind.Unavailable, syscall.EACCES: errkind.Unavailable,
+		syscall.EMFILE: errkind.Unavailable, syscall.ENOMEM: errkind.Unavailable, syscall.EACCES: errkind.Corrupt,
 	}
 	for errno, expectedKind := range expectedKinds {
 		for _, operation := range []memfs.Operation{memfs.OperationOpen, memfs.OperationRead} {
@@ -113,4 +113,16 @@ func TestWriteRefusesWrongDataTag(t *testing.T) {
 	ids, err := store.ListShards(dataID.Volume.GetTablet())
 	require.NoError(t, err)
 	require.Empty(t, ids)
+}
+
+func TestTruncatedBlockIsNotListedAsAllocated(t *testing.T) {
+	options := newDiskOptions(t)
+	store := openStore(t, options)
+	require.NoError(t, writeBlocks(repairContext, store, dataID, shard.NewRanges(0, 4)))
+	for _, missingBytes := range []int64{1, 512, shard.BlockSize - 1, shard.BlockSize} {
+		require.NoError(t, os.Truncate(getPath(options, dataID), shardstore.GetBlockOffset(4)-missingBytes))
+		allocated, err := store.ListAllocatedRanges(dataID)
+		require.NoError(t, err)
+		require.Equal(t, shard.NewRanges(0, 3), allocated, "%d bytes are missing", missingBytes)
+	}
 }

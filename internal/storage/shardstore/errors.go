@@ -12,7 +12,9 @@ import (
 var (
 	// dataLossErrors mean that stored bytes are gone. ext4 and XFS report damaged metadata as EUCLEAN or EBADMSG.
 	dataLossErrors = []error{syscall.ENOENT, syscall.EIO, syscall.EUCLEAN, syscall.EBADMSG, syscall.ENODATA, io.ErrUnexpectedEOF}
-	noSpaceErrors  = []error{syscall.ENOSPC, syscall.EDQUOT}
+	// accessErrors mean that a file stays unusable until an administrator changes it.
+	accessErrors  = []error{syscall.EACCES, syscall.EPERM, syscall.EISDIR, syscall.ELOOP}
+	noSpaceErrors = []error{syscall.ENOSPC, syscall.EDQUOT}
 )
 
 func matchesAnyError(err error, targets []error) bool {
@@ -34,9 +36,9 @@ func wrapError(operation string, subject any, err error) error {
 	return kind.Errorf("%s %v: %w", operation, subject, err)
 }
 
-// wrapReadError is wrapError for operations that inspect stored data, where data loss is errkind.Corrupt.
+// wrapReadError is wrapError for operations that inspect stored data, where lost or inaccessible data is errkind.Corrupt.
 func wrapReadError(operation string, subject any, err error) error {
-	if matchesAnyError(err, dataLossErrors) {
+	if matchesAnyError(err, dataLossErrors) || matchesAnyError(err, accessErrors) {
 		err = errkind.Corrupt.Errorf("%w", err)
 	}
 	return wrapError(operation, subject, err)

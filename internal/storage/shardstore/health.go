@@ -27,6 +27,11 @@ const diskSampleInterval = 30 * time.Second
 // deviceErrors may mean that the whole disk has failed. ext4 becomes read-only after an error in its journal.
 var deviceErrors = []error{syscall.EIO, syscall.EROFS, syscall.ENODEV, syscall.EUCLEAN, syscall.EBADMSG}
 
+// mayAffectDisk also holds for a missing permission, which may be that of the shard directory.
+func mayAffectDisk(err error) bool {
+	return matchesAnyError(err, deviceErrors) || errors.Is(err, syscall.EACCES)
+}
+
 var errDirectoryDetached = fmt.Errorf("the shard directory has been removed, unmounted or replaced; restore it, or restart the node: %w", syscall.ENODEV)
 
 // diskHealth tells a failed disk from a damaged file.
@@ -45,7 +50,7 @@ type diskHealth struct {
 
 // observeError returns err.
 func (health *diskHealth) observeError(err error) error {
-	if matchesAnyError(err, deviceErrors) {
+	if mayAffectDisk(err) {
 		health.needsCheck.Store(true)
 	}
 	return err
@@ -80,7 +85,7 @@ func (health *diskHealth) updateVerdict(path string) error {
 		health.needsCheck.Store(true)
 	}
 	// A lack of space or descriptors says nothing about the device.
-	if err != nil && !matchesAnyError(err, deviceErrors) {
+	if err != nil && !mayAffectDisk(err) {
 		return health.failure
 	}
 	if err != nil && health.failure == nil {

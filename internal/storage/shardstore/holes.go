@@ -124,6 +124,7 @@ func listDataRanges(file File) (shard.Ranges, error) {
 			return nil, err
 		}
 		start := countBlocksBefore(dataOffset)
-		ranges = ranges.AppendRange(shard.Range{Start: start, Count: countBlocksBefore(offset) - start})
+		// A truncated file may end within a block, which it then lacks.
+		ranges = ranges.AppendRange(shard.Range{Start: start, Count: countBlocksBefore(offset-offset%shard.BlockSize) - start})
 	}
 }

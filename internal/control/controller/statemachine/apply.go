@@ -107,16 +107,26 @@ func ApplyRetire(volume *metadata.Volume, environment Environment, findings Find
 	return next
 }
 
-// ApplyPunch leaves the shards that missed a punch to their next audit, and also the pending ones, to which a job of an
+// ApplyPunch leaves the shards that missed a punch to their next audit or trim, and also the pending ones, to which a job of an
 // earlier leader may still write the freed rows.
 func ApplyPunch(volume *metadata.Volume, findings Findings) *metadata.Volume {
 	next, committed := volume.CloneVolume(), volume.ListCommittedShards()
 	for _, entry := range volume.ListAllShards() {
 		if findings[entry.Number] != Confirmed || !slices.Contains(committed, entry) {
-			next.UpdateShard(entry.Number, func(missed *metadata.Shard) { missed.IsTrimmed = false })
+			hasAllPunches := findings[entry.Number] == Confirmed && (entry.IsTrimmed || entry.HasAllPunches)
+			next.UpdateShard(entry.Number, func(missed *metadata.Shard) { missed.IsTrimmed, missed.HasAllPunches = false, hasAllPunches })
 		}
 	}
 	return &next
+}
+
+// ApplyTrim changes neither IsTrimmed nor AuditedEpoch, because the shards have not been checked for missing blocks.
+func ApplyTrim(volume *metadata.Volume, findings Findings) *metadata.Volume {
+	next := applyDamage(volume, findings)
+	for number, finding := range findings {
+		next.UpdateShard(number, func(entry *metadata.Shard) { entry.HasAllPunches = finding == Confirmed })
+	}
+	return next
 }
 
 // GetScrubProgress returns where the next Scrub step starts. A new request, of a scrub or of a verified
@@ -132,7 +142,8 @@ func GetScrubProgress(volume *metadata.Volume, environment Environment) metadata
 // ApplyScrub moves past batch only if it was clean, so a damaged batch is verified again after its repair.
 func ApplyScrub(volume *metadata.Volume, environment Environment, findings Findings, batch metadata.RowBatch) *metadata.Volume {
 	next := applyDamage(volume, findings)
-	if !findings.confirmsAll(volume.Shards) {
+	scrubbed := filterShards(volume.Shards, environment.Map.IsShardHealthy)
+	if !findings.confirmsAll(scrubbed) {
 		// Damage that the scrub itself has found casts no doubt on its earlier batches.
 		next.Scrub = volume.CloneVolume().Scrub
 		return next
@@ -141,8 +152,9 @@ func ApplyScrub(volume *metadata.Volume, environment Environment, findings Findi
 		next.Retiring[index].HasMissedScrub = true
 	}
 	started := GetScrubProgress(volume, environment).Started
+	started.IsPartial = started.IsPartial || len(scrubbed) < len(volume.Shards)
 	if next.Scrub = (&metadata.ScrubProgress{Started: started, NextBlock: batch.EndBlock}); batch.IsLast {
-		next.Verified, next.Scrub, next.HasUnscrubbedDamage = started, nil, false
+		next.Verified, next.Scrub, next.HasUnscrubbedDamage = started, nil, started.IsPartial
 	}
 	return next
 }

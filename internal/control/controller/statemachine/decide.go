@@ -49,10 +49,12 @@ const (
 	Delete
 	// Decode tries a batch of undecodable blocks again, and writes those that it decodes to Step.Shards; see ApplyDecode.
 	Decode
+	// Trim punches all but the live rows in Step.Shards, which an audit would find incomplete; see ApplyTrim.
+	Trim
 )
 
 func (action Action) String() string {
-	return [...]string{"wait", "seal", "begin", "abort", "commit", "build", "audit", "retire", "punch", "scrub", "delete", "decode"}[action]
+	return [...]string{"wait", "seal", "begin", "abort", "commit", "build", "audit", "retire", "punch", "scrub", "delete", "decode", "trim"}[action]
 }
 
 // Step is what to do next with a volume.
@@ -66,8 +68,10 @@ type Step struct {
 	IsPeriodic bool
 	// IsConversion marks a Seal or a Retire that only a conversion needs.
 	IsConversion bool
-	Next         *metadata.Volume
-	Shards       []metadata.Shard
+	// NeedsStoppedJobs marks an Abort that is not urgent, so that the running batches finish first.
+	NeedsStoppedJobs bool
+	Next             *metadata.Volume
+	Shards           []metadata.Shard
 	// Reason says why some necessary work cannot start. IsBlocked means that waiting will not help.
 	Reason    string
 	IsBlocked bool
@@ -82,8 +86,8 @@ type Environment struct {
 	Now time.Time
 	// WriteFailures holds the recent error of each node whose disk refuses builds.
 	WriteFailures map[topology.NodeID]string
-	// FailedAction is the action of the volume's last step if that has failed, and otherwise Wait.
-	FailedAction Action
+	// FailedActions have just failed on the volume, the latest last. Any other step precedes them, so that they starve none.
+	FailedActions []Action
 }
 
 // IsQuarantined reports whether a restore forbids the removal of blocks from the shard.
@@ -110,13 +114,47 @@ func Decide(state metadata.VolumeState, environment Environment) Step {
 	case d.Usage.LogicalBytes == 0:
 		return Step{Action: Delete}
 	case d.Operation.IsRepair():
-		return selectStep(d.decideAbort, d.decideUrgentAudit, d.decideProgress, d.decidePunch, d.decideAudit)
+		return d.selectRule(d.decideAbort, d.decideUrgentAudit, d.decideProgress, d.decidePunch, d.decideAudit, d.decideTrim)
+	case d.Operation != nil && d.Operation.IsBuilt:
+		return d.selectRule(d.decideAbort, d.decidePunch, d.decideUrgentAudit, d.decideProgress, d.decideAudit, d.decideTrim)
 	case d.Operation != nil:
-		return selectStep(d.decideAbort, d.decidePunch, d.decideUrgentAudit, d.decideProgress, d.decideAudit)
+		return d.selectRule(d.decideAbort, d.decidePunch, d.decideAudit, d.decideTrim, d.decideProgress)
 	default:
-		return selectStep(d.decideDiscard, d.decideRepair, d.decideAudit, d.decidePunch, d.decideDecode,
-			d.decideDrain, d.decideVerifiedConversion, d.decideRelocation, d.decideRetire, d.decideScrub)
+		return d.selectRule(d.decideDiscard, d.decideRepair, d.decideAudit, d.decidePunch, d.decideTrim, d.decideDecode,
+			d.decideDrain, d.decideRelocation, d.decideRetireOfCopies, d.decideVerifiedConversion, d.decideRetire, d.decideScrub)
 	}
+}
+
+// selectRule is selectStep, except that the steps of FailedActions come last, in that order. Each rule must therefore be
+// safe whether or not an earlier one has a step with I/O.
+func (d *decision) selectRule(rules ...func() Step) Step {
+	if len(d.FailedActions) == 0 {
+		return selectStep(rules...)
+	}
+	var steps []Step
+	for _, rule := range rules {
+		if step := rule(); step.Action != Wait {
+			steps = append(steps, step)
+		}
+	}
+	if len(steps) == 0 {
+		return selectStep(rules...)
+	}
+	return slices.MinFunc(steps, func(a, b Step) int {
+		return slices.Index(d.FailedActions, a.Action) - slices.Index(d.FailedActions, b.Action)
+	})
+}
+
+// AwaitsRepairStep reports whether a relocation, a Decode step or the retirement of rebuilt shards is possible, whatever the
+// volume has to do first.
+func AwaitsRepairStep(state metadata.VolumeState, clusterMap *cluster.Map) bool {
+	d := &decision{Environment: Environment{Map: clusterMap}, VolumeState: state}
+	return !d.decideRelocation().IsIdle() || d.Operation == nil && (d.decideDecode().Action == Decode || d.decideRetireOfCopies().Action == Retire)
+}
+
+// NeedsTrim reports whether a sealed volume has a shard that may hold blocks of no live row, and can be punched now.
+func NeedsTrim(state metadata.VolumeState, clusterMap *cluster.Map) bool {
+	return state.IsSealed && state.ContainsShard((&decision{Environment: Environment{Map: clusterMap}, VolumeState: state}).needsTrim)
 }
 
 // Classify is Decide for a scheduler, which needs no Step.Next. It assumes that the repair of a node that is gone
@@ -227,6 +265,23 @@ func (d *decision) decideAudit() Step {
 	return Step{Action: Audit, Shards: shards}
 }
 
+func (d *decision) needsTrim(entry metadata.Shard) bool {
+	return !entry.IsTrimmed && !entry.HasAllPunches && d.isUp(entry) && !d.IsQuarantined(&d.Volume, entry)
+}
+
+// decideTrim covers the shards that decideAudit does not.
+func (d *decision) decideTrim() Step {
+	if !d.ContainsShard(d.needsTrim) {
+		return Step{}
+	}
+	audited := d.decideAudit().Shards
+	shards := filterShards(d.ListAllShards(), func(entry metadata.Shard) bool { return d.needsTrim(entry) && !slices.Contains(audited, entry) })
+	if len(shards) == 0 {
+		return Step{}
+	}
+	return Step{Action: Trim, Shards: shards}
+}
+
 // decideUrgentAudit interrupts an operation to audit the shards of restarted nodes, because they count as missing
 // until then. A repair goes first unless those shards make the volume look unreadable.
 func (d *decision) decideUrgentAudit() Step {
@@ -238,16 +293,23 @@ func (d *decision) decideUrgentAudit() Step {
 	return audit
 }
 
+// decideScrub waits for a shard that will return, be audited or be repaired. If a repair is impossible, it verifies the
+// healthy shards, so that their damage does not accumulate, and all shards once that repair has been done.
 func (d *decision) decideScrub() Step {
-	if !d.isScrubDue() {
+	if !d.isScrubDue() && (!d.Verified.IsPartial || slices.ContainsFunc(d.Shards, d.isUnhealthy)) {
 		return Step{}
 	}
-	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy {
+	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy && (!slices.ContainsFunc(d.Shards, d.needsRebuild) || d.decideRepair().Action != Wait) {
 		return waiting
 	}
 	step := d.newScrubStep()
-	step.IsPeriodic = d.Verified.Epoch >= d.Map.ScrubEpoch && len(d.Retiring) == 0
+	step.Shards = filterShards(d.Shards, d.Map.IsShardHealthy)
+	step.IsPeriodic = d.Verified.Epoch >= d.Map.ScrubEpoch && len(d.Retiring) == 0 && !d.Verified.IsPartial
 	return step
+}
+
+func (d *decision) needsRebuild(entry metadata.Shard) bool {
+	return entry.Damage != metadata.Intact || d.Map.Nodes[entry.Node].State.IsGone()
 }
 
 // isScrubDue spreads periodic scrubs over 50% to 90% of the interval, so that a merge rarely waits for one.

@@ -47,14 +47,24 @@ func (d *decision) isUseless(operation *metadata.Operation) bool {
 	return operation.Class != qos.ClassConversion || d.hasFailedTarget(&survivors) || d.decideRepair().Action == Wait
 }
 
-// decideAbort ends an operation that cannot or need not finish, and suspends a conversion that is preempted.
+// decideAbort ends an operation that cannot or need not finish, and suspends a conversion that is preempted, or that
+// is paused while the volume has other work.
 func (d *decision) decideAbort() Step {
 	operation := d.Operation
 	isUseless := d.isUseless(operation)
-	if !isUseless && !d.isPreempted(operation) {
+	if isUseless || d.isPreempted(operation) {
+		return Step{Action: Abort, Next: new(d.abortOperation(!isUseless))}
+	}
+	if !d.isPaused(operation) {
 		return Step{}
 	}
-	return Step{Action: Abort, Next: new(d.abortOperation(!isUseless))}
+	// These rules are unsafe beside an operation, which may keep a retiring shard.
+	suspended := *d
+	suspended.Volume = d.abortOperation(true)
+	if selectStep(suspended.decideDrain, suspended.decideRelocation, suspended.decideRetire, suspended.decideScrub).Action == Wait {
+		return Step{}
+	}
+	return Step{Action: Abort, Next: &suspended.Volume, NeedsStoppedJobs: true}
 }
 
 // abortOperation returns the record without its operation. With maySuspend, a conversion keeps what it has built,

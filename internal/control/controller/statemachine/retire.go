@@ -36,7 +36,7 @@ func (d *decision) decideRetire() Step {
 		return waiting
 	}
 	// A restore cannot tell whether a current shard or a retiring one of its role is intact, and leaves such a volume never scrubbed.
-	if d.Verified.Time.IsZero() {
+	if d.Verified.Time.IsZero() || d.Verified.IsPartial {
 		return d.newScrubStep()
 	}
 	if d.RetiringProfile == nil {
@@ -59,6 +59,14 @@ func (d *decision) decideRetire() Step {
 		return d.newScrubStep()
 	}
 	return Step{Action: Retire, Shards: d.Shards, IsConversion: true}
+}
+
+// decideRetireOfCopies ends a repair or a move before a conversion begins, which may have to wait for long.
+func (d *decision) decideRetireOfCopies() Step {
+	if d.RetiringProfile != nil {
+		return Step{}
+	}
+	return d.decideRetire()
 }
 
 // isRetirementPaused keeps a paused wave from reading, unless a drain, a removal or a rebalance may await the retirement.

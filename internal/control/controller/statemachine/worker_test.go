@@ -148,6 +148,8 @@ func (w *worker) performIO() *metadata.Volume {
 		return statemachine.ApplyRetire(volume, w.environment, findings)
 	case statemachine.Punch:
 		return statemachine.ApplyPunch(volume, w.callShards(0, w.listedFreedRows, shardFile.getValidRows))
+	case statemachine.Trim:
+		return statemachine.ApplyTrim(volume, w.callShards(0, ^(w.listedRows|w.listedFreedRows), shardFile.getValidRows))
 	case statemachine.Scrub:
 		rows, batch := w.listBatch(statemachine.GetScrubProgress(volume, w.environment).NextBlock)
 		w.scrubbedRows = rows

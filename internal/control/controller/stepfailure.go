@@ -1,0 +1,81 @@
+package controller
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/cluster"
+	"restripe/internal/control/controller/statemachine"
+)
+
+const (
+	// After its backoff, a failed action yields to the volume's other steps for as long as it has run, within these bounds.
+	minYieldDuration = time.Second
+	maxYieldDuration = time.Minute
+	// persistentFailureDuration is how long steps fail before their volume counts as blocked. It exceeds the time in which
+	// a failed node or disk is marked down.
+	persistentFailureDuration = 30 * time.Second
+)
+
+// stepFailure describes the steps of a volume that have failed since its last worker without an error. It is immutable.
+type stepFailure struct {
+	// cause is the latest error.
+	cause error
+	// actions is statemachine.Environment.FailedActions until yieldsUntil.
+	actions      []statemachine.Action
+	yieldsUntil  time.Time
+	since        time.Time
+	isPersistent bool
+	// requestCount is countRequests at the latest failure.
+	requestCount uint64
+}
+
+// storageError is the failure of a step's work on the storage nodes, as opposed to an outage of the metadata.
+type storageError struct{ error }
+
+func (err storageError) Unwrap() error { return err.error }
+
+func isStorageError(err error) bool {
+	_, isStorage := errors.AsType[storageError](err)
+	return isStorage
+}
+
+func countRequests(clusterMap *cluster.Map) uint64 {
+	return clusterMap.CollectionEpoch + clusterMap.ScrubEpoch
+}
+
+// addFailure accepts a nil receiver.
+func (failure *stepFailure) addFailure(step statemachine.Step, cause error, yieldsUntil time.Time, clusterMap *cluster.Map) *stepFailure {
+	next := &stepFailure{cause: cause, yieldsUntil: yieldsUntil, since: time.Now(), requestCount: countRequests(clusterMap)}
+	if failure != nil {
+		if isStorageError(failure.cause) && isStorageError(cause) {
+			next.since, next.isPersistent = failure.since, time.Since(failure.since) >= persistentFailureDuration
+		}
+		next.actions = slices.DeleteFunc(slices.Clone(failure.actions), func(action statemachine.Action) bool { return action == step.Action })
+	}
+	// If the tablet cannot swap a record, no other step can finish either.
+	if step.Next == nil {
+		next.actions = append(next.actions, step.Action)
+	}
+	return next
+}
+
+// listYieldingActions accepts a nil receiver.
+func (failure *stepFailure) listYieldingActions() []statemachine.Action {
+	if failure == nil || !time.Now().Before(failure.yieldsUntil) {
+		return nil
+	}
+	return failure.actions
+}
+
+// blocksAction reports whether further attempts of action are unlikely to succeed. An administrator who has removed the
+// cause of a persistent failure, and repeats a request, first gets another attempt.
+func (failure *stepFailure) blocksAction(action statemachine.Action, clusterMap *cluster.Map) bool {
+	// Every node answered, and some block has more corrupt chunks than parities.
+	return action == statemachine.Build && errkind.GetKind(failure.cause) == errkind.Corrupt ||
+		// The map may list slightly more free space than the node has.
+		(action == statemachine.Begin || action == statemachine.Build) && errors.Is(failure.cause, errkind.NoSpace) ||
+		failure.isPersistent && failure.requestCount == countRequests(clusterMap) && slices.Contains(failure.actions, action)
+}
