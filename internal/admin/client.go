@@ -100,12 +100,39 @@ func (client *Client) GetSettings(ctx context.Context) (settings metadata.Settin
 	return settings, err
 }
 
-// UpdateSettings replaces the cluster's settings, and returns once the nodes that are up enforce the new caps.
+// UpdateSettings replaces all of the cluster's settings, like ChangeSettings.
 func (client *Client) UpdateSettings(ctx context.Context, settings metadata.Settings) error {
-	return client.waitUntil(ctx, func() (string, error) {
-		if _, err := callRoot(ctx, client, coordinator.UpdateSettings, settings); err != nil {
+	_, err := client.ChangeSettings(ctx, func(current *metadata.Settings) error {
+		*current = settings
+		return nil
+	})
+	return err
+}
+
+// ChangeSettings applies change to the cluster's settings, again if another request has changed them meanwhile.
+// It returns the new settings once the nodes that are up enforce their caps.
+func (client *Client) ChangeSettings(ctx context.Context, change func(*metadata.Settings) error) (next metadata.Settings, err error) {
+	hasSentChange := false
+	err = client.waitUntil(ctx, func() (string, error) {
+		clusterMap, err := client.cluster.SyncMap(ctx)
+		if err != nil {
 			return "", err
 		}
+		next = clusterMap.Settings
+		if err := change(&next); err != nil || next == clusterMap.Settings {
+			return "", err
+		}
+		hasSentChange = true
+		_, err = callRoot(ctx, client, coordinator.UpdateSettings, coordinator.SettingsChange{Expected: clusterMap.Settings, Next: next})
+		if errors.Is(err, errkind.Conflict) {
+			return err.Error(), nil
+		}
+		return "", err
+	})
+	if err != nil || !hasSentChange {
+		return next, err
+	}
+	return next, client.waitUntil(ctx, func() (string, error) {
 		_, err := callRoot(ctx, client, coordinator.CheckNodes, 0)
 		return "", err
 	})

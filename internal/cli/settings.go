@@ -34,22 +34,14 @@ func newSettingsCommand() *cobra.Command {
 	})
 	command.Flags().AddFlagSet(passedFlags)
 	return setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) error {
-		current, err := client.GetSettings(ctx)
+		next, err := client.ChangeSettings(ctx, func(settings *metadata.Settings) error {
+			return applyPassedSettings(newSettingsFlags(settings), passedFlags)
+		})
 		if err != nil {
 			return err
 		}
-		next := current
-		flags := newSettingsFlags(&next)
-		if err := applyPassedSettings(flags, passedFlags); err != nil {
-			return err
-		}
-		if next != current {
-			if err := client.UpdateSettings(ctx, next); err != nil {
-				return err
-			}
-		}
 		values := map[string]string{}
-		flags.VisitAll(func(flag *pflag.Flag) { values[flag.Name] = flag.Value.String() })
+		newSettingsFlags(&next).VisitAll(func(flag *pflag.Flag) { values[flag.Name] = flag.Value.String() })
 		return printReport(command, *isJSON, values, printSettings)
 	})
 }

@@ -14,7 +14,7 @@ import (
 // Methods of the root tablet that change the configuration.
 const (
 	Initialize     tablet.Method[InitializeRequest, metadata.Empty] = "coordinator.Initialize"
-	UpdateSettings tablet.Method[metadata.Settings, metadata.Empty] = "coordinator.UpdateSettings"
+	UpdateSettings tablet.Method[SettingsChange, metadata.Empty]    = "coordinator.UpdateSettings"
 	RequestWork    tablet.Method[Work, metadata.Empty]              = "coordinator.RequestWork"
 )
 
@@ -45,9 +45,16 @@ func initializeCluster(ctx context.Context, leader *tablet.Leader, _ tablet.Requ
 	})
 }
 
-func updateSettings(editor mapEditor, settings metadata.Settings) error {
-	next := editor.Config
+// SettingsChange replaces the settings by Next. It fails with errkind.Conflict unless they equal Expected.
+type SettingsChange struct {
+	Expected, Next metadata.Settings
+}
+
+func updateSettings(editor mapEditor, change SettingsChange) error {
+	next, settings := editor.Config, change.Next
 	switch {
+	case next.Settings != change.Expected:
+		return errkind.Conflict.Errorf("another request has changed the settings")
 	case settings.Code != next.Settings.Code || settings.DefaultProfile != next.Settings.DefaultProfile:
 		return errkind.Invalid.Errorf("the slot counts, the parity basis and the initial profile are fixed when the cluster is created")
 	case settings.TabletCount < next.Settings.TabletCount:
