@@ -46,7 +46,7 @@ func newReport(progress coordinator.WaveProgress, now time.Time) *ConversionRepo
 	case wave.State != cluster.WaveRunning:
 	case len(report.PausedCohorts) > 0 && len(report.PausedCohorts)+len(report.FinishedCohorts) == len(wave.Targets):
 		report.State = ConversionPaused
-	case progress.Backlog.IsBlocked() || progress.UnpausedBacklog.IsBlocked():
+	case progress.Backlog.IsBlocked() || areCohortsBlocked(progress, slices.Collect(maps.Keys(wave.Targets))):
 		report.State = ConversionBlocked
 	}
 	if report.DurationSeconds = progress.EndedAt.Sub(wave.StartedAt).Seconds(); wave.IsActive() {
@@ -54,6 +54,22 @@ func newReport(progress coordinator.WaveProgress, now time.Time) *ConversionRepo
 	}
 	report.ProgressFraction = report.estimateProgress()
 	return report
+}
+
+// listAwaitedBacklogs returns the backlogs of those of cohorts that have one and are not paused.
+func listAwaitedBacklogs(progress coordinator.WaveProgress, cohorts []string) (backlogs []controller.Backlog) {
+	for _, cohort := range cohorts {
+		if backlog := progress.CohortBacklogs[cohort]; backlog.VolumeCount > 0 && !slices.Contains(progress.PausedCohorts, cohort) {
+			backlogs = append(backlogs, backlog)
+		}
+	}
+	return backlogs
+}
+
+// areCohortsBlocked reports whether the unpaused ones of cohorts have volumes left, and all of those are blocked.
+func areCohortsBlocked(progress coordinator.WaveProgress, cohorts []string) bool {
+	backlogs := listAwaitedBacklogs(progress, cohorts)
+	return len(backlogs) > 0 && !slices.ContainsFunc(backlogs, func(backlog controller.Backlog) bool { return !backlog.IsBlocked() })
 }
 
 // estimateProgress also counts network bytes, because ConvertedBytes advances only when a whole volume commits.
@@ -134,13 +150,16 @@ func (client *Client) WaitForConversion(ctx context.Context, started *Conversion
 			onProgress(report)
 		}
 		description := describeBacklog(progress.Backlog, "conversion")
+		if backlogs := listAwaitedBacklogs(progress, cohorts); len(backlogs) == 1 {
+			description = describeBacklog(backlogs[0], "conversion")
+		}
 		isUnfinished := func(cohort string) bool { return !slices.Contains(report.FinishedCohorts, cohort) }
 		switch {
 		case report.State == ConversionFinished, !slices.ContainsFunc(cohorts, isUnfinished):
 			return "", nil
 		case report.State == ConversionCancelled:
 			return "", errors.New("the conversion was cancelled")
-		case report.State != ConversionBlocked:
+		case !areCohortsBlocked(progress, cohorts):
 			unblockedAt = time.Now()
 		case time.Since(unblockedAt) > blockedTimeout:
 			return "", errors.New(description)
@@ -157,6 +176,9 @@ func (client *Client) setWaveState(ctx context.Context, state cluster.WaveState,
 		return err
 	}
 	return client.waitForSummary(ctx, func(summary controller.Summary) (string, error) {
+		if state == cluster.WaveCancelled && summary.CancelledOpenCount > 0 {
+			return english.Plural(summary.CancelledOpenCount, "volume of the cancelled profile is", "volumes of the cancelled profile are") + " still open", nil
+		}
 		clusterMap := client.cluster.GetMap()
 		for cohort, volumeCount := range summary.ConvertingCounts {
 			isStopped := state == cluster.WavePaused && clusterMap.IsCohortPaused(cohort) || state == cluster.WaveCancelled && clusterMap.GetPolicy(cohort).IsFrozen

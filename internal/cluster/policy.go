@@ -83,6 +83,9 @@ type Wave struct {
 	Reencode bool `cbor:"6,keyasint,omitempty"`
 	// JoinCount counts the later requests that have joined the wave.
 	JoinCount int `cbor:"7,keyasint,omitempty"`
+	// OriginIDs holds, for each cohort, the ID of the wave that set its target. The cohorts of one request share it.
+	// Records formats 1 and 2 lack it.
+	OriginIDs map[string]uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // IsActive reports whether the wave is running or paused.
@@ -121,6 +124,15 @@ func (current *Map) GetPolicyProfile(nodes []topology.NodeID) (profile erasure.P
 // IsBelowPolicy reports whether volume has a wider stripe or fewer parities than the policy of one of its cohorts.
 func (current *Map) IsBelowPolicy(volume *metadata.Volume) bool {
 	return CombineProfiles(volume.Profile, current.GetPolicyProfile(volume.ListSlotNodes())) != volume.Profile
+}
+
+// HasCancelledProfile reports whether volume is open, and below a policy to which no conversion will bring it.
+func (current *Map) HasCancelledProfile(volume *metadata.Volume) bool {
+	if volume.IsSealed {
+		return false
+	}
+	target := current.GetTargetProfile(volume)
+	return CombineProfiles(target, current.GetPolicyProfile(volume.ListSlotNodes())) != target
 }
 
 // GetTargetProfile returns the profile to convert a volume to. A frozen cohort asks for no change.
@@ -181,7 +193,7 @@ type WaveRequest struct {
 
 // PlanWave returns the configuration that starts a wave. It takes over the cohorts of an active wave, and ends the pause
 // of the requested cohorts only. A request that the active wave already covers joins that wave, so its measurement
-// stays whole. It may add verification to the active wave, which starts a new one, and cannot remove it.
+// stays whole. A request for verification always starts a new wave, so that no earlier scrub counts. No request removes it.
 func (current *Map) PlanWave(request WaveRequest, now time.Time) (Config, error) {
 	next := current.Config
 	if err := current.validateWave(request); err != nil {
@@ -189,11 +201,12 @@ func (current *Map) PlanWave(request WaveRequest, now time.Time) (Config, error)
 	}
 	next.Wave = Wave{
 		ID: current.Wave.ID + 1, State: WaveRunning, StartedAt: now, Reencode: request.Reencode,
-		Targets: map[string]erasure.Profile{}, Previous: map[string]erasure.Profile{},
+		Targets: map[string]erasure.Profile{}, Previous: map[string]erasure.Profile{}, OriginIDs: map[string]uint64{},
 	}
 	if current.Wave.IsActive() {
 		maps.Copy(next.Wave.Targets, current.Wave.Targets)
 		maps.Copy(next.Wave.Previous, current.Wave.Previous)
+		maps.Copy(next.Wave.OriginIDs, current.Wave.OriginIDs)
 	}
 	cohorts := request.Cohorts
 	if len(cohorts) == 0 {
@@ -204,9 +217,10 @@ func (current *Map) PlanWave(request WaveRequest, now time.Time) (Config, error)
 		policy := current.GetPolicy(cohort)
 		if next.Wave.Targets[cohort] != request.Profile {
 			next.Wave.Targets[cohort], next.Wave.Previous[cohort] = request.Profile, policy.Profile
+			next.Wave.OriginIDs[cohort] = next.Wave.ID
 			policy = Policy{Profile: request.Profile}
 		}
-		if request.Verify && policy.VerificationWaveID == 0 {
+		if request.Verify {
 			policy.VerificationWaveID = next.Wave.ID
 		}
 		next.Policies[cohort] = policy

@@ -18,9 +18,9 @@ func TestVerificationLastsUntilTheCohortIsConvertedAgain(t *testing.T) {
 		return next.Wave.ID
 	}
 	unverified := startWave(t, clusterMap, wideProfile, "old")
-	verifiedID := requestVerification()
-	require.Greater(t, verifiedID, unverified.ID, "a scrub from before the request must not count")
-	require.Equal(t, verifiedID, requestVerification(), "a repeated request joins the wave")
+	firstID, verifiedID := requestVerification(), requestVerification()
+	require.Greater(t, firstID, unverified.ID, "a scrub from before the request must not count")
+	require.Greater(t, verifiedID, firstID, "a scrub from before a repeated request must not count")
 	require.Equal(t, verifiedID, startWave(t, clusterMap, wideProfile, "old").ID)
 
 	startWave(t, clusterMap, wideProfile, "young")

@@ -29,6 +29,8 @@ func enqueueGarbage(transaction *tablet.Transaction, prefix []byte) {
 type Cutoffs struct {
 	// Garbage that was enqueued before this time is freed.
 	Garbage time.Time
+	// OldCopies, if it is later, replaces Garbage for the old copies of moves.
+	OldCopies time.Time
 	// Lease is compared with the expiry times of pins and unfinished bodies.
 	Lease time.Time
 	// Upload is compared with the last activity of multipart uploads.
@@ -40,11 +42,15 @@ type Cutoffs struct {
 func CollectGarbage(ctx context.Context, leader *tablet.Leader, cutoffs Cutoffs) (volumes map[shard.VolumeID]bool, err error) {
 	volumes = map[shard.VolumeID]bool{}
 	err = scanPages(ctx, leader, garbageTable, func(rows []table.Row[Empty]) (more bool, err error) {
-		dueCount := 0
-		for dueCount < len(rows) && table.GetFinalInteger(rows[dueCount].Key[:timeKeySize]) < cutoffs.Garbage.UnixNano() {
-			dueCount++
+		var due []table.Row[Empty]
+		for _, row := range rows {
+			enqueuedAt := time.Unix(0, table.GetFinalInteger(row.Key[:timeKeySize]))
+			more = enqueuedAt.Before(cutoffs.Garbage) || enqueuedAt.Before(cutoffs.OldCopies)
+			if enqueuedAt.Before(cutoffs.Garbage) || more && IsOldCopyKey(row.Key[timeKeySize:]) {
+				due = append(due, row)
+			}
 		}
-		for remaining := rows[:dueCount]; len(remaining) > 0; {
+		for remaining := due; len(remaining) > 0; {
 			result, err := tablet.Update(ctx, leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (collectionResult, error) {
 				return collectEntries(transaction, remaining, cutoffs.Lease)
 			})
@@ -54,7 +60,7 @@ func CollectGarbage(ctx context.Context, leader *tablet.Leader, cutoffs Cutoffs)
 			remaining = remaining[result.finishedCount:]
 			maps.Copy(volumes, result.volumes)
 		}
-		return dueCount == len(rows), nil
+		return more, nil
 	})
 	return volumes, err
 }

@@ -8,8 +8,11 @@ import (
 	"time"
 
 	"restripe/internal/base/clock"
+	"restripe/internal/cluster"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 )
 
 const (
@@ -20,14 +23,27 @@ const (
 	markerInterval          = 10 * time.Minute
 )
 
+// collectionRequest identifies a request. The epoch alone does not, because a restore can make the root issue it again.
+type collectionRequest struct {
+	Epoch       uint64    `cbor:"1,keyasint"`
+	RequestedAt time.Time `cbor:"2,keyasint,omitzero"`
+}
+
+// collectedRequestTable holds the last request whose garbage has been freed, under collectedRequestKey.
+const (
+	collectedRequestTable = table.Table[collectionRequest](finishedRequestTable)
+	collectedRequestKey   = "collected"
+)
+
 // collectGarbage frees deleted data after the garbage delay, or at once on an administrator's request.
 func (c *controller) collectGarbage(ctx context.Context) {
 	var collectedAt, expiredAt, markersCollectedAt time.Time
 	clock.RunPeriodically(ctx, "collect garbage", collectionCheckInterval, func(ctx context.Context) error {
 		clusterMap, now := c.cluster.GetMap(), time.Now()
-		isRequested := clusterMap.CollectionEpoch > c.collectedEpoch.Load()
-		if !isRequested && now.Sub(collectedAt) < collectionInterval {
-			return nil
+		request := collectionRequest{clusterMap.CollectionEpoch, clusterMap.CollectionRequestedAt}
+		isRequested, err := c.isCollectionPending(ctx, request)
+		if err != nil || !isRequested && now.Sub(collectedAt) < collectionInterval {
+			return err
 		}
 		collectedAt = now
 		clusterTime := c.leader.GetClock().GetTime()
@@ -46,17 +62,49 @@ func (c *controller) collectGarbage(ctx context.Context) {
 			expiredAt = now
 		}
 		if isRequested {
-			cutoffs.Garbage = c.leader.GetClock().GetTime()
+			cutoffs.Garbage = getRequestedCutoff(&clusterMap.Config, c.leader.GetClock().GetTime())
 		}
-		err := c.freeGarbage(ctx, cutoffs.Garbage)
+		err = c.freeGarbage(ctx, cutoffs)
 		if err == nil && isRequested {
 			err = c.leader.WaitForReleases(ctx)
 		}
-		if err = errors.Join(err, markerErr); err == nil {
-			c.collectedEpoch.Store(clusterMap.CollectionEpoch)
+		if err = errors.Join(err, markerErr); err != nil || !isRequested {
+			return err
 		}
-		return err
+		return c.storeCollectedRequest(ctx, request)
 	})
+}
+
+// isCollectionPending reports whether neither this leader nor an earlier one has freed the garbage of request.
+func (c *controller) isCollectionPending(ctx context.Context, request collectionRequest) (bool, error) {
+	if request.Epoch <= c.collectedEpoch.Load() {
+		return false, nil
+	}
+	isPending, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) (bool, error) {
+		stored, _, err := collectedRequestTable.Get(reader, []byte(collectedRequestKey))
+		return stored.Epoch != request.Epoch || !stored.RequestedAt.Equal(request.RequestedAt), err
+	})
+	if err == nil && !isPending {
+		c.collectedEpoch.Store(request.Epoch)
+	}
+	return isPending, err
+}
+
+func (c *controller) storeCollectedRequest(ctx context.Context, request collectionRequest) error {
+	err := metadata.UpdateLocally(ctx, c.leader, "", func(transaction *tablet.Transaction) error {
+		collectedRequestTable.Put(transaction, []byte(collectedRequestKey), request)
+		return nil
+	})
+	if err == nil {
+		c.collectedEpoch.Store(request.Epoch)
+	}
+	return err
+}
+
+// getRequestedCutoff covers the deletions that precede the latest request. Later ones keep their delay, however late it is served.
+func getRequestedCutoff(config *cluster.Config, now time.Time) time.Time {
+	requestAge := now.Sub(config.CollectionRequestedAt.Add(clock.MaxSkew))
+	return now.Add(-min(max(0, requestAge), config.Settings.GarbageDelay))
 }
 
 // getLeaseCutoff expires no lease early in a term, because holders could not renew during the election.
@@ -67,12 +115,12 @@ func (c *controller) getLeaseCutoff() time.Time {
 	return c.leader.GetClock().GetTime()
 }
 
-// freeGarbage frees the unpinned garbage, old copies included, that was enqueued before cutoff. When it returns, the index
+// freeGarbage frees the unpinned garbage, old copies included, that cutoffs select. When it returns, the index
 // knows of all that has been freed, also by a concurrent call.
-func (c *controller) freeGarbage(ctx context.Context, cutoff time.Time) error {
+func (c *controller) freeGarbage(ctx context.Context, cutoffs metadata.Cutoffs) error {
 	c.garbageMutex.Lock()
 	defer c.garbageMutex.Unlock()
-	volumes, err := metadata.CollectGarbage(ctx, c.leader, metadata.Cutoffs{Garbage: cutoff, Lease: c.getLeaseCutoff()})
+	volumes, err := metadata.CollectGarbage(ctx, c.leader, cutoffs)
 	c.noteChanges(slices.Collect(maps.Keys(volumes))...)
 	return err
 }

@@ -20,11 +20,16 @@ import (
 	"restripe/internal/tablet/table"
 )
 
-// finishedRequestTable has a single record: the Config.PackingEpoch whose moves have ended. It keeps each new leader from
-// rewriting every row that has a dead byte. The counters of PackingSummary share its prefix.
-const finishedRequestTable table.Table[uint64] = 'i'
+// finishedRequestTable holds, under the empty key, the Config.PackingEpoch whose moves have ended. That keeps each new leader
+// from rewriting every row that has a dead byte. requestFailureTable has the single key requestFailureKey, for the
+// PackingSummary.RequestFailure of that epoch. The counters of PackingSummary share their prefix.
+const (
+	finishedRequestTable table.Table[uint64] = 'i'
+	requestFailureTable  table.Table[string] = 'i'
+)
 
 var (
+	requestFailureKey = []byte("failure")
 	packedBytesKey    = finishedRequestTable.NewKey([]byte("packed"))
 	compactedBytesKey = finishedRequestTable.NewKey([]byte("compacted"))
 )
@@ -69,8 +74,8 @@ type mover struct {
 	// failedNodes and unreadableMembers hold the times until which they are avoided. The key of a member is Member.Key.
 	failedNodes       map[topology.NodeID]time.Time
 	unreadableMembers map[string]time.Time
-	// lastFailure and requestFailure are the errors that PackingSummary reports.
-	lastFailure, requestFailure error
+	// lastFailure is PackingSummary.Failure.
+	lastFailure error
 }
 
 func newMover(c *controller) *mover {
@@ -83,6 +88,7 @@ func newMover(c *controller) *mover {
 func (m *mover) readSummary(reader tablet.Reader, summary *PackingSummary) error {
 	packed, _, packedErr := reader.Get(packedBytesKey)
 	compacted, _, compactedErr := reader.Get(compactedBytesKey)
+	requestFailure, _, failureErr := requestFailureTable.Get(reader, requestFailureKey)
 	summary.PackedBytes, summary.CompactedBytes = tablet.DecodeCounter(packed), tablet.DecodeCounter(compacted)
 	m.stateMutex.Lock()
 	defer m.stateMutex.Unlock()
@@ -90,8 +96,8 @@ func (m *mover) readSummary(reader tablet.Reader, summary *PackingSummary) error
 	for _, load := range m.builderLoads {
 		summary.MovingCount += load
 	}
-	summary.Failure, summary.RequestFailure = formatFailure(m.lastFailure), formatFailure(m.requestFailure)
-	return errors.Join(packedErr, compactedErr)
+	summary.Failure, summary.RequestFailure = formatFailure(m.lastFailure), requestFailure
+	return errors.Join(packedErr, compactedErr, failureErr)
 }
 
 // formatFailure returns one line, which is empty for nil.
@@ -142,7 +148,7 @@ func (m *mover) serveRequest(ctx context.Context, epoch uint64) error {
 		return err
 	}
 	if storedEpoch != clusterMap.PackingEpoch {
-		err = m.runRequestedPasses(ctx, epoch)
+		failure, err := m.runRequestedPasses(ctx, epoch)
 		if err != nil || m.cluster.GetMap().CollectionEpoch != epoch {
 			return err
 		}
@@ -160,6 +166,7 @@ func (m *mover) serveRequest(ctx context.Context, epoch uint64) error {
 		}
 		err = metadata.UpdateLocally(ctx, m.leader, "", func(transaction *tablet.Transaction) error {
 			finishedRequestTable.Put(transaction, nil, clusterMap.PackingEpoch)
+			requestFailureTable.Put(transaction, requestFailureKey, failure)
 			return nil
 		})
 		if err != nil {
@@ -171,11 +178,10 @@ func (m *mover) serveRequest(ctx context.Context, epoch uint64) error {
 }
 
 // runRequestedPasses runs passes until one finds no work. Like the deletion of files, it gives up once they have failed
-// for a time without any progress, and leaves the failure to the summary.
-func (m *mover) runRequestedPasses(ctx context.Context, epoch uint64) error {
+// for a time without any progress, and returns that failure.
+func (m *mover) runRequestedPasses(ctx context.Context, epoch uint64) (failure string, err error) {
 	m.stateMutex.Lock()
 	clear(m.unreadableMembers)
-	m.requestFailure = nil
 	m.stateMutex.Unlock()
 	policy := packing.NewRequestedPolicy(m.cluster.GetMap().Settings, m.leader.GetClock().GetTime())
 	var streak FailureStreak
@@ -183,23 +189,20 @@ func (m *mover) runRequestedPasses(ctx context.Context, epoch uint64) error {
 		hasProgressed, passErr := m.runPass(ctx, policy, epoch, time.Time{})
 		// The old copies may occupy the space that the next pass needs. Even a pass without work can follow some: the last
 		// background moves may have committed after the request freed the garbage.
-		if err := m.freeGarbage(ctx, m.leader.GetClock().GetTime()); err != nil {
-			return err
+		if err := m.freeGarbage(ctx, metadata.Cutoffs{OldCopies: m.leader.GetClock().GetTime()}); err != nil {
+			return "", err
 		}
 		if !hasProgressed && passErr == nil {
-			return nil
+			return "", nil
 		}
 		streak = streak.AddFailure(hasProgressed || errors.Is(passErr, errAwaitsAudit) || errors.Is(passErr, shard.ErrSealed))
 		if streak.IsPersistent() {
 			m.logger.Warn("garbage collection ends with moves left", "error", passErr)
-			m.stateMutex.Lock()
-			m.requestFailure = passErr
-			m.stateMutex.Unlock()
-			return nil
+			return formatFailure(passErr), nil
 		}
 		if !hasProgressed {
 			if err := clock.Sleep(ctx, deletionCheckInterval); err != nil {
-				return err
+				return "", err
 			}
 		}
 	}

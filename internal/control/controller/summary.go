@@ -58,11 +58,11 @@ type Summary struct {
 	CleanupCount int
 	// ConvertingCounts holds, by cohort, the number of volumes with a conversion step in flight.
 	ConvertingCounts map[string]int
+	// CancelledOpenCount is the number of volumes that still accept rows in the profile of a cancelled conversion.
+	CancelledOpenCount int
 	// ConversionByCohort holds, for each cohort of the active wave, the part of Conversion that has a shard in it, paused or
 	// not. A cohort without such a volume is absent.
 	ConversionByCohort map[string]ConversionBacklog
-	// Unpaused is the part of Conversion that a cohort of the wave awaits which is not paused.
-	Unpaused ConversionBacklog
 	// OldestUnconverted is the earliest creation time in the Conversion backlog. It is zero if that is empty, or has a
 	// volume that precedes the wave.
 	OldestUnconverted time.Time
@@ -150,6 +150,9 @@ func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Su
 		var affectedEntries []*indexEntry
 		isAffected := newConfigFilter(index.environment.Map.Config, clusterMap)
 		for _, entry := range index.entries {
+			if clusterMap.HasCancelledProfile(&entry.state.Volume) {
+				summary.CancelledOpenCount++
+			}
 			if request.Preview != nil && isAffected(entry) {
 				affectedEntries = append(affectedEntries, entry)
 			} else {
@@ -205,8 +208,6 @@ type volumeSummary struct {
 	conversion, repair, scrub, collection Backlog
 	// waveCohorts are the keys of Summary.ConversionByCohort to which conversion belongs.
 	waveCohorts []string
-	// isUnpaused means that conversion belongs to Summary.Unpaused too.
-	isUnpaused bool
 }
 
 func summarizeVolume(clusterMap *cluster.Map, state metadata.VolumeState, layout *layoutSummary, step statemachine.Step) volumeSummary {
@@ -254,7 +255,6 @@ func (summary *volumeSummary) addWaveProgress(clusterMap *cluster.Map, state met
 	for _, entry := range state.Shards {
 		if cohort := clusterMap.Nodes[entry.Node].Cohort; clusterMap.Wave.HasActiveCohort(cohort) && !slices.Contains(summary.waveCohorts, cohort) {
 			summary.waveCohorts = append(summary.waveCohorts, cohort)
-			summary.isUnpaused = summary.isUnpaused || !clusterMap.IsCohortPaused(cohort)
 		}
 	}
 	if state.CreationWave == clusterMap.Wave.ID {
@@ -283,9 +283,6 @@ func (summary *Summary) addVolume(entry *indexEntry) {
 	summary.addConversionBacklog(volume.conversion, volume.createdInWaveAt)
 	for _, cohort := range volume.waveCohorts {
 		summary.addCohortBacklog(cohort, ConversionBacklog{volume.conversion, volume.createdInWaveAt})
-	}
-	if volume.isUnpaused {
-		summary.Unpaused.addBacklog(ConversionBacklog{volume.conversion, volume.createdInWaveAt})
 	}
 	summary.Repair.AddBacklog(volume.repair)
 	summary.Scrub.AddBacklog(volume.scrub)
@@ -331,7 +328,7 @@ func (summary *Summary) addSummary(other Summary) {
 	summary.ForcedMoveBytes += other.ForcedMoveBytes
 	summary.ForcedScrubBytes += other.ForcedScrubBytes
 	summary.CleanupCount += other.CleanupCount
-	summary.Unpaused.addBacklog(other.Unpaused)
+	summary.CancelledOpenCount += other.CancelledOpenCount
 	for cohort, backlog := range other.ConversionByCohort {
 		summary.addCohortBacklog(cohort, backlog)
 	}

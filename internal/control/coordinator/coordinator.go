@@ -55,12 +55,12 @@ type coordinator struct {
 	rebalanceProgress atomic.Pointer[RebalanceProgress]
 	// repairsCheckedAt belongs to observeCohorts.
 	repairsCheckedAt time.Time
-	// hadFinishedCohorts belongs to trackWave, which collects fresh counters when it first finds some cohorts finished.
-	hadFinishedCohorts bool
-	// counters, wavePass and unpausedPass belong to trackWave, balancedVersion to balanceReplicas, and bootstrappedAt to createTablets.
+	// finishedCohortCount belongs to trackWave, which collects fresh counters when it grows.
+	finishedCohortCount int
+	// counters, wavePass and cohortPasses belong to trackWave, balancedVersion to balanceReplicas, and bootstrappedAt to createTablets.
 	counters        waveCounters
 	wavePass        wavePass
-	unpausedPass    wavePass
+	cohortPasses    map[string]wavePass
 	balancedVersion uint64
 	bootstrappedAt  map[tablet.ID]time.Time
 }

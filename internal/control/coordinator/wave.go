@@ -49,9 +49,9 @@ type WaveProgress struct {
 	// EndedAt is zero while the wave is active.
 	EndedAt  time.Time `cbor:"6,keyasint,omitzero"`
 	NodeLoad NodeLoad  `cbor:"7,keyasint"`
-	// UnpausedBacklog is the part of Backlog in the cohorts that are not paused.
-	UnpausedBacklog controller.Backlog `cbor:"8,keyasint,omitzero"`
-	// FinishedCohorts holds the cohorts that have finished while paused ones kept the wave active. It only grows until
+	// CohortBacklogs holds the part of Backlog that has a shard in each cohort. Records format 2 has a field with the key 8.
+	CohortBacklogs map[string]controller.Backlog `cbor:"11,keyasint,omitempty"`
+	// FinishedCohorts holds the cohorts that have finished while others kept the wave active. It only grows until
 	// a request joins the wave.
 	FinishedCohorts []string `cbor:"9,keyasint,omitempty"`
 	// PausedCohorts holds the paused cohorts of an active wave. Like Wave, it is taken from the map and not stored.
@@ -165,19 +165,16 @@ func (c *coordinator) trackWave(ctx context.Context, clusterMap *cluster.Map) er
 	observedAt := c.leader.GetClock().GetTime()
 	isClean := summary.CleanupCount == 0 && c.sweeper.countPendingSweeps(clusterMap) == 0
 	isFinished := c.wavePass.advancePass(clusterMap.Wave, summary, observedAt) && isClean
-	var finishedCohorts []string
-	if paused, unpaused := clusterMap.PartitionWaveCohorts(); len(paused) > 0 && !isFinished {
-		unpausedSummary := controller.Summary{Conversion: summary.Unpaused.Backlog, OldestUnconverted: summary.Unpaused.OldestCreatedAt}
-		if c.unpausedPass.advancePass(clusterMap.Wave, unpausedSummary, observedAt) && isClean {
-			finishedCohorts = unpaused
-		}
+	cohortBacklogs, finishedCohorts := c.advanceCohortPasses(clusterMap, summary, observedAt)
+	if isFinished || !isClean {
+		finishedCohorts = nil
 	}
-	if err := c.updateCounters(ctx, clusterMap, isFinished || len(finishedCohorts) > 0 && !c.hadFinishedCohorts); err != nil {
+	if err := c.updateCounters(ctx, clusterMap, isFinished || len(finishedCohorts) > c.finishedCohortCount); err != nil {
 		return err
 	}
-	c.hadFinishedCohorts = len(finishedCohorts) > 0
+	c.finishedCohortCount = len(finishedCohorts)
 	progress := WaveProgress{
-		UnpausedBacklog: summary.Unpaused.Backlog, FinishedCohorts: finishedCohorts,
+		CohortBacklogs: cohortBacklogs, FinishedCohorts: finishedCohorts,
 		Converted: summary.Converted, Remaining: summary.Remaining, Backlog: summary.Conversion,
 		Measured: c.counters.Measured, NodeLoad: c.counters.getNodeLoad(clusterMap),
 	}
@@ -190,6 +187,22 @@ func (c *coordinator) trackWave(ctx context.Context, clusterMap *cluster.Map) er
 	return c.waitForNextCheck(ctx, clusterMap)
 }
 
+// advanceCohortPasses returns the backlog of each cohort of the wave, and the unpaused cohorts that have no volume left to
+// wait for. A tablet may have answered under a later map than clusterMap, so the backlogs must not depend on the pause.
+func (c *coordinator) advanceCohortPasses(clusterMap *cluster.Map, summary controller.Summary, now time.Time) (backlogs map[string]controller.Backlog, finished []string) {
+	backlogs, passes := map[string]controller.Backlog{}, map[string]wavePass{}
+	for cohort := range clusterMap.Wave.Targets {
+		part, pass := summary.ConversionByCohort[cohort], c.cohortPasses[cohort]
+		isComplete := pass.advancePass(clusterMap.Wave, controller.Summary{Conversion: part.Backlog, OldestUnconverted: part.OldestCreatedAt}, now)
+		if isComplete && !clusterMap.IsCohortPaused(cohort) {
+			finished = append(finished, cohort)
+		}
+		backlogs[cohort], passes[cohort] = part.Backlog, pass
+	}
+	c.cohortPasses = passes
+	return backlogs, finished
+}
+
 // recordProgress finishes the wave of clusterMap if progress has an end. The counters grow with the cluster, so they
 // are stored less often.
 func (c *coordinator) recordProgress(ctx context.Context, clusterMap *cluster.Map, progress WaveProgress) error {
@@ -199,6 +212,7 @@ func (c *coordinator) recordProgress(ctx context.Context, clusterMap *cluster.Ma
 		if err != nil || editor.Wave.ID != clusterMap.Wave.ID || editor.Wave.JoinCount != clusterMap.Wave.JoinCount || !editor.Wave.IsActive() {
 			return err
 		}
+		progress.FinishedCohorts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(previous.FinishedCohorts, progress.FinishedCohorts))))
 		if !progress.EndedAt.IsZero() {
 			next := *editor.Map
 			err = next.SetWaveState(cluster.WaveFinished)
@@ -206,7 +220,6 @@ func (c *coordinator) recordProgress(ctx context.Context, clusterMap *cluster.Ma
 		} else {
 			editor.keepFinishedPolicies(progress.FinishedCohorts)
 		}
-		progress.FinishedCohorts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(previous.FinishedCohorts, progress.FinishedCohorts))))
 		if reflect.DeepEqual(previous, progress) {
 			return err
 		}
@@ -222,12 +235,17 @@ func (c *coordinator) recordProgress(ctx context.Context, clusterMap *cluster.Ma
 	return err
 }
 
-// keepFinishedPolicies keeps a later cancellation of the wave from restoring the previous policy of finishedCohorts.
+// keepFinishedPolicies keeps a later cancellation of the wave from reverting a request whose unpaused cohorts have all finished.
 func (editor mapEditor) keepFinishedPolicies(finishedCohorts []string) {
 	next := editor.Config
 	next.Wave.Previous = maps.Clone(next.Wave.Previous)
+	_, unpaused := next.PartitionWaveCohorts()
 	for _, cohort := range finishedCohorts {
-		if next.Wave.HasActiveCohort(cohort) {
+		isAwaited := func(other string) bool {
+			originID, isKnown := next.Wave.OriginIDs[other]
+			return isKnown && originID == next.Wave.OriginIDs[cohort] && !slices.Contains(finishedCohorts, other)
+		}
+		if next.Wave.HasActiveCohort(cohort) && !slices.ContainsFunc(unpaused, isAwaited) {
 			next.Wave.Previous[cohort] = next.Wave.Targets[cohort]
 		}
 	}

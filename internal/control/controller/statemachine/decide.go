@@ -227,7 +227,7 @@ func (d *decision) decideSeal() Step {
 	// A move can take longer than the delay, so a packed volume is sealed when the moves into it have ended.
 	isExhausted := d.Kind != metadata.PackedVolume && !exhaustedAt.IsZero() && d.Now.Sub(exhaustedAt) > exhaustedSealDelay
 	needsSeal := slices.ContainsFunc(d.Shards, d.isUnhealthy) || slices.ContainsFunc(d.Shards, d.isOutOfService) || isExhausted ||
-		d.CreationCollectionEpoch < d.Map.CollectionEpoch ||
+		d.CreationCollectionEpoch < d.Map.CollectionEpoch || d.Map.HasCancelledProfile(&d.Volume) ||
 		d.isScrubDue()
 	isConversion := false
 	if !needsSeal {
