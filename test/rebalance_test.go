@@ -46,9 +46,9 @@ func (cluster *testCluster) destroyShards(names ...string) {
 			require.NoError(cluster.t, os.Truncate(path, 0))
 		}
 	}
-	volumeCount := cluster.getNodeEntry(names[0]).ShardCount
-	cluster.runAdminCommand("scrub")
-	waitUntil(cluster.t, "every repair is blocked", func() bool { return cluster.getStatus().BlockedRepairCount == volumeCount })
+	cluster.runAdminCommand("scrub", "--wait", "--timeout", "5m")
+	cluster.waitUntilHealthy()
+	require.Regexp(cluster.t, "blocks cannot be decoded", cluster.getStatus().Outages)
 }
 
 func TestBlockedRebalanceFailsWithTheReason(t *testing.T) {
@@ -56,5 +56,5 @@ func TestBlockedRebalanceFailsWithTheReason(t *testing.T) {
 	cluster.destroyShards("n11", "n12", "n13", "n14")
 	_, stderr, err := captureOutput(cluster.newAdminCommand("node", "rebalance", "--wait", "--timeout", "1m"))
 	require.Error(t, err)
-	require.Regexp(t, "the rebalance is blocked: .* is not healthy: .+", stderr)
+	require.Regexp(t, "the rebalance is blocked: .* blocks cannot be decoded: .+", stderr)
 }

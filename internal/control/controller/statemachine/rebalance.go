@@ -132,6 +132,9 @@ func (d *decision) beginRebalanceMove(slots []placement.Node) Step {
 	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy {
 		return waiting
 	}
+	if blocked := d.requireDecodableBlocks(); blocked.IsBlocked {
+		return blocked
+	}
 	if d.Operation != nil || d.Suspended != nil && !d.isPaused(d.Suspended) || len(d.Retiring) > 0 {
 		return newWait("an earlier operation has not finished")
 	}
