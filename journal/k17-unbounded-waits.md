@@ -9,6 +9,6 @@
 | 250 unread listings delayed another by 27 s, because decoding is first come, first served | Each access key has at most one request in that queue | `TestUnreadListingsOfOneKeyDelayAnotherKeyBriefly` |
 
 **What remains.** A gateway that gets more signed requests than it can serve refuses the excess with `SlowDown`. No fix exists: if arrivals exceed
-service for long enough, the backlog grows without a bound, and memory and descriptors have one. Clients that share one key still delay each other's listings.
+service for long enough, the backlog grows without a bound, and memory and descriptors have one. `TestOverloadedQueueRefusesNoRequest` shows it. Clients that share one key still delay each other's listings.
 
 **Cost.** A request that would have started after more than a minute is now refused.

@@ -120,15 +120,15 @@ func removeLifecycle(transaction *tablet.Transaction, bucket BucketID) {
 	cursorTable.Delete(transaction, bucket[:])
 }
 
-// NewNotEmptyError returns the error of a deletion of a bucket that has version id of key.
-func NewNotEmptyError(key string, id VersionID) error {
-	return ErrBucketNotEmpty.Errorf("the bucket still holds version %s of key %q", id, key)
+// NewNotEmptyError names no key, because a caller that may delete a bucket may lack the right to list it.
+func NewNotEmptyError() error {
+	return ErrBucketNotEmpty.Errorf("the bucket still holds objects, noncurrent versions or delete markers")
 }
 
 func requireNoObjects(reader tablet.Reader, bucket BucketID) error {
 	for _, records := range []table.Table[Object]{objectTable, historyTable} {
-		err := records.Scan(reader, table.Span{Prefix: bucket[:]}, func(row table.Row[Object]) (bool, error) {
-			return false, NewNotEmptyError(parseObjectKey(row.Key), row.Record.GetVersionID())
+		err := records.Scan(reader, table.Span{Prefix: bucket[:]}, func(table.Row[Object]) (bool, error) {
+			return false, NewNotEmptyError()
 		})
 		if err != nil {
 			return err

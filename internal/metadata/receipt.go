@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"cmp"
+	"encoding/binary"
 
 	"github.com/zeebo/xxh3"
 
@@ -11,28 +12,44 @@ import (
 // completionReceipt answers a completion that its client repeats after it has lost the response. It is freed with the
 // content, so it outlasts the version by the garbage delay.
 type completionReceipt struct {
-	// AddressHash binds the upload ID to its bucket and key.
-	AddressHash uint64    `cbor:"1,keyasint"`
+	// RequestHash is the result of hashSelection.
+	RequestHash uint64    `cbor:"1,keyasint"`
 	ETag        string    `cbor:"2,keyasint"`
 	Size        int64     `cbor:"3,keyasint"`
 	Checksum    Checksum  `cbor:"4,keyasint,omitzero"`
 	VersionID   VersionID `cbor:"5,keyasint,omitempty"`
 }
 
-func storeReceipt(transaction *tablet.Transaction, upload ContentAddress, completed Object) {
-	receiptTable.Put(transaction, upload.Content[:], completionReceipt{
-		AddressHash: xxh3.Hash(upload.getObjectKey()), ETag: completed.ETag, Size: completed.Size, Checksum: completed.Checksum, VersionID: completed.VersionID,
+// hashSelection covers what the upload ID and the ETag do not: the bucket, the key and the part numbers.
+func (request CompleteUploadRequest) hashSelection() uint64 {
+	selection := request.getObjectKey()
+	for _, part := range request.Parts {
+		selection = binary.BigEndian.AppendUint32(selection, uint32(part.Number))
+	}
+	return xxh3.Hash(selection)
+}
+
+func storeReceipt(transaction *tablet.Transaction, request CompleteUploadRequest, completed Object) {
+	receiptTable.Put(transaction, request.Content[:], completionReceipt{
+		RequestHash: request.hashSelection(), ETag: completed.ETag, Size: completed.Size, Checksum: completed.Checksum, VersionID: completed.VersionID,
 	})
 }
 
 // repeatCompletion returns the result of the earlier completion with the same parts, or else missingErr. It changes nothing.
 func repeatCompletion(reader tablet.Reader, request CompleteUploadRequest, etag string, missingErr error) (Object, error) {
 	receipt, exists, err := receiptTable.Get(reader, request.Content[:])
-	if !exists || receipt.AddressHash != xxh3.Hash(request.getObjectKey()) || receipt.ETag != etag {
+	if !exists || receipt.RequestHash != request.hashSelection() || receipt.ETag != etag {
 		return Object{}, cmp.Or(err, missingErr)
+	}
+	parts, err := scanParts(reader, ListPartsRequest{ContentAddress: request.ContentAddress, Limit: len(request.Parts)})
+	// The parts of a completed object are numbered by their position in the request. A collection may have freed the first ones.
+	for index, part := range parts {
+		if declared := request.Parts[index]; part.Number == index+1 && declared.Checksum != (Checksum{}) && declared.Checksum != part.Checksum {
+			return Object{}, ErrInvalidPart.Errorf("the checksum of part %d differs from the uploaded part's", declared.Number)
+		}
 	}
 	completed := Object{
 		Content: request.Content, Size: receipt.Size, ETag: etag, Checksum: receipt.Checksum, PartCount: len(request.Parts), VersionID: receipt.VersionID,
 	}
-	return completed, cmp.Or(request.checkSize(receipt.Size), request.checkChecksum(receipt.Checksum))
+	return completed, cmp.Or(err, request.checkSize(receipt.Size), request.checkChecksum(receipt.Checksum))
 }

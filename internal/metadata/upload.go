@@ -110,7 +110,7 @@ func completeUpload(transaction *tablet.Transaction, request CompleteUploadReque
 	}
 	uploadTable.Delete(transaction, request.getUploadKey())
 	err = replaceObject(transaction, request.ObjectAddress, &object, request.Condition, InheritedAttributes{})
-	storeReceipt(transaction, request.ContentAddress, object)
+	storeReceipt(transaction, request, object)
 	return object, err
 }
 

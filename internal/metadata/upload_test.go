@@ -188,6 +188,10 @@ func TestRepeatedCompletionSucceedsAfterOverwrites(t *testing.T) {
 			parts := []PartReference{part}
 			require.ErrorIs(t, applyUpdate(f, completeUpload, CompleteUploadRequest{upload, Completion{Parts: parts, Size: new(int64(11))}}), errkind.Invalid)
 			require.ErrorIs(t, applyUpdate(f, completeUpload, CompleteUploadRequest{upload, Completion{Parts: parts, Checksum: Checksum{"CRC32", "AAAAAA=="}}}), ErrBadChecksum)
+			_, err = f.completeUpload(upload, PartReference{Number: 1, ETag: part.ETag, Checksum: Checksum{"CRC32", "AAAAAA=="}})
+			require.ErrorIs(t, err, ErrInvalidPart)
+			_, err = f.completeUpload(upload, PartReference{Number: 7, ETag: part.ETag})
+			require.ErrorIs(t, err, ErrNoSuchUpload)
 			upload.Key = "other"
 			_, err = f.completeUpload(upload, part)
 			require.ErrorIs(t, err, ErrNoSuchUpload)

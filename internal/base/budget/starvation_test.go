@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/knownbug"
 )
 
 func TestOldestBufferIsServedUnderSustainedContention(t *testing.T) {
@@ -34,4 +36,18 @@ func TestOldestBufferIsServedUnderSustainedContention(t *testing.T) {
 		time.Sleep(65 * time.Millisecond)
 		require.NoError(t, transferDocument())
 	})
+}
+
+// Every node is reachable, and yet the requests that exceed what a gateway can serve and queue are refused.
+func TestOverloadedQueueRefusesNoRequest(t *testing.T) {
+	var refusal error
+	synctest.Test(t, func(t *testing.T) {
+		queue := newRequestQueue(1, func() bool { return true })
+		for range slotsPerCore + MaxWaitingRequests {
+			go func() { _, _ = queue.AdmitRequest(t.Context()) }()
+		}
+		synctest.Wait()
+		_, refusal = queue.AdmitRequest(t.Context())
+	})
+	knownbug.ExpectFailure(t, "K17", refusal)
 }

@@ -190,7 +190,7 @@ func (store *Store) attemptDeletion(ctx context.Context, name string) error {
 	if page, err := store.ListVersions(ctx, name, metadata.ListQuery{Limit: 1}); err != nil {
 		return err
 	} else if len(page.Entries) > 0 {
-		return metadata.NewNotEmptyError(page.Entries[0].Key, page.Entries[0].Version.ID)
+		return metadata.NewNotEmptyError()
 	}
 	if bucket, err = store.advanceDeletion(ctx, bucket, metadata.BeginDeletion); err != nil {
 		return err

@@ -112,8 +112,10 @@ func testLargestDeleteObjects(t *testing.T, c *testCluster) {
 
 func testRejectedBucketDeletion(t *testing.T, c *testCluster) {
 	g := c.createBucket(t)
-	require.NoError(t, g.putBytes("key", nil))
-	requireKind(t, metadata.ErrBucketNotEmpty, g.DeleteBucket(g.ctx, g.bucket))
+	require.NoError(t, g.putBytes("confidential", nil))
+	err := g.DeleteBucket(g.ctx, g.bucket)
+	requireKind(t, metadata.ErrBucketNotEmpty, err)
+	require.NotContains(t, err.Error(), "confidential", "a deletion needs no right to list")
 	require.Zero(t, g.fetchBucket().DeletionEpoch, "the deletion has closed the markers of other tablets")
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/xml"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -91,26 +92,66 @@ func (call *call) deleteObject() (err error) {
 	return call.writeNoContent(results[0].Err)
 }
 
+// entryField is a child of an Object element. It keeps all that encoding/xml would drop from a string field.
+type entryField struct {
+	XMLName    xml.Name
+	Text       string     `xml:",chardata"`
+	Attributes []xml.Attr `xml:",any,attr"`
+	Children   []struct{} `xml:",any"`
+}
+
 type deleteEntry struct {
-	Key       string
-	VersionID string `xml:"VersionId"`
-	deleteCondition
-	Unknown []namedElement `xml:",any"`
+	Fields     []entryField `xml:",any"`
+	Attributes []xml.Attr   `xml:",any,attr"`
+	Text       string       `xml:",chardata"`
+}
+
+var deleteFieldNames = []string{"Key", "VersionId", "ETag", "Size", "LastModifiedTime"}
+
+// findField returns the text of the first field with this name, or nil.
+func (entry deleteEntry) findField(name string) *string {
+	for index := range entry.Fields {
+		if field := &entry.Fields[index]; field.XMLName.Local == name {
+			return &field.Text
+		}
+	}
+	return nil
+}
+
+func (entry deleteEntry) getField(name string) string { return *cmp.Or(entry.findField(name), new("")) }
+
+// validateStructure refuses whatever parseTarget would ignore, because the deletion could then reach another version than intended.
+func (entry deleteEntry) validateStructure() error {
+	if strings.TrimSpace(entry.Text) != "" || hasDataAttribute(entry.Attributes) {
+		return apierror.MalformedXML.Errorf(`XML element "Object" has unexpected text or an attribute`)
+	}
+	for index, field := range entry.Fields {
+		switch name := field.XMLName.Local; {
+		case !slices.Contains(deleteFieldNames, name):
+			return rejectUnknownElements([]namedElement{{XMLName: field.XMLName}})
+		case entry.findField(name) != &entry.Fields[index].Text:
+			return apierror.MalformedXML.Errorf("XML element %q is repeated", name)
+		case len(field.Children) > 0 || hasDataAttribute(field.Attributes):
+			return apierror.MalformedXML.Errorf("XML element %q has a child element or an attribute", name)
+		}
+	}
+	return nil
 }
 
 func (entry deleteEntry) parseTarget() (target metadata.DeleteTarget, err error) {
-	target.Key = entry.Key
-	target.Condition, err = entry.parseCondition()
-	if err == nil && entry.VersionID != "" {
-		target.VersionID, err = parseVersionID(entry.VersionID)
+	target.Key = entry.getField("Key")
+	target.Condition, err = deleteCondition{entry.findField("ETag"), entry.findField("Size"), entry.findField("LastModifiedTime")}.parseCondition()
+	if id := entry.findField("VersionId"); err == nil && id != nil {
+		target.VersionID, err = parseVersionID(*id)
 	}
-	return target, cmp.Or(validateKey(entry.Key), rejectUnknownElements(entry.Unknown), err)
+	return target, cmp.Or(validateKey(target.Key), entry.validateStructure(), err)
 }
 
 type deleteRequest struct {
 	XMLName xml.Name `xml:"Delete"`
 	Quiet   bool
-	Entries []deleteEntry `xml:"Object"`
+	Entries []deleteEntry  `xml:"Object"`
+	Unknown []namedElement `xml:",any"`
 }
 
 type deleteOutcome struct {
@@ -141,7 +182,7 @@ func parseDeleteRequest(document []byte) (request deleteRequest, err error) {
 	if len(request.Entries) == 0 || len(request.Entries) > maxDeleteKeyCount {
 		return request, apierror.MalformedXML.Errorf("the request has %d objects, outside the range 1 to %d", len(request.Entries), maxDeleteKeyCount)
 	}
-	return request, nil
+	return request, rejectUnknownElements(request.Unknown)
 }
 
 func (call *call) deleteObjects() error {
@@ -158,7 +199,7 @@ func (call *call) deleteObjects() error {
 	for _, entry := range request.Entries {
 		target, err := entry.parseTarget()
 		if err != nil {
-			response.addError(deleteOutcome{Key: keyText(entry.Key), VersionID: entry.VersionID}, call.convertError(err))
+			response.addError(deleteOutcome{Key: keyText(entry.getField("Key")), VersionID: entry.getField("VersionId")}, call.convertError(err))
 			continue
 		}
 		target.BypassesGovernance = call.isBypassRequested()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/xml"
 	"iter"
+	"slices"
 	"strings"
 
 	"restripe/internal/gateway/s3/apierror"
@@ -12,34 +13,51 @@ import (
 // maxConfigurationSize bounds a document whose content is stored.
 const maxConfigurationSize = 1 << 20
 
-// textSuffix follows the path of an element that has text.
-const textSuffix = "/#text"
+// textSuffix follows the path of an element that has text, and attributeSuffix that of one for which hasDataAttribute holds.
+const (
+	textSuffix      = "/#text"
+	attributeSuffix = "/#attribute"
+)
 
-// iteratePaths yields the path of names of each element in a well-formed document, and that of each text.
+// hasDataAttribute reports whether any of attributes does more than name a namespace or a schema.
+func hasDataAttribute(attributes []xml.Attr) bool {
+	return slices.ContainsFunc(attributes, func(attribute xml.Attr) bool {
+		return attribute.Name.Space != "xmlns" && attribute.Name.Local != "xmlns" && attribute.Name.Local != "schemaLocation"
+	})
+}
+
+// iteratePaths yields the path of names of each element in a well-formed document, and once more with each suffix that applies.
 func iteratePaths(document []byte) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		decoder := newBoundedDecoder(document)
 		var names []string
+		// A comment or a CDATA section divides one text into several tokens.
+		isInText := false
 		for token, err := decoder.Token(); err == nil; token, err = decoder.Token() {
 			switch element := token.(type) {
 			case xml.StartElement:
-				names = append(names, element.Name.Local)
-				if !yield(strings.Join(names, "/")) {
+				names, isInText = append(names, element.Name.Local), false
+				path := strings.Join(names, "/")
+				if !yield(path) || hasDataAttribute(element.Attr) && !yield(path+attributeSuffix) {
 					return
 				}
 			case xml.CharData:
-				if len(bytes.TrimSpace(element)) > 0 && len(names) > 0 && !yield(strings.Join(names, "/")+textSuffix) {
+				if isInText || len(bytes.TrimSpace(element)) == 0 || len(names) == 0 {
+					continue
+				}
+				isInText = true
+				if !yield(strings.Join(names, "/") + textSuffix) {
 					return
 				}
 			case xml.EndElement:
-				names = names[:len(names)-1]
+				names, isInText = names[:len(names)-1], false
 			}
 		}
 	}
 }
 
 // decodeStrictly is decodeDocument that refuses an element which decoding drops, because target lacks it or
-// holds it only once. It finds those by encoding target again, so no field of target may have omitempty.
+// holds it only once, and an empty one which decoding gives a value. It finds those by encoding target again, so no field of target may have omitempty.
 func decodeStrictly(document []byte, target any) error {
 	if len(document) > maxConfigurationSize {
 		return apierror.MaxMessageLengthExceeded.Errorf("the XML document is longer than the maximum of %d bytes", maxConfigurationSize)
@@ -58,6 +76,8 @@ func decodeStrictly(document []byte, target any) error {
 	for path := range iteratePaths(document) {
 		remainingCount, isKept := keptCounts[path]
 		switch parent, isText := strings.CutSuffix(path, textSuffix); {
+		case strings.HasSuffix(path, attributeSuffix):
+			return apierror.MalformedXML.Errorf("XML element %q has an attribute", strings.TrimSuffix(path, attributeSuffix))
 		case isText && !isKept:
 			return apierror.MalformedXML.Errorf("XML element %q has unexpected text", parent)
 		case !isKept:
@@ -66,6 +86,12 @@ func decodeStrictly(document []byte, target any) error {
 			return apierror.MalformedXML.Errorf("XML element %q is repeated", path)
 		}
 		keptCounts[path]--
+	}
+	// The remaining counts are those of zero values. Only an absent element may have got one.
+	for path, textCount := range keptCounts {
+		if parent, isText := strings.CutSuffix(path, textSuffix); isText && textCount > keptCounts[parent] {
+			return apierror.MalformedXML.Errorf("XML element %q is empty", parent)
+		}
 	}
 	return nil
 }

@@ -1,0 +1,13 @@
+# F90: a lifecycle filter with an empty size or an attribute expired the whole bucket
+
+**Found by** a model-run test of S3 semantics.
+
+**Symptom.** `<ObjectSizeGreaterThan></ObjectSizeGreaterThan>` and `<Filter Prefix="logs/"/>` got 200, and the rule selected every object.
+
+**Cause.** The strict decoder compared the elements of a document with those of its decoded form in one direction only, and ignored attributes. An empty number decodes as 0.
+
+**Fix.** For all stored configurations, it also refuses an element that has gained a value, and any attribute but a namespace or schema.
+
+**Cost.** None. Rules that were stored earlier cannot be told from intended ones, and stay.
+
+**Test.** `TestLifecycleConditionThatDecodingWouldLoseIsRefused`.
