@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -35,8 +36,11 @@ type dashboardProcess struct {
 }
 
 func (cluster *testCluster) startDashboard() dashboardProcess {
-	t := cluster.t
-	command := cluster.newAdminCommand("dashboard", "--listen", "127.0.0.1:0", "--interval", "500ms")
+	return startDashboardProcess(cluster.t, cluster.newAdminCommand)
+}
+
+func startDashboardProcess(t *testing.T, newAdminCommand func(...string) *exec.Cmd) dashboardProcess {
+	command := newAdminCommand("dashboard", "--listen", "127.0.0.1:0", "--interval", "500ms")
 	command.Stderr = t.Output()
 	stdout, err := command.StdoutPipe()
 	require.NoError(t, err)

@@ -15,7 +15,7 @@ groups:
         expr: restripe_cluster_outage == 1
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "No gateway is available, or writes are refused. Run restripe status."}
+        annotations: {summary: "No gateway is available, or reads or writes are refused. Run restripe status."}
       - alert: RestripeCertificateInvalid
         expr: restripe_invalid_certificates > 0
         labels: {severity: critical}
@@ -29,6 +29,16 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "The loss of one more node would make objects unreadable. Stop no node."}
+      - alert: RestripeNotRackTolerant
+        expr: restripe_not_rack_tolerant_bytes > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Some data is placed so that it would not survive the loss of a rack. Run restripe status."}
+      - alert: RestripeMetadataNotRackTolerant
+        expr: restripe_not_rack_tolerant_tablets > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} metadata tablets would not survive the loss of a rack. Add metadata servers in other racks."}
       - alert: RestripeRackDown
         expr: restripe_down_racks > 0
         for: 2m

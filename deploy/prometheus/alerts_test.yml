@@ -96,3 +96,22 @@ tests:
           - {labels: '{alertname="RestripeWaveBlocked"}', value: 1}
       - {expr: *firing, eval_time: 20m, exp_samples: [{labels: '{alertname="RestripeUnreachable"}', value: 1}]}
       - {expr: *firing, eval_time: 35m, exp_samples: [{labels: '{alertname="RestripeNotScraped"}', value: 1}]}
+
+  - name: an object tablet has no quorum, and neither data nor metadata is rack tolerant
+    interval: 1m
+    input_series:
+      - {series: restripe_cluster_reachable, values: 1+0x20}
+      - {series: restripe_cluster_outage, values: 1+0x20}
+      - {series: restripe_min_fault_tolerance, values: -1+0x20}
+      - {series: 'restripe_nodes{cohort="a",state="down"}', values: 4+0x20}
+      - {series: restripe_not_rack_tolerant_bytes, values: 1+0x20}
+      - {series: restripe_not_rack_tolerant_tablets, values: 1+0x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="RestripeOutage"}', value: 1}
+          - {labels: '{alertname="RestripeDataUnreadable"}', value: 1}
+          - {labels: '{alertname="RestripeNodesDown"}', value: 1}
+          - {labels: '{alertname="RestripeNotRackTolerant"}', value: 1}
+          - {labels: '{alertname="RestripeMetadataNotRackTolerant"}', value: 1}

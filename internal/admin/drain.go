@@ -50,6 +50,7 @@ func (client *Client) listDrainObstacles(ctx context.Context, selected selection
 	drainingIDs := cluster.ListNodeIDs(draining.ListNodes(func(node cluster.Node) bool { return node.Intent.IsDraining }))
 	reasons := slices.Concat(
 		listWriteObstacles(draining), listPlacementObstacles(selected.Map, selected.listIDs(), cluster.NewDrainChange(allowsOtherCohorts)),
+		listToleranceObstacles(selected.Map, draining),
 		listGatewayObstacles(draining.PreviewNodes(drainingIDs, markStopped), selected.nodes), listSpaceObstacles(draining, usage), listReplicaObstacles(draining),
 	)
 	if cohortReasons := listCohortObstacles(selected, usage, allowsOtherCohorts); len(cohortReasons) > 0 {
@@ -72,6 +73,17 @@ func listWriteObstacles(clusterMap *cluster.Map) []string {
 	}
 	if len(nodes) < requiredCount {
 		return []string{fmt.Sprintf("a write needs %d storage nodes, and %d would be usable", requiredCount, len(nodes))}
+	}
+	return nil
+}
+
+// listToleranceObstacles names the first cohort whose new volumes survive the loss of a rack or a host only before a drain.
+func listToleranceObstacles(before, draining *cluster.Map) []string {
+	for _, cohort := range slices.Sorted(maps.Keys(draining.CountCohortNodes())) {
+		profile := draining.GetPolicy(cohort).Profile
+		if domain := before.GetRequiredDomain(profile); draining.GetRequiredDomain(profile) < domain && len(draining.GetCohortSize(cohort).Nodes) > 0 {
+			return []string{fmt.Sprintf("new data of cohort %s, at %s, would not survive the loss of a %s", cohort, profile, domain)}
+		}
 	}
 	return nil
 }

@@ -42,3 +42,11 @@ func TestDrainObstacles(t *testing.T) {
 		require.Len(t, listSpaceObstacles(newDrainingMap("abcdefg"), usage), expectedCount)
 	}
 }
+
+func TestDrainKeepsRackToleranceOfNewVolumes(t *testing.T) {
+	for racks, expectedCount := range map[string]int{"aaabbbbccc": 1, "aaaabbbccc": 0, "aaaaabbbbb": 0} {
+		draining := newDrainingMap(racks)
+		before := draining.PreviewNodes([]topology.NodeID{1}, func(node *cluster.Node) { node.Intent = cluster.NodeIntent{} })
+		require.Len(t, listToleranceObstacles(before, draining), expectedCount, racks)
+	}
+}

@@ -61,6 +61,9 @@ func (client *Client) InitializeCluster(ctx context.Context, request InitRequest
 		if err != nil {
 			return err
 		}
+		if other, exists := draft.Nodes[reply.Info.ID]; exists && other.Address != reply.Info.Address {
+			return coordinator.ErrDuplicateNode.Errorf("seeds %s and %s have the same node ID: empty the directory that is a copy", other.Address, reply.Info.Address)
+		}
 		initial.Nodes, hasJoined = append(initial.Nodes, reply.Info), hasJoined || reply.HasJoined
 		draft = draft.ApplyDelta(cluster.Delta{Nodes: []cluster.Node{{NodeInfo: reply.Info, State: cluster.NodeUp}}})
 	}

@@ -11,6 +11,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
+	"restripe/internal/control/coordinator"
 	"restripe/internal/rpc"
 )
 
@@ -66,7 +67,7 @@ func (client *Client) CollectReadLatencies(ctx context.Context) map[string]telem
 
 // GetRecentStatus is GetStatus for a caller that polls: a large cluster answers from probes that are up to maxAge old.
 func (client *Client) GetRecentStatus(ctx context.Context, maxAge time.Duration) (*Status, error) {
-	return client.getStatus(ctx, maxAge)
+	return client.buildStatus(ctx, func() (coordinator.Report, error) { return callRoot(ctx, client, coordinator.GetStatusReport, maxAge) })
 }
 
 // SumConversionCaps returns the bytes per second that the storage nodes of a wave's cohorts may send for it, by the cached map.

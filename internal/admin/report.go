@@ -29,9 +29,13 @@ type Status struct {
 	LogicalBytesShared     int64 `json:"logical_bytes_shared"`
 	LogicalBytesOverridden int64 `json:"logical_bytes_overridden"`
 	// LogicalBytesNotRackTolerant has more chunks of a stripe in one rack than the stripe has parities.
-	LogicalBytesNotRackTolerant int64         `json:"logical_bytes_not_rack_tolerant"`
-	VolumeCount                 int           `json:"volume_count"`
-	Packing                     PackingStatus `json:"packing"`
+	LogicalBytesNotRackTolerant int64 `json:"logical_bytes_not_rack_tolerant"`
+	// LogicalBytesRackVulnerable would be unreadable after the loss of a rack now. It also counts the nodes that are down and the damaged shards.
+	LogicalBytesRackVulnerable int64 `json:"logical_bytes_rack_vulnerable"`
+	// NotRackTolerantTabletCount tablets have half of their voters, or more, in one rack.
+	NotRackTolerantTabletCount int           `json:"not_rack_tolerant_tablet_count"`
+	VolumeCount                int           `json:"volume_count"`
+	Packing                    PackingStatus `json:"packing"`
 	// Quarantine is nil except between a restore and its release.
 	Quarantine *QuarantineStatus `json:"quarantine,omitempty"`
 	// RepairVolumeCount volumes await repair or audit, of which BlockedRepairCount cannot proceed.
@@ -39,7 +43,7 @@ type Status struct {
 	BlockedRepairCount int `json:"blocked_repair_count"`
 	// IsHealthy is true if Outages and Problems are empty.
 	IsHealthy bool `json:"healthy"`
-	// Outages has one line for each reason why clients are refused at any redundancy, such as a full cluster.
+	// Outages has one line for each reason why clients are refused, such as a full cluster or unreadable data.
 	Outages []string `json:"outages"`
 	// Problems has one line for each reason why the cluster is below full redundancy.
 	Problems []string `json:"problems"`

@@ -37,9 +37,12 @@ func listPlacementObstacles(clusterMap *cluster.Map, ids []topology.NodeID, chan
 	return nil
 }
 
+func isUpGateway(node cluster.Node) bool {
+	return node.State == cluster.NodeUp && node.HasRole(config.RoleGateway)
+}
+
 // listGatewayObstacles returns a reason if nodes include a running gateway, and remaining has none that is up.
 func listGatewayObstacles(remaining *cluster.Map, nodes []cluster.Node) []string {
-	isUpGateway := func(node cluster.Node) bool { return node.State == cluster.NodeUp && node.HasRole(config.RoleGateway) }
 	if slices.ContainsFunc(nodes, isUpGateway) && len(remaining.ListNodes(isUpGateway)) == 0 {
 		return []string{"no gateway would be left"}
 	}

@@ -16,7 +16,6 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
-	"restripe/internal/metadata"
 )
 
 // maxJoinedProblems bounds the problems in the error of a wait.
@@ -24,9 +23,7 @@ const maxJoinedProblems = 10
 
 // GetStatus probes every node and sums the summaries of all tablets; see coordinator.GetStatusReport.
 func (client *Client) GetStatus(ctx context.Context) (*Status, error) {
-	return client.buildStatus(ctx, func() (coordinator.Report, error) {
-		return callRoot(ctx, client, coordinator.GetStatusReport, metadata.Empty{})
-	})
+	return client.GetRecentStatus(ctx, 0)
 }
 
 // getStatus passes maxAge to coordinator.GetReport.
@@ -79,6 +76,8 @@ func newStatus(clusterMap *cluster.Map, report coordinator.Report) *Status {
 	if pending := describeUnreadyTablets(clusterMap); pending != "" {
 		status.addProblem("%s", pending)
 	}
+	status.Outages = listOutages(clusterMap, report)
+	status.addUnreadableData(summary)
 	status.addReportGaps(clusterMap, report)
 	for _, id := range report.SilentNodes {
 		status.addProblem("node %s did not answer", clusterMap.Nodes[id].Name)
@@ -102,6 +101,7 @@ func newStatus(clusterMap *cluster.Map, report coordinator.Report) *Status {
 	}
 	status.addLabelWarnings(clusterMap)
 	status.addVoterWarning(clusterMap)
+	status.addVoterRackWarning(clusterMap, report.Memberships)
 	slices.Sort(status.Warnings)
 	status.addNodes(clusterMap)
 	status.addClockSkews(report.ClockSkews)
@@ -111,13 +111,25 @@ func newStatus(clusterMap *cluster.Map, report coordinator.Report) *Status {
 		status.addDivergedReplicas(clusterMap, membership)
 		status.addTablet(clusterMap, membership)
 	}
-	status.Outages = listOutages(clusterMap, report)
 	status.IsHealthy = len(status.Problems) == 0 && len(status.Outages) == 0
 	return status
 }
 
 func (status *Status) addProblem(format string, arguments ...any) {
 	status.Problems = append(status.Problems, fmt.Sprintf(format, arguments...))
+}
+
+func (status *Status) addUnreadableData(summary controller.Summary) {
+	status.LogicalBytesRackVulnerable = summary.LogicalBytesRackVulnerable
+	if summary.LostRowVolumeCount > 0 {
+		status.MinFaultTolerance = min(status.MinFaultTolerance, cluster.LostRowHealth.FaultTolerance)
+		status.Outages = append(status.Outages, fmt.Sprintf("a restore has not found some rows of %s: `restripe object damaged --unreadable` lists the objects, "+
+			"but not the unfinished uploads", english.Plural(summary.LostRowVolumeCount, "volume", "")))
+	}
+	if summary.LogicalBytesUnreachable > 0 {
+		status.Outages = append(status.Outages, fmt.Sprintf("reads are refused: too many nodes are down for volumes with %s; "+
+			"`restripe object damaged --unreadable` lists the objects", humanize.IBytesN(uint64(summary.LogicalBytesUnreachable), 3)))
+	}
 }
 
 func (status *Status) addNodes(clusterMap *cluster.Map) {

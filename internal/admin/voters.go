@@ -3,6 +3,9 @@ package admin
 import (
 	"fmt"
 
+	"github.com/dustin/go-humanize/english"
+
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller"
 	"restripe/internal/metadata"
@@ -14,6 +17,25 @@ func (status *Status) addVoterWarning(clusterMap *cluster.Map) {
 	if len(clusterMap.PlaceMembers(clusterMap.Tablets[metadata.RootTablet].Members)) < voterCount {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("add metadata servers until there are %d, with at most %d in a rack: "+
 			"with fewer, the cluster cannot start safely while %d of them are absent", voterCount, rackLimit, rackLimit))
+	}
+}
+
+// addVoterRackWarning reports the tablets that the loss of one rack would leave without a quorum.
+func (status *Status) addVoterRackWarning(clusterMap *cluster.Map, memberships []controller.Membership) {
+	for _, membership := range memberships {
+		var voters []topology.Peer
+		for _, member := range membership.Members {
+			if member.IsVoter {
+				voters = append(voters, member.Peer)
+			}
+		}
+		if !clusterMap.SurvivesRackLoss(voters) {
+			status.NotRackTolerantTabletCount++
+		}
+	}
+	if status.NotRackTolerantTabletCount > 0 {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("the metadata of %s would not survive the loss of a rack: run %d metadata servers, with at most %d in a rack",
+			english.Plural(status.NotRackTolerantTabletCount, "tablet", ""), clusterMap.GetVoterCount(), clusterMap.Settings.Code.ParitySlots))
 	}
 }
 

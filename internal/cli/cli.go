@@ -4,7 +4,6 @@ package cli
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -32,7 +31,7 @@ func RunCommand(ctx context.Context, arguments []string, stdout, stderr io.Write
 	root.SetErr(stderr)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(stderr, "restripe:", strings.ReplaceAll(strings.TrimSpace(err.Error()), "\n", "; "))
-		if errors.Is(err, coordinator.ErrNodeRemoved) {
+		if coordinator.IsFinalRefusal(err) {
 			return removedNodeExitCode
 		}
 		return 1

@@ -67,6 +67,15 @@ func (c *testCluster) restoreMetadata(directory string) *backup.RestoreReport {
 
 func (c *testCluster) restoreWithMissingNodes(directory string, maxMissingCount int) *backup.RestoreReport {
 	c.t.Helper()
+	c.startMetadataServers()
+	report, err := c.admin.RestoreMetadata(c.ctx, directory, maxMissingCount)
+	require.NoError(c.t, err)
+	return report
+}
+
+// startMetadataServers returns once they answer, which needs no tablet.
+func (c *testCluster) startMetadataServers() {
+	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
 	c.t.Cleanup(cancel)
 	c.ctx = ctx
@@ -84,9 +93,6 @@ func (c *testCluster) restoreWithMissingNodes(directory string, maxMissingCount 
 			return ""
 		})
 	}
-	report, err := c.admin.RestoreMetadata(c.ctx, directory, maxMissingCount)
-	require.NoError(c.t, err)
-	return report
 }
 
 // listVolumeNames returns the volumes that hold the rows of objects.

@@ -20,8 +20,10 @@ import (
 	"restripe/internal/control/coordinator"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
+	"restripe/internal/metadata"
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
+	"restripe/internal/tablet"
 )
 
 // newSpareNodeOptions returns a rack for each of 20 storage nodes, so that any 5 can be drained.
@@ -86,6 +88,7 @@ func TestRowsOnLaterNodesSurviveReleaseAndReturnInSecondRestore(t *testing.T) {
 	c.stopNodes(later...)
 	require.EqualValues(t, 3, c.restoreMetadata(directory).LostRowCount)
 	require.NoError(t, c.admin.WaitUntilHealthy(c.ctx))
+	require.Contains(t, strings.Join(c.getStatus().Outages, "\n"), "a restore has not found some rows")
 	require.ErrorContains(t, c.admin.ReleaseQuarantine(c.ctx), "has not found some shard files")
 	c.startNodes(later...)
 	require.ErrorContains(t, c.admin.ReleaseQuarantine(c.ctx), "has not seen the shard files of node")
@@ -95,7 +98,7 @@ func TestRowsOnLaterNodesSurviveReleaseAndReturnInSecondRestore(t *testing.T) {
 	c.wipeMetadata()
 	require.Zero(t, c.restoreMetadata(directory).LostRowCount)
 	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
-	c.waitUntilHealthy()
+	require.Empty(t, c.waitUntilHealthy().Outages)
 	c.requireUnreadable(nil)
 	require.NoError(t, c.admin.ReleaseQuarantine(c.ctx))
 	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
@@ -178,4 +181,20 @@ func TestRestoreReachesLaterNodesWhoseSeedsAreMostlyDead(t *testing.T) {
 		node.startServer()
 	}
 	require.Len(t, c.listNodes(), c.restoreMetadata(directory).NodeCount)
+}
+
+func TestInitRefusesInterruptedRestore(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
+	members := c.syncMap().Tablets[metadata.RootTablet].Members
+	c.wipeMetadata()
+	c.startMetadataServers()
+	for _, member := range members {
+		_, err := coordinator.BeginRestore.Call(c.ctx, c.client.RPC, member, 1)
+		require.NoError(t, err)
+	}
+	require.NoError(t, tablet.Bootstrap(c.ctx, c.client.RPC, metadata.RootTablet, members))
+	c.stopNodes(c.metadataNodes...)
+	c.startMetadataServers()
+	err := c.admin.InitializeCluster(c.ctx, admin.InitRequest{Settings: c.settings, AccessKey: "access", SecretKey: "secret"})
+	require.ErrorContains(t, err, "a restore of the metadata has not finished")
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 )
@@ -14,9 +15,7 @@ import (
 func inferProfile(code erasure.Code, files []shardFile, policy erasure.Profile, nodeCount int) erasure.Profile {
 	bound := policy
 	for _, file := range files {
-		if role := file.role; !role.IsData() {
-			bound.DataCount, bound.ParityCount = min(bound.DataCount, int(role.End-role.Start)), max(bound.ParityCount, int(role.Index)+1)
-		}
+		bound = strengthenProfile(bound, file.role)
 	}
 	// The list has the widest stripes first.
 	profiles := slices.DeleteFunc(code.ListProfiles(), func(profile erasure.Profile) bool {
@@ -26,6 +25,14 @@ func inferProfile(code erasure.Code, files []shardFile, policy erasure.Profile, 
 		return profiles[index]
 	}
 	return policy
+}
+
+// strengthenProfile returns a profile that is at least as tolerant as profile, and as the one that role implies.
+func strengthenProfile(profile erasure.Profile, role erasure.Role) erasure.Profile {
+	if role.IsData() {
+		return profile
+	}
+	return cluster.CombineProfiles(profile, erasure.Profile{DataCount: int(role.End - role.Start), ParityCount: int(role.Index) + 1})
 }
 
 // inferShards lists files in volume, whose profile is set. Each slot goes to the node of its file that holds the most of rows, and
@@ -64,12 +71,16 @@ func inferShards(volume *metadata.Volume, files []shardFile, rows []*foundRow, p
 }
 
 // addUnlistedFiles adds those of files that volume does not list as retiring shards. Such a file may be the repaired
-// copy of a corrupt shard that volume lists, so the volume then counts as never scrubbed.
+// copy of a corrupt shard that volume lists, so the volume then counts as never scrubbed. Parity of a more tolerant profile
+// retires only after the checks of a merge.
 func addUnlistedFiles(volume *metadata.Volume, files []shardFile) {
 	for _, file := range files {
 		if !volume.HasShard(file.number) {
 			volume.Retiring = append(volume.Retiring, metadata.Shard{Number: file.number, Role: file.role, Node: file.node, HasMissedScrub: true})
 			volume.Verified, volume.Scrub = metadata.ScrubMark{}, nil
+			if strengthenProfile(volume.Profile, file.role) != volume.Profile {
+				volume.RetiringProfile = new(strengthenProfile(*cmp.Or(volume.RetiringProfile, &volume.Profile), file.role))
+			}
 		}
 	}
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -44,28 +45,37 @@ func runOnNodes[Node any](ctx context.Context, nodes []Node, task func(context.C
 	return calls.Wait()
 }
 
-// inspectNodes returns the nodes at addresses, and the error of one that has not answered.
-func inspectNodes(ctx context.Context, client *rpc.Client, addresses []string) (nodeSet, error) {
+// inspectNodes adds the nodes at addresses to nodes. It returns the error of addNode, or else that of a node that has not answered.
+func inspectNodes(ctx context.Context, client *rpc.Client, addresses []string, nodes nodeSet) error {
 	var mutex sync.Mutex
-	nodes := nodeSet{}
-	return nodes, runOnNodes(ctx, slices.Compact(slices.Sorted(slices.Values(addresses))), func(ctx context.Context, address string) error {
+	var duplicateErr error
+	err := runOnNodes(ctx, slices.Compact(slices.Sorted(slices.Values(addresses))), func(ctx context.Context, address string) error {
 		state, err := coordinator.InspectNode.Call(ctx, client, topology.Peer{Address: address}, metadata.Empty{})
 		if err != nil {
 			return fmt.Errorf("node %s: %w", address, err)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		nodes[state.Info.ID] = state
+		duplicateErr = cmp.Or(duplicateErr, nodes.addNode(state))
 		return nil
 	})
+	return cmp.Or(duplicateErr, err)
+}
+
+// addNode fails with coordinator.ErrDuplicateNode if the set has the node's ID at another address, since either disk may be the older one.
+func (nodes nodeSet) addNode(state coordinator.RestoreState) error {
+	if other, exists := nodes[state.Info.ID]; exists && other.Info.Address != state.Info.Address {
+		return coordinator.ErrDuplicateNode.Errorf("the servers at %s and %s have the same node ID: stop the one with the older directory", other.Info.Address, state.Info.Address)
+	}
+	nodes[state.Info.ID] = state
+	return nil
 }
 
 // inspectSeeds returns once the storage nodes that were running at the call have had the time to announce themselves.
 func inspectSeeds(ctx context.Context, client *rpc.Client, addresses []string) (nodeSet, error) {
 	for startedAt := time.Now(); ; {
-		elapsed := time.Since(startedAt)
-		seeds, err := inspectNodes(ctx, client, addresses)
-		if err != nil {
+		seeds, elapsed := nodeSet{}, time.Since(startedAt)
+		if err := inspectNodes(ctx, client, addresses, seeds); err != nil {
 			return nil, fmt.Errorf("a restore needs every seed: %w", err)
 		}
 		var delay time.Duration
@@ -101,8 +111,9 @@ func findNodes(ctx context.Context, client *rpc.Client, seeds nodeSet, backupNod
 		if addresses = slices.DeleteFunc(addresses, func(address string) bool { return isInspected[address] }); len(addresses) == 0 {
 			return nodes, cmp.Or(ctx.Err(), nodes.requireNoObstacles())
 		}
-		found, _ := inspectNodes(ctx, client, addresses)
-		maps.Copy(nodes, found)
+		if err := inspectNodes(ctx, client, addresses, nodes); errors.Is(err, coordinator.ErrDuplicateNode) {
+			return nil, err
+		}
 		for _, address := range addresses {
 			isInspected[address] = true
 		}

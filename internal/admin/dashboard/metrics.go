@@ -52,13 +52,15 @@ func convertBool(isTrue bool) float64 {
 
 func (gauges gaugeWriter) writeStatus(status *admin.Status) {
 	gauges.write("restripe_cluster_healthy", "1 if every volume and tablet is at full redundancy, and there is no outage.", convertBool(status.IsHealthy), nil)
-	gauges.write("restripe_cluster_outage", "1 if no gateway is available or writes are refused.", convertBool(len(status.Outages) > 0), nil)
+	gauges.write("restripe_cluster_outage", "1 if no gateway is available, or reads or writes are refused.", convertBool(len(status.Outages) > 0), nil)
 	gauges.write("restripe_min_fault_tolerance", "Further node losses that every object survives. Negative if some data is unreadable.", float64(status.MinFaultTolerance), nil)
 	gauges.write("restripe_stored_bytes", "Bytes of data and parity.", float64(status.StoredBytes), nil)
 	gauges.write("restripe_shared_bytes", "Logical bytes in volumes with slots in several cohorts.", float64(status.LogicalBytesShared), nil)
 	gauges.write("restripe_overridden_bytes", "Shared bytes that another cohort's policy holds in a more durable profile.", float64(status.LogicalBytesOverridden), nil)
 	gauges.write("restripe_off_policy_bytes", "Logical bytes in a profile other than their cohorts' policy.", float64(status.LogicalBytesOffPolicy), nil)
-	gauges.write("restripe_not_rack_tolerant_bytes", "Logical bytes that would not survive the loss of a rack.", float64(status.LogicalBytesNotRackTolerant), nil)
+	gauges.write("restripe_not_rack_tolerant_bytes", "Logical bytes whose placement would not survive the loss of a rack.", float64(status.LogicalBytesNotRackTolerant), nil)
+	gauges.write("restripe_rack_vulnerable_bytes", "Logical bytes that the loss of a rack would make unreadable now.", float64(status.LogicalBytesRackVulnerable), nil)
+	gauges.write("restripe_not_rack_tolerant_tablets", "Metadata tablets with half of their voters or more in one rack.", float64(status.NotRackTolerantTabletCount), nil)
 	gauges.write("restripe_repair_backlog_volumes", "Volumes that await repair or audit.", float64(status.RepairVolumeCount), nil)
 	gauges.write("restripe_repair_blocked_volumes", "Volumes whose repair cannot proceed.", float64(status.BlockedRepairCount), nil)
 	gauges.writePacking(status.Packing)
@@ -110,7 +112,7 @@ func (gauges gaugeWriter) writeNodes(racks []rack) {
 		nodeCounts               map[string]int
 		capacityBytes, freeBytes int64
 	}
-	cohorts, downCount := map[string]*cohortTotals{}, 0.0
+	cohorts, downCount, stoppedCount := map[string]*cohortTotals{}, 0.0, 0.0
 	for _, group := range racks {
 		downCount += convertBool(group.IsDown)
 		for _, entry := range group.Nodes {
@@ -118,12 +120,14 @@ func (gauges gaugeWriter) writeNodes(racks []rack) {
 				cohorts[entry.Cohort] = &cohortTotals{nodeCounts: map[string]int{}}
 			}
 			totals := cohorts[entry.Cohort]
-			if totals.nodeCounts[entry.State]++; !entry.hasFailed() {
+			stoppedCount += convertBool(entry.IsStopped)
+			if totals.nodeCounts[entry.State]++; !entry.hasFailed() && !entry.IsStopped {
 				totals.capacityBytes, totals.freeBytes = totals.capacityBytes+entry.capacityBytes, totals.freeBytes+entry.freeBytes
 			}
 		}
 	}
 	gauges.write("restripe_down_racks", "Racks in which every node is down or lost.", downCount, nil)
+	gauges.write("restripe_stopped_nodes", "Nodes in maintenance that are down.", stoppedCount, nil)
 	for name, totals := range cohorts {
 		for _, state := range nodeStates {
 			gauges.write("restripe_nodes", "Nodes in each state.", float64(totals.nodeCounts[state]), labels{"cohort": name, "state": state})

@@ -12,8 +12,11 @@ import (
 	"restripe/internal/base/clock"
 )
 
-// pollTimeout bounds one poll of the cluster.
-const pollTimeout = 10 * time.Second
+const (
+	// pollTimeout bounds one poll of the cluster. It exceeds the time after which a tablet without a leader counts as unavailable.
+	pollTimeout   = 40 * time.Second
+	cohortTimeout = 5 * time.Second
+)
 
 // Source is the part of admin.Client that the dashboard uses.
 type Source interface {
@@ -39,6 +42,8 @@ type snapshot struct {
 	nodes []admin.NodeStatus
 	// Cohorts lack their nodes too.
 	Cohorts []admin.Cohort `json:"cohorts"`
+	// CohortError says why Cohorts is empty. Unlike Status, they need every tablet.
+	CohortError string `json:"cohort_error,omitempty"`
 	// History is in the order of time, and ends with the values at ObservedAt.
 	History []point `json:"history"`
 }
@@ -84,17 +89,13 @@ func (monitor *Monitor) collectSnapshot(ctx context.Context) (*snapshot, error) 
 	if current.wave != nil {
 		current.capBytesPerSecond = monitor.source.SumConversionCaps(current.wave)
 	}
-	cohorts, err := monitor.source.ListCohorts(ctx, nil)
-	if err != nil {
-		return nil, err
-	}
-	for index := range cohorts {
-		cohorts[index].Nodes = nil
-	}
+	cohorts, cohortFailure := monitor.listCohorts(ctx)
 	points := monitor.history.addSample(current, monitor.source.CollectReadLatencies(ctx))
 	withoutNodes := *status
 	withoutNodes.Nodes = nil
-	next := &snapshot{Status: &withoutNodes, ObservedAt: current.time, Racks: groupByRack(status.Nodes), nodes: status.Nodes, Cohorts: cohorts, History: points}
+	next := &snapshot{
+		Status: &withoutNodes, ObservedAt: current.time, Racks: groupByRack(status.Nodes), nodes: status.Nodes, Cohorts: cohorts, CohortError: cohortFailure, History: points,
+	}
 	for _, node := range status.Nodes {
 		if node.State == stateUp {
 			next.FreeBytes += node.FreeBytes
@@ -102,4 +103,17 @@ func (monitor *Monitor) collectSnapshot(ctx context.Context) (*snapshot, error) 
 		}
 	}
 	return next, nil
+}
+
+func (monitor *Monitor) listCohorts(ctx context.Context) (cohorts []admin.Cohort, failure string) {
+	ctx, cancel := context.WithTimeout(ctx, cohortTimeout)
+	defer cancel()
+	cohorts, err := monitor.source.ListCohorts(ctx, nil)
+	if err != nil {
+		return nil, err.Error()
+	}
+	for index := range cohorts {
+		cohorts[index].Nodes = nil
+	}
+	return cohorts, ""
 }

@@ -26,10 +26,12 @@ type rack struct {
 }
 
 type node struct {
-	Name          string `json:"name"`
-	Cohort        string `json:"cohort"`
-	State         string `json:"state"`
-	Reason        string `json:"reason,omitempty"`
+	Name   string `json:"name"`
+	Cohort string `json:"cohort"`
+	State  string `json:"state"`
+	Reason string `json:"reason,omitempty"`
+	// IsStopped means that the node is in maintenance and down.
+	IsStopped     bool `json:"stopped,omitempty"`
 	capacityBytes int64
 	freeBytes     int64
 }
@@ -51,7 +53,9 @@ func getNodeState(status admin.NodeStatus) string {
 func groupByRack(nodes []admin.NodeStatus) (racks []rack) {
 	members := map[string][]node{}
 	for _, status := range nodes {
-		members[status.Rack] = append(members[status.Rack], node{status.Name, status.Cohort, getNodeState(status), status.Reason, status.CapacityBytes, status.FreeBytes})
+		state := getNodeState(status)
+		isStopped := state == stateMaintenance && status.State == stateDown
+		members[status.Rack] = append(members[status.Rack], node{status.Name, status.Cohort, state, status.Reason, isStopped, status.CapacityBytes, status.FreeBytes})
 	}
 	for _, name := range slices.Sorted(maps.Keys(members)) {
 		racks = append(racks, rack{name, members[name], !slices.ContainsFunc(members[name], func(entry node) bool { return !entry.hasFailed() })})

@@ -143,6 +143,9 @@ func printSummary(table io.Writer, status *admin.Status) {
 	if status.LogicalBytesNotRackTolerant > 0 {
 		fmt.Fprintf(table, "  not rack tolerant:\t%s\n", FormatBytes(status.LogicalBytesNotRackTolerant))
 	}
+	if status.LogicalBytesRackVulnerable > status.LogicalBytesNotRackTolerant {
+		fmt.Fprintf(table, "  not rack tolerant now:\t%s\n", FormatBytes(status.LogicalBytesRackVulnerable))
+	}
 	if packing := status.Packing; packing != (admin.PackingStatus{}) {
 		fmt.Fprintf(table, "Packing:\t%s waiting, %s moved so far\n", FormatBytes(packing.UnpackedBytes), FormatBytes(packing.PackedBytes))
 		fmt.Fprintf(table, "Compaction:\t%s deleted in packed rows, %s moved so far\n", FormatBytes(packing.DeadBytes), FormatBytes(packing.CompactedBytes))

@@ -44,6 +44,10 @@ type Summary struct {
 	// LogicalBytesShared is in volumes with slots in several cohorts. For LogicalBytesOverridden of them, another
 	// cohort's policy overrides that of the primary cohort.
 	LogicalBytesShared, LogicalBytesOverridden int64
+	// LogicalBytesUnreachable and LogicalBytesRackVulnerable sum the volumes by their exposure.
+	LogicalBytesUnreachable, LogicalBytesRackVulnerable int64
+	// LostRowVolumeCount counts the volumes with HasLostRows.
+	LostRowVolumeCount int
 	// Converted and Remaining divide the latest wave.
 	Converted, Remaining metadata.ConversionTotals
 	// ForcedMoveBytes and ForcedScrubBytes sum the functions of those names in package statemachine. They are 0 except in a preview.
@@ -177,6 +181,7 @@ func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Su
 
 // layoutSummary is the part of a volume's share of a Summary that no policy affects.
 type layoutSummary struct {
+	exposure
 	storedBytes    int64
 	faultTolerance int
 	profileName    string
@@ -190,6 +195,7 @@ func summarizeLayout(clusterMap *cluster.Map, state metadata.VolumeState) *layou
 		faultTolerance: statemachine.GetFaultTolerance(clusterMap, state), profileName: state.Profile.String(),
 		isRackTolerant: statemachine.IsRackTolerant(clusterMap, &state.Volume),
 	}
+	layout.exposure = getExposure(clusterMap, &state, layout)
 	layout.primaryCohort, layout.isShared = statemachine.GetPrimaryCohort(clusterMap, &state.Volume)
 	var roles []erasure.Role
 	for _, entry := range state.ListCommittedShards() {
@@ -298,6 +304,15 @@ func (summary *Summary) addVolume(entry *indexEntry) {
 	if volume.isOffPolicy {
 		summary.LogicalBytesOffPolicy += logicalBytes
 	}
+	if entry.layout.isUnreachable {
+		summary.LogicalBytesUnreachable += logicalBytes
+	}
+	if entry.layout.isRackVulnerable {
+		summary.LogicalBytesRackVulnerable += logicalBytes
+	}
+	if entry.state.HasLostRows {
+		summary.LostRowVolumeCount++
+	}
 	if entry.layout.isShared {
 		summary.LogicalBytesShared += logicalBytes
 	}
@@ -323,6 +338,9 @@ func (summary *Summary) addSummary(other Summary) {
 	summary.StoredBytes += other.StoredBytes
 	summary.LogicalBytesOffPolicy += other.LogicalBytesOffPolicy
 	summary.LogicalBytesNotRackTolerant += other.LogicalBytesNotRackTolerant
+	summary.LogicalBytesUnreachable += other.LogicalBytesUnreachable
+	summary.LogicalBytesRackVulnerable += other.LogicalBytesRackVulnerable
+	summary.LostRowVolumeCount += other.LostRowVolumeCount
 	summary.LogicalBytesShared += other.LogicalBytesShared
 	summary.LogicalBytesOverridden += other.LogicalBytesOverridden
 	summary.ForcedMoveBytes += other.ForcedMoveBytes

@@ -28,6 +28,9 @@ type InitializeRequest struct {
 
 func initializeCluster(ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, request InitializeRequest) (metadata.Empty, error) {
 	return metadata.Empty{}, metadata.UpdateLocally(ctx, leader, mapLockKey, func(transaction *tablet.Transaction) error {
+		if err := refuseInterruptedRestore(leader, transaction); err != nil {
+			return err
+		}
 		if isRepeat, err := access.HasKeyPair(transaction, request.FirstKey); isRepeat || err != nil {
 			return err
 		}

@@ -109,5 +109,5 @@ func callDelegate[Request, Response any](
 	return method.Call(ctx, service.cluster.RPC, peer, request)
 }
 
-// nodeErrors holds the errors of those nodes of a request that had one.
-type nodeErrors map[topology.NodeID]*errkind.Encoded
+// nodeErrors holds the errors of those nodes of a request that had one, by address. Copies of a directory share an ID.
+type nodeErrors map[string]*errkind.Encoded

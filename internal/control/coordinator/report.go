@@ -36,9 +36,9 @@ const (
 	GetReport tablet.Method[time.Duration, Report] = "coordinator.GetReport"
 )
 
-// GetStatusReport is GetReport for display. It omits the tablets without a quorum. A large cluster answers from published
+// GetStatusReport is GetReport for display. It omits the tablets that are unavailable. A large cluster answers from published
 // summaries within boundedReportTimeout, and omits the late tablets too.
-const GetStatusReport tablet.Method[metadata.Empty, Report] = "coordinator.GetStatusReport"
+const GetStatusReport tablet.Method[time.Duration, Report] = "coordinator.GetStatusReport"
 
 // PreviewWave returns the progress that a wave would have at its start, and changes nothing. Its Measured.Scrub is an estimate. It runs on the root
 // for the same reason as GetReport.
@@ -55,6 +55,8 @@ type Report struct {
 	// Summary lacks the volumes of UnansweredTablets.
 	Summary           controller.Summary
 	UnansweredTablets []tablet.ID
+	// TabletFailures holds the error of each unanswered tablet that is unavailable, and not just late.
+	TabletFailures map[tablet.ID]string
 	// OutdatedTabletCount counts the tablets with controller.TabletReport.IsOutdated.
 	OutdatedTabletCount int
 	// Memberships are in the order of the tablet IDs, and lack the tablets that are unanswered or not ready.
@@ -71,10 +73,10 @@ func (c *coordinator) getReport(ctx context.Context, maxAge time.Duration) (Repo
 	return c.getExactReport(ctx, maxAge, false)
 }
 
-func (c *coordinator) getStatusReport(ctx context.Context, _ metadata.Empty) (Report, error) {
+func (c *coordinator) getStatusReport(ctx context.Context, maxAge time.Duration) (Report, error) {
 	deadline := time.Now().Add(boundedReportTimeout)
 	if !needsBoundedReport(c.cluster.GetMap()) {
-		return c.getExactReport(ctx, 0, true)
+		return c.getExactReport(ctx, maxAge, true)
 	}
 	return c.getBoundedReport(ctx, deadline)
 }
@@ -85,7 +87,7 @@ func needsBoundedReport(clusterMap *cluster.Map) bool {
 }
 
 // getExactReport records the verdicts of a fresh round, and then has each tablet refresh its index under the resulting map.
-// With mayOmitTablets, an unavailable tablet is no error if too few of its members answer for a quorum.
+// With mayOmitTablets, an unavailable tablet is no error.
 func (c *coordinator) getExactReport(ctx context.Context, maxAge time.Duration, mayOmitTablets bool) (Report, error) {
 	silent, err := c.checkNodes(ctx, maxAge)
 	if err != nil {
@@ -95,9 +97,8 @@ func (c *coordinator) getExactReport(ctx context.Context, maxAge time.Duration, 
 	if err != nil {
 		return Report{}, err
 	}
-	report, err := c.collectTabletReports(ctx, clusterMap, false, func(id tablet.ID, err error) bool {
-		members := clusterMap.Tablets[id].Members
-		return mayOmitTablets && errors.Is(err, errkind.Unavailable) && 2*len(ListAbsentMembers(clusterMap, id, silent)) >= len(members)
+	report, err := c.collectTabletReports(ctx, clusterMap, false, func(_ tablet.ID, err error) bool {
+		return mayOmitTablets && errors.Is(err, errkind.Unavailable)
 	})
 	report.SilentNodes = silent
 	c.confirmCurrentMembers(ctx, clusterMap, report)
@@ -152,7 +153,7 @@ func ListAbsentMembers(clusterMap *cluster.Map, id tablet.ID, silent []topology.
 func (c *coordinator) collectTabletReports(
 	ctx context.Context, clusterMap *cluster.Map, usesPublishedSummaries bool, mayOmit func(tablet.ID, error) bool,
 ) (Report, error) {
-	report := Report{MapVersion: clusterMap.Version}
+	report := Report{MapVersion: clusterMap.Version, TabletFailures: map[tablet.ID]string{}}
 	root, err := controller.NewMembership(c.leader)
 	if err != nil {
 		return report, err
@@ -183,6 +184,9 @@ func (c *coordinator) collectTabletReports(
 	for index, tabletReport := range tabletReports {
 		if failures[index] != nil {
 			report.UnansweredTablets = append(report.UnansweredTablets, ids[index])
+			if syncErr == nil && errors.Is(failures[index], errkind.Unavailable) && !errors.Is(failures[index], context.DeadlineExceeded) {
+				report.TabletFailures[ids[index]] = failures[index].Error()
+			}
 			continue
 		}
 		report.Memberships = append(report.Memberships, tabletReport.Membership)

@@ -52,6 +52,15 @@ func finishRestore(ctx context.Context, leader *tablet.Leader, id tablet.Request
 	})
 }
 
+// refuseInterruptedRestore fails in a root that a restore has created and not finished. Its tablets lack records.
+func refuseInterruptedRestore(leader *tablet.Leader, reader tablet.Reader) error {
+	version, err := configTable.GetVersion(reader, nil)
+	if err == nil && version == 0 && leader.GetRestoreEpoch() > 0 {
+		return errkind.Conflict.Errorf("a restore of the metadata has not finished: if it was interrupted, empty the metadata servers and restore again")
+	}
+	return err
+}
+
 // putRestoredMap counts every node as down, and then registers reachedNodes. Rows that the backup lists may have
 // been punched since, so it clears the incarnations, which gives each node a new epoch when it answers.
 func putRestoredMap(editor mapEditor, reachedNodes []cluster.NodeInfo) error {

@@ -4,7 +4,8 @@ const statesBySeverity = ["lost", "down", "maintenance", "draining", "up"];
 const maxListedNodeCount = 12;
 const maxRackCount = 200;
 
-export const hasFailed = (node) => node.state === "down" || node.state === "lost";
+// A node that is stopped for a maintenance counts too, because its shards and replicas are just as unavailable.
+export const hasFailed = (node) => node.state === "down" || node.state === "lost" || Boolean(node.stopped);
 const getRank = (node) => statesBySeverity.indexOf(node.state);
 const describeState = (node) => (node.reason ? `${node.state}: ${node.reason}` : node.state);
 

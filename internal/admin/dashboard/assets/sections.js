@@ -21,7 +21,8 @@ function createToleranceShares(status) {
     createBar(byteCount / status.logical_bytes || 0, "value"), createElement("span", "", formatBytes(byteCount))]));
 }
 
-function createRackToleranceNote({ logical_bytes_not_rack_tolerant: byteCount }) {
+function createRackToleranceNote({ logical_bytes_not_rack_tolerant: byteCount, logical_bytes_rack_vulnerable: vulnerableBytes }) {
+  if (vulnerableBytes > byteCount) return createElement("p", "bad", `${formatBytes(vulnerableBytes)} not rack tolerant now`);
   return createElement("p", byteCount > 0 ? "bad" : "note", `${formatBytes(byteCount)} not rack tolerant`);
 }
 
@@ -113,6 +114,7 @@ function createCohort(cohort) {
     ...(recommended === current ? [] : [createElement("p", "advice", `Advice: convert to ${recommended}. ${reason}`)]));
 }
 
-export function createCohorts({ cohorts }) {
-  return [createElement("h2", "", "Cohorts by profile"), createElement("div", "columns costs", ...(cohorts ?? []).map(createCohort))];
+export function createCohorts({ cohorts, cohort_error: error }) {
+  const content = error ? createNote(`Unavailable: ${error}`) : createElement("div", "columns costs", ...(cohorts ?? []).map(createCohort));
+  return [createElement("h2", "", "Cohorts by profile"), content];
 }
