@@ -41,6 +41,8 @@ type foundRow struct {
 	totalBytes int64
 	// holders says for each of the volume's survey.files whether it holds all of the row's blocks.
 	holders []bool
+	// isAmbiguous is that of the row's header.
+	isAmbiguous bool
 }
 
 // copySearch finds where the moves that followed a backup have put the extents of one tablet.
@@ -98,14 +100,19 @@ func (search *volumeSearch) searchBlocks(ctx context.Context, listed shard.Range
 	var block int64
 	for _, blocks := range candidates.SubtractRanges(listed) {
 		for block = max(block, blocks.Start); block < blocks.GetEnd(); {
-			shape, indexSize, err := search.readHeader(ctx, block)
+			header, err := search.readHeader(ctx, block)
 			if err == nil {
-				err = search.searchRow(ctx, block, shape, indexSize)
+				err = search.searchRow(ctx, block, header)
 			}
-			if err != nil && !errors.Is(err, errkind.Corrupt) {
+			isIgnored := errors.Is(err, errkind.Corrupt) || header.isAmbiguous && errors.Is(err, errkind.Invalid)
+			if err != nil && !isIgnored {
 				return err
 			}
-			block += max(1, shape.ChunkBlocks)
+			if header.isAmbiguous {
+				block++
+			} else {
+				block += max(1, header.shape.ChunkBlocks)
+			}
 		}
 	}
 	return nil
@@ -122,46 +129,76 @@ func (search *volumeSearch) listHolders(blocks shard.Range) (sources []storage.L
 	return sources, shards, holders
 }
 
-// readHeader fails with errkind.Corrupt unless a row starts at block. A decode needs the row's used slot count, which only
-// the header has. A count that is too high decodes correctly if at all, and one that is too low fails the block's tag.
-func (search *volumeSearch) readHeader(ctx context.Context, block int64) (shape shard.RowShape, indexSize int64, err error) {
+// rowHeader is the start of an index.
+type rowHeader struct {
+	shape     shard.RowShape
+	indexSize int64
+	// isAmbiguous means that the block was decoded on the assumption that some absent data slots are unused. If a torn row
+	// has used them, the result is a combination of a client's bytes, which can be chosen to pass the tag's 32-bit hash.
+	// Such a header may therefore neither hide later blocks nor fail the search.
+	isAmbiguous bool
+}
+
+// readHeader fails with errkind.Corrupt unless a row starts at block.
+func (search *volumeSearch) readHeader(ctx context.Context, block int64) (header rowHeader, err error) {
+	var data []byte
+	if data, header.isAmbiguous, err = search.readFirstSlot(ctx, block); err == nil {
+		header.shape, header.indexSize, err = shard.ParseRowIndexHeader(data, search.id, block)
+	}
+	return header, err
+}
+
+// readFirstSlot returns one block of data slot 0. A decode needs the row's used slot count, which only the header has. A count
+// that is too high decodes correctly if at all, so it tries the counts in falling order, down to the lowest that the holders allow.
+func (search *volumeSearch) readFirstSlot(ctx context.Context, block int64) (data []byte, isAmbiguous bool, err error) {
+	readBlock := func(sources []storage.Location, usedSlots int) ([]byte, error) {
+		row := pack.StoredRow{Sources: sources, Block: block, Shape: shard.RowShape{ChunkBlocks: 1, UsedSlots: usedSlots}}
+		data, _, err := row.ReadPrefix(ctx, search.storage, shard.BlockSize)
+		return data, err
+	}
 	sources, shards, _ := search.listHolders(shard.Range{Start: block, Count: 1})
+	if direct := slices.DeleteFunc(slices.Clone(sources), func(source storage.Location) bool { return source.Shard.Role != erasure.NewDataRole(0) }); len(direct) > 0 {
+		if data, err := readBlock(direct, search.dataSlots); !errors.Is(err, errkind.Corrupt) {
+			return data, false, err
+		}
+	}
 	for usedSlots := search.dataSlots; usedSlots > 0; usedSlots-- {
+		if slices.ContainsFunc(shards, func(holder erasure.Shard) bool { return !holder.Role.IsStored(usedSlots) }) {
+			break
+		}
 		if erasure.GetFaultTolerance(shards, usedSlots) < 0 {
 			continue
 		}
-		firstBlock := pack.StoredRow{Sources: sources, Block: block, Shape: shard.RowShape{ChunkBlocks: 1, UsedSlots: usedSlots}}
-		data, _, err := firstBlock.ReadPrefix(ctx, search.storage, shard.BlockSize)
-		if err == nil {
-			return shard.ParseRowIndexHeader(data, search.id, block)
-		} else if !errors.Is(err, errkind.Corrupt) {
-			return shape, 0, err
+		if data, err := readBlock(sources, usedSlots); !errors.Is(err, errkind.Corrupt) {
+			return data, usedSlots < search.dataSlots, err
 		}
 	}
-	return shape, 0, errkind.Corrupt.Errorf("block %d cannot be decoded", block)
+	return nil, false, errkind.Corrupt.Errorf("block %d cannot be decoded", block)
 }
 
 // searchRow reads the whole row only if it is a better position for one of its members.
-func (search *volumeSearch) searchRow(ctx context.Context, block int64, shape shard.RowShape, indexSize int64) error {
+func (search *volumeSearch) searchRow(ctx context.Context, block int64, header rowHeader) error {
+	shape := header.shape
 	sources, shards, holders := search.listHolders(shard.Range{Start: block, Count: shape.ChunkBlocks})
 	if shape.UsedSlots > search.dataSlots {
 		return errkind.Corrupt.Errorf("the row at block %d has %d of %d data slots", block, shape.UsedSlots, search.dataSlots)
 	}
 	found := &foundRow{
 		RowAddress: metadata.RowAddress{Volume: search.id, Block: block}, shape: shape, holders: holders,
-		tolerance: erasure.GetFaultTolerance(shards, shape.UsedSlots),
+		tolerance: erasure.GetFaultTolerance(shards, shape.UsedSlots), isAmbiguous: header.isAmbiguous,
 	}
 	if found.tolerance < 0 {
 		search.recordAbsentFiles(search.id, shape.UsedSlots)
 		return nil
 	}
 	stored := pack.StoredRow{Sources: sources, Block: block, Shape: shape}
-	data, _, err := stored.ReadPrefix(ctx, search.storage, indexSize)
+	data, _, err := stored.ReadPrefix(ctx, search.storage, header.indexSize)
 	if err != nil {
 		return err
 	}
 	index, err := shard.ParseRowIndex(data, search.id, block)
-	if err != nil || !slices.ContainsFunc(index.Members, func(member shard.Member) bool { return search.isImprovedBy(member.Key, found) }) {
+	isImproved := func(member shard.Member) bool { return search.isImprovedBy(member.Key, found) }
+	if err != nil || index.Shape != shape || !slices.ContainsFunc(index.Members, isImproved) {
 		return err
 	}
 	data, digest, err := stored.ReadPrefix(ctx, search.storage, shape.GetCapacity())
@@ -196,7 +233,11 @@ func (search *copySearch) offerCopy(sought *soughtExtent, found *foundRow, exten
 }
 
 // isImprovedBy prefers the later of two equally redundant copies, so that the result does not depend on the order of the search.
+// An ambiguous copy ranks below every other decodable position.
 func (sought *soughtExtent) isImprovedBy(found *foundRow) bool {
+	if isAmbiguous := sought.copyRow != nil && sought.copyRow.isAmbiguous; sought.tolerance >= 0 && isAmbiguous != found.isAmbiguous {
+		return isAmbiguous
+	}
 	if sought.copyRow == nil || found.tolerance != sought.tolerance {
 		return found.tolerance > sought.tolerance
 	}
