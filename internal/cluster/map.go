@@ -179,6 +179,8 @@ type Node struct {
 	// OutageDuration is how long probes have confirmed that the node is down, so that the root's next leader continues the
 	// repair delay. Unlike a timestamp, it omits the time in which nobody probed. It is 0 while the node is up.
 	OutageDuration time.Duration `cbor:"22,keyasint,omitempty"`
+	// HasWorkingDisk is set for a replaced node that had been drained, or whose predecessor has taken its name back.
+	HasWorkingDisk bool `cbor:"60,keyasint,omitempty"`
 	// SurveyedEpoch is that of the latest restore that has seen the node's shard files.
 	SurveyedEpoch metadata.RestoreEpoch `cbor:"23,keyasint,omitempty"`
 }

@@ -9,6 +9,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
+	"restripe/internal/storage"
 	"restripe/internal/tablet"
 )
 
@@ -62,6 +63,8 @@ type ProbeReply struct {
 	RecoveredTablets []tablet.ID `cbor:"6,keyasint,omitempty"`
 	// UnixMilliseconds is the time of the node's own wall clock.
 	UnixMilliseconds int64 `cbor:"10,keyasint,omitempty"`
+	// LineageHead is that of the root, as a storage node has last seen it.
+	LineageHead storage.Lineage `cbor:"60,keyasint,omitzero"`
 	// RootVersion is that of the node's cluster.RootRecord.
 	RootVersion cluster.RootVersion `cbor:"31,keyasint,omitzero"`
 	// CertificateFailure is empty unless the S3 certificate of the node is outside its validity period.
