@@ -85,6 +85,10 @@ func (planner *Rebalancer) addBytes(id topology.NodeID, byteCount int64) {
 // if the volume cannot move yet, and one without if it need not move. A shared volume first returns to its primary cohort.
 func (planner *Rebalancer) PlanMove(state metadata.VolumeState) (step Step, movedBytes int64) {
 	d := &decision{Environment: planner.environment, VolumeState: state}
+	// The shards that a move replaces could be deleted only together with the parity that the pause holds.
+	if d.RetiringProfile != nil && len(d.Retiring) > 0 && d.isRetirementPaused() {
+		return Step{}, 0
+	}
 	slots, nodes, slotBytes, hasMove := d.listSlots(), d.ListSlotNodes(), map[int]int64{}, false
 	for _, entry := range d.Shards {
 		slotBytes[d.Code.GetSlot(entry.Role)] += d.Usage.GetStoredBytes(entry.Role)

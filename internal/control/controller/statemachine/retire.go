@@ -69,10 +69,10 @@ func (d *decision) decideRetireOfCopies() Step {
 	return d.decideRetire()
 }
 
-// isRetirementPaused keeps a paused wave from reading, unless a drain, a removal or a rebalance may await the retirement.
+// isRetirementPaused keeps a paused wave from reading, unless a drain or a removal may await the retirement.
 func (d *decision) isRetirementPaused() bool {
 	isLeaving := func(entry metadata.Shard) bool { return d.isDraining(entry) || d.Map.Nodes[entry.Node].State.IsGone() }
-	return d.Map.IsVolumePaused(&d.Volume) && !d.Map.Rebalance.IsRunning() && !slices.ContainsFunc(d.Retiring, isLeaving)
+	return d.Map.IsVolumePaused(&d.Volume) && !slices.ContainsFunc(d.Retiring, isLeaving)
 }
 
 // needsConversionScrub reports whether condition 2 or 3 is unmet.
