@@ -16,8 +16,9 @@ import (
 
 const (
 	// AdminName is the holder name of the administrator's credentials.
-	AdminName         = "admin"
-	authorityFileName = "authority.key"
+	AdminName = "admin"
+	// AuthorityFileName is the file whose key signs the credentials of a cluster.
+	AuthorityFileName = "authority.key"
 )
 
 // GetCredentialsPath returns the file in directory that holds the credentials of name.
@@ -50,11 +51,11 @@ func IssueCredentials(directory string, nodes []Server) error {
 }
 
 func loadOrCreateAuthority(directory string) (*rpc.Authority, error) {
-	path := filepath.Join(directory, authorityFileName)
+	path := filepath.Join(directory, AuthorityFileName)
 	encoded, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if _, err := os.Lstat(GetCredentialsPath(directory, AdminName)); err == nil {
-			return nil, errkind.NotFound.Errorf("directory %s holds the credentials of a cluster, but not its %s", directory, authorityFileName)
+			return nil, errkind.NotFound.Errorf("directory %s holds the credentials of a cluster, but not its %s", directory, AuthorityFileName)
 		}
 		if encoded, err = rpc.GenerateAuthority(); err == nil {
 			err = WriteSecretFile(path, encoded)

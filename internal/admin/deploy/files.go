@@ -2,7 +2,9 @@ package deploy
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"net"
 	"os"
@@ -17,9 +19,10 @@ import (
 
 const (
 	hostsSubdirectory = "hosts"
+	configSuffix      = ".yaml"
 	accessLogFileName = "access.jsonl"
 	// AdminFileName is the administrator's file in the output directory.
-	AdminFileName = config.AdminName + ".yaml"
+	AdminFileName = config.AdminName + configSuffix
 )
 
 // Options are the defaults of all hosts.
@@ -44,16 +47,20 @@ func NewDefaultOptions() Options {
 }
 
 // WriteFiles writes the administrator's files to directory, and those of each host to hosts/HOST in it. It returns
-// the nodes. Repeating it with a longer list keeps the authority, and the default roles that hosts already have.
+// the nodes. Repeating it with another list keeps the authority, the default roles that hosts already have, and the node of each disk.
 func WriteFiles(directory string, hosts []Host, options Options) ([]config.Server, error) {
 	if err := validateDisks(options.Disks); err != nil {
 		return nil, errkind.Invalid.Errorf("%w", err)
 	}
-	hosts = assignRoles(directory, hosts, options)
+	previous, err := loadPreviousHosts(directory, hosts)
+	if err != nil {
+		return nil, err
+	}
+	hosts = assignRoles(previous, hosts, options)
 	var nodes []config.Server
 	var seeds []string
 	for _, host := range hosts {
-		for _, node := range host.listNodes(options) {
+		for _, node := range host.listNodes(previous[host.Name], options) {
 			if nodes = append(nodes, node); slices.Contains(node.Roles, config.RoleMetadata) {
 				seeds = append(seeds, node.Address)
 			}
@@ -83,12 +90,36 @@ func WriteFiles(directory string, hosts []Host, options Options) ([]config.Serve
 		return nil, err
 	}
 	for _, node := range nodes {
-		if err := config.WriteFile(filepath.Join(getNodeDirectory(directory, node), node.Name+".yaml"), node); err != nil {
+		if err := config.WriteFile(filepath.Join(getNodeDirectory(directory, node), node.Name+configSuffix), node); err != nil {
+			return nil, err
+		}
+	}
+	for _, host := range hosts {
+		if err := previous[host.Name].removeObsoleteFiles(directory, host, holders); err != nil {
 			return nil, err
 		}
 	}
 	admin := config.Admin{Seeds: seeds, CredentialsFile: config.GetCredentialsPath("", config.AdminName)}
 	return nodes, config.WriteFile(filepath.Join(directory, AdminFileName), admin)
+}
+
+// loadPreviousHosts refuses to assign the roles of an existing cluster anew, which could take them from running servers.
+func loadPreviousHosts(directory string, hosts []Host) (map[string]previousNodes, error) {
+	_, authorityErr := os.Stat(filepath.Join(directory, config.AuthorityFileName))
+	_, hostsErr := os.Stat(filepath.Join(directory, hostsSubdirectory))
+	previous := map[string]previousNodes{}
+	for _, host := range hosts {
+		if host.Roles == nil && authorityErr == nil && errors.Is(hostsErr, fs.ErrNotExist) {
+			return nil, errkind.Invalid.Errorf("directory %s holds %s but no directory %s, so the earlier roles of host %s are unknown: copy each host's files to %[3]s/HOST, or set roles= in every line",
+				directory, config.AuthorityFileName, hostsSubdirectory, host.Name)
+		}
+		nodes, err := loadPreviousNodes(directory, host)
+		if err != nil {
+			return nil, err
+		}
+		previous[host.Name] = nodes
+	}
+	return previous, nil
 }
 
 func getNodeDirectory(directory string, node config.Server) string {
@@ -98,19 +129,22 @@ func getNodeDirectory(directory string, node config.Server) string {
 
 func (host Host) getNodeName(diskIndex int) string { return fmt.Sprintf("%s-%d", host.Name, diskIndex) }
 
-// listNodes returns one node per disk. The first has all of the host's roles, and the others only store shards.
-func (host Host) listNodes(options Options) (nodes []config.Server) {
+// listNodes returns one node per disk. One has all of the host's roles, and the others only store shards.
+func (host Host) listNodes(previous previousNodes, options Options) (nodes []config.Server) {
 	disks := host.Disks
 	if disks == nil {
 		disks = options.Disks
 	}
-	if !slices.Contains(host.Roles, config.RoleStorage) {
-		disks = disks[:min(1, len(disks))]
-	}
-	for index, disk := range disks {
-		port := strconv.Itoa(options.Port + index)
+	diskByIndex := previous.assignIndexes(disks)
+	indexes := slices.Sorted(maps.Keys(diskByIndex))
+	for _, index := range indexes {
+		isPrimary := index == previous.selectPrimaryIndex(indexes)
+		if !isPrimary && !slices.Contains(host.Roles, config.RoleStorage) {
+			continue
+		}
+		disk, port := diskByIndex[index], strconv.Itoa(options.Port+index)
 		node := config.Server{
-			Name: host.getNodeName(index), Rack: cmp.Or(host.Rack, host.Name), Cohort: cmp.Or(host.Cohort, config.DefaultCohort),
+			Name: host.getNodeName(index), Rack: host.getRack(), Cohort: cmp.Or(host.Cohort, config.DefaultCohort),
 			Roles: []config.Role{config.RoleStorage}, Directory: disk, Address: net.JoinHostPort(host.Name, port),
 			// The nodes of a host share its link.
 			LinkBandwidth: options.LinkBandwidth / config.Bandwidth(len(disks)),
@@ -121,7 +155,7 @@ func (host Host) listNodes(options Options) (nodes []config.Server) {
 		if net.ParseIP(host.Name) != nil {
 			bindHost = host.Name
 		}
-		if node.ListenAddress = net.JoinHostPort(bindHost, port); index == 0 {
+		if node.ListenAddress = net.JoinHostPort(bindHost, port); isPrimary {
 			node.Roles = host.Roles
 		}
 		if slices.Contains(node.Roles, config.RoleGateway) {
@@ -136,8 +170,8 @@ func (host Host) listNodes(options Options) (nodes []config.Server) {
 }
 
 // assignRoles gives the hosts without roles those of an earlier run, or else the storage role. It then adds
-// the metadata and gateway roles to new hosts, rack by rack, until the options' counts are reached.
-func assignRoles(directory string, hosts []Host, options Options) []Host {
+// the metadata and gateway roles to those hosts until the options' counts are reached, each in a rack that has the fewest.
+func assignRoles(previous map[string]previousNodes, hosts []Host, options Options) []Host {
 	hosts = slices.Clone(hosts)
 	var candidates []*Host
 	for index := range hosts {
@@ -145,12 +179,9 @@ func assignRoles(directory string, hosts []Host, options Options) []Host {
 		if host.Roles != nil {
 			continue
 		}
-		path := filepath.Join(directory, hostsSubdirectory, host.Name, host.getNodeName(0)+".yaml")
-		if _, err := os.Stat(path); err == nil {
-			previous, _ := config.LoadServer(path) // An unreadable file leaves no roles, which Validate reports.
-			host.Roles = previous.Roles
-		} else {
-			host.Roles, candidates = []config.Role{config.RoleStorage}, append(candidates, host)
+		host.Roles, candidates = slices.Clone(previous[host.Name].listRoles()), append(candidates, host)
+		if host.Roles == nil {
+			host.Roles = []config.Role{config.RoleStorage}
 		}
 	}
 	rackSizes, indexesInRack := map[string]int{}, map[*Host]int{}
@@ -160,18 +191,28 @@ func assignRoles(directory string, hosts []Host, options Options) []Host {
 	}
 	slices.SortStableFunc(candidates, func(a, b *Host) int { return cmp.Compare(indexesInRack[a], indexesInRack[b]) })
 	addRole := func(role config.Role, missingCount int) {
+		holderCounts := map[string]int{}
 		for _, host := range hosts {
 			if slices.Contains(host.Roles, role) {
+				holderCounts[host.getRack()]++
 				missingCount--
 			}
 		}
-		for _, host := range candidates[:min(len(candidates), max(0, missingCount))] {
-			host.Roles = append(host.Roles, role)
+		remaining := slices.DeleteFunc(slices.Clone(candidates), func(host *Host) bool { return slices.Contains(host.Roles, role) })
+		for range min(missingCount, len(remaining)) {
+			// A new host needs no restart. Gateways go to other hosts than metadata servers, so that client load does not
+			// delay Raft and the delegated probes.
+			selected := slices.MinFunc(remaining, func(a, b *Host) int {
+				return cmp.Or(holderCounts[a.getRack()]-holderCounts[b.getRack()], min(1, len(previous[a.Name]))-min(1, len(previous[b.Name])), len(a.Roles)-len(b.Roles))
+			})
+			selected.Roles = append(selected.Roles, role)
+			holderCounts[selected.getRack()]++
+			remaining = slices.DeleteFunc(remaining, func(host *Host) bool { return host == selected })
 		}
 	}
 	addRole(config.RoleMetadata, options.MetadataHostCount)
-	// Gateways go to other hosts first, so that client load does not delay Raft and the delegated probes.
-	slices.SortStableFunc(candidates, func(a, b *Host) int { return cmp.Compare(len(a.Roles), len(b.Roles)) })
 	addRole(config.RoleGateway, options.GatewayCount)
 	return hosts
 }
+
+func (host Host) getRack() string { return cmp.Or(host.Rack, host.Name) }

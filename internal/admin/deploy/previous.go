@@ -1,0 +1,88 @@
+package deploy
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"restripe/internal/config"
+)
+
+// previousNodes holds the nodes that an earlier run has written for one host, by the index in their names and ports.
+type previousNodes map[int]config.Server
+
+func loadPreviousNodes(directory string, host Host) (previousNodes, error) {
+	hostDirectory := filepath.Join(directory, hostsSubdirectory, host.Name)
+	entries, err := os.ReadDir(hostDirectory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	previous := previousNodes{}
+	for _, entry := range entries {
+		index, err := strconv.Atoi(strings.TrimSuffix(strings.TrimPrefix(entry.Name(), host.Name+"-"), configSuffix))
+		if err != nil || index < 0 || entry.Name() != host.getNodeName(index)+configSuffix {
+			continue
+		}
+		previous[index], err = config.LoadServer(filepath.Join(hostDirectory, entry.Name()))
+		if err != nil {
+			return nil, err
+		}
+	}
+	return previous, nil
+}
+
+// assignIndexes returns the disk of each node index. A disk keeps its index, and a new one takes the lowest that is free.
+func (previous previousNodes) assignIndexes(disks []string) map[int]string {
+	assigned, remaining := map[int]string{}, slices.Clone(disks)
+	for _, index := range slices.Sorted(maps.Keys(previous)) {
+		position := slices.IndexFunc(remaining, func(disk string) bool { return filepath.Clean(disk) == filepath.Clean(previous[index].Directory) })
+		if position >= 0 {
+			assigned[index] = remaining[position]
+			remaining = slices.Delete(remaining, position, position+1)
+		}
+	}
+	for index := 0; len(remaining) > 0; index++ {
+		if assigned[index] == "" {
+			assigned[index], remaining = remaining[0], remaining[1:]
+		}
+	}
+	return assigned
+}
+
+// selectPrimaryIndex returns the one of indexes, which are sorted and not empty, whose node has all roles of the host.
+func (previous previousNodes) selectPrimaryIndex(indexes []int) int {
+	hasHostRoles := func(index int) bool {
+		return slices.ContainsFunc(previous[index].Roles, func(role config.Role) bool { return role != config.RoleStorage })
+	}
+	return indexes[max(0, slices.IndexFunc(indexes, hasHostRoles))]
+}
+
+// listRoles returns the roles of the host, or nil if it is new.
+func (previous previousNodes) listRoles() []config.Role {
+	if len(previous) == 0 {
+		return nil
+	}
+	return previous[previous.selectPrimaryIndex(slices.Sorted(maps.Keys(previous)))].Roles
+}
+
+// removeObsoleteFiles deletes the configuration and the credentials of the nodes of host that current lacks.
+func (previous previousNodes) removeObsoleteFiles(directory string, host Host, current map[string]config.Server) error {
+	hostDirectory := filepath.Join(directory, hostsSubdirectory, host.Name)
+	for index := range previous {
+		name := host.getNodeName(index)
+		if _, isCurrent := current[name]; isCurrent {
+			continue
+		}
+		for _, path := range []string{config.GetCredentialsPath(hostDirectory, name), filepath.Join(hostDirectory, name+configSuffix)} {
+			if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	return nil
+}
