@@ -126,21 +126,21 @@ func (current *Map) IsBelowPolicy(volume *metadata.Volume) bool {
 	return CombineProfiles(volume.Profile, current.GetPolicyProfile(volume.ListSlotNodes())) != volume.Profile
 }
 
-// HasCancelledProfile reports whether volume is open, and below a policy to which no conversion will bring it.
+// HasCancelledProfile reports whether volume is open to gateways, and below a policy to which no conversion will bring it.
 func (current *Map) HasCancelledProfile(volume *metadata.Volume) bool {
-	if volume.IsSealed {
+	if volume.IsSealed || volume.Kind == metadata.PackedVolume {
 		return false
 	}
 	target := current.GetTargetProfile(volume)
 	return CombineProfiles(target, current.GetPolicyProfile(volume.ListSlotNodes())) != target
 }
 
-// GetTargetProfile returns the profile to convert a volume to. A frozen cohort asks for no change.
+// GetTargetProfile returns the profile to convert a volume to. A frozen cohort asks only for the merge of narrowed volumes.
 func (current *Map) GetTargetProfile(volume *metadata.Volume) (target erasure.Profile) {
 	for _, entry := range volume.Shards {
 		node, exists := current.Nodes[entry.Node]
 		policy := current.GetPolicy(node.Cohort)
-		if policy.IsFrozen || !exists {
+		if policy.IsFrozen && !volume.IsNarrowed || !exists {
 			policy.Profile = volume.Profile
 		}
 		target = CombineProfiles(target, policy.Profile)

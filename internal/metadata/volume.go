@@ -50,6 +50,8 @@ type Volume struct {
 	UndecodableBlocks shard.Ranges `cbor:"19,keyasint,omitempty"`
 	// Decoding is the latest attempt to decode UndecodableBlocks.
 	Decoding DecodeProgress `cbor:"20,keyasint,omitzero"`
+	// IsNarrowed is true if the volume was created narrower than its policy, for lack of nodes or racks, and still has that profile.
+	IsNarrowed bool `cbor:"25,keyasint,omitempty"`
 	// HasLostRows is true if a restore has taken rows that are no longer stored off the live list. Usage still counts them.
 	HasLostRows bool `cbor:"30,keyasint,omitempty"`
 }

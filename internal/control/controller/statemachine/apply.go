@@ -60,6 +60,7 @@ func commitOperation(volume *metadata.Volume) *metadata.Volume {
 	}
 	next.SortShards()
 	if next.Profile = operation.Profile; next.Profile != volume.Profile {
+		next.IsNarrowed = false
 		// After two conversions without a retirement, the stronger of the earlier profiles is at stake.
 		if previous := volume.RetiringProfile; previous == nil || !lowersTolerance(*previous, next.Profile) {
 			next.RetiringProfile = new(volume.Profile)

@@ -15,6 +15,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/metadata"
+	"restripe/internal/shard"
 )
 
 // These delays of a seal affect only how many rows are written twice.
@@ -86,6 +87,8 @@ type Environment struct {
 	Now time.Time
 	// WriteFailures holds the recent error of each node whose disk refuses builds.
 	WriteFailures map[topology.NodeID]string
+	// MoveDestinations are the volumes into which rows are being moved.
+	MoveDestinations []shard.VolumeID
 	// FailedActions have just failed on the volume, the latest last. Any other step precedes them, so that they starve none.
 	FailedActions []Action
 }
@@ -235,7 +238,7 @@ func (d *decision) decideSeal() Step {
 		if change.Action == Wait {
 			return change
 		}
-		if d.CreationWave == d.Map.Wave.ID && d.Now.Sub(d.CreatedAt) < placementSealDelay {
+		if d.CreationWave == d.Map.Wave.ID && (d.Now.Sub(d.CreatedAt) < placementSealDelay || slices.Contains(d.MoveDestinations, d.ID)) {
 			return newWait("the volume was placed around unreachable nodes")
 		}
 		isConversion = change.Class == qos.ClassConversion

@@ -81,3 +81,13 @@ func TestRelocationLeavesTheRepairReserve(t *testing.T) {
 		}
 	}
 }
+
+func TestDestinationOfRunningMoveIsNotSealedForItsPlacement(t *testing.T) {
+	m := newModel(t, modelOptions{basis: erasure.Nested, profile: wideProfile, nodeCount: 20, rackCount: 1})
+	m.setHosts(4)
+	m.now = m.now.Add(time.Minute)
+	environment := m.getEnvironment()
+	environment.MoveDestinations = []shard.VolumeID{m.record.ID}
+	require.Equal(t, statemachine.Wait, statemachine.Decide(m.readVolumeState(), environment).Action)
+	require.Equal(t, statemachine.Seal, m.decideStep().Action)
+}
