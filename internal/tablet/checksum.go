@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"regexp"
 	"strconv"
 	"strings"
@@ -79,9 +80,15 @@ func (fileSystem *checksumFS) ReuseForWrite(oldPath, newPath string, category vf
 	return fileSystem.wrapFile(file, fileSystem.PathBase(newPath)), nil
 }
 
+// Remove stops the host if a marker stays, which Pebble would tolerate and hasForeignMarker would not.
 func (fileSystem *checksumFS) Remove(path string) error {
-	fileSystem.removeChecksum(fileSystem.PathBase(path))
-	return fileSystem.retryingFS.Remove(path)
+	name := fileSystem.PathBase(path)
+	fileSystem.removeChecksum(name)
+	err := fileSystem.retryingFS.Remove(path)
+	if strings.HasPrefix(name, "marker.") && !errors.Is(err, fs.ErrNotExist) {
+		fileSystem.stopOnError(err)
+	}
+	return err
 }
 
 func (fileSystem *checksumFS) wrapFile(file vfs.File, name string) vfs.File {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/record"
@@ -42,6 +43,8 @@ func (fileSystem *checksumFS) verifyFiles() error {
 		return fileSystem.verifyChecksums(names, func(string) bool { return false })
 	case !slices.Contains(names, manifestName):
 		return errkind.Corrupt.Errorf("%s is missing", manifestName)
+	case hasForeignMarker(names, manifestName):
+		return errkind.Corrupt.Errorf("there are several files marker.%s.*, so one copy of the database was written over another", manifestMarkerName)
 	}
 	minLogNumber, hasInvalidRecord, err := fileSystem.scanManifest(manifestName)
 	if err != nil {
@@ -59,6 +62,21 @@ func (fileSystem *checksumFS) verifyFiles() error {
 
 func isDataFile(name string) bool {
 	return strings.HasSuffix(name, tableSuffix) || strings.HasSuffix(name, logSuffix)
+}
+
+// hasForeignMarker reports whether names has a marker that no crash explains. Pebble removes the previous marker before it
+// creates the first log that follows a new manifest.
+func hasForeignMarker(names []string, manifestName string) bool {
+	manifestNumber, _ := strconv.ParseUint(strings.TrimPrefix(manifestName, manifestPrefix), 10, 64)
+	markerCount, hasLaterLog := 0, false
+	for _, name := range names {
+		if strings.HasPrefix(name, "marker."+manifestMarkerName+".") {
+			markerCount++
+		}
+		logNumber, _, isLog := wal.ParseLogFilename(name)
+		hasLaterLog = hasLaterLog || isLog && uint64(logNumber) > manifestNumber
+	}
+	return markerCount > 1 && hasLaterLog
 }
 
 // verifyChecksums verifies the checksums among names whose file satisfies isLive, and then removes the others.

@@ -112,7 +112,7 @@ func readTestFile(t *testing.T, disk vfs.FS, name string) []byte {
 func replaceTestFile(t *testing.T, disk *vfs.MemFS, name string, content []byte) *vfs.MemFS {
 	disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
 	path := disk.PathJoin(testDirectory, name)
-	require.NoError(t, disk.Remove(path))
+	require.NoError(t, disk.RemoveAll(path))
 	if content != nil {
 		file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
@@ -215,4 +215,31 @@ func TestManifestWithoutChecksumOpensOnlyIfAllRecordsAreValid(t *testing.T) {
 	keyCount, err := readSequence(t, disk, "an open without checksums")
 	require.NoError(t, err)
 	require.Equal(t, sequenceKeyCount, keyCount)
+}
+
+// The copies are from one run, and from restarts of its first and of its last state.
+func TestCopyOverAnotherCopyNeverOpensWithAGap(t *testing.T) {
+	t.Parallel()
+	copies := map[string]*vfs.MemFS{}
+	restarted := writeSequence(t, func(disk *vfs.MemFS, syncedKeyCount int) {
+		if name := fmt.Sprint(syncedKeyCount, " keys"); syncedKeyCount > 0 && copies[name] == nil {
+			copies[name] = disk.CrashClone(vfs.CrashCloneCfg{})
+		}
+	})
+	early := copies["1 keys"].CrashClone(vfs.CrashCloneCfg{})
+	for name, disk := range map[string]*vfs.MemFS{"a late restart": restarted, "an early restart": early} {
+		_, err := readSequence(t, disk, name)
+		require.NoError(t, err)
+		copies[name] = disk
+	}
+	for sourceName, source := range copies {
+		for targetName, target := range copies {
+			for _, name := range listTestFiles(t, source, "", "") {
+				target = replaceTestFile(t, target, name, readTestFile(t, source, name))
+			}
+			if _, err := readSequence(t, target, sourceName+" over "+targetName); sourceName == targetName {
+				require.NoError(t, err)
+			}
+		}
+	}
 }
