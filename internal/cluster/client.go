@@ -136,7 +136,12 @@ func (client *Client) PublishTablet(ctx context.Context, entry Tablet) error {
 
 // fetchMap may run concurrently: a delta also applies to any version between the requested one and its own.
 func (client *Client) fetchMap(ctx context.Context, method tablet.Method[uint64, Delta]) (*Map, error) {
-	delta, err := method.Call(ctx, client.Router, metadata.RootTablet, client.GetMap().Version)
+	return client.fetchChanges(ctx, method, client.GetMap())
+}
+
+// fetchChanges fetches the whole map if the cluster has been restored since base, because versions then start again.
+func (client *Client) fetchChanges(ctx context.Context, method tablet.Method[uint64, Delta], base *Map) (*Map, error) {
+	delta, err := method.Call(ctx, client.Router, metadata.RootTablet, base.Version)
 	if ctx.Err() == nil {
 		client.isRootUnavailable.Store(errors.Is(err, errkind.Unavailable))
 	}
@@ -151,22 +156,37 @@ func (client *Client) fetchMap(ctx context.Context, method tablet.Method[uint64,
 			return nil, err
 		}
 	}
+	if base.Version != 0 && delta.RestoreEpoch > base.Restore.Epoch {
+		return client.fetchChanges(ctx, method, &Map{})
+	}
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
+	switch cachedEpoch := client.current.Restore.Epoch; {
+	case delta.RestoreEpoch < cachedEpoch:
+		return nil, errkind.Unavailable.Errorf("a root of restore epoch %d has answered, and the cluster is in epoch %d", delta.RestoreEpoch, cachedEpoch)
+	case delta.RestoreEpoch > cachedEpoch:
+		client.current = &Map{}
+	}
 	if delta.Version > client.current.Version {
 		client.current = client.current.ApplyDelta(delta)
+		client.updateMinRestoreEpoch()
 		close(client.changed)
 		client.changed = make(chan struct{})
 	}
 	return client.current, nil
 }
 
+// updateMinRestoreEpoch requires client.mutex. Both epochs come from a root, so their restores are complete.
+func (client *Client) updateMinRestoreEpoch() {
+	client.Router.SetMinRestoreEpoch(uint32(max(client.current.Restore.Epoch, client.root.RestoreEpoch)))
+}
+
 // IsRootUnavailable reports whether the latest attempt to fetch the map has found no leader of the root.
 func (client *Client) IsRootUnavailable() bool { return client.isRootUnavailable.Load() }
 
-// SyncMapToVersion returns the cached map if it has reached version, and otherwise calls SyncMap.
+// SyncMapToVersion returns the cached map if it has reached version in the restore epoch of the latest answer, and otherwise calls SyncMap.
 func (client *Client) SyncMapToVersion(ctx context.Context, version uint64) (*Map, error) {
-	if current := client.GetMap(); current.Version >= version {
+	if current := client.GetMap(); current.Version >= version && uint32(current.Restore.Epoch) >= client.Router.GetAnsweredRestoreEpoch() {
 		return current, nil
 	}
 	return client.SyncMap(ctx)

@@ -72,13 +72,15 @@ func (client *Client) GetRootRecord() RootRecord {
 	return client.root
 }
 
-// AnnounceRoot reports whether record is newer than all earlier ones. If so, the client also searches for the root at its members.
+// AnnounceRoot reports whether record is newer than all earlier ones. If so, the client also searches for the root at its members,
+// and calls no tablet of an earlier restore epoch.
 func (client *Client) AnnounceRoot(record RootRecord) bool {
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	isNewer := record.GetVersion().IsAfter(client.root.GetVersion())
 	if isNewer {
 		client.root = record
+		client.updateMinRestoreEpoch()
 	}
 	return isNewer
 }

@@ -92,9 +92,6 @@ func (node *agent) answerProbe(ctx context.Context, request coordinator.ProbeReq
 	if request.MapVersion != 0 {
 		node.cluster.AnnounceVersion(request.MapVersion)
 	}
-	if request.Root != nil {
-		node.rootFile.addRecord(*request.Root)
-	}
 	reply := coordinator.ProbeReply{
 		Info: node.info, HasJoined: node.identity.HasJoined || node.isRegistered.Load(),
 		UnansweredPeers:  node.cluster.RPC.Health.ListPeers(health.Unreachable, health.Refusing),

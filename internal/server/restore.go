@@ -181,6 +181,27 @@ func (guard *restoreGuard) checkMapEpoch(cached *cluster.Map, epoch metadata.Res
 	return err
 }
 
+// checkRootEpoch stops a node whose map or replicas precede the restore epoch of its cluster.RootRecord. Servers that have
+// all missed a restore get their maps from their own root, so checkMapEpoch alone would never stop them.
+func (guard *restoreGuard) checkRootEpoch() error {
+	cached, epoch := guard.agent.cluster.GetMap(), guard.agent.cluster.GetRootRecord().RestoreEpoch
+	if cached.Version != 0 && cached.Restore.Epoch < epoch || guard.host != nil && guard.host.CountReplicas() > 0 && guard.replicated.getEpoch() < epoch {
+		return guard.checkMapEpoch(cached, epoch)
+	}
+	return nil
+}
+
+// answerProbe fails on a node that has missed a restore, so that the restored root never counts it as up.
+func (guard *restoreGuard) answerProbe(ctx context.Context, request coordinator.ProbeRequest) (coordinator.ProbeReply, error) {
+	if request.Root != nil {
+		guard.agent.rootFile.addRecord(*request.Root)
+	}
+	if err := guard.checkRootEpoch(); err != nil {
+		return coordinator.ProbeReply{}, err
+	}
+	return guard.agent.answerProbe(ctx, request)
+}
+
 func (guard *restoreGuard) waitForFailure(ctx context.Context) error {
 	select {
 	case err := <-guard.failures:

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"iter"
 	"sync"
 	"time"
 
@@ -74,24 +75,53 @@ func (records *membershipRecords) pollWitnesses(ctx context.Context, host *table
 
 // askWitnesses does not count the answer of a witness that has seen a later restore than that of epoch.
 func (records *membershipRecords) askWitnesses(ctx context.Context, epoch metadata.RestoreEpoch) (answerCount int) {
-	ctx, cancel := clock.WithRunningTimeout(qos.WithClass(ctx, qos.ClassControl), witnessCallTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	for _, witness := range records.witnesses {
-		calls.Go(func() {
-			record, err := getRootRecordMethod.Call(ctx, records.cluster.RPC, witness, metadata.Empty{})
-			if err != nil || record.RestoreEpoch > epoch {
+	for record := range fetchRootRecords(ctx, records.cluster.RPC, records.witnesses) {
+		if record.RestoreEpoch <= epoch {
+			answerCount++
+		}
+		records.mutex.Lock()
+		if record.RestoreEpoch == epoch && record.Membership.Index > records.root.Index {
+			records.root = record.Membership
+		}
+		records.mutex.Unlock()
+	}
+	return answerCount
+}
+
+// refreshRecord precedes the start of a node's roles, so that it serves nothing from before a restore that it has missed.
+// It waits for a majority of the witnesses, but for at most witnessCallTimeout. It closes client.
+func (file *rootFile) refreshRecord(ctx context.Context, client *rpc.Client) {
+	defer client.Close()
+	answerCount, witnesses := 0, file.contentAtStart.Witnesses
+	for record := range fetchRootRecords(ctx, client, witnesses) {
+		file.addRecord(record)
+		if answerCount++; 2*answerCount > len(witnesses) {
+			return
+		}
+	}
+}
+
+// fetchRootRecords yields the answers of witnesses as they arrive, until all calls have ended or timed out.
+func fetchRootRecords(ctx context.Context, client *rpc.Client, witnesses []topology.Peer) iter.Seq[cluster.RootRecord] {
+	return func(yield func(cluster.RootRecord) bool) {
+		ctx, cancel := clock.WithRunningTimeout(qos.WithClass(ctx, qos.ClassControl), witnessCallTimeout)
+		defer cancel()
+		results := make(chan *cluster.RootRecord, len(witnesses))
+		for _, witness := range witnesses {
+			go func() {
+				if record, err := getRootRecordMethod.Call(ctx, client, witness, metadata.Empty{}); err == nil {
+					results <- &record
+				} else {
+					results <- nil
+				}
+			}()
+		}
+		for range witnesses {
+			if record := <-results; record != nil && !yield(*record) {
 				return
 			}
-			records.mutex.Lock()
-			defer records.mutex.Unlock()
-			if answerCount++; record.RestoreEpoch == epoch && record.Membership.Index > records.root.Index {
-				records.root = record.Membership
-			}
-		})
+		}
 	}
-	calls.Wait()
-	return answerCount
 }
 
 // runUntilFirstMap runs task after each interval, until client has a map or ctx ends. A normal start has a map before the first run.

@@ -31,6 +31,8 @@ type callRequest struct {
 	IsQuorumRead bool `cbor:"22,keyasint,omitempty"`
 	// CallerClock was read when the caller sent the request.
 	CallerClock wallClock `cbor:"16,keyasint,omitzero"`
+	// MinRestoreEpoch makes a host of an earlier epoch reply as one without the replica.
+	MinRestoreEpoch uint32 `cbor:"24,keyasint,omitempty"`
 	// Deadline applies to this attempt only.
 	Deadline attemptDeadline `cbor:"23,keyasint,omitempty"`
 }
@@ -62,7 +64,8 @@ type callReply struct {
 	// HasOutcome means that the tablet stores the answer under the request ID.
 	HasOutcome bool `cbor:"9,keyasint,omitempty"`
 	// UnixMicroseconds is the cluster time of a leader that has answered, or 0.
-	UnixMicroseconds int64 `cbor:"14,keyasint,omitempty"`
+	UnixMicroseconds int64  `cbor:"14,keyasint,omitempty"`
+	RestoreEpoch     uint32 `cbor:"24,keyasint,omitempty"`
 	// The remaining fields are set only in the reply to a probe. An answer to a quorum read has Membership too.
 	IsLeader   bool               `cbor:"6,keyasint,omitempty"`
 	Leader     topology.Peer      `cbor:"7,keyasint,omitzero"`
@@ -120,6 +123,9 @@ func (host *Host) receiveCall(ctx context.Context, request callRequest) (callRep
 	if err := checkWireFormat(request.Format); err != nil {
 		return callReply{}, err
 	}
+	if host.getRestoreEpoch() < request.MinRestoreEpoch {
+		return callReply{}, nil
+	}
 	d := host.getDriver(request.Tablet)
 	if d == nil || d.isStopped() {
 		return callReply{RecordedMembership: host.getRecordedMembershipAfter(request.Tablet, 0)}, nil
@@ -141,7 +147,7 @@ func (host *Host) receiveCall(ctx context.Context, request callRequest) (callRep
 		}
 	}
 	status := d.status.Load()
-	reply.Applied, reply.Term = status.Applied, status.Term
+	reply.Applied, reply.Term, reply.RestoreEpoch = status.Applied, status.Term, host.getRestoreEpoch()
 	if request.Method == "" {
 		d.offerAction(d.replica.Wake)
 		reply.IsLeader, reply.Leader = leader != nil && status.Leader.ID == host.options.Self.ID, status.Leader

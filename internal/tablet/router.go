@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"restripe/internal/base/clock"
@@ -29,10 +30,11 @@ const (
 // Router sends calls to the leaders of tablets. It is safe for concurrent use, and its
 // goroutines end within seconds of the last call.
 type Router struct {
-	client         *rpc.Client
-	listCandidates func(ID) []topology.Peer
-	routes         sync.Map
-	clock          *clock.Shared
+	client                                *rpc.Client
+	listCandidates                        func(ID) []topology.Peer
+	routes                                sync.Map
+	clock                                 *clock.Shared
+	minRestoreEpoch, answeredRestoreEpoch atomic.Uint32
 }
 
 // NewRouter returns a router that starts its search for a leader at listCandidates. Candidates may
@@ -40,6 +42,12 @@ type Router struct {
 func NewRouter(client *rpc.Client, listCandidates func(ID) []topology.Peer) *Router {
 	return &Router{client: client, listCandidates: listCandidates, clock: clock.NewShared()}
 }
+
+// SetMinRestoreEpoch keeps later calls away from the hosts of earlier epochs, whose groups have the same tablet IDs.
+func (router *Router) SetMinRestoreEpoch(epoch uint32) { router.minRestoreEpoch.Store(epoch) }
+
+// GetAnsweredRestoreEpoch returns the restore epoch of the leader that has answered a call last.
+func (router *Router) GetAnsweredRestoreEpoch() uint32 { return router.answeredRestoreEpoch.Load() }
 
 func (router *Router) getRoute(id ID) *route {
 	stored, isFound := router.routes.Load(id)
@@ -55,7 +63,7 @@ type path struct {
 }
 
 func (r *route) sendRequest(ctx context.Context, p path, request callRequest) (callReply, error) {
-	request.Format, request.Tablet = wireFormat, r.id
+	request.Format, request.Tablet, request.MinRestoreEpoch = wireFormat, r.id, r.router.minRestoreEpoch.Load()
 	firstHop := p.node
 	if p.relay != (topology.Peer{}) {
 		firstHop, request.RelayTo = p.relay, p.node.ID
@@ -92,6 +100,7 @@ func (r *route) callLeader(ctx context.Context, method string, body []byte) ([]b
 			mayBeApplied = mayBeApplied || mayHaveRun && !errors.Is(err, rpc.ErrNotDelivered)
 			r.suspectTarget(destination)
 		case reply.Disposition == dispositionAnswered:
+			r.router.answeredRestoreEpoch.Store(reply.RestoreEpoch)
 			r.noteLeaderReply(reply)
 			// An earlier attempt could still arrive, and must then find the outcome.
 			if reply.HasOutcome && !mayBeApplied {

@@ -67,7 +67,7 @@ func (m *monitor) probeNodes(ctx context.Context, clusterMap *cluster.Map, nodes
 
 // probeGroups has each node of groups probe its group. The zero peer stands for the coordinator.
 func (m *monitor) probeGroups(ctx context.Context, clusterMap *cluster.Map, groups map[topology.Peer]groupRequest, timeout time.Duration) {
-	request := ProbeRequest{Root: new(clusterMap.GetRootRecord()), Caps: &Caps{
+	request := ProbeRequest{Root: new(m.getRootRecord(clusterMap)), Caps: &Caps{
 		Conversion: clusterMap.Settings.ConversionCap, Repair: clusterMap.Settings.RepairCap, IsConversionPaused: clusterMap.IsEveryCohortPaused(),
 	}}
 	if hasDelegates(clusterMap) {
@@ -93,6 +93,20 @@ func (m *monitor) probeGroups(ctx context.Context, clusterMap *cluster.Map, grou
 		}()
 	}
 	waitForSignals(ctx, finished, signalCount, timeout)
+}
+
+// getRootRecord returns a later restore epoch than the map's if a node has reported one. This root has then missed a
+// restore, and its probes stop every node that still follows it.
+func (m *monitor) getRootRecord(clusterMap *cluster.Map) cluster.RootRecord {
+	record := clusterMap.GetRootRecord()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, seen := range m.observations {
+		if seen.reply != nil && seen.reply.RootVersion.RestoreEpoch > record.RestoreEpoch {
+			record = cluster.RootRecord{RestoreEpoch: seen.reply.RootVersion.RestoreEpoch}
+		}
+	}
+	return record
 }
 
 // assignGroups returns the nodes that each delegate probes, and those of the coordinator under the zero peer.
