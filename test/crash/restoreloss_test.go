@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -128,12 +129,9 @@ func TestSecondRestoreKeepsRepairedCopiesOfCorruptShards(t *testing.T) {
 
 	c.wipeMetadata()
 	c.restoreMetadata(directory)
-	c.waitUntil("the volume has no retiring shard", func() string {
-		if restored, _ := c.locateRowHolders(objects[0]); len(restored.Chunks) > len(row.Chunks) {
-			return "a retiring shard"
-		}
-		return ""
-	})
+	c.waitUntilHealthy()
+	restored, _ := c.locateRowHolders(objects[0])
+	require.Len(t, restored.Chunks, len(row.Chunks), "a healthy cluster has retired the copies")
 	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
 }
 
@@ -181,6 +179,38 @@ func TestRestoreReachesLaterNodesWhoseSeedsAreMostlyDead(t *testing.T) {
 		node.startServer()
 	}
 	require.Len(t, c.listNodes(), c.restoreMetadata(directory).NodeCount)
+}
+
+func TestRestoreKeepsSplitParityThatRacksNeed(t *testing.T) {
+	options := newSpareNodeOptions()
+	options.rackCount, options.settings.RepairDelay = 5, 0
+	c := startCluster(t, options)
+	objects := c.putObjects("large/", []int64{rowSize, 2 * rowSize})
+	c.finishConversion(c.startConversion(wideProfile), wideProfile)
+	directory := c.backUpMetadata()
+	c.finishConversion(c.startConversion(narrowProfile), narrowProfile)
+	listRackNodes := func(rack string) []*testNode {
+		return slices.DeleteFunc(slices.Clone(c.storageNodes), func(node *testNode) bool { return node.settings.Rack != rack })
+	}
+	c.drainNodes(listRackNodes("4")...)
+	c.stopNodes(listRackNodes("4")...)
+
+	c.wipeMetadata()
+	c.restoreWithMissingNodes(directory, 4)
+	require.NoError(t, c.admin.WaitUntilHealthy(c.ctx))
+	require.NoError(t, c.admin.Scrub(c.ctx, true))
+	require.NoError(t, c.admin.ReleaseQuarantine(c.ctx))
+	status := c.waitUntilHealthy()
+	require.Equal(t, status.LogicalBytes, status.LogicalBytesNotRackTolerant)
+	require.Zero(t, status.LogicalBytesRackVulnerable)
+	c.settings.RepairDelay = time.Hour
+	require.NoError(t, c.admin.UpdateSettings(c.ctx, c.settings))
+	for _, rack := range []string{"0", "1", "2", "3"} {
+		c.stopNodes(listRackNodes(rack)...)
+		require.NoError(t, c.s3.VerifyObjects(c.ctx, objects), "without rack %s", rack)
+		c.startNodes(listRackNodes(rack)...)
+		c.waitUntilHealthy()
+	}
 }
 
 func TestInitRefusesInterruptedRestore(t *testing.T) {

@@ -152,7 +152,7 @@ func (d *decision) selectRule(rules ...func() Step) Step {
 // volume has to do first.
 func AwaitsRepairStep(state metadata.VolumeState, clusterMap *cluster.Map) bool {
 	d := &decision{Environment: Environment{Map: clusterMap}, VolumeState: state}
-	return !d.decideRelocation().IsIdle() || d.Operation == nil && (d.decideDecode().Action == Decode || d.decideRetireOfCopies().Action == Retire)
+	return !d.decideRelocation().IsIdle() || d.Operation == nil && (d.decideDecode().Action == Decode || d.decideRetireOfCopies().Action != Wait)
 }
 
 // NeedsTrim reports whether a sealed volume has a shard that may hold blocks of no live row, and can be punched now.

@@ -21,3 +21,12 @@ func CanDecodeWithoutAnyRack(clusterMap *cluster.Map, state *metadata.VolumeStat
 	}
 	return tolerance >= 0
 }
+
+// needsRetiringShardsForRacks reports whether the volume survives the loss of any rack only with its retiring shards. After a
+// restore they can be on other nodes than the current slots.
+func (d *decision) needsRetiringShardsForRacks() bool {
+	mayServe := func(entry metadata.Shard) bool {
+		return entry.Damage == metadata.Intact && !d.Map.Nodes[entry.Node].State.IsGone()
+	}
+	return !CanDecodeWithoutAnyRack(d.Map, &d.VolumeState, d.Shards) && CanDecodeWithoutAnyRack(d.Map, &d.VolumeState, filterShards(d.ListCommittedShards(), mayServe))
+}

@@ -50,7 +50,7 @@ func (d *decision) decideRetire() Step {
 		if lowersTolerance(d.Map.GetTargetProfile(&d.Volume), d.Profile) {
 			return newWait("the policy needs the retiring parity again")
 		}
-		if d.losesRackTolerance(*d.RetiringProfile, d.Profile, d.listSlots()) {
+		if d.losesRackTolerance(*d.RetiringProfile, d.Profile, d.listSlots()) || d.needsRetiringShardsForRacks() {
 			return d.newShortage("too few racks: %s would not survive the loss of a rack", d.Profile)
 		}
 		needsScrub = needsScrub || !d.isVerifiedWithin(d.Map.Settings.ScrubInterval)
