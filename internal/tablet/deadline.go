@@ -60,6 +60,7 @@ func (leader *Leader) checkDeadline(deadline attemptDeadline) error {
 type attemptCheckKey struct{}
 
 // WithAttemptCheck returns a context whose calls run check before each attempt, after the attempt's deadline has been assigned.
+// A read also runs it before it returns, if the router's time has been found behind meanwhile.
 // An error of check ends the call with that error. An earlier attempt may then have been applied. check must be safe for concurrent use.
 func WithAttemptCheck(ctx context.Context, check func() error) context.Context {
 	return context.WithValue(ctx, attemptCheckKey{}, check)
@@ -70,4 +71,12 @@ func runAttemptCheck(ctx context.Context) error {
 		return check()
 	}
 	return nil
+}
+
+// recheckAfterRead takes the result of CountForwardSteps from before the read.
+func (router *Router) recheckAfterRead(ctx context.Context, stepCount uint64) error {
+	if router.clock.CountForwardSteps() == stepCount {
+		return nil
+	}
+	return runAttemptCheck(ctx)
 }

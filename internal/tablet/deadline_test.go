@@ -81,3 +81,38 @@ func TestLateAttemptIsRepeatedOnlyWhileItsCallerWaits(t *testing.T) {
 	shiftClock(c.router.clock, -time.Minute)
 	c.requireCall(incrementMethod, "key", 1)
 }
+
+func TestReadIsCheckedAgainIfItsAnswerShowsThatTheTimeWasBehind(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, HostOptions{})
+	c.incrementRange("key", 1, 1)
+	c.waitForCurrentMembers()
+	var isLeaderSilent atomic.Bool
+	for _, node := range c.nodes {
+		getCountMethod.HandleView(node.host, readCount)
+		getCountMethod.Handle(node.host, func(ctx context.Context, leader *Leader, id RequestID, key string) (int64, error) {
+			if isLeaderSilent.Load() {
+				return blockUntilCancelled[string, int64](ctx, key)
+			}
+			return getCount(ctx, leader, id, key)
+		})
+		waitUntil(t, "the host has a time", node.host.clock.HasTime)
+	}
+	errExpiredSignature, expiresAt := errors.New("the signature has expired"), time.Now().Add(-time.Minute)
+	for _, isQuorumRead := range []bool{false, true} {
+		isLeaderSilent.Store(isQuorumRead)
+		router := NewRouter(c.client, c.router.listCandidates)
+		router.getRoute(testTablet).membership.Peers = c.peers
+		shiftClock(router.clock, -time.Hour)
+		ctx := WithAttemptCheck(t.Context(), func() error {
+			if router.clock.GetTime().After(expiresAt) {
+				return errExpiredSignature
+			}
+			return nil
+		})
+		require.ErrorIs(t, runWithTimeout(t, func() error {
+			_, err := getCountMethod.CallView(ctx, router, testTablet, "absent")
+			return err
+		}), errExpiredSignature, "isQuorumRead %v", isQuorumRead)
+	}
+}

@@ -63,7 +63,7 @@ type callReply struct {
 	Term        uint64           `cbor:"5,keyasint"`
 	// HasOutcome means that the tablet stores the answer under the request ID.
 	HasOutcome bool `cbor:"9,keyasint,omitempty"`
-	// UnixMicroseconds is the cluster time of a leader that has answered, or 0.
+	// UnixMicroseconds is the cluster time of the member that has answered, or 0.
 	UnixMicroseconds int64  `cbor:"14,keyasint,omitempty"`
 	RestoreEpoch     uint32 `cbor:"24,keyasint,omitempty"`
 	// The remaining fields are set only in the reply to a probe. An answer to a quorum read has Membership too.
@@ -142,9 +142,9 @@ func (host *Host) receiveCall(ctx context.Context, request callRequest) (callRep
 		reply = d.answerQuorumRead(ctx, request)
 	case leader != nil && request.Method != "":
 		reply = host.runHandler(ctx, leader, request)
-		if (reply.Disposition == dispositionAnswered || reply.Disposition == dispositionLate) && host.clock.HasTime() {
-			reply.UnixMicroseconds = host.clock.GetTime().UnixMicro()
-		}
+	}
+	if err == nil && (reply.Disposition == dispositionAnswered || reply.Disposition == dispositionLate) && host.clock.HasTime() {
+		reply.UnixMicroseconds = host.clock.GetTime().UnixMicro()
 	}
 	status := d.status.Load()
 	reply.Applied, reply.Term, reply.RestoreEpoch = status.Applied, status.Term, host.getRestoreEpoch()

@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"time"
 
@@ -48,6 +49,7 @@ func (method Method[Request, Response]) CallView(ctx context.Context, router *Ro
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r, startedAt, confirmed := router.getRoute(id), time.Now(), make(chan viewAnswer[Response], 1)
+	stepCount := router.clock.CountForwardSteps()
 	timer := time.AfterFunc(r.getQuorumReadDelay(startedAt), func() {
 		if r.waitForLeaderSilence(ctx, startedAt) != nil {
 			return
@@ -62,7 +64,7 @@ func (method Method[Request, Response]) CallView(ctx context.Context, router *Ro
 	response, err := method.Call(ctx, router, id, request)
 	if len(confirmed) > 0 {
 		answer := <-confirmed
-		return answer.response, answer.failure.DecodeError()
+		return answer.response, cmp.Or(router.recheckAfterRead(ctx, stepCount), answer.failure.DecodeError())
 	}
 	if ctx.Err() == nil {
 		r.noteViewDuration(time.Since(startedAt))
@@ -89,6 +91,10 @@ func readFromQuorum[Response any](ctx context.Context, r *route, method string, 
 		received := <-replies
 		if received.reply.Disposition != dispositionAnswered {
 			continue
+		}
+		// A follower samples the time rarely, so its reading only corrects a router that is far behind.
+		if reading := received.reply.getReading(startedAt); r.router.clock.GetSkew(reading) > clock.MaxSkew {
+			r.router.clock.ApplyReading(reading)
 		}
 		var err error
 		answer = viewAnswer[Response]{failure: received.reply.Error}

@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -75,7 +76,7 @@ func (r *route) sendRequest(ctx context.Context, p path, request callRequest) (c
 func (r *route) callLeader(ctx context.Context, method string, body []byte) ([]byte, error) {
 	request := callRequest{Method: method, Body: body}
 	_, _ = rand.Read(request.Request.Random[:])
-	mayBeApplied := false
+	mayBeApplied, stepCount := false, r.router.clock.CountForwardSteps()
 	for range maxAttemptCount {
 		destination, baseIndex, err := r.waitForTarget(ctx)
 		if err != nil {
@@ -106,7 +107,10 @@ func (r *route) callLeader(ctx context.Context, method string, body []byte) ([]b
 			if reply.HasOutcome && !mayBeApplied {
 				r.queueRelease(request.Request)
 			}
-			return reply.Body, reply.Error.DecodeError()
+			if !reply.HasOutcome {
+				err = r.router.recheckAfterRead(ctx, stepCount)
+			}
+			return reply.Body, cmp.Or(err, reply.Error.DecodeError())
 		case reply.Disposition == dispositionExpired && mayBeApplied:
 			return nil, ErrUnknownOutcome.Errorf("%s on tablet %d was retried beyond the deduplication horizon", method, r.id)
 		case reply.Disposition == dispositionExpired || reply.Disposition == dispositionLate:
@@ -136,10 +140,15 @@ func (r *route) attemptCall(ctx context.Context, destination *target, request ca
 		r.noteCallDuration(time.Since(sentAt))
 	}
 	if err == nil && reply.UnixMicroseconds != 0 {
-		r.router.clock.ApplyReading(clock.Reading{WallTime: time.UnixMicro(reply.UnixMicroseconds), SentAt: sentAt, ReceivedAt: time.Now()})
+		r.router.clock.ApplyReading(reply.getReading(sentAt))
 	}
 	if err != nil && ctx.Err() != nil {
 		err = errkind.Unavailable.Errorf("%w", err)
 	}
 	return reply, err
+}
+
+// getReading returns the time in a reply that has just arrived.
+func (reply callReply) getReading(sentAt time.Time) clock.Reading {
+	return clock.Reading{WallTime: time.UnixMicro(reply.UnixMicroseconds), SentAt: sentAt, ReceivedAt: time.Now()}
 }

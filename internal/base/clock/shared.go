@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -44,7 +45,8 @@ func (reading Reading) getOffset(reference Reading) time.Duration {
 // It is safe for concurrent use.
 type Shared struct {
 	// isSet is closed by the first correction. Until then the clock has no time.
-	isSet chan struct{}
+	isSet            chan struct{}
+	forwardStepCount atomic.Uint64
 
 	mutex sync.Mutex
 	// anchor is the cluster time at the latest correction. It is zero until isSet is closed.
@@ -117,9 +119,15 @@ func (shared *Shared) ApplyReading(reading Reading) {
 			return
 		}
 	}
+	if shared.HasTime() && offset > MaxSkew {
+		shared.forwardStepCount.Add(1)
+	}
 	shared.disputedAt = time.Time{}
 	shared.setAnchor(reference, offset)
 }
+
+// CountForwardSteps returns how often ApplyReading has found the clock more than MaxSkew behind.
+func (shared *Shared) CountForwardSteps() uint64 { return shared.forwardStepCount.Load() }
 
 // getReference returns the reading against which offsets are measured. It requires the mutex, as does setAnchor.
 func (shared *Shared) getReference() Reading {

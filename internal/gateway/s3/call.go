@@ -13,6 +13,8 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"restripe/internal/base/budget"
+	"restripe/internal/base/clock"
+	"restripe/internal/base/errkind"
 	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/gateway/s3/sigv4"
@@ -39,8 +41,10 @@ type call struct {
 	isAbandoned bool
 
 	// The remaining fields are set before an operation runs.
-	// now is the cluster time at which the request was authenticated.
-	now         time.Time
+	// now is the cluster time at which the request was authenticated, and nowReadAt the monotonic time.
+	now, nowReadAt time.Time
+	// isExpiredAt reports whether the signature or policy had expired by a cluster time.
+	isExpiredAt func(time.Time) bool
 	signature   *sigv4.Signature
 	caller      access.Key
 	header      http.Header
@@ -51,9 +55,24 @@ type call struct {
 // updateTime sets now. It also sets the Date header, from which clients correct the times of their signatures.
 func (call *call) updateTime() (err error) {
 	if call.now, err = call.getTime(call.ctx); err == nil {
+		call.nowReadAt = time.Now()
 		call.setHeader("Date", call.now.UTC().Format(http.TimeFormat))
 	}
 	return err
+}
+
+// recheckExpiry fails if a correction of the cluster time shows that the request had expired when it was authenticated.
+// The time of a machine that resumes from a suspension is behind until a tablet answers. The error is no refusal, because
+// earlier calls may have had an effect.
+func (call *call) recheckExpiry() error {
+	now, err := call.getTime(call.request.Context())
+	if err != nil {
+		return err
+	}
+	if authenticatedAt := now.Add(-time.Since(call.nowReadAt)); authenticatedAt.Sub(call.now) > clock.MaxSkew && call.isExpiredAt(authenticatedAt) {
+		return errkind.Unavailable.Errorf("the gateway's time was %v behind, and the request's signature has expired", authenticatedAt.Sub(call.now).Round(time.Second))
+	}
+	return nil
 }
 
 // parseQuery returns parameters that have one value each, in valid UTF-8.

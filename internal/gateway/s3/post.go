@@ -92,6 +92,7 @@ func (call *call) authorizeForm(domain, boundary string) (*postform.Form, error)
 	if err := cmp.Or(validateKey(call.key), form.CheckPolicy(call.bucket, call.now)); err != nil {
 		return nil, err
 	}
+	call.isExpiredAt = func(now time.Time) bool { return form.CheckPolicy(call.bucket, now) != nil }
 	if call.header, err = convertFormFields(form.Fields); err != nil {
 		return nil, err
 	}

@@ -98,12 +98,12 @@ func (handler handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.R
 
 // admitAndDispatch authenticates first, so that an anonymous request takes neither a slot nor a place in a queue.
 func (handler handler) admitAndDispatch(call *call) error {
-	queue := handler.readQueue
+	queue, checkAttempt := handler.readQueue, call.recheckExpiry
 	call.memory = handler.readMemory
 	if method := call.request.Method; method != http.MethodGet && method != http.MethodHead {
 		queue, call.memory = handler.writeQueue, handler.writeMemory
 		// Each attempt of a call has a new deadline, so only this check keeps an abandoned request from replacing a later write.
-		call.ctx = tablet.WithAttemptCheck(call.ctx, call.socket.checkConnected)
+		checkAttempt = func() error { return cmp.Or(call.recheckExpiry(), call.socket.checkConnected()) }
 	}
 	if err := call.checkFieldCount(); err != nil {
 		return err
@@ -112,6 +112,7 @@ func (handler handler) admitAndDispatch(call *call) error {
 	if err != nil {
 		return err
 	}
+	call.ctx = tablet.WithAttemptCheck(call.ctx, checkAttempt)
 	call.socket.budgeted.noteAuthentication()
 	releaseSlot, err := call.waitInQueue(queue)
 	if err != nil {
@@ -155,7 +156,7 @@ func (call *call) authenticateRequest(domain string) (runOperation func() error,
 	if call.signature, err = sigv4.VerifyRequest(call.request, call.query, call, call.now); err != nil {
 		return nil, err
 	}
-	call.header = mergeQueryHeaders(call.request.Header, call.query)
+	call.isExpiredAt, call.header = call.signature.ExpiresAt.Before, mergeQueryHeaders(call.request.Header, call.query)
 	scope, err := call.parseAddress(domain)
 	if err != nil {
 		return nil, err

@@ -35,6 +35,7 @@ type authorization struct {
 	signedHeaders []string
 	signature     string
 	signedAt      time.Time
+	lifetime      time.Duration
 	payloadHash   string
 }
 
@@ -83,6 +84,7 @@ func parseHeaderAuthorization(header http.Header, now time.Time) (authorization,
 	if claims.payloadHash == "" {
 		return claims, apierror.InvalidRequest.Errorf("the x-amz-content-sha256 header is missing")
 	}
+	claims.lifetime = maxClockSkew
 	if now.Sub(claims.signedAt).Abs() > maxClockSkew {
 		return claims, apierror.RequestTimeTooSkewed.Errorf("request time %s differs from server time %s by more than %s",
 			claims.signedAt.Format(timestampFormat), now.UTC().Format(timestampFormat), maxClockSkew)
@@ -122,6 +124,7 @@ func parseQueryAuthorization(query url.Values, header http.Header, now time.Time
 	if err := claims.parseFields(query.Get("X-Amz-Credential"), query.Get("X-Amz-SignedHeaders"), malformed); err != nil {
 		return claims, err
 	}
+	claims.lifetime = expiry
 	if age := now.Sub(claims.signedAt); age > expiry || age < -maxClockSkew {
 		return claims, apierror.AccessDenied.Errorf("the URL is valid for %s from %s, and the server time is %s",
 			expiry, claims.signedAt.Format(timestampFormat), now.UTC().Format(timestampFormat))

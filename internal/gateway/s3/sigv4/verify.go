@@ -43,6 +43,8 @@ type Signature struct {
 	AccessKey string
 	// PayloadHash is the signed value of PayloadHashHeader.
 	PayloadHash string
+	// ExpiresAt is zero for the signature of a policy, which has its own expiry.
+	ExpiresAt time.Time
 
 	mac              hash.Hash
 	timestamp, scope string
@@ -68,7 +70,7 @@ func VerifyRequest(request *http.Request, query url.Values, keys KeyStore, now t
 		signingKey = credential.deriveSigningKey()
 	}
 	signature := &Signature{
-		AccessKey: claims.accessKey, PayloadHash: claims.payloadHash,
+		AccessKey: claims.accessKey, PayloadHash: claims.payloadHash, ExpiresAt: claims.signedAt.Add(claims.lifetime),
 		mac:       hmac.New(sha256.New, signingKey),
 		timestamp: claims.signedAt.Format(timestampFormat), scope: claims.scope,
 	}
