@@ -6,12 +6,28 @@ import (
 	"syscall"
 	"time"
 
+	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc/health"
 )
 
 // pingMethod is the probe of the health table. Every server answers it.
 const pingMethod Method[struct{}, DiskStatus] = "rpc.Ping"
+
+const (
+	echoMethod Method[[]byte, []byte] = "rpc.Echo"
+	// echoBytes exceeds a jumbo frame.
+	echoBytes   = 16 << 10
+	echoTimeout = 8 * time.Second
+)
+
+// CanExchangeLargePackets is false if only small packets reach peer or return from it, as with a mismatched MTU.
+func (client *Client) CanExchangeLargePackets(ctx context.Context, peer topology.Peer) bool {
+	ctx, cancel := clock.WithRunningTimeout(ctx, echoTimeout)
+	defer cancel()
+	_, err := echoMethod.Call(ctx, client, peer, make([]byte, echoBytes))
+	return !errors.Is(err, ErrTransport)
+}
 
 // DiskStatus lets a node that answers at once say that its disk would not.
 type DiskStatus struct {

@@ -55,6 +55,7 @@ func NewServer(nodeID topology.NodeID, credentials *Credentials, meter *Meter) *
 		return nil, nil
 	}
 	pingMethod.Handle(server, server.answerPing)
+	echoMethod.Handle(server, func(_ context.Context, padding []byte) ([]byte, error) { return padding, nil })
 	return server
 }
 

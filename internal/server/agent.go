@@ -98,6 +98,9 @@ func (node *agent) answerProbe(ctx context.Context, request coordinator.ProbeReq
 		RootVersion:      node.cluster.GetRootRecord().GetVersion(),
 		UnixMilliseconds: clock.ReadWallClock().WallTime.UnixMilli(),
 	}
+	if request.Caps != nil {
+		reply.UnansweredPeers = append(reply.UnansweredPeers, node.cluster.RPC.Health.TakeStalledPeers()...)
+	}
 	if node.host != nil {
 		disk := node.host.CheckDisk()
 		reply.Info.MetadataSpace = disk.Space

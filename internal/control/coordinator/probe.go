@@ -19,7 +19,7 @@ const ProbeNode rpc.Method[ProbeRequest, ProbeReply] = "coordinator.ProbeNode"
 // ErrDiskFailed is the answer to the failure detector of a node that runs without a working disk.
 const ErrDiskFailed errkind.Kind = "disk failed"
 
-// ProbePeer makes a node probe another, and returns whether that one answered.
+// ProbePeer makes a node probe another, and returns whether that one answered, also in large packets.
 const ProbePeer rpc.Method[topology.Peer, bool] = "coordinator.ProbePeer"
 
 // HandleProbeRequests makes server probe other nodes through client, as a delegate, a witness or the caller of a link.
@@ -27,7 +27,7 @@ func HandleProbeRequests(server *rpc.Server, client *rpc.Client) {
 	probeGroupMethod.Handle(server, (&prober{client: client}).probeGroup)
 	ProbePeer.Handle(server, func(ctx context.Context, peer topology.Peer) (bool, error) {
 		_, err := callWhileReachable(ctx, client, peer, ProbeRequest{})
-		return !isUnanswered(err), ctx.Err()
+		return !isUnanswered(err) && client.CanExchangeLargePackets(ctx, peer), ctx.Err()
 	})
 }
 

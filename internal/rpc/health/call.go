@@ -69,6 +69,9 @@ func (call *Call) startTimer(delay, timeout, delayFactor time.Duration) {
 		nextTimeout := call.firstIdleTimeout
 		if call.FrameCount.Swap(0) == 0 && !call.hasResult.Load() {
 			nextTimeout = min(max(2*timeout, call.firstIdleTimeout), maxIdleCallTimeout)
+			if class := qos.GetClass(call.ctx); timeout == maxIdleCallTimeout && class != qos.ClassControl && class != qos.ClassClient {
+				call.table.stalled.addPeer(call.peer.ID)
+			}
 			// An answer to another call shows that the peer runs, but not that its disk does.
 			needsDiskStatus := timeout == maxIdleCallTimeout && call.firstIdleTimeout < timeout
 			if needsDiskStatus || time.Since(call.table.GetAnswerTime(call.peer.ID)) >= extended {

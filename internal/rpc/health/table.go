@@ -75,6 +75,7 @@ type Table struct {
 	answerTimes   sync.Map
 	createdAt     time.Time
 	delays        delayEstimate
+	stalled       stalledPeers
 	listRackPeers atomic.Pointer[func(topology.NodeID) []topology.Peer]
 
 	mutex sync.Mutex
