@@ -92,3 +92,16 @@ func TestBlockedCohortNeitherFailsNorRevertsAnother(t *testing.T) {
 	require.Equal(t, wideProfile, c.syncMap().GetPolicy("full").Profile)
 	require.Equal(t, narrowProfile, c.syncMap().GetPolicy("free").Profile)
 }
+
+func TestNarrowedWritesAreMergedAfterCancellation(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
+	c.putObjects("before/", []int64{rowSize})
+	c.stopNodes(c.storageNodes[0])
+	c.putObjects("during/", []int64{rowSize})
+	c.startConversion(wideProfile)
+	require.NoError(t, c.admin.CancelConversion(c.ctx))
+	c.putObjects("after/", []int64{rowSize})
+	require.EqualValues(t, 2*rowSize, c.getStatus().LogicalBytesByProfile["6+3"])
+	c.startNodes(c.storageNodes[0])
+	require.Eventually(t, func() bool { return c.getStatus().LogicalBytesByProfile["12+3"] == 3*rowSize }, testTimeout/2, pollInterval)
+}

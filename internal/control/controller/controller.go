@@ -153,5 +153,7 @@ func (c *controller) wakeScheduler() {
 }
 
 func (c *controller) getEnvironment(clusterMap *cluster.Map) statemachine.Environment {
-	return statemachine.Environment{Map: clusterMap, Now: c.leader.GetClock().GetTime(), WriteFailures: c.listExcludedNodes(clusterMap)}
+	return statemachine.Environment{
+		Map: clusterMap, Now: c.leader.GetClock().GetTime(), WriteFailures: c.listExcludedNodes(clusterMap), MoveDestinations: c.mover.listDestinations(),
+	}
 }

@@ -44,8 +44,11 @@ type movePass struct {
 	takenRows map[metadata.RowAddress]bool
 	// remainingBytes estimates the members that have yet to be given to a move.
 	remainingBytes int64
-	startedCount   int
-	hasSurplus     bool
+	// allowedBytes is what remains of getCopyAllowance. isThrottled means that a move has been omitted for lack of it.
+	allowedBytes int64
+	isThrottled  bool
+	startedCount int
+	hasSurplus   bool
 	// omissionErr is not nil if a member has been omitted because an earlier pass could not read it.
 	omissionErr error
 
@@ -73,6 +76,9 @@ func newMovePass(m *mover, policy packing.Policy, epoch uint64, deadline time.Ti
 // unpacked, or keeps the deleted bytes of its row.
 func (pass *movePass) moveMembers(ctx context.Context) error {
 	err := pass.startAllMoves(ctx)
+	if err == nil && pass.isThrottled {
+		err = errAwaitsOldCopies
+	}
 	return cmp.Or(pass.moves.Wait(), err, pass.omissionErr)
 }
 
@@ -121,7 +127,7 @@ func (pass *movePass) planMoves(ctx context.Context) (plan packing.Plan, queues 
 	if len(plan.Sparse) > 0 && (!hasEnoughSpace(pass.cluster.GetMap(), shard.GrowthUse) || !pass.deadline.IsZero() && pass.hasDueRepairs.Load()) {
 		plan.Sparse, plan.SparseBytes = nil, 0
 	}
-	pass.remainingBytes = plan.UnpackedBytes + plan.SparseBytes
+	pass.remainingBytes, pass.allowedBytes = plan.UnpackedBytes+plan.SparseBytes, getCopyAllowance(pass.cluster.GetMap(), volumes)
 	queues, err = tablet.View(ctx, pass.leader, pass.readQueues)
 	for _, row := range queues[metadata.SparseRow] {
 		if !pass.policy.IsOverdue(row) {
@@ -154,6 +160,12 @@ func (pass *movePass) readQueues(reader tablet.Reader) (map[metadata.RewriteReas
 		})
 		if err != nil {
 			return nil, err
+		}
+		// A move may have to keep the profile of its sources, so few should mix profiles. Wide ones are last, as their copies may grow.
+		if reason != metadata.PartialRow {
+			slices.SortStableFunc(queues[reason], func(a, b metadata.RewritableRow) int {
+				return cmp.Compare(pass.volumes[b.Volume].Profile.GetOverhead(), pass.volumes[a.Volume].Profile.GetOverhead())
+			})
 		}
 	}
 	return queues, nil
@@ -210,7 +222,8 @@ func (pass *movePass) addRows(ctx context.Context, rows []metadata.RewritableRow
 		candidates := make([]packing.Candidate, len(members))
 		for index, member := range members {
 			candidates[index] = template
-			candidates[index].Member = member
+			candidates[index].Member, candidates[index].IsConversionBlocked = member, pass.volumes[row.Volume].IsConversionBlocked
+			candidates[index].DeadRatio = float64(row.TotalBytes-row.LiveBytes) / float64(max(1, row.LiveBytes))
 		}
 		pass.addMembers(ctx, candidates)
 		pass.takenRows[row.RowAddress] = true
@@ -284,9 +297,11 @@ func (pass *movePass) addMembers(ctx context.Context, members []packing.Candidat
 // startMoves waits while the pass has as many moves running as it may.
 func (pass *movePass) startMoves(ctx context.Context, rows []packing.Row) {
 	for _, row := range rows {
+		pass.isThrottled = pass.allowedBytes <= 0
 		if pass.isInterrupted(ctx) {
 			return
 		}
+		pass.allowedBytes -= row.GetByteCount()
 		openTarget := pass.policy.GetOpenTarget(pass.remainingBytes, pass.concurrency)
 		pass.remainingBytes -= row.GetByteCount()
 		pass.startedCount++
@@ -319,5 +334,5 @@ func (pass *movePass) isPastDeadline() bool {
 func (pass *movePass) isInterrupted(ctx context.Context) bool {
 	pass.outcomeMutex.Lock()
 	defer pass.outcomeMutex.Unlock()
-	return ctx.Err() != nil || pass.failureCount > pass.concurrency || pass.cluster.GetMap().CollectionEpoch != pass.epoch
+	return ctx.Err() != nil || pass.isThrottled || pass.failureCount > pass.concurrency || pass.cluster.GetMap().CollectionEpoch != pass.epoch
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -33,6 +34,9 @@ var (
 	packedBytesKey    = finishedRequestTable.NewKey([]byte("packed"))
 	compactedBytesKey = finishedRequestTable.NewKey([]byte("compacted"))
 )
+
+// maxSealedPassCount is the number of successive passes of a request after which a sealed destination counts as a failure.
+const maxSealedPassCount = 32
 
 // PackingSummary describes the moves of one or more tablets. No part of it belongs to a wave.
 type PackingSummary struct {
@@ -71,6 +75,8 @@ type mover struct {
 	// builderLoads counts the running moves of each node that has any. startedCount counts all moves.
 	builderLoads map[topology.NodeID]int
 	startedCount int
+	// destinations counts the running moves into each volume that has any.
+	destinations map[shard.VolumeID]int
 	// failedNodes and unreadableMembers hold the times until which they are avoided. The key of a member is Member.Key.
 	failedNodes       map[topology.NodeID]time.Time
 	unreadableMembers map[string]time.Time
@@ -81,6 +87,7 @@ type mover struct {
 func newMover(c *controller) *mover {
 	return &mover{
 		controller: c, builderLoads: map[topology.NodeID]int{}, failedNodes: map[topology.NodeID]time.Time{}, unreadableMembers: map[string]time.Time{},
+		destinations: map[shard.VolumeID]int{},
 	}
 }
 
@@ -129,6 +136,9 @@ func (m *mover) runMoves(ctx context.Context) {
 		_, err := m.runPass(ctx, policy, m.finishedEpoch.Load(), deadline)
 		if time.Now().Before(deadline) {
 			passEndedAt = time.Now()
+		}
+		if isPostponement(err) {
+			return nil
 		}
 		return err
 	})
@@ -185,6 +195,7 @@ func (m *mover) runRequestedPasses(ctx context.Context, epoch uint64) (failure s
 	m.stateMutex.Unlock()
 	policy := packing.NewRequestedPolicy(m.cluster.GetMap().Settings, m.leader.GetClock().GetTime())
 	var streak FailureStreak
+	failedPassCount := 0
 	for {
 		hasProgressed, passErr := m.runPass(ctx, policy, epoch, time.Time{})
 		// The old copies may occupy the space that the next pass needs. Even a pass without work can follow some: the last
@@ -195,13 +206,19 @@ func (m *mover) runRequestedPasses(ctx context.Context, epoch uint64) (failure s
 		if !hasProgressed && passErr == nil {
 			return "", nil
 		}
-		streak = streak.AddFailure(hasProgressed || errors.Is(passErr, errAwaitsAudit) || errors.Is(passErr, shard.ErrSealed))
+		failedPassCount++
+		if hasProgressed {
+			failedPassCount = 0
+		}
+		isTransient := errors.Is(passErr, errSourcesFreed) || errors.Is(passErr, errAwaitsAudit) || errors.Is(passErr, shard.ErrSealed) && failedPassCount <= maxSealedPassCount
+		streak = streak.AddFailure(hasProgressed || isTransient)
 		if streak.IsPersistent() {
 			m.logger.Warn("garbage collection ends with moves left", "error", passErr)
 			return formatFailure(passErr), nil
 		}
 		if !hasProgressed {
-			if err := clock.Sleep(ctx, deletionCheckInterval); err != nil {
+			// Tablets that compete for the last free space must not retry together.
+			if err := clock.Sleep(ctx, rand.N(2*deletionCheckInterval)); err != nil {
 				return "", err
 			}
 		}
@@ -227,11 +244,18 @@ func (m *mover) runPass(ctx context.Context, policy packing.Policy, epoch uint64
 	return pass.hasProgressed, err
 }
 
+// isPostponement reports whether err only leaves moves to the next pass.
+func isPostponement(err error) bool {
+	return errors.Is(err, errAwaitsOldCopies) || errors.Is(err, errSourcesFreed)
+}
+
 // recordPassOutcome ignores a destination that was sealed during its move. Every wave does that, and the next pass uses another volume.
 func (m *mover) recordPassOutcome(err error) {
 	m.stateMutex.Lock()
 	defer m.stateMutex.Unlock()
-	if !errors.Is(err, shard.ErrSealed) {
+	if isPostponement(err) {
+		m.lastFailure = nil
+	} else if !errors.Is(err, shard.ErrSealed) {
 		m.lastFailure = err
 	}
 }
@@ -245,9 +269,10 @@ func (m *mover) listVolumes(ctx context.Context) (volumes []packing.Volume, err 
 			state := &entry.state
 			volumes = append(volumes, packing.Volume{
 				VolumeState: *state, CapacityBlocks: getCapacityBlocks(clusterMap, &state.Volume),
-				IsClosed:         state.IsSealed || state.CreationCollectionEpoch < clusterMap.CollectionEpoch,
-				AwaitsConversion: clusterMap.Wave.IsActive() && entry.summary.conversion.VolumeCount > 0,
-				IsUnreadable:     entry.layout.faultTolerance < 0, IsAuditing: entry.step.Action == statemachine.Audit && entry.step.Reason == "",
+				IsClosed:            state.IsSealed || state.CreationCollectionEpoch < clusterMap.CollectionEpoch,
+				AwaitsConversion:    clusterMap.Wave.IsActive() && entry.summary.conversion.VolumeCount > 0,
+				IsConversionBlocked: entry.step.IsBlocked && entry.summary.isOffPolicy,
+				IsUnreadable:        entry.layout.faultTolerance < 0, IsAuditing: entry.step.Action == statemachine.Audit && entry.step.Reason == "",
 			})
 		}
 	})
@@ -270,6 +295,28 @@ func (m *mover) sealVolumes(ctx context.Context, selectVolumes func([]packing.Vo
 		}
 	}
 	return nil
+}
+
+// trackDestination counts a move into the volume until endMove is called.
+func (m *mover) trackDestination(id shard.VolumeID) (endMove func()) {
+	m.stateMutex.Lock()
+	defer m.stateMutex.Unlock()
+	m.destinations[id]++
+	return func() {
+		m.stateMutex.Lock()
+		defer m.stateMutex.Unlock()
+		m.destinations[id]--
+		if m.destinations[id] == 0 {
+			delete(m.destinations, id)
+		}
+	}
+}
+
+// listDestinations returns the volumes into which rows are being moved.
+func (m *mover) listDestinations() []shard.VolumeID {
+	m.stateMutex.Lock()
+	defer m.stateMutex.Unlock()
+	return slices.Collect(maps.Keys(m.destinations))
 }
 
 // listFailedNodes returns the nodes that a recent move has failed on.

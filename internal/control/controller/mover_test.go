@@ -75,7 +75,8 @@ func TestRequestFreesOldCopyOfMoveThatPrecedesItsPasses(t *testing.T) {
 	service := &Service{cluster: cluster.NewClient(nil, nil), limits: newProcessLimits()}
 	service.cluster.GetMap().Settings = metadata.NewDefaultSettings()
 	c := &controller{Service: service, leader: leader, logger: slog.Default(), index: newVolumeIndex(bulkLimiter{ctx, service.limits.bulkSlots})}
-	failure, err := newMover(c).runRequestedPasses(ctx, 0)
+	c.mover = newMover(c)
+	failure, err := c.mover.runRequestedPasses(ctx, 0)
 	require.NoError(t, err)
 	require.Empty(t, failure)
 	require.Zero(t, getOldCopyBytes())

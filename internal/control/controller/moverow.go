@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
@@ -19,8 +20,11 @@ import (
 	"restripe/internal/tablet"
 )
 
-// unreadableRetryDelay keeps a member that cannot be decoded from causing a move in every pass.
-const unreadableRetryDelay = time.Hour
+const (
+	// unreadableRetryDelay keeps a member that cannot be decoded from causing a move in every pass.
+	unreadableRetryDelay = time.Hour
+	sourceCheckInterval  = time.Second
+)
 
 // moveRow has a storage node copy the members of row to a packed volume, and then swaps their extents. It returns the
 // members that were copied, unless all of them have changed meanwhile, also with the error of another member.
@@ -30,15 +34,20 @@ func (m *mover) moveRow(ctx context.Context, row packing.Row, openTarget int) ([
 		return nil, err
 	}
 	request, members := m.prepareRequest(row, sources)
-	volume, err := m.reserveTarget(ctx, &request, sources, openTarget)
+	volume, err := m.reserveTarget(ctx, &request, row, sources, openTarget)
 	if err != nil {
 		return nil, err
 	}
+	defer m.trackDestination(volume.ID)()
 	result, err := m.buildRow(ctx, request)
-	if errors.Is(err, shard.ErrSealed) || errors.Is(err, shard.ErrReused) {
+	switch {
+	case errors.Is(err, shard.ErrSealed) || errors.Is(err, shard.ErrReused):
 		_, sealErr := m.reportReuse(ctx, volume.ID)
 		return nil, errors.Join(err, sealErr)
-	} else if err != nil {
+	case errors.Is(err, errkind.NoSpace):
+		// The chunks that did fit hold the space that the next attempt needs, until the audit that follows a seal.
+		return nil, errors.Join(err, m.sealVolumes(ctx, func([]packing.Volume) []shard.VolumeID { return []shard.VolumeID{volume.ID} }))
+	case err != nil:
 		return nil, err
 	}
 	move := metadata.Move{VolumeCreatedAt: volume.CreatedAt, IsPartial: row.IsPartial}
@@ -89,14 +98,7 @@ func (m *mover) readSources(ctx context.Context, row packing.Row) (sourceVolumes
 // prepareRequest locates the members of row, and omits those whose volume is not among sources.
 func (m *mover) prepareRequest(row packing.Row, sources sourceVolumes) (request pack.Request, members []metadata.Member) {
 	clusterMap := m.cluster.GetMap()
-	request = pack.Request{Code: clusterMap.Settings.Code, ChunkSize: clusterMap.Settings.ChunkSize, SpaceUse: shard.GrowthUse}
-	if row.FreesSpace() {
-		request.SpaceUse = shard.ClientUse
-		// Otherwise a full cluster could never free the deleted members of packed rows.
-		if !hasEnoughSpace(clusterMap, shard.ClientUse) {
-			request.SpaceUse = shard.ReplacementUse
-		}
-	}
+	request = pack.Request{Code: clusterMap.Settings.Code, ChunkSize: clusterMap.Settings.ChunkSize, SpaceUse: selectSpaceUse(clusterMap, row)}
 	request.Sources = map[shard.VolumeID][]storage.Location{}
 	for id, volume := range sources {
 		request.Sources[id] = clusterMap.LocateSources(volume)
@@ -112,7 +114,7 @@ func (m *mover) prepareRequest(row packing.Row, sources sourceVolumes) (request 
 
 // reserveTarget sets the targets and blocks of request. It avoids the nodes that have failed, if enough others remain.
 // The destination survives the loss of every kind of failure domain that one of sources does.
-func (m *mover) reserveTarget(ctx context.Context, request *pack.Request, sources sourceVolumes, openTarget int) (metadata.Volume, error) {
+func (m *mover) reserveTarget(ctx context.Context, request *pack.Request, row packing.Row, sources sourceVolumes, openTarget int) (metadata.Volume, error) {
 	index, err := pack.PlanRow(request.Members, request.Code.DataSlots, request.ChunkSize)
 	if err != nil {
 		return metadata.Volume{}, err
@@ -129,9 +131,9 @@ func (m *mover) reserveTarget(ctx context.Context, request *pack.Request, source
 	if len(allocation.Avoided) > 0 && !hasEnoughSpace(m.cluster.GetMap(), request.SpaceUse, allocation.Avoided...) {
 		allocation.Avoided = nil
 	}
-	reservation, err := m.allocateBlocks(ctx, allocation)
+	reservation, use, err := m.allocateDestination(ctx, allocation, row, sources)
 	clusterMap := m.cluster.GetMap()
-	request.Blocks = reservation.Blocks
+	request.Blocks, request.SpaceUse = reservation.Blocks, use
 	for _, entry := range reservation.Volume.Shards {
 		request.Targets = append(request.Targets, clusterMap.LocateShard(&reservation.Volume, entry))
 	}
@@ -144,7 +146,7 @@ func (m *mover) buildRow(ctx context.Context, request pack.Request) (pack.Result
 	if err != nil {
 		return pack.Result{}, err
 	}
-	result, err := pack.BuildRow(ctx, m.cluster.RPC, builder.GetPeer(), request)
+	result, err := m.callBuilder(ctx, builder, request)
 	m.stateMutex.Lock()
 	defer m.stateMutex.Unlock()
 	m.builderLoads[builder.ID]--
@@ -154,7 +156,7 @@ func (m *mover) buildRow(ctx context.Context, request pack.Request) (pack.Result
 	if err == nil && len(result.Members) != len(request.Members) {
 		err = errkind.Invalid.Errorf("the result has %d members, expected %d", len(result.Members), len(request.Members))
 	}
-	if err == nil || errors.Is(err, shard.ErrSealed) || errors.Is(err, shard.ErrReused) {
+	if err == nil || errors.Is(err, errSourcesFreed) || errors.Is(err, shard.ErrSealed) || errors.Is(err, shard.ErrReused) {
 		return result, err
 	}
 	// A builder that cannot reach many targets is itself at fault.
@@ -166,6 +168,41 @@ func (m *mover) buildRow(ctx context.Context, request pack.Request) (pack.Result
 		m.failedNodes[id] = time.Now().Add(maxExclusion)
 	}
 	return result, fmt.Errorf("builder %s: %w", builder.Name, err)
+}
+
+// errSourcesFreed is no failure. The next pass moves the members that are left.
+var errSourcesFreed = errors.New("half of the members of a move have been freed")
+
+// callBuilder cancels the move once half of its members have been freed. The builder cannot tell those from damaged ones, and
+// tries to decode each.
+func (m *mover) callBuilder(ctx context.Context, builder cluster.Node, request pack.Request) (pack.Result, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer clock.StartRepeating(ctx, sourceCheckInterval, func(ctx context.Context) bool {
+		freedCount, err := tablet.View(ctx, m.leader, func(reader tablet.Reader) (int, error) { return countFreedMembers(reader, request.Members) })
+		if err == nil && 2*freedCount >= len(request.Members) {
+			cancel(errSourcesFreed)
+		}
+		return true
+	})()
+	result, err := pack.BuildRow(ctx, m.cluster.RPC, builder.GetPeer(), request)
+	if err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	return result, err
+}
+
+func countFreedMembers(reader tablet.Reader, members []pack.Member) (freedCount int, err error) {
+	for _, member := range members {
+		isLive, err := metadata.IsExtentLive(reader, member.Extent)
+		if err != nil {
+			return 0, err
+		}
+		if !isLive {
+			freedCount++
+		}
+	}
+	return freedCount, nil
 }
 
 func isServingStorage(node cluster.Node) bool { return node.IsUpStorage() && node.IsInService() }

@@ -23,21 +23,21 @@ func (a *allocator) placeVolume(volumeIndex uint64) (erasure.Profile, []topology
 			cohort = node.Cohort
 		}
 	}
-	policy := a.clusterMap.GetPolicy(cohort).Profile
+	policy := a.getCohortProfile(cohort)
 	for mayChangeCohort := true; ; {
 		profile, slots, err := a.placeUnderPolicy(writable, cohort, policy, volumeIndex)
 		if err != nil {
 			return policy, nil, err
 		}
 		if mayChangeCohort && slots[0].Cohort != cohort && !placement.SpansCohorts(slots) {
-			cohort, policy, mayChangeCohort = slots[0].Cohort, a.clusterMap.GetPolicy(slots[0].Cohort).Profile, false
+			cohort, policy, mayChangeCohort = slots[0].Cohort, a.getCohortProfile(slots[0].Cohort), false
 			continue
 		}
 		nodes := make([]topology.NodeID, len(slots))
 		for index, slot := range slots {
 			nodes[index] = topology.NodeID(slot.ID)
 		}
-		required := cluster.CombineProfiles(policy, a.clusterMap.GetPolicyProfile(nodes))
+		required := cluster.CombineProfiles(policy, a.getPolicyProfile(nodes))
 		if required == policy {
 			return profile, nodes, nil
 		}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -77,6 +78,8 @@ type allocationRequest struct {
 	use shard.SpaceUse
 	// minDomain is a failure domain whose loss the volume must survive, even if its policy does not require that.
 	minDomain placement.Domain
+	// profile, unless it is zero, replaces the policy of every cohort.
+	profile erasure.Profile
 }
 
 func (c *controller) allocateBlocks(ctx context.Context, request allocationRequest) (Reservation, error) {
@@ -104,6 +107,14 @@ type allocator struct {
 
 func acceptsRows(clusterMap *cluster.Map, node cluster.Node, use shard.SpaceUse) bool {
 	return node.IsUpStorage() && node.IsInService() && clusterMap.HasRoomForRow(node, clusterMap.GetPolicy(node.Cohort).Profile, use)
+}
+
+func (a *allocator) getCohortProfile(cohort string) erasure.Profile {
+	return cmp.Or(a.profile, a.clusterMap.GetPolicy(cohort).Profile)
+}
+
+func (a *allocator) getPolicyProfile(nodes []topology.NodeID) erasure.Profile {
+	return cmp.Or(a.profile, a.clusterMap.GetPolicyProfile(nodes))
 }
 
 func (a *allocator) getPlacementNode(node cluster.Node) placement.Node {
@@ -159,7 +170,8 @@ func (a *allocator) selectUsableVolumes(open []metadata.Volume) []metadata.Volum
 	return slices.DeleteFunc(slices.Clone(open), func(volume metadata.Volume) bool {
 		nodes := volume.ListSlotNodes()
 		isOutdated := volume.CreationCollectionEpoch < a.clusterMap.CollectionEpoch ||
-			volume.CreationWave != a.clusterMap.Wave.ID && volume.Profile != a.clusterMap.GetPolicyProfile(nodes)
+			volume.CreationWave != a.clusterMap.Wave.ID && volume.Profile != a.getPolicyProfile(nodes) ||
+			a.profile != erasure.Profile{} && volume.Profile.ParityCount != a.profile.ParityCount
 		cost := a.getLayoutCost(volume.Profile, nodes)
 		return isOutdated || !a.canStoreRow(&volume) || !a.isProtected(&volume) || cost > 0 && cost > getNewCost()
 	})
@@ -168,7 +180,7 @@ func (a *allocator) selectUsableVolumes(open []metadata.Volume) []metadata.Volum
 // getLayoutCost orders layouts by how much narrower than their policy they are, and then by whether slots share a node.
 // It is 0 for a layout that is neither.
 func (a *allocator) getLayoutCost(profile erasure.Profile, nodes []topology.NodeID) int {
-	cost := 2 * max(0, a.clusterMap.GetPolicyProfile(nodes).DataCount/profile.DataCount-1)
+	cost := 2 * max(0, a.getPolicyProfile(nodes).DataCount/profile.DataCount-1)
 	if len(slices.Compact(slices.Sorted(slices.Values(nodes)))) < len(nodes) {
 		cost++
 	}
@@ -184,9 +196,8 @@ func (a *allocator) canStoreRow(volume *metadata.Volume) bool {
 
 // isProtected can be false for an open volume after a change of the policy, of a node's rack, or of the set of racks.
 func (a *allocator) isProtected(volume *metadata.Volume) bool {
-	domain := a.clusterMap.GetToleratedDomain(volume)
-	return !a.clusterMap.IsBelowPolicy(volume) &&
-		(domain == placement.RackDomain || domain >= a.getRequiredDomain(a.clusterMap.GetPolicyProfile(volume.ListSlotNodes())))
+	domain, policy := a.clusterMap.GetToleratedDomain(volume), a.getPolicyProfile(volume.ListSlotNodes())
+	return cluster.CombineProfiles(volume.Profile, policy) == volume.Profile && (domain == placement.RackDomain || domain >= a.getRequiredDomain(policy))
 }
 
 func (a *allocator) createVolume() (metadata.Volume, metadata.Allocation, error) {
@@ -204,6 +215,7 @@ func (a *allocator) createVolume() (metadata.Volume, metadata.Allocation, error)
 	volume := metadata.Volume{
 		Kind: a.Kind, Code: settings.Code, Profile: profile, CreatedAt: now, CreationWave: a.clusterMap.Wave.ID,
 		CreationCollectionEpoch: a.clusterMap.CollectionEpoch, Verified: metadata.ScrubMark{Time: now, Epoch: a.clusterMap.ScrubEpoch},
+		IsNarrowed: profile.DataCount < a.getPolicyProfile(nodes).DataCount,
 	}
 	for _, role := range settings.Code.ListRoles(profile) {
 		node := a.clusterMap.Nodes[nodes[settings.Code.GetSlot(role)]]

@@ -21,8 +21,22 @@ type Candidate struct {
 	metadata.Member
 	// IsUrgent members are moved even if they do not fill a row.
 	IsUrgent bool
-	// FreesSpace is true if the copy takes less space than the original, which has padding, replicas or dead bytes.
+	// FreesSpace is true if a copy in the same profile takes less space than the original, which has padding, replicas or dead bytes.
 	FreesSpace bool
+	// IsConversionBlocked is that of the member's volume.
+	IsConversionBlocked bool
+	// DeadRatio is the ratio of dead to live bytes in the member's packed row.
+	DeadRatio float64
+}
+
+// GetOverhead returns the stored bytes that the move of the member out of source frees, per byte of the member.
+func (member Candidate) GetOverhead(source *metadata.Volume) float64 {
+	if !member.IsUnpacked {
+		return source.Profile.GetOverhead() * (1 + member.DeadRatio)
+	}
+	shape := member.Extent.GetShape(source.Code.DataSlots)
+	row := metadata.Usage{BlocksByUsedSlots: map[int]int64{shape.UsedSlots: shape.ChunkBlocks}}
+	return float64(row.GetStoredBytes(source.Code.ListRoles(source.Profile)...)) / float64(max(1, member.Extent.Length))
 }
 
 // Row is the members of one move.

@@ -1,0 +1,10 @@
+# F77: moves took the clients' space
+
+- **Found by** a model-run test of packing.
+- **Symptom.** Background packing filled a cluster from 60% to 95%. After a blocked split, `gc` filled it for good. PUTs got 507 in both.
+- **Cause.** Nothing bounded the old copies that await the garbage delay. Every rewrite counted as freeing space, even from 12+3 to 6+3.
+- **Fix.** A tablet's old copies are bounded by its share of the free space. A move compares the bytes that it writes with those that it frees.
+  A larger copy has the limit of a split. It keeps the profile of its sources without that space, or if their conversion is blocked.
+- **Rejected.** The limit of a split alone ended the 507s, but `gc` still grew the data by 118 MiB.
+- **Cost.** Packing is slower with little free space and a long garbage delay.
+- **Test.** `TestOldCopiesLeaveMostFreeSpaceToClients`, `TestCollectionAfterBlockedSplitDoesNotGrowData`.
