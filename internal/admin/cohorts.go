@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -52,16 +53,23 @@ func (client *Client) ImportHistories(ctx context.Context, request coordinator.I
 }
 
 // ApplyAdvice starts one wave for all cohorts whose advice is a change. It returns nil if there is none.
+// It ends no pause: it fails for the paused cohorts among those, after it has started the others.
 func (client *Client) ApplyAdvice(ctx context.Context, cohorts []Cohort) (report *ConversionReport, err error) {
-	var requestedCohorts []string
+	var requestedCohorts, pausedCohorts []string
 	for _, cohort := range cohorts {
-		if request, isChange := cohort.GetWaveRequest(); isChange {
+		if request, isChange := cohort.GetWaveRequest(); isChange && cohort.IsPaused {
+			pausedCohorts = append(pausedCohorts, cohort.Name)
+		} else if isChange {
+			request.KeepsPause = true
 			if report, err = client.StartConversion(ctx, request); err != nil {
 				return nil, err
 			}
 			requestedCohorts = append(requestedCohorts, request.Cohorts...)
 			report.requestedCohorts = requestedCohorts
 		}
+	}
+	if len(pausedCohorts) > 0 {
+		return report, errkind.Conflict.Errorf("the advice is not applied to %s, where conversions are paused: run `restripe convert resume` first", JoinNames(pausedCohorts))
 	}
 	return report, nil
 }

@@ -52,13 +52,14 @@ func newAdviseCommand() *cobra.Command {
 		if report.Cohorts, err = client.ListCohorts(ctx, *names); err != nil {
 			return err
 		}
+		var applyErr error
 		if *shouldApply {
-			report.Conversion, err = client.ApplyAdvice(ctx, report.Cohorts)
+			report.Conversion, applyErr = client.ApplyAdvice(ctx, report.Cohorts)
 		}
 		if *shouldWait && report.Conversion != nil {
 			report.Conversion, err = display.WaitWithProgress(ctx, command.ErrOrStderr(), client, report.Conversion)
 		}
-		return cmp.Or(err, printReport(command, *isJSON, report, display.PrintAdvice))
+		return cmp.Or(errors.Join(applyErr, err), printReport(command, *isJSON, report, display.PrintAdvice))
 	})
 }
 

@@ -189,6 +189,8 @@ type WaveRequest struct {
 	Verify bool
 	// ExpectedWaveID, if not nil, refuses the request unless that is still the latest wave, and neither it nor one of Cohorts is paused.
 	ExpectedWaveID *uint64
+	// KeepsPause refuses the request if one of Cohorts is paused.
+	KeepsPause bool
 }
 
 // PlanWave returns the configuration that starts a wave. It takes over the cohorts of an active wave, and ends the pause
@@ -237,6 +239,9 @@ func (current *Map) validateWave(request WaveRequest) error {
 	isPaused := current.Wave.State == WavePaused || slices.ContainsFunc(request.Cohorts, current.IsCohortPaused)
 	if request.ExpectedWaveID != nil && (*request.ExpectedWaveID != current.Wave.ID || isPaused) {
 		return errkind.Conflict.Errorf("wave %d has started or been paused since the request was made", current.Wave.ID)
+	}
+	if request.KeepsPause && slices.ContainsFunc(request.Cohorts, current.IsCohortPaused) {
+		return errkind.Conflict.Errorf("conversions have been paused in %v since the request was made", request.Cohorts)
 	}
 	if err := current.Settings.Code.ValidateProfile(request.Profile); err != nil {
 		return err

@@ -19,6 +19,8 @@ type CohortUsage struct {
 	Cohorts map[string]CohortBytes
 	// UnrepairedNodes holds the nodes that are gone and still have a shard with live rows.
 	UnrepairedNodes map[topology.NodeID]bool
+	// RepairVolumeCount is the number of volumes with data that await a repair or an audit.
+	RepairVolumeCount int
 }
 
 // CohortBytes is the data of one cohort. A volume's logical bytes are divided in proportion to its slots.
@@ -90,6 +92,7 @@ func (c *controller) getCohortUsage(ctx context.Context, mapVersion uint64) (Coh
 		for _, entry := range index.entries {
 			if entry.state.Usage.LogicalBytes > 0 {
 				usage.addVolume(clusterMap, &entry.state)
+				usage.RepairVolumeCount += entry.summary.repair.VolumeCount
 			}
 		}
 	})
@@ -106,6 +109,7 @@ func CollectCohortUsage(ctx context.Context, client *cluster.Client, clusterMap 
 			total.addBytes(cohort, share)
 		}
 		maps.Copy(total.UnrepairedNodes, usage.UnrepairedNodes)
+		total.RepairVolumeCount += usage.RepairVolumeCount
 	})
 	return total, err
 }

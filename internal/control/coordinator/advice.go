@@ -42,6 +42,8 @@ type Cohort struct {
 	Policy  erasure.Profile `json:"policy"`
 	// IsFrozen means that a cancelled wave has left the volumes in the profiles that they have.
 	IsFrozen bool `json:"frozen"`
+	// IsPaused means that `convert pause` holds the cohort's conversions.
+	IsPaused bool `json:"paused"`
 	controller.CohortBytes
 	// Own is estimated from the cluster's record, and Imported from the drive statistics of ImportedModels.
 	Own            durability.Estimate `json:"own_failure_rate"`
@@ -77,6 +79,8 @@ type advisor struct {
 	usage    controller.CohortUsage
 	record   cohortRecord
 	imported ModelHistories
+	// oversized are the profiles whose wave does not fit on some node.
+	oversized []erasure.Profile
 }
 
 func (c *coordinator) listCohorts(ctx context.Context, _ metadata.Empty) ([]Cohort, error) {
@@ -93,7 +97,7 @@ func (c *coordinator) listCohorts(ctx context.Context, _ metadata.Empty) ([]Coho
 		return nil, err
 	}
 	cohortNodes := listCohortNodes(clusterMap)
-	return tablet.View(ctx, c.leader, func(reader tablet.Reader) (cohorts []Cohort, err error) {
+	advisors, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) (advisors []advisor, err error) {
 		for _, name := range slices.Sorted(maps.Keys(clusterMap.CountCohortNodes())) {
 			record, _, recordErr := cohortTable.Get(reader, []byte(name))
 			imported, _, importErr := importTable.Get(reader, []byte(name))
@@ -102,19 +106,49 @@ func (c *coordinator) listCohorts(ctx context.Context, _ metadata.Empty) ([]Coho
 			}
 			record.observeCohort(cohortNodes[name], clusterMap.GetPolicy(name).Profile, now)
 			nodes := slices.DeleteFunc(cohortNodes[name], func(node cluster.Node) bool { return node.State == cluster.NodeReplaced })
-			cohorts = append(cohorts, advisor{clusterMap, name, nodes, usage, record, imported}.describeCohort(now))
+			advisors = append(advisors, advisor{Map: clusterMap, name: name, nodes: nodes, usage: usage, record: record, imported: imported})
 		}
-		return cohorts, nil
+		return advisors, nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	cohorts := make([]Cohort, len(advisors))
+	for index, a := range advisors {
+		cohorts[index], err = a.adviseCohort(now, func(request cluster.WaveRequest) (WaveProgress, error) { return c.previewWave(ctx, request) })
+		if err != nil {
+			return nil, err
+		}
+	}
+	return cohorts, nil
+}
+
+// adviseCohort excludes each recommended profile whose dry run does not fit. A dry run visits every volume, so the other profiles get none.
+func (a advisor) adviseCohort(now time.Time, previewWave func(cluster.WaveRequest) (WaveProgress, error)) (Cohort, error) {
+	for {
+		cohort := a.describeCohort(now)
+		request, isChange := cohort.GetWaveRequest()
+		if !isChange {
+			return cohort, nil
+		}
+		preview, err := previewWave(request)
+		// The preview includes the running conversions of other cohorts.
+		if err != nil || !slices.ContainsFunc(preview.Shortfalls, func(shortfall controller.SpaceShortfall) bool {
+			return shortfall.Node == "" || cohort.SharedLogicalBytes > 0 || slices.Contains(cohort.Nodes, shortfall.Node)
+		}) {
+			return cohort, err
+		}
+		a.oversized = append(a.oversized, request.Profile)
+	}
 }
 
 func (a advisor) describeCohort(now time.Time) Cohort {
 	today, policy, current := durability.GetDay(now), a.GetPolicy(a.name), a.getCurrentProfile()
 	cohort := Cohort{
 		Name: a.name, AgeDays: now.Sub(a.record.CreatedAt).Hours() / 24, Policy: policy.Profile, IsFrozen: policy.IsFrozen, CohortBytes: a.usage.Cohorts[a.name],
-		Own: durability.EstimateRate(a.record.getHistory(), today), Imported: durability.EstimateRate(a.imported.sumHistories(), today),
+		Own: durability.EstimateRate(a.record.getHistory(), today), Imported: durability.EstimateMixedRate(slices.Collect(maps.Values(a.imported)), today),
 		ImportedModels: append([]string{}, slices.Sorted(maps.Keys(a.imported))...), TargetNines: a.Settings.Advice.TargetNines,
-		RepairSeconds: a.estimateRepair(current).Seconds(), MeasuredRepairCount: len(a.listComparableRepairs()),
+		RepairSeconds: a.estimateRepair(current).Seconds(), MeasuredRepairCount: len(a.listComparableRepairs()), IsPaused: a.IsCohortPaused(a.name),
 	}
 	if cohort.LogicalBytesByProfile == nil {
 		cohort.LogicalBytesByProfile = map[string]int64{}
@@ -130,7 +164,7 @@ func (a advisor) describeCohort(now time.Time) Cohort {
 	cohort.UsesImported = durability.PrefersImported(cohort.Own, cohort.Imported)
 	cohort.Advice = durability.RecommendProfile(durability.Request{
 		Estimate: cohort.GetEstimate(), TargetNines: cohort.TargetNines, Current: current, Candidates: a.listCandidates(current),
-		HeldDays: now.Sub(a.record.StrengthenedAt).Hours() / 24, Obstacle: a.describeObstacle(), EstimateWave: a.estimateWave,
+		HeldDays: now.Sub(a.record.StrengthenedAt).Hours() / 24, Obstacle: a.describeObstacle(cohort), EstimateWave: a.estimateWave,
 	})
 	return cohort
 }
@@ -146,10 +180,14 @@ func (a advisor) getCurrentProfile() erasure.Profile {
 	})
 }
 
-func (a advisor) describeObstacle() string {
+func (a advisor) describeObstacle(cohort Cohort) string {
 	switch {
 	case len(a.usage.UnrepairedNodes) > 0 || slices.ContainsFunc(a.nodes, func(node cluster.Node) bool { return node.State == cluster.NodeDown }):
 		return "a node is down or under repair"
+	case a.usage.RepairVolumeCount > 0:
+		return "some volumes await a repair or an audit"
+	case cohort.UsesImported && cohort.Own.IsSignificantlyAbove(cohort.Imported):
+		return fmt.Sprintf("the cohort's own disks fail significantly more often than the imported ones, with %d in %.0f disk-days", cohort.Own.FailureCount, cohort.Own.DiskDays)
 	case a.usage.Cohorts[a.name].SharedLogicalBytes > 0:
 		return "some of its volumes have slots in another cohort, so a wave for this cohort alone would be blocked"
 	}
@@ -177,15 +215,21 @@ func (a advisor) describeExclusion(current, profile erasure.Profile) string {
 	}
 	isWider := profile.GetWidth() > current.GetWidth()
 	growth := float64(a.usage.Cohorts[a.name].LogicalBytes) * (profile.GetOverhead() - current.GetOverhead())
+	canRepair := func(node cluster.Node) bool {
+		return node.IsUpStorage() && !node.Intent.IsDraining && a.HasRoomForRow(node, profile, shard.RepairUse)
+	}
+	_, planErr := a.PlanWave(cluster.WaveRequest{Profile: profile, Cohorts: []string{a.name}}, time.Time{})
 	switch {
 	case isWider && profile.GetWidth() > len(nodes):
 		return fmt.Sprintf("needs %d nodes in the cohort", profile.GetWidth())
-	case isWider && profile.GetWidth() >= len(a.ListNodes(cluster.Node.IsUpStorage)):
+	case isWider && profile.GetWidth() >= len(a.ListNodes(canRepair)):
 		return "leaves no spare node for a repair"
 	case cluster.IsRackTolerant(nodes, current) && !cluster.IsRackTolerant(nodes, profile):
 		return "would not survive the loss of a rack"
-	case growth > maxSpaceFraction*float64(freeBytes):
+	case growth > maxSpaceFraction*float64(freeBytes) || slices.Contains(a.oversized, profile):
 		return "needs more free space"
+	case planErr != nil:
+		return planErr.Error()
 	}
 	return ""
 }

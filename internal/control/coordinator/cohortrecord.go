@@ -21,7 +21,7 @@ const (
 )
 
 // cohortRecord is what the cluster has observed of one cohort. It holds at most durability.RetainedDayCount days,
-// maxRepairCount repairs, and one outage per node in the map.
+// maxRepairCount repairs, one outage per node in the map, and one entry per failure of those days.
 type cohortRecord struct {
 	CreatedAt time.Time `cbor:"1,keyasint"`
 	// History has the disk-days up to ObservedAt, and the failures of the nodes that have left the map.
@@ -32,6 +32,8 @@ type cohortRecord struct {
 	// Profile is the policy. StrengthenedAt is zero unless it has ever changed to a costlier profile.
 	Profile        erasure.Profile `cbor:"6,keyasint"`
 	StrengthenedAt time.Time       `cbor:"7,keyasint,omitzero"`
+	// PurgedFailures has the day of each failure in History whose node has left the map, because that node may still return.
+	PurgedFailures map[topology.NodeID]durability.Day `cbor:"8,keyasint,omitempty"`
 }
 
 // outage describes a node that is gone. It is deleted if that node returns with its data.
@@ -102,13 +104,34 @@ func (record *cohortRecord) updateOutages(nodes []cluster.Node, now time.Time) (
 			node.DownReason == cluster.NoAnswer && now.Sub(entry.LostAt) >= failureTimeout
 		record.Outages[node.ID] = entry
 	}
-	addFailures(record.History, absent)
-	return !maps.Equal(previous, record.Outages)
+	return record.updatePurgedFailures(nodes, absent) || !maps.Equal(previous, record.Outages)
+}
+
+// updatePurgedFailures adds the failures among purged to History, and withdraws those of the nodes that have returned with their data.
+func (record *cohortRecord) updatePurgedFailures(nodes []cluster.Node, purged map[topology.NodeID]outage) (hasWithdrawn bool) {
+	if record.PurgedFailures == nil {
+		record.PurgedFailures = map[topology.NodeID]durability.Day{}
+	}
+	maps.DeleteFunc(record.PurgedFailures, func(_ topology.NodeID, day durability.Day) bool { return record.History[day].FailureCount == 0 })
+	for _, node := range nodes {
+		if day, exists := record.PurgedFailures[node.ID]; exists && node.State == cluster.NodeUp {
+			record.History.AddSample(day, durability.Sample{FailureCount: -1})
+			delete(record.PurgedFailures, node.ID)
+			hasWithdrawn = true
+		}
+	}
+	addFailures(record.History, purged)
+	for id, entry := range purged {
+		if entry.IsFailure {
+			record.PurgedFailures[id] = durability.GetDay(entry.LostAt)
+		}
+	}
+	return hasWithdrawn
 }
 
 // isPlannedOutage reports whether an administrator has taken out a node whose disk works.
 func isPlannedOutage(node cluster.Node) bool {
-	return node.Intent.IsDraining && node.DownReason != cluster.DiskFailed || node.Intent.IsRemoved && node.DownReason == 0
+	return node.HasWorkingDisk || node.Intent.IsDraining && node.DownReason != cluster.DiskFailed || node.Intent.IsRemoved && node.DownReason == 0
 }
 
 func addFailures(history durability.History, outages map[topology.NodeID]outage) {

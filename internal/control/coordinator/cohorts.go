@@ -42,16 +42,6 @@ type ImportRequest struct {
 	ShouldReplace bool
 }
 
-func (histories ModelHistories) sumHistories() durability.History {
-	total := durability.History{}
-	for _, history := range histories {
-		for day, sample := range history {
-			total.AddSample(day, sample)
-		}
-	}
-	return total
-}
-
 func importHistories(editor mapEditor, request ImportRequest) error {
 	if err := editor.ValidateCohorts(slices.Sorted(maps.Keys(request.Cohorts))); err != nil {
 		return err

@@ -63,6 +63,31 @@ func EstimateRate(history History, today Day) (estimate Estimate) {
 	return estimate
 }
 
+// EstimateMixedRate returns the failure rate of the disks of all histories. The window of their sum omits a history that ends
+// earlier. So it is also estimated with each history shifted to the earliest last day, and the higher rate counts.
+func EstimateMixedRate(histories []History, today Day) Estimate {
+	earliestLastDay := Day(math.MaxInt)
+	for _, history := range histories {
+		if len(history) > 0 {
+			earliestLastDay = min(earliestLastDay, history.GetLastDay())
+		}
+	}
+	sum, shiftedSum := History{}, History{}
+	for _, history := range histories {
+		shift := earliestLastDay - history.GetLastDay()
+		for day, sample := range history {
+			sum.AddSample(day, sample)
+			shiftedSum.AddSample(day+shift, sample)
+		}
+	}
+	latest, shifted := EstimateRate(sum, today), EstimateRate(shiftedSum, today)
+	if shifted.Rate > latest.Rate {
+		shifted.Trend = max(shifted.Trend, latest.Trend)
+		return shifted
+	}
+	return latest
+}
+
 // estimateTrend fits a line to the daily rates by least squares, weighted by disk-days. Its standard error is that of
 // Poisson counts at a constant rate.
 func estimateTrend(history History) float64 {
@@ -106,10 +131,15 @@ func (estimate Estimate) IsSufficient() bool {
 	return estimate.DiskDays >= minDiskDays && estimate.DayCount >= minDayCount && estimate.AgeDays <= maxAgeDays
 }
 
+// IsSignificantlyAbove reports whether the confidence interval lies above that of other.
+func (estimate Estimate) IsSignificantlyAbove(other Estimate) bool {
+	return estimate.Lower > other.Upper
+}
+
 // PrefersImported reports whether imported describes a cohort better than its own record. The two are never added,
-// since they may count the same disks. An own rate that is significantly higher always wins.
+// since they may count the same disks. An own rate that is significantly higher wins once it can justify a stronger profile.
 func PrefersImported(own, imported Estimate) bool {
-	if own.getSupportedRate(0) > 0 && own.Lower > imported.Upper || own.IsSufficient() && !imported.IsSufficient() {
+	if own.getSupportedRate(0) > 0 && own.IsSignificantlyAbove(imported) || own.IsSufficient() && !imported.IsSufficient() {
 		return false
 	}
 	return imported.DiskDays > own.DiskDays
