@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -23,13 +24,16 @@ type observation struct {
 	// failedAt is the end of the first failed probe since the node last answered any call of a prober. It is zero
 	// if no probe has failed since reply.
 	failedAt time.Time
-	// failure is the latest one, which lastMachine saw at lastFailedAt.
+	// failure is the latest one, which ended at lastFailedAt.
 	failure      probeFailure
-	lastMachine  machine
 	lastFailedAt time.Time
+	// machineFailures has the end of each machine's latest failure since failedAt.
+	machineFailures map[machine]time.Time
+	// extraWitnessCount is the number of machines beyond two whose probes must fail. A reply does not reset it.
+	extraWitnessCount int
 	// hasConclusiveFailure also holds after two failures that do not overlap.
 	hasConclusiveFailure bool
-	// confirmedAt is the latest time at or after which probes from two machines have failed. It is zero until then, so
+	// confirmedAt is the latest time at or after which probes from enough machines have failed. It is zero until then, so
 	// the broken network of one machine marks no node down. A node that reports a failed disk needs no witness.
 	confirmedAt time.Time
 	// inheritedOutage is the part of the current outage that earlier leaders have confirmed.
@@ -46,26 +50,26 @@ func (seen *observation) addResult(from machine, startedAt time.Time, result pro
 		return
 	}
 	if result.Failure == nil {
-		*seen = observation{reply: result.Reply, answeredAt: startedAt, answerDuration: result.Duration}
+		*seen = observation{reply: result.Reply, answeredAt: startedAt, answerDuration: result.Duration, extraWitnessCount: seen.extraWitnessCount}
 		return
 	}
 	failure, endedAt := *result.Failure, startedAt.Add(result.Duration)
-	previousMachine, previousFailedAt := seen.lastMachine, seen.lastFailedAt
 	// An answer to any call restarts the repair delay.
 	hasAnswered := !seen.failedAt.IsZero() && failure.AnswerAge > 0 && endedAt.Add(-failure.AnswerAge).After(seen.failedAt)
 	if hasAnswered {
 		seen.inheritedOutage = 0
 	}
 	if seen.failedAt.IsZero() || hasAnswered {
-		seen.failedAt, seen.confirmedAt, previousMachine = endedAt, time.Time{}, ""
+		seen.failedAt, seen.confirmedAt, seen.machineFailures = endedAt, time.Time{}, map[machine]time.Time{}
 	}
-	seen.failure, seen.lastMachine, seen.lastFailedAt = failure, from, endedAt
+	seen.failure, seen.machineFailures[from], seen.lastFailedAt = failure, endedAt, endedAt
 	seen.hasConclusiveFailure = seen.hasConclusiveFailure || failure.IsConclusive || startedAt.After(seen.failedAt)
-	switch {
+	switch machineCount := 2 + seen.extraWitnessCount; {
 	case failure.Reason == cluster.DiskFailed:
 		seen.confirmFailure(endedAt)
-	case previousMachine != "" && previousMachine != from:
-		seen.confirmFailure(slices.MinFunc([]time.Time{previousFailedAt, endedAt}, time.Time.Compare))
+	case len(seen.machineFailures) >= machineCount:
+		times := slices.SortedFunc(maps.Values(seen.machineFailures), time.Time.Compare)
+		seen.confirmFailure(times[len(times)-machineCount])
 	default:
 		seen.confirmFailure(seen.confirmedAt)
 	}
@@ -121,7 +125,7 @@ func applyInfo(node cluster.Node, info cluster.NodeInfo) cluster.Node {
 	case !hasAnySpaceChanged(node.NodeInfo, info):
 		return node
 	}
-	node.State, node.DownReason, node.OutageDuration = cluster.NodeUp, 0, 0
+	node.State, node.DownReason, node.OutageDuration, node.HasWorkingDisk = cluster.NodeUp, 0, 0, false
 	node.SetInfo(info)
 	return node
 }

@@ -13,6 +13,8 @@ import (
 
 // A failed probe may be the fault of the prober's own network. So a node that has not answered in a round is also
 // probed by a witness on another machine, and is down only if both fail. An answer to either one keeps it up.
+// Two machines can have the same fault. So if more than a rack or a stripe's parities are late, more machines must fail
+// than the cluster tolerates to be faulty.
 
 // machine identifies a point from which probes are made.
 type machine string
@@ -44,6 +46,7 @@ func (m *monitor) assignWitnesses(clusterMap *cluster.Map, delegates delegateSet
 	groups, getMachine := map[topology.Peer]groupRequest{}, newMachineLookup(clusterMap)
 	servers := m.listWitnessCandidates(clusterMap.ListMetadataNodes(), getMachine)
 	var allNodes []witnessCandidate
+	extraWitnessCount := m.getExtraWitnessCount(clusterMap)
 	for id, node := range clusterMap.Nodes {
 		seen := m.getObservation(id)
 		if !seen.isLate || !isMonitored(node) || seen.failure.Reason == cluster.DiskFailed {
@@ -58,11 +61,21 @@ func (m *monitor) assignWitnesses(clusterMap *cluster.Map, delegates delegateSet
 		if !exists {
 			witness, exists = selectWitness(allNodes, node, getMachine(prober.ID), prober.Rack)
 		}
-		if exists {
-			groups[witness] = groups[witness].addNode(node, node.State == cluster.NodeUp)
-		} else {
+		if !exists {
 			// No other machine runs, so no other machine can be reaching the node.
 			seen.confirmFailure(seen.lastFailedAt)
+			continue
+		}
+		witnesses := []topology.Peer{witness}
+		if node.State == cluster.NodeUp {
+			witnesses = append(witnesses, selectExtraWitnesses(servers, node, extraWitnessCount, getMachine(prober.ID), getMachine(witness.ID))...)
+		}
+		// A node that is only slow costs no further connections.
+		if seen.extraWitnessCount = len(witnesses) - 1; seen.failedAt.IsZero() {
+			witnesses = witnesses[:1]
+		}
+		for _, peer := range witnesses {
+			groups[peer] = groups[peer].addNode(node, node.State == cluster.NodeUp)
 		}
 	}
 	return groups
@@ -71,6 +84,16 @@ func (m *monitor) assignWitnesses(clusterMap *cluster.Map, delegates delegateSet
 func isMonitored(node cluster.Node) bool { return node.State != cluster.NodeReplaced }
 
 // The methods below require m.mutex.
+
+// getExtraWitnessCount returns 0 unless the late nodes that are up exceed both the parities of a stripe and one rack.
+func (m *monitor) getExtraWitnessCount(clusterMap *cluster.Map) int {
+	late := clusterMap.ListNodes(func(node cluster.Node) bool { return node.State == cluster.NodeUp && m.getObservation(node.ID).isLate })
+	parityCount := clusterMap.Settings.Code.ParitySlots
+	if len(late) <= parityCount || !slices.ContainsFunc(late, func(node cluster.Node) bool { return node.Rack != late[0].Rack }) {
+		return 0
+	}
+	return parityCount - 1
+}
 
 func (m *monitor) listWitnessCandidates(nodes []cluster.Node, getMachine func(topology.NodeID) machine) (candidates []witnessCandidate) {
 	for _, node := range nodes {
@@ -108,4 +131,20 @@ func selectWitness(candidates []witnessCandidate, node cluster.Node, proberMachi
 	return slices.MaxFunc(candidates, func(a, b witnessCandidate) int {
 		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), cmp.Compare(getAffinity(nodeHash, a.hash), getAffinity(nodeHash, b.hash)))
 	}).peer, true
+}
+
+// selectExtraWitnesses returns up to witnessCount responsive candidates, each on another machine, and none on usedMachines.
+func selectExtraWitnesses(candidates []witnessCandidate, node cluster.Node, witnessCount int, usedMachines ...machine) (witnesses []topology.Peer) {
+	for range witnessCount {
+		candidates = slices.DeleteFunc(slices.Clone(candidates), func(candidate witnessCandidate) bool {
+			return !candidate.isResponsive || slices.Contains(usedMachines, candidate.machine)
+		})
+		witness, exists := selectWitness(candidates, node, "", "")
+		if !exists {
+			break
+		}
+		index := slices.IndexFunc(candidates, func(candidate witnessCandidate) bool { return candidate.peer == witness })
+		witnesses, usedMachines = append(witnesses, witness), append(usedMachines, candidates[index].machine)
+	}
+	return witnesses
 }

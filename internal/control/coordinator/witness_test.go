@@ -1,0 +1,82 @@
+package coordinator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/config"
+	"restripe/internal/rpc/rpctest"
+	"restripe/internal/tablet/tablettest"
+)
+
+const witnessServerCount = 8
+
+// listDownNodes runs rounds of the detector on node 1, in which every probe ends at once. The first nodes are the metadata servers.
+func listDownNodes(t *testing.T, nodeCount int, canReach func(prober, node topology.NodeID) bool) (down []topology.NodeID) {
+	clusterMap := &cluster.Map{Nodes: map[topology.NodeID]cluster.Node{}}
+	clusterMap.Settings.Code.ParitySlots = 3
+	for index := range nodeCount {
+		info := cluster.NodeInfo{ID: topology.NodeID(index + 1), Address: fmt.Sprintf("host-%d:1", index), Rack: fmt.Sprint(index % 16), Roles: []config.Role{config.RoleStorage}}
+		if index < witnessServerCount {
+			info.Roles = []config.Role{config.RoleMetadata}
+		}
+		clusterMap.Nodes[info.ID] = cluster.Node{NodeInfo: info, State: cluster.NodeUp}
+	}
+	endpoint := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 1})
+	m, getMachine := newMonitor(t.Context(), NewService(cluster.NewClient(endpoint.Client, nil)), tablettest.StartLeader(t)), newMachineLookup(clusterMap)
+	require.EqualValues(t, 1, m.leader.GetNodeID())
+	// An answer clears the earlier failures, so the failures come last.
+	probeGroups := func(groups map[topology.Peer]groupRequest) {
+		for _, isAnswered := range []bool{true, false} {
+			for peer, group := range groups {
+				prober := max(peer.ID, 1)
+				for _, target := range append(group.Awaited, group.Unawaited...) {
+					result := probeResult{Node: target.ID, Failure: unreachableFailure}
+					if isAnswered {
+						result = probeResult{Node: target.ID, Reply: &ProbeReply{}}
+					}
+					if canReach(1, prober) && canReach(prober, target.ID) == isAnswered {
+						m.addResults(getMachine(prober), time.Now(), result)
+					}
+				}
+			}
+		}
+	}
+	for range 2 * secondaryRoundInterval {
+		startedAt, delegates := time.Now(), m.listDelegates(clusterMap)
+		probeGroups(m.assignGroups(delegates, clusterMap.ListNodes(isMonitored)))
+		m.markLateNodes(clusterMap, startedAt)
+		probeGroups(m.assignWitnesses(clusterMap, delegates))
+		for id, node := range clusterMap.Nodes {
+			if m.observations[id].isDown && node.State == cluster.NodeUp {
+				node.State, down = cluster.NodeDown, append(down, id)
+				clusterMap.Nodes[id] = node
+			}
+		}
+	}
+	return down
+}
+
+func TestBrokenLinksOfThreeServersMarkNoStorageNodeDown(t *testing.T) {
+	for _, nodeCount := range []int{40, 200} {
+		for firstBroken := topology.NodeID(1); firstBroken <= 2; firstBroken++ {
+			t.Run(fmt.Sprintf("%dNodes/FromServer%d", nodeCount, firstBroken), func(t *testing.T) {
+				require.Empty(t, listDownNodes(t, nodeCount, func(prober, node topology.NodeID) bool {
+					return node <= witnessServerCount || prober < firstBroken || prober >= firstBroken+3
+				}))
+			})
+		}
+	}
+}
+
+func TestDeadNodesOfManyRacksAreMarkedDown(t *testing.T) {
+	for _, nodeCount := range []int{40, 200} {
+		down := listDownNodes(t, nodeCount, func(_, node topology.NodeID) bool { return node <= 5 })
+		require.Len(t, down, nodeCount-5)
+	}
+}
