@@ -14,12 +14,19 @@ import (
 	"restripe/internal/storage/shardstore"
 )
 
+// lostMovesProblem is reported while cluster.Restore.HasLostMoves holds.
+const lostMovesProblem = "the metadata has lost committed moves, so the packed volumes are quarantined: " +
+	"take a backup and restore it, which finds the moved objects"
+
 // ReleaseQuarantine lets garbage collection delete what the restored metadata does not list. It refuses while an object is
 // unreadable and the restore may have missed shard files, because that object may need them and the quarantined ones.
 func (client *Client) ReleaseQuarantine(ctx context.Context) error {
 	clusterMap, err := client.cluster.SyncMap(ctx)
 	if err != nil {
 		return err
+	}
+	if clusterMap.Restore.HasLostMoves {
+		return errkind.Conflict.Errorf("the release is refused: %s; or give them up with --abandon-unreadable", lostMovesProblem)
 	}
 	missedFiles, err := client.describeMissedFiles(ctx, clusterMap)
 	if err != nil {

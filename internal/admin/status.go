@@ -64,7 +64,9 @@ func newStatus(clusterMap *cluster.Map, report coordinator.Report) *Status {
 		Packing: PackingStatus(summary.Packing), RepairVolumeCount: summary.Repair.VolumeCount, BlockedRepairCount: summary.Repair.BlockedCount,
 		ParityBasis: clusterMap.Settings.Code.Basis, MinFaultTolerance: clusterMap.Settings.Code.ParitySlots, Problems: []string{}, Warnings: []string{},
 	}
-	if restore := clusterMap.Restore; restore.HasQuarantine {
+	if restore := clusterMap.Restore; restore.HasLostMoves {
+		status.addProblem("%s", lostMovesProblem)
+	} else if restore.HasQuarantine {
 		status.Quarantine = &QuarantineStatus{restore.BackupTime, restore.QuarantinedBytes}
 	}
 	for tolerance := range summary.LogicalBytesByFaultTolerance {

@@ -9,7 +9,7 @@ import (
 
 func TestUnreadableLineageFileIsRefused(t *testing.T) {
 	for content, expectedError := range map[string]string{
-		`{"format_version":2,"tokens":[1]}`: "/node/root-lineage.json has format 2, and this binary reads format 1",
+		`{"format_version":3,"tokens":[1]}`: "/node/root-lineage.json has format 3, and this binary reads formats 1 to 2",
 		`{"format_version":1,"tok`:          "read /node/root-lineage.json: ",
 	} {
 		directory := nodeDirectory{vfs.NewMem(), "/node"}

@@ -32,7 +32,7 @@ var rolesByTabletMethod = indexRolesByMethod(
 	methodGroup{[]config.Role{config.RoleAdmin, config.RoleMetadata}, []string{
 		"cluster.PublishTablets",
 		"controller.PlanRebalance", "controller.SelectOrphans",
-		"coordinator.ConfirmLineages",
+		"coordinator.ConfirmLineages", "coordinator.ReportRegression",
 		"metadata.AdvanceCreationEpoch", "metadata.SelectUnpublished",
 	}},
 	methodGroup{[]config.Role{config.RoleAdmin, config.RoleGateway, config.RoleMetadata}, []string{

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"restripe/internal/base/errkind"
 )
@@ -20,14 +21,18 @@ type Lineage struct {
 	RestoreEpoch uint32 `cbor:"1,keyasint,omitempty"`
 	// Tokens are in commit order.
 	Tokens []uint64 `cbor:"2,keyasint,omitempty"`
+	// MovedBytes is what the tablet's committed moves have copied. For the root, it is the sum that it has accepted of all
+	// tablets. It never falls within a restore epoch, unless committed records are lost.
+	MovedBytes int64 `cbor:"3,keyasint,omitempty"`
 }
 
 // GetHead returns the lineage with its latest token only, which is all that Extends reads of its argument.
 func (lineage Lineage) GetHead() Lineage {
-	return Lineage{RestoreEpoch: lineage.RestoreEpoch, Tokens: lineage.Tokens[max(0, len(lineage.Tokens)-1):]}
+	lineage.Tokens = lineage.Tokens[max(0, len(lineage.Tokens)-1):]
+	return lineage
 }
 
-// HasSameHead reports whether two lineages are the same state of the same history.
+// HasSameHead reports whether two lineages end with the same token of the same history.
 func (lineage Lineage) HasSameHead(other Lineage) bool {
 	return lineage.RestoreEpoch == other.RestoreEpoch && slices.Equal(lineage.GetHead().Tokens, other.GetHead().Tokens)
 }
@@ -38,6 +43,19 @@ func (lineage Lineage) Extends(known Lineage) bool {
 		return lineage.RestoreEpoch > known.RestoreEpoch
 	}
 	return len(known.Tokens) == 0 || slices.Contains(lineage.Tokens, known.Tokens[len(known.Tokens)-1])
+}
+
+// AdvanceHead returns the head that a witness stores for lineage, which extends known. A late call does not lower MovedBytes.
+func (lineage Lineage) AdvanceHead(known Lineage) (head Lineage, hasChanged bool) {
+	if head = lineage.GetHead(); head.RestoreEpoch == known.RestoreEpoch {
+		head.MovedBytes = max(head.MovedBytes, known.MovedBytes)
+	}
+	return head, !head.HasSameHead(known) || head.MovedBytes != known.MovedBytes
+}
+
+// HasLostMoves reports whether lineage, which was read after a witness had stored witnessed, lacks moves of its own history.
+func (lineage Lineage) HasLostMoves(witnessed Lineage) bool {
+	return lineage.RestoreEpoch == witnessed.RestoreEpoch && lineage.Extends(witnessed) && lineage.MovedBytes < witnessed.MovedBytes
 }
 
 type rootLineageKey struct{}
@@ -59,16 +77,21 @@ type LineageGuard struct {
 	save func(head Lineage) error
 
 	mutex sync.Mutex
-	// head is only ever replaced by the head of a lineage that extends it.
-	head Lineage
+	// head is only ever replaced by the head of a lineage that extends it. Reading it needs no mutex, which a hung disk may hold.
+	head atomic.Pointer[Lineage]
 	// needsSave is true while the disk holds an earlier head.
 	needsSave bool
 }
 
 // NewLineageGuard returns a guard that starts from the head that save has last stored durably.
 func NewLineageGuard(head Lineage, save func(head Lineage) error) *LineageGuard {
-	return &LineageGuard{save: save, head: head}
+	guard := &LineageGuard{save: save}
+	guard.head.Store(&head)
+	return guard
 }
+
+// GetLineageHead returns the head of the latest root lineage that the node has admitted.
+func (service *Service) GetLineageHead() Lineage { return *service.lineage.head.Load() }
 
 // admitCall refuses a lineage that does not extend the known head, and otherwise advances that head. It writes to the
 // disk only if the head has changed. A nil lineage is the empty one.
@@ -78,15 +101,17 @@ func (guard *LineageGuard) admitCall(lineage *Lineage) error {
 	}
 	guard.mutex.Lock()
 	defer guard.mutex.Unlock()
-	if !lineage.Extends(guard.head) {
-		return ErrObsoleteLeader.Errorf("the caller's root has lineage head %x, which does not extend this node's head %x", lineage.GetHead(), guard.head)
+	known := *guard.head.Load()
+	if !lineage.Extends(known) {
+		return ErrObsoleteLeader.Errorf("the caller's root has lineage head %x, which does not extend this node's head %x", lineage.GetHead(), known)
 	}
-	if !lineage.HasSameHead(guard.head) {
-		guard.head, guard.needsSave = lineage.GetHead(), true
+	if head, hasChanged := lineage.AdvanceHead(known); hasChanged {
+		guard.head.Store(&head)
+		guard.needsSave = true
 	}
 	if guard.needsSave {
 		// The call is legitimate, and may be the deletion that a full disk needs. The next call repeats the save.
-		err := guard.save(guard.head)
+		err := guard.save(*guard.head.Load())
 		guard.needsSave = err != nil
 		if err != nil {
 			slog.Warn("failed to save the root's lineage", "error", err)

@@ -2,8 +2,10 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"restripe/internal/base/topology"
@@ -31,6 +33,9 @@ func (record lineageRecord) hasMembership(members, desiredMembers []topology.Pee
 // same tablet, and remembers its head.
 const ConfirmLineages tablet.Method[[]LineageClaim, LineageConfirmation] = "coordinator.ConfirmLineages"
 
+// ReportRegression is a method of the root, for a tablet that lacks moves which the root has accepted. It quarantines the packed volumes.
+const ReportRegression tablet.Method[LineageClaim, metadata.Empty] = "coordinator.ReportRegression"
+
 // LineageClaim is a leader's claim that its group is the real one of a tablet.
 type LineageClaim struct {
 	Tablet  tablet.ID
@@ -48,7 +53,10 @@ type LineageConfirmation struct {
 // ReadLineage returns the lineage of the tablet that reader reads.
 func ReadLineage(reader tablet.Reader, epoch metadata.RestoreEpoch) (storage.Lineage, error) {
 	record, _, err := lineageTable.Get(reader, nil)
-	return storage.Lineage{RestoreEpoch: uint32(epoch), Tokens: record.Tokens}, err
+	packed, _, packedErr := reader.Get(packedBytesKey)
+	compacted, _, compactedErr := reader.Get(compactedBytesKey)
+	movedBytes := tablet.DecodeCounter(packed) + tablet.DecodeCounter(compacted)
+	return storage.Lineage{RestoreEpoch: uint32(epoch), Tokens: record.Tokens, MovedBytes: movedBytes}, errors.Join(err, packedErr, compactedErr)
 }
 
 // lineageKeeper proves for one leader that its group has not been superseded.
@@ -62,19 +70,52 @@ type lineageKeeper struct {
 	leader  *tablet.Leader
 	// lineage is committed, and includes every token that this leader has shown to the root.
 	lineage atomic.Pointer[storage.Lineage]
+	// refreshMutex orders the changes of lineage.
+	refreshMutex sync.Mutex
 	// confirmed is the record after the last successful extendLineage, to which it belongs.
 	confirmed lineageRecord
 }
 
-// loadLineage precedes the other methods, and fails if the group has been superseded.
+// loadLineage precedes the other methods, and fails if the group has been superseded. If the group has lost moves,
+// it returns once the cached map has their quarantine.
 func (keeper *lineageKeeper) loadLineage(ctx context.Context, epoch metadata.RestoreEpoch) error {
 	lineage, err := tablet.View(ctx, keeper.leader, func(reader tablet.Reader) (storage.Lineage, error) { return ReadLineage(reader, epoch) })
 	if err != nil {
 		return err
 	}
 	keeper.lineage.Store(&lineage)
-	_, err = keeper.confirmLineage(ctx)
+	confirmation, err := keeper.submitClaim(ctx)
+	if err != nil {
+		return err
+	}
+	head, client := confirmation.Heads[keeper.leader.GetID()], keeper.service.cluster
+	if !lineage.HasLostMoves(head) {
+		return nil
+	}
+	// If a successor has added the moves that the root knows, this read fails.
+	if err := keeper.refreshLineage(ctx); err != nil {
+		return err
+	}
+	if _, err := ReportRegression.Call(ctx, client.Router, metadata.RootTablet, LineageClaim{keeper.leader.GetID(), *keeper.lineage.Load()}); err != nil {
+		return err
+	}
+	_, err = client.SyncMap(ctx)
 	return err
+}
+
+// refreshLineage adds to lineage all that was committed before the call.
+func (keeper *lineageKeeper) refreshLineage(ctx context.Context) error {
+	epoch := metadata.RestoreEpoch(keeper.lineage.Load().RestoreEpoch)
+	lineage, err := tablet.View(ctx, keeper.leader, func(reader tablet.Reader) (storage.Lineage, error) { return ReadLineage(reader, epoch) })
+	if err != nil {
+		return err
+	}
+	keeper.refreshMutex.Lock()
+	defer keeper.refreshMutex.Unlock()
+	if known := keeper.lineage.Load(); len(lineage.Tokens) > len(known.Tokens) || lineage.MovedBytes > known.MovedBytes {
+		keeper.lineage.Store(&lineage)
+	}
+	return nil
 }
 
 // extendLineage commits a new token unless the last one was drawn for the same members and desiredMembers. Once it has
@@ -95,7 +136,6 @@ func (keeper *lineageKeeper) extendLineage(ctx context.Context, members, desired
 	if err != nil {
 		return err
 	}
-	keeper.lineage.Store(&storage.Lineage{RestoreEpoch: keeper.lineage.Load().RestoreEpoch, Tokens: record.Tokens})
 	if _, err := keeper.confirmLineage(ctx); err != nil {
 		return err
 	}
@@ -111,9 +151,17 @@ func (keeper *lineageKeeper) changeMembers(ctx context.Context, desiredMembers [
 	return keeper.extendLineage(ctx, desiredMembers, desiredMembers)
 }
 
-// confirmLineage returns the lineage of the root, which has accepted this group's after the call began. The leaders of a
-// process share one call at a time.
+// confirmLineage returns the lineage of the root, which has accepted this group's as it was when the call began, or later.
 func (keeper *lineageKeeper) confirmLineage(ctx context.Context) (storage.Lineage, error) {
+	if err := keeper.refreshLineage(ctx); err != nil {
+		return storage.Lineage{}, err
+	}
+	confirmation, err := keeper.submitClaim(ctx)
+	return confirmation.RootLineage, err
+}
+
+// submitClaim fails unless the root accepts lineage. The leaders of a process share one call at a time.
+func (keeper *lineageKeeper) submitClaim(ctx context.Context) (LineageConfirmation, error) {
 	id, client := keeper.leader.GetID(), keeper.service.cluster
 	confirmation, err := keeper.service.confirmations.SubmitRequest(ctx, keeper, func(ctx context.Context, keepers []*lineageKeeper) (LineageConfirmation, error) {
 		var claims []LineageClaim
@@ -125,13 +173,13 @@ func (keeper *lineageKeeper) confirmLineage(ctx context.Context) (storage.Lineag
 		return ConfirmLineages.Call(ctx, client.Router, metadata.RootTablet, claims)
 	})
 	if err != nil {
-		return storage.Lineage{}, err
+		return LineageConfirmation{}, err
 	}
 	if lineage, head := keeper.lineage.Load(), confirmation.Heads[id]; !lineage.Extends(head) {
-		return storage.Lineage{}, storage.ErrObsoleteLeader.Errorf(
+		return LineageConfirmation{}, storage.ErrObsoleteLeader.Errorf(
 			"this group of tablet %d has lineage head %x, which does not extend the head %x that the root has accepted", id, lineage.GetHead(), head)
 	}
-	return confirmation.RootLineage, nil
+	return confirmation, nil
 }
 
 // authorizeCalls returns the context for the storage calls that follow from what the leader has read or committed so far.

@@ -12,16 +12,25 @@ import (
 // acceptedLineageTable holds, by tablet ID, the head of the last lineage that the root has accepted. It is not part of the map.
 const acceptedLineageTable table.Table[storage.Lineage] = 'J'
 
+// movedBytesTable has a single record, the root's storage.Lineage.MovedBytes.
+const movedBytesTable table.Table[int64] = 'Q'
+
+const lineageLockKey = "lineages"
+
 // readRootLineage fails with ErrNotInitialized if the root has no configuration.
 func (service *Service) readRootLineage(reader tablet.Reader) (storage.Lineage, error) {
 	loaded, err := service.loadSnapshot(reader)
 	if err != nil {
 		return storage.Lineage{}, err
 	}
-	return controller.ReadLineage(reader, loaded.Restore.Epoch)
+	lineage, err := controller.ReadLineage(reader, loaded.Restore.Epoch)
+	if err == nil {
+		lineage.MovedBytes, _, err = movedBytesTable.Get(reader, nil)
+	}
+	return lineage, err
 }
 
-// confirmLineages is a single read unless a claim has a new token.
+// confirmLineages is a single read unless a claim has a new token or new moves.
 func (service *Service) confirmLineages(
 	ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, claims []controller.LineageClaim,
 ) (controller.LineageConfirmation, error) {
@@ -31,23 +40,29 @@ func (service *Service) confirmLineages(
 		if err != nil {
 			return controller.LineageConfirmation{}, err
 		}
-		heads, err := acceptClaims(reader, rootLineage.RestoreEpoch, claims, func([]byte, storage.Lineage) { hasNewHead = true })
+		heads, err := acceptClaims(reader, rootLineage.RestoreEpoch, claims, func([]byte, storage.Lineage, int64) { hasNewHead = true })
 		return controller.LineageConfirmation{RootLineage: rootLineage, Heads: heads}, err
 	})
 	if err != nil || !hasNewHead {
 		return confirmation, err
 	}
-	confirmation.Heads, err = tablet.Update(ctx, leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (map[tablet.ID]storage.Lineage, error) {
-		return acceptClaims(transaction, confirmation.RootLineage.RestoreEpoch, claims, func(key []byte, head storage.Lineage) {
+	return tablet.Update(ctx, leader, tablet.RequestID{}, lineageLockKey, func(transaction *tablet.Transaction) (_ controller.LineageConfirmation, err error) {
+		root := &confirmation.RootLineage
+		if root.MovedBytes, _, err = movedBytesTable.Get(transaction, nil); err != nil {
+			return confirmation, err
+		}
+		confirmation.Heads, err = acceptClaims(transaction, root.RestoreEpoch, claims, func(key []byte, head storage.Lineage, addedBytes int64) {
 			acceptedLineageTable.Put(transaction, key, head)
+			root.MovedBytes += addedBytes
 		})
+		movedBytesTable.Put(transaction, nil, root.MovedBytes)
+		return confirmation, err
 	})
-	return confirmation, err
 }
 
 // acceptClaims returns the head of each claim's tablet after the claims, and calls putHead for each change of a head.
 func acceptClaims(
-	reader tablet.Reader, restoreEpoch uint32, claims []controller.LineageClaim, putHead func(key []byte, head storage.Lineage),
+	reader tablet.Reader, restoreEpoch uint32, claims []controller.LineageClaim, putHead func(key []byte, head storage.Lineage, addedBytes int64),
 ) (map[tablet.ID]storage.Lineage, error) {
 	heads := map[tablet.ID]storage.Lineage{}
 	for _, claim := range claims {
@@ -63,9 +78,11 @@ func acceptClaims(
 		if head.RestoreEpoch != restoreEpoch {
 			head = storage.Lineage{RestoreEpoch: restoreEpoch}
 		}
-		if claim.Lineage.RestoreEpoch == restoreEpoch && claim.Lineage.Extends(head) && !claim.Lineage.HasSameHead(head) {
-			head = claim.Lineage.GetHead()
-			putHead(key, head)
+		if claim.Lineage.RestoreEpoch == restoreEpoch && claim.Lineage.Extends(head) {
+			if next, hasChanged := claim.Lineage.AdvanceHead(head); hasChanged {
+				putHead(key, next, next.MovedBytes-head.MovedBytes)
+				head = next
+			}
 		}
 		heads[claim.Tablet] = head
 	}

@@ -199,7 +199,7 @@ func (m *monitor) runRound(ctx context.Context, clusterMap *cluster.Map) error {
 		m.startLinkProbes(editor.Map, delegates)
 		m.updateExcludedNodes(editor.Map)
 		m.recordVerdicts(editor)
-		return nil
+		return m.detectRootRegression(editor)
 	})
 }
 

@@ -85,7 +85,7 @@ func (m *monitor) registerNodes(ctx context.Context, peers []topology.Peer) (nod
 				failures[peer.Address] = errkind.EncodeError(err)
 			}
 		}
-		return nil
+		return m.detectRootRegression(editor)
 	})
 	return failures, err
 }
@@ -164,7 +164,10 @@ func (editor mapEditor) claimName(holders map[string]cluster.Node, info cluster.
 		if !isKnown {
 			node.Rack, node.Cohort = other.Rack, other.Cohort
 		}
-		editor.updateNode(other, cluster.Node{NodeInfo: other.NodeInfo, State: cluster.NodeReplaced, Epoch: other.Epoch, ReturnCount: other.ReturnCount})
+		editor.updateNode(other, cluster.Node{
+			NodeInfo: other.NodeInfo, State: cluster.NodeReplaced, Epoch: other.Epoch, ReturnCount: other.ReturnCount,
+			HasWorkingDisk: (isKnown || other.Intent.IsDraining) && other.DownReason != cluster.DiskFailed,
+		})
 	}
 	if holders[node.Name].ID == node.ID {
 		delete(holders, node.Name)

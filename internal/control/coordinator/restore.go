@@ -96,7 +96,7 @@ func releaseQuarantine(editor mapEditor, _ metadata.Empty) error {
 		return errkind.Conflict.Errorf("no shard is quarantined")
 	}
 	next := editor.Config
-	next.Restore.HasQuarantine, next.Restore.QuarantinedBytes = false, 0
+	next.Restore.HasQuarantine, next.Restore.HasLostMoves, next.Restore.QuarantinedBytes = false, false, 0
 	next.RequestCollection(editor.transaction.GetTime())
 	editor.putConfig(next)
 	return nil
