@@ -14,3 +14,7 @@ writes sync their shard files, and the node logs a warning. Failing the disk was
 next batch or checkpoint, at most 20 s.
 
 **Test.** `TestWriteAfterRemovalOfJournalIsDurable`, with a removed, truncated and replaced file, and a removed and renamed directory.
+
+**The same mistake in shard files.** Their check read only the link count. A model-run reading found that, and `TestChangeAfterRenameOfShardFileSurvivesRestart` showed it: after a rename,
+or a removal beside a hard link, writes and punches went to a file that a restart does not open. Both kinds of file now share one check, that the name still leads to the open inode.
+It costs one more `statx` per operation on an open shard.

@@ -61,6 +61,8 @@ type File interface {
 	// DropCache evicts the clean cached pages of a byte range, if it can. A length of 0 extends to the end of the file.
 	DropCache(offset, length int64)
 	GetInfo() (FileInfo, error)
+	// IsDetached reports whether the name that was opened now names nothing, or another file.
+	IsDetached() (bool, error)
 	// CountPreallocatedBytes returns the part of FileInfo.AllocatedBytes that lies beyond the end of a file of
 	// sizeBytes, or 0 if the file system does not report it.
 	CountPreallocatedBytes(sizeBytes int64) int64
@@ -71,8 +73,4 @@ type File interface {
 type FileInfo struct {
 	SizeBytes      int64
 	AllocatedBytes int64
-	// IsUnlinked is true if the file no longer has a directory entry.
-	IsUnlinked bool
-	// Inode tells the files of one file system apart. It may be 0 where files cannot be renamed.
-	Inode uint64
 }

@@ -35,10 +35,10 @@ func (h *handle) openFile(directory Directory, isForWrite bool) (*shardFile, err
 	h.openMutex.Lock()
 	defer h.openMutex.Unlock()
 	if h.file != nil {
-		// A write to a file that another process has removed would be acknowledged and lost.
-		if info, err := h.file.GetInfo(); err != nil {
+		// A write to a file that another process has removed, renamed or replaced would be acknowledged and lost.
+		if isDetached, err := h.file.IsDetached(); err != nil {
 			return nil, err
-		} else if info.IsUnlinked {
+		} else if isDetached {
 			h.closeFile()
 		}
 	}

@@ -235,7 +235,7 @@ func (journal *journal) abandonDetachedFileLocked(segment *journalSegment) error
 	if segment.isClosed {
 		return nil
 	}
-	if isDetached, err := segment.isDetached(journal.directory); err != nil || !isDetached {
+	if isDetached, err := segment.isDetached(); err != nil || !isDetached {
 		return err
 	}
 	if len(segment.shards) > 0 {

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"io/fs"
 	"math/rand/v2"
 
 	pool "github.com/libp2p/go-buffer-pool"
@@ -167,20 +166,15 @@ func (file *journalFile) appendBatch(directory Directory, batch []byte, maxSizeB
 
 // isDetached reports whether a restart would miss the next batch, because another process has removed, renamed, replaced
 // or truncated the file.
-func (file *journalFile) isDetached(directory Directory) (bool, error) {
+func (file *journalFile) isDetached() (bool, error) {
 	if file.File == nil {
 		return false, nil
 	}
-	named, err := directory.OpenFile(file.name, OpenExisting)
-	if errors.Is(err, fs.ErrNotExist) {
-		return true, nil
-	} else if err != nil {
-		return false, err
+	if isDetached, err := file.IsDetached(); err != nil || isDetached {
+		return isDetached, err
 	}
-	defer named.Close()
-	namedInfo, namedErr := named.GetInfo()
 	info, err := file.GetInfo()
-	return info.IsUnlinked || info.Inode != namedInfo.Inode || info.SizeBytes < file.endOffset, errors.Join(namedErr, err)
+	return info.SizeBytes < file.endOffset, err
 }
 
 // closeDescriptors leaves them in place, so that later calls fail.

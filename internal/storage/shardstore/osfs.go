@@ -103,9 +103,9 @@ func (directory osDirectory) OpenFile(name string, mode OpenMode) (File, error) 
 	// which a 16-byte write dirties as a whole. See journal/shard-format.md.
 	_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_RANDOM)
 	if flags&unix.O_DIRECT != 0 {
-		return osFile{os.NewFile(uintptr(descriptor), name), readDirectVectors, blockingio.Pwritev}, nil
+		return osFile{os.NewFile(uintptr(descriptor), name), directory.File, readDirectVectors, blockingio.Pwritev}, nil
 	}
-	return osFile{os.NewFile(uintptr(descriptor), name), unix.Preadv, unix.Pwritev}, nil
+	return osFile{os.NewFile(uintptr(descriptor), name), directory.File, unix.Preadv, unix.Pwritev}, nil
 }
 
 func (directory osDirectory) Sync() error {
@@ -133,6 +133,7 @@ func (directory osDirectory) IsDetached() bool {
 
 type osFile struct {
 	*os.File
+	directory       *os.File
 	preadv, pwritev func(descriptor int, vectors [][]byte, offset int64) (int, error)
 }
 
@@ -209,10 +210,31 @@ func (file osFile) DropCache(offset, length int64) {
 
 func (file osFile) GetInfo() (FileInfo, error) {
 	// A query of the timestamps would make the next write update the inode (multigrain timestamps).
-	const fieldMask = unix.STATX_SIZE | unix.STATX_BLOCKS | unix.STATX_NLINK | unix.STATX_INO
+	const fieldMask = unix.STATX_SIZE | unix.STATX_BLOCKS
 	var status unix.Statx_t
 	err := runSyscall(file.File, "statx", func(descriptor int) error {
 		return unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, fieldMask, &status)
 	})
-	return FileInfo{SizeBytes: int64(status.Size), AllocatedBytes: int64(status.Blocks) * statBlockSize, IsUnlinked: status.Nlink == 0, Inode: status.Ino}, err
+	return FileInfo{SizeBytes: int64(status.Size), AllocatedBytes: int64(status.Blocks) * statBlockSize}, err
+}
+
+// IsDetached compares inode numbers. That of an open file is not reused.
+func (file osFile) IsDetached() (bool, error) {
+	namedInode, err := getInode(file.directory, file.Name())
+	if errors.Is(err, fs.ErrNotExist) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	openedInode, err := getInode(file.File, "")
+	return namedInode != openedInode, err
+}
+
+// getInode returns the inode number of the entry name of parent, or that of parent if name is empty.
+func getInode(parent *os.File, name string) (uint64, error) {
+	var status unix.Statx_t
+	err := runSyscall(parent, "statx", func(descriptor int) error {
+		return unix.Statx(descriptor, name, unix.AT_EMPTY_PATH, unix.STATX_INO, &status)
+	})
+	return status.Ino, err
 }

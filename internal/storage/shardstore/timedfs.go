@@ -110,6 +110,11 @@ func (timed timedFile) GetInfo() (FileInfo, error) {
 	return timed.file.GetInfo()
 }
 
+func (timed timedFile) IsDetached() (bool, error) {
+	defer timed.calls.StartCall().Finish()
+	return timed.file.IsDetached()
+}
+
 func (timed timedFile) CountPreallocatedBytes(sizeBytes int64) int64 {
 	defer timed.calls.StartCall().Finish()
 	return timed.file.CountPreallocatedBytes(sizeBytes)

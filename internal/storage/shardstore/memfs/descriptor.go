@@ -220,11 +220,18 @@ func (opened *file) GetInfo() (info shardstore.FileInfo, err error) {
 		info = shardstore.FileInfo{
 			SizeBytes:      opened.node.current.sizeBytes,
 			AllocatedBytes: opened.node.getAllocatedBytes(),
-			IsUnlinked:     opened.fileSystem.entries[opened.path] != opened.node,
 		}
 		return nil
 	})
 	return info, err
+}
+
+func (opened *file) IsDetached() (isDetached bool, err error) {
+	err = opened.runOperation(OperationGetInfo, opened.path, func() error {
+		isDetached = opened.fileSystem.entries[opened.path] != opened.node
+		return nil
+	})
+	return isDetached, err
 }
 
 func (opened *file) CountPreallocatedBytes(int64) int64 {
