@@ -11,3 +11,6 @@
 **Cost.** None. Rules that were stored earlier cannot be told from intended ones, and stay.
 
 **Test.** `TestLifecycleConditionThatDecodingWouldLoseIsRefused`.
+
+**A remainder,** from a model-run reading of that fix. The decoder counted the elements of a path over the whole document. A tag without `<Value>` gains one in decoding, which hid a second `<Value>`
+in another tag, and the rule then used only the last. Repetition is now determined within each parent. `TestRepeatedElementIsRefusedBesideAnOmittedOne` showed it.

@@ -13,10 +13,12 @@ import (
 // maxConfigurationSize bounds a document whose content is stored.
 const maxConfigurationSize = 1 << 20
 
-// textSuffix follows the path of an element that has text, and attributeSuffix that of one for which hasDataAttribute holds.
+// textSuffix follows the path of an element that has text, attributeSuffix that of one for which hasDataAttribute holds,
+// and repetitionSuffix that of one whose parent has an earlier child of the same name.
 const (
-	textSuffix      = "/#text"
-	attributeSuffix = "/#attribute"
+	textSuffix       = "/#text"
+	attributeSuffix  = "/#attribute"
+	repetitionSuffix = "/#repetition"
 )
 
 // hasDataAttribute reports whether any of attributes does more than name a namespace or a schema.
@@ -31,14 +33,20 @@ func iteratePaths(document []byte) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		decoder := newBoundedDecoder(document)
 		var names []string
+		// childNames has the distinct names of the children so far, for the document and for each open element.
+		childNames := [][]string{nil}
 		// A comment or a CDATA section divides one text into several tokens.
 		isInText := false
 		for token, err := decoder.Token(); err == nil; token, err = decoder.Token() {
 			switch element := token.(type) {
 			case xml.StartElement:
-				names, isInText = append(names, element.Name.Local), false
+				isRepeated := slices.Contains(childNames[len(names)], element.Name.Local)
+				if !isRepeated {
+					childNames[len(names)] = append(childNames[len(names)], element.Name.Local)
+				}
+				names, childNames, isInText = append(names, element.Name.Local), append(childNames, nil), false
 				path := strings.Join(names, "/")
-				if !yield(path) || hasDataAttribute(element.Attr) && !yield(path+attributeSuffix) {
+				if !yield(path) || isRepeated && !yield(path+repetitionSuffix) || hasDataAttribute(element.Attr) && !yield(path+attributeSuffix) {
 					return
 				}
 			case xml.CharData:
@@ -50,7 +58,7 @@ func iteratePaths(document []byte) iter.Seq[string] {
 					return
 				}
 			case xml.EndElement:
-				names, isInText = names[:len(names)-1], false
+				names, childNames, isInText = names[:len(names)-1], childNames[:len(names)], false
 			}
 		}
 	}
@@ -74,16 +82,16 @@ func decodeStrictly(document []byte, target any) error {
 		keptCounts[path]++
 	}
 	for path := range iteratePaths(document) {
-		remainingCount, isKept := keptCounts[path]
+		_, isKept := keptCounts[path]
 		switch parent, isText := strings.CutSuffix(path, textSuffix); {
 		case strings.HasSuffix(path, attributeSuffix):
 			return apierror.MalformedXML.Errorf("XML element %q has an attribute", strings.TrimSuffix(path, attributeSuffix))
 		case isText && !isKept:
 			return apierror.MalformedXML.Errorf("XML element %q has unexpected text", parent)
+		case strings.HasSuffix(path, repetitionSuffix) && !isKept:
+			return apierror.MalformedXML.Errorf("XML element %q is repeated", strings.TrimSuffix(path, repetitionSuffix))
 		case !isKept:
 			return apierror.NotImplemented.Errorf("XML element %q is not implemented", path)
-		case !isText && remainingCount == 0:
-			return apierror.MalformedXML.Errorf("XML element %q is repeated", path)
 		}
 		keptCounts[path]--
 	}
