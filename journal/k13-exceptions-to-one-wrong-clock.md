@@ -12,6 +12,10 @@ The request gets 503, and its repetition 403. Failing every request that spans a
 
 Tests: `TestResumedGatewayServesNoExpiredURL` and `TestReadIsCheckedAgainIfItsAnswerShowsThatTheTimeWasBehind`. No real machine was suspended.
 
+The key cache had the same mistake, as a model-run reading of that fix found: its age was monotonic, so a key that had been revoked during the suspension worked until the next poll, or for a minute without the root.
+A forward step of the time now makes the cache stale, and the second check also reads the request's key again. So a gateway that resumes while it cannot reach the root answers 503 at once.
+`TestKeysFromBeforeASuspensionAreNotUsed` and `TestResumedGatewayServesNoRevokedKey` show the two halves.
+
 ## Open
 
 | Exception | State |

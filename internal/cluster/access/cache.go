@@ -24,17 +24,21 @@ const (
 type Cache struct {
 	getChanges func(ctx context.Context, afterVersion uint64) (Changes, error)
 	syncs      cluster.Batcher[metadata.Empty, metadata.Empty]
+	clock      *clock.Shared
 
 	mutex   sync.RWMutex
 	keys    map[string]Key
 	version uint64
 	// keys includes every change that was committed before syncedAt.
 	syncedAt time.Time
+	// syncedStepCount is clock.CountForwardSteps at syncedAt. The monotonic clock stops while the machine is suspended,
+	// so after a further step the age of keys is unknown.
+	syncedStepCount uint64
 }
 
 // NewCache returns an empty cache of the root tablet that router reaches.
 func NewCache(router *tablet.Router) *Cache {
-	return &Cache{keys: map[string]Key{}, getChanges: func(ctx context.Context, afterVersion uint64) (Changes, error) {
+	return &Cache{keys: map[string]Key{}, clock: router.GetClock(), getChanges: func(ctx context.Context, afterVersion uint64) (Changes, error) {
 		return GetChanges.Call(ctx, router, metadata.RootTablet, afterVersion)
 	}}
 }
@@ -46,7 +50,7 @@ func (cache *Cache) PollKeys(ctx context.Context) {
 
 // GetKey is FetchKey without a call to the root tablet, if the key is cached.
 func (cache *Cache) GetKey(ctx context.Context, accessKey string) (Key, error) {
-	if key, isCached := cache.findKey(accessKey); isCached {
+	if key, isCached, isFresh := cache.findKey(accessKey); isCached && isFresh {
 		return key, nil
 	}
 	return cache.FetchKey(ctx, accessKey)
@@ -55,21 +59,25 @@ func (cache *Cache) GetKey(ctx context.Context, accessKey string) (Key, error) {
 // FetchKey returns the latest state of a key, or errkind.NotFound if it is unknown or revoked.
 // Concurrent calls share one call to the root tablet.
 func (cache *Cache) FetchKey(ctx context.Context, accessKey string) (Key, error) {
-	if err := cache.syncKeys(ctx); err != nil {
-		return Key{}, err
+	// The answer that corrects the time after a suspension may precede that suspension, so another must follow.
+	for {
+		if err := cache.syncKeys(ctx); err != nil {
+			return Key{}, err
+		}
+		switch key, isCached, isFresh := cache.findKey(accessKey); {
+		case !isCached:
+			return Key{}, newUnknownKeyError(accessKey)
+		case isFresh:
+			return key, nil
+		}
 	}
-	key, isCached := cache.findKey(accessKey)
-	if !isCached {
-		return Key{}, newUnknownKeyError(accessKey)
-	}
-	return key, nil
 }
 
-func (cache *Cache) findKey(accessKey string) (key Key, isCached bool) {
+func (cache *Cache) findKey(accessKey string) (key Key, isCached, isFresh bool) {
 	cache.mutex.RLock()
 	defer cache.mutex.RUnlock()
 	key, isCached = cache.keys[accessKey]
-	return key, isCached && time.Since(cache.syncedAt) < maxCacheAge
+	return key, isCached, time.Since(cache.syncedAt) < maxCacheAge && cache.clock.CountForwardSteps() == cache.syncedStepCount
 }
 
 func (cache *Cache) syncKeys(ctx context.Context) error {
@@ -83,7 +91,7 @@ func (cache *Cache) syncKeys(ctx context.Context) error {
 
 // fetchChanges never runs concurrently with itself.
 func (cache *Cache) fetchChanges(ctx context.Context, _ []metadata.Empty) (metadata.Empty, error) {
-	startedAt := time.Now()
+	startedAt, stepCount := time.Now(), cache.clock.CountForwardSteps()
 	changes, err := cache.getChanges(ctx, cache.version)
 	if err != nil {
 		return metadata.Empty{}, err
@@ -100,6 +108,6 @@ func (cache *Cache) fetchChanges(ctx context.Context, _ []metadata.Empty) (metad
 			cache.keys[key.AccessKey] = key
 		}
 	}
-	cache.version, cache.syncedAt = changes.Version, startedAt
+	cache.version, cache.syncedAt, cache.syncedStepCount = changes.Version, startedAt, stepCount
 	return metadata.Empty{}, nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
 )
 
@@ -37,7 +38,7 @@ func (root *memoryRoot) setState(isUnreachable bool, changes ...Key) {
 func TestCacheBoundsTheDelayOfRevocation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		root := &memoryRoot{}
-		cache := &Cache{keys: map[string]Key{}, getChanges: root.getChanges}
+		cache := &Cache{keys: map[string]Key{}, clock: clock.NewShared(), getChanges: root.getChanges}
 		go cache.PollKeys(t.Context())
 		requireOutcome := func(accessKey string, expected error) {
 			t.Helper()
@@ -62,4 +63,34 @@ func TestCacheBoundsTheDelayOfRevocation(t *testing.T) {
 		root.setState(false)
 		requireOutcome("second", errkind.NotFound)
 	})
+}
+
+func TestKeysFromBeforeASuspensionAreNotUsed(t *testing.T) {
+	root := &memoryRoot{changes: []Key{{AccessKey: "revoked"}, {AccessKey: "valid"}}}
+	cache := &Cache{keys: map[string]Key{}, clock: clock.NewShared(), getChanges: root.getChanges}
+	stepForward := func() {
+		reading := clock.ReadWallClock()
+		reading.WallTime = cache.clock.GetTime().Add(time.Hour)
+		cache.clock.ApplyReading(reading)
+	}
+	cache.clock.ApplyReading(clock.ReadWallClock())
+	_, err := cache.GetKey(t.Context(), "revoked")
+	require.NoError(t, err)
+
+	root.setState(true, Key{AccessKey: "revoked", IsRevoked: true})
+	stepForward()
+	_, err = cache.GetKey(t.Context(), "revoked")
+	require.ErrorIs(t, err, errkind.Unavailable)
+
+	// The root's own answer may be the one that corrects the time.
+	root.setState(false)
+	stepForwardOnce := sync.OnceFunc(stepForward)
+	cache.getChanges = func(ctx context.Context, afterVersion uint64) (Changes, error) {
+		stepForwardOnce()
+		return root.getChanges(ctx, afterVersion)
+	}
+	_, err = cache.GetKey(t.Context(), "valid")
+	require.NoError(t, err)
+	_, err = cache.GetKey(t.Context(), "revoked")
+	require.ErrorIs(t, err, errkind.NotFound)
 }

@@ -2,6 +2,8 @@ package s3
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -61,7 +63,8 @@ func (call *call) updateTime() (err error) {
 	return err
 }
 
-// recheckExpiry fails if a correction of the cluster time shows that the request had expired when it was authenticated.
+// recheckExpiry fails if a correction of the cluster time shows that the request had expired when it was authenticated,
+// or was authenticated with an outdated key.
 // The time of a machine that resumes from a suspension is behind until a tablet answers. The error is no refusal, because
 // earlier calls may have had an effect.
 func (call *call) recheckExpiry() error {
@@ -69,10 +72,18 @@ func (call *call) recheckExpiry() error {
 	if err != nil {
 		return err
 	}
-	if authenticatedAt := now.Add(-time.Since(call.nowReadAt)); authenticatedAt.Sub(call.now) > clock.MaxSkew && call.isExpiredAt(authenticatedAt) {
-		return errkind.Unavailable.Errorf("the gateway's time was %v behind, and the request's signature has expired", authenticatedAt.Sub(call.now).Round(time.Second))
+	lag := now.Sub(call.now) - time.Since(call.nowReadAt)
+	if lag <= clock.MaxSkew {
+		return nil
 	}
-	return nil
+	if call.isExpiredAt(call.now.Add(lag)) {
+		return errkind.Unavailable.Errorf("the gateway's time was %v behind, and the request's signature has expired", lag.Round(time.Second))
+	}
+	latest, err := call.keys.GetKey(call.request.Context(), call.caller.AccessKey)
+	if errors.Is(err, errkind.NotFound) || err == nil && !maps.Equal(latest.Grants, call.caller.Grants) {
+		return errkind.Unavailable.Errorf("the gateway's time was %v behind, and the request's access key has been revoked or changed", lag.Round(time.Second))
+	}
+	return err
 }
 
 // parseQuery returns parameters that have one value each, in valid UTF-8.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/clock"
+	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/object"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/tablettest"
@@ -30,25 +31,53 @@ func (backend lookupBackend) GetObject(ctx context.Context, request object.GetRe
 	return backend.Backend.GetObject(ctx, request)
 }
 
-// The URL is signed, and the gateway is suspended, an hour before the tablet's time.
+// requestAfterSuspension returns the response to a URL that is signed, and a gateway that is suspended, an hour before the tablet's time.
+// The gateway has the keys of testOptions until its time is corrected, and then laterKeys.
+func requestAfterSuspension(t *testing.T, lifetime time.Duration, laterKeys KeyStore) *httptest.ResponseRecorder {
+	leader, router := tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) {
+		lookupMethod.HandleView(host, func(_ tablet.Reader, key string) (string, error) { return key, nil })
+	})
+	_, err := leader.GetClock().WaitForTime(t.Context())
+	require.NoError(t, err)
+	reading := clock.ReadWallClock()
+	reading.WallTime = reading.WallTime.Add(-time.Hour)
+	router.GetClock().ApplyReading(reading)
+	// The client signs with the real time, so the gateway's is shifted to match.
+	getTime := func(context.Context) (time.Time, error) { return router.GetClock().GetTime().Add(time.Hour), nil }
+	fixture := newFixture(t)
+	server := NewServer(lookupBackend{fixture.backend, router}, Options{Keys: resumedKeyStore{laterKeys, router.GetClock()}, GetTime: getTime})
+	target, err := fixture.newClient(false).Presign(t.Context(), http.MethodGet, testBucket, "absent", lifetime, nil)
+	require.NoError(t, err)
+	response := httptest.NewRecorder()
+	server.Handler.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, target.String(), nil))
+	return response
+}
+
+type resumedKeyStore struct {
+	KeyStore
+	clock *clock.Shared
+}
+
+func (store resumedKeyStore) GetKey(ctx context.Context, accessKey string) (access.Key, error) {
+	if store.clock.CountForwardSteps() == 0 {
+		return testOptions.Keys.GetKey(ctx, accessKey)
+	}
+	return store.KeyStore.GetKey(ctx, accessKey)
+}
+
 func TestResumedGatewayServesNoExpiredURL(t *testing.T) {
 	for lifetime, expectedStatus := range map[time.Duration]int{time.Minute: http.StatusServiceUnavailable, 2 * time.Hour: http.StatusNotFound} {
-		leader, router := tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) {
-			lookupMethod.HandleView(host, func(_ tablet.Reader, key string) (string, error) { return key, nil })
-		})
-		_, err := leader.GetClock().WaitForTime(t.Context())
-		require.NoError(t, err)
-		reading := clock.ReadWallClock()
-		reading.WallTime = reading.WallTime.Add(-time.Hour)
-		router.GetClock().ApplyReading(reading)
-		// The client signs with the real time, so the gateway's is shifted to match.
-		getTime := func(context.Context) (time.Time, error) { return router.GetClock().GetTime().Add(time.Hour), nil }
-		fixture := newFixture(t)
-		server := NewServer(lookupBackend{fixture.backend, router}, Options{Keys: testOptions.Keys, GetTime: getTime})
-		target, err := fixture.newClient(false).Presign(t.Context(), http.MethodGet, testBucket, "absent", lifetime, nil)
-		require.NoError(t, err)
-		response := httptest.NewRecorder()
-		server.Handler.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, target.String(), nil))
+		response := requestAfterSuspension(t, lifetime, testOptions.Keys)
 		require.Equal(t, expectedStatus, response.Code, "lifetime %v: %s", lifetime, response.Body)
+	}
+}
+
+func TestResumedGatewayServesNoRevokedKey(t *testing.T) {
+	for name, laterKeys := range map[string]KeyStore{
+		"revoked key":   singleKeyStore{},
+		"removed right": newSingleKeyStore(access.Grant{Bucket: access.AllBuckets, Rights: access.Write}),
+	} {
+		response := requestAfterSuspension(t, 2*time.Hour, laterKeys)
+		require.Equal(t, http.StatusServiceUnavailable, response.Code, "%s: %s", name, response.Body)
 	}
 }
