@@ -36,6 +36,8 @@ type call struct {
 	// decodedGrant is the call's share of memory.decoded, or the zero value.
 	memory       *documentMemory
 	decodedGrant budget.Grant
+	// responseBuffer is nil, or empty.
+	responseBuffer *budget.Buffer
 	// subresource and errorCode are kept for the access log.
 	subresource, errorCode string
 	isObjectRead           bool

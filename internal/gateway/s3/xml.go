@@ -96,7 +96,7 @@ func (call *call) writeResult(rootName string, result any) error {
 
 // writeDocument returns an error only if it has sent nothing.
 func (call *call) writeDocument(status int, rootName string, content any, attributes ...xml.Attr) error {
-	document := call.memory.sent.NewBuffer(call.ctx)
+	document := call.takeResponseBuffer()
 	defer document.ReleaseChunks()
 	isKeptAlive := call.response.status != 0
 	if !isKeptAlive {

@@ -41,6 +41,8 @@ func (call *call) acquireDecodedMemory(byteCount int) error {
 	if byteCount <= maxUnchargedBytes {
 		return nil
 	}
+	// The pool serves its newest buffer first. One created after this wait would rank behind those of earlier requests that leave it later.
+	call.responseBuffer = call.memory.sent.NewBuffer(call.ctx)
 	permits, _ := call.memory.waitPermits.LoadOrStore(call.caller.AccessKey, budget.NewPool(1))
 	permit, err := permits.(*budget.Pool).AcquireBytes(call.ctx, 1)
 	if err != nil {
@@ -57,4 +59,14 @@ func (call *call) releaseDecodedMemory() {
 		call.decodedGrant.ReleaseBytes()
 		call.decodedGrant = budget.Grant{}
 	}
+}
+
+// takeResponseBuffer returns an empty buffer, which the caller must release.
+func (call *call) takeResponseBuffer() *budget.Buffer {
+	buffer := call.responseBuffer
+	if buffer == nil {
+		return call.memory.sent.NewBuffer(call.ctx)
+	}
+	call.responseBuffer = nil
+	return buffer
 }
