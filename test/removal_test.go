@@ -51,3 +51,15 @@ func TestDeadNodeIsNotRemovedWhileOtherHoldersAreSilent(t *testing.T) {
 	requireSuccess(t, cluster.newDevCommand("start-node", stopped))
 	waitUntil(t, "the object is readable", func() bool { return cluster.client.VerifyObjects(t.Context(), objects) == nil })
 }
+
+func TestGatewayRefusesRequestsOnceItsRemovalHasReturned(t *testing.T) {
+	cluster := startCluster(t, "--tablets", "1", "--gateways", "4")
+	objects := cluster.putObjects("objects/", []int64{0})
+	for _, name := range []string{"n01", "n02", "n03"} {
+		client := cluster.newGatewayClient("http://" + cluster.getManifestNode(name).S3Address)
+		cluster.runAdminCommand("node", "drain", name, "--wait")
+		require.NoError(t, client.PutObjects(t.Context(), objects))
+		cluster.runAdminCommand("node", "remove", name)
+		require.Error(t, client.PutObjects(t.Context(), objects), name)
+	}
+}

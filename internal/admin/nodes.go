@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -19,6 +20,8 @@ import (
 
 // maxIntentAttempts bounds the repetitions of a check that other administrators keep outdating.
 const maxIntentAttempts = 20
+
+const removalNoticeTimeout = 30 * time.Second
 
 // NodeReport describes some nodes and what they hold.
 type NodeReport struct {
@@ -178,7 +181,32 @@ func (client *Client) RemoveNodes(ctx context.Context, selector cluster.NodeSele
 		}
 		return err
 	}
-	return client.changeIntents(ctx, selector, intentChange{check: check, apply: func(node *cluster.Node) { node.Intent = cluster.NodeIntent{IsRemoved: true} }})
+	gateways := map[topology.NodeID]cluster.Node{}
+	err := client.changeIntents(ctx, selector, intentChange{check: check, apply: func(node *cluster.Node) {
+		if node.Intent = (cluster.NodeIntent{IsRemoved: true}); isUpGateway(*node) {
+			gateways[node.ID] = *node
+		}
+	}})
+	if err != nil {
+		return err
+	}
+	for _, node := range gateways {
+		err = errors.Join(err, client.notifyRemovedGateway(ctx, node))
+	}
+	return err
+}
+
+// notifyRemovedGateway returns once node refuses requests, because it has the map with its removal or has exited.
+func (client *Client) notifyRemovedGateway(ctx context.Context, node cluster.Node) error {
+	ctx, cancel := context.WithTimeout(ctx, removalNoticeTimeout)
+	defer cancel()
+	return client.waitUntil(ctx, func() (string, error) {
+		_, err := coordinator.ProbeNode.Call(ctx, client.cluster.RPC, node.GetPeer(), coordinator.ProbeRequest{MustSyncMap: true})
+		if err == nil || errors.Is(err, syscall.ECONNREFUSED) {
+			return "", nil
+		}
+		return fmt.Sprintf("node %s is removed, but its gateway may serve until you stop it (%v)", node.Name, err), nil
+	})
 }
 
 // describeRefusals gives the reason of the first volume only, as the others usually share it.

@@ -92,6 +92,11 @@ func (node *agent) answerProbe(ctx context.Context, request coordinator.ProbeReq
 	if request.MapVersion != 0 {
 		node.cluster.AnnounceVersion(request.MapVersion)
 	}
+	if request.MustSyncMap {
+		if _, err := node.cluster.SyncMap(ctx); err != nil {
+			return coordinator.ProbeReply{}, err
+		}
+	}
 	reply := coordinator.ProbeReply{
 		Info: node.info, HasJoined: node.identity.HasJoined || node.isRegistered.Load(),
 		UnansweredPeers:  node.cluster.RPC.Health.ListPeers(health.Unreachable, health.Refusing),
@@ -185,7 +190,7 @@ func (node *agent) registerNode(ctx context.Context, state *registration) (err e
 	return err
 }
 
-// maintainRegistration fails only if the node has been removed.
+// maintainRegistration fails only if the node has been removed, or another running server has its ID.
 func (node *agent) maintainRegistration(ctx context.Context) (removalErr error) {
 	var state registration
 	ctx, cancel := context.WithCancel(ctx)
@@ -198,7 +203,7 @@ func (node *agent) maintainRegistration(ctx context.Context) (removalErr error) 
 		}
 		if err := node.registerNode(ctx, &state); errors.Is(err, coordinator.ErrNotInitialized) {
 			return nil
-		} else if errors.Is(err, coordinator.ErrNodeRemoved) {
+		} else if coordinator.IsFinalRefusal(err) {
 			removalErr = err
 			cancel()
 			return nil

@@ -39,6 +39,8 @@ type ProbeRequest struct {
 	LastRoundTrip time.Duration `cbor:"9,keyasint,omitempty"`
 	// MapVersion, if not 0, is the latest version of the cluster map. It spares the node from polling for it.
 	MapVersion uint64 `cbor:"2,keyasint,omitempty"`
+	// MustSyncMap makes the node read the latest map before it answers.
+	MustSyncMap bool `cbor:"3,keyasint,omitempty"`
 	// Root is nil if the node's last reply has shown that it has this record.
 	Root *cluster.RootRecord `cbor:"31,keyasint,omitempty"`
 }
