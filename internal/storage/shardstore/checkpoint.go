@@ -28,6 +28,13 @@ var allBlocks = shard.NewRanges(0, math.MaxInt64)
 // shardErrors holds the shards whose journaled writes could not be made durable in their files.
 type shardErrors map[shard.ID]error
 
+func (failures shardErrors) joinErrors() (err error) {
+	for id, cause := range failures {
+		err = errors.Join(err, fmt.Errorf("write the journaled blocks of shard %s: %w", id, cause))
+	}
+	return err
+}
+
 // startCheckpoints returns a function that runs a last checkpoint.
 func (journal *journal) startCheckpoints() (stop func()) {
 	stopped := make(chan struct{})
@@ -52,7 +59,8 @@ func (journal *journal) startCheckpoints() (stop func()) {
 }
 
 func (journal *journal) runCheckpointOrWarn(includesActive bool) {
-	if _, err := journal.runCheckpoint(includesActive); err != nil {
+	failures, err := journal.runCheckpoint(includesActive)
+	if err = errors.Join(err, failures.joinErrors()); err != nil {
 		slog.Warn("the journal keeps its records because a checkpoint failed", "directory", journal.store.path, "error", err)
 	}
 }
@@ -89,6 +97,7 @@ func (journal *journal) flushOverlap(id shard.ID, ranges shard.Ranges) error {
 }
 
 // runCheckpoint empties the closed segments. With includesActive, it first closes all that have records.
+// Unless err is set, only the records of the shards in failures remain in them.
 func (journal *journal) runCheckpoint(includesActive bool) (failures shardErrors, err error) {
 	journal.checkpointMutex.Lock()
 	defer journal.checkpointMutex.Unlock()
@@ -102,9 +111,9 @@ func (journal *journal) runCheckpoint(includesActive bool) (failures shardErrors
 	journal.appendMutex.Unlock()
 	failures = shardErrors{}
 	for _, segment := range closed {
-		if emptyErr := journal.emptySegment(segment, failures); emptyErr != nil {
+		if isEmpty, emptyErr := journal.checkpointSegment(segment, failures); emptyErr != nil {
 			err = errors.Join(err, emptyErr)
-		} else {
+		} else if isEmpty {
 			journal.reopenSegment(segment)
 		}
 	}
@@ -121,27 +130,29 @@ func (store *Store) EraseJournal() error {
 	journal.checkpointMutex.Lock()
 	defer journal.checkpointMutex.Unlock()
 	var err error
+	failures := shardErrors{}
 	// The other segment takes the writes meanwhile.
 	for _, segment := range journal.segments {
-		err = errors.Join(err, journal.eraseSegment(segment))
+		err = errors.Join(err, journal.eraseSegment(segment, failures))
 	}
-	return wrapError("erase the journal of", store.path, store.health.observeError(err))
+	return wrapError("erase the journal of", store.path, errors.Join(store.health.observeError(err), failures.joinErrors()))
 }
 
-func (journal *journal) eraseSegment(segment *journalSegment) error {
+func (journal *journal) eraseSegment(segment *journalSegment, failures shardErrors) error {
 	journal.appendMutex.Lock()
 	segment.isClosed = true
 	journal.appendMutex.Unlock()
-	if err := journal.emptySegment(segment, shardErrors{}); err != nil {
+	if isEmpty, err := journal.checkpointSegment(segment, failures); err != nil || !isEmpty {
 		return err
 	}
 	defer journal.reopenSegment(segment)
 	return segment.punchBatches()
 }
 
-func (journal *journal) emptySegment(segment *journalSegment, failures shardErrors) error {
+// emptySegment adds the errors of shard files to failures, and returns those of the journal.
+func (journal *journal) emptySegment(segment *journalSegment, failures shardErrors) (isEmpty bool, err error) {
 	if err := journal.loadSegment(segment); err != nil {
-		return err
+		return false, err
 	}
 	stale := map[shard.ID][]journalRecord{}
 	for id, journaled := range segment.shards {
@@ -151,12 +162,20 @@ func (journal *journal) emptySegment(segment *journalSegment, failures shardErro
 		}
 	}
 	if err := journal.replayShards(segment, stale, failures); err != nil {
-		return err
+		return false, err
 	}
-	if len(segment.shards) == 0 {
-		return nil
+	if len(stale) > 0 {
+		if mayReset, err := journal.retainRecords(segment, stale); !mayReset {
+			return false, err
+		}
 	}
-	return segment.resetFile(journal.directory)
+	switch {
+	case segment.isDamaged():
+		err = segment.replaceFile(journal.directory)
+	case len(segment.shards) > 0 || segment.needsReset:
+		err = segment.resetFile(journal.directory)
+	}
+	return err == nil, err
 }
 
 // reopenSegment follows a successful emptySegment.
@@ -166,7 +185,7 @@ func (journal *journal) reopenSegment(segment *journalSegment) {
 	journal.mutex.Lock()
 	defer journal.mutex.Unlock()
 	clear(segment.shards)
-	segment.isClosed = false
+	segment.isClosed, segment.needsLoad = false, false
 }
 
 func (journal *journal) loadSegment(segment *journalSegment) error {
@@ -180,11 +199,13 @@ func (journal *journal) loadSegment(segment *journalSegment) error {
 	})
 	journal.mutex.Lock()
 	defer journal.mutex.Unlock()
-	segment.needsLoad = err != nil
+	// The records that a damaged file has withheld could be replayed later, unless it is replaced.
+	segment.needsLoad = err != nil || segment.isDamaged()
 	return err
 }
 
 // replayShards collects the records of the shards that are keys of stale, and writes them to their files again.
+// Only the shards for which that fails remain in stale.
 func (journal *journal) replayShards(segment *journalSegment, stale map[shard.ID][]journalRecord, failures shardErrors) error {
 	if len(stale) == 0 {
 		return nil
@@ -198,11 +219,13 @@ func (journal *journal) replayShards(segment *journalSegment, stale map[shard.ID
 		return err
 	}
 	for id := range stale {
-		if replayErr := journal.store.replayRecords(id, stale[id]); replayErr != nil {
-			failures[id], err = replayErr, errors.Join(err, replayErr)
+		if err := journal.store.replayRecords(id, stale[id]); err != nil {
+			failures[id] = journal.store.health.observeError(err)
+		} else {
+			delete(stale, id)
 		}
 	}
-	return err
+	return nil
 }
 
 // writeBackInSlices leaves about one slice of ranges, which are unordered, to the next sync of the shard.

@@ -74,9 +74,7 @@ func (health *diskHealth) updateVerdict(path string) error {
 	case health.directory.IsDetached():
 		err = errDirectoryDetached
 	case health.needsCheck.Swap(false):
-		health.checkFileMutex.Lock()
-		err = health.writeAndReadBlock()
-		health.checkFileMutex.Unlock()
+		err = health.runCheck()
 	default:
 		health.startSampleIfDue()
 		return nil
@@ -107,6 +105,12 @@ func (health *diskHealth) startSampleIfDue() {
 		defer health.checkFileMutex.Unlock()
 		_ = health.observeError(health.writeAndReadBlock())
 	}()
+}
+
+func (health *diskHealth) runCheck() error {
+	health.checkFileMutex.Lock()
+	defer health.checkFileMutex.Unlock()
+	return health.writeAndReadBlock()
 }
 
 func (health *diskHealth) writeAndReadBlock() error {

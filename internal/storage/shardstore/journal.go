@@ -34,7 +34,7 @@ var (
 //
 // A journaled write is also applied to its shard file, unsynced, so readers find it there. A checkpoint syncs those
 // files and then resets the segment. Whatever removes a block or writes it again first calls flushOverlap, so
-// a block has at most one record, and replay is idempotent and needs no order.
+// all records of a block are equal, and replay is idempotent and needs no order.
 type journal struct {
 	store        *Store
 	directory    Directory
@@ -69,6 +69,8 @@ type journaledShard struct {
 	ranges []shard.Range
 	// cached holds all of the records, or is zero.
 	cached cacheState
+	// hasFailedReplay keeps further writes of the shard out of the journal.
+	hasFailedReplay bool
 }
 
 // cacheState identifies unsynced changes. They are intact as long as file is open and has had no further failed sync.
@@ -98,8 +100,8 @@ func openJournal(store *Store, directory Directory, reservedBytes int64) (*journ
 	if err := opened.findSegments(); err != nil {
 		return nil, errors.Join(err, opened.closeFiles())
 	}
-	// Other failures are retried. A node with a damaged journal would stay up and never pass an audit.
-	if failures, err := opened.runCheckpoint(true); len(failures) == 0 && matchesAnyError(err, deviceErrors) {
+	// Other failures are retried. A node that cannot replace a damaged journal would stay up and never pass an audit.
+	if _, err := opened.runCheckpoint(true); matchesAnyError(err, deviceErrors) {
 		return nil, errors.Join(fmt.Errorf("replay the journal: %w", err), opened.closeFiles())
 	}
 	opened.stopCheckpoints = opened.startCheckpoints()
@@ -144,8 +146,8 @@ func (segment *journalSegment) addRecord(record journalRecord, cached cacheState
 }
 
 // acceptsWrite accepts a nil journal.
-func (journal *journal) acceptsWrite(class qos.Class, ranges shard.Ranges) bool {
-	return journal != nil && class == qos.ClassClient && len(ranges) == 1 && ranges[0].Count <= maxJournaledBlocks
+func (journal *journal) acceptsWrite(class qos.Class, id shard.ID, ranges shard.Ranges) bool {
+	return journal != nil && class == qos.ClassClient && len(ranges) == 1 && ranges[0].Count <= maxJournaledBlocks && !journal.hasFailedReplay(id)
 }
 
 // appendRecord returns nil once record is durable. It never waits for a checkpoint.
@@ -163,7 +165,7 @@ func (journal *journal) appendRecord(record journalRecord, cached cacheState) er
 		journal.mutex.Lock()
 		journal.pending = nil
 		journal.mutex.Unlock()
-		batch.err = journal.writeBatchLocked(batch)
+		batch.err = journal.writeBatchLocked(batch, journal.selectSegmentLocked)
 		journal.appendMutex.Unlock()
 		close(batch.done)
 	}
@@ -171,7 +173,7 @@ func (journal *journal) appendRecord(record journalRecord, cached cacheState) er
 	return batch.err
 }
 
-func (journal *journal) writeBatchLocked(batch *journalBatch) error {
+func (journal *journal) writeBatchLocked(batch *journalBatch, selectSegment func(batchBytes int64) (*journalSegment, error)) error {
 	maxBytes := batchHeaderSize
 	for _, record := range batch.records {
 		maxBytes += recordHeaderSize + 255 + len(record.entries) + len(record.payload)
@@ -182,7 +184,7 @@ func (journal *journal) writeBatchLocked(batch *journalBatch) error {
 	for _, record := range batch.records {
 		encoded = record.appendEncoding(encoded)
 	}
-	segment, err := journal.selectSegmentLocked(int64(len(encoded)))
+	segment, err := selectSegment(int64(len(encoded)))
 	if err != nil {
 		return err
 	}

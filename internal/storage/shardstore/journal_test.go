@@ -113,7 +113,7 @@ func TestDamagedShardDoesNotMakeOtherJournaledShardsCorrupt(t *testing.T) {
 	})
 	_, err := store.ListAllocatedRanges(dataID)
 	requireKind(t, errkind.Corrupt, err)
-	requireKind(t, errkind.Unavailable, store.Punch(clientContext, parityID, ranges))
+	require.NoError(t, store.Punch(clientContext, parityID, ranges))
 	require.NoError(t, store.Delete(dataID))
 	require.NoError(t, store.Punch(clientContext, parityID, ranges))
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 
 	pool "github.com/libp2p/go-buffer-pool"
@@ -68,6 +69,20 @@ type journalFile struct {
 	// endOffset is the offset of the next batch, and 0 while the file has no header. A batch that ends beyond
 	// sizeBytes allocates blocks.
 	endOffset, sizeBytes int64
+	// needsReset is true after a failed write, because a scan might not reach a later batch.
+	needsReset bool
+	// confirmDamage is nil except while a damaged file is read for the last time. It fails if the whole disk does.
+	confirmDamage func() error
+}
+
+func (file *journalFile) isDamaged() bool { return file.confirmDamage != nil }
+
+// ignoreDamage returns err, unless that only means that a part of a damaged file is lost.
+func (file *journalFile) ignoreDamage(err error) error {
+	if file.isDamaged() && matchesAnyError(err, deviceErrors) && file.confirmDamage() == nil {
+		return nil
+	}
+	return err
 }
 
 func roundUpToPage(byteCount int64) int64 {
@@ -77,18 +92,20 @@ func roundUpToPage(byteCount int64) int64 {
 // loadFile opens an existing file and passes its records to visit.
 func (file *journalFile) loadFile(directory Directory, visit func(journalRecord)) (err error) {
 	if file.File == nil {
-		if file.File, err = directory.OpenFile(file.name, OpenExisting); err != nil {
-			return err
+		if file.File, err = directory.OpenFile(file.name, OpenExisting); errors.Is(err, fs.ErrNotExist) {
+			return nil
+		} else if err != nil {
+			return file.ignoreDamage(err)
 		}
 	}
 	// A killed process may have left a reset unsynced.
 	info, err := file.GetInfo()
-	if err = errors.Join(err, file.Sync()); err != nil || info.SizeBytes < journalHeaderSize {
+	if err = errors.Join(file.ignoreDamage(err), file.ignoreDamage(file.Sync())); err != nil || info.SizeBytes < journalHeaderSize {
 		return err
 	}
 	var salt [8]byte
 	if _, err := file.ReadVectors([][]byte{salt[:]}, 0); err != nil {
-		return err
+		return file.ignoreDamage(err)
 	}
 	file.salt, file.sizeBytes = binary.LittleEndian.Uint64(salt[:]), info.SizeBytes
 	file.endOffset, err = file.scanRecords(visit)
@@ -96,17 +113,25 @@ func (file *journalFile) loadFile(directory Directory, visit func(journalRecord)
 }
 
 // scanRecords visits the records up to the first invalid batch, and returns the offset of that batch.
+// After an unreadable batch of a damaged file, any page may start the next one.
 func (file *journalFile) scanRecords(visit func(journalRecord)) (endOffset int64, err error) {
-	for offset := int64(journalHeaderSize); ; {
+	offset, hasGap := int64(journalHeaderSize), false
+	for offset < file.sizeBytes {
 		batch, err := file.readBatch(offset)
 		if batch == nil {
-			return offset, err
+			hasGap = hasGap || err != nil
+			if err := file.ignoreDamage(err); err != nil || !hasGap {
+				return offset, err
+			}
+			offset += shard.BlockSize
+			continue
 		}
 		for record, remainder, isValid := decodeRecord(batch[batchHeaderSize:]); isValid; record, remainder, isValid = decodeRecord(remainder) {
 			visit(record)
 		}
 		offset += roundUpToPage(int64(len(batch)))
 	}
+	return offset, nil
 }
 
 // readBatch returns nil if no valid batch starts at offset.
@@ -135,7 +160,7 @@ func (file *journalFile) fillBatchHeader(batch []byte) {
 }
 
 // appendBatch durably writes batch, whose first batchHeaderSize bytes it fills. The capacity of batch must consist
-// of aligned pages. After an error the file needs a reset, because a scan would not reach a later batch.
+// of aligned pages.
 func (file *journalFile) appendBatch(directory Directory, batch []byte, maxSizeBytes int64) (writtenBytes int, err error) {
 	if file.batchWriter == nil {
 		if file.batchWriter, err = directory.OpenFile(file.name, OpenDirectWrite); err != nil {
@@ -147,7 +172,7 @@ func (file *journalFile) appendBatch(directory Directory, batch []byte, maxSizeB
 	clear(pages[len(batch):])
 	vectors, endOffset := [][]byte{pages}, file.endOffset+int64(len(pages))
 	paddedEnd := endOffset
-	if endOffset > file.sizeBytes {
+	if endOffset > file.sizeBytes && endOffset < maxSizeBytes {
 		paddedEnd = min(endOffset+journalGrowthBytes, maxSizeBytes)
 		padding, allocation := allocateAligned(int(paddedEnd - endOffset))
 		defer pool.Put(allocation)
@@ -158,6 +183,7 @@ func (file *journalFile) appendBatch(directory Directory, batch []byte, maxSizeB
 		err = file.Sync()
 	}
 	if err != nil {
+		file.needsReset = true
 		return writtenBytes, err
 	}
 	file.endOffset, file.sizeBytes = endOffset, max(file.sizeBytes, paddedEnd)
@@ -189,6 +215,7 @@ func (file *journalFile) closeDescriptors() (err error) {
 
 // resetFile durably discards all batches, and creates the file if it is missing.
 func (file *journalFile) resetFile(directory Directory) (err error) {
+	file.needsReset = true
 	if file.File == nil {
 		if file.File, err = createFile(directory, file.name); err != nil {
 			return err
@@ -201,9 +228,20 @@ func (file *journalFile) resetFile(directory Directory) (err error) {
 		err = file.Sync()
 	}
 	if err == nil {
-		file.salt, file.endOffset = salt, journalHeaderSize
+		file.salt, file.endOffset, file.needsReset = salt, journalHeaderSize, false
 	}
 	return err
+}
+
+// replaceFile is resetFile with a new inode.
+func (file *journalFile) replaceFile(directory Directory) error {
+	if err := directory.RemoveFile(file.name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// The file's content is no longer needed, so an error here loses nothing.
+	_ = file.closeDescriptors()
+	*file = journalFile{name: file.name}
+	return file.resetFile(directory)
 }
 
 // punchBatches durably frees all but the header of a file that has no valid batch.

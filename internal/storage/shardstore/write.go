@@ -63,7 +63,7 @@ func (store *Store) writeBlocks(ctx context.Context, id shard.ID, ranges shard.R
 			*cached = cacheState{file, initialFailedCount}
 			return err
 		}
-		isJournaled := err == nil && store.journal.acceptsWrite(class, ranges) &&
+		isJournaled := err == nil && store.journal.acceptsWrite(class, id, ranges) &&
 			store.journal.appendRecord(journalRecord{id, ranges[0], entries, buffer.GetPayload()}, cacheState{file, initialFailedCount}) == nil
 		if err == nil && !isJournaled {
 			err = file.waitForSync(initialFailedCount)
