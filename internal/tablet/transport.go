@@ -42,8 +42,11 @@ func (message tabletMessage) estimateSize() int {
 	return size
 }
 
-func (host *Host) receiveMessages(_ context.Context, request messagesRequest, payload io.Reader, respond rpc.Responder[struct{}]) error {
+func (host *Host) receiveMessages(ctx context.Context, request messagesRequest, payload io.Reader, respond rpc.Responder[struct{}]) error {
 	if err := checkWireFormat(request.Format); err != nil {
+		return err
+	}
+	if err := host.admitSender(ctx, request.From); err != nil {
 		return err
 	}
 	host.space.recordReport(request.From.ID, request.IsLowOnSpace)
@@ -56,6 +59,9 @@ func (host *Host) receiveMessages(_ context.Context, request messagesRequest, pa
 		}
 		if len(frame) == 0 {
 			return respond(struct{}{}, nil)
+		}
+		if !host.senders.isAdmitted(request.From) {
+			return errkind.Conflict.Errorf("node %s now sends from another address than %s", request.From.ID, request.From.Address)
 		}
 		messages, err := codec.Decode[[]tabletMessage](frame)
 		if err != nil {
