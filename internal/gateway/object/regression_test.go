@@ -215,6 +215,7 @@ func TestReadsAfterRollbackOfMoveReturnTheirBytesOrFail(t *testing.T) {
 	require.Error(t, err, "the only copy is in a row that the tablet does not list")
 	require.Empty(t, received)
 	require.NoError(t, g.putBytes("key", later))
+	require.NoError(t, c.admin.ForceQuarantineRelease(c.ctx))
 	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
 	_, extent := g.getLastExtent("key")
 	require.True(t, extent.IsPacked())

@@ -1,0 +1,91 @@
+package crash
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/control/controller"
+	"restripe/internal/control/coordinator"
+	"restripe/internal/devtools/workload"
+	"restripe/internal/metadata"
+)
+
+// The sole voter returns with a disk from before the moves. It then issues the numbers of their volumes again, and
+// a collection sweeps the files that it does not list.
+func TestObjectsSurviveRollbackOfTheirMoves(t *testing.T) {
+	c := startSoleVoterCluster(t)
+	gateway, voter := c.metadataNodes[0], c.metadataNodes[1]
+	objects := c.putObjects("moved/", smallSizes)
+	c.waitForNewLineage("")
+	oldDisk := voter.metadataDisk.CrashClone(vfs.CrashCloneCfg{})
+	c.moveObjects(objects)
+
+	running := append([]*testNode{gateway, voter}, c.storageNodes...)
+	c.stopNodes(running...)
+	for _, node := range c.storageNodes {
+		node.dropUnsyncedMetadata()
+	}
+	voter.metadataDisk = oldDisk
+	c.replaceAdminClients()
+	c.startNodes(running...)
+	var later []workload.Object
+	for round := range 3 {
+		later = append(later, c.putObjects(fmt.Sprintf("later-%d/", round), slices.Concat(smallSizes[:5], largeSizes))...)
+		require.NoError(t, c.admin.FreeGarbage(c.ctx, false))
+		c.waitForSweeps()
+	}
+	status, releaseErr := c.getStatus(), c.admin.ReleaseQuarantine(c.ctx)
+
+	directory := c.backUpMetadata()
+	c.metadataNodes = c.metadataNodes[:2]
+	c.wipeMetadata()
+	report := c.restoreMetadata(directory)
+	require.EqualValues(t, len(objects), report.MovedExtentCount)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, slices.Concat(objects, later)))
+	require.Contains(t, fmt.Sprint(status.Problems), "lost committed moves")
+	require.ErrorContains(t, releaseErr, "lost committed moves")
+	c.releaseQuarantine(slices.Concat(objects, later))
+}
+
+func (c *testCluster) waitForSweeps() {
+	c.t.Helper()
+	c.waitUntil("all nodes are swept", func() string {
+		if nodeCount, err := coordinator.CountPendingSweeps.Call(c.ctx, c.client.Router, metadata.RootTablet, metadata.Empty{}); err != nil || nodeCount > 0 {
+			return fmt.Sprintf("%d nodes, error %v", nodeCount, err)
+		}
+		return ""
+	})
+}
+
+// The root and the tablet share a disk, so a claim stands for a move that the tablet alone has lost.
+func TestTabletThatLacksAConfirmedMoveIsQuarantinedOnce(t *testing.T) {
+	c := startSoleVoterCluster(t)
+	restartVoter := func() {
+		c.stopNodes(c.metadataNodes[1])
+		c.startNodes(c.metadataNodes[1])
+	}
+	confirmClaim := func(claim controller.LineageClaim) controller.LineageClaim {
+		confirmation, err := controller.ConfirmLineages.Call(c.ctx, c.client.Router, metadata.RootTablet, []controller.LineageClaim{claim})
+		require.NoError(t, err)
+		return controller.LineageClaim{Tablet: claim.Tablet, Lineage: confirmation.Heads[claim.Tablet]}
+	}
+	objects := c.putObjects("moved/", smallSizes)
+	c.moveObjects(objects)
+	restartVoter()
+	require.False(t, c.syncMap().Restore.HasQuarantine)
+
+	claim := confirmClaim(controller.LineageClaim{Tablet: 1})
+	require.GreaterOrEqual(t, claim.Lineage.MovedBytes, sumSizes(objects))
+	claim.Lineage.MovedBytes++
+	confirmClaim(claim)
+	restartVoter()
+	require.True(t, c.syncMap().Restore.HasLostMoves)
+
+	require.NoError(t, c.admin.ForceQuarantineRelease(c.ctx))
+	restartVoter()
+	require.Zero(t, c.syncMap().Restore)
+}
