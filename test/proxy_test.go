@@ -44,6 +44,8 @@ type proxyNetwork struct {
 	blockedFlows map[flow]bool
 	// changed is closed when blockedFlows is replaced.
 	changed chan struct{}
+	// smallPacketNode, unless it is empty, names a node whose connections stall once it sends over maxPacketBytes at once.
+	smallPacketNode string
 }
 
 // startProxies restarts the cluster with each node on a loopback address of its own, and a proxy at its advertised address.
@@ -113,6 +115,27 @@ func (network *proxyNetwork) setBlockedFlows(flows []flow) {
 	network.changed = make(chan struct{})
 }
 
+const maxPacketBytes = 9000
+
+func (network *proxyNetwork) dropLargePacketsFrom(name string) {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	network.smallPacketNode = name
+}
+
+func (network *proxyNetwork) isPacketDropped(direction flow, byteCount int) bool {
+	if byteCount <= maxPacketBytes {
+		return false
+	}
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	sender := direction.dialer
+	if direction.isReply {
+		sender = direction.listener
+	}
+	return sender != "" && sender == network.smallPacketNode
+}
+
 // waitUntilUnblocked returns false if ctx ends first.
 func (network *proxyNetwork) waitUntilUnblocked(ctx context.Context, direction flow) bool {
 	for {
@@ -153,6 +176,10 @@ func (network *proxyNetwork) forwardBytes(direction flow, source, destination ne
 	buffer := make([]byte, 32*kibibyte)
 	for {
 		byteCount, readErr := source.Read(buffer)
+		if network.isPacketDropped(direction, byteCount) {
+			<-network.t.Context().Done()
+			return
+		}
 		if !network.waitUntilUnblocked(network.t.Context(), direction) {
 			return
 		}

@@ -175,7 +175,7 @@ func (client *Client) RemoveNodes(ctx context.Context, selector cluster.NodeSele
 		if reasons := listGatewayObstacles(selected.PreviewNodes(stopped, markStopped), selected.nodes); len(reasons) > 0 {
 			return errkind.Conflict.Errorf("the removal is refused: %s", joinReasons(reasons))
 		}
-		preview, err := controller.CollectPreviews(ctx, client.cluster, selected.Map, controller.PreviewRequest{Nodes: selected.listIDs(), AlsoStopped: silent, IsRemoval: true})
+		preview, err := controller.CollectPreviews(ctx, client.cluster, selected.Map, controller.PreviewRequest{Nodes: selected.listIDs(), AlsoStopped: silent})
 		if err == nil && preview.Refusals.VolumeCount > 0 {
 			err = errkind.Conflict.Errorf("without these nodes, %s", describeRefusals(preview.Refusals, "cannot be decoded"))
 		}

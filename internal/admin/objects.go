@@ -8,9 +8,9 @@ import (
 	"strings"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller"
-	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
@@ -59,7 +59,7 @@ type ChunkLocation struct {
 
 // LocateObject returns the chunks of a version of key, or of the current one if versionID is empty.
 func (client *Client) LocateObject(ctx context.Context, bucketName, key string, versionID metadata.VersionID) (*ObjectLocation, error) {
-	clusterMap, err := client.probeAndSyncMap(ctx)
+	clusterMap, _, err := client.probeAndSyncMap(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -103,12 +103,15 @@ func (client *Client) LocateObject(ctx context.Context, bucketName, key string, 
 	return location, err
 }
 
-// probeAndSyncMap returns a map that reflects a probe of every node.
-func (client *Client) probeAndSyncMap(ctx context.Context) (*cluster.Map, error) {
-	if _, err := callRoot(ctx, client, coordinator.CheckNodes, 0); err != nil {
-		return nil, err
+// probeAndSyncMap returns a map that reflects a probe of every node, and has the silent ones as down.
+func (client *Client) probeAndSyncMap(ctx context.Context) (clusterMap *cluster.Map, silent []topology.NodeID, err error) {
+	if silent, err = client.listSilentNodes(ctx); err != nil {
+		return nil, nil, err
 	}
-	return client.cluster.SyncMap(ctx)
+	if clusterMap, err = client.cluster.SyncMap(ctx); err != nil {
+		return nil, nil, err
+	}
+	return clusterMap.PreviewSilentNodes(silent), silent, nil
 }
 
 func locateRow(clusterMap *cluster.Map, volume *metadata.Volume, piece metadata.Piece, health cluster.Health) RowLocation {
@@ -169,11 +172,11 @@ func (client *Client) ListDamagedObjects(ctx context.Context, request DamageRequ
 	if err != nil {
 		return nil, err
 	}
-	clusterMap, err := client.probeAndSyncMap(ctx)
+	clusterMap, silent, err := client.probeAndSyncMap(ctx)
 	if err != nil {
 		return nil, err
 	}
-	found, next, err := client.scanTablets(ctx, clusterMap, request, start)
+	found, next, err := client.scanTablets(ctx, clusterMap, silent, request, start)
 	report := &DamageReport{Objects: []ObjectHealth{}, NextCursor: next}
 	if err != nil || len(found) == 0 {
 		return report, err
@@ -188,10 +191,10 @@ func (client *Client) ListDamagedObjects(ctx context.Context, request DamageRequ
 }
 
 func (client *Client) scanTablets(
-	ctx context.Context, clusterMap *cluster.Map, request DamageRequest, start damageCursor,
+	ctx context.Context, clusterMap *cluster.Map, silent []topology.NodeID, request DamageRequest, start damageCursor,
 ) (found []controller.DamagedObject, nextCursor string, err error) {
 	for _, id := range clusterMap.ListObjectTablets() {
-		query := controller.DamageQuery{MapVersion: clusterMap.Version, MinCondition: request.MinCondition}
+		query := controller.DamageQuery{MapVersion: clusterMap.Version, SilentNodes: silent, MinCondition: request.MinCondition}
 		if id == start.tabletID {
 			query.Cursor = start.position
 		}

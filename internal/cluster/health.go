@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"restripe/internal/base/topology"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 )
@@ -47,7 +48,7 @@ func (current *Map) GetRowHealth(volume *metadata.Volume, extent metadata.Extent
 		if current.IsShardHealthy(entry) {
 			healthy = append(healthy, held)
 		}
-		if current.Nodes[entry.Node].State == NodeUp && entry.Damage != metadata.Inconsistent {
+		if current.Nodes[entry.Node].GetShardState() == NodeUp && entry.Damage != metadata.Inconsistent {
 			reachable = append(reachable, held)
 		}
 	}
@@ -87,6 +88,8 @@ func (current *Map) DescribeShard(entry metadata.Shard) string {
 	switch node := current.Nodes[entry.Node]; {
 	case node.State != NodeUp:
 		return "node " + node.State.String()
+	case !node.IsUpStorage():
+		return "node without the storage role"
 	case entry.Damage != metadata.Intact:
 		return "damaged"
 	case !current.IsShardHealthy(entry):
@@ -94,4 +97,16 @@ func (current *Map) DescribeShard(entry metadata.Shard) string {
 	default:
 		return "healthy"
 	}
+}
+
+// PreviewSilentNodes returns the map in which none of silent is up.
+func (current *Map) PreviewSilentNodes(silent []topology.NodeID) *Map {
+	if len(silent) == 0 {
+		return current
+	}
+	return current.PreviewNodes(silent, func(node *Node) {
+		if node.State == NodeUp {
+			node.State = NodeDown
+		}
+	})
 }

@@ -223,6 +223,14 @@ func (current *Map) ListMetadataNodes() (nodes []Node) {
 // IsUpStorage reports whether the node can serve shards now.
 func (node Node) IsUpStorage() bool { return node.State == NodeUp && node.HasRole(config.RoleStorage) }
 
+// GetShardState returns the state that applies to the node's shards. They are lost once it runs with other roles only.
+func (node Node) GetShardState() NodeState {
+	if !node.State.IsGone() && len(node.Roles) > 0 && !node.HasRole(config.RoleStorage) {
+		return NodeLost
+	}
+	return node.State
+}
+
 // ListObjectTablets returns the ready tablets other than the root, in order.
 func (current *Map) ListObjectTablets() []tablet.ID {
 	ids := slices.Sorted(maps.Keys(current.Tablets))
@@ -238,7 +246,7 @@ func (current *Map) IsShardHealthy(entry metadata.Shard) bool {
 // LocateShard returns the address of one of a volume's shards.
 func (current *Map) LocateShard(volume *metadata.Volume, entry metadata.Shard) storage.Location {
 	node := current.Nodes[entry.Node]
-	return storage.Location{Shard: volume.GetShardID(entry), Peer: topology.Peer{ID: entry.Node, Address: node.Address}, IsDown: node.State != NodeUp}
+	return storage.Location{Shard: volume.GetShardID(entry), Peer: topology.Peer{ID: entry.Node, Address: node.Address}, IsDown: node.GetShardState() != NodeUp}
 }
 
 // LocateShards is LocateShard for each of entries.

@@ -130,6 +130,10 @@ func (current *attempt) ensurePlan(ctx context.Context) error {
 	if len(current.plans) > 0 {
 		return nil
 	}
+	// Another builder may reach that source, and move fewer bytes.
+	if err := current.findBrokenLink(current.excluded); err != nil && current.waitsForSources {
+		return err
+	}
 	plan, err := current.findPlan(current.isTrusted, func(source Location) bool { return !source.IsDown }, func(Location) bool { return true })
 	if err != nil {
 		return err
@@ -338,7 +342,7 @@ func (current *attempt) fetchInput(ctx context.Context, source Location, terms [
 		timeout = downReadTimeout
 	case current.waitsForSources:
 		if buffer = current.client.local.inputs.takeInput(terms, current.ranges); buffer == nil {
-			err = callUntilAnswered(ctx, readInput)
+			err = current.client.callUntilAnswered(ctx, source.Peer, readInput)
 		}
 		return buffer, unreadTags, err
 	case current.builder != nil:

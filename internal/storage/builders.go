@@ -92,3 +92,14 @@ func (layout BuildLayout) listComputeNodes(plan *erasure.Plan) (nodes []topology
 	}
 	return nodes
 }
+
+// ListUpNodes returns every node that can be a builder at some cost, in ascending order.
+func (layout BuildLayout) ListUpNodes() (nodes []topology.NodeID) {
+	for _, location := range slices.Concat(layout.Targets, layout.Sources) {
+		if !location.IsDown {
+			nodes = append(nodes, location.Peer.ID)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}

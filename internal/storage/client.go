@@ -111,6 +111,12 @@ func (client *Client) PunchRanges(ctx context.Context, location Location, ranges
 	return err
 }
 
+// PunchBuiltShard is PunchRanges for a committed shard of a sealed volume. No late job can write the blocks again.
+func (client *Client) PunchBuiltShard(ctx context.Context, location Location, ranges shard.Ranges) error {
+	_, err := punchMethod.Call(ctx, client.rpc, location.Peer, punchRequest{IsBuilt: true, Shard: location.Shard, Ranges: ranges, RootLineage: getRootLineage(ctx)})
+	return err
+}
+
 // DeleteShard removes a shard file. The caller has seen that committed metadata no longer lists it.
 func (client *Client) DeleteShard(ctx context.Context, location Location) error {
 	_, err := deleteMethod.Call(ctx, client.rpc, location.Peer, deleteRequest{Shard: location.Shard, RootLineage: getRootLineage(ctx)})
@@ -145,17 +151,23 @@ func (client *Client) SignRanges(ctx context.Context, location Location, ranges 
 // AuditShard checks that a shard of a sealed volume holds the expected blocks, of which it may lack the optional ones, and
 // punches all others. It fails with errkind.Corrupt if some are absent. Unless the shard differs, it reads no file contents.
 func (client *Client) AuditShard(ctx context.Context, location Location, expected shard.Ranges, optional ...shard.Range) error {
-	allocated, err := client.TrimShard(ctx, location, expected)
+	allocated, err := client.trimShard(ctx, location, expected, true)
 	if err != nil {
 		return err
 	}
 	return client.verifyHoles(ctx, location, expected.SubtractRanges(optional), allocated)
 }
 
-// TrimShard punches all blocks but the expected ones in a shard of a sealed volume. It returns the blocks that the shard held.
-func (client *Client) TrimShard(ctx context.Context, location Location, expected shard.Ranges) (allocated shard.Ranges, err error) {
+// TrimShard punches all blocks but the expected ones in a shard of a sealed volume, whose build may continue.
+func (client *Client) TrimShard(ctx context.Context, location Location, expected shard.Ranges) error {
+	_, err := client.trimShard(ctx, location, expected, false)
+	return err
+}
+
+// trimShard returns the blocks that the shard held.
+func (client *Client) trimShard(ctx context.Context, location Location, expected shard.Ranges, isBuilt bool) (allocated shard.Ranges, err error) {
 	report, err := inspectMethod.Call(ctx, client.rpc, location.Peer, inspectRequest{
-		Shard: location.Shard, ExpectedDigest: expected.ComputeDigest(), IsSealing: true, RootLineage: getRootLineage(ctx),
+		Shard: location.Shard, ExpectedDigest: expected.ComputeDigest(), IsSealing: true, IsBuilt: isBuilt, RootLineage: getRootLineage(ctx),
 	})
 	if err != nil || report.IsAsExpected {
 		return expected, err

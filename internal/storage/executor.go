@@ -16,12 +16,18 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/erasure"
 	"restripe/internal/rpc"
+	"restripe/internal/rpc/health"
 	"restripe/internal/shard"
 	"restripe/internal/storage/build"
 )
 
-// resendInterval separates the calls of a batch to a node whose connection has failed.
-const resendInterval = 500 * time.Millisecond
+const (
+	// resendInterval separates the calls of a batch to a node whose connection has failed.
+	resendInterval = 500 * time.Millisecond
+	// A link is broken if its peer is unreachable at two consecutive checks. If the peer itself had failed, it would be down
+	// by then, and the leader would have cancelled the job.
+	linkCheckInterval = 15 * time.Second
+)
 
 // executor runs one batch of a job on the node that computes its rows.
 type executor struct {
@@ -46,6 +52,9 @@ func (service *Service) newExecutor(layout BuildLayout, class qos.Class) (*execu
 }
 
 func (batch *executor) finishBatch(err error) build.Report {
+	if errors.Is(err, health.ErrUnreachable) {
+		err = build.ErrBrokenLink.Errorf("builder at %s: %w", batch.self.Address, err)
+	}
 	batch.report.Failure = errkind.EncodeError(err)
 	return batch.report
 }
@@ -81,7 +90,7 @@ func (batch *executor) buildBatch(ctx context.Context, rows shard.RowSet) error 
 func (batch *executor) deriveRows(ctx context.Context, peer topology.Peer, rows shard.RowSet) error {
 	var report build.Report
 	request := batchRequest{batch.layout.selectTargets(peer.ID), batch.class, rows}
-	err := callUntilAnswered(ctx, func(ctx context.Context) (err error) {
+	err := batch.service.client.callUntilAnswered(ctx, peer, func(ctx context.Context) (err error) {
 		if peer == batch.self {
 			// The reads that replace a damaged local source thus count as progress of the batch.
 			report, err = batch.service.deriveBatch(ctx, request)
@@ -102,13 +111,28 @@ func (batch *executor) deriveRows(ctx context.Context, peer topology.Peer, rows 
 }
 
 // callUntilAnswered waits for a node that is paused or restarting, so that the batch keeps the inputs that it has
-// fetched. The leader cancels the job of a node that stays down, and the job's own timeout ends the wait without a leader.
-func callUntilAnswered(ctx context.Context, call func(context.Context) error) error {
+// fetched. The leader cancels the job of a node that stays down. A broken link ends the wait with health.ErrUnreachable.
+func (client *Client) callUntilAnswered(ctx context.Context, peer topology.Peer, call func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	wasUnreachable := false
+	defer clock.StartRepeating(ctx, linkCheckInterval, func(context.Context) bool {
+		isUnreachable := client.rpc.Health.GetState(peer.ID) > health.Slow
+		if wasUnreachable && isUnreachable {
+			cancel(errkind.Unavailable.Errorf("%w: the node at %s does not answer", health.ErrUnreachable, peer.Address))
+		}
+		wasUnreachable = isUnreachable
+		return true
+	})()
 	for {
 		err := call(ctx)
-		if !errors.Is(err, rpc.ErrTransport) || clock.Sleep(ctx, resendInterval) != nil {
-			return err
+		if errors.Is(err, rpc.ErrTransport) && clock.Sleep(ctx, resendInterval) == nil {
+			continue
 		}
+		if cause := context.Cause(ctx); err != nil && errors.Is(cause, health.ErrUnreachable) {
+			return cause
+		}
+		return err
 	}
 }
 
@@ -199,9 +223,9 @@ func (batch *executor) writeTargets(ctx context.Context, current *attempt, plan 
 	for peer, outputs := range outputsByPeer {
 		writes.Go(func() error {
 			request, payload := batch.newWriteRequest(plan, outputs, values)
-			request.Ranges, request.Builder = current.ranges, &batch.self
+			request.Ranges, request.Builder, request.IsJob = current.ranges, &batch.self, !batch.layout.FillsHoles
 			client := batch.service.client
-			err := callUntilAnswered(ctx, func(ctx context.Context) error { return client.writeOutputs(ctx, peer, request, payload) })
+			err := client.callUntilAnswered(ctx, peer, func(ctx context.Context) error { return client.writeOutputs(ctx, peer, request, payload) })
 			return batch.classifyWriteError(ctx, peer.ID, err)
 		})
 	}

@@ -35,13 +35,16 @@ type BuildLayout struct {
 	WaitsForSources bool
 	// SkipsUndecodableBlocks continues after a block that lacks too many sources, if each of those is corrupt or has IsDown.
 	SkipsUndecodableBlocks bool `cbor:",omitempty"`
+	// FillsHoles means that the targets are committed shards.
+	FillsHoles bool `cbor:",omitempty"`
 }
 
-// computeDigest ignores which nodes are down: a job outlasts that.
+// computeDigest ignores which nodes are down if the job waits for them. Any other job is replaced, because it may be
+// reading from a node that is down although it answers probes.
 func (layout BuildLayout) computeDigest() uint64 {
 	locations := slices.Concat(layout.Sources, layout.Targets)
 	for index := range locations {
-		locations[index].IsDown = false
+		locations[index].IsDown = locations[index].IsDown && !layout.WaitsForSources
 	}
 	return xxh3.Hash(codec.Encode(locations))
 }
@@ -78,6 +81,7 @@ func (service *Service) registerJobs(server *rpc.Server) {
 	})
 	deriveMethod.Handle(server, service.deriveBatch)
 	rebuildMethod.Handle(server, service.deriveBatch)
+	rewriteRowMethod.Handle(server, service.rewriteRow)
 }
 
 func (service *Service) deriveBatch(ctx context.Context, request batchRequest) (build.Report, error) {
@@ -91,7 +95,7 @@ func (service *Service) deriveBatch(ctx context.Context, request batchRequest) (
 // RebuildBlocks has the first target of layout write rows, which have at most MaxPieceBlocks, to all targets, as repair
 // traffic. It returns the blocks that cannot be decoded.
 func (client *Client) RebuildBlocks(ctx context.Context, layout BuildLayout, rows shard.RowSet) (undecodable shard.Ranges, err error) {
-	layout.SkipsUndecodableBlocks = true
+	layout.SkipsUndecodableBlocks, layout.FillsHoles = true, true
 	report, err := rebuildMethod.Call(ctx, client.rpc, layout.Targets[0].Peer, batchRequest{layout, qos.ClassRepair, rows})
 	if err != nil {
 		return nil, err

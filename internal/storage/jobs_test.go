@@ -75,8 +75,6 @@ func TestConversionWaitsForASourceAndKeepsItsOtherInputs(t *testing.T) {
 	status, err := split.runJob(t.Context(), 1)
 	require.NoError(t, err)
 	require.Equal(t, build.Status{ID: status.ID, EndBlock: jobChunkBlocks, IsFinished: true, InterruptedBlocks: jobChunkBlocks}, status)
-	// A cancelled job is finished before its batch has returned. A job that starts in between reads the inputs again.
-	require.Eventually(t, func() bool { return split.nodes[dataSlots].service.CountCachedInputs() == 5 }, time.Minute, time.Millisecond)
 	status, err = split.runJob(t.Context(), 2)
 	require.NoError(t, err)
 	require.EqualValues(t, jobChunkBlocks, status.NextBlock)

@@ -4,6 +4,7 @@ package storage
 
 import (
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
@@ -60,7 +61,8 @@ type readRequest struct {
 
 // sourceReport names the local shard that failed its checksums, in which case the request was not done.
 type sourceReport struct {
-	Corrupt *shard.ID `cbor:",omitempty"`
+	Corrupt        *shard.ID `cbor:",omitempty"`
+	LacksAllBlocks bool      `cbor:",omitempty"`
 	// UnreadTags is the sum of the terms of a read over the tags of readRequest.Unread.
 	UnreadTags shard.TagSum `cbor:",omitzero"`
 }
@@ -74,6 +76,19 @@ type writeRequest struct {
 	Builder *topology.Peer
 	// SpaceUse applies to qos.ClassPacking.
 	SpaceUse shard.SpaceUse
+	// IsJob means that the outputs are pending shards.
+	IsJob bool
+}
+
+func (request writeRequest) getKind(class qos.Class) writeKind {
+	switch {
+	case class == qos.ClassClient || class == qos.ClassPacking:
+		return newRowWrite
+	case request.IsJob:
+		return jobWrite
+	default:
+		return holeWrite
+	}
 }
 
 func (request writeRequest) validate() error {
@@ -102,7 +117,9 @@ type inspectRequest struct {
 	Shard          shard.ID
 	ExpectedDigest uint64
 	// IsSealing makes the node refuse new rows of the volume, and requires RootLineage.
-	IsSealing   bool
+	IsSealing bool
+	// IsBuilt makes it refuse the writes of jobs to the shard too.
+	IsBuilt     bool
 	RootLineage *Lineage
 }
 
@@ -118,6 +135,8 @@ type signatureRequest struct {
 }
 
 type punchRequest struct {
+	// IsBuilt is that of inspectRequest.
+	IsBuilt     bool
 	Shard       shard.ID
 	Ranges      shard.Ranges
 	RootLineage *Lineage

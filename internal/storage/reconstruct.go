@@ -10,6 +10,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/erasure"
+	"restripe/internal/rpc/health"
 	"restripe/internal/shard"
 )
 
@@ -67,7 +68,7 @@ func (job *reconstruction) run(ctx context.Context, ranges shard.Ranges, positio
 	unreachable := maps.Clone(excluded)
 	maps.DeleteFunc(unreachable, func(_ shard.ID, cause error) bool { return errors.Is(cause, errkind.Corrupt) })
 	blockCount := ranges.CountBlocks()
-	isIndivisible := blockCount == 1 || !isMismatch && len(unreachable) == len(excluded)
+	isIndivisible := blockCount == 1 || !isMismatch && !slices.ContainsFunc(slices.Collect(maps.Values(excluded)), mayHaveIntactBlocks)
 	mayAnswerLater := func(source Location) bool { return unreachable[source.Shard] != nil && !source.IsDown }
 	switch {
 	case isIndivisible && job.skipBlocks != nil && !slices.ContainsFunc(job.sources, mayAnswerLater):
@@ -84,6 +85,12 @@ func (job *reconstruction) run(ctx context.Context, ranges shard.Ranges, positio
 		return err
 	}
 	return job.run(ctx, tail, position+int(blockCount/2), unreachable)
+}
+
+// mayHaveIntactBlocks takes the error of a source's read.
+func mayHaveIntactBlocks(cause error) bool {
+	corrupt, isAttributed := errors.AsType[*corruptSourceError](cause)
+	return errors.Is(cause, errkind.Corrupt) && (!isAttributed || !corrupt.lacksAllBlocks)
 }
 
 // bypassInconsistentParity tries again without each non-empty set of parity indexes, and returns mismatch if
@@ -115,8 +122,22 @@ func (job *reconstruction) describeFailure(ranges shard.Ranges, excluded exclusi
 	if unreachableCount > 0 {
 		kind = errkind.Unavailable
 	}
-	return kind.Errorf("too few shards to decode block %d of volume %s: of %d, %d are unreachable and %d are corrupt",
+	err := kind.Errorf("too few shards to decode block %d of volume %s: of %d, %d are unreachable and %d are corrupt",
 		ranges[0].Start, job.sources[0].Shard.Volume, len(job.sources), unreachableCount, len(excluded)-unreachableCount)
+	if cause := job.findBrokenLink(excluded); cause != nil && job.builder != nil {
+		return kind.Errorf("%w: %w", err, cause)
+	}
+	return err
+}
+
+// findBrokenLink returns the error of a source that does not answer although its node is up, or nil.
+func (job *reconstruction) findBrokenLink(excluded exclusions) error {
+	for _, source := range job.sources {
+		if cause := excluded[source.Shard]; !source.IsDown && errors.Is(cause, health.ErrUnreachable) {
+			return cause
+		}
+	}
+	return nil
 }
 
 // candidatePlan is a plan whose inputs are being fetched.

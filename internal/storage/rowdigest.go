@@ -139,7 +139,7 @@ func (service *Service) sumUnreadTags(ctx context.Context, request readRequest) 
 			return err
 		})
 		if errors.Is(err, errkind.Corrupt) {
-			err = &corruptSourceError{term.Shard}
+			err = &corruptSourceError{shard: term.Shard}
 		}
 		if err != nil {
 			return combined, err

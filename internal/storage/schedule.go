@@ -3,7 +3,6 @@ package storage
 import (
 	"context"
 
-	"restripe/internal/base/qos"
 	"restripe/internal/shard"
 	"restripe/internal/storage/scheduler"
 )
@@ -49,12 +48,10 @@ func (service *Service) readSlices(
 }
 
 // writeShard durably stores buffer at ranges of a local shard, in the slices that the scheduler allows.
-func (service *Service) writeShard(ctx context.Context, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
-	class := qos.GetClass(ctx)
-	isNewRow := class == qos.ClassClient || class == qos.ClassPacking
+func (service *Service) writeShard(ctx context.Context, id shard.ID, kind writeKind, ranges shard.Ranges, buffer shard.Buffer) error {
 	write := service.store.NewSlicedWrite(id, ranges, buffer)
 	return service.scheduler.RunTransfer(ctx, scheduler.Transfer{Shard: id, Ranges: ranges}, func(position, blockCount int64) error {
-		return service.fence.runWrite(id, isNewRow, func() error {
+		return service.fence.runWrite(id, kind, func() error {
 			return service.disk.runTransfer(ctx, func() error { return write.WriteSlice(ctx, position, blockCount) })
 		})
 	})

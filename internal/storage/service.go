@@ -122,7 +122,15 @@ func (service *Service) withArena(ctx context.Context, ranges shard.Ranges, buff
 }
 
 // corruptSourceError attributes a checksum failure to a source shard.
-type corruptSourceError struct{ shard shard.ID }
+type corruptSourceError struct {
+	shard shard.ID
+	// lacksAllBlocks means that no block of the read is intact. Only the reads of a repair check that.
+	lacksAllBlocks bool
+}
+
+func (e *corruptSourceError) newReport() sourceReport {
+	return sourceReport{Corrupt: &e.shard, LacksAllBlocks: e.lacksAllBlocks}
+}
 
 func (e *corruptSourceError) Error() string {
 	return "shard " + e.shard.String() + " is corrupt or incomplete"
@@ -133,7 +141,7 @@ func (report sourceReport) getError() error {
 	if report.Corrupt == nil {
 		return nil
 	}
-	return &corruptSourceError{*report.Corrupt}
+	return &corruptSourceError{*report.Corrupt, report.LacksAllBlocks}
 }
 
 func (service *Service) readSource(ctx context.Context, owner *arena, id shard.ID, ranges shard.Ranges) (shard.Buffer, error) {
@@ -142,7 +150,23 @@ func (service *Service) readSource(ctx context.Context, owner *arena, id shard.I
 	if err == nil {
 		err = verifyParity(id, buffer)
 	}
+	if errors.Is(err, errkind.Corrupt) && qos.GetClass(ctx) == qos.ClassRepair {
+		return buffer, &corruptSourceError{id, service.lacksAllBlocks(ctx, id, ranges)}
+	}
 	return buffer, attributeCorruption(id, err)
+}
+
+// lacksAllBlocks reads the blocks of ranges one by one, up to the first that is not corrupt. That spares a builder the
+// bisection of a range that is missing as a whole, in which it would fetch every other source once per level.
+func (service *Service) lacksAllBlocks(ctx context.Context, id shard.ID, ranges shard.Ranges) bool {
+	block := shard.AllocateBuffer(1)
+	defer shard.ReleaseBuffers(block)
+	for _, blockIndex := range ranges.IterateBlocks {
+		if !errors.Is(service.readShard(ctx, id, shard.NewRanges(blockIndex, 1), block), errkind.Corrupt) {
+			return false
+		}
+	}
+	return true
 }
 
 // readSourcePayload is readSource without the checksums, for a client read.
@@ -154,7 +178,7 @@ func (service *Service) readSourcePayload(ctx context.Context, owner *arena, id 
 
 func attributeCorruption(id shard.ID, err error) error {
 	if errors.Is(err, errkind.Corrupt) {
-		return &corruptSourceError{id}
+		return &corruptSourceError{shard: id}
 	}
 	return err
 }
@@ -184,7 +208,7 @@ func (service *Service) handleRead(ctx context.Context, request readRequest, _ i
 	return service.withArena(ctx, request.Ranges, 2*len(request.Terms)-1, func(owner *arena) error {
 		sum, unreadTags, err := service.readUnlessCached(ctx, owner, request)
 		if corrupt, isCorrupt := errors.AsType[*corruptSourceError](err); isCorrupt {
-			return respond(sourceReport{Corrupt: &corrupt.shard}, nil)
+			return respond(corrupt.newReport(), nil)
 		}
 		if err != nil {
 			return err
@@ -224,7 +248,7 @@ func (service *Service) handleWrite(ctx context.Context, request writeRequest, p
 		return service.writeOutputs(ctx, owner, request, values)
 	})
 	if corrupt, isCorrupt := errors.AsType[*corruptSourceError](err); isCorrupt {
-		return respond(sourceReport{Corrupt: &corrupt.shard}, nil)
+		return respond(corrupt.newReport(), nil)
 	}
 	if err != nil {
 		return err
@@ -266,7 +290,7 @@ func (service *Service) writeOutputs(ctx context.Context, owner *arena, request 
 		if err := verifyParity(request.Outputs[index].Shard, products[index]); err != nil {
 			return err
 		}
-		return service.writeShard(ctx, request.Outputs[index].Shard, request.Ranges, products[index])
+		return service.writeShard(ctx, request.Outputs[index].Shard, request.getKind(qos.GetClass(ctx)), request.Ranges, products[index])
 	}
 	// The first output, usually the only one, needs no goroutine.
 	var writes errgroup.Group
@@ -281,6 +305,9 @@ func (service *Service) punchRanges(ctx context.Context, request punchRequest) (
 	if err := service.lineage.admitCall(request.RootLineage); err != nil {
 		return struct{}{}, err
 	}
+	if request.IsBuilt {
+		service.fence.raiseFence(request.Shard, shardBuilt)
+	}
 	for batch := range slices.Chunk(request.Ranges, punchBatchRanges) {
 		if err := service.scheduler.RunOperation(ctx, func() error { return service.store.Punch(ctx, request.Shard, batch) }); err != nil {
 			return struct{}{}, err
@@ -293,7 +320,7 @@ func (service *Service) deleteShard(ctx context.Context, request deleteRequest) 
 	if err := service.lineage.admitCall(request.RootLineage); err != nil {
 		return struct{}{}, err
 	}
-	service.fence.raiseFence(request.Shard, true)
+	service.fence.raiseFence(request.Shard, shardDeleted)
 	return struct{}{}, service.scheduler.RunOperation(ctx, func() error { return service.store.Delete(request.Shard) })
 }
 
@@ -311,7 +338,11 @@ func (service *Service) inspectShard(ctx context.Context, request inspectRequest
 		if err := service.lineage.admitCall(request.RootLineage); err != nil {
 			return inspectReport{}, err
 		}
-		service.fence.raiseFence(request.Shard, false)
+		level := volumeSealed
+		if request.IsBuilt {
+			level = shardBuilt
+		}
+		service.fence.raiseFence(request.Shard, level)
 	}
 	var allocated shard.Ranges
 	err := service.scheduler.RunOperation(ctx, func() (err error) {

@@ -3,6 +3,7 @@ package crash
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"restripe/internal/admin"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
+	"restripe/internal/control/controller"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -43,8 +45,11 @@ func (c *testCluster) loseBlock(volume *metadata.Volume, block int64) (lostNodes
 	for _, node := range lostNodes {
 		c.waitUntilLost(node)
 	}
-	status := c.waitUntilHealthy()
+	require.NoError(c.t, c.admin.WaitUntilHealthy(c.ctx))
+	status, err := c.admin.GetStatus(c.ctx)
+	require.NoError(c.t, err)
 	require.False(c.t, status.IsHealthy)
+	require.ElementsMatch(c.t, []int{-1, 3}, slices.Collect(maps.Keys(status.LogicalBytesByFaultTolerance)))
 	require.Contains(c.t, fmt.Sprint(status.Outages), "1 block cannot be decoded")
 	return lostNodes
 }
@@ -85,16 +90,19 @@ func TestUndecodableBlockIsSkippedAndDecodedAfterANodeReturns(t *testing.T) {
 	laterLostNode := c.listSlotNodes(volume, 3)[0]
 	c.stopNodes(laterLostNode)
 	c.waitUntilLost(laterLostNode)
-	c.waitUntilHealthy()
+	require.NoError(t, c.admin.WaitUntilHealthy(c.ctx))
 	shardCount := c.getVolume(volume.ID).ShardCount
 	_, unreadable := c.partitionByReadability(objects)
 	require.Equal(t, objects[:1], unreadable)
 	require.NoError(t, c.admin.Scrub(c.ctx, true))
 	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
-	c.waitUntilHealthy()
+	require.NoError(t, c.admin.WaitUntilHealthy(c.ctx))
 	require.Equal(t, shardCount, c.getVolume(volume.ID).ShardCount, "a read, a scrub or an audit has taken the skipped block for new damage")
 	selector := cluster.NodeSelector{Names: []string{lostNodes[0].settings.Name}}
 	require.ErrorContains(t, c.admin.RemoveNodes(c.ctx, selector, true, true), "undecodable blocks")
+	preview, err := controller.CollectPreviews(c.ctx, c.client, c.syncMap(), controller.PreviewRequest{Nodes: volume.ListSlotNodes()[4:5]})
+	require.NoError(t, err)
+	require.Equal(t, 1, preview.Refusals.VolumeCount, "a stop of a node with a remaining chunk")
 
 	c.startNodes(lostNodes[0], laterLostNode)
 	require.Empty(t, c.waitUntilHealthy().Outages)
@@ -136,8 +144,31 @@ func TestRowThatMostShardsLackCostsOnlyItsObject(t *testing.T) {
 		require.NoError(t, errors.Join(file.PunchHole(shardstore.GetBlockOffset(block), chunkSize), file.Sync(), file.Close(), directory.Close()))
 	}
 	c.startNodes(c.storageNodes...)
-	c.waitUntilHealthy()
+	require.NoError(t, c.admin.WaitUntilHealthy(c.ctx))
 	readable, unreadable := c.partitionByReadability(objects)
 	require.Equal(t, objects[:1], unreadable)
 	c.verifyWithLossOfAnyNodes(readable)
+}
+
+func TestReadableRowWithoutChecksumsRegainsItsRedundancy(t *testing.T) {
+	c := startClusterWithSpareNodes(t)
+	objects, volume, block := c.putSealedRow()
+	nodes := c.listSlotNodes(volume, 0, 1, 2, 12)
+	const checksumEntrySize = 16
+	require.NoError(t, nodes[0].shardDisk.CorruptByte(getShardFilePath(nodes[0], volume, volume.Shards[0]), block*checksumEntrySize))
+	c.stopNodes(nodes[1:]...)
+	for _, node := range nodes[1:] {
+		c.waitUntilLost(node)
+	}
+	require.Empty(t, c.waitUntilHealthy().Outages)
+	c.verifyWithLossOfAnyNodes(objects)
+}
+
+func TestListingOfDamagedObjectsCountsSilentNodesAsDown(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
+	_, volume, _ := c.putSealedRow()
+	query := controller.DamageQuery{SilentNodes: volume.ListSlotNodes()[:4], MinCondition: cluster.Unreadable, Limit: 10}
+	page, err := controller.ListDamagedObjects.Call(c.ctx, c.client.Router, 1, query)
+	require.NoError(t, err)
+	require.Len(t, page.Objects, 1)
 }

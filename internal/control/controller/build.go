@@ -59,6 +59,9 @@ type volumeBuild struct {
 	// layout is read by the driver's calls. builders is derived from it.
 	layout   atomic.Pointer[storage.BuildLayout]
 	builders []topology.NodeID
+	// hasBrokenLinks means that none of the cheapest builders could reach its sources and targets in the step that has just failed. Any node
+	// then builds, and decodes around the sources that it cannot reach.
+	hasBrokenLinks bool
 	// stoppedAt is zero unless the driver is stopping while a node is down.
 	stoppedAt time.Time
 }
@@ -80,6 +83,9 @@ func (runner *stepRunner) buildShards(termCtx, ctx context.Context) stepResult {
 		return stepResult{err: err}
 	}
 	current := &volumeBuild{stepRunner: runner, rows: live.Rows.SubtractRanges(runner.state.UndecodableBlocks), span: shard.Range{Count: live.EndBlock}}
+	if failure := runner.getFailure(runner.state.ID); failure.listYieldingActions() != nil {
+		current.hasBrokenLinks = errors.Is(failure.cause, build.ErrBrokenLink)
+	}
 	if err := current.updateLayout(); err != nil && !isCollection(runner.step) {
 		return stepResult{err: err}
 	}
@@ -127,7 +133,8 @@ func sizeBatches(class qos.Class, capRate float64) (batchBlocks int64, extraBatc
 // updateLayout plans again only if a source or target has changed.
 func (current *volumeBuild) updateLayout() (err error) {
 	volume, clusterMap := &current.state.Volume, current.environment.Map
-	layout := storage.BuildLayout{Sources: clusterMap.LocateSources(volume), Reencode: volume.Operation.Reencode, WaitsForSources: !volume.Operation.IsRepair()}
+	layout := storage.BuildLayout{Sources: clusterMap.LocateSources(volume), Reencode: volume.Operation.Reencode}
+	layout.WaitsForSources = !volume.Operation.IsRepair() && !current.hasBrokenLinks
 	layout.SkipsUndecodableBlocks = statemachine.MaySkipBlocks(volume, clusterMap)
 	for _, entry := range volume.ListBuildTargets() {
 		layout.Targets = append(layout.Targets, clusterMap.LocateShard(volume, entry))
@@ -136,7 +143,9 @@ func (current *volumeBuild) updateLayout() (err error) {
 		return nil
 	}
 	current.layout.Store(&layout)
-	current.builders, err = layout.ListBuilders(current.rows)
+	if current.builders, err = layout.ListBuilders(current.rows); current.hasBrokenLinks {
+		current.builders = layout.ListUpNodes()
+	}
 	return err
 }
 
@@ -216,7 +225,7 @@ func (current *volumeBuild) decideAgain() jobOutcome {
 	}
 	var downNodes []topology.NodeID
 	for _, entry := range current.state.ListAllShards() {
-		if current.environment.Map.Nodes[entry.Node].State != cluster.NodeUp {
+		if current.environment.Map.Nodes[entry.Node].GetShardState() != cluster.NodeUp {
 			downNodes = append(downNodes, entry.Node)
 		}
 	}

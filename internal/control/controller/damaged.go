@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/metadata"
@@ -26,7 +27,9 @@ const ListDamagedObjects tablet.Method[DamageQuery, DamagePage] = "controller.Li
 
 // DamageQuery selects up to Limit versions whose condition is MinCondition or worse.
 type DamageQuery struct {
-	MapVersion   uint64
+	MapVersion uint64
+	// SilentNodes count as down.
+	SilentNodes  []topology.NodeID
 	MinCondition cluster.Condition
 	Cursor       []byte
 	Limit        int
@@ -49,19 +52,22 @@ type DamagedObject struct {
 func (c *controller) listDamagedObjects(ctx context.Context, query DamageQuery) (DamagePage, error) {
 	var clusterMap *cluster.Map
 	volumes := map[shard.VolumeID]*metadata.Volume{}
+	silent := newNodeSet(query.SilentNodes...)
+	isSilent := func(entry metadata.Shard) bool { return silent[entry.Node] }
 	err := c.visitVolumes(ctx, query.MapVersion, func(entry *indexEntry, environment statemachine.Environment) {
 		maxTolerance := entry.state.Profile.ParityCount - 1
 		if query.MinCondition > cluster.Degraded {
 			maxTolerance = -1
 		}
 		hasLostBlocks := entry.state.HasLostRows || len(entry.state.UndecodableBlocks) > 0
-		if clusterMap = environment.Map; (entry.layout.faultTolerance <= maxTolerance || hasLostBlocks) && entry.state.Usage.LogicalBytes > 0 {
+		if clusterMap = environment.Map; (entry.layout.faultTolerance <= maxTolerance || hasLostBlocks || entry.state.ContainsShard(isSilent)) && entry.state.Usage.LogicalBytes > 0 {
 			volumes[entry.state.ID] = new(entry.state.Volume)
 		}
 	})
 	if err != nil || len(volumes) == 0 {
 		return DamagePage{}, err
 	}
+	clusterMap = clusterMap.PreviewSilentNodes(query.SilentNodes)
 	scan, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) (damageScan, error) { return scanDamage(reader, query, clusterMap, volumes) })
 	if err != nil {
 		return DamagePage{}, err

@@ -31,11 +31,11 @@ func (runner *stepRunner) decodeBlocks(ctx context.Context) stepResult {
 		}
 		undecodable = undecodable.AddRanges(skipped)
 	}
+	if undecodable, err = runner.saveReadableMembers(ctx, undecodable); err != nil {
+		return stepResult{err: err}
+	}
 	if len(undecodable) > 0 {
 		runner.logger.Error("blocks cannot be decoded", "volume", volume.ID, "first_block", undecodable[0].Start, "block_count", undecodable.CountBlocks())
-		if err := runner.queueDamagedRows(ctx, undecodable); err != nil {
-			return stepResult{err: err}
-		}
 	}
 	return stepResult{next: statemachine.ApplyDecode(volume, clusterMap, runner.step.Shards, undecodable)}
 }
@@ -56,18 +56,41 @@ func (runner *stepRunner) rebuildMissingBlocks(ctx context.Context, usedSlots in
 	return runner.storage.RebuildBlocks(ctx, layout, shard.RowSet{usedSlots: ranges})
 }
 
-// queueDamagedRows has the readable members moved out of the packed rows that hold blocks. That restores their redundancy,
-// and frees a row whose undecodable blocks belong to no live member.
-func (runner *stepRunner) queueDamagedRows(ctx context.Context, blocks shard.Ranges) error {
-	id := runner.state.ID
-	if !id.IsPacked() {
-		return nil
-	}
-	firstBlocks, err := tablet.View(ctx, runner.leader, func(reader tablet.Reader) ([]int64, error) { return metadata.ListOverlappingRows(reader, id, blocks) })
+// saveReadableMembers restores the redundancy of the extents that clients can still read although they touch undecodable
+// blocks, and returns the blocks that remain so. A row with a digest is rewritten in place. The members of any other packed
+// row are queued for a move, which also frees a row whose undecodable blocks belong to no live member.
+func (runner *stepRunner) saveReadableMembers(ctx context.Context, undecodable shard.Ranges) (shard.Ranges, error) {
+	volume, clusterMap := &runner.state.Volume, runner.environment.Map
+	firstBlocks, err := tablet.View(ctx, runner.leader, func(reader tablet.Reader) ([]int64, error) {
+		return metadata.ListOverlappingRows(reader, volume.ID, undecodable)
+	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return metadata.UpdateLocally(ctx, runner.leader, "", func(transaction *tablet.Transaction) error {
-		return metadata.QueueDamagedRows(transaction, id, firstBlocks)
+	var damagedRows []int64
+	for _, block := range firstBlocks {
+		members, err := runner.listRowMembers(ctx, volume.ID, block)
+		isRewritten := false
+		if err == nil && len(members) == 1 && len(members[0].Extent.Digest) > 0 {
+			sources, targets := clusterMap.LocateSources(volume), clusterMap.LocateShards(volume, runner.step.Shards)
+			isRewritten, err = runner.storage.RewriteRow(ctx, members[0].Extent, volume.Code.DataSlots, sources, targets)
+		}
+		switch {
+		case err != nil:
+			return nil, err
+		case isRewritten:
+			undecodable = undecodable.SubtractRanges(shard.NewRanges(block, members[0].Extent.GetShape(volume.Code.DataSlots).ChunkBlocks))
+		default:
+			damagedRows = append(damagedRows, block)
+		}
+	}
+	return undecodable, metadata.UpdateLocally(ctx, runner.leader, "", func(transaction *tablet.Transaction) error {
+		return metadata.QueueDamagedRows(transaction, volume.ID, damagedRows)
+	})
+}
+
+func (c *controller) listRowMembers(ctx context.Context, id shard.VolumeID, firstBlock int64) ([]metadata.Member, error) {
+	return tablet.View(ctx, c.leader, func(reader tablet.Reader) ([]metadata.Member, error) {
+		return metadata.ListRowMembers(reader, id, firstBlock)
 	})
 }

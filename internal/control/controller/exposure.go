@@ -22,7 +22,7 @@ func getExposure(clusterMap *cluster.Map, state *metadata.VolumeState, layout *l
 	var reachable []erasure.Shard
 	var intact []metadata.Shard
 	for _, entry := range state.ListCommittedShards() {
-		if clusterMap.Nodes[entry.Node].State != cluster.NodeUp || entry.Damage == metadata.Inconsistent {
+		if clusterMap.Nodes[entry.Node].GetShardState() != cluster.NodeUp || entry.Damage == metadata.Inconsistent {
 			continue
 		}
 		if reachable = append(reachable, erasure.Shard{Role: entry.Role, Node: uint64(entry.Node)}); entry.Damage == metadata.Intact {

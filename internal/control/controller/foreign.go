@@ -39,9 +39,7 @@ func (c *controller) punchForeignBlocks(ctx context.Context, volume *metadata.Vo
 func (c *controller) verifyRowMembers(
 	ctx context.Context, volume *metadata.Volume, firstBlock int64, isSelected func(metadata.Extent) bool, findings statemachine.Findings,
 ) error {
-	members, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) ([]metadata.Member, error) {
-		return metadata.ListRowMembers(reader, volume.ID, firstBlock)
-	})
+	members, err := c.listRowMembers(ctx, volume.ID, firstBlock)
 	for _, member := range members {
 		if !isSelected(member.Extent) {
 			continue

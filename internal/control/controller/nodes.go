@@ -144,8 +144,6 @@ type PreviewRequest struct {
 	// In a stop, AlsoStopped count as down too. NeedsMargin applies GetRequiredTolerance, and otherwise 0 suffices.
 	AlsoStopped []topology.NodeID
 	NeedsMargin bool
-	// IsRemoval means that Nodes never return from the stop.
-	IsRemoval bool
 }
 
 // Preview is the answer to a PreviewRequest.
@@ -193,7 +191,8 @@ func (c *controller) previewNodes(ctx context.Context, request PreviewRequest) (
 			tolerance := statemachine.GetToleranceWithout(clusterMap, entry.state, func(id topology.NodeID) bool { return stopped[id] })
 			preview.MinTolerance = min(preview.MinTolerance, tolerance)
 			step = statemachine.Step{IsBlocked: tolerance < GetRequiredTolerance(request.NeedsMargin && hasOtherLoss), Reason: DescribeTolerance(tolerance)}
-			if request.IsRemoval && len(entry.state.UndecodableBlocks) > 0 {
+			if len(entry.state.UndecodableBlocks) > 0 {
+				preview.MinTolerance = min(preview.MinTolerance, -1)
 				step = statemachine.Step{IsBlocked: true, Reason: "its undecodable blocks may need them; first delete the objects that " +
 					"`restripe object damaged --unreadable` lists, and run `restripe gc --wait`"}
 			}

@@ -58,6 +58,8 @@ func selectPool(step statemachine.Step, clusterMap *cluster.Map) workerPool {
 // worker runs the steps of one volume, one at a time.
 type worker struct {
 	workerPool
+	// isSalvaging means that the worker began to repair a volume that may have undecodable blocks. Finding those takes long.
+	isSalvaging bool
 	// cancelStep, if not nil, interrupts the step that is running, which was decided for state in decidedIn.
 	cancelStep context.CancelFunc
 	state      metadata.VolumeState
@@ -117,7 +119,7 @@ func (c *controller) interruptStaleSteps(clusterMap *cluster.Map) {
 			continue
 		}
 		hasNodeFailed := slices.ContainsFunc(running.state.ListAllShards(), func(entry metadata.Shard) bool {
-			return running.decidedIn.Nodes[entry.Node].State == cluster.NodeUp && clusterMap.Nodes[entry.Node].State != cluster.NodeUp
+			return running.decidedIn.Nodes[entry.Node].GetShardState() == cluster.NodeUp && clusterMap.Nodes[entry.Node].GetShardState() != cluster.NodeUp
 		})
 		if hasNodeFailed && (running.step.Action != statemachine.Build || statemachine.Decide(running.state, environment).Action == statemachine.Abort) {
 			running.cancelStep()
@@ -139,10 +141,15 @@ func (c *controller) listFailures() map[shard.VolumeID]*stepFailure {
 // getVolumeEnvironment returns the present environment of one volume.
 func (c *controller) getVolumeEnvironment(id shard.VolumeID) statemachine.Environment {
 	environment := c.getEnvironment(c.cluster.GetMap())
+	environment.FailedActions = c.getFailure(id).listYieldingActions()
+	return environment
+}
+
+// getFailure returns nil unless the last worker of the volume has failed.
+func (c *controller) getFailure(id shard.VolumeID) *stepFailure {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	environment.FailedActions = c.backoffs[id].failure.listYieldingActions()
-	return environment
+	return c.backoffs[id].failure
 }
 
 // recordProgress discards the failure of a volume once an action that had failed has advanced.
@@ -215,9 +222,11 @@ func (c *controller) startWorkers(ctx context.Context, index *volumeIndex, worke
 	c.hasDueRepairs.Store(slices.ContainsFunc(runnable, (*indexEntry).isRepairDue))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	workerCounts := map[workerPool]int{}
+	workerCounts, salvagingCount := map[workerPool]int{}, 0
 	for _, running := range c.workers {
-		workerCounts[running.workerPool]++
+		if workerCounts[running.workerPool]++; running.isSalvaging {
+			salvagingCount++
+		}
 	}
 	for _, entry := range runnable {
 		step, pool := c.selectStepLocked(&entry.state, entry.step, clusterMap)
@@ -230,6 +239,13 @@ func (c *controller) startWorkers(ctx context.Context, index *volumeIndex, worke
 			continue
 		}
 		started := &worker{workerPool: pool}
+		started.isSalvaging = pool == workerPool{class: qos.ClassRepair} && (entry.layout.faultTolerance < 0 || step.Action == statemachine.Decode)
+		if started.isSalvaging {
+			// Half of the workers remain for the volumes that a repair is certain to save.
+			if salvagingCount++; salvagingCount > getWorkerLimit(clusterMap, class)/2 {
+				continue
+			}
+		}
 		c.workers[id], entry.hasTriedRepair = started, entry.hasTriedRepair || class == qos.ClassRepair
 		workerCounts[pool]++
 		workers.Go(func() { c.runWorker(ctx, id, started) })

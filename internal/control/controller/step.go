@@ -149,12 +149,13 @@ func (runner *stepRunner) callShards(shards []metadata.Shard, call func(index in
 	calls.Wait()
 	findings := statemachine.Findings{}
 	for index, failure := range failures {
-		if failure == nil {
+		switch {
+		case failure == nil:
 			findings[shards[index].Number] = statemachine.Confirmed
-		} else if errors.Is(failure, errkind.Corrupt) {
+		case errors.Is(failure, errkind.Corrupt):
 			runner.logger.Warn("shard is damaged", "shard", runner.state.GetShardID(shards[index]), "error", failure)
 			findings[shards[index].Number], failures[index] = statemachine.FoundIncomplete, nil
-		} else {
+		default:
 			failures[index] = storageError{fmt.Errorf("node %s: %w", runner.environment.Map.Nodes[shards[index].Node].Name, failure)}
 		}
 	}
@@ -190,7 +191,7 @@ func (runner *stepRunner) auditShards(ctx context.Context) (statemachine.Finding
 		case runner.environment.Map.Restore.IsQuarantined(location.Shard):
 			err = runner.storage.VerifyShard(ctx, location, required[index])
 		case runner.step.Action == statemachine.Trim:
-			_, err = runner.storage.TrimShard(ctx, location, expected[index])
+			err = runner.storage.TrimShard(ctx, location, expected[index])
 		default:
 			err = runner.storage.AuditShard(ctx, location, expected[index], runner.state.UndecodableBlocks...)
 		}
@@ -229,7 +230,10 @@ func (runner *stepRunner) punchFreedRows(ctx context.Context) stepResult {
 	for _, row := range rows {
 		ranges = ranges.AppendRange(row)
 	}
-	findings, err := runner.callShards(runner.step.Shards, func(_ int, location storage.Location) error {
+	findings, err := runner.callShards(runner.step.Shards, func(index int, location storage.Location) error {
+		if runner.state.IsSealed && slices.Contains(runner.state.ListCommittedShards(), runner.step.Shards[index]) {
+			return runner.storage.PunchBuiltShard(ctx, location, ranges)
+		}
 		return runner.storage.PunchRanges(ctx, location, ranges)
 	})
 	return stepResult{next: statemachine.ApplyPunch(&runner.state.Volume, findings), punchedRows: rows, err: err}

@@ -39,7 +39,7 @@ type Summary struct {
 	LogicalBytesByProfile                              map[string]int64
 	LogicalBytesByFaultTolerance                       map[int]int64
 	LogicalBytesOffPolicy, LogicalBytesNotRackTolerant int64
-	// UndecodableBlockCount sums metadata.Volume.UndecodableBlocks, which LogicalBytesByFaultTolerance ignores.
+	// UndecodableBlockCount sums metadata.Volume.UndecodableBlocks. LogicalBytesByFaultTolerance has their bytes below 0.
 	UndecodableBlockCount int64
 	// LogicalBytesShared is in volumes with slots in several cohorts. For LogicalBytesOverridden of them, another
 	// cohort's policy overrides that of the primary cohort.
@@ -300,7 +300,13 @@ func (summary *Summary) addVolume(entry *indexEntry) {
 	}
 	summary.LogicalBytes += logicalBytes
 	summary.LogicalBytesByProfile[entry.layout.profileName] += logicalBytes
-	summary.LogicalBytesByFaultTolerance[entry.layout.faultTolerance] += logicalBytes
+	undecodableBytes := min(logicalBytes, entry.state.UndecodableBlocks.CountBlocks()*int64(entry.state.Code.DataSlots)*shard.BlockSize)
+	if undecodableBytes > 0 {
+		summary.LogicalBytesByFaultTolerance[min(entry.layout.faultTolerance, -1)] += undecodableBytes
+	}
+	if logicalBytes > undecodableBytes {
+		summary.LogicalBytesByFaultTolerance[entry.layout.faultTolerance] += logicalBytes - undecodableBytes
+	}
 	if volume.isOffPolicy {
 		summary.LogicalBytesOffPolicy += logicalBytes
 	}

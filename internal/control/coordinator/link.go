@@ -34,6 +34,8 @@ type linkObservation struct {
 	failureCount  int
 	firstFailedAt time.Time
 	isProbing     bool
+	// needsSecondCaller is true from the first failure until addSecondCaller.
+	needsSecondCaller bool
 	// roundTrip is the highest sum of the round trips of both nodes in any round since the link became suspect.
 	roundTrip time.Duration
 }
@@ -64,6 +66,10 @@ func (m *monitor) startLinkProbes(clusterMap *cluster.Map, delegates delegateSet
 		if seen.failureCount == 0 {
 			suspectCount++
 		}
+		if seen.needsSecondCaller {
+			seen.needsSecondCaller = false
+			m.addSecondCaller(clusterMap, suspect, seen)
+		}
 		seen.roundTrip = max(seen.roundTrip, m.observations[suspect.caller].answerDuration+m.observations[suspect.callee].answerDuration)
 		switch caller := clusterMap.Nodes[suspect.caller]; {
 		case seen.isProbing:
@@ -93,6 +99,18 @@ func (m *monitor) probeLink(delegate topology.Peer, caller, callee cluster.Node,
 		seen.firstFailedAt = cmp.Or(seen.firstFailedAt, time.Now())
 		if seen.failureCount++; seen.failureCount == brokenLinkFailureCount {
 			slog.Warn("a node cannot reach another", "caller", caller.Name, "callee", callee.Name)
+		}
+		seen.needsSecondCaller = seen.failureCount == 1
+	}
+}
+
+// addSecondCaller has another node probe the callee of a link that has failed once. A single broken link excludes its caller,
+// although the callee may be at fault, and have no other traffic.
+func (m *monitor) addSecondCaller(clusterMap *cluster.Map, suspect link, seen *linkObservation) {
+	for id, node := range clusterMap.Nodes {
+		if second := (link{id, suspect.callee}); id != suspect.callee && m.links[second] == nil && node.IsUpStorage() && m.isReachable(node) {
+			m.links[second] = &linkObservation{failureCount: seen.failureCount, firstFailedAt: seen.firstFailedAt}
+			return
 		}
 	}
 }

@@ -85,6 +85,8 @@ type Driver struct {
 	// idle holds, the latest last, the nodes that have finished a job by building blocks, and have had none since.
 	idle    []topology.NodeID
 	reports []Report
+	// disconnected holds the builders whose jobs have met ErrBrokenLink.
+	disconnected []topology.NodeID
 	// interrupted holds the batches that go back to the nodes that have their inputs.
 	interrupted []interruptedBatch
 }
@@ -136,6 +138,7 @@ func (d *Driver) HandleEvent(applyResult func()) {
 // SetPolicy replaces the policy.
 func (d *Driver) SetPolicy(policy Policy) {
 	d.policy = policy
+	d.removeDisconnectedBuilders()
 	d.scheduleJobs()
 }
 
@@ -238,6 +241,25 @@ func (d *Driver) failJob(job *trackedJob, cause error) {
 	d.removeJob(job)
 }
 
+// removeDisconnectedBuilders changes nothing and returns false if no builder would remain.
+func (d *Driver) removeDisconnectedBuilders() bool {
+	remaining := slices.DeleteFunc(slices.Clone(d.policy.Builders), func(node topology.NodeID) bool { return slices.Contains(d.disconnected, node) })
+	if len(remaining) > 0 {
+		d.policy.Builders = remaining
+	}
+	return len(remaining) > 0
+}
+
+// recordReport leaves the blocks of a builder with a broken link to the other builders, if there are any.
+func (d *Driver) recordReport(node topology.NodeID, report Report) {
+	if errors.Is(report.Failure.DecodeError(), ErrBrokenLink) {
+		if d.disconnected = append(d.disconnected, node); d.removeDisconnectedBuilders() || d.IsStopping() {
+			return
+		}
+	}
+	d.reports = append(d.reports, report)
+}
+
 func (d *Driver) removeJob(job *trackedJob) {
 	d.jobs = slices.DeleteFunc(d.jobs, func(other *trackedJob) bool { return other == job })
 	// The poll of a finished job is about to return, and its connection stays usable if it is not interrupted.
@@ -271,7 +293,7 @@ func (d *Driver) recordStatus(job *trackedJob, status Status) {
 	}
 	d.removeJob(job)
 	if status.Report != nil {
-		d.reports = append(d.reports, *status.Report)
+		d.recordReport(job.node, *status.Report)
 	}
 	if status.NextBlock > status.StartBlock {
 		d.idle = append(d.idle, job.node)

@@ -24,6 +24,9 @@ const (
 	RetentionDuration = 10 * time.Minute
 )
 
+// ErrBrokenLink is the kind of a batch's failure if its node cannot reach a source or a target, which another builder may.
+const ErrBrokenLink errkind.Kind = "broken link"
+
 // Key names a build by the number of its first pending shard. Shard numbers are never reused, so the progress of a job
 // can never be mistaken for that of a later attempt.
 type Key struct {

@@ -39,6 +39,8 @@ type Queue struct {
 	mutex   sync.Mutex
 	jobs    map[JobID]*queuedJob
 	classes [qos.ClassCount]classQueue
+	// interruptedBatches holds, for each cancelled job whose batch has yet to return, a channel that is closed when it does.
+	interruptedBatches map[JobID]chan struct{}
 }
 
 type classQueue struct {
@@ -68,7 +70,7 @@ type queuedJob struct {
 
 // NewQueue returns an empty queue.
 func NewQueue() *Queue {
-	queue := &Queue{jobs: map[JobID]*queuedJob{}}
+	queue := &Queue{jobs: map[JobID]*queuedJob{}, interruptedBatches: map[JobID]chan struct{}{}}
 	queue.ctx, queue.cancel = context.WithCancel(context.Background())
 	return queue
 }
@@ -239,8 +241,28 @@ func (queue *Queue) startBatchesLocked(class qos.Class) {
 		job.Rows = job.Rows.SelectSpan(job.getUnstartedSpan())
 		ctx, cancel := context.WithCancel(queue.ctx)
 		job.cancelBatch = cancel
-		buildBatch := job.buildBatch
+		buildBatch := queue.followInterruptedBatchesLocked(job)
 		queue.batches.Go(func() { queue.runBatch(ctx, job, rows, buildBatch) })
+	}
+}
+
+// followInterruptedBatchesLocked returns a BatchFunc for job that first lets the interrupted batches of its build store their inputs.
+func (queue *Queue) followInterruptedBatchesLocked(job *queuedJob) BatchFunc {
+	var interrupted []chan struct{}
+	for id, returned := range queue.interruptedBatches {
+		if id.Key == job.status.ID.Key {
+			interrupted = append(interrupted, returned)
+		}
+	}
+	buildBatch := job.buildBatch
+	return func(ctx context.Context, rows shard.RowSet, progressCount *atomic.Int64) Report {
+		for _, returned := range interrupted {
+			select {
+			case <-returned:
+			case <-ctx.Done():
+			}
+		}
+		return buildBatch(ctx, rows, progressCount)
 	}
 }
 
@@ -274,6 +296,10 @@ func (queue *Queue) runBatch(ctx context.Context, job *queuedJob, rows shard.Row
 	job.cancelBatch()
 	job.cancelBatch = nil
 	queue.classes[job.Class].batchCount--
+	if returned := queue.interruptedBatches[job.status.ID]; returned != nil {
+		close(returned)
+		delete(queue.interruptedBatches, job.status.ID)
+	}
 	if job.status.IsFinished {
 		return
 	}
@@ -299,6 +325,7 @@ func (queue *Queue) finishJobLocked(job *queuedJob) {
 	}
 	if job.cancelBatch != nil {
 		job.cancelBatch()
+		queue.interruptedBatches[job.status.ID] = make(chan struct{})
 		job.status.InterruptedBlocks = job.startedBlock - job.status.NextBlock
 	}
 	class := &queue.classes[job.Class]

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"sync/atomic"
+	"syscall"
 	"unsafe"
 
 	pool "github.com/libp2p/go-buffer-pool"
@@ -22,6 +23,10 @@ const (
 	// additional ones of all reads.
 	maxReadDepth  = 8
 	readSlotCount = 32
+	// A conversion that needs fewer than minDenseBlocks of a segment reads only the sectors that hold their entries. The
+	// whole checksum page would add over 3% to its bytes.
+	minDenseBlocks = 32
+	sectorSize     = 512
 )
 
 // Read fills buffer with the payload and tags of ranges, and verifies every block. Background classes
@@ -78,8 +83,12 @@ func (store *Store) readDirectly(class qos.Class, id shard.ID, ranges shard.Rang
 func (store *Store) readBlocks(class qos.Class, file File, id shard.ID, ranges shard.Ranges, buffer shard.Buffer) error {
 	pages, allocation := allocateAligned(int(countSegments(ranges)) * checksumPageSize)
 	defer pool.Put(allocation)
-	transfers, partEntries := planRead(ranges, buffer.GetPayload(), pages)
-	if err := store.runReads(class, file, transfers); err != nil {
+	readsSectors := class == qos.ClassConversion && !store.hasLargeSectors.Load()
+	transfers, partEntries := planRead(ranges, buffer.GetPayload(), pages, readsSectors)
+	if err := store.runReads(class, file, transfers); readsSectors && errors.Is(err, syscall.EINVAL) {
+		store.hasLargeSectors.Store(true)
+		return store.readBlocks(class, file, id, ranges, buffer)
+	} else if err != nil {
 		return err
 	}
 	err := verifyEntries(id, ranges, buffer, partEntries)
@@ -117,15 +126,33 @@ func (store *Store) runReads(class qos.Class, file File, transfers []transfer) e
 	return cmp.Or(err, readers.Wait())
 }
 
-// planRead reads each checksum page once and whole, so that one transfer spans consecutive segments.
+// selectEntrySectors returns the sectors of the checksum page of a segment that a read of ranges fetches.
+func selectEntrySectors(ranges shard.Ranges, segmentIndex int64, readsSectors bool) (sectors shard.Ranges) {
+	wholePage := shard.NewRanges(0, checksumPageSize/sectorSize)
+	if !readsSectors {
+		return wholePage
+	}
+	blocks := shard.NewRanges(segmentIndex*blocksPerSegment, blocksPerSegment).IntersectRanges(ranges)
+	if blocks.CountBlocks() >= minDenseBlocks {
+		return wholePage
+	}
+	for _, blockIndex := range blocks.IterateBlocks {
+		sectors = sectors.AddRanges(shard.NewRanges(blockIndex%blocksPerSegment*entrySize/sectorSize, 1))
+	}
+	return sectors
+}
+
+// planRead reads each checksum page once, and normally whole, so that one transfer spans consecutive segments.
 // partEntries has one slice of pages for each part of splitAtSegments.
-func planRead(ranges shard.Ranges, payload, pages []byte) (transfers []transfer, partEntries [][]byte) {
+func planRead(ranges shard.Ranges, payload, pages []byte, readsSectors bool) (transfers []transfer, partEntries [][]byte) {
 	var page []byte
 	pageOffset := int64(-1)
 	for position, part := range splitAtSegments(ranges) {
 		if offset := getSegmentOffset(part.Start); offset != pageOffset {
 			page, pages, pageOffset = pages[:checksumPageSize], pages[checksumPageSize:], offset
-			transfers = appendVector(transfers, pageOffset, page)
+			for _, sectors := range selectEntrySectors(ranges, part.Start/blocksPerSegment, readsSectors) {
+				transfers = appendVector(transfers, pageOffset+sectors.Start*sectorSize, page[sectors.Start*sectorSize:sectors.GetEnd()*sectorSize])
+			}
 		}
 		transfers = appendVector(transfers, GetBlockOffset(part.Start), payload[position*shard.BlockSize:][:part.Count*shard.BlockSize])
 		partEntries = append(partEntries, page[getEntryOffset(part.Start)-pageOffset:][:part.Count*entrySize])

@@ -44,7 +44,9 @@ type Store struct {
 	readSlots  *semaphore.Weighted
 	journal    *journal
 	writeLocks rangeLocks
-	byteCounts [qos.ClassCount]struct{ read, written atomic.Int64 }
+	// hasLargeSectors is set once the disk has refused a direct read in units of sectorSize.
+	hasLargeSectors atomic.Bool
+	byteCounts      [qos.ClassCount]struct{ read, written atomic.Int64 }
 }
 
 // Open opens the store in options.Directory. It refuses a shard file of an unknown format, and changes no file except by replaying the journal.

@@ -98,12 +98,12 @@ func ApplyAudit(volume *metadata.Volume, environment Environment, findings Findi
 	return next
 }
 
-// ApplyRetire drops the retiring shards if every current shard has just confirmed that it holds every live
+// ApplyRetire drops the retiring shards, except the displaced ones, if every current shard has just confirmed that it holds every live
 // row, and its samples are intact. Their files may be deleted once the returned record is committed.
 func ApplyRetire(volume *metadata.Volume, environment Environment, findings Findings) *metadata.Volume {
 	next := ApplyAudit(volume, environment, findings)
 	if findings.confirmsAll(volume.Shards) {
-		next.Retiring, next.RetiringProfile = nil, nil
+		next.Retiring, next.RetiringProfile = listDisplacedShards(next, environment.Map), nil
 	}
 	return next
 }

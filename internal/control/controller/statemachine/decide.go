@@ -163,7 +163,7 @@ func NeedsTrim(state metadata.VolumeState, clusterMap *cluster.Map) bool {
 // Classify is Decide for a scheduler, which needs no Step.Next. It assumes that the repair of a node that is gone
 // can begin, and so saves the placement, whose cost grows with the cluster.
 func Classify(state metadata.VolumeState, environment Environment) Step {
-	isGone := func(entry metadata.Shard) bool { return environment.Map.Nodes[entry.Node].State.IsGone() }
+	isGone := func(entry metadata.Shard) bool { return environment.Map.Nodes[entry.Node].GetShardState().IsGone() }
 	if state.IsSealed && state.Operation == nil && slices.ContainsFunc(state.Shards, isGone) {
 		return Step{Action: Begin, Class: qos.ClassRepair}
 	}
@@ -207,7 +207,7 @@ func (d *decision) getNodeName(id topology.NodeID) string {
 }
 
 func (d *decision) isUp(entry metadata.Shard) bool {
-	return d.Map.Nodes[entry.Node].State == cluster.NodeUp
+	return d.Map.Nodes[entry.Node].GetShardState() == cluster.NodeUp
 }
 
 func (d *decision) isUnhealthy(entry metadata.Shard) bool { return !d.Map.IsShardHealthy(entry) }
@@ -307,12 +307,12 @@ func (d *decision) decideScrub() Step {
 	}
 	step := d.newScrubStep()
 	step.Shards = filterShards(d.Shards, d.Map.IsShardHealthy)
-	step.IsPeriodic = d.Verified.Epoch >= d.Map.ScrubEpoch && len(d.Retiring) == 0 && !d.Verified.IsPartial
+	step.IsPeriodic = d.Verified.Epoch >= d.Map.ScrubEpoch && !d.hasShardsToRetire() && !d.Verified.IsPartial
 	return step
 }
 
 func (d *decision) needsRebuild(entry metadata.Shard) bool {
-	return entry.Damage != metadata.Intact || d.Map.Nodes[entry.Node].State.IsGone()
+	return entry.Damage != metadata.Intact || d.Map.Nodes[entry.Node].GetShardState().IsGone()
 }
 
 // isScrubDue spreads periodic scrubs over 50% to 90% of the interval, so that a merge rarely waits for one.

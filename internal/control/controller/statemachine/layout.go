@@ -81,7 +81,7 @@ func (d *decision) decideRepair() Step {
 	for _, entry := range d.Shards {
 		isDamaged := entry.Damage != metadata.Intact && d.isUp(entry)
 		hasDamage = hasDamage || isDamaged
-		mustMove := d.Map.Nodes[entry.Node].State.IsGone() || isDamaged && !d.hasRoomForSlot(entry)
+		mustMove := d.Map.Nodes[entry.Node].GetShardState().IsGone() || isDamaged && !d.hasRoomForSlot(entry)
 		if slot := d.Code.GetSlot(entry.Role); mustMove && !slices.Contains(vacated, slot) {
 			vacated = append(vacated, slot)
 		}
@@ -92,7 +92,7 @@ func (d *decision) decideRepair() Step {
 	if GetFaultTolerance(d.Map, d.VolumeState) < 1 {
 		// The next loss would be fatal, so the repair does not count on the return of nodes in maintenance.
 		vacated = append(vacated, d.listSlotIndexes(func(entry metadata.Shard) bool {
-			return d.isInMaintenance(entry) && d.Map.Nodes[entry.Node].State == cluster.NodeDown
+			return d.isInMaintenance(entry) && d.Map.Nodes[entry.Node].GetShardState() == cluster.NodeDown
 		})...)
 	}
 	// A narrower target needs fewer nodes, so it may restore the redundancy that the current profile cannot.
@@ -171,6 +171,12 @@ func (d *decision) decideConversion() Step {
 	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy && lowersTolerance(d.Profile, target) {
 		return waiting
 	}
+	// Another draw of the slots that a suspended conversion has placed would discard its progress.
+	if d.Suspended != nil && d.Suspended.Profile == target && target.ParityCount != d.Profile.ParityCount {
+		if slots := d.assignSlots(d.resizeSlots(d.listSlots(), target), d.Suspended.Pending); d.checkTargetPlacement(target, slots).Reason == "" {
+			return d.beginOperation(qos.ClassConversion, target, slots)
+		}
+	}
 	placer := *d
 	placer.isPlacingConversion = true
 	slots := d.resizeSlots(d.listSlots(), target)
@@ -239,6 +245,11 @@ func (d *decision) decideRelocation() Step {
 	slots := d.listSlots()
 	if slices.ContainsFunc(d.Shards, d.isUnhealthy) || placement.Evaluate(d.Code.DataSlots, d.Profile, slots).IsRackTolerant {
 		return Step{}
+	}
+	if original, isBetter := d.findOriginalSlots(); isBetter {
+		if step := d.beginRelocation(shard.ClientUse, original); step.Action == Begin {
+			return step
+		}
 	}
 	relocated, isBetter := placement.Relocate(d.newPlacementRequest(qos.ClassConversion, d.Profile, slots))
 	if !isBetter {
@@ -320,7 +331,7 @@ func (d *decision) checkPendingShards(operation *metadata.Operation) Step {
 		name, use := d.getNodeName(entry.Node), GetSpaceUse(&d.VolumeState, operation, entry.Node)
 		switch freeBytes := d.Map.Nodes[entry.Node].GetFreeBytes(use); {
 		case !d.isUp(entry):
-			return d.newShortage("node %s is %s", name, d.Map.Nodes[entry.Node].State)
+			return d.newShortage("node %s is %s", name, d.Map.Nodes[entry.Node].GetShardState())
 		case d.WriteFailures[entry.Node] != "":
 			return newBlocked("node %s refuses writes: %s", name, d.WriteFailures[entry.Node])
 		case freeBytes < requiredBytes[entry.Node]:

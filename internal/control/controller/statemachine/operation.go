@@ -18,7 +18,7 @@ func (d *decision) hasFailedTarget(operation *metadata.Operation) bool {
 	return slices.ContainsFunc(operation.Pending, func(entry metadata.Shard) bool {
 		hasSlot := slices.ContainsFunc(d.Shards, func(current metadata.Shard) bool { return current.Node == entry.Node })
 		return d.isDraining(entry) && !hasSlot && !operation.IsRepair() || entry.Damage != metadata.Intact || d.WriteFailures[entry.Node] != "" ||
-			d.Map.Nodes[entry.Node].State.IsGone() || !d.isUp(entry) && operation.Class == qos.ClassRepair && !d.canWaitForTarget(entry)
+			d.Map.Nodes[entry.Node].GetShardState().IsGone() || !d.isUp(entry) && operation.Class == qos.ClassRepair && !d.canWaitForTarget(entry)
 	})
 }
 
@@ -43,7 +43,7 @@ func (d *decision) isUseless(operation *metadata.Operation) bool {
 		return false
 	}
 	survivors := *operation
-	survivors.Pending = filterShards(operation.Pending, func(entry metadata.Shard) bool { return !d.Map.Nodes[entry.Node].State.IsGone() })
+	survivors.Pending = filterShards(operation.Pending, func(entry metadata.Shard) bool { return !d.Map.Nodes[entry.Node].GetShardState().IsGone() })
 	return operation.Class != qos.ClassConversion || d.hasFailedTarget(&survivors) || d.decideRepair().Action == Wait
 }
 
@@ -101,7 +101,7 @@ func (d *decision) replaceLostTargets(next *metadata.Volume, slots []placement.N
 		return
 	}
 	for index, entry := range next.Suspended.Pending {
-		if entry.Replacement != metadata.UnbuiltReplacement && !d.Map.Nodes[entry.Node].State.IsGone() {
+		if entry.Replacement != metadata.UnbuiltReplacement && !d.Map.Nodes[entry.Node].GetShardState().IsGone() {
 			continue
 		}
 		slot := d.Code.GetSlot(entry.Role)
@@ -180,7 +180,7 @@ func (d *decision) checkSources(operation *metadata.Operation) Step {
 		return Step{}
 	}
 	usable := filterShards(d.ListCommittedShards(), func(entry metadata.Shard) bool {
-		return !d.Map.Nodes[entry.Node].State.IsGone() && entry.Damage != metadata.Inconsistent
+		return !d.Map.Nodes[entry.Node].GetShardState().IsGone() && entry.Damage != metadata.Inconsistent
 	})
 	plan, err := d.planBuild(operation, filterShards(usable, d.isUp))
 	if err != nil {

@@ -26,7 +26,7 @@ func CanDecodeWithoutAnyRack(clusterMap *cluster.Map, state *metadata.VolumeStat
 // restore they can be on other nodes than the current slots.
 func (d *decision) needsRetiringShardsForRacks() bool {
 	mayServe := func(entry metadata.Shard) bool {
-		return entry.Damage == metadata.Intact && !d.Map.Nodes[entry.Node].State.IsGone()
+		return entry.Damage == metadata.Intact && !d.Map.Nodes[entry.Node].GetShardState().IsGone()
 	}
 	return !CanDecodeWithoutAnyRack(d.Map, &d.VolumeState, d.Shards) && CanDecodeWithoutAnyRack(d.Map, &d.VolumeState, filterShards(d.ListCommittedShards(), mayServe))
 }

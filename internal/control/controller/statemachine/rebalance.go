@@ -86,7 +86,7 @@ func (planner *Rebalancer) addBytes(id topology.NodeID, byteCount int64) {
 func (planner *Rebalancer) PlanMove(state metadata.VolumeState) (step Step, movedBytes int64) {
 	d := &decision{Environment: planner.environment, VolumeState: state}
 	// The shards that a move replaces could be deleted only together with the parity that the pause holds.
-	if d.RetiringProfile != nil && len(d.Retiring) > 0 && d.isRetirementPaused() {
+	if d.RetiringProfile != nil && d.hasShardsToRetire() && d.isRetirementPaused() {
 		return Step{}, 0
 	}
 	slots, nodes, slotBytes, hasMove := d.listSlots(), d.ListSlotNodes(), map[int]int64{}, false
@@ -139,7 +139,7 @@ func (d *decision) beginRebalanceMove(slots []placement.Node) Step {
 	if blocked := d.requireDecodableBlocks(); blocked.IsBlocked {
 		return blocked
 	}
-	if d.Operation != nil || d.Suspended != nil && !d.isPaused(d.Suspended) || len(d.Retiring) > 0 {
+	if d.Operation != nil || d.Suspended != nil && !d.isPaused(d.Suspended) || d.hasShardsToRetire() {
 		return newWait("an earlier operation has not finished")
 	}
 	return d.beginMove(metadata.RebalanceMove, slots)

@@ -26,6 +26,9 @@ func (d *decision) decideRetire() Step {
 	if len(d.Retiring) == 0 {
 		return Step{}
 	}
+	if !d.hasShardsToRetire() {
+		return newWait("the replaced shards stay until the volume has been relocated")
+	}
 	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy {
 		return waiting
 	}
@@ -71,7 +74,9 @@ func (d *decision) decideRetireOfCopies() Step {
 
 // isRetirementPaused keeps a paused wave from reading, unless a drain or a removal may await the retirement.
 func (d *decision) isRetirementPaused() bool {
-	isLeaving := func(entry metadata.Shard) bool { return d.isDraining(entry) || d.Map.Nodes[entry.Node].State.IsGone() }
+	isLeaving := func(entry metadata.Shard) bool {
+		return d.isDraining(entry) || d.Map.Nodes[entry.Node].GetShardState().IsGone()
+	}
 	return d.Map.IsVolumePaused(&d.Volume) && !slices.ContainsFunc(d.Retiring, isLeaving)
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/cluster"
+	"restripe/internal/config"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/metadata"
 )
@@ -17,7 +18,8 @@ func (m *model) publishWaveState(state cluster.WaveState) {
 
 func TestPausedConversionIsSuspendedForAScrubAndKeepsItsProgress(t *testing.T) {
 	for name, m := range map[string]*model{
-		"split": newConvertingModel(t, wideProfile, narrowProfile, 16, 8),
+		"split":        newConvertingModel(t, wideProfile, narrowProfile, 16, 8),
+		"added parity": newConvertingModel(t, newProfile(12, 2), wideProfile, 64, 16),
 	} {
 		m.runThrough(statemachine.Build)
 		m.publishWaveState(cluster.WavePaused)
@@ -72,4 +74,14 @@ func TestPendingShardCatchesUpOnMissedPunches(t *testing.T) {
 	m.publishWaveState(cluster.WaveRunning)
 	m.checkConvergence(narrowProfile)
 	require.Equal(t, 2, m.eventCounts["build"])
+}
+
+func TestShardsOfNodeWithoutStorageRoleAreRebuilt(t *testing.T) {
+	m := newConvertingModel(t, wideProfile, wideProfile, 16, 8)
+	node := m.getSlotNode(0)
+	node.Roles = []config.Role{config.RoleGateway}
+	m.restartNode(node)
+	m.syncMaps(cluster.NodeDown)
+	m.checkConvergence(wideProfile)
+	require.NotEqual(t, node.ID, m.getSlotNode(0).ID)
 }

@@ -34,7 +34,7 @@ func (d *decision) requireDecodableBlocks() Step {
 func MaySkipBlocks(volume *metadata.Volume, clusterMap *cluster.Map) bool {
 	return volume.Operation.IsRepair() && !volume.ContainsShard(func(entry metadata.Shard) bool {
 		node := clusterMap.Nodes[entry.Node]
-		return node.State == cluster.NodeDown && !node.IsInMaintenance()
+		return node.GetShardState() == cluster.NodeDown && !node.IsInMaintenance()
 	})
 }
 

@@ -1,0 +1,57 @@
+package statemachine
+
+import (
+	"slices"
+
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/placement"
+)
+
+// listDisplacedShards returns the retiring shards that stay although the current layout is complete. A repair never waits
+// for a rack, and may put too many chunks into another one. Until the volume has regained its tolerance, the shards that
+// the repair has replaced protect it from the moment that their nodes return.
+func listDisplacedShards(volume *metadata.Volume, clusterMap *cluster.Map) []metadata.Shard {
+	if len(volume.Retiring) == 0 || IsRackTolerant(clusterMap, volume) {
+		return nil
+	}
+	required := clusterMap.GetRequiredDomain(volume.Profile)
+	if clusterMap.GetToleratedDomain(volume) >= required {
+		return nil
+	}
+	getDomainName := func(entry metadata.Shard) string {
+		return clusterMap.Nodes[entry.Node].GetPlacementNode().GetDomainName(required)
+	}
+	return filterShards(volume.Retiring, func(entry metadata.Shard) bool {
+		return entry.Damage == metadata.Intact && clusterMap.Nodes[entry.Node].IsPermanent() &&
+			slices.ContainsFunc(volume.Shards, func(current metadata.Shard) bool {
+				return current.Role == entry.Role && getDomainName(current) != getDomainName(entry)
+			})
+	})
+}
+
+// hasShardsToRetire is false if all retiring shards are displaced ones.
+func (d *decision) hasShardsToRetire() bool {
+	return d.RetiringProfile != nil || len(d.Retiring) > len(listDisplacedShards(&d.Volume, d.Map))
+}
+
+// assignSlots gives the slot of each of shards to its node, if that is up and in service.
+func (d *decision) assignSlots(slots []placement.Node, shards []metadata.Shard) []placement.Node {
+	for _, entry := range shards {
+		if d.isUp(entry) && !d.isOutOfService(entry) {
+			slots[d.Code.GetSlot(entry.Role)] = d.Map.Nodes[entry.Node].GetPlacementNode()
+		}
+	}
+	return slots
+}
+
+// findOriginalSlots returns the slots from before a repair, if they restore the volume's tolerance. That needs no copy.
+func (d *decision) findOriginalSlots() (slots []placement.Node, isBetter bool) {
+	displaced := listDisplacedShards(&d.Volume, d.Map)
+	if len(displaced) == 0 {
+		return nil, false
+	}
+	slots = d.assignSlots(d.listSlots(), filterShards(displaced, d.Map.IsShardHealthy))
+	return slots, placement.Evaluate(d.Code.DataSlots, d.Profile, slots).HasDistinctNodes &&
+		placement.GetToleratedDomain(d.Code.DataSlots, d.Profile, slots) > d.Map.GetToleratedDomain(&d.Volume)
+}

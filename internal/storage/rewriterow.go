@@ -1,0 +1,87 @@
+package storage
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/erasure"
+	"restripe/internal/rpc"
+	"restripe/internal/shard"
+)
+
+const rewriteRowMethod rpc.Method[rewriteRowRequest, bool] = "storage.RewriteRow"
+
+type rewriteRowRequest struct {
+	Sources, Targets []Location
+	Chunk            shard.Range
+	UsedSlots        int
+	Digest           shard.RowDigest
+}
+
+// RewriteRow has the first of targets read the row of extent as a client does, and write it to all of them. That read needs
+// only the digest in extent, so it also succeeds for blocks that have lost their checksums, which no build can verify.
+func (client *Client) RewriteRow(ctx context.Context, extent shard.Extent, dataSlots int, sources, targets []Location) (isReadable bool, err error) {
+	shape := extent.GetShape(dataSlots)
+	return rewriteRowMethod.Call(ctx, client.rpc, targets[0].Peer, rewriteRowRequest{
+		Sources: slices.DeleteFunc(slices.Clone(sources), func(source Location) bool { return source.IsDown }), Targets: targets,
+		Chunk: shard.Range{Start: extent.Block, Count: shape.ChunkBlocks}, UsedSlots: shape.UsedSlots, Digest: extent.Digest,
+	})
+}
+
+func (service *Service) rewriteRow(ctx context.Context, request rewriteRowRequest) (isReadable bool, err error) {
+	if request.UsedSlots < 1 || request.UsedSlots > erasure.MaxDataSlots || request.Chunk.Count < 1 || request.Chunk.Count > maxReadBlocks {
+		return false, errkind.Invalid.Errorf("a row of %d chunks of %d blocks is invalid", request.UsedSlots, request.Chunk.Count)
+	}
+	ctx = qos.WithClass(ctx, qos.ClassRepair)
+	grant, err := service.buildMemory[qos.ClassRepair].AcquireBytes(ctx, int64(request.UsedSlots+len(request.Targets))*shard.GetBufferSize(request.Chunk.Count))
+	if err != nil {
+		return false, err
+	}
+	defer grant.ReleaseBytes()
+	read := DataRequest{
+		Sources: request.Sources, UsedSlots: request.UsedSlots, Blocks: request.Chunk, Chunk: request.Chunk, Digest: request.Digest, ReportCorrupt: func(shard.ID) {},
+	}
+	for slot := range request.UsedSlots {
+		read.Slots = append(read.Slots, slot)
+	}
+	chunks, err := service.client.ReadData(ctx, read)
+	if errkind.GetKind(err) == errkind.Corrupt {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer shard.ReleaseBuffers(chunks...)
+	row := shard.Ranges{request.Chunk}
+	for slot, chunk := range chunks {
+		chunk.SetDataTags(request.Sources[0].Shard.Volume, erasure.NewDataRole(slot), row)
+	}
+	var writes errgroup.Group
+	for _, target := range request.Targets {
+		if target.Shard.Role.IsStored(request.UsedSlots) {
+			writes.Go(func() error { return service.writeEncodedChunk(ctx, target, row, chunks) })
+		}
+	}
+	return true, writes.Wait()
+}
+
+// writeEncodedChunk writes in pieces, because the chunk of a moved row may exceed MaxPieceBlocks.
+func (service *Service) writeEncodedChunk(ctx context.Context, target Location, row shard.Ranges, dataChunks []shard.Buffer) error {
+	chunk := shard.AllocateBuffer(row.CountBlocks())
+	defer shard.ReleaseBuffers(chunk)
+	erasure.Encode([]erasure.Role{target.Shard.Role}, shard.GetByteSlices(dataChunks), [][]byte{chunk})
+	for ranges := range iteratePieces(row, MaxPieceBlocks) {
+		piece := shard.AllocateBuffer(ranges.CountBlocks())
+		for piecePosition, position := range iteratePositions(ranges, row) {
+			copyBlock(piece, piecePosition, chunk, position)
+		}
+		err := service.client.WriteShards(ctx, target.Peer, []shard.ID{target.Shard}, ranges, []shard.Buffer{piece})
+		if shard.ReleaseBuffers(piece); err != nil {
+			return err
+		}
+	}
+	return nil
+}

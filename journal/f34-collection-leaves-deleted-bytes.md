@@ -1,0 +1,12 @@
+# F34: `gc --wait` succeeded while deleted bytes remained
+
+**Found by** model-run tests of collections. Plain text remained on a node that had missed punches during a wave, in the pending parity of a paused wave, and in a copied directory.
+
+**Cause.** A missed punch was left to an audit. Builds preceded audits, pending and damaged shards never get one, and the backlog counted only the next step. A sweep did not check on which node a listed shard was.
+
+**Fix.** The backlog counts every untrimmed shard on a node that is up. Audits precede the builds of conversions and moves. A new step, Trim, punches pending and damaged shards without checking for missing blocks, and does not replace their later audit.
+A sweep deletes a copy on another node once the original is healthy, and not before, since the copy may be all that is left.
+
+**Cost.** `gc --wait` waits for the repair of a volume that has missed a punch.
+
+**Test.** `TestCollectionBacklogHasVolumeThatMissedAPunchDuringItsRepair`, `TestPendingShardCatchesUpOnMissedPunches` and `TestSweepDeletesCopyOfAShardOnlyIfTheOriginalIsHealthy`.
