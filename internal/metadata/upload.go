@@ -172,13 +172,9 @@ func listParts(reader tablet.Reader, request ListPartsRequest) (PartPage, error)
 	if err != nil {
 		return PartPage{}, err
 	}
-	finder, err := newLostPartFinder(reader, request.Content)
-	if err != nil {
-		return PartPage{}, err
-	}
 	limit := request.Limit
 	request.Limit++
-	parts, err := scanFilteredParts(reader, request, finder.isPartLost)
+	parts, err := scanFilteredParts(reader, request, newLostPartFinder(reader, request.Content).isPartLost)
 	return PartPage{upload.ChecksumScheme, parts[:min(len(parts), limit)], len(parts) > limit}, err
 }
 
