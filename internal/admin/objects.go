@@ -25,6 +25,8 @@ type ObjectHealth struct {
 	// Condition is "healthy", "degraded", "unverified" or "unreadable".
 	Condition      string `json:"condition"`
 	FaultTolerance int    `json:"fault_tolerance"`
+	// UploadID replaces VersionID in an unfinished multipart upload.
+	UploadID string `json:"upload_id,omitempty"`
 }
 
 // ObjectLocation lists the chunks of a version.
@@ -99,7 +101,7 @@ func (client *Client) LocateObject(ctx context.Context, bucketName, key string, 
 		location.Rows, health = append(location.Rows, locateRow(clusterMap, volume, piece, rowHealth)), cluster.CombineHealth(health, rowHealth)
 		return nil
 	})
-	location.ObjectHealth = ObjectHealth{bucketName, key, string(response.Object.GetVersionID()), response.Object.Size, health.Condition.String(), health.FaultTolerance}
+	location.ObjectHealth = ObjectHealth{bucketName, key, string(response.Object.GetVersionID()), response.Object.Size, health.Condition.String(), health.FaultTolerance, ""}
 	return location, err
 }
 
@@ -184,7 +186,7 @@ func (client *Client) ListDamagedObjects(ctx context.Context, request DamageRequ
 	bucketNames, err := callRoot(ctx, client, metadata.GetBucketNames, metadata.Empty{})
 	for _, entry := range found {
 		report.Objects = append(report.Objects, ObjectHealth{
-			bucketNames[entry.Address.Bucket], entry.Address.Key, string(entry.VersionID), entry.Size, entry.Health.Condition.String(), entry.Health.FaultTolerance,
+			bucketNames[entry.Address.Bucket], entry.Address.Key, string(entry.VersionID), entry.Size, entry.Health.Condition.String(), entry.Health.FaultTolerance, entry.UploadID,
 		})
 	}
 	return report, err

@@ -125,8 +125,8 @@ func (status *Status) addUnreadableData(summary controller.Summary) {
 	status.LogicalBytesRackVulnerable = summary.LogicalBytesRackVulnerable
 	if summary.LostRowVolumeCount > 0 {
 		status.MinFaultTolerance = min(status.MinFaultTolerance, cluster.LostRowHealth.FaultTolerance)
-		status.Outages = append(status.Outages, fmt.Sprintf("a restore has not found some rows of %s: `restripe object damaged --unreadable` lists the objects, "+
-			"but not the unfinished uploads", english.Plural(summary.LostRowVolumeCount, "volume", "")))
+		status.Outages = append(status.Outages, fmt.Sprintf("a restore has not found some rows of %s: `restripe object damaged --unreadable` lists the objects",
+			english.Plural(summary.LostRowVolumeCount, "volume", "")))
 	}
 	if summary.LogicalBytesUnreachable > 0 {
 		status.Outages = append(status.Outages, fmt.Sprintf("reads are refused: too many nodes are down for volumes with %s; "+

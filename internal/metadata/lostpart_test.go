@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,4 +47,27 @@ func checkLostPart(t *testing.T, loseRow func(*tablet.Transaction, *Volume, tabl
 
 	_, err = f.completeUpload(upload, f.uploadPart(upload, 1, minPartSize), second)
 	require.NoError(t, err)
+}
+
+func TestContentScanIncludesUnfinishedUploads(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("z", 1)
+	first, second := f.createUpload("a"), f.createUpload("b")
+	f.uploadPart(first, 1, 100)
+	f.uploadPart(first, 1, 2, 3)
+	f.uploadPart(second, 1, 7)
+	var visited []string
+	for cursor, more := []byte(nil), true; more; more = cursor != nil {
+		var err error
+		cursor, err = runView(f, func(reader tablet.Reader, start []byte) ([]byte, error) {
+			return ScanContents(reader, start, func(content ScannedContent) (bool, error) {
+				return false, content.VisitPieces(func(piece Piece) error {
+					visited = append(visited, fmt.Sprintf("%s:%s %d/%d", content.Address.Key, content.UploadID, piece.Extent.Length, content.Size))
+					return nil
+				})
+			})
+		}, cursor)
+		require.NoError(t, err)
+	}
+	require.Equal(t, []string{"z: 1/1", "a:" + first.Content.String() + " 2/5", "a:" + first.Content.String() + " 3/5", "b:" + second.Content.String() + " 7/7"}, visited)
 }

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"restripe/internal/base/errkind"
@@ -67,4 +68,61 @@ func VisitPieces(object Object, list func(PieceRequest) ([]Piece, error), visit 
 // VisitLocalPieces is VisitPieces on the leader itself.
 func VisitLocalPieces(reader tablet.Reader, object Object, visit func(Piece) error) error {
 	return VisitPieces(object, func(request PieceRequest) ([]Piece, error) { return listPieces(reader, request) }, visit)
+}
+
+// ScannedContent is a version, or an unfinished upload with the sum of its parts.
+type ScannedContent struct {
+	Address ObjectAddress
+	// Exactly one of VersionID and UploadID is not empty.
+	VersionID VersionID
+	UploadID  string
+	Size      int64
+	// VisitPieces is valid only during the scan. The pieces of an upload have only their Extent.
+	VisitPieces func(visit func(Piece) error) error
+}
+
+// ScanContents is ScanVersions, followed by the unfinished uploads.
+func ScanContents(reader tablet.Reader, cursor []byte, visit func(ScannedContent) (more bool, err error)) (next []byte, err error) {
+	more := true
+	if !uploadTable.HasKey(cursor) {
+		next, err = ScanVersions(reader, cursor, func(address ObjectAddress, version Object) (_ bool, err error) {
+			more, err = visit(ScannedContent{Address: address, VersionID: version.GetVersionID(), Size: version.Size, VisitPieces: func(visit func(Piece) error) error {
+				return VisitLocalPieces(reader, version, visit)
+			}})
+			return more, err
+		})
+		if cursor = uploadTable.NewKey(nil); err != nil || next != nil {
+			return next, err
+		}
+	}
+	err = uploadTable.Scan(reader, table.Span{Start: cursor[1:]}, func(row table.Row[Upload]) (bool, error) {
+		if !more {
+			next = uploadTable.NewKey(row.Key)
+			return false, nil
+		}
+		content, err := newScannedUpload(reader, ContentAddress{ObjectAddress{Bucket: BucketID(row.Key), Key: row.Record.Key}, row.Record.ID})
+		if err == nil {
+			more, err = visit(content)
+		}
+		return true, err
+	})
+	return next, err
+}
+
+func newScannedUpload(reader tablet.Reader, upload ContentAddress) (ScannedContent, error) {
+	parts, err := scanParts(reader, ListPartsRequest{ContentAddress: upload, Limit: math.MaxInt})
+	content := ScannedContent{Address: upload.ObjectAddress, UploadID: upload.Content.String()}
+	for _, part := range parts {
+		content.Size += part.Size
+	}
+	content.VisitPieces = func(visit func(Piece) error) error {
+		for _, part := range parts {
+			span := table.Span{Prefix: newBodyKey(upload.Content, part.Body)}
+			if err := extentTable.Scan(reader, span, func(row table.Row[Extent]) (bool, error) { return true, visit(Piece{Extent: row.Record}) }); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return content, err
 }

@@ -127,3 +127,20 @@ func TestStopAndDrainKeepWritableNodesAndGateway(t *testing.T) {
 	c.removeFreeSpace(c.storageNodes[2:10])
 	require.NoError(t, checkStop(c.storageNodes[:2]...), "a full cluster can be maintained")
 }
+
+func TestRemovalOfDeadNodeKeepsRackToleranceOfWrites(t *testing.T) {
+	options := newClusterOptions(erasure.Nested, wideProfile)
+	options.storageNodeCount = 16
+	c := startCluster(t, options)
+	// Only the rack of the first node has a fourth.
+	spare, required := c.storageNodes[0], c.storageNodes[1]
+	c.stopNodes(spare, required)
+	c.waitUntil("both nodes are down", func() string {
+		if c.getNodeRecord(spare).State == cluster.NodeUp || c.getNodeRecord(required).State == cluster.NodeUp {
+			return "a node that is up"
+		}
+		return ""
+	})
+	require.ErrorContains(t, c.admin.RemoveNodes(c.ctx, selectNodes(required), true, false), "would not survive the loss of a rack")
+	require.NoError(t, c.admin.RemoveNodes(c.ctx, selectNodes(spare), true, false))
+}

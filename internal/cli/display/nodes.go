@@ -128,7 +128,11 @@ func PrintDamage(output io.Writer, report *admin.DamageReport) {
 	}
 	fmt.Fprintln(table, "CONDITION\tTOLERANCE\tSIZE\tBUCKET\tVERSION\tKEY")
 	for _, object := range report.Objects {
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%q\n", object.Condition, object.FaultTolerance, FormatBytes(object.Size), object.Bucket, object.VersionID, object.Key)
+		version := object.VersionID
+		if object.UploadID != "" {
+			version = "upload:" + object.UploadID
+		}
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%q\n", object.Condition, object.FaultTolerance, FormatBytes(object.Size), object.Bucket, version, object.Key)
 	}
 	if report.NextCursor != "" {
 		fmt.Fprintf(table, "\nFor the next page, pass --cursor %s\n", report.NextCursor)

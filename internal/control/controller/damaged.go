@@ -41,10 +41,11 @@ type DamagePage struct {
 	Cursor  []byte
 }
 
-// DamagedObject is a version with the health of its worst row.
+// DamagedObject is a version or an unfinished upload, with the health of its worst row.
 type DamagedObject struct {
 	Address   metadata.ObjectAddress
 	VersionID metadata.VersionID
+	UploadID  string
 	Size      int64
 	Health    cluster.Health
 }
@@ -95,9 +96,9 @@ type damageScan struct {
 func scanDamage(reader tablet.Reader, query DamageQuery, clusterMap *cluster.Map, volumes map[shard.VolumeID]*metadata.Volume) (scan damageScan, err error) {
 	recordCount := 0
 	scan.doubtfulExtents = map[int][]metadata.Extent{}
-	scan.Cursor, err = metadata.ScanVersions(reader, query.Cursor, func(address metadata.ObjectAddress, version metadata.Object) (bool, error) {
+	scan.Cursor, err = metadata.ScanContents(reader, query.Cursor, func(content metadata.ScannedContent) (bool, error) {
 		health, index := cluster.Health{FaultTolerance: math.MaxInt}, len(scan.Objects)
-		err := metadata.VisitLocalPieces(reader, version, func(piece metadata.Piece) error {
+		err := content.VisitPieces(func(piece metadata.Piece) error {
 			volume := volumes[piece.Extent.Volume]
 			if recordCount++; volume == nil {
 				return nil
@@ -114,7 +115,7 @@ func scanDamage(reader tablet.Reader, query DamageQuery, clusterMap *cluster.Map
 			return err
 		})
 		if recordCount++; health.Condition >= max(query.MinCondition, cluster.Degraded) || scan.doubtfulExtents[index] != nil {
-			scan.Objects = append(scan.Objects, DamagedObject{address, version.GetVersionID(), version.Size, health})
+			scan.Objects = append(scan.Objects, DamagedObject{content.Address, content.VersionID, content.UploadID, content.Size, health})
 		}
 		return recordCount < maxScannedRecords && len(scan.Objects) < query.Limit && len(scan.doubtfulExtents) < maxProbedObjects, err
 	})
