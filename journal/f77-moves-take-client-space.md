@@ -4,7 +4,7 @@
 - **Symptom.** Background packing filled a cluster from 60% to 95%. After a blocked split, `gc` filled it for good. PUTs got 507 in both.
 - **Cause.** Nothing bounded the old copies that await the garbage delay. Every rewrite counted as freeing space, even from 12+3 to 6+3.
 - **Fix.** A tablet's old copies are bounded by its share of the free space. A move compares the bytes that it writes with those that it frees.
-  A larger copy has the limit of a split. It keeps the profile of its sources without that space, or if their conversion is blocked.
-- **Rejected.** The limit of a split alone ended the 507s, but `gc` still grew the data by 118 MiB.
+  A larger copy has the limit of a split. It keeps the profile of its sources without that space, or if the pending conversions do not fit.
+- **Rejected.** The limit of a split alone ended the 507s, but `gc` still grew the data by 118 MiB. So did keeping the profile only where a row's dead bytes did not pay for the growth, because those include members that have just been moved.
 - **Cost.** Packing is slower with little free space and a long garbage delay.
 - **Test.** `TestOldCopiesLeaveMostFreeSpaceToClients`, `TestCollectionAfterBlockedSplitDoesNotGrowData`.

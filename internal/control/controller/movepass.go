@@ -44,6 +44,8 @@ type movePass struct {
 	takenRows map[metadata.RowAddress]bool
 	// remainingBytes estimates the members that have yet to be given to a move.
 	remainingBytes int64
+	// lacksConversionSpace is the result of the function of that name.
+	lacksConversionSpace bool
 	// allowedBytes is what remains of getCopyAllowance. isThrottled means that a move has been omitted for lack of it.
 	allowedBytes int64
 	isThrottled  bool
@@ -128,6 +130,7 @@ func (pass *movePass) planMoves(ctx context.Context) (plan packing.Plan, queues 
 		plan.Sparse, plan.SparseBytes = nil, 0
 	}
 	pass.remainingBytes, pass.allowedBytes = plan.UnpackedBytes+plan.SparseBytes, getCopyAllowance(pass.cluster.GetMap(), volumes)
+	pass.lacksConversionSpace = lacksConversionSpace(pass.cluster.GetMap(), volumes)
 	queues, err = tablet.View(ctx, pass.leader, pass.readQueues)
 	for _, row := range queues[metadata.SparseRow] {
 		if !pass.policy.IsOverdue(row) {
@@ -222,7 +225,7 @@ func (pass *movePass) addRows(ctx context.Context, rows []metadata.RewritableRow
 		candidates := make([]packing.Candidate, len(members))
 		for index, member := range members {
 			candidates[index] = template
-			candidates[index].Member, candidates[index].IsConversionBlocked = member, pass.volumes[row.Volume].IsConversionBlocked
+			candidates[index].Member = member
 			candidates[index].DeadRatio = float64(row.TotalBytes-row.LiveBytes) / float64(max(1, row.LiveBytes))
 		}
 		pass.addMembers(ctx, candidates)
@@ -302,6 +305,7 @@ func (pass *movePass) startMoves(ctx context.Context, rows []packing.Row) {
 			return
 		}
 		pass.allowedBytes -= row.GetByteCount()
+		row.KeepsProfile = pass.lacksConversionSpace
 		openTarget := pass.policy.GetOpenTarget(pass.remainingBytes, pass.concurrency)
 		pass.remainingBytes -= row.GetByteCount()
 		pass.startedCount++

@@ -269,10 +269,9 @@ func (m *mover) listVolumes(ctx context.Context) (volumes []packing.Volume, err 
 			state := &entry.state
 			volumes = append(volumes, packing.Volume{
 				VolumeState: *state, CapacityBlocks: getCapacityBlocks(clusterMap, &state.Volume),
-				IsClosed:            state.IsSealed || state.CreationCollectionEpoch < clusterMap.CollectionEpoch,
-				AwaitsConversion:    clusterMap.Wave.IsActive() && entry.summary.conversion.VolumeCount > 0,
-				IsConversionBlocked: entry.step.IsBlocked && entry.summary.isOffPolicy,
-				IsUnreadable:        entry.layout.faultTolerance < 0, IsAuditing: entry.step.Action == statemachine.Audit && entry.step.Reason == "",
+				IsClosed:         state.IsSealed || state.CreationCollectionEpoch < clusterMap.CollectionEpoch,
+				AwaitsConversion: clusterMap.Wave.IsActive() && entry.summary.conversion.VolumeCount > 0,
+				IsUnreadable:     entry.layout.faultTolerance < 0, IsAuditing: entry.step.Action == statemachine.Audit && entry.step.Reason == "",
 			})
 		}
 	})

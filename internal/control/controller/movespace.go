@@ -3,7 +3,6 @@ package controller
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/packing"
@@ -18,16 +17,31 @@ const oldCopyDivisor = 8
 // errAwaitsOldCopies ends a pass that has used up its allowance. It is no failure.
 var errAwaitsOldCopies = errors.New("further moves await the release of old copies")
 
-// getCopyAllowance returns the logical bytes after which a pass starts no further move. It is positive if the tablet has no
-// old copy, so a full cluster moves one row per tablet at a time.
-func getCopyAllowance(clusterMap *cluster.Map, volumes []packing.Volume) int64 {
+// getFreeShare returns one tablet's share of the bytes that are free for use.
+func getFreeShare(clusterMap *cluster.Map, use shard.SpaceUse) int64 {
 	var freeBytes int64
 	for _, node := range clusterMap.Nodes {
 		if isServingStorage(node) {
-			freeBytes += node.GetFreeBytes(shard.ReplacementUse)
+			freeBytes += node.GetFreeBytes(use)
 		}
 	}
-	allowance := max(1, freeBytes/oldCopyDivisor/int64(clusterMap.Settings.TabletCount))
+	return freeBytes / int64(clusterMap.Settings.TabletCount)
+}
+
+// lacksConversionSpace reports whether the conversions that volumes await add more bytes than their tablet's share of the space.
+func lacksConversionSpace(clusterMap *cluster.Map, volumes []packing.Volume) bool {
+	var growthBytes float64
+	for index := range volumes {
+		volume := &volumes[index]
+		growthBytes += float64(volume.GetSettledBytes()) * (clusterMap.GetTargetProfile(&volume.Volume).GetOverhead() - volume.Profile.GetOverhead())
+	}
+	return growthBytes > float64(getFreeShare(clusterMap, shard.GrowthUse))
+}
+
+// getCopyAllowance returns the logical bytes after which a pass starts no further move. It is positive if the tablet has no
+// old copy, so a full cluster moves one row per tablet at a time.
+func getCopyAllowance(clusterMap *cluster.Map, volumes []packing.Volume) int64 {
+	allowance := max(1, getFreeShare(clusterMap, shard.ReplacementUse)/oldCopyDivisor)
 	for index := range volumes {
 		allowance -= volumes[index].Usage.OldCopyBytes
 	}
@@ -51,6 +65,10 @@ func selectSpaceUse(clusterMap *cluster.Map, row packing.Row) shard.SpaceUse {
 func (sources sourceVolumes) isCopyLarger(row packing.Row, profile erasure.Profile) bool {
 	var growthBytes float64
 	for _, member := range row.Members {
+		// Dead bytes include the members that earlier moves have copied, whose space is not free to be used again.
+		if row.KeepsProfile {
+			member.DeadRatio = 0
+		}
 		if source := sources[member.Extent.Volume]; source != nil {
 			growthBytes += float64(member.Extent.Length) * (profile.GetOverhead() - member.GetOverhead(source))
 		}
@@ -59,7 +77,7 @@ func (sources sourceVolumes) isCopyLarger(row packing.Row, profile erasure.Profi
 }
 
 // allocateDestination returns the destination of row, and the limit of its writes. A copy that is larger than its sources has
-// the limit of a split. Without that space, or if their own conversion is blocked, it keeps their profile, and the policy converts it like them.
+// the limit of a split. Without that space, or if the pending conversions do not fit, it keeps their profile, and the policy converts it like them.
 func (m *mover) allocateDestination(ctx context.Context, request allocationRequest, row packing.Row, sources sourceVolumes) (Reservation, shard.SpaceUse, error) {
 	reservation, err := m.allocateBlocks(ctx, request)
 	if err != nil || request.use == shard.GrowthUse || !sources.isCopyLarger(row, reservation.Volume.Profile) {
@@ -67,11 +85,10 @@ func (m *mover) allocateDestination(ctx context.Context, request allocationReque
 	}
 	clusterMap, growth := m.cluster.GetMap(), request
 	growth.use = shard.GrowthUse
-	isBlocked := slices.ContainsFunc(row.Members, func(member packing.Candidate) bool { return member.IsConversionBlocked })
-	if !isBlocked && (&allocator{clusterMap: clusterMap, allocationRequest: growth}).canStoreRow(&reservation.Volume) {
+	if !row.KeepsProfile && (&allocator{clusterMap: clusterMap, allocationRequest: growth}).canStoreRow(&reservation.Volume) {
 		return reservation, growth.use, nil
 	}
-	if (isBlocked || !hasEnoughSpace(clusterMap, growth.use)) && hasEnoughSpace(clusterMap, request.use) {
+	if (row.KeepsProfile || !hasEnoughSpace(clusterMap, growth.use)) && hasEnoughSpace(clusterMap, request.use) {
 		for _, source := range sources {
 			request.profile = cluster.CombineProfiles(request.profile, source.Profile)
 		}

@@ -23,8 +23,6 @@ type Candidate struct {
 	IsUrgent bool
 	// FreesSpace is true if a copy in the same profile takes less space than the original, which has padding, replicas or dead bytes.
 	FreesSpace bool
-	// IsConversionBlocked is that of the member's volume.
-	IsConversionBlocked bool
 	// DeadRatio is the ratio of dead to live bytes in the member's packed row.
 	DeadRatio float64
 }
@@ -44,6 +42,8 @@ type Row struct {
 	Members []Candidate
 	// IsPartial is true for small members that do not fill a row.
 	IsPartial bool
+	// KeepsProfile asks for the profile of the sources if a copy under the policy would be larger.
+	KeepsProfile bool
 	// byteCount includes the members' entries in the index.
 	byteCount int64
 }

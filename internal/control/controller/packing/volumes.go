@@ -20,8 +20,6 @@ type Volume struct {
 	IsClosed bool
 	// AwaitsConversion is true until the latest wave has finished the volume.
 	AwaitsConversion bool
-	// IsConversionBlocked is true if the volume awaits a conversion and cannot proceed.
-	IsConversionBlocked bool
 	// IsUnreadable is true if too few of its shards are healthy. IsAuditing means that an audit is about to check some.
 	IsUnreadable, IsAuditing bool
 }
