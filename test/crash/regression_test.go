@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -14,15 +15,43 @@ import (
 	"restripe/internal/metadata"
 )
 
-// The sole voter returns with a disk from before the moves. It then issues the numbers of their volumes again, and
-// a collection sweeps the files that it does not list.
+// The tablet issues the number of the packed volume again, after which a sweep takes its files for orphans.
 func TestObjectsSurviveRollbackOfTheirMoves(t *testing.T) {
 	c := startSoleVoterCluster(t)
-	gateway, voter := c.metadataNodes[0], c.metadataNodes[1]
-	objects := c.putObjects("moved/", smallSizes)
 	c.waitForNewLineage("")
+	c.requireRecoveryOfLostMoves(nil, c.moveObjects)
+}
+
+// The tablet lists the packed volume, whose audit takes the later rows for those of failed moves.
+func TestObjectsSurviveRollbackOfMovesIntoListedVolume(t *testing.T) {
+	c := startSoleVoterCluster(t)
+	c.waitForNewLineage("")
+	packInBackground := func() {
+		c.setPackDelay(100 * time.Millisecond)
+		c.waitUntil("all objects are packed", func() string {
+			if byteCount := c.getStatus().Packing.UnpackedBytes; byteCount > 0 {
+				return fmt.Sprintf("%d unpacked bytes", byteCount)
+			}
+			return ""
+		})
+		c.setPackDelay(time.Hour)
+	}
+	earlier := c.putObjects("earlier/", smallSizes)
+	packInBackground()
+	c.requireRecoveryOfLostMoves(earlier, func(objects []workload.Object) {
+		listed := c.listVolumeNames(earlier)
+		packInBackground()
+		require.Equal(t, listed, c.listVolumeNames(objects))
+		require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
+	})
+}
+
+// requireRecoveryOfLostMoves restarts the sole voter with a disk from before moveObjects. Writes and collections follow, and then a restore.
+func (c *testCluster) requireRecoveryOfLostMoves(earlier []workload.Object, moveObjects func([]workload.Object)) {
+	t, gateway, voter := c.t, c.metadataNodes[0], c.metadataNodes[1]
+	objects := c.putObjects("moved/", smallSizes)
 	oldDisk := voter.metadataDisk.CrashClone(vfs.CrashCloneCfg{})
-	c.moveObjects(objects)
+	moveObjects(objects)
 
 	running := append([]*testNode{gateway, voter}, c.storageNodes...)
 	c.stopNodes(running...)
@@ -44,11 +73,11 @@ func TestObjectsSurviveRollbackOfTheirMoves(t *testing.T) {
 	c.metadataNodes = c.metadataNodes[:2]
 	c.wipeMetadata()
 	report := c.restoreMetadata(directory)
-	require.EqualValues(t, len(objects), report.MovedExtentCount)
-	require.NoError(t, c.s3.VerifyObjects(c.ctx, slices.Concat(objects, later)))
+	require.GreaterOrEqual(t, report.MovedExtentCount, int64(len(objects)))
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, slices.Concat(earlier, objects, later)))
 	require.Contains(t, fmt.Sprint(status.Problems), "lost committed moves")
 	require.ErrorContains(t, releaseErr, "lost committed moves")
-	c.releaseQuarantine(slices.Concat(objects, later))
+	c.releaseQuarantine(slices.Concat(earlier, objects, later))
 }
 
 func (c *testCluster) waitForSweeps() {
