@@ -20,8 +20,13 @@ type Pause struct {
 // IsZero reports whether the pause selects no cohort.
 func (pause Pause) IsZero() bool { return !pause.IsDefault && len(pause.Exceptions) == 0 }
 
-// getPause reads a paused wave of records format 1, which has no Config.Pause, as a pause of all cohorts.
-func (current *Config) getPause() Pause {
+// HasCohort reports whether the pause selects cohort.
+func (pause Pause) HasCohort(cohort string) bool {
+	return pause.IsDefault != slices.Contains(pause.Exceptions, cohort)
+}
+
+// GetPause reads a paused wave of records format 1, which has no Config.Pause, as a pause of all cohorts.
+func (current *Config) GetPause() Pause {
 	if current.Wave.State == WavePaused && current.Pause.IsZero() {
 		return Pause{IsDefault: true}
 	}
@@ -30,19 +35,12 @@ func (current *Config) getPause() Pause {
 
 // IsCohortPaused reports whether an administrator has paused the conversions of cohort.
 func (current *Config) IsCohortPaused(cohort string) bool {
-	pause := current.getPause()
-	return pause.IsDefault != slices.Contains(pause.Exceptions, cohort)
-}
-
-// IsEveryCohortPaused is false unless the pause also applies to cohorts that do not exist yet.
-func (current *Config) IsEveryCohortPaused() bool {
-	pause := current.getPause()
-	return pause.IsDefault && len(pause.Exceptions) == 0
+	return current.GetPause().HasCohort(cohort)
 }
 
 // IsVolumePaused reports whether volume has a shard in a paused cohort.
 func (current *Map) IsVolumePaused(volume *metadata.Volume) bool {
-	return !current.getPause().IsZero() && slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool {
+	return !current.GetPause().IsZero() && slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool {
 		return current.IsCohortPaused(current.Nodes[entry.Node].Cohort)
 	})
 }
@@ -75,7 +73,7 @@ func (current *Map) planPause(cohorts []string, isPaused bool) Pause {
 	if !isPaused && len(slices.DeleteFunc(current.ListPausedCohorts(), isSelected)) == 0 {
 		return Pause{}
 	}
-	next := current.getPause()
+	next := current.GetPause()
 	exceptions := slices.DeleteFunc(slices.Clone(next.Exceptions), isSelected)
 	if isPaused != next.IsDefault {
 		exceptions = append(exceptions, cohorts...)
@@ -112,7 +110,7 @@ func (current *Map) SetWaveState(state WaveState, cohorts ...string) error {
 	case !current.Wave.IsActive():
 		return errkind.Conflict.Errorf("no conversion is in progress as part of a wave; `restripe convert pause` holds those that a policy starts")
 	case state == WaveFinished:
-		current.Pause = current.getPause()
+		current.Pause = current.GetPause()
 		current.Wave.State = WaveFinished
 	case len(outsideWave) > 0:
 		return errkind.Conflict.Errorf("cohort %s is not part of wave %d", outsideWave[0], current.Wave.ID)

@@ -31,7 +31,7 @@ func TestPausedWaveOfFormat1PausesAllCohorts(t *testing.T) {
 	clusterMap := newTestMap(30)
 	startWave(t, clusterMap, wideProfile, "old")
 	clusterMap.Wave.State = WavePaused
-	require.True(t, clusterMap.IsEveryCohortPaused())
+	require.Equal(t, Pause{IsDefault: true}, clusterMap.GetPause())
 	startWave(t, clusterMap, wideProfile, "young")
 	require.Equal(t, []string{"old"}, clusterMap.ListPausedCohorts())
 }

@@ -72,7 +72,7 @@ func newAgent(settings config.Server, directory nodeDirectory, self identity, me
 func (node *agent) applyCaps(caps coordinator.Caps) {
 	if node.storage != nil {
 		node.storage.SetCaps(caps.Conversion, caps.Repair, float64(node.info.LinkBandwidth))
-		node.storage.SetConversionPaused(caps.IsConversionPaused)
+		node.storage.SetConversionPaused(caps.Pause.HasCohort)
 	}
 	for class, share := range map[qos.Class]float64{qos.ClassConversion: caps.Conversion, qos.ClassPacking: caps.Conversion, qos.ClassRepair: caps.Repair} {
 		if share >= 1 {

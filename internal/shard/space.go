@@ -1,6 +1,13 @@
 package shard
 
-import "context"
+import (
+	"context"
+
+	"restripe/internal/base/errkind"
+)
+
+// ErrAwaitsRetirement postpones a lease of ReplacementUse until other conversions have deleted their old parity on the node.
+const ErrAwaitsRetirement errkind.Kind = "awaits retirement"
 
 // SpaceUse says how much of a node's unused space a writer may take.
 type SpaceUse uint8

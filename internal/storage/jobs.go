@@ -123,9 +123,9 @@ func (service *Service) pollJob(ctx context.Context, request pollJobRequest) (bu
 	return service.jobs.PollJob(ctx, request.ID, request.LayoutDigest)
 }
 
-// SetConversionPaused holds the node's conversion jobs, so that a pause does not depend on the leaders that submitted them.
-func (service *Service) SetConversionPaused(isPaused bool) {
-	service.jobs.SetPaused(qos.ClassConversion, isPaused)
+// SetConversionPaused holds the conversion jobs of paused cohorts, so that a pause does not depend on the leaders that submitted them.
+func (service *Service) SetConversionPaused(isCohortPaused func(cohort string) bool) {
+	service.jobs.SetPaused(qos.ClassConversion, func(job *build.Job) bool { return slices.ContainsFunc(job.Cohorts, isCohortPaused) })
 }
 
 // jobNodes implements build.Nodes.

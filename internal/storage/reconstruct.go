@@ -80,11 +80,16 @@ func (job *reconstruction) run(ctx context.Context, ranges shard.Ranges, positio
 		return job.describeFailure(ranges, excluded, len(unreachable))
 	}
 	// The corrupt blocks of different shards may lie in different codewords.
-	head, tail := ranges.SplitAt(blockCount / 2)
+	// A read of a freed row fails in every block, so it tries the first one alone before it bisects.
+	headCount := blockCount / 2
+	if initial == nil && job.builder == nil {
+		headCount = 1
+	}
+	head, tail := ranges.SplitAt(headCount)
 	if err := job.run(ctx, head, position, unreachable); err != nil {
 		return err
 	}
-	return job.run(ctx, tail, position+int(blockCount/2), unreachable)
+	return job.run(ctx, tail, position+int(headCount), unreachable)
 }
 
 // mayHaveIntactBlocks takes the error of a source's read.

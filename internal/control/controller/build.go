@@ -103,6 +103,11 @@ func (current *volumeBuild) newPlan() build.Plan {
 		Key: build.Key{Volume: current.state.ID, ShardNumber: operation.GetBuildNumber()}, Built: operation.ListBuiltSpans(),
 		Job: build.Job{Class: operation.Class, Span: current.span, Rows: current.rows},
 	}
+	for _, entry := range current.state.Shards {
+		if cohort := current.environment.Map.Nodes[entry.Node].Cohort; !slices.Contains(plan.Cohorts, cohort) {
+			plan.Cohorts = append(plan.Cohorts, cohort)
+		}
+	}
 	plan.BatchBlocks, plan.ExtraBatchCount = sizeBatches(operation.Class, getCapRate(current.environment.Map, operation))
 	if !current.followsBegin || operation.BuildNumber != 0 {
 		for _, entry := range current.state.ListAllShards() {
@@ -364,6 +369,8 @@ func (runner *stepRunner) failBuild(next *metadata.Volume, failedNode topology.N
 	switch {
 	case failedNode == 0 || errors.Is(cause, context.Canceled) || errors.Is(cause, storage.ErrObsoleteLeader):
 	case errors.Is(cause, rpc.ErrTransport) || errors.Is(cause, health.ErrUnreachable):
+	case errors.Is(cause, shard.ErrAwaitsRetirement):
+		next.Operation = nil
 	case errors.Is(cause, errkind.NoSpace):
 		cause = fmt.Errorf("no space: node %s: %w", runner.environment.Map.Nodes[failedNode].Name, cause)
 		if next.ContainsShard(func(entry metadata.Shard) bool { return entry.Replacement == metadata.UnbuiltReplacement }) {

@@ -68,7 +68,7 @@ func (m *monitor) probeNodes(ctx context.Context, clusterMap *cluster.Map, nodes
 // probeGroups has each node of groups probe its group. The zero peer stands for the coordinator.
 func (m *monitor) probeGroups(ctx context.Context, clusterMap *cluster.Map, groups map[topology.Peer]groupRequest, timeout time.Duration) {
 	request := ProbeRequest{Root: new(m.getRootRecord(clusterMap)), Caps: &Caps{
-		Conversion: clusterMap.Settings.ConversionCap, Repair: clusterMap.Settings.RepairCap, IsConversionPaused: clusterMap.IsEveryCohortPaused(),
+		Conversion: clusterMap.Settings.ConversionCap, Repair: clusterMap.Settings.RepairCap, Pause: clusterMap.GetPause(),
 	}}
 	if hasDelegates(clusterMap) {
 		request.MapVersion = clusterMap.Version

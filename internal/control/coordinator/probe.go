@@ -48,8 +48,8 @@ type ProbeRequest struct {
 // Caps are fractions of a node's link.
 type Caps struct {
 	Conversion, Repair float64
-	// IsConversionPaused holds the conversion jobs while all cohorts are paused, also those whose leader has failed.
-	IsConversionPaused bool `cbor:",omitempty"`
+	// Pause holds conversion jobs, also those whose leader has failed.
+	Pause cluster.Pause `cbor:",omitzero"`
 }
 
 // ProbeReply describes a running node.

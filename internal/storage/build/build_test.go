@@ -306,7 +306,7 @@ func TestJobsEndWithoutRepeatingBatches(t *testing.T) {
 		"cancel": func(_ *testCluster, driver *build.Driver) { driver.CancelJobs() },
 		"pause without a leader": func(c *testCluster, _ *build.Driver) {
 			for _, node := range c.nodes {
-				node.SetPaused(qos.ClassConversion, true)
+				node.SetPaused(qos.ClassConversion, func(*build.Job) bool { return true })
 			}
 			time.Sleep(time.Second)
 		},
@@ -328,7 +328,7 @@ func TestJobsEndWithoutRepeatingBatches(t *testing.T) {
 				require.Equal(t, writtenBlocks, c.getWrittenBlocks())
 
 				for _, node := range c.nodes {
-					node.SetPaused(qos.ClassConversion, false)
+					node.SetPaused(qos.ClassConversion, nil)
 				}
 				plan.FormerBuilders = c.builders
 				driver = c.startDriver(t, plan, 0)

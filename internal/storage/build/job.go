@@ -54,6 +54,8 @@ type Job struct {
 	BatchBlocks int64
 	// ExtraBatchCount is how many batches beyond MinBatchCount the node may run when it starts one of this job.
 	ExtraBatchCount int
+	// Cohorts are those of the volume. A pause of any of them holds a conversion.
+	Cohorts []string `cbor:",omitempty"`
 	// LayoutDigest identifies the shards and addresses that the job uses. The Nodes of a driver set it.
 	LayoutDigest uint64
 }

@@ -48,7 +48,8 @@ type classQueue struct {
 	waiting                   []*queuedJob
 	batchCount, transferCount int
 	submissionCount           uint64
-	isPaused                  bool
+	// isPaused selects the jobs that start no batch. It may be nil.
+	isPaused func(*Job) bool
 }
 
 // queuedJob is guarded by the mutex of its queue. Job.Rows holds the rows from startedBlock to status.EndBlock.
@@ -200,8 +201,9 @@ func (queue *Queue) TrackTransfer(class qos.Class) (endTransfer func()) {
 	return func() { addTransfers(-1) }
 }
 
-// SetPaused keeps the jobs of class from starting batches, also those that no leader polls.
-func (queue *Queue) SetPaused(class qos.Class, isPaused bool) {
+// SetPaused keeps the jobs of class that isPaused selects from starting batches, also those that no leader polls.
+// A nil isPaused selects none.
+func (queue *Queue) SetPaused(class qos.Class, isPaused func(*Job) bool) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	queue.classes[class].isPaused = isPaused
@@ -222,19 +224,21 @@ func (queue *Queue) enqueueLocked(job *queuedJob) {
 	queue.startBatchesLocked(job.Class)
 }
 
-// hasRoomLocked requires a waiting job. It always allows one batch of repair, so that the reads of less urgent repairs
-// cannot starve a node's own.
-func (queue *Queue) hasRoomLocked(class qos.Class) bool {
-	state := &queue.classes[class]
-	maxLoad := state.waiting[0].getBatchCount() * batchLoad
-	return !state.isPaused && (state.batchCount*batchLoad+state.transferCount < maxLoad || class == qos.ClassRepair && state.batchCount == 0)
+// hasRoomLocked always allows one batch of repair, so that the reads of less urgent repairs cannot starve a node's own.
+func (queue *Queue) hasRoomLocked(job *queuedJob) bool {
+	state := &queue.classes[job.Class]
+	return state.batchCount*batchLoad+state.transferCount < job.getBatchCount()*batchLoad || job.Class == qos.ClassRepair && state.batchCount == 0
 }
 
 func (queue *Queue) startBatchesLocked(class qos.Class) {
 	state := &queue.classes[class]
-	for len(state.waiting) > 0 && queue.hasRoomLocked(class) {
-		job := state.waiting[0]
-		state.waiting = slices.Delete(state.waiting, 0, 1)
+	for {
+		index := slices.IndexFunc(state.waiting, func(job *queuedJob) bool { return state.isPaused == nil || !state.isPaused(&job.Job) })
+		if index < 0 || !queue.hasRoomLocked(state.waiting[index]) {
+			return
+		}
+		job := state.waiting[index]
+		state.waiting = slices.Delete(state.waiting, index, index+1)
 		state.batchCount++
 		job.startedBlock = job.Rows.FindEnd(job.getUnstartedSpan(), job.BatchBlocks)
 		rows := job.Rows.SelectSpan(shard.Range{Start: job.status.NextBlock, Count: job.startedBlock - job.status.NextBlock})

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/qos"
+	"restripe/internal/storage/build"
 )
 
 func TestInterruptedBatchWaitsForTheBusyNodeWithItsInputs(t *testing.T) {
@@ -17,8 +18,8 @@ func TestInterruptedBatchWaitsForTheBusyNodeWithItsInputs(t *testing.T) {
 		driver.CancelJobs()
 		driver.Close()
 
-		c.nodes[1].SetPaused(qos.ClassConversion, true)
-		time.AfterFunc(5*time.Second, func() { c.nodes[1].SetPaused(qos.ClassConversion, false) })
+		c.nodes[1].SetPaused(qos.ClassConversion, func(*build.Job) bool { return true })
+		time.AfterFunc(5*time.Second, func() { c.nodes[1].SetPaused(qos.ClassConversion, nil) })
 		plan.FormerBuilders = c.builders
 		driver = c.startDriver(t, plan, 0)
 		runDriver(driver, time.Hour)

@@ -66,6 +66,8 @@ type File interface {
 	// CountPreallocatedBytes returns the part of FileInfo.AllocatedBytes that lies beyond the end of a file of
 	// sizeBytes, or 0 if the file system does not report it.
 	CountPreallocatedBytes(sizeBytes int64) int64
+	// ReleasePreallocation frees those bytes. It must not overlap with a write to the file, whose end it could cut off.
+	ReleasePreallocation() error
 	Close() error
 }
 

@@ -45,3 +45,12 @@ func (file osFile) CountPreallocatedBytes(sizeBytes int64) (byteCount int64) {
 		}
 	}
 }
+
+// ReleasePreallocation truncates the file to its own size.
+func (file osFile) ReleasePreallocation() error {
+	info, err := file.GetInfo()
+	if err != nil {
+		return err
+	}
+	return file.Truncate(info.SizeBytes)
+}

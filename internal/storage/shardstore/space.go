@@ -3,7 +3,9 @@ package shardstore
 import (
 	"cmp"
 	"context"
+	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"restripe/internal/base/errkind"
@@ -16,6 +18,8 @@ const (
 	defaultReservePercent = 2
 	// leaseDuration frees the space of a build that is paused or abandoned.
 	leaseDuration = time.Minute
+	// retirementTimeout is how long a conversion that has not deleted its old parity postpones others.
+	retirementTimeout = 10 * time.Minute
 )
 
 // Space describes the capacity of a Store. No field is negative.
@@ -34,6 +38,9 @@ type spaceAccount struct {
 	directory                    Directory
 	capacityBytes, reservedBytes int64
 
+	// isReleasing is true while releasePreallocation runs.
+	isReleasing atomic.Bool
+
 	mutex      sync.Mutex
 	usageBytes map[shard.ID]int64
 	// usedBytes is the sum of usageBytes.
@@ -41,6 +48,10 @@ type spaceAccount struct {
 	// pendingBytes belongs to admitted writes that have not yet updated usageBytes.
 	pendingBytes int64
 	leases       map[shard.ID]spaceLease
+	// replacements holds the time of the last lease of each shard of ReplacementUse, until a shard of its volume is deleted.
+	replacements map[shard.ID]time.Time
+	// preallocatedBytes holds what lay beyond the end of each file at its last change. The file system may have freed it since.
+	preallocatedBytes map[shard.ID]int64
 }
 
 // spaceLease lets a shard grow to sizeBytes. What it has yet to allocate is not free for others.
@@ -54,6 +65,7 @@ func newSpaceAccount(directory Directory, capacityBytes, reservedBytes int64) *s
 	return &spaceAccount{
 		directory: directory, capacityBytes: capacityBytes, reservedBytes: reservedBytes,
 		usageBytes: map[shard.ID]int64{}, leases: map[shard.ID]spaceLease{},
+		replacements: map[shard.ID]time.Time{}, preallocatedBytes: map[shard.ID]int64{},
 	}
 }
 
@@ -78,9 +90,11 @@ func (account *spaceAccount) getSpaceLocked() (Space, error) {
 	for id := range account.leases {
 		unusedBytes -= account.getLeasedBytesLocked(id)
 	}
+	// New parity that replaces old parity first takes its quarter of the reserve, and not the space of clients.
+	borrowedBytes := min(account.sumReplacementBytesLocked(), reservedBytes/4)
 	return Space{
 		CapacityBytes:   capacityBytes,
-		FreeBytes:       max(0, unusedBytes-reservedBytes),
+		FreeBytes:       max(0, unusedBytes+borrowedBytes-reservedBytes),
 		RepairFreeBytes: max(0, unusedBytes-reservedBytes/2),
 		ReservedBytes:   reservedBytes,
 	}, nil
@@ -94,6 +108,33 @@ func (account *spaceAccount) getLeasedBytesLocked(id shard.ID) int64 {
 		return 0
 	}
 	return max(0, lease.sizeBytes-account.usageBytes[id])
+}
+
+// sumReplacementBytesLocked returns the stored and leased bytes of the replacements, and removes those that have timed out.
+func (account *spaceAccount) sumReplacementBytesLocked() (byteCount int64) {
+	for id, leasedAt := range account.replacements {
+		if time.Since(leasedAt) > retirementTimeout {
+			delete(account.replacements, id)
+		} else {
+			byteCount += account.usageBytes[id] + account.getLeasedBytesLocked(id)
+		}
+	}
+	return byteCount
+}
+
+// checkReplacementLocked admits one volume's replacements in any case, and those of further volumes only if all together fit
+// in a quarter of the reserve and the space of GrowthUse.
+func (account *spaceAccount) checkReplacementLocked(id shard.ID, sizeBytes int64) error {
+	space, err := account.getSpaceLocked()
+	heldBytes, hasBegun := account.sumReplacementBytesLocked(), account.usageBytes[id] > 0
+	for other := range account.replacements {
+		hasBegun = hasBegun || other.Volume == id.Volume
+	}
+	allowedBytes := max(0, space.ReservedBytes/4-heldBytes) + shard.GrowthUse.GetFreeBytes(space.FreeBytes, space.RepairFreeBytes, space.ReservedBytes)
+	if err != nil || heldBytes == 0 || hasBegun || sizeBytes <= allowedBytes {
+		return err
+	}
+	return shard.ErrAwaitsRetirement.Errorf("the node is nearly full, and other volumes have yet to free the %d bytes of their conversions", heldBytes)
 }
 
 func (account *spaceAccount) requireFreeBytesLocked(use shard.SpaceUse, byteCount int64) error {
@@ -120,10 +161,18 @@ func (store *Store) ReserveSpace(id shard.ID, use shard.SpaceUse, payloadBytes i
 func (account *spaceAccount) takeLease(id shard.ID, use shard.SpaceUse, sizeBytes int64) error {
 	account.mutex.Lock()
 	defer account.mutex.Unlock()
+	if use == shard.ReplacementUse {
+		if err := account.checkReplacementLocked(id, sizeBytes); err != nil {
+			return err
+		}
+	}
 	if err := account.requireFreeBytesLocked(use, sizeBytes-account.usageBytes[id]-account.getLeasedBytesLocked(id)); err != nil {
 		return err
 	}
 	account.leases[id] = spaceLease{use, sizeBytes, time.Now().Add(leaseDuration)}
+	if use == shard.ReplacementUse {
+		account.replacements[id] = time.Now()
+	}
 	return nil
 }
 
@@ -131,6 +180,7 @@ func (account *spaceAccount) releaseLease(id shard.ID) {
 	account.mutex.Lock()
 	defer account.mutex.Unlock()
 	delete(account.leases, id)
+	maps.DeleteFunc(account.replacements, func(other shard.ID, _ time.Time) bool { return other.Volume == id.Volume })
 }
 
 // admitWrite subtracts pendingBytes from the free space until finishWrite, or returns errkind.NoSpace.
@@ -179,17 +229,22 @@ func (account *spaceAccount) finishWrite(byteCount int64) {
 func (account *spaceAccount) updateUsage(id shard.ID, file File) error {
 	info, err := file.GetInfo()
 	if err == nil {
-		account.setUsage(id, info.AllocatedBytes-file.CountPreallocatedBytes(info.SizeBytes))
+		preallocatedBytes := file.CountPreallocatedBytes(info.SizeBytes)
+		account.setUsage(id, info.AllocatedBytes-preallocatedBytes, preallocatedBytes)
 	}
 	return err
 }
 
-func (account *spaceAccount) setUsage(id shard.ID, allocatedBytes int64) {
+func (account *spaceAccount) setUsage(id shard.ID, allocatedBytes, preallocatedBytes int64) {
 	account.mutex.Lock()
 	defer account.mutex.Unlock()
 	account.usedBytes += allocatedBytes - account.usageBytes[id]
 	account.usageBytes[id] = allocatedBytes
 	if allocatedBytes == 0 {
 		delete(account.usageBytes, id)
+	}
+	account.preallocatedBytes[id] = preallocatedBytes
+	if preallocatedBytes == 0 {
+		delete(account.preallocatedBytes, id)
 	}
 }

@@ -131,12 +131,12 @@ func (store *Store) Close() error {
 
 // Delete durably removes the shard's file, and ends its lease. A missing file is not an error.
 func (store *Store) Delete(id shard.ID) error {
-	store.space.releaseLease(id)
+	defer store.space.releaseLease(id)
 	err := store.handles.runExclusively(id, func() error {
 		if err := store.directory.RemoveFile(GetFileName(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		store.space.setUsage(id, 0)
+		store.space.setUsage(id, 0, 0)
 		return store.directory.Sync()
 	})
 	if err == nil {
@@ -178,9 +178,13 @@ func (store *Store) listAllShards() ([]shard.ID, error) {
 	return ids, nil
 }
 
-// GetSpace returns the capacity and the free space. It costs one system call.
+// GetSpace returns the capacity and the free space. It costs one system call. If preallocation may hide more than half of the
+// free space, it starts to release that.
 func (store *Store) GetSpace() (Space, error) {
 	space, err := store.space.getSpace()
+	if ids := store.space.listPreallocatedShards(space.FreeBytes); err == nil && len(ids) > 0 && store.space.isReleasing.CompareAndSwap(false, true) {
+		go store.releasePreallocation(ids)
+	}
 	return space, wrapError("get free space of", store.path, err)
 }
 

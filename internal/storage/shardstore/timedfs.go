@@ -120,6 +120,11 @@ func (timed timedFile) CountPreallocatedBytes(sizeBytes int64) int64 {
 	return timed.file.CountPreallocatedBytes(sizeBytes)
 }
 
+func (timed timedFile) ReleasePreallocation() error {
+	defer timed.calls.StartCall().Finish()
+	return timed.file.ReleasePreallocation()
+}
+
 func (timed timedFile) Close() error {
 	defer timed.calls.StartCall().Finish()
 	return timed.file.Close()

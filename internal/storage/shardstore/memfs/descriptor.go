@@ -240,4 +240,11 @@ func (opened *file) CountPreallocatedBytes(int64) int64 {
 	return opened.node.preallocatedBytes
 }
 
+func (opened *file) ReleasePreallocation() error {
+	opened.fileSystem.mutex.Lock()
+	defer opened.fileSystem.mutex.Unlock()
+	opened.node.preallocatedBytes = 0
+	return nil
+}
+
 func (opened *file) Close() error { return opened.closeDescriptor(1) }
