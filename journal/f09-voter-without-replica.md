@@ -7,3 +7,4 @@
   A member that only the probe denies is probed once more, or each planned move of a replica would show as a problem for a moment.
 - **Cost.** A metadata server's probe reply has a few bytes for each replica.
 - **Test.** `TestVoterWithoutReplicaIsNotCurrent`.
+  Its first version blocked the creation of `.sst` files, which a snapshot does not use, so it failed whenever the replica recovered quickly. It now blocks the ingestion.

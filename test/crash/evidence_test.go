@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -78,10 +77,8 @@ func TestVoterWithoutReplicaIsNotCurrent(t *testing.T) {
 	time.Sleep(4 * time.Second)
 	c.stopNodes(node)
 	require.NoError(t, node.metadataDisk.RemoveAll(filepath.Join(node.settings.Directory, server.MetadataSubdirectory)))
-	// A snapshot is installed as a table file.
-	release := c.blockMetadataCalls(node, func(operation errorfs.Op) bool {
-		return operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".sst")
-	})
+	// Pebble ingests a snapshot by linking its table file.
+	release := c.blockMetadataCalls(node, func(operation errorfs.Op) bool { return operation.Kind == errorfs.OpLink })
 	c.startNodes(node)
 	status, err := c.admin.GetStatus(c.ctx)
 	require.NoError(t, err)
