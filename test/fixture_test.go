@@ -36,7 +36,7 @@ import (
 const (
 	fixturePattern = "testdata/cluster-v*.gob.gz"
 	// currentFixturePath has this build's formats. The other fixtures are those of releases, and are never rewritten.
-	currentFixturePath = "testdata/cluster-v2.gob.gz"
+	currentFixturePath = "testdata/cluster-v3.gob.gz"
 	fixtureNodeCount   = 15
 	// These test-only keys are stored in the fixture, and protect nothing.
 	fixtureAccessKey = "TESTONLYFIXTUREKEY00"
