@@ -169,7 +169,7 @@ func (client *Client) fetchChanges(ctx context.Context, method tablet.Method[uin
 	}
 	if delta.Version > client.current.Version {
 		client.current = client.current.ApplyDelta(delta)
-		client.updateMinRestoreEpoch()
+		client.setInitialization(client.current.InitializationID)
 		close(client.changed)
 		client.changed = make(chan struct{})
 	}

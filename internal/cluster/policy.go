@@ -40,6 +40,8 @@ type Config struct {
 
 	Rebalance Rebalance `cbor:"20,keyasint,omitzero"`
 	Restore   Restore   `cbor:"30,keyasint,omitzero"`
+
+	InitializationID InitializationID `cbor:"70,keyasint,omitempty"`
 }
 
 // RequestCollection asks all tablets to free what has been deleted until now, without the garbage delay.

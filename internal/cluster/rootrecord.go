@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 
 	"restripe/internal/base/topology"
@@ -12,33 +13,43 @@ import (
 // maxRootWitnessCount bounds the calls of a recovery of the root.
 const maxRootWitnessCount = 31
 
+// InitializationID tells apart the clusters that init has created with the same credentials. A restore keeps it.
+// It is 0 in a cluster that was created with records format 1 or 2.
+type InitializationID uint64
+
+// NewInitializationID returns a random ID other than 0.
+func NewInitializationID() InitializationID { return InitializationID(max(1, rand.Uint64())) }
+
 // RootRecord is a committed membership of the root tablet. Every node keeps the newest that it has seen, because the map,
 // which holds that record for the other tablets, can be read only once the root has been found and has recovered.
 type RootRecord struct {
-	RestoreEpoch metadata.RestoreEpoch `cbor:"1,keyasint"`
-	Membership   tablet.Membership     `cbor:"2,keyasint"`
+	RestoreEpoch     metadata.RestoreEpoch `cbor:"1,keyasint"`
+	Membership       tablet.Membership     `cbor:"2,keyasint"`
+	InitializationID InitializationID      `cbor:"3,keyasint,omitempty"`
 }
 
-// RootVersion orders RootRecords.
+// RootVersion orders the RootRecords of one InitializationID.
 type RootVersion struct {
-	_               struct{} `cbor:",toarray"`
-	RestoreEpoch    metadata.RestoreEpoch
-	MembershipIndex uint64
+	_                struct{} `cbor:",toarray"`
+	RestoreEpoch     metadata.RestoreEpoch
+	MembershipIndex  uint64
+	InitializationID InitializationID
 }
 
 // GetVersion returns the zero version for a zero record.
 func (record RootRecord) GetVersion() RootVersion {
-	return RootVersion{RestoreEpoch: record.RestoreEpoch, MembershipIndex: record.Membership.Index}
+	return RootVersion{RestoreEpoch: record.RestoreEpoch, MembershipIndex: record.Membership.Index, InitializationID: record.InitializationID}
 }
 
-// IsAfter reports whether version is newer than other.
+// IsAfter reports whether version is newer than other, and of the same cluster.
 func (version RootVersion) IsAfter(other RootVersion) bool {
-	return cmp.Or(cmp.Compare(version.RestoreEpoch, other.RestoreEpoch), cmp.Compare(version.MembershipIndex, other.MembershipIndex)) > 0
+	return version.InitializationID == other.InitializationID &&
+		cmp.Or(cmp.Compare(version.RestoreEpoch, other.RestoreEpoch), cmp.Compare(version.MembershipIndex, other.MembershipIndex)) > 0
 }
 
 // GetRootRecord returns the membership that the root's leader has last published.
 func (current *Map) GetRootRecord() RootRecord {
-	return RootRecord{RestoreEpoch: current.Restore.Epoch, Membership: current.Tablets[metadata.RootTablet].GetMembership()}
+	return RootRecord{RestoreEpoch: current.Restore.Epoch, Membership: current.Tablets[metadata.RootTablet].GetMembership(), InitializationID: current.InitializationID}
 }
 
 // ListRootWitnesses returns the nodes that a recovery of the root asks for their RootRecord. They are spread evenly over
@@ -83,4 +94,22 @@ func (client *Client) AnnounceRoot(record RootRecord) bool {
 		client.updateMinRestoreEpoch()
 	}
 	return isNewer
+}
+
+// JoinInitialization discards a record of another cluster than id, so that AnnounceRoot accepts the records of that one.
+// A client with a map stays in the cluster of its map.
+func (client *Client) JoinInitialization(id InitializationID) {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	if client.current.Version == 0 {
+		client.setInitialization(id)
+	}
+}
+
+// setInitialization requires client.mutex.
+func (client *Client) setInitialization(id InitializationID) {
+	if client.root.InitializationID != id {
+		client.root = RootRecord{InitializationID: id}
+	}
+	client.updateMinRestoreEpoch()
 }

@@ -96,9 +96,10 @@ func newRestoreGuard(node *agent) (*restoreGuard, error) {
 }
 
 func (guard *restoreGuard) registerHandlers(server *rpc.Server) {
-	coordinator.AnnounceNode.Handle(server, func(_ context.Context, peer topology.Peer) (metadata.Empty, error) {
+	addresses := handleAddressRequests(server)
+	coordinator.AnnounceNode.Handle(server, func(ctx context.Context, peer topology.Peer) (metadata.Empty, error) {
 		guard.announced.Add(peer, struct{}{})
-		return metadata.Empty{}, nil
+		return addresses.addAddress(ctx, peer)
 	})
 	coordinator.InspectNode.Handle(server, guard.inspectNode)
 	coordinator.BeginRestore.Handle(server, func(_ context.Context, epoch metadata.RestoreEpoch) (metadata.Empty, error) {
@@ -194,6 +195,10 @@ func (guard *restoreGuard) checkRootEpoch() error {
 // answerProbe fails on a node that has missed a restore, so that the restored root never counts it as up.
 func (guard *restoreGuard) answerProbe(ctx context.Context, request coordinator.ProbeRequest) (coordinator.ProbeReply, error) {
 	if request.Root != nil {
+		// A root also probes the nodes of another cluster, before it refuses them.
+		if guard.agent.isRegistered.Load() {
+			guard.agent.cluster.JoinInitialization(request.Root.InitializationID)
+		}
 		guard.agent.rootFile.addRecord(*request.Root)
 	}
 	if err := guard.checkRootEpoch(); err != nil {
@@ -240,12 +245,15 @@ var restoreMethods = []string{string(metadata.RestoreRecords), string(coordinato
 
 // announceNode calls seeds while no coordinator probes a node that has joined.
 func (guard *restoreGuard) announceNode(ctx context.Context) {
-	node := guard.agent
+	node, method := guard.agent, announceAddressMethod
+	if node.info.HasRole(config.RoleStorage) {
+		method = coordinator.AnnounceNode
+	}
 	for clock.Sleep(ctx, announcementInterval) == nil {
 		hasJoined := node.identity.HasJoined || node.isRegistered.Load()
 		if hasJoined && time.Since(*cmp.Or(node.probedAt.Load(), &guard.startedAt)) > silenceTimeout {
 			callSeedGroups(ctx, node.relays, func(ctx context.Context, address string) error {
-				_, err := coordinator.AnnounceNode.Call(ctx, node.cluster.RPC, topology.Peer{Address: address}, node.info.GetPeer())
+				_, err := method.Call(ctx, node.cluster.RPC, topology.Peer{Address: address}, node.info.GetPeer())
 				return err
 			})
 		}

@@ -51,6 +51,7 @@ func loadRootFile(directory nodeDirectory, client *cluster.Client) (*rootFile, e
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read %s: %w", filepath.Join(directory.path, rootFileName), err)
 	}
+	client.JoinInitialization(file.contentAtStart.Record.InitializationID)
 	client.AnnounceRoot(file.contentAtStart.Record)
 	return file, nil
 }

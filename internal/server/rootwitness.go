@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,9 +36,11 @@ func handleRootRecordRequests(server *rpc.Server, client *cluster.Client) {
 
 // membershipRecords finds the recorded memberships of tablets: in the map, or at the witnesses while there is none.
 type membershipRecords struct {
-	self      topology.NodeID
-	cluster   *cluster.Client
-	witnesses []topology.Peer
+	self    topology.NodeID
+	cluster *cluster.Client
+	seeds   []string
+	// witnesses is not modified. movedWitnesses holds their other addresses, and only pollWitnesses uses it.
+	witnesses, movedWitnesses []topology.Peer
 
 	mutex sync.Mutex
 	// root is the newest membership that a witness has reported.
@@ -64,6 +67,7 @@ func (records *membershipRecords) pollWitnesses(ctx context.Context, host *table
 		}
 		answerCount := records.askWitnesses(ctx, epoch.getEpoch())
 		if 2*answerCount <= len(records.witnesses) && !host.HasLossDeclaration() {
+			records.movedWitnesses = findMovedPeers(ctx, records.cluster.RPC, records.seeds, records.witnesses)
 			return fmt.Errorf("only %d of %d witnesses answer: start the other nodes", answerCount, len(records.witnesses))
 		}
 		records.mutex.Lock()
@@ -73,11 +77,15 @@ func (records *membershipRecords) pollWitnesses(ctx context.Context, host *table
 	})
 }
 
-// askWitnesses does not count the answer of a witness that has seen a later restore than that of epoch.
+// askWitnesses does not count the answer of a witness that has seen a later restore than that of epoch, or has joined another cluster.
 func (records *membershipRecords) askWitnesses(ctx context.Context, epoch metadata.RestoreEpoch) (answerCount int) {
-	for record := range fetchRootRecords(ctx, records.cluster.RPC, records.witnesses) {
+	initializationID, hasAnswered := records.cluster.GetRootRecord().InitializationID, map[topology.NodeID]bool{}
+	for witness, record := range callPeers(ctx, records.cluster.RPC, slices.Concat(records.witnesses, records.movedWitnesses), getRootRecordMethod, metadata.Empty{}) {
+		if record.InitializationID != initializationID && record.GetVersion() != (cluster.RootVersion{}) {
+			continue
+		}
 		if record.RestoreEpoch <= epoch {
-			answerCount++
+			hasAnswered[witness.ID] = true
 		}
 		records.mutex.Lock()
 		if record.RestoreEpoch == epoch && record.Membership.Index > records.root.Index {
@@ -85,7 +93,7 @@ func (records *membershipRecords) askWitnesses(ctx context.Context, epoch metada
 		}
 		records.mutex.Unlock()
 	}
-	return answerCount
+	return len(hasAnswered)
 }
 
 // refreshRecord precedes the start of a node's roles, so that it serves nothing from before a restore that it has missed.
@@ -93,7 +101,7 @@ func (records *membershipRecords) askWitnesses(ctx context.Context, epoch metada
 func (file *rootFile) refreshRecord(ctx context.Context, client *rpc.Client) {
 	defer client.Close()
 	answerCount, witnesses := 0, file.contentAtStart.Witnesses
-	for record := range fetchRootRecords(ctx, client, witnesses) {
+	for _, record := range callPeers(ctx, client, witnesses, getRootRecordMethod, metadata.Empty{}) {
 		file.addRecord(record)
 		if answerCount++; 2*answerCount > len(witnesses) {
 			return
@@ -101,23 +109,47 @@ func (file *rootFile) refreshRecord(ctx context.Context, client *rpc.Client) {
 	}
 }
 
-// fetchRootRecords yields the answers of witnesses as they arrive, until all calls have ended or timed out.
-func fetchRootRecords(ctx context.Context, client *rpc.Client, witnesses []topology.Peer) iter.Seq[cluster.RootRecord] {
-	return func(yield func(cluster.RootRecord) bool) {
+// joinInitializationOfSeeds lets a node whose directory has outlasted its cluster reach the next one, whose tablets would
+// refuse the restore epoch in its calls. It does so once most seeds are in one other cluster.
+func joinInitializationOfSeeds(ctx context.Context, client *cluster.Client, seeds []string) {
+	runUntilFirstMap(ctx, client, "identify the cluster of the seeds", witnessPollInterval, func(ctx context.Context) error {
+		own, seedCounts := client.GetRootRecord(), map[cluster.InitializationID]int{}
+		if own.RestoreEpoch == 0 {
+			return nil
+		}
+		for _, record := range callPeers(ctx, client.RPC, listSeedPeers(seeds), getRootRecordMethod, metadata.Empty{}) {
+			seedCounts[record.InitializationID]++
+		}
+		for id, seedCount := range seedCounts {
+			if id != 0 && 2*seedCount > len(seeds) {
+				client.JoinInitialization(id)
+			}
+		}
+		return nil
+	})
+}
+
+// callPeers yields the answers of peers as they arrive, until all calls have ended or timed out.
+func callPeers[Request, Response any](
+	ctx context.Context, client *rpc.Client, peers []topology.Peer, method rpc.Method[Request, Response], request Request,
+) iter.Seq2[topology.Peer, Response] {
+	type callResult struct {
+		peer     topology.Peer
+		response Response
+		err      error
+	}
+	return func(yield func(topology.Peer, Response) bool) {
 		ctx, cancel := clock.WithRunningTimeout(qos.WithClass(ctx, qos.ClassControl), witnessCallTimeout)
 		defer cancel()
-		results := make(chan *cluster.RootRecord, len(witnesses))
-		for _, witness := range witnesses {
+		results := make(chan callResult, len(peers))
+		for _, peer := range peers {
 			go func() {
-				if record, err := getRootRecordMethod.Call(ctx, client, witness, metadata.Empty{}); err == nil {
-					results <- &record
-				} else {
-					results <- nil
-				}
+				response, err := method.Call(ctx, client, peer, request)
+				results <- callResult{peer, response, err}
 			}()
 		}
-		for range witnesses {
-			if record := <-results; record != nil && !yield(*record) {
+		for range peers {
+			if result := <-results; result.err == nil && !yield(result.peer, result.response) {
 				return
 			}
 		}

@@ -95,15 +95,15 @@ func (m *monitor) probeGroups(ctx context.Context, clusterMap *cluster.Map, grou
 	waitForSignals(ctx, finished, signalCount, timeout)
 }
 
-// getRootRecord returns a later restore epoch than the map's if a node has reported one. This root has then missed a
+// getRootRecord returns a later restore epoch than the map's if a node of this cluster has reported one. This root has then missed a
 // restore, and its probes stop every node that still follows it.
 func (m *monitor) getRootRecord(clusterMap *cluster.Map) cluster.RootRecord {
 	record := clusterMap.GetRootRecord()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, seen := range m.observations {
-		if seen.reply != nil && seen.reply.RootVersion.RestoreEpoch > record.RestoreEpoch {
-			record = cluster.RootRecord{RestoreEpoch: seen.reply.RootVersion.RestoreEpoch}
+		if seen.reply != nil && seen.reply.RootVersion.InitializationID == record.InitializationID && seen.reply.RootVersion.RestoreEpoch > record.RestoreEpoch {
+			record = cluster.RootRecord{RestoreEpoch: seen.reply.RootVersion.RestoreEpoch, InitializationID: record.InitializationID}
 		}
 	}
 	return record

@@ -92,7 +92,7 @@ func (p *prober) runProbe(ctx context.Context, peer topology.Peer, request Probe
 	})()
 	lastRoundTrip, _ := p.roundTrips.LoadAndDelete(peer.ID)
 	request.LastRoundTrip, _ = lastRoundTrip.(time.Duration)
-	if version, isKnown := p.rootVersions.Load(peer.ID); isKnown && request.Root != nil && !request.Root.GetVersion().IsAfter(version.(cluster.RootVersion)) {
+	if version, isKnown := p.rootVersions.Load(peer.ID); isKnown && request.Root != nil && version.(cluster.RootVersion) == request.Root.GetVersion() {
 		request.Root = nil
 	}
 	reply, err := callWhileReachable(ctx, p.client, peer, request)
