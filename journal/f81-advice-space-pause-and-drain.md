@@ -11,3 +11,5 @@ Found by model-run tests of advice and of node operations.
 
 - **Rejected.** Keeping the draining intent in the replaced record: drains and the choice of voters read it too.
 - **Cost.** Advice that recommends a change visits all volumes once more, and again for each profile that does not fit. Two new fields in records format 3.
+- **A test was wrong.** `TestReplacedNodeLeavesTheMapAndItsDiskMayReturn` required a failure even after the disk had returned with its data, against docs/retuning.md.
+  It now requires exactly one failure while the disk is away, and none after its return.

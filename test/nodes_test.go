@@ -198,7 +198,11 @@ func TestReplacedNodeLeavesTheMapAndItsDiskMayReturn(t *testing.T) {
 		waitUntil(t, "the disk has the name", func() bool { return (cluster.getNodeEntry("n14").ID == oldID) == isOldDisk })
 		cluster.waitUntilHealthy()
 		waitUntil(t, "the replaced node leaves the map", func() bool { return getMapSize() == 15 })
-		require.Positive(t, cluster.listCohorts()[0].Own.FailureCount)
+		if isOldDisk {
+			waitUntil(t, "the disk that has returned with its data is no failure", func() bool { return cluster.listCohorts()[0].Own.FailureCount == 0 })
+		} else {
+			require.EqualValues(t, 1, cluster.listCohorts()[0].Own.FailureCount)
+		}
 	}
 	cluster.runAdminCommand("gc", "--wait", "--no-pack")
 	require.Len(t, snapshotShards(t, []devcluster.Node{cluster.getManifestNode("n14")}), cluster.getNodeEntry("n14").ShardCount)
