@@ -58,6 +58,7 @@ func selectPool(step statemachine.Step, clusterMap *cluster.Map) workerPool {
 // worker runs the steps of one volume, one at a time.
 type worker struct {
 	workerPool
+	startedAt time.Time
 	// isSalvaging means that the worker began to repair a volume that may have undecodable blocks. Finding those takes long.
 	isSalvaging bool
 	// cancelStep, if not nil, interrupts the step that is running, which was decided for state in decidedIn.
@@ -216,8 +217,14 @@ func (index *volumeIndex) listRunnable() (runnable []*indexEntry) {
 	return runnable
 }
 
-// startWorkers starts no scrub or move during a repair. Conversions yield to repair on the nodes instead.
 func (c *controller) startWorkers(ctx context.Context, index *volumeIndex, workers *sync.WaitGroup) {
+	c.addWorkers(index, func(id shard.VolumeID, added *worker) {
+		workers.Go(func() { c.runWorker(ctx, id, added) })
+	})
+}
+
+// addWorkers starts no scrub or move during a repair. Conversions yield to repair on the nodes instead.
+func (c *controller) addWorkers(index *volumeIndex, startWorker func(shard.VolumeID, *worker)) {
 	runnable, clusterMap := index.listRunnable(), index.environment.Map
 	c.hasDueRepairs.Store(slices.ContainsFunc(runnable, (*indexEntry).isRepairDue))
 	c.mutex.Lock()
@@ -228,6 +235,10 @@ func (c *controller) startWorkers(ctx context.Context, index *volumeIndex, worke
 			salvagingCount++
 		}
 	}
+	congestions := map[workerPool]congestion{}
+	for pool := range workerCounts {
+		congestions[pool] = c.findCongestionLocked(pool, clusterMap)
+	}
 	for _, entry := range runnable {
 		step, pool := c.selectStepLocked(&entry.state, entry.step, clusterMap)
 		if step.Action == statemachine.Wait {
@@ -235,10 +246,11 @@ func (c *controller) startWorkers(ctx context.Context, index *volumeIndex, worke
 		}
 		id, class := entry.state.ID, step.Class
 		yieldsToRepair := class == qos.ClassScrub && workerCounts[workerPool{class: qos.ClassRepair}] > 0 || c.mustYield(step)
-		if workerCounts[pool] >= getWorkerLimit(clusterMap, class) || yieldsToRepair || c.workers[id] != nil || !c.backoffs[id].isDue(clusterMap, class) {
+		workerLimit := congestions[pool].extendLimit(getWorkerLimit(clusterMap, class), &entry.state.Volume)
+		if workerCounts[pool] >= workerLimit || yieldsToRepair || c.workers[id] != nil || !c.backoffs[id].isDue(clusterMap, class) {
 			continue
 		}
-		started := &worker{workerPool: pool}
+		started := &worker{workerPool: pool, startedAt: time.Now()}
 		started.isSalvaging = pool == workerPool{class: qos.ClassRepair} && (entry.layout.faultTolerance < 0 || step.Action == statemachine.Decode)
 		if started.isSalvaging {
 			// Half of the workers remain for the volumes that a repair is certain to save.
@@ -248,7 +260,7 @@ func (c *controller) startWorkers(ctx context.Context, index *volumeIndex, worke
 		}
 		c.workers[id], entry.hasTriedRepair = started, entry.hasTriedRepair || class == qos.ClassRepair
 		workerCounts[pool]++
-		workers.Go(func() { c.runWorker(ctx, id, started) })
+		startWorker(id, started)
 	}
 }
 

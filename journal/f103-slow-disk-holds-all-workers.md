@@ -1,0 +1,15 @@
+# F103: one slow disk held all repair workers
+
+**Found by** a model-run test of repair.
+
+**Symptom.** One disk took 3 s per operation, too little to count as failed. A node died in its cohort, and one in another cohort. After 60 s, over half of the other cohort's repairs had not begun.
+
+**Cause.** A tablet has one pool of workers per class. Workers on the slow node outlasted the others, and so accumulated until they held the whole pool. The pools of conversions, audits and punches had the same mistake.
+
+**Fix.** A node is congested if workers older than 5 s that use it hold more than half of a pool. The workers on congested nodes count only against the volumes that use one of them too.
+The rule needs no verdict on which node is slow. Admitting a volume that avoids only some congested nodes was rejected: in a small cohort nearly every volume does, so the limit would not hold without any fault.
+
+**Cost, and what remains.** A pool can have four times its usual workers. A repair still waits for a slow source instead of decoding around it. In a cohort of under about 30 nodes most nodes count as congested,
+so its few volumes without the slow node keep their place in the queue.
+
+**Test.** `TestWorkersOnASlowNodeBlockNoOtherRepair`.
