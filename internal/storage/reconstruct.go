@@ -77,7 +77,7 @@ func (job *reconstruction) run(ctx context.Context, ranges shard.Ranges, positio
 	case isIndivisible && isMismatch:
 		return errkind.Corrupt.Errorf("no combination of parity shards decodes the original data: %w", err)
 	case isIndivisible:
-		return job.describeFailure(ranges, excluded, len(unreachable))
+		return job.describeFailure(ranges, excluded, len(unreachable)+job.countFailedDisks(excluded))
 	}
 	// The corrupt blocks of different shards may lie in different codewords.
 	// A read of a freed row fails in every block, so it tries the first one alone before it bisects.
@@ -133,6 +133,17 @@ func (job *reconstruction) describeFailure(ranges shard.Ranges, excluded exclusi
 		return kind.Errorf("%w: %w", err, cause)
 	}
 	return err
+}
+
+// countFailedDisks counts the sources that are down and have still answered with errkind.Corrupt, as a node with a failed disk does.
+// Their blocks may be intact.
+func (job *reconstruction) countFailedDisks(excluded exclusions) (sourceCount int) {
+	for _, source := range job.sources {
+		if source.IsDown && errors.Is(excluded[source.Shard], errkind.Corrupt) {
+			sourceCount++
+		}
+	}
+	return sourceCount
 }
 
 // findBrokenLink returns the error of a source that does not answer although its node is up, or nil.
