@@ -22,7 +22,15 @@ const (
 // enqueueGarbage schedules the extents under prefix, a content ID or a body key, to be freed. The caller
 // guarantees that no record references them and that none can be added.
 func enqueueGarbage(transaction *tablet.Transaction, prefix []byte) {
-	garbageTable.Put(transaction, append(table.AppendInteger(nil, transaction.GetTime().UnixNano()), prefix...), Empty{})
+	garbageTable.Put(transaction, newGarbageKey(transaction.GetTime(), prefix), Empty{})
+}
+
+func newGarbageKey(enqueuedAt time.Time, prefix []byte) []byte {
+	return append(table.AppendInteger(nil, enqueuedAt.UnixNano()), prefix...)
+}
+
+func getEnqueueTime(garbageKey []byte) time.Time {
+	return time.Unix(0, table.GetFinalInteger(garbageKey[:timeKeySize]))
 }
 
 // Cutoffs say which records a collection pass treats as expired.
@@ -44,7 +52,7 @@ func CollectGarbage(ctx context.Context, leader *tablet.Leader, cutoffs Cutoffs)
 	err = scanPages(ctx, leader, garbageTable, func(rows []table.Row[Empty]) (more bool, err error) {
 		var due []table.Row[Empty]
 		for _, row := range rows {
-			enqueuedAt := time.Unix(0, table.GetFinalInteger(row.Key[:timeKeySize]))
+			enqueuedAt := getEnqueueTime(row.Key)
 			more = enqueuedAt.Before(cutoffs.Garbage) || enqueuedAt.Before(cutoffs.OldCopies)
 			if enqueuedAt.Before(cutoffs.Garbage) || more && IsOldCopyKey(row.Key[timeKeySize:]) {
 				due = append(due, row)
@@ -166,6 +174,28 @@ func deletePinsIfExpired(transaction *tablet.Transaction, content []byte, leaseC
 	return false, err
 }
 
+// HasGarbageWithoutReader reports whether garbage from before cutoff and since remains that no reader has pinned or renewed after since.
+// A pin alone proves no reader: a gateway that fails, or whose release fails, leaves it until it expires.
+func HasGarbageWithoutReader(ctx context.Context, leader *tablet.Leader, cutoff, since time.Time) (isFound bool, err error) {
+	err = scanPages(ctx, leader, garbageTable, func(rows []table.Row[Empty]) (more bool, err error) {
+		isFound, err = tablet.View(ctx, leader, func(reader tablet.Reader) (bool, error) {
+			for _, row := range rows {
+				more = getEnqueueTime(row.Key).Before(cutoff) && getEnqueueTime(row.Key).Before(since)
+				if !more {
+					break
+				}
+				pins, _, err := pinTable.Get(reader, row.Key[timeKeySize:])
+				if err != nil || len(pins.selectUnexpired(since.Add(LeaseDuration))) == 0 {
+					return true, err
+				}
+			}
+			return false, nil
+		})
+		return more && !isFound, err
+	})
+	return isFound, err
+}
+
 // ExpirePins deletes the pins that crashed gateways have left, also on contents that are not garbage.
 func ExpirePins(ctx context.Context, leader *tablet.Leader, leaseCutoff time.Time) error {
 	return scanPages(ctx, leader, pinTable, func(rows []table.Row[pinSet]) (bool, error) {
@@ -241,7 +271,13 @@ func expireRecords[Record any](
 func scanPages[Record any](
 	ctx context.Context, leader *tablet.Leader, records table.Table[Record], visit func([]table.Row[Record]) (more bool, err error),
 ) error {
-	var span table.Span
+	return scanPagesFrom(ctx, leader, records, nil, visit)
+}
+
+func scanPagesFrom[Record any](
+	ctx context.Context, leader *tablet.Leader, records table.Table[Record], start []byte, visit func([]table.Row[Record]) (more bool, err error),
+) error {
+	span := table.Span{Start: start}
 	for {
 		rows, err := tablet.View(ctx, leader, func(reader tablet.Reader) ([]table.Row[Record], error) {
 			return records.List(reader, span, collectionBatchSize)

@@ -18,6 +18,7 @@ import (
 const (
 	collectionCheckInterval = 100 * time.Millisecond
 	collectionInterval      = 2 * time.Second
+	pinCheckInterval        = 500 * time.Millisecond
 	expiryInterval          = 30 * time.Second
 	lifecycleInterval       = 10 * time.Second
 	markerInterval          = 10 * time.Minute
@@ -38,6 +39,9 @@ const (
 // collectGarbage frees deleted data after the garbage delay, or at once on an administrator's request.
 func (c *controller) collectGarbage(ctx context.Context) {
 	var collectedAt, expiredAt, markersCollectedAt time.Time
+	// servedSince is the cluster time at which this leader began to serve servedEpoch.
+	var servedEpoch uint64
+	var servedSince time.Time
 	clock.RunPeriodically(ctx, "collect garbage", collectionCheckInterval, func(ctx context.Context) error {
 		clusterMap, now := c.cluster.GetMap(), time.Now()
 		request := collectionRequest{clusterMap.CollectionEpoch, clusterMap.CollectionRequestedAt}
@@ -47,6 +51,9 @@ func (c *controller) collectGarbage(ctx context.Context) {
 		}
 		collectedAt = now
 		clusterTime := c.leader.GetClock().GetTime()
+		if servedEpoch != request.Epoch || servedSince.IsZero() {
+			servedEpoch, servedSince = request.Epoch, clusterTime
+		}
 		cutoffs := metadata.Cutoffs{
 			Garbage: clusterTime.Add(-clusterMap.Settings.GarbageDelay), Upload: clusterTime.Add(-clusterMap.Settings.UploadExpiry), Lease: c.getLeaseCutoff(),
 		}
@@ -56,7 +63,10 @@ func (c *controller) collectGarbage(ctx context.Context) {
 			markerErr, markersCollectedAt = metadata.CollectMarkers(ctx, c.leader, c.cluster.Router), now
 		}
 		if isRequested || now.Sub(expiredAt) > expiryInterval {
-			if err := errors.Join(metadata.ExpireUploads(ctx, c.leader, cutoffs), metadata.ExpirePins(ctx, c.leader, cutoffs.Lease)); err != nil {
+			err := errors.Join(
+				metadata.CorrectFutureTimes(ctx, c.leader), metadata.ExpireUploads(ctx, c.leader, cutoffs), metadata.ExpirePins(ctx, c.leader, cutoffs.Lease),
+			)
+			if err != nil {
 				return err
 			}
 			expiredAt = now
@@ -70,6 +80,9 @@ func (c *controller) collectGarbage(ctx context.Context) {
 		}
 		if err = errors.Join(err, markerErr); err != nil || !isRequested {
 			return err
+		}
+		if isUnfinished, err := metadata.HasGarbageWithoutReader(ctx, c.leader, cutoffs.Garbage, servedSince); err != nil || isUnfinished {
+			return errors.Join(err, clock.Sleep(ctx, pinCheckInterval))
 		}
 		return c.storeCollectedRequest(ctx, request)
 	})
