@@ -134,10 +134,10 @@ type memberScan struct {
 // IndexMembers adds the member records of the extents of records format 1, and marks those of at most maxSmallLength bytes
 // as unpacked. It resumes where an earlier leader stopped, and costs one read once it has finished. It returns the volumes
 // whose Usage it has changed, also with an error. The records enlarge the tablet by a large share, so it fails instead of
-// adding one while tablet.Transaction.CheckSpace does.
-func IndexMembers(ctx context.Context, leader *tablet.Leader, maxSmallLength int64) (map[shard.VolumeID]bool, error) {
+// adding one while tablet.Transaction.CheckSpace does. It stops without an error once isInterrupted holds.
+func IndexMembers(ctx context.Context, leader *tablet.Leader, maxSmallLength int64, isInterrupted func() bool) (map[shard.VolumeID]bool, error) {
 	volumes := map[shard.VolumeID]bool{}
-	for {
+	for !isInterrupted() {
 		var scan memberScan
 		// The page is read outside the transaction, in which a range would conflict with every PUT into it.
 		rows, err := tablet.View(ctx, leader, func(reader tablet.Reader) (_ []table.Row[Extent], err error) {
@@ -160,6 +160,7 @@ func IndexMembers(ctx context.Context, leader *tablet.Leader, maxSmallLength int
 			return volumes, err
 		}
 	}
+	return volumes, nil
 }
 
 // indexExtents skips an extent that has changed since rows was read: it has been freed, or a move has given it a member record.

@@ -49,18 +49,18 @@ func TestScanAddsNoMemberRecordWhileMetadataDisksAreLowOnSpace(t *testing.T) {
 	})
 
 	setLowSpace(true)
-	_, err := IndexMembers(t.Context(), f.leader, maxSmallLength)
+	_, err := IndexMembers(t.Context(), f.leader, maxSmallLength, isNeverInterrupted)
 	require.ErrorIs(t, err, errkind.NoSpace)
 	require.Zero(t, countMembers())
 
 	setLowSpace(false)
-	_, err = IndexMembers(t.Context(), f.leader, maxSmallLength)
+	_, err = IndexMembers(t.Context(), f.leader, maxSmallLength, isNeverInterrupted)
 	require.NoError(t, err)
 	require.Equal(t, 1, countMembers())
 
 	// The scan that follows a restore adds nothing, so it must not delay the moves that free space.
 	setLowSpace(true)
 	f.requireUpdate(func(transaction *tablet.Transaction) error { return restoreBatch(transaction, 1, RestoreBatch{}) })
-	_, err = IndexMembers(t.Context(), f.leader, maxSmallLength)
+	_, err = IndexMembers(t.Context(), f.leader, maxSmallLength, isNeverInterrupted)
 	require.NoError(t, err)
 }

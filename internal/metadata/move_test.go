@@ -424,12 +424,12 @@ func TestScanIndexesExtentsOfFormatOneOnce(t *testing.T) {
 		f.requireUpdate(func(transaction *tablet.Transaction) error {
 			return restoreBatch(transaction, 1, RestoreBatch{})
 		})
-		volumes, err := IndexMembers(t.Context(), f.leader, maxSmallLength)
+		volumes, err := IndexMembers(t.Context(), f.leader, maxSmallLength, isNeverInterrupted)
 		require.NoError(t, err)
 		require.True(t, volumes[f.volume])
 		f.checkDerivedRecords()
 	}
-	volumes, err := IndexMembers(t.Context(), f.leader, maxSmallLength)
+	volumes, err := IndexMembers(t.Context(), f.leader, maxSmallLength, isNeverInterrupted)
 	require.NoError(t, err)
 	require.Empty(t, volumes)
 }

@@ -192,9 +192,14 @@ func (r *restorer) restoreObjectRecords(ctx context.Context, id tablet.ID) error
 	if err != nil {
 		return err
 	}
+	isPublished := map[metadata.BucketID]bool{}
+	for _, bucket := range r.buckets {
+		isPublished[bucket.ID] = true
+	}
 	err = r.copyRecords(ctx, id, func(record tablet.Record) (tablet.Record, error) {
-		if controller.IsDeletionRecord(record) {
-			return tablet.Record{}, nil
+		record, err := metadata.DiscardIfBucketDeleted(record, isPublished)
+		if record.Key == nil || controller.IsDeletionRecord(record) {
+			return tablet.Record{}, err
 		}
 		return metadata.RestoreRecord(record, r.epoch, survey)
 	})

@@ -112,9 +112,9 @@ func (pass *movePass) startAllMoves(ctx context.Context) error {
 
 // planMoves takes three reads if there is no work, however many volumes and rows the tablet has.
 func (pass *movePass) planMoves(ctx context.Context) (plan packing.Plan, queues map[metadata.RewriteReason][]metadata.RewritableRow, err error) {
-	indexed, err := metadata.IndexMembers(ctx, pass.leader, pass.policy.ChunkSize)
+	indexed, err := metadata.IndexMembers(ctx, pass.leader, pass.policy.ChunkSize, func() bool { return pass.isInterrupted(ctx) })
 	pass.noteChanges(slices.Collect(maps.Keys(indexed))...)
-	if err != nil {
+	if err != nil || pass.isInterrupted(ctx) {
 		return plan, nil, err
 	}
 	volumes, err := pass.listVolumes(ctx)

@@ -1,0 +1,33 @@
+# K25: three limits of a restore and an upgrade
+
+The models that built packing and the restore had listed them. Two are fixed.
+
+## A bucket that is deleted during a backup: fixed
+
+**Symptom.** The restored cluster lacked the bucket, and kept its objects' space for ever.
+
+**Cause.** The root is exported last, so the object tablets still had the versions, and no request could name them.
+
+**Fix.** A restore turns the versions of a bucket that the root lacks into garbage. Only an empty bucket can be deleted, so each of them had been deleted. Their blocks stay until the quarantine is released.
+Exporting the tablets again was rejected, because existing backups would keep the bug.
+
+**Test.** `TestRestoreFreesBucketThatWasDeletedDuringTheBackup`.
+
+## The scan of records format 1 blocked `gc`: fixed
+
+**Cause.** A request interrupts a background pass, but the scan at its start, which follows an upgrade or a restore, did not look for one.
+
+**Fix.** The scan stops at its next page, and resumes later. `gc --no-pack` thus no longer waits for it. A `gc` that packs still finishes it first, since the scan finds what is to be packed.
+
+**Test.** `TestMemberScanStopsWhenInterruptedAndResumes`.
+
+## The memory of a restore: open
+
+A restore holds an entry for each row and each extent that has been moved or deleted since the backup, for 8 tablets at once. Two fixes were designed, and neither was built:
+
+| Option | Obstacle |
+|---|---|
+| Seek the extents in batches | A recovered row is stored once with all its members, and each batch would read all packed volumes again |
+| Keep the entries in a temporary database | The command would need scratch space, and the choice of the best copy would have to be rewritten |
+
+A restore that runs out of memory has deleted nothing, and can be repeated on a larger machine. `TestRestoreMemoryIsIndependentOfTheMovedRows` is expected to fail.
