@@ -1,9 +1,12 @@
 # K18: a metadata server whose disk has filled stays stalled
 
-Open. A model-run test of full disks found it. The tablets go on without up to two full voters. The deletions that would free such a voter's space follow, in its log, the entries that do not fit,
+Partly fixed. A model-run test of full disks found it. The tablets go on without up to two full voters. The deletions that would free such a voter's space follow, in its log, the entries that do not fit,
 and Pebble needs space to write a deletion too. `status` reports the server, and it recovers once it has space or an empty `metadata/`.
 
-Three fixes were designed, and none was built:
+Such a server also stayed a voter, so its tablets lacked a replica even beside servers with space. The root now moves the replicas of object tablets from a full server to
+those that are not low, if that keeps the spread over racks. A shortage on all servers therefore moves nothing. `TestReplicasLeaveAFullServerOnlyForOneWithSpace` shows that.
+
+The server itself stays stalled, and so do its replica of the root and those without such a target. Three fixes for that were designed, and none was built:
 
 | Option | Obstacle |
 |---|---|
