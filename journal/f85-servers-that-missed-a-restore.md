@@ -26,3 +26,4 @@ A start waits up to 3 s if half of the witnesses are silent. A former cluster th
 until its next round of probes gets through. It cannot know of the restore, so step 1 of the procedure remains necessary.
 
 Tests: `TestServersThatMissedARestoreStop` and `TestClientCallsNoTabletOfAnEarlierRestoreEpoch`.
+`TestIsolatedFormerClusterServesNothingAfterARestore` shows what remains, and is expected to fail.

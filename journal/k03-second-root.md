@@ -27,3 +27,4 @@ A cold start with 2 or 3 absent servers now also waits for half of the witnesses
 
 A second root still forms if no reachable witness has seen the change, and either a majority of them has missed it or an operator declares the current members lost.
 It also forms if 7 former members return unaware, which takes 4 old disks. Two old disks without any change of members are K2.
+`TestFormerMembersFormNoSecondRootAmongUnawareWitnesses` shows the first case on real processes, and is expected to fail.

@@ -6,3 +6,5 @@ The node cannot decide this: both lineages extend the head that it knows. Resett
 So the fix is that of [K3](k03-second-root.md): the nodes that have seen the change keep the second root from forming. The cases that remain there still reach such a node, and all exceed the fault limit.
 
 In `TestFiveFormerMembersFormNoSecondRoot`, one storage node misses the change and starts beside the former members. It then accepts the real root's `gc`.
+
+`TestFormerMembersFormNoSecondRootAmongUnawareWitnesses` shows that a node still follows such a root, and is expected to fail.

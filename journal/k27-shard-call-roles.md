@@ -12,3 +12,4 @@ and an administrator lists and inspects shards for a restore. A new call is ther
 **Cost.** A map lookup per call.
 
 **Test.** `TestShardCallsRequireTheRoleThatMakesThem` fails on f29bcb6. The tests in which each process has one role show that no needed call is refused.
+`TestCertificateOfRemovedNodeReadsNoShard` shows the open part, and is expected to fail.

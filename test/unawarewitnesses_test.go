@@ -1,0 +1,79 @@
+package test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/admin"
+	"restripe/internal/base/knownbug"
+	"restripe/internal/devtools/workload"
+)
+
+// waitForViolation returns description as an error once isViolated holds, or nil after commandTimeout.
+func waitForViolation(description string, isViolated func() bool) error {
+	for deadline := time.Now().Add(commandTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		if isViolated() {
+			return errors.New(description)
+		}
+	}
+	return nil
+}
+
+// This is TestFiveFormerMembersFormNoSecondRoot, except that all storage nodes miss the change of members.
+func TestFormerMembersFormNoSecondRootAmongUnawareWitnesses(t *testing.T) {
+	c := startRoleCluster(t, 11, "1h")
+	members := c.waitUntilUp().Tablets[0].Members
+	c.waitUntilRootFilesList(members, c.storageNames)
+	absent, stale := members[:3], members[3:5]
+	c.copyDisks(stale...)
+	c.killNodes(slices.Concat(absent, c.storageNames)...)
+	c.runAdminCommand("settings", "--repair-delay", "3s")
+	c.waitForStatus("the root has replaced the absent members", func(status admin.Status) bool {
+		root := status.Tablets[0]
+		return root.CurrentVoterCount == 8 && !slices.ContainsFunc(root.Members, func(name string) bool { return slices.Contains(absent, name) })
+	})
+	c.killAllNodes()
+	c.revertDisks(stale...)
+	for _, name := range members[:5] {
+		require.NoError(t, os.WriteFile(filepath.Join(c.getPath(name, ""), "repair-delay.json"), []byte(`{"format_version":1,"repair_delay_ns":3000000000}`), 0o600))
+	}
+
+	c.startNodes(slices.Concat(c.storageNames, members[:5])...)
+	waitForLogLine := func(description, text string, names []string) error {
+		return waitForViolation(description, func() bool {
+			return slices.ContainsFunc(names, func(name string) bool { return strings.Contains(c.readLog(name), text) })
+		})
+	}
+	knownbug.ExpectFailure(t, "K3", waitForLogLine("a former member leads a second root", `became the leader of a tablet" tablet=0`, members[:5]))
+	knownbug.ExpectFailure(t, "K5", waitForLogLine("a storage node follows the second root", "registered with the cluster", c.storageNames))
+}
+
+func TestIsolatedFormerClusterServesNothingAfterARestore(t *testing.T) {
+	c := startRoleCluster(t, 1, "1h")
+	// An empty object needs no storage node.
+	objects, former := workload.NewObjects("empty/", []int64{0}), slices.Concat(c.metadataNames, c.gatewayNames)
+	c.retryWhileUnavailable(func() error { return c.client.PutObjects(t.Context(), objects) })
+	backupDirectory := filepath.Join(t.TempDir(), "backup")
+	c.runAdminCommand("metadata", "backup", backupDirectory)
+	c.copyDisks(former...)
+	c.killNodes(former...)
+	require.NoError(t, os.RemoveAll(filepath.Join(c.getPath(c.metadataNames[0], ""), "metadata")))
+	c.startNodes(former...)
+	c.runAdminCommand("metadata", "restore", backupDirectory)
+	c.waitUntilUp(former...)
+	c.retryWhileUnavailable(func() error { return c.client.DeleteObjects(t.Context(), objects) })
+
+	c.killAllNodes()
+	c.revertDisks(former...)
+	c.startNodes(former...)
+	knownbug.ExpectFailure(t, "F85", waitForViolation("the former cluster serves an object that the restored one has deleted", func() bool {
+		return c.client.VerifyObjects(t.Context(), objects) == nil
+	}))
+}
