@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -64,11 +65,31 @@ func (fileSystem *checksumFS) getPath(name string) string {
 }
 
 func (fileSystem *checksumFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if isManifestMarker(fileSystem.PathBase(path)) {
+		return fileSystem.moveMarker(path, category)
+	}
 	file, err := fileSystem.retryingFS.Create(path, category)
 	if err != nil {
 		return nil, err
 	}
 	return fileSystem.wrapFile(file, fileSystem.PathBase(path)), nil
+}
+
+// moveMarker creates the manifest marker path by renaming the previous one, so that no crash leaves both. Pebble only closes
+// the returned file, and accepts that the previous marker is gone.
+func (fileSystem *checksumFS) moveMarker(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	names, err := fileSystem.List(fileSystem.directory)
+	if err != nil {
+		return nil, err
+	}
+	index := slices.IndexFunc(names, isManifestMarker)
+	if index < 0 {
+		return fileSystem.retryingFS.Create(path, category)
+	}
+	if err := fileSystem.Rename(fileSystem.getPath(names[index]), path); err != nil {
+		return nil, err
+	}
+	return fileSystem.Open(path)
 }
 
 func (fileSystem *checksumFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {

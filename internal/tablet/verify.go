@@ -64,13 +64,17 @@ func isDataFile(name string) bool {
 	return strings.HasSuffix(name, tableSuffix) || strings.HasSuffix(name, logSuffix)
 }
 
-// hasForeignMarker reports whether names has a marker that no crash explains. Pebble removes the previous marker before it
-// creates the first log that follows a new manifest.
+func isManifestMarker(name string) bool {
+	return strings.HasPrefix(name, "marker."+manifestMarkerName+".")
+}
+
+// hasForeignMarker reports whether names has a second marker, and a log after the manifest that may belong to that marker's copy.
+// A second marker alone is what a crash could leave before disk format 3, which added moveMarker.
 func hasForeignMarker(names []string, manifestName string) bool {
 	manifestNumber, _ := strconv.ParseUint(strings.TrimPrefix(manifestName, manifestPrefix), 10, 64)
 	markerCount, hasLaterLog := 0, false
 	for _, name := range names {
-		if strings.HasPrefix(name, "marker."+manifestMarkerName+".") {
+		if isManifestMarker(name) {
 			markerCount++
 		}
 		logNumber, _, isLog := wal.ParseLogFilename(name)
