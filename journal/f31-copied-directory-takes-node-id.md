@@ -10,5 +10,9 @@
   while a membership has the new one, or has been silent for 12 s.
 - **Rejected.** Waiting only for the state "down" never ends after all addresses have changed: no witness is reachable to confirm it.
 - **What remains.** A copy that starts while the original is down is accepted, as an old disk, and the original is refused later. A node that has really moved looks the same.
+- **A paused original.** A model's reading of the fix asked whether a copy that replaces a paused node can lose data. The original's exit loses nothing: the copy recovers or is audited like any old disk,
+  and the original's directory can be started again. But if the copy stopped first, the hosts admitted the original again without a recovery, although it lacked what the copy had acknowledged.
+  With 3 voters it elected a lagging member, and 10 of 20 writes were lost. Each start of a host now has a random number, and a host stops a sender whose number it has seen replaced.
+  With 8 voters, two quorums share two members, so one such member loses nothing in any case. With 5 or 7, it could still vote for a member that missed the copy, before it has sent to one that did not; a restart also forgets the numbers. That was not reproduced.
 - **Cost.** A change of address takes up to 13 s longer if the former one drops packets.
-- **Tests.** `TestCopiedDirectoryReplacesOnlyAStoppedNode`, `TestCopyOfAMemberTakesPartOnlyAfterTheOriginalHasStopped`.
+- **Tests.** `TestCopiedDirectoryReplacesOnlyAStoppedNode`, `TestCopyOfAMemberTakesPartOnlyAfterTheOriginalHasStopped`, `TestPausedMemberStopsAfterItsCopyHasTakenPart`.

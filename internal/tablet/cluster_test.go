@@ -140,6 +140,10 @@ func startCluster(t testing.TB, nodeCount, memberCount int, options HostOptions)
 func (c *testCluster) startNode(node *testNode) {
 	node.endpoint = rpctest.StartEndpoint(c.t, c.credentials, node.peer)
 	node.peer = node.endpoint.Peer
+	c.startHost(node)
+}
+
+func (c *testCluster) startHost(node *testNode) {
 	options := c.options
 	options.Self, options.Server, options.Client = node.peer, node.endpoint.Server, node.endpoint.Client
 	options.Directory = "metadata"

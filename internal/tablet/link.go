@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"context"
+	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -205,9 +206,12 @@ func (host *Host) sendStream(peer topology.Peer, restoreEpoch uint32, source *fr
 	stallTimer := time.AfterFunc(connectTimeout, cancel)
 	defer stallTimer.Stop()
 	payload := progressReader{reader: source, stallTimer: stallTimer, timeout: streamStallTimeout}
-	request := messagesRequest{Format: wireFormat, From: host.options.Self, RestoreEpoch: restoreEpoch}
+	request := messagesRequest{Format: wireFormat, From: host.options.Self, RestoreEpoch: restoreEpoch, Incarnation: host.incarnation}
 	request.IsLowOnSpace = host.space.isLow.Load()
 	_, err := messagesMethod.CallStream(ctx, host.options.Client, peer, request, payload, nil)
+	if errors.Is(err, errSenderReplaced) {
+		host.fail(err)
+	}
 	return err
 }
 

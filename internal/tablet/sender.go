@@ -15,6 +15,7 @@ import (
 
 // A server on a copy of a member's directory has that member's ID. If both took part in Raft, one would be credited with the
 // entries and votes of the other. So a host takes the messages of an ID from one address, until the server there has stopped.
+// If that server was only paused or cut off, it lacks what its successor has acknowledged, and must restart in order to recover.
 
 const (
 	addressCallTimeout = time.Second
@@ -25,11 +26,21 @@ const (
 // addressMethod returns the address under which the host sends its messages.
 const addressMethod rpc.Method[struct{}, string] = "tablet.address"
 
+// errSenderReplaced refuses a process that was running while another had its node ID. It stops that process's host.
+const errSenderReplaced errkind.Kind = "sender replaced"
+
+// incarnation is a random number that identifies one start of a host.
+type incarnation uint64
+
 type senderTable struct {
 	// addresses maps a topology.NodeID to its admitted address.
 	addresses sync.Map
 	// silentSince maps a topology.Peer that blocks another's admission to the time.Time of its first unanswered call.
 	silentSince sync.Map
+	// incarnations maps a topology.Peer to the incarnation that has last sent from it.
+	incarnations sync.Map
+	// replaced has a key for each incarnation whose admission has passed to another address.
+	replaced sync.Map
 }
 
 func (senders *senderTable) isAdmitted(sender topology.Peer) bool {
@@ -41,8 +52,12 @@ func (host *Host) receiveAddressRequest(context.Context, struct{}) (string, erro
 	return host.options.Self.Address, nil
 }
 
-// admitSender fails if a server with the ID of sender may be running at another address.
-func (host *Host) admitSender(ctx context.Context, sender topology.Peer) error {
+// admitSender fails if a server with the ID of sender may be running at another address, or has done so since senderIncarnation began.
+func (host *Host) admitSender(ctx context.Context, sender topology.Peer, senderIncarnation incarnation) error {
+	if _, isReplaced := host.senders.replaced.Load(senderIncarnation); isReplaced {
+		return errSenderReplaced.Errorf("a server on a copy of this directory has acted as node %s since this one started: start only one of them", sender.ID)
+	}
+	host.senders.incarnations.Store(sender, senderIncarnation)
 	host.senders.silentSince.Delete(sender)
 	admitted, isKnown := host.senders.addresses.Load(sender.ID)
 	if admitted == sender.Address {
@@ -59,8 +74,10 @@ func (host *Host) admitSender(ctx context.Context, sender topology.Peer) error {
 		}
 	}
 	// If a concurrent call has admitted another address, the check of each frame refuses this one.
-	if _, exists := host.senders.addresses.LoadOrStore(sender.ID, sender.Address); exists {
-		host.senders.addresses.CompareAndSwap(sender.ID, admitted, sender.Address)
+	_, exists := host.senders.addresses.LoadOrStore(sender.ID, sender.Address)
+	if exists && host.senders.addresses.CompareAndSwap(sender.ID, admitted, sender.Address) {
+		formerIncarnation, _ := host.senders.incarnations.Load(topology.Peer{ID: sender.ID, Address: admitted.(string)})
+		host.senders.replaced.Store(formerIncarnation, struct{}{})
 	}
 	return nil
 }

@@ -1,12 +1,15 @@
 package tablet
 
 import (
+	"context"
+	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/topology"
+	"restripe/internal/rpc/rpctest"
 )
 
 func TestCopyOfAMemberTakesPartOnlyAfterTheOriginalHasStopped(t *testing.T) {
@@ -23,4 +26,73 @@ func TestCopyOfAMemberTakesPartOnlyAfterTheOriginalHasStopped(t *testing.T) {
 
 	c.crashNodes(original)
 	waitUntil(t, "the copy has recovered", hasRecovered)
+}
+
+// scopedListener closes its accepted connections when ctx ends.
+type scopedListener struct {
+	net.Listener
+	ctx context.Context
+}
+
+func (listener scopedListener) Accept() (net.Conn, error) {
+	connection, err := listener.Listener.Accept()
+	if err == nil {
+		context.AfterFunc(listener.ctx, func() { _ = connection.Close() })
+	}
+	return connection, err
+}
+
+// connectNode serves the address of node until disconnect.
+func (c *testCluster) connectNode(node *testNode) (disconnect func()) {
+	listener, err := net.Listen("tcp", node.peer.Address)
+	require.NoError(c.t, err)
+	ctx, cancel := context.WithCancel(c.t.Context())
+	server := node.endpoint.Server
+	go func() { _ = server.Serve(scopedListener{listener, ctx}) }()
+	return func() {
+		_ = listener.Close()
+		cancel()
+	}
+}
+
+// The original and the lagging member are a quorum of 3, and lack the writes that the copy has acknowledged.
+func TestPausedMemberStopsAfterItsCopyHasTakenPart(t *testing.T) {
+	c := startCluster(t, 3, 3, HostOptions{})
+	holder, followers := c.waitForCurrentMembers()
+	original, lagging := followers[0], followers[1]
+	disconnects := map[*testNode]func(){}
+	for _, node := range followers {
+		c.crashNodes(node)
+		node.endpoint = rpctest.StartEndpoint(t, c.credentials, topology.Peer{ID: node.peer.ID})
+		c.startHost(node)
+		disconnects[node] = c.connectNode(node)
+		c.waitForCurrentMembers()
+	}
+	c.incrementRange("key", 1, 10)
+
+	pause, resume := context.WithCancel(t.Context())
+	defer resume()
+	require.NoError(t, original.host.getDriver(testTablet).submitAction(pause, func() { <-pause.Done() }))
+	disconnects[original]()
+	copied := &testNode{peer: topology.Peer{ID: original.peer.ID, Address: newLoopbackAddress()}, disk: original.copyDisk()}
+	c.startNode(copied)
+	waitUntil(t, "the copy has recovered", func() bool { return len(copied.host.ListRecoveredTablets()) > 0 })
+	disconnects[lagging]()
+	c.incrementRange("key", 11, 20)
+	c.crashNodes(holder, copied)
+
+	c.connectNode(original)
+	c.connectNode(lagging)
+	resume()
+	hasStopped := func() bool { return original.host.ctx.Err() != nil }
+	waitUntil(t, "the original has stopped or a leader is elected", func() bool {
+		_, leader := c.findLeader()
+		return hasStopped() || leader != nil
+	})
+	if hasStopped() {
+		c.crashNodes(original)
+		c.startNode(original)
+		c.startNode(holder)
+	}
+	c.requireCall(getCountMethod, "key", 20)
 }

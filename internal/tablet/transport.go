@@ -23,6 +23,7 @@ type messagesRequest struct {
 	Format       uint8         `cbor:"1,keyasint"`
 	From         topology.Peer `cbor:"2,keyasint"`
 	RestoreEpoch uint32        `cbor:"3,keyasint,omitempty"`
+	Incarnation  incarnation   `cbor:"4,keyasint"`
 	IsLowOnSpace bool          `cbor:"9,keyasint,omitempty"`
 }
 
@@ -46,7 +47,7 @@ func (host *Host) receiveMessages(ctx context.Context, request messagesRequest, 
 	if err := checkWireFormat(request.Format); err != nil {
 		return err
 	}
-	if err := host.admitSender(ctx, request.From); err != nil {
+	if err := host.admitSender(ctx, request.From, request.Incarnation); err != nil {
 		return err
 	}
 	host.space.recordReport(request.From.ID, request.IsLowOnSpace)
