@@ -13,3 +13,7 @@ Found by model-run tests of advice and of node operations.
 - **Cost.** Advice that recommends a change visits all volumes once more, and again for each profile that does not fit. Two new fields in records format 3.
 - **A test was wrong.** `TestReplacedNodeLeavesTheMapAndItsDiskMayReturn` required a failure even after the disk had returned with its data, against docs/retuning.md.
   It now requires exactly one failure while the disk is away, and none after its return.
+
+**A drain had the same mistake,** found by a model's reading. It summed the free space of all nodes, and placed each volume as if it were the only one. With one small spare beside 15 large nodes at 12+3, it was accepted although the spare could not hold the shards.
+The preview now subtracts each volume's copies from their targets. If the tablets together exceed a node's space, their previews are repeated in sequence, which is slower.
+Volumes that only an earlier drain moves still count in the sum alone. The test is `TestDrainIsRefusedUnlessAllVolumesTogetherFitOnTheirTargets`.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -144,6 +145,19 @@ type PreviewRequest struct {
 	// In a stop, AlsoStopped count as down too. NeedsMargin applies GetRequiredTolerance, and otherwise 0 suffices.
 	AlsoStopped []topology.NodeID
 	NeedsMargin bool
+	// TakenBytes is the free space that the drain of other tablets' volumes takes.
+	TakenBytes NodeBytes
+}
+
+// NodeBytes holds a byte count for each node.
+type NodeBytes map[topology.NodeID]int64
+
+// subtractFreeBytes changes preview, which must be a result of cluster.Map.PreviewNodes.
+func subtractFreeBytes(preview *cluster.Map, id topology.NodeID, byteCount int64) {
+	if node, exists := preview.Nodes[id]; exists {
+		node.FreeBytes, node.RepairFreeBytes = max(0, node.FreeBytes-byteCount), max(0, node.RepairFreeBytes-byteCount)
+		preview.Nodes[id] = node
+	}
 }
 
 // Preview is the answer to a PreviewRequest.
@@ -154,6 +168,42 @@ type Preview struct {
 	MinTolerance int
 	// OpenCount is the number of volumes on the nodes that still take writes.
 	OpenCount int
+	// CopiedBytes is what a drain writes to each node for the volumes that are not in Refusals.
+	CopiedBytes NodeBytes
+}
+
+func newPreview() *Preview { return &Preview{MinTolerance: math.MaxInt32, CopiedBytes: NodeBytes{}} }
+
+// planDrain subtracts the copies of the returned step from the free space in draining, so that later volumes cannot use it again.
+func (preview *Preview) planDrain(state metadata.VolumeState, draining statemachine.Environment) statemachine.Step {
+	step := statemachine.PlanDrain(state, draining)
+	// The nodes have already subtracted the leases of a move in progress.
+	if step.Action == statemachine.Begin && !state.Operation.IsMove() {
+		for _, pending := range step.Next.Operation.Pending {
+			byteCount := state.Usage.GetStoredBytes(pending.Role)
+			preview.CopiedBytes[pending.Node] += byteCount
+			subtractFreeBytes(draining.Map, pending.Node, byteCount)
+		}
+	}
+	return step
+}
+
+func (preview *Preview) addPreview(added *Preview) {
+	preview.Refusals.AddBacklog(added.Refusals)
+	preview.OpenCount += added.OpenCount
+	preview.MinTolerance = min(preview.MinTolerance, added.MinTolerance)
+	for id, byteCount := range added.CopiedBytes {
+		preview.CopiedBytes[id] += byteCount
+	}
+}
+
+func (preview *Preview) exceedsFreeSpace(clusterMap *cluster.Map) bool {
+	for id, byteCount := range preview.CopiedBytes {
+		if byteCount > clusterMap.Nodes[id].FreeBytes {
+			return true
+		}
+	}
+	return false
 }
 
 func newNodeSet(ids ...topology.NodeID) map[topology.NodeID]bool {
@@ -173,7 +223,10 @@ func (c *controller) previewNodes(ctx context.Context, request PreviewRequest) (
 		}
 	})
 	clusterMap := c.cluster.GetMap()
-	preview, draining := &Preview{MinTolerance: math.MaxInt32}, c.getEnvironment(clusterMap.PreviewNodes(request.Nodes, cluster.NewDrainChange(request.AllowsOtherCohorts)))
+	preview, draining := newPreview(), c.getEnvironment(clusterMap.PreviewNodes(request.Nodes, cluster.NewDrainChange(request.AllowsOtherCohorts)))
+	for id, byteCount := range request.TakenBytes {
+		subtractFreeBytes(draining.Map, id, byteCount)
+	}
 	c.index.limiter.visitEntries(entries, func(entry *indexEntry) {
 		if !entry.state.IsSealed {
 			preview.OpenCount++
@@ -183,7 +236,7 @@ func (c *controller) previewNodes(ctx context.Context, request PreviewRequest) (
 		}
 		var step statemachine.Step
 		if request.IsDrain {
-			step = statemachine.PlanDrain(entry.state, draining)
+			step = preview.planDrain(entry.state, draining)
 		} else {
 			hasOtherLoss := slices.ContainsFunc(entry.state.Shards, func(listed metadata.Shard) bool {
 				return !selected[listed.Node] && (stopped[listed.Node] || !clusterMap.IsShardHealthy(listed))
@@ -221,14 +274,23 @@ func DescribeTolerance(tolerance int) string {
 	return fmt.Sprintf("would survive %s", english.Plural(tolerance, "further node loss", ""))
 }
 
-// CollectPreviews combines the previews of all object tablets.
+// CollectPreviews combines the previews of all object tablets. If their drains together exceed the free space of a node,
+// it repeats them in sequence, each with the space that the earlier ones leave.
 func CollectPreviews(ctx context.Context, client *cluster.Client, clusterMap *cluster.Map, request PreviewRequest) (Preview, error) {
-	total := Preview{MinTolerance: math.MaxInt32}
+	total := newPreview()
 	request.MapVersion = clusterMap.Version
-	err := callTablets(ctx, client, clusterMap, previewNodesMethod, request, func(preview *Preview) {
-		total.Refusals.AddBacklog(preview.Refusals)
-		total.OpenCount += preview.OpenCount
-		total.MinTolerance = min(total.MinTolerance, preview.MinTolerance)
-	})
-	return total, err
+	err := callTablets(ctx, client, clusterMap, previewNodesMethod, request, total.addPreview)
+	if err != nil || total.Refusals.VolumeCount > 0 || !total.exceedsFreeSpace(clusterMap) {
+		return *total, err
+	}
+	total = newPreview()
+	for _, id := range clusterMap.ListObjectTablets() {
+		request.TakenBytes = maps.Clone(total.CopiedBytes)
+		preview, err := previewNodesMethod.Call(ctx, client.Router, id, request)
+		if err != nil {
+			return Preview{}, err
+		}
+		total.addPreview(preview)
+	}
+	return *total, nil
 }
