@@ -16,5 +16,5 @@
 
 - **Cost.** A linearizable read per confirmation. After a move, one write of the root, and a synced file on each node at its next such call. `root-lineage.json` has format 2.
 - **What remains.** The objects are unreadable until the operator restores. A root that has regressed notices that only when a node answers that has seen the later count, normally in its first
-  round of probes. A step that is due before that can still destroy a copy. Moves that f29bcb6 made are covered from the first confirmation after the upgrade.
+  round of probes. A step that is due before that can still destroy a copy; `TestRegressedRootAuthorizesNoDeletionBeforeItsFirstProbeReply` is the expected failure. Moves that f29bcb6 made are covered from the first confirmation after the upgrade.
 - **Tests.** `TestObjectsSurviveRollbackOfTheirMoves`, `TestObjectsSurviveRollbackOfMovesIntoListedVolume`, `TestTabletThatLacksAConfirmedMoveIsQuarantinedOnce`. `TestReadsAfterRollbackOfMoveReturnTheirBytesOrFail` now releases the quarantine before it packs again.
