@@ -10,3 +10,9 @@ A sweep deletes a copy on another node once the original is healthy, and not bef
 **Cost.** `gc --wait` waits for the repair of a volume that has missed a punch.
 
 **Test.** `TestCollectionBacklogHasVolumeThatMissedAPunchDuringItsRepair`, `TestPendingShardCatchesUpOnMissedPunches` and `TestSweepDeletesCopyOfAShardOnlyIfTheOriginalIsHealthy`.
+
+**Two more cases,** from a model's reading of the documents: the command also succeeded during a quarantine, and after a node had failed for 5 s to delete files. It now does its other work and then fails.
+It cannot tell whether a quarantined file has deleted bytes, so it fails in every quarantine. `TestRestoreKeepsNewerData` required that success, and now requires the failure.
+
+The sweeps alone missed the second case, because a volume is dropped after them. The tablets' own last error was stale after the node's recovery. So that error causes another round of sweeps, which decides.
+`TestCollectionReportsFilesThatNodesCannotDelete` showed both mistakes.

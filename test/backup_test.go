@@ -78,10 +78,10 @@ func (cluster *testCluster) hashShardFiles() map[string]xxh3.Uint128 {
 func (cluster *testCluster) requireFilesSurvive(expectedHashes map[string]xxh3.Uint128, deleted []workload.Object, profile string) {
 	added := cluster.putObjects("added/", backupObjectSizes)
 	require.NoError(cluster.t, cluster.client.DeleteObjects(cluster.t.Context(), deleted))
-	cluster.runAdminCommand("gc", "--wait")
+	requireFailure(cluster.t, cluster.newAdminCommand("gc", "--wait"), "has skipped the quarantined shard files")
 	cluster.runAdminCommand("scrub", "--wait")
 	cluster.convertAndWait(profile)
-	cluster.runAdminCommand("gc", "--wait")
+	requireFailure(cluster.t, cluster.newAdminCommand("gc", "--wait"), "has skipped the quarantined shard files")
 	cluster.verifyObjects(added)
 	hashes := cluster.hashShardFiles()
 	for path, expected := range expectedHashes {

@@ -13,12 +13,13 @@ import (
 	"restripe/internal/devtools/workload"
 )
 
-// waitForOutage requires that status, its text and the metrics agree, and that `wait healthy` ignores the outage.
+// waitForOutage requires that status, its text and the metrics agree, and that `wait healthy` succeeds and prints the outage.
 func (cluster *testCluster) waitForOutage(process dashboardProcess, expected string) {
 	waitUntil(cluster.t, "status reports the outage "+expected, func() bool {
 		return strings.Contains(strings.Join(cluster.getStatus().Outages, "\n"), expected)
 	})
 	cluster.waitUntilHealthy()
+	require.Contains(cluster.t, cluster.runAdminCommand("wait", "healthy"), "Outage: "+expected)
 	require.False(cluster.t, cluster.getStatus().IsHealthy)
 	require.Regexp(cluster.t, `(?s)Health: +outage.*Outage: +`+expected, cluster.runAdminCommand("status"))
 	process.waitForMetrics("/metrics", "restripe_cluster_healthy 0\n", "restripe_cluster_outage 1\n")

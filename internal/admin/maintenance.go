@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -69,6 +71,33 @@ func (client *Client) CheckPacking(ctx context.Context) (failure string, err err
 		err = fmt.Errorf("%d bytes of deleted objects remain in packed rows, because packing or compaction is failing: %s", packing.DeadBytes, packing.RequestFailure)
 	}
 	return packing.RequestFailure, err
+}
+
+// CheckErasure follows CollectGarbage. It fails if that had to skip files on nodes that are up, which may hold deleted bytes.
+func (client *Client) CheckErasure(ctx context.Context) error {
+	clusterMap, err := client.cluster.SyncMap(ctx)
+	if err != nil {
+		return err
+	}
+	if clusterMap.Restore.HasQuarantine {
+		return errors.New("the collection has skipped the quarantined shard files, so deleted bytes stay in them until `restripe metadata release-quarantine`")
+	}
+	err = client.waitForSummary(ctx, func(summary controller.Summary) (string, error) {
+		if !summary.HasFailedDeletions {
+			return "", nil
+		}
+		// Those files may have been dropped after the collection's sweeps, so only later sweeps show whether they remain.
+		return "", client.FreeGarbage(ctx, true)
+	})
+	if err != nil {
+		return err
+	}
+	failures, err := callRoot(ctx, client, coordinator.ListAbandonedSweeps, metadata.Empty{})
+	if len(failures) == 0 {
+		return err
+	}
+	name := slices.Min(slices.Collect(maps.Keys(failures)))
+	return fmt.Errorf("deleted bytes may remain on %s whose sweep is failing, such as node %s: %s", english.Plural(len(failures), "node", ""), name, failures[name])
 }
 
 func (client *Client) requestWork(ctx context.Context, work coordinator.Work, shouldWait bool, check func(controller.Summary) (pending string, err error)) error {

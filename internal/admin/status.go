@@ -175,14 +175,22 @@ func (status *Status) addTablet(clusterMap *cluster.Map, membership controller.M
 // WaitUntilHealthy waits until every volume and tablet is at full redundancy and every node that is up is audited.
 // It ignores Status.Outages, so that it also serves an operator who restarts the only gateway or extends a full cluster.
 func (client *Client) WaitUntilHealthy(ctx context.Context) error {
+	_, err := client.WaitForRedundancy(ctx)
+	return err
+}
+
+// WaitForRedundancy is WaitUntilHealthy, and returns the outages that remain.
+func (client *Client) WaitForRedundancy(ctx context.Context) (outages []string, err error) {
 	startedAt := time.Now()
-	return client.waitUntil(ctx, func() (string, error) {
+	err = client.waitUntil(ctx, func() (string, error) {
 		status, err := client.getStatus(ctx, time.Since(startedAt))
 		if err != nil {
 			return "", err
 		}
+		outages = status.Outages
 		return joinReasons(status.Problems), nil
 	})
+	return outages, err
 }
 
 // LimitLines returns the first limit of lines, and a line that counts the others.

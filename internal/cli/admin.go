@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -95,7 +96,11 @@ func newStatusCommand() *cobra.Command {
 func newWaitCommand() *cobra.Command {
 	command := &cobra.Command{Use: "healthy", Short: "Wait until every volume and tablet is at full redundancy, and every node that is up is audited"}
 	setAdminAction(command, 5*time.Minute, func(ctx context.Context, client *admin.Client) error {
-		return printOnSuccess(command, "The cluster is healthy.", client.WaitUntilHealthy(ctx))
+		outages, err := client.WaitForRedundancy(ctx)
+		if len(outages) > 0 {
+			return printOnSuccess(command, "No repair or audit is pending.\nOutage: "+strings.Join(outages, "\nOutage: "), err)
+		}
+		return printOnSuccess(command, "The cluster is healthy.", err)
 	})
 	return newCommandGroup("wait", "Wait for a condition of the cluster", command)
 }
@@ -115,6 +120,9 @@ func newGarbageCommand() *cobra.Command {
 			return err
 		}
 		failure, err := client.CheckPacking(ctx)
+		if err == nil {
+			err = client.CheckErasure(ctx)
+		}
 		if err == nil && failure != "" {
 			command.PrintErrln("Warning: packing or compaction is incomplete:", failure)
 		}

@@ -61,7 +61,7 @@ func addSettingsFlags(flags *pflag.FlagSet, settings *metadata.Settings) {
 	flags.Var((*config.Fraction)(&settings.ConversionCap), "conversion-cap", "share of each node's link for conversion; 100% turns the throttle off")
 	flags.Var((*config.Fraction)(&settings.RepairCap), "repair-cap", "share of each node's link for repair; 100% turns the throttle off")
 	flags.DurationVar(&settings.RepairDelay, "repair-delay", settings.RepairDelay, "how long a node is down before its shards are rebuilt")
-	flags.DurationVar(&settings.GarbageDelay, "garbage-delay", settings.GarbageDelay, "how long deleted data is kept")
+	flags.DurationVar(&settings.GarbageDelay, "garbage-delay", settings.GarbageDelay, "delay before deleted data is freed")
 	flags.DurationVar(&settings.PackDelay, "pack-delay", settings.PackDelay, "age from which small objects are packed and sparse volumes compacted")
 	flags.DurationVar(&settings.ScrubInterval, "scrub-interval", settings.ScrubInterval, "longest time between two verifications of a volume")
 	flags.DurationVar(&settings.UploadExpiry, "upload-expiry", settings.UploadExpiry, "how long a multipart upload may be idle before it is aborted")

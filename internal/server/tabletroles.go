@@ -41,7 +41,7 @@ var rolesByTabletMethod = indexRolesByMethod(
 		// Reports, which change no setting.
 		"controller.GetCohortUsage", "controller.GetMembership", "controller.GetNodeUsage", "controller.GetSummary", "controller.PreviewNodes",
 		"coordinator.CheckNodes", "coordinator.CountPendingSweeps", "coordinator.GetRebalanceProgress", "coordinator.GetReport",
-		"coordinator.GetWaveProgress", "coordinator.ListCohorts", "coordinator.PreviewWave",
+		"coordinator.GetWaveProgress", "coordinator.ListAbandonedSweeps", "coordinator.ListCohorts", "coordinator.PreviewWave",
 		"controller.GetTabletReport", "coordinator.GetStatusReport", "metadata.CheckExtentLost",
 
 		// Buckets.

@@ -60,6 +60,8 @@ type Summary struct {
 	Packing                               PackingSummary
 	// CleanupCount is the number of tablets that have files to delete on nodes that are up and able to.
 	CleanupCount int
+	// HasFailedDeletions is true if CleanupCount omits a tablet because its remaining deletions keep failing.
+	HasFailedDeletions bool
 	// ConvertingCounts holds, by cohort, the number of volumes with a conversion step in flight.
 	ConvertingCounts map[string]int
 	// CancelledOpenCount is the number of volumes that still accept rows in the profile of a cancelled conversion.
@@ -175,6 +177,8 @@ func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Su
 	})
 	if c.deletionCount.Load() > 0 || c.deletions.hasPendingDeletions() {
 		summary.CleanupCount = 1
+	} else {
+		summary.HasFailedDeletions = c.deletions.getFailure() != ""
 	}
 	return summary, err
 }
@@ -352,6 +356,7 @@ func (summary *Summary) addSummary(other Summary) {
 	summary.ForcedMoveBytes += other.ForcedMoveBytes
 	summary.ForcedScrubBytes += other.ForcedScrubBytes
 	summary.CleanupCount += other.CleanupCount
+	summary.HasFailedDeletions = summary.HasFailedDeletions || other.HasFailedDeletions
 	summary.CancelledOpenCount += other.CancelledOpenCount
 	for cohort, backlog := range other.ConversionByCohort {
 		summary.addCohortBacklog(cohort, backlog)

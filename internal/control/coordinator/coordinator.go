@@ -97,6 +97,7 @@ func (service *Service) RegisterHandlers(host *tablet.Host, server *rpc.Server) 
 	cluster.HandleWithState(&service.registry, host, GetStatusReport, (*coordinator).getStatusReport)
 	cluster.HandleWithState(&service.registry, host, PreviewWave, (*coordinator).previewWave)
 	cluster.HandleWithState(&service.registry, host, CountPendingSweeps, (*coordinator).countPendingSweeps)
+	cluster.HandleWithState(&service.registry, host, ListAbandonedSweeps, (*coordinator).listAbandonedSweeps)
 
 	probeLinkMethod.Handle(server, service.relayLinkProbe)
 	sweepMethod.Handle(server, service.runSweep)

@@ -34,6 +34,9 @@ const (
 // CountPendingSweeps returns the number of nodes that are up and may hold orphans that they are able to delete.
 const CountPendingSweeps tablet.Method[metadata.Empty, int] = "coordinator.CountPendingSweeps"
 
+// ListAbandonedSweeps returns the error of each node, by name, that CountPendingSweeps omits because its sweeps keep failing.
+const ListAbandonedSweeps tablet.Method[metadata.Empty, map[string]string] = "coordinator.ListAbandonedSweeps"
+
 const sweepMethod rpc.Method[controller.SweepRequest, controller.SweepResults] = "coordinator.Sweep"
 
 // sweepRecord says when a node was last searched for shard files that no record lists.
@@ -56,6 +59,11 @@ type sweepFailure struct {
 	message string
 }
 
+// isAbandoned reports whether waves and collections no longer wait for the sweep of node.
+func (failure sweepFailure) isAbandoned(clusterMap *cluster.Map, node cluster.Node) bool {
+	return failure.IsPersistent() && failure.attempt.coversEpochs(clusterMap, node)
+}
+
 // sweeper has each node swept once per node generation, collection epoch, root lineage and sweepInterval.
 type sweeper struct {
 	// No node was due at idleAt under idleVersion. Both belong to sweepNodes.
@@ -73,12 +81,28 @@ func (s *sweeper) countPendingSweeps(clusterMap *cluster.Map) (nodeCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for id, node := range clusterMap.Nodes {
-		if node.IsUpStorage() && !s.records[id].coversEpochs(clusterMap, node) &&
-			(!s.failures[id].IsPersistent() || !s.failures[id].attempt.coversEpochs(clusterMap, node)) {
+		if s.needsSweep(clusterMap, node) && !s.failures[id].isAbandoned(clusterMap, node) {
 			nodeCount++
 		}
 	}
 	return nodeCount
+}
+
+// needsSweep requires s.mutex.
+func (s *sweeper) needsSweep(clusterMap *cluster.Map, node cluster.Node) bool {
+	return node.IsUpStorage() && !s.records[node.ID].coversEpochs(clusterMap, node)
+}
+
+func (s *sweeper) listAbandonedSweeps(clusterMap *cluster.Map) map[string]string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	messages := map[string]string{}
+	for id, failure := range s.failures {
+		if node := clusterMap.Nodes[id]; s.needsSweep(clusterMap, node) && failure.isAbandoned(clusterMap, node) {
+			messages[node.Name] = failure.message
+		}
+	}
+	return messages
 }
 
 func (s *sweeper) listDueNodes(clusterMap *cluster.Map, rootLineage storage.Lineage, now time.Time) []cluster.Node {
@@ -135,6 +159,14 @@ func (c *coordinator) countPendingSweeps(ctx context.Context, _ metadata.Empty) 
 		return 0, err
 	}
 	return c.sweeper.countPendingSweeps(clusterMap), nil
+}
+
+func (c *coordinator) listAbandonedSweeps(ctx context.Context, _ metadata.Empty) (map[string]string, error) {
+	clusterMap, err := c.viewMap(ctx, c.leader)
+	if err != nil {
+		return nil, err
+	}
+	return c.sweeper.listAbandonedSweeps(clusterMap), nil
 }
 
 func (c *coordinator) sweepNodes(ctx context.Context, clusterMap *cluster.Map) error {
