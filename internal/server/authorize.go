@@ -22,6 +22,7 @@ var rolesByShardMethod = map[string][]config.Role{
 	"storage.Derive":  {config.RoleStorage},
 	"storage.List":    {config.RoleMetadata, config.RoleAdmin},
 	"storage.Inspect": {config.RoleMetadata, config.RoleAdmin},
+	"storage.Sign":    {config.RoleMetadata, config.RoleAdmin},
 }
 
 // authorizeNodeCall reserves replication for metadata servers, since it could bypass authorizeTabletCall, and so the calls

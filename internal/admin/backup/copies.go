@@ -28,6 +28,8 @@ type soughtExtent struct {
 	extent metadata.Extent
 	// tolerance is that of the best position known: the extent's own row, or else that of copyRow.
 	tolerance int
+	// ownTolerance is that of the extent's own row, once copyRow is set.
+	ownTolerance int
 	// copyRow is nil until a better copy has been verified, which is at copyExtent.
 	copyRow    *foundRow
 	copyExtent metadata.Extent
@@ -118,6 +120,23 @@ func (search *volumeSearch) searchBlocks(ctx context.Context, listed shard.Range
 	return nil
 }
 
+// addSparseHoles counts the holes within blocks as allocated in each file of a row of usedSlots in which they match their checksums.
+// A copy of a file may store blocks of zeros as holes.
+func (search *volumeSearch) addSparseHoles(ctx context.Context, blocks shard.Range, usedSlots int) error {
+	for index, file := range search.files[search.id] {
+		if !file.role.IsStored(usedSlots) || containsRange(search.allocated[index], blocks) {
+			continue
+		}
+		holes := shard.Ranges{blocks}.SubtractRanges(search.allocated[index])
+		if _, err := search.storage.SignRanges(ctx, search.locateFile(search.id, file), holes, 0); err == nil {
+			search.allocated[index] = search.allocated[index].AddRanges(holes)
+		} else if !errors.Is(err, errkind.Corrupt) {
+			return err
+		}
+	}
+	return nil
+}
+
 // listHolders returns the files that hold all of blocks, in three forms.
 func (search *volumeSearch) listHolders(blocks shard.Range) (sources []storage.Location, shards []erasure.Shard, holders []bool) {
 	for index, file := range search.files[search.id] {
@@ -156,12 +175,17 @@ func (search *volumeSearch) readFirstSlot(ctx context.Context, block int64) (dat
 		data, _, err := row.ReadPrefix(ctx, search.storage, shard.BlockSize)
 		return data, err
 	}
-	sources, shards, _ := search.listHolders(shard.Range{Start: block, Count: 1})
+	blocks := shard.Range{Start: block, Count: 1}
+	sources, _, _ := search.listHolders(blocks)
 	if direct := slices.DeleteFunc(slices.Clone(sources), func(source storage.Location) bool { return source.Shard.Role != erasure.NewDataRole(0) }); len(direct) > 0 {
 		if data, err := readBlock(direct, search.dataSlots); !errors.Is(err, errkind.Corrupt) {
 			return data, false, err
 		}
 	}
+	if err := search.addSparseHoles(ctx, blocks, search.dataSlots); err != nil {
+		return nil, false, err
+	}
+	sources, shards, _ := search.listHolders(blocks)
 	for usedSlots := search.dataSlots; usedSlots > 0; usedSlots-- {
 		if slices.ContainsFunc(shards, func(holder erasure.Shard) bool { return !holder.Role.IsStored(usedSlots) }) {
 			break
@@ -179,10 +203,14 @@ func (search *volumeSearch) readFirstSlot(ctx context.Context, block int64) (dat
 // searchRow reads the whole row only if it is a better position for one of its members.
 func (search *volumeSearch) searchRow(ctx context.Context, block int64, header rowHeader) error {
 	shape := header.shape
-	sources, shards, holders := search.listHolders(shard.Range{Start: block, Count: shape.ChunkBlocks})
 	if shape.UsedSlots > search.dataSlots {
 		return errkind.Corrupt.Errorf("the row at block %d has %d of %d data slots", block, shape.UsedSlots, search.dataSlots)
 	}
+	blocks := shard.Range{Start: block, Count: shape.ChunkBlocks}
+	if err := search.addSparseHoles(ctx, blocks, shape.UsedSlots); err != nil {
+		return err
+	}
+	sources, shards, holders := search.listHolders(blocks)
 	found := &foundRow{
 		RowAddress: metadata.RowAddress{Volume: search.id, Block: block}, shape: shape, holders: holders,
 		tolerance: erasure.GetFaultTolerance(shards, shape.UsedSlots), isAmbiguous: header.isAmbiguous,
@@ -227,18 +255,21 @@ func (search *copySearch) isImprovedBy(key []byte, found *foundRow) bool {
 func (search *copySearch) offerCopy(sought *soughtExtent, found *foundRow, extent metadata.Extent) {
 	search.mutex.Lock()
 	defer search.mutex.Unlock()
+	if sought.copyRow == nil {
+		sought.ownTolerance = sought.tolerance
+	}
 	if sought.isImprovedBy(found) {
 		sought.tolerance, sought.copyRow, sought.copyExtent = found.tolerance, found, extent
 	}
 }
 
 // isImprovedBy prefers the later of two equally redundant copies, so that the result does not depend on the order of the search.
-// An ambiguous copy ranks below every other decodable position.
+// An ambiguous copy ranks below the other copies, but not below the extent's own row, which has not been read and may be corrupt.
 func (sought *soughtExtent) isImprovedBy(found *foundRow) bool {
-	if isAmbiguous := sought.copyRow != nil && sought.copyRow.isAmbiguous; sought.tolerance >= 0 && isAmbiguous != found.isAmbiguous {
-		return isAmbiguous
-	}
-	if sought.copyRow == nil || found.tolerance != sought.tolerance {
+	switch {
+	case sought.copyRow != nil && sought.copyRow.isAmbiguous != found.isAmbiguous:
+		return !found.isAmbiguous && found.tolerance > sought.ownTolerance
+	case sought.copyRow == nil || found.tolerance != sought.tolerance:
 		return found.tolerance > sought.tolerance
 	}
 	return compareRows(found, sought.copyRow) > 0
