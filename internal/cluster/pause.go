@@ -129,7 +129,12 @@ func (current *Map) cancelCohorts(cohorts []string) {
 	pause := current.planPause(cohorts, false)
 	policies, targets, previous := current.clonePolicies(), maps.Clone(current.Wave.Targets), maps.Clone(current.Wave.Previous)
 	for _, cohort := range cohorts {
-		policies[cohort] = Policy{Profile: current.Wave.Previous[cohort], IsFrozen: true, VerificationWaveID: policies[cohort].VerificationWaveID}
+		profile := current.Wave.Previous[cohort]
+		// Nodes that only the previous profile needs may have been removed during the wave.
+		if current.GetRequiredDomain(profile) < current.GetRequiredDomain(current.Wave.Targets[cohort]) {
+			profile = current.Wave.Targets[cohort]
+		}
+		policies[cohort] = Policy{Profile: profile, IsFrozen: true, VerificationWaveID: policies[cohort].VerificationWaveID}
 		delete(targets, cohort)
 		delete(previous, cohort)
 	}
