@@ -213,7 +213,7 @@ func summarizeLayout(clusterMap *cluster.Map, state metadata.VolumeState) *layou
 type volumeSummary struct {
 	isOffPolicy, isOverridden bool
 	remaining                 metadata.ConversionTotals
-	// createdInWaveAt is zero if the volume precedes the latest wave.
+	// createdInWaveAt is zero if the volume's data precedes the latest wave. A later volume is below its policy only if a move has kept the profile of such data.
 	createdInWaveAt                       time.Time
 	conversion, repair, scrub, collection Backlog
 	// waveCohorts are the keys of Summary.ConversionByCohort to which conversion belongs.
@@ -267,7 +267,7 @@ func (summary *volumeSummary) addWaveProgress(clusterMap *cluster.Map, state met
 			summary.waveCohorts = append(summary.waveCohorts, cohort)
 		}
 	}
-	if state.CreationWave == clusterMap.Wave.ID {
+	if state.CreationWave == clusterMap.Wave.ID && !clusterMap.IsBelowPolicy(&state.Volume) {
 		summary.createdInWaveAt = state.CreatedAt
 	}
 }
