@@ -60,7 +60,7 @@ func NewClient(credentials *Credentials, meter *Meter) *Client {
 func NewClientWithDialer(dialer Dialer, credentials *Credentials, meter *Meter) *Client {
 	client := &Client{
 		dialer: dialer, tlsConfig: credentials.newTLSConfig(), sessions: tls.NewLRUClientSessionCache(maxSessionCount), meter: meter,
-		idle: connectionPool{byKey: map[poolKey][]*list.Element{}, queues: map[poolKey]*dialQueue{}},
+		idle: connectionPool{byKey: map[poolKey][]*list.Element{}, queues: map[poolKey]*dialQueue{}, idleLimit: maxIdleCount},
 	}
 	client.idle.dial = client.dialPeer
 	client.Health = health.NewTable(client.pingPeer)
@@ -91,7 +91,7 @@ func (client *Client) Close() {
 }
 
 func (client *Client) dialPeer(ctx context.Context, key poolKey, onConnected func()) (*connection, error) {
-	tcpConnection, err := client.dialer.DialContext(ctx, "tcp", key.peer.Address)
+	tcpConnection, err := client.dialAddress(ctx, key.peer.Address)
 	if err != nil {
 		return nil, err
 	}

@@ -32,7 +32,7 @@ func (client *Client) KeepSpareConnections(ctx context.Context, peers map[qos.Cl
 			keys[poolKey{peer, class}] = struct{}{}
 		}
 	}
-	countPerPeer = min(countPerPeer, maxIdleCount/max(len(keys), 1))
+	countPerPeer = min(countPerPeer, client.idle.idleLimit/max(len(keys), 1))
 	client.idle.setSpares(keys, countPerPeer)
 	limiter := rate.NewLimiter(spareDialsPerSecond, maxSpareDials)
 	// Every peer gets its first connection before any gets a second. The order is random, so clients do not dial one server together.

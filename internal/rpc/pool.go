@@ -38,11 +38,13 @@ type connectionPool struct {
 	byAge       list.List
 	byKey       map[poolKey][]*list.Element
 	expiryTimer *time.Timer
+	// idleLimit bounds the length of byAge. It is at most maxIdleCount, and does not change after the first call.
+	idleLimit int
 	// queues has the keys for which calls wait or dials run.
 	queues map[poolKey]*dialQueue
 	// dialCount is the number of running dials of all keys.
 	dialCount int
-	// Up to sparesPerKey idle connections of each of spareKeys do not expire. They count towards maxIdleCount.
+	// Up to sparesPerKey idle connections of each of spareKeys do not expire. They count towards idleLimit.
 	spareKeys    map[poolKey]struct{}
 	sparesPerKey int
 	// dial calls onConnected before the TLS handshake.
@@ -83,7 +85,7 @@ func (pool *connectionPool) offerLocked(key poolKey, connection *connection) {
 	}
 	now := time.Now()
 	pool.appendLocked(key, connection, now)
-	pool.trimLocked(maxIdleCount, now)
+	pool.trimLocked(pool.idleLimit, now)
 }
 
 func (pool *connectionPool) appendLocked(key poolKey, connection *connection, now time.Time) {
@@ -105,7 +107,7 @@ func (pool *connectionPool) trimLocked(maxCount int, now time.Time) {
 			continue
 		}
 		if pool.expiryTimer == nil {
-			pool.expiryTimer = time.AfterFunc(oldest.expiresAt.Sub(now), func() { pool.trimConnections(maxIdleCount) })
+			pool.expiryTimer = time.AfterFunc(oldest.expiresAt.Sub(now), func() { pool.trimConnections(pool.idleLimit) })
 		}
 		return
 	}

@@ -1,6 +1,10 @@
 package server
 
-import "golang.org/x/sys/unix"
+import (
+	"golang.org/x/sys/unix"
+
+	"restripe/internal/rpc"
+)
 
 // maxReservedDescriptors costs 128 KiB of kernel memory.
 const maxReservedDescriptors = 1 << 14
@@ -14,5 +18,13 @@ func ReserveDescriptorTable() {
 	}
 	if descriptor, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, int(min(limit.Cur, maxReservedDescriptors))-1); err == nil {
 		_ = unix.Close(descriptor)
+	}
+}
+
+// applyDescriptorLimit passes the process's RLIMIT_NOFILE to client.
+func applyDescriptorLimit(client *rpc.Client) {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) == nil {
+		client.SetDescriptorLimit(limit.Cur)
 	}
 }
