@@ -33,10 +33,18 @@ func TestHostThatCannotSendLargeRepliesIsNoSuccessor(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2, 2, HostOptions{})
 	host, peer := c.nodes[0].host, c.nodes[1].host.options.Self
+	paddedRequest := loadRequest{Format: wireFormat, NeedsPadding: true}
+	_, err := loadMethod.Call(t.Context(), host.options.Client, peer, paddedRequest)
+	require.NoError(t, err)
+	// On a loaded machine, a call can exceed loadCallTimeout.
 	require.Eventually(t, func() bool { return host.canSendLargePackets(t.Context(), peer) }, time.Minute, time.Millisecond)
 
 	truncated := startTruncatingProxy(t, peer, 9000)
-	_, err := loadMethod.Call(t.Context(), host.options.Client, truncated, loadRequest{Format: wireFormat})
+	_, err = loadMethod.Call(t.Context(), host.options.Client, truncated, loadRequest{Format: wireFormat})
 	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err = loadMethod.Call(ctx, host.options.Client, truncated, paddedRequest)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.False(t, host.canSendLargePackets(t.Context(), truncated))
 }

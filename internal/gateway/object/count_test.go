@@ -89,10 +89,10 @@ func TestReadPath(t *testing.T) {
 	t.Run("FirstByteAfterFirstChunk", func(t *testing.T) { testFirstByteAfterFirstChunk(t, c) })
 }
 
-// A busy machine adds probes to some gets, so the test looks for one without them. Each try has a new gateway, which knows no volume.
+// A busy machine adds hedges and probes to some gets, so the test looks for one without them. Each try has a new gateway, which knows no volume.
 func testCallsOfFirstGet(t *testing.T, c *testCluster) {
-	// Each of the 3 parities can be a hedge, which also cancels a call.
-	const tryCount, maxStorageWrites = 30, 12 + 2*3
+	// The staged row has one data chunk.
+	const tryCount, maxStorageWrites = 30, 1 + maxHedgeWrites
 	writer, data := c.createBucket(t), generateBytes(1, 48<<10)
 	require.NoError(t, writer.putBytes("key", data))
 	dials, metadataWrites, storageWrites := int64(math.MaxInt64), int64(math.MaxInt64), int64(math.MaxInt64)
@@ -111,8 +111,8 @@ func testCallsOfFirstGet(t *testing.T, c *testCluster) {
 		dialer.metadataWrites.Store(0)
 		dialer.storageWrites.Store(0)
 		g.requireBytes("key", nil, data)
-		dials, metadataWrites = min(dials, dialer.storageDials.Load()), min(metadataWrites, dialer.metadataWrites.Load())
-		storageWrites = min(storageWrites, dialer.storageWrites.Load())
+		dials, metadataWrites, storageWrites = dialer.storageDials.Load(), dialer.metadataWrites.Load(), dialer.storageWrites.Load()
+		t.Logf("try %d: %d dials, %d writes to metadata servers, %d to storage nodes", try, dials, metadataWrites, storageWrites)
 	}
 	assert.Zero(t, dials)
 	assert.EqualValues(t, 1, metadataWrites)

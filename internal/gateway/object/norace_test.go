@@ -3,3 +3,5 @@
 package object_test
 
 const maxClusterCount = 8
+
+const maxHedgeWrites = 0

@@ -31,9 +31,15 @@ func startSingleVoterCluster(t *testing.T) *testCluster {
 
 // copyMetadata restarts node 0, and returns a function that restarts it with its directory as it is now.
 func (c *testCluster) copyMetadata(t *testing.T) (rollBack func()) {
+	return c.copyMetadataWithHook(t, func() {})
+}
+
+// copyMetadataWithHook is copyMetadata whose rollBack calls onRestart before it waits for node 0.
+func (c *testCluster) copyMetadataWithHook(t *testing.T, onRestart func()) (rollBack func()) {
 	directory, copyDirectory := c.nodes[0].Directory, filepath.Join(t.TempDir(), "copy")
-	startAndWait := func() {
+	startAndWait := func(onStart func()) {
 		c.stopNode[0] = startNode(t, c.nodes[0])
+		onStart()
 		var names []string
 		for _, node := range c.nodes {
 			names = append(names, node.Name)
@@ -42,12 +48,44 @@ func (c *testCluster) copyMetadata(t *testing.T) (rollBack func()) {
 	}
 	c.stopNode[0]()
 	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(directory)))
-	startAndWait()
+	startAndWait(func() {})
 	return func() {
 		c.stopNode[0]()
 		require.NoError(t, os.RemoveAll(directory))
 		require.NoError(t, os.Rename(copyDirectory, directory))
-		startAndWait()
+		startAndWait(onRestart)
+	}
+}
+
+// The only metadata server may not listen yet, so a write can be refused. Each one that succeeds must keep its bytes.
+func TestWritesThatRaceWithMetadataRollbackKeepTheirBytes(t *testing.T) {
+	t.Parallel()
+	const roundCount = 20
+	c, sizes := startSingleVoterCluster(t), []int{4096, 100, 7 * 4096, 13 * 4096}
+	gateways, expected := []*gateway{c.createBucket(t), c.startGateway(t)}, map[string][]byte{}
+	rollBack := c.copyMetadataWithHook(t, func() {
+		for index := range roundCount * len(gateways) {
+			key, data := fmt.Sprint("key-", index), generateBytes(byte(index), sizes[index/2%len(sizes)])
+			c.waitUntil(t, "an acknowledged write", func() bool {
+				err := gateways[index%len(gateways)].putBytes(key, data)
+				if err != nil {
+					t.Logf("PUT %s: %v", key, err)
+					requireKind(t, errkind.Unavailable, err)
+				}
+				return err == nil
+			})
+			expected[key] = data
+		}
+	})
+	// The rollback forgets these rows, and gateways[0] then reserves their blocks.
+	for index := range roundCount {
+		require.NoError(t, gateways[1].putBytes(fmt.Sprint("forgotten-", index), generateBytes(byte(200+index), sizes[index%len(sizes)])))
+	}
+	rollBack()
+	for key, data := range expected {
+		for _, g := range gateways {
+			g.requireBytes(key, nil, data)
+		}
 	}
 }
 
