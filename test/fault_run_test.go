@@ -44,7 +44,7 @@ func startFaultRun(t *testing.T, basis erasure.Basis) *faultRun {
 	// The low cap makes a split last for seconds, so that faults interrupt its builds. The short delays make
 	// packing, compaction and the release of old copies run throughout.
 	cluster := startFaultCluster(t, "--parity-basis", string(basis), "--chunk-size", "256KiB", "--volume-size", "24MiB", "--read-cache-size", "512KiB",
-		"--garbage-delay", "1s", "--pack-delay", "500ms", "--repair-delay", faultRepairDelay.String(), "--conversion-cap", "0.5%")
+		"--garbage-delay", "1s", "--pack-delay", faultPackDelay.String(), "--repair-delay", faultRepairDelay.String(), "--conversion-cap", "0.5%")
 	return newFaultRun(cluster, basis, slices.Repeat([]int64{7*mebibyte + 1, 300 * kibibyte, 5000}, 12))
 }
 

@@ -15,8 +15,9 @@ import (
 )
 
 var (
-	faultDuration = flag.Duration("fault-duration", 20*time.Second, "minimum duration of the fault rounds; every fault kind occurs at least once")
-	faultSeed     = flag.Uint64("fault-seed", 1, "seed of the fault schedule and of the traffic")
+	faultDuration  = flag.Duration("fault-duration", 20*time.Second, "minimum duration of the fault rounds; every fault kind occurs at least once")
+	faultSeed      = flag.Uint64("fault-seed", 1, "seed of the fault schedule and of the traffic")
+	faultPackDelay = flag.Duration("fault-pack-delay", 500*time.Millisecond, "--pack-delay of the fault runs; with a long one, the waves convert staged rows")
 )
 
 const (
@@ -69,6 +70,10 @@ func TestFaultsDuringConversionsLoseNoData(t *testing.T) {
 		run.verifySlowReaders(readers)
 		run.waitUntilHealthy()
 		run.convertAndWait(profile)
+		if *faultPackDelay > *faultDuration {
+			// The run may end before any row is due for packing.
+			run.runAdminCommand("gc", "--wait")
+		}
 		run.assertDataHasMoved()
 		for _, traffic := range traffics {
 			run.verifyTraffic(traffic)
