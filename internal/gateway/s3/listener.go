@@ -25,6 +25,11 @@ const (
 	chargePerParsedField = 128
 	// maxReadAheadBytes is about how much of the next request TLS and net/http can hold when a request ends.
 	maxReadAheadBytes = 20 << 10
+	// maxChargedBodyBytes is how much a connection can hold of what follows a header: read-ahead, a trailer, or the fields
+	// of a form. net/http discards the rest of a rejected request's body, which takes no memory.
+	maxChargedBodyBytes = maxReadAheadBytes
+	// maxSmallRequestCharge covers a TLS handshake and a typical header.
+	maxSmallRequestCharge = 128 << 10
 )
 
 // budgetListener bounds the memory and the descriptors that clients without a key can hold. It works below net/http,
@@ -32,15 +37,21 @@ const (
 //
 // A connection is anonymous from its start, or from the first byte of a later request, until that request's signature has
 // been verified. No connection waits for the budget: if it is exceeded, the oldest anonymous connections are closed. A client
-// with a key sends its headers at once, so those are the connections of other clients.
+// with a key sends its headers at once, so those are the connections of other clients. Small and large charges are each
+// guaranteed half of the budget, so that a few hundred large ones cannot close a connection within its first round trips.
 type budgetListener struct {
 	net.Listener
 	connectionCharge int
 
 	mutex sync.Mutex
-	// charged holds each *budgetConnection whose chargedBytes is positive, the oldest first. totalChargedBytes is their sum.
-	charged           list.List
-	totalChargedBytes int
+	// A charged connection is in large if its requestCharge exceeds maxSmallRequestCharge, and otherwise in small.
+	small, large chargeQueue
+}
+
+// chargeQueue holds *budgetConnection values, the oldest first, and the sum of their chargedBytes.
+type chargeQueue struct {
+	connections  list.List
+	chargedBytes int
 }
 
 // NewListener returns the listener for the server of NewServer. TLS must be layered on the result.
@@ -69,18 +80,25 @@ type budgetConnection struct {
 	isAuthenticated atomic.Bool
 	// receivedBytes counts the anonymous bytes of the current request, and requestCharge is the charge for them.
 	receivedBytes, requestCharge atomic.Int64
+	// receivedBytesLimit caps receivedBytes once the header is complete, and is 0 until then.
+	receivedBytesLimit atomic.Int64
 
-	// listener.mutex guards the remaining fields. element is nil while chargedBytes is 0.
+	// listener.mutex guards the remaining fields. queue and element are nil while chargedBytes is 0.
 	chargedBytes int
+	queue        *chargeQueue
 	element      *list.Element
 	isClosed     bool
 }
 
 func (connection *budgetConnection) Read(buffer []byte) (int, error) {
 	count, err := connection.Conn.Read(buffer)
-	if count > 0 && !connection.isAuthenticated.Load() {
-		connection.receivedBytes.Add(int64(count))
-		connection.setRequestCharge(connection.requestCharge.Load() + chargePerUnparsedByte*int64(count))
+	chargedCount := int64(count)
+	if limit := connection.receivedBytesLimit.Load(); limit > 0 {
+		chargedCount = min(chargedCount, limit-connection.receivedBytes.Load())
+	}
+	if chargedCount > 0 && !connection.isAuthenticated.Load() {
+		connection.receivedBytes.Add(chargedCount)
+		connection.setRequestCharge(connection.requestCharge.Load() + chargePerUnparsedByte*chargedCount)
 	}
 	return count, err
 }
@@ -101,22 +119,32 @@ func (connection *budgetConnection) Close() error {
 	return connection.Conn.Close()
 }
 
-// setRequestCharge replaces the charge of an anonymous connection, and closes the oldest ones until the charges fit the budget.
+// setRequestCharge replaces the charge of an anonymous connection, and closes the oldest ones of the queue with the higher
+// sum until the charges fit the budget.
 func (connection *budgetConnection) setRequestCharge(requestCharge int64) {
 	connection.requestCharge.Store(requestCharge)
 	listener := connection.listener
 	listener.mutex.Lock()
 	if !connection.isClosed && !connection.isAuthenticated.Load() {
-		if connection.element == nil {
-			connection.element = listener.charged.PushBack(connection)
+		queue := &listener.small
+		if requestCharge > maxSmallRequestCharge {
+			queue = &listener.large
+		}
+		if connection.queue != queue {
+			connection.removeChargeLocked()
+			connection.queue, connection.element = queue, queue.connections.PushBack(connection)
 		}
 		charge := listener.connectionCharge + int(requestCharge)
-		listener.totalChargedBytes += charge - connection.chargedBytes
+		queue.chargedBytes += charge - connection.chargedBytes
 		connection.chargedBytes = charge
 	}
 	var evicted []*budgetConnection
-	for listener.totalChargedBytes > anonymousMemoryBytes {
-		oldest := listener.charged.Front().Value.(*budgetConnection)
+	for listener.small.chargedBytes+listener.large.chargedBytes > anonymousMemoryBytes {
+		queue := &listener.small
+		if listener.large.chargedBytes > queue.chargedBytes {
+			queue = &listener.large
+		}
+		oldest := queue.connections.Front().Value.(*budgetConnection)
 		oldest.removeChargeLocked()
 		evicted = append(evicted, oldest)
 	}
@@ -128,9 +156,9 @@ func (connection *budgetConnection) setRequestCharge(requestCharge int64) {
 
 func (connection *budgetConnection) removeChargeLocked() {
 	if connection.element != nil {
-		connection.listener.charged.Remove(connection.element)
-		connection.listener.totalChargedBytes -= connection.chargedBytes
-		connection.element, connection.chargedBytes = nil, 0
+		connection.queue.connections.Remove(connection.element)
+		connection.queue.chargedBytes -= connection.chargedBytes
+		connection.queue, connection.element, connection.chargedBytes = nil, nil, 0
 	}
 }
 
@@ -155,13 +183,21 @@ func (connection *budgetConnection) noteAuthentication() {
 	}
 }
 
-// noteConnectionState starts the accounting of a connection's next request. After an authenticated request, the
-// connection has no charge while it is idle.
+// noteConnectionState is the server's ConnState. net/http reports StateActive once it has stopped parsing a header.
 func noteConnectionState(accepted net.Conn, state http.ConnState) {
 	connection := newClientSocket(accepted).budgeted
-	if connection == nil || state != http.StateIdle {
-		return
+	switch {
+	case connection == nil:
+	case state == http.StateActive:
+		connection.receivedBytesLimit.Store(connection.receivedBytes.Load() + maxChargedBodyBytes)
+	case state == http.StateIdle:
+		connection.startNextRequest()
 	}
+}
+
+// startNextRequest resets the accounting. After an authenticated request, the connection has no charge while it is idle.
+func (connection *budgetConnection) startNextRequest() {
+	connection.receivedBytesLimit.Store(0)
 	if connection.isAuthenticated.Swap(false) {
 		connection.receivedBytes.Store(0)
 		connection.requestCharge.Store(0)

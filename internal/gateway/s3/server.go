@@ -113,7 +113,6 @@ func (handler handler) admitAndDispatch(call *call) error {
 		return err
 	}
 	call.ctx = tablet.WithAttemptCheck(call.ctx, checkAttempt)
-	call.socket.budgeted.noteAuthentication()
 	releaseSlot, err := call.waitInQueue(queue)
 	if err != nil {
 		return err
@@ -170,7 +169,9 @@ func (call *call) authenticateRequest(domain string) (runOperation func() error,
 }
 
 // admitRoute checks the rights of the caller, and that the route implements every restricted header that it cannot ignore.
+// The signature must have been verified.
 func (call *call) admitRoute(route *route) error {
+	call.socket.budgeted.noteAuthentication()
 	call.removeIgnoredInput(route)
 	return cmp.Or(call.authorizeRoute(route), call.checkExpectedOwner(expectedOwnerHeader), call.rejectExposedEncryptionKey(), route.checkHeaders(call.header))
 }
