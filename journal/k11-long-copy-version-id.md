@@ -12,6 +12,6 @@ time in microseconds, and at least 2^20 more. Other writes count up by one below
 begun at 20 seconds, the response waits for it. Trailers were rejected, because SDKs do not read them.
 
 **Cost.** One read per long copy. The copy fails with a retryable error if the ID no longer fits: the versioning state has changed, or a
-long copy to the same key that started later has committed first.
+long copy to the same key that started later has committed first. [F113](f113-concurrent-long-copies.md) removed the second case.
 
 **Tests.** `TestLongCopyReportsItsVersionID`, `TestCommitUsesProposedVersionID`.

@@ -13,7 +13,8 @@ import (
 // see them.
 //
 // The current version is in objectTable unless it is a delete marker. Every other version is in historyTable,
-// and nullTable locates the null version there. An unversioned bucket uses only objectTable.
+// and nullTable locates the null version there, and any other whose ID does not encode its sequence number.
+// An unversioned bucket uses only objectTable.
 type keyVersions struct {
 	reader  tablet.Reader
 	address ObjectAddress
@@ -21,9 +22,10 @@ type keyVersions struct {
 	// listed is the stored record of objectTable, or nil.
 	listed *Object
 	// changes holds the changed versions by sequence number. A removed version is nil.
-	changes       map[uint64]*Object
-	isNullChanged bool
-	garbage       []ContentID
+	changes map[uint64]*Object
+	// changedIndexKeys holds the keys that the changed versions can have in nullTable.
+	changedIndexKeys [][]byte
+	garbage          []ContentID
 }
 
 func loadVersions(reader tablet.Reader, address ObjectAddress, bucket marker) (*keyVersions, error) {
@@ -54,6 +56,14 @@ func loadVersionsForUpdate(transaction *tablet.Transaction, address ObjectAddres
 // getHistoryKey sorts the versions of a key from the newest to the oldest.
 func (address ObjectAddress) getHistoryKey(sequence uint64) []byte {
 	return table.AppendInteger(address.getObjectKey(), math.MaxUint64-sequence)
+}
+
+// getIndexKey returns the key of version id in nullTable.
+func (address ObjectAddress) getIndexKey(id VersionID) []byte {
+	if id == NullVersion {
+		return address.getObjectKey()
+	}
+	return append(address.getObjectKey(), id...)
 }
 
 func (versions *keyVersions) hasHistory() bool { return versions.marker.Versioning != Unversioned }
@@ -105,16 +115,20 @@ func (versions *keyVersions) findStored(id VersionID) (*Object, error) {
 	if !versions.hasHistory() || versions.listed != nil && versions.listed.GetVersionID() == id {
 		return versions.listed, nil
 	}
-	sequence, exists := id.getSequence()
-	if id == NullVersion {
-		var err error
-		if sequence, exists, err = nullTable.Get(versions.reader, versions.address.getObjectKey()); err != nil {
-			return nil, err
+	if sequence, hasSequence := id.getSequence(); hasSequence {
+		if version, err := versions.findInHistory(sequence); err != nil || version != nil && version.VersionID == id {
+			return version, err
 		}
 	}
-	if !exists {
-		return nil, nil
+	sequence, exists, err := nullTable.Get(versions.reader, versions.address.getIndexKey(id))
+	if err != nil || !exists {
+		return nil, err
 	}
+	return versions.findInHistory(sequence)
+}
+
+// findInHistory returns the record of historyTable with this sequence number, or nil.
+func (versions *keyVersions) findInHistory(sequence uint64) (*Object, error) {
 	version, exists, err := historyTable.Get(versions.reader, versions.address.getHistoryKey(sequence))
 	if !exists {
 		return nil, err
@@ -138,7 +152,9 @@ func (versions *keyVersions) recordChange(version Object, replacement *Object) {
 		versions.changes = map[uint64]*Object{}
 	}
 	versions.changes[version.Sequence] = replacement
-	versions.isNullChanged = versions.isNullChanged || version.VersionID == ""
+	if id := version.GetVersionID(); !id.encodesSequence(version.Sequence) {
+		versions.changedIndexKeys = append(versions.changedIndexKeys, versions.address.getIndexKey(id))
+	}
 }
 
 func (versions *keyVersions) putVersion(version Object) { versions.recordChange(version, &version) }
@@ -230,8 +246,8 @@ func (versions *keyVersions) storeChanges(transaction *tablet.Transaction) error
 }
 
 func (versions *keyVersions) storeHistory(transaction *tablet.Transaction) {
-	if versions.isNullChanged {
-		nullTable.Delete(transaction, versions.address.getObjectKey())
+	for _, key := range versions.changedIndexKeys {
+		nullTable.Delete(transaction, key)
 	}
 	for sequence, version := range versions.changes {
 		if version == nil || version.NoncurrentAt.IsZero() && !version.IsDeleteMarker {
@@ -239,8 +255,8 @@ func (versions *keyVersions) storeHistory(transaction *tablet.Transaction) {
 			continue
 		}
 		historyTable.Put(transaction, versions.address.getHistoryKey(sequence), *version)
-		if version.VersionID == "" {
-			nullTable.Put(transaction, versions.address.getObjectKey(), sequence)
+		if id := version.GetVersionID(); !id.encodesSequence(sequence) {
+			nullTable.Put(transaction, versions.address.getIndexKey(id), sequence)
 		}
 	}
 }

@@ -71,15 +71,17 @@ func listVersions(reader tablet.Reader, request ListRequest) (ListPage, error) {
 // locateSequence returns the sequence number below which a listing continues after version id. The position
 // of a deleted null version is unknown, so no version is skipped.
 func (versions *keyVersions) locateSequence(id VersionID) (uint64, error) {
-	if id != NullVersion {
-		sequence, _ := id.getSequence()
-		return sequence, nil
+	if id == "" {
+		return 0, nil
 	}
-	null, err := versions.findVersion(id)
-	if null == nil {
+	version, err := versions.findVersion(id)
+	if version != nil {
+		return version.Sequence, nil
+	} else if id == NullVersion {
 		return math.MaxUint64, err
 	}
-	return null.Sequence, nil
+	sequence, _ := id.getSequence()
+	return sequence, err
 }
 
 // MergePages returns the first limit entries of pages. No page may have withheld one of those.

@@ -136,7 +136,7 @@ type ListedVersion struct {
 
 // GetPosition returns the AfterVersion that continues a listing after this version, even if it is deleted meanwhile.
 func (version ListedVersion) GetPosition() VersionID {
-	if version.ID == NullVersion {
+	if version.ID != "" && !version.ID.encodesSequence(version.Sequence) {
 		return formatVersionID(version.Sequence, 0)
 	}
 	return version.ID

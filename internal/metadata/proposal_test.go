@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -42,11 +43,67 @@ func TestCommitUsesProposedVersionID(t *testing.T) {
 	requireCommit(first)
 	f.putObject("key", 2)
 	requireCommit(last)
-	require.ErrorIs(t, commitWithID(overtaken), errkind.Unavailable)
+	requireCommit(overtaken)
+	require.ErrorIs(t, commitWithID(overtaken), errkind.Unavailable, "an ID must be unique")
 	_, err := runView(f, getObject, GetRequest{ObjectAddress: ObjectAddress{f.bucket, "key"}, VersionID: first})
 	require.NoError(t, err)
 
 	beforeSuspension := proposeID()
 	setVersioning(VersioningSuspended)
 	require.ErrorIs(t, commitWithID(beforeSuspension), errkind.Unavailable)
+}
+
+func TestProposedIDsThatCommitInReverseOrderStayAddressable(t *testing.T) {
+	f := newFixture(t)
+	address := ObjectAddress{f.bucket, "key"}
+	// expected holds the IDs from the newest to the oldest.
+	expected := []VersionID{f.requireVersion("key", Object{})}
+	f.configureBucket(Configuration{Versioning: VersioningEnabled})
+	listIDsAfter := func(position VersionID) []VersionID {
+		page, err := runView(f, listVersions, ListRequest{f.bucket, ListQuery{After: "key", AfterVersion: position, Limit: 10}})
+		require.NoError(t, err)
+		ids := []VersionID{}
+		for _, entry := range page.Entries {
+			ids = append(ids, entry.Version.ID)
+		}
+		return ids
+	}
+	requireVersions := func() {
+		entries := f.listAllVersions()
+		require.Len(t, entries, len(expected))
+		for index, id := range expected {
+			version := entries[index].Version
+			require.Equal(t, id, version.ID)
+			require.Equal(t, index == 0, version.IsLatest)
+			found, err := runView(f, getObject, GetRequest{ObjectAddress: address, VersionID: id})
+			require.NoError(t, err)
+			require.Equal(t, id, found.Object.GetVersionID())
+			require.Equal(t, expected[index+1:], listIDsAfter(id))
+			require.Equal(t, expected[index+1:], listIDsAfter(version.GetPosition()))
+		}
+	}
+
+	// The second and third IDs encode the sequence numbers of other versions.
+	for _, sequence := range []uint64{500, 500, 501, 300, 200} {
+		id := newVersionID(sequence)
+		request := CommitObjectRequest{BodyRequest: BodyRequest{ContentAddress: f.newAddress("key")}, Condition: WriteCondition{ProposedID: &id}}
+		require.NoError(t, applyUpdate(f, commitObject, request))
+		expected = slices.Insert(expected, 0, id)
+		requireVersions()
+	}
+	expected = slices.Insert(expected, 0, f.requireVersion("key", Object{}))
+	requireVersions()
+
+	for _, index := range []int{2, 0, 0, 2} {
+		deleted := f.listAllVersions()[index].Version
+		f.deleteTargets(DeleteTarget{Key: "key", VersionID: deleted.ID})
+		expected = slices.Delete(expected, index, index+1)
+		requireVersions()
+		require.Equal(t, expected[index:], listIDsAfter(deleted.GetPosition()))
+		_, err := runView(f, getObject, GetRequest{ObjectAddress: address, VersionID: deleted.ID})
+		require.ErrorIs(t, err, ErrNoSuchVersion)
+	}
+	f.deleteAllVersions()
+	require.Zero(t, f.countRecords()[string(rune(nullTable))])
+	f.requireNoLeak()
 }

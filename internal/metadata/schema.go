@@ -36,7 +36,7 @@ const (
 	markerTable     table.Table[marker]            = 'b' // bucket
 	objectTable     table.Table[Object]            = 'o' // bucket, key
 	historyTable    table.Table[Object]            = 'h' // bucket, key, inverted sequence number
-	nullTable       table.Table[uint64]            = 'z' // bucket, key
+	nullTable       table.Table[uint64]            = 'z' // bucket, key, version ID unless it is null
 	lifecycleTable  table.Table[lifecycle.Rules]   = 'x' // bucket
 	cursorTable     table.Table[lifecycleCursor]   = 'y' // bucket
 	uploadTable     table.Table[Upload]            = 'u' // bucket, key, content

@@ -18,7 +18,8 @@ const (
 )
 
 // VersionID is NullVersion, or a sequence number and a random number in 16 hexadecimal digits each. It keeps
-// its position in a listing after the version has been deleted. In a request, the empty ID selects the latest version.
+// its position in a listing after the version has been deleted, unless the version has a higher sequence number than the
+// ID: see assignVersionID. In a request, the empty ID selects the latest version.
 type VersionID string
 
 // NullVersion is the ID of a version that was written while versioning was not enabled.
@@ -38,6 +39,12 @@ func (id VersionID) getSequence() (sequence uint64, isValid bool) {
 		return 0, false
 	}
 	return binary.BigEndian.Uint64(decoded), true
+}
+
+// encodesSequence reports whether id alone locates its version, whose sequence number is sequence.
+func (id VersionID) encodesSequence(sequence uint64) bool {
+	encoded, isValid := id.getSequence()
+	return isValid && encoded == sequence
 }
 
 // ParseVersionID checks the form of a version ID.
