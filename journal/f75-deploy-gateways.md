@@ -6,3 +6,9 @@
 - **Fix.** Each missing role goes to a rack that has the fewest, and there to a new host if there is one, and otherwise to an existing one.
 - **Cost.** An existing host that gains a role needs a restart.
 - **Test.** `TestGatewaysAreInDistinctRacksAlsoAfterTheirHostsLeave`.
+
+## The rolling restart
+
+With two gateways on consecutive hosts, the documented loop stopped the second before a load balancer had polled the first again.
+`maintenance end --wait` now returns 6 s after a gateway's maintenance has ended, which is the cost per gateway host.
+`TestMaintenanceOfGatewayEndsAfterLoadBalancerCanHavePolledIt` failed before.

@@ -8,15 +8,20 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/config"
 	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
 )
 
 // maxProbeCount keeps a node that is late once, as some node of a large cluster usually is, from counting as stopped.
 const maxProbeCount = 4
+
+// loadBalancerDelay lets a load balancer that polls every 2 seconds find a gateway ready twice, before the next one stops.
+const loadBalancerDelay = 6 * time.Second
 
 // ErrUnsafeStop means that some nodes should not be stopped now.
 const ErrUnsafeStop errkind.Kind = "unsafe stop"
@@ -226,7 +231,15 @@ func (client *Client) EndMaintenance(ctx context.Context, selector cluster.NodeS
 			return err
 		}
 	}
-	return client.changeIntents(ctx, selector, intentChange{apply: func(node *cluster.Node) { node.Intent.MaintenanceExpiry = 0 }})
+	hasGateway := false
+	err := client.changeIntents(ctx, selector, intentChange{apply: func(node *cluster.Node) {
+		node.Intent.MaintenanceExpiry = 0
+		hasGateway = hasGateway || node.HasRole(config.RoleGateway)
+	}})
+	if err != nil || !shouldWait || !hasGateway {
+		return err
+	}
+	return clock.Sleep(ctx, loadBalancerDelay)
 }
 
 // describeAbsentNode names a selected node that does not answer a probe now, if there is one.
