@@ -183,6 +183,8 @@ type Node struct {
 	HasWorkingDisk bool `cbor:"60,keyasint,omitempty"`
 	// SurveyedEpoch is that of the latest restore that has seen the node's shard files.
 	SurveyedEpoch metadata.RestoreEpoch `cbor:"23,keyasint,omitempty"`
+	// HasLostStorageRole is set while a former storage node runs without that role, unless it was draining at such a start.
+	HasLostStorageRole bool `cbor:"24,keyasint,omitempty"`
 }
 
 // GetGeneration returns a number that grows whenever the node restarts or comes back up. It may have missed deletions.

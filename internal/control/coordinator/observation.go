@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"restripe/internal/cluster"
+	"restripe/internal/config"
 	"restripe/internal/shard"
 )
 
@@ -126,6 +127,7 @@ func applyInfo(node cluster.Node, info cluster.NodeInfo) cluster.Node {
 		return node
 	}
 	node.State, node.DownReason, node.OutageDuration, node.HasWorkingDisk = cluster.NodeUp, 0, 0, false
+	node.HasLostStorageRole = (node.HasLostStorageRole || node.HasRole(config.RoleStorage)) && !info.HasRole(config.RoleStorage) && !node.Intent.IsDraining
 	node.SetInfo(info)
 	return node
 }

@@ -103,7 +103,7 @@ func (store *Store) loadUsage() error {
 			err = errors.Join(store.space.updateUsage(id, file), file.Close())
 		}
 		// One damaged inode must not make the other shards unavailable.
-		if matchesAnyError(err, dataLossErrors) {
+		if matchesAnyError(err, dataLossErrors) || matchesAnyError(err, accessErrors) {
 			slog.Warn("shard file is unreadable", "directory", store.path, "shard", id, "error", err)
 		} else if err != nil {
 			return err
