@@ -19,7 +19,21 @@ func lowersTolerance(from, to erasure.Profile) bool {
 	return from.DataCount%to.DataCount != 0 || to.ParityCount < from.ParityCount
 }
 
+// isMerge reports whether each stripe of to joins several stripes of from, with the same parity count.
+func isMerge(from, to erasure.Profile) bool {
+	return to != from && to.ParityCount == from.ParityCount && to.DataCount%from.DataCount == 0
+}
+
 func (d *decision) listSlots() []placement.Node { return d.Map.ListSlots(&d.Volume) }
+
+// newVolumeOnSlots returns a copy of the volume whose current shards are on slots.
+func (d *decision) newVolumeOnSlots(slots []placement.Node) *metadata.Volume {
+	moved := d.CloneVolume()
+	for index, entry := range moved.Shards {
+		moved.Shards[index].Node = topology.NodeID(slots[d.Code.GetSlot(entry.Role)].ID)
+	}
+	return &moved
+}
 
 // resizeSlots drops the parity slots that profile lacks, and leaves those that it adds empty.
 func (d *decision) resizeSlots(slots []placement.Node, profile erasure.Profile) []placement.Node {
@@ -197,7 +211,11 @@ func (d *decision) decideConversion() Step {
 	}
 	// A relocation precedes the conversion only if every placement of target also suits the current profile.
 	// Otherwise one operation does both, so that no committed layout has two chunks of a stripe on a node.
-	if target.ParityCount == d.Profile.ParityCount && target.DataCount%d.Profile.DataCount == 0 {
+	if isMerge(d.Profile, target) {
+		// A slot in another cohort can cancel or pause the merge, and decideRelocation would then undo the move.
+		if d.isRelocationUseful(d.newVolumeOnSlots(slots), d.listSlots()) {
+			return d.newShortage("too few nodes with free space in the volume's cohorts: %s needs %d", target, target.GetWidth())
+		}
 		return d.beginRelocation(shard.GrowthUse, slots)
 	}
 	return d.beginOperation(qos.ClassConversion, target, slots)
@@ -246,16 +264,30 @@ func (d *decision) decideRelocation() Step {
 	if slices.ContainsFunc(d.Shards, d.isUnhealthy) || placement.Evaluate(d.Code.DataSlots, d.Profile, slots).IsRackTolerant {
 		return Step{}
 	}
-	if original, isBetter := d.findOriginalSlots(); isBetter {
+	if original, isBetter := d.findOriginalSlots(); isBetter && d.isRelocationUseful(&d.Volume, original) {
 		if step := d.beginRelocation(shard.ClientUse, original); step.Action == Begin {
 			return step
 		}
 	}
 	relocated, isBetter := placement.Relocate(d.newPlacementRequest(qos.ClassConversion, d.Profile, slots))
-	if !isBetter {
+	if !isBetter || !d.isRelocationUseful(&d.Volume, relocated) {
 		return Step{}
 	}
 	return d.beginRelocation(shard.ClientUse, relocated)
+}
+
+// isRelocationUseful reports whether slots give volume a tolerance that it lacks, and that a pending merge would keep.
+// A merge to a profile that cannot be host tolerant may move slots back; see checkHostTolerance.
+func (d *decision) isRelocationUseful(volume *metadata.Volume, slots []placement.Node) bool {
+	if !placement.Evaluate(d.Code.DataSlots, d.Profile, d.Map.ListSlots(volume)).HasDistinctNodes {
+		return true
+	}
+	domain, target := placement.GetToleratedDomain(d.Code.DataSlots, d.Profile, slots), d.Map.GetTargetProfile(volume)
+	if domain <= d.Map.GetToleratedDomain(volume) {
+		return false
+	}
+	hasPendingMerge := isMerge(d.Profile, target) && !d.Map.IsVolumePaused(volume)
+	return domain == placement.RackDomain || !hasPendingMerge || d.Map.GetRequiredDomain(target) >= placement.HostDomain
 }
 
 // beginRelocation copies shards to other nodes within the bandwidth of repair. It restores no lost shard, so it must leave
