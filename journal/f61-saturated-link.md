@@ -15,3 +15,6 @@ complete answers, so a node that was sending could count as silent.
 
 **Tests.** `TestReadThatKeepsReceivingHasNoTimeout` and `TestStarvedConnectionDoesNotExcludeNodeThatServesOtherReads` fail on f29bcb6.
 `TestReadFailsIfRequiredNodeCompletesNoRead` checks that the repetition ends. The original script passes.
+
+**Still open.** A second model-run test shared 50 Mbit/s among 120 GETs, and one was truncated after 151 s with "5 are unreachable". The cause is not traced.
+Probably some nodes complete nothing for the whole timeout; the bytes in flight should follow the measured rate. `test/reproductions/saturated_gateway_link_truncates_reads.py` is expected to fail.
