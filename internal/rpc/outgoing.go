@@ -11,11 +11,15 @@ import (
 
 	pool "github.com/libp2p/go-buffer-pool"
 
+	"restripe/internal/base/clock"
 	"restripe/internal/base/codec"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 )
+
+// progressCheckInterval is how often a call checks whether its peer has acknowledged further bytes of its payload.
+const progressCheckInterval = time.Second
 
 // outgoingCall is one call on the caller's side. All of its I/O runs on the caller's goroutine.
 type outgoingCall struct {
@@ -47,6 +51,9 @@ func (client *Client) exchangeMessages(
 	call.connection.frameCounts = getFrameCounts(ctx)
 	call.interruption.Add(1)
 	defer client.releaseConnection(call, context.AfterFunc(ctx, call.interruptCall))
+	if payload != nil && call.key.class == qos.ClassClient {
+		defer call.startProgressChecks()()
+	}
 	err = call.sendAndReceive(message, payload, receive)
 	if call.hasStaleConnection(err) {
 		// The pool hands out its newest connection, so the others are stale too.
@@ -54,6 +61,20 @@ func (client *Client) exchangeMessages(
 		return fmt.Errorf("%w: %w", err, errStaleConnection)
 	}
 	return err
+}
+
+// startProgressChecks calls clock.RecordProgress while the peer's TCP acknowledges further bytes. The return of a write
+// is no measure of that, because the kernel can buffer a whole payload.
+func (call *outgoingCall) startProgressChecks() (stop func()) {
+	var previousBytes uint64
+	return clock.StartRepeating(call.ctx, progressCheckInterval, func(ctx context.Context) (more bool) {
+		info, err := call.connection.socket.getTCPInfo()
+		if err == nil && info.Bytes_acked > previousBytes {
+			previousBytes = info.Bytes_acked
+			clock.RecordProgress(ctx)
+		}
+		return err == nil
+	})
 }
 
 func (call *outgoingCall) sendAndReceive(message []byte, payload io.Reader, receive func([]byte, io.Reader) error) error {

@@ -349,7 +349,7 @@ func (current *attempt) fetchInput(ctx context.Context, source Location, terms [
 		err = current.client.runWhileHealthy(ctx, source.Peer, readInput)
 		return buffer, unreadTags, err
 	}
-	err = current.client.runClientRead(ctx, source.Peer.ID, current.blockCount, timeout, readInput)
+	err = current.client.runClientCall(ctx, source.Peer.ID, current.client.readCounts.getCounter(source.Peer.ID, current.blockCount), timeout, readInput)
 	return buffer, unreadTags, err
 }
 

@@ -22,7 +22,8 @@ type Client struct {
 	// builder is nil unless the client comes from NewBuilderClient.
 	builder      *topology.Peer
 	latencies    readLatencies
-	readCounts   readCounts
+	readCounts   successCounts
+	writeCounts  successCounts
 	decodeMemory *budget.Pool
 	// A holder of memberMemory may wait for decodeMemory, and never the reverse.
 	memberMemory *budget.Pool

@@ -12,12 +12,13 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/health"
+	"restripe/internal/shard"
 )
 
-// readCounts counts the successful client reads per node and size class.
-type readCounts struct{ byKey sync.Map }
+// successCounts counts the successful client reads, or writes, per node and size class.
+type successCounts struct{ byKey sync.Map }
 
-func (counts *readCounts) getCounter(node topology.NodeID, blockCount int64) *atomic.Int64 {
+func (counts *successCounts) getCounter(node topology.NodeID, blockCount int64) *atomic.Int64 {
 	type countKey struct {
 		node      topology.NodeID
 		sizeClass int
@@ -26,14 +27,20 @@ func (counts *readCounts) getCounter(node topology.NodeID, blockCount int64) *at
 	return counter.(*atomic.Int64)
 }
 
-// runClientRead cancels read once it has received nothing for timeout. It repeats a read that got no answer while node
-// completed another of that size: a saturated link starves single connections, and that says nothing about the node.
-func (client *Client) runClientRead(ctx context.Context, node topology.NodeID, blockCount int64, timeout time.Duration, read func(context.Context) error) error {
-	successCount := client.readCounts.getCounter(node, blockCount)
+// WriteClientShards is WriteShards for a client's row. timeout bounds the time without progress.
+func (client *Client) WriteClientShards(ctx context.Context, peer topology.Peer, write NodeWrite, blocks shard.Range, timeout time.Duration) error {
+	return client.runClientCall(ctx, peer.ID, client.writeCounts.getCounter(peer.ID, blocks.Count), timeout, func(ctx context.Context) error {
+		return client.WriteShards(ctx, peer, write.Shards, shard.Ranges{blocks}, write.Buffers)
+	})
+}
+
+// runClientCall cancels call once it has made no progress for timeout. It repeats a call that got no answer while node
+// completed another of successCount: a saturated link starves single connections, and that says nothing about the node.
+func (client *Client) runClientCall(ctx context.Context, node topology.NodeID, successCount *atomic.Int64, timeout time.Duration, call func(context.Context) error) error {
 	for {
 		initialCount := successCount.Load()
-		readCtx, cancel := clock.WithProgressTimeout(ctx, timeout)
-		err := read(readCtx)
+		callCtx, cancel := clock.WithProgressTimeout(ctx, timeout)
+		err := call(callCtx)
 		cancel()
 		if err == nil {
 			successCount.Add(1)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -22,7 +23,8 @@ import (
 
 const (
 	maxWriteAttempts = 32
-	writeTimeout     = 30 * time.Second
+	// writeTimeout bounds the time in which the write of a chunk makes no progress.
+	writeTimeout = 30 * time.Second
 	// A node is too slow for a row once it has taken chunkTimeout plus chunkTimeoutFactor times as long as the
 	// slowest node that has answered. After promptAttempts the timeout doubles with each attempt, so that a row
 	// on a cluster that is busy everywhere is not written again and again.
@@ -162,19 +164,19 @@ type writeResult struct {
 func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volume, blocks shard.Range) (firstErr error) {
 	writes, parity := storage.EncodeRow(writer.cluster.GetMap().LocateShards(volume, volume.Shards), shard.Ranges{blocks}, writer.chunks)
 	defer shard.ReleaseBuffers(parity...)
-	writeCtx, cancel := context.WithTimeout(qos.WithClass(ctx, qos.ClassClient), writeTimeout)
+	writeCtx, cancel := context.WithCancel(qos.WithClass(ctx, qos.ClassClient))
 	defer cancel()
 	results, startedAt := make(chan writeResult, len(writes)), time.Now()
 	for peer, write := range writes {
 		go func() {
-			results <- writeResult{peer.ID, writer.storage.WriteShards(writeCtx, peer, write.Shards, shard.Ranges{blocks}, write.Buffers)}
+			results <- writeResult{peer.ID, writer.storage.WriteClientShards(writeCtx, peer, write, blocks, writeTimeout)}
 		}()
 	}
 	// Another volume can help only if few nodes are late, so the timer starts once the others have answered. Each further
 	// answer extends it. After a failure the attempt is lost in any case. Nodes without a spare get as long as any call.
 	delay := chunkTimeout << min(max(0, writer.slowAttemptCount+1-promptAttempts), 6)
 	maxLateCount := max(volume.Code.ParitySlots, len(writes)/2)
-	timer := time.AfterFunc(writeTimeout, cancel)
+	timer := time.AfterFunc(math.MaxInt64, cancel)
 	defer timer.Stop()
 	earlierSlowNodes := writer.slowNodes
 	defer clock.StartRepeating(writeCtx, chunkTimeout, func(context.Context) bool {
