@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -11,7 +12,8 @@ import (
 
 const fenceCapacity = 1 << 15
 
-// errBuildEnded refuses a job's write to a shard that is complete. The job may hold rows that have been punched since.
+// errBuildEnded refuses a job's write to a shard that is complete, or to freed blocks of a pending one. The job may hold rows
+// that have been punched since.
 const errBuildEnded errkind.Kind = "build ended"
 
 // writeKind selects the fences that apply to a write.
@@ -33,13 +35,15 @@ const (
 	shardDeleted
 )
 
-// fence refuses late writes to sealed volumes, and to complete or deleted shards. No record will ever point at such a
-// write, but its bytes would stay until the next audit. One follows every restart, so it is enough to remember recent
-// fences in memory.
+// fence refuses late writes to sealed volumes, to complete or deleted shards, and to the freed blocks of pending shards. No record
+// will ever point at such a write, but its bytes would stay until the next audit. One follows every restart, so it is enough to
+// remember recent fences in memory.
 type fence struct {
 	sealedVolumes *lru.Cache[shard.VolumeID, struct{}]
 	builtShards   *lru.Cache[shard.ID, struct{}]
 	deletedShards *lru.Cache[shard.ID, struct{}]
+	// freedBlocks has the punched blocks of each pending shard.
+	freedBlocks *lru.Cache[shard.ID, shard.Ranges]
 	// A write holds its volume's lock for reading, so raising a fence waits for the writes in flight.
 	locks [251]sync.RWMutex
 }
@@ -48,14 +52,15 @@ func newFence() *fence {
 	sealedVolumes, _ := lru.New[shard.VolumeID, struct{}](fenceCapacity)
 	deletedShards, _ := lru.New[shard.ID, struct{}](fenceCapacity)
 	builtShards, _ := lru.New[shard.ID, struct{}](fenceCapacity)
-	return &fence{sealedVolumes: sealedVolumes, builtShards: builtShards, deletedShards: deletedShards}
+	freedBlocks, _ := lru.New[shard.ID, shard.Ranges](fenceCapacity)
+	return &fence{sealedVolumes: sealedVolumes, builtShards: builtShards, deletedShards: deletedShards, freedBlocks: freedBlocks}
 }
 
 func (fence *fence) getLock(volume shard.VolumeID) *sync.RWMutex {
 	return &fence.locks[uint64(volume)%uint64(len(fence.locks))]
 }
 
-func (fence *fence) runWrite(id shard.ID, kind writeKind, write func() error) error {
+func (fence *fence) runWrite(id shard.ID, kind writeKind, ranges shard.Ranges, write func() error) error {
 	lock := fence.getLock(id.Volume)
 	lock.RLock()
 	defer lock.RUnlock()
@@ -68,7 +73,20 @@ func (fence *fence) runWrite(id shard.ID, kind writeKind, write func() error) er
 	if kind == jobWrite && fence.builtShards.Contains(id) {
 		return errBuildEnded.Errorf("the build of shard %s has ended", id)
 	}
+	if kind == jobWrite {
+		if freed, _ := fence.freedBlocks.Peek(id); len(freed) > 0 && len(ranges.IntersectRanges(freed)) > 0 {
+			return errBuildEnded.Errorf("the write to shard %s includes blocks that have been freed", id)
+		}
+	}
 	return write()
+}
+
+func (fence *fence) addFreedBlocks(id shard.ID, ranges shard.Ranges) {
+	lock := fence.getLock(id.Volume)
+	lock.Lock()
+	defer lock.Unlock()
+	freed, _ := fence.freedBlocks.Peek(id)
+	fence.freedBlocks.Add(id, freed.AddRanges(ranges))
 }
 
 func (fence *fence) raiseFence(id shard.ID, level fenceLevel) {
@@ -79,7 +97,15 @@ func (fence *fence) raiseFence(id shard.ID, level fenceLevel) {
 	switch level {
 	case shardBuilt:
 		fence.builtShards.Add(id, struct{}{})
+		fence.freedBlocks.Remove(id)
 	case shardDeleted:
 		fence.deletedShards.Add(id, struct{}{})
+		fence.freedBlocks.Remove(id)
 	}
+}
+
+// PunchPendingShard is PunchRanges for blocks of no live row in a pending shard. Jobs can then write only its other blocks.
+func (client *Client) PunchPendingShard(ctx context.Context, location Location, ranges shard.Ranges) error {
+	_, err := punchMethod.Call(ctx, client.rpc, location.Peer, punchRequest{IsPending: true, Shard: location.Shard, Ranges: ranges, RootLineage: getRootLineage(ctx)})
+	return err
 }

@@ -35,6 +35,29 @@ func TestLateJobCannotRestorePunchedBlocks(t *testing.T) {
 	}
 }
 
+func TestLateJobCannotWriteFreedBlocksOfPendingShard(t *testing.T) {
+	t.Parallel()
+	for _, isOverlapping := range []bool{true, false} {
+		split := newTestJob(t)
+		ctx := storage.WithRootLineage(split.ctx, storage.Lineage{})
+		for _, location := range split.locateShards(split.pending) {
+			if isOverlapping {
+				require.NoError(t, split.client.PunchPendingShard(ctx, location, shard.Ranges{split.job.Span}))
+			}
+			require.NoError(t, split.client.PunchPendingShard(ctx, location, shard.NewRanges(split.job.Span.GetEnd(), 100)))
+		}
+		_, err := split.runJob(t.Context(), 1)
+		require.NoError(t, err)
+		var blockCount int64
+		for _, location := range split.locateShards(split.pending) {
+			allocated, err := split.client.ListAllocatedRanges(ctx, location)
+			require.NoError(t, err)
+			blockCount += allocated.CountBlocks()
+		}
+		require.Equal(t, isOverlapping, blockCount == 0, "the pending shards have %d blocks", blockCount)
+	}
+}
+
 func TestRepairSkipsMissingRangeWithoutBisectingIt(t *testing.T) {
 	t.Parallel()
 	volume := newVolume(t, erasure.Nested, wideProfile)

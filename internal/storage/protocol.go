@@ -140,6 +140,8 @@ type punchRequest struct {
 	Shard       shard.ID
 	Ranges      shard.Ranges
 	RootLineage *Lineage
+	// IsPending makes the node refuse the writes of jobs to Ranges.
+	IsPending bool
 }
 
 type deleteRequest struct {

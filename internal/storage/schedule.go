@@ -51,7 +51,7 @@ func (service *Service) readSlices(
 func (service *Service) writeShard(ctx context.Context, id shard.ID, kind writeKind, ranges shard.Ranges, buffer shard.Buffer) error {
 	write := service.store.NewSlicedWrite(id, ranges, buffer)
 	return service.scheduler.RunTransfer(ctx, scheduler.Transfer{Shard: id, Ranges: ranges}, func(position, blockCount int64) error {
-		return service.fence.runWrite(id, kind, func() error {
+		return service.fence.runWrite(id, kind, ranges, func() error {
 			return service.disk.runTransfer(ctx, func() error { return write.WriteSlice(ctx, position, blockCount) })
 		})
 	})

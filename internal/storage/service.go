@@ -307,6 +307,8 @@ func (service *Service) punchRanges(ctx context.Context, request punchRequest) (
 	}
 	if request.IsBuilt {
 		service.fence.raiseFence(request.Shard, shardBuilt)
+	} else if request.IsPending {
+		service.fence.addFreedBlocks(request.Shard, request.Ranges)
 	}
 	for batch := range slices.Chunk(request.Ranges, punchBatchRanges) {
 		if err := service.scheduler.RunOperation(ctx, func() error { return service.store.Punch(ctx, request.Shard, batch) }); err != nil {

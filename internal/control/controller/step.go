@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -190,6 +191,8 @@ func (runner *stepRunner) auditShards(ctx context.Context) (statemachine.Finding
 		switch {
 		case runner.environment.Map.Restore.IsQuarantined(location.Shard):
 			err = runner.storage.VerifyShard(ctx, location, required[index])
+		case runner.step.Action == statemachine.Trim && runner.isPendingShard(runner.step.Shards[index]):
+			err = runner.trimPendingShard(ctx, location, expected[index])
 		case runner.step.Action == statemachine.Trim:
 			err = runner.storage.TrimShard(ctx, location, expected[index])
 		default:
@@ -200,6 +203,22 @@ func (runner *stepRunner) auditShards(ctx context.Context) (statemachine.Finding
 		}
 		return runner.storage.VerifySamples(ctx, location, samples[index])
 	})
+}
+
+func (runner *stepRunner) isPendingShard(entry metadata.Shard) bool {
+	return !slices.Contains(runner.state.ListCommittedShards(), entry)
+}
+
+// trimPendingShard also fences the blocks of the punches that the shard has missed, which a late job may not have written yet.
+func (runner *stepRunner) trimPendingShard(ctx context.Context, location storage.Location, expected shard.Ranges) error {
+	live, err := runner.listLiveRows(ctx, 0, math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	if err := runner.storage.PunchPendingShard(ctx, location, shard.NewRanges(0, math.MaxInt64).SubtractRanges(live.Rows.GetRanges())); err != nil {
+		return err
+	}
+	return runner.storage.TrimShard(ctx, location, expected)
 }
 
 // trimShards also fails for a file that is too damaged to be punched, because that shard stays due.
@@ -231,7 +250,10 @@ func (runner *stepRunner) punchFreedRows(ctx context.Context) stepResult {
 		ranges = ranges.AppendRange(row)
 	}
 	findings, err := runner.callShards(runner.step.Shards, func(index int, location storage.Location) error {
-		if runner.state.IsSealed && slices.Contains(runner.state.ListCommittedShards(), runner.step.Shards[index]) {
+		if runner.isPendingShard(runner.step.Shards[index]) {
+			return runner.storage.PunchPendingShard(ctx, location, ranges)
+		}
+		if runner.state.IsSealed {
 			return runner.storage.PunchBuiltShard(ctx, location, ranges)
 		}
 		return runner.storage.PunchRanges(ctx, location, ranges)
