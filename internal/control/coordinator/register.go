@@ -163,6 +163,7 @@ func (editor mapEditor) claimName(holders map[string]cluster.Node, info cluster.
 		}
 		if !isKnown {
 			node.Rack, node.Cohort = other.Rack, other.Cohort
+			node.HasLostStorageRole = (other.HasLostStorageRole || other.HasRole(config.RoleStorage)) && !other.Intent.IsDraining
 		}
 		editor.updateNode(other, cluster.Node{
 			NodeInfo: other.NodeInfo, State: cluster.NodeReplaced, Epoch: other.Epoch, ReturnCount: other.ReturnCount,

@@ -29,3 +29,13 @@ func TestStoreOpensBesideShardFileWithoutPermission(t *testing.T) {
 	require.NoError(t, readBlocks(clientContext, store, parityID, ranges))
 	requireKind(t, errkind.Corrupt, readBlocks(clientContext, store, dataID, ranges))
 }
+
+func TestStoreRefusesToOpenIfMostShardFilesLackPermission(t *testing.T) {
+	fileSystem := memfs.New()
+	store := openStore(t, newMemoryOptions(fileSystem))
+	require.NoError(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(0, 1)))
+	require.NoError(t, store.Close())
+	fileSystem.SetInjector(failOperation(memfs.OperationOpen, syscall.EACCES))
+	_, err := shardstore.Open(newMemoryOptions(fileSystem))
+	require.ErrorContains(t, err, shardstore.GetFileName(dataID))
+}
