@@ -53,3 +53,14 @@ func TestDisplacedShardsOfRemovedNodesAreRetired(t *testing.T) {
 	m.syncMaps(cluster.NodeLost)
 	m.checkConvergence(wideProfile)
 }
+
+func TestReinstatedShardsAreScrubbedBeforeTheirCopiesRetire(t *testing.T) {
+	m, lostNodes := newRackOutageModel(t)
+	for _, node := range lostNodes {
+		m.restartNode(node)
+	}
+	m.syncMaps(cluster.NodeDown)
+	m.runUntil(statemachine.Scrub)
+	require.True(t, statemachine.IsRackTolerant(m.cachedMap, &m.record.Volume))
+	require.NotEmpty(t, m.record.Retiring)
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
@@ -266,6 +267,8 @@ func (d *decision) decideRelocation() Step {
 	}
 	if original, isBetter := d.findOriginalSlots(); isBetter && d.isRelocationUseful(&d.Volume, original) {
 		if step := d.beginRelocation(shard.ClientUse, original); step.Action == Begin {
+			// No scrub has read the returned shards since their outage, so decideRetire must run one before it drops their copies.
+			step.Next.Verified.Time = time.Time{}
 			return step
 		}
 	}
