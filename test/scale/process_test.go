@@ -17,6 +17,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -65,10 +67,13 @@ func runNodes(input io.Reader) error {
 
 // process runs nodes on coreCount cores.
 type process struct {
-	tb        testing.TB
-	nodes     []config.Server
-	coreCount int
-	command   *exec.Cmd
+	tb         testing.TB
+	nodes      []config.Server
+	coreCount  int
+	command    *exec.Cmd
+	isStopping atomic.Bool
+	// supervisor fails tb if command exits before killNodes or terminateNodes.
+	supervisor sync.WaitGroup
 }
 
 // startProcess runs nodes until the end of tb.
@@ -87,11 +92,29 @@ func (p *process) startNodes() {
 	p.command.Stdin, p.command.Stderr = bytes.NewReader(encoded), os.Stderr
 	p.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	require.NoError(p.tb, p.command.Start())
+	p.isStopping.Store(false)
+	p.supervisor.Go(func() {
+		_ = p.command.Wait() // ProcessState has the result.
+		if !p.isStopping.Load() {
+			p.tb.Errorf("process %d of node %s exited unexpectedly: %s", p.command.Process.Pid, p.nodes[0].Name, p.command.ProcessState)
+		}
+	})
 }
 
 func (p *process) killNodes() {
+	p.isStopping.Store(true)
 	_ = p.command.Process.Kill()
-	_ = p.command.Wait()
+	p.supervisor.Wait()
+}
+
+func (p *process) terminateNodes() {
+	p.isStopping.Store(true)
+	p.sendSignal(syscall.SIGTERM)
+}
+
+func (p *process) waitForSuccessfulExit() {
+	p.supervisor.Wait()
+	require.True(p.tb, p.command.ProcessState.Success(), "node %s: %s", p.nodes[0].Name, p.command.ProcessState)
 }
 
 func (p *process) sendSignal(sent syscall.Signal) {
@@ -120,7 +143,9 @@ func readUsage(tb testing.TB, pid int) usage {
 	}
 	statFields, labeled := strings.Fields(readFile("stat")), readFile("status")
 	getValue := func(label string) int64 {
-		return parseNumber(regexp.MustCompile(label + `:\s+(\d+)`).FindStringSubmatch(labeled)[1])
+		match := regexp.MustCompile(label + `:\s+(\d+)`).FindStringSubmatch(labeled)
+		require.NotNil(tb, match, "the status of process %d lacks %s:\n%s", pid, label, labeled)
+		return parseNumber(match[1])
 	}
 	return usage{
 		// The fields are utime and stime.

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
-	"syscall"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -32,11 +31,11 @@ func (c *scaleCluster) importRecords(load func(importFunc) error) {
 		clusterMap, err := c.client.SyncMap(ctx)
 		require.NoError(c.tb, err)
 		for _, stopped := range c.servers {
-			stopped.sendSignal(syscall.SIGTERM)
+			stopped.terminateNodes()
 		}
 		databases := map[topology.NodeID]*tablet.OfflineDatabase{}
 		for _, stopped := range c.servers {
-			require.NoError(c.tb, stopped.command.Wait())
+			stopped.waitForSuccessfulExit()
 			id := findNode(clusterMap, stopped).ID
 			databases[id], err = tablet.OpenOfflineDatabase(filepath.Join(stopped.nodes[0].Directory, server.MetadataSubdirectory), id)
 			require.NoError(c.tb, err)
