@@ -1,7 +1,22 @@
-# K16 and K43: failures of tests on an overloaded machine (open)
+# K16 and K43: failures of tests on an overloaded machine
 
-- **Found by** repeated runs of the suite; see [fault-tests.md](fault-tests.md#intermittent-failures-in-repeated-runs-of-the-suite).
-- **Symptom.** K16: `TestReadSurvivesAnyThreeNodes` once counted a fourth, healthy node as unreachable. K43: at a load average of up to 390 on 32 cores, two slow reads
-  were truncated, and four tests exceeded their deadlines.
-- **Cause.** Not traced. F58, F60, F61 and F62 have the same symptoms, but nothing shows that they were the causes.
-- **Not attempted yet.** The suite has not run at that load since those fixes, and no test shows either bug.
+**Found by** repeated runs of the suite; see [fault-tests.md](fault-tests.md#intermittent-failures-in-repeated-runs-of-the-suite).
+
+## K16: a node stayed unreachable after a change of its address (fixed)
+
+**Symptom.** In about 1 of 25 runs, `TestReadSurvivesAnyThreeNodes` counted a fourth, healthy node as unreachable.
+
+**Cause.** The health table had one prober per node ID, which kept pinging the address of the last late or failed call. The test fails a node by giving it another address.
+It failed at nodes 0, 1 and 13, the first pattern that needs node 12 after 66 without it. If those took over 4 s, node 12 was unreachable, and a read gave its real address only 10 ms.
+In a gateway, each read of such a node's volumes kept the prober of the former address running.
+
+**Fix.** A prober belongs to an ID and an address. Readers ask about the address that they will call, and writers ignore addresses that are not in the map.
+
+**Cost.** None. The prober of a former address ends 30 s after its last use.
+
+**Test.** `TestReadWaitsForNodeWhoseFormerAddressIsUnreachable` fails without the fix, with the same error.
+
+## K43 (open)
+
+At a load average of up to 390 on 32 cores, two slow reads were truncated, and four tests exceeded their deadlines. F58, F60, F61 and F62 have the same symptoms,
+but nothing shows that they were the causes. The suite has not run at that load since those fixes, and no test shows the bug.

@@ -40,7 +40,7 @@ func (client *Client) KeepSpareConnections(ctx context.Context, peers map[qos.Cl
 		var dials errgroup.Group
 		dials.SetLimit(maxSpareDials)
 		for key := range keys {
-			if client.Health.GetState(key.peer.ID) == health.Healthy && client.idle.needsSpare(key, count) && limiter.Wait(ctx) == nil {
+			if client.Health.GetState(key.peer) == health.Healthy && client.idle.needsSpare(key, count) && limiter.Wait(ctx) == nil {
 				dials.Go(func() error { return client.dialSpare(ctx, key) })
 			}
 		}

@@ -29,15 +29,15 @@ func (node *process) detectIsolation(clusterMap *cluster.Map) string {
 
 // describeIsolation returns "" unless at least half of the metadata servers, or of the storage nodes, that are up in
 // clusterMap do not answer. Smaller failures, such as that of a rack or of one tablet, leave the gateway useful.
-func describeIsolation(clusterMap *cluster.Map, getState func(topology.NodeID) health.State) string {
+func describeIsolation(clusterMap *cluster.Map, getState func(topology.Peer) health.State) string {
 	for _, role := range []config.Role{config.RoleMetadata, config.RoleStorage} {
 		var upCount, unreachableCount int
-		for id, peer := range clusterMap.Nodes {
+		for _, peer := range clusterMap.Nodes {
 			if peer.State != cluster.NodeUp || !peer.HasRole(role) {
 				continue
 			}
 			upCount++
-			if getState(id) > health.Slow {
+			if getState(peer.GetPeer()) > health.Slow {
 				unreachableCount++
 			}
 		}

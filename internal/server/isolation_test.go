@@ -31,6 +31,6 @@ func TestIsolationRequiresHalfOfOneRole(t *testing.T) {
 				clusterMap.Nodes[node.ID], statesByID[node.ID] = node, states[symbol]
 			}
 		}
-		require.Equal(t, test.expected, describeIsolation(clusterMap, func(id topology.NodeID) health.State { return statesByID[id] }), test)
+		require.Equal(t, test.expected, describeIsolation(clusterMap, func(peer topology.Peer) health.State { return statesByID[peer.ID] }), test)
 	}
 }

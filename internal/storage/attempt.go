@@ -158,7 +158,7 @@ func (current *attempt) dropUnreachableSources(ctx context.Context) bool {
 	var unreachable []Location
 	isOverdue := time.Since(current.fetches[0].startedAt) >= maxHedgeDelay
 	for _, source := range current.sources {
-		switch state := current.client.rpc.Health.GetState(source.Peer.ID); {
+		switch state := current.client.rpc.Health.GetState(source.Peer); {
 		case state == health.Unreachable:
 			unreachable = append(unreachable, source)
 		case state == health.Healthy && isOverdue && !current.hasInputFrom(source):
@@ -251,13 +251,13 @@ func (current *attempt) isTrusted(source Location) bool {
 	if !current.isPrompt(source) {
 		return false
 	}
-	state := current.client.rpc.Health.GetState(source.Peer.ID)
+	state := current.client.rpc.Health.GetState(source.Peer)
 	return state == health.Healthy || state == health.Slow && current.builder != nil || current.waitsForSources
 }
 
 // isCauseOfDelay holds for the sources that are worth a plan that multiplies the bytes.
 func (current *attempt) isCauseOfDelay(source Location) bool {
-	return source.IsDown || current.client.rpc.Health.IsCauseOfDelay(source.Peer.ID)
+	return source.IsDown || current.client.rpc.Health.IsCauseOfDelay(source.Peer)
 }
 
 func (current *attempt) isPrompt(source Location) bool {
@@ -349,7 +349,7 @@ func (current *attempt) fetchInput(ctx context.Context, source Location, terms [
 		err = current.client.runWhileHealthy(ctx, source.Peer, readInput)
 		return buffer, unreadTags, err
 	}
-	err = current.client.runClientCall(ctx, source.Peer.ID, current.client.readCounts.getCounter(source.Peer.ID, current.blockCount), timeout, readInput)
+	err = current.client.runClientCall(ctx, source.Peer, current.client.readCounts.getCounter(source.Peer.ID, current.blockCount), timeout, readInput)
 	return buffer, unreadTags, err
 }
 

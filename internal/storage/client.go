@@ -91,7 +91,7 @@ func (client *Client) readWithUnreadTags(ctx context.Context, peer topology.Peer
 				return err
 			}
 			sum, unreadTags = owner.allocateBuffer(), report.UnreadTags
-			_, err := io.ReadFull(progressReader{ctx, payload, client.rpc.Health, peer.ID}, sum)
+			_, err := io.ReadFull(progressReader{ctx, payload, client.rpc.Health, peer}, sum)
 			return err
 		}
 		err = rpc.RepeatIfStale(func() error {

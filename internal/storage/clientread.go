@@ -29,14 +29,14 @@ func (counts *successCounts) getCounter(node topology.NodeID, blockCount int64) 
 
 // WriteClientShards is WriteShards for a client's row. timeout bounds the time without progress.
 func (client *Client) WriteClientShards(ctx context.Context, peer topology.Peer, write NodeWrite, blocks shard.Range, timeout time.Duration) error {
-	return client.runClientCall(ctx, peer.ID, client.writeCounts.getCounter(peer.ID, blocks.Count), timeout, func(ctx context.Context) error {
+	return client.runClientCall(ctx, peer, client.writeCounts.getCounter(peer.ID, blocks.Count), timeout, func(ctx context.Context) error {
 		return client.WriteShards(ctx, peer, write.Shards, shard.Ranges{blocks}, write.Buffers)
 	})
 }
 
-// runClientCall cancels call once it has made no progress for timeout. It repeats a call that got no answer while node
+// runClientCall cancels call once it has made no progress for timeout. It repeats a call that got no answer while peer
 // completed another of successCount: a saturated link starves single connections, and that says nothing about the node.
-func (client *Client) runClientCall(ctx context.Context, node topology.NodeID, successCount *atomic.Int64, timeout time.Duration, call func(context.Context) error) error {
+func (client *Client) runClientCall(ctx context.Context, peer topology.Peer, successCount *atomic.Int64, timeout time.Duration, call func(context.Context) error) error {
 	for {
 		initialCount := successCount.Load()
 		callCtx, cancel := clock.WithProgressTimeout(ctx, timeout)
@@ -46,7 +46,7 @@ func (client *Client) runClientCall(ctx context.Context, node topology.NodeID, s
 			successCount.Add(1)
 			return nil
 		}
-		isNodeServing := successCount.Load() > initialCount && client.rpc.Health.GetState(node) <= health.Slow
+		isNodeServing := successCount.Load() > initialCount && client.rpc.Health.GetState(peer) <= health.Slow
 		if !errors.Is(err, rpc.ErrTransport) || ctx.Err() != nil || !isNodeServing {
 			return err
 		}
@@ -58,13 +58,13 @@ type progressReader struct {
 	ctx     context.Context
 	payload io.Reader
 	health  *health.Table
-	node    topology.NodeID
+	peer    topology.Peer
 }
 
 func (reader progressReader) Read(buffer []byte) (int, error) {
 	byteCount, err := reader.payload.Read(buffer)
 	if byteCount > 0 {
-		reader.health.RecordProgress(reader.node)
+		reader.health.RecordProgress(reader.peer)
 		clock.RecordProgress(reader.ctx)
 	}
 	return byteCount, err

@@ -117,7 +117,7 @@ func (client *Client) callUntilAnswered(ctx context.Context, peer topology.Peer,
 	defer cancel(nil)
 	wasUnreachable := false
 	defer clock.StartRepeating(ctx, linkCheckInterval, func(context.Context) bool {
-		isUnreachable := client.rpc.Health.GetState(peer.ID) > health.Slow
+		isUnreachable := client.rpc.Health.GetState(peer) > health.Slow
 		if wasUnreachable && isUnreachable {
 			cancel(errkind.Unavailable.Errorf("%w: the node at %s does not answer", health.ErrUnreachable, peer.Address))
 		}

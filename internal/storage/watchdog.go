@@ -55,7 +55,7 @@ func (service *Service) exchangeWithCaller(ctx context.Context, builder *topolog
 		interval = builderPollInterval
 		isStalled = func(ctx context.Context) bool {
 			service.client.rpc.Health.ReportLate(ctx, *builder, interval)
-			return service.client.rpc.Health.GetState(builder.ID) > health.Slow
+			return service.client.rpc.Health.GetState(*builder) > health.Slow
 		}
 	}
 	defer clock.StartRepeating(ctx, interval, func(ctx context.Context) bool {

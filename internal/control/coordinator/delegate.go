@@ -70,7 +70,7 @@ func (m *monitor) listDelegates(clusterMap *cluster.Map) delegateSet {
 			continue
 		}
 		up = append(up, newDelegate(node.GetPeer()))
-		if m.isResponsive(node.ID) {
+		if m.isResponsive(node.GetPeer()) {
 			responsive = append(responsive, newDelegate(node.GetPeer()))
 		}
 	}

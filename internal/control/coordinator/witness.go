@@ -98,15 +98,15 @@ func (m *monitor) getExtraWitnessCount(clusterMap *cluster.Map) int {
 func (m *monitor) listWitnessCandidates(nodes []cluster.Node, getMachine func(topology.NodeID) machine) (candidates []witnessCandidate) {
 	for _, node := range nodes {
 		if seen := m.getObservation(node.ID); isMonitored(node) && !seen.isDown && !seen.failure.IsRefusal {
-			candidates = append(candidates, witnessCandidate{newDelegate(node.GetPeer()), getMachine(node.ID), node.Rack, m.isResponsive(node.ID)})
+			candidates = append(candidates, witnessCandidate{newDelegate(node.GetPeer()), getMachine(node.ID), node.Rack, m.isResponsive(node.GetPeer())})
 		}
 	}
 	return candidates
 }
 
 // isResponsive is false too for a node that answers only its witness.
-func (m *monitor) isResponsive(id topology.NodeID) bool {
-	return !m.observations[id].isSuspect() && m.cluster.RPC.Health.GetState(id) <= health.Slow
+func (m *monitor) isResponsive(peer topology.Peer) bool {
+	return !m.observations[peer.ID].isSuspect() && m.cluster.RPC.Health.GetState(peer) <= health.Slow
 }
 
 // selectWitness prefers a responsive candidate, then one outside the prober's rack, then the node's next delegate, which

@@ -37,15 +37,23 @@ func describeUnreachable(nodes []topology.NodeID) string {
 	return fmt.Sprintf("%d storage nodes have not answered for %s", len(nodes), health.UnreachableTimeout)
 }
 
-// listUnreachable asks about each of nodes, which keeps the probers of the unhealthy ones running.
-func (store *Store) listUnreachable(nodes []topology.NodeID) []topology.NodeID {
-	return slices.DeleteFunc(nodes, func(node topology.NodeID) bool { return store.cluster.RPC.Health.GetState(node) != health.Unreachable })
+// listUnreachable asks about each of peers, which keeps the probers of the unhealthy ones running.
+func (store *Store) listUnreachable(peers []topology.Peer) (nodes []topology.NodeID) {
+	for _, peer := range peers {
+		if store.cluster.RPC.Health.GetState(peer) == health.Unreachable {
+			nodes = append(nodes, peer.ID)
+		}
+	}
+	return nodes
 }
 
-// selectUpStorage drops the nodes on which no volume is opened anyway.
-func (store *Store) selectUpStorage(nodes []topology.NodeID) []topology.NodeID {
+// selectUpStorage drops the nodes on which no volume is opened anyway, and the former addresses of nodes.
+func (store *Store) selectUpStorage(peers []topology.Peer) []topology.Peer {
 	clusterMap := store.cluster.GetMap()
-	return slices.DeleteFunc(nodes, func(node topology.NodeID) bool { return !clusterMap.Nodes[node].IsUpStorage() })
+	return slices.DeleteFunc(peers, func(peer topology.Peer) bool {
+		node := clusterMap.Nodes[peer.ID]
+		return !node.IsUpStorage() || node.GetPeer() != peer
+	})
 }
 
 // listRackPeers returns the storage nodes that are up in the rack of the node id.

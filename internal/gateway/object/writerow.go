@@ -104,11 +104,11 @@ func (writer *rowWriter) getReservationKey() reservationKey {
 
 // reserveBlocks never selects an unreachable node.
 func (writer *rowWriter) reserveBlocks(ctx context.Context) (*metadata.Volume, shard.Range, error) {
-	delayed := writer.selectUpStorage(writer.cluster.RPC.Health.ListDelayedPeers(minAvoidedDelay))
-	unreachable := writer.listUnreachable(slices.Clone(delayed))
+	delayedPeers := writer.selectUpStorage(writer.cluster.RPC.Health.ListDelayedPeers(minAvoidedDelay))
+	delayed, unreachable := listNodeIDs(delayedPeers), writer.listUnreachable(delayedPeers)
 	failed := writer.failedNodes.selectFailed(delayed)
 	if len(delayed) > 0 {
-		failed = append(failed, writer.selectUpStorage(writer.cluster.RPC.Health.ListDelayedPeers(health.UnreachableTimeout))...)
+		failed = append(failed, listNodeIDs(writer.selectUpStorage(writer.cluster.RPC.Health.ListDelayedPeers(health.UnreachableTimeout)))...)
 	}
 	lateCount := len(slices.DeleteFunc(slices.Clone(delayed), func(id topology.NodeID) bool { return slices.Contains(failed, id) }))
 	clusterMap := writer.cluster.GetMap()
@@ -149,15 +149,15 @@ func (writer *rowWriter) reserveBlocksAround(ctx context.Context, unreachable, s
 	return volume, blocks, err
 }
 
-func listNodeIDs(writes map[topology.Peer]storage.NodeWrite) (nodes []topology.NodeID) {
-	for peer := range writes {
+func listNodeIDs(peers []topology.Peer) (nodes []topology.NodeID) {
+	for _, peer := range peers {
 		nodes = append(nodes, peer.ID)
 	}
 	return nodes
 }
 
 type writeResult struct {
-	node topology.NodeID
+	peer topology.Peer
 	err  error
 }
 
@@ -169,7 +169,7 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volum
 	results, startedAt := make(chan writeResult, len(writes)), time.Now()
 	for peer, write := range writes {
 		go func() {
-			results <- writeResult{peer.ID, writer.storage.WriteClientShards(writeCtx, peer, write, blocks, writeTimeout)}
+			results <- writeResult{peer, writer.storage.WriteClientShards(writeCtx, peer, write, blocks, writeTimeout)}
 		}()
 	}
 	// Another volume can help only if few nodes are late, so the timer starts once the others have answered. Each further
@@ -180,7 +180,7 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volum
 	defer timer.Stop()
 	earlierSlowNodes := writer.slowNodes
 	defer clock.StartRepeating(writeCtx, chunkTimeout, func(context.Context) bool {
-		if len(writer.listUnreachable(listNodeIDs(writes))) > 0 || writer.checkOutage(earlierSlowNodes) != nil {
+		if len(writer.listUnreachable(slices.Collect(maps.Keys(writes)))) > 0 || writer.checkOutage(earlierSlowNodes) != nil {
 			cancel()
 		}
 		return true
@@ -211,13 +211,13 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volum
 }
 
 func (writer *rowWriter) recordFailure(result writeResult, isTimeout bool) {
-	peer := writer.cluster.GetMap().Nodes[result.node].GetPeer()
-	defer writer.failedNodes.addNode(result.node)
+	peer := result.peer
+	defer writer.failedNodes.addNode(peer.ID)
 	if isTimeout {
 		writer.cluster.RPC.Health.AvoidPeer(peer, chunkTimeout)
-		writer.slowNodes = append(writer.slowNodes, result.node)
+		writer.slowNodes = append(writer.slowNodes, peer.ID)
 	} else {
 		writer.cluster.RPC.ReportFailure(peer, result.err, chunkTimeout)
-		writer.failures[result.node] = result.err
+		writer.failures[peer.ID] = result.err
 	}
 }

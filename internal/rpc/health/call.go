@@ -97,17 +97,17 @@ func (call *Call) Finish(outcome Outcome) {
 	if outcome == Failed || outcome == Refused {
 		call.table.ReportLate(call.ctx, call.peer, lateCallTimeout)
 	}
-	call.table.recordOutcome(call.peer.ID, outcome)
+	call.table.recordOutcome(call.peer, outcome)
 }
 
 // RecordProgress counts a part of an answer as an answer, so that a peer whose transfers are merely long is not unreachable.
-func (table *Table) RecordProgress(id topology.NodeID) { table.recordOutcome(id, Answered) }
+func (table *Table) RecordProgress(peer topology.Peer) { table.recordOutcome(peer, Answered) }
 
-func (table *Table) recordOutcome(id topology.NodeID, outcome Outcome) {
+func (table *Table) recordOutcome(peer topology.Peer, outcome Outcome) {
 	if outcome == Answered {
-		table.recordAnswerTime(id)
+		table.recordAnswerTime(peer.ID)
 	}
-	if running := table.findProber(id); running != nil {
+	if running := table.findProber(peer); running != nil {
 		running.mutex.Lock()
 		defer running.mutex.Unlock()
 		running.recordOutcome(outcome)

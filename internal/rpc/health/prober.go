@@ -39,9 +39,9 @@ type probeRequest struct {
 // prober holds the evidence about one peer, and probes it until it is healthy.
 type prober struct {
 	table *Table
+	peer  topology.Peer
 
 	mutex sync.Mutex
-	peer  topology.Peer
 	// request is the latest one. isProbeRequested is true until a probe has started after it.
 	request          probeRequest
 	isProbeRequested bool
@@ -107,7 +107,7 @@ func (p *prober) startRound(ctx context.Context) bool {
 	isOnTrial := time.Since(p.penaltyEnd) < p.penalty
 	if ctx.Err() != nil || !isOnTrial && (!needsProbe || time.Since(p.usedAt) > proberLifetime) {
 		p.hasEnded = true
-		p.table.probers.Delete(p.peer.ID)
+		p.table.probers.Delete(p.peer)
 		return false
 	}
 	if !needsProbe {
@@ -169,7 +169,7 @@ func (table *Table) probeRack(id topology.NodeID, request probeRequest) {
 		return
 	}
 	for _, peer := range (*listRackPeers)(id) {
-		if table.findProber(peer.ID) == nil {
+		if table.findProber(peer) == nil {
 			table.requestProbe(peer, request)
 		}
 	}

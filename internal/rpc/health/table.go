@@ -69,7 +69,8 @@ type Table struct {
 	lifetime     context.Context
 	cancel       context.CancelFunc
 	proberStarts *rate.Limiter
-	// probers maps a node ID to its running *prober. A peer without one is healthy.
+	// probers maps a topology.Peer to its running *prober. A peer without one is healthy. The key includes the address,
+	// because a failure at one address of a node says nothing about its next one.
 	probers sync.Map
 	// answerTimes maps a node ID to an *atomic.Int64, the time from createdAt to its last answer.
 	answerTimes   sync.Map
@@ -100,8 +101,8 @@ func (table *Table) SetRacks(listRackPeers func(topology.NodeID) []topology.Peer
 }
 
 // GetState also keeps the prober of an unhealthy peer running.
-func (table *Table) GetState(id topology.NodeID) State {
-	running := table.findProber(id)
+func (table *Table) GetState(peer topology.Peer) State {
+	running := table.findProber(peer)
 	if running == nil {
 		return Healthy
 	}
@@ -113,8 +114,8 @@ func (table *Table) GetState(id topology.NodeID) State {
 
 // IsCauseOfDelay reports whether the evidence against a peer is more than a late probe, which a burst on this process's own
 // link explains too. The peer has failed a request or reported a slow disk, or has answered nothing for much longer than others take.
-func (table *Table) IsCauseOfDelay(id topology.NodeID) bool {
-	running := table.findProber(id)
+func (table *Table) IsCauseOfDelay(peer topology.Peer) bool {
+	running := table.findProber(peer)
 	if running == nil {
 		return false
 	}
@@ -141,29 +142,33 @@ func (table *Table) recordAnswerTime(id topology.NodeID) {
 	stored.(*atomic.Int64).Store(int64(time.Since(table.createdAt)))
 }
 
-// ListPeers returns the peers that are in one of states, which must not include Healthy.
-func (table *Table) ListPeers(states ...State) []topology.NodeID {
-	return table.selectPeers(func(running *prober) bool { return slices.Contains(states, running.getState()) })
+// ListPeers returns the nodes that are in one of states at any recently used address. states must not include Healthy.
+func (table *Table) ListPeers(states ...State) (ids []topology.NodeID) {
+	for _, peer := range table.selectPeers(func(running *prober) bool { return slices.Contains(states, running.getState()) }) {
+		ids = append(ids, peer.ID)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 // ListDelayedPeers returns the peers that are unreachable, refusing, or slow by at least minDelay.
-func (table *Table) ListDelayedPeers(minDelay time.Duration) []topology.NodeID {
+func (table *Table) ListDelayedPeers(minDelay time.Duration) []topology.Peer {
 	return table.selectPeers(func(running *prober) bool {
 		state := running.getState()
 		return state > Slow || state == Slow && running.getDelay() >= minDelay
 	})
 }
 
-func (table *Table) selectPeers(isSelected func(*prober) bool) (ids []topology.NodeID) {
+func (table *Table) selectPeers(isSelected func(*prober) bool) (peers []topology.Peer) {
 	for _, stored := range table.probers.Range {
 		running := stored.(*prober)
 		running.mutex.Lock()
 		if isSelected(running) {
-			ids = append(ids, running.peer.ID)
+			peers = append(peers, running.peer)
 		}
 		running.mutex.Unlock()
 	}
-	return ids
+	return peers
 }
 
 // ReportLate says that a call to peer has taken timeout and still runs. The cause may be in this process, so the peer
@@ -180,7 +185,7 @@ func (table *Table) ReportLate(ctx context.Context, peer topology.Peer, timeout 
 // RunAsProbe is RunWhileReachable for a call whose handler answers at once. That call replaces the first probe.
 // A peer whose previous such call took a long lastRoundTrip is overloaded, and gets more time.
 func (table *Table) RunAsProbe(ctx context.Context, peer topology.Peer, lastRoundTrip time.Duration, call func(context.Context) error) error {
-	startedAt, wasHealthy := time.Now(), table.GetState(peer.ID) == Healthy
+	startedAt, wasHealthy := time.Now(), table.GetState(peer) == Healthy
 	defer clock.AfterRunningFor(lateCallTimeout, func() {
 		table.updateProber(peer, func(running *prober) { running.awaitAnswerSince(startedAt, lastRoundTrip) })
 	})()
@@ -204,14 +209,14 @@ func (table *Table) AvoidPeer(peer topology.Peer, delay time.Duration) {
 	table.updateProber(peer, func(running *prober) { running.addPenalty(delay) })
 }
 
-func (table *Table) findProber(id topology.NodeID) *prober {
-	stored, _ := table.probers.Load(id)
+func (table *Table) findProber(peer topology.Peer) *prober {
+	stored, _ := table.probers.Load(peer)
 	running, _ := stored.(*prober)
 	return running
 }
 
 func (table *Table) requestProbe(peer topology.Peer, request probeRequest) {
-	if table.findProber(peer.ID) != nil || table.proberStarts.Allow() {
+	if table.findProber(peer) != nil || table.proberStarts.Allow() {
 		table.updateProber(peer, func(running *prober) { running.addRequest(request) })
 	}
 }
@@ -219,11 +224,11 @@ func (table *Table) requestProbe(peer topology.Peer, request probeRequest) {
 // updateProber runs update under the mutex of the peer's prober, which it starts if there is none.
 func (table *Table) updateProber(peer topology.Peer, update func(*prober)) {
 	for isUpdated := false; !isUpdated && peer.ID != 0 && table.lifetime.Err() == nil; {
-		stored, isRunning := table.probers.LoadOrStore(peer.ID, &prober{table: table, peer: peer})
+		stored, isRunning := table.probers.LoadOrStore(peer, &prober{table: table, peer: peer})
 		running := stored.(*prober)
 		running.mutex.Lock()
 		isUpdated = !running.hasEnded
-		running.peer, running.usedAt = peer, time.Now()
+		running.usedAt = time.Now()
 		update(running)
 		running.mutex.Unlock()
 		if !isRunning {

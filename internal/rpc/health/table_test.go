@@ -79,7 +79,7 @@ func (network *testNetwork) requireStateAfter(t *testing.T, delay time.Duration,
 	t.Helper()
 	time.Sleep(delay)
 	synctest.Wait()
-	require.Equal(t, expected.String(), network.GetState(1).String())
+	require.Equal(t, expected.String(), network.GetState(topology.Peer{ID: 1}).String())
 }
 
 func (network *testNetwork) startClientCall(id topology.NodeID) *Call {
@@ -158,7 +158,7 @@ func TestLateProbeAloneIsNoEvidenceOfTheCause(t *testing.T) {
 			network.setBehavior(1, test.behavior)
 			network.ReportLate(clientContext, topology.Peer{ID: 1}, 10*time.Millisecond)
 			network.requireStateAfter(t, lateCallTimeout+20*time.Millisecond, Slow)
-			require.Equal(t, test.isCause, network.IsCauseOfDelay(1), name)
+			require.Equal(t, test.isCause, network.IsCauseOfDelay(topology.Peer{ID: 1}), name)
 		})
 	}
 }
