@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 )
 
@@ -43,6 +44,19 @@ func (current *Map) IsVolumePaused(volume *metadata.Volume) bool {
 	return !current.GetPause().IsZero() && slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool {
 		return current.IsCohortPaused(current.Nodes[entry.Node].Cohort)
 	})
+}
+
+// GetWriteProfile returns the profile of rows that are written to cohort. source is zero for new data, and otherwise the profile
+// of the data that a move copies. In a paused cohort a move neither applies the wave's profile nor lowers the tolerance.
+func (current *Config) GetWriteProfile(cohort string, source erasure.Profile) erasure.Profile {
+	profile := current.GetPolicy(cohort).Profile
+	if source == (erasure.Profile{}) || source == profile || !current.IsCohortPaused(cohort) {
+		return profile
+	}
+	if current.Wave.HasActiveCohort(cohort) {
+		profile = current.Wave.Previous[cohort]
+	}
+	return CombineProfiles(profile, source)
 }
 
 // ListPausedCohorts returns the paused cohorts that have storage nodes, by name.

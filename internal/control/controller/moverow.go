@@ -13,6 +13,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/packing"
+	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
@@ -61,6 +62,9 @@ func (m *mover) moveRow(ctx context.Context, row packing.Row, openTarget int) ([
 	if len(move.Members) == 0 {
 		return nil, memberErr
 	}
+	if err := sources.checkDestination(m.cluster.GetMap(), &volume); err != nil {
+		return nil, err
+	}
 	committed, err := m.commitMove(ctx, move)
 	if errors.Is(err, shard.ErrReused) {
 		_, sealErr := m.reportReuse(ctx, volume.ID)
@@ -74,6 +78,27 @@ func (m *mover) moveRow(ctx context.Context, row packing.Row, openTarget int) ([
 
 // sourceVolumes holds the volumes of the members of a move.
 type sourceVolumes map[shard.VolumeID]*metadata.Volume
+
+func (sources sourceVolumes) combineProfiles() (profile erasure.Profile) {
+	for _, source := range sources {
+		profile = cluster.CombineProfiles(profile, source.Profile)
+	}
+	return profile
+}
+
+// errWaveStopped is no failure. The next pass uses a destination of another profile.
+var errWaveStopped = errors.New("the wave whose profile a move would apply has been paused or cancelled")
+
+// checkDestination fails if destination is less durable than sources, and than a destination that would be reserved now.
+func (sources sourceVolumes) checkDestination(clusterMap *cluster.Map, destination *metadata.Volume) error {
+	a := allocator{clusterMap: clusterMap, allocationRequest: allocationRequest{sourceProfile: sources.combineProfiles()}}
+	for _, profile := range []erasure.Profile{a.sourceProfile, a.getPolicyProfile(destination.ListSlotNodes())} {
+		if cluster.CombineProfiles(destination.Profile, profile) == destination.Profile {
+			return nil
+		}
+	}
+	return errWaveStopped
+}
 
 // readSources omits the volumes that have been deleted.
 func (m *mover) readSources(ctx context.Context, row packing.Row) (sourceVolumes, error) {
@@ -123,7 +148,7 @@ func (m *mover) reserveTarget(ctx context.Context, request *pack.Request, row pa
 	defer m.reservationMutex.Unlock()
 	allocation := allocationRequest{
 		ReservationRequest: ReservationRequest{BlockCount: index.Shape.ChunkBlocks, Avoided: m.listFailedNodes(), Kind: metadata.PackedVolume},
-		openTarget:         openTarget, use: request.SpaceUse,
+		openTarget:         openTarget, use: request.SpaceUse, sourceProfile: sources.combineProfiles(),
 	}
 	for _, source := range sources {
 		allocation.minDomain = max(allocation.minDomain, m.cluster.GetMap().GetToleratedDomain(source))

@@ -89,9 +89,7 @@ func (m *mover) allocateDestination(ctx context.Context, request allocationReque
 		return reservation, growth.use, nil
 	}
 	if (row.KeepsProfile || !hasEnoughSpace(clusterMap, growth.use)) && hasEnoughSpace(clusterMap, request.use) {
-		for _, source := range sources {
-			request.profile = cluster.CombineProfiles(request.profile, source.Profile)
-		}
+		request.profile = request.sourceProfile
 		reservation, err = m.allocateBlocks(ctx, request)
 		if err == nil && reservation.Volume.Profile == request.profile {
 			return reservation, request.use, nil

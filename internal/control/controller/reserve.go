@@ -80,6 +80,8 @@ type allocationRequest struct {
 	minDomain placement.Domain
 	// profile, unless it is zero, replaces the policy of every cohort.
 	profile erasure.Profile
+	// sourceProfile is the profile of the data that a move copies, and zero for a gateway.
+	sourceProfile erasure.Profile
 }
 
 func (c *controller) allocateBlocks(ctx context.Context, request allocationRequest) (Reservation, error) {
@@ -110,11 +112,14 @@ func acceptsRows(clusterMap *cluster.Map, node cluster.Node, use shard.SpaceUse)
 }
 
 func (a *allocator) getCohortProfile(cohort string) erasure.Profile {
-	return cmp.Or(a.profile, a.clusterMap.GetPolicy(cohort).Profile)
+	return cmp.Or(a.profile, a.clusterMap.GetWriteProfile(cohort, a.sourceProfile))
 }
 
-func (a *allocator) getPolicyProfile(nodes []topology.NodeID) erasure.Profile {
-	return cmp.Or(a.profile, a.clusterMap.GetPolicyProfile(nodes))
+func (a *allocator) getPolicyProfile(nodes []topology.NodeID) (profile erasure.Profile) {
+	for _, id := range nodes {
+		profile = cluster.CombineProfiles(profile, a.getCohortProfile(a.clusterMap.Nodes[id].Cohort))
+	}
+	return profile
 }
 
 func (a *allocator) getPlacementNode(node cluster.Node) placement.Node {
@@ -215,7 +220,7 @@ func (a *allocator) createVolume() (metadata.Volume, metadata.Allocation, error)
 	volume := metadata.Volume{
 		Kind: a.Kind, Code: settings.Code, Profile: profile, CreatedAt: now, CreationWave: a.clusterMap.Wave.ID,
 		CreationCollectionEpoch: a.clusterMap.CollectionEpoch, Verified: metadata.ScrubMark{Time: now, Epoch: a.clusterMap.ScrubEpoch},
-		IsNarrowed: profile.DataCount < a.getPolicyProfile(nodes).DataCount,
+		IsNarrowed: profile.DataCount < cmp.Or(a.profile, a.clusterMap.GetPolicyProfile(nodes)).DataCount,
 	}
 	for _, role := range settings.Code.ListRoles(profile) {
 		node := a.clusterMap.Nodes[nodes[settings.Code.GetSlot(role)]]

@@ -125,6 +125,9 @@ func (runner *stepRunner) performIO(termCtx, ctx context.Context) stepResult {
 			return stepResult{}
 		}
 		return stepResult{next: statemachine.ApplyRetire(&runner.state.Volume, runner.environment, findings), err: err}
+	case statemachine.RetireLeaving:
+		findings, err := runner.auditShards(ctx)
+		return stepResult{next: statemachine.ApplyRetireLeaving(runner.state, runner.environment, findings), err: err}
 	case statemachine.Punch:
 		return runner.punchFreedRows(ctx)
 	case statemachine.Scrub:
@@ -163,7 +166,7 @@ func (runner *stepRunner) callShards(shards []metadata.Shard, call func(index in
 	return findings, errors.Join(failures...)
 }
 
-// auditShards also reads the samples of a Retire step. In a Trim step it only punches.
+// auditShards also reads the samples of a retirement. In a Trim step it only punches.
 func (runner *stepRunner) auditShards(ctx context.Context) (statemachine.Findings, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -198,7 +201,7 @@ func (runner *stepRunner) auditShards(ctx context.Context) (statemachine.Finding
 		default:
 			err = runner.storage.AuditShard(ctx, location, expected[index], runner.state.UndecodableBlocks...)
 		}
-		if err != nil || runner.step.Action != statemachine.Retire {
+		if err != nil || runner.step.Action != statemachine.Retire && runner.step.Action != statemachine.RetireLeaving {
 			return err
 		}
 		return runner.storage.VerifySamples(ctx, location, samples[index])

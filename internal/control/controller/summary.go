@@ -213,7 +213,7 @@ func summarizeLayout(clusterMap *cluster.Map, state metadata.VolumeState) *layou
 type volumeSummary struct {
 	isOffPolicy, isOverridden bool
 	remaining                 metadata.ConversionTotals
-	// createdInWaveAt is zero if the volume's data precedes the latest wave. A later volume is below its policy only if a move has kept the profile of such data.
+	// createdInWaveAt is zero if the volume's data precedes the latest wave, or if a move may have kept the profile of such data.
 	createdInWaveAt                       time.Time
 	conversion, repair, scrub, collection Backlog
 	// waveCohorts are the keys of Summary.ConversionByCohort to which conversion belongs.
@@ -240,7 +240,7 @@ func (summary *volumeSummary) addBacklogs(clusterMap *cluster.Map, state metadat
 	if state.Verified.Epoch < clusterMap.ScrubEpoch || state.Verified.IsPartial {
 		summary.scrub.addVolume(state.ID, step)
 	}
-	isReclaiming := step.Action == statemachine.Audit || step.Action == statemachine.Retire || step.Action == statemachine.Delete
+	isReclaiming := slices.Contains([]statemachine.Action{statemachine.Audit, statemachine.Retire, statemachine.RetireLeaving, statemachine.Delete}, step.Action)
 	precedesRequest := state.CreationCollectionEpoch < clusterMap.CollectionEpoch
 	if isReclaiming || state.HasFreedRows || precedesRequest && (!state.IsSealed || statemachine.NeedsTrim(state, clusterMap)) {
 		// Any other blocked step yields to those of the collection.
@@ -267,7 +267,8 @@ func (summary *volumeSummary) addWaveProgress(clusterMap *cluster.Map, state met
 			summary.waveCohorts = append(summary.waveCohorts, cohort)
 		}
 	}
-	if state.CreationWave == clusterMap.Wave.ID && !clusterMap.IsBelowPolicy(&state.Volume) {
+	mayHaveKeptProfile := clusterMap.IsBelowPolicy(&state.Volume) || state.Kind == metadata.PackedVolume && clusterMap.IsVolumePaused(&state.Volume)
+	if state.CreationWave == clusterMap.Wave.ID && !mayHaveKeptProfile {
 		summary.createdInWaveAt = state.CreatedAt
 	}
 }

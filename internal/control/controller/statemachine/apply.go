@@ -50,9 +50,11 @@ func commitOperation(volume *metadata.Volume) *metadata.Volume {
 	for index := range operation.Pending {
 		operation.Pending[index].Replacement = 0
 	}
-	next.Shards, next.Retiring, next.Operation = operation.Pending, nil, nil
-	for _, entry := range volume.ListCommittedShards() {
-		if slices.Contains(operation.Kept, entry.Number) {
+	next.Shards, next.Retiring, next.Operation = nil, nil, nil
+	roles := volume.Code.ListRoles(operation.Profile)
+	for _, entry := range slices.Concat(operation.Pending, volume.ListCommittedShards()) {
+		// A pending shard outside the profile is old parity; see beginParityMove.
+		if slices.Contains(operation.Kept, entry.Number) || slices.Contains(operation.Pending, entry) && slices.Contains(roles, entry.Role) {
 			next.Shards = append(next.Shards, entry)
 		} else {
 			next.Retiring = append(next.Retiring, entry)
@@ -104,6 +106,18 @@ func ApplyRetire(volume *metadata.Volume, environment Environment, findings Find
 	next := ApplyAudit(volume, environment, findings)
 	if findings.confirmsAll(volume.Shards) {
 		next.Retiring, next.RetiringProfile = listDisplacedShards(next, environment.Map), nil
+	}
+	return next
+}
+
+// ApplyRetireLeaving is ApplyRetire for a volume whose old parity must stay.
+func ApplyRetireLeaving(state metadata.VolumeState, environment Environment, findings Findings) *metadata.Volume {
+	d, next := &decision{Environment: environment, VolumeState: state}, ApplyAudit(&state.Volume, environment, findings)
+	if findings.confirmsAll(d.listStayingShards()) {
+		d.Volume = *next
+		if next.Retiring = d.listHeldShards(); len(next.Retiring) == 0 {
+			next.RetiringProfile = nil
+		}
 	}
 	return next
 }

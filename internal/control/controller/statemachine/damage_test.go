@@ -141,8 +141,11 @@ func TestPausedWaveReadsNoSamplesUnlessADrainWaits(t *testing.T) {
 	node := m.getSlotNode(dataSlotCount)
 	node.intent = drainIntent
 	m.addNodes(5, 5)
-	m.checkConvergence(wideProfile)
+	m.requireWait("paused", false)
 	m.requireNoShardOn(node)
+	m.requireCompleteCode(narrowProfile)
+	m.publishWaveState(cluster.WaveRunning)
+	m.checkConvergence(wideProfile)
 }
 
 func TestSamplesCoverEveryShardWithinTheBound(t *testing.T) {

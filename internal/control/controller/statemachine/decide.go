@@ -52,10 +52,12 @@ const (
 	Decode
 	// Trim punches all but the live rows in Step.Shards, which an audit would find incomplete; see ApplyTrim.
 	Trim
+	// RetireLeaving is Retire for only the retiring shards on nodes that are draining or gone; see ApplyRetireLeaving.
+	RetireLeaving
 )
 
 func (action Action) String() string {
-	return [...]string{"wait", "seal", "begin", "abort", "commit", "build", "audit", "retire", "punch", "scrub", "delete", "decode", "trim"}[action]
+	return [...]string{"wait", "seal", "begin", "abort", "commit", "build", "audit", "retire", "punch", "scrub", "delete", "decode", "trim", "retire leaving"}[action]
 }
 
 // Step is what to do next with a volume.

@@ -100,7 +100,7 @@ func (d *decision) isMoveObsolete(operation *metadata.Operation) bool {
 	if operation.Move == metadata.DrainMove {
 		isRequested = slices.ContainsFunc(d.Shards, func(entry metadata.Shard) bool {
 			return d.isDraining(entry) && !slices.Contains(operation.Kept, entry.Number)
-		})
+		}) || slices.ContainsFunc(d.listUnreplacedParity(), func(entry metadata.Shard) bool { return containsRole(operation.Pending, entry) })
 	}
 	return !isRequested || slices.ContainsFunc(operation.Pending, d.isOutOfService)
 }

@@ -1,6 +1,8 @@
 package statemachine
 
 import (
+	"slices"
+
 	"restripe/internal/cluster"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -22,11 +24,12 @@ func CanDecodeWithoutAnyRack(clusterMap *cluster.Map, state *metadata.VolumeStat
 	return tolerance >= 0
 }
 
-// needsRetiringShardsForRacks reports whether the volume survives the loss of any rack only with its retiring shards. After a
-// restore they can be on other nodes than the current slots.
-func (d *decision) needsRetiringShardsForRacks() bool {
+// needsRetiringShardsForRacks reports whether the volume survives the loss of any rack only with other retiring shards than
+// kept. After a restore they can be on other nodes than the current slots.
+func (d *decision) needsRetiringShardsForRacks(kept ...metadata.Shard) bool {
 	mayServe := func(entry metadata.Shard) bool {
 		return entry.Damage == metadata.Intact && !d.Map.Nodes[entry.Node].GetShardState().IsGone()
 	}
-	return !CanDecodeWithoutAnyRack(d.Map, &d.VolumeState, d.Shards) && CanDecodeWithoutAnyRack(d.Map, &d.VolumeState, filterShards(d.ListCommittedShards(), mayServe))
+	return !CanDecodeWithoutAnyRack(d.Map, &d.VolumeState, slices.Concat(d.Shards, filterShards(kept, mayServe))) &&
+		CanDecodeWithoutAnyRack(d.Map, &d.VolumeState, filterShards(d.ListCommittedShards(), mayServe))
 }

@@ -86,7 +86,7 @@ func (planner *Rebalancer) addBytes(id topology.NodeID, byteCount int64) {
 func (planner *Rebalancer) PlanMove(state metadata.VolumeState) (step Step, movedBytes int64) {
 	d := &decision{Environment: planner.environment, VolumeState: state}
 	// The shards that a move replaces could be deleted only together with the parity that the pause holds.
-	if d.RetiringProfile != nil && d.hasShardsToRetire() && d.isRetirementPaused() {
+	if d.RetiringProfile != nil && d.Map.IsVolumePaused(&d.Volume) {
 		return Step{}, 0
 	}
 	slots, nodes, slotBytes, hasMove := d.listSlots(), d.ListSlotNodes(), map[int]int64{}, false

@@ -45,23 +45,30 @@ func (d *decision) decideRetire() Step {
 	if d.RetiringProfile == nil {
 		return Step{Action: Retire, Shards: d.Shards}
 	}
-	if d.isRetirementPaused() {
-		return newWait("the conversion is paused")
-	}
-	needsScrub := d.needsConversionScrub()
-	if lowersTolerance(*d.RetiringProfile, d.Profile) {
-		if lowersTolerance(d.Map.GetTargetProfile(&d.Volume), d.Profile) {
-			return newWait("the policy needs the retiring parity again")
+	step := Step{Action: Retire, Shards: d.Shards, IsConversion: true}
+	if hold := d.checkRetirementHold(); hold.Reason != "" {
+		if step = d.decideRetireLeaving(hold); step.Action != RetireLeaving {
+			return step
 		}
-		if d.losesRackTolerance(*d.RetiringProfile, d.Profile, d.listSlots()) || d.needsRetiringShardsForRacks() {
-			return d.newShortage("too few racks: %s would not survive the loss of a rack", d.Profile)
-		}
-		needsScrub = needsScrub || !d.isVerifiedWithin(d.Map.Settings.ScrubInterval)
 	}
-	if needsScrub {
+	if d.needsConversionScrub() || lowersTolerance(*d.RetiringProfile, d.Profile) && !d.isVerifiedWithin(d.Map.Settings.ScrubInterval) {
 		return d.newScrubStep()
 	}
-	return Step{Action: Retire, Shards: d.Shards, IsConversion: true}
+	return step
+}
+
+// checkRetirementHold returns a Wait if the parity of RetiringProfile must stay, however healthy the current layout is.
+func (d *decision) checkRetirementHold() Step {
+	switch {
+	case d.Map.IsVolumePaused(&d.Volume):
+		return newWait("the conversion is paused")
+	case !lowersTolerance(*d.RetiringProfile, d.Profile):
+	case lowersTolerance(d.Map.GetTargetProfile(&d.Volume), d.Profile):
+		return newWait("the policy needs the retiring parity again")
+	case d.losesRackTolerance(*d.RetiringProfile, d.Profile, d.listSlots()) || d.needsRetiringShardsForRacks():
+		return d.newShortage("too few racks: %s would not survive the loss of a rack", d.Profile)
+	}
+	return Step{}
 }
 
 // decideRetireOfCopies ends a repair or a move before a conversion begins, which may have to wait for long.
@@ -70,14 +77,6 @@ func (d *decision) decideRetireOfCopies() Step {
 		return Step{}
 	}
 	return d.decideRetire()
-}
-
-// isRetirementPaused keeps a paused wave from reading, unless a drain or a removal may await the retirement.
-func (d *decision) isRetirementPaused() bool {
-	isLeaving := func(entry metadata.Shard) bool {
-		return d.isDraining(entry) || d.Map.Nodes[entry.Node].GetShardState().IsGone()
-	}
-	return d.Map.IsVolumePaused(&d.Volume) && !slices.ContainsFunc(d.Retiring, isLeaving)
 }
 
 // needsConversionScrub reports whether condition 2 or 3 is unmet.

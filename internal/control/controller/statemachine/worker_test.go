@@ -146,6 +146,10 @@ func (w *worker) performIO() *metadata.Volume {
 			return nil
 		}
 		return statemachine.ApplyRetire(volume, w.environment, findings)
+	case statemachine.RetireLeaving:
+		findings := w.auditShards()
+		w.sampleShards(findings)
+		return statemachine.ApplyRetireLeaving(w.state, w.environment, findings)
 	case statemachine.Punch:
 		return statemachine.ApplyPunch(volume, w.callShards(0, w.listedFreedRows, shardFile.getValidRows))
 	case statemachine.Trim:
