@@ -7,6 +7,8 @@
   The restore waits 8 s from its own start, which covers a node that has just been started. It collects announcements from every node that it reaches, and counts an announced node that does not answer as missing.
 - **The release** deleted whatever a restore had missed. It is now refused while an object is unreadable and there is evidence of missed files: an unsurveyed storage node
   that is down or holds earlier files, or a volume with too few files. Refusing for every unreadable object was rejected: each restore of a busy cluster lists deleted ones, so operators would always override it.
-- **What remains.** A volume that is wholly on nodes which joined after the backup, and which stay down through the release, leaves no evidence.
-- **Cost.** Up to 8 s per restore, and 8 calls a second from a storage node that nobody probes.
-- **Tests.** `TestRestoreReachesLaterNodesWhoseSeedsAreMostlyDead`, `TestRowsOnLaterNodesSurviveReleaseAndReturnInSecondRestore`.
+- **Without evidence.** A volume that is wholly on nodes which joined after the backup, and which stay down through the release, leaves none, and the sweep deleted its files at their return.
+  The release now records whether it left unreadable objects that were not abandoned. If so, the transaction that registers an unlisted or replaced node with a used disk resumes the quarantine.
+  The root refuses a release whose checks such a registration has overtaken. Sparing only that node's files was rejected: `status`, `gc --wait` and the release would need a second kind of quarantine.
+- **Cost.** Up to 8 s per restore, and 8 calls a second from a storage node that nobody probes. A resumed quarantine needs another release, also if those objects have been deleted since.
+- **Tests.** `TestRestoreReachesLaterNodesWhoseSeedsAreMostlyDead`, `TestRowsOnLaterNodesSurviveReleaseAndReturnInSecondRestore`, `TestVolumeOnLaterNodesSurvivesReleaseInTheirAbsence`.

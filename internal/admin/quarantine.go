@@ -7,9 +7,7 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
-	"restripe/internal/config"
 	"restripe/internal/control/coordinator"
-	"restripe/internal/metadata"
 	"restripe/internal/storage"
 	"restripe/internal/storage/shardstore"
 )
@@ -18,48 +16,70 @@ import (
 const lostMovesProblem = "the metadata has lost committed moves, so the packed volumes are quarantined: " +
 	"take a backup and restore it, which finds the moved objects"
 
+const resumedQuarantineWarning = "the quarantine has resumed, because a storage node that the restore has not seen has returned: " +
+	"back up and restore again if objects are unreadable, and release the quarantine"
+
 // ReleaseQuarantine lets garbage collection delete what the restored metadata does not list. It refuses while an object is
 // unreadable and the restore may have missed shard files, because that object may need them and the quarantined ones.
 func (client *Client) ReleaseQuarantine(ctx context.Context) error {
-	clusterMap, err := client.cluster.SyncMap(ctx)
-	if err != nil {
-		return err
-	}
-	if clusterMap.Restore.HasLostMoves {
-		return errkind.Conflict.Errorf("the release is refused: %s; or give them up with --abandon-unreadable", lostMovesProblem)
-	}
-	missedFiles, err := client.describeMissedFiles(ctx, clusterMap)
-	if err != nil {
-		return err
-	}
-	if missedFiles != "" {
-		damaged, err := client.ListDamagedObjects(ctx, DamageRequest{MinCondition: cluster.Unverified, Limit: 1})
-		if err != nil {
-			return err
-		}
-		if len(damaged.Objects) > 0 {
-			return errkind.Conflict.Errorf("the release is refused: %s, and the objects of `restripe object damaged --unreadable` may need them. "+
-				"Start all storage nodes, back up and restore again; or delete those objects; or give them up with --abandon-unreadable", missedFiles)
-		}
-	}
-	return client.ForceQuarantineRelease(ctx)
+	return client.sendRelease(ctx, func(clusterMap *cluster.Map) (coordinator.ReleaseRequest, error) {
+		return client.checkRelease(ctx, clusterMap)
+	})
 }
 
 // ForceQuarantineRelease is ReleaseQuarantine without its check.
 func (client *Client) ForceQuarantineRelease(ctx context.Context) error {
-	_, err := callRoot(ctx, client, coordinator.ReleaseQuarantine, metadata.Empty{})
-	return err
+	return client.sendRelease(ctx, func(*cluster.Map) (coordinator.ReleaseRequest, error) { return coordinator.ReleaseRequest{}, nil })
+}
+
+// sendRelease repeats newRequest and the release while the cluster is unavailable, as it is in an election.
+func (client *Client) sendRelease(ctx context.Context, newRequest func(*cluster.Map) (coordinator.ReleaseRequest, error)) error {
+	hasSentRequest := false
+	return client.waitUntil(ctx, func() (string, error) {
+		clusterMap, err := client.cluster.SyncMap(ctx)
+		if err != nil || hasSentRequest && !clusterMap.Restore.HasQuarantine {
+			return "", err
+		}
+		request, err := newRequest(clusterMap)
+		if err != nil {
+			return "", err
+		}
+		hasSentRequest = true
+		_, err = callRoot(ctx, client, coordinator.ReleaseQuarantine, request)
+		return "", err
+	})
+}
+
+func (client *Client) checkRelease(ctx context.Context, clusterMap *cluster.Map) (request coordinator.ReleaseRequest, err error) {
+	if !clusterMap.Restore.HasQuarantine {
+		return request, coordinator.ErrNoQuarantine
+	}
+	if clusterMap.Restore.HasLostMoves {
+		return request, errkind.Conflict.Errorf("the release is refused: %s; or give them up with --abandon-unreadable", lostMovesProblem)
+	}
+	damaged, err := client.ListDamagedObjects(ctx, DamageRequest{MinCondition: cluster.Unverified, Limit: 1})
+	if err != nil || len(damaged.Objects) == 0 {
+		return request, err
+	}
+	missedFiles, err := client.describeMissedFiles(ctx, clusterMap)
+	if err != nil {
+		return request, err
+	}
+	if missedFiles != "" {
+		return request, errkind.Conflict.Errorf("the release is refused: %s, and the objects of `restripe object damaged --unreadable` may need them. "+
+			"Start all storage nodes, back up and restore again; or delete those objects; or give them up with --abandon-unreadable", missedFiles)
+	}
+	request.HasUnreadableObjects = true
+	for _, node := range clusterMap.ListNodes(clusterMap.Restore.IsUnsurveyed) {
+		request.CheckedNodes = append(request.CheckedNodes, node.ID)
+	}
+	return request, nil
 }
 
 // describeMissedFiles returns "" unless there is evidence of quarantined shard files that the restore has not seen.
 func (client *Client) describeMissedFiles(ctx context.Context, clusterMap *cluster.Map) (string, error) {
 	restore := clusterMap.Restore
-	if !restore.HasQuarantine {
-		return "", nil
-	}
-	for _, node := range clusterMap.ListNodes(func(node cluster.Node) bool {
-		return node.HasRole(config.RoleStorage) && node.State != cluster.NodeReplaced && node.SurveyedEpoch != restore.Epoch
-	}) {
+	for _, node := range clusterMap.ListNodes(restore.IsUnsurveyed) {
 		if mayHold, err := client.mayHoldQuarantinedFiles(ctx, node, restore); err != nil {
 			return "", fmt.Errorf("list the shards of node %s: %w", node.Name, err)
 		} else if mayHold {
@@ -67,7 +87,7 @@ func (client *Client) describeMissedFiles(ctx context.Context, clusterMap *clust
 		}
 	}
 	if restore.HasAbsentFiles {
-		return "the restore has not found some shard files of a volume", nil
+		return "the restore has not found some shard files of a volume, or could not read them", nil
 	}
 	return "", nil
 }

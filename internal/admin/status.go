@@ -68,6 +68,9 @@ func newStatus(clusterMap *cluster.Map, report coordinator.Report) *Status {
 		status.addProblem("%s", lostMovesProblem)
 	} else if restore.HasQuarantine {
 		status.Quarantine = &QuarantineStatus{restore.BackupTime, restore.QuarantinedBytes}
+		if restore.AwaitsUnsurveyedNodes {
+			status.Warnings = append(status.Warnings, resumedQuarantineWarning)
+		}
 	}
 	for tolerance := range summary.LogicalBytesByFaultTolerance {
 		status.MinFaultTolerance = min(status.MinFaultTolerance, tolerance)

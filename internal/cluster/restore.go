@@ -3,6 +3,7 @@ package cluster
 import (
 	"time"
 
+	"restripe/internal/config"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 )
@@ -15,9 +16,12 @@ type Restore struct {
 	HasQuarantine bool `cbor:"3,keyasint,omitempty"`
 	// QuarantinedBytes were in shard files at the restore, and unknown to the backup.
 	QuarantinedBytes int64 `cbor:"4,keyasint,omitempty"`
-	// HasAbsentFiles means that the restore found some files of a volume, and too few to decode it. The others may be on
-	// a node that neither the backup nor the map lists.
+	// HasAbsentFiles means that the restore could not read or list a file, or found too few files of a volume to decode it.
+	// The others may be on a node that neither the backup nor the map lists.
 	HasAbsentFiles bool `cbor:"5,keyasint,omitempty"`
+	// AwaitsUnsurveyedNodes means that objects were unreadable at the release, and were not abandoned. Their files may be
+	// on nodes that the map lacks, so the registration of such a node resumes the quarantine.
+	AwaitsUnsurveyedNodes bool `cbor:"6,keyasint,omitempty"`
 	// HasLostMoves means that a tablet or the root has lost committed moves. Only a restore finds their copies, so the
 	// quarantine then covers all packed volumes.
 	HasLostMoves bool `cbor:"20,keyasint,omitempty"`
@@ -27,4 +31,9 @@ type Restore struct {
 // that precedes the restore may belong to a version that the backup lacks, or that was locked after it.
 func (restore Restore) IsQuarantined(id shard.ID) bool {
 	return restore.HasQuarantine && (restore.Epoch.IsLaterThan(id) || restore.HasLostMoves && id.Volume.IsPacked())
+}
+
+// IsUnsurveyed reports whether node is a storage node whose files the restore has not seen, and has not been replaced.
+func (restore Restore) IsUnsurveyed(node Node) bool {
+	return node.HasRole(config.RoleStorage) && node.State != NodeReplaced && node.SurveyedEpoch != restore.Epoch
 }

@@ -148,6 +148,16 @@ func (search *volumeSearch) listHolders(blocks shard.Range) (sources []storage.L
 	return sources, shards, holders
 }
 
+// readRowPrefix reads blocks that the sources of row have allocated. A failure may be a transient error of their files, and
+// may hide the only copy of an extent, so it sets hasAbsentFiles.
+func (search *volumeSearch) readRowPrefix(ctx context.Context, row pack.StoredRow, byteCount int64) ([]byte, shard.RowDigest, error) {
+	data, digest, err := row.ReadPrefix(ctx, search.storage, byteCount)
+	if errors.Is(err, errkind.Corrupt) {
+		search.hasAbsentFiles.Store(true)
+	}
+	return data, digest, err
+}
+
 // rowHeader is the start of an index.
 type rowHeader struct {
 	shape     shard.RowShape
@@ -172,7 +182,7 @@ func (search *volumeSearch) readHeader(ctx context.Context, block int64) (header
 func (search *volumeSearch) readFirstSlot(ctx context.Context, block int64) (data []byte, isAmbiguous bool, err error) {
 	readBlock := func(sources []storage.Location, usedSlots int) ([]byte, error) {
 		row := pack.StoredRow{Sources: sources, Block: block, Shape: shard.RowShape{ChunkBlocks: 1, UsedSlots: usedSlots}}
-		data, _, err := row.ReadPrefix(ctx, search.storage, shard.BlockSize)
+		data, _, err := search.readRowPrefix(ctx, row, shard.BlockSize)
 		return data, err
 	}
 	blocks := shard.Range{Start: block, Count: 1}
@@ -220,7 +230,7 @@ func (search *volumeSearch) searchRow(ctx context.Context, block int64, header r
 		return nil
 	}
 	stored := pack.StoredRow{Sources: sources, Block: block, Shape: shape}
-	data, _, err := stored.ReadPrefix(ctx, search.storage, header.indexSize)
+	data, _, err := search.readRowPrefix(ctx, stored, header.indexSize)
 	if err != nil {
 		return err
 	}
@@ -229,7 +239,7 @@ func (search *volumeSearch) searchRow(ctx context.Context, block int64, header r
 	if err != nil || index.Shape != shape || !slices.ContainsFunc(index.Members, isImproved) {
 		return err
 	}
-	data, digest, err := stored.ReadPrefix(ctx, search.storage, shape.GetCapacity())
+	data, digest, err := search.readRowPrefix(ctx, stored, shape.GetCapacity())
 	if err != nil {
 		return err
 	}

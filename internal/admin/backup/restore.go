@@ -50,6 +50,8 @@ type RestoreReport struct {
 	// MovedExtentCount is the number of extents that were found where packing or compaction has put them since the backup.
 	MovedExtentCount int64 `json:"moved_extent_count"`
 	QuarantinedBytes int64 `json:"quarantined_bytes"`
+	// UnreadableFileCounts has the number of shard files with a device or access error, by node name.
+	UnreadableFileCounts map[string]int `json:"unreadable_file_counts,omitempty"`
 }
 
 // restorer is one restore whose epoch has begun.
@@ -140,6 +142,7 @@ func (r *restorer) restoreCluster(ctx context.Context, report *RestoreReport) (e
 		return err
 	}
 	report.LostRowCount, report.MovedExtentCount = r.survey.lostRowCount.Load(), r.survey.movedExtentCount.Load()
+	report.UnreadableFileCounts = r.survey.countUnreadableFiles()
 	config := *r.clusterMap.Config
 	config.Restore = cluster.Restore{
 		Epoch: r.epoch, BackupTime: r.StartedAt, HasQuarantine: true, QuarantinedBytes: report.QuarantinedBytes, HasAbsentFiles: r.survey.hasAbsentFiles.Load(),

@@ -43,6 +43,10 @@ func (file shardFile) getPlanShard() erasure.Shard {
 	return erasure.Shard{Role: file.role, Node: uint64(file.node)}
 }
 
+func (file shardFile) matchesShard(entry metadata.Shard) bool {
+	return file == shardFile{entry.Node, entry.Number, entry.Role}
+}
+
 // survey compares the shard files on the nodes that have answered with a backup.
 type survey struct {
 	storage *storage.Client
@@ -50,7 +54,7 @@ type survey struct {
 	files   map[shard.VolumeID][]shardFile
 	// inspected holds each shard.VolumeID whose files count in unknownBlockCount.
 	inspected sync.Map
-	// unreadableFiles holds the shard.ID of each file whose inspection has met a device error.
+	// unreadableFiles has the node name, by shard.ID, of each file whose inspection has met a device or access error. It may be intact.
 	unreadableFiles sync.Map
 	// hasAbsentFiles becomes cluster.Restore.HasAbsentFiles.
 	hasAbsentFiles atomic.Bool
@@ -94,7 +98,7 @@ func (s *survey) locateFile(id shard.VolumeID, file shardFile) storage.Location 
 	return storage.Location{Shard: shard.ID{Volume: id, Number: file.number, Role: file.role}, Peer: s.nodes[file.node].Info.GetPeer()}
 }
 
-// inspectFiles returns the allocated blocks of each of the volume's files. A file with a device error has none.
+// inspectFiles returns the allocated blocks of each of the volume's files. One of unreadableFiles has none.
 func (s *survey) inspectFiles(ctx context.Context, id shard.VolumeID) ([]shard.Ranges, error) {
 	_, isCounted := s.inspected.LoadOrStore(id, struct{}{})
 	allocated := make([]shard.Ranges, len(s.files[id]))
@@ -105,7 +109,8 @@ func (s *survey) inspectFiles(ctx context.Context, id shard.VolumeID) ([]shard.R
 			ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 			defer cancel()
 			if allocated[index], err = s.storage.ListAllocatedRanges(ctx, file); errors.Is(err, errkind.Corrupt) {
-				s.unreadableFiles.Store(file.Shard, struct{}{})
+				s.unreadableFiles.Store(file.Shard, s.nodes[entry.node].Info.Name)
+				s.hasAbsentFiles.Store(true)
 			} else if err != nil {
 				return fmt.Errorf("inspect shard %s on node %s: %w", file.Shard, file.Peer.Address, err)
 			}
@@ -116,6 +121,15 @@ func (s *survey) inspectFiles(ctx context.Context, id shard.VolumeID) ([]shard.R
 		})
 	}
 	return allocated, calls.Wait()
+}
+
+// countUnreadableFiles returns the number of unreadableFiles by node name.
+func (s *survey) countUnreadableFiles() map[string]int {
+	fileCounts := map[string]int{}
+	for _, nodeName := range s.unreadableFiles.Range {
+		fileCounts[nodeName.(string)]++
+	}
+	return fileCounts
 }
 
 // isBlockStored tells a punched block from zeros that a file system or a copy has stored as a hole, by its checksum.
@@ -168,8 +182,10 @@ type tabletSurvey struct {
 	volumes       map[shard.VolumeID]*metadata.Volume
 	currentID     shard.VolumeID
 	allocated     []shard.Ranges
-	// readableNodes are the nodes of the current volume that have answered, and have no device error in its files.
+	// readableNodes are the nodes of the current volume that have answered, and can read all of its files.
 	readableNodes nodeSet
+	// knownShards are the committed shards of the current volume, and its unreadable files that the backup does not list.
+	knownShards []metadata.Shard
 	// impairedRows has the rows of the backup that have lost redundancy, as those do whose extents have moved away.
 	impairedRows map[metadata.RowAddress]impairedRow
 	// listedPackedBlocks has the blocks of the backup's rows for each packed volume of the tablet that has a file.
@@ -196,15 +212,19 @@ func (s *tabletSurvey) loadVolume(volume *metadata.Volume) (err error) {
 		return err
 	}
 	s.currentID, s.readableNodes = volume.ID, nodeSet{}
-	listed := volume.ListCommittedShards()
-	for _, entry := range listed {
+	s.knownShards = volume.ListCommittedShards()
+	for _, entry := range s.knownShards {
 		if state, isReached := s.nodes[entry.Node]; isReached {
 			s.readableNodes[entry.Node] = state
 		}
 	}
-	for _, entry := range listed {
-		if _, isUnreadable := s.unreadableFiles.Load(volume.GetShardID(entry)); isUnreadable {
-			delete(s.readableNodes, entry.Node)
+	for _, file := range s.files[volume.ID] {
+		if _, isUnreadable := s.unreadableFiles.Load(s.locateFile(volume.ID, file).Shard); !isUnreadable {
+			continue
+		}
+		delete(s.readableNodes, file.node)
+		if !slices.ContainsFunc(s.knownShards, file.matchesShard) {
+			s.knownShards = append(s.knownShards, metadata.Shard{Number: file.number, Role: file.role, Node: file.node})
 		}
 	}
 	return nil
@@ -242,7 +262,7 @@ func (s *tabletSurvey) IsRowLost(id shard.VolumeID, blocks shard.Range, usedSlot
 		}
 	}
 	s.unknownBlockCount.Add(-int64(listedHolderCount) * blocks.Count)
-	estimated, confirmed := estimateTolerance(listed, holders, usedSlots, s.readableNodes), erasure.GetFaultTolerance(holders, usedSlots)
+	estimated, confirmed := estimateTolerance(s.knownShards, holders, usedSlots, s.readableNodes), erasure.GetFaultTolerance(holders, usedSlots)
 	if estimated < 0 {
 		isSparse, err := s.hasSparseHole(blocks, usedSlots)
 		if err != nil {
@@ -297,4 +317,8 @@ func findHole(ranges shard.Ranges, start int64) int64 {
 func (s *tabletSurvey) UpdateVolume(volume *metadata.Volume) {
 	volume.HasLostRows = s.volumes[volume.ID].HasLostRows
 	addUnlistedFiles(volume, s.files[volume.ID])
+	// A record cannot list a file whose number it has for another role or node, so no read can use that file.
+	if slices.ContainsFunc(s.files[volume.ID], func(file shardFile) bool { return !volume.ContainsShard(file.matchesShard) }) {
+		s.hasAbsentFiles.Store(true)
+	}
 }

@@ -3,6 +3,8 @@ package display
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,6 +23,10 @@ func PrintRestore(output io.Writer, report *backup.RestoreReport) {
 	fmt.Fprintf(output, "Restored %d tablets from the backup of %s. %d nodes answered.\n", report.TabletCount, report.BackupTime.Format(time.RFC3339), report.NodeCount)
 	if len(report.MissingNodes) > 0 {
 		fmt.Fprintf(output, "Missing storage nodes: %s.\n", strings.Join(report.MissingNodes, ", "))
+	}
+	for _, name := range slices.Sorted(maps.Keys(report.UnreadableFileCounts)) {
+		fmt.Fprintf(output, "Node %s cannot read %s. If objects are unreadable, correct that and restore again.\n",
+			name, english.Plural(report.UnreadableFileCounts[name], "shard file", ""))
 	}
 	if report.MovedExtentCount > 0 {
 		fmt.Fprintf(output, "Found %s that packing or compaction has moved since the backup.\n", english.Plural(int(report.MovedExtentCount), "extent", ""))

@@ -83,6 +83,8 @@ func (m *monitor) registerNodes(ctx context.Context, peers []topology.Peer) (nod
 				failures[peer.Address] = errkind.EncodeError(err)
 			} else if err := editor.claimName(holders, info); err != nil {
 				failures[peer.Address] = errkind.EncodeError(err)
+			} else if m.observations[peer.ID].reply.HasJoined {
+				editor.resumeQuarantineIfUnsurveyed(holders[info.Name])
 			}
 		}
 		return m.detectRootRegression(editor)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
+	"slices"
 	"time"
 
 	"restripe/internal/base/errkind"
@@ -18,8 +20,18 @@ const (
 	// FinishRestore writes the map of a restored cluster, which thereby starts to serve.
 	FinishRestore tablet.Method[RestoredMap, metadata.Empty] = "coordinator.FinishRestore"
 	// ReleaseQuarantine lets garbage collection reclaim what the restored metadata does not list, and requests one.
-	ReleaseQuarantine tablet.Method[metadata.Empty, metadata.Empty] = "coordinator.ReleaseQuarantine"
+	ReleaseQuarantine tablet.Method[ReleaseRequest, metadata.Empty] = "coordinator.ReleaseQuarantine"
 )
+
+// ErrNoQuarantine refuses a release.
+var ErrNoQuarantine = errkind.Conflict.Errorf("no shard is quarantined")
+
+// ReleaseRequest is zero if no object is unreadable, or if the administrator abandons those objects.
+type ReleaseRequest struct {
+	HasUnreadableObjects bool
+	// CheckedNodes are the unsurveyed nodes on which the caller has found no quarantined file.
+	CheckedNodes []topology.NodeID
+}
 
 // RestoredMap is the map of a backup with new tablets, and the nodes that the restore has reached.
 type RestoredMap struct {
@@ -91,15 +103,33 @@ func putRestoredMap(editor mapEditor, reachedNodes []cluster.NodeInfo) error {
 	return nil
 }
 
-func releaseQuarantine(editor mapEditor, _ metadata.Empty) error {
+func releaseQuarantine(editor mapEditor, request ReleaseRequest) error {
 	if !editor.Restore.HasQuarantine {
-		return errkind.Conflict.Errorf("no shard is quarantined")
+		return ErrNoQuarantine
+	}
+	for _, node := range editor.ListNodes(editor.Restore.IsUnsurveyed) {
+		if request.HasUnreadableObjects && !slices.Contains(request.CheckedNodes, node.ID) {
+			return errkind.Conflict.Errorf("node %s has registered during the checks of the release: repeat the command", node.Name)
+		}
 	}
 	next := editor.Config
+	next.Restore.AwaitsUnsurveyedNodes = request.HasUnreadableObjects
 	next.Restore.HasQuarantine, next.Restore.HasLostMoves, next.Restore.QuarantinedBytes = false, false, 0
 	next.RequestCollection(editor.transaction.GetTime())
 	editor.putConfig(next)
 	return nil
+}
+
+// resumeQuarantineIfUnsurveyed belongs in the transaction that registers node, whose disk has joined before, so that no sweep precedes it.
+func (editor mapEditor) resumeQuarantineIfUnsurveyed(node cluster.Node) {
+	previous, isListed := editor.Nodes[node.ID]
+	isChecked := isListed && previous.State != cluster.NodeReplaced
+	if restore := editor.Restore; restore.AwaitsUnsurveyedNodes && !restore.HasQuarantine && !isChecked && restore.IsUnsurveyed(node) {
+		slog.Warn("resuming the quarantine, because the restore has not seen the shard files of a node", "node", node.Name)
+		next := editor.Config
+		next.Restore.HasQuarantine = true
+		editor.putConfig(next)
+	}
 }
 
 // Methods of every node that serve a restore.

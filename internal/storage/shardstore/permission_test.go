@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
+	"restripe/internal/base/errkind"
 	"restripe/internal/shard"
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
@@ -25,8 +25,9 @@ func TestStoreOpensBesideShardFileWithoutPermission(t *testing.T) {
 		}
 		return nil
 	})
-	_, err := shardstore.Open(newMemoryOptions(fileSystem))
-	knownbug.ExpectFailure(t, "F123", err)
+	store = openStore(t, newMemoryOptions(fileSystem))
+	require.NoError(t, readBlocks(clientContext, store, parityID, ranges))
+	requireKind(t, errkind.Corrupt, readBlocks(clientContext, store, dataID, ranges))
 }
 
 func TestStoreRefusesToOpenIfMostShardFilesLackPermission(t *testing.T) {

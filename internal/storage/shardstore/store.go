@@ -4,6 +4,7 @@ package shardstore
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"slices"
@@ -97,13 +98,21 @@ func (store *Store) loadUsage() error {
 	if err != nil {
 		return err
 	}
+	inaccessibleCount := 0
 	for _, id := range ids {
 		file, err := store.directory.OpenFile(GetFileName(id), OpenExisting)
 		if err == nil {
 			err = errors.Join(store.space.updateUsage(id, file), file.Close())
 		}
+		if matchesAnyError(err, accessErrors) {
+			inaccessibleCount++
+		}
+		// A directory with the wrong owner needs a chown, and not a rebuild of all its shards.
+		if 2*inaccessibleCount > len(ids) {
+			return fmt.Errorf("over half of the %d shard files are inaccessible, such as %s: %w", len(ids), GetFileName(id), err)
+		}
 		// One damaged inode must not make the other shards unavailable.
-		if matchesAnyError(err, dataLossErrors) {
+		if matchesAnyError(err, dataLossErrors) || matchesAnyError(err, accessErrors) {
 			slog.Warn("shard file is unreadable", "directory", store.path, "shard", id, "error", err)
 		} else if err != nil {
 			return wrapError("open file", GetFileName(id), err)
