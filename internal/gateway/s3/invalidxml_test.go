@@ -47,3 +47,13 @@ func TestLifecycleConditionThatDecodingWouldLoseIsRefused(t *testing.T) {
 		require.NoError(t, err, filter)
 	}
 }
+
+func TestContentOutsideRootElementIsRefused(t *testing.T) {
+	const document = "<Delete><Object><Key>key</Key></Object></Delete>"
+	fixture := newOverwriteFixture(t)
+	for _, malformed := range []string{document + "<Object", document + "</Delete>", document + document, document + "text", "text" + document} {
+		fixture.requireError(apierror.MalformedXML, newDeleteRequest(malformed))
+	}
+	response := newFixture(t).sendRequest(newDeleteRequest("\ufeff<?xml version=\"1.0\"?>\n" + document + "\r\n<!-- comment --> <?target?>\n"))
+	require.Contains(t, response.body, "<Deleted><Key>key</Key></Deleted>")
+}

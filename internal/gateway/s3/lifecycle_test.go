@@ -28,6 +28,7 @@ func TestInvalidLifecycleRulesAreRefused(t *testing.T) {
 		"<Filter><Suffix>.log</Suffix></Filter>" + expirationElement:                apierror.NotImplemented,
 		"<Filter><Prefix>a</Prefix><Prefix></Prefix></Filter>" + expirationElement:  apierror.MalformedXML,
 		"<Filter><Prefix>a</Prefix>" + tagElement + "</Filter>" + expirationElement: apierror.MalformedXML,
+		"<Filter><And/></Filter>" + expirationElement:                               apierror.MalformedXML,
 		"<Filter>logs/</Filter>" + expirationElement:                                apierror.MalformedXML,
 		"<Prefix>a</Prefix><Filter/>" + expirationElement:                           apierror.MalformedXML,
 		"<Expiration/>": apierror.MalformedXML,

@@ -3,6 +3,7 @@ package s3
 import (
 	"bytes"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -38,10 +39,26 @@ func decodeDocument(document []byte, target any) error {
 	if tagCount := countTags(document); tagCount > maxDocumentTagCount {
 		return apierror.MalformedXML.Errorf("the XML document has %d tags, above the maximum of %d", tagCount, maxDocumentTagCount)
 	}
-	if err := newBoundedDecoder(document).Decode(target); err != nil {
+	decoder := newBoundedDecoder(document)
+	err := decoder.Decode(target)
+	if err == nil {
+		err = readRemainingTokens(decoder)
+	}
+	if err != nil {
 		return apierror.MalformedXML.Errorf("cannot parse the XML document: %v", err)
 	}
 	return nil
+}
+
+// readRemainingTokens returns the first error in what follows the root element, which Decode does not read.
+func readRemainingTokens(decoder *xml.Decoder) error {
+	for {
+		if _, err := decoder.Token(); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
 }
 
 // keyText is a key or a part of one in a response. encoding/xml replaces the characters that XML 1.0 forbids

@@ -3,6 +3,7 @@ package s3
 import (
 	"bytes"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -20,6 +21,8 @@ const (
 	// maxTextSize applies to each element but the root, whose text no operation reads.
 	maxTextSize = 16 << 10
 )
+
+const byteOrderMark = "\ufeff"
 
 // documentSource fails a read at endOffset. It is an io.ByteReader, so that the decoder reads nothing ahead.
 type documentSource struct {
@@ -123,6 +126,8 @@ func (reader *boundedTokenReader) countToken(token xml.Token) error {
 	case xml.StartElement:
 		current.childCount++
 		switch {
+		case depth == 0 && current.childCount > 1:
+			return fmt.Errorf("element %q follows the root element", token.Name.Local)
 		case depth == maxElementDepth:
 			return fmt.Errorf("elements are nested more than %d deep", maxElementDepth)
 		case current.childCount > maxChildCount:
@@ -135,6 +140,9 @@ func (reader *boundedTokenReader) countToken(token xml.Token) error {
 		// The outer decoder refuses an end tag without a start tag.
 		reader.path = reader.path[:max(1, depth)]
 	case xml.CharData:
+		if depth == 0 && len(bytes.TrimSpace(bytes.TrimPrefix(token, []byte(byteOrderMark)))) > 0 {
+			return errors.New("there is text outside the root element")
+		}
 		current.textSize += len(token)
 		if depth > 1 && current.textSize > maxTextSize {
 			return fmt.Errorf("an element has more than %d bytes of text", maxTextSize)

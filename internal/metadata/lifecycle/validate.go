@@ -70,13 +70,18 @@ func (rule Rule) validateElements() error {
 // getConditions returns the filter that holds the conditions.
 func (filter *Filter) getConditions() *Filter { return cmp.Or(filter.And, filter) }
 
+func (filter *Filter) countElements() int {
+	return len(filter.Tags) + countTrue(filter.Prefix != nil, filter.ObjectSizeGreaterThan != nil, filter.ObjectSizeLessThan != nil, filter.And != nil)
+}
+
 func (filter *Filter) validateFilter() error {
 	conditions := filter.getConditions()
 	minimum, maximum := conditions.ObjectSizeGreaterThan, conditions.ObjectSizeLessThan
-	elementCount := len(filter.Tags) + countTrue(filter.Prefix != nil, filter.ObjectSizeGreaterThan != nil, filter.ObjectSizeLessThan != nil, filter.And != nil)
 	switch {
-	case elementCount > 1 || conditions.And != nil:
+	case filter.countElements() > 1 || conditions.And != nil:
 		return ErrMalformed.Errorf("a Filter with several conditions must hold them in one And element")
+	case filter.And != nil && filter.And.countElements() == 0:
+		return ErrMalformed.Errorf("the And element has no condition; an empty Filter selects all objects")
 	case conditions.Prefix != nil && len(*conditions.Prefix) > maxPrefixSize:
 		return ErrInvalidValue.Errorf("the Prefix has %d bytes, above the maximum of %d", len(*conditions.Prefix), maxPrefixSize)
 	case len(conditions.Tags) > maxFilterTags:
