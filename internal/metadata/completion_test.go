@@ -81,3 +81,21 @@ func TestCopyOntoItselfCannotUndoAnotherWrite(t *testing.T) {
 	f.deleteKeys("key")
 	require.ErrorIs(t, applyUpdate(f, replaceAttributes, request), ErrNoSuchKey)
 }
+
+func TestPartsReportNoChecksumOfFormerAlgorithm(t *testing.T) {
+	f := newFixture(t)
+	upload, partChecksum := f.createUpload("key"), Checksum{"CRC32", "m+Pgow=="}
+	partRequest := newPartRequest(f.writeBody(upload, NewBodyID(), 4), 1)
+	partRequest.Part.Checksum = partChecksum
+	require.NoError(t, applyUpdate(f, commitPart, partRequest))
+	_, err := f.completeUpload(upload, PartReference{Number: 1, ETag: partRequest.Part.ETag})
+	require.NoError(t, err)
+	for _, step := range []struct{ objectChecksum, expected Checksum }{
+		{Checksum{}, partChecksum}, {Checksum{"CRC32C", "9jr07g=="}, Checksum{}}, {partChecksum, partChecksum},
+	} {
+		require.NoError(t, applyUpdate(f, replaceAttributes, ReplaceAttributesRequest{ObjectAddress: upload.ObjectAddress, Checksum: step.objectChecksum}))
+		response, err := runView(f, getObject, GetRequest{ObjectAddress: upload.ObjectAddress, Parts: PartSelection{Limit: 1}})
+		require.NoError(t, err)
+		require.Equal(t, step.expected, response.Parts[0].Checksum)
+	}
+}

@@ -112,6 +112,12 @@ func getObject(reader tablet.Reader, request GetRequest) (response GetResponse, 
 		if response.Parts, err = listObjectParts(reader, ListPartsRequest{address, request.Parts.AfterNumber, partCount}); err != nil {
 			return response, err
 		}
+		for index, part := range response.Parts {
+			// ReplaceAttributes can change the algorithm of an object, and does not rewrite its parts.
+			if object.Checksum.Algorithm != "" && part.Checksum.Algorithm != object.Checksum.Algorithm {
+				response.Parts[index].Checksum = Checksum{}
+			}
+		}
 		offset, length = response.Parts[0].Offset, response.Parts[0].Size
 	}
 	if request.IncludePieces && length > 0 {
