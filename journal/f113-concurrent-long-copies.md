@@ -10,9 +10,12 @@
 Inserting it below the newer version was rejected: listings would then show an order that contradicts earlier listings and the copy's conditions.
 
 **Cost.** One more record for such a version, as part of records format 3, and one more lookup for an ID that does not exist.
-A listing that continues from the ID of such a version after its deletion, and not from `NextVersionIdMarker`, skips the versions that committed before it with higher IDs.
+
+**A remainder.** A listing that continued from the ID of such a version after its deletion skipped the versions that had committed before it with higher IDs.
+The record in `z` now stays until the key has no version left, which costs one more scan when a key's last version is removed. The format is the same.
 
 **What remains.** A change of the bucket's versioning still fails a long copy with a retryable error. That change takes effect at one instant, so
-the commit would have to contradict either it or the header that has been sent.
+the commit would have to contradict either it or the header that has been sent. Making the change wait for running copies would let one client block it without a limit.
+`TestLongCopyCommitsAfterChangeOfVersioning` is expected to fail.
 
-**Tests.** `TestProposedIDsThatCommitInReverseOrderStayAddressable`. `TestCommitUsesProposedVersionID` required the refusal, and now requires the commit.
+**Tests.** `TestProposedIDsThatCommitInReverseOrderStayAddressable`, also for that listing. `TestCommitUsesProposedVersionID` required the refusal, and now requires the commit.

@@ -14,6 +14,7 @@ import (
 //
 // The current version is in objectTable unless it is a delete marker. Every other version is in historyTable,
 // and nullTable locates the null version there, and any other whose ID does not encode its sequence number.
+// The record of such an ID remains after its removal while the key has versions, as the position of a listing.
 // An unversioned bucket uses only objectTable.
 type keyVersions struct {
 	reader  tablet.Reader
@@ -25,6 +26,8 @@ type keyVersions struct {
 	changes map[uint64]*Object
 	// changedIndexKeys holds the keys that the changed versions can have in nullTable.
 	changedIndexKeys [][]byte
+	// removedSequences holds the removed versions whose record in nullTable remains.
+	removedSequences map[VersionID]uint64
 	garbage          []ContentID
 }
 
@@ -149,11 +152,14 @@ func (versions *keyVersions) requireVersion(id VersionID) (Object, error) {
 
 func (versions *keyVersions) recordChange(version Object, replacement *Object) {
 	if versions.changes == nil {
-		versions.changes = map[uint64]*Object{}
+		versions.changes, versions.removedSequences = map[uint64]*Object{}, map[VersionID]uint64{}
 	}
 	versions.changes[version.Sequence] = replacement
 	if id := version.GetVersionID(); !id.encodesSequence(version.Sequence) {
 		versions.changedIndexKeys = append(versions.changedIndexKeys, versions.address.getIndexKey(id))
+		if replacement == nil && id != NullVersion {
+			versions.removedSequences[id] = version.Sequence
+		}
 	}
 }
 
@@ -238,9 +244,23 @@ func (versions *keyVersions) storeChanges(transaction *tablet.Transaction) error
 	}
 	if versions.hasHistory() {
 		versions.storeHistory(transaction)
+		if err := versions.storeRemovedSequences(transaction, latest); err != nil {
+			return err
+		}
 	}
 	for _, content := range versions.garbage {
 		enqueueGarbage(transaction, content[:])
+	}
+	return nil
+}
+
+// storeRemovedSequences deletes all of the key's records in nullTable if latest is nil.
+func (versions *keyVersions) storeRemovedSequences(transaction *tablet.Transaction, latest *Object) error {
+	if latest == nil {
+		return nullTable.DeletePrefix(transaction, versions.address.getObjectKey())
+	}
+	for id, sequence := range versions.removedSequences {
+		nullTable.Put(transaction, versions.address.getIndexKey(id), sequence)
 	}
 	return nil
 }

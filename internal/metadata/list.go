@@ -77,10 +77,13 @@ func (versions *keyVersions) locateSequence(id VersionID) (uint64, error) {
 	version, err := versions.findVersion(id)
 	if version != nil {
 		return version.Sequence, nil
-	} else if id == NullVersion {
+	} else if err != nil || id == NullVersion {
 		return math.MaxUint64, err
 	}
-	sequence, _ := id.getSequence()
+	sequence, isIndexed, err := nullTable.Get(versions.reader, versions.address.getIndexKey(id))
+	if !isIndexed {
+		sequence, _ = id.getSequence()
+	}
 	return sequence, err
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/knownbug"
 )
 
 func TestCommitUsesProposedVersionID(t *testing.T) {
@@ -100,10 +101,20 @@ func TestProposedIDsThatCommitInReverseOrderStayAddressable(t *testing.T) {
 		expected = slices.Delete(expected, index, index+1)
 		requireVersions()
 		require.Equal(t, expected[index:], listIDsAfter(deleted.GetPosition()))
+		require.Equal(t, expected[index:], listIDsAfter(deleted.ID))
 		_, err := runView(f, getObject, GetRequest{ObjectAddress: address, VersionID: deleted.ID})
 		require.ErrorIs(t, err, ErrNoSuchVersion)
 	}
 	f.deleteAllVersions()
 	require.Zero(t, f.countRecords()[string(rune(nullTable))])
 	f.requireNoLeak()
+}
+
+func TestLongCopyCommitsAfterChangeOfVersioning(t *testing.T) {
+	f := newFixture(t)
+	id, err := runView(f, proposeVersionID, ProposalRequest{ObjectAddress{f.bucket, "key"}, time.Now()})
+	require.NoError(t, err)
+	f.configureBucket(Configuration{Versioning: VersioningEnabled})
+	request := CommitObjectRequest{BodyRequest: BodyRequest{ContentAddress: f.newAddress("key")}, Condition: WriteCondition{ProposedID: &id}}
+	knownbug.ExpectFailure(t, "F113", applyUpdate(f, commitObject, request))
 }

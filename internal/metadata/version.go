@@ -18,8 +18,7 @@ const (
 )
 
 // VersionID is NullVersion, or a sequence number and a random number in 16 hexadecimal digits each. It keeps
-// its position in a listing after the version has been deleted, unless the version has a higher sequence number than the
-// ID: see assignVersionID. In a request, the empty ID selects the latest version.
+// its position in a listing after the version has been deleted. In a request, the empty ID selects the latest version.
 type VersionID string
 
 // NullVersion is the ID of a version that was written while versioning was not enabled.
