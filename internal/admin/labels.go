@@ -8,13 +8,15 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/erasure"
 )
 
-// ConfirmLabels accepts the changed racks and cohorts of the selected nodes. It returns the changed nodes as they were before.
-func (client *Client) ConfirmLabels(ctx context.Context, selector cluster.NodeSelector) (changed []NodeStatus, err error) {
+// ConfirmLabels accepts the changed racks and cohorts of the selected nodes. It returns the changed nodes as they were before,
+// and the new policy of each cohort that has needed a narrower one.
+func (client *Client) ConfirmLabels(ctx context.Context, selector cluster.NodeSelector) (changed []NodeStatus, narrowed map[string]erasure.Profile, err error) {
 	selected, err := client.selectNodes(ctx, selector)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	request := map[topology.NodeID]cluster.NodeLabels{}
 	for _, node := range selected.nodes {
@@ -24,12 +26,22 @@ func (client *Client) ConfirmLabels(ctx context.Context, selector cluster.NodeSe
 		}
 	}
 	if len(changed) == 0 {
-		return nil, errkind.Conflict.Errorf("no selected node has an unconfirmed rack or cohort: change its configuration file and restart it first")
+		return nil, nil, errkind.Conflict.Errorf("no selected node has an unconfirmed rack or cohort: change its configuration file and restart it first")
 	}
 	if _, err := callRoot(ctx, client, coordinator.ConfirmLabels, request); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return changed, nil
+	confirmed, err := client.cluster.SyncMap(ctx)
+	if err != nil {
+		return changed, nil, err
+	}
+	narrowed = map[string]erasure.Profile{}
+	for cohort, policy := range confirmed.Policies {
+		if policy.IsFrozen && policy.Profile != selected.GetPolicy(cohort).Profile {
+			narrowed[cohort] = policy.Profile
+		}
+	}
+	return changed, narrowed, nil
 }
 
 func (status *Status) addLabelWarnings(clusterMap *cluster.Map) {

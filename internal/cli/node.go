@@ -58,9 +58,13 @@ func newNodeListCommand() *cobra.Command {
 func newConfirmCommand() *cobra.Command {
 	command := &cobra.Command{Use: "confirm", Short: "Accept the changed rack or cohort of nodes, which may move or convert their volumes"}
 	return setNodeAction(command, false, func(ctx context.Context, client *admin.Client, selector cluster.NodeSelector) error {
-		changed, err := client.ConfirmLabels(ctx, selector)
+		changed, narrowed, err := client.ConfirmLabels(ctx, selector)
 		for _, node := range changed {
 			fmt.Fprintf(command.OutOrStdout(), "Node %s now has %s, instead of rack %s and cohort %s.\n", node.Name, node.UnconfirmedLabels, node.Rack, node.Cohort)
+		}
+		for cohort, profile := range narrowed {
+			fmt.Fprintf(command.OutOrStdout(), "New data of cohort %s is now written as %s, to survive the loss of a rack. "+
+				"Existing data needs `restripe convert --cohort %[1]s --to %[2]s`.\n", cohort, profile)
 		}
 		return err
 	})

@@ -14,8 +14,8 @@ import (
 // correctedLeaseDuration lets a holder renew a corrected lease. It is shorter than LeaseDuration, so a correction passes for no renewal.
 const correctedLeaseDuration = LeaseDuration / 2
 
-// CorrectFutureTimes brings the garbage entries, pins and body leases to the present that a clock which was ahead has stored.
-// They would otherwise keep deleted bytes until that time.
+// CorrectFutureTimes brings the garbage entries, pins, body leases and queued rows to the present that a clock which was ahead has
+// stored. They would otherwise keep deleted bytes until that time.
 func CorrectFutureTimes(ctx context.Context, leader *tablet.Leader) error {
 	isFutureExpiry := func(expiresAt, now time.Time) bool { return expiresAt.Sub(now) > LeaseDuration+clock.MaxSkew }
 	start := table.AppendInteger(nil, max(0, leader.GetClock().GetTime().UnixNano()))
@@ -42,7 +42,37 @@ func CorrectFutureTimes(ctx context.Context, leader *tablet.Leader) error {
 		row.Record.ExpiresAt = transaction.GetTime().Add(correctedLeaseDuration)
 		bodyLeaseTable.Put(transaction, row.Key, row.Record)
 	})
-	return errors.Join(garbageErr, pinErr, bodyErr)
+	return errors.Join(garbageErr, pinErr, bodyErr, correctQueuedRows(ctx, leader, DirtyRow), correctQueuedRows(ctx, leader, PartialRow))
+}
+
+// correctQueuedRows tolerates no skew, because a collection rewrites only the rows that were queued before it.
+func correctQueuedRows(ctx context.Context, leader *tablet.Leader, reason RewriteReason) error {
+	start := table.AppendInteger([]byte{byte(reason)}, max(0, leader.GetClock().GetTime().UnixNano()))
+	return scanPagesFrom(ctx, leader, rewriteTable, start, func(entries []table.Row[Empty]) (bool, error) {
+		for _, entry := range entries {
+			if entry.Key[0] != byte(reason) {
+				return false, nil
+			}
+			rowKey := entry.Key[1+timeKeySize:]
+			err := UpdateLocally(ctx, leader, "", func(transaction *tablet.Transaction) error {
+				previous, _, err := movedRowTable.Get(transaction, rowKey)
+				next := previous
+				for _, since := range []*time.Time{&next.DirtySince, &next.PartialSince} {
+					if since.After(transaction.GetTime()) {
+						*since = transaction.GetTime()
+					}
+				}
+				if next != previous {
+					storeMovedRow(transaction, Extent{Volume: parseVolumeKey(rowKey), Block: table.GetFinalInteger(rowKey)}, previous, next)
+				}
+				return err
+			})
+			if err != nil {
+				return false, err
+			}
+		}
+		return true, nil
+	})
 }
 
 // correctRecords passes each record from start on to correct, if isFuture holds at a confirmed time and the record is unchanged.

@@ -41,3 +41,32 @@ func TestTimesOfAClockThatWasAheadKeepNoGarbage(t *testing.T) {
 	collectAfter(LeaseDuration)
 	f.requireLiveBytes(0)
 }
+
+func TestTimesOfAClockThatWasAheadPostponeNoRewrite(t *testing.T) {
+	f := newMoveFixture(t)
+	f.putObject("deleted", 1000)
+	f.putObject("kept", 1000)
+	move := f.planMove(f.listMembers(f.volume)...)
+	f.requireMove(move, 2)
+	f.deleteKeys("deleted")
+	f.collectGarbage(time.Time{})
+	extent, wrongTime := move.Members[0].NewExtent, time.Now().AddDate(1, 0, 0)
+	f.requireUpdate(func(transaction *tablet.Transaction) error {
+		previous, _, err := movedRowTable.Get(transaction, getRowKey(extent))
+		next := previous
+		next.DirtySince, next.PartialSince = wrongTime, wrongTime
+		storeMovedRow(transaction, extent, previous, next)
+		return err
+	})
+	require.NoError(t, CorrectFutureTimes(t.Context(), f.leader))
+
+	for _, reason := range []RewriteReason{DirtyRow, SparseRow, PartialRow} {
+		require.Equal(t, []int64{extent.Block}, f.listRewritableBlocks(reason))
+		f.requireUpdate(func(transaction *tablet.Transaction) error {
+			return ScanRewritableRows(transaction, reason, func(row RewritableRow) (bool, error) {
+				require.False(t, row.Since.After(f.leader.GetClock().GetTime()), "queue %d has the row from %s on", reason, row.Since)
+				return true, nil
+			})
+		})
+	}
+}

@@ -12,6 +12,7 @@ import (
 const ConfirmLabels tablet.Method[map[topology.NodeID]cluster.NodeLabels, metadata.Empty] = "coordinator.ConfirmLabels"
 
 func confirmLabels(editor mapEditor, request map[topology.NodeID]cluster.NodeLabels) error {
+	confirmed := editor.PreviewNodes(nil, nil)
 	for id, labels := range request {
 		node, exists := editor.Nodes[id]
 		if !exists {
@@ -22,6 +23,11 @@ func confirmLabels(editor mapEditor, request map[topology.NodeID]cluster.NodeLab
 		}
 		node.Rack, node.Cohort, node.UnconfirmedLabels = labels.Rack, labels.Cohort, nil
 		editor.putNode(node)
+		confirmed.Nodes[id] = node
 	}
+	if err := confirmed.NarrowPolicies(editor.Map); err != nil {
+		return err
+	}
+	editor.putConfig(confirmed.Config)
 	return nil
 }

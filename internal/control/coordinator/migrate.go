@@ -35,6 +35,11 @@ func raiseFormat(editor mapEditor) error {
 			defaults := metadata.NewDefaultSettings()
 			next.Settings.PackDelay, next.Settings.StagingChunkSize = defaults.PackDelay, defaults.StagingChunkSize
 		}
+		// Earlier formats do not tell the requests of a wave apart, so a cancellation treats them as one.
+		next.Wave.OriginIDs = map[string]uint64{}
+		for cohort := range next.Wave.Targets {
+			next.Wave.OriginIDs[cohort] = next.Wave.ID
+		}
 		editor.putConfig(next)
 	}
 	return nil

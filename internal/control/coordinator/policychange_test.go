@@ -1,0 +1,64 @@
+package coordinator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/config"
+	"restripe/internal/erasure"
+)
+
+func TestConfirmedRackKeepsTheRackToleranceOfWrites(t *testing.T) {
+	wide, narrow := erasure.Profile{DataCount: 12, ParityCount: 3}, erasure.Profile{DataCount: 6, ParityCount: 3}
+	labels := cluster.NodeLabels{Rack: "r1", Cohort: "c0"}
+	request := map[topology.NodeID]cluster.NodeLabels{1: labels}
+	f := newRootFixture(t, cluster.Node{})
+	f.editMap(func(editor mapEditor) error {
+		for index := range 15 {
+			info := cluster.NodeInfo{ID: topology.NodeID(index + 1), Rack: fmt.Sprint("r", index/3), Cohort: "c0", Roles: []config.Role{config.RoleStorage}}
+			editor.putNode(cluster.Node{NodeInfo: info, State: cluster.NodeUp, UnconfirmedLabels: &labels})
+		}
+		return nil
+	})
+	f.editMap(func(editor mapEditor) error {
+		next, err := editor.PlanWave(cluster.WaveRequest{Profile: wide}, time.Now())
+		editor.putConfig(next)
+		return err
+	})
+	err := f.service.editMap(t.Context(), f.leader, func(editor mapEditor) error { return confirmLabels(editor, request) })
+	require.ErrorContains(t, err, "convert it to 6+3")
+	f.editMap(func(editor mapEditor) error {
+		return setWaveState(editor, WaveStateRequest{State: cluster.WaveFinished})
+	})
+	clusterMap := f.editMap(func(editor mapEditor) error { return confirmLabels(editor, request) })
+	require.Equal(t, cluster.Policy{Profile: narrow, IsFrozen: true}, clusterMap.GetPolicy("c0"))
+	require.True(t, clusterMap.RequiresRackTolerance(narrow))
+}
+
+func TestCancellationRevertsAllCohortsOfAWaveFromBeforeTheUpgrade(t *testing.T) {
+	weak, strong := erasure.Profile{DataCount: 6, ParityCount: 2}, erasure.Profile{DataCount: 6, ParityCount: 3}
+	f := newRootFixture(t, cluster.Node{})
+	f.editMap(func(editor mapEditor) error {
+		next := editor.Config
+		next.FormatVersion, next.Wave = 2, cluster.Wave{
+			ID: 1, State: cluster.WaveRunning,
+			Targets: map[string]erasure.Profile{"full": weak, "empty": weak}, Previous: map[string]erasure.Profile{"full": strong, "empty": strong},
+		}
+		editor.putConfig(next)
+		return nil
+	})
+	f.editMap(raiseFormat)
+	f.editMap(func(editor mapEditor) error {
+		editor.keepFinishedPolicies([]string{"empty"})
+		return nil
+	})
+	clusterMap := f.editMap(func(editor mapEditor) error {
+		return setWaveState(editor, WaveStateRequest{State: cluster.WaveCancelled})
+	})
+	require.Equal(t, strong, clusterMap.GetPolicy("empty").Profile)
+}
