@@ -1,6 +1,6 @@
 # K26: gateways run out of file descriptors
 
-Partly fixed. In a model-run [test on 4,000 nodes](scale-machines.md#set-up-and-results), 14 of 19 gateways used up their 20,000 descriptors and timed out.
+In a model-run [test on 4,000 nodes](scale-machines.md#set-up-and-results), 14 of 19 gateways used up their 20,000 descriptors and timed out.
 
 **Cause.** The pool kept up to 10,000 idle connections whatever `RLIMIT_NOFILE` was, and a dial that got `EMFILE` failed its calls although idle connections held descriptors.
 
@@ -16,5 +16,8 @@ One gateway of 60 storage processes served 32 clients, which each put and got 8 
 
 None of this ran on 4,000 nodes.
 
-**Open.** Nothing bounds the connections of clients that have a key. With 512 descriptors, 373 to 407 idle ones stop a gateway from accepting another until their timeout of 2 minutes.
-`TestIdleClientsDoNotExhaustGatewayDescriptors` shows it on real processes, as an expected failure. A fix must close idle connections, and size the queues of 8,192 requests by the limit. It was not tried.
+**Idle clients.** Nothing bounded the idle connections of clients that have a key. With 512 descriptors, 373 to 407 of them stopped a gateway from accepting another for 2 minutes.
+Now at most a quarter of the limit stays open between requests, and any further connection gets `Connection: close`. Closing the oldest idle one was rejected, because that races with its next request.
+Those further clients pay a handshake per request. `TestIdleClientsDoNotExhaustGatewayDescriptors` and `TestConnectionBeyondPersistenceLimitEndsWithItsResponse` fail without it.
+
+Each running or queued request still needs a descriptor. More of them than the limit are an overload, which is [K17](k17-unbounded-waits.md).

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"restripe/internal/base/knownbug"
 	"restripe/internal/devtools/devcluster"
 )
 
@@ -30,5 +29,5 @@ func TestIdleClientsDoNotExhaustGatewayDescriptors(t *testing.T) {
 		}
 		cancel()
 	}
-	knownbug.ExpectFailure(t, "K26", violation)
+	require.NoError(t, violation)
 }

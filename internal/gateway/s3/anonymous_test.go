@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bufio"
 	"context"
 	"io"
 	"log/slog"
@@ -26,13 +27,15 @@ type budgetedServer struct {
 	*http.Server
 	t        *testing.T
 	listener pipeListener
+	budgeted *budgetListener
 }
 
 func startBudgetedServer(t *testing.T, options Options) *budgetedServer {
 	backend := newMemoryBackend()
 	require.NoError(t, backend.CreateBucket(t.Context(), testBucket))
-	server := &budgetedServer{NewServer(backend, options), t, make(pipeListener)}
-	go func() { _ = server.Serve(NewListener(server.listener)) }()
+	listener := make(pipeListener)
+	server := &budgetedServer{NewServer(backend, options), t, listener, NewListener(listener).(*budgetListener)}
+	go func() { _ = server.Serve(server.budgeted) }()
 	t.Cleanup(func() { require.NoError(t, server.Shutdown(context.Background())) })
 	return server
 }
@@ -171,4 +174,43 @@ func TestUnsignedFormLogsNoBucket(t *testing.T) {
 	fixture := newOptionsFixture(t, Options{Keys: testOptions.Keys, GetTime: testOptions.GetTime, AccessLog: slog.NewJSONHandler(lines, nil)})
 	fixture.sendBytes(http.MethodPost, anonymousFormHead+"\r\nx")
 	require.Contains(t, <-lines, `"bucket":""`)
+}
+
+func TestIdleAnonymousConnectionsCloseNoConnectionOfValidClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startBudgetedServer(t, testOptions)
+		head, body := newPutRequest(hashedMode).encodeRequest()
+		unused, idle := server.openConnection(""), server.openConnection(head+body)
+		require.Equal(t, http.StatusOK, readResponse(idle, http.MethodPut).status)
+		anonymousRequest := "GET / HTTP/1.1\r\nHost: h\r\nPadding: " + strings.Repeat("x", maxReadAheadBytes) + "\r\n\r\n"
+		for range 1000 {
+			require.Equal(t, http.StatusForbidden, readResponse(server.openConnection(anonymousRequest), http.MethodGet).status)
+		}
+		for _, connection := range []net.Conn{unused, idle, server.openConnection("")} {
+			writeText(t, connection, head+body)
+			require.Equal(t, http.StatusOK, readResponse(connection, http.MethodPut).status)
+		}
+	})
+}
+
+func TestConnectionBeyondPersistenceLimitEndsWithItsResponse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startBudgetedServer(t, testOptions)
+		server.budgeted.persistentCount = getDescriptorLimit()/persistentDescriptorFraction - 1
+		head, body := newPutRequest(hashedMode).encodeRequest()
+		requirePut := func(connection net.Conn, expectsClose bool) {
+			writeText(t, connection, head+body)
+			response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			require.Equal(t, http.StatusOK, response.StatusCode)
+			require.Equal(t, expectsClose, response.Close)
+		}
+		last := server.openConnection("")
+		requirePut(last, false)
+		requirePut(server.openConnection(""), true)
+		requirePut(last, false)
+		require.NoError(t, last.Close())
+		requirePut(server.openConnection(""), false)
+	})
 }

@@ -7,8 +7,6 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -46,6 +44,8 @@ type budgetListener struct {
 	mutex sync.Mutex
 	// A charged connection is in large if its requestCharge exceeds maxSmallRequestCharge, and otherwise in small.
 	small, large chargeQueue
+	// persistentCount is the number of connections with isPersistent.
+	persistentCount uint64
 }
 
 // chargeQueue holds *budgetConnection values, the oldest first, and the sum of their chargedBytes.
@@ -56,11 +56,7 @@ type chargeQueue struct {
 
 // NewListener returns the listener for the server of NewServer. TLS must be layered on the result.
 func NewListener(listener net.Listener) net.Listener {
-	connectionCharge := minConnectionCharge
-	var limit unix.Rlimit
-	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) == nil {
-		connectionCharge = max(connectionCharge, int(anonymousDescriptorFraction*anonymousMemoryBytes/limit.Cur))
-	}
+	connectionCharge := max(minConnectionCharge, int(anonymousDescriptorFraction*anonymousMemoryBytes/getDescriptorLimit()))
 	return &budgetListener{Listener: listener, connectionCharge: connectionCharge}
 }
 
@@ -88,6 +84,7 @@ type budgetConnection struct {
 	queue        *chargeQueue
 	element      *list.Element
 	isClosed     bool
+	isPersistent bool
 }
 
 func (connection *budgetConnection) Read(buffer []byte) (int, error) {
@@ -114,6 +111,7 @@ func (connection *budgetConnection) CloseWrite() error {
 func (connection *budgetConnection) Close() error {
 	connection.listener.mutex.Lock()
 	connection.isClosed = true
+	connection.releasePersistenceLocked()
 	connection.removeChargeLocked()
 	connection.listener.mutex.Unlock()
 	return connection.Conn.Close()

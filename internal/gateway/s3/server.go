@@ -172,6 +172,9 @@ func (call *call) authenticateRequest(domain string) (runOperation func() error,
 // The signature must have been verified.
 func (call *call) admitRoute(route *route) error {
 	call.socket.budgeted.noteAuthentication()
+	if !call.socket.budgeted.acquirePersistence() {
+		call.setHeader("Connection", "close")
+	}
 	call.removeIgnoredInput(route)
 	return cmp.Or(call.authorizeRoute(route), call.checkExpectedOwner(expectedOwnerHeader), call.rejectExposedEncryptionKey(), route.checkHeaders(call.header))
 }
