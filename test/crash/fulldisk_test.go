@@ -150,12 +150,10 @@ func TestCompetingBuildsDoNotFillDiskWithPartialShards(t *testing.T) {
 	const rowCount, tabletCount = 512, 2
 	options := newClusterOptions(erasure.Nested, wideProfile)
 	options.reservedBytes, options.settings.TabletCount = reservedBytes, tabletCount
-	// The smallest batches, so that the builds interleave. At that bandwidth, no capped transfer would finish.
-	options.linkBandwidth, options.settings.ConversionCap, options.settings.RepairCap = 1<<10, 1, 1
+	// The smallest batches, so that the builds interleave.
+	options.linkBandwidth, options.settings.ConversionCap = 1<<10, 1
 	c := startCluster(t, options)
 	objects := c.putObjects("objects/", slices.Repeat([]int64{8 * rowSize}, rowCount/8))
-	// A row that avoids a straggler has 14 nodes and is written as 6+3. Its repair and merge would change the free space.
-	c.finishConversion(c.startConversion(wideProfile), wideProfile)
 	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
 	// The largest shard fits on every node beside the reservedBytes that are left to clients, but two typical ones do not.
 	var largestBytes int64
