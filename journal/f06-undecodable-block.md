@@ -15,7 +15,7 @@ A new step, Decode, tries the blocks again when a node of the volume returns or 
 - Clearing the list when a node returns, and leaving the holes to an audit and a repair. If that node does not help, each of its restarts would rebuild whole shards, and all replaced ones have to stay.
 
 **Cost.** Records format 3. Replaced shards occupy space until the objects are deleted or decoded. Above 16,384 ranges the list also covers the smallest gaps, which later repairs then skip too.
-A volume with more than r lost nodes is still blocked as a whole, although its narrow rows may be decodable.
+A volume with more than r lost nodes stayed blocked as a whole until [F134](f134-narrow-rows-are-not-repaired.md).
 
 The first version bisected four emptied files down to single blocks, and a test did not end in 200 s. A source now says when it lacks every block of a read.
 Two tests expected such a repair to stay blocked, and now expect the undecodable blocks. See also [F105](f105-readable-blocks-without-redundancy.md).

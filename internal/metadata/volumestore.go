@@ -81,11 +81,9 @@ func completeVolumeState(reader tablet.Reader, volume VersionedVolume) (state Vo
 	}
 	// The record's flag outlasts the last lost row, which goes when its extents are deleted, or are found elsewhere by the restore.
 	if state.HasLostRows {
-		lost, err := lostTable.List(reader, table.Span{Prefix: newVolumeKey(volume.ID)}, 1)
-		if err != nil {
+		if state.HasLostRows, err = subtractLostRows(reader, volume.ID, state.Usage.BlocksByUsedSlots); err != nil {
 			return state, err
 		}
-		state.HasLostRows = len(lost) > 0
 	}
 	if len(state.UndecodableBlocks) > 0 {
 		live, err := ListLiveRows(reader, volume.ID, 0, math.MaxInt64)
@@ -97,6 +95,18 @@ func completeVolumeState(reader tablet.Reader, volume VersionedVolume) (state Vo
 	freed, err := ListFreedRows(reader, volume.ID, 1)
 	state.HasFreedRows = len(freed) > 0
 	return state, err
+}
+
+// subtractLostRows leaves the live rows in blocksByUsedSlots, because no step reads or builds the others.
+func subtractLostRows(reader tablet.Reader, id shard.VolumeID, blocksByUsedSlots map[int]int64) (hasLostRows bool, err error) {
+	err = lostTable.Scan(reader, table.Span{Prefix: newVolumeKey(id)}, func(row table.Row[rowRecord]) (bool, error) {
+		hasLostRows = true
+		if blocksByUsedSlots[row.Record.UsedSlots] -= row.Record.ChunkBlocks; blocksByUsedSlots[row.Record.UsedSlots] == 0 {
+			delete(blocksByUsedSlots, row.Record.UsedSlots)
+		}
+		return true, nil
+	})
+	return hasLostRows, err
 }
 
 // ListWritableVolumes returns the open volumes that have offsets left to reserve.

@@ -83,6 +83,9 @@ func (runner *stepRunner) buildShards(termCtx, ctx context.Context) stepResult {
 		return stepResult{err: err}
 	}
 	current := &volumeBuild{stepRunner: runner, rows: live.Rows.SubtractRanges(runner.state.UndecodableBlocks), span: shard.Range{Count: live.EndBlock}}
+	if skipped := statemachine.SelectSkippedRows(&runner.state.Volume, runner.environment.Map, current.rows); len(skipped) > 0 && !isCollection(runner.step) {
+		return stepResult{next: statemachine.ApplyBuild(&runner.state.Volume, nil, metadata.BuildProgress{UndecodableBlocks: skipped})}
+	}
 	if failure := runner.getFailure(runner.state.ID); failure.listYieldingActions() != nil {
 		current.hasBrokenLinks = errors.Is(failure.cause, build.ErrBrokenLink)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/placement"
@@ -179,20 +180,28 @@ func (d *decision) checkSources(operation *metadata.Operation) Step {
 	if !d.ContainsShard(func(entry metadata.Shard) bool { return !d.isUp(entry) || entry.Damage != metadata.Intact }) {
 		return Step{}
 	}
-	usable := filterShards(d.ListCommittedShards(), func(entry metadata.Shard) bool {
-		return !d.Map.Nodes[entry.Node].GetShardState().IsGone() && entry.Damage != metadata.Inconsistent
-	})
+	usable := listUsableSources(&d.Volume, d.Map)
+	index := slices.IndexFunc(usable, func(entry metadata.Shard) bool { return !d.isUp(entry) })
 	plan, err := d.planBuild(operation, filterShards(usable, d.isUp))
 	if err != nil {
+		if operation.IsRepair() && (d.Usage.GetMaxUsedSlots() == 0 || index < 0 && d.mayRepairNarrowRows(operation, usable)) {
+			return Step{}
+		}
 		return d.newShortage("too few shards are reachable to decode the volume")
 	}
-	index := slices.IndexFunc(usable, func(entry metadata.Shard) bool { return !d.isUp(entry) })
 	if !operation.IsRepair() && index >= 0 {
 		if best, err := d.planBuild(operation, usable); err == nil && best.Cost != plan.Cost {
 			return newWait("node %s is down", d.getNodeName(usable[index].Node))
 		}
 	}
 	return Step{}
+}
+
+// listUsableSources includes the shards of nodes that are only down.
+func listUsableSources(volume *metadata.Volume, clusterMap *cluster.Map) []metadata.Shard {
+	return filterShards(volume.ListCommittedShards(), func(entry metadata.Shard) bool {
+		return !clusterMap.Nodes[entry.Node].GetShardState().IsGone() && entry.Damage != metadata.Inconsistent
+	})
 }
 
 func (d *decision) planBuild(operation *metadata.Operation, sources []metadata.Shard) (*erasure.Plan, error) {

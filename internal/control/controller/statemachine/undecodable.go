@@ -10,6 +10,7 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 )
@@ -36,6 +37,44 @@ func MaySkipBlocks(volume *metadata.Volume, clusterMap *cluster.Map) bool {
 		node := clusterMap.Nodes[entry.Node]
 		return node.GetShardState() == cluster.NodeDown && !node.IsInMaintenance()
 	})
+}
+
+func canBuildRows(sources, targets []metadata.Shard, usedSlots int) bool {
+	_, err := erasure.NewPlan(erasure.Request{Sources: newPlanShards(sources), Targets: newPlanShards(targets), UsedSlots: usedSlots})
+	return err == nil
+}
+
+// mayRepairNarrowRows reports whether a repair that cannot build the widest rows from sources restores a chunk of a narrower
+// one. Later repairs skip those wide rows too, so a lost slot that can be built in all rows, as in another stripe, goes first.
+func (d *decision) mayRepairNarrowRows(operation *metadata.Operation, sources []metadata.Shard) bool {
+	for _, slot := range d.listSlotIndexes(func(entry metadata.Shard) bool { return !slices.Contains(sources, entry) }) {
+		targets := filterShards(d.Shards, func(entry metadata.Shard) bool { return d.Code.GetSlot(entry.Role) == slot })
+		if d.Operation == nil && canBuildRows(sources, targets, d.Usage.GetMaxUsedSlots()) {
+			return false
+		}
+	}
+	for usedSlots := range d.Usage.BlocksByUsedSlots {
+		isStored := func(entry metadata.Shard) bool { return entry.Role.IsStored(usedSlots) }
+		if operation.Profile == d.Profile && slices.ContainsFunc(operation.Pending, isStored) && canBuildRows(sources, operation.Pending, usedSlots) {
+			return true
+		}
+	}
+	return false
+}
+
+// SelectSkippedRows returns the blocks of those rows that the repair of volume cannot build, because too many whole shards
+// are gone. They must be committed as undecodable before a job omits them, since any leader may adopt that job's progress.
+func SelectSkippedRows(volume *metadata.Volume, clusterMap *cluster.Map, rows shard.RowSet) (skipped shard.Ranges) {
+	sources := listUsableSources(volume, clusterMap)
+	if !MaySkipBlocks(volume, clusterMap) || len(volume.ListCommittedShards())-len(sources) <= volume.Profile.ParityCount {
+		return nil
+	}
+	for usedSlots, ranges := range rows {
+		if !canBuildRows(sources, volume.Operation.Pending, usedSlots) {
+			skipped = skipped.AddRanges(ranges)
+		}
+	}
+	return skipped
 }
 
 // computeSourceDigest changes whenever another attempt may decode more: when a node of the volume returns or restarts,
