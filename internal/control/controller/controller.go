@@ -139,6 +139,7 @@ func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
 	tasks.Go(func() { c.collectGarbage(ctx) })
 	tasks.Go(func() { c.mover.runMoves(ctx) })
 	tasks.Go(func() { c.applyLifecycle(ctx) })
+	tasks.Go(func() { c.watchLinks(ctx) })
 	tasks.Go(func() {
 		clock.RunPeriodically(ctx, "delete dropped shards", deletionCheckInterval, c.finishDeletions)
 	})

@@ -23,8 +23,9 @@ const (
 // checkRootMethod succeeds if the metadata server gets a linearizable answer from the root.
 const checkRootMethod rpc.Method[metadata.Empty, metadata.Empty] = "controller.CheckRoot"
 
-// HandleRootChecks lets the leaders on other servers ask whether this one reaches the root.
+// HandleRootChecks lets the leaders on other servers ask whether this one reaches the root, or some storage nodes.
 func (service *Service) HandleRootChecks(server *rpc.Server) {
+	checkLinksMethod.Handle(server, service.checkLinks)
 	checkRootMethod.Handle(server, func(ctx context.Context, _ metadata.Empty) (metadata.Empty, error) {
 		_, err := service.cluster.SyncMap(ctx)
 		return metadata.Empty{}, err
@@ -55,9 +56,19 @@ func (service *Service) handOverWithoutRoot(ctx context.Context, leader *tablet.
 	}
 }
 
-// findVoterWithRoot returns the current voter that answers checkRootMethod first. It does not use the map, which may be obsolete or missing.
+// findVoterWithRoot returns the current voter that answers checkRootMethod first.
 func (service *Service) findVoterWithRoot(ctx context.Context, leader *tablet.Leader) (voter topology.Peer, isFound bool) {
-	ctx, cancel := clock.WithRunningTimeout(qos.WithClass(ctx, qos.ClassControl), rootCheckTimeout)
+	return service.findVoter(ctx, leader, rootCheckTimeout, func(ctx context.Context, voter topology.Peer) error {
+		_, err := checkRootMethod.Call(ctx, service.cluster.RPC, voter, metadata.Empty{})
+		return err
+	})
+}
+
+// findVoter returns the other current voter that passes check first. It does not use the map, which may be obsolete or missing.
+func (service *Service) findVoter(
+	ctx context.Context, leader *tablet.Leader, timeout time.Duration, check func(context.Context, topology.Peer) error,
+) (voter topology.Peer, isFound bool) {
+	ctx, cancel := clock.WithRunningTimeout(qos.WithClass(ctx, qos.ClassControl), timeout)
 	defer cancel()
 	members := leader.ListMembers()
 	results := make(chan *topology.Peer, len(members))
@@ -65,7 +76,7 @@ func (service *Service) findVoterWithRoot(ctx context.Context, leader *tablet.Le
 		go func() {
 			var result *topology.Peer
 			if member.IsVoter && member.IsCurrent && member.Peer.ID != service.self {
-				if _, err := checkRootMethod.Call(ctx, service.cluster.RPC, member.Peer, metadata.Empty{}); err == nil {
+				if check(ctx, member.Peer) == nil {
 					result = &member.Peer
 				}
 			}
