@@ -16,3 +16,8 @@ It cannot tell whether a quarantined file has deleted bytes, so it fails in ever
 
 The sweeps alone missed the second case, because a volume is dropped after them. The tablets' own last error was stale after the node's recovery. So that error causes another round of sweeps, which decides.
 `TestCollectionReportsFilesThatNodesCannotDelete` showed both mistakes.
+
+**`convert --wait`** also succeeded while a node could not delete its old parity. It now fails with the node and the error; see `TestWaitForAMergeFailsWhileOldParityCannotBeDeleted`. The wave itself still finishes, so that one node holds up no later wave.
+
+**Open.** Deleted bytes outlast the 30 days in a quarantine, and on a node that refuses to delete. The first is the purpose of the quarantine: a newer backup may hold a lock on that version. No call can change the second.
+`TestDeletedBytesLeaveQuarantinedFiles` is expected to fail.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -15,7 +16,7 @@ import (
 )
 
 // Scrub asks for a verification of every volume. With shouldWait it returns once all are verified and
-// their damage is repaired.
+// their damage is repaired, and fails if some blocks cannot be decoded.
 func (client *Client) Scrub(ctx context.Context, shouldWait bool) error {
 	return client.requestWork(ctx, coordinator.ScrubWork, shouldWait, func(summary controller.Summary) (string, error) {
 		switch description := describeBacklog(summary.Scrub, "a scrub"); {
@@ -23,8 +24,13 @@ func (client *Client) Scrub(ctx context.Context, shouldWait bool) error {
 			return "", errors.New(description)
 		case summary.Scrub.VolumeCount > 0:
 			return description, nil
+		case summary.UndecodableBlockCount == 0:
+			return "", nil
+		case summary.Repair.VolumeCount > summary.Repair.BlockedCount:
+			// Another attempt to decode the blocks follows each scrub.
+			return describeBacklog(summary.Repair, "repair or audit"), nil
 		}
-		return "", nil
+		return "", fmt.Errorf("%s cannot be decoded: see `restripe object damaged --unreadable`", english.Plural(int(summary.UndecodableBlockCount), "block", ""))
 	})
 }
 
@@ -96,8 +102,44 @@ func (client *Client) CheckErasure(ctx context.Context) error {
 	if len(failures) == 0 {
 		return err
 	}
+	return fmt.Errorf("deleted bytes may remain on %s whose sweep is failing, such as %s", english.Plural(len(failures), "node", ""), describeFirstFailure(failures))
+}
+
+// CheckDeletions follows a conversion, which finishes without the files that a node cannot delete. It fails if such files remain
+// for blockedTimeout.
+func (client *Client) CheckDeletions(ctx context.Context) error {
+	startedAt := time.Now()
+	return client.waitUntil(ctx, func() (string, error) {
+		failure, err := client.describeFailedDeletions(ctx)
+		if err == nil && failure != "" && time.Since(startedAt) > blockedTimeout {
+			return "", fmt.Errorf("the volumes are converted, but old shard files cannot be deleted: %s", failure)
+		}
+		return failure, err
+	})
+}
+
+// describeFailedDeletions returns "" unless the deletions or the sweeps of some node keep failing.
+func (client *Client) describeFailedDeletions(ctx context.Context) (string, error) {
+	report, err := callRoot(ctx, client, coordinator.GetStatusReport, time.Minute)
+	if err != nil {
+		return "", err
+	}
+	for _, membership := range report.Memberships {
+		if report.Summary.HasFailedDeletions && membership.DeletionFailure != "" {
+			return membership.DeletionFailure, nil
+		}
+	}
+	failures, err := callRoot(ctx, client, coordinator.ListAbandonedSweeps, metadata.Empty{})
+	if len(failures) == 0 {
+		return "", err
+	}
+	return describeFirstFailure(failures), nil
+}
+
+// describeFirstFailure takes at least one error by node name.
+func describeFirstFailure(failures map[string]string) string {
 	name := slices.Min(slices.Collect(maps.Keys(failures)))
-	return fmt.Errorf("deleted bytes may remain on %s whose sweep is failing, such as node %s: %s", english.Plural(len(failures), "node", ""), name, failures[name])
+	return fmt.Sprintf("node %s: %s", name, failures[name])
 }
 
 func (client *Client) requestWork(ctx context.Context, work coordinator.Work, shouldWait bool, check func(controller.Summary) (pending string, err error)) error {

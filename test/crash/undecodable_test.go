@@ -94,7 +94,7 @@ func TestUndecodableBlockIsSkippedAndDecodedAfterANodeReturns(t *testing.T) {
 	shardCount := c.getVolume(volume.ID).ShardCount
 	_, unreadable := c.partitionByReadability(objects)
 	require.Equal(t, objects[:1], unreadable)
-	require.NoError(t, c.admin.Scrub(c.ctx, true))
+	require.ErrorContains(t, c.admin.Scrub(c.ctx, true), "1 block cannot be decoded")
 	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
 	require.NoError(t, c.admin.WaitUntilHealthy(c.ctx))
 	require.Equal(t, shardCount, c.getVolume(volume.ID).ShardCount, "a read, a scrub or an audit has taken the skipped block for new damage")

@@ -18,7 +18,16 @@ import (
 const progressLineInterval = 5 * time.Second
 
 // WaitWithProgress is client.WaitForConversion with a progress bar if output is a terminal, and occasional lines otherwise.
+// It ends with client.CheckDeletions.
 func WaitWithProgress(ctx context.Context, output io.Writer, client *admin.Client, started *admin.ConversionReport) (*admin.ConversionReport, error) {
+	report, err := waitForWave(ctx, output, client, started)
+	if err != nil {
+		return report, err
+	}
+	return report, client.CheckDeletions(ctx)
+}
+
+func waitForWave(ctx context.Context, output io.Writer, client *admin.Client, started *admin.ConversionReport) (*admin.ConversionReport, error) {
 	if !isTerminal(output) {
 		return client.WaitForConversion(ctx, started, newLinePrinter(output, started))
 	}
