@@ -131,6 +131,8 @@ type RewritableRow struct {
 	RowAddress
 	LiveBytes, TotalBytes int64
 	Since                 time.Time
+	// IsDamaged means that the row has had an undecodable block.
+	IsDamaged bool
 }
 
 // ScanRewritableRows visits a queue, oldest first, until visit returns false. It omits rows that a restore has found to be lost.
@@ -146,7 +148,7 @@ func ScanRewritableRows(reader tablet.Reader, reason RewriteReason, visit func(R
 		}
 		return visit(RewritableRow{
 			RowAddress: RowAddress{parseVolumeKey(rowKey), table.GetFinalInteger(rowKey)},
-			LiveBytes:  row.LiveBytes, TotalBytes: row.TotalBytes, Since: time.Unix(0, table.GetFinalInteger(timeKey)),
+			LiveBytes:  row.LiveBytes, TotalBytes: row.TotalBytes, Since: time.Unix(0, table.GetFinalInteger(timeKey)), IsDamaged: row.IsDamaged,
 		})
 	})
 }

@@ -36,6 +36,9 @@ type movePass struct {
 	deadline    time.Time
 	concurrency int
 	moves       errgroup.Group
+	// hasQuarantine limits the pass to damaged rows, whose members lack redundancy. No other move is worth its space while
+	// the old copies cannot be punched.
+	hasQuarantine bool
 
 	// These fields belong to the goroutine of moveMembers.
 	packer  *packing.Packer
@@ -68,7 +71,7 @@ func newMovePass(m *mover, policy packing.Policy, epoch uint64, deadline time.Ti
 	pass := &movePass{
 		mover: m, policy: policy, epoch: epoch, deadline: deadline, concurrency: getWorkerLimit(m.cluster.GetMap(), qos.ClassConversion),
 		packer: packing.NewPacker(policy.Settings), volumes: map[shard.VolumeID]*packing.Volume{},
-		takenRows: map[metadata.RowAddress]bool{}, fillerRows: map[metadata.RowAddress]bool{},
+		takenRows: map[metadata.RowAddress]bool{}, fillerRows: map[metadata.RowAddress]bool{}, hasQuarantine: m.cluster.GetMap().Restore.HasQuarantine,
 	}
 	pass.moves.SetLimit(pass.concurrency)
 	return pass
@@ -124,7 +127,9 @@ func (pass *movePass) planMoves(ctx context.Context) (plan packing.Plan, queues 
 	for index := range volumes {
 		pass.volumes[volumes[index].ID] = &volumes[index]
 	}
-	plan, pass.hasSurplus = pass.policy.PlanPass(volumes), len(pass.selectSurplus(volumes)) > 0
+	if !pass.hasQuarantine {
+		plan, pass.hasSurplus = pass.policy.PlanPass(volumes), len(pass.selectSurplus(volumes)) > 0
+	}
 	// Compaction frees no space, so it must leave the clients theirs. In the background it also waits for repair.
 	if len(plan.Sparse) > 0 && (!hasEnoughSpace(pass.cluster.GetMap(), shard.GrowthUse) || !pass.deadline.IsZero() && pass.hasDueRepairs.Load()) {
 		plan.Sparse, plan.SparseBytes = nil, 0
@@ -153,6 +158,9 @@ func (pass *movePass) readQueues(reader tablet.Reader) (map[metadata.RewriteReas
 	queues := map[metadata.RewriteReason][]metadata.RewritableRow{}
 	for _, reason := range []metadata.RewriteReason{metadata.DirtyRow, metadata.SparseRow, metadata.PartialRow} {
 		err := metadata.ScanRewritableRows(reader, reason, func(row metadata.RewritableRow) (bool, error) {
+			if pass.hasQuarantine && (reason != metadata.DirtyRow || !row.IsDamaged) {
+				return false, nil
+			}
 			if reason == metadata.DirtyRow && !pass.policy.IsOverdue(row) || reason == metadata.SparseRow && !pass.policy.IsDue(row.Since) {
 				return false, nil
 			}

@@ -229,13 +229,13 @@ func (m *mover) runRequestedPasses(ctx context.Context, epoch uint64) (failure s
 // runPass starts no move after deadline, unless that is zero, or once the collection epoch is no longer epoch.
 // hasProgressed ignores the members of partial rows that were copied only because others were.
 func (m *mover) runPass(ctx context.Context, policy packing.Policy, epoch uint64, deadline time.Time) (hasProgressed bool, err error) {
-	// The quarantine keeps old copies from being punched, and a second restore may need them to be the only ones.
-	if m.cluster.GetMap().Restore.HasQuarantine {
+	// A tablet that has lost moves would issue the blocks of their rows again.
+	if m.cluster.GetMap().Restore.HasLostMoves {
 		return false, nil
 	}
 	pass := newMovePass(m, policy, epoch, deadline)
 	err = pass.moveMembers(ctx)
-	if err == nil && deadline.IsZero() {
+	if err == nil && deadline.IsZero() && !pass.hasQuarantine {
 		err = pass.checkSkippedVolumes()
 	}
 	if pass.hasSurplus || pass.startedCount > 0 {
