@@ -8,7 +8,8 @@
 A scrub does the same before it blames parity. Marking the whole shard as inconsistent was rejected: four such chunks in different rows would make a volume unreadable.
 The first version marked every reported shard, so each read of an undecodable row would have rebuilt shards to no effect.
 
-Rows of records format 1 have no digest. Nothing stored tells which of two valid chunks is theirs, so that part cannot be fixed.
+Rows of records format 1 have no digest. Nothing stored tells which of two valid chunks is theirs, so that part cannot be fixed. Parity does not help, because a row that has replaced another satisfies its own equations.
+`TestReadOfReplacedRowWithoutDigestFails` in `internal/storage` is expected to fail.
 
 **Cost.** A report makes the node read one more chunk. A violated equation makes the leader read the rows of that scrub batch. A quarantined shard is corrected only after the release.
 

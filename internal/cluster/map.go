@@ -248,7 +248,9 @@ func (current *Map) IsShardHealthy(entry metadata.Shard) bool {
 // LocateShard returns the address of one of a volume's shards.
 func (current *Map) LocateShard(volume *metadata.Volume, entry metadata.Shard) storage.Location {
 	node := current.Nodes[entry.Node]
-	return storage.Location{Shard: volume.GetShardID(entry), Peer: topology.Peer{ID: entry.Node, Address: node.Address}, IsDown: node.GetShardState() != NodeUp}
+	return storage.Location{
+		Shard: volume.GetShardID(entry), Peer: topology.Peer{ID: entry.Node, Address: node.Address}, IsDown: node.GetShardState() != NodeUp, Generation: node.GetGeneration(),
+	}
 }
 
 // LocateShards is LocateShard for each of entries.

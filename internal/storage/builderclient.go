@@ -29,7 +29,7 @@ func (client *Client) ReadShard(ctx context.Context, source Location, ranges sha
 func (client *Client) WriteShardsWhileHealthy(ctx context.Context, peer topology.Peer, write NodeWrite, ranges shard.Ranges) error {
 	return client.runWhileHealthy(ctx, peer, func(ctx context.Context) error {
 		if ranges.CountBlocks() <= MaxPieceBlocks {
-			return client.WriteShards(ctx, peer, write.Shards, ranges, write.Buffers)
+			return client.sendWrite(ctx, peer, write, ranges)
 		}
 		for piece := range iteratePieces(ranges, MaxPieceBlocks) {
 			buffers := shard.AllocateBuffers(len(write.Buffers), piece.CountBlocks())
@@ -38,7 +38,7 @@ func (client *Client) WriteShardsWhileHealthy(ctx context.Context, peer topology
 					copyBlock(buffer, position, write.Buffers[index], rowPosition)
 				}
 			}
-			err := client.WriteShards(ctx, peer, write.Shards, piece, buffers)
+			err := client.sendWrite(ctx, peer, NodeWrite{write.Shards, buffers, write.Generation}, piece)
 			shard.ReleaseBuffers(buffers...)
 			if err != nil {
 				return err

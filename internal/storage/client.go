@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"io"
 	"iter"
 	"slices"
@@ -40,18 +41,30 @@ func NewCachingClient(client *rpc.Client, cacheBytes int64) *Client {
 
 // WriteShards durably stores one buffer in each of shards, which are all on peer.
 func (client *Client) WriteShards(ctx context.Context, peer topology.Peer, shards []shard.ID, ranges shard.Ranges, buffers []shard.Buffer) error {
+	return client.sendWrite(ctx, peer, NodeWrite{Shards: shards, Buffers: buffers}, ranges)
+}
+
+// sendWrite is WriteShards with a generation.
+func (client *Client) sendWrite(ctx context.Context, peer topology.Peer, write NodeWrite, ranges shard.Ranges) error {
+	shards, buffers := write.Shards, write.Buffers
 	// The node splits the payload by ranges, so a buffer of another size would shift the parity after it undetected.
 	expectedSize := shard.GetBufferSize(ranges.CountBlocks())
 	if len(buffers) != len(shards) || slices.ContainsFunc(buffers, func(buffer shard.Buffer) bool { return int64(len(buffer)) != expectedSize }) {
 		return errkind.Invalid.Errorf("a write of %d shards needs as many buffers of %d bytes each, got %d buffers", len(shards), expectedSize, len(buffers))
 	}
-	request := writeRequest{Ranges: ranges, Builder: client.builder, SpaceUse: shard.GetSpaceUse(ctx)}
+	request := writeRequest{Ranges: ranges, Builder: client.builder, SpaceUse: shard.GetSpaceUse(ctx), Generation: write.Generation}
 	for index, id := range shards {
 		coefficients := make([]byte, len(shards))
 		coefficients[index] = 1
 		request.Outputs = append(request.Outputs, output{Shard: id, Coefficients: coefficients})
 	}
-	return client.writeOutputs(ctx, peer, request, buffers)
+	err := client.writeOutputs(ctx, peer, request, buffers)
+	// A row that a gateway is still writing belongs to no deleted object, so only that gateway's map is stale.
+	if stale, isStale := errors.AsType[*staleWriteError](err); isStale && qos.GetClass(ctx) == qos.ClassClient {
+		request.Generation = stale.requiredGeneration
+		return client.writeOutputs(ctx, peer, request, buffers)
+	}
+	return err
 }
 
 func (client *Client) isLocal(peer topology.Peer) bool {
@@ -165,7 +178,7 @@ func (client *Client) TrimShard(ctx context.Context, location Location, expected
 	return err
 }
 
-// trimShard returns the blocks that the shard held.
+// trimShard returns the blocks that the shard held together with their checksum pages.
 func (client *Client) trimShard(ctx context.Context, location Location, expected shard.Ranges, isBuilt bool) (allocated shard.Ranges, err error) {
 	report, err := inspectMethod.Call(ctx, client.rpc, location.Peer, inspectRequest{
 		Shard: location.Shard, ExpectedDigest: expected.ComputeDigest(), IsSealing: true, IsBuilt: isBuilt, RootLineage: getRootLineage(ctx),
@@ -176,22 +189,30 @@ func (client *Client) trimShard(ctx context.Context, location Location, expected
 	if unexpected := report.Allocated.SubtractRanges(expected); len(unexpected) > 0 {
 		err = client.PunchRanges(ctx, location, unexpected)
 	}
-	return report.Allocated, err
+	return report.listVerifiableBlocks(), err
 }
 
 // VerifyShard is AuditShard without the seal and the punch.
 func (client *Client) VerifyShard(ctx context.Context, location Location, expected shard.Ranges) error {
-	allocated, err := client.ListAllocatedRanges(ctx, location)
+	report, err := client.inspectAllocation(ctx, location)
 	if err != nil {
 		return err
 	}
-	return client.verifyHoles(ctx, location, expected, allocated)
+	return client.verifyHoles(ctx, location, expected, report.listVerifiableBlocks())
 }
 
 // ListAllocatedRanges returns the blocks that a shard holds.
 func (client *Client) ListAllocatedRanges(ctx context.Context, location Location) (shard.Ranges, error) {
-	report, err := inspectMethod.Call(ctx, client.rpc, location.Peer, inspectRequest{Shard: location.Shard, ExpectedDigest: shard.Ranges{}.ComputeDigest()})
+	report, err := client.inspectAllocation(ctx, location)
 	return report.Allocated, err
+}
+
+func (client *Client) inspectAllocation(ctx context.Context, location Location) (inspectReport, error) {
+	return inspectMethod.Call(ctx, client.rpc, location.Peer, inspectRequest{Shard: location.Shard, ExpectedDigest: shard.Ranges{}.ComputeDigest()})
+}
+
+func (report inspectReport) listVerifiableBlocks() shard.Ranges {
+	return report.Allocated.SubtractRanges(report.WithoutChecksums)
 }
 
 func (client *Client) verifyHoles(ctx context.Context, location Location, expected, allocated shard.Ranges) (err error) {

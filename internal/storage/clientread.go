@@ -30,7 +30,7 @@ func (counts *successCounts) getCounter(node topology.NodeID, blockCount int64) 
 // WriteClientShards is WriteShards for a client's row. timeout bounds the time without progress.
 func (client *Client) WriteClientShards(ctx context.Context, peer topology.Peer, write NodeWrite, blocks shard.Range, timeout time.Duration) error {
 	return client.runClientCall(ctx, peer, client.writeCounts.getCounter(peer.ID, blocks.Count), timeout, func(ctx context.Context) error {
-		return client.WriteShards(ctx, peer, write.Shards, shard.Ranges{blocks}, write.Buffers)
+		return client.sendWrite(ctx, peer, write, shard.Ranges{blocks})
 	})
 }
 

@@ -224,6 +224,7 @@ func (batch *executor) writeTargets(ctx context.Context, current *attempt, plan 
 		writes.Go(func() error {
 			request, payload := batch.newWriteRequest(plan, outputs, values)
 			request.Ranges, request.Builder, request.IsJob = current.ranges, &batch.self, !batch.layout.FillsHoles
+			request.Generation = batch.layout.Targets[outputs[0].Target].Generation
 			client := batch.service.client
 			err := client.callUntilAnswered(ctx, peer, func(ctx context.Context) error { return client.writeOutputs(ctx, peer, request, payload) })
 			return batch.classifyWriteError(ctx, peer.ID, err)

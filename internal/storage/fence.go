@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -12,7 +13,7 @@ import (
 
 const fenceCapacity = 1 << 15
 
-// errBuildEnded refuses a job's write to a shard that is complete, or to freed blocks of a pending one. The job may hold rows
+// errBuildEnded refuses a job's write to a shard that is complete, and any rebuild of freed blocks. The writer may hold rows
 // that have been punched since.
 const errBuildEnded errkind.Kind = "build ended"
 
@@ -35,15 +36,18 @@ const (
 	shardDeleted
 )
 
-// fence refuses late writes to sealed volumes, to complete or deleted shards, and to the freed blocks of pending shards. No record
-// will ever point at such a write, but its bytes would stay until the next audit. One follows every restart, so it is enough to
-// remember recent fences in memory.
+// fence refuses late writes to sealed volumes, to complete or deleted shards, and to freed blocks that may be rebuilt. No record
+// will ever point at such a write, but its bytes would stay. An audit, a trim or a sweep raises each fence again after a restart,
+// so it is enough to remember recent fences in memory.
 type fence struct {
 	sealedVolumes *lru.Cache[shard.VolumeID, struct{}]
 	builtShards   *lru.Cache[shard.ID, struct{}]
 	deletedShards *lru.Cache[shard.ID, struct{}]
-	// freedBlocks has the punched blocks of each pending shard.
+	// freedBlocks has the punched blocks of PunchPendingShard and PunchRewritableShard.
 	freedBlocks *lru.Cache[shard.ID, shard.Ranges]
+	// generation is that of the latest AnnounceGeneration.
+	generation      atomic.Uint64
+	generationMutex sync.Mutex
 	// A write holds its volume's lock for reading, so raising a fence waits for the writes in flight.
 	locks [251]sync.RWMutex
 }
@@ -73,7 +77,7 @@ func (fence *fence) runWrite(id shard.ID, kind writeKind, ranges shard.Ranges, w
 	if kind == jobWrite && fence.builtShards.Contains(id) {
 		return errBuildEnded.Errorf("the build of shard %s has ended", id)
 	}
-	if kind == jobWrite {
+	if kind != newRowWrite {
 		if freed, _ := fence.freedBlocks.Peek(id); len(freed) > 0 && len(ranges.IntersectRanges(freed)) > 0 {
 			return errBuildEnded.Errorf("the write to shard %s includes blocks that have been freed", id)
 		}
@@ -97,15 +101,33 @@ func (fence *fence) raiseFence(id shard.ID, level fenceLevel) {
 	switch level {
 	case shardBuilt:
 		fence.builtShards.Add(id, struct{}{})
-		fence.freedBlocks.Remove(id)
 	case shardDeleted:
 		fence.deletedShards.Add(id, struct{}{})
 		fence.freedBlocks.Remove(id)
 	}
 }
 
+// setGeneration returns once the writes that have been admitted under another generation have ended.
+func (fence *fence) setGeneration(generation uint64) {
+	fence.generationMutex.Lock()
+	defer fence.generationMutex.Unlock()
+	if fence.generation.Swap(generation) == generation {
+		return
+	}
+	for index := range fence.locks {
+		fence.locks[index].Lock()
+		fence.locks[index].Unlock() //nolint:staticcheck // The lock only waits for its readers.
+	}
+}
+
 // PunchPendingShard is PunchRanges for blocks of no live row in a pending shard. Jobs can then write only its other blocks.
 func (client *Client) PunchPendingShard(ctx context.Context, location Location, ranges shard.Ranges) error {
 	_, err := punchMethod.Call(ctx, client.rpc, location.Peer, punchRequest{IsPending: true, Shard: location.Shard, Ranges: ranges, RootLineage: getRootLineage(ctx)})
+	return err
+}
+
+// PunchRewritableShard is PunchBuiltShard for a target of RebuildBlocks or RewriteRow, which can then write only its other blocks.
+func (client *Client) PunchRewritableShard(ctx context.Context, location Location, ranges shard.Ranges) error {
+	_, err := punchMethod.Call(ctx, client.rpc, location.Peer, punchRequest{IsBuilt: true, IsPending: true, Shard: location.Shard, Ranges: ranges, RootLineage: getRootLineage(ctx)})
 	return err
 }

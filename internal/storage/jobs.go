@@ -45,6 +45,7 @@ func (layout BuildLayout) computeDigest() uint64 {
 	locations := slices.Concat(layout.Sources, layout.Targets)
 	for index := range locations {
 		locations[index].IsDown = locations[index].IsDown && !layout.WaitsForSources
+		locations[index].Generation = 0
 	}
 	return xxh3.Hash(codec.Encode(locations))
 }

@@ -10,6 +10,8 @@ import (
 type NodeWrite struct {
 	Shards  []shard.ID
 	Buffers []shard.Buffer
+	// Generation is the Location.Generation of Shards.
+	Generation uint64
 }
 
 // EncodeRow sets the tags of chunks, which are the used data slots of a row at ranges of targets. It returns each node's
@@ -31,7 +33,7 @@ func EncodeRow(targets []Location, ranges shard.Ranges, chunks []shard.Buffer) (
 			parityRoles, parity = append(parityRoles, role), append(parity, buffer)
 		}
 		write := writes[target.Peer]
-		writes[target.Peer] = NodeWrite{append(write.Shards, target.Shard), append(write.Buffers, buffer)}
+		writes[target.Peer] = NodeWrite{append(write.Shards, target.Shard), append(write.Buffers, buffer), target.Generation}
 	}
 	erasure.Encode(parityRoles, shard.GetByteSlices(chunks), shard.GetByteSlices(parity))
 	return writes, parity

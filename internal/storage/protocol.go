@@ -26,6 +26,8 @@ type Location struct {
 	Peer  topology.Peer
 	// IsDown makes the shard a last resort.
 	IsDown bool `cbor:",omitempty"`
+	// Generation is that of the node in the map from which the location was taken, or 0; see AnnounceGeneration.
+	Generation uint64 `cbor:"G,omitempty"`
 }
 
 const (
@@ -65,6 +67,8 @@ type sourceReport struct {
 	LacksAllBlocks bool      `cbor:",omitempty"`
 	// UnreadTags is the sum of the terms of a read over the tags of readRequest.Unread.
 	UnreadTags shard.TagSum `cbor:",omitzero"`
+	// RequiredGeneration is 0 unless a write was refused with a staleWriteError.
+	RequiredGeneration uint64 `cbor:",omitempty"`
 }
 
 // writeRequest stores Outputs durably. Its payload is one shard.Buffer per column of Output.Coefficients.
@@ -78,6 +82,8 @@ type writeRequest struct {
 	SpaceUse shard.SpaceUse
 	// IsJob means that the outputs are pending shards.
 	IsJob bool
+	// Generation is the Location.Generation of the outputs.
+	Generation uint64
 }
 
 func (request writeRequest) getKind(class qos.Class) writeKind {
@@ -126,6 +132,8 @@ type inspectRequest struct {
 type inspectReport struct {
 	IsAsExpected bool
 	Allocated    shard.Ranges
+	// WithoutChecksums are the blocks of Allocated whose checksum page is absent.
+	WithoutChecksums shard.Ranges `cbor:",omitempty"`
 }
 
 type signatureRequest struct {
@@ -140,7 +148,7 @@ type punchRequest struct {
 	Shard       shard.ID
 	Ranges      shard.Ranges
 	RootLineage *Lineage
-	// IsPending makes the node refuse the writes of jobs to Ranges.
+	// IsPending makes the node refuse all writes to Ranges but those of new rows.
 	IsPending bool
 }
 

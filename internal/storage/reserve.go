@@ -27,5 +27,9 @@ func (service *Service) reserveSpace(_ context.Context, request reserveRequest) 
 	if err := service.lineage.admitCall(request.RootLineage); err != nil {
 		return struct{}{}, err
 	}
-	return struct{}{}, service.store.ReserveSpace(request.Shard, request.Use, request.PayloadBytes)
+	if err := service.store.ReserveSpace(request.Shard, request.Use, request.PayloadBytes); err != nil || request.PayloadBytes == 0 {
+		return struct{}{}, err
+	}
+	// With the file, a job continues after a restart or a return of this node; see AnnounceGeneration.
+	return struct{}{}, service.fence.runWrite(request.Shard, holeWrite, nil, func() error { return service.store.CreateShardFile(request.Shard) })
 }

@@ -78,7 +78,7 @@ func (service *Service) writeEncodedChunk(ctx context.Context, target Location, 
 		for piecePosition, position := range iteratePositions(ranges, row) {
 			copyBlock(piece, piecePosition, chunk, position)
 		}
-		err := service.client.WriteShards(ctx, target.Peer, []shard.ID{target.Shard}, ranges, []shard.Buffer{piece})
+		err := service.client.sendWrite(ctx, target.Peer, NodeWrite{[]shard.ID{target.Shard}, []shard.Buffer{piece}, target.Generation}, ranges)
 		if shard.ReleaseBuffers(piece); err != nil {
 			return err
 		}

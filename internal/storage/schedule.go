@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 
+	"restripe/internal/base/qos"
 	"restripe/internal/shard"
 	"restripe/internal/storage/scheduler"
 )
@@ -47,11 +48,15 @@ func (service *Service) readSlices(
 	})
 }
 
-// writeShard durably stores buffer at ranges of a local shard, in the slices that the scheduler allows.
-func (service *Service) writeShard(ctx context.Context, id shard.ID, kind writeKind, ranges shard.Ranges, buffer shard.Buffer) error {
+// writeShard durably stores buffer at request.Ranges of a local shard, in the slices that the scheduler allows.
+func (service *Service) writeShard(ctx context.Context, id shard.ID, request writeRequest, buffer shard.Buffer) error {
+	kind, ranges := request.getKind(qos.GetClass(ctx)), request.Ranges
 	write := service.store.NewSlicedWrite(id, ranges, buffer)
 	return service.scheduler.RunTransfer(ctx, scheduler.Transfer{Shard: id, Ranges: ranges}, func(position, blockCount int64) error {
 		return service.fence.runWrite(id, kind, ranges, func() error {
+			if err := service.refuseStaleCreation(id, request.Generation); err != nil {
+				return err
+			}
 			return service.disk.runTransfer(ctx, func() error { return write.WriteSlice(ctx, position, blockCount) })
 		})
 	})

@@ -65,6 +65,7 @@ func RegisterService(server *rpc.Server, client *rpc.Client, self topology.NodeI
 	punchMethod.Handle(server, limitConcurrency(service, service.punchRanges))
 	deleteMethod.Handle(server, limitConcurrency(service, service.deleteShard))
 	listMethod.Handle(server, limitConcurrency(service, service.listShards))
+	generationMethod.Handle(server, limitConcurrency(service, service.adoptGeneration))
 	eraseMethod.Handle(server, limitConcurrency(service, func(context.Context, struct{}) (struct{}, error) { return struct{}{}, service.store.EraseJournal() }))
 	return service
 }
@@ -138,6 +139,9 @@ func (e *corruptSourceError) Error() string {
 func (e *corruptSourceError) Unwrap() error { return errkind.Corrupt }
 
 func (report sourceReport) getError() error {
+	if report.RequiredGeneration != 0 {
+		return &staleWriteError{report.RequiredGeneration}
+	}
 	if report.Corrupt == nil {
 		return nil
 	}
@@ -247,6 +251,9 @@ func (service *Service) handleWrite(ctx context.Context, request writeRequest, p
 		}
 		return service.writeOutputs(ctx, owner, request, values)
 	})
+	if stale, isStale := errors.AsType[*staleWriteError](err); isStale {
+		return respond(sourceReport{RequiredGeneration: stale.requiredGeneration}, nil)
+	}
 	if corrupt, isCorrupt := errors.AsType[*corruptSourceError](err); isCorrupt {
 		return respond(corrupt.newReport(), nil)
 	}
@@ -290,7 +297,7 @@ func (service *Service) writeOutputs(ctx context.Context, owner *arena, request 
 		if err := verifyParity(request.Outputs[index].Shard, products[index]); err != nil {
 			return err
 		}
-		return service.writeShard(ctx, request.Outputs[index].Shard, request.getKind(qos.GetClass(ctx)), request.Ranges, products[index])
+		return service.writeShard(ctx, request.Outputs[index].Shard, request, products[index])
 	}
 	// The first output, usually the only one, needs no goroutine.
 	var writes errgroup.Group
@@ -307,7 +314,8 @@ func (service *Service) punchRanges(ctx context.Context, request punchRequest) (
 	}
 	if request.IsBuilt {
 		service.fence.raiseFence(request.Shard, shardBuilt)
-	} else if request.IsPending {
+	}
+	if request.IsPending {
 		service.fence.addFreedBlocks(request.Shard, request.Ranges)
 	}
 	for batch := range slices.Chunk(request.Ranges, punchBatchRanges) {
@@ -346,15 +354,15 @@ func (service *Service) inspectShard(ctx context.Context, request inspectRequest
 		}
 		service.fence.raiseFence(request.Shard, level)
 	}
-	var allocated shard.Ranges
+	var report inspectReport
 	err := service.scheduler.RunOperation(ctx, func() (err error) {
-		allocated, err = service.store.ListAllocatedRanges(request.Shard)
+		report.Allocated, report.WithoutChecksums, err = service.store.InspectAllocation(request.Shard)
 		return err
 	})
-	if err == nil && allocated.ComputeDigest() == request.ExpectedDigest {
+	if err == nil && len(report.WithoutChecksums) == 0 && report.Allocated.ComputeDigest() == request.ExpectedDigest {
 		return inspectReport{IsAsExpected: true}, nil
 	}
-	return inspectReport{Allocated: allocated}, err
+	return report, err
 }
 
 func (service *Service) signShard(ctx context.Context, request signatureRequest) (shard.Buffer, error) {

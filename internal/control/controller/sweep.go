@@ -76,7 +76,11 @@ func SweepNodes(ctx context.Context, client *cluster.Client, request SweepReques
 	listings := map[topology.NodeID][]shard.ID{}
 	var mutex sync.Mutex
 	runOnNodes(ctx, client, request.Nodes, func(ctx context.Context, peer topology.Peer) {
-		shards, err := storageClient.ListShards(ctx, peer, shardstore.AllTablets)
+		var shards []shard.ID
+		err := storageClient.AnnounceGeneration(ctx, peer, client.GetMap().Nodes[peer.ID].GetGeneration())
+		if err == nil {
+			shards, err = storageClient.ListShards(ctx, peer, shardstore.AllTablets)
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		listings[peer.ID], results[peer.ID] = shards, newSweepResult(0, err)

@@ -94,37 +94,46 @@ func (store *Store) punchWithinSegment(class qos.Class, file File, start, count 
 // ListAllocatedRanges returns the coalesced ranges of blocks that occupy disk space, without reading or
 // verifying them. They include every acknowledged block that has not been punched. A missing file has none.
 func (store *Store) ListAllocatedRanges(id shard.ID) (shard.Ranges, error) {
+	allocated, _, err := store.InspectAllocation(id)
+	return allocated, err
+}
+
+// InspectAllocation is ListAllocatedRanges that also returns the allocated blocks whose checksum page is a hole.
+func (store *Store) InspectAllocation(id shard.ID) (allocated, withoutChecksums shard.Ranges, err error) {
 	if err := store.journal.flushOverlap(id, allBlocks); err != nil {
-		return nil, wrapReadError("list blocks of shard", id, err)
+		return nil, nil, wrapReadError("list blocks of shard", id, err)
 	}
 	// An audit visits every shard, so it bypasses the handle cache.
 	file, err := store.directory.OpenFile(GetFileName(id), OpenExisting)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil, nil, nil
 	}
-	var ranges shard.Ranges
 	if err == nil {
 		defer file.Close()
-		ranges, err = listDataRanges(file)
+		allocated, withoutChecksums, err = listDataRanges(file)
 	}
-	return ranges, wrapReadError("list blocks of shard", id, store.health.observeError(err))
+	return allocated, withoutChecksums, wrapReadError("list blocks of shard", id, store.health.observeError(err))
 }
 
-func listDataRanges(file File) (shard.Ranges, error) {
-	var ranges shard.Ranges
-	for offset := int64(0); ; {
+func listDataRanges(file File) (ranges, withoutChecksums shard.Ranges, err error) {
+	var withChecksums shard.Ranges
+	for offset, endSegment := int64(0), int64(0); ; {
 		dataOffset, err := file.SeekData(offset)
 		if errors.Is(err, io.EOF) {
-			return ranges, nil
+			return ranges, ranges.SubtractRanges(withChecksums), nil
 		}
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if offset, err = file.SeekHole(dataOffset); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		start := countBlocksBefore(dataOffset)
 		// A truncated file may end within a block, which it then lacks.
 		ranges = ranges.AppendRange(shard.Range{Start: start, Count: countBlocksBefore(offset-offset%shard.BlockSize) - start})
+		// Any part of a checksum page counts, because a file system with smaller blocks stores its unused entries as holes.
+		firstSegment := max(endSegment, (dataOffset+segmentSize-checksumPageSize)/segmentSize)
+		endSegment = getBlockLimit(offset) / blocksPerSegment
+		withChecksums = withChecksums.AppendRange(shard.Range{Start: firstSegment * blocksPerSegment, Count: (endSegment - firstSegment) * blocksPerSegment})
 	}
 }

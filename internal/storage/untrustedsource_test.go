@@ -1,0 +1,61 @@
+package storage_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/knownbug"
+	"restripe/internal/base/qos"
+	"restripe/internal/erasure"
+	"restripe/internal/shard"
+	"restripe/internal/storage"
+	"restripe/internal/storage/shardstore/memfs"
+)
+
+func TestReadOfReplacedRowWithoutDigestFails(t *testing.T) {
+	t.Parallel()
+	volume := newVolume(t, erasure.Nested, wideProfile)
+	row := volume.appendFullRow(1)
+	volume.replaceRow(row, dataSlots, listIndexes(slotCount)...)
+	buffers, err := volume.client.ReadData(volume.ctx, storage.DataRequest{
+		Sources: volume.locateShards(volume.shards), Slots: []int{0}, UsedSlots: dataSlots, Blocks: row.blocks, ReportCorrupt: func(shard.ID) {},
+	})
+	var violation error
+	if err == nil && !bytes.Equal(row.chunks[0], buffers[0]) {
+		violation = errors.New("the read has returned the bytes of another row")
+	}
+	knownbug.ExpectFailure(t, "K8", violation)
+}
+
+func TestRepairDecodesAroundASlowSource(t *testing.T) {
+	t.Parallel()
+	volume := newVolume(t, erasure.Nested, wideProfile)
+	volume.appendFullRow(1)
+	var readCount atomic.Int64
+	volume.nodes[1].disk.SetInjector(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.OperationRead {
+			readCount.Add(1)
+			time.Sleep(3 * time.Second)
+		}
+		return nil
+	})
+	// The first repair shows its builder that the source is slow.
+	for range 2 {
+		readCount.Store(0)
+		request := volume.newBuildRequest(volume.planRepair(0), 0)
+		request.Class = qos.ClassRepair
+		_, err := volume.client.BuildShards(t.Context(), request)
+		require.NoError(t, err)
+	}
+	var violation error
+	if readCount.Load() > 0 {
+		violation = fmt.Errorf("the second repair has waited for %d reads of the slow disk", readCount.Load())
+	}
+	knownbug.ExpectFailure(t, "F103", violation)
+}
