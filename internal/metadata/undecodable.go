@@ -25,7 +25,12 @@ func (volume *Volume) SetUndecodableBlocks(blocks shard.Ranges) {
 		slices.SortFunc(gaps[:excessCount], func(a, b shard.Range) int { return int(a.Start - b.Start) })
 		blocks = blocks.AddRanges(gaps[:excessCount])
 	}
-	volume.UndecodableBlocks = blocks
+	volume.UndecodableBlocks, volume.HasHadUndecodableBlocks = blocks, volume.MayBeRewritten() || len(blocks) > 0
+}
+
+// MayBeRewritten reports whether a Decode step, possibly of an earlier leader, may write to the committed shards.
+func (volume *Volume) MayBeRewritten() bool {
+	return volume.HasHadUndecodableBlocks || len(volume.UndecodableBlocks) > 0
 }
 
 // HasUndecodableBlock reports whether a byte of extent lies in one of UndecodableBlocks.

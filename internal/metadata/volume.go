@@ -50,9 +50,11 @@ type Volume struct {
 	UndecodableBlocks shard.Ranges `cbor:"19,keyasint,omitempty"`
 	// Decoding is the latest attempt to decode UndecodableBlocks.
 	Decoding DecodeProgress `cbor:"20,keyasint,omitzero"`
+	// HasHadUndecodableBlocks never reverts, because the write of a Decode step can be delayed without bound.
+	HasHadUndecodableBlocks bool `cbor:"22,keyasint,omitempty"`
 	// IsNarrowed is true if the volume was created narrower than its policy, for lack of nodes or racks, and still has that profile.
 	IsNarrowed bool `cbor:"25,keyasint,omitempty"`
-	// HasLostRows is true if a restore has taken rows that are no longer stored off the live list. Usage still counts them.
+	// HasLostRows is true if a restore has taken rows that are no longer stored off the live list. Usage.LogicalBytes still counts them.
 	HasLostRows bool `cbor:"30,keyasint,omitempty"`
 }
 
@@ -85,6 +87,8 @@ type Shard struct {
 	Replacement Replacement `cbor:"8,keyasint,omitempty"`
 	// HasAllPunches is IsTrimmed for a pending or damaged shard, but does not spare it an audit once that is possible.
 	HasAllPunches bool `cbor:"9,keyasint,omitempty"`
+	// TrimmedEpoch is the node epoch of the last Trim step.
+	TrimmedEpoch uint64 `cbor:"12,keyasint,omitempty"`
 }
 
 // Replacement is the state of a pending shard of a conversion that replaces a target on a lost node. The repair that
@@ -193,6 +197,13 @@ type ScrubMark struct {
 	WaveID uint64 `cbor:"3,keyasint,omitempty"`
 	// IsPartial means that the scrub has omitted shards that could not be repaired.
 	IsPartial bool `cbor:"4,keyasint,omitempty"`
+	// ShardNumbers lists the shards that a partial scrub has verified in all rows. The slice is never changed in place.
+	ShardNumbers []uint32 `cbor:"5,keyasint,omitempty"`
+}
+
+// OmitsShard reports whether the scrub is partial, and has not verified entry.
+func (mark ScrubMark) OmitsShard(entry Shard) bool {
+	return mark.IsPartial && !slices.Contains(mark.ShardNumbers, entry.Number)
 }
 
 // ScrubProgress says that every live row below NextBlock has been verified since Started.

@@ -134,7 +134,7 @@ func (runner *stepRunner) performIO(termCtx, ctx context.Context) stepResult {
 		return runner.scrubBatch(ctx)
 	case statemachine.Trim:
 		findings, err := runner.trimShards(ctx)
-		return stepResult{next: statemachine.ApplyTrim(&runner.state.Volume, findings), err: err}
+		return stepResult{next: statemachine.ApplyTrim(&runner.state.Volume, runner.environment, findings), err: err}
 	case statemachine.Decode:
 		return runner.decodeBlocks(ctx)
 	default:
@@ -191,10 +191,16 @@ func (runner *stepRunner) auditShards(ctx context.Context) (statemachine.Finding
 	}
 	samples := statemachine.SelectSamples(&runner.state.Volume, required)
 	return runner.callShards(runner.step.Shards, func(index int, location storage.Location) (err error) {
+		isQuarantined, isPending := runner.environment.Map.Restore.IsQuarantined(location.Shard), runner.isPendingShard(runner.step.Shards[index])
+		if runner.state.MayBeRewritten() && !isQuarantined && !isPending {
+			if err := runner.storage.PunchRewritableShard(ctx, location, shard.NewRanges(0, math.MaxInt64).SubtractRanges(expected[index])); err != nil {
+				return err
+			}
+		}
 		switch {
-		case runner.environment.Map.Restore.IsQuarantined(location.Shard):
+		case isQuarantined:
 			err = runner.storage.VerifyShard(ctx, location, required[index])
-		case runner.step.Action == statemachine.Trim && runner.isPendingShard(runner.step.Shards[index]):
+		case runner.step.Action == statemachine.Trim && isPending:
 			err = runner.trimPendingShard(ctx, location, expected[index])
 		case runner.step.Action == statemachine.Trim:
 			err = runner.storage.TrimShard(ctx, location, expected[index])
@@ -255,6 +261,9 @@ func (runner *stepRunner) punchFreedRows(ctx context.Context) stepResult {
 	findings, err := runner.callShards(runner.step.Shards, func(index int, location storage.Location) error {
 		if runner.isPendingShard(runner.step.Shards[index]) {
 			return runner.storage.PunchPendingShard(ctx, location, ranges)
+		}
+		if runner.state.MayBeRewritten() {
+			return runner.storage.PunchRewritableShard(ctx, location, ranges)
 		}
 		if runner.state.IsSealed {
 			return runner.storage.PunchBuiltShard(ctx, location, ranges)

@@ -136,10 +136,15 @@ func ApplyPunch(volume *metadata.Volume, findings Findings) *metadata.Volume {
 }
 
 // ApplyTrim changes neither IsTrimmed nor AuditedEpoch, because the shards have not been checked for missing blocks.
-func ApplyTrim(volume *metadata.Volume, findings Findings) *metadata.Volume {
+func ApplyTrim(volume *metadata.Volume, environment Environment, findings Findings) *metadata.Volume {
 	next := applyDamage(volume, findings)
 	for number, finding := range findings {
-		next.UpdateShard(number, func(entry *metadata.Shard) { entry.HasAllPunches = finding == Confirmed })
+		next.UpdateShard(number, func(entry *metadata.Shard) {
+			entry.HasAllPunches = finding == Confirmed
+			if entry.HasAllPunches {
+				entry.TrimmedEpoch = environment.Map.Nodes[entry.Node].Epoch
+			}
+		})
 	}
 	return next
 }
@@ -167,7 +172,13 @@ func ApplyScrub(volume *metadata.Volume, environment Environment, findings Findi
 		next.Retiring[index].HasMissedScrub = true
 	}
 	started := GetScrubProgress(volume, environment).Started
-	started.IsPartial = started.IsPartial || len(scrubbed) < len(volume.Shards)
+	if started.IsPartial || len(scrubbed) < len(volume.Shards) {
+		var numbers []uint32
+		for _, entry := range slices.DeleteFunc(scrubbed, started.OmitsShard) {
+			numbers = append(numbers, entry.Number)
+		}
+		started.IsPartial, started.ShardNumbers = true, numbers
+	}
 	if next.Scrub = (&metadata.ScrubProgress{Started: started, NextBlock: batch.EndBlock}); batch.IsLast {
 		next.Verified, next.Scrub, next.HasUnscrubbedDamage = started, nil, started.IsPartial
 	}

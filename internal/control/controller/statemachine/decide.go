@@ -271,7 +271,16 @@ func (d *decision) decideAudit() Step {
 }
 
 func (d *decision) needsTrim(entry metadata.Shard) bool {
-	return !entry.IsTrimmed && !entry.HasAllPunches && d.isUp(entry) && !d.IsQuarantined(&d.Volume, entry)
+	return (!entry.IsTrimmed && !entry.HasAllPunches || d.hasLostFence(entry)) && d.isUp(entry) && !d.IsQuarantined(&d.Volume, entry)
+}
+
+// hasLostFence reports whether a late write can reach a shard whose node has restarted, and so forgotten its freed blocks.
+// It omits the shards that are audited after a restart.
+func (d *decision) hasLostFence(entry metadata.Shard) bool {
+	if max(entry.AuditedEpoch, entry.TrimmedEpoch) >= d.Map.Nodes[entry.Node].Epoch {
+		return false
+	}
+	return entry.Damage != metadata.Intact && d.MayBeRewritten() || entry.HasAllPunches && !slices.Contains(d.ListCommittedShards(), entry)
 }
 
 // decideTrim covers the shards that decideAudit does not.
@@ -299,9 +308,9 @@ func (d *decision) decideUrgentAudit() Step {
 }
 
 // decideScrub waits for a shard that will return, be audited or be repaired. If a repair is impossible, it verifies the
-// healthy shards, so that their damage does not accumulate, and all shards once that repair has been done.
+// healthy shards, so that their damage does not accumulate, and again whenever an omitted shard has become healthy.
 func (d *decision) decideScrub() Step {
-	if !d.isScrubDue() && (!d.Verified.IsPartial || slices.ContainsFunc(d.Shards, d.isUnhealthy)) {
+	if !d.isScrubDue() && !d.canExtendPartialScrub() {
 		return Step{}
 	}
 	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy && (!slices.ContainsFunc(d.Shards, d.needsRebuild) || d.decideRepair().Action != Wait) {
@@ -311,6 +320,11 @@ func (d *decision) decideScrub() Step {
 	step.Shards = filterShards(d.Shards, d.Map.IsShardHealthy)
 	step.IsPeriodic = d.Verified.Epoch >= d.Map.ScrubEpoch && !d.hasShardsToRetire() && !d.Verified.IsPartial
 	return step
+}
+
+func (d *decision) canExtendPartialScrub() bool {
+	isVerifiable := func(entry metadata.Shard) bool { return d.Verified.OmitsShard(entry) && !d.isUnhealthy(entry) }
+	return d.Verified.IsPartial && (slices.ContainsFunc(d.Shards, isVerifiable) || !slices.ContainsFunc(d.Shards, d.isUnhealthy))
 }
 
 func (d *decision) needsRebuild(entry metadata.Shard) bool {

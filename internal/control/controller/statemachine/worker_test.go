@@ -153,7 +153,7 @@ func (w *worker) performIO() *metadata.Volume {
 	case statemachine.Punch:
 		return statemachine.ApplyPunch(volume, w.callShards(0, w.listedFreedRows, shardFile.getValidRows))
 	case statemachine.Trim:
-		return statemachine.ApplyTrim(volume, w.callShards(0, ^(w.listedRows|w.listedFreedRows), shardFile.getValidRows))
+		return statemachine.ApplyTrim(volume, w.environment, w.callShards(0, ^(w.listedRows|w.listedFreedRows), shardFile.getValidRows))
 	case statemachine.Scrub:
 		rows, batch := w.listBatch(statemachine.GetScrubProgress(volume, w.environment).NextBlock)
 		w.scrubbedRows = rows
