@@ -49,13 +49,13 @@ func runOutageScenarios(c *roleCluster, process dashboardProcess, checkPage func
 }
 
 func TestMetricsAgreeWithStatusInOutages(t *testing.T) {
-	c := startRoleCluster(t, 16, "1h")
+	c := startRoleClusterWithRacks(t, 18, 3, "1h")
 	runOutageScenarios(c, startDashboardProcess(t, c.newAdminCommand), func(string) {})
 }
 
 func TestDashboardAgreesWithStatusInOutages(t *testing.T) {
 	chromiumPath := findChromium(t)
-	c := startRoleCluster(t, 16, "1h")
+	c := startRoleClusterWithRacks(t, 18, 3, "1h")
 	process, tab := startDashboardProcess(t, c.newAdminCommand), startBrowser(t, chromiumPath)
 	tab.runActions(chromedp.Navigate(process.baseURL + "/#token=" + process.token))
 	runOutageScenarios(c, process, func(pattern string) { tab.waitForText(pattern) })

@@ -25,7 +25,7 @@ func (run *faultRun) listNodesInState(state string) (names []string) {
 
 // The leader keeps its quorum, and all other nodes reach each other.
 func TestNodesThatOnlyRootLeaderCannotReachStayUp(t *testing.T) {
-	run := newFaultRun(startFaultCluster(t, "--tablets", "1", "--repair-delay", "1h"), erasure.Nested, []int64{mebibyte})
+	run := newFaultRun(startFaultCluster(t, "--nodes", "22", "--tablets", "1", "--repair-delay", "1h"), erasure.Nested, []int64{mebibyte})
 	run.startProxies()
 	leader, rootMembers := run.findLeader(true), run.getStatus().Tablets[0].Members
 	peers := run.listShuffledNodes(func(node devcluster.Node) bool { return !slices.Contains(rootMembers, node.Name) })[:10]

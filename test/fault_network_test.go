@@ -98,9 +98,9 @@ func TestMergeFinishesWhileGatewayAddsNarrowVolumes(t *testing.T) {
 	run.verifyObjects(run.objects)
 }
 
-// The object tablet keeps its quorum and the root loses its own, so no node is marked down.
+// The object tablet keeps its quorum and the root loses its own, so no node is marked down. In 3 racks, each has 8 voters.
 func TestSilentNodesBeyondToleranceGiveServiceUnavailable(t *testing.T) {
-	run := newFaultRun(startFaultCluster(t, "--tablets", "1", "--repair-delay", "1h"), erasure.Nested, []int64{3 * mebibyte})
+	run := newFaultRun(startFaultCluster(t, "--racks", "3", "--tablets", "1", "--repair-delay", "1h"), erasure.Nested, []int64{3 * mebibyte})
 	var members []string
 	waitUntil(t, "the two tablets have no member in common", func() bool {
 		tablets := run.getStatus().Tablets

@@ -98,7 +98,7 @@ func TestFormerMembersElectNoSecondLeader(t *testing.T) {
 	t.Parallel()
 	for tabletID, tabletName := range []string{"root", "object tablet"} {
 		t.Run(tabletName, func(t *testing.T) {
-			c := startRoleCluster(t, 24, "3s")
+			c := startRoleClusterWithRacks(t, 27, 3, "3s")
 			objects := c.putObjects("early/", 1)
 			members := c.waitForReplacement(tabletID)
 			former, retired := members[:len(members)/2+1], members[len(members)/2+1:]

@@ -39,12 +39,22 @@ type roleCluster struct {
 
 // startRoleCluster returns a healthy cluster with the bucket. Each node is a rack of its own.
 func startRoleCluster(t *testing.T, metadataServerCount int, repairDelay string) *roleCluster {
+	return startRoleClusterWithRacks(t, metadataServerCount, metadataServerCount, repairDelay)
+}
+
+// startRoleClusterWithRacks spreads the metadata servers over rackCount racks. With 3, each tablet has 8 voters however many servers there are.
+func startRoleClusterWithRacks(t *testing.T, metadataServerCount, rackCount int, repairDelay string) *roleCluster {
 	acquireClusterSlot(t)
 	ports, err := devcluster.ReservePorts(reservedPortCount)
 	require.NoError(t, err)
 	t.Cleanup(ports.Close)
 	c := &roleCluster{t: t, directory: t.TempDir(), nodes: map[string]config.Server{}, processes: map[string]*exec.Cmd{}}
 	c.metadataNames = c.addNodes(config.RoleMetadata, metadataServerCount, ports.BasePort)
+	for index, name := range c.metadataNames {
+		node := c.nodes[name]
+		node.Rack = c.metadataNames[index%rackCount]
+		c.nodes[name] = node
+	}
 	c.storageNames = c.addNodes(config.RoleStorage, roleStorageNodeCount, ports.BasePort)
 	c.gatewayNames = c.addNodes(config.RoleGateway, 2, ports.BasePort)
 	var endpoints []string

@@ -34,6 +34,9 @@ type PendingRecovery struct {
 	Members      []topology.Peer `cbor:"3,keyasint"`
 }
 
+// GetFaultTolerance returns the number of faulty voters with which a tablet of voterCount voters keeps its writes and starts without an operator.
+func GetFaultTolerance(voterCount int) int { return replica.GetFaultTolerance(voterCount) }
+
 func (options *HostOptions) setRecoveryDefaults() {
 	if options.GetRepairDelay == nil {
 		options.GetRepairDelay = func() time.Duration { return DefaultRepairDelay }

@@ -7,7 +7,7 @@ import (
 )
 
 // A lost voter uses up one of the tolerated faults, so a recovery assumes one stale disk fewer. It always assumes one,
-// unless an operator overrides that. A wrong verdict in this file therefore cannot lose a write to a single old disk.
+// or three of 12 voters, unless an operator overrides that. Silence therefore cannot lose a write to that many old disks.
 
 // replacedDelayTicks takes the place of the repair delay for a replaced member. It leaves the time to find one that has only moved.
 const replacedDelayTicks = 50

@@ -8,6 +8,19 @@ import (
 // acknowledged state and it has not recovered since. Any unrecovered member may be stale, so the rule discounts the
 // largest number of stale members that it has to tolerate. docs/metadata.md has the safety argument.
 
+// maxSmallVoterCount is 2r+2 for the largest parity count r, which is 4.
+const maxSmallVoterCount = 10
+
+// GetFaultTolerance returns the number of faulty voters with which a tablet of voterCount voters keeps its writes and starts
+// without an operator. Up to maxSmallVoterCount it is the largest minority. Above that it is a quarter, which lets a
+// recovery discount that many stale voters while as many others are absent.
+func GetFaultTolerance(voterCount int) int {
+	if voterCount <= maxSmallVoterCount {
+		return (voterCount - 1) / 2
+	}
+	return (voterCount + 3) / 4
+}
+
 // replySet is what one recovery knows about the members.
 type replySet struct {
 	// replies holds each member's latest reply, direct or relayed. A reply is a durable promise, so it never expires.
@@ -15,7 +28,8 @@ type replySet struct {
 	// minTerm is the term that a member must have reached for its reply to count.
 	minTerm uint64
 	// isLost reports whether a member counts against the fault tolerance.
-	isLost func(topology.NodeID) bool
+	isLost   func(topology.NodeID) bool
+	absences map[topology.NodeID]absence
 	// assumesNoOldDisk is the operator's override. It applies once only lost and empty voters are uncounted.
 	assumesNoOldDisk bool
 }
@@ -30,15 +44,20 @@ func (set replySet) isEmpty(id topology.NodeID) bool {
 }
 
 // getMaxStaleCount returns the number of unrecovered voters that are assumed to be stale: the fault tolerance less the
-// known faults, but at least 1. Without the override it is 0 only if so many voters are empty that all others must reply.
+// known faults, but at least 1, and at least what the voters can afford while the tolerated number of them is absent.
+// Silence never lowers that minimum, which is 3 for 12 voters. A declaration lowers it as far as the other voters need.
+// Without the override the result is 0 only if so many voters are empty that all others must reply.
 func (set replySet) getMaxStaleCount(voters []uint64) int {
-	emptyCount, lostCount, awaitedCount := 0, 0, 0
+	emptyCount, lostCount, declaredCount, awaitedCount := 0, 0, 0, 0
 	for _, voter := range voters {
 		switch id := topology.NodeID(voter); {
 		case set.isEmpty(id):
 			emptyCount++
 		case set.isLost(id):
 			lostCount++
+			if set.absences[id].isDeclaredLost {
+				declaredCount++
+			}
 		case !set.isCounted(id):
 			awaitedCount++
 		}
@@ -46,8 +65,9 @@ func (set replySet) getMaxStaleCount(voters []uint64) int {
 	if set.assumesNoOldDisk && lostCount > 0 && awaitedCount == 0 {
 		return 0
 	}
-	faultTolerance := (len(voters) - 1) / 2
-	staleCount := max(1, faultTolerance-emptyCount-lostCount)
+	faultTolerance := GetFaultTolerance(len(voters))
+	minStaleCount := max(1, len(voters)/2-max(faultTolerance, emptyCount+declaredCount))
+	staleCount := max(minStaleCount, faultTolerance-emptyCount-lostCount)
 	return min(staleCount, max(0, len(voters)/2-emptyCount))
 }
 

@@ -1,0 +1,99 @@
+package cluster
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/tablet"
+)
+
+func TestTabletsGrowToTwelveVotersUnlessARackWouldHoldMoreThanThree(t *testing.T) {
+	for racks, expectedCount := range map[string]int{
+		"abcdefabcdefabcdef": 12, "abcdabcdabcd": 12, "abcabcabcddd": 12, "aaaaaaaaaaaa": 12, "abababababab": 12,
+		"abcdabcdabc": 8, "abcabcabcabcabcabc": 8, "abcdabcdabcabc": 8, "aaabbbcaaabbb": 7,
+	} {
+		clusterMap, peers := newRackMap(racks)
+		placed := clusterMap.PlaceMembers(peers[:8])
+		require.Len(t, placed, expectedCount, racks)
+		require.Subset(t, placed, peers[:min(8, expectedCount)], racks)
+		require.Len(t, clusterMap.PlaceNewTablet(1), expectedCount, racks)
+	}
+}
+
+func TestFullVoterCountFollowsTheParityCount(t *testing.T) {
+	for parityCount, expectedCount := range map[int]int{1: 4, 2: 12, 3: 12, 4: 16} {
+		clusterMap, _ := newRackMap(strings.Repeat("abcdef", 3))
+		clusterMap.Settings.Code.ParitySlots = parityCount
+		require.Len(t, clusterMap.PlaceNewTablet(1), expectedCount, "%d parities", parityCount)
+	}
+}
+
+func TestTwelveVotersShrinkWithTheirServers(t *testing.T) {
+	for name, change := range map[string]func(*Node){
+		"lost": func(node *Node) { node.State = NodeLost }, "draining": NewDrainChange(false), "full": func(node *Node) { node.MetadataSpace = tablet.SpaceFull },
+	} {
+		clusterMap, peers := newRackMap("abcdabcdabcd")
+		members := peers
+		for index, expectedCount := range []int{11, 10, 8} {
+			clusterMap = clusterMap.PreviewNodes([]topology.NodeID{peers[index].ID}, change)
+			members = clusterMap.PlaceMembers(members)
+			require.Len(t, members, expectedCount, name)
+			require.Subset(t, peers[index+1:], members, name)
+		}
+	}
+}
+
+func TestShrinkingTabletGivesUpAVoterThatIsDown(t *testing.T) {
+	clusterMap, peers := newRackMap("abcdabcdabcd")
+	clusterMap = clusterMap.PreviewNodes([]topology.NodeID{1}, func(node *Node) { node.State = NodeDown })
+	require.ElementsMatch(t, peers, clusterMap.PlaceMembers(peers))
+	require.ElementsMatch(t, peers[1:9], clusterMap.PreviewNodes([]topology.NodeID{10, 11, 12}, NewDrainChange(false)).PlaceMembers(peers))
+}
+
+func TestTabletDoesNotGrowOntoAServerThatIsLowOnSpace(t *testing.T) {
+	clusterMap, peers := newRackMap("abcdabcdabcd")
+	clusterMap = clusterMap.PreviewNodes([]topology.NodeID{12}, func(node *Node) { node.MetadataSpace = tablet.SpaceLow })
+	require.ElementsMatch(t, peers[:8], clusterMap.PlaceMembers(peers[:8]))
+	require.ElementsMatch(t, peers[:11], clusterMap.PlaceMembers(peers[:11]))
+	require.ElementsMatch(t, peers, clusterMap.PlaceMembers(peers))
+}
+
+func TestLostRackOfThreeCausesNoGrowth(t *testing.T) {
+	clusterMap, peers := newRackMap("ccababababababab")
+	require.Len(t, clusterMap.PreviewNodes([]topology.NodeID{1, 2}, func(node *Node) { node.State = NodeLost }).PlaceMembers(peers[:8]), 8)
+}
+
+func TestVoterPlacementSettlesAfterRandomChanges(t *testing.T) {
+	restoreNode := func(node *Node) {
+		node.State, node.Intent, node.MetadataSpace = NodeUp, NodeIntent{}, tablet.SpaceSufficient
+	}
+	changes := []func(*Node){
+		restoreNode, restoreNode, NewDrainChange(false), func(node *Node) { node.State = NodeLost }, func(node *Node) { node.State = NodeDown },
+		func(node *Node) { node.MetadataSpace = tablet.SpaceLow }, func(node *Node) { node.MetadataSpace = tablet.SpaceFull },
+	}
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		racks, rackCount := make([]byte, 9+random.IntN(10)), 1+random.IntN(7)
+		for index := range racks {
+			racks[index] = "abcdefg"[random.IntN(rackCount)]
+		}
+		intactMap, peers := newRackMap(string(racks))
+		initial := intactMap.PlaceMembers(nil)
+		clusterMap, members := intactMap, initial
+		for range 20 {
+			clusterMap = clusterMap.PreviewNodes([]topology.NodeID{peers[random.IntN(len(peers))].ID}, changes[random.IntN(len(changes))])
+			members = clusterMap.PlaceMembers(members)
+			require.Contains(t, []int{7, 8, 10, 11, 12}, len(members), "seed %d", seed)
+			require.ElementsMatch(t, members, clusterMap.PlaceMembers(members), "seed %d", seed)
+			if len(members) > 8 {
+				require.Len(t, initial, 12, "seed %d", seed)
+				require.Equal(t, intactMap.SurvivesRackLoss(initial), clusterMap.SurvivesRackLoss(members), "seed %d", seed)
+			}
+		}
+		require.Len(t, intactMap.PlaceMembers(members), len(initial), "seed %d", seed)
+	}
+}
