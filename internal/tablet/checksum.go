@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -58,6 +59,8 @@ type checksumFS struct {
 	directory string
 	// checksumNames maps the name of a file to that of its checksum file.
 	checksumNames sync.Map
+	// manifest is the one that Pebble has created last.
+	manifest atomic.Pointer[fileIdentity]
 }
 
 func (fileSystem *checksumFS) getPath(name string) string {
@@ -113,14 +116,21 @@ func (fileSystem *checksumFS) Remove(path string) error {
 }
 
 func (fileSystem *checksumFS) wrapFile(file vfs.File, name string) vfs.File {
-	summed := &checksumFile{File: file, fileSystem: fileSystem, checksum: prefixChecksum{fileName: name}}
 	switch {
 	case strings.HasPrefix(name, manifestPrefix):
+		summed := fileSystem.newChecksumFile(file, name)
+		fileSystem.manifest.Store(&summed.identity)
 		return manifestFile{summed}
 	case strings.HasSuffix(name, logSuffix):
-		return logFile{summed}
+		return logFile{fileSystem.newChecksumFile(file, name)}
 	}
 	return file
+}
+
+func (fileSystem *checksumFS) newChecksumFile(file vfs.File, name string) *checksumFile {
+	status, err := file.Stat()
+	fileSystem.stopOnError(err)
+	return &checksumFile{File: file, fileSystem: fileSystem, checksum: prefixChecksum{fileName: name}, identity: fileIdentity{fileSystem.getPath(name), status}}
 }
 
 // storeChecksum does not sync the directory.
@@ -159,6 +169,7 @@ type checksumFile struct {
 	vfs.File
 	fileSystem *checksumFS
 	checksum   prefixChecksum
+	identity   fileIdentity
 }
 
 // Write updates the checksum first, because a vfs.File may modify data.

@@ -45,6 +45,8 @@ type retryingFS struct {
 	isServing atomic.Bool
 	// needsBackoff delays the next table, because Pebble repeats a failed flush or compaction at once.
 	needsBackoff atomic.Bool
+	// hasDetachedLog means that the write-ahead log at its path lacks batches that no flush has covered yet.
+	hasDetachedLog atomic.Bool
 	// logMutex keeps emptyLog from creating a file that Pebble has just renamed or removed.
 	logMutex sync.Mutex
 }
@@ -114,9 +116,13 @@ func (fileSystem *retryingFS) Create(name string, category vfs.DiskWriteCategory
 	return fileSystem.openForWriting(name, func() (vfs.File, error) { return fileSystem.FS.Create(name, category) })
 }
 
-// ReuseForWrite renames in a step of its own, so that a retry of the open finds the file.
+// ReuseForWrite renames in a step of its own, so that a retry of the open finds the file. oldName is obsolete, so it may be missing.
 func (fileSystem *retryingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	fileSystem.stopOnError(fileSystem.Rename(oldName, newName))
+	err := fileSystem.Rename(oldName, newName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fileSystem.Create(newName, category)
+	}
+	fileSystem.stopOnError(err)
 	return fileSystem.openForWriting(newName, func() (vfs.File, error) { return fileSystem.FS.ReuseForWrite(newName, newName, category) })
 }
 

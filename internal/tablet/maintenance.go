@@ -67,20 +67,28 @@ func (host *Host) needsCompaction(liveBytes, deletedBytes uint64) bool {
 	return err == nil && metrics.Table.Local.LiveSize < usage.AvailBytes
 }
 
-func (host *Host) compactDatabase() error {
-	// The flush makes every log that exists before it obsolete.
-	names, err := host.fileSystem.List(host.options.Directory)
-	if err != nil {
-		return err
-	}
+// flushDatabase writes all committed batches to tables, and starts a new write-ahead log.
+func (host *Host) flushDatabase() error {
 	flushed, err := host.database.AsyncFlush()
 	if err != nil {
 		return err
 	}
 	select {
 	case <-flushed:
+		return nil
 	case <-host.ctx.Done():
 		return errHostStopped
+	}
+}
+
+func (host *Host) compactDatabase() error {
+	// The flush makes every log that exists before it obsolete.
+	names, err := host.fileSystem.List(host.options.Directory)
+	if err != nil {
+		return err
+	}
+	if err := host.flushDatabase(); err != nil {
+		return err
 	}
 	for _, name := range names {
 		if strings.HasSuffix(name, logSuffix) {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet/replica"
@@ -86,7 +84,7 @@ func (host *Host) DeleteTombstones() error {
 		if err := store.commitWrites(); err != nil {
 			return err
 		}
-		return host.database.LogData(nil, pebble.Sync)
+		return host.syncDatabase()
 	})
 }
 

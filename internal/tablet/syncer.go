@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"sync"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 const idleSyncInterval = 5 * time.Second
@@ -94,7 +92,7 @@ func (host *Host) runSyncer() {
 		if len(callbacks) == 0 {
 			continue
 		}
-		if err := host.database.LogData(nil, pebble.Sync); err != nil {
+		if err := host.syncDatabase(); err != nil {
 			host.fail(fmt.Errorf("sync the write-ahead log: %w", err))
 			return
 		}
