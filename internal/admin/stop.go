@@ -15,6 +15,7 @@ import (
 	"restripe/internal/config"
 	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/tablet"
 )
 
 // maxProbeCount keeps a node that is late once, as some node of a large cluster usually is, from counting as stopped.
@@ -122,7 +123,7 @@ func (client *Client) checkStop(ctx context.Context, selected selection) (*StopR
 		report.Reasons = append(report.Reasons, listPlacementObstacles(clusterMap.PreviewNodes(silent, markStopped), request.Nodes, markStopped)...)
 	}
 	for _, membership := range health.Memberships {
-		report.addTablet(stopped, membership, request.Nodes)
+		report.addTablet(clusterMap, stopped, membership, request.Nodes)
 	}
 	report.IsSafe = len(report.Reasons) == 0
 	return report, nil
@@ -144,28 +145,33 @@ func (report *StopReport) addNodes(stopped *cluster.Map, nodes []cluster.Node) {
 	report.Reasons = append(report.Reasons, listGatewayObstacles(stopped, nodes)...)
 }
 
-func (report *StopReport) addTablet(stopped *cluster.Map, membership controller.Membership, ids []topology.NodeID) {
-	voterCount, remainingCount, selectedCount, hasSuccessor := 0, 0, 0, false
-	for _, member := range membership.Members {
-		if !member.IsVoter {
+// addTablet checks every step of a change of members, because the change can advance between the check and the stop.
+func (report *StopReport) addTablet(clusterMap, stopped *cluster.Map, membership controller.Membership, ids []topology.NodeID) {
+	reason := ""
+	for _, voters := range membership.ListVoterSets(clusterMap) {
+		remainingCount, selectedCount := 0, 0
+		for _, member := range voters {
+			// A learner catches up before it votes.
+			if slices.Contains(ids, member.Peer.ID) {
+				selectedCount++
+			} else if (member.IsCurrent || !member.IsVoter) && stopped.Nodes[member.Peer.ID].State == cluster.NodeUp {
+				remainingCount++
+			}
+		}
+		if selectedCount == 0 {
 			continue
 		}
-		voterCount++
-		if node := stopped.Nodes[member.Peer.ID]; slices.Contains(ids, node.ID) {
-			selectedCount++
-		} else if member.IsCurrent && node.State == cluster.NodeUp {
-			remainingCount, hasSuccessor = remainingCount+1, hasSuccessor || node.IsInService()
+		tolerance := remainingCount - (len(voters)/2 + 1)
+		report.MinFaultTolerance = min(report.MinFaultTolerance, tolerance)
+		if reason == "" && tolerance < controller.GetRequiredTolerance(remainingCount+selectedCount < len(voters)) {
+			reason = fmt.Sprintf("tablet %d %s, with %d of %d voters", membership.Tablet, controller.DescribeTolerance(tolerance), remainingCount, len(voters))
+			report.Reasons = append(report.Reasons, reason)
 		}
 	}
-	if selectedCount == 0 {
-		return
+	isSuccessor := func(member tablet.Member) bool {
+		return member.IsVoter && member.IsCurrent && stopped.Nodes[member.Peer.ID].IsInService()
 	}
-	tolerance := remainingCount - (voterCount/2 + 1)
-	if report.MinFaultTolerance = min(report.MinFaultTolerance, tolerance); tolerance < controller.GetRequiredTolerance(remainingCount+selectedCount < voterCount) {
-		report.Reasons = append(report.Reasons,
-			fmt.Sprintf("tablet %d %s, with %d of %d voters", membership.Tablet, controller.DescribeTolerance(tolerance), remainingCount, voterCount))
-	}
-	if hasSuccessor && slices.Contains(ids, membership.Leader) {
+	if slices.Contains(ids, membership.Leader) && slices.ContainsFunc(membership.Members, isSuccessor) {
 		report.leaderCount++
 	}
 }

@@ -35,6 +35,22 @@ type Membership struct {
 	DeletionFailure string
 }
 
+// ListVoterSets returns the outgoing voters, the incoming voters, and the members that the leader will make the voters under
+// clusterMap. The three are equal unless the members are changing. A node that has not been added yet appears as a learner.
+func (membership Membership) ListVoterSets(clusterMap *cluster.Map) [][]tablet.Member {
+	outgoing := slices.DeleteFunc(slices.Clone(membership.Members), func(member tablet.Member) bool { return !member.IsVoter || member.IsJoining })
+	incoming := slices.DeleteFunc(slices.Clone(membership.Members), func(member tablet.Member) bool { return !member.IsVoter || member.IsLeaving })
+	var desired []tablet.Member
+	for _, peer := range clusterMap.PlaceMembers(listPreferredMembers(membership.Members, clusterMap, clusterMap.Tablets[membership.Tablet].Move)) {
+		member := tablet.Member{Peer: peer}
+		if index := slices.IndexFunc(membership.Members, func(member tablet.Member) bool { return member.Peer.ID == peer.ID }); index >= 0 {
+			member = membership.Members[index]
+		}
+		desired = append(desired, member)
+	}
+	return [][]tablet.Member{outgoing, incoming, desired}
+}
+
 // reconcileMembers replaces the members whose nodes are gone or draining, carries out the tablet's move, and keeps the cluster map's record current.
 func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Leader, lineage *lineageKeeper) {
 	var settledVersion uint64

@@ -32,6 +32,8 @@ type Membership struct {
 type Member struct {
 	Peer    topology.Peer
 	IsVoter bool
+	// In a joint membership, IsJoining means a voter of only the incoming half, and IsLeaving one of only the outgoing half.
+	IsJoining, IsLeaving bool `cbor:",omitempty"`
 	// IsCurrent means recently responsive, recovered and caught up.
 	IsCurrent bool
 	// IsAwaited means that the member is not current, in a term that has begun too recently for all answers to have arrived.
@@ -117,11 +119,13 @@ func (r *Replica) ListMembers() []Member {
 		return nil
 	}
 	var members []Member
-	isTermNew := r.tick-r.tenure.termStartTick <= responsiveTicks
-	for _, peer := range r.storage.Membership.Peers {
+	membership, isTermNew := r.storage.Membership, r.tick-r.tenure.termStartTick <= responsiveTicks
+	for _, peer := range membership.Peers {
 		isCurrent := r.isCurrent(peer.ID)
+		isIncoming, isOutgoing := slices.Contains(membership.Voters, uint64(peer.ID)), slices.Contains(membership.OutgoingVoters, uint64(peer.ID))
 		members = append(members, Member{
-			Peer: peer, IsVoter: r.storage.Membership.isVoter(peer.ID), IsCurrent: isCurrent, IsAwaited: isTermNew && !isCurrent,
+			Peer: peer, IsVoter: isIncoming || isOutgoing, IsCurrent: isCurrent, IsAwaited: isTermNew && !isCurrent,
+			IsJoining: isIncoming && !isOutgoing && len(membership.OutgoingVoters) > 0, IsLeaving: isOutgoing && !isIncoming,
 			HasDiverged: r.tenure.divergedIDs[peer.ID],
 		})
 	}
