@@ -2,12 +2,14 @@ package tablet
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/knownbug"
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc/rpctest"
 )
@@ -55,17 +57,36 @@ func (c *testCluster) connectNode(node *testNode) (disconnect func()) {
 	}
 }
 
-// The original and the lagging member are a quorum of 3, and lack the writes that the copy has acknowledged.
 func TestPausedMemberStopsAfterItsCopyHasTakenPart(t *testing.T) {
+	resumeMemberAfterItsCopy(t, false).requireCall(getCountMethod, "key", 20)
+}
+
+func TestPausedMemberStopsAlthoughItsPeerHasRestarted(t *testing.T) {
+	c := resumeMemberAfterItsCopy(t, true)
+	count, err := getCountMethod.Call(t.Context(), c.router, testTablet, "key")
+	require.NoError(t, err)
+	var violation error
+	if count != 20 {
+		violation = fmt.Errorf("the count is %d after 20 acknowledged increments", count)
+	}
+	knownbug.ExpectFailure(t, "F31", violation)
+}
+
+// resumeMemberAfterItsCopy acknowledges 20 increments of "key". The original and the lagging member are a quorum of 3, and
+// lack the 10 that the copy has acknowledged. restartsLagging restarts that member while the copy runs.
+func resumeMemberAfterItsCopy(t *testing.T, restartsLagging bool) *testCluster {
 	c := startCluster(t, 3, 3, HostOptions{})
 	holder, followers := c.waitForCurrentMembers()
 	original, lagging := followers[0], followers[1]
 	disconnects := map[*testNode]func(){}
-	for _, node := range followers {
+	restartNode := func(node *testNode) {
 		c.crashNodes(node)
 		node.endpoint = rpctest.StartEndpoint(t, c.credentials, topology.Peer{ID: node.peer.ID})
 		c.startHost(node)
 		disconnects[node] = c.connectNode(node)
+	}
+	for _, node := range followers {
+		restartNode(node)
 		c.waitForCurrentMembers()
 	}
 	c.incrementRange("key", 1, 10)
@@ -77,6 +98,11 @@ func TestPausedMemberStopsAfterItsCopyHasTakenPart(t *testing.T) {
 	copied := &testNode{peer: topology.Peer{ID: original.peer.ID, Address: newLoopbackAddress()}, disk: original.copyDisk()}
 	c.startNode(copied)
 	waitUntil(t, "the copy has recovered", func() bool { return len(copied.host.ListRecoveredTablets()) > 0 })
+	if restartsLagging {
+		disconnects[lagging]()
+		restartNode(lagging)
+		waitUntil(t, "the lagging member has recovered", func() bool { return len(lagging.host.ListRecoveredTablets()) > 0 })
+	}
 	disconnects[lagging]()
 	c.incrementRange("key", 11, 20)
 	c.crashNodes(holder, copied)
@@ -94,5 +120,5 @@ func TestPausedMemberStopsAfterItsCopyHasTakenPart(t *testing.T) {
 		c.startNode(original)
 		c.startNode(holder)
 	}
-	c.requireCall(getCountMethod, "key", 20)
+	return c
 }

@@ -11,6 +11,7 @@ import (
 )
 
 // In both tests 5 of 8 voters start with the same log, and 3 are silent. One needs a leader and the other forbids it.
+// twelvevoters_test.go shows that 12 voters meet both requirements.
 
 func TestTwoOldDisksAndThreeSilentHoldersKeepTheWrite(t *testing.T) {
 	s := startScenarioWithVoters(t, 1, 8)
