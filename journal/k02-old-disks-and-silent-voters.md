@@ -1,6 +1,6 @@
 # K2: two old disks beside silent voters
 
-Open. The model-written analysis of recovery states it, and `TestTwoOldDisksAndThreeSilentHoldersKeepTheWrite` shows it, as an expected failure.
+Fixed with [12 voters](twelve-voters.md), and impossible with 8. The model-written analysis of recovery states it, and `TestTwoOldDisksAndThreeSilentHoldersKeepTheWrite` shows it for 8, as an expected failure.
 
 Five of 8 voters start with equal logs, and three stay silent. Either the three are dead and the five intact, or a write is on the three and was on two of the five, whose disks were rolled back.
 The five have the same bytes and get the same messages in both runs, so they act alike. The first run is within the tolerance and must serve. The second then loses the write. It has five faulty servers, more than the three that the code tolerates.
@@ -11,7 +11,7 @@ In general a write reaches W of n voters and a recovery hears Q, and r old disks
 | Option | Verdict |
 |---|---|
 | Never count silence as a loss | Closes this case, but a cold start with two dead servers then never ends without an operator |
-| 12 voters | Closes it and [K15](k15-cold-start-waits.md). It needs 12 metadata servers and half as many metadata writes again. Not built |
+| 12 voters | Closes it and [K15](k15-cold-start-waits.md). It needs 12 metadata servers and half as many metadata writes again. Chosen where there are that many |
 | Witnesses, as for [K3](k03-second-root.md) | They would have to store the index of every write before its acknowledgement, which makes them voters |
 
-The repair delay stays as the compromise: holders that return within it keep the write.
+With 8 voters, the repair delay stays as the compromise: holders that return within it keep the write.
