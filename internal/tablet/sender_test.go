@@ -93,7 +93,16 @@ func resumeMemberAfterItsCopy(t *testing.T, restartsLagging bool) *testCluster {
 
 	pause, resume := context.WithCancel(t.Context())
 	defer resume()
-	require.NoError(t, original.host.getDriver(testTablet).submitAction(pause, func() { <-pause.Done() }))
+	d := original.host.getDriver(testTablet)
+	require.NoError(t, d.submitAction(pause, func() {
+		if restartsLagging {
+			// Without a known leader, the blocked driver sends no keep-alives, to which the holder would answer by stopping it.
+			status := *d.status.Load()
+			status.Leader = topology.Peer{}
+			d.status.Store(&status)
+		}
+		<-pause.Done()
+	}))
 	disconnects[original]()
 	copied := &testNode{peer: topology.Peer{ID: original.peer.ID, Address: newLoopbackAddress()}, disk: original.copyDisk()}
 	c.startNode(copied)
