@@ -77,13 +77,10 @@ func listWriteObstacles(clusterMap *cluster.Map) []string {
 	return nil
 }
 
-// listToleranceObstacles names the first cohort whose new volumes survive the loss of a rack or a host only before a drain or a removal.
+// listToleranceObstacles repeats a check of the root, so that a refusal has all of its reasons.
 func listToleranceObstacles(before, draining *cluster.Map) []string {
-	for _, cohort := range slices.Sorted(maps.Keys(draining.CountCohortNodes())) {
-		profile := draining.GetPolicy(cohort).Profile
-		if domain := before.GetRequiredDomain(profile); draining.GetRequiredDomain(profile) < domain && len(draining.GetCohortSize(cohort).Nodes) > 0 {
-			return []string{fmt.Sprintf("new data of cohort %s, at %s, would not survive the loss of a %s: add nodes, or convert it to a narrower profile", cohort, profile, domain)}
-		}
+	if err := draining.CheckRequiredDomains(before); err != nil {
+		return []string{err.Error()}
 	}
 	return nil
 }

@@ -10,15 +10,22 @@ import (
 )
 
 func TestCancellationKeepsTheRackToleranceOfWrites(t *testing.T) {
-	for rackCount, expected := range map[int]erasure.Profile{4: narrowProfile, 5: wideProfile} {
-		clusterMap := newTestMap(20)
-		clusterMap.Settings.DefaultProfile = wideProfile
-		for id, node := range clusterMap.Nodes {
-			node.Rack = fmt.Sprint("r", int(id)%rackCount)
-			clusterMap.Nodes[id] = node
+	for _, target := range []erasure.Profile{narrowProfile, {DataCount: 6, ParityCount: 2}} {
+		// The keys are the rack counts at the start and at the cancellation of the wave.
+		for rackCounts, expected := range map[[2]int]erasure.Profile{{5, 4}: narrowProfile, {5, 5}: wideProfile, {4, 4}: wideProfile} {
+			clusterMap := newTestMap(20)
+			clusterMap.Settings.DefaultProfile = wideProfile
+			assignRacks := func(rackCount int) {
+				for id, node := range clusterMap.Nodes {
+					node.Rack = fmt.Sprint("r", int(id)%rackCount)
+					clusterMap.Nodes[id] = node
+				}
+			}
+			assignRacks(rackCounts[0])
+			startWave(t, clusterMap, target)
+			assignRacks(rackCounts[1])
+			require.NoError(t, clusterMap.SetWaveState(WaveCancelled))
+			require.Equal(t, Policy{Profile: expected, IsFrozen: true}, clusterMap.GetPolicy("old"), "wave to %s, rack counts %v", target, rackCounts)
 		}
-		startWave(t, clusterMap, narrowProfile)
-		require.NoError(t, clusterMap.SetWaveState(WaveCancelled))
-		require.Equal(t, Policy{Profile: expected, IsFrozen: true}, clusterMap.GetPolicy("old"), "%d racks", rackCount)
 	}
 }

@@ -143,12 +143,7 @@ func (current *Map) cancelCohorts(cohorts []string) {
 	pause := current.planPause(cohorts, false)
 	policies, targets, previous := current.clonePolicies(), maps.Clone(current.Wave.Targets), maps.Clone(current.Wave.Previous)
 	for _, cohort := range cohorts {
-		profile := current.Wave.Previous[cohort]
-		// Nodes that only the previous profile needs may have been removed during the wave.
-		if current.GetRequiredDomain(profile) < current.GetRequiredDomain(current.Wave.Targets[cohort]) {
-			profile = current.Wave.Targets[cohort]
-		}
-		policies[cohort] = Policy{Profile: profile, IsFrozen: true, VerificationWaveID: policies[cohort].VerificationWaveID}
+		policies[cohort] = Policy{Profile: current.selectCancellationProfile(cohort), IsFrozen: true, VerificationWaveID: policies[cohort].VerificationWaveID}
 		delete(targets, cohort)
 		delete(previous, cohort)
 	}
@@ -159,4 +154,15 @@ func (current *Map) cancelCohorts(cohorts []string) {
 		current.Wave.Targets, current.Wave.Previous = targets, previous
 	}
 	current.setPause(pause)
+}
+
+// selectCancellationProfile returns the previous profile of cohort, unless nodes that only its failure domain needs have left
+// during the wave. It then returns the widest profile that keeps the domain, and is as durable as both that one and the wave's.
+func (current *Map) selectCancellationProfile(cohort string) erasure.Profile {
+	previous, target := current.Wave.Previous[cohort], current.Wave.Targets[cohort]
+	domain, isKnown := current.Wave.PreviousDomains[cohort]
+	if !isKnown {
+		domain = current.GetRequiredDomain(target)
+	}
+	return current.selectTolerantProfile(append([]erasure.Profile{previous}, ListWriteProfiles(CombineProfiles(previous, target))...), domain)
 }

@@ -88,6 +88,8 @@ type Wave struct {
 	// OriginIDs holds, for each cohort, the ID of the wave that set its target. The cohorts of one request share it.
 	// Records formats 1 and 2 lack it.
 	OriginIDs map[string]uint64 `cbor:"8,keyasint,omitempty"`
+	// PreviousDomains holds the GetRequiredDomain of each profile of Previous when the wave replaced it. An older wave lacks it.
+	PreviousDomains map[string]placement.Domain `cbor:"9,keyasint,omitempty"`
 }
 
 // IsActive reports whether the wave is running or paused.
@@ -206,11 +208,13 @@ func (current *Map) PlanWave(request WaveRequest, now time.Time) (Config, error)
 	next.Wave = Wave{
 		ID: current.Wave.ID + 1, State: WaveRunning, StartedAt: now, Reencode: request.Reencode,
 		Targets: map[string]erasure.Profile{}, Previous: map[string]erasure.Profile{}, OriginIDs: map[string]uint64{},
+		PreviousDomains: map[string]placement.Domain{},
 	}
 	if current.Wave.IsActive() {
 		maps.Copy(next.Wave.Targets, current.Wave.Targets)
 		maps.Copy(next.Wave.Previous, current.Wave.Previous)
 		maps.Copy(next.Wave.OriginIDs, current.Wave.OriginIDs)
+		maps.Copy(next.Wave.PreviousDomains, current.Wave.PreviousDomains)
 	}
 	cohorts := request.Cohorts
 	if len(cohorts) == 0 {
@@ -221,7 +225,7 @@ func (current *Map) PlanWave(request WaveRequest, now time.Time) (Config, error)
 		policy := current.GetPolicy(cohort)
 		if next.Wave.Targets[cohort] != request.Profile {
 			next.Wave.Targets[cohort], next.Wave.Previous[cohort] = request.Profile, policy.Profile
-			next.Wave.OriginIDs[cohort] = next.Wave.ID
+			next.Wave.OriginIDs[cohort], next.Wave.PreviousDomains[cohort] = next.Wave.ID, current.GetRequiredDomain(policy.Profile)
 			policy = Policy{Profile: request.Profile}
 		}
 		if request.Verify {

@@ -213,7 +213,7 @@ func summarizeLayout(clusterMap *cluster.Map, state metadata.VolumeState) *layou
 type volumeSummary struct {
 	isOffPolicy, isOverridden bool
 	remaining                 metadata.ConversionTotals
-	// createdInWaveAt is zero if the volume's data precedes the latest wave, or if a move may have kept the profile of such data.
+	// createdInWaveAt is zero if the volume's data may precede the latest wave, as that of any packed volume does.
 	createdInWaveAt                       time.Time
 	conversion, repair, scrub, collection Backlog
 	// waveCohorts are the keys of Summary.ConversionByCohort to which conversion belongs.
@@ -267,8 +267,7 @@ func (summary *volumeSummary) addWaveProgress(clusterMap *cluster.Map, state met
 			summary.waveCohorts = append(summary.waveCohorts, cohort)
 		}
 	}
-	mayHaveKeptProfile := clusterMap.IsBelowPolicy(&state.Volume) || state.Kind == metadata.PackedVolume && clusterMap.IsVolumePaused(&state.Volume)
-	if state.CreationWave == clusterMap.Wave.ID && !mayHaveKeptProfile {
+	if state.CreationWave == clusterMap.Wave.ID && state.Kind != metadata.PackedVolume && !clusterMap.IsBelowPolicy(&state.Volume) {
 		summary.createdInWaveAt = state.CreatedAt
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
+	"restripe/internal/metadata"
 )
 
 func TestWaveAwaitsCopyThatKeptTheWiderProfile(t *testing.T) {
@@ -23,5 +24,9 @@ func TestWaveAwaitsCopyThatKeptTheWiderProfile(t *testing.T) {
 		summary.addWaveProgress(&clusterMap, state, statemachine.Step{})
 		require.Equal(t, 1, summary.conversion.VolumeCount)
 		require.Equal(t, profile == wide, summary.createdInWaveAt.IsZero(), "a volume of profile %s", profile)
+
+		state.Kind, summary = metadata.PackedVolume, volumeSummary{}
+		summary.addWaveProgress(&clusterMap, state, statemachine.Step{})
+		require.Zero(t, summary.createdInWaveAt, "a packed volume of profile %s", profile)
 	}
 }

@@ -41,6 +41,7 @@ func setIntents(editor mapEditor, request IntentRequest) error {
 			return ErrIntentsChanged.Errorf("the state of node %s has changed since the check", node.Name)
 		}
 	}
+	next := editor.PreviewNodes(nil, nil)
 	for id, intent := range request.Next {
 		node, exists := editor.Nodes[id]
 		if !exists || node.Intent.IsRemoved {
@@ -57,8 +58,10 @@ func setIntents(editor mapEditor, request IntentRequest) error {
 		}
 		node.Intent = intent
 		editor.putNode(node)
+		next.Nodes[id] = node
 	}
-	return nil
+	// A policy or a rack may have changed since the administrator's check.
+	return next.CheckRequiredDomains(editor.Map)
 }
 
 // refuseRemovedNode returns ErrNodeRemoved if the node id has been removed.

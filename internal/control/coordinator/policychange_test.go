@@ -13,10 +13,8 @@ import (
 	"restripe/internal/erasure"
 )
 
-func TestConfirmedRackKeepsTheRackToleranceOfWrites(t *testing.T) {
-	wide, narrow := erasure.Profile{DataCount: 12, ParityCount: 3}, erasure.Profile{DataCount: 6, ParityCount: 3}
-	labels := cluster.NodeLabels{Rack: "r1", Cohort: "c0"}
-	request := map[topology.NodeID]cluster.NodeLabels{1: labels}
+// newWideWaveFixture has a wave to 12+3 on 5 racks of 3 nodes, each of which awaits the confirmation of labels.
+func newWideWaveFixture(t *testing.T, labels cluster.NodeLabels) rootFixture {
 	f := newRootFixture(t, cluster.Node{})
 	f.editMap(func(editor mapEditor) error {
 		for index := range 15 {
@@ -26,10 +24,28 @@ func TestConfirmedRackKeepsTheRackToleranceOfWrites(t *testing.T) {
 		return nil
 	})
 	f.editMap(func(editor mapEditor) error {
-		next, err := editor.PlanWave(cluster.WaveRequest{Profile: wide}, time.Now())
+		next, err := editor.PlanWave(cluster.WaveRequest{Profile: erasure.Profile{DataCount: 12, ParityCount: 3}}, time.Now())
 		editor.putConfig(next)
 		return err
 	})
+	return f
+}
+
+func TestRootRefusesIntentThatWasCheckedUnderAnEarlierPolicy(t *testing.T) {
+	f := newWideWaveFixture(t, cluster.NodeLabels{})
+	for _, intent := range []cluster.NodeIntent{{IsDraining: true}, {IsRemoved: true}} {
+		err := f.service.editMap(t.Context(), f.leader, func(editor mapEditor) error {
+			return setIntents(editor, IntentRequest{Next: map[topology.NodeID]cluster.NodeIntent{1: intent}})
+		})
+		require.ErrorContains(t, err, "would not survive the loss of a rack")
+	}
+}
+
+func TestConfirmedRackKeepsTheRackToleranceOfWrites(t *testing.T) {
+	narrow := erasure.Profile{DataCount: 6, ParityCount: 3}
+	labels := cluster.NodeLabels{Rack: "r1", Cohort: "c0"}
+	request := map[topology.NodeID]cluster.NodeLabels{1: labels}
+	f := newWideWaveFixture(t, labels)
 	err := f.service.editMap(t.Context(), f.leader, func(editor mapEditor) error { return confirmLabels(editor, request) })
 	require.ErrorContains(t, err, "convert it to 6+3")
 	f.editMap(func(editor mapEditor) error {
