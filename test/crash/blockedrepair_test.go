@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -62,7 +61,6 @@ func TestReadableMembersOfUndecodableRowAreMovedInAQuarantine(t *testing.T) {
 	c := startClusterWithSpareNodes(t)
 	objects := c.putObjects("objects/", slices.Repeat([]int64{6000}, 64))
 	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
-	c.setPackDelay(time.Second)
 	directory := c.backUpMetadata()
 	c.wipeMetadata()
 	c.restoreMetadata(directory)

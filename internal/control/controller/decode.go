@@ -84,6 +84,9 @@ func (runner *stepRunner) saveReadableMembers(ctx context.Context, undecodable s
 			damagedRows = append(damagedRows, block)
 		}
 	}
+	if len(damagedRows) > 0 && volume.ID.IsPacked() {
+		defer runner.mover.hasNewDamage.Store(true)
+	}
 	return undecodable, metadata.UpdateLocally(ctx, runner.leader, "", func(transaction *tablet.Transaction) error {
 		return metadata.QueueDamagedRows(transaction, volume.ID, damagedRows)
 	})

@@ -67,6 +67,8 @@ type mover struct {
 	*controller
 	// finishedEpoch is the latest collection epoch whose moves have ended, and whose old copies have been freed.
 	finishedEpoch atomic.Uint64
+	// hasNewDamage starts the next background pass without its interval.
+	hasNewDamage atomic.Bool
 	// reservationMutex keeps the moves from queueing ahead of a gateway's reservation.
 	reservationMutex sync.Mutex
 
@@ -123,7 +125,7 @@ func (m *mover) runMoves(ctx context.Context) {
 			return m.serveRequest(ctx, epoch)
 		}
 		settings := m.cluster.GetMap().Settings
-		if time.Since(passEndedAt) < packing.GetPassInterval(settings) {
+		if !m.hasNewDamage.Swap(false) && time.Since(passEndedAt) < packing.GetPassInterval(settings) {
 			return nil
 		}
 		if !hasEnoughNodes(m.cluster.GetMap(), isServingStorage) {
