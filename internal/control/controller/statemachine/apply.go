@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"slices"
+	"time"
 
 	"restripe/internal/metadata"
 )
@@ -61,6 +62,10 @@ func commitOperation(volume *metadata.Volume) *metadata.Volume {
 		}
 	}
 	next.SortShards()
+	if replacesCopyWithOriginal(volume) {
+		// No scrub has read the original since its node's outage, so decideRetire must run a whole one before it drops the copy.
+		next.Verified.Time, next.Scrub = time.Time{}, nil
+	}
 	if next.Profile = operation.Profile; next.Profile != volume.Profile {
 		next.IsNarrowed = false
 		// After two conversions without a retirement, the stronger of the earlier profiles is at stake.
@@ -76,6 +81,14 @@ func commitOperation(volume *metadata.Volume) *metadata.Volume {
 		next.Suspended = nil
 	}
 	return &next
+}
+
+// replacesCopyWithOriginal reports whether the operation reinstates a retiring shard whose role a current one has.
+func replacesCopyWithOriginal(volume *metadata.Volume) bool {
+	return slices.ContainsFunc(volume.Retiring, func(original metadata.Shard) bool {
+		return slices.Contains(volume.Operation.Kept, original.Number) &&
+			slices.ContainsFunc(volume.Shards, func(current metadata.Shard) bool { return current.Role == original.Role })
+	})
 }
 
 // ApplyBuild records the damage that a build met, and its progress.
