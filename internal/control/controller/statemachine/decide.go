@@ -131,7 +131,7 @@ func Decide(state metadata.VolumeState, environment Environment) Step {
 }
 
 // selectRule is selectStep, except that the steps of FailedActions come last, in that order. Each rule must therefore be
-// safe whether or not an earlier one has a step with I/O.
+// safe whether or not an earlier one has a Begin or a step with I/O.
 func (d *decision) selectRule(rules ...func() Step) Step {
 	if len(d.FailedActions) == 0 {
 		return selectStep(rules...)
@@ -146,8 +146,16 @@ func (d *decision) selectRule(rules ...func() Step) Step {
 		return selectStep(rules...)
 	}
 	return slices.MinFunc(steps, func(a, b Step) int {
-		return slices.Index(d.FailedActions, a.Action) - slices.Index(d.FailedActions, b.Action)
+		return d.getFailureIndex(a.Action) - d.getFailureIndex(b.Action)
 	})
+}
+
+// getFailureIndex returns the index of action in FailedActions, or -1. A Begin counts as its Build, whose failure may abort the operation.
+func (d *decision) getFailureIndex(action Action) int {
+	if action == Begin {
+		action = Build
+	}
+	return slices.Index(d.FailedActions, action)
 }
 
 // AwaitsRepairStep reports whether a relocation, a Decode step or the retirement of rebuilt shards is possible, whatever the
