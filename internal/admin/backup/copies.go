@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"restripe/internal/base/codec"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
 	"restripe/internal/erasure"
@@ -35,6 +35,44 @@ type soughtExtent struct {
 	copyExtent metadata.Extent
 }
 
+// soughtRecord is the encoding of a soughtExtent.
+type soughtRecord struct {
+	_                       struct{} `cbor:",toarray"`
+	Extent, CopyExtent      metadata.Extent
+	Tolerance, OwnTolerance int
+	CopyRow                 *foundRowRecord
+}
+
+// foundRowRecord is the encoding of a foundRow.
+type foundRowRecord struct {
+	_           struct{} `cbor:",toarray"`
+	Address     metadata.RowAddress
+	Shape       shard.RowShape
+	Tolerance   int
+	TotalBytes  int64
+	Holders     []bool
+	IsAmbiguous bool
+}
+
+func (sought *soughtExtent) MarshalCBOR() ([]byte, error) {
+	record := soughtRecord{Extent: sought.extent, CopyExtent: sought.copyExtent, Tolerance: sought.tolerance, OwnTolerance: sought.ownTolerance}
+	if row := sought.copyRow; row != nil {
+		record.CopyRow = &foundRowRecord{
+			Address: row.RowAddress, Shape: row.shape, Tolerance: row.tolerance, TotalBytes: row.totalBytes, Holders: row.holders, IsAmbiguous: row.isAmbiguous,
+		}
+	}
+	return codec.TryEncode(record)
+}
+
+func (sought *soughtExtent) UnmarshalCBOR(encoded []byte) error {
+	record, err := codec.Decode[soughtRecord](encoded)
+	*sought = soughtExtent{extent: record.Extent, copyExtent: record.CopyExtent, tolerance: record.Tolerance, ownTolerance: record.OwnTolerance}
+	if row := record.CopyRow; row != nil {
+		sought.copyRow = &foundRow{row.Address, row.Shape, row.Tolerance, row.TotalBytes, row.Holders, row.IsAmbiguous}
+	}
+	return err
+}
+
 // foundRow is a decodable moved row that the backup does not list.
 type foundRow struct {
 	metadata.RowAddress
@@ -55,8 +93,8 @@ type foundRow struct {
 type copySearch struct {
 	*survey
 	dataSlots int
-	// sought has the extents by key. Its set of keys is fixed, and mutex guards its values.
-	sought map[string]*soughtExtent
+	// sought has the extents by key. Its set of keys is fixed, and mutex serializes the updates of its values.
+	sought *scratchTable[*soughtExtent]
 	mutex  sync.Mutex
 }
 
@@ -235,42 +273,55 @@ func (search *volumeSearch) searchRow(ctx context.Context, block int64, header r
 		return err
 	}
 	index, err := shard.ParseRowIndex(data, search.id, block)
-	isImproved := func(member shard.Member) bool { return search.isImprovedBy(member.Key, found) }
-	if err != nil || index.Shape != shape || !slices.ContainsFunc(index.Members, isImproved) {
+	if err != nil || index.Shape != shape {
+		return err
+	}
+	if isImproved, err := search.isAnyMemberImproved(index.Members, found); !isImproved {
 		return err
 	}
 	data, digest, err := search.readRowPrefix(ctx, stored, shape.GetCapacity())
 	if err != nil {
 		return err
 	}
+	for _, member := range index.Members {
+		found.totalBytes += member.Length
+	}
 	for position, extent := range index.GetExtents(search.id, block, digest) {
 		member := index.Members[position]
-		found.totalBytes += member.Length
-		sought, copied := search.sought[string(member.Key)], data[member.Offset:][:member.Length]
-		if sought != nil && shard.ComputeMemberChecksum(copied) == member.Checksum &&
+		sought, isSought, err := search.sought.getEntry(member.Key)
+		if copied := data[member.Offset:][:member.Length]; isSought && shard.ComputeMemberChecksum(copied) == member.Checksum &&
 			(pack.Member{Key: member.Key, Extent: sought.extent}).MatchesBytes(copied, search.dataSlots) {
-			search.offerCopy(sought, found, extent)
+			err = search.offerCopy(member.Key, found, extent)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (search *copySearch) isImprovedBy(key []byte, found *foundRow) bool {
-	search.mutex.Lock()
-	defer search.mutex.Unlock()
-	sought := search.sought[string(key)]
-	return sought != nil && sought.isImprovedBy(found)
+func (search *copySearch) isAnyMemberImproved(members []shard.Member, found *foundRow) (bool, error) {
+	for _, member := range members {
+		if sought, isSought, err := search.sought.getEntry(member.Key); err != nil || isSought && sought.isImprovedBy(found) {
+			return isSought, err
+		}
+	}
+	return false, nil
 }
 
-func (search *copySearch) offerCopy(sought *soughtExtent, found *foundRow, extent metadata.Extent) {
+// offerCopy requires that search.sought has key.
+func (search *copySearch) offerCopy(key []byte, found *foundRow, extent metadata.Extent) error {
 	search.mutex.Lock()
 	defer search.mutex.Unlock()
+	sought, _, err := search.sought.getEntry(key)
+	if err != nil || !sought.isImprovedBy(found) {
+		return err
+	}
 	if sought.copyRow == nil {
 		sought.ownTolerance = sought.tolerance
 	}
-	if sought.isImprovedBy(found) {
-		sought.tolerance, sought.copyRow, sought.copyExtent = found.tolerance, found, extent
-	}
+	sought.tolerance, sought.copyRow, sought.copyExtent = found.tolerance, found, extent
+	return search.sought.putEntry(key, sought)
 }
 
 // isImprovedBy prefers the later of two equally redundant copies, so that the result does not depend on the order of the search.
@@ -287,19 +338,4 @@ func (sought *soughtExtent) isImprovedBy(found *foundRow) bool {
 
 func compareRows(a, b *foundRow) int {
 	return cmp.Or(cmp.Compare(a.Volume, b.Volume), cmp.Compare(a.Block, b.Block))
-}
-
-// listRecoveredRows returns the rows with a chosen copy, in order, and the members of each in the order of their offsets.
-func (search *copySearch) listRecoveredRows() ([]*foundRow, map[*foundRow][]metadata.MovedMember) {
-	members := map[*foundRow][]metadata.MovedMember{}
-	for key, sought := range search.sought {
-		if sought.copyRow != nil {
-			member := metadata.MovedMember{Member: metadata.Member{Key: []byte(key), Extent: sought.extent}, NewExtent: sought.copyExtent}
-			members[sought.copyRow] = append(members[sought.copyRow], member)
-		}
-	}
-	for _, moved := range members {
-		slices.SortFunc(moved, func(a, b metadata.MovedMember) int { return cmp.Compare(a.NewExtent.Offset, b.NewExtent.Offset) })
-	}
-	return slices.SortedFunc(maps.Keys(members), compareRows), members
 }

@@ -50,6 +50,7 @@ type testVolume struct {
 	random    *rand.ChaCha8
 	nextBlock int64
 	keyCount  int
+	scratch   *scratchDatabase
 }
 
 func newTestVolume(t *testing.T, basis erasure.Basis, profile erasure.Profile) *testVolume {
@@ -57,6 +58,7 @@ func newTestVolume(t *testing.T, basis erasure.Basis, profile erasure.Profile) *
 	volume := &testVolume{
 		t: t, ctx: qos.WithClass(t.Context(), qos.ClassClient), code: erasure.Code{DataSlots: 12, ParitySlots: 3, Basis: basis},
 		client: rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1000}).Client, nodes: nodeSet{}, random: rand.NewChaCha8([32]byte{}),
+		scratch: newTestScratchDatabase(t),
 	}
 	for slot := range 15 {
 		endpoint, disk := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: topology.NodeID(slot + 1)}), memfs.New()
@@ -141,16 +143,19 @@ func (volume *testVolume) searchCopies(members []testMember, adjust func(*sought
 	}
 	found, err := newSurvey(volume.ctx, volume.client, nodes)
 	require.NoError(volume.t, err)
-	search := &copySearch{survey: found, dataSlots: volume.code.DataSlots, sought: map[string]*soughtExtent{}}
+	search := &copySearch{survey: found, dataSlots: volume.code.DataSlots, sought: newScratchTable[*soughtExtent](volume.scratch)}
 	for _, member := range members {
-		search.sought[member.key] = &soughtExtent{extent: shard.Extent{Length: int64(len(member.content))}, tolerance: -1}
+		sought := &soughtExtent{extent: shard.Extent{Length: int64(len(member.content))}, tolerance: -1}
 		if adjust != nil {
-			adjust(search.sought[member.key])
+			adjust(sought)
 		}
+		require.NoError(volume.t, search.sought.putEntry([]byte(member.key), sought))
 	}
 	err = search.searchVolumes(volume.ctx, map[shard.VolumeID]shard.Ranges{packedVolume: nil})
 	for _, member := range members {
-		copies = append(copies, search.sought[member.key].copyExtent)
+		sought, _, err := search.sought.getEntry([]byte(member.key))
+		require.NoError(volume.t, err)
+		copies = append(copies, sought.copyExtent)
 	}
 	return copies, err
 }

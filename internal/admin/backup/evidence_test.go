@@ -20,7 +20,7 @@ func TestOnlyPunchedBlocksAreEvidenceOfALostRow(t *testing.T) {
 			survey: &survey{nodes: nodeSet{}, files: map[shard.VolumeID][]shardFile{}}, volumes: map[shard.VolumeID]*metadata.Volume{volume.ID: volume},
 			inspectVolume: func(shard.VolumeID) ([]shard.Ranges, error) { return make([]shard.Ranges, len(states)), nil },
 			verifyBlock:   func(file storage.Location, _ int64) (bool, error) { return states[file.Shard.Number] == 's', nil },
-			impairedRows:  map[metadata.RowAddress]impairedRow{},
+			impairedRows:  newScratchTable[impairedRow](newTestScratchDatabase(t)),
 		}
 		for _, role := range volume.Code.ListRoles(wideProfile) {
 			if !role.IsStored(1) {
@@ -38,6 +38,8 @@ func TestOnlyPunchedBlocksAreEvidenceOfALostRow(t *testing.T) {
 		isLost, err := s.IsRowLost(volume.ID, shard.Range{Count: 1}, 1)
 		require.NoError(t, err)
 		require.Equal(t, isExpectedLost, isLost, states)
-		require.Len(t, s.impairedRows, 1, "a moved copy is sought for %s", states)
+		_, isImpaired, err := s.impairedRows.getEntry(encodeRowAddress(metadata.RowAddress{Volume: volume.ID}))
+		require.NoError(t, err)
+		require.True(t, isImpaired, "a moved copy is sought for %s", states)
 	}
 }

@@ -10,49 +10,89 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 )
 
 // restoreMoves follows the copy of a tablet's records. It points each extent whose row is impaired at a better copy, if a
 // move has made one, and counts the lost rows that remain.
 func (r *restorer) restoreMoves(ctx context.Context, id tablet.ID, survey *tabletSurvey) error {
-	search := &copySearch{survey: r.survey, dataSlots: r.clusterMap.Config.Settings.Code.DataSlots, sought: map[string]*soughtExtent{}}
-	if len(survey.impairedRows) == 0 {
+	search := &copySearch{survey: r.survey, dataSlots: r.clusterMap.Config.Settings.Code.DataSlots, sought: newScratchTable[*soughtExtent](r.scratch)}
+	if !survey.impairedRows.hasEntries.Load() {
 		return nil
 	}
 	err := r.visitRecords(id, func(record tablet.Record) error {
 		member, isExtent, err := metadata.ParseExtentRecord(record)
-		if impaired, isImpaired := survey.impairedRows[metadata.GetRowAddress(member.Extent)]; isExtent && isImpaired {
-			search.sought[string(member.Key)] = &soughtExtent{extent: member.Extent, tolerance: impaired.tolerance}
+		if err != nil || !isExtent {
+			return err
 		}
-		return err
+		impaired, isImpaired, err := survey.impairedRows.getEntry(encodeRowAddress(metadata.GetRowAddress(member.Extent)))
+		if !isImpaired {
+			return err
+		}
+		return search.sought.putEntry(member.Key, &soughtExtent{extent: member.Extent, tolerance: impaired.Tolerance})
 	})
-	if err != nil || len(search.sought) == 0 {
+	if err != nil || !search.sought.hasEntries.Load() {
 		return err
 	}
 	if err := search.searchVolumes(ctx, survey.listedPackedBlocks); err != nil {
 		return err
 	}
-	lostRows := map[metadata.RowAddress]bool{}
-	for _, sought := range search.sought {
-		if address := metadata.GetRowAddress(sought.extent); sought.copyRow != nil {
-			r.survey.movedExtentCount.Add(1)
-		} else if survey.impairedRows[address].isLost {
-			lostRows[address] = true
+	copies := newScratchTable[chosenCopy](r.scratch)
+	err = search.sought.visitEntries(func(key []byte, sought *soughtExtent) error {
+		if sought.copyRow == nil {
+			return survey.countRowIfLost(metadata.GetRowAddress(sought.extent))
 		}
+		r.survey.movedExtentCount.Add(1)
+		return copies.putEntry(table.AppendInteger(encodeRowAddress(sought.copyRow.RowAddress), sought.copyExtent.Offset), chosenCopy{Key: key, Sought: sought})
+	})
+	if err != nil || !copies.hasEntries.Load() {
+		return err
 	}
-	r.survey.lostRowCount.Add(int64(len(lostRows)))
-	rows, members := search.listRecoveredRows()
-	for len(rows) > 0 {
-		rowCount := 1
-		for rowCount < len(rows) && rows[rowCount].Volume == rows[0].Volume {
-			rowCount++
-		}
-		if err := r.storeRecoveredRows(ctx, survey, rows[:rowCount], members); err != nil {
-			return err
-		}
-		rows = rows[rowCount:]
+	return r.storeChosenCopies(ctx, survey, copies)
+}
+
+// chosenCopy is the key of an extent, and the result of its search.
+type chosenCopy struct {
+	_      struct{} `cbor:",toarray"`
+	Key    []byte
+	Sought *soughtExtent
+}
+
+// countRowIfLost adds a lost row to lostRowCount. It clears the row's IsLost, so that its other members do not count it again.
+func (s *tabletSurvey) countRowIfLost(address metadata.RowAddress) error {
+	impaired, _, err := s.impairedRows.getEntry(encodeRowAddress(address))
+	if !impaired.IsLost {
+		return err
 	}
-	return nil
+	s.lostRowCount.Add(1)
+	impaired.IsLost = false
+	return s.impairedRows.putEntry(encodeRowAddress(address), impaired)
+}
+
+// storeChosenCopies requires at least one copy, and keys that sort by volume, block and offset. It holds those of one volume in memory.
+func (r *restorer) storeChosenCopies(ctx context.Context, survey *tabletSurvey, copies *scratchTable[chosenCopy]) error {
+	var rows []*foundRow
+	members := map[*foundRow][]metadata.MovedMember{}
+	err := copies.visitEntries(func(_ []byte, chosen chosenCopy) error {
+		row := chosen.Sought.copyRow
+		if len(rows) > 0 && rows[0].Volume != row.Volume {
+			if err := r.storeRecoveredRows(ctx, survey, rows, members); err != nil {
+				return err
+			}
+			rows = nil
+			clear(members)
+		}
+		if len(rows) == 0 || rows[len(rows)-1].Block != row.Block {
+			rows = append(rows, row)
+		}
+		row = rows[len(rows)-1]
+		members[row] = append(members[row], metadata.MovedMember{Member: metadata.Member{Key: chosen.Key, Extent: chosen.Sought.extent}, NewExtent: chosen.Sought.copyExtent})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return r.storeRecoveredRows(ctx, survey, rows, members)
 }
 
 // storeRecoveredRows takes the rows of one volume. Each is a transaction of its own, and they share counters of old rows, so they commit in turn.

@@ -61,6 +61,7 @@ type restorer struct {
 	router  *tablet.Router
 	epoch   metadata.RestoreEpoch
 	survey  *survey
+	scratch *scratchDatabase
 	tablets map[tablet.ID]cluster.Tablet
 	// volumeNodes holds each topology.NodeID that a volume lists.
 	volumeNodes sync.Map
@@ -74,6 +75,11 @@ func (backup *Backup) Restore(ctx context.Context, client *rpc.Client, options R
 	if backup.ClusterID != options.ClusterID {
 		return nil, errkind.Invalid.Errorf("the backup belongs to cluster %s, and the credentials to cluster %s", backup.ClusterID, options.ClusterID)
 	}
+	scratch, err := createScratchDatabase()
+	if err != nil {
+		return nil, err
+	}
+	defer scratch.removeFiles()
 	seeds, err := inspectSeeds(ctx, client, options.Seeds)
 	if err != nil {
 		return nil, err
@@ -82,7 +88,7 @@ func (backup *Backup) Restore(ctx context.Context, client *rpc.Client, options R
 	if err != nil {
 		return nil, err
 	}
-	r := &restorer{Backup: backup, rpc: client, tablets: backup.placeTablets(seeds), placeholderNode: topology.NewNodeID()}
+	r := &restorer{Backup: backup, rpc: client, scratch: scratch, tablets: backup.placeTablets(seeds), placeholderNode: topology.NewNodeID()}
 	r.router = tablet.NewRouter(client, func(id tablet.ID) []topology.Peer { return r.tablets[id].Members })
 	r.survey, err = newSurvey(ctx, client, nodes)
 	nodes = r.survey.nodes
@@ -227,7 +233,7 @@ func (r *restorer) newTabletSurvey(ctx context.Context, id tablet.ID) (*tabletSu
 		verifyBlock: func(file storage.Location, block int64) (bool, error) {
 			return r.survey.isBlockStored(ctx, file, block)
 		},
-		impairedRows: map[metadata.RowAddress]impairedRow{}, listedPackedBlocks: map[shard.VolumeID]shard.Ranges{},
+		impairedRows: newScratchTable[impairedRow](r.scratch), listedPackedBlocks: map[shard.VolumeID]shard.Ranges{},
 	}
 	for volumeID := range r.survey.files {
 		if volumeID.IsPacked() && tablet.ID(volumeID.GetTablet()) == id {

@@ -24,6 +24,7 @@ import (
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 	"restripe/internal/storage/shardstore"
+	"restripe/internal/tablet/table"
 )
 
 const (
@@ -187,15 +188,21 @@ type tabletSurvey struct {
 	// knownShards are the committed shards of the current volume, and its unreadable files that the backup does not list.
 	knownShards []metadata.Shard
 	// impairedRows has the rows of the backup that have lost redundancy, as those do whose extents have moved away.
-	impairedRows map[metadata.RowAddress]impairedRow
+	impairedRows *scratchTable[impairedRow]
 	// listedPackedBlocks has the blocks of the backup's rows for each packed volume of the tablet that has a file.
 	listedPackedBlocks map[shard.VolumeID]shard.Ranges
 }
 
 type impairedRow struct {
-	// tolerance counts only the nodes that have answered.
-	tolerance int
-	isLost    bool
+	_ struct{} `cbor:",toarray"`
+	// Tolerance counts only the nodes that have answered.
+	Tolerance int
+	IsLost    bool
+}
+
+// encodeRowAddress returns a key that sorts by volume and block.
+func encodeRowAddress(address metadata.RowAddress) []byte {
+	return table.AppendInteger(table.AppendInteger(nil, address.Volume), address.Block)
 }
 
 // addListedRow takes the live rows of the backup in order, and then the lost ones.
@@ -276,7 +283,7 @@ func (s *tabletSurvey) IsRowLost(id shard.VolumeID, blocks shard.Range, usedSlot
 	}
 	// A row that lacks only missing nodes, and is decodable without them, is not sought: in a small cluster nearly every row would be.
 	if estimated < volume.Profile.ParityCount || confirmed < 0 {
-		s.impairedRows[metadata.RowAddress{Volume: id, Block: blocks.Start}] = impairedRow{confirmed, isLost}
+		return isLost, s.impairedRows.putEntry(encodeRowAddress(metadata.RowAddress{Volume: id, Block: blocks.Start}), impairedRow{Tolerance: confirmed, IsLost: isLost})
 	}
 	return isLost, nil
 }

@@ -1,13 +1,11 @@
 package backup
 
 import (
-	"fmt"
 	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 )
@@ -15,19 +13,31 @@ import (
 func TestRestoreMemoryIsIndependentOfTheMovedRows(t *testing.T) {
 	const rowCount, maxGrowthBytes = 200_000, 1 << 20
 	volume := &metadata.Volume{ID: 1, Profile: wideProfile}
+	scratch := newTestScratchDatabase(t)
+	search := &copySearch{sought: newScratchTable[*soughtExtent](scratch)}
 	s := &tabletSurvey{
-		survey: &survey{}, volumes: map[shard.VolumeID]*metadata.Volume{volume.ID: volume}, impairedRows: map[metadata.RowAddress]impairedRow{},
+		survey: &survey{}, volumes: map[shard.VolumeID]*metadata.Volume{volume.ID: volume}, impairedRows: newScratchTable[impairedRow](scratch),
 		inspectVolume: func(shard.VolumeID) ([]shard.Ranges, error) { return nil, nil },
 	}
 	initialBytes := getLiveHeapBytes()
 	for block := range int64(rowCount) {
 		_, err := s.IsRowLost(volume.ID, shard.Range{Start: block, Count: 1}, 1)
 		require.NoError(t, err)
+		address := metadata.RowAddress{Volume: packedVolume, Block: block}
+		require.NoError(t, search.sought.putEntry(encodeRowAddress(address), &soughtExtent{tolerance: -1}))
+		require.NoError(t, search.offerCopy(encodeRowAddress(address), &foundRow{RowAddress: address}, shard.Extent{Volume: packedVolume, Block: block}))
 	}
-	var violation error
-	if growthBytes := getLiveHeapBytes() - initialBytes; growthBytes > maxGrowthBytes {
-		violation = fmt.Errorf("the survey holds %.0f bytes for each row that has left its files", growthBytes/rowCount)
-	}
+	require.Less(t, getLiveHeapBytes()-initialBytes, float64(maxGrowthBytes))
 	runtime.KeepAlive(s)
-	knownbug.ExpectFailure(t, "K25", violation)
+	runtime.KeepAlive(search)
+}
+
+func newTestScratchDatabase(t *testing.T) *scratchDatabase {
+	scratch, err := createScratchDatabase()
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		scratch.removeFiles()
+		require.NoDirExists(t, scratch.directory)
+	})
+	return scratch
 }
