@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -55,7 +56,9 @@ func TestFormerMembersFormNoSecondRootAmongUnawareWitnesses(t *testing.T) {
 	knownbug.ExpectFailure(t, "K5", waitForLogLine("a storage node follows the second root", "registered with the cluster", c.storageNames))
 }
 
-func TestIsolatedFormerClusterServesNothingAfterARestore(t *testing.T) {
+// startFormerCluster restores a cluster without missedNodeCount storage nodes, and deletes the returned objects. Then only
+// those nodes run, with the metadata servers and gateways from before the restore.
+func startFormerCluster(t *testing.T, missedNodeCount int) (*roleCluster, []workload.Object) {
 	c := startRoleCluster(t, 1, "1h")
 	// An empty object needs no storage node.
 	objects, former := workload.NewObjects("empty/", []int64{0}), slices.Concat(c.metadataNames, c.gatewayNames)
@@ -63,16 +66,32 @@ func TestIsolatedFormerClusterServesNothingAfterARestore(t *testing.T) {
 	backupDirectory := filepath.Join(t.TempDir(), "backup")
 	c.runAdminCommand("metadata", "backup", backupDirectory)
 	c.copyDisks(former...)
-	c.killNodes(former...)
+	c.killNodes(slices.Concat(former, c.storageNames[:missedNodeCount])...)
 	require.NoError(t, os.RemoveAll(filepath.Join(c.getPath(c.metadataNames[0], ""), "metadata")))
 	c.startNodes(former...)
-	c.runAdminCommand("metadata", "restore", backupDirectory)
-	c.waitUntilUp(former...)
+	c.runAdminCommand("metadata", "restore", backupDirectory, "--max-missing-nodes", strconv.Itoa(missedNodeCount))
 	c.retryWhileUnavailable(func() error { return c.client.DeleteObjects(t.Context(), objects) })
 
 	c.killAllNodes()
 	c.revertDisks(former...)
-	c.startNodes(former...)
+	c.startNodes(slices.Concat(former, c.storageNames[:missedNodeCount])...)
+	return c, objects
+}
+
+func TestIsolatedFormerClusterServesNothingAfterARestore(t *testing.T) {
+	c, objects := startFormerCluster(t, 3)
+	for deadline := time.Now().Add(commandTimeout); ; time.Sleep(pollInterval) {
+		err := c.client.VerifyObjects(t.Context(), objects)
+		require.Error(t, err, "the former cluster serves an object that the restored one has deleted")
+		if strings.Contains(err.Error(), "only 3 storage nodes answer") {
+			return
+		}
+		require.True(t, time.Now().Before(deadline), "unexpected error: %v", err)
+	}
+}
+
+func TestFormerClusterWithFourStorageNodesServesNothingAfterARestore(t *testing.T) {
+	c, objects := startFormerCluster(t, 4)
 	knownbug.ExpectFailure(t, "F85", waitForViolation("the former cluster serves an object that the restored one has deleted", func() bool {
 		return c.client.VerifyObjects(t.Context(), objects) == nil
 	}))

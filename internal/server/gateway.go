@@ -36,7 +36,8 @@ func (node *process) startGateway(ctx context.Context) error {
 	node.startTask(ctx, node.cluster.KeepConnections)
 	store := object.NewStore(node.cluster, int64(node.settings.GetReadCacheSize()))
 	gateway := s3.NewServer(store, s3.Options{
-		Keys: memberKeyStore{keys, node.agent}, GetTime: node.cluster.SyncTime, Domain: node.settings.S3Domain, AccessLog: accessLog, Observe: node.metrics.AddGateway(node.server),
+		Keys:    memberKeyStore{keys, node.agent, &epochChecker{rootFile: node.agent.rootFile}},
+		GetTime: node.cluster.SyncTime, Domain: node.settings.S3Domain, AccessLog: accessLog, Observe: node.metrics.AddGateway(node.server),
 		IsBackendSaturated: func() bool { return node.cluster.RPC.CountRunningCalls(qos.ClassClient) >= saturatedCallCount },
 	})
 	readiness := &readinessHandler{next: gateway.Handler, getObstacle: node.getReadinessObstacle}

@@ -13,6 +13,7 @@ import (
 type memberKeyStore struct {
 	*access.Cache
 	agent *agent
+	epoch *epochChecker
 }
 
 // GetKey precedes every other step of a request.
@@ -22,6 +23,9 @@ func (store memberKeyStore) GetKey(ctx context.Context, accessKey string) (acces
 		return key, err
 	}
 	if err := store.agent.requireMembership(ctx, store.agent.cluster); err != nil {
+		return access.Key{}, err
+	}
+	if err := store.epoch.requireCurrentEpoch(ctx); err != nil {
 		return access.Key{}, err
 	}
 	return key, nil
