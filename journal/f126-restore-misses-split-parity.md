@@ -1,7 +1,10 @@
-# F126: a node that is down in a restore costs the rack tolerance of a later split (open)
+# F126: a node that was down in a restore cost the rack tolerance of a later split
 
 - **Found by** a model-run test of F88's fix.
 - **Symptom.** In F88's case with one node down, 2 or 3 of 24 objects were unreadable without one rack, in 2 of 3 runs. `status` warned.
-- **Probable cause.** The restore does not list that node's 6+3 parity, and nothing rebuilds retiring parity.
-- **Not attempted yet.**
-- **Test.** `test/reproductions/restore_with_missing_node_drops_split_parity.py`, expected to fail.
+- **Cause.** The restore did not list that node's 6+3 parity, and nothing rebuilds retiring parity. The rest gave no rack tolerance, so it was retired.
+  The runs differed in whether that node had a parity slot, and whether drained copies made up for it.
+- **Fix.** A volume that has such parity from before a restore, survives no rack loss with it, and cannot be relocated, is split again as a repair. The parity stays until then.
+  Adopting the files of the returning node was rejected, because that node may never return.
+- **Cost.** The volume is then off its policy. If the restore finds none of a volume's split parity, it cannot know of the split, and the volume keeps the backup's profile.
+- **Test.** `TestRestoreRebuildsSplitParityOfMissingNode`, in which one large rack makes every parity necessary.

@@ -17,13 +17,17 @@ The root's record on every node ([K3](k03-second-root.md)) has the epoch of the 
 - A gateway or metadata server asks its witnesses for the record before it starts its roles. Probes alone would leave a former cluster a second to serve after its boot.
 - A former root that hears of a later epoch from any node passes it on with its probes, which reach the nodes that the backup does not list.
 - Each call names the caller's epoch, and a host of an earlier one answers as if it had no replica.
+- A gateway asks the storage nodes for the record at its first request, and at every request while its map has fewer than 4 of them up. It needs 4 answers, and a restore misses at most 3 nodes by default.
 
 The epoch that a restore issues at its start was rejected as the signal: after an interrupted restore, the operator may put the earlier directories back.
 
 ## Cost, and what remains
 
-A start waits up to 3 s if half of the witnesses are silent. A former cluster that is cut off from every restored node, together with a gateway and its clients, serves metadata
-until its next round of probes gets through. It cannot know of the restore, so step 1 of the procedure remains necessary.
+A start waits up to 3 s if half of the witnesses are silent. A gateway that reaches at most 3 storage nodes refuses listings and deletions too.
 
-Tests: `TestServersThatMissedARestoreStop` and `TestClientCallsNoTabletOfAnEarlierRestoreEpoch`.
-`TestIsolatedFormerClusterServesNothingAfterARestore` shows what remains, and is expected to fail.
+A former cluster that is cut off from every restored node, together with a gateway, its clients and 4 storage nodes that missed the restore, still serves.
+No threshold closes that. Such a cluster may have repaired or drained all its data onto nodes that the restore does not know, and then sees exactly what a healthy cluster sees whose
+other nodes have died one by one. The brief requires that one to serve. So step 1 of the procedure remains necessary.
+
+Tests: `TestServersThatMissedARestoreStop`, `TestClientCallsNoTabletOfAnEarlierRestoreEpoch` and `TestIsolatedFormerClusterServesNothingAfterARestore`.
+`TestFormerClusterWithFourStorageNodesServesNothingAfterARestore` shows what remains, and is expected to fail.

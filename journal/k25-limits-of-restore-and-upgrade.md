@@ -1,6 +1,6 @@
 # K25: three limits of a restore and an upgrade
 
-The models that built packing and the restore had listed them. Two are fixed.
+The models that built packing and the restore had listed them.
 
 ## A bucket that is deleted during a backup: fixed
 
@@ -21,13 +21,13 @@ Exporting the tablets again was rejected, because existing backups would keep th
 
 **Test.** `TestMemberScanStopsWhenInterruptedAndResumes`.
 
-## The memory of a restore: open
+## The memory of a restore: fixed
 
-A restore holds an entry for each row and each extent that has been moved or deleted since the backup, for 8 tablets at once. Two fixes were designed, and neither was built:
+**Cause.** A restore held an entry for each row and each extent that had been moved or deleted since the backup, for 8 tablets at once.
 
-| Option | Obstacle |
-|---|---|
-| Seek the extents in batches | A recovered row is stored once with all its members, and each batch would read all packed volumes again |
-| Keep the entries in a temporary database | The command would need scratch space, and the choice of the best copy would have to be rewritten |
+**Fix.** Those entries are in a temporary Pebble database, and the chosen copies are read back one volume at a time. It is created before the restore changes anything.
+Seeking the extents in batches was rejected, because each batch would read all packed volumes again.
 
-A restore that runs out of memory has deleted nothing, and can be repeated on a larger machine. `TestRestoreMemoryIsIndependentOfTheMovedRows` is expected to fail.
+**Cost.** The command needs a temporary directory, which a killed one leaves behind, and up to 200 MB of buffers. Its memory still grows with the number of volumes and files, and with the gaps between a packed volume's rows.
+
+**Test.** `TestRestoreMemoryIsIndependentOfTheMovedRows`.

@@ -13,7 +13,7 @@ import (
 )
 
 // lostMovesProblem is reported while cluster.Restore.HasLostMoves holds.
-const lostMovesProblem = "the metadata has lost committed moves, so the packed volumes are quarantined: " +
+const lostMovesProblem = "the metadata has lost committed moves, so all shard files are quarantined: " +
 	"take a backup and restore it, which finds the moved objects"
 
 const resumedQuarantineWarning = "the quarantine has resumed, because a storage node that the restore has not seen has returned: " +

@@ -22,15 +22,15 @@ type Restore struct {
 	// AwaitsUnsurveyedNodes means that objects were unreadable at the release, and were not abandoned. Their files may be
 	// on nodes that the map lacks, so the registration of such a node resumes the quarantine.
 	AwaitsUnsurveyedNodes bool `cbor:"6,keyasint,omitempty"`
-	// HasLostMoves means that a tablet or the root has lost committed moves. Only a restore finds their copies, so the
-	// quarantine then covers all packed volumes.
+	// HasLostMoves means that a tablet or the root has lost committed moves of extents or data shards. Only a restore
+	// finds their copies, so the quarantine then covers all shard files.
 	HasLostMoves bool `cbor:"20,keyasint,omitempty"`
 }
 
 // IsQuarantined reports whether the file of id must not be deleted, punched or trimmed. Any block of a file
 // that precedes the restore may belong to a version that the backup lacks, or that was locked after it.
 func (restore Restore) IsQuarantined(id shard.ID) bool {
-	return restore.HasQuarantine && (restore.Epoch.IsLaterThan(id) || restore.HasLostMoves && id.Volume.IsPacked())
+	return restore.HasQuarantine && (restore.Epoch.IsLaterThan(id) || restore.HasLostMoves)
 }
 
 // IsUnsurveyed reports whether node is a storage node whose files the restore has not seen, and has not been replaced.

@@ -131,6 +131,7 @@ func (node *agent) answerProbe(ctx context.Context, request coordinator.ProbeReq
 		}
 	}
 	reply.Info.DiskFailureCount = node.diskFailureCount.Load()
+	node.storage.RecordProbedLineage(request.LineageHead)
 	reply.LineageHead = node.storage.GetLineageHead()
 	reply.Traffic = coordinator.ClassTraffic{
 		Conversion: node.getTraffic(qos.ClassConversion), Repair: node.getTraffic(qos.ClassRepair), Scrub: node.getTraffic(qos.ClassScrub),

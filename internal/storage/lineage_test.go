@@ -128,3 +128,23 @@ func TestNodeSavesEachLineageHeadOnce(t *testing.T) {
 	require.NoError(t, listShards(newLineage(1, 10)))
 	require.Equal(t, []storage.Lineage{newLineage(0, 20), newLineage(1, 10)}, store.listHeads())
 }
+
+func TestNodeAdmitsALowerCountOfMovedBytesOnlyFromARootThatHasShownItsOwn(t *testing.T) {
+	t.Parallel()
+	store := &headStore{}
+	volume := newGuardedVolume(t, newLineage(0, 10), store)
+	newCount := func(issuerID uint64, movedBytes int64) storage.Lineage {
+		return storage.Lineage{Tokens: []uint64{10}, MovedBytes: movedBytes, IssuerID: issuerID}
+	}
+	punchBlock := func(lineage storage.Lineage) error {
+		return volume.client.PunchRanges(storage.WithRootLineage(volume.ctx, lineage), volume.locateShard(volume.shards[0]), shard.NewRanges(0, 1))
+	}
+	volume.nodes[0].service.RecordProbedLineage(storage.Lineage{Tokens: []uint64{20}, MovedBytes: 900, IssuerID: 2})
+	volume.nodes[0].service.RecordProbedLineage(newCount(1, 100))
+	require.NoError(t, punchBlock(newCount(1, 50)), "a late call")
+	require.Equal(t, []storage.Lineage{newCount(0, 100)}, store.listHeads())
+
+	volume.nodes[0].service.RecordProbedLineage(newCount(2, 50))
+	require.ErrorIs(t, punchBlock(newCount(2, 50)), storage.ErrObsoleteLeader)
+	require.NoError(t, punchBlock(newCount(2, 100)))
+}

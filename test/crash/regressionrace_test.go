@@ -2,13 +2,11 @@ package crash
 
 import (
 	"bytes"
-	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
 	"restripe/internal/control/controller"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/metadata"
@@ -57,9 +55,5 @@ func TestRegressedRootAuthorizesNoDeletionBeforeItsFirstProbeReply(t *testing.T)
 		}
 	}
 
-	var violation error
-	if len(c.findMarker()) == 0 {
-		violation = errors.New("the regressed root has authorized the deletion of a moved object's only copy")
-	}
-	knownbug.ExpectFailure(t, "K1", violation)
+	require.NotEmpty(t, c.findMarker(), "the only copy of the moved object")
 }

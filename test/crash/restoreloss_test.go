@@ -189,11 +189,8 @@ func TestRestoreKeepsSplitParityThatRacksNeed(t *testing.T) {
 	c.finishConversion(c.startConversion(wideProfile), wideProfile)
 	directory := c.backUpMetadata()
 	c.finishConversion(c.startConversion(narrowProfile), narrowProfile)
-	listRackNodes := func(rack string) []*testNode {
-		return slices.DeleteFunc(slices.Clone(c.storageNodes), func(node *testNode) bool { return node.settings.Rack != rack })
-	}
-	c.drainNodes(listRackNodes("4")...)
-	c.stopNodes(listRackNodes("4")...)
+	c.drainNodes(c.listRackNodes("4")...)
+	c.stopNodes(c.listRackNodes("4")...)
 
 	c.wipeMetadata()
 	c.restoreWithMissingNodes(directory, 4)
@@ -206,9 +203,9 @@ func TestRestoreKeepsSplitParityThatRacksNeed(t *testing.T) {
 	c.settings.RepairDelay = time.Hour
 	require.NoError(t, c.admin.UpdateSettings(c.ctx, c.settings))
 	for _, rack := range []string{"0", "1", "2", "3"} {
-		c.stopNodes(listRackNodes(rack)...)
+		c.stopNodes(c.listRackNodes(rack)...)
 		require.NoError(t, c.s3.VerifyObjects(c.ctx, objects), "without rack %s", rack)
-		c.startNodes(listRackNodes(rack)...)
+		c.startNodes(c.listRackNodes(rack)...)
 		c.waitUntilHealthy()
 	}
 }

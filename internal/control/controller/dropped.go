@@ -129,12 +129,12 @@ func (c *controller) finishDeletions(ctx context.Context) error {
 	}
 	var results SweepResults
 	if len(rows) > 0 {
-		// A node that is not up in a map newer than rows is swept when it returns, so its records can go.
+		// A node that is not up in a map newer than rows is swept when it returns, and every node at the end of a quarantine, so those records can go.
 		clusterMap, err := c.cluster.SyncMap(ctx)
 		if err != nil {
 			return err
 		}
-		callCtx, err := c.lineage.authorizeCalls(ctx)
+		callCtx, err := c.lineage.authorizeRemovals(ctx, clusterMap)
 		if err != nil {
 			return err
 		}
@@ -174,7 +174,7 @@ func (c *controller) removeDroppedRecords(ctx context.Context) error {
 func (c *controller) deleteDroppedShards(ctx context.Context, clusterMap *cluster.Map, rows []table.Row[droppedShard]) SweepResults {
 	shardsByPeer, results := map[topology.Peer][]shard.ID{}, SweepResults{}
 	for _, row := range rows {
-		if node := clusterMap.Nodes[row.Record.Node]; node.State == cluster.NodeUp {
+		if node := clusterMap.Nodes[row.Record.Node]; node.State == cluster.NodeUp && !clusterMap.Restore.IsQuarantined(row.Record.Shard) {
 			shardsByPeer[node.GetPeer()] = append(shardsByPeer[node.GetPeer()], row.Record.Shard)
 		} else {
 			c.deletions.noteDeletion(row.Record.Shard, true)

@@ -18,12 +18,13 @@ func (c *controller) punchForeignBlocks(ctx context.Context, volume *metadata.Vo
 	if err != nil || len(found) == 0 {
 		return err
 	}
-	if ctx, err = c.lineage.authorizeCalls(ctx); err != nil {
+	clusterMap := c.cluster.GetMap()
+	if ctx, err = c.lineage.authorizeRemovals(ctx, clusterMap); err != nil {
 		return err
 	}
 	for _, foreign := range found {
 		c.logger.Error("shard differs from the digest in an extent", "shard", foreign.Location.Shard, "first_block", foreign.Blocks[0].Start)
-		if c.cluster.GetMap().Restore.IsQuarantined(foreign.Location.Shard) {
+		if clusterMap.Restore.IsQuarantined(foreign.Location.Shard) {
 			return errkind.Unavailable.Errorf("shard %s differs from an extent, and cannot be corrected while it is quarantined", foreign.Location.Shard)
 		}
 		if err := c.storage.PunchRanges(ctx, foreign.Location, foreign.Blocks); err != nil {

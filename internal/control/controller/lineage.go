@@ -8,7 +8,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
 	"restripe/internal/metadata"
 	"restripe/internal/storage"
 	"restripe/internal/tablet"
@@ -33,7 +35,7 @@ func (record lineageRecord) hasMembership(members, desiredMembers []topology.Pee
 // same tablet, and remembers its head.
 const ConfirmLineages tablet.Method[[]LineageClaim, LineageConfirmation] = "coordinator.ConfirmLineages"
 
-// ReportRegression is a method of the root, for a tablet that lacks moves which the root has accepted. It quarantines the packed volumes.
+// ReportRegression is a method of the root, for a tablet that lacks moves which the root has accepted. It quarantines all shard files.
 const ReportRegression tablet.Method[LineageClaim, metadata.Empty] = "coordinator.ReportRegression"
 
 // LineageClaim is a leader's claim that its group is the real one of a tablet.
@@ -48,15 +50,38 @@ type LineageConfirmation struct {
 	RootLineage storage.Lineage
 	// Heads holds, for the tablet of each claim, the head that the root has accepted last.
 	Heads map[tablet.ID]storage.Lineage
+	// HasLostMoves is that of cluster.Restore, as of RootLineage.
+	HasLostMoves bool `cbor:",omitempty"`
 }
 
 // ReadLineage returns the lineage of the tablet that reader reads.
 func ReadLineage(reader tablet.Reader, epoch metadata.RestoreEpoch) (storage.Lineage, error) {
 	record, _, err := lineageTable.Get(reader, nil)
-	packed, _, packedErr := reader.Get(packedBytesKey)
-	compacted, _, compactedErr := reader.Get(compactedBytesKey)
-	movedBytes := tablet.DecodeCounter(packed) + tablet.DecodeCounter(compacted)
-	return storage.Lineage{RestoreEpoch: uint32(epoch), Tokens: record.Tokens, MovedBytes: movedBytes}, errors.Join(err, packedErr, compactedErr)
+	lineage := storage.Lineage{RestoreEpoch: uint32(epoch), Tokens: record.Tokens}
+	for _, key := range [][]byte{packedBytesKey, compactedBytesKey, replacedBytesKey} {
+		counter, _, counterErr := reader.Get(key)
+		lineage.MovedBytes, err = lineage.MovedBytes+tablet.DecodeCounter(counter), errors.Join(err, counterErr)
+	}
+	return lineage, err
+}
+
+var replacedBytesKey = finishedRequestTable.NewKey([]byte("replaced"))
+
+// recordReplacedDataShards belongs in the transaction that swaps the record of state for next, which may be nil. It omits parity:
+// a record that has lost only changes of parity still lists every data shard, from which a repair rebuilds its parity.
+func recordReplacedDataShards(transaction *tablet.Transaction, state *metadata.VolumeState, next *metadata.Volume) {
+	if next == nil {
+		return
+	}
+	var byteCount int64
+	for _, entry := range next.Shards {
+		if entry.Role.IsData() && !slices.ContainsFunc(state.Shards, func(previous metadata.Shard) bool { return previous.Number == entry.Number }) {
+			byteCount += state.Usage.GetStoredBytes(entry.Role)
+		}
+	}
+	if byteCount > 0 {
+		transaction.Add(replacedBytesKey, byteCount)
+	}
 }
 
 // lineageKeeper proves for one leader that its group has not been superseded.
@@ -153,11 +178,15 @@ func (keeper *lineageKeeper) changeMembers(ctx context.Context, desiredMembers [
 
 // confirmLineage returns the lineage of the root, which has accepted this group's as it was when the call began, or later.
 func (keeper *lineageKeeper) confirmLineage(ctx context.Context) (storage.Lineage, error) {
-	if err := keeper.refreshLineage(ctx); err != nil {
-		return storage.Lineage{}, err
-	}
-	confirmation, err := keeper.submitClaim(ctx)
+	confirmation, err := keeper.submitCurrentClaim(ctx)
 	return confirmation.RootLineage, err
+}
+
+func (keeper *lineageKeeper) submitCurrentClaim(ctx context.Context) (LineageConfirmation, error) {
+	if err := keeper.refreshLineage(ctx); err != nil {
+		return LineageConfirmation{}, err
+	}
+	return keeper.submitClaim(ctx)
 }
 
 // submitClaim fails unless the root accepts lineage. The leaders of a process share one call at a time.
@@ -189,4 +218,17 @@ func (keeper *lineageKeeper) authorizeCalls(ctx context.Context) (context.Contex
 		return nil, err
 	}
 	return storage.WithRootLineage(ctx, rootLineage), nil
+}
+
+// authorizeRemovals is authorizeCalls for the punches and deletions that clusterMap permits. It fails if the root has since
+// quarantined the files for lost moves.
+func (keeper *lineageKeeper) authorizeRemovals(ctx context.Context, clusterMap *cluster.Map) (context.Context, error) {
+	confirmation, err := keeper.submitCurrentClaim(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if confirmation.HasLostMoves && !clusterMap.Restore.HasLostMoves {
+		return nil, errkind.Conflict.Errorf("the shard files have been quarantined since map version %d", clusterMap.Version)
+	}
+	return storage.WithRootLineage(ctx, confirmation.RootLineage), nil
 }

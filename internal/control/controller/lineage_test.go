@@ -22,13 +22,15 @@ import (
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 	"restripe/internal/tablet/tablettest"
 )
 
 // stubRoot answers ConfirmLineages with head for tablet 1, and fails while head is nil.
 type stubRoot struct {
-	head      atomic.Pointer[storage.Lineage]
-	callCount atomic.Int32
+	head         atomic.Pointer[storage.Lineage]
+	callCount    atomic.Int32
+	hasLostMoves atomic.Bool
 }
 
 func (root *stubRoot) confirmLineages(context.Context, *tablet.Leader, tablet.RequestID, []LineageClaim) (LineageConfirmation, error) {
@@ -37,7 +39,7 @@ func (root *stubRoot) confirmLineages(context.Context, *tablet.Leader, tablet.Re
 	if head == nil {
 		return LineageConfirmation{}, errkind.Unavailable.Errorf("the root has no quorum")
 	}
-	return LineageConfirmation{Heads: map[tablet.ID]storage.Lineage{1: *head}}, nil
+	return LineageConfirmation{Heads: map[tablet.ID]storage.Lineage{1: *head}, HasLostMoves: root.hasLostMoves.Load()}, nil
 }
 
 // startConfirmedController returns the controller of a new tablet, and the endpoint of its root.
@@ -120,6 +122,24 @@ func TestUnconfirmedLeaderDestroysNothing(t *testing.T) {
 	root.head.Store(&storage.Lineage{})
 	_, err = c.selectConfirmedOrphans(t.Context(), orphanQuery{Shards: []shard.ID{id}, Nodes: []topology.NodeID{node.ID}, RootLineage: storage.Lineage{Tokens: []uint64{9}}})
 	require.ErrorIs(t, err, storage.ErrObsoleteLeader, "the sweep of another root")
+
+	root.hasLostMoves.Store(true)
+	_, err = runner.auditShards(t.Context())
+	require.ErrorContains(t, err, "have been quarantined")
+	require.ErrorContains(t, runner.punchFreedRows(t.Context()).err, "have been quarantined")
+	runner.deleteShards(t.Context(), volume.Shards)
+	quarantinedMap := runner.environment.Map.ApplyDelta(cluster.Delta{Config: &cluster.Config{Restore: cluster.Restore{HasQuarantine: true, HasLostMoves: true}}})
+	c.deleteDroppedShards(t.Context(), quarantinedMap, []table.Row[droppedShard]{{Record: droppedShard{id, node.ID}}})
+	allocated, err := store.ListAllocatedRanges(id)
+	require.NoError(t, err)
+	require.Equal(t, blocks, allocated)
+	orphans, err := tablet.View(t.Context(), c.leader, func(reader tablet.Reader) ([]shardFile, error) {
+		return selectOrphans(reader, quarantinedMap, orphanQuery{Shards: []shard.ID{id}, Nodes: []topology.NodeID{node.ID}})
+	})
+	require.NoError(t, err)
+	require.Empty(t, orphans)
+
+	root.hasLostMoves.Store(false)
 	runner.deleteShards(t.Context(), volume.Shards)
 	shards, err := store.ListShards(shardstore.AllTablets)
 	require.NoError(t, err)

@@ -80,6 +80,7 @@ func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
 		if err := runner.recordConversion(transaction, result.next); err != nil {
 			return err
 		}
+		recordReplacedDataShards(transaction, &runner.state, result.next)
 		recordDroppedShards(transaction, volume, dropped)
 		return metadata.SwapVolume(transaction, runner.state.VersionedVolume, result.next)
 	})
@@ -181,7 +182,7 @@ func (runner *stepRunner) auditShards(ctx context.Context) (statemachine.Finding
 	if err != nil {
 		return nil, err
 	}
-	ctx, err = runner.lineage.authorizeCalls(ctx)
+	ctx, err = runner.lineage.authorizeRemovals(ctx, runner.environment.Map)
 	if err != nil {
 		return nil, err
 	}
@@ -250,7 +251,7 @@ func (runner *stepRunner) punchFreedRows(ctx context.Context) stepResult {
 	if err != nil {
 		return stepResult{err: err}
 	}
-	ctx, err = runner.lineage.authorizeCalls(ctx)
+	ctx, err = runner.lineage.authorizeRemovals(ctx, runner.environment.Map)
 	if err != nil {
 		return stepResult{err: err}
 	}
@@ -280,7 +281,7 @@ func (runner *stepRunner) deleteShards(ctx context.Context, shards []metadata.Sh
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	ctx, err := runner.lineage.authorizeCalls(ctx)
+	ctx, err := runner.lineage.authorizeRemovals(ctx, runner.environment.Map)
 	_, _ = runner.callShards(shards, func(_ int, location storage.Location) error {
 		runner.deletions.noteDeletion(location.Shard, err == nil && !location.IsDown && runner.storage.DeleteShard(ctx, location) == nil)
 		return nil

@@ -221,6 +221,8 @@ func selectOrphans(reader tablet.Reader, clusterMap *cluster.Map, query orphanQu
 		switch {
 		case err != nil && !isDeleted:
 			return nil, err
+		case clusterMap.Restore.IsQuarantined(id):
+			// This leader has reported a regression after the sweep read its map.
 		case !query.RestoreEpoch.IsLaterThan(id) && (id.Volume.GetSequence() > lastSequence || !isDeleted && id.Number >= volume.ShardCount):
 			logQuarantine(id)
 		case isDeleted || !volume.HasShard(id.Number) || volume.ContainsShard(isHealthyOriginal):

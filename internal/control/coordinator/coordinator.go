@@ -6,6 +6,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,6 +44,8 @@ type Service struct {
 	cluster       *cluster.Client
 	registry      cluster.Registry[coordinator]
 	registrations cluster.Batcher[topology.Peer, nodeErrors]
+	// issuerID is random; see getIssuerID.
+	issuerID uint64
 
 	snapshotMutex sync.Mutex
 	cached        *snapshot
@@ -67,7 +70,7 @@ type coordinator struct {
 
 // NewService returns a service that reaches nodes and tablets through client.
 func NewService(client *cluster.Client) *Service {
-	return &Service{cluster: client, cached: &snapshot{Map: &cluster.Map{}}}
+	return &Service{cluster: client, issuerID: rand.Uint64(), cached: &snapshot{Map: &cluster.Map{}}}
 }
 
 // RegisterHandlers makes host serve the methods of the root tablet, and server those of a delegate.

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 
+	"restripe/internal/cluster"
 	"restripe/internal/control/controller"
 	"restripe/internal/storage"
 	"restripe/internal/tablet"
@@ -24,10 +25,19 @@ func (service *Service) readRootLineage(reader tablet.Reader) (storage.Lineage, 
 		return storage.Lineage{}, err
 	}
 	lineage, err := controller.ReadLineage(reader, loaded.Restore.Epoch)
+	lineage.IssuerID = service.getIssuerID(loaded.Restore)
 	if err == nil {
 		lineage.MovedBytes, _, err = movedBytesTable.Get(reader, nil)
 	}
 	return lineage, err
+}
+
+// getIssuerID changes with the quarantine of lost moves, so that the nodes keep refusing the late calls that precede it.
+func (service *Service) getIssuerID(restore cluster.Restore) uint64 {
+	if restore.HasLostMoves {
+		return ^service.issuerID
+	}
+	return service.issuerID
 }
 
 // confirmLineages is a single read unless a claim has a new token or new moves.
@@ -40,8 +50,12 @@ func (service *Service) confirmLineages(
 		if err != nil {
 			return controller.LineageConfirmation{}, err
 		}
+		loaded, err := service.loadSnapshot(reader)
+		if err != nil {
+			return controller.LineageConfirmation{}, err
+		}
 		heads, err := acceptClaims(reader, rootLineage.RestoreEpoch, claims, func([]byte, storage.Lineage, int64) { hasNewHead = true })
-		return controller.LineageConfirmation{RootLineage: rootLineage, Heads: heads}, err
+		return controller.LineageConfirmation{RootLineage: rootLineage, Heads: heads, HasLostMoves: loaded.Restore.HasLostMoves}, err
 	})
 	if err != nil || !hasNewHead {
 		return confirmation, err
@@ -51,6 +65,12 @@ func (service *Service) confirmLineages(
 		if root.MovedBytes, _, err = movedBytesTable.Get(transaction, nil); err != nil {
 			return confirmation, err
 		}
+		// detectRootRegression may have raised that count since the view, and the nodes admit the raised one.
+		config, _, err := configTable.Get(transaction, nil)
+		if err != nil {
+			return confirmation, err
+		}
+		confirmation.HasLostMoves, root.IssuerID = config.Restore.HasLostMoves, service.getIssuerID(config.Restore)
 		confirmation.Heads, err = acceptClaims(transaction, root.RestoreEpoch, claims, func(key []byte, head storage.Lineage, addedBytes int64) {
 			acceptedLineageTable.Put(transaction, key, head)
 			root.MovedBytes += addedBytes

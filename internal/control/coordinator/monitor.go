@@ -70,6 +70,10 @@ func (m *monitor) probeGroups(ctx context.Context, clusterMap *cluster.Map, grou
 	request := ProbeRequest{Root: new(m.getRootRecord(clusterMap)), Caps: &Caps{
 		Conversion: clusterMap.Settings.ConversionCap, Repair: clusterMap.Settings.RepairCap, Pause: clusterMap.GetPause(),
 	}}
+	if lineage, err := tablet.ViewUnconfirmed(m.leader, m.readRootLineage); err == nil {
+		request.LineageHead = lineage.GetHead()
+		request.LineageHead.IssuerID = lineage.IssuerID
+	}
 	if hasDelegates(clusterMap) {
 		request.MapVersion = clusterMap.Version
 	}

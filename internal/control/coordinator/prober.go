@@ -13,6 +13,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/health"
+	"restripe/internal/storage"
 )
 
 const (
@@ -70,6 +71,8 @@ type prober struct {
 	roundTrips sync.Map
 	// rootVersions maps a node ID to the cluster.RootVersion of its last reply.
 	rootVersions sync.Map
+	// movedBytes holds the LineageHead.MovedBytes of each node's last reply, by topology.NodeID.
+	movedBytes sync.Map
 
 	mutex sync.Mutex
 	// lateResults ended after the reply to their request, and go out with the next one.
@@ -95,6 +98,9 @@ func (p *prober) runProbe(ctx context.Context, peer topology.Peer, request Probe
 	if version, isKnown := p.rootVersions.Load(peer.ID); isKnown && request.Root != nil && version.(cluster.RootVersion) == request.Root.GetVersion() {
 		request.Root = nil
 	}
+	if movedBytes, _ := p.movedBytes.Load(peer.ID); movedBytes == request.LineageHead.MovedBytes {
+		request.LineageHead = storage.Lineage{}
+	}
 	reply, err := callWhileReachable(ctx, p.client, peer, request)
 	result.Duration = time.Since(result.startedAt)
 	switch {
@@ -102,6 +108,7 @@ func (p *prober) runProbe(ctx context.Context, peer topology.Peer, request Probe
 		result.Reply = &reply
 		p.roundTrips.Store(peer.ID, result.Duration)
 		p.rootVersions.Store(peer.ID, reply.RootVersion)
+		p.movedBytes.Store(peer.ID, reply.LineageHead.MovedBytes)
 	case ctx.Err() != nil:
 		return nil
 	case errors.Is(err, ErrDiskFailed):

@@ -8,9 +8,9 @@ import (
 	"restripe/internal/tablet/table"
 )
 
-// Metadata that has lost a move would destroy the only copy of the moved extents as the row of a failed move. So the count of
-// moved bytes goes from a tablet to the root, and from there to a storage node, before that node frees an old copy. A group
-// that has a lower count than its witness has regressed, and the packed volumes are then quarantined.
+// Metadata that has lost a move would destroy the only copy of the moved extents as the row of a failed move, or that of a
+// replaced data shard as an orphan. So the count of moved bytes goes from a tablet to the root, and from there to a storage node,
+// before that node frees an old copy. A group that has a lower count than its witness has regressed, and all shard files are then quarantined.
 
 // reportRegression lowers the accepted count of the claim's tablet, so that the same loss is reported once.
 func reportRegression(editor mapEditor, claim controller.LineageClaim) error {
@@ -21,7 +21,7 @@ func reportRegression(editor mapEditor, claim controller.LineageClaim) error {
 	}
 	head.MovedBytes = claim.Lineage.MovedBytes
 	acceptedLineageTable.Put(editor.transaction, key, head)
-	editor.quarantinePackedVolumes(claim.Tablet)
+	editor.quarantineShardFiles(claim.Tablet)
 	return nil
 }
 
@@ -40,16 +40,16 @@ func (m *monitor) detectRootRegression(editor mapEditor) error {
 	}
 	if lineage.MovedBytes > storedBytes {
 		movedBytesTable.Put(editor.transaction, nil, lineage.MovedBytes)
-		editor.quarantinePackedVolumes(m.leader.GetID())
+		editor.quarantineShardFiles(m.leader.GetID())
 	}
 	return nil
 }
 
-func (editor mapEditor) quarantinePackedVolumes(regressed tablet.ID) {
+func (editor mapEditor) quarantineShardFiles(regressed tablet.ID) {
 	if editor.Restore.HasLostMoves {
 		return
 	}
-	slog.Error("quarantining the packed volumes, because the metadata has lost committed moves", "tablet", regressed)
+	slog.Error("quarantining the shard files, because the metadata has lost committed moves", "tablet", regressed)
 	next := editor.Config
 	next.Restore.HasQuarantine, next.Restore.HasLostMoves = true, true
 	editor.putConfig(next)

@@ -274,7 +274,7 @@ func (d *decision) decideRelocation() Step {
 	}
 	relocated, isBetter := placement.Relocate(d.newPlacementRequest(qos.ClassConversion, d.Profile, slots))
 	if !isBetter || !d.isRelocationUseful(&d.Volume, relocated) {
-		return Step{}
+		return d.decideRepeatedSplit()
 	}
 	return d.beginRelocation(shard.ClientUse, relocated)
 }
@@ -332,8 +332,15 @@ func (d *decision) recordOperation(operation *metadata.Operation, slots []placem
 	return Step{Action: Begin, Class: class, Next: &next}
 }
 
+// regressedShardNumberBit is the highest bit below the restore epoch. It keeps new shard numbers apart from those that
+// regressed metadata has lost, because a restore can list only one file for each number.
+const regressedShardNumberBit = 1 << 23
+
 // newPendingShard issues the next shard number of next.
 func (d *decision) newPendingShard(next *metadata.Volume, role erasure.Role, node topology.NodeID) metadata.Shard {
+	if d.Map.Restore.HasLostMoves {
+		next.ShardCount |= regressedShardNumberBit
+	}
 	next.ShardCount++
 	return metadata.Shard{Number: next.ShardCount - 1, Role: role, Node: node, AuditedEpoch: d.Map.Nodes[node].Epoch, IsTrimmed: true}
 }

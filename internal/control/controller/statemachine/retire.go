@@ -65,7 +65,7 @@ func (d *decision) checkRetirementHold() Step {
 	case !lowersTolerance(*d.RetiringProfile, d.Profile):
 	case lowersTolerance(d.Map.GetTargetProfile(&d.Volume), d.Profile):
 		return newWait("the policy needs the retiring parity again")
-	case d.losesRackTolerance(*d.RetiringProfile, d.Profile, d.listSlots()) || d.needsRetiringShardsForRacks():
+	case d.losesRackTolerance(*d.RetiringProfile, d.Profile, d.listSlots()) || d.needsRetiringShardsForRacks() || d.needsRepeatedSplit():
 		return d.newShortage("too few racks: %s would not survive the loss of a rack", d.Profile)
 	}
 	return Step{}
