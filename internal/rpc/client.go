@@ -49,6 +49,8 @@ type Client struct {
 	meter      *Meter
 	idle       connectionPool
 	callCounts [qos.ClassCount]atomic.Int64
+	// slowArrivalCount is the result of CountSlowArrivals.
+	slowArrivalCount atomic.Int64
 }
 
 // NewClient returns a client that presents credentials and accounts its traffic to meter.

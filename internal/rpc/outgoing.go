@@ -34,6 +34,9 @@ type outgoingCall struct {
 	// isAnswered says that the current frame belongs to the answer. readErr is the first error in its payload.
 	isAnswered bool
 	readErr    error
+	answeredAt time.Time
+	// slowArrivalCount is that of the client.
+	slowArrivalCount *atomic.Int64
 }
 
 func (client *Client) exchangeMessages(
@@ -42,7 +45,7 @@ func (client *Client) exchangeMessages(
 	if length := 1 + len(method) + len(message); length > maxBodyBytes {
 		return errkind.Invalid.Errorf("request of %s with %d bytes exceeds the limit of %d", method, length, maxBodyBytes)
 	}
-	call := &outgoingCall{ctx: ctx, key: poolKey{peer, qos.GetClass(ctx)}, method: method}
+	call := &outgoingCall{ctx: ctx, key: poolKey{peer, qos.GetClass(ctx)}, method: method, slowArrivalCount: &client.slowArrivalCount}
 	client.callCounts[call.key.class].Add(1)
 	defer client.callCounts[call.key.class].Add(-1)
 	if call.connection, err = client.idle.acquireConnection(ctx, call.key); err != nil {
@@ -146,7 +149,7 @@ func (call *outgoingCall) receiveAnswer(receive func([]byte, io.Reader) error) e
 			return call.wrapError(err)
 		}
 	}
-	call.isAnswered = true
+	call.isAnswered, call.answeredAt = true, time.Now()
 	message, err := connection.readBody()
 	defer pool.Put(message)
 	if err != nil {
@@ -178,6 +181,9 @@ func (call *outgoingCall) receiveAnswer(receive func([]byte, io.Reader) error) e
 func (call *outgoingCall) Read(buffer []byte) (byteCount int, err error) {
 	if call.readErr == nil {
 		byteCount, call.readErr = call.connection.readPayload(buffer)
+		if byteCount > 0 {
+			call.recordArrival()
+		}
 		if call.readErr != nil && call.readErr != io.EOF { //nolint:errorlint // Only the unwrapped io.EOF marks a complete payload.
 			call.readErr = call.wrapError(call.readErr)
 		}

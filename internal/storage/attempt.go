@@ -44,6 +44,8 @@ type fetch struct {
 	terms     []shardTerm
 	startedAt time.Time
 	isDone    bool
+	// duration is 0 until isDone.
+	duration time.Duration
 	// buffer is nil until the fetch has succeeded.
 	buffer shard.Buffer
 	// unreadTags is the sum over the blocks of the row that the attempt omits, if it has a digestCheck.
@@ -64,6 +66,13 @@ func (job *reconstruction) runAttempt(ctx context.Context, ranges shard.Ranges, 
 	current := &attempt{
 		reconstruction: job, arena: arena{blockCount: ranges.CountBlocks()},
 		ranges: ranges, position: position, excluded: excluded, results: make(chan fetchResult),
+	}
+	if job.builder == nil {
+		leaveWindow, err := current.enterCongestionWindow(ctx)
+		if err != nil {
+			return errkind.Unavailable.Errorf("wait for a congested link to read volume %s: %w", job.sources[0].Shard.Volume, err)
+		}
+		defer leaveWindow()
 	}
 	defer current.releaseMemory()
 	defer func() {
@@ -181,6 +190,7 @@ func (current *attempt) dropUnreachableSources(ctx context.Context) bool {
 //
 // A late input may be waiting for the reader's own link, and a plan that multiplies the bytes would then make more inputs
 // late. So such a plan needs a node that is the cause, or an input that is overdue even for a busy reader.
+// On a congested link, that applies to every plan.
 func (current *attempt) addHedge(ctx context.Context) {
 	plan, err := current.findPlan(current.isTrusted, current.isPrompt, current.hasNoLateInput)
 	if err != nil {
@@ -194,9 +204,9 @@ func (current *attempt) addHedge(ctx context.Context) {
 			current.client.rpc.Health.ReportLate(ctx, input.source.Peer, current.hedgeDelay)
 		}
 	}
-	if byteCount := current.countDecodeBytes(plan); byteCount > 0 {
+	if byteCount := current.countDecodeBytes(plan); byteCount > 0 || current.client.congestion.hasLimit() {
 		isOverdue := time.Since(current.fetches[0].startedAt) >= current.client.latencies.getOverdueDelay(current.blockCount)
-		if !isNodeTheCause && !isOverdue || !current.acquireUnlessAnswered(ctx, byteCount) {
+		if !isNodeTheCause && !isOverdue || byteCount > 0 && !current.acquireUnlessAnswered(ctx, byteCount) {
 			return
 		}
 	}
@@ -362,12 +372,12 @@ func (current *attempt) handleResult(ctx context.Context, result fetchResult) {
 
 func (current *attempt) recordResult(result fetchResult) {
 	result.fetch.isDone, result.fetch.buffer, result.fetch.isVerified = true, result.buffer, result.isVerified
-	result.fetch.unreadTags = result.unreadTags
+	result.fetch.unreadTags, result.fetch.duration = result.unreadTags, time.Since(result.fetch.startedAt)
 	if result.err == nil {
 		current.buffers = append(current.buffers, result.buffer)
 	}
 	if isAbandoned := errors.Is(result.err, context.Canceled); result.err == nil || isAbandoned {
-		current.client.latencies.recordLatency(current.blockCount, time.Since(result.fetch.startedAt), isAbandoned)
+		current.client.latencies.recordLatency(current.blockCount, result.fetch.duration, isAbandoned)
 	}
 }
 

@@ -25,6 +25,7 @@ type Client struct {
 	latencies    readLatencies
 	readCounts   successCounts
 	writeCounts  successCounts
+	congestion   congestionWindow
 	decodeMemory *budget.Pool
 	// A holder of memberMemory may wait for decodeMemory, and never the reverse.
 	memberMemory *budget.Pool
@@ -36,7 +37,10 @@ func NewClient(client *rpc.Client) *Client { return NewCachingClient(client, 0) 
 
 // NewCachingClient is NewClient with cacheBytes of memory for the packed extents that are read repeatedly.
 func NewCachingClient(client *rpc.Client, cacheBytes int64) *Client {
-	return &Client{rpc: client, decodeMemory: budget.NewPool(decodeMemoryBytes), memberMemory: budget.NewPool(memberMemoryBytes), cache: newExtentCache(cacheBytes)}
+	return &Client{
+		rpc: client, congestion: congestionWindow{countSlowArrivals: client.CountSlowArrivals},
+		decodeMemory: budget.NewPool(decodeMemoryBytes), memberMemory: budget.NewPool(memberMemoryBytes), cache: newExtentCache(cacheBytes),
+	}
 }
 
 // WriteShards durably stores one buffer in each of shards, which are all on peer.

@@ -35,10 +35,11 @@ func (client *Client) WriteClientShards(ctx context.Context, peer topology.Peer,
 }
 
 // runClientCall cancels call once it has made no progress for timeout. It repeats a call that got no answer while peer
-// completed another of successCount: a saturated link starves single connections, and that says nothing about the node.
+// completed another of successCount, or while the payloads of any peer arrived slowly: a saturated link starves single
+// connections, and that says nothing about the node.
 func (client *Client) runClientCall(ctx context.Context, peer topology.Peer, successCount *atomic.Int64, timeout time.Duration, call func(context.Context) error) error {
 	for {
-		initialCount := successCount.Load()
+		initialCount, initialSlowCount := successCount.Load(), client.rpc.CountSlowArrivals()
 		callCtx, cancel := clock.WithProgressTimeout(ctx, timeout)
 		err := call(callCtx)
 		cancel()
@@ -46,7 +47,8 @@ func (client *Client) runClientCall(ctx context.Context, peer topology.Peer, suc
 			successCount.Add(1)
 			return nil
 		}
-		isNodeServing := successCount.Load() > initialCount && client.rpc.Health.GetState(peer) <= health.Slow
+		mayBeStarved := successCount.Load() > initialCount || client.rpc.CountSlowArrivals() > initialSlowCount
+		isNodeServing := mayBeStarved && client.rpc.Health.GetState(peer) <= health.Slow
 		if !errors.Is(err, rpc.ErrTransport) || ctx.Err() != nil || !isNodeServing {
 			return err
 		}

@@ -1,0 +1,48 @@
+package storage
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCongestionLimitFallsGrowsAndExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var slowCount, admittedCount atomic.Int64
+		window := congestionWindow{countSlowArrivals: slowCount.Load}
+		requireAdmitted := func(expected int) {
+			t.Helper()
+			synctest.Wait()
+			require.EqualValues(t, expected, admittedCount.Load())
+		}
+		for range 50 {
+			require.NoError(t, window.acquireSlot(t.Context()))
+		}
+		for range 50 {
+			window.releaseSlot(true)
+		}
+		for range 20 {
+			go func() {
+				if window.acquireSlot(t.Context()) == nil {
+					admittedCount.Add(1)
+				}
+			}()
+		}
+		requireAdmitted(minCongestionLimit)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorIs(t, window.acquireSlot(ctx), context.DeadlineExceeded)
+		window.releaseSlot(false)
+		requireAdmitted(minCongestionLimit + 2)
+		slowCount.Add(1)
+		time.Sleep(congestionExpiry)
+		requireAdmitted(minCongestionLimit + 2)
+		time.Sleep(congestionExpiry)
+		requireAdmitted(20)
+		require.Equal(t, 19, window.runningCount)
+	})
+}
