@@ -171,6 +171,9 @@ func (versions *keyVersions) admitWrite(requested Attributes, condition WriteCon
 	if err != nil || source == nil || source.Content != condition.IfContent {
 		return requested, cmp.Or(err, errkind.Unavailable.Errorf("key %q was written or deleted while it was being copied onto itself", versions.address.Key))
 	}
+	if limit := condition.IfSourceUnmodifiedSince; !limit.IsZero() && source.ModifiedAt.Truncate(time.Second).After(limit) {
+		return requested, ErrPreconditionFailed.Errorf("key %q was modified after %s", versions.address.Key, limit.UTC().Format(time.RFC3339))
+	}
 	return inherited.mergeAttributes(requested, source.Attributes), nil
 }
 

@@ -3,11 +3,13 @@ package object_test
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
 )
 
@@ -19,6 +21,7 @@ func TestCopyToSameKey(t *testing.T) {
 	}
 	t.Run("NoncurrentVersion", func(t *testing.T) { testCopyRestoresNoncurrentVersion(t, c) })
 	t.Run("Checksum", func(t *testing.T) { testChecksumChangeKeepsETag(t, c) })
+	t.Run("UnmodifiedSince", func(t *testing.T) { testSourceDateIsCheckedAtCommit(t, c) })
 }
 
 func (g *s3Gateway) copyVersion(expectedStatus int, id metadata.VersionID, concurrentOperation func()) {
@@ -84,6 +87,33 @@ func testCopyRestoresNoncurrentVersion(t *testing.T, c *testCluster) {
 		assert.NoError(t, g.putBytes("key", []byte("third")))
 	})
 	g.requireBytes("key", nil, []byte("third"))
+}
+
+func testSourceDateIsCheckedAtCommit(t *testing.T, c *testCluster) {
+	g := c.createS3Bucket(t)
+	require.NoError(t, g.putBytes("key", []byte("content")))
+	for _, test := range []struct {
+		headers        map[string]string
+		slack          time.Duration
+		expectedStatus int
+	}{
+		{map[string]string{}, 0, http.StatusPreconditionFailed},
+		{map[string]string{"x-amz-checksum-algorithm": "SHA256"}, 0, http.StatusPreconditionFailed},
+		{map[string]string{}, time.Hour, http.StatusOK},
+		{map[string]string{"x-amz-copy-source-if-match": g.getCurrentVersion().ETag}, 0, http.StatusOK},
+	} {
+		test.headers["x-amz-copy-source"], test.headers["x-amz-metadata-directive"] = g.bucket+"/key", "REPLACE"
+		modifiedAt := g.getCurrentVersion().ModifiedAt
+		test.headers["x-amz-copy-source-if-unmodified-since"] = modifiedAt.Add(test.slack).UTC().Format(http.TimeFormat)
+		g.backend.beforeWrite.Store(new(func() {
+			for changedAt := modifiedAt; changedAt.Unix() == modifiedAt.Unix(); time.Sleep(100 * time.Millisecond) {
+				version, err := g.ReplaceAttributes(g.ctx, object.PutRequest{Bucket: g.bucket, Key: "key"})
+				assert.NoError(t, err)
+				changedAt = version.ModifiedAt
+			}
+		}))
+		g.requireStatus(test.expectedStatus, http.MethodPut, "key", test.headers, "")
+	}
 }
 
 func testChecksumChangeKeepsETag(t *testing.T, c *testCluster) {

@@ -50,6 +50,14 @@ func (call *call) validateCopyConditions() error {
 	return nil
 }
 
+// getUnmodifiedSince returns zero if that header is absent or invalid, or if If-Match overrides it.
+func getUnmodifiedSince(header http.Header, prefix string) time.Time {
+	if limit, isValid := parseTimeHeader(header, prefix+"If-Unmodified-Since"); isValid && len(header.Values(prefix+"If-Match")) == 0 {
+		return limit
+	}
+	return time.Time{}
+}
+
 // checkReadConditions evaluates the four conditional headers in the order of RFC 9110, section 13.2.2.
 // Their names start with prefix. A date that does not parse is ignored.
 func checkReadConditions(header http.Header, prefix string, version metadata.Object) error {
@@ -58,7 +66,7 @@ func checkReadConditions(header http.Header, prefix string, version metadata.Obj
 		if !matchETag(etags, version.ETag, false) {
 			return apierror.PreconditionFailed.Errorf("If-Match %q does not match ETag %s", etags, version.ETag)
 		}
-	} else if limit, isValid := parseTimeHeader(header, prefix+"If-Unmodified-Since"); isValid && modifiedAt.After(limit) {
+	} else if limit := getUnmodifiedSince(header, prefix); !limit.IsZero() && modifiedAt.After(limit) {
 		return apierror.PreconditionFailed.Errorf("the object was modified at %s, after If-Unmodified-Since", formatTimestamp(modifiedAt))
 	}
 	if etags := header.Values(prefix + "If-None-Match"); len(etags) > 0 {

@@ -135,6 +135,9 @@ func (call *call) parseObjectCopy() (request objectCopy, err error) {
 	if request.replacesTags, err = call.parseDirective(taggingDirectiveHeader); err != nil {
 		return request, err
 	}
+	if request.hasSameKey() {
+		request.target.Condition.IfSourceUnmodifiedSince = getUnmodifiedSince(call.header, copyConditionPrefix)
+	}
 	if request.isOntoItself() && !request.replacesMetadata && request.checksumAlgorithm == "" && call.header.Get(storageClassHeader) == "" {
 		return request, apierror.InvalidRequest.Errorf("a copy of an object onto itself must change its metadata, checksum or storage class")
 	}
