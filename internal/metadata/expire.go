@@ -169,17 +169,22 @@ func expirePage[Record any](
 	if err != nil {
 		return err
 	}
-	return UpdateLocally(ctx, pass.leader, "", func(transaction *tablet.Transaction) error {
+	lockKeys := make([]string, len(candidates))
+	for index, row := range candidates {
+		lockKeys[index] = ObjectAddress{pass.bucket, parseObjectKey(row.Key)}.getLockKey()
+	}
+	_, err = tablet.UpdateWithLocks(ctx, pass.leader, tablet.RequestID{}, lockKeys, func(transaction *tablet.Transaction) (Empty, error) {
 		if isCurrent, err := pass.isStateCurrent(transaction); err != nil || !isCurrent {
-			return err
+			return Empty{}, err
 		}
 		due, err := selectDue(transaction, candidates)
 		if err != nil {
-			return err
+			return Empty{}, err
 		}
 		cursorTable.Put(transaction, pass.bucket[:], next)
-		return expire(transaction, due)
+		return Empty{}, expire(transaction, due)
 	})
+	return err
 }
 
 func (pass *lifecyclePass) isVersionDue(reader tablet.Reader, row table.Row[Object]) (bool, error) {

@@ -58,9 +58,10 @@ func CollectGarbage(ctx context.Context, leader *tablet.Leader, cutoffs Cutoffs)
 				due = append(due, row)
 			}
 		}
+		isPinned := map[ContentID]bool{}
 		for remaining := due; len(remaining) > 0; {
 			result, err := tablet.Update(ctx, leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (collectionResult, error) {
-				return collectEntries(transaction, remaining, cutoffs.Lease)
+				return collectEntries(transaction, remaining, cutoffs.Lease, isPinned)
 			})
 			if err != nil {
 				return false, err
@@ -80,9 +81,10 @@ type collectionResult struct {
 	volumes       map[shard.VolumeID]bool
 }
 
-// collectEntries deletes at most collectionBatchSize extents, parts and segments.
-func collectEntries(transaction *tablet.Transaction, entries []table.Row[Empty], leaseCutoff time.Time) (collectionResult, error) {
-	batch := &collectionBatch{transaction: transaction, deletedKeys: map[string]bool{}, rows: rowChanges{}}
+// collectEntries deletes at most collectionBatchSize extents, parts and segments. It skips the contents in isPinned and
+// adds to them, so that the readers of one cause at most one conflict.
+func collectEntries(transaction *tablet.Transaction, entries []table.Row[Empty], leaseCutoff time.Time, isPinned map[ContentID]bool) (collectionResult, error) {
+	batch := &collectionBatch{transaction: transaction, deletedKeys: map[string]bool{}, rows: rowChanges{}, isPinned: isPinned}
 	result := collectionResult{volumes: map[shard.VolumeID]bool{}}
 	for _, entry := range entries {
 		isFinished, err := batch.collectEntry(entry.Key, leaseCutoff)
@@ -107,7 +109,8 @@ type collectionBatch struct {
 	// enqueued both by itself and with its content.
 	deletedKeys map[string]bool
 	// rows holds the rows of the released extents.
-	rows rowChanges
+	rows     rowChanges
+	isPinned map[ContentID]bool
 }
 
 // collectEntry returns false if the batch is full. A pinned entry stays in the queue and counts as finished.
@@ -115,8 +118,12 @@ func (batch *collectionBatch) collectEntry(key []byte, leaseCutoff time.Time) (i
 	prefix := key[timeKeySize:]
 	isContent := len(prefix) == len(ContentID{})
 	if isContent {
-		if isPinned, err := deletePinsIfExpired(batch.transaction, prefix, leaseCutoff); err != nil || isPinned {
-			return isPinned, err
+		content := ContentID(prefix)
+		if !batch.isPinned[content] {
+			batch.isPinned[content], err = deletePinsIfExpired(batch.transaction, prefix, leaseCutoff)
+		}
+		if err != nil || batch.isPinned[content] {
+			return batch.isPinned[content], err
 		}
 	}
 	isFinished, err = deleteRecords(batch, extentTable, prefix, func(row table.Row[Extent]) error {
@@ -248,17 +255,23 @@ func expireRecords[Record any](
 	isExpired func(tablet.Reader, []byte, Record) (bool, error), discard func(*tablet.Transaction, []byte),
 ) error {
 	return scanPages(ctx, leader, records, func(rows []table.Row[Record]) (bool, error) {
+		// A repeated run does not read a spared record again, so a client that keeps it active causes at most one more conflict.
+		isSpared := make([]bool, len(rows))
 		return true, UpdateLocally(ctx, leader, "", func(transaction *tablet.Transaction) error {
-			for _, row := range rows {
+			for index, row := range rows {
+				if isSpared[index] {
+					continue
+				}
 				// Reading only the candidates keeps renewals of the other records from causing conflicts.
 				if isCandidate, err := isExpired(transaction, row.Key, row.Record); err != nil {
 					return err
 				} else if !isCandidate {
+					isSpared[index] = true
 					continue
 				}
 				if version, err := records.GetVersion(transaction, row.Key); err != nil {
 					return err
-				} else if version == row.Version {
+				} else if isSpared[index] = version != row.Version; !isSpared[index] {
 					discard(transaction, row.Key)
 				}
 			}

@@ -23,7 +23,7 @@ func (f *fixture) collectOneBatch() {
 	f.requireUpdate(func(transaction *tablet.Transaction) error {
 		entries, err := garbageTable.List(transaction, table.Span{}, math.MaxInt)
 		if err == nil {
-			_, err = collectEntries(transaction, entries, time.Time{})
+			_, err = collectEntries(transaction, entries, time.Time{}, map[ContentID]bool{})
 		}
 		return err
 	})
