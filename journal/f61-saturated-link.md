@@ -16,5 +16,21 @@ complete answers, so a node that was sending could count as silent.
 **Tests.** `TestReadThatKeepsReceivingHasNoTimeout` and `TestStarvedConnectionDoesNotExcludeNodeThatServesOtherReads` fail on f29bcb6.
 `TestReadFailsIfRequiredNodeCompletesNoRead` checks that the repetition ends. The original script passes.
 
-**Still open.** A second model-run test shared 50 Mbit/s among 120 GETs, and one was truncated after 151 s with "5 are unreachable". The cause is not traced.
-Probably some nodes complete nothing for the whole timeout; the bytes in flight should follow the measured rate. `test/reproductions/saturated_gateway_link_truncates_reads.py` is expected to fail.
+## The remainder
+
+**Found by** a second model-run test, which shared 50 Mbit/s among 120 GETs. In 3 of 3 runs, one was truncated after 148 to 182 s.
+
+**Cause.** TCP keeps at least one packet per connection in flight. With 2,000 connections the link dropped two thirds of its packets, and single connections backed off for over 15 s.
+All 133 exclusions of a traced run were such timeouts. A success of the same node is too rare a reason to repeat them, and in a large cluster a node has no other read at all.
+
+**Fix.** A part of a payload that arrives over a second after its header is evidence that the gateway's own link is congested. A silent node or a slow disk produces none.
+
+| Step | 120 GETs, for which the link needs 161 s |
+|---|---|
+| A call without an answer is repeated after such an arrival from any node, while its node answers pings | No failure, but half were unfinished after 320 s |
+| A read with such arrivals and mostly slow inputs lowers a limit of concurrent reads by a quarter, to at least 4. Any other raises it by 1. It ends 10 to 20 s after the last slow arrival | All succeed in 301 s |
+| Under that limit, only an overdue input or one of a node that causes delays gets a late hedge | All succeed in 262 s |
+
+**Cost.** Reads queue on a congested link. A read that needs a node whose large packets are dropped waits for the end of the congestion before it fails.
+
+**Tests.** `TestStarvedConnectionDoesNotExcludeNodeWhileOtherPayloadsArriveSlowly` and `TestSaturatedLinkLimitsConcurrentReads` fail without the fix. `TestCongestionLimitFallsGrowsAndExpires`.
