@@ -98,8 +98,33 @@ type copySearch struct {
 	mutex  sync.Mutex
 }
 
+// rowVisitor takes a decodable row whose index has been read.
+type rowVisitor func(ctx context.Context, found *foundRow, stored pack.StoredRow, index shard.RowIndex) error
+
 // searchVolumes takes the blocks of each packed volume that the backup lists, and which therefore hold no later copy.
 func (search *copySearch) searchVolumes(ctx context.Context, listedBlocks map[shard.VolumeID]shard.Ranges) error {
+	return search.visitUnlistedRows(ctx, listedBlocks, search.offerMembers)
+}
+
+// listCopiedKeys adds the key of every member of an unlisted row to keys. It returns the part of listedBlocks whose volumes have such rows.
+func (search *copySearch) listCopiedKeys(
+	ctx context.Context, listedBlocks map[shard.VolumeID]shard.Ranges, keys *scratchTable[struct{}],
+) (map[shard.VolumeID]shard.Ranges, error) {
+	destinations := map[shard.VolumeID]shard.Ranges{}
+	return destinations, search.visitUnlistedRows(ctx, listedBlocks, func(_ context.Context, found *foundRow, _ pack.StoredRow, index shard.RowIndex) error {
+		for _, member := range index.Members {
+			if err := keys.putEntry(member.Key, struct{}{}); err != nil {
+				return err
+			}
+		}
+		search.mutex.Lock()
+		defer search.mutex.Unlock()
+		destinations[found.Volume] = listedBlocks[found.Volume]
+		return nil
+	})
+}
+
+func (search *copySearch) visitUnlistedRows(ctx context.Context, listedBlocks map[shard.VolumeID]shard.Ranges, visitRow rowVisitor) error {
 	searches, ctx := errgroup.WithContext(qos.WithClass(ctx, qos.ClassClient))
 	searches.SetLimit(volumeConcurrency)
 	for id, listed := range listedBlocks {
@@ -108,7 +133,7 @@ func (search *copySearch) searchVolumes(ctx context.Context, listedBlocks map[sh
 			if err != nil {
 				return err
 			}
-			if err := (&volumeSearch{search, id, allocated}).searchBlocks(ctx, listed); err != nil {
+			if err := (&volumeSearch{search, id, allocated, visitRow}).searchBlocks(ctx, listed); err != nil {
 				return fmt.Errorf("search volume %s for moved objects: %w", id, err)
 			}
 			return nil
@@ -122,6 +147,7 @@ type volumeSearch struct {
 	*copySearch
 	id        shard.VolumeID
 	allocated []shard.Ranges
+	visitRow  rowVisitor
 }
 
 // searchBlocks goes from row to row, and block by block through what an interrupted write or punch has left.
@@ -188,7 +214,7 @@ func (search *volumeSearch) listHolders(blocks shard.Range) (sources []storage.L
 
 // readRowPrefix reads blocks that the sources of row have allocated. A failure may be a transient error of their files, and
 // may hide the only copy of an extent, so it sets hasAbsentFiles.
-func (search *volumeSearch) readRowPrefix(ctx context.Context, row pack.StoredRow, byteCount int64) ([]byte, shard.RowDigest, error) {
+func (search *copySearch) readRowPrefix(ctx context.Context, row pack.StoredRow, byteCount int64) ([]byte, shard.RowDigest, error) {
 	data, digest, err := row.ReadPrefix(ctx, search.storage, byteCount)
 	if errors.Is(err, errkind.Corrupt) {
 		search.hasAbsentFiles.Store(true)
@@ -248,7 +274,7 @@ func (search *volumeSearch) readFirstSlot(ctx context.Context, block int64) (dat
 	return nil, false, errkind.Corrupt.Errorf("block %d cannot be decoded", block)
 }
 
-// searchRow reads the whole row only if it is a better position for one of its members.
+// searchRow reads the index of a row, and passes it to visitRow.
 func (search *volumeSearch) searchRow(ctx context.Context, block int64, header rowHeader) error {
 	shape := header.shape
 	if shape.UsedSlots > search.dataSlots {
@@ -276,17 +302,22 @@ func (search *volumeSearch) searchRow(ctx context.Context, block int64, header r
 	if err != nil || index.Shape != shape {
 		return err
 	}
+	return search.visitRow(ctx, found, stored, index)
+}
+
+// offerMembers reads the whole row only if it is a better position for one of its members.
+func (search *copySearch) offerMembers(ctx context.Context, found *foundRow, stored pack.StoredRow, index shard.RowIndex) error {
 	if isImproved, err := search.isAnyMemberImproved(index.Members, found); !isImproved {
 		return err
 	}
-	data, digest, err := search.readRowPrefix(ctx, stored, shape.GetCapacity())
+	data, digest, err := search.readRowPrefix(ctx, stored, found.shape.GetCapacity())
 	if err != nil {
 		return err
 	}
 	for _, member := range index.Members {
 		found.totalBytes += member.Length
 	}
-	for position, extent := range index.GetExtents(search.id, block, digest) {
+	for position, extent := range index.GetExtents(found.Volume, found.Block, digest) {
 		member := index.Members[position]
 		sought, isSought, err := search.sought.getEntry(member.Key)
 		if copied := data[member.Offset:][:member.Length]; isSought && shard.ComputeMemberChecksum(copied) == member.Checksum &&

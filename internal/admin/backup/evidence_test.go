@@ -14,7 +14,7 @@ import (
 
 func TestOnlyPunchedBlocksAreEvidenceOfALostRow(t *testing.T) {
 	// Each key has one character for each of the 4 shards of a row: punched, on a missing node, with a device error, or stored as a hole.
-	for states, isExpectedLost := range map[string]bool{"....": true, "???.": true, "???e": false, "..?e": true, "ssss": false} {
+	for states, isExpectedLost := range map[string]bool{"....": true, "???.": true, "???e": false, "..?e": true, "ssss": false, ".sss": false} {
 		volume := &metadata.Volume{ID: shard.NewVolumeID(1, 1), Code: metadata.NewDefaultSettings().Code, Profile: wideProfile}
 		s := &tabletSurvey{
 			survey: &survey{nodes: nodeSet{}, files: map[shard.VolumeID][]shardFile{}}, volumes: map[shard.VolumeID]*metadata.Volume{volume.ID: volume},

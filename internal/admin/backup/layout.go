@@ -35,8 +35,8 @@ func strengthenProfile(profile erasure.Profile, role erasure.Role) erasure.Profi
 	return cluster.CombineProfiles(profile, erasure.Profile{DataCount: int(role.End - role.Start), ParityCount: int(role.Index) + 1})
 }
 
-// inferShards lists files in volume, whose profile is set. Each slot goes to the node of its file that holds the most of rows, and
-// all other files become retiring shards, which serve reads and repair. A role without a file gets a new number, so that the
+// inferShards lists files in volume, whose profile is set. Each slot goes to the node of its file that holds the most of rows, unless
+// that node has another slot of the stripe. All other files become retiring shards, which serve reads and repair. A role without a file gets a new number, so that the
 // audit finds what it lacks. A slot without any goes to placeholder, a node that is gone, so that repair places it.
 func inferShards(volume *metadata.Volume, files []shardFile, rows []*foundRow, placeholder topology.NodeID) {
 	roles := volume.Code.ListRoles(volume.Profile)
@@ -55,7 +55,7 @@ func inferShards(volume *metadata.Volume, files []shardFile, rows []*foundRow, p
 	for _, role := range roles {
 		entry := metadata.Shard{Role: role, Node: placeholder}
 		if index := slices.IndexFunc(ranked, func(file shardFile) bool {
-			return volume.Code.GetSlot(file.role) == volume.Code.GetSlot(role) && slices.Contains(roles, file.role)
+			return volume.Code.GetSlot(file.role) == volume.Code.GetSlot(role) && slices.Contains(roles, file.role) && !hasOtherSlotInStripe(volume, file)
 		}); index >= 0 {
 			entry.Node = ranked[index].node
 		}
@@ -68,6 +68,15 @@ func inferShards(volume *metadata.Volume, files []shardFile, rows []*foundRow, p
 		volume.Shards = append(volume.Shards, entry)
 	}
 	addUnlistedFiles(volume, files)
+}
+
+// hasOtherSlotInStripe reports whether volume.Shards gives the node of file another slot that shares a stripe with the file's.
+func hasOtherSlotInStripe(volume *metadata.Volume, file shardFile) bool {
+	slot, dataCount := volume.Code.GetSlot(file.role), volume.Profile.DataCount
+	return slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool {
+		otherSlot := volume.Code.GetSlot(entry.Role)
+		return entry.Node == file.node && otherSlot != slot && (!entry.Role.IsData() || !file.role.IsData() || otherSlot/dataCount == slot/dataCount)
+	})
 }
 
 // addUnlistedFiles adds those of files that volume does not list as retiring shards. Such a file may be the repaired

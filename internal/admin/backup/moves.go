@@ -17,12 +17,21 @@ import (
 // move has made one, and counts the lost rows that remain.
 func (r *restorer) restoreMoves(ctx context.Context, id tablet.ID, survey *tabletSurvey) error {
 	search := &copySearch{survey: r.survey, dataSlots: r.clusterMap.Config.Settings.Code.DataSlots, sought: newScratchTable[*soughtExtent](r.scratch)}
-	if !survey.impairedRows.hasEntries.Load() {
-		return nil
+	copiedKeys, verifiedRows := newScratchTable[struct{}](r.scratch), newScratchTable[struct{}](r.scratch)
+	destinations, err := search.listCopiedKeys(ctx, survey.listedPackedBlocks, copiedKeys)
+	if err != nil || len(destinations) == 0 && !survey.impairedRows.hasEntries.Load() {
+		return err
 	}
-	err := r.visitRecords(id, func(record tablet.Record) error {
+	err = r.visitRecords(id, func(record tablet.Record) error {
 		member, isExtent, err := metadata.ParseExtentRecord(record)
 		if err != nil || !isExtent {
+			return err
+		}
+		_, isCopied, err := copiedKeys.getEntry(member.Key)
+		if isCopied {
+			err = survey.verifyCopiedRow(member.Extent, verifiedRows)
+		}
+		if err != nil {
 			return err
 		}
 		impaired, isImpaired, err := survey.impairedRows.getEntry(encodeRowAddress(metadata.GetRowAddress(member.Extent)))
@@ -34,7 +43,7 @@ func (r *restorer) restoreMoves(ctx context.Context, id tablet.ID, survey *table
 	if err != nil || !search.sought.hasEntries.Load() {
 		return err
 	}
-	if err := search.searchVolumes(ctx, survey.listedPackedBlocks); err != nil {
+	if err := search.searchVolumes(ctx, destinations); err != nil {
 		return err
 	}
 	copies := newScratchTable[chosenCopy](r.scratch)

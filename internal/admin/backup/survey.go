@@ -237,14 +237,64 @@ func (s *tabletSurvey) loadVolume(volume *metadata.Volume) (err error) {
 	return nil
 }
 
-// hasSparseHole reports whether the first hole that a file of the current volume has in a row is a stored block of zeros.
+// hasSparseHole reports whether any file of the current volume has a stored block of zeros as its first hole in a row.
 func (s *tabletSurvey) hasSparseHole(blocks shard.Range, usedSlots int) (bool, error) {
-	for index, file := range s.files[s.currentID] {
-		if file.role.IsStored(usedSlots) && !containsRange(s.allocated[index], blocks) {
-			return s.verifyBlock(s.locateFile(s.currentID, file), findHole(s.allocated[index], blocks.Start))
+	verified, err := s.listVerifiedFiles(s.currentID, usedSlots, func(fileIndex int) (int64, bool) {
+		hole := findHole(s.allocated[fileIndex], blocks.Start)
+		return hole, hole < blocks.GetEnd()
+	})
+	return len(verified) > 0, err
+}
+
+// listVerifiedFiles reads at most one block from each of a volume's files that a row of usedSlots uses. It returns those in which it is intact.
+func (s *tabletSurvey) listVerifiedFiles(
+	id shard.VolumeID, usedSlots int, selectBlock func(fileIndex int) (block int64, isSelected bool),
+) (verified []erasure.Shard, err error) {
+	isStored := make([]bool, len(s.files[id]))
+	var calls errgroup.Group
+	for index, file := range s.files[id] {
+		if block, isSelected := selectBlock(index); isSelected && file.role.IsStored(usedSlots) {
+			calls.Go(func() (err error) {
+				isStored[index], err = s.verifyBlock(s.locateFile(id, file), block)
+				return err
+			})
 		}
 	}
-	return false, nil
+	err = calls.Wait()
+	for index, file := range s.files[id] {
+		if isStored[index] {
+			verified = append(verified, file.getPlanShard())
+		}
+	}
+	return verified, err
+}
+
+// verifyCopiedRow reads the first block of the row of an extent that a move has copied. If the move has freed that row, a copy
+// of its files may have filled their holes, and its allocated blocks then prove nothing.
+func (s *tabletSurvey) verifyCopiedRow(extent metadata.Extent, verifiedRows *scratchTable[struct{}]) error {
+	key, volume := encodeRowAddress(metadata.GetRowAddress(extent)), s.volumes[extent.Volume]
+	impaired, isImpaired, err := s.impairedRows.getEntry(key)
+	if err != nil || volume == nil || impaired.Tolerance < 0 {
+		return err
+	}
+	if _, isVerified, err := verifiedRows.getEntry(key); err != nil || isVerified {
+		return err
+	}
+	usedSlots := extent.GetShape(volume.Code.DataSlots).UsedSlots
+	holders, err := s.listVerifiedFiles(extent.Volume, usedSlots, func(int) (int64, bool) { return extent.Block, true })
+	if err != nil {
+		return err
+	}
+	estimated, confirmed := estimateTolerance(volume.ListCommittedShards(), holders, usedSlots, s.nodes), erasure.GetFaultTolerance(holders, usedSlots)
+	if isRowImpaired(volume, estimated, confirmed) && (!isImpaired || confirmed < impaired.Tolerance) {
+		err = s.impairedRows.putEntry(key, impairedRow{Tolerance: confirmed})
+	}
+	return errors.Join(err, verifiedRows.putEntry(key, struct{}{}))
+}
+
+// isRowImpaired is false for a row that lacks only missing nodes, and is decodable without them: in a small cluster nearly every row is one.
+func isRowImpaired(volume *metadata.Volume, estimatedTolerance, confirmedTolerance int) bool {
+	return estimatedTolerance < volume.Profile.ParityCount || confirmedTolerance < 0
 }
 
 func (s *tabletSurvey) IsRowLost(id shard.VolumeID, blocks shard.Range, usedSlots int) (isLost bool, err error) {
@@ -281,8 +331,7 @@ func (s *tabletSurvey) IsRowLost(id shard.VolumeID, blocks shard.Range, usedSlot
 	if confirmed < 0 && len(holders) > 0 {
 		s.recordAbsentFiles(id, usedSlots)
 	}
-	// A row that lacks only missing nodes, and is decodable without them, is not sought: in a small cluster nearly every row would be.
-	if estimated < volume.Profile.ParityCount || confirmed < 0 {
+	if isRowImpaired(volume, estimated, confirmed) {
 		return isLost, s.impairedRows.putEntry(encodeRowAddress(metadata.RowAddress{Volume: id, Block: blocks.Start}), impairedRow{Tolerance: confirmed, IsLost: isLost})
 	}
 	return isLost, nil

@@ -165,14 +165,34 @@ func (d *decision) replaceSlots(class qos.Class, profile erasure.Profile, vacate
 		request.Candidates = slices.DeleteFunc(request.Candidates, func(node placement.Node) bool { return node.ID == slots[slot].ID })
 		slots[slot] = placement.Node{}
 	}
+	var nodesByAlias map[uint64]placement.Node
+	if !placement.Evaluate(d.Code.DataSlots, d.Profile, d.listSlots()).HasDistinctNodes {
+		nodesByAlias = aliasRepeatedNodes(&request)
+	}
 	placed, err := placement.PlaceSlots(request)
 	// A parity slot needs a node that holds no data slot, and moving data slots may free one.
 	if err != nil && slices.Contains(slots[d.Code.DataSlots:], placement.Node{}) {
 		if relocated, isPlaced := placement.Relocate(request); isPlaced {
-			return relocated, nil
+			placed, err = relocated, nil
 		}
 	}
+	for slot, node := range placed {
+		placed[slot] = cmp.Or(nodesByAlias[node.ID], node)
+	}
 	return placed, err
+}
+
+// aliasRepeatedNodes gives each repetition of a node in request.Current an ID of its own, and offers that node no further slot.
+// A restore can put several slots of a stripe on one node. A placement would refuse those, and a relocation awaits the repair.
+func aliasRepeatedNodes(request *placement.Request) (nodesByAlias map[uint64]placement.Node) {
+	nodesByAlias = map[uint64]placement.Node{}
+	for slot, node := range request.Current {
+		if node != (placement.Node{}) && slices.Contains(request.Current[:slot], node) {
+			request.Current[slot].ID, nodesByAlias[^uint64(slot)] = ^uint64(slot), node
+			request.Candidates = slices.DeleteFunc(request.Candidates, func(candidate placement.Node) bool { return candidate.ID == node.ID })
+		}
+	}
+	return nodesByAlias
 }
 
 func (d *decision) decideConversion() Step {
@@ -262,7 +282,8 @@ func (d *decision) checkHostTolerance(profile erasure.Profile, slots []placement
 // decideRelocation restores the tolerance of a rack or a host that a repair had to give up, or that added nodes allow.
 func (d *decision) decideRelocation() Step {
 	slots := d.listSlots()
-	if slices.ContainsFunc(d.Shards, d.isUnhealthy) || placement.Evaluate(d.Code.DataSlots, d.Profile, slots).IsRackTolerant {
+	quality := placement.Evaluate(d.Code.DataSlots, d.Profile, slots)
+	if slices.ContainsFunc(d.Shards, d.isUnhealthy) || quality.IsRackTolerant && quality.HasDistinctNodes {
 		return Step{}
 	}
 	if original, isBetter := d.findOriginalSlots(); isBetter && d.isRelocationUseful(&d.Volume, original) {
