@@ -139,7 +139,7 @@ func (current *Map) HasCancelledProfile(volume *metadata.Volume) bool {
 	return CombineProfiles(target, current.GetPolicyProfile(volume.ListSlotNodes())) != target
 }
 
-// GetTargetProfile returns the profile to convert a volume to. A frozen cohort asks only for the merge of narrowed volumes.
+// GetTargetProfile returns the profile to convert a volume to. A frozen cohort converts only volumes with IsNarrowed.
 func (current *Map) GetTargetProfile(volume *metadata.Volume) (target erasure.Profile) {
 	for _, entry := range volume.Shards {
 		node, exists := current.Nodes[entry.Node]

@@ -52,7 +52,8 @@ type Volume struct {
 	Decoding DecodeProgress `cbor:"20,keyasint,omitzero"`
 	// HasHadUndecodableBlocks never reverts, because the write of a Decode step can be delayed without bound.
 	HasHadUndecodableBlocks bool `cbor:"22,keyasint,omitempty"`
-	// IsNarrowed is true if the volume was created narrower than its policy, for lack of nodes or racks, and still has that profile.
+	// IsNarrowed is true if the volume was created with another profile than its policy, usually for lack of nodes or racks, or has
+	// entered a cohort with a stricter one, and still has that profile. It then follows a frozen policy too.
 	IsNarrowed bool `cbor:"25,keyasint,omitempty"`
 	// HasLostRows is true if a restore has taken rows that are no longer stored off the live list. Usage.LogicalBytes still counts them.
 	HasLostRows bool `cbor:"30,keyasint,omitempty"`

@@ -220,7 +220,7 @@ func (a *allocator) createVolume() (metadata.Volume, metadata.Allocation, error)
 	volume := metadata.Volume{
 		Kind: a.Kind, Code: settings.Code, Profile: profile, CreatedAt: now, CreationWave: a.clusterMap.Wave.ID,
 		CreationCollectionEpoch: a.clusterMap.CollectionEpoch, Verified: metadata.ScrubMark{Time: now, Epoch: a.clusterMap.ScrubEpoch},
-		IsNarrowed: profile.DataCount < cmp.Or(a.profile, a.clusterMap.GetPolicyProfile(nodes)).DataCount,
+		IsNarrowed: profile != a.clusterMap.GetPolicyProfile(nodes),
 	}
 	for _, role := range settings.Code.ListRoles(profile) {
 		node := a.clusterMap.Nodes[nodes[settings.Code.GetSlot(role)]]

@@ -62,3 +62,12 @@ func (d *decision) resolveSharedDrain(shared []placement.Node) (slots []placemen
 	}
 	return shared, Step{}
 }
+
+// entersStricterCohort reports whether next is below the policy of a cohort in which the volume has had no slot.
+func (d *decision) entersStricterCohort(next *metadata.Volume) bool {
+	return slices.ContainsFunc(next.Shards, func(entry metadata.Shard) bool {
+		cohort := d.Map.Nodes[entry.Node].Cohort
+		return cluster.CombineProfiles(next.Profile, d.Map.GetPolicy(cohort).Profile) != next.Profile &&
+			!slices.ContainsFunc(d.Shards, func(current metadata.Shard) bool { return d.Map.Nodes[current.Node].Cohort == cohort })
+	})
+}

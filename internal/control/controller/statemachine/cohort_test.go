@@ -94,3 +94,11 @@ func TestRebalanceReturnsSharedVolumeToItsPrimaryCohort(t *testing.T) {
 		require.Equal(t, map[string]int{cohortName: 15}, m.countCohortSlots())
 	}
 }
+
+func TestVolumeThatEntersAFrozenCohortGetsItsProfile(t *testing.T) {
+	m := newCohortModel(t, 15)
+	m.rootMap.Policies[otherCohortName] = cluster.Policy{Profile: narrowProfile, IsFrozen: true}
+	m.getSlotNode(0).intent = crossCohortDrainIntent
+	m.syncMaps(cluster.NodeDown)
+	m.checkConvergence(narrowProfile)
+}

@@ -170,7 +170,9 @@ func (d *decision) decideProgress() Step {
 	if restarted := filterShards(operation.Pending, d.isUnhealthy); len(restarted) > 0 {
 		return Step{Action: Audit, Shards: restarted}
 	}
-	return Step{Action: Commit, Class: operation.Class, IsMove: operation.IsMove(), Next: commitOperation(&d.Volume)}
+	next := commitOperation(&d.Volume)
+	next.IsNarrowed = next.IsNarrowed || d.entersStricterCohort(next)
+	return Step{Action: Commit, Class: operation.Class, IsMove: operation.IsMove(), Next: next}
 }
 
 // checkSources returns a Wait if the pending shards cannot be built now. A conversion or a move also waits for a node
