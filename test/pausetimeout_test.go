@@ -11,7 +11,7 @@ import (
 	"restripe/internal/base/knownbug"
 )
 
-// The batches in flight need about half a minute at a cap of 250 KB/s, and several minutes at a tenth of that.
+// The batches in flight need about 10 s at a cap of 250 KB/s, and over a minute at a tenth of that.
 func TestPauseUnderALowCapEndsWithinItsDefaultTimeout(t *testing.T) {
 	cluster := startCluster(t, "--profile", "12+3", "--chunk-size", "64KiB", "--tablets", "1", "--conversion-cap", "0.02%")
 	objects := cluster.putObjects("objects/", slices.Repeat([]int64{6 * mebibyte}, 20))

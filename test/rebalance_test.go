@@ -25,8 +25,7 @@ func startUnevenCluster(t *testing.T) (*testCluster, []workload.Object) {
 func TestRebalanceFinishesWhileWaveIsPaused(t *testing.T) {
 	cluster, objects := startUnevenCluster(t)
 	cluster.startSplit()
-	// Under this cap, the pieces in flight can take longer than the default timeout.
-	cluster.runAdminCommand("convert", "pause", "--timeout", "2m")
+	cluster.runAdminCommand("convert", "pause")
 	require.Positive(t, cluster.getConversion().RemainingVolumeCount)
 	require.False(t, runNodeCommand[admin.RebalanceReport](cluster, "rebalance --wait --timeout 1m").IsRunning)
 	require.Positive(t, cluster.getNodeEntry("n15").StoredBytes)

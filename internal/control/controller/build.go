@@ -32,6 +32,9 @@ const (
 	// see journal/build-jobs.md.
 	inFlightDuration = 540 * time.Millisecond
 	minBatchBlocks   = 112
+	// Under a low cap, a conversion has batches down to minLowCapBatchBlocks, because a pause, a punch and a scrub wait for them.
+	// Smaller ones would spend the bound's 5% on headers and checksum pages; see journal/k41-slow-pause.md.
+	minLowCapBatchBlocks = 28
 	// A conversion divides those bytes into up to conversionBatchCount batches, because with fewer its links are idle more often.
 	conversionBatchCount = 6
 	// decisionInterval is how often a build is decided again without a new map. That needs no call.
@@ -130,10 +133,11 @@ func getCapRate(clusterMap *cluster.Map, operation *metadata.Operation) float64 
 // sizeBatches allows extra batches only while all together are no larger than build.MinBatchCount of the largest size.
 func sizeBatches(class qos.Class, capRate float64) (batchBlocks int64, extraBatchCount int) {
 	inFlightBlocks, maxBatchCount := int64(capRate*inFlightDuration.Seconds())/shard.BlockSize, int64(build.MinBatchCount)
+	minBlocks := int64(minBatchBlocks)
 	if class == qos.ClassConversion {
-		maxBatchCount = conversionBatchCount
+		maxBatchCount, minBlocks = conversionBatchCount, min(minBlocks, max(inFlightBlocks/build.MinBatchCount, minLowCapBatchBlocks))
 	}
-	batchBlocks = min(max(inFlightBlocks/maxBatchCount, minBatchBlocks), storage.MaxPieceBlocks)
+	batchBlocks = min(max(inFlightBlocks/maxBatchCount, minBlocks), storage.MaxPieceBlocks)
 	batchCount := min(inFlightBlocks, build.MinBatchCount*storage.MaxPieceBlocks) / batchBlocks
 	return batchBlocks, max(0, int(batchCount)-build.MinBatchCount)
 }
@@ -220,7 +224,7 @@ const (
 // finish, because their bytes would move twice, or count for no row.
 func (current *volumeBuild) decideAgain() jobOutcome {
 	current.environment = current.getVolumeEnvironment(current.state.ID)
-	step := statemachine.Decide(current.state, current.environment)
+	step := current.decideWorkerStep(current.state, current.environment)
 	switch {
 	case step.Action == statemachine.Abort && !step.NeedsStoppedJobs:
 		return cancelJobs

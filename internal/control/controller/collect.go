@@ -49,7 +49,7 @@ func (c *controller) selectStepLocked(state *metadata.VolumeState, step statemac
 
 // decideStep returns the next step of a worker, its pool, and whether jobs may be running meanwhile.
 func (c *controller) decideStep(state *metadata.VolumeState, environment statemachine.Environment) (step statemachine.Step, pool workerPool, mayHaveJobs bool) {
-	step = statemachine.Decide(*state, environment)
+	step = c.decideWorkerStep(*state, environment)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	step, pool = c.selectStepLocked(state, step, environment.Map)

@@ -146,6 +146,29 @@ func (c *controller) getVolumeEnvironment(id shard.VolumeID) statemachine.Enviro
 	return environment
 }
 
+// decideWorkerStep is statemachine.Decide for a volume that has a worker.
+func (c *controller) decideWorkerStep(state metadata.VolumeState, environment statemachine.Environment) statemachine.Step {
+	step := statemachine.Decide(state, environment)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if running := c.workers[state.ID]; running != nil && running.class == qos.ClassScrub || canStartScrub(c.countPoolWorkersLocked(), environment.Map) {
+		return statemachine.PreferRequestedScrub(state, environment, step)
+	}
+	return step
+}
+
+func (c *controller) countPoolWorkersLocked() map[workerPool]int {
+	workerCounts := map[workerPool]int{}
+	for _, running := range c.workers {
+		workerCounts[running.workerPool]++
+	}
+	return workerCounts
+}
+
+func canStartScrub(workerCounts map[workerPool]int, clusterMap *cluster.Map) bool {
+	return workerCounts[workerPool{class: qos.ClassRepair}] == 0 && workerCounts[workerPool{class: qos.ClassScrub}] < getWorkerLimit(clusterMap, qos.ClassScrub)
+}
+
 // getFailure returns nil unless the last worker of the volume has failed.
 func (c *controller) getFailure(id shard.VolumeID) *stepFailure {
 	c.mutex.Lock()
@@ -229,9 +252,9 @@ func (c *controller) addWorkers(index *volumeIndex, startWorker func(shard.Volum
 	c.hasDueRepairs.Store(slices.ContainsFunc(runnable, (*indexEntry).isRepairDue))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	workerCounts, salvagingCount := map[workerPool]int{}, 0
+	workerCounts, salvagingCount := c.countPoolWorkersLocked(), 0
 	for _, running := range c.workers {
-		if workerCounts[running.workerPool]++; running.isSalvaging {
+		if running.isSalvaging {
 			salvagingCount++
 		}
 	}
@@ -240,7 +263,13 @@ func (c *controller) addWorkers(index *volumeIndex, startWorker func(shard.Volum
 		congestions[pool] = c.findCongestionLocked(pool, clusterMap)
 	}
 	for _, entry := range runnable {
-		step, pool := c.selectStepLocked(&entry.state, entry.step, clusterMap)
+		step := entry.step
+		if entry.summary.scrub.VolumeCount > 0 && canStartScrub(workerCounts, clusterMap) {
+			environment := index.environment
+			environment.FailedActions = c.backoffs[entry.state.ID].failure.listYieldingActions()
+			step = statemachine.PreferRequestedScrub(entry.state, environment, step)
+		}
+		step, pool := c.selectStepLocked(&entry.state, step, clusterMap)
 		if step.Action == statemachine.Wait {
 			continue
 		}
