@@ -11,4 +11,14 @@ Open. A model-run review found that the tests of the bound under faults [were re
 
 [Earlier traces](repair-start.md#bytes-after-a-rack-loss) attribute the excess to batches that die with their builder or that a repair interrupts. It was not traced again.
 That is a constant per volume in progress, and here every volume is in progress. A wave whose volumes mostly wait for their turn keeps the network bound, as `TestNetworkBoundHoldsUnderRackLoss` requires.
-Bytes that reached a lost builder must be sent again, so no ratio holds for arbitrarily small waves. No fix was tried.
+Bytes that reached a lost builder must be sent again, so no ratio holds for arbitrarily small waves.
+
+Smaller batches were tried, on the test's scenario, with the fault after 2, 3 and 4 s:
+
+| Blocks per batch | Network, at the wire | Disk read | Disk write |
+|---|---|---|---|
+| 112 | 1.06 to 1.17 | 1.16 to 1.24 | 1.10 to 1.18 |
+| 56 | 1.06 to 1.08 | 1.11 to 1.15 | 0.97 to 1.01 |
+| 28 | 1.01 to 1.08 | 1.04 to 1.11 | 0.87 to 0.95 |
+
+The excess follows the batch size, but no size met the bound in every run. With 54 blocks `TestCappedSplitSendsFewPackets` already failed, so the change was not kept for such caps.

@@ -1,8 +1,10 @@
-# K41: `convert pause` outlasts its default timeout
+# K41: `convert pause` outlasts its default timeout (partly fixed)
 
-Open. A model-run review found that `b4d2dc6` gave the pause of a test 2 minutes. With the default of 30 s, that test still fails: "4 volumes are finishing their batches", at a cap of 250 KB/s.
-
-The command waits for the batches in flight. A builder runs 3, and each has at least 448 KiB from each source whatever the cap, so the wait grows as the cap falls. The pause itself is stored, and holds after the timeout.
-
-`TestPauseUnderALowCapEndsWithinItsDefaultTimeout` shows it on real processes, as an expected failure. It lowers the cap tenfold first, for a wide margin.
-No fix was tried. Cancelling the batches would send their inputs again after each pause, against the traffic bound.
+- **Found by** a model-run review: `b4d2dc6` gave the pause of a test 2 minutes instead of 30 s, at a cap of 250 KB/s.
+- **Cause.** The command waits for the batches in flight. A builder runs 3, and each had at least 448 KiB from each source whatever the cap.
+- **Fix.** Below 850 KB/s, a conversion's batches shrink with the cap, down to 112 KiB. `TestRebalanceFinishesWhileWaveIsPaused` has its default timeout again.
+- **Cost.** More headers: a simulated split sent 1.016 times the minimum with 448 KiB, 1.019 with 224 KiB and 1.026 with 112 KiB.
+- **Failed.** Shrinking from 2.5 MB/s on sent 81 packets per MiB at 1.25 MB/s, and failed `TestCappedSplitSendsFewPackets`.
+- **Still open.** The batches need over 30 s below about 70 KB/s, and if the cap is lowered to about a third or less while they run. The pause itself holds after the timeout.
+  Cancelling them would send their inputs again after each pause, against the traffic bound. A slow pause after packet loss has not been examined.
+- **Test.** `TestPauseUnderALowCapEndsWithinItsDefaultTimeout` lowers the cap tenfold, and is an expected failure.

@@ -135,7 +135,7 @@ func sizeBatches(class qos.Class, capRate float64) (batchBlocks int64, extraBatc
 	inFlightBlocks, maxBatchCount := int64(capRate*inFlightDuration.Seconds())/shard.BlockSize, int64(build.MinBatchCount)
 	minBlocks := int64(minBatchBlocks)
 	if class == qos.ClassConversion {
-		maxBatchCount, minBlocks = conversionBatchCount, min(minBlocks, max(inFlightBlocks/build.MinBatchCount, minLowCapBatchBlocks))
+		maxBatchCount, minBlocks = conversionBatchCount, min(minBlocks, max(inFlightBlocks, minLowCapBatchBlocks))
 	}
 	batchBlocks = min(max(inFlightBlocks/maxBatchCount, minBlocks), storage.MaxPieceBlocks)
 	batchCount := min(inFlightBlocks, build.MinBatchCount*storage.MaxPieceBlocks) / batchBlocks
