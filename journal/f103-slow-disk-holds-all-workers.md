@@ -13,3 +13,6 @@ The rule needs no verdict on which node is slow. Admitting a volume that avoids 
 so its few volumes without the slow node keep their place in the queue.
 
 **Test.** `TestWorkersOnASlowNodeBlockNoOtherRepair`.
+
+**The slow node's name.** A node samples the age of its oldest disk call once a second, and `status` warns if over a third of the recent samples exceed a second. One slow sync therefore causes no warning, and neither does an idle disk. See `TestStatusNamesASlowDisk` in `test/crash`.
+Decoding around a slow source was not tried. `TestRepairDecodesAroundASlowSource` in `internal/storage` is expected to fail.

@@ -88,6 +88,9 @@ func (client *Client) CheckErasure(ctx context.Context) error {
 	if clusterMap.Restore.HasQuarantine {
 		return errors.New("the collection has skipped the quarantined shard files, so deleted bytes stay in them until `restripe metadata release-quarantine`")
 	}
+	if err := client.checkUnservedShards(ctx, clusterMap); err != nil {
+		return err
+	}
 	err = client.waitForSummary(ctx, func(summary controller.Summary) (string, error) {
 		if !summary.HasFailedDeletions {
 			return "", nil

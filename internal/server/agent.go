@@ -54,6 +54,8 @@ type agent struct {
 	diskFailureCount atomic.Uint64
 	isRegistered     atomic.Bool
 	probedAt         atomic.Pointer[time.Time]
+	// hasSlowDisk and hasUnservedShards are the fields of coordinator.DiskReport.
+	hasSlowDisk, hasUnservedShards atomic.Bool
 	// certificates is nil unless the node serves S3 over HTTPS.
 	certificates atomic.Pointer[certificate.Reloader]
 }
@@ -121,6 +123,7 @@ func (node *agent) answerProbe(ctx context.Context, request coordinator.ProbeReq
 			reply.CertificateFailure = err.Error()
 		}
 	}
+	reply.Disk = coordinator.DiskReport{IsSlow: node.hasSlowDisk.Load(), HasUnservedShards: node.hasUnservedShards.Load()}
 	if node.store == nil {
 		return reply, nil
 	}

@@ -174,7 +174,7 @@ func (c *controller) removeDroppedRecords(ctx context.Context) error {
 func (c *controller) deleteDroppedShards(ctx context.Context, clusterMap *cluster.Map, rows []table.Row[droppedShard]) SweepResults {
 	shardsByPeer, results := map[topology.Peer][]shard.ID{}, SweepResults{}
 	for _, row := range rows {
-		if node := clusterMap.Nodes[row.Record.Node]; node.State == cluster.NodeUp && !clusterMap.Restore.IsQuarantined(row.Record.Shard) {
+		if node := clusterMap.Nodes[row.Record.Node]; node.IsUpStorage() && !clusterMap.Restore.IsQuarantined(row.Record.Shard) {
 			shardsByPeer[node.GetPeer()] = append(shardsByPeer[node.GetPeer()], row.Record.Shard)
 		} else {
 			c.deletions.noteDeletion(row.Record.Shard, true)

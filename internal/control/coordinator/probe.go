@@ -71,6 +71,7 @@ type ProbeReply struct {
 	LineageHead storage.Lineage `cbor:"60,keyasint,omitzero"`
 	// RootVersion is that of the node's cluster.RootRecord.
 	RootVersion cluster.RootVersion `cbor:"31,keyasint,omitzero"`
+	Disk        DiskReport          `cbor:"21,keyasint,omitzero"`
 	// CertificateFailure is empty unless the S3 certificate of the node is outside its validity period.
 	CertificateFailure string `cbor:"20,keyasint,omitempty"`
 }

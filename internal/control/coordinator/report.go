@@ -65,6 +65,8 @@ type Report struct {
 	SweepFailures map[topology.NodeID]string
 	// ClockSkews holds how far each wall clock is ahead of the cluster time, unless the difference is within clock.MaxSkew.
 	ClockSkews map[topology.NodeID]time.Duration
+	// Disks holds each ProbeReply.Disk that is not zero.
+	Disks map[topology.NodeID]DiskReport
 	// CertificateFailures holds each ProbeReply.CertificateFailure that is not empty.
 	CertificateFailures map[topology.NodeID]string
 }
@@ -195,7 +197,7 @@ func (c *coordinator) collectTabletReports(
 		}
 	}
 	report.SweepFailures, report.ClockSkews = c.sweeper.listFailures(clusterMap), c.listClockSkews()
-	report.CertificateFailures = c.listCertificateFailures()
+	report.CertificateFailures, report.Disks = c.listCertificateFailures(), c.listDiskReports()
 	return report, nil
 }
 

@@ -1,0 +1,38 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"restripe/internal/cluster"
+	"restripe/internal/control/coordinator"
+)
+
+func describeUnservedShards(node cluster.Node) string {
+	return fmt.Sprintf("node %s has shard files but not the storage role, so deleted bytes stay in them: give it the role again, "+
+		"or delete its shards/ and journal/ once the cluster is healthy", node.Name)
+}
+
+func (status *Status) addDiskWarnings(clusterMap *cluster.Map, report coordinator.Report) {
+	for id, disk := range report.Disks {
+		if disk.IsSlow {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("the disk of node %s is slow: its operations keep taking over %s, which delays repairs and conversions",
+				clusterMap.Nodes[id].Name, coordinator.SlowDiskCallDuration))
+		}
+		if disk.HasUnservedShards {
+			status.Warnings = append(status.Warnings, describeUnservedShards(clusterMap.Nodes[id]))
+		}
+	}
+}
+
+func (client *Client) checkUnservedShards(ctx context.Context, clusterMap *cluster.Map) error {
+	report, err := callRoot(ctx, client, coordinator.GetStatusReport, time.Minute)
+	for id, disk := range report.Disks {
+		if disk.HasUnservedShards {
+			err = errors.Join(err, errors.New(describeUnservedShards(clusterMap.Nodes[id])))
+		}
+	}
+	return err
+}

@@ -1,0 +1,50 @@
+package server
+
+import (
+	"context"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"restripe/internal/base/clock"
+	"restripe/internal/config"
+	"restripe/internal/control/coordinator"
+)
+
+const (
+	diskSampleInterval = time.Second
+	// A disk is slow if a moving average over about diskSampleCount samples has a slow call in over maxSlowShare of them.
+	diskSampleCount = 20
+	maxSlowShare    = 0.35
+)
+
+// watchDiskLatency maintains hasSlowDisk on a storage node.
+func (node *agent) watchDiskLatency(ctx context.Context) {
+	slowShare := 0.0
+	for clock.Sleep(ctx, diskSampleInterval) == nil {
+		slowShare -= slowShare / diskSampleCount
+		if node.store.GetOldestCallAge() >= coordinator.SlowDiskCallDuration {
+			slowShare += 1.0 / diskSampleCount
+		}
+		node.hasSlowDisk.Store(slowShare > maxSlowShare)
+	}
+}
+
+// watchUnservedShards maintains hasUnservedShards on a node without the storage role, until the files are gone.
+func (node *agent) watchUnservedShards(ctx context.Context) {
+	for node.directory.hasShardData() {
+		if node.hasUnservedShards.Store(true); clock.Sleep(ctx, diskSampleInterval) != nil {
+			return
+		}
+	}
+	node.hasUnservedShards.Store(false)
+}
+
+// hasShardData reports whether a shard or journal file can be listed. Their names have an extension, unlike lost+found.
+func (directory nodeDirectory) hasShardData() bool {
+	return slices.ContainsFunc([]string{journalSubdirectory, config.ShardSubdirectory}, func(subdirectory string) bool {
+		names, _ := directory.fileSystem.List(filepath.Join(directory.path, subdirectory))
+		return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(filepath.Ext(name), ".v") })
+	})
+}

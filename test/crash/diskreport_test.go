@@ -1,0 +1,67 @@
+package crash
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/config"
+	"restripe/internal/erasure"
+	"restripe/internal/storage/shardstore/memfs"
+)
+
+func TestStatusNamesASlowDisk(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
+	_, volume, _ := c.putSealedRow()
+	node := c.listSlotNodes(volume, 0)[0]
+	node.shardDisk.SetInjector(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.OperationRead {
+			time.Sleep(4 * time.Second)
+		}
+		return nil
+	})
+	defer node.shardDisk.SetInjector(nil)
+	c.waitUntil("the status names the node", func() string {
+		require.NoError(t, c.admin.Scrub(c.ctx, true))
+		if warnings := fmt.Sprint(c.getStatus().Warnings); !strings.Contains(warnings, "the disk of node "+node.settings.Name+" is slow") {
+			return warnings
+		}
+		return ""
+	})
+}
+
+func TestCollectionFailsWhileANodeWithoutItsStorageRoleKeepsShardFiles(t *testing.T) {
+	options := newClusterOptions(erasure.Nested, narrowProfile)
+	options.hasSharedDisks = true
+	c := startCluster(t, options)
+	_, volume, _ := c.putSealedRow()
+	node := c.metadataNodes[1]
+	c.stopNodes(node)
+	// A real node has one file system. This one finds its directories in metadataDisk.
+	directory := filepath.Join(node.settings.Directory, config.ShardSubdirectory)
+	require.NoError(t, node.metadataDisk.MkdirAll(directory, 0o700))
+	file, err := node.metadataDisk.Create(filepath.Join(directory, getFileName(volume, volume.Shards[0])), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	node.settings.Roles = []config.Role{config.RoleMetadata}
+	c.startNodes(node)
+	c.waitUntilHealthy()
+	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	expected := "node " + node.settings.Name + " has shard files but not the storage role"
+	require.ErrorContains(t, c.admin.CheckErasure(c.ctx), expected)
+	require.Contains(t, fmt.Sprint(c.getStatus().Warnings), expected)
+
+	require.NoError(t, node.metadataDisk.RemoveAll(directory))
+	c.waitUntil("the node reports no files", func() string {
+		if err := c.admin.CheckErasure(c.ctx); err != nil {
+			return err.Error()
+		}
+		return ""
+	})
+	require.NoError(t, c.admin.CheckDeletions(c.ctx))
+}
