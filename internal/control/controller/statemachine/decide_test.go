@@ -352,3 +352,26 @@ func TestSplitDecodesIfRepairIsImpossible(t *testing.T) {
 	m.requireWait("no node with free space", true)
 	require.Equal(t, narrowProfile, m.record.Profile)
 }
+
+func TestRepairSplitsOnlyWhereAConversionCould(t *testing.T) {
+	for name, setObstacle := range map[string]func(m *model, isPresent bool){
+		"pause": func(m *model, isPresent bool) { m.rootMap.Pause.IsDefault = isPresent },
+		"space": func(m *model, isPresent bool) {
+			if m.getSlotNode(dataSlotCount).FreeBytes = diskBytes; isPresent {
+				m.getSlotNode(dataSlotCount).FreeBytes = 0
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newConvertingModel(t, wideProfile, narrowProfile, 15, 5)
+			setObstacle(m, true)
+			m.crashNode(m.getSlotNode(0))
+			m.syncMaps(cluster.NodeLost)
+			require.True(t, m.runUntil(statemachine.Wait).IsBlocked)
+			require.Equal(t, wideProfile, m.record.Profile)
+			setObstacle(m, false)
+			m.syncMaps(cluster.NodeLost)
+			m.checkConvergence(narrowProfile)
+		})
+	}
+}

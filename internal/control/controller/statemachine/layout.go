@@ -112,7 +112,7 @@ func (d *decision) decideRepair() Step {
 	}
 	// A narrower target needs fewer nodes, so it may restore the redundancy that the current profile cannot.
 	step := d.beginRepair(d.Profile, vacated)
-	if target := d.Map.GetTargetProfile(&d.Volume); step.Action == Wait && target != d.Profile && !lowersTolerance(d.Profile, target) {
+	if target := d.Map.GetTargetProfile(&d.Volume); step.Action == Wait && target != d.Profile && !lowersTolerance(d.Profile, target) && !d.Map.IsVolumePaused(&d.Volume) {
 		step = selectStep(func() Step { return step }, func() Step { return d.beginRepair(target, vacated) })
 	}
 	if step.Action != Wait {
@@ -154,7 +154,12 @@ func (d *decision) beginRepair(profile erasure.Profile, vacated []int) Step {
 	if err != nil {
 		return d.newShortage("no node with free space can take a lost shard: %v", err)
 	}
-	return d.beginOperation(qos.ClassRepair, profile, placed)
+	operation := &metadata.Operation{Class: qos.ClassRepair, Profile: profile}
+	if profile != d.Profile {
+		// The added parity outlasts the outage, so it has the limit of a split.
+		operation.SpaceUse = new(shard.GrowthUse)
+	}
+	return d.recordOperation(operation, placed)
 }
 
 // replaceSlots returns slots for profile in which other nodes, with room for class, have the vacated ones.
