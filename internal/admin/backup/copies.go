@@ -192,9 +192,9 @@ func (search *volumeSearch) addSparseHoles(ctx context.Context, blocks shard.Ran
 			continue
 		}
 		holes := shard.Ranges{blocks}.SubtractRanges(search.allocated[index])
-		if _, err := search.storage.SignRanges(ctx, search.locateFile(search.id, file), holes, 0); err == nil {
+		if isIntact, err := search.areRangesIntact(ctx, search.locateFile(search.id, file), holes); isIntact {
 			search.allocated[index] = search.allocated[index].AddRanges(holes)
-		} else if !errors.Is(err, errkind.Corrupt) {
+		} else if err != nil {
 			return err
 		}
 	}
@@ -261,7 +261,9 @@ func (search *volumeSearch) readFirstSlot(ctx context.Context, block int64) (dat
 	}
 	sources, shards, _ := search.listHolders(blocks)
 	for usedSlots := search.dataSlots; usedSlots > 0; usedSlots-- {
-		if slices.ContainsFunc(shards, func(holder erasure.Shard) bool { return !holder.Role.IsStored(usedSlots) }) {
+		if isContradicted, err := search.hasIntactSourceOfNextSlot(ctx, sources, blocks, usedSlots); err != nil {
+			return nil, false, err
+		} else if isContradicted {
 			break
 		}
 		if erasure.GetFaultTolerance(shards, usedSlots) < 0 {
@@ -272,6 +274,20 @@ func (search *volumeSearch) readFirstSlot(ctx context.Context, block int64) (dat
 		}
 	}
 	return nil, false, errkind.Corrupt.Errorf("block %d cannot be decoded", block)
+}
+
+// hasIntactSourceOfNextSlot reports whether blocks are intact in one of sources that rows use from usedSlots+1 slots on.
+// A file system or a copy may have allocated them in a file that the row does not use.
+func (search *volumeSearch) hasIntactSourceOfNextSlot(ctx context.Context, sources []storage.Location, blocks shard.Range, usedSlots int) (bool, error) {
+	for _, source := range sources {
+		if role := source.Shard.Role; role.IsStored(usedSlots) || !role.IsStored(usedSlots+1) {
+			continue
+		}
+		if isIntact, err := search.areRangesIntact(ctx, source, shard.Ranges{blocks}); isIntact || err != nil {
+			return isIntact, err
+		}
+	}
+	return false, nil
 }
 
 // searchRow reads the index of a row, and passes it to visitRow.

@@ -29,7 +29,7 @@ func (r *restorer) restoreMoves(ctx context.Context, id tablet.ID, survey *table
 		}
 		_, isCopied, err := copiedKeys.getEntry(member.Key)
 		if isCopied {
-			err = survey.verifyCopiedRow(member.Extent, verifiedRows)
+			err = survey.verifyCopiedRow(ctx, member.Extent, verifiedRows)
 		}
 		if err != nil {
 			return err

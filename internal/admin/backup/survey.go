@@ -135,12 +135,16 @@ func (s *survey) countUnreadableFiles() map[string]int {
 
 // isBlockStored tells a punched block from zeros that a file system or a copy has stored as a hole, by its checksum.
 func (s *survey) isBlockStored(ctx context.Context, file storage.Location, block int64) (bool, error) {
+	return s.areRangesIntact(ctx, file, shard.NewRanges(block, 1))
+}
+
+// areRangesIntact has the node of file verify ranges against their checksums.
+func (s *survey) areRangesIntact(ctx context.Context, file storage.Location, ranges shard.Ranges) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
-	buffer, err := s.storage.ReadShard(qos.WithClass(ctx, qos.ClassClient), file, shard.NewRanges(block, 1))
-	shard.ReleaseBuffers(buffer)
+	_, err := s.storage.SignRanges(qos.WithClass(ctx, qos.ClassClient), file, ranges, 0)
 	if err != nil && !errors.Is(err, errkind.Corrupt) {
-		return false, fmt.Errorf("verify block %d of shard %s on node %s: %w", block, file.Shard, file.Peer.Address, err)
+		return false, fmt.Errorf("verify shard %s on node %s from block %d: %w", file.Shard, file.Peer.Address, ranges[0].Start, err)
 	}
 	return err == nil, nil
 }
@@ -239,23 +243,25 @@ func (s *tabletSurvey) loadVolume(volume *metadata.Volume) (err error) {
 
 // hasSparseHole reports whether any file of the current volume has a stored block of zeros as its first hole in a row.
 func (s *tabletSurvey) hasSparseHole(blocks shard.Range, usedSlots int) (bool, error) {
-	verified, err := s.listVerifiedFiles(s.currentID, usedSlots, func(fileIndex int) (int64, bool) {
-		hole := findHole(s.allocated[fileIndex], blocks.Start)
-		return hole, hole < blocks.GetEnd()
+	verified, err := s.listVerifiedFiles(s.currentID, usedSlots, func(fileIndex int, file storage.Location) (bool, error) {
+		if containsRange(s.allocated[fileIndex], blocks) {
+			return false, nil
+		}
+		return s.verifyBlock(file, findHole(s.allocated[fileIndex], blocks.Start))
 	})
 	return len(verified) > 0, err
 }
 
-// listVerifiedFiles reads at most one block from each of a volume's files that a row of usedSlots uses. It returns those in which it is intact.
+// listVerifiedFiles calls verifyFile concurrently for each of a volume's files that a row of usedSlots uses, and returns those that pass.
 func (s *tabletSurvey) listVerifiedFiles(
-	id shard.VolumeID, usedSlots int, selectBlock func(fileIndex int) (block int64, isSelected bool),
+	id shard.VolumeID, usedSlots int, verifyFile func(fileIndex int, file storage.Location) (bool, error),
 ) (verified []erasure.Shard, err error) {
 	isStored := make([]bool, len(s.files[id]))
 	var calls errgroup.Group
 	for index, file := range s.files[id] {
-		if block, isSelected := selectBlock(index); isSelected && file.role.IsStored(usedSlots) {
+		if file.role.IsStored(usedSlots) {
 			calls.Go(func() (err error) {
-				isStored[index], err = s.verifyBlock(s.locateFile(id, file), block)
+				isStored[index], err = verifyFile(index, s.locateFile(id, file))
 				return err
 			})
 		}
@@ -269,9 +275,9 @@ func (s *tabletSurvey) listVerifiedFiles(
 	return verified, err
 }
 
-// verifyCopiedRow reads the first block of the row of an extent that a move has copied. If the move has freed that row, a copy
-// of its files may have filled their holes, and its allocated blocks then prove nothing.
-func (s *tabletSurvey) verifyCopiedRow(extent metadata.Extent, verifiedRows *scratchTable[struct{}]) error {
+// verifyCopiedRow has the nodes verify the row of an extent that a move has copied. Its allocated blocks prove nothing: they
+// may be corrupt, or holes that a copy of the files has filled.
+func (s *tabletSurvey) verifyCopiedRow(ctx context.Context, extent metadata.Extent, verifiedRows *scratchTable[struct{}]) error {
 	key, volume := encodeRowAddress(metadata.GetRowAddress(extent)), s.volumes[extent.Volume]
 	impaired, isImpaired, err := s.impairedRows.getEntry(key)
 	if err != nil || volume == nil || impaired.Tolerance < 0 {
@@ -280,8 +286,11 @@ func (s *tabletSurvey) verifyCopiedRow(extent metadata.Extent, verifiedRows *scr
 	if _, isVerified, err := verifiedRows.getEntry(key); err != nil || isVerified {
 		return err
 	}
-	usedSlots := extent.GetShape(volume.Code.DataSlots).UsedSlots
-	holders, err := s.listVerifiedFiles(extent.Volume, usedSlots, func(int) (int64, bool) { return extent.Block, true })
+	shape := extent.GetShape(volume.Code.DataSlots)
+	usedSlots := shape.UsedSlots
+	holders, err := s.listVerifiedFiles(extent.Volume, usedSlots, func(_ int, file storage.Location) (bool, error) {
+		return s.areRangesIntact(ctx, file, shard.NewRanges(extent.Block, shape.ChunkBlocks))
+	})
 	if err != nil {
 		return err
 	}
