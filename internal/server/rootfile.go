@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"time"
@@ -38,7 +39,9 @@ type rootFile struct {
 	cluster   *cluster.Client
 	// contentAtStart is zero if there was no file.
 	contentAtStart rootFileContent
-	recordChanges  chan struct{}
+	// wasCorrupt means that contentAtStart is zero although the node has known a record.
+	wasCorrupt    bool
+	recordChanges chan struct{}
 }
 
 // loadRootFile announces the stored record to client.
@@ -48,7 +51,9 @@ func loadRootFile(directory nodeDirectory, client *cluster.Client) (*rootFile, e
 	if err == nil {
 		file.contentAtStart, err = decodeRootFile(encoded)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if file.wasCorrupt = errors.Is(err, errkind.Corrupt); file.wasCorrupt {
+		slog.Warn("ignoring a corrupt file, which the root's next probe replaces", "path", filepath.Join(directory.path, rootFileName), "error", err)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read %s: %w", filepath.Join(directory.path, rootFileName), err)
 	}
 	client.JoinInitialization(file.contentAtStart.Record.InitializationID)
@@ -63,7 +68,7 @@ func encodeRootFile(content rootFileContent) []byte {
 
 func decodeRootFile(encoded []byte) (rootFileContent, error) {
 	if len(encoded) <= crc32.Size || binary.BigEndian.Uint32(encoded) != crc32.ChecksumIEEE(encoded[crc32.Size:]) {
-		return rootFileContent{}, errkind.Corrupt.Errorf("the checksum is wrong: delete the file while the other nodes serve, and start this node again")
+		return rootFileContent{}, errkind.Corrupt.Errorf("the checksum is wrong")
 	}
 	content, err := codec.Decode[rootFileContent](encoded[crc32.Size:])
 	if content.FormatVersion != rootFormatVersion {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"restripe/internal/base/clock"
+	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
@@ -28,9 +29,14 @@ const (
 // getRootRecordMethod is served by every node.
 const getRootRecordMethod rpc.Method[metadata.Empty, cluster.RootRecord] = "node.GetRootRecord"
 
-func handleRootRecordRequests(server *rpc.Server, client *cluster.Client) {
+// handleRootRecordRequests refuses while the node has lost its record, so that it counts as no witness.
+func handleRootRecordRequests(server *rpc.Server, file *rootFile) {
 	getRootRecordMethod.Handle(server, func(context.Context, metadata.Empty) (cluster.RootRecord, error) {
-		return client.GetRootRecord(), nil
+		record := file.cluster.GetRootRecord()
+		if file.wasCorrupt && len(record.Membership.Peers) == 0 {
+			return record, errkind.Unavailable.Errorf("the file %s was corrupt, and no probe has replaced it", rootFileName)
+		}
+		return record, nil
 	})
 }
 
@@ -41,6 +47,8 @@ type membershipRecords struct {
 	seeds   []string
 	// witnesses is not modified. movedWitnesses holds their other addresses, and only pollWitnesses uses it.
 	witnesses, movedWitnesses []topology.Peer
+	// hasLostWitnesses means that their file was corrupt. Only a map or a declaration of loss then confirms the root's members.
+	hasLostWitnesses bool
 
 	mutex sync.Mutex
 	// root is the newest membership that a witness has reported.
@@ -48,21 +56,26 @@ type membershipRecords struct {
 	isRootChecked bool
 }
 
-// getMembership implements tablet.HostOptions.GetRecordedMembership. A node without witnesses has never had a map.
+// needsWitnesses is false on a node that has never had a map.
+func (records *membershipRecords) needsWitnesses() bool {
+	return len(records.witnesses) > 0 || records.hasLostWitnesses
+}
+
+// getMembership implements tablet.HostOptions.GetRecordedMembership.
 func (records *membershipRecords) getMembership(id tablet.ID) (membership tablet.Membership, isKnown bool) {
 	if clusterMap := records.cluster.GetMap(); clusterMap.Version != 0 || id != metadata.RootTablet {
 		return clusterMap.GetRecordedMembership(id, records.self)
 	}
 	records.mutex.Lock()
 	defer records.mutex.Unlock()
-	return records.root, records.isRootChecked || len(records.witnesses) == 0
+	return records.root, records.isRootChecked || !records.needsWitnesses()
 }
 
 // pollWitnesses asks the witnesses while the root's recovery on host waits for a voter. It returns once there is a map, or ctx ends.
 // A majority of them must answer, unless an operator has declared the absent servers lost.
 func (records *membershipRecords) pollWitnesses(ctx context.Context, host *tablet.Host, epoch *epochFile) {
 	runUntilFirstMap(ctx, records.cluster, "confirm the root's members", witnessPollInterval, func(ctx context.Context) error {
-		if !host.HasAbsentVoters(metadata.RootTablet) || len(records.witnesses) == 0 {
+		if !host.HasAbsentVoters(metadata.RootTablet) || !records.needsWitnesses() {
 			return nil
 		}
 		answerCount := records.askWitnesses(ctx, epoch.getEpoch())
