@@ -13,8 +13,39 @@ import (
 // maxExcludedFraction keeps the exclusion of a rack to one in this many nodes.
 const maxExcludedFraction = 5
 
+// planExclusion returns the nodes that count as down for links. Beside a failed rack it selects only nodes of that rack,
+// because the repairs need all other nodes as sources.
+func planExclusion(clusterMap *cluster.Map, reachable []cluster.Node, links []link, previous []topology.NodeID) []topology.NodeID {
+	excluded := selectExcludedNodes(clusterMap.Nodes, links, previous, getExclusionLimit(clusterMap, reachable))
+	for rack, failedCount := range countFailedNodesByRack(clusterMap, reachable) {
+		rackSize := len(clusterMap.ListNodes(func(node cluster.Node) bool { return node.Rack == rack && mayHoldShards(node) }))
+		if failedCount >= clusterMap.Settings.Code.ParitySlots && 2*failedCount > rackSize {
+			excluded = slices.DeleteFunc(excluded, func(id topology.NodeID) bool { return clusterMap.Nodes[id].Rack != rack })
+		}
+	}
+	return excluded
+}
+
+func mayHoldShards(node cluster.Node) bool {
+	return node.HasRole(config.RoleStorage) && node.State != cluster.NodeReplaced
+}
+
+// countFailedNodesByRack counts the storage nodes that are not among reachable.
+func countFailedNodesByRack(clusterMap *cluster.Map, reachable []cluster.Node) map[string]int {
+	isReachable, failedCounts := map[topology.NodeID]bool{}, map[string]int{}
+	for _, node := range reachable {
+		isReachable[node.ID] = true
+	}
+	for id, node := range clusterMap.Nodes {
+		if mayHoldShards(node) && !isReachable[id] {
+			failedCounts[node.Rack]++
+		}
+	}
+	return failedCounts
+}
+
 // getExclusionLimit returns how many nodes may count as down for broken links: as many as a stripe has parities or
-// a rack has nodes, but never so many that the reachable nodes left are too few for a write.
+// a rack has nodes, less the failed ones, but never so many that the reachable nodes left are too few for a write.
 func getExclusionLimit(clusterMap *cluster.Map, reachable []cluster.Node) int {
 	var storageNodes []topology.NodeID
 	rackSizes, maxRackSize := map[string]int{}, 0
@@ -25,7 +56,11 @@ func getExclusionLimit(clusterMap *cluster.Map, reachable []cluster.Node) int {
 		}
 	}
 	spareCount := len(storageNodes) - clusterMap.GetWriteNodeCount(clusterMap.GetPolicyProfile(storageNodes))
-	return max(0, min(spareCount, max(clusterMap.Settings.Code.ParitySlots, min(maxRackSize, len(reachable)/maxExcludedFraction))))
+	toleratedCount := max(clusterMap.Settings.Code.ParitySlots, min(maxRackSize, len(reachable)/maxExcludedFraction))
+	for _, failedCount := range countFailedNodesByRack(clusterMap, reachable) {
+		toleratedCount -= failedCount
+	}
+	return max(0, min(spareCount, toleratedCount))
 }
 
 // selectExcludedNodes returns at most limit nodes, which include one end of each of links if it finds such a set.

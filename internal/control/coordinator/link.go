@@ -128,8 +128,8 @@ func (m *monitor) updateExcludedNodes(clusterMap *cluster.Map) {
 		m.excludedAt = nil
 		return
 	}
-	excludedAt, limit := map[topology.NodeID]time.Time{}, getExclusionLimit(clusterMap, clusterMap.ListNodes(m.isReachable))
-	for _, id := range selectExcludedNodes(clusterMap.Nodes, brokenLinks, slices.Collect(maps.Keys(m.excludedAt)), limit) {
+	excludedAt := map[topology.NodeID]time.Time{}
+	for _, id := range planExclusion(clusterMap, clusterMap.ListNodes(m.isReachable), brokenLinks, slices.Collect(maps.Keys(m.excludedAt))) {
 		excludedAt[id] = cmp.Or(m.excludedAt[id], time.Now().Add(-m.takeInheritedExclusion(id)))
 	}
 	m.excludedAt = excludedAt

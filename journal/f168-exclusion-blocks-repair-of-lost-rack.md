@@ -1,0 +1,9 @@
+# F168: an exclusion blocked the repair of a lost rack
+
+- **Found by** a model-run test of repair.
+- **Symptom.** A rack was lost, and one link between two other nodes was broken. A fourth node became lost, and its volumes stayed blocked although every object was readable.
+- **Cause.** The limit for exclusions ignored the nodes that had failed.
+- **Fix.** Failed nodes count towards the limit. If most nodes of a rack, and at least 3, have failed, no node of another rack is excluded. Earlier exclusions then end too, and builds go around the link.
+- **Rejected.** No exclusion beside any 3 failed nodes: a cluster of 4,000 always has those.
+- **Cost.** The root does not know whether a lost node has been repaired, so it counts until its removal. In a cluster with large racks, an exclusion can still be the fourth failure of a volume with three scattered ones.
+- **Test.** `TestExclusionAddsNoFailureToALostRack` in `coordinator`.
