@@ -49,7 +49,7 @@ func commitOperation(volume *metadata.Volume) *metadata.Volume {
 		}
 	}
 	for index := range operation.Pending {
-		operation.Pending[index].Replacement = 0
+		operation.Pending[index].Replacement, operation.Pending[index].HasMissedScrub = 0, false
 	}
 	next.Shards, next.Retiring, next.Operation = nil, nil, nil
 	roles := volume.Code.ListRoles(operation.Profile)
@@ -62,8 +62,9 @@ func commitOperation(volume *metadata.Volume) *metadata.Volume {
 		}
 	}
 	next.SortShards()
-	if replacesCopyWithOriginal(volume) {
-		// No scrub has read the original since its node's outage, so decideRetire must run a whole one before it drops the copy.
+	hasMissedScrub := slices.ContainsFunc(volume.Operation.Pending, func(entry metadata.Shard) bool { return entry.HasMissedScrub })
+	if replacesCopyWithOriginal(volume) || hasMissedScrub && len(next.Retiring) > 0 {
+		// Verified does not cover a shard of the new layout, so decideRetire must run a whole scrub before it drops any other.
 		next.Verified.Time, next.Scrub = time.Time{}, nil
 	}
 	if next.Profile = operation.Profile; next.Profile != volume.Profile {
@@ -183,6 +184,11 @@ func ApplyScrub(volume *metadata.Volume, environment Environment, findings Findi
 	}
 	for index := range next.Retiring {
 		next.Retiring[index].HasMissedScrub = true
+	}
+	if next.Suspended != nil {
+		for index := range next.Suspended.Pending {
+			next.Suspended.Pending[index].HasMissedScrub = true
+		}
 	}
 	started := GetScrubProgress(volume, environment).Started
 	if started.IsPartial || len(scrubbed) < len(volume.Shards) {
