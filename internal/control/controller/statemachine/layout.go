@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
@@ -293,8 +292,6 @@ func (d *decision) decideRelocation() Step {
 	}
 	if original, isBetter := d.findOriginalSlots(); isBetter && d.isRelocationUseful(&d.Volume, original) {
 		if step := d.beginRelocation(shard.ClientUse, original); step.Action == Begin {
-			// No scrub has read the returned shards since their outage, so decideRetire must run one before it drops their copies.
-			step.Next.Verified.Time = time.Time{}
 			return step
 		}
 	}
