@@ -4,5 +4,6 @@
 - **Symptom.** A drain moved 6+2 volumes into a 6+3 cohort whose last wave had been cancelled. They stayed 6+2, and 3 lost nodes took their objects.
 - **Cause.** A cancellation freezes the profile of every volume in the cohort, except narrowed ones.
 - **Fix.** That exception now also covers a volume that a move or a repair brings into a cohort with a stricter policy, and a packed volume that has kept the profile of its sources.
-- **Cost.** None. A volume that enters such a cohort by `node confirm` still needs a `convert`; `status` counts it as off policy.
-- **Test.** `TestVolumeThatEntersAFrozenCohortGetsItsProfile`, which failed before.
+  `node confirm` ends the freeze of a cohort that a node enters from a weaker policy.
+- **Cost.** After such a confirmation, the volumes that the cancelled wave had converted return to the policy too.
+- **Tests.** `TestVolumeThatEntersAFrozenCohortGetsItsProfile` and `TestNodeThatEntersAFrozenCohortGetsItsProfile`, which failed before.

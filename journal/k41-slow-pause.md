@@ -6,5 +6,5 @@
 - **Cost.** More headers: a simulated split sent 1.016 times the minimum with 448 KiB, 1.019 with 224 KiB and 1.026 with 112 KiB.
 - **Failed.** Shrinking from 2.5 MB/s on sent 81 packets per MiB at 1.25 MB/s, and failed `TestCappedSplitSendsFewPackets`.
 - **Still open.** The batches need over 30 s below about 70 KB/s, and if the cap is lowered to about a third or less while they run. The pause itself holds after the timeout.
-  Cancelling them would send their inputs again after each pause, against the traffic bound. A slow pause after packet loss has not been examined.
+  Cancelling them would send their inputs again after each pause, against the traffic bound. A slow pause after 74 s of 50% packet loss on a parity node was not reproduced: it took 3.5 s in one run.
 - **Test.** `TestPauseUnderALowCapEndsWithinItsDefaultTimeout` lowers the cap tenfold, and is an expected failure.

@@ -47,3 +47,12 @@ func (current *Map) CheckRequiredDomains(previous *Map) error {
 	}
 	return nil
 }
+
+// UnfreezeStricterPolicy lets cohort convert its volumes again if those of a node from formerCohort are below its policy.
+func (current *Config) UnfreezeStricterPolicy(cohort, formerCohort string) {
+	policy, former := current.GetPolicy(cohort), current.GetPolicy(formerCohort).Profile
+	if policy.IsFrozen && CombineProfiles(former, policy.Profile) != former {
+		policy.IsFrozen, current.Policies = false, current.clonePolicies()
+		current.Policies[cohort] = policy
+	}
+}

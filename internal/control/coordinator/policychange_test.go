@@ -11,6 +11,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/erasure"
+	"restripe/internal/metadata"
 )
 
 // newWideWaveFixture has a wave to 12+3 on 5 racks of 3 nodes, each of which awaits the confirmation of labels.
@@ -77,4 +78,20 @@ func TestCancellationRevertsAllCohortsOfAWaveFromBeforeTheUpgrade(t *testing.T) 
 		return setWaveState(editor, WaveStateRequest{State: cluster.WaveCancelled})
 	})
 	require.Equal(t, strong, clusterMap.GetPolicy("empty").Profile)
+}
+
+func TestNodeThatEntersAFrozenCohortGetsItsProfile(t *testing.T) {
+	narrow, labels := erasure.Profile{DataCount: 6, ParityCount: 3}, cluster.NodeLabels{Rack: "r0", Cohort: "frozen"}
+	f := newWideWaveFixture(t, labels)
+	f.editMap(func(editor mapEditor) error {
+		next := editor.Config
+		next.Policies = map[string]cluster.Policy{"c0": editor.GetPolicy("c0"), "frozen": {Profile: narrow, IsFrozen: true}}
+		editor.putConfig(next)
+		return nil
+	})
+	clusterMap := f.editMap(func(editor mapEditor) error {
+		return confirmLabels(editor, map[topology.NodeID]cluster.NodeLabels{1: labels})
+	})
+	volume := metadata.Volume{Profile: clusterMap.GetPolicy("c0").Profile, Shards: []metadata.Shard{{Node: 1}, {Node: 2}}}
+	require.Equal(t, narrow, clusterMap.GetTargetProfile(&volume))
 }
