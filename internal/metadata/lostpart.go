@@ -6,16 +6,20 @@ import (
 	"restripe/internal/tablet/table"
 )
 
-// lostPartFinder finds the parts of an upload that have an undecodable block, or a row which a restore has found lost.
+// GoneExtentCheck reports whether too many nodes of extent are lost or replaced.
+type GoneExtentCheck func(volume *Volume, extent Extent) bool
+
+// lostPartFinder finds the parts of an upload that have a gone extent, an undecodable block, or a row which a restore has found lost.
 // Their records stay, because a returning node or a later restore may bring the bytes back.
 type lostPartFinder struct {
 	reader  tablet.Reader
 	content ContentID
 	volumes map[shard.VolumeID]*Volume
+	isGone  GoneExtentCheck
 }
 
-func newLostPartFinder(reader tablet.Reader, content ContentID) lostPartFinder {
-	return lostPartFinder{reader, content, map[shard.VolumeID]*Volume{}}
+func newLostPartFinder(reader tablet.Reader, content ContentID, isGone GoneExtentCheck) lostPartFinder {
+	return lostPartFinder{reader, content, map[shard.VolumeID]*Volume{}, isGone}
 }
 
 func (finder lostPartFinder) isPartLost(part Part) (isLost bool, err error) {
@@ -35,7 +39,7 @@ func (finder lostPartFinder) isExtentLost(extent Extent) (bool, error) {
 		finder.volumes[extent.Volume] = &volume
 	}
 	volume := finder.volumes[extent.Volume]
-	if isUndecodable := volume.HasUndecodableBlock(extent); isUndecodable || !volume.HasLostRows {
+	if isUndecodable := volume.HasUndecodableBlock(extent) || finder.isGone(volume, extent); isUndecodable || !volume.HasLostRows {
 		return isUndecodable, nil
 	}
 	return IsExtentLost(finder.reader, extent)
@@ -43,8 +47,8 @@ func (finder lostPartFinder) isExtentLost(extent Extent) (bool, error) {
 
 // requireStoredParts fails with ErrInvalidPart if one of parts is lost. It adds no condition to transaction, because each step of a
 // wave rewrites a volume, and a loss that is found meanwhile counts as one after the completion.
-func requireStoredParts(transaction *tablet.Transaction, content ContentID, parts []Part) error {
-	finder := newLostPartFinder(transaction.GetUnconditionalReader(), content)
+func requireStoredParts(transaction *tablet.Transaction, content ContentID, parts []Part, isGone GoneExtentCheck) error {
+	finder := newLostPartFinder(transaction.GetUnconditionalReader(), content, isGone)
 	for _, part := range parts {
 		if isLost, err := finder.isPartLost(part); err != nil {
 			return err

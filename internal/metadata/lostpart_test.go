@@ -11,6 +11,27 @@ import (
 	"restripe/internal/tablet/table"
 )
 
+// The handlers of a cluster without lost nodes.
+var (
+	isNeverGone               = GoneExtentCheck(func(*Volume, Extent) bool { return false })
+	completeUpload, listParts = isNeverGone.completeUpload, isNeverGone.listParts
+)
+
+func TestPartOnGoneNodesIsNeitherListedNorCompleted(t *testing.T) {
+	f := newFixture(t)
+	upload, goneVolume := f.createUpload("key"), f.volume
+	isGone := GoneExtentCheck(func(volume *Volume, _ Extent) bool { return volume.ID == goneVolume })
+	uploadAndComplete := func() error {
+		return applyUpdate(f, isGone.completeUpload, CompleteUploadRequest{upload, Completion{Parts: []PartReference{f.uploadPart(upload, 1, 1)}}})
+	}
+	require.ErrorIs(t, uploadAndComplete(), ErrInvalidPart)
+	page, err := runView(f, isGone.listParts, ListPartsRequest{ContentAddress: upload, Limit: 1})
+	require.NoError(t, err)
+	require.Empty(t, page.Parts)
+	f.openVolume()
+	require.NoError(t, uploadAndComplete())
+}
+
 func TestLostPartIsNeitherListedNorCompleted(t *testing.T) {
 	checkLostPart(t, func(transaction *tablet.Transaction, volume *Volume, row table.Row[rowRecord]) {
 		liveTable.Delete(transaction, row.Key)

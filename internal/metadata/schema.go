@@ -142,7 +142,7 @@ func UpdateLocally(ctx context.Context, leader *tablet.Leader, lockKey string, u
 type Empty struct{}
 
 // RegisterHandlers makes host serve the methods of this package.
-func RegisterHandlers(host *tablet.Host) {
+func RegisterHandlers(host *tablet.Host, isGone GoneExtentCheck) {
 	HandleView(host, GetBucket, getBucket)
 	ListBuckets.Handle(host, serveListBuckets)
 	HandleView(host, GetBucketNames, getBucketNames)
@@ -170,10 +170,10 @@ func RegisterHandlers(host *tablet.Host) {
 
 	handleListing(host, ListUploads, listUploads)
 	HandleView(host, GetUpload, getUpload)
-	HandleView(host, ListParts, listParts)
+	HandleView(host, ListParts, isGone.listParts)
 	handleUpdate(host, CreateUpload, createUpload)
 	handleUpdate(host, CommitPart, commitPart)
-	handleUpdate(host, CompleteUpload, completeUpload)
+	handleUpdate(host, CompleteUpload, isGone.completeUpload)
 	handleUpdate(host, AbortUpload, abortUpload)
 
 	HandleView(host, GetVolume, ReadVolume)

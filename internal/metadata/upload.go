@@ -83,7 +83,7 @@ type CompleteUploadRequest struct {
 	Completion
 }
 
-func completeUpload(transaction *tablet.Transaction, request CompleteUploadRequest) (Object, error) {
+func (isGone GoneExtentCheck) completeUpload(transaction *tablet.Transaction, request CompleteUploadRequest) (Object, error) {
 	etag, err := request.computeETag()
 	upload, uploadErr := getUpload(transaction, request.ContentAddress)
 	if errors.Is(uploadErr, ErrNoSuchUpload) {
@@ -99,7 +99,7 @@ func completeUpload(transaction *tablet.Transaction, request CompleteUploadReque
 	if err != nil {
 		return Object{}, err
 	}
-	if err := requireStoredParts(transaction, request.Content, parts); err != nil {
+	if err := requireStoredParts(transaction, request.Content, parts, isGone); err != nil {
 		return Object{}, err
 	}
 	for _, part := range parts {
@@ -164,7 +164,7 @@ type PartPage struct {
 	IsTruncated    bool
 }
 
-func listParts(reader tablet.Reader, request ListPartsRequest) (PartPage, error) {
+func (isGone GoneExtentCheck) listParts(reader tablet.Reader, request ListPartsRequest) (PartPage, error) {
 	if err := requireMarker(reader, request.Bucket); err != nil {
 		return PartPage{}, err
 	}
@@ -174,7 +174,7 @@ func listParts(reader tablet.Reader, request ListPartsRequest) (PartPage, error)
 	}
 	limit := request.Limit
 	request.Limit++
-	parts, err := scanFilteredParts(reader, request, newLostPartFinder(reader, request.Content).isPartLost)
+	parts, err := scanFilteredParts(reader, request, newLostPartFinder(reader, request.Content, isGone).isPartLost)
 	return PartPage{upload.ChecksumScheme, parts[:min(len(parts), limit)], len(parts) > limit}, err
 }
 

@@ -24,6 +24,6 @@ func TestEveryTabletMethodDeclaresRoles(t *testing.T) {
 	require.NoError(t, err)
 	defer host.Close()
 	client := cluster.NewClient(endpoint.Client, nil)
-	registerTabletHandlers(host, endpoint.Server, controller.NewService(endpoint.Peer.ID, client), coordinator.NewService(client))
+	registerTabletHandlers(host, endpoint.Server, client, controller.NewService(endpoint.Peer.ID, client), coordinator.NewService(client))
 	require.ElementsMatch(t, host.ListMethods(), slices.Collect(maps.Keys(rolesByTabletMethod)))
 }

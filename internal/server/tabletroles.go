@@ -1,6 +1,7 @@
 package server
 
 import (
+	"restripe/internal/cluster"
 	"restripe/internal/cluster/access"
 	"restripe/internal/config"
 	"restripe/internal/control/controller"
@@ -70,8 +71,10 @@ func indexRolesByMethod(groups ...methodGroup) map[string][]config.Role {
 	return rolesByMethod
 }
 
-func registerTabletHandlers(host *tablet.Host, server *rpc.Server, controllers *controller.Service, rootCoordinator *coordinator.Service) {
-	metadata.RegisterHandlers(host)
+func registerTabletHandlers(host *tablet.Host, server *rpc.Server, client *cluster.Client, controllers *controller.Service, rootCoordinator *coordinator.Service) {
+	metadata.RegisterHandlers(host, func(volume *metadata.Volume, extent metadata.Extent) bool {
+		return client.GetMap().IsExtentGone(volume, extent)
+	})
 	access.RegisterHandlers(host)
 	controllers.RegisterHandlers(host)
 	rootCoordinator.RegisterHandlers(host, server)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
@@ -78,7 +79,7 @@ func TestSimulationWithPacking(t *testing.T) {
 	}
 	runSeeds(t, expectedEvents, func(t *testing.T, seed uint64) map[string]int {
 		p := &packingSimulator{t: t, random: rand.New(rand.NewPCG(seed, 2)), contents: map[string]metadata.ContentID{}, eventCounts: map[string]int{}}
-		p.leader, p.router = tablettest.StartLeaderWithRouter(t, metadata.RegisterHandlers)
+		p.leader, p.router = tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) { metadata.RegisterHandlers(host, new(cluster.Map).IsExtentGone) })
 		callTablet(p, metadata.UpdateMarker, metadata.MarkerRequest{Action: metadata.CreateMarker})
 		_, err := p.leader.GetClock().WaitForTime(t.Context())
 		require.NoError(t, err)
