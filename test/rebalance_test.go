@@ -45,7 +45,9 @@ func (cluster *testCluster) destroyShards(names ...string) {
 			require.NoError(cluster.t, os.Truncate(path, 0))
 		}
 	}
-	cluster.runAdminCommand("scrub", "--wait", "--timeout", "5m")
+	_, stderr, err := captureOutput(cluster.newAdminCommand("scrub", "--wait", "--timeout", "5m"))
+	require.Error(cluster.t, err)
+	require.Contains(cluster.t, stderr, "blocks cannot be decoded: see `restripe object damaged --unreadable`")
 	cluster.waitUntilHealthy()
 	require.Regexp(cluster.t, "blocks cannot be decoded", cluster.getStatus().Outages)
 }
