@@ -29,3 +29,16 @@ func TestCancellationKeepsTheRackToleranceOfWrites(t *testing.T) {
 		}
 	}
 }
+
+func TestCancellationDoesNotRestoreAnAbandonedWeakerTarget(t *testing.T) {
+	for _, targets := range [][]erasure.Profile{
+		{{DataCount: 6, ParityCount: 2}, narrowProfile}, {{DataCount: 6, ParityCount: 2}, wideProfile}, {wideProfile, narrowProfile},
+	} {
+		clusterMap := newTestMap(20)
+		for _, target := range targets {
+			startWave(t, clusterMap, target)
+		}
+		require.NoError(t, clusterMap.SetWaveState(WaveCancelled))
+		require.Equal(t, narrowProfile, clusterMap.GetPolicy("old").Profile, "targets %v", targets)
+	}
+}

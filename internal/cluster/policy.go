@@ -224,8 +224,10 @@ func (current *Map) PlanWave(request WaveRequest, now time.Time) (Config, error)
 	for _, cohort := range cohorts {
 		policy := current.GetPolicy(cohort)
 		if next.Wave.Targets[cohort] != request.Profile {
-			next.Wave.Targets[cohort], next.Wave.Previous[cohort] = request.Profile, policy.Profile
-			next.Wave.OriginIDs[cohort], next.Wave.PreviousDomains[cohort] = next.Wave.ID, current.GetRequiredDomain(policy.Profile)
+			// The target of an unfinished wave has never been the profile of the whole cohort.
+			previous := CombineProfiles(next.Wave.Previous[cohort], policy.Profile)
+			next.Wave.Targets[cohort], next.Wave.Previous[cohort] = request.Profile, previous
+			next.Wave.OriginIDs[cohort], next.Wave.PreviousDomains[cohort] = next.Wave.ID, current.GetRequiredDomain(previous)
 			policy = Policy{Profile: request.Profile}
 		}
 		if request.Verify {
