@@ -37,7 +37,7 @@ func (client *Client) ConfirmLabels(ctx context.Context, selector cluster.NodeSe
 	}
 	narrowed = map[string]erasure.Profile{}
 	for cohort, policy := range confirmed.Policies {
-		if policy.IsFrozen && policy.Profile != selected.GetPolicy(cohort).Profile {
+		if !confirmed.Wave.HasActiveCohort(cohort) && policy.Profile != selected.GetPolicy(cohort).Profile {
 			narrowed[cohort] = policy.Profile
 		}
 	}

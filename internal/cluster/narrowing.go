@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/erasure"
 	"restripe/internal/placement"
 )
@@ -30,6 +31,54 @@ func (current *Map) NarrowPolicies(previous *Map) error {
 	}
 	current.Policies = policies
 	return nil
+}
+
+// ListNewCohorts returns the cohorts to which changedNodes would give their first permanent storage node.
+func (current *Map) ListNewCohorts(changedNodes map[topology.NodeID]Node) (cohorts []string) {
+	for id, node := range changedNodes {
+		if recorded := current.Nodes[id]; node.isPermanentStorage() && (!recorded.isPermanentStorage() || recorded.Cohort != node.Cohort) {
+			cohorts = append(cohorts, node.Cohort)
+		}
+	}
+	if len(cohorts) == 0 {
+		return nil
+	}
+	existing := current.listPermanentCohorts()
+	slices.Sort(cohorts)
+	return slices.DeleteFunc(slices.Compact(cohorts), func(cohort string) bool { return slices.Contains(existing, cohort) })
+}
+
+// listPermanentCohorts returns the cohorts that have a permanent storage node, by name.
+func (current *Map) listPermanentCohorts() []string {
+	cohorts := map[string]bool{}
+	for _, node := range current.Nodes {
+		if node.isPermanentStorage() {
+			cohorts[node.Cohort] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(cohorts))
+}
+
+// NarrowNewCohort makes the new volumes of cohort survive the loss of each failure domain that those of a cohort of previous do,
+// because it takes over a part of their writes. It reports whether it has assigned to current.Policies. A cohort of the active
+// wave keeps its target.
+func (current *Map) NarrowNewCohort(cohort string, previous *Map) bool {
+	policy := current.GetPolicy(cohort)
+	for _, other := range previous.listPermanentCohorts() {
+		profile := previous.GetPolicy(other).Profile
+		policy.Profile = current.narrowProfile(policy.Profile, profile, previous.GetRequiredDomain(profile))
+	}
+	if policy == current.GetPolicy(cohort) || current.Wave.HasActiveCohort(cohort) {
+		return false
+	}
+	current.Policies = current.clonePolicies()
+	current.Policies[cohort] = policy
+	return true
+}
+
+// narrowProfile returns profile if it survives the loss of domain, and otherwise the widest one that does and is as durable as both profile and other.
+func (current *Map) narrowProfile(profile, other erasure.Profile, domain placement.Domain) erasure.Profile {
+	return current.selectTolerantProfile(append([]erasure.Profile{profile}, ListWriteProfiles(CombineProfiles(profile, other))...), domain)
 }
 
 // selectTolerantProfile returns the first of profiles under which new volumes survive the loss of domain, or else the first.

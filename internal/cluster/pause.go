@@ -164,5 +164,5 @@ func (current *Map) selectCancellationProfile(cohort string) erasure.Profile {
 	if !isKnown {
 		domain = current.GetRequiredDomain(target)
 	}
-	return current.selectTolerantProfile(append([]erasure.Profile{previous}, ListWriteProfiles(CombineProfiles(previous, target))...), domain)
+	return current.narrowProfile(previous, target, domain)
 }

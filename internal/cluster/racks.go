@@ -37,9 +37,11 @@ func (node Node) IsRemainingStorage() bool {
 // GetRequiredDomain returns the failure domain whose loss every new volume under a policy of profile must survive.
 // It depends only on the permanent storage nodes, so no fault or change of roles lowers it.
 func (current *Map) GetRequiredDomain(profile erasure.Profile) placement.Domain {
-	return GetAttainableDomain(current.ListNodes(func(node Node) bool {
-		return node.IsPermanent() && (node.HasRole(config.RoleStorage) || node.HasLostStorageRole)
-	}), profile)
+	return GetAttainableDomain(current.ListNodes(Node.isPermanentStorage), profile)
+}
+
+func (node Node) isPermanentStorage() bool {
+	return node.IsPermanent() && (node.HasRole(config.RoleStorage) || node.HasLostStorageRole)
 }
 
 // RequiresRackTolerance reports whether GetRequiredDomain is the rack.

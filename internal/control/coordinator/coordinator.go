@@ -6,6 +6,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -147,14 +148,28 @@ func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
 type mapEditor struct {
 	*cluster.Map
 	transaction *tablet.Transaction
+	// changes is nil outside updateMap.
+	changes *mapChanges
+}
+
+// mapChanges holds the results of an edit, which neither its Map nor the reads of its transaction show.
+type mapChanges struct {
+	config cluster.Config
+	nodes  map[topology.NodeID]cluster.Node
 }
 
 func (editor mapEditor) putConfig(config cluster.Config) {
+	if editor.changes != nil {
+		editor.changes.config = config
+	}
 	configTable.Put(editor.transaction, nil, config)
 	versionTable.Put(editor.transaction, nil, metadata.Empty{})
 }
 
 func (editor mapEditor) putNode(node cluster.Node) {
+	if editor.changes != nil {
+		editor.changes.nodes[node.ID] = node
+	}
 	nodeTable.Put(editor.transaction, table.AppendInteger(nil, node.ID), node)
 	versionTable.Put(editor.transaction, nil, metadata.Empty{})
 }
@@ -162,6 +177,22 @@ func (editor mapEditor) putNode(node cluster.Node) {
 func (editor mapEditor) putTablet(entry cluster.Tablet) {
 	tabletTable.Put(editor.transaction, table.AppendInteger(nil, entry.ID), entry)
 	versionTable.Put(editor.transaction, nil, metadata.Empty{})
+}
+
+// narrowNewCohorts ends every edit, because a registration, a confirmation, a new role and the end of a drain can each give a cohort its first node.
+func (editor mapEditor) narrowNewCohorts() {
+	cohorts := editor.ListNewCohorts(editor.changes.nodes)
+	if len(cohorts) == 0 {
+		return
+	}
+	next := editor.PreviewNodes(nil, nil)
+	maps.Copy(next.Nodes, editor.changes.nodes)
+	next.Config = editor.changes.config
+	for _, cohort := range cohorts {
+		if next.NarrowNewCohort(cohort, editor.Map) {
+			editor.putConfig(next.Config)
+		}
+	}
 }
 
 func updateMap[Result any](
@@ -172,7 +203,11 @@ func updateMap[Result any](
 		if err != nil {
 			return result, err
 		}
-		return edit(mapEditor{loaded.Map, transaction})
+		editor := mapEditor{loaded.Map, transaction, &mapChanges{loaded.Config, map[topology.NodeID]cluster.Node{}}}
+		if result, err = edit(editor); err == nil {
+			editor.narrowNewCohorts()
+		}
+		return result, err
 	})
 }
 

@@ -95,3 +95,40 @@ func TestNodeThatEntersAFrozenCohortGetsItsProfile(t *testing.T) {
 	volume := metadata.Volume{Profile: clusterMap.GetPolicy("c0").Profile, Shards: []metadata.Shard{{Node: 1}, {Node: 2}}}
 	require.Equal(t, narrow, clusterMap.GetTargetProfile(&volume))
 }
+
+func TestNewCohortKeepsTheRackToleranceOfWrites(t *testing.T) {
+	narrow, wide := erasure.Profile{DataCount: 6, ParityCount: 3}, erasure.Profile{DataCount: 12, ParityCount: 3}
+	joining := cluster.NodeInfo{ID: 17, Name: "n17", Rack: "new", Cohort: "young", Roles: []config.Role{config.RoleStorage}}
+	arrivals := map[string]func(mapEditor) error{
+		"registration": func(editor mapEditor) error { return editor.claimName(editor.indexNameHolders(), joining) },
+		"confirmation": func(editor mapEditor) error {
+			return confirmLabels(editor, map[topology.NodeID]cluster.NodeLabels{1: joining.GetLabels()})
+		},
+		"cancelled drain": func(editor mapEditor) error {
+			return setIntents(editor, IntentRequest{
+				Expected: map[topology.NodeID]cluster.NodeIntent{16: {IsDraining: true}}, Next: map[topology.NodeID]cluster.NodeIntent{16: {}},
+			})
+		},
+	}
+	for name, addNode := range arrivals {
+		for rackCount, expected := range map[int]erasure.Profile{3: narrow, 5: wide} {
+			t.Run(fmt.Sprintf("%s on %d racks", name, rackCount), func(t *testing.T) {
+				f := newRootFixture(t, cluster.Node{})
+				f.editMap(func(editor mapEditor) error {
+					for index := range 15 {
+						info := cluster.NodeInfo{ID: topology.NodeID(index + 1), Rack: fmt.Sprint("r", index%rackCount), Cohort: "old", Roles: joining.Roles}
+						editor.putNode(cluster.Node{NodeInfo: info, State: cluster.NodeUp, UnconfirmedLabels: new(joining.GetLabels())})
+					}
+					draining := cluster.Node{NodeInfo: joining, State: cluster.NodeUp, Intent: cluster.NodeIntent{IsDraining: true}}
+					draining.ID, draining.Name = 16, "n16"
+					editor.putNode(draining)
+					next := editor.Config
+					next.Settings.DefaultProfile, next.Policies = wide, map[string]cluster.Policy{"old": {Profile: narrow}}
+					editor.putConfig(next)
+					return nil
+				})
+				require.Equal(t, cluster.Policy{Profile: expected}, f.editMap(addNode).GetPolicy("young"))
+			})
+		}
+	}
+}

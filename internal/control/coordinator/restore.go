@@ -60,7 +60,7 @@ func finishRestore(ctx context.Context, leader *tablet.Leader, id tablet.Request
 		if _, exists, err := configTable.Get(transaction, nil); exists || err != nil {
 			return metadata.Empty{}, cmp.Or(err, errkind.Conflict.Errorf("the cluster is already initialized"))
 		}
-		return metadata.Empty{}, putRestoredMap(mapEditor{new(cluster.Map).ApplyDelta(request.Map), transaction}, request.ReachedNodes)
+		return metadata.Empty{}, putRestoredMap(mapEditor{Map: new(cluster.Map).ApplyDelta(request.Map), transaction: transaction}, request.ReachedNodes)
 	})
 }
 
