@@ -82,7 +82,7 @@ type Shard struct {
 	// IsTrimmed is true once blocks that belong to no live or freed row have been punched.
 	IsTrimmed bool   `cbor:"5,keyasint,omitempty"`
 	Damage    Damage `cbor:"6,keyasint,omitempty"`
-	// HasMissedScrub is true for a retiring shard that Volume.Verified does not cover. It is never reinstated.
+	// HasMissedScrub is true for a retiring shard that Volume.Verified does not cover. Reinstating it clears Verified.Time.
 	// It is also true for a pending shard whose operation was suspended during a scrub.
 	HasMissedScrub bool `cbor:"7,keyasint,omitempty"`
 	// Replacement is 0 in every committed shard.

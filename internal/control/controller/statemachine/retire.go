@@ -27,6 +27,9 @@ func (d *decision) decideRetire() Step {
 		return Step{}
 	}
 	if !d.hasShardsToRetire() {
+		if step := d.decideWithUnscrubbedShards((*decision).decideRelocation); step.Action == Begin {
+			return step
+		}
 		return newWait("the replaced shards stay until the volume has been relocated")
 	}
 	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy {
@@ -87,7 +90,7 @@ func (d *decision) needsConversionScrub() bool {
 // decideVerifiedConversion runs a scrub that is known to be necessary before a merge begins, so that the new parity of
 // the waiting volumes does not fill the disks. decideRetire remains the check that safety depends on.
 func (d *decision) decideVerifiedConversion() Step {
-	step := d.decideConversion()
+	step := d.decideWithUnscrubbedShards((*decision).decideConversion)
 	if blocked := d.requireDecodableBlocks(); step.Action == Begin && blocked.IsBlocked {
 		return blocked
 	}
