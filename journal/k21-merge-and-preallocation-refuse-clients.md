@@ -7,3 +7,6 @@
   Once preallocation exceeds the free space, it truncates those files to their own size. The same disk now takes 888 MiB.
 - **Cost.** Merges on nearly full nodes run fewer volumes at once. One volume whose new parity on a node exceeds a quarter of the reserve can still take the difference from clients; with the default reserve, none does.
 - **Test.** `TestMergesLeaveClientsTheirSpaceOnNearlyFullNode`, `TestPreallocationIsReleasedWhenSpaceIsShort`.
+
+**Still open.** The count is in memory, and ends after 10 minutes or a restart. If a maintenance or a pause holds old parity for longer, the new parity takes the clients' space.
+`TestMergesLeaveClientsTheirSpaceWhileRetirementsAreHeld` shows it as an expected failure. Without the timeout, a volume that never retires would stop all merges on the node, which are what frees it. No fix has been tried.

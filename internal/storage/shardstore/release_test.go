@@ -1,11 +1,14 @@
 package shardstore_test
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/knownbug"
 	"restripe/internal/shard"
 	"restripe/internal/storage/shardstore/memfs"
 )
@@ -39,4 +42,24 @@ func TestMergesLeaveClientsTheirSpaceOnNearlyFullNode(t *testing.T) {
 	require.NoError(t, store.Delete(shard.ID{Volume: 1, Number: 20, Role: parityID.Role}))
 	require.NoError(t, reserveParity(3))
 	require.NoError(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(0, 19)))
+}
+
+func TestMergesLeaveClientsTheirSpaceWhileRetirementsAreHeld(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		options := newMemoryOptions(memfs.New())
+		options.CapacityBytes, options.ReservedBytes = 120*shard.BlockSize, 100*shard.BlockSize
+		store := openStore(t, options)
+		for volume := range shard.VolumeID(4) {
+			id := shard.ID{Volume: volume + 1, Number: 20, Role: parityID.Role}
+			if store.ReserveSpace(id, shard.ReplacementUse, 10*shard.BlockSize) == nil {
+				require.NoError(t, writeBlocks(clientContext, store, id, shard.NewRanges(0, 8)))
+			}
+			time.Sleep(11 * time.Minute)
+		}
+		if freeBytes := getSpace(t, store).FreeBytes; freeBytes < 20*shard.BlockSize {
+			violation = fmt.Errorf("clients have %d of their 20 blocks", freeBytes/shard.BlockSize)
+		}
+	})
+	knownbug.ExpectFailure(t, "K21", violation)
 }
