@@ -65,6 +65,8 @@ type readRequest struct {
 type sourceReport struct {
 	Corrupt        *shard.ID `cbor:",omitempty"`
 	LacksAllBlocks bool      `cbor:",omitempty"`
+	// CorruptBlocks is corruptSourceError.corruptBlocks.
+	CorruptBlocks shard.Ranges `cbor:",omitempty"`
 	// UnreadTags is the sum of the terms of a read over the tags of readRequest.Unread.
 	UnreadTags shard.TagSum `cbor:",omitzero"`
 	// RequiredGeneration is 0 unless a write was refused with a staleWriteError.

@@ -85,11 +85,24 @@ func (job *reconstruction) run(ctx context.Context, ranges shard.Ranges, positio
 	if initial == nil && job.builder == nil {
 		headCount = 1
 	}
-	head, tail := ranges.SplitAt(headCount)
+	head, tail := job.splitRanges(ranges, headCount, excluded)
 	if err := job.run(ctx, head, position, unreachable); err != nil {
 		return err
 	}
 	return job.run(ctx, tail, position+int(headCount), unreachable)
+}
+
+// splitRanges separates the blocks that a source has reported as corrupt from the others, or else the first headCount blocks.
+// A client read always gets the latter, because it delivers consecutive blocks by their position.
+func (job *reconstruction) splitRanges(ranges shard.Ranges, headCount int64, excluded exclusions) (head, tail shard.Ranges) {
+	for _, source := range job.sources {
+		if corrupt, isCorrupt := errors.AsType[*corruptSourceError](excluded[source.Shard]); isCorrupt && job.builder != nil {
+			if head, tail = ranges.SubtractRanges(corrupt.corruptBlocks), ranges.IntersectRanges(corrupt.corruptBlocks); len(head) > 0 && len(tail) > 0 {
+				return head, tail
+			}
+		}
+	}
+	return ranges.SplitAt(headCount)
 }
 
 // mayHaveIntactBlocks takes the error of a source's read.

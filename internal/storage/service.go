@@ -127,10 +127,12 @@ type corruptSourceError struct {
 	shard shard.ID
 	// lacksAllBlocks means that no block of the read is intact. Only the reads of a repair check that.
 	lacksAllBlocks bool
+	// corruptBlocks is empty unless that check has found any.
+	corruptBlocks shard.Ranges
 }
 
 func (e *corruptSourceError) newReport() sourceReport {
-	return sourceReport{Corrupt: &e.shard, LacksAllBlocks: e.lacksAllBlocks}
+	return sourceReport{Corrupt: &e.shard, LacksAllBlocks: e.lacksAllBlocks, CorruptBlocks: e.corruptBlocks}
 }
 
 func (e *corruptSourceError) Error() string {
@@ -145,7 +147,7 @@ func (report sourceReport) getError() error {
 	if report.Corrupt == nil {
 		return nil
 	}
-	return &corruptSourceError{*report.Corrupt, report.LacksAllBlocks}
+	return &corruptSourceError{*report.Corrupt, report.LacksAllBlocks, report.CorruptBlocks}
 }
 
 func (service *Service) readSource(ctx context.Context, owner *arena, id shard.ID, ranges shard.Ranges) (shard.Buffer, error) {
@@ -155,22 +157,28 @@ func (service *Service) readSource(ctx context.Context, owner *arena, id shard.I
 		err = verifyParity(id, buffer)
 	}
 	if errors.Is(err, errkind.Corrupt) && qos.GetClass(ctx) == qos.ClassRepair {
-		return buffer, &corruptSourceError{id, service.lacksAllBlocks(ctx, id, ranges)}
+		corruptBlocks := service.listCorruptBlocks(ctx, id, ranges)
+		return buffer, &corruptSourceError{id, corruptBlocks.CountBlocks() == ranges.CountBlocks(), corruptBlocks}
 	}
 	return buffer, attributeCorruption(id, err)
 }
 
-// lacksAllBlocks reads the blocks of ranges one by one, up to the first that is not corrupt. That spares a builder the
-// bisection of a range that is missing as a whole, in which it would fetch every other source once per level.
-func (service *Service) lacksAllBlocks(ctx context.Context, id shard.ID, ranges shard.Ranges) bool {
-	block := shard.AllocateBuffer(1)
-	defer shard.ReleaseBuffers(block)
-	for _, blockIndex := range ranges.IterateBlocks {
-		if !errors.Is(service.readShard(ctx, id, shard.NewRanges(blockIndex, 1), block), errkind.Corrupt) {
-			return false
+// listCorruptBlocks locates the damage in ranges, whose read has failed. That spares a builder a bisection, in which it would
+// fetch every other source once per level.
+func (service *Service) listCorruptBlocks(ctx context.Context, id shard.ID, ranges shard.Ranges) (corruptBlocks shard.Ranges) {
+	const maxPartCount = 16
+	if ranges.CountBlocks() <= 1 {
+		return ranges
+	}
+	for _, part := range ranges.SplitEvenly(int(min(ranges.CountBlocks(), maxPartCount))) {
+		buffer := shard.AllocateBuffer(part.CountBlocks())
+		err := service.readShard(ctx, id, part, buffer)
+		shard.ReleaseBuffers(buffer)
+		if errors.Is(err, errkind.Corrupt) {
+			corruptBlocks = corruptBlocks.AddRanges(service.listCorruptBlocks(ctx, id, part))
 		}
 	}
-	return true
+	return corruptBlocks
 }
 
 // readSourcePayload is readSource without the checksums, for a client read.
