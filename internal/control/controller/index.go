@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
@@ -185,6 +186,12 @@ func (entry *indexEntry) decideStep(environment statemachine.Environment, failur
 	step := decide(entry.state, environment)
 	if failure != nil && step.Action != statemachine.Wait {
 		step.Reason, step.IsBlocked = failure.cause.Error(), failure.blocksAction(step.Action, environment.Map)
+	}
+	// A conversion whose lease is refused aborts, and so holds back as little as one that cannot begin.
+	isRefused := step.Class == qos.ClassConversion && failure != nil && errors.Is(failure.cause, errkind.NoSpace)
+	mayConvert := step.IsBlocked && entry.state.IsSealed && environment.Map.GetTargetProfile(&entry.state.Volume) != entry.state.Profile
+	if mayConvert && (isRefused || step.Action == statemachine.Wait && entry.state.Operation == nil) {
+		step.WithoutConversion = statemachine.DecideWithoutConversion(entry.state, environment)
 	}
 	if step.Next, step.Shards = nil, nil; entry.layout == nil {
 		entry.layout = summarizeLayout(environment.Map, entry.state)

@@ -87,7 +87,7 @@ func (report *UsageReport) addVolume(clusterMap *cluster.Map, entry *indexEntry)
 		isDraining = isDraining || clusterMap.Nodes[listed.Node].Intent.IsDraining
 	}
 	if isDraining {
-		report.Drain.addVolume(state.ID, entry.step)
+		report.Drain.addVolume(state.ID, entry.step.OmitBlockedConversion())
 	}
 	if operation.IsMove() {
 		report.Moves.addVolume(state.ID, entry.step)

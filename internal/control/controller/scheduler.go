@@ -246,7 +246,7 @@ func (c *controller) startWorkers(ctx context.Context, index *volumeIndex, worke
 	})
 }
 
-// addWorkers starts no scrub or move during a repair. Conversions yield to repair on the nodes instead.
+// addWorkers starts no move during a repair, and only overdue scrubs. Conversions yield to repair on the nodes instead.
 func (c *controller) addWorkers(index *volumeIndex, startWorker func(shard.VolumeID, *worker)) {
 	runnable, clusterMap := index.listRunnable(), index.environment.Map
 	c.hasDueRepairs.Store(slices.ContainsFunc(runnable, (*indexEntry).isRepairDue))
@@ -274,7 +274,8 @@ func (c *controller) addWorkers(index *volumeIndex, startWorker func(shard.Volum
 			continue
 		}
 		id, class := entry.state.ID, step.Class
-		yieldsToRepair := class == qos.ClassScrub && workerCounts[workerPool{class: qos.ClassRepair}] > 0 || c.mustYield(step)
+		canScrubWait := class == qos.ClassScrub && !statemachine.IsScrubOverdue(&entry.state.Volume, index.environment)
+		yieldsToRepair := canScrubWait && workerCounts[workerPool{class: qos.ClassRepair}] > 0 || c.mustYield(step)
 		workerLimit := congestions[pool].extendLimit(getWorkerLimit(clusterMap, class), &entry.state.Volume)
 		if workerCounts[pool] >= workerLimit || yieldsToRepair || c.workers[id] != nil || !c.backoffs[id].isDue(clusterMap, class) {
 			continue

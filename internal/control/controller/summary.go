@@ -235,10 +235,10 @@ func (summary *volumeSummary) addBacklogs(clusterMap *cluster.Map, state metadat
 	isRepairing := step.Class == qos.ClassRepair && !step.IsMove || state.Operation.IsRepair()
 	// A conversion that retires its old parity is at full redundancy.
 	if isDegraded || isRepairing || step.Action == statemachine.Retire && state.RetiringProfile == nil || statemachine.AwaitsRepairStep(state, clusterMap) {
-		summary.repair.addVolume(state.ID, step)
+		summary.repair.addVolume(state.ID, step.OmitBlockedConversion())
 	}
 	if state.Verified.Epoch < clusterMap.ScrubEpoch || state.Verified.IsPartial {
-		summary.scrub.addVolume(state.ID, step)
+		summary.scrub.addVolume(state.ID, step.OmitBlockedConversion())
 	}
 	isReclaiming := slices.Contains([]statemachine.Action{statemachine.Audit, statemachine.Retire, statemachine.RetireLeaving, statemachine.Delete}, step.Action)
 	precedesRequest := state.CreationCollectionEpoch < clusterMap.CollectionEpoch

@@ -63,7 +63,11 @@ func commitOperation(volume *metadata.Volume) *metadata.Volume {
 	}
 	next.SortShards()
 	hasMissedScrub := slices.ContainsFunc(volume.Operation.Pending, func(entry metadata.Shard) bool { return entry.HasMissedScrub })
-	if replacesCopyWithOriginal(volume) || hasMissedScrub && len(next.Retiring) > 0 {
+	reinstatesUnscrubbed := slices.ContainsFunc(next.Shards, func(entry metadata.Shard) bool { return entry.HasMissedScrub })
+	for index := range next.Shards {
+		next.Shards[index].HasMissedScrub = false
+	}
+	if replacesCopyWithOriginal(volume) || reinstatesUnscrubbed || hasMissedScrub && len(next.Retiring) > 0 {
 		// Verified does not cover a shard of the new layout, so decideRetire must run a whole scrub before it drops any other.
 		next.Verified.Time, next.Scrub = time.Time{}, nil
 	}
@@ -185,9 +189,11 @@ func ApplyScrub(volume *metadata.Volume, environment Environment, findings Findi
 	for index := range next.Retiring {
 		next.Retiring[index].HasMissedScrub = true
 	}
-	if next.Suspended != nil {
-		for index := range next.Suspended.Pending {
-			next.Suspended.Pending[index].HasMissedScrub = true
+	for _, operation := range []*metadata.Operation{next.Operation, next.Suspended} {
+		if operation != nil {
+			for index := range operation.Pending {
+				operation.Pending[index].HasMissedScrub = true
+			}
 		}
 	}
 	started := GetScrubProgress(volume, environment).Started

@@ -78,7 +78,12 @@ type Step struct {
 	// Reason says why some necessary work cannot start. IsBlocked means that waiting will not help.
 	Reason    string
 	IsBlocked bool
+	// WithoutConversion is nil unless a scheduler has found a conversion blocked; see DecideWithoutConversion.
+	WithoutConversion *Step
 }
+
+// OmitBlockedConversion returns the step that describes the volume's drain, repair and scrub.
+func (step Step) OmitBlockedConversion() Step { return *cmp.Or(step.WithoutConversion, &step) }
 
 // IsIdle reports whether the volume has no work, as opposed to work that cannot start.
 func (step Step) IsIdle() bool { return step.Action == Wait && step.Reason == "" }
@@ -108,6 +113,8 @@ type decision struct {
 	mayUseAnyNode bool
 	// isPlacingConversion keeps a placement of the conversion class out of the space that is left to clients. A drain may use it.
 	isPlacingConversion bool
+	// placedSlotBytes, if not 0, replaces the size of a parity slot as the free space that a placement requires of a node.
+	placedSlotBytes int64
 }
 
 // Decide returns the next step of a volume.
@@ -119,15 +126,28 @@ func Decide(state metadata.VolumeState, environment Environment) Step {
 	case d.Usage.LogicalBytes == 0:
 		return Step{Action: Delete}
 	case d.Operation.IsRepair():
-		return d.selectRule(d.decideAbort, d.decideUrgentAudit, d.decideProgress, d.decidePunch, d.decideAudit, d.decideTrim)
+		return d.selectRule(d.decideAbort, d.decideUrgentAudit, d.decideProgress, d.decidePunch, d.decideAudit, d.decideTrim, d.decideScrub)
 	case d.Operation != nil && d.Operation.IsBuilt:
-		return d.selectRule(d.decideAbort, d.decidePunch, d.decideUrgentAudit, d.decideProgress, d.decideAudit, d.decideTrim)
+		return d.selectRule(d.decideAbort, d.decidePunch, d.decideUrgentAudit, d.decideProgress, d.decideAudit, d.decideTrim, d.decideScrub)
 	case d.Operation != nil:
-		return d.selectRule(d.decideAbort, d.decidePunch, d.decideAudit, d.decideTrim, d.decideProgress)
+		return d.selectRule(d.decideAbort, d.decidePunch, d.decideAudit, d.decideTrim, d.decideProgress, d.decideScrub)
 	default:
-		return d.selectRule(d.decideDiscard, d.decideRepair, d.decideAudit, d.decidePunch, d.decideTrim, d.decideDecode,
-			d.decideDrain, d.decideRelocation, d.decideRetireOfCopies, d.decideVerifiedConversion, d.decideRetire, d.decideScrub)
+		return d.decideWithoutOperation(d.decideVerifiedConversion)
 	}
+}
+
+func (d *decision) decideWithoutOperation(decideConversion func() Step) Step {
+	return d.selectRule(d.decideDiscard, d.decideRepair, d.decideAudit, d.decidePunch, d.decideTrim, d.decideDecode,
+		d.decideDrain, d.decideRelocation, d.decideRetireOfCopies, decideConversion, d.decideRetire, d.decideScrub)
+}
+
+// DecideWithoutConversion returns the step of a sealed volume that ends its operation and begins no conversion. It serves
+// only reports, because a conversion that cannot begin holds back no other work.
+func DecideWithoutConversion(state metadata.VolumeState, environment Environment) *Step {
+	state.Operation = nil
+	step := (&decision{Environment: environment, VolumeState: state}).decideWithoutOperation(func() Step { return Step{} })
+	step.Next, step.Shards = nil, nil
+	return &step
 }
 
 // selectRule is selectStep, except that the steps of FailedActions come last, in that order. Each rule must therefore be
@@ -315,19 +335,31 @@ func (d *decision) decideUrgentAudit() Step {
 	return audit
 }
 
-// decideScrub waits for a shard that will return, be audited or be repaired. If a repair is impossible, it verifies the
+// decideScrub waits for a shard that will soon return, be audited or be repaired. Otherwise it verifies the
 // healthy shards, so that their damage does not accumulate, and again whenever an omitted shard has become healthy.
 func (d *decision) decideScrub() Step {
 	if !d.isScrubDue() && !d.canExtendPartialScrub() {
 		return Step{}
 	}
-	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy && (!slices.ContainsFunc(d.Shards, d.needsRebuild) || d.decideRepair().Action != Wait) {
+	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy && !d.mayStayUnhealthy() {
 		return waiting
 	}
 	step := d.newScrubStep()
 	step.Shards = filterShards(d.Shards, d.Map.IsShardHealthy)
 	step.IsPeriodic = d.Verified.Epoch >= d.Map.ScrubEpoch && !d.hasShardsToRetire() && !d.Verified.IsPartial
 	return step
+}
+
+// mayStayUnhealthy reports whether a repair is impossible, or a maintenance has delayed the scrub beyond its interval.
+func (d *decision) mayStayUnhealthy() bool {
+	isStoppedForMaintenance := func(entry metadata.Shard) bool { return d.isInMaintenance(entry) && !d.isUp(entry) }
+	isDelayed := IsScrubOverdue(&d.Volume, d.Environment) && slices.ContainsFunc(d.Shards, isStoppedForMaintenance)
+	return (isDelayed || slices.ContainsFunc(d.Shards, d.needsRebuild)) && !d.Operation.IsRepair() && d.decideRepair().Action == Wait
+}
+
+// IsScrubOverdue reports whether the last scrub of volume began more than the scrub interval ago.
+func IsScrubOverdue(volume *metadata.Volume, environment Environment) bool {
+	return environment.Now.Sub(volume.Verified.Time) > environment.Map.Settings.ScrubInterval
 }
 
 func (d *decision) canExtendPartialScrub() bool {

@@ -72,7 +72,7 @@ func (d *decision) newPlacementRequest(class qos.Class, profile erasure.Profile,
 	request := placement.Request{
 		DataSlots: d.Code.DataSlots, Profile: profile, Current: slots, Random: rand.New(rand.NewPCG(uint64(d.ID), d.Version)),
 	}
-	slotBytes := d.getSlotBytes(d.Code.DataSlots, profile)
+	slotBytes := cmp.Or(d.placedSlotBytes, d.getSlotBytes(d.Code.DataSlots, profile))
 	request.Candidates = make([]placement.Node, 0, len(d.Map.Nodes))
 	for id, node := range d.Map.Nodes {
 		if !d.IsSealed && !d.Map.HasRoomForRow(node, profile, shard.ClientUse) {
@@ -162,7 +162,19 @@ func (d *decision) beginRepair(profile erasure.Profile, vacated []int) Step {
 }
 
 // replaceSlots returns slots for profile in which other nodes, with room for class, have the vacated ones.
+// It prefers the nodes with room for a parity slot, because those can also take a data slot of every stripe.
 func (d *decision) replaceSlots(class qos.Class, profile erasure.Profile, vacated []int) ([]placement.Node, error) {
+	placed, err := d.placeVacatedSlots(class, profile, vacated)
+	if err == nil || len(vacated) == 0 || slices.Max(vacated) >= d.Code.DataSlots || profile.ParityCount > d.Profile.ParityCount {
+		return placed, err
+	}
+	// Rows fill the data slots in order, so the first is the largest.
+	fallback := *d
+	fallback.placedSlotBytes = max(1, d.getSlotBytes(slices.Min(vacated), profile))
+	return fallback.placeVacatedSlots(class, profile, vacated)
+}
+
+func (d *decision) placeVacatedSlots(class qos.Class, profile erasure.Profile, vacated []int) ([]placement.Node, error) {
 	slots := d.resizeSlots(d.listSlots(), profile)
 	request := d.newPlacementRequest(class, profile, slots)
 	for _, slot := range vacated {

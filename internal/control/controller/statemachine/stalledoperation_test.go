@@ -1,0 +1,68 @@
+package statemachine_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/cluster"
+	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/metadata"
+)
+
+// scrubAfterFailure runs the whole scrub that becomes due while action keeps failing.
+func (m *model) scrubAfterFailure(action statemachine.Action) {
+	m.now = m.now.Add(2 * scrubInterval)
+	for dueAt := m.now; m.record.Verified.Time.Before(dueAt); {
+		w := m.startWorker()
+		w.environment.FailedActions = []statemachine.Action{action}
+		w.step = statemachine.Decide(w.state, w.environment)
+		require.Equal(m.t, statemachine.Scrub, w.step.Action)
+		w.runRemainingPhases()
+	}
+}
+
+func TestScrubRunsBesideAFailingMergeAndDoesNotCoverItsParity(t *testing.T) {
+	m := newConvertingModel(t, narrowProfile, wideProfile, 15, 5)
+	m.runThrough(statemachine.Build)
+	m.scrubAfterFailure(statemachine.Build)
+	m.runThrough(statemachine.Commit)
+	require.Equal(t, statemachine.Scrub, m.decideStep().Action)
+	m.checkConvergence(wideProfile)
+	require.Equal(t, 2, m.eventCounts["build"])
+}
+
+func TestScrubBesideAnOperationDoesNotCoverTheShardThatItReinstates(t *testing.T) {
+	m := newMergedModel(t)
+	m.record.MarkDamage(m.record.Retiring[0].Number, metadata.Incomplete)
+	m.convertTo(narrowProfile)
+	m.runUntil(statemachine.Build)
+	m.scrubAfterFailure(statemachine.Build)
+	m.runThrough(statemachine.Commit)
+	require.Equal(t, statemachine.Scrub, m.decideStep().Action)
+	m.checkConvergence(narrowProfile)
+}
+
+func TestScrubFindsDamageWhileAConversionWaitsForANodeInMaintenance(t *testing.T) {
+	for _, holdsCurrentShard := range []bool{false, true} {
+		m := newConvertingModel(t, newProfile(12, 2), wideProfile, 64, 16)
+		m.runThrough(statemachine.Build)
+		node := m.getNode(m.record.Operation.Pending[0].Node)
+		if holdsCurrentShard {
+			m = newConvertingModel(t, wideProfile, narrowProfile, 16, 8)
+			m.runThrough(statemachine.Build)
+			node = m.getSlotNode(dataSlotCount)
+		}
+		node.intent = maintenanceIntent
+		m.crashNode(node)
+		m.syncMaps(cluster.NodeDown)
+		m.requireWait("is down", false)
+		m.corruptChunks(m.record.Shards[0], m.liveRows)
+		m.now = m.now.Add(2 * scrubInterval)
+		m.runThrough(statemachine.Scrub)
+		require.Equal(t, metadata.Incomplete, m.record.Shards[0].Damage)
+		m.runThrough(statemachine.Commit)
+		require.Equal(t, metadata.Intact, m.record.Shards[0].Damage)
+		m.runUntil(statemachine.Wait)
+	}
+}
