@@ -9,10 +9,12 @@
 **Fix.** A node is congested if workers older than 5 s that use it hold more than half of a pool. The workers on congested nodes count only against the volumes that use one of them too.
 The rule needs no verdict on which node is slow. Admitting a volume that avoids only some congested nodes was rejected: in a small cohort nearly every volume does, so the limit would not hold without any fault.
 
-**Cost, and what remains.** A pool can have four times its usual workers. A repair still waits for a slow source instead of decoding around it. In a cohort of under about 30 nodes most nodes count as congested,
+**Cost, and what remains.** A pool can have four times its usual workers. In a cohort of under about 30 nodes most nodes count as congested,
 so its few volumes without the slow node keep their place in the queue.
 
 **Test.** `TestWorkersOnASlowNodeBlockNoOtherRepair`.
 
 **The slow node's name.** A node samples the age of its oldest disk call once a second, and `status` warns if over a third of the recent samples exceed a second. One slow sync therefore causes no warning, and neither does an idle disk. See `TestStatusNamesASlowDisk` in `test/crash`.
-Decoding around a slow source was not tried. `TestRepairDecodesAroundASlowSource` in `internal/storage` is expected to fail.
+
+**Decoding around a slow source.** A source reports whether its latest disk call for a repair took a second. For a minute, that builder's repairs then omit it if that needs no more inputs. See `TestRepairDecodesAroundASlowSource` in `internal/storage`.
+A repair still waits for a slow target, for a source that it cannot do without, and for each builder's first batches of a minute.

@@ -147,6 +147,7 @@ func (current *attempt) ensurePlan(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	plan = current.avoidSlowSources(plan)
 	if current.isAmplifying(plan) && current.builder == nil {
 		if direct, err := current.findPlan(func(source Location) bool { return !current.isCauseOfDelay(source) }); err == nil && !current.isAmplifying(direct) {
 			plan = direct

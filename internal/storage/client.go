@@ -26,6 +26,7 @@ type Client struct {
 	readCounts   successCounts
 	writeCounts  successCounts
 	congestion   congestionWindow
+	slowSources  slowSources
 	decodeMemory *budget.Pool
 	// A holder of memberMemory may wait for decodeMemory, and never the reverse.
 	memberMemory *budget.Pool
@@ -102,11 +103,13 @@ func (client *Client) readWithUnreadTags(ctx context.Context, peer topology.Peer
 	defer owner.releaseBuffers()
 	if client.isLocal(peer) {
 		sum, unreadTags, err = client.local.readCombination(ctx, owner, request)
+		client.slowSources.recordReport(peer.ID, client.local.hasSlowReads.Load())
 	} else {
 		receiveSum := func(report sourceReport, payload io.Reader) error {
 			if err := report.getError(); err != nil {
 				return err
 			}
+			client.slowSources.recordReport(peer.ID, report.HasSlowReads)
 			sum, unreadTags = owner.allocateBuffer(), report.UnreadTags
 			_, err := io.ReadFull(progressReader{ctx, payload, client.rpc.Health, peer}, sum)
 			return err

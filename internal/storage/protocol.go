@@ -67,6 +67,8 @@ type sourceReport struct {
 	LacksAllBlocks bool      `cbor:",omitempty"`
 	// CorruptBlocks is corruptSourceError.corruptBlocks.
 	CorruptBlocks shard.Ranges `cbor:",omitempty"`
+	// HasSlowReads is Service.hasSlowReads.
+	HasSlowReads bool `cbor:",omitempty"`
 	// UnreadTags is the sum of the terms of a read over the tags of readRequest.Unread.
 	UnreadTags shard.TagSum `cbor:",omitzero"`
 	// RequiredGeneration is 0 unless a write was refused with a staleWriteError.

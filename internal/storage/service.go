@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -44,6 +45,8 @@ type Service struct {
 	scheduler      *scheduler.Scheduler
 	transferMemory [qos.ClassCount]*budget.Pool
 	buildMemory    [qos.ClassCount]*budget.Pool
+	// hasSlowReads is true if the latest read of a repair took at least slowReadDuration.
+	hasSlowReads atomic.Bool
 }
 
 // RegisterService makes server serve the shards of store as the node self.
@@ -152,7 +155,7 @@ func (report sourceReport) getError() error {
 
 func (service *Service) readSource(ctx context.Context, owner *arena, id shard.ID, ranges shard.Ranges) (shard.Buffer, error) {
 	buffer := owner.allocateBuffer()
-	err := service.readShard(ctx, id, ranges, buffer)
+	err := service.readSlices(ctx, id, ranges, buffer, service.readTimedSlice)
 	if err == nil {
 		err = verifyParity(id, buffer)
 	}
@@ -226,7 +229,7 @@ func (service *Service) handleRead(ctx context.Context, request readRequest, _ i
 			return err
 		}
 		err = service.exchangeWithCaller(ctx, request.Builder, func() error {
-			return respond(sourceReport{UnreadTags: unreadTags}, rpc.NewPayload(sum))
+			return respond(sourceReport{UnreadTags: unreadTags, HasSlowReads: service.hasSlowReads.Load()}, rpc.NewPayload(sum))
 		})
 		if err != nil && qos.GetClass(ctx) == qos.ClassConversion && service.inputs.addInput(request.Terms, request.Ranges, sum) {
 			owner.detachBuffer(sum)

@@ -3,7 +3,6 @@ package storage_test
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -53,9 +52,5 @@ func TestRepairDecodesAroundASlowSource(t *testing.T) {
 		_, err := volume.client.BuildShards(t.Context(), request)
 		require.NoError(t, err)
 	}
-	var violation error
-	if readCount.Load() > 0 {
-		violation = fmt.Errorf("the second repair has waited for %d reads of the slow disk", readCount.Load())
-	}
-	knownbug.ExpectFailure(t, "F103", violation)
+	require.Zero(t, readCount.Load(), "reads of the slow disk in the second repair")
 }
