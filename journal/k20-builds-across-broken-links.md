@@ -9,7 +9,7 @@
 **The leader's own calls** do not go around a link. A leader with work that finds a node unreachable in two checks, 10 seconds apart, while the map lists it as up, hands over to a voter that reaches it.
 That needs no relay for calls that delete. `TestConversionFinishesAlthoughTheLeaderCannotReachANode` in `test` shows it.
 
-**Open.** A volume can stay blocked if no voter reaches all of its nodes. A full cluster repairs only what its reserves hold, because a repair has nothing that it may delete; `TestFullClusterRepairsBeyondItsReserves` is expected to fail.
+**Open.** A volume can stay blocked if no voter reaches all of its nodes, which would need a relay for the leader's calls; `TestScrubFinishesAlthoughNoVoterReachesAllNodes` is expected to fail. A full cluster repairs only what its reserves hold, because a repair has nothing that it may delete; `TestFullClusterRepairsBeyondItsReserves` is expected to fail.
 
 **Cost.** Each builder with a broken link delays its batch by 30 seconds. The last resort exceeds the traffic bound, which holds only without faults.
 

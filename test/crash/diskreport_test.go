@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/knownbug"
 	"restripe/internal/config"
 	"restripe/internal/erasure"
 	"restripe/internal/storage/shardstore/memfs"
@@ -55,6 +56,13 @@ func TestCollectionFailsWhileANodeWithoutItsStorageRoleKeepsShardFiles(t *testin
 	expected := "node " + node.settings.Name + " has shard files but not the storage role"
 	require.ErrorContains(t, c.admin.CheckErasure(c.ctx), expected)
 	require.Contains(t, fmt.Sprint(c.getStatus().Warnings), expected)
+	remainingNames, err := node.metadataDisk.List(directory)
+	require.NoError(t, err)
+	var violation error
+	if len(remainingNames) > 0 {
+		violation = fmt.Errorf("the collection has left the files %v, which no volume lists on that node", remainingNames)
+	}
+	knownbug.ExpectFailure(t, "F138", violation)
 
 	require.NoError(t, node.metadataDisk.RemoveAll(directory))
 	c.waitUntil("the node reports no files", func() string {
