@@ -9,6 +9,8 @@ failed its verification, and `status` was healthy.
 A chain replaces the current one unless its first invalid certificate comes earlier. Refusing every chain with an expired certificate was not chosen:
 an expired cross-signature at its end may be harmless, and would then block renewals.
 
+**A remainder,** from a model-run test of that fix. An issuer that was filled with zeros, or lacked its `BEGIN` line, counted as text between blocks. Both are now refused, and the same test shows them.
+
 **Not covered.** A file that ends exactly after a block is a valid, shorter chain. The gateway does not know which authorities its clients trust.
 
 **Test.** `TestDamagedOrExpiredIssuerDoesNotReplaceValidChain` fails on f29bcb6. The original script passes.

@@ -30,7 +30,10 @@ func TestDamagedOrExpiredIssuerDoesNotReplaceValidChain(t *testing.T) {
 	reloader, err := NewReloader(path, path)
 	require.NoError(t, err)
 	valid := reloader.current.Load()
-	for _, issuer := range [][]byte{authority[:4], authority[:len(authority)/2], slices.Concat(authority[:100], []byte("\n"), authority), expired} {
+	for _, issuer := range [][]byte{
+		authority[:4], authority[:len(authority)/2], slices.Concat(authority[:100], []byte("\n"), authority),
+		make([]byte, len(authority)), authority[len("-----BEGIN CERTIFICATE-----\n"):], expired,
+	} {
 		writeChain(server, issuer)
 		require.Error(t, reloader.loadFiles())
 		require.Same(t, valid, reloader.current.Load())

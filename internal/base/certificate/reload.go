@@ -88,7 +88,9 @@ func (reloader *Reloader) readKeyPair() (tls.Certificate, error) {
 	for ; block != nil; block, remainder = pem.Decode(remainder) {
 		blockCount++
 	}
-	if blockCount < bytes.Count(chainPEM, []byte("-----BEGIN ")) || bytes.HasPrefix(bytes.TrimSpace(remainder), []byte("-")) {
+	// Text between blocks is valid PEM. A zero byte is no text, and marks an unwritten part of the file.
+	markerCount := max(bytes.Count(chainPEM, []byte("-----BEGIN ")), bytes.Count(chainPEM, []byte("-----END ")))
+	if blockCount < markerCount || bytes.HasPrefix(bytes.TrimSpace(remainder), []byte("-")) || slices.Contains(chainPEM, 0) {
 		return tls.Certificate{}, errors.New("a PEM block of the chain is truncated or damaged")
 	}
 	return tls.X509KeyPair(chainPEM, keyPEM)
