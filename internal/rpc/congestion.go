@@ -9,8 +9,9 @@ import (
 // SlowPayloadDuration is far above the time that the payload of a client's read needs on a link with free capacity.
 const SlowPayloadDuration = time.Second
 
-// CountSlowArrivals returns a counter that rises while this process's inbound link is congested: with each part of a
-// payload of the client class that arrives SlowPayloadDuration or more after its header. A peer that sends nothing adds none.
+// CountSlowArrivals returns a counter that rises while this process's link is congested: with each part of a
+// payload of the client class that arrives SlowPayloadDuration or more after its header, here or at a peer.
+// A peer that moves no byte adds none.
 func (client *Client) CountSlowArrivals() int64 { return client.slowArrivalCount.Load() }
 
 func (call *outgoingCall) recordArrival() {

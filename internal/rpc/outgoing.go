@@ -73,6 +73,10 @@ func (call *outgoingCall) startProgressChecks() (stop func()) {
 	return clock.StartRepeating(call.ctx, progressCheckInterval, func(ctx context.Context) (more bool) {
 		info, err := call.connection.socket.getTCPInfo()
 		if err == nil && info.Bytes_acked > previousBytes {
+			// The first check also finds the bytes that were acknowledged at once.
+			if previousBytes > 0 {
+				call.slowArrivalCount.Add(1)
+			}
 			previousBytes = info.Bytes_acked
 			clock.RecordProgress(ctx)
 		}

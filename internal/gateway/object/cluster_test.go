@@ -120,9 +120,13 @@ type gateway struct {
 }
 
 func (c *testCluster) startGateway(t *testing.T) *gateway {
+	return c.startGatewayWithDialer(t, rpc.NewOSNetwork(nil))
+}
+
+func (c *testCluster) startGatewayWithDialer(t *testing.T, dialer rpc.Dialer) *gateway {
 	credentials, err := rpc.LoadCredentials(c.gatewayCredentialsFile)
 	require.NoError(t, err)
-	client := cluster.NewClient(rpc.NewClient(credentials, &rpc.Meter{}), c.settings.Seeds)
+	client := cluster.NewClient(rpc.NewClientWithDialer(dialer, credentials, &rpc.Meter{}), c.settings.Seeds)
 	var polling sync.WaitGroup
 	polling.Go(func() { client.PollMap(t.Context()) })
 	t.Cleanup(func() {

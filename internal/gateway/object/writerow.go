@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"restripe/internal/base/clock"
@@ -15,6 +16,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/control/controller"
 	"restripe/internal/metadata"
+	"restripe/internal/rpc"
 	"restripe/internal/rpc/health"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
@@ -178,6 +180,11 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volum
 	maxLateCount := max(volume.Code.ParitySlots, len(writes)/2)
 	timer := time.AfterFunc(math.MaxInt64, cancel)
 	defer timer.Stop()
+	// The first call follows about half of the answers, so a few slow nodes do not count as congestion.
+	initialSlowCount := writer.cluster.RPC.CountSlowArrivals()
+	isCongested := sync.OnceValue(func() bool {
+		return time.Since(startedAt) >= rpc.SlowPayloadDuration && writer.cluster.RPC.CountSlowArrivals() > initialSlowCount
+	})
 	earlierSlowNodes := writer.slowNodes
 	defer clock.StartRepeating(writeCtx, chunkTimeout, func(context.Context) bool {
 		if len(writer.listUnreachable(slices.Collect(maps.Keys(writes)))) > 0 || writer.checkOutage(earlierSlowNodes) != nil {
@@ -191,6 +198,10 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volum
 			timeout := delay
 			if runningCount > writer.spareCount && firstErr == nil && result.err == nil {
 				timeout = max(delay, health.UnreachableTimeout)
+			}
+			// On a congested link, the connections of healthy nodes back off for many seconds.
+			if firstErr == nil && result.err == nil && isCongested() {
+				timeout = max(delay, writeTimeout)
 			}
 			timer.Reset(timeout + (chunkTimeoutFactor-1)*time.Since(startedAt))
 		}
