@@ -6,7 +6,8 @@ import (
 	"restripe/internal/tablet/table"
 )
 
-// GoneExtentCheck reports whether too many nodes of extent are lost or replaced.
+// GoneExtentCheck reports whether too many nodes of extent are lost or replaced. Unless extent is packed,
+// only its used slots may affect the result.
 type GoneExtentCheck func(volume *Volume, extent Extent) bool
 
 // lostPartFinder finds the parts of an upload that have a gone extent, an undecodable block, or a row which a restore has found lost.
@@ -16,10 +17,17 @@ type lostPartFinder struct {
 	content ContentID
 	volumes map[shard.VolumeID]*Volume
 	isGone  GoneExtentCheck
+	// availableRows holds the kinds of unpacked rows that are not gone. An upload can have millions of rows.
+	availableRows map[rowKind]bool
+}
+
+type rowKind struct {
+	volume    shard.VolumeID
+	usedSlots int
 }
 
 func newLostPartFinder(reader tablet.Reader, content ContentID, isGone GoneExtentCheck) lostPartFinder {
-	return lostPartFinder{reader, content, map[shard.VolumeID]*Volume{}, isGone}
+	return lostPartFinder{reader, content, map[shard.VolumeID]*Volume{}, isGone, map[rowKind]bool{}}
 }
 
 func (finder lostPartFinder) isPartLost(part Part) (isLost bool, err error) {
@@ -39,10 +47,21 @@ func (finder lostPartFinder) isExtentLost(extent Extent) (bool, error) {
 		finder.volumes[extent.Volume] = &volume
 	}
 	volume := finder.volumes[extent.Volume]
-	if isUndecodable := volume.HasUndecodableBlock(extent) || finder.isGone(volume, extent); isUndecodable || !volume.HasLostRows {
+	if isUndecodable := volume.HasUndecodableBlock(extent) || finder.isExtentGone(volume, extent); isUndecodable || !volume.HasLostRows {
 		return isUndecodable, nil
 	}
 	return IsExtentLost(finder.reader, extent)
+}
+
+func (finder lostPartFinder) isExtentGone(volume *Volume, extent Extent) bool {
+	if extent.IsPacked() {
+		return finder.isGone(volume, extent)
+	}
+	kind := rowKind{extent.Volume, extent.GetShape(volume.Code.DataSlots).UsedSlots}
+	if !finder.availableRows[kind] {
+		finder.availableRows[kind] = !finder.isGone(volume, extent)
+	}
+	return !finder.availableRows[kind]
 }
 
 // requireStoredParts fails with ErrInvalidPart if one of parts is lost. It adds no condition to transaction, because each step of a
