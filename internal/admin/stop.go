@@ -165,8 +165,12 @@ func (report *StopReport) addTablet(clusterMap, stopped *cluster.Map, membership
 		report.MinFaultTolerance = min(report.MinFaultTolerance, tolerance)
 		if reason == "" && tolerance < controller.GetRequiredTolerance(remainingCount+selectedCount < len(voters)) {
 			reason = fmt.Sprintf("tablet %d %s, with %d of %d voters", membership.Tablet, controller.DescribeTolerance(tolerance), remainingCount, len(voters))
-			report.Reasons = append(report.Reasons, reason)
+		} else if err := checkSpaceAfterStop(stopped, voters, membership.MembersLowOnSpace); reason == "" && err != nil {
+			reason = fmt.Sprintf("tablet %d would refuse writes: %v", membership.Tablet, err)
 		}
+	}
+	if reason != "" {
+		report.Reasons = append(report.Reasons, reason)
 	}
 	isSuccessor := func(member tablet.Member) bool {
 		return member.IsVoter && member.IsCurrent && stopped.Nodes[member.Peer.ID].IsInService()
@@ -174,6 +178,22 @@ func (report *StopReport) addTablet(clusterMap, stopped *cluster.Map, membership
 	if slices.Contains(ids, membership.Leader) && slices.ContainsFunc(membership.Members, isSuccessor) {
 		report.leaderCount++
 	}
+}
+
+// checkSpaceAfterStop fails if a quorum of voters would need one of lowIDs, unless the tablet refuses writes already.
+func checkSpaceAfterStop(stopped *cluster.Map, voters []tablet.Member, lowIDs []topology.NodeID) error {
+	var before, after []tablet.Member
+	for _, member := range voters {
+		member.IsVoter, member.IsCurrent = true, member.IsCurrent || !member.IsVoter
+		before = append(before, member)
+		member.IsAwaited, member.IsCurrent = false, member.IsCurrent && stopped.Nodes[member.Peer.ID].State == cluster.NodeUp
+		after = append(after, member)
+	}
+	isLow := func(id topology.NodeID) bool { return slices.Contains(lowIDs, id) }
+	if acceptsWrites := tablet.CheckVoterSpace(before, isLow) == nil; !acceptsWrites {
+		return nil
+	}
+	return tablet.CheckVoterSpace(after, isLow)
 }
 
 // MaintenanceRequest puts nodes in maintenance, or extends it, until Duration from now.

@@ -15,7 +15,7 @@ import (
 )
 
 func TestStopCheckCoversEveryStepOfAChangeOfMembers(t *testing.T) {
-	// members has a letter for each server: a voter, a learner, or a voter of only the incoming or the outgoing half of a joint membership.
+	// members has a letter for each server: a voter, a learner, a voter that is short of space, or a voter of only the incoming or the outgoing half of a joint membership.
 	for _, testCase := range []struct {
 		members        string
 		move           cluster.ReplicaMove
@@ -30,11 +30,17 @@ func TestStopCheckCoversEveryStepOfAChangeOfMembers(t *testing.T) {
 		{"ovvvvvvvi", cluster.ReplicaMove{From: 1, To: 9}, []topology.NodeID{1, 2, 3, 4}, "4 of 8 voters"},
 		{"vvvvvvvviiii", cluster.ReplicaMove{}, []topology.NodeID{1, 2, 3, 4}, "4 of 8 voters"},
 		{"vvvvvvvviiii", cluster.ReplicaMove{}, []topology.NodeID{1, 2, 3}, ""},
+		{"svvvvvvv", cluster.ReplicaMove{}, []topology.NodeID{2, 3, 4}, "would refuse writes"},
+		{"svvvvvvv", cluster.ReplicaMove{}, []topology.NodeID{1, 2, 3}, ""},
+		{"sssvvvvv", cluster.ReplicaMove{}, []topology.NodeID{4}, ""},
 	} {
 		delta, membership := cluster.Delta{Tablets: []cluster.Tablet{{ID: 1, Move: testCase.move}}}, controller.Membership{Tablet: 1}
 		for index, kind := range testCase.members {
 			info := cluster.NodeInfo{ID: topology.NodeID(index + 1), Rack: fmt.Sprint(index), Roles: []config.Role{config.RoleMetadata}}
 			delta.Nodes = append(delta.Nodes, cluster.Node{NodeInfo: info, State: cluster.NodeUp})
+			if kind == 's' {
+				membership.MembersLowOnSpace = append(membership.MembersLowOnSpace, info.ID)
+			}
 			membership.Members = append(membership.Members,
 				tablet.Member{Peer: info.GetPeer(), IsVoter: kind != 'l', IsCurrent: kind != 'l', IsJoining: kind == 'i', IsLeaving: kind == 'o'})
 		}
