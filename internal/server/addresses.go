@@ -26,16 +26,19 @@ type addressResolver struct {
 }
 
 // listAddresses implements tablet.HostOptions.ListAddresses.
-func (resolver *addressResolver) listAddresses(id topology.NodeID) (addresses []string) {
+func (resolver *addressResolver) listAddresses(id topology.NodeID) (addresses []string, isUnlisted bool) {
+	isUnlisted = true
 	for _, seed := range resolver.seeds {
-		if seedID, _ := resolver.seedIDs.Load(seed); seedID == id {
+		seedID, isIdentified := resolver.seedIDs.Load(seed)
+		if seedID == id {
 			addresses = append(addresses, seed)
 		}
+		isUnlisted = isUnlisted && isIdentified && seedID != id
 	}
 	if address := resolver.cluster.GetMap().Nodes[id].Address; address != "" {
 		addresses = append(addresses, address)
 	}
-	return addresses
+	return addresses, isUnlisted
 }
 
 // identifySeeds asks each seed for its ID, until there is a map or ctx ends.

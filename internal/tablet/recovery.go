@@ -40,7 +40,7 @@ func (options *HostOptions) setRecoveryDefaults() {
 		options.GetRepairDelay = func() time.Duration { return DefaultRepairDelay }
 	}
 	if options.ListAddresses == nil {
-		options.ListAddresses = func(topology.NodeID) []string { return nil }
+		options.ListAddresses = func(topology.NodeID) ([]string, bool) { return nil, false }
 	}
 	if options.GetRecordedMembership == nil {
 		options.GetRecordedMembership = func(ID) (Membership, bool) { return Membership{}, true }

@@ -1,0 +1,39 @@
+package tablet
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/rpc/rpctest"
+)
+
+func TestColdStartAtNewAddressesDoesNotWaitForEmptiedServers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 8, 8, HostOptions{})
+	c.incrementRange("key", 1, 1)
+	c.waitForCurrentMembers()
+	c.crashNodes(c.nodes...)
+	var seeds []topology.Peer
+	for index, node := range c.nodes {
+		if index >= 6 {
+			node.disk, node.peer.ID = vfs.NewCrashableMem(), node.peer.ID+100
+		}
+		node.endpoint = rpctest.StartEndpoint(t, c.credentials, topology.Peer{ID: node.peer.ID, Address: newLoopbackAddress()})
+		node.peer, seeds = node.endpoint.Peer, append(seeds, node.endpoint.Peer)
+	}
+	c.options.ListAddresses = func(id topology.NodeID) ([]string, bool) {
+		if index := slices.IndexFunc(seeds, func(seed topology.Peer) bool { return seed.ID == id }); index >= 0 {
+			return []string{seeds[index].Address}, false
+		}
+		return nil, true
+	}
+	for _, node := range c.nodes {
+		c.startHost(node)
+	}
+	c.waitForLeader()
+	c.router = NewRouter(c.client, func(ID) []topology.Peer { return seeds })
+	c.incrementRange("key", 2, 2)
+}

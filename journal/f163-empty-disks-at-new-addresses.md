@@ -1,0 +1,9 @@
+# F163: a cold start with new addresses and empty directories waited
+
+- **Found by** a model-run test of the operator's commands.
+- **Symptom.** All 8 servers ran on new ports, 2 of them with empty directories. The cluster refused requests for the repair delay.
+- **Cause.** A voter counted as replaced only if another node answered at its former address, where nothing listened any more.
+- **Fix.** It also does once every seed has answered as another node, provided that the recovering server's own address has changed.
+- **Rejected.** Dropping that proviso. Older nodes' seeds may lack a newer server, which would then count as lost after 5 s of a slow boot.
+- **Cost.** With 8 voters, leaving servers out of the seeds during a change of addresses acts like `declare-lost`. Until there is a leader, errors still name the former addresses.
+- **Test.** `TestColdStartAtNewAddressesDoesNotWaitForEmptiedServers`.
