@@ -107,7 +107,8 @@ func (r *route) startProbeRound(candidates []topology.Peer, areTimeoutsHeld bool
 		return false
 	}
 	// A leader that still replies is only slow, and probes would add to the load that delays it.
-	if r.target != nil && !r.target.isSuspect && time.Since(r.leaderRepliedAt)+probeInterval < r.probeRoundTrip.getTimeout() {
+	if r.target != nil && !r.target.isSuspect && !r.router.packetChecks.dropsLargePackets(r.target.path) &&
+		time.Since(r.leaderRepliedAt)+probeInterval < r.probeRoundTrip.getTimeout() {
 		return true
 	}
 	if !areTimeoutsHeld {
@@ -209,7 +210,7 @@ func (r *route) handleProbeReply(p path, reply callReply) {
 		return
 	}
 	direct := path{node: reply.Leader}
-	if r.isFailing(direct, failingPathDelay) {
+	if r.isFailing(direct, failingPathDelay) || r.router.packetChecks.dropsLargePackets(direct) {
 		r.startProbe(path{node: reply.Leader, relay: p.node})
 	}
 	r.startProbe(direct)

@@ -183,7 +183,8 @@ func (r *route) confirmLeader(p path, reply callReply) {
 			t.isSuspect = false
 			r.wakeWaiters()
 		}
-	case t == nil || t.path.node.ID != p.node.ID || t.isSuspect || r.isFailing(t.path, abandonPathDelay):
+	case t == nil || t.path.node.ID != p.node.ID || t.isSuspect || r.isFailing(t.path, abandonPathDelay) ||
+		r.router.packetChecks.dropsLargePackets(t.path) && !r.router.packetChecks.dropsLargePackets(p):
 		next := &target{path: p, createdAt: now}
 		next.ctx, next.cancel = context.WithCancel(context.Background())
 		r.replaceTarget(next)

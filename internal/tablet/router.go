@@ -36,6 +36,7 @@ type Router struct {
 	routes                                sync.Map
 	clock                                 *clock.Shared
 	minRestoreEpoch, answeredRestoreEpoch atomic.Uint32
+	packetChecks                          packetChecks
 }
 
 // NewRouter returns a router that starts its search for a leader at listCandidates. Candidates may
@@ -63,13 +64,14 @@ type path struct {
 	node, relay topology.Peer
 }
 
+func (p path) getFirstHop() topology.Peer { return cmp.Or(p.relay, p.node) }
+
 func (r *route) sendRequest(ctx context.Context, p path, request callRequest) (callReply, error) {
 	request.Format, request.Tablet, request.MinRestoreEpoch = wireFormat, r.id, r.router.minRestoreEpoch.Load()
-	firstHop := p.node
 	if p.relay != (topology.Peer{}) {
-		firstHop, request.RelayTo = p.relay, p.node.ID
+		request.RelayTo = p.node.ID
 	}
-	return callMethod.Call(qos.WithClass(ctx, qos.ClassControl), r.router.client, firstHop, request)
+	return callMethod.Call(qos.WithClass(ctx, qos.ClassControl), r.router.client, p.getFirstHop(), request)
 }
 
 // callLeader keeps the RequestID once an attempt may have been applied.
@@ -130,7 +132,7 @@ func (r *route) attemptCall(ctx context.Context, destination *target, request ca
 	defer context.AfterFunc(destination.ctx, cancel)()
 	slowTimer := time.AfterFunc(r.getSlowCallDelay(), func() {
 		defer r.addWaiter()()
-		<-ctx.Done()
+		r.router.checkLargePackets(ctx, destination.path.getFirstHop())
 	})
 	defer slowTimer.Stop()
 	sentAt := time.Now()
