@@ -14,9 +14,11 @@
   and the original's directory can be started again. But if the copy stopped first, the hosts admitted the original again without a recovery, although it lacked what the copy had acknowledged.
   With 3 voters it elected a lagging member, and 10 of 20 writes were lost. Each start of a host now has a random number, and a host stops a sender whose number it has seen replaced.
   With 8, 10 or 12 voters, two quorums share two members, so one such member loses nothing in any case.
-- **Open with an odd number of voters.** A peer that restarts while the copy runs has never seen the original's number, and admits it again. `TestPausedMemberStopsAlthoughItsPeerHasRestarted` loses 10 of 20 writes that way, and is expected to fail.
-  With 5, 7 or 11, the original could also vote for a member that missed the copy, before it has sent to one that did not. Three fixes were considered on paper, and none was built.
-  Storing the numbers misses a peer that never heard the original, and the vote. Counting a member only at its committed address ends cold starts after all addresses have changed.
-  A vector of ordered start numbers in every vote would close it, and changes the recovery and the disk format.
+- **An odd number of voters.** A peer that restarts while the copy runs has never seen the original's number, and admitted it again: `TestPausedMemberRecoversAgainIfItsPeerHasRestarted` lost writes.
+  With 5, 7 or 11, the original could also vote for a member that missed the copy, or confirm a stale quorum read.
+  Storing the numbers would miss both, and counting a member only at its committed address would end cold starts after all addresses have changed.
+  But fences already order the starts of a member. Each replica now remembers every member's highest, and passes them on in votes, poll replies and quorum reads.
+  The copy has fenced another member of every quorum, so the original learns of it before its vote counts, and recovers again (`TestSupersededMemberNeitherVotesNorConfirmsARead`). That adds about 12 bytes per member to those messages.
+  A first version kept the fences in memory, and lost a write once all other members had restarted (`TestSupersededMemberIsFoundAfterAllOthersHaveRestarted`). They are now synced before a poll is answered.
 - **Cost.** A change of address takes up to 13 s longer if the former one drops packets.
 - **Tests.** `TestCopiedDirectoryReplacesOnlyAStoppedNode`, `TestCopyOfAMemberTakesPartOnlyAfterTheOriginalHasStopped`, `TestPausedMemberStopsAfterItsCopyHasTakenPart`.

@@ -74,6 +74,8 @@ type callReply struct {
 	RecordedMembership Membership `cbor:"20,keyasint,omitzero"`
 	// AbsentVoters are those for which the replica's recovery is waiting.
 	AbsentVoters []topology.Peer `cbor:"21,keyasint,omitempty"`
+	// Fences is set only in an answer to a quorum read.
+	Fences []replica.Fence `cbor:"30,keyasint,omitempty"`
 }
 
 type handlerFunc func(ctx context.Context, leader *Leader, id RequestID, body []byte) ([]byte, error)

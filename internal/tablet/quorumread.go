@@ -101,6 +101,7 @@ func readFromQuorum[Response any](ctx context.Context, r *route, method string, 
 		if answer.failure == nil {
 			answer.response, err = codec.Decode[Response](received.reply.Body)
 		}
+		tally.AddFences(received.member, received.reply.Fences)
 		if err == nil && tally.AddAnswer(received.member, received.reply.Membership, answer) {
 			// The call to the leader ends before it starts the probes, which wake an idle tablet and find its next leader.
 			time.AfterFunc(probeInterval, r.addWaiter())
@@ -168,7 +169,7 @@ func (d *driver) answerQuorumRead(ctx context.Context, request callRequest) call
 	if tail.MayChange(&reader.reads) {
 		return callReply{}
 	}
-	return callReply{Disposition: dispositionAnswered, Body: body, Error: errkind.EncodeError(err), Membership: tail.Membership}
+	return callReply{Disposition: dispositionAnswered, Body: body, Error: errkind.EncodeError(err), Membership: tail.Membership, Fences: tail.Fences}
 }
 
 func (d *driver) fetchLogTail(ctx context.Context) (tail replica.LogTail, isUsable bool) {

@@ -2,14 +2,12 @@ package tablet
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc/rpctest"
 )
@@ -61,15 +59,8 @@ func TestPausedMemberStopsAfterItsCopyHasTakenPart(t *testing.T) {
 	resumeMemberAfterItsCopy(t, false).requireCall(getCountMethod, "key", 20)
 }
 
-func TestPausedMemberStopsAlthoughItsPeerHasRestarted(t *testing.T) {
-	c := resumeMemberAfterItsCopy(t, true)
-	count, err := getCountMethod.Call(t.Context(), c.router, testTablet, "key")
-	require.NoError(t, err)
-	var violation error
-	if count != 20 {
-		violation = fmt.Errorf("the count is %d after 20 acknowledged increments", count)
-	}
-	knownbug.ExpectFailure(t, "F31", violation)
+func TestPausedMemberRecoversAgainIfItsPeerHasRestarted(t *testing.T) {
+	resumeMemberAfterItsCopy(t, true).requireCall(getCountMethod, "key", 20)
 }
 
 // resumeMemberAfterItsCopy acknowledges 20 increments of "key". The original and the lagging member are a quorum of 3, and
@@ -120,13 +111,16 @@ func resumeMemberAfterItsCopy(t *testing.T, restartsLagging bool) *testCluster {
 	c.connectNode(lagging)
 	resume()
 	hasStopped := func() bool { return original.host.ctx.Err() != nil }
+	isRecovering := func() bool { return restartsLagging && !d.status.Load().IsRecovered }
 	waitUntil(t, "the original has stopped or a leader is elected", func() bool {
 		_, leader := c.findLeader()
-		return hasStopped() || leader != nil
+		return hasStopped() || isRecovering() || leader != nil
 	})
 	if hasStopped() {
 		c.crashNodes(original)
 		c.startNode(original)
+		c.startNode(holder)
+	} else if isRecovering() {
 		c.startNode(holder)
 	}
 	return c

@@ -19,6 +19,7 @@ const maxTailBytes = 256 << 10
 type LogTail struct {
 	Applied    uint64
 	Membership Membership
+	Fences     []Fence
 	commands   [][]byte
 }
 
@@ -34,7 +35,7 @@ func (r *Replica) GetLogTail() (tail LogTail, isUsable bool) {
 	if err != nil || uint64(len(entries)) < lastIndex-s.Applied {
 		return tail, false
 	}
-	tail = LogTail{Applied: s.Applied, Membership: s.Membership}
+	tail = LogTail{Applied: s.Applied, Membership: s.Membership, Fences: r.listFences()}
 	for _, entry := range entries {
 		if entry.GetType() != raftpb.EntryNormal || len(entry.GetData()) > maxTailBytes {
 			return LogTail{}, false
@@ -60,11 +61,25 @@ func (tail LogTail) MayChange(reads *kv.ReadSet) bool {
 // ReadTally collects the answers to one quorum read. The zero value is empty.
 type ReadTally struct {
 	votes map[topology.NodeID]readVote
+	// ownFenceTerms holds the fence that each member has reported of itself, and maxFenceTerms the highest that any has reported of it.
+	ownFenceTerms, maxFenceTerms map[topology.NodeID]uint64
 }
 
 type readVote struct {
 	membership Membership
 	answer     any
+}
+
+// AddFences takes those of the tail of member, before its answer. The answer of a superseded member does not count.
+func (tally *ReadTally) AddFences(member topology.NodeID, fences []Fence) {
+	if tally.maxFenceTerms == nil {
+		tally.ownFenceTerms, tally.maxFenceTerms = map[topology.NodeID]uint64{}, map[topology.NodeID]uint64{}
+	}
+	for _, fence := range fences {
+		if tally.maxFenceTerms[fence.Member] = max(tally.maxFenceTerms[fence.Member], fence.Term); fence.Member == member {
+			tally.ownFenceTerms[member] = fence.Term
+		}
+	}
 }
 
 // AddAnswer reports whether a quorum of membership has now given answer under that membership. Each member must have
@@ -74,5 +89,7 @@ func (tally *ReadTally) AddAnswer(member topology.NodeID, membership Membership,
 		tally.votes = map[topology.NodeID]readVote{}
 	}
 	tally.votes[member] = readVote{membership, answer}
-	return membership.HasQuorum(func(id topology.NodeID) bool { return reflect.DeepEqual(tally.votes[id], tally.votes[member]) })
+	return membership.HasQuorum(func(id topology.NodeID) bool {
+		return tally.ownFenceTerms[id] == tally.maxFenceTerms[id] && reflect.DeepEqual(tally.votes[id], tally.votes[member])
+	})
 }

@@ -16,6 +16,7 @@ import (
 // Tags of the keys under a replica's prefix.
 const (
 	dataTag      = 'd'
+	fencesTag    = 'f'
 	historyTag   = 'h'
 	logTag       = 'l'
 	recordTag    = 'r'

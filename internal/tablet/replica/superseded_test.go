@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/topology"
+)
+
+// resumeAfterCopy pauses a follower, recovers a copy of it, calls onCopyRecovered, and commits a second write on a bare quorum with
+// that copy. It then stops that quorum, and resumes the original. The returned nodes, the original first, lack the write.
+func (s *simulator) resumeAfterCopy(onCopyRecovered func(copied *simulatedNode)) (lagging []*simulatedNode) {
+	original := s.nodes[len(s.members)/2]
+	s.runFor(time.Second)
+	paused := *original
+	s.crashNode(original)
+	s.startNode(original)
+	s.runFor(2 * time.Second)
+	onCopyRecovered(original)
+	leader := s.waitForLeader(listNodeIDs(s.nodes)...)
+	require.NotSame(s.t, original, leader)
+	quorum := []*simulatedNode{original, leader}
+	lagging = []*simulatedNode{original}
+	for _, node := range s.nodes[:len(s.members)] {
+		switch {
+		case node == original || node == leader:
+		case len(quorum) <= len(s.members)/2:
+			quorum = append(quorum, node)
+		default:
+			lagging = append(lagging, node)
+		}
+	}
+	s.isolateGroup(listNodeIDs(quorum)...)
+	s.requireWrite(leader)
+	for _, node := range quorum {
+		s.crashNode(node)
+	}
+	s.runFor(TickInterval)
+	paused.startCount = original.startCount
+	*original = paused
+	s.scheduleTick(original, TickInterval)
+	s.healNetwork()
+	return lagging
+}
+
+func TestSupersededMemberNeitherVotesNorConfirmsARead(t *testing.T) {
+	for _, voterCount := range []int{3, 5, 7, 11} {
+		runSeeds(t, fmt.Sprint(voterCount, " voters"), func(t *testing.T, seed uint64) time.Duration {
+			s := startScenarioWithVoters(t, seed, voterCount)
+			if voterCount > 3 {
+				// The last member misses the copy.
+				s.isolateGroup(topology.NodeID(voterCount))
+			}
+			lagging := s.resumeAfterCopy(func(*simulatedNode) {})
+			var tally ReadTally
+			for _, node := range lagging {
+				tail, isUsable := node.replica.GetLogTail()
+				require.True(t, isUsable)
+				tally.AddFences(node.peer.ID, tail.Fences)
+				require.False(t, tally.AddAnswer(node.peer.ID, tail.Membership, readCounter(node)))
+			}
+			s.requireNoLeader(10*time.Second, lagging)
+			s.requireAgreement(2)
+			return 0
+		})
+	}
+}
+
+// All other members restart and recover without the copy, so only their disks have its fence.
+func TestSupersededMemberIsFoundAfterAllOthersHaveRestarted(t *testing.T) {
+	s := startScenarioWithVoters(t, 1, 5)
+	lagging := s.resumeAfterCopy(func(copied *simulatedNode) {
+		s.isolateGroup(copied.peer.ID)
+		for _, node := range s.nodes {
+			if node != copied {
+				s.crashNode(node)
+			}
+		}
+		s.runFor(time.Second)
+		s.startNodes(s.nodes)
+		s.runFor(2 * s.repairDelay)
+		s.isBlocked = func(from, _ topology.NodeID, message Message) bool {
+			return from == copied.peer.ID && message.carriesFences()
+		}
+		s.runFor(5 * time.Second)
+	})
+	s.requireNoLeader(10*time.Second, lagging)
+	s.requireAgreement(2)
+}
