@@ -52,7 +52,7 @@ func (client *Client) sendRelease(ctx context.Context, newRequest func(*cluster.
 
 func (client *Client) checkRelease(ctx context.Context, clusterMap *cluster.Map) (request coordinator.ReleaseRequest, err error) {
 	if !clusterMap.Restore.HasQuarantine {
-		return request, coordinator.ErrNoQuarantine
+		return coordinator.ReleaseRequest{HasSeenNoQuarantine: true}, nil
 	}
 	if clusterMap.Restore.HasLostMoves {
 		return request, errkind.Conflict.Errorf("the release is refused: %s; or give them up with --abandon-unreadable", lostMovesProblem)

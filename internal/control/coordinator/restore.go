@@ -23,11 +23,10 @@ const (
 	ReleaseQuarantine tablet.Method[ReleaseRequest, metadata.Empty] = "coordinator.ReleaseQuarantine"
 )
 
-// ErrNoQuarantine refuses a release.
-var ErrNoQuarantine = errkind.Conflict.Errorf("no shard is quarantined")
-
 // ReleaseRequest is zero if no object is unreadable, or if the administrator abandons those objects.
 type ReleaseRequest struct {
+	// HasSeenNoQuarantine makes the root refuse, because the caller has not checked a quarantine that has begun since.
+	HasSeenNoQuarantine  bool
 	HasUnreadableObjects bool
 	// CheckedNodes are the unsurveyed nodes on which the caller has found no quarantined file.
 	CheckedNodes []topology.NodeID
@@ -104,8 +103,8 @@ func putRestoredMap(editor mapEditor, reachedNodes []cluster.NodeInfo) error {
 }
 
 func releaseQuarantine(editor mapEditor, request ReleaseRequest) error {
-	if !editor.Restore.HasQuarantine {
-		return ErrNoQuarantine
+	if !editor.Restore.HasQuarantine || request.HasSeenNoQuarantine {
+		return errkind.Conflict.Errorf("no shard is quarantined")
 	}
 	for _, node := range editor.ListNodes(editor.Restore.IsUnsurveyed) {
 		if request.HasUnreadableObjects && !slices.Contains(request.CheckedNodes, node.ID) {
