@@ -1,9 +1,11 @@
 package server
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"path/filepath"
 
@@ -12,7 +14,7 @@ import (
 
 const (
 	lineageFileName      = "root-lineage.json"
-	lineageFormatVersion = 2
+	lineageFormatVersion = 3
 )
 
 // lineageFile holds the head of the latest root lineage that a storage node has seen.
@@ -22,10 +24,26 @@ type lineageFile struct {
 	Tokens        []uint64 `json:"tokens"`
 	// MovedBytes is absent in format 1.
 	MovedBytes int64 `json:"moved_bytes"`
+	// Checksum is absent in formats 1 and 2.
+	Checksum uint32 `json:"checksum"`
 }
 
-// loadLineageGuard starts from the empty lineage if the directory has no lineage file.
+// computeChecksum returns the CRC-32 of the epoch, the moved bytes and the tokens, each as 8 big-endian bytes.
+func (file lineageFile) computeChecksum() uint32 {
+	var encoded []byte
+	for _, value := range append([]uint64{uint64(file.RestoreEpoch), uint64(file.MovedBytes)}, file.Tokens...) {
+		encoded = binary.BigEndian.AppendUint64(encoded, value)
+	}
+	return crc32.ChecksumIEEE(encoded)
+}
+
 func (directory nodeDirectory) loadLineageGuard() (*storage.LineageGuard, error) {
+	head, err := directory.loadLineage()
+	return storage.NewLineageGuard(head, directory.saveLineage), err
+}
+
+// loadLineage returns the empty lineage if the directory has no lineage file.
+func (directory nodeDirectory) loadLineage() (storage.Lineage, error) {
 	path := filepath.Join(directory.path, lineageFileName)
 	var loaded lineageFile
 	encoded, err := directory.readFile(lineageFileName)
@@ -35,16 +53,19 @@ func (directory nodeDirectory) loadLineageGuard() (*storage.LineageGuard, error)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
-		return nil, fmt.Errorf("read %s: %w", path, err)
+		return storage.Lineage{}, fmt.Errorf("read %s: %w", path, err)
 	case loaded.FormatVersion < 1 || loaded.FormatVersion > lineageFormatVersion:
-		return nil, fmt.Errorf("%s has format %d, and this binary reads formats 1 to %d", path, loaded.FormatVersion, lineageFormatVersion)
+		return storage.Lineage{}, fmt.Errorf("%s has format %d, and this binary reads formats 1 to %d", path, loaded.FormatVersion, lineageFormatVersion)
+	case loaded.FormatVersion == lineageFormatVersion && loaded.Checksum != loaded.computeChecksum():
+		return storage.Lineage{}, fmt.Errorf("%s has a wrong checksum: delete the file while the other nodes serve, and start this node again", path)
 	}
-	head := storage.Lineage{RestoreEpoch: loaded.RestoreEpoch, Tokens: loaded.Tokens, MovedBytes: loaded.MovedBytes}
-	return storage.NewLineageGuard(head, directory.saveLineage), nil
+	return storage.Lineage{RestoreEpoch: loaded.RestoreEpoch, Tokens: loaded.Tokens, MovedBytes: loaded.MovedBytes}, nil
 }
 
 func (directory nodeDirectory) saveLineage(head storage.Lineage) error {
-	encoded, err := json.Marshal(lineageFile{FormatVersion: lineageFormatVersion, RestoreEpoch: head.RestoreEpoch, Tokens: head.Tokens, MovedBytes: head.MovedBytes})
+	file := lineageFile{FormatVersion: lineageFormatVersion, RestoreEpoch: head.RestoreEpoch, Tokens: head.Tokens, MovedBytes: head.MovedBytes}
+	file.Checksum = file.computeChecksum()
+	encoded, err := json.Marshal(file)
 	if err != nil {
 		return err
 	}

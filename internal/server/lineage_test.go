@@ -1,15 +1,18 @@
 package server
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"restripe/internal/storage"
 )
 
 func TestUnreadableLineageFileIsRefused(t *testing.T) {
 	for content, expectedError := range map[string]string{
-		`{"format_version":3,"tokens":[1]}`: "/node/root-lineage.json has format 3, and this binary reads formats 1 to 2",
+		`{"format_version":4,"tokens":[1]}`: "/node/root-lineage.json has format 4, and this binary reads formats 1 to 3",
 		`{"format_version":1,"tok`:          "read /node/root-lineage.json: ",
 	} {
 		directory := nodeDirectory{vfs.NewMem(), "/node"}
@@ -17,5 +20,25 @@ func TestUnreadableLineageFileIsRefused(t *testing.T) {
 		require.NoError(t, directory.replaceFile(lineageFileName, []byte(content)))
 		_, err := directory.loadLineageGuard()
 		require.ErrorContains(t, err, expectedError)
+	}
+}
+
+func TestFlippedBitDoesNotChangeTheLoadedLineage(t *testing.T) {
+	directory := nodeDirectory{vfs.NewMem(), "/node"}
+	require.NoError(t, directory.fileSystem.MkdirAll(directory.path, 0o700))
+	expected := storage.Lineage{RestoreEpoch: 2, Tokens: []uint64{1234567}, MovedBytes: 4096}
+	require.NoError(t, directory.saveLineage(expected))
+	loaded, err := directory.loadLineage()
+	require.NoError(t, err)
+	require.Equal(t, expected, loaded)
+	encoded, err := directory.readFile(lineageFileName)
+	require.NoError(t, err)
+	for bitIndex := range 8 * len(encoded) {
+		corrupted := slices.Clone(encoded)
+		corrupted[bitIndex/8] ^= 1 << (bitIndex % 8)
+		require.NoError(t, directory.replaceFile(lineageFileName, corrupted))
+		if loaded, err := directory.loadLineage(); err == nil {
+			require.Equal(t, expected, loaded, "%s", corrupted)
+		}
 	}
 }
