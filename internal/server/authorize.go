@@ -17,12 +17,13 @@ const errMissingRole errkind.Kind = "missing role"
 // rolesByShardMethod lists the calls on shards that are not reserved for metadata servers. Gateways and builders transfer
 // blocks, and a restore surveys and reads them.
 var rolesByShardMethod = map[string][]config.Role{
-	"storage.Read":    {config.RoleGateway, config.RoleStorage, config.RoleAdmin, config.RoleMetadata},
-	"storage.Write":   {config.RoleGateway, config.RoleStorage},
-	"storage.Derive":  {config.RoleStorage},
-	"storage.List":    {config.RoleMetadata, config.RoleAdmin},
-	"storage.Inspect": {config.RoleMetadata, config.RoleAdmin},
-	"storage.Sign":    {config.RoleMetadata, config.RoleAdmin},
+	"storage.Read":          {config.RoleGateway, config.RoleStorage, config.RoleAdmin, config.RoleMetadata},
+	"storage.Write":         {config.RoleGateway, config.RoleStorage},
+	"storage.Derive":        {config.RoleStorage},
+	"storage.List":          {config.RoleMetadata, config.RoleAdmin},
+	"storage.Inspect":       {config.RoleMetadata, config.RoleAdmin},
+	"storage.ListUnwritten": {config.RoleMetadata, config.RoleAdmin},
+	"storage.Sign":          {config.RoleMetadata, config.RoleAdmin},
 }
 
 // authorizeNodeCall reserves replication for metadata servers, since it could bypass authorizeTabletCall, and so the calls

@@ -31,8 +31,9 @@ func TestShardCallsRequireTheRoleThatMakesThem(t *testing.T) {
 		return struct{}{}, authorizeNodeCall(ctx, method)
 	})
 	expectedRoles := map[string][]config.Role{
-		"storage.Inspect": {config.RoleMetadata, config.RoleAdmin},
-		"storage.Write":   {config.RoleGateway, config.RoleStorage},
+		"storage.Inspect":       {config.RoleMetadata, config.RoleAdmin},
+		"storage.ListUnwritten": {config.RoleMetadata, config.RoleAdmin},
+		"storage.Write":         {config.RoleGateway, config.RoleStorage},
 	}
 	for _, method := range []string{"storage.Punch", "storage.Delete", "storage.EraseJournal", "storage.PollJob", "pack.BuildRow", "coordinator.Sweep"} {
 		expectedRoles[method] = []config.Role{config.RoleMetadata}

@@ -65,6 +65,7 @@ func RegisterService(server *rpc.Server, client *rpc.Client, self topology.NodeI
 	signMethod.Handle(server, service.signShard)
 	server.SetDiskStatusSource(service.disk.getStatus)
 	inspectMethod.Handle(server, limitConcurrency(service, service.inspectShard))
+	listUnwrittenMethod.Handle(server, limitConcurrency(service, service.listUnwrittenRanges))
 	punchMethod.Handle(server, limitConcurrency(service, service.punchRanges))
 	deleteMethod.Handle(server, limitConcurrency(service, service.deleteShard))
 	listMethod.Handle(server, limitConcurrency(service, service.listShards))

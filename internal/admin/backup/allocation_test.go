@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/qos"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
@@ -46,4 +47,23 @@ func TestCorruptBlockLowersTheToleranceOfACopiedRow(t *testing.T) {
 	impaired, _, err := s.impairedRows.getEntry(encodeRowAddress(metadata.GetRowAddress(extent)))
 	require.NoError(t, err)
 	require.Equal(t, 2, impaired.Tolerance)
+}
+
+func TestSearchReadsOnlyTheChecksumsOfFilledHoles(t *testing.T) {
+	const holeBlocks = 1000
+	volume := newTestVolume(t, erasure.Nested, wideProfile)
+	members := volume.newMembers(6, testChunkSize-100)
+	expected := volume.appendRow(members[:3])
+	for range holeBlocks {
+		volume.overwriteBlock(0, volume.nextBlock)
+		volume.nextBlock++
+	}
+	// Only the parities show the second row's first block.
+	secondBlock := volume.nextBlock
+	expected = append(expected, volume.appendRow(members[3:])...)
+	volume.punchBlock(secondBlock, 0)
+	volume.overwriteBlock(0, secondBlock)
+	volume.requireCopies(members, expected)
+	readBytes, _ := volume.stores[0].GetByteCounts(qos.ClassClient)
+	require.Less(t, readBytes, int64(holeBlocks*shard.BlockSize/10))
 }

@@ -23,6 +23,9 @@ import (
 // volumeConcurrency packed volumes of a tablet are searched at once. Each holds one row in memory, twice.
 const volumeConcurrency = 4
 
+// checksumWindowBlocks limits a call that lists unwritten blocks to 256 checksum pages.
+const checksumWindowBlocks = 1 << 16
+
 // soughtExtent is an extent of the backup whose row is lost or has less than full redundancy.
 type soughtExtent struct {
 	extent metadata.Extent
@@ -163,12 +166,20 @@ func (search *volumeSearch) searchBlocks(ctx context.Context, listed shard.Range
 		}
 	}
 	search.recordAbsentFiles(search.id, minUsedSlots)
-	var block int64
+	var block, windowEnd int64
+	var writtenInWindow shard.Ranges
 	for _, blocks := range candidates.SubtractRanges(listed) {
 		for block = max(block, blocks.Start); block < blocks.GetEnd(); {
+			if block < windowEnd && !containsRange(writtenInWindow, shard.Range{Start: block, Count: 1}) {
+				block++
+				continue
+			}
 			header, err := search.readHeader(ctx, block)
 			if err == nil {
 				err = search.searchRow(ctx, block, header)
+			} else if errors.Is(err, errkind.Corrupt) && block >= windowEnd {
+				windowEnd = min(blocks.GetEnd(), block+checksumWindowBlocks)
+				writtenInWindow, err = search.listWrittenCandidates(ctx, shard.NewRanges(block, windowEnd-block))
 			}
 			isIgnored := errors.Is(err, errkind.Corrupt) || header.isAmbiguous && errors.Is(err, errkind.Invalid)
 			if err != nil && !isIgnored {
@@ -182,6 +193,24 @@ func (search *volumeSearch) searchBlocks(ctx context.Context, listed shard.Range
 		}
 	}
 	return nil
+}
+
+// listWrittenCandidates returns the blocks of window at which a row may start. It omits the holes that a copy has filled with zeros.
+func (search *volumeSearch) listWrittenCandidates(ctx context.Context, window shard.Ranges) (written shard.Ranges, err error) {
+	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	for index, file := range search.files[search.id] {
+		allocated := window.SubtractRanges(window.SubtractRanges(search.allocated[index]))
+		if !file.role.IsStored(1) || len(allocated) == 0 {
+			continue
+		}
+		unwritten, err := search.storage.ListUnwrittenRanges(ctx, search.locateFile(search.id, file), allocated)
+		if err != nil && !errors.Is(err, errkind.Corrupt) {
+			return nil, err
+		}
+		written = written.AddRanges(allocated.SubtractRanges(unwritten))
+	}
+	return written, nil
 }
 
 // addSparseHoles counts the holes within blocks as allocated in each file of a row of usedSlots in which they match their checksums.

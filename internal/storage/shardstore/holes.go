@@ -137,3 +137,22 @@ func listDataRanges(file File) (ranges, withoutChecksums shard.Ranges, err error
 		withChecksums = withChecksums.AppendRange(shard.Range{Start: firstSegment * blocksPerSegment, Count: (endSegment - firstSegment) * blocksPerSegment})
 	}
 }
+
+// ListUnwrittenRanges returns the blocks of ranges whose checksum entry is zero, as it is in a hole that a copy of the file has filled.
+func (store *Store) ListUnwrittenRanges(ctx context.Context, id shard.ID, ranges shard.Ranges) (unwritten shard.Ranges, err error) {
+	if err := validateRanges(id, ranges); err != nil {
+		return nil, err
+	}
+	if err := store.journal.flushOverlap(id, ranges); err != nil {
+		return nil, wrapReadError("read checksums of shard", id, err)
+	}
+	err = store.handles.runWithFile(id, false, func(file *shardFile) error {
+		return visitEntries(file, ranges, func(_, blockIndex int64, entry []byte) {
+			if [entrySize]byte(entry) == [entrySize]byte{} {
+				unwritten = unwritten.AppendRange(shard.Range{Start: blockIndex, Count: 1})
+			}
+		})
+	})
+	store.byteCounts[qos.GetClass(ctx)].read.Add(ranges.CountBlocks() * entrySize)
+	return unwritten, wrapReadError("read checksums of shard", id, store.health.observeError(err))
+}
