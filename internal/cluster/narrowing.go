@@ -97,11 +97,17 @@ func (current *Map) CheckRequiredDomains(previous *Map) error {
 	return nil
 }
 
-// UnfreezeStricterPolicy lets cohort convert its volumes again if those of a node from formerCohort are below its policy.
-func (current *Config) UnfreezeStricterPolicy(cohort, formerCohort string) {
-	policy, former := current.GetPolicy(cohort), current.GetPolicy(formerCohort).Profile
-	if policy.IsFrozen && CombineProfiles(former, policy.Profile) != former {
-		policy.IsFrozen, current.Policies = false, current.clonePolicies()
-		current.Policies[cohort] = policy
+// UnfreezeStricterPolicy lets cohort convert the volumes of node, which is about to enter it, if they may be below its policy.
+func (current *Config) UnfreezeStricterPolicy(cohort string, node Node) {
+	policy, former := current.GetPolicy(cohort), current.GetPolicy(node.Cohort).Profile
+	if policy.IsFrozen && (CombineProfiles(former, policy.Profile) != former || current.isUnfrozen(node)) {
+		unfrozen := map[topology.NodeID]string{}
+		maps.Copy(unfrozen, current.UnfrozenNodes)
+		unfrozen[node.ID], current.UnfrozenNodes = cohort, unfrozen
 	}
+}
+
+func (current *Config) isUnfrozen(node Node) bool {
+	cohort, exists := current.UnfrozenNodes[node.ID]
+	return exists && cohort == node.Cohort
 }

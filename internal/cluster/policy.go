@@ -37,6 +37,8 @@ type Config struct {
 	Pause        Pause  `cbor:"9,keyasint,omitzero"`
 	// CollectionRequestedAt is the cluster time at which CollectionEpoch last grew. Records formats 1 and 2 lack it.
 	CollectionRequestedAt time.Time `cbor:"10,keyasint,omitzero"`
+	// UnfrozenNodes holds the frozen cohort that each node has entered from a weaker policy, until that cohort's next wave.
+	UnfrozenNodes map[topology.NodeID]string `cbor:"11,keyasint,omitempty"`
 
 	Rebalance Rebalance `cbor:"20,keyasint,omitzero"`
 	Restore   Restore   `cbor:"30,keyasint,omitzero"`
@@ -139,12 +141,12 @@ func (current *Map) HasCancelledProfile(volume *metadata.Volume) bool {
 	return CombineProfiles(target, current.GetPolicyProfile(volume.ListSlotNodes())) != target
 }
 
-// GetTargetProfile returns the profile to convert a volume to. A frozen cohort converts only volumes with IsNarrowed.
+// GetTargetProfile returns the profile to convert a volume to. A frozen cohort converts only volumes with IsNarrowed or on UnfrozenNodes.
 func (current *Map) GetTargetProfile(volume *metadata.Volume) (target erasure.Profile) {
 	for _, entry := range volume.Shards {
 		node, exists := current.Nodes[entry.Node]
 		policy := current.GetPolicy(node.Cohort)
-		if policy.IsFrozen && !volume.IsNarrowed || !exists {
+		if policy.IsFrozen && !volume.IsNarrowed && !current.isUnfrozen(node) || !exists {
 			policy.Profile = volume.Profile
 		}
 		target = CombineProfiles(target, policy.Profile)
@@ -235,6 +237,8 @@ func (current *Map) PlanWave(request WaveRequest, now time.Time) (Config, error)
 		}
 		next.Policies[cohort] = policy
 	}
+	next.UnfrozenNodes = maps.Clone(current.UnfrozenNodes)
+	maps.DeleteFunc(next.UnfrozenNodes, func(_ topology.NodeID, cohort string) bool { return slices.Contains(cohorts, cohort) })
 	isCovered := maps.Equal(next.Wave.Targets, current.Wave.Targets) && maps.Equal(next.Policies, current.Policies)
 	if current.Wave.IsActive() && isCovered && request.Reencode == current.Wave.Reencode {
 		next.Wave.ID, next.Wave.StartedAt, next.Wave.JoinCount = current.Wave.ID, current.Wave.StartedAt, current.Wave.JoinCount+1

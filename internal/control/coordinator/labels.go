@@ -21,7 +21,7 @@ func confirmLabels(editor mapEditor, request map[topology.NodeID]cluster.NodeLab
 		if node.UnconfirmedLabels == nil || *node.UnconfirmedLabels != labels {
 			return errkind.Conflict.Errorf("node %s no longer awaits the confirmation of %s", node.Name, labels)
 		}
-		confirmed.UnfreezeStricterPolicy(labels.Cohort, node.Cohort)
+		confirmed.UnfreezeStricterPolicy(labels.Cohort, node)
 		node.Rack, node.Cohort, node.UnconfirmedLabels = labels.Rack, labels.Cohort, nil
 		editor.putNode(node)
 		confirmed.Nodes[id] = node

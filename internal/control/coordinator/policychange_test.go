@@ -132,3 +132,33 @@ func TestNewCohortKeepsTheRackToleranceOfWrites(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeThatEntersAFrozenCohortLeavesOtherVolumesFrozen(t *testing.T) {
+	labels := cluster.NodeLabels{Rack: "r0", Cohort: "frozen"}
+	f := newWideWaveFixture(t, labels)
+	f.editMap(func(editor mapEditor) error {
+		next, member := editor.Config, editor.Nodes[2]
+		next.Policies = map[string]cluster.Policy{"c0": editor.GetPolicy("c0"), "frozen": {Profile: erasure.Profile{DataCount: 6, ParityCount: 2}, IsFrozen: true}}
+		member.Cohort = "frozen"
+		editor.putConfig(next)
+		editor.putNode(member)
+		return nil
+	})
+	clusterMap := f.editMap(func(editor mapEditor) error {
+		return confirmLabels(editor, map[topology.NodeID]cluster.NodeLabels{1: labels})
+	})
+	volume := metadata.Volume{Profile: clusterMap.GetPolicy("c0").Profile, Shards: []metadata.Shard{{Node: 2}}}
+	require.Equal(t, volume.Profile, clusterMap.GetTargetProfile(&volume))
+	volume.Shards = append(volume.Shards, metadata.Shard{Node: 1})
+	require.Equal(t, erasure.Profile{DataCount: 6, ParityCount: 3}, clusterMap.GetTargetProfile(&volume))
+
+	f.editMap(func(editor mapEditor) error {
+		next, err := editor.PlanWave(cluster.WaveRequest{Profile: volume.Profile}, time.Now())
+		editor.putConfig(next)
+		return err
+	})
+	clusterMap = f.editMap(func(editor mapEditor) error {
+		return setWaveState(editor, WaveStateRequest{State: cluster.WaveCancelled})
+	})
+	require.Equal(t, volume.Profile, clusterMap.GetTargetProfile(&volume))
+}
