@@ -9,3 +9,12 @@
 
 The wait of `gc` was never reproduced. Three clients overwrote and deleted small objects on links of 200 Mbit/s, and it took up to 14 s before the fix of F58, which has the same symptom, and up to 9 s after it.
 A punch also waits for the running batches of its volume, which [K41](k41-slow-pause.md) describes.
+
+## Overlapping requests
+
+- **Found by** a model's reading of the code, after two overlapping `gc --wait` had exceeded 150 s once. That run was not traced.
+- **Symptom.** While a reader pinned garbage, `gc --wait` never returned if further requests followed each renewal of the pin.
+- **Cause.** Each request restarted the wait for a renewal and interrupted the moves of the previous one, and the command waited for the latest request.
+- **Fix.** A tablet finishes the request that it has begun, and then serves the latest. The command waits for the garbage and moves of its own.
+- **Cost.** A request can wait for one earlier request. The command still awaits the seals, audits and sweeps of later ones.
+- **Test.** `TestLaterRequestsDoNotPostponeACollection`, which failed before.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -154,12 +155,16 @@ func (client *Client) requestWork(ctx context.Context, work coordinator.Work, sh
 
 // waitForSummary polls the tablets under the latest map until check names nothing that is pending.
 func (client *Client) waitForSummary(ctx context.Context, check func(controller.Summary) (pending string, err error)) error {
+	// Collections that are requested after the first poll must not prolong the wait.
+	var collectionEpoch uint64
 	return client.waitUntil(ctx, func() (string, error) {
 		clusterMap, err := client.cluster.SyncMap(ctx)
 		if err != nil {
 			return "", err
 		}
-		summary, err := controller.CollectSummaries(ctx, client.cluster, clusterMap, nil)
+		collectionEpoch = cmp.Or(collectionEpoch, clusterMap.CollectionEpoch)
+		request := controller.SummaryRequest{MapVersion: clusterMap.Version, CollectionEpoch: collectionEpoch}
+		summary, err := controller.RequestSummaries(ctx, client.cluster, clusterMap, request)
 		if err != nil {
 			return "", err
 		}

@@ -83,9 +83,9 @@ type controller struct {
 	reservationCounts [metadata.PackedVolume + 1]int
 	// wakeUp asks the scheduler for a pass.
 	wakeUp chan struct{}
-	// collectedEpoch is the collection epoch of the last complete pass that ignored the garbage delay.
-	collectedEpoch atomic.Uint64
-	garbageMutex   sync.Mutex
+	// collectedEpochs, unless nil, identifies the request of the last complete pass that ignored the garbage delay.
+	collectedEpochs atomic.Pointer[requestEpochs]
+	garbageMutex    sync.Mutex
 	// deletionCount is the number of steps that have dropped shards from a record, or are about to, and
 	// have not yet deleted their files.
 	deletionCount atomic.Int64

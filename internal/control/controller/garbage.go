@@ -39,20 +39,23 @@ const (
 // collectGarbage frees deleted data after the garbage delay, or at once on an administrator's request.
 func (c *controller) collectGarbage(ctx context.Context) {
 	var collectedAt, expiredAt, markersCollectedAt time.Time
-	// servedSince is the cluster time at which this leader began to serve servedEpoch.
-	var servedEpoch uint64
+	// served has the request that this leader has been serving since the cluster time servedSince. Later requests wait for
+	// it, because each has to await a renewal of the pins.
+	var served *cluster.Config
 	var servedSince time.Time
 	clock.RunPeriodically(ctx, "collect garbage", collectionCheckInterval, func(ctx context.Context) error {
 		clusterMap, now := c.cluster.GetMap(), time.Now()
-		request := collectionRequest{clusterMap.CollectionEpoch, clusterMap.CollectionRequestedAt}
-		isRequested, err := c.isCollectionPending(ctx, request)
+		if served == nil || served.CollectionEpoch <= c.getCollectedEpoch() {
+			served, servedSince = &clusterMap.Config, time.Time{}
+		}
+		isRequested, err := c.isCollectionPending(ctx, served)
 		if err != nil || !isRequested && now.Sub(collectedAt) < collectionInterval {
 			return err
 		}
 		collectedAt = now
 		clusterTime := c.leader.GetClock().GetTime()
-		if servedEpoch != request.Epoch || servedSince.IsZero() {
-			servedEpoch, servedSince = request.Epoch, clusterTime
+		if servedSince.IsZero() {
+			servedSince = clusterTime
 		}
 		cutoffs := metadata.Cutoffs{
 			Garbage: clusterTime.Add(-clusterMap.Settings.GarbageDelay), Upload: clusterTime.Add(-clusterMap.Settings.UploadExpiry), Lease: c.getLeaseCutoff(),
@@ -72,7 +75,7 @@ func (c *controller) collectGarbage(ctx context.Context) {
 			expiredAt = now
 		}
 		if isRequested {
-			cutoffs.Garbage = getRequestedCutoff(&clusterMap.Config, c.leader.GetClock().GetTime())
+			cutoffs.Garbage = getRequestedCutoff(served, c.leader.GetClock().GetTime())
 		}
 		err = c.freeGarbage(ctx, cutoffs)
 		if err == nil && isRequested {
@@ -84,32 +87,42 @@ func (c *controller) collectGarbage(ctx context.Context) {
 		if isUnfinished, err := metadata.HasGarbageWithoutReader(ctx, c.leader, cutoffs.Garbage, servedSince); err != nil || isUnfinished {
 			return errors.Join(err, clock.Sleep(ctx, pinCheckInterval))
 		}
-		return c.storeCollectedRequest(ctx, request)
+		return c.storeCollectedRequest(ctx, served)
 	})
 }
 
-// isCollectionPending reports whether neither this leader nor an earlier one has freed the garbage of request.
-func (c *controller) isCollectionPending(ctx context.Context, request collectionRequest) (bool, error) {
-	if request.Epoch <= c.collectedEpoch.Load() {
+// requestEpochs are the counters of cluster.Config at one request.
+type requestEpochs struct{ collection, packing uint64 }
+
+func (c *controller) getCollectedEpoch() uint64 {
+	if epochs := c.collectedEpochs.Load(); epochs != nil {
+		return epochs.collection
+	}
+	return 0
+}
+
+// isCollectionPending reports whether neither this leader nor an earlier one has freed the garbage of the request in config.
+func (c *controller) isCollectionPending(ctx context.Context, config *cluster.Config) (bool, error) {
+	if config.CollectionEpoch <= c.getCollectedEpoch() {
 		return false, nil
 	}
 	isPending, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) (bool, error) {
 		stored, _, err := collectedRequestTable.Get(reader, []byte(collectedRequestKey))
-		return stored.Epoch != request.Epoch || !stored.RequestedAt.Equal(request.RequestedAt), err
+		return stored.Epoch != config.CollectionEpoch || !stored.RequestedAt.Equal(config.CollectionRequestedAt), err
 	})
 	if err == nil && !isPending {
-		c.collectedEpoch.Store(request.Epoch)
+		c.collectedEpochs.Store(&requestEpochs{config.CollectionEpoch, config.PackingEpoch})
 	}
 	return isPending, err
 }
 
-func (c *controller) storeCollectedRequest(ctx context.Context, request collectionRequest) error {
+func (c *controller) storeCollectedRequest(ctx context.Context, config *cluster.Config) error {
 	err := metadata.UpdateLocally(ctx, c.leader, "", func(transaction *tablet.Transaction) error {
-		collectedRequestTable.Put(transaction, []byte(collectedRequestKey), request)
+		collectedRequestTable.Put(transaction, []byte(collectedRequestKey), collectionRequest{config.CollectionEpoch, config.CollectionRequestedAt})
 		return nil
 	})
 	if err == nil {
-		c.collectedEpoch.Store(request.Epoch)
+		c.collectedEpochs.Store(&requestEpochs{config.CollectionEpoch, config.PackingEpoch})
 	}
 	return err
 }

@@ -346,5 +346,6 @@ func (pass *movePass) isPastDeadline() bool {
 func (pass *movePass) isInterrupted(ctx context.Context) bool {
 	pass.outcomeMutex.Lock()
 	defer pass.outcomeMutex.Unlock()
-	return ctx.Err() != nil || pass.isThrottled || pass.failureCount > pass.concurrency || pass.cluster.GetMap().CollectionEpoch != pass.epoch
+	return ctx.Err() != nil || pass.isThrottled || pass.failureCount > pass.concurrency ||
+		!pass.deadline.IsZero() && pass.cluster.GetMap().CollectionEpoch != pass.epoch
 }

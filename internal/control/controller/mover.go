@@ -121,8 +121,8 @@ func formatFailure(err error) string {
 func (m *mover) runMoves(ctx context.Context) {
 	passEndedAt := time.Now()
 	clock.RunPeriodically(ctx, "pack and compact", collectionCheckInterval, func(ctx context.Context) error {
-		if epoch := m.collectedEpoch.Load(); epoch > m.finishedEpoch.Load() {
-			return m.serveRequest(ctx, epoch)
+		if epochs := m.collectedEpochs.Load(); epochs != nil && epochs.collection > m.finishedEpoch.Load() {
+			return m.serveRequest(ctx, epochs.collection, epochs.packing)
 		}
 		settings := m.cluster.GetMap().Settings
 		if !m.hasNewDamage.Swap(false) && time.Since(passEndedAt) < packing.GetPassInterval(settings) {
@@ -146,12 +146,8 @@ func (m *mover) runMoves(ctx context.Context) {
 	})
 }
 
-// serveRequest returns without finishing epoch if a later request has replaced it.
-func (m *mover) serveRequest(ctx context.Context, epoch uint64) error {
-	clusterMap := m.cluster.GetMap()
-	if clusterMap.CollectionEpoch != epoch {
-		return nil
-	}
+// serveRequest finishes epoch even if later requests have arrived, so that a series of them cannot postpone it.
+func (m *mover) serveRequest(ctx context.Context, epoch, packingEpoch uint64) error {
 	storedEpoch, err := tablet.View(ctx, m.leader, func(reader tablet.Reader) (uint64, error) {
 		storedEpoch, _, err := finishedRequestTable.Get(reader, nil)
 		return storedEpoch, err
@@ -159,9 +155,9 @@ func (m *mover) serveRequest(ctx context.Context, epoch uint64) error {
 	if err != nil {
 		return err
 	}
-	if storedEpoch != clusterMap.PackingEpoch {
+	if storedEpoch != packingEpoch {
 		failure, err := m.runRequestedPasses(ctx, epoch)
-		if err != nil || m.cluster.GetMap().CollectionEpoch != epoch {
+		if err != nil {
 			return err
 		}
 		// The audit that follows a seal punches the blocks of failed moves, which may hold bytes that are deleted later.
@@ -177,7 +173,7 @@ func (m *mover) serveRequest(ctx context.Context, epoch uint64) error {
 			return err
 		}
 		err = metadata.UpdateLocally(ctx, m.leader, "", func(transaction *tablet.Transaction) error {
-			finishedRequestTable.Put(transaction, nil, clusterMap.PackingEpoch)
+			finishedRequestTable.Put(transaction, nil, packingEpoch)
 			requestFailureTable.Put(transaction, requestFailureKey, failure)
 			return nil
 		})
@@ -228,7 +224,7 @@ func (m *mover) runRequestedPasses(ctx context.Context, epoch uint64) (failure s
 	}
 }
 
-// runPass starts no move after deadline, unless that is zero, or once the collection epoch is no longer epoch.
+// runPass starts no move after deadline, or once the collection epoch is no longer epoch. A zero deadline disables both.
 // hasProgressed ignores the members of partial rows that were copied only because others were.
 func (m *mover) runPass(ctx context.Context, policy packing.Policy, epoch uint64, deadline time.Time) (hasProgressed bool, err error) {
 	// A tablet that has lost moves would issue the blocks of their rows again.

@@ -30,6 +30,8 @@ type SummaryRequest struct {
 	MapVersion uint64
 	// Preview, if not nil, replaces the map's configuration. It serves dry runs.
 	Preview *cluster.Config
+	// CollectionEpoch, unless 0, replaces the map's as the request whose garbage and moves Summary.Collection awaits.
+	CollectionEpoch uint64
 }
 
 // Summary adds up the volumes of one or more tablets.
@@ -144,7 +146,7 @@ func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Su
 	if err := c.waitForAllocations(ctx); err != nil {
 		return summary, err
 	}
-	if c.mover.finishedEpoch.Load() < clusterMap.CollectionEpoch {
+	if c.mover.finishedEpoch.Load() < cmp.Or(request.CollectionEpoch, clusterMap.CollectionEpoch) {
 		summary.Collection.VolumeCount++
 	}
 	readTotals := func(reader tablet.Reader) (err error) {
@@ -336,8 +338,13 @@ func (summary *Summary) addVolume(entry *indexEntry) {
 
 // CollectSummaries adds up the summaries of all object tablets.
 func CollectSummaries(ctx context.Context, client *cluster.Client, clusterMap *cluster.Map, preview *cluster.Config) (Summary, error) {
+	return RequestSummaries(ctx, client, clusterMap, SummaryRequest{MapVersion: clusterMap.Version, Preview: preview})
+}
+
+// RequestSummaries adds up the answers of all object tablets to request.
+func RequestSummaries(ctx context.Context, client *cluster.Client, clusterMap *cluster.Map, request SummaryRequest) (Summary, error) {
 	total := newSummary()
-	err := callTablets(ctx, client, clusterMap, GetSummary, SummaryRequest{MapVersion: clusterMap.Version, Preview: preview}, total.addSummary)
+	err := callTablets(ctx, client, clusterMap, GetSummary, request, total.addSummary)
 	return total, err
 }
 
