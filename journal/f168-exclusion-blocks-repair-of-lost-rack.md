@@ -5,5 +5,5 @@
 - **Cause.** The limit for exclusions ignored the nodes that had failed.
 - **Fix.** Failed nodes count towards the limit. If most nodes of a rack, and at least 3, have failed, no node of another rack is excluded. Earlier exclusions then end too, and builds go around the link.
 - **Rejected.** No exclusion beside any 3 failed nodes: a cluster of 4,000 always has those.
-- **Cost.** The root does not know whether a lost node has been repaired, so it counts until its removal. In a cluster with large racks, an exclusion can still be the fourth failure of a volume with three scattered ones.
+- **Cost.** Repaired losses counted too, which caused [F180](f180-repaired-losses-prevent-exclusion.md). In a cluster with large racks, an exclusion can still be the fourth failure of a volume with three scattered ones.
 - **Test.** `TestExclusionAddsNoFailureToALostRack` in `coordinator`. `TestExclusionAddsNoFailureToAVolumeWithScatteredLosses` is expected to fail. Its fix, not tried, needs a map that tells an excluded node from a lost one, so that repairs may read from it.

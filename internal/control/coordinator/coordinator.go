@@ -133,6 +133,7 @@ func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
 	if _, err := leader.GetClock().WaitForTime(ctx); err != nil {
 		return
 	}
+	runTask("list empty nodes", emptyNodeCheckInterval, c.updateEmptyNodes)
 	runTask("observe cohorts", cohortCheckInterval, c.observeCohorts)
 	runTask("apply advice", adviceCheckInterval, c.applyAdvice)
 	runTask("create tablets", tabletCheckInterval, c.createTablets)

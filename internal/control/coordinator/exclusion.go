@@ -2,22 +2,32 @@ package coordinator
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
+	"restripe/internal/control/controller"
 )
+
+const emptyNodeCheckInterval = 5 * time.Second
 
 // maxExcludedFraction keeps the exclusion of a rack to one in this many nodes.
 const maxExcludedFraction = 5
 
 // planExclusion returns the nodes that count as down for links. Beside a failed rack it selects only nodes of that rack,
-// because the repairs need all other nodes as sources.
-func planExclusion(clusterMap *cluster.Map, reachable []cluster.Node, links []link, previous []topology.NodeID) []topology.NodeID {
-	excluded := selectExcludedNodes(clusterMap.Nodes, links, previous, getExclusionLimit(clusterMap, reachable))
-	for rack, failedCount := range countFailedNodesByRack(clusterMap, reachable) {
+// because the repairs need all other nodes as sources. Neither the failure nor the exclusion of emptyNodes costs a source.
+func planExclusion(clusterMap *cluster.Map, reachable []cluster.Node, links []link, previous []topology.NodeID, emptyNodes ...topology.NodeID) []topology.NodeID {
+	limitWithoutFailures := getExclusionLimit(clusterMap, reachable, slices.Collect(maps.Keys(clusterMap.Nodes))...)
+	excluded := selectExcludedNodes(clusterMap.Nodes, links, previous, limitWithoutFailures)
+	if !slices.ContainsFunc(excluded, func(id topology.NodeID) bool { return !slices.Contains(emptyNodes, id) }) {
+		return excluded
+	}
+	excluded = selectExcludedNodes(clusterMap.Nodes, links, previous, getExclusionLimit(clusterMap, reachable, emptyNodes...))
+	for rack, failedCount := range countFailedNodesByRack(clusterMap, reachable, emptyNodes) {
 		rackSize := len(clusterMap.ListNodes(func(node cluster.Node) bool { return node.Rack == rack && mayHoldShards(node) }))
 		if failedCount >= clusterMap.Settings.Code.ParitySlots && 2*failedCount > rackSize {
 			excluded = slices.DeleteFunc(excluded, func(id topology.NodeID) bool { return clusterMap.Nodes[id].Rack != rack })
@@ -26,13 +36,42 @@ func planExclusion(clusterMap *cluster.Map, reachable []cluster.Node, links []li
 	return excluded
 }
 
+// updateEmptyNodes asks the tablets only while a node is not up and a link is suspect. A failure keeps the previous list.
+func (m *monitor) updateEmptyNodes(ctx context.Context, clusterMap *cluster.Map) error {
+	m.mutex.Lock()
+	hasSuspectLinks := len(m.links) > 0
+	m.mutex.Unlock()
+	var emptyNodes []topology.NodeID
+	nodes := clusterMap.ListNodes(mayHoldShards)
+	if hasSuspectLinks && slices.ContainsFunc(nodes, func(node cluster.Node) bool { return node.State != cluster.NodeUp }) {
+		ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
+		defer cancel()
+		usage, err := controller.CollectNodeUsage(ctx, m.cluster, clusterMap)
+		if err != nil {
+			return err
+		}
+		for _, node := range nodes {
+			if usage.Nodes[node.ID].StoredBytes == 0 {
+				emptyNodes = append(emptyNodes, node.ID)
+			}
+		}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.emptyNodes = emptyNodes
+	return nil
+}
+
 func mayHoldShards(node cluster.Node) bool {
 	return node.HasRole(config.RoleStorage) && node.State != cluster.NodeReplaced
 }
 
-// countFailedNodesByRack counts the storage nodes that are not among reachable.
-func countFailedNodesByRack(clusterMap *cluster.Map, reachable []cluster.Node) map[string]int {
+// countFailedNodesByRack counts the storage nodes that are neither among reachable nor ignored.
+func countFailedNodesByRack(clusterMap *cluster.Map, reachable []cluster.Node, ignored []topology.NodeID) map[string]int {
 	isReachable, failedCounts := map[topology.NodeID]bool{}, map[string]int{}
+	for _, id := range ignored {
+		isReachable[id] = true
+	}
 	for _, node := range reachable {
 		isReachable[node.ID] = true
 	}
@@ -46,7 +85,7 @@ func countFailedNodesByRack(clusterMap *cluster.Map, reachable []cluster.Node) m
 
 // getExclusionLimit returns how many nodes may count as down for broken links: as many as a stripe has parities or
 // a rack has nodes, less the failed ones, but never so many that the reachable nodes left are too few for a write.
-func getExclusionLimit(clusterMap *cluster.Map, reachable []cluster.Node) int {
+func getExclusionLimit(clusterMap *cluster.Map, reachable []cluster.Node, ignoredFailures ...topology.NodeID) int {
 	var storageNodes []topology.NodeID
 	rackSizes, maxRackSize := map[string]int{}, 0
 	for _, node := range reachable {
@@ -57,7 +96,7 @@ func getExclusionLimit(clusterMap *cluster.Map, reachable []cluster.Node) int {
 	}
 	spareCount := len(storageNodes) - clusterMap.GetWriteNodeCount(clusterMap.GetPolicyProfile(storageNodes))
 	toleratedCount := max(clusterMap.Settings.Code.ParitySlots, min(maxRackSize, len(reachable)/maxExcludedFraction))
-	for _, failedCount := range countFailedNodesByRack(clusterMap, reachable) {
+	for _, failedCount := range countFailedNodesByRack(clusterMap, reachable, ignoredFailures) {
 		toleratedCount -= failedCount
 	}
 	return max(0, min(spareCount, toleratedCount))

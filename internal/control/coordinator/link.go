@@ -129,7 +129,7 @@ func (m *monitor) updateExcludedNodes(clusterMap *cluster.Map) {
 		return
 	}
 	excludedAt := map[topology.NodeID]time.Time{}
-	for _, id := range planExclusion(clusterMap, clusterMap.ListNodes(m.isReachable), brokenLinks, slices.Collect(maps.Keys(m.excludedAt))) {
+	for _, id := range planExclusion(clusterMap, clusterMap.ListNodes(m.isReachable), brokenLinks, slices.Collect(maps.Keys(m.excludedAt)), m.emptyNodes...) {
 		excludedAt[id] = cmp.Or(m.excludedAt[id], time.Now().Add(-m.takeInheritedExclusion(id)))
 	}
 	m.excludedAt = excludedAt

@@ -49,6 +49,8 @@ type monitor struct {
 	links map[link]*linkObservation
 	// excludedAt holds the nodes that count as down because of broken links, and since when.
 	excludedAt map[topology.NodeID]time.Time
+	// emptyNodes are the storage nodes that hold no bytes of any current layout; see updateEmptyNodes.
+	emptyNodes []topology.NodeID
 	// inheritedAt is when this term took over the outages of earlier terms. inheritedExclusions holds the durations of
 	// those that broken links had caused.
 	inheritedAt         time.Time
