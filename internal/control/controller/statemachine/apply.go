@@ -67,8 +67,8 @@ func commitOperation(volume *metadata.Volume) *metadata.Volume {
 	for index := range next.Shards {
 		next.Shards[index].HasMissedScrub = false
 	}
-	if replacesCopyWithOriginal(volume) || reinstatesUnscrubbed || hasMissedScrub && len(next.Retiring) > 0 {
-		// Verified does not cover a shard of the new layout, so decideRetire must run a whole scrub before it drops any other.
+	if replacesCopyWithOriginal(volume) || reinstatesUnscrubbed || hasMissedScrub {
+		// Verified does not cover a shard of the new layout, so a whole scrub is due, and precedes any retirement.
 		next.Verified.Time, next.Scrub = time.Time{}, nil
 	}
 	if next.Profile = operation.Profile; next.Profile != volume.Profile {

@@ -178,11 +178,12 @@ func (d *decision) getFailureIndex(action Action) int {
 	return slices.Index(d.FailedActions, action)
 }
 
-// AwaitsRepairStep reports whether a relocation, a Decode step or the retirement of rebuilt shards is possible, whatever the
-// volume has to do first.
+// AwaitsRepairStep reports whether a relocation, a Decode step, the scrub of unverified shards or the retirement of rebuilt
+// ones is possible, whatever the volume has to do first.
 func AwaitsRepairStep(state metadata.VolumeState, clusterMap *cluster.Map) bool {
 	d := &decision{Environment: Environment{Map: clusterMap}, VolumeState: state}
-	return !d.decideRelocation().IsIdle() || d.Operation == nil && (d.decideDecode().Action == Decode || d.decideRetireOfCopies().Action != Wait)
+	isUnverified := d.IsSealed && d.Verified.Time.IsZero() && !slices.ContainsFunc(d.Shards, d.isUnhealthy)
+	return !d.decideRelocation().IsIdle() || d.Operation == nil && (isUnverified || d.decideDecode().Action == Decode || d.decideRetireOfCopies().Action != Wait)
 }
 
 // NeedsTrim reports whether a sealed volume has a shard that may hold blocks of no live row, and can be punched now.
@@ -346,7 +347,7 @@ func (d *decision) decideScrub() Step {
 	}
 	step := d.newScrubStep()
 	step.Shards = filterShards(d.Shards, d.Map.IsShardHealthy)
-	step.IsPeriodic = d.Verified.Epoch >= d.Map.ScrubEpoch && !d.hasShardsToRetire() && !d.Verified.IsPartial
+	step.IsPeriodic = d.Verified.Epoch >= d.Map.ScrubEpoch && !d.hasShardsToRetire() && !d.Verified.IsPartial && !d.Verified.Time.IsZero()
 	return step
 }
 

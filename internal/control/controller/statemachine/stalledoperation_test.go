@@ -7,6 +7,7 @@ import (
 
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 )
 
@@ -65,4 +66,17 @@ func TestScrubFindsDamageWhileAConversionWaitsForANodeInMaintenance(t *testing.T
 		require.Equal(t, metadata.Intact, m.record.Shards[0].Damage)
 		m.runUntil(statemachine.Wait)
 	}
+}
+
+func TestParityThatMissedAScrubIsScrubbedAlthoughNothingRetires(t *testing.T) {
+	m := newModel(t, modelOptions{basis: erasure.Nested, profile: wideProfile, nodeCount: 15, rackCount: 5})
+	m.convertTo(narrowProfile)
+	m.runThrough(statemachine.Build)
+	m.scrubAfterFailure(statemachine.Build)
+	m.runThrough(statemachine.Commit)
+	require.Equal(t, statemachine.Scrub, m.decideStep().Action)
+	require.False(t, m.decideStep().IsPeriodic)
+	require.True(t, statemachine.AwaitsRepairStep(m.readVolumeState(), m.cachedMap))
+	m.checkConvergence(narrowProfile)
+	require.False(t, statemachine.AwaitsRepairStep(m.readVolumeState(), m.cachedMap))
 }
