@@ -25,7 +25,7 @@ A declaration lowers it only as far as the remaining voters require. Nothing cha
 | 9 to 11 servers | 8 voters, as before. Growth to 12 is one joint change |
 | One of exactly 12 servers is lost | 11 voters, then 10. Falling to 8 at once would bring both bugs back after one fault; keeping dead voters would leave the cluster unhealthy |
 | 9 voters | Skipped. They assume 4 old disks, and so wait for one absent voter, which 8 do not |
-| A full server without a spare | It leaves, as its replicas would have moved from 8 voters. Growth uses no server that is low on space |
+| A full server without a spare | It leaves, as its replicas would have moved from 8 voters. Growth uses only servers with [ample space](f181-growth-fills-metadata-disks.md) |
 
 ## Cost
 

@@ -9,6 +9,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller"
 	"restripe/internal/metadata"
+	"restripe/internal/tablet"
 )
 
 // addVoterWarning asks for more metadata servers if the tablets cannot have all their voters.
@@ -17,6 +18,15 @@ func (status *Status) addVoterWarning(clusterMap *cluster.Map) {
 	if len(clusterMap.PlaceMembers(clusterMap.Tablets[metadata.RootTablet].Members)) < voterCount {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("add metadata servers until there are %d, with at most %d in a rack: "+
 			"with fewer, the cluster cannot start safely while %d of them are absent", voterCount, rackLimit, rackLimit))
+	}
+	ample := clusterMap.PreviewNodes(cluster.ListNodeIDs(clusterMap.ListMetadataNodes()), func(node *cluster.Node) { node.MetadataSpace = tablet.SpaceAmple })
+	fullCount := len(ample.PlaceMembers(nil))
+	for _, entry := range clusterMap.Tablets {
+		if fullCount > max(voterCount, len(entry.Members)) && len(clusterMap.PlaceMembers(entry.Members)) < fullCount {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("some tablets cannot grow to %d voters: "+
+				"give each metadata server free space of twice the size of its replicas", fullCount))
+			break
+		}
 	}
 }
 

@@ -34,7 +34,7 @@ func newMapWithTablets(serverCount, rackCount, tabletCount int) *Map {
 }
 
 func TestReplicaMovesEvenOutCountsAndKeepRackTolerance(t *testing.T) {
-	for rackCount, voterCount := range map[int]int{3: 8, 4: 12, 12: 12} {
+	for _, rackCount := range []int{3, 4, 12} {
 		clusterMap := addServers(newMapWithTablets(12, rackCount, 48), 12, rackCount)
 		for changed := clusterMap.PlanReplicaMoves(); len(changed) > 0; changed = clusterMap.PlanReplicaMoves() {
 			clusterMap = clusterMap.ApplyDelta(Delta{Tablets: changed})
@@ -57,7 +57,7 @@ func TestReplicaMovesEvenOutCountsAndKeepRackTolerance(t *testing.T) {
 			for _, member := range entry.Members {
 				rackSizes[clusterMap.Nodes[member.ID].Rack]++
 			}
-			require.Len(t, entry.Members, voterCount)
+			require.Len(t, entry.Members, 8)
 			require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(rackSizes))), 3)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 func TestReplicasLeaveAFullServerOnlyForOneWithSpace(t *testing.T) {
 	for otherSpace, expectedMoveCount := range map[tablet.SpaceLevel]int{tablet.SpaceSufficient: maxMoveCount, tablet.SpaceLow: 0, tablet.SpaceFull: 0} {
-		clusterMap := newMapWithTablets(16, 4, 24)
+		clusterMap := newMapWithTablets(12, 4, 24)
 		require.Empty(t, clusterMap.PlanReplicaMoves())
 		servers := clusterMap.ListMetadataNodes()
 		for index := range servers {

@@ -11,12 +11,17 @@ import (
 	"restripe/internal/tablet"
 )
 
+func newRackMapWithAmpleSpace(racks string) (*Map, []topology.Peer) {
+	clusterMap, peers := newRackMap(racks)
+	return clusterMap.PreviewNodes(ListNodeIDs(clusterMap.ListMetadataNodes()), func(node *Node) { node.MetadataSpace = tablet.SpaceAmple }), peers
+}
+
 func TestTabletsGrowToTwelveVotersUnlessARackWouldHoldMoreThanThree(t *testing.T) {
 	for racks, expectedCount := range map[string]int{
 		"abcdefabcdefabcdef": 12, "abcdabcdabcd": 12, "abcabcabcddd": 12, "aaaaaaaaaaaa": 12, "abababababab": 12,
 		"abcdabcdabc": 8, "abcabcabcabcabcabc": 8, "abcdabcdabcabc": 8, "aaabbbcaaabbb": 7,
 	} {
-		clusterMap, peers := newRackMap(racks)
+		clusterMap, peers := newRackMapWithAmpleSpace(racks)
 		placed := clusterMap.PlaceMembers(peers[:8])
 		require.Len(t, placed, expectedCount, racks)
 		require.Subset(t, placed, peers[:min(8, expectedCount)], racks)
@@ -26,7 +31,7 @@ func TestTabletsGrowToTwelveVotersUnlessARackWouldHoldMoreThanThree(t *testing.T
 
 func TestFullVoterCountFollowsTheParityCount(t *testing.T) {
 	for parityCount, expectedCount := range map[int]int{1: 4, 2: 12, 3: 12, 4: 16} {
-		clusterMap, _ := newRackMap(strings.Repeat("abcdef", 3))
+		clusterMap, _ := newRackMapWithAmpleSpace(strings.Repeat("abcdef", 3))
 		clusterMap.Settings.Code.ParitySlots = parityCount
 		require.Len(t, clusterMap.PlaceNewTablet(1), expectedCount, "%d parities", parityCount)
 	}
@@ -36,7 +41,7 @@ func TestTwelveVotersShrinkWithTheirServers(t *testing.T) {
 	for name, change := range map[string]func(*Node){
 		"lost": func(node *Node) { node.State = NodeLost }, "draining": NewDrainChange(false), "full": func(node *Node) { node.MetadataSpace = tablet.SpaceFull },
 	} {
-		clusterMap, peers := newRackMap("abcdabcdabcd")
+		clusterMap, peers := newRackMapWithAmpleSpace("abcdabcdabcd")
 		members := peers
 		for index, expectedCount := range []int{11, 10, 8} {
 			clusterMap = clusterMap.PreviewNodes([]topology.NodeID{peers[index].ID}, change)
@@ -48,28 +53,28 @@ func TestTwelveVotersShrinkWithTheirServers(t *testing.T) {
 }
 
 func TestShrinkingTabletGivesUpAVoterThatIsDown(t *testing.T) {
-	clusterMap, peers := newRackMap("abcdabcdabcd")
+	clusterMap, peers := newRackMapWithAmpleSpace("abcdabcdabcd")
 	clusterMap = clusterMap.PreviewNodes([]topology.NodeID{1}, func(node *Node) { node.State = NodeDown })
 	require.ElementsMatch(t, peers, clusterMap.PlaceMembers(peers))
 	require.ElementsMatch(t, peers[1:9], clusterMap.PreviewNodes([]topology.NodeID{10, 11, 12}, NewDrainChange(false)).PlaceMembers(peers))
 }
 
-func TestTabletDoesNotGrowOntoAServerThatIsLowOnSpace(t *testing.T) {
-	clusterMap, peers := newRackMap("abcdabcdabcd")
-	clusterMap = clusterMap.PreviewNodes([]topology.NodeID{12}, func(node *Node) { node.MetadataSpace = tablet.SpaceLow })
+func TestTabletDoesNotGrowOntoAServerWithoutAmpleSpace(t *testing.T) {
+	clusterMap, peers := newRackMapWithAmpleSpace("abcdabcdabcd")
+	clusterMap = clusterMap.PreviewNodes([]topology.NodeID{12}, func(node *Node) { node.MetadataSpace = tablet.SpaceSufficient })
 	require.ElementsMatch(t, peers[:8], clusterMap.PlaceMembers(peers[:8]))
 	require.ElementsMatch(t, peers[:11], clusterMap.PlaceMembers(peers[:11]))
 	require.ElementsMatch(t, peers, clusterMap.PlaceMembers(peers))
 }
 
 func TestLostRackOfThreeCausesNoGrowth(t *testing.T) {
-	clusterMap, peers := newRackMap("ccababababababab")
+	clusterMap, peers := newRackMapWithAmpleSpace("ccababababababab")
 	require.Len(t, clusterMap.PreviewNodes([]topology.NodeID{1, 2}, func(node *Node) { node.State = NodeLost }).PlaceMembers(peers[:8]), 8)
 }
 
 func TestVoterPlacementSettlesAfterRandomChanges(t *testing.T) {
 	restoreNode := func(node *Node) {
-		node.State, node.Intent, node.MetadataSpace = NodeUp, NodeIntent{}, tablet.SpaceSufficient
+		node.State, node.Intent, node.MetadataSpace = NodeUp, NodeIntent{}, tablet.SpaceAmple
 	}
 	changes := []func(*Node){
 		restoreNode, restoreNode, NewDrainChange(false), func(node *Node) { node.State = NodeLost }, func(node *Node) { node.State = NodeDown },
@@ -81,7 +86,7 @@ func TestVoterPlacementSettlesAfterRandomChanges(t *testing.T) {
 		for index := range racks {
 			racks[index] = "abcdefg"[random.IntN(rackCount)]
 		}
-		intactMap, peers := newRackMap(string(racks))
+		intactMap, peers := newRackMapWithAmpleSpace(string(racks))
 		initial := intactMap.PlaceMembers(nil)
 		clusterMap, members := intactMap, initial
 		for range 20 {

@@ -69,7 +69,7 @@ func (current *Map) placeMembers(members []topology.Peer, isCandidate func(Node)
 			candidates = append(candidates, node.GetPlacementNode())
 		}
 		// A server that lacks space ranks after every other with an equally suitable rack.
-		if node.MetadataSpace != tablet.SpaceSufficient {
+		if node.MetadataSpace.IsLow() {
 			replicaCounts[uint64(node.ID)] += len(current.Tablets) + 1
 		}
 	}
@@ -92,10 +92,10 @@ func (current *Map) placeMembers(members []topology.Peer, isCandidate func(Node)
 
 // placeExtendedVoters returns the full number of voters, or as many as possible if kept is an extended count already, or nil.
 // Silence does not end the recovery of so many voters, so no rack may hold more of them than they tolerate, unless no
-// placement would survive the loss of a rack. It adds no server that is low on space, and keeps none that is full.
+// placement would survive the loss of a rack. It adds only servers with ample space, and keeps none that is full.
 func (current *Map) placeExtendedVoters(kept, candidates []placement.Node, replicaCounts map[uint64]int) []topology.Peer {
 	kept = current.filterServers(kept, func(node Node) bool { return node.MetadataSpace != tablet.SpaceFull })
-	candidates = current.filterServers(candidates, func(node Node) bool { return node.MetadataSpace == tablet.SpaceSufficient })
+	candidates = current.filterServers(candidates, func(node Node) bool { return node.MetadataSpace == tablet.SpaceAmple })
 	fullCount, needsRackTolerance := current.getFullVoterCount(), current.hasRackTolerantServers()
 	minCount := fullCount
 	if current.isExtendedVoterCount(len(kept)) {

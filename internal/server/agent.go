@@ -114,7 +114,7 @@ func (node *agent) answerProbe(ctx context.Context, request coordinator.ProbeReq
 		// A full disk stalls the replicas too, but the node stays up: it serves reads, and the punches that free space.
 		if disk.SyncDuration < diskCheckTimeout {
 			reply.RecoveredTablets = node.host.ListRecoveredTablets()
-		} else if request.Caps != nil && disk.Space == tablet.SpaceSufficient {
+		} else if request.Caps != nil && !disk.Space.IsLow() {
 			return reply, coordinator.ErrDiskFailed.Errorf("a sync of the metadata has taken %v", disk.SyncDuration.Round(time.Second))
 		}
 	}

@@ -31,6 +31,7 @@ func (host *Host) runMaintenance() {
 		startedAt := time.Now()
 		host.fileSystem.reserve.allocateFiles()
 		liveBytes, err := host.countLiveBytes()
+		host.space.liveBytes.Store(liveBytes)
 		peakLiveBytes = max(peakLiveBytes, liveBytes)
 		// A snapshot is not counted as live until it is installed.
 		if err == nil && host.incomingSnapshotCount.Load() == 0 && host.needsCompaction(liveBytes, peakLiveBytes-liveBytes) {

@@ -22,6 +22,8 @@ const (
 	minWorkingBytes = 8 * memTableBytes
 	// fullHoldDuration is how long a disk counts as full after it was. A flush that fails frees its output until the next attempt.
 	fullHoldDuration = 10 * time.Second
+	// ampleSpaceFactor covers the growth from 8 to 12 voters, which adds half of the size on average, with its uneven spread and its compactions.
+	ampleSpaceFactor = 2
 )
 
 // SpaceLevel classifies the free space of a host's disk. The numbers are stored in the cluster map.
@@ -34,18 +36,27 @@ const (
 	SpaceLow
 	// SpaceFull is also below the size of one file of the reserve, so the host's writes may stall.
 	SpaceFull
+	// SpaceAmple is above getMinAvailableBytes by ampleSpaceFactor times the size of the host's replicas.
+	SpaceAmple
 )
+
+// IsLow is true for SpaceLow and SpaceFull.
+func (level SpaceLevel) IsLow() bool { return level == SpaceLow || level == SpaceFull }
 
 // spaceMonitor knows which hosts are low on space. Each stream of Raft messages reports the state of its sender,
 // so a leader's view of a member that responds is about a second old.
 type spaceMonitor struct {
-	isLow, isFull atomic.Bool
+	isLow, isFull, isAmple atomic.Bool
+	// liveBytes is the size of the replicas at the start or at the last maintenance pass.
+	liveBytes atomic.Uint64
 	// lowPeers holds the topology.NodeID of each peer whose latest report said so.
 	lowPeers sync.Map
 }
 
 func (monitor *spaceMonitor) getLevel() SpaceLevel {
 	switch {
+	case monitor.isAmple.Load():
+		return SpaceAmple
 	case !monitor.isLow.Load():
 		return SpaceSufficient
 	case monitor.isFull.Load():
@@ -72,7 +83,7 @@ func getMinAvailableBytes(totalBytes, reservedBytes uint64) uint64 {
 // runSpaceMonitor keeps the last state while the file system does not report its usage.
 func (host *Host) runSpaceMonitor() {
 	var fullAt time.Time
-	for clock.Sleep(host.ctx, replica.TickInterval) == nil {
+	for delay := time.Duration(0); clock.Sleep(host.ctx, delay) == nil; delay = replica.TickInterval {
 		usage, err := host.fileSystem.GetDiskUsage(host.options.Directory)
 		if err != nil {
 			continue
@@ -82,6 +93,7 @@ func (host *Host) runSpaceMonitor() {
 		}
 		host.space.isFull.Store(time.Since(fullAt) < fullHoldDuration)
 		minBytes := getMinAvailableBytes(usage.TotalBytes, uint64(host.options.ReservedBytes))
+		host.space.isAmple.Store(usage.AvailBytes >= minBytes+ampleSpaceFactor*host.space.liveBytes.Load())
 		isLow := usage.AvailBytes < minBytes
 		wasLow := host.space.isLow.Swap(isLow)
 		if isLow && !wasLow {

@@ -44,7 +44,7 @@ func (s *syncer) takeLongestDuration() time.Duration {
 type DiskState struct {
 	// SyncDuration is how long the running sync of the write-ahead log has taken so far, or 0 if none is running.
 	SyncDuration time.Duration
-	// Space other than SpaceSufficient means that a sync may be waiting for free space.
+	// Space that IsLow means that a sync may be waiting for free space.
 	Space SpaceLevel
 }
 
