@@ -123,6 +123,9 @@ func (guard *restoreGuard) inspectNode(ctx context.Context, _ metadata.Empty) (c
 	}
 	guard.mutex.Lock()
 	defer guard.mutex.Unlock()
+	if guard.host != nil {
+		state.Info.MetadataSpace = guard.host.CheckDisk().Space
+	}
 	return state, guard.issued.saveEpoch(guard.issued.getEpoch())
 }
 

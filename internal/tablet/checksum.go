@@ -151,6 +151,7 @@ func (fileSystem *checksumFS) storeChecksum(checksum prefixChecksum) error {
 
 // removeChecksum ignores errors, because verifyFiles removes the checksums of obsolete files too.
 func (fileSystem *checksumFS) removeChecksum(fileName string) {
+	fileSystem.closedLogs.Delete(fileName)
 	if name, exists := fileSystem.checksumNames.LoadAndDelete(fileName); exists {
 		_ = fileSystem.retryingFS.Remove(fileSystem.getPath(name.(string)))
 	}
@@ -193,5 +194,6 @@ type logFile struct{ *checksumFile }
 func (file logFile) Close() error {
 	file.fileSystem.stopOnError(file.File.Close())
 	file.fileSystem.stopOnError(file.fileSystem.storeChecksum(file.checksum))
+	file.fileSystem.closedLogs.Store(file.checksum.fileName, file)
 	return nil
 }

@@ -49,6 +49,15 @@ func (file logFile) checkPath() {
 	}
 }
 
+// checkClosedLogs ignores a log that Pebble has removed or reused meanwhile.
+func (fileSystem *checksumFS) checkClosedLogs() {
+	for name, value := range fileSystem.closedLogs.Range {
+		if file := value.(logFile); fileSystem.isDetached(file.identity, file.checksum.byteCount) && fileSystem.closedLogs.CompareAndDelete(name, file) {
+			fileSystem.hasDetachedLog.Store(true)
+		}
+	}
+}
+
 // Write checks the path first, because writing at the descriptor's offset would hide a truncation.
 func (file logFile) Write(data []byte) (int, error) {
 	file.checkPath()
@@ -59,6 +68,7 @@ func (file logFile) SyncData() error {
 	err := file.File.SyncData()
 	file.fileSystem.checkManifestPath()
 	file.checkPath()
+	file.fileSystem.checkClosedLogs()
 	return err
 }
 

@@ -83,3 +83,16 @@ func TestHostStopsWithoutItsDirectoryOrManifest(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartSucceedsAfterRemovalOfAClosedLog(t *testing.T) {
+	c := startCluster(t, 1, 1, HostOptions{FileSystem: OSFileSystem})
+	directory := c.nodes[0].host.options.Directory
+	firstLog := findNewestFile(t, directory, "*"+logSuffix)
+	for findNewestFile(t, directory, "*"+logSuffix) == firstLog {
+		requireTrue(c, fillMethod, fillRequest{Key: "fill", ByteCount: 32 << 10})
+	}
+	require.NoError(t, os.Remove(firstLog))
+	c.incrementRange("key", 1, 2)
+	c.restartInDirectory(c.nodes[0])
+	c.requireCall(getCountMethod, "key", 2)
+}

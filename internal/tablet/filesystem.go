@@ -47,6 +47,8 @@ type retryingFS struct {
 	needsBackoff atomic.Bool
 	// hasDetachedLog means that the write-ahead log at its path lacks batches that no flush has covered yet.
 	hasDetachedLog atomic.Bool
+	// closedLogs maps the name of each closed log that may be unflushed to its logFile.
+	closedLogs sync.Map
 	// logMutex keeps emptyLog from creating a file that Pebble has just renamed or removed.
 	logMutex sync.Mutex
 }

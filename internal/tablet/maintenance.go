@@ -74,6 +74,7 @@ func (host *Host) flushDatabase() error {
 	if err != nil {
 		return err
 	}
+	host.fileSystem.closedLogs.Clear()
 	select {
 	case <-flushed:
 		return nil
