@@ -6,6 +6,7 @@
 - **Fix.** The restore always reads the indexes of the unlisted packed rows. For each extent that they name, it has the old row verified in every file, and takes the copy if that row is impaired.
   Reading every checksum page instead would cost one seek per MiB of the cluster.
 - **Cost.** The indexes are read twice, and each moved row that is still allocated costs a read per file.
-- **What remains.** A filled row whose copy is not found, because it was deleted or too many of its files are missing or unreadable, counts as healthy until a read or a scrub reaches it.
-  The release is then accepted. `TestReleaseIsRefusedIfFilledHolesHideUnreadableCopies` is the expected failure.
-- **Test.** `TestRestoreFindsMovedObjectsWhoseHolesACopyHasFilled`.
+- **A copy that the restore cannot read.** Its old row was not verified, so the release deleted the copy. If the restore may have missed a row, the release now waits for a scrub that was requested
+  after the restore, and refuses if an object is then unreadable. That costs a full scrub, which waits for nodes that are down. Up to 3 missed nodes hide no row, and cause none.
+- **What remains.** If all nodes of the copy joined after the backup, and none has registered before the release, nothing shows that it exists. Only a scrub before every release would find that.
+- **Tests.** `TestRestoreFindsMovedObjectsWhoseHolesACopyHasFilled`, `TestReleaseIsRefusedIfFilledHolesHideUnreadableCopies`.

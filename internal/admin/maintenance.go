@@ -19,20 +19,22 @@ import (
 // Scrub asks for a verification of every volume. With shouldWait it returns once all are verified and
 // their damage is repaired, and fails if some blocks cannot be decoded.
 func (client *Client) Scrub(ctx context.Context, shouldWait bool) error {
-	return client.requestWork(ctx, coordinator.ScrubWork, shouldWait, func(summary controller.Summary) (string, error) {
-		switch description := describeBacklog(summary.Scrub, "a scrub"); {
-		case summary.Scrub.IsBlocked():
-			return "", errors.New(description)
-		case summary.Scrub.VolumeCount > 0:
-			return description, nil
-		case summary.UndecodableBlockCount == 0:
-			return "", nil
-		case summary.Repair.VolumeCount > summary.Repair.BlockedCount:
-			// Another attempt to decode the blocks follows each scrub.
-			return describeBacklog(summary.Repair, "repair or audit"), nil
-		}
-		return "", fmt.Errorf("%s cannot be decoded: see `restripe object damaged --unreadable`", english.Plural(int(summary.UndecodableBlockCount), "block", ""))
-	})
+	return client.requestWork(ctx, coordinator.ScrubWork, shouldWait, checkScrubProgress)
+}
+
+func checkScrubProgress(summary controller.Summary) (pending string, err error) {
+	switch description := describeBacklog(summary.Scrub, "a scrub"); {
+	case summary.Scrub.IsBlocked():
+		return "", errors.New(description)
+	case summary.Scrub.VolumeCount > 0:
+		return description, nil
+	case summary.UndecodableBlockCount == 0:
+		return "", nil
+	case summary.Repair.VolumeCount > summary.Repair.BlockedCount:
+		// Another attempt to decode the blocks follows each scrub.
+		return describeBacklog(summary.Repair, "repair or audit"), nil
+	}
+	return "", fmt.Errorf("%s cannot be decoded: see `restripe object damaged --unreadable`", english.Plural(int(summary.UndecodableBlockCount), "block", ""))
 }
 
 // CollectGarbage asks for everything that no reader needs to be reclaimed, without the garbage delay, and for all

@@ -57,15 +57,18 @@ func (client *Client) checkRelease(ctx context.Context, clusterMap *cluster.Map)
 	if clusterMap.Restore.HasLostMoves {
 		return request, errkind.Conflict.Errorf("the release is refused: %s; or give them up with --abandon-unreadable", lostMovesProblem)
 	}
-	damaged, err := client.ListDamagedObjects(ctx, DamageRequest{MinCondition: cluster.Unverified, Limit: 1})
-	if err != nil || len(damaged.Objects) == 0 {
-		return request, err
-	}
-	missedFiles, err := client.describeMissedFiles(ctx, clusterMap)
+	holderNames, err := client.listUnsurveyedHolders(ctx, clusterMap)
 	if err != nil {
 		return request, err
 	}
-	if missedFiles != "" {
+	hasUnreadable, err := client.hasUnreadableObject(ctx)
+	if err == nil && !hasUnreadable && mayHaveMissedCopies(clusterMap, len(holderNames)) {
+		hasUnreadable, err = client.scrubRestoredRows(ctx, clusterMap.Restore)
+	}
+	if err != nil || !hasUnreadable {
+		return request, err
+	}
+	if missedFiles := describeMissedFiles(clusterMap.Restore, holderNames); missedFiles != "" {
 		return request, errkind.Conflict.Errorf("the release is refused: %s, and the objects of `restripe object damaged --unreadable` may need them. "+
 			"Start all storage nodes, back up and restore again; or delete those objects; or give them up with --abandon-unreadable", missedFiles)
 	}
@@ -76,20 +79,56 @@ func (client *Client) checkRelease(ctx context.Context, clusterMap *cluster.Map)
 	return request, nil
 }
 
-// describeMissedFiles returns "" unless there is evidence of quarantined shard files that the restore has not seen.
-func (client *Client) describeMissedFiles(ctx context.Context, clusterMap *cluster.Map) (string, error) {
-	restore := clusterMap.Restore
-	for _, node := range clusterMap.ListNodes(restore.IsUnsurveyed) {
-		if mayHold, err := client.mayHoldQuarantinedFiles(ctx, node, restore); err != nil {
-			return "", fmt.Errorf("list the shards of node %s: %w", node.Name, err)
-		} else if mayHold {
-			return "the restore has not seen the shard files of node " + node.Name, nil
+func (client *Client) hasUnreadableObject(ctx context.Context) (bool, error) {
+	damaged, err := client.ListDamagedObjects(ctx, DamageRequest{MinCondition: cluster.Unverified, Limit: 1})
+	return err == nil && len(damaged.Objects) > 0, err
+}
+
+// mayHaveMissedCopies reports whether the restore may have been unable to decode a moved row. holderCount is the length of listUnsurveyedHolders.
+func mayHaveMissedCopies(clusterMap *cluster.Map, holderCount int) bool {
+	minParityCount := clusterMap.Settings.DefaultProfile.ParityCount
+	for _, policy := range clusterMap.Policies {
+		minParityCount = min(minParityCount, policy.Profile.ParityCount)
+	}
+	return clusterMap.Restore.HasAbsentFiles || holderCount > minParityCount
+}
+
+// scrubRestoredRows waits for a scrub that follows restore. The restore verifies a row only if it finds a copy of it, so any
+// other row may be a freed one whose holes a copy of the files has filled.
+func (client *Client) scrubRestoredRows(ctx context.Context, restore cluster.Restore) (hasUnreadable bool, err error) {
+	if !restore.HasScrubRequest {
+		if err := client.Scrub(ctx, false); err != nil {
+			return false, err
 		}
 	}
-	if restore.HasAbsentFiles {
-		return "the restore has not found some shard files of a volume, or could not read them", nil
+	scrubErr := client.waitForSummary(ctx, checkScrubProgress)
+	if hasUnreadable, err = client.hasUnreadableObject(ctx); hasUnreadable || scrubErr == nil {
+		return hasUnreadable, err
 	}
-	return "", nil
+	return false, fmt.Errorf("the restore may have missed moved objects, so a release without --abandon-unreadable needs a complete scrub: %w", scrubErr)
+}
+
+// listUnsurveyedHolders returns the names of the nodes that may hold quarantined shard files which the restore has not seen.
+func (client *Client) listUnsurveyedHolders(ctx context.Context, clusterMap *cluster.Map) (names []string, err error) {
+	for _, node := range clusterMap.ListNodes(clusterMap.Restore.IsUnsurveyed) {
+		if mayHold, err := client.mayHoldQuarantinedFiles(ctx, node, clusterMap.Restore); err != nil {
+			return nil, fmt.Errorf("list the shards of node %s: %w", node.Name, err)
+		} else if mayHold {
+			names = append(names, node.Name)
+		}
+	}
+	return names, nil
+}
+
+// describeMissedFiles returns "" unless there is evidence of quarantined shard files that the restore has not seen.
+func describeMissedFiles(restore cluster.Restore, holderNames []string) string {
+	if len(holderNames) > 0 {
+		return "the restore has not seen the shard files of node " + holderNames[0]
+	}
+	if restore.HasAbsentFiles {
+		return "the restore has not found some shard files of a volume, or could not read them"
+	}
+	return ""
 }
 
 func (client *Client) mayHoldQuarantinedFiles(ctx context.Context, node cluster.Node, restore cluster.Restore) (bool, error) {

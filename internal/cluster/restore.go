@@ -22,6 +22,8 @@ type Restore struct {
 	// AwaitsUnsurveyedNodes means that objects were unreadable at the release, and were not abandoned. Their files may be
 	// on nodes that the map lacks, so the registration of such a node resumes the quarantine.
 	AwaitsUnsurveyedNodes bool `cbor:"6,keyasint,omitempty"`
+	// HasScrubRequest means that a scrub has been requested since the restore.
+	HasScrubRequest bool `cbor:"7,keyasint,omitempty"`
 	// HasLostMoves means that a tablet or the root has lost committed moves of extents or data shards. Only a restore
 	// finds their copies, so the quarantine then covers all shard files.
 	HasLostMoves bool `cbor:"20,keyasint,omitempty"`

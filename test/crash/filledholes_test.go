@@ -1,14 +1,12 @@
 package crash
 
 import (
-	"errors"
 	"path/filepath"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
 	"restripe/internal/config"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
@@ -62,11 +60,10 @@ func TestReleaseIsRefusedIfFilledHolesHideUnreadableCopies(t *testing.T) {
 	c.failNewFiles(earlierFiles, memfs.OperationOpen, syscall.EACCES)
 	c.restoreMetadata(directory)
 	require.NoError(t, c.admin.WaitUntilHealthy(c.ctx))
-	var violation error
-	if err := c.admin.ReleaseQuarantine(c.ctx); err == nil {
-		violation = errors.New("the release gives up the only copies of objects that count as healthy")
-	} else {
-		require.ErrorContains(t, err, "the release is refused")
-	}
-	knownbug.ExpectFailure(t, "F144", violation)
+	require.ErrorContains(t, c.admin.ReleaseQuarantine(c.ctx), "the release is refused")
+
+	c.setShardInjector(nil)
+	c.wipeMetadata()
+	require.EqualValues(t, len(objects), c.restoreMetadata(directory).MovedExtentCount)
+	c.releaseQuarantine(objects)
 }

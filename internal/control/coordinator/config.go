@@ -84,6 +84,7 @@ func requestWork(editor mapEditor, work Work) error {
 	switch work {
 	case ScrubWork:
 		next.ScrubEpoch++
+		next.Restore.HasScrubRequest = next.Restore.Epoch > 0
 	case CollectionWork:
 		next.RequestCollection(editor.transaction.GetTime())
 	case PackingWork:
