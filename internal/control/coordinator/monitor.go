@@ -244,6 +244,7 @@ func (m *monitor) recordVerdicts(editor mapEditor) {
 		next.OutageDuration = seen.getRecordedOutage(next, editor.Settings.RepairDelay)
 		if isSpaceDue || next.OutageDuration < node.OutageDuration || hasStateChanged(node, next) || (node.FreeBytes == 0) != (next.FreeBytes == 0) {
 			editor.updateNode(node, next)
+			editor.resumeQuarantineIfUnsurveyed(next)
 		}
 	}
 	if isSpaceDue {

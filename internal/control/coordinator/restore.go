@@ -11,6 +11,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/config"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet"
@@ -95,9 +96,12 @@ func putRestoredMap(editor mapEditor, reachedNodes []cluster.NodeInfo) error {
 		if err := editor.claimName(holders, info); err != nil {
 			return err
 		}
-		surveyed := holders[info.Name]
-		surveyed.SurveyedEpoch = editor.Restore.Epoch
-		editor.putNode(surveyed)
+		// A node without the storage role does not list the shard files that its disk may hold.
+		if info.HasRole(config.RoleStorage) {
+			surveyed := holders[info.Name]
+			surveyed.SurveyedEpoch = editor.Restore.Epoch
+			editor.putNode(surveyed)
+		}
 	}
 	return nil
 }
@@ -119,10 +123,10 @@ func releaseQuarantine(editor mapEditor, request ReleaseRequest) error {
 	return nil
 }
 
-// resumeQuarantineIfUnsurveyed belongs in the transaction that registers node, whose disk has joined before, so that no sweep precedes it.
+// resumeQuarantineIfUnsurveyed belongs in the transaction that registers or updates node, whose disk has joined before, so that no sweep precedes it.
 func (editor mapEditor) resumeQuarantineIfUnsurveyed(node cluster.Node) {
-	previous, isListed := editor.Nodes[node.ID]
-	isChecked := isListed && previous.State != cluster.NodeReplaced
+	// The release has checked only the nodes that the map listed as unsurveyed storage nodes.
+	isChecked := editor.Restore.IsUnsurveyed(editor.Nodes[node.ID])
 	if restore := editor.Restore; restore.AwaitsUnsurveyedNodes && !restore.HasQuarantine && !isChecked && restore.IsUnsurveyed(node) {
 		slog.Warn("resuming the quarantine, because the restore has not seen the shard files of a node", "node", node.Name)
 		next := editor.Config
