@@ -205,7 +205,7 @@ func (current *attempt) addHedge(ctx context.Context) {
 			current.client.rpc.Health.ReportLate(ctx, input.source.Peer, current.hedgeDelay)
 		}
 	}
-	if byteCount := current.countDecodeBytes(plan); byteCount > 0 || current.client.congestion.hasLimit() {
+	if byteCount := current.countDecodeBytes(plan); byteCount > 0 || current.getCongestionWindow().hasLimit() {
 		isOverdue := time.Since(current.fetches[0].startedAt) >= current.client.latencies.getOverdueDelay(current.blockCount)
 		if !isNodeTheCause && !isOverdue || byteCount > 0 && !current.acquireUnlessAnswered(ctx, byteCount) {
 			return

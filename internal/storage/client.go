@@ -25,7 +25,7 @@ type Client struct {
 	latencies    readLatencies
 	readCounts   successCounts
 	writeCounts  successCounts
-	congestion   congestionWindow
+	congestion   *congestionWindows
 	slowSources  slowSources
 	decodeMemory *budget.Pool
 	// A holder of memberMemory may wait for decodeMemory, and never the reverse.
@@ -39,7 +39,7 @@ func NewClient(client *rpc.Client) *Client { return NewCachingClient(client, 0) 
 // NewCachingClient is NewClient with cacheBytes of memory for the packed extents that are read repeatedly.
 func NewCachingClient(client *rpc.Client, cacheBytes int64) *Client {
 	return &Client{
-		rpc: client, congestion: congestionWindow{countSlowArrivals: client.CountSlowArrivals},
+		rpc: client, congestion: newCongestionWindows(client.CountSlowArrivals),
 		decodeMemory: budget.NewPool(decodeMemoryBytes), memberMemory: budget.NewPool(memberMemoryBytes), cache: newExtentCache(cacheBytes),
 	}
 }

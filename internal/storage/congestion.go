@@ -27,6 +27,18 @@ type congestionWindow struct {
 	waiters list.List
 }
 
+// congestionWindows has a window for each size class of whole reads. A large read holds its slot for seconds, so a
+// small one must not wait for that slot.
+type congestionWindows [sizeClassCount]congestionWindow
+
+func newCongestionWindows(countSlowArrivals func() int64) *congestionWindows {
+	var windows congestionWindows
+	for index := range windows {
+		windows[index].countSlowArrivals = countSlowArrivals
+	}
+	return &windows
+}
+
 // acquireSlot returns the cause of ctx if that ends first. Otherwise the caller must call releaseSlot.
 func (window *congestionWindow) acquireSlot(ctx context.Context) error {
 	window.mutex.Lock()
@@ -101,9 +113,13 @@ func (window *congestionWindow) admitWaitersLocked() {
 	}
 }
 
+func (current *attempt) getCongestionWindow() *congestionWindow {
+	return &current.client.congestion[min(getSizeClass(current.blockCount*int64(len(current.request.Targets))), sizeClassCount-1)]
+}
+
 // enterCongestionWindow admits the attempt of a client read. The caller must call leave after the last fetch has ended.
 func (current *attempt) enterCongestionWindow(ctx context.Context) (leave func(), err error) {
-	window := &current.client.congestion
+	window := current.getCongestionWindow()
 	if err := window.acquireSlot(ctx); err != nil {
 		return nil, err
 	}

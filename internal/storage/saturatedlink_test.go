@@ -15,6 +15,7 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/base/qos"
 	"restripe/internal/erasure"
+	"restripe/internal/shard"
 	"restripe/internal/storage"
 )
 
@@ -68,4 +69,36 @@ func TestSaturatedLinkLimitsConcurrentReads(t *testing.T) {
 		}
 		return true
 	}, time.Minute, 100*time.Millisecond)
+}
+
+func TestSmallReadsDoNotQueueBehindLargeReadsOnCongestedLink(t *testing.T) {
+	t.Parallel()
+	const readerCount = 8
+	volume := newVolume(t, erasure.Nested, wideProfile)
+	row, sources := volume.appendFullRow(256), volume.locateShards(volume.shards[:1])
+	slowSources := slices.Clone(sources)
+	// A read of 1 MiB takes 4 s at first, and later 64 s.
+	var segmentDelay atomic.Int64
+	segmentDelay.Store(int64(time.Second / 16))
+	slowSources[0].Peer = startFilteringProxy(t, sources[0].Peer, func() segmentFilter {
+		return func(_ bool, byteCount int) bool {
+			return clock.Sleep(t.Context(), time.Duration(segmentDelay.Load()*int64(byteCount)>>14)) == nil
+		}
+	})
+	largeRequest := storage.DataRequest{Sources: slowSources, Slots: []int{0}, UsedSlots: dataSlots, Blocks: row.blocks}
+	_, err := volume.client.ReadData(volume.ctx, largeRequest)
+	require.NoError(t, err)
+	segmentDelay.Store(int64(time.Second))
+	volume.startReaders(readerCount, largeRequest)
+	initialSlowCount := volume.gateway.Client.CountSlowArrivals()
+	require.Eventually(t, func() bool { return volume.gateway.Client.CountSlowArrivals() > initialSlowCount }, time.Minute, 10*time.Millisecond)
+
+	ctx, cancel := context.WithTimeout(volume.ctx, 30*time.Second)
+	defer cancel()
+	for _, blockCount := range []int64{1, 4, 16, 64} {
+		_, err := volume.client.ReadData(ctx, storage.DataRequest{
+			Sources: sources, Slots: []int{0}, UsedSlots: dataSlots, Blocks: shard.Range{Start: row.blocks.Start, Count: blockCount},
+		})
+		require.NoError(t, err, "blockCount %d", blockCount)
+	}
 }
