@@ -1,6 +1,6 @@
 # K13: exceptions to "one wrong clock"
 
-A model-run review of the [cluster time](cluster-time.md#what-remains) listed three. One is fixed.
+A model-run review of the [cluster time](cluster-time.md#what-remains) listed three. Two are fixed.
 
 ## A gateway that resumes: fixed
 
@@ -16,9 +16,17 @@ The key cache had the same mistake, as a model-run reading of that fix found: it
 A forward step of the time now makes the cache stale, and the second check also reads the request's key again. So a gateway that resumes while it cannot reach the root answers 503 at once.
 `TestKeysFromBeforeASuspensionAreNotUsed` and `TestResumedGatewayServesNoRevokedKey` show the two halves.
 
+## Most voters on one machine: fixed from 3 machines on
+
+A round ended once a majority of the voters agreed, even if they shared a clock. The map now has each node's machine. If other machines confirm no more than half of a quorum's readings, the server reads
+one node on each of up to 5 further machines, and takes the time on which two machines agree. `TestWitnessesOutvoteAMachineWithMostVoters` shows it with simulated machine IDs; it has not run on separate machines.
+
+In such a cluster, writes that need a round wait while no other machine answers, until those nodes count as down. A server that starts waits up to 2 s for the map.
+Without one it takes its voters' time until the next round, because a restore needs a time before there is a root.
+
 ## Open
 
 | Exception | State |
 |---|---|
-| A majority of a tablet's voters share one machine, or they are on only two | That machine's clock decides. A fix has to read witnesses on other machines, which the map names only after the root has started. None was built. `TestWrongClockOfAMachineWithMostVotersIsOutvoted` is expected to fail |
+| The nodes that are up span under 3 machines | The machine with more voters decides. Two clocks that differ look the same whichever is wrong. The earlier time cannot break the tie, because a suspension of one machine looks like a step of the other. Refusing would let any gateway's clock stop all writes. `TestWrongClockOfAMachineWithMostVotersIsOutvoted` is expected to fail |
 | A leader is suspended for under 5 s | Its time is early by that much for up to 2 s. That is within the 5 s by which right clocks may differ, so no caller's clock can show it |

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
 	"restripe/internal/config"
 	"restripe/internal/metadata"
@@ -158,6 +159,8 @@ type NodeInfo struct {
 	DiskFailureCount uint64 `cbor:"16,keyasint,omitempty"`
 	// MetadataSpace describes the disk of the node's tablet replicas.
 	MetadataSpace tablet.SpaceLevel `cbor:"31,keyasint,omitempty"`
+	// Machine identifies the clock of this incarnation. It is 0 in the records of earlier releases.
+	Machine clock.MachineID `cbor:"40,keyasint,omitempty"`
 }
 
 // Node is the root tablet's record of a node.

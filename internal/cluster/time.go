@@ -47,3 +47,14 @@ func (current *Map) ListClockWitnesses() []topology.Peer {
 	}
 	return slices.Concat(firstPeers, otherPeers)
 }
+
+// ListMachineWitnesses returns one node that is up for each known machine.
+func (current *Map) ListMachineWitnesses() map[clock.MachineID]topology.Peer {
+	witnesses := map[clock.MachineID]topology.Peer{}
+	for _, node := range current.Nodes {
+		if node.State == NodeUp && node.Machine != 0 {
+			witnesses[node.Machine] = node.GetPeer()
+		}
+	}
+	return witnesses
+}

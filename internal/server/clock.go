@@ -4,17 +4,27 @@ import (
 	"context"
 	"errors"
 
+	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
 	"restripe/internal/control/coordinator"
 )
 
-// listClockWitnesses waits for the first map, so that the only member of a tablet does not trust its own clock after a restart.
-func (node *process) listClockWitnesses(ctx context.Context) ([]topology.Peer, error) {
-	clusterMap, err := node.cluster.SyncMapToVersion(ctx, 1)
+// waitForFirstMap keeps a server from trusting the clock of its own machine after a restart. The map of a new cluster is empty.
+func (node *process) waitForFirstMap(ctx context.Context) (*cluster.Map, error) {
+	_, err := node.cluster.SyncMapToVersion(ctx, 1)
 	if errors.Is(err, coordinator.ErrNotInitialized) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+		err = nil
 	}
-	return clusterMap.ListClockWitnesses(), nil
+	return node.cluster.GetMap(), err
+}
+
+func (node *process) listClockWitnesses(ctx context.Context) ([]topology.Peer, error) {
+	clusterMap, err := node.waitForFirstMap(ctx)
+	return clusterMap.ListClockWitnesses(), err
+}
+
+func (node *process) listMachineWitnesses(ctx context.Context) (map[clock.MachineID]topology.Peer, error) {
+	clusterMap, err := node.waitForFirstMap(ctx)
+	return clusterMap.ListMachineWitnesses(), err
 }

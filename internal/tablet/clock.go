@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"restripe/internal/base/clock"
@@ -26,6 +27,8 @@ const (
 	clockRetryInterval = 50 * time.Millisecond
 	// minClockCount is the number of clocks up to which other nodes are added to the members of a small tablet.
 	minClockCount = 5
+	// minMachineCount is the number of machines from which one wrong clock can be identified.
+	minMachineCount = 3
 )
 
 // clockMethod returns the wall time of a node.
@@ -135,37 +138,92 @@ func (host *Host) sampleClocks(membership replica.Membership) (isApplied, isDisp
 	if err != nil {
 		return false, false
 	}
-	roundCtx, cancel := context.WithTimeout(host.ctx, probeTimeout)
-	defer cancel()
-	type result struct {
-		node    topology.NodeID
-		reading clock.Reading
-		err     error
-	}
 	clockCount := len(peers) + 1
-	results := make(chan result, clockCount)
-	results <- result{node: host.options.Self.ID, reading: clock.ReadWallClock()}
+	readings := []clock.Reading{clock.ReadWallClock()}
+	hasAnswered := map[topology.NodeID]bool{host.options.Self.ID: true}
+	results, cancel := host.startClockReads(peers)
+	defer cancel()
+	listWitnesses := sync.OnceValues(host.listMachineWitnesses)
+	for pendingCount := len(peers); ; pendingCount-- {
+		hasQuorum, isFinal := membership.HasQuorum(func(id topology.NodeID) bool { return hasAnswered[id] }), pendingCount == 0
+		var witnessErr error
+		if hasQuorum && mayOneMachineDecide(readings) {
+			var witnesses map[clock.MachineID]topology.Peer
+			if witnesses, witnessErr = listWitnesses(); len(witnesses) >= minMachineCount {
+				isApplied = host.sampleMachines(readings, witnesses)
+				return isApplied, !isApplied
+			}
+		}
+		if hasQuorum && host.clock.ApplyMedian(readings, clockCount, isFinal) {
+			isRemote := func(reading clock.Reading) bool { return reading.Machine != clock.GetMachineID() }
+			host.sampler.hasOtherMachines.Store(witnessErr != nil || slices.ContainsFunc(readings, isRemote))
+			return true, false
+		}
+		if isFinal {
+			return false, hasQuorum
+		}
+		if next := <-results; next.err == nil {
+			readings, hasAnswered[next.node] = append(readings, next.reading), true
+		}
+	}
+}
+
+// mayOneMachineDecide reports whether the median of readings may be one that no other machine confirms.
+func mayOneMachineDecide(readings []clock.Reading) bool {
+	return 2*len(clock.SelectConfirmedReadings(readings)) <= len(readings)
+}
+
+func (host *Host) listMachineWitnesses() (map[clock.MachineID]topology.Peer, error) {
+	if host.options.ListMachineWitnesses == nil {
+		return map[clock.MachineID]topology.Peer{}, nil
+	}
+	ctx, cancel := context.WithTimeout(host.ctx, probeTimeout)
+	defer cancel()
+	return host.options.ListMachineWitnesses(ctx)
+}
+
+// sampleMachines adds the clocks of up to minClockCount further machines to readings. It corrects the host's clock once two
+// machines agree, or else from the median of all machines.
+func (host *Host) sampleMachines(readings []clock.Reading, witnesses map[clock.MachineID]topology.Peer) (isApplied bool) {
+	var peers []topology.Peer
+	for machine, peer := range witnesses {
+		if len(peers) < minClockCount && !slices.ContainsFunc(readings, func(reading clock.Reading) bool { return reading.Machine == machine }) {
+			peers = append(peers, peer)
+		}
+	}
+	host.sampler.hasOtherMachines.Store(true)
+	results, cancel := host.startClockReads(peers)
+	defer cancel()
+	for pendingCount := len(peers); ; pendingCount-- {
+		if confirmed := clock.SelectConfirmedReadings(readings); len(confirmed) > 0 {
+			return host.clock.ApplyMedian(confirmed, len(confirmed), true)
+		}
+		if pendingCount == 0 {
+			return clock.HasIndependentMedian(readings) && host.clock.ApplyMedian(readings, len(readings), true)
+		}
+		if next := <-results; next.err == nil {
+			readings = append(readings, next.reading)
+		}
+	}
+}
+
+type clockResult struct {
+	node    topology.NodeID
+	reading clock.Reading
+	err     error
+}
+
+// startClockReads sends one result for each of peers.
+func (host *Host) startClockReads(peers []topology.Peer) (<-chan clockResult, context.CancelFunc) {
+	roundCtx, cancel := context.WithTimeout(host.ctx, probeTimeout)
+	results := make(chan clockResult, len(peers))
 	for _, peer := range peers {
 		go func() {
 			reading, err := host.readClock(roundCtx, peer)
-			results <- result{peer.ID, reading, err}
+			results <- clockResult{peer.ID, reading, err}
 		}()
 	}
-	var readings []clock.Reading
-	hasAnswered, hasQuorum, hasOtherMachines := map[topology.NodeID]bool{}, false, false
-	for index := range clockCount {
-		if next := <-results; next.err == nil {
-			readings = append(readings, next.reading)
-			hasAnswered[next.node] = true
-			hasOtherMachines = hasOtherMachines || next.reading.Machine != clock.GetMachineID()
-		}
-		hasQuorum = membership.HasQuorum(func(id topology.NodeID) bool { return hasAnswered[id] })
-		if hasQuorum && host.clock.ApplyMedian(readings, clockCount, index == clockCount-1) {
-			host.sampler.hasOtherMachines.Store(hasOtherMachines)
-			return true, false
-		}
-	}
-	return false, hasQuorum
+	return results, cancel
 }
 
 // readClock makes no call once roundCtx has ended. It does not cancel a call that outlasts the round, which would close its connection.

@@ -8,19 +8,30 @@ import (
 // minMedianCount is the least number of readings whose median lies between two right clocks if one clock is wrong.
 const minMedianCount = 3
 
-// selectIndependentReadings returns one reading of each machine, because its processes share a clock. With too few
-// machines for a median it returns all readings.
-func selectIndependentReadings(readings []Reading) []Reading {
-	var selected []Reading
+// selectIndependentReadings returns one reading of each machine, because its processes share a clock.
+func selectIndependentReadings(readings []Reading) (selected []Reading) {
 	for _, reading := range readings {
 		if !slices.ContainsFunc(selected, func(other Reading) bool { return other.Machine == reading.Machine }) {
 			selected = append(selected, reading)
 		}
 	}
-	if len(selected) < minMedianCount {
-		return readings
-	}
 	return selected
+}
+
+// SelectConfirmedReadings returns the readings that agree with a reading of another machine.
+func SelectConfirmedReadings(readings []Reading) []Reading {
+	reference := ReadWallClock()
+	getWallTime := func(reading Reading) time.Time { return reference.WallTime.Add(reading.getOffset(reference)) }
+	return slices.DeleteFunc(slices.Clone(readings), func(reading Reading) bool {
+		return !slices.ContainsFunc(readings, func(other Reading) bool {
+			return other.Machine != reading.Machine && getWallTime(other).Sub(getWallTime(reading)).Abs() <= MaxSkew
+		})
+	})
+}
+
+// HasIndependentMedian reports whether readings are of enough machines to outvote one of them.
+func HasIndependentMedian(readings []Reading) bool {
+	return len(selectIndependentReadings(readings)) >= minMedianCount
 }
 
 // ApplyMedian sets the clock from the wall clocks of distinct processes, out of clockCount that were asked, and reports
@@ -35,7 +46,7 @@ func (shared *Shared) ApplyMedian(readings []Reading, clockCount int, isFinal bo
 	if len(readings) < min(clockCount, 2) {
 		return false
 	}
-	if isFinal {
+	if isFinal && HasIndependentMedian(readings) {
 		readings = selectIndependentReadings(readings)
 	}
 	reference := shared.getReference()

@@ -10,6 +10,7 @@ import (
 	"restripe/internal/base/knownbug"
 )
 
+// The cluster has no third machine, so the readings are the same whichever of the two clocks is wrong.
 func TestWrongClockOfAMachineWithMostVotersIsOutvoted(t *testing.T) {
 	readings := make([]Reading, 8)
 	for index := range readings {
