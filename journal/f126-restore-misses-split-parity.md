@@ -6,5 +6,7 @@
   The runs differed in whether that node had a parity slot, and whether drained copies made up for it.
 - **Fix.** A volume that has such parity from before a restore, survives no rack loss with it, and cannot be relocated, is split again as a repair. The parity stays until then.
   Adopting the files of the returning node was rejected, because that node may never return.
-- **Cost.** The volume is then off its policy. If the restore finds none of a volume's split parity, it cannot know of the split, and the volume keeps the backup's profile.
-- **Test.** `TestRestoreRebuildsSplitParityOfMissingNode`, in which one large rack makes every parity necessary.
+- **Cost.** The volume is then off its policy.
+- **A volume without any such parity** was at first not split. The restore now records a split that it finds in any volume. Until the next wave, the rule covers all restored volumes of that profile,
+  if the backup's racks allowed it. With no such parity in the whole cluster, the state equals that of a cluster that never split and lost a rack: `status` warns, and `convert` corrects it.
+- **Test.** `TestRestoreRebuildsSplitParityOfMissingNode`, in which one large rack makes every parity necessary, and `TestRestoreRepeatsSplitOfVolumeWithoutAnySplitParity`.

@@ -1,15 +1,25 @@
 package crash
 
 import (
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"restripe/internal/config"
 )
 
+func TestRestoreRebuildsSplitParityOfMissingNode(t *testing.T) { checkRestoreRepeatsSplit(t, false) }
+
+func TestRestoreRepeatsSplitOfVolumeWithoutAnySplitParity(t *testing.T) {
+	checkRestoreRepeatsSplit(t, true)
+}
+
 // Four racks have 3 nodes and one has 6. After the loss of a small one, 12+3 has 6 chunks in the large rack, which it
-// survives only with every parity of the split.
-func TestRestoreRebuildsSplitParityOfMissingNode(t *testing.T) {
+// survives only with every parity of the split. With hidesAllParity, the restore finds that parity only for other volumes.
+func checkRestoreRepeatsSplit(t *testing.T, hidesAllParity bool) {
 	options := newSpareNodeOptions()
 	options.storageNodeCount = 18
 	c := newTestCluster(t, options)
@@ -22,9 +32,15 @@ func TestRestoreRebuildsSplitParityOfMissingNode(t *testing.T) {
 	c.initializeCluster(adminSettings, c.listNodes())
 	objects := c.putObjects("large/", []int64{rowSize})
 	c.finishConversion(c.startConversion(wideProfile), wideProfile)
-	directory := c.backUpMetadata()
+	if hidesAllParity {
+		for _, prefix := range []string{"second/", "third/", "fourth/"} {
+			objects = append(objects, c.putObjects(prefix, []int64{rowSize})...)
+			require.NoError(t, c.admin.Scrub(c.ctx, true))
+		}
+	}
+	directory, earlierFiles := c.backUpMetadata(), c.listShardFileStates()
 	c.finishConversion(c.startConversion(narrowProfile), narrowProfile)
-	_, holders := c.locateRowHolders(objects[0])
+	row, holders := c.locateRowHolders(objects[0])
 	parityNodes := holders[wideProfile.DataCount:]
 	removedIndex := slices.IndexFunc(racks, func(rack string) bool {
 		return !slices.ContainsFunc(parityNodes, func(node *testNode) bool { return node.settings.Rack == rack })
@@ -33,6 +49,12 @@ func TestRestoreRebuildsSplitParityOfMissingNode(t *testing.T) {
 	c.stopNodes(removed...)
 
 	c.wipeMetadata()
+	if hidesAllParity {
+		c.removeShardFiles(parityNodes, func(name string) bool {
+			_, isEarlier := earlierFiles[name]
+			return !isEarlier && strings.HasPrefix(name, row.Volume+"-")
+		})
+	}
 	c.stopNodes(parityNodes[0])
 	c.restoreWithMissingNodes(directory, len(removed)+1)
 	c.startNodes(parityNodes[0])
@@ -57,4 +79,18 @@ func TestRestoreRebuildsSplitParityOfMissingNode(t *testing.T) {
 
 func (c *testCluster) listRackNodes(rack string) []*testNode {
 	return slices.DeleteFunc(slices.Clone(c.storageNodes), func(node *testNode) bool { return node.settings.Rack != rack })
+}
+
+func (c *testCluster) removeShardFiles(nodes []*testNode, isSelected func(name string) bool) {
+	for _, node := range nodes {
+		shardDirectory, err := node.shardDisk.OpenDirectory(filepath.Join(node.settings.Directory, config.ShardSubdirectory))
+		require.NoError(c.t, err)
+		for name := range node.shardDisk.ListFileStates() {
+			if isSelected(name) {
+				require.NoError(c.t, shardDirectory.RemoveFile(name))
+			}
+		}
+		require.NoError(c.t, shardDirectory.Sync())
+		require.NoError(c.t, shardDirectory.Close())
+	}
 }

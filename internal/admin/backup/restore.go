@@ -153,11 +153,25 @@ func (r *restorer) restoreCluster(ctx context.Context, report *RestoreReport) (e
 	config.Restore = cluster.Restore{
 		Epoch: r.epoch, BackupTime: r.StartedAt, HasQuarantine: true, QuarantinedBytes: report.QuarantinedBytes, HasAbsentFiles: r.survey.hasAbsentFiles.Load(),
 	}
+	config.Restore.UndoneSplit = r.selectUndoneSplit()
 	_, err = coordinator.FinishRestore.Call(ctx, r.router, metadata.RootTablet, coordinator.RestoredMap{
 		Map:          cluster.Delta{Config: &config, Nodes: r.listMapNodes(), Tablets: slices.Collect(maps.Values(r.tablets))},
 		ReachedNodes: r.survey.nodes.listInfos(),
 	})
 	return err
+}
+
+// selectUndoneSplit returns the split of the widest profile that the racks of the backup allow, because it needs the most racks.
+func (r *restorer) selectUndoneSplit() (selected cluster.UndoneSplit) {
+	backupMap := new(cluster.Map).ApplyDelta(r.clusterMap)
+	for key := range r.survey.undoneSplits.Range {
+		split := key.(cluster.UndoneSplit)
+		split.WaveID = backupMap.Wave.ID
+		if cmp.Or(split.From.DataCount-selected.From.DataCount, selected.To.DataCount-split.To.DataCount) > 0 && backupMap.RequiresRackTolerance(split.From) {
+			selected = split
+		}
+	}
+	return selected
 }
 
 // listMapNodes adds the nodes that were purged between the snapshots of a volume and of the root, and the placeholder, so that their shards are repaired.

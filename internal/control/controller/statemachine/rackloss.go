@@ -48,12 +48,21 @@ func (d *decision) needsRepeatedSplit() bool {
 		!CanDecodeWithoutAnyRack(d.Map, &d.VolumeState, filterShards(d.ListCommittedShards(), d.mayServeReads)) && d.Map.RequiresRackTolerance(*d.RetiringProfile)
 }
 
+// mayHaveLostSplitParity is needsRepeatedSplit for a volume whose split only the parity of other volumes suggests.
+func (d *decision) mayHaveLostSplitParity() bool {
+	split := d.Map.Restore.UndoneSplit
+	return d.Profile == split.From && d.Map.Wave.ID == split.WaveID && d.Map.Restore.Epoch.IsLaterThan(shard.ID{Volume: d.ID}) &&
+		!CanDecodeWithoutAnyRack(d.Map, &d.VolumeState, filterShards(d.ListCommittedShards(), d.mayServeReads))
+}
+
 // decideRepeatedSplit is the relocation of a healthy volume that no slots can make rack tolerant in its current profile.
 func (d *decision) decideRepeatedSplit() Step {
-	if !d.needsRepeatedSplit() {
+	profile := d.Map.Restore.UndoneSplit.To
+	if d.needsRepeatedSplit() {
+		profile = *d.RetiringProfile
+	} else if !d.mayHaveLostSplitParity() {
 		return Step{}
 	}
-	profile := *d.RetiringProfile
 	slots := d.resizeSlots(d.listSlots(), profile)
 	if relocated, isBetter := placement.Relocate(d.newPlacementRequest(qos.ClassConversion, profile, slots)); isBetter {
 		slots = relocated
