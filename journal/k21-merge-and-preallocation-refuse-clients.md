@@ -8,5 +8,6 @@
 - **Cost.** Merges on nearly full nodes run fewer volumes at once. One volume whose new parity on a node exceeds a quarter of the reserve can still take the difference from clients; with the default reserve, none does.
 - **Test.** `TestMergesLeaveClientsTheirSpaceOnNearlyFullNode`, `TestPreallocationIsReleasedWhenSpaceIsShort`.
 
-**Still open.** The count is in memory, and ends after 10 minutes or a restart. If a maintenance or a pause holds old parity for longer, the new parity takes the clients' space.
-`TestMergesLeaveClientsTheirSpaceWhileRetirementsAreHeld` shows it as an expected failure. Without the timeout, a volume that never retires would stop all merges on the node, which are what frees it. No fix has been tried.
+**Held retirements.** The count at first ended after 10 minutes or a restart, so a maintenance or a pause let new parity take the clients' space. It now has no timeout, and a node that starts derives it from
+its file names: parity whose slots older parity covers. A held volume therefore postpones the other merges of a nearly full node until it retires.
+See `TestMergesLeaveClientsTheirSpaceWhileRetirementsAreHeld` and `TestHeldMergeLeavesClientsTheirSpaceAfterARestart`.

@@ -1,14 +1,13 @@
 package shardstore_test
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
+	"restripe/internal/erasure"
 	"restripe/internal/shard"
 	"restripe/internal/storage/shardstore/memfs"
 )
@@ -45,7 +44,6 @@ func TestMergesLeaveClientsTheirSpaceOnNearlyFullNode(t *testing.T) {
 }
 
 func TestMergesLeaveClientsTheirSpaceWhileRetirementsAreHeld(t *testing.T) {
-	var violation error
 	synctest.Test(t, func(t *testing.T) {
 		options := newMemoryOptions(memfs.New())
 		options.CapacityBytes, options.ReservedBytes = 120*shard.BlockSize, 100*shard.BlockSize
@@ -57,9 +55,25 @@ func TestMergesLeaveClientsTheirSpaceWhileRetirementsAreHeld(t *testing.T) {
 			}
 			time.Sleep(11 * time.Minute)
 		}
-		if freeBytes := getSpace(t, store).FreeBytes; freeBytes < 20*shard.BlockSize {
-			violation = fmt.Errorf("clients have %d of their 20 blocks", freeBytes/shard.BlockSize)
-		}
+		require.GreaterOrEqual(t, getSpace(t, store).FreeBytes, int64(20*shard.BlockSize))
 	})
-	knownbug.ExpectFailure(t, "K21", violation)
+}
+
+func TestHeldMergeLeavesClientsTheirSpaceAfterARestart(t *testing.T) {
+	options := newMemoryOptions(memfs.New())
+	options.CapacityBytes, options.ReservedBytes = 180*shard.BlockSize, 100*shard.BlockSize
+	store := openStore(t, options)
+	for number, span := range []erasure.Role{{Start: 0, End: 6}, {Start: 6, End: 12}, {Start: 0, End: 12}} {
+		id := shard.ID{Volume: 1, Number: uint32(number), Role: parityID.Role}
+		id.Role.Start, id.Role.End = span.Start, span.End
+		if number == 2 {
+			require.NoError(t, store.ReserveSpace(id, shard.ReplacementUse, 20*shard.BlockSize))
+		}
+		require.NoError(t, writeBlocks(clientContext, store, id, shard.NewRanges(0, 20)))
+	}
+	expected := getSpace(t, store)
+	require.NoError(t, store.Close())
+	store = openStore(t, options)
+	require.Equal(t, expected, getSpace(t, store))
+	require.ErrorIs(t, store.ReserveSpace(shard.ID{Volume: 2, Role: parityID.Role}, shard.ReplacementUse, 20*shard.BlockSize), shard.ErrAwaitsRetirement)
 }

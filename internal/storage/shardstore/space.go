@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,8 +19,6 @@ const (
 	defaultReservePercent = 2
 	// leaseDuration frees the space of a build that is paused or abandoned.
 	leaseDuration = time.Minute
-	// retirementTimeout is how long a conversion that has not deleted its old parity postpones others.
-	retirementTimeout = 10 * time.Minute
 )
 
 // Space describes the capacity of a Store. No field is negative.
@@ -48,8 +47,8 @@ type spaceAccount struct {
 	// pendingBytes belongs to admitted writes that have not yet updated usageBytes.
 	pendingBytes int64
 	leases       map[shard.ID]spaceLease
-	// replacements holds the time of the last lease of each shard of ReplacementUse, until a shard of its volume is deleted.
-	replacements map[shard.ID]time.Time
+	// replacements holds each shard that has had a lease of ReplacementUse, until a shard of its volume is deleted.
+	replacements map[shard.ID]bool
 	// preallocatedBytes holds what lay beyond the end of each file at its last change. The file system may have freed it since.
 	preallocatedBytes map[shard.ID]int64
 }
@@ -65,7 +64,7 @@ func newSpaceAccount(directory Directory, capacityBytes, reservedBytes int64) *s
 	return &spaceAccount{
 		directory: directory, capacityBytes: capacityBytes, reservedBytes: reservedBytes,
 		usageBytes: map[shard.ID]int64{}, leases: map[shard.ID]spaceLease{},
-		replacements: map[shard.ID]time.Time{}, preallocatedBytes: map[shard.ID]int64{},
+		replacements: map[shard.ID]bool{}, preallocatedBytes: map[shard.ID]int64{},
 	}
 }
 
@@ -91,7 +90,7 @@ func (account *spaceAccount) getSpaceLocked() (Space, error) {
 		unusedBytes -= account.getLeasedBytesLocked(id)
 	}
 	// New parity that replaces old parity first takes its quarter of the reserve, and not the space of clients.
-	borrowedBytes := min(account.sumReplacementBytesLocked(), reservedBytes/4)
+	borrowedBytes := min(account.sumReplacementBytesLocked(reservedBytes/4), reservedBytes/4)
 	return Space{
 		CapacityBytes:   capacityBytes,
 		FreeBytes:       max(0, unusedBytes+borrowedBytes-reservedBytes),
@@ -110,23 +109,53 @@ func (account *spaceAccount) getLeasedBytesLocked(id shard.ID) int64 {
 	return max(0, lease.sizeBytes-account.usageBytes[id])
 }
 
-// sumReplacementBytesLocked returns the stored and leased bytes of the replacements, and removes those that have timed out.
-func (account *spaceAccount) sumReplacementBytesLocked() (byteCount int64) {
-	for id, leasedAt := range account.replacements {
-		if time.Since(leasedAt) > retirementTimeout {
+// sumReplacementBytesLocked adds the stored and leased bytes of the replacements until they exceed maxBytes, and removes those that have none.
+func (account *spaceAccount) sumReplacementBytesLocked(maxBytes int64) (byteCount int64) {
+	for id := range account.replacements {
+		heldBytes := account.usageBytes[id] + account.getLeasedBytesLocked(id)
+		if heldBytes == 0 {
 			delete(account.replacements, id)
-		} else {
-			byteCount += account.usageBytes[id] + account.getLeasedBytesLocked(id)
+		}
+		if byteCount += heldBytes; byteCount > maxBytes {
+			break
 		}
 	}
 	return byteCount
+}
+
+// loadReplacements takes the files at a start. A parity shard is a replacement if older ones of its volume and index cover all of its
+// slots, which the shards of one layout never do.
+func (account *spaceAccount) loadReplacements(ids []shard.ID) {
+	parities := map[shard.VolumeID][]shard.ID{}
+	for _, id := range ids {
+		if !id.Role.IsData() {
+			parities[id.Volume] = append(parities[id.Volume], id)
+		}
+	}
+	for _, files := range parities {
+		for _, id := range files {
+			if isCoveredByOlderParity(id, files) {
+				account.replacements[id] = true
+			}
+		}
+	}
+}
+
+// isCoveredByOlderParity reports whether some of files, with lower numbers than id, partition its slots.
+func isCoveredByOlderParity(id shard.ID, files []shard.ID) bool {
+	return id.Role.Start == id.Role.End || slices.ContainsFunc(files, func(older shard.ID) bool {
+		remainder := id
+		remainder.Role.Start = older.Role.End
+		return older.Number < id.Number && older.Role.Index == id.Role.Index && older.Role.Start == id.Role.Start &&
+			older.Role.Start < older.Role.End && older.Role.End <= id.Role.End && isCoveredByOlderParity(remainder, files)
+	})
 }
 
 // checkReplacementLocked admits one volume's replacements in any case, and those of further volumes only if all together fit
 // in a quarter of the reserve and the space of GrowthUse.
 func (account *spaceAccount) checkReplacementLocked(id shard.ID, sizeBytes int64) error {
 	space, err := account.getSpaceLocked()
-	heldBytes, hasBegun := account.sumReplacementBytesLocked(), account.usageBytes[id] > 0
+	heldBytes, hasBegun := account.sumReplacementBytesLocked(space.ReservedBytes/4), account.usageBytes[id] > 0
 	for other := range account.replacements {
 		hasBegun = hasBegun || other.Volume == id.Volume
 	}
@@ -134,7 +163,7 @@ func (account *spaceAccount) checkReplacementLocked(id shard.ID, sizeBytes int64
 	if err != nil || heldBytes == 0 || hasBegun || sizeBytes <= allowedBytes {
 		return err
 	}
-	return shard.ErrAwaitsRetirement.Errorf("the node is nearly full, and other volumes have yet to free the %d bytes of their conversions", heldBytes)
+	return shard.ErrAwaitsRetirement.Errorf("the node is nearly full, and other volumes have yet to free at least %d bytes of their conversions", heldBytes)
 }
 
 func (account *spaceAccount) requireFreeBytesLocked(use shard.SpaceUse, byteCount int64) error {
@@ -171,7 +200,7 @@ func (account *spaceAccount) takeLease(id shard.ID, use shard.SpaceUse, sizeByte
 	}
 	account.leases[id] = spaceLease{use, sizeBytes, time.Now().Add(leaseDuration)}
 	if use == shard.ReplacementUse {
-		account.replacements[id] = time.Now()
+		account.replacements[id] = true
 	}
 	return nil
 }
@@ -180,7 +209,7 @@ func (account *spaceAccount) releaseLease(id shard.ID) {
 	account.mutex.Lock()
 	defer account.mutex.Unlock()
 	delete(account.leases, id)
-	maps.DeleteFunc(account.replacements, func(other shard.ID, _ time.Time) bool { return other.Volume == id.Volume })
+	maps.DeleteFunc(account.replacements, func(other shard.ID, _ bool) bool { return other.Volume == id.Volume })
 }
 
 // admitWrite subtracts pendingBytes from the free space until finishWrite, or returns errkind.NoSpace.

@@ -98,6 +98,7 @@ func (store *Store) loadUsage() error {
 	if err != nil {
 		return err
 	}
+	store.space.loadReplacements(ids)
 	inaccessibleCount := 0
 	for _, id := range ids {
 		file, err := store.directory.OpenFile(GetFileName(id), OpenExisting)
