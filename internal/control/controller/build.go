@@ -371,11 +371,17 @@ func (c *controller) reserveSpace(ctx context.Context, state metadata.VolumeStat
 }
 
 // failBuild aborts the operation if failedNode, which may be 0, has no space, so that its other targets get theirs back.
-// A node that has not answered has not refused anything.
+// A node that has not answered has not refused anything, so a repair replaces it only after persistentFailureDuration.
 func (runner *stepRunner) failBuild(next *metadata.Volume, failedNode topology.NodeID, cause error) stepResult {
 	switch {
-	case failedNode == 0 || errors.Is(cause, context.Canceled) || errors.Is(cause, storage.ErrObsoleteLeader):
-	case errors.Is(cause, rpc.ErrTransport) || errors.Is(cause, health.ErrUnreachable):
+	case errors.Is(cause, context.Canceled) || errors.Is(cause, storage.ErrObsoleteLeader):
+	case isLinkError(cause):
+		if failure := runner.getFailure(next.ID); failure != nil && isLinkError(failure.cause) && time.Since(failure.since) >= persistentFailureDuration {
+			state := runner.state
+			state.Volume = *next
+			next = cmp.Or(statemachine.ReplaceRepairTarget(state, runner.environment, failedNode), next)
+		}
+	case failedNode == 0:
 	case errors.Is(cause, shard.ErrAwaitsRetirement):
 		next.Operation = nil
 	case errors.Is(cause, errkind.NoSpace):
@@ -392,4 +398,8 @@ func (runner *stepRunner) failBuild(next *metadata.Volume, failedNode topology.N
 		runner.recordWriteFailure(failedNode, 1, cause)
 	}
 	return stepResult{next: next, err: storageError{cause}}
+}
+
+func isLinkError(err error) bool {
+	return errors.Is(err, rpc.ErrTransport) || errors.Is(err, health.ErrUnreachable) || errors.Is(err, build.ErrBrokenLink)
 }

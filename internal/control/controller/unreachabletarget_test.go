@@ -1,0 +1,46 @@
+package controller
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/rpc/health"
+	"restripe/internal/shard"
+	"restripe/internal/storage/build"
+)
+
+func TestRepairReplacesATargetThatStaysUpAndUnreachable(t *testing.T) {
+	state, environment := newCappedSplit(t)
+	state.IsSealed = true
+	setNodeStates := func(nodeState cluster.NodeState, nodes ...cluster.Node) {
+		for index := range nodes {
+			nodes[index].State = nodeState
+		}
+		environment.Map = environment.Map.ApplyDelta(cluster.Delta{Version: environment.Map.Version + 1, Nodes: nodes})
+	}
+	setNodeStates(cluster.NodeLost, environment.Map.Nodes[state.Shards[0].Node])
+	state.Volume = *statemachine.Decide(state, environment).Next
+	require.True(t, state.Operation.IsRepair())
+	target := state.Operation.Pending[0].Node
+	getNextTarget := func(failedNode topology.NodeID, cause error, failureAge time.Duration) topology.NodeID {
+		failure := &stepFailure{cause: storageError{cause}, since: time.Now().Add(-failureAge)}
+		runner := &stepRunner{controller: &controller{backoffs: map[shard.VolumeID]backoff{state.ID: {failure: failure}}}, state: state, environment: environment}
+		return runner.failBuild(new(state.CloneVolume()), failedNode, cause).next.Operation.Pending[0].Node
+	}
+	for failedNode, cause := range map[topology.NodeID]error{target: health.ErrUnreachable, 0: build.ErrBrokenLink} {
+		require.Equal(t, target, getNextTarget(failedNode, cause, 0), cause)
+		require.NotEqual(t, target, getNextTarget(failedNode, cause, persistentFailureDuration), cause)
+	}
+
+	setNodeStates(cluster.NodeDown, environment.Map.ListNodes(func(node cluster.Node) bool {
+		return node.ID != target && !slices.Contains(state.ListSlotNodes(), node.ID)
+	})...)
+	environment.Map.Policies, environment.Map.Settings.DefaultProfile = nil, state.Profile
+	require.Equal(t, target, getNextTarget(target, health.ErrUnreachable, persistentFailureDuration), "no other node can take the slot")
+}
