@@ -18,3 +18,4 @@ so its few volumes without the slow node keep their place in the queue.
 
 **Decoding around a slow source.** A source reports whether its latest disk call for a repair took a second. For a minute, that builder's repairs then omit it if that needs no more inputs. See `TestRepairDecodesAroundASlowSource` in `internal/storage`.
 A repair still waits for a slow target, for a source that it cannot do without, and for each builder's first batches of a minute.
+`TestFirstRepairOfAnotherBuilderDecodesAroundASlowSource` is the expected failure.

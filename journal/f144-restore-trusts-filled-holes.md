@@ -9,4 +9,5 @@
 - **A copy that the restore cannot read.** Its old row was not verified, so the release deleted the copy. If the restore may have missed a row, the release now waits for a scrub that was requested
   after the restore, and refuses if an object is then unreadable. That costs a full scrub, which waits for nodes that are down. Up to 3 missed nodes hide no row, and cause none.
 - **What remains.** If all nodes of the copy joined after the backup, and none has registered before the release, nothing shows that it exists. Only a scrub before every release would find that.
+  `TestFilledHolesHideNoCopyOnNodesThatReturnAfterTheRelease` is the expected failure.
 - **Tests.** `TestRestoreFindsMovedObjectsWhoseHolesACopyHasFilled`, `TestReleaseIsRefusedIfFilledHolesHideUnreadableCopies`.

@@ -32,8 +32,19 @@ func TestReadOfReplacedRowWithoutDigestFails(t *testing.T) {
 	knownbug.ExpectFailure(t, "K8", violation)
 }
 
+// The first repair shows its builder that the source is slow.
 func TestRepairDecodesAroundASlowSource(t *testing.T) {
 	t.Parallel()
+	require.Zero(t, countSlowReadsOfLastRepair(t, slotCount, slotCount), "reads of the slow disk in the second repair")
+}
+
+func TestFirstRepairOfAnotherBuilderDecodesAroundASlowSource(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "F103", knownbug.CheckMaximum("the reads of the slow disk", countSlowReadsOfLastRepair(t, slotCount, slotCount+1), 0))
+}
+
+// countSlowReadsOfLastRepair rebuilds slot 0 on each of targetNodes in turn, while the disk of slot 1 is slow.
+func countSlowReadsOfLastRepair(t *testing.T, targetNodes ...int) int64 {
 	volume := newVolume(t, erasure.Nested, wideProfile)
 	volume.appendFullRow(1)
 	var readCount atomic.Int64
@@ -44,13 +55,12 @@ func TestRepairDecodesAroundASlowSource(t *testing.T) {
 		}
 		return nil
 	})
-	// The first repair shows its builder that the source is slow.
-	for range 2 {
+	for _, targetNode := range targetNodes {
 		readCount.Store(0)
-		request := volume.newBuildRequest(volume.planRepair(0), 0)
+		request := volume.newBuildRequest([]shard.ID{volume.allocateShard(erasure.NewDataRole(0), targetNode)}, 0)
 		request.Class = qos.ClassRepair
 		_, err := volume.client.BuildShards(t.Context(), request)
 		require.NoError(t, err)
 	}
-	require.Zero(t, readCount.Load(), "reads of the slow disk in the second repair")
+	return readCount.Load()
 }

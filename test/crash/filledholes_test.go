@@ -1,12 +1,15 @@
 package crash
 
 import (
+	"errors"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/knownbug"
 	"restripe/internal/config"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
@@ -17,7 +20,13 @@ import (
 // packAndFillHoles packs objects and wipes the metadata. The files of their staged rows then return as zeros, which is what
 // a copy without holes makes of punched files.
 func (c *testCluster) packAndFillHoles(objects []workload.Object) {
-	t, zeros := c.t, make([]byte, shardstore.GetBlockOffset(1<<11))
+	stagedNames := c.listShardNamesByNode()
+	c.moveObjects(objects)
+	c.wipeMetadata()
+	c.fillWithZeros(stagedNames)
+}
+
+func (c *testCluster) listShardNamesByNode() map[*testNode][]string {
 	stagedNames := map[*testNode][]string{}
 	for _, node := range c.storageNodes {
 		for name := range c.listShardFileStates() {
@@ -26,8 +35,11 @@ func (c *testCluster) packAndFillHoles(objects []workload.Object) {
 			}
 		}
 	}
-	c.moveObjects(objects)
-	c.wipeMetadata()
+	return stagedNames
+}
+
+func (c *testCluster) fillWithZeros(stagedNames map[*testNode][]string) {
+	t, zeros := c.t, make([]byte, shardstore.GetBlockOffset(1<<11))
 	for node, names := range stagedNames {
 		shardDirectory, err := node.shardDisk.OpenDirectory(filepath.Join(node.settings.Directory, config.ShardSubdirectory))
 		require.NoError(t, err)
@@ -66,4 +78,34 @@ func TestReleaseIsRefusedIfFilledHolesHideUnreadableCopies(t *testing.T) {
 	c.wipeMetadata()
 	require.EqualValues(t, len(objects), c.restoreMetadata(directory).MovedExtentCount)
 	c.releaseQuarantine(objects)
+}
+
+func TestFilledHolesHideNoCopyOnNodesThatReturnAfterTheRelease(t *testing.T) {
+	options := newSpareNodeOptions()
+	c := newTestCluster(t, options)
+	adminSettings := c.createNodes(options)
+	t.Cleanup(func() { c.stopNodes(c.listNodes()...) })
+	earlier, later := c.storageNodes[:15], c.storageNodes[15:]
+	c.initializeCluster(adminSettings, slices.Concat(c.metadataNodes, earlier))
+	objects := c.putObjects("small/", []int64{3000})
+	c.finishConversion(c.startConversion(wideProfile), wideProfile)
+	_, holders := c.locateRowHolders(objects[0])
+	directory, stagedNames := c.backUpMetadata(), c.listShardNamesByNode()
+	c.startNodes(later...)
+	c.drainNodes(holders...)
+	c.waitUntilEmpty(earlier)
+	c.wipeMetadata()
+	c.stopNodes(later...)
+	c.fillWithZeros(stagedNames)
+
+	c.restoreMetadata(directory)
+	require.NoError(t, c.admin.WaitUntilHealthy(c.ctx))
+	require.NoError(t, c.admin.ReleaseQuarantine(c.ctx))
+	c.startNodes(later...)
+	c.waitForSweeps()
+	var violation error
+	if !c.syncMap().Restore.HasQuarantine {
+		violation = errors.New("no quarantine protects the only copies of an object that counts as healthy")
+	}
+	knownbug.ExpectFailure(t, "F144", violation)
 }
