@@ -19,8 +19,11 @@
   Storing the numbers would miss both, and counting a member only at its committed address would end cold starts after all addresses have changed.
   But fences already order the starts of a member. Each replica now remembers every member's highest, and passes them on in votes, poll replies and quorum reads.
   The copy has fenced another member of every quorum, so the original learns of it before its vote counts, and recovers again (`TestSupersededMemberNeitherVotesNorConfirmsARead`). That adds about 12 bytes per member to those messages.
-  A first version kept the fences in memory, and lost a write once all other members had restarted (`TestSupersededMemberIsFoundAfterAllOthersHaveRestarted`). They are now stored, and synced with the term that the poll raises.
-  If that term was reached already, they wait for the next sync, so a power loss of every fenced member just then can still forget them. A sync of their own changed the simulator's schedules,
-  and `TestSlowSyncsDoNotSplitTheVoteAfterThreeCrashes` then had a failover of 300 ms, against its limit of 250. That was not traced.
-- **Cost.** A change of address takes up to 13 s longer if the former one drops packets.
+  A first version kept the fences in memory, and lost a write once all other members had restarted (`TestSupersededMemberIsFoundAfterAllOthersHaveRestarted`). They are now synced before a poll is answered.
+  A second version relied on the sync of the term that the poll raises. A peer that had reached that term already could forget the fence in a power loss (`TestAcknowledgedFenceSurvivesAPowerLoss`).
+- **A split vote.** That sync changed the simulator's schedules, and `TestSlowSyncsDoNotSplitTheVoteAfterThreeCrashes` then had a failover of 300 ms, against its limit of 250. The trace showed an older flaw.
+  The pre-vote of a member with a short log makes all others campaign at their next tick. Two did so 0.5 ms apart, granted each other's pre-votes, and split the vote.
+  A member that grants a pre-vote now defers its campaign by two ticks, once per term, and cancels its own round if the sender outranks it (`TestOverlappingPreVotesDoNotSplitTheVote`).
+  Of 8,000 seeds, 22 took over 200 ms before, and none does now.
+- **Cost.** A change of address takes up to 13 s longer if the former one drops packets. A recovery can wait for one more sync.
 - **Tests.** `TestCopiedDirectoryReplacesOnlyAStoppedNode`, `TestCopyOfAMemberTakesPartOnlyAfterTheOriginalHasStopped`, `TestPausedMemberStopsAfterItsCopyHasTakenPart`.

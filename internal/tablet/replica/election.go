@@ -108,9 +108,29 @@ func getCandidateLog(request *raftpb.Message) EntryID {
 	return EntryID{Term: request.GetLogTerm(), Index: request.GetIndex()}
 }
 
+// isOutrankedBy orders candidates by the best log, and then by the lowest ID.
+func (r *Replica) isOutrankedBy(request *raftpb.Message) bool {
+	own, rival := r.storage.getLastID(), getCandidateLog(request)
+	return own.isBefore(rival) || own == rival && request.GetFrom() < uint64(r.options.Self.ID)
+}
+
+// deferCampaign gives the sender of request the time to win. Raft grants any number of pre-votes, so overlapping rounds
+// would all succeed and split the vote. It applies once per term, because that sender may be unable to win.
+func (r *Replica) deferCampaign(request *raftpb.Message) {
+	if r.preVotedTerm == request.GetTerm() {
+		return
+	}
+	r.preVotedTerm = request.GetTerm()
+	r.campaignTick = max(r.campaignTick, r.tick+quickCampaignTicks)
+	if r.role == raft.StatePreCandidate && r.isOutrankedBy(request) {
+		r.isPreVoteCanceled = true
+		r.shortenElectionTimer(quickCampaignTicks)
+	}
+}
+
 func (r *Replica) notePreVoteRequest(request *raftpb.Message) {
 	if r.leaderID == 0 && !getCandidateLog(request).isBefore(r.storage.getLastID()) {
-		r.preVotedTerm = request.GetTerm()
+		r.deferCampaign(request)
 	}
 	switch {
 	case topology.NodeID(request.GetFrom()) == r.leaderID:
@@ -118,15 +138,18 @@ func (r *Replica) notePreVoteRequest(request *raftpb.Message) {
 		r.forgetLeader()
 		r.shortenElectionTimer(quickCampaignTicks + r.random.Uint64N(quickCampaignTicks))
 	case r.leaderID == 0 && r.voteCount == 0 && getCandidateLog(request).isBefore(r.storage.getLastID()):
-		// The sender may need this replica's vote, which it cannot get.
-		r.shortenElectionTimer(1)
+		// The sender may need this replica's vote, which it cannot get. Another member that has its pre-vote goes first.
+		if r.preVotedTerm == request.GetTerm() {
+			r.shortenElectionTimer(quickCampaignTicks)
+		} else {
+			r.shortenElectionTimer(1)
+		}
 	}
 }
 
 // noteRival resolves a split vote: only the candidate with the best log, and then the lowest ID, retries early.
 func (r *Replica) noteRival(request *raftpb.Message) {
-	own, rival := r.storage.getLastID(), getCandidateLog(request)
-	if own.isBefore(rival) || own == rival && request.GetFrom() < uint64(r.options.Self.ID) {
+	if r.isOutrankedBy(request) {
 		r.outrankedTerm = r.term
 		r.resetElectionTimer()
 	} else if r.outrankedTerm != r.term {
@@ -135,6 +158,7 @@ func (r *Replica) noteRival(request *raftpb.Message) {
 }
 
 func (r *Replica) startCampaign() {
+	r.isPreVoteCanceled = false
 	r.resetElectionTimer()
 	if r.mayLead() && r.storage.Membership.isVoter(r.options.Self.ID) {
 		_ = r.node.Campaign()
@@ -169,6 +193,8 @@ func (r *Replica) receiveRaft(message *raftpb.Message) {
 		r.notePreVoteRequest(message)
 		// Recovery relies on this: a candidate for term T exists only after a quorum reached T-1.
 		r.raiseTerm(message.GetTerm() - 1)
+	case kind == raftpb.MsgPreVoteResp && r.isPreVoteCanceled && !message.GetReject():
+		return
 	case kind == raftpb.MsgVote && message.GetTerm() == r.term && r.role == raft.StateCandidate:
 		r.noteRival(message)
 	case kind == raftpb.MsgTimeoutNow:

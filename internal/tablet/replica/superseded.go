@@ -63,12 +63,12 @@ func (r *Replica) mergeFences(fences ...Fence) {
 // recordFences must precede any other handling of message. It starts a new recovery if the replica is superseded.
 func (r *Replica) recordFences(from topology.NodeID, message Message) {
 	r.mergeFences(message.Fences...)
-	// The fences share the sync of the term that the poll raises, or else that of the election that follows it.
+	// A poll is answered only once its fence is durable, even if another member has reported that fence before.
 	if poll := message.Poll; poll != nil {
 		r.mergeFences(Fence{Member: cmp.Or(message.Poller, from), Term: poll.MinTerm})
 		if r.hasUnsavedFences {
 			r.storage.store.Set(r.storage.prefix.AppendTag(fencesTag), codec.Encode(r.listFences()))
-			r.hasUnsavedFences = false
+			r.needsSync, r.hasUnsavedFences = true, false
 		}
 	}
 	if r.ownFenceTerm == 0 || r.fenceTerms[r.options.Self.ID] <= r.ownFenceTerm || r.storage.hasDiverged {

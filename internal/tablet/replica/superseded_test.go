@@ -90,3 +90,23 @@ func TestSupersededMemberIsFoundAfterAllOthersHaveRestarted(t *testing.T) {
 	s.requireNoLeader(10*time.Second, lagging)
 	s.requireAgreement(2)
 }
+
+// The peer is at the term of the copy's fence already, so no change of its term causes a sync.
+func TestAcknowledgedFenceSurvivesAPowerLoss(t *testing.T) {
+	s := startScenarioWithVoters(t, 1, 3)
+	s.runFor(time.Second)
+	peer, copied := s.getNode(2), s.getNode(3).peer
+	fence := Fence{Member: copied.ID, Term: peer.replica.term}
+	require.NotContains(t, peer.replica.listFences(), fence)
+	hasReplied := false
+	s.isBlocked = func(_, _ topology.NodeID, message Message) bool {
+		hasReplied = hasReplied || message.PollReply != nil
+		return true
+	}
+	s.runOnNode(peer, func() { peer.replica.Receive(copied, Message{Poll: &Poll{MinTerm: fence.Term}}) })
+	s.requireWithin(time.Second, "the peer answers the poll", func() bool { return hasReplied })
+	peer.diskStates = peer.diskStates[:1]
+	s.crashNode(peer)
+	s.startNode(peer)
+	require.Contains(t, peer.replica.listFences(), fence)
+}
