@@ -24,7 +24,7 @@ func (host *Host) handleDialError(peer, dialed topology.Peer, err error) {
 	if !errors.Is(err, rpc.ErrNotDelivered) {
 		return
 	}
-	addresses, isUnlisted := host.options.ListAddresses(peer.ID)
+	addresses, isReplaced := host.options.ListAddresses(peer.ID)
 	addresses = append(addresses, peer.Address)
 	slices.Sort(addresses)
 	addresses = slices.Compact(addresses)
@@ -42,7 +42,7 @@ func (host *Host) handleDialError(peer, dialed topology.Peer, err error) {
 		hasMoved := slices.ContainsFunc(status.Membership.Peers, func(member topology.Peer) bool {
 			return member.ID == host.options.Self.ID && member != host.options.Self
 		})
-		if !status.IsRecovered && (errors.Is(err, rpc.ErrWrongNode) || isUnlisted && hasMoved) {
+		if !status.IsRecovered && (errors.Is(err, rpc.ErrWrongNode) || isReplaced && hasMoved) {
 			d.offerAction(func() { d.replica.ReportReplaced(peer.ID) })
 		}
 	}

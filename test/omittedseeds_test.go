@@ -1,0 +1,68 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/config"
+	"restripe/internal/devtools/devcluster"
+)
+
+// changeSeedAddresses gives the stopped servers seedNames new ports, and makes them the only seeds of every node.
+func (c *roleCluster) changeSeedAddresses(seedNames []string) {
+	ports, err := devcluster.ReservePorts(len(seedNames))
+	require.NoError(c.t, err)
+	c.t.Cleanup(ports.Close)
+	// The servers must stop before their ports are released.
+	c.t.Cleanup(c.killAllNodes)
+	for index, name := range seedNames {
+		node := c.nodes[name]
+		node.Address = fmt.Sprint("127.0.0.1:", ports.BasePort+index)
+		c.nodes[name] = node
+	}
+	for name, node := range c.nodes {
+		node.Seeds = c.listAddresses(seedNames)
+		require.NoError(c.t, config.WriteFile(c.getPath(name, ".yaml"), node))
+	}
+	c.setAdminSeeds(seedNames...)
+}
+
+func TestColdStartAtNewAddressesWaitsForServersThatTheSeedsOmit(t *testing.T) {
+	c := startRoleCluster(t, 8, "1h")
+	holders, stale, lagging := c.metadataNames[:3], c.metadataNames[3:5], c.metadataNames[5:]
+	c.putObjects("overwritten/", 1)
+	c.copyDisks(stale...)
+	c.killNodes(lagging...)
+	objects := c.putObjects("overwritten/", 2)
+	c.killAllNodes()
+	c.revertDisks(stale...)
+
+	moved := slices.Concat(stale, lagging)
+	c.changeSeedAddresses(moved)
+	c.startNodes(slices.Concat(moved, c.storageNames, c.gatewayNames)...)
+	// A replaced voter counts as lost after 5 s.
+	for deadline := time.Now().Add(15 * time.Second); time.Now().Before(deadline); time.Sleep(time.Second) {
+		err := c.client.VerifyObjects(t.Context(), objects[:1])
+		require.Equal(t, 503, getStatusCode(err), "%v", err)
+	}
+	c.startNodes(holders...)
+	c.verifyObjects(objects)
+}
+
+func TestColdStartAtNewAddressesReplacesEmptiedServers(t *testing.T) {
+	c := startRoleCluster(t, 8, "1h")
+	objects := c.putObjects("early/", 1)
+	c.waitUntilRootFilesList(c.metadataNames, c.metadataNames)
+	c.killAllNodes()
+	for _, name := range c.metadataNames[:2] {
+		require.NoError(t, os.RemoveAll(c.getPath(name, "")))
+	}
+	c.changeSeedAddresses(c.metadataNames)
+	c.startNodes(c.listNames()...)
+	c.verifyObjects(objects)
+}
