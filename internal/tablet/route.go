@@ -74,7 +74,7 @@ func (r *route) waitForTarget(ctx context.Context) (*target, uint64, error) {
 		return destination, baseIndex, nil
 	}
 	defer r.addWaiter()()
-	quickFailure := time.After(quickFailureTimeout)
+	quickFailure := time.After(max(quickFailureTimeout, r.router.outageTimeout))
 	for mayFail := false; ; {
 		select {
 		case <-ctx.Done():

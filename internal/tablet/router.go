@@ -37,6 +37,7 @@ type Router struct {
 	clock                                 *clock.Shared
 	minRestoreEpoch, answeredRestoreEpoch atomic.Uint32
 	packetChecks                          packetChecks
+	outageTimeout                         time.Duration
 }
 
 // NewRouter returns a router that starts its search for a leader at listCandidates. Candidates may
@@ -44,6 +45,10 @@ type Router struct {
 func NewRouter(client *rpc.Client, listCandidates func(ID) []topology.Peer) *Router {
 	return &Router{client: client, listCandidates: listCandidates, clock: clock.NewShared()}
 }
+
+// SetOutageTimeout makes calls wait for timeout even if their tablet has no quorum. They keep their request IDs, which a
+// retry by the caller cannot. It must precede the first call.
+func (router *Router) SetOutageTimeout(timeout time.Duration) { router.outageTimeout = timeout }
 
 // SetMinRestoreEpoch keeps later calls away from the hosts of earlier epochs, whose groups have the same tablet IDs.
 func (router *Router) SetMinRestoreEpoch(epoch uint32) { router.minRestoreEpoch.Store(epoch) }

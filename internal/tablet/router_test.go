@@ -111,6 +111,31 @@ func TestMissingQuorumIsReportedAndHeals(t *testing.T) {
 	})
 }
 
+func TestCallWaitsForQuorumWithinOutageTimeout(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, HostOptions{})
+	c.waitForCurrentMembers()
+	c.crashNodes(c.nodes...)
+	router := NewRouter(c.router.client, c.router.listCandidates)
+	router.SetOutageTimeout(time.Minute)
+	result := make(chan error, 1)
+	go func() {
+		_, err := incrementMethod.Call(t.Context(), router, testTablet, "key")
+		result <- err
+	}()
+	for range 3 {
+		_, err := getCountMethod.Call(t.Context(), c.router, testTablet, "key")
+		require.ErrorIs(t, err, errkind.Unavailable)
+	}
+	for _, node := range c.nodes {
+		c.startNode(node)
+	}
+	require.NoError(t, <-result)
+	count, err := getCountMethod.Call(t.Context(), router, testTablet, "key")
+	require.NoError(t, err)
+	require.EqualValues(t, 1, count)
+}
+
 func TestRouterFindsTheLeaderFromUnreliableSeeds(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 5, 3, HostOptions{})

@@ -197,14 +197,14 @@ func (search *volumeSearch) searchBlocks(ctx context.Context, listed shard.Range
 
 // listWrittenCandidates returns the blocks of window at which a row may start. It omits the holes that a copy has filled with zeros.
 func (search *volumeSearch) listWrittenCandidates(ctx context.Context, window shard.Ranges) (written shard.Ranges, err error) {
-	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
-	defer cancel()
 	for index, file := range search.files[search.id] {
 		allocated := window.SubtractRanges(window.SubtractRanges(search.allocated[index]))
 		if !file.role.IsStored(1) || len(allocated) == 0 {
 			continue
 		}
-		unwritten, err := search.storage.ListUnwrittenRanges(ctx, search.locateFile(search.id, file), allocated)
+		unwritten, err := retryNodeCall(ctx, func(ctx context.Context) (shard.Ranges, error) {
+			return search.storage.ListUnwrittenRanges(ctx, search.locateFile(search.id, file), allocated)
+		})
 		if err != nil && !errors.Is(err, errkind.Corrupt) {
 			return nil, err
 		}
@@ -243,8 +243,11 @@ func (search *volumeSearch) listHolders(blocks shard.Range) (sources []storage.L
 
 // readRowPrefix reads blocks that the sources of row have allocated. A failure may be a transient error of their files, and
 // may hide the only copy of an extent, so it sets hasAbsentFiles.
-func (search *copySearch) readRowPrefix(ctx context.Context, row pack.StoredRow, byteCount int64) ([]byte, shard.RowDigest, error) {
-	data, digest, err := row.ReadPrefix(ctx, search.storage, byteCount)
+func (search *copySearch) readRowPrefix(ctx context.Context, row pack.StoredRow, byteCount int64) (data []byte, digest shard.RowDigest, err error) {
+	err = retryWhileUnavailable(ctx, func() (err error) {
+		data, digest, err = row.ReadPrefix(ctx, search.storage, byteCount)
+		return err
+	})
 	if errors.Is(err, errkind.Corrupt) {
 		search.hasAbsentFiles.Store(true)
 	}

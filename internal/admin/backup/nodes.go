@@ -194,8 +194,16 @@ func (nodes nodeSet) selectEpoch(backupEpoch metadata.RestoreEpoch) (metadata.Re
 // beginEpoch records epoch on the nodes with the metadata role, or on all others.
 func (nodes nodeSet) beginEpoch(ctx context.Context, client *rpc.Client, epoch metadata.RestoreEpoch, hasMetadataRole bool) error {
 	infos := slices.DeleteFunc(nodes.listInfos(), func(info cluster.NodeInfo) bool { return info.HasRole(config.RoleMetadata) != hasMetadataRole })
-	return runOnNodes(ctx, infos, func(ctx context.Context, info cluster.NodeInfo) error {
-		if _, err := coordinator.BeginRestore.Call(ctx, client, info.GetPeer(), epoch); err != nil {
+	return runOnNodes(ctx, infos, func(callCtx context.Context, info cluster.NodeInfo) (err error) {
+		sendEpoch := func(ctx context.Context) (metadata.Empty, error) {
+			return coordinator.BeginRestore.Call(ctx, client, info.GetPeer(), epoch)
+		}
+		if hasMetadataRole {
+			_, err = retryNodeCall(ctx, sendEpoch)
+		} else {
+			_, err = sendEpoch(callCtx)
+		}
+		if err != nil {
 			return fmt.Errorf("node %s: %w", info.Name, err)
 		}
 		return nil

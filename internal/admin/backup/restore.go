@@ -90,6 +90,7 @@ func (backup *Backup) Restore(ctx context.Context, client *rpc.Client, options R
 	}
 	r := &restorer{Backup: backup, rpc: client, scratch: scratch, tablets: backup.placeTablets(seeds), placeholderNode: topology.NewNodeID()}
 	r.router = tablet.NewRouter(client, func(id tablet.ID) []topology.Peer { return r.tablets[id].Members })
+	r.router.SetOutageTimeout(outageTimeout)
 	r.survey, err = newSurvey(ctx, client, nodes)
 	nodes = r.survey.nodes
 	for id, seed := range seeds {
@@ -188,7 +189,7 @@ func (r *restorer) listMapNodes() []cluster.Node {
 }
 
 func (r *restorer) restoreTablet(ctx context.Context, id tablet.ID) error {
-	if err := tablet.Bootstrap(ctx, r.rpc, id, r.tablets[id].Members); err != nil {
+	if err := retryWhileUnavailable(ctx, func() error { return tablet.Bootstrap(ctx, r.rpc, id, r.tablets[id].Members) }); err != nil {
 		return err
 	}
 	var err error

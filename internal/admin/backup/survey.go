@@ -109,9 +109,8 @@ func (s *survey) inspectFiles(ctx context.Context, id shard.VolumeID) ([]shard.R
 	for index, entry := range s.files[id] {
 		calls.Go(func() (err error) {
 			file := s.locateFile(id, entry)
-			ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
-			defer cancel()
-			if allocated[index], err = s.storage.ListAllocatedRanges(ctx, file); errors.Is(err, errkind.Corrupt) {
+			allocated[index], err = retryNodeCall(ctx, func(ctx context.Context) (shard.Ranges, error) { return s.storage.ListAllocatedRanges(ctx, file) })
+			if errors.Is(err, errkind.Corrupt) {
 				s.unreadableFiles.Store(file.Shard, s.nodes[entry.node].Info.Name)
 				s.hasAbsentFiles.Store(true)
 			} else if err != nil {
@@ -142,9 +141,9 @@ func (s *survey) isBlockStored(ctx context.Context, file storage.Location, block
 
 // areRangesIntact has the node of file verify ranges against their checksums.
 func (s *survey) areRangesIntact(ctx context.Context, file storage.Location, ranges shard.Ranges) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
-	defer cancel()
-	_, err := s.storage.SignRanges(qos.WithClass(ctx, qos.ClassClient), file, ranges, 0)
+	_, err := retryNodeCall(qos.WithClass(ctx, qos.ClassClient), func(ctx context.Context) (shard.Buffer, error) {
+		return s.storage.SignRanges(ctx, file, ranges, 0)
+	})
 	if err != nil && !errors.Is(err, errkind.Corrupt) {
 		return false, fmt.Errorf("verify shard %s on node %s from block %d: %w", file.Shard, file.Peer.Address, ranges[0].Start, err)
 	}

@@ -1,0 +1,80 @@
+package crash
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/knownbug"
+	"restripe/internal/base/topology"
+	"restripe/internal/control/coordinator"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+func TestRestoreWaitsForRestartOfStorageNode(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
+	objects := c.putObjects("large/", []int64{rowSize})
+	_, holders := c.locateRowHolders(objects[0])
+	directory := c.backUpMetadata()
+	c.wipeMetadata()
+	c.startMetadataServers()
+	stopped := make(chan struct{})
+	stopHolder := sync.OnceFunc(func() {
+		assert.NoError(t, holders[0].stopServer())
+		close(stopped)
+	})
+	c.metadataNodes[0].setMetadataInjector(func(_ vfs.FS, operation errorfs.Op) error {
+		if strings.Contains(operation.Path, "metadata/restore-epoch") {
+			stopHolder()
+		}
+		return nil
+	})
+	restoreResult := make(chan error, 1)
+	go func() {
+		_, err := c.admin.RestoreMetadata(c.ctx, directory, 0)
+		restoreResult <- err
+	}()
+	select {
+	case <-stopped:
+	case err := <-restoreResult:
+		t.Fatalf("the restore returned %v before it claimed a metadata server", err)
+	}
+	select {
+	case <-time.After(5 * time.Second):
+	case err := <-restoreResult:
+		t.Fatalf("the restore returned %v while a surveyed node was stopped", err)
+	}
+	holders[0].startServer()
+	require.NoError(t, <-restoreResult)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+}
+
+func TestRestartedMetadataServersAcceptWritesOfRunningRestore(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
+	members := c.syncMap().Tablets[metadata.RootTablet].Members
+	c.wipeMetadata()
+	c.startMetadataServers()
+	for _, member := range members {
+		_, err := coordinator.BeginRestore.Call(c.ctx, c.client.RPC, member, 1)
+		require.NoError(t, err)
+	}
+	require.NoError(t, tablet.Bootstrap(c.ctx, c.client.RPC, metadata.RootTablet, members))
+	sendBatch := func() error {
+		router := tablet.NewRouter(c.client.RPC, func(tablet.ID) []topology.Peer { return members })
+		router.SetOutageTimeout(testTimeout)
+		_, err := metadata.RestoreRecords.Call(c.ctx, router, metadata.RootTablet, metadata.RestoreBatch{})
+		return err
+	}
+	require.NoError(t, sendBatch())
+	c.stopNodes(c.metadataNodes...)
+	c.startMetadataServers()
+	knownbug.ExpectFailure(t, "F196", sendBatch())
+}
