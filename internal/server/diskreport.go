@@ -10,6 +10,7 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/config"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/storage/shardstore"
 )
 
 const (
@@ -41,10 +42,20 @@ func (node *agent) watchUnservedShards(ctx context.Context) {
 	node.hasUnservedShards.Store(false)
 }
 
-// hasShardData reports whether a shard or journal file can be listed. Their names have an extension, unlike lost+found.
+// hasShardData reports whether a shard file, or a journal file that has not been erased, can be listed.
 func (directory nodeDirectory) hasShardData() bool {
-	return slices.ContainsFunc([]string{journalSubdirectory, config.ShardSubdirectory}, func(subdirectory string) bool {
-		names, _ := directory.fileSystem.List(filepath.Join(directory.path, subdirectory))
-		return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(filepath.Ext(name), ".v") })
+	return len(directory.listDataFiles(config.ShardSubdirectory)) > 0 || slices.ContainsFunc(directory.listDataFiles(journalSubdirectory), func(name string) bool {
+		file, err := directory.fileSystem.Open(filepath.Join(directory.path, journalSubdirectory, name))
+		if err != nil {
+			return true
+		}
+		defer func() { _ = file.Close() }()
+		return !shardstore.IsJournalFileErased(file)
 	})
+}
+
+// listDataFiles returns the names in subdirectory that have a format extension, unlike lost+found.
+func (directory nodeDirectory) listDataFiles(subdirectory string) []string {
+	names, _ := directory.fileSystem.List(filepath.Join(directory.path, subdirectory))
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(filepath.Ext(name), ".v") })
 }

@@ -73,3 +73,26 @@ func TestCollectionFailsWhileANodeWithoutItsStorageRoleKeepsShardFiles(t *testin
 	})
 	require.NoError(t, c.admin.CheckDeletions(c.ctx))
 }
+
+func TestCollectionIgnoresOnlyAnErasedJournalOfANodeWithoutItsStorageRole(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
+	node := c.metadataNodes[1]
+	directory := filepath.Join(node.settings.Directory, "journal")
+	restartWithJournal := func(content []byte) {
+		c.stopNodes(node)
+		require.NoError(t, node.metadataDisk.MkdirAll(directory, 0o700))
+		file, err := node.metadataDisk.Create(filepath.Join(directory, "journal-0.v1"), vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.Write(content)
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+		c.startNodes(node)
+		c.waitUntilReady(c.storageNodes)
+		require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	}
+	erased := append([]byte("saltsalt"), make([]byte, 64<<10)...)
+	restartWithJournal(erased)
+	require.NoError(t, c.admin.CheckErasure(c.ctx))
+	restartWithJournal(append(erased, 1))
+	require.ErrorContains(t, c.admin.CheckErasure(c.ctx), "node "+node.settings.Name+" has shard files but not the storage role")
+}
