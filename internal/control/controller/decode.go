@@ -3,7 +3,11 @@ package controller
 import (
 	"context"
 	"math"
+	"slices"
 
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/base/topology"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
@@ -24,14 +28,18 @@ func (runner *stepRunner) decodeBlocks(ctx context.Context) stepResult {
 		return stepResult{err: err}
 	}
 	var undecodable shard.Ranges
-	for usedSlots, ranges := range live.Rows.IntersectRanges(statemachine.SelectDecodeBlocks(volume, clusterMap)) {
+	blocks := statemachine.SelectDecodeBlocks(volume, clusterMap)
+	for usedSlots, ranges := range live.Rows.IntersectRanges(blocks) {
 		skipped, err := runner.rebuildMissingBlocks(ctx, usedSlots, ranges)
 		if err != nil {
 			return stepResult{err: err}
 		}
 		undecodable = undecodable.AddRanges(skipped)
 	}
-	if undecodable, err = runner.saveReadableMembers(ctx, undecodable); err != nil {
+	if statemachine.GetToleranceWithout(clusterMap, runner.state, func(topology.NodeID) bool { return false }) < 0 {
+		// Even a block that all shards of the step hold may have too few chunks.
+		undecodable = blocks
+	} else if undecodable, err = runner.saveReadableMembers(ctx, undecodable); err != nil {
 		return stepResult{err: err}
 	}
 	if len(undecodable) > 0 {
@@ -40,7 +48,8 @@ func (runner *stepRunner) decodeBlocks(ctx context.Context) stepResult {
 	return stepResult{next: statemachine.ApplyDecode(volume, clusterMap, runner.step.Shards, undecodable)}
 }
 
-// rebuildMissingBlocks writes ranges to those of the step's shards that do not hold them intact.
+// rebuildMissingBlocks writes ranges to those of the step's shards that do not hold them intact. It returns the blocks
+// that some of those shards still lack.
 func (runner *stepRunner) rebuildMissingBlocks(ctx context.Context, usedSlots int, ranges shard.Ranges) (undecodable shard.Ranges, err error) {
 	volume, clusterMap := &runner.state.Volume, runner.environment.Map
 	findings, err := runner.scrubRows(ctx, usedSlots, ranges)
@@ -53,7 +62,19 @@ func (runner *stepRunner) rebuildMissingBlocks(ctx context.Context, usedSlots in
 	if err != nil || len(layout.Targets) == 0 {
 		return nil, err
 	}
-	return runner.storage.RebuildBlocks(ctx, layout, shard.RowSet{usedSlots: ranges})
+	undecodable, err = runner.storage.RebuildBlocks(ctx, layout, shard.RowSet{usedSlots: ranges})
+	if err != nil || len(undecodable) == 0 || len(layout.Targets) == 1 {
+		return undecodable, err
+	}
+	// A build skips a block in all of its targets, although some of them, as in another stripe, may be decodable.
+	var rebuilds errgroup.Group
+	for targets := range slices.Chunk(layout.Targets, 1) {
+		rebuilds.Go(func() error {
+			_, err := runner.storage.RebuildBlocks(ctx, storage.BuildLayout{Sources: layout.Sources, Targets: targets}, shard.RowSet{usedSlots: undecodable})
+			return err
+		})
+	}
+	return undecodable, rebuilds.Wait()
 }
 
 // saveReadableMembers restores the redundancy of the extents that clients can still read although they touch undecodable

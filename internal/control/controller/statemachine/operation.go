@@ -53,7 +53,7 @@ func (d *decision) isUseless(operation *metadata.Operation) bool {
 func (d *decision) decideAbort() Step {
 	operation := d.Operation
 	isUseless := d.isUseless(operation)
-	if isUseless || d.isPreempted(operation) {
+	if isUseless || d.isPreempted(operation) || d.blocksOtherRepair(operation) {
 		return Step{Action: Abort, Next: new(d.abortOperation(!isUseless))}
 	}
 	if !d.isPaused(operation) {
@@ -66,6 +66,17 @@ func (d *decision) decideAbort() Step {
 		return Step{}
 	}
 	return Step{Action: Abort, Next: &suspended.Volume, NeedsStoppedJobs: true}
+}
+
+// blocksOtherRepair reports whether a repair has lost too many sources to continue, while other shards of the volume, as in
+// another stripe, could be repaired without it.
+func (d *decision) blocksOtherRepair(operation *metadata.Operation) bool {
+	if operation.IsBuilt || !MaySkipBlocks(&d.Volume, d.Map) || d.checkSources(operation).Reason == "" {
+		return false
+	}
+	aborted := *d
+	aborted.Volume = d.abortOperation(false)
+	return selectStep(aborted.decideRepair, aborted.decideDecode).Action != Wait
 }
 
 // abortOperation returns the record without its operation. With maySuspend, a conversion keeps what it has built,

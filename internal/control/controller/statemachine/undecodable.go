@@ -8,7 +8,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"restripe/internal/base/qos"
-	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -45,7 +44,8 @@ func canBuildRows(sources, targets []metadata.Shard, usedSlots int) bool {
 }
 
 // mayRepairNarrowRows reports whether a repair that cannot build the widest rows from sources restores a chunk of a narrower
-// one. Later repairs skip those wide rows too, so a lost slot that can be built in all rows, as in another stripe, goes first.
+// one. Later repairs leave those wide rows to the slower Decode steps, so a lost slot that can be built in all rows,
+// as in another stripe, goes first.
 func (d *decision) mayRepairNarrowRows(operation *metadata.Operation, sources []metadata.Shard) bool {
 	for _, slot := range d.listSlotIndexes(func(entry metadata.Shard) bool { return !slices.Contains(sources, entry) }) {
 		targets := filterShards(d.Shards, func(entry metadata.Shard) bool { return d.Code.GetSlot(entry.Role) == slot })
@@ -78,13 +78,16 @@ func SelectSkippedRows(volume *metadata.Volume, clusterMap *cluster.Map, rows sh
 }
 
 // computeSourceDigest changes whenever another attempt may decode more: when a node of the volume returns or restarts,
-// and, because a read error may have been transient, with each scrub.
+// when a current shard becomes healthy, and, because a read error may have been transient, with each scrub.
 func computeSourceDigest(volume *metadata.Volume, clusterMap *cluster.Map) uint64 {
 	encoded := binary.AppendVarint(nil, volume.Verified.Time.UnixMilli())
 	for _, entry := range volume.ListCommittedShards() {
 		if node := clusterMap.Nodes[entry.Node]; node.IsUpStorage() {
 			encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(entry.Number)), node.GetGeneration())
 		}
+	}
+	for _, entry := range filterShards(volume.Shards, clusterMap.IsShardHealthy) {
+		encoded = binary.AppendUvarint(encoded, uint64(entry.Number))
 	}
 	return xxh3.Hash(encoded)
 }
@@ -99,9 +102,10 @@ func SelectDecodeBlocks(volume *metadata.Volume, clusterMap *cluster.Map) shard.
 	return blocks
 }
 
-// decideDecode must not run during an operation, whose pending shards would lack the decoded blocks.
+// decideDecode must not run during an operation, whose pending shards would lack the decoded blocks. It also runs while
+// one stripe lacks too many shards, because no other step repairs these blocks in the other stripes.
 func (d *decision) decideDecode() Step {
-	if len(SelectDecodeBlocks(&d.Volume, d.Map)) == 0 || GetToleranceWithout(d.Map, d.VolumeState, func(topology.NodeID) bool { return false }) < 0 {
+	if len(SelectDecodeBlocks(&d.Volume, d.Map)) == 0 {
 		return Step{}
 	}
 	return Step{Action: Decode, Class: qos.ClassRepair, Shards: filterShards(d.Shards, d.Map.IsShardHealthy)}

@@ -1,0 +1,41 @@
+package statemachine_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/cluster"
+	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/erasure"
+)
+
+func TestRepairThatLostItsSourcesYieldsToAnotherStripe(t *testing.T) {
+	for _, basis := range allBases {
+		m := newModel(t, modelOptions{basis: basis, profile: narrowProfile, nodeCount: 24, rackCount: 24})
+		loseSlots := func(slots ...int) {
+			for _, slot := range slots {
+				m.crashNode(m.getSlotNode(slot))
+			}
+			m.syncMaps(cluster.NodeLost)
+		}
+		m.record.IsSealed = true
+		m.runUntil(statemachine.Wait)
+		loseSlots(6)
+		m.runUntil(statemachine.Build)
+		loseSlots(7, 8, 9)
+		require.True(t, m.decideStep().IsBlocked, "the repair keeps its progress while no other is possible")
+
+		loseSlots(0)
+		// A worker would require every row to be decodable.
+		for _, expected := range []statemachine.Action{statemachine.Abort, statemachine.Begin} {
+			step := m.decideStep()
+			require.Equal(t, expected, step.Action)
+			m.record.Volume = *step.Next
+		}
+		step := m.decideStep()
+		require.Equal(t, statemachine.Build, step.Action)
+		require.Len(t, step.Shards, 1)
+		require.Equal(t, erasure.NewDataRole(0), step.Shards[0].Role)
+	}
+}

@@ -1,0 +1,74 @@
+package crash
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/devtools/workload"
+	"restripe/internal/erasure"
+)
+
+func (c *testCluster) waitUntilOnlyBlockedRepairsRemain() {
+	c.t.Helper()
+	c.waitUntil("only blocked repairs remain", func() string {
+		status, err := c.admin.GetStatus(c.ctx)
+		require.NoError(c.t, err)
+		if status.RepairVolumeCount == status.BlockedRepairCount {
+			return ""
+		}
+		return fmt.Sprint(status.Problems)
+	})
+}
+
+func TestStripeIsRepairedInBlocksThatAnotherStripeCannotDecode(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		corruptSlots []int
+		// lostSlotGroups are the slots of one stripe whose nodes are lost together, and later return.
+		lostSlotGroups [][]int
+		// otherSlots are lost afterwards, one at a time, and do not return.
+		otherSlots []int
+	}{
+		"repair of narrow rows":            {nil, [][]int{{0, 3, 4, 5}}, []int{6, 7, 8, 9}},
+		"corrupt block":                    {[]int{0}, [][]int{{3, 4, 5}}, []int{6, 7, 8, 9}},
+		"corrupt block and lost parity":    {[]int{6}, [][]int{{7, 8, 12}}, []int{0, 1, 2, 3}},
+		"corrupt block and blocked repair": {[]int{6}, [][]int{{9, 10, 11}, {8, 9, 10, 11}}, []int{0, 1, 2, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := newRepairOptions(erasure.Nested, narrowProfile)
+			options.storageNodeCount, options.rackCount, options.settings.TabletCount = 26, 13, 1
+			c := startCluster(t, options)
+			wide := c.putObjects("wide/", slices.Repeat([]int64{rowSize}, 20))
+			narrow := c.putObjects("narrow/", slices.Repeat([]int64{chunkSize + 1}, 40))
+			require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
+			narrowVolumes := c.listVolumeNames(narrow)
+			index := slices.IndexFunc(wide, func(object workload.Object) bool { return narrowVolumes[c.listObjectVolumes(object)[0]] })
+			require.NotEqual(t, -1, index)
+			volume, block := c.locateFirstRow(wide[index])
+			for _, slot := range scenario.corruptSlots {
+				c.corruptDataBlock(volume, slot, block)
+			}
+			loseSlots := func(slots ...int) []*testNode {
+				nodes := c.listSlotNodes(c.getVolume(volume.ID), slots...)
+				c.setShardInjector(refuseReadsAndBackgroundWork)
+				c.loseNodes(nodes...)
+				c.setShardInjector(nil)
+				c.waitUntilOnlyBlockedRepairsRemain()
+				return nodes
+			}
+			var returningNodes []*testNode
+			for _, slots := range scenario.lostSlotGroups {
+				returningNodes = append(returningNodes, loseSlots(slots...)...)
+			}
+			require.NotEmpty(t, c.getVolume(volume.ID).UndecodableBlocks)
+			for _, slot := range scenario.otherSlots {
+				loseSlots(slot)
+			}
+			c.startNodes(returningNodes...)
+			require.NoError(t, c.admin.WaitUntilHealthy(c.ctx))
+			c.verifyWithLossOfAnyNodes(wide[index : index+1])
+		})
+	}
+}
