@@ -16,5 +16,5 @@ A punch also waits for the running batches of its volume, which [K41](k41-slow-p
 - **Symptom.** While a reader pinned garbage, `gc --wait` never returned if further requests followed each renewal of the pin.
 - **Cause.** Each request restarted the wait for a renewal and interrupted the moves of the previous one, and the command waited for the latest request.
 - **Fix.** A tablet finishes the request that it has begun, and then serves the latest. The command waits for the garbage and moves of its own.
-- **Cost.** A request can wait for one earlier request. The command still awaits the seals, audits and sweeps of later ones.
+- **Cost.** A request can wait for one earlier request. The command still awaits the seals and audits of later ones, as `TestCollectionDoesNotAwaitTheAuditOfALaterVolume` shows. [F192](f192-later-requests-discard-moves.md) covers their effect on moves and sweeps.
 - **Test.** `TestLaterRequestsDoNotPostponeACollection`, which failed before.

@@ -49,7 +49,10 @@ func (client *Client) FreeGarbage(ctx context.Context, shouldWait bool) error {
 }
 
 func (client *Client) requestCollection(ctx context.Context, work coordinator.Work, shouldWait bool) error {
+	var collectionEpoch uint64
 	return client.requestWork(ctx, work, shouldWait, func(summary controller.Summary) (string, error) {
+		// waitForSummary has synced the map since the request.
+		collectionEpoch = cmp.Or(collectionEpoch, client.cluster.GetMap().CollectionEpoch)
 		switch {
 		case summary.Collection.IsBlocked():
 			return "", errors.New(describeBacklog(summary.Collection, "garbage collection"))
@@ -60,7 +63,7 @@ func (client *Client) requestCollection(ctx context.Context, work coordinator.Wo
 		case summary.CleanupCount > 0:
 			return "shard files are being deleted", nil
 		}
-		nodeCount, err := callRoot(ctx, client, coordinator.CountPendingSweeps, metadata.Empty{})
+		nodeCount, err := callRoot(ctx, client, coordinator.CountPendingSweeps, collectionEpoch)
 		if nodeCount == 0 {
 			return "", err
 		}

@@ -83,7 +83,7 @@ func (c *testCluster) requireRecoveryOfLostMoves(earlier []workload.Object, move
 func (c *testCluster) waitForSweeps() {
 	c.t.Helper()
 	c.waitUntil("all nodes are swept", func() string {
-		if nodeCount, err := coordinator.CountPendingSweeps.Call(c.ctx, c.client.Router, metadata.RootTablet, metadata.Empty{}); err != nil || nodeCount > 0 {
+		if nodeCount, err := coordinator.CountPendingSweeps.Call(c.ctx, c.client.Router, metadata.RootTablet, 0); err != nil || nodeCount > 0 {
 			return fmt.Sprintf("%d nodes, error %v", nodeCount, err)
 		}
 		return ""

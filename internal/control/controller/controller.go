@@ -156,5 +156,6 @@ func (c *controller) wakeScheduler() {
 func (c *controller) getEnvironment(clusterMap *cluster.Map) statemachine.Environment {
 	return statemachine.Environment{
 		Map: clusterMap, Now: c.leader.GetClock().GetTime(), WriteFailures: c.listExcludedNodes(clusterMap), MoveDestinations: c.mover.listDestinations(),
+		MovingEpoch: c.mover.movingEpoch.Load(),
 	}
 }

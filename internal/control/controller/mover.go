@@ -67,6 +67,8 @@ type mover struct {
 	*controller
 	// finishedEpoch is the latest collection epoch whose moves have ended, and whose old copies have been freed.
 	finishedEpoch atomic.Uint64
+	// movingEpoch is statemachine.Environment.MovingEpoch.
+	movingEpoch atomic.Uint64
 	// hasNewDamage starts the next background pass without its interval.
 	hasNewDamage atomic.Bool
 	// reservationMutex keeps the moves from queueing ahead of a gateway's reservation.
@@ -156,6 +158,8 @@ func (m *mover) serveRequest(ctx context.Context, epoch, packingEpoch uint64) er
 		return err
 	}
 	if storedEpoch != packingEpoch {
+		m.movingEpoch.Store(epoch)
+		defer m.movingEpoch.Store(0)
 		failure, err := m.runRequestedPasses(ctx, epoch)
 		if err != nil {
 			return err
@@ -268,7 +272,7 @@ func (m *mover) listVolumes(ctx context.Context) (volumes []packing.Volume, err 
 			state := &entry.state
 			volumes = append(volumes, packing.Volume{
 				VolumeState: *state, CapacityBlocks: getCapacityBlocks(clusterMap, &state.Volume),
-				IsClosed:         state.IsSealed || state.CreationCollectionEpoch < clusterMap.CollectionEpoch,
+				IsClosed:         state.IsSealed || index.environment.PrecedesCollection(&state.Volume),
 				AwaitsConversion: clusterMap.Wave.IsActive() && entry.summary.conversion.VolumeCount > 0,
 				IsUnreadable:     entry.layout.faultTolerance < 0, IsAuditing: entry.step.Action == statemachine.Audit && entry.step.Reason == "",
 			})

@@ -148,7 +148,7 @@ func (m *mover) reserveTarget(ctx context.Context, request *pack.Request, row pa
 	defer m.reservationMutex.Unlock()
 	allocation := allocationRequest{
 		ReservationRequest: ReservationRequest{BlockCount: index.Shape.ChunkBlocks, Avoided: m.listFailedNodes(), Kind: metadata.PackedVolume},
-		openTarget:         openTarget, use: request.SpaceUse, sourceProfile: sources.combineProfiles(),
+		openTarget:         openTarget, use: request.SpaceUse, sourceProfile: sources.combineProfiles(), movingEpoch: m.movingEpoch.Load(),
 	}
 	for _, source := range sources {
 		allocation.minDomain = max(allocation.minDomain, m.cluster.GetMap().GetToleratedDomain(source))

@@ -11,6 +11,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/placement"
@@ -82,6 +83,8 @@ type allocationRequest struct {
 	profile erasure.Profile
 	// sourceProfile is the profile of the data that a move copies, and zero for a gateway.
 	sourceProfile erasure.Profile
+	// movingEpoch is statemachine.Environment.MovingEpoch.
+	movingEpoch uint64
 }
 
 func (c *controller) allocateBlocks(ctx context.Context, request allocationRequest) (Reservation, error) {
@@ -172,9 +175,10 @@ func (a *allocator) selectUsableVolumes(open []metadata.Volume) []metadata.Volum
 		}
 		return a.getLayoutCost(profile, nodes)
 	})
+	environment := statemachine.Environment{Map: a.clusterMap, MovingEpoch: a.movingEpoch}
 	return slices.DeleteFunc(slices.Clone(open), func(volume metadata.Volume) bool {
 		nodes := volume.ListSlotNodes()
-		isOutdated := volume.CreationCollectionEpoch < a.clusterMap.CollectionEpoch ||
+		isOutdated := environment.PrecedesCollection(&volume) ||
 			volume.CreationWave != a.clusterMap.Wave.ID && volume.Profile != a.getPolicyProfile(nodes) ||
 			a.profile != erasure.Profile{} && volume.Profile.ParityCount != a.profile.ParityCount
 		cost := a.getLayoutCost(volume.Profile, nodes)

@@ -244,7 +244,7 @@ func (summary *volumeSummary) addBacklogs(clusterMap *cluster.Map, state metadat
 	}
 	isReclaiming := slices.Contains([]statemachine.Action{statemachine.Audit, statemachine.Retire, statemachine.RetireLeaving, statemachine.Delete}, step.Action)
 	precedesRequest := state.CreationCollectionEpoch < clusterMap.CollectionEpoch
-	if isReclaiming || state.HasFreedRows || precedesRequest && (!state.IsSealed || statemachine.NeedsTrim(state, clusterMap)) {
+	if isReclaiming || state.HasFreedRows || precedesRequest && (step.Action == statemachine.Seal || statemachine.NeedsTrim(state, clusterMap)) {
 		// Any other blocked step yields to those of the collection.
 		isBlocked := step.IsBlocked && (isReclaiming || step.Action == statemachine.Punch || step.Action == statemachine.Trim)
 		summary.collection.addVolume(state.ID, statemachine.Step{Reason: step.Reason, IsBlocked: isBlocked})

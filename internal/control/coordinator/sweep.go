@@ -32,7 +32,8 @@ const (
 )
 
 // CountPendingSweeps returns the number of nodes that are up and may hold orphans that they are able to delete.
-const CountPendingSweeps tablet.Method[metadata.Empty, int] = "coordinator.CountPendingSweeps"
+// Its request, unless 0, replaces the map's collection epoch as the one that a sweep must cover.
+const CountPendingSweeps tablet.Method[uint64, int] = "coordinator.CountPendingSweeps"
 
 // ListAbandonedSweeps returns the error of each node, by name, that CountPendingSweeps omits because its sweeps keep failing.
 const ListAbandonedSweeps tablet.Method[metadata.Empty, map[string]string] = "coordinator.ListAbandonedSweeps"
@@ -153,10 +154,14 @@ func (s *sweeper) addResult(id topology.NodeID, attempt sweepRecord, result cont
 	}
 }
 
-func (c *coordinator) countPendingSweeps(ctx context.Context, _ metadata.Empty) (int, error) {
+func (c *coordinator) countPendingSweeps(ctx context.Context, collectionEpoch uint64) (int, error) {
 	clusterMap, err := c.viewMap(ctx, c.leader)
 	if err != nil {
 		return 0, err
+	}
+	if collectionEpoch != 0 && collectionEpoch < clusterMap.CollectionEpoch {
+		clusterMap = new(*clusterMap)
+		clusterMap.CollectionEpoch = collectionEpoch
 	}
 	return c.sweeper.countPendingSweeps(clusterMap), nil
 }

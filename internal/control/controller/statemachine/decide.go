@@ -96,6 +96,8 @@ type Environment struct {
 	WriteFailures map[topology.NodeID]string
 	// MoveDestinations are the volumes into which rows are being moved.
 	MoveDestinations []shard.VolumeID
+	// MovingEpoch, unless 0, is the collection epoch whose requested moves are running.
+	MovingEpoch uint64
 	// FailedActions have just failed on the volume, the latest last. Any other step precedes them, so that they starve none.
 	FailedActions []Action
 }
@@ -103,6 +105,15 @@ type Environment struct {
 // IsQuarantined reports whether a restore forbids the removal of blocks from the shard.
 func (environment Environment) IsQuarantined(volume *metadata.Volume, entry metadata.Shard) bool {
 	return environment.Map.Restore.IsQuarantined(volume.GetShardID(entry))
+}
+
+// PrecedesCollection reports whether a collection request has closed volume to new rows. Requests after MovingEpoch close no
+// packed volume, because its seal would fail the running moves, and make the finished ones due for compaction again.
+func (environment Environment) PrecedesCollection(volume *metadata.Volume) bool {
+	if volume.Kind == metadata.PackedVolume && environment.MovingEpoch != 0 {
+		return volume.CreationCollectionEpoch < environment.MovingEpoch
+	}
+	return volume.CreationCollectionEpoch < environment.Map.CollectionEpoch
 }
 
 // decision is one evaluation of the rules. A rule returns a Wait step if it has nothing to do.
@@ -261,7 +272,7 @@ func (d *decision) decideSeal() Step {
 	// A move can take longer than the delay, so a packed volume is sealed when the moves into it have ended.
 	isExhausted := d.Kind != metadata.PackedVolume && !exhaustedAt.IsZero() && d.Now.Sub(exhaustedAt) > exhaustedSealDelay
 	needsSeal := slices.ContainsFunc(d.Shards, d.isUnhealthy) || slices.ContainsFunc(d.Shards, d.isOutOfService) || isExhausted ||
-		d.CreationCollectionEpoch < d.Map.CollectionEpoch || d.Map.HasCancelledProfile(&d.Volume) ||
+		d.PrecedesCollection(&d.Volume) || d.Map.HasCancelledProfile(&d.Volume) ||
 		d.isScrubDue()
 	isConversion := false
 	if !needsSeal {
