@@ -61,18 +61,35 @@ func (current *Map) listPermanentCohorts() []string {
 
 // NarrowNewCohort makes the new volumes of cohort survive the loss of each failure domain that those of a cohort of previous do,
 // because it takes over a part of their writes. It reports whether it has assigned to current.Policies. A cohort of the active
-// wave keeps its target.
+// wave keeps its target. One that returns from a drain only regains its domain of DomainsBeforeDrain, and its volumes are not converted.
 func (current *Map) NarrowNewCohort(cohort string, previous *Map) bool {
-	policy := current.GetPolicy(cohort)
+	policy, maxDomain := current.GetPolicy(cohort), placement.RackDomain
+	isReturning := previous.CountCohortNodes()[cohort] > 0
+	if isReturning {
+		maxDomain = previous.DomainsBeforeDrain[cohort]
+	}
 	for _, other := range previous.listPermanentCohorts() {
 		profile := previous.GetPolicy(other).Profile
-		policy.Profile = current.narrowProfile(policy.Profile, profile, previous.GetRequiredDomain(profile))
+		policy.Profile = current.narrowProfile(policy.Profile, profile, min(maxDomain, previous.GetRequiredDomain(profile)))
 	}
 	if policy == current.GetPolicy(cohort) || current.Wave.HasActiveCohort(cohort) {
 		return false
 	}
+	policy.IsFrozen = policy.IsFrozen || isReturning
 	current.Policies = current.clonePolicies()
 	current.Policies[cohort] = policy
+	return true
+}
+
+// RecordDomainBeforeDrain follows the start of a drain in cohort. It reports whether it has assigned to current.DomainsBeforeDrain.
+func (current *Map) RecordDomainBeforeDrain(cohort string, previous *Map) bool {
+	domain := previous.GetRequiredDomain(previous.GetPolicy(cohort).Profile)
+	if current.DomainsBeforeDrain[cohort] == domain {
+		return false
+	}
+	domains := map[string]placement.Domain{}
+	maps.Copy(domains, current.DomainsBeforeDrain)
+	domains[cohort], current.DomainsBeforeDrain = domain, domains
 	return true
 }
 

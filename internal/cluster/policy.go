@@ -39,6 +39,8 @@ type Config struct {
 	CollectionRequestedAt time.Time `cbor:"10,keyasint,omitzero"`
 	// UnfrozenNodes holds the frozen cohort that each node has entered from a weaker policy, until that cohort's next wave.
 	UnfrozenNodes map[topology.NodeID]string `cbor:"11,keyasint,omitempty"`
+	// DomainsBeforeDrain holds the GetRequiredDomain of each cohort's profile before the latest drain of one of its nodes.
+	DomainsBeforeDrain map[string]placement.Domain `cbor:"12,keyasint,omitempty"`
 
 	Rebalance Rebalance `cbor:"20,keyasint,omitzero"`
 	Restore   Restore   `cbor:"30,keyasint,omitzero"`

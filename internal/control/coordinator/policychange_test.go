@@ -104,11 +104,6 @@ func TestNewCohortKeepsTheRackToleranceOfWrites(t *testing.T) {
 		"confirmation": func(editor mapEditor) error {
 			return confirmLabels(editor, map[topology.NodeID]cluster.NodeLabels{1: joining.GetLabels()})
 		},
-		"cancelled drain": func(editor mapEditor) error {
-			return setIntents(editor, IntentRequest{
-				Expected: map[topology.NodeID]cluster.NodeIntent{16: {IsDraining: true}}, Next: map[topology.NodeID]cluster.NodeIntent{16: {}},
-			})
-		},
 	}
 	for name, addNode := range arrivals {
 		for rackCount, expected := range map[int]erasure.Profile{3: narrow, 5: wide} {
@@ -119,9 +114,6 @@ func TestNewCohortKeepsTheRackToleranceOfWrites(t *testing.T) {
 						info := cluster.NodeInfo{ID: topology.NodeID(index + 1), Rack: fmt.Sprint("r", index%rackCount), Cohort: "old", Roles: joining.Roles}
 						editor.putNode(cluster.Node{NodeInfo: info, State: cluster.NodeUp, UnconfirmedLabels: new(joining.GetLabels())})
 					}
-					draining := cluster.Node{NodeInfo: joining, State: cluster.NodeUp, Intent: cluster.NodeIntent{IsDraining: true}}
-					draining.ID, draining.Name = 16, "n16"
-					editor.putNode(draining)
 					next := editor.Config
 					next.Settings.DefaultProfile, next.Policies = wide, map[string]cluster.Policy{"old": {Profile: narrow}}
 					editor.putConfig(next)
@@ -161,4 +153,55 @@ func TestNodeThatEntersAFrozenCohortLeavesOtherVolumesFrozen(t *testing.T) {
 		return setWaveState(editor, WaveStateRequest{State: cluster.WaveCancelled})
 	})
 	require.Equal(t, volume.Profile, clusterMap.GetTargetProfile(&volume))
+}
+
+func TestCohortThatReturnsFromADrainKeepsItsProfileAndRackTolerance(t *testing.T) {
+	narrow, wide := erasure.Profile{DataCount: 6, ParityCount: 3}, erasure.Profile{DataCount: 12, ParityCount: 3}
+	roles := []config.Role{config.RoleStorage}
+	setDraining := func(isDraining bool, isSelected func(cluster.Node) bool) func(mapEditor) error {
+		return func(editor mapEditor) error {
+			request := IntentRequest{Expected: map[topology.NodeID]cluster.NodeIntent{}, Next: map[topology.NodeID]cluster.NodeIntent{}}
+			for id, node := range editor.Nodes {
+				if request.Expected[id] = node.Intent; isSelected(node) {
+					request.Next[id] = cluster.NodeIntent{IsDraining: isDraining}
+				}
+			}
+			return setIntents(editor, request)
+		}
+	}
+	isYoung := func(node cluster.Node) bool { return node.Cohort == "young" }
+	arrivals := map[string]func(mapEditor) error{
+		"cancelled drain": setDraining(false, isYoung),
+		"registration": func(editor mapEditor) error {
+			return editor.claimName(editor.indexNameHolders(), cluster.NodeInfo{ID: 99, Name: "n99", Rack: "r0", Cohort: "young", Roles: roles})
+		},
+	}
+	for arrival, addNode := range arrivals {
+		for name, test := range map[string]struct {
+			rackCount   int
+			drainedRack string
+			expected    cluster.Policy
+		}{
+			"never rack tolerant":    {4, "none", cluster.Policy{Profile: wide}},
+			"always rack tolerant":   {5, "none", cluster.Policy{Profile: wide}},
+			"rack drained meanwhile": {5, "r4", cluster.Policy{Profile: narrow, IsFrozen: true}},
+		} {
+			t.Run(arrival+", "+name, func(t *testing.T) {
+				f := newRootFixture(t, cluster.Node{NodeInfo: cluster.NodeInfo{ID: 50, Rack: "r0", Cohort: "young", Roles: roles}, State: cluster.NodeUp})
+				f.editMap(func(editor mapEditor) error {
+					for index := range 20 {
+						info := cluster.NodeInfo{ID: topology.NodeID(index + 1), Rack: fmt.Sprint("r", index%test.rackCount), Cohort: "old", Roles: roles}
+						editor.putNode(cluster.Node{NodeInfo: info, State: cluster.NodeUp})
+					}
+					next := editor.Config
+					next.Settings.DefaultProfile, next.Policies = wide, map[string]cluster.Policy{"old": {Profile: narrow}}
+					editor.putConfig(next)
+					return nil
+				})
+				f.editMap(setDraining(true, isYoung))
+				f.editMap(setDraining(true, func(node cluster.Node) bool { return node.Rack == test.drainedRack }))
+				require.Equal(t, test.expected, f.editMap(addNode).GetPolicy("young"))
+			})
+		}
+	}
 }
