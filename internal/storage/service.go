@@ -60,6 +60,7 @@ func RegisterService(server *rpc.Server, client *rpc.Client, self topology.NodeI
 	readMethod.HandleStream(server, service.handleRead)
 	writeMethod.HandleStream(server, service.handleWrite)
 	service.registerJobs(server)
+	isolationMethod.Handle(server, service.checkIsolation)
 	reserveMethod.Handle(server, limitConcurrency(service, service.reserveSpace))
 	sampleMethod.Handle(server, limitConcurrency(service, service.verifySamples))
 	signMethod.Handle(server, service.signShard)

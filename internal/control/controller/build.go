@@ -65,6 +65,8 @@ type volumeBuild struct {
 	// hasBrokenLinks means that none of the cheapest builders could reach its sources and targets in the step that has just failed. Any node
 	// then builds, and decodes around the sources that it cannot reach.
 	hasBrokenLinks bool
+	// replacement is nil unless the step ends with this record, whose repair omits an isolated target.
+	replacement *metadata.Volume
 	// stoppedAt is zero unless the driver is stopping while a node is down.
 	stoppedAt time.Time
 }
@@ -99,6 +101,9 @@ func (runner *stepRunner) buildShards(termCtx, ctx context.Context) stepResult {
 	defer current.driver.Close()
 	if err := current.runJobs(termCtx, ctx); err != nil {
 		return stepResult{err: err}
+	}
+	if current.replacement != nil {
+		return stepResult{next: current.replacement}
 	}
 	return current.finishBuild(termCtx)
 }
@@ -167,6 +172,7 @@ func (current *volumeBuild) runJobs(termCtx, ctx context.Context) error {
 	defer renewals.Wait()
 	renewalCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	isolatedTargets := current.watchTargets(renewalCtx, &renewals)
 	decisionTicks, leaseTicks := time.Tick(decisionInterval), time.Tick(leaseInterval)
 	// A tablet's builds start together. If they also committed together, its leader would exceed a low cap.
 	recordTicker := time.NewTicker(recordInterval - rand.N(recordInterval/2))
@@ -194,6 +200,11 @@ func (current *volumeBuild) runJobs(termCtx, ctx context.Context) error {
 				return err
 			}
 			outcome = current.decideAgain()
+		case node := <-isolatedTargets:
+			if current.replacement = statemachine.ReplaceRepairTarget(current.state, current.environment, node); current.replacement != nil {
+				current.logger.Warn("replacing a repair target that cannot reach its sources", "volume", current.state.ID, "node", current.environment.Map.Nodes[node].Name)
+				outcome = cancelJobs
+			}
 		case <-leaseTicks:
 			// A shard that loses its lease competes for free space, and its write fails if there is none.
 			state, clusterMap := current.state, current.environment.Map
