@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -19,12 +20,14 @@ func (status *Status) addVoterWarning(clusterMap *cluster.Map) {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("add metadata servers until there are %d, with at most %d in a rack: "+
 			"with fewer, the cluster cannot start safely while %d of them are absent", voterCount, rackLimit, rackLimit))
 	}
-	ample := clusterMap.PreviewNodes(cluster.ListNodeIDs(clusterMap.ListMetadataNodes()), func(node *cluster.Node) { node.MetadataSpace = tablet.SpaceAmple })
+	ample := clusterMap.PreviewNodes(cluster.ListNodeIDs(clusterMap.ListMetadataNodes()), func(node *cluster.Node) {
+		node.MetadataSpace, node.MetadataCapacityBytes = tablet.SpaceAmple, math.MaxInt64
+	})
 	fullCount := len(ample.PlaceMembers(nil))
 	for _, entry := range clusterMap.Tablets {
 		if fullCount > max(voterCount, len(entry.Members)) && len(clusterMap.PlaceMembers(entry.Members)) < fullCount {
 			status.Warnings = append(status.Warnings, fmt.Sprintf("some tablets cannot grow to %d voters: "+
-				"give each metadata server free space of twice the size of its replicas", fullCount))
+				"give each metadata server free space of twice its share of the metadata", fullCount))
 			break
 		}
 	}

@@ -159,6 +159,9 @@ type NodeInfo struct {
 	DiskFailureCount uint64 `cbor:"16,keyasint,omitempty"`
 	// MetadataSpace describes the disk of the node's tablet replicas.
 	MetadataSpace tablet.SpaceLevel `cbor:"31,keyasint,omitempty"`
+	// MetadataBytes is the size of those replicas, and MetadataCapacityBytes the size at which that disk would be low on space.
+	MetadataBytes         int64 `cbor:"32,keyasint,omitempty"`
+	MetadataCapacityBytes int64 `cbor:"33,keyasint,omitempty"`
 	// Machine identifies the clock of this incarnation. It is 0 in the records of earlier releases.
 	Machine clock.MachineID `cbor:"40,keyasint,omitempty"`
 }

@@ -67,6 +67,26 @@ func TestTabletDoesNotGrowOntoAServerWithoutAmpleSpace(t *testing.T) {
 	require.ElementsMatch(t, peers, clusterMap.PlaceMembers(peers))
 }
 
+// With 11 voters, the server has left because it was full, and has deleted its replicas since.
+func TestTabletDoesNotGrowOntoAnEmptyServerThatIsTooSmall(t *testing.T) {
+	const tabletBytes = 1 << 30
+	for _, voterCount := range []int{8, 11} {
+		for capacityBytes, expectedCount := range map[int64]int{tabletBytes / 2: voterCount, 2 * tabletBytes: 12} {
+			clusterMap, peers := newRackMapWithAmpleSpace("abcdabcdabcd")
+			clusterMap = clusterMap.ApplyDelta(Delta{Tablets: []Tablet{{Members: peers[:voterCount]}}})
+			clusterMap = clusterMap.PreviewNodes(ListNodeIDs(clusterMap.ListMetadataNodes()), func(node *Node) {
+				node.MetadataCapacityBytes = 10 * tabletBytes
+				if int(node.ID) <= voterCount {
+					node.MetadataBytes = tabletBytes
+				} else if node.ID == 12 {
+					node.MetadataCapacityBytes = capacityBytes
+				}
+			})
+			require.Len(t, clusterMap.PlaceMembers(peers[:voterCount]), expectedCount, "capacity of %d bytes", capacityBytes)
+		}
+	}
+}
+
 func TestLostRackOfThreeCausesNoGrowth(t *testing.T) {
 	clusterMap, peers := newRackMapWithAmpleSpace("ccababababababab")
 	require.Len(t, clusterMap.PreviewNodes([]topology.NodeID{1, 2}, func(node *Node) { node.State = NodeLost }).PlaceMembers(peers[:8]), 8)

@@ -95,7 +95,7 @@ func (current *Map) placeMembers(members []topology.Peer, isCandidate func(Node)
 // placement would survive the loss of a rack. It adds only servers with ample space, and keeps none that is full.
 func (current *Map) placeExtendedVoters(kept, candidates []placement.Node, replicaCounts map[uint64]int) []topology.Peer {
 	kept = current.filterServers(kept, func(node Node) bool { return node.MetadataSpace != tablet.SpaceFull })
-	candidates = current.filterServers(candidates, func(node Node) bool { return node.MetadataSpace == tablet.SpaceAmple })
+	candidates = current.filterServers(candidates, current.newAmpleSpaceFilter())
 	fullCount, needsRackTolerance := current.getFullVoterCount(), current.hasRackTolerantServers()
 	minCount := fullCount
 	if current.isExtendedVoterCount(len(kept)) {

@@ -110,7 +110,7 @@ func (node *agent) answerProbe(ctx context.Context, request coordinator.ProbeReq
 	}
 	if node.host != nil {
 		disk := node.host.CheckDisk()
-		reply.Info.MetadataSpace = disk.Space
+		reply.Info.MetadataSpace, reply.Info.MetadataBytes, reply.Info.MetadataCapacityBytes = disk.Space, disk.ReplicaBytes, disk.CapacityBytes
 		// A full disk stalls the replicas too, but the node stays up: it serves reads, and the punches that free space.
 		if disk.SyncDuration < diskCheckTimeout {
 			reply.RecoveredTablets = node.host.ListRecoveredTablets()

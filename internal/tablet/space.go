@@ -22,8 +22,8 @@ const (
 	minWorkingBytes = 8 * memTableBytes
 	// fullHoldDuration is how long a disk counts as full after it was. A flush that fails frees its output until the next attempt.
 	fullHoldDuration = 10 * time.Second
-	// ampleSpaceFactor covers the growth from 8 to 12 voters, which adds half of the size on average, with its uneven spread and its compactions.
-	ampleSpaceFactor = 2
+	// AmpleSpaceFactor covers the growth from 8 to 12 voters, which adds half of the size on average, with its uneven spread and its compactions.
+	AmpleSpaceFactor = 2
 )
 
 // SpaceLevel classifies the free space of a host's disk. The numbers are stored in the cluster map.
@@ -36,7 +36,7 @@ const (
 	SpaceLow
 	// SpaceFull is also below the size of one file of the reserve, so the host's writes may stall.
 	SpaceFull
-	// SpaceAmple is above getMinAvailableBytes by ampleSpaceFactor times the size of the host's replicas.
+	// SpaceAmple is above getMinAvailableBytes by AmpleSpaceFactor times the size of the host's replicas.
 	SpaceAmple
 )
 
@@ -49,6 +49,8 @@ type spaceMonitor struct {
 	isLow, isFull, isAmple atomic.Bool
 	// liveBytes is the size of the replicas at the start or at the last maintenance pass.
 	liveBytes atomic.Uint64
+	// capacityBytes is liveBytes plus the free space above getMinAvailableBytes.
+	capacityBytes atomic.Uint64
 	// lowPeers holds the topology.NodeID of each peer whose latest report said so.
 	lowPeers sync.Map
 }
@@ -93,7 +95,9 @@ func (host *Host) runSpaceMonitor() {
 		}
 		host.space.isFull.Store(time.Since(fullAt) < fullHoldDuration)
 		minBytes := getMinAvailableBytes(usage.TotalBytes, uint64(host.options.ReservedBytes))
-		host.space.isAmple.Store(usage.AvailBytes >= minBytes+ampleSpaceFactor*host.space.liveBytes.Load())
+		liveBytes := host.space.liveBytes.Load()
+		host.space.capacityBytes.Store(liveBytes + max(usage.AvailBytes, minBytes) - minBytes)
+		host.space.isAmple.Store(usage.AvailBytes >= minBytes+AmpleSpaceFactor*liveBytes)
 		isLow := usage.AvailBytes < minBytes
 		wasLow := host.space.isLow.Swap(isLow)
 		if isLow && !wasLow {

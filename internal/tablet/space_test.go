@@ -125,6 +125,26 @@ func TestDeletionOfAFewKeysEndsAShortageOfSpace(t *testing.T) {
 	c.waitForGrowResult("")
 }
 
+func TestSpaceIsAmpleOnlyWithTwiceTheSizeOfTheReplicasFree(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1, HostOptions{Retention: time.Second, FileSystem: lowFS{vfs.NewMem(), 7 << 20}})
+	_, leader := c.waitForLeader()
+	host := leader.driver.host
+	waitUntil(t, "the empty host has ample space", func() bool { return host.CheckDisk().Space == SpaceAmple })
+	require.InDelta(t, 7<<20, host.CheckDisk().CapacityBytes, 1<<20)
+	for index := range 64 {
+		_, err := Update(t.Context(), leader, RequestID{}, "", func(transaction *Transaction) (bool, error) {
+			transaction.Put([]byte{byte(index)}, make([]byte, 64<<10))
+			return true, nil
+		})
+		require.NoError(t, err)
+	}
+	waitUntil(t, "4 MiB of replicas end the ample space", func() bool {
+		state := host.CheckDisk()
+		return state.Space == SpaceSufficient && state.ReplicaBytes >= 4<<20
+	})
+}
+
 func newRandomValue() []byte {
 	value := make([]byte, 64<<10)
 	_, _ = rand.Read(value)

@@ -46,11 +46,13 @@ type DiskState struct {
 	SyncDuration time.Duration
 	// Space that IsLow means that a sync may be waiting for free space.
 	Space SpaceLevel
+	// ReplicaBytes is the size of the replicas, and CapacityBytes the size at which the disk would be low on space.
+	ReplicaBytes, CapacityBytes int64
 }
 
 // CheckDisk does not block. It starts a sync if none has run for idleSyncInterval, so that later calls find a hung disk without writes.
 func (host *Host) CheckDisk() DiskState {
-	state := DiskState{Space: host.space.getLevel()}
+	state := DiskState{Space: host.space.getLevel(), ReplicaBytes: int64(host.space.liveBytes.Load()), CapacityBytes: int64(host.space.capacityBytes.Load())}
 	host.syncer.mutex.Lock()
 	startedAt, finishedAt := host.syncer.startedAt, host.syncer.finishedAt
 	host.syncer.mutex.Unlock()

@@ -260,7 +260,7 @@ func hasStateChanged(node, next cluster.Node) bool {
 func (editor mapEditor) updateNode(node, next cluster.Node) {
 	if hasStateChanged(node, next) {
 		slog.Info("node changed", "node", next.Name, "id", next.ID, "state", next.State, "epoch", next.Epoch, "reason", next.DownReason)
-	} else if next.FreeBytes == node.FreeBytes && next.RepairFreeBytes == node.RepairFreeBytes && next.MetadataSpace == node.MetadataSpace &&
+	} else if next.FreeBytes == node.FreeBytes && next.RepairFreeBytes == node.RepairFreeBytes && !hasMetadataSpaceChanged(node.NodeInfo, next.NodeInfo) &&
 		next.OutageDuration == node.OutageDuration {
 		return
 	}

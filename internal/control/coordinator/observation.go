@@ -138,7 +138,14 @@ func hasAnySpaceChanged(recorded, actual cluster.NodeInfo) bool {
 			return true
 		}
 	}
-	return recorded.MetadataSpace != actual.MetadataSpace
+	return hasMetadataSpaceChanged(recorded, actual)
+}
+
+func hasMetadataSpaceChanged(recorded, actual cluster.NodeInfo) bool {
+	// The offset keeps changes of up to 1 MiB out of the map.
+	const offsetBytes = spaceChangeFraction << 20
+	return recorded.MetadataSpace != actual.MetadataSpace || hasSpaceChanged(recorded.MetadataBytes+offsetBytes, actual.MetadataBytes+offsetBytes) ||
+		hasSpaceChanged(recorded.MetadataCapacityBytes+offsetBytes, actual.MetadataCapacityBytes+offsetBytes)
 }
 
 func hasSpaceChanged(recorded, actual int64) bool {
