@@ -20,6 +20,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
+	"restripe/internal/tablet/vfstest"
 )
 
 const (
@@ -147,7 +148,7 @@ func (c *testCluster) startHost(node *testNode) {
 	options := c.options
 	options.Self, options.Server, options.Client = node.peer, node.endpoint.Server, node.endpoint.Client
 	options.Directory = "metadata"
-	options.FileSystem = errorfs.Wrap(node.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	options.FileSystem = errorfs.Wrap(vfstest.CloneSafeFS{MemFS: node.disk}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if onOperation := node.onOperation.Load(); onOperation != nil {
 			return (*onOperation)(operation)
 		}

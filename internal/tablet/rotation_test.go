@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"restripe/internal/tablet/vfstest"
 )
 
 // Writes start a new log after Pebble has numbered the next manifest, and before it moves the marker.
@@ -30,7 +32,7 @@ func TestCrashDuringManifestRotationOpensWithAllSyncedKeys(t *testing.T) {
 	}
 	isRotating, hasNewLog := make(chan struct{}), make(chan struct{})
 	reportRotation := sync.OnceFunc(func() { close(isRotating) })
-	injected := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	injected := errorfs.Wrap(vfstest.CloneSafeFS{MemFS: disk}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		mutex.Lock()
 		hasKeys := syncedKeyCount > 0
 		if hasKeys {

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/tablet/vfstest"
 )
 
 const (
@@ -39,7 +40,7 @@ func writeSequence(t *testing.T, onOperation func(disk *vfs.MemFS, syncedKeyCoun
 	const flushedKeyCount = 4
 	var mutex sync.Mutex
 	disk, syncedKeyCount, isCopied := vfs.NewCrashableMem(), 0, make(chan struct{})
-	database, err := openTestDatabase(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	database, err := openTestDatabase(t, errorfs.Wrap(vfstest.CloneSafeFS{MemFS: disk}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		mutex.Lock()
 		onOperation(disk, syncedKeyCount)
 		isFlushBlocked := syncedKeyCount > flushedKeyCount

@@ -13,6 +13,7 @@ import (
 	"restripe/internal/server"
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
+	"restripe/internal/tablet/vfstest"
 )
 
 // metadataInjector runs before every call to a node's metadata file system. It may block or fail the call.
@@ -46,7 +47,7 @@ func (node *testNode) setMetadataInjector(injector metadataInjector) {
 
 func (node *testNode) startServer() {
 	disk, exited := node.metadataDisk, make(chan error, 1)
-	limited := limitedDisk{disk, node}
+	limited := limitedDisk{vfstest.CloneSafeFS{MemFS: disk}, node}
 	fileSystems := server.FileSystems{Shards: node.shardDisk, Metadata: errorfs.Wrap(limited, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileWrite && limited.isFull() {
 			return syscall.ENOSPC
