@@ -25,8 +25,16 @@ func addServers(clusterMap *Map, serverCount, rackCount int) *Map {
 	return clusterMap.ApplyDelta(delta)
 }
 
+func setMetadataSpace(clusterMap *Map, space tablet.SpaceLevel) *Map {
+	return clusterMap.PreviewNodes(ListNodeIDs(clusterMap.ListMetadataNodes()), func(node *Node) { node.MetadataSpace = space })
+}
+
 func newMapWithTablets(serverCount, rackCount, tabletCount int) *Map {
-	clusterMap := addServers(&Map{Config: Config{Settings: metadata.NewDefaultSettings()}}, serverCount, rackCount)
+	return newMapWithTabletsAndSpace(serverCount, rackCount, tabletCount, tablet.SpaceSufficient)
+}
+
+func newMapWithTabletsAndSpace(serverCount, rackCount, tabletCount int, space tablet.SpaceLevel) *Map {
+	clusterMap := setMetadataSpace(addServers(&Map{Config: Config{Settings: metadata.NewDefaultSettings()}}, serverCount, rackCount), space)
 	for index := range tabletCount {
 		clusterMap = clusterMap.ApplyDelta(Delta{Tablets: []Tablet{{ID: tablet.ID(index + 1), Members: clusterMap.PlaceMembers(nil), IsReady: true}}})
 	}
@@ -34,8 +42,13 @@ func newMapWithTablets(serverCount, rackCount, tabletCount int) *Map {
 }
 
 func TestReplicaMovesEvenOutCountsAndKeepRackTolerance(t *testing.T) {
-	for _, rackCount := range []int{3, 4, 12} {
-		clusterMap := addServers(newMapWithTablets(12, rackCount, 48), 12, rackCount)
+	requireBalancedMoves(t, tablet.SpaceSufficient, map[int]int{3: 8, 4: 8, 12: 8})
+	requireBalancedMoves(t, tablet.SpaceAmple, map[int]int{3: 8, 4: 12, 12: 12})
+}
+
+func requireBalancedMoves(t *testing.T, space tablet.SpaceLevel, voterCountsByRackCount map[int]int) {
+	for rackCount, voterCount := range voterCountsByRackCount {
+		clusterMap := setMetadataSpace(addServers(newMapWithTabletsAndSpace(12, rackCount, 48, space), 12, rackCount), space)
 		for changed := clusterMap.PlanReplicaMoves(); len(changed) > 0; changed = clusterMap.PlanReplicaMoves() {
 			clusterMap = clusterMap.ApplyDelta(Delta{Tablets: changed})
 			require.Empty(t, clusterMap.PlanReplicaMoves(), "further moves while %d are in progress", len(changed))
@@ -57,7 +70,7 @@ func TestReplicaMovesEvenOutCountsAndKeepRackTolerance(t *testing.T) {
 			for _, member := range entry.Members {
 				rackSizes[clusterMap.Nodes[member.ID].Rack]++
 			}
-			require.Len(t, entry.Members, 8)
+			require.Len(t, entry.Members, voterCount)
 			require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(rackSizes))), 3)
 		}
 	}

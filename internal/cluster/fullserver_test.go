@@ -9,8 +9,12 @@ import (
 )
 
 func TestReplicasLeaveAFullServerOnlyForOneWithSpace(t *testing.T) {
+	requireMovesFromFullServer(t, newMapWithTablets(12, 4, 24))
+	requireMovesFromFullServer(t, newMapWithTabletsAndSpace(16, 4, 24, tablet.SpaceAmple))
+}
+
+func requireMovesFromFullServer(t *testing.T, clusterMap *Map) {
 	for otherSpace, expectedMoveCount := range map[tablet.SpaceLevel]int{tablet.SpaceSufficient: maxMoveCount, tablet.SpaceLow: 0, tablet.SpaceFull: 0} {
-		clusterMap := newMapWithTablets(12, 4, 24)
 		require.Empty(t, clusterMap.PlanReplicaMoves())
 		servers := clusterMap.ListMetadataNodes()
 		for index := range servers {
