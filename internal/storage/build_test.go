@@ -15,6 +15,7 @@ import (
 	"restripe/internal/erasure"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
+	"restripe/internal/storage/build"
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
 )
@@ -139,7 +140,9 @@ func TestRepairRebuildsThreeNodes(t *testing.T) {
 			volume.requireDurable(targets)
 		}
 		_, err := volume.buildShards(volume.planRepair(0), 0, 1, 2, 3)
-		require.ErrorIs(t, err, errkind.Unavailable)
+		// The kind depends on whether a source's call or the builder's ping of that source fails first.
+		require.Contains(t, []errkind.Kind{errkind.Unavailable, build.ErrBrokenLink}, errkind.GetKind(err))
+		require.ErrorContains(t, err, "4 are unreachable and 0 are corrupt")
 	})
 }
 
