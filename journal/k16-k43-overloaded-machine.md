@@ -20,3 +20,12 @@ In a gateway, each read of such a node's volumes kept the prober of the former a
 
 At a load average of up to 390 on 32 cores, two slow reads were truncated, and four tests exceeded their deadlines. F58, F60, F61 and F62 have the same symptoms,
 but nothing shows that they were the causes. The suite has not run at that load since those fixes, and no test shows the bug.
+
+## Other intermittent failures
+
+| Test | Cause |
+|---|---|
+| `TestNodeWhoseLargePacketsAreDroppedDoesNotStallARepair` | It could kill the gateway through which it reads. It now selects other nodes |
+| `TestRepairRebuildsThreeNodes` | A build without 4 sources reports a broken link if a ping fails before the call does. That follows from the code, and was not reproduced. The test accepts both kinds, and checks the cause |
+| `TestCrashDuringManifestRotationOpensWithAllSyncedKeys` | Pebble's `MemFS.ReuseForWrite` deadlocks with `CrashClone`. The tests use `vfstest.CloneSafeFS` |
+| `TestControlPlane` | Not traced. A server's process once ended without output, which by the code takes a signal. 25 loaded runs passed. The test now reports the exit status |
