@@ -46,7 +46,9 @@ func TestNodeWhoseLargePacketsAreDroppedDoesNotStallARepair(t *testing.T) {
 	run := newFaultRun(startFaultCluster(t, "--tablets", "1", "--profile", "12+3", "--repair-delay", "1h"), erasure.Nested, slices.Repeat([]int64{12 * mebibyte}, 4))
 	run.startProxies()
 	isGateway := func(name string) bool { return run.getManifestNode(name).S3Address != "" }
-	names := run.sortByReplicaCount(slices.DeleteFunc(run.listChunkNodes()[:12], isGateway))
+	names := run.sortByReplicaCount(run.listChunkNodes()[:12])
+	// The killed node must not be a gateway, because the final reads use every gateway.
+	names = append(names[:1], slices.DeleteFunc(names[1:], isGateway)...)
 	run.network.dropLargePacketsFrom(names[0])
 	run.runAdminCommand("settings", "--repair-delay", "2s")
 	require.NoError(t, run.control.KillNodes(names[1]))
