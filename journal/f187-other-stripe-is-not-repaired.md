@@ -8,5 +8,8 @@
   A repair that has lost its sources is aborted once another repair or a Decode step is possible, because it blocked both.
 - **Rejected without a trial.** One rebuild for each stripe. In the nested basis the first stripe's parity covers all slots, so it can be undecodable while that stripe's data is not.
 - **Cost.** An attempt reads its sources once more for each target. The other stripe regains these blocks through Decode steps of 256 blocks, which are slower than jobs, and start again after each repair.
-  A slot moves as a whole, so a lost parity slot still waits for a stripe whose repair is blocked.
-- **Test.** `TestStripeIsRepairedInBlocksThatAnotherStripeCannotDecode` in `test/crash`, and `TestRepairThatLostItsSourcesYieldsToAnotherStripe`.
+- **Lost parity.** A slot moves as a whole, so a lost parity slot at first waited for the blocked stripe, and successive failures destroyed the other. That stripe's own parity is now built as a retiring shard,
+  at the cost of one more shard per stripe and slot until the volume is whole. Moving the slot with skipped rows was rejected: if the second stripe is blocked, neither nested parity can be computed.
+- **Inconsistent parity** was part of every repair, and blocked them all if its stripe had lost 3 nodes. A partial repair now omits it.
+- **Test.** `TestStripeIsRepairedInBlocksThatAnotherStripeCannotDecode` and `TestLostParityIsRebuiltBesideABlockedStripe` in `test/crash`,
+  `TestRepairThatLostItsSourcesYieldsToAnotherStripe` and `TestUnbuildableInconsistentParityDoesNotBlockAnotherStripe`.

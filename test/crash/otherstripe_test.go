@@ -9,6 +9,7 @@ import (
 
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
+	"restripe/internal/shard"
 )
 
 func (c *testCluster) waitUntilOnlyBlockedRepairsRemain() {
@@ -23,6 +24,16 @@ func (c *testCluster) waitUntilOnlyBlockedRepairsRemain() {
 	})
 }
 
+// loseSlots returns the nodes of slots once they are lost and every possible repair has finished.
+func (c *testCluster) loseSlots(id shard.VolumeID, slots ...int) []*testNode {
+	nodes := c.listSlotNodes(c.getVolume(id), slots...)
+	c.setShardInjector(refuseReadsAndBackgroundWork)
+	c.loseNodes(nodes...)
+	c.setShardInjector(nil)
+	c.waitUntilOnlyBlockedRepairsRemain()
+	return nodes
+}
+
 func TestStripeIsRepairedInBlocksThatAnotherStripeCannotDecode(t *testing.T) {
 	for name, scenario := range map[string]struct {
 		corruptSlots []int
@@ -32,6 +43,7 @@ func TestStripeIsRepairedInBlocksThatAnotherStripeCannotDecode(t *testing.T) {
 		otherSlots []int
 	}{
 		"repair of narrow rows":            {nil, [][]int{{0, 3, 4, 5}}, []int{6, 7, 8, 9}},
+		"narrow rows and lost parity":      {nil, [][]int{{6, 7, 8, 9}, {12}}, []int{12, 13, 14, 0, 1}},
 		"corrupt block":                    {[]int{0}, [][]int{{3, 4, 5}}, []int{6, 7, 8, 9}},
 		"corrupt block and lost parity":    {[]int{6}, [][]int{{7, 8, 12}}, []int{0, 1, 2, 3}},
 		"corrupt block and blocked repair": {[]int{6}, [][]int{{9, 10, 11}, {8, 9, 10, 11}}, []int{0, 1, 2, 3}},
@@ -50,25 +62,45 @@ func TestStripeIsRepairedInBlocksThatAnotherStripeCannotDecode(t *testing.T) {
 			for _, slot := range scenario.corruptSlots {
 				c.corruptDataBlock(volume, slot, block)
 			}
-			loseSlots := func(slots ...int) []*testNode {
-				nodes := c.listSlotNodes(c.getVolume(volume.ID), slots...)
-				c.setShardInjector(refuseReadsAndBackgroundWork)
-				c.loseNodes(nodes...)
-				c.setShardInjector(nil)
-				c.waitUntilOnlyBlockedRepairsRemain()
-				return nodes
-			}
 			var returningNodes []*testNode
 			for _, slots := range scenario.lostSlotGroups {
-				returningNodes = append(returningNodes, loseSlots(slots...)...)
+				returningNodes = append(returningNodes, c.loseSlots(volume.ID, slots...)...)
 			}
 			require.NotEmpty(t, c.getVolume(volume.ID).UndecodableBlocks)
 			for _, slot := range scenario.otherSlots {
-				loseSlots(slot)
+				c.loseSlots(volume.ID, slot)
 			}
 			c.startNodes(returningNodes...)
 			require.NoError(t, c.admin.WaitUntilHealthy(c.ctx))
 			c.verifyWithLossOfAnyNodes(wide[index : index+1])
+		})
+	}
+}
+
+func TestLostParityIsRebuiltBesideABlockedStripe(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		basis        erasure.Basis
+		blockedSlots []int
+		otherSlot    int
+	}{
+		"nested, first stripe blocked":    {erasure.Nested, []int{0, 1, 2, 3}, 6},
+		"nested, second stripe blocked":   {erasure.Nested, []int{6, 7, 8, 9}, 0},
+		"separate, second stripe blocked": {erasure.Separate, []int{6, 7, 8, 9}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := newRepairOptions(scenario.basis, narrowProfile)
+			options.storageNodeCount, options.rackCount, options.settings.TabletCount = 26, 13, 1
+			c := startCluster(t, options)
+			objects := c.putObjects("wide/", []int64{rowSize})
+			require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
+			volume, _ := c.locateFirstRow(objects[0])
+			returningNodes := c.loseSlots(volume.ID, scenario.blockedSlots...)
+			for _, slot := range []int{12, 13, 14, scenario.otherSlot} {
+				c.loseSlots(volume.ID, slot)
+			}
+			c.startNodes(returningNodes...)
+			require.NoError(t, c.admin.WaitUntilHealthy(c.ctx))
+			c.verifyWithLossOfAnyNodes(objects)
 		})
 	}
 }

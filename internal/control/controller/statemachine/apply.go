@@ -53,9 +53,10 @@ func commitOperation(volume *metadata.Volume) *metadata.Volume {
 	}
 	next.Shards, next.Retiring, next.Operation = nil, nil, nil
 	roles := volume.Code.ListRoles(operation.Profile)
+	kept := filterShards(volume.ListCommittedShards(), func(entry metadata.Shard) bool { return slices.Contains(operation.Kept, entry.Number) })
 	for _, entry := range slices.Concat(operation.Pending, volume.ListCommittedShards()) {
-		// A pending shard outside the profile is old parity; see beginParityMove.
-		if slices.Contains(operation.Kept, entry.Number) || slices.Contains(operation.Pending, entry) && slices.Contains(roles, entry.Role) {
+		// The layout has no vacant role for the pending shards of beginParityMove and decideStripeParity.
+		if slices.Contains(kept, entry) || slices.Contains(operation.Pending, entry) && slices.Contains(roles, entry.Role) && !containsRole(kept, entry) {
 			next.Shards = append(next.Shards, entry)
 		} else {
 			next.Retiring = append(next.Retiring, entry)

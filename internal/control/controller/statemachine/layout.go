@@ -87,9 +87,11 @@ func (d *decision) newPlacementRequest(class qos.Class, profile erasure.Profile,
 	return request
 }
 
-// decideRepair rebuilds damaged shards on their own nodes, and moves the slots whose nodes are gone or
+func (d *decision) decideRepair() Step { return selectStep(d.decideSlotRepair, d.decideStripeParity) }
+
+// decideSlotRepair rebuilds damaged shards on their own nodes, and moves the slots whose nodes are gone or
 // cannot take the rebuild.
-func (d *decision) decideRepair() Step {
+func (d *decision) decideSlotRepair() Step {
 	var vacated []int
 	hasDamage := false
 	for _, entry := range d.Shards {
@@ -117,7 +119,22 @@ func (d *decision) decideRepair() Step {
 	if step.Action != Wait {
 		return step
 	}
-	// A slot that no node can take must not delay the others.
+	// Inconsistent parity that cannot be rebuilt must not delay the other stripes.
+	restricted := *d
+	restricted.keptShards = d.listUnbuildableShards()
+	for _, planner := range []*decision{&restricted, d} {
+		if partial := planner.beginPartialRepair(vacated); partial.Action != Wait {
+			return partial
+		}
+		if len(planner.keptShards) == 0 {
+			break
+		}
+	}
+	return step
+}
+
+// beginPartialRepair moves those of vacated that it can, because a slot without a node or without sources must not delay the others.
+func (d *decision) beginPartialRepair(vacated []int) Step {
 	var movable []int
 	partial := d.beginRepair(d.Profile, nil)
 	for _, slot := range vacated {
@@ -125,10 +142,7 @@ func (d *decision) decideRepair() Step {
 			movable, partial = append(movable, slot), extended
 		}
 	}
-	if partial.Action != Wait {
-		return partial
-	}
-	return step
+	return partial
 }
 
 // hasRoomForSlot reports whether the node of entry can take a second copy of the damaged shards that it holds.
@@ -387,7 +401,7 @@ func (d *decision) findReusableShard(role erasure.Role, node topology.NodeID, cl
 			continue
 		}
 		isCurrent := index < len(d.Shards)
-		needsRebuild := entry.Damage != metadata.Intact && class == qos.ClassRepair && d.hasRoomForSlot(entry)
+		needsRebuild := entry.Damage != metadata.Intact && class == qos.ClassRepair && d.hasRoomForSlot(entry) && !slices.Contains(d.keptShards, entry)
 		if isCurrent && !needsRebuild || d.Map.IsShardHealthy(entry) && !entry.HasMissedScrub {
 			return entry, true
 		}

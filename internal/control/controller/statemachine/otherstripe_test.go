@@ -8,6 +8,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
+	"restripe/internal/metadata"
 )
 
 func TestRepairThatLostItsSourcesYieldsToAnotherStripe(t *testing.T) {
@@ -37,5 +38,22 @@ func TestRepairThatLostItsSourcesYieldsToAnotherStripe(t *testing.T) {
 		require.Equal(t, statemachine.Build, step.Action)
 		require.Len(t, step.Shards, 1)
 		require.Equal(t, erasure.NewDataRole(0), step.Shards[0].Role)
+	}
+}
+
+func TestUnbuildableInconsistentParityDoesNotBlockAnotherStripe(t *testing.T) {
+	for _, basis := range allBases {
+		m := newModel(t, modelOptions{basis: basis, profile: narrowProfile, nodeCount: 24, rackCount: 24})
+		m.record.IsSealed = true
+		m.runUntil(statemachine.Wait)
+		m.record.Shards[dataSlotCount].Damage = metadata.Inconsistent
+		for _, slot := range []int{3, 4, 5, 6} {
+			m.crashNode(m.getSlotNode(slot))
+		}
+		m.syncMaps(cluster.NodeLost)
+		step := m.decideStep()
+		require.Equal(t, statemachine.Begin, step.Action, step.Reason)
+		require.Len(t, step.Next.Operation.Pending, 1)
+		require.Equal(t, erasure.NewDataRole(6), step.Next.Operation.Pending[0].Role)
 	}
 }

@@ -43,6 +43,14 @@ func canBuildRows(sources, targets []metadata.Shard, usedSlots int) bool {
 	return err == nil
 }
 
+// listUnbuildableShards returns the damaged current shards whose widest rows do not follow from the usable sources.
+func (d *decision) listUnbuildableShards() []metadata.Shard {
+	sources := listUsableSources(&d.Volume, d.Map)
+	return filterShards(d.Shards, func(entry metadata.Shard) bool {
+		return entry.Damage != metadata.Intact && !canBuildRows(sources, []metadata.Shard{entry}, d.Usage.GetMaxUsedSlots())
+	})
+}
+
 // mayRepairNarrowRows reports whether a repair that cannot build the widest rows from sources restores a chunk of a narrower
 // one. Later repairs leave those wide rows to the slower Decode steps, so a lost slot that can be built in all rows,
 // as in another stripe, goes first.
@@ -108,7 +116,7 @@ func (d *decision) decideDecode() Step {
 	if len(SelectDecodeBlocks(&d.Volume, d.Map)) == 0 {
 		return Step{}
 	}
-	return Step{Action: Decode, Class: qos.ClassRepair, Shards: filterShards(d.Shards, d.Map.IsShardHealthy)}
+	return Step{Action: Decode, Class: qos.ClassRepair, Shards: append(filterShards(d.Shards, d.Map.IsShardHealthy), d.listStripeParity()...)}
 }
 
 // ApplyDecode records that the shards of the step now hold all of SelectDecodeBlocks but undecodable. The other shards
