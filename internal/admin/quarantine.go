@@ -7,6 +7,7 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
+	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/storage"
 	"restripe/internal/storage/shardstore"
@@ -57,15 +58,26 @@ func (client *Client) checkRelease(ctx context.Context, clusterMap *cluster.Map)
 	if clusterMap.Restore.HasLostMoves {
 		return request, errkind.Conflict.Errorf("the release is refused: %s; or give them up with --abandon-unreadable", lostMovesProblem)
 	}
-	holderNames, err := client.listUnsurveyedHolders(ctx, clusterMap)
+	checkedEpoch := clusterMap.Restore.Epoch
+	hasUnreadable, err := client.hasUnreadableObject(ctx)
+	if err == nil && !hasUnreadable {
+		hasUnreadable, err = client.scrubRestoredRows(ctx, clusterMap.Restore)
+	}
 	if err != nil {
 		return request, err
 	}
-	hasUnreadable, err := client.hasUnreadableObject(ctx)
-	if err == nil && !hasUnreadable && mayHaveMissedCopies(clusterMap, len(holderNames)) {
-		hasUnreadable, err = client.scrubRestoredRows(ctx, clusterMap.Restore)
+	// The scrub may have taken days.
+	if clusterMap, err = client.cluster.SyncMap(ctx); err != nil {
+		return request, err
 	}
-	if err != nil || !hasUnreadable {
+	if clusterMap.Restore.Epoch != checkedEpoch || clusterMap.Restore.HasLostMoves {
+		return request, errkind.Conflict.Errorf("the release is refused: another quarantine has begun during its checks, see `restripe status`")
+	}
+	if !hasUnreadable {
+		return request, nil
+	}
+	holderNames, err := client.listUnsurveyedHolders(ctx, clusterMap)
+	if err != nil {
 		return request, err
 	}
 	if missedFiles := describeMissedFiles(clusterMap.Restore, holderNames); missedFiles != "" {
@@ -84,24 +96,22 @@ func (client *Client) hasUnreadableObject(ctx context.Context) (bool, error) {
 	return err == nil && len(damaged.Objects) > 0, err
 }
 
-// mayHaveMissedCopies reports whether the restore may have been unable to decode a moved row. holderCount is the length of listUnsurveyedHolders.
-func mayHaveMissedCopies(clusterMap *cluster.Map, holderCount int) bool {
-	minParityCount := clusterMap.Settings.DefaultProfile.ParityCount
-	for _, policy := range clusterMap.Policies {
-		minParityCount = min(minParityCount, policy.Profile.ParityCount)
-	}
-	return clusterMap.Restore.HasAbsentFiles || holderCount > minParityCount
-}
-
 // scrubRestoredRows waits for a scrub that follows restore. The restore verifies a row only if it finds a copy of it, so any
-// other row may be a freed one whose holes a copy of the files has filled.
+// other row may be a freed one whose holes a copy of the files has filled. Its moved bytes may be on nodes that no record lists.
 func (client *Client) scrubRestoredRows(ctx context.Context, restore cluster.Restore) (hasUnreadable bool, err error) {
 	if !restore.HasScrubRequest {
 		if err := client.Scrub(ctx, false); err != nil {
 			return false, err
 		}
 	}
-	scrubErr := client.waitForSummary(ctx, checkScrubProgress)
+	scrubErr := client.waitForSummary(ctx, func(summary controller.Summary) (string, error) {
+		pending, err := checkScrubProgress(summary)
+		if summary.Scrub.VolumeCount == 0 {
+			// Undecodable blocks matter only if they belong to an object.
+			err = nil
+		}
+		return pending, err
+	})
 	if hasUnreadable, err = client.hasUnreadableObject(ctx); hasUnreadable || scrubErr == nil {
 		return hasUnreadable, err
 	}

@@ -1,7 +1,6 @@
 package crash
 
 import (
-	"errors"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
 	"restripe/internal/config"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
@@ -80,7 +78,8 @@ func TestReleaseIsRefusedIfFilledHolesHideUnreadableCopies(t *testing.T) {
 	c.releaseQuarantine(objects)
 }
 
-func TestFilledHolesHideNoCopyOnNodesThatReturnAfterTheRelease(t *testing.T) {
+// restoreWithoutLaterNodes returns objects whose restored rows are filled holes, and the stopped nodes with their only copies.
+func restoreWithoutLaterNodes(t *testing.T) (*testCluster, []workload.Object, []*testNode) {
 	options := newSpareNodeOptions()
 	c := newTestCluster(t, options)
 	adminSettings := c.createNodes(options)
@@ -100,12 +99,56 @@ func TestFilledHolesHideNoCopyOnNodesThatReturnAfterTheRelease(t *testing.T) {
 
 	c.restoreMetadata(directory)
 	require.NoError(t, c.admin.WaitUntilHealthy(c.ctx))
-	require.NoError(t, c.admin.ReleaseQuarantine(c.ctx))
-	c.startNodes(later...)
+	return c, objects, later
+}
+
+// requireRestorableCopies starts stoppedNodes, and requires that another restore makes objects readable.
+func (c *testCluster) requireRestorableCopies(objects []workload.Object, stoppedNodes []*testNode) {
+	c.startNodes(stoppedNodes...)
 	c.waitForSweeps()
-	var violation error
-	if !c.syncMap().Restore.HasQuarantine {
-		violation = errors.New("no quarantine protects the only copies of an object that counts as healthy")
-	}
-	knownbug.ExpectFailure(t, "F144", violation)
+	require.True(c.t, c.syncMap().Restore.HasQuarantine, "no quarantine protects the only copies of an object")
+	directory := c.backUpMetadata()
+	c.wipeMetadata()
+	c.restoreMetadata(directory)
+	c.waitUntilHealthy()
+	require.NoError(c.t, c.admin.ReleaseQuarantine(c.ctx))
+	require.NoError(c.t, c.admin.FreeGarbage(c.ctx, true))
+	require.NoError(c.t, c.s3.VerifyObjects(c.ctx, objects))
+}
+
+func TestFilledHolesHideNoCopyOnNodesThatReturnAfterTheRelease(t *testing.T) {
+	c, objects, later := restoreWithoutLaterNodes(t)
+	require.NoError(t, c.admin.ReleaseQuarantine(c.ctx))
+	c.requireRestorableCopies(objects, later)
+}
+
+func TestFilledHolesHideNoCopyIfOneLaterNodeHasReturned(t *testing.T) {
+	c, objects, later := restoreWithoutLaterNodes(t)
+	index := slices.IndexFunc(later, (*testNode).hasShardBytes)
+	c.startNodes(later[index])
+	require.ErrorContains(t, c.admin.ReleaseQuarantine(c.ctx), "has not seen the shard files of node")
+	c.requireRestorableCopies(objects, slices.Concat(later[:index], later[index+1:]))
+}
+
+func TestReleaseThatAwaitsItsScrubEndsNoLaterQuarantine(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
+	_, holders := c.locateRowHolders(c.putObjects("large/", []int64{rowSize})[0])
+	directory := c.backUpMetadata()
+	c.wipeMetadata()
+	c.restoreMetadata(directory)
+	c.waitUntilHealthy()
+	c.stopNodes(holders[0])
+	releaseResult := make(chan error, 1)
+	go func() { releaseResult <- c.admin.ReleaseQuarantine(c.ctx) }()
+	c.waitUntil("the release has requested a scrub", func() string {
+		if !c.syncMap().Restore.HasScrubRequest {
+			return "HasScrubRequest is false"
+		}
+		return ""
+	})
+	c.wipeMetadata()
+	holders[0].startServer()
+	c.restoreMetadata(directory)
+	require.Error(t, <-releaseResult)
+	require.True(t, c.syncMap().Restore.HasQuarantine)
 }
