@@ -34,6 +34,7 @@ const (
 	seedGroupSize        = 8
 	seedGroupDelay       = 200 * time.Millisecond
 	maxAnnouncedCount    = 1 << 16
+	claimCheckInterval   = time.Second
 )
 
 // epochFile is a durable restore epoch. A missing file means 0.
@@ -85,7 +86,7 @@ type restoreGuard struct {
 	issued, replicated epochFile
 	// host is nil without the metadata role.
 	host *tablet.Host
-	// hasBegun is true once a restore has claimed this process's empty host.
+	// hasBegun is true once a restore has claimed this process's empty host, or resumeClaim has found one unfinished.
 	hasBegun atomic.Bool
 }
 
@@ -144,6 +145,9 @@ func (guard *restoreGuard) describeObstacle() string {
 func (guard *restoreGuard) beginRestore(epoch metadata.RestoreEpoch) error {
 	guard.mutex.Lock()
 	defer guard.mutex.Unlock()
+	if guard.host != nil && guard.host.CountReplicas() == 0 && epoch == guard.issued.getEpoch() && epoch == guard.replicated.getEpoch() {
+		return coordinator.ErrEpochBegun.Errorf("a restore has already begun epoch %d", epoch)
+	}
 	if obstacle := guard.describeObstacle(); obstacle != "" {
 		return errkind.Conflict.Errorf("%s", obstacle)
 	}
@@ -233,6 +237,9 @@ func (guard *restoreGuard) authorizeTabletCall(ctx context.Context, method strin
 	if err := authorizeTabletCall(ctx, method, isRelayed); err != nil {
 		return err
 	}
+	if err := guard.resumeClaim(ctx, method == string(metadata.RestoreRecords)); err != nil {
+		return err
+	}
 	isRestoring := guard.hasBegun.Load() && guard.agent.cluster.GetMap().Version == 0
 	switch {
 	case method == string(metadata.RestoreRecords) && !isRestoring:
@@ -244,7 +251,37 @@ func (guard *restoreGuard) authorizeTabletCall(ctx context.Context, method strin
 	return err
 }
 
-var restoreMethods = []string{string(metadata.RestoreRecords), string(coordinator.FinishRestore), string(cluster.GetDelta), "tablet.release"}
+// resumeClaim sets hasBegun on a server that has restarted during a restore. Its epoch files show that a restore has claimed it,
+// and only the root knows whether that has finished. Only a restore's writes wait for the root, or fail without it.
+func (guard *restoreGuard) resumeClaim(ctx context.Context, isRestoreWrite bool) error {
+	client, epoch := guard.agent.cluster, guard.issued.getEpoch()
+	if epoch == 0 || epoch != guard.replicated.getEpoch() || guard.hasBegun.Load() || client.GetMap().Version != 0 {
+		return nil
+	}
+	timeout := claimCheckInterval
+	if isRestoreWrite {
+		timeout = coordinator.RestoreOutageTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		_, err := client.SyncMap(ctx)
+		switch {
+		case errors.Is(err, coordinator.ErrNotInitialized):
+			guard.hasBegun.Store(true)
+			return nil
+		case !isRestoreWrite:
+			return nil
+		case !errors.Is(err, errkind.Unavailable) || clock.Sleep(ctx, claimCheckInterval) != nil:
+			return err
+		}
+	}
+}
+
+// restoreMethods includes coordinator.Initialize, whose own refusal says what to do.
+var restoreMethods = []string{
+	string(metadata.RestoreRecords), string(coordinator.FinishRestore), string(coordinator.Initialize), string(cluster.GetDelta), "tablet.release",
+}
 
 // announceNode calls seeds while no coordinator probes a node that has joined.
 func (guard *restoreGuard) announceNode(ctx context.Context) {

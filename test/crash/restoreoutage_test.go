@@ -1,6 +1,9 @@
 package crash
 
 import (
+	"maps"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -11,11 +14,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
 	"restripe/internal/base/topology"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/storage/shardstore/memfs"
 	"restripe/internal/tablet"
 )
 
@@ -65,6 +68,8 @@ func TestRestartedMetadataServersAcceptWritesOfRunningRestore(t *testing.T) {
 	for _, member := range members {
 		_, err := coordinator.BeginRestore.Call(c.ctx, c.client.RPC, member, 1)
 		require.NoError(t, err)
+		_, err = coordinator.BeginRestore.Call(c.ctx, c.client.RPC, member, 1)
+		require.ErrorIs(t, err, coordinator.ErrEpochBegun)
 	}
 	require.NoError(t, tablet.Bootstrap(c.ctx, c.client.RPC, metadata.RootTablet, members))
 	sendBatch := func() error {
@@ -76,5 +81,52 @@ func TestRestartedMetadataServersAcceptWritesOfRunningRestore(t *testing.T) {
 	require.NoError(t, sendBatch())
 	c.stopNodes(c.metadataNodes...)
 	c.startMetadataServers()
-	knownbug.ExpectFailure(t, "F196", sendBatch())
+	require.NoError(t, sendBatch())
+	_, err := metadata.GetBucketNames.Call(c.ctx, c.client.Router, metadata.RootTablet, metadata.Empty{})
+	require.ErrorIs(t, err, coordinator.ErrNotInitialized, "an incomplete tablet has answered")
+}
+
+func TestRestoreOutlastsRestartOfAllMetadataServers(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
+	objects := c.putObjects("large/", []int64{rowSize})
+	directory := c.backUpMetadata()
+	c.wipeMetadata()
+	c.startMetadataServers()
+	surveyStarted, serversRestarted := make(chan struct{}), make(chan struct{})
+	signalSurvey := sync.OnceFunc(func() { close(surveyStarted) })
+	names := slices.Collect(maps.Keys(c.listShardFileStates()))
+	c.setShardInjector(func(_ memfs.Operation, path string) error {
+		if slices.Contains(names, filepath.Base(path)) {
+			signalSurvey()
+			<-serversRestarted
+		}
+		return nil
+	})
+	restoreResult := make(chan error, 1)
+	go func() {
+		_, err := c.admin.RestoreMetadata(c.ctx, directory, 0)
+		restoreResult <- err
+	}()
+	select {
+	case <-surveyStarted:
+	case err := <-restoreResult:
+		t.Fatalf("the restore returned %v before it inspected a shard file", err)
+	}
+	restartServers := func() {
+		c.stopNodes(c.metadataNodes...)
+		for _, node := range c.metadataNodes {
+			node.startServer()
+		}
+	}
+	restartServers()
+	close(serversRestarted)
+	require.NoError(t, <-restoreResult)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+
+	members := c.syncMap().Tablets[metadata.RootTablet].Members
+	router := tablet.NewRouter(c.client.RPC, func(tablet.ID) []topology.Peer { return members })
+	router.SetOutageTimeout(testTimeout)
+	restartServers()
+	_, err := metadata.RestoreRecords.Call(c.ctx, router, metadata.RootTablet, metadata.RestoreBatch{})
+	require.ErrorContains(t, err, "no restore is in progress")
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -194,14 +195,22 @@ func (nodes nodeSet) selectEpoch(backupEpoch metadata.RestoreEpoch) (metadata.Re
 // beginEpoch records epoch on the nodes with the metadata role, or on all others.
 func (nodes nodeSet) beginEpoch(ctx context.Context, client *rpc.Client, epoch metadata.RestoreEpoch, hasMetadataRole bool) error {
 	infos := slices.DeleteFunc(nodes.listInfos(), func(info cluster.NodeInfo) bool { return info.HasRole(config.RoleMetadata) != hasMetadataRole })
+	var unconfirmedCount atomic.Int64
 	return runOnNodes(ctx, infos, func(callCtx context.Context, info cluster.NodeInfo) (err error) {
+		mayBeApplied := false
 		sendEpoch := func(ctx context.Context) (metadata.Empty, error) {
-			return coordinator.BeginRestore.Call(ctx, client, info.GetPeer(), epoch)
+			reply, err := coordinator.BeginRestore.Call(ctx, client, info.GetPeer(), epoch)
+			mayBeApplied = mayBeApplied || errors.Is(err, errkind.Unavailable) && !errors.Is(err, rpc.ErrNotDelivered)
+			return reply, err
 		}
 		if hasMetadataRole {
 			_, err = retryNodeCall(ctx, sendEpoch)
 		} else {
 			_, err = sendEpoch(callCtx)
+		}
+		// A claim whose reply was lost may be that of a concurrent restore. Only one of them has the replies of most nodes.
+		if mayBeApplied && errors.Is(err, coordinator.ErrEpochBegun) && 2*int(unconfirmedCount.Add(1)) < len(nodes) {
+			return nil
 		}
 		if err != nil {
 			return fmt.Errorf("node %s: %w", info.Name, err)

@@ -134,7 +134,8 @@ func (backup *Backup) placeTablets(seeds nodeSet) map[tablet.ID]cluster.Tablet {
 func (r *restorer) restoreCluster(ctx context.Context, report *RestoreReport) (err error) {
 	restores, groupCtx := errgroup.WithContext(ctx)
 	restores.SetLimit(tabletConcurrency)
-	for id := range r.tablets {
+	// The root comes first, because a restarted server asks it whether the restore is in progress.
+	for _, id := range slices.Sorted(maps.Keys(r.tablets)) {
 		restores.Go(func() error {
 			if err := r.restoreTablet(groupCtx, id); err != nil {
 				return fmt.Errorf("restore tablet %d: %w", id, err)

@@ -9,11 +9,11 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
+	"restripe/internal/control/coordinator"
 )
 
 const (
-	// outageTimeout is how long a restore that has claimed the metadata servers waits for a node or a tablet. It covers a reboot.
-	outageTimeout = 10 * time.Minute
+	outageTimeout = coordinator.RestoreOutageTimeout
 	retryInterval = 500 * time.Millisecond
 )
 

@@ -145,8 +145,14 @@ const (
 	BeginRestore rpc.Method[metadata.RestoreEpoch, metadata.Empty] = "restore.Begin"
 )
 
+// ErrEpochBegun means that an earlier BeginRestore has claimed the metadata server for the same epoch, and has written no replica yet.
+const ErrEpochBegun errkind.Kind = "restore epoch begun"
+
 // AnnouncementPeriod is the time within which running seeds have heard of every running storage node that can reach one of them.
 const AnnouncementPeriod = 8 * time.Second
+
+// RestoreOutageTimeout is how long a restore that has claimed the metadata servers waits for a node or a tablet. It covers a reboot.
+const RestoreOutageTimeout = 10 * time.Minute
 
 // RestoreState is what a restore needs to know about a node.
 type RestoreState struct {
