@@ -5,5 +5,7 @@
 - **Cause.** The limit for exclusions ignored the nodes that had failed.
 - **Fix.** Failed nodes count towards the limit. If most nodes of a rack, and at least 3, have failed, no node of another rack is excluded. Earlier exclusions then end too, and builds go around the link.
 - **Rejected.** No exclusion beside any 3 failed nodes: a cluster of 4,000 always has those.
-- **Cost.** Repaired losses counted too, which caused [F180](f180-repaired-losses-prevent-exclusion.md). In a cluster with large racks, an exclusion can still be the fourth failure of a volume with three scattered ones.
-- **Test.** `TestExclusionAddsNoFailureToALostRack` in `coordinator`. `TestExclusionAddsNoFailureToAVolumeWithScatteredLosses` is expected to fail. Its fix, not tried, needs a map that tells an excluded node from a lost one, so that repairs may read from it.
+- **Cost.** Repaired losses counted too, which caused [F180](f180-repaired-losses-prevent-exclusion.md).
+- **Scattered losses.** With large racks, an exclusion can still be a volume's fourth failure. A repair that lacks sources now reads from nodes whose reason in the map is a broken link, and every node that is up may build.
+  If that keeps failing for 30 s and the node is lost, the rows are listed as undecodable, so that other repairs go on. They then return through the slower Decode steps.
+- **Tests.** `TestExclusionAddsNoFailureToALostRack` and `TestExclusionAddsNoFailureToAVolumeWithScatteredLosses` in `coordinator`, and `TestRepairReadsFromAnExcludedNodeBesideThreeLosses` in `test/crash`.

@@ -1,14 +1,12 @@
 package crash
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/cluster"
-	"restripe/internal/control/coordinator"
 	"restripe/internal/erasure"
 )
 
@@ -63,18 +61,7 @@ func TestDelegatesDetectFailedDiskAndBrokenLink(t *testing.T) {
 	nodes := c.listSlotNodes(c.findFullWidthVolume(), 0, 1, 2)
 	isolated, callee, failed := nodes[0], nodes[1], nodes[2]
 
-	// The node answers calls, but its IPv6 source address reaches no other node.
-	c.stopNodes(isolated)
-	isolated.settings.SourceAddress = "::1"
-	c.startNodes(isolated)
-	c.waitUntil("the failed calls of a node have made it lost", func() string {
-		record := c.getNodeRecord(isolated)
-		if _, err := coordinator.ProbePeer.Call(c.ctx, c.client.RPC, record.GetPeer(), c.getNodeRecord(callee).GetPeer()); record.State != cluster.NodeLost {
-			return fmt.Sprintf("state %s, error %v", record.State, err)
-		}
-		return ""
-	})
-	require.Equal(t, cluster.BrokenLink, c.getNodeRecord(isolated).DownReason)
+	c.breakOutgoingLinks(isolated, callee, cluster.NodeLost)
 
 	failed.shardDisk.SetInjector(newFailingInjector())
 	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))

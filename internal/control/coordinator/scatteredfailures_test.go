@@ -1,11 +1,11 @@
 package coordinator
 
 import (
-	"errors"
 	"strconv"
 	"testing"
 
-	"restripe/internal/base/knownbug"
+	"github.com/stretchr/testify/require"
+
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
@@ -27,7 +27,7 @@ func TestExclusionAddsNoFailureToAVolumeWithScatteredLosses(t *testing.T) {
 		delta.Nodes = append(delta.Nodes, node)
 	}
 	for _, id := range planExclusion((&cluster.Map{}).ApplyDelta(delta), delta.Nodes[lostCount:], []link{{4, 5}}, nil) {
-		delta.Nodes[id-1].State = cluster.NodeLost
+		delta.Nodes[id-1].State, delta.Nodes[id-1].DownReason = cluster.NodeLost, cluster.BrokenLink
 	}
 	state := metadata.VolumeState{Usage: metadata.Usage{LogicalBytes: 12 << 20, BlocksByUsedSlots: map[int]int64{12: 256}}}
 	state.Volume = metadata.Volume{Code: delta.Config.Settings.Code, Profile: erasure.Profile{DataCount: 12, ParityCount: 3}, IsSealed: true}
@@ -35,9 +35,7 @@ func TestExclusionAddsNoFailureToAVolumeWithScatteredLosses(t *testing.T) {
 		state.Shards = append(state.Shards, metadata.Shard{Number: state.ShardCount, Role: role, Node: topology.NodeID(slot + 1), IsTrimmed: true})
 		state.ShardCount++
 	}
-	var violation error
-	if step := statemachine.Decide(state, statemachine.Environment{Map: (&cluster.Map{}).ApplyDelta(delta)}); step.IsBlocked {
-		violation = errors.New(step.Reason)
-	}
-	knownbug.ExpectFailure(t, "F168", violation)
+	step := statemachine.Decide(state, statemachine.Environment{Map: (&cluster.Map{}).ApplyDelta(delta)})
+	require.Equal(t, statemachine.Begin, step.Action, step.Reason)
+	require.Len(t, step.Next.Operation.Pending, lostCount+1)
 }

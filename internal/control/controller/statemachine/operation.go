@@ -197,7 +197,7 @@ func (d *decision) checkSources(operation *metadata.Operation) Step {
 	index := slices.IndexFunc(usable, func(entry metadata.Shard) bool { return !d.isUp(entry) })
 	plan, err := d.planBuild(operation, filterShards(usable, d.isUp))
 	if err != nil {
-		if operation.IsRepair() && (d.Usage.GetMaxUsedSlots() == 0 || index < 0 && d.mayRepairNarrowRows(operation, usable)) {
+		if operation.IsRepair() && (d.Usage.GetMaxUsedSlots() == 0 || index < 0 && d.mayRepairNarrowRows(operation, usable) || d.mayReadExcludedNodes(operation)) {
 			return Step{}
 		}
 		return d.newShortage("too few shards are reachable to decode the volume")

@@ -55,15 +55,23 @@ func (d *decision) listUnbuildableShards() []metadata.Shard {
 // one. Later repairs leave those wide rows to the slower Decode steps, so a lost slot that can be built in all rows,
 // as in another stripe, goes first.
 func (d *decision) mayRepairNarrowRows(operation *metadata.Operation, sources []metadata.Shard) bool {
-	for _, slot := range d.listSlotIndexes(func(entry metadata.Shard) bool { return !slices.Contains(sources, entry) }) {
-		targets := filterShards(d.Shards, func(entry metadata.Shard) bool { return d.Code.GetSlot(entry.Role) == slot })
-		if d.Operation == nil && canBuildRows(sources, targets, d.Usage.GetMaxUsedSlots()) {
-			return false
-		}
+	if d.canBeginCompleteRepair(sources) {
+		return false
 	}
 	for usedSlots := range d.Usage.BlocksByUsedSlots {
 		isStored := func(entry metadata.Shard) bool { return entry.Role.IsStored(usedSlots) }
 		if operation.Profile == d.Profile && slices.ContainsFunc(operation.Pending, isStored) && canBuildRows(sources, operation.Pending, usedSlots) {
+			return true
+		}
+	}
+	return false
+}
+
+// canBeginCompleteRepair reports whether the volume has no operation, and a slot outside sources follows from them in all rows.
+func (d *decision) canBeginCompleteRepair(sources []metadata.Shard) bool {
+	for _, slot := range d.listSlotIndexes(func(entry metadata.Shard) bool { return !slices.Contains(sources, entry) }) {
+		targets := filterShards(d.Shards, func(entry metadata.Shard) bool { return d.Code.GetSlot(entry.Role) == slot })
+		if d.Operation == nil && canBuildRows(sources, targets, d.Usage.GetMaxUsedSlots()) {
 			return true
 		}
 	}
