@@ -321,9 +321,23 @@ func (d *decision) decideRelocation() Step {
 			return step
 		}
 	}
+	if step := d.beginBetterPlacement(slots); !step.IsIdle() {
+		return step
+	}
+	// A relocation mostly moves data slots, which are smaller than a parity slot if a row has several stripes.
+	fallback := *d
+	if fallback.placedSlotBytes = d.getSlotBytes(0, d.Profile); d.IsSealed && fallback.placedSlotBytes < d.getSlotBytes(d.Code.DataSlots, d.Profile) {
+		if step := fallback.beginBetterPlacement(slots); step.Action == Begin {
+			return step
+		}
+	}
+	return d.decideRepeatedSplit()
+}
+
+func (d *decision) beginBetterPlacement(slots []placement.Node) Step {
 	relocated, isBetter := placement.Relocate(d.newPlacementRequest(qos.ClassConversion, d.Profile, slots))
 	if !isBetter || !d.isRelocationUseful(&d.Volume, relocated) {
-		return d.decideRepeatedSplit()
+		return Step{}
 	}
 	return d.beginRelocation(shard.ClientUse, relocated)
 }
