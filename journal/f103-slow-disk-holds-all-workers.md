@@ -17,5 +17,9 @@ so its few volumes without the slow node keep their place in the queue.
 **The slow node's name.** A node samples the age of its oldest disk call once a second, and `status` warns if over a third of the recent samples exceed a second. One slow sync therefore causes no warning, and neither does an idle disk. See `TestStatusNamesASlowDisk` in `test/crash`.
 
 **Decoding around a slow source.** A source reports whether its latest disk call for a repair took a second. For a minute, that builder's repairs then omit it if that needs no more inputs. See `TestRepairDecodesAroundASlowSource` in `internal/storage`.
-A repair still waits for a slow target, for a source that it cannot do without, and for each builder's first batches of a minute.
+A repair still waits for a source that it cannot do without, and for each builder's first batches of a minute.
 `TestFirstRepairOfAnotherBuilderDecodesAroundASlowSource` is the expected failure.
+
+**Replacing a slow target.** In the first 8 s of a repair, the leader pings each target once a second. If 4 replies report a transfer that has run for a second, the repair begins again without that node, if another can take the slot.
+The second attempt is not checked, so it finishes even if every disk is slow. That costs up to 8 pings per target and 8 s of progress. A disk that becomes slow later, or a second slow target, is still waited for.
+See `TestRepairReplacesATargetWithASlowDisk` in `test/crash`.

@@ -8,4 +8,4 @@
 - **That alone was too slow.** Each builder first waits 30 s for the target, so 0 of 80 objects were repaired after 80 s. The leader now also asks each target, after 3 s and then every 20 s,
   whether it reaches most sources, and replaces it at once if not. That whole test then takes 37 s.
 - **Cost.** A check is one call and one echo of 16 KiB. That volume's repair loses its progress, even if the broken link was a source's.
-- **Tests.** `TestRepairReplacesATargetThatStaysUpAndUnreachable` and `TestTargetIsIsolatedOnlyIfItCannotReachMostSources`. No Go test covers the leader's periodic check.
+- **Tests.** `TestRepairReplacesATargetThatStaysUpAndUnreachable`, `TestTargetIsIsolatedOnlyIfItCannotReachMostSources` and `TestRepairReportsATargetThatCannotReachItsSources`.

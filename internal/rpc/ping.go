@@ -48,6 +48,12 @@ func (server *Server) answerPing(context.Context, struct{}) (DiskStatus, error) 
 	return DiskStatus{}, nil
 }
 
+// GetDiskDelay returns the DiskStatus.Delay of peer, or 0 if it does not answer.
+func (client *Client) GetDiskDelay(ctx context.Context, peer topology.Peer) time.Duration {
+	status, _ := pingMethod.Call(ctx, client, peer, struct{}{})
+	return status.Delay
+}
+
 func (client *Client) pingPeer(ctx context.Context, peer topology.Peer) (health.Outcome, time.Duration) {
 	status, err := pingMethod.exchangeMessages(ctx, client, peer, struct{}{}, nil, nil)
 	if status.IsHung {

@@ -222,7 +222,7 @@ func (current *volumeBuild) runJobs(termCtx, ctx context.Context) error {
 			outcome = current.decideAgain()
 		case node := <-isolatedTargets:
 			if current.replacement = statemachine.ReplaceRepairTarget(current.state, current.environment, node); current.replacement != nil {
-				current.logger.Warn("replacing a repair target that cannot reach its sources", "volume", current.state.ID, "node", current.environment.Map.Nodes[node].Name)
+				current.logger.Warn("replacing a repair target that cannot reach its sources or has a slow disk", "volume", current.state.ID, "node", current.environment.Map.Nodes[node].Name)
 				outcome = cancelJobs
 			}
 		case <-leaseTicks:

@@ -1,0 +1,52 @@
+package crash
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/storage/shardstore/memfs"
+)
+
+func TestRepairReplacesATargetWithASlowDisk(t *testing.T) {
+	c := startCluster(t, newRepairOptions(erasure.Nested, wideProfile))
+	objects, volume, _ := c.putSealedRow()
+	c.waitUntilHealthy()
+	var slowNode atomic.Pointer[testNode]
+	writeCtx, releaseWrite := context.WithCancel(c.ctx)
+	defer releaseWrite()
+	for _, node := range c.storageNodes {
+		if node.hasShardBytes() {
+			continue
+		}
+		node.shardDisk.SetInjector(func(operation memfs.Operation, _ string) error {
+			if operation == memfs.OperationWrite && slowNode.CompareAndSwap(nil, node) {
+				<-writeCtx.Done()
+			}
+			return nil
+		})
+	}
+	c.loseNodes(c.listSlotNodes(volume, 0)...)
+	// The slow node must not become lost when its disk counts as failed.
+	c.settings.RepairDelay = time.Hour
+	require.NoError(t, c.admin.UpdateSettings(c.ctx, c.settings))
+	c.waitUntil("the volume has no shard on the slow node", func() string {
+		if slowNode.Load() == nil {
+			return "no target has been written to"
+		}
+		slowID := c.getNodeRecord(slowNode.Load()).ID
+		if c.getVolume(volume.ID).ContainsShard(func(entry metadata.Shard) bool { return entry.Node == slowID }) {
+			return "it is still a target"
+		}
+		return ""
+	})
+	releaseWrite()
+	c.waitUntilHealthy()
+	require.NotSame(t, slowNode.Load(), c.listSlotNodes(c.getVolume(volume.ID), 0)[0])
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+}
