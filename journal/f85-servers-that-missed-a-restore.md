@@ -29,5 +29,13 @@ A former cluster that is cut off from every restored node, together with a gatew
 No threshold closes that. Such a cluster may have repaired or drained all its data onto nodes that the restore does not know, and then sees exactly what a healthy cluster sees whose
 other nodes have died one by one. The brief requires that one to serve. So step 1 of the procedure remains necessary.
 
+That proof covers a former cluster that can decode all its data. One that cannot is beyond the tolerance, and may refuse everything, yet it serves too. A model's review considered three rules for it, and built none:
+
+| Rule | Why not |
+|---|---|
+| Require half of the storage nodes instead of 4 | Racks of 9, 3 and 3 nodes must serve without the first |
+| Refuse if under half of them are up and a volume is undecodable | It would close this part. But every such outage, also without any restore, would then refuse the readable objects, and the deletions that `node remove --dead` requires |
+| Let the restore fence the former metadata servers | Its purpose is to replace servers that cannot answer |
+
 Tests: `TestServersThatMissedARestoreStop`, `TestClientCallsNoTabletOfAnEarlierRestoreEpoch` and `TestIsolatedFormerClusterServesNothingAfterARestore`.
 `TestFormerClusterWithFourStorageNodesServesNothingAfterARestore` shows what remains, and is expected to fail.

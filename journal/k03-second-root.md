@@ -21,10 +21,24 @@ and asks them while its recovery waits. Any one witness with a newer membership 
 | Ask all nodes | 4,000 calls per second from each server. A sample suffices, since every node has the record |
 | Require the majority after `declare-lost` too | An operator could not start the metadata servers alone |
 
+Seven former members, four of them on old disks, need no lost voter, so they elected a leader before they asked any witness. A model's review of this entry found that the witnesses could prevent it.
+The recovery now starts from the node's own record, which a majority of the witnesses updates at each start (`TestSevenFormerMembersFormNoSecondRoot`). That adds no call and no wait.
+
 ## Cost, and what remains
 
 A cold start with 2 or 3 absent servers now also waits for half of the witnesses, or for `declare-lost`. Every node has one more small file.
 
 A second root still forms if no reachable witness has seen the change, and either a majority of them has missed it or an operator declares the current members lost.
-It also forms if 7 former members return unaware, which takes 4 old disks. Two old disks without any change of members are K2.
+It also forms if 7 former members, with 4 old disks, start before the witnesses that have seen the change. Two old disks without any change of members are K2.
 `TestFormerMembersFormNoSecondRootAmongUnawareWitnesses` shows the first case on real processes, and is expected to fail.
+
+No protocol prevents the loss in these cases. Let the disks be copied, and the three members and the unaware witnesses stop, at one instant. What returns has the bytes that a power failure at that instant
+would have left, and hears nobody else, exactly as if the other three members had died in it. That run is within the tolerance and must serve, so this one serves too, without the later writes.
+This is the proof of [K2](k02-old-disks-and-silent-voters.md). The runs differ only in the silence of the servers that replaced the three, and a rule that waits for those leaves the same loss to the same faults without a replacement.
+
+Two more rules were rejected for that reason, without being built:
+
+| Rule | Why not |
+|---|---|
+| Change the root's members only once a majority of the witnesses has stored the intent | The writes are then lost as K2. The root would also stay at 5 of 8 voters while most nodes are down, where one more crash ends it |
+| Let `declare-lost` skip the witnesses only with `--risk-losing-writes` | Declaring the holders of a write lost beside two old disks is K2 too, and that flag also gives up the protection against one old disk |

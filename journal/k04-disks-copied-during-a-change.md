@@ -6,6 +6,8 @@ that the root accepts until it has the second token. That group's audits punch t
 **Shortened.** The second token waited for the next pass of the leader, 500 ms later. It now follows the change directly (`TestChangeOfMembersEndsWithItsSecondTokenAtTheRoot`).
 
 **The rest is open.** Take two runs in which the real group stops before its second token. In one, the disks that return are its own. In the other they are copies, and the originals stay silent.
-The root gets the same claim in both. It must accept it in the first, or a power loss during a change would end the tablet for good. Only a token per write could tell the runs apart, which puts the root on the path of every write.
+The root gets the same claim in both. It must accept it in the first, or a power loss during a change would end the tablet for good.
+The runs differ only in the writes that were acknowledged between the copy and the second token, so either none may be acknowledged, or a node outside the group must store each.
+The first refuses writes for a whole snapshot transfer although enough nodes are reachable, which the brief forbids. The second makes that node a voter. With the first, a copy from just before the change still loses writes if the group stops before it begins.
 The copies also have to pass recovery, so the case needs two or more old disks beside silent holders: it is [K2](k02-old-disks-and-silent-voters.md) during a change, and exceeds the fault limit.
 `TestRootRefusesDisksThatWereCopiedDuringAChangeOfMembers` is expected to fail.
