@@ -10,3 +10,4 @@
 - **A volume without any such parity** was at first not split. The restore now records a split that it finds in any volume. Until the next wave, the rule covers all restored volumes of that profile,
   if the backup's racks allowed it. With no such parity in the whole cluster, the state equals that of a cluster that never split and lost a rack: `status` warns, and `convert` corrects it.
 - **Test.** `TestRestoreRebuildsSplitParityOfMissingNode`, in which one large rack makes every parity necessary, and `TestRestoreRepeatsSplitOfVolumeWithoutAnySplitParity`.
+  `TestRestoreRepeatsSplitOfClusterWithoutAnySplitParity` is expected to fail: any rule that split those volumes would also split a restored cluster that never split, against its policy.

@@ -8,18 +8,25 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/knownbug"
 	"restripe/internal/config"
 )
 
-func TestRestoreRebuildsSplitParityOfMissingNode(t *testing.T) { checkRestoreRepeatsSplit(t, false) }
+func TestRestoreRebuildsSplitParityOfMissingNode(t *testing.T) {
+	checkRestoreRepeatsSplit(t, false, nil)
+}
 
 func TestRestoreRepeatsSplitOfVolumeWithoutAnySplitParity(t *testing.T) {
-	checkRestoreRepeatsSplit(t, true)
+	checkRestoreRepeatsSplit(t, true, []string{"second/", "third/", "fourth/"})
+}
+
+func TestRestoreRepeatsSplitOfClusterWithoutAnySplitParity(t *testing.T) {
+	checkRestoreRepeatsSplit(t, true, nil)
 }
 
 // Four racks have 3 nodes and one has 6. After the loss of a small one, 12+3 has 6 chunks in the large rack, which it
-// survives only with every parity of the split. With hidesAllParity, the restore finds that parity only for other volumes.
-func checkRestoreRepeatsSplit(t *testing.T, hidesAllParity bool) {
+// survives only with every parity of the split. With hidesAllParity, the restore finds that parity only for the volumes of otherPrefixes.
+func checkRestoreRepeatsSplit(t *testing.T, hidesAllParity bool, otherPrefixes []string) {
 	options := newSpareNodeOptions()
 	options.storageNodeCount = 18
 	c := newTestCluster(t, options)
@@ -32,11 +39,9 @@ func checkRestoreRepeatsSplit(t *testing.T, hidesAllParity bool) {
 	c.initializeCluster(adminSettings, c.listNodes())
 	objects := c.putObjects("large/", []int64{rowSize})
 	c.finishConversion(c.startConversion(wideProfile), wideProfile)
-	if hidesAllParity {
-		for _, prefix := range []string{"second/", "third/", "fourth/"} {
-			objects = append(objects, c.putObjects(prefix, []int64{rowSize})...)
-			require.NoError(t, c.admin.Scrub(c.ctx, true))
-		}
+	for _, prefix := range otherPrefixes {
+		objects = append(objects, c.putObjects(prefix, []int64{rowSize})...)
+		require.NoError(t, c.admin.Scrub(c.ctx, true))
 	}
 	directory, earlierFiles := c.backUpMetadata(), c.listShardFileStates()
 	c.finishConversion(c.startConversion(narrowProfile), narrowProfile)
@@ -67,7 +72,12 @@ func checkRestoreRepeatsSplit(t *testing.T, hidesAllParity bool) {
 	require.NoError(t, c.admin.Scrub(c.ctx, true))
 	require.NoError(t, c.admin.ReleaseQuarantine(c.ctx))
 	c.waitForSweeps()
-	require.Zero(t, c.waitUntilHealthy().LogicalBytesRackVulnerable)
+	vulnerableBytes := c.waitUntilHealthy().LogicalBytesRackVulnerable
+	if hidesAllParity && len(otherPrefixes) == 0 {
+		knownbug.ExpectFailure(t, "F126", knownbug.CheckMaximum("the bytes without rack tolerance", vulnerableBytes, 0))
+		return
+	}
+	require.Zero(t, vulnerableBytes)
 	require.NoError(t, c.admin.UpdateSettings(c.ctx, options.settings))
 	for _, rack := range slices.Delete(racks, removedIndex, removedIndex+1) {
 		c.stopNodes(c.listRackNodes(rack)...)
