@@ -2,10 +2,13 @@ package metadata
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/knownbug"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
@@ -13,14 +16,14 @@ import (
 
 // The handlers of a cluster without lost nodes.
 var (
-	isNeverGone               = GoneExtentCheck(func(*Volume, Extent) bool { return false })
+	isNeverGone               = GoneExtentCheck(func(*Volume, Extent) (bool, bool) { return false, false })
 	completeUpload, listParts = isNeverGone.completeUpload, isNeverGone.listParts
 )
 
 func TestPartOnGoneNodesIsNeitherListedNorCompleted(t *testing.T) {
 	f := newFixture(t)
 	upload, goneVolume := f.createUpload("key"), f.volume
-	isGone := GoneExtentCheck(func(volume *Volume, _ Extent) bool { return volume.ID == goneVolume })
+	isGone := GoneExtentCheck(func(volume *Volume, _ Extent) (bool, bool) { return volume.ID == goneVolume, false })
 	uploadAndComplete := func() error {
 		return applyUpdate(f, isGone.completeUpload, CompleteUploadRequest{upload, Completion{Parts: []PartReference{f.uploadPart(upload, 1, 1)}}})
 	}
@@ -30,6 +33,49 @@ func TestPartOnGoneNodesIsNeitherListedNorCompleted(t *testing.T) {
 	require.Empty(t, page.Parts)
 	f.openVolume()
 	require.NoError(t, uploadAndComplete())
+}
+
+func TestPartOnNodesThatMayReturnIsListedAndItsCompletionIsRetryable(t *testing.T) {
+	f, areNodesLost := newFixture(t), true
+	upload := f.createUpload("key")
+	isGone := GoneExtentCheck(func(*Volume, Extent) (bool, bool) { return areNodesLost, areNodesLost })
+	request := CompleteUploadRequest{upload, Completion{Parts: []PartReference{f.uploadPart(upload, 1, 1)}}}
+	require.ErrorIs(t, applyUpdate(f, isGone.completeUpload, request), errkind.Unavailable)
+	page, err := runView(f, isGone.listParts, ListPartsRequest{ContentAddress: upload, Limit: 1})
+	require.NoError(t, err)
+	require.Len(t, page.Parts, 1)
+	areNodesLost = false
+	require.NoError(t, applyUpdate(f, isGone.completeUpload, request))
+}
+
+func TestPartCheckReadsBoundedExtentsUnlessAVolumeIsUnreadable(t *testing.T) {
+	const rowsPerPart, partCount = 512, volumeScanThreshold/512 + 2
+	f := newFixture(t)
+	upload := f.createUpload("key")
+	for index := range partCount {
+		f.openVolume()
+		f.uploadPart(upload, index+1, slices.Repeat([]int64{1}, rowsPerPart)...)
+	}
+	requireCounts := func(isGone GoneExtentCheck, expectedPartCount, expectedExtentCount int) {
+		t.Helper()
+		readCounts := map[byte]int{}
+		page, err := runView(f, func(reader tablet.Reader, request ListPartsRequest) (PartPage, error) {
+			return isGone.listParts(countingReader{reader, readCounts}, request)
+		}, ListPartsRequest{ContentAddress: upload, Limit: partCount})
+		require.NoError(t, err)
+		require.Len(t, page.Parts, expectedPartCount)
+		require.Equal(t, expectedExtentCount, readCounts[byte(extentTable)])
+	}
+	requireCounts(isNeverGone, partCount, volumeScanThreshold)
+	const firstLostExtentNumber = (partCount-1)*rowsPerPart + 1
+	requireCounts(func(volume *Volume, _ Extent) (bool, bool) { return volume.ID == f.volume, false }, partCount-1, firstLostExtentNumber)
+	volume := f.getVolumeState().Volume
+	volume.SetUndecodableBlocks(shard.NewRanges(0, reservedBlockCount))
+	f.requireUpdate(func(transaction *tablet.Transaction) error {
+		volumeTable.Put(transaction, newVolumeKey(volume.ID), volume)
+		return nil
+	})
+	requireCounts(isNeverGone, partCount-1, firstLostExtentNumber)
 }
 
 func TestLostPartIsNeitherListedNorCompleted(t *testing.T) {
@@ -91,4 +137,24 @@ func TestContentScanIncludesUnfinishedUploads(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Equal(t, []string{"z: 1/1", "a:" + first.Content.String() + " 2/5", "a:" + first.Content.String() + " 3/5", "b:" + second.Content.String() + " 7/7"}, visited)
+}
+
+func TestPartCheckIgnoresUnrelatedUnreadableVolume(t *testing.T) {
+	const rowsPerPart, partCount = 512, volumeScanThreshold/512 + 1
+	f, readCounts := newFixture(t), map[byte]int{}
+	upload, goneVolume := f.createUpload("key"), f.volume
+	isGone := GoneExtentCheck(func(volume *Volume, _ Extent) (bool, bool) { return volume.ID == goneVolume, false })
+	for index := range partCount {
+		f.openVolume()
+		f.uploadPart(upload, index+1, slices.Repeat([]int64{1}, rowsPerPart)...)
+	}
+	_, err := runView(f, func(reader tablet.Reader, request ListPartsRequest) (PartPage, error) {
+		return isGone.listParts(countingReader{reader, readCounts}, request)
+	}, ListPartsRequest{ContentAddress: upload, Limit: partCount})
+	require.NoError(t, err)
+	var violation error
+	if extentCount := readCounts[byte(extentTable)]; extentCount > volumeScanThreshold {
+		violation = fmt.Errorf("the check has read %d extents, expected at most %d", extentCount, volumeScanThreshold)
+	}
+	knownbug.ExpectFailure(t, "F199", violation)
 }
