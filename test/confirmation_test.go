@@ -81,3 +81,13 @@ func TestConversionOfOneCohortKeepsAnotherPaused(t *testing.T) {
 	require.Equal(t, narrowBytes, cluster.getStatus().LogicalBytesByProfile["12+3"])
 	cluster.verifyObjects(objects)
 }
+
+func TestCancelledDrainReportsTheNarrowingOfItsCohort(t *testing.T) {
+	cluster, _ := startCohortCluster(t)
+	cluster.runAdminCommand("node", "drain", "--cohort", "c1", "--allow-other-cohorts", "--wait")
+	cluster.waitForPolicy()
+	cluster.runAdminCommand("node", "drain", "--rack", "r4", "--allow-other-cohorts")
+	_, stderr, err := captureOutput(cluster.newAdminCommand("node", "drain", "--cancel", "n28"))
+	require.NoError(t, err, stderr)
+	require.Contains(t, stderr, "New data of cohort c1 is now written as 6+3")
+}

@@ -14,6 +14,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/control/controller"
+	"restripe/internal/erasure"
 )
 
 // StartDrain begins to move everything off the selected nodes, unless the other nodes cannot take it.
@@ -29,11 +30,20 @@ func (client *Client) StartDrain(ctx context.Context, selector cluster.NodeSelec
 	return client.changeIntents(ctx, selector, intentChange{check: check, apply: cluster.NewDrainChange(allowsOtherCohorts)})
 }
 
-// CancelDrain returns the selected nodes to service. What has moved stays where it is.
-func (client *Client) CancelDrain(ctx context.Context, selector cluster.NodeSelector) error {
-	return client.changeIntents(ctx, selector, intentChange{apply: func(node *cluster.Node) {
+// CancelDrain returns the selected nodes to service. What has moved stays where it is. It returns the new policy of each cohort
+// that has needed a narrower one.
+func (client *Client) CancelDrain(ctx context.Context, selector cluster.NodeSelector) (narrowed map[string]erasure.Profile, err error) {
+	selected, err := client.selectNodes(ctx, selector)
+	if err != nil {
+		return nil, err
+	}
+	err = client.changeIntents(ctx, selector, intentChange{apply: func(node *cluster.Node) {
 		node.Intent.IsDraining, node.Intent.AllowsOtherCohorts = false, false
 	}})
+	if err != nil {
+		return nil, err
+	}
+	return client.listNarrowedPolicies(ctx, selected.Map)
 }
 
 func (client *Client) listDrainObstacles(ctx context.Context, selected selection, allowsOtherCohorts bool) ([]string, error) {

@@ -31,17 +31,23 @@ func (client *Client) ConfirmLabels(ctx context.Context, selector cluster.NodeSe
 	if _, err := callRoot(ctx, client, coordinator.ConfirmLabels, request); err != nil {
 		return nil, nil, err
 	}
-	confirmed, err := client.cluster.SyncMap(ctx)
+	narrowed, err = client.listNarrowedPolicies(ctx, selected.Map)
+	return changed, narrowed, err
+}
+
+// listNarrowedPolicies returns the profile of each cohort whose policy has changed since previous without a wave.
+func (client *Client) listNarrowedPolicies(ctx context.Context, previous *cluster.Map) (map[string]erasure.Profile, error) {
+	current, err := client.cluster.SyncMap(ctx)
 	if err != nil {
-		return changed, nil, err
+		return nil, err
 	}
-	narrowed = map[string]erasure.Profile{}
-	for cohort, policy := range confirmed.Policies {
-		if !confirmed.Wave.HasActiveCohort(cohort) && policy.Profile != selected.GetPolicy(cohort).Profile {
+	narrowed := map[string]erasure.Profile{}
+	for cohort, policy := range current.Policies {
+		if !current.Wave.HasActiveCohort(cohort) && policy.Profile != previous.GetPolicy(cohort).Profile {
 			narrowed[cohort] = policy.Profile
 		}
 	}
-	return changed, narrowed, nil
+	return narrowed, nil
 }
 
 func (status *Status) addLabelWarnings(clusterMap *cluster.Map) {

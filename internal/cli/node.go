@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,6 +12,7 @@ import (
 	"restripe/internal/admin"
 	"restripe/internal/cli/display"
 	"restripe/internal/cluster"
+	"restripe/internal/erasure"
 )
 
 // rebalanceTimeout covers the report of a rebalance, which plans every volume.
@@ -62,12 +64,16 @@ func newConfirmCommand() *cobra.Command {
 		for _, node := range changed {
 			fmt.Fprintf(command.OutOrStdout(), "Node %s now has %s, instead of rack %s and cohort %s.\n", node.Name, node.UnconfirmedLabels, node.Rack, node.Cohort)
 		}
-		for cohort, profile := range narrowed {
-			fmt.Fprintf(command.OutOrStdout(), "New data of cohort %s is now written as %s, to survive the loss of a rack. "+
-				"Existing data needs `restripe convert --cohort %[1]s --to %[2]s`.\n", cohort, profile)
-		}
+		printNarrowedPolicies(command.OutOrStdout(), narrowed)
 		return err
 	})
+}
+
+func printNarrowedPolicies(output io.Writer, narrowed map[string]erasure.Profile) {
+	for cohort, profile := range narrowed {
+		fmt.Fprintf(output, "New data of cohort %s is now written as %s, to survive the loss of a rack. "+
+			"Existing data needs `restripe convert --cohort %[1]s --to %[2]s`.\n", cohort, profile)
+	}
 }
 
 func newDrainCommand() *cobra.Command {
@@ -80,7 +86,9 @@ func newDrainCommand() *cobra.Command {
 	isJSON := addJSONFlag(command.Flags())
 	return setNodeAction(command, false, func(ctx context.Context, client *admin.Client, selector cluster.NodeSelector) (err error) {
 		if *shouldCancel {
-			err = client.CancelDrain(ctx, selector)
+			var narrowed map[string]erasure.Profile
+			narrowed, err = client.CancelDrain(ctx, selector)
+			printNarrowedPolicies(command.ErrOrStderr(), narrowed)
 		} else {
 			err = client.StartDrain(ctx, selector, *allowsOtherCohorts)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
+	"restripe/internal/config"
 	"restripe/internal/erasure"
 	"restripe/internal/placement"
 )
@@ -70,15 +71,35 @@ func (current *Map) NarrowNewCohort(cohort string, previous *Map) bool {
 	}
 	for _, other := range previous.listPermanentCohorts() {
 		profile := previous.GetPolicy(other).Profile
-		policy.Profile = current.narrowProfile(policy.Profile, profile, min(maxDomain, previous.GetRequiredDomain(profile)))
+		domain := min(maxDomain, previous.GetRequiredDomain(profile))
+		// The other cohort may be narrower than domain needs, because of the age of its disks.
+		narrowed := current.narrowProfile(policy.Profile, profile, domain)
+		wider := slices.DeleteFunc(ListWriteProfiles(policy.Profile), func(candidate erasure.Profile) bool { return candidate.DataCount <= narrowed.DataCount })
+		policy.Profile = current.selectTolerantProfile(append(wider, narrowed), domain)
 	}
 	if policy == current.GetPolicy(cohort) || current.Wave.HasActiveCohort(cohort) {
 		return false
 	}
-	policy.IsFrozen = policy.IsFrozen || isReturning
+	policy.IsFrozen = policy.IsFrozen || isReturning || current.isConvertedOnlyByNarrowing(cohort, policy.Profile, previous)
 	current.Policies = current.clonePolicies()
 	current.Policies[cohort] = policy
 	return true
+}
+
+// isConvertedOnlyByNarrowing reports whether the nodes that enter cohort from another one of previous all come from a policy that
+// satisfies that of cohort, and some from one that does not satisfy narrowed.
+func (current *Map) isConvertedOnlyByNarrowing(cohort string, narrowed erasure.Profile, previous *Map) (isConverted bool) {
+	for id, node := range previous.Nodes {
+		if node.Cohort == cohort || current.Nodes[id].Cohort != cohort || !node.HasRole(config.RoleStorage) {
+			continue
+		}
+		former := previous.GetPolicy(node.Cohort).Profile
+		if CombineProfiles(former, current.GetPolicy(cohort).Profile) != former || previous.isUnfrozen(node) || previous.Wave.HasActiveCohort(node.Cohort) {
+			return false
+		}
+		isConverted = isConverted || CombineProfiles(former, narrowed) != former
+	}
+	return isConverted
 }
 
 // RecordDomainBeforeDrain follows the start of a drain in cohort. It reports whether it has assigned to current.DomainsBeforeDrain.

@@ -25,7 +25,8 @@ func TestDrainIsRefusedUnlessAllVolumesTogetherFitOnTheirTargets(t *testing.T) {
 				require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
 			}
 			c.finishConversion(c.startConversion(wideProfile), wideProfile)
-			require.NoError(t, c.admin.CancelDrain(c.ctx, selectNodes(spare)))
+			_, err := c.admin.CancelDrain(c.ctx, selectNodes(spare))
+			require.NoError(t, err)
 			storedBytes := drained.sumAllocatedBytes()
 
 			c.limitFreeSpace(storedBytes*6/10, spare)
