@@ -206,7 +206,7 @@ func (current *attempt) addHedge(ctx context.Context) {
 		}
 	}
 	if byteCount := current.countDecodeBytes(plan); byteCount > 0 || current.getCongestionWindow().hasLimit() {
-		isOverdue := time.Since(current.fetches[0].startedAt) >= current.client.latencies.getOverdueDelay(current.blockCount)
+		isOverdue := time.Since(current.fetches[0].startedAt) >= current.getOverdueDelay()
 		if !isNodeTheCause && !isOverdue || byteCount > 0 && !current.acquireUnlessAnswered(ctx, byteCount) {
 			return
 		}

@@ -139,3 +139,16 @@ func (current *attempt) hasMostlySlowInputs() bool {
 	}
 	return 2*slowCount > len(current.fetches)
 }
+
+// getOverdueDelay follows the actual latency while any size class finds the link congested. Otherwise an input that takes as long
+// as all others would be overdue, and its hedge would delay them further.
+func (current *attempt) getOverdueDelay() time.Duration {
+	latencies := &current.client.latencies
+	delay := latencies.getOverdueDelay(current.blockCount)
+	for index := range current.client.congestion {
+		if current.client.congestion[index].hasLimit() {
+			return max(delay, hedgeLatencyFactor*time.Duration(latencies[getSizeClass(current.blockCount)].unclampedMean.Load()))
+		}
+	}
+	return delay
+}

@@ -46,3 +46,21 @@ func TestCongestionLimitFallsGrowsAndExpires(t *testing.T) {
 		require.Equal(t, 19, window.runningCount)
 	})
 }
+
+func TestInputOfUsualLatencyIsNotOverdueOnCongestedLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const latency = 8 * time.Second
+		client := &Client{congestion: newCongestionWindows(func() int64 { return 0 })}
+		getDelay := func(blockCount int64) time.Duration {
+			return (&attempt{reconstruction: &reconstruction{client: client}, arena: arena{blockCount: blockCount}}).getOverdueDelay()
+		}
+		client.latencies.recordLatency(MaxPieceBlocks, latency, false)
+		rowWindow := &client.congestion[sizeClassCount-1]
+		require.NoError(t, rowWindow.acquireSlot(t.Context()))
+		rowWindow.releaseSlot(true)
+		require.Greater(t, getDelay(MaxPieceBlocks), 2*latency)
+		require.Equal(t, maxHedgeDelay, getDelay(1))
+		time.Sleep(2 * congestionExpiry)
+		require.Less(t, getDelay(MaxPieceBlocks), latency)
+	})
+}

@@ -31,6 +31,8 @@ const (
 type readLatencies [sizeClassCount]struct {
 	// mean is a moving average over the reads that have succeeded, in nanoseconds.
 	mean atomic.Int64
+	// unclampedMean is mean without the limit that recordLatency puts on a sample.
+	unclampedMean atomic.Int64
 	// sampleCount lets the first samples weigh more, so that a new process does not find every read late.
 	sampleCount atomic.Int64
 	// quantile estimates earlyHedgeQuantile, in nanoseconds. Concurrent updates may overwrite each other, which only drops a sample.
@@ -76,6 +78,8 @@ func (latencies *readLatencies) recordLatency(blockCount int64, latency time.Dur
 	}
 	if !isAbandoned {
 		sample := min(latency, 2*latencies.getHedgeDelay(blockCount))
-		class.mean.Add((int64(sample) - class.mean.Load()) / min(class.sampleCount.Add(1), latencySampleWindow))
+		sampleCount := min(class.sampleCount.Add(1), latencySampleWindow)
+		class.mean.Add((int64(sample) - class.mean.Load()) / sampleCount)
+		class.unclampedMean.Add((int64(latency) - class.unclampedMean.Load()) / sampleCount)
 	}
 }
