@@ -7,3 +7,4 @@
   It then takes one that is as durable as both profiles. A wave without the record assumes the domain of its target.
 - **Cost.** None.
 - **Test.** `TestCancellationKeepsTheRackToleranceOfWrites`, which failed before. It had required 6+3 on a cluster that always had 4 racks, and now takes a rack away during the wave.
+- **Limit.** Cancelling such an older wave from 12+3 on 4 racks leaves 6+3. No record tells whether a fifth rack left during it, so rack tolerance takes precedence over space.

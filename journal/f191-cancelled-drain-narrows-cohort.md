@@ -8,3 +8,4 @@
 - **Rejected.** Never narrowing such a cohort. The drain of a rack ignores cohorts that are leaving, so the cancellation could end the rack tolerance of writes.
 - **Cost.** One optional field in the root's configuration. A drain that an earlier version started lacks it, and its cancellation keeps the profile, as in that version.
 - **Test.** `TestCohortThatReturnsFromADrainKeepsItsProfileAndRackTolerance`, which fails without the fix. It replaces the cancelled drain in the test of F176, which required the narrowing.
+- **Report.** `drain --cancel` prints such a narrowing: `TestCancelledDrainReportsTheNarrowingOfItsCohort`.

@@ -8,3 +8,4 @@
 - **Still open.** The batches need over 30 s below about 70 KB/s, and if the cap is lowered to about a third or less while they run. The pause itself holds after the timeout.
   Cancelling them would send their inputs again after each pause, against the traffic bound. A slow pause after 74 s of 50% packet loss on a parity node was not reproduced: it took 3.5 s in one run.
 - **Test.** `TestPauseUnderALowCapEndsWithinItsDefaultTimeout` lowers the cap tenfold, and is an expected failure.
+- **Limit.** Bytes in flight take their size divided by the new cap, which has no bound. A return within 30 s must exceed the cap, repeat those bytes, or precede the end of the batches, and the manual excludes each.
