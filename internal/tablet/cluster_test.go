@@ -177,7 +177,9 @@ func (node *testNode) interceptSyncs(onSync func() error) {
 	}))
 }
 
-func (node *testNode) copyDisk() *vfs.MemFS { return node.disk.CrashClone(vfs.CrashCloneCfg{}) }
+func (node *testNode) copyDisk() *vfs.MemFS {
+	return vfstest.CrashClone(node.disk, vfs.CrashCloneCfg{})
+}
 
 // crashNodes cuts the nodes off, and then keeps only what they had synced.
 func (c *testCluster) crashNodes(nodes ...*testNode) {

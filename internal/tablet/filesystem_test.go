@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/rpc"
+	"restripe/internal/tablet/vfstest"
 )
 
 func needsDescriptor(operation errorfs.Op) bool {
@@ -204,7 +205,7 @@ func TestErrorAtStartupLosesNothing(t *testing.T) {
 				require.NoError(t, err)
 				break
 			}
-			count, err = c.readStoredCount(options, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: mathrand.New(mathrand.NewPCG(1, 1))}))
+			count, err = c.readStoredCount(options, vfstest.CrashClone(disk, vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: mathrand.New(mathrand.NewPCG(1, 1))}))
 			require.NoError(t, err, "after %v in operation %d", errno, failedNumber)
 			require.EqualValues(t, 6, count, "after %v in operation %d", errno, failedNumber)
 		}

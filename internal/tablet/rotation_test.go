@@ -21,7 +21,7 @@ func TestCrashDuringManifestRotationOpensWithAllSyncedKeys(t *testing.T) {
 	disk, random, syncedKeyCount, syncedKeyCounts := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1)), 0, map[*vfs.MemFS]int{}
 	recordCrashes := func() {
 		for _, percent := range []int{0, 50, 100} {
-			clone := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})
+			clone := vfstest.CrashClone(disk, vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})
 			// A clone of MemFS can have both names of an unsynced rename, which is atomic on a real file system.
 			markers := listTestFiles(t, clone, "marker."+manifestMarkerName, "")
 			if len(markers) > 1 && len(listTestFiles(t, disk, markers[0], "")) == 0 {

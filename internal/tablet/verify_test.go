@@ -68,7 +68,7 @@ func writeSequence(t *testing.T, onOperation func(disk *vfs.MemFS, syncedKeyCoun
 			}
 		}
 	}
-	return disk.CrashClone(vfs.CrashCloneCfg{})
+	return vfstest.CrashClone(disk, vfs.CrashCloneCfg{})
 }
 
 // readSequence returns the error of the open or of a read. Without one, it requires that the keys are a prefix of those written.
@@ -111,7 +111,7 @@ func readTestFile(t *testing.T, disk vfs.FS, name string) []byte {
 
 // replaceTestFile returns a copy of disk in which the file name has content, or is removed if content is nil.
 func replaceTestFile(t *testing.T, disk *vfs.MemFS, name string, content []byte) *vfs.MemFS {
-	disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+	disk = vfstest.CrashClone(disk, vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
 	path := disk.PathJoin(testDirectory, name)
 	require.NoError(t, disk.RemoveAll(path))
 	if content != nil {
@@ -160,7 +160,7 @@ func TestPowerLossAtAnyOperationOpensWithAllSyncedKeys(t *testing.T) {
 		for _, percent := range []int{0, 50, 100} {
 			// Pebble's creation of a database relies on the order of directory entries, which MemFS does not keep.
 			if percent != 50 || syncedKeyCount > 0 {
-				syncedKeyCounts[disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})] = syncedKeyCount
+				syncedKeyCounts[vfstest.CrashClone(disk, vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})] = syncedKeyCount
 			}
 		}
 	})
@@ -224,10 +224,10 @@ func TestCopyOverAnotherCopyNeverOpensWithAGap(t *testing.T) {
 	copies := map[string]*vfs.MemFS{}
 	restarted := writeSequence(t, func(disk *vfs.MemFS, syncedKeyCount int) {
 		if name := fmt.Sprint(syncedKeyCount, " keys"); syncedKeyCount > 0 && copies[name] == nil {
-			copies[name] = disk.CrashClone(vfs.CrashCloneCfg{})
+			copies[name] = vfstest.CrashClone(disk, vfs.CrashCloneCfg{})
 		}
 	})
-	early := copies["1 keys"].CrashClone(vfs.CrashCloneCfg{})
+	early := vfstest.CrashClone(copies["1 keys"], vfs.CrashCloneCfg{})
 	for name, disk := range map[string]*vfs.MemFS{"a late restart": restarted, "an early restart": early} {
 		_, err := readSequence(t, disk, name)
 		require.NoError(t, err)

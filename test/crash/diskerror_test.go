@@ -21,6 +21,7 @@ import (
 	"restripe/internal/server"
 	"restripe/internal/storage/shardstore/memfs"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/vfstest"
 )
 
 var transientErrors = []syscall.Errno{syscall.EMFILE, syscall.EIO}
@@ -216,7 +217,7 @@ func (c *testCluster) startWithFailedCall(node *testNode, callIndex int64, errno
 		require.ErrorContains(c.t, err, errno.Error(), "call %d", callIndex)
 	}
 	// A real process would release its file locks by exiting.
-	node.metadataDisk = node.metadataDisk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+	node.metadataDisk = vfstest.CrashClone(node.metadataDisk, vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
 	return hasFailedCall
 }
 

@@ -79,7 +79,7 @@ func (node *testNode) hasExited() bool { return len(node.exited) > 0 }
 
 // dropUnsyncedMetadata gives the next start the durable state of the metadata disk. A running server keeps the old disk.
 func (node *testNode) dropUnsyncedMetadata() {
-	node.metadataDisk = node.metadataDisk.CrashClone(vfs.CrashCloneCfg{})
+	node.metadataDisk = vfstest.CrashClone(node.metadataDisk, vfs.CrashCloneCfg{})
 }
 
 func (node *testNode) sumAllocatedBytes() (allocatedBytes int64) {

@@ -9,6 +9,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/tablet/vfstest"
 )
 
 // The repair of the listed shards issues the numbers of their drained copies again, after which a sweep takes those for orphans.
@@ -19,7 +20,7 @@ func TestObjectsSurviveRollbackOfADrain(t *testing.T) {
 	objects := c.putObjects("large/", []int64{rowSize})
 	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
 	_, holders := c.locateRowHolders(objects[0])
-	oldDisk := voter.metadataDisk.CrashClone(vfs.CrashCloneCfg{})
+	oldDisk := vfstest.CrashClone(voter.metadataDisk, vfs.CrashCloneCfg{})
 	for _, slot := range []int{3, 2, 1, 0} {
 		require.NoError(t, c.admin.StartDrain(c.ctx, selectNodes(holders[slot]), true))
 		require.NoError(t, c.admin.WaitForDrain(c.ctx, selectNodes(holders[slot]), func(string) {}))

@@ -13,6 +13,7 @@ import (
 	"restripe/internal/control/coordinator"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/metadata"
+	"restripe/internal/tablet/vfstest"
 )
 
 // The tablet issues the number of the packed volume again, after which a sweep takes its files for orphans.
@@ -50,7 +51,7 @@ func TestObjectsSurviveRollbackOfMovesIntoListedVolume(t *testing.T) {
 func (c *testCluster) requireRecoveryOfLostMoves(earlier []workload.Object, moveObjects func([]workload.Object)) {
 	t, gateway, voter := c.t, c.metadataNodes[0], c.metadataNodes[1]
 	objects := c.putObjects("moved/", smallSizes)
-	oldDisk := voter.metadataDisk.CrashClone(vfs.CrashCloneCfg{})
+	oldDisk := vfstest.CrashClone(voter.metadataDisk, vfs.CrashCloneCfg{})
 	moveObjects(objects)
 
 	running := append([]*testNode{gateway, voter}, c.storageNodes...)

@@ -13,6 +13,7 @@ import (
 	"restripe/internal/rpc"
 	"restripe/internal/storage"
 	"restripe/internal/storage/shardstore/memfs"
+	"restripe/internal/tablet/vfstest"
 )
 
 // The storage nodes have the later count of moved bytes, but their probes fail. The test takes the steps of a deletion itself,
@@ -22,7 +23,7 @@ func TestRegressedRootAuthorizesNoDeletionBeforeItsFirstProbeReply(t *testing.T)
 	voter, object := c.metadataNodes[1], workload.Object{Key: markedKey}
 	c.waitForNewLineage("")
 	c.putContent(markedKey, bytes.Repeat(marker, 300))
-	oldDisk := voter.metadataDisk.CrashClone(vfs.CrashCloneCfg{})
+	oldDisk := vfstest.CrashClone(voter.metadataDisk, vfs.CrashCloneCfg{})
 	c.moveObjects([]workload.Object{object})
 	packed, _ := c.locateFirstRow(object)
 	require.NotEmpty(t, c.findMarker())

@@ -19,6 +19,7 @@ import (
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/vfstest"
 )
 
 // startSoleVoterCluster returns a cluster whose first metadata node is only a gateway, and whose second is the sole
@@ -58,7 +59,7 @@ func (c *testCluster) waitForVoterCount(expectedCount int) {
 
 // readLineageFile returns the durable content of the file, or "" if there is none.
 func (node *testNode) readLineageFile() string {
-	file, err := node.metadataDisk.CrashClone(vfs.CrashCloneCfg{}).Open(filepath.Join(node.settings.Directory, "root-lineage.json"))
+	file, err := vfstest.CrashClone(node.metadataDisk, vfs.CrashCloneCfg{}).Open(filepath.Join(node.settings.Directory, "root-lineage.json"))
 	if err != nil {
 		return ""
 	}
@@ -99,7 +100,7 @@ func TestSecondGroupDestroysNothing(t *testing.T) {
 	early, garbage := c.putObjects("early/", []int64{rowSize}), c.putObjects("garbage/", mixedSizes)
 	require.NoError(t, c.s3.DeleteObjects(c.ctx, garbage))
 	oldLineage := c.waitForNewLineage("")
-	oldDisk := first.metadataDisk.CrashClone(vfs.CrashCloneCfg{})
+	oldDisk := vfstest.CrashClone(first.metadataDisk, vfs.CrashCloneCfg{})
 
 	c.startNodes(second)
 	c.waitForVoterCount(2)
@@ -147,7 +148,7 @@ func TestMovesOfSecondGroupDestroyNothing(t *testing.T) {
 	objects := c.putObjects("objects/", memberSizes)
 	sources := c.listObjectVolumes(objects...)
 	oldLineage := c.waitForNewLineage("")
-	oldDisk := first.metadataDisk.CrashClone(vfs.CrashCloneCfg{})
+	oldDisk := vfstest.CrashClone(first.metadataDisk, vfs.CrashCloneCfg{})
 	c.startNodes(second)
 	c.waitForVoterCount(2)
 	c.waitForNewLineage(oldLineage)
