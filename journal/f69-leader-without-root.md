@@ -9,4 +9,5 @@ A leader that has started checks this every 2 s. One that is starting does so be
 A blind handover with a backoff was rejected. While the root has no quorum, it would replace a leader that accepts writes by one that cannot start.
 The cost is 7 calls per check and tablet during an outage of the root.
 
-Test: `TestLeaderThatAloneLacksTheRootHandsOver`.
+Tests: `TestLeaderThatAloneLacksTheRootHandsOver` and `TestLeaderOfTwelveVotersThatAloneLacksTheRootHandsOver`.
+The original case needs a tablet that shares no member with the root, which takes 24 servers with 12 voters. With those, 0 of 30 PUTs failed.

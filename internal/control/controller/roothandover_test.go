@@ -37,13 +37,13 @@ func openTestHost(t *testing.T, endpoint *rpctest.Endpoint, onLeadership func(co
 	return host
 }
 
-// startVotersWithoutRoot returns the 3 voters of a tablet.
-func startVotersWithoutRoot(t *testing.T) (voters []*voterWithRoot) {
+// startVotersWithoutRoot returns the voterCount voters of a tablet.
+func startVotersWithoutRoot(t *testing.T, voterCount int) (voters []*voterWithRoot) {
 	var peers []topology.Peer
 	credentials, root := rpctest.NewCredentials(t), &stubRoot{}
 	root.head.Store(&storage.Lineage{})
-	for id := topology.NodeID(1); id <= 3; id++ {
-		endpoint, rootEndpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: id}), rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 10 + id})
+	for id := topology.NodeID(1); int(id) <= voterCount; id++ {
+		endpoint, rootEndpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: id}), rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 100 + id})
 		voter := &voterWithRoot{service: NewService(id, cluster.NewClient(endpoint.Client, []string{rootEndpoint.Peer.Address}))}
 		rootHost := openTestHost(t, rootEndpoint, nil)
 		ConfirmLineages.Handle(rootHost, root.confirmLineages)
@@ -81,7 +81,15 @@ func hasStartedWithRoot(voter *voterWithRoot, leader *tablet.Leader) bool {
 
 func TestLeaderThatAloneLacksTheRootHandsOver(t *testing.T) {
 	t.Parallel()
-	voters := startVotersWithoutRoot(t)
+	requireHandoversWithoutRoot(t, startVotersWithoutRoot(t, 3))
+}
+
+func TestLeaderOfTwelveVotersThatAloneLacksTheRootHandsOver(t *testing.T) {
+	t.Parallel()
+	requireHandoversWithoutRoot(t, startVotersWithoutRoot(t, 12))
+}
+
+func requireHandoversWithoutRoot(t *testing.T, voters []*voterWithRoot) {
 	isolated := waitForLeadingVoter(t, voters, func(*voterWithRoot, *tablet.Leader) bool { return true })
 	// The first isolated leader has not started, and the second has.
 	for range 2 {
@@ -97,7 +105,7 @@ func TestLeaderThatAloneLacksTheRootHandsOver(t *testing.T) {
 func TestNewLeaderStartsWhileTheRootHasNoQuorum(t *testing.T) {
 	t.Parallel()
 	var startErr error
-	waitForLeadingVoter(t, startVotersWithoutRoot(t), func(voter *voterWithRoot, leader *tablet.Leader) bool {
+	waitForLeadingVoter(t, startVotersWithoutRoot(t, 3), func(voter *voterWithRoot, leader *tablet.Leader) bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
 		_, startErr = voter.service.registry.WaitForState(ctx, leader)

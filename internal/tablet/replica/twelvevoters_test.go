@@ -77,6 +77,27 @@ func TestColdStartOfTwelveVotersBeyondTheToleranceNeedsADeclaration(t *testing.T
 	}
 }
 
+// The 3 absent voters may be the only ones that have a write of 7: the 3 others may have old disks.
+func TestColdStartOfTwelveVotersWithThreeAbsentAndOneEmptyWaits(t *testing.T) {
+	for _, oldCount := range []int{2, 3} {
+		runSeeds(t, fmt.Sprint(oldCount, " old disks"), func(t *testing.T, seed uint64) time.Duration {
+			s := startScenarioWithVoters(t, seed, 12)
+			s.repairDelay = 3 * time.Second
+			stale, holders, others := s.commitAndCutPower(oldCount, 1)
+			s.startNodes(stale, others, holders[3:])
+			s.requireNoLeader(3*s.repairDelay, s.nodes)
+			if oldCount == 3 {
+				s.startNode(holders[0])
+			} else {
+				s.declareLost(holders[:3], false)
+			}
+			delay := s.requireNextWrite(5 * time.Second)
+			s.requireAgreement(int64(len(s.checker.requests)))
+			return delay
+		})
+	}
+}
+
 // Eight former members of 12 hear only each other, and no record contradicts them.
 func TestFormerMembersOfTwelveWithThreeOldDisksElectNoLeader(t *testing.T) {
 	runSeeds(t, "12 voters", func(t *testing.T, seed uint64) time.Duration {
