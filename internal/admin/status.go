@@ -16,6 +16,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/metadata"
 )
 
 // maxJoinedProblems bounds the problems in the error of a wait.
@@ -83,6 +84,7 @@ func newStatus(clusterMap *cluster.Map, report coordinator.Report) *Status {
 	}
 	status.Outages = listOutages(clusterMap, report)
 	status.addUnreadableData(summary)
+	status.addRegression(clusterMap.Restore, report)
 	status.addReportGaps(clusterMap, report)
 	for _, id := range report.SilentNodes {
 		status.addProblem("node %s did not answer", clusterMap.Nodes[id].Name)
@@ -123,6 +125,18 @@ func newStatus(clusterMap *cluster.Map, report coordinator.Report) *Status {
 
 func (status *Status) addProblem(format string, arguments ...any) {
 	status.Problems = append(status.Problems, fmt.Sprintf(format, arguments...))
+}
+
+// addRegression reports metadata that has lost committed records. No record says which objects have moved since.
+func (status *Status) addRegression(restore cluster.Restore, report coordinator.Report) {
+	refusal, isRootRefused := report.TabletFailures[metadata.RootTablet]
+	if isRootRefused {
+		status.addProblem("%s: start the metadata servers with their current disks, or take a new backup and restore it", refusal)
+	}
+	if isRootRefused || restore.HasLostMoves {
+		status.MinFaultTolerance = min(status.MinFaultTolerance, cluster.LostRowHealth.FaultTolerance)
+		status.Outages = append(status.Outages, "the metadata has regressed, so moved objects may be unreadable")
+	}
 }
 
 func (status *Status) addUnreadableData(summary controller.Summary) {

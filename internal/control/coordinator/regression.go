@@ -1,9 +1,17 @@
 package coordinator
 
 import (
+	"context"
+	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 
+	"github.com/dustin/go-humanize/english"
+
+	"restripe/internal/cluster"
 	"restripe/internal/control/controller"
+	"restripe/internal/storage"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -41,6 +49,29 @@ func (m *monitor) detectRootRegression(editor mapEditor) error {
 	if lineage.MovedBytes > storedBytes {
 		movedBytesTable.Put(editor.transaction, nil, lineage.MovedBytes)
 		editor.quarantineShardFiles(m.leader.GetID())
+	}
+	return nil
+}
+
+// addLineageRefusals reports the nodes that are up and know a token which the root lacks. Their files need no quarantine, because
+// they refuse every call that this root has confirmed. The lineage is read after the replies, so it is not stale.
+func (m *monitor) addLineageRefusals(ctx context.Context, clusterMap *cluster.Map, report *Report) error {
+	heads := map[string]storage.Lineage{}
+	m.mutex.Lock()
+	for id, seen := range m.observations {
+		if node, isListed := clusterMap.Nodes[id]; isListed && node.State == cluster.NodeUp && seen.reply != nil {
+			heads[node.Name] = seen.reply.LineageHead
+		}
+	}
+	m.mutex.Unlock()
+	lineage, err := tablet.View(ctx, m.leader, m.readRootLineage)
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(heads, func(_ string, head storage.Lineage) bool { return lineage.Extends(head) })
+	if len(heads) > 0 {
+		report.TabletFailures[m.leader.GetID()] = fmt.Sprintf("the root lacks a change of its members, and is refused by %s, such as %s",
+			english.Plural(len(heads), "storage node", ""), slices.Min(slices.Collect(maps.Keys(heads))))
 	}
 	return nil
 }

@@ -56,6 +56,7 @@ type Report struct {
 	Summary           controller.Summary
 	UnansweredTablets []tablet.ID
 	// TabletFailures holds the error of each unanswered tablet that is unavailable, and not just late.
+	// An entry for the root means that storage nodes refuse its lineage.
 	TabletFailures map[tablet.ID]string
 	// OutdatedTabletCount counts the tablets with controller.TabletReport.IsOutdated.
 	OutdatedTabletCount int
@@ -104,7 +105,7 @@ func (c *coordinator) getExactReport(ctx context.Context, maxAge time.Duration, 
 	})
 	report.SilentNodes = silent
 	c.confirmCurrentMembers(ctx, clusterMap, report)
-	return report, err
+	return report, cmp.Or(err, c.addLineageRefusals(ctx, clusterMap, &report))
 }
 
 // getBoundedReport probes the nodes while it collects the published summaries, and omits the tablets that have not
@@ -126,7 +127,7 @@ func (c *coordinator) getBoundedReport(ctx context.Context, deadline time.Time) 
 	probes.Wait()
 	report.SilentNodes, report.RestartedNodes = c.listUnconfirmedNodes(nodes, startedAt)
 	c.confirmCurrentMembers(boundedCtx, clusterMap, report)
-	return report, cmp.Or(err, ctx.Err())
+	return report, cmp.Or(err, ctx.Err(), c.addLineageRefusals(ctx, clusterMap, &report))
 }
 
 // listUnconfirmedNodes returns those of nodes that have not answered since a time, and those whose answer starts a new epoch.
