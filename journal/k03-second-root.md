@@ -22,14 +22,15 @@ and asks them while its recovery waits. Any one witness with a newer membership 
 | Require the majority after `declare-lost` too | An operator could not start the metadata servers alone |
 
 Seven former members, four of them on old disks, need no lost voter, so they elected a leader before they asked any witness. A model's review of this entry found that the witnesses could prevent it.
-The recovery now starts from the node's own record, which a majority of the witnesses updates at each start (`TestSevenFormerMembersFormNoSecondRoot`). That adds no call and no wait.
+A failed attempt started the recovery from the node's own record, which the witnesses update at each start. It passed `TestSevenFormerMembersFormNoSecondRoot`, but the real root then found no quorum
+after a second root had run: `TestSecondGroupDestroysNothing` failed in 10 of 12 runs, and in none of 12 without it. Probably its members adopted the second root's record. The change is undone, and the first test is expected to fail.
 
 ## Cost, and what remains
 
 A cold start with 2 or 3 absent servers now also waits for half of the witnesses, or for `declare-lost`. Every node has one more small file.
 
 A second root still forms if no reachable witness has seen the change, and either a majority of them has missed it or an operator declares the current members lost.
-It also forms if 7 former members, with 4 old disks, start before the witnesses that have seen the change. Two old disks without any change of members are K2.
+It also forms if 7 former members return unaware, which takes 4 old disks. Two old disks without any change of members are K2.
 `TestFormerMembersFormNoSecondRootAmongUnawareWitnesses` shows the first case on real processes, and is expected to fail.
 
 No protocol prevents the loss in these cases. Let the disks be copied, and the three members and the unaware witnesses stop, at one instant. What returns has the bytes that a power failure at that instant

@@ -71,27 +71,9 @@ func (records *membershipRecords) getMembership(id tablet.ID) (membership tablet
 	return records.root, records.isRootChecked || !records.needsWitnesses()
 }
 
-// adoptOwnRecord gives the root's recovery the node's own record, which refreshRecord has updated. Enough former members
-// complete a recovery without a lost voter, and so before any poll of the witnesses.
-func (records *membershipRecords) adoptOwnRecord(epoch metadata.RestoreEpoch) {
-	if own := records.cluster.GetRootRecord(); own.RestoreEpoch == epoch {
-		records.setRootMembership(own.Membership)
-	}
-}
-
-func (records *membershipRecords) setRootMembership(membership tablet.Membership) {
-	records.mutex.Lock()
-	defer records.mutex.Unlock()
-	records.root = membership
-}
-
 // pollWitnesses asks the witnesses while the root's recovery on host waits for a voter. It returns once there is a map, or ctx ends.
 // A majority of them must answer, unless an operator has declared the absent servers lost.
 func (records *membershipRecords) pollWitnesses(ctx context.Context, host *tablet.Host, epoch *epochFile) {
-	// The record of a node without replicas may be that of an earlier cluster than the one which it will join.
-	if host.CountReplicas() > 0 {
-		records.adoptOwnRecord(epoch.getEpoch())
-	}
 	runUntilFirstMap(ctx, records.cluster, "confirm the root's members", witnessPollInterval, func(ctx context.Context) error {
 		if !host.HasAbsentVoters(metadata.RootTablet) || !records.needsWitnesses() {
 			return nil
