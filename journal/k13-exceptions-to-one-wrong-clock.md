@@ -30,3 +30,5 @@ Without one it takes its voters' time until the next round, because a restore ne
 |---|---|
 | The nodes that are up span under 3 machines | The machine with more voters decides. Two clocks that differ look the same whichever is wrong. The earlier time cannot break the tie, because a suspension of one machine looks like a step of the other. Refusing would let any gateway's clock stop all writes. `TestWrongClockOfAMachineWithMostVotersIsOutvoted` is expected to fail |
 | A leader is suspended for under 5 s | Its time is early by that much for up to 2 s. That is within the 5 s by which right clocks may differ, so no caller's clock can show it |
+
+Commit 5400610 covers servers without a map and suspensions under 5 s. It was undone while the failures of another change were traced, and no failure is attributed to it.
