@@ -1,6 +1,6 @@
 # K13: exceptions to "one wrong clock"
 
-A model-run review of the [cluster time](cluster-time.md#what-remains) listed three. Two are fixed.
+A model-run review of the [cluster time](cluster-time.md#what-remains) listed three. Only a part of one remains.
 
 ## A gateway that resumes: fixed
 
@@ -22,13 +22,26 @@ A round ended once a majority of the voters agreed, even if they shared a clock.
 one node on each of up to 5 further machines, and takes the time on which two machines agree. `TestWitnessesOutvoteAMachineWithMostVoters` shows it with simulated machine IDs; it has not run on separate machines.
 
 In such a cluster, writes that need a round wait while no other machine answers, until those nodes count as down. A server that starts waits up to 2 s for the map.
-Without one it takes its voters' time until the next round, because a restore needs a time before there is a root.
+
+## A server without a map: fixed
+
+It took its voters' time, because a restore needs a time before there is a root. It now asks its seeds, its stored witnesses of the root and up to 64 announced nodes for their machines, and
+goes on as with a map. That adds up to 3 s to such a round while one of them is silent. Test: `TestServerWithoutAMapFindsOtherMachines`.
+
+A server that had started before the other machines kept its wrong time until its next round, even for a caller that was a year behind it. A caller on another machine that is over 5 s behind now causes a round.
+
+## A suspension of under 5 s: fixed
+
+The limit for the agreement of two clocks also served to detect a suspension. That now has its own, 100 ms: for the leader's check of a caller, a gateway's steps in both directions, and the second check of a request.
+
+A time that a leader commits without a round is at most 100 ms before the sender's reading, which is right if the leader's is the one wrong clock. A limit of 0 was rejected on paper: clocks under NTP differ by milliseconds, so many writes would need a round.
+
+The cost arises where clocks differ by over 100 ms. Writes through a gateway that is ahead wait for a shared round. If leaders differ that much, gateways read the keys more often, and answer 503 sooner while the root is unreachable.
+
+Tests, all with simulated clocks: `TestCallerThatContradictsTheLeadersTimeCausesARound`, `TestAnswerOfABrieflySuspendedLeaderDoesNotDelayTheTime`, `TestBriefSuspensionCountsAsAForwardStep`, `TestBrieflySuspendedGatewayServesNoRevokedKey`.
 
 ## Open
 
 | Exception | State |
 |---|---|
-| The nodes that are up span under 3 machines | The machine with more voters decides. Two clocks that differ look the same whichever is wrong. The earlier time cannot break the tie, because a suspension of one machine looks like a step of the other. Refusing would let any gateway's clock stop all writes. `TestWrongClockOfAMachineWithMostVotersIsOutvoted` is expected to fail |
-| A leader is suspended for under 5 s | Its time is early by that much for up to 2 s. That is within the 5 s by which right clocks may differ, so no caller's clock can show it |
-
-Commit 5400610 covers servers without a map and suspensions under 5 s. It was undone while the failures of another change were traced, and no failure is attributed to it.
+| The nodes that a server knows and reaches span under 3 machines | The machine with more voters decides. Two clocks that differ look the same whichever is wrong. The earlier time cannot break the tie, because a suspension of one machine looks like a step of the other. Refusing would let any gateway's clock stop all writes. `TestWrongClockOfAMachineWithMostVotersIsOutvoted` is expected to fail |

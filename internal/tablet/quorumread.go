@@ -92,8 +92,8 @@ func readFromQuorum[Response any](ctx context.Context, r *route, method string, 
 		if received.reply.Disposition != dispositionAnswered {
 			continue
 		}
-		// A follower samples the time rarely, so its reading only corrects a router that is far behind.
-		if reading := received.reply.getReading(startedAt); r.router.clock.GetSkew(reading) > clock.MaxSkew {
+		// A follower samples the time rarely, so its reading only corrects a router that has been suspended.
+		if reading := received.reply.getReading(startedAt); r.router.clock.GetSkew(reading) > clock.MaxLag {
 			r.router.clock.ApplyReading(reading)
 		}
 		var err error

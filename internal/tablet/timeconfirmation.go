@@ -55,15 +55,21 @@ func (sampler *clockSampler) takeRequests() []timeRequest {
 	return requests
 }
 
-// isConfirmedByCaller reports whether the clock of the caller in ctx shows that now is not behind. A caller that is
-// behind proves that too, because at most one clock is wrong. Background work has the host's own machine as its caller.
+// isConfirmedByCaller reports whether the clock of the caller in ctx agrees with now, and shows that it is not behind.
+// Background work has the host's own machine as its caller.
 func (host *Host) isConfirmedByCaller(ctx context.Context, now time.Time) bool {
 	caller, _ := ctx.Value(callerClockKey{}).(wallClock)
 	if caller == (wallClock{}) {
 		caller = readWallClock()
 	}
-	isIndependent := caller.Machine != clock.GetMachineID() || !host.sampler.hasOtherMachines.Load()
-	return isIndependent && !now.IsZero() && time.UnixMicro(caller.UnixMicroseconds).Sub(now) <= clock.MaxSkew
+	lag := time.UnixMicro(caller.UnixMicroseconds).Sub(now)
+	switch {
+	case now.IsZero():
+		return false
+	case caller.Machine != clock.GetMachineID():
+		return -clock.MaxSkew <= lag && lag <= clock.MaxLag
+	}
+	return !host.sampler.hasOtherMachines.Load() && lag <= clock.MaxSkew
 }
 
 // confirmTime returns once a quorum has set the host's clock, in a round that started after the call.

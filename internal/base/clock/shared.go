@@ -11,6 +11,9 @@ import (
 // MaxSkew is the greatest difference at which two wall clocks agree.
 const MaxSkew = 5 * time.Second
 
+// MaxLag is how far a time may be behind another machine's before it counts as that of a machine that has been suspended.
+const MaxLag = 100 * time.Millisecond
+
 // Reading is the wall time of some machine, which that machine has read between SentAt and ReceivedAt. Those two are
 // results of time.Now in this process, and only their monotonic parts are used.
 type Reading struct {
@@ -53,7 +56,7 @@ type Shared struct {
 	anchor Reading
 	// lastTime is the latest result of GetTime. Each result exceeds it, unless a correction goes back by more than MaxSkew.
 	lastTime time.Time
-	// disputedAt is the monotonic time since which every reading has been more than MaxSkew behind, or zero.
+	// disputedAt is the monotonic time since which every reading has been more than MaxLag behind, or zero.
 	disputedAt time.Time
 }
 
@@ -107,26 +110,26 @@ func (shared *Shared) GetSkew(reading Reading) time.Duration {
 
 // ApplyReading corrects the clock by the least amount that makes it agree with a reading of another Shared clock.
 // That clock is behind if its machine has just resumed from a suspension. So readings that would move the time back by
-// more than MaxSkew count only after they have persisted for MaxSkew, which is longer than that machine takes to correct its time.
+// more than MaxLag count only after they have persisted for MaxSkew, which is longer than that machine takes to correct its time.
 func (shared *Shared) ApplyReading(reading Reading) {
 	shared.mutex.Lock()
 	defer shared.mutex.Unlock()
 	reference := shared.getReference()
 	offset := reading.getOffset(reference)
-	if shared.HasTime() && offset < -MaxSkew {
+	if shared.HasTime() && offset < -MaxLag {
 		shared.disputedAt = cmp.Or(shared.disputedAt, reading.ReceivedAt)
 		if reading.ReceivedAt.Sub(shared.disputedAt) < MaxSkew {
 			return
 		}
 	}
-	if shared.HasTime() && offset > MaxSkew {
+	if shared.HasTime() && offset > MaxLag {
 		shared.forwardStepCount.Add(1)
 	}
 	shared.disputedAt = time.Time{}
 	shared.setAnchor(reference, offset)
 }
 
-// CountForwardSteps returns how often ApplyReading has found the clock more than MaxSkew behind.
+// CountForwardSteps returns how often ApplyReading has found the clock more than MaxLag behind.
 func (shared *Shared) CountForwardSteps() uint64 { return shared.forwardStepCount.Load() }
 
 // getReference returns the reading against which offsets are measured. It requires the mutex, as does setAnchor.

@@ -58,8 +58,10 @@ type call struct {
 
 // updateTime sets now. It also sets the Date header, from which clients correct the times of their signatures.
 func (call *call) updateTime() (err error) {
+	// This order keeps a scheduling delay from counting as a lag in recheckExpiry.
+	readAt := time.Now()
 	if call.now, err = call.getTime(call.ctx); err == nil {
-		call.nowReadAt = time.Now()
+		call.nowReadAt = readAt
 		call.setHeader("Date", call.now.UTC().Format(http.TimeFormat))
 	}
 	return err
@@ -75,15 +77,15 @@ func (call *call) recheckExpiry() error {
 		return err
 	}
 	lag := now.Sub(call.now) - time.Since(call.nowReadAt)
-	if lag <= clock.MaxSkew {
+	if lag <= clock.MaxLag {
 		return nil
 	}
 	if call.isExpiredAt(call.now.Add(lag)) {
-		return errkind.Unavailable.Errorf("the gateway's time was %v behind, and the request's signature has expired", lag.Round(time.Second))
+		return errkind.Unavailable.Errorf("the gateway's time was %v behind, and the request's signature has expired", lag.Round(time.Millisecond))
 	}
 	latest, err := call.keys.GetKey(call.request.Context(), call.caller.AccessKey)
 	if errors.Is(err, errkind.NotFound) || err == nil && !maps.Equal(latest.Grants, call.caller.Grants) {
-		return errkind.Unavailable.Errorf("the gateway's time was %v behind, and the request's access key has been revoked or changed", lag.Round(time.Second))
+		return errkind.Unavailable.Errorf("the gateway's time was %v behind, and the request's access key has been revoked or changed", lag.Round(time.Millisecond))
 	}
 	return err
 }

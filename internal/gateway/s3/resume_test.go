@@ -31,19 +31,21 @@ func (backend lookupBackend) GetObject(ctx context.Context, request object.GetRe
 	return backend.Backend.GetObject(ctx, request)
 }
 
-// requestAfterSuspension returns the response to a URL that is signed, and a gateway that is suspended, an hour before the tablet's time.
+// requestAfterSuspension returns the response to a URL that is signed, and a gateway that is suspended, suspensionDuration before the tablet's time.
 // The gateway has the keys of testOptions until its time is corrected, and then laterKeys.
-func requestAfterSuspension(t *testing.T, lifetime time.Duration, laterKeys KeyStore) *httptest.ResponseRecorder {
+func requestAfterSuspension(t *testing.T, suspensionDuration, lifetime time.Duration, laterKeys KeyStore) *httptest.ResponseRecorder {
 	leader, router := tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) {
 		lookupMethod.HandleView(host, func(_ tablet.Reader, key string) (string, error) { return key, nil })
 	})
 	_, err := leader.GetClock().WaitForTime(t.Context())
 	require.NoError(t, err)
 	reading := clock.ReadWallClock()
-	reading.WallTime = reading.WallTime.Add(-time.Hour)
+	reading.WallTime = reading.WallTime.Add(-suspensionDuration)
 	router.GetClock().ApplyReading(reading)
 	// The client signs with the real time, so the gateway's is shifted to match.
-	getTime := func(context.Context) (time.Time, error) { return router.GetClock().GetTime().Add(time.Hour), nil }
+	getTime := func(context.Context) (time.Time, error) {
+		return router.GetClock().GetTime().Add(suspensionDuration), nil
+	}
 	fixture := newFixture(t)
 	server := NewServer(lookupBackend{fixture.backend, router}, Options{Keys: resumedKeyStore{laterKeys, router.GetClock()}, GetTime: getTime})
 	target, err := fixture.newClient(false).Presign(t.Context(), http.MethodGet, testBucket, "absent", lifetime, nil)
@@ -67,7 +69,7 @@ func (store resumedKeyStore) GetKey(ctx context.Context, accessKey string) (acce
 
 func TestResumedGatewayServesNoExpiredURL(t *testing.T) {
 	for lifetime, expectedStatus := range map[time.Duration]int{time.Minute: http.StatusServiceUnavailable, 2 * time.Hour: http.StatusNotFound} {
-		response := requestAfterSuspension(t, lifetime, testOptions.Keys)
+		response := requestAfterSuspension(t, time.Hour, lifetime, testOptions.Keys)
 		require.Equal(t, expectedStatus, response.Code, "lifetime %v: %s", lifetime, response.Body)
 	}
 }
@@ -77,7 +79,7 @@ func TestResumedGatewayServesNoRevokedKey(t *testing.T) {
 		"revoked key":   singleKeyStore{},
 		"removed right": newSingleKeyStore(access.Grant{Bucket: access.AllBuckets, Rights: access.Write}),
 	} {
-		response := requestAfterSuspension(t, 2*time.Hour, laterKeys)
+		response := requestAfterSuspension(t, time.Hour, 2*time.Hour, laterKeys)
 		require.Equal(t, http.StatusServiceUnavailable, response.Code, "%s: %s", name, response.Body)
 	}
 }
