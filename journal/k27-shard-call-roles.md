@@ -18,4 +18,6 @@ and an administrator lists and inspects shards for a restore. A new call is ther
 and any new call of another package were. Every unlisted call now needs `metadata`, and the test covers each declared call.
 Still open: any node can be a delegate, so any may send the probe that carries caps, the pause and the root's record. `admin` and `metadata` may change objects, as they could with a new key or through Raft, and `storage.Inspect` lets `admin` seal.
 
-An attempt to reserve every unlisted call for metadata servers was undone. `TestStoredFixture` and two tests of broken links failed with it.
+That change was undone once, because `TestStoredFixture` and two tests of broken links failed with it. Their own setup made calls with a role that no program uses for them:
+`restore.InspectNode` with a node's certificate, which only `init` and `metadata restore` call, and `coordinator.ProbePeer` with an administrator's, which only metadata servers call.
+They now use the certificates of those callers, with the same assertions, and the change is applied again.

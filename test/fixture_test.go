@@ -281,7 +281,7 @@ func (cluster *fixtureCluster) packFixture(stored fixture) {
 // requireInitIsRefused runs init on a seed with a new disk, once the storage nodes have announced themselves.
 func (cluster *fixtureCluster) requireInitIsRefused() {
 	t := cluster.t
-	issued, err := rpc.LoadCredentials(cluster.nodes[0].CredentialsFile)
+	issued, err := rpc.LoadCredentials(config.GetCredentialsPath(filepath.Dir(cluster.adminConfigPath), config.AdminName))
 	require.NoError(t, err)
 	client := rpc.NewClient(issued, &rpc.Meter{})
 	defer client.Close()

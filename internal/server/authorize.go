@@ -26,17 +26,23 @@ var rolesByShardMethod = map[string][]config.Role{
 	"storage.Sign":          {config.RoleMetadata, config.RoleAdmin},
 }
 
-// authorizeNodeCall reserves replication for metadata servers, since it could bypass authorizeTabletCall, and so the calls
-// that punch, delete or build shards.
+var adminNodeMethods = []string{"tablet.export", "tablet.declareLost", string(coordinator.BeginRestore), string(coordinator.InspectNode)}
+
+// unrestrictedNodeMethods are those with which any node registers, finds its peers and probes them. authorizeTabletCall checks tablet.call.
+var unrestrictedNodeMethods = []string{
+	"tablet.call", "rpc.Ping", "rpc.Echo", string(coordinator.ProbeNode), string(coordinator.RelayRegistration), string(coordinator.AnnounceNode),
+	string(announceAddressMethod), string(listMovedPeersMethod), string(getRootRecordMethod),
+}
+
+// authorizeNodeCall reserves every unlisted call for metadata servers. That covers replication, which could bypass
+// authorizeTabletCall, and the calls that punch, delete or build shards.
 func authorizeNodeCall(ctx context.Context, method string) error {
 	switch {
 	case rolesByShardMethod[method] != nil:
 		return requireAnyRole(ctx, method, rolesByShardMethod[method]...)
-	case strings.HasPrefix(method, "storage.") || strings.HasPrefix(method, "pack.") || method == "coordinator.Sweep":
-		return requireAnyRole(ctx, method, config.RoleMetadata)
-	case method == "tablet.export" || method == "tablet.declareLost" || method == string(coordinator.BeginRestore) || strings.HasPrefix(method, "telemetry."):
+	case slices.Contains(adminNodeMethods, method) || strings.HasPrefix(method, "telemetry."):
 		return requireAnyRole(ctx, method, adminRoles...)
-	case method == "tablet.call" || !strings.HasPrefix(method, "tablet."):
+	case slices.Contains(unrestrictedNodeMethods, method):
 		return nil
 	case method == "tablet.bootstrap":
 		return requireAnyRole(ctx, method, config.RoleAdmin, config.RoleMetadata)

@@ -2,7 +2,12 @@ package server
 
 import (
 	"context"
+	"io/fs"
+	"maps"
+	"os"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -30,14 +35,28 @@ func TestShardCallsRequireTheRoleThatMakesThem(t *testing.T) {
 	authorizeMethod.Handle(node.Server, func(ctx context.Context, method string) (struct{}, error) {
 		return struct{}{}, authorizeNodeCall(ctx, method)
 	})
-	expectedRoles := map[string][]config.Role{
-		"storage.Inspect":       {config.RoleMetadata, config.RoleAdmin},
-		"storage.ListUnwritten": {config.RoleMetadata, config.RoleAdmin},
-		"storage.Write":         {config.RoleGateway, config.RoleStorage},
-	}
-	for _, method := range []string{"storage.Punch", "storage.Delete", "storage.EraseJournal", "storage.PollJob", "pack.BuildRow", "coordinator.Sweep"} {
-		expectedRoles[method] = []config.Role{config.RoleMetadata}
-	}
+	expectedRoles := indexRolesByMethod(
+		methodGroup{[]config.Role{config.RoleMetadata}, []string{
+			"storage.Punch", "storage.Delete", "storage.EraseJournal", "storage.PollJob", "storage.ShortenJob", "storage.ListJobs", "storage.Rebuild",
+			"storage.RewriteRow", "storage.Reserve", "storage.Sample", "storage.AnnounceGeneration", "storage.CheckIsolation", "pack.BuildRow",
+			"coordinator.Sweep", "coordinator.ProbeGroup", "coordinator.ProbeLink", "coordinator.ProbePeer", "controller.CheckLinks", "controller.CheckRoot",
+			"tablet.address", "tablet.clock", "tablet.load", "tablet.messages", "tablet.snapshot",
+		}},
+		methodGroup{[]config.Role{config.RoleMetadata, config.RoleAdmin}, []string{
+			"storage.Inspect", "storage.List", "storage.ListUnwritten", "storage.Sign", "tablet.bootstrap",
+		}},
+		methodGroup{[]config.Role{config.RoleGateway, config.RoleStorage}, []string{"storage.Write"}},
+		methodGroup{[]config.Role{config.RoleStorage}, []string{"storage.Derive"}},
+		methodGroup{adminRoles, []string{
+			"restore.Begin", "restore.InspectNode", "tablet.declareLost", "tablet.export", "telemetry.GetMetrics", "telemetry.GetProfile", "telemetry.GetReadLatency",
+		}},
+		methodGroup{slices.Collect(maps.Keys(endpoints)), []string{
+			"coordinator.ProbeNode", "coordinator.RelayRegistration", "node.AnnounceAddress", "node.GetRootRecord", "node.ListMovedPeers",
+			"restore.AnnounceNode", "rpc.Echo", "rpc.Ping", "storage.Read", "tablet.call",
+		}},
+	)
+	require.ElementsMatch(t, listDeclaredNodeMethods(t), slices.Collect(maps.Keys(expectedRoles)))
+	expectedRoles["node.Unlisted"] = []config.Role{config.RoleMetadata}
 	for method, roles := range expectedRoles {
 		for role, caller := range endpoints {
 			_, err := authorizeMethod.Call(t.Context(), caller.Client, node.Peer, method)
@@ -48,4 +67,20 @@ func TestShardCallsRequireTheRoleThatMakesThem(t *testing.T) {
 			}
 		}
 	}
+}
+
+// listDeclaredNodeMethods returns the value of each rpc.Method constant outside tests.
+func listDeclaredNodeMethods(t *testing.T) (methods []string) {
+	declaration, sources := regexp.MustCompile(`rpc\.Method\[.*\] += "(.+)"|Method\[.*\] += "(rpc\..+)"`), os.DirFS("..")
+	require.NoError(t, fs.WalkDir(sources, ".", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		content, err := fs.ReadFile(sources, path)
+		for _, match := range declaration.FindAllSubmatch(content, -1) {
+			methods = append(methods, string(match[1])+string(match[2]))
+		}
+		return err
+	}))
+	return methods
 }

@@ -11,6 +11,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/erasure"
+	"restripe/internal/rpc"
 )
 
 // breakOutgoingLinks restarts isolated with an IPv6 source address, which reaches no other node. It still answers calls.
@@ -19,9 +20,13 @@ func (c *testCluster) breakOutgoingLinks(isolated, callee *testNode, expected cl
 	c.stopNodes(isolated)
 	isolated.settings.SourceAddress = "::1"
 	c.startNodes(isolated)
+	credentials, err := rpc.LoadCredentials(c.metadataNodes[0].settings.CredentialsFile)
+	require.NoError(c.t, err)
+	metadataClient := rpc.NewClient(credentials, &rpc.Meter{})
+	defer metadataClient.Close()
 	c.waitUntil("the failed calls of a node have excluded it", func() string {
 		record := c.getNodeRecord(isolated)
-		_, err := coordinator.ProbePeer.Call(c.ctx, c.client.RPC, record.GetPeer(), c.getNodeRecord(callee).GetPeer())
+		_, err := coordinator.ProbePeer.Call(c.ctx, metadataClient, record.GetPeer(), c.getNodeRecord(callee).GetPeer())
 		if record.State != expected || record.DownReason != cluster.BrokenLink {
 			return fmt.Sprintf("state %s, reason %v, error %v", record.State, record.DownReason, err)
 		}
