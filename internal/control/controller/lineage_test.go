@@ -31,6 +31,14 @@ type stubRoot struct {
 	head         atomic.Pointer[storage.Lineage]
 	callCount    atomic.Int32
 	hasLostMoves atomic.Bool
+	delta        atomic.Pointer[cluster.Delta]
+}
+
+func (root *stubRoot) getDelta(context.Context, *tablet.Leader, tablet.RequestID, uint64) (cluster.Delta, error) {
+	if delta := root.delta.Load(); delta != nil {
+		return *delta, nil
+	}
+	return cluster.Delta{}, errkind.Invalid.Errorf("the root has no map")
 }
 
 func (root *stubRoot) confirmLineages(context.Context, *tablet.Leader, tablet.RequestID, []LineageClaim) (LineageConfirmation, error) {
@@ -51,6 +59,7 @@ func startConfirmedController(t *testing.T, root *stubRoot) (*controller, *rpcte
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, host.Close()) })
 	ConfirmLineages.Handle(host, root.confirmLineages)
+	cluster.GetDelta.Handle(host, root.getDelta)
 	require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, metadata.RootTablet, []topology.Peer{endpoint.Peer}))
 	c := &controller{Service: NewService(1, cluster.NewClient(endpoint.Client, []string{endpoint.Peer.Address})), leader: tablettest.StartLeader(t)}
 	c.lineage = &lineageKeeper{service: c.Service, leader: c.leader}

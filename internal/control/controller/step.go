@@ -64,10 +64,7 @@ func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
 	if !hasChanged && len(result.punchedRows) == 0 {
 		return result.err
 	}
-	// A sweep deletes the quarantined ones after their release.
-	dropped := slices.DeleteFunc(statemachine.ListDroppedShards(volume, result.next), func(entry metadata.Shard) bool {
-		return runner.environment.IsQuarantined(volume, entry)
-	})
+	dropped := statemachine.ListDroppedShards(volume, result.next)
 	if len(dropped) > 0 {
 		runner.deletionCount.Add(1)
 		defer runner.deletionCount.Add(-1)
@@ -274,7 +271,8 @@ func (runner *stepRunner) punchFreedRows(ctx context.Context) stepResult {
 	return stepResult{next: statemachine.ApplyPunch(&runner.state.Volume, findings), punchedRows: rows, err: err}
 }
 
-// deleteShards leaves the files that it cannot delete to finishDeletions.
+// deleteShards leaves the files that it cannot delete to finishDeletions. That includes the quarantined ones, because the
+// sweeps of a release may have passed since the step was decided.
 func (runner *stepRunner) deleteShards(ctx context.Context, shards []metadata.Shard) {
 	if len(shards) == 0 {
 		return
@@ -283,7 +281,8 @@ func (runner *stepRunner) deleteShards(ctx context.Context, shards []metadata.Sh
 	defer cancel()
 	ctx, err := runner.lineage.authorizeRemovals(ctx, runner.environment.Map)
 	_, _ = runner.callShards(shards, func(_ int, location storage.Location) error {
-		runner.deletions.noteDeletion(location.Shard, err == nil && !location.IsDown && runner.storage.DeleteShard(ctx, location) == nil)
+		mayDelete := err == nil && !location.IsDown && !runner.environment.Map.Restore.IsQuarantined(location.Shard)
+		runner.deletions.noteDeletion(location.Shard, mayDelete && runner.storage.DeleteShard(ctx, location) == nil)
 		return nil
 	})
 }

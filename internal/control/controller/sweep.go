@@ -184,6 +184,12 @@ func (c *controller) selectConfirmedOrphans(ctx context.Context, query orphanQue
 	if len(query.Nodes) != len(query.Shards) {
 		return nil, errkind.Invalid.Errorf("the query has %d nodes for %d shards", len(query.Nodes), len(query.Shards))
 	}
+	// The sweep has read a map without that quarantine, so the cached one may precede its release.
+	if slices.ContainsFunc(query.Shards, c.cluster.GetMap().Restore.IsQuarantined) {
+		if _, err := c.cluster.SyncMap(ctx); err != nil {
+			return nil, err
+		}
+	}
 	orphans, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) ([]shardFile, error) {
 		return selectOrphans(reader, c.cluster.GetMap(), query)
 	})
