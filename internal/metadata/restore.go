@@ -92,6 +92,8 @@ const RestoreRecords tablet.Method[RestoreBatch, Empty] = "metadata.RestoreRecor
 // RestoreBatch holds records to store as they are, and buckets. The root's snapshot is the latest of a backup, so its
 // buckets replace the markers of the other tablets. A deletion that was in progress is cancelled.
 type RestoreBatch struct {
+	// Epoch keeps a restore that was suspended from writing into the tablets of a later one.
+	Epoch   RestoreEpoch
 	Records []tablet.Record
 	Buckets []Bucket
 	// RecoveredRow follows all Records of its tablet. The first row of a volume that the backup lacks comes with RecoveredVolume.
@@ -130,6 +132,9 @@ func restoreBatch(transaction *tablet.Transaction, id tablet.ID, batch RestoreBa
 func handleRestore(host *tablet.Host) {
 	HandleView(host, CheckExtentLost, IsExtentLost)
 	RestoreRecords.Handle(host, func(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, batch RestoreBatch) (Empty, error) {
+		if err := leader.CheckRestoreEpoch(uint32(batch.Epoch)); err != nil {
+			return Empty{}, err
+		}
 		// A large batch can be slow to arrive, and a node accepts it only during a restore.
 		return tablet.Update(tablet.WithoutDeadline(ctx), leader, id, "", func(transaction *tablet.Transaction) (Empty, error) {
 			return Empty{}, restoreBatch(transaction, leader.GetID(), batch)

@@ -3,6 +3,7 @@ package tablet
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -22,15 +23,22 @@ type bootstrapRequest struct {
 	Format  uint8           `cbor:"1,keyasint"`
 	Tablet  ID              `cbor:"2,keyasint"`
 	Members []topology.Peer `cbor:"3,keyasint"`
+	// RestoreEpoch must be that of the receiver.
+	RestoreEpoch uint32 `cbor:"4,keyasint,omitempty"`
 }
 
 // Bootstrap creates a tablet, and returns once a majority of members has stored it. The others catch
 // up later. It may be repeated at any time, but only with the same members.
 func Bootstrap(ctx context.Context, client *rpc.Client, id ID, members []topology.Peer) error {
+	return BootstrapInEpoch(ctx, client, id, members, 0)
+}
+
+// BootstrapInEpoch is Bootstrap in a cluster that may have been restored. The members of any other restore epoch refuse it.
+func BootstrapInEpoch(ctx context.Context, client *rpc.Client, id ID, members []topology.Peer, restoreEpoch uint32) error {
 	if err := checkMembers(members); err != nil {
 		return err
 	}
-	request := bootstrapRequest{Format: wireFormat, Tablet: id, Members: slices.Clone(members)}
+	request := bootstrapRequest{Format: wireFormat, Tablet: id, Members: slices.Clone(members), RestoreEpoch: restoreEpoch}
 	results := make(chan error, len(members))
 	for _, member := range members {
 		go func() {
@@ -50,11 +58,21 @@ func Bootstrap(ctx context.Context, client *rpc.Client, id ID, members []topolog
 			if err == nil {
 				successCount++
 			} else if failures = append(failures, err); len(failures) > len(members)-quorum {
-				return errkind.Unavailable.Errorf("create tablet %d: %d of %d members failed: %w", id, len(failures), len(members), errors.Join(failures...))
+				return combineBootstrapFailures(id, len(members), failures)
 			}
 		}
 	}
 	return nil
+}
+
+// combineBootstrapFailures returns errkind.Unavailable unless a member is in another restore epoch, which no retry changes.
+func combineBootstrapFailures(id ID, memberCount int, failures []error) error {
+	for _, err := range failures {
+		if errors.Is(err, ErrOtherRestoreEpoch) {
+			return fmt.Errorf("create tablet %d: %w", id, err)
+		}
+	}
+	return errkind.Unavailable.Errorf("create tablet %d: %d of %d members failed: %w", id, len(failures), memberCount, errors.Join(failures...))
 }
 
 func checkMembers(members []topology.Peer) error {
@@ -72,7 +90,7 @@ func checkMembers(members []topology.Peer) error {
 }
 
 func (host *Host) receiveBootstrap(_ context.Context, request bootstrapRequest) (struct{}, error) {
-	if err := errors.Join(checkWireFormat(request.Format), checkMembers(request.Members)); err != nil {
+	if err := errors.Join(checkWireFormat(request.Format), checkMembers(request.Members), host.checkRestoreEpoch(request.RestoreEpoch)); err != nil {
 		return struct{}{}, err
 	}
 	d, err := host.getOrStartDriver(request.Tablet)

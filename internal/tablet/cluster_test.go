@@ -134,7 +134,7 @@ func startCluster(t testing.TB, nodeCount, memberCount int, options HostOptions)
 		c.nodes, c.peers = append(c.nodes, node), append(c.peers, node.peer)
 	}
 	c.router = NewRouter(c.client, func(ID) []topology.Peer { return c.peers })
-	require.NoError(t, Bootstrap(t.Context(), c.client, testTablet, c.peers[:memberCount]))
+	require.NoError(t, BootstrapInEpoch(t.Context(), c.client, testTablet, c.peers[:memberCount], (&Host{options: options}).getRestoreEpoch()))
 	return c
 }
 

@@ -219,7 +219,7 @@ func TestInitRefusesInterruptedRestore(t *testing.T) {
 		_, err := coordinator.BeginRestore.Call(c.ctx, c.client.RPC, member, 1)
 		require.NoError(t, err)
 	}
-	require.NoError(t, tablet.Bootstrap(c.ctx, c.client.RPC, metadata.RootTablet, members))
+	require.NoError(t, tablet.BootstrapInEpoch(c.ctx, c.client.RPC, metadata.RootTablet, members, 1))
 	c.stopNodes(c.metadataNodes...)
 	c.startMetadataServers()
 	err := c.admin.InitializeCluster(c.ctx, admin.InitRequest{Settings: c.settings, AccessKey: "access", SecretKey: "secret"})

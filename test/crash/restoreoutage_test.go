@@ -71,11 +71,11 @@ func TestRestartedMetadataServersAcceptWritesOfRunningRestore(t *testing.T) {
 		_, err = coordinator.BeginRestore.Call(c.ctx, c.client.RPC, member, 1)
 		require.ErrorIs(t, err, coordinator.ErrEpochBegun)
 	}
-	require.NoError(t, tablet.Bootstrap(c.ctx, c.client.RPC, metadata.RootTablet, members))
+	require.NoError(t, tablet.BootstrapInEpoch(c.ctx, c.client.RPC, metadata.RootTablet, members, 1))
 	sendBatch := func() error {
 		router := tablet.NewRouter(c.client.RPC, func(tablet.ID) []topology.Peer { return members })
 		router.SetOutageTimeout(testTimeout)
-		_, err := metadata.RestoreRecords.Call(c.ctx, router, metadata.RootTablet, metadata.RestoreBatch{})
+		_, err := metadata.RestoreRecords.Call(c.ctx, router, metadata.RootTablet, metadata.RestoreBatch{Epoch: 1})
 		return err
 	}
 	require.NoError(t, sendBatch())
@@ -127,6 +127,6 @@ func TestRestoreOutlastsRestartOfAllMetadataServers(t *testing.T) {
 	router := tablet.NewRouter(c.client.RPC, func(tablet.ID) []topology.Peer { return members })
 	router.SetOutageTimeout(testTimeout)
 	restartServers()
-	_, err := metadata.RestoreRecords.Call(c.ctx, router, metadata.RootTablet, metadata.RestoreBatch{})
+	_, err := metadata.RestoreRecords.Call(c.ctx, router, metadata.RootTablet, metadata.RestoreBatch{Epoch: 1})
 	require.ErrorContains(t, err, "no restore is in progress")
 }

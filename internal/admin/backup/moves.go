@@ -115,7 +115,7 @@ func (r *restorer) storeRecoveredRows(ctx context.Context, survey *tabletSurvey,
 	}
 	for _, row := range rows {
 		batch.RecoveredRow = &metadata.RecoveredRow{Members: members[row], TotalBytes: row.totalBytes}
-		if _, err := metadata.RestoreRecords.Call(ctx, r.router, tablet.ID(id.GetTablet()), batch); err != nil {
+		if err := r.storeBatch(ctx, tablet.ID(id.GetTablet()), batch); err != nil {
 			return err
 		}
 		batch.RecoveredVolume = nil

@@ -113,10 +113,24 @@ func (backup *Backup) Restore(ctx context.Context, client *rpc.Client, options R
 	if err = nodes.beginEpoch(ctx, client, r.epoch, true); err == nil {
 		err = r.restoreCluster(ctx, report)
 	}
-	if err != nil {
+	if err != nil && r.isSuperseded(ctx, options.Seeds) {
+		return nil, fmt.Errorf("%w; a later restore has replaced this one, so leave the metadata servers as they are", err)
+	} else if err != nil {
 		return nil, fmt.Errorf("%w; empty the metadata servers again before the next attempt", err)
 	}
 	return report, nil
+}
+
+// isSuperseded reports whether one of the seeds that answer has begun a later epoch. ctx may have ended.
+func (r *restorer) isSuperseded(ctx context.Context, addresses []string) bool {
+	seeds := nodeSet{}
+	_ = inspectNodes(context.WithoutCancel(ctx), r.rpc, addresses, seeds)
+	for _, seed := range seeds {
+		if seed.Epoch > r.epoch {
+			return true
+		}
+	}
+	return false
 }
 
 func (backup *Backup) placeTablets(seeds nodeSet) map[tablet.ID]cluster.Tablet {
@@ -190,10 +204,10 @@ func (r *restorer) listMapNodes() []cluster.Node {
 }
 
 func (r *restorer) restoreTablet(ctx context.Context, id tablet.ID) error {
-	if err := retryWhileUnavailable(ctx, func() error { return tablet.Bootstrap(ctx, r.rpc, id, r.tablets[id].Members) }); err != nil {
+	err := retryWhileUnavailable(ctx, func() error { return tablet.BootstrapInEpoch(ctx, r.rpc, id, r.tablets[id].Members, uint32(r.epoch)) })
+	if err != nil {
 		return err
 	}
-	var err error
 	buckets := r.buckets
 	if id == metadata.RootTablet {
 		err = r.copyRecords(ctx, id, rewriteRootRecord)
@@ -205,7 +219,7 @@ func (r *restorer) restoreTablet(ctx context.Context, id tablet.ID) error {
 		return err
 	}
 	for batch := range slices.Chunk(buckets, batchBucketCount) {
-		if _, err := metadata.RestoreRecords.Call(ctx, r.router, id, metadata.RestoreBatch{Buckets: batch}); err != nil {
+		if err := r.storeBatch(ctx, id, metadata.RestoreBatch{Buckets: batch}); err != nil {
 			return err
 		}
 	}
@@ -232,6 +246,12 @@ func (r *restorer) restoreObjectRecords(ctx context.Context, id tablet.ID) error
 		return err
 	}
 	return r.restoreMoves(ctx, id, survey)
+}
+
+func (r *restorer) storeBatch(ctx context.Context, id tablet.ID, batch metadata.RestoreBatch) error {
+	batch.Epoch = r.epoch
+	_, err := metadata.RestoreRecords.Call(ctx, r.router, id, batch)
+	return err
 }
 
 // rewriteRootRecord leaves the map to coordinator.FinishRestore.
@@ -281,10 +301,7 @@ func (r *restorer) copyRecords(ctx context.Context, id tablet.ID, rewrite func(t
 	calls.SetLimit(batchConcurrency)
 	sendBatch := func() error {
 		sent := batch
-		calls.Go(func() error {
-			_, err := metadata.RestoreRecords.Call(ctx, r.router, id, sent)
-			return err
-		})
+		calls.Go(func() error { return r.storeBatch(ctx, id, sent) })
 		batch, byteCount = metadata.RestoreBatch{}, 0
 		return context.Cause(ctx)
 	}

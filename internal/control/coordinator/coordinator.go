@@ -149,7 +149,7 @@ func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
 type mapEditor struct {
 	*cluster.Map
 	transaction *tablet.Transaction
-	// changes is nil outside updateMap.
+	// changes is nil outside applyEdit.
 	changes *mapChanges
 }
 
@@ -204,12 +204,22 @@ func updateMap[Result any](
 		if err != nil {
 			return result, err
 		}
-		editor := mapEditor{loaded.Map, transaction, &mapChanges{loaded.Config, map[topology.NodeID]cluster.Node{}}}
-		if result, err = edit(editor); err == nil {
-			editor.narrowNewCohorts()
-		}
+		err = applyEdit(loaded.Map, transaction, func(editor mapEditor) (err error) {
+			result, err = edit(editor)
+			return err
+		})
 		return result, err
 	})
+}
+
+// applyEdit runs edit on base, and ends it with narrowNewCohorts.
+func applyEdit(base *cluster.Map, transaction *tablet.Transaction, edit func(mapEditor) error) error {
+	editor := mapEditor{base, transaction, &mapChanges{base.Config, map[topology.NodeID]cluster.Node{}}}
+	err := edit(editor)
+	if err == nil {
+		editor.narrowNewCohorts()
+	}
+	return err
 }
 
 func (service *Service) editMap(ctx context.Context, leader *tablet.Leader, edit func(mapEditor) error) error {

@@ -56,11 +56,16 @@ func AddMapRecord(delta *cluster.Delta, record tablet.Record) (isMapRecord bool,
 }
 
 func finishRestore(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request RestoredMap) (metadata.Empty, error) {
+	if err := leader.CheckRestoreEpoch(uint32(new(cluster.Map).ApplyDelta(request.Map).Restore.Epoch)); err != nil {
+		return metadata.Empty{}, err
+	}
 	return tablet.Update(ctx, leader, id, mapLockKey, func(transaction *tablet.Transaction) (metadata.Empty, error) {
 		if _, exists, err := configTable.Get(transaction, nil); exists || err != nil {
 			return metadata.Empty{}, cmp.Or(err, errkind.Conflict.Errorf("the cluster is already initialized"))
 		}
-		return metadata.Empty{}, putRestoredMap(mapEditor{Map: new(cluster.Map).ApplyDelta(request.Map), transaction: transaction}, request.ReachedNodes)
+		return metadata.Empty{}, applyEdit(new(cluster.Map).ApplyDelta(request.Map), transaction, func(editor mapEditor) error {
+			return putRestoredMap(editor, request.ReachedNodes)
+		})
 	})
 }
 

@@ -66,7 +66,7 @@ func (c *coordinator) createTablets(ctx context.Context, clusterMap *cluster.Map
 		bootstraps.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, bootstrapTimeout)
 			defer cancel()
-			if err := tablet.Bootstrap(ctx, c.cluster.RPC, id, entry.Members); err != nil {
+			if err := tablet.BootstrapInEpoch(ctx, c.cluster.RPC, id, entry.Members, c.leader.GetRestoreEpoch()); err != nil {
 				return err
 			}
 			mutex.Lock()
