@@ -25,6 +25,9 @@ Seven former members, four of them on old disks, need no lost voter, so they ele
 A failed attempt started the recovery from the node's own record, which the witnesses update at each start. It passed `TestSevenFormerMembersFormNoSecondRoot`, but the real root then found no quorum
 after a second root had run: `TestSecondGroupDestroysNothing` failed in 10 of 12 runs, and in none of 12 without it. Probably its members adopted the second root's record. The change is undone, and the first test is expected to fail.
 
+That test first had running witnesses, and depended on a race: a recovery that lasts over 1 s asks them, and then no second root forms. With the seventh server started 3 s late, none did.
+Its witnesses now stay stopped, so it shows the cause, a recovery that needs none of them, at any speed.
+
 ## Cost, and what remains
 
 A cold start with 2 or 3 absent servers now also waits for half of the witnesses, or for `declare-lost`. Every node has one more small file.

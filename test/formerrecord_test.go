@@ -1,20 +1,18 @@
 package test
 
 import (
-	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"restripe/internal/admin"
 	"restripe/internal/base/knownbug"
 )
 
-// Seven replies complete a recovery without a lost voter, so it ends before any poll of the witnesses.
+// Seven replies complete a recovery without a lost voter, so it needs no answer of a witness.
+// The witnesses stay stopped, because an answer that arrives before the election prevents it, and the test would depend on that race.
 func TestSevenFormerMembersFormNoSecondRoot(t *testing.T) {
 	c := startRoleCluster(t, 11, "1h")
 	members := c.waitUntilUp().Tablets[0].Members
@@ -37,21 +35,10 @@ func TestSevenFormerMembersFormNoSecondRoot(t *testing.T) {
 	c.killAllNodes()
 	c.revertDisks(stale...)
 
-	c.startNodes(c.storageNames...)
-	for _, address := range c.listAddresses(c.storageNames) {
-		waitUntil(t, "a witness listens at "+address, func() bool {
-			connection, err := net.Dial("tcp", address)
-			return err == nil && connection.Close() == nil
-		})
-	}
 	c.startNodes(former...)
-	var violation error
-	for deadline := time.Now().Add(8 * time.Second); violation == nil && time.Now().Before(deadline); time.Sleep(pollInterval) {
-		for _, name := range former {
-			if strings.Contains(c.readLog(name), `became the leader of a tablet" tablet=0`) {
-				violation = fmt.Errorf("former member %s leads a second root", name)
-			}
-		}
-	}
-	knownbug.ExpectFailure(t, "K3", violation)
+	knownbug.ExpectFailure(t, "K3", waitForViolation("a former member leads a second root", func() bool {
+		return slices.ContainsFunc(former, func(name string) bool {
+			return strings.Contains(c.readLog(name), `became the leader of a tablet" tablet=0`)
+		})
+	}))
 }
