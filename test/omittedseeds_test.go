@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/admin"
+	"restripe/internal/base/knownbug"
 	"restripe/internal/config"
 	"restripe/internal/devtools/devcluster"
 )
@@ -65,4 +68,32 @@ func TestColdStartAtNewAddressesReplacesEmptiedServers(t *testing.T) {
 	c.changeSeedAddresses(c.metadataNames)
 	c.startNodes(c.listNames()...)
 	c.verifyObjects(objects)
+}
+
+// The additional servers answer as the omitted ones would with empty directories, so the root does not wait for those.
+func TestColdStartWithAdditionalSeedsWaitsForServersThatTheSeedsOmit(t *testing.T) {
+	c := startRoleCluster(t, 8, "1h")
+	holders, stale, lagging := c.metadataNames[:3], c.metadataNames[3:5], c.metadataNames[5:]
+	c.waitUntilRootFilesList(c.metadataNames, c.metadataNames)
+	c.copyDisks(stale...)
+	c.killNodes(lagging...)
+	c.waitForStatus("the root has a leader", func(admin.Status) bool { return true })
+	c.runAdminCommand("settings", "--repair-delay", "7h")
+	c.killAllNodes()
+	c.revertDisks(stale...)
+
+	moved := slices.Concat(stale, lagging)
+	for _, holder := range holders {
+		node := c.nodes[holder]
+		node.Name = "additional-" + holder
+		node.Directory, node.CredentialsFile = c.getPath(node.Name, ""), config.GetCredentialsPath(c.directory, node.Name)
+		require.NoError(t, config.IssueCredentials(c.directory, []config.Server{node}))
+		c.nodes[node.Name], c.metadataNames, moved = node, append(c.metadataNames, node.Name), append(moved, node.Name)
+	}
+	c.changeSeedAddresses(moved)
+	c.startNodes(slices.Concat(moved, c.storageNames, c.gatewayNames)...)
+	knownbug.ExpectFailure(t, "F193", waitForViolation("the root has lost an acknowledged setting before the repair delay", func() bool {
+		stdout, _, err := captureOutput(c.newAdminCommand("settings"))
+		return err == nil && !strings.Contains(stdout, "7h")
+	}))
 }
