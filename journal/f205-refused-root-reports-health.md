@@ -7,3 +7,6 @@
 - **Rejected.** A quarantine. The nodes already refuse every deletion, and no release could make them accept this root.
 - **Cost.** One more linearizable read of the root per report.
 - **Test.** `TestRootThatHasLostAChangeOfMembersIsNotHealthy`, which also restores the objects.
+
+The first remedy, a restore, was wrong for a node that has followed a second root. The root cannot tell that case from its own regression beside nodes that missed the change, so `status` names both remedies.
+`TestStatusNamesTheRemedyForANodeThatHasFollowedASecondRoot` shows that.

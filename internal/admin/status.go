@@ -131,7 +131,8 @@ func (status *Status) addProblem(format string, arguments ...any) {
 func (status *Status) addRegression(restore cluster.Restore, report coordinator.Report) {
 	refusal, isRootRefused := report.TabletFailures[metadata.RootTablet]
 	if isRootRefused {
-		status.addProblem("%s: start the metadata servers with their current disks, or take a new backup and restore it", refusal)
+		status.addProblem("%s: if those nodes have followed a second root, stop its members and restart the nodes without root-lineage.json; otherwise %s",
+			refusal, controller.RegressionRemedy)
 	}
 	if isRootRefused || restore.HasLostMoves {
 		status.MinFaultTolerance = min(status.MinFaultTolerance, cluster.LostRowHealth.FaultTolerance)

@@ -42,6 +42,7 @@ func (status *Status) addUnansweredTablet(clusterMap *cluster.Map, id tablet.ID,
 	}
 	if failure, isUnavailable := report.TabletFailures[id]; isUnavailable || tolerance < 0 {
 		status.Outages = append(status.Outages, fmt.Sprintf("the keys of tablet %d are unavailable: %s", id, cmp.Or(failure, "it has no quorum")))
+		tolerance = min(tolerance, -1)
 	}
 	status.MinFaultTolerance = min(status.MinFaultTolerance, tolerance)
 	status.Tablets = append(status.Tablets, TabletStatus{ID: uint32(id), Members: members})

@@ -188,7 +188,14 @@ func (host *Host) runHandler(ctx context.Context, leader *Leader, request callRe
 	ctx = context.WithValue(ctx, deadlineKey{}, request.Deadline)
 	ctx, cancel := leader.bindContext(context.WithValue(ctx, outcomeFlagKey{}, &hasOutcome))
 	defer cancel()
-	body, err := handler.(handlerFunc)(ctx, leader, request.Request, request.Body)
+	var body []byte
+	var err error
+	if host.options.CheckLeader != nil {
+		err = host.options.CheckLeader(ctx, leader, request.Method)
+	}
+	if err == nil {
+		body, err = handler.(handlerFunc)(ctx, leader, request.Request, request.Body)
+	}
 	switch {
 	case err != nil && leader.ctx.Err() != nil:
 		return callReply{Disposition: dispositionInterrupted}

@@ -2,7 +2,9 @@ package crash
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -57,4 +59,24 @@ func TestRootThatHasLostAChangeOfMembersIsNotHealthy(t *testing.T) {
 	c.restoreMetadata(directory)
 	c.releaseQuarantine(objects)
 	require.Empty(t, c.getStatus().Outages)
+}
+
+func TestStatusNamesTheRemedyForANodeThatHasFollowedASecondRoot(t *testing.T) {
+	c := startSoleVoterCluster(t)
+	c.putObjects("objects/", smallSizes)
+	c.waitForNewLineage("")
+	node := c.storageNodes[0]
+	path := filepath.Join(node.settings.Directory, "root-lineage.json")
+	c.stopNodes(node)
+	file, err := node.metadataDisk.Create(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write([]byte(`{"format_version":1,"tokens":[1]}`))
+	require.NoError(t, errors.Join(err, file.Close()))
+	c.startNodes(node)
+	require.Regexp(t, "refused by 1 storage node, such as "+node.settings.Name+": .* without root-lineage.json", fmt.Sprint(c.getStatus().Problems))
+
+	c.stopNodes(node)
+	require.NoError(t, node.metadataDisk.Remove(path))
+	c.startNodes(node)
+	require.Empty(t, c.waitUntilHealthy().Outages)
 }

@@ -1,0 +1,28 @@
+package controller
+
+import (
+	"context"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+// RegressionRemedy is the advice for a tablet that has lost a change of its members.
+const RegressionRemedy = "start the metadata servers with their current disks, or take a new backup and restore it"
+
+// CheckLeader implements tablet.HostOptions.CheckLeader. It refuses the calls to an object tablet that lacks the membership which
+// the root has recorded, because that tablet also lacks the writes since. A backup needs only GetMembership, which stays allowed.
+func (service *Service) CheckLeader(ctx context.Context, leader *tablet.Leader, method string) error {
+	id := leader.GetID()
+	recordedIndex := service.cluster.GetMap().Tablets[id].MembershipIndex
+	if id == metadata.RootTablet || method == string(GetMembership) || leader.GetMembership().Index >= recordedIndex {
+		return nil
+	}
+	// If a successor has committed the recorded membership, this read fails, and the call moves to that successor.
+	appliedIndex, err := tablet.View(ctx, leader, func(tablet.Reader) (uint64, error) { return leader.GetMembership().Index, nil })
+	if err != nil || appliedIndex >= recordedIndex {
+		return err
+	}
+	return errkind.Unavailable.Errorf("tablet %d has lost the change of its members at log index %d, and the writes since: %s", id, recordedIndex, RegressionRemedy)
+}
