@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
@@ -14,6 +15,8 @@ import (
 )
 
 const isolationMethod rpc.Method[[]topology.Peer, bool] = "storage.CheckIsolation"
+
+const linkProbeTimeout = 10 * time.Second
 
 // IsTargetIsolated reports whether target answers, and cannot reach most of the other nodes of sources that are up.
 func (client *Client) IsTargetIsolated(ctx context.Context, target topology.Peer, sources []Location) bool {
@@ -26,6 +29,14 @@ func (client *Client) IsTargetIsolated(ctx context.Context, target topology.Peer
 	rand.Shuffle(len(peers), func(a, b int) { peers[a], peers[b] = peers[b], peers[a] })
 	isIsolated, err := isolationMethod.Call(qos.WithClass(ctx, qos.ClassControl), client.rpc, target, peers)
 	return err == nil && isIsolated
+}
+
+// CanNodeReachPeer reports whether node answers within linkProbeTimeout, and exchanges large packets with peer.
+func (client *Client) CanNodeReachPeer(ctx context.Context, node, peer topology.Peer) bool {
+	ctx, cancel := context.WithTimeout(qos.WithClass(ctx, qos.ClassControl), linkProbeTimeout)
+	defer cancel()
+	isIsolated, err := isolationMethod.Call(ctx, client.rpc, node, []topology.Peer{peer})
+	return err == nil && !isIsolated
 }
 
 // checkIsolation calls only the first of peers if that answers.

@@ -96,8 +96,13 @@ func (service *Service) deriveBatch(ctx context.Context, request batchRequest) (
 // RebuildBlocks has the first target of layout write rows, which have at most MaxPieceBlocks, to all targets, as repair
 // traffic. It returns the blocks that cannot be decoded.
 func (client *Client) RebuildBlocks(ctx context.Context, layout BuildLayout, rows shard.RowSet) (undecodable shard.Ranges, err error) {
+	return client.RebuildBlocksOnNode(ctx, layout.Targets[0].Peer, layout, rows)
+}
+
+// RebuildBlocksOnNode is RebuildBlocks on builder, which holds a source or a target of layout.
+func (client *Client) RebuildBlocksOnNode(ctx context.Context, builder topology.Peer, layout BuildLayout, rows shard.RowSet) (undecodable shard.Ranges, err error) {
 	layout.SkipsUndecodableBlocks, layout.FillsHoles = true, true
-	report, err := rebuildMethod.Call(ctx, client.rpc, layout.Targets[0].Peer, batchRequest{layout, qos.ClassRepair, rows})
+	report, err := rebuildMethod.Call(ctx, client.rpc, builder, batchRequest{layout, qos.ClassRepair, rows})
 	if err != nil {
 		return nil, err
 	}

@@ -88,7 +88,7 @@ func (runner *stepRunner) buildShards(termCtx, ctx context.Context) stepResult {
 		return stepResult{err: err}
 	}
 	current := &volumeBuild{stepRunner: runner, rows: live.Rows.SubtractRanges(runner.state.UndecodableBlocks), span: shard.Range{Count: live.EndBlock}}
-	if skipped := current.selectSkippedRows(); len(skipped) > 0 && !isCollection(runner.step) {
+	if skipped := current.selectSkippedRows(ctx); len(skipped) > 0 && !isCollection(runner.step) {
 		return stepResult{next: statemachine.ApplyBuild(&runner.state.Volume, nil, metadata.BuildProgress{UndecodableBlocks: skipped})}
 	}
 	if failure := runner.getFailure(runner.state.ID); failure.listYieldingActions() != nil {
@@ -106,22 +106,6 @@ func (runner *stepRunner) buildShards(termCtx, ctx context.Context) stepResult {
 		return stepResult{next: current.replacement}
 	}
 	return current.finishBuild(termCtx)
-}
-
-func (current *volumeBuild) listExcludedSources() []metadata.Shard {
-	maxUsedSlots := 1
-	for usedSlots := range current.rows {
-		maxUsedSlots = max(maxUsedSlots, usedSlots)
-	}
-	return statemachine.ListExcludedSources(&current.state.Volume, current.state.Operation, current.environment.Map, maxUsedSlots)
-}
-
-// selectSkippedRows returns the rows that need an excluded node only once the builds have failed persistently.
-func (current *volumeBuild) selectSkippedRows() shard.Ranges {
-	if failure := current.getFailure(current.state.ID); (failure == nil || !failure.isPersistent) && len(current.listExcludedSources()) > 0 {
-		return nil
-	}
-	return statemachine.SelectSkippedRows(&current.state.Volume, current.environment.Map, current.rows)
 }
 
 func (current *volumeBuild) newPlan() build.Plan {
@@ -173,9 +157,7 @@ func (current *volumeBuild) updateLayout() (err error) {
 		layout.Targets = append(layout.Targets, clusterMap.LocateShard(volume, entry))
 	}
 	upNodes, excluded := layout.ListUpNodes(), current.listExcludedSources()
-	for _, source := range clusterMap.LocateShards(volume, excluded) {
-		layout.Sources[slices.Index(layout.Sources, source)].IsDown = false
-	}
+	layout.Sources = markSourcesUp(layout.Sources, excluded)
 	if previous := current.layout.Load(); previous != nil && slices.Equal(previous.Sources, layout.Sources) && slices.Equal(previous.Targets, layout.Targets) {
 		return nil
 	}

@@ -62,7 +62,7 @@ func (runner *stepRunner) rebuildMissingBlocks(ctx context.Context, usedSlots in
 	if err != nil || len(layout.Targets) == 0 {
 		return nil, err
 	}
-	undecodable, err = runner.storage.RebuildBlocks(ctx, layout, shard.RowSet{usedSlots: ranges})
+	undecodable, err = runner.rebuildBlocks(ctx, layout, usedSlots, ranges)
 	if err != nil || len(undecodable) == 0 || len(layout.Targets) == 1 {
 		return undecodable, err
 	}
@@ -70,7 +70,7 @@ func (runner *stepRunner) rebuildMissingBlocks(ctx context.Context, usedSlots in
 	var rebuilds errgroup.Group
 	for targets := range slices.Chunk(layout.Targets, 1) {
 		rebuilds.Go(func() error {
-			_, err := runner.storage.RebuildBlocks(ctx, storage.BuildLayout{Sources: layout.Sources, Targets: targets}, shard.RowSet{usedSlots: undecodable})
+			_, err := runner.rebuildBlocks(ctx, storage.BuildLayout{Sources: layout.Sources, Targets: targets}, usedSlots, undecodable)
 			return err
 		})
 	}

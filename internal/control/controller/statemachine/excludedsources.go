@@ -7,19 +7,20 @@ import (
 	"restripe/internal/metadata"
 )
 
-// ListExcludedSources returns the shards on nodes that count as down or lost only for a broken link, if operation is a repair
-// that can build rows of usedSlots with them and not without them. Such a node still answers most builders.
+// ListExcludedShards returns the sources on nodes that count as down or lost only for a broken link. Such a node still answers most builders.
+func ListExcludedShards(volume *metadata.Volume, clusterMap *cluster.Map) []metadata.Shard {
+	return filterShards(volume.ListCommittedShards(), func(entry metadata.Shard) bool {
+		node := clusterMap.Nodes[entry.Node]
+		return entry.Damage != metadata.Inconsistent && node.GetShardState() != cluster.NodeUp &&
+			node.DownReason == cluster.BrokenLink && node.State != cluster.NodeReplaced && !node.Intent.IsRemoved
+	})
+}
+
+// ListExcludedSources returns ListExcludedShards if operation is a repair that can build rows of usedSlots with them and not without them.
 func ListExcludedSources(volume *metadata.Volume, operation *metadata.Operation, clusterMap *cluster.Map, usedSlots int) []metadata.Shard {
-	var up, excluded []metadata.Shard
-	for _, entry := range volume.ListCommittedShards() {
-		switch node := clusterMap.Nodes[entry.Node]; {
-		case entry.Damage == metadata.Inconsistent:
-		case node.GetShardState() == cluster.NodeUp:
-			up = append(up, entry)
-		case node.DownReason == cluster.BrokenLink && node.State != cluster.NodeReplaced && !node.Intent.IsRemoved:
-			excluded = append(excluded, entry)
-		}
-	}
+	excluded, up := ListExcludedShards(volume, clusterMap), filterShards(volume.ListCommittedShards(), func(entry metadata.Shard) bool {
+		return entry.Damage != metadata.Inconsistent && clusterMap.Nodes[entry.Node].GetShardState() == cluster.NodeUp
+	})
 	if len(excluded) == 0 || !operation.IsRepair() || canBuildRows(up, operation.Pending, usedSlots) ||
 		!canBuildRows(slices.Concat(up, excluded), operation.Pending, usedSlots) {
 		return nil

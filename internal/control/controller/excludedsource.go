@@ -1,0 +1,90 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/shard"
+	"restripe/internal/storage"
+)
+
+func (current *volumeBuild) listExcludedSources() []storage.Location {
+	volume, clusterMap, maxUsedSlots := &current.state.Volume, current.environment.Map, 1
+	for usedSlots := range current.rows {
+		maxUsedSlots = max(maxUsedSlots, usedSlots)
+	}
+	return clusterMap.LocateShards(volume, statemachine.ListExcludedSources(volume, volume.Operation, clusterMap, maxUsedSlots))
+}
+
+// selectSkippedRows returns the rows that need excluded nodes only if the builds have failed persistently, and no builder reaches those nodes.
+func (current *volumeBuild) selectSkippedRows(ctx context.Context) shard.Ranges {
+	volume, clusterMap := &current.state.Volume, current.environment.Map
+	if excluded := current.listExcludedSources(); len(excluded) > 0 {
+		if failure := current.getFailure(volume.ID); failure == nil || !failure.isPersistent {
+			return nil
+		}
+		candidates := slices.Concat(clusterMap.LocateSources(volume), clusterMap.LocateShards(volume, volume.ListBuildTargets()))
+		if _, reachable := current.findBuilderForSources(ctx, candidates, excluded); len(reachable) == len(excluded) || ctx.Err() != nil {
+			return nil
+		}
+	}
+	return statemachine.SelectSkippedRows(volume, clusterMap, current.rows)
+}
+
+// rebuildBlocks is storage.Client.RebuildBlocks on the first target. It gives the blocks that this node cannot decode to a node
+// that reaches the excluded sources, because a source with IsDown gets one attempt with a short timeout.
+func (runner *stepRunner) rebuildBlocks(ctx context.Context, layout storage.BuildLayout, usedSlots int, ranges shard.Ranges) (undecodable shard.Ranges, err error) {
+	undecodable, err = runner.storage.RebuildBlocks(ctx, layout, shard.RowSet{usedSlots: ranges})
+	if err != nil || len(undecodable) == 0 {
+		return undecodable, err
+	}
+	volume, clusterMap := &runner.state.Volume, runner.environment.Map
+	excluded := clusterMap.LocateShards(volume, statemachine.ListExcludedShards(volume, clusterMap))
+	builder, reachable := runner.findBuilderForSources(ctx, layout.Sources, excluded)
+	if len(reachable) == 0 {
+		return undecodable, ctx.Err()
+	}
+	layout.Sources = markSourcesUp(layout.Sources, reachable)
+	return runner.storage.RebuildBlocksOnNode(ctx, builder, layout, shard.RowSet{usedSlots: undecodable})
+}
+
+// findBuilderForSources returns the node of candidates that is up and reaches the most of sources, and the sources that it reaches.
+// It selects at random among equal nodes, so that a step that has failed on one builder tries another.
+func (c *controller) findBuilderForSources(ctx context.Context, candidates, sources []storage.Location) (builder topology.Peer, reachable []storage.Location) {
+	sourcesByBuilder := map[topology.Peer][]storage.Location{}
+	var mutex sync.Mutex
+	var probes sync.WaitGroup
+	for _, candidate := range candidates {
+		for _, source := range sources {
+			probes.Go(func() {
+				if candidate.IsDown || !c.storage.CanNodeReachPeer(ctx, candidate.Peer, source.Peer) {
+					return
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				if !slices.Contains(sourcesByBuilder[candidate.Peer], source) {
+					sourcesByBuilder[candidate.Peer] = append(sourcesByBuilder[candidate.Peer], source)
+				}
+			})
+		}
+	}
+	probes.Wait()
+	for peer, peerSources := range sourcesByBuilder {
+		if len(peerSources) > len(reachable) {
+			builder, reachable = peer, peerSources
+		}
+	}
+	return builder, reachable
+}
+
+// markSourcesUp returns a copy of sources in which those of selected do not have IsDown.
+func markSourcesUp(sources, selected []storage.Location) []storage.Location {
+	marked := slices.Clone(sources)
+	for index, source := range sources {
+		marked[index].IsDown = source.IsDown && !slices.Contains(selected, source)
+	}
+	return marked
+}
