@@ -27,6 +27,15 @@ func (d *decision) getWidestProfile() erasure.Profile {
 // placeInOneCohort keeps the slots for which isKept holds, and gives the others to nodes for which isCandidate holds.
 // It fails unless all slots end up on distinct nodes of one cohort, and are spread over racks as well as now.
 func (d *decision) placeInOneCohort(isKept, isCandidate func(placement.Node) bool) (slots []placement.Node, isPlaced bool) {
+	if slots, isPlaced = d.drawCohortSlots(isKept, isCandidate); !isPlaced {
+		if placer := d.newDataSlotPlacer(d.Profile); placer != nil {
+			return placer.drawCohortSlots(isKept, isCandidate)
+		}
+	}
+	return slots, isPlaced
+}
+
+func (d *decision) drawCohortSlots(isKept, isCandidate func(placement.Node) bool) (slots []placement.Node, isPlaced bool) {
 	request := d.newPlacementRequest(qos.ClassConversion, d.Profile, d.listSlots())
 	request.Candidates = slices.DeleteFunc(request.Candidates, func(node placement.Node) bool { return !isCandidate(node) })
 	for slot, node := range request.Current {
@@ -35,10 +44,15 @@ func (d *decision) placeInOneCohort(isKept, isCandidate func(placement.Node) boo
 		}
 	}
 	slots, err := placement.PlaceSlots(request)
-	if err != nil || placement.SpansCohorts(slots) || !placement.Evaluate(d.Code.DataSlots, d.getWidestProfile(), slots).HasDistinctNodes {
+	if err != nil || !d.isValidCohortPlacement(slots) {
 		return nil, false
 	}
-	return slots, d.checkMovedSlots(slots, d.Profile, d.Map.GetPolicy(slots[0].Cohort).Profile, d.getWidestProfile()).Reason == ""
+	return d.assignLargeParityNodes(request, slots, d.isValidCohortPlacement)
+}
+
+func (d *decision) isValidCohortPlacement(slots []placement.Node) bool {
+	return !placement.SpansCohorts(slots) && placement.Evaluate(d.Code.DataSlots, d.getWidestProfile(), slots).HasDistinctNodes &&
+		d.checkMovedSlots(slots, d.Profile, d.Map.GetPolicy(slots[0].Cohort).Profile, d.getWidestProfile()).Reason == ""
 }
 
 // resolveSharedDrain takes the slots of a drain that span cohorts. If the administrator allows other cohorts, the whole

@@ -254,7 +254,15 @@ func (d *decision) decideConversion() Step {
 	if d.checkTargetPlacement(target, slots).Reason == "" {
 		return d.beginOperation(qos.ClassConversion, target, slots)
 	}
-	if relocated, isBetter := placement.Relocate(placer.newPlacementRequest(qos.ClassConversion, target, slots)); isBetter {
+	return placer.retryForDataSlots(target, func(placer *decision) Step {
+		return d.beginConversionWithMoves(placer.newPlacementRequest(qos.ClassConversion, target, slots))
+	})
+}
+
+// beginConversionWithMoves converts to request.Profile, which request.Current does not suit.
+func (d *decision) beginConversionWithMoves(request placement.Request) Step {
+	target, slots := request.Profile, request.Current
+	if relocated, isBetter := placement.Relocate(request); isBetter {
 		slots = relocated
 	}
 	if shortage := d.checkTargetPlacement(target, slots); shortage.Reason != "" {
@@ -321,21 +329,14 @@ func (d *decision) decideRelocation() Step {
 			return step
 		}
 	}
-	if step := d.beginBetterPlacement(slots); !step.IsIdle() {
+	if step := d.retryForDataSlots(d.Profile, (*decision).beginBetterPlacement); !step.IsIdle() {
 		return step
-	}
-	// A relocation mostly moves data slots, which are smaller than a parity slot if a row has several stripes.
-	fallback := *d
-	if fallback.placedSlotBytes = d.getSlotBytes(0, d.Profile); d.IsSealed && fallback.placedSlotBytes < d.getSlotBytes(d.Code.DataSlots, d.Profile) {
-		if step := fallback.beginBetterPlacement(slots); step.Action == Begin {
-			return step
-		}
 	}
 	return d.decideRepeatedSplit()
 }
 
-func (d *decision) beginBetterPlacement(slots []placement.Node) Step {
-	relocated, isBetter := placement.Relocate(d.newPlacementRequest(qos.ClassConversion, d.Profile, slots))
+func (d *decision) beginBetterPlacement() Step {
+	relocated, isBetter := placement.Relocate(d.newPlacementRequest(qos.ClassConversion, d.Profile, d.listSlots()))
 	if !isBetter || !d.isRelocationUseful(&d.Volume, relocated) {
 		return Step{}
 	}

@@ -63,6 +63,10 @@ func (d *decision) decideRepeatedSplit() Step {
 	} else if !d.mayHaveLostSplitParity() {
 		return Step{}
 	}
+	return d.retryForDataSlots(profile, func(placer *decision) Step { return placer.beginRepeatedSplit(profile) })
+}
+
+func (d *decision) beginRepeatedSplit(profile erasure.Profile) Step {
 	slots := d.resizeSlots(d.listSlots(), profile)
 	if relocated, isBetter := placement.Relocate(d.newPlacementRequest(qos.ClassConversion, profile, slots)); isBetter {
 		slots = relocated
