@@ -8,6 +8,7 @@ import (
 
 	"restripe/internal/base/budget"
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc/health"
 	"restripe/internal/shard"
@@ -88,6 +89,10 @@ func (job *reconstruction) runAttempt(ctx context.Context, ranges shard.Ranges, 
 		defer ticker.Stop()
 		hedgeTicks = ticker.C
 	}
+	var slowSourceTicks <-chan time.Time
+	if job.mayAvoidSlowSources() && qos.GetClass(ctx) == qos.ClassRepair {
+		slowSourceTicks = time.Tick(slowReadDuration)
+	}
 	// Once an early hedge is due, it is tried after each event, because it needs all but a few inputs to have arrived.
 	var earlyHedgeDue <-chan time.Time
 	isEarlyHedgeDue := false
@@ -124,6 +129,8 @@ func (job *reconstruction) runAttempt(ctx context.Context, ranges shard.Ranges, 
 			if !current.dropUnreachableSources(ctx) {
 				current.addHedge(fetchCtx)
 			}
+		case <-slowSourceTicks:
+			current.hedgeSlowSources(fetchCtx)
 		case <-ctx.Done():
 			return errkind.Unavailable.Errorf("read volume %s: %w", job.sources[0].Shard.Volume, context.Cause(ctx))
 		}

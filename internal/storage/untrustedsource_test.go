@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -41,6 +42,26 @@ func TestRepairDecodesAroundASlowSource(t *testing.T) {
 func TestFirstRepairOfAnotherBuilderDecodesAroundASlowSource(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "F103", knownbug.CheckMaximum("the reads of the slow disk", countSlowReadsOfLastRepair(t, slotCount, slotCount+1), 0))
+}
+
+// The read of the slow source ends just before its disk would count as hung.
+func TestFirstRepairDoesNotWaitForASlowSource(t *testing.T) {
+	t.Parallel()
+	volume := newVolume(t, erasure.Nested, wideProfile)
+	volume.appendFullRow(1)
+	readCtx, releaseRead := context.WithTimeout(t.Context(), 9*time.Second)
+	defer releaseRead()
+	volume.nodes[1].disk.SetInjector(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.OperationRead {
+			<-readCtx.Done()
+		}
+		return nil
+	})
+	request := volume.newBuildRequest([]shard.ID{volume.allocateShard(erasure.NewDataRole(0), slotCount)}, 0)
+	request.Class = qos.ClassRepair
+	_, err := volume.client.BuildShards(t.Context(), request)
+	require.NoError(t, err)
+	require.NoError(t, readCtx.Err(), "the repair has waited for the slow read")
 }
 
 // countSlowReadsOfLastRepair rebuilds slot 0 on each of targetNodes in turn, while the disk of slot 1 is slow.

@@ -16,7 +16,8 @@ const (
 	isolationCheckInterval   = 20 * time.Second
 )
 
-// A target's disk is slow if half of diskSampleCount samples find a transfer that has run for a whole diskSampleInterval.
+// A target's disk is slow once half of all samples, and of at least diskSampleCount, have found a transfer that has run for a whole
+// diskSampleInterval. The repair has then waited for about as long as the progress that a replacement discards has taken.
 const (
 	diskSampleInterval = time.Second
 	diskSampleCount    = 8
@@ -54,12 +55,15 @@ func (current *volumeBuild) watchTargets(ctx context.Context, checks *sync.WaitG
 	return isolated
 }
 
+// hasSlowDisk returns false only once ctx has ended.
 func (c *controller) hasSlowDisk(ctx context.Context, peer topology.Peer) bool {
-	slowCount := 0
-	for index := 0; index < diskSampleCount && 2*slowCount < diskSampleCount && clock.Sleep(ctx, diskSampleInterval) == nil; index++ {
+	for sampleCount, slowCount := 0, 0; 2*slowCount < max(sampleCount, diskSampleCount); sampleCount++ {
+		if clock.Sleep(ctx, diskSampleInterval) != nil {
+			return false
+		}
 		if c.cluster.RPC.GetDiskDelay(qos.WithClass(ctx, qos.ClassControl), peer) >= diskSampleInterval {
 			slowCount++
 		}
 	}
-	return 2*slowCount >= diskSampleCount
+	return true
 }

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
@@ -41,4 +43,23 @@ func TestRepairReportsATargetThatCannotReachItsSources(t *testing.T) {
 	case <-ctx.Done():
 		require.Fail(t, "watchTargets has reported no target")
 	}
+}
+
+func TestTargetDiskIsSlowOnceHalfOfAllSamplesAre(t *testing.T) {
+	t.Parallel()
+	const fastSampleCount = diskSampleCount + 1
+	credentials := rpctest.NewCredentials(t)
+	target, leader := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1}), rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 2})
+	var sampleCount atomic.Int64
+	target.Server.SetDiskStatusSource(func() rpc.DiskStatus {
+		if sampleCount.Add(1) <= fastSampleCount {
+			return rpc.DiskStatus{}
+		}
+		return rpc.DiskStatus{Delay: diskSampleInterval}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	c := &controller{Service: &Service{cluster: &cluster.Client{RPC: leader.Client}}}
+	require.True(t, c.hasSlowDisk(ctx, target.Peer))
+	require.GreaterOrEqual(t, sampleCount.Load(), int64(2*fastSampleCount))
 }
