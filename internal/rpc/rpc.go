@@ -5,6 +5,7 @@ package rpc
 import (
 	"context"
 	"io"
+	"strings"
 
 	"restripe/internal/base/codec"
 	"restripe/internal/base/errkind"
@@ -53,6 +54,9 @@ func (method Method[Request, Response]) HandleStream(
 // Call sends request once and waits for the response. A transport failure has kind errkind.Unavailable
 // and satisfies errors.Is(err, ErrTransport); a handler's error keeps its own kind.
 func (method Method[Request, Response]) Call(ctx context.Context, client *Client, peer topology.Peer, request Request) (Response, error) {
+	if relay, table := client.findRelay(ctx, peer); table != nil && strings.HasPrefix(string(method), string(table.Prefix)) {
+		return method.callThroughRelay(ctx, client, table.Prefix, relay, peer, request)
+	}
 	return method.CallStream(ctx, client, peer, request, nil, nil)
 }
 
@@ -60,14 +64,23 @@ func (method Method[Request, Response]) Call(ctx context.Context, client *Client
 // It does not touch payload after it has returned. An error of receive is returned unchanged.
 func (method Method[Request, Response]) CallStream(
 	ctx context.Context, client *Client, peer topology.Peer, request Request, payload io.Reader, receive func(Response, io.Reader) error,
-) (Response, error) {
-	if err := client.paceHandshake(ctx, peer, string(method)); err != nil {
-		return *new(Response), err
+) (response Response, err error) {
+	err = client.runTrackedCall(ctx, peer, string(method), func(ctx context.Context) (err error) {
+		response, err = method.exchangeMessages(ctx, client, peer, request, payload, receive)
+		return err
+	})
+	return response, err
+}
+
+// runTrackedCall runs exchange as one call that the health table watches.
+func (client *Client) runTrackedCall(ctx context.Context, peer topology.Peer, method string, exchange func(context.Context) error) error {
+	if err := client.paceHandshake(ctx, peer, method); err != nil {
+		return err
 	}
 	call := client.Health.StartCall(ctx, peer)
-	response, err := method.exchangeMessages(withFrameCount(ctx, &call.FrameCount), client, peer, request, payload, receive)
+	err := exchange(withFrameCount(ctx, &call.FrameCount))
 	call.Finish(classifyOutcome(ctx, err))
-	return response, err
+	return err
 }
 
 // exchangeMessages is CallStream without the health table.

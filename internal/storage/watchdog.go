@@ -38,12 +38,12 @@ func runWithWatchdog(ctx context.Context, check, work func(context.Context) erro
 	return err
 }
 
-// runWhileHealthy cancels a call without a timeout once its peer is unreachable or refusing.
+// runWhileHealthy cancels a call without a timeout once its peer, or the relay to it, is unreachable or refusing.
 func (client *Client) runWhileHealthy(ctx context.Context, peer topology.Peer, call func(context.Context) error) error {
 	if client.isLocal(peer) {
 		return runWithWatchdog(ctx, client.local.disk.checkDisk, call)
 	}
-	return client.rpc.Health.RunWhileReachable(ctx, peer, call)
+	return client.rpc.Health.RunWhileReachable(ctx, client.rpc.GetNextHop(ctx, peer), call)
 }
 
 // exchangeWithCaller runs socket I/O of a handler that holds transfer memory. It disconnects a stalled caller

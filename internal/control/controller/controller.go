@@ -15,6 +15,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/metadata"
+	"restripe/internal/rpc"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 	"restripe/internal/tablet"
@@ -104,7 +105,8 @@ type controller struct {
 
 // RunLeader does the work of a tablet's leader until ctx ends.
 func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
-	lineage := &lineageKeeper{service: service, leader: leader}
+	lineage, relays := &lineageKeeper{service: service, leader: leader}, &rpc.RelayTable{Prefix: relayedPrefix}
+	ctx = rpc.WithRelayTable(ctx, relays)
 	if !service.registry.RetryPreparation(ctx, leader, func(ctx context.Context) error {
 		// A map older than the previous leader's could revert its conversions.
 		clusterMap, err := service.cluster.SyncMap(ctx)
@@ -139,7 +141,7 @@ func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
 	tasks.Go(func() { c.collectGarbage(ctx) })
 	tasks.Go(func() { c.mover.runMoves(ctx) })
 	tasks.Go(func() { c.applyLifecycle(ctx) })
-	tasks.Go(func() { c.watchLinks(ctx) })
+	tasks.Go(func() { c.watchLinks(ctx, relays) })
 	tasks.Go(func() {
 		clock.RunPeriodically(ctx, "delete dropped shards", deletionCheckInterval, c.finishDeletions)
 	})

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"restripe/internal/base/clock"
@@ -17,7 +18,14 @@ const (
 	// Two intervals end before persistentFailureDuration. One exceeds the time in which a failed node is marked down.
 	linkCheckInterval = 10 * time.Second
 	linkCheckTimeout  = 5 * time.Second
+	// handoverDelay lets the steps that have failed before a relay existed succeed.
+	handoverDelay = 2 * callTimeout
+	// A leader with more unreachable nodes is probably isolated, and tries a handover first.
+	maxPreferredRelayCount = 3
 )
+
+// relayedPrefix selects the calls of a leader to storage nodes. Each carries its own lineage, so a relay adds no authority.
+const relayedPrefix rpc.RelayedPrefix = "storage."
 
 // checkLinksMethod succeeds if the metadata server reaches all of the nodes.
 const checkLinksMethod rpc.Method[[]topology.NodeID, metadata.Empty] = "controller.CheckLinks"
@@ -31,37 +39,82 @@ func (service *Service) checkLinks(ctx context.Context, ids []topology.NodeID) (
 	return metadata.Empty{}, ctx.Err()
 }
 
-// watchLinks hands a tablet with work over to a voter that reaches the storage nodes which are up, and which this leader has
-// not reached in two consecutive checks. The root cannot always exclude an end of such a link.
-func (c *controller) watchLinks(ctx context.Context) {
+// watchLinks gives a tablet with work a relay for each storage node that is up, and that this leader has not reached in two
+// consecutive checks. The root cannot always exclude an end of such a link.
+//
+// Reads of blocks are not relayed, so a leader whose work still fails after handoverDelay hands over to a voter that reaches those nodes.
+// That voter may have broken links of its own, so a handover alone could repeat without end.
+func (c *controller) watchLinks(ctx context.Context, relays *rpc.RelayTable) {
 	var previous []topology.NodeID
+	connectedAt := time.Now()
 	for clock.Sleep(ctx, linkCheckInterval) == nil {
 		current := slices.DeleteFunc(c.cluster.RPC.Health.ListPeers(health.Unreachable, health.Refusing), func(id topology.NodeID) bool {
 			return !c.cluster.GetMap().Nodes[id].IsUpStorage()
 		})
 		unreachable := slices.DeleteFunc(previous, func(id topology.NodeID) bool { return !slices.Contains(current, id) })
-		if previous = current; len(unreachable) == 0 || !c.hasUnfinishedWork() {
+		if previous = current; len(unreachable) == 0 {
+			relays.SwapRelays(nil)
+			connectedAt = time.Now()
 			continue
 		}
-		successor, isFound := c.findVoter(ctx, c.leader, linkCheckTimeout, func(ctx context.Context, voter topology.Peer) error {
-			if !c.cluster.GetMap().Nodes[voter.ID].IsInService() {
-				return errkind.Unavailable.Errorf("voter %s is out of service", voter.ID)
+		hasWorkers, hasFailures := c.getWorkState()
+		if !hasWorkers && !hasFailures {
+			continue
+		}
+		if len(unreachable) > maxPreferredRelayCount || hasFailures && time.Since(connectedAt) >= handoverDelay {
+			if successor, isFound := c.findVoterWithLinks(ctx, unreachable...); isFound {
+				c.leader.RunHandover(ctx, successor)
 			}
-			_, err := checkLinksMethod.Call(ctx, c.cluster.RPC, voter, unreachable)
-			return err
+		}
+		c.updateRelays(ctx, relays, unreachable)
+	}
+}
+
+func (c *controller) findVoterWithLinks(ctx context.Context, ids ...topology.NodeID) (voter topology.Peer, isFound bool) {
+	return c.findVoter(ctx, c.leader, linkCheckTimeout, func(ctx context.Context, voter topology.Peer) error {
+		if !c.cluster.GetMap().Nodes[voter.ID].IsInService() {
+			return errkind.Unavailable.Errorf("voter %s is out of service", voter.ID)
+		}
+		_, err := checkLinksMethod.Call(ctx, c.cluster.RPC, voter, ids)
+		return err
+	})
+}
+
+// updateRelays also cancels the steps that may be waiting in a direct call to a node that has gained a relay.
+func (c *controller) updateRelays(ctx context.Context, table *rpc.RelayTable, unreachable []topology.NodeID) {
+	relays := map[topology.NodeID]topology.Peer{}
+	var mutex sync.Mutex
+	var searches sync.WaitGroup
+	for _, id := range unreachable {
+		// This keeps the node's prober running during a long relayed call. The node would otherwise count as healthy again.
+		c.cluster.RPC.Health.GetState(c.cluster.GetMap().Nodes[id].GetPeer())
+		searches.Go(func() {
+			if relay, isFound := c.findVoterWithLinks(ctx, id); isFound {
+				mutex.Lock()
+				defer mutex.Unlock()
+				relays[id] = relay
+			}
 		})
-		if isFound {
-			c.leader.RunHandover(ctx, successor)
+	}
+	searches.Wait()
+	previous := table.SwapRelays(relays)
+	hasNewRelay := func(entry metadata.Shard) bool { return relays[entry.Node].ID != 0 && previous[entry.Node].ID == 0 }
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, running := range c.workers {
+		if running.cancelStep != nil && running.state.ContainsShard(hasNewRelay) {
+			running.cancelStep()
 		}
 	}
 }
 
-// hasUnfinishedWork reports whether a step is running or has failed, or a deletion has failed.
-func (c *controller) hasUnfinishedWork() bool {
-	if c.deletions.getFailure() != "" {
-		return true
-	}
+// getWorkState reports whether a step is running or postponed, and whether a step or a deletion has failed.
+func (c *controller) getWorkState() (hasWorkers, hasFailures bool) {
+	hasFailures = c.deletions.getFailure() != ""
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.workers)+len(c.backoffs) > 0
+	for _, delayed := range c.backoffs {
+		hasFailures = hasFailures || delayed.failure != nil
+	}
+	return len(c.workers)+len(c.backoffs) > 0, hasFailures
 }

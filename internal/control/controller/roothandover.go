@@ -23,9 +23,11 @@ const (
 // checkRootMethod succeeds if the metadata server gets a linearizable answer from the root.
 const checkRootMethod rpc.Method[metadata.Empty, metadata.Empty] = "controller.CheckRoot"
 
-// HandleRootChecks lets the leaders on other servers ask whether this one reaches the root, or some storage nodes.
+// HandleRootChecks lets the leaders on other servers ask whether this one reaches the root, or some storage nodes, and
+// call those nodes through it.
 func (service *Service) HandleRootChecks(server *rpc.Server) {
 	checkLinksMethod.Handle(server, service.checkLinks)
+	relayedPrefix.HandleRelayedCalls(server, service.cluster.RPC)
 	checkRootMethod.Handle(server, func(ctx context.Context, _ metadata.Empty) (metadata.Empty, error) {
 		_, err := service.cluster.SyncMap(ctx)
 		return metadata.Empty{}, err

@@ -58,6 +58,8 @@ type sweepFailure struct {
 	controller.FailureStreak
 	attempt sweepRecord
 	message string
+	// retryCount counts the sweeps that have been requested since the first failure.
+	retryCount int
 }
 
 // isAbandoned reports whether waves and collections no longer wait for the sweep of node.
@@ -150,8 +152,36 @@ func (s *sweeper) addResult(id topology.NodeID, attempt sweepRecord, result cont
 		s.records[id] = attempt
 		delete(s.failures, id)
 	} else {
-		s.failures[id] = sweepFailure{s.failures[id].AddFailure(result.DeletedCount > 0), attempt, result.Failure}
+		s.failures[id] = sweepFailure{s.failures[id].AddFailure(result.DeletedCount > 0), attempt, result.Failure, s.failures[id].retryCount}
 	}
+}
+
+// selectServer returns primary unless the last sweep of node has failed. Its link to the node may be broken, so the retries
+// rotate over others, and then return to primary.
+func (s *sweeper) selectServer(node topology.NodeID, primary topology.Peer, others []topology.Peer) topology.Peer {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	failure, hasFailed := s.failures[node]
+	if !hasFailed {
+		return primary
+	}
+	servers := append(slices.DeleteFunc(slices.Clone(others), func(peer topology.Peer) bool { return peer == primary }), primary)
+	selected := servers[failure.retryCount%len(servers)]
+	failure.retryCount++
+	s.failures[node] = failure
+	return selected
+}
+
+// listOtherServers returns the metadata servers that are up and responsive, except this one.
+func (c *coordinator) listOtherServers(clusterMap *cluster.Map) (peers []topology.Peer) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, node := range clusterMap.ListMetadataNodes() {
+		if node.State == cluster.NodeUp && node.ID != c.leader.GetNodeID() && c.isResponsive(node.GetPeer()) {
+			peers = append(peers, node.GetPeer())
+		}
+	}
+	return peers
 }
 
 func (c *coordinator) countPendingSweeps(ctx context.Context, collectionEpoch uint64) (int, error) {
@@ -195,10 +225,11 @@ func (c *coordinator) sweepNodes(ctx context.Context, clusterMap *cluster.Map) e
 	if _, err := c.cluster.SyncMapToVersion(ctx, clusterMap.Version); err != nil {
 		return err
 	}
-	delegates, groups := c.listDelegates(clusterMap), map[topology.Peer][]cluster.Node{}
+	delegates, otherServers, groups := c.listDelegates(clusterMap), c.listOtherServers(clusterMap), map[topology.Peer][]cluster.Node{}
 	for _, node := range nodes {
 		primary, _ := delegates.selectDelegates(node)
-		groups[primary] = append(groups[primary], node)
+		server := c.sweeper.selectServer(node.ID, primary, otherServers)
+		groups[server] = append(groups[server], node)
 	}
 	var sweeps errgroup.Group
 	sweeps.SetLimit(sweepConcurrency)
