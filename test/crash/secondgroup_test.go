@@ -25,7 +25,10 @@ import (
 // startSoleVoterCluster returns a cluster whose first metadata node is only a gateway, and whose second is the sole
 // voter of the root and of the tablet. The other metadata nodes are stopped, and have never joined.
 func startSoleVoterCluster(t *testing.T) *testCluster {
-	options := newClusterOptions(erasure.Nested, narrowProfile)
+	return startSoleVoterClusterWithOptions(t, newClusterOptions(erasure.Nested, narrowProfile))
+}
+
+func startSoleVoterClusterWithOptions(t *testing.T, options clusterOptions) *testCluster {
 	c := newTestCluster(t, options)
 	adminSettings := c.createNodes(options)
 	t.Cleanup(func() { c.stopNodes(c.listNodes()...) })

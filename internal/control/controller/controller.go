@@ -87,6 +87,7 @@ type controller struct {
 	// collectedEpochs, unless nil, identifies the request of the last complete pass that ignored the garbage delay.
 	collectedEpochs atomic.Pointer[requestEpochs]
 	garbageMutex    sync.Mutex
+	announcer       moveAnnouncer
 	// deletionCount is the number of steps that have dropped shards from a record, or are about to, and
 	// have not yet deleted their files.
 	deletionCount atomic.Int64

@@ -146,6 +146,9 @@ func (c *controller) getLeaseCutoff() time.Time {
 func (c *controller) freeGarbage(ctx context.Context, cutoffs metadata.Cutoffs) error {
 	c.garbageMutex.Lock()
 	defer c.garbageMutex.Unlock()
+	if err := c.announceMoves(ctx, cutoffs); err != nil {
+		return err
+	}
 	volumes, err := metadata.CollectGarbage(ctx, c.leader, cutoffs)
 	c.noteChanges(slices.Collect(maps.Keys(volumes))...)
 	return err

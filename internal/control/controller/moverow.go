@@ -284,6 +284,8 @@ func (m *mover) commitMove(ctx context.Context, move metadata.Move) (metadata.Mo
 			unpackedBytes += member.Extent.Length
 		}
 	}
+	m.announcer.commitMutex.RLock()
+	defer m.announcer.commitMutex.RUnlock()
 	result, err := tablet.Update(ctx, m.leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (metadata.MoveResult, error) {
 		result, err := metadata.CommitMove(transaction, move)
 		packedBytes := min(unpackedBytes, result.MovedBytes)

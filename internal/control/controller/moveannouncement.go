@@ -1,0 +1,113 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/storage"
+)
+
+// moveAnnouncer orders the release of old copies after the destinations have stored the count of moved bytes. A node that has
+// stored it refuses a root that has lost the move, which would take the only copy for the row of a failed move.
+type moveAnnouncer struct {
+	// commitMutex is held for reading from before a move's transaction until the index is marked.
+	commitMutex sync.RWMutex
+	// announcedAt is the cluster time before which all moves have been announced. controller.garbageMutex guards it.
+	announcedAt time.Time
+}
+
+// announceMoves requires c.garbageMutex. It returns nil once the old copies that cutoffs select may be freed.
+func (c *controller) announceMoves(ctx context.Context, cutoffs metadata.Cutoffs) error {
+	announcer := &c.announcer
+	if !cutoffs.Garbage.After(announcer.announcedAt) && !cutoffs.OldCopies.After(announcer.announcedAt) {
+		return nil
+	}
+	announcer.commitMutex.Lock()
+	startedAt := c.leader.GetClock().GetTime()
+	announcer.commitMutex.Unlock()
+	destinations, err := c.listUnauditedDestinations(ctx)
+	if err == nil && len(destinations) > 0 {
+		err = c.sendLineage(ctx, destinations)
+	}
+	if err == nil {
+		announcer.announcedAt = startedAt
+	}
+	return err
+}
+
+// listUnauditedDestinations returns no volume if the tablet has no old copy. The audit that follows a seal has carried the count
+// of all moves into its volume.
+func (c *controller) listUnauditedDestinations(ctx context.Context) (destinations []metadata.Volume, err error) {
+	hasOldCopies := false
+	err = c.useIndex(ctx, nil, func(index *volumeIndex) {
+		for _, entry := range index.entries {
+			hasOldCopies = hasOldCopies || entry.state.Usage.OldCopyBytes > 0
+			isAudited := !slices.ContainsFunc(entry.state.Shards, func(current metadata.Shard) bool { return !current.IsTrimmed })
+			if entry.state.Kind == metadata.PackedVolume && !isAudited {
+				destinations = append(destinations, entry.state.Volume)
+			}
+		}
+	})
+	if !hasOldCopies {
+		return nil, err
+	}
+	return destinations, err
+}
+
+// sendLineage has the nodes of volumes that are up store the root's lineage. It fails if more calls for one volume fail than its
+// profile has parities.
+func (c *controller) sendLineage(ctx context.Context, volumes []metadata.Volume) error {
+	clusterMap := c.cluster.GetMap()
+	locations := listUpLocations(clusterMap, volumes)
+	if len(locations) == 0 {
+		return nil
+	}
+	ctx, err := c.lineage.authorizeCalls(ctx)
+	if err != nil {
+		return err
+	}
+	var mutex sync.Mutex
+	failures := map[topology.NodeID]error{}
+	runOnNodes(ctx, c.cluster, slices.Collect(maps.Keys(locations)), func(ctx context.Context, peer topology.Peer) {
+		// A punch without ranges only passes the node's check of the lineage. A node that refuses this root refuses its earlier states too.
+		if err := c.storage.PunchRanges(ctx, locations[peer], nil); err != nil && !errors.Is(err, storage.ErrObsoleteLeader) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			failures[peer.ID] = fmt.Errorf("node %s: %w", clusterMap.Nodes[peer.ID].Name, err)
+		}
+	})
+	for index := range volumes {
+		var volumeFailures []error
+		for id, failure := range failures {
+			if slices.Contains(volumes[index].ListSlotNodes(), id) {
+				volumeFailures = append(volumeFailures, failure)
+			}
+		}
+		if len(volumeFailures) > volumes[index].Profile.ParityCount {
+			return fmt.Errorf("store the count of moved bytes on the nodes of volume %s: %w", volumes[index].ID, errors.Join(volumeFailures...))
+		}
+	}
+	return nil
+}
+
+// listUpLocations returns one current shard of volumes for each node that is up.
+func listUpLocations(clusterMap *cluster.Map, volumes []metadata.Volume) map[topology.Peer]storage.Location {
+	locations := map[topology.Peer]storage.Location{}
+	for index := range volumes {
+		for _, entry := range volumes[index].Shards {
+			if clusterMap.Nodes[entry.Node].IsUpStorage() {
+				location := clusterMap.LocateShard(&volumes[index], entry)
+				locations[location.Peer] = location
+			}
+		}
+	}
+	return locations
+}
