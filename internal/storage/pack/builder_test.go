@@ -95,6 +95,26 @@ func TestMembersAreDecodedAroundFailures(t *testing.T) {
 	require.Equal(t, []shard.ID{request.Sources[sourceVolume][2].Shard}, result.Members[last].CorruptSources)
 }
 
+// Each move reads one of the 4 copies at random, so all 100 avoid the parity with a probability of 2^-200.
+func TestCorruptParityCopyIsReportedForItsMember(t *testing.T) {
+	c := startCluster(t)
+	members := c.writeRows(1, 100, 100)
+	c.corruptShards(sourceVolume, members[1].Extent.Block, 12, 13, 14)
+	for range 100 {
+		request := c.newRequest(members)
+		result, err := c.buildRow(request)
+		require.NoError(t, err)
+		require.Len(t, c.verifyCopies(request, result), len(members))
+		require.Empty(t, result.Members[0].CorruptSources)
+		if reported := result.Members[1].CorruptSources; len(reported) > 0 {
+			require.Len(t, reported, 1)
+			require.False(t, reported[0].Role.IsData())
+			return
+		}
+	}
+	t.Fatal("no move has reported a corrupt parity copy")
+}
+
 func TestUnverifiableMemberIsLeftOut(t *testing.T) {
 	c := startCluster(t)
 	members := slices.Concat(c.writeRows(1, 9000, 9000, 9000, 9000, 9000), c.moveMembers(c.writeRows(1, 9000, 9000)))

@@ -3,12 +3,14 @@ package pack
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/erasure"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
@@ -23,6 +25,8 @@ type segment struct {
 	blocks shard.Range
 	// buffer is nil until the blocks have been read.
 	buffer shard.Buffer
+	// suspectCopy, if not nil, is a parity shard that was corrupt somewhere in the batch of the segment.
+	suspectCopy *storage.Location
 }
 
 // memberRead fetches and verifies the bytes of one extent.
@@ -135,6 +139,7 @@ func runConcurrently[Item any](items []Item, task func(Item)) {
 
 func (read *memberRead) decodeExtent(ctx context.Context, client *storage.Client, dataSlots int) {
 	read.releaseBuffers()
+	read.verifySuspectCopies(ctx, client)
 	var mutex sync.Mutex
 	read.decoded, read.err = client.ReadExtent(ctx, storage.ExtentRequest{
 		Extent: read.extent, End: read.extent.Length, DataSlots: dataSlots, Sources: read.sources,
@@ -147,6 +152,29 @@ func (read *memberRead) decodeExtent(ctx context.Context, client *storage.Client
 		},
 	})
 	read.parts = read.decoded.Parts
+}
+
+// verifySuspectCopies attributes the failure of a batch to the member, because a decode reads no parity if the data shard is intact.
+func (read *memberRead) verifySuspectCopies(ctx context.Context, client *storage.Client) {
+	for _, part := range read.segments {
+		if part.suspectCopy == nil {
+			continue
+		}
+		buffer, err := readCopy(ctx, client, *part.suspectCopy, erasure.NewDataRole(part.slot), shard.Ranges{part.blocks})
+		shard.ReleaseBuffers(buffer)
+		if id := part.suspectCopy.Shard; errors.Is(err, errkind.Corrupt) && !slices.Contains(read.corruptSources, id) {
+			read.corruptSources = append(read.corruptSources, id)
+		}
+	}
+}
+
+// readCopy reads the blocks of the data shard role from source. The caller releases the buffer, also after an error.
+func readCopy(ctx context.Context, client *storage.Client, source storage.Location, role erasure.Role, ranges shard.Ranges) (shard.Buffer, error) {
+	buffer, err := client.ReadShard(ctx, source, ranges)
+	if err == nil {
+		err = buffer.VerifyDataTags(source.Shard.Volume, role, ranges)
+	}
+	return buffer, err
 }
 
 // batch is one call that reads segments of one data slot of one volume.
@@ -216,9 +244,14 @@ func (planned *batch) readSegments(ctx context.Context, client *storage.Client) 
 		return
 	}
 	source := copies[rand.IntN(len(copies))]
-	buffer, err := client.ReadShard(ctx, source, planned.ranges)
+	buffer, err := readCopy(ctx, client, source, planned.role, planned.ranges)
 	defer shard.ReleaseBuffers(buffer)
-	if err != nil || buffer.VerifyDataTags(source.Shard.Volume, planned.role, planned.ranges) != nil {
+	if errors.Is(err, errkind.Corrupt) && !source.Shard.Role.IsData() {
+		for _, part := range planned.segments {
+			part.suspectCopy = &source
+		}
+	}
+	if err != nil {
 		return
 	}
 	for index, part := range planned.segments {
