@@ -9,6 +9,7 @@ import (
 
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
+	"restripe/internal/metadata"
 	"restripe/internal/shard"
 )
 
@@ -103,4 +104,34 @@ func TestLostParityIsRebuiltBesideABlockedStripe(t *testing.T) {
 			c.verifyWithLossOfAnyNodes(objects)
 		})
 	}
+}
+
+func TestParityBesideABlockedStripeIsScrubbed(t *testing.T) {
+	options := newRepairOptions(erasure.Nested, narrowProfile)
+	options.storageNodeCount, options.rackCount, options.settings.TabletCount = 26, 13, 1
+	c := startCluster(t, options)
+	objects, volume, block := c.putSealedRow()
+	returningNodes := c.loseSlots(volume.ID, 6, 7, 8, 9)
+	c.loseSlots(volume.ID, 12)
+	findStripeParity := func() (parity metadata.Shard, isFound bool) {
+		for _, entry := range c.getVolume(volume.ID).Retiring {
+			if entry.Number >= volume.ShardCount && entry.Role == erasure.NewParityRole(0, 0, 6) && entry.Damage == metadata.Intact {
+				return entry, true
+			}
+		}
+		return parity, false
+	}
+	corrupted, isFound := findStripeParity()
+	require.True(t, isFound)
+	c.corruptShardBlock(volume, corrupted, block)
+	require.NoError(t, c.admin.Scrub(c.ctx, false))
+	c.waitUntil("the corrupt parity has been built again", func() string {
+		if parity, isFound := findStripeParity(); !isFound || parity.Number == corrupted.Number {
+			return fmt.Sprintf("%+v", parity)
+		}
+		return ""
+	})
+	c.startNodes(returningNodes...)
+	require.NoError(t, c.admin.WaitUntilHealthy(c.ctx))
+	c.verifyWithLossOfAnyNodes(objects)
 }

@@ -1,10 +1,10 @@
 package statemachine_test
 
 import (
-	"errors"
 	"testing"
 
-	"restripe/internal/base/knownbug"
+	"github.com/stretchr/testify/require"
+
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/metadata"
 )
@@ -13,11 +13,13 @@ func TestScrubFindsDamageInParityThatIsBeingBuilt(t *testing.T) {
 	m := newConvertingModel(t, narrowProfile, wideProfile, 15, 5)
 	m.runThrough(statemachine.Build)
 	m.corruptChunks(m.record.Operation.Pending[0], m.liveRows)
-	m.scrubAfterFailure(statemachine.Build)
-	var violation error
-	if m.record.Operation.Pending[0].Damage == metadata.Intact {
-		violation = errors.New("the scrub has finished without finding the corrupt chunks of a pending shard")
-	}
-	knownbug.ExpectFailure(t, "F179", violation)
+	m.now = m.now.Add(2 * scrubInterval)
+	w := m.startWorker()
+	w.environment.FailedActions = []statemachine.Action{statemachine.Build}
+	w.step = statemachine.Decide(w.state, w.environment)
+	require.Equal(t, statemachine.Scrub, w.step.Action)
+	w.runRemainingPhases()
+	require.Equal(t, metadata.Incomplete, m.record.Operation.Pending[0].Damage)
+	require.Equal(t, metadata.Intact, m.record.Operation.Pending[1].Damage)
 	m.checkConvergence(wideProfile)
 }

@@ -157,9 +157,23 @@ func (w *worker) performIO() *metadata.Volume {
 	case statemachine.Scrub:
 		rows, batch := w.listBatch(statemachine.GetScrubProgress(volume, w.environment).NextBlock)
 		w.scrubbedRows = rows
-		return statemachine.ApplyScrub(volume, w.environment, w.callShards(rows, 0, shardFile.getValidRows), batch)
+		findings := w.callShards(rows, 0, shardFile.getValidRows)
+		w.scrubTargets(rows, findings)
+		return statemachine.ApplyScrub(volume, w.environment, findings, batch)
 	default:
 		return w.step.Next
+	}
+}
+
+// scrubTargets adds the damage of the shards outside the current layout to findings.
+func (w *worker) scrubTargets(rows rowSet, findings statemachine.Findings) {
+	for _, target := range statemachine.ListScrubTargets(w.state, w.environment) {
+		node := w.getNode(target.Node)
+		for row := range (w.selectStoredRows(target.Role, rows) &^ node.files[target.Number].getValidRows()).iterateRows() {
+			if node.isUp && len(target.Spans.IntersectRanges(shard.NewRanges(int64(row), 1))) > 0 {
+				findings[target.Number] = statemachine.FoundIncomplete
+			}
+		}
 	}
 }
 
