@@ -3,34 +3,153 @@ package coordinator
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/base/knownbug"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/erasure"
-	"restripe/internal/placement"
 )
 
-func TestChangeOfHostKeepsTheHostToleranceOfWrites(t *testing.T) {
-	profile, fixture := erasure.Profile{DataCount: 12, ParityCount: 3}, newRootFixture(t, cluster.Node{})
-	previous := fixture.editMap(func(editor mapEditor) error {
-		for index := range 15 {
-			editor.putNode(cluster.Node{State: cluster.NodeUp, NodeInfo: cluster.NodeInfo{
-				ID: topology.NodeID(index + 1), Name: fmt.Sprint("n", index), Address: fmt.Sprintf("127.0.1.%d:%d", 1+index/3, 7000+index),
-				Rack: "r0", Cohort: "c0", Roles: []config.Role{config.RoleStorage},
-			}})
+var (
+	wideHostProfile   = erasure.Profile{DataCount: 12, ParityCount: 3}
+	narrowHostProfile = erasure.Profile{DataCount: 6, ParityCount: 3}
+)
+
+// hostFixture has one rack, whose nodes all answer. Their IDs count from 1, host by host.
+type hostFixture struct {
+	rootFixture
+	monitor    *monitor
+	initialMap *cluster.Map
+}
+
+func getHostAddress(hostIndex int, id topology.NodeID) string {
+	return fmt.Sprintf("127.0.1.%d:%d", 1+hostIndex, 7000+uint64(id))
+}
+
+func newHostFixture(t *testing.T, profile erasure.Profile, hostSizes ...int) hostFixture {
+	f := hostFixture{rootFixture: newRootFixture(t, cluster.Node{})}
+	f.monitor = newMonitor(t.Context(), f.service, f.leader)
+	f.initialMap = f.editMap(func(editor mapEditor) error {
+		var id topology.NodeID
+		for hostIndex, nodeCount := range hostSizes {
+			for range nodeCount {
+				id++
+				info := cluster.NodeInfo{
+					ID: id, Name: fmt.Sprint("n", id), Address: getHostAddress(hostIndex, id), Rack: "r0", Cohort: "c0", Roles: []config.Role{config.RoleStorage},
+				}
+				editor.putNode(cluster.Node{State: cluster.NodeUp, NodeInfo: info, Epoch: 1})
+				f.addReply(info)
+			}
 		}
 		next := editor.Config
 		next.Settings.DefaultProfile = profile
 		editor.putConfig(next)
 		return nil
 	})
-	require.Equal(t, placement.HostDomain, previous.GetRequiredDomain(profile))
-	info := previous.Nodes[4].NodeInfo
-	info.Address = "127.0.1.1:7003"
-	current := fixture.editMap(func(editor mapEditor) error { return editor.claimName(editor.indexNameHolders(), info) })
-	knownbug.ExpectFailure(t, "F206", current.CheckRequiredDomains(previous))
+	return f
+}
+
+func (f hostFixture) addReply(info cluster.NodeInfo) {
+	f.monitor.addResults("a", time.Now(), probeResult{Node: info.ID, Reply: &ProbeReply{Info: info}})
+}
+
+func (f hostFixture) stopNodes(ids ...topology.NodeID) {
+	for _, id := range ids {
+		f.monitor.addResults("a", time.Now(), probeResult{Node: id, Failure: unreachableFailure})
+	}
+}
+
+// moveNode registers the name of the node id on another host, with the disk of nextID.
+func (f hostFixture) moveNode(id, nextID topology.NodeID, hostIndex int) *cluster.Map {
+	info := f.initialMap.Nodes[id].NodeInfo
+	info.ID, info.Address, info.Incarnation = nextID, getHostAddress(hostIndex, id), 1
+	f.stopNodes(id)
+	f.editMap(func(editor mapEditor) error {
+		stopped := editor.Nodes[id]
+		stopped.State = cluster.NodeDown
+		editor.putNode(stopped)
+		return nil
+	})
+	f.addReply(info)
+	return f.editMap(func(editor mapEditor) error {
+		if err := editor.claimName(editor.indexNameHolders(), info); err != nil {
+			return err
+		}
+		return f.monitor.finishNodeEdit(editor)
+	})
+}
+
+func TestChangeOfHostKeepsTheHostToleranceOfWrites(t *testing.T) {
+	for name, nextID := range map[string]topology.NodeID{"same disk": 4, "empty disk": 99} {
+		t.Run(name, func(t *testing.T) {
+			f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
+			current := f.moveNode(4, nextID, 0)
+			require.NoError(t, current.CheckRequiredDomains(f.initialMap))
+			require.Equal(t, cluster.Policy{Profile: narrowHostProfile, IsFrozen: true}, current.GetPolicy("c0"))
+		})
+	}
+}
+
+func TestChangeOfHostBesideADownNodeKeepsTheHostToleranceOfWrites(t *testing.T) {
+	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
+	f.stopNodes(5, 7)
+	require.NoError(t, f.moveNode(4, 4, 0).CheckRequiredDomains(f.initialMap))
+}
+
+func TestChangeOfHostFromAStoppedHostKeepsTheHostToleranceOfWrites(t *testing.T) {
+	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
+	f.stopNodes(5, 6)
+	knownbug.ExpectFailure(t, "F206", f.moveNode(4, 4, 0).CheckRequiredDomains(f.initialMap))
+}
+
+func TestSwapOfStoppedNodesKeepsThePolicy(t *testing.T) {
+	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
+	f.stopNodes(1, 4)
+	f.moveNode(4, 4, 0)
+	require.Empty(t, f.moveNode(1, 1, 1).Policies)
+}
+
+func TestNewAddressesOfAllHostsKeepThePolicy(t *testing.T) {
+	for profile, hostSizes := range map[erasure.Profile][]int{narrowHostProfile: {8, 8}, wideHostProfile: {4, 3, 3, 3, 2}} {
+		f := newHostFixture(t, profile, hostSizes...)
+		for id := range f.initialMap.Nodes {
+			f.stopNodes(id)
+		}
+		id := topology.NodeID(len(f.initialMap.Nodes) - 1)
+		for hostIndex := len(hostSizes) - 1; hostIndex >= 0; hostIndex-- {
+			for range hostSizes[hostIndex] {
+				require.Empty(t, f.moveNode(id, id, 10+hostIndex).Policies, "node %s at %s", id, profile)
+				id--
+			}
+		}
+	}
+}
+
+func TestSwapOfHostAddressesKeepsThePolicy(t *testing.T) {
+	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
+	f.stopNodes(1, 2, 3, 4, 5, 6)
+	for _, id := range []topology.NodeID{1, 4, 5, 2, 3, 6} {
+		require.Empty(t, f.moveNode(id, id, 1-int(id-1)/3).Policies, "node %s", id)
+	}
+}
+
+func TestWaveRefusesChangeOfHostThatEndsItsHostTolerance(t *testing.T) {
+	f := newHostFixture(t, narrowHostProfile, 3, 3, 3, 3, 3)
+	clusterMap := f.editMap(func(editor mapEditor) error {
+		next, err := editor.PlanWave(cluster.WaveRequest{Profile: wideHostProfile}, time.Now())
+		editor.putConfig(next)
+		return err
+	})
+	f.stopNodes(4)
+	require.ErrorIs(t, f.monitor.checkHostChange(clusterMap, clusterMap.Nodes[4], getHostAddress(0, 4)), errkind.Conflict)
+	require.NoError(t, f.monitor.checkHostChange(clusterMap, clusterMap.Nodes[4], getHostAddress(5, 4)))
+	clusterMap = f.editMap(func(editor mapEditor) error {
+		return setWaveState(editor, WaveStateRequest{State: cluster.WaveCancelled})
+	})
+	require.NoError(t, f.monitor.checkHostChange(clusterMap, clusterMap.Nodes[4], getHostAddress(0, 4)))
 }

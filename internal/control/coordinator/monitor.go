@@ -205,8 +205,17 @@ func (m *monitor) runRound(ctx context.Context, clusterMap *cluster.Map) error {
 		m.startLinkProbes(editor.Map, delegates)
 		m.updateExcludedNodes(editor.Map)
 		m.recordVerdicts(editor)
-		return m.detectRootRegression(editor)
+		return m.finishNodeEdit(editor)
 	})
+}
+
+// finishNodeEdit ends each edit that applies the replies of nodes. It requires m.mutex.
+func (m *monitor) finishNodeEdit(editor mapEditor) error {
+	if err := m.detectRootRegression(editor); err != nil {
+		return err
+	}
+	m.narrowAfterHostChanges(editor)
+	return nil
 }
 
 func (m *monitor) markLateNodes(clusterMap *cluster.Map, roundStartedAt time.Time) (hasLateNode bool) {

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -87,13 +88,13 @@ func (m *monitor) registerNodes(ctx context.Context, peers []topology.Peer) (nod
 				editor.resumeQuarantineIfUnsurveyed(holders[info.Name])
 			}
 		}
-		return m.detectRootRegression(editor)
+		return m.finishNodeEdit(editor)
 	})
 	return failures, err
 }
 
 // checkAddressChanges refuses each of peers whose ID may belong to a running server at another address. A copy of that server's
-// directory would otherwise replace it, and lack what it has stored and acknowledged since.
+// directory would otherwise replace it, and lack what it has stored and acknowledged since. It also applies checkHostChange.
 func (m *monitor) checkAddressChanges(ctx context.Context, clusterMap *cluster.Map, peers []topology.Peer) nodeErrors {
 	recorded := map[string]cluster.Node{}
 	for _, peer := range peers {
@@ -119,6 +120,10 @@ func (m *monitor) checkAddressChanges(ctx context.Context, clusterMap *cluster.M
 				"node %s runs at %s with this directory's node ID: stop that server first, or empty this directory to join as a new node", info.Name, info.Address))
 		case err != nil && !m.hasStopped(node.ID):
 			refusals[address] = errkind.EncodeError(errkind.Unavailable.Errorf("a server with this node ID may still run at %s", node.Address))
+		default:
+			if err := m.checkHostChange(clusterMap, node, address); err != nil {
+				refusals[address] = errkind.EncodeError(fmt.Errorf("node %s cannot move to %s: %w", node.Name, address, err))
+			}
 		}
 	}
 	return refusals

@@ -1,0 +1,75 @@
+package crash
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/control/coordinator"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+)
+
+func (c *testCluster) setHost(node *testNode, hostIndex int) {
+	_, port, err := net.SplitHostPort(node.settings.Address)
+	require.NoError(c.t, err)
+	node.settings.Address = fmt.Sprintf("127.0.1.%d:%s", 1+hostIndex, port)
+}
+
+// startHostCluster has one rack with 5 hosts of 3 storage nodes.
+func startHostCluster(t *testing.T, profile erasure.Profile) *testCluster {
+	options := newClusterOptions(erasure.Nested, profile)
+	options.rackCount = 1
+	c := newTestCluster(t, options)
+	adminSettings := c.createNodes(options)
+	t.Cleanup(func() { c.stopNodes(c.listNodes()...) })
+	for index, node := range c.storageNodes {
+		c.setHost(node, index/3)
+	}
+	c.initializeCluster(adminSettings, c.listNodes())
+	return c
+}
+
+func TestWritesSurviveTheHostToWhichANodeHasMoved(t *testing.T) {
+	c := startHostCluster(t, wideProfile)
+	moved := c.storageNodes[3]
+	c.stopNodes(moved)
+	c.setHost(moved, 0)
+	c.startNodes(moved)
+	objects := c.putObjects("objects/", []int64{rowSize})
+	c.stopNodes(c.storageNodes[:4]...)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+}
+
+func TestNodeMovesToAFullHostOnlyAfterTheMergeIsCancelled(t *testing.T) {
+	c := startHostCluster(t, narrowProfile)
+	c.putObjects("objects/", []int64{rowSize})
+	moved := c.storageNodes[3]
+	c.stopNodes(moved)
+	c.startConversion(wideProfile)
+	setWaveState := func(state cluster.WaveState) {
+		_, err := coordinator.SetWaveState.Call(c.ctx, c.client.Router, metadata.RootTablet, coordinator.WaveStateRequest{State: state})
+		require.NoError(t, err)
+	}
+	setWaveState(cluster.WavePaused)
+	c.setHost(moved, 0)
+	moved.startServer()
+	peer := topology.Peer{ID: c.getNodeRecord(moved).ID, Address: moved.settings.Address}
+	c.waitUntil("the registration is refused", func() string {
+		err := coordinator.RegisterNode(c.ctx, c.client, peer)
+		require.Error(t, err)
+		if errors.Is(err, errkind.Conflict) {
+			return ""
+		}
+		return err.Error()
+	})
+	setWaveState(cluster.WaveCancelled)
+	c.waitUntilReady([]*testNode{moved})
+	require.Equal(t, peer.Address, c.getNodeRecord(moved).Address)
+}
