@@ -8,6 +8,10 @@
   Adopting the files of the returning node was rejected, because that node may never return.
 - **Cost.** The volume is then off its policy.
 - **A volume without any such parity** was at first not split. The restore now records a split that it finds in any volume. Until the next wave, the rule covers all restored volumes of that profile,
-  if the backup's racks allowed it. With no such parity in the whole cluster, the state equals that of a cluster that never split and lost a rack: `status` warns, and `convert` corrects it.
-- **Test.** `TestRestoreRebuildsSplitParityOfMissingNode`, in which one large rack makes every parity necessary, and `TestRestoreRepeatsSplitOfVolumeWithoutAnySplitParity`.
-  `TestRestoreRepeatsSplitOfClusterWithoutAnySplitParity` is expected to fail: any rule that split those volumes would also split a restored cluster that never split, against its policy.
+  if the backup's racks allowed it.
+- **A cluster without any such parity** looks like one that never split, so a rule for it also splits some of those. For a large cluster that would fill its disks in the middle of an outage.
+  But a split puts parity on each node with a parity slot. If 4 such nodes have only the backup's parity, at least one is not an old disk, and the volumes were not split.
+  With fewer, which takes about one volume, the restore assumes a split to the widest profile that is rack tolerant on the nodes that it has reached.
+  The cost is that such a volume, if it never was split, is off its policy while a rack is missing.
+- **Test.** `TestRestoreRebuildsSplitParityOfMissingNode`, in which one large rack makes every parity necessary, `TestRestoreRepeatsSplitOfVolumeWithoutAnySplitParity`,
+  and `TestRestoreRepeatsSplitOfClusterWithoutAnySplitParity`. `TestSplitIsPossibleOnlyIfFewNodesHaveParityAndRacksAreMissing` covers the limit.

@@ -25,7 +25,7 @@ type Restore struct {
 	AwaitsUnsurveyedNodes bool `cbor:"6,keyasint,omitempty"`
 	// HasScrubRequest means that a scrub has been requested since the restore.
 	HasScrubRequest bool `cbor:"7,keyasint,omitempty"`
-	// UndoneSplit is zero unless the restore has found the parity of a split that followed the backup.
+	// UndoneSplit is zero unless the restore has found the parity of a split that followed the backup, or cannot rule one out.
 	UndoneSplit UndoneSplit `cbor:"8,keyasint,omitzero"`
 	// HasLostMoves means that a tablet or the root has lost committed moves of extents or data shards. Only a restore
 	// finds their copies, so the quarantine then covers all shard files.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
 	"restripe/internal/config"
 )
 
@@ -72,12 +71,7 @@ func checkRestoreRepeatsSplit(t *testing.T, hidesAllParity bool, otherPrefixes [
 	require.NoError(t, c.admin.Scrub(c.ctx, true))
 	require.NoError(t, c.admin.ReleaseQuarantine(c.ctx))
 	c.waitForSweeps()
-	vulnerableBytes := c.waitUntilHealthy().LogicalBytesRackVulnerable
-	if hidesAllParity && len(otherPrefixes) == 0 {
-		knownbug.ExpectFailure(t, "F126", knownbug.CheckMaximum("the bytes without rack tolerance", vulnerableBytes, 0))
-		return
-	}
-	require.Zero(t, vulnerableBytes)
+	require.Zero(t, c.waitUntilHealthy().LogicalBytesRackVulnerable)
 	require.NoError(t, c.admin.UpdateSettings(c.ctx, options.settings))
 	for _, rack := range slices.Delete(racks, removedIndex, removedIndex+1) {
 		c.stopNodes(c.listRackNodes(rack)...)

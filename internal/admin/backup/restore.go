@@ -180,8 +180,14 @@ func (r *restorer) restoreCluster(ctx context.Context, report *RestoreReport) (e
 // selectUndoneSplit returns the split of the widest profile that the racks of the backup allow, because it needs the most racks.
 func (r *restorer) selectUndoneSplit() (selected cluster.UndoneSplit) {
 	backupMap := new(cluster.Map).ApplyDelta(r.clusterMap)
+	var splits []cluster.UndoneSplit
 	for key := range r.survey.undoneSplits.Range {
-		split := key.(cluster.UndoneSplit)
+		splits = append(splits, key.(cluster.UndoneSplit))
+	}
+	if len(splits) == 0 {
+		splits = r.survey.splitEvidence.listPossibleSplits(r.survey.nodes)
+	}
+	for _, split := range splits {
 		split.WaveID = backupMap.Wave.ID
 		if cmp.Or(split.From.DataCount-selected.From.DataCount, selected.To.DataCount-split.To.DataCount) > 0 && backupMap.RequiresRackTolerance(split.From) {
 			selected = split

@@ -61,6 +61,8 @@ type survey struct {
 	hasAbsentFiles atomic.Bool
 	// undoneSplits holds each cluster.UndoneSplit of which a volume has parity, without its WaveID.
 	undoneSplits sync.Map
+	// splitEvidence says which splits the absence of their parity rules out.
+	splitEvidence splitEvidence
 	// unknownBlockCount is the number of allocated blocks that are not live rows of listed shards.
 	unknownBlockCount atomic.Int64
 	lostRowCount      atomic.Int64
@@ -387,6 +389,7 @@ func (s *tabletSurvey) UpdateVolume(volume *metadata.Volume) {
 	if found := volume.RetiringProfile; !wasRetiringParity && found != nil && found.DataCount < volume.Profile.DataCount {
 		s.undoneSplits.Store(cluster.UndoneSplit{From: volume.Profile, To: *found}, struct{}{})
 	}
+	s.splitEvidence.addVolume(volume, s.files[volume.ID])
 	// A record cannot list a file whose number it has for another role or node, so no read can use that file.
 	if slices.ContainsFunc(s.files[volume.ID], func(file shardFile) bool { return !volume.ContainsShard(file.matchesShard) }) {
 		s.hasAbsentFiles.Store(true)
