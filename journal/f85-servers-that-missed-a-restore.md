@@ -18,24 +18,27 @@ The root's record on every node ([K3](k03-second-root.md)) has the epoch of the 
 - A former root that hears of a later epoch from any node passes it on with its probes, which reach the nodes that the backup does not list.
 - Each call names the caller's epoch, and a host of an earlier one answers as if it had no replica.
 - A gateway asks the storage nodes for the record at its first request, and at every request while its map has fewer than 4 of them up. It needs 4 answers, and a restore misses at most 3 nodes by default.
+- No restore misses half of them. So a gateway whose map has under half of them up asks the tablets, once for each map, whether those nodes decode every volume. If not, it needs the answers of half.
+  A map from before a cold start lists all as up, so a first request that gets fewer answers waits for the failure detector.
 
 The epoch that a restore issues at its start was rejected as the signal: after an interrupted restore, the operator may put the earlier directories back.
 
 ## Cost, and what remains
 
 A start waits up to 3 s if half of the witnesses are silent. A gateway that reaches at most 3 storage nodes refuses listings and deletions too.
+So does one that reaches under half of them while a volume is undecodable, also without any restore, and it refuses the readable objects as well. That is beyond the tolerance.
+If those nodes are dead for good, start empty disks under their names until half are up.
 
-A former cluster that is cut off from every restored node, together with a gateway, its clients and 4 storage nodes that missed the restore, still serves.
-No threshold closes that. Such a cluster may have repaired or drained all its data onto nodes that the restore does not know, and then sees exactly what a healthy cluster sees whose
+A former cluster that is cut off from every restored node, together with a gateway, its clients and 4 storage nodes that missed the restore, still serves if those nodes decode all its volumes.
+No rule closes that. It may have repaired or drained all its data onto nodes that the restore does not know, and then sees exactly what a healthy cluster sees whose
 other nodes have died one by one. The brief requires that one to serve. So step 1 of the procedure remains necessary.
 
-That proof covers a former cluster that can decode all its data. One that cannot is beyond the tolerance, and may refuse everything, yet it serves too. A model's review considered three rules for it, and built none:
+A former cluster also serves if nodes that the backup lacks make up its half, and through a running gateway until its failure detector has marked the other nodes down. The first could be closed only by refusing requests in every outage that leaves one volume undecodable.
 
-| Rule | Why not |
+| Rejected rule | Why |
 |---|---|
-| Require half of the storage nodes instead of 4 | Racks of 9, 3 and 3 nodes must serve without the first |
-| Refuse if under half of them are up and a volume is undecodable | It would close this part. But every such outage, also without any restore, would then refuse the readable objects, and the deletions that `node remove --dead` requires |
+| Require half of the storage nodes whatever they decode | Racks of 9, 3 and 3 nodes must serve without the first |
 | Let the restore fence the former metadata servers | Its purpose is to replace servers that cannot answer |
 
-Tests: `TestServersThatMissedARestoreStop`, `TestClientCallsNoTabletOfAnEarlierRestoreEpoch` and `TestIsolatedFormerClusterServesNothingAfterARestore`.
-`TestFormerClusterWithFourStorageNodesServesNothingAfterARestore` shows what remains, and is expected to fail.
+Tests: `TestServersThatMissedARestoreStop`, `TestClientCallsNoTabletOfAnEarlierRestoreEpoch`, `TestIsolatedFormerClusterServesNothingAfterARestore` and `TestFormerClusterWithAnUndecodableVolumeServesNothingAfterARestore`.
+`TestGatewayServesWithoutARackThatHasMostNodes` covers the tolerance. `TestFormerClusterWithFourStorageNodesServesNothingAfterARestore`, whose cluster has no volume, shows what remains, and is expected to fail.

@@ -57,12 +57,14 @@ func TestFormerMembersFormNoSecondRootAmongUnawareWitnesses(t *testing.T) {
 }
 
 // startFormerCluster restores a cluster without missedNodeCount storage nodes, and deletes the returned objects. Then only
-// those nodes run, with the metadata servers and gateways from before the restore.
-func startFormerCluster(t *testing.T, missedNodeCount int) (*roleCluster, []workload.Object) {
+// those nodes run, with the metadata servers and gateways from before the restore. The cluster also has objects of otherSizes.
+func startFormerCluster(t *testing.T, missedNodeCount int, otherSizes ...int64) (*roleCluster, []workload.Object) {
 	c := startRoleCluster(t, 1, "1h")
 	// An empty object needs no storage node.
 	objects, former := workload.NewObjects("empty/", []int64{0}), slices.Concat(c.metadataNames, c.gatewayNames)
-	c.retryWhileUnavailable(func() error { return c.client.PutObjects(t.Context(), objects) })
+	c.retryWhileUnavailable(func() error {
+		return c.client.PutObjects(t.Context(), slices.Concat(objects, workload.NewObjects("other/", otherSizes)))
+	})
 	backupDirectory := filepath.Join(t.TempDir(), "backup")
 	c.runAdminCommand("metadata", "backup", backupDirectory)
 	c.copyDisks(former...)
@@ -80,10 +82,21 @@ func startFormerCluster(t *testing.T, missedNodeCount int) (*roleCluster, []work
 
 func TestIsolatedFormerClusterServesNothingAfterARestore(t *testing.T) {
 	c, objects := startFormerCluster(t, 3)
+	c.requireRefusal(objects, "only 3 storage nodes answer")
+}
+
+func TestFormerClusterWithAnUndecodableVolumeServesNothingAfterARestore(t *testing.T) {
+	c, objects := startFormerCluster(t, 4, 8*mebibyte)
+	c.requireRefusal(objects, "only 4 storage nodes are up, which cannot decode all volumes")
+}
+
+// requireRefusal reads the deleted objects until the error contains expected. No read may succeed.
+func (c *roleCluster) requireRefusal(objects []workload.Object, expected string) {
+	t := c.t
 	for deadline := time.Now().Add(commandTimeout); ; time.Sleep(pollInterval) {
 		err := c.client.VerifyObjects(t.Context(), objects)
 		require.Error(t, err, "the former cluster serves an object that the restored one has deleted")
-		if strings.Contains(err.Error(), "only 3 storage nodes answer") {
+		if strings.Contains(err.Error(), expected) {
 			return
 		}
 		require.True(t, time.Now().Before(deadline), "unexpected error: %v", err)
