@@ -27,9 +27,9 @@ type Client struct {
 	writeCounts  successCounts
 	congestion   *congestionWindows
 	slowSources  slowSources
-	decodeMemory *budget.Pool
+	decodeMemory *budget.SizeClassPool
 	// A holder of memberMemory may wait for decodeMemory, and never the reverse.
-	memberMemory *budget.Pool
+	memberMemory *budget.SizeClassPool
 	cache        *extentCache
 }
 
@@ -40,7 +40,7 @@ func NewClient(client *rpc.Client) *Client { return NewCachingClient(client, 0) 
 func NewCachingClient(client *rpc.Client, cacheBytes int64) *Client {
 	return &Client{
 		rpc: client, congestion: newCongestionWindows(client.CountSlowArrivals),
-		decodeMemory: budget.NewPool(decodeMemoryBytes), memberMemory: budget.NewPool(memberMemoryBytes), cache: newExtentCache(cacheBytes),
+		decodeMemory: budget.NewSizeClassPool(decodeMemoryBytes), memberMemory: budget.NewSizeClassPool(memberMemoryBytes), cache: newExtentCache(cacheBytes),
 	}
 }
 
