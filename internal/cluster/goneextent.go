@@ -1,15 +1,29 @@
 package cluster
 
 import (
+	"slices"
+
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 )
 
 // IsExtentGone reports whether extent would be unreadable even if every node in the state NodeDown came back. mayRecover is
-// true if volume has a shard on a node in the state NodeLost, which may return too, and its replaced nodes alone leave extent readable.
+// true if more of volume may become readable, and its replaced nodes alone leave extent readable.
 func (current *Map) IsExtentGone(volume *metadata.Volume, extent metadata.Extent) (isGone, mayRecover bool) {
-	hasLostNode := volume.ContainsShard(func(entry metadata.Shard) bool { return current.Nodes[entry.Node].GetShardState() == NodeLost })
-	return current.isExtentUndecodable(volume, extent, NodeLost), hasLostNode && !current.isExtentUndecodable(volume, extent, NodeReplaced)
+	return current.isExtentUndecodable(volume, extent, NodeLost), current.mayDecodeMore(volume) && !current.isExtentUndecodable(volume, extent, NodeReplaced)
+}
+
+// mayDecodeMore holds through each stage of a recovery: while a node of volume is down or lost, until the shard of
+// one that has returned is audited, and until the undecodable blocks have been tried again.
+func (current *Map) mayDecodeMore(volume *metadata.Volume) bool {
+	hasAbsentNode := volume.ContainsShard(func(entry metadata.Shard) bool {
+		state := current.Nodes[entry.Node].GetShardState()
+		return state == NodeDown || state == NodeLost
+	})
+	awaitsAudit := slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool {
+		return current.Nodes[entry.Node].State == NodeUp && entry.Damage == metadata.Intact && !current.IsShardHealthy(entry)
+	})
+	return hasAbsentNode || awaitsAudit || len(current.ListUntriedBlocks(volume)) > 0
 }
 
 // isExtentUndecodable omits the shards on nodes in minExcludedState or a later one.

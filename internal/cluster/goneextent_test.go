@@ -3,11 +3,14 @@ package cluster
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/topology"
+	"restripe/internal/config"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/shard"
 )
 
 func TestExtentIsGoneOnlyWithMoreGoneNodesThanParities(t *testing.T) {
@@ -33,4 +36,44 @@ func TestExtentIsGoneOnlyWithMoreGoneNodesThanParities(t *testing.T) {
 		require.Equal(t, test.isGone, isGone, test.states)
 		require.Equal(t, test.mayRecover, mayRecover, test.states)
 	}
+}
+
+func TestUndecodableExtentMayRecoverUntilAllItsSourcesHaveFailed(t *testing.T) {
+	volume, current := &metadata.Volume{Code: metadata.NewDefaultSettings().Code}, &Map{Nodes: map[topology.NodeID]Node{}}
+	setNode := func(id topology.NodeID, state NodeState, epoch uint64) {
+		node := Node{State: state, Epoch: epoch}
+		node.Roles = []config.Role{config.RoleStorage}
+		current.Nodes[id] = node
+	}
+	for index, role := range volume.Code.ListRoles(erasure.Profile{DataCount: 12, ParityCount: 3}) {
+		id := topology.NodeID(index + 1)
+		volume.Shards = append(volume.Shards, metadata.Shard{Number: uint32(id), Role: role, Node: id, AuditedEpoch: 1})
+		setNode(id, NodeUp, 1)
+	}
+	volume.SetUndecodableBlocks(shard.NewRanges(0, 2))
+	failDecode := func(nextBlock int64) {
+		volume.Decoding = metadata.DecodeProgress{SourceDigest: current.ComputeSourceDigest(volume), NextBlock: nextBlock}
+	}
+	assertMayRecover := func(expected bool, stage string) {
+		_, mayRecover := current.IsExtentGone(volume, metadata.Extent{Length: 12 << 20})
+		assert.Equal(t, expected, mayRecover, stage)
+	}
+	for _, state := range []NodeState{NodeDown, NodeLost} {
+		setNode(1, state, 1)
+		failDecode(2)
+		assertMayRecover(true, state.String())
+	}
+	setNode(1, NodeUp, 2)
+	assertMayRecover(true, "returned")
+	failDecode(2)
+	assertMayRecover(true, "tried before the audit")
+	volume.Shards[0].AuditedEpoch = 2
+	assertMayRecover(true, "audited")
+	failDecode(1)
+	assertMayRecover(true, "partly tried")
+	failDecode(2)
+	assertMayRecover(false, "tried with all sources")
+	setNode(1, NodeReplaced, 2)
+	failDecode(2)
+	assertMayRecover(false, "replaced")
 }

@@ -1,11 +1,9 @@
 package statemachine
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/dustin/go-humanize/english"
-	"github.com/zeebo/xxh3"
 
 	"restripe/internal/base/qos"
 	"restripe/internal/cluster"
@@ -93,28 +91,9 @@ func SelectSkippedRows(volume *metadata.Volume, clusterMap *cluster.Map, rows sh
 	return skipped
 }
 
-// computeSourceDigest changes whenever another attempt may decode more: when a node of the volume returns or restarts,
-// when a current shard becomes healthy, and, because a read error may have been transient, with each scrub.
-func computeSourceDigest(volume *metadata.Volume, clusterMap *cluster.Map) uint64 {
-	encoded := binary.AppendVarint(nil, volume.Verified.Time.UnixMilli())
-	for _, entry := range volume.ListCommittedShards() {
-		if node := clusterMap.Nodes[entry.Node]; node.IsUpStorage() {
-			encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(entry.Number)), node.GetGeneration())
-		}
-	}
-	for _, entry := range filterShards(volume.Shards, clusterMap.IsShardHealthy) {
-		encoded = binary.AppendUvarint(encoded, uint64(entry.Number))
-	}
-	return xxh3.Hash(encoded)
-}
-
 // SelectDecodeBlocks returns the blocks of the next Decode step, and none if the present sources have failed on all.
 func SelectDecodeBlocks(volume *metadata.Volume, clusterMap *cluster.Map) shard.Ranges {
-	blocks := volume.UndecodableBlocks
-	if len(blocks) > 0 && volume.Decoding.SourceDigest == computeSourceDigest(volume, clusterMap) {
-		blocks = blocks.SubtractRanges(shard.NewRanges(0, volume.Decoding.NextBlock))
-	}
-	blocks, _ = blocks.SplitAt(maxDecodeBlocks)
+	blocks, _ := clusterMap.ListUntriedBlocks(volume).SplitAt(maxDecodeBlocks)
 	return blocks
 }
 
@@ -131,7 +110,7 @@ func (d *decision) decideDecode() Step {
 // may lack those blocks, so they need another audit.
 func ApplyDecode(volume *metadata.Volume, clusterMap *cluster.Map, shards []metadata.Shard, undecodable shard.Ranges) *metadata.Volume {
 	next, blocks := volume.CloneVolume(), SelectDecodeBlocks(volume, clusterMap)
-	next.Decoding = metadata.DecodeProgress{SourceDigest: computeSourceDigest(volume, clusterMap), NextBlock: blocks[len(blocks)-1].GetEnd()}
+	next.Decoding = metadata.DecodeProgress{SourceDigest: clusterMap.ComputeSourceDigest(volume), NextBlock: blocks[len(blocks)-1].GetEnd()}
 	decoded := blocks.SubtractRanges(undecodable)
 	next.SetUndecodableBlocks(volume.UndecodableBlocks.SubtractRanges(decoded))
 	for _, entry := range volume.ListCommittedShards() {
