@@ -11,8 +11,8 @@ import (
 // than a large upload has extents.
 const volumeScanThreshold = 4096
 
-// GoneExtentCheck reports whether too many nodes of extent are lost or replaced, and whether the return of lost nodes may make
-// it readable if it is not. Unless extent is packed, only its used slots may affect the result.
+// GoneExtentCheck reports whether too many nodes of extent are lost or replaced, and whether the return of nodes or a pending
+// decode may make it readable if it is not. Unless extent is packed, only its used slots may affect the result.
 type GoneExtentCheck func(volume *Volume, extent Extent) (isGone, mayRecover bool)
 
 // partState is ordered by severity. A part has the highest state of its extents.
@@ -20,7 +20,7 @@ type partState uint8
 
 const (
 	partStored partState = iota
-	// partUnavailable is unreadable, but has shards on nodes that may return.
+	// partUnavailable is unreadable, but has shards on nodes that may return, or awaits a decode.
 	partUnavailable
 	partLost
 )
@@ -35,8 +35,8 @@ type lostPartFinder struct {
 	// availableRows holds the kinds of unpacked rows that are not gone. An upload can have millions of rows.
 	availableRows map[rowKind]bool
 	extentCount   int
-	// isTabletReadable is true once no volume has been found that can hold such a part.
-	isTabletReadable bool
+	// bodyStates is nil until findBodyStates has succeeded.
+	bodyStates map[BodyID]partState
 }
 
 type rowKind struct {
@@ -54,29 +54,18 @@ func (finder *lostPartFinder) isPartLost(part Part) (bool, error) {
 }
 
 func (finder *lostPartFinder) getPartState(part Part) (state partState, err error) {
-	if finder.isTabletReadable {
-		return partStored, nil
+	if finder.bodyStates != nil {
+		return finder.bodyStates[part.Body], nil
 	}
 	err = extentTable.Scan(finder.reader, table.Span{Prefix: newBodyKey(finder.content, part.Body)}, func(row table.Row[Extent]) (bool, error) {
 		extentState, err := finder.getExtentState(row.Record)
 		state = max(state, extentState)
 		if finder.extentCount++; err == nil && finder.extentCount == volumeScanThreshold {
-			finder.isTabletReadable, err = finder.areAllVolumesReadable()
+			finder.bodyStates, err = finder.findBodyStates()
 		}
-		return state != partLost && !finder.isTabletReadable, err
+		return state != partLost && finder.bodyStates == nil, err
 	})
-	return state, err
-}
-
-// areAllVolumesReadable checks a row that uses every slot, because no row needs more nodes.
-func (finder *lostPartFinder) areAllVolumesReadable() (areReadable bool, err error) {
-	err = volumeTable.Scan(finder.reader, table.Span{}, func(row table.Row[Volume]) (bool, error) {
-		volume := &row.Record
-		isGone, _ := finder.isGone(volume, Extent{Length: int64(volume.Code.DataSlots) * shard.BlockSize})
-		areReadable = !isGone && !volume.HasLostRows && len(volume.UndecodableBlocks) == 0
-		return areReadable, nil
-	})
-	return areReadable, err
+	return max(state, finder.bodyStates[part.Body]), err
 }
 
 func (finder *lostPartFinder) getExtentState(extent Extent) (partState, error) {
@@ -121,7 +110,7 @@ func requireStoredParts(transaction *tablet.Transaction, content ContentID, part
 		case err != nil:
 			return err
 		case state == partUnavailable:
-			return errkind.Unavailable.Errorf("too many nodes of part %d are unreachable: retry after they return, or upload it again", part.Number)
+			return errkind.Unavailable.Errorf("too many chunks of part %d are unavailable: retry after its nodes have returned and it has been repaired, or upload it again", part.Number)
 		case state == partLost:
 			return ErrInvalidPart.Errorf("too many chunks of part %d are lost: upload it again", part.Number)
 		}

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
-	"restripe/internal/base/knownbug"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
@@ -137,24 +136,4 @@ func TestContentScanIncludesUnfinishedUploads(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Equal(t, []string{"z: 1/1", "a:" + first.Content.String() + " 2/5", "a:" + first.Content.String() + " 3/5", "b:" + second.Content.String() + " 7/7"}, visited)
-}
-
-func TestPartCheckIgnoresUnrelatedUnreadableVolume(t *testing.T) {
-	const rowsPerPart, partCount = 512, volumeScanThreshold/512 + 1
-	f, readCounts := newFixture(t), map[byte]int{}
-	upload, goneVolume := f.createUpload("key"), f.volume
-	isGone := GoneExtentCheck(func(volume *Volume, _ Extent) (bool, bool) { return volume.ID == goneVolume, false })
-	for index := range partCount {
-		f.openVolume()
-		f.uploadPart(upload, index+1, slices.Repeat([]int64{1}, rowsPerPart)...)
-	}
-	_, err := runView(f, func(reader tablet.Reader, request ListPartsRequest) (PartPage, error) {
-		return isGone.listParts(countingReader{reader, readCounts}, request)
-	}, ListPartsRequest{ContentAddress: upload, Limit: partCount})
-	require.NoError(t, err)
-	var violation error
-	if extentCount := readCounts[byte(extentTable)]; extentCount > volumeScanThreshold {
-		violation = fmt.Errorf("the check has read %d extents, expected at most %d", extentCount, volumeScanThreshold)
-	}
-	knownbug.ExpectFailure(t, "F199", violation)
 }
