@@ -28,5 +28,5 @@ but nothing shows that they were the causes. The suite has not run at that load 
 | `TestNodeWhoseLargePacketsAreDroppedDoesNotStallARepair` | It could kill the gateway through which it reads. It now kills another node |
 | `TestRepairRebuildsThreeNodes` | A build without 4 sources reports a broken link if a ping fails before the call does. That follows from the code, and was not reproduced. The test accepts both kinds, and checks the cause |
 | `TestCrashDuringManifestRotationOpensWithAllSyncedKeys` | Pebble's `MemFS.ReuseForWrite` deadlocks with `CrashClone`. The tests use `vfstest.CloneSafeFS` |
-| `TestRestoreMemoryIsIndependentOfTheMovedRows` | It counted Pebble's bounded cache and memtables, which are on the Go heap without cgo, and in half of the runs with the race detector. It now closes the database first |
+| `TestRestoreMemoryIsIndependentOfTheMovedRows` | It counted Pebble's bounded cache and memtables, which are on the Go heap without cgo, and in half of the runs with the race detector. Closing the database first also hid any growth inside it. It now stays open, and the test subtracts only what the heap profile attributes to the two allocators of those buffers. It fails with an in-memory file system under Pebble |
 | `TestControlPlane` | Not traced. A server's process once ended without output, which by the code takes a signal. 25 loaded runs passed. The test now reports the exit status |
