@@ -12,3 +12,12 @@ So `write` grants more than `s3:PutObject`, as docs/access.md says. No version l
 Requiring `manage` instead was rejected: backup clients set retentions, and would have to get the right to change lifecycle rules.
 
 `TestRightToWriteDoesNotAllowRetention` is expected to fail.
+
+A second model-run check of copies of the user guide looked for a fix with the existing rights, and found none:
+
+| Change | Why not |
+|---|---|
+| Refuse or extend a period below the default | The guide says that a request's retention overrides the default, so either would be a wrong answer |
+| Lower the maximum | The guide allows 100 years. Its only way to set a minimum or a maximum is a bucket policy on `s3:object-lock-remaining-retention-days` |
+| Require `bypass-governance` | Every client that sets a retention could then remove versions under `GOVERNANCE` |
+| Require `manage` only for a period other than the default | Backup clients send dates of their own, so existing keys would get 403, and need the right to change lifecycle rules |
