@@ -2,6 +2,8 @@ package crash
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -49,4 +51,40 @@ func TestRepairReplacesATargetWithASlowDisk(t *testing.T) {
 	c.waitUntilHealthy()
 	require.NotSame(t, slowNode.Load(), c.listSlotNodes(c.getVolume(volume.ID), 0)[0])
 	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+}
+
+// The bound is the timeout of the leader's calls, for which the lease or the deletion of the replaced shard would wait.
+func TestRepairDoesNotWaitForTheSlowTargetThatItReplaces(t *testing.T) {
+	const leaderCallTimeout = time.Minute
+	markParallel(t)
+	for name, firstOperation := range map[string]memfs.Operation{"creation": memfs.OperationOpen, "write": memfs.OperationWrite} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, newRepairOptions(erasure.Nested, wideProfile))
+			objects, volume, _ := c.putSealedRow()
+			c.waitUntilHealthy()
+			var slowNode atomic.Pointer[testNode]
+			diskCtx, releaseDisk := context.WithTimeout(c.ctx, leaderCallTimeout)
+			defer releaseDisk()
+			for _, node := range slices.DeleteFunc(slices.Clone(c.storageNodes), (*testNode).hasShardBytes) {
+				node.shardDisk.SetInjector(func(operation memfs.Operation, path string) error {
+					isFirst := operation == firstOperation && strings.Contains(path, volume.ID.String()) && slowNode.CompareAndSwap(nil, node)
+					if isFirst || operation == memfs.OperationRemove && slowNode.Load() == node {
+						<-diskCtx.Done()
+					}
+					return nil
+				})
+			}
+			c.loseNodes(c.listSlotNodes(volume, 0)...)
+			c.settings.RepairDelay = time.Hour
+			require.NoError(t, c.admin.UpdateSettings(c.ctx, c.settings))
+			c.waitUntilShardReplaced(volume, 0)
+			require.NoError(t, diskCtx.Err(), "the repair has waited for the slow node")
+			require.NotNil(t, slowNode.Load(), "no target has been slow")
+			releaseDisk()
+			c.waitUntilHealthy()
+			require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
+			require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+			c.waitUntilEmpty([]*testNode{slowNode.Load()})
+		})
+	}
 }

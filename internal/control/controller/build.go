@@ -79,8 +79,12 @@ func (runner *stepRunner) buildShards(termCtx, ctx context.Context) stepResult {
 	}
 	// A collection must not wait for a target, and needs no builders.
 	if !isCollection(runner.step) {
-		if failedNode, err := runner.reserveSpace(ctx, runner.state, runner.environment.Map); err != nil {
+		replacement, failedNode, err := runner.reserveOrReplaceTargets(ctx)
+		if err != nil {
 			return runner.failBuild(new(runner.state.CloneVolume()), failedNode, err)
+		}
+		if replacement != nil {
+			return stepResult{next: replacement}
 		}
 	}
 	live, err := runner.listLiveRows(ctx, 0, math.MaxInt64)
@@ -203,14 +207,13 @@ func (current *volumeBuild) runJobs(termCtx, ctx context.Context) error {
 			}
 			outcome = current.decideAgain()
 		case node := <-isolatedTargets:
-			if current.replacement = statemachine.ReplaceRepairTarget(current.state, current.environment, node); current.replacement != nil {
-				current.logger.Warn("replacing a repair target that cannot reach its sources or has a slow disk", "volume", current.state.ID, "node", current.environment.Map.Nodes[node].Name)
+			if current.replacement = current.replaceTarget(node); current.replacement != nil {
 				outcome = cancelJobs
 			}
 		case <-leaseTicks:
 			// A shard that loses its lease competes for free space, and its write fails if there is none.
 			state, clusterMap := current.state, current.environment.Map
-			renewals.Go(func() { _, _ = current.reserveSpace(renewalCtx, state, clusterMap) })
+			renewals.Go(func() { _, _ = current.reserveSpace(renewalCtx, state, clusterMap, callTimeout) })
 		case <-ctx.Done():
 			outcome = cancelJobs
 		}
@@ -371,12 +374,17 @@ func selectValidReports(reports []build.Report, live shard.Ranges) []build.Repor
 
 // reserveSpace leases the whole size of each target on its node, which is the only place where the builds
 // of all tablets meet. All take their leases in the order of node IDs, so one of two competing builds gets them all.
-func (c *controller) reserveSpace(ctx context.Context, state metadata.VolumeState, clusterMap *cluster.Map) (failedNode topology.NodeID, err error) {
+// leaseTimeout applies to each target.
+func (c *controller) reserveSpace(
+	ctx context.Context, state metadata.VolumeState, clusterMap *cluster.Map, leaseTimeout time.Duration,
+) (failedNode topology.NodeID, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for _, entry := range slices.SortedStableFunc(slices.Values(state.ListBuildTargets()), func(a, b metadata.Shard) int { return cmp.Compare(a.Node, b.Node) }) {
 		use := statemachine.GetSpaceUse(&state, state.Operation, entry.Node)
-		if err := c.storage.ReserveSpace(ctx, clusterMap.LocateShard(&state.Volume, entry), use, state.Usage.GetStoredBytes(entry.Role)); err != nil {
+		leaseCtx, cancelLease := context.WithTimeout(ctx, leaseTimeout)
+		err := c.storage.ReserveSpace(leaseCtx, clusterMap.LocateShard(&state.Volume, entry), use, state.Usage.GetStoredBytes(entry.Role))
+		if cancelLease(); err != nil {
 			return entry.Node, err
 		}
 	}

@@ -27,6 +27,9 @@ const (
 	// These timeouts end steps of bounded size that wait for a hung disk on a node that is still up. A build has none.
 	scrubBatchTimeout = 30 * time.Minute
 	callTimeout       = time.Minute
+	// pendingDeletionTimeout applies to the shards of an operation that has ended early. A repair may be next, and the cause may be
+	// a slow node. The other nodes free their space in time for that repair.
+	pendingDeletionTimeout = 2 * time.Second
 )
 
 // stepRunner performs the I/O of one step.
@@ -277,7 +280,11 @@ func (runner *stepRunner) deleteShards(ctx context.Context, shards []metadata.Sh
 	if len(shards) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	timeout := callTimeout
+	if action := runner.step.Action; action == statemachine.Begin || action == statemachine.Build || action == statemachine.Abort {
+		timeout = pendingDeletionTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	ctx, err := runner.lineage.authorizeRemovals(ctx, runner.environment.Map)
 	_, _ = runner.callShards(shards, func(_ int, location storage.Location) error {
