@@ -51,3 +51,28 @@ func TestServersThatMissedARestoreStop(t *testing.T) {
 	c.startNodes(restored...)
 	waitUntil(t, "the restored cluster serves", func() bool { return c.client.VerifyObjects(t.Context(), objects) == nil })
 }
+
+func TestServerThatMissedARestoreStopsAfterLateAnswersOfItsWitnesses(t *testing.T) {
+	c := startRoleCluster(t, 3, "1h")
+	backupDirectory, restored, former := filepath.Join(t.TempDir(), "backup"), c.metadataNames[0], c.metadataNames[1]
+	c.waitUntilRootFilesList([]string{former}, c.storageNames)
+	c.runAdminCommand("metadata", "backup", backupDirectory)
+	c.killNodes(slices.Concat(c.metadataNames, c.gatewayNames)...)
+	require.NoError(t, os.RemoveAll(filepath.Join(c.getPath(restored, ""), "metadata")))
+	node := c.nodes[restored]
+	node.Seeds = []string{node.Address}
+	require.NoError(t, config.WriteFile(c.getPath(restored, ".yaml"), node))
+	c.setAdminSeeds(restored)
+	c.startNodes(restored)
+	c.runAdminCommand("metadata", "restore", backupDirectory)
+	c.waitForStatus("the restored root has probed the storage nodes", func(status admin.Status) bool { return len(status.Problems) == 0 })
+	c.killNodes(restored)
+
+	c.sendSignal(syscall.SIGSTOP, c.storageNames...)
+	c.startNodes(former)
+	waitUntil(t, "the server runs without its witnesses", func() bool { return strings.Contains(c.readLog(former), "witnesses answer") })
+	c.sendSignal(syscall.SIGCONT, c.storageNames...)
+	waitUntil(t, "the server exits", func() bool {
+		return strings.Contains(c.readLog(former), "are of restore epoch 0, and the cluster is in epoch 1")
+	})
+}

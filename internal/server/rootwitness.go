@@ -72,13 +72,16 @@ func (records *membershipRecords) getMembership(id tablet.ID) (membership tablet
 }
 
 // pollWitnesses asks the witnesses while the root's recovery on host waits for a voter. It returns once there is a map, or ctx ends.
-// A majority of them must answer, unless an operator has declared the absent servers lost.
-func (records *membershipRecords) pollWitnesses(ctx context.Context, host *tablet.Host, epoch *epochFile) {
+// A majority of them must answer, unless an operator has declared the absent servers lost. A witness of a later restore stops the node.
+func (records *membershipRecords) pollWitnesses(ctx context.Context, host *tablet.Host, guard *restoreGuard) {
 	runUntilFirstMap(ctx, records.cluster, "confirm the root's members", witnessPollInterval, func(ctx context.Context) error {
 		if !host.HasAbsentVoters(metadata.RootTablet) || !records.needsWitnesses() {
 			return nil
 		}
-		answerCount := records.askWitnesses(ctx, epoch.getEpoch())
+		answerCount := records.askWitnesses(ctx, guard.replicated.getEpoch(), guard.agent.rootFile)
+		if err := guard.checkRootEpoch(); err != nil {
+			return err
+		}
 		if 2*answerCount <= len(records.witnesses) && !host.HasLossDeclaration() {
 			records.movedWitnesses = findMovedPeers(ctx, records.cluster.RPC, records.seeds, records.witnesses)
 			return fmt.Errorf("only %d of %d witnesses answer: start the other nodes", answerCount, len(records.witnesses))
@@ -91,7 +94,8 @@ func (records *membershipRecords) pollWitnesses(ctx context.Context, host *table
 }
 
 // askWitnesses does not count the answer of a witness that has seen a later restore than that of epoch, or has joined another cluster.
-func (records *membershipRecords) askWitnesses(ctx context.Context, epoch metadata.RestoreEpoch) (answerCount int) {
+// It adds the record of a later restore to file.
+func (records *membershipRecords) askWitnesses(ctx context.Context, epoch metadata.RestoreEpoch, file *rootFile) (answerCount int) {
 	initializationID, hasAnswered := records.cluster.GetRootRecord().InitializationID, map[topology.NodeID]bool{}
 	for witness, record := range callPeers(ctx, records.cluster.RPC, slices.Concat(records.witnesses, records.movedWitnesses), getRootRecordMethod, metadata.Empty{}) {
 		if record.InitializationID != initializationID && record.GetVersion() != (cluster.RootVersion{}) {
@@ -99,6 +103,8 @@ func (records *membershipRecords) askWitnesses(ctx context.Context, epoch metada
 		}
 		if record.RestoreEpoch <= epoch {
 			hasAnswered[witness.ID] = true
+		} else {
+			file.addRecord(record)
 		}
 		records.mutex.Lock()
 		if record.RestoreEpoch == epoch && record.Membership.Index > records.root.Index {
