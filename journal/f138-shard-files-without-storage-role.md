@@ -4,6 +4,9 @@
 - **Symptom.** Such a node is up, but is neither punched nor swept, so deleted bytes stayed on it. Tablets also repeated their deletions on it without end.
 - **Cause.** The collection counted only storage nodes, and the deletions all nodes that are up.
 - **Fix.** The node reports that it has shard or journal files. `gc --wait` then fails with its name, and `status` warns. Deletions skip it, because a sweep follows its restart with the role.
-- **Rejected.** Deleting those files: an operator removes the role so that the process leaves that disk alone, and the files may be the last chunks of an undecodable block.
-- **Cost.** The bytes stay until the operator acts, as in [F34](f34-collection-leaves-deleted-bytes.md).
-- **Test.** `TestCollectionFailsWhileANodeWithoutItsStorageRoleKeepsShardFiles` in `test/crash`. Its check that the files are gone is expected to fail.
+- **Second fix.** The bytes still stayed until the operator acted. Such a node now serves the four calls of a sweep, and the root sweeps it every minute and in `gc` while it reports files.
+  A sweep deletes only what the return of the role would: files that no volume lists. The last chunks of an undecodable block stay listed, and a node that a restore has not surveyed is skipped while its files may be needed.
+- **Cost.** The process now opens that disk, which may be why the role was removed. So it does that only for a sweep, the disk fails no probe, and neither a wave, another sweep nor a shutdown waits for it.
+- **Open.** A shard that cannot be rebuilt, for lack of a spare node or of sources, stays listed and is not punched. That would need audits and fences on a node that serves no shards, and has not been tried.
+- **Tests.** `TestRebuiltShardsLeaveANodeWithoutItsStorageRole` failed before the second fix. `TestSweepSkipsUnservedShardsThatARestoreMayNeed` covers the exceptions.
+  In `TestCollectionFailsWhileANodeWithoutItsStorageRoleKeepsShardFiles`, the sweep does not reach the file, so the check that it is gone is expected to fail.

@@ -19,5 +19,12 @@ The sweeps alone missed the second case, because a volume is dropped after them.
 
 **`convert --wait`** also succeeded while a node could not delete its old parity. It now fails with the node and the error; see `TestWaitForAMergeFailsWhileOldParityCannotBeDeleted`. The wave itself still finishes, so that one node holds up no later wave.
 
-**Open.** Deleted bytes outlast the 30 days in a quarantine, and on a node that refuses to delete. The first is the purpose of the quarantine: a newer backup may hold a lock on that version. No call can change the second.
-`TestDeletedBytesLeaveQuarantinedFiles` is expected to fail.
+**No fix is possible** for a quarantine, or for a node whose disk refuses to delete. No call can change the second. For the first, take a version that a client deletes in a restored cluster, and two histories:
+
+1. Nothing happened to it after the backup. Its bytes must leave within 30 days.
+2. After the backup it got a retention period of years, and a newer backup recorded that. Its bytes must stay, because that backup can be restored until the release.
+
+Object Lock can be enabled on an existing bucket, and changes no shard file. So the restored cluster is identical in both, for every version that precedes the restore. Only the operator knows which applies, and the release says so.
+Keeping the bytes can be corrected later, and punching them cannot. After lost moves, the blocks of a deleted version may likewise hold the only copy of an object that the metadata has forgotten.
+
+Files that are created after a restore are not quarantined, so later objects are erased as usual: `TestQuarantineKeepsNoBytesOfLaterObjects`. `TestDeletedBytesLeaveQuarantinedFiles` is expected to fail.

@@ -27,12 +27,20 @@ func (status *Status) addDiskWarnings(clusterMap *cluster.Map, report coordinato
 	}
 }
 
+// checkUnservedShards gives the sweep of such a node blockedTimeout, because no collection waits for it.
 func (client *Client) checkUnservedShards(ctx context.Context, clusterMap *cluster.Map) error {
-	report, err := callRoot(ctx, client, coordinator.GetStatusReport, time.Minute)
-	for id, disk := range report.Disks {
-		if disk.HasUnservedShards {
-			err = errors.Join(err, errors.New(describeUnservedShards(clusterMap.Nodes[id])))
+	startedAt := time.Now()
+	return client.waitUntil(ctx, func() (string, error) {
+		report, err := callRoot(ctx, client, coordinator.GetStatusReport, time.Minute)
+		var unservedErr error
+		for id, disk := range report.Disks {
+			if disk.HasUnservedShards {
+				unservedErr = errors.Join(unservedErr, errors.New(describeUnservedShards(clusterMap.Nodes[id])))
+			}
 		}
-	}
-	return err
+		if unservedErr != nil && time.Since(startedAt) < blockedTimeout {
+			return unservedErr.Error(), nil
+		}
+		return "", errors.Join(err, unservedErr)
+	})
 }

@@ -49,14 +49,19 @@ type Service struct {
 	hasSlowReads atomic.Bool
 }
 
-// RegisterService makes server serve the shards of store as the node self.
-func RegisterService(server *rpc.Server, client *rpc.Client, self topology.NodeID, store *shardstore.Store, lineage *LineageGuard) *Service {
+func newService(client *rpc.Client, self topology.NodeID, store *shardstore.Store, lineage *LineageGuard) *Service {
 	service := &Service{self: self, store: store, client: NewClient(client), fence: newFence(), scheduler: scheduler.New(), lineage: lineage}
 	service.client.local, service.disk.store = service, store
 	for class := range qos.ClassCount {
 		service.transferMemory[class] = budget.NewPool(transferMemoryBytes)
 		service.buildMemory[class] = budget.NewPool(buildMemoryBytes)
 	}
+	return service
+}
+
+// RegisterService makes server serve the shards of store as the node self.
+func RegisterService(server *rpc.Server, client *rpc.Client, self topology.NodeID, store *shardstore.Store, lineage *LineageGuard) *Service {
+	service := newService(client, self, store, lineage)
 	readMethod.HandleStream(server, service.handleRead)
 	writeMethod.HandleStream(server, service.handleWrite)
 	service.registerJobs(server)
@@ -71,8 +76,12 @@ func RegisterService(server *rpc.Server, client *rpc.Client, self topology.NodeI
 	deleteMethod.Handle(server, limitConcurrency(service, service.deleteShard))
 	listMethod.Handle(server, limitConcurrency(service, service.listShards))
 	generationMethod.Handle(server, limitConcurrency(service, service.adoptGeneration))
-	eraseMethod.Handle(server, limitConcurrency(service, func(context.Context, struct{}) (struct{}, error) { return struct{}{}, service.store.EraseJournal() }))
+	eraseMethod.Handle(server, limitConcurrency(service, service.eraseJournal))
 	return service
+}
+
+func (service *Service) eraseJournal(context.Context, struct{}) (struct{}, error) {
+	return struct{}{}, service.store.EraseJournal()
 }
 
 // CheckDisk returns an error while the node's disk hangs or has failed.

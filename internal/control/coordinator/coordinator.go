@@ -139,6 +139,7 @@ func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
 	runTask("create tablets", tabletCheckInterval, c.createTablets)
 	runTask("balance tablet replicas", balanceCheckInterval, c.balanceReplicas)
 	runTask("sweep orphan shards", sweepCheckInterval, c.sweepNodes)
+	runTask("sweep nodes without the storage role", unservedSweepCheckInterval, c.newUnservedSweepTask())
 	runTask("expire maintenance", intentCheckInterval, c.expireMaintenance)
 	runTask("purge replaced nodes", purgeInterval, c.purgeReplacedNodes)
 	runTask("advance the rebalance", intentCheckInterval, c.advanceRebalance)

@@ -12,7 +12,7 @@ const SlowDiskCallDuration = time.Second
 // DiskReport holds the conditions of a node's shard disk that do not make it down.
 type DiskReport struct {
 	IsSlow bool `cbor:"1,keyasint,omitempty"`
-	// HasUnservedShards means that a node without the storage role has shard or journal files, which nothing punches or deletes.
+	// HasUnservedShards means that a node without the storage role has shard or journal files, which nothing punches.
 	HasUnservedShards bool `cbor:"2,keyasint,omitempty"`
 }
 

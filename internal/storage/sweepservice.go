@@ -1,0 +1,77 @@
+package storage
+
+import (
+	"context"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/rpc"
+	"restripe/internal/storage/shardstore"
+)
+
+// SweepService serves only the calls of a sweep, on a node without the storage role. The role may have been removed because the
+// disk hangs, so the store is opened by the first call, and neither a cancelled call nor Close waits for the disk.
+type SweepService struct {
+	openService func() (*Service, error)
+	// semaphore admits one call at a time, and guards service, which is nil until the store is open.
+	semaphore chan struct{}
+	service   *Service
+}
+
+// RegisterSweepService makes server list and delete the shards of the store that openStore returns.
+func RegisterSweepService(server *rpc.Server, client *rpc.Client, self topology.NodeID, openStore func() (*shardstore.Store, *LineageGuard, error)) *SweepService {
+	sweeps := &SweepService{semaphore: make(chan struct{}, 1), openService: func() (*Service, error) {
+		store, lineage, err := openStore()
+		if err != nil {
+			return nil, err
+		}
+		return newService(client, self, store, lineage), nil
+	}}
+	handleSweepCall(server, sweeps, generationMethod, (*Service).adoptGeneration)
+	handleSweepCall(server, sweeps, listMethod, (*Service).listShards)
+	handleSweepCall(server, sweeps, deleteMethod, (*Service).deleteShard)
+	handleSweepCall(server, sweeps, eraseMethod, (*Service).eraseJournal)
+	return sweeps
+}
+
+func handleSweepCall[Request, Response any](
+	server *rpc.Server, sweeps *SweepService, method rpc.Method[Request, Response], handle func(*Service, context.Context, Request) (Response, error),
+) {
+	method.Handle(server, func(ctx context.Context, request Request) (Response, error) {
+		var zero, response Response
+		result := make(chan error, 1)
+		select {
+		case sweeps.semaphore <- struct{}{}:
+		case <-ctx.Done():
+			return zero, ctx.Err()
+		}
+		go func() {
+			var err error
+			if sweeps.service == nil {
+				sweeps.service, err = sweeps.openService()
+			}
+			if err == nil {
+				response, err = handle(sweeps.service, ctx, request)
+			}
+			<-sweeps.semaphore
+			result <- err
+		}()
+		select {
+		case err := <-result:
+			return response, err
+		case <-ctx.Done():
+			return zero, ctx.Err()
+		}
+	})
+}
+
+// Close leaves the store open if a call still uses it. Its next Open then recovers as after a crash.
+func (sweeps *SweepService) Close() error {
+	select {
+	case sweeps.semaphore <- struct{}{}:
+		if sweeps.service != nil {
+			return sweeps.service.store.Close()
+		}
+	default:
+	}
+	return nil
+}
