@@ -6,12 +6,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
+	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
@@ -34,6 +36,8 @@ type Client struct {
 	cluster   *cluster.Client
 	seeds     []string
 	clusterID string
+	// collectionOutcome is the latest summary that CollectGarbage has awaited, until CheckPacking takes it.
+	collectionOutcome atomic.Pointer[controller.Summary]
 }
 
 // NewClient loads the credentials. It makes no call.

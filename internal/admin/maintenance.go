@@ -53,6 +53,9 @@ func (client *Client) requestCollection(ctx context.Context, work coordinator.Wo
 	return client.requestWork(ctx, work, shouldWait, func(summary controller.Summary) (string, error) {
 		// waitForSummary has synced the map since the request.
 		collectionEpoch = cmp.Or(collectionEpoch, client.cluster.GetMap().CollectionEpoch)
+		if work == coordinator.PackingWork {
+			client.collectionOutcome.Store(&summary)
+		}
 		switch {
 		case summary.Collection.IsBlocked():
 			return "", errors.New(describeBacklog(summary.Collection, "garbage collection"))
@@ -74,15 +77,30 @@ func (client *Client) requestCollection(ctx context.Context, work coordinator.Wo
 // CheckPacking follows CollectGarbage, and returns the failure with which that has left moves undone, if any. It fails if that
 // failure has left deleted bytes in packed rows, which the caller has asked to erase.
 func (client *Client) CheckPacking(ctx context.Context) (failure string, err error) {
-	var packing controller.PackingSummary
+	var current controller.Summary
 	err = client.waitForSummary(ctx, func(summary controller.Summary) (string, error) {
-		packing = summary.Packing
+		current = summary
 		return "", nil
 	})
-	if err == nil && packing.RequestFailure != "" && packing.DeadBytes > 0 {
-		err = fmt.Errorf("%d bytes of deleted objects remain in packed rows, because packing or compaction is failing: %s", packing.DeadBytes, packing.RequestFailure)
+	failure, err = current.Packing.RequestFailure, cmp.Or(err, checkDeletedBytes(current))
+	// A later request may have cleared the failure since the wait ended, and has its punches yet to come.
+	if outcome := client.collectionOutcome.Swap(nil); outcome != nil {
+		return cmp.Or(failure, outcome.Packing.RequestFailure), cmp.Or(err, checkDeletedBytes(*outcome))
 	}
-	return packing.RequestFailure, err
+	return failure, err
+}
+
+// checkDeletedBytes fails if a request has given up its moves while packed rows may hold deleted bytes. A request frees its own old
+// copies, so any others belong to later moves, which may have emptied the rows that it has left.
+func checkDeletedBytes(summary controller.Summary) error {
+	switch packing := summary.Packing; {
+	case packing.RequestFailure == "":
+	case packing.DeadBytes > 0:
+		return fmt.Errorf("%d bytes of deleted objects remain in packed rows, because packing or compaction is failing: %s", packing.DeadBytes, packing.RequestFailure)
+	case summary.PackedOldCopyBytes > 0:
+		return fmt.Errorf("deleted bytes may remain in packed rows that await their release, because packing or compaction has failed: %s", packing.RequestFailure)
+	}
+	return nil
 }
 
 // CheckErasure follows CollectGarbage. It fails if that had to skip files on nodes that are up, which may hold deleted bytes.

@@ -60,6 +60,8 @@ type Summary struct {
 	// collection request have yet to finish.
 	Conversion, Repair, Scrub, Collection Backlog
 	Packing                               PackingSummary
+	// PackedOldCopyBytes have been moved out of packed rows, and keep those stored. Packing.DeadBytes omits a row without live members.
+	PackedOldCopyBytes int64
 	// CleanupCount is the number of tablets that have files to delete on nodes that are up and able to.
 	CleanupCount int
 	// HasFailedDeletions is true if CleanupCount omits a tablet because its remaining deletions keep failing.
@@ -300,6 +302,9 @@ func (summary *Summary) addVolume(entry *indexEntry) {
 	summary.Scrub.AddBacklog(volume.scrub)
 	summary.Collection.AddBacklog(volume.collection)
 	summary.Packing.addSummary(PackingSummary{UnpackedBytes: usage.UnpackedBytes, DeadBytes: usage.DeadBytes})
+	if entry.state.Kind == metadata.PackedVolume {
+		summary.PackedOldCopyBytes += usage.OldCopyBytes
+	}
 	summary.StoredBytes += entry.layout.storedBytes
 	if logicalBytes == 0 {
 		return
@@ -362,6 +367,7 @@ func (summary *Summary) addSummary(other Summary) {
 	summary.LogicalBytesOverridden += other.LogicalBytesOverridden
 	summary.ForcedMoveBytes += other.ForcedMoveBytes
 	summary.ForcedScrubBytes += other.ForcedScrubBytes
+	summary.PackedOldCopyBytes += other.PackedOldCopyBytes
 	summary.CleanupCount += other.CleanupCount
 	summary.HasFailedDeletions = summary.HasFailedDeletions || other.HasFailedDeletions
 	summary.CancelledOpenCount += other.CancelledOpenCount
