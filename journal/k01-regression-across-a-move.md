@@ -20,6 +20,6 @@
   The ID changes with the quarantine, and a punch or deletion that was decided under an earlier map fails at its confirmation.
   Waiting for a round of probes was rejected: it would delay every failover, and protect nothing while the witnesses are down.
   This costs a synced file per node at most every 10 s while the count changes, and a repeated step if a node restarts under a late call.
-- **What remains.** The objects are unreadable until the operator restores. A node that has neither been called nor stored a probed count since the first lost move protects nothing by itself.
+- **What remains.** The objects are unreadable until the operator restores. A node that has neither been called nor stored a probed count since the first lost move protects nothing by itself. [F211](f211-destination-stores-count-late.md) has the destinations store it first.
   Moves that f29bcb6 made are covered from the first confirmation after the upgrade. [F139](f139-regression-across-a-drain.md) extends the count to data shards.
 - **Tests.** `TestRegressedRootAuthorizesNoDeletionBeforeItsFirstProbeReply`, `TestProbesBringTheCountOfMovedBytesToIdleNodes`, `TestUnconfirmedLeaderDestroysNothing`, `TestObjectsSurviveRollbackOfTheirMoves`, `TestObjectsSurviveRollbackOfMovesIntoListedVolume`, `TestTabletThatLacksAConfirmedMoveIsQuarantinedOnce`. `TestReadsAfterRollbackOfMoveReturnTheirBytesOrFail` now releases the quarantine before it packs again.
