@@ -7,3 +7,4 @@
 - **Rejected.** That fence on every shard: a node would hold a range in memory for each deleted row.
 - **Cost.** A flag in the volume's record, and a second call in each audit of such a volume.
 - **Test.** `TestLateDecodeCannotRewriteAFreedRow` in `test/crash` sends the late write itself, before and after a restart.
+- **The test was racy.** It restarted the node without a repair delay. In 7 of 136 runs on a busy machine the shard was replaced, and the write was refused as one to a deleted shard. The test now sets a repair delay for the restart, and keeps its assertions.

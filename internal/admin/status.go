@@ -97,7 +97,7 @@ func newStatus(clusterMap *cluster.Map, report coordinator.Report) *Status {
 			"in service with free space", humanize.IBytesN(uint64(summary.LogicalBytesNotRackTolerant), 3)))
 	}
 	if summary.LogicalBytesOverridden > 0 {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("%s in shared volumes are converted to another cohort's more durable profile; "+
+		status.Warnings = append(status.Warnings, fmt.Sprintf("%s in shared volumes follow another cohort's more durable policy; "+
 			"`restripe node rebalance` undoes this once their own cohort has enough nodes", humanize.IBytesN(uint64(summary.LogicalBytesOverridden), 3)))
 	}
 	if summary.Packing.Failure != "" {

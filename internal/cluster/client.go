@@ -26,6 +26,9 @@ const (
 	confirmedPollInterval     = 10 * time.Second
 )
 
+// ErrNotInitialized is the answer of the metadata servers until `init` or a restore has finished.
+const ErrNotInitialized errkind.Kind = "cluster not initialized"
+
 // Methods of the root tablet that the controllers and gateways call.
 const (
 	// GetDelta returns the changes after a version, linearizably.

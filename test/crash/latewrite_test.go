@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -63,6 +64,9 @@ func TestLateDecodeCannotRewriteAFreedRow(t *testing.T) {
 	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
 	require.ErrorContains(t, sendWrite(), "have been freed")
 	c.waitUntilHealthy()
+	// Without a repair delay, the restart could replace the shard whose fence is under test.
+	c.settings.RepairDelay = time.Hour
+	require.NoError(t, c.admin.UpdateSettings(c.ctx, c.settings))
 	c.restartAndCollect(c.listSlotNodes(volume, 5)[0])
 	require.ErrorContains(t, sendWrite(), "have been freed", "after a restart")
 	require.Empty(t, c.findMarker())

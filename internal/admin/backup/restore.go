@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -113,12 +114,21 @@ func (backup *Backup) Restore(ctx context.Context, client *rpc.Client, options R
 	if err = nodes.beginEpoch(ctx, client, r.epoch, true); err == nil {
 		err = r.restoreCluster(ctx, report)
 	}
-	if err != nil && r.isSuperseded(ctx, options.Seeds) {
-		return nil, fmt.Errorf("%w; a later restore has replaced this one, so leave the metadata servers as they are", err)
-	} else if err != nil {
-		return nil, fmt.Errorf("%w; empty the metadata servers again before the next attempt", err)
+	if err != nil {
+		return nil, fmt.Errorf("%w; %s", err, r.describeRemedy(ctx, options.Seeds, err))
 	}
 	return report, nil
+}
+
+// describeRemedy follows the failure err of a restore that may have claimed metadata servers. Emptying them would destroy another restore.
+func (r *restorer) describeRemedy(ctx context.Context, seedAddresses []string, err error) string {
+	switch {
+	case r.isSuperseded(ctx, seedAddresses):
+		return "a later restore has replaced this one, so leave the metadata servers as they are"
+	case errors.Is(err, coordinator.ErrEpochBegun) || errors.Is(err, errkind.Conflict):
+		return "another restore may have claimed the metadata servers: empty them again only if none is running or has succeeded"
+	}
+	return "empty the metadata servers again before the next attempt"
 }
 
 // isSuperseded reports whether one of the seeds that answer has begun a later epoch. ctx may have ended.

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"restripe/internal/base/clock"
-	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller"
@@ -38,7 +37,7 @@ const (
 const mapLockKey = "map"
 
 // ErrNotInitialized means that the root tablet exists but holds no configuration yet.
-const ErrNotInitialized errkind.Kind = "cluster not initialized"
+const ErrNotInitialized = cluster.ErrNotInitialized
 
 // Service runs the coordinator while this process leads the root tablet, and is a delegate at all times.
 type Service struct {

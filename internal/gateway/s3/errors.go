@@ -9,6 +9,7 @@ import (
 
 	"restripe/internal/base/budget"
 	"restripe/internal/base/errkind"
+	"restripe/internal/cluster"
 	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/object"
 	"restripe/internal/gateway/s3/apierror"
@@ -39,6 +40,7 @@ var codeByKind = map[errkind.Kind]apierror.Code{
 	object.ErrIncompleteBody:       apierror.IncompleteBody,
 	object.ErrInvalidRange:         apierror.InvalidRange,
 	budget.ErrQueueFull:            apierror.SlowDown,
+	cluster.ErrNotInitialized:      apierror.ServiceUnavailable,
 	errkind.Unavailable:            apierror.ServiceUnavailable,
 	errkind.NoSpace:                apierror.InsufficientStorage,
 	errkind.Invalid:                apierror.InvalidRequest,

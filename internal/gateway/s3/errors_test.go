@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/cluster"
 	"restripe/internal/gateway/object"
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/metadata"
@@ -58,6 +59,11 @@ func TestBackendErrorMapping(t *testing.T) {
 		assert.Contains(t, body, "<Error><Key>a</Key><Code>"+expected.Name+"</Code>")
 		assert.NotContains(t, body, "<Key>b</Key>")
 	}
+}
+
+func TestRequestDuringARestoreIsRetryable(t *testing.T) {
+	fixture := newBackendFixture(t, failingBackend{newMemoryBackend(), cluster.ErrNotInitialized.Errorf("the cluster has not been initialized")})
+	fixture.sendRequest(rawRequest{method: http.MethodDelete, target: "/bucket/key"}).requireCode(t, apierror.ServiceUnavailable)
 }
 
 func TestUnavailableKeyStoreIsRetryable(t *testing.T) {

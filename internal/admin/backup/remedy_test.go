@@ -1,0 +1,36 @@
+package backup
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
+	"restripe/internal/control/coordinator"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc/rpctest"
+)
+
+func TestFailedRestoreDoesNotAdviseEmptyingTheServersOfAnother(t *testing.T) {
+	seed := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 1})
+	coordinator.InspectNode.Handle(seed.Server, func(context.Context, metadata.Empty) (coordinator.RestoreState, error) {
+		return coordinator.RestoreState{Epoch: 2}, nil
+	})
+	for _, testCase := range []struct {
+		epoch          metadata.RestoreEpoch
+		kind           errkind.Kind
+		expectedRemedy string
+	}{
+		{1, errkind.Unavailable, "leave the metadata servers as they are"},
+		{2, coordinator.ErrEpochBegun, "only if none is running or has succeeded"},
+		{2, errkind.Conflict, "only if none is running or has succeeded"},
+		{2, errkind.Unavailable, "empty the metadata servers again before the next attempt"},
+	} {
+		r := &restorer{rpc: seed.Client, epoch: testCase.epoch}
+		remedy := r.describeRemedy(qos.WithClass(t.Context(), qos.ClassControl), []string{seed.Peer.Address}, testCase.kind.Errorf("injected error"))
+		require.Contains(t, remedy, testCase.expectedRemedy)
+	}
+}
