@@ -264,11 +264,12 @@ func TestDamagedObjectsAreListedAndLocated(t *testing.T) {
 		require.FileExists(t, findShardFile(t, cluster.getManifestNode(chunk.Node), chunk.Shard))
 		extended := append(slices.Clip(names), chunk.Node)
 		if len(names) < 4 && cluster.getManifestNode(chunk.Node).S3Address == "" && !slices.ContainsFunc(tablets, func(tablet admin.TabletStatus) bool {
-			return len(slices.DeleteFunc(slices.Clone(extended), func(name string) bool { return !slices.Contains(tablet.Members, name) })) > 3
+			return 2*len(slices.DeleteFunc(slices.Clone(extended), func(name string) bool { return !slices.Contains(tablet.Members, name) })) >= len(tablet.Members)
 		}) {
 			names = extended
 		}
 	}
+	require.Len(t, names, 4)
 	require.NoError(t, control.KillNodes(names[0]))
 	require.Equal(t, 2, cluster.locateObject(objects[1].Key).FaultTolerance)
 	requireDamage([]string{"degraded"})
