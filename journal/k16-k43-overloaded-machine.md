@@ -30,3 +30,9 @@ but nothing shows that they were the causes. The suite has not run at that load 
 | `TestCrashDuringManifestRotationOpensWithAllSyncedKeys` | Pebble's `MemFS.ReuseForWrite` deadlocks with `CrashClone`. The tests use `vfstest.CloneSafeFS` |
 | `TestRestoreMemoryIsIndependentOfTheMovedRows` | It counted Pebble's bounded cache and memtables, which are on the Go heap without cgo, and in half of the runs with the race detector. Closing the database first also hid any growth inside it. It now stays open, and the test subtracts only what the heap profile attributes to the two allocators of those buffers. It fails with an in-memory file system under Pebble |
 | `TestControlPlane` | Not traced. A server's process once ended without output, which by the code takes a signal. 25 loaded runs passed. The test now reports the exit status |
+
+## Two tests that assumed too much
+
+- `TestDrainOfSmallCohortNeedsFlagAndMovesWholeVolumes` found a shared volume in one full run, and in none of 28 on its own. A pause of 900 ms of one node during its later writes gave the same failure, 3 of 3 times:
+  a write avoids a slow node, and its cohort had no spare. The test now checks the drain before those writes, and their profile after them. `TestNewVolumeIsNotSharedWithACohortThatIsTooSmall` checks their placement without delays.
+- `TestDamagedObjectsAreListedAndLocated` stopped only 3 nodes in one full run. It allowed 3 stopped members per tablet, and with 12 voters among 16 nodes no fourth one qualified. It now allows a minority, and requires 4 nodes.

@@ -46,10 +46,12 @@ func TestDrainOfSmallCohortNeedsFlagAndMovesWholeVolumes(t *testing.T) {
 
 	cluster.runAdminCommand("node", "drain", "n29", "--allow-other-cohorts")
 	cluster.runAdminCommand("node", "drain", "n29", "--wait")
-	objects = append(objects, cluster.putObjects("later/", slices.Repeat([]int64{3 * mebibyte}, 4))...)
 	require.Zero(t, cluster.waitForPolicy().LogicalBytesShared)
 	cohorts := cluster.listCohorts()
 	require.Equal(t, map[string]int64{"6+3": sumSizes(objects)}, cohorts[0].LogicalBytesByProfile)
+	// These writes take nodes of c1 if one of c0 is slow. TestNewVolumeIsNotSharedWithACohortThatIsTooSmall checks their placement.
+	objects = append(objects, cluster.putObjects("later/", slices.Repeat([]int64{3 * mebibyte}, 4))...)
+	require.Equal(t, map[string]int64{"6+3": sumSizes(objects)}, cluster.waitForPolicy().LogicalBytesByProfile)
 	require.Contains(t, cluster.runAdminCommand("cohort", "list"), "14 of 15, 1 draining")
 
 	cluster.runAdminCommand("node", "drain", "--cohort", "c1", "--wait")

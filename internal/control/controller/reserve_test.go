@@ -28,6 +28,24 @@ func TestNewVolumeIgnoresPolicyOfCohortThatIsTooSmall(t *testing.T) {
 	}
 }
 
+func TestNewVolumeIsNotSharedWithACohortThatIsTooSmall(t *testing.T) {
+	clusterMap := newTestIndex(rackCount*cohortCount, 0).environment.Map
+	clusterMap = clusterMap.PreviewNodes(cluster.ListNodeIDs(clusterMap.GetCohortSize("0").Nodes[14:]), cluster.NewDrainChange(true))
+	// As in a cluster of two cohorts, cohort 1 has no spare node, and all others are draining.
+	drained := clusterMap.ListNodes(func(node cluster.Node) bool { return node.Cohort != "0" && node.Cohort != "1" })
+	drained = append(drained, clusterMap.GetCohortSize("1").Nodes[15:]...)
+	clusterMap = clusterMap.PreviewNodes(cluster.ListNodeIDs(drained), cluster.NewDrainChange(true))
+	clusterMap.Policies = map[string]cluster.Policy{"1": {Profile: erasure.Profile{DataCount: 6, ParityCount: 3}}}
+	for volumeIndex := range uint64(200) {
+		profile, nodes, err := (&allocator{clusterMap: clusterMap, allocationRequest: allocationRequest{use: shard.ClientUse}}).placeVolume(volumeIndex)
+		require.NoError(t, err)
+		require.Equal(t, "6+3", profile.String())
+		for _, id := range nodes {
+			require.Equal(t, "1", clusterMap.Nodes[id].Cohort)
+		}
+	}
+}
+
 // The busiest source of a split sets its duration, and staging volumes are not split.
 func TestStagingVolumesKeepTheSourcesOfASplitEven(t *testing.T) {
 	const nodeCount = 18

@@ -25,7 +25,7 @@ func listUnservedNodes(clusterMap *cluster.Map, disks map[topology.NodeID]DiskRe
 	for id, disk := range disks {
 		node, restore := clusterMap.Nodes[id], clusterMap.Restore
 		isAwaited := (restore.HasQuarantine || restore.AwaitsUnsurveyedNodes) && node.SurveyedEpoch != restore.Epoch
-		if disk.HasUnservedShards && node.State == cluster.NodeUp && node.HasLostStorageRole && !isAwaited {
+		if disk.HasUnservedShards && node.State == cluster.NodeUp && (node.HasLostStorageRole || node.Intent.IsDraining) && !isAwaited {
 			nodes = append(nodes, node)
 		}
 	}

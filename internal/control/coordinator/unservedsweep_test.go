@@ -20,6 +20,7 @@ func TestSweepSkipsUnservedShardsThatARestoreMayNeed(t *testing.T) {
 	}{
 		"no restore":             {former, cluster.Restore{}, 1},
 		"never a storage node":   {cluster.Node{State: cluster.NodeUp}, cluster.Restore{}, 0},
+		"drained":                {cluster.Node{State: cluster.NodeUp, Intent: cluster.NodeIntent{IsDraining: true}}, cluster.Restore{}, 1},
 		"quarantine":             {former, cluster.Restore{Epoch: 1, HasQuarantine: true}, 0},
 		"unreadable objects":     {former, cluster.Restore{Epoch: 1, AwaitsUnsurveyedNodes: true}, 0},
 		"surveyed":               {surveyed, cluster.Restore{Epoch: 1, AwaitsUnsurveyedNodes: true}, 1},
