@@ -9,7 +9,7 @@
 **The leader's own calls.** At first a leader with work that found a node unreachable in two checks, 10 seconds apart, while the map listed it as up, handed over to a voter that reached it.
 If every voter had a broken link, the tablet went from one to the next without progress. The leader now sends its calls to that node through such a voter, for as long as the link is broken.
 A relay forwards each call once, and each punch or deletion carries its own lineage, so it adds only delay, which those calls already tolerate. Only metadata servers may use one.
-Reads of blocks are not relayed, so a handover remains for work that still fails after 2 minutes, and comes first for a leader with more than 3 unreachable nodes.
+Reads of blocks are not relayed, so a handover remains for work that still fails after 2 minutes, and for a leader with more than 3 unreachable nodes (see [F228](f228-handovers-before-relays.md)).
 See `TestConversionFinishesAlthoughTheLeaderCannotReachANode` and `TestScrubFinishesAlthoughNoVoterReachesAllNodes` in `test`.
 
 **Sweeps.** A model-run test showed that `gc --wait` failed while the root's leader could not reach a node, because the same server repeated that sweep without end.

@@ -104,12 +104,17 @@ func (client *Client) WatchMap() (*Map, <-chan struct{}) {
 
 // BindToNode returns a context that also ends once the cached map lists the node id as not up.
 func (client *Client) BindToNode(ctx context.Context, id topology.NodeID) (context.Context, context.CancelFunc) {
+	return client.BindToNodeCondition(ctx, id, func(node Node) bool { return node.State == NodeUp })
+}
+
+// BindToNodeCondition returns a context that also ends once isUsable fails for the node id in the cached map.
+func (client *Client) BindToNodeCondition(ctx context.Context, id topology.NodeID, isUsable func(Node) bool) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
 		for ctx.Err() == nil {
 			current, changed := client.WatchMap()
-			if node, exists := current.Nodes[id]; exists && node.State != NodeUp {
+			if node, exists := current.Nodes[id]; exists && !isUsable(node) {
 				return
 			}
 			select {

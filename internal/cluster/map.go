@@ -231,6 +231,11 @@ func (current *Map) ListMetadataNodes() (nodes []Node) {
 // IsUpStorage reports whether the node can serve shards now.
 func (node Node) IsUpStorage() bool { return node.State == NodeUp && node.HasRole(config.RoleStorage) }
 
+// IsExcluded reports whether the node counts as down or lost only for a broken link. It still reaches most nodes.
+func (node Node) IsExcluded() bool {
+	return node.DownReason == BrokenLink && node.State != NodeReplaced && !node.Intent.IsRemoved
+}
+
 // GetShardState returns the state that applies to the node's shards. They are lost once it runs with other roles only.
 func (node Node) GetShardState() NodeState {
 	if !node.State.IsGone() && len(node.Roles) > 0 && !node.HasRole(config.RoleStorage) {

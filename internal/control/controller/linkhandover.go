@@ -9,6 +9,7 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/health"
@@ -20,7 +21,7 @@ const (
 	linkCheckTimeout  = 5 * time.Second
 	// handoverDelay lets the steps that have failed before a relay existed succeed.
 	handoverDelay = 2 * callTimeout
-	// A leader with more unreachable nodes is probably isolated, and tries a handover first.
+	// A leader with more unreachable nodes is probably isolated, and cannot decode around them.
 	maxPreferredRelayCount = 3
 )
 
@@ -61,18 +62,42 @@ func (c *controller) watchLinks(ctx context.Context, relays *rpc.RelayTable) {
 		if !hasWorkers && !hasFailures {
 			continue
 		}
-		if len(unreachable) > maxPreferredRelayCount || hasFailures && time.Since(connectedAt) >= handoverDelay {
-			if successor, isFound := c.findVoterWithLinks(ctx, unreachable...); isFound {
-				c.leader.RunHandover(ctx, successor)
-			}
-		}
 		c.updateRelays(ctx, relays, unreachable)
+		if successor, isFound := c.findLinkSuccessor(ctx, unreachable, hasFailures, time.Since(connectedAt)); isFound {
+			c.leader.RunHandover(ctx, successor)
+		}
 	}
 }
 
-func (c *controller) findVoterWithLinks(ctx context.Context, ids ...topology.NodeID) (voter topology.Peer, isFound bool) {
+// findLinkSuccessor returns the voter to hand over to, if any. Before handoverDelay only one that reaches all storage nodes
+// qualifies, because another could hand over in turn before its relays have had an effect.
+func (c *controller) findLinkSuccessor(
+	ctx context.Context, unreachable []topology.NodeID, hasFailures bool, brokenDuration time.Duration,
+) (successor topology.Peer, isFound bool) {
+	clusterMap, required := c.cluster.GetMap(), slices.Clone(unreachable)
+	isIsolated, isOverdue := len(unreachable) > maxPreferredRelayCount, brokenDuration >= handoverDelay
+	if !isIsolated && (!hasFailures || !isOverdue) {
+		return successor, false
+	}
+	if !isOverdue {
+		for _, node := range clusterMap.ListNodes(cluster.Node.IsUpStorage) {
+			if !slices.Contains(unreachable, node.ID) {
+				required = append(required, node.ID)
+			}
+		}
+	}
+	// In reconcileMembers, an excluded successor would hand the tablet back to a leader that is in service.
+	return c.findVoterWithLinks(ctx, func(voter cluster.Node) bool {
+		return voter.IsInService() || voter.IsExcluded() && !clusterMap.Nodes[c.self].IsInService()
+	}, required...)
+}
+
+// canRelay accepts an excluded voter, because the root may have excluded all voters.
+func canRelay(voter cluster.Node) bool { return voter.State == cluster.NodeUp || voter.IsExcluded() }
+
+func (c *controller) findVoterWithLinks(ctx context.Context, isEligible func(cluster.Node) bool, ids ...topology.NodeID) (voter topology.Peer, isFound bool) {
 	return c.findVoter(ctx, c.leader, linkCheckTimeout, func(ctx context.Context, voter topology.Peer) error {
-		if !c.cluster.GetMap().Nodes[voter.ID].IsInService() {
+		if !isEligible(c.cluster.GetMap().Nodes[voter.ID]) {
 			return errkind.Unavailable.Errorf("voter %s is out of service", voter.ID)
 		}
 		_, err := checkLinksMethod.Call(ctx, c.cluster.RPC, voter, ids)
@@ -89,7 +114,7 @@ func (c *controller) updateRelays(ctx context.Context, table *rpc.RelayTable, un
 		// This keeps the node's prober running during a long relayed call. The node would otherwise count as healthy again.
 		c.cluster.RPC.Health.GetState(c.cluster.GetMap().Nodes[id].GetPeer())
 		searches.Go(func() {
-			if relay, isFound := c.findVoterWithLinks(ctx, id); isFound {
+			if relay, isFound := c.findVoterWithLinks(ctx, canRelay, id); isFound {
 				mutex.Lock()
 				defer mutex.Unlock()
 				relays[id] = relay
@@ -108,9 +133,9 @@ func (c *controller) updateRelays(ctx context.Context, table *rpc.RelayTable, un
 	}
 }
 
-// getWorkState reports whether a step is running or postponed, and whether a step or a deletion has failed.
+// getWorkState reports whether a step is running or postponed, and whether a step, a deletion or the announcement of moves has failed.
 func (c *controller) getWorkState() (hasWorkers, hasFailures bool) {
-	hasFailures = c.deletions.getFailure() != ""
+	hasFailures = c.deletions.getFailure() != "" || c.announcer.hasFailed.Load()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, delayed := range c.backoffs {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"restripe/internal/base/topology"
@@ -22,6 +23,8 @@ type moveAnnouncer struct {
 	commitMutex sync.RWMutex
 	// announcedAt is the cluster time before which all moves have been announced. controller.garbageMutex guards it.
 	announcedAt time.Time
+	// hasFailed describes the latest attempt. No garbage is freed until one succeeds.
+	hasFailed atomic.Bool
 }
 
 // announceMoves requires c.garbageMutex. It returns nil once the old copies that cutoffs select may be freed.
@@ -37,6 +40,7 @@ func (c *controller) announceMoves(ctx context.Context, cutoffs metadata.Cutoffs
 	if err == nil && len(destinations) > 0 {
 		err = c.sendLineage(ctx, destinations)
 	}
+	announcer.hasFailed.Store(err != nil)
 	if err == nil {
 		announcer.announcedAt = startedAt
 	}

@@ -172,16 +172,24 @@ func (s *sweeper) selectServer(node topology.NodeID, primary topology.Peer, othe
 	return selected
 }
 
-// listOtherServers returns the metadata servers that are up and responsive, except this one.
-func (c *coordinator) listOtherServers(clusterMap *cluster.Map) (peers []topology.Peer) {
+// listOtherServers returns the metadata servers that are up and responsive, except this one. If there is none, it returns the excluded ones.
+func (c *coordinator) listOtherServers(clusterMap *cluster.Map) []topology.Peer {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	var up, excluded []topology.Peer
 	for _, node := range clusterMap.ListMetadataNodes() {
-		if node.State == cluster.NodeUp && node.ID != c.leader.GetNodeID() && c.isResponsive(node.GetPeer()) {
-			peers = append(peers, node.GetPeer())
+		switch {
+		case node.ID == c.leader.GetNodeID():
+		case node.State == cluster.NodeUp && c.isResponsive(node.GetPeer()):
+			up = append(up, node.GetPeer())
+		case node.IsExcluded() && c.isResponsive(node.GetPeer()):
+			excluded = append(excluded, node.GetPeer())
 		}
 	}
-	return peers
+	if len(up) == 0 {
+		return excluded
+	}
+	return up
 }
 
 func (c *coordinator) countPendingSweeps(ctx context.Context, collectionEpoch uint64) (int, error) {
@@ -236,7 +244,9 @@ func (c *coordinator) sweepNodes(ctx context.Context, clusterMap *cluster.Map) e
 	for peer, group := range groups {
 		sweeps.Go(func() (err error) {
 			// The next pass gives the nodes of a delegate that has gone down to another.
-			ctx, cancel := c.cluster.BindToNode(ctx, peer.ID)
+			ctx, cancel := c.cluster.BindToNodeCondition(ctx, peer.ID, func(node cluster.Node) bool {
+				return node.State == cluster.NodeUp || node.IsExcluded() && clusterMap.Nodes[peer.ID].IsExcluded()
+			})
 			defer cancel()
 			for nodes := range slices.Chunk(group, sweepBatchSize) {
 				err = errors.Join(err, c.sweepBatch(ctx, clusterMap, rootLineage, peer, nodes))

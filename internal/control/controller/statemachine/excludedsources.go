@@ -11,8 +11,7 @@ import (
 func ListExcludedShards(volume *metadata.Volume, clusterMap *cluster.Map) []metadata.Shard {
 	return filterShards(volume.ListCommittedShards(), func(entry metadata.Shard) bool {
 		node := clusterMap.Nodes[entry.Node]
-		return entry.Damage != metadata.Inconsistent && node.GetShardState() != cluster.NodeUp &&
-			node.DownReason == cluster.BrokenLink && node.State != cluster.NodeReplaced && !node.Intent.IsRemoved
+		return entry.Damage != metadata.Inconsistent && node.GetShardState() != cluster.NodeUp && node.IsExcluded()
 	})
 }
 
