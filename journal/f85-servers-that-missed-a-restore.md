@@ -19,7 +19,7 @@ The root's record on every node ([K3](k03-second-root.md)) has the epoch of the 
 - Each call names the caller's epoch, and a host of an earlier one answers as if it had no replica.
 - A gateway asks the storage nodes for the record at its first request, and at every request while its map has fewer than 4 of them up. It needs 4 answers, and a restore misses at most 3 nodes by default.
 - No restore misses half of them. So a gateway whose map has under half of them up asks the tablets, once for each map, whether those nodes decode every volume. If not, it needs the answers of half.
-  A map from before a cold start lists all as up, so a first request that gets fewer answers waits for the failure detector.
+  A map from before a cold start lists all as up, so a first request that gets fewer answers asks the same about the nodes that answered ([F223](f223-restarted-gateway-with-broken-links.md)).
 
 The epoch that a restore issues at its start was rejected as the signal: after an interrupted restore, the operator may put the earlier directories back.
 

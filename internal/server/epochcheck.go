@@ -20,11 +20,8 @@ import (
 const (
 	// minEpochAnswerCount exceeds the default number of storage nodes that a restore may miss.
 	minEpochAnswerCount = 4
-	// maxEpochCallCount bounds the calls of one check to the nodes that are up, and those to the others.
+	// maxEpochCallCount bounds the first calls of a check to the nodes that are up, and those to the others.
 	maxEpochCallCount = 32
-	// mapUpdateTimeout is how long a first request waits for the failure detector if most storage nodes are silent.
-	mapUpdateTimeout  = 10 * time.Second
-	mapUpdateInterval = 100 * time.Millisecond
 	// returnedNodeTimeout bounds the calls to the nodes that the map lists as down, which precede each refusal.
 	returnedNodeTimeout = 500 * time.Millisecond
 )
@@ -36,8 +33,9 @@ type epochChecker struct {
 	checks   cluster.Batcher[struct{}, struct{}]
 	// acceptedMap is the latest map under which requests need no call. It is nil until a check has passed.
 	acceptedMap atomic.Pointer[cluster.Map]
-	// unreachableBytes is the result of getUnreachableBytes for summarizedMap. Both belong to the running check.
+	// unreachableBytes is the result of getUnreachableBytes for summarizedMap and summarizedNodes. They belong to the running check.
 	summarizedMap    *cluster.Map
+	summarizedNodes  []topology.NodeID
 	unreachableBytes int64
 }
 
@@ -69,57 +67,73 @@ func (checker *epochChecker) requireCurrentEpoch(ctx context.Context) error {
 		return nil
 	}
 	_, err := checker.checks.SubmitRequest(ctx, struct{}{}, func(ctx context.Context, _ []struct{}) (struct{}, error) {
-		for deadline := time.Now().Add(mapUpdateTimeout); ; checker.rootFile.cluster.TrySyncMap(ctx) {
-			isMapOutdated, err := checker.checkMap(ctx)
-			if !isMapOutdated || time.Now().After(deadline) || clock.Sleep(ctx, mapUpdateInterval) != nil {
-				return struct{}{}, err
-			}
-		}
+		return struct{}{}, checker.checkMap(ctx)
 	})
 	return err
 }
 
 // checkMap requires the answers of minEpochAnswerCount storage nodes. Unless half of them answer, every volume must also be
-// decodable, as it is within the tolerance. isMapOutdated means that err lasts only until the map lists the silent nodes as down.
-func (checker *epochChecker) checkMap(ctx context.Context) (isMapOutdated bool, err error) {
+// decodable, as it is within the tolerance.
+func (checker *epochChecker) checkMap(ctx context.Context) error {
 	clusterMap, err := checker.rootFile.cluster.SyncMapToVersion(ctx, 1)
 	if err != nil || clusterMap == checker.acceptedMap.Load() {
-		return false, err
+		return err
 	}
 	peers := listStoragePeers(clusterMap)
 	halfCount, sample := peers.getHalfCount(), slices.Concat(samplePeers(peers.up), samplePeers(peers.others))
 	requiredCount := min(minEpochAnswerCount, halfCount)
-	if err := checker.compareEpochs(ctx, clusterMap, sample, requiredCount); err != nil {
-		return false, err
-	}
 	if len(peers.up) >= halfCount {
-		if err := checker.compareEpochs(ctx, clusterMap, sample, min(halfCount, maxEpochCallCount/2)); err != nil {
-			return true, err
+		if err := checker.checkAnsweringNodes(ctx, clusterMap, peers, sample); err != nil {
+			return err
 		}
-	} else if unreachableBytes, err := checker.getUnreachableBytes(ctx, clusterMap); err != nil || unreachableBytes > 0 {
+	} else if _, err := checker.compareEpochs(ctx, clusterMap, sample, requiredCount, requiredCount); err != nil {
+		return err
+	} else if unreachableBytes, err := checker.getUnreachableBytes(ctx, clusterMap, nil); err != nil || unreachableBytes > 0 {
 		// Nodes may have returned since the map was written.
 		callCtx, cancel := clock.WithRunningTimeout(ctx, returnedNodeTimeout)
 		defer cancel()
-		if checker.compareEpochs(callCtx, clusterMap, sample, halfCount) == nil {
-			return false, nil
+		if _, err := checker.compareEpochs(callCtx, clusterMap, sample, halfCount, halfCount); err == nil {
+			return nil
 		}
-		return false, cmp.Or(err, errkind.Unavailable.Errorf(
+		return cmp.Or(err, errkind.Unavailable.Errorf(
 			"only %d storage nodes are up, which cannot decode all volumes, so %d must confirm that the metadata has not been restored elsewhere", len(peers.up), halfCount))
 	}
 	if len(peers.up) >= requiredCount {
 		checker.acceptedMap.Store(clusterMap)
 	}
-	return false, nil
+	return nil
 }
 
-// getUnreachableBytes returns the size of the volumes that the nodes which are up cannot decode. It asks the tablets once for each map.
-func (checker *epochChecker) getUnreachableBytes(ctx context.Context, clusterMap *cluster.Map) (int64, error) {
-	if checker.summarizedMap != clusterMap {
-		summary, err := controller.CollectSummaries(ctx, checker.rootFile.cluster, clusterMap, nil)
+// checkAnsweringNodes requires that half of peers answer, or that those which do can decode every volume. It ignores their
+// states in clusterMap, which may precede a cold start, and which do not show the broken links of this gateway.
+func (checker *epochChecker) checkAnsweringNodes(ctx context.Context, clusterMap *cluster.Map, peers storagePeers, sample []topology.Peer) error {
+	halfCount := peers.getHalfCount()
+	sufficientCount := min(halfCount, maxEpochCallCount/2)
+	nodes, err := checker.compareEpochs(ctx, clusterMap, sample, min(minEpochAnswerCount, halfCount), sufficientCount)
+	if allPeers := slices.Concat(peers.up, peers.others); err == nil && len(nodes) < sufficientCount && len(sample) < len(allPeers) {
+		sufficientCount = halfCount
+		nodes, err = checker.compareEpochs(ctx, clusterMap, allPeers, minEpochAnswerCount, sufficientCount)
+	}
+	if err != nil || len(nodes) >= sufficientCount {
+		return err
+	}
+	if unreachableBytes, err := checker.getUnreachableBytes(ctx, clusterMap, nodes); err != nil || unreachableBytes == 0 {
+		return err
+	}
+	return errkind.Unavailable.Errorf(
+		"only %d storage nodes answer, which cannot decode all volumes, so %d must confirm that the metadata has not been restored elsewhere", len(nodes), halfCount)
+}
+
+// getUnreachableBytes returns the size of the volumes that upNodes cannot decode, or if that is nil, the nodes that are up
+// in clusterMap. It asks the tablets only if an argument has changed.
+func (checker *epochChecker) getUnreachableBytes(ctx context.Context, clusterMap *cluster.Map, upNodes []topology.NodeID) (int64, error) {
+	if checker.summarizedMap != clusterMap || !slices.Equal(checker.summarizedNodes, upNodes) {
+		request := controller.SummaryRequest{MapVersion: clusterMap.Version, UpNodes: upNodes}
+		summary, err := controller.RequestSummaries(ctx, checker.rootFile.cluster, clusterMap, request)
 		if err != nil {
 			return 0, err
 		}
-		checker.summarizedMap, checker.unreachableBytes = clusterMap, summary.LogicalBytesUnreachable
+		checker.summarizedMap, checker.summarizedNodes, checker.unreachableBytes = clusterMap, upNodes, summary.LogicalBytesUnreachable
 	}
 	return checker.unreachableBytes, nil
 }
@@ -130,20 +144,24 @@ func samplePeers(peers []topology.Peer) []topology.Peer {
 	return peers[:min(len(peers), maxEpochCallCount)]
 }
 
-// compareEpochs returns nil once requiredCount of peers have answered without a later restore epoch than that of clusterMap.
-func (checker *epochChecker) compareEpochs(ctx context.Context, clusterMap *cluster.Map, peers []topology.Peer, requiredCount int) error {
-	client, answerCount := checker.rootFile.cluster, 0
-	for _, record := range callPeers(ctx, client.RPC, peers, getRootRecordMethod, metadata.Empty{}) {
+// compareEpochs returns the sorted IDs of up to maxCount of peers that answer. It fails if they are fewer than requiredCount,
+// or if one has a later restore epoch than clusterMap.
+func (checker *epochChecker) compareEpochs(
+	ctx context.Context, clusterMap *cluster.Map, peers []topology.Peer, requiredCount, maxCount int,
+) (nodes []topology.NodeID, err error) {
+	client := checker.rootFile.cluster
+	for peer, record := range callPeers(ctx, client.RPC, peers, getRootRecordMethod, metadata.Empty{}) {
 		checker.rootFile.addRecord(record)
-		if answerCount++; answerCount == requiredCount {
+		if nodes = append(nodes, peer.ID); len(nodes) == maxCount {
 			break
 		}
 	}
 	if epoch := client.GetRootRecord().RestoreEpoch; epoch > clusterMap.Restore.Epoch {
-		return errkind.Unavailable.Errorf("this gateway has the map of restore epoch %d, and the cluster is in epoch %d", clusterMap.Restore.Epoch, epoch)
+		return nil, errkind.Unavailable.Errorf("this gateway has the map of restore epoch %d, and the cluster is in epoch %d", clusterMap.Restore.Epoch, epoch)
 	}
-	if answerCount < requiredCount {
-		return errkind.Unavailable.Errorf("only %d storage nodes answer, and %d must confirm that the metadata has not been restored elsewhere", answerCount, requiredCount)
+	if len(nodes) < requiredCount {
+		return nil, errkind.Unavailable.Errorf("only %d storage nodes answer, and %d must confirm that the metadata has not been restored elsewhere", len(nodes), requiredCount)
 	}
-	return nil
+	slices.Sort(nodes)
+	return nodes, nil
 }

@@ -10,7 +10,8 @@ import (
 	"restripe/internal/erasure"
 )
 
-func TestGatewayServesWithoutARackThatHasMostNodes(t *testing.T) {
+// startLargeRackCluster puts 9 of the 15 storage nodes into rack 2.
+func startLargeRackCluster(t *testing.T) *testCluster {
 	options := newClusterOptions(erasure.Nested, narrowProfile)
 	c := newTestCluster(t, options)
 	adminSettings := c.createNodes(options)
@@ -19,6 +20,30 @@ func TestGatewayServesWithoutARackThatHasMostNodes(t *testing.T) {
 		node.settings.Rack = []string{"0", "1", "2"}[min(index/3, 2)]
 	}
 	c.initializeCluster(adminSettings, c.listNodes())
+	return c
+}
+
+func TestRestartedGatewayServesWithoutLinksToMostNodes(t *testing.T) {
+	c := startLargeRackCluster(t)
+	objects := c.putObjects("objects/", []int64{rowSize})
+	gateway := c.metadataNodes[0]
+	restartGateway := func(unreachableNodes []*testNode) {
+		c.stopNodes(gateway)
+		gateway.refusedAddresses = nil
+		for _, node := range unreachableNodes {
+			gateway.refusedAddresses = append(gateway.refusedAddresses, node.settings.Address)
+		}
+		c.startNodes(gateway)
+	}
+	restartGateway(c.listRackNodes("2"))
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+
+	restartGateway(c.storageNodes[4:])
+	require.ErrorContains(t, c.s3.VerifyObjects(c.ctx, objects), "which cannot decode all volumes")
+}
+
+func TestGatewayServesWithoutARackThatHasMostNodes(t *testing.T) {
+	c := startLargeRackCluster(t)
 	objects := c.putObjects("objects/", []int64{rowSize})
 	gateway := c.metadataNodes[0]
 	// The gateway's first request may find a map that still lists the rack as up.

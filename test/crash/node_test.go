@@ -2,6 +2,8 @@ package crash
 
 import (
 	"context"
+	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -10,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"restripe/internal/config"
+	"restripe/internal/rpc"
 	"restripe/internal/server"
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
@@ -30,6 +33,8 @@ type testNode struct {
 
 	// shardFileSystem, if not nil, is what the server uses instead of shardDisk.
 	shardFileSystem shardstore.FileSystem
+	// refusedAddresses are those to which the node cannot connect after its next start.
+	refusedAddresses []string
 
 	// cancel is nil while the node is stopped. exited receives the result of the running node.
 	cancel context.CancelFunc
@@ -62,7 +67,21 @@ func (node *testNode) startServer() {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	node.cancel, node.exited = cancel, exited
-	go func() { exited <- server.RunOnFileSystems(ctx, node.settings, fileSystems) }()
+	network := refusingNetwork{rpc.NewOSNetwork(net.ParseIP(node.settings.SourceAddress)), node.refusedAddresses}
+	go func() { exited <- server.RunOnNetwork(ctx, node.settings, fileSystems, network) }()
+}
+
+// refusingNetwork fails each connection to refusedAddresses.
+type refusingNetwork struct {
+	rpc.Network
+	refusedAddresses []string
+}
+
+func (network refusingNetwork) DialContext(ctx context.Context, protocol, address string) (net.Conn, error) {
+	if slices.Contains(network.refusedAddresses, address) {
+		return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
+	}
+	return network.Network.DialContext(ctx, protocol, address)
 }
 
 // stopServer returns the node's error, also if it had already exited.

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
@@ -32,6 +34,8 @@ type SummaryRequest struct {
 	Preview *cluster.Config
 	// CollectionEpoch, unless 0, replaces the map's as the request whose garbage and moves Summary.Collection awaits.
 	CollectionEpoch uint64
+	// UpNodes, if not empty, replaces the map's set of nodes that are up for Summary.LogicalBytesUnreachable.
+	UpNodes []topology.NodeID `cbor:",omitempty"`
 }
 
 // Summary adds up the volumes of one or more tablets.
@@ -178,6 +182,9 @@ func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Su
 			summary.ForcedScrubBytes += statemachine.GetForcedScrubBytes(entry.state, environment)
 			summary.SpaceDemands.addVolume(clusterMap, &entry.state)
 		})
+		if len(request.UpNodes) > 0 {
+			summary.LogicalBytesUnreachable = index.sumUnreachableBytes(request.UpNodes)
+		}
 	})
 	if c.deletionCount.Load() > 0 || c.deletions.hasPendingDeletions() {
 		summary.CleanupCount = 1
@@ -185,6 +192,23 @@ func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Su
 		summary.HasFailedDeletions = c.deletions.getFailure() != ""
 	}
 	return summary, err
+}
+
+// sumUnreachableBytes returns Summary.LogicalBytesUnreachable under a map in which exactly upNodes are up.
+func (index *volumeIndex) sumUnreachableBytes(upNodes []topology.NodeID) int64 {
+	clusterMap := new(*index.environment.Map)
+	clusterMap.Nodes = maps.Clone(clusterMap.Nodes)
+	for id, node := range clusterMap.Nodes {
+		if node.State = cluster.NodeDown; slices.Contains(upNodes, id) {
+			node.State = cluster.NodeUp
+		}
+		clusterMap.Nodes[id] = node
+	}
+	summary := newSummary()
+	index.limiter.visitEntries(slices.Collect(maps.Values(index.entries)), func(entry *indexEntry) {
+		summary.addVolume(&indexEntry{state: entry.state, layout: summarizeLayout(clusterMap, entry.state)})
+	})
+	return summary.LogicalBytesUnreachable
 }
 
 // layoutSummary is the part of a volume's share of a Summary that no policy affects.
