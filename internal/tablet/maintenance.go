@@ -21,22 +21,36 @@ const (
 	maxPauseRetentions = 5
 )
 
+// garbageCounter estimates the bytes that were deleted or overwritten since the last compaction, as those written
+// minus the growth of the live size. The live size alone misses a deletion that follows growth between two samples.
+type garbageCounter struct {
+	byteCount                       uint64
+	lastWrittenBytes, lastLiveBytes uint64
+}
+
+func (counter *garbageCounter) recordSample(writtenBytes, liveBytes uint64) {
+	liveBytesWithoutDeletions := counter.lastLiveBytes + writtenBytes - counter.lastWrittenBytes
+	counter.byteCount += max(liveBytesWithoutDeletions, liveBytes) - liveBytes
+	counter.lastWrittenBytes, counter.lastLiveBytes = writtenBytes, liveBytes
+}
+
 // runMaintenance refills the reserve, and frees the space of deleted keys, which Pebble does only under further writes.
 func (host *Host) runMaintenance() {
 	defer host.failOnPanic()
-	// peakLiveBytes is the largest live size since the last compaction.
-	var peakLiveBytes uint64
+	// The garbage that an earlier process left is unknown, so it is assumed to be worth a compaction.
+	garbage := garbageCounter{byteCount: minGarbageBytes}
 	interval := max(host.options.Retention/maintenancePassesPerRetention, replica.TickInterval)
 	for pause := interval; clock.Sleep(host.ctx, pause) == nil; {
 		startedAt := time.Now()
 		host.fileSystem.reserve.allocateFiles()
 		liveBytes, err := host.countLiveBytes()
 		host.space.liveBytes.Store(liveBytes)
-		peakLiveBytes = max(peakLiveBytes, liveBytes)
+		garbage.recordSample(host.countWrittenBytes(), liveBytes)
 		// A snapshot is not counted as live until it is installed.
-		if err == nil && host.incomingSnapshotCount.Load() == 0 && host.needsCompaction(liveBytes, peakLiveBytes-liveBytes) {
-			peakLiveBytes = liveBytes
-			if err := host.compactDatabase(); err != nil && host.ctx.Err() == nil {
+		if err == nil && host.incomingSnapshotCount.Load() == 0 && host.needsCompaction(liveBytes, garbage.byteCount) {
+			if err := host.compactDatabase(); err == nil {
+				garbage.byteCount = 0
+			} else if host.ctx.Err() == nil {
 				slog.Warn("compacting the metadata database failed", "error", err)
 			}
 		}
@@ -54,18 +68,32 @@ func (host *Host) countLiveBytes() (liveBytes uint64, err error) {
 	return liveBytes, source.err
 }
 
+// countWrittenBytes returns the size of all batches and ingested tables since the database was opened.
+func (host *Host) countWrittenBytes() uint64 {
+	metrics := host.database.Metrics()
+	writtenBytes := metrics.WAL.BytesIn
+	for level := range metrics.Levels {
+		writtenBytes += metrics.Levels[level].TableBytesIngested
+	}
+	return writtenBytes
+}
+
 // needsCompaction also accepts little garbage on a disk that is low on space, so that deletions let writes resume.
 // The output must then fit. A database too large for that sees enough deletions for Pebble's own compactions.
-func (host *Host) needsCompaction(liveBytes, deletedBytes uint64) bool {
+func (host *Host) needsCompaction(liveBytes, garbageBytes uint64) bool {
 	metrics := host.database.Metrics()
 	if metrics.Table.Local.LiveSize+metrics.WAL.Size > maxSpaceAmplification*liveBytes+minGarbageBytes {
 		return true
 	}
-	if !host.space.isLow.Load() || deletedBytes < minGarbageBytes {
+	if !host.space.isLow.Load() {
 		return false
 	}
 	usage, err := host.fileSystem.GetDiskUsage(host.options.Directory)
-	return err == nil && metrics.Table.Local.LiveSize < usage.AvailBytes
+	minBytes := getMinAvailableBytes(usage.TotalBytes, uint64(host.options.ReservedBytes))
+	if err != nil || usage.AvailBytes >= minBytes {
+		return false
+	}
+	return garbageBytes >= min(minGarbageBytes, minBytes-usage.AvailBytes) && metrics.Table.Local.LiveSize < usage.AvailBytes
 }
 
 // flushDatabase writes all committed batches to tables, and starts a new write-ahead log.
