@@ -15,7 +15,7 @@ A wrong guess was that a Pebble snapshot had kept the deleted values through the
 It starts at 1 MiB, and only a compaction that succeeds resets it. A host that is low compacts when it reaches 1 MiB or the shortage.
 
 **Tests.** `TestGrowthAndDeletionBetweenTwoMaintenancePassesEndAShortageOfSpace`, `TestDeletionBeforeARestartEndsAShortageOfSpace` and `TestDeletionBelowMinGarbageBytesEndsASmallerShortageOfSpace`.
-All three failed without the fix. The original test is unchanged.
+All three failed without the fix. The original test is unchanged, and passed 661 runs with 60 concurrent processes.
 
 **Cost.** A host that is low compacts once after a start, and more often while it still receives writes, since truncated log entries count as garbage.
 As before, it does so only if the output fits, and then pauses for 10 times the duration, up to 10 minutes.
