@@ -57,6 +57,18 @@ func replaceConflicts(request Request, rackLimit int) ([]Node, error) {
 	return PlaceSlots(request)
 }
 
+// FillParitySlots gives the empty parity slots of request.Current to candidates with at least minFreeBytes, or fails with
+// ErrTooFewNodes. Such a node may also hold data slots, which Relocate then moves.
+func FillParitySlots(request *Request, minFreeBytes int64) error {
+	current := newVolume(request.DataSlots, request.Profile, request.Current)
+	repairParity(current, slices.DeleteFunc(slices.Clone(request.Candidates), func(node Node) bool { return node.FreeBytes < minFreeBytes }))
+	if emptyCount := countEmpty(current.getParitySlots()); emptyCount > 0 {
+		return ErrTooFewNodes.Errorf("%d parity slots have no candidate node with %d free bytes", emptyCount, minFreeBytes)
+	}
+	request.Current = current.slots
+	return nil
+}
+
 // repairParity gives each empty or repeated parity slot the candidate that holds the fewest data slots, which may
 // displace them. A slot for which there is no candidate becomes empty.
 func repairParity(current volume, candidates []Node) {

@@ -179,8 +179,16 @@ func (d *decision) beginRepair(profile erasure.Profile, vacated []int) Step {
 // It prefers the nodes with room for a parity slot, because those can also take a data slot of every stripe.
 func (d *decision) replaceSlots(class qos.Class, profile erasure.Profile, vacated []int) ([]placement.Node, error) {
 	placed, err := d.placeVacatedSlots(class, profile, vacated)
-	if err == nil || len(vacated) == 0 || slices.Max(vacated) >= d.Code.DataSlots || profile.ParityCount > d.Profile.ParityCount {
+	if err == nil || len(vacated) == 0 {
 		return placed, err
+	}
+	if slices.Max(vacated) >= d.Code.DataSlots || profile.ParityCount > d.Profile.ParityCount {
+		if placer := d.newDataSlotPlacer(profile); placer != nil {
+			if retried, err := placer.placeVacatedSlots(class, profile, vacated); err == nil && d.hasRoomForMovedSlots(class, profile, retried) {
+				return retried, nil
+			}
+		}
+		return nil, err
 	}
 	// Rows fill the data slots in order, so the first is the largest.
 	fallback := *d
@@ -199,9 +207,15 @@ func (d *decision) placeVacatedSlots(class qos.Class, profile erasure.Profile, v
 	if !placement.Evaluate(d.Code.DataSlots, d.Profile, d.listSlots()).HasDistinctNodes {
 		nodesByAlias = aliasRepeatedNodes(&request)
 	}
+	hasEmptyParity := slices.Contains(slots[d.Code.DataSlots:], placement.Node{})
+	if hasEmptyParity && d.placedSlotBytes != 0 {
+		if err := placement.FillParitySlots(&request, d.getSlotBytes(d.Code.DataSlots, profile)); err != nil {
+			return nil, err
+		}
+	}
 	placed, err := placement.PlaceSlots(request)
 	// A parity slot needs a node that holds no data slot, and moving data slots may free one.
-	if err != nil && slices.Contains(slots[d.Code.DataSlots:], placement.Node{}) {
+	if err != nil && hasEmptyParity {
 		if relocated, isPlaced := placement.Relocate(request); isPlaced {
 			placed, err = relocated, nil
 		}

@@ -3,6 +3,8 @@ package statemachine
 import (
 	"slices"
 
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 	"restripe/internal/erasure"
 	"restripe/internal/placement"
 )
@@ -30,6 +32,20 @@ func (d *decision) retryForDataSlots(profile erasure.Profile, decide func(placer
 		}
 	}
 	return step
+}
+
+// hasRoomForMovedSlots reports whether class has room on each node for all of slots that are new to it.
+func (d *decision) hasRoomForMovedSlots(class qos.Class, profile erasure.Profile, slots []placement.Node) bool {
+	current, requiredBytes := d.resizeSlots(d.listSlots(), profile), map[uint64]int64{}
+	for slot, node := range slots {
+		if node.ID == current[slot].ID {
+			continue
+		}
+		if requiredBytes[node.ID] += d.getSlotBytes(slot, profile); requiredBytes[node.ID] > d.getFreeBytes(topology.NodeID(node.ID), class) {
+			return false
+		}
+	}
+	return true
 }
 
 // assignLargeParityNodes takes slots on distinct nodes that were placed for request. It gives each new parity slot whose node lacks

@@ -1,6 +1,7 @@
 package statemachine_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -73,6 +74,40 @@ func TestMoveToAnotherCohortNeedsRoomForAParitySlotOnlyOnItsParityNodes(t *testi
 			m.syncMaps(cluster.NodeDown)
 			m.runThrough(statemachine.Commit)
 			require.Equal(t, expected, m.countCohortSlots(), "%d nodes from index %d have room for a parity slot", largeNodeCount, firstIndex)
+		}
+	}
+}
+
+// One of three spare nodes has room for a parity slot. If the data node leaves first, its slot takes that node.
+func TestDataAndParitySlotsMoveToNodesOfDifferentSizes(t *testing.T) {
+	for name, stages := range map[string][][]int{"together": {{0, dataSlotCount}}, "data first": {{0}, {dataSlotCount}}} {
+		for _, isDrain := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, drain %t", name, isDrain), func(t *testing.T) {
+				for largeIndex := 15; largeIndex < 18; largeIndex++ {
+					m := newMoveModel(t, narrowProfile, 18, 18)
+					dataBytes := m.readVolumeState().Usage.GetStoredBytes(m.record.Shards[0].Role)
+					for index, node := range m.nodes {
+						if index < 15 {
+							node.setFreeBytes(0)
+						} else if index != largeIndex {
+							node.setFreeBytes(dataBytes)
+						}
+					}
+					for _, slots := range stages {
+						for _, slot := range slots {
+							leaving := m.getSlotNode(slot)
+							if leaving.intent.IsDraining = isDrain; !isDrain {
+								m.crashNode(leaving)
+							}
+						}
+						m.syncMaps(cluster.NodeLost)
+						m.runUntil(statemachine.Wait)
+					}
+					require.Equal(t, m.nodes[largeIndex].ID, m.getSlotNode(dataSlotCount).ID)
+					require.NotEqual(t, m.nodes[0].ID, m.getSlotNode(0).ID)
+					require.Equal(t, narrowProfile.ParityCount, statemachine.GetFaultTolerance(m.rootMap, m.readVolumeState()))
+				}
+			})
 		}
 	}
 }
