@@ -33,3 +33,13 @@ func TestBalancingLeavesHalfOfASmallServerFree(t *testing.T) {
 		require.Equal(t, expectedCount, clusterMap.CountReplicas()[uint64(small.ID)], "capacity of %d bytes", capacityBytes)
 	}
 }
+
+func TestBalancingSkipsAServerWithoutCapacityBeforeAnySizeIsReported(t *testing.T) {
+	for capacityBytes, isMoveExpected := range map[int64]bool{0: true, 1: false, 1 << 30: true} {
+		clusterMap := newMapWithTabletsAndSpace(8, 4, 24, tablet.SpaceAmple)
+		added := clusterMap.ListMetadataNodes()[0]
+		added.ID, added.MetadataCapacityBytes = 100, capacityBytes
+		clusterMap = clusterMap.ApplyDelta(Delta{Nodes: append(clusterMap.ListMetadataNodes(), added)})
+		require.Equal(t, isMoveExpected, len(clusterMap.PlanReplicaMoves()) > 0, "capacity of %d bytes", capacityBytes)
+	}
+}

@@ -49,7 +49,7 @@ type spaceMonitor struct {
 	isLow, isFull, isAmple atomic.Bool
 	// liveBytes is the size of the replicas at the start or at the last maintenance pass.
 	liveBytes atomic.Uint64
-	// capacityBytes is liveBytes plus the free space above getMinAvailableBytes.
+	// capacityBytes is the result of getCapacityBytes, or 0 until the file system has reported its usage.
 	capacityBytes atomic.Uint64
 	// lowPeers holds the topology.NodeID of each peer whose latest report said so.
 	lowPeers sync.Map
@@ -82,6 +82,13 @@ func getMinAvailableBytes(totalBytes, reservedBytes uint64) uint64 {
 	return max(reservedBytes/4*3, min(minWorkingBytes, totalBytes/4))
 }
 
+// getCapacityBytes returns the size of replicas that a disk can hold. It subtracts minWorkingBytes even if minBytes is smaller,
+// because write-ahead logs do not shrink with the disk. It is at least 1, because 0 means unknown.
+func getCapacityBytes(liveBytes, availableBytes, minBytes uint64) uint64 {
+	unusableBytes := max(minBytes, minWorkingBytes)
+	return max(liveBytes+availableBytes, unusableBytes+1) - unusableBytes
+}
+
 // runSpaceMonitor keeps the last state while the file system does not report its usage.
 func (host *Host) runSpaceMonitor() {
 	var fullAt time.Time
@@ -96,7 +103,7 @@ func (host *Host) runSpaceMonitor() {
 		host.space.isFull.Store(time.Since(fullAt) < fullHoldDuration)
 		minBytes := getMinAvailableBytes(usage.TotalBytes, uint64(host.options.ReservedBytes))
 		liveBytes := host.space.liveBytes.Load()
-		host.space.capacityBytes.Store(liveBytes + max(usage.AvailBytes, minBytes) - minBytes)
+		host.space.capacityBytes.Store(getCapacityBytes(liveBytes, usage.AvailBytes, minBytes))
 		host.space.isAmple.Store(usage.AvailBytes >= minBytes+AmpleSpaceFactor*liveBytes)
 		isLow := usage.AvailBytes < minBytes
 		wasLow := host.space.isLow.Swap(isLow)

@@ -150,3 +150,24 @@ func newRandomValue() []byte {
 	_, _ = rand.Read(value)
 	return value
 }
+
+// fixedUsageFS reports usage whatever it stores.
+type fixedUsageFS struct {
+	vfs.FS
+	usage vfs.DiskUsage
+}
+
+func (disk fixedUsageFS) GetDiskUsage(string) (vfs.DiskUsage, error) { return disk.usage, nil }
+
+func TestCapacityOfASmallDiskExcludesTheWriteAheadLogs(t *testing.T) {
+	t.Parallel()
+	for usage, expectedBytes := range map[vfs.DiskUsage]int64{
+		{TotalBytes: 100 << 20, AvailBytes: 90 << 20}:  1,
+		{TotalBytes: 200 << 20, AvailBytes: 190 << 20}: 62 << 20,
+	} {
+		c := startCluster(t, 1, 1, HostOptions{FileSystem: fixedUsageFS{vfs.NewMem(), usage}})
+		host := c.nodes[0].host
+		waitUntil(t, "the host reports a capacity", func() bool { return host.CheckDisk().CapacityBytes > 0 })
+		require.InDelta(t, expectedBytes, host.CheckDisk().CapacityBytes, 1<<20, "disk usage %+v", usage)
+	}
+}
