@@ -9,4 +9,5 @@
 - **Cost.** The process now opens that disk, which may be why the role was removed. So it does that only for a sweep, the disk fails no probe, and neither a wave, another sweep nor a shutdown waits for it.
 - **Open.** A shard that cannot be rebuilt, for lack of a spare node or of sources, stays listed and is not punched. That would need audits and fences on a node that serves no shards, and has not been tried.
 - **Tests.** `TestRebuiltShardsLeaveANodeWithoutItsStorageRole` failed before the second fix. `TestSweepSkipsUnservedShardsThatARestoreMayNeed` covers the exceptions.
-  In `TestCollectionFailsWhileANodeWithoutItsStorageRoleKeepsShardFiles`, the sweep does not reach the file, so the check that it is gone is expected to fail.
+  `TestCollectionFailsWhileANodeWithoutItsStorageRoleKeepsShardFiles` covers the report. Its file is outside the shard store, so its former expected failure showed nothing about the sweep.
+  `TestCollectionPunchesAShardThatCannotLeaveANodeWithoutItsStorageRole` shows what is open, and is expected to fail.

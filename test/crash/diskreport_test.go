@@ -56,13 +56,6 @@ func TestCollectionFailsWhileANodeWithoutItsStorageRoleKeepsShardFiles(t *testin
 	expected := "node " + node.settings.Name + " has shard files but not the storage role"
 	require.ErrorContains(t, c.admin.CheckErasure(c.ctx), expected)
 	require.Contains(t, fmt.Sprint(c.getStatus().Warnings), expected)
-	remainingNames, err := node.metadataDisk.List(directory)
-	require.NoError(t, err)
-	var violation error
-	if len(remainingNames) > 0 {
-		violation = fmt.Errorf("the collection has left the files %v, which no volume lists on that node", remainingNames)
-	}
-	knownbug.ExpectFailure(t, "F138", violation)
 
 	require.NoError(t, node.metadataDisk.RemoveAll(directory))
 	c.waitUntil("the node reports no files", func() string {
@@ -72,6 +65,30 @@ func TestCollectionFailsWhileANodeWithoutItsStorageRoleKeepsShardFiles(t *testin
 		return ""
 	})
 	require.NoError(t, c.admin.CheckDeletions(c.ctx))
+}
+
+func TestCollectionPunchesAShardThatCannotLeaveANodeWithoutItsStorageRole(t *testing.T) {
+	options := newClusterOptions(erasure.Nested, wideProfile)
+	// Every node has a slot, so none is a spare.
+	options.hasSharedDisks, options.storageNodeCount = true, wideProfile.GetWidth()-metadataNodeCount
+	c := startCluster(t, options)
+	objects := c.putObjects("objects/", []int64{rowSize, rowSize})
+	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
+	require.Len(t, c.listObjectVolumes(objects...), 1)
+	node, control := c.metadataNodes[1], c.metadataNodes[2]
+	c.stopNodes(node)
+	node.settings.Roles = []config.Role{config.RoleMetadata}
+	c.startNodes(node)
+	initialBytes, initialControlBytes := node.sumAllocatedBytes(), control.sumAllocatedBytes()
+	c.deleteKey(objects[0].Key)
+	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	require.Less(t, control.sumAllocatedBytes(), initialControlBytes)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects[1:]))
+	var violation error
+	if remainingBytes := node.sumAllocatedBytes(); remainingBytes >= initialBytes {
+		violation = fmt.Errorf("node %s had %d bytes before the deletion, and has %d after the collection", node.settings.Name, initialBytes, remainingBytes)
+	}
+	knownbug.ExpectFailure(t, "F138", violation)
 }
 
 func TestCollectionIgnoresOnlyAnErasedJournalOfANodeWithoutItsStorageRole(t *testing.T) {

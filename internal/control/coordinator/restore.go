@@ -108,7 +108,7 @@ func putRestoredMap(editor mapEditor, reachedNodes []cluster.NodeInfo) error {
 			editor.putNode(surveyed)
 		}
 	}
-	return nil
+	return editor.narrowRestoredPolicies()
 }
 
 func releaseQuarantine(editor mapEditor, request ReleaseRequest) error {
