@@ -55,6 +55,12 @@ func NewClientWithDialer(dialer rpc.Dialer, settings config.Admin) (*Client, err
 	return &Client{cluster: client, seeds: settings.Seeds, clusterID: credentials.GetClusterID()}, nil
 }
 
+// SetRestoreEpochPinning, if isEnabled, makes all calls fail with tablet.ErrOtherRestoreEpoch once the metadata has been
+// restored since the client's first contact. It must precede the first call.
+func (client *Client) SetRestoreEpochPinning(isEnabled bool) {
+	client.cluster.Router.SetRestoreEpochPinning(isEnabled)
+}
+
 // GetTime returns the cluster time.
 func (client *Client) GetTime(ctx context.Context) (time.Time, error) {
 	return client.cluster.SyncTime(ctx)

@@ -35,6 +35,12 @@ func (client *Client) ForceQuarantineRelease(ctx context.Context) error {
 
 // sendRelease repeats newRequest and the release while the cluster is unavailable, as it is in an election.
 func (client *Client) sendRelease(ctx context.Context, newRequest func(*cluster.Map) (coordinator.ReleaseRequest, error)) error {
+	// A retry before the first map could outlast a restore, and release a quarantine that has begun after the command.
+	if client.cluster.GetMap().Version == 0 {
+		if _, err := client.cluster.SyncMap(ctx); err != nil {
+			return fmt.Errorf("the release has not begun: %w", err)
+		}
+	}
 	hasSentRequest := false
 	return client.waitUntil(ctx, func() (string, error) {
 		clusterMap, err := client.cluster.SyncMap(ctx)

@@ -65,6 +65,7 @@ func setAdminAction(command *cobra.Command, defaultTimeout time.Duration, action
 			return err
 		}
 		defer client.Close()
+		client.SetRestoreEpochPinning(true)
 		if shouldWait, _ := command.Flags().GetBool("wait"); shouldWait && !command.Flags().Changed("timeout") {
 			*timeout = 0
 		}

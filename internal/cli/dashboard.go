@@ -20,6 +20,8 @@ func newDashboardCommand() *cobra.Command {
 	flags.StringVar(&options.CertificateFile, "certificate", "", "`path` of the PEM certificate chain with which to serve HTTPS")
 	flags.StringVar(&options.KeyFile, "key", "", "`path` of that certificate's key, unless the same file holds it")
 	return setAdminAction(command, 0, func(ctx context.Context, client *admin.Client) error {
+		// The polls are independent of each other, so the dashboard follows a restore.
+		client.SetRestoreEpochPinning(false)
 		return dashboard.Serve(ctx, client, options, command.OutOrStdout())
 	})
 }

@@ -3,6 +3,7 @@ package tablet
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 
 	"restripe/internal/base/codec"
@@ -33,6 +34,8 @@ type callRequest struct {
 	CallerClock wallClock `cbor:"16,keyasint,omitzero"`
 	// MinRestoreEpoch makes a host of an earlier epoch reply as one without the replica.
 	MinRestoreEpoch uint32 `cbor:"24,keyasint,omitempty"`
+	// MaxRestoreEpoch, unless it is nil, makes a replica of a later epoch refuse the Method. Probes still find its leader.
+	MaxRestoreEpoch *uint32 `cbor:"25,keyasint,omitempty"`
 	// Deadline applies to this attempt only.
 	Deadline attemptDeadline `cbor:"23,keyasint,omitempty"`
 }
@@ -131,6 +134,11 @@ func (host *Host) receiveCall(ctx context.Context, request callRequest) (callRep
 	d := host.getDriver(request.Tablet)
 	if d == nil || d.isStopped() {
 		return callReply{RecordedMembership: host.getRecordedMembershipAfter(request.Tablet, 0)}, nil
+	}
+	if request.MaxRestoreEpoch != nil && request.Method != "" {
+		if err := host.checkRestoreEpoch(*request.MaxRestoreEpoch); err != nil {
+			return callReply{}, fmt.Errorf("the metadata has been restored since the command began: %w", err)
+		}
 	}
 	var reply callReply
 	leader := d.leader.Load()

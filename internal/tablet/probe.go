@@ -202,6 +202,9 @@ func (r *route) handleProbeReply(p path, reply callReply) {
 		return
 	}
 	if reply.IsLeader {
+		if r.router.pinsRestoreEpoch {
+			r.router.pinnedRestoreEpoch.CompareAndSwap(nil, new(reply.RestoreEpoch))
+		}
 		p.node.ID = reply.Leader.ID
 		r.confirmLeader(p, reply)
 		return

@@ -38,6 +38,9 @@ type Router struct {
 	minRestoreEpoch, answeredRestoreEpoch atomic.Uint32
 	packetChecks                          packetChecks
 	outageTimeout                         time.Duration
+	// pinnedRestoreEpoch is nil unless pinsRestoreEpoch is set and a leader has answered a probe.
+	pinnedRestoreEpoch atomic.Pointer[uint32]
+	pinsRestoreEpoch   bool
 }
 
 // NewRouter returns a router that starts its search for a leader at listCandidates. Candidates may
@@ -52,6 +55,10 @@ func (router *Router) SetOutageTimeout(timeout time.Duration) { router.outageTim
 
 // SetMinRestoreEpoch keeps later calls away from the hosts of earlier epochs, whose groups have the same tablet IDs.
 func (router *Router) SetMinRestoreEpoch(epoch uint32) { router.minRestoreEpoch.Store(epoch) }
+
+// SetRestoreEpochPinning, if isEnabled, binds all calls to the restore epoch of the first leader that the router finds.
+// The leaders of later epochs refuse them with ErrOtherRestoreEpoch. It must precede the first call.
+func (router *Router) SetRestoreEpochPinning(isEnabled bool) { router.pinsRestoreEpoch = isEnabled }
 
 // GetAnsweredRestoreEpoch returns the restore epoch of the leader that has answered a call last.
 func (router *Router) GetAnsweredRestoreEpoch() uint32 { return router.answeredRestoreEpoch.Load() }
@@ -73,6 +80,9 @@ func (p path) getFirstHop() topology.Peer { return cmp.Or(p.relay, p.node) }
 
 func (r *route) sendRequest(ctx context.Context, p path, request callRequest) (callReply, error) {
 	request.Format, request.Tablet, request.MinRestoreEpoch = wireFormat, r.id, r.router.minRestoreEpoch.Load()
+	if pinned := r.router.pinnedRestoreEpoch.Load(); pinned != nil {
+		request.MinRestoreEpoch, request.MaxRestoreEpoch = max(request.MinRestoreEpoch, *pinned), pinned
+	}
 	if p.relay != (topology.Peer{}) {
 		request.RelayTo = p.node.ID
 	}

@@ -127,6 +127,10 @@ func exportTablet(ctx context.Context, client *cluster.Client, id tablet.ID, pat
 	if err != nil && exportCtx.Err() != nil && ctx.Err() == nil {
 		err = errkind.Unavailable.Errorf("the leader sent nothing for %s", stallTimeout)
 	}
+	// Exports bypass the router, so a call must follow the last one to detect a restore since the start of the backup.
+	if err == nil && id == metadata.RootTablet {
+		_, err = client.SyncMap(ctx)
+	}
 	return digest.describeFile(), errors.Join(err, file.Sync(), file.Close())
 }
 
