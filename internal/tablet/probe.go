@@ -181,6 +181,9 @@ func (r *route) startProbe(p path) {
 		state.quickProbeAt = time.Now().Add(lateFactor * roundTrip)
 		if state.result == resultLeader {
 			r.probeRoundTrip.addSample(roundTrip)
+			if r.router.pinsRestoreEpoch {
+				r.router.pinnedRestoreEpoch.CompareAndSwap(nil, new(reply.RestoreEpoch))
+			}
 		}
 		if err == nil {
 			state.absentVoters = reply.AbsentVoters
@@ -202,9 +205,6 @@ func (r *route) handleProbeReply(p path, reply callReply) {
 		return
 	}
 	if reply.IsLeader {
-		if r.router.pinsRestoreEpoch {
-			r.router.pinnedRestoreEpoch.CompareAndSwap(nil, new(reply.RestoreEpoch))
-		}
 		p.node.ID = reply.Leader.ID
 		r.confirmLeader(p, reply)
 		return
