@@ -35,4 +35,5 @@ but nothing shows that they were the causes. The suite has not run at that load 
 
 - `TestDrainOfSmallCohortNeedsFlagAndMovesWholeVolumes` found a shared volume in one full run, and in none of 28 on its own. A pause of 900 ms of one node during its later writes gave the same failure, 3 of 3 times:
   a write avoids a slow node, and its cohort had no spare. The test now checks the drain before those writes, and their profile after them. `TestNewVolumeIsNotSharedWithACohortThatIsTooSmall` checks their placement without delays.
+  A review found this weaker in one point: no test of real processes now requires those writes to be unshared.
 - `TestDamagedObjectsAreListedAndLocated` stopped only 3 nodes in one full run. It allowed 3 stopped members per tablet, and with 12 voters among 16 nodes no fourth one qualified. It now allows a minority, and requires 4 nodes.
