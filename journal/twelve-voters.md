@@ -44,3 +44,5 @@ In a cluster with many servers, 8 voters would sometimes have included only 3 of
 `twelvevoters_test.go` exists in `internal/tablet/replica`, `internal/cluster` and `test`. The last runs real processes: a cold start with 9 of 12, three old disks beside four silent holders,
 drains and a lost rack, and the growth of a cluster of the second release. The random schedules roll back 3 disks with a repair delay under 4 s, and change among 8 to 12 voters.
 Tests that need two tablets without a common member now use 3 racks, and so still have 8 voters.
+
+A later run on 7d5e66f gave the ratios in docs/performance.md. The run before it, on addc10b, gave 0.74 to 0.91 for puts, 0.78 to 0.93 for gets, 0.99 for a merge and 0.96 for a split.
