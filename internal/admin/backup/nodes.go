@@ -142,7 +142,8 @@ func (nodes nodeSet) listInfos() (infos []cluster.NodeInfo) {
 func (nodes nodeSet) requireNoObstacles() error {
 	for _, info := range nodes.listInfos() {
 		if obstacle := nodes[info.ID].Obstacle; obstacle != "" {
-			return errkind.Conflict.Errorf("a restore needs empty metadata servers, and node %s is not one: %s", info.Name, obstacle)
+			return errkind.Conflict.Errorf("a restore needs empty metadata servers, and node %s is not one: %s, "+
+				"unless another restore is running or has just succeeded", info.Name, obstacle)
 		}
 	}
 	return nil

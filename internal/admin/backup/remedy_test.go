@@ -9,6 +9,8 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/config"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc/rpctest"
@@ -33,4 +35,15 @@ func TestFailedRestoreDoesNotAdviseEmptyingTheServersOfAnother(t *testing.T) {
 		remedy := r.describeRemedy(qos.WithClass(t.Context(), qos.ClassControl), []string{seed.Peer.Address}, testCase.kind.Errorf("injected error"))
 		require.Contains(t, remedy, testCase.expectedRemedy)
 	}
+}
+
+func TestRefusedRestoreWarnsOfAnotherRestore(t *testing.T) {
+	seed := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 1})
+	coordinator.InspectNode.Handle(seed.Server, func(context.Context, metadata.Empty) (coordinator.RestoreState, error) {
+		info := cluster.NodeInfo{ID: 1, Roles: []config.Role{config.RoleMetadata}}
+		return coordinator.RestoreState{Info: info, Epoch: 1, Obstacle: "it has 2 tablet replicas: stop it, and move metadata away"}, nil
+	})
+	_, err := inspectSeeds(qos.WithClass(t.Context(), qos.ClassControl), seed.Client, []string{seed.Peer.Address})
+	require.ErrorIs(t, err, errkind.Conflict)
+	require.ErrorContains(t, err, "move metadata away, unless another restore is running or has just succeeded")
 }
