@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"restripe/internal/base/topology"
+	"restripe/internal/config"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 )
@@ -14,7 +15,7 @@ const (
 	Healthy Condition = iota
 	// Degraded is below full redundancy, and readable.
 	Degraded
-	// Unverified is readable only from shards that are unaudited, or have damage in some block.
+	// Unverified is readable only from shards that are unaudited, are on excluded nodes, or have damage in some block.
 	Unverified
 	// Unreadable lacks too many shards now.
 	Unreadable
@@ -38,6 +39,11 @@ func CombineHealth(a, b Health) Health {
 	return Health{max(a.Condition, b.Condition), min(a.FaultTolerance, b.FaultTolerance)}
 }
 
+// MayAnswerReads reports whether the node has the storage role, and is up or excluded. Gateways read from the latter as a last resort.
+func (node Node) MayAnswerReads() bool {
+	return node.GetShardState() == NodeUp || node.IsExcluded() && node.HasRole(config.RoleStorage)
+}
+
 // GetRowHealth returns the health of the row of extent in volume. A packed member needs only its own chunks, so it
 // can be readable in a row that is not.
 func (current *Map) GetRowHealth(volume *metadata.Volume, extent metadata.Extent) Health {
@@ -48,7 +54,7 @@ func (current *Map) GetRowHealth(volume *metadata.Volume, extent metadata.Extent
 		if current.IsShardHealthy(entry) {
 			healthy = append(healthy, held)
 		}
-		if current.Nodes[entry.Node].GetShardState() == NodeUp && entry.Damage != metadata.Inconsistent {
+		if current.Nodes[entry.Node].MayAnswerReads() && entry.Damage != metadata.Inconsistent {
 			reachable = append(reachable, held)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/topology"
+	"restripe/internal/config"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
@@ -36,4 +37,23 @@ func TestPackedMemberIsReadableIfItsOwnChunksAre(t *testing.T) {
 		require.Equal(t, expected, current.GetRowHealth(volume, metadata.Extent{Shape: shape, Offset: offset, Length: 10}), "offset %d", offset)
 	}
 	require.Equal(t, Health{Unreadable, -1}, current.GetRowHealth(volume, metadata.Extent{Shape: shape, Length: shape.GetCapacity()}))
+}
+
+func TestRowThatNeedsAnExcludedNodeIsUnverified(t *testing.T) {
+	code, profile := metadata.NewDefaultSettings().Code, erasure.Profile{DataCount: 12, ParityCount: 3}
+	shape := shard.RowShape{ChunkBlocks: 1, UsedSlots: 12}
+	for reason, expected := range map[DownReason]Condition{BrokenLink: Unverified, NoAnswer: Unreadable} {
+		volume, current := &metadata.Volume{Code: code, Profile: profile}, &Map{Nodes: map[topology.NodeID]Node{}}
+		for index, role := range code.ListRoles(profile) {
+			node := Node{NodeInfo: NodeInfo{ID: topology.NodeID(index + 1), Roles: []config.Role{config.RoleStorage}}, State: NodeUp}
+			if index < profile.ParityCount {
+				node.State = NodeLost
+			} else if index == profile.ParityCount {
+				node.State, node.DownReason = NodeDown, reason
+			}
+			current.Nodes[node.ID] = node
+			volume.Shards = append(volume.Shards, metadata.Shard{Role: role, Node: node.ID})
+		}
+		require.Equal(t, Health{expected, -1}, current.GetRowHealth(volume, metadata.Extent{Shape: shape, Length: shape.GetCapacity()}), "reason %v", reason)
+	}
 }

@@ -2,9 +2,11 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
@@ -76,8 +78,13 @@ func (c *controller) listDamagedObjects(ctx context.Context, query DamageQuery) 
 	for index, extents := range scan.doubtfulExtents {
 		health := &scan.Objects[index].Health
 		for _, extent := range extents {
-			if health.Condition != cluster.Unreadable {
-				*health = cluster.CombineHealth(*health, c.probeExtent(ctx, clusterMap, volumes[extent.Volume], extent))
+			if health.Condition == cluster.Unreadable {
+				break
+			}
+			extentHealth := c.probeExtent(ctx, clusterMap, volumes[extent.Volume], extent)
+			// Each further read could wait for the same node.
+			if *health = cluster.CombineHealth(*health, extentHealth); extentHealth.Condition == cluster.Unverified {
+				break
 			}
 		}
 	}
@@ -122,13 +129,16 @@ func scanDamage(reader tablet.Reader, query DamageQuery, clusterMap *cluster.Map
 	return scan, err
 }
 
-// probeExtent reads an extent that touches an undecodable block from the nodes that are up.
+// probeExtent reads an extent that touches an undecodable block from the nodes that are up or excluded. If one of
+// those does not answer this leader, a failure is only cluster.Unverified, because a gateway may reach that node.
 func (c *controller) probeExtent(ctx context.Context, clusterMap *cluster.Map, volume *metadata.Volume, extent metadata.Extent) cluster.Health {
 	data, err := c.storage.ReadExtent(qos.WithClass(ctx, qos.ClassClient), storage.ExtentRequest{
 		Extent: extent, End: extent.Length, DataSlots: volume.Code.DataSlots, ReportCorrupt: func(shard.ID) {},
-		Sources: slices.DeleteFunc(clusterMap.LocateSources(volume), func(source storage.Location) bool { return source.IsDown }),
+		Sources: slices.DeleteFunc(clusterMap.LocateSources(volume), func(source storage.Location) bool { return !clusterMap.Nodes[source.Peer.ID].MayAnswerReads() }),
 	})
-	if err != nil {
+	if errors.Is(err, errkind.Unavailable) {
+		return cluster.Health{Condition: cluster.Unverified, FaultTolerance: -1}
+	} else if err != nil {
 		return cluster.Health{Condition: cluster.Unreadable, FaultTolerance: -1}
 	}
 	data.ReleaseBuffers()

@@ -1,0 +1,38 @@
+package controller
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc/rpctest"
+	"restripe/internal/shard"
+	"restripe/internal/storage"
+)
+
+func TestExtentOnNodesThatOnlyTheLeaderCannotReachIsUnverified(t *testing.T) {
+	t.Parallel()
+	state, environment := newCappedSplit(t)
+	credentials := rpctest.NewCredentials(t)
+	leader, closed := rpctest.StartEndpoint(t, credentials, topology.Peer{}), rpctest.StartEndpoint(t, credentials, topology.Peer{})
+	closed.Server.Close()
+	c := &controller{Service: &Service{storage: storage.NewClient(leader.Client)}}
+	extent := metadata.Extent{Volume: state.ID, Length: shard.BlockSize}
+	for _, testCase := range []struct {
+		state    cluster.NodeState
+		reason   cluster.DownReason
+		expected cluster.Condition
+	}{
+		{cluster.NodeUp, 0, cluster.Unverified},
+		{cluster.NodeDown, cluster.BrokenLink, cluster.Unverified},
+		{cluster.NodeDown, cluster.NoAnswer, cluster.Unreadable},
+	} {
+		clusterMap := environment.Map.PreviewNodes(state.ListSlotNodes(), func(node *cluster.Node) {
+			node.State, node.DownReason, node.Address = testCase.state, testCase.reason, closed.Peer.Address
+		})
+		assert.Equal(t, testCase.expected, c.probeExtent(t.Context(), clusterMap, &state.Volume, extent).Condition, "state %s, reason %v", testCase.state, testCase.reason)
+	}
+}
