@@ -11,7 +11,8 @@
 - Exports bypass the router, so a backup makes one more call after its last export.
 - A release that has not reached the root knows no epoch, so it is no longer retried.
 
-**Tests.** `TestPinnedClientIsRefusedAfterARestore`, `TestReleaseThatBeginsInAnOutageIsNotRetried` and `TestRestoreEndsASuspendedCommandButNotTheDashboard`. All failed without the fix. No test suspends a backup directly before its last export.
+**Tests.** `TestPinnedClientIsRefusedAfterARestore`, `TestReleaseThatBeginsInAnOutageIsNotRetried` and `TestRestoreEndsASuspendedCommandButNotTheDashboard`. All failed without the fix.
+`TestBackupThatIsSuspendedBeforeItsLastExportFailsAfterARestore` fails without the call after the last export.
 
 **Cost.** A call to a tablet has a new optional field. No stored format changes. Every command that spans a restore fails, even `wait healthy`.
 A release that begins in an outage fails like any other single call, which narrows [F140](f140-release-fails-in-election.md). It still waits 20 s for an election.
