@@ -1,12 +1,11 @@
 package crash
 
 import (
-	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
 	"restripe/internal/cluster"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/erasure"
@@ -44,9 +43,8 @@ func TestWritesAfterARestoreSurviveTheHostToWhichANodeHasMoved(t *testing.T) {
 	}
 }
 
-func TestWritesAfterARestoreSurviveARackThatWasConfirmedSinceTheBackup(t *testing.T) {
-	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
-	directory, moved := c.backUpMetadata(), c.storageNodes[1]
+// moveToFirstRack restarts moved in the rack of the first storage node, and confirms that.
+func (c *testCluster) moveToFirstRack(moved *testNode) {
 	c.stopNodes(moved)
 	moved.settings.Rack = c.storageNodes[0].settings.Rack
 	c.startNodes(moved)
@@ -56,18 +54,23 @@ func TestWritesAfterARestoreSurviveARackThatWasConfirmedSinceTheBackup(t *testin
 		}
 		return ""
 	})
+}
+
+func TestWritesAfterARestoreSurviveARackThatWasConfirmedSinceTheBackup(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
+	directory, moved := c.backUpMetadata(), c.storageNodes[1]
+	c.moveToFirstRack(moved)
 	c.wipeMetadata()
 	c.restoreMetadata(directory)
 	exposedObjects := c.putObjects("exposed/", []int64{rowSize})
-	_, _, err := c.admin.ConfirmLabels(c.ctx, cluster.NodeSelector{Names: []string{moved.settings.Name}})
+	status, err := c.admin.GetStatus(c.ctx)
+	require.NoError(t, err)
+	_, _, err = c.admin.ConfirmLabels(c.ctx, cluster.NodeSelector{Names: []string{moved.settings.Name}})
 	require.NoError(t, err)
 	_, err = c.client.SyncMap(c.ctx)
 	require.NoError(t, err)
 	volume, _ := c.locateFirstRow(exposedObjects[0])
-	var violation error
-	if domain := c.client.GetMap().GetToleratedDomain(volume); domain != placement.RackDomain {
-		violation = fmt.Errorf("a write at %s survives only the loss of a %s", volume.Profile, domain)
-	}
-	knownbug.ExpectFailure(t, "F229", violation)
+	require.Equal(t, placement.RackDomain, c.client.GetMap().GetToleratedDomain(volume), "a write at %s", volume.Profile)
+	require.Contains(t, strings.Join(status.Problems, "\n"), "restripe node confirm")
 	require.Equal(t, narrowProfile, c.client.GetMap().GetPolicy(moved.settings.Cohort).Profile)
 }

@@ -114,7 +114,8 @@ func listChangedNodes(previous, current *cluster.Map) map[topology.NodeID]bool {
 		return changed
 	}
 	for id, node := range current.Nodes {
-		if old := previous.Nodes[id]; old.State != node.State || old.Epoch != node.Epoch || old.Rack != node.Rack || old.Cohort != node.Cohort || old.Intent != node.Intent {
+		if old := previous.Nodes[id]; old.State != node.State || old.Epoch != node.Epoch || old.Rack != node.Rack || old.Cohort != node.Cohort || old.Intent != node.Intent ||
+			!reflect.DeepEqual(old.UnconfirmedLabels, node.UnconfirmedLabels) {
 			changed[id] = true
 		}
 	}

@@ -53,15 +53,22 @@ func (a *allocator) getRequiredDomain(policy erasure.Profile) placement.Domain {
 // placeUnderPolicy returns the widest of the policy's write profiles that survives the loss of the required domain, and its slots.
 func (a *allocator) placeUnderPolicy(writable []cluster.Node, cohort string, policy erasure.Profile, volumeIndex uint64) (erasure.Profile, []placement.Node, error) {
 	domain := a.getRequiredDomain(policy)
-	for _, profile := range cluster.ListWriteProfiles(policy) {
-		request := a.newPlacementRequest(writable, cohort, profile)
-		if len(request.Candidates) < a.clusterMap.GetWriteNodeCount(policy) || placement.GetAttainableDomain(request.Candidates, profile) < domain {
-			continue
+	dispute, hasEnoughCandidates := rackDispute{a.clusterMap, domain, a.clusterMap.GetRequiredReportedDomain(policy, domain)}, false
+	for _, filterCandidates := range dispute.listFilters() {
+		for _, profile := range cluster.ListWriteProfiles(policy) {
+			request := a.newPlacementRequest(writable, cohort, profile)
+			if len(request.Candidates) < a.clusterMap.GetWriteNodeCount(policy) || placement.GetAttainableDomain(request.Candidates, profile) < domain {
+				continue
+			}
+			request.Candidates, hasEnoughCandidates = filterCandidates(request), true
+			slots, err := placement.PlaceVolume(request, volumeIndex)
+			if err == nil && placement.GetToleratedDomain(request.DataSlots, profile, slots) >= domain {
+				return profile, slots, nil
+			}
 		}
-		slots, err := placement.PlaceVolume(request, volumeIndex)
-		if err == nil && placement.GetToleratedDomain(request.DataSlots, profile, slots) >= domain {
-			return profile, slots, nil
-		}
+	}
+	if hasEnoughCandidates && dispute.reportedDomain != placement.NodeDomain {
+		return policy, nil, dispute.newShortageError()
 	}
 	return policy, nil, a.describeShortage(writable, policy, domain)
 }

@@ -206,6 +206,12 @@ func (a *allocator) canStoreRow(volume *metadata.Volume) bool {
 // isProtected can be false for an open volume after a change of the policy, of a node's rack, or of the set of racks.
 func (a *allocator) isProtected(volume *metadata.Volume) bool {
 	domain, policy := a.clusterMap.GetToleratedDomain(volume), a.getPolicyProfile(volume.ListSlotNodes())
+	if a.clusterMap.Restore.Epoch > 0 {
+		reported := a.clusterMap.GetReportedTolerance(volume.Code.DataSlots, volume.Profile, a.clusterMap.ListSlots(volume))
+		if reported != placement.RackDomain && reported < a.clusterMap.GetRequiredReportedDomain(policy, a.getRequiredDomain(policy)) {
+			return false
+		}
+	}
 	return cluster.CombineProfiles(volume.Profile, policy) == volume.Profile && (domain == placement.RackDomain || domain >= a.getRequiredDomain(policy))
 }
 

@@ -10,8 +10,14 @@ import (
 
 // listDisplacedShards returns the retiring shards that stay although the current layout is complete. A repair never waits
 // for a rack, and may put too many chunks into another one. Until the volume has regained its tolerance, the shards that
-// the repair has replaced protect it from the moment that their nodes return.
+// the repair has replaced protect it from the moment that their nodes return. See also isExposedByDisputedRack.
 func listDisplacedShards(volume *metadata.Volume, clusterMap *cluster.Map) []metadata.Shard {
+	mayProtect := func(entry metadata.Shard) bool {
+		return entry.Damage == metadata.Intact && clusterMap.Nodes[entry.Node].IsPermanent()
+	}
+	if len(volume.Retiring) > 0 && isExposedByDisputedRack(volume, clusterMap) {
+		return filterShards(volume.Retiring, func(entry metadata.Shard) bool { return mayProtect(entry) && containsRole(volume.Shards, entry) })
+	}
 	if len(volume.Retiring) == 0 || IsRackTolerant(clusterMap, volume) {
 		return nil
 	}
@@ -23,7 +29,7 @@ func listDisplacedShards(volume *metadata.Volume, clusterMap *cluster.Map) []met
 		return clusterMap.Nodes[entry.Node].GetPlacementNode().GetDomainName(required)
 	}
 	return filterShards(volume.Retiring, func(entry metadata.Shard) bool {
-		return entry.Damage == metadata.Intact && clusterMap.Nodes[entry.Node].IsPermanent() &&
+		return mayProtect(entry) &&
 			slices.ContainsFunc(volume.Shards, func(current metadata.Shard) bool {
 				return current.Role == entry.Role && getDomainName(current) != getDomainName(entry)
 			})

@@ -319,6 +319,9 @@ func (d *decision) checkTargetPlacement(target erasure.Profile, slots []placemen
 	if !quality.IsRackTolerant && IsRackTolerant(d.Map, &d.Volume) || d.losesRackTolerance(d.Profile, target, slots) {
 		return d.newShortage("too few racks: %s would not survive the loss of a rack", target)
 	}
+	if obstacle := d.checkReportedRacks(target, slots); obstacle.Reason != "" {
+		return obstacle
+	}
 	return d.checkHostTolerance(target, slots)
 }
 
@@ -351,7 +354,7 @@ func (d *decision) decideRelocation() Step {
 
 func (d *decision) beginBetterPlacement() Step {
 	relocated, isBetter := placement.Relocate(d.newPlacementRequest(qos.ClassConversion, d.Profile, d.listSlots()))
-	if !isBetter || !d.isRelocationUseful(&d.Volume, relocated) {
+	if !isBetter || !d.isRelocationUseful(&d.Volume, relocated) || d.checkReportedRacks(d.Profile, relocated).Reason != "" {
 		return Step{}
 	}
 	return d.beginRelocation(shard.ClientUse, relocated)

@@ -82,6 +82,9 @@ func (d *decision) checkMovedSlots(slots []placement.Node, profiles ...erasure.P
 			return d.newShortage("too few other racks: %s would not survive the loss of a rack", profile)
 		}
 	}
+	if obstacle := d.checkReportedRacks(d.Profile, slots); obstacle.Reason != "" {
+		return obstacle
+	}
 	return d.checkHostTolerance(d.Profile, slots)
 }
 

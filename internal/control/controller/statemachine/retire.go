@@ -70,6 +70,8 @@ func (d *decision) checkRetirementHold() Step {
 		return newWait("the policy needs the retiring parity again")
 	case d.losesRackTolerance(*d.RetiringProfile, d.Profile, d.listSlots()) || d.needsRetiringShardsForRacks() || d.needsRepeatedSplit():
 		return d.newShortage("too few racks: %s would not survive the loss of a rack", d.Profile)
+	case isExposedByDisputedRack(&d.Volume, d.Map):
+		return newBlocked("a node has an unconfirmed rack, with which %s may need the retiring parity", d.Profile)
 	}
 	return Step{}
 }
