@@ -17,16 +17,27 @@ While all nodes of a host get a new address, the map lists them on two hosts. Tw
 | Compare with the whole earlier map | New addresses for those two hosts give 3+3, and `convert` refuses the way back |
 | Refuse the node instead | Those last nodes, and both nodes of a swap, are refused for ever. With the exceptions below, a refused node gets in at the next outage of a host |
 | Cancel the wave | That ends its pause, and so deletes old parity that an operator wanted to keep |
+| Omit each host on which no storage node answers | It was the first fix. The tolerance was lost when a stopped host's disks went to the other hosts |
 
-So the tolerance to keep omits each host on which no storage node answers, and the silent nodes of the destination.
+## Stopped hosts, waves and restores
+
+The map cannot tell a stopped host whose disks are distributed from the last host to get a new address, but the order of the moves can: a new address has no answering node when the first one arrives.
+The root's leader remembers such a move, and counts the host's other nodes at that address until they answer. Every other stopped host counts where it is. The silent nodes of the destination are omitted, for swaps.
+Once those have answered, at any address, the leader compares again with all of them.
+
+- A move that no check has refused, such as that of an empty disk, takes the cohort out of its wave and keeps the pause, as [a restore](f220-restore-undoes-host-narrowing.md) does.
+- A restore also counts the nodes that have joined since the backup, unless their host may be an older one with a new address.
+
+**Cost.** A cluster with too few hosts can be narrowed needlessly, and `convert` refuses the way back until it has another host. That takes a change of the root's leader while a host has two addresses,
+a move of a running host's nodes one by one, or new addresses that other hosts have had. Of 90 random orders of registration each, none narrowed with unused or shifted addresses, and 6 with rotated ones, as before.
 
 ## What remains
 
-The tolerance is lost if it needs one of those, as when a host is stopped and its disks go to the other hosts. The map is then that of a cluster whose last host is getting a new address.
-It is also lost if an empty disk changes the host during a wave, or a wave starts between the check and the registration.
+The tolerance is not required while it needs a silent node of the destination, which looks like half of a swap. That lasts if the root's leader changes meanwhile.
+A restore misses it if the moved node, or all nodes of its destination, joined after the backup.
 
 A complete fix needs the earlier hosts in the node's record, which is a change of format. `GetRequiredDomain` would use them as it uses the nodes that are down, until all nodes answer and no policy depends on them.
 Writes would be narrower only meanwhile, and no policy or wave would change.
 
-**Tests.** `TestWritesSurviveTheHostToWhichANodeHasMoved` and `TestNodeMovesToAFullHostOnlyAfterTheMergeIsCancelled` failed before. `TestNewAddressesOfAllHostsKeepThePolicy` and two tests of swaps cover the exceptions.
-`TestChangeOfHostFromAStoppedHostKeepsTheHostToleranceOfWrites` is expected to fail.
+**Tests.** Those in `test/crash/hostchange_test.go` failed before, as did `TestUncheckedChangeOfHostCancelsTheWaveAndKeepsItsPause` and `TestRestoreKeepsAHostToleranceThatLaterNodesGave`.
+`TestNewAddressesOfAllHostsKeepThePolicy` and two tests of swaps cover the exceptions. `TestChangeOfHostToADownNodeKeepsTheHostToleranceOfWrites` is expected to fail.

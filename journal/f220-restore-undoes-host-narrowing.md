@@ -17,7 +17,7 @@ This is from reading the code.
 | Change | After the restore |
 |---|---|
 | A new cohort | It is narrowed ([F213](f213-restore-skips-narrowing.md)) |
-| A new node in a cohort | It cannot lower the required domain. A tolerance that only later nodes gave, and a move then ended, is unknown to the restore, and is not kept |
+| A new node in a cohort | It cannot lower the required domain. A tolerance that only later nodes gave, and a move then ended, is kept in the cases that F206 names |
 | A move of a node that the restore does not reach | F206's rules apply when it registers |
 | A lost storage role | The node still counts, by `HasLostStorageRole` |
 | A drain or removal | The node counts again, so the required domain is that of the backup. Repeating either is checked as before |

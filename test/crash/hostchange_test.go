@@ -73,3 +73,16 @@ func TestNodeMovesToAFullHostOnlyAfterTheMergeIsCancelled(t *testing.T) {
 	c.waitUntilReady([]*testNode{moved})
 	require.Equal(t, peer.Address, c.getNodeRecord(moved).Address)
 }
+
+func TestWritesSurviveTheHostToWhichAStoppedHostHasMoved(t *testing.T) {
+	c := startHostCluster(t, wideProfile)
+	moved := c.storageNodes[3:6]
+	c.stopNodes(moved...)
+	for _, node := range moved {
+		c.setHost(node, 0)
+	}
+	c.startNodes(moved...)
+	objects := c.putObjects("objects/", []int64{rowSize})
+	c.stopNodes(c.storageNodes[:6]...)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+}

@@ -64,6 +64,15 @@ func (f hostFixture) stopNodes(ids ...topology.NodeID) {
 	}
 }
 
+// restartNodes lets the nodes answer at their initial addresses, each in its own edit.
+func (f hostFixture) restartNodes(ids ...topology.NodeID) (current *cluster.Map) {
+	for _, id := range ids {
+		f.addReply(f.initialMap.Nodes[id].NodeInfo)
+		current = f.editMap(f.monitor.finishNodeEdit)
+	}
+	return current
+}
+
 // moveNode registers the name of the node id on another host, with the disk of nextID.
 func (f hostFixture) moveNode(id, nextID topology.NodeID, hostIndex int) *cluster.Map {
 	info := f.initialMap.Nodes[id].NodeInfo
@@ -104,7 +113,66 @@ func TestChangeOfHostBesideADownNodeKeepsTheHostToleranceOfWrites(t *testing.T) 
 func TestChangeOfHostFromAStoppedHostKeepsTheHostToleranceOfWrites(t *testing.T) {
 	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
 	f.stopNodes(5, 6)
+	require.NoError(t, f.moveNode(4, 4, 0).CheckRequiredDomains(f.initialMap))
+}
+
+func TestDistributionOfAStoppedHostKeepsTheHostToleranceOfWrites(t *testing.T) {
+	for name, hostIndexes := range map[string][]int{"new host first": {5, 0, 2, 3}, "existing hosts": {0, 0, 0, 0}} {
+		t.Run(name, func(t *testing.T) {
+			f := newHostFixture(t, wideHostProfile, 3, 4, 3, 3, 3)
+			f.stopNodes(4, 5, 6, 7)
+			for index, hostIndex := range hostIndexes {
+				id := topology.NodeID(4 + index)
+				require.NoError(t, f.moveNode(id, id, hostIndex).CheckRequiredDomains(f.initialMap), "node %s", id)
+			}
+		})
+	}
+}
+
+func TestChangeOfHostBesideAStoppedHostKeepsTheHostToleranceOfWrites(t *testing.T) {
+	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
+	f.stopNodes(7, 8, 9)
+	require.NoError(t, f.moveNode(4, 4, 0).CheckRequiredDomains(f.initialMap))
+}
+
+func TestChangeOfHostToADownNodeKeepsTheHostToleranceOfWrites(t *testing.T) {
+	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
+	f.stopNodes(1)
 	knownbug.ExpectFailure(t, "F206", f.moveNode(4, 4, 0).CheckRequiredDomains(f.initialMap))
+}
+
+func TestReturnOfADestinationNodeRestoresTheHostToleranceOfWrites(t *testing.T) {
+	for _, stoppedIDs := range [][]topology.NodeID{{1}, {1, 2, 3}, {1, 2, 3, 5, 6}} {
+		f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
+		f.stopNodes(stoppedIDs...)
+		f.moveNode(4, 4, 0)
+		require.NoError(t, f.restartNodes(stoppedIDs...).CheckRequiredDomains(f.initialMap), "nodes %v", stoppedIDs)
+	}
+}
+
+func TestSwapBetweenStoppedHostsKeepsThePolicy(t *testing.T) {
+	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
+	f.stopNodes(1, 2, 3, 4, 5, 6)
+	f.moveNode(4, 4, 0)
+	f.restartNodes(2, 3)
+	f.moveNode(1, 1, 1)
+	require.Empty(t, f.restartNodes(5, 6).Policies)
+}
+
+func TestUncheckedChangeOfHostCancelsTheWaveAndKeepsItsPause(t *testing.T) {
+	for _, state := range []cluster.WaveState{cluster.WaveRunning, cluster.WavePaused} {
+		f := newHostFixture(t, narrowHostProfile, 3, 3, 3, 3, 3)
+		f.editMap(func(editor mapEditor) error {
+			next, err := editor.PlanWave(cluster.WaveRequest{Profile: wideHostProfile}, time.Now())
+			editor.putConfig(next)
+			return err
+		})
+		f.editMap(func(editor mapEditor) error { return setWaveState(editor, WaveStateRequest{State: state}) })
+		current := f.moveNode(4, 99, 0)
+		require.Equal(t, cluster.Policy{Profile: narrowHostProfile, IsFrozen: true}, current.GetPolicy("c0"))
+		require.Equal(t, cluster.WaveCancelled, current.Wave.State)
+		require.Equal(t, state == cluster.WavePaused, current.IsCohortPaused("c0"))
+	}
 }
 
 func TestSwapOfStoppedNodesKeepsThePolicy(t *testing.T) {

@@ -43,6 +43,8 @@ type monitor struct {
 	mutex        sync.Mutex
 	observations map[topology.NodeID]*observation
 	roundCount   uint64
+	// deferredBaseline applies once none of its silentNodes is silent.
+	deferredBaseline hostBaseline
 	// spacePublishedAt is when a round last recorded changes of free space.
 	spacePublishedAt time.Time
 	// links holds the links that are suspect or broken.
@@ -214,8 +216,7 @@ func (m *monitor) finishNodeEdit(editor mapEditor) error {
 	if err := m.detectRootRegression(editor); err != nil {
 		return err
 	}
-	m.narrowAfterHostChanges(editor)
-	return nil
+	return m.narrowAfterHostChanges(editor)
 }
 
 func (m *monitor) markLateNodes(clusterMap *cluster.Map, roundStartedAt time.Time) (hasLateNode bool) {

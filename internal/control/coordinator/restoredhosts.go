@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"log/slog"
 	"maps"
 
 	"restripe/internal/base/topology"
@@ -16,31 +15,18 @@ func (editor mapEditor) narrowRestoredPolicies() error {
 	restored := editor.PreviewNodes(nil, nil)
 	maps.Copy(restored.Nodes, editor.changes.nodes)
 	restored.Wave = cluster.Wave{}
-	if err := restored.NarrowPolicies(omitNodesOfReassignedHosts(editor.Map, restored)); err != nil || maps.Equal(restored.Policies, editor.Policies) {
+	if err := restored.NarrowPolicies(estimateMapBeforeMoves(editor.Map, restored, editor.indexNameHolders())); err != nil {
 		return err
 	}
-	cancellation := WaveStateRequest{State: cluster.WaveCancelled}
-	for cohort, policy := range restored.Policies {
-		if editor.Wave.HasActiveCohort(cohort) && policy != editor.GetPolicy(cohort) {
-			cancellation.Cohorts = append(cancellation.Cohorts, cohort)
-		}
-	}
-	if len(cancellation.Cohorts) > 0 {
-		if err := setWaveState(editor, cancellation); err != nil {
-			return err
-		}
-	}
-	slog.Warn("narrowing the profile of new data, because a node has changed its host since the backup", "policies", restored.Policies, "cancelled_cohorts", cancellation.Cohorts)
-	next := editor.changes.config
-	next.Policies, next.Pause = restored.Policies, editor.GetPause()
-	editor.putConfig(next)
-	return nil
+	return editor.putNarrowedPolicies(restored.Policies)
 }
 
-// omitNodesOfReassignedHosts returns backup without each unreached node at whose host address only other hosts' storage nodes
-// have answered. Its own host has probably got a new address, so restored lists it on the wrong one.
-func omitNodesOfReassignedHosts(backup, restored *cluster.Map) *cluster.Map {
-	hasArrival, hasOriginalNode := map[string]bool{}, map[string]bool{}
+// estimateMapBeforeMoves returns backup, whose name holders are holders, with the nodes that have joined since. It omits those and the
+// unreached nodes at each host address at which only other hosts' storage nodes have answered. A host has probably got that address,
+// so they would count on the wrong host.
+func estimateMapBeforeMoves(backup, restored *cluster.Map, holders map[string]cluster.Node) *cluster.Map {
+	hasArrival, hasOriginalNode, hasMovedName := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	var laterNodes []cluster.Node
 	for id, node := range restored.Nodes {
 		switch host := node.GetHost(); {
 		case node.State != cluster.NodeUp || !node.HasRole(config.RoleStorage):
@@ -48,6 +34,10 @@ func omitNodesOfReassignedHosts(backup, restored *cluster.Map) *cluster.Map {
 			hasOriginalNode[host] = true
 		case backup.Nodes[id].ID == id:
 			hasArrival[host] = true
+		case holders[node.Name].ID == 0:
+			laterNodes = append(laterNodes, node)
+		case holders[node.Name].GetHost() != host:
+			hasMovedName[host] = true
 		}
 	}
 	confirmed := backup.PreviewNodes(nil, nil)
@@ -55,5 +45,11 @@ func omitNodesOfReassignedHosts(backup, restored *cluster.Map) *cluster.Map {
 		state := restored.Nodes[id].State
 		return state != cluster.NodeUp && state != cluster.NodeReplaced && hasArrival[node.GetHost()] && !hasOriginalNode[node.GetHost()]
 	})
-	return confirmed
+	for _, node := range laterNodes {
+		if host := node.GetHost(); hasOriginalNode[host] || !hasArrival[host] && !hasMovedName[host] {
+			confirmed.Nodes[node.ID] = node
+		}
+	}
+	// The index of backup lists other nodes, possibly as many.
+	return &cluster.Map{Nodes: confirmed.Nodes}
 }

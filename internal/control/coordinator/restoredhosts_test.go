@@ -17,8 +17,13 @@ import (
 
 // restoreMap reaches all nodes of backup except missingIDs, as changeInfo leaves them.
 func restoreMap(t *testing.T, backup *cluster.Map, changeInfo func(*cluster.NodeInfo), missingIDs ...topology.NodeID) *cluster.Map {
+	return restoreEarlierMap(t, backup, backup, changeInfo, missingIDs...)
+}
+
+// restoreEarlierMap is restoreMap for the nodes of latest.
+func restoreEarlierMap(t *testing.T, backup, latest *cluster.Map, changeInfo func(*cluster.NodeInfo), missingIDs ...topology.NodeID) *cluster.Map {
 	request := RestoredMap{Map: cluster.Delta{Config: &backup.Config, Nodes: slices.Collect(maps.Values(backup.Nodes))}}
-	for id, node := range backup.Nodes {
+	for id, node := range latest.Nodes {
 		if changeInfo(&node.NodeInfo); !slices.Contains(missingIDs, id) {
 			request.ReachedNodes = append(request.ReachedNodes, node.NodeInfo)
 		}
@@ -83,4 +88,24 @@ func TestRestoreCancelsOnlyAWaveThatAChangeOfHostMakesIntolerant(t *testing.T) {
 		require.Equal(t, cluster.Policy{Profile: narrowHostProfile, IsFrozen: true, VerificationWaveID: backup.Wave.ID}, restored.GetPolicy("c0"))
 		require.Equal(t, state == cluster.WavePaused, restored.IsCohortPaused("c0"))
 	}
+}
+
+func TestRestoreKeepsAHostToleranceThatLaterNodesGave(t *testing.T) {
+	backup, latest := newHostFixture(t, wideHostProfile, 3, 3, 3, 3).initialMap, newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3).initialMap
+	require.Equal(t, narrowHostProfile, restoreEarlierMap(t, backup, latest, newHostChange(4, 0)).GetPolicy("c0").Profile)
+	require.Empty(t, restoreEarlierMap(t, backup, latest, newHostChange(4, 1)).Policies)
+}
+
+func TestRestoreCountsNoHostTwiceForLaterNodes(t *testing.T) {
+	backup, latest := newHostFixture(t, narrowHostProfile, 8, 5).initialMap, newHostFixture(t, narrowHostProfile, 8, 8).initialMap
+	require.Empty(t, restoreEarlierMap(t, backup, latest, func(info *cluster.NodeInfo) {
+		info.Address = getHostAddress(10+int(info.ID-1)/8, info.ID)
+	}).Policies, "new addresses")
+	require.Empty(t, restoreEarlierMap(t, backup, latest, func(info *cluster.NodeInfo) {
+		if info.ID > 8 {
+			info.ID, info.Address = 100+info.ID, getHostAddress(10, info.ID)
+		}
+	}).Policies, "a replaced host")
+	backup = newHostFixture(t, wideHostProfile, 3, 2, 4, 3, 3).initialMap
+	require.Empty(t, restoreMap(t, backup, newHostChange(99, 1)).Policies, "a replaced disk")
 }
