@@ -134,8 +134,9 @@ func (c *controller) updateRelays(ctx context.Context, table *rpc.RelayTable, un
 }
 
 // getWorkState reports whether a step is running or postponed, and whether a step, a deletion or the announcement of moves has failed.
+// A move counts only if it has failed on a link of this leader, because its other errors can outlast any number of handovers.
 func (c *controller) getWorkState() (hasWorkers, hasFailures bool) {
-	hasFailures = c.deletions.getFailure() != "" || c.announcer.hasFailed.Load()
+	hasFailures = c.deletions.getFailure() != "" || c.announcer.hasFailed.Load() || isLinkError(c.mover.getLastFailure())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, delayed := range c.backoffs {

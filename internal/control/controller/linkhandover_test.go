@@ -8,12 +8,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
+	"restripe/internal/rpc/health"
 	"restripe/internal/rpc/rpctest"
+	"restripe/internal/storage/pack"
 	"restripe/internal/tablet"
 )
 
@@ -128,4 +131,37 @@ func TestFailedAnnouncementOfMovesCountsAsFailedWork(t *testing.T) {
 		_, hasFailures := c.getWorkState()
 		require.Equal(t, term.Err() != nil, hasFailures)
 	}
+}
+
+// failMoveOnBrokenLink returns a leader whose tablet prefers only firstLinkedNode as its builder, and the error of a move on that node.
+func failMoveOnBrokenLink(t *testing.T) (*controller, error) {
+	c := startVotersWithBrokenLinks(t, [3]bool{}, [3][]topology.NodeID{{firstLinkedNode}})
+	c.mover, c.cluster.GetMap().Settings.TabletCount = newMover(c), int(lastLinkedNode-firstLinkedNode)+1
+	_, err := c.mover.buildRow(t.Context(), pack.Request{})
+	require.Equal(t, []topology.NodeID{firstLinkedNode}, c.mover.listFailedNodes())
+	return c, err
+}
+
+func TestOnlyLinkErrorsOfMovesCountAsFailedWork(t *testing.T) {
+	t.Parallel()
+	c, linkErr := failMoveOnBrokenLink(t)
+	// The decoded error is that of a builder's own link, which no other leader avoids.
+	for passErr, isExpected := range map[error]bool{linkErr: true, errkind.EncodeError(linkErr).DecodeError(): false, errkind.NoSpace: false, nil: false} {
+		c.mover.recordPassOutcome(passErr)
+		_, hasFailures := c.getWorkState()
+		require.Equal(t, isExpected, hasFailures, "error %v", passErr)
+	}
+}
+
+func TestLaterPassAvoidsAnUnreachableBuilder(t *testing.T) {
+	t.Parallel()
+	c, _ := failMoveOnBrokenLink(t)
+	require.Eventually(t, func() bool {
+		return c.cluster.RPC.Health.GetState(c.cluster.GetMap().Nodes[firstLinkedNode].GetPeer()) > health.Slow
+	}, handoverTestTimeout, 10*time.Millisecond)
+	// The default interval between passes exceeds maxExclusion.
+	clear(c.mover.failedNodes)
+	builder, err := c.mover.acquireBuilder()
+	require.NoError(t, err)
+	require.NotEqual(t, firstLinkedNode, builder.ID)
 }

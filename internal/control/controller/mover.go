@@ -263,6 +263,12 @@ func (m *mover) recordPassOutcome(err error) {
 	}
 }
 
+func (m *mover) getLastFailure() error {
+	m.stateMutex.Lock()
+	defer m.stateMutex.Unlock()
+	return m.lastFailure
+}
+
 // listVolumes describes all volumes from the index.
 func (m *mover) listVolumes(ctx context.Context) (volumes []packing.Volume, err error) {
 	err = m.useIndex(ctx, nil, func(index *volumeIndex) {

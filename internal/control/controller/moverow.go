@@ -15,6 +15,7 @@ import (
 	"restripe/internal/control/controller/packing"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/rpc/health"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 	"restripe/internal/storage/pack"
@@ -232,9 +233,9 @@ func countFreedMembers(reader tablet.Reader, members []pack.Member) (freedCount 
 
 func isServingStorage(node cluster.Node) bool { return node.IsUpStorage() && node.IsInService() }
 
-// acquireBuilder counts a move on the node that it returns.
+// acquireBuilder counts a move on the node that it returns. It avoids unreachable nodes, because failedNodes may expire between passes.
 func (m *mover) acquireBuilder() (cluster.Node, error) {
-	clusterMap, failed := m.cluster.GetMap(), m.listFailedNodes()
+	clusterMap, failed := m.cluster.GetMap(), append(m.listFailedNodes(), m.cluster.RPC.Health.ListPeers(health.Unreachable, health.Refusing)...)
 	nodes := clusterMap.ListNodes(func(node cluster.Node) bool { return isServingStorage(node) && !slices.Contains(failed, node.ID) })
 	if len(nodes) == 0 {
 		nodes = clusterMap.ListNodes(isServingStorage)
