@@ -93,13 +93,8 @@ func (service *Service) deriveBatch(ctx context.Context, request batchRequest) (
 	return batch.finishBatch(batch.computeRows(ctx, request.Rows)), nil
 }
 
-// RebuildBlocks has the first target of layout write rows, which have at most MaxPieceBlocks, to all targets, as repair
-// traffic. It returns the blocks that cannot be decoded.
-func (client *Client) RebuildBlocks(ctx context.Context, layout BuildLayout, rows shard.RowSet) (undecodable shard.Ranges, err error) {
-	return client.RebuildBlocksOnNode(ctx, layout.Targets[0].Peer, layout, rows)
-}
-
-// RebuildBlocksOnNode is RebuildBlocks on builder, which holds a source or a target of layout.
+// RebuildBlocksOnNode has builder, which holds a source or a target of layout, write rows to all targets as repair traffic.
+// rows has at most MaxPieceBlocks. It returns the blocks that cannot be decoded.
 func (client *Client) RebuildBlocksOnNode(ctx context.Context, builder topology.Peer, layout BuildLayout, rows shard.RowSet) (undecodable shard.Ranges, err error) {
 	layout.SkipsUndecodableBlocks, layout.FillsHoles = true, true
 	report, err := rebuildMethod.Call(ctx, client.rpc, builder, batchRequest{layout, qos.ClassRepair, rows})

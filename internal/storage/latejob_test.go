@@ -66,7 +66,7 @@ func TestRepairSkipsMissingRangeWithoutBisectingIt(t *testing.T) {
 		require.NoError(t, volume.getNode(id).store.Delete(id))
 	}
 	layout := storage.BuildLayout{Sources: volume.locateShards(volume.shards), Targets: volume.locateShards(volume.planRepair(0))}
-	undecodable, err := volume.client.RebuildBlocks(volume.ctx, layout, shard.RowSet{dataSlots: {row.blocks}})
+	undecodable, err := volume.client.RebuildBlocksOnNode(volume.ctx, layout.Targets[0].Peer, layout, shard.RowSet{dataSlots: {row.blocks}})
 	require.NoError(t, err)
 	require.Equal(t, shard.Ranges{row.blocks}, undecodable)
 	for _, node := range volume.nodes {

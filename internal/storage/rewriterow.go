@@ -8,6 +8,7 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
 	"restripe/internal/erasure"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
@@ -22,11 +23,11 @@ type rewriteRowRequest struct {
 	Digest           shard.RowDigest
 }
 
-// RewriteRow has the first of targets read the row of extent as a client does, and write it to all of them. That read needs
+// RewriteRow has builder read the row of extent as a client does, and write it to all of targets. That read needs
 // only the digest in extent, so it also succeeds for blocks that have lost their checksums, which no build can verify.
-func (client *Client) RewriteRow(ctx context.Context, extent shard.Extent, dataSlots int, sources, targets []Location) (isReadable bool, err error) {
+func (client *Client) RewriteRow(ctx context.Context, builder topology.Peer, extent shard.Extent, dataSlots int, sources, targets []Location) (isReadable bool, err error) {
 	shape := extent.GetShape(dataSlots)
-	return rewriteRowMethod.Call(ctx, client.rpc, targets[0].Peer, rewriteRowRequest{
+	return rewriteRowMethod.Call(ctx, client.rpc, builder, rewriteRowRequest{
 		Sources: slices.DeleteFunc(slices.Clone(sources), func(source Location) bool { return source.IsDown }), Targets: targets,
 		Chunk: shard.Range{Start: extent.Block, Count: shape.ChunkBlocks}, UsedSlots: shape.UsedSlots, Digest: extent.Digest,
 	})

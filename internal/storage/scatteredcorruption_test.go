@@ -25,7 +25,7 @@ func TestRepairSkipsScatteredCorruptionWithoutBisectingIt(t *testing.T) {
 		expected = expected.AppendRange(shard.Range{Start: blockIndex, Count: 1})
 	}
 	layout := storage.BuildLayout{Sources: volume.locateShards(volume.shards), Targets: volume.locateShards(volume.planRepair(0))}
-	undecodable, err := volume.client.RebuildBlocks(volume.ctx, layout, shard.RowSet{dataSlots: {row.blocks}})
+	undecodable, err := volume.client.RebuildBlocksOnNode(volume.ctx, layout.Targets[0].Peer, layout, shard.RowSet{dataSlots: {row.blocks}})
 	require.NoError(t, err)
 	require.Equal(t, expected, undecodable)
 	for _, node := range volume.nodes[4:] {

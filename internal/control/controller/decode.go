@@ -28,9 +28,9 @@ func (runner *stepRunner) decodeBlocks(ctx context.Context) stepResult {
 		return stepResult{err: err}
 	}
 	var undecodable shard.Ranges
-	blocks := statemachine.SelectDecodeBlocks(volume, clusterMap)
+	blocks, selectBuilder := statemachine.SelectDecodeBlocks(volume, clusterMap), runner.newBuilderSelector(ctx)
 	for usedSlots, ranges := range live.Rows.IntersectRanges(blocks) {
-		skipped, err := runner.rebuildMissingBlocks(ctx, usedSlots, ranges)
+		skipped, err := runner.rebuildMissingBlocks(ctx, selectBuilder, usedSlots, ranges)
 		if err != nil {
 			return stepResult{err: err}
 		}
@@ -39,7 +39,7 @@ func (runner *stepRunner) decodeBlocks(ctx context.Context) stepResult {
 	if statemachine.GetToleranceWithout(clusterMap, runner.state, func(topology.NodeID) bool { return false }) < 0 {
 		// Even a block that all shards of the step hold may have too few chunks.
 		undecodable = blocks
-	} else if undecodable, err = runner.saveReadableMembers(ctx, undecodable); err != nil {
+	} else if undecodable, err = runner.saveReadableMembers(ctx, selectBuilder, undecodable); err != nil {
 		return stepResult{err: err}
 	}
 	if len(undecodable) > 0 {
@@ -50,7 +50,7 @@ func (runner *stepRunner) decodeBlocks(ctx context.Context) stepResult {
 
 // rebuildMissingBlocks writes ranges to those of the step's shards that do not hold them intact. It returns the blocks
 // that some of those shards still lack.
-func (runner *stepRunner) rebuildMissingBlocks(ctx context.Context, usedSlots int, ranges shard.Ranges) (undecodable shard.Ranges, err error) {
+func (runner *stepRunner) rebuildMissingBlocks(ctx context.Context, selectBuilder builderSelector, usedSlots int, ranges shard.Ranges) (undecodable shard.Ranges, err error) {
 	volume, clusterMap := &runner.state.Volume, runner.environment.Map
 	findings, err := runner.scrubRows(ctx, usedSlots, ranges)
 	layout := storage.BuildLayout{Sources: clusterMap.LocateSources(volume)}
@@ -62,15 +62,16 @@ func (runner *stepRunner) rebuildMissingBlocks(ctx context.Context, usedSlots in
 	if err != nil || len(layout.Targets) == 0 {
 		return nil, err
 	}
-	undecodable, err = runner.rebuildBlocks(ctx, layout, usedSlots, ranges)
+	undecodable, err = runner.rebuildBlocks(ctx, selectBuilder(layout.Targets), layout, usedSlots, ranges)
 	if err != nil || len(undecodable) == 0 || len(layout.Targets) == 1 {
 		return undecodable, err
 	}
 	// A build skips a block in all of its targets, although some of them, as in another stripe, may be decodable.
 	var rebuilds errgroup.Group
 	for targets := range slices.Chunk(layout.Targets, 1) {
+		builder := selectBuilder(targets)
 		rebuilds.Go(func() error {
-			_, err := runner.rebuildBlocks(ctx, storage.BuildLayout{Sources: layout.Sources, Targets: targets}, usedSlots, undecodable)
+			_, err := runner.rebuildBlocks(ctx, builder, storage.BuildLayout{Sources: layout.Sources, Targets: targets}, usedSlots, undecodable)
 			return err
 		})
 	}
@@ -80,7 +81,7 @@ func (runner *stepRunner) rebuildMissingBlocks(ctx context.Context, usedSlots in
 // saveReadableMembers restores the redundancy of the extents that clients can still read although they touch undecodable
 // blocks, and returns the blocks that remain so. A row with a digest is rewritten in place. The members of any other packed
 // row are queued for a move, which also frees a row whose undecodable blocks belong to no live member.
-func (runner *stepRunner) saveReadableMembers(ctx context.Context, undecodable shard.Ranges) (shard.Ranges, error) {
+func (runner *stepRunner) saveReadableMembers(ctx context.Context, selectBuilder builderSelector, undecodable shard.Ranges) (shard.Ranges, error) {
 	volume, clusterMap := &runner.state.Volume, runner.environment.Map
 	firstBlocks, err := tablet.View(ctx, runner.leader, func(reader tablet.Reader) ([]int64, error) {
 		return metadata.ListOverlappingRows(reader, volume.ID, undecodable)
@@ -94,7 +95,7 @@ func (runner *stepRunner) saveReadableMembers(ctx context.Context, undecodable s
 		isRewritten := false
 		if err == nil && len(members) == 1 && len(members[0].Extent.Digest) > 0 {
 			sources, targets := clusterMap.LocateSources(volume), clusterMap.LocateShards(volume, runner.step.Shards)
-			isRewritten, err = runner.storage.RewriteRow(ctx, members[0].Extent, volume.Code.DataSlots, sources, targets)
+			isRewritten, err = runner.storage.RewriteRow(ctx, selectBuilder(targets), members[0].Extent, volume.Code.DataSlots, sources, targets)
 		}
 		switch {
 		case err != nil:

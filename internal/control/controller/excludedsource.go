@@ -34,10 +34,12 @@ func (current *volumeBuild) selectSkippedRows(ctx context.Context) shard.Ranges 
 	return statemachine.SelectSkippedRows(volume, clusterMap, current.rows)
 }
 
-// rebuildBlocks is storage.Client.RebuildBlocks on the first target. It gives the blocks that this node cannot decode to a node
+// rebuildBlocks is storage.Client.RebuildBlocksOnNode. It gives the blocks that builder cannot decode to a node
 // that reaches the excluded sources, because a source with IsDown gets one attempt with a short timeout.
-func (runner *stepRunner) rebuildBlocks(ctx context.Context, layout storage.BuildLayout, usedSlots int, ranges shard.Ranges) (undecodable shard.Ranges, err error) {
-	undecodable, err = runner.storage.RebuildBlocks(ctx, layout, shard.RowSet{usedSlots: ranges})
+func (runner *stepRunner) rebuildBlocks(
+	ctx context.Context, builder topology.Peer, layout storage.BuildLayout, usedSlots int, ranges shard.Ranges,
+) (undecodable shard.Ranges, err error) {
+	undecodable, err = runner.storage.RebuildBlocksOnNode(ctx, builder, layout, shard.RowSet{usedSlots: ranges})
 	if err != nil || len(undecodable) == 0 {
 		return undecodable, err
 	}
@@ -54,13 +56,23 @@ func (runner *stepRunner) rebuildBlocks(ctx context.Context, layout storage.Buil
 // findBuilderForSources returns the node of candidates that is up and reaches the most of sources, and the sources that it reaches.
 // It selects at random among equal nodes, so that a step that has failed on one builder tries another.
 func (c *controller) findBuilderForSources(ctx context.Context, candidates, sources []storage.Location) (builder topology.Peer, reachable []storage.Location) {
+	for peer, peerSources := range c.probeBuilderLinks(ctx, candidates, sources) {
+		if len(peerSources) > len(reachable) {
+			builder, reachable = peer, peerSources
+		}
+	}
+	return builder, reachable
+}
+
+// probeBuilderLinks returns, for each node of candidates that is up, those of sources that it holds or reaches.
+func (c *controller) probeBuilderLinks(ctx context.Context, candidates, sources []storage.Location) map[topology.Peer][]storage.Location {
 	sourcesByBuilder := map[topology.Peer][]storage.Location{}
 	var mutex sync.Mutex
 	var probes sync.WaitGroup
 	for _, candidate := range candidates {
 		for _, source := range sources {
 			probes.Go(func() {
-				if candidate.IsDown || !c.storage.CanNodeReachPeer(ctx, candidate.Peer, source.Peer) {
+				if candidate.IsDown || candidate.Peer != source.Peer && !c.storage.CanNodeReachPeer(ctx, candidate.Peer, source.Peer) {
 					return
 				}
 				mutex.Lock()
@@ -72,12 +84,7 @@ func (c *controller) findBuilderForSources(ctx context.Context, candidates, sour
 		}
 	}
 	probes.Wait()
-	for peer, peerSources := range sourcesByBuilder {
-		if len(peerSources) > len(reachable) {
-			builder, reachable = peer, peerSources
-		}
-	}
-	return builder, reachable
+	return sourcesByBuilder
 }
 
 // markSourcesUp returns a copy of sources in which those of selected do not have IsDown.
