@@ -1,6 +1,7 @@
 package test
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -21,23 +22,69 @@ func (c *roleCluster) restartWithRoles(name string, roles ...config.Role) {
 	waitUntil(c.t, "node "+name+" has registered", func() bool { return strings.Contains(c.readLog(name), "registered with the cluster") })
 }
 
+func (c *roleCluster) listShardFiles(name string) []string {
+	paths, err := filepath.Glob(filepath.Join(c.getPath(name, ""), config.ShardSubdirectory, "*.v*"))
+	require.NoError(c.t, err)
+	return paths
+}
+
+// putObjectsOnGateway gives a gateway the storage role, and writes objects that have shards on it.
+func (c *roleCluster) putObjectsOnGateway() (name string, objects []workload.Object) {
+	name, objects = c.gatewayNames[1], workload.NewObjects("large/", []int64{12 * mebibyte, 12 * mebibyte, 12 * mebibyte})
+	c.restartWithRoles(name, config.RoleGateway, config.RoleStorage)
+	c.retryWhileUnavailable(func() error { return c.client.PutObjects(c.t.Context(), objects) })
+	require.NotEmpty(c.t, c.listShardFiles(name))
+	return name, objects
+}
+
 func TestRebuiltShardsLeaveANodeWithoutItsStorageRole(t *testing.T) {
 	c := startRoleCluster(t, 1, "1h")
-	name := c.gatewayNames[1]
-	listFiles := func() []string {
-		paths, err := filepath.Glob(filepath.Join(c.getPath(name, ""), config.ShardSubdirectory, "*.v*"))
-		require.NoError(t, err)
-		return paths
-	}
-	c.restartWithRoles(name, config.RoleGateway, config.RoleStorage)
-	objects := workload.NewObjects("large/", []int64{12 * mebibyte, 12 * mebibyte, 12 * mebibyte})
-	c.retryWhileUnavailable(func() error { return c.client.PutObjects(t.Context(), objects) })
-	require.NotEmpty(t, listFiles())
-
+	name, objects := c.putObjectsOnGateway()
 	c.restartWithRoles(name, config.RoleGateway)
+	c.requireShardsLeave(name, objects)
+}
+
+func TestRebuiltShardsLeaveANodeThatLostItsStorageRoleInACancelledDrain(t *testing.T) {
+	c := startRoleCluster(t, 1, "1h")
+	name, objects := c.putObjectsOnGateway()
+	// The disk is absent during the drain, so no sweep precedes the cancellation.
+	directory, unmountedDirectory := filepath.Join(c.getPath(name, ""), config.ShardSubdirectory), c.getPath(name, ".unmounted")
+	c.killNodes(name)
+	require.NoError(t, os.Rename(directory, unmountedDirectory))
+	c.startNodes(name)
+	c.runAdminCommand("node", "drain", name)
+	c.restartWithRoles(name, config.RoleGateway)
+	c.runAdminCommand("node", "drain", "--cancel", name)
+	c.killNodes(name)
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.Rename(unmountedDirectory, directory))
+	c.startNodes(name)
+	c.waitUntilRegistered(name)
+	c.requireShardsLeave(name, objects)
+}
+
+func (c *roleCluster) requireShardsLeave(name string, objects []workload.Object) {
 	c.runAdminCommand("wait", "healthy")
-	waitUntil(t, "a collection succeeds", func() bool { return c.newAdminCommand("gc", "--wait").Run() == nil })
-	require.Empty(t, listFiles())
+	waitUntil(c.t, "a collection succeeds", func() bool { return c.newAdminCommand("gc", "--wait").Run() == nil })
+	require.Empty(c.t, c.listShardFiles(name))
 	c.killNodes(c.storageNames[:3]...)
-	require.NoError(t, c.client.VerifyObjects(t.Context(), objects))
+	require.NoError(c.t, c.client.VerifyObjects(c.t.Context(), objects))
+}
+
+func TestNodeWithUnservedShardsOfAnEarlierClusterIsRefused(t *testing.T) {
+	c := startRoleCluster(t, 1, "1h")
+	name, _ := c.putObjectsOnGateway()
+	c.initializeAgain("1h", name)
+	// The first release wrote no such file, which makes a node refuse the sweeps of another root.
+	require.NoError(t, os.RemoveAll(filepath.Join(c.getPath(name, ""), "root-lineage.json")))
+	node := c.nodes[name]
+	node.Seeds = c.listAddresses(c.metadataNames)
+	require.NoError(t, config.WriteFile(c.getPath(name, ".yaml"), node))
+	require.NoError(t, config.IssueCredentials(c.directory, []config.Server{node}))
+	c.startNodes(name)
+	waitUntil(t, "the gateway is refused", func() bool {
+		log := c.readLog(name)
+		require.NotContains(t, log, "registered with the cluster")
+		return strings.Contains(log, "before the latest init")
+	})
 }

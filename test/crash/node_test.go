@@ -35,6 +35,8 @@ type testNode struct {
 	shardFileSystem shardstore.FileSystem
 	// refusedAddresses are those to which the node cannot connect after its next start.
 	refusedAddresses []string
+	// blockedAddress holds a string, which the running node treats like refusedAddresses in new connections.
+	blockedAddress atomic.Value
 
 	// cancel is nil while the node is stopped. exited receives the result of the running node.
 	cancel context.CancelFunc
@@ -67,18 +69,19 @@ func (node *testNode) startServer() {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	node.cancel, node.exited = cancel, exited
-	network := refusingNetwork{rpc.NewOSNetwork(net.ParseIP(node.settings.SourceAddress)), node.refusedAddresses}
+	network := refusingNetwork{rpc.NewOSNetwork(net.ParseIP(node.settings.SourceAddress)), node.refusedAddresses, &node.blockedAddress}
 	go func() { exited <- server.RunOnNetwork(ctx, node.settings, fileSystems, network) }()
 }
 
-// refusingNetwork fails each connection to refusedAddresses.
+// refusingNetwork fails each connection to refusedAddresses and blockedAddress.
 type refusingNetwork struct {
 	rpc.Network
 	refusedAddresses []string
+	blockedAddress   *atomic.Value
 }
 
 func (network refusingNetwork) DialContext(ctx context.Context, protocol, address string) (net.Conn, error) {
-	if slices.Contains(network.refusedAddresses, address) {
+	if slices.Contains(network.refusedAddresses, address) || network.blockedAddress.Load() == address {
 		return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
 	}
 	return network.Network.DialContext(ctx, protocol, address)

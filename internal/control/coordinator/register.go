@@ -136,11 +136,12 @@ func (m *monitor) hasStopped(id topology.NodeID) bool {
 	return seen.failure.Reason != cluster.DiskFailed && (seen.isDown || isSilent)
 }
 
-// refuseForeignNode keeps a cluster that init has created on wiped seeds from overwriting the shards of its predecessor,
+// refuseForeignNode keeps a cluster that init has created on wiped seeds from overwriting or sweeping the shards of its predecessor,
 // whose volume IDs it reuses. A restored cluster issues new IDs, and accepts the nodes that its backup lacks.
 func (editor mapEditor) refuseForeignNode(reply *ProbeReply) error {
 	_, isKnown, err := editor.findNode(reply.Info.ID)
-	if err != nil || isKnown || !reply.HasJoined || !reply.Info.HasRole(config.RoleStorage) || editor.Restore.Epoch > 0 {
+	mayHaveShards := reply.Info.HasRole(config.RoleStorage) || reply.Disk.HasUnservedShards
+	if err != nil || isKnown || !reply.HasJoined || !mayHaveShards || editor.Restore.Epoch > 0 {
 		return err
 	}
 	return errkind.Conflict.Errorf("node %s holds shards from before the latest init: restore the metadata, or empty its directory", reply.Info.Name)

@@ -243,11 +243,6 @@ func (c *coordinator) sweepNodes(ctx context.Context, clusterMap *cluster.Map) e
 	sweeps.SetLimit(sweepConcurrency)
 	for peer, group := range groups {
 		sweeps.Go(func() (err error) {
-			// The next pass gives the nodes of a delegate that has gone down to another.
-			ctx, cancel := c.cluster.BindToNodeCondition(ctx, peer.ID, func(node cluster.Node) bool {
-				return node.State == cluster.NodeUp || node.IsExcluded() && clusterMap.Nodes[peer.ID].IsExcluded()
-			})
-			defer cancel()
 			for nodes := range slices.Chunk(group, sweepBatchSize) {
 				err = errors.Join(err, c.sweepBatch(ctx, clusterMap, rootLineage, peer, nodes))
 			}
@@ -257,15 +252,28 @@ func (c *coordinator) sweepNodes(ctx context.Context, clusterMap *cluster.Map) e
 	return sweeps.Wait()
 }
 
-// sweepBatch stores the finished sweeps, so that the next leader does not repeat them.
-func (c *coordinator) sweepBatch(ctx context.Context, clusterMap *cluster.Map, rootLineage storage.Lineage, delegate topology.Peer, nodes []cluster.Node) error {
-	request, startedAt := controller.SweepRequest{MapVersion: clusterMap.Version, RootLineage: rootLineage}, c.leader.GetClock().GetTime()
+// requestSweep has server sweep nodes. The zero peer stands for the coordinator.
+func (c *coordinator) requestSweep(
+	ctx context.Context, clusterMap *cluster.Map, rootLineage storage.Lineage, server topology.Peer, nodes []cluster.Node,
+) (controller.SweepResults, error) {
+	request := controller.SweepRequest{MapVersion: clusterMap.Version, RootLineage: rootLineage}
 	for _, node := range nodes {
 		request.Nodes = append(request.Nodes, node.GetPeer())
 	}
-	callCtx, cancel := context.WithTimeout(ctx, controller.MaxSweepDuration)
+	// The next pass gives the nodes of a server that has gone down to another.
+	ctx, unbind := c.cluster.BindToNodeCondition(ctx, server.ID, func(node cluster.Node) bool {
+		return node.State == cluster.NodeUp || node.IsExcluded() && clusterMap.Nodes[server.ID].IsExcluded()
+	})
+	defer unbind()
+	ctx, cancel := context.WithTimeout(ctx, controller.MaxSweepDuration)
 	defer cancel()
-	results, err := callDelegate(callCtx, c.Service, delegate, sweepMethod, c.runSweep, request)
+	return callDelegate(ctx, c.Service, server, sweepMethod, c.runSweep, request)
+}
+
+// sweepBatch stores the finished sweeps, so that the next leader does not repeat them.
+func (c *coordinator) sweepBatch(ctx context.Context, clusterMap *cluster.Map, rootLineage storage.Lineage, delegate topology.Peer, nodes []cluster.Node) error {
+	startedAt := c.leader.GetClock().GetTime()
+	results, err := c.requestSweep(ctx, clusterMap, rootLineage, delegate, nodes)
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,8 @@ func TestSweepSkipsUnservedShardsThatARestoreMayNeed(t *testing.T) {
 		expectedCount int
 	}{
 		"no restore":             {former, cluster.Restore{}, 1},
-		"never a storage node":   {cluster.Node{State: cluster.NodeUp}, cluster.Restore{}, 0},
+		"no record of the role":  {cluster.Node{State: cluster.NodeUp}, cluster.Restore{}, 1},
+		"no record, quarantine":  {cluster.Node{State: cluster.NodeUp}, cluster.Restore{Epoch: 1, HasQuarantine: true}, 0},
 		"drained":                {cluster.Node{State: cluster.NodeUp, Intent: cluster.NodeIntent{IsDraining: true}}, cluster.Restore{}, 1},
 		"quarantine":             {former, cluster.Restore{Epoch: 1, HasQuarantine: true}, 0},
 		"unreadable objects":     {former, cluster.Restore{Epoch: 1, AwaitsUnsurveyedNodes: true}, 0},
