@@ -21,6 +21,13 @@ In a gateway, each read of such a node's volumes kept the prober of the former a
 At a load average of up to 390 on 32 cores, two slow reads were truncated, and four tests exceeded their deadlines. F58, F60, F61 and F62 have the same symptoms,
 but nothing shows that they were the causes. The suite has not run at that load since those fixes, and no test shows the bug.
 
+Two tests in `internal/storage` later failed with the race detector at a load average of 160. Both fail when they run together on 3 cores beside busy loops, and pass beside 30.
+
+| Test | Busy loops | Cause | Change |
+|---|---|---|---|
+| `TestHungDiskBoundsItsCallsAndRefusesTheRest` | 60 | Its timeout of 25 s included the TLS handshakes of 276 writes. Beside 130 loops the excess arrived after 86 s, and was refused within 3 s | A timeout of 20 s starts once a write waits for the budget |
+| `TestThrottledBuilderIsNotDisconnected` | 130 | A read from the in-memory disk of its only source ran for 18 s. After 10 s that disk counts as hung, and its node refuses builds. A leader retries, and the test does not | None. A retry would hide the disconnection that the test detects |
+
 ## Other intermittent failures
 
 | Test | Cause |
