@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -85,6 +86,37 @@ func TestRepairDoesNotWaitForTheSlowTargetThatItReplaces(t *testing.T) {
 			require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
 			require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
 			c.waitUntilEmpty([]*testNode{slowNode.Load()})
+		})
+	}
+}
+
+// Each rack has 3 slots, so only the spare node of the lost node's rack keeps the rack tolerance.
+func TestRepairKeepsTheSlowTargetThatRackToleranceNeeds(t *testing.T) {
+	// The disk counts as slow after 4 to 5 seconds, and as hung after 10.
+	const diskDelay = 6500 * time.Millisecond
+	markParallel(t)
+	for name, slowOperation := range map[string]memfs.Operation{"creation": memfs.OperationOpen, "write": memfs.OperationWrite} {
+		t.Run(name, func(t *testing.T) {
+			options := newRepairOptions(erasure.Nested, wideProfile)
+			options.storageNodeCount, options.rackCount, options.settings.TabletCount = 17, 5, 1
+			c := startCluster(t, options)
+			_, volume, _ := c.putSealedRow()
+			c.waitUntilHealthy()
+			spare := slices.DeleteFunc(slices.Clone(c.storageNodes), (*testNode).hasShardBytes)[0]
+			delayOnce := sync.OnceFunc(func() { time.Sleep(diskDelay) })
+			spare.shardDisk.SetInjector(func(operation memfs.Operation, path string) error {
+				if operation == slowOperation && strings.Contains(path, volume.ID.String()) {
+					delayOnce()
+				}
+				return nil
+			})
+			clusterMap := c.syncMap()
+			slot := slices.IndexFunc(volume.Shards, func(entry metadata.Shard) bool { return clusterMap.Nodes[entry.Node].Rack == spare.settings.Rack })
+			c.loseNodes(c.listSlotNodes(volume, slot)...)
+			c.waitUntilShardReplaced(volume, slot)
+			rebuilt := c.getVolume(volume.ID).Shards[slot]
+			require.Equal(t, c.getNodeRecord(spare).ID, rebuilt.Node)
+			require.Equal(t, volume.ShardCount, rebuilt.Number, "the shard is not the first target")
 		})
 	}
 }

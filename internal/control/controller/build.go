@@ -206,8 +206,8 @@ func (current *volumeBuild) runJobs(termCtx, ctx context.Context) error {
 				return err
 			}
 			outcome = current.decideAgain()
-		case node := <-isolatedTargets:
-			if current.replacement = current.replaceTarget(node); current.replacement != nil {
+		case fault := <-isolatedTargets:
+			if current.replacement = current.replaceTarget(fault); current.replacement != nil {
 				outcome = cancelJobs
 			}
 		case <-leaseTicks:

@@ -37,7 +37,7 @@ func (runner *stepRunner) reserveOrReplaceTargets(ctx context.Context) (replacem
 		if !errors.Is(err, context.DeadlineExceeded) {
 			return nil, failedNode, err
 		}
-		if replacement = runner.replaceTarget(failedNode); replacement != nil {
+		if replacement = runner.replaceTarget(targetFault{node: failedNode, isSlow: true}); replacement != nil {
 			return replacement, 0, nil
 		}
 	}
@@ -45,11 +45,21 @@ func (runner *stepRunner) reserveOrReplaceTargets(ctx context.Context) (replacem
 	return nil, failedNode, err
 }
 
-// replaceTarget logs a successful statemachine.ReplaceRepairTarget.
-func (runner *stepRunner) replaceTarget(node topology.NodeID) *metadata.Volume {
-	replacement := statemachine.ReplaceRepairTarget(runner.state, runner.environment, node)
+// targetFault names a target that cannot reach its sources or, with isSlow, has a slow disk.
+type targetFault struct {
+	node   topology.NodeID
+	isSlow bool
+}
+
+// replaceTarget returns a record whose repair omits fault.node, or nil if the repair keeps it.
+func (runner *stepRunner) replaceTarget(fault targetFault) *metadata.Volume {
+	replaceNode := statemachine.ReplaceRepairTarget
+	if fault.isSlow {
+		replaceNode = statemachine.ReplaceSlowRepairTarget
+	}
+	replacement := replaceNode(runner.state, runner.environment, fault.node)
 	if replacement != nil {
-		runner.logger.Warn("replacing a repair target that cannot reach its sources or has a slow disk", "volume", runner.state.ID, "node", runner.environment.Map.Nodes[node].Name)
+		runner.logger.Warn("replacing a repair target that cannot reach its sources or has a slow disk", "volume", runner.state.ID, "node", runner.environment.Map.Nodes[fault.node].Name)
 	}
 	return replacement
 }
@@ -58,28 +68,28 @@ func (runner *stepRunner) replaceTarget(node topology.NodeID) *metadata.Volume {
 // such a node, and the build itself fails only after every builder has waited for it in turn.
 //
 // It also reports a target with a slow disk, but only after a Begin step. A replacement has none, so a repair finishes even if all disks are slow.
-func (current *volumeBuild) watchTargets(ctx context.Context, checks *sync.WaitGroup) <-chan topology.NodeID {
+func (current *volumeBuild) watchTargets(ctx context.Context, checks *sync.WaitGroup) <-chan targetFault {
 	if !current.state.Operation.IsRepair() || isCollection(current.step) {
 		return nil
 	}
-	isolated := make(chan topology.NodeID)
+	isolated := make(chan targetFault)
 	for _, target := range current.layout.Load().Targets {
-		reportTarget := func() {
+		reportTarget := func(fault targetFault) {
 			select {
-			case isolated <- target.Peer.ID:
+			case isolated <- fault:
 			case <-ctx.Done():
 			}
 		}
 		checks.Go(func() {
 			for delay := firstIsolationCheckDelay; clock.Sleep(ctx, delay) == nil; delay = isolationCheckInterval {
 				if current.storage.IsTargetIsolated(ctx, target.Peer, current.layout.Load().Sources) {
-					reportTarget()
+					reportTarget(targetFault{node: target.Peer.ID})
 				}
 			}
 		})
 		checks.Go(func() {
 			if current.followsBegin && current.hasSlowDisk(ctx, target.Peer) {
-				reportTarget()
+				reportTarget(targetFault{node: target.Peer.ID, isSlow: true})
 			}
 		})
 	}

@@ -38,8 +38,8 @@ func TestRepairReportsATargetThatCannotReachItsSources(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	select {
-	case id := <-current.watchTargets(ctx, &checks):
-		require.Equal(t, isolatedID, id)
+	case fault := <-current.watchTargets(ctx, &checks):
+		require.Equal(t, targetFault{node: isolatedID}, fault)
 	case <-ctx.Done():
 		require.Fail(t, "watchTargets has reported no target")
 	}

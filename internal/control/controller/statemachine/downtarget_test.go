@@ -76,3 +76,24 @@ func TestRepairReplacesDownTargetThatItCannotWaitFor(t *testing.T) {
 		m.checkConvergence(wideProfile)
 	}
 }
+
+func TestSlowTargetIsReplacedAtTheCostOfRackToleranceOnlyIfTheNextLossIsFatal(t *testing.T) {
+	for lostCount := 1; lostCount <= 3; lostCount++ {
+		m := newModel(t, modelOptions{basis: erasure.Nested, profile: wideProfile, nodeCount: 16 + lostCount, rackCount: 22})
+		for slot := range lostCount {
+			m.crashNode(m.getSlotNode(slot))
+		}
+		for slot := 3; slot < 6; slot++ {
+			m.getSlotNode(slot).Rack = m.nodes[15].Rack
+		}
+		m.syncMaps(cluster.NodeLost)
+		m.runThrough(statemachine.Begin)
+		state, target := m.readVolumeState(), m.record.Operation.Pending[0].Node
+		require.NotNil(t, statemachine.ReplaceRepairTarget(state, m.getEnvironment(), target))
+		require.Equal(t, lostCount == 3, statemachine.ReplaceSlowRepairTarget(state, m.getEnvironment(), target) != nil, "%d lost nodes", lostCount)
+
+		m.nodes[15].Rack = "unused"
+		m.syncMaps(cluster.NodeLost)
+		require.NotNil(t, statemachine.ReplaceSlowRepairTarget(state, m.getEnvironment(), target))
+	}
+}

@@ -3,9 +3,11 @@ package statemachine
 import (
 	"maps"
 	"math/rand/v2"
+	"slices"
 
 	"restripe/internal/base/topology"
 	"restripe/internal/metadata"
+	"restripe/internal/placement"
 )
 
 // ReplaceRepairTarget returns a record whose repair begins again without the target node, or nil if no such repair is possible.
@@ -25,4 +27,26 @@ func ReplaceRepairTarget(state metadata.VolumeState, environment Environment, no
 		}
 	}
 	return nil
+}
+
+// ReplaceSlowRepairTarget is ReplaceRepairTarget for a node that will finish. Unless the next loss would be fatal, it returns nil
+// instead of a repair that tolerates a smaller domain, because a relocation may lack the space to undo that.
+func ReplaceSlowRepairTarget(state metadata.VolumeState, environment Environment, node topology.NodeID) *metadata.Volume {
+	d, replacement := &decision{Environment: environment, VolumeState: state}, ReplaceRepairTarget(state, environment, node)
+	if replacement != nil && GetFaultTolerance(d.Map, state) >= 1 && d.getPlannedDomain(replacement.Operation) < d.getPlannedDomain(state.Operation) {
+		return nil
+	}
+	return replacement
+}
+
+// getPlannedDomain returns the domain that the volume tolerates after the commit of operation.
+func (d *decision) getPlannedDomain(operation *metadata.Operation) placement.Domain {
+	slots := d.resizeSlots(nil, operation.Profile)
+	kept := filterShards(d.ListCommittedShards(), func(entry metadata.Shard) bool { return slices.Contains(operation.Kept, entry.Number) })
+	for _, entry := range slices.Concat(kept, operation.Pending) {
+		if slot := d.Code.GetSlot(entry.Role); slot < len(slots) {
+			slots[slot] = d.Map.Nodes[entry.Node].GetPlacementNode()
+		}
+	}
+	return placement.GetToleratedDomain(d.Code.DataSlots, operation.Profile, slots)
 }
