@@ -38,6 +38,8 @@ type Client struct {
 	clusterID string
 	// collectionOutcome is the latest summary that CollectGarbage has awaited, until CheckPacking takes it.
 	collectionOutcome atomic.Pointer[controller.Summary]
+	// hasCollectedInQuarantine is set if a map of the latest CollectGarbage had a quarantine.
+	hasCollectedInQuarantine atomic.Bool
 }
 
 // NewClient loads the credentials. It makes no call.

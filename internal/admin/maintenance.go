@@ -40,6 +40,12 @@ func checkScrubProgress(summary controller.Summary) (pending string, err error) 
 // CollectGarbage asks for everything that no reader needs to be reclaimed, without the garbage delay, and for all
 // packing and compaction. It also returns if those cannot proceed, which CheckPacking then says.
 func (client *Client) CollectGarbage(ctx context.Context, shouldWait bool) error {
+	// A tablet may finish the request, and the quarantine may end, before the first poll.
+	clusterMap, err := client.cluster.SyncMap(ctx)
+	if err != nil {
+		return err
+	}
+	client.hasCollectedInQuarantine.Store(clusterMap.Restore.HasQuarantine)
 	return client.requestCollection(ctx, coordinator.PackingWork, shouldWait)
 }
 
@@ -55,6 +61,7 @@ func (client *Client) requestCollection(ctx context.Context, work coordinator.Wo
 		collectionEpoch = cmp.Or(collectionEpoch, client.cluster.GetMap().CollectionEpoch)
 		if work == coordinator.PackingWork {
 			client.collectionOutcome.Store(&summary)
+			client.hasCollectedInQuarantine.CompareAndSwap(false, client.cluster.GetMap().Restore.HasQuarantine)
 		}
 		switch {
 		case summary.Collection.IsBlocked():
@@ -111,6 +118,9 @@ func (client *Client) CheckErasure(ctx context.Context) error {
 	}
 	if clusterMap.Restore.HasQuarantine {
 		return errors.New("the collection has skipped the quarantined shard files, so deleted bytes stay in them until `restripe metadata release-quarantine`")
+	}
+	if client.hasCollectedInQuarantine.Load() {
+		return errors.New("the quarantine was released during the collection, so deleted bytes may remain: repeat the command")
 	}
 	if err := client.checkUnservedShards(ctx, clusterMap); err != nil {
 		return err

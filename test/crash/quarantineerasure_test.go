@@ -26,3 +26,25 @@ func TestQuarantineKeepsNoBytesOfLaterObjects(t *testing.T) {
 		require.Empty(t, c.findMarker(), "size %d", size)
 	}
 }
+
+// F242: the release follows the passes of the collection, and precedes its check.
+func TestCollectionFailsIfItsQuarantineIsReleasedMeanwhile(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
+	c.putObjects("earlier/", []int64{3000, 3000})
+	c.putContent(markedKey, bytes.Repeat(marker, 3000/len(marker)))
+	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	directory := c.backUpMetadata()
+	c.wipeMetadata()
+	c.restoreMetadata(directory)
+	c.waitUntilHealthy()
+	c.deleteKey(markedKey)
+
+	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	require.NoError(t, c.admin.ReleaseQuarantine(c.ctx))
+	require.NotEmpty(t, c.findMarker())
+	require.ErrorContains(t, c.admin.CheckErasure(c.ctx), "the quarantine was released during the collection")
+
+	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	require.NoError(t, c.admin.CheckErasure(c.ctx))
+	require.Empty(t, c.findMarker())
+}
