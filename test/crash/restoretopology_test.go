@@ -74,3 +74,19 @@ func TestWritesAfterARestoreSurviveARackThatWasConfirmedSinceTheBackup(t *testin
 	require.Contains(t, strings.Join(status.Problems, "\n"), "restripe node confirm")
 	require.Equal(t, narrowProfile, c.client.GetMap().GetPolicy(moved.settings.Cohort).Profile)
 }
+
+func TestRestoreKeepsSplitParityThatADisputedRackNeeds(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
+	objects := c.putObjects("earlier/", []int64{rowSize})
+	directory := c.backUpMetadata()
+	c.finishConversion(c.startConversion(narrowProfile), narrowProfile)
+	c.moveToFirstRack(c.storageNodes[1])
+	c.wipeMetadata()
+	c.restoreMetadata(directory)
+	// A retirement that is possible after the first scrub precedes the second.
+	for range 2 {
+		require.NoError(t, c.admin.Scrub(c.ctx, true))
+	}
+	volume, _ := c.locateFirstRow(objects[0])
+	require.Equal(t, &narrowProfile, volume.RetiringProfile)
+}
