@@ -13,6 +13,7 @@ const volumeScanThreshold = 4096
 
 // GoneExtentCheck reports whether too many nodes of extent are lost or replaced, and whether the return of nodes or a pending
 // decode may make it readable if it is not. Unless extent is packed, only its used slots may affect the result.
+// A packed extent is also gone if an undecodable block makes it unreadable.
 type GoneExtentCheck func(volume *Volume, extent Extent) (isGone, mayRecover bool)
 
 // partState is ordered by severity. A part has the highest state of its extents.
@@ -82,23 +83,19 @@ func (finder *lostPartFinder) getExtentState(extent Extent) (partState, error) {
 			return partLost, err
 		}
 	}
-	if !volume.HasUndecodableBlock(extent) && !finder.isExtentGone(volume, extent) {
+	kind := rowKind{extent.Volume, extent.GetShape(volume.Code.DataSlots).UsedSlots}
+	isUndecodable := !extent.IsPacked() && volume.HasUndecodableBlock(extent)
+	if !extent.IsPacked() && !isUndecodable && finder.availableRows[kind] {
 		return partStored, nil
 	}
-	if _, mayRecover := finder.isGone(volume, extent); mayRecover {
+	switch isGone, mayRecover := finder.isGone(volume, extent); {
+	case !isGone && !isUndecodable:
+		finder.availableRows[kind] = finder.availableRows[kind] || !extent.IsPacked()
+		return partStored, nil
+	case mayRecover:
 		return partUnavailable, nil
 	}
 	return partLost, nil
-}
-
-func (finder *lostPartFinder) isExtentGone(volume *Volume, extent Extent) bool {
-	kind := rowKind{extent.Volume, extent.GetShape(volume.Code.DataSlots).UsedSlots}
-	if finder.availableRows[kind] {
-		return false
-	}
-	isGone, _ := finder.isGone(volume, extent)
-	finder.availableRows[kind] = !isGone && !extent.IsPacked()
-	return isGone
 }
 
 // requireStoredParts fails with ErrInvalidPart if one of parts is lost, and with errkind.Unavailable if it needs nodes that may return. It adds

@@ -73,7 +73,7 @@ func indexRolesByMethod(groups ...methodGroup) map[string][]config.Role {
 
 func registerTabletHandlers(host *tablet.Host, server *rpc.Server, client *cluster.Client, controllers *controller.Service, rootCoordinator *coordinator.Service) {
 	metadata.RegisterHandlers(host, func(volume *metadata.Volume, extent metadata.Extent) (isGone, mayRecover bool) {
-		return client.GetMap().IsExtentGone(volume, extent)
+		return controllers.IsExtentGone(client.GetMap(), volume, extent)
 	})
 	access.RegisterHandlers(host)
 	controllers.RegisterHandlers(host)

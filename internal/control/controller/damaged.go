@@ -131,8 +131,8 @@ func scanDamage(reader tablet.Reader, query DamageQuery, clusterMap *cluster.Map
 
 // probeExtent reads an extent that touches an undecodable block from the nodes that are up or excluded. If one of
 // those does not answer this leader, a failure is only cluster.Unverified, because a gateway may reach that node.
-func (c *controller) probeExtent(ctx context.Context, clusterMap *cluster.Map, volume *metadata.Volume, extent metadata.Extent) cluster.Health {
-	data, err := c.storage.ReadExtent(qos.WithClass(ctx, qos.ClassClient), storage.ExtentRequest{
+func (service *Service) probeExtent(ctx context.Context, clusterMap *cluster.Map, volume *metadata.Volume, extent metadata.Extent) cluster.Health {
+	data, err := service.storage.ReadExtent(qos.WithClass(ctx, qos.ClassClient), storage.ExtentRequest{
 		Extent: extent, End: extent.Length, DataSlots: volume.Code.DataSlots, ReportCorrupt: func(shard.ID) {},
 		Sources: slices.DeleteFunc(clusterMap.LocateSources(volume), func(source storage.Location) bool { return !clusterMap.Nodes[source.Peer.ID].MayAnswerReads() }),
 	})

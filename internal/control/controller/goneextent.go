@@ -1,0 +1,28 @@
+package controller
+
+import (
+	"context"
+	"time"
+
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+)
+
+// memberProbeTimeout bounds the wait of a client's request for the read of one packed extent.
+const memberProbeTimeout = 2 * time.Second
+
+// IsExtentGone is the metadata.GoneExtentCheck of clusterMap. The record does not say which chunks of an undecodable block are intact, so
+// it reads a packed extent that touches one before it reports a final loss.
+func (service *Service) IsExtentGone(clusterMap *cluster.Map, volume *metadata.Volume, extent metadata.Extent) (isGone, mayRecover bool) {
+	isGone, mayRecover = clusterMap.IsExtentGone(volume, extent)
+	if isGone || !extent.IsPacked() || !volume.HasUndecodableBlock(extent) {
+		return isGone, mayRecover
+	}
+	if mayRecover {
+		return true, true
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), memberProbeTimeout)
+	defer cancel()
+	condition := service.probeExtent(ctx, clusterMap, volume, extent).Condition
+	return condition >= cluster.Unverified, condition == cluster.Unverified || ctx.Err() != nil
+}
