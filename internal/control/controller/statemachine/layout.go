@@ -176,19 +176,35 @@ func (d *decision) beginRepair(profile erasure.Profile, vacated []int) Step {
 }
 
 // replaceSlots returns slots for profile in which other nodes, with room for class, have the vacated ones.
-// It prefers the nodes with room for a parity slot, because those can also take a data slot of every stripe.
+// It prefers the nodes with room for a parity slot, because those can also take a data slot of every stripe,
+// but not to the tolerance of a rack or a host.
 func (d *decision) replaceSlots(class qos.Class, profile erasure.Profile, vacated []int) ([]placement.Node, error) {
 	placed, err := d.placeVacatedSlots(class, profile, vacated)
-	if err == nil || len(vacated) == 0 {
+	if len(vacated) == 0 {
 		return placed, err
 	}
+	if err != nil {
+		return d.placeOnSmallerNodes(class, profile, vacated, err)
+	}
+	if domain := placement.GetToleratedDomain(d.Code.DataSlots, profile, placed); domain < d.Map.GetToleratedDomain(&d.Volume) {
+		retried, err := d.placeOnSmallerNodes(class, profile, vacated, placement.ErrTooFewNodes)
+		if err == nil && placement.GetToleratedDomain(d.Code.DataSlots, profile, retried) > domain && d.hasRoomForMovedSlots(class, profile, retried) {
+			return retried, nil
+		}
+	}
+	return placed, nil
+}
+
+// placeOnSmallerNodes is placeVacatedSlots with the nodes that have room only for a data slot. If it must also place a parity
+// slot, its error is parityErr.
+func (d *decision) placeOnSmallerNodes(class qos.Class, profile erasure.Profile, vacated []int, parityErr error) ([]placement.Node, error) {
 	if slices.Max(vacated) >= d.Code.DataSlots || profile.ParityCount > d.Profile.ParityCount {
 		if placer := d.newDataSlotPlacer(profile); placer != nil {
 			if retried, err := placer.placeVacatedSlots(class, profile, vacated); err == nil && d.hasRoomForMovedSlots(class, profile, retried) {
 				return retried, nil
 			}
 		}
-		return nil, err
+		return nil, parityErr
 	}
 	// Rows fill the data slots in order, so the first is the largest.
 	fallback := *d

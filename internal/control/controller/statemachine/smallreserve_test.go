@@ -111,3 +111,31 @@ func TestDataAndParitySlotsMoveToNodesOfDifferentSizes(t *testing.T) {
 		}
 	}
 }
+
+// Slots 1 to 3 share a rack with the only spare node that has room for a parity slot, apart from the one that a parity slot needs.
+func TestSlotMovesToASmallNodeThatKeepsTheRackTolerance(t *testing.T) {
+	for _, slots := range [][]int{{0}, {0, dataSlotCount}} {
+		for _, isDrain := range []bool{false, true} {
+			t.Run(fmt.Sprintf("slots %v, drain %t", slots, isDrain), func(t *testing.T) {
+				m := newMoveModel(t, narrowProfile, 16+len(slots), 18)
+				for _, node := range m.nodes[:15] {
+					node.setFreeBytes(0)
+				}
+				m.nodes[15].setFreeBytes(m.readVolumeState().Usage.GetStoredBytes(m.record.Shards[0].Role))
+				for slot := 1; slot <= 3; slot++ {
+					m.getSlotNode(slot).Rack = m.nodes[16].Rack
+				}
+				for _, slot := range slots {
+					leaving := m.getSlotNode(slot)
+					if leaving.intent.IsDraining = isDrain; !isDrain {
+						m.crashNode(leaving)
+					}
+				}
+				m.syncMaps(cluster.NodeLost)
+				m.runUntil(statemachine.Wait)
+				require.Equal(t, m.nodes[15].ID, m.getSlotNode(0).ID)
+				require.True(t, statemachine.IsRackTolerant(m.rootMap, &m.record.Volume))
+			})
+		}
+	}
+}
