@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
-	"restripe/internal/base/knownbug"
 	"restripe/internal/config"
 	"restripe/internal/devtools/devcluster"
 )
@@ -28,6 +27,11 @@ func (c *roleCluster) changeSeedAddresses(seedNames []string) {
 		node.Address = fmt.Sprint("127.0.0.1:", ports.BasePort+index)
 		c.nodes[name] = node
 	}
+	c.setSeeds(seedNames)
+}
+
+// setSeeds makes seedNames the only seeds of every node.
+func (c *roleCluster) setSeeds(seedNames []string) {
 	for name, node := range c.nodes {
 		node.Seeds = c.listAddresses(seedNames)
 		require.NoError(c.t, config.WriteFile(c.getPath(name, ".yaml"), node))
@@ -58,6 +62,14 @@ func TestColdStartAtNewAddressesWaitsForServersThatTheSeedsOmit(t *testing.T) {
 }
 
 func TestColdStartAtNewAddressesReplacesEmptiedServers(t *testing.T) {
+	checkColdStartReplacesEmptiedServers(t, func(c *roleCluster) { c.changeSeedAddresses(c.metadataNames) })
+}
+
+func TestColdStartReplacesEmptiedServersThatTheSeedsOmit(t *testing.T) {
+	checkColdStartReplacesEmptiedServers(t, func(c *roleCluster) { c.setSeeds(c.metadataNames[2:]) })
+}
+
+func checkColdStartReplacesEmptiedServers(t *testing.T, changeSeeds func(*roleCluster)) {
 	c := startRoleCluster(t, 8, "1h")
 	objects := c.putObjects("early/", 1)
 	c.waitUntilRootFilesList(c.metadataNames, c.metadataNames)
@@ -65,13 +77,21 @@ func TestColdStartAtNewAddressesReplacesEmptiedServers(t *testing.T) {
 	for _, name := range c.metadataNames[:2] {
 		require.NoError(t, os.RemoveAll(c.getPath(name, "")))
 	}
-	c.changeSeedAddresses(c.metadataNames)
+	changeSeeds(c)
 	c.startNodes(c.listNames()...)
 	c.verifyObjects(objects)
 }
 
-// The additional servers answer as the omitted ones would with empty directories, so the root does not wait for those.
 func TestColdStartWithAdditionalSeedsWaitsForServersThatTheSeedsOmit(t *testing.T) {
+	checkAdditionalServersReplaceNoVoter(t, (*roleCluster).changeSeedAddresses)
+}
+
+func TestColdStartWaitsForServersWhoseAddressesAdditionalServersHave(t *testing.T) {
+	checkAdditionalServersReplaceNoVoter(t, (*roleCluster).setSeeds)
+}
+
+// Only their names distinguish the additional servers from the omitted ones with empty directories.
+func checkAdditionalServersReplaceNoVoter(t *testing.T, changeSeeds func(c *roleCluster, seedNames []string)) {
 	c := startRoleCluster(t, 8, "1h")
 	holders, stale, lagging := c.metadataNames[:3], c.metadataNames[3:5], c.metadataNames[5:]
 	c.waitUntilRootFilesList(c.metadataNames, c.metadataNames)
@@ -90,10 +110,28 @@ func TestColdStartWithAdditionalSeedsWaitsForServersThatTheSeedsOmit(t *testing.
 		require.NoError(t, config.IssueCredentials(c.directory, []config.Server{node}))
 		c.nodes[node.Name], c.metadataNames, moved = node, append(c.metadataNames, node.Name), append(moved, node.Name)
 	}
-	c.changeSeedAddresses(moved)
+	changeSeeds(c, moved)
 	c.startNodes(slices.Concat(moved, c.storageNames, c.gatewayNames)...)
-	knownbug.ExpectFailure(t, "F193", waitForViolation("the root has lost an acknowledged setting before the repair delay", func() bool {
-		stdout, _, err := captureOutput(c.newAdminCommand("settings"))
-		return err == nil && !strings.Contains(stdout, "7h")
-	}))
+	// A replaced voter counts as lost after 5 s.
+	c.requireNoRootLeader(moved, 15*time.Second)
+
+	c.killAllNodes()
+	c.changeSeedAddresses(c.metadataNames)
+	c.startNodes(c.listNames()...)
+	c.waitForStatus("the root has a leader", func(admin.Status) bool { return true })
+	require.Contains(t, c.runAdminCommand("settings"), "7h")
+}
+
+// requireNoRootLeader fails if one of the servers names leads the root between its start and the end of duration.
+func (c *roleCluster) requireNoRootLeader(names []string, duration time.Duration) {
+	c.t.Helper()
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		require.False(c.t, c.hasLedRoot(names), "one of %v leads the root", names)
+	}
+}
+
+func (c *roleCluster) hasLedRoot(names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool {
+		return strings.Contains(c.readLog(name), `became the leader of a tablet" tablet=0`)
+	})
 }

@@ -2,35 +2,35 @@ package server
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"restripe/internal/base/clock"
-	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
 )
 
-const (
-	seedProbeInterval = time.Second
-	seedProbeTimeout  = 3 * time.Second
-)
+const seedProbeInterval = time.Second
 
 // addressResolver finds the metadata servers whose address has changed since a tablet's membership recorded it.
 type addressResolver struct {
 	cluster *cluster.Client
 	seeds   []string
-	// seedIDs maps each of seeds that has answered to its topology.NodeID.
-	seedIDs sync.Map
-	// unjoinedIDs holds those of seedIDs whose directory had never joined the cluster.
-	unjoinedIDs sync.Map
+	// identities maps each address that has answered a probe to its cluster.NodeInfo.
+	identities sync.Map
+	// storedMap is that of this node's replica of the root. It is nil until that replica has waited for a voter.
+	storedMap atomic.Pointer[cluster.Map]
 }
 
 // listAddresses implements tablet.HostOptions.ListAddresses.
 func (resolver *addressResolver) listAddresses(id topology.NodeID) (addresses []string, isReplaced bool) {
 	for _, seed := range resolver.seeds {
-		if seedID, _ := resolver.seedIDs.Load(seed); seedID == id {
+		if info, isIdentified := resolver.identities.Load(seed); isIdentified && info.(cluster.NodeInfo).ID == id {
 			addresses = append(addresses, seed)
 		}
 	}
@@ -44,50 +44,41 @@ func (resolver *addressResolver) listAddresses(id topology.NodeID) (addresses []
 	return addresses, clusterMap.Nodes[id].State == cluster.NodeReplaced
 }
 
-// isReplacedRootMember reports whether the seeds omit the root's member id, and have a server with a new directory for
-// each member that they omit. Omission alone is no evidence: such a member may be starting, and hold the latest writes.
+// isReplacedRootMember reports whether another node runs under the name of the node id, which is what makes a node cluster.NodeReplaced.
+// A server with another name is no evidence, even at that node's address: the node may be starting elsewhere, and hold the latest writes.
 func (resolver *addressResolver) isReplacedRootMember(id topology.NodeID) bool {
-	omittedIDs, seedIDs := map[topology.NodeID]bool{}, map[topology.NodeID]bool{}
-	for _, seed := range resolver.seeds {
-		seedID, isIdentified := resolver.seedIDs.Load(seed)
-		if !isIdentified {
-			return false
+	storedMap := resolver.storedMap.Load()
+	if storedMap == nil {
+		return false
+	}
+	for _, value := range resolver.identities.Range {
+		if info := value.(cluster.NodeInfo); info.ID != id && info.Name == storedMap.Nodes[id].Name {
+			return true
 		}
-		seedIDs[seedID.(topology.NodeID)] = true
 	}
-	for _, member := range resolver.cluster.GetRootRecord().Membership.Peers {
-		omittedIDs[member.ID] = true
-	}
-	newServerCount := 0
-	for seedID := range seedIDs {
-		if _, isUnjoined := resolver.unjoinedIDs.Load(seedID); isUnjoined && !omittedIDs[seedID] {
-			newServerCount++
-		}
-		delete(omittedIDs, seedID)
-	}
-	return omittedIDs[id] && len(omittedIDs) <= newServerCount
+	return false
 }
 
-// identifySeeds asks each seed for its ID, until there is a map or ctx ends.
-func (resolver *addressResolver) identifySeeds(ctx context.Context) {
+// identifySeeds probes the seeds, and the addresses of the root's absent voters on host, until there is a map or ctx ends.
+func (resolver *addressResolver) identifySeeds(ctx context.Context, host *tablet.Host) {
+	defer resolver.storedMap.Store(nil)
 	runUntilFirstMap(ctx, resolver.cluster, "identify the seeds", seedProbeInterval, func(ctx context.Context) error {
-		ctx, cancel := clock.WithRunningTimeout(qos.WithClass(ctx, qos.ClassControl), seedProbeTimeout)
-		defer cancel()
-		var probes sync.WaitGroup
-		for _, seed := range resolver.seeds {
-			if _, isIdentified := resolver.seedIDs.Load(seed); isIdentified {
-				continue
-			}
-			probes.Go(func() {
-				if reply, err := coordinator.ProbeNode.Call(ctx, resolver.cluster.RPC, topology.Peer{Address: seed}, coordinator.ProbeRequest{}); err == nil {
-					if !reply.HasJoined {
-						resolver.unjoinedIDs.Store(reply.Info.ID, nil)
-					}
-					resolver.seedIDs.Store(seed, reply.Info.ID)
-				}
-			})
+		addresses := map[string]bool{}
+		for _, voter := range host.ListAbsentVoters(metadata.RootTablet) {
+			addresses[voter.Address] = true
 		}
-		probes.Wait()
+		if len(addresses) > 0 {
+			storedMap, _ := coordinator.ReadStoredMap(host)
+			resolver.storedMap.Store(storedMap)
+		}
+		for _, seed := range resolver.seeds {
+			if _, isIdentified := resolver.identities.Load(seed); !isIdentified {
+				addresses[seed] = true
+			}
+		}
+		for peer, reply := range callPeers(ctx, resolver.cluster.RPC, listSeedPeers(slices.Collect(maps.Keys(addresses))), coordinator.ProbeNode, coordinator.ProbeRequest{}) {
+			resolver.identities.Store(peer.Address, reply.Info)
+		}
 		return nil
 	})
 }

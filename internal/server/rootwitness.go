@@ -75,7 +75,7 @@ func (records *membershipRecords) getMembership(id tablet.ID) (membership tablet
 // A majority of them must answer, unless an operator has declared the absent servers lost. A witness of a later restore stops the node.
 func (records *membershipRecords) pollWitnesses(ctx context.Context, host *tablet.Host, guard *restoreGuard) {
 	runUntilFirstMap(ctx, records.cluster, "confirm the root's members", witnessPollInterval, func(ctx context.Context) error {
-		if !host.HasAbsentVoters(metadata.RootTablet) || !records.needsWitnesses() {
+		if len(host.ListAbsentVoters(metadata.RootTablet)) == 0 || !records.needsWitnesses() {
 			return nil
 		}
 		answerCount := records.askWitnesses(ctx, guard.replicated.getEpoch(), guard.agent.rootFile)

@@ -33,7 +33,7 @@ func (host *Host) handleDialError(peer, dialed topology.Peer, err error) {
 	} else {
 		host.redirections.Store(peer, next)
 	}
-	if len(addresses) > 1 {
+	if len(addresses) > 1 || !isReplaced {
 		return
 	}
 	for _, d := range host.listDrivers() {
@@ -42,7 +42,7 @@ func (host *Host) handleDialError(peer, dialed topology.Peer, err error) {
 		hasMoved := slices.ContainsFunc(status.Membership.Peers, func(member topology.Peer) bool {
 			return member.ID == host.options.Self.ID && member != host.options.Self
 		})
-		if !status.IsRecovered && (errors.Is(err, rpc.ErrWrongNode) || isReplaced && hasMoved) {
+		if !status.IsRecovered && (errors.Is(err, rpc.ErrWrongNode) || hasMoved) {
 			d.offerAction(func() { d.replica.ReportReplaced(peer.ID) })
 		}
 	}

@@ -1,9 +1,12 @@
 package tablet
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"restripe/internal/base/topology"
 )
 
 func TestColdStartDoesNotWaitForServersThatRunWithEmptyDisks(t *testing.T) {
@@ -18,6 +21,8 @@ func TestColdStartDoesNotWaitForServersThatRunWithEmptyDisks(t *testing.T) {
 			c.incrementRange("key", 1, 1)
 			c.waitForCurrentMembers()
 			c.crashNodes(c.nodes...)
+			emptiedIDs := []topology.NodeID{c.nodes[6].peer.ID, c.nodes[7].peer.ID}
+			c.options.ListAddresses = func(id topology.NodeID) ([]string, bool) { return nil, slices.Contains(emptiedIDs, id) }
 			for index, node := range c.nodes {
 				if index >= 6 {
 					node.disk = vfs.NewCrashableMem()

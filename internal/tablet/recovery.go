@@ -1,11 +1,13 @@
 package tablet
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
+	"restripe/internal/tablet/kv"
 	"restripe/internal/tablet/replica"
 )
 
@@ -60,10 +62,32 @@ func (host *Host) ListRecoveredTablets() (ids []ID) {
 	return ids
 }
 
-// HasAbsentVoters reports whether the host's replica of a tablet is recovering, and has a voter that does not reply.
-func (host *Host) HasAbsentVoters(id ID) bool {
-	d := host.getDriver(id)
-	return d != nil && len(d.status.Load().AbsentVoters) > 0
+// ListAbsentVoters returns the voters that do not reply to the recovery of the host's replica of a tablet. The caller must not modify the slice.
+func (host *Host) ListAbsentVoters(id ID) []topology.Peer {
+	if d := host.getDriver(id); d != nil {
+		return d.status.Load().AbsentVoters
+	}
+	return nil
+}
+
+// ViewStoredState runs read on the state of the host's replica of a tablet, which includes the log up to appliedIndex.
+// It needs no leader and no recovery, so that state can be of any age. It fails without a replica.
+func (host *Host) ViewStoredState(id ID, read func(reader Reader, appliedIndex uint64) error) error {
+	if !host.enterTask() {
+		return errHostStopped
+	}
+	defer host.tasks.Done()
+	state := host.database.NewSnapshot()
+	defer state.Close()
+	source := &pebbleSource{reader: state}
+	prefix, appliedIndex, err := replica.ReadDataPrefix(source, getTabletPrefix(id))
+	if err == nil {
+		err = read(&stateReader{source: source, view: kv.View{Source: source, Prefix: prefix}}, appliedIndex)
+	}
+	if source.err != nil {
+		host.fail(source.err)
+	}
+	return cmp.Or(source.err, err)
 }
 
 // HasLossDeclaration reports whether DeclareLost has reached the host since its start.

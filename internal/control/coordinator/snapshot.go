@@ -6,6 +6,7 @@ import (
 
 	"restripe/internal/base/codec"
 	"restripe/internal/cluster"
+	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -54,6 +55,21 @@ func (service *Service) loadSnapshot(reader tablet.Reader) (*snapshot, error) {
 	loaded.Map = cached.ApplyDelta(loaded.getDelta(cached.Version))
 	service.cached = loaded
 	return loaded, nil
+}
+
+// ReadStoredMap returns the map in host's replica of the root, which can be of any age, and that replica's applied index.
+// storedMap is nil if host has no readable map.
+func ReadStoredMap(host *tablet.Host) (storedMap *cluster.Map, appliedIndex uint64) {
+	var loaded *snapshot
+	err := host.ViewStoredState(metadata.RootTablet, func(reader tablet.Reader, index uint64) (err error) {
+		appliedIndex = index
+		loaded, err = NewService(nil).loadSnapshot(reader)
+		return err
+	})
+	if err != nil {
+		return nil, 0
+	}
+	return loaded.Map, appliedIndex
 }
 
 // reloadRecords returns all records of source. It reuses those of previous whose version is unchanged.

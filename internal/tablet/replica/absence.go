@@ -18,7 +18,7 @@ type absence struct {
 	// every member as lost, and would recover from the first replies after the partition.
 	silentTickCount uint64
 	isDeclaredLost  bool
-	// isReplaced means that another node answers at the member's address.
+	// isReplaced means that another node has taken the member's name.
 	isReplaced bool
 }
 
@@ -43,7 +43,7 @@ func (r *Replica) DeclareLost(declaration LossDeclaration) {
 	}
 }
 
-// ReportReplaced says that another node of the cluster has the address of a member, as it does after the loss of that member's directory.
+// ReportReplaced says that another node of the cluster has the name of a member, as it does after the loss of that member's directory.
 func (r *Replica) ReportReplaced(id topology.NodeID) {
 	if r.recovery != nil {
 		current := r.recovery.absences[id]
