@@ -6,15 +6,15 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"restripe/internal/admin"
 	"restripe/internal/base/knownbug"
 )
 
-// Seven replies complete a recovery without a lost voter, so it needs no answer of a witness.
-// The witnesses stay stopped, because an answer that arrives before the election prevents it, and the test would depend on that race.
-func TestSevenFormerMembersFormNoSecondRoot(t *testing.T) {
-	c := startRoleCluster(t, 11, "1h")
+// prepareSevenFormerMembers returns a stopped cluster, in which the servers former lack a change of the root's members that all storage nodes have stored.
+func prepareSevenFormerMembers(t *testing.T) (c *roleCluster, former []string) {
+	c = startRoleCluster(t, 11, "1h")
 	members := c.waitUntilUp().Tablets[0].Members
 	c.waitUntilRootFilesList(members, c.storageNames)
 	absent, stale, former := members[:3], members[3:7], members[:7]
@@ -34,11 +34,19 @@ func TestSevenFormerMembersFormNoSecondRoot(t *testing.T) {
 	c.runAdminCommand("settings", "--repair-delay", "7h")
 	c.killAllNodes()
 	c.revertDisks(stale...)
+	return c, former
+}
 
+func TestOneRunningWitnessStopsSevenFormerMembers(t *testing.T) {
+	c, former := prepareSevenFormerMembers(t)
+	c.startNodes(c.storageNames[0])
 	c.startNodes(former...)
-	knownbug.ExpectFailure(t, "K3", waitForViolation("a former member leads a second root", func() bool {
-		return slices.ContainsFunc(former, func(name string) bool {
-			return strings.Contains(c.readLog(name), `became the leader of a tablet" tablet=0`)
-		})
-	}))
+	c.requireNoRootLeader(former, 5*time.Second)
+}
+
+// Without a running witness, the seven see what an ordinary start of the metadata servers alone sees.
+func TestSevenFormerMembersFormNoSecondRoot(t *testing.T) {
+	c, former := prepareSevenFormerMembers(t)
+	c.startNodes(former...)
+	knownbug.ExpectFailure(t, "K3", waitForViolation("a former member leads a second root", func() bool { return c.hasLedRoot(former) }))
 }

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"restripe/internal/base/clock"
@@ -18,8 +19,8 @@ import (
 	"restripe/internal/tablet"
 )
 
-// Former members of the root that hear only each other see what a cold start with dead servers sees. So before its
-// recovery counts a silent voter as lost, a metadata server asks other nodes whether the root has a newer membership.
+// Former members of the root that hear only each other see what a cold start with dead servers sees. So a metadata server asks other
+// nodes whether the root has a newer membership: before its replica answers a poll, and before it counts a silent voter as lost.
 
 const (
 	witnessPollInterval = time.Second
@@ -49,6 +50,8 @@ type membershipRecords struct {
 	witnesses, movedWitnesses []topology.Peer
 	// hasLostWitnesses means that their file was corrupt. Only a map or a declaration of loss then confirms the root's members.
 	hasLostWitnesses bool
+	// hasFirstRecord means that readFirstRecord has returned.
+	hasFirstRecord atomic.Bool
 
 	mutex sync.Mutex
 	// root is the newest membership that a witness has reported.
@@ -69,6 +72,34 @@ func (records *membershipRecords) getMembership(id tablet.ID) (membership tablet
 	records.mutex.Lock()
 	defer records.mutex.Unlock()
 	return records.root, records.isRootChecked || !records.needsWitnesses()
+}
+
+// isRecordPending implements tablet.HostOptions.IsRecordPending.
+func (records *membershipRecords) isRecordPending(id tablet.ID) bool {
+	return id == metadata.RootTablet && !records.hasFirstRecord.Load() && records.cluster.GetMap().Version == 0
+}
+
+// readFirstRecord asks every witness once, because a recovery with enough replies waits for no voter. It needs no answer, so the
+// metadata servers can start alone. storedMap and appliedIndex are the results of coordinator.ReadStoredMap.
+func (records *membershipRecords) readFirstRecord(ctx context.Context, file *rootFile, newClient func() *rpc.Client, storedMap *cluster.Map, appliedIndex uint64) {
+	defer records.hasFirstRecord.Store(true)
+	if storedMap == nil {
+		return
+	}
+	file.refreshRecord(ctx, newClient(), len(file.contentAtStart.Witnesses))
+	// A membership up to appliedIndex is known to the replica, or is that of a second root, which must not stop this one.
+	record := records.cluster.GetRootRecord()
+	if record.InitializationID == storedMap.InitializationID && record.RestoreEpoch == storedMap.Restore.Epoch && record.Membership.Index > appliedIndex {
+		records.addRootMembership(record.Membership)
+	}
+}
+
+func (records *membershipRecords) addRootMembership(membership tablet.Membership) {
+	records.mutex.Lock()
+	defer records.mutex.Unlock()
+	if membership.Index > records.root.Index {
+		records.root = membership
+	}
 }
 
 // pollWitnesses asks the witnesses while the root's recovery on host waits for a voter. It returns once there is a map, or ctx ends.
@@ -106,23 +137,21 @@ func (records *membershipRecords) askWitnesses(ctx context.Context, epoch metada
 		} else {
 			file.addRecord(record)
 		}
-		records.mutex.Lock()
-		if record.RestoreEpoch == epoch && record.Membership.Index > records.root.Index {
-			records.root = record.Membership
+		if record.RestoreEpoch == epoch {
+			records.addRootMembership(record.Membership)
 		}
-		records.mutex.Unlock()
 	}
 	return len(hasAnswered)
 }
 
 // refreshRecord precedes the start of a node's roles, so that it serves nothing from before a restore that it has missed.
-// It waits for a majority of the witnesses, but for at most witnessCallTimeout. It closes client.
-func (file *rootFile) refreshRecord(ctx context.Context, client *rpc.Client) {
+// It waits for minAnswerCount witnesses, but for at most witnessCallTimeout. It closes client.
+func (file *rootFile) refreshRecord(ctx context.Context, client *rpc.Client, minAnswerCount int) {
 	defer client.Close()
 	answerCount, witnesses := 0, file.contentAtStart.Witnesses
 	for _, record := range callPeers(ctx, client, witnesses, getRootRecordMethod, metadata.Empty{}) {
 		file.addRecord(record)
-		if answerCount++; 2*answerCount > len(witnesses) {
+		if answerCount++; answerCount >= minAnswerCount {
 			return
 		}
 	}

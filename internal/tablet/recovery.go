@@ -44,6 +44,9 @@ func (options *HostOptions) setRecoveryDefaults() {
 	if options.ListAddresses == nil {
 		options.ListAddresses = func(topology.NodeID) ([]string, bool) { return nil, false }
 	}
+	if options.IsRecordPending == nil {
+		options.IsRecordPending = func(ID) bool { return false }
+	}
 	if options.GetRecordedMembership == nil {
 		options.GetRecordedMembership = func(ID) (Membership, bool) { return Membership{}, true }
 	}
@@ -73,21 +76,19 @@ func (host *Host) ListAbsentVoters(id ID) []topology.Peer {
 // ViewStoredState runs read on the state of the host's replica of a tablet, which includes the log up to appliedIndex.
 // It needs no leader and no recovery, so that state can be of any age. It fails without a replica.
 func (host *Host) ViewStoredState(id ID, read func(reader Reader, appliedIndex uint64) error) error {
-	if !host.enterTask() {
-		return errHostStopped
-	}
-	defer host.tasks.Done()
-	state := host.database.NewSnapshot()
-	defer state.Close()
-	source := &pebbleSource{reader: state}
-	prefix, appliedIndex, err := replica.ReadDataPrefix(source, getTabletPrefix(id))
-	if err == nil {
-		err = read(&stateReader{source: source, view: kv.View{Source: source, Prefix: prefix}}, appliedIndex)
-	}
-	if source.err != nil {
-		host.fail(source.err)
-	}
-	return cmp.Or(source.err, err)
+	return host.runTask(func() error {
+		state := host.database.NewSnapshot()
+		defer state.Close()
+		source := &pebbleSource{reader: state}
+		prefix, appliedIndex, err := replica.ReadDataPrefix(source, getTabletPrefix(id))
+		if err == nil {
+			err = read(&stateReader{source: source, view: kv.View{Source: source, Prefix: prefix}}, appliedIndex)
+		}
+		if source.err != nil {
+			host.fail(source.err)
+		}
+		return cmp.Or(source.err, err)
+	})
 }
 
 // HasLossDeclaration reports whether DeclareLost has reached the host since its start.

@@ -34,7 +34,7 @@ func TestRootThatHasLostAChangeOfMembersIsNotHealthy(t *testing.T) {
 	c := startSoleVoterCluster(t)
 	gateway, first, second := c.metadataNodes[0], c.metadataNodes[1], c.metadataNodes[2]
 	objects, oldLineage := c.putObjects("moved/", smallSizes), c.waitForNewLineage("")
-	oldDisk := first.metadataDisk.CrashClone(vfs.CrashCloneCfg{})
+	oldDisk := first.cloneDiskWithoutWitnesses(t)
 	c.startNodes(second)
 	c.waitForVoterCount(2)
 	c.waitForNewLineage(oldLineage)

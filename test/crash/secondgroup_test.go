@@ -60,9 +60,11 @@ func (c *testCluster) waitForVoterCount(expectedCount int) {
 	})
 }
 
-// readLineageFile returns the durable content of the file, or "" if there is none.
-func (node *testNode) readLineageFile() string {
-	file, err := vfstest.CrashClone(node.metadataDisk, vfs.CrashCloneCfg{}).Open(filepath.Join(node.settings.Directory, "root-lineage.json"))
+func (node *testNode) readLineageFile() string { return node.readDurableFile("root-lineage.json") }
+
+// readDurableFile returns the durable content of the file name in the node's directory, or "" if there is none.
+func (node *testNode) readDurableFile(name string) string {
+	file, err := vfstest.CrashClone(node.metadataDisk, vfs.CrashCloneCfg{}).Open(filepath.Join(node.settings.Directory, name))
 	if err != nil {
 		return ""
 	}
@@ -93,7 +95,14 @@ func (c *testCluster) replaceAdminClients() {
 	c.createClients(config.Admin{Seeds: gateway.Seeds, CredentialsFile: credentialsFile}, c.getTarget())
 }
 
-// A server returns with a disk from the time when it was the sole voter. No recovery rule can keep it from leading a
+// cloneDiskWithoutWitnesses omits the file root-record, because running witnesses would keep a second root from forming.
+func (node *testNode) cloneDiskWithoutWitnesses(t *testing.T) *vfs.MemFS {
+	disk := vfstest.CrashClone(node.metadataDisk, vfs.CrashCloneCfg{})
+	require.NoError(t, disk.RemoveAll(filepath.Join(node.settings.Directory, "root-record")))
+	return disk
+}
+
+// A server returns with a disk from the time when it was the sole voter, and knows no witness. No recovery rule can keep it from leading a
 // second root and a second group of the tablet, which then add a member of their own. The real groups are stopped
 // meanwhile, and the storage nodes have lost power since they last heard of them.
 func TestSecondGroupDestroysNothing(t *testing.T) {
@@ -103,7 +112,7 @@ func TestSecondGroupDestroysNothing(t *testing.T) {
 	early, garbage := c.putObjects("early/", []int64{rowSize}), c.putObjects("garbage/", mixedSizes)
 	require.NoError(t, c.s3.DeleteObjects(c.ctx, garbage))
 	oldLineage := c.waitForNewLineage("")
-	oldDisk := vfstest.CrashClone(first.metadataDisk, vfs.CrashCloneCfg{})
+	oldDisk := first.cloneDiskWithoutWitnesses(t)
 
 	c.startNodes(second)
 	c.waitForVoterCount(2)
@@ -151,7 +160,7 @@ func TestMovesOfSecondGroupDestroyNothing(t *testing.T) {
 	objects := c.putObjects("objects/", memberSizes)
 	sources := c.listObjectVolumes(objects...)
 	oldLineage := c.waitForNewLineage("")
-	oldDisk := vfstest.CrashClone(first.metadataDisk, vfs.CrashCloneCfg{})
+	oldDisk := first.cloneDiskWithoutWitnesses(t)
 	c.startNodes(second)
 	c.waitForVoterCount(2)
 	c.waitForNewLineage(oldLineage)

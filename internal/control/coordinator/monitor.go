@@ -74,7 +74,13 @@ func (m *monitor) probeGroups(ctx context.Context, clusterMap *cluster.Map, grou
 	request := ProbeRequest{Root: new(m.getRootRecord(clusterMap)), Caps: &Caps{
 		Conversion: clusterMap.Settings.ConversionCap, Repair: clusterMap.Settings.RepairCap, Pause: clusterMap.GetPause(),
 	}}
+	// The lineage is read after the heads, so it is not stale.
+	heads := m.listLineageHeads(clusterMap)
 	if lineage, err := tablet.ViewUnconfirmed(m.leader, m.readRootLineage); err == nil {
+		if isRefusedByMajority(lineage, heads) {
+			// This is a second root, and the real members would wait for the members in its record.
+			request.Root.Membership = tablet.Membership{}
+		}
 		request.LineageHead = lineage.GetHead()
 		request.LineageHead.IssuerID = lineage.IssuerID
 	}

@@ -53,9 +53,8 @@ func (m *monitor) detectRootRegression(editor mapEditor) error {
 	return nil
 }
 
-// addLineageRefusals reports the nodes that are up and know a token which the root lacks. Their files need no quarantine, because
-// they refuse every call that this root has confirmed. The lineage is read after the replies, so it is not stale.
-func (m *monitor) addLineageRefusals(ctx context.Context, clusterMap *cluster.Map, report *Report) error {
+// listLineageHeads returns the head in the latest reply of each node that is up, by name.
+func (m *monitor) listLineageHeads(clusterMap *cluster.Map) map[string]storage.Lineage {
 	heads := map[string]storage.Lineage{}
 	m.mutex.Lock()
 	for id, seen := range m.observations {
@@ -64,6 +63,26 @@ func (m *monitor) addLineageRefusals(ctx context.Context, clusterMap *cluster.Ma
 		}
 	}
 	m.mutex.Unlock()
+	return heads
+}
+
+// isRefusedByMajority counts only those of heads that have a token.
+func isRefusedByMajority(lineage storage.Lineage, heads map[string]storage.Lineage) bool {
+	refusalCount, acceptanceCount := 0, 0
+	for _, head := range heads {
+		if !lineage.Extends(head) {
+			refusalCount++
+		} else if len(head.Tokens) > 0 {
+			acceptanceCount++
+		}
+	}
+	return refusalCount > acceptanceCount
+}
+
+// addLineageRefusals reports the nodes that are up and know a token which the root lacks. Their files need no quarantine, because
+// they refuse every call that this root has confirmed. The lineage is read after the replies, so it is not stale.
+func (m *monitor) addLineageRefusals(ctx context.Context, clusterMap *cluster.Map, report *Report) error {
+	heads := m.listLineageHeads(clusterMap)
 	lineage, err := tablet.View(ctx, m.leader, m.readRootLineage)
 	if err != nil {
 		return err

@@ -61,15 +61,16 @@ func (service *Service) loadSnapshot(reader tablet.Reader) (*snapshot, error) {
 // storedMap is nil if host has no readable map.
 func ReadStoredMap(host *tablet.Host) (storedMap *cluster.Map, appliedIndex uint64) {
 	var loaded *snapshot
+	var loadedIndex uint64
 	err := host.ViewStoredState(metadata.RootTablet, func(reader tablet.Reader, index uint64) (err error) {
-		appliedIndex = index
+		loadedIndex = index
 		loaded, err = NewService(nil).loadSnapshot(reader)
 		return err
 	})
 	if err != nil {
 		return nil, 0
 	}
-	return loaded.Map, appliedIndex
+	return loaded.Map, loadedIndex
 }
 
 // reloadRecords returns all records of source. It reuses those of previous whose version is unchanged.

@@ -87,6 +87,27 @@ func TestFormerMembersWithSeveralOldDisksWaitForTheRecord(t *testing.T) {
 	}
 }
 
+// Seven replies complete a recovery. Only one former member reads the record, which takes 3 s.
+func TestSevenFormerMembersWaitForAPendingRecord(t *testing.T) {
+	runSeeds(t, "8 voters", func(t *testing.T, seed uint64) time.Duration {
+		s, returning, _, recorded := replaceAllMembers(t, seed, 8, 4)
+		reader := returning[seed%7]
+		s.isRecordPending = map[*simulatedNode]bool{reader: true}
+		s.getRecordedMembership = func(node *simulatedNode) (Membership, bool) {
+			if node == reader && !s.isRecordPending[node] {
+				return recorded, false
+			}
+			return Membership{}, false
+		}
+		s.isolateGroup(listNodeIDs(returning)...)
+		s.startNodes(returning)
+		s.requireNoLeader(3*time.Second, returning)
+		s.isRecordPending = nil
+		s.requireNoLeader(3*s.repairDelay, returning)
+		return 0
+	})
+}
+
 // The record still shows the first membership, and is known to all. That makes no difference with one old disk.
 func TestRecordThatLagsAChangeElectsNoFormerMember(t *testing.T) {
 	runSeeds(t, "8 voters", func(t *testing.T, seed uint64) time.Duration {

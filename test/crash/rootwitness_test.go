@@ -1,0 +1,98 @@
+package crash
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/control/coordinator"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet/vfstest"
+)
+
+// The recovery of a sole voter waits for nobody.
+func TestRunningWitnessesStopAFormerSoleVoter(t *testing.T) {
+	c := startSoleVoterCluster(t)
+	gateway, first, second := c.metadataNodes[0], c.metadataNodes[1], c.metadataNodes[2]
+	c.waitUntil("the voter has stored its witnesses", func() string {
+		content := first.readDurableFile("root-record")
+		if !slices.ContainsFunc(c.storageNodes, func(node *testNode) bool { return strings.Contains(content, node.settings.Address) }) {
+			return "root-record lists no storage node"
+		}
+		return ""
+	})
+	oldDisk := vfstest.CrashClone(first.metadataDisk, vfs.CrashCloneCfg{})
+	c.startNodes(second)
+	c.probeAfterVoterChange(2)
+	objects := c.putObjects("late/", smallSizes)
+	c.stopNodes(gateway, first, second)
+	firstDisk := first.metadataDisk
+
+	first.metadataDisk = oldDisk
+	c.replaceAdminClients()
+	first.startServer()
+	ctx, cancel := context.WithTimeout(c.ctx, 3*time.Second)
+	defer cancel()
+	for ctx.Err() == nil {
+		_, err := c.client.SyncMap(ctx)
+		require.Error(t, err, "the former sole voter leads a second root")
+		time.Sleep(50 * time.Millisecond)
+	}
+	c.stopNodes(first)
+
+	first.metadataDisk = firstDisk
+	c.startNodes(gateway, first, second)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+}
+
+// probeAfterVoterChange returns after a round of probes from a map in which the root has completed its change to expectedCount voters.
+func (c *testCluster) probeAfterVoterChange(expectedCount int) {
+	c.t.Helper()
+	c.waitUntil("the map has the root's new voters", func() string {
+		clusterMap, err := c.client.SyncMap(c.ctx)
+		if err != nil {
+			return err.Error()
+		}
+		if membership := clusterMap.GetRootRecord().Membership; len(membership.Voters) != expectedCount || len(membership.OutgoingVoters) > 0 {
+			return fmt.Sprintf("%+v", membership)
+		}
+		return ""
+	})
+	_, err := coordinator.CheckNodes.Call(c.ctx, c.client.Router, metadata.RootTablet, 0)
+	require.NoError(c.t, err)
+}
+
+// The second root adds a member at an index beyond the real root's log. Witnesses with that record would make the real members wait for it.
+func TestRefusedSecondRootLeavesNoRecordThatStopsTheRealOne(t *testing.T) {
+	c := startSoleVoterCluster(t)
+	gateway, first, second := c.metadataNodes[0], c.metadataNodes[1], c.metadataNodes[2]
+	objects := c.putObjects("early/", smallSizes)
+	oldLineage := c.waitForNewLineage("")
+	oldDisk := first.cloneDiskWithoutWitnesses(t)
+	c.startNodes(second)
+	c.waitForVoterCount(2)
+	c.waitForNewLineage(oldLineage)
+	c.stopNodes(gateway, first, second)
+	firstDisk, secondDisk := first.metadataDisk, second.metadataDisk
+
+	first.metadataDisk, second.metadataDisk = oldDisk, vfs.NewCrashableMem()
+	c.replaceAdminClients()
+	c.startNodes(first)
+	for range 100 {
+		require.NoError(t, c.admin.CollectGarbage(c.ctx, false))
+	}
+	c.startNodes(second)
+	c.probeAfterVoterChange(2)
+	c.stopNodes(first, second)
+
+	first.metadataDisk, second.metadataDisk = firstDisk, secondDisk
+	c.replaceAdminClients()
+	c.startNodes(gateway, first, second)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+}
