@@ -4,7 +4,7 @@
 - **Symptom.** All 8 servers ran on new ports, 2 of them with empty directories. The cluster refused requests for the repair delay.
 - **Cause.** A voter counted as replaced only if another node answered at its former address, where nothing listened any more.
 - **Fix.** It also does once every seed has answered as another node, provided that the recovering server's own address has changed.
-  That lost writes ([F193](f193-omitted-seeds-count-as-lost.md)), so each such voter now also needs a server that replaces it.
+  That lost writes ([F193](f193-omitted-seeds-count-as-lost.md)), so each such voter now also needs a server that has taken its name.
 - **Rejected.** Dropping that proviso. Older nodes' seeds may lack a newer server, which would then count as lost after 5 s of a slow boot.
 - **Cost.** Until there is a leader, errors still name the former addresses.
 - **Test.** `TestColdStartAtNewAddressesDoesNotWaitForEmptiedServers`.

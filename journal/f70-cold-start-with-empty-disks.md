@@ -8,6 +8,6 @@ Model-run tests of the metadata engine and of restores started all 8 servers, tw
 | Only `metadata/` was empty, in a restored cluster | The server was in restore epoch 0, and refused the polls | It answers polls of a later epoch as empty, and does not adopt that epoch |
 
 A replaced voter is lost and not empty, since its disk may only be unmounted. So a recovery still assumes one old disk. The cost is that two old disks beside
-two replaced ones, which exceeds the fault limit, are no longer protected by the repair delay.
+two replaced ones, which exceeds the fault limit, are no longer protected by the repair delay. Since [F193](f193-omitted-seeds-count-as-lost.md), another node must also have the voter's name.
 
 Test: `TestColdStartDoesNotWaitForServersThatRunWithEmptyDisks`.
