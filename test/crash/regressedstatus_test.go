@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"restripe/internal/tablet/vfstest"
 )
 
 func TestLostMovesAreAnOutage(t *testing.T) {
@@ -17,7 +19,7 @@ func TestLostMovesAreAnOutage(t *testing.T) {
 	gateway, voter := c.metadataNodes[0], c.metadataNodes[1]
 	c.waitForNewLineage("")
 	objects := c.putObjects("moved/", smallSizes)
-	oldDisk := voter.metadataDisk.CrashClone(vfs.CrashCloneCfg{})
+	oldDisk := vfstest.CrashClone(voter.metadataDisk, vfs.CrashCloneCfg{})
 	c.moveObjects(objects)
 	require.Empty(t, c.getStatus().Outages)
 
