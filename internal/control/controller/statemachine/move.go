@@ -60,6 +60,22 @@ func (d *decision) decideDrain() Step {
 	if err != nil {
 		return d.newShortage("too few other nodes with free space: %v", err)
 	}
+	step := d.beginDrain(slots)
+	if step.Action != Wait || placement.GetToleratedDomain(d.Code.DataSlots, d.Profile, slots) >= d.Map.GetToleratedDomain(&d.Volume) {
+		return step
+	}
+	// A parity slot needs a node without a data slot. If that node's rack or host has ParityCount chunks of a stripe, data slots must leave it.
+	return d.retryForDataSlots(d.Profile, func(placer *decision) Step {
+		relocated, isBetter := placement.Relocate(placer.newPlacementRequest(qos.ClassConversion, d.Profile, slots))
+		if !isBetter {
+			return step
+		}
+		return d.beginDrain(relocated)
+	})
+}
+
+// beginDrain moves the volume to slots, unless they lower a tolerance or leave its cohort without permission.
+func (d *decision) beginDrain(slots []placement.Node) Step {
 	obstacle := d.checkMovedSlots(slots, d.Profile, d.Map.GetTargetProfile(&d.Volume))
 	if obstacle.Reason == "" && placement.SpansCohorts(slots) {
 		slots, obstacle = d.resolveSharedDrain(slots)

@@ -1,6 +1,7 @@
 package statemachine_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/placement"
 	"restripe/internal/shard"
 )
 
@@ -92,6 +94,56 @@ func TestDrainIsBlockedWithTheReason(t *testing.T) {
 		require.True(t, step.IsBlocked)
 		require.Contains(t, step.Reason, expectedReason)
 	}
+}
+
+func TestDrainMovesOtherSlotsToKeepTheToleratedDomain(t *testing.T) {
+	// The groups are the nodes of two stripes, of the parity slots, and those without a slot.
+	for _, labels := range []string{"aabbcc" + "aabbcc" + "abc" + "a", "aaabcd" + "aaabcd" + "bcd" + "aa", "aaabcd" + "bbccdd" + "bcd" + "a"} {
+		for _, domain := range []placement.Domain{placement.RackDomain, placement.HostDomain} {
+			for slot := range dataSlotCount + narrowProfile.ParityCount {
+				t.Run(fmt.Sprintf("%s/%s/slot %d", labels, domain, slot), func(t *testing.T) {
+					m := newLabelledModel(t, domain, labels)
+					m.checkDrainKeepsTolerance(m.getSlotNode(slot), domain)
+				})
+			}
+		}
+	}
+}
+
+func TestDrainMovesOtherSlotsToNodesWithoutRoomForParity(t *testing.T) {
+	m := newLabelledModel(t, placement.RackDomain, "aabbcc"+"aabbcc"+"abc"+"a")
+	m.record.IsSealed = true
+	for _, node := range m.nodes[:dataSlotCount] {
+		node.FreeBytes = m.readVolumeState().Usage.GetStoredBytes(m.record.Shards[0].Role)
+	}
+	m.checkDrainKeepsTolerance(m.getSlotNode(dataSlotCount+2), placement.RackDomain)
+}
+
+// newLabelledModel returns a volume of narrowProfile, with one node for each letter of labels, which names its rack or its host.
+func newLabelledModel(t *testing.T, domain placement.Domain, labels string) *model {
+	m := newMoveModel(t, narrowProfile, len(labels), 1)
+	for index, node := range m.nodes {
+		label := labels[index : index+1]
+		if node.Address = label + ":7100"; domain == placement.RackDomain {
+			node.Rack, node.Address = label, node.Name+":7100"
+		}
+	}
+	return m
+}
+
+// checkDrainKeepsTolerance drains node, and requires after each step that the volume survives the loss of a domain or of 3 nodes.
+func (m *model) checkDrainKeepsTolerance(node *modelNode, domain placement.Domain) {
+	node.intent = drainIntent
+	m.syncMaps(cluster.NodeDown)
+	require.Equal(m.t, domain, m.cachedMap.GetToleratedDomain(&m.record.Volume))
+	for w := m.startWorker(); w.step.Action != statemachine.Wait; w = m.startWorker() {
+		w.runRemainingPhases()
+		require.Equal(m.t, 3, statemachine.GetFaultTolerance(m.cachedMap, m.readVolumeState()))
+		require.Equal(m.t, domain, m.cachedMap.GetToleratedDomain(&m.record.Volume))
+	}
+	require.Empty(m.t, m.decideStep().Reason)
+	m.checkConvergence(narrowProfile)
+	m.requireNoShardOn(node)
 }
 
 func TestCancelledDrainDiscardsItsCopy(t *testing.T) {
