@@ -51,9 +51,12 @@ func (streak FailureStreak) AddFailure(hasDeleted bool) FailureStreak {
 	return streak
 }
 
+// GetDuration returns the time from the first failure to the last.
+func (streak FailureStreak) GetDuration() time.Duration { return streak.lastAt.Sub(streak.firstAt) }
+
 // IsPersistent reports whether waves and collections stop waiting for the node.
 func (streak FailureStreak) IsPersistent() bool {
-	return streak.lastAt.Sub(streak.firstAt) >= deletionFailureTimeout
+	return streak.GetDuration() >= deletionFailureTimeout
 }
 
 // deletionTracker is one term's knowledge of droppedTable. Its zero value has yet to read the table.

@@ -29,6 +29,10 @@ const (
 	// sweepBatchSize nodes share one call to each tablet.
 	sweepBatchSize   = 32
 	sweepConcurrency = 8
+	// maxAwaitedSweepAttempts and sweepRotationTimeout bound the wait for a rotation over many servers. The timeout suffices
+	// for 9 servers whose attempts take 10 seconds each.
+	maxAwaitedSweepAttempts = 16
+	sweepRotationTimeout    = 80 * time.Second
 )
 
 // CountPendingSweeps returns the number of nodes that are up and may hold orphans that they are able to delete.
@@ -60,11 +64,15 @@ type sweepFailure struct {
 	message string
 	// retryCount counts the sweeps that have been requested since the first failure.
 	retryCount int
+	// failureCount counts the failed sweeps, and serverCount the servers of the latest rotation.
+	failureCount, serverCount int
 }
 
-// isAbandoned reports whether waves and collections no longer wait for the sweep of node.
+// isAbandoned reports whether waves and collections no longer wait for the sweep of node. A failure may be that of one
+// server's link, so they wait for an attempt by each server.
 func (failure sweepFailure) isAbandoned(clusterMap *cluster.Map, node cluster.Node) bool {
-	return failure.IsPersistent() && failure.attempt.coversEpochs(clusterMap, node)
+	isRotationOver := failure.failureCount >= min(failure.serverCount, maxAwaitedSweepAttempts) || failure.GetDuration() >= sweepRotationTimeout
+	return failure.IsPersistent() && isRotationOver && failure.attempt.coversEpochs(clusterMap, node)
 }
 
 // sweeper has each node swept once per node generation, collection epoch, root lineage and sweepInterval.
@@ -152,7 +160,10 @@ func (s *sweeper) addResult(id topology.NodeID, attempt sweepRecord, result cont
 		s.records[id] = attempt
 		delete(s.failures, id)
 	} else {
-		s.failures[id] = sweepFailure{s.failures[id].AddFailure(result.DeletedCount > 0), attempt, result.Failure, s.failures[id].retryCount}
+		failure := s.failures[id]
+		failure.FailureStreak, failure.attempt, failure.message = failure.AddFailure(result.DeletedCount > 0), attempt, result.Failure
+		failure.failureCount++
+		s.failures[id] = failure
 	}
 }
 
@@ -167,12 +178,12 @@ func (s *sweeper) selectServer(node topology.NodeID, primary topology.Peer, othe
 	}
 	servers := append(slices.DeleteFunc(slices.Clone(others), func(peer topology.Peer) bool { return peer == primary }), primary)
 	selected := servers[failure.retryCount%len(servers)]
-	failure.retryCount++
+	failure.retryCount, failure.serverCount = failure.retryCount+1, len(servers)
 	s.failures[node] = failure
 	return selected
 }
 
-// listOtherServers returns the metadata servers that are up and responsive, except this one. If there is none, it returns the excluded ones.
+// listOtherServers returns the metadata servers that are responsive, except this one: those that are up, and then the excluded ones.
 func (c *coordinator) listOtherServers(clusterMap *cluster.Map) []topology.Peer {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -186,10 +197,7 @@ func (c *coordinator) listOtherServers(clusterMap *cluster.Map) []topology.Peer 
 			excluded = append(excluded, node.GetPeer())
 		}
 	}
-	if len(up) == 0 {
-		return excluded
-	}
-	return up
+	return append(up, excluded...)
 }
 
 func (c *coordinator) countPendingSweeps(ctx context.Context, collectionEpoch uint64) (int, error) {
