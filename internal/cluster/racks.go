@@ -17,6 +17,11 @@ func IsRackTolerant(nodes []Node, profile erasure.Profile) bool {
 	return GetAttainableDomain(nodes, profile) == placement.RackDomain
 }
 
+// IsHostTolerant is IsRackTolerant for the loss of any host.
+func IsHostTolerant(nodes []Node, profile erasure.Profile) bool {
+	return GetAttainableDomain(nodes, profile) >= placement.HostDomain
+}
+
 // GetAttainableDomain returns the largest failure domain whose loss a stripe of profile on nodes can survive.
 func GetAttainableDomain(nodes []Node, profile erasure.Profile) placement.Domain {
 	candidates := make([]placement.Node, len(nodes))
@@ -47,6 +52,11 @@ func (node Node) isPermanentStorage() bool {
 // RequiresRackTolerance reports whether GetRequiredDomain is the rack.
 func (current *Map) RequiresRackTolerance(profile erasure.Profile) bool {
 	return current.GetRequiredDomain(profile) == placement.RackDomain
+}
+
+// RequiresHostTolerance reports whether GetRequiredDomain is the host or the rack.
+func (current *Map) RequiresHostTolerance(profile erasure.Profile) bool {
+	return current.GetRequiredDomain(profile) >= placement.HostDomain
 }
 
 // ListSlots describes the node of each slot of volume to package placement.

@@ -17,6 +17,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
@@ -187,19 +188,28 @@ func (r *restorer) restoreCluster(ctx context.Context, report *RestoreReport) (e
 	return err
 }
 
-// selectUndoneSplit returns the split of the widest profile that the racks of the backup allow, because it needs the most racks.
-func (r *restorer) selectUndoneSplit() (selected cluster.UndoneSplit) {
+// selectUndoneSplit returns a split of a profile that the racks of the backup allow, or else its hosts.
+func (r *restorer) selectUndoneSplit() cluster.UndoneSplit {
 	backupMap := new(cluster.Map).ApplyDelta(r.clusterMap)
+	// The record names no domain, so it also splits volumes for a rack tolerance that the backup lacked. Only missing hosts justify that.
+	hasLostHosts := func(profile erasure.Profile) bool {
+		return backupMap.RequiresHostTolerance(profile) && !cluster.IsHostTolerant(r.survey.nodes.listStorageNodes(), profile)
+	}
+	return cmp.Or(r.selectWidestSplit(backupMap, backupMap.RequiresRackTolerance, cluster.IsRackTolerant), r.selectWidestSplit(backupMap, hasLostHosts, cluster.IsHostTolerant))
+}
+
+// selectWidestSplit returns the split of the widest profile that isEligible, because it needs the most racks or hosts.
+func (r *restorer) selectWidestSplit(backupMap *cluster.Map, isEligible func(erasure.Profile) bool, isTolerant func([]cluster.Node, erasure.Profile) bool) (selected cluster.UndoneSplit) {
 	var splits []cluster.UndoneSplit
 	for key := range r.survey.undoneSplits.Range {
 		splits = append(splits, key.(cluster.UndoneSplit))
 	}
 	if len(splits) == 0 {
-		splits = r.survey.splitEvidence.listPossibleSplits(r.survey.nodes)
+		splits = r.survey.splitEvidence.listPossibleSplits(r.survey.nodes, isTolerant)
 	}
 	for _, split := range splits {
 		split.WaveID = backupMap.Wave.ID
-		if cmp.Or(split.From.DataCount-selected.From.DataCount, selected.To.DataCount-split.To.DataCount) > 0 && backupMap.RequiresRackTolerance(split.From) {
+		if cmp.Or(split.From.DataCount-selected.From.DataCount, selected.To.DataCount-split.To.DataCount) > 0 && isEligible(split.From) {
 			selected = split
 		}
 	}

@@ -34,21 +34,25 @@ func (evidence *splitEvidence) addVolume(volume *metadata.Volume, files []shardF
 	evidence.parityHolders[volume.Profile] = holders
 }
 
-// listPossibleSplits returns a split for each profile that lacks that proof, and that is not rack tolerant on reachedNodes. Its
-// target is the widest profile that is.
-func (evidence *splitEvidence) listPossibleSplits(reachedNodes nodeSet) (splits []cluster.UndoneSplit) {
-	var nodes []cluster.Node
-	for _, info := range reachedNodes.listInfos() {
-		if info.HasRole(config.RoleStorage) {
-			nodes = append(nodes, cluster.Node{NodeInfo: info})
-		}
-	}
+// listPossibleSplits returns a split for each profile that lacks that proof, and that fails isTolerant on reachedNodes. Its
+// target is the widest profile that passes.
+func (evidence *splitEvidence) listPossibleSplits(reachedNodes nodeSet, isTolerant func([]cluster.Node, erasure.Profile) bool) (splits []cluster.UndoneSplit) {
+	nodes := reachedNodes.listStorageNodes()
 	for profile, holders := range evidence.parityHolders {
 		targets := cluster.ListWriteProfiles(profile)
-		index := slices.IndexFunc(targets, func(target erasure.Profile) bool { return cluster.IsRackTolerant(nodes, target) })
+		index := slices.IndexFunc(targets, func(target erasure.Profile) bool { return isTolerant(nodes, target) })
 		if index > 0 && len(holders) <= profile.ParityCount {
 			splits = append(splits, cluster.UndoneSplit{From: profile, To: targets[index]})
 		}
 	}
 	return splits
+}
+
+func (nodes nodeSet) listStorageNodes() (storageNodes []cluster.Node) {
+	for _, info := range nodes.listInfos() {
+		if info.HasRole(config.RoleStorage) {
+			storageNodes = append(storageNodes, cluster.Node{NodeInfo: info})
+		}
+	}
+	return storageNodes
 }

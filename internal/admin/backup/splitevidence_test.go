@@ -34,7 +34,7 @@ func TestSplitIsPossibleOnlyIfFewNodesHaveParityAndRacksAreMissing(t *testing.T)
 			node.Info = cluster.NodeInfo{ID: id, Rack: fmt.Sprint("r", index%rackCount), Roles: []config.Role{config.RoleStorage}}
 			nodes[id] = node
 		}
-		return evidence.listPossibleSplits(nodes)
+		return evidence.listPossibleSplits(nodes, cluster.IsRackTolerant)
 	}
 	require.Equal(t, []cluster.UndoneSplit{{From: wide, To: narrow}}, listSplits(1, 4))
 	require.Empty(t, listSplits(2, 4), "4 nodes have parity")

@@ -10,7 +10,7 @@ import (
 	"restripe/internal/shard"
 )
 
-// A pause, the policy or a lack of racks can hold the old parity of a conversion for any time. Nodes must be able to leave
+// A pause, the policy or a lack of racks or hosts can hold the old parity of a conversion for any time. Nodes must be able to leave
 // meanwhile, so their old parity is built on other nodes, and only the retiring shards on the leaving nodes are dropped.
 
 func (d *decision) isLeaving(entry metadata.Shard) bool {
@@ -59,8 +59,8 @@ func (d *decision) decideRetireLeaving(hold Step) Step {
 		}
 		return hold
 	}
-	if d.needsRetiringShardsForRacks(held...) {
-		return d.newShortage("too few racks: %s would not survive the loss of a rack", d.Profile)
+	if shortage := d.checkDomains(func(domain placement.Domain) bool { return d.needsRetiringShards(domain, held...) }); shortage.Reason != "" {
+		return shortage
 	}
 	return Step{Action: RetireLeaving, Shards: d.listStayingShards()}
 }

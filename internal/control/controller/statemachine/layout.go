@@ -341,10 +341,10 @@ func (d *decision) checkTargetPlacement(target erasure.Profile, slots []placemen
 	return d.checkHostTolerance(target, slots)
 }
 
-// checkHostTolerance refuses slots on which profile does not survive the loss of a host, if the volume does now and a new one must.
+// checkHostTolerance refuses slots on which profile does not survive the loss of a host, if the volume does now and requiresHostTolerance holds.
 func (d *decision) checkHostTolerance(profile erasure.Profile, slots []placement.Node) Step {
 	if placement.GetToleratedDomain(d.Code.DataSlots, profile, slots) == placement.NodeDomain &&
-		d.Map.GetToleratedDomain(&d.Volume) >= placement.HostDomain && d.Map.GetRequiredDomain(profile) >= placement.HostDomain {
+		d.Map.GetToleratedDomain(&d.Volume) >= placement.HostDomain && d.requiresHostTolerance(profile) {
 		return d.newShortage("too few hosts: %s would not survive the loss of a host", profile)
 	}
 	return Step{}

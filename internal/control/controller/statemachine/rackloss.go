@@ -11,15 +11,25 @@ import (
 	"restripe/internal/shard"
 )
 
+// sharedDomains are the failure domains that can hold several chunks of a stripe, the largest first.
+var sharedDomains = []placement.Domain{placement.RackDomain, placement.HostDomain}
+
 // CanDecodeWithoutAnyRack reports whether shards decode every live row of a volume after the loss of any one rack.
 func CanDecodeWithoutAnyRack(clusterMap *cluster.Map, state *metadata.VolumeState, shards []metadata.Shard) bool {
+	return canDecodeWithoutAnyDomain(clusterMap, state, shards, placement.RackDomain)
+}
+
+func canDecodeWithoutAnyDomain(clusterMap *cluster.Map, state *metadata.VolumeState, shards []metadata.Shard, domain placement.Domain) bool {
+	getDomainName := func(entry metadata.Shard) string {
+		return clusterMap.Nodes[entry.Node].GetPlacementNode().GetDomainName(domain)
+	}
 	usedSlots, shardCounts := max(1, state.Usage.GetMaxUsedSlots()), map[string]int{}
 	for _, entry := range shards {
-		shardCounts[clusterMap.Nodes[entry.Node].Rack]++
+		shardCounts[getDomainName(entry)]++
 	}
 	tolerance := erasure.GetFaultTolerance(newPlanShards(shards), usedSlots)
-	for rack, shardCount := range shardCounts {
-		isOutside := func(entry metadata.Shard) bool { return clusterMap.Nodes[entry.Node].Rack != rack }
+	for name, shardCount := range shardCounts {
+		isOutside := func(entry metadata.Shard) bool { return getDomainName(entry) != name }
 		if shardCount > tolerance && erasure.GetFaultTolerance(newPlanShards(filterShards(shards, isOutside)), usedSlots) < 0 {
 			return false
 		}
@@ -27,51 +37,84 @@ func CanDecodeWithoutAnyRack(clusterMap *cluster.Map, state *metadata.VolumeStat
 	return tolerance >= 0
 }
 
-// needsRetiringShardsForRacks reports whether the volume survives the loss of any rack only with other retiring shards than
+// survivesDomainLoss counts the retiring shards too.
+func (d *decision) survivesDomainLoss(domain placement.Domain) bool {
+	return canDecodeWithoutAnyDomain(d.Map, &d.VolumeState, filterShards(d.ListCommittedShards(), d.mayServeReads), domain)
+}
+
+// checkDomains returns a shortage of the largest of sharedDomains for which isExposed holds.
+func (d *decision) checkDomains(isExposed func(placement.Domain) bool) Step {
+	if index := slices.IndexFunc(sharedDomains, isExposed); index >= 0 {
+		return d.newShortage("too few %ss: %s would not survive the loss of a %[1]s", sharedDomains[index], d.Profile)
+	}
+	return Step{}
+}
+
+// requiresHostTolerance reports whether a volume at profile must survive the loss of a host, by the current nodes or by those of
+// the backup. Otherwise the policy may merge a host-tolerant volume to profile.
+func (d *decision) requiresHostTolerance(profile erasure.Profile) bool {
+	return d.hasUndoneSplit(profile) || d.Map.RequiresHostTolerance(profile)
+}
+
+// needsRetiringShards reports whether the volume survives the loss of any domain only with other retiring shards than
 // kept. After a restore they can be on other nodes than the current slots.
-func (d *decision) needsRetiringShardsForRacks(kept ...metadata.Shard) bool {
-	return !CanDecodeWithoutAnyRack(d.Map, &d.VolumeState, slices.Concat(d.Shards, filterShards(kept, d.mayServeReads))) &&
-		CanDecodeWithoutAnyRack(d.Map, &d.VolumeState, filterShards(d.ListCommittedShards(), d.mayServeReads))
+func (d *decision) needsRetiringShards(domain placement.Domain, kept ...metadata.Shard) bool {
+	return !canDecodeWithoutAnyDomain(d.Map, &d.VolumeState, slices.Concat(d.Shards, filterShards(kept, d.mayServeReads)), domain) &&
+		d.survivesDomainLoss(domain) && (domain == placement.RackDomain || d.hasRestoredSplitParity() || d.requiresHostTolerance(d.Profile))
 }
 
 func (d *decision) mayServeReads(entry metadata.Shard) bool {
 	return entry.Damage == metadata.Intact && !d.Map.Nodes[entry.Node].GetShardState().IsGone()
 }
 
-// needsRepeatedSplit reports whether a restore has undone a split, and has found too little of its parity for the volume to
-// survive the loss of a rack.
-func (d *decision) needsRepeatedSplit() bool {
+// hasRestoredSplitParity reports whether a restore has undone a split, and has found some of its parity.
+func (d *decision) hasRestoredSplitParity() bool {
 	isRestoredParity := func(entry metadata.Shard) bool {
 		return !entry.Role.IsData() && entry.HasMissedScrub && d.Map.Restore.Epoch.IsLaterThan(d.GetShardID(entry))
 	}
-	return d.RetiringProfile != nil && lowersTolerance(*d.RetiringProfile, d.Profile) && slices.ContainsFunc(d.Retiring, isRestoredParity) &&
-		!CanDecodeWithoutAnyRack(d.Map, &d.VolumeState, filterShards(d.ListCommittedShards(), d.mayServeReads)) && d.Map.RequiresRackTolerance(*d.RetiringProfile)
+	return d.RetiringProfile != nil && lowersTolerance(*d.RetiringProfile, d.Profile) && slices.ContainsFunc(d.Retiring, isRestoredParity)
+}
+
+// needsRepeatedSplit reports whether a restore has undone a split, and has found too little of its parity for the volume to
+// survive the loss of a domain.
+func (d *decision) needsRepeatedSplit(domain placement.Domain) bool {
+	return d.hasRestoredSplitParity() && !d.survivesDomainLoss(domain) && d.Map.GetRequiredDomain(*d.RetiringProfile) >= domain &&
+		(domain == placement.RackDomain || d.requiresHostTolerance(d.Profile))
+}
+
+// hasUndoneSplit reports whether Restore.UndoneSplit applies to the volume at profile.
+func (d *decision) hasUndoneSplit(profile erasure.Profile) bool {
+	split := d.Map.Restore.UndoneSplit
+	return profile == split.From && d.Map.Wave.ID == split.WaveID && d.Map.Restore.Epoch.IsLaterThan(shard.ID{Volume: d.ID})
 }
 
 // mayHaveLostSplitParity is needsRepeatedSplit for a volume whose split only the parity of other volumes suggests.
-func (d *decision) mayHaveLostSplitParity() bool {
-	split := d.Map.Restore.UndoneSplit
-	return d.Profile == split.From && d.Map.Wave.ID == split.WaveID && d.Map.Restore.Epoch.IsLaterThan(shard.ID{Volume: d.ID}) &&
-		!CanDecodeWithoutAnyRack(d.Map, &d.VolumeState, filterShards(d.ListCommittedShards(), d.mayServeReads))
+func (d *decision) mayHaveLostSplitParity(domain placement.Domain) bool {
+	return d.hasUndoneSplit(d.Profile) && !d.survivesDomainLoss(domain)
 }
 
-// decideRepeatedSplit is the relocation of a healthy volume that no slots can make rack tolerant in its current profile.
+// decideRepeatedSplit is the relocation of a healthy volume that no slots can make rack or host tolerant in its current profile.
 func (d *decision) decideRepeatedSplit() Step {
-	profile := d.Map.Restore.UndoneSplit.To
-	if d.needsRepeatedSplit() {
-		profile = *d.RetiringProfile
-	} else if !d.mayHaveLostSplitParity() {
-		return Step{}
+	for _, domain := range sharedDomains {
+		profile := d.Map.Restore.UndoneSplit.To
+		if d.needsRepeatedSplit(domain) {
+			profile = *d.RetiringProfile
+		} else if !d.mayHaveLostSplitParity(domain) {
+			continue
+		}
+		if step := d.retryForDataSlots(profile, func(placer *decision) Step { return placer.beginRepeatedSplit(profile, domain) }); !step.IsIdle() {
+			return step
+		}
 	}
-	return d.retryForDataSlots(profile, func(placer *decision) Step { return placer.beginRepeatedSplit(profile) })
+	return Step{}
 }
 
-func (d *decision) beginRepeatedSplit(profile erasure.Profile) Step {
+func (d *decision) beginRepeatedSplit(profile erasure.Profile, domain placement.Domain) Step {
 	slots := d.resizeSlots(d.listSlots(), profile)
 	if relocated, isBetter := placement.Relocate(d.newPlacementRequest(qos.ClassConversion, profile, slots)); isBetter {
 		slots = relocated
 	}
-	if quality := placement.Evaluate(d.Code.DataSlots, profile, slots); !quality.HasDistinctNodes || !quality.IsRackTolerant {
+	if !placement.Evaluate(d.Code.DataSlots, profile, slots).HasDistinctNodes || placement.GetToleratedDomain(d.Code.DataSlots, profile, slots) < domain {
 		return Step{}
 	}
 	return d.recordOperation(&metadata.Operation{Class: qos.ClassRepair, Profile: profile, SpaceUse: new(shard.ClientUse)}, slots)

@@ -6,6 +6,7 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/placement"
 	"restripe/internal/shard"
 )
 
@@ -68,10 +69,14 @@ func (d *decision) checkRetirementHold() Step {
 	case !lowersTolerance(*d.RetiringProfile, d.Profile):
 	case lowersTolerance(d.Map.GetTargetProfile(&d.Volume), d.Profile):
 		return newWait("the policy needs the retiring parity again")
-	case d.losesRackTolerance(*d.RetiringProfile, d.Profile, d.listSlots()) || d.needsRetiringShardsForRacks() || d.needsRepeatedSplit():
+	case d.losesRackTolerance(*d.RetiringProfile, d.Profile, d.listSlots()):
 		return d.newShortage("too few racks: %s would not survive the loss of a rack", d.Profile)
 	case isExposedByDisputedRack(&d.Volume, d.Map):
 		return newBlocked("a node has an unconfirmed rack, with which %s may need the retiring parity", d.Profile)
+	default:
+		return d.checkDomains(func(domain placement.Domain) bool {
+			return d.needsRetiringShards(domain) || d.needsRepeatedSplit(domain)
+		})
 	}
 	return Step{}
 }
