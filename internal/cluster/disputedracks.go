@@ -24,6 +24,18 @@ func (current *Map) GetReportedRack(id topology.NodeID) string {
 	return strings.ToLower(node.Rack)
 }
 
+// ApplyReportedRacks returns the map as if all disputed racks were confirmed, or nil if there is none.
+func (current *Map) ApplyReportedRacks() *Map {
+	nodes := current.ListNodes(current.HasDisputedRack)
+	if len(nodes) == 0 {
+		return nil
+	}
+	for index, node := range nodes {
+		nodes[index].Rack = node.UnconfirmedLabels.Rack
+	}
+	return current.ApplyDelta(Delta{Version: current.Version, Nodes: nodes})
+}
+
 // GetReportedTolerance is placement.GetToleratedDomain with each of slots in its GetReportedRack.
 func (current *Map) GetReportedTolerance(dataSlots int, profile erasure.Profile, slots []placement.Node) placement.Domain {
 	slots = slices.Clone(slots)

@@ -74,3 +74,21 @@ func TestReplacedShardStaysWhileADisputedRackExposesTheVolume(t *testing.T) {
 	m.runUntil(statemachine.Wait)
 	require.Empty(t, m.record.Retiring)
 }
+
+// No profile survives the loss of one of the 2 recorded racks, and only 6+3 that of one of the 4 reported ones.
+func TestRetiringParityStaysIfOnlyTheReportedRacksNeedIt(t *testing.T) {
+	m := newModel(t, modelOptions{basis: erasure.Nested, profile: narrowProfile, nodeCount: 15, rackCount: 2})
+	m.convertTo(wideProfile)
+	m.runUntil(statemachine.Retire)
+	for index, node := range m.nodes {
+		m.setReportedRack(node, []string{"rack0", "rack1", "rack2", "rack3"}[index%4])
+	}
+	m.requireWait("unconfirmed rack", true)
+	require.NotEmpty(t, m.record.Retiring)
+
+	for _, node := range m.nodes {
+		m.setReportedRack(node, node.Rack)
+	}
+	m.requireWait("", false)
+	require.Empty(t, m.record.Retiring)
+}

@@ -59,7 +59,7 @@ func (d *decision) decideRetireLeaving(hold Step) Step {
 		}
 		return hold
 	}
-	if shortage := d.checkDomains(func(domain placement.Domain) bool { return d.needsRetiringShards(domain, held...) }); shortage.Reason != "" {
+	if shortage := d.checkDomains(func(view *decision, domain placement.Domain) bool { return view.needsRetiringShards(domain, held...) }); shortage.Reason != "" {
 		return shortage
 	}
 	return Step{Action: RetireLeaving, Shards: d.listStayingShards()}

@@ -42,10 +42,20 @@ func (d *decision) survivesDomainLoss(domain placement.Domain) bool {
 	return canDecodeWithoutAnyDomain(d.Map, &d.VolumeState, filterShards(d.ListCommittedShards(), d.mayServeReads), domain)
 }
 
-// checkDomains returns a shortage of the largest of sharedDomains for which isExposed holds.
-func (d *decision) checkDomains(isExposed func(placement.Domain) bool) Step {
-	if index := slices.IndexFunc(sharedDomains, isExposed); index >= 0 {
-		return d.newShortage("too few %ss: %s would not survive the loss of a %[1]s", sharedDomains[index], d.Profile)
+// checkDomains returns a shortage of the largest of sharedDomains for which isExposed holds, by the recorded racks or by the reported ones.
+func (d *decision) checkDomains(isExposed func(*decision, placement.Domain) bool) Step {
+	var reported decision
+	if d.hasRestoredSplitParity() || d.ContainsShard(func(entry metadata.Shard) bool { return d.Map.HasDisputedRack(d.Map.Nodes[entry.Node]) }) {
+		reported = *d
+		reported.Map = d.Map.ApplyReportedRacks()
+	}
+	for _, domain := range sharedDomains {
+		if isExposed(d, domain) {
+			return d.newShortage("too few %ss: %s would not survive the loss of a %[1]s", domain, d.Profile)
+		}
+		if reported.Map != nil && isExposed(&reported, domain) {
+			return newBlocked("a node has an unconfirmed rack, with which %s would not survive the loss of a %s", d.Profile, domain)
+		}
 	}
 	return Step{}
 }

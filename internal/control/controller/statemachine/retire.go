@@ -74,8 +74,8 @@ func (d *decision) checkRetirementHold() Step {
 	case isExposedByDisputedRack(&d.Volume, d.Map):
 		return newBlocked("a node has an unconfirmed rack, with which %s may need the retiring parity", d.Profile)
 	default:
-		return d.checkDomains(func(domain placement.Domain) bool {
-			return d.needsRetiringShards(domain) || d.needsRepeatedSplit(domain)
+		return d.checkDomains(func(view *decision, domain placement.Domain) bool {
+			return view.needsRetiringShards(domain) || view.needsRepeatedSplit(domain)
 		})
 	}
 	return Step{}
