@@ -88,7 +88,8 @@ func (current *volumeBuild) watchTargets(ctx context.Context, checks *sync.WaitG
 			}
 		})
 		checks.Go(func() {
-			if current.followsBegin && current.hasSlowDisk(ctx, target.Peer) {
+			// A target that is kept for its rack or host is replaced after further losses.
+			for current.followsBegin && current.hasSlowDisk(ctx, target.Peer) {
 				reportTarget(targetFault{node: target.Peer.ID, isSlow: true})
 			}
 		})

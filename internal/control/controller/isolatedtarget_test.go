@@ -63,3 +63,29 @@ func TestTargetDiskIsSlowOnceHalfOfAllSamplesAre(t *testing.T) {
 	require.True(t, c.hasSlowDisk(ctx, target.Peer))
 	require.GreaterOrEqual(t, sampleCount.Load(), int64(2*fastSampleCount))
 }
+
+// F252: a repair that has kept a slow target may have to replace it after further losses.
+func TestRepairReportsASlowTargetRepeatedly(t *testing.T) {
+	t.Parallel()
+	credentials := rpctest.NewCredentials(t)
+	target, leader := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1}), rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 2})
+	target.Server.SetDiskStatusSource(func() rpc.DiskStatus { return rpc.DiskStatus{Delay: diskSampleInterval} })
+	service := &Service{storage: storage.NewClient(leader.Client), cluster: &cluster.Client{RPC: leader.Client}}
+	current := &volumeBuild{stepRunner: &stepRunner{controller: &controller{Service: service}, followsBegin: true}}
+	current.state.Operation = &metadata.Operation{Class: qos.ClassRepair}
+	current.layout.Store(&storage.BuildLayout{Targets: []storage.Location{{Peer: target.Peer}}})
+
+	var checks sync.WaitGroup
+	defer checks.Wait()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	faults := current.watchTargets(ctx, &checks)
+	for reportCount := range 2 {
+		select {
+		case fault := <-faults:
+			require.Equal(t, targetFault{node: target.Peer.ID, isSlow: true}, fault)
+		case <-ctx.Done():
+			require.FailNow(t, "watchTargets has stopped reporting the slow target", "%d reports", reportCount)
+		}
+	}
+}
