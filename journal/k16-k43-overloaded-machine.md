@@ -25,7 +25,7 @@ Two tests in `internal/storage` later failed with the race detector at a load av
 
 | Test | Busy loops | Cause | Change |
 |---|---|---|---|
-| `TestHungDiskBoundsItsCallsAndRefusesTheRest` | 60 | Its timeout of 25 s included the TLS handshakes of 276 writes. Beside 130 loops the excess arrived after 86 s, and was refused within 3 s | A timeout of 20 s starts once a write waits for the budget |
+| `TestHungDiskBoundsItsCallsAndRefusesTheRest` | 60 | Its timeout of 25 s included the TLS handshakes of 276 writes. Beside 130 loops the excess arrived after 86 s, and was refused within 3 s | None. A timeout that started once the writes had arrived was undone, because a review found that it could miss a late refusal |
 | `TestThrottledBuilderIsNotDisconnected` | 130 | A read from the in-memory disk of its only source ran for 18 s. After 10 s that disk counts as hung, and its node refuses builds. A leader retries, and the test does not | None. A retry would hide the disconnection that the test detects |
 
 ## Other intermittent failures

@@ -1,10 +1,6 @@
 package storage
 
-import (
-	"context"
-
-	"restripe/internal/base/qos"
-)
+import "context"
 
 // ExhaustReadMemory takes all the memory that decodes and packed extents of 1 MiB can get, and never releases it.
 func (client *Client) ExhaustReadMemory(ctx context.Context) {
@@ -18,9 +14,4 @@ func (client *Client) ExhaustReadMemory(ctx context.Context) {
 	for err := error(nil); err == nil; {
 		_, err = client.memberMemory.AcquireBytes(ctx, extentBytes)
 	}
-}
-
-// HasTransferWaiters reports whether a call of class waits for the transfer budget.
-func (service *Service) HasTransferWaiters(class qos.Class) bool {
-	return service.transferMemory[class].HasWaiters()
 }

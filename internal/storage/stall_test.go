@@ -162,10 +162,7 @@ func TestHungDiskBoundsItsCallsAndRefusesTheRest(t *testing.T) {
 	for index := range cap(failures) {
 		writes.Go(func() { failures <- volume.writeBlock(qos.ClassClient, volume.shards[0], int64(index)) })
 	}
-	// Each write needs a TLS handshake, so on an overloaded machine the excess arrives late. The disk counts as hung after 10 seconds.
-	hasExcessArrived := func() bool { return volume.nodes[0].service.HasTransferWaiters(qos.ClassClient) || len(failures) > 0 }
-	require.Eventually(t, hasExcessArrived, 2*time.Minute, 10*time.Millisecond, "no write waits for the transfer budget")
-	timeout := time.After(20 * time.Second)
+	timeout := time.After(stallTestTimeout)
 	for range excessCount {
 		select {
 		case err := <-failures:
