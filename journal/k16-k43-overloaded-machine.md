@@ -28,6 +28,9 @@ Two tests in `internal/storage` later failed with the race detector at a load av
 | `TestHungDiskBoundsItsCallsAndRefusesTheRest` | 60 | Its timeout of 25 s included the TLS handshakes of 276 writes. Beside 130 loops the excess arrived after 86 s, and was refused within 3 s | None. A timeout that started once the writes had arrived was undone, because a review found that it could miss a late refusal |
 | `TestThrottledBuilderIsNotDisconnected` | 130 | A read from the in-memory disk of its only source ran for 18 s. After 10 s that disk counts as hung, and its node refuses builds. A leader retries, and the test does not | None. A retry would hide the disconnection that the test detects |
 
+Both failed again in CI, with four tests of `internal/tablet` that timed out within 10 s of each other. Every package took about 1.6 times as long as in a passing run, also those that only compute,
+and the load average was 97 on 32 cores. CI now runs 6 packages at a time under the race detector, instead of one per core. No test has changed.
+
 ## Other intermittent failures
 
 | Test | Cause |
