@@ -9,6 +9,9 @@
   It also did with additional servers at the voters' addresses, through the rule of [F70](f70-cold-start-with-empty-disks.md).
 - **Fix.** In both cases, another node must have the voter's name. Before there is a map, a server reads the names from its own replica of the root, which needs no leader and no new format.
 - **Cost.** A cold start waits for the repair delay or `declare-lost` if two or three servers were replaced under other names, even at the same addresses.
-- **Limit.** An old disk has old names. It takes a renamed voter for replaced if another server has since got its former name.
+- **Renamed nodes.** A model-run test of that fix used `deploy`, which derives names from addresses. Three voters that took the addresses of three late ones thus replaced them.
+  A node that the replica lists under another name now replaces nobody. `TestRenamedNodeReplacesNoRootMember` failed before.
+- **What remains.** New servers with the names of absent voters give the same replies as those voters with empty directories, for which F70 requires a start.
+  Waiting for both would only postpone the loss to the repair delay, as K2. `TestColdStartWaitsForServersWhoseNamesAdditionalServersHave` is expected to fail.
 - **Tests.** `TestColdStartAtNewAddressesWaitsForServersThatTheSeedsOmit`, `TestColdStartWithAdditionalSeedsWaitsForServersThatTheSeedsOmit` and `TestColdStartWaitsForServersWhoseAddressesAdditionalServersHave`.
-  `TestColdStartAtNewAddressesReplacesEmptiedServers` and `TestColdStartReplacesEmptiedServersThatTheSeedsOmit` show that F163 and F70 stay fixed.
+  `TestColdStartAtNewAddressesReplacesEmptiedServers` and `TestColdStartReplacesEmptiedServersThatTheSeedsOmit` cover F163 and F70 with unchanged names.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
+	"restripe/internal/base/knownbug"
 	"restripe/internal/config"
 	"restripe/internal/devtools/devcluster"
 )
@@ -90,9 +91,22 @@ func TestColdStartWaitsForServersWhoseAddressesAdditionalServersHave(t *testing.
 	checkAdditionalServersReplaceNoVoter(t, (*roleCluster).setSeeds)
 }
 
-// Only their names distinguish the additional servers from the omitted ones with empty directories.
-func checkAdditionalServersReplaceNoVoter(t *testing.T, changeSeeds func(c *roleCluster, seedNames []string)) {
-	c := startRoleCluster(t, 8, "1h")
+// Servers with the names and addresses of absent voters look exactly like those voters with empty directories.
+func TestColdStartWaitsForServersWhoseNamesAdditionalServersHave(t *testing.T) {
+	c, holders, _ := prepareRegressedMajority(t)
+	for _, holder := range holders {
+		require.NoError(t, os.Rename(c.getPath(holder, ""), c.getPath(holder, ".moved")))
+	}
+	c.startNodes(c.listNames()...)
+	knownbug.ExpectFailure(t, "F193", waitForViolation("the root has lost an acknowledged setting before the repair delay", func() bool {
+		stdout, _, err := captureOutput(c.newAdminCommand("settings"))
+		return err == nil && !strings.Contains(stdout, "7h")
+	}))
+}
+
+// prepareRegressedMajority returns a stopped cluster, in which only holders have the root's last write.
+func prepareRegressedMajority(t *testing.T) (c *roleCluster, holders, others []string) {
+	c = startRoleCluster(t, 8, "1h")
 	holders, stale, lagging := c.metadataNames[:3], c.metadataNames[3:5], c.metadataNames[5:]
 	c.waitUntilRootFilesList(c.metadataNames, c.metadataNames)
 	c.copyDisks(stale...)
@@ -101,8 +115,12 @@ func checkAdditionalServersReplaceNoVoter(t *testing.T, changeSeeds func(c *role
 	c.runAdminCommand("settings", "--repair-delay", "7h")
 	c.killAllNodes()
 	c.revertDisks(stale...)
+	return c, holders, slices.Concat(stale, lagging)
+}
 
-	moved := slices.Concat(stale, lagging)
+// Only their names distinguish the additional servers from the omitted ones with empty directories.
+func checkAdditionalServersReplaceNoVoter(t *testing.T, changeSeeds func(c *roleCluster, seedNames []string)) {
+	c, holders, moved := prepareRegressedMajority(t)
 	for _, holder := range holders {
 		node := c.nodes[holder]
 		node.Name = "additional-" + holder

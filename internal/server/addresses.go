@@ -52,7 +52,10 @@ func (resolver *addressResolver) isReplacedRootMember(id topology.NodeID) bool {
 		return false
 	}
 	for _, value := range resolver.identities.Range {
-		if info := value.(cluster.NodeInfo); info.ID != id && info.Name == storedMap.Nodes[id].Name {
+		info := value.(cluster.NodeInfo)
+		// A known node that was renamed has its own directory, so it is no evidence either.
+		stored, isKnown := storedMap.Nodes[info.ID]
+		if info.ID != id && info.Name == storedMap.Nodes[id].Name && (!isKnown || stored.Name == info.Name) {
 			return true
 		}
 	}

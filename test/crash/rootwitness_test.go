@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/knownbug"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet/vfstest"
@@ -71,8 +72,30 @@ func (c *testCluster) probeAfterVoterChange(expectedCount int) {
 // The second root adds a member at an index beyond the real root's log. Witnesses with that record would make the real members wait for it.
 func TestRefusedSecondRootLeavesNoRecordThatStopsTheRealOne(t *testing.T) {
 	c := startSoleVoterCluster(t)
-	gateway, first, second := c.metadataNodes[0], c.metadataNodes[1], c.metadataNodes[2]
 	objects := c.putObjects("early/", smallSizes)
+	c.runSecondRoot(0)
+	c.startNodes(c.metadataNodes[:3]...)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+}
+
+// A new leader of the second root sends its record before it has seen any refusal.
+func TestRestartedSecondRootLeavesNoRecordThatStopsTheRealOne(t *testing.T) {
+	c := startSoleVoterCluster(t)
+	c.putObjects("early/", smallSizes)
+	c.runSecondRoot(2)
+	for _, node := range c.metadataNodes[:3] {
+		node.startServer()
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
+	defer cancel()
+	_, err := c.admin.GetSettings(ctx)
+	knownbug.ExpectFailure(t, "F253", err)
+}
+
+// runSecondRoot runs a second root, which restarts restartCount times. It leaves the metadata nodes stopped, with the real root's disks.
+func (c *testCluster) runSecondRoot(restartCount int) {
+	t := c.t
+	gateway, first, second := c.metadataNodes[0], c.metadataNodes[1], c.metadataNodes[2]
 	oldLineage := c.waitForNewLineage("")
 	oldDisk := first.cloneDiskWithoutWitnesses(t)
 	c.startNodes(second)
@@ -90,9 +113,12 @@ func TestRefusedSecondRootLeavesNoRecordThatStopsTheRealOne(t *testing.T) {
 	c.startNodes(second)
 	c.probeAfterVoterChange(2)
 	c.stopNodes(first, second)
+	for range restartCount {
+		c.startNodes(first, second)
+		c.probeAfterVoterChange(2)
+		c.stopNodes(first, second)
+	}
 
 	first.metadataDisk, second.metadataDisk = firstDisk, secondDisk
 	c.replaceAdminClients()
-	c.startNodes(gateway, first, second)
-	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
 }
