@@ -55,6 +55,28 @@ func (d *decision) isValidCohortPlacement(slots []placement.Node) bool {
 		d.checkMovedSlots(slots, d.Profile, d.Map.GetPolicy(slots[0].Cohort).Profile, d.getWidestProfile()).Reason == ""
 }
 
+// preferOwnCohort returns placed, unless that makes the volume shared, and its cohort's nodes with room for only a data slot
+// give a placement that is as good for profile and for a later merge.
+func (d *decision) preferOwnCohort(class qos.Class, profile erasure.Profile, vacated []int, placed []placement.Node) []placement.Node {
+	cohort, isShared := GetPrimaryCohort(d.Map, &d.Volume)
+	if isShared || !placement.SpansCohorts(placed) {
+		return placed
+	}
+	placer := *d
+	placer.requiredCohort = cohort
+	retried, err := placer.placeOnSmallerNodes(class, profile, vacated, placement.ErrTooFewNodes)
+	if err != nil || !d.hasRoomForMovedSlots(class, profile, retried) {
+		return placed
+	}
+	merged := erasure.Profile{DataCount: d.Code.DataSlots, ParityCount: profile.ParityCount}
+	before, after := placement.Evaluate(d.Code.DataSlots, merged, placed), placement.Evaluate(d.Code.DataSlots, merged, retried)
+	if before.HasDistinctNodes && !after.HasDistinctNodes || before.IsRackTolerant && !after.IsRackTolerant ||
+		placement.GetToleratedDomain(d.Code.DataSlots, profile, retried) < placement.GetToleratedDomain(d.Code.DataSlots, profile, placed) {
+		return placed
+	}
+	return retried
+}
+
 // resolveSharedDrain takes the slots of a drain that span cohorts. If the administrator allows other cohorts, the whole
 // volume moves to one that can hold it. Otherwise only a volume that is already shared proceeds.
 func (d *decision) resolveSharedDrain(shared []placement.Node) (slots []placement.Node, obstacle Step) {

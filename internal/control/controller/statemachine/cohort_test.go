@@ -1,6 +1,7 @@
 package statemachine_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -101,4 +102,46 @@ func TestVolumeThatEntersAFrozenCohortGetsItsProfile(t *testing.T) {
 	m.getSlotNode(0).intent = crossCohortDrainIntent
 	m.syncMaps(cluster.NodeDown)
 	m.checkConvergence(narrowProfile)
+}
+
+func TestSlotMovesToASmallNodeOfItsOwnCohort(t *testing.T) {
+	for _, slots := range [][]int{{0}, {0, dataSlotCount}} {
+		for name, intent := range map[string]cluster.NodeIntent{"repair": {}, "drain": drainIntent, "drain to any cohort": crossCohortDrainIntent} {
+			t.Run(fmt.Sprintf("%s of slots %v", name, slots), func(t *testing.T) {
+				m := newSmallSpareModel(t, 15+len(slots))
+				for _, slot := range slots {
+					if m.getSlotNode(slot).intent = intent; !intent.IsDraining {
+						m.crashNode(m.getSlotNode(slot))
+					}
+				}
+				m.syncMaps(cluster.NodeLost)
+				m.runUntil(statemachine.Wait)
+				require.Equal(t, m.nodes[15].ID, m.getSlotNode(0).ID)
+				require.Equal(t, map[string]int{cohortName: 15}, m.countCohortSlots())
+			})
+		}
+	}
+}
+
+func TestRepairPrefersTheRackToleranceToASmallNodeOfItsOwnCohort(t *testing.T) {
+	m := newSmallSpareModel(t, 16)
+	for slot := 1; slot <= 3; slot++ {
+		m.getSlotNode(slot).Rack = m.nodes[15].Rack
+	}
+	m.crashNode(m.getSlotNode(0))
+	m.syncMaps(cluster.NodeLost)
+	m.runThrough(statemachine.Commit)
+	require.Equal(t, otherCohortName, m.getSlotNode(0).Cohort)
+	require.True(t, statemachine.IsRackTolerant(m.rootMap, &m.record.Volume))
+}
+
+// newSmallSpareModel has a 6+3 volume, room for only a data slot on nodes[15], and another cohort with the most free space.
+func newSmallSpareModel(t *testing.T, nodeCount int) *model {
+	m := newMoveModel(t, narrowProfile, nodeCount, nodeCount)
+	m.nodes[15].setFreeBytes(m.readVolumeState().Usage.GetStoredBytes(m.record.Shards[0].Role))
+	m.addOtherCohortNodes(15, nodeCount+15)
+	for _, node := range m.nodes[nodeCount:] {
+		node.setFreeBytes(2 * diskBytes)
+	}
+	return m
 }

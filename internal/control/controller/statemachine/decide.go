@@ -126,6 +126,8 @@ type decision struct {
 	isPlacingConversion bool
 	// placedSlotBytes, if not 0, replaces the size of a parity slot as the free space that a placement requires of a node.
 	placedSlotBytes int64
+	// requiredCohort, unless empty, is the only cohort whose nodes a placement is offered.
+	requiredCohort string
 	// keptShards are damaged shards that a repair does not rebuild.
 	keptShards []metadata.Shard
 }

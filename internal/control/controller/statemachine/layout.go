@@ -75,7 +75,7 @@ func (d *decision) newPlacementRequest(class qos.Class, profile erasure.Profile,
 	slotBytes := cmp.Or(d.placedSlotBytes, d.getSlotBytes(d.Code.DataSlots, profile))
 	request.Candidates = make([]placement.Node, 0, len(d.Map.Nodes))
 	for id, node := range d.Map.Nodes {
-		if !d.IsSealed && !d.Map.HasRoomForRow(node, profile, shard.ClientUse) {
+		if !d.IsSealed && !d.Map.HasRoomForRow(node, profile, shard.ClientUse) || d.requiredCohort != "" && node.Cohort != d.requiredCohort {
 			continue
 		}
 		candidate := node.GetPlacementNode()
@@ -177,7 +177,7 @@ func (d *decision) beginRepair(profile erasure.Profile, vacated []int) Step {
 
 // replaceSlots returns slots for profile in which other nodes, with room for class, have the vacated ones.
 // It prefers the nodes with room for a parity slot, because those can also take a data slot of every stripe,
-// but not to the tolerance of a rack or a host.
+// but not to the tolerance of a rack or a host, nor to the volume's cohort.
 func (d *decision) replaceSlots(class qos.Class, profile erasure.Profile, vacated []int) ([]placement.Node, error) {
 	placed, err := d.placeVacatedSlots(class, profile, vacated)
 	if len(vacated) == 0 {
@@ -189,10 +189,10 @@ func (d *decision) replaceSlots(class qos.Class, profile erasure.Profile, vacate
 	if domain := placement.GetToleratedDomain(d.Code.DataSlots, profile, placed); domain < d.Map.GetToleratedDomain(&d.Volume) {
 		retried, err := d.placeOnSmallerNodes(class, profile, vacated, placement.ErrTooFewNodes)
 		if err == nil && placement.GetToleratedDomain(d.Code.DataSlots, profile, retried) > domain && d.hasRoomForMovedSlots(class, profile, retried) {
-			return retried, nil
+			placed = retried
 		}
 	}
-	return placed, nil
+	return d.preferOwnCohort(class, profile, vacated, placed), nil
 }
 
 // placeOnSmallerNodes is placeVacatedSlots with the nodes that have room only for a data slot. If it must also place a parity
