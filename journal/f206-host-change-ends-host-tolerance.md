@@ -21,23 +21,24 @@ While all nodes of a host get a new address, the map lists them on two hosts. Tw
 
 ## Stopped hosts, waves and restores
 
-The map cannot tell a stopped host whose disks are distributed from the last host to get a new address, but the order of the moves can: a new address has no answering node when the first one arrives.
-The root's leader remembers such a move, and counts the host's other nodes at that address until they answer. Every other stopped host counts where it is. The silent nodes of the destination are omitted, for swaps.
-Once those have answered, at any address, the leader compares again with all of them.
+The map cannot tell a stopped host whose disks are distributed from the last host to get a new address, but the order of the moves can: a new address has no node from before the stop ([F247](f247-new-address-refuses-nodes.md)).
+The root's leader remembers a move to such an address, and counts the host's other nodes at that address until they answer. Every other stopped host counts where it is. The silent nodes of the destination are omitted, for swaps.
+Whenever one of those answers, at any address, the leader compares again ([F248](f248-failed-disk-blocks-deferred-narrowing.md)).
 
 - A move that no check has refused, such as that of an empty disk, takes the cohort out of its wave and keeps the pause, as [a restore](f220-restore-undoes-host-narrowing.md) does.
 - A restore also counts the nodes that have joined since the backup, unless their host may be an older one with a new address.
 
-**Cost.** A cluster with too few hosts can be narrowed needlessly, and `convert` refuses the way back until it has another host. That takes a change of the root's leader while a host has two addresses,
+**Cost.** A cluster with too few hosts can be narrowed needlessly, and `convert` refuses the way back until it has another host. That takes
 a move of a running host's nodes one by one, or new addresses that other hosts have had. Of 90 random orders of registration each, none narrowed with unused or shifted addresses, and 6 with rotated ones, as before.
 
 ## What remains
 
 The tolerance is not required while it needs a silent node of the destination, which looks like half of a swap. That lasts if the root's leader changes meanwhile.
+Nor is it kept when a node leaves a host on which no storage node has answered the present leader, which looks like a new address.
 A restore misses it if the moved node, or all nodes of its destination, joined after the backup.
 
 A complete fix needs the earlier hosts in the node's record, which is a change of format. `GetRequiredDomain` would use them as it uses the nodes that are down, until all nodes answer and no policy depends on them.
 Writes would be narrower only meanwhile, and no policy or wave would change.
 
 **Tests.** Those in `test/crash/hostchange_test.go` failed before, as did `TestUncheckedChangeOfHostCancelsTheWaveAndKeepsItsPause` and `TestRestoreKeepsAHostToleranceThatLaterNodesGave`.
-`TestNewAddressesOfAllHostsKeepThePolicy` and two tests of swaps cover the exceptions. `TestChangeOfHostToADownNodeKeepsTheHostToleranceOfWrites` is expected to fail.
+`TestNewAddressesOfAllHostsKeepThePolicy` and two tests of swaps cover the exceptions. `TestChangeOfHostToADownNodeKeepsTheHostToleranceOfWrites` and `TestChangeOfHostFromAHostThatStoppedBeforeAFailoverKeepsTheHostToleranceOfWrites` are expected to fail.

@@ -1,11 +1,12 @@
 package coordinator
 
 import (
-	"cmp"
 	"errors"
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
@@ -20,35 +21,78 @@ type hostBaseline struct {
 	silentNodes []topology.NodeID
 }
 
-// newHostBaseline returns the zero value unless one of changedNodes has a new host. It requires m.mutex.
-//
-// While all nodes of a host get a new address, the map lists them on two hosts, and may appear to be host tolerant. So the
-// baseline has the nodes of a stopped host at their presumedAddress.
-func (m *monitor) newHostBaseline(previous *cluster.Map, changedNodes map[topology.NodeID]cluster.Node) (baseline hostBaseline) {
-	destinations := map[string]bool{}
+// hostArrival is the registration of a node's name on another host, or its first one.
+type hostArrival struct {
+	// former is the zero value for a new name.
+	former, node cluster.Node
+	arrivedAt    time.Time
+}
+
+func listHostArrivals(previous *cluster.Map, changedNodes map[topology.NodeID]cluster.Node) (arrivals []hostArrival) {
+	getHolders := sync.OnceValue(mapEditor{Map: previous}.indexNameHolders)
 	for id, node := range changedNodes {
-		if recorded, exists := previous.Nodes[id]; !exists || node.GetHost() != recorded.GetHost() {
-			destinations[getHostName(node)] = true
+		former, exists := previous.Nodes[id]
+		if !exists {
+			former = getHolders()[node.Name]
+		}
+		if node.GetHost() != former.GetHost() {
+			arrivals = append(arrivals, hostArrival{former, node, time.Now()})
+		}
+	}
+	return arrivals
+}
+
+// newHostBaseline returns the zero value unless one of arrivals has left a host. It requires m.mutex.
+func (m *monitor) newHostBaseline(previous *cluster.Map, arrivals []hostArrival) (baseline hostBaseline) {
+	destinations := map[string]bool{}
+	for _, arrival := range arrivals {
+		if arrival.former.ID != 0 {
+			destinations[getHostName(arrival.node)] = true
 		}
 	}
 	if len(destinations) == 0 {
 		return baseline
 	}
-	activeHosts := m.listActiveHosts(previous)
-	baseline.clusterMap = previous.PreviewNodes(nil, nil)
+	baseline.clusterMap = m.mergeStoppedHosts(previous, arrivals)
 	for id, node := range previous.Nodes {
-		if !m.isSilentStorage(node) {
-			continue
-		}
-		if destinations[getHostName(node)] {
+		if m.isSilentStorage(node) && destinations[getHostName(node)] {
 			baseline.silentNodes = append(baseline.silentNodes, id)
-		}
-		if seen := m.observations[id]; seen != nil && !activeHosts[getHostName(node)] {
-			node.Address = cmp.Or(seen.presumedAddress, node.Address)
-			baseline.clusterMap.Nodes[id] = node
 		}
 	}
 	return baseline
+}
+
+// mergeStoppedHosts returns previous without the host tolerance that arises only while some nodes of a stopped host have registered
+// elsewhere. Their destination may be its new address, so its other nodes count there, unless this leader has seen both hosts run
+// concurrently. In that case, and if one of arrivals leaves the stopped host, the moved nodes still count on it. It requires m.mutex.
+func (m *monitor) mergeStoppedHosts(previous *cluster.Map, arrivals []hostArrival) *cluster.Map {
+	activeSince, stoppedHosts := m.listActiveHosts(previous), map[string][]topology.NodeID{}
+	stoppedAt := map[string]time.Time{}
+	for id, node := range previous.Nodes {
+		host := getHostName(node)
+		if _, isActive := activeSince[host]; isActive || !m.isSilentStorage(node) {
+			continue
+		}
+		stoppedHosts[host] = append(stoppedHosts[host], id)
+		if answeredAt := m.peerAnsweredAt[topology.Peer{ID: id, Address: node.Address}]; answeredAt.After(stoppedAt[host]) {
+			stoppedAt[host] = answeredAt
+		}
+	}
+	addresses := map[topology.NodeID]string{}
+	earlier := slices.SortedFunc(maps.Values(m.hostArrivals), func(a, b hostArrival) int { return a.arrivedAt.Compare(b.arrivedAt) })
+	for _, arrival := range append(earlier, arrivals...) {
+		source := getHostName(arrival.former)
+		switch {
+		case len(stoppedHosts[source]) == 0 || arrival.arrivedAt.Before(stoppedAt[source]):
+		case !activeSince[getHostName(arrival.node)].Before(stoppedAt[source]):
+			for _, id := range stoppedHosts[source] {
+				addresses[id] = arrival.node.Address
+			}
+		case slices.ContainsFunc(arrivals, func(other hostArrival) bool { return getHostName(other.former) == source }):
+			addresses[arrival.node.ID] = arrival.former.Address
+		}
+	}
+	return previous.PreviewNodes(slices.Collect(maps.Keys(addresses)), func(node *cluster.Node) { node.Address = addresses[node.ID] })
 }
 
 // isSilentStorage requires m.mutex.
@@ -68,53 +112,33 @@ func getHostName(node cluster.Node) string {
 	return node.GetPlacementNode().GetDomainName(placement.HostDomain)
 }
 
-// listActiveHosts returns the hosts on which a storage node answers. It requires m.mutex.
-func (m *monitor) listActiveHosts(clusterMap *cluster.Map) map[string]bool {
-	activeHosts := map[string]bool{}
+// listActiveHosts returns the hosts on which a storage node answers, each with the earliest arrival of such a node. That is the
+// zero time if it precedes this leader. It requires m.mutex.
+func (m *monitor) listActiveHosts(clusterMap *cluster.Map) map[string]time.Time {
+	activeSince := map[string]time.Time{}
 	for id, node := range clusterMap.Nodes {
-		if node.HasRole(config.RoleStorage) && m.observations[id].isAnsweringAt(node.Address) {
-			activeHosts[getHostName(node)] = true
+		if !node.HasRole(config.RoleStorage) || !m.observations[id].isAnsweringAt(node.Address) {
+			continue
+		}
+		host, arrivedAt := getHostName(node), m.hostArrivals[node.Name].arrivedAt
+		if since, exists := activeSince[host]; !exists || arrivedAt.Before(since) {
+			activeSince[host] = arrivedAt
 		}
 	}
-	return activeHosts
-}
-
-// presumeNewAddresses takes a move between two hosts on which no storage node answers for a new address of the first one. The
-// next leader lacks this evidence, and may narrow a policy that would not need it. It requires m.mutex.
-func (m *monitor) presumeNewAddresses(editor mapEditor) {
-	for id, seen := range m.observations {
-		if seen.presumedAddress != "" && seen.isAnsweringAt(editor.Nodes[id].Address) {
-			seen.presumedAddress = ""
-		}
-	}
-	arrivals := map[string]cluster.Node{}
-	for id, node := range editor.changes.nodes {
-		if node.HasRole(config.RoleStorage) && node.GetHost() != editor.Nodes[id].GetHost() {
-			arrivals[node.Name] = node
-		}
-	}
-	if len(arrivals) == 0 {
-		return
-	}
-	activeHosts, addresses := m.listActiveHosts(editor.Map), map[string]string{}
-	for name, recorded := range editor.indexNameHolders() {
-		if moved, exists := arrivals[name]; exists && !activeHosts[getHostName(recorded)] && !activeHosts[getHostName(moved)] {
-			addresses[getHostName(recorded)] = moved.Address
-		}
-	}
-	for id, node := range editor.Nodes {
-		if address := addresses[getHostName(node)]; address != "" {
-			m.getObservation(id).presumedAddress = address
-		}
-	}
+	return activeSince
 }
 
 // narrowAfterHostChanges takes a cohort out of the active wave if need be, because it is too late for a refusal. It requires m.mutex.
 func (m *monitor) narrowAfterHostChanges(editor mapEditor) error {
-	baseline, deferred := m.newHostBaseline(editor.Map, editor.changes.nodes), hostBaseline{}
-	m.presumeNewAddresses(editor)
-	if !slices.ContainsFunc(m.deferredBaseline.silentNodes, func(id topology.NodeID) bool { return m.isSilentStorage(editor.Nodes[id]) }) {
-		deferred.clusterMap, m.deferredBaseline = m.deferredBaseline.clusterMap, hostBaseline{}
+	arrivals := listHostArrivals(editor.Map, editor.changes.nodes)
+	baseline := m.newHostBaseline(editor.Map, arrivals)
+	for _, arrival := range arrivals {
+		m.hostArrivals[arrival.node.Name] = arrival
+	}
+	silentNodes := slices.DeleteFunc(slices.Clone(m.deferredBaseline.silentNodes), func(id topology.NodeID) bool { return !m.isSilentStorage(editor.Nodes[id]) })
+	var deferred hostBaseline
+	if len(silentNodes) < len(m.deferredBaseline.silentNodes) {
+		deferred = hostBaseline{m.deferredBaseline.clusterMap, slices.Concat(silentNodes, baseline.silentNodes)}
 	}
 	if baseline.clusterMap == nil && deferred.clusterMap == nil {
 		return nil
@@ -126,14 +150,26 @@ func (m *monitor) narrowAfterHostChanges(editor mapEditor) error {
 	if err := errors.Join(baseline.narrowPolicies(next), deferred.narrowPolicies(next)); err != nil {
 		return err
 	}
-	if deferred.clusterMap != nil && !maps.Equal(next.Policies, editor.Policies) {
-		// The next edit repeats the comparison, because this one may not commit.
-		m.deferredBaseline = deferred
+	// After a change of policies, the next edit repeats the comparison, because this one may not commit.
+	if maps.Equal(next.Policies, editor.Policies) {
+		m.deferredBaseline.silentNodes = silentNodes
 	}
-	if len(baseline.silentNodes) > 0 {
-		m.deferredBaseline = hostBaseline{cmp.Or(m.deferredBaseline.clusterMap, baseline.clusterMap), append(m.deferredBaseline.silentNodes, baseline.silentNodes...)}
-	}
+	m.deferredBaseline = m.deferredBaseline.addBaseline(baseline)
 	return editor.putNarrowedPolicies(next.Policies)
+}
+
+// addBaseline returns the nodes of later at their addresses in baseline, with the silentNodes of both, or the zero value if there are none.
+func (baseline hostBaseline) addBaseline(later hostBaseline) hostBaseline {
+	if len(later.silentNodes) > 0 {
+		if earlier := baseline.clusterMap; earlier != nil {
+			later.clusterMap = later.clusterMap.PreviewNodes(slices.Collect(maps.Keys(earlier.Nodes)), func(node *cluster.Node) { node.Address = earlier.Nodes[node.ID].Address })
+		}
+		return hostBaseline{later.clusterMap, slices.Concat(baseline.silentNodes, later.silentNodes)}
+	}
+	if len(baseline.silentNodes) == 0 {
+		return hostBaseline{}
+	}
+	return baseline
 }
 
 // putNarrowedPolicies cancels the active wave for each cohort whose policy changes. Such a cohort stays paused if it was.
@@ -166,7 +202,7 @@ func (editor mapEditor) putNarrowedPolicies(policies map[string]cluster.Policy) 
 func (m *monitor) checkHostChange(clusterMap *cluster.Map, node cluster.Node, address string) error {
 	node.Address = address
 	next := clusterMap.PreviewNodes([]topology.NodeID{node.ID}, func(moved *cluster.Node) { *moved = node })
-	return m.newHostBaseline(clusterMap, map[topology.NodeID]cluster.Node{node.ID: node}).narrowPolicies(next)
+	return m.newHostBaseline(clusterMap, listHostArrivals(clusterMap, map[topology.NodeID]cluster.Node{node.ID: node})).narrowPolicies(next)
 }
 
 // isAnsweringAt reports whether the latest probe of the node has succeeded at address. It accepts a nil observation.

@@ -84,6 +84,10 @@ func (f hostFixture) moveNode(id, nextID topology.NodeID, hostIndex int) *cluste
 		editor.putNode(stopped)
 		return nil
 	})
+	return f.registerNode(info)
+}
+
+func (f hostFixture) registerNode(info cluster.NodeInfo) *cluster.Map {
 	f.addReply(info)
 	return f.editMap(func(editor mapEditor) error {
 		if err := editor.claimName(editor.indexNameHolders(), info); err != nil {
@@ -91,6 +95,26 @@ func (f hostFixture) moveNode(id, nextID topology.NodeID, hostIndex int) *cluste
 		}
 		return f.monitor.finishNodeEdit(editor)
 	})
+}
+
+// replaceMonitor simulates a new leader that has probed all nodes once.
+func (f *hostFixture) replaceMonitor(t *testing.T) {
+	former := f.monitor
+	f.monitor = newMonitor(t.Context(), f.service, f.leader)
+	for id, seen := range former.observations {
+		if seen.failedAt.IsZero() {
+			f.addReply(seen.reply.Info)
+		} else {
+			f.stopNodes(id)
+		}
+	}
+}
+
+// addNode registers a storage node with a new name.
+func (f hostFixture) addNode(id topology.NodeID, hostIndex int) {
+	info := f.initialMap.Nodes[1].NodeInfo
+	info.ID, info.Name, info.Address = id, fmt.Sprint("n", id), getHostAddress(hostIndex, id)
+	f.registerNode(info)
 }
 
 func TestChangeOfHostKeepsTheHostToleranceOfWrites(t *testing.T) {
@@ -220,4 +244,80 @@ func TestWaveRefusesChangeOfHostThatEndsItsHostTolerance(t *testing.T) {
 		return setWaveState(editor, WaveStateRequest{State: cluster.WaveCancelled})
 	})
 	require.NoError(t, f.monitor.checkHostChange(clusterMap, clusterMap.Nodes[4], getHostAddress(0, 4)))
+}
+
+func TestNewAddressOfAHostRefusesNoNodeAndKeepsThePolicy(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		addedBeforeStop, addedAfterStop []topology.NodeID
+		// The leader changes before the move of failoverID, and its probes of the host fail before that of detectionID.
+		failoverID, detectionID topology.NodeID
+	}{
+		"new disk":                 {addedAfterStop: []topology.NodeID{91}},
+		"three new disks":          {addedAfterStop: []topology.NodeID{91, 92, 93}},
+		"new disk before the stop": {addedBeforeStop: []topology.NodeID{91}},
+		"failover":                 {failoverID: 4},
+		"late detection":           {detectionID: 4},
+	} {
+		for profile, hostSizes := range map[erasure.Profile][]int{narrowHostProfile: {8, 8}, wideHostProfile: {8, 4, 4, 4}} {
+			t.Run(fmt.Sprint(name, " at ", profile), func(t *testing.T) {
+				f := newHostFixture(t, profile, hostSizes...)
+				ids := []topology.NodeID{1, 2, 3, 4, 5, 6, 7, 8}
+				for _, id := range scenario.addedBeforeStop {
+					f.addNode(id, 10)
+				}
+				f.restartNodes(ids...)
+				if scenario.detectionID == 0 {
+					f.stopNodes(ids...)
+				}
+				for _, id := range scenario.addedAfterStop {
+					f.addNode(id, 10)
+				}
+				for index, id := range ids {
+					switch id {
+					case scenario.failoverID:
+						f.replaceMonitor(t)
+					case scenario.detectionID:
+						f.stopNodes(ids[index:]...)
+					}
+					converting := f.editMap(f.monitor.finishNodeEdit).PreviewNodes(nil, nil)
+					planned, err := f.initialMap.PlanWave(cluster.WaveRequest{Profile: profile}, time.Now())
+					require.NoError(t, err)
+					require.True(t, planned.Wave.HasActiveCohort("c0"))
+					converting.Config = planned
+					require.NoError(t, f.monitor.checkHostChange(converting, converting.Nodes[id], getHostAddress(10, id)), "node %s", id)
+					require.Empty(t, f.moveNode(id, id, 10).Policies, "node %s", id)
+				}
+			})
+		}
+	}
+}
+
+func TestChangeOfHostFromAHostThatStoppedBeforeAFailoverKeepsTheHostToleranceOfWrites(t *testing.T) {
+	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
+	f.stopNodes(4, 5, 6)
+	f.replaceMonitor(t)
+	knownbug.ExpectFailure(t, "F206", f.moveNode(4, 4, 0).CheckRequiredDomains(f.initialMap))
+}
+
+func TestChangeOfHostAfterAFailoverKeepsTheHostToleranceOfWrites(t *testing.T) {
+	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
+	f.stopNodes(4, 7, 8, 9)
+	f.replaceMonitor(t)
+	require.NoError(t, f.moveNode(4, 4, 0).CheckRequiredDomains(f.initialMap))
+}
+
+func TestFailedDiskDoesNotBlockTheDeferredNarrowing(t *testing.T) {
+	for name, prepareCluster := range map[string]func(hostFixture){
+		"beside a new disk":   func(f hostFixture) { f.stopNodes(18); f.addNode(99, 4) },
+		"beside a moved disk": func(f hostFixture) { f.stopNodes(18); f.moveNode(14, 14, 4) },
+		"on the destination":  func(f hostFixture) { f.stopNodes(4) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newHostFixture(t, wideHostProfile, 4, 3, 3, 4, 4)
+			prepareCluster(f)
+			f.stopNodes(1, 2, 3)
+			require.Empty(t, f.moveNode(5, 5, 0).Policies)
+			require.NoError(t, f.restartNodes(1, 2, 3).CheckRequiredDomains(f.initialMap))
+		})
+	}
 }

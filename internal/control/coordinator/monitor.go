@@ -43,7 +43,11 @@ type monitor struct {
 	mutex        sync.Mutex
 	observations map[topology.NodeID]*observation
 	roundCount   uint64
-	// deferredBaseline applies once none of its silentNodes is silent.
+	// hostArrivals holds the latest arrival of each node name under this leader.
+	hostArrivals map[string]hostArrival
+	// peerAnsweredAt keeps observation.answeredAt for each address that a node has had under this leader.
+	peerAnsweredAt map[topology.Peer]time.Time
+	// deferredBaseline applies whenever one of its silentNodes ceases to be silent.
 	deferredBaseline hostBaseline
 	// spacePublishedAt is when a round last recorded changes of free space.
 	spacePublishedAt time.Time
@@ -60,7 +64,10 @@ type monitor struct {
 }
 
 func newMonitor(term context.Context, service *Service, leader *tablet.Leader) *monitor {
-	return &monitor{Service: service, leader: leader, term: term, observations: map[topology.NodeID]*observation{}, links: map[link]*linkObservation{}}
+	return &monitor{
+		Service: service, leader: leader, term: term, observations: map[topology.NodeID]*observation{},
+		hostArrivals: map[string]hostArrival{}, peerAnsweredAt: map[topology.Peer]time.Time{}, links: map[link]*linkObservation{},
+	}
 }
 
 // probeNodes returns once nodes have answered or failed, or after timeout. It does not wait for the delegated
@@ -166,6 +173,7 @@ func (m *monitor) addResults(from machine, calledAt time.Time, results ...probeR
 		m.getObservation(result.Node).addResult(from, calledAt.Add(result.StartOffset), result)
 		if result.Reply != nil {
 			m.addSuspectLinks(result.Node, result.Reply.UnansweredPeers)
+			m.peerAnsweredAt[topology.Peer{ID: result.Node, Address: result.Reply.Info.Address}] = calledAt.Add(result.StartOffset)
 		}
 	}
 }

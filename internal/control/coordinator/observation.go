@@ -37,8 +37,6 @@ type observation struct {
 	// confirmedAt is the latest time at or after which probes from enough machines have failed. It is zero until then, so
 	// the broken network of one machine marks no node down. A node that reports a failed disk needs no witness.
 	confirmedAt time.Time
-	// presumedAddress, unless empty, is on the host to which another node of this node's stopped host has moved; see presumeNewAddresses.
-	presumedAddress string
 	// inheritedOutage is the part of the current outage that earlier leaders have confirmed.
 	inheritedOutage time.Duration
 	// isDown is set by a conclusive and confirmed failure, and cleared only by a reply.
@@ -53,9 +51,7 @@ func (seen *observation) addResult(from machine, startedAt time.Time, result pro
 		return
 	}
 	if result.Failure == nil {
-		*seen = observation{
-			reply: result.Reply, answeredAt: startedAt, answerDuration: result.Duration, extraWitnessCount: seen.extraWitnessCount, presumedAddress: seen.presumedAddress,
-		}
+		*seen = observation{reply: result.Reply, answeredAt: startedAt, answerDuration: result.Duration, extraWitnessCount: seen.extraWitnessCount}
 		return
 	}
 	failure, endedAt := *result.Failure, startedAt.Add(result.Duration)
