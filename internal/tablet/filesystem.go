@@ -45,6 +45,8 @@ type retryingFS struct {
 	isServing atomic.Bool
 	// needsBackoff delays the next table, because Pebble repeats a failed flush or compaction at once.
 	needsBackoff atomic.Bool
+	// compactionMarginBytes is the free space that compactions must leave. It is 0 outside compactInSteps.
+	compactionMarginBytes atomic.Uint64
 	// hasDetachedLog means that the write-ahead log at its path lacks batches that no flush has covered yet.
 	hasDetachedLog atomic.Bool
 	// closedLogs maps the name of each closed log that may be unflushed to its logFile.
@@ -110,7 +112,7 @@ func (fileSystem *retryingFS) Create(name string, category vfs.DiskWriteCategory
 			time.Sleep(compactionRetryInterval)
 		}
 		// A compaction can be larger than the reserve. Its failure frees what it has written.
-		return fileSystem.FS.Create(name, category)
+		return fileSystem.createCompactionFile(name)
 	}
 	if needsBackoff {
 		time.Sleep(resourceRetryInterval)

@@ -19,6 +19,8 @@ const (
 	// idleFactor is the pause after a pass, as a multiple of its duration.
 	idleFactor         = 10
 	maxPauseRetentions = 5
+	// After maxAbortedCompactions whose output did not fit, the next attempt requires new garbage.
+	maxAbortedCompactions = 3
 )
 
 // garbageCounter estimates the bytes that were deleted or overwritten since the last compaction, as those written
@@ -26,12 +28,22 @@ const (
 type garbageCounter struct {
 	byteCount                       uint64
 	lastWrittenBytes, lastLiveBytes uint64
+	abortedCompactionCount          int
 }
 
 func (counter *garbageCounter) recordSample(writtenBytes, liveBytes uint64) {
 	liveBytesWithoutDeletions := counter.lastLiveBytes + writtenBytes - counter.lastWrittenBytes
 	counter.byteCount += max(liveBytesWithoutDeletions, liveBytes) - liveBytes
 	counter.lastWrittenBytes, counter.lastLiveBytes = writtenBytes, liveBytes
+}
+
+func (counter *garbageCounter) recordCompaction(err error) {
+	if errors.Is(err, errCompactionTooLarge) {
+		counter.abortedCompactionCount++
+	}
+	if err == nil || counter.abortedCompactionCount == maxAbortedCompactions {
+		counter.byteCount, counter.abortedCompactionCount = 0, 0
+	}
 }
 
 // runMaintenance refills the reserve, and frees the space of deleted keys, which Pebble does only under further writes.
@@ -48,9 +60,9 @@ func (host *Host) runMaintenance() {
 		garbage.recordSample(host.countWrittenBytes(), liveBytes)
 		// A snapshot is not counted as live until it is installed.
 		if err == nil && host.incomingSnapshotCount.Load() == 0 && host.needsCompaction(liveBytes, garbage.byteCount) {
-			if err := host.compactDatabase(); err == nil {
-				garbage.byteCount = 0
-			} else if host.ctx.Err() == nil {
+			err := host.compactDatabase()
+			garbage.recordCompaction(err)
+			if err != nil && host.ctx.Err() == nil {
 				slog.Warn("compacting the metadata database failed", "error", err)
 			}
 		}
@@ -79,7 +91,6 @@ func (host *Host) countWrittenBytes() uint64 {
 }
 
 // needsCompaction also accepts little garbage on a disk that is low on space, so that deletions let writes resume.
-// The output must then fit. A database too large for that sees enough deletions for Pebble's own compactions.
 func (host *Host) needsCompaction(liveBytes, garbageBytes uint64) bool {
 	metrics := host.database.Metrics()
 	if metrics.Table.Local.LiveSize+metrics.WAL.Size > maxSpaceAmplification*liveBytes+minGarbageBytes {
@@ -93,7 +104,7 @@ func (host *Host) needsCompaction(liveBytes, garbageBytes uint64) bool {
 	if err != nil || usage.AvailBytes >= minBytes {
 		return false
 	}
-	return garbageBytes >= min(minGarbageBytes, minBytes-usage.AvailBytes) && metrics.Table.Local.LiveSize < usage.AvailBytes
+	return garbageBytes >= min(minGarbageBytes, minBytes-usage.AvailBytes) && estimateCompactionSpace(metrics, liveBytes) < usage.AvailBytes
 }
 
 // flushDatabase writes all committed batches to tables, and starts a new write-ahead log.
@@ -125,5 +136,5 @@ func (host *Host) compactDatabase() error {
 			err = errors.Join(err, host.fileSystem.emptyLog(host.fileSystem.PathJoin(host.options.Directory, name)))
 		}
 	}
-	return errors.Join(err, host.database.Compact(host.ctx, []byte{tabletTag}, []byte{tabletTag + 1}, false))
+	return errors.Join(err, host.compactTables())
 }

@@ -1,0 +1,137 @@
+package tablet
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// smallFS reports a disk of 256 MiB, which is low on space below 64 MiB. Its tables may use capacityBytes.
+type smallFS struct {
+	vfs.FS
+	capacityBytes atomic.Int64
+	// wasFull is set if less than reserveFileBytes were ever free.
+	wasFull atomic.Bool
+}
+
+func (disk *smallFS) GetDiskUsage(directory string) (vfs.DiskUsage, error) {
+	usage, err := lowFS{disk.FS, disk.capacityBytes.Load() - minWorkingBytes}.GetDiskUsage(directory)
+	availableBytes := int64(usage.AvailBytes)
+	return vfs.DiskUsage{TotalBytes: 256 << 20, AvailBytes: uint64(max(availableBytes, 0))}, err
+}
+
+// Remove samples the free space, since each of its minima precedes a removal.
+func (disk *smallFS) Remove(name string) error {
+	if usage, err := disk.GetDiskUsage(disk.PathDir(name)); err == nil && usage.AvailBytes < reserveFileBytes {
+		disk.wasFull.Store(true)
+	}
+	return disk.FS.Remove(name)
+}
+
+// deleteDuringShortage stores tableMiB of values, leaves availableMiB free, and deletes every fourth key.
+func deleteDuringShortage(t *testing.T, disk *smallFS, tableMiB, availableMiB int) *Host {
+	const valuesPerMiB = 16
+	disk.capacityBytes.Store(1 << 30)
+	_, leader := startCluster(t, 1, 1, HostOptions{Retention: time.Second, FileSystem: disk}).waitForLeader()
+	host := leader.driver.host
+	// Each maintenance pass starts by taking this mutex.
+	host.fileSystem.reserve.mutex.Lock()
+	defer host.fileSystem.reserve.mutex.Unlock()
+	getKey := func(index int) []byte { return binary.BigEndian.AppendUint16(nil, uint16(index)) }
+	for batchIndex := range tableMiB {
+		applyWrites(t, leader, func(transaction *Transaction) {
+			for index := range valuesPerMiB {
+				transaction.Put(getKey(batchIndex*valuesPerMiB+index), newRandomValue())
+			}
+		})
+	}
+	// LogBytes omits the first entry, so that one must be small.
+	applyWrites(t, leader, func(transaction *Transaction) { transaction.Put([]byte("last"), []byte("value")) })
+	waitUntil(t, "the log is truncated", func() bool { return leader.driver.status.Load().LogBytes == 0 })
+	require.NoError(t, host.compactDatabase())
+	waitUntil(t, "obsolete tables are removed", func() bool {
+		tables := host.database.Metrics().Table
+		return tables.ObsoleteCount == 0 && tables.ZombieCount == 0
+	})
+	disk.capacityBytes.Store(int64(host.database.Metrics().Table.Local.LiveSize) + int64(availableMiB)<<20)
+	waitUntil(t, "the host is low on space", host.space.isLow.Load)
+	applyWrites(t, leader, func(transaction *Transaction) {
+		for index := 0; index < tableMiB*valuesPerMiB; index += 4 {
+			transaction.Delete(getKey(index))
+		}
+	})
+	return host
+}
+
+func TestDeletionEndsAShortageIfTheTablesExceedTheFreeSpace(t *testing.T) {
+	disk := &smallFS{FS: vfs.NewMem()}
+	host := deleteDuringShortage(t, disk, 56, 54)
+	waitUntil(t, "the host is no longer low on space", func() bool { return !host.space.isLow.Load() })
+	require.False(t, disk.wasFull.Load())
+}
+
+func TestDeletionEndsAShortageIfTheLiveBytesExceedTheFreeSpace(t *testing.T) {
+	disk := &smallFS{FS: vfs.NewMem()}
+	host := deleteDuringShortage(t, disk, 96, 54)
+	waitUntil(t, "the host is no longer low on space", func() bool { return !host.space.isLow.Load() })
+	require.False(t, disk.wasFull.Load())
+}
+
+func TestCompactionThatDoesNotFitIsAbortedBeforeTheDiskIsFull(t *testing.T) {
+	t.Parallel()
+	disk := &smallFS{FS: vfs.NewMem()}
+	disk.capacityBytes.Store(64 << 20)
+	fileSystem := &retryingFS{FS: disk, ctx: t.Context(), fail: func(err error) { t.Error(err) }}
+	fileSystem.isServing.Store(true)
+	options := newPebbleOptions()
+	options.FS, options.DisableAutomaticCompactions = fileSystem, true
+	database, err := pebble.Open("database", options)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, database.Close()) }()
+	// 36 MiB under random keys form overlapping tables in level 0, which are compacted in one step.
+	for range 36 * 16 {
+		value := newRandomValue()
+		require.NoError(t, database.Set(append(getTabletPrefix(testTablet), value[:8]...), value, pebble.NoSync))
+	}
+	require.NoError(t, database.Flush())
+
+	host := &Host{ctx: t.Context(), options: HostOptions{Directory: "database"}, fileSystem: fileSystem, database: database}
+	require.ErrorIs(t, host.compactTables(), errCompactionTooLarge)
+	waitUntil(t, "the output is removed", func() bool {
+		usage, err := disk.GetDiskUsage("database")
+		return err == nil && usage.AvailBytes > 27<<20
+	})
+	require.False(t, disk.wasFull.Load())
+	require.Zero(t, fileSystem.compactionMarginBytes.Load())
+}
+
+func TestAbortedCompactionsAreLimitedUntilThereIsNewGarbage(t *testing.T) {
+	var counter garbageCounter
+	for sampleIndex := range uint64(2) {
+		counter.recordSample((sampleIndex+1)*minGarbageBytes, 0)
+		for range maxAbortedCompactions {
+			require.EqualValues(t, minGarbageBytes, counter.byteCount)
+			counter.recordCompaction(errCompactionTooLarge)
+		}
+		require.Zero(t, counter.byteCount)
+	}
+}
+
+func TestCompactionSpaceCoversTheCompactionOfLevel0(t *testing.T) {
+	options := newPebbleOptions()
+	options.EnsureDefaults()
+	require.EqualValues(t, baseLevelBytes, options.LBaseMaxBytes)
+	for _, row := range []struct{ level0MiB, level5MiB, tableMiB, liveMiB, expectedMiB int64 }{
+		{0, 0, 8, 6, 8}, {10, 0, 62, 23, 31}, {0, 0, 70, 60, 68}, {0, 0, 100, 75, 24}, {10, 900, 9000, 8000, 82},
+	} {
+		var metrics pebble.Metrics
+		metrics.Levels[0].TablesSize, metrics.Levels[5].TablesSize = row.level0MiB<<20, row.level5MiB<<20
+		metrics.Table.Local.LiveSize = uint64(row.tableMiB << 20)
+		require.EqualValues(t, row.expectedMiB<<20, estimateCompactionSpace(&metrics, uint64(row.liveMiB<<20)), "%+v", row)
+	}
+}
