@@ -146,14 +146,19 @@ func (current *Map) HasCancelledProfile(volume *metadata.Volume) bool {
 // GetTargetProfile returns the profile to convert a volume to. A frozen cohort converts only volumes with IsNarrowed or on UnfrozenNodes.
 func (current *Map) GetTargetProfile(volume *metadata.Volume) (target erasure.Profile) {
 	for _, entry := range volume.Shards {
-		node, exists := current.Nodes[entry.Node]
-		policy := current.GetPolicy(node.Cohort)
-		if policy.IsFrozen && !volume.IsNarrowed && !current.isUnfrozen(node) || !exists {
-			policy.Profile = volume.Profile
-		}
-		target = CombineProfiles(target, policy.Profile)
+		target = CombineProfiles(target, current.GetNodeTargetProfile(volume, entry.Node))
 	}
 	return target
+}
+
+// GetNodeTargetProfile returns the profile that a slot on a node contributes to GetTargetProfile.
+func (current *Map) GetNodeTargetProfile(volume *metadata.Volume, id topology.NodeID) erasure.Profile {
+	node, exists := current.Nodes[id]
+	policy := current.GetPolicy(node.Cohort)
+	if policy.IsFrozen && !volume.IsNarrowed && !current.isUnfrozen(node) || !exists {
+		return volume.Profile
+	}
+	return policy.Profile
 }
 
 // GetVerificationWaveID returns the highest Policy.VerificationWaveID among the cohorts of a volume.

@@ -78,6 +78,9 @@ func (d *decision) newPlacementRequest(class qos.Class, profile erasure.Profile,
 		if !d.IsSealed && !d.Map.HasRoomForRow(node, profile, shard.ClientUse) || d.requiredCohort != "" && node.Cohort != d.requiredCohort {
 			continue
 		}
+		if !d.IsSealed && !d.Map.HasRoomForRow(node, profile, shard.ClientUse) || d.isPlacingConversion && d.overridesConversion(id, profile) {
+			continue
+		}
 		candidate := node.GetPlacementNode()
 		if candidate.FreeBytes = d.getFreeBytes(id, class); candidate.FreeBytes >= slotBytes && (node.IsInService() || d.mayUseAnyNode) {
 			request.Candidates = append(request.Candidates, candidate)
@@ -287,6 +290,12 @@ func (d *decision) decideConversion() Step {
 	return placer.retryForDataSlots(target, func(placer *decision) Step {
 		return d.beginConversionWithMoves(placer.newPlacementRequest(qos.ClassConversion, target, slots))
 	})
+}
+
+// overridesConversion reports whether a slot on a node would give the volume a more durable target profile than target.
+// A rebalance would return the slot, and the conversion would move it again. A conversion that only adds tolerance may use any node.
+func (d *decision) overridesConversion(id topology.NodeID, target erasure.Profile) bool {
+	return lowersTolerance(d.Profile, target) && cluster.CombineProfiles(target, d.Map.GetNodeTargetProfile(&d.Volume, id)) != target
 }
 
 // beginConversionWithMoves converts to request.Profile, which request.Current does not suit.

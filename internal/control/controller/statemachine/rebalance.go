@@ -122,10 +122,18 @@ func (planner *Rebalancer) placeInPrimaryCohort(d *decision, slots []placement.N
 	}
 	cohort, _ := placement.GetMostCommonCohort(slots)
 	isInCohort := func(node placement.Node) bool { return node.Cohort == cohort }
-	return d.placeInOneCohort(isInCohort, func(node placement.Node) bool {
+	placed, isPlaced := d.placeInOneCohort(isInCohort, func(node placement.Node) bool {
 		_, takesPart := planner.Balance[topology.NodeID(node.ID)]
 		return takesPart && isInCohort(node)
 	})
+	return placed, isPlaced && !d.losesMergeHostTolerance(placed)
+}
+
+// losesMergeHostTolerance reports whether a pending merge passes checkHostTolerance on the current slots and not on slots, so that it
+// would undo the move. checkMovedSlots omits this, because no merge undoes a drain.
+func (d *decision) losesMergeHostTolerance(slots []placement.Node) bool {
+	target := d.Map.GetTargetProfile(&d.Volume)
+	return isMerge(d.Profile, target) && d.checkHostTolerance(target, slots).Reason != "" && d.checkHostTolerance(target, d.listSlots()).Reason == ""
 }
 
 // beginRebalanceMove suspends a paused conversion, as a drain does. It waits for any other work on the volume.
@@ -163,7 +171,7 @@ func (planner *Rebalancer) selectTarget(d *decision, slots []placement.Node, slo
 		}
 		moved := slices.Clone(slots)
 		moved[slot] = node.GetPlacementNode()
-		if d.checkMovedSlots(moved, d.Profile, d.Map.GetTargetProfile(&d.Volume), d.getWidestProfile()).Reason == "" {
+		if d.checkMovedSlots(moved, d.Profile, d.Map.GetTargetProfile(&d.Volume), d.getWidestProfile()).Reason == "" && !d.losesMergeHostTolerance(moved) {
 			return id
 		}
 	}
