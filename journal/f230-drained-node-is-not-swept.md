@@ -7,5 +7,5 @@
 - **Fix.** The node's own report of files decides, and its record's history does not. A node that a restore awaits is still skipped.
   The old condition also protected a gateway that joined a new cluster with the files of the one before `init`. Such a node is now refused, as a storage node already was.
 - **Cost.** That gateway serves only after its directory has been emptied, or the earlier metadata restored.
-- **Limit.** The refusal misses a node that an earlier release has admitted, or that registers before it has listed its disk. `root-lineage.json` then makes it refuse the sweep, but the first release wrote no such file.
+- **Limit.** The refusal misses a node that an earlier release has admitted. `root-lineage.json` then makes it refuse the sweep, but the first release wrote no such file.
 - **Tests.** `TestRebuiltShardsLeaveANodeThatLostItsStorageRoleInACancelledDrain` and `TestNodeWithUnservedShardsOfAnEarlierClusterIsRefused` in `test`, and `TestSweepSkipsUnservedShardsThatARestoreMayNeed`. Each failed without the fix.

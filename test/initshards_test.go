@@ -31,7 +31,9 @@ func startSeedWithEarlierShards(t *testing.T, roles ...config.Role) *roleCluster
 
 func TestInitRefusesASeedWithUnservedShards(t *testing.T) {
 	c := startSeedWithEarlierShards(t, config.RoleMetadata)
-	requireFailure(t, c.newAdminCommand("init", "--tablets", "1"), "has the shard files of an earlier cluster")
+	_, stderr, err := captureOutput(c.newAdminCommand("init", "--tablets", "1"))
+	require.Error(t, err)
+	require.Contains(t, stderr, "has the shard files of an earlier cluster")
 }
 
 func TestInitRefusesAStorageSeedWithEarlierShards(t *testing.T) {
