@@ -1,14 +1,17 @@
 package crash
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/knownbug"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
+	"restripe/internal/placement"
 )
 
 // startClusterWithHostSizes has one rack at 12+3, and returns the storage nodes of each host.
@@ -92,4 +95,56 @@ func TestRestoreKeepsSplitParityThatFirstGaveHostTolerance(t *testing.T) {
 	c.restoreMetadata(directory)
 	c.requireHostToleranceAfterRelease(hosts, objects)
 	c.finishConversion(c.startConversion(narrowProfile), narrowProfile)
+}
+
+func TestCompactionKeepsTheHostToleranceOfRestoredSplitParity(t *testing.T) {
+	c, _ := startClusterWithHostSizes(t, 4, 4, 4, 4)
+	objects := c.putObjects("small/", memberSizes)
+	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	directory := c.backUpMetadata()
+	c.finishConversion(c.startConversion(narrowProfile), narrowProfile)
+	require.NoError(t, c.checkHostTolerantLayouts(objects))
+
+	c.wipeMetadata()
+	c.restoreMetadata(directory)
+	c.waitUntilHealthy()
+	require.NoError(t, c.admin.ReleaseQuarantine(c.ctx))
+	require.NoError(t, c.s3.DeleteObjects(c.ctx, objects[:1]))
+	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	knownbug.ExpectFailure(t, "F255", c.checkHostTolerantLayouts(objects[1:]))
+}
+
+// On three hosts, only 6+3 can survive the loss of one.
+func TestRestoreRepeatsASplitThatFirstGaveHostTolerance(t *testing.T) {
+	c, _ := startClusterWithHostSizes(t, 6, 6, 6)
+	objects := c.putObjects("large/", []int64{rowSize})
+	c.finishConversion(c.startConversion(wideProfile), wideProfile)
+	directory, earlierFiles := c.backUpMetadata(), c.listShardFileStates()
+	c.finishConversion(c.startConversion(narrowProfile), narrowProfile)
+	row, holders := c.locateRowHolders(objects[0])
+
+	c.wipeMetadata()
+	c.removeShardFiles(holders[len(holders)-1:], func(name string) bool {
+		_, isEarlier := earlierFiles[name]
+		return !isEarlier && strings.HasPrefix(name, row.Volume+"-")
+	})
+	c.restoreMetadata(directory)
+	c.waitUntilHealthy()
+	require.NoError(t, c.admin.Scrub(c.ctx, true))
+	require.NoError(t, c.admin.ReleaseQuarantine(c.ctx))
+	var violation error
+	if volume, _ := c.locateFirstRow(objects[0]); volume.Profile == wideProfile && volume.Operation == nil {
+		violation = fmt.Errorf("volume %s is not split again", volume.ID)
+	}
+	knownbug.ExpectFailure(t, "F257", violation)
+}
+
+// checkHostTolerantLayouts fails if a volume of objects has neither a host-tolerant layout nor retiring shards.
+func (c *testCluster) checkHostTolerantLayouts(objects []workload.Object) error {
+	for _, object := range objects {
+		if volume, _ := c.locateFirstRow(object); len(volume.Retiring) == 0 && c.syncMap().GetToleratedDomain(volume) < placement.HostDomain {
+			return fmt.Errorf("volume %s at %s would not survive the loss of a host", volume.ID, volume.Profile)
+		}
+	}
+	return nil
 }
