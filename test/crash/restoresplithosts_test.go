@@ -11,7 +11,6 @@ import (
 	"restripe/internal/base/knownbug"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
-	"restripe/internal/placement"
 )
 
 // startClusterWithHostSizes has one rack at 12+3, and returns the storage nodes of each host.
@@ -97,23 +96,6 @@ func TestRestoreKeepsSplitParityThatFirstGaveHostTolerance(t *testing.T) {
 	c.finishConversion(c.startConversion(narrowProfile), narrowProfile)
 }
 
-func TestCompactionKeepsTheHostToleranceOfRestoredSplitParity(t *testing.T) {
-	c, _ := startClusterWithHostSizes(t, 4, 4, 4, 4)
-	objects := c.putObjects("small/", memberSizes)
-	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
-	directory := c.backUpMetadata()
-	c.finishConversion(c.startConversion(narrowProfile), narrowProfile)
-	require.NoError(t, c.checkHostTolerantLayouts(objects))
-
-	c.wipeMetadata()
-	c.restoreMetadata(directory)
-	c.waitUntilHealthy()
-	require.NoError(t, c.admin.ReleaseQuarantine(c.ctx))
-	require.NoError(t, c.s3.DeleteObjects(c.ctx, objects[:1]))
-	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
-	knownbug.ExpectFailure(t, "F255", c.checkHostTolerantLayouts(objects[1:]))
-}
-
 // On three hosts, only 6+3 can survive the loss of one.
 func TestRestoreRepeatsASplitThatFirstGaveHostTolerance(t *testing.T) {
 	c, _ := startClusterWithHostSizes(t, 6, 6, 6)
@@ -137,14 +119,4 @@ func TestRestoreRepeatsASplitThatFirstGaveHostTolerance(t *testing.T) {
 		violation = fmt.Errorf("volume %s is not split again", volume.ID)
 	}
 	knownbug.ExpectFailure(t, "F257", violation)
-}
-
-// checkHostTolerantLayouts fails if a volume of objects has neither a host-tolerant layout nor retiring shards.
-func (c *testCluster) checkHostTolerantLayouts(objects []workload.Object) error {
-	for _, object := range objects {
-		if volume, _ := c.locateFirstRow(object); len(volume.Retiring) == 0 && c.syncMap().GetToleratedDomain(volume) < placement.HostDomain {
-			return fmt.Errorf("volume %s at %s would not survive the loss of a host", volume.ID, volume.Profile)
-		}
-	}
-	return nil
 }

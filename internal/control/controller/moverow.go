@@ -13,6 +13,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/packing"
+	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc/health"
@@ -77,12 +78,17 @@ func (m *mover) moveRow(ctx context.Context, row packing.Row, openTarget int) ([
 	return move.Members, memberErr
 }
 
+type sourceVolume struct {
+	metadata.Volume
+	tolerance statemachine.SourceTolerance
+}
+
 // sourceVolumes holds the volumes of the members of a move.
-type sourceVolumes map[shard.VolumeID]*metadata.Volume
+type sourceVolumes map[shard.VolumeID]*sourceVolume
 
 func (sources sourceVolumes) combineProfiles() (profile erasure.Profile) {
 	for _, source := range sources {
-		profile = cluster.CombineProfiles(profile, source.Profile)
+		profile = cluster.CombineProfiles(profile, source.tolerance.Profile)
 	}
 	return profile
 }
@@ -110,9 +116,9 @@ func (m *mover) readSources(ctx context.Context, row packing.Row) (sourceVolumes
 			if sources[id] != nil {
 				continue
 			}
-			volume, err := metadata.ReadVolume(reader, id)
+			state, err := metadata.ReadVolumeState(reader, id)
 			if err == nil {
-				sources[id] = &volume.Volume
+				sources[id] = &sourceVolume{state.Volume, statemachine.GetSourceTolerance(m.cluster.GetMap(), &state)}
 			} else if !errors.Is(err, errkind.NotFound) {
 				return nil, err
 			}
@@ -126,8 +132,8 @@ func (m *mover) prepareRequest(row packing.Row, sources sourceVolumes) (request 
 	clusterMap := m.cluster.GetMap()
 	request = pack.Request{Code: clusterMap.Settings.Code, ChunkSize: clusterMap.Settings.ChunkSize, SpaceUse: selectSpaceUse(clusterMap, row)}
 	request.Sources = map[shard.VolumeID][]storage.Location{}
-	for id, volume := range sources {
-		request.Sources[id] = clusterMap.LocateSources(volume)
+	for id, source := range sources {
+		request.Sources[id] = clusterMap.LocateSources(&source.Volume)
 	}
 	for _, member := range row.Members {
 		if request.Sources[member.Extent.Volume] != nil {
@@ -152,7 +158,9 @@ func (m *mover) reserveTarget(ctx context.Context, request *pack.Request, row pa
 		openTarget:         openTarget, use: request.SpaceUse, sourceProfile: sources.combineProfiles(), movingEpoch: m.movingEpoch.Load(),
 	}
 	for _, source := range sources {
-		allocation.minDomain = max(allocation.minDomain, m.cluster.GetMap().GetToleratedDomain(source))
+		allocation.minDomain = max(allocation.minDomain, source.tolerance.Domain)
+		allocation.minReportedDomain = max(allocation.minReportedDomain, source.tolerance.ReportedDomain)
+		allocation.blocksMerge = allocation.blocksMerge || source.tolerance.BlocksMerge
 	}
 	if len(allocation.Avoided) > 0 && !hasEnoughSpace(m.cluster.GetMap(), request.SpaceUse, allocation.Avoided...) {
 		allocation.Avoided = nil

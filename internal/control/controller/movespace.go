@@ -7,6 +7,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/packing"
 	"restripe/internal/erasure"
+	"restripe/internal/metadata"
 	"restripe/internal/shard"
 )
 
@@ -70,7 +71,8 @@ func (sources sourceVolumes) isCopyLarger(row packing.Row, profile erasure.Profi
 			member.DeadRatio = 0
 		}
 		if source := sources[member.Extent.Volume]; source != nil {
-			growthBytes += float64(member.Extent.Length) * (profile.GetOverhead() - member.GetOverhead(source))
+			stored := metadata.Volume{Code: source.Code, Profile: source.tolerance.Profile}
+			growthBytes += float64(member.Extent.Length) * (profile.GetOverhead() - member.GetOverhead(&stored))
 		}
 	}
 	return growthBytes > 0

@@ -50,10 +50,15 @@ func (a *allocator) getRequiredDomain(policy erasure.Profile) placement.Domain {
 	return max(a.minDomain, a.clusterMap.GetRequiredDomain(policy))
 }
 
+// getRequiredReportedDomain is getRequiredDomain by the reported racks.
+func (a *allocator) getRequiredReportedDomain(policy erasure.Profile) placement.Domain {
+	return a.clusterMap.GetRequiredReportedDomain(policy, max(a.minReportedDomain, a.getRequiredDomain(policy)))
+}
+
 // placeUnderPolicy returns the widest of the policy's write profiles that survives the loss of the required domain, and its slots.
 func (a *allocator) placeUnderPolicy(writable []cluster.Node, cohort string, policy erasure.Profile, volumeIndex uint64) (erasure.Profile, []placement.Node, error) {
 	domain := a.getRequiredDomain(policy)
-	dispute, hasEnoughCandidates := rackDispute{a.clusterMap, domain, a.clusterMap.GetRequiredReportedDomain(policy, domain)}, false
+	dispute, hasEnoughCandidates := rackDispute{a.clusterMap, domain, a.getRequiredReportedDomain(policy)}, false
 	for _, filterCandidates := range dispute.listFilters() {
 		for _, profile := range cluster.ListWriteProfiles(policy) {
 			request := a.newPlacementRequest(writable, cohort, profile)

@@ -79,6 +79,10 @@ type allocationRequest struct {
 	use shard.SpaceUse
 	// minDomain is a failure domain whose loss the volume must survive, even if its policy does not require that.
 	minDomain placement.Domain
+	// minReportedDomain is minDomain by the reported racks.
+	minReportedDomain placement.Domain
+	// blocksMerge requires a volume without IsNarrowed, so that the policy does not end its host tolerance; see statemachine.SourceTolerance.
+	blocksMerge bool
 	// profile, unless it is zero, replaces the policy of every cohort.
 	profile erasure.Profile
 	// sourceProfile is the profile of the data that a move copies, and zero for a gateway.
@@ -180,7 +184,7 @@ func (a *allocator) selectUsableVolumes(open []metadata.Volume) []metadata.Volum
 		nodes := volume.ListSlotNodes()
 		isOutdated := environment.PrecedesCollection(&volume) ||
 			volume.CreationWave != a.clusterMap.Wave.ID && volume.Profile != a.getPolicyProfile(nodes) ||
-			a.profile != erasure.Profile{} && volume.Profile.ParityCount != a.profile.ParityCount
+			a.profile != erasure.Profile{} && volume.Profile.ParityCount != a.profile.ParityCount || a.blocksMerge && volume.IsNarrowed
 		cost := a.getLayoutCost(volume.Profile, nodes)
 		return isOutdated || !a.canStoreRow(&volume) || !a.isProtected(&volume) || cost > 0 && cost > getNewCost()
 	})
@@ -208,7 +212,7 @@ func (a *allocator) isProtected(volume *metadata.Volume) bool {
 	domain, policy := a.clusterMap.GetToleratedDomain(volume), a.getPolicyProfile(volume.ListSlotNodes())
 	if a.clusterMap.Restore.Epoch > 0 {
 		reported := a.clusterMap.GetReportedTolerance(volume.Code.DataSlots, volume.Profile, a.clusterMap.ListSlots(volume))
-		if reported != placement.RackDomain && reported < a.clusterMap.GetRequiredReportedDomain(policy, a.getRequiredDomain(policy)) {
+		if reported != placement.RackDomain && reported < a.getRequiredReportedDomain(policy) {
 			return false
 		}
 	}
@@ -230,7 +234,7 @@ func (a *allocator) createVolume() (metadata.Volume, metadata.Allocation, error)
 	volume := metadata.Volume{
 		Kind: a.Kind, Code: settings.Code, Profile: profile, CreatedAt: now, CreationWave: a.clusterMap.Wave.ID,
 		CreationCollectionEpoch: a.clusterMap.CollectionEpoch, Verified: metadata.ScrubMark{Time: now, Epoch: a.clusterMap.ScrubEpoch},
-		IsNarrowed: profile != a.clusterMap.GetPolicyProfile(nodes),
+		IsNarrowed: profile != a.clusterMap.GetPolicyProfile(nodes) && !a.blocksMerge,
 	}
 	for _, role := range settings.Code.ListRoles(profile) {
 		node := a.clusterMap.Nodes[nodes[settings.Code.GetSlot(role)]]

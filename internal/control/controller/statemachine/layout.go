@@ -396,7 +396,7 @@ func (d *decision) isRelocationUseful(volume *metadata.Volume, slots []placement
 		return false
 	}
 	hasPendingMerge := isMerge(d.Profile, target) && !d.Map.IsVolumePaused(volume)
-	return domain == placement.RackDomain || !hasPendingMerge || d.Map.GetRequiredDomain(target) >= placement.HostDomain
+	return domain == placement.RackDomain || !hasPendingMerge || d.requiresHostTolerance(target)
 }
 
 // beginRelocation copies shards to other nodes within the bandwidth of repair. It restores no lost shard, so it must leave

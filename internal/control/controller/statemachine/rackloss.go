@@ -63,7 +63,7 @@ func (d *decision) checkDomains(isExposed func(*decision, placement.Domain) bool
 // requiresHostTolerance reports whether a volume at profile must survive the loss of a host, by the current nodes or by those of
 // the backup. Otherwise the policy may merge a host-tolerant volume to profile.
 func (d *decision) requiresHostTolerance(profile erasure.Profile) bool {
-	return d.hasUndoneSplit(profile) || d.Map.RequiresHostTolerance(profile)
+	return d.hasUndoneSplit(profile) || d.keepsRestoredHostTolerance(profile) || d.Map.RequiresHostTolerance(profile)
 }
 
 // needsRetiringShards reports whether the volume survives the loss of any domain only with other retiring shards than

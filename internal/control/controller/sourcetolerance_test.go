@@ -1,0 +1,33 @@
+package controller
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/cluster"
+	"restripe/internal/placement"
+	"restripe/internal/tablet/tablettest"
+)
+
+func TestMoveKeepsRackToleranceThatOnlyTheReportedRacksGive(t *testing.T) {
+	leader := tablettest.StartLeader(t)
+	disputed, confirmed := newDisputedMaps(newRackMap(12, 8, 8), func(node cluster.Node) string { return fmt.Sprint("r", uint64(node.ID)%4) })
+	a := newClientAllocator(disputed)
+	require.Equal(t, "12+3", reserveVolume(t, leader, a).Profile.String())
+	a.minReportedDomain = placement.RackDomain
+	volume := reserveVolume(t, leader, a)
+	requireRackTolerantSlots(t, confirmed, volume.Profile, volume.ListSlotNodes())
+	require.Equal(t, volume.ID, reserveVolume(t, leader, a).ID)
+}
+
+func TestMoveThatBlocksAMergeAvoidsNarrowedVolumes(t *testing.T) {
+	leader, a := tablettest.StartLeader(t), newClientAllocator(newRackMap(12, 4, 4, 4, 4))
+	a.minDomain = placement.RackDomain
+	require.True(t, reserveVolume(t, leader, a).IsNarrowed)
+	a.blocksMerge = true
+	volume := reserveVolume(t, leader, a)
+	require.False(t, volume.IsNarrowed)
+	require.Equal(t, volume.ID, reserveVolume(t, leader, a).ID)
+}

@@ -1,0 +1,70 @@
+package statemachine
+
+import (
+	"cmp"
+
+	"restripe/internal/cluster"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/placement"
+)
+
+// SourceTolerance is what the destination of a move must preserve of a source volume.
+type SourceTolerance struct {
+	// Domain is the largest failure domain whose loss the source survives by the recorded racks, and ReportedDomain by the
+	// reported ones. The latter is NodeDomain unless a rack is disputed.
+	Domain, ReportedDomain placement.Domain
+	// Profile provides those domains. It differs from the volume's if they depend on held parity or on a repeated split.
+	Profile erasure.Profile
+	// BlocksMerge is true if the source is host tolerant only because a restore keeps its policy from applying.
+	BlocksMerge bool
+}
+
+// GetSourceTolerance counts the retiring shards that the volume's tolerance depends on, and a split that is to be repeated.
+func GetSourceTolerance(clusterMap *cluster.Map, state *metadata.VolumeState) (tolerance SourceTolerance) {
+	d := decision{Environment: Environment{Map: clusterMap}, VolumeState: *state}
+	tolerance.Domain, tolerance.Profile = d.getProtectedDomain()
+	policy := clusterMap.GetPolicyProfile(state.ListSlotNodes())
+	tolerance.BlocksMerge = tolerance.Domain >= placement.HostDomain && (d.hasRestoredSplitParity() || d.requiresHostTolerance(policy)) &&
+		!clusterMap.RequiresHostTolerance(policy)
+	if clusterMap.Restore.Epoch == 0 {
+		return tolerance
+	}
+	if d.Map = clusterMap.ApplyReportedRacks(); d.Map != nil {
+		domain, profile := d.getProtectedDomain()
+		tolerance.ReportedDomain, tolerance.Profile = domain, cluster.CombineProfiles(tolerance.Profile, profile)
+	}
+	return tolerance
+}
+
+// getProtectedDomain exceeds the domain of the current layout only if the permanent nodes allow a new volume to match it, because
+// deleted bytes could otherwise never be removed.
+func (d *decision) getProtectedDomain() (placement.Domain, erasure.Profile) {
+	layoutDomain := d.Map.GetToleratedDomain(&d.Volume)
+	for _, domain := range sharedDomains {
+		var profile erasure.Profile
+		switch {
+		case domain <= layoutDomain:
+			continue
+		case len(d.Retiring) > 0 && (d.needsRetiringShards(domain) || d.needsRepeatedSplit(domain)):
+			profile = cluster.CombineProfiles(d.Profile, *cmp.Or(d.RetiringProfile, &d.Profile))
+		case d.mayHaveLostSplitParity(domain):
+			profile = d.Map.Restore.UndoneSplit.To
+		default:
+			continue
+		}
+		if d.Map.GetRequiredDomain(profile) >= domain {
+			return domain, profile
+		}
+	}
+	return layoutDomain, d.Profile
+}
+
+// keepsRestoredHostTolerance reports whether the volume must not give up host tolerance for profile. That holds for the destination
+// of a move with SourceTolerance.BlocksMerge, and for a packed volume that a restore has recovered: each can be narrower than its
+// policy without IsNarrowed. A later wave of one of its cohorts overrides it.
+func (d *decision) keepsRestoredHostTolerance(profile erasure.Profile) bool {
+	isInActiveWave := func(entry metadata.Shard) bool { return d.Map.Wave.HasActiveCohort(d.Map.Nodes[entry.Node].Cohort) }
+	return d.Map.Restore.Epoch > 0 && d.Kind == metadata.PackedVolume && !d.IsNarrowed && lowersTolerance(d.Profile, profile) &&
+		(d.CreationWave == d.Map.Wave.ID || !d.ContainsShard(isInActiveWave))
+}
