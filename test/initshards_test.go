@@ -1,14 +1,13 @@
 package test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
 	"restripe/internal/config"
 )
 
@@ -29,18 +28,77 @@ func startSeedWithEarlierShards(t *testing.T, roles ...config.Role) *roleCluster
 	return c
 }
 
-func TestInitRefusesASeedWithUnservedShards(t *testing.T) {
-	c := startSeedWithEarlierShards(t, config.RoleMetadata)
+func (c *roleCluster) requireInitRefusesEarlierShards() {
+	c.t.Helper()
 	_, stderr, err := captureOutput(c.newAdminCommand("init", "--tablets", "1"))
-	require.Error(t, err)
-	require.Contains(t, stderr, "has the shard files of an earlier cluster")
+	require.Error(c.t, err)
+	require.Contains(c.t, stderr, "has the shard files of an earlier cluster")
+}
+
+// deleteAllExceptShards leaves only the shard files in the directory of the stopped node name.
+func (c *roleCluster) deleteAllExceptShards(name string) {
+	entries, err := os.ReadDir(c.getPath(name, ""))
+	require.NoError(c.t, err)
+	for _, entry := range entries {
+		if entry.Name() != config.ShardSubdirectory {
+			require.NoError(c.t, os.RemoveAll(filepath.Join(c.getPath(name, ""), entry.Name())))
+		}
+	}
+}
+
+func TestInitRefusesASeedWithUnservedShards(t *testing.T) {
+	startSeedWithEarlierShards(t, config.RoleMetadata).requireInitRefusesEarlierShards()
 }
 
 func TestInitRefusesAStorageSeedWithEarlierShards(t *testing.T) {
 	c := startSeedWithEarlierShards(t, config.RoleMetadata, config.RoleStorage)
-	var violation error
-	if c.newAdminCommand("init", "--tablets", "1").Run() == nil {
-		violation = errors.New("init has accepted a seed whose volume IDs the new cluster reuses")
+	seed := c.metadataNames[0]
+	c.requireInitRefusesEarlierShards()
+
+	// The second start finds the identity file of the first.
+	c.killNodes(seed)
+	c.startNodes(seed)
+	c.requireInitRefusesEarlierShards()
+
+	c.killNodes(seed)
+	require.NoError(t, os.RemoveAll(filepath.Join(c.getPath(seed, ""), config.ShardSubdirectory)))
+	c.startNodes(seed)
+	c.runAdminCommand("init", "--tablets", "1")
+}
+
+func TestNodeWithOnlyShardsOfAnEarlierClusterIsRefused(t *testing.T) {
+	for description, roles := range map[string][]config.Role{
+		"with the storage role": {config.RoleGateway, config.RoleStorage}, "without the storage role": {config.RoleGateway},
+	} {
+		t.Run(description, func(t *testing.T) {
+			c := startRoleCluster(t, 1, "1h")
+			name, _ := c.putObjectsOnGateway()
+			c.initializeAgain("1h", name)
+			c.deleteAllExceptShards(name)
+			expectedFiles, node := c.listShardFiles(name), c.nodes[name]
+			node.Roles, node.Seeds = roles, c.listAddresses(c.metadataNames)
+			require.NoError(t, config.WriteFile(c.getPath(name, ".yaml"), node))
+			require.NoError(t, config.IssueCredentials(c.directory, []config.Server{node}))
+			c.startNodes(name)
+			waitUntil(t, "the node is refused", func() bool {
+				log := c.readLog(name)
+				require.NotContains(t, log, "registered with the cluster")
+				return strings.Contains(log, "may be from before the latest init")
+			})
+			c.runAdminCommand("gc", "--wait")
+			require.Equal(t, expectedFiles, c.listShardFiles(name))
+		})
 	}
-	knownbug.ExpectFailure(t, "F254", violation)
+}
+
+func TestNodeWithOnlyShardsOfThisClusterRejoinsUnderItsName(t *testing.T) {
+	c := startRoleCluster(t, 1, "1h")
+	name, objects := c.putObjectsOnGateway()
+	c.killNodes(name)
+	c.deleteAllExceptShards(name)
+	c.startNodes(name)
+	c.waitUntilRegistered(name)
+	c.runAdminCommand("wait", "healthy")
+	c.runAdminCommand("gc", "--wait")
+	require.NoError(t, c.client.VerifyObjects(t.Context(), objects))
 }

@@ -223,6 +223,9 @@ func (node *agent) maintainRegistration(ctx context.Context) (removalErr error) 
 		}
 		node.probedAt.Store(new(time.Now()))
 		node.isRegistered.Store(true)
+		if node.store != nil {
+			node.hasUnservedShards.Store(false)
+		}
 		slog.Info("registered with the cluster", "id", node.info.ID)
 		return nil
 	})

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/config"
 )
 
 // SlowDiskCallDuration is the duration from which a call on a shard disk counts towards DiskReport.IsSlow.
@@ -13,16 +15,24 @@ const SlowDiskCallDuration = time.Second
 type DiskReport struct {
 	IsSlow bool `cbor:"1,keyasint,omitempty"`
 	// HasUnservedShards means that a node without the storage role has shard or journal files, which nothing punches.
+	// A storage node sets it until its first registration, if it has started with such files of an earlier node ID.
 	HasUnservedShards bool `cbor:"2,keyasint,omitempty"`
 }
 
-func (m *monitor) listDiskReports() map[topology.NodeID]DiskReport {
+// listDiskReports omits the nodes that clusterMap does not list, such as those that refuseForeignNode has refused.
+func (m *monitor) listDiskReports(clusterMap *cluster.Map) map[topology.NodeID]DiskReport {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	reports := map[topology.NodeID]DiskReport{}
 	for id, seen := range m.observations {
-		if seen.reply != nil && !seen.isDown && seen.reply.Disk != (DiskReport{}) {
-			reports[id] = seen.reply.Disk
+		if _, isListed := clusterMap.Nodes[id]; !isListed || seen.reply == nil || seen.isDown {
+			continue
+		}
+		report := seen.reply.Disk
+		// sweepNodes covers the files of a storage node.
+		report.HasUnservedShards = report.HasUnservedShards && !seen.reply.Info.HasRole(config.RoleStorage)
+		if report != (DiskReport{}) {
+			reports[id] = report
 		}
 	}
 	return reports

@@ -140,11 +140,19 @@ func (m *monitor) hasStopped(id topology.NodeID) bool {
 // whose volume IDs it reuses. A restored cluster issues new IDs, and accepts the nodes that its backup lacks.
 func (editor mapEditor) refuseForeignNode(reply *ProbeReply) error {
 	_, isKnown, err := editor.findNode(reply.Info.ID)
-	mayHaveShards := reply.Info.HasRole(config.RoleStorage) || reply.Disk.HasUnservedShards
-	if err != nil || isKnown || !reply.HasJoined || !mayHaveShards || editor.Restore.Epoch > 0 {
+	mayHaveShards := reply.HasJoined && reply.Info.HasRole(config.RoleStorage) || reply.Disk.HasUnservedShards
+	if err != nil || isKnown || !mayHaveShards || editor.Restore.Epoch > 0 {
 		return err
 	}
-	return errkind.Conflict.Errorf("node %s holds shards from before the latest init: restore the metadata, or empty its directory", reply.Info.Name)
+	if reply.HasJoined {
+		return errkind.Conflict.Errorf("node %s holds shards from before the latest init: restore the metadata, or empty its directory", reply.Info.Name)
+	}
+	// A node of this cluster that has lost only its identity file replaces the holder of its name.
+	if _, isNameListed := editor.indexNameHolders()[reply.Info.Name]; isNameListed {
+		return nil
+	}
+	return errkind.Conflict.Errorf("node %s has a new node ID and an unknown name, so its shard files may be from before the latest init: "+
+		"restore the metadata, or empty its directory", reply.Info.Name)
 }
 
 // indexNameHolders returns the nodes that have not been replaced, by name.

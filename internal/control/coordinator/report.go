@@ -198,7 +198,7 @@ func (c *coordinator) collectTabletReports(
 		}
 	}
 	report.SweepFailures, report.ClockSkews = c.sweeper.listFailures(clusterMap), c.listClockSkews()
-	report.CertificateFailures, report.Disks = c.listCertificateFailures(), c.listDiskReports()
+	report.CertificateFailures, report.Disks = c.listCertificateFailures(), c.listDiskReports(clusterMap)
 	return report, nil
 }
 

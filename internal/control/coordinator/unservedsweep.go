@@ -44,7 +44,7 @@ func (c *coordinator) newUnservedSweepTask() func(context.Context, *cluster.Map)
 	attempts := map[topology.NodeID]unservedAttempt{}
 	return func(ctx context.Context, clusterMap *cluster.Map) error {
 		now := c.leader.GetClock().GetTime()
-		dueNodes := slices.DeleteFunc(listUnservedNodes(clusterMap, c.listDiskReports()), func(node cluster.Node) bool {
+		dueNodes := slices.DeleteFunc(listUnservedNodes(clusterMap, c.listDiskReports(clusterMap)), func(node cluster.Node) bool {
 			return attempts[node.ID].coversEpochs(clusterMap, node) && now.Sub(attempts[node.ID].StartedAt) < unservedSweepInterval
 		})
 		if len(dueNodes) == 0 {
