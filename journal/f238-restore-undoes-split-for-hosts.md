@@ -8,7 +8,7 @@
   The repeated split and the check of a merge share the latter condition, so neither undoes the other.
 - **Cost.** That of F88 and F126, now also with too few racks. A merge to a profile that cannot be host tolerant stays blocked if its old parity precedes a restore and has missed a scrub.
   The record of a split names no domain, and adding one would change its format. For hosts it is therefore written only if the reached nodes cannot be host tolerant at the wider profile.
-  With 3 or 4 racks it then splits the restored volumes for rack tolerance, even if the host returns.
+  With 3 or 4 racks it then split the restored volumes for rack tolerance, which was [F258](f258-needless-split-and-blocked-drain.md).
 - **Tests.** `TestRestoreKeepsTheHostToleranceOfALaterSplit`, `TestRestoreKeepsSplitParityThatFirstGaveHostTolerance`, `TestMergeKeepsOldParityOnlyIfHostToleranceIsRequired`
   and `TestSplitThatARestoreRepeatsForHostsIsNotMergedAgain` failed before.
 

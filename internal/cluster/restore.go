@@ -32,7 +32,7 @@ type Restore struct {
 	HasLostMoves bool `cbor:"20,keyasint,omitempty"`
 }
 
-// UndoneSplit shows that the cluster may have given up racks or hosts which From needs. It also applies to the volumes of which the restore
+// UndoneSplit shows that the cluster may lack racks or hosts which From needs. It also applies to the volumes of which the restore
 // has found no newer parity, until an administrator starts another wave than WaveID.
 type UndoneSplit struct {
 	From   erasure.Profile `cbor:"1,keyasint"`

@@ -1,14 +1,12 @@
 package crash
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 )
@@ -98,7 +96,7 @@ func TestRestoreKeepsSplitParityThatFirstGaveHostTolerance(t *testing.T) {
 
 // On three hosts, only 6+3 can survive the loss of one.
 func TestRestoreRepeatsASplitThatFirstGaveHostTolerance(t *testing.T) {
-	c, _ := startClusterWithHostSizes(t, 6, 6, 6)
+	c, hosts := startClusterWithHostSizes(t, 6, 6, 6)
 	objects := c.putObjects("large/", []int64{rowSize})
 	c.finishConversion(c.startConversion(wideProfile), wideProfile)
 	directory, earlierFiles := c.backUpMetadata(), c.listShardFileStates()
@@ -111,12 +109,6 @@ func TestRestoreRepeatsASplitThatFirstGaveHostTolerance(t *testing.T) {
 		return !isEarlier && strings.HasPrefix(name, row.Volume+"-")
 	})
 	c.restoreMetadata(directory)
-	c.waitUntilHealthy()
-	require.NoError(t, c.admin.Scrub(c.ctx, true))
-	require.NoError(t, c.admin.ReleaseQuarantine(c.ctx))
-	var violation error
-	if volume, _ := c.locateFirstRow(objects[0]); volume.Profile == wideProfile && volume.Operation == nil {
-		violation = fmt.Errorf("volume %s is not split again", volume.ID)
-	}
-	knownbug.ExpectFailure(t, "F257", violation)
+	c.requireUndoneSplit()
+	c.requireHostToleranceAfterRelease(hosts, objects)
 }

@@ -188,28 +188,42 @@ func (r *restorer) restoreCluster(ctx context.Context, report *RestoreReport) (e
 	return err
 }
 
-// selectUndoneSplit returns a split of a profile that the racks of the backup allow, or else its hosts.
+// selectUndoneSplit returns a split of a profile that the racks of the backup allow, or else its hosts. Otherwise it returns a
+// split that first gave host tolerance, or that of an earlier restore, which applies until the next wave.
 func (r *restorer) selectUndoneSplit() cluster.UndoneSplit {
-	backupMap := new(cluster.Map).ApplyDelta(r.clusterMap)
-	// The record names no domain, so it also splits volumes for a rack tolerance that the backup lacked. Only missing hosts justify that.
-	hasLostHosts := func(profile erasure.Profile) bool {
-		return backupMap.RequiresHostTolerance(profile) && !cluster.IsHostTolerant(r.survey.nodes.listStorageNodes(), profile)
+	backupMap, reachedNodes := new(cluster.Map).ApplyDelta(r.clusterMap), r.survey.nodes.listStorageNodes()
+	var foundSplits []cluster.UndoneSplit
+	for key := range r.survey.undoneSplits.Range {
+		foundSplits = append(foundSplits, key.(cluster.UndoneSplit))
 	}
-	return cmp.Or(r.selectWidestSplit(backupMap, backupMap.RequiresRackTolerance, cluster.IsRackTolerant), r.selectWidestSplit(backupMap, hasLostHosts, cluster.IsHostTolerant))
+	listSplits := func(isTolerant func([]cluster.Node, erasure.Profile) bool) []cluster.UndoneSplit {
+		if len(foundSplits) > 0 {
+			return foundSplits
+		}
+		return r.survey.splitEvidence.listPossibleSplits(r.survey.nodes, isTolerant)
+	}
+	hadRackTolerance := func(split cluster.UndoneSplit) bool { return backupMap.RequiresRackTolerance(split.From) }
+	hasLostHosts := func(split cluster.UndoneSplit) bool {
+		return backupMap.RequiresHostTolerance(split.From) && !cluster.IsHostTolerant(reachedNodes, split.From)
+	}
+	// The record also splits volumes that never were split, and no merge may give up the rack tolerance that they could gain.
+	addsOnlyHostTolerance := func(split cluster.UndoneSplit) bool {
+		isHostTolerant := backupMap.RequiresHostTolerance(split.To) || cluster.IsHostTolerant(reachedNodes, split.To)
+		isRackTolerant := backupMap.RequiresRackTolerance(split.To) || cluster.IsRackTolerant(reachedNodes, split.To)
+		return isHostTolerant && !isRackTolerant && !backupMap.RequiresHostTolerance(split.From)
+	}
+	return cmp.Or(
+		selectWidestSplit(backupMap, listSplits(cluster.IsRackTolerant), hadRackTolerance),
+		selectWidestSplit(backupMap, listSplits(cluster.IsHostTolerant), hasLostHosts),
+		selectWidestSplit(backupMap, foundSplits, addsOnlyHostTolerance),
+		backupMap.Restore.UndoneSplit)
 }
 
 // selectWidestSplit returns the split of the widest profile that isEligible, because it needs the most racks or hosts.
-func (r *restorer) selectWidestSplit(backupMap *cluster.Map, isEligible func(erasure.Profile) bool, isTolerant func([]cluster.Node, erasure.Profile) bool) (selected cluster.UndoneSplit) {
-	var splits []cluster.UndoneSplit
-	for key := range r.survey.undoneSplits.Range {
-		splits = append(splits, key.(cluster.UndoneSplit))
-	}
-	if len(splits) == 0 {
-		splits = r.survey.splitEvidence.listPossibleSplits(r.survey.nodes, isTolerant)
-	}
+func selectWidestSplit(backupMap *cluster.Map, splits []cluster.UndoneSplit, isEligible func(cluster.UndoneSplit) bool) (selected cluster.UndoneSplit) {
 	for _, split := range splits {
 		split.WaveID = backupMap.Wave.ID
-		if cmp.Or(split.From.DataCount-selected.From.DataCount, selected.To.DataCount-split.To.DataCount) > 0 && isEligible(split.From) {
+		if cmp.Or(split.From.DataCount-selected.From.DataCount, selected.To.DataCount-split.To.DataCount) > 0 && isEligible(split) {
 			selected = split
 		}
 	}

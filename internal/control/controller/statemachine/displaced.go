@@ -11,7 +11,18 @@ import (
 // listDisplacedShards returns the retiring shards that stay although the current layout is complete. A repair never waits
 // for a rack, and may put too many chunks into another one. Until the volume has regained its tolerance, the shards that
 // the repair has replaced protect it from the moment that their nodes return. See also isExposedByDisputedRack.
+//
+// A restore lists the copies of a relocation that followed a confirmation of racks as retiring shards, so the reported racks count too.
 func listDisplacedShards(volume *metadata.Volume, clusterMap *cluster.Map) []metadata.Shard {
+	displaced := listDisplacedByRecordedRacks(volume, clusterMap)
+	if len(displaced) == len(volume.Retiring) || !hasShardInDisputedRack(volume, clusterMap) {
+		return displaced
+	}
+	displaced = append(displaced, listDisplacedByRecordedRacks(volume, clusterMap.ApplyReportedRacks())...)
+	return filterShards(volume.Retiring, func(entry metadata.Shard) bool { return slices.Contains(displaced, entry) })
+}
+
+func listDisplacedByRecordedRacks(volume *metadata.Volume, clusterMap *cluster.Map) []metadata.Shard {
 	mayProtect := func(entry metadata.Shard) bool {
 		return entry.Damage == metadata.Intact && clusterMap.Nodes[entry.Node].IsPermanent()
 	}

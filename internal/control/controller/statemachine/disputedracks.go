@@ -33,3 +33,7 @@ func isExposedByDisputedRack(volume *metadata.Volume, clusterMap *cluster.Map) b
 	return clusterMap.Restore.Epoch > 0 &&
 		clusterMap.GetReportedTolerance(volume.Code.DataSlots, volume.Profile, clusterMap.ListSlots(volume)) < clusterMap.GetToleratedDomain(volume)
 }
+
+func hasShardInDisputedRack(volume *metadata.Volume, clusterMap *cluster.Map) bool {
+	return volume.ContainsShard(func(entry metadata.Shard) bool { return clusterMap.HasDisputedRack(clusterMap.Nodes[entry.Node]) })
+}

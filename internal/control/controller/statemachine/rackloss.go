@@ -39,13 +39,17 @@ func canDecodeWithoutAnyDomain(clusterMap *cluster.Map, state *metadata.VolumeSt
 
 // survivesDomainLoss counts the retiring shards too.
 func (d *decision) survivesDomainLoss(domain placement.Domain) bool {
-	return canDecodeWithoutAnyDomain(d.Map, &d.VolumeState, filterShards(d.ListCommittedShards(), d.mayServeReads), domain)
+	shards := d.ListCommittedShards()
+	if d.omitsLeavingShards {
+		shards = slices.Concat(d.Shards, d.listHeldShards())
+	}
+	return canDecodeWithoutAnyDomain(d.Map, &d.VolumeState, filterShards(shards, d.mayServeReads), domain)
 }
 
 // checkDomains returns a shortage of the largest of sharedDomains for which isExposed holds, by the recorded racks or by the reported ones.
 func (d *decision) checkDomains(isExposed func(*decision, placement.Domain) bool) Step {
 	var reported decision
-	if d.hasRestoredSplitParity() || d.ContainsShard(func(entry metadata.Shard) bool { return d.Map.HasDisputedRack(d.Map.Nodes[entry.Node]) }) {
+	if d.hasRestoredSplitParity() || hasShardInDisputedRack(&d.Volume, d.Map) {
 		reported = *d
 		reported.Map = d.Map.ApplyReportedRacks()
 	}
@@ -100,7 +104,13 @@ func (d *decision) hasUndoneSplit(profile erasure.Profile) bool {
 
 // mayHaveLostSplitParity is needsRepeatedSplit for a volume whose split only the parity of other volumes suggests.
 func (d *decision) mayHaveLostSplitParity(domain placement.Domain) bool {
-	return d.hasUndoneSplit(d.Profile) && !d.survivesDomainLoss(domain)
+	return d.hasUndoneSplit(d.Profile) && !d.survivesDomainLoss(domain) && (domain == placement.HostDomain || d.requiresRackTolerance())
+}
+
+// requiresRackTolerance reports whether the volume's profile or its policy can be rack tolerant. It replaces the domain that
+// Restore.UndoneSplit lacks: a removal or confirmation of nodes keeps a policy rack tolerant, or is refused.
+func (d *decision) requiresRackTolerance() bool {
+	return d.Map.RequiresRackTolerance(d.Profile) || d.Map.RequiresRackTolerance(d.Map.GetPolicyProfile(d.ListSlotNodes()))
 }
 
 // decideRepeatedSplit is the relocation of a healthy volume that no slots can make rack or host tolerant in its current profile.

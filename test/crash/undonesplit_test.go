@@ -1,0 +1,93 @@
+package crash
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/cluster"
+	"restripe/internal/devtools/workload"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+)
+
+// backUpAndSplit returns a backup of one row at 12+3, which it has split afterwards.
+func (c *testCluster) backUpAndSplit() (directory string, objects []workload.Object) {
+	objects = c.putObjects("large/", []int64{rowSize})
+	c.finishConversion(c.startConversion(wideProfile), wideProfile)
+	directory = c.backUpMetadata()
+	c.finishConversion(c.startConversion(narrowProfile), narrowProfile)
+	return directory, objects
+}
+
+// requireUndoneSplit checks the restore's record. Whether a volume with partial parity must be split again depends on its random slots.
+func (c *testCluster) requireUndoneSplit() {
+	c.t.Helper()
+	clusterMap := c.syncMap()
+	require.Equal(c.t, cluster.UndoneSplit{From: wideProfile, To: narrowProfile, WaveID: clusterMap.Wave.ID}, clusterMap.Restore.UndoneSplit)
+}
+
+func TestRepeatedSplitForHostsOutlastsASecondRestore(t *testing.T) {
+	c, hosts := startClusterWithHostSizes(t, 6, 6, 6)
+	directory, objects := c.backUpAndSplit()
+	_, holders := c.locateRowHolders(objects[0])
+	parityNode := holders[len(holders)-1]
+
+	c.wipeMetadata()
+	c.stopNodes(parityNode)
+	c.restoreMetadata(directory)
+	c.startNodes(parityNode)
+	c.waitUntilHealthy()
+
+	directory = c.backUpMetadata()
+	c.wipeMetadata()
+	c.restoreMetadata(directory)
+	c.requireUndoneSplit()
+	c.requireHostToleranceAfterRelease(hosts, objects)
+}
+
+func TestDrainFinishesWhileRestoredSplitParityIsHeld(t *testing.T) {
+	c, hosts := startClusterWithHostSizes(t, 6, 6, 6)
+	directory, objects := c.backUpAndSplit()
+	c.wipeMetadata()
+	c.restoreMetadata(directory)
+	c.waitUntilHealthy()
+
+	// A drain builds no replacement for the retiring copy of a data shard, which most layouts have.
+	volume, _ := c.locateFirstRow(objects[0])
+	index := max(0, slices.IndexFunc(volume.Retiring, func(entry metadata.Shard) bool { return entry.Role.IsData() }))
+	name := c.syncMap().Nodes[volume.Retiring[index].Node].Name
+	drained := c.storageNodes[slices.IndexFunc(c.storageNodes, func(node *testNode) bool { return node.settings.Name == name })]
+	c.drainNodes(drained)
+	c.requireHostToleranceAfterRelease(hosts, objects)
+}
+
+// The 14 nodes that answer cannot hold 12+3, so the restore cannot rule out a split and the removal of a host.
+func TestRestoreWithAMissingNodeDoesNotSplitAHostTolerantVolume(t *testing.T) {
+	options := newClusterOptions(erasure.Nested, wideProfile)
+	options.rackCount, options.storageNodeCount = 3, wideProfile.GetWidth()
+	c := newTestCluster(t, options)
+	adminSettings := c.createNodes(options)
+	t.Cleanup(func() { c.stopNodes(c.listNodes()...) })
+	for index, node := range c.storageNodes {
+		node.settings.Rack = fmt.Sprint(index % options.rackCount)
+		c.setHost(node, index)
+	}
+	c.initializeCluster(adminSettings, c.listNodes())
+	objects := c.putObjects("large/", []int64{rowSize})
+	c.finishConversion(c.startConversion(wideProfile), wideProfile)
+	directory := c.backUpMetadata()
+	_, holders := c.locateRowHolders(objects[0])
+	parityNode := holders[len(holders)-1]
+
+	c.wipeMetadata()
+	c.stopNodes(parityNode)
+	c.restoreMetadata(directory)
+	c.startNodes(parityNode)
+	c.requireUndoneSplit()
+	require.NoError(t, c.admin.Scrub(c.ctx, true))
+	status := c.waitUntilHealthy()
+	require.Equal(t, map[string]int64{wideProfile.String(): status.LogicalBytes}, status.LogicalBytesByProfile)
+}
