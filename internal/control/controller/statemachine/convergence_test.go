@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/knownbug"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
@@ -102,4 +103,11 @@ func (m *model) relocateDuringPause() placement.Domain {
 	require.NoError(m.t, m.setWaveState(cluster.WaveRunning))
 	m.syncMaps(cluster.NodeDown)
 	return m.cachedMap.GetToleratedDomain(&m.record.Volume)
+}
+
+func TestNarrowedVolumeOnThreeRacksReachesItsPolicy(t *testing.T) {
+	m := newNarrowedModel(t, modelOptions{basis: allBases[0], profile: narrowProfile, rackCount: 3}, []int{5, 5, 5})
+	m.requireBoundedCommits()
+	require.True(t, statemachine.IsRackTolerant(m.cachedMap, &m.record.Volume))
+	knownbug.ExpectFailure(t, "F262", knownbug.CheckMinimum("data count", m.record.Profile.DataCount, wideProfile.DataCount))
 }
