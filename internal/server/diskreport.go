@@ -18,6 +18,8 @@ const (
 	// A disk is slow if a moving average over about diskSampleCount samples has a slow call in over maxSlowShare of them.
 	diskSampleCount = 20
 	maxSlowShare    = 0.35
+	// shardListingTimeout bounds the delay of a start beside a hung shard disk.
+	shardListingTimeout = 3 * time.Second
 )
 
 // watchDiskLatency maintains hasSlowDisk on a storage node.
@@ -40,6 +42,20 @@ func (node *agent) watchUnservedShards(ctx context.Context) {
 		}
 	}
 	node.hasUnservedShards.Store(false)
+}
+
+// checkShardDataWithTimeout returns the result of hasShardData, or true after shardListingTimeout, because a hung disk may have shard files.
+func (directory nodeDirectory) checkShardDataWithTimeout(ctx context.Context) bool {
+	ctx, cancel := clock.WithRunningTimeout(ctx, shardListingTimeout)
+	defer cancel()
+	result := make(chan bool, 1)
+	go func() { result <- directory.hasShardData() }()
+	select {
+	case hasData := <-result:
+		return hasData
+	case <-ctx.Done():
+		return true
+	}
 }
 
 // hasShardData reports whether a shard file, or a journal file that has not been erased, can be listed.

@@ -1,6 +1,7 @@
 package crash
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -8,10 +9,14 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/clock"
 	"restripe/internal/base/knownbug"
+	"restripe/internal/base/topology"
 	"restripe/internal/config"
+	"restripe/internal/control/coordinator"
 	"restripe/internal/erasure"
 	"restripe/internal/storage/shardstore/memfs"
 )
@@ -65,6 +70,34 @@ func TestCollectionFailsWhileANodeWithoutItsStorageRoleKeepsShardFiles(t *testin
 		return ""
 	})
 	require.NoError(t, c.admin.CheckDeletions(c.ctx))
+}
+
+func TestNodeWithoutTheStorageRoleStartsAndStopsBesideAHungShardDirectory(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
+	node := c.metadataNodes[1]
+	c.stopNodes(node)
+	diskResumed := make(chan struct{})
+	defer close(diskResumed)
+	var injector metadataInjector = func(_ vfs.FS, operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpList && filepath.Base(operation.Path) == config.ShardSubdirectory {
+			<-diskResumed
+		}
+		return nil
+	}
+	node.metadataInjector.Store(&injector)
+	node.startServer()
+	ctx, cancel := context.WithTimeout(c.ctx, 30*time.Second)
+	defer cancel()
+	for {
+		reply, err := coordinator.ProbeNode.Call(ctx, c.client.RPC, topology.Peer{Address: node.settings.Address}, coordinator.ProbeRequest{})
+		if err == nil {
+			require.True(t, reply.Disk.HasUnservedShards, "a directory that cannot be listed may have shard files")
+			break
+		}
+		require.NoError(t, clock.Sleep(ctx, pollInterval), "the node answers no probe: %v", err)
+	}
+	c.waitUntilReady([]*testNode{node})
+	c.stopNodes(node)
 }
 
 func TestCollectionPunchesAShardThatCannotLeaveANodeWithoutItsStorageRole(t *testing.T) {
