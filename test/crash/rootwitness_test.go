@@ -36,20 +36,47 @@ func TestRunningWitnessesStopAFormerSoleVoter(t *testing.T) {
 	firstDisk := first.metadataDisk
 
 	first.metadataDisk = oldDisk
-	c.replaceAdminClients()
-	first.startServer()
-	ctx, cancel := context.WithTimeout(c.ctx, 3*time.Second)
-	defer cancel()
-	for ctx.Err() == nil {
-		_, err := c.client.SyncMap(ctx)
-		require.Error(t, err, "the former sole voter leads a second root")
-		time.Sleep(50 * time.Millisecond)
-	}
-	c.stopNodes(first)
+	c.requireNoSecondRoot(first)
 
 	first.metadataDisk = firstDisk
 	c.startNodes(gateway, first, second)
 	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+}
+
+// No storage node confirms the lineage of the root's leader, which must send its members to the gateway all the same.
+func TestGatewayAsOnlyWitnessStopsAFormerSoleVoter(t *testing.T) {
+	c := startSoleVoterCluster(t)
+	gateway, first, second := c.metadataNodes[0], c.metadataNodes[1], c.metadataNodes[2]
+	c.waitUntil("the voter has stored its witnesses", func() string {
+		if !strings.Contains(first.readDurableFile("root-record"), gateway.settings.Address) {
+			return "root-record does not list the gateway"
+		}
+		return ""
+	})
+	oldDisk := vfstest.CrashClone(first.metadataDisk, vfs.CrashCloneCfg{})
+	c.stopNodes(c.storageNodes...)
+	c.stopNodes(first)
+	c.startNodes(first, second)
+	c.probeAfterVoterChange(2)
+	c.stopNodes(first, second)
+
+	first.metadataDisk = oldDisk
+	c.requireNoSecondRoot(first)
+}
+
+// requireNoSecondRoot starts formerVoter, requires that it serves no map, and stops it.
+func (c *testCluster) requireNoSecondRoot(formerVoter *testNode) {
+	c.t.Helper()
+	c.replaceAdminClients()
+	formerVoter.startServer()
+	ctx, cancel := context.WithTimeout(c.ctx, 3*time.Second)
+	defer cancel()
+	for ctx.Err() == nil {
+		_, err := c.client.SyncMap(ctx)
+		require.Error(c.t, err, "the former sole voter leads a second root")
+		time.Sleep(50 * time.Millisecond)
+	}
+	c.stopNodes(formerVoter)
 }
 
 // probeAfterVoterChange returns after a round of probes from a map in which the root has completed its change to expectedCount voters.
