@@ -19,15 +19,11 @@ type DiskReport struct {
 	HasUnservedShards bool `cbor:"2,keyasint,omitempty"`
 }
 
-// listDiskReports omits the nodes that clusterMap does not list, such as those that refuseForeignNode has refused.
 func (m *monitor) listDiskReports(clusterMap *cluster.Map) map[topology.NodeID]DiskReport {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	reports := map[topology.NodeID]DiskReport{}
-	for id, seen := range m.observations {
-		if _, isListed := clusterMap.Nodes[id]; !isListed || seen.reply == nil || seen.isDown {
-			continue
-		}
+	for id, seen := range m.selectAnsweringNodes(clusterMap) {
 		report := seen.reply.Disk
 		// sweepNodes covers the files of a storage node.
 		report.HasUnservedShards = report.HasUnservedShards && !seen.reply.Info.HasRole(config.RoleStorage)

@@ -197,8 +197,8 @@ func (c *coordinator) collectTabletReports(
 			report.OutdatedTabletCount++
 		}
 	}
-	report.SweepFailures, report.ClockSkews = c.sweeper.listFailures(clusterMap), c.listClockSkews()
-	report.CertificateFailures, report.Disks = c.listCertificateFailures(), c.listDiskReports(clusterMap)
+	report.SweepFailures, report.ClockSkews = c.sweeper.listFailures(clusterMap), c.listClockSkews(clusterMap)
+	report.CertificateFailures, report.Disks = c.listCertificateFailures(clusterMap), c.listDiskReports(clusterMap)
 	return report, nil
 }
 
@@ -236,12 +236,12 @@ func (c *coordinator) probeFreeSpace(ctx context.Context, clusterMap *cluster.Ma
 	return infos
 }
 
-func (m *monitor) listCertificateFailures() map[topology.NodeID]string {
+func (m *monitor) listCertificateFailures(clusterMap *cluster.Map) map[topology.NodeID]string {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	failures := map[topology.NodeID]string{}
-	for id, seen := range m.observations {
-		if seen.reply != nil && !seen.isDown && seen.reply.CertificateFailure != "" {
+	for id, seen := range m.selectAnsweringNodes(clusterMap) {
+		if seen.reply.CertificateFailure != "" {
 			failures[id] = seen.reply.CertificateFailure
 		}
 	}

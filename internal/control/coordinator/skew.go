@@ -5,15 +5,16 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
 )
 
 // listClockSkews returns the nodes whose wall clock has disagreed with the cluster time in their latest probe.
-func (m *monitor) listClockSkews() map[topology.NodeID]time.Duration {
+func (m *monitor) listClockSkews(clusterMap *cluster.Map) map[topology.NodeID]time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	skews := map[topology.NodeID]time.Duration{}
-	for id, seen := range m.observations {
-		if seen.reply == nil || seen.isDown || seen.reply.UnixMilliseconds == 0 {
+	for id, seen := range m.selectAnsweringNodes(clusterMap) {
+		if seen.reply.UnixMilliseconds == 0 {
 			continue
 		}
 		skew := m.leader.GetClock().GetSkew(clock.Reading{

@@ -85,6 +85,18 @@ func isMonitored(node cluster.Node) bool { return node.State != cluster.NodeRepl
 
 // The methods below require m.mutex.
 
+// selectAnsweringNodes returns the observations that have a reply and are not down. It omits replaced, removed and refused nodes,
+// whose last reply no probe updates.
+func (m *monitor) selectAnsweringNodes(clusterMap *cluster.Map) map[topology.NodeID]*observation {
+	selected := map[topology.NodeID]*observation{}
+	for id, node := range clusterMap.Nodes {
+		if seen := m.observations[id]; isMonitored(node) && seen != nil && seen.reply != nil && !seen.isDown {
+			selected[id] = seen
+		}
+	}
+	return selected
+}
+
 // getExtraWitnessCount returns 0 unless the late nodes that are up exceed both the parities of a stripe and one rack.
 func (m *monitor) getExtraWitnessCount(clusterMap *cluster.Map) int {
 	late := clusterMap.ListNodes(func(node cluster.Node) bool { return node.State == cluster.NodeUp && m.getObservation(node.ID).isLate })
