@@ -86,3 +86,18 @@ func TestWritesSurviveTheHostToWhichAStoppedHostHasMoved(t *testing.T) {
 	c.stopNodes(c.storageNodes[:6]...)
 	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
 }
+
+func TestWritesSurviveAHostWithANewAddressToWhichANodeHasMoved(t *testing.T) {
+	c := startHostCluster(t, wideProfile)
+	c.stopNodes(c.storageNodes[3:6]...)
+	c.stopNodes(c.storageNodes[:3]...)
+	for _, node := range c.storageNodes[:4] {
+		c.setHost(node, 10)
+	}
+	c.startNodes(c.storageNodes[:3]...)
+	c.startNodes(c.storageNodes[3])
+	c.startNodes(c.storageNodes[4:6]...)
+	objects := c.putObjects("objects/", []int64{rowSize})
+	c.stopNodes(c.storageNodes[:4]...)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+}

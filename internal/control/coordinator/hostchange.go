@@ -19,6 +19,8 @@ type hostBaseline struct {
 	clusterMap *cluster.Map
 	// silentNodes do not answer on a host to which another node has moved. They may be part of a swap.
 	silentNodes []topology.NodeID
+	// presumedAddresses holds the new address of each node that has yet to follow the other nodes of its stopped host.
+	presumedAddresses map[topology.NodeID]string
 }
 
 // hostArrival is the registration of a node's name on another host, or its first one.
@@ -53,7 +55,7 @@ func (m *monitor) newHostBaseline(previous *cluster.Map, arrivals []hostArrival)
 	if len(destinations) == 0 {
 		return baseline
 	}
-	baseline.clusterMap = m.mergeStoppedHosts(previous, arrivals)
+	baseline.clusterMap, baseline.presumedAddresses = m.mergeStoppedHosts(previous, arrivals)
 	for id, node := range previous.Nodes {
 		if m.isSilentStorage(node) && destinations[getHostName(node)] {
 			baseline.silentNodes = append(baseline.silentNodes, id)
@@ -64,8 +66,9 @@ func (m *monitor) newHostBaseline(previous *cluster.Map, arrivals []hostArrival)
 
 // mergeStoppedHosts returns previous without the host tolerance that arises only while some nodes of a stopped host have registered
 // elsewhere. Their destination may be its new address, so its other nodes count there, unless this leader has seen both hosts run
-// concurrently. In that case, and if one of arrivals leaves the stopped host, the moved nodes still count on it. It requires m.mutex.
-func (m *monitor) mergeStoppedHosts(previous *cluster.Map, arrivals []hostArrival) *cluster.Map {
+// concurrently, or has seen another host's node move there too. In those cases, and if one of arrivals leaves the stopped host,
+// the moved nodes still count on it. The second result is hostBaseline.presumedAddresses. It requires m.mutex.
+func (m *monitor) mergeStoppedHosts(previous *cluster.Map, arrivals []hostArrival) (*cluster.Map, map[topology.NodeID]string) {
 	activeSince, stoppedHosts := m.listActiveHosts(previous), map[string][]topology.NodeID{}
 	stoppedAt := map[string]time.Time{}
 	for id, node := range previous.Nodes {
@@ -78,21 +81,49 @@ func (m *monitor) mergeStoppedHosts(previous *cluster.Map, arrivals []hostArriva
 			stoppedAt[host] = answeredAt
 		}
 	}
-	addresses := map[topology.NodeID]string{}
+	addresses, presumedAddresses := map[topology.NodeID]string{}, map[topology.NodeID]string{}
+	sharedDestinations := m.listSharedDestinations(arrivals)
 	earlier := slices.SortedFunc(maps.Values(m.hostArrivals), func(a, b hostArrival) int { return a.arrivedAt.Compare(b.arrivedAt) })
 	for _, arrival := range append(earlier, arrivals...) {
-		source := getHostName(arrival.former)
+		source, destination := getHostName(arrival.former), getHostName(arrival.node)
 		switch {
 		case len(stoppedHosts[source]) == 0 || arrival.arrivedAt.Before(stoppedAt[source]):
-		case !activeSince[getHostName(arrival.node)].Before(stoppedAt[source]):
+		case !sharedDestinations[destination] && !activeSince[destination].Before(stoppedAt[source]):
 			for _, id := range stoppedHosts[source] {
-				addresses[id] = arrival.node.Address
+				addresses[id], presumedAddresses[id] = arrival.node.Address, arrival.node.Address
 			}
 		case slices.ContainsFunc(arrivals, func(other hostArrival) bool { return getHostName(other.former) == source }):
 			addresses[arrival.node.ID] = arrival.former.Address
 		}
 	}
-	return previous.PreviewNodes(slices.Collect(maps.Keys(addresses)), func(node *cluster.Node) { node.Address = addresses[node.ID] })
+	for _, arrival := range arrivals {
+		delete(presumedAddresses, arrival.node.ID)
+	}
+	return previewAddresses(previous, addresses), presumedAddresses
+}
+
+func previewAddresses(clusterMap *cluster.Map, addresses map[topology.NodeID]string) *cluster.Map {
+	return clusterMap.PreviewNodes(slices.Collect(maps.Keys(addresses)), func(node *cluster.Node) { node.Address = addresses[node.ID] })
+}
+
+// listSharedDestinations returns the hosts that have storage nodes from several other hosts, among arrivals and the earlier arrivals
+// that still answer there. It requires m.mutex.
+func (m *monitor) listSharedDestinations(arrivals []hostArrival) map[string]bool {
+	answering := slices.DeleteFunc(slices.Collect(maps.Values(m.hostArrivals)), func(arrival hostArrival) bool {
+		return !m.observations[arrival.node.ID].isAnsweringAt(arrival.node.Address)
+	})
+	sources, sharedDestinations := map[string]string{}, map[string]bool{}
+	for _, arrival := range append(answering, arrivals...) {
+		if arrival.former.ID == 0 || !arrival.node.HasRole(config.RoleStorage) {
+			continue
+		}
+		source, destination := getHostName(arrival.former), getHostName(arrival.node)
+		if otherSource, exists := sources[destination]; exists && otherSource != source {
+			sharedDestinations[destination] = true
+		}
+		sources[destination] = source
+	}
+	return sharedDestinations
 }
 
 // isSilentStorage requires m.mutex.
@@ -100,12 +131,16 @@ func (m *monitor) isSilentStorage(node cluster.Node) bool {
 	return node.HasRole(config.RoleStorage) && node.State != cluster.NodeReplaced && !m.observations[node.ID].isAnsweringAt(node.Address)
 }
 
-// narrowPolicies is next.NarrowPolicies for the baseline without its silentNodes.
+// narrowPolicies is next.NarrowPolicies for the baseline without its silentNodes. It applies presumedAddresses to next, where a host
+// that is listed at two addresses would conceal a loss of tolerance.
 func (baseline hostBaseline) narrowPolicies(next *cluster.Map) error {
 	if baseline.clusterMap == nil {
 		return nil
 	}
-	return next.NarrowPolicies(baseline.clusterMap.PreviewNodes(baseline.silentNodes, func(node *cluster.Node) { node.State = cluster.NodeReplaced }))
+	merged := previewAddresses(next, baseline.presumedAddresses)
+	err := merged.NarrowPolicies(baseline.clusterMap.PreviewNodes(baseline.silentNodes, func(node *cluster.Node) { node.State = cluster.NodeReplaced }))
+	next.Policies = merged.Policies
+	return err
 }
 
 func getHostName(node cluster.Node) string {
@@ -138,7 +173,8 @@ func (m *monitor) narrowAfterHostChanges(editor mapEditor) error {
 	silentNodes := slices.DeleteFunc(slices.Clone(m.deferredBaseline.silentNodes), func(id topology.NodeID) bool { return !m.isSilentStorage(editor.Nodes[id]) })
 	var deferred hostBaseline
 	if len(silentNodes) < len(m.deferredBaseline.silentNodes) {
-		deferred = hostBaseline{m.deferredBaseline.clusterMap, slices.Concat(silentNodes, baseline.silentNodes)}
+		deferred = hostBaseline{clusterMap: m.deferredBaseline.clusterMap, silentNodes: slices.Concat(silentNodes, baseline.silentNodes)}
+		_, deferred.presumedAddresses = m.mergeStoppedHosts(editor.Map, arrivals)
 	}
 	if baseline.clusterMap == nil && deferred.clusterMap == nil {
 		return nil
@@ -164,7 +200,7 @@ func (baseline hostBaseline) addBaseline(later hostBaseline) hostBaseline {
 		if earlier := baseline.clusterMap; earlier != nil {
 			later.clusterMap = later.clusterMap.PreviewNodes(slices.Collect(maps.Keys(earlier.Nodes)), func(node *cluster.Node) { node.Address = earlier.Nodes[node.ID].Address })
 		}
-		return hostBaseline{later.clusterMap, slices.Concat(baseline.silentNodes, later.silentNodes)}
+		return hostBaseline{clusterMap: later.clusterMap, silentNodes: slices.Concat(baseline.silentNodes, later.silentNodes)}
 	}
 	if len(baseline.silentNodes) == 0 {
 		return hostBaseline{}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -320,4 +321,85 @@ func TestFailedDiskDoesNotBlockTheDeferredNarrowing(t *testing.T) {
 			require.NoError(t, f.restartNodes(1, 2, 3).CheckRequiredDomains(f.initialMap))
 		})
 	}
+}
+
+func TestChangeOfHostToANewAddressOfAnotherHostKeepsTheHostToleranceOfWrites(t *testing.T) {
+	// Nodes 1 to 3 are the host with the new address. Node 4 comes from the other stopped host.
+	for _, ids := range [][]topology.NodeID{{1, 2, 3, 4}, {1, 2, 4, 3}, {1, 4, 2, 3}, {4, 1, 2, 3}} {
+		for _, hasFailover := range []bool{false, true} {
+			t.Run(fmt.Sprint("node 4 at index ", slices.Index(ids, 4), ", failover ", hasFailover), func(t *testing.T) {
+				f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
+				f.stopNodes(1, 2, 3, 4, 5, 6)
+				if hasFailover {
+					f.replaceMonitor(t)
+				}
+				for _, id := range ids {
+					require.NoError(t, f.moveNode(id, id, 10).CheckRequiredDomains(f.initialMap), "node %s", id)
+				}
+			})
+		}
+	}
+}
+
+func TestChangeOfHostToTheNewAddressOfAStoppedHostKeepsTheHostToleranceOfWrites(t *testing.T) {
+	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
+	f.stopNodes(1, 2, 3)
+	for _, id := range []topology.NodeID{4, 1, 2, 3} {
+		require.NoError(t, f.moveNode(id, id, 10).CheckRequiredDomains(f.initialMap), "node %s", id)
+	}
+}
+
+func TestChangeOfHostWhileAThirdHostHasTwoAddressesKeepsTheHostToleranceOfWrites(t *testing.T) {
+	for name, stoppedIDs := range map[string][]topology.NodeID{"running destination": nil, "stopped destination": {1, 2, 3}} {
+		t.Run(name, func(t *testing.T) {
+			f := newHostFixture(t, wideHostProfile, 3, 3, 4, 3, 3)
+			f.stopNodes(append(stoppedIDs, 7, 8, 9, 10)...)
+			f.moveNode(7, 7, 10)
+			f.moveNode(4, 4, 0)
+			f.restartNodes(stoppedIDs...)
+			f.moveNode(8, 8, 10)
+			f.moveNode(9, 9, 10)
+			require.NoError(t, f.moveNode(10, 10, 10).CheckRequiredDomains(f.initialMap))
+		})
+	}
+}
+
+func TestChangeOfHostToAHostAddedAfterTheStopKeepsTheHostToleranceOfWrites(t *testing.T) {
+	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3)
+	f.stopNodes(4, 5, 6)
+	for _, id := range []topology.NodeID{91, 92, 93} {
+		f.addNode(id, 10)
+	}
+	tolerantMap := f.editMap(f.monitor.finishNodeEdit)
+	knownbug.ExpectFailure(t, "F206", f.moveNode(4, 4, 10).CheckRequiredDomains(tolerantMap))
+}
+
+func TestSwapThatStartsTheMovedNodesFirstKeepsThePolicy(t *testing.T) {
+	for _, hostSizes := range [][]int{{3, 4, 3, 3, 3}, {2, 4, 3, 3, 3}, {3, 3, 3, 3, 3}} {
+		for firstHostIndex := range 2 {
+			f := newHostFixture(t, wideHostProfile, hostSizes...)
+			var otherIDs []topology.NodeID
+			movedIDs := []topology.NodeID{1, topology.NodeID(hostSizes[0] + hostSizes[1])}
+			for id := movedIDs[0] + 1; id < movedIDs[1]; id++ {
+				otherIDs = append(otherIDs, id)
+			}
+			f.stopNodes(append(otherIDs, movedIDs...)...)
+			for _, hostIndex := range []int{firstHostIndex, 1 - firstHostIndex} {
+				f.moveNode(movedIDs[hostIndex], movedIDs[hostIndex], 1-hostIndex)
+			}
+			require.Empty(t, f.restartNodes(otherIDs...).Policies, "hosts %v, first move from host %d", hostSizes, firstHostIndex)
+		}
+	}
+}
+
+func TestSwapWithALateNodeKeepsThePolicy(t *testing.T) {
+	f := newHostFixture(t, wideHostProfile, 3, 4, 3, 3, 3)
+	f.stopNodes(1, 2, 3, 4, 5, 6, 7)
+	f.moveNode(1, 1, 1)
+	f.restartNodes(5, 6, 7, 2, 3)
+	var err error
+	if profile := f.moveNode(4, 4, 0).GetPolicy("c0").Profile; profile != wideHostProfile {
+		err = fmt.Errorf("the profile is %s after the swap, expected %s", profile, wideHostProfile)
+	}
+	knownbug.ExpectFailure(t, "F259", err)
 }
