@@ -142,7 +142,7 @@ func (batch *executor) computeRows(ctx context.Context, rows shard.RowSet) error
 		return validateBlockCount(blockCount)
 	}
 	parts, ctx := errgroup.WithContext(qos.WithClass(ctx, batch.class))
-	for _, group := range batch.layout.groupRows(rows) {
+	for _, group := range batch.layout.groupRows(rows, batch.self.ID) {
 		parts.Go(func() error { return batch.buildRows(ctx, group, shard.RowSet(group).GetRanges()) })
 	}
 	return parts.Wait()

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"restripe/internal/base/topology"
+	"restripe/internal/erasure"
 	"restripe/internal/shard"
 )
 
@@ -16,20 +17,41 @@ import (
 type rowGroup shard.RowSet
 
 // groupRows joins the rows for which the target nodes store the same shards, because a write has one set of ranges.
-func (layout BuildLayout) groupRows(rows shard.RowSet) (groups []rowGroup) {
+// Rows start another group if the plan of the group's widest rows would move more bytes than their own.
+func (layout BuildLayout) groupRows(rows shard.RowSet, builder topology.NodeID) (groups []rowGroup) {
 	locations := slices.DeleteFunc(slices.Concat(layout.Targets, layout.Sources), func(location Location) bool {
 		return !layout.hasTargetOn(location.Peer.ID)
 	})
-	previous := 0
-	for _, usedSlots := range slices.Sorted(maps.Keys(rows)) {
-		if len(groups) == 0 || slices.ContainsFunc(locations, func(location Location) bool {
-			return location.Shard.Role.IsStored(usedSlots) != location.Shard.Role.IsStored(previous)
-		}) {
-			groups = append(groups, rowGroup{})
+	var widestSlots int
+	var widestPlan *candidatePlan
+	for _, usedSlots := range slices.Backward(slices.Sorted(maps.Keys(rows))) {
+		plan, err := layout.planRows(usedSlots, builder)
+		if err != nil {
+			// buildRows handles the rows that have no plan.
+			plan = nil
 		}
-		groups[len(groups)-1][usedSlots], previous = rows[usedSlots], usedSlots
+		if len(groups) == 0 || slices.ContainsFunc(locations, func(location Location) bool {
+			return location.Shard.Role.IsStored(usedSlots) != location.Shard.Role.IsStored(widestSlots)
+		}) || plan != nil && widestPlan != nil && widestPlan.exceedsCost(plan.Cost, usedSlots, builder) {
+			groups, widestSlots, widestPlan = append(groups, rowGroup{}), usedSlots, plan
+		}
+		groups[len(groups)-1][usedSlots] = rows[usedSlots]
 	}
 	return groups
+}
+
+// exceedsCost reports whether plan reads or sends more chunks than maxCost for a narrower row with usedSlots, of which
+// readMixedRows fetches only the stored terms.
+func (plan *candidatePlan) exceedsCost(maxCost erasure.Cost, usedSlots int, builder topology.NodeID) bool {
+	cost := plan.Cost
+	for _, input := range plan.Inputs {
+		stored := slices.DeleteFunc(plan.newShardTerms(input.Terms), func(term shardTerm) bool { return !term.Shard.Role.IsStored(usedSlots) })
+		cost.DiskRead -= len(input.Terms) - len(stored)
+		if len(stored) == 0 && topology.NodeID(input.Node) != builder {
+			cost.Network--
+		}
+	}
+	return cost.DiskRead > maxCost.DiskRead || cost.Network > maxCost.Network
 }
 
 // selectRanges returns the coalesced blocks of the rows whose used slot count is selected.
