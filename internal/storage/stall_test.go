@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -149,29 +151,46 @@ func TestBuildKeepsItsInputsWhileTheDiskOfATargetHangs(t *testing.T) {
 func TestHungDiskBoundsItsCallsAndRefusesTheRest(t *testing.T) {
 	t.Parallel()
 	const maxBlockedCount, excessCount = 256, 20
-	volume := newVolume(t, erasure.Nested, wideProfile)
-	var blockedCount atomic.Int64
-	volume.nodes[0].disk.SetInjector(func(memfs.Operation, string) error {
-		blockedCount.Add(1)
-		<-volume.ctx.Done()
-		return nil
-	})
-	var writes sync.WaitGroup
-	t.Cleanup(writes.Wait)
-	failures := make(chan error, maxBlockedCount+excessCount)
-	for index := range cap(failures) {
-		writes.Go(func() { failures <- volume.writeBlock(qos.ClassClient, volume.shards[0], int64(index)) })
+	// The store holds a mutex while it gets the disk space, and one per shard while it opens a file. All admitted writes
+	// therefore reach the file system only if they have distinct shards and OperationGetDiskSpace returns.
+	for _, shardCount := range []int{1, maxBlockedCount + excessCount} {
+		t.Run(fmt.Sprintf("shardCount=%d", shardCount), func(t *testing.T) {
+			t.Parallel()
+			volume := newVolume(t, erasure.Nested, wideProfile)
+			shards := make([]shard.ID, shardCount)
+			for index := range shards {
+				shards[index] = volume.allocateShard(volume.shards[0].Role, 0)
+			}
+			var blockedCount atomic.Int64
+			volume.nodes[0].disk.SetInjector(func(operation memfs.Operation, _ string) error {
+				if operation == memfs.OperationGetDiskSpace && shardCount > 1 {
+					return nil
+				}
+				blockedCount.Add(1)
+				<-volume.ctx.Done()
+				return nil
+			})
+			var writes sync.WaitGroup
+			t.Cleanup(writes.Wait)
+			failures := make(chan error, maxBlockedCount+excessCount)
+			for index := range cap(failures) {
+				writes.Go(func() { failures <- volume.writeBlock(qos.ClassClient, shards[index%shardCount], int64(index)) })
+			}
+			timeout := time.After(stallTestTimeout)
+			for range excessCount {
+				select {
+				case err := <-failures:
+					require.ErrorContains(t, err, "disk")
+				case <-timeout:
+					require.FailNow(t, "writes are still waiting for the hung disk")
+				}
+			}
+			// A write that was admitted may not have reached the file system yet.
+			expectedCount := int64(min(shardCount, maxBlockedCount))
+			assert.Eventually(t, func() bool { return blockedCount.Load() >= expectedCount }, stallTestTimeout, 10*time.Millisecond)
+			require.Equal(t, expectedCount, blockedCount.Load(), "blocked file system calls")
+		})
 	}
-	timeout := time.After(stallTestTimeout)
-	for range excessCount {
-		select {
-		case err := <-failures:
-			require.ErrorContains(t, err, "disk")
-		case <-timeout:
-			require.FailNow(t, "writes are still waiting for the hung disk")
-		}
-	}
-	require.LessOrEqual(t, blockedCount.Load(), int64(maxBlockedCount))
 }
 
 func TestReadWaitsForSlowNodesThatAnswerChecks(t *testing.T) {
