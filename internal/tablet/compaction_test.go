@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/knownbug"
 )
 
 // smallFS reports a disk of 256 MiB, which is low on space below 64 MiB. Its tables may use capacityBytes.
@@ -79,6 +81,29 @@ func TestDeletionEndsAShortageIfTheLiveBytesExceedTheFreeSpace(t *testing.T) {
 	disk := &smallFS{FS: vfs.NewMem()}
 	host := deleteDuringShortage(t, disk, 96, 54)
 	waitUntil(t, "the host is no longer low on space", func() bool { return !host.space.isLow.Load() })
+	require.False(t, disk.wasFull.Load())
+}
+
+// The deletions fit in the memtable, and the free space is below the result of estimateCompactionSpace.
+func TestDeletedBytesAreReclaimedWithLittleFreeSpace(t *testing.T) {
+	const tableMiB, availableMiB = 32, 22
+	const deletedBytes, maxTableBytes = tableMiB << 20 / 4, tableMiB << 20 / 8 * 7
+	disk := &smallFS{FS: vfs.NewMem()}
+	host := deleteDuringShortage(t, disk, tableMiB, availableMiB)
+	checkTableBytes := func() error {
+		return knownbug.CheckMaximum("bytes of tables", host.database.Metrics().Table.Local.LiveSize, maxTableBytes)
+	}
+	// The test runs one pass of runMaintenance itself, so that the result does not depend on a timeout.
+	liveBytes, err := host.countLiveBytes()
+	require.NoError(t, err)
+	if host.needsCompaction(liveBytes, deletedBytes) {
+		require.NoError(t, host.compactDatabase())
+	}
+	knownbug.ExpectFailure(t, "F246", checkTableBytes())
+
+	// The compaction that the host omits fits on the disk.
+	require.NoError(t, host.compactDatabase())
+	require.NoError(t, checkTableBytes())
 	require.False(t, disk.wasFull.Load())
 }
 
