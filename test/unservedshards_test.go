@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -60,6 +61,22 @@ func TestRebuiltShardsLeaveANodeThatLostItsStorageRoleInACancelledDrain(t *testi
 	require.NoError(t, os.Rename(unmountedDirectory, directory))
 	c.startNodes(name)
 	c.waitUntilRegistered(name)
+	c.requireShardsLeave(name, objects)
+}
+
+func TestRebuiltShardsLeaveADiskThatIsMountedAfterAStartWithoutTheStorageRole(t *testing.T) {
+	c := startRoleCluster(t, 1, "1h")
+	name, objects := c.putObjectsOnGateway()
+	directory, unmountedDirectory := filepath.Join(c.getPath(name, ""), config.ShardSubdirectory), c.getPath(name, ".unmounted")
+	c.sendSignal(syscall.SIGSTOP, name)
+	require.NoError(t, os.Rename(directory, unmountedDirectory))
+	require.NoError(t, os.RemoveAll(filepath.Join(c.getPath(name, ""), "journal")))
+	c.restartWithRoles(name, config.RoleGateway)
+	c.runAdminCommand("wait", "healthy")
+	require.NoError(t, os.Rename(unmountedDirectory, directory))
+	waitUntil(t, "a sweep has deleted the shard files", func() bool {
+		return c.newAdminCommand("gc", "--wait").Run() == nil && len(c.listShardFiles(name)) == 0
+	})
 	c.requireShardsLeave(name, objects)
 }
 

@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -34,22 +36,29 @@ func (node *agent) watchDiskLatency(ctx context.Context) {
 	}
 }
 
-// watchUnservedShards maintains hasUnservedShards on a node without the storage role, until the files are gone.
+// watchUnservedShards maintains hasUnservedShards on a node without the storage role. It continues after an empty listing,
+// because a disk may be mounted later. A failed listing changes nothing.
 func (node *agent) watchUnservedShards(ctx context.Context) {
-	for node.directory.hasShardData() {
-		if node.hasUnservedShards.Store(true); clock.Sleep(ctx, diskSampleInterval) != nil {
+	for {
+		if hasData, err := node.directory.hasShardData(); err == nil {
+			node.hasUnservedShards.Store(hasData)
+		}
+		if clock.Sleep(ctx, diskSampleInterval) != nil {
 			return
 		}
 	}
-	node.hasUnservedShards.Store(false)
 }
 
-// checkShardDataWithTimeout returns the result of hasShardData, or true after shardListingTimeout, because a hung disk may have shard files.
+// checkShardDataWithTimeout returns the result of hasShardData. It returns true after an error or shardListingTimeout, because a failed
+// or hung disk may have shard files.
 func (directory nodeDirectory) checkShardDataWithTimeout(ctx context.Context) bool {
 	ctx, cancel := clock.WithRunningTimeout(ctx, shardListingTimeout)
 	defer cancel()
 	result := make(chan bool, 1)
-	go func() { result <- directory.hasShardData() }()
+	go func() {
+		hasData, err := directory.hasShardData()
+		result <- hasData || err != nil
+	}()
 	select {
 	case hasData := <-result:
 		return hasData
@@ -58,9 +67,11 @@ func (directory nodeDirectory) checkShardDataWithTimeout(ctx context.Context) bo
 	}
 }
 
-// hasShardData reports whether a shard file, or a journal file that has not been erased, can be listed.
-func (directory nodeDirectory) hasShardData() bool {
-	return len(directory.listDataFiles(config.ShardSubdirectory)) > 0 || slices.ContainsFunc(directory.listDataFiles(journalSubdirectory), func(name string) bool {
+// hasShardData reports whether a shard file, or a journal file that has not been erased, exists.
+func (directory nodeDirectory) hasShardData() (bool, error) {
+	shardNames, shardErr := directory.listDataFiles(config.ShardSubdirectory)
+	journalNames, journalErr := directory.listDataFiles(journalSubdirectory)
+	hasData := len(shardNames) > 0 || slices.ContainsFunc(journalNames, func(name string) bool {
 		file, err := directory.fileSystem.Open(filepath.Join(directory.path, journalSubdirectory, name))
 		if err != nil {
 			return true
@@ -68,10 +79,17 @@ func (directory nodeDirectory) hasShardData() bool {
 		defer func() { _ = file.Close() }()
 		return !shardstore.IsJournalFileErased(file)
 	})
+	if hasData {
+		return true, nil
+	}
+	return false, errors.Join(shardErr, journalErr)
 }
 
-// listDataFiles returns the names in subdirectory that have a format extension, unlike lost+found.
-func (directory nodeDirectory) listDataFiles(subdirectory string) []string {
-	names, _ := directory.fileSystem.List(filepath.Join(directory.path, subdirectory))
-	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(filepath.Ext(name), ".v") })
+// listDataFiles returns the names in subdirectory that have a format extension, unlike lost+found. An absent subdirectory has none.
+func (directory nodeDirectory) listDataFiles(subdirectory string) ([]string, error) {
+	names, err := directory.fileSystem.List(filepath.Join(directory.path, subdirectory))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(filepath.Ext(name), ".v") }), err
 }
