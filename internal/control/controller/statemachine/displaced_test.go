@@ -1,6 +1,7 @@
 package statemachine_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
+	"restripe/internal/base/knownbug"
 )
 
 // newRackOutageModel returns a volume on 5 racks that has been repaired without the nodes of one.
@@ -63,4 +65,16 @@ func TestReinstatedShardsAreScrubbedBeforeTheirCopiesRetire(t *testing.T) {
 	m.runUntil(statemachine.Scrub)
 	require.True(t, statemachine.IsRackTolerant(m.cachedMap, &m.record.Volume))
 	require.NotEmpty(t, m.record.Retiring)
+}
+
+func TestDrainDuringRackOutageKeepsRackTolerance(t *testing.T) {
+	m, _ := newRackOutageModel(t)
+	m.getSlotNode(1).intent.IsDraining = true
+	m.syncMaps(cluster.NodeLost)
+	m.runUntil(statemachine.Wait)
+	var violation error
+	if state := m.readVolumeState(); !statemachine.CanDecodeWithoutAnyRack(m.cachedMap, &state, state.ListCommittedShards()) {
+		violation = errors.New("the committed shards do not survive the loss of a rack")
+	}
+	knownbug.ExpectFailure(t, "F268", violation)
 }
