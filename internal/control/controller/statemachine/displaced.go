@@ -12,8 +12,38 @@ import (
 // for a rack, and may put too many chunks into another one. Until the volume has regained its tolerance, the shards that
 // the repair has replaced protect it from the moment that their nodes return. See also isExposedByDisputedRack.
 //
-// A restore lists the copies of a relocation that followed a confirmation of racks as retiring shards, so the reported racks count too.
+// A drain or a conversion in that state replaces further shards, without which those of the repair may not suffice.
 func listDisplacedShards(volume *metadata.Volume, clusterMap *cluster.Map) []metadata.Shard {
+	displaced := listDisplacedByRepair(volume, clusterMap)
+	if needsOtherRetiringShards(volume, clusterMap, displaced) {
+		return listRecoverableShards(volume, clusterMap)
+	}
+	return displaced
+}
+
+// listRecoverableShards returns the intact retiring shards whose nodes have not been removed, lost and draining ones included.
+func listRecoverableShards(volume *metadata.Volume, clusterMap *cluster.Map) []metadata.Shard {
+	return filterShards(volume.Retiring, func(entry metadata.Shard) bool {
+		return entry.Damage == metadata.Intact && clusterMap.Nodes[entry.Node].State != cluster.NodeReplaced
+	})
+}
+
+// needsOtherRetiringShards reports whether a volume that awaits a relocation survives the loss of any required domain with
+// listRecoverableShards, but not with kept.
+func needsOtherRetiringShards(volume *metadata.Volume, clusterMap *cluster.Map, kept []metadata.Shard) bool {
+	if len(kept) == len(volume.Retiring) || IsRackTolerant(clusterMap, volume) {
+		return false
+	}
+	required := clusterMap.GetRequiredDomain(volume.Profile)
+	survivesWith := func(retiring []metadata.Shard) bool {
+		return canDecodeSlotsWithoutAnyDomain(clusterMap, volume.Code.DataSlots, slices.Concat(volume.Shards, retiring), required)
+	}
+	return clusterMap.GetToleratedDomain(volume) < required && !survivesWith(kept) && survivesWith(listRecoverableShards(volume, clusterMap))
+}
+
+// listDisplacedByRepair returns the retiring shards on permanent nodes whose role a current shard has in another domain. A restore lists
+// the copies of a relocation that followed a confirmation of racks as retiring shards, so the reported racks count too.
+func listDisplacedByRepair(volume *metadata.Volume, clusterMap *cluster.Map) []metadata.Shard {
 	displaced := listDisplacedByRecordedRacks(volume, clusterMap)
 	if len(displaced) == len(volume.Retiring) || !hasShardInDisputedRack(volume, clusterMap) {
 		return displaced
@@ -52,6 +82,23 @@ func (d *decision) hasShardsToRetire() bool {
 	return d.RetiringProfile != nil || len(d.Retiring) > len(listDisplacedShards(&d.Volume, d.Map))
 }
 
+// needsDisplacedParity reports whether the displaced shards include old parity, which only RetiringProfile can keep.
+func (d *decision) needsDisplacedParity() bool {
+	return slices.ContainsFunc(listDisplacedShards(&d.Volume, d.Map), func(entry metadata.Shard) bool { return !containsRole(d.Shards, entry) })
+}
+
+// awaitRelocation returns the step of a volume whose displaced shards hold back its retirement.
+func (d *decision) awaitRelocation() Step {
+	if step := d.decideWithUnscrubbedShards((*decision).decideRelocation); step.Action == Begin {
+		return step
+	}
+	displaced := listDisplacedShards(&d.Volume, d.Map)
+	if index := slices.IndexFunc(displaced, func(entry metadata.Shard) bool { return !d.isUp(entry) }); index >= 0 {
+		return newWait("the replaced shards stay until the volume has been relocated: node %s is down", d.getNodeName(displaced[index].Node))
+	}
+	return newWait("the replaced shards stay until the volume has been relocated")
+}
+
 // assignSlots gives the slot of each of shards to its node, if that is up and in service.
 func (d *decision) assignSlots(slots []placement.Node, shards []metadata.Shard) []placement.Node {
 	for _, entry := range shards {
@@ -64,7 +111,7 @@ func (d *decision) assignSlots(slots []placement.Node, shards []metadata.Shard) 
 
 // findOriginalSlots returns the slots from before a repair, if they restore the volume's tolerance. That needs no copy.
 func (d *decision) findOriginalSlots() (slots []placement.Node, isBetter bool) {
-	displaced := listDisplacedShards(&d.Volume, d.Map)
+	displaced := listDisplacedByRepair(&d.Volume, d.Map)
 	if len(displaced) == 0 {
 		return nil, false
 	}

@@ -1,7 +1,7 @@
 package statemachine_test
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -11,7 +11,6 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
-	"restripe/internal/base/knownbug"
 )
 
 // newRackOutageModel returns a volume on 5 racks that has been repaired without the nodes of one.
@@ -67,14 +66,68 @@ func TestReinstatedShardsAreScrubbedBeforeTheirCopiesRetire(t *testing.T) {
 	require.NotEmpty(t, m.record.Retiring)
 }
 
-func TestDrainDuringRackOutageKeepsRackTolerance(t *testing.T) {
-	m, _ := newRackOutageModel(t)
-	m.getSlotNode(1).intent.IsDraining = true
-	m.syncMaps(cluster.NodeLost)
-	m.runUntil(statemachine.Wait)
-	var violation error
-	if state := m.readVolumeState(); !statemachine.CanDecodeWithoutAnyRack(m.cachedMap, &state, state.ListCommittedShards()) {
-		violation = errors.New("the committed shards do not survive the loss of a rack")
+// F268.
+func TestDrainAndConversionDuringRackOutageKeepRackTolerance(t *testing.T) {
+	for _, operation := range []string{"drain", "drain of a lost node", "split", "merge"} {
+		for _, outcome := range []string{"return", "removal"} {
+			for seed := range uint64(8) {
+				t.Run(fmt.Sprintf("%s/%s/%d", operation, outcome, seed), func(t *testing.T) {
+					checkOperationDuringRackOutage(t, operation, outcome == "removal", seed)
+				})
+			}
+		}
 	}
-	knownbug.ExpectFailure(t, "F268", violation)
+}
+
+func checkOperationDuringRackOutage(t *testing.T, operation string, removesRack bool, seed uint64) {
+	options, target := modelOptions{basis: allBases[seed%2], profile: wideProfile, nodeCount: 20, rackCount: 5, seed: seed}, wideProfile
+	switch operation {
+	case "split":
+		options.profile, options.nodeCount, options.rackCount, target = narrowProfile, 18, 3, newProfile(4, 3)
+	case "merge":
+		options.profile, options.nodeCount, options.rackCount, target = newProfile(4, 3), 18, 3, narrowProfile
+	}
+	m := newModel(t, options)
+	m.runUntil(statemachine.Wait)
+	require.True(t, statemachine.IsRackTolerant(m.cachedMap, &m.record.Volume))
+	lostSlot := int(seed % 3)
+	lostNodes := slices.DeleteFunc(slices.Clone(m.nodes), func(node *modelNode) bool { return node.Rack != m.getSlotNode(lostSlot).Rack })
+	switch operation {
+	case "drain":
+		m.getSlotNode(lostSlot + 1).intent.IsDraining = true
+	case "drain of a lost node":
+		m.getSlotNode(lostSlot).intent.IsDraining = true
+	}
+	for _, node := range lostNodes {
+		m.crashNode(node)
+	}
+	m.syncMaps(cluster.NodeLost)
+	if target != options.profile {
+		m.runUntil(statemachine.Wait)
+		next, err := m.rootMap.PlanWave(cluster.WaveRequest{Profile: target}, m.now)
+		require.NoError(t, err)
+		m.publishConfig(next)
+		m.syncMaps(cluster.NodeLost)
+	}
+	require.NotEmpty(t, m.runUntil(statemachine.Wait).Reason)
+	require.Equal(t, target, m.record.Profile)
+	require.Equal(t, 3, statemachine.GetFaultTolerance(m.cachedMap, m.readVolumeState()))
+
+	for _, node := range lostNodes {
+		if node.isReplaced = removesRack; !removesRack {
+			m.restartNode(node)
+		}
+	}
+	m.syncMaps(cluster.NodeLost)
+	m.sweepNodes()
+	nodesByRack := map[string][]topology.NodeID{}
+	for _, node := range m.nodes {
+		nodesByRack[node.Rack] = append(nodesByRack[node.Rack], node.ID)
+	}
+	for rack, nodes := range nodesByRack {
+		require.True(t, removesRack || isDecodable(m.listReadableChunks(0), dataSlotCount, nodes), "without %s", rack)
+	}
+	require.True(t, m.runUntil(statemachine.Wait).IsIdle())
+	require.Empty(t, m.record.Retiring)
+	require.Equal(t, !removesRack, statemachine.IsRackTolerant(m.cachedMap, &m.record.Volume))
 }

@@ -20,10 +20,14 @@ func CanDecodeWithoutAnyRack(clusterMap *cluster.Map, state *metadata.VolumeStat
 }
 
 func canDecodeWithoutAnyDomain(clusterMap *cluster.Map, state *metadata.VolumeState, shards []metadata.Shard, domain placement.Domain) bool {
+	return canDecodeSlotsWithoutAnyDomain(clusterMap, max(1, state.Usage.GetMaxUsedSlots()), shards, domain)
+}
+
+func canDecodeSlotsWithoutAnyDomain(clusterMap *cluster.Map, usedSlots int, shards []metadata.Shard, domain placement.Domain) bool {
 	getDomainName := func(entry metadata.Shard) string {
 		return clusterMap.Nodes[entry.Node].GetPlacementNode().GetDomainName(domain)
 	}
-	usedSlots, shardCounts := max(1, state.Usage.GetMaxUsedSlots()), map[string]int{}
+	shardCounts := map[string]int{}
 	for _, entry := range shards {
 		shardCounts[getDomainName(entry)]++
 	}

@@ -28,10 +28,7 @@ func (d *decision) decideRetire() Step {
 		return Step{}
 	}
 	if !d.hasShardsToRetire() {
-		if step := d.decideWithUnscrubbedShards((*decision).decideRelocation); step.Action == Begin {
-			return step
-		}
-		return newWait("the replaced shards stay until the volume has been relocated")
+		return d.awaitRelocation()
 	}
 	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy {
 		return waiting
@@ -50,7 +47,13 @@ func (d *decision) decideRetire() Step {
 		return Step{Action: Retire, Shards: d.Shards}
 	}
 	step := Step{Action: Retire, Shards: d.Shards, IsConversion: true}
-	if hold := d.checkRetirementHold(); hold.Reason != "" {
+	hold := d.checkRetirementHold()
+	if hold.Reason == "" && d.needsDisplacedParity() {
+		if hold = d.awaitRelocation(); hold.Action != Wait {
+			return hold
+		}
+	}
+	if hold.Reason != "" {
 		if step = d.decideRetireLeaving(hold); step.Action != RetireLeaving {
 			return step
 		}
