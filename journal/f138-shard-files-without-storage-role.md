@@ -10,4 +10,5 @@
 - **Open.** A shard that cannot be rebuilt, for lack of a spare node or of sources, stays listed and is not punched. That would need audits and fences on a node that serves no shards, and has not been tried.
 - **Tests.** `TestRebuiltShardsLeaveANodeWithoutItsStorageRole` failed before the second fix. `TestSweepSkipsUnservedShardsThatARestoreMayNeed` covers the exceptions.
   `TestCollectionFailsWhileANodeWithoutItsStorageRoleKeepsShardFiles` covers the report. Its file is outside the shard store, so its former expected failure showed nothing about the sweep.
-  `TestCollectionPunchesAShardThatCannotLeaveANodeWithoutItsStorageRole` shows what is open, and is expected to fail.
+  `TestCollectionPunchesAShardThatCannotLeaveANodeWithoutItsStorageRole` shows what is open, and is expected to fail. It searches the shard files of real processes for the objects' bytes.
+  Its first version ran on a node that never reported its files, so a review found that it also failed in the fixed case.

@@ -1,14 +1,19 @@
 package test
 
 import (
+	"bytes"
+	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/admin"
+	"restripe/internal/base/knownbug"
 	"restripe/internal/config"
 	"restripe/internal/devtools/workload"
 )
@@ -86,6 +91,49 @@ func (c *roleCluster) requireShardsLeave(name string, objects []workload.Object)
 	require.Empty(c.t, c.listShardFiles(name))
 	c.killNodes(c.storageNames[:3]...)
 	require.NoError(c.t, c.client.VerifyObjects(c.t.Context(), objects))
+}
+
+// countStoredSamples returns how many samples of object's content, one per 256 KiB, are in the shard files of node name.
+func (c *roleCluster) countStoredSamples(name string, object workload.Object) (sampleCount int) {
+	content, err := io.ReadAll(object.NewReader(workload.Range{Length: object.Size}))
+	require.NoError(c.t, err)
+	for _, path := range c.listShardFiles(name) {
+		stored, err := os.ReadFile(path)
+		require.NoError(c.t, err)
+		for block := range slices.Chunk(content, mebibyte/4) {
+			if bytes.Contains(stored, block[:32]) {
+				sampleCount++
+			}
+		}
+	}
+	return sampleCount
+}
+
+func TestCollectionPunchesAShardThatCannotLeaveANodeWithoutItsStorageRole(t *testing.T) {
+	// Every storage node has a slot, so none is a spare.
+	c := startRoleCluster(t, 1, "1h")
+	objects := workload.NewObjects("large/", []int64{12 * mebibyte, 12 * mebibyte, 12 * mebibyte})
+	c.retryWhileUnavailable(func() error { return c.client.PutObjects(t.Context(), objects) })
+	c.runAdminCommand("gc", "--wait")
+	deleted, live := objects[0], objects[1]
+	holders := slices.DeleteFunc(slices.Clone(c.storageNames), func(name string) bool {
+		return c.countStoredSamples(name, deleted) == 0 || c.countStoredSamples(name, live) == 0
+	})
+	require.GreaterOrEqual(t, len(holders), 2)
+	name, control := holders[0], holders[1]
+	liveCount := c.countStoredSamples(name, live)
+	c.restartWithRoles(name, config.RoleMetadata)
+	c.waitForStatus("a warning names the shard files", func(status admin.Status) bool {
+		return strings.Contains(strings.Join(status.Warnings, "\n"), "has shard files")
+	})
+	c.retryWhileUnavailable(func() error { return c.client.DeleteObjects(t.Context(), objects[:1]) })
+
+	output, err := c.newAdminCommand("gc", "--wait").CombinedOutput()
+	remainingCount := c.countStoredSamples(name, deleted)
+	require.Zero(t, c.countStoredSamples(control, deleted), "%s", output)
+	require.Equal(t, liveCount, c.countStoredSamples(name, live))
+	require.True(t, err != nil || remainingCount == 0, "gc --wait has succeeded beside deleted bytes")
+	knownbug.ExpectFailure(t, "F138", knownbug.CheckMaximum("samples of the deleted object on "+name, remainingCount, 0))
 }
 
 func TestNodeWithUnservedShardsOfAnEarlierClusterIsRefused(t *testing.T) {

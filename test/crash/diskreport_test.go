@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/clock"
-	"restripe/internal/base/knownbug"
 	"restripe/internal/base/topology"
 	"restripe/internal/config"
 	"restripe/internal/control/coordinator"
@@ -98,30 +97,6 @@ func TestNodeWithoutTheStorageRoleStartsAndStopsBesideAHungShardDirectory(t *tes
 	}
 	c.waitUntilReady([]*testNode{node})
 	c.stopNodes(node)
-}
-
-func TestCollectionPunchesAShardThatCannotLeaveANodeWithoutItsStorageRole(t *testing.T) {
-	options := newClusterOptions(erasure.Nested, wideProfile)
-	// Every node has a slot, so none is a spare.
-	options.hasSharedDisks, options.storageNodeCount = true, wideProfile.GetWidth()-metadataNodeCount
-	c := startCluster(t, options)
-	objects := c.putObjects("objects/", []int64{rowSize, rowSize})
-	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
-	require.Len(t, c.listObjectVolumes(objects...), 1)
-	node, control := c.metadataNodes[1], c.metadataNodes[2]
-	c.stopNodes(node)
-	node.settings.Roles = []config.Role{config.RoleMetadata}
-	c.startNodes(node)
-	initialBytes, initialControlBytes := node.sumAllocatedBytes(), control.sumAllocatedBytes()
-	c.deleteKey(objects[0].Key)
-	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
-	require.Less(t, control.sumAllocatedBytes(), initialControlBytes)
-	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects[1:]))
-	var violation error
-	if remainingBytes := node.sumAllocatedBytes(); remainingBytes >= initialBytes {
-		violation = fmt.Errorf("node %s had %d bytes before the deletion, and has %d after the collection", node.settings.Name, initialBytes, remainingBytes)
-	}
-	knownbug.ExpectFailure(t, "F138", violation)
 }
 
 func TestCollectionIgnoresOnlyAnErasedJournalOfANodeWithoutItsStorageRole(t *testing.T) {
