@@ -52,15 +52,33 @@ func (a *allocator) getRequiredDomain(policy erasure.Profile) placement.Domain {
 
 // getRequiredReportedDomain is getRequiredDomain by the reported racks.
 func (a *allocator) getRequiredReportedDomain(policy erasure.Profile) placement.Domain {
-	return a.clusterMap.GetRequiredReportedDomain(policy, max(a.minReportedDomain, a.getRequiredDomain(policy)))
+	domain := a.clusterMap.GetRequiredReportedDomain(policy, max(a.minReportedDomain, a.getRequiredDomain(policy)))
+	if domain >= a.minReportedDomain {
+		return domain
+	}
+	profiles := a.listProfiles(policy)
+	return max(domain, min(a.minReportedDomain, a.clusterMap.GetRequiredReportedDomain(profiles[len(profiles)-1], placement.NodeDomain)))
 }
 
-// placeUnderPolicy returns the widest of the policy's write profiles that survives the loss of the required domain, and its slots.
+// listProfiles returns the write profiles of policy. If the permanent nodes give none of them the tolerance of a move's sources,
+// it appends one that is as durable as sourceProfile too.
+func (a *allocator) listProfiles(policy erasure.Profile) []erasure.Profile {
+	profiles := cluster.ListWriteProfiles(policy)
+	narrowest := profiles[len(profiles)-1]
+	fallback := cluster.CombineProfiles(a.sourceProfile, narrowest)
+	if fallback != narrowest && (a.minDomain > a.clusterMap.GetRequiredDomain(narrowest) ||
+		a.minReportedDomain > a.clusterMap.GetRequiredReportedDomain(narrowest, placement.NodeDomain)) {
+		return append(profiles, fallback)
+	}
+	return profiles
+}
+
+// placeUnderPolicy returns the widest of listProfiles that survives the loss of the required domain, and its slots.
 func (a *allocator) placeUnderPolicy(writable []cluster.Node, cohort string, policy erasure.Profile, volumeIndex uint64) (erasure.Profile, []placement.Node, error) {
 	domain := a.getRequiredDomain(policy)
 	dispute, hasEnoughCandidates := rackDispute{a.clusterMap, domain, a.getRequiredReportedDomain(policy)}, false
 	for _, filterCandidates := range dispute.listFilters() {
-		for _, profile := range cluster.ListWriteProfiles(policy) {
+		for _, profile := range a.listProfiles(policy) {
 			request := a.newPlacementRequest(writable, cohort, profile)
 			if len(request.Candidates) < a.clusterMap.GetWriteNodeCount(policy) || placement.GetAttainableDomain(request.Candidates, profile) < domain {
 				continue
@@ -97,7 +115,7 @@ func (a *allocator) newPlacementRequest(writable []cluster.Node, cohort string, 
 
 // describeShortage explains why the writable nodes hold no volume. The kind is NoSpace if they would with the full ones.
 func (a *allocator) describeShortage(writable []cluster.Node, policy erasure.Profile, domain placement.Domain) error {
-	profiles, requiredCount := cluster.ListWriteProfiles(policy), a.clusterMap.GetWriteNodeCount(policy)
+	profiles, requiredCount := a.listProfiles(policy), a.clusterMap.GetWriteNodeCount(policy)
 	narrowest := profiles[len(profiles)-1]
 	serving := a.clusterMap.ListNodes(func(node cluster.Node) bool {
 		return a.isWritable(node) || isServingStorage(node) && !acceptsRows(a.clusterMap, node, a.use)
@@ -110,9 +128,9 @@ func (a *allocator) describeShortage(writable []cluster.Node, policy erasure.Pro
 	case len(writable) < requiredCount:
 		return errkind.Unavailable.Errorf("a write needs %d storage nodes, and only %d are usable", requiredCount, len(writable))
 	case !isForSpace:
-		return errkind.Unavailable.Errorf(spreadFormat, domain, narrowest.GetWidth(), policy.ParityCount, "are usable", cluster.DescribeDomains(writable, domain))
+		return errkind.Unavailable.Errorf(spreadFormat, domain, narrowest.GetWidth(), narrowest.ParityCount, "are usable", cluster.DescribeDomains(writable, domain))
 	case cluster.GetAttainableDomain(writable, narrowest) < domain:
-		return errkind.NoSpace.Errorf(spreadFormat, domain, narrowest.GetWidth(), policy.ParityCount, "have free space", cluster.DescribeDomains(writable, domain))
+		return errkind.NoSpace.Errorf(spreadFormat, domain, narrowest.GetWidth(), narrowest.ParityCount, "have free space", cluster.DescribeDomains(writable, domain))
 	default:
 		return errkind.NoSpace.Errorf("a write needs a narrower stripe than %s, and too few storage nodes have free space for its parity", policy)
 	}

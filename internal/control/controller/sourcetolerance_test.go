@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/cluster"
+	"restripe/internal/erasure"
 	"restripe/internal/placement"
 	"restripe/internal/tablet/tablettest"
 )
@@ -30,4 +31,31 @@ func TestMoveThatBlocksAMergeAvoidsNarrowedVolumes(t *testing.T) {
 	volume := reserveVolume(t, leader, a)
 	require.False(t, volume.IsNarrowed)
 	require.Equal(t, volume.ID, reserveVolume(t, leader, a).ID)
+}
+
+// No write profile of 6+2 survives the loss of one of two racks.
+func TestMoveFallsBackToTheProfileThatGivesItsSourcesTolerance(t *testing.T) {
+	leader, clusterMap := tablettest.StartLeader(t), newRackMap(6, 8, 8)
+	clusterMap.Settings.DefaultProfile.ParityCount = 2
+	a := newClientAllocator(clusterMap)
+	a.sourceProfile = erasure.Profile{DataCount: 3, ParityCount: 3}
+	require.Equal(t, "6+2", reserveVolume(t, leader, a).Profile.String())
+	a.minDomain = placement.RackDomain
+	volume := reserveVolume(t, leader, a)
+	require.Equal(t, a.sourceProfile, volume.Profile)
+	require.Equal(t, placement.RackDomain, clusterMap.GetToleratedDomain(&volume))
+	require.Equal(t, volume.ID, reserveVolume(t, leader, a).ID)
+}
+
+func TestMoveFallsBackToTheProfileThatTheReportedRacksNeed(t *testing.T) {
+	leader, clusterMap := tablettest.StartLeader(t), newRackMap(6, 16)
+	clusterMap.Settings.DefaultProfile.ParityCount = 2
+	disputed, confirmed := newDisputedMaps(clusterMap, func(node cluster.Node) string { return fmt.Sprint("r", uint64(node.ID)%2) })
+	a := newClientAllocator(disputed)
+	a.sourceProfile = erasure.Profile{DataCount: 3, ParityCount: 3}
+	require.Equal(t, "6+2", reserveVolume(t, leader, a).Profile.String())
+	a.minReportedDomain = placement.RackDomain
+	volume := reserveVolume(t, leader, a)
+	require.Equal(t, a.sourceProfile, volume.Profile)
+	requireRackTolerantSlots(t, confirmed, volume.Profile, volume.ListSlotNodes())
 }
