@@ -81,7 +81,7 @@ type allocationRequest struct {
 	minDomain placement.Domain
 	// minReportedDomain is minDomain by the reported racks.
 	minReportedDomain placement.Domain
-	// blocksMerge requires a volume without IsNarrowed, so that the policy does not end its host tolerance; see statemachine.SourceTolerance.
+	// blocksMerge requires a volume without IsNarrowed, so that the policy does not end its rack or host tolerance; see statemachine.SourceTolerance.
 	blocksMerge bool
 	// profile, unless it is zero, replaces the policy of every cohort.
 	profile erasure.Profile

@@ -335,7 +335,7 @@ func GetForcedMoveBytes(state metadata.VolumeState, environment Environment) (by
 }
 
 // checkTargetPlacement refuses slots that give up the rack tolerance that the volume has, or that the
-// current profile would have on them.
+// current profile would have on them, or the tolerance of getRestoredDomain.
 func (d *decision) checkTargetPlacement(target erasure.Profile, slots []placement.Node) Step {
 	quality := placement.Evaluate(d.Code.DataSlots, target, slots)
 	if !quality.HasDistinctNodes {
@@ -346,6 +346,9 @@ func (d *decision) checkTargetPlacement(target erasure.Profile, slots []placemen
 	}
 	if obstacle := d.checkReportedRacks(target, slots); obstacle.Reason != "" {
 		return obstacle
+	}
+	if domain := d.getRestoredDomain(target); domain != placement.NodeDomain && placement.GetToleratedDomain(d.Code.DataSlots, target, slots) < domain {
+		return d.newShortage("too few %ss: %s would not survive the loss of a %[1]s", domain, target)
 	}
 	return d.checkHostTolerance(target, slots)
 }

@@ -16,7 +16,7 @@ type SourceTolerance struct {
 	Domain, ReportedDomain placement.Domain
 	// Profile provides those domains. It differs from the volume's if they depend on held parity or on a repeated split.
 	Profile erasure.Profile
-	// BlocksMerge is true if the source is host tolerant only because a restore keeps its policy from applying.
+	// BlocksMerge is true if the source is rack or host tolerant only because a restore keeps its policy from applying.
 	BlocksMerge bool
 }
 
@@ -24,12 +24,12 @@ type SourceTolerance struct {
 func GetSourceTolerance(clusterMap *cluster.Map, state *metadata.VolumeState) (tolerance SourceTolerance) {
 	d := decision{Environment: Environment{Map: clusterMap}, VolumeState: *state}
 	tolerance.Domain, tolerance.Profile = d.getProtectedDomain()
-	policy := clusterMap.GetPolicyProfile(state.ListSlotNodes())
-	tolerance.BlocksMerge = tolerance.Domain >= placement.HostDomain && (d.hasRestoredSplitParity() || d.requiresHostTolerance(policy)) &&
-		!clusterMap.RequiresHostTolerance(policy)
 	if clusterMap.Restore.Epoch == 0 {
 		return tolerance
 	}
+	policy := clusterMap.GetPolicyProfile(state.ListSlotNodes())
+	tolerance.BlocksMerge = (d.hasRestoredSplitParity() || d.hasUndoneSplit(policy) || d.keepsRestoredHostTolerance(policy)) &&
+		tolerance.Domain > clusterMap.GetRequiredDomain(policy)
 	if d.Map = clusterMap.ApplyReportedRacks(); d.Map != nil {
 		domain, profile := d.getProtectedDomain()
 		tolerance.ReportedDomain, tolerance.Profile = domain, cluster.CombineProfiles(tolerance.Profile, profile)
@@ -50,6 +50,8 @@ func (d *decision) getProtectedDomain() (placement.Domain, erasure.Profile) {
 			profile = cluster.CombineProfiles(d.Profile, *cmp.Or(d.RetiringProfile, &d.Profile))
 		case d.mayHaveLostSplitParity(domain):
 			profile = d.Map.Restore.UndoneSplit.To
+		case d.getRestoredDomain(d.Map.GetPolicyProfile(d.ListSlotNodes())) >= domain:
+			profile = d.Profile
 		default:
 			continue
 		}
@@ -67,4 +69,15 @@ func (d *decision) keepsRestoredHostTolerance(profile erasure.Profile) bool {
 	isInActiveWave := func(entry metadata.Shard) bool { return d.Map.Wave.HasActiveCohort(d.Map.Nodes[entry.Node].Cohort) }
 	return d.Map.Restore.Epoch > 0 && d.Kind == metadata.PackedVolume && !d.IsNarrowed && lowersTolerance(d.Profile, profile) &&
 		(d.CreationWave == d.Map.Wave.ID || !d.ContainsShard(isInActiveWave))
+}
+
+// getRestoredDomain returns the domain that the permanent nodes allow a volume with keepsRestoredHostTolerance to tolerate at its
+// profile and not at target, or else NodeDomain. It ignores the slots, because a repair during an outage gives that tolerance up.
+func (d *decision) getRestoredDomain(target erasure.Profile) placement.Domain {
+	if d.keepsRestoredHostTolerance(target) {
+		if domain := d.Map.GetRequiredDomain(d.Profile); domain > d.Map.GetRequiredDomain(target) {
+			return domain
+		}
+	}
+	return placement.NodeDomain
 }

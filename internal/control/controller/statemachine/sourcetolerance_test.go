@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/cluster"
@@ -88,4 +89,41 @@ func TestSourceToleranceIncludesOnlyParityThatIsHeld(t *testing.T) {
 	require.Less(t, tolerance.Domain, placement.RackDomain)
 	require.Equal(t, placement.RackDomain, tolerance.ReportedDomain)
 	require.Equal(t, narrowProfile, tolerance.Profile)
+}
+
+// Repair puts the volume on two of three domains, where it has no tolerance that a merge could lose.
+func TestDestinationIsNotMergedDuringAnOutage(t *testing.T) {
+	for domain, rackCount := range map[placement.Domain]int{placement.HostDomain: 1, placement.RackDomain: 3} {
+		t.Run(domain.String(), func(t *testing.T) {
+			m := newModel(t, modelOptions{basis: erasure.Nested, profile: narrowProfile, nodeCount: 24, rackCount: rackCount})
+			if domain == placement.HostDomain {
+				m.setHosts(8)
+			}
+			m.record.IsSealed, m.record.Kind = true, metadata.PackedVolume
+			m.requireWait("", false)
+			next := m.rootMap.Config
+			next.Restore.Epoch, next.Settings.DefaultProfile = 1, wideProfile
+			m.publishConfig(next)
+			m.cachedMap = m.rootMap
+			expected := statemachine.SourceTolerance{Domain: domain, Profile: narrowProfile, BlocksMerge: true}
+			assert.Equal(t, expected, m.getSourceTolerance(), "before the outage")
+
+			getDomainName := func(node *modelNode) string { return m.rootMap.Nodes[node.ID].GetPlacementNode().GetDomainName(domain) }
+			for _, node := range m.nodes {
+				node.isUp = getDomainName(node) != getDomainName(m.nodes[0])
+			}
+			m.syncMaps(cluster.NodeLost)
+			m.runUntil(statemachine.Wait)
+			require.Less(t, m.cachedMap.GetToleratedDomain(&m.record.Volume), domain)
+			require.Equal(t, narrowProfile, m.record.Profile)
+			require.Equal(t, expected, m.getSourceTolerance(), "during the outage")
+
+			for _, node := range m.nodes {
+				node.isUp = true
+			}
+			m.syncMaps(cluster.NodeLost)
+			m.runUntil(statemachine.Wait)
+			require.Equal(t, domain, m.cachedMap.GetToleratedDomain(&m.record.Volume))
+		})
+	}
 }
