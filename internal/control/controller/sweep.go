@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -41,7 +42,7 @@ type orphanQuery struct {
 	RootLineage storage.Lineage
 }
 
-// shardFile is a shard on one node. Another node has a file of the same name only if a directory has been copied.
+// shardFile is a shard on one node. Another node has a file of the same name only if a directory has been copied or moved.
 type shardFile struct {
 	_     struct{} `cbor:",toarray"`
 	Shard shard.ID
@@ -193,7 +194,11 @@ func (c *controller) selectConfirmedOrphans(ctx context.Context, query orphanQue
 	orphans, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) ([]shardFile, error) {
 		return selectOrphans(reader, c.cluster.GetMap(), query)
 	})
-	if err != nil || len(orphans) == 0 {
+	if err != nil {
+		return nil, err
+	}
+	copies, err := c.selectRedundantCopies(storage.WithRootLineage(ctx, query.RootLineage), query)
+	if orphans = append(orphans, copies...); err != nil || len(orphans) == 0 {
 		return nil, err
 	}
 	rootLineage, err := c.lineage.confirmLineage(ctx)
@@ -209,8 +214,6 @@ func (c *controller) selectConfirmedOrphans(ctx context.Context, query orphanQue
 
 // selectOrphans returns the shards that this tablet issued and has since dropped. A shard that it never
 // issued means that the metadata has lost history, so the file may be the only copy and is left alone.
-//
-// A copy on another node than the record names would never be punched. It is an orphan too, if the original is healthy.
 func selectOrphans(reader tablet.Reader, clusterMap *cluster.Map, query orphanQuery) ([]shardFile, error) {
 	lastSequence, err := metadata.GetLastVolumeSequence(reader)
 	if err != nil {
@@ -218,10 +221,6 @@ func selectOrphans(reader tablet.Reader, clusterMap *cluster.Map, query orphanQu
 	}
 	var orphans []shardFile
 	for index, id := range query.Shards {
-		file := shardFile{Shard: id, Node: query.Nodes[index]}
-		isHealthyOriginal := func(entry metadata.Shard) bool {
-			return entry.Number == id.Number && entry.Node != file.Node && clusterMap.IsShardHealthy(entry)
-		}
 		volume, err := metadata.ReadVolume(reader, id.Volume)
 		isDeleted := errors.Is(err, errkind.NotFound)
 		switch {
@@ -231,9 +230,91 @@ func selectOrphans(reader tablet.Reader, clusterMap *cluster.Map, query orphanQu
 			// This leader has reported a regression after the sweep read its map.
 		case !query.RestoreEpoch.IsLaterThan(id) && (id.Volume.GetSequence() > lastSequence || !isDeleted && id.Number >= volume.ShardCount):
 			logQuarantine(id)
-		case isDeleted || !volume.HasShard(id.Number) || volume.ContainsShard(isHealthyOriginal):
-			orphans = append(orphans, file)
+		case isDeleted || !volume.HasShard(id.Number):
+			orphans = append(orphans, shardFile{Shard: id, Node: query.Nodes[index]})
 		}
 	}
 	return orphans, nil
+}
+
+// shardCopy is a file on another node than its record names. expected holds the live blocks of the shard.
+type shardCopy struct {
+	file     shardFile
+	original storage.Location
+	expected shard.Ranges
+}
+
+// selectRedundantCopies returns the copies, which nothing would punch, whose original has just been verified. The map and the
+// record cannot replace that call: they report a shard as healthy for a while after its directory has moved to another node.
+func (c *controller) selectRedundantCopies(ctx context.Context, query orphanQuery) ([]shardFile, error) {
+	copies, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) ([]shardCopy, error) {
+		return listShardCopies(reader, c.cluster.GetMap(), query)
+	})
+	if err != nil {
+		return nil, err
+	}
+	var redundant []shardFile
+	var mutex sync.Mutex
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(sweepConcurrency)
+	for _, candidate := range copies {
+		calls.Go(func() error {
+			err := c.verifyOriginal(ctx, candidate)
+			if errors.Is(err, errkind.Corrupt) {
+				c.logger.Warn("kept a copy of a shard whose original is incomplete", "shard", candidate.file.Shard, "node", candidate.file.Node, "error", err)
+				return nil
+			} else if err != nil {
+				// The error has no kind that the router could attribute to this tablet's leader.
+				return fmt.Errorf("verify the original of shard %s on node %s: %s", candidate.file.Shard, candidate.original.Peer.Address, err.Error())
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			redundant = append(redundant, candidate.file)
+			return nil
+		})
+	}
+	err = calls.Wait()
+	return redundant, err
+}
+
+// verifyOriginal fails with errkind.Corrupt if the listed node lacks the file, or one of candidate.expected.
+func (c *controller) verifyOriginal(ctx context.Context, candidate shardCopy) error {
+	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
+	defer cancel()
+	id := candidate.file.Shard
+	if len(candidate.expected) > 0 {
+		return c.storage.VerifyShard(ctx, candidate.original, candidate.expected)
+	}
+	// VerifyShard would accept an absent file, and the copy may hold a row that is about to be committed.
+	ids, err := c.storage.ListShards(ctx, candidate.original.Peer, id.Volume.GetTablet())
+	if err == nil && !slices.Contains(ids, id) {
+		return errkind.Corrupt.Errorf("node %s has no file of shard %s", candidate.original.Peer.Address, id)
+	}
+	return err
+}
+
+// listShardCopies returns the files of query that are not quarantined, and whose record names a healthy shard on another node.
+func listShardCopies(reader tablet.Reader, clusterMap *cluster.Map, query orphanQuery) ([]shardCopy, error) {
+	var copies []shardCopy
+	for index, id := range query.Shards {
+		volume, err := metadata.ReadVolume(reader, id.Volume)
+		if errors.Is(err, errkind.NotFound) || clusterMap.Restore.IsQuarantined(id) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		file := shardFile{Shard: id, Node: query.Nodes[index]}
+		originals := slices.DeleteFunc(volume.ListAllShards(), func(entry metadata.Shard) bool {
+			return entry.Number != id.Number || entry.Node == file.Node || !clusterMap.IsShardHealthy(entry)
+		})
+		if len(originals) == 0 || volume.GetShardID(originals[0]) != id {
+			continue
+		}
+		expected, err := metadata.ListExpectedRanges(reader, id.Volume, originals)
+		if err != nil {
+			return nil, err
+		}
+		copies = append(copies, shardCopy{file, clusterMap.LocateShard(&volume.Volume, originals[0]), expected[0]})
+	}
+	return copies, nil
 }
