@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"cmp"
 	"context"
+	"log/slog"
 
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
@@ -19,11 +21,14 @@ type SweepService struct {
 
 // RegisterSweepService makes server list and delete the shards of the store that openStore returns.
 func RegisterSweepService(server *rpc.Server, client *rpc.Client, self topology.NodeID, openStore func() (*shardstore.Store, *LineageGuard, error)) *SweepService {
+	var lineage *LineageGuard
 	sweeps := &SweepService{semaphore: make(chan struct{}, 1), openService: func() (*Service, error) {
-		store, lineage, err := openStore()
+		store, loadedLineage, err := openStore()
 		if err != nil {
 			return nil, err
 		}
+		// The guard outlives a reopened store, because it may have a head that it has failed to save.
+		lineage = cmp.Or(lineage, loadedLineage)
 		return newService(client, self, store, lineage), nil
 	}}
 	handleSweepCall(server, sweeps, generationMethod, (*Service).adoptGeneration)
@@ -45,10 +50,7 @@ func handleSweepCall[Request, Response any](
 			return zero, ctx.Err()
 		}
 		go func() {
-			var err error
-			if sweeps.service == nil {
-				sweeps.service, err = sweeps.openService()
-			}
+			err := sweeps.openCurrentStore()
 			if err == nil {
 				response, err = handle(sweeps.service, ctx, request)
 			}
@@ -62,6 +64,20 @@ func handleSweepCall[Request, Response any](
 			return zero, ctx.Err()
 		}
 	})
+}
+
+// openCurrentStore requires the semaphore. It replaces a store whose directory is detached, as after a mount on its path.
+func (sweeps *SweepService) openCurrentStore() (err error) {
+	if sweeps.service != nil {
+		if !sweeps.service.store.HasDetachedDirectory() {
+			return nil
+		}
+		if err := sweeps.service.store.Close(); err != nil {
+			slog.Warn("failed to close a shard store whose directory is detached", "error", err)
+		}
+	}
+	sweeps.service, err = sweeps.openService()
+	return err
 }
 
 // Close leaves the store open if a call still uses it. Its next Open then recovers as after a crash.

@@ -68,6 +68,11 @@ func (store *Store) CheckDisk(ctx context.Context) error {
 	}
 }
 
+// HasDetachedDirectory reports whether the path of the shard or journal directory no longer names the one that Open has opened.
+func (store *Store) HasDetachedDirectory() bool {
+	return store.directory.IsDetached() || store.journal != nil && store.journal.directory.IsDetached()
+}
+
 func (health *diskHealth) updateVerdict(path string) error {
 	var err error
 	switch {
