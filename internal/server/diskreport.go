@@ -49,6 +49,21 @@ func (node *agent) watchUnservedShards(ctx context.Context) {
 	}
 }
 
+// retryShardListing clears hasUnservedShards on a storage node whose first listing has failed or timed out, if it has no data.
+// It ends at the first result, because a directory that is emptied under an open store requires a restart.
+func (node *agent) retryShardListing(ctx context.Context) {
+	for node.hasUnservedShards.Load() {
+		if hasData, err := node.directory.hasShardData(); err == nil {
+			// The registration may have cleared the flag meanwhile.
+			node.hasUnservedShards.CompareAndSwap(true, hasData)
+			return
+		}
+		if clock.Sleep(ctx, diskSampleInterval) != nil {
+			return
+		}
+	}
+}
+
 // checkShardDataWithTimeout returns the result of hasShardData. It returns true after an error or shardListingTimeout, because a failed
 // or hung disk may have shard files.
 func (directory nodeDirectory) checkShardDataWithTimeout(ctx context.Context) bool {
