@@ -9,3 +9,5 @@
 **Cost.** Such a drain or conversion does not finish, and says which node is down, until the volume has been relocated: the rack returns, or nodes are added. Removing the lost nodes with `--dead` ends the wait too. The old parity takes space meanwhile. Repairs do not wait.
 
 **Test.** `TestDrainAndConversionDuringRackOutageKeepRackTolerance` in `statemachine`.
+
+**Open: a disk that fails during the outage.** Its shard cannot be kept, and the repair may rebuild it in a rack that already has 3 shards without a copy elsewhere. Between the return of the lost rack and the relocation, the loss of that rack made 5 of 24 objects unreadable. `TestDiskReplacementDuringRackOutageKeepsRackTolerance` and `TestLateDiskReplacementDuringRackOutageKeepsRackTolerance` are expected to fail.

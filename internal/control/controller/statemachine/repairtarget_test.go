@@ -1,0 +1,61 @@
+package statemachine_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/knownbug"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/control/controller/statemachine"
+)
+
+// F268.
+func TestDiskReplacementDuringRackOutageKeepsRackTolerance(t *testing.T) {
+	knownbug.ExpectFailure(t, "F268", checkDiskReplacementsDuringRackOutage(t, false))
+}
+
+// F268. The only free node at the time of the repair is in a rack that already has 3 shards without a copy.
+func TestLateDiskReplacementDuringRackOutageKeepsRackTolerance(t *testing.T) {
+	knownbug.ExpectFailure(t, "F268", checkDiskReplacementsDuringRackOutage(t, true))
+}
+
+// checkDiskReplacementsDuringRackOutage replaces the disk of each slot in a model of its own, and returns an error if
+// the volume does not survive the loss of any rack once the lost rack has returned.
+func checkDiskReplacementsDuringRackOutage(t *testing.T, repairsBeforeReplacement bool) (violation error) {
+	for slot := range wideProfile.GetWidth() {
+		m, lostNodes := newRackOutageModel(t)
+		failedNode := m.getSlotNode(slot)
+		if repairsBeforeReplacement {
+			m.restoreDisk(failedNode, nil)
+			m.syncMaps(cluster.NodeLost)
+			m.runUntil(statemachine.Wait)
+		}
+		m.replaceDisk(failedNode)
+		m.syncMaps(cluster.NodeLost)
+		require.False(t, m.runUntil(statemachine.Wait).IsBlocked)
+		require.Equal(t, 3, statemachine.GetFaultTolerance(m.cachedMap, m.readVolumeState()))
+		require.False(t, slices.Contains(m.record.ListSlotNodes(), failedNode.ID))
+
+		for _, node := range lostNodes {
+			m.restartNode(node)
+		}
+		m.syncMaps(cluster.NodeLost)
+		m.sweepNodes()
+		nodesByRack := map[string][]topology.NodeID{}
+		for _, node := range m.nodes {
+			nodesByRack[node.Rack] = append(nodesByRack[node.Rack], node.ID)
+		}
+		for rack, nodes := range nodesByRack {
+			if !isDecodable(m.listReadableChunks(0), dataSlotCount, nodes) {
+				violation = fmt.Errorf("after the replacement of the disk of slot %d, row 0 is undecodable without %s", slot, rack)
+			}
+		}
+		m.checkConvergence(wideProfile)
+		require.True(t, statemachine.IsRackTolerant(m.cachedMap, &m.record.Volume))
+	}
+	return violation
+}
