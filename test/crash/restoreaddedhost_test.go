@@ -3,9 +3,6 @@ package crash
 import (
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
-	"restripe/internal/base/knownbug"
 	"restripe/internal/erasure"
 )
 
@@ -38,6 +35,6 @@ func TestRestoreRepeatsASplitWhileANodeOfAnAddedHostIsDown(t *testing.T) {
 	c.stopNodes(hosts[2][0])
 	c.restoreMetadata(directory)
 	c.startNodes(hosts[2][0])
-	knownbug.ExpectFailure(t, "F274", knownbug.CheckMinimum("DataCount of the recorded split", c.syncMap().Restore.UndoneSplit.To.DataCount, narrowProfile.DataCount))
-	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+	c.requireUndoneSplit()
+	c.requireHostToleranceAfterRelease(hosts, objects)
 }

@@ -189,7 +189,7 @@ func (r *restorer) restoreCluster(ctx context.Context, report *RestoreReport) (e
 }
 
 // selectUndoneSplit returns a split of a profile that the racks of the backup allow, or else its hosts. Otherwise it returns a
-// split that first gave host tolerance, or that of an earlier restore, which applies until the next wave.
+// split that may first have given host tolerance, or that of an earlier restore, which applies until the next wave.
 func (r *restorer) selectUndoneSplit() cluster.UndoneSplit {
 	backupMap, reachedNodes := new(cluster.Map).ApplyDelta(r.clusterMap), r.survey.nodes.listStorageNodes()
 	var foundSplits []cluster.UndoneSplit
@@ -207,15 +207,19 @@ func (r *restorer) selectUndoneSplit() cluster.UndoneSplit {
 		return backupMap.RequiresHostTolerance(split.From) && !cluster.IsHostTolerant(reachedNodes, split.From)
 	}
 	// The record also splits volumes that never were split, and no merge may give up the rack tolerance that they could gain.
-	addsOnlyHostTolerance := func(split cluster.UndoneSplit) bool {
-		isHostTolerant := backupMap.RequiresHostTolerance(split.To) || cluster.IsHostTolerant(reachedNodes, split.To)
+	mayAddOnlyHostTolerance := func(split cluster.UndoneSplit) bool {
 		isRackTolerant := backupMap.RequiresRackTolerance(split.To) || cluster.IsRackTolerant(reachedNodes, split.To)
-		return isHostTolerant && !isRackTolerant && !backupMap.RequiresHostTolerance(split.From)
+		return !isRackTolerant && !backupMap.RequiresHostTolerance(split.From)
+	}
+	addsOnlyHostTolerance := func(split cluster.UndoneSplit) bool {
+		return mayAddOnlyHostTolerance(split) && (backupMap.RequiresHostTolerance(split.To) || cluster.IsHostTolerant(reachedNodes, split.To))
 	}
 	return cmp.Or(
 		selectWidestSplit(backupMap, listSplits(cluster.IsRackTolerant), hadRackTolerance),
 		selectWidestSplit(backupMap, listSplits(cluster.IsHostTolerant), hasLostHosts),
 		selectWidestSplit(backupMap, foundSplits, addsOnlyHostTolerance),
+		// A node that joined after the backup and is down is in neither set. The record splits no volume until the hosts suffice.
+		selectWidestSplit(backupMap, foundSplits, mayAddOnlyHostTolerance),
 		backupMap.Restore.UndoneSplit)
 }
 
