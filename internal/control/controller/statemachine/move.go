@@ -76,7 +76,11 @@ func (d *decision) decideDrain() Step {
 
 // beginDrain moves the volume to slots, unless they lower a tolerance or leave its cohort without permission.
 func (d *decision) beginDrain(slots []placement.Node) Step {
-	obstacle := d.checkMovedSlots(slots, d.Profile, d.Map.GetTargetProfile(&d.Volume))
+	profiles := []erasure.Profile{d.Profile}
+	if target := d.Map.GetTargetProfile(&d.Volume); !d.isMergeBlockedByRestore(target) {
+		profiles = append(profiles, target)
+	}
+	obstacle := d.checkMovedSlots(slots, profiles...)
 	if obstacle.Reason == "" && placement.SpansCohorts(slots) {
 		slots, obstacle = d.resolveSharedDrain(slots)
 	}
@@ -84,6 +88,12 @@ func (d *decision) beginDrain(slots []placement.Node) Step {
 		return obstacle
 	}
 	return d.beginMove(metadata.DrainMove, slots)
+}
+
+// isMergeBlockedByRestore reports whether only a restore requires the host tolerance that no slots can give target. The merge
+// then needs more hosts or another wave, and relocates the volume itself.
+func (d *decision) isMergeBlockedByRestore(target erasure.Profile) bool {
+	return isMerge(d.Profile, target) && !d.Map.RequiresHostTolerance(target) && d.checkHostTolerance(target, d.listSlots()).Reason != ""
 }
 
 // checkMovedSlots refuses slots that are worse than the current ones for one of profiles.

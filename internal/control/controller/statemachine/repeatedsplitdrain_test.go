@@ -2,14 +2,11 @@ package statemachine_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
 	"restripe/internal/placement"
 )
@@ -25,19 +22,17 @@ func TestDrainFinishesAfterARepeatedSplitForHosts(t *testing.T) {
 			m.requireWait("too few hosts", true)
 			require.Equal(t, narrowProfile, m.record.Profile)
 
-			var violation error
 			for hostIndex := range hostCount {
 				node := m.nodes[hostIndex*nodesPerHost+firstIndex]
 				node.intent = drainIntent
 				m.syncMaps(cluster.NodeDown)
-				if reason := m.runUntil(statemachine.Wait).Reason; !strings.Contains(reason, "too few hosts") {
-					violation = fmt.Errorf("the drain of node %s is blocked: %s", node.Name, reason)
-					break
-				}
+				m.requireWait("too few hosts", true)
 				m.requireNoShardOn(node)
 				require.Equal(t, placement.HostDomain, m.rootMap.GetToleratedDomain(&m.record.Volume))
 			}
-			knownbug.ExpectFailure(t, "F275", violation)
+
+			m.convertTo(wideProfile)
+			m.checkConvergence(wideProfile)
 		})
 	}
 }
