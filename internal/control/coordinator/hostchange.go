@@ -148,16 +148,28 @@ func getHostName(node cluster.Node) string {
 }
 
 // listActiveHosts returns the hosts on which a storage node answers, each with the earliest arrival of such a node. That is the
-// zero time if it precedes this leader. It requires m.mutex.
+// zero time if it precedes this leader. A node with a new name is no evidence that an address has passed to another host, so the
+// arrivals of the silent nodes beside it count too. It requires m.mutex.
 func (m *monitor) listActiveHosts(clusterMap *cluster.Map) map[string]time.Time {
-	activeSince := map[string]time.Time{}
+	activeSince, hasAddedNode := map[string]time.Time{}, map[string]bool{}
+	addArrival := func(node cluster.Node) {
+		host, arrivedAt := getHostName(node), m.hostArrivals[node.Name].arrivedAt
+		if since, exists := activeSince[host]; !exists || arrivedAt.Before(since) {
+			activeSince[host] = arrivedAt
+		}
+	}
 	for id, node := range clusterMap.Nodes {
 		if !node.HasRole(config.RoleStorage) || !m.observations[id].isAnsweringAt(node.Address) {
 			continue
 		}
-		host, arrivedAt := getHostName(node), m.hostArrivals[node.Name].arrivedAt
-		if since, exists := activeSince[host]; !exists || arrivedAt.Before(since) {
-			activeSince[host] = arrivedAt
+		addArrival(node)
+		if m.hostArrivals[node.Name].former.ID == 0 {
+			hasAddedNode[getHostName(node)] = true
+		}
+	}
+	for _, node := range clusterMap.Nodes {
+		if m.isSilentStorage(node) && hasAddedNode[getHostName(node)] {
+			addArrival(node)
 		}
 	}
 	return activeSince
