@@ -86,9 +86,13 @@ func (m *monitor) mergeStoppedHosts(previous *cluster.Map, arrivals []hostArriva
 	earlier := slices.SortedFunc(maps.Values(m.hostArrivals), func(a, b hostArrival) int { return a.arrivedAt.Compare(b.arrivedAt) })
 	for _, arrival := range append(earlier, arrivals...) {
 		source, destination := getHostName(arrival.former), getHostName(arrival.node)
+		since, isActive := activeSince[destination]
+		if !isActive {
+			since = m.getEarliestArrival(previous, source, destination)
+		}
 		switch {
 		case len(stoppedHosts[source]) == 0 || arrival.arrivedAt.Before(stoppedAt[source]):
-		case !sharedDestinations[destination] && !activeSince[destination].Before(stoppedAt[source]):
+		case !sharedDestinations[destination] && !since.Before(stoppedAt[source]):
 			for _, id := range stoppedHosts[source] {
 				addresses[id], presumedAddresses[id] = arrival.node.Address, arrival.node.Address
 			}
@@ -100,6 +104,25 @@ func (m *monitor) mergeStoppedHosts(previous *cluster.Map, arrivals []hostArriva
 		delete(presumedAddresses, arrival.node.ID)
 	}
 	return previewAddresses(previous, addresses), presumedAddresses
+}
+
+// getEarliestArrival returns the earliest arrival of the storage nodes that clusterMap lists on destination, or the current time if
+// there are none. It returns the zero time if one of them has not come from source. It requires m.mutex.
+func (m *monitor) getEarliestArrival(clusterMap *cluster.Map, source, destination string) time.Time {
+	earliest := time.Now()
+	for _, node := range clusterMap.Nodes {
+		if !node.HasRole(config.RoleStorage) || node.State == cluster.NodeReplaced || getHostName(node) != destination {
+			continue
+		}
+		arrival := m.hostArrivals[node.Name]
+		if arrival.former.ID == 0 || getHostName(arrival.former) != source {
+			return time.Time{}
+		}
+		if arrival.arrivedAt.Before(earliest) {
+			earliest = arrival.arrivedAt
+		}
+	}
+	return earliest
 }
 
 func previewAddresses(clusterMap *cluster.Map, addresses map[topology.NodeID]string) *cluster.Map {
