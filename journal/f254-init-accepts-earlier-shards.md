@@ -12,3 +12,4 @@
 - **Limits.** Shard files do not name their cluster. So earlier files are still swept if they appear under the name of a node of the new cluster, for example on a disk that is mounted after the node has joined.
   A cluster that has been restored admits any node. The refusal needs this release on the node and on the root's leader.
 - **Tests.** `TestInitRefusesASeedWithUnservedShards`, `TestInitRefusesAStorageSeedWithEarlierShards` and `TestNodeWithOnlyShardsOfAnEarlierClusterIsRefused` failed before. `TestNodeWithOnlyShardsOfThisClusterRejoinsUnderItsName` covers the exception.
+  `TestEarlierShardsThatAreMountedAfterTheRegistrationAreNotSwept` and `TestRestoredClusterRefusesANodeWithShardsOfAnEarlierCluster` show the first two limits, and are expected to fail.

@@ -13,3 +13,4 @@
 - **Tests.** `TestRestoreRepeatsASplitThatFirstGaveHostTolerance`, `TestRepeatedSplitForHostsOutlastsASecondRestore` and `TestRepeatedSplitIsRelocatedForHostsWithoutAMerge` failed before.
   The first one demanded a split while it was expected to fail. On some of its random layouts the remaining shards survive every host, so it now checks the record, and reads without each host.
   `TestPartialSplitParityOnThreeHostsIsRebuiltAndMergedOnlyByAWave` covers the split on a fixed layout.
+  `TestRestoreWithoutSplitParityRepeatsASplitThatFirstGaveTolerance` shows both limits, and is expected to fail.

@@ -12,3 +12,4 @@
   The drain stays blocked if the other nodes cannot give the tolerance in the narrower profile either. For hosts it also stays blocked after another wave, because the policy would merge the volume again. `convert` to the narrower profile ends both holds.
 - **Tests.** `TestRestoreWithAMissingNodeDoesNotSplitAHostTolerantVolume`, `TestVolumeWithoutSplitParityIsSplitForRacksOnlyIfItsPolicyIsRackTolerant`,
   `TestDrainFinishesWhileRestoredSplitParityIsHeld` and `TestDrainRepeatsAnUndoneSplitThatNeedsTheDrainedNode` failed before.
+  `TestNeverSplitVolumeReturnsToItsPolicyAfterARepair` and `TestDrainFinishesWhileRestoredSplitParityIsHeldAfterAnotherWave` show the limits, and are expected to fail. A drain whose other nodes cannot give the tolerance has no such test, because finishing it would end that tolerance.
