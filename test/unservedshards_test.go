@@ -132,7 +132,11 @@ func TestCollectionPunchesAShardThatCannotLeaveANodeWithoutItsStorageRole(t *tes
 	remainingCount := c.countStoredSamples(name, deleted)
 	require.Zero(t, c.countStoredSamples(control, deleted), "%s", output)
 	require.Equal(t, liveCount, c.countStoredSamples(name, live))
-	require.True(t, err != nil || remainingCount == 0, "gc --wait has succeeded beside deleted bytes")
+	require.NoError(t, c.client.VerifyObjects(t.Context(), objects[1:]))
+	if remainingCount > 0 {
+		require.Error(t, err)
+		require.Contains(t, string(output), "shard files")
+	}
 	knownbug.ExpectFailure(t, "F138", knownbug.CheckMaximum("samples of the deleted object on "+name, remainingCount, 0))
 }
 
