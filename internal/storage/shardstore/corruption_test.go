@@ -82,6 +82,7 @@ func TestExternallyRemovedFileIsNotUsed(t *testing.T) {
 	require.NoError(t, os.Remove(getPath(options, dataID)))
 	requireKind(t, errkind.Corrupt, readBlocks(clientContext, store, dataID, shard.NewRanges(0, 1)))
 	require.NoError(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(1, 1)))
+	require.NoError(t, store.Close())
 	require.NoError(t, readBlocks(clientContext, openStore(t, options), dataID, shard.NewRanges(1, 1)))
 }
 

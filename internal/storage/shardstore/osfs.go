@@ -2,6 +2,7 @@ package shardstore
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -18,7 +19,7 @@ const statBlockSize = 512
 // OSFileSystem is the FileSystem of the operating system.
 type OSFileSystem struct{}
 
-// OpenDirectory implements FileSystem.
+// OpenDirectory implements FileSystem. It locks the directory until Close, because a second node would delete its files as copies.
 func (OSFileSystem) OpenDirectory(path string) (Directory, error) {
 	if err := createDirectory(filepath.Clean(path)); err != nil {
 		return nil, err
@@ -26,6 +27,9 @@ func (OSFileSystem) OpenDirectory(path string) (Directory, error) {
 	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECTORY, 0)
 	if err != nil {
 		return nil, err
+	}
+	if err := runSyscall(file, "flock", func(descriptor int) error { return unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB) }); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock directory %s, which only one node may use: %w", path, err), file.Close())
 	}
 	return osDirectory{file}, nil
 }

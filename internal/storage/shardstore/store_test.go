@@ -46,6 +46,7 @@ func TestOpenIgnoresForeignFilesAndRefusesUnknownFormat(t *testing.T) {
 		require.FileExists(t, filepath.Join(options.Directory, name))
 	}
 
+	require.NoError(t, store.Close())
 	require.NoError(t, os.WriteFile(filepath.Join(options.Directory, "7-1-1-d03.v2"), nil, 0o600))
 	_, err = shardstore.Open(options)
 	requireKind(t, errkind.Invalid, err)
