@@ -10,4 +10,6 @@
 
 **Test.** `TestDrainAndConversionDuringRackOutageKeepRackTolerance` in `statemachine`.
 
-**Open: a disk that fails during the outage.** Its shard cannot be kept, and the repair may rebuild it in a rack that already has 3 shards without a copy elsewhere. Between the return of the lost rack and the relocation, the loss of that rack made 5 of 24 objects unreadable. `TestDiskReplacementDuringRackOutageKeepsRackTolerance` and `TestLateDiskReplacementDuringRackOutageKeepsRackTolerance` are expected to fail.
+**A disk that fails during the outage.** Its shard cannot be kept, and the repair could rebuild it in a rack that already had 3 shards without a copy elsewhere. Between the return of the lost rack and the relocation, the loss of that rack made 5 of 24 objects unreadable. `preferOriginalDomains` now counts a slot with a displaced shard in that shard's rack or host, if the usual target would not survive and another does. The repair takes the usual target otherwise, and never waits. The preferred target may be in another cohort, as for any other tolerance. `TestDiskReplacementDuringRackOutageKeepsRackTolerance` shows it.
+
+**Open.** If the repair begins before the disk is replaced, the only free node may be in such a rack, and no choice of target helps. A fix would have to move shards between the remaining racks during the outage, which was not tried. `TestLateDiskReplacementDuringRackOutageKeepsRackTolerance` is expected to fail.

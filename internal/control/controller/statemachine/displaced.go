@@ -1,8 +1,10 @@
 package statemachine
 
 import (
+	"cmp"
 	"slices"
 
+	"restripe/internal/base/qos"
 	"restripe/internal/cluster"
 	"restripe/internal/metadata"
 	"restripe/internal/placement"
@@ -118,4 +120,50 @@ func (d *decision) findOriginalSlots() (slots []placement.Node, isBetter bool) {
 	slots = d.assignSlots(d.listSlots(), filterShards(displaced, d.Map.IsShardHealthy))
 	return slots, placement.Evaluate(d.Code.DataSlots, d.Profile, slots).HasDistinctNodes &&
 		placement.GetToleratedDomain(d.Code.DataSlots, d.Profile, slots) > d.Map.GetToleratedDomain(&d.Volume)
+}
+
+// preferOriginalDomains returns placed, unless only other nodes for the vacated slots let the volume survive the loss of any
+// required domain once the nodes of its displaced shards return. A slot with a displaced shard counts in that shard's domain.
+func (d *decision) preferOriginalDomains(vacated []int, placed []placement.Node) []placement.Node {
+	displaced := listDisplacedByRepair(&d.Volume, d.Map)
+	if len(vacated) == 0 || len(displaced) == 0 {
+		return placed
+	}
+	survivesOnSlots := func(slots []placement.Node) bool {
+		shards := slices.Concat(d.newVolumeOnSlots(slots).Shards, displaced)
+		return canDecodeSlotsWithoutAnyDomain(d.Map, d.Code.DataSlots, shards, d.Map.GetRequiredDomain(d.Profile))
+	}
+	if survivesOnSlots(placed) {
+		return placed
+	}
+	current, request := d.listSlots(), d.newPlacementRequest(qos.ClassRepair, d.Profile, slices.Clone(placed))
+	excludeNode := func(excluded placement.Node) {
+		request.Candidates = slices.DeleteFunc(request.Candidates, func(node placement.Node) bool { return node.ID == excluded.ID })
+	}
+	for _, slot := range vacated {
+		excludeNode(current[slot])
+		request.Current[slot] = placement.Node{}
+	}
+	// The shard with the lowest number is the original one of its slot, and is assigned last.
+	slices.SortFunc(displaced, func(left, right metadata.Shard) int { return cmp.Compare(right.Number, left.Number) })
+	for _, entry := range displaced {
+		slot := d.Code.GetSlot(entry.Role)
+		excludeNode(placed[slot])
+		request.Current[slot] = d.Map.Nodes[entry.Node].GetPlacementNode()
+	}
+	original, err := placement.PlaceSlots(request)
+	if err != nil {
+		return placed
+	}
+	preferred := slices.Clone(placed)
+	for _, slot := range vacated {
+		if request.Current[slot] == (placement.Node{}) {
+			preferred[slot] = original[slot]
+		}
+	}
+	if !placement.Evaluate(d.Code.DataSlots, d.Profile, preferred).HasDistinctNodes || !survivesOnSlots(preferred) ||
+		placement.GetToleratedDomain(d.Code.DataSlots, d.Profile, preferred) < placement.GetToleratedDomain(d.Code.DataSlots, d.Profile, placed) {
+		return placed
+	}
+	return preferred
 }

@@ -170,6 +170,13 @@ func (d *decision) beginRepair(profile erasure.Profile, vacated []int) Step {
 	if err != nil {
 		return d.newShortage("no node with free space can take a lost shard: %v", err)
 	}
+	if profile == d.Profile {
+		if preferred := d.preferOriginalDomains(vacated, placed); !slices.Equal(preferred, placed) {
+			if step := d.recordOperation(&metadata.Operation{Class: qos.ClassRepair, Profile: profile}, preferred); step.Action == Begin {
+				return step
+			}
+		}
+	}
 	operation := &metadata.Operation{Class: qos.ClassRepair, Profile: profile}
 	if profile != d.Profile {
 		// The added parity outlasts the outage, so it has the limit of a split.

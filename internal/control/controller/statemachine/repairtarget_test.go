@@ -15,7 +15,7 @@ import (
 
 // F268.
 func TestDiskReplacementDuringRackOutageKeepsRackTolerance(t *testing.T) {
-	knownbug.ExpectFailure(t, "F268", checkDiskReplacementsDuringRackOutage(t, false))
+	require.NoError(t, checkDiskReplacementsDuringRackOutage(t, false))
 }
 
 // F268. The only free node at the time of the repair is in a rack that already has 3 shards without a copy.
