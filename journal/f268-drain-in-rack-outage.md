@@ -6,10 +6,8 @@
 
 **Fix.** `listDisplacedShards` returns every intact retiring shard on a node that has not been removed, if the volume awaits a relocation and survives the loss of any rack with those shards, but not with the displaced ones alone. The same holds for hosts in a cluster that can only be host tolerant. If that includes old parity, the conversion's retirement waits.
 
-**Cost.** Such a drain or conversion does not finish, and says which node is down, until the volume has been relocated: the rack returns, or nodes are added. Removing the lost nodes with `--dead` ends the wait too. The old parity takes space meanwhile. Repairs do not wait.
+**Cost.** Such a drain or conversion does not finish, and says which node is down, until the volume has been relocated: the rack returns, or nodes are added. Removing the lost nodes with `--dead` ends the wait too, but is refused where new data would lose its rack tolerance, so replacements or a narrower profile must come first. One dead node on racks of 4, 4, 4, 4 and 3 holds a drain that way (F281). The old parity takes space meanwhile. Repairs do not wait.
 
 **Test.** `TestDrainAndConversionDuringRackOutageKeepRackTolerance` in `statemachine`.
 
-**A disk that fails during the outage.** Its shard cannot be kept, and the repair could rebuild it in a rack that already had 3 shards without a copy elsewhere. Between the return of the lost rack and the relocation, the loss of that rack made 5 of 24 objects unreadable. `preferOriginalDomains` now counts a slot with a displaced shard in that shard's rack or host, if the usual target would not survive and another does. The repair takes the usual target otherwise, and never waits. The preferred target may be in another cohort, as for any other tolerance. `TestDiskReplacementDuringRackOutageKeepsRackTolerance` shows it.
-
-**Open.** If the repair begins before the disk is replaced, the only free node may be in such a rack, and no choice of target helps. A fix would have to move shards between the remaining racks during the outage, which was not tried. `TestLateDiskReplacementDuringRackOutageKeepsRackTolerance` is expected to fail.
+A disk that fails during the outage is [F278](f278-disk-failure-in-rack-outage.md).

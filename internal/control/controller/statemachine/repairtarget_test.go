@@ -13,14 +13,14 @@ import (
 	"restripe/internal/control/controller/statemachine"
 )
 
-// F268.
+// F278.
 func TestDiskReplacementDuringRackOutageKeepsRackTolerance(t *testing.T) {
 	require.NoError(t, checkDiskReplacementsDuringRackOutage(t, false))
 }
 
-// F268. The only free node at the time of the repair is in a rack that already has 3 shards without a copy.
+// F278. The only free node at the time of the repair is in a rack that already has 3 shards without a copy.
 func TestLateDiskReplacementDuringRackOutageKeepsRackTolerance(t *testing.T) {
-	knownbug.ExpectFailure(t, "F268", checkDiskReplacementsDuringRackOutage(t, true))
+	knownbug.ExpectFailure(t, "F278", checkDiskReplacementsDuringRackOutage(t, true))
 }
 
 // checkDiskReplacementsDuringRackOutage replaces the disk of each slot in a model of its own, and returns an error if
