@@ -16,7 +16,7 @@ type SourceTolerance struct {
 	Domain, ReportedDomain placement.Domain
 	// Profile provides those domains. It differs from the volume's if they depend on held parity or on a repeated split.
 	Profile erasure.Profile
-	// BlocksMerge is true if the source is rack or host tolerant only because a restore keeps its policy from applying.
+	// BlocksMerge is true if the source is rack or host tolerant only because a restore or a cancelled wave keeps its policy from applying.
 	BlocksMerge bool
 }
 
@@ -24,12 +24,13 @@ type SourceTolerance struct {
 func GetSourceTolerance(clusterMap *cluster.Map, state *metadata.VolumeState) (tolerance SourceTolerance) {
 	d := decision{Environment: Environment{Map: clusterMap}, VolumeState: *state}
 	tolerance.Domain, tolerance.Profile = d.getProtectedDomain()
-	if clusterMap.Restore.Epoch == 0 {
+	policy, isRestored := clusterMap.GetPolicyProfile(state.ListSlotNodes()), clusterMap.Restore.Epoch > 0
+	isExempt := clusterMap.GetTargetProfile(&state.Volume) != policy ||
+		isRestored && (d.hasRestoredSplitParity() || d.hasUndoneSplit(policy) || d.keepsRestoredHostTolerance(policy))
+	tolerance.BlocksMerge = isExempt && tolerance.Domain > clusterMap.GetRequiredDomain(policy)
+	if !isRestored {
 		return tolerance
 	}
-	policy := clusterMap.GetPolicyProfile(state.ListSlotNodes())
-	tolerance.BlocksMerge = (d.hasRestoredSplitParity() || d.hasUndoneSplit(policy) || d.keepsRestoredHostTolerance(policy)) &&
-		tolerance.Domain > clusterMap.GetRequiredDomain(policy)
 	if d.Map = clusterMap.ApplyReportedRacks(); d.Map != nil {
 		domain, profile := d.getProtectedDomain()
 		tolerance.ReportedDomain, tolerance.Profile = domain, cluster.CombineProfiles(tolerance.Profile, profile)
