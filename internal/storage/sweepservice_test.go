@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -65,4 +66,30 @@ func TestSweepServiceReopensADirectoryThatIsMountedAfterItsFirstCall(t *testing.
 			require.Zero(t, countMarkedFiles())
 		})
 	}
+}
+
+func TestIdleSweepServiceReleasesTheDirectoryLock(t *testing.T) {
+	ctx, credentials := qos.WithClass(t.Context(), qos.ClassClient), rpctest.NewCredentials(t)
+	options := shardstore.Options{Directory: t.TempDir(), JournalDirectory: t.TempDir()}
+	node := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1})
+	client := storage.NewClient(rpctest.StartEndpoint(t, credentials, topology.Peer{ID: gatewayID}).Client)
+	sweeps := storage.RegisterSweepService(node.Server, node.Client, node.Peer.ID, func() (*shardstore.Store, *storage.LineageGuard, error) {
+		store, err := shardstore.Open(options)
+		return store, storage.NewLineageGuard(storage.Lineage{}, func(storage.Lineage) error { return os.ErrPermission }), err
+	})
+	t.Cleanup(func() { require.NoError(t, sweeps.Close()) })
+	waitForLockRelease := func() {
+		require.Eventually(t, func() bool {
+			store, err := shardstore.Open(options)
+			return err == nil && store.Close() == nil
+		}, 10*time.Second, 20*time.Millisecond, "the idle SweepService still locks the directory")
+	}
+	currentContext, obsoleteContext := storage.WithRootLineage(ctx, newLineage(0, 10, 20)), storage.WithRootLineage(ctx, newLineage(0, 10))
+	require.NoError(t, client.AnnounceGeneration(currentContext, node.Peer, 1))
+	waitForLockRelease()
+
+	location := storage.Location{Shard: shard.ID{Volume: volumeID}, Peer: node.Peer}
+	require.ErrorIs(t, client.DeleteShard(obsoleteContext, location), storage.ErrObsoleteLeader)
+	require.NoError(t, client.DeleteShard(currentContext, location))
+	waitForLockRelease()
 }
