@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -26,9 +25,14 @@ const (
 	// sweepTimeout bounds the listing of one node, and the deletions on it.
 	sweepTimeout     = 10 * time.Second
 	sweepConcurrency = 32
+	// copyVerificationTimeout bounds all verifications of one orphanQuery. A sweep may send several queries in sequence.
+	copyVerificationTimeout = 4 * time.Second
 	// MaxSweepDuration bounds SweepNodes.
 	MaxSweepDuration = time.Minute
 )
+
+// errKeptCopy answers an orphanQuery that has no orphan, but a copy whose original is incomplete or unreachable.
+const errKeptCopy errkind.Kind = "kept copy"
 
 const selectOrphansMethod tablet.Method[orphanQuery, []shardFile] = "controller.SelectOrphans"
 
@@ -40,6 +44,17 @@ type orphanQuery struct {
 	RestoreEpoch metadata.RestoreEpoch
 	// RootLineage is the one that the deletions will carry.
 	RootLineage storage.Lineage
+}
+
+// filterFiles returns the query for the files that satisfy isSelected.
+func (query orphanQuery) filterFiles(isSelected func(shardFile) bool) orphanQuery {
+	filtered := orphanQuery{RestoreEpoch: query.RestoreEpoch, RootLineage: query.RootLineage}
+	for index, id := range query.Shards {
+		if node := query.Nodes[index]; isSelected(shardFile{Shard: id, Node: node}) {
+			filtered.Shards, filtered.Nodes = append(filtered.Shards, id), append(filtered.Nodes, node)
+		}
+	}
+	return filtered
 }
 
 // shardFile is a shard on one node. Another node has a file of the same name only if a directory has been copied or moved.
@@ -67,7 +82,7 @@ type SweepResult struct {
 type SweepResults map[topology.NodeID]SweepResult
 
 // SweepNodes deletes the shard files that no record lists, and erases the journals. It lists each node once, and calls
-// each tablet that has files on them once. It returns an error only if a tablet does not answer.
+// only the tablets that have files on them. It returns an error only if a tablet does not answer.
 func SweepNodes(ctx context.Context, client *cluster.Client, request SweepRequest) (SweepResults, error) {
 	if _, err := client.SyncMapToVersion(ctx, request.MapVersion); err != nil {
 		return nil, err
@@ -86,12 +101,13 @@ func SweepNodes(ctx context.Context, client *cluster.Client, request SweepReques
 		defer mutex.Unlock()
 		listings[peer.ID], results[peer.ID] = shards, newSweepResult(0, err)
 	})
-	isOrphan, err := findOrphans(ctx, client, request.RootLineage, listings)
+	search := orphanSearch{client: client, isOrphan: map[shardFile]bool{}, keptCopyErrors: map[topology.NodeID]error{}}
+	err := search.findOrphans(ctx, request.RootLineage, listings)
 	listed := slices.DeleteFunc(slices.Clone(request.Nodes), func(peer topology.Peer) bool { return results[peer.ID].Failure != "" })
 	runOnNodes(ctx, client, listed, func(ctx context.Context, peer topology.Peer) {
-		orphans := slices.DeleteFunc(listings[peer.ID], func(id shard.ID) bool { return !isOrphan[shardFile{Shard: id, Node: peer.ID}] })
+		orphans := slices.DeleteFunc(listings[peer.ID], func(id shard.ID) bool { return !search.isOrphan[shardFile{Shard: id, Node: peer.ID}] })
 		deleted, err := deleteOrphans(ctx, storageClient, peer, orphans)
-		err = cmp.Or(err, storageClient.EraseJournal(ctx, peer))
+		err = cmp.Or(err, storageClient.EraseJournal(ctx, peer), search.keptCopyErrors[peer.ID])
 		mutex.Lock()
 		defer mutex.Unlock()
 		results[peer.ID] = newSweepResult(len(deleted), err)
@@ -123,14 +139,23 @@ func runOnNodes(ctx context.Context, client *cluster.Client, peers []topology.Pe
 	_ = tasks.Wait()
 }
 
-// findOrphans returns the orphans that the other tablets have confirmed, even if one tablet fails.
-func findOrphans(ctx context.Context, client *cluster.Client, rootLineage storage.Lineage, listings map[topology.NodeID][]shard.ID) (map[shardFile]bool, error) {
+// orphanSearch collects the answers of the tablets to one sweep.
+type orphanSearch struct {
+	client *cluster.Client
+
+	mutex          sync.Mutex
+	isOrphan       map[shardFile]bool
+	keptCopyErrors map[topology.NodeID]error
+}
+
+// findOrphans records the orphans that the other tablets have confirmed, even if one tablet fails.
+func (search *orphanSearch) findOrphans(ctx context.Context, rootLineage storage.Lineage, listings map[topology.NodeID][]shard.ID) error {
 	// The map is newer than the listings, so it has the tablet of every file that this cluster has issued.
-	clusterMap, err := client.SyncMap(ctx)
+	clusterMap, err := search.client.SyncMap(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	queries, isOrphan := map[tablet.ID]orphanQuery{}, map[shardFile]bool{}
+	queries := map[tablet.ID]orphanQuery{}
 	for node, shards := range listings {
 		for _, id := range shards {
 			tabletID := tablet.ID(id.Volume.GetTablet())
@@ -140,27 +165,52 @@ func findOrphans(ctx context.Context, client *cluster.Client, rootLineage storag
 				query := queries[tabletID]
 				queries[tabletID] = orphanQuery{append(query.Shards, id), append(query.Nodes, node), clusterMap.Restore.Epoch, rootLineage.GetHead()}
 			case clusterMap.Restore.Epoch.IsLaterThan(id):
-				isOrphan[shardFile{Shard: id, Node: node}] = true
+				search.isOrphan[shardFile{Shard: id, Node: node}] = true
 			default:
 				logQuarantine(id)
 			}
 		}
 	}
-	var mutex sync.Mutex
 	var calls errgroup.Group
 	calls.SetLimit(sweepConcurrency)
 	for tabletID, query := range queries {
+		calls.Go(func() error { return search.queryTablet(ctx, tabletID, query) })
+	}
+	return calls.Wait()
+}
+
+// queryTablet repeats query without the orphans of each answer, because only a query without orphans fails with errKeptCopy.
+// It attributes that error by one query per node.
+func (search *orphanSearch) queryTablet(ctx context.Context, tabletID tablet.ID, query orphanQuery) error {
+	orphans, err := selectOrphansMethod.Call(ctx, search.client.Router, tabletID, query)
+	if err == nil {
+		search.mutex.Lock()
+		for _, file := range orphans {
+			search.isOrphan[file] = true
+		}
+		remaining := query.filterFiles(func(file shardFile) bool { return !search.isOrphan[file] })
+		search.mutex.Unlock()
+		if len(remaining.Shards) == 0 || len(remaining.Shards) == len(query.Shards) {
+			return nil
+		}
+		return search.queryTablet(ctx, tabletID, remaining)
+	} else if !errors.Is(err, errKeptCopy) {
+		return err
+	}
+	nodes := slices.Compact(slices.Sorted(slices.Values(query.Nodes)))
+	if len(nodes) == 1 {
+		search.mutex.Lock()
+		defer search.mutex.Unlock()
+		search.keptCopyErrors[nodes[0]] = err
+		return nil
+	}
+	var calls errgroup.Group
+	for _, node := range nodes {
 		calls.Go(func() error {
-			orphans, err := selectOrphansMethod.Call(ctx, client.Router, tabletID, query)
-			mutex.Lock()
-			defer mutex.Unlock()
-			for _, file := range orphans {
-				isOrphan[file] = true
-			}
-			return err
+			return search.queryTablet(ctx, tabletID, query.filterFiles(func(file shardFile) bool { return file.Node == node }))
 		})
 	}
-	return isOrphan, calls.Wait()
+	return calls.Wait()
 }
 
 // deleteOrphans goes on after a file that cannot be deleted, and returns the first error.
@@ -198,7 +248,7 @@ func (c *controller) selectConfirmedOrphans(ctx context.Context, query orphanQue
 		return nil, err
 	}
 	copies, err := c.selectRedundantCopies(storage.WithRootLineage(ctx, query.RootLineage), query)
-	if orphans = append(orphans, copies...); err != nil || len(orphans) == 0 {
+	if orphans = append(orphans, copies...); len(orphans) == 0 || err != nil && !errors.Is(err, errKeptCopy) {
 		return nil, err
 	}
 	rootLineage, err := c.lineage.confirmLineage(ctx)
@@ -246,6 +296,7 @@ type shardCopy struct {
 
 // selectRedundantCopies returns the copies, which nothing would punch, whose original has just been verified. The map and the
 // record cannot replace that call: they report a shard as healthy for a while after its directory has moved to another node.
+// It returns them together with errKeptCopy if the verification of another original has failed.
 func (c *controller) selectRedundantCopies(ctx context.Context, query orphanQuery) ([]shardFile, error) {
 	copies, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) ([]shardCopy, error) {
 		return listShardCopies(reader, c.cluster.GetMap(), query)
@@ -255,17 +306,16 @@ func (c *controller) selectRedundantCopies(ctx context.Context, query orphanQuer
 	}
 	var redundant []shardFile
 	var mutex sync.Mutex
-	calls, ctx := errgroup.WithContext(ctx)
+	ctx, cancel := context.WithTimeout(ctx, copyVerificationTimeout)
+	defer cancel()
+	var calls errgroup.Group
 	calls.SetLimit(sweepConcurrency)
 	for _, candidate := range copies {
 		calls.Go(func() error {
-			err := c.verifyOriginal(ctx, candidate)
-			if errors.Is(err, errkind.Corrupt) {
-				c.logger.Warn("kept a copy of a shard whose original is incomplete", "shard", candidate.file.Shard, "node", candidate.file.Node, "error", err)
-				return nil
-			} else if err != nil {
-				// The error has no kind that the router could attribute to this tablet's leader.
-				return fmt.Errorf("verify the original of shard %s on node %s: %s", candidate.file.Shard, candidate.original.Peer.Address, err.Error())
+			if err := c.verifyOriginal(ctx, candidate); err != nil {
+				// The error drops the kind of err, which the router could attribute to this tablet's leader.
+				return errKeptCopy.Errorf("kept a copy of shard %s, because the verification of its original on node %s has failed: %s",
+					candidate.file.Shard, candidate.original.Peer.Address, err.Error())
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -279,8 +329,6 @@ func (c *controller) selectRedundantCopies(ctx context.Context, query orphanQuer
 
 // verifyOriginal fails with errkind.Corrupt if the listed node lacks the file, or one of candidate.expected.
 func (c *controller) verifyOriginal(ctx context.Context, candidate shardCopy) error {
-	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
-	defer cancel()
 	id := candidate.file.Shard
 	if len(candidate.expected) > 0 {
 		return c.storage.VerifyShard(ctx, candidate.original, candidate.expected)

@@ -1,0 +1,10 @@
+# F283: `gc --wait` succeeded while a kept copy held deleted bytes
+
+- **Found by** a model-run test of the fix of [F270](f270-sweep-deletes-only-copy.md), which caused it.
+- **Symptom.** A node had a copy of a shard whose original was incomplete: the pending parity of a paused split, or a missing file. Deleted bytes stayed in the copy, and `gc --wait` exited with 0.
+- **Cause.** The tablet's leader only logged the kept copy, so the sweep counted as complete.
+- **Fix.** The leader answers a query that has a kept copy and no orphan with `errKeptCopy`. The sweep repeats each query without the orphans of its answer, and attributes that error by one query per node.
+  It deletes the orphans, and then reports the error as the failure of that node. The sweep is retried, shown by `status`, and abandoned like any other, and `gc --wait` fails.
+- **Cost.** A tablet that has orphans gets a second call. Waves and collections wait until the failing sweep is abandoned. `gc --wait` fails even if the copy holds no deleted byte. The error kind is new, but no field or method is.
+- **Limit.** A copy whose original is unhealthy in the record or the map, such as on a node that is down, is still kept without a report.
+- **Test.** `TestSweepReportsKeptCopyAndDeletesOtherFiles/absent_original`.
