@@ -81,3 +81,46 @@ func TestSecondNewAddressOfAHostKeepsThePolicy(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "F273", err)
 }
+
+func TestChangeOfHostAfterAFailoverBesideTwoAddressesKeepsTheHostToleranceOfWrites(t *testing.T) {
+	f := newHostFixture(t, wideHostProfile, 3, 3, 4, 3, 3)
+	f.stopNodes(7, 8, 9, 10)
+	for _, id := range []topology.NodeID{7, 8, 9} {
+		f.moveNode(id, id, 10)
+	}
+	f.replaceMonitor(t)
+	f.stopNodes(4)
+	f.moveNode(4, 4, 0)
+	knownbug.ExpectFailure(t, "F285", f.moveNode(10, 10, 10).CheckRequiredDomains(f.initialMap))
+}
+
+func TestChangeOfHostBesideASharedNewAddressKeepsTheHostToleranceOfWrites(t *testing.T) {
+	f := newHostFixture(t, wideHostProfile, 3, 3, 4, 3, 4)
+	f.stopNodes(7, 8, 9, 10)
+	for _, id := range []topology.NodeID{7, 8, 9} {
+		f.moveNode(id, id, 10)
+	}
+	f.stopNodes(17)
+	f.moveNode(17, 17, 10)
+	f.stopNodes(4)
+	f.moveNode(4, 4, 0)
+	f.stopNodes(17)
+	f.moveNode(10, 10, 10)
+	knownbug.ExpectFailure(t, "F286", f.moveNode(17, 17, 10).CheckRequiredDomains(f.initialMap))
+}
+
+func TestChangeOfHostBesideAReusedAddressWithAnAddedDiskKeepsTheHostToleranceOfWrites(t *testing.T) {
+	f := newHostFixture(t, wideHostProfile, 3, 3, 4, 4, 3)
+	f.stopNodes(7, 8, 9, 10, 11, 12, 13, 14)
+	for _, id := range []topology.NodeID{11, 12, 13} {
+		f.moveNode(id, id, 10)
+	}
+	for _, id := range []topology.NodeID{7, 8, 9} {
+		f.moveNode(id, id, 3)
+	}
+	f.addNode(91, 3)
+	f.stopNodes(4)
+	f.moveNode(4, 4, 0)
+	f.stopNodes(91)
+	knownbug.ExpectFailure(t, "F287", f.moveNode(10, 10, 3).CheckRequiredDomains(f.initialMap))
+}
