@@ -5,6 +5,7 @@
 - **Cause.** The tablet's leader only logged the kept copy, so the sweep counted as complete.
 - **Fix.** The leader answers a query that has a kept copy and no orphan with `errKeptCopy`. The sweep repeats each query without the orphans of its answer, and attributes that error by one query per node.
   It deletes the orphans, and then reports the error as the failure of that node. The sweep is retried, shown by `status`, and abandoned like any other, and `gc --wait` fails.
+  An original that the record reports as damaged or unaudited counts as a failed verification. Otherwise the retry succeeded as soon as the missing file had been noticed.
 - **Cost.** A tablet that has orphans gets a second call. Waves and collections wait until the failing sweep is abandoned. `gc --wait` fails even if the copy holds no deleted byte. The error kind is new, but no field or method is.
-- **Limit.** A copy whose original is unhealthy in the record or the map, such as on a node that is down, is still kept without a report.
-- **Test.** `TestSweepReportsKeptCopyAndDeletesOtherFiles/absent_original`.
+- **Limit.** A copy whose original is on a node that is not up is still kept without a report, as before F270. Its sweep would be retried for the whole outage.
+- **Test.** `TestSweepReportsKeptCopyAndDeletesOtherFiles/absent_original` and `TestSweepReportsCopyOfADamagedShard`.

@@ -292,6 +292,8 @@ type shardCopy struct {
 	file     shardFile
 	original storage.Location
 	expected shard.Ranges
+	// isOriginalHealthy is false if the original is damaged or awaits an audit.
+	isOriginalHealthy bool
 }
 
 // selectRedundantCopies returns the copies, which nothing would punch, whose original has just been verified. The map and the
@@ -327,9 +329,12 @@ func (c *controller) selectRedundantCopies(ctx context.Context, query orphanQuer
 	return redundant, err
 }
 
-// verifyOriginal fails with errkind.Corrupt if the listed node lacks the file, or one of candidate.expected.
+// verifyOriginal fails with errkind.Corrupt if the original is unhealthy, or if the listed node lacks the file or one of candidate.expected.
 func (c *controller) verifyOriginal(ctx context.Context, candidate shardCopy) error {
 	id := candidate.file.Shard
+	if !candidate.isOriginalHealthy {
+		return errkind.Corrupt.Errorf("shard %s is damaged or awaits an audit", id)
+	}
 	if len(candidate.expected) > 0 {
 		return c.storage.VerifyShard(ctx, candidate.original, candidate.expected)
 	}
@@ -341,7 +346,7 @@ func (c *controller) verifyOriginal(ctx context.Context, candidate shardCopy) er
 	return err
 }
 
-// listShardCopies returns the files of query that are not quarantined, and whose record names a healthy shard on another node.
+// listShardCopies returns the files of query that are not quarantined, and whose record names another node that is up.
 func listShardCopies(reader tablet.Reader, clusterMap *cluster.Map, query orphanQuery) ([]shardCopy, error) {
 	var copies []shardCopy
 	for index, id := range query.Shards {
@@ -353,7 +358,7 @@ func listShardCopies(reader tablet.Reader, clusterMap *cluster.Map, query orphan
 		}
 		file := shardFile{Shard: id, Node: query.Nodes[index]}
 		originals := slices.DeleteFunc(volume.ListAllShards(), func(entry metadata.Shard) bool {
-			return entry.Number != id.Number || entry.Node == file.Node || !clusterMap.IsShardHealthy(entry)
+			return entry.Number != id.Number || entry.Node == file.Node || clusterMap.Nodes[entry.Node].State != cluster.NodeUp
 		})
 		if len(originals) == 0 || volume.GetShardID(originals[0]) != id {
 			continue
@@ -362,7 +367,7 @@ func listShardCopies(reader tablet.Reader, clusterMap *cluster.Map, query orphan
 		if err != nil {
 			return nil, err
 		}
-		copies = append(copies, shardCopy{file, clusterMap.LocateShard(&volume.Volume, originals[0]), expected[0]})
+		copies = append(copies, shardCopy{file, clusterMap.LocateShard(&volume.Volume, originals[0]), expected[0], clusterMap.IsShardHealthy(originals[0])})
 	}
 	return copies, nil
 }
