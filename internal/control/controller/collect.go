@@ -1,9 +1,15 @@
 package controller
 
 import (
+	"context"
+	"slices"
+
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/metadata"
+	"restripe/internal/storage"
+	"restripe/internal/storage/build"
 )
 
 // requiresStoppedJobs reports whether the jobs of the volume's build, if it has one, have to be stopped and their progress
@@ -64,4 +70,31 @@ func (runner *stepRunner) recordStoppedBuild() {
 	runner.mutex.Lock()
 	defer runner.mutex.Unlock()
 	runner.stoppedBuilds[runner.state.ID] = true
+}
+
+// cancelAbandonedJobs cancels the jobs of an unfinished build that the record next no longer has. An earlier leader or step may
+// have left them running, and their batches would use the cap until a target refuses a write.
+func (runner *stepRunner) cancelAbandonedJobs(ctx context.Context, next *metadata.Volume) {
+	volume, clusterMap := &runner.state.Volume, runner.environment.Map
+	key, hasKey := findBuildKey(volume)
+	if nextKey, _ := findBuildKey(next); !hasKey || !hasUnfinishedBuild(&runner.state) || nextKey == key {
+		return
+	}
+	// The calls submit no job, so layout only supplies the addresses of builders.
+	var layout storage.BuildLayout
+	var builders []topology.NodeID
+	for _, entry := range volume.ListAllShards() {
+		if clusterMap.Nodes[entry.Node].GetShardState() == cluster.NodeUp && !slices.Contains(builders, entry.Node) {
+			layout.Sources, builders = append(layout.Sources, clusterMap.LocateShard(volume, entry)), append(builders, entry.Node)
+		}
+	}
+	build.CancelBuild(ctx, runner.storage.NewJobNodes(func() storage.BuildLayout { return layout }), key, builders)
+}
+
+// findBuildKey accepts a nil volume.
+func findBuildKey(volume *metadata.Volume) (key build.Key, exists bool) {
+	if volume == nil || volume.Operation == nil || len(volume.Operation.Pending) == 0 {
+		return key, false
+	}
+	return build.Key{Volume: volume.ID, ShardNumber: volume.Operation.GetBuildNumber()}, true
 }

@@ -67,6 +67,8 @@ func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
 	if !hasChanged && len(result.punchedRows) == 0 {
 		return result.err
 	}
+	// After the commit, no later leader could find the jobs.
+	runner.cancelAbandonedJobs(ctx, result.next)
 	dropped := statemachine.ListDroppedShards(volume, result.next)
 	if len(dropped) > 0 {
 		runner.deletionCount.Add(1)
