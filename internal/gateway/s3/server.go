@@ -76,6 +76,7 @@ func (handler handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.R
 	if httpRequest.ContentLength == 0 && strings.EqualFold(httpRequest.Header.Get("Expect"), "100-continue") {
 		writer.WriteHeader(http.StatusContinue)
 	}
+	removeImpliedCacheControl(httpRequest.Header)
 	socket := getSocket(httpRequest.Context())
 	call := &call{
 		backend: handler.backend, keys: handler.options.Keys, getTime: handler.options.GetTime, ctx: httpRequest.Context(), request: httpRequest,
