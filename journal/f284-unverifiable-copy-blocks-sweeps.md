@@ -7,3 +7,4 @@
 - **Cost.** All verifications of one query share a timeout of 4 seconds, instead of 10 seconds each, so that the repeated queries fit in `MaxSweepDuration`. A slower original fails the sweep of the copy's node.
 - **Limit.** Only the tablet's leader verifies, so the copy stays until its link works.
 - **Test.** `TestSweepReportsKeptCopyAndDeletesOtherFiles/unverifiable_original`.
+  `TestDeletedBytesLeaveCopyOfAnUnverifiableShard` shows the limit, and is expected to fail. It fails the verification by a disk error, not by a broken link.

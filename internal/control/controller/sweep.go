@@ -292,7 +292,7 @@ type shardCopy struct {
 	file     shardFile
 	original storage.Location
 	expected shard.Ranges
-	// isOriginalHealthy is false if the original is damaged or awaits an audit.
+	// isOriginalHealthy is false if the original is damaged, awaits an audit or is on a node that is not up.
 	isOriginalHealthy bool
 }
 
@@ -333,7 +333,7 @@ func (c *controller) selectRedundantCopies(ctx context.Context, query orphanQuer
 func (c *controller) verifyOriginal(ctx context.Context, candidate shardCopy) error {
 	id := candidate.file.Shard
 	if !candidate.isOriginalHealthy {
-		return errkind.Corrupt.Errorf("shard %s is damaged or awaits an audit", id)
+		return errkind.Corrupt.Errorf("shard %s is damaged, awaits an audit or is on a node that is not up", id)
 	}
 	if len(candidate.expected) > 0 {
 		return c.storage.VerifyShard(ctx, candidate.original, candidate.expected)
@@ -346,7 +346,7 @@ func (c *controller) verifyOriginal(ctx context.Context, candidate shardCopy) er
 	return err
 }
 
-// listShardCopies returns the files of query that are not quarantined, and whose record names another node that is up.
+// listShardCopies returns the files of query that are not quarantined, and whose record names another node.
 func listShardCopies(reader tablet.Reader, clusterMap *cluster.Map, query orphanQuery) ([]shardCopy, error) {
 	var copies []shardCopy
 	for index, id := range query.Shards {
@@ -358,7 +358,7 @@ func listShardCopies(reader tablet.Reader, clusterMap *cluster.Map, query orphan
 		}
 		file := shardFile{Shard: id, Node: query.Nodes[index]}
 		originals := slices.DeleteFunc(volume.ListAllShards(), func(entry metadata.Shard) bool {
-			return entry.Number != id.Number || entry.Node == file.Node || clusterMap.Nodes[entry.Node].State != cluster.NodeUp
+			return entry.Number != id.Number || entry.Node == file.Node
 		})
 		if len(originals) == 0 || volume.GetShardID(originals[0]) != id {
 			continue
