@@ -6,4 +6,4 @@
 - **Fix.** Those rules are also evaluated on a map in which all disputed racks are confirmed, for a whole retirement and for that of a leaving node.
 - **Cost.** Both parities stay until the racks are confirmed or corrected, even if the reported ones are a mistake.
 - **Limit.** A volume with too little of the split's parity keeps it, and is split again only after the confirmation.
-- **Test.** `TestRetiringParityStaysIfOnlyTheReportedRacksNeedIt` failed before.
+- **Test.** `TestRetiringParityStaysIfOnlyTheReportedRacksNeedIt` failed before. `TestPartialSplitParityIsRebuiltForUnconfirmedRacks` shows the limit, and is expected to fail.

@@ -7,5 +7,5 @@
   Relocation restores it when the nodes return. A copy that keeps rack tolerance is now created without `IsNarrowed` too, also if its policy is host tolerant.
 - **Cost.** In a restored cluster, every packed volume that is narrower than its policy and lacks `IsNarrowed` stays so until the next `convert`, if only its own profile can be rack or host tolerant.
   A move of its rows fails while the usable nodes give no profile that tolerance.
-- **Limit.** From reading the code: a tolerance that only unconfirmed racks give is still lost in such an outage.
-- **Test.** `TestDestinationIsNotMergedDuringAnOutage` failed before, for hosts and for racks.
+- **Limit.** A tolerance that only unconfirmed racks give is still lost in such an outage, and a later confirmation does not restore it. That is shown in the state machine's model, not on real processes.
+- **Test.** `TestDestinationIsNotMergedDuringAnOutage` failed before, for hosts and for racks. `TestDestinationRegainsToleranceOfUnconfirmedRacksAfterAnOutage` shows the limit, and is expected to fail.

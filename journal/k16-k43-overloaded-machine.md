@@ -20,6 +20,7 @@ In a gateway, each read of such a node's volumes kept the prober of the former a
 
 At a load average of up to 390 on 32 cores, two slow reads were truncated, and four tests exceeded their deadlines. F58, F60, F61 and F62 have the same symptoms,
 but nothing shows that they were the causes. The suite has not run at that load since those fixes, and no test shows the bug.
+A deterministic one would have to inject a delay beyond a deadline, which shows that the deadline exists, and not what caused these failures.
 
 Two tests in `internal/storage` later failed with the race detector at a load average of 160. Both fail when they run together on 3 cores beside busy loops, and pass beside 30.
 
