@@ -67,4 +67,4 @@ A complete fix needs the earlier hosts in the node's record, which is a change o
 Writes would be narrower only meanwhile, and no policy or wave would change.
 
 **Tests.** Those in `test/crash/hostchange_test.go` failed before, as did `TestUncheckedChangeOfHostCancelsTheWaveAndKeepsItsPause` and `TestRestoreKeepsAHostToleranceThatLaterNodesGave`.
-`TestNewAddressesOfAllHostsKeepThePolicy` and two tests of swaps cover the exceptions. `TestChangeOfHostToADownNodeKeepsTheHostToleranceOfWrites`, `TestChangeOfHostToAHostAddedAfterTheStopKeepsTheHostToleranceOfWrites` and `TestChangeOfHostFromAHostThatStoppedBeforeAFailoverKeepsTheHostToleranceOfWrites` are expected to fail.
+`TestNewAddressesOfAllHostsKeepThePolicy` and two tests of swaps cover the exceptions. `TestChangeOfHostToADownNodeKeepsTheHostToleranceOfWrites`, `TestLateNodeAtASharedAddressAfterAFailoverKeepsTheHostToleranceOfWrites`, `TestChangeOfHostToAHostAddedAfterTheStopKeepsTheHostToleranceOfWrites` and `TestChangeOfHostFromAHostThatStoppedBeforeAFailoverKeepsTheHostToleranceOfWrites` are expected to fail.

@@ -7,7 +7,7 @@
 - **Fix.** A destination without an answering node is dated by the nodes that are listed there, if all have come from the source. One without listed nodes is new.
 - **Attempt that failed.** Dating it by its listed nodes, wherever they came from. A stopped new address then passed for that of a second host too: 36 of 119 random orders with unused addresses lost the tolerance, and 9 with shifted ones.
 - **Cost.** A stopped host's node that has moved to a separate new host makes that host count as the source's new address while it is stopped too, and not only while it runs.
-- **Limit.** The host still counts twice while its new address is stopped if that also has an added disk or a node of another host. `TestChangeOfHostWhileAStoppedNewAddressHasAnAddedDiskKeepsTheHostToleranceOfWrites` is expected to fail.
+- **Rest.** The host still counted twice while its new address was stopped if that also had an added disk or a node of another host. [F285](f285-two-addresses-conceal-a-move.md) has the fix, and `TestChangeOfHostWhileAStoppedNewAddressHasAnAddedDiskKeepsTheHostToleranceOfWrites` failed before it.
 - **Tests.** `TestChangeOfHostWhileAHostWithTwoAddressesIsStoppedKeepsTheHostToleranceOfWrites` and `TestChangeOfHostInTheFirstEditOfANewAddressKeepsTheHostToleranceOfWrites` failed before.
 
 Twelve sets of 240 random orders with moved disks combined unused, shifted or rotated addresses with added disks, batches, further stops or a failover. No count of missed or needless narrowings rose.

@@ -5,12 +5,15 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
+	"restripe/internal/erasure"
 	"restripe/internal/placement"
 )
 
@@ -82,9 +85,13 @@ func (m *monitor) mergeStoppedHosts(previous *cluster.Map, arrivals []hostArriva
 		}
 	}
 	addresses, presumedAddresses := map[topology.NodeID]string{}, map[topology.NodeID]string{}
-	sharedDestinations := m.listSharedDestinations(arrivals)
 	earlier := slices.SortedFunc(maps.Values(m.hostArrivals), func(a, b hostArrival) int { return a.arrivedAt.Compare(b.arrivedAt) })
-	for _, arrival := range append(earlier, arrivals...) {
+	allArrivals, arrivalsByDestination := slices.Concat(earlier, arrivals), map[string][]hostArrival{}
+	for _, arrival := range allArrivals {
+		destination := getHostName(arrival.node)
+		arrivalsByDestination[destination] = append(arrivalsByDestination[destination], arrival)
+	}
+	for _, arrival := range allArrivals {
 		source, destination := getHostName(arrival.former), getHostName(arrival.node)
 		since, isActive := activeSince[destination]
 		if !isActive {
@@ -92,7 +99,7 @@ func (m *monitor) mergeStoppedHosts(previous *cluster.Map, arrivals []hostArriva
 		}
 		switch {
 		case len(stoppedHosts[source]) == 0 || arrival.arrivedAt.Before(stoppedAt[source]):
-		case !sharedDestinations[destination] && !since.Before(stoppedAt[source]):
+		case !since.Before(stoppedAt[source]) && !m.isSharedDestination(arrivalsByDestination[destination], source, stoppedAt[source]):
 			for _, id := range stoppedHosts[source] {
 				addresses[id], presumedAddresses[id] = arrival.node.Address, arrival.node.Address
 			}
@@ -129,24 +136,13 @@ func previewAddresses(clusterMap *cluster.Map, addresses map[topology.NodeID]str
 	return clusterMap.PreviewNodes(slices.Collect(maps.Keys(addresses)), func(node *cluster.Node) { node.Address = addresses[node.ID] })
 }
 
-// listSharedDestinations returns the hosts that have storage nodes from several other hosts, among arrivals and the earlier arrivals
-// that still answer there. It requires m.mutex.
-func (m *monitor) listSharedDestinations(arrivals []hostArrival) map[string]bool {
-	answering := slices.DeleteFunc(slices.Collect(maps.Values(m.hostArrivals)), func(arrival hostArrival) bool {
-		return !m.observations[arrival.node.ID].isAnsweringAt(arrival.node.Address)
+// isSharedDestination reports whether one of destinationArrivals has come from another host than source, and either answers or has
+// arrived since source stopped at stoppedAt. It requires m.mutex.
+func (m *monitor) isSharedDestination(destinationArrivals []hostArrival, source string, stoppedAt time.Time) bool {
+	return slices.ContainsFunc(destinationArrivals, func(arrival hostArrival) bool {
+		return arrival.former.ID != 0 && arrival.node.HasRole(config.RoleStorage) && getHostName(arrival.former) != source &&
+			(!arrival.arrivedAt.Before(stoppedAt) || m.observations[arrival.node.ID].isAnsweringAt(arrival.node.Address))
 	})
-	sources, sharedDestinations := map[string]string{}, map[string]bool{}
-	for _, arrival := range append(answering, arrivals...) {
-		if arrival.former.ID == 0 || !arrival.node.HasRole(config.RoleStorage) {
-			continue
-		}
-		source, destination := getHostName(arrival.former), getHostName(arrival.node)
-		if otherSource, exists := sources[destination]; exists && otherSource != source {
-			sharedDestinations[destination] = true
-		}
-		sources[destination] = source
-	}
-	return sharedDestinations
 }
 
 // isSilentStorage requires m.mutex.
@@ -155,15 +151,71 @@ func (m *monitor) isSilentStorage(node cluster.Node) bool {
 }
 
 // narrowPolicies is next.NarrowPolicies for the baseline without its silentNodes. It applies presumedAddresses to next, where a host
-// that is listed at two addresses would conceal a loss of tolerance.
-func (baseline hostBaseline) narrowPolicies(next *cluster.Map) error {
+// that is listed at two addresses would conceal a loss of tolerance. Any other silent node may be listed at a former address too.
+func (baseline hostBaseline) narrowPolicies(next *cluster.Map, isSilent func(cluster.Node) bool) error {
 	if baseline.clusterMap == nil {
 		return nil
 	}
+	previous := baseline.clusterMap.PreviewNodes(baseline.silentNodes, func(node *cluster.Node) { node.State = cluster.NodeReplaced })
 	merged := previewAddresses(next, baseline.presumedAddresses)
-	err := merged.NarrowPolicies(baseline.clusterMap.PreviewNodes(baseline.silentNodes, func(node *cluster.Node) { node.State = cluster.NodeReplaced }))
+	err := merged.NarrowPolicies(previous)
+	if err == nil {
+		err = narrowWithoutNodes(previous, merged, listSilentNodesOfUnchangedHosts(previous, merged, next, isSilent))
+	}
 	next.Policies = merged.Policies
 	return err
+}
+
+// listSilentNodesOfUnchangedHosts returns the silent nodes of next whose hosts have the same storage nodes in previous and merged.
+func listSilentNodesOfUnchangedHosts(previous, merged, next *cluster.Map, isSilent func(cluster.Node) bool) (ids []topology.NodeID) {
+	changedHosts := map[string]bool{}
+	for id, node := range merged.Nodes {
+		if former := previous.Nodes[id]; former.GetHost() != node.GetHost() || former.IsPermanent() != node.IsPermanent() {
+			changedHosts[getHostName(former)], changedHosts[getHostName(node)] = true, true
+		}
+	}
+	for id, node := range merged.Nodes {
+		if isSilent(next.Nodes[id]) && !changedHosts[getHostName(node)] {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// narrowWithoutNodes repeats next.NarrowPolicies(previous) for each cohort that it has left host tolerant. Both maps omit as many of
+// ids as the host tolerance of previous can spare, because those nodes may prove to be on a host that counts already.
+func narrowWithoutNodes(previous, next *cluster.Map, ids []topology.NodeID) error {
+	omitNodes := func(clusterMap *cluster.Map, count int) *cluster.Map {
+		return clusterMap.PreviewNodes(ids[:count], cluster.NewDrainChange(false))
+	}
+	for cohort := range next.CountCohortNodes() {
+		profile := next.GetPolicy(cohort).Profile
+		// Hosts that hold two stripes hold one even if each of them counts twice.
+		doubled := erasure.Profile{DataCount: profile.DataCount + profile.GetWidth(), ParityCount: profile.ParityCount}
+		isNarrowed := profile.DataCount < previous.GetPolicy(cohort).Profile.DataCount
+		if len(ids) == 0 || isNarrowed || next.GetRequiredDomain(profile) != placement.HostDomain || next.RequiresHostTolerance(doubled) {
+			continue
+		}
+		count := sort.Search(len(ids), func(index int) bool { return !omitNodes(previous, index+1).RequiresHostTolerance(profile) })
+		reduced := omitNodes(next, count)
+		reduced.Wave = cluster.Wave{}
+		if err := reduced.NarrowPolicies(omitNodes(previous, count)); err != nil {
+			return err
+		}
+		policy := reduced.GetPolicy(cohort)
+		if policy.Profile == profile {
+			continue
+		}
+		if next.Wave.HasActiveCohort(cohort) {
+			return errkind.Conflict.Errorf("cohort %s is being converted to %s, whose host tolerance would depend on nodes that do not answer, such as %s: start them, cancel the conversion, or convert it to %s",
+				cohort, profile, next.Nodes[ids[0]].Name, policy.Profile)
+		}
+		policies := map[string]cluster.Policy{}
+		maps.Copy(policies, next.Policies)
+		policies[cohort], next.Policies = policy, policies
+	}
+	return nil
 }
 
 func getHostName(node cluster.Node) string {
@@ -218,7 +270,7 @@ func (m *monitor) narrowAfterHostChanges(editor mapEditor) error {
 	maps.Copy(next.Nodes, editor.changes.nodes)
 	next.Config = editor.changes.config
 	next.Wave = cluster.Wave{}
-	if err := errors.Join(baseline.narrowPolicies(next), deferred.narrowPolicies(next)); err != nil {
+	if err := errors.Join(baseline.narrowPolicies(next, m.isSilentStorage), deferred.narrowPolicies(next, m.isSilentStorage)); err != nil {
 		return err
 	}
 	// After a change of policies, the next edit repeats the comparison, because this one may not commit.
@@ -273,7 +325,7 @@ func (editor mapEditor) putNarrowedPolicies(policies map[string]cluster.Policy) 
 func (m *monitor) checkHostChange(clusterMap *cluster.Map, node cluster.Node, address string) error {
 	node.Address = address
 	next := clusterMap.PreviewNodes([]topology.NodeID{node.ID}, func(moved *cluster.Node) { *moved = node })
-	return m.newHostBaseline(clusterMap, listHostArrivals(clusterMap, map[topology.NodeID]cluster.Node{node.ID: node})).narrowPolicies(next)
+	return m.newHostBaseline(clusterMap, listHostArrivals(clusterMap, map[topology.NodeID]cluster.Node{node.ID: node})).narrowPolicies(next, m.isSilentStorage)
 }
 
 // isAnsweringAt reports whether the latest probe of the node has succeeded at address. It accepts a nil observation.

@@ -2,13 +2,17 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/base/knownbug"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/erasure"
 )
 
 // registerNodes applies the replies of infos in one edit.
@@ -60,7 +64,7 @@ func TestChangeOfHostWhileAStoppedNewAddressHasAnAddedDiskKeepsTheHostToleranceO
 	f.addNode(91, 10)
 	f.stopNodes(7, 8, 9, 91)
 	f.moveNode(4, 4, 0)
-	knownbug.ExpectFailure(t, "F272", f.moveNode(10, 10, 10).CheckRequiredDomains(f.initialMap))
+	require.NoError(t, f.moveNode(10, 10, 10).CheckRequiredDomains(f.initialMap))
 }
 
 func TestSecondNewAddressOfAHostKeepsThePolicy(t *testing.T) {
@@ -91,7 +95,7 @@ func TestChangeOfHostAfterAFailoverBesideTwoAddressesKeepsTheHostToleranceOfWrit
 	f.replaceMonitor(t)
 	f.stopNodes(4)
 	f.moveNode(4, 4, 0)
-	knownbug.ExpectFailure(t, "F285", f.moveNode(10, 10, 10).CheckRequiredDomains(f.initialMap))
+	require.NoError(t, f.moveNode(10, 10, 10).CheckRequiredDomains(f.initialMap))
 }
 
 func TestChangeOfHostBesideASharedNewAddressKeepsTheHostToleranceOfWrites(t *testing.T) {
@@ -106,7 +110,7 @@ func TestChangeOfHostBesideASharedNewAddressKeepsTheHostToleranceOfWrites(t *tes
 	f.moveNode(4, 4, 0)
 	f.stopNodes(17)
 	f.moveNode(10, 10, 10)
-	knownbug.ExpectFailure(t, "F286", f.moveNode(17, 17, 10).CheckRequiredDomains(f.initialMap))
+	require.NoError(t, f.moveNode(17, 17, 10).CheckRequiredDomains(f.initialMap))
 }
 
 func TestChangeOfHostBesideAReusedAddressWithAnAddedDiskKeepsTheHostToleranceOfWrites(t *testing.T) {
@@ -122,5 +126,98 @@ func TestChangeOfHostBesideAReusedAddressWithAnAddedDiskKeepsTheHostToleranceOfW
 	f.stopNodes(4)
 	f.moveNode(4, 4, 0)
 	f.stopNodes(91)
-	knownbug.ExpectFailure(t, "F287", f.moveNode(10, 10, 3).CheckRequiredDomains(f.initialMap))
+	require.NoError(t, f.moveNode(10, 10, 3).CheckRequiredDomains(f.initialMap))
+}
+
+func TestChangeOfHostBesideSeveralHostsWithTwoAddressesKeepsTheHostToleranceOfWrites(t *testing.T) {
+	f := newHostFixture(t, wideHostProfile, 3, 3, 5, 5, 3)
+	f.stopNodes(7, 8, 9, 10, 11, 12, 13, 14, 15, 16)
+	for _, id := range []topology.NodeID{7, 8, 9} {
+		f.moveNode(id, id, 10)
+		f.moveNode(id+5, id+5, 11)
+	}
+	f.replaceMonitor(t)
+	f.moveNode(4, 4, 0)
+	f.replaceMonitor(t)
+	for _, id := range []topology.NodeID{10, 11} {
+		f.moveNode(id, id, 10)
+		f.moveNode(id+5, id+5, 11)
+	}
+	require.Equal(t, narrowHostProfile, f.editMap(f.monitor.finishNodeEdit).GetPolicy("c0").Profile)
+}
+
+// newSharedAddressFixture has moved nodes 1 and 2 of a stopped host, and node 4 of another one, to host 10. Node 3 is late.
+func newSharedAddressFixture(t *testing.T) hostFixture {
+	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
+	f.stopNodes(1, 2, 3)
+	for _, id := range []topology.NodeID{4, 1, 2} {
+		f.moveNode(id, id, 10)
+	}
+	return f
+}
+
+func TestStoppedNodeOfAnotherHostAtANewAddressKeepsTheHostToleranceOfWrites(t *testing.T) {
+	f := newSharedAddressFixture(t)
+	f.stopNodes(4)
+	f.moveNode(3, 3, 10)
+	require.NoError(t, f.moveNode(4, 4, 10).CheckRequiredDomains(f.initialMap))
+}
+
+func TestLateNodeAtASharedAddressAfterAFailoverKeepsTheHostToleranceOfWrites(t *testing.T) {
+	f := newSharedAddressFixture(t)
+	f.replaceMonitor(t)
+	knownbug.ExpectFailure(t, "F206", f.moveNode(3, 3, 10).CheckRequiredDomains(f.initialMap))
+}
+
+func TestChangeOfHostBesideSilentNodesNarrowsOnlyAToleranceThatDependsOnThem(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		hostSizes        []int
+		stoppedIDs       []topology.NodeID
+		destinationIndex int
+		expectedProfile  erasure.Profile
+	}{
+		"spare host runs":           {[]int{3, 3, 3, 3, 3, 3}, []topology.NodeID{7, 8}, 0, wideHostProfile},
+		"spare host has stopped":    {[]int{3, 3, 3, 3, 3, 3}, []topology.NodeID{7, 8, 9}, 0, narrowHostProfile},
+		"most hosts have stopped":   {[]int{3, 3, 3, 3, 3, 3}, []topology.NodeID{1, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18}, 0, narrowHostProfile},
+		"new host":                  {[]int{3, 3, 3, 3, 3}, []topology.NodeID{7, 8, 9}, 10, wideHostProfile},
+		"spare node of the source":  {[]int{3, 4, 3, 3, 3}, []topology.NodeID{5, 6, 7, 8, 9, 10}, 0, wideHostProfile},
+		"hosts for a second stripe": {slices.Repeat([]int{3}, 11), []topology.NodeID{7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24}, 0, wideHostProfile},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newHostFixture(t, wideHostProfile, scenario.hostSizes...)
+			f.stopNodes(scenario.stoppedIDs...)
+			f.moveNode(4, 4, scenario.destinationIndex)
+			require.Equal(t, scenario.expectedProfile, f.restartNodes(scenario.stoppedIDs...).GetPolicy("c0").Profile)
+		})
+	}
+}
+
+func TestWaveRefusesChangeOfHostWhileItsHostToleranceDependsOnSilentNodes(t *testing.T) {
+	f := newHostFixture(t, narrowHostProfile, 3, 3, 3, 3, 3, 3)
+	clusterMap := f.editMap(func(editor mapEditor) error {
+		next, err := editor.PlanWave(cluster.WaveRequest{Profile: wideHostProfile}, time.Now())
+		editor.putConfig(next)
+		return err
+	})
+	f.stopNodes(4, 7, 8, 9)
+	require.ErrorIs(t, f.monitor.checkHostChange(clusterMap, clusterMap.Nodes[4], getHostAddress(0, 4)), errkind.Conflict)
+	clusterMap = f.restartNodes(7)
+	require.NoError(t, f.monitor.checkHostChange(clusterMap, clusterMap.Nodes[4], getHostAddress(0, 4)))
+}
+
+func TestDocumentedAddressChangesBesideAStoppedHostKeepThePolicy(t *testing.T) {
+	f := newHostFixture(t, wideHostProfile, 3, 4, 3, 3, 3)
+	f.stopNodes(14, 15, 16)
+	f.stopNodes(1, 2, 3, 4, 5, 6, 7)
+	f.moveNode(1, 1, 1)
+	f.moveNode(4, 4, 0)
+	require.Empty(t, f.restartNodes(2, 3, 5, 6, 7).Policies, "after the swap")
+	// The second host takes the former address of the first.
+	for index, ids := range [][]topology.NodeID{{1, 5, 6, 7}, {8, 9, 10}} {
+		f.stopNodes(ids...)
+		for _, id := range ids {
+			require.Empty(t, f.moveNode(id, id, []int{10, 1}[index]).Policies, "node %s", id)
+		}
+	}
+	require.Empty(t, f.restartNodes(14, 15, 16).Policies)
 }
