@@ -44,4 +44,5 @@ Each row has 150 random orders of registration on the unit tests' fixture, over 
 | Shifted by one host | A moved disk, a failover | 21 | 19 | 4 | 12 |
 | Rotated | A moved disk, a failover | 17 | 17 | 9 | 14 |
 
-Every remaining miss has a failover. The 15 that were read are cases of [F206](f206-host-change-ends-host-tolerance.md#what-remains): the source had stopped before the election, or the destination had silent nodes.
+Every remaining miss has a failover, and only some were read. Those are of the kinds of [F206](f206-host-change-ends-host-tolerance.md#what-remains): the source had stopped before the election, or the failover discarded a deferred comparison.
+That also conceals a move between third hosts, because two hosts that exchange addresses count too little meanwhile. `TestChangeOfHostDuringASwapOfAddressesAndAFailoverKeepsTheHostToleranceOfWrites` is expected to fail.

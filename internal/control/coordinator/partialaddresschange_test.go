@@ -221,3 +221,15 @@ func TestDocumentedAddressChangesBesideAStoppedHostKeepThePolicy(t *testing.T) {
 	}
 	require.Empty(t, f.restartNodes(14, 15, 16).Policies)
 }
+
+func TestChangeOfHostDuringASwapOfAddressesAndAFailoverKeepsTheHostToleranceOfWrites(t *testing.T) {
+	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
+	f.stopNodes(1, 2, 3, 7, 8, 9)
+	f.moveNode(1, 1, 2)
+	f.moveNode(13, 13, 3)
+	f.replaceMonitor(t)
+	for _, id := range []topology.NodeID{7, 2, 8, 3, 9} {
+		f.moveNode(id, id, 2-int(id-1)/3)
+	}
+	knownbug.ExpectFailure(t, "F206", f.editMap(f.monitor.finishNodeEdit).CheckRequiredDomains(f.initialMap))
+}
