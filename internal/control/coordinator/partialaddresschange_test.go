@@ -233,3 +233,15 @@ func TestChangeOfHostDuringASwapOfAddressesAndAFailoverKeepsTheHostToleranceOfWr
 	}
 	knownbug.ExpectFailure(t, "F206", f.editMap(f.monitor.finishNodeEdit).CheckRequiredDomains(f.initialMap))
 }
+
+func TestSecondNewAddressWithANodeOfAnotherHostKeepsTheHostToleranceOfWrites(t *testing.T) {
+	f := newSharedAddressFixture(t)
+	f.stopNodes(1, 2, 4)
+	f.moveNode(2, 2, 11)
+	f.moveNode(1, 1, 11)
+	f.stopNodes(1)
+	for _, id := range []topology.NodeID{3, 4, 1} {
+		f.moveNode(id, id, 11)
+	}
+	require.NoError(t, f.editMap(f.monitor.finishNodeEdit).CheckRequiredDomains(f.initialMap))
+}
