@@ -1,13 +1,11 @@
 package coordinator
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
-	"restripe/internal/base/knownbug"
 )
 
 func TestRestoredClusterRefusesANodeWithShardsOfAnEarlierCluster(t *testing.T) {
@@ -21,12 +19,12 @@ func TestRestoredClusterRefusesANodeWithShardsOfAnEarlierCluster(t *testing.T) {
 		editor.putConfig(next)
 		return nil
 	})
-	var violation error
 	f.editMap(func(editor mapEditor) error {
-		if editor.refuseForeignNode(reply) == nil {
-			violation = errors.New("node n99 is admitted at restore epoch 1, expected a refusal")
-		}
+		require.ErrorIs(t, editor.refuseForeignNode(reply), errkind.Conflict)
+		reply.HasJoined = true
+		require.NoError(t, editor.refuseForeignNode(reply), "a node that has joined since the backup")
+		reply.HasJoined, reply.Info.Name = false, f.initialMap.Nodes[1].Name
+		require.NoError(t, editor.refuseForeignNode(reply), "a listed node that has lost its identity file")
 		return nil
 	})
-	knownbug.ExpectFailure(t, "F254", violation)
 }

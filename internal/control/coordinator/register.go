@@ -137,11 +137,11 @@ func (m *monitor) hasStopped(id topology.NodeID) bool {
 }
 
 // refuseForeignNode keeps a cluster that init has created on wiped seeds from overwriting or sweeping the shards of its predecessor,
-// whose volume IDs it reuses. A restored cluster issues new IDs, and accepts the nodes that its backup lacks.
+// whose volume IDs it reuses. A restored cluster issues new IDs, and accepts the nodes that its backup lacks, if they have joined under their ID.
 func (editor mapEditor) refuseForeignNode(reply *ProbeReply) error {
 	_, isKnown, err := editor.findNode(reply.Info.ID)
 	mayHaveShards := reply.HasJoined && reply.Info.HasRole(config.RoleStorage) || reply.Disk.HasUnservedShards
-	if err != nil || isKnown || !mayHaveShards || editor.Restore.Epoch > 0 {
+	if err != nil || isKnown || !mayHaveShards || reply.HasJoined && editor.Restore.Epoch > 0 {
 		return err
 	}
 	if reply.HasJoined {
