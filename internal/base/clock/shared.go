@@ -26,12 +26,14 @@ type Reading struct {
 // ReadWallClock returns a reading of this machine's wall clock, which may be wrong.
 func ReadWallClock() Reading {
 	now := time.Now()
+	exitIfOutOfRange(now)
 	return Reading{WallTime: now.UTC(), SentAt: now, ReceivedAt: now, Machine: GetMachineID()}
 }
 
 // getOffset returns the least difference between the clock that was read and reference that the round trip cannot
 // explain. It is 0 for equal clocks, however slow the reply was. reference is an exact reading.
 func (reading Reading) getOffset(reference Reading) time.Duration {
+	exitIfOutOfRange(reading.SentAt, reading.ReceivedAt)
 	earliest := reference.WallTime.Add(reading.SentAt.Sub(reference.ReceivedAt))
 	latest := reference.WallTime.Add(reading.ReceivedAt.Sub(reference.ReceivedAt))
 	switch {
