@@ -66,7 +66,7 @@ type lifecyclePass struct {
 	bucket  BucketID
 	getTime func() time.Time
 
-	// loadState sets the remaining fields.
+	// loadState sets the remaining fields. A transaction that removes records reads now again.
 	now           time.Time
 	marker        marker
 	rules         lifecycle.Rules
@@ -176,6 +176,11 @@ func expirePage[Record any](
 	_, err = tablet.UpdateWithLocks(ctx, pass.leader, tablet.RequestID{}, lockKeys, func(transaction *tablet.Transaction) (Empty, error) {
 		if isCurrent, err := pass.isStateCurrent(transaction); err != nil || !isCurrent {
 			return Empty{}, err
+		}
+		if len(candidates) > 0 {
+			// The time of loadState is unconfirmed. GetTime makes Update repeat this run until the clock is confirmed.
+			transaction.GetTime()
+			pass.now = pass.getTime()
 		}
 		due, err := selectDue(transaction, candidates)
 		if err != nil {
