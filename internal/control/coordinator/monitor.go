@@ -291,28 +291,40 @@ func (editor mapEditor) updateNode(node, next cluster.Node) {
 	editor.putNode(next)
 }
 
-// checkNodes runs a round, and returns the nodes that are up but have not answered. In a cluster with delegates,
+// nodeCheck compares the nodes that are up in clusterMap with their answers since a time; see listUnconfirmedNodes.
+type nodeCheck struct {
+	clusterMap        *cluster.Map
+	since             time.Time
+	silent, restarted []topology.NodeID
+}
+
+// runNodeCheck runs a round, and checks the map that follows it. Results also arrive while the round commits its verdicts, so
+// that map may lack a failure or a restart that the observations have. In a cluster with delegates,
 // where some reply is usually late, an answer counts if it precedes the call by at most maxAge.
-func (m *monitor) checkNodes(ctx context.Context, maxAge time.Duration) (silent []topology.NodeID, err error) {
-	since := time.Now()
+func (m *monitor) runNodeCheck(ctx context.Context, maxAge time.Duration) (check nodeCheck, err error) {
+	check.since = time.Now()
 	clusterMap, err := m.viewMap(ctx, m.leader)
 	if err != nil {
-		return nil, err
+		return check, err
 	}
 	if hasDelegates(clusterMap) {
-		since = since.Add(-min(maxAge, probeTimeout))
+		check.since = check.since.Add(-min(maxAge, probeTimeout))
 	}
 	if err := m.runRound(ctx, clusterMap); err != nil {
-		return nil, err
+		return check, err
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for id, node := range clusterMap.Nodes {
-		if seen := m.observations[id]; node.State == cluster.NodeUp && !seen.hasAnsweredSince(since) && (seen == nil || !seen.isDown) {
-			silent = append(silent, id)
-		}
+	if check.clusterMap, err = m.viewMap(ctx, m.leader); err != nil {
+		return check, err
 	}
-	return silent, nil
+	nodes := check.clusterMap.ListNodes(func(node cluster.Node) bool { return node.State == cluster.NodeUp })
+	check.silent, check.restarted = m.listUnconfirmedNodes(nodes, check.since)
+	return check, nil
+}
+
+// checkNodes returns the nodes that are up, but have not answered runNodeCheck in the epoch that the map has.
+func (m *monitor) checkNodes(ctx context.Context, maxAge time.Duration) ([]topology.NodeID, error) {
+	check, err := m.runNodeCheck(ctx, maxAge)
+	return append(check.silent, check.restarted...), err
 }
 
 // listReplies returns the latest reply of each storage node that has answered since a time.

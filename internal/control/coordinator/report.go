@@ -27,9 +27,9 @@ const (
 	boundedReportTimeout = 700 * time.Millisecond
 )
 
-// Methods of the root tablet that describe the cluster. Their request is the maxAge of monitor.checkNodes.
+// Methods of the root tablet that describe the cluster. Their request is the maxAge of monitor.runNodeCheck.
 const (
-	// CheckNodes probes all nodes now, and returns those that the map lists as up but that did not answer.
+	// CheckNodes probes all nodes now, and returns those that the map lists as up but that did not answer in its epoch.
 	CheckNodes tablet.Method[time.Duration, []topology.NodeID] = "coordinator.CheckNodes"
 	// GetReport also asks all tablets. Unlike a new client, the coordinator knows their leaders and has connections to them.
 	// It is exact, and fails if any tablet is unavailable.
@@ -92,19 +92,16 @@ func needsBoundedReport(clusterMap *cluster.Map) bool {
 // getExactReport records the verdicts of a fresh round, and then has each tablet refresh its index under the resulting map.
 // With mayOmitTablets, an unavailable tablet is no error.
 func (c *coordinator) getExactReport(ctx context.Context, maxAge time.Duration, mayOmitTablets bool) (Report, error) {
-	silent, err := c.checkNodes(ctx, maxAge)
+	check, err := c.runNodeCheck(ctx, maxAge)
 	if err != nil {
 		return Report{}, err
 	}
-	clusterMap, err := c.viewMap(ctx, c.leader)
-	if err != nil {
-		return Report{}, err
-	}
+	clusterMap := check.clusterMap
 	report, err := c.collectTabletReports(ctx, clusterMap, false, func(_ tablet.ID, err error) bool {
 		return mayOmitTablets && errors.Is(err, errkind.Unavailable)
 	})
-	report.SilentNodes = silent
-	c.confirmCurrentMembers(ctx, clusterMap, report)
+	report.SilentNodes, report.RestartedNodes = check.silent, check.restarted
+	c.confirmCurrentMembers(ctx, clusterMap, report, check.since)
 	return report, cmp.Or(err, c.addLineageRefusals(ctx, clusterMap, &report))
 }
 
@@ -126,7 +123,7 @@ func (c *coordinator) getBoundedReport(ctx context.Context, deadline time.Time) 
 	})
 	probes.Wait()
 	report.SilentNodes, report.RestartedNodes = c.listUnconfirmedNodes(nodes, startedAt)
-	c.confirmCurrentMembers(boundedCtx, clusterMap, report)
+	c.confirmCurrentMembers(boundedCtx, clusterMap, report, startedAt)
 	return report, cmp.Or(err, ctx.Err(), c.addLineageRefusals(ctx, clusterMap, &report))
 }
 
