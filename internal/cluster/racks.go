@@ -45,6 +45,12 @@ func (current *Map) GetRequiredDomain(profile erasure.Profile) placement.Domain 
 	return GetAttainableDomain(current.ListNodes(Node.isPermanentStorage), profile)
 }
 
+// GetDomainWithAddedRack is GetRequiredDomain after a rack with one host of profile.ParityCount storage nodes has joined.
+func (current *Map) GetDomainWithAddedRack(profile erasure.Profile) placement.Domain {
+	added := Node{NodeInfo: NodeInfo{Rack: "\x00added", Address: "added:0"}}
+	return GetAttainableDomain(append(current.ListNodes(Node.isPermanentStorage), slices.Repeat([]Node{added}, profile.ParityCount)...), profile)
+}
+
 func (node Node) isPermanentStorage() bool {
 	return node.IsPermanent() && (node.HasRole(config.RoleStorage) || node.HasLostStorageRole)
 }

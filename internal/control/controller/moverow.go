@@ -93,6 +93,18 @@ func (sources sourceVolumes) combineProfiles() (profile erasure.Profile) {
 	return profile
 }
 
+// requireTolerances restricts allocation, whose sourceProfile is set, to destinations that preserve the tolerance of sources.
+func (sources sourceVolumes) requireTolerances(allocation *allocationRequest) {
+	for _, source := range sources {
+		allocation.minDomain = max(allocation.minDomain, source.tolerance.Domain)
+		allocation.minReportedDomain = max(allocation.minReportedDomain, source.tolerance.ReportedDomain)
+		allocation.blocksMerge = allocation.blocksMerge || source.tolerance.BlocksMerge
+		if source.tolerance.KeepsProfile {
+			allocation.profile = allocation.sourceProfile
+		}
+	}
+}
+
 // errWaveStopped is no failure. The next pass uses a destination of another profile.
 var errWaveStopped = errors.New("the wave whose profile a move would apply has been paused or cancelled")
 
@@ -157,11 +169,7 @@ func (m *mover) reserveTarget(ctx context.Context, request *pack.Request, row pa
 		ReservationRequest: ReservationRequest{BlockCount: index.Shape.ChunkBlocks, Avoided: m.listFailedNodes(), Kind: metadata.PackedVolume},
 		openTarget:         openTarget, use: request.SpaceUse, sourceProfile: sources.combineProfiles(), movingEpoch: m.movingEpoch.Load(),
 	}
-	for _, source := range sources {
-		allocation.minDomain = max(allocation.minDomain, source.tolerance.Domain)
-		allocation.minReportedDomain = max(allocation.minReportedDomain, source.tolerance.ReportedDomain)
-		allocation.blocksMerge = allocation.blocksMerge || source.tolerance.BlocksMerge
-	}
+	sources.requireTolerances(&allocation)
 	if len(allocation.Avoided) > 0 && !hasEnoughSpace(m.cluster.GetMap(), request.SpaceUse, allocation.Avoided...) {
 		allocation.Avoided = nil
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/cluster"
+	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
 	"restripe/internal/placement"
 	"restripe/internal/tablet/tablettest"
@@ -29,6 +30,19 @@ func TestMoveThatBlocksAMergeAvoidsNarrowedVolumes(t *testing.T) {
 	require.True(t, reserveVolume(t, leader, a).IsNarrowed)
 	a.blocksMerge = true
 	volume := reserveVolume(t, leader, a)
+	require.False(t, volume.IsNarrowed)
+	require.Equal(t, volume.ID, reserveVolume(t, leader, a).ID)
+}
+
+// F280. Two racks give neither profile a tolerance.
+func TestMoveKeepsTheProfileOfASourceThatAwaitsAReplacedRack(t *testing.T) {
+	leader, a := tablettest.StartLeader(t), newClientAllocator(newRackMap(12, 8, 8))
+	require.Equal(t, "12+3", reserveVolume(t, leader, a).Profile.String())
+	a.sourceProfile = erasure.Profile{DataCount: 6, ParityCount: 3}
+	tolerance := statemachine.SourceTolerance{Profile: a.sourceProfile, BlocksMerge: true, KeepsProfile: true}
+	sourceVolumes{1: {tolerance: tolerance}}.requireTolerances(&a.allocationRequest)
+	volume := reserveVolume(t, leader, a)
+	require.Equal(t, a.sourceProfile, volume.Profile)
 	require.False(t, volume.IsNarrowed)
 	require.Equal(t, volume.ID, reserveVolume(t, leader, a).ID)
 }

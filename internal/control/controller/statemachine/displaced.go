@@ -84,6 +84,13 @@ func (d *decision) hasShardsToRetire() bool {
 	return d.RetiringProfile != nil || len(d.Retiring) > len(listDisplacedShards(&d.Volume, d.Map))
 }
 
+// hasDisplacedRackTolerance reports whether a volume that a repair has made intolerant survives the loss of any rack once
+// the nodes of its displaced shards return.
+func (d *decision) hasDisplacedRackTolerance() bool {
+	displaced := listDisplacedShards(&d.Volume, d.Map)
+	return len(displaced) > 0 && canDecodeSlotsWithoutAnyDomain(d.Map, d.Code.DataSlots, slices.Concat(d.Shards, displaced), placement.RackDomain)
+}
+
 // needsDisplacedParity reports whether the displaced shards include old parity, which only RetiringProfile can keep.
 func (d *decision) needsDisplacedParity() bool {
 	return slices.ContainsFunc(listDisplacedShards(&d.Volume, d.Map), func(entry metadata.Shard) bool { return !containsRole(d.Shards, entry) })

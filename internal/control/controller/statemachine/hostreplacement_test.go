@@ -1,12 +1,10 @@
 package statemachine_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
@@ -14,7 +12,7 @@ import (
 	"restripe/internal/placement"
 )
 
-// Between the removal of the dead host and the join of its replacement, the permanent nodes are on two hosts.
+// F280. Between the removal of the dead host and the join of its replacement, the permanent nodes are on two hosts.
 func TestDestinationRegainsHostToleranceAfterAHostReplacement(t *testing.T) {
 	const nodesPerHost = 8
 	replaceHost := func(isRemovedBeforeJoin bool) (placement.Domain, erasure.Profile) {
@@ -44,9 +42,7 @@ func TestDestinationRegainsHostToleranceAfterAHostReplacement(t *testing.T) {
 	domain, _ := replaceHost(false)
 	require.Equal(t, placement.HostDomain, domain, "without the removal")
 
-	var violation error
-	if domain, profile := replaceHost(true); domain < placement.HostDomain {
-		violation = fmt.Errorf("the volume has profile %v and tolerates the loss of a %v, expected a host", profile, domain)
-	}
-	knownbug.ExpectFailure(t, "F280", violation)
+	domain, profile := replaceHost(true)
+	require.Equal(t, placement.HostDomain, domain, "after the removal")
+	require.Equal(t, narrowProfile, profile)
 }

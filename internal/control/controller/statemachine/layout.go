@@ -342,13 +342,15 @@ func GetForcedMoveBytes(state metadata.VolumeState, environment Environment) (by
 }
 
 // checkTargetPlacement refuses slots that give up the rack tolerance that the volume has, or that the
-// current profile would have on them, or the tolerance of getRestoredDomain.
+// current profile would have on them, or the tolerance of getRestoredDomain. The tolerance of displaced shards counts only if no
+// relocation could give it to target; otherwise their retirement waits for one.
 func (d *decision) checkTargetPlacement(target erasure.Profile, slots []placement.Node) Step {
 	quality := placement.Evaluate(d.Code.DataSlots, target, slots)
 	if !quality.HasDistinctNodes {
 		return d.newShortage("too few nodes with free space: %s needs %d", target, target.DataCount+target.ParityCount)
 	}
-	if !quality.IsRackTolerant && IsRackTolerant(d.Map, &d.Volume) || d.losesRackTolerance(d.Profile, target, slots) {
+	needsRackTolerance := IsRackTolerant(d.Map, &d.Volume) || d.hasDisplacedRackTolerance() && !d.Map.RequiresRackTolerance(target)
+	if !quality.IsRackTolerant && needsRackTolerance || d.losesRackTolerance(d.Profile, target, slots) {
 		return d.newShortage("too few racks: %s would not survive the loss of a rack", target)
 	}
 	if obstacle := d.checkReportedRacks(target, slots); obstacle.Reason != "" {

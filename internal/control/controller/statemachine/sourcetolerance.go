@@ -18,6 +18,9 @@ type SourceTolerance struct {
 	Profile erasure.Profile
 	// BlocksMerge is true if the source is rack or host tolerant only because a restore or a cancelled wave keeps its policy from applying.
 	BlocksMerge bool
+	// KeepsProfile is true if the source regains such a tolerance only with another rack or host, so no domain can select its
+	// destination's profile. It implies BlocksMerge.
+	KeepsProfile bool
 }
 
 // GetSourceTolerance counts the retiring shards that the volume's tolerance depends on, and a split that is to be repeated.
@@ -25,9 +28,12 @@ func GetSourceTolerance(clusterMap *cluster.Map, state *metadata.VolumeState) (t
 	d := decision{Environment: Environment{Map: clusterMap}, VolumeState: *state}
 	tolerance.Domain, tolerance.Profile = d.getProtectedDomain()
 	policy, isRestored := clusterMap.GetPolicyProfile(state.ListSlotNodes()), clusterMap.Restore.Epoch > 0
-	isExempt := clusterMap.GetTargetProfile(&state.Volume) != policy ||
+	isExempt := d.isExemptFromPolicy() ||
 		isRestored && (d.hasRestoredSplitParity() || d.hasUndoneSplit(policy) || d.keepsRestoredHostTolerance(policy))
 	tolerance.BlocksMerge = isExempt && tolerance.Domain > clusterMap.GetRequiredDomain(policy)
+	if !tolerance.BlocksMerge && d.getExemptDomain() != placement.NodeDomain {
+		tolerance.BlocksMerge, tolerance.KeepsProfile = true, true
+	}
 	if !isRestored {
 		return tolerance
 	}
@@ -51,7 +57,7 @@ func (d *decision) getProtectedDomain() (placement.Domain, erasure.Profile) {
 			profile = cluster.CombineProfiles(d.Profile, *cmp.Or(d.RetiringProfile, &d.Profile))
 		case d.mayHaveLostSplitParity(domain):
 			profile = d.Map.Restore.UndoneSplit.To
-		case d.getRestoredDomain(d.Map.GetPolicyProfile(d.ListSlotNodes())) >= domain:
+		case d.getExemptDomain() >= domain, domain == placement.RackDomain && d.hasDisplacedRackTolerance():
 			profile = d.Profile
 		default:
 			continue
@@ -72,11 +78,38 @@ func (d *decision) keepsRestoredHostTolerance(profile erasure.Profile) bool {
 		(d.CreationWave == d.Map.Wave.ID || !d.ContainsShard(isInActiveWave))
 }
 
-// getRestoredDomain returns the domain that the permanent nodes allow a volume with keepsRestoredHostTolerance to tolerate at its
-// profile and not at target, or else NodeDomain. It ignores the slots, because a repair during an outage gives that tolerance up.
+// isExemptFromPolicy reports whether a cancelled wave keeps the volume from being converted to its policy.
+func (d *decision) isExemptFromPolicy() bool {
+	return d.Map.GetTargetProfile(&d.Volume) != d.Map.GetPolicyProfile(d.ListSlotNodes())
+}
+
+// getExemptDomain returns getProfileDomain for the policy, if a cancelled wave or a restore exempts the volume from it.
+func (d *decision) getExemptDomain() placement.Domain {
+	policy := d.Map.GetPolicyProfile(d.ListSlotNodes())
+	if d.isExemptFromPolicy() && lowersTolerance(d.Profile, policy) {
+		return d.getProfileDomain(policy)
+	}
+	return d.getRestoredDomain(policy)
+}
+
+// getRestoredDomain returns getProfileDomain for a volume with keepsRestoredHostTolerance, and NodeDomain for any other.
 func (d *decision) getRestoredDomain(target erasure.Profile) placement.Domain {
 	if d.keepsRestoredHostTolerance(target) {
-		if domain := d.Map.GetRequiredDomain(d.Profile); domain > d.Map.GetRequiredDomain(target) {
+		return d.getProfileDomain(target)
+	}
+	return placement.NodeDomain
+}
+
+// getProfileDomain returns the domain that the permanent nodes allow the volume to tolerate at its profile and not at target, or else
+// NodeDomain. It ignores the slots, because a repair during an outage gives that tolerance up. It counts one further rack or host
+// for the volume's profile, because a dead one can be removed before its replacement has joined.
+func (d *decision) getProfileDomain(target erasure.Profile) placement.Domain {
+	targetDomain := d.Map.GetRequiredDomain(target)
+	if targetDomain == placement.RackDomain {
+		return placement.NodeDomain
+	}
+	for _, getDomain := range []func(erasure.Profile) placement.Domain{d.Map.GetRequiredDomain, d.Map.GetDomainWithAddedRack} {
+		if domain := getDomain(d.Profile); domain > targetDomain {
 			return domain
 		}
 	}
