@@ -8,6 +8,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/metadata"
 	"restripe/internal/placement"
+	"restripe/internal/shard"
 )
 
 // listDisplacedShards returns the retiring shards that stay although the current layout is complete. A repair never waits
@@ -127,6 +128,25 @@ func (d *decision) findOriginalSlots() (slots []placement.Node, isBetter bool) {
 	slots = d.assignSlots(d.listSlots(), filterShards(displaced, d.Map.IsShardHealthy))
 	return slots, placement.Evaluate(d.Code.DataSlots, d.Profile, slots).HasDistinctNodes &&
 		placement.GetToleratedDomain(d.Code.DataSlots, d.Profile, slots) > d.Map.GetToleratedDomain(&d.Volume)
+}
+
+// decideMoveToOriginalDomains moves a slot that a repair had to place against preferOriginalDomains, once a suitable node has joined.
+// The shard that it replaces is displaced too, so the volume survives from then on, and the move is not repeated.
+func (d *decision) decideMoveToOriginalDomains() Step {
+	displaced, slots := listDisplacedByRepair(&d.Volume, d.Map), d.listSlots()
+	if len(displaced) == 0 || canDecodeSlotsWithoutAnyDomain(d.Map, d.Code.DataSlots, slices.Concat(d.Shards, displaced), d.Map.GetRequiredDomain(d.Profile)) {
+		return Step{}
+	}
+	for slot := range slots {
+		preferred := d.preferOriginalDomains([]int{slot}, slots)
+		if slices.Equal(preferred, slots) || d.checkMovedSlots(preferred, d.Profile).Reason != "" {
+			continue
+		}
+		if step := d.beginRelocation(shard.ClientUse, preferred); step.Action == Begin {
+			return step
+		}
+	}
+	return Step{}
 }
 
 // preferOriginalDomains returns placed, unless only other nodes for the vacated slots let the volume survive the loss of any

@@ -386,7 +386,7 @@ func (d *decision) decideRelocation() Step {
 	if step := d.retryForDataSlots(d.Profile, (*decision).beginBetterPlacement); !step.IsIdle() {
 		return step
 	}
-	return d.decideRepeatedSplit()
+	return selectStep(d.decideRepeatedSplit, d.decideMoveToOriginalDomains)
 }
 
 func (d *decision) beginBetterPlacement() Step {

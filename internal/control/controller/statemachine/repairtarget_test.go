@@ -13,30 +13,46 @@ import (
 	"restripe/internal/control/controller/statemachine"
 )
 
+type replacementTime int
+
+const (
+	replacedBeforeRepair replacementTime = iota
+	replacedAfterRepair
+	// replacedAtReturn leaves the volume no step between the replacement and the return of the lost rack.
+	replacedAtReturn
+)
+
 // F278.
 func TestDiskReplacementDuringRackOutageKeepsRackTolerance(t *testing.T) {
-	require.NoError(t, checkDiskReplacementsDuringRackOutage(t, false))
+	require.NoError(t, checkDiskReplacementsDuringRackOutage(t, replacedBeforeRepair))
 }
 
 // F278. The only free node at the time of the repair is in a rack that already has 3 shards without a copy.
 func TestLateDiskReplacementDuringRackOutageKeepsRackTolerance(t *testing.T) {
-	knownbug.ExpectFailure(t, "F278", checkDiskReplacementsDuringRackOutage(t, true))
+	require.NoError(t, checkDiskReplacementsDuringRackOutage(t, replacedAfterRepair))
+}
+
+// F278. The failed node counts as one that may return, like those of the lost rack.
+func TestDiskReplacementAfterRackOutageKeepsRackTolerance(t *testing.T) {
+	knownbug.ExpectFailure(t, "F278", checkDiskReplacementsDuringRackOutage(t, replacedAtReturn))
 }
 
 // checkDiskReplacementsDuringRackOutage replaces the disk of each slot in a model of its own, and returns an error if
 // the volume does not survive the loss of any rack once the lost rack has returned.
-func checkDiskReplacementsDuringRackOutage(t *testing.T, repairsBeforeReplacement bool) (violation error) {
+func checkDiskReplacementsDuringRackOutage(t *testing.T, replacement replacementTime) (violation error) {
 	for slot := range wideProfile.GetWidth() {
 		m, lostNodes := newRackOutageModel(t)
 		failedNode := m.getSlotNode(slot)
-		if repairsBeforeReplacement {
+		if replacement != replacedBeforeRepair {
 			m.restoreDisk(failedNode, nil)
 			m.syncMaps(cluster.NodeLost)
 			m.runUntil(statemachine.Wait)
 		}
 		m.replaceDisk(failedNode)
 		m.syncMaps(cluster.NodeLost)
-		require.False(t, m.runUntil(statemachine.Wait).IsBlocked)
+		if replacement != replacedAtReturn {
+			require.False(t, m.runUntil(statemachine.Wait).IsBlocked)
+		}
 		require.Equal(t, 3, statemachine.GetFaultTolerance(m.cachedMap, m.readVolumeState()))
 		require.False(t, slices.Contains(m.record.ListSlotNodes(), failedNode.ID))
 
