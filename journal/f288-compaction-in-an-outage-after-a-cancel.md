@@ -7,7 +7,8 @@
   `checkTargetPlacement` had the same mistake: a merge that is refused with "too few racks" began once an outage had been repaired.
 - **Fix.** A volume that a cancelled wave exempts from its policy takes its tolerance from the permanent nodes, as in [F266](f266-outage-merges-kept-copy.md), for racks and for hosts.
   For any other volume, a move keeps the rack tolerance that its displaced shards give, and so does a conversion to a profile that cannot be rack tolerant.
-- **Cost.** Moves of those rows fail, and with them `gc --wait`, while the usable nodes give no profile that tolerance. The return, replacement or removal of the lost nodes ends that.
+- **Cost.** A copy that is made during the outage is narrower still, 3+3 on two racks, and takes twice the size of its objects until it is converted.
+  Moves of those rows fail, and with them `gc --wait`, while the usable nodes give no profile that tolerance. The return, replacement or removal of the lost nodes ends that.
   An outage no longer lets the volumes of [F262](f262-narrowed-volume-is-not-merged.md) merge.
 - **Tests.** `TestSourceToleranceOfACancelledSplitOutlastsAnOutage` and `TestMergeThatWouldEndRackToleranceStaysRefusedInAnOutage` failed before.
 - **Untraced.** In two similar outages, `status` reported a failed move with "corrupt" chunks, although none had been corrupted. The objects that were checked afterwards were readable.
