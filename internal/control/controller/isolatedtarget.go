@@ -9,6 +9,7 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/metadata"
 )
@@ -32,6 +33,9 @@ const slowLeaseTimeout = diskSampleCount / 2 * diskSampleInterval
 // reserveOrReplaceTargets is reserveSpace, except that it returns a replacement for a repair whose Begin step has selected
 // a target with a slow disk. The samples of watchTargets cover only transfers, which follow the leases.
 func (runner *stepRunner) reserveOrReplaceTargets(ctx context.Context) (replacement *metadata.Volume, failedNode topology.NodeID, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go runner.cancelOnTargetFailure(ctx, cancel, runner.environment.Map, runner.state.ListBuildTargets())
 	if runner.followsBegin && runner.state.Operation.IsRepair() {
 		failedNode, err = runner.reserveSpace(ctx, runner.state, runner.environment.Map, slowLeaseTimeout)
 		if !errors.Is(err, context.DeadlineExceeded) {
@@ -43,6 +47,23 @@ func (runner *stepRunner) reserveOrReplaceTargets(ctx context.Context) (replacem
 	}
 	failedNode, err = runner.reserveSpace(ctx, runner.state, runner.environment.Map, callTimeout)
 	return nil, failedNode, err
+}
+
+// cancelOnTargetFailure calls cancel once one of targets that is up in decidedIn is no longer up. It returns when ctx ends.
+// interruptStaleSteps exempts a Build step, which follows the map itself only after its reservations.
+func (c *controller) cancelOnTargetFailure(ctx context.Context, cancel context.CancelFunc, decidedIn *cluster.Map, targets []metadata.Shard) {
+	for ctx.Err() == nil {
+		clusterMap, changed := c.cluster.WatchMap()
+		for _, entry := range targets {
+			if decidedIn.Nodes[entry.Node].GetShardState() == cluster.NodeUp && clusterMap.Nodes[entry.Node].GetShardState() != cluster.NodeUp {
+				cancel()
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // targetFault names a target that cannot reach its sources or, with isSlow, has a slow disk.
