@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"math"
 	"slices"
@@ -83,9 +82,9 @@ func (journal *journal) hasOverlap(id shard.ID, ranges shard.Ranges) bool {
 }
 
 // flushOverlap returns nil once the earlier writes to ranges are durable in the shard file and have left the journal.
-// The caller must not hold the shard's file.
+// The exception is a shard for which isAwaitingFile holds. The caller must not hold the shard's file.
 func (journal *journal) flushOverlap(id shard.ID, ranges shard.Ranges) error {
-	if !journal.hasOverlap(id, ranges) {
+	if !journal.hasOverlap(id, ranges) || journal.isAwaitingFile(id) {
 		return nil
 	}
 	failures, err := journal.runCheckpoint(true)
@@ -195,6 +194,7 @@ func (journal *journal) loadSegment(segment *journalSegment) error {
 	err := segment.loadFile(journal.directory, func(record journalRecord) {
 		journal.mutex.Lock()
 		defer journal.mutex.Unlock()
+		journal.addPendingReplayLocked(record)
 		segment.addRecord(record, cacheState{})
 	})
 	journal.mutex.Lock()
@@ -219,7 +219,7 @@ func (journal *journal) replayShards(segment *journalSegment, stale map[shard.ID
 		return err
 	}
 	for id := range stale {
-		if err := journal.store.replayRecords(id, stale[id]); err != nil {
+		if err := journal.finishReplay(id, journal.store.replayRecords(id, stale[id])); err != nil {
 			failures[id] = journal.store.health.observeError(err)
 		} else {
 			delete(stale, id)
@@ -252,9 +252,9 @@ func (store *Store) syncCachedChanges(id shard.ID, cached cacheState) error {
 	})
 }
 
-// replayRecords never creates a file. It existed durably before its first record, so a missing one has been deleted.
+// replayRecords never creates a file. It existed durably before its first record, so a missing one has been deleted or is on another disk.
 func (store *Store) replayRecords(id shard.ID, records []journalRecord) error {
-	err := store.handles.runWithFile(id, false, func(file *shardFile) error {
+	return store.handles.runWithFile(id, false, func(file *shardFile) error {
 		return file.commitChange(func() error {
 			var transfers []transfer
 			for _, record := range records {
@@ -267,8 +267,4 @@ func (store *Store) replayRecords(id shard.ID, records []journalRecord) error {
 			return errors.Join(store.runWrites(qos.ClassClient, file, transfers), store.space.updateUsage(id, file))
 		})
 	})
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
 }

@@ -9,6 +9,9 @@ import (
 
 // CreateShardFile durably creates an empty file for the shard, unless it has a file. Its errors are those of Write.
 func (store *Store) CreateShardFile(id shard.ID) error {
+	if err := store.journal.prepareCreation(id); err != nil {
+		return wrapError("create shard", id, err)
+	}
 	return wrapError("create shard", id, store.health.observeError(store.handles.runWithFile(id, true, func(*shardFile) error { return nil })))
 }
 

@@ -30,7 +30,7 @@ func (store *Store) Punch(ctx context.Context, id shard.ID, ranges shard.Ranges)
 		})
 	})
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return wrapError("punch shard", id, store.journal.punchMissingFile(id, ranges))
 	}
 	return wrapReadError("punch shard", id, store.health.observeError(err))
 }

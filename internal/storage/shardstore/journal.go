@@ -41,9 +41,10 @@ type journal struct {
 	maxFileBytes int64
 	segments     [2]*journalSegment
 
-	// mutex guards pending and the shards of each segment.
-	mutex   sync.Mutex
-	pending *journalBatch
+	// mutex guards pending, pendingReplays and the shards of each segment.
+	mutex          sync.Mutex
+	pending        *journalBatch
+	pendingReplays map[shard.ID]pendingReplay
 	// appendMutex guards activeIndex, isClosed of each segment, and the files of the segments that are not closed.
 	appendMutex     sync.Mutex
 	activeIndex     int
@@ -90,7 +91,7 @@ type journalBatch struct {
 // openJournal replays what a crash has left, and starts the checkpoints.
 func openJournal(store *Store, directory Directory, reservedBytes int64) (*journal, error) {
 	opened := &journal{
-		store: store, directory: directory, checkpointRequests: make(chan struct{}, 1),
+		store: store, directory: directory, checkpointRequests: make(chan struct{}, 1), pendingReplays: map[shard.ID]pendingReplay{},
 		maxFileBytes: min(maxJournalFileBytes, roundUpToPage(reservedBytes/journalReserveFraction)),
 	}
 	for index := range opened.segments {

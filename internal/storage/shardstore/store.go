@@ -142,6 +142,8 @@ func (store *Store) Close() error {
 // Delete durably removes the shard's file, and ends its lease. A missing file is not an error.
 func (store *Store) Delete(id shard.ID) error {
 	defer store.space.releaseLease(id)
+	// After a crash, records without a file would stay until the next deletion. The file of a damaged shard must go all the same.
+	_ = store.journal.flushOverlap(id, allBlocks)
 	err := store.handles.runExclusively(id, func() error {
 		if err := store.directory.RemoveFile(GetFileName(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -151,7 +153,7 @@ func (store *Store) Delete(id shard.ID) error {
 	})
 	if err == nil {
 		// A replay must not write into a later file of the same name.
-		err = store.journal.flushOverlap(id, allBlocks)
+		err = store.journal.discardRecords(id)
 	}
 	return wrapError("delete shard", id, store.health.observeError(err))
 }
@@ -160,8 +162,12 @@ func (store *Store) Delete(id shard.ID) error {
 const AllTablets = 0
 
 // ListShards returns the shards of the tablet's volumes, ordered by volume and number.
+// With AllTablets it includes those that exist only in the journal, so that a sweep deletes the orphans among them.
 func (store *Store) ListShards(tabletID uint32) ([]shard.ID, error) {
 	ids, err := store.listAllShards()
+	if tabletID == AllTablets {
+		ids = append(ids, slices.DeleteFunc(store.journal.listMissingShards(), func(id shard.ID) bool { return slices.Contains(ids, id) })...)
+	}
 	ids = slices.DeleteFunc(ids, func(id shard.ID) bool { return tabletID != AllTablets && id.Volume.GetTablet() != tabletID })
 	slices.SortStableFunc(ids, func(left, right shard.ID) int {
 		return cmp.Or(cmp.Compare(left.Volume, right.Volume), cmp.Compare(left.Number, right.Number))

@@ -41,6 +41,13 @@ func (store *Store) writeBlocks(ctx context.Context, id shard.ID, ranges shard.R
 		return err
 	}
 	defer store.writeLocks.lockRanges(id, ranges)()
+	// Unlike a repair, a client's write does not replace the journaled blocks, and can move to another volume.
+	if class == qos.ClassClient && store.journal.isAwaitingFile(id) {
+		return errFileMissing
+	}
+	if err := store.journal.prepareCreation(id); err != nil {
+		return err
+	}
 	// After a failed sync, only the journal may hold an acknowledged block.
 	if err := store.journal.flushOverlap(id, ranges); err != nil {
 		return err
