@@ -11,7 +11,7 @@
 - **Cost.** A cold start waits for the repair delay or `declare-lost` if two or three servers were replaced under other names, even at the same addresses.
 - **Renamed nodes.** A model-run test of that fix used `deploy`, which derives names from addresses. Three voters that took the addresses of three late ones thus replaced them.
   A node that the replica lists under another name now replaces nobody. `TestRenamedNodeReplacesNoRootMember` failed before.
-  The map still marks a voter as replaced by such a node, which may affect object tablets in a cluster with more than 8 servers. That was not tried.
+  The map still marks a voter as replaced by such a node; see [F294](f294-renamed-node-replaces-voter.md).
 - **What remains.** New servers with the names of absent voters give the same replies as those voters with empty directories, for which F70 requires a start.
   Waiting for both would only postpone the loss to the repair delay, as K2. `TestColdStartWaitsForServersWhoseNamesAdditionalServersHave` is expected to fail.
 - **Tests.** `TestColdStartAtNewAddressesWaitsForServersThatTheSeedsOmit`, `TestColdStartWithAdditionalSeedsWaitsForServersThatTheSeedsOmit` and `TestColdStartWaitsForServersWhoseAddressesAdditionalServersHave`.

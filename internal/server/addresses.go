@@ -38,17 +38,26 @@ func (resolver *addressResolver) listAddresses(id topology.NodeID) (addresses []
 	if address := clusterMap.Nodes[id].Address; address != "" {
 		addresses = append(addresses, address)
 	}
-	if clusterMap.Version == 0 {
-		return addresses, resolver.isReplacedRootMember(id)
-	}
-	return addresses, clusterMap.Nodes[id].State == cluster.NodeReplaced
+	return addresses, resolver.isReplacedVoter(clusterMap, id)
 }
+
+// isReplacedVoter reports whether a recovery may skip the repair delay for the node id. clusterMap may be empty.
+func (resolver *addressResolver) isReplacedVoter(clusterMap *cluster.Map, id topology.NodeID) bool {
+	if clusterMap.Version == 0 {
+		return resolver.isReplacedRootMember(id)
+	}
+	node := clusterMap.Nodes[id]
+	return node.State == cluster.NodeReplaced && !mayReturnWithDisk(node)
+}
+
+// mayReturnWithDisk reports whether node has only lost its name, as to a known node that was renamed. Its disk may hold the latest writes.
+func mayReturnWithDisk(node cluster.Node) bool { return node.HasWorkingDisk && !node.Intent.IsRemoved }
 
 // isReplacedRootMember reports whether another node runs under the name of the node id, which is what makes a node cluster.NodeReplaced.
 // A server with another name is no evidence, even at that node's address: the node may be starting elsewhere, and hold the latest writes.
 func (resolver *addressResolver) isReplacedRootMember(id topology.NodeID) bool {
 	storedMap := resolver.storedMap.Load()
-	if storedMap == nil {
+	if storedMap == nil || mayReturnWithDisk(storedMap.Nodes[id]) {
 		return false
 	}
 	for _, value := range resolver.identities.Range {
