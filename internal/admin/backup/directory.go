@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
@@ -59,6 +60,8 @@ type Backup struct {
 	directory  string
 	clusterMap cluster.Delta
 	buckets    []metadata.Bucket
+	// removedNodeIDs includes the removed nodes that have left clusterMap.
+	removedNodeIDs []topology.NodeID
 }
 
 func getTabletPath(directory string, id tablet.ID) string {
@@ -114,6 +117,9 @@ func (backup *Backup) addRootRecord(record tablet.Record) error {
 	if isBucket {
 		backup.buckets = append(backup.buckets, bucket)
 		return err
+	}
+	if id, isRemovedNode := coordinator.ParseRemovedNodeRecord(record); isRemovedNode {
+		backup.removedNodeIDs = append(backup.removedNodeIDs, id)
 	}
 	_, err = coordinator.AddMapRecord(&backup.clusterMap, record)
 	return err

@@ -121,6 +121,24 @@ func findNodes(ctx context.Context, client *rpc.Client, seeds nodeSet, backupNod
 	}
 }
 
+// excludeRemovedNodes deletes removedIDs and their announcements from nodes, and fails if one is among seeds.
+// The restored cluster refuses those nodes, so it can use neither their shard files nor their replicas.
+func (nodes nodeSet) excludeRemovedNodes(removedIDs []topology.NodeID, seeds nodeSet) error {
+	isRemoved := map[topology.NodeID]bool{}
+	for _, id := range removedIDs {
+		if seed, isSeed := seeds[id]; isSeed {
+			return errkind.Invalid.Errorf("seed %s was removed from the cluster before the backup: empty its whole directory, or omit it from the seeds", seed.Info.Address)
+		}
+		isRemoved[id] = true
+		delete(nodes, id)
+	}
+	for id, node := range nodes {
+		node.AnnouncedNodes = slices.DeleteFunc(slices.Clone(node.AnnouncedNodes), func(peer topology.Peer) bool { return isRemoved[peer.ID] })
+		nodes[id] = node
+	}
+	return nil
+}
+
 func (nodes nodeSet) listAnnouncedNodes() map[topology.Peer]bool {
 	peers := map[topology.Peer]bool{}
 	for _, node := range nodes {

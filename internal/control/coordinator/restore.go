@@ -15,6 +15,7 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 )
 
 const (
@@ -53,6 +54,14 @@ func AddMapRecord(delta *cluster.Delta, record tablet.Record) (isMapRecord bool,
 		delta.Tablets = append(delta.Tablets, entry.Record)
 	}
 	return isConfig || isNode || isTablet || versionTable.HasKey(record.Key), errors.Join(configErr, nodeErr, tabletErr)
+}
+
+// ParseRemovedNodeRecord returns the ID in a record of the root tablet that marks a node as removed.
+func ParseRemovedNodeRecord(record tablet.Record) (id topology.NodeID, isRemovedNode bool) {
+	if !removedTable.HasKey(record.Key) {
+		return 0, false
+	}
+	return topology.NodeID(table.GetFinalInteger(record.Key)), true
 }
 
 func finishRestore(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request RestoredMap) (metadata.Empty, error) {
