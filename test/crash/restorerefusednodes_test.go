@@ -10,6 +10,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 )
 
@@ -63,4 +64,31 @@ func TestRestoreIgnoresNodeThatWasRemovedBeforeTheBackup(t *testing.T) {
 	require.Empty(t, report.MissingNodes)
 	require.NoError(t, c.admin.WaitUntilHealthy(c.ctx))
 	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+}
+
+// F293: the last step of a restore registers every reached node, and fails for the second node with a name.
+func TestRestoreRefusesDuplicateNamesBeforeItClaimsTheMetadataServers(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
+	directory, renamed := c.backUpMetadata(), c.storageNodes[1]
+	originalName := renamed.settings.Name
+	c.wipeMetadata()
+	c.startMetadataServers()
+	restartWithName := func(name string) {
+		c.stopNodes(renamed)
+		renamed.settings.Name = name
+		renamed.startServer()
+		c.waitUntil("the renamed node answers", func() string {
+			if _, err := coordinator.InspectNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: renamed.settings.Address}, metadata.Empty{}); err != nil {
+				return err.Error()
+			}
+			return ""
+		})
+	}
+	restartWithName(c.storageNodes[0].settings.Name)
+	_, err := c.admin.RestoreMetadata(c.ctx, directory, 3)
+	require.ErrorContains(t, err, "have the same name")
+
+	restartWithName(originalName)
+	_, err = c.admin.RestoreMetadata(c.ctx, directory, 3)
+	require.NoError(t, err)
 }

@@ -167,6 +167,18 @@ func (nodes nodeSet) requireNoObstacles() error {
 	return nil
 }
 
+// requireDistinctNames fails if two nodes have one name, because coordinator.FinishRestore could register only one of them.
+func (nodes nodeSet) requireDistinctNames() error {
+	infos := nodes.listInfos()
+	for index := 1; index < len(infos); index++ {
+		if previous, info := infos[index-1], infos[index]; previous.Name == info.Name {
+			return errkind.Conflict.Errorf("the servers at %s and %s have the same name %q: stop the one that was replaced, or rename one, and repeat the command",
+				previous.Address, info.Address, info.Name)
+		}
+	}
+	return nil
+}
+
 // listMissingNodes returns the names of the backup's storage nodes whose disks have not answered, and the addresses of such announced
 // nodes. It fails if they are more than maxMissingCount, or no minority of the backup's: some node must have seen the epoch of every earlier restore.
 func (nodes nodeSet) listMissingNodes(backupNodes []cluster.Node, maxMissingCount int) (names []string, err error) {

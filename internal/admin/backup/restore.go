@@ -103,6 +103,9 @@ func (backup *Backup) Restore(ctx context.Context, client *rpc.Client, options R
 			return nil, fmt.Errorf("a restore needs every seed, and node %s cannot list its shards: %w", seed.Info.Name, err)
 		}
 	}
+	if err := nodes.requireDistinctNames(); err != nil {
+		return nil, err
+	}
 	report := &RestoreReport{BackupTime: backup.StartedAt, TabletCount: len(backup.Files), NodeCount: len(nodes)}
 	report.MissingNodes, err = nodes.listMissingNodes(backup.clusterMap.Nodes, options.MaxMissingNodeCount)
 	if err := cmp.Or(ctx.Err(), err); err != nil {
