@@ -27,6 +27,10 @@ const (
 	sweepConcurrency = 32
 	// copyVerificationTimeout bounds all verifications of one orphanQuery. A sweep may send several queries in sequence.
 	copyVerificationTimeout = 4 * time.Second
+	// failedNodeSearchTimeout is the age of a sweep from which its queries omit the nodes that have a kept copy.
+	failedNodeSearchTimeout = 10 * time.Second
+	// orphanSearchTimeout is the age of a sweep at which its queries end, so that it can still delete the confirmed orphans.
+	orphanSearchTimeout = MaxSweepDuration - sweepTimeout/2
 	// MaxSweepDuration bounds SweepNodes.
 	MaxSweepDuration = time.Minute
 )
@@ -84,6 +88,9 @@ type SweepResults map[topology.NodeID]SweepResult
 // SweepNodes deletes the shard files that no record lists, and erases the journals. It lists each node once, and calls
 // only the tablets that have files on them. It returns an error only if a tablet does not answer.
 func SweepNodes(ctx context.Context, client *cluster.Client, request SweepRequest) (SweepResults, error) {
+	search := newOrphanSearch(func(ctx context.Context, tabletID tablet.ID, query orphanQuery) ([]shardFile, error) {
+		return selectOrphansMethod.Call(ctx, client.Router, tabletID, query)
+	})
 	if _, err := client.SyncMapToVersion(ctx, request.MapVersion); err != nil {
 		return nil, err
 	}
@@ -101,8 +108,7 @@ func SweepNodes(ctx context.Context, client *cluster.Client, request SweepReques
 		defer mutex.Unlock()
 		listings[peer.ID], results[peer.ID] = shards, newSweepResult(0, err)
 	})
-	search := orphanSearch{client: client, isOrphan: map[shardFile]bool{}, keptCopyErrors: map[topology.NodeID]error{}}
-	err := search.findOrphans(ctx, request.RootLineage, listings)
+	err := search.findOrphans(ctx, client, request.RootLineage, listings)
 	listed := slices.DeleteFunc(slices.Clone(request.Nodes), func(peer topology.Peer) bool { return results[peer.ID].Failure != "" })
 	runOnNodes(ctx, client, listed, func(ctx context.Context, peer topology.Peer) {
 		orphans := slices.DeleteFunc(listings[peer.ID], func(id shard.ID) bool { return !search.isOrphan[shardFile{Shard: id, Node: peer.ID}] })
@@ -141,17 +147,22 @@ func runOnNodes(ctx context.Context, client *cluster.Client, peers []topology.Pe
 
 // orphanSearch collects the answers of the tablets to one sweep.
 type orphanSearch struct {
-	client *cluster.Client
+	callTablet func(context.Context, tablet.ID, orphanQuery) ([]shardFile, error)
+	startedAt  time.Time
 
 	mutex          sync.Mutex
 	isOrphan       map[shardFile]bool
 	keptCopyErrors map[topology.NodeID]error
 }
 
+func newOrphanSearch(callTablet func(context.Context, tablet.ID, orphanQuery) ([]shardFile, error)) *orphanSearch {
+	return &orphanSearch{callTablet: callTablet, startedAt: time.Now(), isOrphan: map[shardFile]bool{}, keptCopyErrors: map[topology.NodeID]error{}}
+}
+
 // findOrphans records the orphans that the other tablets have confirmed, even if one tablet fails.
-func (search *orphanSearch) findOrphans(ctx context.Context, rootLineage storage.Lineage, listings map[topology.NodeID][]shard.ID) error {
+func (search *orphanSearch) findOrphans(ctx context.Context, client *cluster.Client, rootLineage storage.Lineage, listings map[topology.NodeID][]shard.ID) error {
 	// The map is newer than the listings, so it has the tablet of every file that this cluster has issued.
-	clusterMap, err := search.client.SyncMap(ctx)
+	clusterMap, err := client.SyncMap(ctx)
 	if err != nil {
 		return err
 	}
@@ -171,6 +182,13 @@ func (search *orphanSearch) findOrphans(ctx context.Context, rootLineage storage
 			}
 		}
 	}
+	return search.queryTablets(ctx, queries)
+}
+
+// queryTablets depends on the random iteration order of queries: each retry of an incomplete search starts at other tablets.
+func (search *orphanSearch) queryTablets(ctx context.Context, queries map[tablet.ID]orphanQuery) error {
+	ctx, cancel := context.WithDeadline(ctx, search.startedAt.Add(orphanSearchTimeout))
+	defer cancel()
 	var calls errgroup.Group
 	calls.SetLimit(sweepConcurrency)
 	for tabletID, query := range queries {
@@ -182,7 +200,16 @@ func (search *orphanSearch) findOrphans(ctx context.Context, rootLineage storage
 // queryTablet repeats query without the orphans of each answer, because only a query without orphans fails with errKeptCopy.
 // It attributes that error by one query per node.
 func (search *orphanSearch) queryTablet(ctx context.Context, tabletID tablet.ID, query orphanQuery) error {
-	orphans, err := selectOrphansMethod.Call(ctx, search.client.Router, tabletID, query)
+	if time.Since(search.startedAt) > failedNodeSearchTimeout {
+		// The sweeps of those nodes fail anyway, and each of their copies may cost copyVerificationTimeout.
+		search.mutex.Lock()
+		query = query.filterFiles(func(file shardFile) bool { return search.keptCopyErrors[file.Node] == nil })
+		search.mutex.Unlock()
+		if len(query.Shards) == 0 {
+			return nil
+		}
+	}
+	orphans, err := search.callTablet(ctx, tabletID, query)
 	if err == nil {
 		search.mutex.Lock()
 		for _, file := range orphans {
