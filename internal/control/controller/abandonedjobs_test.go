@@ -1,11 +1,13 @@
 package controller
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/knownbug"
 	"restripe/internal/base/qos"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
@@ -78,4 +80,12 @@ func TestAbortCancelsTheJobsOfAnEarlierLeader(t *testing.T) {
 	}
 	require.NoError(t, runner.runStep(t.Context(), t.Context()))
 	require.True(t, (<-statuses).IsFinished, "the job has outlived its operation")
+
+	// The previous leader resumes from a pause, and submits the job again before it has learned of its successor.
+	id.Nonce++
+	var violation error
+	if status, err := nodes.PollJob(t.Context(), endpoint.Peer.ID, id, &job); err == nil && !status.IsFinished {
+		violation = errors.New("the node has accepted a job of an aborted build")
+	}
+	knownbug.ExpectFailure(t, "F300", violation)
 }
