@@ -155,7 +155,8 @@ func (client *Client) CheckDeletions(ctx context.Context) error {
 	})
 }
 
-// describeFailedDeletions returns "" unless the deletions or the sweeps of some node keep failing.
+// describeFailedDeletions returns "" unless the deletions or the sweeps of some node keep failing. It ignores a kept copy,
+// whose shard a record still lists.
 func (client *Client) describeFailedDeletions(ctx context.Context) (string, error) {
 	report, err := callRoot(ctx, client, coordinator.GetStatusReport, time.Minute)
 	if err != nil {
@@ -167,6 +168,7 @@ func (client *Client) describeFailedDeletions(ctx context.Context) (string, erro
 		}
 	}
 	failures, err := callRoot(ctx, client, coordinator.ListAbandonedSweeps, metadata.Empty{})
+	maps.DeleteFunc(failures, func(_, failure string) bool { return controller.IsKeptCopyFailure(failure) })
 	if len(failures) == 0 {
 		return "", err
 	}

@@ -45,6 +45,7 @@ func TestSweepReportsKeptCopyAndDeletesOtherFiles(t *testing.T) {
 			err = errors.Join(c.admin.FreeGarbage(c.ctx, true), c.admin.CheckErasure(c.ctx))
 			require.ErrorContains(t, err, "deleted bytes may remain on 1 node whose sweep is failing")
 			require.ErrorContains(t, err, "kept a copy of shard")
+			require.NoError(t, c.admin.CheckDeletions(c.ctx), "a kept copy is no old file of a conversion")
 			require.Contains(t, nodes[2].shardDisk.ListFileStates(), keptName)
 			require.NotContains(t, nodes[2].shardDisk.ListFileStates(), redundantName)
 		})

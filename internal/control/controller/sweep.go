@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -37,6 +39,14 @@ const (
 
 // errKeptCopy answers an orphanQuery that has no orphan, but a copy whose original is incomplete or unreachable.
 const errKeptCopy errkind.Kind = "kept copy"
+
+// keptCopyPrefix starts the message of errKeptCopy, because SweepResult.Failure has no kind.
+const keptCopyPrefix = "kept a copy of shard "
+
+// IsKeptCopyFailure reports whether failure is that of a sweep which has deleted all orphans of its node, and has only kept a copy.
+func IsKeptCopyFailure(failure string) bool {
+	return strings.HasPrefix(failure, keptCopyPrefix)
+}
 
 const selectOrphansMethod tablet.Method[orphanQuery, []shardFile] = "controller.SelectOrphans"
 
@@ -113,7 +123,8 @@ func SweepNodes(ctx context.Context, client *cluster.Client, request SweepReques
 	runOnNodes(ctx, client, listed, func(ctx context.Context, peer topology.Peer) {
 		orphans := slices.DeleteFunc(listings[peer.ID], func(id shard.ID) bool { return !search.isOrphan[shardFile{Shard: id, Node: peer.ID}] })
 		deleted, err := deleteOrphans(ctx, storageClient, peer, orphans)
-		err = cmp.Or(err, storageClient.EraseJournal(ctx, peer), search.keptCopyErrors[peer.ID])
+		// A kept copy must not hide another failure; see IsKeptCopyFailure.
+		err = cmp.Or(err, storageClient.EraseJournal(ctx, peer), search.getNodeError(peer.ID))
 		mutex.Lock()
 		defer mutex.Unlock()
 		results[peer.ID] = newSweepResult(len(deleted), err)
@@ -153,10 +164,23 @@ type orphanSearch struct {
 	mutex          sync.Mutex
 	isOrphan       map[shardFile]bool
 	keptCopyErrors map[topology.NodeID]error
+	// isOmitted marks the nodes of keptCopyErrors that a query has omitted, which may still have orphans.
+	isOmitted map[topology.NodeID]bool
 }
 
 func newOrphanSearch(callTablet func(context.Context, tablet.ID, orphanQuery) ([]shardFile, error)) *orphanSearch {
-	return &orphanSearch{callTablet: callTablet, startedAt: time.Now(), isOrphan: map[shardFile]bool{}, keptCopyErrors: map[topology.NodeID]error{}}
+	return &orphanSearch{
+		callTablet: callTablet, startedAt: time.Now(),
+		isOrphan: map[shardFile]bool{}, keptCopyErrors: map[topology.NodeID]error{}, isOmitted: map[topology.NodeID]bool{},
+	}
+}
+
+// getNodeError returns the kept copy of node, if any, once the search has ended.
+func (search *orphanSearch) getNodeError(node topology.NodeID) error {
+	if search.isOmitted[node] {
+		return fmt.Errorf("omitted some tablets after %s: %w", failedNodeSearchTimeout, search.keptCopyErrors[node])
+	}
+	return search.keptCopyErrors[node]
 }
 
 // findOrphans records the orphans that the other tablets have confirmed, even if one tablet fails.
@@ -203,7 +227,10 @@ func (search *orphanSearch) queryTablet(ctx context.Context, tabletID tablet.ID,
 	if time.Since(search.startedAt) > failedNodeSearchTimeout {
 		// The sweeps of those nodes fail anyway, and each of their copies may cost copyVerificationTimeout.
 		search.mutex.Lock()
-		query = query.filterFiles(func(file shardFile) bool { return search.keptCopyErrors[file.Node] == nil })
+		query = query.filterFiles(func(file shardFile) bool {
+			search.isOmitted[file.Node] = search.keptCopyErrors[file.Node] != nil
+			return !search.isOmitted[file.Node]
+		})
 		search.mutex.Unlock()
 		if len(query.Shards) == 0 {
 			return nil
@@ -343,7 +370,7 @@ func (c *controller) selectRedundantCopies(ctx context.Context, query orphanQuer
 		calls.Go(func() error {
 			if err := c.verifyOriginal(ctx, candidate); err != nil {
 				// The error drops the kind of err, which the router could attribute to this tablet's leader.
-				return errKeptCopy.Errorf("kept a copy of shard %s, because the verification of its original on node %s has failed: %s",
+				return errKeptCopy.Errorf(keptCopyPrefix+"%s, because the verification of its original on node %s has failed: %s",
 					candidate.file.Shard, candidate.original.Peer.Address, err.Error())
 			}
 			mutex.Lock()

@@ -53,6 +53,8 @@ func TestKeptCopiesInManyTabletsFailOnlyTheSweepsOfTheirNodes(t *testing.T) {
 		search, err := searchSlowCopies(t, true)
 		require.NoError(t, err)
 		require.Equal(t, []topology.NodeID{2, 3}, slices.Sorted(maps.Keys(search.keptCopyErrors)))
+		require.ErrorContains(t, search.getNodeError(2), "omitted some tablets")
+		require.NoError(t, search.getNodeError(1))
 		require.Len(t, search.isOrphan, 1024)
 		for file := range search.isOrphan {
 			require.EqualValues(t, 1, file.Node)
