@@ -48,6 +48,7 @@ func TestConversionCostIsWithinBound(t *testing.T) {
 		cluster := startCluster(t, "--parity-basis", string(basis), "--tablets", "2")
 		objects := cluster.putObjects("rows/", slices.Repeat([]int64{24 * mebibyte}, costRowCount/2))
 		cluster.waitUntilHealthy()
+		cluster.collectAbandonedRows()
 		nodes := cluster.readManifest().Nodes
 		originalShards := snapshotDataShards(t, nodes)
 		require.GreaterOrEqual(t, len(originalShards), 12)

@@ -58,6 +58,7 @@ func TestScrubRepairsDamagedShards(t *testing.T) {
 	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) {
 		cluster := startFaultCluster(t, "--parity-basis", string(basis), "--profile", "12+3", "--repair-delay", "1h")
 		objects := cluster.putObjects("objects/", []int64{12 * mebibyte})
+		cluster.collectAbandonedRows()
 		cluster.waitUntilHealthy()
 		dataShards, parityShards := cluster.listVolumeShards()
 		damagedShards := []nodeShard{dataShards[0], dataShards[1], parityShards[0]}
@@ -83,6 +84,7 @@ func TestMergeKeepsOldParityUntilNewLayoutIsComplete(t *testing.T) {
 	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) {
 		cluster := startFaultCluster(t, "--parity-basis", string(basis), "--profile", "12+3", "--repair-delay", "1h")
 		objects := cluster.putObjects("objects/", []int64{12 * mebibyte})
+		cluster.collectAbandonedRows()
 		dataShards, _ := cluster.listVolumeShards()
 		dataShards = slices.DeleteFunc(dataShards, func(entry nodeShard) bool { return entry.isGateway })
 

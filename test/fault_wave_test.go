@@ -33,6 +33,7 @@ func TestThrottledSplitCanBePausedCancelledAndReversed(t *testing.T) {
 		cluster := startFaultCluster(t, "--parity-basis", string(basis), "--profile", "12+3", "--chunk-size", "64KiB",
 			"--tablets", "1", "--conversion-cap", "0.1%", "--repair-delay", "1h")
 		objects := cluster.putObjects("objects/", slices.Repeat([]int64{6 * mebibyte}, 20))
+		cluster.collectAbandonedRows()
 		sumShardBytes := func() int64 { return sumAllocatedBytes(listShardFiles(t, cluster.readManifest().Nodes...)) }
 		wideShardBytes := sumShardBytes()
 		requireWideLayout := func() {
