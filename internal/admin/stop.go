@@ -89,12 +89,14 @@ func (client *Client) probeSelection(ctx context.Context, selected selection) (s
 }
 
 func (client *Client) checkStop(ctx context.Context, selected selection) (*StopReport, error) {
+	startedAt := time.Now()
 	// Every node is probed first, so a restart that the map has missed counts too.
 	silent, err := client.listSilentNodes(ctx)
 	if err != nil {
 		return nil, err
 	}
-	health, err := callRoot(ctx, client, coordinator.GetReport, time.Minute)
+	// A reply from before startedAt may be that of a process whose node is up again with an empty disk.
+	health, err := callRoot(ctx, client, coordinator.GetReport, time.Since(startedAt))
 	if err != nil {
 		return nil, err
 	}
