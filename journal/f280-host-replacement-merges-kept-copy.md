@@ -9,5 +9,6 @@
   No placement can have that tolerance yet, so a move gives its destination the profile of its sources, without `IsNarrowed`. Deleted bytes can therefore still be removed.
 - **Cost.** No record tells a removed rack or host from one that never existed. So such volumes and their copies stay narrow until the next `convert` in every cluster that is one rack or host short of their tolerance, such as 2 racks for 6+3.
 - **Limit.** The merge goes ahead if the cluster is two racks or hosts short, or if a `convert` to the wider profile has lifted the exemption.
+  `TestRestoredVolumeKeepsItsProfileUntilRemovedDomainsAreReplaced` is expected to fail for two.
 - **Tests.** `TestDestinationRegainsHostToleranceAfterAHostReplacement`, `TestSourceKeepsItsProfileUntilARemovedDomainIsReplaced` and `TestMoveKeepsTheProfileOfASourceThatAwaitsAReplacedRack` failed before.
   `TestRestoredVolumeOnOneHostIsMerged` bounds the cost.
