@@ -7,5 +7,7 @@
   It also ended once the root's replica listed the new names.
 - **Fix.** The registration already sets `HasWorkingDisk` for a node that loses its name to a known one. Such a voter keeps the whole repair delay, with or without a map, unless an operator has removed it.
 - **Cost.** A cold start waits for the repair delay or `declare-lost` if it needs voters that were replaced while draining, or by a known node.
-- **What remains.** A voter whose last recorded state is a failed disk still counts as replaced, whichever node takes its name. New nodes with the names of late voters are described in F193.
-- **Test.** `TestVoterWithWorkingDiskDoesNotCountAsReplaced`, which failed before.
+- **Failed disks.** At first, a voter whose last recorded state was a failed disk still counted as replaced. A sync of 10 s causes that state, so such a disk can return with its writes.
+  If a known node takes its name, the record now keeps its `DownReason`, and the voter keeps the whole delay. The disk still counts as a failure in the cohort's history. No field was added.
+- **What remains.** New nodes with the names of late voters are described in F193.
+- **Tests.** `TestVoterWithWorkingDiskDoesNotCountAsReplaced` and `TestNodeThatLosesItsNameToAKnownNodeMayReturnWithItsDisk`, which failed before.

@@ -176,7 +176,7 @@ type Node struct {
 	Epoch uint64 `cbor:"3,keyasint"`
 	// ReturnCount counts the times that the node has come back up without a new epoch.
 	ReturnCount uint64 `cbor:"5,keyasint,omitempty"`
-	// DownReason is zero unless the node is down, lost, or has been removed as dead.
+	// DownReason is zero unless the node is down, lost, has been removed as dead, or has lost its name to a known node while its disk had failed.
 	DownReason DownReason `cbor:"4,keyasint,omitempty"`
 	Intent     NodeIntent `cbor:"20,keyasint,omitzero"`
 	// UnconfirmedLabels is nil unless the node's configuration has another rack or cohort than this record. Only an
@@ -284,4 +284,10 @@ func (current *Map) LocateSources(volume *metadata.Volume) []storage.Location {
 		}
 	}
 	return sources
+}
+
+// MayReturnWithDisk reports whether the node has only lost its name, as to a known node that was renamed. Its disk may hold the
+// latest writes, even after a failed check.
+func (node Node) MayReturnWithDisk() bool {
+	return (node.HasWorkingDisk || node.State == NodeReplaced && node.DownReason == DiskFailed) && !node.Intent.IsRemoved
 }

@@ -47,17 +47,14 @@ func (resolver *addressResolver) isReplacedVoter(clusterMap *cluster.Map, id top
 		return resolver.isReplacedRootMember(id)
 	}
 	node := clusterMap.Nodes[id]
-	return node.State == cluster.NodeReplaced && !mayReturnWithDisk(node)
+	return node.State == cluster.NodeReplaced && !node.MayReturnWithDisk()
 }
-
-// mayReturnWithDisk reports whether node has only lost its name, as to a known node that was renamed. Its disk may hold the latest writes.
-func mayReturnWithDisk(node cluster.Node) bool { return node.HasWorkingDisk && !node.Intent.IsRemoved }
 
 // isReplacedRootMember reports whether another node runs under the name of the node id, which is what makes a node cluster.NodeReplaced.
 // A server with another name is no evidence, even at that node's address: the node may be starting elsewhere, and hold the latest writes.
 func (resolver *addressResolver) isReplacedRootMember(id topology.NodeID) bool {
 	storedMap := resolver.storedMap.Load()
-	if storedMap == nil || mayReturnWithDisk(storedMap.Nodes[id]) {
+	if storedMap == nil || storedMap.Nodes[id].MayReturnWithDisk() {
 		return false
 	}
 	for _, value := range resolver.identities.Range {

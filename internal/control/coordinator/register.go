@@ -181,10 +181,15 @@ func (editor mapEditor) claimName(holders map[string]cluster.Node, info cluster.
 			node.Rack, node.Cohort = other.Rack, other.Cohort
 			node.HasLostStorageRole = (other.HasLostStorageRole || other.HasRole(config.RoleStorage)) && !other.Intent.IsDraining
 		}
-		editor.updateNode(other, cluster.Node{
+		replaced := cluster.Node{
 			NodeInfo: other.NodeInfo, State: cluster.NodeReplaced, Epoch: other.Epoch, ReturnCount: other.ReturnCount,
 			HasWorkingDisk: (isKnown || other.Intent.IsDraining) && other.DownReason != cluster.DiskFailed,
-		})
+		}
+		if isKnown && other.DownReason == cluster.DiskFailed {
+			// The disk counts as a failure, but no new one has replaced it; see cluster.Node.MayReturnWithDisk.
+			replaced.DownReason = cluster.DiskFailed
+		}
+		editor.updateNode(other, replaced)
 	}
 	if holders[node.Name].ID == node.ID {
 		delete(holders, node.Name)
