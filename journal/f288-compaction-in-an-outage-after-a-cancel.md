@@ -11,4 +11,5 @@
   Moves of those rows fail, and with them `gc --wait`, while the usable nodes give no profile that tolerance. The return, replacement or removal of the lost nodes ends that.
   An outage no longer lets the volumes of [F262](f262-narrowed-volume-is-not-merged.md) merge.
 - **Tests.** `TestSourceToleranceOfACancelledSplitOutlastsAnOutage` and `TestMergeThatWouldEndRackToleranceStaysRefusedInAnOutage` failed before.
-- **Untraced.** In two similar outages, `status` reported a failed move with "corrupt" chunks, although none had been corrupted. The objects that were checked afterwards were readable.
+- **"Corrupt" in `status`.** In two similar outages, a failed move reported corrupt chunks, although none had been corrupted. A repair that rebuilds only narrow rows leaves holes at the undecodable blocks,
+  and `describeFailure` in `storage/reconstruct.go` counts those as corrupt in its message. No shard is marked as damaged, and a scrub passes after the rack's return.

@@ -56,7 +56,7 @@ func (m *mover) moveRow(ctx context.Context, row packing.Row, openTarget int) ([
 	move := metadata.Move{VolumeCreatedAt: volume.CreatedAt, IsPartial: row.IsPartial}
 	var memberErr error
 	for index, outcome := range result.Members {
-		memberErr = cmp.Or(memberErr, m.handleReadOutcome(ctx, members[index], outcome))
+		memberErr = cmp.Or(memberErr, m.handleReadOutcome(ctx, members[index], &sources[members[index].Extent.Volume].Volume, outcome))
 		if outcome.Extent != nil {
 			move.Members = append(move.Members, metadata.MovedMember{Member: members[index], NewExtent: *outcome.Extent})
 		}
@@ -267,10 +267,14 @@ func (m *mover) acquireBuilder() (cluster.Node, error) {
 	return builder, nil
 }
 
-// handleReadOutcome reports the damage that the builder has met. It returns the failure of a member that is still live.
-func (m *mover) handleReadOutcome(ctx context.Context, member metadata.Member, outcome pack.MemberResult) error {
-	for _, source := range outcome.CorruptSources {
-		if _, err := m.reportDamage(ctx, DamageReport{Extent: member.Extent, ShardNumber: source.Number}); err != nil {
+// errSourceShardsChanged is no failure. The next pass reads the current shards.
+var errSourceShardsChanged = errors.New("the shards of a source volume have changed during a move")
+
+// handleReadOutcome reports the damage that the builder has met. It returns the failure of a member that is still live, or
+// errSourceShardsChanged if its volume no longer has the shards of source, because the builder takes a deleted file for a corrupt one.
+func (m *mover) handleReadOutcome(ctx context.Context, member metadata.Member, source *metadata.Volume, outcome pack.MemberResult) error {
+	for _, corrupt := range outcome.CorruptSources {
+		if _, err := m.reportDamage(ctx, DamageReport{Extent: member.Extent, ShardNumber: corrupt.Number}); err != nil {
 			return err
 		}
 	}
@@ -278,9 +282,20 @@ func (m *mover) handleReadOutcome(ctx context.Context, member metadata.Member, o
 	if failure == nil {
 		return nil
 	}
-	isLive, err := tablet.View(ctx, m.leader, func(reader tablet.Reader) (bool, error) { return metadata.IsExtentLive(reader, member.Extent) })
-	if err != nil || !isLive {
+	current, err := tablet.View(ctx, m.leader, func(reader tablet.Reader) (*metadata.Volume, error) {
+		if isLive, err := metadata.IsExtentLive(reader, member.Extent); err != nil || !isLive {
+			return nil, err
+		}
+		volume, err := metadata.ReadVolume(reader, member.Extent.Volume)
+		return &volume.Volume, err
+	})
+	if err != nil || current == nil {
 		return err
+	}
+	// The record's version also changes with each scrub and damage report, which must not postpone a real failure.
+	isSameShard := func(a, b metadata.Shard) bool { return a.Number == b.Number && a.Node == b.Node }
+	if !slices.EqualFunc(source.ListCommittedShards(), current.ListCommittedShards(), isSameShard) {
+		return errSourceShardsChanged
 	}
 	if errkind.GetKind(failure) == errkind.Corrupt {
 		m.stateMutex.Lock()
