@@ -54,7 +54,7 @@ type Volume struct {
 	HasHadUndecodableBlocks bool `cbor:"22,keyasint,omitempty"`
 	// IsNarrowed is true if the volume was created with another profile than its policy, usually for lack of nodes or racks, or has
 	// entered a cohort with a stricter one, and still has that profile. It then follows a frozen policy too.
-	// It is false in the destination of a move that keeps the rack or host tolerance of a split which a restore has undone.
+	// It is false in the destination of a move that keeps the rack or host tolerance of a split which was cancelled, or undone by a restore.
 	IsNarrowed bool `cbor:"25,keyasint,omitempty"`
 	// HasLostRows is true if a restore has taken rows that are no longer stored off the live list. Usage.LogicalBytes still counts them.
 	HasLostRows bool `cbor:"30,keyasint,omitempty"`

@@ -90,7 +90,7 @@ func (d *decision) beginDrain(slots []placement.Node) Step {
 	return d.beginMove(metadata.DrainMove, slots)
 }
 
-// isMergeBlockedByRestore reports whether only a restore requires the host tolerance that no slots can give target. The merge
+// isMergeBlockedByRestore reports whether only a restore or a cancelled split requires the host tolerance that no slots can give target. The merge
 // then needs more hosts or another wave, and relocates the volume itself.
 func (d *decision) isMergeBlockedByRestore(target erasure.Profile) bool {
 	return isMerge(d.Profile, target) && !d.Map.RequiresHostTolerance(target) && d.checkHostTolerance(target, d.listSlots()).Reason != ""

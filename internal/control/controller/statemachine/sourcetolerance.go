@@ -28,8 +28,8 @@ func GetSourceTolerance(clusterMap *cluster.Map, state *metadata.VolumeState) (t
 	d := decision{Environment: Environment{Map: clusterMap}, VolumeState: *state}
 	tolerance.Domain, tolerance.Profile = d.getProtectedDomain()
 	policy, isRestored := clusterMap.GetPolicyProfile(state.ListSlotNodes()), clusterMap.Restore.Epoch > 0
-	isExempt := d.isExemptFromPolicy() ||
-		isRestored && (d.hasRestoredSplitParity() || d.hasUndoneSplit(policy) || d.keepsRestoredHostTolerance(policy))
+	isExempt := d.isExemptFromPolicy() || d.keepsRestoredHostTolerance(policy) ||
+		isRestored && (d.hasRestoredSplitParity() || d.hasUndoneSplit(policy))
 	tolerance.BlocksMerge = isExempt && tolerance.Domain > clusterMap.GetRequiredDomain(policy)
 	if !tolerance.BlocksMerge && d.getExemptDomain() != placement.NodeDomain {
 		tolerance.BlocksMerge, tolerance.KeepsProfile = true, true
@@ -74,8 +74,19 @@ func (d *decision) getProtectedDomain() (placement.Domain, erasure.Profile) {
 // policy without IsNarrowed. A later wave of one of its cohorts overrides it.
 func (d *decision) keepsRestoredHostTolerance(profile erasure.Profile) bool {
 	isInActiveWave := func(entry metadata.Shard) bool { return d.Map.Wave.HasActiveCohort(d.Map.Nodes[entry.Node].Cohort) }
-	return d.Map.Restore.Epoch > 0 && d.Kind == metadata.PackedVolume && !d.IsNarrowed && lowersTolerance(d.Profile, profile) &&
-		(d.CreationWave == d.Map.Wave.ID || !d.ContainsShard(isInActiveWave))
+	return d.Kind == metadata.PackedVolume && !d.IsNarrowed && lowersTolerance(d.Profile, profile) &&
+		(d.CreationWave == d.Map.Wave.ID || !d.ContainsShard(isInActiveWave)) && (d.Map.Restore.Epoch > 0 || d.mayBeCopyFromCancelledSplit(profile))
+}
+
+// mayBeCopyFromCancelledSplit reports whether some cohort has the frozen policy of a cancelled split, or a policy that tolerates a
+// larger domain than profile, as it has once that split is repeated. A move can place its destination in any other cohort.
+func (d *decision) mayBeCopyFromCancelledSplit(profile erasure.Profile) bool {
+	for _, policy := range d.Map.Policies {
+		if policy.IsFrozen && lowersTolerance(d.Profile, policy.Profile) || d.Map.GetRequiredDomain(policy.Profile) > d.Map.GetRequiredDomain(profile) {
+			return true
+		}
+	}
+	return false
 }
 
 // isExemptFromPolicy reports whether a cancelled wave keeps the volume from being converted to its policy.
