@@ -1,10 +1,13 @@
 package statemachine_test
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/knownbug"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/placement"
@@ -58,4 +61,27 @@ func TestCopyInAnotherCohortKeepsTheHostToleranceOfACancelledSplit(t *testing.T)
 func TestPackedVolumeIsMergedIfNoOtherCohortExemptsIt(t *testing.T) {
 	m, _ := newOtherCohortCopyModel(t, cluster.Policy{Profile: wideProfile})
 	m.checkConvergence(wideProfile)
+}
+
+// Without BlocksMerge, a destination in the other cohort gets IsNarrowed, and that cohort's policy merges it.
+func TestMoveBlocksAMergeByALessTolerantCohort(t *testing.T) {
+	m, _ := newThreeDomainModel(t, placement.HostDomain)
+	for _, node := range m.nodes {
+		if !slices.Contains(m.record.ListSlotNodes(), node.ID) {
+			node.Cohort = otherCohortName
+		}
+	}
+	m.syncMaps(cluster.NodeDown)
+	next := m.rootMap.Config
+	next.Policies = map[string]cluster.Policy{cohortName: {Profile: narrowProfile}, otherCohortName: {Profile: wideProfile}}
+	m.publishConfig(next)
+	m.cachedMap = m.rootMap
+	require.Equal(t, placement.NodeDomain, m.cachedMap.GetRequiredDomain(wideProfile))
+	require.Equal(t, placement.HostDomain, m.cachedMap.GetRequiredDomain(narrowProfile))
+	require.Equal(t, placement.HostDomain, m.getSourceTolerance().Domain)
+	var violation error
+	if !m.getSourceTolerance().BlocksMerge {
+		violation = errors.New("BlocksMerge is false for a host-tolerant source, although another cohort's policy is not host tolerant")
+	}
+	knownbug.ExpectFailure(t, "F309", violation)
 }
