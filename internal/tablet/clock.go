@@ -61,6 +61,11 @@ func (transaction *Transaction) GetTime() time.Time {
 	return transaction.time
 }
 
+// GetConfirmedTime returns the time of a transaction. Unlike that of GetClock, it is not behind after a suspension.
+func (leader *Leader) GetConfirmedTime(ctx context.Context) (time.Time, error) {
+	return Update(ctx, leader, RequestID{}, "", func(transaction *Transaction) (time.Time, error) { return transaction.GetTime(), nil })
+}
+
 func (host *Host) runClockSampler() {
 	hasWarned := false
 	var requests []timeRequest

@@ -54,6 +54,12 @@ func (c *controller) collectGarbage(ctx context.Context) {
 		}
 		collectedAt = now
 		clusterTime := c.leader.GetClock().GetTime()
+		// A time that is behind only postpones a background collection, but a request would finish without its latest deletions.
+		if isRequested {
+			if clusterTime, err = c.leader.GetConfirmedTime(ctx); err != nil {
+				return err
+			}
+		}
 		if servedSince.IsZero() {
 			servedSince = clusterTime
 		}

@@ -195,7 +195,11 @@ func (m *mover) runRequestedPasses(ctx context.Context, epoch uint64) (failure s
 	m.stateMutex.Lock()
 	clear(m.unreadableMembers)
 	m.stateMutex.Unlock()
-	policy := packing.NewRequestedPolicy(m.cluster.GetMap().Settings, m.leader.GetClock().GetTime())
+	now, err := m.leader.GetConfirmedTime(ctx)
+	if err != nil {
+		return "", err
+	}
+	policy := packing.NewRequestedPolicy(m.cluster.GetMap().Settings, now)
 	var streak FailureStreak
 	failedPassCount := 0
 	for {
