@@ -8,3 +8,6 @@
 - **Fix.** After their uploads these tests call `collectAbandonedRows`. It runs `gc --no-pack` only if the shard files have more blocks than `status` reports, so any other run is unchanged.
   No assertion or limit has changed.
 - **Test.** With that overlay, the changed tests pass.
+- **Review.** `countStoredBlocks` failed on a file that was deleted after the listing, such as `disk-check.tmp`, and panicked on a file that a running write had extended only by its entries.
+  `TestCountStoredBlocksAcceptsDeletedAndPartlyWrittenFiles` covers both.
+- **Not changed.** `TestStorageOverheadOfLargeObjects` also fails on an abandoned row. It does not call `collectAbandonedRows`, which would hide a gateway that writes every row twice.

@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io/fs"
 	"net/http"
 	"os"
@@ -221,9 +222,14 @@ func countStoredBlocks(t *testing.T, files []regularFile) (blockCount int64) {
 	const entrySize, segmentSize = 16, 257 * shard.BlockSize
 	for _, file := range files {
 		content, err := os.ReadFile(file.path)
+		// A listed file may be gone, such as the temporary file of the periodic disk check.
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
 		require.NoError(t, err)
 		for segment := range slices.Chunk(content, segmentSize) {
-			for entry := range slices.Chunk(segment[:shard.BlockSize], entrySize) {
+			// A running write stores its entries before its blocks, so the file may end within a checksum page.
+			for entry := range slices.Chunk(segment[:min(len(segment), shard.BlockSize)], entrySize) {
 				if [entrySize]byte(entry) != [entrySize]byte{} {
 					blockCount++
 				}
