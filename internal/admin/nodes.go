@@ -179,7 +179,8 @@ func (client *Client) RemoveNodes(ctx context.Context, selector cluster.NodeSele
 		if err == nil && preview.Refusals.VolumeCount > 0 {
 			err = errkind.Conflict.Errorf("without these nodes, %s", describeRefusals(preview.Refusals, "cannot be decoded"))
 		}
-		if reasons := listToleranceObstacles(selected.Map, selected.PreviewNodes(selected.listIDs(), cluster.NewDrainChange(false))); err == nil && len(reasons) > 0 {
+		probed := selected.PreviewSilentNodes(silent)
+		if reasons := listToleranceObstacles(probed, probed.OmitNodes(selected.listIDs())); err == nil && len(reasons) > 0 {
 			err = errkind.Conflict.Errorf("the removal is refused: %s", joinReasons(reasons))
 		}
 		return err

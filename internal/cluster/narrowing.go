@@ -125,11 +125,15 @@ func (current *Map) selectTolerantProfile(profiles []erasure.Profile, domain pla
 }
 
 // CheckRequiredDomains names the first cohort whose new volumes survive the loss of a rack or a host only on the nodes of previous.
+// It also fails if checkSilentHosts does.
 func (current *Map) CheckRequiredDomains(previous *Map) error {
 	for _, cohort := range slices.Sorted(maps.Keys(current.CountCohortNodes())) {
 		profile := current.GetPolicy(cohort).Profile
 		if domain := previous.GetRequiredDomain(profile); current.GetRequiredDomain(profile) < domain && len(current.GetCohortSize(cohort).Nodes) > 0 {
 			return errkind.Conflict.Errorf("new data of cohort %s, at %s, would not survive the loss of a %s: add nodes, or convert it to a narrower profile", cohort, profile, domain)
+		}
+		if err := current.checkSilentHosts(profile, previous, profile); err != nil && len(current.GetCohortSize(cohort).Nodes) > 0 {
+			return err
 		}
 	}
 	return nil

@@ -164,5 +164,5 @@ func (current *Map) selectCancellationProfile(cohort string) erasure.Profile {
 	if !isKnown {
 		domain = current.GetRequiredDomain(target)
 	}
-	return current.narrowProfile(previous, target, domain)
+	return current.OmitNodes(current.listDiscountedNodes(previous, current, target)).narrowProfile(previous, target, domain)
 }

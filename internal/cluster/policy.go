@@ -285,6 +285,9 @@ func (current *Map) validateWave(request WaveRequest) error {
 		if tolerated := GetAttainableDomain(nodes, previous); tolerated > domain {
 			return newDomainError(nodes, tolerated, previous, request.Profile)
 		}
+		if err := current.checkSilentHosts(request.Profile, current, previous); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/erasure"
 	"restripe/internal/placement"
 )
 
@@ -160,47 +158,25 @@ func (baseline hostBaseline) narrowPolicies(next *cluster.Map, isSilent func(clu
 	merged := previewAddresses(next, baseline.presumedAddresses)
 	err := merged.NarrowPolicies(previous)
 	if err == nil {
-		err = narrowWithoutNodes(previous, merged, listSilentNodesOfUnchangedHosts(previous, merged, next, isSilent))
+		err = narrowWithoutNodes(previous, merged, merged.ListNodesOfUnchangedHosts(previous, func(node cluster.Node) bool { return isSilent(next.Nodes[node.ID]) }))
 	}
 	next.Policies = merged.Policies
 	return err
 }
 
-// listSilentNodesOfUnchangedHosts returns the silent nodes of next whose hosts have the same storage nodes in previous and merged.
-func listSilentNodesOfUnchangedHosts(previous, merged, next *cluster.Map, isSilent func(cluster.Node) bool) (ids []topology.NodeID) {
-	changedHosts := map[string]bool{}
-	for id, node := range merged.Nodes {
-		if former := previous.Nodes[id]; former.GetHost() != node.GetHost() || former.IsPermanent() != node.IsPermanent() {
-			changedHosts[getHostName(former)], changedHosts[getHostName(node)] = true, true
-		}
-	}
-	for id, node := range merged.Nodes {
-		if isSilent(next.Nodes[id]) && !changedHosts[getHostName(node)] {
-			ids = append(ids, id)
-		}
-	}
-	slices.Sort(ids)
-	return ids
-}
-
 // narrowWithoutNodes repeats next.NarrowPolicies(previous) for each cohort that it has left host tolerant. Both maps omit as many of
 // ids as the host tolerance of previous can spare, because those nodes may prove to be on a host that counts already.
 func narrowWithoutNodes(previous, next *cluster.Map, ids []topology.NodeID) error {
-	omitNodes := func(clusterMap *cluster.Map, count int) *cluster.Map {
-		return clusterMap.PreviewNodes(ids[:count], cluster.NewDrainChange(false))
-	}
 	for cohort := range next.CountCohortNodes() {
 		profile := next.GetPolicy(cohort).Profile
-		// Hosts that hold two stripes hold one even if each of them counts twice.
-		doubled := erasure.Profile{DataCount: profile.DataCount + profile.GetWidth(), ParityCount: profile.ParityCount}
 		isNarrowed := profile.DataCount < previous.GetPolicy(cohort).Profile.DataCount
-		if len(ids) == 0 || isNarrowed || next.GetRequiredDomain(profile) != placement.HostDomain || next.RequiresHostTolerance(doubled) {
+		if len(ids) == 0 || isNarrowed || !next.MayOverstateHostTolerance(profile) {
 			continue
 		}
-		count := sort.Search(len(ids), func(index int) bool { return !omitNodes(previous, index+1).RequiresHostTolerance(profile) })
-		reduced := omitNodes(next, count)
+		spareIDs := previous.ListSpareNodes(ids, profile)
+		reduced := next.OmitNodes(spareIDs)
 		reduced.Wave = cluster.Wave{}
-		if err := reduced.NarrowPolicies(omitNodes(previous, count)); err != nil {
+		if err := reduced.NarrowPolicies(previous.OmitNodes(spareIDs)); err != nil {
 			return err
 		}
 		policy := reduced.GetPolicy(cohort)
