@@ -6,7 +6,7 @@
 - **Fix.** For the records of an earlier process, a missing file is a failed replay, so the journal retains them as it does for a damaged file.
   They leave when a start finds the file, when the shard is deleted or its file is created again, or when all of their blocks have been punched.
   Reads and audits see a missing file as before, so a node whose directory was emptied starts and is repaired. A client's write cannot create the file.
-  The listing of all tablets includes such shards, so that a sweep deletes the orphans among them.
+  A sweep's listing includes such shards, so that it deletes the orphans among them. At first every listing of all tablets did, which caused [F307](f307-journaled-shards-permit-release.md).
 - **Rejected.** A refusal to start would need a manual step after each replacement of a disk. Discarding the records in `EraseJournal` would lose them too, because every restart causes a sweep.
 - **Cost.** Until the shard is rebuilt or its journaled blocks are freed, the node's sweeps fail, `status` warns and `gc --wait` exits with 1. Each retry reads the journal.
   A deletion now checkpoints the shard's records before it removes the file, so that a crash leaves none without a file. That syncs the file once more.

@@ -145,6 +145,7 @@ func (client *Client) DeleteShard(ctx context.Context, location Location) error 
 }
 
 // ListShards returns the shard files that a node holds for the volumes of one tablet, or of shardstore.AllTablets.
+// For a sweep, which passes shardstore.AllTablets and a ctx of WithRootLineage, it adds the shards that exist only in the journal.
 func (client *Client) ListShards(ctx context.Context, peer topology.Peer, tabletID uint32) ([]shard.ID, error) {
 	return listMethod.Call(ctx, client.rpc, peer, listRequest{TabletID: tabletID, RootLineage: getRootLineage(ctx)})
 }

@@ -361,6 +361,9 @@ func (service *Service) listShards(_ context.Context, request listRequest) ([]sh
 		if err := service.lineage.admitCall(request.RootLineage); err != nil {
 			return nil, err
 		}
+		if request.TabletID == shardstore.AllTablets {
+			return service.store.ListSweepCandidates()
+		}
 	}
 	return service.store.ListShards(request.TabletID)
 }

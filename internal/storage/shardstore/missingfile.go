@@ -3,6 +3,7 @@ package shardstore
 import (
 	"errors"
 	"io/fs"
+	"slices"
 
 	"restripe/internal/shard"
 )
@@ -65,6 +66,13 @@ func (journal *journal) isAwaitingFile(id shard.ID) bool {
 	}
 	exists, err := journal.store.HasShardFile(id)
 	return err == nil && !exists
+}
+
+// ListSweepCandidates returns all shard files, and then the shards that exist only in the journal, so that a sweep deletes
+// the orphans among both. The result does not show that a file exists.
+func (store *Store) ListSweepCandidates() ([]shard.ID, error) {
+	ids, err := store.ListShards(AllTablets)
+	return append(ids, slices.DeleteFunc(store.journal.listMissingShards(), func(id shard.ID) bool { return slices.Contains(ids, id) })...), err
 }
 
 // listMissingShards returns the shards whose replay has found no file. It accepts a nil journal.

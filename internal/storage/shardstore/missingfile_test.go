@@ -58,12 +58,14 @@ func TestRecordsOfAMissingFileLeaveTheJournal(t *testing.T) {
 			fileSystem := memfs.New()
 			store := openStore(t, crashWithJournaledWrites(t, fileSystem))
 			// A sweep deletes only what is listed.
-			ids, err := store.ListShards(shardstore.AllTablets)
+			ids, err := store.ListSweepCandidates()
 			require.NoError(t, err)
 			require.Equal(t, []shard.ID{dataID}, ids)
-			ids, err = store.ListShards(dataID.Volume.GetTablet())
-			require.NoError(t, err)
-			require.Empty(t, ids)
+			for _, tabletID := range []uint32{shardstore.AllTablets, dataID.Volume.GetTablet()} {
+				ids, err = store.ListShards(tabletID)
+				require.NoError(t, err)
+				require.Empty(t, ids)
+			}
 
 			require.NoError(t, changeShard(store))
 			require.NoError(t, store.EraseJournal())

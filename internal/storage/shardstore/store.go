@@ -161,13 +161,9 @@ func (store *Store) Delete(id shard.ID) error {
 // AllTablets makes ListShards return every shard. It is the ID of the root tablet, which has no volumes.
 const AllTablets = 0
 
-// ListShards returns the shards of the tablet's volumes, ordered by volume and number.
-// With AllTablets it includes those that exist only in the journal, so that a sweep deletes the orphans among them.
+// ListShards returns the shard files of the tablet's volumes, ordered by volume and number.
 func (store *Store) ListShards(tabletID uint32) ([]shard.ID, error) {
 	ids, err := store.listAllShards()
-	if tabletID == AllTablets {
-		ids = append(ids, slices.DeleteFunc(store.journal.listMissingShards(), func(id shard.ID) bool { return slices.Contains(ids, id) })...)
-	}
 	ids = slices.DeleteFunc(ids, func(id shard.ID) bool { return tabletID != AllTablets && id.Volume.GetTablet() != tabletID })
 	slices.SortStableFunc(ids, func(left, right shard.ID) int {
 		return cmp.Or(cmp.Compare(left.Volume, right.Volume), cmp.Compare(left.Number, right.Number))
