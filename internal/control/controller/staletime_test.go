@@ -17,6 +17,7 @@ func TestRequestedCollectionCorrectsASuspendedClockFirst(t *testing.T) {
 	root := &stubRoot{}
 	c, _ := startConfirmedController(t, root)
 	c.index = newVolumeIndex(bulkLimiter{t.Context(), c.limits.bulkSlots})
+	c.mover = newMover(c)
 	root.delta.Store(&cluster.Delta{Version: 1, Config: &cluster.Config{FormatVersion: cluster.FormatVersion, CollectionEpoch: 1, CollectionRequestedAt: time.Now()}})
 	_, err := c.cluster.SyncMap(t.Context())
 	require.NoError(t, err)
