@@ -382,6 +382,11 @@ func (service *Service) inspectShard(ctx context.Context, request inspectRequest
 	var report inspectReport
 	err := service.scheduler.RunOperation(ctx, func() (err error) {
 		report.Allocated, report.WithoutChecksums, err = service.store.InspectAllocation(request.Shard)
+		// No repair rebuilds a missing shard without live rows, so only the caller's punch removes its records from the journal.
+		if request.IsSealing && len(report.Allocated) == 0 && report.Allocated.ComputeDigest() == request.ExpectedDigest {
+			report.Allocated = service.store.ListRetainedRanges(request.Shard)
+			report.WithoutChecksums = report.Allocated
+		}
 		return err
 	})
 	if err == nil && len(report.WithoutChecksums) == 0 && report.Allocated.ComputeDigest() == request.ExpectedDigest {

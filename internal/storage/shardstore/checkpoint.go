@@ -197,6 +197,7 @@ func (journal *journal) loadSegment(segment *journalSegment) error {
 		journal.addPendingReplayLocked(record)
 		segment.addRecord(record, cacheState{})
 	})
+	journal.maxLoadedBytes = max(journal.maxLoadedBytes, segment.endOffset)
 	journal.mutex.Lock()
 	defer journal.mutex.Unlock()
 	// The records that a damaged file has withheld could be replayed later, unless it is replaced.

@@ -1,10 +1,12 @@
 package shardstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
@@ -113,6 +115,22 @@ func (store *Store) InspectAllocation(id shard.ID) (allocated, withoutChecksums 
 		allocated, withoutChecksums, err = listDataRanges(file)
 	}
 	return allocated, withoutChecksums, wrapReadError("list blocks of shard", id, store.health.observeError(err))
+}
+
+// ListRetainedRanges returns the coalesced, unpunched blocks that the journal keeps because the shard's file is missing. They cannot be read.
+func (store *Store) ListRetainedRanges(id shard.ID) (retained shard.Ranges) {
+	if !store.journal.isAwaitingFile(id) {
+		return nil
+	}
+	var end int64
+	unpunched := slices.Values(store.journal.getPendingReplay(id).unpunched)
+	for _, blocks := range slices.SortedFunc(unpunched, func(left, right shard.Range) int { return cmp.Compare(left.Start, right.Start) }) {
+		if start := max(end, blocks.Start); start < blocks.GetEnd() {
+			end = blocks.GetEnd()
+			retained = retained.AppendRange(shard.Range{Start: start, Count: end - start})
+		}
+	}
+	return retained
 }
 
 func listDataRanges(file File) (ranges, withoutChecksums shard.Ranges, err error) {

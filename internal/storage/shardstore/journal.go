@@ -40,6 +40,8 @@ type journal struct {
 	directory    Directory
 	maxFileBytes int64
 	segments     [2]*journalSegment
+	// maxLoadedBytes is the largest size of the batches that an earlier process has left in a file. checkpointMutex guards it.
+	maxLoadedBytes int64
 
 	// mutex guards pending, pendingReplays and the shards of each segment.
 	mutex          sync.Mutex

@@ -55,6 +55,8 @@ func (journal *journal) retainRecords(segment *journalSegment, failed map[shard.
 func (journal *journal) copyRecords(target *journalSegment, records []journalRecord) error {
 	journal.appendMutex.Lock()
 	defer journal.appendMutex.Unlock()
+	// The process that wrote the records may have had a larger disk, and thus a larger maxFileBytes.
+	limitBytes := 2 * max(journal.maxFileBytes, min(journal.maxLoadedBytes, maxJournalFileBytes))
 	batch := &journalBatch{records: records, states: make([]cacheState, len(records))}
 	return journal.writeBatchLocked(batch, func(batchBytes int64) (*journalSegment, error) {
 		if err := journal.abandonDetachedFileLocked(target); err != nil {
@@ -67,7 +69,7 @@ func (journal *journal) copyRecords(target *journalSegment, records []journalRec
 			return nil, errJournalDetached
 		case target.needsLoad || target.needsReset && len(target.shards) > 0:
 			return nil, errors.New("the file awaits a checkpoint")
-		case target.endOffset+batchBytes > 2*journal.maxFileBytes:
+		case target.endOffset+batchBytes > limitBytes:
 			return nil, errJournalFull
 		case target.endOffset == 0 || target.needsReset:
 			return target, target.resetFile(journal.directory)

@@ -42,8 +42,11 @@ func (store *Store) writeBlocks(ctx context.Context, id shard.ID, ranges shard.R
 	}
 	defer store.writeLocks.lockRanges(id, ranges)()
 	// Unlike a repair, a client's write does not replace the journaled blocks, and can move to another volume.
-	if class == qos.ClassClient && store.journal.isAwaitingFile(id) {
-		return errFileMissing
+	if pending := store.journal.getPendingReplay(id); class == qos.ClassClient && pending.isFileMissing && !pending.isObsolete {
+		// A failed open, as with EMFILE, does not show that the file exists.
+		if exists, _ := store.HasShardFile(id); !exists {
+			return errFileMissing
+		}
 	}
 	if err := store.journal.prepareCreation(id); err != nil {
 		return err
