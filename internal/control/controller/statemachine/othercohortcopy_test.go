@@ -10,6 +10,7 @@ import (
 	"restripe/internal/base/knownbug"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/erasure"
 	"restripe/internal/placement"
 )
 
@@ -63,8 +64,8 @@ func TestPackedVolumeIsMergedIfNoOtherCohortExemptsIt(t *testing.T) {
 	m.checkConvergence(wideProfile)
 }
 
-// Without BlocksMerge, a destination in the other cohort gets IsNarrowed, and that cohort's policy merges it.
-func TestMoveBlocksAMergeByALessTolerantCohort(t *testing.T) {
+// newOtherCohortSourceModel returns a host-tolerant packed volume at 6+3 on 3 hosts. The nodes without a slot are in otherCohortName.
+func newOtherCohortSourceModel(t *testing.T, changeConfig func(*cluster.Config)) *model {
 	m, _ := newThreeDomainModel(t, placement.HostDomain)
 	for _, node := range m.nodes {
 		if !slices.Contains(m.record.ListSlotNodes(), node.ID) {
@@ -74,14 +75,53 @@ func TestMoveBlocksAMergeByALessTolerantCohort(t *testing.T) {
 	m.syncMaps(cluster.NodeDown)
 	next := m.rootMap.Config
 	next.Policies = map[string]cluster.Policy{cohortName: {Profile: narrowProfile}, otherCohortName: {Profile: wideProfile}}
+	changeConfig(&next)
 	m.publishConfig(next)
 	m.cachedMap = m.rootMap
 	require.Equal(t, placement.NodeDomain, m.cachedMap.GetRequiredDomain(wideProfile))
 	require.Equal(t, placement.HostDomain, m.cachedMap.GetRequiredDomain(narrowProfile))
 	require.Equal(t, placement.HostDomain, m.getSourceTolerance().Domain)
+	return m
+}
+
+// F309. Without BlocksMerge, a destination in the other cohort gets IsNarrowed, and that cohort's policy merges it.
+func TestMoveBlocksAMergeByALessTolerantCohort(t *testing.T) {
+	m := newOtherCohortSourceModel(t, func(*cluster.Config) {})
+	require.True(t, m.getSourceTolerance().BlocksMerge)
+}
+
+func TestMoveAllowsAMergeUnlessOnlyAnotherCohortIsLessTolerant(t *testing.T) {
+	for name, profiles := range map[string][2]erasure.Profile{
+		"both cohorts are wide":      {wideProfile, wideProfile},
+		"both cohorts are narrow":    {narrowProfile, narrowProfile},
+		"the other is host tolerant": {{DataCount: 3, ParityCount: 3}, narrowProfile},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newOtherCohortSourceModel(t, func(next *cluster.Config) {
+				next.Policies = map[string]cluster.Policy{cohortName: {Profile: profiles[0]}, otherCohortName: {Profile: profiles[1]}}
+			})
+			require.False(t, m.getSourceTolerance().BlocksMerge)
+		})
+	}
+}
+
+// F309. A cohort that has never been converted has no entry in Policies.
+func TestCopyKeepsTheHostToleranceOfACohortWithTheDefaultProfile(t *testing.T) {
+	m := newOtherCohortSourceModel(t, func(next *cluster.Config) {
+		next.Settings.DefaultProfile = narrowProfile
+		next.Policies = map[string]cluster.Policy{cohortName: {Profile: wideProfile}}
+	})
+	require.True(t, m.getSourceTolerance().BlocksMerge)
+	m.requireWait("too few hosts", true)
+}
+
+func TestMoveBlocksAMergeDuringTheWaveOfALessTolerantCohort(t *testing.T) {
+	m := newOtherCohortSourceModel(t, func(next *cluster.Config) {
+		next.Wave = cluster.Wave{ID: next.Wave.ID + 1, State: cluster.WaveRunning, Targets: map[string]erasure.Profile{otherCohortName: wideProfile}}
+	})
 	var violation error
 	if !m.getSourceTolerance().BlocksMerge {
-		violation = errors.New("BlocksMerge is false for a host-tolerant source, although another cohort's policy is not host tolerant")
+		violation = errors.New("BlocksMerge is false for a host-tolerant source while a wave converts another cohort to a profile that is not host tolerant")
 	}
 	knownbug.ExpectFailure(t, "F309", violation)
 }

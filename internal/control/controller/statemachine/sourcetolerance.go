@@ -2,6 +2,8 @@ package statemachine
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"restripe/internal/cluster"
 	"restripe/internal/erasure"
@@ -16,7 +18,8 @@ type SourceTolerance struct {
 	Domain, ReportedDomain placement.Domain
 	// Profile provides those domains. It differs from the volume's if they depend on held parity or on a repeated split.
 	Profile erasure.Profile
-	// BlocksMerge is true if the source is rack or host tolerant only because a restore or a cancelled wave keeps its policy from applying.
+	// BlocksMerge is true if the source is rack or host tolerant only because a restore or a cancelled wave keeps its policy from applying,
+	// or if the policy of another cohort would end the tolerance that its own provides.
 	BlocksMerge bool
 	// KeepsProfile is true if the source regains such a tolerance only with another rack or host, so no domain can select its
 	// destination's profile. It implies BlocksMerge.
@@ -34,6 +37,7 @@ func GetSourceTolerance(clusterMap *cluster.Map, state *metadata.VolumeState) (t
 	if !tolerance.BlocksMerge && d.getExemptDomain() != placement.NodeDomain {
 		tolerance.BlocksMerge, tolerance.KeepsProfile = true, true
 	}
+	tolerance.BlocksMerge = tolerance.BlocksMerge || d.hasLessTolerantCohort(policy, tolerance.Domain)
 	if !isRestored {
 		return tolerance
 	}
@@ -42,6 +46,21 @@ func GetSourceTolerance(clusterMap *cluster.Map, state *metadata.VolumeState) (t
 		tolerance.ReportedDomain, tolerance.Profile = domain, cluster.CombineProfiles(tolerance.Profile, profile)
 	}
 	return tolerance
+}
+
+// hasLessTolerantCohort reports whether a cohort's policy tolerates a smaller domain than both policy and sourceDomain. It is false
+// while an active wave selects such a cohort, because a destination that refuses its merge would keep that wave from finishing.
+func (d *decision) hasLessTolerantCohort(policy erasure.Profile, sourceDomain placement.Domain) (isFound bool) {
+	for cohort := range d.Map.CountCohortNodes() {
+		other := d.Map.GetPolicy(cohort).Profile
+		if lowersTolerance(policy, other) && d.Map.GetRequiredDomain(other) < min(sourceDomain, d.Map.GetRequiredDomain(policy)) {
+			if d.Map.Wave.HasActiveCohort(cohort) {
+				return false
+			}
+			isFound = true
+		}
+	}
+	return isFound
 }
 
 // getProtectedDomain exceeds the domain of the current layout only if the permanent nodes allow a new volume to match it, because
@@ -81,7 +100,13 @@ func (d *decision) keepsRestoredHostTolerance(profile erasure.Profile) bool {
 // mayBeCopyFromCancelledSplit reports whether some cohort has the frozen policy of a cancelled split, or a policy that tolerates a
 // larger domain than profile, as it has once that split is repeated. A move can place its destination in any other cohort.
 func (d *decision) mayBeCopyFromCancelledSplit(profile erasure.Profile) bool {
-	for _, policy := range d.Map.Policies {
+	policies := slices.Collect(maps.Values(d.Map.Policies))
+	for cohort := range d.Map.CountCohortNodes() {
+		if _, exists := d.Map.Policies[cohort]; !exists {
+			policies = append(policies, d.Map.GetPolicy(cohort))
+		}
+	}
+	for _, policy := range policies {
 		if policy.IsFrozen && lowersTolerance(d.Profile, policy.Profile) || d.Map.GetRequiredDomain(policy.Profile) > d.Map.GetRequiredDomain(profile) {
 			return true
 		}
