@@ -7,6 +7,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/placement"
 )
 
 // Pause selects the cohorts in which no conversion runs, whether a wave or only the policy asks for it. It is
@@ -164,5 +165,8 @@ func (current *Map) selectCancellationProfile(cohort string) erasure.Profile {
 	if !isKnown {
 		domain = current.GetRequiredDomain(target)
 	}
-	return current.OmitNodes(current.listDiscountedNodes(previous, current, target)).narrowProfile(previous, target, domain)
+	profile := current.narrowProfile(previous, target, domain)
+	// The reduced map preserves only the host tolerance of target, so it cannot decide on rack tolerance.
+	reduced := current.OmitNodes(current.listDiscountedNodes(profile, current, target))
+	return reduced.narrowProfile(profile, target, min(domain, placement.HostDomain))
 }
