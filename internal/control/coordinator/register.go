@@ -185,6 +185,10 @@ func (editor mapEditor) claimName(holders map[string]cluster.Node, info cluster.
 			NodeInfo: other.NodeInfo, State: cluster.NodeReplaced, Epoch: other.Epoch, ReturnCount: other.ReturnCount,
 			HasWorkingDisk: (isKnown || other.Intent.IsDraining) && other.DownReason != cluster.DiskFailed,
 		}
+		if isKnown {
+			// No new disk has replaced other, so its drain and maintenance apply when it registers under another name.
+			replaced.Intent = other.Intent
+		}
 		if isKnown && other.DownReason == cluster.DiskFailed {
 			// The disk counts as a failure, but no new one has replaced it; see cluster.Node.MayReturnWithDisk.
 			replaced.DownReason = cluster.DiskFailed
