@@ -59,6 +59,19 @@ func TestCopyInAnotherCohortKeepsTheHostToleranceOfACancelledSplit(t *testing.T)
 	}
 }
 
+// F317.
+func TestCopyInAnotherCohortIsNotMergedAfterADeadHostIsRemoved(t *testing.T) {
+	m, removedNodes := newOtherCohortCopyModel(t, cluster.Policy{Profile: narrowProfile})
+	m.requireWait("too few hosts", true)
+	m.repairWithoutNodes(removedNodes, true)
+	require.Equal(t, placement.NodeDomain, m.cachedMap.GetRequiredDomain(narrowProfile))
+	require.Equal(t, narrowProfile, m.record.Profile)
+	require.True(t, m.getSourceTolerance().KeepsProfile)
+
+	m.convertTo(wideProfile)
+	m.checkConvergence(wideProfile)
+}
+
 func TestPackedVolumeIsMergedIfNoOtherCohortExemptsIt(t *testing.T) {
 	m, _ := newOtherCohortCopyModel(t, cluster.Policy{Profile: wideProfile})
 	m.checkConvergence(wideProfile)

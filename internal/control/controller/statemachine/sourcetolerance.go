@@ -99,6 +99,7 @@ func (d *decision) keepsRestoredHostTolerance(profile erasure.Profile) bool {
 
 // mayBeCopyFromCancelledSplit reports whether some cohort has the frozen policy of a cancelled split, or a policy that tolerates a
 // larger domain than profile, as it has once that split is repeated. A move can place its destination in any other cohort.
+// Like getProfileDomain, it counts one further rack or host for a narrower policy.
 func (d *decision) mayBeCopyFromCancelledSplit(profile erasure.Profile) bool {
 	policies := slices.Collect(maps.Values(d.Map.Policies))
 	for cohort := range d.Map.CountCohortNodes() {
@@ -106,8 +107,10 @@ func (d *decision) mayBeCopyFromCancelledSplit(profile erasure.Profile) bool {
 			policies = append(policies, d.Map.GetPolicy(cohort))
 		}
 	}
+	targetDomain := d.Map.GetRequiredDomain(profile)
 	for _, policy := range policies {
-		if policy.IsFrozen && lowersTolerance(d.Profile, policy.Profile) || d.Map.GetRequiredDomain(policy.Profile) > d.Map.GetRequiredDomain(profile) {
+		if policy.IsFrozen && lowersTolerance(d.Profile, policy.Profile) || d.Map.GetRequiredDomain(policy.Profile) > targetDomain ||
+			lowersTolerance(policy.Profile, profile) && d.Map.GetDomainWithAddedRack(policy.Profile) > targetDomain {
 			return true
 		}
 	}
