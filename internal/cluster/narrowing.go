@@ -72,10 +72,10 @@ func (current *Map) NarrowNewCohort(cohort string, previous *Map) bool {
 	for _, other := range previous.listPermanentCohorts() {
 		profile := previous.GetPolicy(other).Profile
 		domain := min(maxDomain, previous.GetRequiredDomain(profile))
-		// The other cohort may be narrower than domain needs, because of the age of its disks.
-		narrowed := current.narrowProfile(policy.Profile, profile, domain)
-		wider := slices.DeleteFunc(ListWriteProfiles(policy.Profile), func(candidate erasure.Profile) bool { return candidate.DataCount <= narrowed.DataCount })
-		policy.Profile = current.selectTolerantProfile(append(wider, narrowed), domain)
+		policy.Profile = current.narrowProfileMinimally(policy.Profile, profile, domain)
+		if ids := current.listDiscountedNodes(policy.Profile, previous, profile); len(ids) > 0 {
+			policy.Profile = current.OmitNodes(ids).narrowProfileMinimally(policy.Profile, profile, min(domain, placement.HostDomain))
+		}
 	}
 	if policy == current.GetPolicy(cohort) || current.Wave.HasActiveCohort(cohort) {
 		return false
@@ -84,6 +84,13 @@ func (current *Map) NarrowNewCohort(cohort string, previous *Map) bool {
 	current.Policies = current.clonePolicies()
 	current.Policies[cohort] = policy
 	return true
+}
+
+// narrowProfileMinimally is narrowProfile for an other that may be narrower than domain needs, because of the age of its cohort's disks.
+func (current *Map) narrowProfileMinimally(profile, other erasure.Profile, domain placement.Domain) erasure.Profile {
+	narrowed := current.narrowProfile(profile, other, domain)
+	wider := slices.DeleteFunc(ListWriteProfiles(profile), func(candidate erasure.Profile) bool { return candidate.DataCount <= narrowed.DataCount })
+	return current.selectTolerantProfile(append(wider, narrowed), domain)
 }
 
 // isConvertedOnlyByNarrowing reports whether the nodes that enter cohort from another one of previous all come from a policy that
@@ -125,14 +132,14 @@ func (current *Map) selectTolerantProfile(profiles []erasure.Profile, domain pla
 }
 
 // CheckRequiredDomains names the first cohort whose new volumes survive the loss of a rack or a host only on the nodes of previous.
-// It also fails if checkSilentHosts does.
+// It also fails if checkRemovalBesideSilentHosts does.
 func (current *Map) CheckRequiredDomains(previous *Map) error {
 	for _, cohort := range slices.Sorted(maps.Keys(current.CountCohortNodes())) {
 		profile := current.GetPolicy(cohort).Profile
 		if domain := previous.GetRequiredDomain(profile); current.GetRequiredDomain(profile) < domain && len(current.GetCohortSize(cohort).Nodes) > 0 {
 			return errkind.Conflict.Errorf("new data of cohort %s, at %s, would not survive the loss of a %s: add nodes, or convert it to a narrower profile", cohort, profile, domain)
 		}
-		if err := current.checkSilentHosts(profile, previous, profile); err != nil && len(current.GetCohortSize(cohort).Nodes) > 0 {
+		if err := current.checkRemovalBesideSilentHosts(profile, previous); err != nil && len(current.GetCohortSize(cohort).Nodes) > 0 {
 			return err
 		}
 	}

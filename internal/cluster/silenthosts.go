@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"maps"
 	"slices"
 	"sort"
 
@@ -67,6 +68,26 @@ func (current *Map) checkSilentHosts(profile erasure.Profile, previous *Map, pre
 	return errkind.Conflict.Errorf(
 		"%s would survive the loss of a host only with nodes that are not up, such as %s, which may be listed at a former address: start them, add nodes, or use a narrower profile",
 		profile, current.Nodes[ids[0]].Name)
+}
+
+// checkRemovalBesideSilentHosts is checkSilentHosts for nodes that are permanent only in previous. That check exempts the hosts of those
+// nodes, so it is repeated for each silent one, as if the nodes of that host had been removed by an earlier command.
+func (current *Map) checkRemovalBesideSilentHosts(profile erasure.Profile, previous *Map) error {
+	if err := current.checkSilentHosts(profile, previous, profile); err != nil || !current.MayOverstateHostTolerance(profile) {
+		return err
+	}
+	removedIDsByHost := map[string][]topology.NodeID{}
+	for _, node := range previous.ListNodes(previous.newOvercountFilter(profile)) {
+		if host := node.getHostDomainName(); !current.Nodes[node.ID].IsPermanent() {
+			removedIDsByHost[host] = append(removedIDsByHost[host], node.ID)
+		}
+	}
+	for _, host := range slices.Sorted(maps.Keys(removedIDsByHost)) {
+		if err := current.checkSilentHosts(profile, previous.OmitNodes(removedIDsByHost[host]), profile); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // newOvercountFilter selects the permanent storage nodes of each host on which none is up, if they would exceed profile.ParityCount
