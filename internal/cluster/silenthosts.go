@@ -71,7 +71,7 @@ func (current *Map) checkSilentHosts(profile erasure.Profile, previous *Map, pre
 }
 
 // checkRemovalBesideSilentHosts is checkSilentHosts for nodes that are permanent only in previous. That check exempts the hosts of those
-// nodes, so it is repeated for each silent one, as if the nodes of that host had been removed by an earlier command.
+// nodes, so it is repeated for each silent one, and for all of them, as if an earlier command had removed their nodes.
 func (current *Map) checkRemovalBesideSilentHosts(profile erasure.Profile, previous *Map) error {
 	if err := current.checkSilentHosts(profile, previous, profile); err != nil || !current.MayOverstateHostTolerance(profile) {
 		return err
@@ -87,7 +87,7 @@ func (current *Map) checkRemovalBesideSilentHosts(profile erasure.Profile, previ
 			return err
 		}
 	}
-	return nil
+	return current.checkSilentHosts(profile, previous.OmitNodes(slices.Concat(slices.Collect(maps.Values(removedIDsByHost))...)), profile)
 }
 
 // newOvercountFilter selects the permanent storage nodes of each host on which none is up, if they would exceed profile.ParityCount

@@ -31,6 +31,24 @@ func TestJointRemovalDoesNotCountALateNodeOfAChangedHost(t *testing.T) {
 	}
 }
 
+func TestJointRemovalDoesNotCountLateNodesOfTwoHosts(t *testing.T) {
+	f := newHostFixture(t, wideHostProfile, 4, 3, 5, 5, 3)
+	f.markNodesDown(8, 9, 10, 11, 12, 13, 14, 15, 16, 17)
+	for _, id := range []topology.NodeID{8, 9, 10} {
+		f.moveNode(id, id, 10)
+		f.moveNode(id+5, id+5, 11)
+	}
+	removeNodes := func(ids ...topology.NodeID) error {
+		request := IntentRequest{Next: map[topology.NodeID]cluster.NodeIntent{}}
+		for _, id := range ids {
+			request.Next[id] = cluster.NodeIntent{IsRemoved: true}
+		}
+		return f.service.editMap(t.Context(), f.leader, func(editor mapEditor) error { return setIntents(editor, request) })
+	}
+	require.ErrorIs(t, removeNodes(12, 17, 5), errkind.Conflict)
+	require.NoError(t, removeNodes(12, 17, 1), "the first host has a spare node")
+}
+
 func TestNewCohortDoesNotCountAHostWithTwoAddressesTwice(t *testing.T) {
 	for name, scenario := range map[string]struct {
 		hostSizes []int
