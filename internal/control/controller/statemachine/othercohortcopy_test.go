@@ -138,3 +138,19 @@ func TestMoveBlocksAMergeDuringTheWaveOfALessTolerantCohort(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "F309", violation)
 }
+
+// F320. The repair leaves the source on two hosts, so its layout shows no tolerance for the destination to keep.
+func TestMoveKeepsTheProfileOfASourceBesideALessTolerantCohortInAnOutage(t *testing.T) {
+	m, lostNodes := newOtherCohortCopyModel(t, cluster.Policy{Profile: wideProfile})
+	spareIndex := slices.IndexFunc(lostNodes, func(node *modelNode) bool { return !slices.Contains(m.record.ListSlotNodes(), node.ID) })
+	lostNodes[spareIndex].Cohort = otherCohortName
+	m.syncMaps(cluster.NodeDown)
+	next := m.rootMap.Config
+	next.Policies = map[string]cluster.Policy{cohortName: {Profile: narrowProfile}, otherCohortName: {Profile: wideProfile}}
+	m.publishConfig(next)
+	m.cachedMap = m.rootMap
+	require.Equal(t, statemachine.SourceTolerance{Domain: placement.HostDomain, Profile: narrowProfile, BlocksMerge: true}, m.getSourceTolerance())
+
+	m.repairWithoutNodes(lostNodes, false)
+	require.Equal(t, statemachine.SourceTolerance{Profile: narrowProfile, BlocksMerge: true, KeepsProfile: true}, m.getSourceTolerance())
+}

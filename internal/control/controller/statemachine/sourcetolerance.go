@@ -34,7 +34,10 @@ func GetSourceTolerance(clusterMap *cluster.Map, state *metadata.VolumeState) (t
 	isExempt := d.isExemptFromPolicy() || d.keepsRestoredHostTolerance(policy) ||
 		isRestored && (d.hasRestoredSplitParity() || d.hasUndoneSplit(policy))
 	tolerance.BlocksMerge = isExempt && tolerance.Domain > clusterMap.GetRequiredDomain(policy)
-	if !tolerance.BlocksMerge && d.getExemptDomain() != placement.NodeDomain {
+	// A repair during an outage leaves the layout less tolerant than its profile is on the permanent nodes.
+	profileDomain := clusterMap.GetRequiredDomain(d.Profile)
+	awaitsDomain := tolerance.Domain < profileDomain && d.hasLessTolerantCohort(policy, profileDomain)
+	if !tolerance.BlocksMerge && (d.getExemptDomain() != placement.NodeDomain || awaitsDomain) {
 		tolerance.BlocksMerge, tolerance.KeepsProfile = true, true
 	}
 	tolerance.BlocksMerge = tolerance.BlocksMerge || d.hasLessTolerantCohort(policy, tolerance.Domain)
