@@ -154,3 +154,24 @@ func TestMoveKeepsTheProfileOfASourceBesideALessTolerantCohortInAnOutage(t *test
 	m.repairWithoutNodes(lostNodes, false)
 	require.Equal(t, statemachine.SourceTolerance{Profile: narrowProfile, BlocksMerge: true, KeepsProfile: true}, m.getSourceTolerance())
 }
+
+// F321. A copy that is made during an outage is narrower than its policy, and must not demand the larger domain of its own profile.
+func TestMoveOfAnOutageCopyNeedsOnlyTheToleranceOfItsPolicy(t *testing.T) {
+	outageProfile := erasure.Profile{DataCount: 3, ParityCount: 3}
+	m, hostNodes := newOtherCohortCopyModel(t, cluster.Policy{Profile: wideProfile})
+	m.convertTo(outageProfile)
+	m.checkConvergence(outageProfile)
+	for _, node := range hostNodes {
+		node.Rack = "second"
+	}
+	m.syncMaps(cluster.NodeDown)
+	m.repairWithoutNodes(hostNodes, false)
+	hostNodes[0].Cohort = otherCohortName
+	m.syncMaps(cluster.NodeLost)
+	next := m.rootMap.Config
+	next.Policies = map[string]cluster.Policy{cohortName: {Profile: narrowProfile}, otherCohortName: {Profile: wideProfile}}
+	m.publishConfig(next)
+	m.cachedMap = m.rootMap
+	require.Equal(t, placement.RackDomain, m.cachedMap.GetRequiredDomain(outageProfile))
+	require.Equal(t, statemachine.SourceTolerance{Domain: placement.HostDomain, Profile: outageProfile, BlocksMerge: true}, m.getSourceTolerance())
+}

@@ -34,8 +34,8 @@ func GetSourceTolerance(clusterMap *cluster.Map, state *metadata.VolumeState) (t
 	isExempt := d.isExemptFromPolicy() || d.keepsRestoredHostTolerance(policy) ||
 		isRestored && (d.hasRestoredSplitParity() || d.hasUndoneSplit(policy))
 	tolerance.BlocksMerge = isExempt && tolerance.Domain > clusterMap.GetRequiredDomain(policy)
-	// A repair during an outage leaves the layout less tolerant than its profile is on the permanent nodes.
-	profileDomain := clusterMap.GetRequiredDomain(d.Profile)
+	// A repair during an outage leaves the layout less tolerant than its profile and its policy are on the permanent nodes.
+	profileDomain := min(clusterMap.GetRequiredDomain(d.Profile), clusterMap.GetRequiredDomain(policy))
 	awaitsDomain := tolerance.Domain < profileDomain && d.hasLessTolerantCohort(policy, profileDomain)
 	if !tolerance.BlocksMerge && (d.getExemptDomain() != placement.NodeDomain || awaitsDomain) {
 		tolerance.BlocksMerge, tolerance.KeepsProfile = true, true
