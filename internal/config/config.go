@@ -1,7 +1,13 @@
 // Package config reads the YAML files of servers and administrators.
 package config
 
-import "restripe/internal/rpc"
+import (
+	"cmp"
+	"net"
+	"strings"
+
+	"restripe/internal/rpc"
+)
 
 // Role is a service that a server runs, or RoleAdmin.
 type Role = rpc.Role
@@ -26,9 +32,11 @@ type Admin struct {
 
 // Server configures one node.
 type Server struct {
-	Admin  `yaml:",inline"`
-	Name   string `yaml:"name"`
-	Rack   string `yaml:"rack"`
+	Admin `yaml:",inline"`
+	Name  string `yaml:"name"`
+	Rack  string `yaml:"rack"`
+	// Host names the machine as a failure domain. It defaults to the host of Address.
+	Host   string `yaml:"host,omitempty"`
 	Cohort string `yaml:"cohort"`
 	Roles  []Role `yaml:"roles"`
 	// Directory holds all of the node's state. Shard files are in its ShardSubdirectory.
@@ -56,6 +64,12 @@ type Server struct {
 	Capacity Size `yaml:"capacity,omitempty"`
 	// ReservedSpace is kept free for repair and metadata. 0 means 2% of the capacity.
 	ReservedSpace Size `yaml:"reserved_space,omitempty"`
+}
+
+// GetHost applies the default to Host. The result is in lower case, because host names are case-insensitive.
+func (server Server) GetHost() string {
+	addressHost, _, _ := net.SplitHostPort(server.Address)
+	return strings.ToLower(cmp.Or(server.Host, addressHost))
 }
 
 // GetS3Scheme returns the URL scheme of the gateway role.

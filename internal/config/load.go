@@ -118,9 +118,15 @@ func (server *Server) resolvePaths(baseDirectory string) error {
 		if strings.HasPrefix(*path, "~") || strings.HasPrefix(*path, "$") {
 			return fmt.Errorf("path %q starts with %q, which is not expanded: write the full path", *path, (*path)[0])
 		}
-		if *path != "" && !filepath.IsAbs(*path) {
-			*path = filepath.Join(baseDirectory, *path)
-		}
+		*path = ResolvePath(baseDirectory, *path)
 	}
 	return nil
+}
+
+// ResolvePath returns what path means in a file in baseDirectory.
+func ResolvePath(baseDirectory, path string) string {
+	if path == "" || filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(baseDirectory, path)
 }

@@ -3,6 +3,7 @@ package config
 import (
 	"cmp"
 	"net"
+	"net/netip"
 	"regexp"
 	"slices"
 	"strconv"
@@ -37,6 +38,7 @@ func (server Server) Validate() error {
 		server.Admin.Validate(),
 		ValidateName("name", server.Name),
 		ValidateName("rack", server.Rack),
+		server.validateHost(),
 		ValidateName("cohort", server.Cohort),
 		validateRoles(server.Roles),
 		validatePresence("directory", server.Directory),
@@ -46,6 +48,13 @@ func (server Server) Validate() error {
 		ValidateDomain(server.S3Domain),
 		server.validateGatewayKeys(),
 	)
+}
+
+func (server Server) validateHost() error {
+	if server.Host == "" {
+		return nil
+	}
+	return ValidateName("host", server.Host)
 }
 
 func (server Server) validateSourceAddress() error {
@@ -118,10 +127,22 @@ func validateAddress(key, address string) error {
 	if address == "" {
 		return validatePresence(key, address)
 	}
-	_, portText, splitErr := net.SplitHostPort(address)
+	host, portText, splitErr := net.SplitHostPort(address)
 	port, portErr := strconv.ParseUint(portText, 10, 16)
 	if splitErr != nil || portErr != nil || port == 0 {
 		return errkind.Invalid.Errorf("invalid %s value %q: expected HOST:PORT with a port from 1 to 65535", key, address)
+	}
+	return ValidateNumericHost(key, host)
+}
+
+// numericHostPattern matches no DNS name, whose last label is not numeric (RFC 1123, section 2.1).
+var numericHostPattern = regexp.MustCompile(`(^|\.)\d+\.?$`)
+
+// ValidateNumericHost refuses a malformed IPv4 address, which would be taken for a DNS name.
+func ValidateNumericHost(key, host string) error {
+	if _, err := netip.ParseAddr(host); err != nil && numericHostPattern.MatchString(host) {
+		return errkind.Invalid.Errorf("invalid %s %q: an IPv4 address has four numbers from 0 to 255, without leading zeros",
+			key, host)
 	}
 	return nil
 }

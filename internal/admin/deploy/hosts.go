@@ -4,11 +4,14 @@ package deploy
 import (
 	"cmp"
 	"fmt"
+	"net"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
-	"golang.org/x/text/encoding/unicode"
+	textunicode "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"restripe/internal/base/errkind"
@@ -19,37 +22,42 @@ var lineBreakPattern = regexp.MustCompile(`\r\n?|\n`)
 
 // Host is one line of a host list. Empty fields take their defaults in WriteFiles.
 type Host struct {
-	// Name is the DNS name or IPv4 address at which other hosts reach this one.
-	Name   string
-	Rack   string
-	Cohort string
-	Roles  []config.Role
+	// Name identifies the host as a failure domain, and is the prefix of its nodes' names.
+	Name string
+	// Address is the DNS name or IP address at which other hosts reach this one. It defaults to Name.
+	Address string
+	Rack    string
+	Cohort  string
+	Roles   []config.Role
 	// Disks holds one directory per node.
 	Disks []string
 }
 
-// ParseHosts reads lines of the form "HOST [rack=NAME] [cohort=NAME] [roles=ROLE,...] [disks=DIR,...]".
+// ParseHosts reads lines of the form "HOST [address=ADDRESS] [rack=NAME] [cohort=NAME] [roles=ROLE,...] [disks=DIR,...]".
 // It ignores blank lines and comments.
 func ParseHosts(text string) ([]Host, error) {
-	text, _, err := transform.String(unicode.BOMOverride(transform.Nop), text)
+	text, _, err := transform.String(textunicode.BOMOverride(transform.Nop), text)
 	if err != nil {
 		return nil, errkind.Invalid.Errorf("decode the list: %w", err)
 	}
 	var hosts []Host
-	lineNumbers, racks, cohorts := map[string]int{}, nameSpellings{}, nameSpellings{}
+	names, addresses := lineNumbers{}, lineNumbers{}
+	racks, cohorts := nameSpellings{}, nameSpellings{}
 	for index, line := range lineBreakPattern.Split(text, -1) {
 		fields := splitFields(line)
 		if len(fields) == 0 {
 			continue
 		}
 		host, err := parseHost(fields)
-		if previous := lineNumbers[host.Name]; err == nil && previous > 0 {
-			err = fmt.Errorf("host %s is already on line %d", host.Name, previous)
-		}
-		if err := cmp.Or(err, racks.addName("rack", host.Rack), cohorts.addName("cohort", host.Cohort)); err != nil {
+		err = cmp.Or(err,
+			names.addUnique("host", host.Name, index+1),
+			addresses.addUnique("address", host.getAddress(), index+1),
+			racks.addName("rack", host.Rack),
+			cohorts.addName("cohort", host.Cohort))
+		if err != nil {
 			return nil, errkind.Invalid.Errorf("line %d: %w", index+1, err)
 		}
-		hosts, lineNumbers[host.Name] = append(hosts, host), index+1
+		hosts = append(hosts, host)
 	}
 	if len(hosts) == 0 {
 		return nil, errkind.Invalid.Errorf("the list has no hosts")
@@ -66,6 +74,17 @@ func splitFields(line string) []string {
 	return fields
 }
 
+// lineNumbers maps a value to the line that has it.
+type lineNumbers map[string]int
+
+func (numbers lineNumbers) addUnique(key, value string, lineNumber int) error {
+	if previous, exists := numbers[value]; exists {
+		return fmt.Errorf("%s %s is already on line %d", key, value, previous)
+	}
+	numbers[value] = lineNumber
+	return nil
+}
+
 // nameSpellings maps a name in lower case to its spelling in the list.
 type nameSpellings map[string]string
 
@@ -78,14 +97,41 @@ func (spellings nameSpellings) addName(key, name string) error {
 	return nil
 }
 
-// validateDisks refuses shell syntax, with which a node would store its shards outside the intended disk.
+// validateDisks refuses lists with which a node would store its shards outside the intended disk, or on another node's.
 func validateDisks(disks []string) error {
+	isListed := map[string]bool{}
 	for _, disk := range disks {
-		if index := strings.IndexAny(disk, `"'{}[]*?;~$`); index >= 0 {
-			return fmt.Errorf("disk %q contains %q: expected literal directories separated by commas, without quotes or patterns", disk, disk[index])
+		for _, character := range disk {
+			if isInvalidInDisk(character) {
+				return fmt.Errorf("disk %q contains %q: expected literal directories separated by commas, without quotes or patterns",
+					disk, character)
+			}
 		}
+		if disk == "" || disk != strings.TrimSpace(disk) {
+			return fmt.Errorf("disk %q is empty, or begins or ends with a space", disk)
+		}
+		if isListed[filepath.Clean(disk)] {
+			return fmt.Errorf("disk %q is listed twice", disk)
+		}
+		isListed[filepath.Clean(disk)] = true
 	}
 	return nil
+}
+
+// isInvalidInDisk holds for shell syntax, and for the quotes, separators and invisible characters of formatted text.
+func isInvalidInDisk(character rune) bool {
+	return strings.ContainsRune("`{}[]*?;~$\uff0c\u3001\uff1b", character) ||
+		unicode.Is(unicode.Quotation_Mark, character) || !unicode.IsPrint(character)
+}
+
+func (host Host) getAddress() string { return cmp.Or(host.Address, host.Name) }
+
+func (host Host) validateAddress() error {
+	address := host.getAddress()
+	if net.ParseIP(address) != nil {
+		return nil
+	}
+	return cmp.Or(config.ValidateName("address", address), config.ValidateNumericHost("address", address))
 }
 
 func parseHost(fields []string) (Host, error) {
@@ -102,6 +148,8 @@ func parseHost(fields []string) (Host, error) {
 			return host, fmt.Errorf("invalid field %q: expected each KEY=VALUE once, without spaces or empty values", field)
 		}
 		switch keys = append(keys, key); key {
+		case "address":
+			host.Address = strings.ToLower(value)
 		case "rack":
 			host.Rack = value
 		case "cohort":
@@ -113,8 +161,8 @@ func parseHost(fields []string) (Host, error) {
 				host.Roles = append(host.Roles, config.Role(strings.ToLower(role)))
 			}
 		default:
-			return host, fmt.Errorf("unknown key %q: expected rack, cohort, roles or disks", key)
+			return host, fmt.Errorf("unknown key %q: expected address, rack, cohort, roles or disks", key)
 		}
 	}
-	return host, validateDisks(host.Disks)
+	return host, cmp.Or(host.validateAddress(), validateDisks(host.Disks))
 }

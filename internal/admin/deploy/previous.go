@@ -37,10 +37,13 @@ func loadPreviousNodes(directory string, host Host) (previousNodes, error) {
 }
 
 // assignIndexes returns the disk of each node index. A disk keeps its index, and a new one takes the lowest that is free.
-func (previous previousNodes) assignIndexes(disks []string) map[int]string {
+// hostDirectory is the absolute directory from which the previous files were loaded.
+func (previous previousNodes) assignIndexes(disks []string, hostDirectory string) map[int]string {
 	assigned, remaining := map[int]string{}, slices.Clone(disks)
 	for _, index := range slices.Sorted(maps.Keys(previous)) {
-		position := slices.IndexFunc(remaining, func(disk string) bool { return filepath.Clean(disk) == filepath.Clean(previous[index].Directory) })
+		position := slices.IndexFunc(remaining, func(disk string) bool {
+			return filepath.Clean(config.ResolvePath(hostDirectory, disk)) == filepath.Clean(previous[index].Directory)
+		})
 		if position >= 0 {
 			assigned[index] = remaining[position]
 			remaining = slices.Delete(remaining, position, position+1)

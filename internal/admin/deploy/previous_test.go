@@ -61,3 +61,21 @@ func TestRolesAreNotAssignedAgainWithoutTheEarlierFiles(t *testing.T) {
 	_, err = WriteFiles(directory, newRackHosts(2, 2, 2), NewDefaultOptions())
 	require.ErrorContains(t, err, "the earlier roles of host host0 are unknown")
 }
+
+func TestNodesKeepTheirNamesWhenAddressAndDiskOrderChange(t *testing.T) {
+	t.Chdir(t.TempDir())
+	deployLine := func(line string) (descriptions []string) {
+		hosts, err := ParseHosts(line)
+		require.NoError(t, err)
+		nodes, err := WriteFiles("deployment", hosts, NewDefaultOptions())
+		require.NoError(t, err)
+		for _, node := range nodes {
+			descriptions = append(descriptions, fmt.Sprintf("%s %s %s %s", node.Name, node.GetHost(), node.Address, node.Directory))
+		}
+		return descriptions
+	}
+	require.Equal(t, []string{"h-0 h h:7100 data/a", "h-1 h h:7101 data/b"}, deployLine("h disks=data/a,data/b"))
+	require.Equal(t, []string{"h-0 h 10.0.0.9:7100 data/a", "h-1 h 10.0.0.9:7101 data/b"},
+		deployLine("h address=10.0.0.9 disks=data/b,data/a"))
+	require.Equal(t, []string{"h-1 h [fd00::9]:7101 data/b"}, deployLine("h address=fd00::9 disks=data/b"))
+}
