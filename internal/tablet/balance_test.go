@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,22 +11,99 @@ import (
 	"restripe/internal/tablet/replica"
 )
 
-func TestOnlyLastingDelaysCountAsSlowness(t *testing.T) {
-	var meter loadMeter
-	recordDelays := func(tickCount int, delays ...time.Duration) hostLoad {
-		for tick := range tickCount {
-			meter.recordDelay(delays[tick%len(delays)], replica.TickInterval)
-		}
-		return meter.load
+// recordSamples repeats samples for tickCount ticks, and returns the resulting load.
+func recordSamples(meter *loadMeter, tickCount int, samples ...loadSample) hostLoad {
+	for tick := range tickCount {
+		meter.recordSample(samples[tick%len(samples)], replica.TickInterval)
 	}
-	healthy, busy := recordDelays(600, time.Millisecond), hostLoad{LeaderCount: 2}
+	return meter.getLoad()
+}
+
+func TestOnlyLastingDelaysCountAsSlowness(t *testing.T) {
+	meter := &loadMeter{}
+	healthy, busy := recordSamples(meter, 600, loadSample{syncDuration: time.Millisecond}), hostLoad{LeaderCount: 2}
 	require.True(t, busy.isBusierThan(healthy))
 	require.False(t, hostLoad{LeaderCount: 1}.isBusierThan(healthy))
-	require.False(t, recordDelays(1, time.Minute).isSlowerThan(healthy), "one pause")
-	slow := recordDelays(20, 0, 80*time.Millisecond)
+	require.False(t, recordSamples(meter, 1, loadSample{schedulingDelay: time.Minute}).isSlowerThan(healthy), "one pause")
+	slow := recordSamples(meter, 20, loadSample{}, loadSample{schedulingDelay: 80 * time.Millisecond})
 	require.True(t, slow.isSlowerThan(healthy))
 	require.False(t, slow.isSlowerThan(slow))
-	require.False(t, busy.isBusierThan(recordDelays(100, 0)), "a host that was slow 10 s ago")
+	recovering := recordSamples(meter, 100, loadSample{})
+	require.False(t, busy.isBusierThan(recovering), "a host that was slow 10 s ago")
+	require.False(t, slow.isSlowerThan(recovering), "a host that was faulty 10 s ago")
+	require.True(t, slow.isSlowerThan(recordSamples(meter, 300, loadSample{})))
+}
+
+func TestOnlyFaultsOfAHostCauseHandovers(t *testing.T) {
+	t.Parallel()
+	const millisecond, tabletCount = time.Millisecond, 9
+	c := startCluster(t, 3, 3, HostOptions{})
+	for id := testTablet + 1; id < testTablet+tabletCount; id++ {
+		require.NoError(t, Bootstrap(t.Context(), c.client, id, c.peers))
+	}
+	for name, test := range map[string]struct {
+		sample                loadSample
+		expectedHandoverCount int
+	}{
+		"idle":                         {loadSample{millisecond, millisecond, 0.01}, 0},
+		"overload":                     {loadSample{60 * millisecond, 0, 1}, 0},
+		"overload that delays syncs":   {loadSample{15 * millisecond, 90 * millisecond, 0.9}, 0},
+		"overload on a shared core":    {loadSample{300 * millisecond, 900 * millisecond, 0.15}, 0},
+		"slow disk":                    {loadSample{millisecond, 40 * millisecond, 0.01}, 1},
+		"slow disk of a busy host":     {loadSample{millisecond, 40 * millisecond, 0.6}, 1},
+		"CPU taken by another program": {loadSample{60 * millisecond, 0, 0.02}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			// The balancer under test gets the samples, and its successors count as idle however loaded the machine is.
+			shouldMove := func(own, _ hostLoad) bool { return own.isSlowerThan(hostLoad{}) }
+			// A handover can lapse on a starved machine.
+			waitUntil(t, "the expected number of leaders has moved in one check", func() bool {
+				node := slices.MaxFunc(c.nodes, func(a, b *testNode) int {
+					return len(a.host.listLeaders()) - len(b.host.listLeaders())
+				})
+				leaders := node.host.listLeaders()
+				if len(leaders) < 2 || len(leaders[0].listSuccessors()) == 0 {
+					return false
+				}
+				b := &balancer{client: node.endpoint.Client, listLeaders: node.host.listLeaders}
+				recordSamples(&b.meter, 100, test.sample)
+				isFound := b.handOverOneLeader(t.Context(), leaders, shouldMove, 0)
+				require.False(t, isFound && test.expectedHandoverCount == 0)
+				moved := slices.DeleteFunc(leaders, func(leader *Leader) bool { return leader.ctx.Err() == nil })
+				return len(moved) == test.expectedHandoverCount
+			})
+		})
+	}
+}
+
+func TestPlannedHandoverWaitsForHolds(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1, HostOptions{})
+	var leader *Leader
+	waitUntil(t, "the tablet has a leader", func() bool {
+		_, leader = c.findLeader()
+		return leader != nil
+	})
+	release, err := leader.HoldLeadership(t.Context())
+	require.NoError(t, err)
+	handovers := make(chan struct{}, 1)
+	leader.runWithoutHolds(time.Millisecond, func() { handovers <- struct{}{} })
+	require.Len(t, handovers, 1, "a hold outlasts no timeout")
+	<-handovers
+
+	go leader.runWithoutHolds(time.Hour, func() { handovers <- struct{}{} })
+	waitUntil(t, "the pending handover blocks new holds", func() bool {
+		isAcquired := leader.holds.TryAcquire(1)
+		if isAcquired {
+			leader.holds.Release(1)
+		}
+		return !isAcquired
+	})
+	require.Empty(t, handovers)
+	release()
+	<-handovers
+	_, err = leader.HoldLeadership(t.Context())
+	require.NoError(t, err, "work resumes after a handover that has lapsed")
 }
 
 func TestHandoverSkipsUnsuitableMembers(t *testing.T) {
@@ -42,9 +120,8 @@ func TestHandoverSkipsUnsuitableMembers(t *testing.T) {
 	})
 	leaders := c.nodes[3].host.listLeaders()
 	c.nodes[0].host.HandOverLeaders()
-	c.nodes[3].host.transferLeaders(t.Context(), leaders, func(hostLoad) bool { return true }, func(_ *Leader, successor topology.Peer) {
-		t.Errorf("node %s is the successor, although 1 and 3 are stopping and 2 may not lead", successor.ID)
-	})
+	loads := c.nodes[3].host.balancer.fetchLoads(t.Context(), leaders, func(hostLoad) bool { return true })
+	require.Empty(t, loads, "nodes 1 and 3 are stopping, and node 2 may not lead")
 }
 
 func TestRefusedConnectionsAreEvidenceOfAStoppedPeer(t *testing.T) {

@@ -38,12 +38,15 @@ type Leader struct {
 	ranges        rangeLocks
 	proposedBytes *semaphore.Weighted
 	changeSlot    *semaphore.Weighted
+	// holds counts the calls of HoldLeadership that have not been released.
+	holds *semaphore.Weighted
 }
 
 func newLeader(d *driver) *Leader {
 	leader := &Leader{
 		driver: d, prefix: d.replica.GetDataPrefix(),
 		proposedBytes: semaphore.NewWeighted(maxProposedBytes), changeSlot: semaphore.NewWeighted(1),
+		holds: semaphore.NewWeighted(maxHoldCount),
 	}
 	leader.ctx, leader.cancel = context.WithCancel(d.ctx)
 	leader.members.Store(new(d.replica.ListMembers()))

@@ -37,7 +37,7 @@ func TestHostThatCannotSendLargeRepliesIsNoSuccessor(t *testing.T) {
 	_, err := loadMethod.Call(t.Context(), host.options.Client, peer, paddedRequest)
 	require.NoError(t, err)
 	// On a loaded machine, a call can exceed loadCallTimeout.
-	require.Eventually(t, func() bool { return host.canSendLargePackets(t.Context(), peer) }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return host.balancer.canSendLargePackets(t.Context(), peer) }, time.Minute, time.Millisecond)
 
 	truncated := startTruncatingProxy(t, peer, 9000)
 	_, err = loadMethod.Call(t.Context(), host.options.Client, truncated, loadRequest{Format: wireFormat})
@@ -46,5 +46,5 @@ func TestHostThatCannotSendLargeRepliesIsNoSuccessor(t *testing.T) {
 	defer cancel()
 	_, err = loadMethod.Call(ctx, host.options.Client, truncated, paddedRequest)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
-	require.False(t, host.canSendLargePackets(t.Context(), truncated))
+	require.False(t, host.balancer.canSendLargePackets(t.Context(), truncated))
 }

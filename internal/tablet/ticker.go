@@ -11,15 +11,20 @@ import (
 func (host *Host) runTicker() {
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
-	var meter clock.StarvationMeter
+	var starvation clock.StarvationMeter
+	var utilization clock.UtilizationMeter
 	for tickNumber := 0; ; tickNumber++ {
 		select {
 		case <-host.ctx.Done():
 			return
 		case dueAt := <-ticker.C:
-			lateness := time.Since(dueAt)
-			host.areTimeoutsHeld.Store(meter.RecordTick(lateness))
-			host.loadMeter.recordDelay(max(lateness, host.syncer.takeLongestDuration()), replica.TickInterval)
+			sample := loadSample{
+				schedulingDelay: clock.MeasureSchedulingDelay(dueAt),
+				syncDuration:    host.syncer.takeLongestDuration(),
+				utilization:     utilization.MeasureUtilization(),
+			}
+			host.areTimeoutsHeld.Store(starvation.RecordTick(sample.schedulingDelay))
+			host.balancer.meter.recordSample(sample, replica.TickInterval)
 		}
 		for _, d := range host.listDrivers() {
 			if d.isIdle.Load() && tickNumber%replica.IdleTickFactor != 0 {

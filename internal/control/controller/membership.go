@@ -71,7 +71,7 @@ func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Lea
 				if self.State != cluster.NodeUp {
 					return leader.TransferLeadership(ctx, successor.ID)
 				}
-				leader.RunPlannedHandover(successor)
+				leader.RunPlannedHandover(successor, memberChangeTimeout)
 				return nil
 			}
 		}
