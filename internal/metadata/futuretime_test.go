@@ -70,3 +70,33 @@ func TestTimesOfAClockThatWasAheadPostponeNoRewrite(t *testing.T) {
 		})
 	}
 }
+
+func TestRequestSelectsGarbageByItsIndex(t *testing.T) {
+	f := newFixture(t)
+	enqueueAt := func(key string, byteCount int64, skew time.Duration) (index uint64) {
+		content := f.putObject(key, byteCount).Content
+		garbageKey := newGarbageKey(time.Now().Add(skew), content[:])
+		f.requireUpdate(func(transaction *tablet.Transaction) error {
+			garbageTable.Put(transaction, garbageKey, Empty{})
+			return nil
+		})
+		f.requireUpdate(func(transaction *tablet.Transaction) (err error) {
+			index, err = garbageTable.GetVersion(transaction, garbageKey)
+			return err
+		})
+		return index
+	}
+	// CorrectFutureTimes tolerates this skew.
+	requestIndex := enqueueAt("earlier", 100, 4*time.Second) + 1
+	enqueueAt("later", 7, -4*time.Second)
+	hasGarbage := func() bool {
+		isFound, err := HasGarbageWithoutReader(t.Context(), f.leader, requestIndex, time.Now())
+		require.NoError(t, err)
+		return isFound
+	}
+	require.True(t, hasGarbage())
+	_, err := CollectGarbage(t.Context(), f.leader, Cutoffs{Index: requestIndex})
+	require.NoError(t, err)
+	require.False(t, hasGarbage())
+	f.requireLiveBytes(7)
+}

@@ -5,14 +5,13 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"restripe/internal/base/clock"
-	"restripe/internal/cluster"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
-	"restripe/internal/tablet/table"
 )
 
 const (
@@ -24,119 +23,96 @@ const (
 	markerInterval          = 10 * time.Minute
 )
 
-// collectionRequest identifies a request. The epoch alone does not, because a restore can make the root issue it again.
-type collectionRequest struct {
-	Epoch       uint64    `cbor:"1,keyasint"`
-	RequestedAt time.Time `cbor:"2,keyasint,omitzero"`
-}
-
-// collectedRequestTable holds the last request whose garbage has been freed, under collectedRequestKey.
-const (
-	collectedRequestTable = table.Table[collectionRequest](finishedRequestTable)
-	collectedRequestKey   = "collected"
-)
-
 // collectGarbage frees deleted data after the garbage delay, or at once on an administrator's request.
 func (c *controller) collectGarbage(ctx context.Context) {
+	var acceptance sync.WaitGroup
+	defer acceptance.Wait()
+	acceptance.Go(func() { c.collections.acceptRequests(ctx, c.cluster, c.leader, c.prepareCollection) })
 	var collectedAt, expiredAt, markersCollectedAt time.Time
-	// served has the request that this leader has been serving since the cluster time servedSince. Later requests wait for
-	// it, because each has to await a renewal of the pins.
-	var served *cluster.Config
+	// served is the request that this leader has been serving since the cluster time servedSince. Later requests wait
+	// for it, because each has to await a renewal of the pins.
+	var served *collectionRequest
 	var servedSince time.Time
-	clock.RunPeriodically(ctx, "collect garbage", collectionCheckInterval, func(ctx context.Context) error {
-		clusterMap, now := c.cluster.GetMap(), time.Now()
-		if served == nil || served.CollectionEpoch <= c.getCollectedEpoch() {
-			served, servedSince = &clusterMap.Config, time.Time{}
-		}
-		isRequested, err := c.isCollectionPending(ctx, served)
-		if err != nil || !isRequested && now.Sub(collectedAt) < collectionInterval {
-			return err
-		}
-		collectedAt = now
-		clusterTime := c.leader.GetClock().GetTime()
-		// A time that is behind only postpones a background collection, but a request would finish without its latest deletions.
-		if isRequested {
-			if clusterTime, err = c.leader.GetConfirmedTime(ctx); err != nil {
+	clock.RunPeriodically(ctx, "collect garbage", collectionCheckInterval, func(ctx context.Context) (err error) {
+		if pending := c.collections.getPendingRequest(); served == nil && pending != nil {
+			if servedSince, err = c.leader.GetConfirmedTime(ctx); err != nil {
 				return err
 			}
+			served = pending
 		}
-		if servedSince.IsZero() {
-			servedSince = clusterTime
+		now := time.Now()
+		if served == nil && now.Sub(collectedAt) < collectionInterval {
+			return nil
 		}
-		cutoffs := metadata.Cutoffs{
-			Garbage: clusterTime.Add(-clusterMap.Settings.GarbageDelay), Upload: clusterTime.Add(-clusterMap.Settings.UploadExpiry), Lease: c.getLeaseCutoff(),
-		}
+		collectedAt = now
+		cutoffs := c.getCutoffs()
 		// Markers need the root tablet, whose absence must not stop the rest.
 		var markerErr error
-		if isRequested || now.Sub(markersCollectedAt) > markerInterval {
+		if now.Sub(markersCollectedAt) > markerInterval {
 			markerErr, markersCollectedAt = metadata.CollectMarkers(ctx, c.leader, c.cluster.Router), now
 		}
-		if isRequested || now.Sub(expiredAt) > expiryInterval {
-			err := errors.Join(
-				metadata.CorrectFutureTimes(ctx, c.leader), metadata.ExpireUploads(ctx, c.leader, cutoffs), metadata.ExpirePins(ctx, c.leader, cutoffs.Lease),
-			)
-			if err != nil {
+		if now.Sub(expiredAt) > expiryInterval {
+			if err := expireRecords(ctx, c.leader, cutoffs); err != nil {
 				return err
 			}
 			expiredAt = now
 		}
-		if isRequested {
-			cutoffs.Garbage = getRequestedCutoff(served, c.leader.GetClock().GetTime())
+		if served == nil {
+			return errors.Join(markerErr, c.freeGarbage(ctx, cutoffs))
 		}
-		err = c.freeGarbage(ctx, cutoffs)
-		if err == nil && isRequested {
-			err = c.leader.WaitForReleases(ctx)
+		isFinished, err := c.serveCollection(ctx, served, servedSince)
+		if isFinished {
+			served = nil
 		}
-		if err = errors.Join(err, markerErr); err != nil || !isRequested {
-			return err
-		}
-		if isUnfinished, err := metadata.HasGarbageWithoutReader(ctx, c.leader, cutoffs.Garbage, servedSince); err != nil || isUnfinished {
-			return errors.Join(err, clock.Sleep(ctx, pinCheckInterval))
-		}
-		return c.storeCollectedRequest(ctx, served)
+		return errors.Join(markerErr, err)
 	})
 }
 
-// requestEpochs are the counters of cluster.Config at one request.
-type requestEpochs struct{ collection, packing uint64 }
-
-func (c *controller) getCollectedEpoch() uint64 {
-	if epochs := c.collectedEpochs.Load(); epochs != nil {
-		return epochs.collection
+func (c *controller) getCutoffs() metadata.Cutoffs {
+	settings, now := c.cluster.GetMap().Settings, c.leader.GetClock().GetTime()
+	return metadata.Cutoffs{
+		Garbage: now.Add(-settings.GarbageDelay), Upload: now.Add(-settings.UploadExpiry), Lease: c.getLeaseCutoff(),
 	}
-	return 0
 }
 
-// isCollectionPending reports whether neither this leader nor an earlier one has freed the garbage of the request in config.
-func (c *controller) isCollectionPending(ctx context.Context, config *cluster.Config) (bool, error) {
-	if config.CollectionEpoch <= c.getCollectedEpoch() {
-		return false, nil
-	}
-	isPending, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) (bool, error) {
-		stored, _, err := collectedRequestTable.Get(reader, []byte(collectedRequestKey))
-		return stored.Epoch != config.CollectionEpoch || !stored.RequestedAt.Equal(config.CollectionRequestedAt), err
-	})
-	if err == nil && !isPending {
-		c.collectedEpochs.Store(&requestEpochs{config.CollectionEpoch, config.PackingEpoch})
-	}
-	return isPending, err
+func expireRecords(ctx context.Context, leader *tablet.Leader, cutoffs metadata.Cutoffs) error {
+	return errors.Join(
+		metadata.CorrectFutureTimes(ctx, leader),
+		metadata.ExpireUploads(ctx, leader, cutoffs),
+		metadata.ExpirePins(ctx, leader, cutoffs.Lease),
+	)
 }
 
-func (c *controller) storeCollectedRequest(ctx context.Context, config *cluster.Config) error {
-	err := metadata.UpdateLocally(ctx, c.leader, "", func(transaction *tablet.Transaction) error {
-		collectedRequestTable.Put(transaction, []byte(collectedRequestKey), collectionRequest{config.CollectionEpoch, config.CollectionRequestedAt})
-		return nil
-	})
-	if err == nil {
-		c.collectedEpochs.Store(&requestEpochs{config.CollectionEpoch, config.PackingEpoch})
+// prepareCollection turns what has expired into garbage. It first corrects the time of a leader that was suspended.
+func (c *controller) prepareCollection(ctx context.Context) error {
+	if _, err := c.leader.GetConfirmedTime(ctx); err != nil {
+		return err
 	}
-	return err
+	if err := metadata.CollectMarkers(ctx, c.leader, c.cluster.Router); err != nil {
+		return err
+	}
+	return expireRecords(ctx, c.leader, c.getCutoffs())
 }
 
-// getRequestedCutoff covers the deletions that precede the latest request. Later ones keep their delay, however late it is served.
-func getRequestedCutoff(config *cluster.Config, now time.Time) time.Time {
-	requestAge := now.Sub(config.CollectionRequestedAt.Add(clock.MaxSkew))
-	return now.Add(-min(max(0, requestAge), config.Settings.GarbageDelay))
+// serveCollection frees the garbage below the index of request. It is finished once every entry that remains has a
+// reader after the cluster time since.
+func (c *controller) serveCollection(
+	ctx context.Context, request *collectionRequest, since time.Time,
+) (isFinished bool, err error) {
+	cutoffs := c.getCutoffs()
+	cutoffs.Index = request.index
+	if err := c.freeGarbage(ctx, cutoffs); err != nil {
+		return false, err
+	}
+	if err := c.leader.WaitForReleases(ctx); err != nil {
+		return false, err
+	}
+	hasGarbage, err := metadata.HasGarbageWithoutReader(ctx, c.leader, request.index, since)
+	if err != nil || hasGarbage {
+		return false, errors.Join(err, clock.Sleep(ctx, pinCheckInterval))
+	}
+	err = c.collections.markCollected(ctx, c.leader, request)
+	return err == nil, err
 }
 
 // getLeaseCutoff expires no lease early in a term, because holders could not renew during the election.

@@ -1,12 +1,10 @@
 package controller
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/metadata"
@@ -25,22 +23,62 @@ func TestCollectionBacklogOmitsDestinationOfLaterRequest(t *testing.T) {
 	}
 }
 
-func TestCollectionDoesNotAwaitTheAuditOfALaterVolume(t *testing.T) {
-	index := newTestIndex(rackCount*cohortCount, 1)
-	index.environment.Map.CollectionEpoch = 2
-	// The volume was created after request 1, and sealed by request 2.
-	entry := index.entries[0]
-	entry.state.CreationCollectionEpoch, entry.state.Shards[0].IsTrimmed, entry.layout = 1, false, nil
-	c := &controller{Service: NewService(1, cluster.NewClient(nil, nil)), leader: tablettest.StartLeader(t), index: index}
-	*c.cluster.GetMap() = *index.environment.Map
-	c.mover = newMover(c)
-	c.mover.finishedEpoch.Store(1)
-	summary, err := c.getSummary(t.Context(), SummaryRequest{CollectionEpoch: 1})
-	require.NoError(t, err)
-	require.Equal(t, statemachine.Audit, entry.step.Action)
-	var violation error
-	if summary.Collection.VolumeCount > 0 {
-		violation = fmt.Errorf("request 1 awaits %d volumes, expected 0", summary.Collection.VolumeCount)
+func TestCollectionAwaitsOnlyTheVolumesThatMayHoldItsGarbage(t *testing.T) {
+	tests := map[string]struct {
+		// isUntrimmed and isNodeDown describe a shard when request 1 ends. Afterwards it is untrimmed and up.
+		isUntrimmed, isNodeDown bool
+		expectedCount           int
+	}{
+		"audit of a later request":        {expectedCount: 0},
+		"audit of the request":            {isUntrimmed: true, expectedCount: 1},
+		"audit of a node that comes back": {isUntrimmed: true, isNodeDown: true, expectedCount: 1},
 	}
-	knownbug.ExpectFailure(t, "K22", violation)
+	for name, test := range tests {
+		t.Run(name, func(t *testing.T) {
+			index := newTestIndex(rackCount*cohortCount, 1)
+			c := &controller{Service: NewService(1, cluster.NewClient(nil, nil)), index: index}
+			c.leader = tablettest.StartLeader(t)
+			c.mover = newMover(c)
+			_, err := c.leader.GetConfirmedTime(t.Context())
+			require.NoError(t, err)
+			clusterMap, entry := c.cluster.GetMap(), index.entries[0]
+			*clusterMap = *index.environment.Map
+			entry.state.CreationCollectionEpoch = 1
+			setShard := func(epoch uint64, isUntrimmed, isNodeDown bool) {
+				node := clusterMap.Nodes[entry.state.Shards[0].Node]
+				node.State = map[bool]cluster.NodeState{false: cluster.NodeUp, true: cluster.NodeDown}[isNodeDown]
+				clusterMap.Nodes[node.ID], clusterMap.CollectionEpoch = node, epoch
+				entry.updateReclaimedEpoch(index.scheduledEpoch)
+				entry.state.Shards[0].IsTrimmed, entry.layout = !isUntrimmed, nil
+			}
+			setShard(1, test.isUntrimmed, test.isNodeDown)
+			require.NoError(t, c.mover.finishRequest(t.Context(), 1))
+			setShard(2, true, false)
+
+			summary, err := c.getSummary(t.Context(), SummaryRequest{CollectionEpoch: 1})
+			require.NoError(t, err)
+			require.Equal(t, statemachine.Audit, entry.step.Action)
+			require.Equal(t, test.expectedCount, summary.Collection.VolumeCount)
+
+			require.NoError(t, c.mover.finishRequest(t.Context(), 2))
+			summary, err = c.getSummary(t.Context(), SummaryRequest{CollectionEpoch: 2})
+			require.NoError(t, err)
+			require.Equal(t, 1, summary.Collection.VolumeCount)
+		})
+	}
+}
+
+// A move of an earlier request can create its destination after the request, and leave deleted bytes in it.
+func TestCollectionAwaitsTheTrimOfADestinationThatFollowsTheRequest(t *testing.T) {
+	index := newTestIndex(rackCount*cohortCount, 1)
+	state, environment := index.entries[0].state, index.environment
+	state.Kind, state.CreationCollectionEpoch, environment.Map.CollectionEpoch = metadata.PackedVolume, 2, 2
+	state.Shards[0].IsTrimmed = false
+	// The repair precedes the audit.
+	state.Shards[1].Damage = metadata.Incomplete
+	step := statemachine.Decide(state, environment)
+	require.Equal(t, statemachine.Begin, step.Action)
+	var summary volumeSummary
+	summary.addBacklogs(environment.Map, state, step)
+	require.Equal(t, 1, summary.collection.VolumeCount)
 }

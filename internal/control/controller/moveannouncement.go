@@ -30,7 +30,7 @@ type moveAnnouncer struct {
 // announceMoves requires c.garbageMutex. It returns nil once the old copies that cutoffs select may be freed.
 func (c *controller) announceMoves(ctx context.Context, cutoffs metadata.Cutoffs) error {
 	announcer := &c.announcer
-	if !cutoffs.Garbage.After(announcer.announcedAt) && !cutoffs.OldCopies.After(announcer.announcedAt) {
+	if !cutoffs.Garbage.After(announcer.announcedAt) && cutoffs.Index == 0 && !cutoffs.SelectsOldCopies {
 		return nil
 	}
 	announcer.commitMutex.Lock()

@@ -123,8 +123,8 @@ func formatFailure(err error) string {
 func (m *mover) runMoves(ctx context.Context) {
 	passEndedAt := time.Now()
 	clock.RunPeriodically(ctx, "pack and compact", collectionCheckInterval, func(ctx context.Context) error {
-		if epochs := m.collectedEpochs.Load(); epochs != nil && epochs.collection > m.finishedEpoch.Load() {
-			return m.serveRequest(ctx, epochs.collection, epochs.packing)
+		if request := m.collections.collected.Load(); request != nil && request.Epoch > m.finishedEpoch.Load() {
+			return m.serveRequest(ctx, request.Epoch, request.packingEpoch)
 		}
 		settings := m.cluster.GetMap().Settings
 		if !m.hasNewDamage.Swap(false) && time.Since(passEndedAt) < packing.GetPassInterval(settings) {
@@ -185,8 +185,23 @@ func (m *mover) serveRequest(ctx context.Context, epoch, packingEpoch uint64) er
 			return err
 		}
 	}
-	m.finishedEpoch.Store(epoch)
-	return nil
+	return m.finishRequest(ctx, epoch)
+}
+
+// finishRequest separates the steps that the request has made due from those that become due later. After a failure,
+// later steps may remove what the request has left, so its command awaits those too.
+func (m *mover) finishRequest(ctx context.Context, epoch uint64) error {
+	var failure string
+	readFailure := func(reader tablet.Reader) (err error) {
+		failure, _, err = requestFailureTable.Get(reader, requestFailureKey)
+		return err
+	}
+	return m.useIndex(ctx, readFailure, func(index *volumeIndex) {
+		if failure == "" {
+			index.scheduledEpoch = epoch
+		}
+		m.finishedEpoch.Store(epoch)
+	})
 }
 
 // runRequestedPasses runs passes until one finds no work. Like the deletion of files, it gives up once they have failed
@@ -206,7 +221,7 @@ func (m *mover) runRequestedPasses(ctx context.Context, epoch uint64) (failure s
 		hasProgressed, passErr := m.runPass(ctx, policy, epoch, time.Time{})
 		// The old copies may occupy the space that the next pass needs. Even a pass without work can follow some: the last
 		// background moves may have committed after the request freed the garbage.
-		if err := m.freeGarbage(ctx, metadata.Cutoffs{OldCopies: m.leader.GetClock().GetTime()}); err != nil {
+		if err := m.freeGarbage(ctx, metadata.Cutoffs{SelectsOldCopies: true}); err != nil {
 			return "", err
 		}
 		if !hasProgressed && passErr == nil {

@@ -10,6 +10,9 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
 )
 
 func TestRequestedCollectionCorrectsASuspendedClockFirst(t *testing.T) {
@@ -33,6 +36,40 @@ func TestRequestedCollectionCorrectsASuspendedClockFirst(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	collection.Go(func() { c.collectGarbage(ctx) })
-	require.Eventually(t, func() bool { return c.getCollectedEpoch() == 1 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return c.collections.collected.Load() != nil }, time.Minute, time.Millisecond)
 	require.WithinDuration(t, time.Now(), shared.GetTime(), time.Minute, "the request was served with a cutoff that precedes it")
+}
+
+// An earlier leader whose time was ahead, by less than clock.MaxSkew, has committed the deletion.
+func TestRequestedCollectionFreesGarbageWithALaterTime(t *testing.T) {
+	t.Parallel()
+	root := &stubRoot{}
+	c, _ := startConfirmedController(t, root)
+	c.index = newVolumeIndex(bulkLimiter{t.Context(), c.limits.bulkSlots})
+	c.mover = newMover(c)
+	config := cluster.Config{FormatVersion: cluster.FormatVersion, Settings: metadata.Settings{GarbageDelay: time.Hour}}
+	config.RequestCollection(time.Now())
+	root.delta.Store(&cluster.Delta{Version: 1, Config: &config})
+	_, err := c.cluster.SyncMap(t.Context())
+	require.NoError(t, err)
+	const garbageTable table.Table[metadata.Empty] = 'g'
+	var key []byte
+	require.NoError(t, metadata.UpdateLocally(t.Context(), c.leader, "", func(transaction *tablet.Transaction) error {
+		content := metadata.ContentID{1}
+		key = append(table.AppendInteger(nil, transaction.GetTime().Add(clock.MaxSkew).UnixNano()), content[:]...)
+		garbageTable.Put(transaction, key, metadata.Empty{})
+		return nil
+	}))
+
+	var collection sync.WaitGroup
+	defer collection.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	collection.Go(func() { c.collectGarbage(ctx) })
+	require.Eventually(t, func() bool { return c.collections.collected.Load() != nil }, time.Minute, time.Millisecond)
+	version, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) (uint64, error) {
+		return garbageTable.GetVersion(reader, key)
+	})
+	require.NoError(t, err)
+	require.Zero(t, version, "the request has finished without the garbage entry")
 }

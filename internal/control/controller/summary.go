@@ -32,7 +32,7 @@ type SummaryRequest struct {
 	MapVersion uint64
 	// Preview, if not nil, replaces the map's configuration. It serves dry runs.
 	Preview *cluster.Config
-	// CollectionEpoch, unless 0, replaces the map's as the request whose garbage and moves Summary.Collection awaits.
+	// CollectionEpoch, unless 0, limits Summary.Collection to the work of that request.
 	CollectionEpoch uint64
 	// UpNodes, if not empty, replaces the map's set of nodes that are up for Summary.LogicalBytesUnreachable.
 	UpNodes []topology.NodeID `cbor:",omitempty"`
@@ -167,6 +167,9 @@ func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Su
 			if clusterMap.HasCancelledProfile(&entry.state.Volume) {
 				summary.CancelledOpenCount++
 			}
+			if request.CollectionEpoch == 0 || entry.reclaimedEpoch < request.CollectionEpoch {
+				summary.Collection.AddBacklog(entry.summary.collection)
+			}
 			if request.Preview != nil && isAffected(entry) {
 				affectedEntries = append(affectedEntries, entry)
 			} else {
@@ -269,8 +272,8 @@ func (summary *volumeSummary) addBacklogs(clusterMap *cluster.Map, state metadat
 		summary.scrub.addVolume(state.ID, step.OmitBlockedConversion())
 	}
 	isReclaiming := slices.Contains([]statemachine.Action{statemachine.Audit, statemachine.Retire, statemachine.RetireLeaving, statemachine.Delete}, step.Action)
-	precedesRequest := state.CreationCollectionEpoch < clusterMap.CollectionEpoch
-	if isReclaiming || state.HasFreedRows || precedesRequest && (step.Action == statemachine.Seal || statemachine.NeedsTrim(state, clusterMap)) {
+	awaitsSeal := state.CreationCollectionEpoch < clusterMap.CollectionEpoch && step.Action == statemachine.Seal
+	if isReclaiming || state.HasFreedRows || awaitsSeal || statemachine.NeedsTrim(state, clusterMap) {
 		// Any other blocked step yields to those of the collection.
 		isBlocked := step.IsBlocked && (isReclaiming || step.Action == statemachine.Punch || step.Action == statemachine.Trim)
 		summary.collection.addVolume(state.ID, statemachine.Step{Reason: step.Reason, IsBlocked: isBlocked})
@@ -324,7 +327,6 @@ func (summary *Summary) addVolume(entry *indexEntry) {
 	}
 	summary.Repair.AddBacklog(volume.repair)
 	summary.Scrub.AddBacklog(volume.scrub)
-	summary.Collection.AddBacklog(volume.collection)
 	summary.Packing.addSummary(PackingSummary{UnpackedBytes: usage.UnpackedBytes, DeadBytes: usage.DeadBytes})
 	if entry.state.Kind == metadata.PackedVolume {
 		summary.PackedOldCopyBytes += usage.OldCopyBytes

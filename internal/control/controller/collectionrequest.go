@@ -1,0 +1,134 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"restripe/internal/base/clock"
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
+)
+
+// collectionID identifies a request. The epoch alone does not, because a restore can make the root issue it again.
+type collectionID struct {
+	Epoch       uint64    `cbor:"1,keyasint"`
+	RequestedAt time.Time `cbor:"2,keyasint,omitzero"`
+}
+
+// collectionTable holds the last request that the tablet has accepted, and the last whose garbage it has freed.
+const (
+	collectionTable     = table.Table[collectionID](finishedRequestTable)
+	acceptedRequestKey  = "accepted"
+	collectedRequestKey = "collected"
+)
+
+// findIndex returns the Raft index at which id was stored under key, or 0 if the key has another request.
+func (id collectionID) findIndex(ctx context.Context, leader *tablet.Leader, key string) (uint64, error) {
+	return tablet.View(ctx, leader, func(reader tablet.Reader) (uint64, error) {
+		stored, _, err := collectionTable.Get(reader, []byte(key))
+		if err != nil || stored.Epoch != id.Epoch || !stored.RequestedAt.Equal(id.RequestedAt) {
+			return 0, err
+		}
+		return collectionTable.GetVersion(reader, []byte(key))
+	})
+}
+
+func (id collectionID) storeRecord(ctx context.Context, leader *tablet.Leader, key string) error {
+	return metadata.UpdateLocally(ctx, leader, "", func(transaction *tablet.Transaction) error {
+		collectionTable.Put(transaction, []byte(key), id)
+		return nil
+	})
+}
+
+// collectionRequest is an administrator's request as one tablet has accepted it.
+type collectionRequest struct {
+	collectionID
+	packingEpoch uint64
+	// index is the Raft index of the acceptance. Every deletion that preceded the request has a lower one, whatever
+	// the clocks of the root and of earlier leaders have shown.
+	index uint64
+}
+
+// collectionQueue passes the requests of the cluster map to the collector, and then to the mover. A request covers
+// all earlier ones, so each stage takes only the latest. Both fields are nil before the first request.
+type collectionQueue struct {
+	accepted  atomic.Pointer[collectionRequest]
+	collected atomic.Pointer[collectionRequest]
+}
+
+// acceptRequests accepts each request as soon as the map has it, also while an earlier one is being served, so that
+// later deletions keep their delay. prepare enqueues the garbage that a request implies.
+func (queue *collectionQueue) acceptRequests(
+	ctx context.Context, client *cluster.Client, leader *tablet.Leader, prepare func(context.Context) error,
+) {
+	var acceptedEpoch uint64
+	clock.RunPeriodically(ctx, "accept a collection request", collectionCheckInterval, func(ctx context.Context) error {
+		for {
+			clusterMap, changed := client.WatchMap()
+			if clusterMap.CollectionEpoch > acceptedEpoch {
+				if err := queue.acceptRequest(ctx, leader, &clusterMap.Config, prepare); err != nil {
+					return err
+				}
+				acceptedEpoch = clusterMap.CollectionEpoch
+			}
+			select {
+			case <-changed:
+			case <-ctx.Done():
+				return nil
+			}
+		}
+	})
+}
+
+// acceptRequest resumes the request of config where an earlier leader has left it.
+func (queue *collectionQueue) acceptRequest(
+	ctx context.Context, leader *tablet.Leader, config *cluster.Config, prepare func(context.Context) error,
+) error {
+	request := &collectionRequest{
+		collectionID: collectionID{config.CollectionEpoch, config.CollectionRequestedAt},
+		packingEpoch: config.PackingEpoch,
+	}
+	collectedIndex, err := request.findIndex(ctx, leader, collectedRequestKey)
+	if err != nil {
+		return err
+	}
+	// A request without a time is of records format 1 or 2, which do not record that it has been served.
+	if collectedIndex != 0 || request.RequestedAt.IsZero() {
+		queue.collected.Store(request)
+		return nil
+	}
+	request.index, err = request.findIndex(ctx, leader, acceptedRequestKey)
+	if err == nil && request.index == 0 {
+		if err := prepare(ctx); err != nil {
+			return err
+		}
+		storeErr := request.storeRecord(ctx, leader, acceptedRequestKey)
+		request.index, err = request.findIndex(ctx, leader, acceptedRequestKey)
+		err = errors.Join(storeErr, err)
+	}
+	if err == nil {
+		queue.accepted.Store(request)
+	}
+	return err
+}
+
+// getPendingRequest returns the latest request, or nil if its garbage has been freed.
+func (queue *collectionQueue) getPendingRequest() *collectionRequest {
+	if accepted := queue.accepted.Load(); accepted != queue.collected.Load() {
+		return accepted
+	}
+	return nil
+}
+
+// markCollected records that the garbage of request has been freed.
+func (queue *collectionQueue) markCollected(ctx context.Context, leader *tablet.Leader, request *collectionRequest) error {
+	err := request.storeRecord(ctx, leader, collectedRequestKey)
+	if err == nil {
+		queue.collected.Store(request)
+	}
+	return err
+}
