@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"restripe/internal/base/clock"
@@ -27,8 +26,6 @@ const (
 	clockRetryInterval = 50 * time.Millisecond
 	// minClockCount is the number of clocks up to which other nodes are added to the members of a small tablet.
 	minClockCount = 5
-	// minMachineCount is the number of machines from which one wrong clock can be identified.
-	minMachineCount = 3
 )
 
 // clockMethod returns the wall time of a node.
@@ -143,39 +140,37 @@ func (host *Host) sampleClocks(membership replica.Membership) (isApplied, isDisp
 	if err != nil {
 		return false, false
 	}
-	clockCount := len(peers) + 1
-	readings := []clock.Reading{clock.ReadWallClock()}
-	hasAnswered := map[topology.NodeID]bool{host.options.Self.ID: true}
-	results, cancel := host.startClockReads(peers)
+	ctx, cancel := context.WithCancel(host.ctx)
 	defer cancel()
-	listWitnesses := sync.OnceValues(host.listMachineWitnesses)
+	results := make(chan clockResult, len(peers)+minClockCount)
+	host.startClockReads(ctx, peers, false, results)
+	round := clockRound{readings: []clock.Reading{clock.ReadWallClock()}, clockCount: len(peers) + 1}
+	hasAnswered := map[topology.NodeID]bool{host.options.Self.ID: true}
+	var witnessErr error
 	for pendingCount := len(peers); ; pendingCount-- {
-		hasQuorum, isFinal := membership.HasQuorum(func(id topology.NodeID) bool { return hasAnswered[id] }), pendingCount == 0
-		var witnessErr error
-		if hasQuorum && mayOneMachineDecide(readings) {
+		hasQuorum := membership.HasQuorum(func(id topology.NodeID) bool { return hasAnswered[id] })
+		if hasQuorum && round.needsWitnesses() {
 			var witnesses map[clock.MachineID]topology.Peer
-			if witnesses, witnessErr = listWitnesses(); len(witnesses) >= minMachineCount {
-				isApplied = host.sampleMachines(readings, witnesses)
-				return isApplied, !isApplied
-			}
+			witnesses, witnessErr = host.listMachineWitnesses()
+			selected := round.selectWitnesses(witnesses)
+			host.startClockReads(ctx, selected, true, results)
+			pendingCount += len(selected)
 		}
-		if hasQuorum && host.clock.ApplyMedian(readings, clockCount, isFinal) {
-			isRemote := func(reading clock.Reading) bool { return reading.Machine != clock.GetMachineID() }
-			host.sampler.hasOtherMachines.Store(witnessErr != nil || slices.ContainsFunc(readings, isRemote))
+		isFinal := pendingCount == 0
+		hasOtherMachines := witnessErr != nil || clock.CountMachines(round.readings) > 1
+		if hasQuorum && round.applyReadings(host.clock, isFinal) {
+			host.sampler.hasOtherMachines.Store(hasOtherMachines)
 			return true, false
 		}
 		if isFinal {
+			host.sampler.hasOtherMachines.CompareAndSwap(false, hasOtherMachines || round.silentWitnessCount > 0)
 			return false, hasQuorum
 		}
 		if next := <-results; next.err == nil {
-			readings, hasAnswered[next.node] = append(readings, next.reading), true
+			round.addResult(next)
+			hasAnswered[next.node] = true
 		}
 	}
-}
-
-// mayOneMachineDecide reports whether the median of readings may be one that no other machine confirms.
-func mayOneMachineDecide(readings []clock.Reading) bool {
-	return 2*len(clock.SelectConfirmedReadings(readings)) <= len(readings)
 }
 
 func (host *Host) listMachineWitnesses() (map[clock.MachineID]topology.Peer, error) {
@@ -187,48 +182,18 @@ func (host *Host) listMachineWitnesses() (map[clock.MachineID]topology.Peer, err
 	return host.options.ListMachineWitnesses(ctx)
 }
 
-// sampleMachines adds the clocks of up to minClockCount further machines to readings. It corrects the host's clock once two
-// machines agree, or else from the median of all machines.
-func (host *Host) sampleMachines(readings []clock.Reading, witnesses map[clock.MachineID]topology.Peer) (isApplied bool) {
-	var peers []topology.Peer
-	for machine, peer := range witnesses {
-		if len(peers) < minClockCount && !slices.ContainsFunc(readings, func(reading clock.Reading) bool { return reading.Machine == machine }) {
-			peers = append(peers, peer)
-		}
-	}
-	host.sampler.hasOtherMachines.Store(true)
-	results, cancel := host.startClockReads(peers)
-	defer cancel()
-	for pendingCount := len(peers); ; pendingCount-- {
-		if confirmed := clock.SelectConfirmedReadings(readings); len(confirmed) > 0 {
-			return host.clock.ApplyMedian(confirmed, len(confirmed), true)
-		}
-		if pendingCount == 0 {
-			return clock.HasIndependentMedian(readings) && host.clock.ApplyMedian(readings, len(readings), true)
-		}
-		if next := <-results; next.err == nil {
-			readings = append(readings, next.reading)
-		}
-	}
-}
-
-type clockResult struct {
-	node    topology.NodeID
-	reading clock.Reading
-	err     error
-}
-
-// startClockReads sends one result for each of peers.
-func (host *Host) startClockReads(peers []topology.Peer) (<-chan clockResult, context.CancelFunc) {
-	roundCtx, cancel := context.WithTimeout(host.ctx, probeTimeout)
-	results := make(chan clockResult, len(peers))
+// startClockReads sends one result for each of peers to results, which has the capacity for them.
+func (host *Host) startClockReads(
+	roundCtx context.Context, peers []topology.Peer, areWitnesses bool, results chan<- clockResult,
+) {
 	for _, peer := range peers {
 		go func() {
-			reading, err := host.readClock(roundCtx, peer)
-			results <- clockResult{peer.ID, reading, err}
+			ctx, cancel := context.WithTimeout(roundCtx, probeTimeout)
+			defer cancel()
+			reading, err := host.readClock(ctx, peer)
+			results <- clockResult{node: peer.ID, isWitness: areWitnesses, reading: reading, err: err}
 		}()
 	}
-	return results, cancel
 }
 
 // readClock makes no call once roundCtx has ended. It does not cancel a call that outlasts the round, which would close its connection.

@@ -25,7 +25,7 @@ func newRemoteClock(wallTime time.Time) wallClock {
 	return wallClock{UnixMicroseconds: wallTime.UnixMicro(), Machine: clock.GetMachineID() + 1}
 }
 
-// startMemberWithWitnesses starts the only member of tablet 1, and two witnesses on another machine.
+// startMemberWithWitnesses starts the only member of tablet 1, and a witness on each of two other machines.
 func startMemberWithWitnesses(t *testing.T, readWitnessTime func(index int32) (time.Time, error)) (*Host, *Router) {
 	credentials := rpctest.NewCredentials(t)
 	var witnesses []topology.Peer
@@ -33,7 +33,9 @@ func startMemberWithWitnesses(t *testing.T, readWitnessTime func(index int32) (t
 		witness := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: topology.NodeID(2 + index)})
 		clockMethod.Handle(witness.Server, func(context.Context, clockRequest) (wallClock, error) {
 			wallTime, err := readWitnessTime(index)
-			return newRemoteClock(wallTime), err
+			reply := newRemoteClock(wallTime)
+			reply.Machine += clock.MachineID(index)
+			return reply, err
 		})
 		witnesses = append(witnesses, witness.Peer)
 	}

@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +15,104 @@ import (
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/tablet/replica"
 )
+
+// startHostWithMachines starts a host on machine 0, the other voters of its membership, and a witness on each machine.
+func startHostWithMachines(
+	t *testing.T, voterMachines []clock.MachineID, machineCount clock.MachineID,
+	readVoterTime func(clock.MachineID) time.Time, readWitnessTime func(clock.MachineID) (now time.Time, isUp bool),
+) (*Host, replica.Membership) {
+	credentials := rpctest.NewCredentials(t)
+	self := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1})
+	lastID := self.Peer.ID
+	startClock := func(machine clock.MachineID, readTime func(clock.MachineID) (time.Time, bool)) topology.Peer {
+		lastID++
+		endpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: lastID})
+		clockMethod.Handle(endpoint.Server, func(context.Context, clockRequest) (wallClock, error) {
+			now, isUp := readTime(machine)
+			if !isUp {
+				return wallClock{}, errkind.Unavailable.Errorf("the witness is down")
+			}
+			return wallClock{UnixMicroseconds: now.UnixMicro(), Machine: clock.GetMachineID() + machine}, nil
+		})
+		return endpoint.Peer
+	}
+	membership := replica.Membership{Peers: []topology.Peer{self.Peer}, Voters: []uint64{uint64(self.Peer.ID)}}
+	for _, machine := range voterMachines {
+		peer := startClock(machine, func(clock.MachineID) (time.Time, bool) { return readVoterTime(machine), true })
+		membership.Peers, membership.Voters = append(membership.Peers, peer), append(membership.Voters, uint64(peer.ID))
+	}
+	witnesses := map[clock.MachineID]topology.Peer{}
+	for machine := range machineCount {
+		witnesses[clock.GetMachineID()+machine] = startClock(machine, readWitnessTime)
+	}
+	host, err := OpenHost(HostOptions{
+		Directory: "metadata", FileSystem: vfs.NewMem(), Self: self.Peer, Server: self.Server, Client: self.Client,
+		ListMachineWitnesses: func(context.Context) (map[clock.MachineID]topology.Peer, error) { return witnesses, nil },
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, host.Close()) })
+	return host, membership
+}
+
+func TestTimeIsUnconfirmedWhileTwoMachinesDisagree(t *testing.T) {
+	t.Parallel()
+	for name, voterMachines := range map[string][]clock.MachineID{
+		"all voters on this machine":       {0, 0, 0, 0, 0, 0, 0},
+		"most voters on this machine":      {0, 0, 0, 0, 1, 1, 1},
+		"most voters on the other machine": {0, 0, 1, 1, 1, 1, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var skewHours atomic.Int64
+			readTime := func(machine clock.MachineID) time.Time {
+				return time.Now().Add(time.Duration(int64(machine)*skewHours.Load()) * time.Hour)
+			}
+			readWitnessTime := func(machine clock.MachineID) (time.Time, bool) { return readTime(machine), true }
+			host, membership := startHostWithMachines(t, voterMachines, 2, readTime, readWitnessTime)
+			isApplied := func() bool {
+				isApplied, _ := host.sampleClocks(membership)
+				return isApplied
+			}
+			for _, hourCount := range []int64{1, -1} {
+				require.Eventually(t, isApplied, time.Minute, clockRetryInterval)
+				skewHours.Store(hourCount)
+				require.False(t, isApplied())
+				require.False(t, host.isConfirmedByCaller(t.Context(), host.clock.GetTime()))
+				require.WithinDuration(t, time.Now(), host.clock.GetTime(), time.Minute)
+				skewHours.Store(0)
+			}
+		})
+	}
+}
+
+func TestMachineWithoutAReferenceTakesNoStepWhileAnotherIsUp(t *testing.T) {
+	for name, test := range map[string]struct {
+		silentCount       int
+		hasTime, hasStep  bool
+		isAppliedExpected bool
+	}{
+		"step of the only machine":           {hasTime: true, hasStep: true, isAppliedExpected: true},
+		"start without the second machine":   {silentCount: 1, isAppliedExpected: true},
+		"loss of the second machine":         {silentCount: 1, hasTime: true, isAppliedExpected: true},
+		"step beside a silent machine":       {silentCount: 1, hasTime: true, hasStep: true},
+		"start without two further machines": {silentCount: 2},
+	} {
+		shared, reading := clock.NewShared(), clock.ReadWallClock()
+		if test.hasTime {
+			shared.ApplyReading(reading)
+		}
+		if test.hasStep {
+			reading.WallTime = reading.WallTime.Add(time.Hour)
+		}
+		round := clockRound{readings: []clock.Reading{reading, reading, reading}, clockCount: 3}
+		witnesses := map[clock.MachineID]topology.Peer{}
+		for index := range clock.MachineID(test.silentCount + 1) {
+			witnesses[reading.Machine+index] = topology.Peer{}
+		}
+		require.Len(t, round.selectWitnesses(witnesses), test.silentCount, name)
+		require.Equal(t, test.silentCount == 0, round.applyReadings(shared, false), name)
+		require.Equal(t, test.isAppliedExpected, round.applyReadings(shared, true), name)
+	}
+}
 
 // The host is on machine 0, and is the first of 8 voters. Machines 0 to 2 each have a witness too.
 func TestWitnessesOutvoteAMachineWithMostVoters(t *testing.T) {
@@ -37,35 +136,10 @@ func TestWitnessesOutvoteAMachineWithMostVoters(t *testing.T) {
 				}
 				return time.Now().AddDate(1, 0, 0)
 			}
-			credentials := rpctest.NewCredentials(t)
-			self := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1})
-			lastID := self.Peer.ID
-			startClock := func(machine clock.MachineID, isSilent bool) topology.Peer {
-				lastID++
-				endpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: lastID})
-				clockMethod.Handle(endpoint.Server, func(context.Context, clockRequest) (wallClock, error) {
-					if isSilent {
-						return wallClock{}, errkind.Unavailable.Errorf("the witness is down")
-					}
-					return wallClock{UnixMicroseconds: readMachineTime(machine).UnixMicro(), Machine: clock.GetMachineID() + machine}, nil
-				})
-				return endpoint.Peer
+			readWitnessTime := func(machine clock.MachineID) (time.Time, bool) {
+				return readMachineTime(machine), !test.areWitnessesSilent
 			}
-			membership := replica.Membership{Peers: []topology.Peer{self.Peer}, Voters: []uint64{uint64(self.Peer.ID)}}
-			for _, machine := range test.voterMachines {
-				peer := startClock(machine, false)
-				membership.Peers, membership.Voters = append(membership.Peers, peer), append(membership.Voters, uint64(peer.ID))
-			}
-			witnesses := map[clock.MachineID]topology.Peer{}
-			for machine := range clock.MachineID(3) {
-				witnesses[clock.GetMachineID()+machine] = startClock(machine, test.areWitnessesSilent)
-			}
-			host, err := OpenHost(HostOptions{
-				Directory: "metadata", FileSystem: vfs.NewMem(), Self: self.Peer, Server: self.Server, Client: self.Client,
-				ListMachineWitnesses: func(context.Context) (map[clock.MachineID]topology.Peer, error) { return witnesses, nil },
-			})
-			require.NoError(t, err)
-			t.Cleanup(func() { require.NoError(t, host.Close()) })
+			host, membership := startHostWithMachines(t, test.voterMachines, 3, readMachineTime, readWitnessTime)
 
 			require.Eventually(t, func() bool {
 				isApplied, isDisputed := host.sampleClocks(membership)

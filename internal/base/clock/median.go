@@ -29,10 +29,8 @@ func SelectConfirmedReadings(readings []Reading) []Reading {
 	})
 }
 
-// HasIndependentMedian reports whether readings are of enough machines to outvote one of them.
-func HasIndependentMedian(readings []Reading) bool {
-	return len(selectIndependentReadings(readings)) >= minMedianCount
-}
+// CountMachines returns the number of independent clocks in readings.
+func CountMachines(readings []Reading) int { return len(selectIndependentReadings(readings)) }
 
 // ApplyMedian sets the clock from the wall clocks of distinct processes, out of clockCount that were asked, and reports
 // whether they were sufficient. isFinal means that no further reading will arrive.
@@ -46,7 +44,13 @@ func (shared *Shared) ApplyMedian(readings []Reading, clockCount int, isFinal bo
 	if len(readings) < min(clockCount, 2) {
 		return false
 	}
-	if isFinal && HasIndependentMedian(readings) {
+	machineCount := CountMachines(readings)
+	// Neither the earlier time nor a count of processes shows which is wrong: a suspension of one machine looks like
+	// a step of the other.
+	if machineCount == 2 && len(SelectConfirmedReadings(readings)) == 0 {
+		return false
+	}
+	if isFinal && machineCount >= minMedianCount {
 		readings = selectIndependentReadings(readings)
 	}
 	reference := shared.getReference()

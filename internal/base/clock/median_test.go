@@ -1,17 +1,14 @@
 package clock
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"restripe/internal/base/knownbug"
 )
 
 // The cluster has no third machine, so the readings are the same whichever of the two clocks is wrong.
-func TestWrongClockOfAMachineWithMostVotersIsOutvoted(t *testing.T) {
+func TestWrongClockOfAMachineWithMostVotersDecidesNothing(t *testing.T) {
 	readings := make([]Reading, 8)
 	for index := range readings {
 		if readings[index] = ReadWallClock(); index < 5 {
@@ -19,10 +16,11 @@ func TestWrongClockOfAMachineWithMostVotersIsOutvoted(t *testing.T) {
 		}
 	}
 	shared := NewShared()
-	require.True(t, shared.ApplyMedian(readings, len(readings), true))
-	var violation error
-	if skew := shared.GetSkew(ReadWallClock()); skew.Abs() > MaxSkew {
-		violation = fmt.Errorf("the cluster time is wrong by %v", -skew)
+	for _, isFinal := range []bool{false, true} {
+		require.False(t, shared.ApplyMedian(readings, len(readings), isFinal))
+		require.False(t, shared.HasTime())
 	}
-	knownbug.ExpectFailure(t, "K13", violation)
+	shared.ApplyReading(ReadWallClock())
+	require.False(t, shared.ApplyMedian(readings, len(readings), true))
+	require.LessOrEqual(t, shared.GetSkew(ReadWallClock()).Abs(), MaxSkew)
 }

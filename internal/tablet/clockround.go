@@ -1,0 +1,82 @@
+package tablet
+
+import (
+	"slices"
+
+	"restripe/internal/base/clock"
+	"restripe/internal/base/topology"
+)
+
+type clockResult struct {
+	node      topology.NodeID
+	isWitness bool
+	reading   clock.Reading
+	err       error
+}
+
+// clockRound collects the readings of one round, and decides whether they suffice. It performs no I/O.
+// A witness is a node that is read only because none of the first readings is of its machine.
+type clockRound struct {
+	// readings begins with that of this process.
+	readings []clock.Reading
+	// clockCount is the number of clocks that were asked, without the witnesses.
+	clockCount   int
+	hasWitnesses bool
+	// silentWitnessCount counts the witnesses that have not answered yet.
+	silentWitnessCount int
+}
+
+// needsWitnesses reports whether the median may be one that no other machine confirms, until selectWitnesses is called.
+func (round *clockRound) needsWitnesses() bool {
+	return !round.hasWitnesses && 2*len(clock.SelectConfirmedReadings(round.readings)) <= len(round.readings)
+}
+
+func (round *clockRound) hasMachine(machine clock.MachineID) bool {
+	return slices.ContainsFunc(round.readings, func(reading clock.Reading) bool { return reading.Machine == machine })
+}
+
+// selectWitnesses returns up to minClockCount of candidates, whose clocks the caller has to read.
+func (round *clockRound) selectWitnesses(candidates map[clock.MachineID]topology.Peer) (selected []topology.Peer) {
+	for machine, peer := range candidates {
+		if len(selected) < minClockCount && !round.hasMachine(machine) {
+			selected = append(selected, peer)
+		}
+	}
+	round.hasWitnesses, round.silentWitnessCount = true, len(selected)
+	return selected
+}
+
+// addResult omits a witness on a machine that has been read. The map has its former ID after a reboot.
+func (round *clockRound) addResult(result clockResult) {
+	if result.isWitness {
+		round.silentWitnessCount--
+	}
+	if !result.isWitness || !round.hasMachine(result.reading.Machine) {
+		round.readings = append(round.readings, result.reading)
+	}
+}
+
+// applyReadings reports whether it has set shared. isFinal means that no further reading will arrive.
+func (round *clockRound) applyReadings(shared *clock.Shared, isFinal bool) bool {
+	if round.hasWitnesses {
+		if confirmed := clock.SelectConfirmedReadings(round.readings); len(confirmed) > 0 {
+			return shared.ApplyMedian(confirmed, len(confirmed), true)
+		}
+		if !round.mayOmitConfirmation(shared, isFinal) {
+			return false
+		}
+	}
+	return shared.ApplyMedian(round.readings, round.clockCount, isFinal)
+}
+
+// mayOmitConfirmation applies while no two machines agree.
+func (round *clockRound) mayOmitConfirmation(shared *clock.Shared, isFinal bool) bool {
+	switch {
+	case clock.CountMachines(round.readings) > 1:
+		return isFinal
+	case round.silentWitnessCount == 1:
+		// The cluster has to serve without its second machine, but takes no step while that counts as up.
+		return isFinal && shared.GetSkew(round.readings[0]).Abs() <= clock.MaxSkew
+	}
+	return round.silentWitnessCount == 0
+}
