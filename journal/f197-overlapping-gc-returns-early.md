@@ -19,3 +19,5 @@
 - **Tests.** `TestCollectionFailsIfALaterMoveHasOnlyCopiedItsRow` and `TestLaterCollectionDoesNotHideTheFailureOfAnEarlierOne`, which failed before.
   `TestBackgroundMoveLeavesNoDeletedByteInADestinationThatARequestHasSealed` covers the cause that was ruled out.
   No test is expected to fail: the only known cause is fixed, and no sequence of steps is known that shows the symptom.
+
+**Closed.** Two further causes were found and fixed: see [the collection index](collection-index.md).

@@ -45,3 +45,5 @@ Tests, all with simulated clocks: `TestCallerThatContradictsTheLeadersTimeCauses
 | Exception | State |
 |---|---|
 | The nodes that a server knows and reaches span under 3 machines | The machine with more voters decides. Two clocks that differ look the same whichever is wrong. The earlier time cannot break the tie, because a suspension of one machine looks like a step of the other. Refusing would let any gateway's clock stop all writes. `TestWrongClockOfAMachineWithMostVotersIsOutvoted` is expected to fail |
+
+**Closed** by a refusal: see [two machines](two-machines.md).

@@ -18,3 +18,5 @@ A punch also waits for the running batches of its volume, which [K41](k41-slow-p
 - **Fix.** A tablet finishes the request that it has begun, and then serves the latest. The command waits for the garbage and moves of its own.
 - **Cost.** A request can wait for one earlier request. The command still awaits the seals and audits of later ones, as `TestCollectionDoesNotAwaitTheAuditOfALaterVolume` shows. [F192](f192-later-requests-discard-moves.md) covers their effect on moves and sweeps.
 - **Test.** `TestLaterRequestsDoNotPostponeACollection`, which failed before.
+
+**Closed.** The command no longer awaits later requests: see [the collection index](collection-index.md). The wait of 90 s on an overloaded machine was never traced.
