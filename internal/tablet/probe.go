@@ -106,9 +106,7 @@ func (r *route) startProbeRound(candidates []topology.Peer, areTimeoutsHeld bool
 		maps.DeleteFunc(r.probes, func(_ path, state *probeState) bool { return !state.isInFlight })
 		return false
 	}
-	// A leader that still replies is only slow, and probes would add to the load that delays it.
-	if r.target != nil && !r.target.isSuspect && !r.router.packetChecks.dropsLargePackets(r.target.path) &&
-		time.Since(r.leaderRepliedAt)+probeInterval < r.probeRoundTrip.getTimeout() {
+	if r.watchSlowLeader() {
 		return true
 	}
 	if !areTimeoutsHeld {
@@ -134,6 +132,30 @@ func (r *route) startProbeRound(candidates []topology.Peer, areTimeoutsHeld bool
 }
 
 // The methods below require r.mutex.
+
+// watchSlowLeader reports whether the target still replies as the leader. Its calls are then only slow, and probes of
+// all members would add to the load that delays them. One member per round reveals a successor that it does not know.
+func (r *route) watchSlowLeader() (isReplying bool) {
+	if r.target == nil || r.target.isSuspect || r.router.packetChecks.dropsLargePackets(r.target.path) {
+		return false
+	}
+	if time.Since(r.leaderRepliedAt)+probeInterval < r.probeRoundTrip.getTimeout() {
+		return true
+	}
+	state, members := r.probes[r.target.path], r.membership.Peers
+	if len(members) == 0 || state != nil && (state.isInFlight || state.result != resultLeader) {
+		return false
+	}
+	r.startProbe(r.target.path)
+	for range members {
+		r.probedMemberIndex = (r.probedMemberIndex + 1) % len(members)
+		if member := members[r.probedMemberIndex]; member.ID != r.target.path.node.ID {
+			r.startProbe(path{node: member})
+			break
+		}
+	}
+	return true
+}
 
 func (r *route) advanceTimeouts() {
 	for _, state := range r.probes {

@@ -52,6 +52,8 @@ type route struct {
 	isMonitoring bool
 	probes       map[path]*probeState
 	outage       outage
+	// probedMemberIndex rotates the probes of watchSlowLeader over the members.
+	probedMemberIndex int
 	// probeRoundTrip is that of the probes that a leader has answered. Its timeout applies to calls.
 	probeRoundTrip roundTripEstimate
 	// viewRoundTrip is that of the calls of CallView that a leader has answered, and of confirmed quorum reads.
