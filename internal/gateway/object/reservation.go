@@ -18,8 +18,8 @@ import (
 const (
 	// reservationRows is the size of a reservation in full rows. Blocks that go unused stay holes.
 	reservationRows = 4
-	// Shorter rows reserve at most 1/minReservationsPerVolume of a volume, so that the gateways do not use up small
-	// volumes with reservations that stay almost empty.
+	// A reservation has at most 1/minReservationsPerVolume of a volume, or else one row. Unused blocks would otherwise
+	// leave small volumes so sparse that compaction copies them.
 	minReservationsPerVolume = 64
 	// maxSharingDelay keeps a call that waits for an election from delaying the refusal of others.
 	maxSharingDelay = 200 * time.Millisecond
@@ -67,14 +67,8 @@ func (pool *reservationPool) takeBlocks(ctx context.Context, key reservationKey,
 		}
 	}
 	defer pool.startCall(key)()
-	settings := pool.cluster.GetMap().Settings
-	preferredBytes := reservationRows * settings.ChunkSize
-	if key.volumeKind == metadata.StagingVolume {
-		// Staged rows may use one data slot, so the same object bytes take more blocks.
-		preferredBytes = reservationRows * settings.GetRowSize()
-	}
-	preferredBytes = min(preferredBytes, settings.VolumeSize/int64(settings.Code.DataSlots)/minReservationsPerVolume)
-	request := controller.ReservationRequest{BlockCount: max(reservationRows*blockCount, preferredBytes/shard.BlockSize), Avoided: avoided, Kind: key.volumeKind}
+	reservedCount := getReservationBlocks(pool.cluster.GetMap().Settings, key.volumeKind, blockCount)
+	request := controller.ReservationRequest{BlockCount: reservedCount, Avoided: avoided, Kind: key.volumeKind}
 	reservation, err := controller.ReserveBlocks.Call(ctx, pool.cluster.Router, key.tabletID, request)
 	if err != nil {
 		return nil, shard.Range{}, err
@@ -86,6 +80,16 @@ func (pool *reservationPool) takeBlocks(ctx context.Context, key reservationKey,
 	unused := pool.unused[key]
 	pool.unused[key] = append(unused[max(0, len(unused)+1-maxReservations):], &heldReservation{reservation, time.Now()})
 	return &reservation.Volume, blocks, nil
+}
+
+// getReservationBlocks returns the size of the reservation that a row of rowBlocks blocks causes.
+func getReservationBlocks(settings metadata.Settings, kind metadata.VolumeKind, rowBlocks int64) int64 {
+	maxBlocks := settings.VolumeSize / int64(settings.Code.DataSlots) / minReservationsPerVolume / shard.BlockSize
+	if kind == metadata.StagingVolume {
+		// Staged rows may use one data slot, so the same object bytes take more blocks. Packing moves them anyway.
+		return max(reservationRows*rowBlocks, min(reservationRows*settings.GetRowSize()/shard.BlockSize, maxBlocks))
+	}
+	return max(1, min(reservationRows*settings.ChunkSize/shard.BlockSize, maxBlocks)/rowBlocks) * rowBlocks
 }
 
 func (pool *reservationPool) getRunningCall(key reservationKey) <-chan struct{} {
