@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"restripe/internal/base/budget"
 	"restripe/internal/base/clock"
 	"restripe/internal/metadata/lifecycle"
 	"restripe/internal/tablet"
@@ -95,6 +96,9 @@ func (pass *lifecyclePass) finishPass(ctx context.Context, router *tablet.Router
 			return err
 		}
 		if err := clock.Sleep(ctx, lifecycleIdleFactor*time.Since(startedAt)); err != nil {
+			return err
+		}
+		if err := budget.WaitForScanTurn(ctx); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"restripe/internal/base/budget"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
@@ -152,6 +153,9 @@ func IndexMembers(ctx context.Context, leader *tablet.Leader, maxSmallLength int
 		}
 		for _, row := range rows {
 			volumes[row.Record.Volume] = true
+		}
+		if err := budget.WaitForScanTurn(ctx); err != nil {
+			return volumes, err
 		}
 		err = UpdateLocally(ctx, leader, "", func(transaction *tablet.Transaction) error {
 			return indexExtents(transaction, rows, maxSmallLength)

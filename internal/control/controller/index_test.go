@@ -37,7 +37,7 @@ func newTestIndex(nodeCount, volumeCount int) *volumeIndex {
 			FreeBytes: 1 << 40, RepairFreeBytes: 1 << 40,
 		}})
 	}
-	index, random, now := newVolumeIndex(bulkLimiter{context.Background(), newProcessLimits().bulkSlots}), rand.New(rand.NewPCG(1, 1)), time.Now()
+	index, random, now := newVolumeIndex(bulkLimiter{context.Background(), newProcessLimits().budget}), rand.New(rand.NewPCG(1, 1)), time.Now()
 	for id := range shard.VolumeID(volumeCount) {
 		state := metadata.VolumeState{Usage: metadata.Usage{LogicalBytes: 12 << 20, BlocksByUsedSlots: map[int]int64{12: 256}}}
 		state.Volume = metadata.Volume{ID: id, Code: code, Profile: profile, IsSealed: true, Verified: metadata.ScrubMark{Time: now}}

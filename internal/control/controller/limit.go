@@ -4,39 +4,27 @@ import (
 	"context"
 	"runtime"
 
-	"golang.org/x/time/rate"
-
+	"restripe/internal/base/budget"
 	"restripe/internal/base/qos"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
 )
 
-// The leaders of one process share the limits in this file. Without them, a wave or a failover would occupy all its
-// cores, delay clients and Raft's timers, and so move its tablets to leaders that start the same work again.
-// See journal/metadata-at-size.md.
+// bulkVolumeCount is the number of volumes from which their decisions are a computation of the budget.
+const bulkVolumeCount = 32
 
-const (
-	// stepsPerCoreSecond limits repair, and separately all other classes. A merge moves no data, so nothing else does.
-	stepsPerCoreSecond = 50
-	// bulkVolumeCount is the number of decisions from which on they need a slot, and after which they yield the core.
-	bulkVolumeCount = 32
-)
-
+// processLimits are shared by all leaders of a process. The budget protects the cores of this process, and the pacer
+// and the ramps protect the storage nodes.
 type processLimits struct {
-	repairSteps, otherSteps *rate.Limiter
-	waveFanOuts             *fanOutPacer
-	repairRamp, otherRamp   *buildRamp
-	// bulkSlots is a semaphore for the work on many volumes of a tablet.
-	bulkSlots chan struct{}
+	budget                *budget.ControlBudget
+	waveFanOuts           *fanOutPacer
+	repairRamp, otherRamp *buildRamp
 }
 
 func newProcessLimits() processLimits {
 	coreCount := runtime.GOMAXPROCS(0)
-	newLimiter := func() *rate.Limiter {
-		return rate.NewLimiter(rate.Limit(stepsPerCoreSecond*coreCount), 2*stepsPerCoreSecond*coreCount)
-	}
 	return processLimits{
-		repairSteps: newLimiter(), otherSteps: newLimiter(), bulkSlots: make(chan struct{}, max(1, coreCount/2)),
+		budget:      budget.NewControlBudget(coreCount, &budget.ProcessDelayMeter{}),
 		waveFanOuts: newFanOutPacer(), repairRamp: newBuildRamp(coreCount), otherRamp: newBuildRamp(coreCount),
 	}
 }
@@ -44,9 +32,9 @@ func newProcessLimits() processLimits {
 // waitForStep returns once a worker of class may decide and run its next step.
 func (limits processLimits) waitForStep(ctx context.Context, class qos.Class) error {
 	if class == qos.ClassRepair {
-		return limits.repairSteps.Wait(ctx)
+		return limits.budget.WaitForTurn(ctx, budget.RepairWork)
 	}
-	return limits.otherSteps.Wait(ctx)
+	return limits.budget.WaitForTurn(ctx, budget.StepWork)
 }
 
 // isPaced reports whether step waits for waveFanOuts. No step of a repair does.
@@ -65,33 +53,23 @@ func (limits processLimits) selectPacer(step statemachine.Step, clusterMap *clus
 	return nil
 }
 
-// bulkLimiter runs the bulk work of one term of leadership, and skips it once that has ended.
+// bulkLimiter runs the computations of one term of leadership within the budget, and skips them once it has ended.
 type bulkLimiter struct {
-	term  context.Context
-	slots chan struct{}
+	term   context.Context
+	budget *budget.ControlBudget
 }
 
 // runBulkWork requires that work waits for no other process.
 func (limiter bulkLimiter) runBulkWork(work func()) {
-	select {
-	case limiter.slots <- struct{}{}:
-		defer func() { <-limiter.slots }()
-		work()
-	case <-limiter.term.Done():
-	}
+	_ = limiter.budget.RunComputation(limiter.term, 1, func(int) { work() })
 }
 
 func (limiter bulkLimiter) visitEntries(entries []*indexEntry, visit func(*indexEntry)) {
-	visitAll := func() {
-		for index, entry := range entries {
-			if visit(entry); (index+1)%bulkVolumeCount == 0 {
-				runtime.Gosched()
-			}
-		}
+	if len(entries) >= bulkVolumeCount {
+		_ = limiter.budget.RunComputation(limiter.term, len(entries), func(index int) { visit(entries[index]) })
+		return
 	}
-	if len(entries) < bulkVolumeCount {
-		visitAll()
-	} else {
-		limiter.runBulkWork(visitAll)
+	for _, entry := range entries {
+		visit(entry)
 	}
 }

@@ -126,7 +126,7 @@ func TestFailedAnnouncementOfMovesCountsAsFailedWork(t *testing.T) {
 	cancel()
 	for _, term := range []context.Context{endedTerm, t.Context()} {
 		// An index whose term has ended cannot list the destinations.
-		c.index = newVolumeIndex(bulkLimiter{term, c.limits.bulkSlots})
+		c.index = newVolumeIndex(bulkLimiter{term, c.limits.budget})
 		require.Equal(t, term.Err(), c.announceMoves(t.Context(), metadata.Cutoffs{Garbage: time.Now()}))
 		_, hasFailures := c.getWorkState()
 		require.Equal(t, term.Err() != nil, hasFailures)

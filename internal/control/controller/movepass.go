@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"restripe/internal/base/budget"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
@@ -28,7 +29,8 @@ const (
 	maxQueuedRows = 1 << 14
 )
 
-// movePass lists the members that its policy selects, and moves each row as soon as it is full.
+// movePass lists the members that its policy selects, and moves each row as soon as it is full. The lists need no
+// quorum, because the commit of a move compares each member.
 type movePass struct {
 	*mover
 	policy      packing.Policy
@@ -56,6 +58,8 @@ type movePass struct {
 	hasSurplus   bool
 	// omissionErr is not nil if a member has been omitted because an earlier pass could not read it.
 	omissionErr error
+	// admissionErr is the error of admitMove, which ends the pass.
+	admissionErr error
 
 	// outcomeMutex guards the other fields.
 	outcomeMutex sync.Mutex
@@ -84,7 +88,7 @@ func (pass *movePass) moveMembers(ctx context.Context) error {
 	if err == nil && pass.isThrottled {
 		err = errAwaitsOldCopies
 	}
-	return cmp.Or(pass.moves.Wait(), err, pass.omissionErr)
+	return cmp.Or(pass.moves.Wait(), err, pass.admissionErr, pass.omissionErr)
 }
 
 func (pass *movePass) startAllMoves(ctx context.Context) error {
@@ -224,7 +228,7 @@ func (pass *movePass) addRows(ctx context.Context, rows []metadata.RewritableRow
 		if pass.takenRows[row.RowAddress] || pass.isPastDeadline() || pass.isInterrupted(ctx) {
 			continue
 		}
-		members, err := tablet.View(ctx, pass.leader, func(reader tablet.Reader) ([]metadata.Member, error) {
+		members, err := tablet.ViewUnconfirmed(pass.leader, func(reader tablet.Reader) ([]metadata.Member, error) {
 			return metadata.ListRowMembers(reader, row.Volume, row.Block)
 		})
 		if err != nil {
@@ -270,7 +274,7 @@ func (pass *movePass) addVolumes(ctx context.Context, ids []shard.VolumeID, only
 		}
 		query := queries[0]
 		queries = queries[1:]
-		page, err := tablet.View(ctx, pass.leader, func(reader tablet.Reader) (metadata.MemberPage, error) {
+		page, err := tablet.ViewUnconfirmed(pass.leader, func(reader tablet.Reader) (metadata.MemberPage, error) {
 			volume, err := metadata.ReadVolume(reader, query.Volume)
 			if errors.Is(err, errkind.NotFound) || err == nil && packing.HasOperation(&volume.Volume) {
 				return metadata.MemberPage{IsLast: true}, nil
@@ -312,17 +316,36 @@ func (pass *movePass) startMoves(ctx context.Context, rows []packing.Row) {
 		if pass.isInterrupted(ctx) {
 			return
 		}
+		releaseHold, err := pass.admitMove(ctx)
+		if err != nil {
+			pass.admissionErr = err
+			return
+		}
 		pass.allowedBytes -= row.GetByteCount()
 		row.KeepsProfile = pass.lacksConversionSpace
 		openTarget := pass.policy.GetOpenTarget(pass.remainingBytes, pass.concurrency)
 		pass.remainingBytes -= row.GetByteCount()
 		pass.startedCount++
 		pass.moves.Go(func() error {
+			defer releaseHold()
 			moved, err := pass.moveRow(ctx, row, openTarget)
 			pass.recordOutcome(moved, err)
 			return err
 		})
 	}
+}
+
+// admitMove waits for a turn of the budget. No planned handover discards the move until releaseHold is called.
+func (pass *movePass) admitMove(ctx context.Context) (releaseHold func(), err error) {
+	if !pass.deadline.IsZero() {
+		if err := pass.progress.storeBacklog(ctx, true); err != nil {
+			return nil, err
+		}
+	}
+	if err := pass.budget.WaitForTurn(ctx, budget.MoveWork); err != nil {
+		return nil, err
+	}
+	return pass.leader.HoldLeadership(ctx)
 }
 
 func (pass *movePass) recordOutcome(moved []metadata.MovedMember, err error) {
@@ -346,6 +369,6 @@ func (pass *movePass) isPastDeadline() bool {
 func (pass *movePass) isInterrupted(ctx context.Context) bool {
 	pass.outcomeMutex.Lock()
 	defer pass.outcomeMutex.Unlock()
-	return ctx.Err() != nil || pass.isThrottled || pass.failureCount > pass.concurrency ||
+	return ctx.Err() != nil || pass.admissionErr != nil || pass.isThrottled || pass.failureCount > pass.concurrency ||
 		!pass.deadline.IsZero() && pass.cluster.GetMap().CollectionEpoch != pass.epoch
 }

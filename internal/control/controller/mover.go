@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -11,8 +12,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"restripe/internal/base/budget"
 	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
 	"restripe/internal/control/controller/packing"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/metadata"
@@ -62,9 +65,31 @@ func (summary *PackingSummary) addSummary(other PackingSummary) {
 	summary.RequestFailure = max(summary.RequestFailure, other.RequestFailure)
 }
 
+// volumeOwner is the part of a controller that moves need.
+type volumeOwner interface {
+	useIndex(ctx context.Context, read func(tablet.Reader) error, use func(*volumeIndex)) error
+	markChanged(ids ...shard.VolumeID)
+	noteChanges(ids ...shard.VolumeID)
+	allocateBlocks(ctx context.Context, request allocationRequest) (Reservation, error)
+	reportReuse(ctx context.Context, id shard.VolumeID) (metadata.Empty, error)
+	reportDamage(ctx context.Context, report DamageReport) (metadata.Empty, error)
+	freeGarbage(ctx context.Context, cutoffs metadata.Cutoffs) error
+}
+
 // mover packs and compacts for one term of leadership. It runs one pass at a time, and no move outlasts its pass.
 type mover struct {
-	*controller
+	volumeOwner
+	leader      *tablet.Leader
+	cluster     *cluster.Client
+	budget      *budget.ControlBudget
+	logger      *slog.Logger
+	collections *collectionQueue
+	announcer   *moveAnnouncer
+	// hasDueRepairs belongs to the scheduler.
+	hasDueRepairs *atomic.Bool
+	// progress belongs to the goroutine of runMoves.
+	progress passProgress
+
 	// finishedEpoch is the latest collection epoch whose moves have ended, and whose old copies have been freed.
 	finishedEpoch atomic.Uint64
 	// movingEpoch is statemachine.Environment.MovingEpoch.
@@ -90,8 +115,11 @@ type mover struct {
 
 func newMover(c *controller) *mover {
 	return &mover{
-		controller: c, builderLoads: map[topology.NodeID]int{}, failedNodes: map[topology.NodeID]time.Time{}, unreadableMembers: map[string]time.Time{},
-		destinations: map[shard.VolumeID]int{},
+		volumeOwner: c, leader: c.leader, cluster: c.cluster, budget: c.limits.budget, logger: c.logger,
+		collections: &c.collections, announcer: &c.announcer, hasDueRepairs: &c.hasDueRepairs,
+		progress:     passProgress{leader: c.leader},
+		builderLoads: map[topology.NodeID]int{}, failedNodes: map[topology.NodeID]time.Time{},
+		unreadableMembers: map[string]time.Time{}, destinations: map[shard.VolumeID]int{},
 	}
 }
 
@@ -124,32 +152,42 @@ func (m *mover) runMoves(ctx context.Context) {
 	passEndedAt := time.Now()
 	clock.RunPeriodically(ctx, "pack and compact", collectionCheckInterval, func(ctx context.Context) error {
 		if request := m.collections.collected.Load(); request != nil && request.Epoch > m.finishedEpoch.Load() {
-			return m.serveRequest(ctx, request.Epoch, request.packingEpoch)
+			return m.serveRequest(ctx, request)
 		}
-		settings := m.cluster.GetMap().Settings
-		if !m.hasNewDamage.Swap(false) && time.Since(passEndedAt) < packing.GetPassInterval(settings) {
+		hasBacklog, err := m.progress.loadBacklog(ctx)
+		if err != nil {
+			return err
+		}
+		interval := packing.GetPassInterval(m.cluster.GetMap().Settings)
+		if !m.hasNewDamage.Swap(false) && !hasBacklog && time.Since(passEndedAt) < interval {
 			return nil
 		}
-		if !hasEnoughNodes(m.cluster.GetMap(), isServingStorage) {
-			passEndedAt = time.Now()
-			return nil
-		}
-		policy := packing.NewBackgroundPolicy(settings, m.leader.GetClock().GetTime())
-		// A pass ends in time for the small rows that become due meanwhile, however much there is to compact.
-		deadline := time.Now().Add(max(settings.PackDelay, time.Minute))
-		_, err := m.runPass(ctx, policy, m.finishedEpoch.Load(), deadline)
-		if time.Now().Before(deadline) {
-			passEndedAt = time.Now()
-		}
-		if isPostponement(err) {
-			return nil
-		}
-		return err
+		defer func() { passEndedAt = time.Now() }()
+		return m.runBackgroundPass(ctx)
 	})
 }
 
-// serveRequest finishes epoch even if later requests have arrived, so that a series of them cannot postpone it.
-func (m *mover) serveRequest(ctx context.Context, epoch, packingEpoch uint64) error {
+func (m *mover) runBackgroundPass(ctx context.Context) error {
+	clusterMap := m.cluster.GetMap()
+	if !hasEnoughNodes(clusterMap, isServingStorage) {
+		return m.progress.storeBacklog(ctx, false)
+	}
+	policy := packing.NewBackgroundPolicy(clusterMap.Settings, m.leader.GetClock().GetTime())
+	// A pass ends in time for the small rows that become due meanwhile, however much there is to compact.
+	deadline := time.Now().Add(max(clusterMap.Settings.PackDelay, time.Minute))
+	_, err := m.runPass(ctx, policy, m.finishedEpoch.Load(), deadline)
+	if isPostponement(err) {
+		err = nil
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return errors.Join(err, m.progress.storeBacklog(ctx, time.Now().After(deadline)))
+}
+
+// serveRequest finishes request even if later requests have arrived, so that a series of them cannot postpone it.
+func (m *mover) serveRequest(ctx context.Context, request *collectionRequest) error {
+	epoch, packingEpoch := request.Epoch, request.packingEpoch
 	storedEpoch, err := tablet.View(ctx, m.leader, func(reader tablet.Reader) (uint64, error) {
 		storedEpoch, _, err := finishedRequestTable.Get(reader, nil)
 		return storedEpoch, err
@@ -160,7 +198,7 @@ func (m *mover) serveRequest(ctx context.Context, epoch, packingEpoch uint64) er
 	if storedEpoch != packingEpoch {
 		m.movingEpoch.Store(epoch)
 		defer m.movingEpoch.Store(0)
-		failure, err := m.runRequestedPasses(ctx, epoch)
+		failure, err := m.runRequestedPasses(ctx, request.collectionID)
 		if err != nil {
 			return err
 		}
@@ -206,19 +244,19 @@ func (m *mover) finishRequest(ctx context.Context, epoch uint64) error {
 
 // runRequestedPasses runs passes until one finds no work. Like the deletion of files, it gives up once they have failed
 // for a time without any progress, and returns that failure.
-func (m *mover) runRequestedPasses(ctx context.Context, epoch uint64) (failure string, err error) {
+func (m *mover) runRequestedPasses(ctx context.Context, request collectionID) (failure string, err error) {
 	m.stateMutex.Lock()
 	clear(m.unreadableMembers)
 	m.stateMutex.Unlock()
-	now, err := m.leader.GetConfirmedTime(ctx)
+	cutoff, err := m.progress.getRequestCutoff(ctx, request)
 	if err != nil {
 		return "", err
 	}
-	policy := packing.NewRequestedPolicy(m.cluster.GetMap().Settings, now)
+	policy := packing.NewRequestedPolicy(m.cluster.GetMap().Settings, cutoff)
 	var streak FailureStreak
 	failedPassCount := 0
 	for {
-		hasProgressed, passErr := m.runPass(ctx, policy, epoch, time.Time{})
+		hasProgressed, passErr := m.runPass(ctx, policy, request.Epoch, time.Time{})
 		// The old copies may occupy the space that the next pass needs. Even a pass without work can follow some: the last
 		// background moves may have committed after the request freed the garbage.
 		if err := m.freeGarbage(ctx, metadata.Cutoffs{SelectsOldCopies: true}); err != nil {

@@ -16,7 +16,7 @@ import (
 
 func TestBackgroundPassFailsNoRequest(t *testing.T) {
 	leader, _ := tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) { metadata.RegisterHandlers(host, new(cluster.Map).IsExtentGone) })
-	m := newMover(&controller{})
+	m := &mover{}
 	getSummaryAfterPass := func(passErr error) PackingSummary {
 		m.recordPassOutcome(passErr)
 		summary, err := tablet.View(t.Context(), leader, func(reader tablet.Reader) (summary PackingSummary, err error) {
@@ -74,9 +74,9 @@ func TestRequestFreesOldCopyOfMoveThatPrecedesItsPasses(t *testing.T) {
 
 	service := &Service{cluster: cluster.NewClient(nil, nil), limits: newProcessLimits()}
 	service.cluster.GetMap().Settings = metadata.NewDefaultSettings()
-	c := &controller{Service: service, leader: leader, logger: slog.Default(), index: newVolumeIndex(bulkLimiter{ctx, service.limits.bulkSlots})}
+	c := &controller{Service: service, leader: leader, logger: slog.Default(), index: newVolumeIndex(bulkLimiter{ctx, service.limits.budget})}
 	c.mover = newMover(c)
-	failure, err := c.mover.runRequestedPasses(ctx, 0)
+	failure, err := c.mover.runRequestedPasses(ctx, collectionID{})
 	require.NoError(t, err)
 	require.Empty(t, failure)
 	require.Zero(t, getOldCopyBytes())

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"strings"
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/metadata"
@@ -11,9 +12,16 @@ import (
 // RegressionRemedy is the advice for a tablet that has lost a change of its members.
 const RegressionRemedy = "start the metadata servers with their current disks, or take a new backup and restore it"
 
+// clientMethodPrefix starts the names of the tablet methods that serve S3 requests.
+const clientMethodPrefix = "metadata."
+
 // CheckLeader implements tablet.HostOptions.CheckLeader. It refuses the calls to an object tablet that lacks the membership which
 // the root has recorded, because that tablet also lacks the writes since. A backup needs only GetMembership, which stays allowed.
+// It also tells the budget of the calls of clients.
 func (service *Service) CheckLeader(ctx context.Context, leader *tablet.Leader, method string) error {
+	if strings.HasPrefix(method, clientMethodPrefix) {
+		service.limits.budget.RecordClientCall()
+	}
 	id := leader.GetID()
 	recordedIndex := service.cluster.GetMap().Tablets[id].MembershipIndex
 	if id == metadata.RootTablet || method == string(GetMembership) || leader.GetMembership().Index >= recordedIndex {

@@ -50,8 +50,8 @@ func (service *Service) handOverWithoutRoot(ctx context.Context, leader *tablet.
 	if !isFound {
 		return
 	}
-	// The root may have returned for all nodes just now.
-	syncCtx, cancel := context.WithTimeout(ctx, rootCheckTimeout)
+	// The root may have returned for all nodes just now, or this process may only lack CPU time.
+	syncCtx, cancel := clock.WithRunningTimeout(ctx, rootCheckTimeout)
 	defer cancel()
 	if _, err := service.cluster.SyncMap(syncCtx); err != nil {
 		leader.RunHandover(ctx, successor)

@@ -19,7 +19,7 @@ func TestRequestedCollectionCorrectsASuspendedClockFirst(t *testing.T) {
 	t.Parallel()
 	root := &stubRoot{}
 	c, _ := startConfirmedController(t, root)
-	c.index = newVolumeIndex(bulkLimiter{t.Context(), c.limits.bulkSlots})
+	c.index = newVolumeIndex(bulkLimiter{t.Context(), c.limits.budget})
 	c.mover = newMover(c)
 	root.delta.Store(&cluster.Delta{Version: 1, Config: &cluster.Config{FormatVersion: cluster.FormatVersion, CollectionEpoch: 1, CollectionRequestedAt: time.Now()}})
 	_, err := c.cluster.SyncMap(t.Context())
@@ -45,7 +45,7 @@ func TestRequestedCollectionFreesGarbageWithALaterTime(t *testing.T) {
 	t.Parallel()
 	root := &stubRoot{}
 	c, _ := startConfirmedController(t, root)
-	c.index = newVolumeIndex(bulkLimiter{t.Context(), c.limits.bulkSlots})
+	c.index = newVolumeIndex(bulkLimiter{t.Context(), c.limits.budget})
 	c.mover = newMover(c)
 	config := cluster.Config{FormatVersion: cluster.FormatVersion, Settings: metadata.Settings{GarbageDelay: time.Hour}}
 	config.RequestCollection(time.Now())

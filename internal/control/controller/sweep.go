@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"restripe/internal/base/budget"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
@@ -288,6 +289,9 @@ func logQuarantine(id shard.ID) {
 func (c *controller) selectConfirmedOrphans(ctx context.Context, query orphanQuery) ([]shardFile, error) {
 	if len(query.Nodes) != len(query.Shards) {
 		return nil, errkind.Invalid.Errorf("the query has %d nodes for %d shards", len(query.Nodes), len(query.Shards))
+	}
+	if err := c.limits.budget.WaitForTurn(ctx, budget.ScanWork); err != nil {
+		return nil, err
 	}
 	// The sweep has read a map without that quarantine, so the cached one may precede its release.
 	if slices.ContainsFunc(query.Shards, c.cluster.GetMap().Restore.IsQuarantined) {

@@ -1,0 +1,221 @@
+package budget
+
+import (
+	"container/list"
+	"context"
+	"math"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"restripe/internal/base/clock"
+)
+
+const (
+	probeInterval = 10 * time.Millisecond
+	// The mean of the DelayMeter's samples settles at clientDelayTarget while the process serves clients, and otherwise
+	// at raftDelayTarget, which is far below an election timeout.
+	clientDelayTarget = 250 * time.Microsecond
+	raftDelayTarget   = 4 * time.Millisecond
+	// idleTimeout is the time without a request after which clients count as absent, and the probes stop.
+	idleTimeout = 2 * time.Second
+
+	// A turn costs about 10 ms of CPU time over all voters, so the minimum rate takes a few percent of the cores.
+	minTurnsPerCoreSecond     = 4
+	initialTurnsPerCoreSecond = 50
+	// A probe without delay raises the rate by this exponent, which doubles it in 0.2 s.
+	rateGain = 0.035
+	// maxDelayRatio bounds a sample, in multiples of the target, so that one pause does not count as overload.
+	maxDelayRatio     = 8
+	burstTurnsPerCore = 4
+
+	// A computation yields its core after each computationSlice.
+	computationSlice = 2 * time.Millisecond
+)
+
+// WorkKind selects a queue of a ControlBudget.
+type WorkKind uint8
+
+// The kinds of control work.
+const (
+	// RepairWork is the steps of repairs.
+	RepairWork WorkKind = iota
+	// StepWork is all other steps of volumes.
+	StepWork
+	// MoveWork is the start and the commit of each row that is packed or compacted.
+	MoveWork
+	// ScanWork is the pages of garbage collection, lifecycle rules and other scans, and the queries of sweeps.
+	ScanWork
+	workKindCount
+)
+
+// turnOrder gives repairs two thirds of the turns if all queues have waiters. An empty queue is skipped.
+var turnOrder = [...]WorkKind{
+	RepairWork, RepairWork, StepWork, RepairWork, RepairWork, MoveWork, RepairWork, RepairWork, ScanWork,
+}
+
+// ControlBudget gives the control work of a process the CPU time that Raft and clients leave. Go has no goroutine
+// priorities, so each unit of work waits for a turn, and the rate of turns follows the measured scheduling delay.
+// A turn is not held, so work that hangs delays no other. See journal/control-budget.md.
+type ControlBudget struct {
+	coreCount        float64
+	meter            DelayMeter
+	computationSlots *semaphore.Weighted
+	// clientCallAt is the time of the latest call of a client, in nanoseconds since createdAt.
+	clientCallAt atomic.Int64
+	createdAt    time.Time
+
+	mutex sync.Mutex
+	// queues hold a channel for each waiter, the oldest first. All are empty while availableTurns is at least 1.
+	queues         [workKindCount]list.List
+	orderIndex     int
+	turnsPerSecond float64
+	availableTurns float64
+	// isProbing is true while a timer is set for runProbe, which is always so while there are waiters.
+	isProbing   bool
+	requestedAt time.Time
+}
+
+// NewControlBudget returns the budget of a process that has coreCount cores.
+func NewControlBudget(coreCount int, meter DelayMeter) *ControlBudget {
+	budget := &ControlBudget{
+		coreCount: float64(coreCount), meter: meter, createdAt: time.Now(),
+		computationSlots: semaphore.NewWeighted(int64(max(1, coreCount/2))),
+	}
+	budget.clientCallAt.Store(-int64(idleTimeout))
+	return budget
+}
+
+// RecordClientCall makes control work yield to clients for the next idleTimeout.
+func (budget *ControlBudget) RecordClientCall() {
+	budget.clientCallAt.Store(int64(time.Since(budget.createdAt)))
+}
+
+func (budget *ControlBudget) hasClients() bool {
+	return time.Since(budget.createdAt)-time.Duration(budget.clientCallAt.Load()) < idleTimeout
+}
+
+// WaitForTurn returns once a unit of work may start, which is about one commit. It fails only if ctx ends.
+func (budget *ControlBudget) WaitForTurn(ctx context.Context, kind WorkKind) error {
+	granted := make(chan struct{})
+	element := budget.addWaiter(kind, granted)
+	select {
+	case <-granted:
+	case <-ctx.Done():
+		budget.mutex.Lock()
+		defer budget.mutex.Unlock()
+		budget.queues[kind].Remove(element)
+	}
+	return ctx.Err()
+}
+
+func (budget *ControlBudget) addWaiter(kind WorkKind, granted chan struct{}) *list.Element {
+	budget.mutex.Lock()
+	defer budget.mutex.Unlock()
+	if !budget.isProbing {
+		budget.isProbing = true
+		budget.turnsPerSecond = initialTurnsPerCoreSecond * budget.coreCount
+		budget.availableTurns = burstTurnsPerCore * budget.coreCount
+		budget.scheduleProbe()
+	}
+	budget.requestedAt = time.Now()
+	element := budget.queues[kind].PushBack(granted)
+	budget.grantTurnsLocked()
+	return element
+}
+
+func (budget *ControlBudget) hasWaitersLocked() bool {
+	for kind := range budget.queues {
+		if budget.queues[kind].Len() > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (budget *ControlBudget) grantTurnsLocked() {
+	for budget.availableTurns >= 1 && budget.hasWaitersLocked() {
+		queue := &budget.queues[turnOrder[budget.orderIndex]]
+		budget.orderIndex = (budget.orderIndex + 1) % len(turnOrder)
+		if queue.Len() > 0 {
+			close(queue.Remove(queue.Front()).(chan struct{}))
+			budget.availableTurns--
+		}
+	}
+}
+
+func (budget *ControlBudget) scheduleProbe() {
+	dueAt := time.Now().Add(probeInterval)
+	time.AfterFunc(probeInterval, func() { budget.runProbe(dueAt) })
+}
+
+func (budget *ControlBudget) runProbe(dueAt time.Time) {
+	target := raftDelayTarget
+	if budget.hasClients() {
+		target = clientDelayTarget
+	}
+	delayRatio := min(float64(budget.meter.MeasureDelay(dueAt))/float64(target), maxDelayRatio)
+	elapsed := probeInterval + time.Since(dueAt)
+
+	budget.mutex.Lock()
+	defer budget.mutex.Unlock()
+	// A rate that limits nothing must not grow, or it would admit the next backlog at once.
+	if delayRatio > 1 || budget.hasWaitersLocked() {
+		adjusted := budget.turnsPerSecond * math.Exp(rateGain*(1-delayRatio))
+		budget.turnsPerSecond = max(adjusted, minTurnsPerCoreSecond*budget.coreCount)
+	}
+	maxTurns := burstTurnsPerCore*budget.coreCount + budget.turnsPerSecond*probeInterval.Seconds()
+	budget.availableTurns = min(budget.availableTurns+budget.turnsPerSecond*elapsed.Seconds(), maxTurns)
+	budget.grantTurnsLocked()
+	if budget.hasWaitersLocked() {
+		budget.requestedAt = time.Now()
+	}
+	budget.isProbing = time.Since(budget.requestedAt) < idleTimeout
+	if budget.isProbing {
+		budget.scheduleProbe()
+	}
+}
+
+// RunComputation calls compute for each index below count, unless ctx ends. compute must wait for no other process.
+//
+// A computation takes no turn, because reports and the start of repairs wait for it. Instead all of them together use
+// at most half of the cores, and the delay that they cause lowers the rate of turns.
+func (budget *ControlBudget) RunComputation(ctx context.Context, count int, compute func(index int)) error {
+	if err := budget.computationSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer budget.computationSlots.Release(1)
+	yieldedAt := time.Now()
+	for index := 0; index < count && ctx.Err() == nil; index++ {
+		compute(index)
+		if time.Since(yieldedAt) < computationSlice {
+			continue
+		}
+		if budget.hasClients() {
+			// The runtime polls the network only every 10 ms while a goroutine is runnable.
+			_ = clock.Sleep(ctx, timerResolution)
+		} else {
+			runtime.Gosched()
+		}
+		yieldedAt = time.Now()
+	}
+	return ctx.Err()
+}
+
+type controlBudgetKey struct{}
+
+// WithControlBudget returns a context in which WaitForScanTurn uses budget.
+func WithControlBudget(ctx context.Context, budget *ControlBudget) context.Context {
+	return context.WithValue(ctx, controlBudgetKey{}, budget)
+}
+
+// WaitForScanTurn precedes each page of a scan but the first, so polling is free. It returns at once if ctx has no budget.
+func WaitForScanTurn(ctx context.Context) error {
+	if budget, exists := ctx.Value(controlBudgetKey{}).(*ControlBudget); exists {
+		return budget.WaitForTurn(ctx, ScanWork)
+	}
+	return nil
+}
