@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/coordinator"
 )
@@ -24,6 +25,27 @@ func (status *Status) addDiskWarnings(clusterMap *cluster.Map, report coordinato
 		if disk.HasUnservedShards {
 			status.Warnings = append(status.Warnings, describeUnservedShards(clusterMap.Nodes[id]))
 		}
+	}
+}
+
+// addDiskRefusals requires that the nodes have been added.
+func (status *Status) addDiskRefusals(disks map[topology.NodeID]coordinator.DiskReport) {
+	refusalsByID := map[string]coordinator.DiskRefusals{}
+	for id, disk := range disks {
+		refusalsByID[id.String()] = disk.Refusals
+	}
+	for index, node := range status.Nodes {
+		addWarning := func(disk, consequence, refusal string) {
+			if refusal != "" {
+				status.Warnings = append(status.Warnings,
+					fmt.Sprintf("the %s disk of node %s refuses writes, so %s: %s", disk, node.Name, consequence, refusal))
+			}
+		}
+		refusals := refusalsByID[node.ID]
+		status.Nodes[index].DiskRefusals = refusals
+		addWarning("shard", "it counts as full", refusals.Shards)
+		addWarning("journal", "small writes are slower", refusals.Journal)
+		addWarning("metadata", "it counts as full", refusals.Metadata)
 	}
 }
 

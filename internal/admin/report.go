@@ -102,6 +102,8 @@ type NodeStatus struct {
 	ClockSkewSeconds float64 `json:"clock_skew_seconds,omitempty"`
 	// IsLowOnMetadataSpace means that the disk of the node's tablet replicas is low on space.
 	IsLowOnMetadataSpace bool `json:"low_on_metadata_space,omitempty"`
+	// DiskRefusals is zero unless a disk refuses new files or writes although bytes are free.
+	DiskRefusals coordinator.DiskRefusals `json:"disk_refusals,omitzero"`
 	// HasInvalidCertificate means that the gateway's S3 certificate has expired or is not valid yet.
 	HasInvalidCertificate bool `json:"invalid_certificate,omitempty"`
 	// MaintenanceExpiry is zero unless the node is in maintenance.

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,6 +24,8 @@ func newDashboardCommand() *cobra.Command {
 	return setAdminAction(command, 0, func(ctx context.Context, client *admin.Client) error {
 		// The polls are independent of each other, so the dashboard follows a restore.
 		client.SetRestoreEpochPinning(false)
+		// The dashboard must outlive the reader of its log.
+		signal.Ignore(syscall.SIGPIPE)
 		return dashboard.Serve(ctx, client, options, command.OutOrStdout())
 	})
 }

@@ -36,6 +36,24 @@ func (node *agent) watchDiskLatency(ctx context.Context) {
 	}
 }
 
+// addStoreRefusals reports a shard disk that refuses writes as full, so that placement avoids it.
+func addStoreRefusals(reply *coordinator.ProbeReply, refusals shardstore.Refusals) {
+	reply.Disk.Refusals.Shards = describeRefusal(refusals.Shards)
+	reply.Disk.Refusals.Journal = describeRefusal(refusals.Journal)
+	if refusals.Shards != nil {
+		reply.Info.FreeBytes = 0
+		reply.Info.RepairFreeBytes = 0
+	}
+}
+
+// describeRefusal returns "" for nil.
+func describeRefusal(refusal error) string {
+	if refusal == nil {
+		return ""
+	}
+	return refusal.Error()
+}
+
 // watchUnservedShards maintains hasUnservedShards on a node without the storage role. It continues after an empty listing,
 // because a disk may be mounted later. A failed listing changes nothing.
 func (node *agent) watchUnservedShards(ctx context.Context) {

@@ -41,6 +41,8 @@ type retryingFS struct {
 	ctx     context.Context
 	fail    func(error)
 	reserve *spaceReserve
+	// refusals omits the ENOSPC of a compaction, which only shows that its output is too large.
+	refusals refusalRecorder
 	// isServing is false during the start, which must end with an error instead of waiting.
 	isServing atomic.Bool
 	// needsBackoff delays the next table, because Pebble repeats a failed flush or compaction at once.
@@ -58,6 +60,9 @@ type retryingFS struct {
 // handleBackgroundError fails a host that is closing, because writers that wait for a flush would block Close for as long as Pebble retries it.
 func (fileSystem *retryingFS) handleBackgroundError(err error) {
 	fileSystem.needsBackoff.Store(true)
+	if errors.Is(err, syscall.EDQUOT) {
+		fileSystem.refusals.recordRefusal(err)
+	}
 	if isOutOfResources(err) && fileSystem.isServing.Load() && fileSystem.ctx.Err() == nil {
 		slog.Warn("a metadata flush or compaction failed and will be retried", "error", err)
 		return
@@ -70,6 +75,9 @@ func retryOperation[T any](fileSystem *retryingFS, operation func() (T, error)) 
 		result, err := operation()
 		if isOutOfSpace(err) && fileSystem.reserve.releaseFile() {
 			continue
+		}
+		if isOutOfSpace(err) {
+			fileSystem.refusals.recordRefusal(err)
 		}
 		if !fileSystem.isServing.Load() && !errors.Is(err, fs.ErrNotExist) {
 			fileSystem.stopOnError(err)

@@ -51,6 +51,8 @@ type spaceMonitor struct {
 	liveBytes atomic.Uint64
 	// capacityBytes is the result of getCapacityBytes, or 0 until the file system has reported its usage.
 	capacityBytes atomic.Uint64
+	// refusal is nil unless the disk refuses new files or writes although it reports enough free bytes.
+	refusal atomic.Pointer[error]
 	// lowPeers holds the topology.NodeID of each peer whose latest report said so.
 	lowPeers sync.Map
 }
@@ -97,11 +99,17 @@ func (host *Host) runSpaceMonitor() {
 		if err != nil {
 			continue
 		}
+		minBytes := getMinAvailableBytes(usage.TotalBytes, uint64(host.options.ReservedBytes))
+		if err := host.fileSystem.checkRefusal(host.options.Directory); err != nil && usage.AvailBytes >= minBytes {
+			host.space.refusal.Store(&err)
+			usage.AvailBytes = 0
+		} else {
+			host.space.refusal.Store(nil)
+		}
 		if usage.AvailBytes < reserveFileBytes {
 			fullAt = time.Now()
 		}
 		host.space.isFull.Store(time.Since(fullAt) < fullHoldDuration)
-		minBytes := getMinAvailableBytes(usage.TotalBytes, uint64(host.options.ReservedBytes))
 		liveBytes := host.space.liveBytes.Load()
 		host.space.capacityBytes.Store(getCapacityBytes(liveBytes, usage.AvailBytes, minBytes))
 		host.space.isAmple.Store(usage.AvailBytes >= minBytes+AmpleSpaceFactor*liveBytes)

@@ -48,11 +48,16 @@ type DiskState struct {
 	Space SpaceLevel
 	// ReplicaBytes is the size of the replicas, and CapacityBytes the size at which the disk would be low on space.
 	ReplicaBytes, CapacityBytes int64
+	// Refusal, unless nil, is why Space is SpaceFull although bytes are free, such as a lack of inodes or a quota.
+	Refusal error
 }
 
 // CheckDisk does not block. It starts a sync if none has run for idleSyncInterval, so that later calls find a hung disk without writes.
 func (host *Host) CheckDisk() DiskState {
 	state := DiskState{Space: host.space.getLevel(), ReplicaBytes: int64(host.space.liveBytes.Load()), CapacityBytes: int64(host.space.capacityBytes.Load())}
+	if refusal := host.space.refusal.Load(); refusal != nil {
+		state.Refusal = *refusal
+	}
 	host.syncer.mutex.Lock()
 	startedAt, finishedAt := host.syncer.startedAt, host.syncer.finishedAt
 	host.syncer.mutex.Unlock()

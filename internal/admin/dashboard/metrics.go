@@ -26,6 +26,7 @@ func (collector clusterCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	gauges.writeStatus(latest.Status)
 	gauges.writeNodeWarnings(latest.nodes)
+	gauges.writeDiskRefusals(latest.nodes)
 	gauges.writeNodes(latest.Racks)
 	for _, cohort := range latest.Cohorts {
 		gauges.writeCohort(cohort)
@@ -86,6 +87,19 @@ func (gauges gaugeWriter) writeNodeWarnings(nodes []admin.NodeStatus) {
 	gauges.write("restripe_invalid_certificates", "Gateways whose S3 certificate has expired or is not valid yet.", invalidCertificateCount, nil)
 	gauges.write("restripe_low_space_metadata_servers", "Metadata servers whose disk is low on space.", lowOnSpaceCount, nil)
 	gauges.write("restripe_max_clock_skew_seconds", "Greatest difference between a node's clock and the cluster time, or 0 if none exceeds 5 seconds.", maxSkewSeconds, nil)
+}
+
+func (gauges gaugeWriter) writeDiskRefusals(nodes []admin.NodeStatus) {
+	diskCounts := map[string]float64{}
+	for _, node := range nodes {
+		diskCounts["shards"] += convertBool(node.DiskRefusals.Shards != "")
+		diskCounts["journal"] += convertBool(node.DiskRefusals.Journal != "")
+		diskCounts["metadata"] += convertBool(node.DiskRefusals.Metadata != "")
+	}
+	for disk, diskCount := range diskCounts {
+		gauges.write("restripe_unwritable_disks", "Disks that refuse new files or writes although bytes are free.",
+			diskCount, labels{"disk": disk})
+	}
 }
 
 func (gauges gaugeWriter) writePacking(packing admin.PackingStatus) {

@@ -11,12 +11,20 @@ import (
 // SlowDiskCallDuration is the duration from which a call on a shard disk counts towards DiskReport.IsSlow.
 const SlowDiskCallDuration = time.Second
 
-// DiskReport holds the conditions of a node's shard disk that do not make it down.
+// DiskReport holds the conditions of a node's disks that do not make it down.
 type DiskReport struct {
 	IsSlow bool `cbor:"1,keyasint,omitempty"`
 	// HasUnservedShards means that a node without the storage role has shard or journal files, which nothing punches.
 	// A storage node sets it until its first registration, if it has started with such files of an earlier node ID.
-	HasUnservedShards bool `cbor:"2,keyasint,omitempty"`
+	HasUnservedShards bool         `cbor:"2,keyasint,omitempty"`
+	Refusals          DiskRefusals `cbor:"150,keyasint,omitzero"`
+}
+
+// DiskRefusals holds the error with which each disk of a node refuses new files or writes although bytes are free.
+type DiskRefusals struct {
+	Shards   string `cbor:"1,keyasint,omitempty" json:"shards,omitempty"`
+	Journal  string `cbor:"2,keyasint,omitempty" json:"journal,omitempty"`
+	Metadata string `cbor:"3,keyasint,omitempty" json:"metadata,omitempty"`
 }
 
 func (m *monitor) listDiskReports(clusterMap *cluster.Map) map[topology.NodeID]DiskReport {

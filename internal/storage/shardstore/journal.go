@@ -189,6 +189,7 @@ func (journal *journal) writeBatchLocked(batch *journalBatch, selectSegment func
 	}
 	segment, err := selectSegment(int64(len(encoded)))
 	if err != nil {
+		journal.store.health.journalRefusals.observeError(err)
 		return err
 	}
 	// A batch that fails may reach the disk all the same.
