@@ -14,8 +14,8 @@ import (
 	"restripe/internal/storage"
 )
 
-// replaceRow stores the chunks of another valid row at the blocks of row, on the given nodes.
-func (volume *testVolume) replaceRow(row testRow, usedSlots int, nodeIndexes ...int) {
+// newForeignRow returns another valid row for the blocks of row.
+func (volume *testVolume) newForeignRow(row testRow, usedSlots int) testRow {
 	ranges, foreign := shard.Ranges{row.blocks}, testRow{blocks: row.blocks}
 	for slot := range usedSlots {
 		chunk := make(shard.Buffer, shard.GetBufferSize(row.blocks.Count))
@@ -23,6 +23,12 @@ func (volume *testVolume) replaceRow(row testRow, usedSlots int, nodeIndexes ...
 		chunk.SetDataTags(volumeID, erasure.NewDataRole(slot), ranges)
 		foreign.chunks = append(foreign.chunks, chunk)
 	}
+	return foreign
+}
+
+// replaceRow stores the chunks of another valid row at the blocks of row, on the given nodes.
+func (volume *testVolume) replaceRow(row testRow, usedSlots int, nodeIndexes ...int) {
+	ranges, foreign := shard.Ranges{row.blocks}, volume.newForeignRow(row, usedSlots)
 	for _, id := range volume.listShardsOn(nodeIndexes...) {
 		if store := volume.getNode(id).store; id.Role.IsStored(usedSlots) {
 			require.NoError(volume.t, store.Punch(volume.ctx, id, ranges))

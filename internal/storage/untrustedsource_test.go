@@ -1,9 +1,7 @@
 package storage_test
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,19 +16,23 @@ import (
 	"restripe/internal/storage/shardstore/memfs"
 )
 
-func TestReadOfReplacedRowWithoutDigestFails(t *testing.T) {
+// A row of records format 1 has no digest, so only its nodes keep another row from taking its address.
+func TestRowWithoutDigestCannotBeReplaced(t *testing.T) {
 	t.Parallel()
 	volume := newVolume(t, erasure.Nested, wideProfile)
 	row := volume.appendFullRow(1)
-	volume.replaceRow(row, dataSlots, listIndexes(slotCount)...)
-	buffers, err := volume.client.ReadData(volume.ctx, storage.DataRequest{
-		Sources: volume.locateShards(volume.shards), Slots: []int{0}, UsedSlots: dataSlots, Blocks: row.blocks, ReportCorrupt: func(shard.ID) {},
-	})
-	var violation error
-	if err == nil && !bytes.Equal(row.chunks[0], buffers[0]) {
-		violation = errors.New("the read has returned the bytes of another row")
+	foreign := volume.newForeignRow(row, dataSlots)
+	for _, id := range volume.shards {
+		peer, chunks := volume.getNode(id).Peer, []shard.Buffer{foreign.encodeChunk(id.Role)}
+		err := volume.client.WriteShards(volume.ctx, peer, []shard.ID{id}, shard.Ranges{row.blocks}, chunks)
+		require.ErrorIs(t, err, shard.ErrReused)
 	}
-	knownbug.ExpectFailure(t, "K8", violation)
+	buffers, err := volume.client.ReadData(volume.ctx, storage.DataRequest{
+		Sources: volume.locateShards(volume.shards), Slots: listIndexes(dataSlots), UsedSlots: dataSlots,
+		Blocks: row.blocks, ReportCorrupt: func(shard.ID) {},
+	})
+	require.NoError(t, err)
+	require.Equal(t, row.chunks, buffers)
 }
 
 // The first repair shows its builder that the source is slow.
