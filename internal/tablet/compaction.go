@@ -10,38 +10,26 @@ import (
 )
 
 const (
-	// compactionMarginBytes is the free space that compactInSteps leaves, so that the disk does not reach SpaceFull.
+	// compactionMarginBytes is the free space that a compaction leaves, so that the disk does not reach SpaceFull.
 	compactionMarginBytes = 2 * reserveFileBytes
 	// spaceCheckIntervalBytes is the output of a compaction between two checks of the free space.
 	spaceCheckIntervalBytes = 256 << 10
-	// baseLevelBytes is the default of pebble.Options.LBaseMaxBytes, the size limit of the level into which level 0 is compacted.
-	baseLevelBytes = 64 << 20
 )
 
 var errCompactionTooLarge = fmt.Errorf("the output of the compaction would fill the disk: %w", syscall.ENOSPC)
-
-// estimateCompactionSpace returns the free space that compactDatabase needs. That includes the compaction of all of level 0,
-// because a flush can make Pebble start it, without a margin, and retry it until it fits.
-func estimateCompactionSpace(metrics *pebble.Metrics, liveBytes uint64) uint64 {
-	tableBytes := metrics.Table.Local.LiveSize
-	inputBytes := tableBytes
-	// Pebble assigns 90% of the tables to the last level, which is the base level until that exceeds baseLevelBytes.
-	if tableBytes/10*9 > baseLevelBytes {
-		var intermediateBytes int64
-		for level := 1; level < len(metrics.Levels)-1; level++ {
-			intermediateBytes += metrics.Levels[level].TablesSize
-		}
-		inputBytes = uint64(metrics.Levels[0].TablesSize + min(intermediateBytes, baseLevelBytes))
-	}
-	outputBytes := max(min(inputBytes, liveBytes), memTableBytes)
-	return min(tableBytes, outputBytes+compactionMarginBytes)
-}
 
 // compactTables drops the deleted and overwritten values of all tablets.
 func (host *Host) compactTables() error {
 	start, end := []byte{tabletTag}, []byte{tabletTag + 1}
 	usage, err := host.fileSystem.GetDiskUsage(host.options.Directory)
-	if err != nil || host.database.Metrics().Table.Local.LiveSize < usage.AvailBytes {
+	if err != nil {
+		return host.database.Compact(host.ctx, start, end, false)
+	}
+	// This compaction frees space, so it may use most of the margin if little else is left.
+	marginBytes := min(compactionMarginBytes, usage.AvailBytes/4)
+	host.fileSystem.usableMarginBytes.Store(compactionMarginBytes - marginBytes)
+	defer host.fileSystem.usableMarginBytes.Store(0)
+	if host.database.Metrics().Table.Local.LiveSize < usage.AvailBytes-marginBytes {
 		return host.database.Compact(host.ctx, start, end, false)
 	}
 	return host.compactInSteps(start, end, usage.AvailBytes)
@@ -56,13 +44,6 @@ func (host *Host) compactInSteps(start, end []byte, availableBytes uint64) error
 		return err
 	}
 	stepBytes := availableBytes / 4
-	host.fileSystem.compactionMarginBytes.Store(min(compactionMarginBytes, stepBytes))
-	defer func() {
-		// A compaction that has started continues during a shutdown.
-		if host.ctx.Err() == nil {
-			host.fileSystem.compactionMarginBytes.Store(0)
-		}
-	}()
 	var rangeBytes uint64
 	for _, table := range levels[len(levels)-1] {
 		rangeBytes += table.Size
@@ -78,7 +59,7 @@ func (host *Host) compactInSteps(start, end []byte, availableBytes uint64) error
 	return host.database.Compact(host.ctx, start, end, false)
 }
 
-// compactionFile is an output table of a compaction. Its writes fail below retryingFS.compactionMarginBytes of free space.
+// compactionFile is an output table of a compaction. Its writes fail below compactionMarginBytes of free space.
 type compactionFile struct {
 	vfs.File
 	fileSystem     *retryingFS
@@ -88,7 +69,8 @@ type compactionFile struct {
 
 func (file *compactionFile) Write(data []byte) (int, error) {
 	file.uncheckedBytes += len(data)
-	if marginBytes := file.fileSystem.compactionMarginBytes.Load(); marginBytes > 0 && file.uncheckedBytes >= spaceCheckIntervalBytes {
+	marginBytes := compactionMarginBytes - file.fileSystem.usableMarginBytes.Load()
+	if marginBytes > 0 && file.uncheckedBytes >= spaceCheckIntervalBytes {
 		if usage, err := file.fileSystem.GetDiskUsage(file.directory); err == nil && usage.AvailBytes < marginBytes+uint64(len(data)) {
 			return 0, errCompactionTooLarge
 		}

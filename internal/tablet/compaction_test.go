@@ -9,8 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"restripe/internal/base/knownbug"
 )
 
 // smallFS reports a disk of 256 MiB, which is low on space below 64 MiB. Its tables may use capacityBytes.
@@ -84,26 +82,15 @@ func TestDeletionEndsAShortageIfTheLiveBytesExceedTheFreeSpace(t *testing.T) {
 	require.False(t, disk.wasFull.Load())
 }
 
-// The deletions fit in the memtable, and the free space is below the result of estimateCompactionSpace.
+// The deletions fit in the memtable, so Pebble compacts nothing by itself.
 func TestDeletedBytesAreReclaimedWithLittleFreeSpace(t *testing.T) {
 	const tableMiB, availableMiB = 32, 22
-	const deletedBytes, maxTableBytes = tableMiB << 20 / 4, tableMiB << 20 / 8 * 7
+	const maxTableBytes = tableMiB << 20 / 8 * 7
 	disk := &smallFS{FS: vfs.NewMem()}
 	host := deleteDuringShortage(t, disk, tableMiB, availableMiB)
-	checkTableBytes := func() error {
-		return knownbug.CheckMaximum("bytes of tables", host.database.Metrics().Table.Local.LiveSize, maxTableBytes)
-	}
-	// The test runs one pass of runMaintenance itself, so that the result does not depend on a timeout.
-	liveBytes, err := host.countLiveBytes()
-	require.NoError(t, err)
-	if host.needsCompaction(liveBytes, deletedBytes) {
-		require.NoError(t, host.compactDatabase())
-	}
-	knownbug.ExpectFailure(t, "F246", checkTableBytes())
-
-	// The compaction that the host omits fits on the disk.
-	require.NoError(t, host.compactDatabase())
-	require.NoError(t, checkTableBytes())
+	waitUntil(t, "the tables have shrunk", func() bool {
+		return host.database.Metrics().Table.Local.LiveSize <= maxTableBytes
+	})
 	require.False(t, disk.wasFull.Load())
 }
 
@@ -126,13 +113,15 @@ func TestCompactionThatDoesNotFitIsAbortedBeforeTheDiskIsFull(t *testing.T) {
 	require.NoError(t, database.Flush())
 
 	host := &Host{ctx: t.Context(), options: HostOptions{Directory: "database"}, fileSystem: fileSystem, database: database}
-	require.ErrorIs(t, host.compactTables(), errCompactionTooLarge)
-	waitUntil(t, "the output is removed", func() bool {
-		usage, err := disk.GetDiskUsage("database")
-		return err == nil && usage.AvailBytes > 27<<20
-	})
-	require.False(t, disk.wasFull.Load())
-	require.Zero(t, fileSystem.compactionMarginBytes.Load())
+	compactAsPebbleDoes := func() error { return database.Compact(t.Context(), nil, []byte{tabletTag + 1}, false) }
+	for _, compact := range []func() error{host.compactTables, compactAsPebbleDoes} {
+		require.ErrorIs(t, compact(), errCompactionTooLarge)
+		waitUntil(t, "the output is removed", func() bool {
+			usage, err := disk.GetDiskUsage("database")
+			return err == nil && usage.AvailBytes > 27<<20
+		})
+		require.False(t, disk.wasFull.Load())
+	}
 }
 
 func TestAbortedCompactionsAreLimitedUntilThereIsNewGarbage(t *testing.T) {
@@ -144,19 +133,5 @@ func TestAbortedCompactionsAreLimitedUntilThereIsNewGarbage(t *testing.T) {
 			counter.recordCompaction(errCompactionTooLarge)
 		}
 		require.Zero(t, counter.byteCount)
-	}
-}
-
-func TestCompactionSpaceCoversTheCompactionOfLevel0(t *testing.T) {
-	options := newPebbleOptions()
-	options.EnsureDefaults()
-	require.EqualValues(t, baseLevelBytes, options.LBaseMaxBytes)
-	for _, row := range []struct{ level0MiB, level5MiB, tableMiB, liveMiB, expectedMiB int64 }{
-		{0, 0, 8, 6, 8}, {10, 0, 62, 23, 31}, {0, 0, 70, 60, 68}, {0, 0, 100, 75, 24}, {10, 900, 9000, 8000, 82},
-	} {
-		var metrics pebble.Metrics
-		metrics.Levels[0].TablesSize, metrics.Levels[5].TablesSize = row.level0MiB<<20, row.level5MiB<<20
-		metrics.Table.Local.LiveSize = uint64(row.tableMiB << 20)
-		require.EqualValues(t, row.expectedMiB<<20, estimateCompactionSpace(&metrics, uint64(row.liveMiB<<20)), "%+v", row)
 	}
 }

@@ -47,8 +47,8 @@ type retryingFS struct {
 	isServing atomic.Bool
 	// needsBackoff delays the next table, because Pebble repeats a failed flush or compaction at once.
 	needsBackoff atomic.Bool
-	// compactionMarginBytes is the free space that compactions must leave. It is 0 outside compactInSteps.
-	compactionMarginBytes atomic.Uint64
+	// usableMarginBytes is the part of compactionMarginBytes that compactions may use. It is 0 outside compactTables.
+	usableMarginBytes atomic.Uint64
 	// hasDetachedLog means that the write-ahead log at its path lacks batches that no flush has covered yet.
 	hasDetachedLog atomic.Bool
 	// closedLogs maps the name of each closed log that may be unflushed to its logFile.

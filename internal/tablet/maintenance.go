@@ -104,7 +104,8 @@ func (host *Host) needsCompaction(liveBytes, garbageBytes uint64) bool {
 	if err != nil || usage.AvailBytes >= minBytes {
 		return false
 	}
-	return garbageBytes >= min(minGarbageBytes, minBytes-usage.AvailBytes) && estimateCompactionSpace(metrics, liveBytes) < usage.AvailBytes
+	// Only the flush has to fit. A compaction that does not is aborted before the disk is full.
+	return garbageBytes >= min(minGarbageBytes, minBytes-usage.AvailBytes) && metrics.WAL.Size < usage.AvailBytes
 }
 
 // flushDatabase writes all committed batches to tables, and starts a new write-ahead log.
