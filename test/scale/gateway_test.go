@@ -38,27 +38,7 @@ func runGateway(tb testing.TB, options clusterOptions, objectCount int, rate flo
 	c.runAsAdmin("settings-s", func(ctx context.Context, client *admin.Client) error {
 		return c.updateSettings(ctx, client, func(settings *metadata.Settings) { settings.VolumeSize = settings.GetRowSize() })
 	})
-	node := c.newNode("gateway", 0, config.RoleGateway, fmt.Sprintf("127.78.0.1:%d", c.port))
-	node.S3Address = fmt.Sprintf("127.78.0.2:%d", c.port)
-	node.CredentialsFile = config.GetCredentialsPath(c.directory, node.Name)
-	require.NoError(tb, config.IssueCredentials(c.directory, []config.Server{node}))
-	gateway := startProcess(tb, 4, node)
-	c.measurePhase("gateway-registration-s", func(ctx context.Context) error {
-		return c.waitForMap(ctx, func(clusterMap *cluster.Map) bool {
-			return len(clusterMap.ListNodes(func(listed cluster.Node) bool { return listed.Name == node.Name })) > 0
-		})
-	})
-	client, err := workload.NewClient(workload.Target{
-		Endpoints: []string{"http://" + node.S3Address}, AccessKey: accessKey, SecretKey: secretKey, Bucket: bucketName,
-		RequestTimeout: 30 * time.Second, PayloadSigning: workload.SignNoPayload,
-	})
-	require.NoError(tb, err)
-	defer client.Close()
-	waitForGateway := func(ctx context.Context) error {
-		return waitUntil(ctx, func() (bool, error) { return true, client.EnsureBucket(ctx) })
-	}
-	c.measurePhase("gateway-start-s", waitForGateway)
-
+	gateway, client := c.startGateway(4)
 	sizes := workload.SizeMix{{Min: 48 << 10, Max: 96 << 10, Weight: 1}}
 	objects, _, err := workload.DataSet{KeyPrefix: "data/", Seed: 1, Sizes: sizes, Count: objectCount}.ListObjects()
 	require.NoError(tb, err)
@@ -74,8 +54,8 @@ func runGateway(tb testing.TB, options clusterOptions, objectCount int, rate flo
 	}
 
 	gateway.killNodes()
-	gateway = startProcess(tb, 1, node)
-	c.measurePhase("gateway-restart-s", waitForGateway)
+	gateway = startProcess(tb, 1, gateway.nodes...)
+	c.waitForGateway("gateway-restart-s", client)
 	measureGateway(gateway, "cold", client, traffic)
 	measureGateway(gateway, "steady", client, traffic)
 	// A pause before the measurement would only delay its start.
@@ -115,4 +95,32 @@ func measureGateway(gateway *process, name string, client *workload.Client, traf
 	if report.RefusalCount > 0 {
 		tb.Errorf("%s: %d requests were refused, the first with: %s", name, report.RefusalCount, report.RefusalPeriods[0].FirstError)
 	}
+}
+
+// startGateway returns a gateway that serves bucketName, and its client.
+func (c *scaleCluster) startGateway(coreCount int) (*process, *workload.Client) {
+	node := c.newNode("gateway", 0, config.RoleGateway, fmt.Sprintf("127.78.0.1:%d", c.port))
+	node.S3Address = fmt.Sprintf("127.78.0.2:%d", c.port)
+	node.CredentialsFile = config.GetCredentialsPath(c.directory, node.Name)
+	require.NoError(c.tb, config.IssueCredentials(c.directory, []config.Server{node}))
+	gateway := startProcess(c.tb, coreCount, node)
+	c.measurePhase("gateway-registration-s", func(ctx context.Context) error {
+		return c.waitForMap(ctx, func(clusterMap *cluster.Map) bool {
+			return len(clusterMap.ListNodes(func(listed cluster.Node) bool { return listed.Name == node.Name })) > 0
+		})
+	})
+	client, err := workload.NewClient(workload.Target{
+		Endpoints: []string{"http://" + node.S3Address}, AccessKey: accessKey, SecretKey: secretKey, Bucket: bucketName,
+		RequestTimeout: 30 * time.Second, PayloadSigning: workload.SignNoPayload,
+	})
+	require.NoError(c.tb, err)
+	c.tb.Cleanup(client.Close)
+	c.waitForGateway("gateway-start-s", client)
+	return gateway, client
+}
+
+func (c *scaleCluster) waitForGateway(metric string, client *workload.Client) {
+	c.measurePhase(metric, func(ctx context.Context) error {
+		return waitUntil(ctx, func() (bool, error) { return true, client.EnsureBucket(ctx) })
+	})
 }

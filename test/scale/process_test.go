@@ -4,7 +4,6 @@
 package scale
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -40,7 +39,11 @@ func TestMain(m *testing.M) {
 	if os.Getenv(childVariable) == "" {
 		os.Exit(m.Run())
 	}
-	if err := runNodes(os.Stdin); err != nil {
+	exitOnError(runNodes(os.Stdin))
+}
+
+func exitOnError(err error) {
+	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
@@ -48,9 +51,12 @@ func TestMain(m *testing.M) {
 
 func runNodes(input io.Reader) error {
 	var nodes []config.Server
-	if err := json.NewDecoder(input).Decode(&nodes); err != nil {
+	requests, log := json.NewDecoder(input), &leadershipLog{}
+	if err := requests.Decode(&nodes); err != nil {
 		return err
 	}
+	slog.SetDefault(slog.New(log))
+	go func() { exitOnError(serveCounters(requests, os.Stdout, log)) }()
 	server.TuneGarbageCollector()
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
@@ -71,6 +77,8 @@ type process struct {
 	nodes      []config.Server
 	coreCount  int
 	command    *exec.Cmd
+	requests   *json.Encoder
+	responses  *json.Decoder
 	isStopping atomic.Bool
 	// supervisor fails tb if command exits before killNodes or terminateNodes.
 	supervisor sync.WaitGroup
@@ -85,13 +93,17 @@ func startProcess(tb testing.TB, coreCount int, nodes ...config.Server) *process
 }
 
 func (p *process) startNodes() {
-	encoded, err := json.Marshal(p.nodes)
-	require.NoError(p.tb, err)
 	p.command = exec.Command(os.Args[0])
 	p.command.Env = append(os.Environ(), childVariable+"=1", fmt.Sprint("GOMAXPROCS=", p.coreCount))
-	p.command.Stdin, p.command.Stderr = bytes.NewReader(encoded), os.Stderr
+	p.command.Stderr = os.Stderr
+	input, err := p.command.StdinPipe()
+	require.NoError(p.tb, err)
+	output, err := p.command.StdoutPipe()
+	require.NoError(p.tb, err)
+	p.requests, p.responses = json.NewEncoder(input), json.NewDecoder(output)
 	p.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	require.NoError(p.tb, p.command.Start())
+	require.NoError(p.tb, p.requests.Encode(p.nodes))
 	p.isStopping.Store(false)
 	p.supervisor.Go(func() {
 		_ = p.command.Wait() // ProcessState has the result.

@@ -1,0 +1,125 @@
+package scale
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"runtime/metrics"
+	"runtime/pprof"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The keys of counters.
+const (
+	cpuCounter        = "cpu-ms"
+	allocationCounter = "allocations"
+	allocatedCounter  = "allocated-KiB"
+	// messageCounter counts write system calls. Each sends one batch of messages, or appends one batch to a log.
+	messageCounter  = "messages"
+	electionCounter = "elections"
+	handoverCounter = "handovers"
+)
+
+// counters holds what a process has used since its start.
+type counters map[string]float64
+
+func (sum counters) addCounters(added counters, factor float64) {
+	for name, value := range added {
+		sum[name] += factor * value
+	}
+}
+
+// counterRequest asks a child process for its counters, and ends its CPU profile.
+type counterRequest struct {
+	// ProfilePath receives a new CPU profile, unless it is empty.
+	ProfilePath string
+}
+
+// leadershipLog is a log handler that counts changes of leader.
+type leadershipLog struct{ electionCount, handoverCount atomic.Int64 }
+
+func (*leadershipLog) Enabled(_ context.Context, level slog.Level) bool {
+	return level == slog.LevelInfo
+}
+func (log *leadershipLog) WithAttrs([]slog.Attr) slog.Handler { return log }
+func (log *leadershipLog) WithGroup(string) slog.Handler      { return log }
+
+func (log *leadershipLog) Handle(_ context.Context, record slog.Record) error {
+	switch record.Message {
+	case "became the leader of a tablet":
+		log.electionCount.Add(1)
+	case "handing over the leadership of a tablet":
+		log.handoverCount.Add(1)
+	}
+	return nil
+}
+
+// serveCounters answers each counterRequest of the parent process.
+func serveCounters(requests *json.Decoder, output io.Writer, log *leadershipLog) error {
+	for requests.More() {
+		var request counterRequest
+		if err := requests.Decode(&request); err != nil {
+			return err
+		}
+		if err := restartProfile(request.ProfilePath); err != nil {
+			return err
+		}
+		values, err := readOwnCounters(log)
+		if err != nil {
+			return err
+		}
+		if err := json.NewEncoder(output).Encode(values); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restartProfile leaves closing the previous file to the garbage collector.
+func restartProfile(path string) error {
+	pprof.StopCPUProfile()
+	if path == "" {
+		return nil
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return pprof.StartCPUProfile(file)
+}
+
+func readOwnCounters(log *leadershipLog) (counters, error) {
+	var resources syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &resources); err != nil {
+		return nil, err
+	}
+	content, err := os.ReadFile("/proc/self/io")
+	if err != nil {
+		return nil, err
+	}
+	var ignored, writeCount int64
+	_, err = fmt.Sscanf(string(content), "rchar: %d\nwchar: %d\nsyscr: %d\nsyscw: %d", &ignored, &ignored, &ignored, &writeCount)
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:objects"}, {Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(samples)
+	return counters{
+		cpuCounter:        float64(resources.Utime.Nano()+resources.Stime.Nano()) / float64(time.Millisecond),
+		allocationCounter: float64(samples[0].Value.Uint64()),
+		allocatedCounter:  float64(samples[1].Value.Uint64()) / 1024,
+		messageCounter:    float64(writeCount),
+		electionCounter:   float64(log.electionCount.Load()),
+		handoverCounter:   float64(log.handoverCount.Load()),
+	}, err
+}
+
+func (p *process) readCounters(request counterRequest) (values counters) {
+	require.NoError(p.tb, p.requests.Encode(request))
+	require.NoError(p.tb, p.responses.Decode(&values))
+	return values
+}

@@ -1,0 +1,257 @@
+package scale
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/admin"
+	"restripe/internal/base/clock"
+	"restripe/internal/cluster"
+	"restripe/internal/control/controller"
+	"restripe/internal/devtools/workload"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+)
+
+const allSitePhases = "clients,pack,split,merge,rack-loss"
+
+var (
+	siteServerCount  = flag.Int("site-servers", 12, "one-core metadata servers of BenchmarkSite")
+	siteTabletCount  = flag.Int("site-tablets", 48, "object tablets of BenchmarkSite")
+	siteObjectCount  = flag.Int("site-objects", 40_000, "small objects of BenchmarkSite")
+	sitePhases       = flag.String("site-phases", allSitePhases, "phases of BenchmarkSite that follow the load")
+	profileDirectory = flag.String("profile-directory", "", "receives a CPU profile per server and phase of BenchmarkSite")
+
+	wideProfile   = erasure.Profile{DataCount: 12, ParityCount: 3}
+	narrowProfile = erasure.Profile{DataCount: 6, ParityCount: 3}
+	// A row of 12 chunks of one block holds about 4 such objects.
+	siteObjectSizes = workload.SizeMix{{Min: 6 << 10, Max: 18 << 10, Weight: 1}}
+)
+
+// BenchmarkSite loads real rows of small chunks. Under open-loop, verified S3 traffic it then packs them, splits and
+// merges all volumes, and loses a rack in a second split. It reports the metadata servers' costs and the latency.
+func BenchmarkSite(b *testing.B) {
+	runSite(b, siteOptions{
+		clusterOptions: clusterOptions{
+			rackCount: 33, storageNodesPerRack: *nodesPerRack, cohortCount: 1,
+			serverCount: *siteServerCount, serverCoreCount: 1, tabletCount: *siteTabletCount,
+		},
+		objectCount: *siteObjectCount, requestRate: *gatewayRate, windowDuration: 10 * time.Second, phases: *sitePhases,
+	})
+}
+
+type siteOptions struct {
+	clusterOptions
+	objectCount int
+	requestRate float64
+	// windowDuration is the length of the phases without background work.
+	windowDuration time.Duration
+	// phases is a comma-separated subset of allSitePhases.
+	phases string
+}
+
+type site struct {
+	*scaleCluster
+	admin          *admin.Client
+	s3             *workload.Client
+	traffic        workload.BenchmarkOptions
+	gatewayProcess *process
+	// idleRates is what all metadata servers use per second without requests.
+	idleRates counters
+	// costs holds, by phase, what all metadata servers have used above idleRates.
+	costs map[string]counters
+}
+
+// runSite returns site.costs.
+func runSite(tb testing.TB, options siteOptions) map[string]counters {
+	s := startSite(tb, options)
+	waitForWindow := func(ctx context.Context) error { return clock.Sleep(ctx, options.windowDuration) }
+	windowSeconds, objectCount := options.windowDuration.Seconds(), float64(options.objectCount)
+	s.measureCosts("idle", windowSeconds, "s", waitForWindow)
+	s.idleRates.addCounters(s.costs["idle"], 1/windowSeconds)
+	s.idleRates[electionCounter], s.idleRates[handoverCounter] = 0, 0
+	batch := workload.BatchOptions{Concurrency: 32}
+	s.measureCosts("load", objectCount, "request", func(ctx context.Context) error {
+		_, err := s.s3.LoadObjects(ctx, s.traffic.Objects, batch)
+		return err
+	})
+	for phase := range strings.SplitSeq(options.phases, ",") {
+		switch phase {
+		case "clients":
+			s.measureUnderTraffic(phase, windowSeconds*options.requestRate, "request", waitForWindow)
+		case "pack":
+			s.measureUnderTraffic(phase, objectCount, "row", s.packObjects)
+		case "split":
+			s.measureUnderTraffic(phase, s.countVolumes(), "volume", s.newWave(narrowProfile))
+		case "merge":
+			s.measureUnderTraffic(phase, s.countVolumes(), "volume", s.newWave(wideProfile))
+		case "rack-loss":
+			s.measureUnderTraffic(phase, s.countVolumes(), "volume", s.loseRackInSplit)
+		default:
+			tb.Fatalf("phase %q is not one of %s", phase, allSitePhases)
+		}
+	}
+	s.measureCosts("verify", objectCount, "request", func(ctx context.Context) error {
+		_, err := s.s3.VerifyDataSet(ctx, s.traffic.Objects, nil, batch)
+		return err
+	})
+	s.reportPeakMemory("peak-server-MiB")
+	return s.costs
+}
+
+func startSite(tb testing.TB, options siteOptions) *site {
+	s := &site{scaleCluster: startCluster(tb, options.clusterOptions), idleRates: counters{}, costs: map[string]counters{}}
+	var err error
+	s.admin, err = admin.NewClient(s.settings)
+	require.NoError(tb, err)
+	tb.Cleanup(s.admin.Close)
+	require.NoError(tb, s.updateSettings(tb.Context(), s.admin, func(settings *metadata.Settings) {
+		settings.ChunkSize, settings.StagingChunkSize = shard.BlockSize, shard.BlockSize
+		settings.VolumeSize = 16 * settings.GetRowSize()
+		settings.GarbageDelay, settings.RepairDelay, settings.PackDelay = time.Second, 10*time.Second, time.Hour
+	}))
+	s.measurePhase("policy-s", s.newWave(wideProfile))
+	s.gatewayProcess, s.s3 = s.startGateway(2)
+	// The first collection opens the connections of the sweep.
+	s.measurePhase("first-gc-s", s.packObjects)
+	s.traffic = workload.BenchmarkOptions{
+		Duration: phaseTimeout, Rate: options.requestRate, Concurrency: 1024,
+		Sizes: siteObjectSizes, PutSizes: siteObjectSizes, ZipfExponent: 0.99, RangeThreshold: 1 << 20, RangeSize: 1 << 20,
+	}
+	s.traffic.Operations, err = workload.ParseOperationMix("get:14,put:1")
+	require.NoError(tb, err)
+	dataSet := workload.DataSet{KeyPrefix: "data/", Seed: 1, Sizes: siteObjectSizes, Count: options.objectCount}
+	s.traffic.Objects, _, err = dataSet.ListObjects()
+	require.NoError(tb, err)
+	return s
+}
+
+func (s *site) packObjects(ctx context.Context) error {
+	if err := s.admin.CollectGarbage(ctx, true); err != nil {
+		return err
+	}
+	failure, err := s.admin.CheckPacking(ctx)
+	assert.Empty(s.tb, failure)
+	return err
+}
+
+func (s *site) newWave(profile erasure.Profile) func(context.Context) error {
+	return func(ctx context.Context) error {
+		started, err := s.startWave(ctx, profile)
+		if err != nil {
+			return err
+		}
+		return s.waitForWave(ctx, started)
+	}
+}
+
+func (s *site) startWave(ctx context.Context, profile erasure.Profile) (*admin.ConversionReport, error) {
+	return s.admin.StartConversion(ctx, admin.ConversionRequest{Profile: profile, Cohorts: []string{formatCohortName(0)}})
+}
+
+func (s *site) waitForWave(ctx context.Context, started *admin.ConversionReport) error {
+	_, err := s.admin.WaitForConversion(ctx, started, func(*admin.ConversionReport) {})
+	return err
+}
+
+// loseRackInSplit pauses the last rack for the rest of the run, and waits for its repair and for the split.
+func (s *site) loseRackInSplit(ctx context.Context) error {
+	started, err := s.startWave(ctx, narrowProfile)
+	if err != nil {
+		return err
+	}
+	rack := s.racks[s.rackCount-1]
+	rack.sendSignal(syscall.SIGSTOP)
+	isLost := func(node cluster.Node) bool { return node.Rack == rack.nodes[0].Rack && node.State == cluster.NodeLost }
+	err = s.waitForMap(ctx, func(current *cluster.Map) bool { return len(current.ListNodes(isLost)) == len(rack.nodes) })
+	if err != nil {
+		return err
+	}
+	err = s.waitForSummary(ctx, func(summary controller.Summary) bool { return summary.Repair.VolumeCount == 0 })
+	if err != nil {
+		return err
+	}
+	return s.waitForWave(ctx, started)
+}
+
+func (s *site) countVolumes() (volumeCount float64) {
+	require.NoError(s.tb, s.waitForSummary(s.tb.Context(), func(summary controller.Summary) bool {
+		volumeCount = float64(summary.VolumeCount)
+		return true
+	}))
+	reportMetric(s.tb, volumeCount, "volumes")
+	return volumeCount
+}
+
+// readCounters returns the sum over the metadata servers, and the gateway's values. It profiles the next phase, if any.
+func (s *site) readCounters(nextPhase string) (servers, gateway counters) {
+	readProcess := func(p *process) counters {
+		var request counterRequest
+		if *profileDirectory != "" && nextPhase != "" {
+			request.ProfilePath = filepath.Join(*profileDirectory, fmt.Sprintf("%s-%s.pprof", nextPhase, p.nodes[0].Name))
+		}
+		return p.readCounters(request)
+	}
+	servers = counters{}
+	for _, server := range s.servers {
+		servers.addCounters(readProcess(server), 1)
+	}
+	return servers, readProcess(s.gatewayProcess)
+}
+
+// measureCosts reports the costs of action for each of its unitCount units of work, also if it fails.
+func (s *site) measureCosts(phase string, unitCount float64, unit string, action func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(s.tb.Context(), phaseTimeout)
+	defer cancel()
+	serversBefore, gatewayBefore := s.readCounters(phase)
+	startedAt := time.Now()
+	assert.NoError(s.tb, action(ctx), phase)
+	seconds := time.Since(startedAt).Seconds()
+	costs, gateway := s.readCounters("")
+	costs.addCounters(serversBefore, -1)
+	costs.addCounters(s.idleRates, -seconds)
+	s.costs[phase] = costs
+	reportMetric(s.tb, seconds, phase+"-s")
+	for _, name := range []string{cpuCounter, allocationCounter, allocatedCounter, messageCounter} {
+		reportMetric(s.tb, costs[name]/unitCount, fmt.Sprintf("%s-%s/%s", phase, name, unit))
+	}
+	reportMetric(s.tb, (gateway[cpuCounter]-gatewayBefore[cpuCounter])/unitCount, phase+"-gateway-cpu-ms/"+unit)
+	for _, name := range []string{electionCounter, handoverCounter} {
+		reportMetric(s.tb, costs[name], phase+"-"+name)
+	}
+}
+
+// measureUnderTraffic is measureCosts with clients, whose costs it includes. A refusal or a wrong answer fails the run.
+func (s *site) measureUnderTraffic(phase string, unitCount float64, unit string, action func(context.Context) error) {
+	var clients errgroup.Group
+	var report *workload.BenchmarkReport
+	stop := make(chan struct{})
+	clients.Go(func() (err error) {
+		report, err = s.s3.RunBenchmark(s.tb.Context(), stop, s.traffic)
+		return err
+	})
+	s.measureCosts(phase, unitCount, unit, action)
+	close(stop)
+	require.NoError(s.tb, clients.Wait(), phase)
+	for _, operation := range []string{"get", "put"} {
+		index := slices.IndexFunc(report.Measurements, func(row workload.Measurement) bool { return row.Operation == operation })
+		if index >= 0 {
+			reportMetric(s.tb, float64(report.Measurements[index].P50), phase+"-"+operation+"-p50-ms")
+			reportMetric(s.tb, float64(report.Measurements[index].P99), phase+"-"+operation+"-p99-ms")
+		}
+	}
+	assert.Empty(s.tb, report.RefusalPeriods, phase)
+	require.NoError(s.tb, report.CheckNoWrongAnswers(), phase)
+}
