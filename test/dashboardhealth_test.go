@@ -17,6 +17,7 @@ func TestDashboardShowsOutageToleranceSpaceAndLostNodes(t *testing.T) {
 	acquireClusterSlot(t)
 	source := dashboardtest.NewSource(12, 6)
 	source.Status.Nodes[1].State, source.Status.Nodes[1].Reason = "lost", "failed disk"
+	source.Status.Health = "outage"
 	source.Status.Outages = []string{"S3 is unavailable: no gateway is up and out of maintenance"}
 	source.Status.LogicalBytesByFaultTolerance = map[int]int64{0: 4 << 50, 3: 36 << 50}
 	source.Status.LogicalBytesNotRackTolerant = 2 << 50

@@ -115,3 +115,33 @@ tests:
           - {labels: '{alertname="RestripeNodesDown"}', value: 1}
           - {labels: '{alertname="RestripeNotRackTolerant"}', value: 1}
           - {labels: '{alertname="RestripeMetadataNotRackTolerant"}', value: 1}
+
+  - name: failed polls and scrapes neither delay nor resolve an alert
+    interval: 1m
+    input_series:
+      - {series: restripe_cluster_reachable, values: 1+0x3 0 1+0x3 stale _ 1+0x3 0 1+0x3 0}
+      - {series: 'restripe_nodes{cohort="a",state="down"}', values: &gaps 1+0x3 stale 1+0x3 stale _ 1+0x3 stale 1+0x3 stale}
+      - {series: restripe_repair_blocked_volumes, values: *gaps}
+      - {series: restripe_unavailable_tablets, values: *gaps}
+      - {series: restripe_unreadable_bytes, values: *gaps}
+      - {series: restripe_cluster_unknown, values: *gaps}
+      - {series: 'restripe_unwritable_disks{disk="shards"}', values: *gaps}
+      - {series: 'restripe_wave_state{state="blocked"}', values: *gaps}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="RestripeNodesDown"}', value: 1}
+          - {labels: '{alertname="RestripeRepairBlocked"}', value: 1}
+          - {labels: '{alertname="RestripeTabletUnavailable"}', value: 1}
+          - {labels: '{alertname="RestripeDataUnreadable"}', value: 1}
+          - {labels: '{alertname="RestripeStatusUnknown"}', value: 1}
+          - {labels: '{alertname="RestripeDiskUnwritable"}', value: 1}
+          - {labels: '{alertname="RestripeWaveBlocked"}', value: 1}
+
+  - name: single successful polls do not hide an unreachable cluster
+    interval: 1m
+    input_series:
+      - {series: restripe_cluster_reachable, values: 0 0 1 0 0 1 0 0 1 0 0 1}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 11m, exp_samples: [{labels: '{alertname="RestripeUnreachable"}', value: 1}]}

@@ -22,6 +22,24 @@ const blockedTimeout = 3 * time.Second
 
 const maxUnfinishedFraction = 0.99
 
+// maxProgressAge exceeds the interval and the timeout of the coordinator's checks of a wave.
+const maxProgressAge = 15 * time.Second
+
+// blockageTimer measures a blockage between the times of its observations, so a stale one does not prolong it.
+type blockageTimer struct{ firstObservedAt time.Time }
+
+// addObservation returns how long the blockage is known to have lasted.
+func (timer *blockageTimer) addObservation(isBlocked bool, observedAt time.Time) time.Duration {
+	if !isBlocked {
+		timer.firstObservedAt = time.Time{}
+		return 0
+	}
+	if timer.firstObservedAt.IsZero() {
+		timer.firstObservedAt = observedAt
+	}
+	return observedAt.Sub(timer.firstObservedAt)
+}
+
 func newReport(progress coordinator.WaveProgress, now time.Time) *ConversionReport {
 	total, wave := progress.Converted, progress.Wave
 	total.AddTotals(progress.Remaining)
@@ -37,6 +55,9 @@ func newReport(progress coordinator.WaveProgress, now time.Time) *ConversionRepo
 		}[wave.State],
 	}
 	if wave.IsActive() {
+		if age := min(now.Sub(progress.ObservedAt), now.Sub(wave.StartedAt)); age > maxProgressAge {
+			report.StaleSeconds = age.Seconds()
+		}
 		report.PausedCohorts = progress.PausedCohorts
 		report.FinishedCohorts = slices.DeleteFunc(slices.Clone(progress.FinishedCohorts), func(cohort string) bool {
 			return !wave.HasActiveCohort(cohort) || slices.Contains(progress.PausedCohorts, cohort)
@@ -95,7 +116,7 @@ func (client *Client) PlanConversion(ctx context.Context, request ConversionRequ
 		return nil, err
 	}
 	report := newReport(preview, client.cluster.Router.GetClock().GetTime())
-	report.WaveID, report.State = 0, ConversionPlanned
+	report.WaveID, report.State, report.StaleSeconds = 0, ConversionPlanned, 0
 	report.DurationSeconds = float64(report.Minimum.NetworkBytes) / max(1, client.SumConversionCaps(report))
 	return report, nil
 }
@@ -127,7 +148,8 @@ func (client *Client) GetConversion(ctx context.Context) (*ConversionReport, err
 // WaitForConversion waits until the requested cohorts of started have their profile and the old parity is deleted. It
 // follows a later wave that keeps those targets. The last report is returned even with an error.
 func (client *Client) WaitForConversion(ctx context.Context, started *ConversionReport, onProgress func(*ConversionReport)) (*ConversionReport, error) {
-	report, unblockedAt := started, time.Now()
+	report := started
+	var blockage blockageTimer
 	cohorts := started.requestedCohorts
 	if len(cohorts) == 0 {
 		cohorts = slices.Collect(maps.Keys(started.Targets))
@@ -159,9 +181,7 @@ func (client *Client) WaitForConversion(ctx context.Context, started *Conversion
 			return "", nil
 		case report.State == ConversionCancelled:
 			return "", errors.New("the conversion was cancelled")
-		case !areCohortsBlocked(progress, cohorts):
-			unblockedAt = time.Now()
-		case time.Since(unblockedAt) > blockedTimeout:
+		case blockage.addObservation(areCohortsBlocked(progress, cohorts), progress.ObservedAt) > blockedTimeout:
 			return "", errors.New(description)
 		}
 		return description, nil

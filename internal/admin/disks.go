@@ -53,7 +53,7 @@ func (status *Status) addDiskRefusals(disks map[topology.NodeID]coordinator.Disk
 func (client *Client) checkUnservedShards(ctx context.Context, clusterMap *cluster.Map) error {
 	startedAt := time.Now()
 	return client.waitUntil(ctx, func() (string, error) {
-		report, err := callRoot(ctx, client, coordinator.GetStatusReport, time.Minute)
+		report, err := callRoot(ctx, client, coordinator.GetReport, time.Minute)
 		var unservedErr error
 		for id, disk := range report.Disks {
 			if disk.HasUnservedShards {

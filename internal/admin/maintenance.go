@@ -158,7 +158,7 @@ func (client *Client) CheckDeletions(ctx context.Context) error {
 // describeFailedDeletions returns "" unless the deletions or the sweeps of some node keep failing. It ignores a kept copy,
 // whose shard a record still lists.
 func (client *Client) describeFailedDeletions(ctx context.Context) (string, error) {
-	report, err := callRoot(ctx, client, coordinator.GetStatusReport, time.Minute)
+	report, err := callRoot(ctx, client, coordinator.GetReport, time.Minute)
 	if err != nil {
 		return "", err
 	}

@@ -19,7 +19,7 @@ import (
 func listOutages(clusterMap *cluster.Map, report coordinator.Report) []string {
 	outages := []string{}
 	gateways := clusterMap.ListNodes(func(node cluster.Node) bool {
-		return node.HasRole(config.RoleGateway) && node.State == cluster.NodeUp && !node.IsInMaintenance() && !slices.Contains(report.SilentNodes, node.ID)
+		return node.HasRole(config.RoleGateway) && node.State == cluster.NodeUp && !node.IsInMaintenance()
 	})
 	if len(gateways) == 0 {
 		outages = append(outages, "S3 is unavailable: no gateway is up and out of maintenance")

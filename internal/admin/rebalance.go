@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
@@ -74,7 +73,7 @@ func (client *Client) StopRebalance(ctx context.Context) error {
 
 // WaitForRebalance returns once the rebalance has finished, and fails if it is stopped or blocked.
 func (client *Client) WaitForRebalance(ctx context.Context, onProgress func(pending string)) error {
-	unblockedAt := time.Now()
+	var blockage blockageTimer
 	return client.waitUntil(ctx, func() (string, error) {
 		clusterMap, err := client.cluster.SyncMap(ctx)
 		if err != nil {
@@ -91,9 +90,7 @@ func (client *Client) WaitForRebalance(ctx context.Context, onProgress func(pend
 			return "the moves are being planned", err
 		}
 		pending := describeRebalance(clusterMap, progress.Backlog)
-		if !progress.Backlog.IsBlocked() {
-			unblockedAt = time.Now()
-		} else if time.Since(unblockedAt) > blockedTimeout {
+		if blockage.addObservation(progress.Backlog.IsBlocked(), progress.ObservedAt) > blockedTimeout {
 			return "", errors.New("the rebalance is blocked: " + pending)
 		}
 		onProgress(pending)

@@ -10,7 +10,18 @@ import (
 	"restripe/internal/metadata"
 )
 
-// Status is the state of the whole cluster.
+// Health is the worst state that a Status has evidence of.
+type Health string
+
+// The states, from the worst to the best.
+const (
+	HealthOutage   Health = "outage"
+	HealthDegraded Health = "degraded"
+	HealthUnknown  Health = "unknown"
+	HealthHealthy  Health = "healthy"
+)
+
+// Status is the state of the whole cluster. Its totals include the last known figures of the stale tablets.
 type Status struct {
 	// LogicalBytes and StoredBytes include deleted objects until garbage collection has freed them.
 	LogicalBytes          int64            `json:"logical_bytes"`
@@ -19,7 +30,7 @@ type Status struct {
 	// MetadataBytes is the size of the live keys and values of all tablets, counted once per tablet.
 	MetadataBytes int64 `json:"metadata_bytes"`
 	// MinFaultTolerance is the number of further node losses that every object survives, metadata
-	// included. It is negative if some data is unreadable now.
+	// included. It is negative if some data is unreadable. Unless IsFaultToleranceKnown, it is the last known number.
 	MinFaultTolerance            int           `json:"min_fault_tolerance"`
 	LogicalBytesByFaultTolerance map[int]int64 `json:"logical_bytes_by_fault_tolerance"`
 	// LogicalBytesOffPolicy is stored in a profile other than its cohorts' policy.
@@ -41,12 +52,24 @@ type Status struct {
 	// RepairVolumeCount volumes await repair or audit, of which BlockedRepairCount cannot proceed.
 	RepairVolumeCount  int `json:"repair_volume_count"`
 	BlockedRepairCount int `json:"blocked_repair_count"`
+	// StaleTabletCount tablets have no current figures. The totals lack MissingTabletCount of them, and have figures of
+	// the others that are up to StaleSeconds old.
+	StaleTabletCount   int     `json:"stale_tablet_count"`
+	MissingTabletCount int     `json:"missing_tablet_count"`
+	StaleSeconds       float64 `json:"stale_seconds"`
+	// UnavailableTabletCount of the stale tablets are known to refuse requests.
+	UnavailableTabletCount int `json:"unavailable_tablet_count"`
+	// IsFaultToleranceKnown is true if Unknowns is empty, or some data is known to be unreadable now.
+	IsFaultToleranceKnown bool   `json:"fault_tolerance_known"`
+	Health                Health `json:"health"`
 	// IsHealthy is true if Outages and Problems are empty.
 	IsHealthy bool `json:"healthy"`
 	// Outages has one line for each reason why clients are refused, such as a full cluster or unreadable data.
 	Outages []string `json:"outages"`
-	// Problems has one line for each reason why the cluster is below full redundancy.
+	// Problems has one line for each reason why the cluster is not known to be at full redundancy.
 	Problems []string `json:"problems"`
+	// Unknowns repeats those of Problems that are a lack of an answer, and no evidence of a fault.
+	Unknowns []string `json:"unknowns"`
 	// Warnings has one line for each failure that costs no redundancy, such as that of a sweep or a wrong clock.
 	Warnings    []string       `json:"warnings"`
 	ParityBasis erasure.Basis  `json:"parity_basis"`
@@ -129,6 +152,8 @@ type TabletStatus struct {
 	CurrentVoterCount int `json:"current_voter_count"`
 	// IsHealthy is true if every voter is current and no member is being replaced. A planned move does not count.
 	IsHealthy bool `json:"healthy"`
+	// Health is HealthUnknown if the leader or a voter is late, and no member is known to have failed.
+	Health Health `json:"health"`
 }
 
 // ConversionRequest selects the cohorts of a wave and their new profile.
@@ -161,6 +186,8 @@ type ConversionReport struct {
 	ConvertedBytes       int64   `json:"converted_bytes"`
 	RemainingVolumeCount int     `json:"remaining_volume_count"`
 	DurationSeconds      float64 `json:"duration_seconds"`
+	// StaleSeconds is 0 unless some tablet does not answer. It is then the age of the state and the figures.
+	StaleSeconds float64 `json:"stale_seconds,omitempty"`
 	// ProgressFraction estimates the share of the work that is done. It is 1 only if the wave has finished.
 	ProgressFraction float64 `json:"progress_fraction"`
 	// StoredBytesChange is the growth in stored bytes, negative for a merge.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,6 +34,21 @@ func TestStatusOfLargeCluster(t *testing.T) {
 	require.Equal(t, c.volumeCount, status.VolumeCount)
 	require.Len(t, status.Tablets, 1+c.tabletCount)
 
+	// Servers that are late cause no outage until the failure detector has confirmed that they are down.
+	_, lateServers := c.selectQuorumVictims()
+	c.signalProcesses(syscall.SIGSTOP, lateServers)
+	late := c.measureStatus("late-status-s")
+	c.signalProcesses(syscall.SIGCONT, lateServers)
+	if !slices.ContainsFunc(late.Nodes, func(node admin.NodeStatus) bool { return node.State != "up" }) {
+		require.Empty(t, late.Outages)
+		require.False(t, late.IsFaultToleranceKnown)
+		require.GreaterOrEqual(t, late.MinFaultTolerance, 0)
+	}
+	require.False(t, late.IsHealthy)
+	require.Positive(t, late.StaleTabletCount)
+	require.Equal(t, status.LogicalBytes, late.LogicalBytes)
+	c.waitForStatus(func(status *admin.Status) bool { return len(status.Problems) == 0 })
+
 	// Every status that follows the death of a node has a problem, whether or not the map and the summaries reflect it yet.
 	c.singleNode.killNodes()
 	c.waitForStatus(func(status *admin.Status) bool {
@@ -51,7 +67,16 @@ func TestStatusOfLargeCluster(t *testing.T) {
 		})
 	})
 	require.Negative(t, status.MinFaultTolerance)
-	require.Less(t, status.VolumeCount, c.volumeCount)
+	require.Positive(t, status.UnavailableTabletCount)
+	require.GreaterOrEqual(t, status.StaleTabletCount, status.UnavailableTabletCount)
+	require.Positive(t, status.StaleSeconds)
+	require.Equal(t, c.volumeCount, status.VolumeCount)
+}
+
+func (c *scaleCluster) signalProcesses(signal syscall.Signal, processes []*process) {
+	for _, target := range processes {
+		require.NoError(c.tb, target.command.Process.Signal(signal))
+	}
 }
 
 // waitForStatus returns the first status for which isExpected holds.

@@ -25,6 +25,7 @@ func (collector clusterCollector) Collect(output chan<- prometheus.Metric) {
 		return
 	}
 	gauges.writeStatus(latest.Status)
+	gauges.writeGaps(latest.Status)
 	gauges.writeNodeWarnings(latest.nodes)
 	gauges.writeDiskRefusals(latest.nodes)
 	gauges.writeNodes(latest.Racks)
@@ -64,15 +65,33 @@ func (gauges gaugeWriter) writeStatus(status *admin.Status) {
 	gauges.write("restripe_not_rack_tolerant_tablets", "Metadata tablets with half of their voters or more in one rack.", float64(status.NotRackTolerantTabletCount), nil)
 	gauges.write("restripe_repair_backlog_volumes", "Volumes that await repair or audit.", float64(status.RepairVolumeCount), nil)
 	gauges.write("restripe_repair_blocked_volumes", "Volumes whose repair cannot proceed.", float64(status.BlockedRepairCount), nil)
+	var unreadableBytes int64
+	for tolerance, byteCount := range status.LogicalBytesByFaultTolerance {
+		if tolerance < 0 {
+			unreadableBytes += byteCount
+		}
+	}
+	gauges.write("restripe_unreadable_bytes", "Logical bytes with too few healthy shards.", float64(unreadableBytes), nil)
 	gauges.writePacking(status.Packing)
 	for profile, byteCount := range status.LogicalBytesByProfile {
 		gauges.write("restripe_logical_bytes", "Bytes of objects.", float64(byteCount), labels{"profile": profile})
 	}
 	var degradedCount float64
 	for _, tablet := range status.Tablets {
-		degradedCount += convertBool(!tablet.IsHealthy)
+		degradedCount += convertBool(!tablet.IsHealthy && tablet.Health != admin.HealthUnknown)
 	}
 	gauges.write("restripe_degraded_tablets", "Metadata tablets that lack a current replica.", degradedCount, nil)
+}
+
+// writeGaps says how far the figures of writeStatus are current and complete.
+func (gauges gaugeWriter) writeGaps(status *admin.Status) {
+	gauges.write("restripe_cluster_unknown", "1 if the state of some node or tablet is unknown.",
+		convertBool(len(status.Unknowns) > 0), nil)
+	gauges.write("restripe_stale_tablets", "Tablets without current figures.", float64(status.StaleTabletCount), nil)
+	gauges.write("restripe_stale_seconds", "Age of the oldest last known figures in the totals.", status.StaleSeconds, nil)
+	gauges.write("restripe_missing_tablets", "Stale tablets that the totals lack.", float64(status.MissingTabletCount), nil)
+	gauges.write("restripe_unavailable_tablets", "Tablets that are known to refuse requests.",
+		float64(status.UnavailableTabletCount), nil)
 }
 
 func (gauges gaugeWriter) writeNodeWarnings(nodes []admin.NodeStatus) {

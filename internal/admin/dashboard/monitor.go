@@ -4,6 +4,7 @@ package dashboard
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -89,7 +90,7 @@ func (monitor *Monitor) collectSnapshot(ctx context.Context) (*snapshot, error) 
 	if current.wave != nil {
 		current.capBytesPerSecond = monitor.source.SumConversionCaps(current.wave)
 	}
-	cohorts, cohortFailure := monitor.listCohorts(ctx)
+	cohorts, cohortFailure := monitor.listCohorts(ctx, status)
 	points := monitor.history.addSample(current, monitor.source.CollectReadLatencies(ctx))
 	withoutNodes := *status
 	withoutNodes.Nodes = nil
@@ -105,7 +106,13 @@ func (monitor *Monitor) collectSnapshot(ctx context.Context) (*snapshot, error) 
 	return next, nil
 }
 
-func (monitor *Monitor) listCohorts(ctx context.Context) (cohorts []admin.Cohort, failure string) {
+// listCohorts asks nothing of tablets that have just failed to answer, which would delay the poll and add to their load.
+func (monitor *Monitor) listCohorts(ctx context.Context, status *admin.Status) (cohorts []admin.Cohort, failure string) {
+	for _, tablet := range status.Tablets {
+		if tablet.Leader == "" {
+			return nil, fmt.Sprintf("tablet %d did not answer", tablet.ID)
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, cohortTimeout)
 	defer cancel()
 	cohorts, err := monitor.source.ListCohorts(ctx, nil)

@@ -50,6 +50,9 @@ func FormatConversionSummary(report *admin.ConversionReport) string {
 		targets = append(targets, fmt.Sprintf("%s to %s", cohort, report.Targets[cohort]))
 	}
 	heading := fmt.Sprintf("Conversion of %s: %s", strings.Join(targets, ", "), formatConversionState(report))
+	if report.StaleSeconds > 0 {
+		heading += fmt.Sprintf(" (last known, %s ago)", formatAge(report.StaleSeconds))
+	}
 	duration := formatSeconds(report.DurationSeconds)
 	switch report.State {
 	case admin.ConversionPlanned:

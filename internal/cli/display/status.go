@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -29,8 +30,12 @@ func PrintStatus(output io.Writer, status *admin.Status) {
 	for _, outage := range admin.LimitLines(status.Outages, maxProblemCount) {
 		fmt.Fprintf(table, "Outage:\t%s\n", outage)
 	}
-	for _, problem := range admin.LimitLines(status.Problems, maxProblemCount) {
+	isUnknown := func(problem string) bool { return slices.Contains(status.Unknowns, problem) }
+	for _, problem := range admin.LimitLines(slices.DeleteFunc(slices.Clone(status.Problems), isUnknown), maxProblemCount) {
 		fmt.Fprintf(table, "Problem:\t%s\n", problem)
+	}
+	for _, unknown := range admin.LimitLines(status.Unknowns, maxProblemCount) {
+		fmt.Fprintf(table, "Unknown:\t%s\n", unknown)
 	}
 	for _, warning := range admin.LimitLines(status.Warnings, maxProblemCount) {
 		fmt.Fprintf(table, "Warning:\t%s\n", warning)
@@ -86,7 +91,11 @@ func printTablets(table io.Writer, tablets []admin.TabletStatus) {
 	var rows []string
 	for _, tablet := range tablets {
 		if len(tablets) <= maxListedCount || !tablet.IsHealthy {
-			rows = append(rows, fmt.Sprintf("%d\t%s\t%d\t%s", tablet.ID, tablet.Leader, tablet.CurrentVoterCount, strings.Join(tablet.Members, ",")))
+			leaderColumns := fmt.Sprintf("%s\t%d", tablet.Leader, tablet.CurrentVoterCount)
+			if tablet.Leader == "" {
+				leaderColumns = "unknown\tunknown"
+			}
+			rows = append(rows, fmt.Sprintf("%d\t%s\t%s", tablet.ID, leaderColumns, strings.Join(tablet.Members, ",")))
 		}
 	}
 	if len(tablets) > maxListedCount {
@@ -122,15 +131,9 @@ func printNodes(table io.Writer, nodes []admin.NodeStatus) {
 }
 
 func printSummary(table io.Writer, status *admin.Status) {
-	health := "degraded"
-	if status.IsHealthy {
-		health = "healthy"
-	} else if len(status.Outages) > 0 {
-		health = "outage"
-	}
-	fmt.Fprintf(table, "Health:\t%s\n", health)
+	fmt.Fprintf(table, "Health:\t%s\n", status.Health)
 	fmt.Fprintf(table, "Parity basis:\t%s\n", status.ParityBasis)
-	fmt.Fprintf(table, "Data:\t%s, %s\n", FormatStorage(status), english.Plural(status.VolumeCount, "volume", ""))
+	fmt.Fprintf(table, "Data:\t%s\n", formatTotals(status))
 	for _, profile := range slices.Sorted(maps.Keys(status.LogicalBytesByProfile)) {
 		fmt.Fprintf(table, "  in profile %s:\t%s\n", profile, FormatBytes(status.LogicalBytesByProfile[profile]))
 	}
@@ -154,10 +157,43 @@ func printSummary(table io.Writer, status *admin.Status) {
 		fmt.Fprintf(table, "Quarantined:\t%s that the backup of %s does not list\n", FormatBytes(quarantine.StoredBytes), quarantine.BackupTime.Format(time.RFC3339))
 	}
 	fmt.Fprintf(table, "Metadata:\t%s\n", FormatBytes(status.MetadataBytes))
-	fmt.Fprintf(table, "Fault tolerance:\t%s\n", english.Plural(status.MinFaultTolerance, "further node loss", ""))
+	fmt.Fprintf(table, "Fault tolerance:\t%s\n", formatFaultTolerance(status))
 	for _, tolerance := range slices.Sorted(maps.Keys(status.LogicalBytesByFaultTolerance)) {
 		fmt.Fprintf(table, "  at tolerance %d:\t%s\n", tolerance, FormatBytes(status.LogicalBytesByFaultTolerance[tolerance]))
 	}
+}
+
+func formatTotals(status *admin.Status) string {
+	text := FormatStorage(status) + ", " + english.Plural(status.VolumeCount, "volume", "")
+	if status.MissingTabletCount > 0 {
+		text = "at least " + text
+		if status.VolumeCount == 0 {
+			text = "unknown"
+		}
+		text += "; the totals lack " + english.Plural(status.MissingTabletCount, "tablet", "")
+	}
+	if knownCount := status.StaleTabletCount - status.MissingTabletCount; knownCount > 0 {
+		text += fmt.Sprintf("; the figures of %s are up to %s old",
+			english.Plural(knownCount, "tablet", ""), formatAge(status.StaleSeconds))
+	}
+	return text
+}
+
+func formatFaultTolerance(status *admin.Status) string {
+	text := english.Plural(status.MinFaultTolerance, "further node loss", "")
+	switch {
+	case status.IsFaultToleranceKnown:
+		return text
+	case status.MissingTabletCount > 0:
+		return "unknown; at most " + text
+	case status.StaleTabletCount > 0:
+		return fmt.Sprintf("unknown; last known: %s, %s ago", text, formatAge(status.StaleSeconds))
+	}
+	return "unknown; last known: " + text
+}
+
+func formatAge(seconds float64) string {
+	return (time.Duration(math.Ceil(seconds)) * time.Second).String()
 }
 
 // FormatStorage returns the logical bytes, the stored bytes and their ratio.

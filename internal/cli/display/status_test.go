@@ -30,3 +30,20 @@ func TestPrintStatusSummarizesLargeCluster(t *testing.T) {
 		require.Regexp(t, expected, output.String())
 	}
 }
+
+func TestStatusMarksFiguresThatAreNotCurrent(t *testing.T) {
+	for expectedPattern, status := range map[string]admin.Status{
+		`2 volumes; the figures of 3 tablets are up to 1m30s old.*unknown; last known: 3 further node losses, 1m30s ago`: {
+			VolumeCount: 2, StaleTabletCount: 3, StaleSeconds: 90,
+		},
+		`Data: +at least .* 2 volumes; the totals lack 1 tablet\n.*unknown; at most 3 further`: {
+			VolumeCount: 2, StaleTabletCount: 1, MissingTabletCount: 1,
+		},
+		`Data: +unknown; the totals lack 3 tablets\n`: {StaleTabletCount: 3, MissingTabletCount: 3},
+	} {
+		status.Health, status.MinFaultTolerance = admin.HealthUnknown, 3
+		var output strings.Builder
+		PrintStatus(&output, &status)
+		require.Regexp(t, `(?s)Health: +unknown.*`+expectedPattern, output.String())
+	}
+}

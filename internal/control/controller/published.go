@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync/atomic"
+	"time"
 
 	"restripe/internal/cluster"
 	"restripe/internal/metadata"
@@ -12,6 +13,9 @@ import (
 
 // GetTabletReport returns what the status of the cluster needs from an object tablet.
 const GetTabletReport tablet.Method[TabletReportRequest, TabletReport] = "controller.GetTabletReport"
+
+// maxSummaryAge is the age from which a published summary is outdated, because the scheduler is not keeping up.
+const maxSummaryAge = idlePassInterval + 15*time.Second
 
 // TabletReportRequest asks for a report under a cluster map of at least MapVersion.
 type TabletReportRequest struct {
@@ -25,8 +29,13 @@ type TabletReportRequest struct {
 type TabletReport struct {
 	Membership Membership
 	Summary    Summary
-	// IsOutdated means that Summary may overstate the redundancy: it is missing, or precedes damage or a change of a node.
+	// IsOutdated means that Summary may overstate the redundancy: it is missing or older than maxSummaryAge, or
+	// precedes damage or a change of a node.
 	IsOutdated bool
+	// IsSummaryMissing means that the leader has not finished its first pass.
+	IsSummaryMissing bool
+	// SummaryAge is 0 unless the summary is a published one.
+	SummaryAge time.Duration
 }
 
 // summaryPublisher holds the sum of the index after the scheduler's latest pass. It is safe for concurrent use.
@@ -46,7 +55,8 @@ type summaryBasis struct {
 // publishedSummary is immutable.
 type publishedSummary struct {
 	summaryBasis
-	summary Summary
+	summary     Summary
+	publishedAt time.Time
 }
 
 // recordDamage must follow the markChanged of the damaged volume.
@@ -58,7 +68,7 @@ func (publisher *summaryPublisher) getBasis(clusterMap *cluster.Map) summaryBasi
 
 // publishSummary requires index.mutex.
 func (publisher *summaryPublisher) publishSummary(index *volumeIndex, basis summaryBasis) {
-	published := &publishedSummary{basis, newSummary()}
+	published := &publishedSummary{basis, newSummary(), time.Now()}
 	for _, entry := range index.entries {
 		published.summary.addVolume(entry)
 	}
@@ -72,7 +82,8 @@ func (publisher *summaryPublisher) getSummary(clusterMap *cluster.Map) (summary 
 		return newSummary(), true
 	}
 	hasChangedNodes := published.clusterMap.Version < clusterMap.Version && len(listChangedNodes(published.clusterMap, clusterMap)) > 0
-	return published.summary, hasChangedNodes || published.damageCount != publisher.damageCount.Load()
+	hasNewDamage := published.damageCount != publisher.damageCount.Load()
+	return published.summary, hasChangedNodes || hasNewDamage || time.Since(published.publishedAt) > maxSummaryAge
 }
 
 // countDamagedShards accepts nil, which is the record of a deleted volume.
@@ -108,6 +119,11 @@ func (c *controller) readPublishedSummary(ctx context.Context, mapVersion uint64
 		return TabletReport{}, err
 	}
 	return tablet.View(ctx, c.leader, func(reader tablet.Reader) (report TabletReport, err error) {
+		published := c.publisher.latest.Load()
+		if published == nil {
+			return TabletReport{IsOutdated: true, IsSummaryMissing: true}, nil
+		}
+		report.SummaryAge = time.Since(published.publishedAt)
 		report.Summary, report.IsOutdated = c.publisher.getSummary(clusterMap)
 		report.Summary.Converted, err = metadata.GetConvertedTotals(reader, clusterMap.Wave.ID)
 		return report, cmp.Or(err, c.mover.readSummary(reader, &report.Summary.Packing))

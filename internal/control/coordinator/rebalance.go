@@ -31,6 +31,8 @@ type RebalanceProgress struct {
 	StartedAt time.Time
 	// Backlog holds the volumes that are moving, and those that the pass has planned. A pass stops at its limit of moves.
 	Backlog controller.Backlog
+	// ObservedAt is the end of the pass.
+	ObservedAt time.Time
 }
 
 func (c *coordinator) getRebalanceProgress(context.Context, metadata.Empty) (RebalanceProgress, error) {
@@ -73,7 +75,7 @@ func (c *coordinator) advanceRebalance(ctx context.Context, clusterMap *cluster.
 		}
 		backlog.AddBacklog(plan.Planned)
 	}
-	c.rebalanceProgress.Store(&RebalanceProgress{rebalance.StartedAt, backlog})
+	c.rebalanceProgress.Store(&RebalanceProgress{rebalance.StartedAt, backlog, c.leader.GetClock().GetTime()})
 	if backlog.VolumeCount > 0 || len(clusterMap.ListAwaitedNodes()) > 0 {
 		return nil
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -20,11 +19,16 @@ import (
 )
 
 const (
-	reportConcurrency = 128
+	// reportConcurrency exceeds the tablet count of a site, so that late tablets do not keep others from being asked.
+	reportConcurrency = 1024
 	// maxExactReportSize is the largest product of the node count and the tablet count for which every report is exact.
 	maxExactReportSize = 2048
 	// boundedReportTimeout leaves the rest of a second to the client's connection and its copy of the map.
 	boundedReportTimeout = 700 * time.Millisecond
+	// exactStatusTimeout exceeds the time after which the router finds that a tablet has no quorum.
+	exactStatusTimeout = 10 * time.Second
+	// totalsCheckInterval bounds the age of the last known totals while nobody asks for the status.
+	totalsCheckInterval = 10 * time.Second
 )
 
 // Methods of the root tablet that describe the cluster. Their request is the maxAge of monitor.runNodeCheck.
@@ -36,8 +40,8 @@ const (
 	GetReport tablet.Method[time.Duration, Report] = "coordinator.GetReport"
 )
 
-// GetStatusReport is GetReport for display. It omits the tablets that are unavailable. A large cluster answers from published
-// summaries within boundedReportTimeout, and omits the late tablets too.
+// GetStatusReport is GetReport for display, and no basis for a decision. It has the last known totals of the tablets
+// that are unavailable or late. A large cluster answers from published summaries within boundedReportTimeout.
 const GetStatusReport tablet.Method[time.Duration, Report] = "coordinator.GetStatusReport"
 
 // PreviewWave returns the progress that a wave would have at its start, and changes nothing. Its Measured.Scrub is an estimate. It runs on the root
@@ -45,21 +49,21 @@ const GetStatusReport tablet.Method[time.Duration, Report] = "coordinator.GetSta
 const PreviewWave tablet.Method[cluster.WaveRequest, WaveProgress] = "coordinator.PreviewWave"
 
 // Report is the state of the nodes and tablets. Summary can overstate the redundancy only if the report
-// has a silent or restarted node, or an unanswered or outdated tablet.
+// has a silent or restarted node, or a stale tablet.
 type Report struct {
 	// MapVersion is that of the map under which the tablets answered.
 	MapVersion  uint64
 	SilentNodes []topology.NodeID
 	// RestartedNodes have answered with a new epoch that the map does not have yet.
 	RestartedNodes []topology.NodeID
-	// Summary lacks the volumes of UnansweredTablets.
-	Summary           controller.Summary
-	UnansweredTablets []tablet.ID
+	// Summary lacks the volumes of StaleTablets. Totals has their last known figures, and the current ones of the others.
+	Summary controller.Summary
+	Totals  Totals
+	// StaleTablets are in the order of their IDs.
+	StaleTablets []StaleTablet
 	// TabletFailures holds the error of each unanswered tablet that is unavailable, and not just late.
 	// An entry for the root means that storage nodes refuse its lineage.
 	TabletFailures map[tablet.ID]string
-	// OutdatedTabletCount counts the tablets with controller.TabletReport.IsOutdated.
-	OutdatedTabletCount int
 	// Memberships are in the order of the tablet IDs, and lack the tablets that are unanswered or not ready.
 	Memberships []controller.Membership
 	// SweepFailures holds the error of each node whose latest sweep has failed.
@@ -72,6 +76,16 @@ type Report struct {
 	CertificateFailures map[topology.NodeID]string
 }
 
+// StaleTablet is an object tablet whose current figures are unknown.
+type StaleTablet struct {
+	ID tablet.ID
+	// HasAnswered means that its leader has answered, with controller.TabletReport.IsOutdated.
+	HasAnswered bool
+	// Age is that of its figures in Report.Totals. IsMissing means that none are known.
+	Age       time.Duration
+	IsMissing bool
+}
+
 func (c *coordinator) getReport(ctx context.Context, maxAge time.Duration) (Report, error) {
 	return c.getExactReport(ctx, maxAge, false)
 }
@@ -81,7 +95,7 @@ func (c *coordinator) getStatusReport(ctx context.Context, maxAge time.Duration)
 	if !needsBoundedReport(c.cluster.GetMap()) {
 		return c.getExactReport(ctx, maxAge, true)
 	}
-	return c.getBoundedReport(ctx, deadline)
+	return c.getBoundedReport(ctx, deadline, maxAge)
 }
 
 // needsBoundedReport is true if the slowest node or leader is likely to delay an exact report.
@@ -90,16 +104,20 @@ func needsBoundedReport(clusterMap *cluster.Map) bool {
 }
 
 // getExactReport records the verdicts of a fresh round, and then has each tablet refresh its index under the resulting map.
-// With mayOmitTablets, an unavailable tablet is no error.
+// With mayOmitTablets, an unavailable or late tablet is no error.
 func (c *coordinator) getExactReport(ctx context.Context, maxAge time.Duration, mayOmitTablets bool) (Report, error) {
 	check, err := c.runNodeCheck(ctx, maxAge)
 	if err != nil {
 		return Report{}, err
 	}
 	clusterMap := check.clusterMap
-	report, err := c.collectTabletReports(ctx, clusterMap, false, func(_ tablet.ID, err error) bool {
-		return mayOmitTablets && errors.Is(err, errkind.Unavailable)
-	})
+	tabletCtx := ctx
+	if mayOmitTablets {
+		var cancel context.CancelFunc
+		tabletCtx, cancel = context.WithTimeout(ctx, exactStatusTimeout)
+		defer cancel()
+	}
+	report, err := c.collectTabletReports(tabletCtx, clusterMap, collectionMode{mayOmitTablets: mayOmitTablets})
 	report.SilentNodes, report.RestartedNodes = check.silent, check.restarted
 	c.confirmCurrentMembers(ctx, clusterMap, report, check.since)
 	return report, cmp.Or(err, c.addLineageRefusals(ctx, clusterMap, &report))
@@ -107,8 +125,9 @@ func (c *coordinator) getExactReport(ctx context.Context, maxAge time.Duration, 
 
 // getBoundedReport probes the nodes while it collects the published summaries, and omits the tablets that have not
 // answered by deadline. It records no verdict, so it lists each node that contradicts the map.
-func (c *coordinator) getBoundedReport(ctx context.Context, deadline time.Time) (Report, error) {
-	startedAt := time.Now()
+func (c *coordinator) getBoundedReport(ctx context.Context, deadline time.Time, maxAge time.Duration) (Report, error) {
+	// The periodic rounds spare a caller that polls nearly all probes.
+	since := time.Now().Add(-min(maxAge, probeTimeout))
 	clusterMap, err := c.viewMap(ctx, c.leader)
 	if err != nil {
 		return Report{}, err
@@ -117,14 +136,32 @@ func (c *coordinator) getBoundedReport(ctx context.Context, deadline time.Time) 
 	defer cancel()
 	nodes := clusterMap.ListNodes(func(node cluster.Node) bool { return node.State == cluster.NodeUp })
 	var probes sync.WaitGroup
-	probes.Go(func() { c.probeNodes(boundedCtx, clusterMap, nodes, roundTimeout) })
-	report, err := c.collectTabletReports(boundedCtx, clusterMap, true, func(_ tablet.ID, err error) bool {
-		return errors.Is(err, errkind.Unavailable) || boundedCtx.Err() != nil
-	})
+	probes.Go(func() { c.probeNodes(boundedCtx, clusterMap, c.listUnansweredNodes(nodes, since), roundTimeout) })
+	report, err := c.collectTabletReports(boundedCtx, clusterMap, publishedCollection)
 	probes.Wait()
-	report.SilentNodes, report.RestartedNodes = c.listUnconfirmedNodes(nodes, startedAt)
-	c.confirmCurrentMembers(boundedCtx, clusterMap, report, startedAt)
+	report.SilentNodes, report.RestartedNodes = c.listUnconfirmedNodes(nodes, since)
+	c.confirmCurrentMembers(boundedCtx, clusterMap, report, since)
 	return report, cmp.Or(err, ctx.Err(), c.addLineageRefusals(ctx, clusterMap, &report))
+}
+
+// collectTotals refreshes the last known totals.
+func (c *coordinator) collectTotals(ctx context.Context, clusterMap *cluster.Map) error {
+	ctx, cancel := context.WithTimeout(ctx, probeLifetime)
+	defer cancel()
+	_, err := c.collectTabletReports(ctx, clusterMap, publishedCollection)
+	return err
+}
+
+// listUnansweredNodes returns those of nodes that have not answered since a time.
+func (m *monitor) listUnansweredNodes(nodes []cluster.Node, since time.Time) (unanswered []cluster.Node) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, node := range nodes {
+		if !m.observations[node.ID].hasAnsweredSince(since) {
+			unanswered = append(unanswered, node)
+		}
+	}
+	return unanswered
 }
 
 // listUnconfirmedNodes returns those of nodes that have not answered since a time, and those whose answer starts a new epoch.
@@ -142,16 +179,18 @@ func (m *monitor) listUnconfirmedNodes(nodes []cluster.Node, since time.Time) (s
 	return silent, restarted
 }
 
-// ListAbsentMembers returns the members of tablet id that are not up in clusterMap, or are in silent.
-func ListAbsentMembers(clusterMap *cluster.Map, id tablet.ID, silent []topology.NodeID) []topology.Peer {
-	return slices.DeleteFunc(slices.Clone(clusterMap.Tablets[id].Members), func(member topology.Peer) bool {
-		return clusterMap.Nodes[member.ID].State == cluster.NodeUp && !slices.Contains(silent, member.ID)
-	})
+// collectionMode selects how collectTabletReports asks the tablets.
+type collectionMode struct {
+	usesPublishedSummaries bool
+	// mayOmitTablets makes a tablet that is unavailable or late a stale one, and not an error.
+	mayOmitTablets bool
 }
 
-// collectTabletReports returns a Report without silent and restarted nodes. An object tablet whose error mayOmit accepts is listed as unanswered.
+var publishedCollection = collectionMode{usesPublishedSummaries: true, mayOmitTablets: true}
+
+// collectTabletReports returns a Report without silent and restarted nodes.
 func (c *coordinator) collectTabletReports(
-	ctx context.Context, clusterMap *cluster.Map, usesPublishedSummaries bool, mayOmit func(tablet.ID, error) bool,
+	ctx context.Context, clusterMap *cluster.Map, mode collectionMode,
 ) (Report, error) {
 	report := Report{MapVersion: clusterMap.Version, TabletFailures: map[tablet.ID]string{}}
 	root, err := controller.NewMembership(c.leader)
@@ -160,7 +199,7 @@ func (c *coordinator) collectTabletReports(
 	}
 	ids := clusterMap.ListObjectTablets()
 	tabletReports, failures := make([]controller.TabletReport, len(ids)), make([]error, len(ids))
-	request := controller.TabletReportRequest{MapVersion: clusterMap.Version, UsesPublishedSummary: usesPublishedSummaries}
+	request := controller.TabletReportRequest{MapVersion: clusterMap.Version, UsesPublishedSummary: mode.usesPublishedSummaries}
 	// The router finds the members of a new tablet in the cached map.
 	_, syncErr := c.cluster.SyncMapToVersion(ctx, clusterMap.Version)
 	var calls errgroup.Group
@@ -169,9 +208,9 @@ func (c *coordinator) collectTabletReports(
 		calls.Go(func() error {
 			failures[index] = syncErr
 			if syncErr == nil {
-				tabletReports[index], failures[index] = controller.GetTabletReport.Call(ctx, c.cluster.Router, id, request)
+				tabletReports[index], failures[index] = c.fetchTabletReport(ctx, id, request)
 			}
-			if failures[index] == nil || mayOmit(id, failures[index]) {
+			if mode.mayOmitTablets && (errors.Is(failures[index], errkind.Unavailable) || ctx.Err() != nil) {
 				return nil
 			}
 			return failures[index]
@@ -180,23 +219,50 @@ func (c *coordinator) collectTabletReports(
 	if err := calls.Wait(); err != nil {
 		return report, err
 	}
-	report.Summary, report.Memberships = controller.SumReports(tabletReports), []controller.Membership{root}
+	report.Memberships = []controller.Membership{root}
+	report.Totals = Totals{LogicalBytesByProfile: map[string]int64{}, LogicalBytesByFaultTolerance: map[int]int64{}}
+	report.Totals.MetadataBytes = root.MetadataBytes
+	var currentReports []controller.TabletReport
 	for index, tabletReport := range tabletReports {
-		if failures[index] != nil {
-			report.UnansweredTablets = append(report.UnansweredTablets, ids[index])
-			if syncErr == nil && errors.Is(failures[index], errkind.Unavailable) && !errors.Is(failures[index], context.DeadlineExceeded) {
-				report.TabletFailures[ids[index]] = failures[index].Error()
-			}
-			continue
+		failure := failures[index]
+		if failure == nil {
+			report.Memberships = append(report.Memberships, tabletReport.Membership)
+		} else if syncErr == nil && errors.Is(failure, errkind.Unavailable) && !errors.Is(failure, context.DeadlineExceeded) {
+			report.TabletFailures[ids[index]] = failure.Error()
 		}
-		report.Memberships = append(report.Memberships, tabletReport.Membership)
-		if tabletReport.IsOutdated {
-			report.OutdatedTabletCount++
+		if failure == nil && !tabletReport.IsOutdated {
+			currentReports = append(currentReports, tabletReport)
+			report.Totals.addTotals(newTotals(tabletReport))
+		} else if err := c.addStaleTablet(&report, StaleTablet{ID: ids[index], HasAnswered: failure == nil}); err != nil {
+			return report, err
 		}
 	}
+	report.Summary = controller.SumReports(currentReports)
 	report.SweepFailures, report.ClockSkews = c.sweeper.listFailures(clusterMap), c.listClockSkews(clusterMap)
 	report.CertificateFailures, report.Disks = c.listCertificateFailures(clusterMap), c.listDiskReports(clusterMap)
 	return report, nil
+}
+
+// fetchTabletReport records the totals of each answer at once, because another tablet may delay its caller.
+func (c *coordinator) fetchTabletReport(
+	ctx context.Context, id tablet.ID, request controller.TabletReportRequest,
+) (controller.TabletReport, error) {
+	report, err := controller.GetTabletReport.Call(ctx, c.cluster.Router, id, request)
+	if err == nil && !report.IsSummaryMissing && c.leader.GetClock().HasTime() {
+		c.totals.recordTotals(id, observedTotals{newTotals(report), c.leader.GetClock().GetTime().Add(-report.SummaryAge)})
+	}
+	return report, err
+}
+
+func (c *coordinator) addStaleTablet(report *Report, stale StaleTablet) error {
+	last, exists, err := c.totals.getLastTotals(stale.ID)
+	stale.IsMissing = !exists
+	if exists {
+		stale.Age = max(0, c.leader.GetClock().GetTime().Sub(last.ObservedAt))
+		report.Totals.addTotals(last.Totals)
+	}
+	report.StaleTablets = append(report.StaleTablets, stale)
+	return err
 }
 
 func (c *coordinator) previewWave(ctx context.Context, request cluster.WaveRequest) (WaveProgress, error) {

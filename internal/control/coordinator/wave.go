@@ -23,6 +23,8 @@ const (
 	cappedWaveCheckInterval = 250 * time.Millisecond
 	summaryTimeout          = 10 * time.Second
 	maxCatchUpPassCount     = 2
+	// unchangedProgressInterval is how often the progress is stored if only its ObservedAt has changed.
+	unchangedProgressInterval = time.Second
 )
 
 // Methods of the root tablet that concern waves.
@@ -60,6 +62,8 @@ type WaveProgress struct {
 	ForcedMoveBytes int64 `cbor:"20,keyasint,omitempty"`
 	// Shortfalls is empty except in a preview.
 	Shortfalls []controller.SpaceShortfall `cbor:"21,keyasint,omitempty"`
+	// ObservedAt is when all tablets last answered for this wave. It is zero before their first answers.
+	ObservedAt time.Time `cbor:"150,keyasint,omitzero"`
 }
 
 func (service *Service) startWave(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request cluster.WaveRequest) (cluster.Wave, error) {
@@ -174,7 +178,7 @@ func (c *coordinator) trackWave(ctx context.Context, clusterMap *cluster.Map) er
 	}
 	c.finishedCohortCount = len(finishedCohorts)
 	progress := WaveProgress{
-		CohortBacklogs: cohortBacklogs, FinishedCohorts: finishedCohorts,
+		CohortBacklogs: cohortBacklogs, FinishedCohorts: finishedCohorts, ObservedAt: observedAt,
 		Converted: summary.Converted, Remaining: summary.Remaining, Backlog: summary.Conversion,
 		Measured: c.counters.Measured, NodeLoad: c.counters.getNodeLoad(clusterMap),
 	}
@@ -219,6 +223,9 @@ func (c *coordinator) recordProgress(ctx context.Context, clusterMap *cluster.Ma
 			editor.putConfig(next.Config)
 		} else {
 			editor.keepFinishedPolicies(progress.FinishedCohorts)
+		}
+		if progress.ObservedAt.Sub(previous.ObservedAt).Abs() < unchangedProgressInterval {
+			previous.ObservedAt = progress.ObservedAt
 		}
 		if reflect.DeepEqual(previous, progress) {
 			return err

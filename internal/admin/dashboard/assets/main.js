@@ -14,8 +14,6 @@ const getElement = (id) => document.getElementById(id);
 // snapshot is the latest that has data, and receivedAt is the time of its arrival.
 let snapshot = null, receivedAt = 0;
 
-const describeHealth = (status) => (status.healthy ? "healthy" : status.outages.length > 0 ? "outage" : "degraded");
-
 function renderRacks() {
   getElement("racks").replaceChildren(...createRackSection(snapshot.racks, getElement("filter").value.trim().toLowerCase()));
 }
@@ -33,7 +31,7 @@ function renderFreshness(failure) {
   const ageSeconds = snapshot && snapshot.age_seconds + (Date.now() - receivedAt) / 1000;
   const isLate = snapshot && ageSeconds > snapshot.interval_seconds + staleMarginSeconds;
   const reason = failure || (isLate ? "The cluster is slow to answer." : "");
-  const label = reason || !snapshot ? "stale" : describeHealth(snapshot.status);
+  const label = reason || !snapshot ? "stale" : snapshot.status.health;
   Object.assign(getElement("banner"), { hidden: !reason, textContent: snapshot ? `The data below is ${formatDuration(ageSeconds)} old. ${reason}` : reason });
   Object.assign(getElement("health"), { hidden: !snapshot, className: reason ? "badge" : `badge ${label}`, textContent: label });
   Object.assign(getElement("content"), { hidden: !snapshot, className: reason ? "stale" : "" });

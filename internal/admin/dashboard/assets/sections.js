@@ -30,21 +30,43 @@ function createSpaceTile(freeBytes, capacityBytes) {
   return createTile("Free space", formatBytes(freeBytes), freeBytes < lowSpaceFraction * capacityBytes, `of ${formatBytes(capacityBytes)} on the nodes that are up`);
 }
 
+// createGapNotes marks a figure that is not current, or lacks a tablet.
+function createGapNotes({ stale_tablet_count: staleCount, missing_tablet_count: missingCount, stale_seconds: staleSeconds }) {
+  const notes = [];
+  if (missingCount > 0) notes.push(`without ${formatCount(missingCount, "tablet")}`);
+  if (staleCount > missingCount) {
+    notes.push(`up to ${formatDuration(Math.ceil(staleSeconds))} old for ${formatCount(staleCount - missingCount, "tablet")}`);
+  }
+  return notes.map((note) => createElement("p", "advice", note));
+}
+
+// describeTolerance returns the figure and the note of its tile.
+function describeTolerance(status) {
+  const tolerance = formatCount(status.min_fault_tolerance, "node"), unavailableCount = status.unavailable_tablet_count;
+  if (!status.fault_tolerance_known) return ["unknown", `${status.missing_tablet_count > 0 ? "at most" : "last known:"} ${tolerance}`];
+  if (status.min_fault_tolerance >= 0) return [tolerance, "further losses that every object survives"];
+  return ["Data unreadable", unavailableCount > 0 ? `${formatCount(unavailableCount, "metadata tablet")} unavailable` : "too many shards are missing"];
+}
+
 export function createSummary({ status, racks, free_bytes: freeBytes, capacity_bytes: capacityBytes }) {
   const nodes = racks.flatMap((rack) => rack.nodes), failedCount = nodes.filter(hasFailed).length, tolerance = status.min_fault_tolerance;
+  const [toleranceFigure, toleranceNote] = describeTolerance(status);
+  const isDataUnknown = status.missing_tablet_count > 0 && status.volume_count === 0;
   const overhead = status.logical_bytes > 0 ? `, ${(status.stored_bytes / status.logical_bytes).toFixed(2)}×` : "";
   return [
-    createTile("Fault tolerance", tolerance < 0 ? "Data unreadable" : formatCount(tolerance, "node"), tolerance < 1,
-      tolerance < 0 ? "too many nodes are down" : "further losses that every object survives", createToleranceShares(status), createRackToleranceNote(status)),
+    createTile("Fault tolerance", toleranceFigure, tolerance < 1, toleranceNote,
+      createToleranceShares(status), createRackToleranceNote(status), ...createGapNotes(status)),
     createTile("Nodes down", `${failedCount.toLocaleString("en")} of ${nodes.length.toLocaleString("en")}`, failedCount > 0,
       `${racks.filter((rack) => rack.down).length} of ${formatCount(racks.length, "rack")} down`),
-    createTile("Data", formatBytes(status.logical_bytes), false, `${formatBytes(status.stored_bytes)} stored${overhead}`),
+    createTile("Data", isDataUnknown ? "unknown" : formatBytes(status.logical_bytes), false,
+      isDataUnknown ? "" : `${formatBytes(status.stored_bytes)} stored${overhead}`, ...createGapNotes(status)),
     createSpaceTile(freeBytes, capacityBytes),
   ];
 }
 
 export function createProblems({ status }) {
-  const lines = [...status.outages, ...status.problems, ...status.warnings];
+  const problems = status.problems.map((line) => (status.unknowns.includes(line) ? `Unknown: ${line}` : line));
+  const lines = [...status.outages, ...problems, ...status.warnings];
   if (lines.length === 0) return [];
   const shown = lines.length > maxProblemCount ? [...lines.slice(0, maxProblemCount), `and ${lines.length - maxProblemCount} more; see restripe status`] : lines;
   return [createElement("h2", "", "Problems"), createElement("ul", "", ...shown.map((line) => createElement("li", "", line)))];
@@ -73,6 +95,7 @@ export function createWave({ status, history }) {
     createElement("div", "heading", createElement("p", "figure", formatPercent(fraction)), createElement("span", "", describeTime(wave, history.at(-1).remaining_seconds))),
     createBar(fraction, "value"),
     createNote(`${formatBytes(wave.converted_bytes)} of ${formatBytes(wave.logical_bytes)} converted, ${formatCount(wave.remaining_volume_count, "volume")} remaining`),
+    ...(wave.stale_seconds ? [createElement("p", "advice", `These figures are ${formatDuration(wave.stale_seconds)} old.`)] : []),
     ...wave.blocked.slice(0, maxProblemCount).map((blocked) => createElement("p", "bad", `Volume ${blocked.volume} is blocked: ${blocked.reason}`)),
     createElement("div", "columns costs",
       createCost(wave, "Network", "network_bytes"), createCost(wave, "Disk read", "disk_read_bytes"), createCost(wave, "Disk write", "disk_write_bytes")),
@@ -89,7 +112,7 @@ export function createCharts({ status, history }) {
       `${formatCount(readCount, "read")} in the last minute; ${formatLatency(readTargetSeconds)} dashed`,
       createChart(history, (point) => point.read_p99_seconds, () => readTargetSeconds, formatLatency)),
     createTile("Repair backlog", formatCount(status.repair_volume_count, "volume"), status.blocked_repair_count > 0,
-      `awaiting repair or audit; ${status.blocked_repair_count} blocked`,
+      `awaiting repair or audit; ${status.blocked_repair_count} blocked`, ...createGapNotes(status),
       createChart(history, (point) => point.repair_volume_count, () => null, (count) => formatCount(count, "volume"))),
   ];
 }

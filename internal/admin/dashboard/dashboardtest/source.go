@@ -25,6 +25,8 @@ type Source struct {
 func NewSource(nodeCount, rackCount int) *Source {
 	const cohortBytes = 20 << 50
 	source := &Source{Status: admin.Status{LogicalBytes: 2 * cohortBytes, StoredBytes: 3 * cohortBytes, Outages: []string{}, Problems: []string{}, Warnings: []string{}}}
+	source.Status.Health, source.Status.IsFaultToleranceKnown = admin.HealthDegraded, true
+	source.Status.Unknowns = []string{}
 	profile := erasure.Profile{DataCount: 6, ParityCount: 3}
 	for _, name := range []string{"old", "new"} {
 		cohort := admin.Cohort{Name: name, Policy: profile, UpNodeCount: nodeCount / 2}
