@@ -40,7 +40,7 @@ func TestStatusOfLargeCluster(t *testing.T) {
 	late := c.measureStatus("late-status-s")
 	c.signalProcesses(syscall.SIGCONT, lateServers)
 	if !slices.ContainsFunc(late.Nodes, func(node admin.NodeStatus) bool { return node.State != "up" }) {
-		require.Empty(t, late.Outages)
+		require.Equal(t, status.Outages, late.Outages)
 		require.False(t, late.IsFaultToleranceKnown)
 		require.GreaterOrEqual(t, late.MinFaultTolerance, 0)
 	}
