@@ -9,16 +9,22 @@ import (
 // newAmpleSpaceFilter returns whether a server has ample space both for its present replicas and for its share of all
 // tablets at the full number of voters. The first alone holds for any empty server, which would fill up, leave, and join again.
 func (current *Map) newAmpleSpaceFilter() func(Node) bool {
+	hasCapacity := current.newCapacityFilter(current.getFullVoterCount())
+	return func(node Node) bool { return node.MetadataSpace == tablet.SpaceAmple && hasCapacity(node) }
+}
+
+// newCapacityFilter returns whether a server's capacity is ample for its share of all tablets at voterCount voters.
+func (current *Map) newCapacityFilter(voterCount int) func(Node) bool {
 	servers := slices.DeleteFunc(current.ListMetadataNodes(), func(node Node) bool { return node.State.IsGone() || node.Intent.IsDraining })
 	serverCounts := map[string]int{}
 	for _, node := range servers {
 		serverCounts[node.Rack]++
 	}
-	totalBytes, voterCount := current.estimateTabletBytes(), float64(current.getFullVoterCount())
+	totalBytes := current.estimateTabletBytes()
 	return func(node Node) bool {
 		// Voters are spread over the racks first, so a server in a small rack gets more replicas.
-		share := min(1, voterCount/float64(min(len(servers), len(serverCounts)*serverCounts[node.Rack])))
-		return node.MetadataSpace == tablet.SpaceAmple && float64(node.MetadataCapacityBytes) >= tablet.AmpleSpaceFactor*share*totalBytes
+		share := min(1, float64(voterCount)/float64(min(len(servers), len(serverCounts)*serverCounts[node.Rack])))
+		return float64(node.MetadataCapacityBytes) >= tablet.AmpleSpaceFactor*share*totalBytes
 	}
 }
 

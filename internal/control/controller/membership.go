@@ -41,7 +41,7 @@ func (membership Membership) ListVoterSets(clusterMap *cluster.Map) [][]tablet.M
 	outgoing := slices.DeleteFunc(slices.Clone(membership.Members), func(member tablet.Member) bool { return !member.IsVoter || member.IsJoining })
 	incoming := slices.DeleteFunc(slices.Clone(membership.Members), func(member tablet.Member) bool { return !member.IsVoter || member.IsLeaving })
 	var desired []tablet.Member
-	for _, peer := range clusterMap.PlaceMembers(listPreferredMembers(membership.Members, clusterMap, clusterMap.Tablets[membership.Tablet].Move)) {
+	for _, peer := range clusterMap.PlanMembers(listPreferredMembers(membership.Members, clusterMap, clusterMap.Tablets[membership.Tablet].Move)) {
 		member := tablet.Member{Peer: peer}
 		if index := slices.IndexFunc(membership.Members, func(member tablet.Member) bool { return member.Peer.ID == peer.ID }); index >= 0 {
 			member = membership.Members[index]
@@ -81,7 +81,7 @@ func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Lea
 			members, hasLearner = append(members, member.Peer), hasLearner || !member.IsVoter
 		}
 		members = slices.Compact(cluster.SortPeers(members))
-		desired := cluster.SortPeers(clusterMap.PlaceMembers(listPreferredMembers(leader.ListMembers(), clusterMap, move)))
+		desired := cluster.SortPeers(clusterMap.PlanMembers(listPreferredMembers(leader.ListMembers(), clusterMap, move)))
 		if err := lineage.extendLineage(ctx, members, desired); err != nil {
 			return err
 		}
