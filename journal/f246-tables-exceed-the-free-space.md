@@ -25,3 +25,5 @@ The pause remains 10 times the duration, up to 10 minutes. This was not measured
 **Limits.** With less free space than the estimate, which is from 24 MiB to about 80 MiB plus level 0, a larger database still waits for more deletions or more space.
 `TestDeletedBytesAreReclaimedWithLittleFreeSpace` is expected to fail: with 32 MiB of tables and 22 MiB free, 8 MiB of deletions stay, although a compaction in steps fits.
 Pebble's own compactions outside the steps have no margin. They and the rule of 4 times the live size retry without a limit, as before.
+
+**Closed.** The estimate is gone: see [full metadata servers](full-metadata-servers.md).

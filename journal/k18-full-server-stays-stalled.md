@@ -31,3 +31,5 @@ Such a follower cannot tell that a quorum needs it later, so a further failure w
 A fix must delete the old generation before the snapshot, and so make a replica empty on purpose. That needs a decision of the leader, which knows the size and the other voters, and therefore new messages.
 
 Such a server [no longer receives further replicas](f52-full-spare.md). `TestFullVoterCatchesUpAfterTheTabletHasShrunk` is expected to fail.
+
+**Fixed** where the tablet can spare the voter: see [full metadata servers](full-metadata-servers.md).

@@ -25,7 +25,8 @@ func (status *Status) addVoterWarning(clusterMap *cluster.Map) {
 	})
 	fullCount := len(ample.PlaceMembers(nil))
 	for _, entry := range clusterMap.Tablets {
-		if fullCount > max(voterCount, len(entry.Members)) && len(clusterMap.PlaceMembers(entry.Members)) < fullCount {
+		lacksVoters := fullCount >= voterCount && len(entry.Members) < fullCount
+		if lacksVoters && len(clusterMap.PlanMembers(entry.Members)) < fullCount {
 			status.Warnings = append(status.Warnings, fmt.Sprintf("some tablets cannot grow to %d voters: "+
 				"give each metadata server free space of twice its share of the metadata", fullCount))
 			break
