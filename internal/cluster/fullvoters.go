@@ -16,6 +16,7 @@ func (current *Map) PlanMembers(members []topology.Peer) []topology.Peer {
 	if index := current.findRemovableFullMember(members); index >= 0 {
 		return slices.Delete(slices.Clone(members), index, index+1)
 	}
+	current = current.previewFullMembersAsLow(members)
 	placed := current.PlaceMembers(members)
 	if len(placed) <= len(members) || len(members) < current.getMinVoterCount() {
 		return placed
@@ -45,4 +46,18 @@ func (current *Map) findRemovableFullMember(members []topology.Peer) int {
 		return -1
 	}
 	return fullIndex
+}
+
+// previewFullMembersAsLow returns a map under which a placement keeps the full members.
+func (current *Map) previewFullMembersAsLow(members []topology.Peer) *Map {
+	var fullIDs []topology.NodeID
+	for _, member := range members {
+		if current.Nodes[member.ID].MetadataSpace == tablet.SpaceFull {
+			fullIDs = append(fullIDs, member.ID)
+		}
+	}
+	if len(fullIDs) == 0 {
+		return current
+	}
+	return current.PreviewNodes(fullIDs, func(node *Node) { node.MetadataSpace = tablet.SpaceLow })
 }
