@@ -3,10 +3,8 @@ package budget
 import (
 	"container/list"
 	"context"
-	"math"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -16,22 +14,15 @@ import (
 
 const (
 	probeInterval = 10 * time.Millisecond
-	// The mean of the DelayMeter's samples settles at clientDelayTarget while the process serves clients, and otherwise
-	// at raftDelayTarget, which is far below an election timeout.
-	clientDelayTarget = 250 * time.Microsecond
-	raftDelayTarget   = 4 * time.Millisecond
-	// idleTimeout is the time without a request after which clients count as absent, and the probes stop.
+	// idleTimeout is the time without a request for a turn after which the probes stop.
 	idleTimeout = 2 * time.Second
-
-	// A turn costs about 10 ms of CPU time over all voters, so the minimum rate takes a few percent of the cores.
-	minTurnsPerCoreSecond     = 4
-	initialTurnsPerCoreSecond = 50
-	// A probe without delay raises the rate by this exponent, which doubles it in 0.2 s.
-	rateGain = 0.035
-	// maxDelayRatio bounds a sample, in multiples of the target, so that one pause does not count as overload.
-	maxDelayRatio     = 8
-	burstTurnsPerCore = 4
-
+	// The limit for Raft always applies. Its delay is far below an election timeout, and its burst lets a small wave
+	// pass without any wait.
+	raftDelayTarget       = 4 * time.Millisecond
+	raftBurstTurnsPerCore = 100
+	// The limit for clients applies only while the process has some.
+	clientDelayTarget       = 250 * time.Microsecond
+	clientBurstTurnsPerCore = 4
 	// A computation yields its core after each computationSlice.
 	computationSlice = 2 * time.Millisecond
 )
@@ -61,19 +52,15 @@ var turnOrder = [...]WorkKind{
 // priorities, so each unit of work waits for a turn, and the rate of turns follows the measured scheduling delay.
 // A turn is not held, so work that hangs delays no other. See journal/control-budget.md.
 type ControlBudget struct {
-	coreCount        float64
 	meter            DelayMeter
 	computationSlots *semaphore.Weighted
-	// clientCallAt is the time of the latest call of a client, in nanoseconds since createdAt.
-	clientCallAt atomic.Int64
-	createdAt    time.Time
+	clients          clientDetector
 
 	mutex sync.Mutex
-	// queues hold a channel for each waiter, the oldest first. All are empty while availableTurns is at least 1.
-	queues         [workKindCount]list.List
-	orderIndex     int
-	turnsPerSecond float64
-	availableTurns float64
+	// queues hold a channel for each waiter, the oldest first.
+	queues                 [workKindCount]list.List
+	orderIndex             int
+	raftLimit, clientLimit turnLimit
 	// isProbing is true while a timer is set for runProbe, which is always so while there are waiters.
 	isProbing   bool
 	requestedAt time.Time
@@ -81,22 +68,19 @@ type ControlBudget struct {
 
 // NewControlBudget returns the budget of a process that has coreCount cores.
 func NewControlBudget(coreCount int, meter DelayMeter) *ControlBudget {
-	budget := &ControlBudget{
-		coreCount: float64(coreCount), meter: meter, createdAt: time.Now(),
+	cores := float64(coreCount)
+	return &ControlBudget{
+		meter:            meter,
 		computationSlots: semaphore.NewWeighted(int64(max(1, coreCount/2))),
+		raftLimit:        turnLimit{coreCount: cores, delayTarget: raftDelayTarget, burstTurnsPerCore: raftBurstTurnsPerCore},
+		clientLimit: turnLimit{
+			coreCount: cores, delayTarget: clientDelayTarget, burstTurnsPerCore: clientBurstTurnsPerCore,
+		},
 	}
-	budget.clientCallAt.Store(-int64(idleTimeout))
-	return budget
 }
 
-// RecordClientCall makes control work yield to clients for the next idleTimeout.
-func (budget *ControlBudget) RecordClientCall() {
-	budget.clientCallAt.Store(int64(time.Since(budget.createdAt)))
-}
-
-func (budget *ControlBudget) hasClients() bool {
-	return time.Since(budget.createdAt)-time.Duration(budget.clientCallAt.Load()) < idleTimeout
-}
+// RecordClientCall makes control work yield to clients until their calls have stopped.
+func (budget *ControlBudget) RecordClientCall() { budget.clients.recordCall() }
 
 // WaitForTurn returns once a unit of work may start, which is about one commit. It fails only if ctx ends.
 func (budget *ControlBudget) WaitForTurn(ctx context.Context, kind WorkKind) error {
@@ -117,8 +101,8 @@ func (budget *ControlBudget) addWaiter(kind WorkKind, granted chan struct{}) *li
 	defer budget.mutex.Unlock()
 	if !budget.isProbing {
 		budget.isProbing = true
-		budget.turnsPerSecond = initialTurnsPerCoreSecond * budget.coreCount
-		budget.availableTurns = burstTurnsPerCore * budget.coreCount
+		budget.raftLimit.resetRate()
+		budget.clientLimit.resetRate()
 		budget.scheduleProbe()
 	}
 	budget.requestedAt = time.Now()
@@ -137,12 +121,16 @@ func (budget *ControlBudget) hasWaitersLocked() bool {
 }
 
 func (budget *ControlBudget) grantTurnsLocked() {
-	for budget.availableTurns >= 1 && budget.hasWaitersLocked() {
+	hasClients := budget.clients.hasClients()
+	for budget.raftLimit.hasTurn() && (!hasClients || budget.clientLimit.hasTurn()) && budget.hasWaitersLocked() {
 		queue := &budget.queues[turnOrder[budget.orderIndex]]
 		budget.orderIndex = (budget.orderIndex + 1) % len(turnOrder)
 		if queue.Len() > 0 {
 			close(queue.Remove(queue.Front()).(chan struct{}))
-			budget.availableTurns--
+			budget.raftLimit.takeTurn()
+			if hasClients {
+				budget.clientLimit.takeTurn()
+			}
 		}
 	}
 }
@@ -153,22 +141,13 @@ func (budget *ControlBudget) scheduleProbe() {
 }
 
 func (budget *ControlBudget) runProbe(dueAt time.Time) {
-	target := raftDelayTarget
-	if budget.hasClients() {
-		target = clientDelayTarget
-	}
-	delayRatio := min(float64(budget.meter.MeasureDelay(dueAt))/float64(target), maxDelayRatio)
+	delay := budget.meter.MeasureDelay(dueAt)
 	elapsed := probeInterval + time.Since(dueAt)
 
 	budget.mutex.Lock()
 	defer budget.mutex.Unlock()
-	// A rate that limits nothing must not grow, or it would admit the next backlog at once.
-	if delayRatio > 1 || budget.hasWaitersLocked() {
-		adjusted := budget.turnsPerSecond * math.Exp(rateGain*(1-delayRatio))
-		budget.turnsPerSecond = max(adjusted, minTurnsPerCoreSecond*budget.coreCount)
-	}
-	maxTurns := burstTurnsPerCore*budget.coreCount + budget.turnsPerSecond*probeInterval.Seconds()
-	budget.availableTurns = min(budget.availableTurns+budget.turnsPerSecond*elapsed.Seconds(), maxTurns)
+	budget.raftLimit.recordProbe(delay, elapsed)
+	budget.clientLimit.recordProbe(delay, elapsed)
 	budget.grantTurnsLocked()
 	if budget.hasWaitersLocked() {
 		budget.requestedAt = time.Now()
@@ -194,7 +173,7 @@ func (budget *ControlBudget) RunComputation(ctx context.Context, count int, comp
 		if time.Since(yieldedAt) < computationSlice {
 			continue
 		}
-		if budget.hasClients() {
+		if budget.clients.hasClients() {
 			// The runtime polls the network only every 10 ms while a goroutine is runnable.
 			_ = clock.Sleep(ctx, timerResolution)
 		} else {

@@ -21,7 +21,7 @@ const (
 type modelCore struct {
 	mutex  sync.Mutex
 	idleAt time.Time
-	// maxDelay is the longest sample so far.
+	// maxDelay is the longest sample since takeMaxDelay.
 	maxDelay time.Duration
 }
 
@@ -39,6 +39,14 @@ func (core *modelCore) MeasureDelay(time.Time) time.Duration {
 	delay := max(0, time.Until(core.idleAt))
 	core.maxDelay = max(core.maxDelay, delay)
 	return delay
+}
+
+func (core *modelCore) takeMaxDelay() time.Duration {
+	core.mutex.Lock()
+	defer core.mutex.Unlock()
+	maxDelay := core.maxDelay
+	core.maxDelay = 0
+	return maxDelay
 }
 
 type constantDelay time.Duration
@@ -72,9 +80,12 @@ func TestThroughputAndDelayAreIndependentOfTheBacklog(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			core := &modelCore{}
 			workers := map[WorkKind]int{MoveWork: workerCount}
-			turnCounts := countTurns(NewControlBudget(1, core), workers, 20*time.Second, func() { core.runWork(modelTurnCost) })
+			budget, work := NewControlBudget(1, core), func() { core.runWork(modelTurnCost) }
+			countTurns(budget, workers, time.Second, work)
+			require.LessOrEqual(t, core.takeMaxDelay(), raftBurstTurnsPerCore*modelTurnCost)
+			turnCounts := countTurns(budget, workers, 20*time.Second, work)
 			require.Greater(t, turnCounts[MoveWork].Load(), 20*modelCapacity*8/10, "%d workers", workerCount)
-			require.Less(t, core.maxDelay, 50*time.Millisecond, "%d workers", workerCount)
+			require.Less(t, core.takeMaxDelay(), 50*time.Millisecond, "%d workers", workerCount)
 		})
 	}
 }
@@ -82,7 +93,10 @@ func TestThroughputAndDelayAreIndependentOfTheBacklog(t *testing.T) {
 func TestNoKindOfWorkStarvesInAnOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		workers := map[WorkKind]int{RepairWork: 2, StepWork: 1000, MoveWork: 1000, ScanWork: 1}
-		turnCounts := countTurns(NewControlBudget(1, constantDelay(time.Second)), workers, 90*time.Second, func() {})
+		budget := NewControlBudget(1, constantDelay(time.Second))
+		// This uses up the burst.
+		countTurns(budget, workers, time.Second, func() {})
+		turnCounts := countTurns(budget, workers, 90*time.Second, func() {})
 		const totalCount = 90 * minTurnsPerCoreSecond
 		require.InDelta(t, totalCount*2/3, turnCounts[RepairWork].Load(), 10)
 		for _, kind := range []WorkKind{StepWork, MoveWork, ScanWork} {
@@ -111,9 +125,28 @@ func TestSmallDelayLimitsWorkOnlyBesideClients(t *testing.T) {
 func TestUnusedRateAdmitsNoBurst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget := NewControlBudget(1, constantDelay(0))
-		countTurns(budget, map[WorkKind]int{StepWork: 1}, time.Minute, func() { time.Sleep(time.Second) })
+		countTurns(budget, map[WorkKind]int{StepWork: 1}, time.Minute, func() {
+			budget.RecordClientCall()
+			time.Sleep(time.Second)
+		})
 		turnCounts := countTurns(budget, map[WorkKind]int{MoveWork: 1000}, 10*probeInterval, func() {})
 		require.Less(t, turnCounts[MoveWork].Load(), int64(15))
+	})
+}
+
+func TestSmallWaveWithoutClientsWaitsForNoTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewControlBudget(1, constantDelay(0))
+		for range 100 {
+			budget.RecordClientCall()
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(minClientTimeout)
+		startedAt := time.Now()
+		for range 100 {
+			require.NoError(t, budget.WaitForTurn(t.Context(), StepWork))
+		}
+		require.Zero(t, time.Since(startedAt))
 	})
 }
 
