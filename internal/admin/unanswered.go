@@ -52,7 +52,8 @@ func (status *Status) addReportGaps(presence nodePresence, report coordinator.Re
 	status.addLateAnswers("tablet", lateTablets)
 	status.addLateAnswers("node", silentNames)
 	if outdatedCount > 0 {
-		status.addUnknown("the figures of %s await the next pass over the volumes", english.Plural(outdatedCount, "tablet", ""))
+		status.addUnknown("the figures of %s await the next pass over the volumes",
+			english.Plural(outdatedCount, "tablet", ""))
 	}
 	for _, id := range report.RestartedNodes {
 		status.addProblem("node %s has restarted and awaits its audit", presence.Nodes[id].Name)

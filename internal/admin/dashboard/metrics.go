@@ -71,7 +71,8 @@ func (gauges gaugeWriter) writeStatus(status *admin.Status) {
 			unreadableBytes += byteCount
 		}
 	}
-	gauges.write("restripe_unreadable_bytes", "Logical bytes with too few healthy shards.", float64(unreadableBytes), nil)
+	gauges.write("restripe_unreadable_bytes", "Logical bytes with too few healthy shards.",
+		float64(unreadableBytes), nil)
 	gauges.writePacking(status.Packing)
 	for profile, byteCount := range status.LogicalBytesByProfile {
 		gauges.write("restripe_logical_bytes", "Bytes of objects.", float64(byteCount), labels{"profile": profile})
@@ -88,8 +89,10 @@ func (gauges gaugeWriter) writeGaps(status *admin.Status) {
 	gauges.write("restripe_cluster_unknown", "1 if the state of some node or tablet is unknown.",
 		convertBool(len(status.Unknowns) > 0), nil)
 	gauges.write("restripe_stale_tablets", "Tablets without current figures.", float64(status.StaleTabletCount), nil)
-	gauges.write("restripe_stale_seconds", "Age of the oldest last known figures in the totals.", status.StaleSeconds, nil)
-	gauges.write("restripe_missing_tablets", "Stale tablets that the totals lack.", float64(status.MissingTabletCount), nil)
+	gauges.write("restripe_stale_seconds", "Age of the oldest last known figures in the totals.",
+		status.StaleSeconds, nil)
+	gauges.write("restripe_missing_tablets", "Stale tablets that the totals lack.",
+		float64(status.MissingTabletCount), nil)
 	gauges.write("restripe_unavailable_tablets", "Tablets that are known to refuse requests.",
 		float64(status.UnavailableTabletCount), nil)
 }

@@ -31,7 +31,8 @@ func PrintStatus(output io.Writer, status *admin.Status) {
 		fmt.Fprintf(table, "Outage:\t%s\n", outage)
 	}
 	isUnknown := func(problem string) bool { return slices.Contains(status.Unknowns, problem) }
-	for _, problem := range admin.LimitLines(slices.DeleteFunc(slices.Clone(status.Problems), isUnknown), maxProblemCount) {
+	problems := slices.DeleteFunc(slices.Clone(status.Problems), isUnknown)
+	for _, problem := range admin.LimitLines(problems, maxProblemCount) {
 		fmt.Fprintf(table, "Problem:\t%s\n", problem)
 	}
 	for _, unknown := range admin.LimitLines(status.Unknowns, maxProblemCount) {

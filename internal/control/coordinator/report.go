@@ -186,6 +186,15 @@ type collectionMode struct {
 	mayOmitTablets bool
 }
 
+// filterError returns nil if err, the result of a call with ctx, only makes its tablet stale.
+func (mode collectionMode) filterError(ctx context.Context, err error) error {
+	isFatal := ctx.Err() == nil && !errors.Is(err, errkind.Unavailable)
+	if isFatal || !mode.mayOmitTablets {
+		return err
+	}
+	return nil
+}
+
 var publishedCollection = collectionMode{usesPublishedSummaries: true, mayOmitTablets: true}
 
 // collectTabletReports returns a Report without silent and restarted nodes.
@@ -199,7 +208,9 @@ func (c *coordinator) collectTabletReports(
 	}
 	ids := clusterMap.ListObjectTablets()
 	tabletReports, failures := make([]controller.TabletReport, len(ids)), make([]error, len(ids))
-	request := controller.TabletReportRequest{MapVersion: clusterMap.Version, UsesPublishedSummary: mode.usesPublishedSummaries}
+	request := controller.TabletReportRequest{
+		MapVersion: clusterMap.Version, UsesPublishedSummary: mode.usesPublishedSummaries,
+	}
 	// The router finds the members of a new tablet in the cached map.
 	_, syncErr := c.cluster.SyncMapToVersion(ctx, clusterMap.Version)
 	var calls errgroup.Group
@@ -210,10 +221,7 @@ func (c *coordinator) collectTabletReports(
 			if syncErr == nil {
 				tabletReports[index], failures[index] = c.fetchTabletReport(ctx, id, request)
 			}
-			if mode.mayOmitTablets && (errors.Is(failures[index], errkind.Unavailable) || ctx.Err() != nil) {
-				return nil
-			}
-			return failures[index]
+			return mode.filterError(ctx, failures[index])
 		})
 	}
 	if err := calls.Wait(); err != nil {
@@ -225,15 +233,18 @@ func (c *coordinator) collectTabletReports(
 	var currentReports []controller.TabletReport
 	for index, tabletReport := range tabletReports {
 		failure := failures[index]
+		isUnavailable := errors.Is(failure, errkind.Unavailable) && !errors.Is(failure, context.DeadlineExceeded)
 		if failure == nil {
 			report.Memberships = append(report.Memberships, tabletReport.Membership)
-		} else if syncErr == nil && errors.Is(failure, errkind.Unavailable) && !errors.Is(failure, context.DeadlineExceeded) {
+		} else if syncErr == nil && isUnavailable {
 			report.TabletFailures[ids[index]] = failure.Error()
 		}
 		if failure == nil && !tabletReport.IsOutdated {
 			currentReports = append(currentReports, tabletReport)
 			report.Totals.addTotals(newTotals(tabletReport))
-		} else if err := c.addStaleTablet(&report, StaleTablet{ID: ids[index], HasAnswered: failure == nil}); err != nil {
+			continue
+		}
+		if err := c.addStaleTablet(&report, StaleTablet{ID: ids[index], HasAnswered: failure == nil}); err != nil {
 			return report, err
 		}
 	}
@@ -249,7 +260,8 @@ func (c *coordinator) fetchTabletReport(
 ) (controller.TabletReport, error) {
 	report, err := controller.GetTabletReport.Call(ctx, c.cluster.Router, id, request)
 	if err == nil && !report.IsSummaryMissing && c.leader.GetClock().HasTime() {
-		c.totals.recordTotals(id, observedTotals{newTotals(report), c.leader.GetClock().GetTime().Add(-report.SummaryAge)})
+		observedAt := c.leader.GetClock().GetTime().Add(-report.SummaryAge)
+		c.totals.recordTotals(id, observedTotals{newTotals(report), observedAt})
 	}
 	return report, err
 }
