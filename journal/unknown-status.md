@@ -28,6 +28,15 @@ The same kind was found in five more locations, by reading:
 `Report.Summary` has only current answers, and `Report.Totals` adds the last known ones. Outages and problems come from the former, and figures from the latter,
 so stale figures decide nothing. `min_fault_tolerance` stays a number, and each unknown is also a problem, because programs compare the one and test the other for emptiness.
 
+## Measurements
+
+The cluster of `test/scale` with 3,960 storage nodes, 12 metadata servers and 132 tablets ran on 4 cores that other jobs shared, without volumes or clients.
+20 calls from new clients took 0.34 to 1.36 s, with a median of 0.60 s. Six had an unknown. Two had 4 and 10 stale tablets, with figures up to 3.2 s old.
+None lacked a tablet, and all had a tolerance of 3. The earlier code was not measured beside it.
+
+With 13,200 volumes, the same cluster had not become healthy 3 minutes after the restart of all servers, at a load average of 92, and `status` failed with
+"none of its members answers". So the time at this size with data and clients is not measured, and a root that is too slow to answer still fails the command.
+
 ## Alerts
 
 After a failed poll `/metrics` has one series, so Prometheus ends the others and restarts each `for` duration. One failed poll in 9 minutes suppressed every alert with a longer duration.
