@@ -1,15 +1,12 @@
 package crash
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/errkind"
-	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/erasure"
@@ -47,9 +44,9 @@ func TestWritesSurviveTheHostToWhichANodeHasMoved(t *testing.T) {
 	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
 }
 
-func TestNodeMovesToAFullHostOnlyAfterTheMergeIsCancelled(t *testing.T) {
+func TestMergeKeepsTheHostToleranceAfterANodeHasMovedToAFullHost(t *testing.T) {
 	c := startHostCluster(t, narrowProfile)
-	c.putObjects("objects/", []int64{rowSize})
+	objects := c.putObjects("earlier/", []int64{rowSize})
 	moved := c.storageNodes[3]
 	c.stopNodes(moved)
 	c.startConversion(wideProfile)
@@ -59,19 +56,15 @@ func TestNodeMovesToAFullHostOnlyAfterTheMergeIsCancelled(t *testing.T) {
 	}
 	setWaveState(cluster.WavePaused)
 	c.setHost(moved, 0)
-	moved.startServer()
-	peer := topology.Peer{ID: c.getNodeRecord(moved).ID, Address: moved.settings.Address}
-	c.waitUntil("the registration is refused", func() string {
-		err := coordinator.RegisterNode(c.ctx, c.client, peer)
-		require.Error(t, err)
-		if errors.Is(err, errkind.Conflict) {
-			return ""
-		}
-		return err.Error()
-	})
-	setWaveState(cluster.WaveCancelled)
-	c.waitUntilReady([]*testNode{moved})
-	require.Equal(t, peer.Address, c.getNodeRecord(moved).Address)
+	c.startNodes(moved)
+	require.Equal(t, moved.settings.Address, c.getNodeRecord(moved).Address)
+	setWaveState(cluster.WaveRunning)
+	objects = append(objects, c.putObjects("later/", []int64{rowSize})...)
+	// A volume converts before it is scrubbed.
+	require.NoError(t, c.admin.Scrub(c.ctx, true))
+	c.waitUntilHealthy()
+	c.stopNodes(c.storageNodes[:4]...)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
 }
 
 func TestWritesSurviveTheHostToWhichAStoppedHostHasMoved(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"restripe/internal/erasure"
+	"restripe/internal/placement"
 )
 
 // 6+3 needs 3 nodes on each of 3 hosts, which neither the backup lists nor the restore reaches.
@@ -35,6 +36,6 @@ func TestRestoreRepeatsASplitWhileANodeOfAnAddedHostIsDown(t *testing.T) {
 	c.stopNodes(hosts[2][0])
 	c.restoreMetadata(directory)
 	c.startNodes(hosts[2][0])
-	c.requireUndoneSplit()
+	c.requireFailureDomain(placement.HostDomain)
 	c.requireHostToleranceAfterRelease(hosts, objects)
 }

@@ -9,6 +9,7 @@ import (
 
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
+	"restripe/internal/placement"
 )
 
 // startClusterWithHostSizes has one rack at 12+3, and returns the storage nodes of each host.
@@ -109,6 +110,6 @@ func TestRestoreRepeatsASplitThatFirstGaveHostTolerance(t *testing.T) {
 		return !isEarlier && strings.HasPrefix(name, row.Volume+"-")
 	})
 	c.restoreMetadata(directory)
-	c.requireUndoneSplit()
+	c.requireFailureDomain(placement.HostDomain)
 	c.requireHostToleranceAfterRelease(hosts, objects)
 }

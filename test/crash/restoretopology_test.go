@@ -30,12 +30,7 @@ func TestWritesAfterARestoreSurviveTheHostToWhichANodeHasMoved(t *testing.T) {
 			moved.startServer()
 			require.Empty(t, c.restoreMetadata(directory).MissingNodes)
 			require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
-			if profile != wideProfile {
-				progress, err := coordinator.GetWaveProgress.Call(c.ctx, c.client.Router, metadata.RootTablet, metadata.Empty{})
-				require.NoError(t, err)
-				require.Equal(t, cluster.WaveCancelled, progress.Wave.State)
-				require.False(t, progress.EndedAt.Before(progress.Wave.StartedAt), "the wave has ended at %s", progress.EndedAt)
-			}
+			c.requireFailureDomain(placement.HostDomain)
 			objects = c.putObjects("later/", []int64{rowSize})
 			c.stopNodes(c.storageNodes[:4]...)
 			require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))

@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/cluster"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/placement"
 )
 
 // backUpAndSplit returns a backup of one row at 12+3, which it has split afterwards.
@@ -22,11 +22,9 @@ func (c *testCluster) backUpAndSplit() (directory string, objects []workload.Obj
 	return directory, objects
 }
 
-// requireUndoneSplit checks the restore's record. Whether a volume with partial parity must be split again depends on its random slots.
-func (c *testCluster) requireUndoneSplit() {
+func (c *testCluster) requireFailureDomain(expected placement.Domain) {
 	c.t.Helper()
-	clusterMap := c.syncMap()
-	require.Equal(c.t, cluster.UndoneSplit{From: wideProfile, To: narrowProfile, WaveID: clusterMap.Wave.ID}, clusterMap.Restore.UndoneSplit)
+	require.Equal(c.t, expected, c.syncMap().FailureDomain)
 }
 
 func TestRepeatedSplitForHostsOutlastsASecondRestore(t *testing.T) {
@@ -44,7 +42,7 @@ func TestRepeatedSplitForHostsOutlastsASecondRestore(t *testing.T) {
 	directory = c.backUpMetadata()
 	c.wipeMetadata()
 	c.restoreMetadata(directory)
-	c.requireUndoneSplit()
+	c.requireFailureDomain(placement.HostDomain)
 	c.requireHostToleranceAfterRelease(hosts, objects)
 }
 
@@ -86,7 +84,7 @@ func TestRestoreWithAMissingNodeDoesNotSplitAHostTolerantVolume(t *testing.T) {
 	c.stopNodes(parityNode)
 	c.restoreMetadata(directory)
 	c.startNodes(parityNode)
-	c.requireUndoneSplit()
+	c.requireFailureDomain(placement.HostDomain)
 	require.NoError(t, c.admin.Scrub(c.ctx, true))
 	status := c.waitUntilHealthy()
 	require.Equal(t, map[string]int64{wideProfile.String(): status.LogicalBytes}, status.LogicalBytesByProfile)

@@ -8,12 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/errkind"
-	"restripe/internal/base/knownbug"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/erasure"
+	"restripe/internal/placement"
 )
 
 var (
@@ -59,17 +58,65 @@ func (f hostFixture) addReply(info cluster.NodeInfo) {
 	f.monitor.addResults("a", time.Now(), probeResult{Node: info.ID, Reply: &ProbeReply{Info: info}})
 }
 
-func (f hostFixture) stopNodes(ids ...topology.NodeID) {
+func (f hostFixture) stopNodes(ids ...topology.NodeID) *cluster.Map {
 	for _, id := range ids {
 		f.monitor.addResults("a", time.Now(), probeResult{Node: id, Failure: unreachableFailure})
 	}
+	return f.setNodeStates(cluster.NodeDown, ids...)
+}
+
+func (f hostFixture) setNodeStates(state cluster.NodeState, ids ...topology.NodeID) *cluster.Map {
+	return f.editMap(func(editor mapEditor) error {
+		for _, id := range ids {
+			if node := editor.Nodes[id]; node.State != cluster.NodeReplaced {
+				node.State = state
+				editor.putNode(node)
+			}
+		}
+		return nil
+	})
+}
+
+// declareHosts names each host after its initial address. Afterwards, moveNode changes only a node's address.
+func (f *hostFixture) declareHosts() {
+	f.initialMap = f.editMap(func(editor mapEditor) error {
+		for _, node := range editor.Nodes {
+			node.Host = node.GetHost()
+			editor.putNode(node)
+		}
+		return nil
+	})
+}
+
+func (f rootFixture) startWave(profile erasure.Profile) *cluster.Map {
+	return f.editMap(func(editor mapEditor) error {
+		next, err := editor.PlanWave(cluster.WaveRequest{Profile: profile}, time.Now())
+		editor.putConfig(next)
+		return err
+	})
+}
+
+func getFittedProfile(clusterMap *cluster.Map, cohort string) erasure.Profile {
+	return clusterMap.FitProfile(clusterMap.GetPolicy(cohort).Profile)
+}
+
+func requireHostTolerantWrites(t *testing.T, clusterMap *cluster.Map) {
+	t.Helper()
+	require.Equal(t, placement.HostDomain, clusterMap.FailureDomain)
+	nodes := clusterMap.ListNodes(cluster.Node.IsRemainingStorage)
+	require.Equal(t, placement.HostDomain, cluster.GetAttainableDomain(nodes, getFittedProfile(clusterMap, "c0")))
+}
+
+func requirePolicyFits(t *testing.T, clusterMap *cluster.Map, messageAndArguments ...any) {
+	t.Helper()
+	require.Equal(t, clusterMap.Settings.DefaultProfile, getFittedProfile(clusterMap, "c0"), messageAndArguments...)
 }
 
 // restartNodes lets the nodes answer at their initial addresses, each in its own edit.
 func (f hostFixture) restartNodes(ids ...topology.NodeID) (current *cluster.Map) {
 	for _, id := range ids {
 		f.addReply(f.initialMap.Nodes[id].NodeInfo)
-		current = f.editMap(f.monitor.finishNodeEdit)
+		current = f.setNodeStates(cluster.NodeUp, id)
 	}
 	return current
 }
@@ -79,12 +126,6 @@ func (f hostFixture) moveNode(id, nextID topology.NodeID, hostIndex int) *cluste
 	info := f.initialMap.Nodes[id].NodeInfo
 	info.ID, info.Address, info.Incarnation = nextID, getHostAddress(hostIndex, id), 1
 	f.stopNodes(id)
-	f.editMap(func(editor mapEditor) error {
-		stopped := editor.Nodes[id]
-		stopped.State = cluster.NodeDown
-		editor.putNode(stopped)
-		return nil
-	})
 	return f.registerNode(info)
 }
 
@@ -123,8 +164,8 @@ func TestChangeOfHostKeepsTheHostToleranceOfWrites(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
 			current := f.moveNode(4, nextID, 0)
-			require.NoError(t, current.CheckRequiredDomains(f.initialMap))
-			require.Equal(t, cluster.Policy{Profile: narrowHostProfile, IsFrozen: true}, current.GetPolicy("c0"))
+			requireHostTolerantWrites(t, current)
+			require.Equal(t, narrowHostProfile, getFittedProfile(current, "c0"))
 		})
 	}
 }
@@ -132,13 +173,13 @@ func TestChangeOfHostKeepsTheHostToleranceOfWrites(t *testing.T) {
 func TestChangeOfHostBesideADownNodeKeepsTheHostToleranceOfWrites(t *testing.T) {
 	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
 	f.stopNodes(5, 7)
-	require.NoError(t, f.moveNode(4, 4, 0).CheckRequiredDomains(f.initialMap))
+	requireHostTolerantWrites(t, f.moveNode(4, 4, 0))
 }
 
 func TestChangeOfHostFromAStoppedHostKeepsTheHostToleranceOfWrites(t *testing.T) {
 	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
 	f.stopNodes(5, 6)
-	require.NoError(t, f.moveNode(4, 4, 0).CheckRequiredDomains(f.initialMap))
+	requireHostTolerantWrites(t, f.moveNode(4, 4, 0))
 }
 
 func TestDistributionOfAStoppedHostKeepsTheHostToleranceOfWrites(t *testing.T) {
@@ -148,7 +189,7 @@ func TestDistributionOfAStoppedHostKeepsTheHostToleranceOfWrites(t *testing.T) {
 			f.stopNodes(4, 5, 6, 7)
 			for index, hostIndex := range hostIndexes {
 				id := topology.NodeID(4 + index)
-				require.NoError(t, f.moveNode(id, id, hostIndex).CheckRequiredDomains(f.initialMap), "node %s", id)
+				requireHostTolerantWrites(t, f.moveNode(id, id, hostIndex))
 			}
 		})
 	}
@@ -157,13 +198,13 @@ func TestDistributionOfAStoppedHostKeepsTheHostToleranceOfWrites(t *testing.T) {
 func TestChangeOfHostBesideAStoppedHostKeepsTheHostToleranceOfWrites(t *testing.T) {
 	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
 	f.stopNodes(7, 8, 9)
-	require.NoError(t, f.moveNode(4, 4, 0).CheckRequiredDomains(f.initialMap))
+	requireHostTolerantWrites(t, f.moveNode(4, 4, 0))
 }
 
 func TestChangeOfHostToADownNodeKeepsTheHostToleranceOfWrites(t *testing.T) {
 	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
 	f.stopNodes(1)
-	knownbug.ExpectFailure(t, "F206", f.moveNode(4, 4, 0).CheckRequiredDomains(f.initialMap))
+	requireHostTolerantWrites(t, f.moveNode(4, 4, 0))
 }
 
 func TestReturnOfADestinationNodeRestoresTheHostToleranceOfWrites(t *testing.T) {
@@ -171,7 +212,7 @@ func TestReturnOfADestinationNodeRestoresTheHostToleranceOfWrites(t *testing.T) 
 		f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
 		f.stopNodes(stoppedIDs...)
 		f.moveNode(4, 4, 0)
-		require.NoError(t, f.restartNodes(stoppedIDs...).CheckRequiredDomains(f.initialMap), "nodes %v", stoppedIDs)
+		requireHostTolerantWrites(t, f.restartNodes(stoppedIDs...))
 	}
 }
 
@@ -181,22 +222,24 @@ func TestSwapBetweenStoppedHostsKeepsThePolicy(t *testing.T) {
 	f.moveNode(4, 4, 0)
 	f.restartNodes(2, 3)
 	f.moveNode(1, 1, 1)
-	require.Empty(t, f.restartNodes(5, 6).Policies)
+	requirePolicyFits(t, f.restartNodes(5, 6))
 }
 
-func TestUncheckedChangeOfHostCancelsTheWaveAndKeepsItsPause(t *testing.T) {
+func TestChangeOfHostNarrowsTheTargetOfAWaveAndKeepsItsState(t *testing.T) {
 	for _, state := range []cluster.WaveState{cluster.WaveRunning, cluster.WavePaused} {
-		f := newHostFixture(t, narrowHostProfile, 3, 3, 3, 3, 3)
-		f.editMap(func(editor mapEditor) error {
-			next, err := editor.PlanWave(cluster.WaveRequest{Profile: wideHostProfile}, time.Now())
-			editor.putConfig(next)
-			return err
-		})
-		f.editMap(func(editor mapEditor) error { return setWaveState(editor, WaveStateRequest{State: state}) })
-		current := f.moveNode(4, 99, 0)
-		require.Equal(t, cluster.Policy{Profile: narrowHostProfile, IsFrozen: true}, current.GetPolicy("c0"))
-		require.Equal(t, cluster.WaveCancelled, current.Wave.State)
-		require.Equal(t, state == cluster.WavePaused, current.IsCohortPaused("c0"))
+		for _, nextID := range []topology.NodeID{4, 99} {
+			f := newHostFixture(t, narrowHostProfile, 3, 3, 3, 3, 3)
+			f.startWave(wideHostProfile)
+			f.editMap(func(editor mapEditor) error { return setWaveState(editor, WaveStateRequest{State: state}) })
+			current := f.moveNode(4, nextID, 0)
+			requireHostTolerantWrites(t, current)
+			require.Equal(t, state, current.Wave.State)
+			require.Equal(t, state == cluster.WavePaused, current.IsCohortPaused("c0"))
+
+			info := current.Nodes[nextID].NodeInfo
+			info.Address, info.Incarnation = getHostAddress(5, 4), 2
+			require.Equal(t, wideHostProfile, getFittedProfile(f.registerNode(info), "c0"))
+		}
 	}
 }
 
@@ -204,7 +247,7 @@ func TestSwapOfStoppedNodesKeepsThePolicy(t *testing.T) {
 	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
 	f.stopNodes(1, 4)
 	f.moveNode(4, 4, 0)
-	require.Empty(t, f.moveNode(1, 1, 1).Policies)
+	requirePolicyFits(t, f.moveNode(1, 1, 1))
 }
 
 func TestNewAddressesOfAllHostsKeepThePolicy(t *testing.T) {
@@ -216,7 +259,7 @@ func TestNewAddressesOfAllHostsKeepThePolicy(t *testing.T) {
 		id := topology.NodeID(len(f.initialMap.Nodes) - 1)
 		for hostIndex := len(hostSizes) - 1; hostIndex >= 0; hostIndex-- {
 			for range hostSizes[hostIndex] {
-				require.Empty(t, f.moveNode(id, id, 10+hostIndex).Policies, "node %s at %s", id, profile)
+				requirePolicyFits(t, f.moveNode(id, id, 10+hostIndex), "node %s at %s", id, profile)
 				id--
 			}
 		}
@@ -224,27 +267,21 @@ func TestNewAddressesOfAllHostsKeepThePolicy(t *testing.T) {
 }
 
 func TestSwapOfHostAddressesKeepsThePolicy(t *testing.T) {
-	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
-	f.stopNodes(1, 2, 3, 4, 5, 6)
-	for _, id := range []topology.NodeID{1, 4, 5, 2, 3, 6} {
-		require.Empty(t, f.moveNode(id, id, 1-int(id-1)/3).Policies, "node %s", id)
+	for _, hasDeclaredHosts := range []bool{false, true} {
+		f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
+		if hasDeclaredHosts {
+			f.declareHosts()
+		}
+		current := f.stopNodes(1, 2, 3, 4, 5, 6)
+		for _, id := range []topology.NodeID{1, 4, 5, 2, 3, 6} {
+			current = f.moveNode(id, id, 1-int(id-1)/3)
+			requireHostTolerantWrites(t, current)
+			if hasDeclaredHosts {
+				requirePolicyFits(t, current, "node %s", id)
+			}
+		}
+		requirePolicyFits(t, current)
 	}
-}
-
-func TestWaveRefusesChangeOfHostThatEndsItsHostTolerance(t *testing.T) {
-	f := newHostFixture(t, narrowHostProfile, 3, 3, 3, 3, 3)
-	clusterMap := f.editMap(func(editor mapEditor) error {
-		next, err := editor.PlanWave(cluster.WaveRequest{Profile: wideHostProfile}, time.Now())
-		editor.putConfig(next)
-		return err
-	})
-	f.stopNodes(4)
-	require.ErrorIs(t, f.monitor.checkHostChange(clusterMap, clusterMap.Nodes[4], getHostAddress(0, 4)), errkind.Conflict)
-	require.NoError(t, f.monitor.checkHostChange(clusterMap, clusterMap.Nodes[4], getHostAddress(5, 4)))
-	clusterMap = f.editMap(func(editor mapEditor) error {
-		return setWaveState(editor, WaveStateRequest{State: cluster.WaveCancelled})
-	})
-	require.NoError(t, f.monitor.checkHostChange(clusterMap, clusterMap.Nodes[4], getHostAddress(0, 4)))
 }
 
 func TestNewAddressOfAHostRefusesNoNodeAndKeepsThePolicy(t *testing.T) {
@@ -262,6 +299,10 @@ func TestNewAddressOfAHostRefusesNoNodeAndKeepsThePolicy(t *testing.T) {
 		for profile, hostSizes := range map[erasure.Profile][]int{narrowHostProfile: {8, 8}, wideHostProfile: {8, 4, 4, 4}} {
 			t.Run(fmt.Sprint(name, " at ", profile), func(t *testing.T) {
 				f := newHostFixture(t, profile, hostSizes...)
+				if scenario.detectionID != 0 {
+					// Nodes that are up at two addresses are on two hosts, unless they declare one.
+					f.declareHosts()
+				}
 				ids := []topology.NodeID{1, 2, 3, 4, 5, 6, 7, 8}
 				for _, id := range scenario.addedBeforeStop {
 					f.addNode(id, 10)
@@ -280,13 +321,7 @@ func TestNewAddressOfAHostRefusesNoNodeAndKeepsThePolicy(t *testing.T) {
 					case scenario.detectionID:
 						f.stopNodes(ids[index:]...)
 					}
-					converting := f.editMap(f.monitor.finishNodeEdit).PreviewNodes(nil, nil)
-					planned, err := f.initialMap.PlanWave(cluster.WaveRequest{Profile: profile}, time.Now())
-					require.NoError(t, err)
-					require.True(t, planned.Wave.HasActiveCohort("c0"))
-					converting.Config = planned
-					require.NoError(t, f.monitor.checkHostChange(converting, converting.Nodes[id], getHostAddress(10, id)), "node %s", id)
-					require.Empty(t, f.moveNode(id, id, 10).Policies, "node %s", id)
+					requirePolicyFits(t, f.moveNode(id, id, 10), "node %s", id)
 				}
 			})
 		}
@@ -297,17 +332,17 @@ func TestChangeOfHostFromAHostThatStoppedBeforeAFailoverKeepsTheHostToleranceOfW
 	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
 	f.stopNodes(4, 5, 6)
 	f.replaceMonitor(t)
-	knownbug.ExpectFailure(t, "F206", f.moveNode(4, 4, 0).CheckRequiredDomains(f.initialMap))
+	requireHostTolerantWrites(t, f.moveNode(4, 4, 0))
 }
 
 func TestChangeOfHostAfterAFailoverKeepsTheHostToleranceOfWrites(t *testing.T) {
 	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
 	f.stopNodes(4, 7, 8, 9)
 	f.replaceMonitor(t)
-	require.NoError(t, f.moveNode(4, 4, 0).CheckRequiredDomains(f.initialMap))
+	requireHostTolerantWrites(t, f.moveNode(4, 4, 0))
 }
 
-func TestFailedDiskDoesNotBlockTheDeferredNarrowing(t *testing.T) {
+func TestChangeOfHostBesideAFailedDiskKeepsTheHostToleranceOfWrites(t *testing.T) {
 	for name, prepareCluster := range map[string]func(hostFixture){
 		"beside a new disk":   func(f hostFixture) { f.stopNodes(18); f.addNode(99, 4) },
 		"beside a moved disk": func(f hostFixture) { f.stopNodes(18); f.moveNode(14, 14, 4) },
@@ -317,8 +352,8 @@ func TestFailedDiskDoesNotBlockTheDeferredNarrowing(t *testing.T) {
 			f := newHostFixture(t, wideHostProfile, 4, 3, 3, 4, 4)
 			prepareCluster(f)
 			f.stopNodes(1, 2, 3)
-			require.Empty(t, f.moveNode(5, 5, 0).Policies)
-			require.NoError(t, f.restartNodes(1, 2, 3).CheckRequiredDomains(f.initialMap))
+			requireHostTolerantWrites(t, f.moveNode(5, 5, 0))
+			requireHostTolerantWrites(t, f.restartNodes(1, 2, 3))
 		})
 	}
 }
@@ -334,7 +369,7 @@ func TestChangeOfHostToANewAddressOfAnotherHostKeepsTheHostToleranceOfWrites(t *
 					f.replaceMonitor(t)
 				}
 				for _, id := range ids {
-					require.NoError(t, f.moveNode(id, id, 10).CheckRequiredDomains(f.initialMap), "node %s", id)
+					requireHostTolerantWrites(t, f.moveNode(id, id, 10))
 				}
 			})
 		}
@@ -345,7 +380,7 @@ func TestChangeOfHostToTheNewAddressOfAStoppedHostKeepsTheHostToleranceOfWrites(
 	f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
 	f.stopNodes(1, 2, 3)
 	for _, id := range []topology.NodeID{4, 1, 2, 3} {
-		require.NoError(t, f.moveNode(id, id, 10).CheckRequiredDomains(f.initialMap), "node %s", id)
+		requireHostTolerantWrites(t, f.moveNode(id, id, 10))
 	}
 }
 
@@ -359,7 +394,7 @@ func TestChangeOfHostWhileAThirdHostHasTwoAddressesKeepsTheHostToleranceOfWrites
 			f.restartNodes(stoppedIDs...)
 			f.moveNode(8, 8, 10)
 			f.moveNode(9, 9, 10)
-			require.NoError(t, f.moveNode(10, 10, 10).CheckRequiredDomains(f.initialMap))
+			requireHostTolerantWrites(t, f.moveNode(10, 10, 10))
 		})
 	}
 }
@@ -370,8 +405,7 @@ func TestChangeOfHostToAHostAddedAfterTheStopKeepsTheHostToleranceOfWrites(t *te
 	for _, id := range []topology.NodeID{91, 92, 93} {
 		f.addNode(id, 10)
 	}
-	tolerantMap := f.editMap(f.monitor.finishNodeEdit)
-	knownbug.ExpectFailure(t, "F206", f.moveNode(4, 4, 10).CheckRequiredDomains(tolerantMap))
+	requireHostTolerantWrites(t, f.moveNode(4, 4, 10))
 }
 
 func TestSwapThatStartsTheMovedNodesFirstKeepsThePolicy(t *testing.T) {
@@ -387,7 +421,7 @@ func TestSwapThatStartsTheMovedNodesFirstKeepsThePolicy(t *testing.T) {
 			for _, hostIndex := range []int{firstHostIndex, 1 - firstHostIndex} {
 				f.moveNode(movedIDs[hostIndex], movedIDs[hostIndex], 1-hostIndex)
 			}
-			require.Empty(t, f.restartNodes(otherIDs...).Policies, "hosts %v, first move from host %d", hostSizes, firstHostIndex)
+			requirePolicyFits(t, f.restartNodes(otherIDs...), "hosts %v, first move from host %d", hostSizes, firstHostIndex)
 		}
 	}
 }
@@ -397,9 +431,27 @@ func TestSwapWithALateNodeKeepsThePolicy(t *testing.T) {
 	f.stopNodes(1, 2, 3, 4, 5, 6, 7)
 	f.moveNode(1, 1, 1)
 	f.restartNodes(5, 6, 7, 2, 3)
-	var err error
-	if profile := f.moveNode(4, 4, 0).GetPolicy("c0").Profile; profile != wideHostProfile {
-		err = fmt.Errorf("the profile is %s after the swap, expected %s", profile, wideHostProfile)
+	requirePolicyFits(t, f.moveNode(4, 4, 0))
+}
+
+func TestAddedDiskOnAStoppedDestinationKeepsTheHostToleranceOfWrites(t *testing.T) {
+	const addedID, movedID = 91, 4
+	for addedIndex := range 7 {
+		ids := slices.Insert([]topology.NodeID{movedID, 1, 2, 3, 5, 6}, addedIndex, addedID)
+		t.Run(fmt.Sprint("added disk at index ", addedIndex), func(t *testing.T) {
+			f := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3)
+			f.stopNodes(1, 2, 3, 4, 5, 6)
+			for _, id := range ids {
+				switch id {
+				case addedID:
+					f.addNode(id, 0)
+				case movedID:
+					f.moveNode(id, id, 0)
+				default:
+					f.restartNodes(id)
+				}
+			}
+			requireHostTolerantWrites(t, f.editMap(f.monitor.finishNodeEdit))
+		})
 	}
-	knownbug.ExpectFailure(t, "F259", err)
 }

@@ -1,18 +1,17 @@
 package coordinator
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/erasure"
+	"restripe/internal/placement"
 )
 
 func newRootFixtureWithNodes(t *testing.T, nodes ...cluster.Node) rootFixture {
@@ -52,7 +51,7 @@ func TestNodesThatExchangeNamesKeepTheirIntents(t *testing.T) {
 	}
 }
 
-// F311: the required domain decides whether a repair keeps the shards that it has replaced.
+// The failure domain decides whether a repair keeps the shards that it has replaced.
 func TestLateRackWhoseNamesKnownNodesHaveTakenKeepsRackToleranceRequired(t *testing.T) {
 	const rackCount, rackSize = 5, 4
 	profile := erasure.Profile{DataCount: 12, ParityCount: 3}
@@ -64,8 +63,9 @@ func TestLateRackWhoseNamesKnownNodesHaveTakenKeepsRackToleranceRequired(t *test
 		}}
 	}
 	f := newRootFixtureWithNodes(t, nodes...)
+	f.startWave(profile)
 	clusterMap := f.editMap(func(editor mapEditor) error {
-		require.True(t, editor.RequiresRackTolerance(profile))
+		require.Equal(t, placement.RackDomain, editor.FailureDomain)
 		holders := editor.indexNameHolders()
 		for index, early := range nodes[:rackSize] {
 			early.Name, early.Address = nodes[rackSize+index].Name, nodes[rackSize+index].Address
@@ -73,9 +73,5 @@ func TestLateRackWhoseNamesKnownNodesHaveTakenKeepsRackToleranceRequired(t *test
 		}
 		return nil
 	})
-	var violation error
-	if !clusterMap.RequiresRackTolerance(profile) {
-		violation = errors.New("12+3 no longer requires rack tolerance, although no node of the 5 racks has a new disk or has been removed")
-	}
-	knownbug.ExpectFailure(t, "F311", violation)
+	require.Equal(t, placement.RackDomain, clusterMap.FailureDomain)
 }

@@ -1,18 +1,13 @@
 package coordinator
 
 import (
-	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/errkind"
-	"restripe/internal/base/knownbug"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/erasure"
 )
 
 // registerNodes applies the replies of infos in one edit.
@@ -39,7 +34,7 @@ func TestChangeOfHostWhileAHostWithTwoAddressesIsStoppedKeepsTheHostToleranceOfW
 	}
 	f.stopNodes(7, 8, 9)
 	f.moveNode(4, 4, 0)
-	require.NoError(t, f.moveNode(10, 10, 10).CheckRequiredDomains(f.initialMap))
+	requireHostTolerantWrites(t, f.moveNode(10, 10, 10))
 }
 
 func TestChangeOfHostInTheFirstEditOfANewAddressKeepsTheHostToleranceOfWrites(t *testing.T) {
@@ -52,7 +47,7 @@ func TestChangeOfHostInTheFirstEditOfANewAddressKeepsTheHostToleranceOfWrites(t 
 		infos = append(infos, info)
 	}
 	require.Equal(t, getHostAddress(0, 4), f.registerNodes(infos...).Nodes[4].Address)
-	require.NoError(t, f.moveNode(10, 10, 10).CheckRequiredDomains(f.initialMap))
+	requireHostTolerantWrites(t, f.moveNode(10, 10, 10))
 }
 
 func TestChangeOfHostWhileAStoppedNewAddressHasAnAddedDiskKeepsTheHostToleranceOfWrites(t *testing.T) {
@@ -64,14 +59,14 @@ func TestChangeOfHostWhileAStoppedNewAddressHasAnAddedDiskKeepsTheHostToleranceO
 	f.addNode(91, 10)
 	f.stopNodes(7, 8, 9, 91)
 	f.moveNode(4, 4, 0)
-	require.NoError(t, f.moveNode(10, 10, 10).CheckRequiredDomains(f.initialMap))
+	requireHostTolerantWrites(t, f.moveNode(10, 10, 10))
 }
 
 func TestSecondNewAddressOfAHostKeepsThePolicy(t *testing.T) {
 	f := newHostFixture(t, wideHostProfile, 4, 3, 3, 3, 2)
 	f.stopNodes(1, 2, 3, 4)
 	for _, id := range []topology.NodeID{1, 2, 3} {
-		require.Empty(t, f.moveNode(id, id, 10).Policies)
+		requirePolicyFits(t, f.moveNode(id, id, 10))
 	}
 	f.stopNodes(1, 2, 3)
 	for _, id := range []topology.NodeID{1, 2, 3} {
@@ -79,11 +74,7 @@ func TestSecondNewAddressOfAHostKeepsThePolicy(t *testing.T) {
 	}
 	current := f.moveNode(4, 4, 11)
 	require.Equal(t, getHostAddress(11, 1), current.Nodes[1].Address)
-	var err error
-	if profile := current.GetPolicy("c0").Profile; profile != wideHostProfile {
-		err = fmt.Errorf("the profile is %s after the second new address, expected %s", profile, wideHostProfile)
-	}
-	knownbug.ExpectFailure(t, "F273", err)
+	requirePolicyFits(t, current)
 }
 
 func TestChangeOfHostAfterAFailoverBesideTwoAddressesKeepsTheHostToleranceOfWrites(t *testing.T) {
@@ -95,7 +86,7 @@ func TestChangeOfHostAfterAFailoverBesideTwoAddressesKeepsTheHostToleranceOfWrit
 	f.replaceMonitor(t)
 	f.stopNodes(4)
 	f.moveNode(4, 4, 0)
-	require.NoError(t, f.moveNode(10, 10, 10).CheckRequiredDomains(f.initialMap))
+	requireHostTolerantWrites(t, f.moveNode(10, 10, 10))
 }
 
 func TestChangeOfHostBesideASharedNewAddressKeepsTheHostToleranceOfWrites(t *testing.T) {
@@ -110,7 +101,7 @@ func TestChangeOfHostBesideASharedNewAddressKeepsTheHostToleranceOfWrites(t *tes
 	f.moveNode(4, 4, 0)
 	f.stopNodes(17)
 	f.moveNode(10, 10, 10)
-	require.NoError(t, f.moveNode(17, 17, 10).CheckRequiredDomains(f.initialMap))
+	requireHostTolerantWrites(t, f.moveNode(17, 17, 10))
 }
 
 func TestChangeOfHostBesideAReusedAddressWithAnAddedDiskKeepsTheHostToleranceOfWrites(t *testing.T) {
@@ -126,7 +117,7 @@ func TestChangeOfHostBesideAReusedAddressWithAnAddedDiskKeepsTheHostToleranceOfW
 	f.stopNodes(4)
 	f.moveNode(4, 4, 0)
 	f.stopNodes(91)
-	require.NoError(t, f.moveNode(10, 10, 3).CheckRequiredDomains(f.initialMap))
+	requireHostTolerantWrites(t, f.moveNode(10, 10, 3))
 }
 
 func TestChangeOfHostBesideSeveralHostsWithTwoAddressesKeepsTheHostToleranceOfWrites(t *testing.T) {
@@ -143,7 +134,7 @@ func TestChangeOfHostBesideSeveralHostsWithTwoAddressesKeepsTheHostToleranceOfWr
 		f.moveNode(id, id, 10)
 		f.moveNode(id+5, id+5, 11)
 	}
-	require.Equal(t, narrowHostProfile, f.editMap(f.monitor.finishNodeEdit).GetPolicy("c0").Profile)
+	require.Equal(t, narrowHostProfile, getFittedProfile(f.editMap(f.monitor.finishNodeEdit), "c0"))
 }
 
 // newSharedAddressFixture has moved nodes 1 and 2 of a stopped host, and node 4 of another one, to host 10. Node 3 is late.
@@ -160,49 +151,44 @@ func TestStoppedNodeOfAnotherHostAtANewAddressKeepsTheHostToleranceOfWrites(t *t
 	f := newSharedAddressFixture(t)
 	f.stopNodes(4)
 	f.moveNode(3, 3, 10)
-	require.NoError(t, f.moveNode(4, 4, 10).CheckRequiredDomains(f.initialMap))
+	requireHostTolerantWrites(t, f.moveNode(4, 4, 10))
 }
 
 func TestLateNodeAtASharedAddressAfterAFailoverKeepsTheHostToleranceOfWrites(t *testing.T) {
 	f := newSharedAddressFixture(t)
 	f.replaceMonitor(t)
-	knownbug.ExpectFailure(t, "F206", f.moveNode(3, 3, 10).CheckRequiredDomains(f.initialMap))
+	requireHostTolerantWrites(t, f.moveNode(3, 3, 10))
 }
 
-func TestChangeOfHostBesideSilentNodesNarrowsOnlyAToleranceThatDependsOnThem(t *testing.T) {
+func TestChangeOfHostBesideDownNodesKeepsAPolicyThatFits(t *testing.T) {
 	for name, scenario := range map[string]struct {
 		hostSizes        []int
 		stoppedIDs       []topology.NodeID
 		destinationIndex int
-		expectedProfile  erasure.Profile
 	}{
-		"spare host runs":           {[]int{3, 3, 3, 3, 3, 3}, []topology.NodeID{7, 8}, 0, wideHostProfile},
-		"spare host has stopped":    {[]int{3, 3, 3, 3, 3, 3}, []topology.NodeID{7, 8, 9}, 0, narrowHostProfile},
-		"most hosts have stopped":   {[]int{3, 3, 3, 3, 3, 3}, []topology.NodeID{1, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18}, 0, narrowHostProfile},
-		"new host":                  {[]int{3, 3, 3, 3, 3}, []topology.NodeID{7, 8, 9}, 10, wideHostProfile},
-		"spare node of the source":  {[]int{3, 4, 3, 3, 3}, []topology.NodeID{5, 6, 7, 8, 9, 10}, 0, wideHostProfile},
-		"hosts for a second stripe": {slices.Repeat([]int{3}, 11), []topology.NodeID{7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24}, 0, wideHostProfile},
+		"spare host runs":           {[]int{3, 3, 3, 3, 3, 3}, []topology.NodeID{7, 8}, 0},
+		"spare host has stopped":    {[]int{3, 3, 3, 3, 3, 3}, []topology.NodeID{7, 8, 9}, 0},
+		"most hosts have stopped":   {[]int{3, 3, 3, 3, 3, 3}, []topology.NodeID{1, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18}, 0},
+		"new host":                  {[]int{3, 3, 3, 3, 3}, []topology.NodeID{7, 8, 9}, 10},
+		"spare node of the source":  {[]int{3, 4, 3, 3, 3}, []topology.NodeID{5, 6, 7, 8, 9, 10}, 0},
+		"hosts for a second stripe": {slices.Repeat([]int{3}, 11), []topology.NodeID{7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newHostFixture(t, wideHostProfile, scenario.hostSizes...)
 			f.stopNodes(scenario.stoppedIDs...)
 			f.moveNode(4, 4, scenario.destinationIndex)
-			require.Equal(t, scenario.expectedProfile, f.restartNodes(scenario.stoppedIDs...).GetPolicy("c0").Profile)
+			require.Equal(t, wideHostProfile, getFittedProfile(f.restartNodes(scenario.stoppedIDs...), "c0"))
 		})
 	}
 }
 
-func TestWaveRefusesChangeOfHostWhileItsHostToleranceDependsOnSilentNodes(t *testing.T) {
+func TestWaveKeepsTheHostToleranceOfWritesIfDownNodesReturnOnAnotherHost(t *testing.T) {
 	f := newHostFixture(t, narrowHostProfile, 3, 3, 3, 3, 3, 3)
-	clusterMap := f.editMap(func(editor mapEditor) error {
-		next, err := editor.PlanWave(cluster.WaveRequest{Profile: wideHostProfile}, time.Now())
-		editor.putConfig(next)
-		return err
-	})
+	f.startWave(wideHostProfile)
 	f.stopNodes(4, 7, 8, 9)
-	require.ErrorIs(t, f.monitor.checkHostChange(clusterMap, clusterMap.Nodes[4], getHostAddress(0, 4)), errkind.Conflict)
-	clusterMap = f.restartNodes(7)
-	require.NoError(t, f.monitor.checkHostChange(clusterMap, clusterMap.Nodes[4], getHostAddress(0, 4)))
+	for _, id := range []topology.NodeID{4, 7, 8, 9} {
+		requireHostTolerantWrites(t, f.moveNode(id, id, 0))
+	}
 }
 
 func TestDocumentedAddressChangesBesideAStoppedHostKeepThePolicy(t *testing.T) {
@@ -211,15 +197,15 @@ func TestDocumentedAddressChangesBesideAStoppedHostKeepThePolicy(t *testing.T) {
 	f.stopNodes(1, 2, 3, 4, 5, 6, 7)
 	f.moveNode(1, 1, 1)
 	f.moveNode(4, 4, 0)
-	require.Empty(t, f.restartNodes(2, 3, 5, 6, 7).Policies, "after the swap")
+	requirePolicyFits(t, f.restartNodes(2, 3, 5, 6, 7), "after the swap")
 	// The second host takes the former address of the first.
 	for index, ids := range [][]topology.NodeID{{1, 5, 6, 7}, {8, 9, 10}} {
 		f.stopNodes(ids...)
 		for _, id := range ids {
-			require.Empty(t, f.moveNode(id, id, []int{10, 1}[index]).Policies, "node %s", id)
+			requirePolicyFits(t, f.moveNode(id, id, []int{10, 1}[index]), "node %s", id)
 		}
 	}
-	require.Empty(t, f.restartNodes(14, 15, 16).Policies)
+	requirePolicyFits(t, f.restartNodes(14, 15, 16))
 }
 
 func TestChangeOfHostDuringASwapOfAddressesAndAFailoverKeepsTheHostToleranceOfWrites(t *testing.T) {
@@ -231,7 +217,7 @@ func TestChangeOfHostDuringASwapOfAddressesAndAFailoverKeepsTheHostToleranceOfWr
 	for _, id := range []topology.NodeID{7, 2, 8, 3, 9} {
 		f.moveNode(id, id, 2-int(id-1)/3)
 	}
-	knownbug.ExpectFailure(t, "F206", f.editMap(f.monitor.finishNodeEdit).CheckRequiredDomains(f.initialMap))
+	requireHostTolerantWrites(t, f.editMap(f.monitor.finishNodeEdit))
 }
 
 func TestSecondNewAddressWithANodeOfAnotherHostKeepsTheHostToleranceOfWrites(t *testing.T) {
@@ -243,5 +229,5 @@ func TestSecondNewAddressWithANodeOfAnotherHostKeepsTheHostToleranceOfWrites(t *
 	for _, id := range []topology.NodeID{3, 4, 1} {
 		f.moveNode(id, id, 11)
 	}
-	require.NoError(t, f.editMap(f.monitor.finishNodeEdit).CheckRequiredDomains(f.initialMap))
+	requireHostTolerantWrites(t, f.editMap(f.monitor.finishNodeEdit))
 }

@@ -12,6 +12,7 @@ import (
 	"restripe/internal/config"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/placement"
 )
 
 // newWideWaveFixture has a wave to 12+3 on 5 racks of 3 nodes, each of which awaits the confirmation of labels.
@@ -47,14 +48,9 @@ func TestConfirmedRackKeepsTheRackToleranceOfWrites(t *testing.T) {
 	labels := cluster.NodeLabels{Rack: "r1", Cohort: "c0"}
 	request := map[topology.NodeID]cluster.NodeLabels{1: labels}
 	f := newWideWaveFixture(t, labels)
-	err := f.service.editMap(t.Context(), f.leader, func(editor mapEditor) error { return confirmLabels(editor, request) })
-	require.ErrorContains(t, err, "convert it to 6+3")
-	f.editMap(func(editor mapEditor) error {
-		return setWaveState(editor, WaveStateRequest{State: cluster.WaveFinished})
-	})
 	clusterMap := f.editMap(func(editor mapEditor) error { return confirmLabels(editor, request) })
-	require.Equal(t, cluster.Policy{Profile: narrow, IsFrozen: true}, clusterMap.GetPolicy("c0"))
-	require.True(t, clusterMap.RequiresRackTolerance(narrow))
+	require.Equal(t, narrow, getFittedProfile(clusterMap, "c0"))
+	require.Equal(t, placement.RackDomain, clusterMap.FailureDomain)
 }
 
 func TestCancellationRevertsAllCohortsOfAWaveFromBeforeTheUpgrade(t *testing.T) {
@@ -119,7 +115,7 @@ func TestNewCohortKeepsTheRackToleranceOfWrites(t *testing.T) {
 					editor.putConfig(next)
 					return nil
 				})
-				require.Equal(t, cluster.Policy{Profile: expected}, f.editMap(addNode).GetPolicy("young"))
+				require.Equal(t, expected, getFittedProfile(f.editMap(addNode), "young"))
 			})
 		}
 	}
@@ -180,11 +176,11 @@ func TestCohortThatReturnsFromADrainKeepsItsProfileAndRackTolerance(t *testing.T
 		for name, test := range map[string]struct {
 			rackCount   int
 			drainedRack string
-			expected    cluster.Policy
+			expected    erasure.Profile
 		}{
-			"never rack tolerant":    {4, "none", cluster.Policy{Profile: wide}},
-			"always rack tolerant":   {5, "none", cluster.Policy{Profile: wide}},
-			"rack drained meanwhile": {5, "r4", cluster.Policy{Profile: narrow, IsFrozen: true}},
+			"rack tolerant since the drain": {4, "none", narrow},
+			"always rack tolerant":          {5, "none", wide},
+			"rack drained meanwhile":        {5, "r4", narrow},
 		} {
 			t.Run(arrival+", "+name, func(t *testing.T) {
 				f := newRootFixture(t, cluster.Node{NodeInfo: cluster.NodeInfo{ID: 50, Rack: "r0", Cohort: "young", Roles: roles}, State: cluster.NodeUp})
@@ -200,8 +196,41 @@ func TestCohortThatReturnsFromADrainKeepsItsProfileAndRackTolerance(t *testing.T
 				})
 				f.editMap(setDraining(true, isYoung))
 				f.editMap(setDraining(true, func(node cluster.Node) bool { return node.Rack == test.drainedRack }))
-				require.Equal(t, test.expected, f.editMap(addNode).GetPolicy("young"))
+				require.Equal(t, test.expected, getFittedProfile(f.editMap(addNode), "young"))
 			})
 		}
+	}
+}
+
+func TestNewCohortIsNarrowedOnlyAsFarAsTheFailureDomainRequires(t *testing.T) {
+	wide, narrow := erasure.Profile{DataCount: 12, ParityCount: 3}, erasure.Profile{DataCount: 6, ParityCount: 3}
+	narrowest, weak := erasure.Profile{DataCount: 3, ParityCount: 3}, erasure.Profile{DataCount: 6, ParityCount: 2}
+	for name, test := range map[string]struct{ former, other, expectedTarget erasure.Profile }{
+		"volume has the default profile":       {wide, narrow, wide},
+		"volume is below the default":          {weak, narrow, narrow},
+		"other cohort is narrower than needed": {narrow, narrowest, narrow},
+	} {
+		t.Run(name, func(t *testing.T) {
+			labels := cluster.NodeLabels{Rack: "r0", Cohort: "new"}
+			f := newRootFixture(t, cluster.Node{})
+			f.editMap(func(editor mapEditor) error {
+				for index := range 32 {
+					info := cluster.NodeInfo{
+						ID: topology.NodeID(index + 1), Rack: fmt.Sprint("r", index%4), Cohort: []string{"former", "another"}[index/16], Roles: []config.Role{config.RoleStorage},
+					}
+					editor.putNode(cluster.Node{NodeInfo: info, State: cluster.NodeUp, UnconfirmedLabels: &labels})
+				}
+				next := editor.Config
+				next.Settings.DefaultProfile, next.Policies = wide, map[string]cluster.Policy{"former": {Profile: test.former}, "another": {Profile: test.other}}
+				editor.putConfig(next)
+				return nil
+			})
+			clusterMap := f.editMap(func(editor mapEditor) error {
+				return confirmLabels(editor, map[topology.NodeID]cluster.NodeLabels{1: labels})
+			})
+			require.Equal(t, test.expectedTarget, getFittedProfile(clusterMap, "new"))
+			volume := metadata.Volume{Profile: test.former, Shards: []metadata.Shard{{Node: 1}, {Node: 2}}}
+			require.Equal(t, test.expectedTarget, clusterMap.GetTargetProfile(&volume))
+		})
 	}
 }

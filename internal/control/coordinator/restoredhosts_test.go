@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -8,9 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/knownbug"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/config"
 	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/placement"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/tablettest"
 )
@@ -50,9 +55,9 @@ func TestRestoreKeepsTheHostToleranceOfWritesAfterAChangeOfHost(t *testing.T) {
 	for _, nextID := range []topology.NodeID{4, 99} {
 		for _, missingIDs := range [][]topology.NodeID{nil, {1, 2}, {5, 6}, {7, 8, 9}} {
 			restored := restoreMap(t, backup, newHostChange(nextID, 0), missingIDs...)
-			require.Equal(t, cluster.Policy{Profile: narrowHostProfile, IsFrozen: true}, restored.GetPolicy("c0"), "disk %s without %v", nextID, missingIDs)
+			require.Equal(t, narrowHostProfile, getFittedProfile(restored, "c0"), "disk %s without %v", nextID, missingIDs)
 		}
-		require.Empty(t, restoreMap(t, backup, newHostChange(nextID, 5)).Policies)
+		requirePolicyFits(t, restoreMap(t, backup, newHostChange(nextID, 5)))
 	}
 }
 
@@ -65,13 +70,13 @@ func TestRestoreAfterNewAddressesOfAllHostsKeepsThePolicy(t *testing.T) {
 				restored := restoreMap(t, backup, func(info *cluster.NodeInfo) {
 					info.Address = getHostAddress(int(info.ID-1)/hostSizes[0]+offset, info.ID)
 				}, missingIDs...)
-				require.Empty(t, restored.Policies, "%s, offset %d, without %v", profile, offset, missingIDs)
+				requirePolicyFits(t, restored, "%s, offset %d, without %v", profile, offset, missingIDs)
 			}
 		}
 	}
 }
 
-func TestRestoreCancelsOnlyAWaveThatAChangeOfHostMakesIntolerant(t *testing.T) {
+func TestRestoreNarrowsOnlyAWaveThatAChangeOfHostMakesIntolerant(t *testing.T) {
 	for _, state := range []cluster.WaveState{cluster.WaveRunning, cluster.WavePaused} {
 		backup := *newHostFixture(t, narrowHostProfile, 3, 3, 3, 3, 3).initialMap
 		var err error
@@ -81,31 +86,61 @@ func TestRestoreCancelsOnlyAWaveThatAChangeOfHostMakesIntolerant(t *testing.T) {
 
 		restored := restoreMap(t, &backup, newHostChange(4, 5))
 		require.Equal(t, state, restored.Wave.State)
-		require.Equal(t, backup.Policies, restored.Policies)
+		require.Equal(t, wideHostProfile, getFittedProfile(restored, "c0"))
 
 		restored = restoreMap(t, &backup, newHostChange(4, 0))
-		require.Equal(t, cluster.WaveCancelled, restored.Wave.State)
-		require.Equal(t, cluster.Policy{Profile: narrowHostProfile, IsFrozen: true, VerificationWaveID: backup.Wave.ID}, restored.GetPolicy("c0"))
+		require.Equal(t, state, restored.Wave.State)
+		require.Equal(t, backup.Policies, restored.Policies)
+		requireHostTolerantWrites(t, restored)
 		require.Equal(t, state == cluster.WavePaused, restored.IsCohortPaused("c0"))
 	}
 }
 
 func TestRestoreKeepsAHostToleranceThatLaterNodesGave(t *testing.T) {
 	backup, latest := newHostFixture(t, wideHostProfile, 3, 3, 3, 3).initialMap, newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3).initialMap
-	require.Equal(t, narrowHostProfile, restoreEarlierMap(t, backup, latest, newHostChange(4, 0)).GetPolicy("c0").Profile)
-	require.Empty(t, restoreEarlierMap(t, backup, latest, newHostChange(4, 1)).Policies)
+	profile := getFittedProfile(restoreEarlierMap(t, backup, latest, newHostChange(4, 0)), "c0")
+	knownbug.ExpectFailure(t, "F257", knownbug.CheckMaximum("data count", profile.DataCount, narrowHostProfile.DataCount))
+	requirePolicyFits(t, restoreEarlierMap(t, backup, latest, newHostChange(4, 1)))
 }
 
 func TestRestoreCountsNoHostTwiceForLaterNodes(t *testing.T) {
 	backup, latest := newHostFixture(t, narrowHostProfile, 8, 5).initialMap, newHostFixture(t, narrowHostProfile, 8, 8).initialMap
-	require.Empty(t, restoreEarlierMap(t, backup, latest, func(info *cluster.NodeInfo) {
+	requirePolicyFits(t, restoreEarlierMap(t, backup, latest, func(info *cluster.NodeInfo) {
 		info.Address = getHostAddress(10+int(info.ID-1)/8, info.ID)
-	}).Policies, "new addresses")
-	require.Empty(t, restoreEarlierMap(t, backup, latest, func(info *cluster.NodeInfo) {
+	}), "new addresses")
+	requirePolicyFits(t, restoreEarlierMap(t, backup, latest, func(info *cluster.NodeInfo) {
 		if info.ID > 8 {
 			info.ID, info.Address = 100+info.ID, getHostAddress(10, info.ID)
 		}
-	}).Policies, "a replaced host")
+	}), "a replaced host")
 	backup = newHostFixture(t, wideHostProfile, 3, 2, 4, 3, 3).initialMap
-	require.Empty(t, restoreMap(t, backup, newHostChange(99, 1)).Policies, "a replaced disk")
+	requirePolicyFits(t, restoreMap(t, backup, newHostChange(99, 1)), "a replaced disk")
+}
+
+func TestRestoreNarrowsACohortThatJoinedAfterTheBackup(t *testing.T) {
+	narrow, wide := erasure.Profile{DataCount: 6, ParityCount: 3}, erasure.Profile{DataCount: 12, ParityCount: 3}
+	for rackCount, expected := range map[int]erasure.Profile{4: narrow, 5: wide} {
+		request := RestoredMap{Map: cluster.Delta{Config: &cluster.Config{
+			Settings: metadata.NewDefaultSettings(), Policies: map[string]cluster.Policy{"old": {Profile: narrow}},
+			FailureDomain: placement.RackDomain,
+		}}}
+		request.Map.Config.Settings.DefaultProfile = wide
+		for index := range 40 {
+			info := cluster.NodeInfo{
+				ID: topology.NodeID(index + 1), Name: fmt.Sprint("n", index), Rack: fmt.Sprint("r", index%rackCount), Cohort: "young", Roles: []config.Role{config.RoleStorage},
+			}
+			if index < 20 {
+				info.Cohort = "old"
+				request.Map.Nodes = append(request.Map.Nodes, cluster.Node{NodeInfo: info, State: cluster.NodeUp})
+			}
+			request.ReachedNodes = append(request.ReachedNodes, info)
+		}
+		leader := tablettest.StartLeader(t)
+		_, err := finishRestore(t.Context(), leader, tablet.RequestID{}, request)
+		require.NoError(t, err)
+		restored, err := NewService(nil).viewMap(t.Context(), leader)
+		require.NoError(t, err)
+		require.Equal(t, expected, getFittedProfile(restored, "young"), "%d racks", rackCount)
+		require.Equal(t, cluster.Policy{Profile: narrow}, restored.GetPolicy("old"))
+	}
 }

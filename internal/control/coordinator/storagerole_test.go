@@ -10,17 +10,19 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/erasure"
+	"restripe/internal/placement"
 )
 
 func TestLossOfStorageRoleKeepsTheRequiredRackTolerance(t *testing.T) {
 	clusterMap := &cluster.Map{Nodes: map[topology.NodeID]cluster.Node{}}
+	clusterMap.FailureDomain = placement.RackDomain
 	for id := topology.NodeID(1); id <= 15; id++ {
 		clusterMap.Nodes[id] = applyInfo(cluster.Node{}, cluster.NodeInfo{ID: id, Rack: fmt.Sprint("r", int(id)%5), Roles: []config.Role{config.RoleStorage}})
 	}
 	info := clusterMap.Nodes[1].NodeInfo
 	info.Roles = []config.Role{config.RoleGateway}
 	for restartCount := range 3 {
-		require.True(t, clusterMap.RequiresRackTolerance(erasure.Profile{DataCount: 12, ParityCount: 3}), "after %d restarts", restartCount)
+		require.True(t, clusterMap.CanPlaceProfile(erasure.Profile{DataCount: 12, ParityCount: 3}), "after %d restarts", restartCount)
 		info.Incarnation++
 		clusterMap.Nodes[1] = applyInfo(clusterMap.Nodes[1], info)
 	}
