@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -178,15 +179,19 @@ func (client *Client) WaitForConversion(ctx context.Context, started *Conversion
 		isUnfinished := func(cohort string) bool { return !slices.Contains(report.FinishedCohorts, cohort) }
 		switch {
 		case report.State == ConversionFinished, !slices.ContainsFunc(cohorts, isUnfinished):
-			return "", nil
+			return "", client.checkWaveFits(ctx, progress.Wave, cohorts)
 		case report.State == ConversionCancelled:
 			return "", errors.New("the conversion was cancelled")
 		case blockage.addObservation(areCohortsBlocked(progress, cohorts), progress.ObservedAt) > blockedTimeout:
-			return "", errors.New(description)
+			return "", cmp.Or(client.checkWaveFits(ctx, progress.Wave, cohorts), errors.New(description))
 		}
 		return description, nil
 	})
-	return report, err
+	if err != nil {
+		return report, err
+	}
+	// The end of a split may have raised the failure domain.
+	return report, client.waitForProtectionRecords(ctx, nil)
 }
 
 // setWaveState returns once every tablet's leader has adopted the state, and has no conversion step in flight in a

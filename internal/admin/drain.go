@@ -30,20 +30,16 @@ func (client *Client) StartDrain(ctx context.Context, selector cluster.NodeSelec
 	return client.changeIntents(ctx, selector, intentChange{check: check, apply: cluster.NewDrainChange(allowsOtherCohorts)})
 }
 
-// CancelDrain returns the selected nodes to service. What has moved stays where it is. It returns the new policy of each cohort
-// that has needed a narrower one.
+// CancelDrain returns the selected nodes to service. What has moved stays where it is. It returns the fitted profile of each
+// cohort whose policy is too wide for the failure domain.
 func (client *Client) CancelDrain(ctx context.Context, selector cluster.NodeSelector) (narrowed map[string]erasure.Profile, err error) {
-	selected, err := client.selectNodes(ctx, selector)
-	if err != nil {
-		return nil, err
-	}
 	err = client.changeIntents(ctx, selector, intentChange{apply: func(node *cluster.Node) {
 		node.Intent.IsDraining, node.Intent.AllowsOtherCohorts = false, false
 	}})
 	if err != nil {
 		return nil, err
 	}
-	return client.listNarrowedPolicies(ctx, selected.Map)
+	return client.listNarrowedProfiles(ctx)
 }
 
 func (client *Client) listDrainObstacles(ctx context.Context, selected selection, allowsOtherCohorts bool) ([]string, error) {

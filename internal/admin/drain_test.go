@@ -47,6 +47,8 @@ func TestDrainKeepsRackToleranceOfNewVolumes(t *testing.T) {
 	for racks, expectedCount := range map[string]int{"aaabbbbccc": 1, "aaaabbbccc": 0, "aaaaabbbbb": 0} {
 		draining := newDrainingMap(racks)
 		before := draining.PreviewNodes([]topology.NodeID{1}, func(node *cluster.Node) { node.Intent = cluster.NodeIntent{} })
+		before.Config = before.RaiseFailureDomain()
+		draining.Config = before.Config
 		require.Len(t, listToleranceObstacles(before, draining), expectedCount, racks)
 	}
 }

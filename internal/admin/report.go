@@ -27,6 +27,8 @@ type Status struct {
 	LogicalBytes          int64            `json:"logical_bytes"`
 	StoredBytes           int64            `json:"stored_bytes"`
 	LogicalBytesByProfile map[string]int64 `json:"logical_bytes_by_profile"`
+	// FailureDomain is the kind of domain whose loss all data must survive: node, host or rack.
+	FailureDomain string `json:"failure_domain,omitempty"`
 	// MetadataBytes is the size of the live keys and values of all tablets, counted once per tablet.
 	MetadataBytes int64 `json:"metadata_bytes"`
 	// MinFaultTolerance is the number of further node losses that every object survives, metadata
@@ -138,6 +140,8 @@ type CohortStatus struct {
 	Name      string          `json:"name"`
 	Profile   erasure.Profile `json:"profile"`
 	NodeCount int             `json:"node_count"`
+	// FittedProfile is narrower than Profile while the failure domain requires that.
+	FittedProfile erasure.Profile `json:"fitted_profile,omitzero"`
 	// IsPaused means that no conversion runs in the cohort.
 	IsPaused bool `json:"paused"`
 }

@@ -98,6 +98,11 @@ func newWaitCommand() *cobra.Command {
 	command := &cobra.Command{Use: "healthy", Short: "Wait until every volume and tablet is at full redundancy, and every node that is up is audited"}
 	setAdminAction(command, 5*time.Minute, func(ctx context.Context, client *admin.Client) error {
 		outages, err := client.WaitForRedundancy(ctx)
+		if err == nil {
+			for _, warning := range client.ListFailureDomainWarnings() {
+				fmt.Fprintln(command.OutOrStdout(), "Warning: "+warning)
+			}
+		}
 		if len(outages) > 0 {
 			return printOnSuccess(command, "No repair or audit is pending.\nOutage: "+strings.Join(outages, "\nOutage: "), err)
 		}

@@ -71,8 +71,8 @@ func newConfirmCommand() *cobra.Command {
 
 func printNarrowedPolicies(output io.Writer, narrowed map[string]erasure.Profile) {
 	for cohort, profile := range narrowed {
-		fmt.Fprintf(output, "New data of cohort %s is now written as %s, to survive the loss of a rack. "+
-			"Existing data needs `restripe convert --cohort %[1]s --to %[2]s`.\n", cohort, profile)
+		fmt.Fprintf(output, "New data of cohort %s is now written as %s, to keep the failure domain. "+
+			"Existing data is converted to it.\n", cohort, profile)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/metadata"
+	"restripe/internal/placement"
 )
 
 // fixedSettingNames are the flags whose values are chosen when the cluster is created.
@@ -33,6 +34,12 @@ func newSettingsCommand() *cobra.Command {
 		flag.DefValue, flag.Hidden = "0", slices.Contains(fixedSettingNames, flag.Name)
 	})
 	command.Flags().AddFlagSet(passedFlags)
+	var passedDomain *placement.Domain
+	command.Flags().Func("failure-domain", "all data survives the loss of one `node|host|rack`", func(name string) error {
+		domain, err := placement.ParseDomain(name)
+		passedDomain = &domain
+		return err
+	})
 	return setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) error {
 		next, err := client.ChangeSettings(ctx, func(settings *metadata.Settings) error {
 			return applyPassedSettings(newSettingsFlags(settings), passedFlags)
@@ -40,7 +47,19 @@ func newSettingsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		values := map[string]string{}
+		if passedDomain != nil {
+			if err := client.SetFailureDomain(ctx, *passedDomain); err != nil {
+				return err
+			}
+		}
+		domain, err := client.GetFailureDomain(ctx)
+		if err != nil {
+			return err
+		}
+		values := map[string]string{"failure-domain": domain.String()}
+		if *isJSON {
+			values = map[string]string{"failure_domain": domain.String()}
+		}
 		newSettingsFlags(&next).VisitAll(func(flag *pflag.Flag) { values[flag.Name] = flag.Value.String() })
 		return printReport(command, *isJSON, values, printSettings)
 	})

@@ -1,7 +1,6 @@
 package crash
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,19 +57,13 @@ func TestWritesAfterARestoreSurviveARackThatWasConfirmedSinceTheBackup(t *testin
 	c.wipeMetadata()
 	c.restoreMetadata(directory)
 	exposedObjects := c.putObjects("exposed/", []int64{rowSize})
-	status, err := c.admin.GetStatus(c.ctx)
-	require.NoError(t, err)
-	_, _, err = c.admin.ConfirmLabels(c.ctx, cluster.NodeSelector{Names: []string{moved.settings.Name}})
-	require.NoError(t, err)
-	_, err = c.client.SyncMap(c.ctx)
-	require.NoError(t, err)
+	require.Equal(t, moved.settings.Rack, c.getNodeRecord(moved).Rack)
 	volume, _ := c.locateFirstRow(exposedObjects[0])
-	require.Equal(t, placement.RackDomain, c.client.GetMap().GetToleratedDomain(volume), "a write at %s", volume.Profile)
-	require.Contains(t, strings.Join(status.Problems, "\n"), "restripe node confirm")
-	require.Equal(t, narrowProfile, c.client.GetMap().GetPolicy(moved.settings.Cohort).Profile)
+	require.Equal(t, placement.RackDomain, c.syncMap().GetToleratedDomain(volume), "a write at %s", volume.Profile)
+	require.Equal(t, narrowProfile, c.syncMap().FitProfile(wideProfile))
 }
 
-func TestRestoreKeepsSplitParityThatADisputedRackNeeds(t *testing.T) {
+func TestRestoreKeepsSplitParityThatAConfirmedRackNeeds(t *testing.T) {
 	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
 	objects := c.putObjects("earlier/", []int64{rowSize})
 	directory := c.backUpMetadata()
@@ -82,6 +75,9 @@ func TestRestoreKeepsSplitParityThatADisputedRackNeeds(t *testing.T) {
 	for range 2 {
 		require.NoError(t, c.admin.Scrub(c.ctx, true))
 	}
+	c.waitUntilHealthy()
 	volume, _ := c.locateFirstRow(objects[0])
-	require.Equal(t, &narrowProfile, volume.RetiringProfile)
+	require.Equal(t, narrowProfile, volume.Profile)
+	c.stopNodes(c.listRackNodes(c.storageNodes[0].settings.Rack)...)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
 }

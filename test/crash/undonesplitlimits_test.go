@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
 	"restripe/internal/erasure"
 )
 
@@ -41,7 +40,7 @@ func TestRestoreWithoutSplitParityRepeatsASplitThatFirstGaveTolerance(t *testing
 			require.NoError(t, c.admin.Scrub(c.ctx, true))
 			status := c.waitUntilHealthy()
 			require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
-			knownbug.ExpectFailure(t, "F257", knownbug.CheckMaximum("logical bytes at 12+3", status.LogicalBytesByProfile[wideProfile.String()], 0))
+			require.Zero(t, status.LogicalBytesByProfile[wideProfile.String()])
 		})
 	}
 }

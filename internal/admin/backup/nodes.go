@@ -149,6 +149,13 @@ func (nodes nodeSet) listAnnouncedNodes() map[topology.Peer]bool {
 	return peers
 }
 
+func (nodes nodeSet) listProtectionRecords() (records []cluster.ProtectionRecord) {
+	for _, node := range nodes {
+		records = append(records, node.Protection)
+	}
+	return records
+}
+
 func (nodes nodeSet) listInfos() (infos []cluster.NodeInfo) {
 	for _, node := range nodes {
 		infos = append(infos, node.Info)

@@ -39,12 +39,13 @@ func initializeCluster(ctx context.Context, leader *tablet.Leader, _ tablet.Requ
 		}
 		request.FirstKey.CreatedAt = transaction.GetTime()
 		access.PutKey(transaction, request.FirstKey)
-		editor := mapEditor{transaction: transaction}
-		editor.putConfig(cluster.Config{FormatVersion: cluster.FormatVersion, Settings: request.Settings, InitializationID: cluster.NewInitializationID()})
-		for _, info := range request.Nodes {
-			editor.putNode(cluster.Node{NodeInfo: info, State: cluster.NodeUp, Epoch: 1})
-		}
-		return request.Settings.Validate()
+		return applyEdit(&cluster.Map{}, transaction, func(editor mapEditor) error {
+			editor.putConfig(cluster.Config{FormatVersion: cluster.FormatVersion, Settings: request.Settings, InitializationID: cluster.NewInitializationID()})
+			for _, info := range request.Nodes {
+				editor.putNode(cluster.Node{NodeInfo: info, State: cluster.NodeUp, Epoch: 1})
+			}
+			return request.Settings.Validate()
+		})
 	})
 }
 

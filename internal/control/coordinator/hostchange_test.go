@@ -405,6 +405,10 @@ func TestChangeOfHostToAHostAddedAfterTheStopKeepsTheHostToleranceOfWrites(t *te
 	for _, id := range []topology.NodeID{91, 92, 93} {
 		f.addNode(id, 10)
 	}
+	// Without declared hosts, the added nodes may be new disks of the stopped host at its new address.
+	require.Equal(t, placement.NodeDomain, f.editMap(f.monitor.finishNodeEdit).FailureDomain)
+	f.restartNodes(4, 5, 6)
+	f.stopNodes(4, 5, 6)
 	requireHostTolerantWrites(t, f.moveNode(4, 4, 10))
 }
 

@@ -12,7 +12,7 @@ import (
 // serveDelta raises an older records format before it answers. A process needs the map before it writes any record, and
 // refuses a map of another format than its own, so no record of the new format precedes the new number.
 //
-// Formats 2 and 3 only add fields and tables, so the migration rewrites no record but the configuration.
+// Formats 2 to 4 only add fields and tables, so the migration rewrites no record but the configuration.
 func (service *Service) serveDelta(ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, since uint64) (cluster.Delta, error) {
 	loaded, err := tablet.View(ctx, leader, service.loadSnapshot)
 	if err == nil && loaded.FormatVersion < cluster.FormatVersion {
@@ -27,20 +27,32 @@ func (service *Service) serveDelta(ctx context.Context, leader *tablet.Leader, _
 	return loaded.getDelta(since), nil
 }
 
+func hasOlderFormat(stored cluster.Config) bool {
+	return stored.FormatVersion >= cluster.MinFormatVersion && stored.FormatVersion < cluster.FormatVersion
+}
+
 func raiseFormat(editor mapEditor) error {
-	if editor.FormatVersion < cluster.FormatVersion {
-		next := editor.Config
-		next.FormatVersion = cluster.FormatVersion
-		if editor.FormatVersion == 1 {
-			defaults := metadata.NewDefaultSettings()
-			next.Settings.PackDelay, next.Settings.StagingChunkSize = defaults.PackDelay, defaults.StagingChunkSize
-		}
-		// Earlier formats do not tell the requests of a wave apart, so a cancellation treats them as one.
+	if editor.FormatVersion >= cluster.FormatVersion {
+		return nil
+	}
+	next := editor.Config
+	// The restore of an older backup may have adopted the failure domain of the nodes.
+	if next.ProtectionChangeCount == 0 {
+		next = editor.DeriveFailureDomain()
+	}
+	next.ProtectionChangeCount++
+	if editor.FormatVersion == 1 {
+		defaults := metadata.NewDefaultSettings()
+		next.Settings.PackDelay, next.Settings.StagingChunkSize = defaults.PackDelay, defaults.StagingChunkSize
+	}
+	if editor.FormatVersion <= 2 {
+		// These formats do not tell the requests of a wave apart, so a cancellation treats them as one.
 		next.Wave.OriginIDs = map[string]uint64{}
 		for cohort := range next.Wave.Targets {
 			next.Wave.OriginIDs[cohort] = next.Wave.ID
 		}
-		editor.putConfig(next)
 	}
+	next.FormatVersion = cluster.FormatVersion
+	editor.putConfig(next)
 	return nil
 }

@@ -57,7 +57,7 @@ func TestLateRackWhoseNamesKnownNodesHaveTakenKeepsRackToleranceRequired(t *test
 	profile := erasure.Profile{DataCount: 12, ParityCount: 3}
 	nodes := make([]cluster.Node, rackCount*rackSize)
 	for index := range nodes {
-		nodes[index] = cluster.Node{Epoch: 1, NodeInfo: cluster.NodeInfo{
+		nodes[index] = cluster.Node{Epoch: 1, State: cluster.NodeUp, NodeInfo: cluster.NodeInfo{
 			ID: topology.NodeID(index + 1), Name: fmt.Sprintf("node%d", index), Address: fmt.Sprintf("host%d:7100", index),
 			Rack: fmt.Sprintf("rack%d", index/rackSize), Roles: []config.Role{config.RoleStorage},
 		}}

@@ -178,9 +178,9 @@ func TestCohortThatReturnsFromADrainKeepsItsProfileAndRackTolerance(t *testing.T
 			drainedRack string
 			expected    erasure.Profile
 		}{
-			"rack tolerant since the drain": {4, "none", narrow},
-			"always rack tolerant":          {5, "none", wide},
-			"rack drained meanwhile":        {5, "r4", narrow},
+			"never rack tolerant":    {4, "none", wide},
+			"always rack tolerant":   {5, "none", wide},
+			"rack drained meanwhile": {5, "r4", narrow},
 		} {
 			t.Run(arrival+", "+name, func(t *testing.T) {
 				f := newRootFixture(t, cluster.Node{NodeInfo: cluster.NodeInfo{ID: 50, Rack: "r0", Cohort: "young", Roles: roles}, State: cluster.NodeUp})

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
@@ -27,7 +26,9 @@ func restoreMap(t *testing.T, backup *cluster.Map, changeInfo func(*cluster.Node
 
 // restoreEarlierMap is restoreMap for the nodes of latest.
 func restoreEarlierMap(t *testing.T, backup, latest *cluster.Map, changeInfo func(*cluster.NodeInfo), missingIDs ...topology.NodeID) *cluster.Map {
-	request := RestoredMap{Map: cluster.Delta{Config: &backup.Config, Nodes: slices.Collect(maps.Values(backup.Nodes))}}
+	adopted := backup.Config
+	adopted.AdoptProtectionRecords([]cluster.ProtectionRecord{latest.GetProtectionRecord()})
+	request := RestoredMap{Map: cluster.Delta{Config: &adopted, Nodes: slices.Collect(maps.Values(backup.Nodes))}}
 	for id, node := range latest.Nodes {
 		if changeInfo(&node.NodeInfo); !slices.Contains(missingIDs, id) {
 			request.ReachedNodes = append(request.ReachedNodes, node.NodeInfo)
@@ -63,10 +64,15 @@ func TestRestoreKeepsTheHostToleranceOfWritesAfterAChangeOfHost(t *testing.T) {
 
 func TestRestoreAfterNewAddressesOfAllHostsKeepsThePolicy(t *testing.T) {
 	for profile, hostSizes := range map[erasure.Profile][]int{narrowHostProfile: {8, 8}, wideHostProfile: {3, 3, 3, 3, 3}} {
-		backup := newHostFixture(t, profile, hostSizes...).initialMap
 		// The offset 1 gives each host the former address of another one.
 		for _, offset := range []int{1, 10} {
 			for _, missingIDs := range [][]topology.NodeID{nil, {4}, {4, 5, 6}, {1, 9, 15}} {
+				f := newHostFixture(t, profile, hostSizes...)
+				if offset == 1 && len(missingIDs) > 0 {
+					// A missing node would otherwise count on the host that has taken its address, until it registers.
+					f.declareHosts()
+				}
+				backup := f.initialMap
 				restored := restoreMap(t, backup, func(info *cluster.NodeInfo) {
 					info.Address = getHostAddress(int(info.ID-1)/hostSizes[0]+offset, info.ID)
 				}, missingIDs...)
@@ -98,8 +104,7 @@ func TestRestoreNarrowsOnlyAWaveThatAChangeOfHostMakesIntolerant(t *testing.T) {
 
 func TestRestoreKeepsAHostToleranceThatLaterNodesGave(t *testing.T) {
 	backup, latest := newHostFixture(t, wideHostProfile, 3, 3, 3, 3).initialMap, newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3).initialMap
-	profile := getFittedProfile(restoreEarlierMap(t, backup, latest, newHostChange(4, 0)), "c0")
-	knownbug.ExpectFailure(t, "F257", knownbug.CheckMaximum("data count", profile.DataCount, narrowHostProfile.DataCount))
+	require.Equal(t, narrowHostProfile, getFittedProfile(restoreEarlierMap(t, backup, latest, newHostChange(4, 0)), "c0"))
 	requirePolicyFits(t, restoreEarlierMap(t, backup, latest, newHostChange(4, 1)))
 }
 

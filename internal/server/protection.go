@@ -1,0 +1,69 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/statefile"
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+)
+
+var protectionFormat = statefile.Format[cluster.ProtectionRecord]{FileName: "protection.json", Version: 1}
+
+// protectionFile keeps the node's cluster.ProtectionRecord. The zero value has no record.
+type protectionFile struct {
+	directory nodeDirectory
+	saveMutex sync.Mutex
+	// saved is read without saveMutex, so that no probe waits for the disk.
+	saved atomic.Pointer[cluster.ProtectionRecord]
+	// isSynced is false for a loaded record, because an earlier process may have failed before its sync.
+	isSynced bool
+}
+
+func (file *protectionFile) loadRecord(directory nodeDirectory) error {
+	file.directory = directory
+	record, err := protectionFormat.Load(directory.fileSystem, directory.path)
+	switch {
+	case err == nil:
+		file.saved.Store(&record)
+	case errors.Is(err, errkind.Corrupt):
+		slog.Warn("ignoring a corrupt file, which the root's leader replaces", "error", err)
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	}
+	return nil
+}
+
+func (file *protectionFile) getRecord() cluster.ProtectionRecord {
+	if record := file.saved.Load(); record != nil {
+		return *record
+	}
+	return cluster.ProtectionRecord{}
+}
+
+// storeRecord serves coordinator.StoreProtection. It ignores the older record of a former leader.
+func (file *protectionFile) storeRecord(_ context.Context, record cluster.ProtectionRecord) (metadata.Empty, error) {
+	if !file.saveMutex.TryLock() {
+		return metadata.Empty{}, errkind.Unavailable.Errorf("an earlier write of %s is in progress", protectionFormat.FileName)
+	}
+	defer file.saveMutex.Unlock()
+	saved := file.getRecord()
+	if saved.InitializationID == record.InitializationID && saved.Version.IsAfter(record.Version) {
+		record = saved
+	}
+	if record == saved && file.isSynced {
+		return metadata.Empty{}, nil
+	}
+	if err := protectionFormat.Save(file.directory.fileSystem, file.directory.path, record); err != nil {
+		return metadata.Empty{}, err
+	}
+	file.saved.Store(&record)
+	file.isSynced = true
+	return metadata.Empty{}, nil
+}
