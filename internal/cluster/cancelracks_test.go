@@ -22,10 +22,12 @@ func TestCancellationKeepsTheRackToleranceOfWrites(t *testing.T) {
 				}
 			}
 			assignRacks(rackCounts[0])
+			clusterMap.Config = clusterMap.RaiseFailureDomain()
 			startWave(t, clusterMap, target)
 			assignRacks(rackCounts[1])
 			require.NoError(t, clusterMap.SetWaveState(WaveCancelled))
-			require.Equal(t, Policy{Profile: expected, IsFrozen: true}, clusterMap.GetPolicy("old"), "wave to %s, rack counts %v", target, rackCounts)
+			require.Equal(t, Policy{Profile: wideProfile, IsFrozen: true}, clusterMap.GetPolicy("old"))
+			require.Equal(t, expected, clusterMap.FitProfile(wideProfile), "wave to %s, rack counts %v", target, rackCounts)
 		}
 	}
 }

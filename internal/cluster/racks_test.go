@@ -17,6 +17,7 @@ func TestWaveDoesNotCountLostOrDrainingNodes(t *testing.T) {
 			node.Rack = fmt.Sprint("r", (id-1)%5)
 			healthy.Nodes[id] = node
 		}
+		healthy.Config = healthy.RaiseFailureDomain()
 		_, err := healthy.PlanWave(WaveRequest{Profile: wideProfile}, time.Now())
 		require.NoError(t, err)
 		for _, change := range []func(*Node){NewDrainChange(false), func(node *Node) { node.State = NodeLost }} {

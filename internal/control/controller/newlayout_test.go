@@ -32,6 +32,7 @@ func newRackMap(dataCount int, rackSizes ...int) *cluster.Map {
 			}})
 		}
 	}
+	delta.Config = new(new(cluster.Map).ApplyDelta(delta).RaiseFailureDomain())
 	return new(cluster.Map).ApplyDelta(delta)
 }
 
@@ -152,12 +153,62 @@ func TestOpenVolumeWithoutRequiredRackToleranceTakesNoRows(t *testing.T) {
 	requireRackTolerantSlots(t, extended, volume.Profile, volume.ListSlotNodes())
 }
 
-func TestMoveKeepsRackToleranceThatPolicyLacks(t *testing.T) {
-	leader, clusterMap := tablettest.StartLeader(t), newRackMap(12, 4, 4, 4, 4)
-	a := newClientAllocator(clusterMap)
-	reserveVolume(t, leader, a)
-	a.minDomain = placement.RackDomain
-	volume := reserveVolume(t, leader, a)
-	requireRackTolerantSlots(t, clusterMap, volume.Profile, volume.ListSlotNodes())
-	require.Equal(t, volume.ID, reserveVolume(t, leader, a).ID)
+// No profile with 2 parities and at least 3 data chunks survives the loss of one of two racks.
+func TestWritesAndMovesKeepAFailureDomainThatThePolicyLacks(t *testing.T) {
+	for _, test := range []struct {
+		policy, expected erasure.Profile
+		rackSizes        []int
+	}{
+		{erasure.Profile{DataCount: 12, ParityCount: 3}, erasure.Profile{DataCount: 6, ParityCount: 3}, []int{4, 4, 4, 4}},
+		{erasure.Profile{DataCount: 12, ParityCount: 3}, erasure.Profile{DataCount: 3, ParityCount: 3}, []int{8, 8}},
+		{erasure.Profile{DataCount: 6, ParityCount: 2}, erasure.Profile{DataCount: 3, ParityCount: 3}, []int{8, 8}},
+	} {
+		for _, sourceProfile := range []erasure.Profile{{}, test.expected} {
+			leader, clusterMap := tablettest.StartLeader(t), newRackMap(test.policy.DataCount, test.rackSizes...)
+			next := clusterMap.Config
+			next.Settings.DefaultProfile = test.policy
+			a := newClientAllocator(clusterMap.ApplyDelta(cluster.Delta{Version: 2, Config: &next}))
+			a.sourceProfile = sourceProfile
+			require.Equal(t, test.policy, reserveVolume(t, leader, a).Profile)
+
+			next.FailureDomain = placement.RackDomain
+			a.clusterMap = clusterMap.ApplyDelta(cluster.Delta{Version: 3, Config: &next})
+			volume := reserveVolume(t, leader, a)
+			require.Equal(t, test.expected, volume.Profile)
+			require.Equal(t, test.expected, a.clusterMap.GetTargetProfile(&volume))
+			requireRackTolerantSlots(t, clusterMap, volume.Profile, volume.ListSlotNodes())
+			require.Equal(t, volume.ID, reserveVolume(t, leader, a).ID)
+		}
+	}
+}
+
+func TestNewVolumeSurvivesRackLossAfterAConfirmedChangeOfRacks(t *testing.T) {
+	initial := newRackMap(12, 3, 3, 3, 3, 3)
+	moveToFirstRack := func(node *cluster.Node) { node.Rack = "r0" }
+	for clusterMap, expected := range map[*cluster.Map]string{
+		initial.PreviewNodes([]topology.NodeID{4}, moveToFirstRack):            "6+3",
+		changeRack(initial, 1, moveToFirstRack):                                "6+3",
+		changeRack(initial, 1, func(node *cluster.Node) { node.Rack = "new" }): "12+3",
+	} {
+		for volumeIndex := range 30 {
+			profile, nodes, err := newClientAllocator(clusterMap).placeVolume(uint64(volumeIndex))
+			require.NoError(t, err)
+			require.Equal(t, expected, profile.String())
+			requireRackTolerantSlots(t, clusterMap, profile, nodes)
+
+			degraded := changeRack(clusterMap, volumeIndex%5, nodeOutages["down"])
+			profile, nodes, err = newClientAllocator(degraded).placeVolume(uint64(volumeIndex))
+			require.NoError(t, err)
+			requireRackTolerantSlots(t, clusterMap, profile, nodes)
+		}
+	}
+}
+
+func TestOpenVolumeIsReplacedOnceAfterAConfirmedChangeOfRacks(t *testing.T) {
+	leader, clusterMap := tablettest.StartLeader(t), newRackMap(12, 3, 4, 3, 3, 3)
+	exposed := reserveVolume(t, leader, newClientAllocator(clusterMap, 5))
+	confirmed := clusterMap.PreviewNodes([]topology.NodeID{4}, func(node *cluster.Node) { node.Rack = "r0" })
+	replacement := reserveVolume(t, leader, newClientAllocator(confirmed))
+	require.NotEqual(t, exposed.ID, replacement.ID)
+	require.Equal(t, replacement.ID, reserveVolume(t, leader, newClientAllocator(confirmed)).ID)
 }

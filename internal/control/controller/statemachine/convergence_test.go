@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
@@ -31,6 +30,7 @@ func newNarrowedModel(t *testing.T, options modelOptions, hostSizes []int) *mode
 		node.Address, node.Rack = fmt.Sprintf("host%d:%d", hostIndex, index), fmt.Sprintf("rack%d", hostIndex%options.rackCount)
 	}
 	m.rootMap.Settings.DefaultProfile, m.record.IsNarrowed, m.now = wideProfile, true, m.now.Add(time.Minute)
+	m.rootMap.FailureDomain = placement.NodeDomain
 	m.syncMaps(cluster.NodeDown)
 	return m
 }
@@ -52,11 +52,7 @@ func TestMergeAndRelocationDoNotUndoEachOther(t *testing.T) {
 					for seed := range uint64(8) {
 						m := newNarrowedModel(t, modelOptions{basis: allBases[seed%2], profile: profile, rackCount: rackCount, seed: seed}, hostSizes)
 						m.requireBoundedCommits()
-						if m.record.Profile == profile && statemachine.IsRackTolerant(m.cachedMap, &m.record.Volume) && !m.cachedMap.RequiresRackTolerance(wideProfile) {
-							m.requireWait("too few racks", true)
-						} else {
-							m.checkConvergence(wideProfile)
-						}
+						m.checkConvergence(wideProfile)
 					}
 				})
 			}
@@ -108,6 +104,5 @@ func (m *model) relocateDuringPause() placement.Domain {
 func TestNarrowedVolumeOnThreeRacksReachesItsPolicy(t *testing.T) {
 	m := newNarrowedModel(t, modelOptions{basis: allBases[0], profile: narrowProfile, rackCount: 3}, []int{5, 5, 5})
 	m.requireBoundedCommits()
-	require.True(t, statemachine.IsRackTolerant(m.cachedMap, &m.record.Volume))
-	knownbug.ExpectFailure(t, "F262", knownbug.CheckMinimum("data count", m.record.Profile.DataCount, wideProfile.DataCount))
+	m.checkConvergence(wideProfile)
 }

@@ -167,6 +167,12 @@ func (m *model) probeNodes(downState cluster.NodeState) {
 		entry.NodeInfo, entry.Intent = node.NodeInfo, node.intent
 		delta.Nodes = append(delta.Nodes, entry)
 	}
+	m.applyDelta(delta)
+}
+
+// applyDelta ends an edit of rootMap as the coordinator does.
+func (m *model) applyDelta(delta cluster.Delta) {
+	delta.Config = new(m.rootMap.ApplyDelta(delta).RaiseFailureDomain())
 	m.rootMap = m.rootMap.ApplyDelta(delta)
 }
 
@@ -176,7 +182,7 @@ func (m *model) syncMaps(downState cluster.NodeState) {
 }
 
 func (m *model) publishConfig(next cluster.Config) {
-	m.rootMap = m.rootMap.ApplyDelta(cluster.Delta{Version: m.rootMap.Version + 1, Config: &next})
+	m.applyDelta(cluster.Delta{Version: m.rootMap.Version + 1, Config: &next})
 }
 
 // startWave has no effect if the cluster has too few nodes for profile.
