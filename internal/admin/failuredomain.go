@@ -73,6 +73,23 @@ func (client *Client) ListFailureDomainWarnings() []string {
 	return listFailureDomainWarnings(client.cluster.GetMap())
 }
 
+// addFailureDomain counts data that awaits the conversion to a fitted profile as a problem.
+func (status *Status) addFailureDomain(clusterMap *cluster.Map) {
+	status.FailureDomain = clusterMap.FailureDomain.String()
+	status.Warnings = append(status.Warnings, listFailureDomainWarnings(clusterMap)...)
+	if len(clusterMap.ListFittedProfiles()) == 0 {
+		return
+	}
+	for _, name := range slices.Sorted(maps.Keys(status.LogicalBytesByProfile)) {
+		profile, err := erasure.ParseProfile(name)
+		byteCount := status.LogicalBytesByProfile[name]
+		if err == nil && byteCount > 0 && clusterMap.FitProfile(profile) != profile {
+			status.addProblem("%d bytes at %s await the conversion to %s, which survives the loss of a %s",
+				byteCount, profile, clusterMap.FitProfile(profile), clusterMap.FailureDomain)
+		}
+	}
+}
+
 func listFailureDomainWarnings(clusterMap *cluster.Map) (warnings []string) {
 	domain := clusterMap.FailureDomain
 	for _, cohort := range slices.Sorted(maps.Keys(clusterMap.CountCohortNodes())) {

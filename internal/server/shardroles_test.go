@@ -40,6 +40,7 @@ func TestShardCallsRequireTheRoleThatMakesThem(t *testing.T) {
 			"storage.Punch", "storage.Delete", "storage.EraseJournal", "storage.PollJob", "storage.ShortenJob", "storage.ListJobs", "storage.Rebuild",
 			"storage.RewriteRow", "storage.Reserve", "storage.Sample", "storage.AnnounceGeneration", "storage.CheckIsolation", "pack.BuildRow",
 			"coordinator.Sweep", "coordinator.ProbeGroup", "coordinator.ProbeLink", "coordinator.ProbePeer", "controller.CheckLinks", "controller.CheckRoot",
+			"coordinator.StoreProtection", "coordinator.RelayProtection",
 			"tablet.address", "tablet.clock", "tablet.load", "tablet.messages", "tablet.snapshot",
 		}},
 		methodGroup{[]config.Role{config.RoleMetadata, config.RoleAdmin}, []string{

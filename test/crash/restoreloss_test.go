@@ -198,7 +198,7 @@ func TestRestoreKeepsSplitParityThatRacksNeed(t *testing.T) {
 	require.NoError(t, c.admin.Scrub(c.ctx, true))
 	require.NoError(t, c.admin.ReleaseQuarantine(c.ctx))
 	status := c.waitUntilHealthy()
-	require.Equal(t, status.LogicalBytes, status.LogicalBytesNotRackTolerant)
+	require.Zero(t, status.LogicalBytesNotRackTolerant)
 	require.Zero(t, status.LogicalBytesRackVulnerable)
 	c.settings.RepairDelay = time.Hour
 	require.NoError(t, c.admin.UpdateSettings(c.ctx, c.settings))

@@ -53,6 +53,7 @@ func TestCompactionKeepsTheHostToleranceOfRestoredSplitParity(t *testing.T) {
 		c.startNodes(nodes...)
 		c.waitUntilHealthy()
 	}
+	require.NoError(t, c.admin.SetFailureDomain(c.ctx, placement.NodeDomain))
 	c.finishConversion(c.startConversion(wideProfile), wideProfile)
 }
 

@@ -2,14 +2,12 @@ package crash
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
 	"restripe/internal/placement"
 )
 
@@ -46,19 +44,15 @@ func TestRepeatedSplitForHostsOutlastsASecondRestore(t *testing.T) {
 	c.requireHostToleranceAfterRelease(hosts, objects)
 }
 
-func TestDrainFinishesWhileRestoredSplitParityIsHeld(t *testing.T) {
+func TestDrainFinishesAfterARestoreThatUndoesASplit(t *testing.T) {
 	c, hosts := startClusterWithHostSizes(t, 6, 6, 6)
 	directory, objects := c.backUpAndSplit()
 	c.wipeMetadata()
 	c.restoreMetadata(directory)
 	c.waitUntilHealthy()
 
-	// A drain builds no replacement for the retiring copy of a data shard, which most layouts have.
-	volume, _ := c.locateFirstRow(objects[0])
-	index := max(0, slices.IndexFunc(volume.Retiring, func(entry metadata.Shard) bool { return entry.Role.IsData() }))
-	name := c.syncMap().Nodes[volume.Retiring[index].Node].Name
-	drained := c.storageNodes[slices.IndexFunc(c.storageNodes, func(node *testNode) bool { return node.settings.Name == name })]
-	c.drainNodes(drained)
+	_, holders := c.locateRowHolders(objects[0])
+	c.drainNodes(holders[0])
 	c.requireHostToleranceAfterRelease(hosts, objects)
 }
 

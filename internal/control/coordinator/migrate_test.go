@@ -12,7 +12,7 @@ import (
 )
 
 func TestOlderRecordsFormatIsRaisedBeforeMapIsServed(t *testing.T) {
-	for storedFormat, expectedFormat := range map[int]int{1: 3, 2: 3, 3: 3, 4: 4} {
+	for storedFormat, expectedFormat := range map[int]int{1: 4, 2: 4, 3: 4, 4: 4, 5: 5} {
 		leader, config := tablettest.StartLeader(t), cluster.Config{FormatVersion: storedFormat, Settings: metadata.NewDefaultSettings(), ScrubEpoch: 7}
 		if storedFormat > 1 {
 			config.Settings.PackDelay *= 2
@@ -27,6 +27,9 @@ func TestOlderRecordsFormatIsRaisedBeforeMapIsServed(t *testing.T) {
 			return nil
 		}))
 		config.FormatVersion = expectedFormat
+		if storedFormat < expectedFormat {
+			config.ProtectionChangeCount = 1
+		}
 		delta, err := NewService(nil).serveDelta(t.Context(), leader, tablet.RequestID{}, 0)
 		require.NoError(t, err)
 		require.Equal(t, config, *delta.Config)
