@@ -68,3 +68,5 @@ Writes would be narrower only meanwhile, and no policy or wave would change.
 
 **Tests.** Those in `test/crash/hostchange_test.go` failed before, as did `TestUncheckedChangeOfHostCancelsTheWaveAndKeepsItsPause` and `TestRestoreKeepsAHostToleranceThatLaterNodesGave`.
 `TestNewAddressesOfAllHostsKeepThePolicy` and two tests of swaps cover the exceptions. `TestChangeOfHostToADownNodeKeepsTheHostToleranceOfWrites`, `TestLateNodeAtASharedAddressAfterAFailoverKeepsTheHostToleranceOfWrites`, `TestChangeOfHostToAHostAddedAfterTheStopKeepsTheHostToleranceOfWrites` and `TestChangeOfHostFromAHostThatStoppedBeforeAFailoverKeepsTheHostToleranceOfWrites` are expected to fail.
+
+Closed by the stored failure domain; see `failure-domain-setting.md`.

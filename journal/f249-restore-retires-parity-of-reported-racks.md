@@ -7,3 +7,5 @@
 - **Cost.** Both parities stay until the racks are confirmed or corrected, even if the reported ones are a mistake.
 - **Limit.** A volume with too little of the split's parity keeps it, and is split again only after the confirmation.
 - **Test.** `TestRetiringParityStaysIfOnlyTheReportedRacksNeedIt` failed before. `TestPartialSplitParityIsRebuiltForUnconfirmedRacks` shows the limit, and is expected to fail.
+
+Closed by the stored failure domain; see `failure-domain-setting.md`.

@@ -16,3 +16,5 @@
   `TestRestoreWithoutSplitParityRepeatsASplitThatFirstGaveTolerance` shows both limits, and is expected to fail.
 - **Why no fix was built for the limits.** This is an argument from the code, not an experiment. The backup precedes the split, and the restore finds none of its parity, so its inputs are those of a cluster that was never split.
   Any rule therefore treats both alike. Splitting both raises the stored size from 1.25 to 1.5 times, and on 3 or 4 racks cannot be undone, which was F258. Telling them apart needs a record of the split outside the metadata, which is a change of format.
+
+Closed by the stored failure domain; see `failure-domain-setting.md`.

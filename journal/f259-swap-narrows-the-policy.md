@@ -17,3 +17,5 @@ The late half of a swap and a failed disk on the destination are both a silent n
 
 Undoing the narrowing after the swap was not tried: it would widen a policy without an operator, and would not resume the cancelled wave.
 A complete fix narrows only the writes, and needs the change of format that [F206](f206-host-change-ends-host-tolerance.md#what-remains) describes. That file also has the further case of F206 that the same run found.
+
+Closed by the stored failure domain; see `failure-domain-setting.md`.

@@ -9,3 +9,5 @@
   A move of its rows fails while the usable nodes give no profile that tolerance.
 - **Limit.** A tolerance that only unconfirmed racks give is still lost in such an outage, and a later confirmation does not restore it. That is shown in the state machine's model, not on real processes.
 - **Test.** `TestDestinationIsNotMergedDuringAnOutage` failed before, for hosts and for racks. `TestDestinationRegainsToleranceOfUnconfirmedRacksAfterAnOutage` shows the limit, and is expected to fail.
+
+Closed by the stored failure domain; see `failure-domain-setting.md`.

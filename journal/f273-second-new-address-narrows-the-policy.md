@@ -9,3 +9,5 @@
   Needless narrowings fell from 26 to 0 of 500 random orders. But the first new address can also have another host's node, which then counted as the same host:
   17 of 1,526 orders that end the tolerance narrowed nothing, against none before. `TestSecondNewAddressWithANodeOfAnotherHostKeepsTheHostToleranceOfWrites` has such an order.
 - **Test.** `TestSecondNewAddressOfAHostKeepsThePolicy` is expected to fail.
+
+Closed by the stored failure domain; see `failure-domain-setting.md`.

@@ -12,3 +12,5 @@
   `TestRestoredVolumeKeepsItsProfileUntilRemovedDomainsAreReplaced` is expected to fail for two.
 - **Tests.** `TestDestinationRegainsHostToleranceAfterAHostReplacement`, `TestSourceKeepsItsProfileUntilARemovedDomainIsReplaced` and `TestMoveKeepsTheProfileOfASourceThatAwaitsAReplacedRack` failed before.
   `TestRestoredVolumeOnOneHostIsMerged` bounds the cost.
+
+Closed by the stored failure domain; see `failure-domain-setting.md`.
