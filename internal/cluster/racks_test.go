@@ -11,7 +11,7 @@ import (
 )
 
 func TestWaveDoesNotCountLostOrDrainingNodes(t *testing.T) {
-	for nodeCount, expectedMessage := range map[int]string{19: "too few racks: 6+3 survives the loss of a rack, and 12+3 would not", 15: "needs 15 storage nodes"} {
+	for nodeCount, expectedMessage := range map[int]string{19: "too few racks: 12+3 would not survive the loss of a rack", 15: "needs 15 storage nodes"} {
 		healthy := newTestMap(nodeCount)
 		for id, node := range healthy.Nodes {
 			node.Rack = fmt.Sprint("r", (id-1)%5)

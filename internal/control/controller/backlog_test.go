@@ -14,6 +14,7 @@ func TestRepairBacklogHasVolumeWhoseRelocationIsPossible(t *testing.T) {
 	for _, isSealed := range []bool{false, true} {
 		index := newTestIndex(4*rackCount*cohortCount, 1)
 		entry, environment := index.entries[0], index.environment
+		environment.Map.Config = environment.Map.RaiseFailureDomain()
 		setFreeBytes := func(freeBytes int64) {
 			delta := cluster.Delta{Version: environment.Map.Version + 1}
 			for _, node := range environment.Map.Nodes {

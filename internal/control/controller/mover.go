@@ -269,7 +269,7 @@ func (m *mover) runRequestedPasses(ctx context.Context, request collectionID) (f
 		if hasProgressed {
 			failedPassCount = 0
 		}
-		isTransient := errors.Is(passErr, errSourcesFreed) || errors.Is(passErr, errWaveStopped) || errors.Is(passErr, errAwaitsAudit) ||
+		isTransient := errors.Is(passErr, errSourcesFreed) || errors.Is(passErr, errDestinationOutdated) || errors.Is(passErr, errAwaitsAudit) ||
 			errors.Is(passErr, errSourceShardsChanged) || errors.Is(passErr, shard.ErrSealed) && failedPassCount <= maxSealedPassCount
 		streak = streak.AddFailure(hasProgressed || isTransient)
 		if streak.IsPersistent() {
@@ -306,7 +306,7 @@ func (m *mover) runPass(ctx context.Context, policy packing.Policy, epoch uint64
 
 // isPostponement reports whether err only leaves moves to the next pass.
 func isPostponement(err error) bool {
-	return errors.Is(err, errAwaitsOldCopies) || errors.Is(err, errSourcesFreed) || errors.Is(err, errWaveStopped) || errors.Is(err, errSourceShardsChanged)
+	return errors.Is(err, errAwaitsOldCopies) || errors.Is(err, errSourcesFreed) || errors.Is(err, errDestinationOutdated) || errors.Is(err, errSourceShardsChanged)
 }
 
 // recordPassOutcome ignores a destination that was sealed during its move. Every wave does that, and the next pass uses another volume.

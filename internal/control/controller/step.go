@@ -67,6 +67,10 @@ func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
 	if !hasChanged && len(result.punchedRows) == 0 {
 		return result.err
 	}
+	// The failure domain, a rack or a host may have changed during the step.
+	if err := statemachine.CheckRelease(runner.cluster.GetMap(), volume, result.next); err != nil {
+		return err
+	}
 	// After the commit, no later leader could find the jobs.
 	runner.cancelAbandonedJobs(ctx, result.next)
 	dropped := statemachine.ListDroppedShards(volume, result.next)

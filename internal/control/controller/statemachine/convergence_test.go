@@ -63,8 +63,11 @@ func TestMergeAndRelocationDoNotUndoEachOther(t *testing.T) {
 func TestMergeIntoAnotherCohortIsNotUndone(t *testing.T) {
 	for seed := range uint64(64) {
 		m := newNarrowedModel(t, modelOptions{basis: erasure.Nested, profile: narrowProfile, rackCount: 1, seed: seed}, []int{6, 5, 4})
+		m.setFailureDomain(placement.HostDomain)
+		m.requireBoundedCommits()
+		m.requireToleratedDomain(placement.HostDomain)
+		m.setFailureDomain(placement.NodeDomain)
 		m.convertTo(wideProfile)
-		require.Equal(t, placement.HostDomain, m.relocateDuringPause())
 		for _, node := range m.nodes {
 			if !slices.Contains(m.record.ListSlotNodes(), node.ID) {
 				node.Cohort = "other"
@@ -85,20 +88,15 @@ func TestPausedMergeDoesNotDelayHostTolerance(t *testing.T) {
 		m := newNarrowedModel(t, modelOptions{basis: erasure.Separate, profile: narrowProfile, rackCount: 1, seed: seed}, []int{6, 5, 4})
 		m.convertTo(wideProfile)
 		m.runThrough(statemachine.Begin)
-		require.Equal(t, placement.HostDomain, m.relocateDuringPause())
+		require.NoError(t, m.setWaveState(cluster.WavePaused))
+		m.setFailureDomain(placement.HostDomain)
+		m.requireBoundedCommits()
+		m.requireToleratedDomain(placement.HostDomain)
+		require.NoError(t, m.setWaveState(cluster.WaveRunning))
+		m.setFailureDomain(placement.NodeDomain)
 		m.requireBoundedCommits()
 		m.checkConvergence(wideProfile)
 	}
-}
-
-// relocateDuringPause pauses the wave until the volume waits, and returns the domain that it then tolerates.
-func (m *model) relocateDuringPause() placement.Domain {
-	require.NoError(m.t, m.setWaveState(cluster.WavePaused))
-	m.syncMaps(cluster.NodeDown)
-	m.requireBoundedCommits()
-	require.NoError(m.t, m.setWaveState(cluster.WaveRunning))
-	m.syncMaps(cluster.NodeDown)
-	return m.cachedMap.GetToleratedDomain(&m.record.Volume)
 }
 
 func TestNarrowedVolumeOnThreeRacksReachesItsPolicy(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
@@ -40,5 +39,5 @@ func TestDrainFinishesBesideADeadNodeOfAnotherRack(t *testing.T) {
 		require.NoError(t, drainNode(drainedIndex, false), "without the dead node")
 		violation = errors.Join(violation, drainNode(drainedIndex, true))
 	}
-	knownbug.ExpectFailure(t, "F281", violation)
+	require.NoError(t, violation)
 }

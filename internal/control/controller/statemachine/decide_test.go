@@ -207,7 +207,7 @@ func TestMergeIsBlockedByTooFewRacks(t *testing.T) {
 		node.Rack = "rack0"
 	}
 	m.syncMaps(cluster.NodeDown)
-	m.requireWait("too few racks", true)
+	m.checkConvergence(narrowProfile)
 	require.Zero(t, m.eventCounts["begin"])
 	m.addNodes(10, 5)
 	m.addNodes(5, 30)

@@ -11,6 +11,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
+	"restripe/internal/placement"
 )
 
 // newRackOutageModel returns a volume on 5 racks that has been repaired without the nodes of one.
@@ -52,7 +53,8 @@ func TestDisplacedShardsOfRemovedNodesAreRetired(t *testing.T) {
 		node.isReplaced = true
 	}
 	m.syncMaps(cluster.NodeLost)
-	m.checkConvergence(wideProfile)
+	m.checkConvergence(narrowProfile)
+	m.requireToleratedDomain(placement.RackDomain)
 }
 
 func TestReinstatedShardsAreScrubbedBeforeTheirCopiesRetire(t *testing.T) {
@@ -110,7 +112,7 @@ func checkOperationDuringRackOutage(t *testing.T, operation string, removesRack 
 		m.syncMaps(cluster.NodeLost)
 	}
 	require.NotEmpty(t, m.runUntil(statemachine.Wait).Reason)
-	require.Equal(t, target, m.record.Profile)
+	require.Equal(t, options.profile, m.record.Profile, "a conversion that lowers a tolerance awaits the rack")
 	require.Equal(t, 3, statemachine.GetFaultTolerance(m.cachedMap, m.readVolumeState()))
 
 	for _, node := range lostNodes {
@@ -128,6 +130,7 @@ func checkOperationDuringRackOutage(t *testing.T, operation string, removesRack 
 		require.True(t, removesRack || isDecodable(m.listReadableChunks(0), dataSlotCount, nodes), "without %s", rack)
 	}
 	require.True(t, m.runUntil(statemachine.Wait).IsIdle())
+	require.True(t, removesRack || m.record.Profile == target)
 	require.Empty(t, m.record.Retiring)
-	require.Equal(t, !removesRack, statemachine.IsRackTolerant(m.cachedMap, &m.record.Volume))
+	require.True(t, statemachine.IsRackTolerant(m.cachedMap, &m.record.Volume))
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
@@ -98,7 +99,7 @@ var widePolicyCauses = map[string]func(*model, *cluster.Config){
 	},
 	"copy from another cohort": func(m *model, next *cluster.Config) {
 		m.record.IsNarrowed = true
-		next.Policies = map[string]cluster.Policy{cohortName: {Profile: wideProfile}, "other": {Profile: narrowProfile}}
+		next.Policies = map[string]cluster.Policy{cohortName: {Profile: wideProfile}, otherCohortName: {Profile: narrowProfile}}
 	},
 	"copy during a wave": func(m *model, next *cluster.Config) {
 		m.record.IsNarrowed = true
@@ -250,5 +251,21 @@ func TestConfirmedRackStopsAMerge(t *testing.T) {
 			m.runWithDomainTolerance(placement.RackDomain)
 			m.checkConvergence(wideProfile)
 		})
+	}
+}
+
+func TestReleaseIsRefusedIfADiskMovesDuringTheRetirement(t *testing.T) {
+	for _, domain := range sharedDomains {
+		m := newModel(t, modelOptions{basis: erasure.Nested, profile: narrowProfile, nodeCount: 15, rackCount: 1})
+		m.assignDomains(domain, 3)
+		m.convertTo(wideProfile)
+		m.runUntil(statemachine.Retire)
+		before := m.record.CloneVolume()
+		m.runThrough(statemachine.Retire)
+		require.NoError(t, statemachine.CheckRelease(m.rootMap, &before, &m.record.Volume))
+
+		m.nodes[6].Address, m.nodes[6].Rack = "host0:6", "rack0"
+		m.syncMaps(cluster.NodeDown)
+		require.ErrorIs(t, statemachine.CheckRelease(m.rootMap, &before, &m.record.Volume), errkind.Conflict)
 	}
 }

@@ -88,6 +88,8 @@ func TestDrainIsBlockedWithTheReason(t *testing.T) {
 	} {
 		m := newMoveModel(t, wideProfile, 15, 5)
 		prepare(m)
+		// The pause prevents the conversion to a profile that fits the other nodes.
+		m.changeConfig(func(next *cluster.Config) { next.Pause.IsDefault = true })
 		m.getSlotNode(0).intent = drainIntent
 		m.syncMaps(cluster.NodeDown)
 		step := m.runUntil(statemachine.Wait)

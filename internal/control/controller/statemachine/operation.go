@@ -182,7 +182,10 @@ func (d *decision) decideProgress() Step {
 		return Step{Action: Audit, Shards: restarted}
 	}
 	next := commitOperation(&d.Volume)
-	next.IsNarrowed = next.IsNarrowed || d.entersStricterCohort(next)
+	// Under a frozen policy, only IsNarrowed lets a fitted volume merge again.
+	isFitted := next.Profile != d.Profile && !d.Map.CanPlaceProfile(d.Profile) &&
+		next.Profile != d.Map.GetPolicyProfile(next.ListSlotNodes())
+	next.IsNarrowed = next.IsNarrowed || isFitted || d.entersStricterCohort(next)
 	return Step{Action: Commit, Class: operation.Class, IsMove: operation.IsMove(), Next: next}
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
@@ -34,7 +33,7 @@ func TestLateDiskReplacementDuringRackOutageKeepsRackTolerance(t *testing.T) {
 
 // F278. The failed node counts as one that may return, like those of the lost rack.
 func TestDiskReplacementAfterRackOutageKeepsRackTolerance(t *testing.T) {
-	knownbug.ExpectFailure(t, "F278", checkDiskReplacementsDuringRackOutage(t, replacedAtReturn))
+	require.NoError(t, checkDiskReplacementsDuringRackOutage(t, replacedAtReturn))
 }
 
 // checkDiskReplacementsDuringRackOutage replaces the disk of each slot in a model of its own, and returns an error if

@@ -29,6 +29,8 @@ func (m *model) runAndRestore(change func()) {
 	m.requireWait("", false)
 	if m.rootMap.Wave.IsActive() {
 		require.NoError(m.t, m.setWaveState(cluster.WaveFinished))
+		m.cachedMap = m.rootMap
+		m.requireWait("", false)
 	}
 	for _, entry := range backup.Shards {
 		m.getNode(entry.Node).files[entry.Number] = files[entry.Number]

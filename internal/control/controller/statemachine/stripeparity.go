@@ -97,3 +97,7 @@ func (d *decision) beginStripeParity(slot int) Step {
 	}
 	return Step{Action: Begin, Class: qos.ClassRepair, Next: &next}
 }
+
+func (d *decision) mayServeReads(entry metadata.Shard) bool {
+	return entry.Damage == metadata.Intact && !d.Map.Nodes[entry.Node].GetShardState().IsGone()
+}

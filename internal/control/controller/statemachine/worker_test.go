@@ -114,6 +114,7 @@ func (w *worker) swapRecord() {
 		w.phase = phaseDone
 		return
 	}
+	require.NoError(w.t, statemachine.CheckRelease(w.environment.Map, &w.record.Volume, w.next))
 	w.eventCounts[w.step.Action.String()]++
 	if w.step.IsMove {
 		w.eventCounts["move "+w.step.Action.String()]++
