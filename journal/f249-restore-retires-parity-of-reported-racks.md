@@ -9,3 +9,5 @@
 - **Test.** `TestRetiringParityStaysIfOnlyTheReportedRacksNeedIt` failed before. `TestPartialSplitParityIsRebuiltForUnconfirmedRacks` shows the limit, and is expected to fail.
 
 Closed by the stored failure domain; see `failure-domain-setting.md`.
+
+**Closed** by the rules of [fit and release](fit-and-release.md).

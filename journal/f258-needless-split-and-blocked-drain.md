@@ -13,3 +13,5 @@
 - **Tests.** `TestRestoreWithAMissingNodeDoesNotSplitAHostTolerantVolume`, `TestVolumeWithoutSplitParityIsSplitForRacksOnlyIfItsPolicyIsRackTolerant`,
   `TestDrainFinishesWhileRestoredSplitParityIsHeld` and `TestDrainRepeatsAnUndoneSplitThatNeedsTheDrainedNode` failed before.
   `TestNeverSplitVolumeReturnsToItsPolicyAfterARepair` and `TestDrainFinishesWhileRestoredSplitParityIsHeldAfterAnotherWave` show the limits, and are expected to fail. A drain whose other nodes cannot give the tolerance has no such test, because finishing it would end that tolerance.
+
+**Closed** by the rules of [fit and release](fit-and-release.md).

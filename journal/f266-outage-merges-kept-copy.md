@@ -11,3 +11,5 @@
 - **Test.** `TestDestinationIsNotMergedDuringAnOutage` failed before, for hosts and for racks. `TestDestinationRegainsToleranceOfUnconfirmedRacksAfterAnOutage` shows the limit, and is expected to fail.
 
 Closed by the stored failure domain; see `failure-domain-setting.md`.
+
+**Closed** by the rules of [fit and release](fit-and-release.md).

@@ -13,3 +13,5 @@
 **Second fix.** If the repair begins before the disk is replaced, the only free node may be in such a rack. `decideMoveToOriginalDomains` now relocates that slot during the outage, once a node has joined with which the volume survives. That copies one more slot. `TestLateDiskReplacementDuringRackOutageKeepsRackTolerance` failed before.
 
 **Open.** The exposure remains if the rack returns before that relocation, or if no move of a single slot ends it. The repair cannot avoid it: a failed node that has not been replaced cannot be told from those of the lost rack, so its shard counts as one that returns. A swap of two slots needs no free node, but has the same obstacle, and was not built. `TestDiskReplacementAfterRackOutageKeepsRackTolerance` is expected to fail.
+
+**Closed.** That test now passes, because a copy yields its node. The rest is a [limit](fit-and-release.md#limits).

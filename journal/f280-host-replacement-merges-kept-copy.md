@@ -14,3 +14,5 @@
   `TestRestoredVolumeOnOneHostIsMerged` bounds the cost.
 
 Closed by the stored failure domain; see `failure-domain-setting.md`.
+
+**Closed** by the rules of [fit and release](fit-and-release.md).

@@ -9,3 +9,5 @@
 - **Still open.** A copy that is made while a running or paused wave selects a less tolerant cohort is merged. With `BlocksMerge` it would count toward that wave and keep it from finishing, and a repeated `convert` would only join the wave.
 - **Tests.** `TestMoveBlocksAMergeByALessTolerantCohort` and `TestCopyKeepsTheHostToleranceOfACohortWithTheDefaultProfile` failed before. `TestMoveAllowsAMergeUnlessOnlyAnotherCohortIsLessTolerant` bounds the cost.
   `TestMoveBlocksAMergeDuringTheWaveOfALessTolerantCohort` is expected to fail.
+
+**Closed** by the rules of [fit and release](fit-and-release.md).

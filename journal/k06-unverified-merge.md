@@ -11,3 +11,5 @@ Four bad chunks also exceed the tolerance of 12+3, the weaker of the two codes, 
 Keeping the old parity until the next periodic scrub would cost no reads. It would delay the freed space, and the end of the wave, by up to the scrub interval of 30 days. It was not built.
 
 **Test.** `TestMergeWithoutVerificationKeepsRowWithFourBadChunks` in `test/crash` is an expected failure.
+
+**Closed.** This is a [limit](fit-and-release.md#limits).
