@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -130,7 +129,8 @@ func TestNodeWithoutPermissionForItsDirectoryIsLost(t *testing.T) {
 	c.waitUntilHealthy()
 }
 
-func TestMergeWithoutVerificationKeepsRowWithFourBadChunks(t *testing.T) {
+// Four bad chunks exceed the tolerance of 12+3. The read must fail, and return no wrong bytes.
+func TestReadFailsAfterAnUnverifiedMergeOfFourBadChunks(t *testing.T) {
 	c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
 	objects, volume, block := c.putSealedRow()
 	for _, slot := range narrowOnlySlotLosses {
@@ -138,5 +138,5 @@ func TestMergeWithoutVerificationKeepsRowWithFourBadChunks(t *testing.T) {
 		c.corruptDataBlock(volume, slot, block+1)
 	}
 	c.finishConversion(c.startConversion(wideProfile), wideProfile)
-	knownbug.ExpectFailure(t, "K6", c.s3.VerifyObjects(c.ctx, objects))
+	require.ErrorContains(t, c.s3.VerifyObjects(c.ctx, objects), "internal error")
 }
