@@ -2,7 +2,6 @@ package test
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,7 +15,7 @@ import (
 	"restripe/internal/tablet"
 )
 
-const voterWarning = "add metadata servers until there are 8"
+const voterWarning = "add metadata servers until there are 12"
 
 func hasVoterCount(status admin.Status, voterCount int) bool {
 	return status.IsHealthy && !slices.ContainsFunc(status.Tablets, func(entry admin.TabletStatus) bool {
@@ -38,36 +37,29 @@ func TestColdStartWithFiveOfEightServers(t *testing.T) {
 	require.True(t, hasVoterCount(status, 8), status.Tablets)
 	require.Equal(t, 3, status.MinFaultTolerance)
 	require.Empty(t, status.Warnings)
+	require.Contains(t, c.runAdminCommand("status"), "tolerates 1 absent metadata server; run 12")
 
 	c.restartWithout(1)
 	c.verifyObjects(objects)
 
 	absent := c.restartWithout(3)
-	remedy := "run `restripe node declare-lost " + strings.Join(absent, " ") + "`"
+	remedy := "run `restripe node declare-lost " + strings.Join(absent, " ") + " --risk-losing-writes`"
 	requireFailure(t, c.newAdminCommand("status"), remedy)
 	err := c.client.VerifyObjects(t.Context(), objects[:1])
 	require.Equal(t, 503, getStatusCode(err))
 	require.ErrorContains(t, err, remedy)
-	requireFailure(t, c.newAdminCommand("node", "declare-lost", c.metadataNames[0]), "HOST:PORT")
+	requireFailure(t, c.newAdminCommand("node", "declare-lost", "--risk-losing-writes", c.metadataNames[0]), "HOST:PORT")
 	// The command learns of the other servers from its only seed that runs.
 	c.setAdminSeeds(c.metadataNames[:4]...)
-	report := decodeJSON[admin.LossReport](t, c.runAdminCommand(append([]string{"node", "declare-lost", "--json"}, absent...)...))
+	report := decodeJSON[admin.LossReport](t, c.runAdminCommand(append([]string{"node", "declare-lost", "--risk-losing-writes", "--json"}, absent...)...))
 	require.Equal(t, c.listAddresses(c.metadataNames[3:]), report.ReachedServers)
 	require.Equal(t, []tablet.ID{0, 1}, report.RecoveringTablets)
 	objects = append(objects, c.putObjects("declared/", 1)...)
-	requireFailure(t, c.newAdminCommand("node", "declare-lost", c.nodes[c.storageNames[0]].Address), "no metadata server has the address")
+	requireFailure(t, c.newAdminCommand("node", "declare-lost", "--risk-losing-writes", c.nodes[c.storageNames[0]].Address), "no metadata server has the address")
 
 	c.startNodes(c.metadataNames[:3]...)
 	c.waitUntilUp(c.metadataNames...)
-	c.runAdminCommand("settings", "--repair-delay", "4s")
-	for _, name := range c.metadataNames {
-		waitUntil(t, name+" has stored the repair delay", func() bool {
-			content, err := os.ReadFile(filepath.Join(c.getPath(name, ""), "repair-delay.json"))
-			return err == nil && strings.Contains(string(content), ":4000000000}")
-		})
-	}
-	c.restartWithout(3)
-	c.verifyObjects(append(objects, c.putObjects("delayed/", 1)...))
+	c.verifyObjects(objects)
 }
 
 func TestColdStartWithFourOfSevenServersNeedsTheOverride(t *testing.T) {
@@ -75,7 +67,7 @@ func TestColdStartWithFourOfSevenServersNeedsTheOverride(t *testing.T) {
 	objects := c.putObjects("objects/", 1)
 	require.Contains(t, c.runAdminCommand("status"), voterWarning)
 	arguments := append([]string{"node", "declare-lost"}, c.restartWithout(3)...)
-	requireFailure(t, c.newAdminCommand(arguments...), "only --risk-losing-writes")
+	requireFailure(t, c.newAdminCommand(arguments...), "pass --risk-losing-writes")
 	c.runAdminCommand(append(arguments, "--risk-losing-writes")...)
 	c.verifyObjects(append(objects, c.putObjects("later/", 1)...))
 }

@@ -44,18 +44,18 @@ func runOutageScenarios(c *roleCluster, process dashboardProcess, checkPage func
 	c.startNodes(c.storageNames[:4]...)
 	c.runAdminCommand(append([]string{"node", "maintenance", "end", "--wait"}, c.storageNames[:3]...)...)
 
-	c.killNodes(c.waitForReplacement(1)[:4]...)
-	requireState(4, -1, "the keys of tablet 1 are unavailable", "outage.*Data unreadable", "restripe_degraded_tablets 1\n", `state="down"} 4`)
+	c.killNodes(c.waitForReplacement(1)[:6]...)
+	requireState(6, -1, "the keys of tablet 1 are unavailable", "outage.*Data unreadable", "restripe_degraded_tablets 1\n", `state="down"} 6`)
 }
 
 func TestMetricsAgreeWithStatusInOutages(t *testing.T) {
-	c := startRoleClusterWithRacks(t, 18, 3, "1h")
+	c := startRoleClusterWithRacks(t, 27, 3, "1h")
 	runOutageScenarios(c, startDashboardProcess(t, c.newAdminCommand), func(string) {})
 }
 
 func TestDashboardAgreesWithStatusInOutages(t *testing.T) {
 	chromiumPath := findChromium(t)
-	c := startRoleClusterWithRacks(t, 18, 3, "1h")
+	c := startRoleClusterWithRacks(t, 27, 3, "1h")
 	process, tab := startDashboardProcess(t, c.newAdminCommand), startBrowser(t, chromiumPath)
 	tab.runActions(chromedp.Navigate(process.baseURL + "/#token=" + process.token))
 	runOutageScenarios(c, process, func(pattern string) { tab.waitForText(pattern) })

@@ -98,20 +98,23 @@ func TestMergeFinishesWhileGatewayAddsNarrowVolumes(t *testing.T) {
 	run.verifyObjects(run.objects)
 }
 
-// The object tablet keeps its quorum and the root loses its own, so no node is marked down. In 3 racks, each has 8 voters.
+// The object tablet keeps its quorum and the root loses its own, so no node is marked down.
 func TestSilentNodesBeyondToleranceGiveServiceUnavailable(t *testing.T) {
 	run := newFaultRun(startFaultCluster(t, "--racks", "3", "--tablets", "1", "--repair-delay", "1h"), erasure.Nested, []int64{3 * mebibyte})
-	var members []string
-	waitUntil(t, "the two tablets have no member in common", func() bool {
+	var members, shared []string
+	waitUntil(t, "6 voters of the object tablet are no members of the root", func() bool {
 		tablets := run.getStatus().Tablets
-		members = tablets[1].Members
-		return len(members) == 8 && tablets[1].CurrentVoterCount == 8 &&
-			!slices.ContainsFunc(members, func(name string) bool { return slices.Contains(tablets[0].Members, name) })
+		members = slices.DeleteFunc(tablets[1].Members, func(name string) bool { return slices.Contains(tablets[0].Members, name) })
+		shared = slices.DeleteFunc(run.getStatus().Tablets[1].Members, func(name string) bool { return slices.Contains(members, name) })
+		return len(members) == 6 && len(shared) == 6 && tablets[1].CurrentVoterCount == 12
 	})
 	gateways, _ := selectGatewayLinks(run, 0)
 	client, runningNames := run.newGatewayClient("http://"+gateways[0].S3Address), []string{gateways[0].Name, run.findLeader(false).Name}
 	run.addObjects(client, "before/")
-	runningNames = append(runningNames, members[:5]...)
+	runningNames = append(runningNames, members...)
+	if !slices.ContainsFunc(shared, func(name string) bool { return slices.Contains(runningNames, name) }) {
+		runningNames = append(runningNames, shared[0])
+	}
 	silentNames := listNodeNames(run.listShuffledNodes(func(node devcluster.Node) bool { return !slices.Contains(runningNames, node.Name) }))
 	require.NoError(t, run.control.PauseNodes(silentNames...))
 	var requests sync.WaitGroup

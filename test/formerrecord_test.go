@@ -12,18 +12,18 @@ import (
 	"restripe/internal/base/knownbug"
 )
 
-// prepareSevenFormerMembers returns a stopped cluster, in which the servers former lack a change of the root's members that all storage nodes have stored.
-func prepareSevenFormerMembers(t *testing.T) (c *roleCluster, former []string) {
-	c = startRoleCluster(t, 11, "1h")
+// prepareNineFormerMembers returns a stopped cluster, in which the servers former lack a change of the root's members that all storage nodes have stored.
+func prepareNineFormerMembers(t *testing.T) (c *roleCluster, former []string) {
+	c = startRoleCluster(t, 17, "1h")
 	members := c.waitUntilUp().Tablets[0].Members
 	c.waitUntilRootFilesList(members, c.storageNames)
-	absent, stale, former := members[:3], members[3:7], members[:7]
+	absent, stale, former := members[:5], members[5:9], members[:9]
 	c.copyDisks(stale...)
 	c.killNodes(absent...)
 	c.runAdminCommand("settings", "--repair-delay", "3s")
 	c.waitForStatus("the root has replaced the absent members", func(status admin.Status) bool {
 		root := status.Tablets[0]
-		return root.CurrentVoterCount == 8 && !slices.ContainsFunc(root.Members, func(name string) bool { return slices.Contains(absent, name) })
+		return root.CurrentVoterCount == 12 && !slices.ContainsFunc(root.Members, func(name string) bool { return slices.Contains(absent, name) })
 	})
 	waitUntil(t, "the storage nodes have stored the new members", func() bool {
 		return !slices.ContainsFunc(c.storageNames, func(name string) bool {
@@ -37,16 +37,16 @@ func prepareSevenFormerMembers(t *testing.T) (c *roleCluster, former []string) {
 	return c, former
 }
 
-func TestOneRunningWitnessStopsSevenFormerMembers(t *testing.T) {
-	c, former := prepareSevenFormerMembers(t)
+func TestOneRunningWitnessStopsNineFormerMembers(t *testing.T) {
+	c, former := prepareNineFormerMembers(t)
 	c.startNodes(c.storageNames[0])
 	c.startNodes(former...)
 	c.requireNoRootLeader(former, 5*time.Second)
 }
 
-// Without a running witness, the seven see what an ordinary start of the metadata servers alone sees.
-func TestSevenFormerMembersFormNoSecondRoot(t *testing.T) {
-	c, former := prepareSevenFormerMembers(t)
+// Without a running witness, the nine see what an ordinary start of the metadata servers alone sees.
+func TestNineFormerMembersFormNoSecondRoot(t *testing.T) {
+	c, former := prepareNineFormerMembers(t)
 	c.startNodes(former...)
 	knownbug.ExpectFailure(t, "K3", waitForViolation("a former member leads a second root", func() bool { return c.hasLedRoot(former) }))
 }

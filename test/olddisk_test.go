@@ -98,11 +98,11 @@ func TestFormerMembersElectNoSecondLeader(t *testing.T) {
 	t.Parallel()
 	for tabletID, tabletName := range []string{"root", "object tablet"} {
 		t.Run(tabletName, func(t *testing.T) {
-			c := startRoleClusterWithRacks(t, 27, 3, "3s")
+			c := startRoleClusterWithRacks(t, 39, 3, "3s")
 			objects := c.putObjects("early/", 1)
 			members := c.waitForReplacement(tabletID)
 			former, retired := members[:len(members)/2+1], members[len(members)/2+1:]
-			intact, stale := former[:3], former[3:]
+			intact, stale := former[:4], former[4:]
 			c.copyDisks(stale...)
 			require.ElementsMatch(t, members, c.waitForReplacement(tabletID))
 

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
-	"restripe/internal/base/knownbug"
 	"restripe/internal/config"
 	"restripe/internal/devtools/devcluster"
 )
@@ -53,7 +52,6 @@ func TestColdStartAtNewAddressesWaitsForServersThatTheSeedsOmit(t *testing.T) {
 	moved := slices.Concat(stale, lagging)
 	c.changeSeedAddresses(moved)
 	c.startNodes(slices.Concat(moved, c.storageNames, c.gatewayNames)...)
-	// A replaced voter counts as lost after 5 s.
 	for deadline := time.Now().Add(15 * time.Second); time.Now().Before(deadline); time.Sleep(time.Second) {
 		err := c.client.VerifyObjects(t.Context(), objects[:1])
 		require.Equal(t, 503, getStatusCode(err), "%v", err)
@@ -71,7 +69,7 @@ func TestColdStartReplacesEmptiedServersThatTheSeedsOmit(t *testing.T) {
 }
 
 func checkColdStartReplacesEmptiedServers(t *testing.T, changeSeeds func(*roleCluster)) {
-	c := startRoleCluster(t, 8, "1h")
+	c := startRoleCluster(t, 10, "1h")
 	objects := c.putObjects("early/", 1)
 	c.waitUntilRootFilesList(c.metadataNames, c.metadataNames)
 	c.killAllNodes()
@@ -98,10 +96,15 @@ func TestColdStartWaitsForServersWhoseNamesAdditionalServersHave(t *testing.T) {
 		require.NoError(t, os.Rename(c.getPath(holder, ""), c.getPath(holder, ".moved")))
 	}
 	c.startNodes(c.listNames()...)
-	knownbug.ExpectFailure(t, "F193", waitForViolation("the root has lost an acknowledged setting before the repair delay", func() bool {
-		stdout, _, err := captureOutput(c.newAdminCommand("settings"))
-		return err == nil && !strings.Contains(stdout, "7h")
-	}))
+	c.requireNoRootLeader(c.metadataNames, 15*time.Second)
+	c.killNodes(holders...)
+	for _, holder := range holders {
+		require.NoError(t, os.RemoveAll(c.getPath(holder, "")))
+		require.NoError(t, os.Rename(c.getPath(holder, ".moved"), c.getPath(holder, "")))
+	}
+	c.startNodes(holders...)
+	c.waitUntilUp(holders...)
+	require.Contains(t, c.runAdminCommand("settings"), "7h")
 }
 
 // prepareRegressedMajority returns a stopped cluster, in which only holders have the root's last write.
@@ -130,7 +133,6 @@ func checkAdditionalServersReplaceNoVoter(t *testing.T, changeSeeds func(c *role
 	}
 	changeSeeds(c, moved)
 	c.startNodes(slices.Concat(moved, c.storageNames, c.gatewayNames)...)
-	// A replaced voter counts as lost after 5 s.
 	c.requireNoRootLeader(moved, 15*time.Second)
 
 	c.killAllNodes()

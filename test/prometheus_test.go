@@ -91,7 +91,7 @@ func (process prometheusProcess) waitForNoAlert(name string) {
 // startMonitoredCluster returns a cluster with one object, whose root shares no quorum with its object tablet.
 func startMonitoredCluster(t *testing.T) (*roleCluster, prometheusProcess, admin.Status) {
 	path := findPrometheus(t)
-	c := startRoleClusterWithRacks(t, 18, 3, "1h")
+	c := startRoleClusterWithRacks(t, 27, 3, "1h")
 	prometheus := startPrometheus(t, path, startDashboardProcess(t, c.newAdminCommand))
 	c.retryWhileUnavailable(func() error {
 		return c.client.PutObjects(t.Context(), workload.NewObjects("large/", []int64{12 * mebibyte}))
@@ -108,7 +108,7 @@ func TestLostTabletKeepsItsLastFiguresAndRaisesItsAlert(t *testing.T) {
 	root := healthy.Tablets[0]
 	victims := slices.DeleteFunc(slices.Clone(healthy.Tablets[1].Members), func(name string) bool {
 		return slices.Contains(root.Members, name)
-	})[:4]
+	})[:6]
 	c.killNodes(victims...)
 	prometheus.waitForAlert("RestripeTabletUnavailable")
 	prometheus.waitForAlert("RestripeOutage")

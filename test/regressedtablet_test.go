@@ -16,9 +16,9 @@ import (
 
 // The root has other servers than the object tablet, so it keeps its record of the change.
 func TestTabletThatHasLostAChangeOfMembersServesNoOldData(t *testing.T) {
-	c := startRoleClusterWithRacks(t, 18, 3, "1h")
+	c := startRoleClusterWithRacks(t, 27, 3, "1h")
 	members := c.waitForStatus("balancing has moved the object tablet off the root's servers", func(status admin.Status) bool {
-		return status.IsHealthy && len(status.Tablets[0].Members) == 8 && len(status.Tablets[1].Members) == 8 &&
+		return status.IsHealthy && len(status.Tablets[0].Members) == 12 && len(status.Tablets[1].Members) == 12 &&
 			!slices.ContainsFunc(status.Tablets[1].Members, func(name string) bool { return slices.Contains(status.Tablets[0].Members, name) })
 	}).Tablets[1].Members
 	// An empty object has no shard that garbage collection could free.

@@ -75,11 +75,11 @@ func TestRestoreEpochOfAnEarlierClusterStopsNoNode(t *testing.T) {
 }
 
 func TestMembersOfAnEarlierClusterBlockNoColdStart(t *testing.T) {
-	c := startRoleCluster(t, 9, "3s")
+	c := startRoleCluster(t, 13, "3s")
 	replaced := c.waitUntilUp().Tablets[0].Members[0]
 	c.killNodes(replaced)
 	members := c.waitForStatus("the root has replaced a member", func(status admin.Status) bool {
-		return status.Tablets[0].CurrentVoterCount == 8 && !slices.Contains(status.Tablets[0].Members, replaced)
+		return status.Tablets[0].CurrentVoterCount == 12 && !slices.Contains(status.Tablets[0].Members, replaced)
 	}).Tablets[0].Members
 	// The file of a gateway also lists witnesses, so only that of a storage node shows that the record has been sent.
 	c.waitUntilRootFilesList(c.storageNames, members)
@@ -93,9 +93,8 @@ func TestMembersOfAnEarlierClusterBlockNoColdStart(t *testing.T) {
 	c.waitUntilRegistered(c.gatewayNames...)
 }
 
-// The majority of the 19 witnesses needs all nodes that start.
 func TestColdStartFindsWitnessesAtTheirNewAddresses(t *testing.T) {
-	c := startRoleCluster(t, 8, "3s")
+	c := startRoleCluster(t, 10, "3s")
 	c.waitUntilRootFilesList(c.metadataNames, c.listNames())
 	c.killAllNodes()
 	moved := slices.Concat(c.storageNames[:2], c.gatewayNames)

@@ -42,10 +42,10 @@ func startRoleCluster(t *testing.T, metadataServerCount int, repairDelay string)
 	return startRoleClusterWithRacks(t, metadataServerCount, metadataServerCount, repairDelay)
 }
 
-// startRoleClusterWithRacks spreads the metadata servers over rackCount racks. With 3, each tablet has 8 voters however many servers there are.
+// startRoleClusterWithRacks spreads the metadata servers over rackCount racks.
 func startRoleClusterWithRacks(t *testing.T, metadataServerCount, rackCount int, repairDelay string) *roleCluster {
 	acquireClusterSlot(t)
-	ports, err := devcluster.ReservePorts(reservedPortCount)
+	ports, err := devcluster.ReservePorts(max(reservedPortCount, metadataServerCount+roleStorageNodeCount+4))
 	require.NoError(t, err)
 	t.Cleanup(ports.Close)
 	c := &roleCluster{t: t, directory: t.TempDir(), nodes: map[string]config.Server{}, processes: map[string]*exec.Cmd{}}

@@ -14,18 +14,18 @@ import (
 	"restripe/internal/config"
 )
 
-// Three members and a storage node miss a change of the root's members, and two more members return with disks from before it.
-func TestFiveFormerMembersFormNoSecondRoot(t *testing.T) {
+// Five members and a storage node miss a change of the root's members, and three more members return with disks from before it.
+func TestEightFormerMembersFormNoSecondRoot(t *testing.T) {
 	const repairDelay = 3 * time.Second
-	c := startRoleCluster(t, 11, "1h")
+	c := startRoleCluster(t, 17, "1h")
 	objects, members := c.putObjects("early/", 1), c.waitUntilUp().Tablets[0].Members
-	absent, stale := slices.Concat(members[:3], c.storageNames[:1]), members[3:5]
+	absent, stale := slices.Concat(members[:5], c.storageNames[:1]), members[5:8]
 	c.copyDisks(stale...)
 	c.killNodes(absent...)
 	c.runAdminCommand("settings", "--repair-delay", repairDelay.String())
 	newMembers := c.waitForStatus("the root has replaced the absent members", func(status admin.Status) bool {
 		root := status.Tablets[0]
-		return root.CurrentVoterCount == 8 && !slices.ContainsFunc(root.Members, func(name string) bool { return slices.Contains(absent, name) })
+		return root.CurrentVoterCount == 12 && !slices.ContainsFunc(root.Members, func(name string) bool { return slices.Contains(absent, name) })
 	}).Tablets[0].Members
 	waitUntil(t, "a storage node has stored the new members", func() bool {
 		content, _ := os.ReadFile(filepath.Join(c.getPath(c.storageNames[1], ""), "root-record"))
@@ -35,14 +35,11 @@ func TestFiveFormerMembersFormNoSecondRoot(t *testing.T) {
 	current := slices.DeleteFunc(slices.Clone(c.metadataNames), func(name string) bool { return slices.Contains(absent, name) })
 	c.killAllNodes()
 	c.revertDisks(stale...)
-	for _, name := range members[:5] {
-		require.NoError(t, os.WriteFile(filepath.Join(c.getPath(name, ""), "repair-delay.json"), []byte(`{"format_version":1,"repair_delay_ns":3000000000}`), 0o600))
-	}
 
-	c.startNodes(slices.Concat(c.storageNames, members[:5])...)
+	c.startNodes(slices.Concat(c.storageNames, members[:8])...)
 	startedAt := time.Now()
 	waitUntil(t, "three repair delays have passed", func() bool {
-		for _, name := range members[:5] {
+		for _, name := range members[:8] {
 			require.NotContains(t, c.readLog(name), "became the leader", "former member %s", name)
 		}
 		return time.Since(startedAt) > 3*repairDelay
@@ -65,7 +62,7 @@ func TestDeclaredLossNeedsNoMajorityOfWitnesses(t *testing.T) {
 	})
 	c.killAllNodes()
 	c.startNodes(c.metadataNames[3:]...)
-	c.runAdminCommand(append([]string{"node", "declare-lost"}, c.listAddresses(c.metadataNames[:3])...)...)
+	c.runAdminCommand(append([]string{"node", "declare-lost", "--risk-losing-writes"}, c.listAddresses(c.metadataNames[:3])...)...)
 }
 
 func TestColdStartAfterAllMetadataServersHaveChangedTheirAddress(t *testing.T) {

@@ -2,8 +2,6 @@ package test
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -26,13 +24,13 @@ func TestColdStartWithNineOfTwelveServersNeedsNoDelay(t *testing.T) {
 	c.verifyObjects(append(objects, c.putObjects("later/", 1)...))
 
 	absent := c.restartWithout(4)
-	requireFailure(t, c.newAdminCommand("status"), "run `restripe node declare-lost "+strings.Join(absent, " ")+"`")
-	c.runAdminCommand(append([]string{"node", "declare-lost"}, absent...)...)
+	requireFailure(t, c.newAdminCommand("status"), "run `restripe node declare-lost "+strings.Join(absent, " ")+" --risk-losing-writes`")
+	c.runAdminCommand(append([]string{"node", "declare-lost", "--risk-losing-writes"}, absent...)...)
 	c.verifyObjects(objects)
 }
 
 func TestThreeOldDisksOfTwelveAndSilentHoldersLoseNoWrite(t *testing.T) {
-	const repairDelay = 3 * time.Second
+	const silenceDuration = 12 * time.Second
 	c := startRoleCluster(t, 12, "1h")
 	members := c.waitUntilUp().Tablets[1].Members
 	quorum := len(members)/2 + 1
@@ -43,18 +41,14 @@ func TestThreeOldDisksOfTwelveAndSilentHoldersLoseNoWrite(t *testing.T) {
 	objects := append(c.putObjects("overwritten/", 2), c.putObjects("added/", 1)...)
 	c.killAllNodes()
 	c.revertDisks(stale...)
-	for _, name := range c.metadataNames {
-		content := fmt.Appendf(nil, `{"format_version":1,"repair_delay_ns":%d}`, repairDelay)
-		require.NoError(t, os.WriteFile(filepath.Join(c.getPath(name, ""), "repair-delay.json"), content, 0o600))
-	}
 
 	c.startNodes(slices.DeleteFunc(c.listNames(), func(name string) bool { return slices.Contains(holders, name) })...)
 	startedAt := time.Now()
-	waitUntil(t, "four repair delays have passed", func() bool {
+	waitUntil(t, "silenceDuration has passed", func() bool {
 		if err := c.client.VerifyObjects(t.Context(), objects); err != nil {
 			require.Equal(t, 503, getStatusCode(err), "%v", err)
 		}
-		return time.Since(startedAt) > 4*repairDelay
+		return time.Since(startedAt) > silenceDuration
 	})
 	c.startNodes(holders[0])
 	c.verifyObjects(append(objects, c.putObjects("later/", 1)...))
@@ -63,7 +57,7 @@ func TestThreeOldDisksOfTwelveAndSilentHoldersLoseNoWrite(t *testing.T) {
 func TestTwelveVotersShrinkAndGrowWithTheirServers(t *testing.T) {
 	c := startRoleClusterWithRacks(t, 12, 4, "1h")
 	objects := c.putObjects("objects/", 1)
-	for index, voterCount := range []int{11, 10, 8} {
+	for index, voterCount := range []int{11, 10, 9} {
 		c.runAdminCommand("node", "drain", "--wait", c.metadataNames[index])
 		c.waitForVoterCount(voterCount)
 	}
@@ -73,10 +67,54 @@ func TestTwelveVotersShrinkAndGrowWithTheirServers(t *testing.T) {
 	rack := []string{c.metadataNames[0], c.metadataNames[4], c.metadataNames[8]}
 	c.killNodes(rack...)
 	c.runAdminCommand("settings", "--repair-delay", "3s")
-	c.waitForVoterCount(8)
+	c.waitUntilLost(rack...)
 	objects = append(objects, c.putObjects("later/", 1)...)
 	c.startNodes(rack...)
 	c.waitForVoterCount(12)
+	c.verifyObjects(objects)
+}
+
+func (c *roleCluster) waitUntilLost(names ...string) {
+	c.t.Helper()
+	c.waitForStatus(fmt.Sprint(names, " are lost"), func(status admin.Status) bool {
+		return !slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool {
+			return slices.Contains(names, node.Name) && node.State != "lost"
+		})
+	})
+}
+
+// Only 2 disks are rolled back. All other faults are kills.
+func TestTwoOldDisksOfTwelveServersLoseNoWriteAfterARackOutage(t *testing.T) {
+	c := startRoleClusterWithRacks(t, 12, 4, "1h")
+	c.putObjects("overwritten/", 1)
+	rack := []string{c.metadataNames[0], c.metadataNames[4], c.metadataNames[8]}
+	c.killNodes(rack...)
+	c.runAdminCommand("settings", "--repair-delay", "3s")
+	c.waitUntilLost(rack...)
+	running := slices.DeleteFunc(slices.Clone(c.metadataNames), func(name string) bool { return slices.Contains(rack, name) })
+	stale, holders, lagging := running[:2], running[2:7], running[7:]
+	c.killNodes(stale...)
+	for _, name := range stale {
+		requireSuccess(t, newCommand(t, nil, "cp", "-a", c.getPath(name, ""), c.getPath(name, ".copy")))
+	}
+	c.startNodes(stale...)
+	c.putObjects("overwritten/", 2)
+	c.waitForStatus("9 of 12 voters are current", func(status admin.Status) bool {
+		return !slices.ContainsFunc(status.Tablets, func(entry admin.TabletStatus) bool {
+			return entry.CurrentVoterCount != 9 || len(entry.Members) != 12
+		})
+	})
+	c.killNodes(lagging...)
+	objects := c.putObjects("overwritten/", 3)
+	c.killAllNodes()
+	c.revertDisks(stale...)
+
+	c.startNodes(slices.Concat(rack, stale, lagging, c.storageNames, c.gatewayNames)...)
+	for deadline := time.Now().Add(12 * time.Second); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		err := c.client.VerifyObjects(t.Context(), objects)
+		require.Equal(t, 503, getStatusCode(err), "%v", err)
+	}
+	c.startNodes(holders[:2]...)
 	c.verifyObjects(objects)
 }
 

@@ -27,33 +27,27 @@ func waitForViolation(description string, isViolated func() bool) error {
 	return nil
 }
 
-// This is TestFiveFormerMembersFormNoSecondRoot, except that all storage nodes miss the change of members.
+// This is TestEightFormerMembersFormNoSecondRoot, except that all storage nodes miss the change of members.
 func TestFormerMembersFormNoSecondRootAmongUnawareWitnesses(t *testing.T) {
-	c := startRoleCluster(t, 11, "1h")
+	c := startRoleCluster(t, 17, "1h")
 	members := c.waitUntilUp().Tablets[0].Members
 	c.waitUntilRootFilesList(members, c.storageNames)
-	absent, stale := members[:3], members[3:5]
+	absent, stale := members[:5], members[5:8]
 	c.copyDisks(stale...)
 	c.killNodes(slices.Concat(absent, c.storageNames)...)
 	c.runAdminCommand("settings", "--repair-delay", "3s")
 	c.waitForStatus("the root has replaced the absent members", func(status admin.Status) bool {
 		root := status.Tablets[0]
-		return root.CurrentVoterCount == 8 && !slices.ContainsFunc(root.Members, func(name string) bool { return slices.Contains(absent, name) })
+		return root.CurrentVoterCount == 12 && !slices.ContainsFunc(root.Members, func(name string) bool { return slices.Contains(absent, name) })
 	})
 	c.killAllNodes()
 	c.revertDisks(stale...)
-	for _, name := range members[:5] {
-		require.NoError(t, os.WriteFile(filepath.Join(c.getPath(name, ""), "repair-delay.json"), []byte(`{"format_version":1,"repair_delay_ns":3000000000}`), 0o600))
-	}
 
-	c.startNodes(slices.Concat(c.storageNames, members[:5])...)
-	waitForLogLine := func(description, text string, names []string) error {
-		return waitForViolation(description, func() bool {
-			return slices.ContainsFunc(names, func(name string) bool { return strings.Contains(c.readLog(name), text) })
-		})
+	c.startNodes(slices.Concat(c.storageNames, members[:8])...)
+	c.requireNoRootLeader(members[:8], 15*time.Second)
+	for _, name := range c.storageNames {
+		require.NotContains(t, c.readLog(name), "registered with the cluster", name)
 	}
-	knownbug.ExpectFailure(t, "K3", waitForLogLine("a former member leads a second root", `became the leader of a tablet" tablet=0`, members[:5]))
-	knownbug.ExpectFailure(t, "K5", waitForLogLine("a storage node follows the second root", "registered with the cluster", c.storageNames))
 }
 
 // startFormerCluster restores a cluster without missedNodeCount storage nodes, and deletes the returned objects. Then only

@@ -32,7 +32,7 @@ type InitRequest struct {
 }
 
 // selectTabletCount derives the size of a cluster from its seeds, because the storage nodes join only after init. A cluster
-// is large if it has more dedicated metadata servers than one tablet has voters. Any other keeps the count of its settings.
+// is large if it has more dedicated metadata servers than GetBaseVoterCount. Any other keeps the count of its settings.
 func selectTabletCount(clusterConfig cluster.Config, seeds []cluster.NodeInfo) int {
 	dedicatedCount := 0
 	for _, seed := range seeds {
@@ -40,7 +40,7 @@ func selectTabletCount(clusterConfig cluster.Config, seeds []cluster.NodeInfo) i
 			dedicatedCount++
 		}
 	}
-	if dedicatedCount <= clusterConfig.GetVoterCount() {
+	if dedicatedCount <= clusterConfig.GetBaseVoterCount() {
 		return clusterConfig.Settings.TabletCount
 	}
 	return max(clusterConfig.Settings.TabletCount, min(tabletsPerServer*dedicatedCount, metadata.MaxTabletCount))

@@ -129,9 +129,5 @@ func (broadcast *lossBroadcast) addRecovery(ctx context.Context, recovery tablet
 }
 
 func (broadcast *lossBroadcast) explainOutage(err error) error {
-	err = fmt.Errorf("the declaration has reached %d servers, but %w", len(broadcast.report.ReachedServers), err)
-	if broadcast.declaration.AssumesNoOldDisk || !errors.Is(err, errkind.Unavailable) {
-		return err
-	}
-	return fmt.Errorf("%w; if all absent servers are named and a bare majority is left, such as 4 of 7, only --risk-losing-writes lets it go ahead", err)
+	return fmt.Errorf("the declaration has reached %d servers, but %w", len(broadcast.report.ReachedServers), err)
 }

@@ -35,6 +35,10 @@ type Status struct {
 	// included. It is negative if some data is unreadable. Unless IsFaultToleranceKnown, it is the last known number.
 	MinFaultTolerance            int           `json:"min_fault_tolerance"`
 	LogicalBytesByFaultTolerance map[int]int64 `json:"logical_bytes_by_fault_tolerance"`
+	// ColdStartTolerance is the number of metadata servers that can be absent when all others restart.
+	ColdStartTolerance int `json:"cold_start_tolerance"`
+	// ColdStartAdvice says which metadata servers would raise it, or is empty.
+	ColdStartAdvice string `json:"cold_start_advice,omitempty"`
 	// LogicalBytesOffPolicy is stored in a profile other than its cohorts' policy.
 	LogicalBytesOffPolicy int64 `json:"logical_bytes_off_policy"`
 	// LogicalBytesShared is in volumes with slots in several cohorts. LogicalBytesOverridden is the part that is

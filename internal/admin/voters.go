@@ -13,20 +13,51 @@ import (
 	"restripe/internal/tablet"
 )
 
+// describeColdStart says how many absent servers a cold start of voterCount voters tolerates, and asks for more if
+// a tablet can have more.
+func describeColdStart(clusterConfig cluster.Config, voterCount int) string {
+	description := "a cold start tolerates " +
+		english.Plural(tablet.GetColdStartTolerance(voterCount), "absent metadata server", "")
+	if fullCount := clusterConfig.GetFullVoterCount(); voterCount < fullCount {
+		return fmt.Sprintf("%s: add metadata servers until there are %d, with at most %d in a rack",
+			description, fullCount, clusterConfig.GetVoterRackLimit())
+	}
+	return description
+}
+
+// DescribeSeeds says how many absent servers a cold start tolerates if the seeds are all metadata servers.
+func (client *Client) DescribeSeeds(settings metadata.Settings) string {
+	clusterConfig := cluster.Config{Settings: settings}
+	return describeColdStart(clusterConfig, min(len(client.seeds), clusterConfig.GetFullVoterCount()))
+}
+
+// getColdStartTolerance returns how many metadata servers can be absent when all others restart.
+func getColdStartTolerance(clusterMap *cluster.Map) int {
+	voterCount := len(clusterMap.Tablets[metadata.RootTablet].Members)
+	for _, entry := range clusterMap.Tablets {
+		voterCount = min(voterCount, len(entry.Members)-len(entry.Learners)-max(len(entry.Joining), len(entry.Leaving)))
+	}
+	return tablet.GetColdStartTolerance(voterCount)
+}
+
 // addVoterWarning asks for more metadata servers if the tablets cannot have all their voters.
 func (status *Status) addVoterWarning(clusterMap *cluster.Map) {
-	voterCount, rackLimit := clusterMap.GetVoterCount(), clusterMap.Settings.Code.ParitySlots
-	if len(clusterMap.PlaceMembers(clusterMap.Tablets[metadata.RootTablet].Members)) < voterCount {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("add metadata servers until there are %d, with at most %d in a rack: "+
-			"with fewer, the cluster cannot start safely while %d of them are absent", voterCount, rackLimit, rackLimit))
-	}
+	status.ColdStartTolerance = getColdStartTolerance(clusterMap)
 	ample := clusterMap.PreviewNodes(cluster.ListNodeIDs(clusterMap.ListMetadataNodes()), func(node *cluster.Node) {
 		node.MetadataSpace, node.MetadataCapacityBytes = tablet.SpaceAmple, math.MaxInt64
 	})
-	fullCount := len(ample.PlaceMembers(nil))
+	voters := ample.PlaceMembers(clusterMap.Tablets[metadata.RootTablet].Members)
+	fullCount, rackLimit := len(voters), clusterMap.GetVoterRackLimit()
+	switch {
+	case fullCount < clusterMap.GetBaseVoterCount():
+		status.Warnings = append(status.Warnings, describeColdStart(clusterMap.Config, fullCount))
+	case fullCount < clusterMap.GetFullVoterCount() || clusterMap.CountLargestRack(voters) > rackLimit:
+		status.ColdStartAdvice = fmt.Sprintf("run %d with at most %d in a rack, to start without any %[2]d or one rack",
+			clusterMap.GetFullVoterCount(), rackLimit)
+	}
 	for _, entry := range clusterMap.Tablets {
-		lacksVoters := fullCount >= voterCount && len(entry.Members) < fullCount
-		if lacksVoters && len(clusterMap.PlanMembers(entry.Members)) < fullCount {
+		if fullCount > max(clusterMap.GetBaseVoterCount(), len(entry.Members)) &&
+			len(clusterMap.PlanMembers(entry.Members)) < len(ample.PlaceMembers(entry.Members)) {
 			status.Warnings = append(status.Warnings, fmt.Sprintf("some tablets cannot grow to %d voters: "+
 				"give each metadata server free space of twice its share of the metadata", fullCount))
 			break
@@ -49,7 +80,7 @@ func (status *Status) addVoterRackWarning(clusterMap *cluster.Map, memberships [
 	}
 	if status.NotRackTolerantTabletCount > 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the metadata of %s would not survive the loss of a rack: run %d metadata servers, with at most %d in a rack",
-			english.Plural(status.NotRackTolerantTabletCount, "tablet", ""), clusterMap.GetVoterCount(), clusterMap.Settings.Code.ParitySlots))
+			english.Plural(status.NotRackTolerantTabletCount, "tablet", ""), clusterMap.GetFullVoterCount(), clusterMap.GetVoterRackLimit()))
 	}
 }
 

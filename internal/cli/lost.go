@@ -11,11 +11,12 @@ import (
 	"restripe/internal/tablet"
 )
 
+const declarationRisk = "acknowledged writes can be lost if a running server has an old copy of its disk"
+
 func newDeclareLostCommand() *cobra.Command {
-	command := &cobra.Command{Use: "declare-lost ADDRESS...", Short: "Let a cluster start without metadata servers that are absent, before the repair delay"}
+	command := &cobra.Command{Use: "declare-lost ADDRESS...", Short: "Let a cluster start without metadata servers that are absent"}
 	var declaration tablet.LossDeclaration
-	command.Flags().BoolVar(&declaration.AssumesNoOldDisk, "risk-losing-writes", false,
-		"start with a bare majority, such as 4 of 7 voters; acknowledged writes are lost if one of them has an old copy of its disk")
+	isRiskAccepted := command.Flags().Bool("risk-losing-writes", false, "required: accept that "+declarationRisk)
 	isJSON := addJSONFlag(command.Flags())
 	setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) error {
 		report, err := client.DeclareLost(ctx, declaration)
@@ -27,6 +28,9 @@ func newDeclareLostCommand() *cobra.Command {
 	command.Args = func(_ *cobra.Command, addresses []string) error {
 		if len(addresses) == 0 {
 			return errors.New("declare-lost needs the HOST:PORT address of each absent server")
+		}
+		if !*isRiskAccepted {
+			return errors.New(declarationRisk + ": start the absent servers, or pass --risk-losing-writes")
 		}
 		declaration.Addresses = addresses
 		return nil

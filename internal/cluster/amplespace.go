@@ -9,7 +9,7 @@ import (
 // newAmpleSpaceFilter returns whether a server has ample space both for its present replicas and for its share of all
 // tablets at the full number of voters. The first alone holds for any empty server, which would fill up, leave, and join again.
 func (current *Map) newAmpleSpaceFilter() func(Node) bool {
-	hasCapacity := current.newCapacityFilter(current.getFullVoterCount())
+	hasCapacity := current.newCapacityFilter(current.GetFullVoterCount())
 	return func(node Node) bool { return node.MetadataSpace == tablet.SpaceAmple && hasCapacity(node) }
 }
 

@@ -32,7 +32,7 @@ func TestReplicasLeaveAFullServerOnlyIfTheOthersHaveSpace(t *testing.T) {
 			planned := planAllChanges(clusterMap, members)
 			require.Len(t, planned, len(members))
 			require.Equal(t, otherSpace.IsLow(), slices.Contains(planned, members[0]))
-			require.Equal(t, initial.countLargestRack(members), clusterMap.countLargestRack(planned))
+			require.Equal(t, initial.CountLargestRack(members), clusterMap.CountLargestRack(planned))
 		}
 	}
 }

@@ -12,17 +12,16 @@ import (
 // A full server cannot apply the deletions that would free its space, because they follow the entries that do not fit.
 // So it is removed first, while its reserve still lets it delete the replica. The next change adds another server, or
 // the same one once it has the capacity.
-func (current *Map) PlanMembers(members []topology.Peer) []topology.Peer {
+func (current *Map) PlanMembers(members []topology.Peer, learners ...topology.Peer) []topology.Peer {
 	if index := current.findRemovableFullMember(members); index >= 0 {
 		return slices.Delete(slices.Clone(members), index, index+1)
 	}
-	current = current.previewFullMembersAsLow(members)
-	placed := current.PlaceMembers(members)
+	placed := current.PlaceMembers(members, learners...)
 	if len(placed) <= len(members) || len(members) < current.getMinVoterCount() {
 		return placed
 	}
 	hasCapacity := current.newCapacityFilter(len(placed))
-	return current.placeMembers(members, func(node Node) bool {
+	return current.placeMembers(members, learners, func(node Node) bool {
 		isUnknown := node.MetadataCapacityBytes == 0
 		return node.AcceptsReplicas() && (isUnknown || hasCapacity(node))
 	})
@@ -46,18 +45,4 @@ func (current *Map) findRemovableFullMember(members []topology.Peer) int {
 		return -1
 	}
 	return fullIndex
-}
-
-// previewFullMembersAsLow returns a map under which a placement keeps the full members.
-func (current *Map) previewFullMembersAsLow(members []topology.Peer) *Map {
-	var fullIDs []topology.NodeID
-	for _, member := range members {
-		if current.Nodes[member.ID].MetadataSpace == tablet.SpaceFull {
-			fullIDs = append(fullIDs, member.ID)
-		}
-	}
-	if len(fullIDs) == 0 {
-		return current
-	}
-	return current.PreviewNodes(fullIDs, func(node *Node) { node.MetadataSpace = tablet.SpaceLow })
 }

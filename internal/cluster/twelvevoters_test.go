@@ -16,10 +16,10 @@ func newRackMapWithAmpleSpace(racks string) (*Map, []topology.Peer) {
 	return clusterMap.PreviewNodes(ListNodeIDs(clusterMap.ListMetadataNodes()), func(node *Node) { node.MetadataSpace = tablet.SpaceAmple }), peers
 }
 
-func TestTabletsGrowToTwelveVotersUnlessARackWouldHoldMoreThanThree(t *testing.T) {
+func TestTabletsGrowToTwelveVotersUnlessThatCostsRackTolerance(t *testing.T) {
 	for racks, expectedCount := range map[string]int{
 		"abcdefabcdefabcdef": 12, "abcdabcdabcd": 12, "abcabcabcddd": 12, "aaaaaaaaaaaa": 12, "abababababab": 12,
-		"abcdabcdabc": 8, "abcabcabcabcabcabc": 8, "abcdabcdabcabc": 8, "aaabbbcaaabbb": 7,
+		"abcdabcdabc": 11, "abcabcabcabcabcabc": 12, "abcdabcdabcabc": 12, "aaabbbcaaabbb": 11,
 	} {
 		clusterMap, peers := newRackMapWithAmpleSpace(racks)
 		placed := clusterMap.PlaceMembers(peers[:8])
@@ -30,39 +30,58 @@ func TestTabletsGrowToTwelveVotersUnlessARackWouldHoldMoreThanThree(t *testing.T
 }
 
 func TestFullVoterCountFollowsTheParityCount(t *testing.T) {
-	for parityCount, expectedCount := range map[int]int{1: 4, 2: 12, 3: 12, 4: 16} {
+	for parityCount, expectedCount := range map[int]int{1: 12, 2: 12, 3: 12, 4: 16} {
 		clusterMap, _ := newRackMapWithAmpleSpace(strings.Repeat("abcdef", 3))
 		clusterMap.Settings.Code.ParitySlots = parityCount
 		require.Len(t, clusterMap.PlaceNewTablet(1), expectedCount, "%d parities", parityCount)
 	}
 }
 
-func TestTwelveVotersShrinkWithTheirServers(t *testing.T) {
-	for name, change := range map[string]func(*Node){
-		"lost": func(node *Node) { node.State = NodeLost }, "draining": NewDrainChange(false), "full": func(node *Node) { node.MetadataSpace = tablet.SpaceFull },
+func TestOnlyAnOperatorShrinksTwelveVoters(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		change    func(*Node)
+		isDropped bool
+	}{
+		"down":     {func(node *Node) { node.State = NodeDown }, false},
+		"lost":     {func(node *Node) { node.State = NodeLost }, false},
+		"full":     {func(node *Node) { node.MetadataSpace = tablet.SpaceFull }, false},
+		"draining": {NewDrainChange(false), true},
+		"removed":  {func(node *Node) { node.State, node.Intent.IsRemoved = NodeReplaced, true }, true},
 	} {
 		clusterMap, peers := newRackMapWithAmpleSpace("abcdabcdabcd")
-		members := peers
-		for index, expectedCount := range []int{11, 10, 8} {
-			clusterMap = clusterMap.PreviewNodes([]topology.NodeID{peers[index].ID}, change)
+		members, expected := peers, peers
+		for _, peer := range peers[:3] {
+			clusterMap = clusterMap.PreviewNodes([]topology.NodeID{peer.ID}, testCase.change)
 			members = clusterMap.PlaceMembers(members)
-			require.Len(t, members, expectedCount, name)
-			require.Subset(t, peers[index+1:], members, name)
+			if testCase.isDropped {
+				expected = expected[1:]
+			}
+			require.ElementsMatch(t, expected, members, name)
 		}
 	}
 }
 
-func TestShrinkingTabletGivesUpAVoterThatIsDown(t *testing.T) {
+func TestVotersOfALostRackAreReplacedAndReturn(t *testing.T) {
+	intactMap, peers := newRackMapWithAmpleSpace("abcdabcdabcdbcd")
+	outageMap := intactMap.PreviewNodes([]topology.NodeID{1, 5, 9}, func(node *Node) { node.State = NodeLost })
+	members := outageMap.PlaceMembers(peers[:12])
+	require.Len(t, members, 12)
+	require.Subset(t, members, peers[12:])
+	require.ElementsMatch(t, members, outageMap.PlaceMembers(peers[:12], peers[12:]...))
+	require.Equal(t, 3, intactMap.CountLargestRack(intactMap.PlaceMembers(members)))
+}
+
+func TestShrinkingTabletKeepsAVoterThatIsDown(t *testing.T) {
 	clusterMap, peers := newRackMapWithAmpleSpace("abcdabcdabcd")
 	clusterMap = clusterMap.PreviewNodes([]topology.NodeID{1}, func(node *Node) { node.State = NodeDown })
 	require.ElementsMatch(t, peers, clusterMap.PlaceMembers(peers))
-	require.ElementsMatch(t, peers[1:9], clusterMap.PreviewNodes([]topology.NodeID{10, 11, 12}, NewDrainChange(false)).PlaceMembers(peers))
+	require.ElementsMatch(t, peers[:9], clusterMap.PreviewNodes([]topology.NodeID{10, 11, 12}, NewDrainChange(false)).PlaceMembers(peers))
 }
 
 func TestTabletDoesNotGrowOntoAServerWithoutAmpleSpace(t *testing.T) {
 	clusterMap, peers := newRackMapWithAmpleSpace("abcdabcdabcd")
 	clusterMap = clusterMap.PreviewNodes([]topology.NodeID{12}, func(node *Node) { node.MetadataSpace = tablet.SpaceSufficient })
-	require.ElementsMatch(t, peers[:8], clusterMap.PlaceMembers(peers[:8]))
+	require.ElementsMatch(t, peers[:11], clusterMap.PlaceMembers(peers[:8]))
 	require.ElementsMatch(t, peers[:11], clusterMap.PlaceMembers(peers[:11]))
 	require.ElementsMatch(t, peers, clusterMap.PlaceMembers(peers))
 }
@@ -71,7 +90,7 @@ func TestTabletDoesNotGrowOntoAServerWithoutAmpleSpace(t *testing.T) {
 func TestTabletDoesNotGrowOntoAnEmptyServerThatIsTooSmall(t *testing.T) {
 	const tabletBytes = 1 << 30
 	for _, voterCount := range []int{8, 11} {
-		for capacityBytes, expectedCount := range map[int64]int{tabletBytes / 2: voterCount, 2 * tabletBytes: 12} {
+		for capacityBytes, expectedCount := range map[int64]int{tabletBytes / 2: 11, 2 * tabletBytes: 12} {
 			clusterMap, peers := newRackMapWithAmpleSpace("abcdabcdabcd")
 			clusterMap = clusterMap.ApplyDelta(Delta{Tablets: []Tablet{{Members: peers[:voterCount]}}})
 			clusterMap = clusterMap.PreviewNodes(ListNodeIDs(clusterMap.ListMetadataNodes()), func(node *Node) {
@@ -85,11 +104,6 @@ func TestTabletDoesNotGrowOntoAnEmptyServerThatIsTooSmall(t *testing.T) {
 			require.Len(t, clusterMap.PlaceMembers(peers[:voterCount]), expectedCount, "capacity of %d bytes", capacityBytes)
 		}
 	}
-}
-
-func TestLostRackOfThreeCausesNoGrowth(t *testing.T) {
-	clusterMap, peers := newRackMapWithAmpleSpace("ccababababababab")
-	require.Len(t, clusterMap.PreviewNodes([]topology.NodeID{1, 2}, func(node *Node) { node.State = NodeLost }).PlaceMembers(peers[:8]), 8)
 }
 
 func TestVoterPlacementSettlesAfterRandomChanges(t *testing.T) {
@@ -111,14 +125,15 @@ func TestVoterPlacementSettlesAfterRandomChanges(t *testing.T) {
 		clusterMap, members := intactMap, initial
 		for range 20 {
 			clusterMap = clusterMap.PreviewNodes([]topology.NodeID{peers[random.IntN(len(peers))].ID}, changes[random.IntN(len(changes))])
+			previousCount := len(members)
 			members = clusterMap.PlaceMembers(members)
-			require.Contains(t, []int{7, 8, 10, 11, 12}, len(members), "seed %d", seed)
+			targetCount := clusterMap.getTargetVoterCount(clusterMap.ListMetadataNodes())
+			require.GreaterOrEqual(t, len(members), max(7, min(previousCount, targetCount)), "seed %d", seed)
+			require.LessOrEqual(t, len(members), 12, "seed %d", seed)
 			require.ElementsMatch(t, members, clusterMap.PlaceMembers(members), "seed %d", seed)
-			if len(members) > 8 {
-				require.Len(t, initial, 12, "seed %d", seed)
-				require.Equal(t, intactMap.SurvivesRackLoss(initial), clusterMap.SurvivesRackLoss(members), "seed %d", seed)
-			}
 		}
-		require.Len(t, intactMap.PlaceMembers(members), len(initial), "seed %d", seed)
+		members = intactMap.PlaceMembers(members)
+		require.Len(t, members, len(initial), "seed %d", seed)
+		require.Equal(t, intactMap.SurvivesRackLoss(initial), intactMap.SurvivesRackLoss(members), "seed %d", seed)
 	}
 }

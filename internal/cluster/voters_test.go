@@ -34,15 +34,14 @@ func TestEighthVoterIsAddedUnlessItCostsRackTolerance(t *testing.T) {
 	}
 }
 
-func TestOnlySevenVotersAreKeptWithoutReplacements(t *testing.T) {
+func TestLostVotersAreKeptWithoutReplacements(t *testing.T) {
 	clusterMap, peers := newRackMap("abcdefgh")
 	loseNode := func(node *Node) { node.State = NodeLost }
-	require.ElementsMatch(t, peers[1:], clusterMap.PreviewNodes([]topology.NodeID{1}, loseNode).PlaceMembers(peers))
+	require.ElementsMatch(t, peers, clusterMap.PreviewNodes([]topology.NodeID{1}, loseNode).PlaceMembers(peers))
 	require.ElementsMatch(t, peers[1:], clusterMap.PreviewNodes([]topology.NodeID{1}, NewDrainChange(false)).PlaceMembers(peers))
 	require.ElementsMatch(t, peers, clusterMap.PreviewNodes([]topology.NodeID{1}, func(node *Node) { node.State = NodeDown }).PlaceMembers(peers))
 	placed := clusterMap.PreviewNodes([]topology.NodeID{1, 2, 3}, loseNode).PlaceMembers(peers)
-	require.Len(t, placed, 7)
-	require.Subset(t, placed, peers[3:])
+	require.ElementsMatch(t, peers, placed)
 }
 
 func TestReplicaMoveEndsWhenItsTargetHasBecomeTheEighthVoter(t *testing.T) {

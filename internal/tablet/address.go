@@ -24,26 +24,12 @@ func (host *Host) handleDialError(peer, dialed topology.Peer, err error) {
 	if !errors.Is(err, rpc.ErrNotDelivered) {
 		return
 	}
-	addresses, isReplaced := host.options.ListAddresses(peer.ID)
-	addresses = append(addresses, peer.Address)
+	addresses := append(host.options.ListAddresses(peer.ID), peer.Address)
 	slices.Sort(addresses)
 	addresses = slices.Compact(addresses)
 	if next := addresses[(slices.Index(addresses, dialed.Address)+1)%len(addresses)]; next == peer.Address {
 		host.redirections.Delete(peer)
 	} else {
 		host.redirections.Store(peer, next)
-	}
-	if len(addresses) > 1 || !isReplaced {
-		return
-	}
-	for _, d := range host.listDrivers() {
-		// The configuration can lack a server that has joined since. If this host has moved, it is newer than the membership.
-		status := d.status.Load()
-		hasMoved := slices.ContainsFunc(status.Membership.Peers, func(member topology.Peer) bool {
-			return member.ID == host.options.Self.ID && member != host.options.Self
-		})
-		if !status.IsRecovered && (errors.Is(err, rpc.ErrWrongNode) || hasMoved) {
-			d.offerAction(func() { d.replica.ReportReplaced(peer.ID) })
-		}
 	}
 }

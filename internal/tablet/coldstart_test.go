@@ -3,14 +3,23 @@ package tablet
 import (
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/topology"
 )
 
-func getShortRepairDelay() time.Duration { return 2 * time.Second }
+// declareLost sends each of running a declaration that names lost.
+func (c *testCluster) declareLost(running, lost []*testNode) {
+	var declaration LossDeclaration
+	for _, node := range lost {
+		declaration.Addresses = append(declaration.Addresses, node.peer.Address)
+	}
+	for _, node := range running {
+		_, err := DeclareLost(c.t.Context(), c.client, node.peer, declaration)
+		require.NoError(c.t, err)
+	}
+}
 
 func TestOutageNamesTheVotersThatARecoveryAwaits(t *testing.T) {
 	states := []probeState{refusingMember, pausedMember, answeringMember, answeringMember, answeringMember, answeringMember, answeringMember}
@@ -18,7 +27,7 @@ func TestOutageNamesTheVotersThatARecoveryAwaits(t *testing.T) {
 	states[4].absentVoters = []topology.Peer{{ID: 2, Address: "b:1"}, {ID: 1, Address: "a:1"}, {ID: 3, Address: "c:1"}}
 	r := newProbedRoute(states...)
 	require.InDelta(t, noQuorumTimeout, measureOutageDelay(r), float64(probeInterval))
-	require.Contains(t, r.outage.cause, "`restripe node declare-lost a:1 b:1`")
+	require.Contains(t, r.outage.cause, "`restripe node declare-lost a:1 b:1 --risk-losing-writes`")
 }
 
 func TestRouterFindsTheLeaderThroughAFormerMember(t *testing.T) {

@@ -1,15 +1,12 @@
 package tablet
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"restripe/internal/base/topology"
 )
 
-func TestColdStartDoesNotWaitForServersThatRunWithEmptyDisks(t *testing.T) {
+func TestColdStartWithServersThatRunWithEmptyDisks(t *testing.T) {
 	t.Parallel()
 	for name, changeNode := range map[string]func(*testCluster, *testNode){
 		"new node IDs":       func(_ *testCluster, node *testNode) { node.peer.ID += 100 },
@@ -21,14 +18,17 @@ func TestColdStartDoesNotWaitForServersThatRunWithEmptyDisks(t *testing.T) {
 			c.incrementRange("key", 1, 1)
 			c.waitForCurrentMembers()
 			c.crashNodes(c.nodes...)
-			emptiedIDs := []topology.NodeID{c.nodes[6].peer.ID, c.nodes[7].peer.ID}
-			c.options.ListAddresses = func(id topology.NodeID) ([]string, bool) { return nil, slices.Contains(emptiedIDs, id) }
+			formerID := c.nodes[7].peer.ID
 			for index, node := range c.nodes {
 				if index >= 6 {
 					node.disk = vfs.NewCrashableMem()
 					changeNode(c, node)
 				}
 				c.startNode(node)
+			}
+			// Another node at a voter's address shows nothing about that voter's disk.
+			if c.nodes[7].peer.ID != formerID {
+				c.declareLost(c.nodes[:6], c.nodes[6:])
 			}
 			c.waitForLeader()
 			c.incrementRange("key", 2, 2)

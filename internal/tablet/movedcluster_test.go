@@ -24,11 +24,11 @@ func TestColdStartAtNewAddressesDoesNotWaitForEmptiedServers(t *testing.T) {
 		node.endpoint = rpctest.StartEndpoint(t, c.credentials, topology.Peer{ID: node.peer.ID, Address: newLoopbackAddress()})
 		node.peer, seeds = node.endpoint.Peer, append(seeds, node.endpoint.Peer)
 	}
-	c.options.ListAddresses = func(id topology.NodeID) ([]string, bool) {
+	c.options.ListAddresses = func(id topology.NodeID) []string {
 		if index := slices.IndexFunc(seeds, func(seed topology.Peer) bool { return seed.ID == id }); index >= 0 {
-			return []string{seeds[index].Address}, false
+			return []string{seeds[index].Address}
 		}
-		return nil, true
+		return nil
 	}
 	for _, node := range c.nodes {
 		c.startHost(node)

@@ -70,7 +70,8 @@ func (r *route) assessOutage() {
 		o.cause = fmt.Sprintf("only %d of its %d members answer, which is not a quorum (no answer from %s)",
 			len(answering), memberCount, r.joinAbsentAddresses(answering))
 	case isRecovering && o.recoveryDuration > noQuorumTimeout:
-		o.cause = fmt.Sprintf("%d of its %d members answer, and wait for %s to rule out an old disk: start those servers, or run `restripe node declare-lost %s`",
+		o.cause = fmt.Sprintf("%d of its %d members answer, and wait for %s to rule out an old disk: "+
+			"start those servers, or run `restripe node declare-lost %s --risk-losing-writes`",
 			len(answering), memberCount, strings.Join(awaited, ", "), strings.Join(awaited, " "))
 	case o.electionDuration > noElectionTimeout:
 		o.cause = fmt.Sprintf("%d of its %d members answer, but they have elected none in %v", len(answering), memberCount, noElectionTimeout)

@@ -3,7 +3,6 @@ package tablet
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
@@ -11,15 +10,12 @@ import (
 	"restripe/internal/tablet/replica"
 )
 
-// DefaultRepairDelay applies to a host without HostOptions.GetRepairDelay.
-const DefaultRepairDelay = 15 * time.Minute
-
 const declareLostMethod rpc.Method[declareLostRequest, []PendingRecovery] = "tablet.declareLost"
 
 // Membership is a committed Raft configuration with addresses.
 type Membership = replica.Membership
 
-// LossDeclaration is an operator's statement that servers will not return soon.
+// LossDeclaration is an operator's statement that a recovery may go ahead without the disks of some servers.
 type LossDeclaration = replica.LossDeclaration
 
 type declareLostRequest struct {
@@ -34,15 +30,12 @@ type PendingRecovery struct {
 	Members      []topology.Peer `cbor:"3,keyasint"`
 }
 
-// GetFaultTolerance returns the number of faulty voters with which a tablet of voterCount voters keeps its writes and starts without an operator.
-func GetFaultTolerance(voterCount int) int { return replica.GetFaultTolerance(voterCount) }
+// GetColdStartTolerance returns how many of a tablet's voterCount voters can be absent when all others restart.
+func GetColdStartTolerance(voterCount int) int { return replica.GetColdStartTolerance(voterCount) }
 
 func (options *HostOptions) setRecoveryDefaults() {
-	if options.GetRepairDelay == nil {
-		options.GetRepairDelay = func() time.Duration { return DefaultRepairDelay }
-	}
 	if options.ListAddresses == nil {
-		options.ListAddresses = func(topology.NodeID) ([]string, bool) { return nil, false }
+		options.ListAddresses = func(topology.NodeID) []string { return nil }
 	}
 	if options.IsRecordPending == nil {
 		options.IsRecordPending = func(ID) bool { return false }

@@ -55,13 +55,14 @@ func TestWritesSurviveThreeLeaderCrashes(t *testing.T) {
 
 func TestColdStartOfFiveAfterPowerLoss(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 8, 8, HostOptions{GetRepairDelay: getShortRepairDelay})
+	c := startCluster(t, 8, 8, HostOptions{})
 	c.waitForCurrentMembers()
 	c.incrementRange("key", 1, 20)
 	c.crashNodes(c.nodes...)
 	for _, node := range c.nodes[3:] {
 		c.startNode(node)
 	}
+	c.declareLost(c.nodes[3:], c.nodes[:3])
 	c.waitForLeader()
 	c.requireCall(incrementMethod, "key", 21)
 }
@@ -240,15 +241,15 @@ func TestCancelledChangeLeavesALearnerThatTheNextOneDrops(t *testing.T) {
 
 func TestLateMemberCatchesUpWithoutBootstrap(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 8, 1, HostOptions{GetRepairDelay: getShortRepairDelay})
-	c.crashNodes(c.nodes[5:]...)
+	c := startCluster(t, 12, 1, HostOptions{})
+	c.crashNodes(c.nodes[9:]...)
 	require.NoError(t, Bootstrap(t.Context(), c.client, 8, c.peers))
 	waitUntil(t, "the tablet has a leader", func() bool {
-		return slices.ContainsFunc(c.nodes[:5], func(node *testNode) bool { return node.host.GetLeader(8) != nil })
+		return slices.ContainsFunc(c.nodes[:9], func(node *testNode) bool { return node.host.GetLeader(8) != nil })
 	})
-	c.startNode(c.nodes[5])
+	c.startNode(c.nodes[9])
 	waitUntil(t, "the late member recovers", func() bool {
-		d := c.nodes[5].host.getDriver(8)
+		d := c.nodes[9].host.getDriver(8)
 		return d != nil && d.status.Load().IsRecovered
 	})
 }

@@ -158,6 +158,11 @@ func printSummary(table io.Writer, status *admin.Status) {
 		fmt.Fprintf(table, "Quarantined:\t%s that the backup of %s does not list\n", FormatBytes(quarantine.StoredBytes), quarantine.BackupTime.Format(time.RFC3339))
 	}
 	fmt.Fprintf(table, "Metadata:\t%s\n", FormatBytes(status.MetadataBytes))
+	coldStart := english.Plural(status.ColdStartTolerance, "absent metadata server", "")
+	if status.ColdStartAdvice != "" {
+		coldStart += "; " + status.ColdStartAdvice
+	}
+	fmt.Fprintf(table, "Cold start:\ttolerates %s\n", coldStart)
 	fmt.Fprintf(table, "Fault tolerance:\t%s\n", formatFaultTolerance(status))
 	for _, tolerance := range slices.Sorted(maps.Keys(status.LogicalBytesByFaultTolerance)) {
 		fmt.Fprintf(table, "  at tolerance %d:\t%s\n", tolerance, FormatBytes(status.LogicalBytesByFaultTolerance[tolerance]))

@@ -41,7 +41,7 @@ func (membership Membership) ListVoterSets(clusterMap *cluster.Map) [][]tablet.M
 	outgoing := slices.DeleteFunc(slices.Clone(membership.Members), func(member tablet.Member) bool { return !member.IsVoter || member.IsJoining })
 	incoming := slices.DeleteFunc(slices.Clone(membership.Members), func(member tablet.Member) bool { return !member.IsVoter || member.IsLeaving })
 	var desired []tablet.Member
-	for _, peer := range clusterMap.PlanMembers(listPreferredMembers(membership.Members, clusterMap, clusterMap.Tablets[membership.Tablet].Move)) {
+	for _, peer := range listDesiredVoters(membership.Members, clusterMap, clusterMap.Tablets[membership.Tablet].Move) {
 		member := tablet.Member{Peer: peer}
 		if index := slices.IndexFunc(membership.Members, func(member tablet.Member) bool { return member.Peer.ID == peer.ID }); index >= 0 {
 			member = membership.Members[index]
@@ -81,7 +81,7 @@ func (service *Service) reconcileMembers(ctx context.Context, leader *tablet.Lea
 			members, hasLearner = append(members, member.Peer), hasLearner || !member.IsVoter
 		}
 		members = slices.Compact(cluster.SortPeers(members))
-		desired := cluster.SortPeers(clusterMap.PlanMembers(listPreferredMembers(leader.ListMembers(), clusterMap, move)))
+		desired := cluster.SortPeers(listDesiredVoters(leader.ListMembers(), clusterMap, move))
 		if err := lineage.extendLineage(ctx, members, desired); err != nil {
 			return err
 		}
@@ -108,28 +108,27 @@ func listSuccessors(leader *tablet.Leader, clusterMap *cluster.Map, move cluster
 	})
 }
 
-// listPreferredMembers returns the voters after move, and then the learners that can catch up, so that a catch-up is not
-// started over.
-func listPreferredMembers(current []tablet.Member, clusterMap *cluster.Map, move cluster.ReplicaMove) (members []topology.Peer) {
+// listDesiredVoters prefers the voters after move, and then the learners that can catch up, so that a catch-up is not
+// started over. Every leader completes a joint change, so only its incoming voters count.
+func listDesiredVoters(current []tablet.Member, clusterMap *cluster.Map, move cluster.ReplicaMove) []topology.Peer {
 	var voters, learners []topology.Peer
 	canCatchUp := func(node cluster.Node) bool {
 		return node.State == cluster.NodeUp && node.MetadataSpace != tablet.SpaceFull
 	}
 	for _, member := range current {
-		if member.IsVoter {
+		switch {
+		case member.IsLeaving:
+		case member.IsVoter:
 			voters = append(voters, member.Peer)
-		} else if canCatchUp(clusterMap.Nodes[member.Peer.ID]) {
+		case canCatchUp(clusterMap.Nodes[member.Peer.ID]):
 			learners = append(learners, member.Peer)
 		}
 	}
 	index := slices.IndexFunc(voters, func(voter topology.Peer) bool { return voter.ID == move.From })
-	if target := clusterMap.Nodes[move.To]; index >= 0 && canCatchUp(target) {
+	isTarget := func(member topology.Peer) bool { return member.ID == move.To }
+	if target := clusterMap.Nodes[move.To]; index >= 0 && canCatchUp(target) && !slices.ContainsFunc(voters, isTarget) {
 		voters[index] = target.GetPeer()
+		learners = slices.DeleteFunc(learners, isTarget)
 	}
-	for _, peer := range slices.Concat(voters, learners) {
-		if !slices.Contains(members, peer) {
-			members = append(members, peer)
-		}
-	}
-	return members
+	return clusterMap.PlanMembers(voters, learners...)
 }

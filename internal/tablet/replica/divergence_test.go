@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The override lets 4 of 7 voters start although one has an old disk. They commit other entries than the 3 holders, which
+// A declaration lets 4 of 7 voters start although one has an old disk. They commit other entries than the 3 holders, which
 // then return. The new leader's log is shorter than theirs, longer, or already truncated.
 func TestReplicaWithConflictingCommitsStopsAndKeepsItsData(t *testing.T) {
 	for name, testCase := range map[string]struct {
@@ -33,7 +33,7 @@ func TestReplicaWithConflictingCommitsStopsAndKeepsItsData(t *testing.T) {
 			s.runFor(time.Second)
 			s.startNodes(others)
 			s.runFor(time.Second)
-			s.declareLost(holders, true)
+			s.declareLost(holders)
 			leader := s.waitForLeader(4, 5, 6, 7)
 			for range testCase.writeCount {
 				s.requireWrite(leader)

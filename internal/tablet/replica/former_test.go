@@ -55,20 +55,20 @@ func TestFormerMembersWithOneOldDiskElectNoLeader(t *testing.T) {
 			returning = slices.Concat(returning, retired[:min(seed%3, 1)])
 			s.isolateGroup(listNodeIDs(returning)...)
 			s.startNodes(returning)
-			s.requireNoLeader(3*s.repairDelay, returning)
+			s.requireNoLeader(3*longSilence, returning)
 			return 0
 		})
 	}
 }
 
-// The former members are a majority of their membership. They read the record only after two repair delays, at different times.
+// The former members are a majority of their membership. They read the record late, at different times.
 func TestFormerMembersWithSeveralOldDisksWaitForTheRecord(t *testing.T) {
 	for _, voterCount := range []int{8, 7} {
 		runSeeds(t, fmt.Sprint(voterCount, " voters"), func(t *testing.T, seed uint64) time.Duration {
 			s, returning, retired, recorded := replaceAllMembers(t, seed, voterCount, 2+int(seed%2))
 			readTimes := map[*simulatedNode]time.Duration{}
 			for _, node := range returning {
-				readTimes[node] = s.now + 2*s.repairDelay + s.drawDuration(2*s.repairDelay)
+				readTimes[node] = s.now + 2*longSilence + s.drawDuration(2*longSilence)
 			}
 			s.getRecordedMembership = func(node *simulatedNode) (Membership, bool) {
 				if s.now < readTimes[node] {
@@ -77,8 +77,8 @@ func TestFormerMembersWithSeveralOldDisksWaitForTheRecord(t *testing.T) {
 				return recorded, true
 			}
 			s.startNodes(returning)
-			s.declareLost(retired, true)
-			s.requireNoLeader(5*s.repairDelay, returning)
+			s.declareLost(retired)
+			s.requireNoLeader(5*longSilence, returning)
 			for _, node := range returning {
 				require.Nil(t, node.replica, "%s keeps its replica", node.peer.Address)
 			}
@@ -103,7 +103,7 @@ func TestSevenFormerMembersWaitForAPendingRecord(t *testing.T) {
 		s.startNodes(returning)
 		s.requireNoLeader(3*time.Second, returning)
 		s.isRecordPending = nil
-		s.requireNoLeader(3*s.repairDelay, returning)
+		s.requireNoLeader(3*longSilence, returning)
 		return 0
 	})
 }
@@ -115,8 +115,8 @@ func TestRecordThatLagsAChangeElectsNoFormerMember(t *testing.T) {
 		first := Membership{Term: 1, Index: 1, Peers: s.members, Voters: listIDs(s.members)}
 		s.getRecordedMembership = func(*simulatedNode) (Membership, bool) { return first, true }
 		s.startNodes(returning)
-		s.declareLost(retired, false)
-		s.requireNoLeader(3*s.repairDelay, returning)
+		s.declareLost(retired)
+		s.requireNoLeader(3*longSilence, returning)
 		s.requireNextWrite(time.Second)
 		return 0
 	})
