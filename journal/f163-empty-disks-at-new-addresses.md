@@ -9,3 +9,5 @@
 - **Rejected.** Dropping that proviso. Older nodes' seeds may lack a newer server, which would then count as lost after 5 s of a slow boot.
 - **Cost.** Until there is a leader, errors still name the former addresses.
 - **Test.** `TestColdStartAtNewAddressesDoesNotWaitForEmptiedServers`.
+
+Now a limit of fewer than 12 servers: see the [fixed recovery quorum](fixed-recovery-quorum.md).

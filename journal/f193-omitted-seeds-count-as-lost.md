@@ -16,3 +16,5 @@
   Waiting for both would only postpone the loss to the repair delay, as K2. `TestColdStartWaitsForServersWhoseNamesAdditionalServersHave` is expected to fail.
 - **Tests.** `TestColdStartAtNewAddressesWaitsForServersThatTheSeedsOmit`, `TestColdStartWithAdditionalSeedsWaitsForServersThatTheSeedsOmit` and `TestColdStartWaitsForServersWhoseAddressesAdditionalServersHave`.
   `TestColdStartAtNewAddressesReplacesEmptiedServers` and `TestColdStartReplacesEmptiedServersThatTheSeedsOmit` cover F163 and F70 with unchanged names.
+
+Closed: see the [fixed recovery quorum](fixed-recovery-quorum.md).

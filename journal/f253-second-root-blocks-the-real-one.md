@@ -17,3 +17,5 @@
   No fix of the second cause was built: ignoring such a record in those polls would also let a second root with a long log ignore the real record.
 - **The fix of K3 stays,** because it prevents a loss, whereas this is a refusal that needs a second root first.
 - **Test.** `TestRestartedSecondRootLeavesNoRecordThatStopsTheRealOne` shows the first cause, and is expected to fail. `TestGatewayAsOnlyWitnessStopsAFormerSoleVoter` guards against the second attempt.
+
+Narrowed: see the [fixed recovery quorum](fixed-recovery-quorum.md).

@@ -15,3 +15,5 @@ In general a write reaches W of n voters and a recovery hears Q, and r old disks
 | Witnesses, as for [K3](k03-second-root.md) | They would have to store the index of every write before its acknowledgement, which makes them voters |
 
 With 8 voters, the repair delay stays as the compromise: holders that return within it keep the write.
+
+Closed for up to 3 old disks: see the [fixed recovery quorum](fixed-recovery-quorum.md).

@@ -11,3 +11,5 @@ The runs differ only in the writes that were acknowledged between the copy and t
 The first refuses writes for a whole snapshot transfer although enough nodes are reachable, which the brief forbids. The second makes that node a voter. With the first, a copy from just before the change still loses writes if the group stops before it begins.
 The copies also have to pass recovery, so the case needs two or more old disks beside silent holders: it is [K2](k02-old-disks-and-silent-voters.md) during a change, and exceeds the fault limit.
 `TestRootRefusesDisksThatWereCopiedDuringAChangeOfMembers` is expected to fail.
+
+Now a limit that needs more than 3 old disks: see the [fixed recovery quorum](fixed-recovery-quorum.md).

@@ -9,3 +9,5 @@ The proof there covers the node too: it has the same files and gets the same cal
 In `TestFiveFormerMembersFormNoSecondRoot`, one storage node misses the change and starts beside the former members. It then accepts the real root's `gc`.
 
 `TestFormerMembersFormNoSecondRootAmongUnawareWitnesses` shows that a node still follows such a root, and is expected to fail.
+
+Narrowed: see the [fixed recovery quorum](fixed-recovery-quorum.md).

@@ -6,3 +6,5 @@ The wait is what protects acknowledged writes from two or three old disks whose 
 [K2](k02-old-disks-and-silent-voters.md) has the argument and the options. A short timeout would turn a refusal, which `restripe node declare-lost` ends, into a loss.
 
 Servers that run with an empty disk [no longer count as absent](f70-cold-start-with-empty-disks.md).
+
+Now a limit of fewer than 12 servers: see the [fixed recovery quorum](fixed-recovery-quorum.md).

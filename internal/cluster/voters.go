@@ -53,7 +53,7 @@ func (current *Map) getTargetVoterCount(servers []Node) int {
 // PlaceMembers returns the voters that a tablet should have. It prefers its voters, and then its learners.
 //
 // A voter that is gone is replaced, and stays while no server can replace it. Only a voter that an operator has retired
-// leaves without a replacement, and only if 2r+1 voters remain. A draining voter also stays as long as a gone one does.
+// leaves without a replacement, and only if 2r+1 voters remain. It also stays while a replacement is only absent.
 func (current *Map) PlaceMembers(voters []topology.Peer, learners ...topology.Peer) []topology.Peer {
 	return current.placeMembers(voters, learners, Node.AcceptsReplicas)
 }
@@ -82,10 +82,10 @@ func (current *Map) placeMembers(voters, learners []topology.Peer, isCandidate f
 	placer := current.newVoterPlacer(isCandidate)
 	voterCount := min(placer.targetCount, max(len(voters), len(kept), current.GetBaseVoterCount()))
 	placed := current.listPeers(placer.placeVoters(kept, voterCount))
-	if len(placed) < voterCount && len(gone) > 0 {
+	if len(placed) < voterCount {
 		placed = padVoters(padVoters(placed, gone, voterCount), draining, len(voters))
 	}
-	return padVoters(placed, slices.Concat(draining, retired), min(len(voters), current.getMinVoterCount()))
+	return padVoters(placed, slices.Concat(draining, retired), max(voterCount, current.getMinVoterCount()))
 }
 
 // padVoters appends the first of fallbacks to voters until there are voterCount.
