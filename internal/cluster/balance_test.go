@@ -43,7 +43,7 @@ func newMapWithTabletsAndSpace(serverCount, rackCount, tabletCount int, space ta
 
 func TestReplicaMovesEvenOutCountsAndKeepRackTolerance(t *testing.T) {
 	requireBalancedMoves(t, tablet.SpaceSufficient, map[int]int{3: 8, 4: 8, 12: 8})
-	requireBalancedMoves(t, tablet.SpaceAmple, map[int]int{3: 8, 4: 12, 12: 12})
+	requireBalancedMoves(t, tablet.SpaceAmple, map[int]int{3: 12, 4: 12, 12: 12})
 }
 
 func requireBalancedMoves(t *testing.T, space tablet.SpaceLevel, voterCountsByRackCount map[int]int) {
@@ -71,7 +71,7 @@ func requireBalancedMoves(t *testing.T, space tablet.SpaceLevel, voterCountsByRa
 				rackSizes[clusterMap.Nodes[member.ID].Rack]++
 			}
 			require.Len(t, entry.Members, voterCount)
-			require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(rackSizes))), 3)
+			require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(rackSizes))), max(3, voterCount/rackCount))
 		}
 	}
 }

@@ -12,13 +12,13 @@ import (
 
 func TestColdStartAtNewAddressesDoesNotWaitForEmptiedServers(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 8, 8, HostOptions{})
+	c := startCluster(t, 10, 10, HostOptions{})
 	c.incrementRange("key", 1, 1)
 	c.waitForCurrentMembers()
 	c.crashNodes(c.nodes...)
 	var seeds []topology.Peer
 	for index, node := range c.nodes {
-		if index >= 6 {
+		if index >= 8 {
 			node.disk, node.peer.ID = vfs.NewCrashableMem(), node.peer.ID+100
 		}
 		node.endpoint = rpctest.StartEndpoint(t, c.credentials, topology.Peer{ID: node.peer.ID, Address: newLoopbackAddress()})

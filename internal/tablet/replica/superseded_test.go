@@ -81,6 +81,7 @@ func TestSupersededMemberIsFoundAfterAllOthersHaveRestarted(t *testing.T) {
 		}
 		s.runFor(time.Second)
 		s.startNodes(s.nodes)
+		s.declareLost([]*simulatedNode{copied})
 		s.runFor(2 * longSilence)
 		s.isBlocked = func(from, _ topology.NodeID, message Message) bool {
 			return from == copied.peer.ID && message.carriesFences()
