@@ -135,6 +135,9 @@ func (options *importFlags) runImport(ctx context.Context, command *cobra.Comman
 		return err
 	}
 	display.PrintImport(command.OutOrStdout(), collector, request)
+	for _, path := range collector.IgnoredPaths {
+		fmt.Fprintf(command.ErrOrStderr(), "Ignored %q, which is not CSV with the required columns.\n", path)
+	}
 	if similar := collector.ListSimilarModels(); len(similar) > 0 {
 		fmt.Fprintf(command.ErrOrStderr(), "Ignored the rows of the similar models %q. To count one, add a --model for it.\n", similar)
 	}

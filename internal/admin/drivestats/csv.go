@@ -8,12 +8,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/runes"
 	"golang.org/x/text/transform"
+
+	"restripe/internal/base/errkind"
 )
 
 const (
@@ -33,12 +36,22 @@ const (
 
 var columnNames = [columnCount]string{"date", "serial_number", "model", "failure"}
 
+var spreadsheetErrorPattern = regexp.MustCompile(`^#(N/A|NV|[A-Z/0]+[!?])\s*$`)
+
+// errNoHeader marks a file that is not in the layout at all.
+const errNoHeader errkind.Kind = "no header"
+
 // row holds the trimmed values of columnNames.
 type row [columnCount]string
 
 type header struct {
-	line       int
-	delimiter  rune
+	line      int
+	delimiter rune
+	columns
+}
+
+// columns locates columnNames among the fields of a row.
+type columns struct {
 	indexes    [columnCount]int
 	fieldCount int
 }
@@ -56,13 +69,13 @@ func normalizeColumnName(name string) string {
 	}), "_")
 }
 
-// parseHeader returns the columnNames that line lacks. It fails if one of them is repeated.
-func parseHeader(line string, delimiter rune) (parsed header, missing []string, err error) {
-	names, _ := newCSVReader(strings.NewReader(line), delimiter).Read() // A line that is not CSV lacks the columns.
-	for index, name := range names {
-		names[index] = normalizeColumnName(name)
+// locateColumns also returns the columnNames that fields lacks. It fails if one of them is repeated.
+func locateColumns(fields []string) (parsed columns, missing []string, err error) {
+	names := make([]string, len(fields))
+	for index, field := range fields {
+		names[index] = normalizeColumnName(field)
 	}
-	parsed = header{delimiter: delimiter, fieldCount: len(names)}
+	parsed.fieldCount = len(names)
 	for column, name := range columnNames {
 		index := slices.Index(names, name)
 		if parsed.indexes[column] = index; index < 0 {
@@ -79,22 +92,27 @@ func readHeader(input *bufio.Reader) (header, error) {
 	closestLine, closestMissing := 1, columnNames[:]
 	for lineNumber := 1; lineNumber <= maxHeaderLine; lineNumber++ {
 		line, readErr := input.ReadSlice('\n')
+		if errors.Is(readErr, bufio.ErrBufferFull) {
+			return header{}, errNoHeader.Errorf("line %d: the line is longer than %d bytes", lineNumber, bufferSize)
+		}
 		if readErr != nil && !errors.Is(readErr, io.EOF) {
 			return header{}, addLine(lineNumber, readErr)
 		}
 		if bytes.ContainsRune(line, 0) {
-			return header{}, addLine(lineNumber, errors.New("the file is not UTF-8 text: decompress it, or save the workbook as CSV"))
+			return header{}, addLine(lineNumber, errNoHeader.Errorf("the file is not UTF-8 text: decompress it, or save the workbook as CSV"))
 		}
 		for _, delimiter := range ",;\t|" {
-			parsed, missing, err := parseHeader(string(line), delimiter)
-			if parsed.line = lineNumber; len(missing) == 0 {
-				return parsed, addLine(lineNumber, err)
-			} else if len(missing) < len(closestMissing) {
+			fields, _ := newCSVReader(bytes.NewReader(line), delimiter).Read() // A line that is not CSV lacks the columns.
+			located, missing, err := locateColumns(fields)
+			if len(missing) == 0 {
+				return header{line: lineNumber, delimiter: delimiter, columns: located}, addLine(lineNumber, err)
+			}
+			if len(missing) < len(closestMissing) {
 				closestLine, closestMissing = lineNumber, missing
 			}
 		}
 	}
-	return header{}, fmt.Errorf("line %d: the header lacks the columns %s", closestLine, strings.Join(closestMissing, ", "))
+	return header{}, errNoHeader.Errorf("line %d: the header lacks the columns %s", closestLine, strings.Join(closestMissing, ", "))
 }
 
 func addLine(lineNumber int, err error) error {
@@ -161,23 +179,47 @@ func scanRows(ctx context.Context, input io.Reader, visit func(row) error) error
 	return ctx.Err()
 }
 
-// visitFields skips empty rows, comments, and the repeated headers of concatenated files.
-func (layout header) visitFields(fields []string, visit func(row) error) error {
+// visitFields skips empty rows and comments, and adopts the further headers of concatenated files.
+func (layout *header) visitFields(fields []string, visit func(row) error) error {
 	var values row
 	for column, index := range layout.indexes {
 		if index < len(fields) {
-			// Fixed-width exports pad with NUL.
-			values[column] = strings.TrimSpace(strings.TrimRight(fields[index], "\x00"))
+			values[column] = trimField(fields[index])
 		}
 	}
-	switch {
-	case values == row{} || strings.HasPrefix(fields[0], "#") || strings.EqualFold(values[failureColumn], columnNames[failureColumn]):
-		return nil
-	case len(fields) <= slices.Max(layout.indexes[:]):
+	hasAllColumns := len(fields) > slices.Max(layout.indexes[:])
+	hasCommentPrefix := strings.HasPrefix(fields[0], "#") && !isSpreadsheetError(fields[0])
+	if _, err := parseFailure(values[failureColumn]); err != nil {
+		if next, missing, err := locateColumns(fields); len(missing) == 0 {
+			layout.columns = next
+			return err
+		}
+		if hasCommentPrefix || hasAllColumns && values == (row{}) || trimField(strings.Join(fields, "")) == "" {
+			return nil
+		}
+	}
+	if hasCommentPrefix {
+		return errors.New(`the row begins with "#" but has data: delete the row or the "#"`)
+	}
+	// A row may end with a delimiter. Further fields mean that an unquoted delimiter has shifted the columns.
+	extraFields := fields[min(len(fields), layout.fieldCount):]
+	if !hasAllColumns || len(extraFields) > 1 || len(extraFields) == 1 && trimField(extraFields[0]) != "" {
 		return fmt.Errorf("the row has %d fields, and the header has %d", len(fields), layout.fieldCount)
 	}
-	if column := slices.Index(values[:], ""); column >= 0 {
-		return fmt.Errorf("column %s is empty", columnNames[column])
+	for column, value := range values {
+		if value == "" {
+			return fmt.Errorf("column %s is empty", columnNames[column])
+		}
+		if isSpreadsheetError(value) {
+			return fmt.Errorf("column %s has the spreadsheet error %s", columnNames[column], value)
+		}
 	}
 	return visit(values)
+}
+
+// trimField also removes the NUL padding of fixed-width exports.
+func trimField(field string) string { return strings.TrimSpace(strings.TrimRight(field, "\x00")) }
+
+func isSpreadsheetError(field string) bool {
+	return strings.HasPrefix(field, "#") && spreadsheetErrorPattern.MatchString(field)
 }

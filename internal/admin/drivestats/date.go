@@ -1,6 +1,7 @@
 package drivestats
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -28,8 +29,10 @@ const (
 var (
 	timeOfDayPattern   = regexp.MustCompile(`(?i),?[ T]\d{1,2}:\d\d.*$`)
 	unambiguousLayouts = []string{
-		"2006-1-2", "2006/1/2", "2006.1.2", "20060102", "2.1.2006", "2.1.06", "2-Jan-2006", "2-Jan-06", "2 Jan 2006", "2 January 2006", "Jan 2, 2006", "January 2, 2006",
+		"2006-1-2", "2006/1/2", "2006.1.2", "20060102", "2-Jan-2006", "2-Jan-06", "2 Jan 2006", "2 January 2006", "Jan 2, 2006", "January 2, 2006",
 	}
+	// dottedLayouts are day first unless an order is given, because few locales write them month first.
+	dottedLayouts  = map[DateOrder][]string{DayFirst: {"2.1.2006", "2.1.06"}, MonthFirst: {"1.2.2006", "1.2.06"}}
 	layoutsByOrder = map[DateOrder][]string{
 		DayFirst:   {"2/1/2006", "2/1/06", "2-1-2006"},
 		MonthFirst: {"1/2/2006", "1/2/06", "1-2-2006"},
@@ -49,6 +52,9 @@ func ParseDateOrder(text string) (DateOrder, error) {
 func parseDay(text string, order DateOrder) (durability.Day, error) {
 	date := timeOfDayPattern.ReplaceAllString(text, "")
 	if day, isValid := parseWithLayouts(date, unambiguousLayouts); isValid {
+		return day, nil
+	}
+	if day, isValid := parseWithLayouts(date, dottedLayouts[cmp.Or(order, DayFirst)]); isValid {
 		return day, nil
 	}
 	if serial, err := strconv.ParseUint(date, 10, 16); err == nil && serial >= 36526 { // 2000-01-01

@@ -28,7 +28,10 @@ var roundedNumberPattern = regexp.MustCompile(`^\d[.,]\d+E\+\d+$`)
 type Collector struct {
 	// RowCount includes DuplicateCount and the rows of other models.
 	RowCount, DuplicateCount int
+	// IgnoredPaths holds the files of directories and archives that lack the header.
+	IgnoredPaths []string
 
+	fileCount int
 	order     DateOrder
 	latestDay durability.Day
 	models    map[string]*driveSet

@@ -3,7 +3,10 @@ package drivestats
 import (
 	"archive/zip"
 	"bytes"
+	"compress/gzip"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -52,25 +55,29 @@ func TestReadCSVAcceptsSavedForms(t *testing.T) {
 		text  string
 		order DateOrder
 	}{
-		"plain":          {text: syntheticCSV},
-		"BOM and CRLF":   {text: "\ufeff" + replaceText("\n", "\r\n")},
-		"CR":             {text: replaceText("\n", "\r")},
-		"UTF-16":         {text: utf16Text},
-		"semicolons":     {text: "sep=;\n" + replaceText(",", ";") + ";;;;;\n"},
-		"title, spaces":  {text: "Drives, Q1\n\n" + replaceText(",", " , ", "\n", "\n\n")},
-		"quotes":         {text: replaceText("date", `"date"`, "SYN 100", `"SYN 100"`, "OTHER", `"a,""b"""`)},
-		"names":          {text: replaceText("serial_number", "Serial Number", "failure", "FAILURE", "SYN", "Syn")},
-		"full width":     {text: replaceText("A2,SYN", "A2,\uff33\uff39\uff2e")},
-		"NUL padding":    {text: replaceText("A2,SYN 100", "A2,SYN 100\x00", "13,A1", "13,A1\x00", ",1,", ",1\x00,")},
-		"column order":   {text: "failure,model,date,serial_number\n0,SYN 100,2024-01-02,A1\n0,SYN 100,2024-01-02,A2\n1,SYN 100,2024-01-13,A1"},
-		"concatenated":   {text: syntheticCSV + "\ufeff" + syntheticCSV},
-		"booleans":       {text: replaceText(",0,", ",FALSE,", ",1,", ",1.0,")},
-		"time of day":    {text: replaceDates("2024-01-02T00:00:00Z", "2024/1/13 0:00")},
-		"dots":           {text: replaceDates("02.01.2024", "13.1.24")},
-		"month names":    {text: replaceDates("2-Jan-24", `"Jan 13, 2024"`)},
-		"serial numbers": {text: replaceDates("45293", "45304")},
-		"month first":    {replaceDates("1/2/24", "1/13/2024"), MonthFirst},
-		"day first":      {replaceDates("02/01/2024", "13/01/2024"), DayFirst},
+		"plain":                   {text: syntheticCSV},
+		"BOM and CRLF":            {text: "\ufeff" + replaceText("\n", "\r\n")},
+		"CR":                      {text: replaceText("\n", "\r")},
+		"UTF-16":                  {text: utf16Text},
+		"semicolons":              {text: "sep=;\n" + replaceText(",", ";") + ";;;;;\n"},
+		"title, spaces":           {text: "Drives, Q1\n\n" + replaceText(",", " , ", "\n", "\n\n")},
+		"quotes":                  {text: replaceText("date", `"date"`, "SYN 100", `"SYN 100"`, "OTHER", `"a,""b"""`)},
+		"names":                   {text: replaceText("serial_number", "Serial Number", "failure", "FAILURE", "SYN", "Syn")},
+		"full width":              {text: replaceText("A2,SYN", "A2,\uff33\uff39\uff2e")},
+		"NUL padding":             {text: replaceText("A2,SYN 100", "A2,SYN 100\x00", "13,A1", "13,A1\x00", ",1,", ",1\x00,")},
+		"column order":            {text: "failure,model,date,serial_number\n0,SYN 100,2024-01-02,A1\n0,SYN 100,2024-01-02,A2\n1,SYN 100,2024-01-13,A1"},
+		"concatenated":            {text: syntheticCSV + "\ufeff" + syntheticCSV},
+		"second header":           {text: replaceText("2024-01-13,A1,SYN 100,4000787030016,1,", "date,model,serial_number,x,failure\n2024-01-13,SYN 100,A1,,1")},
+		"comments":                {text: syntheticCSV + "# a, b, c, d, e, f\n#\n"},
+		"error in another column": {text: replaceText("date", "slot,date", "2024-01-02", "1,2024-01-02", "2024-01-13", "#N/A,2024-01-13")},
+		"dots, month first":       {replaceDates("01.02.2024", "1.13.24"), MonthFirst},
+		"booleans":                {text: replaceText(",0,", ",FALSE,", ",1,", ",1.0,")},
+		"time of day":             {text: replaceDates("2024-01-02T00:00:00Z", "2024/1/13 0:00")},
+		"dots":                    {text: replaceDates("02.01.2024", "13.1.24")},
+		"month names":             {text: replaceDates("2-Jan-24", `"Jan 13, 2024"`)},
+		"serial numbers":          {text: replaceDates("45293", "45304")},
+		"month first":             {replaceDates("1/2/24", "1/13/2024"), MonthFirst},
+		"day first":               {replaceDates("02/01/2024", "13/01/2024"), DayFirst},
 	} {
 		t.Run(name, func(t *testing.T) {
 			collector := newTestCollector(test.order)
@@ -90,6 +97,10 @@ func TestReadCSVNamesLineAndCause(t *testing.T) {
 		`line 5: invalid date "2024-02-30"`:                                        replaceDates("2024-01-02", "2024-02-30"),
 		`line 5: date "2025-01-01" (2025-01-01) is in the future`:                  replaceDates("2024-01-02", "2025-01-01"),
 		`line 4: invalid failure "2"`:                                              replaceText(",1,", ",2,"),
+		`line 5: the row begins with "#" but has data`:                             replaceDates("2024-01-02", "########"),
+		"line 4: column model has the spreadsheet error #REF!":                     replaceText("OTHER", "#REF!"),
+		"line 2: the row has 10 fields, and the header has 6":                      replaceText("4000787030016", "4,000,787,030,016"),
+		"line 2: the row has 1 fields":                                             "x,date,serial_number,model,failure\nx;2024-01-02;A1;SYN 100;1",
 		"line 3: column serial_number is empty":                                    replaceText("A2", ""),
 		`line 3: serial_number "1.23E+11" has been rounded`:                        replaceText("A2", "1.23E+11"),
 		"line 7: the row has 3 fields, and the header has 6":                       syntheticCSV + "\n2024-01-14,A2,SYN",
@@ -134,6 +145,56 @@ func TestReadPathReadsDirectoriesAndArchives(t *testing.T) {
 		requireExpectedHistory(t, collector)
 	}
 	require.ErrorContains(t, newTestCollector("").ReadPath(t.Context(), filepath.Join(directory, "notes.txt")), "notes.txt: line 1: ")
+}
+
+func TestReadPathReadsOrNamesEveryFile(t *testing.T) {
+	createArchive := func(name, content string) string {
+		var archive strings.Builder
+		writer := zip.NewWriter(&archive)
+		member, err := writer.Create(name)
+		require.NoError(t, err)
+		_, err = io.WriteString(member, content)
+		require.NoError(t, errors.Join(err, writer.Close()))
+		return archive.String()
+	}
+	var compressed strings.Builder
+	compressor := gzip.NewWriter(&compressed)
+	_, err := io.WriteString(compressor, syntheticCSV)
+	require.NoError(t, errors.Join(err, compressor.Close()))
+	for name, test := range map[string]struct {
+		content, expectedError string
+		isIgnored              bool
+	}{
+		"b.csv.gz":      {content: compressed.String()},
+		"b.txt":         {content: replaceText(",", "\t")},
+		".b.csv":        {content: syntheticCSV},
+		"backslash.zip": {content: createArchive(`daily\b.csv`, syntheticCSV)},
+		"cp437.zip":     {content: createArchive("M\x84rz/b.csv", syntheticCSV)},
+		"nested.zip":    {content: createArchive("b.zip", ""), expectedError: "nested.zip/b.zip: an archive within"},
+		"b.csv.xz":      {content: "\xfd7zXZ\x00", expectedError: "b.csv.xz: line 1: the file is not UTF-8 text"},
+		"short.csv.gz":  {content: compressed.String()[:compressed.Len()-9], expectedError: "unexpected EOF"},
+		"b.xlsx":        {content: createArchive("sheet.xml", ""), isIgnored: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			path := filepath.Join(directory, name)
+			firstDayRows, _, _ := strings.Cut(syntheticCSV, "2024-01-13")
+			require.NoError(t, os.WriteFile(filepath.Join(directory, "a.csv"), []byte(firstDayRows), 0o600))
+			require.NoError(t, os.WriteFile(path, []byte(test.content), 0o600))
+			collector := newTestCollector("")
+			err := collector.ReadPath(t.Context(), directory)
+			if test.expectedError != "" {
+				require.ErrorContains(t, err, test.expectedError)
+				return
+			}
+			require.NoError(t, err)
+			if test.isIgnored {
+				require.Equal(t, []string{path}, collector.IgnoredPaths)
+			} else {
+				requireExpectedHistory(t, collector)
+			}
+		})
+	}
 }
 
 // FuzzReadCSV checks that an error names its line, and that reading a file twice changes nothing.
