@@ -119,7 +119,7 @@ func testMultipartChecksums(t *testing.T, bucket s3Bucket) {
 		_, document := bucket.sendPresigned(http.StatusOK, http.MethodGet, "key", "attributes&x-amz-object-attributes=Checksum", "")
 		assert.Contains(t, document, ">"+expected+"<")
 	}
-	bucket.sendPresigned(http.StatusBadRequest, http.MethodHead, "key", "partNumber=3", "")
+	bucket.sendPresigned(http.StatusRequestedRangeNotSatisfiable, http.MethodHead, "key", "partNumber=3", "")
 	for marker, part := range parts {
 		attributes, err := bucket.GetObjectAttributes(t.Context(), bucket.name, "key", minio.ObjectAttributesOptions{MaxParts: 1, PartNumberMarker: marker})
 		require.NoError(t, err)

@@ -2,15 +2,19 @@
 package checksum
 
 import (
+	"crypto/md5"
 	"crypto/sha1"
 	"crypto/sha256"
+	"crypto/sha512"
 	"encoding/base64"
 	"hash"
 	"hash/crc32"
 	"maps"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/minio/crc64nvme"
+	"github.com/zeebo/xxh3"
 )
 
 // CRC64NVME is the one algorithm without a composite form.
@@ -28,6 +32,12 @@ var algorithms = map[string]algorithm{
 	CRC64NVME: {func() hash.Hash { return crc64nvme.New() }, crc64nvme.NVME},
 	"SHA1":    {sha1.New, 0},
 	"SHA256":  {sha256.New, 0},
+	"SHA512":  {sha512.New, 0},
+	"MD5":     {md5.New, 0},
+
+	"XXHASH64":  {func() hash.Hash { return xxhash.New() }, 0},
+	"XXHASH3":   {func() hash.Hash { return xxh3.New() }, 0},
+	"XXHASH128": {func() hash.Hash { return xxh3.New128() }, 0},
 }
 
 // Algorithms lists the upper-case S3 names of the supported algorithms. Every algorithmName parameter is one of them.

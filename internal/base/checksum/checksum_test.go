@@ -18,6 +18,10 @@ func TestCheckValues(t *testing.T) {
 	for name, expected := range map[string]string{
 		"CRC32": "y/Q5Jg==", "CRC32C": "4waSgw==", "CRC64NVME": "rosUhgp5mIg=",
 		"SHA1": "98O8HYCOBHMq32eZZczDTKeuNEE=", "SHA256": "FeKw08M4keuw8e9gnsQZQgwg4yDOlMZfvIwzEkSOsiU=",
+		"MD5":    "JfnnlDI7RTiF9RgfG2JNCw==",
+		"SHA512": "2eZ2LdHI6vbWGzxhkvxAjU1tXxF20MKRabwk5xw/J0rSf81YEbMT1oH35V7ALXPUmclUVba1u1A6z1dPuo/+hQ==",
+		// The AWS Common Runtime has computed these.
+		"XXHASH64": "jLhB20DmroM=", "XXHASH3": "ctyxi2ehff8=", "XXHASH128": "MxGUd+3l3NXpcWQnaB1YYA==",
 	} {
 		assert.Equal(t, expected, computeValue(name, []byte("123456789")), name)
 	}

@@ -64,7 +64,7 @@ func (g *gateway) createUpload(key string) object.UploadAddress {
 func testDeletionUnderReads(t *testing.T, c *testCluster) {
 	reader, deleter := c.startGateway(t), c.startGateway(t)
 	for range 10 {
-		require.NoError(t, deleter.CreateBucket(deleter.ctx, deleter.bucket))
+		require.NoError(t, deleter.CreateBucket(deleter.ctx, deleter.bucket, metadata.Configuration{}))
 		upload := deleter.createUpload("key")
 		var readers sync.WaitGroup
 		var isStopped atomic.Bool
@@ -127,7 +127,7 @@ func testInterruptedDeletion(t *testing.T, c *testCluster) {
 			g, other := c.startGateway(t), c.startGateway(t)
 			g.bucket = fmt.Sprint("interrupted-", doneCount, isResumed)
 			other.bucket = g.bucket
-			require.NoError(t, g.CreateBucket(g.ctx, g.bucket))
+			require.NoError(t, g.CreateBucket(g.ctx, g.bucket, metadata.Configuration{}))
 			upload := g.createUpload("key")
 			bucket, err := callTablet(g, metadata.GetBucket, metadata.RootTablet, g.bucket)
 			require.NoError(t, err)
@@ -135,7 +135,7 @@ func testInterruptedDeletion(t *testing.T, c *testCluster) {
 			require.NoError(t, runSteps(steps[:doneCount]))
 			switch {
 			case doneCount >= finishStepCount:
-				require.NoError(t, other.CreateBucket(g.ctx, g.bucket))
+				require.NoError(t, other.CreateBucket(g.ctx, g.bucket, metadata.Configuration{}))
 				require.NoError(t, other.putBytes("key", []byte("new")))
 				g.requireBytes("key", nil, []byte("new"))
 				require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
@@ -187,7 +187,7 @@ func testInterruptedCreation(t *testing.T, c *testCluster) {
 	collection.Go(func() { assert.NoError(t, c.admin.CollectGarbage(c.ctx, true)) })
 	for index := range 20 {
 		g.bucket = fmt.Sprint("created-", index)
-		require.NoError(t, g.CreateBucket(g.ctx, g.bucket))
+		require.NoError(t, g.CreateBucket(g.ctx, g.bucket, metadata.Configuration{}))
 		_, err := g.ListObjects(g.ctx, g.bucket, metadata.ListQuery{Limit: 1})
 		require.NoError(t, err)
 	}

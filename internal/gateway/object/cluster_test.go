@@ -139,7 +139,7 @@ func (c *testCluster) startGatewayWithDialer(t *testing.T, dialer rpc.Dialer) *g
 // createBucket returns a new gateway, on which it has created the bucket of the test.
 func (c *testCluster) createBucket(t *testing.T) *gateway {
 	g := c.startGateway(t)
-	require.NoError(t, g.CreateBucket(g.ctx, g.bucket))
+	require.NoError(t, g.CreateBucket(g.ctx, g.bucket, metadata.Configuration{}))
 	return g
 }
 

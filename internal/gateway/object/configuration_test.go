@@ -29,7 +29,7 @@ func testChangeTakesEffectAtOneInstant(t *testing.T, c *testCluster) {
 	changer, writer := c.startGateway(t), c.startGateway(t)
 	for round := range 10 {
 		writer.bucket = fmt.Sprint(t.Name(), round)
-		require.NoError(t, changer.CreateBucket(c.ctx, writer.bucket))
+		require.NoError(t, changer.CreateBucket(c.ctx, writer.bucket, metadata.Configuration{}))
 		var isObserved atomic.Bool
 		var clients sync.WaitGroup
 		for index := range 6 {
@@ -93,7 +93,7 @@ func testInterruptedChange(t *testing.T, c *testCluster) {
 	for stepCount := range 2*tabletCount + 1 {
 		for _, isReadFirst := range []bool{false, true} {
 			g.bucket = fmt.Sprint(t.Name(), stepCount, isReadFirst)
-			require.NoError(t, g.CreateBucket(g.ctx, g.bucket))
+			require.NoError(t, g.CreateBucket(g.ctx, g.bucket, metadata.Configuration{}))
 			g.interruptChange(enableVersioning, stepCount)
 			if isReadFirst {
 				configuration, err := g.GetConfiguration(g.ctx, g.bucket)

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"restripe/internal/metadata"
 )
 
 const (
@@ -65,7 +67,7 @@ func TestCongestedLinkDoesNotMakeRowBeWrittenAgain(t *testing.T) {
 	t.Parallel()
 	link := &congestedLink{}
 	g := startCluster(t).startGatewayWithDialer(t, link)
-	require.NoError(t, g.CreateBucket(g.ctx, g.bucket))
+	require.NoError(t, g.CreateBucket(g.ctx, g.bucket, metadata.Configuration{}))
 	link.isCongested.Store(true)
 	require.NoError(t, g.putBytes("key", generateBytes(1, rowSize)))
 	// One copy of the row has 1.25 to 1.5 times its size.

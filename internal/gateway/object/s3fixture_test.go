@@ -63,7 +63,7 @@ type s3Gateway struct {
 func (c *testCluster) createS3Bucket(t *testing.T) *s3Gateway {
 	g := &s3Gateway{gateway: c.startGateway(t)}
 	g.bucket = "bucket-" + metadata.NewContentID().String()
-	require.NoError(t, g.CreateBucket(g.ctx, g.bucket))
+	require.NoError(t, g.CreateBucket(g.ctx, g.bucket, metadata.Configuration{}))
 	g.backend = &interceptingStore{Store: g.Store}
 	g.server = g.startS3Server(g.backend)
 	return g

@@ -166,11 +166,11 @@ func testRecreatedBucket(t *testing.T, c *testCluster) {
 	recreateBucket := func() {
 		other.deleteKeys("key")
 		require.NoError(t, other.DeleteBucket(other.ctx, other.bucket))
-		require.NoError(t, other.CreateBucket(other.ctx, other.bucket))
+		require.NoError(t, other.CreateBucket(other.ctx, other.bucket, metadata.Configuration{}))
 	}
 	require.NoError(t, stale.putBytes("key", []byte("first")))
 	requireKind(t, metadata.ErrBucketNotEmpty, other.DeleteBucket(other.ctx, other.bucket))
-	requireKind(t, metadata.ErrBucketExists, other.CreateBucket(other.ctx, other.bucket))
+	requireKind(t, metadata.ErrBucketExists, other.CreateBucket(other.ctx, other.bucket, metadata.Configuration{}))
 
 	recreateBucket()
 	require.NoError(t, other.putBytes("key", []byte("second")))
@@ -194,7 +194,7 @@ func testRecreatedBucket(t *testing.T, c *testCluster) {
 func testDeletionRace(t *testing.T, c *testCluster) {
 	writer, deleter := c.startGateway(t), c.startGateway(t)
 	for round := range 30 {
-		require.NoError(t, writer.CreateBucket(writer.ctx, writer.bucket))
+		require.NoError(t, writer.CreateBucket(writer.ctx, writer.bucket, metadata.Configuration{}))
 		startedAt := time.Now()
 		require.NoError(t, writer.HeadBucket(writer.ctx, writer.bucket))
 		// The delay sweeps the write across the round trips of the deletion.
@@ -239,6 +239,6 @@ func testExpiredContext(t *testing.T, c *testCluster) {
 	for _, size := range []int{0, 1, 2 * rowSize} {
 		requireKind(t, errkind.Unavailable, g.putBytes("key", make([]byte, size)))
 	}
-	requireKind(t, errkind.Unavailable, g.CreateBucket(expired, "other"))
+	requireKind(t, errkind.Unavailable, g.CreateBucket(expired, "other", metadata.Configuration{}))
 	requireKind(t, errkind.Unavailable, g.DeleteBucket(expired, g.bucket))
 }

@@ -18,6 +18,7 @@ import (
 
 	"restripe/internal/base/budget"
 	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/metadata"
 )
 
 const anonymousFormHead = "POST /bucket HTTP/1.1\r\nHost: h\r\nContent-Type: multipart/form-data; boundary=b\r\nContent-Length: 1\r\n"
@@ -32,7 +33,7 @@ type budgetedServer struct {
 
 func startBudgetedServer(t *testing.T, options Options) *budgetedServer {
 	backend := newMemoryBackend()
-	require.NoError(t, backend.CreateBucket(t.Context(), testBucket))
+	require.NoError(t, backend.CreateBucket(t.Context(), testBucket, metadata.Configuration{}))
 	listener := make(pipeListener)
 	server := &budgetedServer{NewServer(backend, options), t, listener, NewListener(listener).(*budgetListener)}
 	go func() { _ = server.Serve(server.budgeted) }()

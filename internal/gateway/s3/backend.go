@@ -13,7 +13,7 @@ import (
 type Backend interface {
 	VersionBackend
 
-	CreateBucket(ctx context.Context, name string) error
+	CreateBucket(ctx context.Context, name string, configuration metadata.Configuration) error
 	HeadBucket(ctx context.Context, name string) error
 	DeleteBucket(ctx context.Context, name string) error
 	ListBuckets(ctx context.Context) ([]object.BucketInfo, error)
@@ -46,7 +46,6 @@ type Backend interface {
 
 // VersionBackend is the part of Backend that serves versioning, Object Lock, tagging and lifecycle rules.
 type VersionBackend interface {
-	CreateLockedBucket(ctx context.Context, name string) error
 	GetConfiguration(ctx context.Context, bucket string) (metadata.Configuration, error)
 	ChangeConfiguration(ctx context.Context, bucket string, change metadata.ConfigurationChange) error
 	// ChangeAttribute returns the ID of the changed version, or "" in an unversioned bucket.

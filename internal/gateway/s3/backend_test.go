@@ -63,7 +63,7 @@ func (backend *memoryBackend) updateUpload(address object.UploadAddress, update 
 	})
 }
 
-func (backend *memoryBackend) CreateBucket(_ context.Context, name string) error {
+func (backend *memoryBackend) CreateBucket(_ context.Context, name string, _ metadata.Configuration) error {
 	backend.mutex.Lock()
 	defer backend.mutex.Unlock()
 	if backend.buckets[name] != nil {

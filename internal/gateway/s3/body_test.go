@@ -206,7 +206,7 @@ func TestInvalidPayloadHeadersCommitNothing(t *testing.T) {
 		{signedChunksMode, headers{decodedLength: "5368709121"}, apierror.EntityTooLarge},
 		{signedChunksMode, headers{"x-amz-content-sha256": unsignedMode}, apierror.InvalidRequest},
 		{signedChunksMode, headers{"x-amz-trailer": "x-amz-checksum-crc32"}, apierror.InvalidRequest},
-		{signedTrailerMode, headers{"x-amz-trailer": "x-amz-checksum-sha512"}, apierror.NotImplemented},
+		{signedTrailerMode, headers{"x-amz-trailer": "x-amz-checksum-sha384"}, apierror.NotImplemented},
 		{signedTrailerMode, headers{"x-amz-trailer": "x-amz-checksum-crc32", "x-amz-checksum-sha1": "a"}, apierror.InvalidRequest},
 		{hashedMode, headers{"x-amz-checksum-crc32": "a", "x-amz-checksum-sha1": "a"}, apierror.InvalidRequest},
 		{hashedMode, headers{"x-amz-checksum-crc32": ""}, apierror.BadDigest},

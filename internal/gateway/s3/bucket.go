@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"encoding/xml"
 	"errors"
 	"math"
@@ -20,6 +21,7 @@ type createBucketRequest struct {
 	XMLName xml.Name `xml:"CreateBucketConfiguration"`
 	// LocationConstraint has no effect: a cluster answers for every region.
 	LocationConstraint string
+	Tags               []tag          `xml:"Tags>Tag"`
 	Unknown            []namedElement `xml:",any"`
 }
 
@@ -37,9 +39,17 @@ func (call *call) createBucket() error {
 			return err
 		}
 	}
+	var configuration metadata.Configuration
+	if configuration.Tags, err = collectTags(request.Tags, maxBucketTagCount); err != nil {
+		return err
+	}
 	if strings.EqualFold(call.header.Get(bucketLockHeader), "true") {
-		err = call.backend.CreateLockedBucket(call.ctx, call.bucket)
-	} else if err = call.backend.CreateBucket(call.ctx, call.bucket); errors.Is(err, metadata.ErrBucketExists) && request.LocationConstraint == "" {
+		configuration.Versioning = metadata.VersioningEnabled
+		configuration.ObjectLock.IsEnabled = true
+	}
+	hasOptions := request.LocationConstraint != "" || configuration.ObjectLock.IsEnabled || len(configuration.Tags) > 0
+	err = call.backend.CreateBucket(call.ctx, call.bucket, configuration)
+	if errors.Is(err, metadata.ErrBucketExists) && !hasOptions {
 		// In its default region, S3 lets the owner create a bucket again.
 		err = nil
 	}
@@ -77,12 +87,12 @@ func (call *call) writeNoContent(err error) error {
 	return err
 }
 
-type bucketEntry struct{ Name, CreationDate string }
+type bucketEntry struct{ Name, CreationDate, BucketRegion string }
 
 type listBucketsResult struct {
 	Owner             *owner
 	Buckets           struct{ Bucket []bucketEntry }
-	Prefix            keyText `xml:",omitempty"`
+	Prefix            xmlText `xml:",omitempty"`
 	ContinuationToken string  `xml:",omitempty"`
 }
 
@@ -105,16 +115,18 @@ func (call *call) listBuckets() error {
 		return err
 	}
 	prefix := call.query.Get("prefix")
+	// A cluster answers for every region, so bucket-region excludes nothing.
+	region := cmp.Or(call.query.Get("bucket-region"), defaultRegion)
 	buckets = slices.SortedFunc(slices.Values(buckets), func(left, right object.BucketInfo) int { return strings.Compare(left.Name, right.Name) })
 	buckets = slices.DeleteFunc(buckets, func(bucket object.BucketInfo) bool {
 		return bucket.Name <= after || !strings.HasPrefix(bucket.Name, prefix) || call.caller.GetRights(bucket.Name) == 0
 	})
-	result := listBucketsResult{Owner: call.getOwner(), Prefix: keyText(prefix)}
+	result := listBucketsResult{Owner: call.getOwner(), Prefix: xmlText(prefix)}
 	if len(buckets) > limit {
 		buckets, result.ContinuationToken = buckets[:limit], encodeContinuationToken(buckets[limit-1].Name)
 	}
 	for _, bucket := range buckets {
-		result.Buckets.Bucket = append(result.Buckets.Bucket, bucketEntry{bucket.Name, formatTimestamp(bucket.CreatedAt)})
+		result.Buckets.Bucket = append(result.Buckets.Bucket, bucketEntry{bucket.Name, formatTimestamp(bucket.CreatedAt), region})
 	}
 	return call.writeResult("ListAllMyBucketsResult", result)
 }

@@ -24,8 +24,8 @@ type completeRequest struct {
 
 type completeResult struct {
 	Location, Bucket string
-	Key              keyText
-	ETag             string
+	Key              xmlText
+	ETag             xmlText
 	checksumFields
 }
 
@@ -107,7 +107,7 @@ func (call *call) completeUpload() error {
 	}
 	call.setVersionHeaders(version)
 	return call.writeResult("CompleteMultipartUploadResult", completeResult{
-		Location: call.getRequestURL(), Bucket: call.bucket, Key: keyText(call.key), ETag: quoteETag(version.ETag),
+		Location: call.getRequestURL(), Bucket: call.bucket, Key: xmlText(call.key), ETag: formatETagElement(version.ETag),
 		checksumFields: newChecksumFields(version.Checksum),
 	})
 }

@@ -8,23 +8,14 @@ import (
 	"restripe/internal/base/codec"
 	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/gateway/s3/timestamp"
 	"restripe/internal/metadata"
 )
 
-// conditionTimeFormats holds the three forms of an HTTP date, and the variants that clients send.
-var conditionTimeFormats = []string{
-	"Mon, 2 Jan 2006 15:04:05 GMT", "Monday, 02-Jan-06 15:04:05 GMT", time.ANSIC,
-	"Mon, 2 Jan 2006 15:04:05 UTC", "Mon, 2 Jan 2006 15:04:05 -0700", time.RFC3339,
-}
-
 // parseConditionTime returns a time in UTC that is not zero and that a message to a tablet can hold.
 func parseConditionTime(text string) (parsed time.Time, isValid bool) {
-	for _, format := range conditionTimeFormats {
-		if parsed, err := time.Parse(format, text); err == nil {
-			return parsed.UTC(), !parsed.IsZero() && codec.CanEncodeTime(parsed.UTC())
-		}
-	}
-	return time.Time{}, false
+	parsed, isValid = timestamp.ParseTime(text)
+	return parsed, isValid && !parsed.IsZero() && codec.CanEncodeTime(parsed)
 }
 
 // parseTimeHeader is parseConditionTime for a header that may be absent.

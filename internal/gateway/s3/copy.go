@@ -215,7 +215,8 @@ func (call *call) replaceAttributes(request objectCopy, announcement *versionAnn
 }
 
 type copyResult struct {
-	ETag, LastModified string
+	ETag         xmlText
+	LastModified string
 	checksumFields
 }
 
@@ -229,7 +230,7 @@ func (call *call) copyObject() error {
 		return err
 	}
 	call.setVersionHeaders(version)
-	return call.writeResult("CopyObjectResult", copyResult{quoteETag(version.ETag), formatTimestamp(version.ModifiedAt), newChecksumFields(version.Checksum)})
+	return call.writeResult("CopyObjectResult", copyResult{formatETagElement(version.ETag), formatTimestamp(version.ModifiedAt), newChecksumFields(version.Checksum)})
 }
 
 func (call *call) copyPart() error {
@@ -249,5 +250,5 @@ func (call *call) copyPart() error {
 		return err
 	}
 	return call.writeResult("CopyPartResult",
-		copyResult{quoteETag(part.ETag), formatTimestamp(part.ModifiedAt), checksumFields{Checksum: newChecksumElement(part.Checksum)}})
+		copyResult{formatETagElement(part.ETag), formatTimestamp(part.ModifiedAt), checksumFields{Checksum: newChecksumElement(part.Checksum)}})
 }

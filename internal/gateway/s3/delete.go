@@ -155,7 +155,7 @@ type deleteRequest struct {
 }
 
 type deleteOutcome struct {
-	Key          keyText
+	Key          xmlText
 	VersionID    string             `xml:"VersionId,omitempty"`
 	DeleteMarker bool               `xml:",omitempty"`
 	MarkerID     metadata.VersionID `xml:"DeleteMarkerVersionId,omitempty"`
@@ -199,7 +199,7 @@ func (call *call) deleteObjects() error {
 	for _, entry := range request.Entries {
 		target, err := entry.parseTarget()
 		if err != nil {
-			response.addError(deleteOutcome{Key: keyText(entry.getField("Key")), VersionID: entry.getField("VersionId")}, call.convertError(err))
+			response.addError(deleteOutcome{Key: xmlText(entry.getField("Key")), VersionID: entry.getField("VersionId")}, call.convertError(err))
 			continue
 		}
 		target.BypassesGovernance = call.isBypassRequested()
@@ -211,7 +211,7 @@ func (call *call) deleteObjects() error {
 	}
 	for index, result := range results {
 		target := targets[index]
-		outcome := deleteOutcome{Key: keyText(target.Key), VersionID: string(target.VersionID), DeleteMarker: result.Marker != "", MarkerID: result.Marker}
+		outcome := deleteOutcome{Key: xmlText(target.Key), VersionID: string(target.VersionID), DeleteMarker: result.Marker != "", MarkerID: result.Marker}
 		if result.Err != nil {
 			response.addError(outcome, call.convertError(result.Err))
 		} else if !request.Quiet {

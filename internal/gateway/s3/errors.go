@@ -2,10 +2,12 @@ package s3
 
 import (
 	"context"
+	"encoding/xml"
 	"errors"
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
 
 	"restripe/internal/base/budget"
 	"restripe/internal/base/errkind"
@@ -49,6 +51,7 @@ var codeByKind = map[errkind.Kind]apierror.Code{
 type errorResult struct {
 	Code      string
 	Message   string
+	Details   []namedElement
 	Resource  string
 	RequestID string `xml:"RequestId"`
 }
@@ -90,9 +93,37 @@ func (call *call) writeError(err error) {
 		call.setHeader("Connection", "close")
 	}
 	result := errorResult{Code: apiError.Code.Name, Message: apiError.Message, Resource: call.request.URL.EscapedPath(), RequestID: call.requestID}
+	for _, detail := range slices.Concat(call.listSubjects(apiError.Code), apiError.Details) {
+		result.Details = append(result.Details, namedElement{xml.Name{Local: detail.Name}, detail.Value})
+	}
 	if err := call.writeDocument(apiError.Code.Status, "Error", result); err != nil {
 		call.abortResponse(err)
 	}
+}
+
+// listSubjects returns the elements with which S3 names what an error of this code is about.
+func (call *call) listSubjects(code apierror.Code) []apierror.Detail {
+	bucket, key, versionID := call.bucket, call.key, call.query.Get("versionId")
+	if source, err := parseCopySource(call.header.Get(copySourceHeader)); err == nil {
+		key, versionID = source.Key, string(source.VersionID)
+		if source.Bucket != bucket && code == apierror.NoSuchBucket {
+			// Only the message says which of the two it is.
+			return nil
+		}
+	}
+	switch code {
+	case apierror.NoSuchBucket, apierror.BucketAlreadyExists, apierror.BucketAlreadyOwnedByYou, apierror.BucketNotEmpty,
+		apierror.InvalidBucketName, apierror.NoSuchLifecycleConfiguration, apierror.NoSuchTagSet,
+		apierror.ObjectLockConfigurationNotFound:
+		return []apierror.Detail{apierror.NewDetail("BucketName", bucket)}
+	case apierror.NoSuchKey:
+		return []apierror.Detail{apierror.NewDetail("Key", key)}
+	case apierror.NoSuchVersion:
+		return []apierror.Detail{apierror.NewDetail("Key", key), apierror.NewDetail("VersionId", versionID)}
+	case apierror.NoSuchUpload:
+		return []apierror.Detail{apierror.NewDetail("UploadId", call.query.Get("uploadId"))}
+	}
+	return nil
 }
 
 // abortResponse closes the connection, so that the client cannot take a partial response for a complete one.

@@ -29,7 +29,7 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	backend := newMemoryBackend()
-	require.NoError(t, backend.CreateBucket(t.Context(), testBucket))
+	require.NoError(t, backend.CreateBucket(t.Context(), testBucket, metadata.Configuration{}))
 	return &fixture{t: t, backend: backend, server: startServer(t, backend, (*httptest.Server).Start)}
 }
 

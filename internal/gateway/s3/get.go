@@ -120,8 +120,16 @@ func (read *readCall) selectRange(version metadata.Object, parts []metadata.Part
 	if validator := read.findHeader("If-Range"); validator == nil || matchIfRange(*validator, version) {
 		read.byteRange = parseRange(read.header.Get("Range"))
 	}
+	if version.Size == 0 && read.byteRange != nil && read.byteRange.IsSuffix && read.byteRange.Last > 0 {
+		// This range is satisfiable (RFC 9110, section 14.1.2), but Content-Range cannot express it.
+		read.byteRange = nil
+	}
 	if _, _, isSatisfiable := read.byteRange.ResolveRange(version.Size); !isSatisfiable {
-		return nil, apierror.InvalidRange.Errorf("range %q selects none of the object's %d bytes", read.header.Get("Range"), version.Size)
+		// The AWS Common Runtime recognizes an empty object by ActualObjectSize.
+		return nil, apierror.InvalidRange.NewError(
+			fmt.Sprintf("range %q selects none of the object's %d bytes", read.header.Get("Range"), version.Size),
+			apierror.NewDetail("RangeRequested", read.header.Get("Range")),
+			apierror.NewDetail("ActualObjectSize", version.Size))
 	}
 	return read.byteRange, nil
 }
@@ -133,7 +141,11 @@ func (read *readCall) selectPart(version metadata.Object, parts []metadata.Part)
 	case version.PartCount == 0 && read.partNumber == 1:
 		read.part = metadata.Part{Size: version.Size, Checksum: version.Checksum}
 	default:
-		return nil, apierror.InvalidPart.Errorf("part %d does not exist; the object has %d", read.partNumber, max(1, version.PartCount))
+		partCount := max(1, version.PartCount)
+		return nil, apierror.InvalidPartNumber.NewError(
+			fmt.Sprintf("part %d does not exist; the object has %d", read.partNumber, partCount),
+			apierror.NewDetail("PartNumberRequested", read.partNumber),
+			apierror.NewDetail("ActualPartCount", partCount))
 	}
 	if version.Size > 0 {
 		read.byteRange = &metadata.ByteRange{First: read.part.Offset, Last: read.part.Offset + read.part.Size - 1}

@@ -32,8 +32,10 @@ var (
 	payloadRules      = mergeRules(checksumRules, checksumTypeRules, headerRules{
 		"x-amz-decoded-content-length": nil, "x-amz-trailer": nil, "x-amz-sdk-checksum-algorithm": checksum.Algorithms,
 	})
-	aclRules       = headerRules{aclHeader: {"private", "bucket-owner-full-control", "bucket-owner-read"}}
-	bucketRules    = mergeRules(aclRules, headerRules{bucketLockHeader: {"true", "false"}, "x-amz-object-ownership": {ownerEnforced}})
+	aclRules    = headerRules{aclHeader: {"private", "bucket-owner-full-control", "bucket-owner-read"}}
+	bucketRules = mergeRules(aclRules, headerRules{
+		bucketLockHeader: {"true", "false"}, "x-amz-object-ownership": {ownerEnforced}, "x-amz-bucket-namespace": {"global"},
+	})
 	attributeRules = mergeRules(aclRules, headerRules{
 		taggingHeader: nil, lockModeHeader: nil, retainUntilHeader: nil, legalHoldHeader: nil, userMetadataPrefix: nil, storageClassHeader: {storageClass},
 	})

@@ -57,11 +57,11 @@ func (call *call) fetchListing(list listFunction, query metadata.ListQuery, limi
 	return result, err
 }
 
-func (listing listing) encodeKey(key string) keyText {
+func (listing listing) encodeKey(key string) xmlText {
 	if listing.encodingType != "" {
-		return keyText(sigv4.EncodePath(key))
+		return xmlText(sigv4.EncodePath(key))
 	}
-	return keyText(key)
+	return xmlText(key)
 }
 
 // getNextMarker returns the last entry of a truncated page.
@@ -72,12 +72,12 @@ func (listing listing) getNextMarker() (marker metadata.ListEntry, exists bool) 
 	return metadata.ListEntry{}, false
 }
 
-type commonPrefix struct{ Prefix keyText }
+type commonPrefix struct{ Prefix xmlText }
 
 // listingFields are the elements that all listing results share.
 type listingFields struct {
-	Prefix         keyText
-	Delimiter      keyText `xml:",omitempty"`
+	Prefix         xmlText
+	Delimiter      xmlText `xml:",omitempty"`
 	EncodingType   string  `xml:",omitempty"`
 	IsTruncated    bool
 	CommonPrefixes []commonPrefix
@@ -100,9 +100,9 @@ func (listing listing) splitEntries() (fields listingFields, entries []metadata.
 }
 
 type objectEntry struct {
-	Key          keyText
+	Key          xmlText
 	LastModified string
-	ETag         string
+	ETag         xmlText
 	Size         int64
 	Owner        *owner
 	StorageClass string
@@ -121,7 +121,7 @@ func (listing listing) buildObjectsResult(bucket string, objectOwner *owner) lis
 	result := listObjectsResult{Name: bucket, MaxKeys: listing.query.Limit, listingFields: fields}
 	for _, entry := range entries {
 		result.Contents = append(result.Contents, objectEntry{
-			Key: listing.encodeKey(entry.Key), LastModified: formatTimestamp(entry.ModifiedAt), ETag: quoteETag(entry.ETag),
+			Key: listing.encodeKey(entry.Key), LastModified: formatTimestamp(entry.ModifiedAt), ETag: formatETagElement(entry.ETag),
 			Size: entry.Size, Owner: objectOwner, StorageClass: storageClass,
 		})
 	}
@@ -130,8 +130,8 @@ func (listing listing) buildObjectsResult(bucket string, objectOwner *owner) lis
 
 type listObjectsV1Result struct {
 	listObjectsResult
-	Marker     keyText
-	NextMarker keyText `xml:",omitempty"`
+	Marker     xmlText
+	NextMarker xmlText `xml:",omitempty"`
 }
 
 func (call *call) listObjectsV1() error {
@@ -149,7 +149,7 @@ func (call *call) listObjectsV1() error {
 type listObjectsV2Result struct {
 	listObjectsResult
 	KeyCount              int
-	StartAfter            keyText `xml:",omitempty"`
+	StartAfter            xmlText `xml:",omitempty"`
 	ContinuationToken     *string
 	NextContinuationToken string `xml:",omitempty"`
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/metadata"
 )
 
 func (fixture *fixture) getDocument(target string) string {
@@ -21,7 +22,7 @@ func (fixture *fixture) getDocument(target string) string {
 func TestListingEncodesKeys(t *testing.T) {
 	fixture := newFixture(t)
 	fixture.storeObject("a+ é/<\x01", "")
-	assert.Contains(t, fixture.getDocument("/bucket/"), "<Key>a+ é/&#x3C;&#x1;</Key>")
+	assert.Contains(t, fixture.getDocument("/bucket/"), "<Key>a+ é/&lt;&#x1;</Key>")
 	assert.Contains(t, fixture.getDocument("/bucket/?encoding-type=url"), "<Key>a%2B%20%C3%A9/%3C%01</Key>")
 	document := fixture.getDocument("/bucket?list-type=2&encoding-type=url&prefix=a%2B&delimiter=%3C&start-after=%25")
 	for _, element := range []string{
@@ -62,7 +63,7 @@ func TestInvalidListingParameters(t *testing.T) {
 func TestListBucketsPagination(t *testing.T) {
 	fixture := newFixture(t)
 	for _, name := range []string{"backup-2", "backup-3", "backup-1"} {
-		require.NoError(t, fixture.backend.CreateBucket(t.Context(), name))
+		require.NoError(t, fixture.backend.CreateBucket(t.Context(), name, metadata.Configuration{}))
 	}
 	var token string
 	for _, expected := range [][]string{{"backup-1", "backup-2"}, {"backup-3"}} {

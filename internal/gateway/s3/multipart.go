@@ -15,7 +15,7 @@ func (call *call) parseUploadAddress() (object.UploadAddress, error) {
 
 type uploadFields struct {
 	Bucket   string
-	Key      keyText
+	Key      xmlText
 	UploadID string `xml:"UploadId"`
 }
 
@@ -36,7 +36,7 @@ func (call *call) createUpload() error {
 		call.setHeader(checksumAlgorithmHeader, scheme.Algorithm)
 		call.setHeader(checksumTypeHeader, string(scheme.Type))
 	}
-	return call.writeResult("InitiateMultipartUploadResult", uploadFields{call.bucket, keyText(call.key), upload.ID.String()})
+	return call.writeResult("InitiateMultipartUploadResult", uploadFields{call.bucket, xmlText(call.key), upload.ID.String()})
 }
 
 func validatePartNumber(number int) error {
@@ -106,7 +106,7 @@ func (call *call) abortUpload() error {
 type partEntry struct {
 	PartNumber   int
 	LastModified string
-	ETag         string
+	ETag         xmlText
 	Size         int64
 	Checksum     *namedElement
 }
@@ -129,7 +129,7 @@ func (call *call) listParts() error {
 		return err
 	}
 	result := listPartsResult{
-		uploadFields: uploadFields{call.bucket, keyText(call.key), address.ID.String()},
+		uploadFields: uploadFields{call.bucket, xmlText(call.key), address.ID.String()},
 		Initiator:    call.getOwner(), Owner: call.getOwner(), StorageClass: storageClass,
 	}
 	if result.MaxParts, err = call.parsePageSize("max-parts"); err != nil {
@@ -148,14 +148,14 @@ func (call *call) listParts() error {
 	result.IsTruncated = page.IsTruncated && result.MaxParts > 0
 	result.ChecksumAlgorithm, result.ChecksumType = page.ChecksumScheme.Algorithm, page.ChecksumScheme.Type
 	for _, part := range page.Parts {
-		entry := partEntry{part.Number, formatTimestamp(part.ModifiedAt), quoteETag(part.ETag), part.Size, newChecksumElement(part.Checksum)}
+		entry := partEntry{part.Number, formatTimestamp(part.ModifiedAt), formatETagElement(part.ETag), part.Size, newChecksumElement(part.Checksum)}
 		result.Parts, result.NextPartNumberMarker = append(result.Parts, entry), part.Number
 	}
 	return call.writeResult("ListPartsResult", result)
 }
 
 type uploadEntry struct {
-	Key              keyText
+	Key              xmlText
 	UploadID         string `xml:"UploadId"`
 	Initiator, Owner *owner
 	StorageClass     string
@@ -164,7 +164,7 @@ type uploadEntry struct {
 
 type listUploadsResult struct {
 	Bucket                   string
-	KeyMarker, NextKeyMarker keyText
+	KeyMarker, NextKeyMarker xmlText
 	UploadIDMarker           string `xml:"UploadIdMarker"`
 	NextUploadIDMarker       string `xml:"NextUploadIdMarker"`
 	MaxUploads               int

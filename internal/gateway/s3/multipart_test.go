@@ -57,7 +57,7 @@ func TestInvalidCompletionCommitsNothing(t *testing.T) {
 		{strings.Replace(first, ">1<", ">10001<", 1), nil, apierror.InvalidArgument},
 		{strings.Replace(first, "<ETag>", "<ETag>0", 1), nil, apierror.InvalidPart},
 		{strings.Replace(first, "<ChecksumCRC32>", "<ChecksumCRC32>A", 1), nil, apierror.InvalidPart},
-		{strings.ReplaceAll(first, "CRC32", "SHA512"), nil, apierror.NotImplemented},
+		{strings.ReplaceAll(first, "CRC32", "SHA384"), nil, apierror.NotImplemented},
 		{strings.Replace(first, ">1<", ">3<", 1), headers{objectSizeHeader: "5"}, apierror.InvalidPart},
 		{first + second, headers{objectSizeHeader: "-5"}, apierror.InvalidArgument},
 		{first + second, headers{"if-none-match": "*"}, apierror.PreconditionFailed},

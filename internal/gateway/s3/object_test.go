@@ -212,7 +212,7 @@ func TestUnimplementedRequestsChangeNothing(t *testing.T) {
 	for name, value := range (headers{
 		"x-amz-acl": "public-read", "x-amz-grant-read": "id=1",
 		"x-amz-server-side-encryption": "AES256", "x-amz-server-side-encryption-customer-algorithm": "AES256", "x-amz-storage-class": "GLACIER",
-		"x-amz-write-offset-bytes": "3", "x-amz-checksum-sha512": "a", "x-amz-checksum-algorithm": "SHA512", "x-amz-unknown": "1",
+		"x-amz-write-offset-bytes": "3", "x-amz-checksum-sha384": "a", "x-amz-checksum-algorithm": "SHA384", "x-amz-unknown": "1",
 		"content-range": "bytes 3-4/5", "if-none-match": `"a", "b"`, "if-match": `"a", "b"`, "if-unmodified-since": "Thu, 01 Jan 1970 00:00:00 GMT",
 	}) {
 		for _, request := range []rawRequest{
@@ -225,7 +225,7 @@ func TestUnimplementedRequestsChangeNothing(t *testing.T) {
 		}
 	}
 	fixture.requireError(apierror.NotImplemented, rawRequest{
-		method: http.MethodPut, target: "/created", body: "<CreateBucketConfiguration><Tags/></CreateBucketConfiguration>",
+		method: http.MethodPut, target: "/created", body: "<CreateBucketConfiguration><Location/></CreateBucketConfiguration>",
 	})
 	fixture.requireError(apierror.NoSuchBucket, rawRequest{method: http.MethodGet, target: "/created"})
 	assert.NotContains(t, fixture.requireStatus(http.StatusOK, rawRequest{method: http.MethodGet, target: uploadTarget}).body, "<Part>")

@@ -9,6 +9,7 @@ import (
 	"restripe/internal/base/codec"
 	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/gateway/s3/timestamp"
 	"restripe/internal/metadata"
 )
 
@@ -51,9 +52,10 @@ func (document retentionDocument) parseRetention(now time.Time, code apierror.Co
 	if document.Mode == "" && document.RetainUntilDate == "" {
 		return metadata.Retention{}, nil
 	}
-	retainUntil, err := time.Parse(time.RFC3339, document.RetainUntilDate)
+	retainUntil, isValid := timestamp.ParseTime(document.RetainUntilDate)
+	var err error
 	switch {
-	case err != nil || !codec.CanEncodeTime(retainUntil.UTC()):
+	case !isValid || !codec.CanEncodeTime(retainUntil):
 		err = code.Errorf("retain-until date %q is not an ISO 8601 time with a time zone", document.RetainUntilDate)
 	case !retainUntil.After(now):
 		err = apierror.InvalidArgument.Errorf("retain-until date %s is not in the future", document.RetainUntilDate)
@@ -63,7 +65,7 @@ func (document retentionDocument) parseRetention(now time.Time, code apierror.Co
 			document.RetainUntilDate, maxRetentionYears, document.Mode)
 	}
 	// Without the truncation, a client could not extend the retention to the time that it has read.
-	return metadata.Retention{Mode: document.Mode, RetainUntil: retainUntil.UTC().Truncate(time.Millisecond)}, cmp.Or(validateRetentionMode(document.Mode, code), err)
+	return metadata.Retention{Mode: document.Mode, RetainUntil: retainUntil.Truncate(time.Millisecond)}, cmp.Or(validateRetentionMode(document.Mode, code), err)
 }
 
 // parseLockHeaders sets the retention and the legal hold of attributes.

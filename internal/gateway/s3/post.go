@@ -133,7 +133,7 @@ func (call *call) writeFormResult(fields map[string]string, version metadata.Obj
 		return nil
 	case "201":
 		return call.writeDocument(http.StatusCreated, "PostResponse",
-			completeResult{Location: location, Bucket: call.bucket, Key: keyText(call.key), ETag: etag})
+			completeResult{Location: location, Bucket: call.bucket, Key: xmlText(call.key), ETag: xmlText(etag)})
 	default:
 		return call.writeNoContent(nil)
 	}

@@ -48,10 +48,8 @@ func newProgressReader(writer http.ResponseWriter, request *http.Request) *progr
 
 func (reader *progressReader) Read(buffer []byte) (count int, err error) {
 	if reader.err == nil {
-		if reader.byteCount == 0 {
-			// The first read may send 100 Continue.
-			extendWriteDeadline(reader.controller)
-		}
+		// A read may write: the first sends 100 Continue, and any answers a TLS key update.
+		extendWriteDeadline(reader.controller)
 		reader.extendDeadline()
 		reader.isReading.Store(true)
 		count, reader.err = reader.body.Read(buffer[:min(len(buffer), maxTransferSize)])

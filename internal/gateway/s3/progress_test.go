@@ -5,7 +5,9 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,14 +46,33 @@ func (backend slowBackend) PutObject(ctx context.Context, request object.PutRequ
 	return version, ctx.Err()
 }
 
+// keyUpdateConnection fails a read that ends after the write deadline, as crypto/tls does if it has to answer a key update.
+type keyUpdateConnection struct {
+	net.Conn
+	writeDeadline atomic.Pointer[time.Time]
+}
+
+func (connection *keyUpdateConnection) SetWriteDeadline(deadline time.Time) error {
+	connection.writeDeadline.Store(&deadline)
+	return connection.Conn.SetWriteDeadline(deadline)
+}
+
+func (connection *keyUpdateConnection) Read(buffer []byte) (int, error) {
+	count, err := connection.Conn.Read(buffer)
+	if deadline := connection.writeDeadline.Load(); deadline != nil && !deadline.IsZero() && time.Now().After(*deadline) {
+		return 0, os.ErrDeadlineExceeded
+	}
+	return count, err
+}
+
 func runWithPipe(t *testing.T, test func(t *testing.T, fixture *fixture, connection net.Conn)) {
 	synctest.Test(t, func(t *testing.T) {
 		backend := newMemoryBackend()
-		require.NoError(t, backend.CreateBucket(t.Context(), testBucket))
+		require.NoError(t, backend.CreateBucket(t.Context(), testBucket, metadata.Configuration{}))
 		server, listener := NewServer(slowBackend{backend}, testOptions), make(pipeListener)
 		go func() { _ = server.Serve(listener) }()
 		clientEnd, serverEnd := net.Pipe()
-		listener <- serverEnd
+		listener <- &keyUpdateConnection{Conn: serverEnd}
 		defer func() { require.NoError(t, server.Shutdown(t.Context())) }()
 		defer clientEnd.Close()
 		test(t, &fixture{t: t, backend: backend}, clientEnd)

@@ -42,7 +42,7 @@ var (
 
 // A request takes the first route that it matches.
 var routes = append(listAbsentConfigurationRoutes(), []route{
-	{http.MethodGet, serviceScope, "", []string{"prefix", "max-buckets", "continuation-token"}, nil, (*call).listBuckets, access.AllRights},
+	{http.MethodGet, serviceScope, "", []string{"prefix", "max-buckets", "bucket-region", "continuation-token"}, nil, (*call).listBuckets, access.AllRights},
 
 	{http.MethodPut, bucketScope, "", nil, mergeRules(payloadRules, bucketRules), (*call).createBucket, access.Manage},
 	{http.MethodHead, bucketScope, "", nil, nil, (*call).headBucket, access.AllRights},

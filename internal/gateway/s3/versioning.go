@@ -133,11 +133,11 @@ func (call *call) putBucketVersioning() error {
 // versionEntry is a Version or DeleteMarker element. Clients rely on their common order.
 type versionEntry struct {
 	XMLName      xml.Name
-	Key          keyText
+	Key          xmlText
 	VersionID    metadata.VersionID `xml:"VersionId"`
 	IsLatest     bool
 	LastModified string
-	ETag         string `xml:",omitempty"`
+	ETag         xmlText `xml:",omitempty"`
 	Size         *int64
 	StorageClass string `xml:",omitempty"`
 	Owner        *owner
@@ -145,9 +145,9 @@ type versionEntry struct {
 
 type listVersionsResult struct {
 	Name                string
-	KeyMarker           keyText
+	KeyMarker           xmlText
 	VersionIDMarker     metadata.VersionID `xml:"VersionIdMarker"`
-	NextKeyMarker       keyText            `xml:",omitempty"`
+	NextKeyMarker       xmlText            `xml:",omitempty"`
 	NextVersionIDMarker metadata.VersionID `xml:"NextVersionIdMarker,omitempty"`
 	MaxKeys             int
 	listingFields
@@ -179,7 +179,7 @@ func (call *call) listVersions() (err error) {
 			IsLatest: entry.Version.IsLatest, LastModified: formatTimestamp(entry.ModifiedAt), Owner: call.getOwner(),
 		}
 		if !entry.Version.IsDeleteMarker {
-			version.XMLName.Local, version.ETag, version.Size, version.StorageClass = "Version", quoteETag(entry.ETag), &entry.Size, storageClass
+			version.XMLName.Local, version.ETag, version.Size, version.StorageClass = "Version", formatETagElement(entry.ETag), &entry.Size, storageClass
 		}
 		result.Versions = append(result.Versions, version)
 	}

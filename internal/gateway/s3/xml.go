@@ -61,11 +61,12 @@ func readRemainingTokens(decoder *xml.Decoder) error {
 	}
 }
 
-// keyText is a key or a part of one in a response. encoding/xml replaces the characters that XML 1.0 forbids
-// with U+FFFD, which names a different key. keyText writes character references for them, as S3 does.
-type keyText string
+// xmlText is a key, a part of one or an ETag in a response, escaped as S3 does it. encoding/xml replaces the characters
+// that XML 1.0 forbids with U+FFFD, which names a different key, and writes quotes as numeric references, which some
+// SDKs do not decode.
+type xmlText string
 
-func (text keyText) MarshalXML(encoder *xml.Encoder, start xml.StartElement) error {
+func (text xmlText) MarshalXML(encoder *xml.Encoder, start xml.StartElement) error {
 	escaped := string(text)
 	if strings.ContainsFunc(escaped, needsReference) {
 		escaped = escapeCharacters(escaped)
@@ -75,9 +76,11 @@ func (text keyText) MarshalXML(encoder *xml.Encoder, start xml.StartElement) err
 	}{escaped}, start)
 }
 
+var namedEntities = map[rune]string{'<': "&lt;", '>': "&gt;", '&': "&amp;", '"': "&quot;"}
+
 func needsReference(character rune) bool {
 	switch character {
-	case '<', '>', '&', 0x85, 0x2028, 0xFFFE, 0xFFFF:
+	case '<', '>', '&', '"', 0x85, 0x2028, 0xFFFE, 0xFFFF:
 		return true
 	}
 	return character < ' '
@@ -85,22 +88,28 @@ func needsReference(character rune) bool {
 
 func escapeCharacters(text string) string {
 	var escaped strings.Builder
+	escaped.Grow(2 * len(text))
 	for _, character := range text {
-		if needsReference(character) {
-			fmt.Fprintf(&escaped, "&#x%X;", character)
-		} else {
+		switch {
+		case !needsReference(character):
 			escaped.WriteRune(character)
+		case namedEntities[character] != "":
+			escaped.WriteString(namedEntities[character])
+		default:
+			fmt.Fprintf(&escaped, "&#x%X;", character)
 		}
 	}
 	return escaped.String()
 }
 
 // formatTimestamp truncates to seconds, so that a listing agrees with the Last-Modified header.
-func formatTimestamp(timestamp time.Time) string {
-	return strings.TrimSuffix(timestamp.UTC().Format(time.RFC3339), "Z") + ".000Z"
+func formatTimestamp(instant time.Time) string {
+	return strings.TrimSuffix(instant.UTC().Format(time.RFC3339), "Z") + ".000Z"
 }
 
 func quoteETag(etag string) string { return `"` + etag + `"` }
+
+func formatETagElement(etag string) xmlText { return xmlText(quoteETag(etag)) }
 
 func unquoteETag(etag string) string { return strings.Trim(etag, "\" \t\r\n") }
 

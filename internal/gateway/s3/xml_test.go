@@ -47,7 +47,7 @@ func FuzzKeyText(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, key string) {
 		key = strings.ToValidUTF8(key, "")
-		document, err := xml.Marshal(commonPrefix{keyText(key)})
+		document, err := xml.Marshal(commonPrefix{xmlText(key)})
 		require.NoError(t, err)
 		var decoded struct{ Prefix string }
 		if xml.Unmarshal(document, &decoded) == nil {

@@ -32,6 +32,7 @@ var (
 	InvalidBucketName                 = Code{"InvalidBucketName", http.StatusBadRequest}
 	InvalidDigest                     = Code{"InvalidDigest", http.StatusBadRequest}
 	InvalidPart                       = Code{"InvalidPart", http.StatusBadRequest}
+	InvalidPartNumber                 = Code{"InvalidPartNumber", http.StatusRequestedRangeNotSatisfiable}
 	InvalidPartOrder                  = Code{"InvalidPartOrder", http.StatusBadRequest}
 	InvalidPolicyDocument             = Code{"InvalidPolicyDocument", http.StatusBadRequest}
 	InvalidRange                      = Code{"InvalidRange", http.StatusRequestedRangeNotSatisfiable}
@@ -81,11 +82,23 @@ func (code Code) Errorf(format string, arguments ...any) error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
+// NewError returns an error with this code and further elements.
+func (code Code) NewError(message string, details ...Detail) error {
+	return &Error{Code: code, Message: message, Details: details}
+}
+
+// NewDetail formats value as fmt.Sprint does.
+func NewDetail(name string, value any) Detail { return Detail{name, fmt.Sprint(value)} }
+
 // Error is an S3 error response.
 type Error struct {
 	Code    Code
 	Message string
+	Details []Detail
 }
+
+// Detail is an element of an error response that only some codes have.
+type Detail struct{ Name, Value string }
 
 func (e *Error) Error() string { return e.Message }
 func (e *Error) Unwrap() error { return e.Code }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/gateway/s3/timestamp"
 )
 
 // exemptFields need no condition in the policy.
@@ -36,7 +37,9 @@ func parsePolicy(encoded string) (parsed policy, err error) {
 	}
 	expiration, _ := members["expiration"].(string)
 	conditions, hasConditions := members["conditions"].([]any)
-	if parsed.expiresAt, err = time.Parse(time.RFC3339, expiration); err != nil || !hasConditions || len(members) != 2 {
+	var hasExpiration bool
+	parsed.expiresAt, hasExpiration = timestamp.ParseTime(expiration)
+	if !hasExpiration || !hasConditions || len(members) != 2 {
 		return parsed, apierror.InvalidPolicyDocument.Errorf(`the policy must consist of an ISO 8601 "expiration" and a list of "conditions"`)
 	}
 	for _, condition := range conditions {

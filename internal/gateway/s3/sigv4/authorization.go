@@ -2,6 +2,7 @@ package sigv4
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/gateway/s3/timestamp"
 )
 
 const (
@@ -74,8 +76,9 @@ func parseHeaderAuthorization(header http.Header, now time.Time) (authorization,
 		fields[name] = value
 	}
 	claims := authorization{signature: fields["Signature"], payloadHash: header.Get(PayloadHashHeader)}
-	var err error
-	if claims.signedAt, err = parseRequestTime(header); err != nil {
+	var hasTime bool
+	claims.signedAt, hasTime = timestamp.ParseTime(cmp.Or(header.Get("X-Amz-Date"), header.Get("Date")))
+	if !hasTime {
 		return claims, apierror.AccessDenied.Errorf("the request needs a valid x-amz-date or Date header")
 	}
 	if err := claims.parseFields(fields["Credential"], fields["SignedHeaders"], apierror.AuthorizationHeaderMalformed); err != nil {
@@ -86,23 +89,14 @@ func parseHeaderAuthorization(header http.Header, now time.Time) (authorization,
 	}
 	claims.lifetime = maxClockSkew
 	if now.Sub(claims.signedAt).Abs() > maxClockSkew {
-		return claims, apierror.RequestTimeTooSkewed.Errorf("request time %s differs from server time %s by more than %s",
+		message := fmt.Sprintf("request time %s differs from server time %s by more than %s",
 			claims.signedAt.Format(timestampFormat), now.UTC().Format(timestampFormat), maxClockSkew)
+		return claims, apierror.RequestTimeTooSkewed.NewError(message,
+			apierror.NewDetail("RequestTime", claims.signedAt.Format(timestampFormat)),
+			apierror.NewDetail("ServerTime", now.UTC().Format(time.RFC3339)),
+			apierror.NewDetail("MaxAllowedSkewMilliseconds", maxClockSkew.Milliseconds()))
 	}
 	return claims, nil
-}
-
-func parseRequestTime(header http.Header) (time.Time, error) {
-	text := header.Get("X-Amz-Date")
-	if text == "" {
-		text = header.Get("Date")
-	}
-	for _, format := range []string{timestampFormat, time.RFC1123Z} {
-		if parsed, err := time.Parse(format, text); err == nil {
-			return parsed.UTC(), nil
-		}
-	}
-	return http.ParseTime(text)
 }
 
 func parseQueryAuthorization(query url.Values, header http.Header, now time.Time) (authorization, error) {

@@ -48,14 +48,17 @@ func formatCanonicalQuery(query url.Values) string {
 	return strings.Join(pairs, "&")
 }
 
+// consumedHeaderValues holds the only value that a signed header can have had if a proxy or net/http has removed it.
+var consumedHeaderValues = map[string]string{"expect": "100-continue", "transfer-encoding": "chunked"}
+
 func formatCanonicalHeader(request *http.Request, name string) string {
-	// net/http moves these two out of the header map.
-	switch name {
-	case "host":
+	if name == "host" {
 		return request.Host
-	case "transfer-encoding":
-		return strings.Join(request.TransferEncoding, ",")
 	}
-	value := strings.Join(request.Header.Values(name), ",")
+	values := request.Header.Values(name)
+	if len(values) == 0 {
+		return consumedHeaderValues[name]
+	}
+	value := strings.Join(values, ",")
 	return strings.Join(strings.FieldsFunc(value, func(r rune) bool { return r == ' ' || r == '\t' }), " ")
 }
