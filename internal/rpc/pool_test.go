@@ -82,7 +82,7 @@ func TestSessionsAreResumedPerPeer(t *testing.T) {
 
 func TestUnknownWireFormatIsRefused(t *testing.T) {
 	runNetwork(t, 2, 0, func(t *testing.T, network *simulatedNetwork) {
-		for _, formats := range [][]string{{"restripe/2"}, {"restripe/3"}, {"restripe/5"}, nil} {
+		for _, formats := range [][]string{{"restripe/2"}, {"restripe/3"}, {"restripe/6"}, nil} {
 			network.nodes[0].client.tlsConfig.NextProtos = formats
 			require.ErrorIs(t, network.transferOnce(qos.ClassControl, 0, 1, true), ErrNotDelivered)
 		}

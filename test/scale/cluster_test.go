@@ -217,7 +217,7 @@ func (c *scaleCluster) findLeader(id tablet.ID) int {
 }
 
 func (c *scaleCluster) createBucket(name string) metadata.Bucket {
-	require.NoError(c.tb, c.gateway.CreateBucket(c.tb.Context(), name))
+	require.NoError(c.tb, c.gateway.CreateBucket(c.tb.Context(), name, metadata.Configuration{}))
 	bucket, err := metadata.GetBucket.Call(c.tb.Context(), c.client.Router, metadata.RootTablet, name)
 	require.NoError(c.tb, err)
 	return bucket
