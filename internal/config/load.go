@@ -106,6 +106,7 @@ func explainSyntaxError(encoded []byte, err error) error {
 
 func (server *Server) applyDefaults() {
 	server.Cohort = cmp.Or(server.Cohort, DefaultCohort)
+	server.Host = strings.ToLower(server.Host)
 	server.ListenAddress = cmp.Or(server.ListenAddress, server.Address)
 	server.LinkBandwidth = cmp.Or(server.LinkBandwidth, DefaultLinkBandwidth)
 	for index, role := range server.Roles {
