@@ -136,6 +136,7 @@ linters:
           allow:
             - restripe/internal/base
             - restripe/internal/erasure
+            - restripe/internal/placement
             - restripe/internal/shard
             - restripe/internal/rpc
             - restripe/internal/config
