@@ -30,6 +30,7 @@ In the 10 s after the chosen version's `gc`, no second had a p99 above 33 ms. 9f
 
 - **The budget alone left the cores 90% busy at its minimum rate,** with a p99 of 66 and 125 ms in the first 25 s. A lower target did not help (163 ms). The profile showed router probes at 19%, without the cost of answering them:
   a query that waits for its turn looks like a failed leader, so its router probed all 12 members. While the leader answers, it now probes one other member per round, which left 10%.
+  All runs here also had only two probes in the first round. That delayed a failover, so the first round now reaches all members again. Its cost was not measured.
 - **A move asked a quorum at least twice before its two commits,** and once more each second. The commits validate all of that.
 - **One limit with a slow start was wrong for small waves.** An uncapped merge took 0.50 to 0.62 s instead of 0.26 to 0.33 s. The strict limit now applies only while clients call.
 

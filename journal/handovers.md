@@ -24,4 +24,4 @@ A process that uses an eighth of its cores can explain any scheduling delay, sin
 |---|---|
 | The root is unreachable | The last check before the handover had a fixed timeout, which a starved process could miss. Starvation now extends it |
 | Storage nodes are unreachable | By the code, the health table's timeouts discount starvation already. Unchanged |
-| Elections by late timers | A timer's goroutine runs next, so its lateness omitted the run queue. The ticker now passes through that queue. No run with the budget had an election. Overload by clients alone was not measured |
+| Elections by late timers | A timer's goroutine runs next, so its lateness omitted the run queue. The ticker now passes through that queue. No run of the reproduction had an election with the budget. **The load phase of `BenchmarkSite` still had 11**, and no handover, on 32 cores at a load average of 110 to 197 |

@@ -143,7 +143,7 @@ func (r *route) watchSlowLeader() (isReplying bool) {
 		return true
 	}
 	state, members := r.probes[r.target.path], r.membership.Peers
-	if len(members) == 0 || state != nil && (state.isInFlight || state.result != resultLeader) {
+	if len(members) == 0 || state == nil || state.isInFlight || state.result != resultLeader {
 		return false
 	}
 	r.startProbe(r.target.path)

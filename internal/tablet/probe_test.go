@@ -32,6 +32,7 @@ func TestSlowLeaderCostsTwoProbesPerRound(t *testing.T) {
 	r := router.getRoute(testTablet)
 	r.membership, r.waiterCount = Membership{Index: 1, Peers: members}, 1
 	r.confirmLeader(path{node: members[0]}, callReply{})
+	r.probes[r.target.path] = &probeState{result: resultLeader}
 	for range memberCount - 1 {
 		r.mutex.Lock()
 		r.leaderRepliedAt = time.Now().Add(-time.Hour)
