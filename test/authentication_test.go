@@ -56,7 +56,7 @@ func checkRoles(t *testing.T, running *testCluster) {
 	for _, arguments := range [][]string{
 		{"key", "create", "--customer", "dave"}, {"key", "list"}, {"key", "revoke", manifest.AccessKey},
 		{"key", "grant", manifest.AccessKey, "--bucket", "*", "--rights", "none"},
-		{"settings", "--repair-delay", "1s"}, {"node", "declare-lost", settings.Seeds[0]}, {"convert", "--to", "6+2", "--all"}, {"convert", "cancel"}, {"gc"}, {"scrub"},
+		{"settings", "--repair-delay", "1s"}, {"node", "declare-lost", settings.Seeds[0], "--risk-losing-writes"}, {"convert", "--to", "6+2", "--all"}, {"convert", "cancel"}, {"gc"}, {"scrub"},
 		{"metadata", "backup", filepath.Join(t.TempDir(), "backup")}, {"metadata", "release-quarantine", "--delete-newer-data"},
 	} {
 		requireFailure(t, running.newAdminCommand(append(arguments, "--config", configPath)...), "needs credentials with one of the roles [admin]")

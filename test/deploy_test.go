@@ -66,9 +66,9 @@ func TestDeployment(t *testing.T) {
 	require.Subset(t, settings, map[string]string{"tablets": "4", "conversion-cap": "25%", "repair-delay": "1h0m0s", "repair-cap": "30%"})
 	waitForNodes(10)
 
-	addHosts(10, 12)
-	waitForNodes(12)
-	waitUntil(t, "the 40 replicas are spread evenly over 12 servers", func() bool {
+	addHosts(10, 15)
+	waitForNodes(15)
+	waitUntil(t, "the 60 replicas are spread evenly over 15 servers", func() bool {
 		replicaCounts, total := map[string]int{}, 0
 		for _, tablet := range decodeJSON[admin.Status](t, requireSuccess(t, newCommand(t, environment, executable, "status", "--json"))).Tablets {
 			for _, member := range tablet.Members {
@@ -77,7 +77,7 @@ func TestDeployment(t *testing.T) {
 			}
 		}
 		counts := slices.Collect(maps.Values(replicaCounts))
-		return total == 40 && len(counts) == 12 && slices.Max(counts)-slices.Min(counts) <= 1
+		return total == 60 && len(counts) == 15 && slices.Max(counts)-slices.Min(counts) <= 1
 	})
 	reservation.verifyObjects(objects)
 }

@@ -26,7 +26,7 @@ func (cluster *testCluster) waitForOutage(process dashboardProcess, expected str
 }
 
 func TestStatusReportsDeadGatewaysAndFullCluster(t *testing.T) {
-	cluster := startCluster(t, "--nodes", "12", "--gateways", "1", "--tablets", "1", "--node-capacity", "24MiB", "--repair-delay", "2s")
+	cluster := startCluster(t, "--nodes", "13", "--gateways", "1", "--tablets", "1", "--node-capacity", "24MiB", "--repair-delay", "2s")
 	process := cluster.startDashboard()
 	process.waitForMetrics("/metrics", "restripe_cluster_healthy 1\n", "restripe_cluster_outage 0\n")
 
@@ -45,7 +45,7 @@ func TestStatusReportsDeadGatewaysAndFullCluster(t *testing.T) {
 }
 
 func TestIsolatedGatewayAndVanishedShardDirectoryAreReported(t *testing.T) {
-	cluster := startCluster(t, "--nodes", "12", "--gateways", "1", "--tablets", "1", "--repair-delay", "2s")
+	cluster := startCluster(t, "--nodes", "13", "--gateways", "1", "--tablets", "1", "--repair-delay", "2s")
 	manifest, control := cluster.readManifest(), cluster.openProcessControl()
 	objects := cluster.putObjects("objects/", slices.Repeat([]int64{6 * mebibyte}, 4))
 

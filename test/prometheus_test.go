@@ -141,7 +141,7 @@ func TestUnreadableDataRaisesAnAlertThatOutlastsFailedPolls(t *testing.T) {
 	const activationQuery = `ALERTS_FOR_STATE{alertname="RestripeNodesDown"}`
 	activatedAt := prometheus.waitForQuery(activationQuery)
 
-	rootQuorum := healthy.Tablets[0].Members[:4]
+	rootQuorum := healthy.Tablets[0].Members[:6]
 	c.sendSignal(syscall.SIGSTOP, rootQuorum...)
 	prometheus.waitForQuery("max_over_time(restripe_cluster_reachable[3s]) == 0")
 	prometheus.waitForAlert("RestripeDataUnreadable")

@@ -19,7 +19,7 @@ import (
 
 // TestStatusOfLargeCluster has enough nodes and tablets for status to use the published summaries.
 func TestStatusOfLargeCluster(t *testing.T) {
-	options := clusterOptions{rackCount: 8, storageNodesPerRack: 8, cohortCount: 2, serverCount: 11, serverCoreCount: 1, tabletCount: 28}
+	options := clusterOptions{rackCount: 8, storageNodesPerRack: 8, cohortCount: 2, serverCount: 16, serverCoreCount: 1, tabletCount: 28}
 	c := &controlPlane{scaleCluster: startCluster(t, options), volumeCount: 56, volumeCountsByRack: make([]atomic.Int64, options.rackCount)}
 
 	// The import stops and restarts all metadata servers. A volume is audited only if the epoch of one of its nodes rises.
@@ -106,7 +106,7 @@ func (c *scaleCluster) selectQuorumVictims() (tablet.ID, []*process) {
 			}
 		}
 		if len(otherServers) > 0 {
-			return id, append(otherServers, rootServers...)[:4]
+			return id, append(otherServers, rootServers...)[:6]
 		}
 	}
 	require.FailNow(c.tb, "no tablet has a member outside the root")
