@@ -83,7 +83,7 @@ func TestDrainAndRebalanceDuringWaves(t *testing.T) {
 		Seed: 1, WorkerCount: 2, MaxObjectSize: 64 * kibibyte, RequestInterval: pollInterval, StaticObjects: objects,
 	})
 	defer traffic.StopWorkers()
-	cluster.requireCommandFailure("node drain n10 n11 n12 n13", "12+3 needs 15")
+	cluster.requireCommandFailure("node drain n10 n11 n12 n13", "at 12+3, would not survive the loss of a rack")
 	cluster.requireCommandFailure("node drain --rack r4 n05 --rack r9", `no node has the rack "r9"`)
 	cluster.requireCommandFailure("node remove n16", "drain it")
 	cluster.requireCommandFailure("node remove n16 --dead", "node n16 is up")
