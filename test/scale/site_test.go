@@ -52,6 +52,37 @@ func BenchmarkSite(b *testing.B) {
 	})
 }
 
+func newSmallSite(storageNodesPerRack, objectCount int, phases string) siteOptions {
+	return siteOptions{
+		clusterOptions: clusterOptions{
+			rackCount: 16, storageNodesPerRack: storageNodesPerRack, cohortCount: 1,
+			serverCount: 3, serverCoreCount: 1, tabletCount: 2,
+		},
+		objectCount: objectCount, requestRate: 20, windowDuration: time.Second, phases: phases,
+	}
+}
+
+func TestSite(t *testing.T) { runSite(t, newSmallSite(2, 300, allSitePhases)) }
+
+// Allocated bytes reveal each copy of a node list, and hardly depend on the load of the machine.
+func TestSiteCostsDoNotGrowWithNodeCount(t *testing.T) {
+	const maxRatio = 1.5
+	allocated := map[string][]float64{}
+	for _, storageNodesPerRack := range []int{2, 40} {
+		require.True(t, t.Run(fmt.Sprint(storageNodesPerRack, " nodes per rack"), func(t *testing.T) {
+			costs := runSite(t, newSmallSite(storageNodesPerRack, 4000, "pack"))
+			// Every collection sweeps each node, whatever it packs.
+			costs["pack"].addCounters(costs["sweep"], -1)
+			for _, phase := range []string{"load", "pack"} {
+				allocated[phase] = append(allocated[phase], costs[phase][allocatedCounter])
+			}
+		}))
+	}
+	for phase, values := range allocated {
+		assert.LessOrEqual(t, values[len(values)-1], maxRatio*values[0], "%s of phase %s", allocatedCounter, phase)
+	}
+}
+
 type siteOptions struct {
 	clusterOptions
 	objectCount int
@@ -82,6 +113,7 @@ func runSite(tb testing.TB, options siteOptions) map[string]counters {
 	s.measureCosts("idle", windowSeconds, "s", waitForWindow)
 	s.idleRates.addCounters(s.costs["idle"], 1/windowSeconds)
 	s.idleRates[electionCounter], s.idleRates[handoverCounter] = 0, 0
+	s.measureCosts("sweep", float64(s.rackCount*s.storageNodesPerRack), "node", s.packObjects)
 	batch := workload.BatchOptions{Concurrency: 32}
 	s.measureCosts("load", objectCount, "request", func(ctx context.Context) error {
 		_, err := s.s3.LoadObjects(ctx, s.traffic.Objects, batch)

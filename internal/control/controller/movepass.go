@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -204,8 +205,14 @@ func (pass *movePass) checkSkippedVolumes() (err error) {
 
 // hasEnoughSpace reports whether hasEnoughNodes holds for those that accept rows for use, without the avoided ones.
 func hasEnoughSpace(clusterMap *cluster.Map, use shard.SpaceUse, avoided ...topology.NodeID) bool {
-	return hasEnoughNodes(clusterMap, func(node cluster.Node) bool {
-		return acceptsRows(clusterMap, node, use) && !slices.Contains(avoided, node.ID)
+	type key struct {
+		use     shard.SpaceUse
+		avoided string
+	}
+	return cluster.DeriveFromVersion(clusterMap, key{use, fmt.Sprint(slices.Sorted(slices.Values(avoided)))}, func() bool {
+		return hasEnoughNodes(clusterMap, func(node cluster.Node) bool {
+			return acceptsRows(clusterMap, node, use) && !slices.Contains(avoided, node.ID)
+		})
 	})
 }
 

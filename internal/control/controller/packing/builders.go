@@ -1,6 +1,13 @@
 package packing
 
-import "restripe/internal/base/topology"
+import (
+	"slices"
+
+	"restripe/internal/base/topology"
+)
+
+// avoidedPenalty exceeds every load, so an avoided node builds only if all nodes are avoided.
+const avoidedPenalty = 1 << 30
 
 // foreignPenalty is the number of moves that each of a tablet's own builders runs before any other is used.
 const foreignPenalty = 2
@@ -10,7 +17,10 @@ const foreignPenalty = 2
 //
 // No leader knows the moves of other tablets, and independent draws would give some nodes five times the mean. So each
 // tablet prefers a range of the nodes of its own. rotation spreads successive moves over that range.
-func SelectBuilder(nodes []topology.NodeID, loads map[topology.NodeID]int, tabletIndex, tabletCount, rotation int) int {
+func SelectBuilder(
+	nodes []topology.NodeID, loads map[topology.NodeID]int, tabletIndex, tabletCount, rotation int,
+	avoided ...topology.NodeID,
+) int {
 	ownStart := tabletIndex * len(nodes) / tabletCount
 	ownCount := max(1, (tabletIndex+1)*len(nodes)/tabletCount-ownStart)
 	bestIndex, bestCost := -1, 0
@@ -19,8 +29,15 @@ func SelectBuilder(nodes []topology.NodeID, loads map[topology.NodeID]int, table
 		if position < ownCount {
 			offset, cost = (position+rotation)%ownCount, 0
 		}
+		if bestIndex >= 0 && bestCost <= cost {
+			// No later position costs less, so the search visits little more than the busy nodes.
+			break
+		}
 		index := (ownStart + offset) % len(nodes)
 		cost += loads[nodes[index]]
+		if slices.Contains(avoided, nodes[index]) {
+			cost += avoidedPenalty
+		}
 		if bestIndex < 0 || cost < bestCost {
 			bestIndex, bestCost = index, cost
 		}
