@@ -1,0 +1,35 @@
+# Cost by node count
+
+On 3,960 nodes, `Map.ListNodes` took 29% of the metadata servers' CPU in a `gc`. Each moved row, new volume and repaired slot copied all node records.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A global cache by map version | Unbounded, and wrong for a preview, which has the version of its origin |
+| A cache that only a result of `ApplyDelta` owns | Chosen. A copy computes each value anew. Values that ignore free space survive its updates |
+| `placement.Pool`: cached rings, and rejection sampling by free space | Chosen. By itself, `BenchmarkNewVolume` falls from 0.09, 3.6 and 11.8 ms to 10, 13 and 10 µs, on 66, 4,000 and 10,000 nodes |
+
+## BenchmarkSite
+
+One run each, on 16 cores of a machine whose load average exceeded 49, so only the allocated bytes compare well. "New" also has the control budget and the new
+balancer, and preceded the stored failure domain. The cache's own gain was not measured.
+
+| Phase | Allocated KiB: 9f8698c, 3,960 nodes | New, 3,960 | New, 66 | CPU ms: 9f8698c | New | Read p99 ms: 9f8698c | New |
+|---|---|---|---|---|---|---|---|
+| Load, per PUT | 1,458 | 512 | 488 | 9.4 | 7.3 | | |
+| Clients, per request | 387 | 748 | 586 | 6.1 | 14 | 96 | 143 |
+| Packing, per row | 194 | 115 | 81 | 1.6 | 2.1 | 2,908 | 129 |
+| Split, per volume | 3,058 | 1,827 | 1,256 | 40 | 25 | 401 | 220 |
+| Merge, per volume | 4,262 | 2,784 | 1,943 | 61 | 42 | 241 | 115 |
+| Rack loss, per volume | 14,018 | 3,714 | 2,888 | 166 | 52 | Most requests failed | 117 |
+
+9f8698c collapsed in the rack loss, with 88 elections in 124 s; the new code had none, in 37 s. On a quieter machine its read p99 in packing was 1,954 ms.
+Its `gc` ended within 15 s both times, so the lasting series of handovers was not reproduced at this backlog.
+The clients' phase became more expensive, with 112 write calls per request instead of 49. The cause was not traced.
+
+## What still grows with the nodes
+
+- An update of free space copies the node table, and rebuilds the pools and their rings.
+- A cohort that cannot satisfy every placement rule, such as one in 4 racks, searches all nodes for each volume. So do relocations and previews.
+- Idle metadata servers use 0.82 cores in all with 3,960 nodes, and 0.37 with 66.
