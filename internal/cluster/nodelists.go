@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"restripe/internal/base/topology"
-	"restripe/internal/erasure"
 	"restripe/internal/placement"
 	"restripe/internal/shard"
 )
@@ -44,14 +43,5 @@ func (current *Map) GetPlacementPool(use shard.SpaceUse) *placement.Pool {
 			}
 		}
 		return placement.NewPool(members)
-	})
-}
-
-// getPermanentDomain is GetAttainableDomain on the permanent storage nodes.
-func (current *Map) getPermanentDomain(profile erasure.Profile) placement.Domain {
-	type key erasure.Profile
-	return DeriveFromMembership(current, key(profile), func() placement.Domain {
-		nodes := current.ListNodes(Node.isPermanentStorage)
-		return GetAttainableDomain(nodes, profile)
 	})
 }
