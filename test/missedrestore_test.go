@@ -64,7 +64,7 @@ func TestServerThatMissedARestoreStopsAfterLateAnswersOfItsWitnesses(t *testing.
 	require.NoError(t, config.WriteFile(c.getPath(restored, ".yaml"), node))
 	c.setAdminSeeds(restored)
 	c.startNodes(restored)
-	c.runAdminCommand("metadata", "restore", backupDirectory)
+	c.runAdminCommand("metadata", "restore", backupDirectory, "--risk-losing-writes")
 	c.waitForStatus("the restored root has probed the storage nodes", func(status admin.Status) bool { return len(status.Problems) == 0 })
 	c.killNodes(restored)
 
@@ -75,4 +75,19 @@ func TestServerThatMissedARestoreStopsAfterLateAnswersOfItsWitnesses(t *testing.
 	waitUntil(t, "the server exits", func() bool {
 		return strings.Contains(c.readLog(former), "are of restore epoch 0, and the cluster is in epoch 1")
 	})
+}
+
+// The nodes that do not answer could be running behind a partition.
+func TestRestoreRefusesToLeaveAFormerClusterThatCouldServe(t *testing.T) {
+	c := startRoleCluster(t, 3, "1h")
+	backupDirectory, restored := filepath.Join(t.TempDir(), "backup"), c.metadataNames[0]
+	c.runAdminCommand("metadata", "backup", backupDirectory)
+	c.killNodes(slices.Concat(c.metadataNames, c.gatewayNames, c.storageNames[:4])...)
+	require.NoError(t, os.RemoveAll(filepath.Join(c.getPath(restored, ""), "metadata")))
+	c.setAdminSeeds(restored)
+	c.startNodes(restored)
+
+	arguments := []string{"metadata", "restore", backupDirectory, "--max-missing-nodes", "4"}
+	requireFailure(t, c.newAdminCommand(arguments...), "--risk-losing-writes")
+	c.runAdminCommand(append(arguments, "--risk-losing-writes")...)
 }

@@ -96,10 +96,3 @@ func (c *roleCluster) requireRefusal(objects []workload.Object, expected string)
 		require.True(t, time.Now().Before(deadline), "unexpected error: %v", err)
 	}
 }
-
-func TestFormerClusterWithFourStorageNodesServesNothingAfterARestore(t *testing.T) {
-	c, objects := startFormerCluster(t, 4)
-	knownbug.ExpectFailure(t, "F85", waitForViolation("the former cluster serves an object that the restored one has deleted", func() bool {
-		return c.client.VerifyObjects(t.Context(), objects) == nil
-	}))
-}

@@ -17,12 +17,14 @@ func (client *Client) BackUpMetadata(ctx context.Context, directory string) (*ba
 }
 
 // RestoreMetadata restores the backup in directory onto the seeds, and returns once every tablet serves.
-func (client *Client) RestoreMetadata(ctx context.Context, directory string, maxMissingNodeCount int) (*backup.RestoreReport, error) {
+func (client *Client) RestoreMetadata(
+	ctx context.Context, directory string, risks backup.RestoreRisks,
+) (*backup.RestoreReport, error) {
 	opened, err := backup.Open(directory)
 	if err != nil {
 		return nil, err
 	}
-	options := backup.RestoreOptions{ClusterID: client.clusterID, Seeds: client.seeds, MaxMissingNodeCount: maxMissingNodeCount}
+	options := backup.RestoreOptions{ClusterID: client.clusterID, Seeds: client.seeds, RestoreRisks: risks}
 	report, err := opened.Restore(ctx, client.cluster.RPC, options)
 	if err != nil {
 		return nil, err

@@ -47,9 +47,12 @@ func newVerifyBackupCommand() *cobra.Command {
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{Use: "restore DIRECTORY", Short: "Restore a backup onto empty metadata servers, and quarantine all existing shard files"}
 	maxMissingCount := command.Flags().Int("max-missing-nodes", metadata.NewDefaultSettings().Code.ParitySlots, "number of the backup's storage nodes that need not answer")
+	mayLoseWrites := command.Flags().Bool("risk-losing-writes", false,
+		"restore although former metadata servers and gateways that do not answer could keep serving")
 	isJSON := addJSONFlag(command.Flags())
 	setAdminAction(command, 0, func(ctx context.Context, client *admin.Client) error {
-		report, err := client.RestoreMetadata(ctx, command.Flags().Arg(0), *maxMissingCount)
+		risks := backup.RestoreRisks{MaxMissingNodeCount: *maxMissingCount, MayLoseWrites: *mayLoseWrites}
+		report, err := client.RestoreMetadata(ctx, command.Flags().Arg(0), risks)
 		if err != nil {
 			return err
 		}

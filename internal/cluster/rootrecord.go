@@ -13,6 +13,10 @@ import (
 // maxRootWitnessCount bounds the calls of a recovery of the root.
 const maxRootWitnessCount = 31
 
+// MinEpochAnswerCount is the number of storage nodes whose RootRecord a gateway reads before it serves. It exceeds the
+// default number that a restore may miss.
+const MinEpochAnswerCount = 4
+
 // InitializationID tells apart the clusters that init has created with the same credentials. A restore keeps it.
 // It is 0 in a cluster that was created with records format 1 or 2.
 type InitializationID uint64

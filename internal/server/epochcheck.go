@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	// minEpochAnswerCount exceeds the default number of storage nodes that a restore may miss.
-	minEpochAnswerCount = 4
 	// maxEpochCallCount bounds the first calls of a check to the nodes that are up, and those to the others.
 	maxEpochCallCount = 32
 	// returnedNodeTimeout bounds the calls to the nodes that the map lists as down, which precede each refusal.
@@ -72,7 +70,7 @@ func (checker *epochChecker) requireCurrentEpoch(ctx context.Context) error {
 	return err
 }
 
-// checkMap requires the answers of minEpochAnswerCount storage nodes. Unless half of them answer, every volume must also be
+// checkMap requires the answers of cluster.MinEpochAnswerCount storage nodes. Unless half of them answer, every volume must also be
 // decodable, as it is within the tolerance.
 func (checker *epochChecker) checkMap(ctx context.Context) error {
 	clusterMap, err := checker.rootFile.cluster.SyncMapToVersion(ctx, 1)
@@ -81,7 +79,7 @@ func (checker *epochChecker) checkMap(ctx context.Context) error {
 	}
 	peers := listStoragePeers(clusterMap)
 	halfCount, sample := peers.getHalfCount(), slices.Concat(samplePeers(peers.up), samplePeers(peers.others))
-	requiredCount := min(minEpochAnswerCount, halfCount)
+	requiredCount := min(cluster.MinEpochAnswerCount, halfCount)
 	if len(peers.up) >= halfCount {
 		if err := checker.checkAnsweringNodes(ctx, clusterMap, peers, sample); err != nil {
 			return err
@@ -109,10 +107,10 @@ func (checker *epochChecker) checkMap(ctx context.Context) error {
 func (checker *epochChecker) checkAnsweringNodes(ctx context.Context, clusterMap *cluster.Map, peers storagePeers, sample []topology.Peer) error {
 	halfCount := peers.getHalfCount()
 	sufficientCount := min(halfCount, maxEpochCallCount/2)
-	nodes, err := checker.compareEpochs(ctx, clusterMap, sample, min(minEpochAnswerCount, halfCount), sufficientCount)
+	nodes, err := checker.compareEpochs(ctx, clusterMap, sample, min(cluster.MinEpochAnswerCount, halfCount), sufficientCount)
 	if allPeers := slices.Concat(peers.up, peers.others); err == nil && len(nodes) < sufficientCount && len(sample) < len(allPeers) {
 		sufficientCount = halfCount
-		nodes, err = checker.compareEpochs(ctx, clusterMap, allPeers, minEpochAnswerCount, sufficientCount)
+		nodes, err = checker.compareEpochs(ctx, clusterMap, allPeers, cluster.MinEpochAnswerCount, sufficientCount)
 	}
 	if err != nil || len(nodes) >= sufficientCount {
 		return err

@@ -68,7 +68,7 @@ func (c *testCluster) restoreMetadata(directory string) *backup.RestoreReport {
 func (c *testCluster) restoreWithMissingNodes(directory string, maxMissingCount int) *backup.RestoreReport {
 	c.t.Helper()
 	c.startMetadataServers()
-	report, err := c.admin.RestoreMetadata(c.ctx, directory, maxMissingCount)
+	report, err := c.admin.RestoreMetadata(c.ctx, directory, backup.RestoreRisks{MaxMissingNodeCount: maxMissingCount})
 	require.NoError(c.t, err)
 	return report
 }

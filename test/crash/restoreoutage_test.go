@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/admin/backup"
 	"restripe/internal/base/topology"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/erasure"
@@ -42,7 +43,7 @@ func TestRestoreWaitsForRestartOfStorageNode(t *testing.T) {
 	})
 	restoreResult := make(chan error, 1)
 	go func() {
-		_, err := c.admin.RestoreMetadata(c.ctx, directory, 0)
+		_, err := c.admin.RestoreMetadata(c.ctx, directory, backup.RestoreRisks{})
 		restoreResult <- err
 	}()
 	select {
@@ -104,7 +105,7 @@ func TestRestoreOutlastsRestartOfAllMetadataServers(t *testing.T) {
 	})
 	restoreResult := make(chan error, 1)
 	go func() {
-		_, err := c.admin.RestoreMetadata(c.ctx, directory, 0)
+		_, err := c.admin.RestoreMetadata(c.ctx, directory, backup.RestoreRisks{})
 		restoreResult <- err
 	}()
 	select {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/admin/backup"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/coordinator"
@@ -58,7 +59,7 @@ func TestRestoreIgnoresNodeThatWasRemovedBeforeTheBackup(t *testing.T) {
 	// The server exits with coordinator.ErrNodeRemoved if it registers before the stop.
 	defer func() { _ = removed.stopServer() }()
 	c.waitUntilAnnounced(removed)
-	report, err := c.admin.RestoreMetadata(c.ctx, directory, 0)
+	report, err := c.admin.RestoreMetadata(c.ctx, directory, backup.RestoreRisks{})
 	require.NoError(t, err)
 	require.Equal(t, len(c.listNodes())-1, report.NodeCount)
 	require.Empty(t, report.MissingNodes)
@@ -85,10 +86,10 @@ func TestRestoreRefusesDuplicateNamesBeforeItClaimsTheMetadataServers(t *testing
 		})
 	}
 	restartWithName(c.storageNodes[0].settings.Name)
-	_, err := c.admin.RestoreMetadata(c.ctx, directory, 3)
+	_, err := c.admin.RestoreMetadata(c.ctx, directory, backup.RestoreRisks{MaxMissingNodeCount: 3})
 	require.ErrorContains(t, err, "have the same name")
 
 	restartWithName(originalName)
-	_, err = c.admin.RestoreMetadata(c.ctx, directory, 3)
+	_, err = c.admin.RestoreMetadata(c.ctx, directory, backup.RestoreRisks{MaxMissingNodeCount: 3})
 	require.NoError(t, err)
 }

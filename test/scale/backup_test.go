@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
+	"restripe/internal/admin/backup"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/server"
 )
@@ -38,7 +39,7 @@ func BenchmarkBackup(b *testing.B) {
 	}
 	time.Sleep(coordinator.AnnouncementPeriod + time.Second)
 	c.runAsAdmin("restore-s", func(ctx context.Context, client *admin.Client) error {
-		_, err := client.RestoreMetadata(ctx, directory, 0)
+		_, err := client.RestoreMetadata(ctx, directory, backup.RestoreRisks{})
 		return err
 	})
 	require.EqualValues(b, c.objectCount*smallObjectSize, c.measureStatus("status-s").LogicalBytes)
