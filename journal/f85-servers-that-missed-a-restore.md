@@ -42,3 +42,17 @@ A former cluster also serves if nodes that the backup lacks make up its half, an
 
 Tests: `TestServersThatMissedARestoreStop`, `TestClientCallsNoTabletOfAnEarlierRestoreEpoch`, `TestIsolatedFormerClusterServesNothingAfterARestore` and `TestFormerClusterWithAnUndecodableVolumeServesNothingAfterARestore`.
 `TestGatewayServesWithoutARackThatHasMostNodes` covers the tolerance. `TestFormerClusterWithFourStorageNodesServesNothingAfterARestore`, whose cluster has no volume, shows what remains, and is expected to fail.
+
+## Closed by a refusal
+
+The former cluster cannot tell that it has been replaced, but the restore can tell that one may be left. Every server that it reaches is fenced already: one with replicas stops the restore, and an empty one joins the new epoch.
+The restore now needs `--risk-losing-writes` if the others include a quorum of a tablet, by the backup or by any reached node's record of the root, and either a gateway or 4 storage nodes are missing too.
+
+| Option | Result |
+|---|---|
+| Require the flag for any silent quorum | It refuses the usual case, in which 5 of 8 servers are destroyed and all other nodes answer. Those servers have no gateway, and a new one would find no 4 storage nodes |
+| Stop reached servers that still have replicas | A restore that is run against a healthy cluster by mistake would end it |
+| Require the flag for any 4 missing storage nodes | It adds nothing to `--max-missing-nodes`, unless most servers later return on old disks |
+
+Two limits remain, each with at least 4 storage nodes beside a quorum and a gateway. Nodes that joined after the backup and are cut off leave no trace, so only the first option would cover them.
+Disks that are put back after the restore undo its fence. That was the scenario of the expected failure, which `TestRestoreRefusesToLeaveAFormerClusterThatCouldServe` replaces.
