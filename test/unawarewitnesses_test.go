@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
-	"restripe/internal/base/knownbug"
 	"restripe/internal/devtools/workload"
 )
 
