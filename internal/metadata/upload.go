@@ -70,9 +70,12 @@ func commitPart(transaction *tablet.Transaction, request CommitPartRequest) (tim
 	request.Part.ModifiedAt = transaction.GetTime()
 	key := table.AppendInteger(request.Content[:], request.Part.Number)
 	previous, exists, err := partTable.Get(transaction, key)
+	change := BucketUsage{PartBytes: request.Part.Size - previous.Size, PartCount: 1}
 	if exists {
+		change.PartCount = 0
 		enqueueGarbage(transaction, newBodyKey(request.Content, previous.Body))
 	}
+	addPartUsage(transaction, request.Bucket, request.Content, change)
 	partTable.Put(transaction, key, request.Part)
 	return request.Part.ModifiedAt, err
 }
@@ -108,7 +111,7 @@ func (isGone GoneExtentCheck) completeUpload(transaction *tablet.Transaction, re
 	if object.Checksum, err = request.computeChecksum(upload.ChecksumScheme, parts); err != nil {
 		return Object{}, err
 	}
-	uploadTable.Delete(transaction, request.getUploadKey())
+	deleteUpload(transaction, request.getUploadKey())
 	err = replaceObject(transaction, request.ObjectAddress, &object, request.Condition, InheritedAttributes{})
 	storeReceipt(transaction, request, object)
 	return object, err
@@ -147,7 +150,7 @@ func abortUpload(transaction *tablet.Transaction, address ContentAddress) (Empty
 }
 
 func discardUpload(transaction *tablet.Transaction, uploadKey []byte) {
-	uploadTable.Delete(transaction, uploadKey)
+	deleteUpload(transaction, uploadKey)
 	enqueueGarbage(transaction, uploadKey[len(uploadKey)-len(ContentID{}):])
 }
 

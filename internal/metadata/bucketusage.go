@@ -1,0 +1,121 @@
+package metadata
+
+import (
+	"slices"
+
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
+)
+
+// bucketUsageTable holds tablet counters, not CBOR. Its keys are a bucket, a usageCounter and, for the counters of parts,
+// an upload's content.
+//
+// Invariant, once RecountUsage has finished: the counters of a bucket equal the sums over its records in this tablet's
+// objectTable and historyTable, and those of an upload equal the sums over its records in partTable. No change of a
+// counter reads anything, so writes to one bucket do not conflict.
+const bucketUsageTable table.Table[int64] = 0xc0
+
+type usageCounter uint8
+
+const (
+	logicalBytesCounter usageCounter = iota
+	versionCounter
+	deleteMarkerCounter
+	partBytesCounter
+	partCounter
+)
+
+// BucketUsage is what a bucket stores, or a change of that.
+type BucketUsage struct {
+	// LogicalBytes and VersionCount cover the current and noncurrent versions, without delete markers.
+	LogicalBytes      int64 `cbor:"1,keyasint,omitempty" json:"logical_bytes"`
+	VersionCount      int64 `cbor:"2,keyasint,omitempty" json:"version_count"`
+	DeleteMarkerCount int64 `cbor:"3,keyasint,omitempty" json:"delete_marker_count"`
+	// PartBytes and PartCount cover the parts of unfinished multipart uploads.
+	PartBytes int64 `cbor:"4,keyasint,omitempty" json:"part_bytes"`
+	PartCount int64 `cbor:"5,keyasint,omitempty" json:"part_count"`
+}
+
+// AddUsage adds factor times other.
+func (usage *BucketUsage) AddUsage(other BucketUsage, factor int64) {
+	usage.LogicalBytes += factor * other.LogicalBytes
+	usage.VersionCount += factor * other.VersionCount
+	usage.DeleteMarkerCount += factor * other.DeleteMarkerCount
+	usage.PartBytes += factor * other.PartBytes
+	usage.PartCount += factor * other.PartCount
+}
+
+// GetBilledBytes returns the bytes that count toward a quota and the byte-hours.
+func (usage BucketUsage) GetBilledBytes() int64 { return usage.LogicalBytes + usage.PartBytes }
+
+// countVersion takes a versionCount of 1 for an inserted version, and -1 for a removed one.
+func (usage *BucketUsage) countVersion(version Object, versionCount int64) {
+	if version.IsDeleteMarker {
+		usage.DeleteMarkerCount += versionCount
+		return
+	}
+	usage.LogicalBytes += versionCount * version.Size
+	usage.VersionCount += versionCount
+}
+
+func newCounterKey(bucket BucketID, counter usageCounter, upload []byte) []byte {
+	return bucketUsageTable.NewKey(slices.Concat(bucket[:], []byte{byte(counter)}, upload))
+}
+
+func addToCounter(transaction *tablet.Transaction, key []byte, delta int64) {
+	if delta != 0 {
+		transaction.Add(key, delta)
+	}
+}
+
+// addVersionUsage belongs in every transaction that inserts or removes versions. change comes from countVersion.
+func addVersionUsage(transaction *tablet.Transaction, bucket BucketID, change BucketUsage) {
+	addToCounter(transaction, newCounterKey(bucket, logicalBytesCounter, nil), change.LogicalBytes)
+	addToCounter(transaction, newCounterKey(bucket, versionCounter, nil), change.VersionCount)
+	addToCounter(transaction, newCounterKey(bucket, deleteMarkerCounter, nil), change.DeleteMarkerCount)
+}
+
+// addPartUsage requires that transaction has read the upload's record.
+func addPartUsage(transaction *tablet.Transaction, bucket BucketID, upload ContentID, change BucketUsage) {
+	addToCounter(transaction, newCounterKey(bucket, partBytesCounter, upload[:]), change.PartBytes)
+	addToCounter(transaction, newCounterKey(bucket, partCounter, upload[:]), change.PartCount)
+}
+
+// deleteUpload deletes a record of uploadTable with its counters. Each upload has counters of its own, so that this reads
+// no parts, and an abort does not conflict with their commits.
+func deleteUpload(transaction *tablet.Transaction, uploadKey []byte) {
+	bucket, upload := BucketID(uploadKey), uploadKey[len(uploadKey)-len(ContentID{}):]
+	uploadTable.Delete(transaction, uploadKey)
+	transaction.Delete(newCounterKey(bucket, partBytesCounter, upload))
+	transaction.Delete(newCounterKey(bucket, partCounter, upload))
+}
+
+// ReadBucketUsage returns the counters of the buckets that store something in this tablet.
+func ReadBucketUsage(reader tablet.Reader) (map[BucketID]BucketUsage, error) {
+	return readCounters(reader, nil)
+}
+
+// readCounters sums the counters whose keys begin with prefix.
+func readCounters(reader tablet.Reader, prefix []byte) (map[BucketID]BucketUsage, error) {
+	usages := map[BucketID]BucketUsage{}
+	start := bucketUsageTable.NewKey(prefix)
+	err := reader.Scan(start, table.GetPrefixEnd(start), func(key, value []byte, _ uint64) (bool, error) {
+		bucket, count := BucketID(key[1:]), tablet.DecodeCounter(value)
+		usage := usages[bucket]
+		switch usageCounter(key[1+len(bucket)]) {
+		case logicalBytesCounter:
+			usage.LogicalBytes += count
+		case versionCounter:
+			usage.VersionCount += count
+		case deleteMarkerCounter:
+			usage.DeleteMarkerCount += count
+		case partBytesCounter:
+			usage.PartBytes += count
+		case partCounter:
+			usage.PartCount += count
+		}
+		usages[bucket] = usage
+		return true, nil
+	})
+	return usages, err
+}
