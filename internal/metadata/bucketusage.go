@@ -15,6 +15,10 @@ import (
 // counter reads anything, so writes to one bucket do not conflict.
 const bucketUsageTable table.Table[int64] = 0xc0
 
+// transferredUsageTable has the keys of bucketUsageTable, and counts what range transfers have added to the counters there.
+// No transfer changes the difference of the two, so its sum over all tablets is exact, whenever each of them is read.
+const transferredUsageTable table.Table[int64] = 0xc1
+
 type usageCounter uint8
 
 const (
@@ -58,8 +62,8 @@ func (usage *BucketUsage) countVersion(version Object, versionCount int64) {
 	usage.VersionCount += versionCount
 }
 
-func newCounterKey(bucket BucketID, counter usageCounter, upload []byte) []byte {
-	return bucketUsageTable.NewKey(slices.Concat(bucket[:], []byte{byte(counter)}, upload))
+func newCounterKey(counters table.Table[int64], bucket BucketID, counter usageCounter, upload []byte) []byte {
+	return counters.NewKey(slices.Concat(bucket[:], []byte{byte(counter)}, upload))
 }
 
 func addToCounter(transaction *tablet.Transaction, key []byte, delta int64) {
@@ -68,17 +72,27 @@ func addToCounter(transaction *tablet.Transaction, key []byte, delta int64) {
 	}
 }
 
-// addVersionUsage belongs in every transaction that inserts or removes versions. change comes from countVersion.
+func addVersionCounts(transaction *tablet.Transaction, counters table.Table[int64], bucket BucketID, change BucketUsage) {
+	addToCounter(transaction, newCounterKey(counters, bucket, logicalBytesCounter, nil), change.LogicalBytes)
+	addToCounter(transaction, newCounterKey(counters, bucket, versionCounter, nil), change.VersionCount)
+	addToCounter(transaction, newCounterKey(counters, bucket, deleteMarkerCounter, nil), change.DeleteMarkerCount)
+}
+
+// addVersionUsage belongs in every transaction that creates or removes versions. change comes from countVersion.
 func addVersionUsage(transaction *tablet.Transaction, bucket BucketID, change BucketUsage) {
-	addToCounter(transaction, newCounterKey(bucket, logicalBytesCounter, nil), change.LogicalBytes)
-	addToCounter(transaction, newCounterKey(bucket, versionCounter, nil), change.VersionCount)
-	addToCounter(transaction, newCounterKey(bucket, deleteMarkerCounter, nil), change.DeleteMarkerCount)
+	addVersionCounts(transaction, bucketUsageTable, bucket, change)
+}
+
+// addTransferredUsage is addVersionUsage for the records that a range transfer imports, or deletes at their source.
+func addTransferredUsage(transaction *tablet.Transaction, bucket BucketID, change BucketUsage) {
+	addVersionUsage(transaction, bucket, change)
+	addVersionCounts(transaction, transferredUsageTable, bucket, change)
 }
 
 // addPartUsage requires that transaction has read the upload's record.
 func addPartUsage(transaction *tablet.Transaction, bucket BucketID, upload ContentID, change BucketUsage) {
-	addToCounter(transaction, newCounterKey(bucket, partBytesCounter, upload[:]), change.PartBytes)
-	addToCounter(transaction, newCounterKey(bucket, partCounter, upload[:]), change.PartCount)
+	addToCounter(transaction, newCounterKey(bucketUsageTable, bucket, partBytesCounter, upload[:]), change.PartBytes)
+	addToCounter(transaction, newCounterKey(bucketUsageTable, bucket, partCounter, upload[:]), change.PartCount)
 }
 
 // deleteUpload deletes a record of uploadTable with its counters. Each upload has counters of its own, so that this reads
@@ -86,20 +100,25 @@ func addPartUsage(transaction *tablet.Transaction, bucket BucketID, upload Conte
 func deleteUpload(transaction *tablet.Transaction, uploadKey []byte) {
 	bucket, upload := BucketID(uploadKey), uploadKey[len(uploadKey)-len(ContentID{}):]
 	uploadTable.Delete(transaction, uploadKey)
-	transaction.Delete(newCounterKey(bucket, partBytesCounter, upload))
-	transaction.Delete(newCounterKey(bucket, partCounter, upload))
+	transaction.Delete(newCounterKey(bucketUsageTable, bucket, partBytesCounter, upload))
+	transaction.Delete(newCounterKey(bucketUsageTable, bucket, partCounter, upload))
 }
 
 // ReadBucketUsage returns the counters of the buckets that store something in this tablet.
 func ReadBucketUsage(reader tablet.Reader) (map[BucketID]BucketUsage, error) {
-	return readCounters(reader, nil)
+	return readCounters(reader, bucketUsageTable.NewKey(nil))
 }
 
-// readCounters sums the counters whose keys begin with prefix.
+// ReadTransferredUsage returns what range transfers have moved into this tablet, less what they have moved out.
+func ReadTransferredUsage(reader tablet.Reader, bucket BucketID) (BucketUsage, error) {
+	usages, err := readCounters(reader, transferredUsageTable.NewKey(bucket[:]))
+	return usages[bucket], err
+}
+
+// readCounters sums the counters whose tablet keys begin with prefix.
 func readCounters(reader tablet.Reader, prefix []byte) (map[BucketID]BucketUsage, error) {
 	usages := map[BucketID]BucketUsage{}
-	start := bucketUsageTable.NewKey(prefix)
-	err := reader.Scan(start, table.GetPrefixEnd(start), func(key, value []byte, _ uint64) (bool, error) {
+	err := reader.Scan(prefix, table.GetPrefixEnd(prefix), func(key, value []byte, _ uint64) (bool, error) {
 		bucket, count := BucketID(key[1:]), tablet.DecodeCounter(value)
 		usage := usages[bucket]
 		switch usageCounter(key[1+len(bucket)]) {
