@@ -132,7 +132,6 @@ func advanceDeletion(transaction *tablet.Transaction, request DeletionRequest) (
 			return bucket, errkind.Conflict.Errorf("a concurrent request cancelled the deletion of bucket %q", bucket.Name)
 		}
 		bucketTable.Delete(transaction, []byte(bucket.Name))
-		pendingChangeTable.Delete(transaction, []byte(bucket.Name))
 		return bucket, unindexBucket(transaction, bucket)
 	}
 	bucketTable.Put(transaction, []byte(bucket.Name), bucket)

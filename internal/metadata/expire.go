@@ -13,8 +13,12 @@ import (
 	"restripe/internal/tablet/table"
 )
 
-// lifecycleIdleFactor is the pause after a page, as a multiple of its duration.
-const lifecycleIdleFactor = 4
+const (
+	// lifecycleIdleFactor is the pause after a page, as a multiple of its duration.
+	lifecycleIdleFactor = 4
+	// maxUncommittedPages bounds the pages without due records that the next leader has to scan again.
+	maxUncommittedPages = 64
+)
 
 // lifecyclePhase is the table that a pass is scanning.
 type lifecyclePhase uint8
@@ -43,7 +47,7 @@ func (cursor lifecycleCursor) resumePass(now time.Time) lifecycleCursor {
 }
 
 // ApplyLifecycle finishes a pass over each bucket that has lifecycle rules and no pass on the current day of getTime.
-func ApplyLifecycle(ctx context.Context, leader *tablet.Leader, router *tablet.Router, getTime func() time.Time) error {
+func ApplyLifecycle(ctx context.Context, leader *tablet.Leader, getTime func() time.Time) error {
 	var firstErr error
 	err := scanPages(ctx, leader, cursorTable, func(rows []table.Row[lifecycleCursor]) (bool, error) {
 		for _, row := range rows {
@@ -51,7 +55,7 @@ func ApplyLifecycle(ctx context.Context, leader *tablet.Leader, router *tablet.R
 				continue
 			}
 			pass := &lifecyclePass{leader: leader, bucket: BucketID(row.Key), getTime: getTime}
-			if err := pass.finishPass(ctx, router); firstErr == nil && !errors.Is(err, ErrBucketClosed) && !errors.Is(err, ErrNoSuchBucket) {
+			if err := pass.finishPass(ctx); firstErr == nil && !errors.Is(err, ErrBucketClosed) && !errors.Is(err, ErrNoSuchBucket) {
 				firstErr = err
 			}
 		}
@@ -62,6 +66,7 @@ func ApplyLifecycle(ctx context.Context, leader *tablet.Leader, router *tablet.R
 
 // lifecyclePass applies the rules of one bucket. It selects the due records of a page in a snapshot, so that
 // other writes to that page cause no conflict, and decides on each again in the transaction that removes it.
+// The snapshots need no confirmation, because only transactions have an effect.
 type lifecyclePass struct {
 	leader  *tablet.Leader
 	bucket  BucketID
@@ -73,17 +78,23 @@ type lifecyclePass struct {
 	rules         lifecycle.Rules
 	cursor        lifecycleCursor
 	cursorVersion uint64
+	// uncommittedPageCount is the number of pages by which cursor is ahead of the stored one.
+	uncommittedPageCount int
 }
 
-func (pass *lifecyclePass) finishPass(ctx context.Context, router *tablet.Router) error {
+func (pass *lifecyclePass) finishPass(ctx context.Context) error {
 	for {
 		startedAt := time.Now() //nolint:forbidigo // It measures a duration.
-		_, err := tablet.View(ctx, pass.leader, func(reader tablet.Reader) (Empty, error) { return Empty{}, pass.loadState(reader) })
+		var err error
+		if pass.uncommittedPageCount == 0 {
+			_, err = tablet.ViewUnconfirmed(pass.leader, func(reader tablet.Reader) (Empty, error) {
+				return Empty{}, pass.loadState(reader)
+			})
+		}
 		switch {
 		case err != nil:
-		case pass.marker.FrozenName != "":
-			return finishChangeByName(ctx, router, pass.marker.FrozenName)
-		case pass.cursor.Phase == finishedPhase || !pass.marker.HasLifecycle:
+		case pass.marker.FrozenName != "" || !pass.marker.HasLifecycle || pass.cursor.Phase == finishedPhase:
+			// The change that has frozen a marker resets its cursor.
 			return nil
 		case pass.cursor.Phase == objectPhase:
 			err = expirePage(ctx, pass, objectTable, pass.isVersionDue, pass.expireVersions)
@@ -102,15 +113,6 @@ func (pass *lifecyclePass) finishPass(ctx context.Context, router *tablet.Router
 			return err
 		}
 	}
-}
-
-// finishChangeByName keeps a gateway that has crashed during a change from stopping the rules of an idle bucket.
-func finishChangeByName(ctx context.Context, router *tablet.Router, name string) error {
-	bucket, err := GetBucket.Call(ctx, router, RootTablet, name)
-	if err != nil {
-		return err
-	}
-	return FinishChange(ctx, router, bucket)
 }
 
 func (pass *lifecyclePass) loadState(reader tablet.Reader) (err error) {
@@ -140,6 +142,7 @@ func (pass *lifecyclePass) isStateCurrent(reader tablet.Reader) (bool, error) {
 }
 
 // expirePage expires the due records of the next page, and advances the cursor in the same transaction.
+// A page without due records normally advances it only in memory.
 func expirePage[Record any](
 	ctx context.Context, pass *lifecyclePass, records table.Table[Record],
 	isDue func(tablet.Reader, table.Row[Record]) (bool, error), expire func(*tablet.Transaction, []table.Row[Record]) error,
@@ -161,7 +164,7 @@ func expirePage[Record any](
 		return due, nil
 	}
 	next := lifecycleCursor{Day: pass.cursor.Day, Phase: pass.cursor.Phase + 1}
-	candidates, err := tablet.View(ctx, pass.leader, func(reader tablet.Reader) ([]table.Row[Record], error) {
+	candidates, err := tablet.ViewUnconfirmed(pass.leader, func(reader tablet.Reader) ([]table.Row[Record], error) {
 		rows, err := records.List(reader, table.Span{Prefix: pass.bucket[:], Start: pass.cursor.Start}, collectionBatchSize)
 		if err != nil {
 			return nil, err
@@ -173,6 +176,12 @@ func expirePage[Record any](
 	if err != nil {
 		return err
 	}
+	if len(candidates) == 0 && next.Phase != finishedPhase && pass.uncommittedPageCount < maxUncommittedPages {
+		pass.cursor = next
+		pass.uncommittedPageCount++
+		return nil
+	}
+	pass.uncommittedPageCount = 0
 	lockKeys := make([]string, len(candidates))
 	for index, row := range candidates {
 		lockKeys[index] = ObjectAddress{pass.bucket, parseObjectKey(row.Key)}.getLockKey()

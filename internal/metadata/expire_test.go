@@ -23,7 +23,7 @@ func newFutureClock(dayCount int) func() time.Time {
 
 // applyLifecycle runs a pass on a future day, and returns the keys of the remaining versions, with "-" for a delete marker.
 func (f *fixture) applyLifecycle(dayCount int) (remaining []string) {
-	require.NoError(f.t, ApplyLifecycle(f.t.Context(), f.leader, nil, newFutureClock(dayCount)))
+	require.NoError(f.t, ApplyLifecycle(f.t.Context(), f.leader, newFutureClock(dayCount)))
 	for _, entry := range f.listAllVersions() {
 		if entry.Version.IsDeleteMarker {
 			entry.Key = "-" + entry.Key

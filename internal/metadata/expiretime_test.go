@@ -27,7 +27,7 @@ func TestLifecycleStoresNoTimeOfASuspendedClock(t *testing.T) {
 		}
 		return shared.GetTime()
 	}
-	require.NoError(t, ApplyLifecycle(t.Context(), f.leader, nil, getTime))
+	require.NoError(t, ApplyLifecycle(t.Context(), f.leader, getTime))
 
 	versions, err := runView(f, func(reader tablet.Reader, span table.Span) ([]table.Row[Object], error) {
 		return historyTable.List(reader, span, collectionBatchSize)

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"context"
 	"errors"
 
 	"restripe/internal/base/errkind"
@@ -68,6 +69,29 @@ func (request MarkerRequest) getLockKey() string { return string(request.Bucket[
 // UpdateMarker is a method of object tablets.
 const UpdateMarker tablet.Method[MarkerRequest, Empty] = "metadata.UpdateMarker"
 
+// serveUpdateMarker commits nothing for a step of a configuration change that the marker has had, since every gateway
+// with a blocked write repeats these steps. A committed step stays done, so the check needs no confirmed read.
+func serveUpdateMarker(
+	ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request MarkerRequest,
+) (Empty, error) {
+	isApplied, err := tablet.ViewUnconfirmed(leader, request.isChangeStepApplied)
+	if err != nil || isApplied {
+		return Empty{}, err
+	}
+	return serveUpdate(ctx, leader, id, listLockKeys(request), updateMarker, request)
+}
+
+func (request MarkerRequest) isChangeStepApplied(reader tablet.Reader) (bool, error) {
+	if request.Action != FreezeMarker && request.Action != ConfigureMarker {
+		return false, nil
+	}
+	current, exists, err := markerTable.Get(reader, request.Bucket[:])
+	isConfigured := exists && current.ConfigurationEpoch >= request.ConfigurationEpoch
+	// A former leader may still have the marker that the previous change has frozen.
+	isFrozen := current.FrozenName != "" && current.ConfigurationEpoch+1 == request.ConfigurationEpoch
+	return isConfigured || isFrozen && request.Action == FreezeMarker, err
+}
+
 func updateMarker(transaction *tablet.Transaction, request MarkerRequest) (Empty, error) {
 	current, exists, err := markerTable.Get(transaction, request.Bucket[:])
 	isNewConfiguration := request.ConfigurationEpoch > current.ConfigurationEpoch
@@ -82,8 +106,6 @@ func updateMarker(transaction *tablet.Transaction, request MarkerRequest) (Empty
 		err = errBucketDeleted
 	case request.Action == FreezeMarker && isNewConfiguration:
 		current.FrozenName = request.Name
-		// The cursor makes ApplyLifecycle finish the change, even if this tablet has no rules yet.
-		cursorTable.Put(transaction, request.Bucket[:], lifecycleCursor{})
 	case request.Action == ReopenMarker && request.DeletionEpoch >= current.DeletionEpoch:
 		current.DeletionEpoch, current.IsClosed = request.DeletionEpoch, false
 	case request.Action == CloseMarker && request.DeletionEpoch > current.DeletionEpoch:

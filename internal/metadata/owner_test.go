@@ -33,12 +33,12 @@ func TestBucketListReadsOnlyRecordsOfOwner(t *testing.T) {
 	// One owner's name is a prefix of the other's.
 	expected := map[string][]Bucket{"a": f.storeUnindexedBuckets("a", 2), "ab": f.storeUnindexedBuckets("ab", 2*collectionBatchSize)}
 	for owner := range expected {
-		buckets, err := serveListBuckets(t.Context(), f.leader, tablet.RequestID{}, owner)
+		buckets, err := serveIndexedView(listBuckets)(t.Context(), f.leader, tablet.RequestID{}, owner)
 		require.NoError(t, err)
 		require.Equal(t, expected[owner], buckets)
 	}
 	_, readCounts := countReads(f, listBuckets, "a")
-	require.Equal(t, map[byte]int{byte(ownerTable): 3}, readCounts)
+	require.Equal(t, map[byte]int{byte(bucketNameTable): 1, byte(ownerTable): 2}, readCounts)
 }
 
 func TestBucketCountIsLimitedPerOwner(t *testing.T) {

@@ -112,6 +112,7 @@ func restoreBatch(transaction *tablet.Transaction, id tablet.ID, batch RestoreBa
 			// Map versions start again, and the first one lists all tablets.
 			bucket.IsDeleting, bucket.IsChanging, bucket.MapVersion = false, false, 1
 			bucketTable.Put(transaction, []byte(bucket.Name), bucket)
+			indexBucket(transaction, bucket)
 			continue
 		}
 		restored := marker{DeletionEpoch: bucket.DeletionEpoch}

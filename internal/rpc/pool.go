@@ -13,9 +13,9 @@ import (
 
 const (
 	idleTimeout = 60 * time.Second
-	// maxIdleCount bounds the idle connections of a client. A gateway of 4,000 nodes needs two for each, or it
+	// maxIdleCount bounds the idle connections of a client. A gateway of 10,000 nodes needs two for each, or it
 	// closes connections as fast as it opens them; see journal/scale-machines.md.
-	maxIdleCount = 10_000
+	maxIdleCount = 25_000
 	// A server with more than maxAcceptedCount connections closes each after its call.
 	maxAcceptedCount = 4096
 )

@@ -6,8 +6,8 @@ import (
 	"restripe/internal/rpc"
 )
 
-// maxReservedDescriptors costs 128 KiB of kernel memory.
-const maxReservedDescriptors = 1 << 14
+// maxReservedDescriptors costs 256 KiB of kernel memory.
+const maxReservedDescriptors = 1 << 15
 
 // ReserveDescriptorTable grows the process's table of file descriptors in advance. Linux doubles it on demand, and
 // meanwhile blocks every open, dial and accept of the process for an RCU grace period, which takes tens of milliseconds.

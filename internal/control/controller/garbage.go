@@ -25,10 +25,12 @@ const (
 
 // collectGarbage frees deleted data after the garbage delay, or at once on an administrator's request.
 func (c *controller) collectGarbage(ctx context.Context) {
-	var acceptance sync.WaitGroup
-	defer acceptance.Wait()
-	acceptance.Go(func() { c.collections.acceptRequests(ctx, c.cluster, c.leader, c.prepareCollection) })
-	var collectedAt, expiredAt, markersCollectedAt time.Time
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { c.collections.acceptRequests(ctx, c.cluster, c.leader, c.prepareCollection) })
+	// Markers need the root tablet, which must not delay the rest.
+	tasks.Go(func() { clock.RunPeriodically(ctx, "collect bucket markers", markerInterval, c.collectMarkers) })
+	var collectedAt, expiredAt time.Time
 	// served is the request that this leader has been serving since the cluster time servedSince. Later requests wait
 	// for it, because each has to await a renewal of the pins.
 	var served *collectionRequest
@@ -46,11 +48,6 @@ func (c *controller) collectGarbage(ctx context.Context) {
 		}
 		collectedAt = now
 		cutoffs := c.getCutoffs()
-		// Markers need the root tablet, whose absence must not stop the rest.
-		var markerErr error
-		if now.Sub(markersCollectedAt) > markerInterval {
-			markerErr, markersCollectedAt = metadata.CollectMarkers(ctx, c.leader, c.cluster.Router), now
-		}
 		if now.Sub(expiredAt) > expiryInterval {
 			if err := expireRecords(ctx, c.leader, cutoffs); err != nil {
 				return err
@@ -58,14 +55,18 @@ func (c *controller) collectGarbage(ctx context.Context) {
 			expiredAt = now
 		}
 		if served == nil {
-			return errors.Join(markerErr, c.freeGarbage(ctx, cutoffs))
+			return c.freeGarbage(ctx, cutoffs)
 		}
 		isFinished, err := c.serveCollection(ctx, served, servedSince)
 		if isFinished {
 			served = nil
 		}
-		return errors.Join(markerErr, err)
+		return err
 	})
+}
+
+func (c *controller) collectMarkers(ctx context.Context) error {
+	return metadata.CollectMarkers(ctx, c.leader, c.cluster.Router)
 }
 
 func (c *controller) getCutoffs() metadata.Cutoffs {
@@ -88,7 +89,7 @@ func (c *controller) prepareCollection(ctx context.Context) error {
 	if _, err := c.leader.GetConfirmedTime(ctx); err != nil {
 		return err
 	}
-	if err := metadata.CollectMarkers(ctx, c.leader, c.cluster.Router); err != nil {
+	if err := c.collectMarkers(ctx); err != nil {
 		return err
 	}
 	return expireRecords(ctx, c.leader, c.getCutoffs())
@@ -151,6 +152,6 @@ func (c *controller) applyLifecycle(ctx context.Context) {
 		if c.cluster.GetMap().Restore.HasQuarantine {
 			return nil
 		}
-		return metadata.ApplyLifecycle(ctx, c.leader, c.cluster.Router, c.leader.GetClock().GetTime)
+		return metadata.ApplyLifecycle(ctx, c.leader, c.leader.GetClock().GetTime)
 	})
 }

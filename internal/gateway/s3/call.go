@@ -38,6 +38,7 @@ type call struct {
 	decodedGrant budget.Grant
 	// responseBuffer is nil, or empty.
 	responseBuffer *budget.Buffer
+	isListing      bool
 	// subresource and errorCode are kept for the access log.
 	subresource, errorCode string
 	isObjectRead           bool

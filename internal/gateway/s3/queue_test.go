@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -130,4 +131,23 @@ func TestFullQueueAnswersSlowDown(t *testing.T) {
 		body, err := io.ReadAll(response.Body)
 		return err == nil && response.StatusCode == http.StatusServiceUnavailable && strings.Contains(string(body), "<Code>SlowDown</Code>")
 	}, time.Minute, time.Millisecond)
+}
+
+func TestOnlyListingsWaitBehindListings(t *testing.T) {
+	for target, isListing := range map[string]bool{
+		"/": true, "/bucket": true, "/bucket?list-type=2": true, "/bucket?versions": true, "/bucket?uploads": true,
+		"/bucket/key": false, "/bucket?location": false,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			options := testOptions
+			options.IsBackendSaturated = func() bool { return true }
+			server := startBudgetedServer(t, options)
+			for server.Handler.(handler).listingQueue.TryAdmitRequest() != nil {
+			}
+			startedAt := time.Now()
+			head, _ := rawRequest{method: http.MethodGet, target: target, mode: hashedMode}.encodeRequest()
+			readResponse(server.openConnection(head), http.MethodGet)
+			require.Equal(t, isListing, time.Since(startedAt) > 0, "whether GET %s has waited", target)
+		})
+	}
 }

@@ -107,6 +107,9 @@ func findRoute(method string, scope scope, query url.Values, header http.Header)
 	return nil, apierror.NotImplemented.Errorf("%s on %s with query parameters %q is not implemented", method, scope, slices.Sorted(maps.Keys(query)))
 }
 
+// isListing reports whether the route lists buckets, objects, versions or uploads.
+func (route *route) isListing() bool { return slices.Contains(route.parameters, "prefix") }
+
 func (route *route) hasParameter(name string) bool {
 	return name == route.subresource && name != "" || slices.Contains(route.parameters, name)
 }

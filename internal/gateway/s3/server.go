@@ -44,9 +44,13 @@ func NewServer(backend Backend, options Options) *http.Server {
 	// S3 clients expect HTTP/1.1, and HTTP/2 would put their parallel transfers on one TCP connection.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
-	readQueue, writeQueue := budget.NewRequestQueue(options.IsBackendSaturated), budget.NewRequestQueue(options.IsBackendSaturated)
 	return &http.Server{
-		Handler:                      handler{backend, options, readQueue, writeQueue, newDocumentMemory(), newDocumentMemory()},
+		Handler: handler{
+			backend: backend, options: options, readMemory: newDocumentMemory(), writeMemory: newDocumentMemory(),
+			readQueue:    budget.NewRequestQueue(options.IsBackendSaturated),
+			listingQueue: budget.NewRequestQueue(options.IsBackendSaturated),
+			writeQueue:   budget.NewRequestQueue(options.IsBackendSaturated),
+		},
 		ConnContext:                  withConnection,
 		Protocols:                    &protocols,
 		DisableGeneralOptionsHandler: true,
@@ -65,9 +69,9 @@ func NewServer(backend Backend, options Options) *http.Server {
 type handler struct {
 	backend Backend
 	options Options
-	// A read never queues behind uploads.
-	readQueue, writeQueue   *budget.RequestQueue
-	readMemory, writeMemory *documentMemory
+	// A read never queues behind uploads or listings.
+	readQueue, listingQueue, writeQueue *budget.RequestQueue
+	readMemory, writeMemory             *documentMemory
 }
 
 func (handler handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
@@ -112,6 +116,9 @@ func (handler handler) admitAndDispatch(call *call) error {
 	runOperation, err := call.authenticateRequest(handler.options.Domain)
 	if err != nil {
 		return err
+	}
+	if call.isListing {
+		queue = handler.listingQueue
 	}
 	call.ctx = tablet.WithAttemptCheck(call.ctx, checkAttempt)
 	releaseSlot, err := call.waitInQueue(queue)
@@ -165,7 +172,7 @@ func (call *call) authenticateRequest(domain string) (runOperation func() error,
 	if err != nil {
 		return nil, err
 	}
-	call.subresource = route.subresource
+	call.subresource, call.isListing = route.subresource, route.isListing()
 	return func() error { return route.handle(call) }, call.admitRoute(route)
 }
 
