@@ -3,8 +3,6 @@ package metadata
 import (
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"restripe/internal/base/errkind"
 	"restripe/internal/tablet"
 )
@@ -20,7 +18,7 @@ type Bucket struct {
 	Name      string    `cbor:"1,keyasint"`
 	ID        BucketID  `cbor:"2,keyasint"`
 	CreatedAt time.Time `cbor:"3,keyasint"`
-	// Tablets is fixed at creation.
+	// Tablets holds the tablets that own keys, or are about to. Their markers follow each change and deletion.
 	Tablets []tablet.ID `cbor:"4,keyasint"`
 	// DeletionEpoch counts the attempts to delete the bucket. Only the latest one can succeed.
 	DeletionEpoch uint64 `cbor:"5,keyasint,omitempty"`
@@ -34,16 +32,12 @@ type Bucket struct {
 	ConfigurationEpoch uint64        `cbor:"13,keyasint,omitempty"`
 	IsChanging         bool          `cbor:"14,keyasint,omitempty"`
 	// Owner is the customer whose key created the bucket. It never changes.
-	Owner string `cbor:"20,keyasint"`
+	Owner     string    `cbor:"20,keyasint"`
+	Directory Directory `cbor:"200,keyasint,omitzero"`
 }
 
 // ErrBucketNameTaken means that another owner has a bucket with the name.
 const ErrBucketNameTaken errkind.Kind = "bucket name taken"
-
-// SelectTablet returns the tablet that holds key.
-func (bucket Bucket) SelectTablet(key string) tablet.ID {
-	return bucket.Tablets[xxh3.HashString(key)%uint64(len(bucket.Tablets))]
-}
 
 func (bucket Bucket) getLockKey() string { return "bucket " + bucket.Name }
 

@@ -78,6 +78,9 @@ type DeleteResponse struct {
 
 func deleteObjects(transaction *tablet.Transaction, request DeleteRequest) (DeleteResponse, error) {
 	bucket, err := getUnfrozenMarker(transaction, request.Bucket)
+	if slices.ContainsFunc(request.Targets, func(target DeleteTarget) bool { return !bucket.ownsKey(target.Key) }) {
+		return DeleteResponse{}, errKeyMoved
+	}
 	addsMarker := bucket.Versioning != Unversioned && slices.ContainsFunc(request.Targets, func(target DeleteTarget) bool { return target.VersionID == "" })
 	if err != nil && (addsMarker || !errors.Is(err, ErrBucketClosed)) {
 		return DeleteResponse{}, err

@@ -43,7 +43,7 @@ func (f *fixture) deleteTargets(targets ...DeleteTarget) []DeleteOutcome {
 }
 
 func (f *fixture) listAllVersions() []ListEntry {
-	page, err := runView(f, listVersions, ListRequest{f.bucket, ListQuery{Limit: 1 << 20}})
+	page, err := runView(f, listVersions, ListRequest{Bucket: f.bucket, ListQuery: ListQuery{Limit: 1 << 20}})
 	require.NoError(f.t, err)
 	return page.Entries
 }
@@ -192,7 +192,7 @@ func TestListingAfterDeletedNullVersionRepeatsNothing(t *testing.T) {
 	f.configureBucket(Configuration{Versioning: VersioningEnabled})
 	f.requireVersion("key", Object{})
 	requireEmptyPage := func(after VersionID) {
-		page, err := runView(f, listVersions, ListRequest{f.bucket, ListQuery{After: "key", AfterVersion: after, Limit: 10}})
+		page, err := runView(f, listVersions, ListRequest{Bucket: f.bucket, ListQuery: ListQuery{After: "key", AfterVersion: after, Limit: 10}})
 		require.NoError(t, err)
 		require.Empty(t, page.Entries)
 	}

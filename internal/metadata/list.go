@@ -3,6 +3,7 @@ package metadata
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -19,17 +20,46 @@ const (
 	ListUploads tablet.Method[ListRequest, ListPage] = "metadata.ListUploads"
 )
 
-// ListRequest lists a bucket.
+// ListRequest lists the part of a bucket that is in Keys. It fails with ErrKeyMoved unless the tablet owns all keys that
+// the page covers.
 type ListRequest struct {
 	Bucket BucketID
 	ListQuery
+	Keys KeyRange `cbor:",omitzero"`
+}
+
+// GetRemainingKeys returns the range of all keys that can contribute an entry.
+func (query ListQuery) GetRemainingKeys() KeyRange {
+	keys := newPrefixRange(query.Prefix).Intersect(KeyRange{Start: query.After})
+	if !strings.HasPrefix(query.After, query.Prefix) {
+		return keys
+	}
+	if commonPrefix, isGrouped := query.getCommonPrefix(query.After); isGrouped {
+		keys.Start = max(keys.Start, newPrefixRange(commonPrefix).End)
+	}
+	return keys
+}
+
+// listOwnedKeys passes list the leading keys of request that the tablet owns. With ErrBucketClosed it also returns the page.
+func listOwnedKeys(reader tablet.Reader, request ListRequest, list func(marker, ListRequest) (ListPage, error)) (ListPage, error) {
+	requested := request.Keys.Intersect(request.GetRemainingKeys())
+	bucket, markerErr := getOwnerMarker(reader, ObjectAddress{request.Bucket, requested.Start})
+	if markerErr != nil && !errors.Is(markerErr, ErrBucketClosed) {
+		return ListPage{}, markerErr
+	}
+	_, ownedEnd := bucket.Excluded.locateKey(requested.Start)
+	request.Keys = requested.Intersect(KeyRange{End: ownedEnd})
+	page, err := list(bucket, request)
+	if err == nil && !page.IsTruncated && request.Keys != requested {
+		err = errKeyMoved
+	}
+	return page, cmp.Or(err, markerErr)
 }
 
 func listObjects(reader tablet.Reader, request ListRequest) (ListPage, error) {
-	if err := requireOpenMarker(reader, request.Bucket); err != nil {
-		return ListPage{}, err
-	}
-	return listEntries(reader, objectTable, request, table.GetPrefixEnd(request.getAfterKey()), newObjectEntry)
+	return listOwnedKeys(reader, request, func(_ marker, request ListRequest) (ListPage, error) {
+		return listEntries(reader, objectTable, request, table.GetPrefixEnd(request.getAfterKey()), newObjectEntry)
+	})
 }
 
 func (request ListRequest) getAfterKey() []byte { return newObjectKey(request.Bucket, request.After) }
@@ -47,7 +77,13 @@ func newVersionEntry(version Object) ListEntry {
 }
 
 func listVersions(reader tablet.Reader, request ListRequest) (ListPage, error) {
-	versions, err := loadVersionsForRead(reader, ObjectAddress{request.Bucket, request.After})
+	return listOwnedKeys(reader, request, func(bucket marker, request ListRequest) (ListPage, error) {
+		return listOwnedVersions(reader, bucket, request)
+	})
+}
+
+func listOwnedVersions(reader tablet.Reader, bucket marker, request ListRequest) (ListPage, error) {
+	versions, err := loadVersions(reader, ObjectAddress{request.Bucket, request.After}, bucket)
 	if err != nil {
 		return ListPage{}, err
 	}
@@ -102,26 +138,33 @@ func MergePages(pages []ListPage, limit int) (merged ListPage) {
 }
 
 func listUploads(reader tablet.Reader, request ListRequest) (ListPage, error) {
-	if err := requireMarker(reader, request.Bucket); err != nil {
-		return ListPage{}, err
-	}
 	afterKey := request.getAfterKey()
 	if request.AfterUpload != (ContentID{}) {
 		afterKey = append(afterKey, request.AfterUpload[:]...)
 	}
-	return listEntries(reader, uploadTable, request, table.GetPrefixEnd(afterKey), func(upload Upload) ListEntry {
-		return ListEntry{Upload: upload.ID, ModifiedAt: upload.StartedAt}
+	page, err := listOwnedKeys(reader, request, func(_ marker, request ListRequest) (ListPage, error) {
+		return listEntries(reader, uploadTable, request, table.GetPrefixEnd(afterKey), func(upload Upload) ListEntry {
+			return ListEntry{Upload: upload.ID, ModifiedAt: upload.StartedAt}
+		})
 	})
+	if errors.Is(err, ErrBucketClosed) {
+		return page, nil
+	}
+	return page, err
 }
 
-// listEntries seeks past each common prefix, so its cost follows the page size and not the key count.
+// listEntries takes a request whose Keys all have its Prefix. It seeks past each common prefix, so its cost follows
+// the page size and not the key count.
 func listEntries[Record any](
 	reader tablet.Reader, records table.Table[Record], request ListRequest, start []byte, newEntry func(Record) ListEntry,
 ) (page ListPage, err error) {
+	first, end := request.Keys.encodeBounds(request.Bucket)
 	for start != nil && err == nil {
-		span := table.Span{Prefix: newObjectPrefix(request.Bucket, request.Prefix), Start: start}
+		if bytes.Compare(start, first) > 0 {
+			first = start
+		}
 		start = nil
-		err = records.Scan(reader, span, func(row table.Row[Record]) (bool, error) {
+		err = records.ScanRange(reader, first, end, func(row table.Row[Record]) (bool, error) {
 			entry := newEntry(row.Record)
 			entry.Key = parseObjectKey(row.Key)
 			if commonPrefix, isGrouped := request.getCommonPrefix(entry.Key); isGrouped {

@@ -73,7 +73,7 @@ func (f *fixture) requireListingEqualsModel(list listFunc, entries []ListEntry) 
 					query := ListQuery{Prefix: prefix, Delimiter: delimiter, After: after}
 					expected := listModel(entries, query)
 					for query.Limit = 1; query.Limit <= len(expected)+1; query.Limit++ {
-						require.Equal(f.t, expected, listPages(f.t, reader, list, ListRequest{f.bucket, query}, len(expected)), "query %#v", query)
+						require.Equal(f.t, expected, listPages(f.t, reader, list, ListRequest{Bucket: f.bucket, ListQuery: query}, len(expected)), "query %#v", query)
 					}
 				}
 			}

@@ -48,7 +48,7 @@ func startVersionedBucket(b *testing.B, keyCount, markerCount int) *tablet.Route
 
 func measureListing(b *testing.B, router *tablet.Router, method tablet.Method[ListRequest, ListPage], limit int) {
 	listPage := func() {
-		page, err := method.Call(b.Context(), router, largeTabletID, ListRequest{largeBucket, ListQuery{Limit: limit}})
+		page, err := method.Call(b.Context(), router, largeTabletID, ListRequest{Bucket: largeBucket, ListQuery: ListQuery{Limit: limit}})
 		require.NoError(b, err)
 		require.Equal(b, limit, len(page.Entries))
 	}

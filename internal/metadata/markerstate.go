@@ -29,6 +29,8 @@ type marker struct {
 	ObjectLock ObjectLock `cbor:"6,keyasint,omitzero"`
 	// HasLifecycle says whether lifecycleTable has a record. The rules are kept there because every request decodes the marker.
 	HasLifecycle bool `cbor:"7,keyasint,omitempty"`
+	// Excluded holds the keys that the tablet does not own. Only the batches of a transfer change it.
+	Excluded keySet `cbor:"200,keyasint,omitempty"`
 }
 
 // getReportedID returns the ID of version, or "" in an unversioned bucket.

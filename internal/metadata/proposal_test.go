@@ -61,7 +61,7 @@ func TestProposedIDsThatCommitInReverseOrderStayAddressable(t *testing.T) {
 	expected := []VersionID{f.requireVersion("key", Object{})}
 	f.configureBucket(Configuration{Versioning: VersioningEnabled})
 	listIDsAfter := func(position VersionID) []VersionID {
-		page, err := runView(f, listVersions, ListRequest{f.bucket, ListQuery{After: "key", AfterVersion: position, Limit: 10}})
+		page, err := runView(f, listVersions, ListRequest{Bucket: f.bucket, ListQuery: ListQuery{After: "key", AfterVersion: position, Limit: 10}})
 		require.NoError(t, err)
 		ids := []VersionID{}
 		for _, entry := range page.Entries {

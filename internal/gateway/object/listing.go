@@ -1,11 +1,74 @@
 package object
 
 import (
+	"context"
 	"slices"
 
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
+
+type listMethod = tablet.Method[metadata.ListRequest, metadata.ListPage]
+
+// listPage visits the ranges of a bucket in order until it has one entry more than the page holds.
+func (store *Store) listPage(
+	ctx context.Context, method listMethod, bucketName string, query metadata.ListQuery,
+) (metadata.ListPage, error) {
+	// An attempt continues where the previous one has met a transfer.
+	var page metadata.ListPage
+	var request metadata.ListRequest
+	return withBucket(ctx, store, bucketName, func(bucket metadata.Bucket) (metadata.ListPage, error) {
+		if request.Bucket != bucket.ID {
+			page, request = metadata.ListPage{}, metadata.ListRequest{Bucket: bucket.ID, ListQuery: query}
+		}
+		for {
+			next, keys, err := store.listFirstRange(ctx, method, bucket, request)
+			if err != nil {
+				return metadata.ListPage{}, err
+			}
+			page.Entries, page.IsTruncated = append(page.Entries, next.Entries...), next.IsTruncated
+			request.Keys.Start, request.Limit = keys.End, request.Limit-len(next.Entries)
+			if len(next.Entries) > 0 {
+				// A common prefix can continue in the following ranges, which this skips.
+				request.After, request.AfterUpload, request.AfterVersion = getLastKey(next), metadata.ContentID{}, ""
+			}
+			if page.IsTruncated || keys.End == "" || request.Keys.Intersect(request.GetRemainingKeys()).IsEmpty() {
+				break
+			}
+		}
+		if method == metadata.ListUploads {
+			return page, store.confirmBucket(ctx, bucket)
+		}
+		return page, nil
+	})
+}
+
+// listFirstRange lists the range in which request begins, and returns the keys that it has covered.
+func (store *Store) listFirstRange(
+	ctx context.Context, method listMethod, bucket metadata.Bucket, request metadata.ListRequest,
+) (metadata.ListPage, metadata.KeyRange, error) {
+	keys, owners := bucket.LocateKeys(max(request.Keys.Start, request.GetRemainingKeys().Start))
+	listTablet := func(id tablet.ID, limit int) (metadata.ListPage, error) {
+		tabletRequest := request
+		tabletRequest.Keys, tabletRequest.Limit = keys, limit
+		page, err := callTablet(ctx, store, method, id, tabletRequest)
+		return page, store.resolveClosedMarker(ctx, bucket, err, nil)
+	}
+	if len(owners) == 1 {
+		page, err := listTablet(owners[0], request.Limit)
+		return page, keys, err
+	}
+	page, err := collectPage(owners, request.Limit, func(id tablet.ID, limit int) (metadata.ListPage, error) {
+		page, err := listTablet(id, limit)
+		// A conversion can move a key between the answers of two tablets, which then both list it.
+		isMoved := func(entry metadata.ListEntry) bool { return !entry.IsPrefix && bucket.SelectTablet(entry.Key) != id }
+		if slices.ContainsFunc(page.Entries, isMoved) {
+			return page, metadata.ErrKeyMoved.Errorf("tablet %d has received keys of bucket %q", id, bucket.Name)
+		}
+		return page, err
+	})
+	return page, keys, err
+}
 
 // pageMargin entries beyond twice a tablet's mean share of a page make a second call rare.
 const pageMargin = 12

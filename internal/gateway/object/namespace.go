@@ -109,32 +109,15 @@ func (store *Store) deleteBatch(ctx context.Context, bucket metadata.Bucket, id 
 
 // ListVersions returns a page of a bucket's versions and delete markers.
 func (store *Store) ListVersions(ctx context.Context, bucketName string, query metadata.ListQuery) (metadata.ListPage, error) {
-	return store.mergePages(ctx, metadata.ListVersions, bucketName, query)
+	return store.listPage(ctx, metadata.ListVersions, bucketName, query)
 }
 
 // ListObjects returns a page of a bucket's objects.
 func (store *Store) ListObjects(ctx context.Context, bucketName string, query metadata.ListQuery) (metadata.ListPage, error) {
-	return store.mergePages(ctx, metadata.ListObjects, bucketName, query)
+	return store.listPage(ctx, metadata.ListObjects, bucketName, query)
 }
 
 // ListUploads returns a page of a bucket's multipart uploads.
 func (store *Store) ListUploads(ctx context.Context, bucketName string, query metadata.ListQuery) (metadata.ListPage, error) {
-	return store.mergePages(ctx, metadata.ListUploads, bucketName, query)
-}
-
-func (store *Store) mergePages(
-	ctx context.Context, method tablet.Method[metadata.ListRequest, metadata.ListPage], bucketName string, query metadata.ListQuery,
-) (metadata.ListPage, error) {
-	return withBucket(ctx, store, bucketName, func(bucket metadata.Bucket) (metadata.ListPage, error) {
-		merged, err := collectPage(bucket.Tablets, query.Limit, func(id tablet.ID, limit int) (metadata.ListPage, error) {
-			request := metadata.ListRequest{Bucket: bucket.ID, ListQuery: query}
-			request.Limit = limit
-			page, err := callTablet(ctx, store, method, id, request)
-			return page, store.resolveClosedMarker(ctx, bucket, err, nil)
-		})
-		if err == nil && method == metadata.ListUploads {
-			err = store.confirmBucket(ctx, bucket)
-		}
-		return merged, err
-	})
+	return store.listPage(ctx, metadata.ListUploads, bucketName, query)
 }

@@ -1,0 +1,54 @@
+package object
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"restripe/internal/base/clock"
+	"restripe/internal/base/errkind"
+	"restripe/internal/metadata"
+)
+
+const (
+	// The interval between two polls of a directory is a quarter of the time waited so far, within these bounds.
+	minDirectoryPollInterval = 2 * time.Millisecond
+	maxDirectoryPollInterval = 100 * time.Millisecond
+	// directoryTimeout covers an election in each of the three tablets that a batch involves.
+	directoryTimeout = 30 * time.Second
+)
+
+// waitForDirectory returns the record that follows stale, by which a request has reached a tablet that does not own its
+// key. The root ends each batch of a transfer with a new version. All requests that wait for it share one poll.
+func (store *Store) waitForDirectory(ctx context.Context, stale metadata.Bucket) (metadata.Bucket, error) {
+	for {
+		if cached, err := store.getBucket(ctx, stale.Name); err != nil || hasLaterDirectory(cached, stale) {
+			return cached, err
+		}
+		key := fmt.Sprintf("%x/%d", stale.ID, stale.Directory.Version)
+		err := store.directoryPolls.runShared(ctx, key, func(ctx context.Context) error {
+			return store.pollDirectory(ctx, stale)
+		})
+		if err != nil {
+			return stale, classifyError(err)
+		}
+	}
+}
+
+// pollDirectory leaves the later record in the cache.
+func (store *Store) pollDirectory(ctx context.Context, stale metadata.Bucket) error {
+	for startedAt := time.Now(); time.Since(startedAt) < directoryTimeout; {
+		if bucket, err := store.fetchBucket(ctx, stale.Name); err != nil || hasLaterDirectory(bucket, stale) {
+			return err
+		}
+		interval := min(max(time.Since(startedAt)/4, minDirectoryPollInterval), maxDirectoryPollInterval)
+		if err := clock.Sleep(ctx, interval); err != nil {
+			return err
+		}
+	}
+	return errkind.Unavailable.Errorf("a transfer of keys of bucket %q has made no progress for %s", stale.Name, directoryTimeout)
+}
+
+func hasLaterDirectory(bucket, stale metadata.Bucket) bool {
+	return bucket.ID != stale.ID || bucket.Directory.Version > stale.Directory.Version
+}
