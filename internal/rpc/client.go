@@ -93,6 +93,7 @@ func (client *Client) Close() {
 }
 
 func (client *Client) dialPeer(ctx context.Context, key poolKey, onConnected func()) (*connection, error) {
+	startedAt := time.Now()
 	tcpConnection, err := client.dialAddress(ctx, key.peer.Address)
 	if err != nil {
 		return nil, err
@@ -107,6 +108,7 @@ func (client *Client) dialPeer(ctx context.Context, key poolKey, onConnected fun
 	tlsConfig.ClientSessionCache = peerSessionCache{client.sessions, key.peer.Address}
 	socket := newSocket(tcpConnection, client.meter, key.class)
 	dialed := newConnection(socket, tls.Client(socket, tlsConfig))
+	dialed.dialStartedAt = startedAt
 	stopTimeout := context.AfterFunc(ctx, dialed.Close)
 	if err = dialed.readHello(key.peer.ID); !stopTimeout() {
 		err = fmt.Errorf("TLS handshake: %w", ctx.Err())

@@ -3,7 +3,6 @@ package rpc
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -48,6 +47,7 @@ func (client *Client) exchangeMessages(
 	call := &outgoingCall{ctx: ctx, key: poolKey{peer, qos.GetClass(ctx)}, method: method, slowArrivalCount: &client.slowArrivalCount}
 	client.callCounts[call.key.class].Add(1)
 	defer client.callCounts[call.key.class].Add(-1)
+	startedAt := time.Now()
 	if call.connection, err = client.idle.acquireConnection(ctx, call.key); err != nil {
 		return call.wrapError(errors.Join(ErrNotDelivered, err))
 	}
@@ -58,10 +58,10 @@ func (client *Client) exchangeMessages(
 		defer call.startProgressChecks()()
 	}
 	err = call.sendAndReceive(message, payload, receive)
-	if call.hasStaleConnection(err) {
+	if call.hasStaleConnection(err, startedAt) {
 		// The pool hands out its newest connection, so the others are stale too.
 		client.idle.closeIdleConnections(call.key)
-		return fmt.Errorf("%w: %w", err, errStaleConnection)
+		return &staleConnectionError{err, call.connection.dialStartedAt}
 	}
 	return err
 }

@@ -89,7 +89,6 @@ func (pool *connectionPool) offerLocked(key poolKey, connection *connection) {
 }
 
 func (pool *connectionPool) appendLocked(key poolKey, connection *connection, now time.Time) {
-	connection.hasBeenIdle = true
 	pool.byKey[key] = append(pool.byKey[key], pool.byAge.PushBack(idleConnection{connection, key, now.Add(idleTimeout)}))
 }
 

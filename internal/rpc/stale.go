@@ -3,26 +3,39 @@ package rpc
 import (
 	"errors"
 	"syscall"
+	"time"
 )
 
-// errStaleConnection marks a call whose pooled connection was reset before any answer. A host that has rebooted without
-// closing its connections resets each at its next use, so the failure says nothing about the node that runs there now.
-// The call may still have taken effect, before the reboot.
-var errStaleConnection = errors.New("the pooled connection was stale")
+// staleConnectionError ends a call whose connection was older than the call, and was reset before any answer. A host
+// that has rebooted without closing its connections resets each at its next use, so the failure says nothing about the
+// node that runs there now. The call may still have taken effect, before the reboot.
+type staleConnectionError struct {
+	cause         error
+	dialStartedAt time.Time
+}
 
-// RepeatIfStale runs an idempotent call, and once more if its connection was stale. That failure has closed the other
-// idle connections that the second call could take.
+func (err *staleConnectionError) Error() string {
+	return err.cause.Error() + ": the pooled connection was stale"
+}
+
+func (err *staleConnectionError) Unwrap() error { return err.cause }
+
+// RepeatIfStale repeats an idempotent call while it fails on connections that are older than its first attempt. Each
+// failure closes the idle ones, but others can still arrive from dials and calls that were running.
 func RepeatIfStale(call func() error) error {
-	err := call()
-	if errors.Is(err, errStaleConnection) {
-		return call()
+	startedAt := time.Now()
+	for {
+		err := call()
+		if stale, isStale := errors.AsType[*staleConnectionError](err); !isStale || stale.dialStartedAt.After(startedAt) {
+			return err
+		}
 	}
-	return err
 }
 
 // hasStaleConnection classifies the error that ended the call.
-func (call *outgoingCall) hasStaleConnection(err error) bool {
-	return call.connection.hasBeenIdle && !call.isAnswered && (errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE))
+func (call *outgoingCall) hasStaleConnection(err error, startedAt time.Time) bool {
+	isReset := errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+	return isReset && !call.isAnswered && call.connection.dialStartedAt.Before(startedAt)
 }
 
 func (pool *connectionPool) closeIdleConnections(key poolKey) {
