@@ -32,8 +32,13 @@ func TestDeadNodeIsNotRemovedWhileOtherHoldersAreSilent(t *testing.T) {
 	for _, chunk := range cluster.locateObject(objects[0].Key).Rows[0].Chunks {
 		holders = append(holders, chunk.Node)
 	}
-	// The holders with the fewest replicas lead no tablet, and leave each its quorum.
+	// The holders with the lowest ranks are no gateways of the client, lead no tablet, and leave each its quorum.
 	ranks := map[string]int{}
+	for _, node := range cluster.readManifest().Nodes {
+		if node.S3Address != "" {
+			ranks[node.Name] += len(holders)
+		}
+	}
 	for _, entry := range cluster.getStatus().Tablets {
 		ranks[entry.Leader] += len(holders)
 		for _, name := range entry.Members {

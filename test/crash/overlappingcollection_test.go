@@ -2,9 +2,12 @@ package crash
 
 import (
 	"bytes"
+	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -13,6 +16,7 @@ import (
 
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
+	"restripe/internal/shard"
 	"restripe/internal/storage/shardstore/memfs"
 )
 
@@ -77,36 +81,51 @@ func TestBackgroundMoveLeavesNoDeletedByteInADestinationThatARequestHasSealed(t 
 	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
 	c.putContent(markedKey, bytes.Repeat(marker, 300))
 	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
-	kept := c.putObjects("kept/", []int64{1000, 2000, 3000})
 	markedVolume, _ := c.locateFirstRow(workload.Object{Key: markedKey})
+	_, markedHolders := c.locateRowHolders(workload.Object{Key: markedKey})
+	holdsMarked := func(node *testNode) bool { return slices.Contains(markedHolders, node) }
+	// A move reads any copy of a small object, and a blocked read holds up its disk, so one object must share no disk
+	// with the marked one.
+	var kept []workload.Object
+	for sharesDisk := true; sharesDisk; {
+		kept = append(kept, c.putObjects(fmt.Sprintf("kept/%d/", len(kept)), []int64{1000, 2000, 3000})...)
+		_, holders := c.locateRowHolders(kept[len(kept)-1])
+		sharesDisk = slices.ContainsFunc(holders, holdsMarked)
+		require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
+	}
 	require.NotContains(t, c.listObjectVolumes(kept...), markedVolume.ID.String())
-	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
-	sourceCount := c.getStatus().VolumeCount
 	blocker, readStarted := c.newCallBlocker(), make(chan struct{})
 	signalRead := sync.OnceFunc(func() { close(readStarted) })
-	c.setShardInjector(func(operation memfs.Operation, path string) error {
-		name := filepath.Base(path)
-		if operation == memfs.OperationRead && strings.HasPrefix(name, markedVolume.ID.String()+"-") {
-			signalRead()
-		} else {
-			blocker.blockCall(operation == memfs.OperationRead && strings.HasPrefix(name, "1-"))
-		}
-		return nil
-	})
+	var hasReadMarked atomic.Bool
+	for _, node := range c.storageNodes {
+		node.shardDisk.SetInjector(func(operation memfs.Operation, path string) error {
+			name := filepath.Base(path)
+			if operation == memfs.OperationRead && strings.HasPrefix(name, markedVolume.ID.String()+"-") {
+				hasReadMarked.Store(true)
+				signalRead()
+			} else if !holdsMarked(node) || hasReadMarked.Load() {
+				blocker.blockCall(operation == memfs.OperationRead && strings.HasPrefix(name, "1-"))
+			}
+			return nil
+		})
+	}
 	c.setPackDelay(0)
 	select {
 	case <-readStarted:
 	case <-c.ctx.Done():
 		t.Fatal("no move has read the marked object")
 	}
-	require.Equal(t, sourceCount+1, c.getStatus().VolumeCount)
+	destinations := slices.DeleteFunc(c.listVolumeIDs(1), func(id shard.VolumeID) bool { return !id.IsPacked() })
+	require.Len(t, destinations, 1)
 
 	c.deleteKey(markedKey)
 	result := make(chan error, 1)
 	go func() { result <- c.admin.CollectGarbage(c.ctx, true) }()
 	c.waitUntil("the destination and the marked object's volume have been dropped", func() string {
-		if c.getStatus().VolumeCount >= sourceCount {
-			return "more volumes"
+		for _, id := range c.listVolumeIDs(1) {
+			if id == destinations[0] || id == markedVolume.ID {
+				return "volume " + id.String()
+			}
 		}
 		return ""
 	})

@@ -1,6 +1,7 @@
 package crash
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/errkind"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
@@ -26,6 +28,21 @@ func (c *testCluster) getVolume(id shard.VolumeID) *metadata.Volume {
 	require.NoError(c.t, err)
 	c.syncMap()
 	return &volume.Volume
+}
+
+// listVolumeIDs returns the existing volumes of a tablet that has created at most 256.
+func (c *testCluster) listVolumeIDs(tabletID tablet.ID) (ids []shard.VolumeID) {
+	c.t.Helper()
+	for sequence := range uint32(256) {
+		unpacked := shard.NewVolumeID(uint32(tabletID), sequence+1)
+		for _, id := range []shard.VolumeID{unpacked, unpacked.SetPackedFlag()} {
+			if _, err := metadata.GetVolume.Call(c.ctx, c.client.Router, tabletID, id); !errors.Is(err, errkind.NotFound) {
+				require.NoError(c.t, err)
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
 }
 
 // findFullWidthVolume returns the volume with the most data in its last data slot.
