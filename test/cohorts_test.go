@@ -28,6 +28,10 @@ func startCohortCluster(t *testing.T) (*testCluster, []workload.Object) {
 	cluster := startCluster(t, "--nodes", "30", "--racks", "5", "--cohorts", "2", "--tablets", "1",
 		"--chunk-size", "64KiB", "--volume-size", "3MiB", "--repair-delay", "1h")
 	objects := cluster.putObjectsInBothCohorts(8, 3*mebibyte)
+	// A write creates a shared volume while each cohort has a slow node.
+	if cluster.getStatus().LogicalBytesShared > 0 {
+		cluster.runAdminCommand("rebalance", "--wait")
+	}
 	cluster.runAdminCommand("convert", "--to", "12+3", "--cohort", "c1", "--wait")
 	return cluster, objects
 }
