@@ -9,14 +9,16 @@ import (
 	"encoding/pem"
 	"errors"
 	"net"
+	"slices"
 	"time"
 )
 
 const loopbackLifetimeYears = 10
 
 // GenerateForLoopback returns, in PEM form, the certificate of a new authority, and a certificate for the loopback
-// addresses followed by its key. The authority's key is discarded, so it can sign nothing else.
-func GenerateForLoopback() (authorityPEM, serverPEM []byte, err error) {
+// addresses, domains and their subdomains, followed by its key. The authority's key is discarded, so it can sign
+// nothing else.
+func GenerateForLoopback(domains ...string) (authorityPEM, serverPEM []byte, err error) {
 	authorityKey, authorityErr := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	serverKey, serverErr := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err := errors.Join(authorityErr, serverErr); err != nil {
@@ -28,7 +30,10 @@ func GenerateForLoopback() (authorityPEM, serverPEM []byte, err error) {
 	authority.SubjectKeyId = []byte(rand.Text())
 	server := newTemplate("restripe dev gateway")
 	server.KeyUsage, server.ExtKeyUsage = x509.KeyUsageDigitalSignature, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
-	server.DNSNames, server.IPAddresses = []string{"localhost", "*.localhost"}, []net.IP{net.IPv4(127, 0, 0, 1)}
+	server.IPAddresses = []net.IP{net.IPv4(127, 0, 0, 1)}
+	for _, domain := range slices.Compact(append([]string{"localhost"}, domains...)) {
+		server.DNSNames = append(server.DNSNames, domain, "*."+domain)
+	}
 
 	authorityDER, authorityErr := x509.CreateCertificate(rand.Reader, authority, authority, authorityKey.Public(), authorityKey)
 	serverDER, serverErr := x509.CreateCertificate(rand.Reader, server, authority, serverKey.Public(), authorityKey)

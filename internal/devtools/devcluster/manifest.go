@@ -177,7 +177,7 @@ func (manifest *Manifest) writeConfigFiles(directory string) error {
 		}
 	}
 	if manifest.Options.HasTLS {
-		if err := writeCertificates(directory); err != nil {
+		if err := writeCertificates(directory, manifest.Options.S3Domain); err != nil {
 			return err
 		}
 	}

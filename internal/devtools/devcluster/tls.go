@@ -18,11 +18,15 @@ func getGatewayCertificatePath(directory string) string {
 }
 
 // writeCertificates generates both files unless the one that is written last exists.
-func writeCertificates(directory string) error {
+func writeCertificates(directory, s3Domain string) error {
 	if _, err := os.Stat(getAuthorityPath(directory)); err == nil {
 		return nil
 	}
-	authorityPEM, serverPEM, err := certificate.GenerateForLoopback()
+	var domains []string
+	if s3Domain != "" {
+		domains = append(domains, s3Domain)
+	}
+	authorityPEM, serverPEM, err := certificate.GenerateForLoopback(domains...)
 	if err != nil {
 		return err
 	}
