@@ -60,7 +60,7 @@ for architecture in "$@"; do
 	for shell in bash zsh fish; do
 		"$host_binary" completion "$shell" >"$root/completions/restripe.$shell"
 	done
-	cp -r --parents LICENSE CHANGELOG.md README.md docs deploy/systemd deploy/prometheus "$root"
+	cp -r --parents LICENSE CHANGELOG.md README.md docs journal deploy/systemd deploy/prometheus "$root"
 	tar --create --gzip --file "$output_directory/$name.tar.gz" --directory "$staging_directory" --sort=name --owner=0 --group=0 --numeric-owner --mode=u+rwX,go=rX "$name"
 	archives+=("$name.tar.gz")
 done
