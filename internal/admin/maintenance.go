@@ -55,6 +55,15 @@ func (client *Client) FreeGarbage(ctx context.Context, shouldWait bool) error {
 }
 
 func (client *Client) requestCollection(ctx context.Context, work coordinator.Work, shouldWait bool) error {
+	// A home collects only the deletions that it knows of. If one cannot learn of them now, the others need not wait.
+	if err := client.flushOutboxes(ctx); err != nil && shouldWait {
+		if _, err := callRoot(ctx, client, coordinator.RequestWork, work); err != nil {
+			return err
+		}
+		if err := client.waitForOutboxes(ctx); err != nil {
+			return err
+		}
+	}
 	var collectionEpoch uint64
 	return client.requestWork(ctx, work, shouldWait, func(summary controller.Summary) (string, error) {
 		// waitForSummary has synced the map since the request.
@@ -78,6 +87,24 @@ func (client *Client) requestCollection(ctx context.Context, work coordinator.Wo
 			return "", err
 		}
 		return fmt.Sprintf("%s a sweep for orphan shards", english.Plural(nodeCount, "node awaits", "nodes await")), nil
+	})
+}
+
+func (client *Client) flushOutboxes(ctx context.Context) error {
+	clusterMap, err := client.cluster.SyncMap(ctx)
+	if err != nil {
+		return err
+	}
+	return controller.FlushOutboxes(ctx, client.cluster, clusterMap)
+}
+
+func (client *Client) waitForOutboxes(ctx context.Context) error {
+	return client.waitUntil(ctx, func() (string, error) {
+		err := client.flushOutboxes(ctx)
+		if errors.Is(err, metadata.ErrSuspended) {
+			return "deletions wait for the end of a metadata backup", nil
+		}
+		return "", err
 	})
 }
 

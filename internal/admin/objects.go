@@ -32,6 +32,7 @@ type ObjectHealth struct {
 // ObjectLocation lists the chunks of a version.
 type ObjectLocation struct {
 	ObjectHealth
+	// Tablet has the volumes of Rows.
 	Tablet uint32        `json:"tablet"`
 	Rows   []RowLocation `json:"rows"`
 }
@@ -76,6 +77,7 @@ func (client *Client) LocateObject(ctx context.Context, bucketName, key string, 
 	} else if response.Object.IsDeleteMarker {
 		return nil, metadata.NewMarkerError(key, versionID)
 	}
+	id = response.Object.GetHome(id)
 	location, health := &ObjectLocation{Tablet: uint32(id), Rows: []RowLocation{}}, cluster.Health{FaultTolerance: clusterMap.Settings.Code.ParitySlots}
 	volumes := map[shard.VolumeID]*metadata.Volume{}
 	listPieces := func(request metadata.PieceRequest) ([]metadata.Piece, error) {
@@ -195,8 +197,13 @@ func (client *Client) ListDamagedObjects(ctx context.Context, request DamageRequ
 func (client *Client) scanTablets(
 	ctx context.Context, clusterMap *cluster.Map, silent []topology.NodeID, request DamageRequest, start damageCursor,
 ) (found []controller.DamagedObject, nextCursor string, err error) {
+	filter := controller.DamageFilter{MapVersion: clusterMap.Version, SilentNodes: silent, MinCondition: request.MinCondition}
+	homes, err := controller.ListDamagedHomes(ctx, client.cluster, clusterMap, filter)
+	if err != nil {
+		return nil, "", err
+	}
 	for _, id := range clusterMap.ListObjectTablets() {
-		query := controller.DamageQuery{MapVersion: clusterMap.Version, SilentNodes: silent, MinCondition: request.MinCondition}
+		query := controller.DamageQuery{DamageFilter: filter, DamagedHomes: homes}
 		if id == start.tabletID {
 			query.Cursor = start.position
 		}

@@ -95,13 +95,11 @@ func addPartUsage(transaction *tablet.Transaction, bucket BucketID, upload Conte
 	addToCounter(transaction, newCounterKey(bucketUsageTable, bucket, partCounter, upload[:]), change.PartCount)
 }
 
-// deleteUpload deletes a record of uploadTable with its counters. Each upload has counters of its own, so that this reads
-// no parts, and an abort does not conflict with their commits.
-func deleteUpload(transaction *tablet.Transaction, uploadKey []byte) {
-	bucket, upload := BucketID(uploadKey), uploadKey[len(uploadKey)-len(ContentID{}):]
-	uploadTable.Delete(transaction, uploadKey)
-	transaction.Delete(newCounterKey(bucketUsageTable, bucket, partBytesCounter, upload))
-	transaction.Delete(newCounterKey(bucketUsageTable, bucket, partCounter, upload))
+// deletePartUsage belongs in the transaction that ends an upload in its home. Each upload has counters of its own, so that
+// this reads no parts, and an abort does not conflict with their commits.
+func deletePartUsage(transaction *tablet.Transaction, bucket BucketID, upload ContentID) {
+	transaction.Delete(newCounterKey(bucketUsageTable, bucket, partBytesCounter, upload[:]))
+	transaction.Delete(newCounterKey(bucketUsageTable, bucket, partCounter, upload[:]))
 }
 
 // ReadBucketUsage returns the counters of the buckets that store something in this tablet.

@@ -20,11 +20,19 @@ func DiscardIfBucketDeleted(record tablet.Record, isPublished map[BucketID]bool)
 		case err != nil:
 			return tablet.Record{}, err
 		case !isVersion || isPublished[BucketID(row.Key)]:
-		case row.Record.Size > 0 || row.Record.PartCount > 0:
-			return tablet.Record{Key: garbageTable.NewKey(newGarbageKey(time.Unix(0, 0), row.Record.Content[:])), Value: codec.Encode(Empty{})}, nil
+		case row.Record.Home != 0:
+			release := message{Kind: releaseMessage, Content: row.Record.Content}
+			return tablet.Record{Key: outboxTable.NewKey(release.getOutboxKey(row.Record.Home)), Value: codec.Encode(release)}, nil
+		case row.Record.hasContent():
+			return newGarbageRecord(row.Record.Content), nil
 		default:
 			return tablet.Record{}, nil
 		}
 	}
 	return record, nil
+}
+
+// newGarbageRecord returns an entry of garbageTable that is due.
+func newGarbageRecord(content ContentID) tablet.Record {
+	return tablet.Record{Key: garbageTable.NewKey(newGarbageKey(time.Unix(0, 0), content[:])), Value: codec.Encode(Empty{})}
 }

@@ -257,7 +257,7 @@ func (pass *lifecyclePass) isUploadDue(_ tablet.Reader, row table.Row[Upload]) (
 
 func discardUploads(transaction *tablet.Transaction, rows []table.Row[Upload]) error {
 	for _, row := range rows {
-		discardUpload(transaction, row.Key)
+		discardUpload(transaction, row)
 	}
 	return nil
 }

@@ -171,7 +171,7 @@ func (f *fixture) createUpload(key string) ContentAddress {
 
 func newPartRequest(body BodyRequest, number int) CommitPartRequest {
 	part := Part{Number: number, Body: body.Body, Size: body.EndOffset, ETag: fmt.Sprintf("%x", md5.Sum(body.Body[:]))}
-	return CommitPartRequest{body, part}
+	return CommitPartRequest{BodyRequest: body, Part: part}
 }
 
 func (f *fixture) uploadPart(upload ContentAddress, number int, rowLengths ...int64) PartReference {

@@ -127,10 +127,15 @@ func TestContentScanIncludesUnfinishedUploads(t *testing.T) {
 		var err error
 		cursor, err = runView(f, func(reader tablet.Reader, start []byte) ([]byte, error) {
 			return ScanContents(reader, start, func(content ScannedContent) (bool, error) {
-				return false, content.VisitPieces(func(piece Piece) error {
-					visited = append(visited, fmt.Sprintf("%s:%s %d/%d", content.Address.Key, content.UploadID, piece.Extent.Length, content.Size))
+				var lengths []int64
+				size, err := content.VisitPieces(reader, func(piece Piece) error {
+					lengths = append(lengths, piece.Extent.Length)
 					return nil
 				})
+				for _, length := range lengths {
+					visited = append(visited, fmt.Sprintf("%s:%s %d/%d", content.Address.Key, content.UploadID, length, size))
+				}
+				return false, err
 			})
 		}, cursor)
 		require.NoError(t, err)

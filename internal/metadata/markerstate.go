@@ -2,8 +2,6 @@ package metadata
 
 import (
 	"context"
-	"errors"
-
 	"restripe/internal/base/errkind"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
@@ -181,17 +179,4 @@ func getUnfrozenMarker(reader tablet.Reader, bucket BucketID) (marker, error) {
 		err = errBucketFrozen
 	}
 	return current, err
-}
-
-// requireMarker accepts a closed marker. The bucket may then have been deleted, which only the root can tell.
-func requireMarker(reader tablet.Reader, bucket BucketID) error {
-	if err := requireOpenMarker(reader, bucket); !errors.Is(err, ErrBucketClosed) {
-		return err
-	}
-	return nil
-}
-
-func requireOpenMarker(reader tablet.Reader, bucket BucketID) error {
-	_, err := getOpenMarker(reader, bucket)
-	return err
 }

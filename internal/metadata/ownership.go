@@ -37,7 +37,7 @@ func getOwnerMarker(reader tablet.Reader, address ObjectAddress) (marker, error)
 	return current, err
 }
 
-// requireOwnedKey accepts a closed marker, as requireMarker does.
+// requireOwnedKey accepts a closed marker. The bucket may then have been deleted, which only the root can tell.
 func requireOwnedKey(reader tablet.Reader, address ObjectAddress) error {
 	if _, err := getOwnerMarker(reader, address); !errors.Is(err, ErrBucketClosed) {
 		return err

@@ -18,6 +18,9 @@ const maxPieceCount = 64
 // Methods that read objects.
 const (
 	GetObject tablet.Method[GetRequest, GetResponse] = "metadata.GetObject"
+	// GetContent is a method of the home of a foreign version, for which GetObject returns neither parts nor pieces. Its
+	// response has no Object. If the version has been freed since, it has no pieces, and parts fail with errkind.Unavailable.
+	GetContent tablet.Method[ContentRequest, GetResponse] = "metadata.GetContent"
 	// ListPieces returns a later page of a pinned content.
 	ListPieces tablet.Method[PieceRequest, []Piece] = "metadata.ListPieces"
 	UpdatePin  tablet.Method[PinRequest, Empty]     = "metadata.UpdatePin"
@@ -31,6 +34,21 @@ type GetRequest struct {
 	Range         *ByteRange
 	// Parts selects parts of a multipart version. If it selects any, the first of them replaces Range.
 	Parts PartSelection `cbor:",omitzero"`
+}
+
+// ContentRequest selects what GetRequest selects of Object, which is the result of its lookup.
+type ContentRequest struct {
+	GetRequest
+	Object Object
+}
+
+// NeedsContent reports whether the request selects any parts or pieces.
+func (request ContentRequest) NeedsContent() bool {
+	return request.countParts() > 0 || request.IncludePieces && request.Object.Size > 0
+}
+
+func (request ContentRequest) countParts() int {
+	return min(request.Parts.Limit, request.Object.PartCount-request.Parts.AfterNumber)
 }
 
 // PartSelection selects up to Limit parts whose number is greater than AfterNumber.
@@ -101,13 +119,20 @@ func newSubject(key string, version Object) lifecycle.Subject {
 	return lifecycle.Subject{Key: key, Size: version.Size, Tags: version.Attributes.Tags}
 }
 
-func getObject(reader tablet.Reader, request GetRequest) (response GetResponse, err error) {
-	if response.Object, err = getVersion(reader, request.ObjectAddress, request.VersionID); err != nil {
-		return response, err
+func getObject(reader tablet.Reader, request GetRequest) (GetResponse, error) {
+	object, err := getVersion(reader, request.ObjectAddress, request.VersionID)
+	if err != nil || object.Home != 0 {
+		return GetResponse{Object: object}, err
 	}
-	object := response.Object
+	response, err := getContent(reader, ContentRequest{request, object})
+	response.Object = object
+	return response, err
+}
+
+func getContent(reader tablet.Reader, request ContentRequest) (response GetResponse, err error) {
+	object := request.Object
 	offset, length, _ := request.Range.ResolveRange(object.Size)
-	if partCount := min(request.Parts.Limit, object.PartCount-request.Parts.AfterNumber); partCount > 0 {
+	if partCount := request.countParts(); partCount > 0 {
 		address := ContentAddress{request.ObjectAddress, object.Content}
 		if response.Parts, err = listObjectParts(reader, ListPartsRequest{address, request.Parts.AfterNumber, partCount}); err != nil {
 			return response, err

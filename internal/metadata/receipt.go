@@ -29,19 +29,21 @@ func (request CompleteUploadRequest) hashSelection() uint64 {
 	return xxh3.Hash(selection)
 }
 
-func storeReceipt(transaction *tablet.Transaction, request CompleteUploadRequest, completed Object) {
-	receiptTable.Put(transaction, request.Content[:], completionReceipt{
-		RequestHash: request.hashSelection(), ETag: completed.ETag, Size: completed.Size, Checksum: completed.Checksum, VersionID: completed.VersionID,
-	})
+func newReceipt(request CompleteUploadRequest, completed Object) completionReceipt {
+	return completionReceipt{
+		RequestHash: request.hashSelection(), ETag: completed.ETag, Size: completed.Size, Checksum: completed.Checksum,
+		VersionID: completed.VersionID,
+	}
 }
 
-// repeatCompletion returns the result of the earlier completion with the same parts, or else missingErr. It changes nothing.
-func repeatCompletion(reader tablet.Reader, request CompleteUploadRequest, etag string, missingErr error) (Object, error) {
-	receipt, exists, err := receiptTable.Get(reader, request.Content[:])
-	if !exists || receipt.RequestHash != request.hashSelection() || receipt.ETag != etag {
-		return Object{}, cmp.Or(err, missingErr)
+// repeatCompletion returns the result of the completion if request has the same parts, or else ErrNoSuchUpload. It accepts
+// the zero receipt, and changes nothing.
+func (receipt completionReceipt) repeatCompletion(reader tablet.Reader, request CompleteUploadRequest) (Object, error) {
+	etag, err := request.computeETag()
+	if err != nil || receipt.RequestHash != request.hashSelection() || receipt.ETag != etag {
+		return Object{}, newNoSuchUploadError(request.ContentAddress)
 	}
-	parts, err := scanParts(reader, ListPartsRequest{ContentAddress: request.ContentAddress, Limit: len(request.Parts)})
+	parts, err := scanCompletedParts(reader, ListPartsRequest{ContentAddress: request.ContentAddress, Limit: len(request.Parts)})
 	// The parts of a completed object are numbered by their position in the request. A collection may have freed the first ones.
 	for index, part := range parts {
 		if declared := request.Parts[index]; part.Number == index+1 && declared.Checksum != (Checksum{}) && declared.Checksum != part.Checksum {

@@ -70,26 +70,64 @@ func VisitLocalPieces(reader tablet.Reader, object Object, visit func(Piece) err
 	return VisitPieces(object, func(request PieceRequest) ([]Piece, error) { return listPieces(reader, request) }, visit)
 }
 
-// ScannedContent is a version, or an unfinished upload with the sum of its parts.
+// ContentReference is what a home needs to find the extents of a version or of an unfinished upload.
+type ContentReference struct {
+	Content ContentID
+	// Size and PartCount are those of a version.
+	Size      int64
+	PartCount int
+	IsUpload  bool
+}
+
+// VisitPieces reads the home of the content, and returns its size. For an upload that is the sum of its parts, and the
+// pieces have only their Extent.
+func (reference ContentReference) VisitPieces(reader tablet.Reader, visit func(Piece) error) (size int64, err error) {
+	if !reference.IsUpload {
+		version := Object{Content: reference.Content, Size: reference.Size, PartCount: reference.PartCount}
+		return version.Size, VisitLocalPieces(reader, version, visit)
+	}
+	parts, err := scanParts(reader, ListPartsRequest{ContentAddress: ContentAddress{Content: reference.Content}, Limit: math.MaxInt})
+	visitExtent := func(row table.Row[Extent]) (bool, error) { return true, visit(Piece{Extent: row.Record}) }
+	for _, part := range parts {
+		size += part.Size
+		if err := extentTable.Scan(reader, table.Span{Prefix: newBodyKey(reference.Content, part.Body)}, visitExtent); err != nil {
+			return size, err
+		}
+	}
+	return size, err
+}
+
+// ScannedContent is a version or an unfinished upload.
 type ScannedContent struct {
+	ContentReference
 	Address ObjectAddress
 	// Exactly one of VersionID and UploadID is not empty.
 	VersionID VersionID
 	UploadID  string
-	Size      int64
-	// VisitPieces is valid only during the scan. The pieces of an upload have only their Extent.
-	VisitPieces func(visit func(Piece) error) error
+	// Home is 0 for a local content.
+	Home tablet.ID
+	// Cursor starts a scan at this content.
+	Cursor []byte
 }
 
-// ScanContents is ScanVersions, followed by the unfinished uploads.
+// ScanContents is ScanVersions, followed by the unfinished uploads. It omits the keys that the tablet does not own.
 func ScanContents(reader tablet.Reader, cursor []byte, visit func(ScannedContent) (more bool, err error)) (next []byte, err error) {
 	more := true
+	markers := map[BucketID]marker{}
+	visitIfOwned := func(content ScannedContent) (_ bool, err error) {
+		bucket, isKnown := markers[content.Address.Bucket]
+		if !isKnown {
+			bucket, _, err = markerTable.Get(reader, content.Address.Bucket[:])
+			markers[content.Address.Bucket] = bucket
+		}
+		if err == nil && bucket.ownsKey(content.Address.Key) {
+			more, err = visit(content)
+		}
+		return more, err
+	}
 	if !uploadTable.HasKey(cursor) {
-		next, err = ScanVersions(reader, cursor, func(address ObjectAddress, version Object) (_ bool, err error) {
-			more, err = visit(ScannedContent{Address: address, VersionID: version.GetVersionID(), Size: version.Size, VisitPieces: func(visit func(Piece) error) error {
-				return VisitLocalPieces(reader, version, visit)
-			}})
-			return more, err
+		next, err = ScanVersions(reader, cursor, func(address ObjectAddress, version Object) (bool, error) {
+			return visitIfOwned(newScannedVersion(address, version))
 		})
 		if cursor = uploadTable.NewKey(nil); err != nil || next != nil {
 			return next, err
@@ -100,29 +138,23 @@ func ScanContents(reader tablet.Reader, cursor []byte, visit func(ScannedContent
 			next = uploadTable.NewKey(row.Key)
 			return false, nil
 		}
-		content, err := newScannedUpload(reader, ContentAddress{ObjectAddress{Bucket: BucketID(row.Key), Key: row.Record.Key}, row.Record.ID})
-		if err == nil {
-			more, err = visit(content)
-		}
+		upload := row.Record
+		_, err := visitIfOwned(ScannedContent{
+			ContentReference: ContentReference{Content: upload.ID, IsUpload: true}, Home: upload.Home,
+			Address: ObjectAddress{BucketID(row.Key), upload.Key}, UploadID: upload.ID.String(), Cursor: uploadTable.NewKey(row.Key),
+		})
 		return true, err
 	})
 	return next, err
 }
 
-func newScannedUpload(reader tablet.Reader, upload ContentAddress) (ScannedContent, error) {
-	parts, err := scanParts(reader, ListPartsRequest{ContentAddress: upload, Limit: math.MaxInt})
-	content := ScannedContent{Address: upload.ObjectAddress, UploadID: upload.Content.String()}
-	for _, part := range parts {
-		content.Size += part.Size
+func newScannedVersion(address ObjectAddress, version Object) ScannedContent {
+	content := ScannedContent{
+		ContentReference: ContentReference{Content: version.Content, Size: version.Size, PartCount: version.PartCount},
+		Address:          address, VersionID: version.GetVersionID(), Home: version.Home, Cursor: objectTable.NewKey(address.getObjectKey()),
 	}
-	content.VisitPieces = func(visit func(Piece) error) error {
-		for _, part := range parts {
-			span := table.Span{Prefix: newBodyKey(upload.Content, part.Body)}
-			if err := extentTable.Scan(reader, span, func(row table.Row[Extent]) (bool, error) { return true, visit(Piece{Extent: row.Record}) }); err != nil {
-				return err
-			}
-		}
-		return nil
+	if version.IsDeleteMarker || !version.NoncurrentAt.IsZero() {
+		content.Cursor = historyTable.NewKey(address.getHistoryKey(version.Sequence))
 	}
-	return content, err
+	return content
 }

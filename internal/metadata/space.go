@@ -22,8 +22,8 @@ func admitWrites(transaction *tablet.Transaction, request any) error {
 // been admitted and blocks its bucket until it ends.
 func isAlwaysAdmitted(request any) bool {
 	switch request := request.(type) {
-	case PinRequest, DeletionRequest, epochRequest, ContentAddress:
-		// A ContentAddress is the request of AbortUpload.
+	case PinRequest, DeletionRequest, epochRequest, ContentAddress, SuspensionRequest:
+		// A ContentAddress is the request of AbortUpload, AbortTicket or FenceUpload.
 		return true
 	case BodyRequest:
 		return request.Extent == nil

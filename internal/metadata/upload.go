@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"restripe/internal/base/errkind"
@@ -26,8 +27,11 @@ func (address ContentAddress) getUploadKey() []byte {
 	return append(address.getObjectKey(), address.Content[:]...)
 }
 
+// parseFinalContent takes a key that getUploadKey has returned.
+func parseFinalContent(key []byte) ContentID { return ContentID(key[len(key)-len(ContentID{}):]) }
+
 func getUpload(reader tablet.Reader, address ContentAddress) (Upload, error) {
-	if err := requireOpenMarker(reader, address.Bucket); err != nil {
+	if _, err := getOwnerMarker(reader, address.ObjectAddress); err != nil {
 		return Upload{}, err
 	}
 	return readUpload(reader, address)
@@ -36,9 +40,13 @@ func getUpload(reader tablet.Reader, address ContentAddress) (Upload, error) {
 func readUpload(reader tablet.Reader, address ContentAddress) (Upload, error) {
 	upload, exists, err := uploadTable.Get(reader, address.getUploadKey())
 	if err == nil && !exists {
-		err = ErrNoSuchUpload.Errorf("upload %s of key %q does not exist", address.Content, address.Key)
+		err = newNoSuchUploadError(address)
 	}
 	return upload, err
+}
+
+func newNoSuchUploadError(address ContentAddress) error {
+	return ErrNoSuchUpload.Errorf("upload %s of key %q does not exist", address.Content, address.Key)
 }
 
 // CreateUploadRequest starts an upload. The tablet assigns its ID and its start time.
@@ -53,18 +61,23 @@ func createUpload(transaction *tablet.Transaction, request CreateUploadRequest) 
 	upload := Upload{Key: request.Key, ID: newContentID(now), StartedAt: now, Attributes: request.Attributes, ChecksumScheme: request.ChecksumScheme}
 	uploadTable.Put(transaction, ContentAddress{request.ObjectAddress, upload.ID}.getUploadKey(), upload)
 	bucket, err := getUnfrozenMarker(transaction, request.Bucket)
-	return upload, cmp.Or(err, bucket.ObjectLock.checkAttributes(request.Attributes))
+	return upload, cmp.Or(bucket.requireKey(request.Key), err, bucket.ObjectLock.checkAttributes(request.Attributes))
 }
 
 // CommitPartRequest finishes a body and makes it a part of its upload.
 type CommitPartRequest struct {
 	BodyRequest
 	Part Part
+	// Fence is 0, or a result of FenceUpload that is later than the end of the body. A foreign upload needs one.
+	Fence int64 `cbor:",omitempty"`
 }
 
 // commitPart returns the modification time that it has assigned to the part.
 func commitPart(transaction *tablet.Transaction, request CommitPartRequest) (time.Time, error) {
 	if err := finishBody(transaction, request.BodyRequest); err != nil {
+		return time.Time{}, err
+	}
+	if err := admitPart(transaction, request); err != nil {
 		return time.Time{}, err
 	}
 	request.Part.ModifiedAt = transaction.GetTime()
@@ -80,6 +93,18 @@ func commitPart(transaction *tablet.Transaction, request CommitPartRequest) (tim
 	return request.Part.ModifiedAt, err
 }
 
+// admitPart lets the parts of a foreign upload change only once no prepared completion can commit.
+func admitPart(transaction *tablet.Transaction, request CommitPartRequest) error {
+	pending, err := findPendingUpload(transaction, request.ContentAddress)
+	switch {
+	case pending == nil:
+		return err
+	case request.Fence == 0:
+		return newForeignUploadError(request.ContentAddress)
+	}
+	return pending.discardAssembly(transaction, request.Content, request.Fence)
+}
+
 // CompleteUploadRequest makes the given parts, in ascending order, the current version of the key.
 type CompleteUploadRequest struct {
 	ContentAddress
@@ -87,71 +112,110 @@ type CompleteUploadRequest struct {
 }
 
 func (isGone GoneExtentCheck) completeUpload(transaction *tablet.Transaction, request CompleteUploadRequest) (Object, error) {
-	etag, err := request.computeETag()
-	upload, uploadErr := getUpload(transaction, request.ContentAddress)
-	if errors.Is(uploadErr, ErrNoSuchUpload) {
-		return repeatCompletion(transaction, request, etag, uploadErr)
-	}
-	if err := cmp.Or(uploadErr, err); err != nil {
+	upload, err := getUpload(transaction, request.ContentAddress)
+	switch {
+	case errors.Is(err, ErrNoSuchUpload):
+		return repeatLocalCompletion(transaction, request)
+	case err != nil:
 		return Object{}, err
+	case upload.Home != 0:
+		return Object{}, newForeignUploadError(request.ContentAddress)
 	}
-	object := Object{
-		Content: upload.ID, ETag: etag, Attributes: upload.Attributes, PartCount: len(request.Parts),
-	}
-	parts, err := assembleParts(transaction, request)
+	object, parts, err := isGone.assembleObject(transaction, request, upload.ChecksumScheme)
 	if err != nil {
 		return Object{}, err
 	}
-	if err := requireStoredParts(transaction, request.Content, parts, isGone); err != nil {
-		return Object{}, err
-	}
-	for _, part := range parts {
-		object.Size += part.Size
-	}
-	if object.Checksum, err = request.computeChecksum(upload.ChecksumScheme, parts); err != nil {
-		return Object{}, err
-	}
-	deleteUpload(transaction, request.getUploadKey())
-	err = replaceObject(transaction, request.ObjectAddress, &object, request.Condition, InheritedAttributes{})
-	storeReceipt(transaction, request, object)
+	parts.renumberParts(transaction, upload.ID)
+	deletePartUsage(transaction, request.Bucket, upload.ID)
+	object, err = publishUpload(transaction, request.ContentAddress, upload, object, request.Condition)
+	receiptTable.Put(transaction, upload.ID[:], newReceipt(request, object))
 	return object, err
 }
 
-// assembleParts renumbers the selected parts, adds a segment that locates each by object offset, and discards
-// the other parts. It returns the selected parts with their numbers in the upload.
-func assembleParts(transaction *tablet.Transaction, request CompleteUploadRequest) ([]Part, error) {
+// assembleObject checks the selected parts, and adds a segment that locates each by object offset. It returns the fields
+// of the version that depend on them.
+func (isGone GoneExtentCheck) assembleObject(
+	transaction *tablet.Transaction, request CompleteUploadRequest, scheme ChecksumScheme,
+) (object Object, parts partDivision, err error) {
+	object = Object{Content: request.Content, PartCount: len(request.Parts)}
+	if object.ETag, err = request.computeETag(); err != nil {
+		return object, parts, err
+	}
 	uploaded, err := scanParts(transaction, ListPartsRequest{ContentAddress: request.ContentAddress, Limit: math.MaxInt})
 	if err != nil {
-		return nil, err
+		return object, parts, err
 	}
-	selected, unused, err := request.selectParts(uploaded)
-	for _, part := range unused {
-		enqueueGarbage(transaction, newBodyKey(request.Content, part.Body))
+	if parts.selected, parts.unused, err = request.selectParts(uploaded); err != nil {
+		return object, parts, err
 	}
-	for _, part := range uploaded {
-		if part.Number > len(selected) {
-			partTable.Delete(transaction, table.AppendInteger(request.Content[:], part.Number))
-		}
+	if err := requireStoredParts(transaction, request.Content, parts.selected, isGone); err != nil {
+		return object, parts, err
 	}
-	for index, part := range selected {
-		record := Part{Number: index + 1, Size: part.Size, Checksum: part.Checksum, Offset: part.Offset}
-		partTable.Put(transaction, table.AppendInteger(request.Content[:], record.Number), record)
+	for _, part := range parts.selected {
+		object.Size += part.Size
 		if part.Size > 0 {
-			segmentTable.Put(transaction, table.AppendInteger(request.Content[:], part.Offset+part.Size), Part{Body: part.Body, Size: part.Size})
+			key := table.AppendInteger(request.Content[:], object.Size)
+			segmentTable.Put(transaction, key, Part{Body: part.Body, Size: part.Size})
 		}
 	}
-	return selected, err
+	object.Checksum, err = request.computeChecksum(scheme, parts.selected)
+	return object, parts, err
+}
+
+// publishUpload replaces the record of upload with a version. object is a result of assembleObject.
+func publishUpload(
+	transaction *tablet.Transaction, address ContentAddress, upload Upload, object Object, condition WriteCondition,
+) (Object, error) {
+	object.Content, object.Home, object.Attributes = upload.ID, upload.Home, upload.Attributes
+	uploadTable.Delete(transaction, address.getUploadKey())
+	err := replaceObject(transaction, address.ObjectAddress, &object, condition, InheritedAttributes{})
+	return object, err
+}
+
+// partDivision holds the parts of an upload in ascending order, with their numbers in the upload. The selected ones have
+// their offsets set.
+type partDivision struct {
+	selected, unused []Part
+}
+
+// listCompletedParts returns the records of the completed object.
+func (parts partDivision) listCompletedParts() []Part {
+	records := make([]Part, len(parts.selected))
+	for index, part := range parts.selected {
+		records[index] = Part{Number: index + 1, Size: part.Size, Checksum: part.Checksum, Offset: part.Offset}
+	}
+	return records
+}
+
+// renumberParts replaces the records of the upload with those of the completed object, and discards the unused parts.
+func (parts partDivision) renumberParts(transaction *tablet.Transaction, content ContentID) {
+	for _, part := range parts.unused {
+		enqueueGarbage(transaction, newBodyKey(content, part.Body))
+	}
+	for _, part := range slices.Concat(parts.selected, parts.unused) {
+		if part.Number > len(parts.selected) {
+			partTable.Delete(transaction, table.AppendInteger(content[:], part.Number))
+		}
+	}
+	for _, record := range parts.listCompletedParts() {
+		partTable.Put(transaction, table.AppendInteger(content[:], record.Number), record)
+	}
 }
 
 func abortUpload(transaction *tablet.Transaction, address ContentAddress) (Empty, error) {
-	_, err := getUpload(transaction, address)
-	discardUpload(transaction, address.getUploadKey())
+	upload, err := getUpload(transaction, address)
+	discardUpload(transaction, table.Row[Upload]{Key: address.getUploadKey(), Record: upload})
 	return Empty{}, err
 }
 
-func discardUpload(transaction *tablet.Transaction, uploadKey []byte) {
-	deleteUpload(transaction, uploadKey)
-	enqueueGarbage(transaction, uploadKey[len(uploadKey)-len(ContentID{}):])
+func discardUpload(transaction *tablet.Transaction, row table.Row[Upload]) {
+	uploadTable.Delete(transaction, row.Key)
+	if upload := row.Record; upload.Home == 0 {
+		enqueueGarbage(transaction, upload.ID[:])
+		deletePartUsage(transaction, BucketID(row.Key), upload.ID)
+	} else {
+		enqueueMessage(transaction, upload.Home, message{Kind: abortMessage, Content: upload.ID})
+	}
 }
 
 // ListPartsRequest selects up to Limit parts whose number is greater than AfterNumber.
@@ -165,25 +229,33 @@ type PartPage struct {
 	ChecksumScheme ChecksumScheme
 	Parts          []Part
 	IsTruncated    bool
+	// Home is that of the upload. Unless it is 0, ListParts returns no parts.
+	Home tablet.ID `cbor:",omitempty"`
 }
 
 func (isGone GoneExtentCheck) listParts(reader tablet.Reader, request ListPartsRequest) (PartPage, error) {
-	if err := requireMarker(reader, request.Bucket); err != nil {
+	if err := requireOwnedKey(reader, request.ObjectAddress); err != nil {
 		return PartPage{}, err
 	}
 	upload, err := readUpload(reader, request.ContentAddress)
-	if err != nil {
-		return PartPage{}, err
+	if err != nil || upload.Home != 0 {
+		return PartPage{ChecksumScheme: upload.ChecksumScheme, Home: upload.Home}, err
 	}
+	page, err := isGone.readPartPage(reader, request)
+	page.ChecksumScheme = upload.ChecksumScheme
+	return page, err
+}
+
+func (isGone GoneExtentCheck) readPartPage(reader tablet.Reader, request ListPartsRequest) (PartPage, error) {
 	limit := request.Limit
 	request.Limit++
 	parts, err := scanFilteredParts(reader, request, newLostPartFinder(reader, request.Content, isGone).isPartLost)
-	return PartPage{upload.ChecksumScheme, parts[:min(len(parts), limit)], len(parts) > limit}, err
+	return PartPage{Parts: parts[:min(len(parts), limit)], IsTruncated: len(parts) > limit}, err
 }
 
 // listObjectParts returns exactly Limit parts of a completed object.
 func listObjectParts(reader tablet.Reader, request ListPartsRequest) ([]Part, error) {
-	parts, err := scanParts(reader, request)
+	parts, err := scanCompletedParts(reader, request)
 	if err == nil && (len(parts) < request.Limit || len(parts) > 0 && parts[0].Number != request.AfterNumber+1) {
 		err = errkind.Unavailable.Errorf("the version of key %q that was being read has been freed", request.Key)
 	}

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"restripe/internal/base/errkind"
@@ -61,30 +62,54 @@ type bodyLease struct {
 
 // appendExtent checks that the body may still grow, and registers the request's extent.
 func appendExtent(transaction *tablet.Transaction, request BodyRequest) error {
-	checkMarker := requireOpenMarker
-	if request.HasLease && request.Extent == nil {
-		// A renewal adds nothing to the bucket, and must not fail behind a marker that an abandoned deletion has closed.
-		checkMarker = requireMarker
-	}
-	if err := checkMarker(transaction, request.Bucket); err != nil {
+	if err := admitBody(transaction, request); err != nil {
 		return err
 	}
-	if request.Body != (BodyID{}) {
-		if _, err := readUpload(transaction, request.ContentAddress); err != nil {
-			return err
-		}
-	}
 	if request.HasLease {
-		if version, err := bodyLeaseTable.GetVersion(transaction, request.getBodyKey()); err != nil {
+		if err := requireLease(transaction, request); err != nil {
 			return err
-		} else if version == 0 {
-			return errkind.Unavailable.Errorf("the request body expired after %s without progress", LeaseDuration)
 		}
 	}
 	if request.Extent == nil {
 		return nil
 	}
 	return registerExtent(transaction, request)
+}
+
+// admitBody checks the bucket and the upload of a body. A body starts on the owner of its key, or on the home of its
+// upload, and continues there after a transfer.
+func admitBody(reader tablet.Reader, request BodyRequest) error {
+	isPart := request.Body != BodyID{}
+	if isPart {
+		if pending, err := findPendingUpload(reader, request.ContentAddress); err != nil || pending != nil {
+			return err
+		}
+	}
+	_, err := getOwnerMarker(reader, request.ObjectAddress)
+	switch {
+	case errors.Is(err, ErrKeyMoved) && request.HasLease && !isPart:
+		return nil
+	case errors.Is(err, ErrBucketClosed) && request.HasLease && request.Extent == nil:
+		// A renewal adds nothing to the bucket, and must not fail behind a marker that an abandoned deletion has closed.
+	case err != nil:
+		return err
+	}
+	if !isPart {
+		return nil
+	}
+	upload, err := readUpload(reader, request.ContentAddress)
+	if upload.Home != 0 {
+		return newForeignUploadError(request.ContentAddress)
+	}
+	return err
+}
+
+func requireLease(reader tablet.Reader, request BodyRequest) error {
+	version, err := bodyLeaseTable.GetVersion(reader, request.getBodyKey())
+	if err == nil && version == 0 {
+		err = errkind.Unavailable.Errorf("the request body expired after %s without progress", LeaseDuration)
+	}
+	return err
 }
 
 // finishBody registers the last extent of a body and ends its lease.
@@ -134,6 +159,10 @@ func commitObject(transaction *tablet.Transaction, request CommitObjectRequest) 
 	if err := finishBody(transaction, request.BodyRequest); err != nil {
 		return CommitResult{}, err
 	}
+	return commitVersion(transaction, request)
+}
+
+func commitVersion(transaction *tablet.Transaction, request CommitObjectRequest) (CommitResult, error) {
 	object := &request.Object
 	err := replaceObject(transaction, request.ObjectAddress, object, request.Condition, request.Inherited)
 	return CommitResult{object.VersionID, object.ModifiedAt, object.Expiry}, err

@@ -167,7 +167,8 @@ func TestReadableRowWithoutChecksumsRegainsItsRedundancy(t *testing.T) {
 func TestListingOfDamagedObjectsCountsSilentNodesAsDown(t *testing.T) {
 	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
 	_, volume, _ := c.putSealedRow()
-	query := controller.DamageQuery{SilentNodes: volume.ListSlotNodes()[:4], MinCondition: cluster.Unreadable, Limit: 10}
+	filter := controller.DamageFilter{SilentNodes: volume.ListSlotNodes()[:4], MinCondition: cluster.Unreadable}
+	query := controller.DamageQuery{DamageFilter: filter, Limit: 10}
 	page, err := controller.ListDamagedObjects.Call(c.ctx, c.client.Router, 1, query)
 	require.NoError(t, err)
 	require.Len(t, page.Objects, 1)

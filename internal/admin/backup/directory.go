@@ -62,6 +62,7 @@ type Backup struct {
 	buckets    []metadata.Bucket
 	// removedNodeIDs includes the removed nodes that have left clusterMap.
 	removedNodeIDs []topology.NodeID
+	audit          metadata.SnapshotAudit
 }
 
 func getTabletPath(directory string, id tablet.ID) string {
@@ -83,7 +84,13 @@ func Open(directory string) (*Backup, error) {
 	if backup.FormatVersion != formatVersion {
 		return nil, errkind.Invalid.Errorf("%s has format %d, and this binary reads format %d", path, backup.FormatVersion, formatVersion)
 	}
-	return backup, backup.verifyFiles()
+	if err := backup.verifyFiles(); err != nil {
+		return backup, err
+	}
+	if stale := backup.audit.StaleHomes; len(stale) > 0 {
+		return backup, errkind.Corrupt.Errorf("in the backup in %s, tablets %v lack the data of committed objects", directory, stale)
+	}
+	return backup, nil
 }
 
 func (backup *Backup) verifyFiles() error {
@@ -98,6 +105,7 @@ func (backup *Backup) verifyFiles() error {
 	if _, exists := backup.Files[metadata.RootTablet]; !exists {
 		return errkind.Corrupt.Errorf("the backup in %s lacks the root tablet", backup.directory)
 	}
+	backup.clusterMap, backup.buckets, backup.removedNodeIDs = cluster.Delta{}, nil, nil
 	if err := backup.visitRecords(metadata.RootTablet, backup.addRootRecord); err != nil {
 		return err
 	}
@@ -109,7 +117,30 @@ func (backup *Backup) verifyFiles() error {
 			return errkind.Corrupt.Errorf("the backup in %s lacks tablet %d, which its cluster map lists", backup.directory, entry.ID)
 		}
 	}
-	return nil
+	return backup.auditSnapshots()
+}
+
+// auditSnapshots compares the object tablets with the root and with each other.
+func (backup *Backup) auditSnapshots() (err error) {
+	buckets := map[metadata.BucketID]*metadata.Bucket{}
+	for index, bucket := range backup.buckets {
+		buckets[bucket.ID] = &backup.buckets[index]
+	}
+	audits := map[tablet.ID]*metadata.TabletAudit{}
+	var scans errgroup.Group
+	scans.SetLimit(tabletConcurrency)
+	for id := range backup.Files {
+		if id != metadata.RootTablet {
+			audit := metadata.NewTabletAudit(id, buckets)
+			audits[id] = audit
+			scans.Go(func() error { return backup.visitRecords(id, audit.AddRecord) })
+		}
+	}
+	if err := scans.Wait(); err != nil {
+		return err
+	}
+	backup.audit, err = metadata.CompareSnapshots(buckets, audits)
+	return err
 }
 
 func (backup *Backup) addRootRecord(record tablet.Record) error {

@@ -23,18 +23,41 @@ const maxScannedRecords = 1 << 15
 // maxProbedObjects bounds the versions of which one call reads extents.
 const maxProbedObjects = 8
 
+// maxForeignContentCount bounds the contents about which one call asks their homes.
+const maxForeignContentCount = 4096
+
 // ListDamagedObjects returns a page, which may be empty, of the versions that are below full redundancy. No index leads
-// from a volume to its objects, so it scans them, but only in a tablet that has a damaged volume.
+// from a volume to its objects, so it scans them, but only if this tablet or one of DamagedHomes has a damaged volume.
 const ListDamagedObjects tablet.Method[DamageQuery, DamagePage] = "controller.ListDamagedObjects"
 
-// DamageQuery selects up to Limit versions whose condition is MinCondition or worse.
-type DamageQuery struct {
+// Methods of a tablet as the home of foreign contents.
+const (
+	// checkForeignDamageMethod returns the tablet's ID if it has a damaged volume that may hold a foreign content, or else 0.
+	checkForeignDamageMethod tablet.Method[DamageFilter, tablet.ID] = "controller.CheckForeignDamage"
+	// assessContentsMethod returns the Size and Health of at least the first content. A freed one is healthy.
+	assessContentsMethod tablet.Method[assessmentRequest, []DamagedObject] = "controller.AssessContents"
+)
+
+// DamageFilter selects the versions whose condition is MinCondition or worse.
+type DamageFilter struct {
 	MapVersion uint64
 	// SilentNodes count as down.
 	SilentNodes  []topology.NodeID
 	MinCondition cluster.Condition
+}
+
+// DamageQuery selects up to Limit versions.
+type DamageQuery struct {
+	DamageFilter
+	// DamagedHomes is the result of ListDamagedHomes.
+	DamagedHomes []tablet.ID
 	Cursor       []byte
 	Limit        int
+}
+
+type assessmentRequest struct {
+	DamageFilter
+	Contents []metadata.ContentReference
 }
 
 // DamagePage has a nil Cursor at the end of the tablet.
@@ -52,81 +75,223 @@ type DamagedObject struct {
 	Health    cluster.Health
 }
 
-func (c *controller) listDamagedObjects(ctx context.Context, query DamageQuery) (DamagePage, error) {
-	var clusterMap *cluster.Map
-	volumes := map[shard.VolumeID]*metadata.Volume{}
-	silent := newNodeSet(query.SilentNodes...)
-	isSilent := func(entry metadata.Shard) bool { return silent[entry.Node] }
-	err := c.visitVolumes(ctx, query.MapVersion, func(entry *indexEntry, environment statemachine.Environment) {
-		maxTolerance := entry.state.Profile.ParityCount - 1
-		if query.MinCondition > cluster.Degraded {
-			maxTolerance = -1
-		}
-		hasLostBlocks := entry.state.HasLostRows || len(entry.state.UndecodableBlocks) > 0
-		if clusterMap = environment.Map; (entry.layout.faultTolerance <= maxTolerance || hasLostBlocks || entry.state.ContainsShard(isSilent)) && entry.state.Usage.LogicalBytes > 0 {
-			volumes[entry.state.ID] = new(entry.state.Volume)
+// ListDamagedHomes returns, in ascending order, the tablets in which filter may select the content of another tablet's key.
+func ListDamagedHomes(ctx context.Context, client *cluster.Client, clusterMap *cluster.Map, filter DamageFilter) (homes []tablet.ID, err error) {
+	err = callTablets(ctx, client, clusterMap, checkForeignDamageMethod, filter, func(home tablet.ID) {
+		if home != 0 {
+			homes = append(homes, home)
 		}
 	})
-	if err != nil || len(volumes) == 0 {
+	slices.Sort(homes)
+	return homes, err
+}
+
+func (c *controller) checkForeignDamage(ctx context.Context, filter DamageFilter) (tablet.ID, error) {
+	scan, err := c.newDamageScan(ctx, filter)
+	if err != nil || len(scan.volumes) == 0 {
+		return 0, err
+	}
+	isHome, err := tablet.View(ctx, c.leader, metadata.HasExportedKeys)
+	if !isHome {
+		return 0, err
+	}
+	return c.leader.GetID(), nil
+}
+
+func (c *controller) listDamagedObjects(ctx context.Context, query DamageQuery) (DamagePage, error) {
+	scan, err := c.newDamageScan(ctx, query.DamageFilter)
+	if err != nil || len(scan.volumes) == 0 && len(query.DamagedHomes) == 0 {
 		return DamagePage{}, err
 	}
-	clusterMap = clusterMap.PreviewSilentNodes(query.SilentNodes)
-	scan, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) (damageScan, error) { return scanDamage(reader, query, clusterMap, volumes) })
+	next, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) ([]byte, error) { return scan.scanKeys(reader, query) })
 	if err != nil {
 		return DamagePage{}, err
 	}
-	for index, extents := range scan.doubtfulExtents {
-		health := &scan.Objects[index].Health
-		for _, extent := range extents {
-			if health.Condition == cluster.Unreadable {
+	scan.probeContents(ctx, c.Service)
+	if err := scan.assessForeignContents(ctx, c.cluster.Router); err != nil {
+		return DamagePage{}, err
+	}
+	page := DamagePage{Cursor: next}
+	for _, content := range scan.contents {
+		if content.health.Condition < max(query.MinCondition, cluster.Degraded) {
+			continue
+		}
+		if len(page.Objects) == query.Limit {
+			page.Cursor = content.Cursor
+			break
+		}
+		page.Objects = append(page.Objects, content.describeDamage())
+	}
+	return page, ctx.Err()
+}
+
+func (c *controller) assessContents(ctx context.Context, request assessmentRequest) ([]DamagedObject, error) {
+	scan, err := c.newDamageScan(ctx, request.DamageFilter)
+	if err != nil {
+		return nil, err
+	}
+	_, err = tablet.View(ctx, c.leader, func(reader tablet.Reader) (metadata.Empty, error) {
+		for _, reference := range request.Contents {
+			content, err := scan.assessContent(reader, metadata.ScannedContent{ContentReference: reference})
+			if errors.Is(err, errkind.Conflict) {
+				content = &assessedContent{}
+			} else if err != nil {
+				return metadata.Empty{}, err
+			}
+			if scan.contents = append(scan.contents, content); scan.isFull() {
 				break
 			}
-			extentHealth := c.probeExtent(ctx, clusterMap, volumes[extent.Volume], extent)
+		}
+		return metadata.Empty{}, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	scan.probeContents(ctx, c.Service)
+	results := make([]DamagedObject, len(scan.contents))
+	for index, content := range scan.contents {
+		results[index] = content.describeDamage()
+	}
+	return results, ctx.Err()
+}
+
+// damageScan judges the contents of one call.
+type damageScan struct {
+	filter     DamageFilter
+	clusterMap *cluster.Map
+	// volumes holds those that the filter may select.
+	volumes                    map[shard.VolumeID]*metadata.Volume
+	contents                   []*assessedContent
+	recordCount, doubtfulCount int
+}
+
+type assessedContent struct {
+	metadata.ScannedContent
+	// health omits doubtfulExtents until probeContents, and is zero for a foreign content until assessForeignContents.
+	health cluster.Health
+	// doubtfulExtents touch an undecodable block. They are readable if their own chunks of that block are intact, which only
+	// a read can tell.
+	doubtfulExtents []metadata.Extent
+}
+
+func (content *assessedContent) describeDamage() DamagedObject {
+	return DamagedObject{content.Address, content.VersionID, content.UploadID, content.Size, content.health}
+}
+
+func (c *controller) newDamageScan(ctx context.Context, filter DamageFilter) (*damageScan, error) {
+	scan := &damageScan{filter: filter, volumes: map[shard.VolumeID]*metadata.Volume{}}
+	silent := newNodeSet(filter.SilentNodes...)
+	isSilent := func(entry metadata.Shard) bool { return silent[entry.Node] }
+	err := c.visitVolumes(ctx, filter.MapVersion, func(entry *indexEntry, environment statemachine.Environment) {
+		scan.clusterMap = environment.Map
+		maxTolerance := entry.state.Profile.ParityCount - 1
+		if filter.MinCondition > cluster.Degraded {
+			maxTolerance = -1
+		}
+		hasLostBlocks := entry.state.HasLostRows || len(entry.state.UndecodableBlocks) > 0
+		isDamaged := entry.layout.faultTolerance <= maxTolerance || hasLostBlocks || entry.state.ContainsShard(isSilent)
+		if isDamaged && entry.state.Usage.LogicalBytes > 0 {
+			scan.volumes[entry.state.ID] = new(entry.state.Volume)
+		}
+	})
+	if len(scan.volumes) > 0 {
+		scan.clusterMap = scan.clusterMap.PreviewSilentNodes(filter.SilentNodes)
+	}
+	return scan, err
+}
+
+func (scan *damageScan) isFull() bool {
+	return scan.recordCount >= maxScannedRecords || scan.doubtfulCount >= maxProbedObjects
+}
+
+// scanKeys adds the local contents that may be damaged, and those of damaged homes. It returns the next cursor.
+func (scan *damageScan) scanKeys(reader tablet.Reader, query DamageQuery) ([]byte, error) {
+	localCount, foreignCount := 0, 0
+	return metadata.ScanContents(reader, query.Cursor, func(scanned metadata.ScannedContent) (bool, error) {
+		scan.recordCount++
+		if _, hasDamagedHome := slices.BinarySearch(query.DamagedHomes, scanned.Home); hasDamagedHome {
+			scan.contents = append(scan.contents, &assessedContent{ScannedContent: scanned})
+			foreignCount++
+		} else if scanned.Home == 0 && len(scan.volumes) > 0 {
+			content, err := scan.assessContent(reader, scanned)
+			if err != nil {
+				return false, err
+			}
+			if content.health.Condition >= max(query.MinCondition, cluster.Degraded) || content.doubtfulExtents != nil {
+				scan.contents = append(scan.contents, content)
+				localCount++
+			}
+		}
+		return !scan.isFull() && localCount < query.Limit && foreignCount < maxForeignContentCount, nil
+	})
+}
+
+// assessContent takes a content of this tablet.
+func (scan *damageScan) assessContent(reader tablet.Reader, scanned metadata.ScannedContent) (_ *assessedContent, err error) {
+	content := &assessedContent{ScannedContent: scanned, health: cluster.Health{FaultTolerance: math.MaxInt}}
+	content.Size, err = scanned.VisitPieces(reader, func(piece metadata.Piece) error {
+		scan.recordCount++
+		volume := scan.volumes[piece.Extent.Volume]
+		if volume == nil {
+			return nil
+		}
+		isLost, err := metadata.IsExtentLost(reader, piece.Extent)
+		if isLost {
+			content.health = cluster.CombineHealth(content.health, cluster.LostRowHealth)
+		}
+		if volume.HasUndecodableBlock(piece.Extent) {
+			content.doubtfulExtents = append(content.doubtfulExtents, piece.Extent)
+		} else {
+			content.health = cluster.CombineHealth(content.health, scan.clusterMap.GetRowHealth(volume, piece.Extent))
+		}
+		return err
+	})
+	if content.doubtfulExtents != nil {
+		scan.doubtfulCount++
+	}
+	return content, err
+}
+
+func (scan *damageScan) probeContents(ctx context.Context, service *Service) {
+	for _, content := range scan.contents {
+		for _, extent := range content.doubtfulExtents {
+			if content.health.Condition == cluster.Unreadable {
+				break
+			}
+			extentHealth := service.probeExtent(ctx, scan.clusterMap, scan.volumes[extent.Volume], extent)
+			content.health = cluster.CombineHealth(content.health, extentHealth)
 			// Each further read could wait for the same node.
-			if *health = cluster.CombineHealth(*health, extentHealth); extentHealth.Condition == cluster.Unverified {
+			if extentHealth.Condition == cluster.Unverified {
 				break
 			}
 		}
 	}
-	scan.Objects = slices.DeleteFunc(scan.Objects, func(object DamagedObject) bool { return object.Health.Condition < query.MinCondition })
-	return scan.DamagePage, ctx.Err()
 }
 
-// damageScan is a page whose objects' health omits doubtfulExtents.
-type damageScan struct {
-	DamagePage
-	// doubtfulExtents holds, by the index in Objects, the extents that touch an undecodable block. They are readable if their
-	// own chunks of that block are intact, which only a read can tell.
-	doubtfulExtents map[int][]metadata.Extent
-}
-
-func scanDamage(reader tablet.Reader, query DamageQuery, clusterMap *cluster.Map, volumes map[shard.VolumeID]*metadata.Volume) (scan damageScan, err error) {
-	recordCount := 0
-	scan.doubtfulExtents = map[int][]metadata.Extent{}
-	scan.Cursor, err = metadata.ScanContents(reader, query.Cursor, func(content metadata.ScannedContent) (bool, error) {
-		health, index := cluster.Health{FaultTolerance: math.MaxInt}, len(scan.Objects)
-		err := content.VisitPieces(func(piece metadata.Piece) error {
-			volume := volumes[piece.Extent.Volume]
-			if recordCount++; volume == nil {
-				return nil
-			}
-			isLost, err := metadata.IsExtentLost(reader, piece.Extent)
-			if isLost {
-				health = cluster.CombineHealth(health, cluster.LostRowHealth)
-			}
-			if volume.HasUndecodableBlock(piece.Extent) {
-				scan.doubtfulExtents[index] = append(scan.doubtfulExtents[index], piece.Extent)
-			} else {
-				health = cluster.CombineHealth(health, clusterMap.GetRowHealth(volume, piece.Extent))
-			}
-			return err
-		})
-		if recordCount++; health.Condition >= max(query.MinCondition, cluster.Degraded) || scan.doubtfulExtents[index] != nil {
-			scan.Objects = append(scan.Objects, DamagedObject{content.Address, content.VersionID, content.UploadID, content.Size, health})
+func (scan *damageScan) assessForeignContents(ctx context.Context, router *tablet.Router) error {
+	contentsByHome := map[tablet.ID][]*assessedContent{}
+	for _, content := range scan.contents {
+		if content.Home != 0 {
+			contentsByHome[content.Home] = append(contentsByHome[content.Home], content)
 		}
-		return recordCount < maxScannedRecords && len(scan.Objects) < query.Limit && len(scan.doubtfulExtents) < maxProbedObjects, err
-	})
-	return scan, err
+	}
+	for home, contents := range contentsByHome {
+		for len(contents) > 0 {
+			request := assessmentRequest{DamageFilter: scan.filter}
+			for _, content := range contents {
+				request.Contents = append(request.Contents, content.ContentReference)
+			}
+			results, err := assessContentsMethod.Call(ctx, router, home, request)
+			if err != nil {
+				return err
+			}
+			for index, result := range results {
+				contents[index].Size, contents[index].health = result.Size, result.Health
+			}
+			contents = contents[len(results):]
+		}
+	}
+	return nil
 }
 
 // probeExtent reads an extent that touches an undecodable block from the nodes that are up or excluded. If one of

@@ -16,7 +16,7 @@ const RegressionRemedy = "start the metadata servers with their current disks, o
 const clientMethodPrefix = "metadata."
 
 // CheckLeader implements tablet.HostOptions.CheckLeader. It refuses the calls to an object tablet that lacks the membership which
-// the root has recorded, because that tablet also lacks the writes since. A backup needs only GetMembership, which stays allowed.
+// the root has recorded, because that tablet also lacks the writes since. The methods of a backup stay allowed.
 // It also tells the budget of the calls of clients.
 func (service *Service) CheckLeader(ctx context.Context, leader *tablet.Leader, method string) error {
 	if strings.HasPrefix(method, clientMethodPrefix) {
@@ -24,7 +24,8 @@ func (service *Service) CheckLeader(ctx context.Context, leader *tablet.Leader, 
 	}
 	id := leader.GetID()
 	recordedIndex := service.cluster.GetMap().Tablets[id].MembershipIndex
-	if id == metadata.RootTablet || method == string(GetMembership) || leader.GetMembership().Index >= recordedIndex {
+	isBackupMethod := method == string(GetMembership) || method == string(metadata.UpdateSuspension)
+	if id == metadata.RootTablet || isBackupMethod || leader.GetMembership().Index >= recordedIndex {
 		return nil
 	}
 	// If a successor has committed the recorded membership, this read fails, and the call moves to that successor.

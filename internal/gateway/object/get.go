@@ -21,7 +21,6 @@ func (store *Store) GetObject(ctx context.Context, request GetRequest) (*Downloa
 			ObjectAddress: metadata.ObjectAddress{Bucket: bucket.ID, Key: request.Key}, VersionID: request.VersionID,
 			IncludePieces: true, Range: request.Range, Parts: request.Parts,
 		}
-		id := bucket.SelectTablet(request.Key)
 		var lastErr error
 		var lastContent metadata.ContentID
 		for attemptCount := 0; attemptCount < maxOpenAttempts; attemptCount++ {
@@ -37,7 +36,8 @@ func (store *Store) GetObject(ctx context.Context, request GetRequest) (*Downloa
 				return nil, err
 			}
 			// A failure may mean that the version was freed in between. A pinned read rules that out.
-			reader, isRetry := store.newReader(ctx, id, lookup.ObjectAddress, download, response.Pieces), lastErr != nil
+			home := response.Object.GetHome(bucket.SelectTablet(request.Key))
+			reader, isRetry := store.newReader(ctx, home, lookup.ObjectAddress, download, response.Pieces), lastErr != nil
 			if lastErr = reader.openContent(isRetry); lastErr == nil {
 				return download, nil
 			}

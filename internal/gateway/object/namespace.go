@@ -35,7 +35,7 @@ func (store *Store) HeadObjectParts(
 }
 
 func (store *Store) lookUpObject(ctx context.Context, bucket metadata.Bucket, request metadata.GetRequest) (metadata.GetResponse, error) {
-	response, err := metadata.GetObject.CallView(ctx, store.cluster.Router, bucket.SelectTablet(request.Key), request)
+	response, err := store.lookUpContent(ctx, bucket.SelectTablet(request.Key), request)
 	if err != nil {
 		err = store.resolveClosedMarker(ctx, bucket, classifyError(err), metadata.NewMissingError(request.Key, request.VersionID))
 	} else if response.Object.IsDeleteMarker {

@@ -6,6 +6,7 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/metadata"
+	"restripe/internal/tablet"
 )
 
 // Error kinds of the data path.
@@ -56,6 +57,8 @@ type PutRequest struct {
 type UploadAddress struct {
 	Bucket, Key string
 	ID          metadata.ContentID
+	// Home may be that of the upload, which saves UploadPart from writing its first row twice.
+	Home tablet.ID
 }
 
 // GetRequest reads an object.

@@ -68,7 +68,7 @@ func (call *call) fetchPartTarget() (target partTarget, err error) {
 		return target, err
 	}
 	upload, err := call.backend.GetUpload(call.ctx, target.address)
-	target.checksumAlgorithm = upload.ChecksumScheme.Algorithm
+	target.checksumAlgorithm, target.address.Home = upload.ChecksumScheme.Algorithm, upload.Home
 	return target, err
 }
 

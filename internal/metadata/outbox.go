@@ -1,0 +1,202 @@
+package metadata
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
+)
+
+// deliveryConcurrency is the number of homes to which one tablet delivers at once.
+const deliveryConcurrency = 16
+
+// deliverMessages is a method of a home. It returns the number of leading messages that it has applied.
+const deliverMessages tablet.Method[messageBatch, int] = "metadata.DeliverMessages"
+
+// messageKind is an owner's decision on a foreign content. The numbers are stored.
+type messageKind uint8
+
+const (
+	// commitMessage says that a version has replaced the content's ticket or upload.
+	commitMessage messageKind = iota
+	// abortMessage says that the ticket or upload has been deleted without a version.
+	abortMessage
+	// releaseMessage says that the version has been deleted. If the key has moved, it can overtake the commitMessage.
+	releaseMessage
+)
+
+// message may be delivered any number of times, because a content ID is never reused.
+type message struct {
+	Kind    messageKind `cbor:"1,keyasint"`
+	Content ContentID   `cbor:"2,keyasint"`
+	// Fence and VersionID are set only in the commitMessage of an upload.
+	Fence     int64     `cbor:"3,keyasint,omitempty"`
+	VersionID VersionID `cbor:"4,keyasint,omitempty"`
+}
+
+type messageBatch struct {
+	// RestoreEpoch keeps a delayed batch from freeing a version that a restore has brought back.
+	RestoreEpoch uint32
+	Messages     []message
+}
+
+func newOutboxPrefix(home tablet.ID) []byte { return binary.BigEndian.AppendUint32(nil, uint32(home)) }
+
+func parseOutboxKey(key []byte) (home tablet.ID) { return tablet.ID(binary.BigEndian.Uint32(key)) }
+
+func (decision message) getOutboxKey(home tablet.ID) []byte {
+	return slices.Concat(newOutboxPrefix(home), decision.Content[:], []byte{byte(decision.Kind)})
+}
+
+func enqueueMessage(transaction *tablet.Transaction, home tablet.ID, decision message) {
+	outboxTable.Put(transaction, decision.getOutboxKey(home), decision)
+}
+
+// releaseContent belongs in the transaction that removes version.
+func releaseContent(transaction *tablet.Transaction, version Object) {
+	switch {
+	case version.Home != 0:
+		enqueueMessage(transaction, version.Home, message{Kind: releaseMessage, Content: version.Content})
+	case version.hasContent():
+		enqueueGarbage(transaction, version.Content[:])
+	}
+}
+
+// Outbox delivers the messages of one tablet. Its methods may run concurrently.
+type Outbox struct {
+	Leader *tablet.Leader
+	Router *tablet.Router
+	// ConfirmLineage fails unless the group of Leader is the real one. A superseded group could release live contents.
+	ConfirmLineage func(context.Context) error
+}
+
+// DeliverMessages delivers at least the messages that were committed before the call. A home that fails, if only with
+// ErrSuspended, keeps no other from getting its messages.
+func (outbox Outbox) DeliverMessages(ctx context.Context) error {
+	homes, err := tablet.View(ctx, outbox.Leader, listOutboxHomes)
+	if err != nil {
+		return err
+	}
+	failures := make([]error, len(homes))
+	var deliveries errgroup.Group
+	deliveries.SetLimit(deliveryConcurrency)
+	for index, home := range homes {
+		deliveries.Go(func() error {
+			if err := outbox.deliverToHome(ctx, home); err != nil {
+				failures[index] = fmt.Errorf("deliver to tablet %d: %w", home, err)
+			}
+			return nil
+		})
+	}
+	_ = deliveries.Wait()
+	return errors.Join(failures...)
+}
+
+// HasMessages sends nothing, so it suits polling, and may miss the messages of a later leader.
+func (outbox Outbox) HasMessages() (bool, error) {
+	return tablet.ViewUnconfirmed(outbox.Leader, func(reader tablet.Reader) (bool, error) {
+		rows, err := outboxTable.List(reader, table.Span{}, 1)
+		return len(rows) > 0, err
+	})
+}
+
+func listOutboxHomes(reader tablet.Reader) (homes []tablet.ID, err error) {
+	for span := (table.Span{}); ; {
+		rows, err := outboxTable.List(reader, span, 1)
+		if err != nil || len(rows) == 0 {
+			return homes, err
+		}
+		home := parseOutboxKey(rows[0].Key)
+		homes = append(homes, home)
+		if home == math.MaxUint32 {
+			return homes, nil
+		}
+		span.Start = newOutboxPrefix(home + 1)
+	}
+}
+
+// deliverToHome reads each page before it confirms the lineage, which then covers that page.
+func (outbox Outbox) deliverToHome(ctx context.Context, home tablet.ID) error {
+	span := table.Span{Prefix: newOutboxPrefix(home)}
+	return scanSpanPages(ctx, outbox.Leader, outboxTable, span, func(rows []table.Row[message]) (bool, error) {
+		if err := outbox.ConfirmLineage(ctx); err != nil {
+			return false, err
+		}
+		batch := messageBatch{RestoreEpoch: outbox.Leader.GetRestoreEpoch()}
+		for _, row := range rows {
+			batch.Messages = append(batch.Messages, row.Record)
+		}
+		for len(batch.Messages) > 0 {
+			appliedCount, err := deliverMessages.Call(ctx, outbox.Router, home, batch)
+			if err != nil {
+				return false, err
+			}
+			batch.Messages = batch.Messages[appliedCount:]
+		}
+		return true, UpdateLocally(ctx, outbox.Leader, "", func(transaction *tablet.Transaction) error {
+			for _, row := range rows {
+				outboxTable.Delete(transaction, row.Key)
+			}
+			return nil
+		})
+	})
+}
+
+// serveMessages stores no outcome, because messages are idempotent, and a refusal must not write to the log.
+func serveMessages(ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, batch messageBatch) (int, error) {
+	if err := leader.CheckRestoreEpoch(batch.RestoreEpoch); err != nil {
+		return 0, err
+	}
+	return tablet.Update(ctx, leader, tablet.RequestID{}, "", func(transaction *tablet.Transaction) (int, error) {
+		return applyMessages(transaction, batch.Messages)
+	})
+}
+
+// applyMessages stops after the first message that finishes an upload, which can write thousands of records. It also
+// stops before a second message on one content, because a transaction does not see its own writes.
+func applyMessages(transaction *tablet.Transaction, messages []message) (appliedCount int, err error) {
+	if err := requireUnsuspended(transaction); err != nil {
+		return 0, err
+	}
+	for index, decision := range messages {
+		if index > 0 && decision.Content == messages[index-1].Content {
+			return index, nil
+		}
+		hasFinishedUpload, err := applyMessage(transaction, decision)
+		if err != nil || hasFinishedUpload {
+			return index + 1, err
+		}
+	}
+	return len(messages), nil
+}
+
+func applyMessage(transaction *tablet.Transaction, decision message) (hasFinishedUpload bool, err error) {
+	content := decision.Content[:]
+	pending, isPending, err := pendingTable.Get(transaction, content)
+	if err != nil {
+		return false, err
+	}
+	if isPending {
+		pendingTable.Delete(transaction, content)
+		deletePartUsage(transaction, pending.Address.Bucket, decision.Content)
+	}
+	if decision.Kind == releaseMessage || decision.Kind == abortMessage && isPending {
+		enqueueGarbage(transaction, content)
+	}
+	switch {
+	case decision.Kind == abortMessage && !isPending:
+		// The gateway has not handed its body over yet, and must not do so now.
+		_, err = abortBody(transaction, BodyRequest{ContentAddress: ContentAddress{Content: decision.Content}})
+	case decision.Kind != abortMessage && pending.Assembly != nil:
+		// Even after a release, a reader that has found the version can ask for its parts.
+		return true, pending.finishAssembly(transaction, decision)
+	}
+	return false, err
+}
