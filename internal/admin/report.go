@@ -6,6 +6,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/control/ranges"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 )
@@ -82,9 +83,13 @@ type Status struct {
 	Nodes       []NodeStatus   `json:"nodes"`
 	Cohorts     []CohortStatus `json:"cohorts"`
 	Tablets     []TabletStatus `json:"tablets"`
+	Ranges      RangeStatus    `json:"ranges"`
 	// Conversion is the latest wave, or nil.
 	Conversion *ConversionReport `json:"conversion,omitempty"`
 }
+
+// RangeStatus describes the key ranges of the buckets, and their transfers between tablets.
+type RangeStatus = ranges.Report
 
 // PackingStatus describes packing and compaction, whose bytes are part of no wave.
 type PackingStatus struct {

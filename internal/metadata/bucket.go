@@ -87,6 +87,7 @@ func createBucket(transaction *tablet.Transaction, bucket Bucket) (Empty, error)
 	bucket.CreatedAt = transaction.GetTime()
 	bucketTable.Put(transaction, []byte(bucket.Name), bucket)
 	indexBucket(transaction, bucket)
+	addRangeCount(transaction, bucket.Directory.countRanges())
 	return Empty{}, err
 }
 
@@ -115,6 +116,10 @@ func advanceDeletion(transaction *tablet.Transaction, request DeletionRequest) (
 	}
 	switch request.Step {
 	case BeginDeletion:
+		// The records of an open batch could pass from a marker that is still open to one that is already closed.
+		if bucket.Directory.HasOpenBatch() {
+			return bucket, errkind.Conflict.Errorf("keys of bucket %q are being transferred", bucket.Name)
+		}
 		if !bucket.IsDeleting {
 			bucket.DeletionEpoch++
 		}
@@ -126,6 +131,8 @@ func advanceDeletion(transaction *tablet.Transaction, request DeletionRequest) (
 			return bucket, errkind.Conflict.Errorf("a concurrent request cancelled the deletion of bucket %q", bucket.Name)
 		}
 		bucketTable.Delete(transaction, []byte(bucket.Name))
+		transferTable.Delete(transaction, []byte(bucket.Name))
+		addRangeCount(transaction, -bucket.Directory.countRanges())
 		return bucket, unindexBucket(transaction, bucket)
 	}
 	bucketTable.Put(transaction, []byte(bucket.Name), bucket)

@@ -86,6 +86,31 @@ func (directory Directory) GetKeys(index int) KeyRange {
 	return keys
 }
 
+// ListKeys returns the ranges of one tablet.
+func (directory Directory) ListKeys(owner tablet.ID) (ranges []KeyRange) {
+	for index, entry := range directory.Ranges {
+		if entry.Tablet == owner {
+			ranges = append(ranges, directory.GetKeys(index))
+		}
+	}
+	return ranges
+}
+
+// ListNeighbours returns the owners of the ranges before and after keys, if that is a range of owner.
+func (directory Directory) ListNeighbours(keys KeyRange, owner tablet.ID) (ids []tablet.ID) {
+	index := directory.findRange(keys.Start)
+	if directory.GetKeys(index) != keys || directory.Ranges[index].Tablet != owner {
+		return nil
+	}
+	if index > 0 {
+		ids = append(ids, directory.Ranges[index-1].Tablet)
+	}
+	if keys.End != "" {
+		ids = append(ids, directory.Ranges[index+1].Tablet)
+	}
+	return ids
+}
+
 // findRange returns the index of the range that has key.
 func (directory Directory) findRange(key string) int {
 	index, isStart := slices.BinarySearchFunc(directory.Ranges, key, func(entry Range, key string) int {
@@ -128,8 +153,21 @@ func (directory *Directory) assignKeys(keys KeyRange, owner tablet.ID) {
 	}
 }
 
-// usesTablet reports whether a tablet owns keys, or is about to.
-func (directory Directory) usesTablet(id tablet.ID) bool {
-	return slices.Contains(directory.HashedTablets, id) || directory.Transfer != nil && directory.Transfer.Destination == id ||
-		slices.ContainsFunc(directory.Ranges, func(entry Range) bool { return entry.Tablet == id })
+// countRanges omits the hashed range.
+func (directory Directory) countRanges() int {
+	if directory.IsHashed() {
+		return max(0, len(directory.Ranges)-1)
+	}
+	return len(directory.Ranges)
+}
+
+func (directory Directory) findUsedTablets() map[tablet.ID]bool {
+	isUsed := map[tablet.ID]bool{}
+	for _, id := range directory.HashedTablets {
+		isUsed[id] = true
+	}
+	for _, entry := range directory.Ranges {
+		isUsed[entry.Tablet] = true
+	}
+	return isUsed
 }

@@ -36,11 +36,14 @@ type lifecycleCursor struct {
 	Day   time.Time      `cbor:"1,keyasint,omitzero"`
 	Phase lifecyclePhase `cbor:"2,keyasint,omitempty"`
 	Start []byte         `cbor:"3,keyasint,omitempty"`
+	// NeedsNextPass means that a transfer has brought keys since the start of the pass.
+	NeedsNextPass bool `cbor:"200,keyasint,omitempty"`
 }
 
 // resumePass starts a new pass if that of an earlier day has finished.
 func (cursor lifecycleCursor) resumePass(now time.Time) lifecycleCursor {
-	if today := lifecycle.GetMidnight(now); cursor.Day.IsZero() || cursor.Phase == finishedPhase && !cursor.Day.Equal(today) {
+	today := lifecycle.GetMidnight(now)
+	if cursor.Day.IsZero() || cursor.Phase == finishedPhase && (cursor.NeedsNextPass || !cursor.Day.Equal(today)) {
 		return lifecycleCursor{Day: today}
 	}
 	return cursor
@@ -150,6 +153,9 @@ func expirePage[Record any](
 	// selectDue keeps the rows that are due and have not been written since they were read.
 	selectDue := func(reader tablet.Reader, rows []table.Row[Record]) (due []table.Row[Record], err error) {
 		for _, row := range rows {
+			if !pass.marker.ownsKey(parseObjectKey(row.Key)) {
+				continue
+			}
 			if isRowDue, err := isDue(reader, row); err != nil {
 				return nil, err
 			} else if !isRowDue {
@@ -163,7 +169,7 @@ func expirePage[Record any](
 		}
 		return due, nil
 	}
-	next := lifecycleCursor{Day: pass.cursor.Day, Phase: pass.cursor.Phase + 1}
+	next := lifecycleCursor{Day: pass.cursor.Day, Phase: pass.cursor.Phase + 1, NeedsNextPass: pass.cursor.NeedsNextPass}
 	candidates, err := tablet.ViewUnconfirmed(pass.leader, func(reader tablet.Reader) ([]table.Row[Record], error) {
 		rows, err := records.List(reader, table.Span{Prefix: pass.bucket[:], Start: pass.cursor.Start}, collectionBatchSize)
 		if err != nil {

@@ -59,6 +59,8 @@ type keySet string
 
 const boundaryLengthBytes = 2
 
+var allKeys = keySet("").setMembership(KeyRange{}, true)
+
 func (set keySet) iterateBoundaries() iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for remaining := string(set); remaining != ""; {

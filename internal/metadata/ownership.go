@@ -44,3 +44,38 @@ func requireOwnedKey(reader tablet.Reader, address ObjectAddress) error {
 	}
 	return nil
 }
+
+// ownsKeys takes a range that is not empty.
+func (bucket marker) ownsKeys(keys KeyRange) bool {
+	isExcluded, end := bucket.Excluded.locateKey(keys.Start)
+	return !isExcluded && keys.Intersect(KeyRange{End: end}) == keys
+}
+
+func (bucket marker) listOwnedRanges() (ranges []KeyRange) {
+	for start := ""; ; {
+		isExcluded, end := bucket.Excluded.locateKey(start)
+		if !isExcluded {
+			ranges = append(ranges, KeyRange{start, end})
+		}
+		if start = end; start == "" {
+			return ranges
+		}
+	}
+}
+
+// storeOwnership stores the marker of a bucket with keys included or excluded.
+func storeOwnership(transaction *tablet.Transaction, id BucketID, bucket marker, keys KeyRange, isOwned bool) {
+	bucket.Excluded = bucket.Excluded.setMembership(keys, !isOwned)
+	markerTable.Put(transaction, id[:], bucket)
+	if bucket.Excluded == "" || bucket.Excluded == allKeys {
+		partialShareTable.Delete(transaction, id[:])
+	} else {
+		partialShareTable.Put(transaction, id[:], Empty{})
+	}
+}
+
+// removeOwnership belongs to the removal of a marker. No batch is open then, because that would block the deletion.
+func removeOwnership(transaction *tablet.Transaction, id BucketID) {
+	lastBatchTable.Delete(transaction, id[:])
+	partialShareTable.Delete(transaction, id[:])
+}

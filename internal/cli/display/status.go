@@ -158,6 +158,7 @@ func printSummary(table io.Writer, status *admin.Status) {
 		fmt.Fprintf(table, "Quarantined:\t%s that the backup of %s does not list\n", FormatBytes(quarantine.StoredBytes), quarantine.BackupTime.Format(time.RFC3339))
 	}
 	fmt.Fprintf(table, "Metadata:\t%s\n", FormatBytes(status.MetadataBytes))
+	printRanges(table, status.Ranges)
 	coldStart := english.Plural(status.ColdStartTolerance, "absent metadata server", "")
 	if status.ColdStartAdvice != "" {
 		coldStart += "; " + status.ColdStartAdvice

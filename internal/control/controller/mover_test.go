@@ -15,7 +15,7 @@ import (
 )
 
 func TestBackgroundPassFailsNoRequest(t *testing.T) {
-	leader, _ := tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) { metadata.RegisterHandlers(host, new(cluster.Map).IsExtentGone) })
+	leader, _ := tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) { metadata.RegisterHandlers(host, new(cluster.Map).IsExtentGone, nil) })
 	m := &mover{}
 	getSummaryAfterPass := func(passErr error) PackingSummary {
 		m.recordPassOutcome(passErr)
@@ -34,7 +34,7 @@ func TestBackgroundPassFailsNoRequest(t *testing.T) {
 // A background move can commit after a request has freed the garbage, and leave the requested passes no work.
 func TestRequestFreesOldCopyOfMoveThatPrecedesItsPasses(t *testing.T) {
 	ctx := t.Context()
-	leader, router := tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) { metadata.RegisterHandlers(host, new(cluster.Map).IsExtentGone) })
+	leader, router := tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) { metadata.RegisterHandlers(host, new(cluster.Map).IsExtentGone, nil) })
 	_, err := metadata.UpdateMarker.Call(ctx, router, leader.GetID(), metadata.MarkerRequest{Action: metadata.CreateMarker})
 	require.NoError(t, err)
 	requireUpdate := func(update func(*tablet.Transaction) error) {

@@ -24,7 +24,7 @@ func TestMoveIsPostponedIfTheShardsOfAnUnreadableSourceHaveChanged(t *testing.T)
 		"shards are unchanged": {func(volume *metadata.Volume) { volume.HasUnscrubbedDamage = true }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			leader, router := tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) { metadata.RegisterHandlers(host, new(cluster.Map).IsExtentGone) })
+			leader, router := tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) { metadata.RegisterHandlers(host, new(cluster.Map).IsExtentGone, nil) })
 			_, err := metadata.UpdateMarker.Call(t.Context(), router, leader.GetID(), metadata.MarkerRequest{Action: metadata.CreateMarker})
 			require.NoError(t, err)
 			requireUpdate := func(update func(*tablet.Transaction) error) {

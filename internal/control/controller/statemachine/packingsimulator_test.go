@@ -79,7 +79,7 @@ func TestSimulationWithPacking(t *testing.T) {
 	}
 	runSeeds(t, expectedEvents, func(t *testing.T, seed uint64) map[string]int {
 		p := &packingSimulator{t: t, random: rand.New(rand.NewPCG(seed, 2)), contents: map[string]metadata.ContentID{}, eventCounts: map[string]int{}}
-		p.leader, p.router = tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) { metadata.RegisterHandlers(host, new(cluster.Map).IsExtentGone) })
+		p.leader, p.router = tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) { metadata.RegisterHandlers(host, new(cluster.Map).IsExtentGone, nil) })
 		callTablet(p, metadata.UpdateMarker, metadata.MarkerRequest{Action: metadata.CreateMarker})
 		_, err := p.leader.GetClock().WaitForTime(t.Context())
 		require.NoError(t, err)

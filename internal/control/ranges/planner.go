@@ -1,0 +1,302 @@
+package ranges
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"restripe/internal/base/clock"
+	"restripe/internal/base/errkind"
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+const (
+	planningInterval = time.Second
+	// A scan of the counters, whose number grows with the tablet's buckets, takes 1/scanIdleFactor of the time.
+	scanIdleFactor = 200
+	// A tablet compares itself with destinationSampleSize random others, and considers its candidateCount first buckets.
+	destinationSampleSize = 4
+	candidateCount        = 4
+	// maxPlanningDelay bounds the backoff after plans without a result.
+	maxPlanningDelay = time.Minute
+	// loadTimeout skips a tablet that is slow to answer.
+	loadTimeout = 2 * time.Second
+)
+
+// errNoTransfer means that a plan has found nothing worth moving.
+var errNoTransfer = errors.New("no transfer is useful")
+
+// backoff spaces out the plans that find nothing. The zero value is due.
+type backoff struct {
+	delay   time.Duration
+	retryAt time.Time
+}
+
+// runIfDue returns the unexpected errors of plan.
+func (backoff *backoff) runIfDue(plan func() error) error {
+	if time.Now().Before(backoff.retryAt) {
+		return nil
+	}
+	err := plan()
+	if err == nil {
+		backoff.delay = 0
+		return nil
+	}
+	backoff.delay = min(backoff.delay+backoff.delay/8+planningInterval/8, maxPlanningDelay)
+	backoff.retryAt = time.Now().Add(backoff.delay)
+	if errors.Is(err, errNoTransfer) || errors.Is(err, errkind.Conflict) || errors.Is(err, metadata.ErrNoSuchBucket) {
+		return nil
+	}
+	return err
+}
+
+// planner decides which keys an object tablet gives away, for one leadership.
+type planner struct {
+	cluster *cluster.Client
+	leader  *tablet.Leader
+	writes  writeMeter
+	// versionCount is the sum of versionCounts.
+	versionCount atomic.Int64
+
+	// Only runPasses uses the remaining fields. scanTablet sets the first three.
+	versionCounts            map[metadata.BucketID]int64
+	partialShares            map[metadata.BucketID]metadata.PartialShare
+	nextScanAt               time.Time
+	sizeBackoff, loadBackoff backoff
+	mergeBackoffs            map[metadata.BucketID]*backoff
+}
+
+func newPlanner(client *cluster.Client, leader *tablet.Leader) *planner {
+	return &planner{cluster: client, leader: leader}
+}
+
+func (planner *planner) runPasses(ctx context.Context) {
+	windowStart := time.Now()
+	clock.RunPeriodically(ctx, "plan transfers of keys", planningInterval, func(ctx context.Context) error {
+		planner.writes.endWindow(max(time.Since(windowStart), planningInterval))
+		windowStart = time.Now()
+		clusterMap := planner.cluster.GetMap()
+		splitCount := clusterMap.Settings.RangeSplitObjects
+		if splitCount == 0 || clusterMap.Restore.HasQuarantine {
+			return nil
+		}
+		loadErr := planner.loadBackoff.runIfDue(func() error { return planner.planLoadSplit(ctx) })
+		// The other plans must not act twice on the same counts.
+		if time.Now().Before(planner.nextScanAt) {
+			return loadErr
+		}
+		if err := planner.scanTablet(); err != nil {
+			return err
+		}
+		sizeErr := planner.sizeBackoff.runIfDue(func() error { return planner.planSizeSplit(ctx, splitCount) })
+		return errors.Join(loadErr, sizeErr, planner.planMerges(ctx, splitCount))
+	})
+}
+
+func (planner *planner) scanTablet() error {
+	startedAt := time.Now()
+	usages, err := tablet.ViewUnconfirmed(planner.leader, metadata.ReadBucketUsage)
+	if err != nil {
+		return err
+	}
+	planner.versionCounts = map[metadata.BucketID]int64{}
+	var sum int64
+	for id, usage := range usages {
+		if count := usage.VersionCount + usage.DeleteMarkerCount; count > 0 {
+			planner.versionCounts[id] = count
+			sum += count
+		}
+	}
+	planner.versionCount.Store(sum)
+	planner.partialShares, err = tablet.ViewUnconfirmed(planner.leader, metadata.ReadPartialShares)
+	// A small tablet's scan is slow only if the process is short of CPU time, which says nothing about its cost.
+	maxDelay := time.Duration(len(usages)+len(planner.partialShares)) * time.Millisecond
+	planner.nextScanAt = time.Now().Add(min(scanIdleFactor*time.Since(startedAt), maxDelay))
+	return err
+}
+
+func (planner *planner) getLoad(_ context.Context, bucket metadata.BucketID) (tabletLoad, error) {
+	return planner.measureLoad(bucket), nil
+}
+
+func (planner *planner) measureLoad(bucket metadata.BucketID) tabletLoad {
+	recent := planner.writes.getRecentWrites()
+	load := tabletLoad{
+		Tablet: planner.leader.GetID(), VersionCount: planner.versionCount.Load(),
+		BucketPeakRate: max(recent[bucket].peakRate, recent[bucket].latestRate),
+		IsLowOnSpace:   len(planner.leader.ListMembersLowOnSpace()) > 0,
+	}
+	for _, writes := range recent {
+		load.WriteRate += writes.latestRate
+	}
+	return load
+}
+
+func (planner *planner) fetchLoad(ctx context.Context, id tablet.ID, bucket metadata.BucketID) (tabletLoad, error) {
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+	return getLoadMethod.Call(ctx, planner.cluster.Router, id, bucket)
+}
+
+// selectDestination returns the tablet of a random sample for which getExcess is greatest, and that excess.
+func (planner *planner) selectDestination(
+	ctx context.Context, getExcess func(tabletLoad) float64,
+) (destination tablet.ID, maxExcess float64) {
+	ids := slices.DeleteFunc(planner.cluster.GetMap().ListObjectTablets(), func(id tablet.ID) bool {
+		return id == planner.leader.GetID()
+	})
+	for _, index := range rand.Perm(len(ids))[:min(len(ids), destinationSampleSize)] {
+		if load, err := planner.fetchLoad(ctx, ids[index], metadata.BucketID{}); err == nil && getExcess(load) > maxExcess {
+			destination, maxExcess = ids[index], getExcess(load)
+		}
+	}
+	return destination, maxExcess
+}
+
+// planForBuckets passes the buckets with the greatest weights to plan, until one has a result.
+func (planner *planner) planForBuckets(
+	ctx context.Context, ids []metadata.BucketID, getWeight func(metadata.BucketID) float64, plan func(metadata.Bucket) error,
+) error {
+	slices.SortFunc(ids, func(a, b metadata.BucketID) int { return cmp.Compare(getWeight(b), getWeight(a)) })
+	for _, id := range ids[:min(len(ids), candidateCount)] {
+		bucket, err := planner.fetchIdleBucket(ctx, id)
+		if err == nil {
+			err = plan(bucket)
+		}
+		// A transfer that is running changes the load, and so ends the plan too.
+		if !errors.Is(err, errNoTransfer) && !errors.Is(err, metadata.ErrNoSuchBucket) {
+			return err
+		}
+	}
+	return errNoTransfer
+}
+
+func (planner *planner) fetchIdleBucket(ctx context.Context, id metadata.BucketID) (metadata.Bucket, error) {
+	bucket, err := metadata.GetBucketByID.Call(ctx, planner.cluster.Router, metadata.RootTablet, id)
+	switch {
+	case err != nil:
+	case bucket.Directory.IsHashed():
+		err = errNoTransfer
+	case bucket.Directory.IsBusy():
+		err = errkind.Conflict.Errorf("bucket %q has a transfer", bucket.Name)
+	}
+	return bucket, err
+}
+
+func (planner *planner) beginTransfer(
+	ctx context.Context, bucket metadata.Bucket, keys metadata.KeyRange, destination tablet.ID, reason metadata.TransferReason,
+) error {
+	_, err := metadata.BeginTransfer.Call(ctx, planner.cluster.Router, metadata.RootTablet, metadata.TransferRequest{
+		Name: bucket.Name, ID: bucket.ID, Keys: keys, Destination: destination, Reason: reason,
+	})
+	if err == nil {
+		slog.Info("began a transfer of keys",
+			"bucket", bucket.Name, "reason", reason, "tablet", planner.leader.GetID(), "destination", destination)
+	}
+	return err
+}
+
+// planSizeSplit gives away the last keys of a large bucket. Ascending keys thereby take their next contents along.
+func (planner *planner) planSizeSplit(ctx context.Context, splitCount int64) error {
+	own := planner.measureLoad(metadata.BucketID{})
+	if own.VersionCount <= splitCount {
+		return nil
+	}
+	destination, excess := planner.selectDestination(ctx, func(load tabletLoad) float64 {
+		return float64(countExcessVersions(own, load, splitCount))
+	})
+	if excess == 0 {
+		return errNoTransfer
+	}
+	getWeight := func(id metadata.BucketID) float64 { return float64(planner.versionCounts[id]) }
+	ids := slices.Collect(maps.Keys(planner.versionCounts))
+	return planner.planForBuckets(ctx, ids, getWeight, func(bucket metadata.Bucket) error {
+		keys, err := planner.selectKeysAfter(ctx, bucket, planner.versionCounts[bucket.ID]-int64(excess))
+		if err != nil {
+			return err
+		}
+		return planner.beginTransfer(ctx, bucket, keys, destination, metadata.SizeSplit)
+	})
+}
+
+// selectKeysAfter skips keptCount of the tablet's versions of bucket, and returns the rest of the range that follows.
+func (planner *planner) selectKeysAfter(ctx context.Context, bucket metadata.Bucket, keptCount int64) (metadata.KeyRange, error) {
+	self := planner.leader.GetID()
+	for _, keys := range bucket.Directory.ListKeys(self) {
+		if keptCount <= 0 {
+			return keys, nil
+		}
+		kept, count, err := metadata.SelectKeysByCount(ctx, planner.cluster.Router, self, bucket.ID, keys, keptCount)
+		if err != nil || kept != keys {
+			return metadata.KeyRange{Start: kept.End, End: keys.End}, err
+		}
+		keptCount -= count
+	}
+	return metadata.KeyRange{}, errNoTransfer
+}
+
+// planLoadSplit gives away the written range of a busy bucket, or the upper part if that has too many writes.
+func (planner *planner) planLoadSplit(ctx context.Context) error {
+	recent, own := planner.writes.getRecentWrites(), tabletLoad{}
+	for _, writes := range recent {
+		own.WriteRate += writes.rate
+	}
+	if own.WriteRate <= splitWriteRate {
+		return nil
+	}
+	destination, excess := planner.selectDestination(ctx, func(load tabletLoad) float64 { return getExcessRate(own, load) })
+	if excess == 0 {
+		return errNoTransfer
+	}
+	getWeight := func(id metadata.BucketID) float64 { return recent[id].rate }
+	return planner.planForBuckets(ctx, slices.Collect(maps.Keys(recent)), getWeight, func(bucket metadata.Bucket) error {
+		keys, isFound := selectWrittenKeys(bucket.Directory.ListKeys(planner.leader.GetID()), recent[bucket.ID], excess)
+		if !isFound {
+			return errNoTransfer
+		}
+		return planner.beginTransfer(ctx, bucket, keys, destination, metadata.LoadSplit)
+	})
+}
+
+// planMerges passes empty ranges, and the ranges of a bucket that has few versions here, to a neighbouring range.
+func (planner *planner) planMerges(ctx context.Context, splitCount int64) (err error) {
+	backoffs := map[metadata.BucketID]*backoff{}
+	for id, share := range planner.partialShares {
+		candidates, versionCount := share.EmptyRanges, int64(0)
+		if len(candidates) == 0 && planner.versionCounts[id] < splitCount/mergeDivisor {
+			candidates, versionCount = share.Ranges, planner.versionCounts[id]
+		}
+		if len(candidates) == 0 {
+			continue
+		}
+		backoffs[id] = cmp.Or(planner.mergeBackoffs[id], &backoff{})
+		keys := candidates[rand.IntN(len(candidates))]
+		err = cmp.Or(backoffs[id].runIfDue(func() error { return planner.planMerge(ctx, id, keys, versionCount, splitCount) }), err)
+	}
+	planner.mergeBackoffs = backoffs
+	return err
+}
+
+func (planner *planner) planMerge(
+	ctx context.Context, id metadata.BucketID, keys metadata.KeyRange, versionCount, splitCount int64,
+) error {
+	bucket, err := planner.fetchIdleBucket(ctx, id)
+	if err != nil {
+		return err
+	}
+	for _, neighbour := range bucket.Directory.ListNeighbours(keys, planner.leader.GetID()) {
+		load, err := planner.fetchLoad(ctx, neighbour, id)
+		if err == nil && canMerge(planner.measureLoad(id), load, versionCount, splitCount) {
+			return planner.beginTransfer(ctx, bucket, keys, neighbour, metadata.Merge)
+		}
+	}
+	return errNoTransfer
+}

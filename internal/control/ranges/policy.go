@@ -1,0 +1,69 @@
+package ranges
+
+import (
+	"slices"
+
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+const (
+	// splitWriteRate is the number of write transactions per second from which a tablet gives away written keys.
+	splitWriteRate = 1000
+	// A tablet gives keys only to one that has less by imbalanceFactor, and evens out the difference. Each such transfer
+	// lowers the sum of the squared sizes, so they come to an end.
+	imbalanceFactor = 1.5
+	// The versions of a bucket on one tablet merge below 1/mergeDivisor of the split threshold.
+	mergeDivisor = 8
+	// A bucket with less than minExcessShare of the excess writes is not worth a transfer.
+	minExcessShare = 0.125
+)
+
+// tabletLoad is what a tablet tells the others that may give it keys of one bucket.
+type tabletLoad struct {
+	Tablet tablet.ID
+	// VersionCount and WriteRate cover all buckets.
+	VersionCount int64
+	WriteRate    float64
+	// BucketPeakRate is the recent maximum of that bucket's write rate.
+	BucketPeakRate float64
+	IsLowOnSpace   bool
+}
+
+// countExcessVersions returns how many versions source should give to destination, or 0.
+func countExcessVersions(source, destination tabletLoad, splitCount int64) int64 {
+	isImbalanced := float64(source.VersionCount) > imbalanceFactor*float64(destination.VersionCount)
+	// The keys could be the written ones, which destination would pass on.
+	isBusier := destination.WriteRate > max(source.WriteRate, splitWriteRate/2)
+	if source.VersionCount <= splitCount || !isImbalanced || isBusier || destination.IsLowOnSpace {
+		return 0
+	}
+	return (source.VersionCount - destination.VersionCount) / 2
+}
+
+// getExcessRate returns how many writes per second source should give to destination, or 0.
+func getExcessRate(source, destination tabletLoad) float64 {
+	if source.WriteRate <= splitWriteRate || source.WriteRate <= 2*destination.WriteRate || destination.IsLowOnSpace {
+		return 0
+	}
+	return (source.WriteRate - destination.WriteRate) / 2
+}
+
+// canMerge reports whether destination can take versionCount versions from source without a reason to split again.
+func canMerge(source, destination tabletLoad, versionCount, splitCount int64) bool {
+	fits := versionCount == 0 || destination.VersionCount+versionCount <= max(splitCount/2, source.VersionCount)
+	return fits && source.BucketPeakRate+destination.BucketPeakRate < splitWriteRate/4 && !destination.IsLowOnSpace
+}
+
+// selectWrittenKeys returns a part of the owned ranges of a bucket that takes not much more than excessRate of its writes.
+func selectWrittenKeys(owned []metadata.KeyRange, writes bucketWrites, excessRate float64) (metadata.KeyRange, bool) {
+	key, isDivisible := writes.selectSplitKey()
+	index := slices.IndexFunc(owned, func(keys metadata.KeyRange) bool { return keys.HasKey(key) })
+	switch {
+	case index < 0 || writes.rate < excessRate*minExcessShare:
+		return metadata.KeyRange{}, false
+	case writes.rate <= imbalanceFactor*excessRate:
+		return owned[index], true
+	}
+	return metadata.KeyRange{Start: key, End: owned[index].End}, isDivisible
+}

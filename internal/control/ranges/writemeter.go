@@ -1,0 +1,99 @@
+package ranges
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"restripe/internal/metadata"
+)
+
+const (
+	sampleSize = 64
+	// peakHalfLife keeps a pause of the clients from undoing a split.
+	peakHalfLife = time.Minute
+	// minPeakRate is the number of writes per second below which a bucket is forgotten.
+	minPeakRate = 1
+)
+
+// keySample holds a uniform sample of the keys that a bucket has written in one window.
+type keySample struct {
+	writeCount int
+	keys       []string
+}
+
+// bucketWrites describes the recent writes of a bucket on one tablet. Rates are per second.
+type bucketWrites struct {
+	// rate is the lower one of the last two windows, and so ignores a burst.
+	rate, latestRate, peakRate float64
+	// keys and previousKeys are the sorted samples of those windows.
+	keys, previousKeys []string
+}
+
+// selectSplitKey returns a key that has divided the writes of both windows. Ascending keys have none: whichever
+// tablet owns the last range takes all their writes.
+func (writes bucketWrites) selectSplitKey() (key string, isFound bool) {
+	if len(writes.previousKeys) == 0 {
+		return "", false
+	}
+	key = writes.previousKeys[len(writes.previousKeys)/2]
+	lowerCount, _ := slices.BinarySearch(writes.keys, key)
+	return key, 4*lowerCount > len(writes.keys) && 4*lowerCount < 3*len(writes.keys)
+}
+
+// writeMeter measures the writes of one tablet. It is safe for concurrent use.
+type writeMeter struct {
+	mutex   sync.Mutex
+	samples map[metadata.BucketID]*keySample
+	// recent is replaced by each endWindow, and never modified.
+	recent map[metadata.BucketID]bucketWrites
+}
+
+func (meter *writeMeter) recordWrite(address metadata.ObjectAddress) {
+	meter.mutex.Lock()
+	defer meter.mutex.Unlock()
+	if meter.samples == nil {
+		meter.samples = map[metadata.BucketID]*keySample{}
+	}
+	sample := meter.samples[address.Bucket]
+	if sample == nil {
+		sample = &keySample{}
+		meter.samples[address.Bucket] = sample
+	}
+	sample.writeCount++
+	if len(sample.keys) < sampleSize {
+		sample.keys = append(sample.keys, address.Key)
+	} else if index := rand.IntN(sample.writeCount); index < sampleSize {
+		sample.keys[index] = address.Key
+	}
+}
+
+func (meter *writeMeter) endWindow(duration time.Duration) {
+	meter.mutex.Lock()
+	defer meter.mutex.Unlock()
+	next := map[metadata.BucketID]bucketWrites{}
+	decay := math.Exp2(-duration.Seconds() / peakHalfLife.Seconds())
+	for id, previous := range meter.recent {
+		if peakRate := previous.peakRate * decay; peakRate >= minPeakRate {
+			next[id] = bucketWrites{peakRate: peakRate}
+		}
+	}
+	for id, sample := range meter.samples {
+		previous, latestRate := meter.recent[id], float64(sample.writeCount)/duration.Seconds()
+		slices.Sort(sample.keys)
+		rate := min(latestRate, previous.latestRate)
+		next[id] = bucketWrites{
+			rate: rate, latestRate: latestRate, peakRate: max(rate, next[id].peakRate),
+			keys: sample.keys, previousKeys: previous.keys,
+		}
+	}
+	meter.samples, meter.recent = nil, next
+}
+
+func (meter *writeMeter) getRecentWrites() map[metadata.BucketID]bucketWrites {
+	meter.mutex.Lock()
+	defer meter.mutex.Unlock()
+	return meter.recent
+}

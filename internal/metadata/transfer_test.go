@@ -1,0 +1,176 @@
+package metadata
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/metadata/lifecycle"
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/tablettest"
+)
+
+var errConnectionLost = errors.New("the connection was lost")
+
+// startDestination returns another tablet that owns no key of the bucket of f.
+func (f *fixture) startDestination(request MarkerRequest) *fixture {
+	destination := &fixture{t: f.t, leader: tablettest.StartLeader(f.t), bucket: f.bucket}
+	destination.openVolume()
+	request.Bucket = f.bucket
+	destination.requireUpdate(func(transaction *tablet.Transaction) error { return prepareMarker(transaction, request) })
+	return destination
+}
+
+// sendChunks returns the chunks of a batch without delivering them.
+func (f *fixture) sendChunks(number uint64, keys KeyRange) (chunks []Chunk, err error) {
+	_, err = SendBatch(f.t.Context(), f.leader, BatchID{f.bucket, number}, keys, func(chunk Chunk) error {
+		chunks = append(chunks, chunk)
+		return nil
+	})
+	return chunks, err
+}
+
+func (f *fixture) importChunks(chunks ...Chunk) {
+	for _, chunk := range chunks {
+		require.NoError(f.t, ImportChunk(f.t.Context(), f.leader, chunk))
+	}
+}
+
+func (f *fixture) deleteBatch(number uint64) {
+	_, err := serveDeleteBatch(f.t.Context(), f.leader, tablet.RequestID{}, BatchID{f.bucket, number})
+	require.NoError(f.t, err)
+}
+
+// addVersions adds count versions without content to key, in one transaction.
+func (f *fixture) addVersions(key string, count int) {
+	f.requireUpdate(func(transaction *tablet.Transaction) error {
+		versions, err := loadVersionsForUpdate(transaction, ObjectAddress{f.bucket, key})
+		for range count {
+			err = errors.Join(err, versions.addVersion(&Object{}, transaction.GetTime(), nil))
+		}
+		return errors.Join(err, versions.storeChanges(transaction))
+	})
+}
+
+func (f *fixture) countVersions() int64 {
+	usages, err := tablet.View(f.t.Context(), f.leader, ReadBucketUsage)
+	require.NoError(f.t, err)
+	return usages[f.bucket].VersionCount
+}
+
+func (f *fixture) requireKeyMoved(key string) {
+	f.t.Helper()
+	_, getErr := f.getObject(key)
+	_, putErr := f.putVersion(key, Object{})
+	deleteErr := applyUpdate(f, deleteObjects, DeleteRequest{f.bucket, []DeleteTarget{{Key: key}}})
+	_, listErr := runView(f, listObjects, ListRequest{Bucket: f.bucket, ListQuery: ListQuery{Prefix: key, Limit: 10}})
+	for _, err := range []error{getErr, putErr, deleteErr, listErr} {
+		require.ErrorIs(f.t, err, ErrKeyMoved)
+	}
+}
+
+func TestBatchHasOneOwnerAndIgnoresLateMessages(t *testing.T) {
+	source := newFixture(t)
+	destination, keys := source.startDestination(MarkerRequest{}), KeyRange{"b", "d"}
+	for _, key := range []string{"a", "b", "c", "d"} {
+		source.addVersions(key, 1)
+	}
+	_, err := SendBatch(t.Context(), source.leader, BatchID{source.bucket, 1}, keys, func(Chunk) error { return errConnectionLost })
+	require.ErrorIs(t, err, errConnectionLost)
+	source.requireKeyMoved("b")
+	destination.requireKeyMoved("b")
+	// A page that is full before the batch does not wait for it.
+	page, err := runView(source, listObjects, ListRequest{Bucket: source.bucket})
+	require.NoError(t, err)
+	require.True(t, page.IsTruncated)
+	_, err = runView(source, listObjects, ListRequest{Bucket: source.bucket, ListQuery: ListQuery{Limit: 1}})
+	require.ErrorIs(t, err, ErrKeyMoved)
+
+	chunks, err := source.sendChunks(1, keys)
+	require.NoError(t, err)
+	destination.importChunks(chunks...)
+	destination.requireKeyMoved("a")
+	destination.requireKeyMoved("d")
+	destination.deleteKeys("b")
+	destination.importChunks(chunks...)
+	_, err = destination.getObject("b")
+	require.ErrorIs(t, err, ErrNoSuchKey)
+	source.deleteBatch(1)
+	require.Equal(t, []int64{2, 1}, []int64{source.countVersions(), destination.countVersions()})
+
+	returned, err := destination.sendChunks(2, keys)
+	require.NoError(t, err)
+	source.importChunks(returned...)
+	destination.deleteBatch(2)
+	destination.importChunks(chunks...)
+	destination.requireKeyMoved("c")
+	source.deleteBatch(1)
+	_, err = source.sendChunks(1, keys)
+	require.ErrorIs(t, err, errkind.Conflict)
+	require.Len(t, source.listAllVersions(), 3)
+}
+
+func TestBatchesAreBounded(t *testing.T) {
+	source := newFixture(t)
+	source.requireUpdate(func(transaction *tablet.Transaction) error {
+		for index := range maxBatchRecords + 1 {
+			objectTable.Put(transaction, newObjectKey(source.bucket, fmt.Sprintf("%05d", index)), Object{})
+		}
+		return nil
+	})
+	chunks, err := source.sendChunks(1, KeyRange{})
+	require.NoError(t, err)
+	require.Len(t, chunks, 1)
+	require.Len(t, chunks[0].Records, maxBatchRecords)
+	_, err = source.getObject(fmt.Sprintf("%05d", maxBatchRecords))
+	require.NoError(t, err)
+}
+
+func TestKeyWithManyVersionsChangesOwnerWithLastChunk(t *testing.T) {
+	source := newFixture(t)
+	versioned := Configuration{Versioning: VersioningEnabled}
+	source.configureBucket(versioned)
+	source.addVersions("key", maxChunkRecords+10)
+	expected := source.listAllVersions()
+	chunks, err := source.sendChunks(1, KeyRange{Start: "key"})
+	require.NoError(t, err)
+	require.Len(t, chunks, 2)
+
+	destination := source.startDestination(MarkerRequest{})
+	require.ErrorIs(t, ImportChunk(t.Context(), destination.leader, chunks[0]), ErrBucketFrozen)
+	destination.applyMarkerAction(ConfigureMarker, chunks[0].ConfigurationEpoch, versioned)
+	destination.importChunks(chunks[0], chunks[0])
+	destination.requireKeyMoved("key")
+	destination.importChunks(chunks[1], chunks[0])
+	source.deleteBatch(1)
+	page, err := runView(destination, listVersions, ListRequest{source.bucket, ListQuery{Limit: 1 << 20}, chunks[0].Keys})
+	require.NoError(t, err)
+	require.True(t, slices.Equal(expected, page.Entries))
+	require.Equal(t, []int64{0, int64(len(expected))}, []int64{source.countVersions(), destination.countVersions()})
+}
+
+func TestLifecycleExpiresKeysAtTheirOwnerOnly(t *testing.T) {
+	source := newFixture(t)
+	configuration := Configuration{Lifecycle: lifecycle.Rules{{Status: "Enabled", Expiration: &lifecycle.Expiration{Days: new(1)}}}}
+	source.configureBucket(configuration)
+	source.putObject("key", 100)
+	destination := source.startDestination(MarkerRequest{Configuration: configuration, ConfigurationEpoch: 1 << 62})
+	chunks, err := source.sendChunks(1, KeyRange{})
+	require.NoError(t, err)
+	now := time.Now().AddDate(0, 0, 3)
+	applyRules := func(f *fixture) {
+		require.NoError(t, ApplyLifecycle(t.Context(), f.leader, func() time.Time { return now }))
+	}
+	applyRules(source)
+	require.False(t, source.collectGarbage(time.Time{}))
+	// The destination's pass of the day has finished before the key arrives.
+	applyRules(destination)
+	destination.importChunks(chunks...)
+	applyRules(destination)
+	require.Empty(t, destination.listAllVersions())
+}

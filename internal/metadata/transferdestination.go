@@ -1,0 +1,117 @@
+package metadata
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/tablet"
+)
+
+// prepareDestination is a method of object tablets. It takes the fields of a bucket that is not being changed or deleted.
+const prepareDestination tablet.Method[MarkerRequest, Empty] = "metadata.PrepareDestination"
+
+// PrepareDestination precedes each BeginBatch. It fails with errkind.NoSpace if the destination may not grow. Keys thus
+// stop being served only just after their destination has answered.
+func PrepareDestination(ctx context.Context, router *tablet.Router, bucket Bucket) error {
+	if bucket.IsChanging || bucket.IsDeleting {
+		return errkind.Conflict.Errorf("bucket %q is being changed or deleted", bucket.Name)
+	}
+	_, err := prepareDestination.Call(ctx, router, bucket.Directory.Transfer.Destination, MarkerRequest{
+		Bucket: bucket.ID, DeletionEpoch: bucket.DeletionEpoch,
+		Configuration: bucket.Configuration, ConfigurationEpoch: bucket.ConfigurationEpoch,
+	})
+	return err
+}
+
+// servePrepareDestination needs no request ID, because the epochs only grow. A marker that is current costs no commit.
+func servePrepareDestination(
+	ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, request MarkerRequest,
+) (Empty, error) {
+	return Empty{}, UpdateLocally(ctx, leader, request.getLockKey(), func(transaction *tablet.Transaction) error {
+		return cmp.Or(transaction.CheckSpace(), prepareMarker(transaction, request))
+	})
+}
+
+func prepareMarker(transaction *tablet.Transaction, request MarkerRequest) error {
+	stored, exists, err := markerTable.Get(transaction, request.Bucket[:])
+	next := stored
+	if !exists {
+		next.Excluded = allKeys
+	}
+	if !exists || request.ConfigurationEpoch > stored.ConfigurationEpoch {
+		next.installConfiguration(transaction, request)
+	}
+	if request.DeletionEpoch >= stored.DeletionEpoch {
+		next.DeletionEpoch, next.IsClosed = request.DeletionEpoch, false
+	}
+	if next != stored {
+		markerTable.Put(transaction, request.Bucket[:], next)
+	}
+	return err
+}
+
+// Chunk holds the next records of a batch, in the order of their tablet keys.
+type Chunk struct {
+	BatchID
+	Keys KeyRange
+	// ConfigurationEpoch is that of the source's marker.
+	ConfigurationEpoch uint64
+	Records            []tablet.Record
+	IsLast             bool
+}
+
+// ImportChunk stores the records that the tablet has not received yet. It owns the keys after the last chunk. A lack of
+// space is no reason to refuse, because the keys have no owner until then.
+func ImportChunk(ctx context.Context, leader *tablet.Leader, chunk Chunk) error {
+	return UpdateLocally(ctx, leader, chunk.getLockKey(), func(transaction *tablet.Transaction) error {
+		return importChunk(transaction, chunk)
+	})
+}
+
+func importChunk(transaction *tablet.Transaction, chunk Chunk) error {
+	if isFinished, err := chunk.isFinished(transaction); err != nil || isFinished {
+		return err
+	}
+	bucket, err := getOpenMarker(transaction, chunk.Bucket)
+	if err != nil {
+		return err
+	}
+	// An unversioned marker would hide the history that the source has written under the next configuration.
+	if bucket.ConfigurationEpoch < chunk.ConfigurationEpoch {
+		return errBucketFrozen
+	}
+	cursor, _, err := incomingTable.Get(transaction, chunk.Bucket[:])
+	if err != nil {
+		return err
+	}
+	records := slices.DeleteFunc(slices.Clone(chunk.Records), func(record tablet.Record) bool {
+		return bytes.Compare(record.Key, cursor) <= 0
+	})
+	for _, record := range records {
+		transaction.Put(record.Key, record.Value)
+		cursor = record.Key
+	}
+	// The destination of a conversion has its own share of the keys, which it does not serve beside a partial batch.
+	storeOwnership(transaction, chunk.Bucket, bucket, chunk.Keys, chunk.IsLast)
+	if chunk.IsLast {
+		incomingTable.Delete(transaction, chunk.Bucket[:])
+		lastBatchTable.Put(transaction, chunk.Bucket[:], chunk.Number)
+		err = requestLifecyclePass(transaction, chunk.Bucket)
+	} else {
+		incomingTable.Put(transaction, chunk.Bucket[:], cursor)
+	}
+	return cmp.Or(err, countTransferredRecords(transaction, chunk.Bucket, records, 1))
+}
+
+// requestLifecyclePass covers the keys that have left their source before its pass, and arrive behind this tablet's.
+func requestLifecyclePass(transaction *tablet.Transaction, bucket BucketID) error {
+	cursor, exists, err := cursorTable.Get(transaction, bucket[:])
+	if exists && !cursor.NeedsNextPass {
+		cursor.NeedsNextPass = true
+		cursorTable.Put(transaction, bucket[:], cursor)
+	}
+	return err
+}
