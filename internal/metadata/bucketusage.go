@@ -3,6 +3,7 @@ package metadata
 import (
 	"slices"
 
+	"restripe/internal/base/codec"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -135,4 +136,25 @@ func readCounters(reader tablet.Reader, prefix []byte) (map[BucketID]BucketUsage
 		return true, nil
 	})
 	return usages, err
+}
+
+// removeTransferredUsage belongs to the removal of a bucket's marker.
+func removeTransferredUsage(transaction *tablet.Transaction, bucket BucketID) {
+	for _, counter := range []usageCounter{logicalBytesCounter, versionCounter, deleteMarkerCounter} {
+		transaction.Delete(newCounterKey(transferredUsageTable, bucket, counter, nil))
+	}
+}
+
+// ScanBucketRecords visits the root's buckets by name. version changes with the record, so that a caller with a cache
+// need not call decode for every bucket. name and decode are valid during the visit.
+func ScanBucketRecords(
+	reader tablet.Reader, visit func(name []byte, version uint64, decode func() (Bucket, error)) error,
+) error {
+	prefix := bucketTable.NewKey(nil)
+	var record []byte
+	decode := func() (Bucket, error) { return codec.Decode[Bucket](record) }
+	return reader.Scan(prefix, table.GetPrefixEnd(prefix), func(key, value []byte, version uint64) (bool, error) {
+		record = value
+		return true, visit(key[1:], version, decode)
+	})
 }

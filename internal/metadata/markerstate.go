@@ -135,6 +135,7 @@ func (bucket *marker) installConfiguration(transaction *tablet.Transaction, requ
 func removeMarker(transaction *tablet.Transaction, bucket BucketID) {
 	markerTable.Delete(transaction, bucket[:])
 	removeOwnership(transaction, bucket)
+	removeTransferredUsage(transaction, bucket)
 	removeLifecycle(transaction, bucket)
 }
 

@@ -107,6 +107,7 @@ func restoreBatch(transaction *tablet.Transaction, id tablet.ID, batch RestoreBa
 	}
 	// The backup may be of records format 1, and a scan of the empty tablet may have finished.
 	memberScanTable.Delete(transaction, nil)
+	resetRecount(transaction)
 	for _, bucket := range batch.Buckets {
 		if id == RootTablet {
 			// Map versions start again, and the first one lists all tablets.

@@ -1,0 +1,222 @@
+package metadata
+
+import (
+	"bytes"
+	"context"
+	"math"
+
+	"restripe/internal/base/codec"
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
+)
+
+// recountTable has a single record. A tablet of an earlier release has none, and a restore resets it.
+const recountTable table.Table[recountCursor] = 0xc2
+
+// recountPageSize is the number of records after which a step of RecountUsage starts no further bucket or upload.
+const recountPageSize = 4096
+
+// recountPhase is what RecountUsage is counting.
+type recountPhase uint8
+
+const (
+	recountingVersions recountPhase = iota
+	recountingUploads
+	recountFinished
+)
+
+// recountCursor is the progress of RecountUsage. Start is a bucket ID or a key of uploadTable.
+type recountCursor struct {
+	Phase recountPhase `cbor:"1,keyasint,omitempty"`
+	Start []byte       `cbor:"2,keyasint,omitempty"`
+}
+
+// recountStep holds the differences between records and counters in one snapshot.
+type recountStep struct {
+	cursorVersion uint64
+	next          recountCursor
+	versions      map[BucketID]BucketUsage
+	uploads       map[ContentAddress]BucketUsage
+}
+
+// IsUsageCounted reports whether the tablet's counters include all of its records.
+func IsUsageCounted(reader tablet.Reader) (bool, error) {
+	cursor, _, err := recountTable.Get(reader, nil)
+	return cursor.Phase == recountFinished, err
+}
+
+// resetRecount changes the cursor's version, so that a running step has no effect.
+func resetRecount(transaction *tablet.Transaction) {
+	recountTable.Put(transaction, nil, recountCursor{})
+}
+
+// RecountUsage corrects the counters of a tablet that has records from before them, and resumes where an earlier leader
+// stopped. Every transaction changes records and counters alike, so the difference in one snapshot can be added at any
+// later time, and writes need not know how far this has come. yield is called after every recountPageSize records.
+func RecountUsage(ctx context.Context, leader *tablet.Leader, yield func() error) error {
+	for {
+		step, err := tablet.View(ctx, leader, func(reader tablet.Reader) (*recountStep, error) {
+			return (&recounter{reader: reader, yield: yield}).planStep()
+		})
+		if err != nil || step == nil {
+			return err
+		}
+		if err := UpdateLocally(ctx, leader, "", step.addDifferences); err != nil {
+			return err
+		}
+	}
+}
+
+func (step *recountStep) addDifferences(transaction *tablet.Transaction) error {
+	if version, err := recountTable.GetVersion(transaction, nil); err != nil || version != step.cursorVersion {
+		return err
+	}
+	for bucket, difference := range step.versions {
+		addVersionUsage(transaction, bucket, difference)
+	}
+	for address, difference := range step.uploads {
+		// The counters of an upload that has ended since the snapshot have been deleted.
+		version, err := uploadTable.GetVersion(transaction, address.getUploadKey())
+		if err != nil {
+			return err
+		}
+		if version != 0 {
+			addPartUsage(transaction, address.Bucket, address.Content, difference)
+		}
+	}
+	recountTable.Put(transaction, nil, step.next)
+	return nil
+}
+
+// recounter reads one snapshot.
+type recounter struct {
+	reader      tablet.Reader
+	yield       func() error
+	recordCount int
+}
+
+func (counter *recounter) noteRecord() error {
+	counter.recordCount++
+	if counter.recordCount%recountPageSize != 0 {
+		return nil
+	}
+	return counter.yield()
+}
+
+// planStep returns nil if the recount has finished.
+func (counter *recounter) planStep() (*recountStep, error) {
+	cursor, _, err := recountTable.Get(counter.reader, nil)
+	if err != nil || cursor.Phase == recountFinished {
+		return nil, err
+	}
+	step := &recountStep{next: recountCursor{Phase: cursor.Phase + 1}}
+	if step.cursorVersion, err = recountTable.GetVersion(counter.reader, nil); err != nil {
+		return nil, err
+	}
+	if cursor.Phase == recountingUploads {
+		return step, counter.compareUploads(step, cursor.Start)
+	}
+	return step, counter.compareBuckets(step, cursor.Start)
+}
+
+func (counter *recounter) compareBuckets(step *recountStep, start []byte) error {
+	step.versions = map[BucketID]BucketUsage{}
+	for {
+		id, err := counter.findBucket(start)
+		if err != nil || id == nil {
+			return err
+		}
+		if counter.recordCount >= recountPageSize {
+			step.next = recountCursor{Phase: recountingVersions, Start: id}
+			return nil
+		}
+		if step.versions[BucketID(id)], err = counter.compareVersions(BucketID(id)); err != nil {
+			return err
+		}
+		if start = table.GetPrefixEnd(id); start == nil {
+			return nil
+		}
+	}
+}
+
+// findBucket returns the least ID from start on that has a version or a counter, or nil.
+func (counter *recounter) findBucket(start []byte) (id []byte, err error) {
+	for _, prefix := range [][]byte{objectTable.NewKey(nil), historyTable.NewKey(nil), bucketUsageTable.NewKey(nil)} {
+		visit := func(key, _ []byte, _ uint64) (bool, error) {
+			if candidate := key[1:][:len(BucketID{})]; id == nil || bytes.Compare(candidate, id) < 0 {
+				id = bytes.Clone(candidate)
+			}
+			return false, nil
+		}
+		if err := counter.reader.Scan(append(prefix, start...), table.GetPrefixEnd(prefix), visit); err != nil {
+			return nil, err
+		}
+	}
+	return id, counter.noteRecord()
+}
+
+// versionSize has the fields of Object that countVersion needs, and decodes several times as fast.
+type versionSize struct {
+	Size           int64 `cbor:"2,keyasint"`
+	IsDeleteMarker bool  `cbor:"9,keyasint"`
+}
+
+func (counter *recounter) compareVersions(bucket BucketID) (difference BucketUsage, err error) {
+	for _, prefix := range [][]byte{objectTable.NewKey(bucket[:]), historyTable.NewKey(bucket[:])} {
+		err := counter.reader.Scan(prefix, table.GetPrefixEnd(prefix), func(_, value []byte, _ uint64) (bool, error) {
+			version, err := codec.Decode[versionSize](value)
+			if err != nil {
+				return false, err
+			}
+			difference.countVersion(Object{Size: version.Size, IsDeleteMarker: version.IsDeleteMarker}, 1)
+			return true, counter.noteRecord()
+		})
+		if err != nil {
+			return difference, err
+		}
+	}
+	counted, err := readCounters(counter.reader, bucketUsageTable.NewKey(bucket[:]))
+	difference.AddUsage(counted[bucket], -1)
+	return difference, err
+}
+
+func (counter *recounter) compareUploads(step *recountStep, start []byte) error {
+	step.uploads = map[ContentAddress]BucketUsage{}
+	return uploadTable.Scan(counter.reader, table.Span{Start: start}, func(row table.Row[Upload]) (bool, error) {
+		if counter.recordCount >= recountPageSize {
+			step.next = recountCursor{Phase: recountingUploads, Start: bytes.Clone(row.Key)}
+			return false, nil
+		}
+		address := ContentAddress{ObjectAddress{BucketID(row.Key), row.Record.Key}, row.Record.ID}
+		difference, err := counter.compareParts(address)
+		if err != nil {
+			return false, err
+		}
+		if difference != (BucketUsage{}) {
+			step.uploads[address] = difference
+		}
+		return true, counter.noteRecord()
+	})
+}
+
+func (counter *recounter) compareParts(upload ContentAddress) (difference BucketUsage, err error) {
+	parts, err := scanParts(counter.reader, ListPartsRequest{ContentAddress: upload, Limit: math.MaxInt})
+	if err != nil {
+		return difference, err
+	}
+	for _, part := range parts {
+		difference.AddUsage(BucketUsage{PartBytes: part.Size, PartCount: 1}, 1)
+		if err := counter.noteRecord(); err != nil {
+			return difference, err
+		}
+	}
+	for _, kind := range []usageCounter{partBytesCounter, partCounter} {
+		key := newCounterKey(bucketUsageTable, upload.Bucket, kind, upload.Content[:])
+		counted, err := readCounters(counter.reader, key)
+		if err != nil {
+			return difference, err
+		}
+		difference.AddUsage(counted[upload.Bucket], -1)
+	}
+	return difference, nil
+}
