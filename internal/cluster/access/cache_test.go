@@ -38,7 +38,7 @@ func (root *memoryRoot) setState(isUnreachable bool, changes ...Key) {
 func TestCacheBoundsTheDelayOfRevocation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		root := &memoryRoot{}
-		cache := &Cache{keys: map[string]Key{}, clock: clock.NewShared(), getChanges: root.getChanges}
+		cache := &Cache{clock: clock.NewShared(), getChanges: root.getChanges}
 		go cache.PollKeys(t.Context())
 		requireOutcome := func(accessKey string, expected error) {
 			t.Helper()
@@ -67,7 +67,7 @@ func TestCacheBoundsTheDelayOfRevocation(t *testing.T) {
 
 func TestKeysFromBeforeASuspensionAreNotUsed(t *testing.T) {
 	root := &memoryRoot{changes: []Key{{AccessKey: "revoked"}, {AccessKey: "valid"}}}
-	cache := &Cache{keys: map[string]Key{}, clock: clock.NewShared(), getChanges: root.getChanges}
+	cache := &Cache{clock: clock.NewShared(), getChanges: root.getChanges}
 	stepForward := func() {
 		reading := clock.ReadWallClock()
 		reading.WallTime = cache.clock.GetTime().Add(time.Hour)

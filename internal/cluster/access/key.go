@@ -8,6 +8,7 @@ package access
 import (
 	"context"
 	"crypto/rand"
+	"maps"
 	"time"
 
 	"restripe/internal/base/errkind"
@@ -32,6 +33,8 @@ type Key struct {
 	Grants    map[string]Rights `cbor:"4,keyasint"`
 	CreatedAt time.Time         `cbor:"5,keyasint"`
 	IsRevoked bool              `cbor:"6,keyasint,omitempty"`
+	// Limits is the record of Customer, if that has a limit or is suspended. Only a Cache sets it.
+	Limits Customer `cbor:"-"`
 }
 
 // Grant gives Rights on Bucket, which is a name or AllBuckets.
@@ -59,6 +62,11 @@ func (key Key) GetRights(bucket string) Rights {
 		return rights
 	}
 	return key.Grants[AllBuckets]
+}
+
+// HasSameAccess reports whether two states of a key allow the same requests.
+func (key Key) HasSameAccess(other Key) bool {
+	return maps.Equal(key.Grants, other.Grants) && key.Limits.IsSuspended == other.Limits.IsSuspended
 }
 
 type customerKey struct{}

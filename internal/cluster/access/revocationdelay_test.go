@@ -15,7 +15,7 @@ import (
 func TestRevocationReachesAGatewayWithoutTheRoot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		root := &memoryRoot{changes: []Key{{AccessKey: "key"}}}
-		cache := &Cache{keys: map[string]Key{}, clock: clock.NewShared(), getChanges: root.getChanges}
+		cache := &Cache{clock: clock.NewShared(), getChanges: root.getChanges}
 		_, err := cache.GetKey(t.Context(), "key")
 		require.NoError(t, err)
 		root.setState(true, Key{AccessKey: "key", IsRevoked: true})

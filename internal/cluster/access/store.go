@@ -11,12 +11,8 @@ import (
 	"restripe/internal/tablet/table"
 )
 
-// Tables of the root tablet.
-const (
-	keyTable table.Table[Key] = 'K' // access key
-	// keyVersionTable's single record is rewritten with each change to keyTable.
-	keyVersionTable table.Table[metadata.Empty] = 'L'
-)
+// keyTable is a table of the root tablet.
+const keyTable table.Table[Key] = 'K' // access key
 
 const (
 	keyLockKey = "access keys"
@@ -31,7 +27,7 @@ const (
 	SetGrant  tablet.Method[GrantRequest, Key] = "access.SetGrant"
 	// ListKeys returns the keys of a customer, or all keys for "".
 	ListKeys tablet.Method[string, []Key] = "access.ListKeys"
-	// GetChanges returns the keys that were written after a version.
+	// GetChanges returns the keys and customers that were written after a version.
 	GetChanges tablet.Method[uint64, Changes] = "access.GetChanges"
 )
 
@@ -41,40 +37,48 @@ type GrantRequest struct {
 	Grant
 }
 
-// Changes brings a copy of the keys to Version.
-type Changes struct {
-	Version uint64
-	Keys    []Key
-}
-
 // RegisterHandlers makes host serve the methods of this package.
 func RegisterHandlers(host *tablet.Host) {
 	handleKeyUpdate(host, CreateKey, createKey)
 	handleKeyUpdate(host, RevokeKey, revokeKey)
 	handleKeyUpdate(host, SetGrant, setGrant)
 	metadata.HandleView(host, ListKeys, listKeys)
-	metadata.HandleView(host, GetChanges, getChanges)
+	metadata.HandleView(host, GetChanges, ReadChanges)
+	handleUpdate(host, ChangeCustomer, changeCustomer)
+	handleUpdate(host, ResetCustomer, resetCustomer)
+	metadata.HandleView(host, GetCustomerRecord, getCustomer)
 }
 
-// handleKeyUpdate stores the key that buildKey returns. The response lacks the secret, because the tablet stores it too.
-func handleKeyUpdate[Request any](host *tablet.Host, method tablet.Method[Request, Key], buildKey func(*tablet.Transaction, Request) (Key, error)) {
-	method.Handle(host, func(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request Request) (Key, error) {
-		return tablet.Update(ctx, leader, id, keyLockKey, func(transaction *tablet.Transaction) (Key, error) {
-			key, err := buildKey(transaction, request)
-			if err != nil {
-				return Key{}, err
-			}
-			PutKey(transaction, key)
-			key.SecretKey = ""
-			return key, nil
+func handleUpdate[Request, Response any](
+	host *tablet.Host, method tablet.Method[Request, Response],
+	update func(*tablet.Transaction, Request) (Response, error),
+) {
+	method.Handle(host, func(
+		ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request Request,
+	) (Response, error) {
+		return tablet.Update(ctx, leader, id, keyLockKey, func(transaction *tablet.Transaction) (Response, error) {
+			return update(transaction, request)
 		})
 	})
 }
 
-// PutKey stores key in the root tablet.
-func PutKey(transaction *tablet.Transaction, key Key) {
-	keyTable.Put(transaction, []byte(key.AccessKey), key)
-	keyVersionTable.Put(transaction, nil, metadata.Empty{})
+// handleKeyUpdate stores the key that buildKey returns. The response lacks the secret, because the tablet stores it too.
+func handleKeyUpdate[Request any](
+	host *tablet.Host, method tablet.Method[Request, Key], buildKey func(*tablet.Transaction, Request) (Key, error),
+) {
+	handleUpdate(host, method, func(transaction *tablet.Transaction, request Request) (Key, error) {
+		key, err := buildKey(transaction, request)
+		if err == nil {
+			err = PutKey(transaction, key)
+		}
+		key.SecretKey = ""
+		return key, err
+	})
+}
+
+// PutKey stores key in the root tablet. It may be called once in a transaction.
+func PutKey(transaction *tablet.Transaction, key Key) error {
+	return storeChanges(transaction, Changes{Keys: []Key{key}})
 }
 
 // HasKeyPair reports whether the root tablet holds the access key of key with the same secret.
@@ -132,17 +136,4 @@ func listKeys(reader tablet.Reader, customer string) (keys []Key, err error) {
 		return true, nil
 	})
 	return keys, err
-}
-
-func getChanges(reader tablet.Reader, afterVersion uint64) (changes Changes, err error) {
-	if changes.Version, err = keyVersionTable.GetVersion(reader, nil); err != nil || changes.Version == afterVersion {
-		return changes, err
-	}
-	err = keyTable.Scan(reader, table.Span{}, func(row table.Row[Key]) (bool, error) {
-		if row.Version > afterVersion {
-			changes.Keys = append(changes.Keys, row.Record)
-		}
-		return true, nil
-	})
-	return changes, err
 }

@@ -38,7 +38,9 @@ func initializeCluster(ctx context.Context, leader *tablet.Leader, _ tablet.Requ
 			return cmp.Or(err, errkind.Conflict.Errorf("the cluster is already initialized"))
 		}
 		request.FirstKey.CreatedAt = transaction.GetTime()
-		access.PutKey(transaction, request.FirstKey)
+		if err := access.PutKey(transaction, request.FirstKey); err != nil {
+			return err
+		}
 		return applyEdit(&cluster.Map{}, transaction, func(editor mapEditor) error {
 			editor.putConfig(cluster.Config{FormatVersion: cluster.FormatVersion, Settings: request.Settings, InitializationID: cluster.NewInitializationID()})
 			for _, info := range request.Nodes {

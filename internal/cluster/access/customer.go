@@ -1,0 +1,146 @@
+package access
+
+import (
+	"cmp"
+	"context"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/config"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
+)
+
+// customerTable lacks a customer that has never been changed.
+const customerTable table.Table[Customer] = 0xc3 // name
+
+// MaxRemainingBytes is the size of the largest write. It caps Customer.RemainingBytes, which therefore changes only for
+// a customer near its quota.
+const MaxRemainingBytes = 5 << 30
+
+// ErrQuotaExceeded means that a write does not fit into its customer's quota.
+const ErrQuotaExceeded errkind.Kind = "quota exceeded"
+
+// Methods of the root tablet.
+const (
+	ChangeCustomer tablet.Method[CustomerChange, Customer] = "access.ChangeCustomer"
+	// GetCustomerRecord fails with errkind.NotFound for a name that has neither a record nor a key.
+	GetCustomerRecord tablet.Method[string, Customer] = "access.GetCustomer"
+	// ResetCustomer revokes all keys of a suspended customer, and removes its limits and its suspension.
+	ResetCustomer tablet.Method[string, Customer] = "access.ResetCustomer"
+)
+
+// Customer holds the limits of the keys of one customer. A limit of 0 is none.
+type Customer struct {
+	Name        string `cbor:"1,keyasint"`
+	IsSuspended bool   `cbor:"2,keyasint,omitempty"`
+	QuotaBytes  int64  `cbor:"3,keyasint,omitempty"`
+	// RemainingBytes is what the latest measurement has left of QuotaBytes, from 0 to MaxRemainingBytes.
+	RemainingBytes    int64 `cbor:"4,keyasint,omitempty"`
+	RequestsPerSecond int64 `cbor:"5,keyasint,omitempty"`
+	BytesPerSecond    int64 `cbor:"6,keyasint,omitempty"`
+}
+
+// IsDefault reports whether the customer has no limit and is not suspended.
+func (customer Customer) IsDefault() bool { return customer == Customer{Name: customer.Name} }
+
+// GetRemainingBytes returns the RemainingBytes that follow from usedBytes.
+func (customer Customer) GetRemainingBytes(usedBytes int64) int64 {
+	return min(max(customer.QuotaBytes-usedBytes, 0), MaxRemainingBytes)
+}
+
+// CheckQuota refuses a write of byteCount bytes that does not fit, and any write once the quota is used up.
+func (customer Customer) CheckQuota(byteCount int64) error {
+	if customer.QuotaBytes == 0 || customer.RemainingBytes >= max(byteCount, 1) {
+		return nil
+	}
+	return ErrQuotaExceeded.Errorf("customer %q has %d bytes left of its quota of %d bytes, and the write has %d",
+		customer.Name, customer.RemainingBytes, customer.QuotaBytes, byteCount)
+}
+
+// CustomerChange sets the fields of a Customer that are not nil.
+type CustomerChange struct {
+	Name                                          string
+	IsSuspended                                   *bool
+	QuotaBytes, RequestsPerSecond, BytesPerSecond *int64
+}
+
+func getCustomer(reader tablet.Reader, name string) (Customer, error) {
+	customer, exists, err := customerTable.Get(reader, []byte(name))
+	if exists || err != nil {
+		return customer, err
+	}
+	keys, err := listKeys(reader, name)
+	if err == nil && (len(keys) == 0 || name == "") {
+		err = errkind.NotFound.Errorf("customer %q does not exist", name)
+	}
+	return Customer{Name: name}, err
+}
+
+// changeCustomer creates a customer only to set its limits, so that a misspelled suspension fails.
+func changeCustomer(transaction *tablet.Transaction, change CustomerChange) (Customer, error) {
+	if err := config.ValidateName("customer", change.Name); err != nil {
+		return Customer{}, err
+	}
+	customer, _, err := customerTable.Get(transaction, []byte(change.Name))
+	if err == nil && change.IsSuspended != nil {
+		customer, err = getCustomer(transaction, change.Name)
+	}
+	if err != nil {
+		return customer, err
+	}
+	if change.QuotaBytes != nil && *change.QuotaBytes != customer.QuotaBytes {
+		customer.QuotaBytes = *change.QuotaBytes
+		customer.RemainingBytes = customer.GetRemainingBytes(0)
+	}
+	customer.Name = change.Name
+	customer.IsSuspended = *cmp.Or(change.IsSuspended, &customer.IsSuspended)
+	customer.RequestsPerSecond = *cmp.Or(change.RequestsPerSecond, &customer.RequestsPerSecond)
+	customer.BytesPerSecond = *cmp.Or(change.BytesPerSecond, &customer.BytesPerSecond)
+	if min(customer.QuotaBytes, customer.RequestsPerSecond, customer.BytesPerSecond) < 0 {
+		return customer, errkind.Invalid.Errorf("a limit of customer %q is negative", change.Name)
+	}
+	return customer, storeChanges(transaction, Changes{Customers: []Customer{customer}})
+}
+
+// RequireSuspension is the precondition of every step of a purge.
+func (customer Customer) RequireSuspension() error {
+	if customer.IsSuspended {
+		return nil
+	}
+	return errkind.Conflict.Errorf("customer %q is not suspended: run restripe customer suspend first", customer.Name)
+}
+
+func resetCustomer(transaction *tablet.Transaction, name string) (Customer, error) {
+	customer, err := getCustomer(transaction, name)
+	if err := cmp.Or(err, customer.RequireSuspension()); err != nil {
+		return customer, err
+	}
+	keys, err := listKeys(transaction, name)
+	if err != nil {
+		return customer, err
+	}
+	for index := range keys {
+		keys[index].IsRevoked = true
+	}
+	customer = Customer{Name: name}
+	return customer, storeChanges(transaction, Changes{Keys: keys, Customers: []Customer{customer}})
+}
+
+// StoreRemainingBytes stores that field of measured, except for a customer whose quota has changed meanwhile.
+func StoreRemainingBytes(ctx context.Context, leader *tablet.Leader, measured []Customer) error {
+	return metadata.UpdateLocally(ctx, leader, keyLockKey, func(transaction *tablet.Transaction) error {
+		var changes Changes
+		for _, measurement := range measured {
+			customer, _, err := customerTable.Get(transaction, []byte(measurement.Name))
+			if err != nil {
+				return err
+			}
+			if customer.QuotaBytes == measurement.QuotaBytes {
+				customer.RemainingBytes = measurement.RemainingBytes
+				changes.Customers = append(changes.Customers, customer)
+			}
+		}
+		return storeChanges(transaction, changes)
+	})
+}

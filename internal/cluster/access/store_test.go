@@ -1,0 +1,98 @@
+package access
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/tablettest"
+)
+
+// storeFixture is a tablet with the tables of the root.
+type storeFixture struct {
+	t      *testing.T
+	leader *tablet.Leader
+}
+
+func newStoreFixture(t *testing.T) storeFixture {
+	t.Parallel()
+	return storeFixture{t, tablettest.StartLeader(t)}
+}
+
+func runUpdate[Request, Response any](
+	f storeFixture, update func(*tablet.Transaction, Request) (Response, error), request Request,
+) (Response, error) {
+	run := func(transaction *tablet.Transaction) (Response, error) { return update(transaction, request) }
+	return tablet.Update(f.t.Context(), f.leader, tablet.RequestID{}, "", run)
+}
+
+func (f storeFixture) putKey(key Key) {
+	update := func(transaction *tablet.Transaction) error { return PutKey(transaction, key) }
+	require.NoError(f.t, metadata.UpdateLocally(f.t.Context(), f.leader, "", update))
+}
+
+// syncReplica returns the number of records that the replica has needed.
+func (f storeFixture) syncReplica(replica *Replica) int {
+	changes, err := tablet.View(f.t.Context(), f.leader, func(reader tablet.Reader) (Changes, error) {
+		return ReadChanges(reader, replica.Version)
+	})
+	require.NoError(f.t, err)
+	replica.ApplyChanges(changes)
+	return len(changes.Keys) + len(changes.Customers)
+}
+
+func TestReplicaReadsOnlyTheChanges(t *testing.T) {
+	f := newStoreFixture(t)
+	var current, late Replica
+	f.putKey(Key{AccessKey: "first"})
+	f.syncReplica(&late)
+	f.putKey(Key{AccessKey: "first", IsRevoked: true})
+	for index := range changeLogLength {
+		f.putKey(Key{AccessKey: fmt.Sprint(index % 10)})
+	}
+	require.Equal(t, 11, f.syncReplica(&current))
+	require.Zero(t, f.syncReplica(&current))
+
+	f.putKey(Key{AccessKey: "1", Customer: "alice"})
+	f.putKey(Key{AccessKey: "1", IsRevoked: true})
+	_, err := runUpdate(f, changeCustomer, CustomerChange{Name: "alice", QuotaBytes: new(int64(5))})
+	require.NoError(t, err)
+	require.Equal(t, 2, f.syncReplica(&current))
+	require.Len(t, current.Keys, 9)
+	require.Equal(t, map[string]Customer{"alice": {Name: "alice", QuotaBytes: 5, RemainingBytes: 5}}, current.Customers)
+
+	// The revocation of the first key has left the log.
+	f.syncReplica(&late)
+	require.Equal(t, current, late)
+}
+
+func TestChangesOfACustomer(t *testing.T) {
+	f := newStoreFixture(t)
+	suspension := CustomerChange{Name: "alice", IsSuspended: new(true)}
+	_, err := runUpdate(f, changeCustomer, suspension)
+	require.ErrorIs(t, err, errkind.NotFound)
+	f.putKey(Key{AccessKey: "alice", SecretKey: "secret", Customer: "alice"})
+	f.putKey(Key{AccessKey: "bob", SecretKey: "secret", Customer: "bob"})
+	_, err = runUpdate(f, resetCustomer, "alice")
+	require.ErrorIs(t, err, errkind.Conflict)
+
+	_, err = runUpdate(f, changeCustomer, CustomerChange{Name: "alice", QuotaBytes: new(int64(100))})
+	require.NoError(t, err)
+	require.NoError(t, StoreRemainingBytes(t.Context(), f.leader, []Customer{{Name: "alice", QuotaBytes: 100, RemainingBytes: 7}}))
+	require.NoError(t, StoreRemainingBytes(t.Context(), f.leader, []Customer{{Name: "alice", QuotaBytes: 50}}))
+	customer, err := runUpdate(f, changeCustomer, suspension)
+	require.NoError(t, err)
+	require.Equal(t, Customer{Name: "alice", IsSuspended: true, QuotaBytes: 100, RemainingBytes: 7}, customer)
+
+	var replica Replica
+	f.syncReplica(&replica)
+	_, err = runUpdate(f, resetCustomer, "alice")
+	require.NoError(t, err)
+	f.syncReplica(&replica)
+	require.Empty(t, replica.Customers)
+	require.Equal(t, map[string]Key{"bob": {AccessKey: "bob", SecretKey: "secret", Customer: "bob"}}, replica.Keys)
+}
