@@ -145,6 +145,7 @@ linters:
             - restripe/internal/metadata
             - restripe/internal/cluster
             - restripe/internal/control
+            - restripe/internal/gateway/object
             - restripe/internal/gateway/s3
             - restripe/internal/admin
         server:

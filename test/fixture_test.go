@@ -248,6 +248,7 @@ func (cluster *fixtureCluster) verifyVersions(stored fixture) {
 		}
 	}
 	require.Equal(t, 4, lockedCount)
+	requireExactUsage(t, cluster.runAdminCommand, "default", cluster.client)
 	buckets, err := cluster.client.ListBuckets(t.Context())
 	require.NoError(t, err)
 	require.Len(t, buckets, 2)

@@ -35,13 +35,23 @@ func (node *process) startGateway(ctx context.Context) error {
 	node.startTask(ctx, keys.PollKeys)
 	node.startTask(ctx, node.cluster.KeepConnections)
 	store := object.NewStore(node.cluster, int64(node.settings.GetReadCacheSize()))
+	recordMetrics := node.metrics.AddGateway(node.server)
+	recordUsage, stopMeter := node.startTrafficMeter(ctx)
 	gateway := s3.NewServer(store, s3.Options{
 		Keys:    memberKeyStore{keys, node.agent, &epochChecker{rootFile: node.agent.rootFile}},
-		GetTime: node.cluster.SyncTime, Domain: node.settings.S3Domain, AccessLog: accessLog, Observe: node.metrics.AddGateway(node.server),
+		GetTime: node.cluster.SyncTime, Domain: node.settings.S3Domain, AccessLog: accessLog,
+		Observe: func(outcome s3.Outcome) {
+			recordMetrics(outcome)
+			recordUsage(outcome)
+		},
 		IsBackendSaturated: func() bool { return node.cluster.RPC.CountRunningCalls(qos.ClassClient) >= saturatedCallCount },
 	})
 	readiness := &readinessHandler{next: gateway.Handler, getObstacle: node.getReadinessObstacle}
-	gateway.Handler, node.stopGateway = readiness, func() { readiness.stopGateway(ctx, gateway) }
+	gateway.Handler = readiness
+	node.stopGateway = func() {
+		readiness.stopGateway(ctx, gateway)
+		stopMeter()
+	}
 	node.closers = append(node.closers, gateway.Close)
 	node.tasks.Go(func() error {
 		if err := gateway.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

@@ -30,8 +30,9 @@ var embeddedFiles embed.FS
 
 // NewHandler serves the page, which holds no data, to anyone. Every other path needs token as a bearer token.
 func NewHandler(monitor *Monitor, token string) http.Handler {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(clusterCollector{monitor})
+	registry, bucketRegistry := prometheus.NewRegistry(), prometheus.NewRegistry()
+	registry.MustRegister(clusterCollector{monitor}, usageCollector{monitor: monitor})
+	bucketRegistry.MustRegister(usageCollector{monitor: monitor, exportsBuckets: true})
 	assets, _ := fs.Sub(embeddedFiles, "assets") // Only an invalid name fails.
 	routes := http.NewServeMux()
 	routes.Handle("GET /", http.FileServerFS(assets))
@@ -39,6 +40,7 @@ func NewHandler(monitor *Monitor, token string) http.Handler {
 		"GET /api/snapshot":         monitor.serveSnapshot,
 		"GET /api/targets":          monitor.serveTargets,
 		"GET /metrics":              promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP,
+		"GET /metrics/buckets":      promhttp.HandlerFor(bucketRegistry, promhttp.HandlerOpts{}).ServeHTTP,
 		"GET /metrics/nodes/{name}": monitor.serveNodeMetrics,
 	} {
 		routes.Handle(pattern, requireToken(token, handler))
@@ -75,9 +77,10 @@ func (monitor *Monitor) serveSnapshot(writer http.ResponseWriter, _ *http.Reques
 	latest := monitor.latest.Load()
 	writeJSON(writer, struct {
 		*snapshot
-		AgeSeconds      float64 `json:"age_seconds"`
-		IntervalSeconds float64 `json:"interval_seconds"`
-	}{latest, time.Since(latest.ObservedAt).Seconds(), monitor.interval.Seconds()})
+		Usage           *usageSnapshot `json:"usage"`
+		AgeSeconds      float64        `json:"age_seconds"`
+		IntervalSeconds float64        `json:"interval_seconds"`
+	}{latest, monitor.usage.Load(), time.Since(latest.ObservedAt).Seconds(), monitor.interval.Seconds()})
 }
 
 // serveTargets answers Prometheus's HTTP service discovery with one target per node.

@@ -5,6 +5,7 @@ package dashboard
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,7 @@ type Source interface {
 	SumConversionCaps(*admin.ConversionReport) float64
 	CollectReadLatencies(context.Context) map[string]telemetry.ReadLatency
 	GetNodeMetrics(ctx context.Context, name string) ([]byte, error)
+	GetUsage(context.Context, admin.UsageQuery) (*admin.UsageReport, error)
 }
 
 // snapshot is the immutable result of the polls so far.
@@ -55,17 +57,24 @@ type Monitor struct {
 	interval time.Duration
 	history  history
 	latest   atomic.Pointer[snapshot]
+	usage    atomic.Pointer[usageSnapshot]
 }
 
 // NewMonitor returns a monitor that leaves interval between its polls.
 func NewMonitor(source Source, interval time.Duration) *Monitor {
 	monitor := &Monitor{source: source, interval: interval}
 	monitor.latest.Store(&snapshot{})
+	monitor.usage.Store(&usageSnapshot{})
 	return monitor
 }
 
 // PollUntilDone returns when ctx ends.
 func (monitor *Monitor) PollUntilDone(ctx context.Context) {
+	var polls sync.WaitGroup
+	defer polls.Wait()
+	polls.Go(func() {
+		clock.RunPeriodically(ctx, "poll the usage", usageIntervalFactor*monitor.interval, monitor.pollUsage)
+	})
 	clock.RunPeriodically(ctx, "poll the cluster", monitor.interval, monitor.pollCluster)
 }
 

@@ -27,6 +27,9 @@ func (call *call) authorizeRoute(route *route) error {
 	if route.rights == 0 {
 		return apierror.AccessDenied.Errorf("no right allows this operation")
 	}
+	if err := call.admitCustomer(); err != nil {
+		return err
+	}
 	call.ctx = access.WithCustomer(call.ctx, call.caller.Customer)
 	if route.scope == serviceScope {
 		call.refreshCaller()
@@ -38,6 +41,20 @@ func (call *call) authorizeRoute(route *route) error {
 		}
 	}
 	return call.requireAnyRight(call.bucket, route.rights)
+}
+
+// admitCustomer refuses a suspended customer, and applies the quota of any other.
+func (call *call) admitCustomer() error {
+	if call.caller.Limits.IsSuspended {
+		call.refreshCaller()
+	}
+	if call.caller.Limits.IsSuspended {
+		return apierror.AccessDenied.Errorf("customer %q is suspended", call.caller.Customer)
+	}
+	if call.caller.Limits.QuotaBytes > 0 {
+		call.backend = quotaBackend{call.backend, call.checkQuota}
+	}
+	return nil
 }
 
 // refreshCaller makes a new grant take effect at once. If that fails, the cached grants apply.

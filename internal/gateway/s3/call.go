@@ -3,7 +3,6 @@ package s3
 import (
 	"context"
 	"errors"
-	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -85,7 +84,7 @@ func (call *call) recheckExpiry() error {
 		return errkind.Unavailable.Errorf("the gateway's time was %v behind, and the request's signature has expired", lag.Round(time.Millisecond))
 	}
 	latest, err := call.keys.GetKey(call.request.Context(), call.caller.AccessKey)
-	if errors.Is(err, errkind.NotFound) || err == nil && !maps.Equal(latest.Grants, call.caller.Grants) {
+	if errors.Is(err, errkind.NotFound) || err == nil && !latest.HasSameAccess(call.caller) {
 		return errkind.Unavailable.Errorf("the gateway's time was %v behind, and the request's access key has been revoked or changed", lag.Round(time.Millisecond))
 	}
 	return err

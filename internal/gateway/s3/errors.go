@@ -25,6 +25,7 @@ var codeByKind = map[errkind.Kind]apierror.Code{
 	metadata.ErrBucketNameTaken:    apierror.BucketAlreadyExists,
 	metadata.ErrTooManyBuckets:     apierror.TooManyBuckets,
 	access.ErrForeignBucket:        apierror.AccessDenied,
+	access.ErrQuotaExceeded:        apierror.QuotaExceeded,
 	metadata.ErrBucketNotEmpty:     apierror.BucketNotEmpty,
 	metadata.ErrNoSuchKey:          apierror.NoSuchKey,
 	lifecycle.ErrMalformed:         apierror.MalformedXML,

@@ -17,7 +17,8 @@ import (
 type Source struct {
 	Status  admin.Status
 	Cohorts []admin.Cohort
-	// Err, if set, is the error of GetRecentStatus.
+	Usage   admin.UsageReport
+	// Err, if set, is the error of GetRecentStatus and GetUsage.
 	Err error
 }
 
@@ -59,6 +60,11 @@ func (source *Source) GetRecentStatus(context.Context, time.Duration) (*admin.St
 // ListCohorts returns a copy of Cohorts.
 func (source *Source) ListCohorts(context.Context, []string) ([]admin.Cohort, error) {
 	return slices.Clone(source.Cohorts), nil
+}
+
+// GetUsage returns Usage and Err.
+func (source *Source) GetUsage(context.Context, admin.UsageQuery) (*admin.UsageReport, error) {
+	return &source.Usage, source.Err
 }
 
 // SumConversionCaps returns 0.

@@ -52,6 +52,7 @@ var (
 	NotImplemented                    = Code{"NotImplemented", http.StatusNotImplemented}
 	NotModified                       = Code{"NotModified", http.StatusNotModified}
 	PreconditionFailed                = Code{"PreconditionFailed", http.StatusPreconditionFailed}
+	QuotaExceeded                     = Code{"QuotaExceeded", http.StatusForbidden}
 	RequestHeaderFieldsTooLarge       = Code{"RequestHeaderSectionTooLarge", http.StatusRequestHeaderFieldsTooLarge}
 	RequestHeaderSectionTooLarge      = Code{"RequestHeaderSectionTooLarge", http.StatusBadRequest}
 	RequestTimeTooSkewed              = Code{"RequestTimeTooSkewed", http.StatusForbidden}

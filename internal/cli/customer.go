@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"restripe/internal/admin"
+	"restripe/internal/cli/display"
+	"restripe/internal/cluster/access"
+	"restripe/internal/config"
+)
+
+const purgeProgressInterval = 5 * time.Second
+
+func newCustomerCommand() *cobra.Command {
+	return newCommandGroup("customer", "Limit, suspend or purge a customer",
+		newCustomerShowCommand(), newCustomerSetCommand(),
+		newSuspensionCommand("suspend NAME", "Refuse every request of a customer. Its data stays", true),
+		newSuspensionCommand("resume NAME", "End the suspension of a customer", false),
+		newCustomerPurgeCommand())
+}
+
+func requireCustomerName(command *cobra.Command, arguments []string) error {
+	if len(arguments) != 1 {
+		return fmt.Errorf("%s needs one customer name, but has %d arguments", command.Name(), len(arguments))
+	}
+	return config.ValidateName("customer", arguments[0])
+}
+
+// setCustomerAction passes the command's argument to action, and prints its report.
+func setCustomerAction(
+	command *cobra.Command, action func(*admin.Client, context.Context, string) (admin.CustomerReport, error),
+) *cobra.Command {
+	runAction := func(ctx context.Context, client *admin.Client) (admin.CustomerReport, error) {
+		return action(client, ctx, command.Flags().Arg(0))
+	}
+	setKeyAction(command, display.PrintCustomer, runAction).Args = requireCustomerName
+	return command
+}
+
+func newCustomerShowCommand() *cobra.Command {
+	command := &cobra.Command{Use: "show NAME", Short: "Show the limits of a customer"}
+	return setCustomerAction(command, (*admin.Client).GetCustomer)
+}
+
+// limitValue is a pflag.Value that leaves its target nil unless the flag is set. "none" and "0" remove the limit.
+type limitValue struct {
+	target   **int64
+	parse    func(string) (int64, error)
+	typeName string
+}
+
+func (value limitValue) Set(text string) (err error) {
+	*value.target = new(int64)
+	if text != "0" && !strings.EqualFold(text, "none") {
+		**value.target, err = value.parse(text)
+	}
+	return err
+}
+
+func (value limitValue) String() string { return "" }
+func (value limitValue) Type() string   { return value.typeName }
+
+func parseQuota(text string) (int64, error) {
+	size, err := config.ParseSize(text)
+	return int64(size), err
+}
+
+func newCustomerSetCommand() *cobra.Command {
+	command := &cobra.Command{Use: "set NAME", Short: "Set limits of a customer, or remove one with the value none"}
+	var change access.CustomerChange
+	flags := command.Flags()
+	flags.Var(limitValue{&change.QuotaBytes, parseQuota, "size"}, "quota",
+		"most bytes in all versions and unfinished parts")
+	command.MarkFlagsOneRequired("quota")
+	return setCustomerAction(command, func(client *admin.Client, ctx context.Context, name string) (admin.CustomerReport, error) {
+		change.Name = name
+		return client.ChangeCustomer(ctx, change)
+	})
+}
+
+func newSuspensionCommand(use, description string, isSuspended bool) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: description}
+	return setCustomerAction(command, func(client *admin.Client, ctx context.Context, name string) (admin.CustomerReport, error) {
+		return client.ChangeCustomer(ctx, access.CustomerChange{Name: name, IsSuspended: &isSuspended})
+	})
+}
+
+func newCustomerPurgeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "purge NAME",
+		Short: "Delete all data and buckets of a suspended customer, except what Object Lock protects, and revoke its keys",
+	}
+	isJSON := addJSONFlag(command.Flags())
+	setAdminAction(command, 0, func(ctx context.Context, client *admin.Client) error {
+		printedAt := time.Now()
+		report, err := client.PurgeCustomer(ctx, command.Flags().Arg(0), func(progress admin.PurgeReport) {
+			if time.Since(printedAt) >= purgeProgressInterval {
+				fmt.Fprintln(command.ErrOrStderr(), display.FormatPurgeProgress(progress))
+				printedAt = time.Now()
+			}
+		})
+		if err != nil {
+			return err
+		}
+		if err := printReport(command, *isJSON, report, display.PrintPurge); err != nil || len(report.LockedBuckets) == 0 {
+			return err
+		}
+		return fmt.Errorf("customer %q stays suspended, because Object Lock protects versions in %d of its buckets: "+
+			"purge it again when the locks have ended", report.Customer, len(report.LockedBuckets))
+	}).Args = requireCustomerName
+	return command
+}

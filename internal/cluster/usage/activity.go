@@ -1,0 +1,116 @@
+package usage
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
+)
+
+const (
+	// activityTable is a table of the root tablet. The empty bucket name stands for the requests without a bucket.
+	activityTable table.Table[Activity] = 0xc5 // day, customer, zero byte, bucket
+	// activityLockKey serializes the transactions on activityTable.
+	activityLockKey = "usage"
+	// RetentionDays is how many days of Activity the root keeps, which covers three billing months.
+	RetentionDays = 100
+
+	secondsPerDay = 24 * 60 * 60
+	dayKeySize    = 8
+)
+
+// Day is a UTC date, as the number of days since 1970.
+type Day int64
+
+// GetDay returns the UTC date of instant.
+func GetDay(instant time.Time) Day { return Day(instant.Unix() / secondsPerDay) }
+
+// GetStart returns the midnight at which day begins.
+func (day Day) GetStart() time.Time { return time.Unix(int64(day)*secondsPerDay, 0).UTC() }
+
+func (day Day) String() string { return day.GetStart().Format(time.DateOnly) }
+
+// Activity is what a bucket or customer has consumed in a period.
+type Activity struct {
+	// ByteHours is the integral of metadata.BucketUsage.GetBilledBytes over time.
+	ByteHours    float64 `cbor:"1,keyasint,omitempty" json:"byte_hours"`
+	RequestCount int64   `cbor:"2,keyasint,omitempty" json:"request_count"`
+	// WriteRequestCount counts those of the requests whose method is neither GET nor HEAD.
+	WriteRequestCount int64 `cbor:"3,keyasint,omitempty" json:"write_request_count"`
+	// IngressBytes and EgressBytes are the sizes of the bodies.
+	IngressBytes int64 `cbor:"4,keyasint,omitempty" json:"ingress_bytes"`
+	EgressBytes  int64 `cbor:"5,keyasint,omitempty" json:"egress_bytes"`
+}
+
+// AddActivity adds other.
+func (activity *Activity) AddActivity(other Activity) {
+	activity.ByteHours += other.ByteHours
+	activity.RequestCount += other.RequestCount
+	activity.WriteRequestCount += other.WriteRequestCount
+	activity.IngressBytes += other.IngressBytes
+	activity.EgressBytes += other.EgressBytes
+}
+
+// DailyKey identifies a record of activityTable.
+type DailyKey struct {
+	_                struct{} `cbor:",toarray"`
+	Day              Day
+	Customer, Bucket string
+}
+
+// DailyRecord is the Activity of one bucket on one day.
+type DailyRecord struct {
+	_        struct{} `cbor:",toarray"`
+	Key      DailyKey
+	Activity Activity
+}
+
+func newDayPrefix(day Day) []byte { return table.AppendInteger(nil, day) }
+
+func (key DailyKey) encodeKey() []byte {
+	return append(newDayPrefix(key.Day), key.Customer+"\x00"+key.Bucket...)
+}
+
+func compareRecords(left, right DailyRecord) int {
+	return cmp.Or(cmp.Compare(left.Key.Customer, right.Key.Customer), cmp.Compare(left.Key.Bucket, right.Key.Bucket))
+}
+
+// addRecords requires records with distinct keys.
+func addRecords(transaction *tablet.Transaction, records []DailyRecord) error {
+	for _, record := range records {
+		key := record.Key.encodeKey()
+		stored, _, err := activityTable.Get(transaction, key)
+		if err != nil {
+			return err
+		}
+		stored.AddActivity(record.Activity)
+		activityTable.Put(transaction, key, stored)
+	}
+	return nil
+}
+
+func readRecords(reader tablet.Reader, request ActivityRequest) (records []DailyRecord, err error) {
+	span := table.Span{Prefix: newDayPrefix(request.Day)}
+	if request.Customer != "" {
+		span.Prefix = DailyKey{Day: request.Day, Customer: request.Customer}.encodeKey()
+	}
+	err = activityTable.Scan(reader, span, func(row table.Row[Activity]) (bool, error) {
+		key := DailyKey{Day: request.Day}
+		key.Customer, key.Bucket, _ = strings.Cut(string(row.Key[dayKeySize:]), "\x00")
+		records = append(records, DailyRecord{Key: key, Activity: row.Record})
+		return true, nil
+	})
+	return records, err
+}
+
+// deleteExpiredRecords deletes up to limit records that are older than RetentionDays.
+func deleteExpiredRecords(transaction *tablet.Transaction, today Day, limit int) error {
+	end := newDayPrefix(max(today-RetentionDays+1, 0))
+	return activityTable.ScanRange(transaction, nil, end, func(row table.Row[Activity]) (bool, error) {
+		activityTable.Delete(transaction, row.Key)
+		limit--
+		return limit > 0, nil
+	})
+}

@@ -1,0 +1,148 @@
+package usage
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"restripe/internal/base/clock"
+	"restripe/internal/base/topology"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+	"restripe/internal/tablet/table"
+)
+
+const (
+	// reportTable is a table of the root tablet. It has the latest report of each gateway that has been added.
+	reportTable table.Table[reportID] = 0xc7 // node
+
+	reportTraffic tablet.Method[trafficReport, metadata.Empty] = "usage.ReportTraffic"
+
+	// reportInterval and maxReportRecords bound the root's writes for one gateway.
+	reportInterval   = 5 * time.Second
+	maxReportRecords = 500
+	// maxPendingRecords bounds a gateway's memory. Beyond it, requests count only for their customer.
+	maxPendingRecords = 200_000
+)
+
+// reportID makes the repetition of a report whose outcome is unknown harmless.
+type reportID struct {
+	// Process is random, and Sequence rises with each report of that process.
+	Process  uint64 `cbor:"1,keyasint"`
+	Sequence uint64 `cbor:"2,keyasint"`
+}
+
+type trafficReport struct {
+	Gateway topology.NodeID
+	ID      reportID
+	Records []DailyRecord
+}
+
+func serveTrafficReport(
+	ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, report trafficReport,
+) (metadata.Empty, error) {
+	return metadata.Empty{}, metadata.UpdateLocally(ctx, leader, activityLockKey, report.addOnce)
+}
+
+func (report trafficReport) addOnce(transaction *tablet.Transaction) error {
+	key := table.AppendInteger(nil, report.Gateway)
+	latest, _, err := reportTable.Get(transaction, key)
+	if err != nil || latest.Process == report.ID.Process && latest.Sequence >= report.ID.Sequence {
+		return err
+	}
+	if err := transaction.CheckSpace(); err != nil {
+		return err
+	}
+	reportTable.Put(transaction, key, report.ID)
+	return addRecords(transaction, report.Records)
+}
+
+// TrafficMeter counts the requests of one gateway, and reports each at most once. A crash loses those that are pending.
+type TrafficMeter struct {
+	clock      *clock.Shared
+	sendReport func(context.Context, trafficReport) error
+
+	// reportMutex guards report, which keeps its Records until the root has acknowledged them.
+	reportMutex sync.Mutex
+	report      trafficReport
+
+	mutex   sync.Mutex
+	pending map[DailyKey]Activity
+	// order has the keys of pending, the oldest first.
+	order []DailyKey
+}
+
+// NewTrafficMeter returns a meter that reports to the root tablet that router reaches.
+func NewTrafficMeter(gateway topology.NodeID, router *tablet.Router) *TrafficMeter {
+	return &TrafficMeter{
+		clock: router.GetClock(), pending: map[DailyKey]Activity{},
+		report: trafficReport{Gateway: gateway, ID: reportID{Process: rand.Uint64()}},
+		sendReport: func(ctx context.Context, report trafficReport) error {
+			_, err := reportTraffic.Call(ctx, router, metadata.RootTablet, report)
+			return err
+		},
+	}
+}
+
+// AddActivity counts a finished request. bucket may be empty.
+func (meter *TrafficMeter) AddActivity(customer, bucket string, activity Activity) {
+	key := DailyKey{Day: GetDay(meter.clock.GetTime()), Customer: customer, Bucket: bucket}
+	meter.mutex.Lock()
+	defer meter.mutex.Unlock()
+	sum, exists := meter.pending[key]
+	if !exists && len(meter.pending) >= maxPendingRecords {
+		key.Bucket = ""
+		sum, exists = meter.pending[key]
+	}
+	if !exists {
+		meter.order = append(meter.order, key)
+	}
+	sum.AddActivity(activity)
+	meter.pending[key] = sum
+}
+
+// RunReports returns when ctx ends.
+func (meter *TrafficMeter) RunReports(ctx context.Context) {
+	clock.RunPeriodically(ctx, "report the requests of customers", reportInterval, func(ctx context.Context) error {
+		_, err := meter.sendNextReport(ctx)
+		return err
+	})
+}
+
+// FlushReports reports all that is pending. It blocks while RunReports waits for the root.
+func (meter *TrafficMeter) FlushReports(ctx context.Context) error {
+	for {
+		if isSent, err := meter.sendNextReport(ctx); !isSent {
+			return err
+		}
+	}
+}
+
+func (meter *TrafficMeter) sendNextReport(ctx context.Context) (isSent bool, err error) {
+	meter.reportMutex.Lock()
+	defer meter.reportMutex.Unlock()
+	if len(meter.report.Records) == 0 {
+		meter.report.Records = meter.takeOldestRecords()
+		meter.report.ID.Sequence++
+	}
+	if len(meter.report.Records) == 0 {
+		return false, nil
+	}
+	if err := meter.sendReport(ctx, meter.report); err != nil {
+		return false, err
+	}
+	meter.report.Records = nil
+	return true, nil
+}
+
+func (meter *TrafficMeter) takeOldestRecords() (records []DailyRecord) {
+	meter.mutex.Lock()
+	defer meter.mutex.Unlock()
+	for _, key := range meter.order[:min(len(meter.order), maxReportRecords)] {
+		records = append(records, DailyRecord{Key: key, Activity: meter.pending[key]})
+		delete(meter.pending, key)
+	}
+	meter.order = meter.order[len(records):]
+	return records
+}

@@ -1,0 +1,125 @@
+// Package usage measures what customers store and request.
+//
+// Each object tablet counts the bytes of its buckets in the transactions that change them. The root's leader sums
+// those counters in memory, derives the remaining quotas, and integrates the sums over time. Gateways report their
+// requests to it. The root stores one Activity per day and bucket.
+package usage
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"restripe/internal/base/clock"
+	"restripe/internal/base/errkind"
+	"restripe/internal/cluster"
+	"restripe/internal/cluster/access"
+	"restripe/internal/metadata"
+	"restripe/internal/tablet"
+)
+
+// measurementInterval, with the poll of the gateways, bounds the delay of a quota.
+const measurementInterval = 5 * time.Second
+
+// Methods of the root tablet.
+const (
+	// GetStorage returns what the buckets hold now.
+	GetStorage tablet.Method[StorageRequest, Storage] = "usage.GetStorage"
+	// GetActivity returns the records of one day, ordered by customer and bucket.
+	GetActivity tablet.Method[ActivityRequest, []DailyRecord] = "usage.GetActivity"
+)
+
+// StorageRequest selects one customer, or all for "".
+type StorageRequest struct {
+	Customer string
+	// AcceptsCached asks for the latest periodic measurement instead of a new one.
+	AcceptsCached bool
+}
+
+// Storage is one measurement.
+type Storage struct {
+	MeasuredAt time.Time
+	// Customers has those with a valid key, a limit or a suspension, in no order. Buckets is ordered by name.
+	Customers []access.Customer
+	Buckets   []BucketStorage
+	// Gap is empty if Buckets is exact. Otherwise it names the tablets whose figures are old or missing.
+	Gap string
+}
+
+// BucketStorage is the sum of a bucket's counters.
+type BucketStorage struct {
+	_              struct{} `cbor:",toarray"`
+	Customer, Name string
+	Usage          metadata.BucketUsage
+}
+
+// ActivityRequest selects one customer, or all for "".
+type ActivityRequest struct {
+	Day      Day
+	Customer string
+}
+
+// Service is the part of this package that runs on a metadata server.
+type Service struct {
+	cluster *cluster.Client
+	// ledger is that of the latest leadership of the root, or nil.
+	ledger   atomic.Pointer[ledger]
+	recounts recountRunner
+}
+
+// NewService returns a service that finds the tablets through client.
+func NewService(client *cluster.Client) *Service {
+	return &Service{cluster: client, recounts: recountRunner{permit: make(chan struct{}, 1)}}
+}
+
+// RegisterHandlers makes host serve the methods of this package.
+func (service *Service) RegisterHandlers(host *tablet.Host) {
+	getCounters.Handle(host, service.recounts.serveCounters)
+	handleOnLedger(service, host, GetStorage, (*ledger).getStorage)
+	handleOnLedger(service, host, GetActivity, (*ledger).getActivity)
+	reportTraffic.Handle(host, serveTrafficReport)
+}
+
+// handleOnLedger waits for the ledger of the leader, which starts just after the leadership.
+func handleOnLedger[Request, Response any](
+	service *Service, host *tablet.Host, method tablet.Method[Request, Response],
+	serve func(*ledger, context.Context, Request) (Response, error),
+) {
+	method.Handle(host, func(
+		ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, request Request,
+	) (response Response, err error) {
+		if leader.GetID() != metadata.RootTablet {
+			return response, errkind.Invalid.Errorf("%s is a method of the root tablet", method)
+		}
+		for err == nil {
+			if current := service.ledger.Load(); current != nil && current.leader == leader {
+				return serve(current, ctx, request)
+			}
+			err = clock.Sleep(ctx, 10*time.Millisecond)
+		}
+		return response, err
+	})
+}
+
+// RunLeader returns when ctx, the context of the leadership, ends.
+func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
+	if leader.GetID() != metadata.RootTablet {
+		service.recounts.runLeader(ctx, leader)
+		return
+	}
+	current := newLedger(leader, remoteTablets{service.cluster})
+	service.ledger.Store(current)
+	defer service.ledger.CompareAndSwap(current, nil)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { clock.RunPeriodically(ctx, "store the byte-hours", flushInterval, current.accrual.flushShards) })
+	clock.RunPeriodically(ctx, "measure the usage", measurementInterval, func(ctx context.Context) error {
+		// A cluster that is not initialized, or is being restored, has no map.
+		if service.cluster.GetMap().Version == 0 {
+			return nil
+		}
+		_, err := current.measureStorage(ctx, false)
+		return err
+	})
+}

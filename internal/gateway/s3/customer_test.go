@@ -1,0 +1,76 @@
+package s3
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/cluster/access"
+	"restripe/internal/gateway/s3/apierror"
+)
+
+func newLimitedKeyStore(limits access.Customer) singleKeyStore {
+	keys := newSingleKeyStore(access.Grant{Bucket: access.AllBuckets, Rights: access.AllRights})
+	keys.key.Limits = limits
+	return keys
+}
+
+func TestQuotaRefusesOnlyWhatAddsBytes(t *testing.T) {
+	const content = "7 bytes"
+	copyHeaders := headers{copySourceHeader: "bucket/key"}
+	for _, test := range []struct {
+		request rawRequest
+		// requiredBytes is the least remaining quota with which the request succeeds.
+		requiredBytes int64
+	}{
+		{rawRequest{method: http.MethodPut, target: "/bucket/new", body: content}, 7},
+		{rawRequest{method: http.MethodPut, target: "/bucket/new"}, 1},
+		{rawRequest{method: http.MethodPut, target: "/bucket/new", headers: copyHeaders}, 7},
+		{rawRequest{method: http.MethodPost, target: "/bucket/new?uploads"}, 1},
+		{rawRequest{method: http.MethodPut, target: "UPLOAD&partNumber=1", body: content}, 7},
+		{rawRequest{method: http.MethodPut, target: "UPLOAD&partNumber=1", headers: copyHeaders}, 7},
+		{rawRequest{method: http.MethodDelete, target: "UPLOAD"}, 0},
+		{rawRequest{method: http.MethodGet, target: "/bucket/key"}, 0},
+		{rawRequest{method: http.MethodGet, target: "/bucket?list-type=2"}, 0},
+		{rawRequest{method: http.MethodDelete, target: "/bucket/key"}, 0},
+	} {
+		for _, remainingBytes := range []int64{0, 1, 6, 7} {
+			fixture := newKeyFixture(t, newLimitedKeyStore(access.Customer{QuotaBytes: 100, RemainingBytes: remainingBytes}))
+			fixture.storeObject("key", content)
+			request := test.request
+			request.target = strings.Replace(request.target, "UPLOAD", fixture.createUpload("upload"), 1)
+			if remainingBytes < test.requiredBytes {
+				fixture.requireError(apierror.QuotaExceeded, request)
+			} else {
+				require.Less(t, fixture.sendRequest(request).status, 300, "%v with %d bytes", request, remainingBytes)
+			}
+		}
+	}
+}
+
+func TestSuspensionRefusesEveryRoute(t *testing.T) {
+	keys := newLimitedKeyStore(access.Customer{IsSuspended: true})
+	for _, route := range append([]route{formRoute}, routes...) {
+		call := &call{keys: keys, ctx: t.Context(), caller: keys.key, bucket: testBucket}
+		require.ErrorContains(t, call.authorizeRoute(&route), "is suspended", "%s on %s", route.method, route.scope)
+	}
+	newKeyFixture(t, keys).requireError(apierror.AccessDenied, rawRequest{method: http.MethodGet, target: "/"})
+}
+
+func TestOutcomeNamesOnlyExistingBuckets(t *testing.T) {
+	outcomes := make(chan Outcome, 1)
+	options := testOptions
+	options.Observe = func(outcome Outcome) { outcomes <- outcome }
+	fixture := newOptionsFixture(t, options)
+	for target, expected := range map[string]string{
+		"/": "", "/bucket": testBucket, "/bucket/absent": testBucket, "/absent/key": "", "/absent?max-keys=x": "",
+	} {
+		fixture.sendRequest(rawRequest{method: http.MethodGet, target: target})
+		outcome := <-outcomes
+		require.Equal(t, []string{testCustomer, expected}, []string{outcome.Customer, outcome.Bucket}, target)
+	}
+	fixture.sendBytes(http.MethodGet, "GET /bucket HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	require.Empty(t, (<-outcomes).Customer)
+}
