@@ -281,7 +281,7 @@ func (current *volumeBuild) newPriorityFunc() func(unassignedShare float64) floa
 		priority = -math.MaxFloat32
 	case operation.IsRepair():
 		priority = -float64(statemachine.GetFaultTolerance(clusterMap, current.state))
-	case current.countWorkers(operation.Class) < getWorkerLimit(clusterMap, operation.Class):
+	case current.countWorkers(operation.Class) < current.getWorkerLimit(clusterMap, operation.Class):
 		return func(unassignedShare float64) float64 { return unassignedShare }
 	}
 	return func(float64) float64 { return priority }

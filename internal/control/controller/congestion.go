@@ -42,7 +42,7 @@ func (c *controller) findCongestionLocked(pool workerPool, clusterMap *cluster.M
 		}
 	}
 	for node, workerCount := range workerCounts {
-		if 2*workerCount > getWorkerLimit(clusterMap, pool.class) {
+		if 2*workerCount > c.getWorkerLimit(clusterMap, pool.class) {
 			found.nodes[node] = true
 		}
 	}

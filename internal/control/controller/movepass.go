@@ -34,11 +34,12 @@ const (
 // quorum, because the commit of a move compares each member.
 type movePass struct {
 	*mover
-	policy      packing.Policy
-	epoch       uint64
-	deadline    time.Time
-	concurrency int
-	moves       errgroup.Group
+	policy   packing.Policy
+	epoch    uint64
+	deadline time.Time
+	moves    errgroup.Group
+	// endedMoves receives a value for each move that ends. It has room for all running ones.
+	endedMoves chan struct{}
 	// hasQuarantine limits the pass to damaged rows, whose members lack redundancy. No other move is worth its space while
 	// the old copies cannot be punched.
 	hasQuarantine bool
@@ -52,8 +53,10 @@ type movePass struct {
 	remainingBytes int64
 	// lacksConversionSpace is the result of the function of that name.
 	lacksConversionSpace bool
-	// allowedBytes is what remains of getCopyAllowance. isThrottled means that a move has been omitted for lack of it.
-	allowedBytes int64
+	// runningCount is the number of moves whose end has not been received from endedMoves.
+	runningCount int
+	// oldCopyBytes includes the moves of this pass. isThrottled means that a move has been omitted because of getCopyAllowance.
+	oldCopyBytes int64
 	isThrottled  bool
 	startedCount int
 	hasSurplus   bool
@@ -71,15 +74,16 @@ type movePass struct {
 	failureCount int
 }
 
-// newMovePass allows as many moves as builds of a conversion, which gives each node about two.
 func newMovePass(m *mover, policy packing.Policy, epoch uint64, deadline time.Time) *movePass {
-	pass := &movePass{
-		mover: m, policy: policy, epoch: epoch, deadline: deadline, concurrency: getWorkerLimit(m.cluster.GetMap(), qos.ClassConversion),
+	return &movePass{
+		mover: m, policy: policy, epoch: epoch, deadline: deadline, endedMoves: make(chan struct{}, maxWorkerLimit),
 		packer: packing.NewPacker(policy.Settings), volumes: map[shard.VolumeID]*packing.Volume{},
 		takenRows: map[metadata.RowAddress]bool{}, fillerRows: map[metadata.RowAddress]bool{}, hasQuarantine: m.cluster.GetMap().Restore.HasQuarantine,
 	}
-	pass.moves.SetLimit(pass.concurrency)
-	return pass
+}
+
+func (pass *movePass) getConcurrency() int {
+	return pass.shares.getLimit(pass.cluster.GetMap(), moveWork)
 }
 
 // moveMembers returns the first error once all moves have ended. An omitted member is an error too, because it stays
@@ -131,6 +135,7 @@ func (pass *movePass) planMoves(ctx context.Context) (plan packing.Plan, queues 
 	}
 	for index := range volumes {
 		pass.volumes[volumes[index].ID] = &volumes[index]
+		pass.oldCopyBytes += volumes[index].Usage.OldCopyBytes
 	}
 	if !pass.hasQuarantine {
 		plan, pass.hasSurplus = pass.policy.PlanPass(volumes), len(pass.selectSurplus(volumes)) > 0
@@ -139,8 +144,10 @@ func (pass *movePass) planMoves(ctx context.Context) (plan packing.Plan, queues 
 	if len(plan.Sparse) > 0 && (!hasEnoughSpace(pass.cluster.GetMap(), shard.GrowthUse) || !pass.deadline.IsZero() && pass.hasDueRepairs.Load()) {
 		plan.Sparse, plan.SparseBytes = nil, 0
 	}
-	pass.remainingBytes, pass.allowedBytes = plan.UnpackedBytes+plan.SparseBytes, getCopyAllowance(pass.cluster.GetMap(), volumes)
-	pass.lacksConversionSpace = lacksConversionSpace(pass.cluster.GetMap(), volumes)
+	clusterMap := pass.cluster.GetMap()
+	pass.remainingBytes = plan.UnpackedBytes + plan.SparseBytes
+	conversionShare := pass.shares.getShare(clusterMap, workKind(qos.ClassConversion))
+	pass.lacksConversionSpace = lacksConversionSpace(clusterMap, volumes, conversionShare)
 	queues, err = tablet.View(ctx, pass.leader, pass.readQueues)
 	for _, row := range queues[metadata.SparseRow] {
 		if !pass.policy.IsOverdue(row) {
@@ -155,7 +162,8 @@ func (pass *movePass) planMoves(ctx context.Context) (plan packing.Plan, queues 
 
 // selectSurplus keeps the packed volumes open that the next pass needs for remainingBytes.
 func (pass *movePass) selectSurplus(volumes []packing.Volume) []shard.VolumeID {
-	return pass.policy.SelectSurplus(volumes, OpenVolumeTarget, pass.policy.GetOpenTarget(pass.remainingBytes, pass.concurrency))
+	getKeptCount := func(kind metadata.VolumeKind) int { return pass.openVolumes[kind].load.getKeptCount(pass.policy.Settings) }
+	return pass.policy.SelectSurplus(volumes, getKeptCount, pass.policy.GetOpenTarget(pass.remainingBytes, pass.getConcurrency()))
 }
 
 // readQueues returns the rows of each queue that may be rewritten. An operation does not delay the removal of deleted bytes.
@@ -275,7 +283,7 @@ func (pass *movePass) addPartialRows(ctx context.Context, rows []metadata.Rewrit
 func (pass *movePass) addVolumes(ctx context.Context, ids []shard.VolumeID, onlyUnpacked bool, selectMembers func([]metadata.Member) []packing.Candidate) error {
 	var queries []metadata.MemberQuery
 	for len(ids)+len(queries) > 0 && !pass.isPastDeadline() && !pass.isInterrupted(ctx) {
-		for len(ids) > 0 && len(queries) < pass.concurrency {
+		for len(ids) > 0 && len(queries) < pass.getConcurrency() {
 			queries = append(queries, metadata.MemberQuery{Volume: ids[0], Limit: memberPageSize, OnlyUnpacked: onlyUnpacked})
 			ids = ids[1:]
 		}
@@ -319,7 +327,12 @@ func (pass *movePass) addMembers(ctx context.Context, members []packing.Candidat
 // startMoves waits while the pass has as many moves running as it may.
 func (pass *movePass) startMoves(ctx context.Context, rows []packing.Row) {
 	for _, row := range rows {
-		pass.isThrottled = pass.allowedBytes <= 0
+		clusterMap := pass.cluster.GetMap()
+		pass.shares.setBacklog(clusterMap, moveWork, pass.remainingBytes/pass.policy.GetRowSize())
+		for ; pass.runningCount >= pass.getConcurrency(); pass.runningCount-- {
+			<-pass.endedMoves
+		}
+		pass.isThrottled = pass.oldCopyBytes >= getCopyAllowance(clusterMap, pass.shares.getShare(clusterMap, moveWork))
 		if pass.isInterrupted(ctx) {
 			return
 		}
@@ -328,12 +341,14 @@ func (pass *movePass) startMoves(ctx context.Context, rows []packing.Row) {
 			pass.admissionErr = err
 			return
 		}
-		pass.allowedBytes -= row.GetByteCount()
+		pass.oldCopyBytes += row.GetByteCount()
 		row.KeepsProfile = pass.lacksConversionSpace
-		openTarget := pass.policy.GetOpenTarget(pass.remainingBytes, pass.concurrency)
+		openTarget := pass.policy.GetOpenTarget(pass.remainingBytes, pass.getConcurrency())
 		pass.remainingBytes -= row.GetByteCount()
 		pass.startedCount++
+		pass.runningCount++
 		pass.moves.Go(func() error {
+			defer func() { pass.endedMoves <- struct{}{} }()
 			defer releaseHold()
 			moved, err := pass.moveRow(ctx, row, openTarget)
 			pass.recordOutcome(moved, err)
@@ -376,6 +391,6 @@ func (pass *movePass) isPastDeadline() bool {
 func (pass *movePass) isInterrupted(ctx context.Context) bool {
 	pass.outcomeMutex.Lock()
 	defer pass.outcomeMutex.Unlock()
-	return ctx.Err() != nil || pass.admissionErr != nil || pass.isThrottled || pass.failureCount > pass.concurrency ||
+	return ctx.Err() != nil || pass.admissionErr != nil || pass.isThrottled || pass.failureCount > pass.getConcurrency() ||
 		!pass.deadline.IsZero() && pass.cluster.GetMap().CollectionEpoch != pass.epoch
 }

@@ -37,7 +37,6 @@ func TestMovesOfAllTabletsShareOneBudget(t *testing.T) {
 	var tablets sync.WaitGroup
 	for range tabletCount {
 		pass := newMovePass(newMover(&controller{Service: service, leader: leader}), policy, 0, time.Time{})
-		pass.allowedBytes = 1
 		passes = append(passes, pass)
 		tablets.Go(func() {
 			pass.startMoves(ctx, make([]packing.Row, rowCount))
@@ -63,7 +62,6 @@ func TestNewLeaderResumesABackgroundPassWithoutItsInterval(t *testing.T) {
 	require.False(t, hasBacklog())
 	policy := packing.Policy{Settings: metadata.NewDefaultSettings()}
 	interrupted := newMovePass(newMover(c), policy, 0, time.Now().Add(time.Hour))
-	interrupted.allowedBytes = 1
 	interrupted.startMoves(t.Context(), make([]packing.Row, 1))
 	require.NoError(t, interrupted.moves.Wait())
 	require.True(t, hasBacklog())

@@ -85,6 +85,8 @@ type mover struct {
 	logger      *slog.Logger
 	collections *collectionQueue
 	announcer   *moveAnnouncer
+	shares      *workShares
+	openVolumes []openVolumeSet
 	// hasDueRepairs belongs to the scheduler.
 	hasDueRepairs *atomic.Bool
 	// progress belongs to the goroutine of runMoves.
@@ -117,6 +119,7 @@ func newMover(c *controller) *mover {
 	return &mover{
 		volumeOwner: c, leader: c.leader, cluster: c.cluster, budget: c.limits.budget, logger: c.logger,
 		collections: &c.collections, announcer: &c.announcer, hasDueRepairs: &c.hasDueRepairs,
+		shares: &c.shares, openVolumes: c.openVolumes[:],
 		progress:     passProgress{leader: c.leader},
 		builderLoads: map[topology.NodeID]int{}, failedNodes: map[topology.NodeID]time.Time{},
 		unreadableMembers: map[string]time.Time{}, destinations: map[shard.VolumeID]int{},
@@ -294,6 +297,9 @@ func (m *mover) runPass(ctx context.Context, policy packing.Policy, epoch uint64
 	}
 	pass := newMovePass(m, policy, epoch, deadline)
 	err = pass.moveMembers(ctx)
+	if !pass.isThrottled && !pass.isPastDeadline() {
+		m.shares.setBacklog(m.cluster.GetMap(), moveWork, 0)
+	}
 	if err == nil && deadline.IsZero() && !pass.hasQuarantine {
 		err = pass.checkSkippedVolumes()
 	}

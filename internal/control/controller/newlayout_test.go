@@ -50,7 +50,7 @@ var nodeOutages = map[string]func(*cluster.Node){
 }
 
 func newClientAllocator(clusterMap *cluster.Map, avoided ...topology.NodeID) *allocator {
-	return &allocator{tabletID: 1, clusterMap: clusterMap, reservationCount: new(0), allocationRequest: allocationRequest{
+	return &allocator{tabletID: 1, clusterMap: clusterMap, rotation: &volumeRotation{}, allocationRequest: allocationRequest{
 		ReservationRequest: ReservationRequest{BlockCount: 1, Avoided: avoided}, openTarget: 1, use: shard.ClientUse,
 	}}
 }

@@ -12,6 +12,7 @@ import (
 func TestOnlyAnOverdueScrubStartsBesideARepairWorker(t *testing.T) {
 	index := newTestIndex(2*rackCount*cohortCount, 3)
 	environment := index.environment
+	environment.Map.Settings.TabletCount = 4
 	interval := environment.Map.Settings.ScrubInterval
 	index.entries[1].state.Verified.Time = environment.Now.Add(-interval / 10)
 	environment.Now = environment.Now.Add(interval / 100 * 95)

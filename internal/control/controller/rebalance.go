@@ -60,7 +60,7 @@ func (c *controller) planRebalance(ctx context.Context, request RebalanceRequest
 	environment := c.getEnvironment(c.cluster.GetMap())
 	planner, isDryRun := statemachine.NewRebalancer(environment, request.Balance), request.MaxBeginCount == 0
 	plan.Balance = planner.ChangedLoads
-	maxBeginCount := min(request.MaxBeginCount, getWorkerLimit(environment.Map, qos.ClassRepair)-movingCount)
+	maxBeginCount := min(request.MaxBeginCount, c.getWorkerLimit(environment.Map, qos.ClassRepair)-movingCount)
 	var runners []*stepRunner
 	c.index.limiter.visitEntries(entries, func(entry *indexEntry) {
 		if !isDryRun && len(runners) >= maxBeginCount {

@@ -249,6 +249,7 @@ func (c *controller) startWorkers(ctx context.Context, index *volumeIndex, worke
 // addWorkers starts no move during a repair, and only overdue scrubs. Conversions yield to repair on the nodes instead.
 func (c *controller) addWorkers(index *volumeIndex, startWorker func(shard.VolumeID, *worker)) {
 	runnable, clusterMap := index.listRunnable(), index.environment.Map
+	c.recordBacklogs(runnable, clusterMap)
 	c.hasDueRepairs.Store(slices.ContainsFunc(runnable, (*indexEntry).isRepairDue))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -276,7 +277,7 @@ func (c *controller) addWorkers(index *volumeIndex, startWorker func(shard.Volum
 		id, class := entry.state.ID, step.Class
 		canScrubWait := class == qos.ClassScrub && !statemachine.IsScrubOverdue(&entry.state.Volume, index.environment)
 		yieldsToRepair := canScrubWait && workerCounts[workerPool{class: qos.ClassRepair}] > 0 || c.mustYield(step)
-		workerLimit := congestions[pool].extendLimit(getWorkerLimit(clusterMap, class), &entry.state.Volume)
+		workerLimit := congestions[pool].extendLimit(c.getWorkerLimit(clusterMap, class), &entry.state.Volume)
 		if workerCounts[pool] >= workerLimit || yieldsToRepair || c.workers[id] != nil || !c.backoffs[id].isDue(clusterMap, class) {
 			continue
 		}
@@ -284,7 +285,7 @@ func (c *controller) addWorkers(index *volumeIndex, startWorker func(shard.Volum
 		started.isSalvaging = pool == workerPool{class: qos.ClassRepair} && (entry.layout.faultTolerance < 0 || step.Action == statemachine.Decode)
 		if started.isSalvaging {
 			// Half of the workers remain for the volumes that a repair is certain to save.
-			if salvagingCount++; salvagingCount > getWorkerLimit(clusterMap, class)/2 {
+			if salvagingCount++; salvagingCount > c.getWorkerLimit(clusterMap, class)/2 {
 				continue
 			}
 		}

@@ -23,8 +23,10 @@ const (
 	minReservationsPerVolume = 64
 	// maxSharingDelay keeps a call that waits for an election from delaying the refusal of others.
 	maxSharingDelay = 200 * time.Millisecond
-	// maxReservations bounds the unused ranges that a gateway keeps per tablet and volume kind.
-	maxReservations = 4 * controller.OpenVolumeTarget
+	// maxReservations bounds the unused ranges that a gateway keeps per tablet and volume kind. It asks for further ones
+	// until it has one in each of the tablet's open volumes, or maxSpreadCount.
+	maxReservations = 2 * maxSpreadCount
+	maxSpreadCount  = 16
 )
 
 // reservationPool holds the reserved blocks that this gateway has not used yet.
@@ -32,6 +34,8 @@ type reservationPool struct {
 	cluster *cluster.Client
 	mutex   sync.Mutex
 	unused  map[reservationKey][]*heldReservation
+	// usedBlockCounts holds the blocks that rows have taken since the last call for a reservation.
+	usedBlockCounts map[reservationKey]int64
 	// lastCalls holds a channel that is closed when the latest running call for a reservation ends.
 	lastCalls map[reservationKey]chan struct{}
 }
@@ -47,7 +51,10 @@ type heldReservation struct {
 }
 
 func newReservationPool(client *cluster.Client) *reservationPool {
-	return &reservationPool{cluster: client, unused: map[reservationKey][]*heldReservation{}, lastCalls: map[reservationKey]chan struct{}{}}
+	return &reservationPool{
+		cluster: client, unused: map[reservationKey][]*heldReservation{},
+		usedBlockCounts: map[reservationKey]int64{}, lastCalls: map[reservationKey]chan struct{}{},
+	}
 }
 
 // takeBlocks returns blockCount blocks that nobody has written or will write, in a volume that has no shard
@@ -69,6 +76,7 @@ func (pool *reservationPool) takeBlocks(ctx context.Context, key reservationKey,
 	defer pool.startCall(key)()
 	reservedCount := getReservationBlocks(pool.cluster.GetMap().Settings, key.volumeKind, blockCount)
 	request := controller.ReservationRequest{BlockCount: reservedCount, Avoided: avoided, Kind: key.volumeKind}
+	request.UsedBlockCount = pool.takeUsedBlockCount(key) + blockCount
 	reservation, err := controller.ReserveBlocks.Call(ctx, pool.cluster.Router, key.tabletID, request)
 	if err != nil {
 		return nil, shard.Range{}, err
@@ -90,6 +98,13 @@ func getReservationBlocks(settings metadata.Settings, kind metadata.VolumeKind, 
 		return max(reservationRows*rowBlocks, min(reservationRows*settings.GetRowSize()/shard.BlockSize, maxBlocks))
 	}
 	return max(1, min(reservationRows*settings.ChunkSize/shard.BlockSize, maxBlocks)/rowBlocks) * rowBlocks
+}
+
+func (pool *reservationPool) takeUsedBlockCount(key reservationKey) int64 {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	defer delete(pool.usedBlockCounts, key)
+	return pool.usedBlockCounts[key]
 }
 
 func (pool *reservationPool) getRunningCall(key reservationKey) <-chan struct{} {
@@ -128,9 +143,14 @@ func (pool *reservationPool) takeUnusedBlocks(key reservationKey, blockCount int
 			return slices.Contains(avoided, entry.Node)
 		})
 	})
-	if len(fitting) == 0 || isSpreading && rand.IntN(controller.OpenVolumeTarget) >= len(fitting) {
+	if len(fitting) == 0 {
 		return nil, shard.Range{}
 	}
+	spreadCount := min(fitting[len(fitting)-1].OpenTarget, maxSpreadCount)
+	if isSpreading && spreadCount > 0 && rand.IntN(spreadCount) >= len(fitting) {
+		return nil, shard.Range{}
+	}
+	pool.usedBlockCounts[key] += blockCount
 	reservation := fitting[rand.IntN(len(fitting))]
 	return &reservation.Volume, consumeBlocks(&reservation.Reservation, blockCount)
 }

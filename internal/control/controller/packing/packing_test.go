@@ -110,7 +110,11 @@ func TestSurplusIsTheEmptiestOpenVolumesOfEachKind(t *testing.T) {
 	volumes[4].Kind, volumes[5].Kind = metadata.StagingVolume, metadata.PackedVolume
 	volumes[5].Allocation.ExhaustedAt, volumes[6].Allocation.ExhaustedAt = now, now
 	volumes[7].CreatedAt = now
-	require.Equal(t, []shard.VolumeID{1, 3, 5}, policy.SelectSurplus(volumes, 2, 1))
+	require.Equal(t, []shard.VolumeID{1, 3, 5}, policy.SelectSurplus(volumes, newKeptCount(2), 1))
+}
+
+func newKeptCount(count int) func(metadata.VolumeKind) int {
+	return func(metadata.VolumeKind) int { return count }
 }
 
 // Each pass reaches its deadline long before it has filled the volumes over which it spreads its moves.
@@ -142,7 +146,7 @@ func TestCompactionOfLargeBacklogCopiesMostBytesOnce(t *testing.T) {
 				plan.Sparse = plan.Sparse[1:]
 			}
 		}
-		for _, id := range policy.SelectSurplus(volumes, openTarget, policy.GetOpenTarget(plan.SparseBytes, concurrency)) {
+		for _, id := range policy.SelectSurplus(volumes, newKeptCount(openTarget), policy.GetOpenTarget(plan.SparseBytes, concurrency)) {
 			volumes[id].IsClosed = true
 		}
 	}
@@ -233,6 +237,6 @@ func BenchmarkIdlePass(b *testing.B) {
 	volumes := newVolumes(slices.Repeat([]int64{60 * gibibyte}, 1000)...)
 	for b.Loop() {
 		policy.PlanPass(volumes)
-		policy.SelectSurplus(volumes, 4, 1)
+		policy.SelectSurplus(volumes, newKeptCount(4), 1)
 	}
 }

@@ -106,11 +106,13 @@ func (policy Policy) PlanPass(volumes []Volume) (plan Plan) {
 }
 
 // SelectSurplus returns the open volumes to seal while no move is running: packed volumes without blocks to reserve,
-// and the emptiest due volumes beyond openTarget of a kind. Gateways leave those when they have avoided nodes.
+// and the emptiest due volumes beyond getKeptCount of a kind. Gateways leave those after a peak, or when they have avoided nodes.
 //
 // backlogTarget is the GetOpenTarget of the moves that remain. So many packed volumes stay open too, because they would
 // otherwise be sealed while they are sparse, and be compacted again ahead of that backlog.
-func (policy Policy) SelectSurplus(volumes []Volume, openTarget, backlogTarget int) (surplus []shard.VolumeID) {
+func (policy Policy) SelectSurplus(
+	volumes []Volume, getKeptCount func(metadata.VolumeKind) int, backlogTarget int,
+) (surplus []shard.VolumeID) {
 	writable := map[metadata.VolumeKind][]*Volume{}
 	for index := range volumes {
 		volume := &volumes[index]
@@ -123,9 +125,9 @@ func (policy Policy) SelectSurplus(volumes []Volume, openTarget, backlogTarget i
 		}
 	}
 	for kind, group := range writable {
-		keptCount := openTarget
+		keptCount := getKeptCount(kind)
 		if kind == metadata.PackedVolume {
-			keptCount = max(openTarget, backlogTarget)
+			keptCount = max(keptCount, backlogTarget)
 		}
 		slices.SortFunc(group, func(a, b *Volume) int {
 			return cmp.Or(cmp.Compare(b.Usage.LogicalBytes, a.Usage.LogicalBytes), cmp.Compare(b.ID, a.ID))
