@@ -15,7 +15,10 @@ import (
 	"restripe/internal/devtools/workload"
 )
 
-const maxBenchConcurrency = 65536
+const (
+	maxBenchConcurrency = 65536
+	maxBenchBucketCount = 1_000_000
+)
 
 // benchFlags are the flags of all bench commands.
 type benchFlags struct {
@@ -32,6 +35,7 @@ func addBenchFlags(flags *pflag.FlagSet, defaultConcurrency int, concurrencyUsag
 	flags.StringSliceVar(&options.target.Endpoints, "endpoints", nil, "comma-separated `URLs`; the keys are $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY, and a private CA is $AWS_CA_BUNDLE")
 	flags.StringVar(&options.clusterPath, "cluster", "", "`DIR/cluster.json` of a local cluster, which has the keys and the default endpoints")
 	flags.StringVar(&options.target.Bucket, "bucket", "bench", "`name` of the bucket")
+	flags.IntVar(&options.target.BucketCount, "buckets", 1, "number of buckets; bucket n is named BUCKET-n, and has 1/n of the keys of the first")
 	flags.DurationVar(&options.target.RequestTimeout, "request-timeout", 30*time.Second, "time limit of a request, and of each further 16 MiB of its response")
 	flags.BoolVar(&options.shouldSignPayload, "sign-payload", false, "sign the content of every upload with SHA-256")
 	flags.IntVar(&options.batch.Concurrency, "concurrency", defaultConcurrency, concurrencyUsage)
@@ -57,6 +61,8 @@ func (options *benchFlags) newClient(defaultSigning workload.PayloadSigning) (*w
 	switch {
 	case options.batch.Concurrency < 1 || options.batch.Concurrency > maxBenchConcurrency:
 		return nil, fmt.Errorf("--concurrency %d must be from 1 to %d", options.batch.Concurrency, maxBenchConcurrency)
+	case options.target.BucketCount < 1 || options.target.BucketCount > maxBenchBucketCount:
+		return nil, fmt.Errorf("--buckets %d must be from 1 to %d", options.target.BucketCount, maxBenchBucketCount)
 	case options.target.RequestTimeout <= 0:
 		return nil, fmt.Errorf("--request-timeout %s must be positive", options.target.RequestTimeout)
 	case options.batch.RetryTimeout < 0:

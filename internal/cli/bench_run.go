@@ -18,6 +18,7 @@ import (
 
 const (
 	maxBenchRate               = 1e6
+	maxListKeyCount            = 1000
 	maxZipfExponent            = 10
 	defaultOpenLoopConcurrency = 1024
 )
@@ -66,12 +67,13 @@ func newBenchRunCommand() *cobra.Command {
 func addBenchmarkFlags(flags *pflag.FlagSet) *workload.BenchmarkOptions {
 	benchmark := &workload.BenchmarkOptions{RangeThreshold: 64 << 20, RangeSize: 1 << 20}
 	benchmark.Operations, _ = workload.ParseOperationMix("get") // The text is valid.
-	flags.Var(parsedValue[workload.OperationMix]{&benchmark.Operations, workload.ParseOperationMix, "operations"}, "mix", "operations and their weights, such as get:90,put:8,delete:2")
+	flags.Var(parsedValue[workload.OperationMix]{&benchmark.Operations, workload.ParseOperationMix, "operations"}, "mix", "operations and their weights, such as get:80,list:10,put:8,delete:2")
 	flags.DurationVar(&benchmark.Duration, "duration", 30*time.Second, "duration of the measurement; SIGINT or SIGTERM ends it early")
 	flags.Int64Var(&benchmark.MaxRequestCount, "requests", 0, "number of requests that ends the measurement early; 0 is no limit")
 	flags.Float64Var(&benchmark.Rate, "rate", 0, "mean arrivals per second of an open loop; 0 is a closed loop")
-	flags.Float64Var(&benchmark.ZipfExponent, "zipf", 0.99, "Zipf `exponent` of the keys of gets; 0 is uniform")
+	flags.Float64Var(&benchmark.ZipfExponent, "zipf", 0.99, "Zipf `exponent` of the keys of gets and listings; 0 is uniform")
 	flags.Var(parsedValue[workload.SizeMix]{&benchmark.PutSizes, workload.ParseSizeMix, "sizes"}, "put-size", "sizes of puts (default --size)")
+	flags.IntVar(&benchmark.ListKeyCount, "list-keys", 10, "number of keys that a listing asks for")
 	flags.Var((*config.Size)(&benchmark.RangeThreshold), "range-above", "object size above which a get reads a random range")
 	flags.Var((*config.Size)(&benchmark.RangeSize), "range-size", "length of that range")
 	flags.BoolVar(&benchmark.ShouldReadBack, "read-back", true, "verify all puts and deletes after the measurement")
@@ -90,14 +92,17 @@ func completeBenchmarkOptions(benchmark *workload.BenchmarkOptions, options *ben
 		return fmt.Errorf("--rate %g must be from 0 to %.0f", benchmark.Rate, maxBenchRate)
 	case !isWithin(benchmark.ZipfExponent, maxZipfExponent):
 		return fmt.Errorf("--zipf %g must be from 0 to %d", benchmark.ZipfExponent, maxZipfExponent)
+	case benchmark.ListKeyCount < 1 || benchmark.ListKeyCount > maxListKeyCount:
+		return fmt.Errorf("--list-keys %d must be from 1 to %d", benchmark.ListKeyCount, maxListKeyCount)
 	case benchmark.RangeSize == 0:
 		return errors.New("--range-size must be positive")
 	}
 	benchmark.Concurrency, benchmark.RetryTimeout, benchmark.Sizes = options.batch.Concurrency, options.batch.RetryTimeout, options.dataSet.Sizes
+	benchmark.KeyPrefix = options.dataSet.KeyPrefix
 	if benchmark.PutSizes == nil {
 		benchmark.PutSizes = benchmark.Sizes
 	}
-	benchmark.Objects, _, err = options.listObjects(benchmark.Operations.HasGets())
+	benchmark.Objects, _, err = options.listObjects(benchmark.Operations.HasReads())
 	return err
 }
 

@@ -19,11 +19,13 @@ import (
 
 const (
 	// rangeClass is the size class of the gets that read a range of a large object.
-	rangeClass          = "range"
+	rangeClass = "range"
+	// pageClass is the size class of listings.
+	pageClass           = "page"
 	readBackConcurrency = 32
 )
 
-// BenchmarkOptions describes a benchmark. Gets read Objects, puts create new keys, and deletes remove the objects
+// BenchmarkOptions describes a benchmark. Gets and listings read Objects, puts create new keys, and deletes remove the objects
 // of earlier puts, so the benchmark does not change Objects and knows the one right answer to every request.
 type BenchmarkOptions struct {
 	Duration time.Duration
@@ -34,8 +36,11 @@ type BenchmarkOptions struct {
 	// Concurrency is the number of requests in flight in a closed loop, and their limit in an open loop.
 	Concurrency int
 	Operations  OperationMix
-	// Objects exist, and have sizes from Sizes.
-	Objects         []Object
+	// Objects exist, have sizes from Sizes, and are in the order of their keys. No other key with KeyPrefix is among them.
+	Objects   []Object
+	KeyPrefix string
+	// ListKeyCount is the max-keys of a listing, which starts at an object that is selected like that of a get.
+	ListKeyCount    int
 	Sizes, PutSizes SizeMix
 	// ZipfExponent skews the gets: the object of rank r has weight r^-ZipfExponent.
 	ZipfExponent float64
@@ -70,6 +75,7 @@ type benchmarkRun struct {
 	// rankedObjects is a fixed permutation of Objects, so that the busiest ones are not stored next to each other.
 	rankedObjects []Object
 	ranks         zipfDistribution
+	listings      *listingIndex
 	classes       SizeMix
 	classNames    []string
 	startTime     time.Time
@@ -89,7 +95,7 @@ type writtenObjects struct {
 // It returns a report also with an error, unless the run did not start. A refusal is a miss, not an error.
 func (client *Client) RunBenchmark(ctx context.Context, stop <-chan struct{}, options BenchmarkOptions) (*BenchmarkReport, error) {
 	run := client.newBenchmarkRun(options)
-	if options.Operations.HasGets() {
+	if options.Operations.HasReads() {
 		if err := run.checkDataSet(ctx); err != nil {
 			return nil, err
 		}
@@ -115,10 +121,13 @@ func (client *Client) newBenchmarkRun(options BenchmarkOptions) *benchmarkRun {
 	rand.New(rand.NewPCG(0, 0)).Shuffle(len(run.rankedObjects), func(left, right int) {
 		run.rankedObjects[left], run.rankedObjects[right] = run.rankedObjects[right], run.rankedObjects[left]
 	})
+	if options.Operations.hasKind(listOperation) {
+		run.listings = newListingIndex(client.gateways[0].buckets, options.KeyPrefix, options.Objects)
+	}
 	for _, class := range run.classes {
 		run.classNames = append(run.classNames, class.String())
 	}
-	run.classNames = append(run.classNames, rangeClass, AllClasses)
+	run.classNames = append(run.classNames, rangeClass, pageClass, AllClasses)
 	return run
 }
 
@@ -198,6 +207,10 @@ type plannedRequest struct {
 func (run *benchmarkRun) planRequest(random *rand.Rand, scheduledTime time.Time) plannedRequest {
 	options, gateways := &run.options, run.client.gateways
 	request := plannedRequest{gateway: gateways[random.IntN(len(gateways))], scheduledTime: scheduledTime, kind: options.Operations.selectKind(random)}
+	if request.kind == listOperation {
+		request.object = run.rankedObjects[run.ranks.selectRank(random)]
+		return request
+	}
 	if request.kind == getOperation {
 		request.object = run.rankedObjects[run.ranks.selectRank(random)]
 		if size := request.object.Size; size > max(options.RangeThreshold, options.RangeSize) {
@@ -223,6 +236,8 @@ func (run *benchmarkRun) sendRequest(ctx context.Context, request plannedRequest
 	switch request.kind {
 	case getOperation:
 		result, err = request.gateway.verifyObject(ctx, request.object, request.byteRange)
+	case listOperation:
+		err = run.client.verifyListing(ctx, request.gateway, run.listings.newQuery(request.object, run.options.ListKeyCount))
 	case putOperation:
 		err = request.gateway.putObject(ctx, request.object)
 	default:
@@ -235,13 +250,16 @@ func (run *benchmarkRun) sendRequest(ctx context.Context, request plannedRequest
 func (run *benchmarkRun) recordOutcome(request plannedRequest, sendTime, responseTime time.Time, err error) {
 	outcome := sample{kind: request.kind, latency: responseTime.Sub(request.scheduledTime), isMiss: err != nil}
 	outcome.sizeClass, outcome.byteCount = run.classNames[run.classes.findClass(request.object.Size)], request.object.Size
-	if request.byteRange != (Range{}) {
+	switch {
+	case request.byteRange != (Range{}):
 		outcome.sizeClass, outcome.byteCount = rangeClass, request.byteRange.Length
-	} else if request.kind == deleteOperation {
+	case request.kind == listOperation:
+		outcome.sizeClass, outcome.byteCount = pageClass, 0
+	case request.kind == deleteOperation:
 		outcome.byteCount = 0
 	}
 	run.statistics.addSample(outcome, sendTime.Sub(request.scheduledTime))
-	if request.kind != getOperation {
+	if request.kind == putOperation || request.kind == deleteOperation {
 		run.written.addObject(request.object, request.kind, err)
 	}
 	if err != nil {

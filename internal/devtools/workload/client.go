@@ -55,6 +55,8 @@ type Target struct {
 	Endpoints            []string
 	AccessKey, SecretKey string
 	Bucket               string
+	// BucketCount, if it is above 1, spreads the keys unequally over Bucket, Bucket-2, Bucket-3 and so on.
+	BucketCount int
 	// CAFile, if set, holds the only authorities that HTTPS endpoints may use.
 	CAFile string
 	// Region is us-east-1 by default.
@@ -74,10 +76,12 @@ type Client struct {
 
 type gateway struct {
 	endpoint string
-	bucket   string
-	core     *minio.Core
-	timeout  time.Duration
-	signing  PayloadSigning
+	// bucket is the first of buckets.
+	bucket  string
+	buckets *bucketSet
+	core    *minio.Core
+	timeout time.Duration
+	signing PayloadSigning
 }
 
 // NewClient returns a client of target. It does not connect.
@@ -96,6 +100,7 @@ func NewClient(target Target) (*Client, error) {
 		DialContext:         newDialFunction(cmp.Or[rpc.Dialer](target.Dialer, &net.Dialer{Timeout: timeout / 2})),
 		MaxIdleConnsPerHost: maxIdleConnectionCount, IdleConnTimeout: 10 * time.Second, DisableCompression: true,
 	}}
+	buckets := newBucketSet(target.Bucket, target.BucketCount)
 	for _, endpoint := range target.Endpoints {
 		location, err := url.Parse(endpoint)
 		if err != nil || (location.Scheme != "http" && location.Scheme != "https") || strings.Trim(location.Path, "/") != "" {
@@ -112,7 +117,10 @@ func NewClient(target Target) (*Client, error) {
 		if err != nil {
 			return nil, fmt.Errorf("endpoint %q: %w", endpoint, err)
 		}
-		client.gateways = append(client.gateways, gateway{endpoint: endpoint, bucket: target.Bucket, core: core, timeout: timeout, signing: target.PayloadSigning})
+		client.gateways = append(client.gateways, gateway{
+			endpoint: endpoint, bucket: target.Bucket, buckets: buckets, core: core, timeout: timeout,
+			signing: target.PayloadSigning,
+		})
 	}
 	return client, nil
 }
@@ -129,32 +137,6 @@ func (client *Client) CreateBucket(ctx context.Context) error {
 		return fmt.Errorf("create bucket %q through %s: %w", gateway.bucket, gateway.endpoint, err)
 	}
 	return nil
-}
-
-// EnsureBucket creates the target's bucket unless it exists. It tries each endpoint once.
-func (client *Client) EnsureBucket(ctx context.Context) error {
-	var failures []error
-	for _, gateway := range client.gateways {
-		err := gateway.ensureBucket(ctx)
-		if err == nil {
-			return nil
-		}
-		failures = append(failures, fmt.Errorf("create bucket %q through %s: %w", gateway.bucket, gateway.endpoint, err))
-	}
-	return errors.Join(failures...)
-}
-
-func (gateway gateway) ensureBucket(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, gateway.timeout)
-	defer cancel()
-	if exists, _ := gateway.core.BucketExists(ctx, gateway.bucket); exists { // The error of MakeBucket has more detail.
-		return nil
-	}
-	err := gateway.core.MakeBucket(ctx, gateway.bucket, minio.MakeBucketOptions{})
-	if minio.ToErrorResponse(err).Code == minio.BucketAlreadyOwnedByYou {
-		return nil
-	}
-	return err
 }
 
 // startTimeout returns a context that ends after the request timeout, and a function that restarts that timeout.
@@ -184,13 +166,15 @@ func (gateway gateway) putObject(ctx context.Context, object Object) (err error)
 	if object.Size > multipartThreshold {
 		return gateway.putMultipartObject(ctx, object, options, restartTimeout)
 	}
-	_, err = gateway.core.PutObject(ctx, gateway.bucket, object.Key, object.NewReader(Range{0, object.Size}), object.Size, "", "", options)
+	bucket := gateway.buckets.selectBucket(object.Key)
+	_, err = gateway.core.PutObject(ctx, bucket, object.Key, object.NewReader(Range{0, object.Size}), object.Size, "", "", options)
 	return err
 }
 
 // putMultipartObject does not abort a failed upload, so that a fault run also covers abandoned uploads.
 func (gateway gateway) putMultipartObject(ctx context.Context, object Object, options minio.PutObjectOptions, restartTimeout func()) error {
-	uploadID, err := gateway.core.NewMultipartUpload(ctx, gateway.bucket, object.Key, options)
+	bucket := gateway.buckets.selectBucket(object.Key)
+	uploadID, err := gateway.core.NewMultipartUpload(ctx, bucket, object.Key, options)
 	if err != nil {
 		return err
 	}
@@ -204,7 +188,7 @@ func (gateway gateway) putMultipartObject(ctx context.Context, object Object, op
 			defer cancel()
 			offset := int64(index) * partLength
 			partRange := Range{offset, min(partLength, object.Size-offset)}
-			part, err := gateway.core.PutObjectPart(partContext, gateway.bucket, object.Key, uploadID, index+1,
+			part, err := gateway.core.PutObjectPart(partContext, bucket, object.Key, uploadID, index+1,
 				object.NewReader(partRange), partRange.Length, minio.PutObjectPartOptions{DisableContentSha256: options.DisableContentSha256})
 			parts[index] = minio.CompletePart{PartNumber: index + 1, ETag: part.ETag}
 			restartTimeout()
@@ -214,14 +198,14 @@ func (gateway gateway) putMultipartObject(ctx context.Context, object Object, op
 	if err := uploads.Wait(); err != nil {
 		return err
 	}
-	_, err = gateway.core.CompleteMultipartUpload(ctx, gateway.bucket, object.Key, uploadID, parts, minio.PutObjectOptions{})
+	_, err = gateway.core.CompleteMultipartUpload(ctx, bucket, object.Key, uploadID, parts, minio.PutObjectOptions{})
 	return err
 }
 
 func (gateway gateway) deleteObject(ctx context.Context, key string) error {
 	ctx, cancel := context.WithTimeout(ctx, gateway.timeout)
 	defer cancel()
-	return gateway.core.RemoveObject(ctx, gateway.bucket, key, minio.RemoveObjectOptions{})
+	return gateway.core.RemoveObject(ctx, gateway.buckets.selectBucket(key), key, minio.RemoveObjectOptions{})
 }
 
 // readResult is a verified response to a GET.
@@ -243,7 +227,7 @@ func (gateway gateway) getObject(ctx context.Context, key string, byteRange Rang
 	if byteRange != (Range{}) {
 		options.Set("Range", fmt.Sprintf("bytes=%d-%d", byteRange.Offset, byteRange.Offset+byteRange.Length-1))
 	}
-	body, _, header, err := gateway.core.GetObject(ctx, gateway.bucket, key, options)
+	body, _, header, err := gateway.core.GetObject(ctx, gateway.buckets.selectBucket(key), key, options)
 	result := readResult{responseTime: time.Now()}
 	if err != nil {
 		code := minio.ToErrorResponse(err).Code

@@ -22,6 +22,7 @@ const (
 	putOperation    operationKind = "put"
 	deleteOperation operationKind = "delete"
 	getOperation    operationKind = "get"
+	listOperation   operationKind = "list"
 	// invalidRangeOperation is a ranged GET that was answered with InvalidRange.
 	invalidRangeOperation operationKind = "invalid range"
 )

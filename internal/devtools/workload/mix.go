@@ -15,7 +15,7 @@ type operationWeight struct {
 	weight uint32
 }
 
-// OperationMix is a distribution of gets, puts and deletes.
+// OperationMix is a distribution of gets, listings, puts and deletes.
 type OperationMix []operationWeight
 
 // ParseOperationMix accepts a comma-separated list of OPERATION[:WEIGHT], such as "get:90,put:8,delete:2".
@@ -28,7 +28,7 @@ func ParseOperationMix(text string) (OperationMix, error) {
 		}
 		kind := operationKind(strings.ToLower(name))
 		if !slices.Contains(mixedKinds, kind) || mix.hasKind(kind) {
-			return nil, errkind.Invalid.Errorf("operation %q: expected get, put or delete, each at most once", entry)
+			return nil, errkind.Invalid.Errorf("operation %q: expected get, list, put or delete, each at most once", entry)
 		}
 		mix = append(mix, operationWeight{kind, weight})
 	}
@@ -38,7 +38,7 @@ func ParseOperationMix(text string) (OperationMix, error) {
 	return mix, nil
 }
 
-var mixedKinds = []operationKind{getOperation, putOperation, deleteOperation}
+var mixedKinds = []operationKind{getOperation, listOperation, putOperation, deleteOperation}
 
 // String returns a text that ParseOperationMix accepts.
 func (mix OperationMix) String() string {
@@ -49,8 +49,10 @@ func (mix OperationMix) String() string {
 	return strings.Join(texts, ",")
 }
 
-// HasGets reports whether the mix needs a data set.
-func (mix OperationMix) HasGets() bool { return mix.hasKind(getOperation) }
+// HasReads reports whether the mix needs a data set.
+func (mix OperationMix) HasReads() bool {
+	return mix.hasKind(getOperation) || mix.hasKind(listOperation)
+}
 
 func (mix OperationMix) hasKind(kind operationKind) bool {
 	return slices.ContainsFunc(mix, func(entry operationWeight) bool { return entry.kind == kind })
@@ -74,6 +76,11 @@ func newZipfDistribution(rankCount int, exponent float64) zipfDistribution {
 }
 
 func (distribution zipfDistribution) selectRank(random *rand.Rand) int {
-	rank, _ := slices.BinarySearch(distribution, random.Float64()*distribution[len(distribution)-1])
+	return distribution.findRank(random.Float64())
+}
+
+// findRank returns the rank at fraction, from 0 to 1, of the total weight.
+func (distribution zipfDistribution) findRank(fraction float64) int {
+	rank, _ := slices.BinarySearch(distribution, fraction*distribution[len(distribution)-1])
 	return rank
 }

@@ -30,7 +30,7 @@ var (
 
 func (gateway gateway) enableVersionedBucket(ctx context.Context) error {
 	gateway.bucket += versionedBucketSuffix
-	if err := gateway.ensureBucket(ctx); err != nil {
+	if err := gateway.ensureBucket(ctx, gateway.bucket); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, gateway.timeout)
@@ -73,12 +73,7 @@ func (client *Client) sendVersionRequest(ctx context.Context, gateway gateway, k
 	if err != nil {
 		return err
 	}
-	response, err := client.transport.RoundTrip(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
+	response, body, err := client.readResponse(request)
 	if err != nil {
 		return err
 	}
@@ -92,6 +87,17 @@ func (client *Client) sendVersionRequest(ctx context.Context, gateway gateway, k
 		operation.status = response.StatusCode
 	}
 	return err
+}
+
+// readResponse sends request, and returns the response with its whole body.
+func (client *Client) readResponse(request *http.Request) (*http.Response, []byte, error) {
+	response, err := client.transport.RoundTrip(request)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	return response, body, err
 }
 
 func parseReturnedVersions(kind operationKind, response *http.Response, body []byte) ([]storedVersion, error) {
