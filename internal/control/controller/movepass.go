@@ -162,7 +162,9 @@ func (pass *movePass) planMoves(ctx context.Context) (plan packing.Plan, queues 
 
 // selectSurplus keeps the packed volumes open that the next pass needs for remainingBytes.
 func (pass *movePass) selectSurplus(volumes []packing.Volume) []shard.VolumeID {
-	getKeptCount := func(kind metadata.VolumeKind) int { return pass.openVolumes[kind].load.getKeptCount(pass.policy.Settings) }
+	getKeptCount := func(kind metadata.VolumeKind) int {
+		return pass.openVolumes[kind].load.getKeptCount(pass.policy.Settings)
+	}
 	return pass.policy.SelectSurplus(volumes, getKeptCount, pass.policy.GetOpenTarget(pass.remainingBytes, pass.getConcurrency()))
 }
 

@@ -107,7 +107,7 @@ func (client *Client) verifyListing(ctx context.Context, gateway gateway, query 
 	if err != nil {
 		return err
 	}
-	response, body, err := client.readResponse(request)
+	response, body, err := client.readResponse(request) //nolint:bodyclose // readResponse closes it.
 	if err != nil {
 		return err
 	}

@@ -73,7 +73,7 @@ func (client *Client) sendVersionRequest(ctx context.Context, gateway gateway, k
 	if err != nil {
 		return err
 	}
-	response, body, err := client.readResponse(request)
+	response, body, err := client.readResponse(request) //nolint:bodyclose // readResponse closes it.
 	if err != nil {
 		return err
 	}
