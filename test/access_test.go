@@ -242,11 +242,21 @@ func checkSecretsArePrivate(t *testing.T, cluster *testCluster, secretKeys ...st
 func checkAccessLog(t *testing.T, cluster *testCluster, key customerKey) {
 	err := getText(t.Context(), key.gateways[0], "missing", "key")
 	expected := fmt.Sprintf(`"request_id":%q,`, minio.ToErrorResponse(err).RequestID)
+	var line string
 	waitUntil(t, "the access log has the request", func() bool {
 		content, err := os.ReadFile(filepath.Join(cluster.directory, "logs", "n00.access.jsonl"))
 		require.NoError(t, err)
-		return strings.Contains(string(content), expected)
+		_, rest, _ := strings.Cut(string(content), expected)
+		var isComplete bool
+		line, _, isComplete = strings.Cut(rest, "\n")
+		return isComplete
 	})
+	// The gateway asks the root for a bucket that it does not know.
+	fields := decodeJSON[map[string]any](t, "{"+line)
+	require.Positive(t, fields["metadata_us"])
+	require.LessOrEqual(t, fields["metadata_us"], fields["duration_us"])
+	require.Zero(t, fields["storage_us"])
+	require.Contains(t, fields["slowest_node"], "127.0.0.1:")
 }
 
 // loadTLSConfig trusts only the authority in caPath, or none if that is empty.

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"restripe/internal/base/qos"
+	"restripe/internal/base/timing"
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc/health"
 )
@@ -42,6 +43,8 @@ var (
 type Client struct {
 	// Health is fed by every call of this client.
 	Health *health.Table
+	// CallDurations has one histogram per traffic class.
+	CallDurations timing.Histograms
 
 	dialer     Dialer
 	tlsConfig  *tls.Config
@@ -64,6 +67,7 @@ func NewClientWithDialer(dialer Dialer, credentials *Credentials, meter *Meter) 
 		dialer: dialer, tlsConfig: credentials.newTLSConfig(), sessions: tls.NewLRUClientSessionCache(maxSessionCount), meter: meter,
 		idle: connectionPool{byKey: map[poolKey][]*list.Element{}, queues: map[poolKey]*dialQueue{}, idleLimit: maxIdleCount},
 	}
+	client.CallDurations = timing.NewHistograms("restripe_node_call_seconds", "Duration of calls to other nodes.", "class")
 	client.idle.dial = client.dialPeer
 	client.Health = health.NewTable(client.pingPeer)
 	return client

@@ -9,6 +9,8 @@ import (
 
 	"restripe/internal/base/codec"
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+	"restripe/internal/base/timing"
 	"restripe/internal/base/topology"
 )
 
@@ -77,8 +79,13 @@ func (client *Client) runTrackedCall(ctx context.Context, peer topology.Peer, me
 	if err := client.paceHandshake(ctx, peer, method); err != nil {
 		return err
 	}
-	call := client.Health.StartCall(ctx, peer)
+	trace, class := timing.GetTrace(ctx), qos.GetClass(ctx)
+	if class == qos.ClassClient {
+		defer trace.StartWait(timing.StoragePhase).Finish()
+	}
+	call, timedCall := client.Health.StartCall(ctx, peer), trace.StartCall(peer.Address, method)
 	err := exchange(withFrameCount(ctx, &call.FrameCount))
+	client.CallDurations.AddDuration(class.String(), timedCall.Finish())
 	call.Finish(classifyOutcome(ctx, err))
 	return err
 }

@@ -12,6 +12,7 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
+	"restripe/internal/base/timing"
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 )
@@ -91,6 +92,7 @@ func (r *route) sendRequest(ctx context.Context, p path, request callRequest) (c
 
 // callLeader keeps the RequestID once an attempt may have been applied.
 func (r *route) callLeader(ctx context.Context, method string, body []byte) ([]byte, error) {
+	defer timing.GetTrace(ctx).StartWait(timing.MetadataPhase).Finish()
 	request := callRequest{Method: method, Body: body}
 	_, _ = rand.Read(request.Request.Random[:])
 	mayBeApplied, stepCount := false, r.router.clock.CountForwardSteps()

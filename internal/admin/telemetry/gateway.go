@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	model "github.com/prometheus/client_model/go"
 
+	"restripe/internal/base/timing"
 	"restripe/internal/gateway/s3"
 	"restripe/internal/rpc"
 )
@@ -20,6 +21,7 @@ type gatewayMetrics struct {
 	requests                 *prometheus.CounterVec
 	durations                *prometheus.HistogramVec
 	readLatency              prometheus.Histogram
+	phaseDurations           timing.Histograms
 	receivedBytes, sentBytes prometheus.Counter
 }
 
@@ -36,9 +38,10 @@ func (metrics Registry) AddGateway(server *rpc.Server) func(s3.Outcome) {
 		readLatency: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name: "restripe_s3_read_latency_seconds", Help: "Time to the first body byte of GetObject. Client errors are left out.", Buckets: latencyBounds[:],
 		}),
-		receivedBytes: bodyBytes.WithLabelValues("received"), sentBytes: bodyBytes.WithLabelValues("sent"),
+		phaseDurations: timing.NewHistograms("restripe_s3_phase_seconds", "Time that an S3 request waited in a phase.", "phase"),
+		receivedBytes:  bodyBytes.WithLabelValues("received"), sentBytes: bodyBytes.WithLabelValues("sent"),
 	}
-	metrics.registry.MustRegister(gateway.requests, gateway.durations, gateway.readLatency, bodyBytes)
+	metrics.registry.MustRegister(gateway.requests, gateway.durations, gateway.readLatency, gateway.phaseDurations, bodyBytes)
 	GetReadLatency.Handle(server, gateway.getReadLatency)
 	return gateway.observeRequest
 }
@@ -53,6 +56,11 @@ func (gateway gatewayMetrics) observeRequest(outcome s3.Outcome) {
 	}
 	gateway.requests.WithLabelValues(method, status).Inc()
 	gateway.durations.WithLabelValues(method).Observe(outcome.Duration.Seconds())
+	for phase, duration := range outcome.PhaseDurations {
+		if duration > 0 {
+			gateway.phaseDurations.AddDuration(timing.Phase(phase).String(), duration)
+		}
+	}
 	gateway.receivedBytes.Add(float64(outcome.ReceivedBytes))
 	gateway.sentBytes.Add(float64(outcome.SentBytes))
 	// An abandoned read counts, because the slowest reads are the ones that clients abandon.

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+
+	"restripe/internal/base/timing"
 )
 
 // Pool grants bytes in the order of the requests. A request above its capacity takes the whole pool.
@@ -48,6 +50,7 @@ func (pool *Pool) AcquireBytes(ctx context.Context, byteCount int64) (Grant, err
 	if isGranted {
 		return grant, nil
 	}
+	defer timing.GetTrace(ctx).StartWait(timing.QueuePhase).Finish()
 	pool.waiterCount.Add(1)
 	defer pool.waiterCount.Add(-1)
 	if pool.available.Acquire(ctx, grant.ByteCount) != nil {

@@ -16,6 +16,7 @@ import (
 	"restripe/internal/base/budget"
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/timing"
 	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/gateway/s3/sigv4"
@@ -32,14 +33,16 @@ type call struct {
 	body      *progressReader
 	response  *progressWriter
 	requestID string
+	trace     *timing.Trace
 	// decodedGrant is the call's share of memory.decoded, or the zero value.
 	memory       *documentMemory
 	decodedGrant budget.Grant
 	// responseBuffer is nil, or empty.
 	responseBuffer *budget.Buffer
 	isListing      bool
-	// subresource and errorCode are kept for the access log.
+	// subresource, errorCode and deletedEntries are kept for the access log.
 	subresource, errorCode string
+	deletedEntries         []deletedEntry
 	isObjectRead           bool
 	// isAbandoned means that the client had disconnected when the request failed with a server error.
 	isAbandoned bool

@@ -214,7 +214,10 @@ func (call *call) deleteObjects() error {
 		outcome := deleteOutcome{Key: xmlText(target.Key), VersionID: string(target.VersionID), DeleteMarker: result.Marker != "", MarkerID: result.Marker}
 		if result.Err != nil {
 			response.addError(outcome, call.convertError(result.Err))
-		} else if !request.Quiet {
+			continue
+		}
+		call.deletedEntries = append(call.deletedEntries, deletedEntry{target.Key, outcome.VersionID, string(result.Marker)})
+		if !request.Quiet {
 			response.Deleted = append(response.Deleted, outcome)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"restripe/internal/base/timing"
 	"restripe/internal/gateway/s3/apierror"
 )
 
@@ -31,6 +32,7 @@ type Outcome struct {
 	// TimeToFirstByte equals Duration if the response has no body.
 	Duration, TimeToFirstByte time.Duration
 	ReceivedBytes, SentBytes  int64
+	PhaseDurations            [timing.PhaseCount]time.Duration
 }
 
 func (call *call) reportOutcome(observe func(Outcome), startedAt time.Time) {
@@ -42,6 +44,7 @@ func (call *call) reportOutcome(observe func(Outcome), startedAt time.Time) {
 		IsAborted: call.errorCode == abortedErrorCode && call.response.err == nil && call.ctx.Err() == nil,
 		Duration:  now.Sub(startedAt), TimeToFirstByte: cmp.Or(call.response.firstWriteAt, now).Sub(startedAt),
 		ReceivedBytes: call.body.byteCount, SentBytes: call.response.byteCount,
+		PhaseDurations: call.trace.GetSummary().Durations,
 	})
 }
 

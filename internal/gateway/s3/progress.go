@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"restripe/internal/base/clock"
+	"restripe/internal/base/timing"
 )
 
 const (
@@ -26,6 +27,7 @@ type progressReader struct {
 	body       io.Reader
 	byteCount  int64
 	controller *http.ResponseController
+	trace      *timing.Trace
 	// isReading may be read by any goroutine.
 	isReading atomic.Bool
 	// fixedDeadline, unless it is zero, replaces the deadline that progress extends.
@@ -35,8 +37,8 @@ type progressReader struct {
 	err error
 }
 
-func newProgressReader(writer http.ResponseWriter, request *http.Request) *progressReader {
-	reader := &progressReader{body: request.Body, controller: http.NewResponseController(writer)}
+func newProgressReader(writer http.ResponseWriter, request *http.Request, trace *timing.Trace) *progressReader {
+	reader := &progressReader{body: request.Body, controller: http.NewResponseController(writer), trace: trace}
 	if request.ContentLength == 0 {
 		reader.err = io.EOF
 	} else {
@@ -51,6 +53,7 @@ func (reader *progressReader) Read(buffer []byte) (count int, err error) {
 		// A read may write: the first sends 100 Continue, and any answers a TLS key update.
 		extendWriteDeadline(reader.controller)
 		reader.extendDeadline()
+		defer reader.trace.StartWait(timing.ClientPhase).Finish()
 		reader.isReading.Store(true)
 		count, reader.err = reader.body.Read(buffer[:min(len(buffer), maxTransferSize)])
 		reader.isReading.Store(false)
@@ -69,6 +72,7 @@ type progressWriter struct {
 	http.ResponseWriter
 	controller *http.ResponseController
 	socket     clientSocket
+	trace      *timing.Trace
 	// stopChecks is nil until the first write.
 	stopChecks func()
 	// status is 0 until WriteHeader is called.
@@ -80,8 +84,11 @@ type progressWriter struct {
 	err error
 }
 
-func newProgressWriter(writer http.ResponseWriter, socket clientSocket) *progressWriter {
-	return &progressWriter{ResponseWriter: writer, controller: http.NewResponseController(writer), socket: socket, onFirstWrite: func() {}}
+func newProgressWriter(writer http.ResponseWriter, socket clientSocket, trace *timing.Trace) *progressWriter {
+	return &progressWriter{
+		ResponseWriter: writer, controller: http.NewResponseController(writer), socket: socket, trace: trace,
+		onFirstWrite: func() {},
+	}
 }
 
 func (writer *progressWriter) WriteHeader(status int) {
@@ -95,6 +102,7 @@ func (writer *progressWriter) Write(data []byte) (writtenSize int, err error) {
 		writer.onFirstWrite()
 		writer.startProgressChecks()
 	}
+	defer writer.trace.StartWait(timing.ClientPhase).Finish()
 	for piece := range slices.Chunk(data, maxTransferSize) {
 		extendWriteDeadline(writer.controller)
 		count, err := writer.ResponseWriter.Write(piece)

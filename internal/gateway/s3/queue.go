@@ -7,6 +7,7 @@ import (
 
 	"restripe/internal/base/budget"
 	"restripe/internal/base/clock"
+	"restripe/internal/base/timing"
 )
 
 const (
@@ -23,6 +24,7 @@ func (call *call) waitInQueue(queue *budget.RequestQueue) (release func(), err e
 	if release := queue.TryAdmitRequest(); release != nil {
 		return release, nil
 	}
+	defer call.trace.StartWait(timing.QueuePhase).Finish()
 	ctx, cancel := context.WithCancelCause(call.ctx)
 	defer cancel(nil)
 	defer clock.AfterRunningFor(maxQueueTime, func() { cancel(errQueueTimeout) })()

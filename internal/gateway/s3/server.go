@@ -8,10 +8,12 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"net/netip"
 	"strings"
 	"time"
 
 	"restripe/internal/base/budget"
+	"restripe/internal/base/timing"
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/gateway/s3/sigv4"
 	"restripe/internal/tablet"
@@ -33,6 +35,8 @@ type Options struct {
 	Domain string
 	// AccessLog, if set, gets one record per request.
 	AccessLog slog.Handler
+	// TrustedProxies may name their client to the access log, in X-Forwarded-For.
+	TrustedProxies []netip.Prefix
 	// Observe, if set, is called at the end of each request.
 	Observe func(Outcome)
 	// IsBackendSaturated, if set, makes new requests queue, as a saturated CPU does.
@@ -82,13 +86,15 @@ func (handler handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.R
 	}
 	removeImpliedCacheControl(httpRequest.Header)
 	socket := getSocket(httpRequest.Context())
+	trace := &timing.Trace{}
 	call := &call{
-		backend: handler.backend, keys: handler.options.Keys, getTime: handler.options.GetTime, ctx: httpRequest.Context(), request: httpRequest,
-		body: newProgressReader(writer, httpRequest), response: newProgressWriter(writer, socket), socket: socket,
+		backend: handler.backend, keys: handler.options.Keys, getTime: handler.options.GetTime, request: httpRequest,
+		ctx: timing.WithTrace(httpRequest.Context(), trace), trace: trace,
+		body: newProgressReader(writer, httpRequest, trace), response: newProgressWriter(writer, socket, trace), socket: socket,
 		requestID: fmt.Sprintf("%016X", rand.Uint64()),
 	}
 	if log := handler.options.AccessLog; log != nil {
-		defer call.logRequest(log, time.Now())
+		defer call.logRequest(log, handler.options.TrustedProxies, time.Now())
 	}
 	if observe := handler.options.Observe; observe != nil {
 		defer call.reportOutcome(observe, time.Now())
