@@ -61,6 +61,51 @@ func TestConversionCostIsWithinBound(t *testing.T) {
 	})
 }
 
+var expectedFourthParityCosts = map[erasure.Basis][]expectedCost{
+	erasure.Nested: {
+		{"12+4", newTraffic(11, 1, 9), newTraffic(12, 16, 28)}, {"6+3", newTraffic(6, 3, 8), newTraffic(12, 18, 30)},
+		{"12+3", newTraffic(0, 0, 0), newTraffic(12, 15, 27)}, {"12+4", newTraffic(12, 1, 12), newTraffic(12, 16, 28)},
+		{"12+3", newTraffic(0, 0, 0), newTraffic(12, 15, 27)}, {"12+4", newTraffic(12, 1, 12), newTraffic(12, 16, 28)},
+	},
+	erasure.Separate: {
+		{"12+4", newTraffic(18, 4, 9), newTraffic(12, 16, 28)}, {"6+3", newTraffic(9, 6, 8), newTraffic(12, 18, 30)},
+		{"12+4", newTraffic(18, 4, 9), newTraffic(12, 16, 28)},
+	},
+}
+
+// addFourthParitySlot returns when the metadata tolerates 4 faults of any kind.
+func (cluster *testCluster) addFourthParitySlot() {
+	cluster.runAdminCommand("settings", "--parity-slots", "4")
+	waitUntil(cluster.t, "every tablet has 16 voters", func() bool {
+		status := cluster.getStatus()
+		return status.IsHealthy && status.ColdStartTolerance == 4 && status.OldMetadataDiskTolerance == 4
+	})
+}
+
+func TestAddedParityCostIsWithinBound(t *testing.T) {
+	runForEachBasis(t, func(t *testing.T, basis erasure.Basis) {
+		cluster := startCluster(t, "--parity-basis", string(basis), "--tablets", "2")
+		objects := cluster.putObjects("rows/", slices.Repeat([]int64{24 * mebibyte}, costRowCount/2))
+		requireFailure(t, cluster.newAdminCommand("convert", "--all", "--to", "12+4"), "settings --parity-slots")
+		cluster.addFourthParitySlot()
+		requireFailure(t, cluster.newAdminCommand("settings", "--parity-slots", "3"), "cannot fall from 4 to 3")
+		require.Equal(t, 3, cluster.getStatus().MinFaultTolerance)
+		cluster.collectAbandonedRows()
+		nodes := cluster.readManifest().Nodes
+		originalShards := snapshotDataShards(t, nodes)
+		for _, expected := range expectedFourthParityCosts[basis] {
+			checkConversionCost(t, cluster, expected)
+		}
+		require.Equal(t, originalShards, snapshotDataShards(t, nodes))
+		cluster.runAdminCommand("scrub", "--wait")
+		status := cluster.getStatus()
+		require.Equal(t, 4, status.MinFaultTolerance)
+		require.Empty(t, status.Warnings)
+		cluster.killFullestNodes(4)
+		cluster.verifyObjects(append(objects, cluster.putObjects("degraded/", []int64{13 * mebibyte, 5000})...))
+	})
+}
+
 func checkConversionCost(t *testing.T, cluster *testCluster, expected expectedCost) {
 	plan := cluster.runConversion(expected.profile, "--dry-run")
 	require.Equal(t, expected.minimum, plan.Minimum)

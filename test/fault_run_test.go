@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,6 +33,9 @@ type faultRun struct {
 	// network is nil unless the nodes are behind proxies.
 	network *proxyNetwork
 	random  *rand.Rand
+	// profiles are the targets of the waves. faultyNodeCount nodes fail in each round.
+	profiles        []erasure.Profile
+	faultyNodeCount int
 	// objects are acknowledged and never overwritten. The first staticObjectCount are never deleted either.
 	objects           []workload.Object
 	staticObjectCount int
@@ -45,14 +49,35 @@ func startFaultRun(t *testing.T, basis erasure.Basis) *faultRun {
 	// packing, compaction and the release of old copies run throughout.
 	cluster := startFaultCluster(t, "--parity-basis", string(basis), "--chunk-size", "256KiB", "--volume-size", "24MiB", "--read-cache-size", "512KiB",
 		"--garbage-delay", "1s", "--pack-delay", faultPackDelay.String(), "--repair-delay", faultRepairDelay.String(), "--conversion-cap", "0.5%")
-	return newFaultRun(cluster, basis, slices.Repeat([]int64{7*mebibyte + 1, 300 * kibibyte, 5000}, 12))
+	run := newFaultRun(cluster, basis, slices.Repeat([]int64{7*mebibyte + 1, 300 * kibibyte, 5000}, 12))
+	run.selectProfiles(strings.Split(*faultProfiles, ","))
+	return run
+}
+
+// selectProfiles raises the parity slot count if a profile needs that, and converts to the last if the initial
+// profile tolerates fewer faults than all of them.
+func (run *faultRun) selectProfiles(names []string) {
+	var parityCounts []int
+	for _, name := range names {
+		profile, err := erasure.ParseProfile(name)
+		require.NoError(run.t, err)
+		run.profiles, parityCounts = append(run.profiles, profile), append(parityCounts, profile.ParityCount)
+	}
+	if slices.Max(parityCounts) > maxFaultyNodeCount {
+		run.addFourthParitySlot()
+	}
+	run.faultyNodeCount = slices.Min(parityCounts)
+	if run.faultyNodeCount > maxFaultyNodeCount {
+		run.convertAndWait(names[len(names)-1])
+	}
 }
 
 func newFaultRun(cluster *testCluster, basis erasure.Basis, staticObjectSizes []int64) *faultRun {
 	objects := cluster.putObjects("static/", staticObjectSizes)
 	return &faultRun{
 		testCluster: cluster, control: cluster.openProcessControl(), objects: objects, staticObjectCount: len(objects),
-		random: rand.New(rand.NewPCG(*faultSeed, uint64(slices.Index(parityBases, basis)))),
+		faultyNodeCount: maxFaultyNodeCount,
+		random:          rand.New(rand.NewPCG(*faultSeed, uint64(slices.Index(parityBases, basis)))),
 	}
 }
 
@@ -157,10 +182,10 @@ func (run *faultRun) selectNodes(roundIndex int) []devcluster.Node {
 	}
 	isPreferred := func(node devcluster.Node) bool { return slices.Contains(preferredNames, node.Name) }
 	preferredNodes := slices.DeleteFunc(slices.Clone(nodes), func(node devcluster.Node) bool { return !isPreferred(node) })
-	return append(preferredNodes, slices.DeleteFunc(nodes, isPreferred)...)[:maxFaultyNodeCount]
+	return append(preferredNodes, slices.DeleteFunc(nodes, isPreferred)...)[:run.faultyNodeCount]
 }
 
-// runRound starts a wave to profile, and makes maxFaultyNodeCount nodes fail during it.
+// runRound starts a wave to profile, and makes faultyNodeCount nodes fail during it.
 func (run *faultRun) runRound(index int, roundKind faultKind, profile string) {
 	nodes := run.selectNodes(index)
 	nodesByKind := map[faultKind][]devcluster.Node{}

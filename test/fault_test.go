@@ -18,6 +18,7 @@ var (
 	faultDuration  = flag.Duration("fault-duration", 20*time.Second, "minimum duration of the fault rounds; every fault kind occurs at least once")
 	faultSeed      = flag.Uint64("fault-seed", 1, "seed of the fault schedule and of the traffic")
 	faultPackDelay = flag.Duration("fault-pack-delay", 500*time.Millisecond, "--pack-delay of the fault runs; with a long one, the waves convert staged rows")
+	faultProfiles  = flag.String("fault-profiles", "12+3,6+3", "targets of the waves of the fault runs, in turn; as many nodes fail as the weakest has parities")
 )
 
 const (
@@ -54,7 +55,7 @@ func TestFaultsDuringConversionsLoseNoData(t *testing.T) {
 		run.random.Shuffle(len(kinds), func(left, right int) { kinds[left], kinds[right] = kinds[right], kinds[left] })
 		var profile string
 		for index, deadline := 0, time.Now().Add(*faultDuration); index < len(kinds) || time.Now().Before(deadline); index++ {
-			profile = []string{"12+3", "6+3"}[index%2]
+			profile = run.profiles[index%len(run.profiles)].String()
 			switch kind := kinds[index%len(kinds)]; kind {
 			case partitionFault:
 				run.runNetworkRound(index, nodePartitions[run.random.IntN(len(nodePartitions))], profile)
@@ -84,11 +85,11 @@ func TestFaultsDuringConversionsLoseNoData(t *testing.T) {
 		// The parity that the interrupted conversions and repairs left must decode.
 		run.waitUntilHealthy()
 		status := run.getStatus()
-		require.Equal(t, maxFaultyNodeCount, status.MinFaultTolerance)
+		require.Equal(t, status.Cohorts[0].Profile.ParityCount, status.MinFaultTolerance)
 		for _, tablet := range status.Tablets {
 			require.GreaterOrEqual(t, tablet.CurrentVoterCount, 8, "tablet %d", tablet.ID)
 		}
-		run.killDataNodes()
+		run.killFullestNodes(status.MinFaultTolerance)
 		run.verifyObjects(run.objects)
 		for _, traffic := range traffics {
 			require.NoError(t, traffic.VerifyHistory(t.Context()))
@@ -101,10 +102,11 @@ func TestKillingAllNodesDuringConversionsLosesNoData(t *testing.T) {
 		run := startFaultRun(t, basis)
 		traffics := run.startTraffic(workload.TrafficOptions{HasVersionedKeys: true})
 		nodes := run.readManifest().Nodes
-		for index, profile := range []string{"12+3", "6+3"} {
-			// The cold start has to elect leaders although 3 nodes return with old or empty directories.
+		for index, target := range run.profiles {
+			profile := target.String()
+			// The cold start has to elect leaders although faultyNodeCount nodes return with old or empty directories.
 			staleNodes, backupDirectory := run.selectNodes(0), t.TempDir()
-			oldDiskNodes := staleNodes[:maxFaultyNodeCount-2*index]
+			oldDiskNodes := staleNodes[:run.faultyNodeCount-2*(index%2)]
 			run.copyNodeDirectories(oldDiskNodes, backupDirectory)
 			run.addObjects(run.client, fmt.Sprintf("before/%d/", index))
 			run.runConversion(profile)
@@ -118,7 +120,7 @@ func TestKillingAllNodesDuringConversionsLosesNoData(t *testing.T) {
 			require.NoError(t, traffic.VerifyHistory(t.Context()))
 		}
 		run.waitUntilHealthy()
-		run.killDataNodes()
+		run.killFullestNodes(run.profiles[len(run.profiles)-1].ParityCount)
 		run.verifyObjects(run.objects)
 	})
 }

@@ -40,6 +40,8 @@ type Status struct {
 	ColdStartTolerance int `json:"cold_start_tolerance"`
 	// ColdStartAdvice says which metadata servers would raise it, or is empty.
 	ColdStartAdvice string `json:"cold_start_advice,omitempty"`
+	// OldMetadataDiskTolerance is the number of metadata servers that can return with old disks without the loss of a write.
+	OldMetadataDiskTolerance int `json:"old_metadata_disk_tolerance"`
 	// LogicalBytesOffPolicy is stored in a profile other than its cohorts' policy.
 	LogicalBytesOffPolicy int64 `json:"logical_bytes_off_policy"`
 	// LogicalBytesShared is in volumes with slots in several cohorts. LogicalBytesOverridden is the part that is

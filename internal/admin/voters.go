@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"math"
 
@@ -9,8 +10,10 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller"
+	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/replica"
 )
 
 // describeColdStart says how many absent servers a cold start of voterCount voters tolerates, and asks for more if
@@ -31,24 +34,56 @@ func (client *Client) DescribeSeeds(settings metadata.Settings) string {
 	return describeColdStart(clusterConfig, min(len(client.seeds), clusterConfig.GetFullVoterCount()))
 }
 
-// getColdStartTolerance returns how many metadata servers can be absent when all others restart.
-func getColdStartTolerance(clusterMap *cluster.Map) int {
+// getMinVoterCount returns the voters of the smallest tablet, or of its smaller half during a change of members.
+func getMinVoterCount(clusterMap *cluster.Map) int {
 	voterCount := len(clusterMap.Tablets[metadata.RootTablet].Members)
 	for _, entry := range clusterMap.Tablets {
 		voterCount = min(voterCount, len(entry.Members)-len(entry.Learners)-max(len(entry.Joining), len(entry.Leaving)))
 	}
-	return tablet.GetColdStartTolerance(voterCount)
+	return voterCount
+}
+
+// describeMetadataDeficit returns "" unless a fourth parity slot lets the data tolerate more faults than the metadata.
+// plannedCount is the number of voters to which the tablets can grow.
+func describeMetadataDeficit(clusterMap *cluster.Map, plannedCount int) string {
+	voterCount, fullCount := getMinVoterCount(clusterMap), clusterMap.GetFullVoterCount()
+	parityCount := clusterMap.Settings.Code.ParitySlots
+	if parityCount < erasure.MaxParitySlots || voterCount >= fullCount {
+		return ""
+	}
+	remedy := fmt.Sprintf("run %d metadata servers, with at most %d in a rack", fullCount, clusterMap.GetVoterRackLimit())
+	if plannedCount >= fullCount {
+		remedy = fmt.Sprintf("the tablets are growing to %d voters", fullCount)
+	}
+	return fmt.Sprintf("%d parities tolerate %[1]d faults, but metadata with %s tolerates %s, and %s in a cold start: %s",
+		parityCount, english.Plural(voterCount, "voter", ""),
+		english.Plural(replica.GetToleratedStaleCount(voterCount), "old disk", ""),
+		english.Plural(tablet.GetColdStartTolerance(voterCount), "absent server", ""), remedy)
+}
+
+// DescribeMetadataDeficit returns the warning of Status about metadata that tolerates fewer faults than data, or "".
+func (client *Client) DescribeMetadataDeficit(ctx context.Context) (string, error) {
+	clusterMap, err := client.cluster.SyncMap(ctx)
+	if err != nil {
+		return "", err
+	}
+	planned := clusterMap.PlanMembers(clusterMap.Tablets[metadata.RootTablet].Members)
+	return describeMetadataDeficit(clusterMap, len(planned)), nil
 }
 
 // addVoterWarning asks for more metadata servers if the tablets cannot have all their voters.
 func (status *Status) addVoterWarning(clusterMap *cluster.Map) {
-	status.ColdStartTolerance = getColdStartTolerance(clusterMap)
+	voterCount := getMinVoterCount(clusterMap)
+	status.ColdStartTolerance = tablet.GetColdStartTolerance(voterCount)
+	status.OldMetadataDiskTolerance = replica.GetToleratedStaleCount(voterCount)
 	ample := clusterMap.PreviewNodes(cluster.ListNodeIDs(clusterMap.ListMetadataNodes()), func(node *cluster.Node) {
 		node.MetadataSpace, node.MetadataCapacityBytes = tablet.SpaceAmple, math.MaxInt64
 	})
 	voters := ample.PlaceMembers(clusterMap.Tablets[metadata.RootTablet].Members)
 	fullCount, rackLimit := len(voters), clusterMap.GetVoterRackLimit()
-	switch {
+	switch deficit := describeMetadataDeficit(clusterMap, fullCount); {
+	case deficit != "":
+		status.Warnings = append(status.Warnings, deficit)
 	case fullCount < clusterMap.GetBaseVoterCount():
 		status.Warnings = append(status.Warnings, describeColdStart(clusterMap.Config, fullCount))
 	case fullCount < clusterMap.GetFullVoterCount() || clusterMap.CountLargestRack(voters) > rackLimit:

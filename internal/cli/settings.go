@@ -17,7 +17,7 @@ import (
 )
 
 // fixedSettingNames are the flags whose values are chosen when the cluster is created.
-var fixedSettingNames = []string{"profile", "parity-basis", "data-slots", "parity-slots", "chunk-size"}
+var fixedSettingNames = []string{"profile", "parity-basis", "data-slots", "chunk-size"}
 
 func newSettingsFlags(settings *metadata.Settings) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("settings", pflag.ContinueOnError)
@@ -46,6 +46,15 @@ func newSettingsCommand() *cobra.Command {
 		})
 		if err != nil {
 			return err
+		}
+		if passedFlags.Changed("parity-slots") {
+			deficit, err := client.DescribeMetadataDeficit(ctx)
+			if err != nil {
+				return err
+			}
+			if deficit != "" {
+				fmt.Fprintln(command.ErrOrStderr(), "Warning:", deficit)
+			}
 		}
 		if passedDomain != nil {
 			if err := client.SetFailureDomain(ctx, *passedDomain); err != nil {

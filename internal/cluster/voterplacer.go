@@ -36,14 +36,16 @@ func (current *Map) newVoterPlacer(isCandidate func(Node) bool) voterPlacer {
 func (placer voterPlacer) placeVoters(kept []placement.Node, minCount int) []placement.Node {
 	voters := placement.PlaceMembers(placer.removeExcessVoters(kept), placer.candidates, minCount, placer.replicaCounts)
 	voters = placer.addVoters(voters)
-	rackLimit := placer.clusterMap.GetVoterRackLimit()
-	return placement.SpreadMembers(voters, placer.ampleCandidates, rackLimit, placer.replicaCounts)
+	return placement.SpreadMembers(voters, placer.ampleCandidates, placer.getRackLimit(), placer.replicaCounts)
 }
+
+// getRackLimit returns the number of old disks that targetCount voters tolerate.
+func (placer voterPlacer) getRackLimit() int { return max(minVoterRackLimit, placer.targetCount/4) }
 
 // removeExcessVoters returns up to targetCount of voters. It removes those of the largest racks first, and then the last.
 func (placer voterPlacer) removeExcessVoters(voters []placement.Node) []placement.Node {
 	voterCount := min(len(voters), placer.targetCount)
-	for rackLimit := placer.clusterMap.GetVoterRackLimit(); ; rackLimit++ {
+	for rackLimit := placer.getRackLimit(); ; rackLimit++ {
 		if limited := limitNodesPerRack(voters, rackLimit); len(limited) >= voterCount {
 			return limited[:voterCount]
 		}

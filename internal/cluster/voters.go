@@ -10,6 +10,9 @@ import (
 	"restripe/internal/tablet"
 )
 
+// minVoterRackLimit is the number of old disks that a tablet of 6 to 15 voters tolerates.
+const minVoterRackLimit = 3
+
 // getMinVoterCount returns 2r+1, with which a running tablet tolerates as many losses as a stripe.
 func (current *Config) getMinVoterCount() int { return 2*current.Settings.Code.ParitySlots + 1 }
 
@@ -17,7 +20,9 @@ func (current *Config) getMinVoterCount() int { return 2*current.Settings.Code.P
 func (current *Config) GetBaseVoterCount() int { return current.getMinVoterCount() + 1 }
 
 // GetVoterRackLimit returns how many of GetFullVoterCount voters can be absent in a cold start, and so can share a rack.
-func (current *Config) GetVoterRackLimit() int { return max(3, current.Settings.Code.ParitySlots) }
+func (current *Config) GetVoterRackLimit() int {
+	return max(minVoterRackLimit, current.Settings.Code.ParitySlots)
+}
 
 // GetFullVoterCount returns the number of voters of a tablet in a cluster with enough metadata servers.
 func (current *Config) GetFullVoterCount() int { return 4 * current.GetVoterRackLimit() }
@@ -42,6 +47,12 @@ func (current *Map) getTargetVoterCount(servers []Node) int {
 		}
 	}
 	maxCount := min(len(permanent), current.GetFullVoterCount())
+	// Fewer than GetFullVoterCount voters tolerate only minVoterRackLimit old disks, so no rack gets more for their sake.
+	spreadCount := len(limitNodesPerRack(permanent, minVoterRackLimit))
+	isFullCountSpread := len(limitNodesPerRack(permanent, current.GetVoterRackLimit())) >= current.GetFullVoterCount()
+	if spreadCount >= 4*minVoterRackLimit && !isFullCountSpread {
+		maxCount = min(maxCount, spreadCount)
+	}
 	for voterCount := maxCount; voterCount >= current.getMinVoterCount(); voterCount-- {
 		if len(limitNodesPerRack(permanent, (voterCount-1)/2)) >= voterCount {
 			return voterCount

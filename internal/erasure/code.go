@@ -43,7 +43,8 @@ func (basis Basis) validate() error {
 	return nil
 }
 
-// Code is the family of profiles among which a volume converts. It is fixed when the cluster is created.
+// Code is the family of profiles among which a volume converts. Only ParitySlots can change, and only rise:
+// no role depends on it.
 type Code struct {
 	DataSlots   int   `json:"data_slots" yaml:"data_slots" cbor:"1,keyasint"`
 	ParitySlots int   `json:"parity_slots" yaml:"parity_slots" cbor:"2,keyasint"`
@@ -71,8 +72,9 @@ func (code Code) ValidateProfile(profile Profile) error {
 			profile, profile.DataCount, code.DataSlots)
 	}
 	if profile.ParityCount < 1 || profile.ParityCount > code.ParitySlots {
-		return errkind.Invalid.Errorf("profile %s: parity count %d must be between 1 and the cluster's parity slot count %d",
-			profile, profile.ParityCount, code.ParitySlots)
+		return errkind.Invalid.Errorf("profile %s: parity count %d must be between 1 and the cluster's parity slot count %d, "+
+			"which `restripe settings --parity-slots` raises up to %d",
+			profile, profile.ParityCount, code.ParitySlots, MaxParitySlots)
 	}
 	if limit := getMaxDataCount(profile.ParityCount); profile.DataCount > limit {
 		return errkind.Invalid.Errorf("profile %s is not MDS (some losses of %d chunks are undecodable): the data count must be at most %d",

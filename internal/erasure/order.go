@@ -6,6 +6,10 @@ import (
 	"slices"
 )
 
+// fourthParityDataSlots are data slots with which 5 of the 6 nested parities of 6+3 determine the fourth parity of the
+// row. Most others need all 6. TestAddedParityCostMatchesExhaustiveSearch shows that no fewer reads suffice.
+var fourthParityDataSlots = []uint8{0, 1, 5, 6, 8, 9}
+
 // listSourceOrders returns permutations of the stored sources. A target is solved in the shortest prefix that
 // spans it, so every order finds a solution if one exists, and each is cheapest for one kind of request.
 func (p *planner) listSourceOrders() [][]int {
@@ -34,6 +38,12 @@ func (p *planner) listSourceOrders() [][]int {
 			return p.hasTarget(func(target Role) bool { return !target.IsData() && target.Index == role.Index })
 		}), segmentData, parity)
 	}
+	if p.addsParityAcrossStripes() {
+		// A parity node sends one combination of its stripes, and so replaces one data chunk in each of them.
+		addOrder(copies, parity, p.filterSources(data, func(role Role) bool {
+			return slices.Contains(fourthParityDataSlots, role.Index)
+		}))
+	}
 	// Repair and degraded reads: stay within the stripes of the targets, data first or in the caller's order.
 	for _, width := range p.listStripeWidths() {
 		stripes := p.getTargetStripes(width)
@@ -42,6 +52,25 @@ func (p *planner) listSourceOrders() [][]int {
 		addOrder(p.filterSources(p.storedSources, isInStripes))
 	}
 	return orders
+}
+
+// addsParityAcrossStripes reports whether a parity target spans several stripes of the sources, and no source has its
+// index.
+func (p *planner) addsParityAcrossStripes() bool {
+	return p.hasTarget(func(target Role) bool {
+		if target.IsData() {
+			return false
+		}
+		hasNarrowerParity := false
+		for _, source := range p.Sources {
+			if role := source.Role; !role.IsData() && role.Index == target.Index {
+				return false
+			} else if !role.IsData() && role.End-role.Start < target.End-target.Start {
+				hasNarrowerParity = true
+			}
+		}
+		return hasNarrowerParity
+	})
 }
 
 // mergeOrders concatenates parts and keeps the first occurrence of each source.

@@ -2,6 +2,7 @@ package erasure
 
 import (
 	"maps"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -34,6 +35,51 @@ func TestConversionCosts(t *testing.T) {
 		require.Equal(t, test.nested, nestedCode.GetConversionCost(test.from, test.to, test.usedSlots), "nested %+v", test)
 		require.Equal(t, test.separate, separateCode.GetConversionCost(test.from, test.to, test.usedSlots), "separate %+v", test)
 	}
+}
+
+func TestFourthParityCosts(t *testing.T) {
+	for _, test := range []struct {
+		from, to         Profile
+		usedSlots        int
+		nested, separate Cost
+	}{
+		{wideProfile, Profile{12, 4}, 12, Cost{12, 1, 12}, Cost{12, 1, 12}},
+		{Profile{12, 4}, wideProfile, 12, Cost{}, Cost{}},
+		{narrowProfile, Profile{12, 4}, 12, Cost{11, 1, 9}, Cost{18, 4, 9}},
+		{narrowProfile, Profile{12, 4}, 8, Cost{8, 1, 6}, Cost{14, 4, 6}},
+		{narrowProfile, Profile{12, 4}, 5, Cost{5, 1, 5}, Cost{8, 4, 5}},
+		{Profile{12, 4}, narrowProfile, 12, Cost{6, 3, 8}, Cost{9, 6, 8}},
+	} {
+		for basis, expected := range map[Basis]Cost{Nested: test.nested, Separate: test.separate} {
+			request := newConversionRequest(Code{12, 4, basis}, test.from, test.to, test.usedSlots)
+			require.Equal(t, expected, requireCorrectPlan(t, request).Cost, "%s %+v", basis, test)
+		}
+	}
+}
+
+// No set of fewer chunks of a nested 6+3 row, and no set of fewer nodes, determines the fourth parity of 12+4.
+func TestAddedParityCostMatchesExhaustiveSearch(t *testing.T) {
+	code := Code{12, 4, Nested}
+	roles := code.ListRoles(narrowProfile)
+	minimum := Cost{DiskRead: len(roles), DiskWrite: 1, Network: len(roles)}
+	for subset := uint(1); subset < 1<<len(roles); subset++ {
+		var selected []Role
+		var slots uint
+		for index, role := range roles {
+			if subset>>index&1 == 1 {
+				selected, slots = append(selected, role), slots|1<<code.GetSlot(role)
+			}
+		}
+		if len(selected) >= minimum.DiskRead && bits.OnesCount(slots) >= minimum.Network {
+			continue
+		}
+		pivots := reduceMatrix(transposeMatrix(buildCoefficientMatrix(append(selected, NewParityRole(3, 0, 12)), 12)))
+		if !slices.Contains(pivots, len(selected)) {
+			minimum.DiskRead = min(minimum.DiskRead, len(selected))
+			minimum.Network = min(minimum.Network, bits.OnesCount(slots))
+		}
+	}
+	require.Equal(t, minimum, code.GetConversionCost(narrowProfile, Profile{12, 4}, 12))
 }
 
 func TestBaselineCosts(t *testing.T) {

@@ -288,15 +288,21 @@ func (c *testCluster) finishConversion(started *admin.ConversionReport, profile 
 	c.t.Helper()
 	_, err := c.admin.WaitForConversion(c.ctx, started, nil)
 	require.NoError(c.t, err)
-	status := c.waitUntilHealthy()
+	status := c.waitUntilTolerance(profile.ParityCount)
 	require.Equal(c.t, map[string]int64{profile.String(): status.LogicalBytes}, status.LogicalBytesByProfile)
 }
 
 func (c *testCluster) waitUntilHealthy() *admin.Status {
 	c.t.Helper()
+	return c.waitUntilTolerance(3)
+}
+
+// waitUntilTolerance waits for a healthy cluster, in which all data must survive lossCount losses.
+func (c *testCluster) waitUntilTolerance(lossCount int) *admin.Status {
+	c.t.Helper()
 	require.NoError(c.t, c.admin.WaitUntilHealthy(c.ctx))
 	status, err := c.admin.GetStatus(c.ctx)
 	require.NoError(c.t, err)
-	require.Equal(c.t, map[int]int64{3: status.LogicalBytes}, status.LogicalBytesByFaultTolerance)
+	require.Equal(c.t, map[int]int64{lossCount: status.LogicalBytes}, status.LogicalBytesByFaultTolerance)
 	return status
 }

@@ -1,8 +1,10 @@
 package crash
 
 import (
+	"flag"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -14,6 +16,8 @@ import (
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
 )
+
+var shouldTestAllProfiles = flag.Bool("all-profiles", false, "cut the power in every conversion to and from 12+4")
 
 // fileCounts describes the files of the volume under test.
 type fileCounts struct {
@@ -40,13 +44,26 @@ func hasOnlyUnsyncedFiles(files fileCounts) bool {
 
 func hasDeletedNothing(files fileCounts) bool { return files.deletedCount == 0 }
 
-// listConversionSteps omits the steps that a conversion lacks: the nested merge builds nothing, and the nested split retires nothing.
-func listConversionSteps(basis erasure.Basis, target erasure.Profile) []conversionStep {
+// listParityChanges returns the parity indexes of the shards that to has, and from lacks.
+func listParityChanges(basis erasure.Basis, from, to erasure.Profile) (indexes []uint8) {
+	code := erasure.Code{DataSlots: 12, ParitySlots: erasure.MaxParitySlots, Basis: basis}
+	for _, role := range code.ListRoles(to) {
+		if !slices.Contains(code.ListRoles(from), role) {
+			indexes = append(indexes, role.Index)
+		}
+	}
+	return indexes
+}
+
+// listConversionSteps omits the steps that a conversion lacks: the nested merge builds nothing, the nested split
+// retires nothing, and the fourth parity is a single file.
+func listConversionSteps(basis erasure.Basis, source, target erasure.Profile) []conversionStep {
+	built, retired := listParityChanges(basis, source, target), listParityChanges(basis, target, source)
 	steps := []conversionStep{
 		{name: "sealed", stage: stageSealed, hasFiles: func(files fileCounts) bool { return files == fileCounts{} }},
 		{name: "built", stage: stageBuilt, hasFiles: hasDeletedNothing},
 	}
-	if basis == erasure.Separate || target == narrowProfile {
+	if len(built) > 0 {
 		steps = append(steps, conversionStep{
 			name: "pending recorded", stage: stagePending, shouldBlock: isNewShardCall,
 			hasFiles: func(files fileCounts) bool { return files == fileCounts{} },
@@ -54,21 +71,28 @@ func listConversionSteps(basis erasure.Basis, target erasure.Profile) []conversi
 			name: "parity unsynced", stage: stagePending, shouldBlock: isNewShardSync, hasFiles: hasOnlyUnsyncedFiles,
 		}, conversionStep{
 			name: "parity torn", stage: stagePending, shouldBlock: isNewShardSync, hasFiles: hasOnlyUnsyncedFiles, keepsSomeSectors: true,
-		}, conversionStep{
+		})
+	}
+	if slices.Contains(built, 0) {
+		steps = append(steps, conversionStep{
 			name: "some parity synced", stage: stagePending,
 			shouldBlock: func(call shardCall) bool { return isNewShardSync(call) && !call.isFirstParity },
 			hasFiles:    func(files fileCounts) bool { return files.newSyncedCount > 0 && files.newUnsyncedCount > 0 },
 		})
 	}
-	if basis == erasure.Nested && target == narrowProfile {
+	if len(retired) == 0 {
 		return append(steps, conversionStep{name: "committed", stage: stageRetired, hasFiles: hasDeletedNothing})
 	}
-	return append(steps, conversionStep{
+	steps = append(steps, conversionStep{
 		name: "committed", stage: stageCommitted, hasFiles: hasDeletedNothing,
 	}, conversionStep{
 		name: "retired", stage: stageRetired, hasFiles: hasDeletedNothing,
 		shouldBlock: func(call shardCall) bool { return call.operation == memfs.OperationRemove && !call.isNew },
-	}, conversionStep{
+	})
+	if !slices.Contains(retired, 0) {
+		return steps
+	}
+	return append(steps, conversionStep{
 		name: "some parity deleted", stage: stageRetired, hasFiles: func(files fileCounts) bool { return files.deletedCount > 0 },
 		shouldBlock: func(call shardCall) bool {
 			return call.operation == memfs.OperationRemove && !call.isNew && !call.isFirstParity
@@ -85,28 +109,56 @@ func runForEachConversion(t *testing.T, test func(t *testing.T, basis erasure.Ba
 }
 
 func TestPowerLossAtEveryConversionStepLosesNoData(t *testing.T) {
-	runForEachConversion(t, func(t *testing.T, basis erasure.Basis, source, target erasure.Profile) {
-		markParallel(t)
-		for _, step := range listConversionSteps(basis, target) {
-			if isRaceEnabled && step.name != "some parity synced" && step.name != "some parity deleted" {
-				continue
-			}
-			t.Run(step.name, func(t *testing.T) {
-				c := startCluster(t, newClusterOptions(basis, source))
-				objects := c.putObjects("objects/", mixedSizes)
-				volume := c.findFullWidthVolume()
-				b := c.setBreakpoint(volume, target, step.stage, step.shouldBlock)
-				started := c.startConversion(target)
-				c.waitUntilStep(b, step)
-				c.simulatePowerLoss(b, step.keepsSomeSectors)
-				c.verifyWithNodeLosses("after the power loss", volume.ID, objects)
+	runForEachConversion(t, testPowerLossAtEveryStep)
+}
 
-				c.finishConversion(started, target)
-				c.requireOnlyListedFiles(volume.ID)
-				c.verifyWithNodeLosses("after the wave", volume.ID, objects)
-			})
+// The conversion from 6+3 both builds and retires parity, so it is the one that runs by default.
+func TestPowerLossAtEveryStepWithAFourthParityLosesNoData(t *testing.T) {
+	markParallel(t)
+	fourParities := erasure.Profile{DataCount: 12, ParityCount: 4}
+	conversions := [][2]erasure.Profile{
+		{narrowProfile, fourParities}, {fourParities, narrowProfile}, {wideProfile, fourParities}, {fourParities, wideProfile},
+	}
+	for _, basis := range bases {
+		for index, profiles := range conversions {
+			if *shouldTestAllProfiles || basis == erasure.Nested && index == 0 {
+				t.Run(fmt.Sprintf("%s %s to %s", basis, profiles[0], profiles[1]), func(t *testing.T) {
+					testPowerLossAtEveryStep(t, basis, profiles[0], profiles[1])
+				})
+			}
 		}
-	})
+	}
+}
+
+func testPowerLossAtEveryStep(t *testing.T, basis erasure.Basis, source, target erasure.Profile) {
+	markParallel(t)
+	options := newClusterOptions(basis, source)
+	if max(source.ParityCount, target.ParityCount) == 4 {
+		options.settings.Code.ParitySlots, options.storageNodeCount, options.rackCount = 4, 16, 6
+	}
+	for _, step := range listConversionSteps(basis, source, target) {
+		if isRaceEnabled && step.name != "some parity synced" && step.name != "some parity deleted" {
+			continue
+		}
+		t.Run(step.name, func(t *testing.T) {
+			c := startCluster(t, options)
+			objects := c.putObjects("objects/", mixedSizes)
+			volume := c.findFullWidthVolume()
+			b := c.setBreakpoint(volume, target, step.stage, step.shouldBlock)
+			started := c.startConversion(target)
+			c.waitUntilStep(b, step)
+			c.simulatePowerLoss(b, step.keepsSomeSectors)
+			c.verifyWithNodeLosses("after the power loss", volume.ID, objects)
+
+			c.finishConversion(started, target)
+			c.requireOnlyListedFiles(volume.ID)
+			if target.ParityCount == 4 {
+				c.verifyWithSlotLosses("after the wave", volume.ID, objects, worstFourSlotLosses)
+			} else {
+				c.verifyWithNodeLosses("after the wave", volume.ID, objects)
+			}
+		})
+	}
 }
 
 // No audit or checkpoint precedes this power loss, so the acknowledged rows are durable only in the journals.

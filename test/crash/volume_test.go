@@ -22,6 +22,9 @@ import (
 // worstSlotLosses leave a stripe with no spare chunk: data of each half, all parity, and data with parity.
 var worstSlotLosses = [][]int{{6, 7, 11}, {0, 1, 2}, {12, 13, 14}, {0, 6, 12}}
 
+// worstFourSlotLosses is worstSlotLosses for 12+4.
+var worstFourSlotLosses = [][]int{{0, 1, 8, 11}, {2, 3, 4, 5}, {0, 12, 13, 14}, {6, 7, 12, 15}}
+
 func (c *testCluster) getVolume(id shard.VolumeID) *metadata.Volume {
 	c.t.Helper()
 	volume, err := metadata.GetVolume.Call(c.ctx, c.client.Router, tablet.ID(id.GetTablet()), id)
@@ -114,9 +117,14 @@ func refuseReadsAndBackgroundWork(operation memfs.Operation, path string) error 
 // meanwhile. The nodes of the first set are stopped. The others refuse all reads, which saves their restarts.
 func (c *testCluster) verifyWithNodeLosses(description string, id shard.VolumeID, objects []workload.Object) {
 	c.t.Helper()
+	c.verifyWithSlotLosses(description, id, objects, worstSlotLosses)
+}
+
+func (c *testCluster) verifyWithSlotLosses(description string, id shard.VolumeID, objects []workload.Object, losses [][]int) {
+	c.t.Helper()
 	defer c.resumeBackgroundWork()
 	volume := c.getVolume(id)
-	for index, slots := range worstSlotLosses {
+	for index, slots := range losses {
 		c.setShardInjector(refuseBackgroundWork)
 		nodes := c.listSlotNodes(volume, slots...)
 		for _, node := range nodes {

@@ -132,6 +132,12 @@ func (r *restorer) newRecoveredVolume(id shard.VolumeID, rows []*foundRow) *meta
 	volume := metadata.NewRecoveredVolume(id, r.clusterMap.Config.Settings, r.epoch)
 	volume.CreatedAt = r.StartedAt
 	files := r.survey.files[id]
+	for _, file := range files {
+		if !file.role.IsData() {
+			// The backup may precede a rise of the parity slot count.
+			volume.Code.ParitySlots = max(volume.Code.ParitySlots, int(file.role.Index)+1)
+		}
+	}
 	volume.Profile = inferProfile(volume.Code, files, r.getPolicyProfile(files), r.countStorageNodes())
 	inferShards(&volume, files, rows, r.placeholderNode)
 	if slices.ContainsFunc(volume.Shards, func(entry metadata.Shard) bool { return entry.Node == r.placeholderNode }) {

@@ -236,7 +236,7 @@ func hasEnoughNodes(clusterMap *cluster.Map, isWritable func(cluster.Node) bool)
 			return false
 		}
 	}
-	return len(writable) >= min(len(remaining), clusterMap.Settings.Code.DataSlots+clusterMap.Settings.Code.ParitySlots)
+	return len(writable) >= min(len(remaining), clusterMap.Settings.Code.DataSlots+clusterMap.GetMaxParityCount())
 }
 
 // addRows adds the members of packed rows, with the flags of template.

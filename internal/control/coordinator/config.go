@@ -58,17 +58,25 @@ type SettingsChange struct {
 
 func updateSettings(editor mapEditor, change SettingsChange) error {
 	next, settings := editor.Config, change.Next
+	code := settings.Code
+	code.ParitySlots = next.Settings.Code.ParitySlots
 	switch {
 	case next.Settings != change.Expected:
 		return errkind.Conflict.Errorf("another request has changed the settings")
-	case settings.Code != next.Settings.Code || settings.DefaultProfile != next.Settings.DefaultProfile:
-		return errkind.Invalid.Errorf("the slot counts, the parity basis and the initial profile are fixed when the cluster is created")
+	case code != next.Settings.Code || settings.DefaultProfile != next.Settings.DefaultProfile:
+		return errkind.Invalid.Errorf("the data slot count, the parity basis and the initial profile are fixed when the cluster is created")
 	case settings.TabletCount < next.Settings.TabletCount:
 		return errkind.Invalid.Errorf("the tablet count cannot fall from %d to %d", next.Settings.TabletCount, settings.TabletCount)
 	}
+	if err := settings.Validate(); err != nil {
+		return err
+	}
+	if err := editor.CheckParitySlots(settings.Code.ParitySlots); err != nil {
+		return err
+	}
 	next.Settings = settings
 	editor.putConfig(next)
-	return settings.Validate()
+	return nil
 }
 
 // Work is background work that an administrator can ask for.

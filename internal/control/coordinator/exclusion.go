@@ -29,7 +29,7 @@ func planExclusion(clusterMap *cluster.Map, reachable []cluster.Node, links []li
 	excluded = selectExcludedNodes(clusterMap.Nodes, links, previous, getExclusionLimit(clusterMap, reachable, emptyNodes...))
 	for rack, failedCount := range countFailedNodesByRack(clusterMap, reachable, emptyNodes) {
 		rackSize := len(clusterMap.ListNodes(func(node cluster.Node) bool { return node.Rack == rack && mayHoldShards(node) }))
-		if failedCount >= clusterMap.Settings.Code.ParitySlots && 2*failedCount > rackSize {
+		if failedCount >= clusterMap.GetMinParityCount() && 2*failedCount > rackSize {
 			excluded = slices.DeleteFunc(excluded, func(id topology.NodeID) bool { return clusterMap.Nodes[id].Rack != rack })
 		}
 	}
@@ -95,7 +95,7 @@ func getExclusionLimit(clusterMap *cluster.Map, reachable []cluster.Node, ignore
 		}
 	}
 	spareCount := len(storageNodes) - clusterMap.GetWriteNodeCount(clusterMap.GetPolicyProfile(storageNodes))
-	toleratedCount := max(clusterMap.Settings.Code.ParitySlots, min(maxRackSize, len(reachable)/maxExcludedFraction))
+	toleratedCount := max(clusterMap.GetMinParityCount(), min(maxRackSize, len(reachable)/maxExcludedFraction))
 	for _, failedCount := range countFailedNodesByRack(clusterMap, reachable, ignoredFailures) {
 		toleratedCount -= failedCount
 	}

@@ -100,7 +100,6 @@ func (options Options) validateChange(stored Options) error {
 		{"base port", options.BasePort, stored.BasePort},
 		{"tls", options.HasTLS, stored.HasTLS},
 		{"data slot count", options.Settings.Code.DataSlots, stored.Settings.Code.DataSlots},
-		{"parity slot count", options.Settings.Code.ParitySlots, stored.Settings.Code.ParitySlots},
 		{"parity basis", options.Settings.Code.Basis, stored.Settings.Code.Basis},
 		{"initial profile", options.Settings.DefaultProfile, stored.Settings.DefaultProfile},
 		{"chunk size", config.Size(options.Settings.ChunkSize), config.Size(stored.Settings.ChunkSize)},
@@ -108,6 +107,9 @@ func (options Options) validateChange(stored Options) error {
 		if option.requested != option.stored {
 			return errkind.Conflict.Errorf("the cluster was created with %s %v, which cannot change to %v", option.name, option.stored, option.requested)
 		}
+	}
+	if count, storedCount := options.Settings.Code.ParitySlots, stored.Settings.Code.ParitySlots; count < storedCount {
+		return errkind.Conflict.Errorf("parity slot count %d cannot decrease to %d", storedCount, count)
 	}
 	if options.Settings.TabletCount < stored.Settings.TabletCount {
 		return errkind.Conflict.Errorf("tablet count %d cannot decrease to %d", stored.Settings.TabletCount, options.Settings.TabletCount)

@@ -101,7 +101,7 @@ type modelOptions struct {
 
 // newModel returns an open volume with three rows. With fewer nodes than slots, slots i and i+6 share a node.
 func newModel(t *testing.T, options modelOptions) *model {
-	code := erasure.Code{DataSlots: dataSlotCount, ParitySlots: 3, Basis: options.basis}
+	code := erasure.Code{DataSlots: dataSlotCount, ParitySlots: max(3, options.profile.ParityCount), Basis: options.basis}
 	m := &model{
 		t: t, random: rand.New(rand.NewPCG(options.seed, 0)), now: time.Unix(1<<30, 0), rootMap: &cluster.Map{},
 		writeFailures: map[topology.NodeID]string{}, destroyedRows: map[uint32]rowSet{}, corruptionTimes: map[uint32]time.Time{},

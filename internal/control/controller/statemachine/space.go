@@ -49,7 +49,7 @@ func GetSpaceUse(state *metadata.VolumeState, operation *metadata.Operation, nod
 // slots that target adds have no node yet, and are listed under the ID 0.
 func ListSpaceChanges(state *metadata.VolumeState, target erasure.Profile, isReencoded bool) map[topology.NodeID]SpaceChange {
 	changes := map[topology.NodeID]SpaceChange{}
-	nodes := make([]topology.NodeID, state.Code.DataSlots+state.Code.ParitySlots)
+	nodes := make([]topology.NodeID, state.Code.DataSlots+max(state.Profile.ParityCount, target.ParityCount))
 	copy(nodes, state.ListSlotNodes())
 	currentRoles, targetRoles := state.Code.ListRoles(state.Profile), state.Code.ListRoles(target)
 	isKept := func(role erasure.Role) bool {
