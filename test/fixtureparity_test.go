@@ -97,7 +97,8 @@ func (cluster *fixtureCluster) restoreBackupWithThreeParities() {
 		state, err := coordinator.InspectNode.Call(t.Context(), client, seed, metadata.Empty{})
 		return err == nil && len(state.AnnouncedNodes) == len(cluster.nodes)-1
 	})
-	output := cluster.runAdminCommand("metadata", "restore", filepath.Join(cluster.directory, "backup"), "--json")
+	// Nothing listens on the port that the backup has for its metadata server.
+	output := cluster.runAdminCommand("metadata", "restore", filepath.Join(cluster.directory, "backup"), "--json", "--risk-losing-writes")
 	require.Zero(t, decodeJSON[backup.RestoreReport](t, output).LostRowCount)
 	cluster.waitForNodes()
 }

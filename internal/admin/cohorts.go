@@ -80,6 +80,11 @@ func (client *Client) PlanConversionWithBounds(ctx context.Context, request Conv
 	if err != nil {
 		return nil, err
 	}
+	if !report.Window.IsZero() {
+		// Even a wave without transfers waits for the window to open.
+		now := client.cluster.Router.GetClock().GetTime()
+		report.WindowSeconds = report.Window.GetElapsedSeconds(now, max(1, report.DurationSeconds))
+	}
 	cohorts, err := client.ListCohorts(ctx, request.Cohorts)
 	if err != nil {
 		return nil, err

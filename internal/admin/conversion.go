@@ -45,6 +45,7 @@ func newReport(progress coordinator.WaveProgress, now time.Time) *ConversionRepo
 	total, wave := progress.Converted, progress.Wave
 	total.AddTotals(progress.Remaining)
 	report := &ConversionReport{
+		StartedAt: wave.StartedAt.UTC(), EndedAt: progress.EndedAt.UTC(), Window: progress.Window,
 		WaveID: wave.ID, Targets: wave.Targets, LogicalBytes: total.LogicalBytes, ConvertedBytes: progress.Converted.LogicalBytes,
 		RemainingVolumeCount: progress.Backlog.VolumeCount, StoredBytesChange: total.StoredBytesChange, ForcedMoveBytes: progress.ForcedMoveBytes,
 		SpaceShortfalls: progress.Shortfalls,
@@ -70,12 +71,22 @@ func newReport(progress coordinator.WaveProgress, now time.Time) *ConversionRepo
 		report.State = ConversionPaused
 	case progress.Backlog.IsBlocked() || areCohortsBlocked(progress, slices.Collect(maps.Keys(wave.Targets))):
 		report.State = ConversionBlocked
+	case progress.IsWindowClosed && progress.Remaining.LogicalBytes > 0:
+		report.setWaiting(now)
 	}
 	if report.DurationSeconds = progress.EndedAt.Sub(wave.StartedAt).Seconds(); wave.IsActive() {
 		report.DurationSeconds = max(0, now.Sub(wave.StartedAt).Seconds())
 	}
 	report.ProgressFraction = report.estimateProgress()
 	return report
+}
+
+// setWaiting also serves a now at which the window has just opened, before the root has noticed that.
+func (report *ConversionReport) setWaiting(now time.Time) {
+	report.State, report.ResumesAt = ConversionWaiting, now.UTC()
+	if !report.Window.IsOpen(now) {
+		report.ResumesAt = report.Window.GetNextChange(now)
+	}
 }
 
 // listAwaitedBacklogs returns the backlogs of those of cohorts that have one and are not paused.
@@ -117,7 +128,7 @@ func (client *Client) PlanConversion(ctx context.Context, request ConversionRequ
 		return nil, err
 	}
 	report := newReport(preview, client.cluster.Router.GetClock().GetTime())
-	report.WaveID, report.State, report.StaleSeconds = 0, ConversionPlanned, 0
+	report.WaveID, report.State, report.StaleSeconds, report.StartedAt = 0, ConversionPlanned, 0, time.Time{}
 	report.DurationSeconds = float64(report.Minimum.NetworkBytes) / max(1, client.SumConversionCaps(report))
 	return report, nil
 }
@@ -133,7 +144,10 @@ func (client *Client) StartConversion(ctx context.Context, request ConversionReq
 		return nil, err
 	}
 	report.WaveID, report.State, report.Targets, report.DurationSeconds = wave.ID, ConversionRunning, wave.Targets, 0
-	report.requestedCohorts = request.Cohorts
+	report.requestedCohorts, report.StartedAt = request.Cohorts, wave.StartedAt.UTC()
+	if now := client.cluster.Router.GetClock().GetTime(); !report.Window.IsOpen(now) && report.LogicalBytes > 0 {
+		report.setWaiting(now)
+	}
 	return report, nil
 }
 

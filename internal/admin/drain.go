@@ -21,11 +21,11 @@ import (
 // Without allowsOtherCohorts, only the nodes of each volume's own cohort count.
 func (client *Client) StartDrain(ctx context.Context, selector cluster.NodeSelector, allowsOtherCohorts bool) error {
 	check := func(selected selection) error {
-		reasons, err := client.listDrainObstacles(ctx, selected, allowsOtherCohorts)
-		if err == nil && len(reasons) > 0 {
-			err = errkind.Conflict.Errorf("the drain is refused: %s", joinReasons(reasons))
+		plan, err := client.planDrain(ctx, selected, allowsOtherCohorts)
+		if err != nil {
+			return err
 		}
-		return err
+		return plan.GetError()
 	}
 	return client.changeIntents(ctx, selector, intentChange{check: check, apply: cluster.NewDrainChange(allowsOtherCohorts)})
 }
@@ -42,7 +42,16 @@ func (client *Client) CancelDrain(ctx context.Context, selector cluster.NodeSele
 	return client.listNarrowedProfiles(ctx)
 }
 
-func (client *Client) listDrainObstacles(ctx context.Context, selected selection, allowsOtherCohorts bool) ([]string, error) {
+// PlanDrain runs the checks of StartDrain, and changes nothing.
+func (client *Client) PlanDrain(ctx context.Context, selector cluster.NodeSelector, allowsOtherCohorts bool) (*DrainPlan, error) {
+	selected, err := client.selectNodes(ctx, selector)
+	if err != nil {
+		return nil, err
+	}
+	return client.planDrain(ctx, selected, allowsOtherCohorts)
+}
+
+func (client *Client) planDrain(ctx context.Context, selected selection, allowsOtherCohorts bool) (*DrainPlan, error) {
 	selected, silent, err := client.probeSelection(ctx, selected)
 	if err != nil {
 		return nil, err
@@ -60,14 +69,14 @@ func (client *Client) listDrainObstacles(ctx context.Context, selected selection
 		listGatewayObstacles(draining.PreviewNodes(drainingIDs, markStopped), selected.nodes), listSpaceObstacles(draining, usage), listReplicaObstacles(draining),
 	)
 	if cohortReasons := listCohortObstacles(selected, usage, allowsOtherCohorts); len(cohortReasons) > 0 {
-		return append(reasons, cohortReasons...), nil
+		return newDrainPlan(selected, usage, nil, append(reasons, cohortReasons...)), nil
 	}
 	request := controller.PreviewRequest{Nodes: selected.listIDs(), IsDrain: true, AllowsOtherCohorts: allowsOtherCohorts}
 	preview, err := controller.CollectPreviews(ctx, client.cluster, selected.Map, request)
 	if preview.Refusals.VolumeCount > 0 {
 		reasons = append(reasons, describeRefusals(preview.Refusals, "cannot move"))
 	}
-	return reasons, err
+	return newDrainPlan(selected, usage, preview.CopiedBytes, reasons), err
 }
 
 // listWriteObstacles names the lack of nodes for a new volume under the policy of some cohort.

@@ -3,6 +3,7 @@ package admin
 import (
 	"time"
 
+	"restripe/internal/base/timewindow"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
@@ -52,6 +53,10 @@ type Status struct {
 	LogicalBytesNotRackTolerant int64 `json:"logical_bytes_not_rack_tolerant"`
 	// LogicalBytesRackVulnerable would be unreadable after the loss of a rack now. It also counts the nodes that are down and the damaged shards.
 	LogicalBytesRackVulnerable int64 `json:"logical_bytes_rack_vulnerable"`
+	// RackLoss is nil if there is no data.
+	RackLoss *RackLossStatus `json:"after_rack_loss,omitempty"`
+	// DownRacks are those in which every node has failed. The first of Problems, if any, then names them.
+	DownRacks []string `json:"down_racks"`
 	// NotRackTolerantTabletCount tablets have half of their voters, or more, in one rack.
 	NotRackTolerantTabletCount int           `json:"not_rack_tolerant_tablet_count"`
 	VolumeCount                int           `json:"volume_count"`
@@ -176,18 +181,35 @@ type ConversionRequest = cluster.WaveRequest
 
 // States of a ConversionReport.
 const (
-	ConversionPlanned   = "planned"
-	ConversionRunning   = "running"
-	ConversionPaused    = "paused"
-	ConversionBlocked   = "blocked"
-	ConversionCancelled = "cancelled"
-	ConversionFinished  = "finished"
+	ConversionPlanned = "planned"
+	ConversionRunning = "running"
+	// ConversionWaiting is a running wave while the conversion window is closed.
+	ConversionWaiting = "waiting"
+	// ConversionSuperseded is an earlier wave that a later one has taken over before its end.
+	ConversionSuperseded = "superseded"
+	ConversionPaused     = "paused"
+	ConversionBlocked    = "blocked"
+	ConversionCancelled  = "cancelled"
+	ConversionFinished   = "finished"
 )
+
+// ConversionHistory lists waves, the latest first.
+type ConversionHistory struct {
+	Waves []*ConversionReport `json:"waves"`
+}
 
 // ConversionReport is the plan, the progress or the result of a wave.
 type ConversionReport struct {
 	WaveID uint64 `json:"wave_id"`
 	State  string `json:"state"`
+	// StartedAt is zero in a plan, and EndedAt until the wave has ended.
+	StartedAt time.Time `json:"started_at,omitzero"`
+	EndedAt   time.Time `json:"ended_at,omitzero"`
+	// Window is the conversion window of a plan or an active wave. ResumesAt is its next opening if the wave is waiting.
+	Window    timewindow.Window `json:"window,omitzero"`
+	ResumesAt time.Time         `json:"resumes_at,omitzero"`
+	// WindowSeconds, in a plan only, is DurationSeconds plus the time in which Window is closed meanwhile.
+	WindowSeconds float64 `json:"duration_with_window_seconds,omitempty"`
 	// Targets is the new profile of each selected cohort.
 	Targets map[string]erasure.Profile `json:"targets"`
 	// PausedCohorts are those of Targets that are paused. While they keep the wave active, FinishedCohorts lists the

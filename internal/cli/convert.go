@@ -40,6 +40,7 @@ func newConvertCommand() *cobra.Command {
 		newConversionControlCommand("resume", "Resume paused conversions", "Conversion resumed.", (*admin.Client).ResumeConversion),
 		newConversionControlCommand("cancel", "Cancel the current wave", "Conversion cancelled.", (*admin.Client).CancelConversion),
 		newConversionStatusCommand(),
+		newConversionHistoryCommand(),
 	)
 	return setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) error {
 		report, err := options.runConversion(ctx, command, client)
@@ -95,5 +96,17 @@ func newConversionStatusCommand() *cobra.Command {
 			return err
 		}
 		return printReport(command, *isJSON, report, display.PrintConversion)
+	})
+}
+
+func newConversionHistoryCommand() *cobra.Command {
+	command := &cobra.Command{Use: "history", Short: "List the waves and their costs, the latest first"}
+	isJSON := addJSONFlag(command.Flags())
+	return setAdminAction(command, requestTimeout, func(ctx context.Context, client *admin.Client) error {
+		history, err := client.ListConversions(ctx, 0)
+		if err != nil {
+			return err
+		}
+		return printReport(command, *isJSON, history, display.PrintConversionHistory)
 	})
 }

@@ -81,10 +81,21 @@ func newDrainCommand() *cobra.Command {
 	shouldWait := command.Flags().Bool("wait", false, "return when the nodes are empty")
 	shouldCancel := command.Flags().Bool("cancel", false, "return the nodes to service")
 	allowsOtherCohorts := command.Flags().Bool("allow-other-cohorts", false, "if a cohort becomes too small for its volumes, move them to other cohorts")
-	command.MarkFlagsMutuallyExclusive("wait", "cancel")
+	isDryRun := command.Flags().Bool("dry-run", false, "print what would move and change nothing; fail if the drain would be refused")
+	command.MarkFlagsMutuallyExclusive("wait", "cancel", "dry-run")
 	command.MarkFlagsMutuallyExclusive("allow-other-cohorts", "cancel")
 	isJSON := addJSONFlag(command.Flags())
 	return setNodeAction(command, false, func(ctx context.Context, client *admin.Client, selector cluster.NodeSelector) (err error) {
+		if *isDryRun {
+			plan, err := client.PlanDrain(ctx, selector, *allowsOtherCohorts)
+			if err != nil {
+				return err
+			}
+			if !plan.IsPossible && !*isJSON {
+				return plan.GetError()
+			}
+			return errors.Join(printReport(command, *isJSON, plan, display.PrintDrainPlan), plan.GetError())
+		}
 		if *shouldCancel {
 			var narrowed map[string]erasure.Profile
 			narrowed, err = client.CancelDrain(ctx, selector)

@@ -1,13 +1,17 @@
 package metadata
 
 import (
+	"cmp"
 	"time"
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/erasure"
 )
 
-const maxTargetNines = 30
+const (
+	maxTargetNines         = 30
+	defaultMaxRackLossRisk = 0.01
+)
 
 // AdviceSettings control which profile is recommended for a cohort.
 type AdviceSettings struct {
@@ -21,6 +25,14 @@ type AdviceSettings struct {
 	// bandwidth and space that an operator should plan, and a merge acts on a model without correlated failures. Turn it on
 	// once the advice has matched your own decisions for some months; see journal/advice.md.
 	IsAutomatic bool `cbor:"4,keyasint,omitempty"`
+	// MaxRackLossRisk is the accepted probability that a cohort loses any data after the loss of a rack. It is 0 in
+	// records formats 1 to 3; see GetMaxRackLossRisk.
+	MaxRackLossRisk float64 `cbor:"240,keyasint,omitempty"`
+}
+
+// GetMaxRackLossRisk returns MaxRackLossRisk, or the default if that is 0.
+func (settings AdviceSettings) GetMaxRackLossRisk() float64 {
+	return cmp.Or(settings.MaxRackLossRisk, defaultMaxRackLossRisk)
 }
 
 func newDefaultAdviceSettings() AdviceSettings {
@@ -32,6 +44,8 @@ func (settings AdviceSettings) validate(code erasure.Code) error {
 	switch {
 	case !(settings.TargetNines >= 1 && settings.TargetNines <= maxTargetNines):
 		return invalid("durability target %g must be between 1 and %d nines", settings.TargetNines, maxTargetNines)
+	case !(settings.MaxRackLossRisk >= 0 && settings.MaxRackLossRisk <= 1):
+		return invalid("maximum risk of a rack's loss %g%% must be between 0%% and 100%%", 100*settings.MaxRackLossRisk)
 	case settings.MinRepairTime < 0:
 		return invalid("minimum repair time %s must not be negative", settings.MinRepairTime)
 	case settings.MinParityCount < 0 || settings.MinParityCount > code.ParitySlots:

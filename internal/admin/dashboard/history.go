@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -73,21 +74,44 @@ func derivePoint(window []sample) point {
 	first := window[slices.IndexFunc(window, func(entry sample) bool { return entry.wave != nil && entry.wave.WaveID == last.wave.WaveID })]
 	if seconds := last.time.Sub(first.time).Seconds(); seconds > 0 {
 		derived.ConversionBytesPerSecond = new(float64(max(0, last.wave.Measured.NetworkBytes-first.wave.Measured.NetworkBytes)) / seconds)
-		derived.RemainingSeconds = estimateRemainingSeconds(first.wave, last.wave, seconds)
+		if remaining := estimateRemainingSeconds(first.wave, last.wave, seconds); remaining > 0 && !math.IsInf(remaining, 1) {
+			derived.RemainingSeconds = new(last.wave.Window.GetElapsedSeconds(last.time, remaining))
+		}
 	}
 	return derived
 }
 
-// estimateRemainingSeconds extrapolates the progress between two reports that are seconds apart. It prefers network bytes,
-// because converted bytes advance by whole volumes. It returns nil without progress, and once a wave has sent its
-// minimum network bytes: the rate of the transfers says nothing about the commits and retries that remain.
-func estimateRemainingSeconds(earlier, later *admin.ConversionReport, seconds float64) *float64 {
-	remainingBytes, progressBytes := later.Minimum.NetworkBytes-later.Measured.NetworkBytes, later.Measured.NetworkBytes-earlier.Measured.NetworkBytes
-	if later.Minimum.NetworkBytes == 0 {
-		remainingBytes, progressBytes = later.LogicalBytes-later.ConvertedBytes, later.ConvertedBytes-earlier.ConvertedBytes
+// estimateRemainingSeconds extrapolates the progress between two reports that are seconds apart. The result is 0 or
+// infinite if that is impossible.
+//
+// Bytes advance steadily, but run out before the last volumes have committed and retired. The count of volumes covers
+// those, but overstates the time while volumes are partly built. So it counts only up to the time in which their
+// transfers could be repeated from the start.
+func estimateRemainingSeconds(earlier, later *admin.ConversionReport, seconds float64) float64 {
+	if later.State != admin.ConversionRunning {
+		return 0
 	}
-	if later.State != admin.ConversionRunning || progressBytes <= 0 || remainingBytes <= 0 {
-		return nil
+	extrapolate := func(remaining, progress int64) float64 {
+		switch {
+		case remaining <= 0:
+			return 0
+		case progress <= 0:
+			return math.Inf(1)
+		}
+		return seconds * float64(remaining) / float64(progress)
 	}
-	return new(seconds * float64(remainingBytes) / float64(progressBytes))
+	unconvertedBytes := later.LogicalBytes - later.ConvertedBytes
+	byVolumes := extrapolate(int64(later.RemainingVolumeCount), int64(earlier.RemainingVolumeCount-later.RemainingVolumeCount))
+	byBytes, maxSeconds := extrapolate(unconvertedBytes, later.ConvertedBytes-earlier.ConvertedBytes), math.Inf(1)
+	if minimum := later.Minimum.NetworkBytes; minimum > 0 {
+		sentBytes := later.Measured.NetworkBytes - earlier.Measured.NetworkBytes
+		byBytes = extrapolate(minimum-later.Measured.NetworkBytes, sentBytes)
+		if unconvertedBytes > 0 {
+			maxSeconds = extrapolate(int64(float64(minimum)*float64(unconvertedBytes)/float64(later.LogicalBytes)), sentBytes)
+		}
+	}
+	if math.IsInf(byVolumes, 1) && byBytes > 0 {
+		return byBytes
+	}
+	return max(byBytes, min(byVolumes, maxSeconds))
 }

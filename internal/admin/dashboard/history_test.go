@@ -8,6 +8,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/admin/telemetry"
+	"restripe/internal/base/timewindow"
 	"restripe/internal/metadata"
 )
 
@@ -49,6 +50,13 @@ func TestWaveRateAndTimeLeft(t *testing.T) {
 			Measured: metadata.Traffic{NetworkBytes: networkBytes}, Minimum: metadata.Traffic{NetworkBytes: minimumBytes},
 		}
 	}
+	withVolumes := func(wave *admin.ConversionReport, volumeCount int) *admin.ConversionReport {
+		wave.RemainingVolumeCount = volumeCount
+		return wave
+	}
+	// The window closes 50 seconds after the later sample.
+	inWindow := newWave(1, running, 0, 150, 600)
+	inWindow.Window = timewindow.Window{StartMinute: 23 * 60, EndMinute: 1}
 	for name, test := range map[string]struct {
 		earlier, later                *admin.ConversionReport
 		expectedRate, expectedSeconds *float64
@@ -60,7 +68,20 @@ func TestWaveRateAndTimeLeft(t *testing.T) {
 		"paused":            {newWave(1, running, 0, 100, 600), newWave(1, admin.ConversionPaused, 0, 200, 600), new(10.0), nil},
 		"finished":          {newWave(1, running, 0, 100, 600), newWave(1, admin.ConversionFinished, 1000, 600, 600), nil, nil},
 		"next wave":         {newWave(1, running, 0, 100, 600), newWave(2, running, 0, 200, 600), nil, nil},
-		"first wave":        {nil, newWave(1, running, 0, 200, 600), nil, nil},
+		"window":            {newWave(1, running, 0, 100, 600), inWindow, new(5.0), new(90.0 + (23*60-1)*60)},
+		"last volumes": {
+			withVolumes(newWave(1, running, 600, 560, 600), 4), withVolumes(newWave(1, running, 800, 600, 600), 2), new(4.0), new(10.0),
+		},
+		"last volume is building": {
+			withVolumes(newWave(1, running, 900, 580, 600), 1), withVolumes(newWave(1, running, 900, 610, 600), 1), new(3.0), new(20.0),
+		},
+		"partly built volumes": {
+			withVolumes(newWave(1, running, 0, 400, 600), 10), withVolumes(newWave(1, running, 100, 580, 600), 9), new(18.0), new(30.0),
+		},
+		"retirements of a merge": {
+			withVolumes(newWave(1, running, 900, 0, 0), 8), withVolumes(newWave(1, running, 1000, 0, 0), 6), new(0.0), new(30.0),
+		},
+		"first wave": {nil, newWave(1, running, 0, 200, 600), nil, nil},
 	} {
 		derived := derivePoint([]sample{{time: time.Unix(0, 0), wave: test.earlier}, {time: time.Unix(10, 0), wave: test.later}})
 		require.Equal(t, test.expectedRate, derived.ConversionBytesPerSecond, name)

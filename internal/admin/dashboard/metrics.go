@@ -7,7 +7,10 @@ import (
 	"restripe/internal/metadata"
 )
 
-var waveStates = []string{admin.ConversionRunning, admin.ConversionPaused, admin.ConversionBlocked, admin.ConversionCancelled, admin.ConversionFinished}
+var waveStates = []string{
+	admin.ConversionRunning, admin.ConversionWaiting, admin.ConversionPaused, admin.ConversionBlocked,
+	admin.ConversionCancelled, admin.ConversionFinished,
+}
 
 // clusterCollector exports the monitor's snapshot. No label names a node, rack, tablet or volume, so the number of
 // series does not grow with the cluster.
@@ -73,6 +76,12 @@ func (gauges gaugeWriter) writeStatus(status *admin.Status) {
 	}
 	gauges.write("restripe_unreadable_bytes", "Logical bytes with too few healthy shards.",
 		float64(unreadableBytes), nil)
+	if loss := status.RackLoss; loss != nil {
+		gauges.write("restripe_rack_loss_fault_tolerance", "Further node losses that all data survives without any one rack.",
+			float64(loss.MinFaultTolerance), nil)
+		gauges.write("restripe_rack_loss_unprotected_bytes", "Logical bytes that the loss of the worst rack leaves without parity.",
+			float64(loss.LogicalBytesWithoutParity), nil)
+	}
 	gauges.writePacking(status.Packing)
 	for profile, byteCount := range status.LogicalBytesByProfile {
 		gauges.write("restripe_logical_bytes", "Bytes of objects.", float64(byteCount), labels{"profile": profile})

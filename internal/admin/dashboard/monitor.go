@@ -18,12 +18,15 @@ const (
 	// pollTimeout bounds one poll of the cluster. It exceeds the time after which a tablet without a leader counts as unavailable.
 	pollTimeout   = 40 * time.Second
 	cohortTimeout = 5 * time.Second
+	// shownWaveCount includes the latest wave.
+	shownWaveCount = 13
 )
 
 // Source is the part of admin.Client that the dashboard uses.
 type Source interface {
 	GetRecentStatus(ctx context.Context, maxAge time.Duration) (*admin.Status, error)
 	ListCohorts(ctx context.Context, names []string) ([]admin.Cohort, error)
+	ListConversions(ctx context.Context, limit int) (admin.ConversionHistory, error)
 	SumConversionCaps(*admin.ConversionReport) float64
 	CollectReadLatencies(context.Context) map[string]telemetry.ReadLatency
 	GetNodeMetrics(ctx context.Context, name string) ([]byte, error)
@@ -47,6 +50,8 @@ type snapshot struct {
 	Cohorts []admin.Cohort `json:"cohorts"`
 	// CohortError says why Cohorts is empty. Unlike Status, they need every tablet.
 	CohortError string `json:"cohort_error,omitempty"`
+	// EarlierWaves precede Status.Conversion, the latest first.
+	EarlierWaves []*admin.ConversionReport `json:"earlier_waves"`
 	// History is in the order of time, and ends with the values at ObservedAt.
 	History []point `json:"history"`
 }
@@ -56,8 +61,10 @@ type Monitor struct {
 	source   Source
 	interval time.Duration
 	history  history
-	latest   atomic.Pointer[snapshot]
-	usage    atomic.Pointer[usageSnapshot]
+	// waves is the answer of ListConversions. Only its first element can have changed since.
+	waves  []*admin.ConversionReport
+	latest atomic.Pointer[snapshot]
+	usage  atomic.Pointer[usageSnapshot]
 }
 
 // NewMonitor returns a monitor that leaves interval between its polls.
@@ -106,6 +113,7 @@ func (monitor *Monitor) collectSnapshot(ctx context.Context) (*snapshot, error) 
 	next := &snapshot{
 		Status: &withoutNodes, ObservedAt: current.time, Racks: groupByRack(status.Nodes), nodes: status.Nodes, Cohorts: cohorts, CohortError: cohortFailure, History: points,
 	}
+	next.EarlierWaves = monitor.listEarlierWaves(ctx, status.Conversion)
 	for _, node := range status.Nodes {
 		if node.State == stateUp {
 			next.FreeBytes += node.FreeBytes
@@ -113,6 +121,21 @@ func (monitor *Monitor) collectSnapshot(ctx context.Context) (*snapshot, error) 
 		}
 	}
 	return next, nil
+}
+
+// listEarlierWaves asks the cluster only after the start of a wave. After a failure the next poll asks again.
+func (monitor *Monitor) listEarlierWaves(ctx context.Context, latest *admin.ConversionReport) []*admin.ConversionReport {
+	if latest == nil {
+		return nil
+	}
+	if len(monitor.waves) == 0 || monitor.waves[0].WaveID != latest.WaveID {
+		listed, err := monitor.source.ListConversions(ctx, shownWaveCount)
+		if err != nil || len(listed.Waves) == 0 {
+			return nil
+		}
+		monitor.waves = listed.Waves
+	}
+	return monitor.waves[1:]
 }
 
 // listCohorts asks nothing of tablets that have just failed to answer, which would delay the poll and add to their load.

@@ -106,17 +106,22 @@ func printEvidence(output io.Writer, cohort admin.Cohort) {
 	fmt.Fprintf(table, "  data\t%s: %s in %.0f disk-days, over %s until %s ago\n",
 		source, english.Plural(estimate.FailureCount, "failure", ""), estimate.DiskDays, english.Plural(estimate.DayCount, "day", ""), english.Plural(estimate.AgeDays, "day", ""))
 	fmt.Fprintf(table, "  repair time\t%s, %s; the model uses at least --min-repair-time\n", formatSeconds(cohort.RepairSeconds), repairSource)
-	fmt.Fprintf(table, "  target\t%g nines per volume and year\n", cohort.TargetNines)
+	fmt.Fprintf(table, "  target\t%g nines per volume and year", cohort.TargetNines)
+	if cohort.MaxRackLossRisk > 0 {
+		fmt.Fprintf(table, ", and a risk of at most %g%% after the loss of a rack", 100*cohort.MaxRackLossRisk)
+	}
+	fmt.Fprintln(table)
 	table.Flush()
 }
 
 func printOptions(output io.Writer, cohort admin.Cohort) {
 	table := newTable(output)
-	fmt.Fprintln(table, "  PROFILE\tSPACE\tREPAIR\tTOLERATED RATE\tNINES\tWAVE\tNOTE")
+	fmt.Fprintln(table, "  PROFILE\tSPACE\tCOST\tTOLERATED RATE\tNINES\tREPAIR\tREPAIRS A YEAR\tAFTER A RACK LOSS\tRISK\tWAVE\tNOTE")
 	for _, option := range cohort.Advice.Options {
-		nines, note := "-", option.Exclusion
+		nines, repairBytes, risk, note := "-", "-", "-", option.Exclusion
 		if cohort.GetEstimate().DiskDays >= 1 {
-			nines = fmt.Sprintf("%.1f", option.Nines)
+			nines, repairBytes = fmt.Sprintf("%.1f", option.Nines), FormatBytes(option.AnnualRepairBytes)
+			risk = formatRackLossRisk(option.RackLoss)
 		}
 		switch option.Profile {
 		case cohort.Advice.Current:
@@ -124,10 +129,34 @@ func printOptions(output io.Writer, cohort admin.Cohort) {
 		case cohort.Advice.Recommended:
 			note = "recommended"
 		}
-		fmt.Fprintf(table, "  %s\t%.2fx\t%s\t%s\t%s\t%s\t%s\n", option.Profile, option.Overhead, formatSeconds(option.RepairSeconds),
-			formatRate(option.ToleratedRate), nines, formatSeconds(option.WaveSeconds), note)
+		fmt.Fprintf(table, "  %s\t%.2fx\t%.2f\t%s\t%s\t%s\t%s\t%s\t%s\t%s, %s\t%s\n",
+			option.Profile, option.Overhead, option.Cost, formatRate(option.ToleratedRate), nines,
+			formatSeconds(option.RepairSeconds), repairBytes, formatRackLoss(option.RackLoss), risk,
+			FormatBytes(option.WaveNetworkBytes), formatSeconds(option.WaveSeconds), note)
 	}
 	table.Flush()
+}
+
+func formatRackLoss(outcome durability.RackLossOutcome) string {
+	if !outcome.IsSurvived {
+		return "data is lost"
+	}
+	parities := "no parity"
+	if outcome.SpareParityCount > 0 {
+		parities = english.Plural(outcome.SpareParityCount, "parity", "")
+	}
+	return fmt.Sprintf("%s for %s", parities, formatSeconds(outcome.ExposureSeconds))
+}
+
+func formatRackLossRisk(outcome durability.RackLossOutcome) string {
+	const minPrintedProbability = 1e-5
+	switch {
+	case !outcome.IsSurvived:
+		return "100%"
+	case outcome.LossProbability < minPrintedProbability:
+		return fmt.Sprintf("<%g%%", 100*minPrintedProbability)
+	}
+	return fmt.Sprintf("%.3f%%", 100*outcome.LossProbability)
 }
 
 // PrintImport prints what an import has read and stored.

@@ -23,6 +23,8 @@ const referenceChunkCount = 12
 
 const maxPrintedShortfalls = 20
 
+const timeLayout = "2006-01-02 15:04 MST"
+
 // FormatBytes returns the form "1.50 GiB".
 func FormatBytes(byteCount int64) string {
 	if byteCount < 0 {
@@ -45,11 +47,10 @@ func newTable(output io.Writer) *tabwriter.Writer {
 
 // FormatConversionSummary returns one line with the targets, the state and the progress of a wave.
 func FormatConversionSummary(report *admin.ConversionReport) string {
-	var targets []string
-	for _, cohort := range slices.Sorted(maps.Keys(report.Targets)) {
-		targets = append(targets, fmt.Sprintf("%s to %s", cohort, report.Targets[cohort]))
+	heading := fmt.Sprintf("Conversion of %s: %s", formatTargets(report), formatConversionState(report))
+	if report.State == admin.ConversionWaiting {
+		heading += fmt.Sprintf(" for the window %s, until %s", report.Window, report.ResumesAt.Format(timeLayout))
 	}
-	heading := fmt.Sprintf("Conversion of %s: %s", strings.Join(targets, ", "), formatConversionState(report))
 	if report.StaleSeconds > 0 {
 		heading += fmt.Sprintf(" (last known, %s ago)", formatAge(report.StaleSeconds))
 	}
@@ -65,6 +66,35 @@ func FormatConversionSummary(report *admin.ConversionReport) string {
 		return fmt.Sprintf("%s, %s in %s", heading, FormatBytes(report.LogicalBytes), duration)
 	default:
 		return fmt.Sprintf("%s, %s after %s", heading, formatProgress(report), duration)
+	}
+}
+
+func formatTargets(report *admin.ConversionReport) string {
+	var targets []string
+	for _, cohort := range slices.Sorted(maps.Keys(report.Targets)) {
+		targets = append(targets, fmt.Sprintf("%s to %s", cohort, report.Targets[cohort]))
+	}
+	return strings.Join(targets, ", ")
+}
+
+// PrintConversionHistory prints one row per wave, with its measured bytes.
+func PrintConversionHistory(output io.Writer, history admin.ConversionHistory) {
+	if len(history.Waves) == 0 {
+		fmt.Fprintln(output, "No conversion has been started.")
+		return
+	}
+	table := newTable(output)
+	defer table.Flush()
+	fmt.Fprintln(table, "WAVE\tSTARTED\tDURATION\tSTATE\tTARGETS\tCONVERTED\tSTORED CHANGE\tDISK READ\tDISK WRITE\tNETWORK")
+	for _, wave := range history.Waves {
+		storedChange := "-"
+		if wave.State == admin.ConversionFinished {
+			storedChange = FormatBytes(wave.StoredBytesChange)
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+			wave.WaveID, wave.StartedAt.Format(timeLayout), formatSeconds(wave.DurationSeconds), wave.State,
+			formatTargets(wave), FormatBytes(wave.ConvertedBytes), storedChange, FormatBytes(wave.Measured.DiskReadBytes),
+			FormatBytes(wave.Measured.DiskWriteBytes), FormatBytes(wave.Measured.NetworkBytes))
 	}
 }
 
@@ -113,6 +143,9 @@ func PrintConversion(output io.Writer, report *admin.ConversionReport) {
 	}
 	if report.State == admin.ConversionPlanned {
 		fmt.Fprintf(output, "  %s\n", describePlannedDuration(report))
+	}
+	if report.WindowSeconds > 0 {
+		fmt.Fprintf(output, "  with the window %s: %s from now\n", report.Window, formatSeconds(report.WindowSeconds))
 	}
 	for _, cost := range report.RowCosts {
 		fmt.Fprintf(output, "  a full row from %s to %s reads %d chunks and writes %d; the published bound, which writes all new parity, is %d and %d\n",

@@ -3,6 +3,8 @@ package display
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -43,6 +45,18 @@ func printBacklog(output io.Writer, backlog admin.Backlog) {
 	for _, blocked := range backlog.Blocked {
 		fmt.Fprintf(output, "Blocked: volume %s: %s\n", blocked.Volume, blocked.Reason)
 	}
+}
+
+// PrintDrainPlan prints what a possible drain would move.
+func PrintDrainPlan(output io.Writer, plan *admin.DrainPlan) {
+	fmt.Fprintf(output, "A drain of %s would move %s in %s, and %s.\n", english.Plural(len(plan.Nodes), "node", ""),
+		FormatBytes(plan.StoredBytes), english.Plural(plan.ShardCount, "shard", ""),
+		english.Plural(plan.ReplicaCount, "tablet replica", ""))
+	for _, cohort := range slices.Sorted(maps.Keys(plan.CopiedBytesByCohort)) {
+		fmt.Fprintf(output, "  to cohort %s: %s\n", cohort, FormatBytes(plan.CopiedBytesByCohort[cohort]))
+	}
+	fmt.Fprintf(output, "  duration under the repair cap: at least %s\n", formatSeconds(plan.DurationSeconds))
+	fmt.Fprintln(output, "The drain is possible. Nothing has been changed.")
 }
 
 // PrintNodeReport prints one line per node, and the state of drains and of a rebalance.

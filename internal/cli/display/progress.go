@@ -49,7 +49,8 @@ func newLinePrinter(output io.Writer, started *admin.ConversionReport) func(*adm
 	fmt.Fprintln(output, FormatConversionSummary(started))
 	printTime, printedState := time.Now(), started.State
 	return func(report *admin.ConversionReport) {
-		if report.State != admin.ConversionFinished && (report.State != printedState || time.Since(printTime) >= progressLineInterval) {
+		isDue := report.State != admin.ConversionWaiting && time.Since(printTime) >= progressLineInterval
+		if report.State != admin.ConversionFinished && (report.State != printedState || isDue) {
 			fmt.Fprintln(output, FormatConversionSummary(report))
 			printTime, printedState = time.Now(), report.State
 		}

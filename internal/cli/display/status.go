@@ -27,11 +27,15 @@ func PrintStatus(output io.Writer, status *admin.Status) {
 	table := newTable(output)
 	defer table.Flush()
 	printSummary(table, status)
+	isUnknown := func(problem string) bool { return slices.Contains(status.Unknowns, problem) }
+	problems := slices.DeleteFunc(slices.Clone(status.Problems), isUnknown)
+	if len(status.DownRacks) > 0 && len(problems) > 0 {
+		fmt.Fprintf(table, "Problem:\t%s\n", problems[0])
+		problems = problems[1:]
+	}
 	for _, outage := range admin.LimitLines(status.Outages, maxProblemCount) {
 		fmt.Fprintf(table, "Outage:\t%s\n", outage)
 	}
-	isUnknown := func(problem string) bool { return slices.Contains(status.Unknowns, problem) }
-	problems := slices.DeleteFunc(slices.Clone(status.Problems), isUnknown)
 	for _, problem := range admin.LimitLines(problems, maxProblemCount) {
 		fmt.Fprintf(table, "Problem:\t%s\n", problem)
 	}
@@ -168,6 +172,20 @@ func printSummary(table io.Writer, status *admin.Status) {
 	for _, tolerance := range slices.Sorted(maps.Keys(status.LogicalBytesByFaultTolerance)) {
 		fmt.Fprintf(table, "  at tolerance %d:\t%s\n", tolerance, FormatBytes(status.LogicalBytesByFaultTolerance[tolerance]))
 	}
+	if status.RackLoss != nil {
+		fmt.Fprintf(table, "After a rack loss:\t%s\n", formatRackLossStatus(*status.RackLoss))
+	}
+}
+
+func formatRackLossStatus(loss admin.RackLossStatus) string {
+	switch {
+	case loss.MinFaultTolerance < 0:
+		return "data would be unreadable"
+	case loss.MinFaultTolerance == 0:
+		return fmt.Sprintf("no further node loss: without rack %s, %s have no parity until they are repaired; "+
+			"`restripe advise` estimates the risk", loss.WorstRack, FormatBytes(loss.LogicalBytesWithoutParity))
+	}
+	return english.Plural(loss.MinFaultTolerance, "further node loss", "")
 }
 
 func formatTotals(status *admin.Status) string {

@@ -52,6 +52,7 @@ type Summary struct {
 	LogicalBytesShared, LogicalBytesOverridden int64
 	// LogicalBytesUnreachable and LogicalBytesRackVulnerable sum the volumes by their exposure.
 	LogicalBytesUnreachable, LogicalBytesRackVulnerable int64
+	RackLoss                                            RackLossTotals
 	// LostRowVolumeCount counts the volumes with HasLostRows.
 	LostRowVolumeCount int
 	// Converted and Remaining divide the latest wave.
@@ -217,6 +218,7 @@ func (index *volumeIndex) sumUnreachableBytes(upNodes []topology.NodeID) int64 {
 // layoutSummary is the part of a volume's share of a Summary that no policy affects.
 type layoutSummary struct {
 	exposure
+	rackTolerance  rackTolerance
 	storedBytes    int64
 	faultTolerance int
 	profileName    string
@@ -231,6 +233,7 @@ func summarizeLayout(clusterMap *cluster.Map, state metadata.VolumeState) *layou
 		isRackTolerant: statemachine.IsRackTolerant(clusterMap, &state.Volume),
 	}
 	layout.exposure = getExposure(clusterMap, &state, layout)
+	layout.rackTolerance = getRackTolerance(clusterMap, &state)
 	layout.primaryCohort, layout.isShared = statemachine.GetPrimaryCohort(clusterMap, &state.Volume)
 	var roles []erasure.Role
 	for _, entry := range state.ListCommittedShards() {
@@ -344,6 +347,7 @@ func (summary *Summary) addVolume(entry *indexEntry) {
 	if logicalBytes > undecodableBytes {
 		summary.LogicalBytesByFaultTolerance[entry.layout.faultTolerance] += logicalBytes - undecodableBytes
 	}
+	summary.RackLoss.addVolume(entry.layout.rackTolerance, logicalBytes)
 	if volume.isOffPolicy {
 		summary.LogicalBytesOffPolicy += logicalBytes
 	}
@@ -388,6 +392,7 @@ func (summary *Summary) addSummary(other Summary) {
 	summary.LogicalBytesNotRackTolerant += other.LogicalBytesNotRackTolerant
 	summary.LogicalBytesUnreachable += other.LogicalBytesUnreachable
 	summary.LogicalBytesRackVulnerable += other.LogicalBytesRackVulnerable
+	summary.RackLoss.AddTotals(other.RackLoss)
 	summary.LostRowVolumeCount += other.LostRowVolumeCount
 	summary.LogicalBytesShared += other.LogicalBytesShared
 	summary.LogicalBytesOverridden += other.LogicalBytesOverridden

@@ -24,6 +24,9 @@ const (
 	maxRepairScale = 10
 	// maxSpaceFraction of a cohort's free space may go to more parity.
 	maxSpaceFraction = 0.9
+	// diskRepairRate is what a hard disk reads for repairs beside its clients, in bytes per second. It limits the repair
+	// of a rack, which keeps every disk of the cohort busy.
+	diskRepairRate = 50e6
 )
 
 // ListCohorts describes and advises each cohort, in the order of the names.
@@ -51,10 +54,12 @@ type Cohort struct {
 	ImportedModels []string            `json:"imported_models"`
 	UsesImported   bool                `json:"uses_imported"`
 	// RepairSeconds is the repair delay plus the rebuild of one node. It is estimated from the repair cap if MeasuredRepairCount is 0.
-	RepairSeconds       float64           `json:"repair_seconds"`
-	MeasuredRepairCount int               `json:"measured_repair_count"`
-	TargetNines         float64           `json:"target_nines"`
-	Advice              durability.Advice `json:"advice"`
+	RepairSeconds       float64 `json:"repair_seconds"`
+	MeasuredRepairCount int     `json:"measured_repair_count"`
+	TargetNines         float64 `json:"target_nines"`
+	// MaxRackLossRisk is 0 if the advice does not weigh the loss of a rack, because the data does not survive it.
+	MaxRackLossRisk float64           `json:"max_rack_loss_risk"`
+	Advice          durability.Advice `json:"advice"`
 }
 
 // GetEstimate returns the failure rate on which the advice rests.
@@ -162,7 +167,9 @@ func (a advisor) describeCohort(now time.Time) Cohort {
 	}
 	slices.Sort(cohort.Nodes)
 	cohort.UsesImported = durability.PrefersImported(cohort.Own, cohort.Imported)
+	cohort.MaxRackLossRisk = a.getMaxRackLossRisk(current)
 	cohort.Advice = durability.RecommendProfile(durability.Request{
+		MaxRackLossRisk: cohort.MaxRackLossRisk, LogicalBytes: cohort.LogicalBytes,
 		Estimate: cohort.GetEstimate(), TargetNines: cohort.TargetNines, Current: current, Candidates: a.listCandidates(current),
 		HeldDays: now.Sub(a.record.StrengthenedAt).Hours() / 24, Obstacle: a.describeObstacle(cohort), EstimateWave: a.estimateWave,
 	})
@@ -196,14 +203,59 @@ func (a advisor) describeObstacle(cohort Cohort) string {
 
 func (a advisor) listCandidates(current erasure.Profile) (candidates []durability.Candidate) {
 	minParityCount := cmp.Or(a.Settings.Advice.MinParityCount, a.Settings.DefaultProfile.ParityCount)
-	for _, profile := range a.Settings.Code.ListProfiles() {
+	code := a.Settings.Code
+	profiles := code.ListProfiles()
+	// An operator learns what a fourth parity would gain before raising the slot count.
+	code.ParitySlots = erasure.MaxParitySlots
+	if widest := code.ListProfiles()[0]; !slices.Contains(profiles, widest) {
+		profiles = append(profiles, widest)
+	}
+	for _, profile := range profiles {
 		if profile.ParityCount >= minParityCount || profile == current {
 			repairTime := max(a.estimateRepair(profile), a.Settings.Advice.MinRepairTime)
-			model := durability.Model{DataSlots: a.Settings.Code.DataSlots, Profile: profile, RepairTime: repairTime}
-			candidates = append(candidates, durability.Candidate{Model: model, Exclusion: a.describeExclusion(current, profile)})
+			candidates = append(candidates, durability.Candidate{
+				Model:          durability.Model{DataSlots: code.DataSlots, Profile: profile, RepairTime: repairTime},
+				RackLoss:       a.newRackLoss(profile),
+				ConversionCost: code.GetConversionCost(current, profile, code.DataSlots),
+				Exclusion:      a.describeExclusion(current, profile),
+			})
 		}
 	}
 	return candidates
+}
+
+// getMaxRackLossRisk returns 0 if the profile current does not survive the loss of a rack, which the operator has then
+// accepted. Otherwise no candidate may give that up, so the limit applies to all of them.
+func (a advisor) getMaxRackLossRisk(current erasure.Profile) float64 {
+	if a.newRackLoss(current) == nil {
+		return 0
+	}
+	return a.Settings.Advice.GetMaxRackLossRisk()
+}
+
+// newRackLoss returns nil if the cluster has too few racks for profile. If only the cohort has, its volumes use the
+// racks of other cohorts too.
+func (a advisor) newRackLoss(profile erasure.Profile) *durability.RackLoss {
+	nodes := slices.DeleteFunc(slices.Clone(a.nodes), func(node cluster.Node) bool { return !node.IsRemainingStorage() })
+	if !cluster.IsRackTolerant(nodes, profile) {
+		nodes = a.ListNodes(cluster.Node.IsRemainingStorage)
+	}
+	if !cluster.IsRackTolerant(nodes, profile) {
+		return nil
+	}
+	nodeCounts, lostCount := map[string]int{}, 0
+	for _, node := range nodes {
+		nodeCounts[node.Rack]++
+		lostCount = max(lostCount, nodeCounts[node.Rack])
+	}
+	logicalBytes := float64(a.usage.Cohorts[a.name].LogicalBytes)
+	nodeRate := min(diskRepairRate, a.estimateRepairRate()/float64(max(1, len(a.nodes)-1)))
+	fullRepairTime := getTransferTime(logicalBytes, nodeRate*float64(len(nodes)-lostCount))
+	return &durability.RackLoss{
+		DataSlots: a.Settings.Code.DataSlots, Profile: profile, NodeCount: len(nodes), LostNodeCount: lostCount,
+		VolumeCount: max(1, logicalBytes/float64(a.Settings.VolumeSize)),
+		Delay:       a.Settings.RepairDelay, FullRepairTime: max(fullRepairTime, a.Settings.Advice.MinRepairTime),
+	}
 }
 
 // describeExclusion returns "" if the cohort has the nodes, racks and space to go from current to profile.
@@ -220,6 +272,8 @@ func (a advisor) describeExclusion(current, profile erasure.Profile) string {
 	}
 	_, planErr := a.PlanWave(cluster.WaveRequest{Profile: profile, Cohorts: []string{a.name}}, time.Time{})
 	switch {
+	case profile.ParityCount > a.Settings.Code.ParitySlots:
+		return fmt.Sprintf("needs `restripe settings --parity-slots %d`", profile.ParityCount)
 	case isWider && profile.GetWidth() > len(nodes):
 		return fmt.Sprintf("needs %d nodes in the cohort", profile.GetWidth())
 	case isWider && profile.GetWidth() >= len(a.ListNodes(canRepair)):
@@ -239,9 +293,15 @@ func (a advisor) listComparableRepairs() []repairSample {
 	return slices.DeleteFunc(slices.Clone(a.record.Repairs), func(sample repairSample) bool { return sample.ReadBytes*maxRepairScale < readBytes })
 }
 
-// estimateRepair returns the repair delay plus the rebuild of one node under profile. The rebuild runs at the mean rate of the
-// measured ones, and at most at the repair cap of the cohort's other nodes.
+// estimateRepair returns the repair delay plus the rebuild of one node under profile.
 func (a advisor) estimateRepair(profile erasure.Profile) time.Duration {
+	readBytes := getRepairReadBytes(a.usage.Cohorts[a.name], len(a.nodes), profile)
+	return a.Settings.RepairDelay + getTransferTime(float64(readBytes), a.estimateRepairRate())
+}
+
+// estimateRepairRate returns the bytes per second that the rebuild of one node reads: the mean rate of the measured
+// ones, and at most the repair cap of the cohort's other nodes.
+func (a advisor) estimateRepairRate() float64 {
 	bytesPerSecond := a.Settings.RepairCap * a.sumLinkBandwidths() * float64(max(1, len(a.nodes)-1)) / float64(len(a.nodes))
 	var measured repairSample
 	for _, sample := range a.listComparableRepairs() {
@@ -250,15 +310,15 @@ func (a advisor) estimateRepair(profile erasure.Profile) time.Duration {
 	if measured.Duration > 0 {
 		bytesPerSecond = min(bytesPerSecond, float64(measured.ReadBytes)/measured.Duration.Seconds())
 	}
-	readBytes := getRepairReadBytes(a.usage.Cohorts[a.name], len(a.nodes), profile)
-	return a.Settings.RepairDelay + getTransferTime(float64(readBytes), bytesPerSecond)
+	return bytesPerSecond
 }
 
 // estimateWave assumes full rows that are spread evenly over the nodes.
 func (a advisor) estimateWave(from, to erasure.Profile) time.Duration {
 	code := a.Settings.Code
 	bytesPerSlot := float64(a.usage.Cohorts[a.name].LogicalBytes) / float64(code.DataSlots)
-	return getTransferTime(bytesPerSlot*float64(code.GetConversionCost(from, to, code.DataSlots).Network), a.Settings.ConversionCap*a.sumLinkBandwidths())
+	meanRate := a.Settings.ConversionCap * a.sumLinkBandwidths() * a.Settings.ConversionWindow.GetOpenFraction()
+	return getTransferTime(bytesPerSlot*float64(code.GetConversionCost(from, to, code.DataSlots).Network), meanRate)
 }
 
 func (a advisor) sumLinkBandwidths() (bytesPerSecond float64) {

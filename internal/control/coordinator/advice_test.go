@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -113,5 +114,51 @@ func TestReplacementOfWorkingDiskIsNoFailure(t *testing.T) {
 			record.observeCohort(listCohortNodes(clusterMap)[""], observedProfile, observationStart)
 		}
 		require.Equal(t, test.expectedCount, record.getHistory().SumSamples().FailureCount, name)
+	}
+}
+
+// newSiteAdvisor has 12 PB on 798 disks, with an imported failure rate of 2%.
+func newSiteAdvisor(profile erasure.Profile, rackCount int) advisor {
+	a := newTestAdvisor(profile, nil)
+	template := a.nodes[0]
+	a.nodes = nil
+	for index := range 798 {
+		node := template
+		node.ID, node.Address = topology.NodeID(index+1), fmt.Sprintf("host-%d:1", index)
+		node.Rack, node.FreeBytes, node.RepairFreeBytes, node.CapacityBytes = fmt.Sprint(index%rackCount), 8e12, 8e12, 28e12
+		a.Nodes[node.ID], a.nodes = node, append(a.nodes, node)
+	}
+	a.usage.Cohorts = map[string]controller.CohortBytes{a.name: {LogicalBytes: 12e15}}
+	a.imported["A"] = newModelHistory(2, 1)
+	return a
+}
+
+func TestAdviceCountsTheLossOfARack(t *testing.T) {
+	wide := erasure.Profile{DataCount: 12, ParityCount: 3}
+	for name, test := range map[string]struct {
+		profile                erasure.Profile
+		rackCount, paritySlots int
+		maxRisk                float64
+		expected, reason       string
+	}{
+		"many racks":            {wide, 35, 4, 0, "12+3", "meets the target"},
+		"few racks":             {wide, 7, 3, 0, "6+3", "if the loss of a rack is to cost data with a probability of at most 1%"},
+		"fourth parity":         {wide, 7, 4, 0, "12+4", "loss of a rack"},
+		"accepted risk":         {wide, 7, 4, 0.05, "12+3", "meets the target"},
+		"no merge in few racks": {observedProfile, 7, 3, 0, "6+3", "loss of a rack"},
+		"cheaper fourth parity": {observedProfile, 7, 4, 0, "12+4", "12+4 tolerates"},
+		"merge in many racks":   {observedProfile, 35, 4, 0, "12+3", "12+3 tolerates"},
+		"one rack":              {observedProfile, 1, 3, 0, "12+3", "12+3 tolerates"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newSiteAdvisor(test.profile, test.rackCount)
+			a.Settings.Code.ParitySlots, a.Settings.Advice.MaxRackLossRisk = test.paritySlots, test.maxRisk
+			advice := a.describeCohort(observationStart).Advice
+			require.Equal(t, test.expected, advice.Recommended.String(), advice.Reason)
+			require.Contains(t, advice.Reason, test.reason)
+			fourParities := advice.Options[1]
+			require.Equal(t, "12+4", fourParities.Profile.String())
+			require.Equal(t, test.paritySlots == 3, strings.Contains(fourParities.Exclusion, "--parity-slots 4"))
+		})
 	}
 }

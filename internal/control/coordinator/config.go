@@ -42,7 +42,7 @@ func initializeCluster(ctx context.Context, leader *tablet.Leader, _ tablet.Requ
 			return err
 		}
 		return applyEdit(&cluster.Map{}, transaction, func(editor mapEditor) error {
-			editor.putConfig(cluster.Config{FormatVersion: cluster.FormatVersion, Settings: request.Settings, InitializationID: cluster.NewInitializationID()})
+			editor.putConfigWithWindow(cluster.Config{FormatVersion: cluster.FormatVersion, Settings: request.Settings, InitializationID: cluster.NewInitializationID()})
 			for _, info := range request.Nodes {
 				editor.putNode(cluster.Node{NodeInfo: info, State: cluster.NodeUp, Epoch: 1})
 			}
@@ -75,7 +75,7 @@ func updateSettings(editor mapEditor, change SettingsChange) error {
 		return err
 	}
 	next.Settings = settings
-	editor.putConfig(next)
+	editor.putConfigWithWindow(next)
 	return nil
 }
 

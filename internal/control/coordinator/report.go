@@ -290,9 +290,11 @@ func (c *coordinator) previewWave(ctx context.Context, request cluster.WaveReque
 	if err != nil {
 		return WaveProgress{}, err
 	}
+	// A closed window would conceal the moves and obstacles of the wave.
+	preview.IsWindowClosed = false
 	summary, err := controller.CollectSummaries(ctx, c.cluster, clusterMap, &preview)
 	return WaveProgress{
-		Wave: preview.Wave, Remaining: summary.Remaining, Backlog: summary.Conversion, ForcedMoveBytes: summary.ForcedMoveBytes,
+		Window: preview.Settings.ConversionWindow, Wave: preview.Wave, Remaining: summary.Remaining, Backlog: summary.Conversion, ForcedMoveBytes: summary.ForcedMoveBytes,
 		Measured:   ClassTraffic{Scrub: metadata.Traffic{DiskReadBytes: summary.ForcedScrubBytes}},
 		Shortfalls: summary.SpaceDemands.ListShortfalls(c.probeFreeSpace(ctx, clusterMap)),
 	}, err

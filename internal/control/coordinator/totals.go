@@ -43,6 +43,8 @@ type Totals struct {
 	PackedBytes                  int64            `cbor:"16,keyasint,omitempty"`
 	CompactedBytes               int64            `cbor:"17,keyasint,omitempty"`
 	LostRowVolumeCount           int              `cbor:"18,keyasint,omitempty"`
+
+	RackLoss controller.RackLossTotals `cbor:"240,keyasint,omitzero"`
 }
 
 // newTotals shares the maps of report.
@@ -67,6 +69,7 @@ func newTotals(report controller.TabletReport) Totals {
 		PackedBytes:                  summary.Packing.PackedBytes,
 		CompactedBytes:               summary.Packing.CompactedBytes,
 		LostRowVolumeCount:           summary.LostRowVolumeCount,
+		RackLoss:                     summary.RackLoss,
 	}
 }
 
@@ -88,6 +91,7 @@ func (totals *Totals) addTotals(other Totals) {
 	totals.PackedBytes += other.PackedBytes
 	totals.CompactedBytes += other.CompactedBytes
 	totals.LostRowVolumeCount += other.LostRowVolumeCount
+	totals.RackLoss.AddTotals(other.RackLoss)
 	for profile, byteCount := range other.LogicalBytesByProfile {
 		totals.LogicalBytesByProfile[profile] += byteCount
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/timewindow"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller"
 	"restripe/internal/metadata"
@@ -62,6 +63,9 @@ type WaveProgress struct {
 	ForcedMoveBytes int64 `cbor:"20,keyasint,omitempty"`
 	// Shortfalls is empty except in a preview.
 	Shortfalls []controller.SpaceShortfall `cbor:"21,keyasint,omitempty"`
+	// Window and IsWindowClosed are taken from the map and not stored. They are zero once the wave has ended.
+	Window         timewindow.Window `cbor:"240,keyasint,omitzero"`
+	IsWindowClosed bool              `cbor:"241,keyasint,omitempty"`
 	// ObservedAt is when all tablets last answered for this wave. It is zero before their first answers.
 	ObservedAt time.Time `cbor:"150,keyasint,omitzero"`
 }
@@ -85,9 +89,10 @@ func (service *Service) startWave(ctx context.Context, leader *tablet.Leader, id
 		}
 		editor.putConfig(next)
 		if counters.WaveID = next.Wave.ID; next.Wave.ID != editor.Wave.ID {
+			err := editor.archiveWave()
 			progressTable.Put(editor.transaction, nil, WaveProgress{})
 			counterTable.Put(editor.transaction, nil, counters)
-			return next.Wave, nil
+			return next.Wave, err
 		}
 		// A request that joins the wave also waits for the volumes that were created after its cohorts had finished.
 		record, _, err := progressTable.Get(editor.transaction, nil)
@@ -123,6 +128,7 @@ func (service *Service) getWaveProgress(reader tablet.Reader, _ metadata.Empty) 
 	record.Wave = loaded.Wave
 	if loaded.Wave.IsActive() {
 		record.PausedCohorts, _ = loaded.PartitionWaveCohorts()
+		record.Window, record.IsWindowClosed = loaded.Settings.ConversionWindow, loaded.IsWindowClosed
 	}
 	return record, err
 }

@@ -19,11 +19,18 @@ const (
 	// Rates are projected to the next review, plus waveSlackFactor times the wave that would then be needed.
 	reviewIntervalDays = 30
 	waveSlackFactor    = 2
+	// transferCost is the cost of reading or writing a byte, in units of storing one for a year. A disk of 20 TB can
+	// give background work 50 MB/s, which is 80 times its capacity in a year.
+	transferCost = 1.0 / 80
 )
 
 // Candidate is a profile that a cohort could have.
 type Candidate struct {
 	Model
+	// RackLoss is nil unless the profile survives the loss of a rack.
+	RackLoss *RackLoss
+	// ConversionCost is that of a full row, from the current profile.
+	ConversionCost erasure.Cost
 	// Exclusion says why the profile must not be recommended, if so.
 	Exclusion string
 }
@@ -32,6 +39,9 @@ type Candidate struct {
 type Request struct {
 	Estimate    Estimate
 	TargetNines float64
+	// MaxRackLossRisk, unless 0, is the accepted probability that the loss of a rack leads to a loss of data.
+	MaxRackLossRisk float64
+	LogicalBytes    int64
 	// Candidates must include Current.
 	Current    erasure.Profile
 	Candidates []Candidate
@@ -51,8 +61,17 @@ type Option struct {
 	RepairSeconds float64 `json:"repair_seconds"`
 	// WaveSeconds is the duration of the conversion from the current profile.
 	WaveSeconds float64 `json:"wave_seconds"`
-	// ToleratedRate is the highest failure rate that meets the target.
+	// WaveNetworkBytes are sent by that conversion. AnnualRepairBytes are read by repairs, at the estimated failure rate.
+	WaveNetworkBytes  int64 `json:"wave_network_bytes"`
+	AnnualRepairBytes int64 `json:"annual_repair_bytes"`
+	// Cost is Overhead plus the disk transfers of the conversion and of a year's repairs, weighted by transferCost.
+	Cost float64 `json:"cost"`
+	// ToleratedRate is the highest failure rate that meets the target and the limit on the risk of a rack's loss.
 	ToleratedRate float64 `json:"tolerated_rate"`
+	// IsLimitedByRackLoss means that the second of those sets ToleratedRate.
+	IsLimitedByRackLoss bool `json:"limited_by_rack_loss"`
+	// RackLoss is zero unless the profile survives the loss of a rack.
+	RackLoss RackLossOutcome `json:"rack_loss"`
 	// LeadDays covers the next review, and the wave from this profile to the next stronger one.
 	LeadDays float64 `json:"lead_days"`
 	// Nines is the durability at the upper bound of the failure rate in LeadDays. It is 0 without disk-days.
@@ -60,12 +79,23 @@ type Option struct {
 	Exclusion string  `json:"exclusion,omitempty"`
 }
 
+// RackLossOutcome evaluates a RackLoss.
+type RackLossOutcome struct {
+	IsSurvived bool `json:"survived"`
+	// The worst stripes keep SpareParityCount parities for ExposureSeconds. All are repaired after RepairSeconds.
+	SpareParityCount int     `json:"spare_parity_count"`
+	ExposureSeconds  float64 `json:"exposure_seconds"`
+	RepairSeconds    float64 `json:"repair_seconds"`
+	// LossProbability is that of any loss of data in that time, at the failure rate in Option.LeadDays.
+	LossProbability float64 `json:"loss_probability"`
+}
+
 // Advice is the profile that a cohort should have.
 type Advice struct {
 	Current     erasure.Profile `json:"current"`
 	Recommended erasure.Profile `json:"recommended"`
 	Reason      string          `json:"reason"`
-	// Options are ordered by overhead.
+	// Options are ordered by cost.
 	Options []Option `json:"options"`
 }
 
@@ -86,11 +116,7 @@ func RecommendProfile(request Request) Advice {
 func (request Request) evaluateCandidates() []Option {
 	options := make([]Option, len(request.Candidates))
 	for index, candidate := range request.Candidates {
-		profile := candidate.Profile
-		options[index] = Option{
-			Profile: profile, Overhead: profile.GetOverhead(), Exclusion: candidate.Exclusion, RepairSeconds: candidate.RepairTime.Seconds(),
-			WaveSeconds: request.EstimateWave(request.Current, profile).Seconds(), ToleratedRate: candidate.GetToleratedRate(request.TargetNines),
-		}
+		options[index] = request.newOption(candidate)
 	}
 	for index := range options {
 		option := &options[index]
@@ -98,13 +124,57 @@ func (request Request) evaluateCandidates() []Option {
 		if request.Estimate.DiskDays > 0 {
 			option.Nines = request.Candidates[index].GetNines(request.projectUpperBound(*option))
 		}
+		if loss := request.Candidates[index].RackLoss; loss != nil {
+			rate := request.Estimate.Rate + request.Estimate.getIncrease(option.LeadDays)
+			option.RackLoss.LossProbability = loss.GetLossProbability(rate)
+		}
 	}
 	slices.SortFunc(options, compareCost)
 	return options
 }
 
+// newOption sets the fields that depend on no other candidate.
+func (request Request) newOption(candidate Candidate) Option {
+	profile, conversion, dataSlots := candidate.Profile, candidate.ConversionCost, float64(candidate.DataSlots)
+	// The repair of a chunk reads its stripe. The estimate of a new cohort can be far above one failure per disk-year.
+	repairFactor := min(1, request.Estimate.Rate) * float64(profile.GetWidth())
+	conversionFactor := float64(conversion.DiskRead+conversion.DiskWrite) / dataSlots
+	option := Option{
+		Profile:           profile,
+		Overhead:          profile.GetOverhead(),
+		Exclusion:         candidate.Exclusion,
+		RepairSeconds:     candidate.RepairTime.Seconds(),
+		WaveSeconds:       request.EstimateWave(request.Current, profile).Seconds(),
+		WaveNetworkBytes:  int64(float64(request.LogicalBytes) * float64(conversion.Network) / dataSlots),
+		AnnualRepairBytes: int64(float64(request.LogicalBytes) * repairFactor),
+		Cost:              profile.GetOverhead() + transferCost*(repairFactor+conversionFactor),
+		ToleratedRate:     candidate.GetToleratedRate(request.TargetNines),
+	}
+	loss := candidate.RackLoss
+	if loss == nil {
+		return option
+	}
+	parityCount, exposure := loss.GetSpareParityCount()
+	option.RackLoss = RackLossOutcome{
+		IsSurvived: true, SpareParityCount: parityCount,
+		ExposureSeconds: exposure.Seconds(), RepairSeconds: loss.GetRepairTime().Seconds(),
+	}
+	if request.MaxRackLossRisk > 0 && loss.GetLossProbability(option.ToleratedRate) > request.MaxRackLossRisk {
+		option.ToleratedRate, option.IsLimitedByRackLoss = loss.GetToleratedRate(request.MaxRackLossRisk), true
+	}
+	return option
+}
+
+// describeLimit continues a sentence about what the profile of option tolerates.
+func (request Request) describeLimit(option Option) string {
+	if !option.IsLimitedByRackLoss {
+		return ""
+	}
+	return fmt.Sprintf(" if the loss of a rack is to cost data with a probability of at most %g%%", 100*request.MaxRackLossRisk)
+}
+
 func compareCost(a, b Option) int {
-	return cmp.Or(cmp.Compare(a.Overhead, b.Overhead), cmp.Compare(b.ToleratedRate, a.ToleratedRate))
+	return cmp.Or(cmp.Compare(a.Cost, b.Cost), cmp.Compare(b.ToleratedRate, a.ToleratedRate))
 }
 
 // estimateExit returns the duration of the wave from option to the cheapest allowed profile that is more durable.
@@ -129,13 +199,14 @@ func (request Request) isNearLimit(option Option) bool {
 func (request Request) selectStronger(current Option, allowed []Option) (erasure.Profile, string) {
 	reason := fmt.Sprintf("the failure rate in %.0f days is projected at %.2f%%, above %.0f%% of the %.2f%% that %s tolerates",
 		current.LeadDays, 100*request.Estimate.getSupportedRate(current.LeadDays), 100*strengthenFraction, 100*current.ToleratedRate, current.Profile)
+	reason += request.describeLimit(current)
 	for _, option := range allowed {
 		if option.ToleratedRate > current.ToleratedRate && !request.isNearLimit(option) {
 			return option.Profile, reason
 		}
 	}
 	strongest := slices.MaxFunc(allowed, func(a, b Option) int { return cmp.Compare(a.ToleratedRate, b.ToleratedRate) })
-	return strongest.Profile, reason + ", and no allowed profile has that margin: replace the disks or shorten the repair time"
+	return strongest.Profile, reason + ", and no allowed profile has that margin: replace the disks, add racks or shorten the repair time"
 }
 
 func (request Request) selectCheaper(current Option, allowed []Option) (erasure.Profile, string) {
@@ -144,11 +215,16 @@ func (request Request) selectCheaper(current Option, allowed []Option) (erasure.
 		return current.Profile, fmt.Sprintf("too little data: a cheaper profile needs %d disk-days over %d days that end within the last %d days",
 			minDiskDays, minDayCount, maxAgeDays)
 	}
+	isCheaper := func(option Option) bool { return option.Overhead < current.Overhead && option.Cost < current.Cost }
 	index := slices.IndexFunc(allowed, func(option Option) bool {
-		return option.Overhead < current.Overhead && request.projectUpperBound(option) <= weakenFraction*option.ToleratedRate
+		return isCheaper(option) && request.projectUpperBound(option) <= weakenFraction*option.ToleratedRate
 	})
 	if index < 0 {
-		return current.Profile, fmt.Sprintf("it meets the target, and no cheaper allowed profile tolerates %g times the upper bound of the failure rate", 1/weakenFraction)
+		reason := fmt.Sprintf("it meets the target, and no cheaper allowed profile tolerates %g times the upper bound of the failure rate", 1/weakenFraction)
+		if isCheaper(allowed[0]) {
+			reason += request.describeLimit(allowed[0])
+		}
+		return current.Profile, reason
 	}
 	cheaper := allowed[index]
 	switch {

@@ -48,9 +48,14 @@ func (model Model) GetNines(failureRate float64) float64 {
 
 // GetToleratedRate returns the highest failure rate at which the volume has targetNines.
 func (model Model) GetToleratedRate(targetNines float64) float64 {
+	return searchMaxRate(func(rate float64) bool { return model.GetNines(rate) >= targetNines })
+}
+
+// searchMaxRate requires that isTolerated holds for every rate below one for which it holds.
+func searchMaxRate(isTolerated func(rate float64) bool) float64 {
 	low, high := 0.0, float64(maxToleratedRate)
 	for range bisectionStepCount {
-		if middle := (low + high) / 2; model.GetNines(middle) >= targetNines {
+		if middle := (low + high) / 2; isTolerated(middle) {
 			low = middle
 		} else {
 			high = middle

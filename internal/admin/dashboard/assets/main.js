@@ -1,6 +1,6 @@
 import { formatDuration } from "./elements.js";
 import { createRackSection } from "./racks.js";
-import { createCharts, createCohorts, createProblems, createSummary, createWave } from "./sections.js";
+import { createCharts, createCohorts, createEarlierWaves, createProblems, createSummary, createWave } from "./sections.js";
 import { createUsage } from "./usage.js";
 
 const refreshMilliseconds = 1000;
@@ -8,7 +8,10 @@ const fetchTimeoutMilliseconds = 5000;
 // Data is stale once it is this much older than the interval between polls.
 const staleMarginSeconds = 5;
 const tokenKey = "token";
-const sections = { summary: createSummary, problems: createProblems, wave: createWave, charts: createCharts, cohorts: createCohorts, usage: createUsage };
+const sections = {
+  summary: createSummary, problems: createProblems, wave: createWave, charts: createCharts, cohorts: createCohorts, waves: createEarlierWaves,
+  usage: createUsage,
+};
 
 const getElement = (id) => document.getElementById(id);
 

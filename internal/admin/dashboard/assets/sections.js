@@ -9,6 +9,8 @@ const lowSpaceFraction = 0.1;
 const formatRate = (bytesPerSecond) => `${formatBytes(bytesPerSecond)}/s`;
 const formatLatency = (seconds) => `${(1000 * seconds).toFixed(seconds < 0.01 ? 1 : 0)} ms`;
 const formatPercent = (fraction) => `${Math.floor(100 * fraction)}%`;
+const formatTime = (text) => `${new Date(text).toISOString().slice(0, 16).replace("T", " ")} UTC`;
+const formatTargets = (wave) => Object.entries(wave.targets).map(([cohort, profile]) => `${cohort} to ${profile}`).join(", ");
 
 function createTile(title, value, isBad, note, ...children) {
   return createElement("div", "card", createElement("h2", "", title), createElement("p", isBad ? "figure bad" : "figure", value), createNote(note), ...children);
@@ -24,6 +26,12 @@ function createToleranceShares(status) {
 function createRackToleranceNote({ logical_bytes_not_rack_tolerant: byteCount, logical_bytes_rack_vulnerable: vulnerableBytes }) {
   if (vulnerableBytes > byteCount) return createElement("p", "bad", `${formatBytes(vulnerableBytes)} not rack tolerant now`);
   return createElement("p", byteCount > 0 ? "bad" : "note", `${formatBytes(byteCount)} not rack tolerant`);
+}
+
+function createRackLossNotes({ after_rack_loss: loss }) {
+  if (!loss || loss.min_fault_tolerance < 0) return [];
+  if (loss.min_fault_tolerance > 0) return [createNote(`${formatCount(loss.min_fault_tolerance, "node")} after the loss of a rack`)];
+  return [createElement("p", "advice", `${formatBytes(loss.logical_bytes_without_parity)} without parity if rack ${loss.worst_rack} is lost`)];
 }
 
 function createSpaceTile(freeBytes, capacityBytes) {
@@ -55,7 +63,7 @@ export function createSummary({ status, racks, free_bytes: freeBytes, capacity_b
   const overhead = status.logical_bytes > 0 ? `, ${(status.stored_bytes / status.logical_bytes).toFixed(2)}×` : "";
   return [
     createTile("Fault tolerance", toleranceFigure, tolerance < 1, toleranceNote,
-      createToleranceShares(status), createRackToleranceNote(status), ...createGapNotes(status)),
+      createToleranceShares(status), createRackToleranceNote(status), ...createRackLossNotes(status), ...createGapNotes(status)),
     createTile("Nodes down", `${failedCount.toLocaleString("en")} of ${nodes.length.toLocaleString("en")}`, failedCount > 0,
       `${racks.filter((rack) => rack.down).length} of ${formatCount(racks.length, "rack")} down`),
     createTile("Data", isDataUnknown ? "unknown" : formatBytes(status.logical_bytes), false,
@@ -66,7 +74,9 @@ export function createSummary({ status, racks, free_bytes: freeBytes, capacity_b
 
 export function createProblems({ status }) {
   const problems = status.problems.map((line) => (status.unknowns.includes(line) ? `Unknown: ${line}` : line));
-  const lines = [...status.outages, ...problems, ...status.warnings];
+  // The first problem names the racks that are down, which explain the outages too.
+  const causes = problems.splice(0, status.down_racks?.length > 0 ? 1 : 0);
+  const lines = [...causes, ...status.outages, ...problems, ...status.warnings];
   if (lines.length === 0) return [];
   const shown = lines.length > maxProblemCount ? [...lines.slice(0, maxProblemCount), `and ${lines.length - maxProblemCount} more; see restripe status`] : lines;
   return [createElement("h2", "", "Problems"), createElement("ul", "", ...shown.map((line) => createElement("li", "", line)))];
@@ -82,6 +92,7 @@ function createCost(wave, title, key) {
 function describeTime(wave, remainingSeconds) {
   const duration = formatDuration(wave.duration_seconds);
   if (wave.state === "finished" || wave.state === "cancelled") return `ran for ${duration}`;
+  if (wave.state === "waiting") return `${duration} elapsed; the window ${wave.window} opens at ${formatTime(wave.resumes_at)}`;
   return `${duration} elapsed, ${remainingSeconds === null ? "time left unknown" : `about ${formatDuration(remainingSeconds)} left`}`;
 }
 
@@ -89,9 +100,8 @@ export function createWave({ status, history }) {
   const wave = status.conversion;
   if (!wave) return [createElement("h2", "", "Wave"), createNote("No conversion has been started.")];
   const fraction = wave.progress_fraction;
-  const targets = Object.entries(wave.targets).map(([cohort, profile]) => `${cohort} to ${profile}`).join(", ");
   return [
-    createElement("div", "heading", createElement("h2", "", `Wave ${wave.wave_id}: ${targets}`), createElement("span", `badge ${wave.state}`, wave.state)),
+    createElement("div", "heading", createElement("h2", "", `Wave ${wave.wave_id}: ${formatTargets(wave)}`), createElement("span", `badge ${wave.state}`, wave.state)),
     createElement("div", "heading", createElement("p", "figure", formatPercent(fraction)), createElement("span", "", describeTime(wave, history.at(-1).remaining_seconds))),
     createBar(fraction, "value"),
     createNote(`${formatBytes(wave.converted_bytes)} of ${formatBytes(wave.logical_bytes)} converted, ${formatCount(wave.remaining_volume_count, "volume")} remaining`),
@@ -99,6 +109,17 @@ export function createWave({ status, history }) {
     ...wave.blocked.slice(0, maxProblemCount).map((blocked) => createElement("p", "bad", `Volume ${blocked.volume} is blocked: ${blocked.reason}`)),
     createElement("div", "columns costs",
       createCost(wave, "Network", "network_bytes"), createCost(wave, "Disk read", "disk_read_bytes"), createCost(wave, "Disk write", "disk_write_bytes")),
+  ];
+}
+
+export function createEarlierWaves({ earlier_waves: waves }) {
+  if (!waves?.length) return [];
+  const rows = waves.map((wave) => [
+    String(wave.wave_id), formatTime(wave.started_at), formatDuration(wave.duration_seconds), wave.state, formatTargets(wave),
+    formatBytes(wave.converted_bytes), formatBytes(wave.measured.network_bytes), formatBytes(wave.minimum.network_bytes)]);
+  return [
+    createElement("h2", "", "Earlier waves"),
+    createTable(["Wave", "Started", "Duration", "State", "Targets", "Converted", "Network", "Minimum"], rows),
   ];
 }
 

@@ -17,6 +17,7 @@ import (
 type Source struct {
 	Status  admin.Status
 	Cohorts []admin.Cohort
+	Waves   []*admin.ConversionReport
 	Usage   admin.UsageReport
 	// Err, if set, is the error of GetRecentStatus and GetUsage.
 	Err error
@@ -27,7 +28,7 @@ func NewSource(nodeCount, rackCount int) *Source {
 	const cohortBytes = 20 << 50
 	source := &Source{Status: admin.Status{LogicalBytes: 2 * cohortBytes, StoredBytes: 3 * cohortBytes, Outages: []string{}, Problems: []string{}, Warnings: []string{}}}
 	source.Status.Health, source.Status.IsFaultToleranceKnown = admin.HealthDegraded, true
-	source.Status.Unknowns = []string{}
+	source.Status.Unknowns, source.Status.DownRacks = []string{}, []string{"rack0"}
 	profile := erasure.Profile{DataCount: 6, ParityCount: 3}
 	for _, name := range []string{"old", "new"} {
 		cohort := admin.Cohort{Name: name, Policy: profile, UpNodeCount: nodeCount / 2}
@@ -65,6 +66,11 @@ func (source *Source) ListCohorts(context.Context, []string) ([]admin.Cohort, er
 // GetUsage returns Usage and Err.
 func (source *Source) GetUsage(context.Context, admin.UsageQuery) (*admin.UsageReport, error) {
 	return &source.Usage, source.Err
+}
+
+// ListConversions returns Waves.
+func (source *Source) ListConversions(context.Context, int) (admin.ConversionHistory, error) {
+	return admin.ConversionHistory{Waves: source.Waves}, nil
 }
 
 // SumConversionCaps returns 0.

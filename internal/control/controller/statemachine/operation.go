@@ -90,9 +90,21 @@ func (d *decision) abortOperation(maySuspend bool) metadata.Volume {
 	return next
 }
 
-// isPaused accepts a nil operation.
+// checkConversionHold returns a Wait if a pause or the conversion window keeps the volume's conversion from progressing.
+// Only a pause also holds the old parity of one that has committed.
+func (d *decision) checkConversionHold() Step {
+	switch {
+	case d.Map.IsVolumePaused(&d.Volume):
+		return newWait("the conversion is paused")
+	case d.Map.IsVolumeAwaitingWindow(&d.Volume):
+		return newWait("the conversion window is closed")
+	}
+	return Step{}
+}
+
+// isPaused reports whether operation, which may be nil, is a conversion that checkConversionHold stops.
 func (d *decision) isPaused(operation *metadata.Operation) bool {
-	return operation != nil && operation.Class == qos.ClassConversion && d.Map.IsVolumePaused(&d.Volume)
+	return operation != nil && operation.Class == qos.ClassConversion && d.checkConversionHold().Reason != ""
 }
 
 // decideDiscard drops a suspended conversion that will not be resumed.
@@ -166,7 +178,7 @@ func resumeConversion(next *metadata.Volume) {
 func (d *decision) decideProgress() Step {
 	operation := d.Operation
 	if d.isPaused(operation) {
-		return newWait("the conversion is paused")
+		return d.checkConversionHold()
 	}
 	if index := slices.IndexFunc(operation.Pending, func(entry metadata.Shard) bool { return !d.isUp(entry) }); index >= 0 {
 		return newWait("node %s is down", d.getNodeName(operation.Pending[index].Node))

@@ -1,0 +1,73 @@
+package admin
+
+import (
+	"restripe/internal/base/errkind"
+	"restripe/internal/cluster"
+	"restripe/internal/control/controller"
+)
+
+// DrainPlan is what a drain would move, and why it would be refused.
+type DrainPlan struct {
+	// Nodes are the selected ones, with what they hold now.
+	Nodes        []NodeEntry `json:"nodes"`
+	ShardCount   int         `json:"shard_count"`
+	StoredBytes  int64       `json:"stored_bytes"`
+	ReplicaCount int         `json:"replica_count"`
+	// CopiedBytesByCohort is what the other nodes of each cohort would receive. It includes the shards that must move
+	// with those of Nodes, and omits the volumes that cannot move or are moving already.
+	CopiedBytesByCohort map[string]int64 `json:"copied_bytes_by_cohort"`
+	DestinationCount    int              `json:"destination_count"`
+	// DurationSeconds is a lower bound: the bytes of the busiest link at the repair cap.
+	DurationSeconds float64 `json:"duration_seconds"`
+	// IsPossible is true if Reasons is empty.
+	IsPossible bool     `json:"possible"`
+	Reasons    []string `json:"reasons"`
+}
+
+func newDrainPlan(selected selection, usage controller.UsageReport, copied controller.NodeBytes, reasons []string) *DrainPlan {
+	plan := &DrainPlan{
+		Nodes: newNodeReport(selected, usage).Nodes, CopiedBytesByCohort: map[string]int64{},
+		IsPossible: len(reasons) == 0, Reasons: append([]string{}, reasons...),
+	}
+	for _, node := range plan.Nodes {
+		plan.ShardCount += node.ShardCount
+		plan.StoredBytes += node.StoredBytes
+		plan.ReplicaCount += node.ReplicaCount
+	}
+	for id, byteCount := range copied {
+		if byteCount > 0 {
+			plan.CopiedBytesByCohort[selected.Nodes[id].Cohort] += byteCount
+			plan.DestinationCount++
+		}
+	}
+	sent := controller.NodeBytes{}
+	for _, node := range selected.nodes {
+		sent[node.ID] = usage.Nodes[node.ID].StoredBytes
+	}
+	plan.DurationSeconds = max(getBusiestLinkSeconds(selected.Map, sent), getBusiestLinkSeconds(selected.Map, copied))
+	return plan
+}
+
+// getBusiestLinkSeconds returns the time in which every host can transfer the bytes of its nodes, with the repair caps
+// of all of its nodes.
+func getBusiestLinkSeconds(clusterMap *cluster.Map, transferred controller.NodeBytes) (seconds float64) {
+	hostBytes, hostRates := map[string]float64{}, map[string]float64{}
+	for id, node := range clusterMap.Nodes {
+		if node.IsUpStorage() {
+			hostBytes[node.GetHost()] += float64(transferred[id])
+			hostRates[node.GetHost()] += clusterMap.Settings.RepairCap * float64(node.LinkBandwidth)
+		}
+	}
+	for host, byteCount := range hostBytes {
+		seconds = max(seconds, byteCount/max(1, hostRates[host]))
+	}
+	return seconds
+}
+
+// GetError returns nil if the drain is possible.
+func (plan *DrainPlan) GetError() error {
+	if plan.IsPossible {
+		return nil
+	}
+	return errkind.Conflict.Errorf("the drain is refused: %s", joinReasons(plan.Reasons))
+}

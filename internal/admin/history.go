@@ -1,0 +1,30 @@
+package admin
+
+import (
+	"context"
+
+	"restripe/internal/cluster"
+	"restripe/internal/control/coordinator"
+)
+
+// ListConversions returns the reports of the latest limit waves, or of all that are kept if limit is 0.
+func (client *Client) ListConversions(ctx context.Context, limit int) (ConversionHistory, error) {
+	if limit == 0 {
+		limit = coordinator.MaxListedWaveCount
+	}
+	waves, err := callRoot(ctx, client, coordinator.ListWaves, limit)
+	history := ConversionHistory{Waves: []*ConversionReport{}}
+	for index, progress := range waves {
+		isSuperseded := index > 0 && progress.Wave.IsActive()
+		if isSuperseded {
+			// Like a cancelled wave, it has ended with volumes left.
+			progress.Wave.State = cluster.WaveCancelled
+		}
+		report := newReport(progress, client.cluster.Router.GetClock().GetTime())
+		if isSuperseded {
+			report.State = ConversionSuperseded
+		}
+		history.Waves = append(history.Waves, report)
+	}
+	return history, err
+}
