@@ -20,7 +20,7 @@ A server therefore starts without a silent second machine. While that counts as 
 ## Limits
 
 - A machine that hears no other has no reference. A wrong clock and the absence of the only other machine are two faults.
-- A cold start still waits if one machine has a quorum of the root, and the map has two or more others up, which all stay off. Starting any node on them ends the wait.
+- A cold start still waits if one machine has a quorum of the root, and the map has two or more others up, which all stay off. Starting any node on them ends the wait, and so does `node declare-lost`.
   Going on would let the machine that boots first decide. This follows from the code, and was not run.
 
 ## Tests

@@ -76,7 +76,8 @@ func (host *Host) runClockSampler() {
 			requests = nil
 		}
 		if isDisputed && !hasWarned {
-			slog.Warn("too few nodes confirm the time: check their clocks", "has_earlier_time", host.clock.HasTime())
+			slog.Warn("too few nodes confirm the time: check their clocks, and start or declare lost those of other machines",
+				"has_earlier_time", host.clock.HasTime())
 		}
 		hasWarned = isDisputed
 		interval := clockSampleInterval
@@ -145,6 +146,7 @@ func (host *Host) sampleClocks(membership replica.Membership) (isApplied, isDisp
 	results := make(chan clockResult, len(peers)+minClockCount)
 	host.startClockReads(ctx, peers, false, results)
 	round := clockRound{readings: []clock.Reading{clock.ReadWallClock()}, clockCount: len(peers) + 1}
+	round.hasLossDeclaration = host.HasLossDeclaration()
 	hasAnswered := map[topology.NodeID]bool{host.options.Self.ID: true}
 	var witnessErr error
 	for pendingCount := len(peers); ; pendingCount-- {

@@ -24,6 +24,8 @@ type clockRound struct {
 	hasWitnesses bool
 	// silentWitnessCount counts the witnesses that have not answered yet.
 	silentWitnessCount int
+	// hasLossDeclaration means that an operator has asked the host to go on without absent nodes.
+	hasLossDeclaration bool
 }
 
 // needsWitnesses reports whether the median may be one that no other machine confirms, until selectWitnesses is called.
@@ -74,7 +76,7 @@ func (round *clockRound) mayOmitConfirmation(shared *clock.Shared, isFinal bool)
 	switch {
 	case clock.CountMachines(round.readings) > 1:
 		return isFinal
-	case round.silentWitnessCount == 1:
+	case round.silentWitnessCount == 1, round.silentWitnessCount > 1 && round.hasLossDeclaration:
 		// The cluster has to serve without its second machine, but takes no step while that counts as up.
 		return isFinal && shared.GetSkew(round.readings[0]).Abs() <= clock.MaxSkew
 	}

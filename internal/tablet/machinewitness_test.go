@@ -88,6 +88,7 @@ func TestMachineWithoutAReferenceTakesNoStepWhileAnotherIsUp(t *testing.T) {
 	for name, test := range map[string]struct {
 		silentCount       int
 		hasTime, hasStep  bool
+		hasDeclaration    bool
 		isAppliedExpected bool
 	}{
 		"step of the only machine":           {hasTime: true, hasStep: true, isAppliedExpected: true},
@@ -95,6 +96,8 @@ func TestMachineWithoutAReferenceTakesNoStepWhileAnotherIsUp(t *testing.T) {
 		"loss of the second machine":         {silentCount: 1, hasTime: true, isAppliedExpected: true},
 		"step beside a silent machine":       {silentCount: 1, hasTime: true, hasStep: true},
 		"start without two further machines": {silentCount: 2},
+		"start after a declaration":          {silentCount: 2, hasDeclaration: true, isAppliedExpected: true},
+		"step after a declaration":           {silentCount: 2, hasDeclaration: true, hasTime: true, hasStep: true},
 	} {
 		shared, reading := clock.NewShared(), clock.ReadWallClock()
 		if test.hasTime {
@@ -104,6 +107,7 @@ func TestMachineWithoutAReferenceTakesNoStepWhileAnotherIsUp(t *testing.T) {
 			reading.WallTime = reading.WallTime.Add(time.Hour)
 		}
 		round := clockRound{readings: []clock.Reading{reading, reading, reading}, clockCount: 3}
+		round.hasLossDeclaration = test.hasDeclaration
 		witnesses := map[clock.MachineID]topology.Peer{}
 		for index := range clock.MachineID(test.silentCount + 1) {
 			witnesses[reading.Machine+index] = topology.Peer{}
