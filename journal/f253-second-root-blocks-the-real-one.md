@@ -1,4 +1,4 @@
-# F253: the record of a second root keeps the real root from starting (open)
+# F253: the record of a second root keeps the real root from starting
 
 - **Found by** a model-run test of the fix of [K3](k03-second-root.md), which has widened it from cold starts with absent voters to all cold starts.
 - **Symptom.** After a second root had run, the real root had no leader, although all of its members ran on current disks.
@@ -18,4 +18,4 @@
 - **The fix of K3 stays,** because it prevents a loss, whereas this is a refusal that needs a second root first.
 - **Test.** `TestRestartedSecondRootLeavesNoRecordThatStopsTheRealOne` shows the first cause, and is expected to fail. `TestGatewayAsOnlyWitnessStopsAFormerSoleVoter` guards against the second attempt.
 
-Narrowed: see the [fixed recovery quorum](fixed-recovery-quorum.md).
+**Now a limit:** a second root [exceeds the tolerance](record-before-recovery.md). The second cause is fixed.

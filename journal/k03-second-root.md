@@ -58,4 +58,4 @@ Two more rules were rejected for that reason, without being built:
 | Change the root's members only once a majority of the witnesses has stored the intent | The writes are then lost as K2. The root would also stay at 5 of 8 voters while most nodes are down, where one more crash ends it |
 | Let `declare-lost` skip the witnesses only with `--risk-losing-writes` | Declaring the holders of a write lost beside two old disks is K2 too, and that flag also gives up the protection against one old disk |
 
-Narrowed: see the [fixed recovery quorum](fixed-recovery-quorum.md).
+**Closed** by the [record before recovery](record-before-recovery.md).

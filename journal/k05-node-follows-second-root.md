@@ -10,4 +10,4 @@ In `TestFiveFormerMembersFormNoSecondRoot`, one storage node misses the change a
 
 `TestFormerMembersFormNoSecondRootAmongUnawareWitnesses` shows that a node still follows such a root, and is expected to fail.
 
-Narrowed: see the [fixed recovery quorum](fixed-recovery-quorum.md).
+**Closed** by the [record before recovery](record-before-recovery.md).

@@ -55,7 +55,7 @@ func TestColdStartWithFiveOfEightServers(t *testing.T) {
 	require.Equal(t, c.listAddresses(c.metadataNames[3:]), report.ReachedServers)
 	require.Equal(t, []tablet.ID{0, 1}, report.RecoveringTablets)
 	objects = append(objects, c.putObjects("declared/", 1)...)
-	requireFailure(t, c.newAdminCommand("node", "declare-lost", "--risk-losing-writes", c.nodes[c.storageNames[0]].Address), "no metadata server has the address")
+	requireFailure(t, c.newAdminCommand("node", "declare-lost", "--risk-losing-writes", c.nodes[c.gatewayNames[0]].S3Address), "no node has the address")
 
 	c.startNodes(c.metadataNames[:3]...)
 	c.waitUntilUp(c.metadataNames...)

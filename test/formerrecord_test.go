@@ -8,8 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"restripe/internal/admin"
-	"restripe/internal/base/knownbug"
 )
 
 // prepareNineFormerMembers returns a stopped cluster, in which the servers former lack a change of the root's members that all storage nodes have stored.
@@ -37,16 +38,19 @@ func prepareNineFormerMembers(t *testing.T) (c *roleCluster, former []string) {
 	return c, former
 }
 
-func TestOneRunningWitnessStopsNineFormerMembers(t *testing.T) {
-	c, former := prepareNineFormerMembers(t)
-	c.startNodes(c.storageNames[0])
-	c.startNodes(former...)
-	c.requireNoRootLeader(former, 5*time.Second)
-}
-
-// Without a running witness, the nine see what an ordinary start of the metadata servers alone sees.
 func TestNineFormerMembersFormNoSecondRoot(t *testing.T) {
 	c, former := prepareNineFormerMembers(t)
 	c.startNodes(former...)
-	knownbug.ExpectFailure(t, "K3", waitForViolation("a former member leads a second root", func() bool { return c.hasLedRoot(former) }))
+	waitUntil(t, "status names the witnesses", func() bool {
+		_, stderr, _ := captureOutput(c.newAdminCommand("status"))
+		require.False(t, c.hasLedRoot(former), "a former member leads a second root")
+		return strings.Contains(stderr, "witnesses answer: start the other nodes")
+	})
+
+	// A declaration ends the wait for silent witnesses, and one that runs still stops the former members.
+	c.startNodes(c.storageNames[0])
+	waitUntil(t, "the witness has answered", func() bool { return strings.Contains(c.readLog(former[0]), "only 10 of 28") })
+	declaration := c.newAdminCommand("node", "declare-lost", "--risk-losing-writes", c.nodes[c.storageNames[1]].Address)
+	requireFailure(t, declaration, "the declaration has reached")
+	c.requireNoRootLeader(former, 5*time.Second)
 }

@@ -93,11 +93,12 @@ func TestMembersOfAnEarlierClusterBlockNoColdStart(t *testing.T) {
 	c.waitUntilRegistered(c.gatewayNames...)
 }
 
+// The majority of the 21 witnesses needs all nodes that start.
 func TestColdStartFindsWitnessesAtTheirNewAddresses(t *testing.T) {
 	c := startRoleCluster(t, 10, "3s")
 	c.waitUntilRootFilesList(c.metadataNames, c.listNames())
 	c.killAllNodes()
-	moved := slices.Concat(c.storageNames[:2], c.gatewayNames)
+	moved := slices.Concat(c.storageNames[:1], c.gatewayNames)
 	addresses := c.listAddresses(moved)
 	for index, name := range moved {
 		node := c.nodes[name]

@@ -1,7 +1,6 @@
 package test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,16 +14,6 @@ import (
 	"restripe/internal/admin"
 	"restripe/internal/devtools/workload"
 )
-
-// waitForViolation returns description as an error once isViolated holds, or nil after commandTimeout.
-func waitForViolation(description string, isViolated func() bool) error {
-	for deadline := time.Now().Add(commandTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
-		if isViolated() {
-			return errors.New(description)
-		}
-	}
-	return nil
-}
 
 // This is TestEightFormerMembersFormNoSecondRoot, except that all storage nodes miss the change of members.
 func TestFormerMembersFormNoSecondRootAmongUnawareWitnesses(t *testing.T) {
@@ -75,6 +64,8 @@ func startFormerCluster(t *testing.T, missedNodeCount int, otherSizes ...int64) 
 
 func TestIsolatedFormerClusterServesNothingAfterARestore(t *testing.T) {
 	c, objects := startFormerCluster(t, 3)
+	c.requireRefusal(objects, "only 6 of 12 witnesses answer")
+	c.runAdminCommand("node", "declare-lost", "--risk-losing-writes", c.nodes[c.storageNames[3]].Address)
 	c.requireRefusal(objects, "only 3 storage nodes answer")
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet"
@@ -64,8 +65,9 @@ func (client *Client) DeclareLost(ctx context.Context, declaration tablet.LossDe
 		return nil, err
 	}
 	for _, address := range declaration.Addresses {
-		if !broadcast.isKnown[address] {
-			return nil, errkind.NotFound.Errorf("no metadata server has the address %s", address)
+		hasAddress := func(node cluster.Node) bool { return node.Address == address }
+		if !broadcast.isKnown[address] && len(clusterMap.ListNodes(hasAddress)) == 0 {
+			return nil, errkind.NotFound.Errorf("no node has the address %s", address)
 		}
 	}
 	if _, err := callRoot(ctx, client, coordinator.GetReport, 0); err != nil {

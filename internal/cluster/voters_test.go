@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -63,19 +62,5 @@ func TestTabletRecordKeepsTheMembership(t *testing.T) {
 	} {
 		membership.Term, membership.Index, membership.Peers = 3, 9, peers
 		require.Equal(t, membership, NewTabletRecord(1, membership).GetMembership())
-	}
-}
-
-func TestRecordWithoutMembershipIsKnownOnlyToItsMembers(t *testing.T) {
-	clusterMap, peers := newRackMap("abcd")
-	clusterMap.Tablets = map[tablet.ID]Tablet{
-		1: {ID: 1, Members: peers[:3], IsReady: true},
-		2: NewTabletRecord(2, tablet.Membership{Index: 5, Peers: peers[:3], Voters: []uint64{1, 2, 3}}),
-	}
-	for self, expectedIDs := range map[topology.NodeID][]tablet.ID{1: {metadata.RootTablet, 1, 2}, 4: {metadata.RootTablet, 2}} {
-		for id := range tablet.ID(4) {
-			_, isKnown := clusterMap.GetRecordedMembership(id, self)
-			require.Equal(t, slices.Contains(expectedIDs, id), isKnown, "tablet %d on node %d", id, self)
-		}
 	}
 }

@@ -13,7 +13,8 @@ import (
 
 // While the root has no leader, no node can register a new address. The seeds then stand in for the map.
 const (
-	// announceAddressMethod is coordinator.AnnounceNode for a node without shards, which concerns neither init nor a restore.
+	// announceAddressMethod is coordinator.AnnounceNode for a new node or one without shards. It
+	// concerns neither init nor a restore.
 	announceAddressMethod rpc.Method[topology.Peer, metadata.Empty] = "node.AnnounceAddress"
 	// listMovedPeersMethod returns those of the given nodes that have announced another address, with that address.
 	listMovedPeersMethod rpc.Method[[]topology.Peer, []topology.Peer] = "node.ListMovedPeers"
@@ -24,13 +25,26 @@ type announcedAddresses struct {
 	byNode *lru.Cache[topology.NodeID, string]
 }
 
-func handleAddressRequests(server *rpc.Server) announcedAddresses {
+func newAnnouncedAddresses() announcedAddresses {
 	// New fails only for a size below 1.
 	byNode, _ := lru.New[topology.NodeID, string](maxAnnouncedCount)
-	addresses := announcedAddresses{byNode}
+	return announcedAddresses{byNode}
+}
+
+func (addresses announcedAddresses) registerHandlers(server *rpc.Server) {
 	announceAddressMethod.Handle(server, addresses.addAddress)
 	listMovedPeersMethod.Handle(server, addresses.listMovedPeers)
-	return addresses
+}
+
+// listLatest returns the up to maxCount nodes that have announced themselves last.
+func (addresses announcedAddresses) listLatest(maxCount int) (peers []topology.Peer) {
+	ids := addresses.byNode.Keys()
+	for _, id := range ids[max(0, len(ids)-maxCount):] {
+		if address, isAnnounced := addresses.byNode.Peek(id); isAnnounced {
+			peers = append(peers, topology.Peer{ID: id, Address: address})
+		}
+	}
+	return peers
 }
 
 func (addresses announcedAddresses) addAddress(_ context.Context, peer topology.Peer) (metadata.Empty, error) {

@@ -8,9 +8,6 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
-	"restripe/internal/cluster"
-	"restripe/internal/metadata"
-	"restripe/internal/rpc/rpctest"
 )
 
 func TestRootFileRefusesCorruptionAndUnknownFormats(t *testing.T) {
@@ -29,12 +26,4 @@ func TestRootFileRefusesCorruptionAndUnknownFormats(t *testing.T) {
 	}
 	_, err = decodeRootFile(encodeRootFile(rootFileContent{FormatVersion: 2}))
 	require.ErrorContains(t, err, "has format 2")
-}
-
-func TestServerThatHasLostItsWitnessesKnowsNoMembershipOfTheRoot(t *testing.T) {
-	client := cluster.NewClient(rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 1}).Client, nil)
-	for _, hasLostWitnesses := range []bool{false, true} {
-		_, isKnown := (&membershipRecords{cluster: client, hasLostWitnesses: hasLostWitnesses}).getMembership(metadata.RootTablet)
-		require.Equal(t, !hasLostWitnesses, isKnown)
-	}
 }

@@ -34,7 +34,7 @@ func TestRouterFindsTheLeaderThroughAFormerMember(t *testing.T) {
 	t.Parallel()
 	var recorded atomic.Pointer[Membership]
 	recorded.Store(&Membership{})
-	c := startCluster(t, 6, 3, HostOptions{GetRecordedMembership: func(ID) (Membership, bool) { return *recorded.Load(), true }})
+	c := startCluster(t, 6, 3, HostOptions{GetRecordedMembership: func(ID) (Membership, error) { return *recorded.Load(), nil }})
 	c.requireCall(incrementMethod, "key", 1)
 	requireTrue(c, changeMembersMethod, c.peers[3:])
 	_, leader := c.waitForLeader()

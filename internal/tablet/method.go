@@ -77,6 +77,8 @@ type callReply struct {
 	RecordedMembership Membership `cbor:"20,keyasint,omitzero"`
 	// AbsentVoters are those for which the replica's recovery is waiting.
 	AbsentVoters []topology.Peer `cbor:"21,keyasint,omitempty"`
+	// RecordFailure says why the replica answers no poll of a recovery.
+	RecordFailure string `cbor:"104,keyasint,omitempty"`
 	// Fences is set only in an answer to a quorum read.
 	Fences []replica.Fence `cbor:"30,keyasint,omitempty"`
 }
@@ -163,6 +165,7 @@ func (host *Host) receiveCall(ctx context.Context, request callRequest) (callRep
 		reply.IsLeader, reply.Leader = leader != nil && status.Leader.ID == host.options.Self.ID, status.Leader
 		reply.Membership, reply.AbsentVoters = status.Membership, status.AbsentVoters
 		reply.RecordedMembership = host.getRecordedMembershipAfter(request.Tablet, status.Membership.Index)
+		reply.RecordFailure = host.describeRecordFailure(request.Tablet)
 	}
 	return reply, nil
 }

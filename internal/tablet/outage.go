@@ -55,8 +55,8 @@ func (r *route) assessOutage() {
 	if len(refusing) == 0 || r.membership.HasQuorum(func(id topology.NodeID) bool { return !slices.Contains(refusing, id) }) {
 		o.refusalDuration = 0
 	}
-	awaited := r.listAwaitedAddresses(answering)
-	isRecovering := hasQuorum && len(awaited) > 0
+	awaited, recordFailure := r.listAwaitedAddresses(answering), r.findRecordFailure(answering)
+	isRecovering := hasQuorum && (len(awaited) > 0 || recordFailure != "")
 	if isRecovering {
 		o.recoveryDuration += probeInterval
 	}
@@ -69,6 +69,9 @@ func (r *route) assessOutage() {
 	case o.noQuorumDuration > noQuorumTimeout:
 		o.cause = fmt.Sprintf("only %d of its %d members answer, which is not a quorum (no answer from %s)",
 			len(answering), memberCount, r.joinAbsentAddresses(answering))
+	case isRecovering && o.recoveryDuration > noQuorumTimeout && recordFailure != "":
+		o.cause = fmt.Sprintf("%d of its %d members answer, and wait for other nodes to rule out old disks: %s",
+			len(answering), memberCount, recordFailure)
 	case isRecovering && o.recoveryDuration > noQuorumTimeout:
 		o.cause = fmt.Sprintf("%d of its %d members answer, and wait for %s to rule out an old disk: "+
 			"start those servers, or run `restripe node declare-lost %s --risk-losing-writes`",
@@ -121,6 +124,19 @@ func (r *route) listAwaitedAddresses(answering []topology.NodeID) (addresses []s
 	}
 	slices.Sort(addresses)
 	return slices.Compact(addresses)
+}
+
+// findRecordFailure returns why the recovery of another member cannot count an answering member, or "".
+func (r *route) findRecordFailure(answering []topology.NodeID) string {
+	for _, member := range r.membership.Peers {
+		if !slices.Contains(answering, member.ID) {
+			continue
+		}
+		if failure := r.probes[path{node: member}].recordFailure; failure != "" {
+			return failure
+		}
+	}
+	return ""
 }
 
 // mayFindLeader reports whether a probe in flight could still show a newer membership, or a relay.

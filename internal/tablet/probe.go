@@ -53,6 +53,8 @@ type probeState struct {
 	quickProbeAt time.Time
 	// absentVoters are those for which the node's recovery was waiting at its last reply.
 	absentVoters []topology.Peer
+	// recordFailure is callReply.RecordFailure of that reply.
+	recordFailure string
 }
 
 func classifyProbe(reply callReply, err error) probeResult {
@@ -208,7 +210,7 @@ func (r *route) startProbe(p path) {
 			}
 		}
 		if err == nil {
-			state.absentVoters = reply.AbsentVoters
+			state.absentVoters, state.recordFailure = reply.AbsentVoters, reply.RecordFailure
 			r.handleProbeReply(p, reply)
 		} else if errors.Is(err, rpc.ErrWrongNode) {
 			// Members may have exchanged their addresses.

@@ -3,6 +3,7 @@ package tablet
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
@@ -11,6 +12,9 @@ import (
 )
 
 const declareLostMethod rpc.Method[declareLostRequest, []PendingRecovery] = "tablet.declareLost"
+
+// ErrRecordPending means that an attempt to read a recorded membership has not ended yet.
+var ErrRecordPending = errors.New("the recorded membership is being read")
 
 // Membership is a committed Raft configuration with addresses.
 type Membership = replica.Membership
@@ -37,12 +41,17 @@ func (options *HostOptions) setRecoveryDefaults() {
 	if options.ListAddresses == nil {
 		options.ListAddresses = func(topology.NodeID) []string { return nil }
 	}
-	if options.IsRecordPending == nil {
-		options.IsRecordPending = func(ID) bool { return false }
-	}
 	if options.GetRecordedMembership == nil {
-		options.GetRecordedMembership = func(ID) (Membership, bool) { return Membership{}, true }
+		options.GetRecordedMembership = func(ID) (Membership, error) { return Membership{}, nil }
 	}
+}
+
+// describeRecordFailure returns "" unless an attempt to read the recorded membership of a tablet has failed.
+func (host *Host) describeRecordFailure(id ID) string {
+	if _, err := host.options.GetRecordedMembership(id); err != nil && !errors.Is(err, ErrRecordPending) {
+		return err.Error()
+	}
+	return ""
 }
 
 // GetMembership returns the membership that the leader has applied.
@@ -56,14 +65,6 @@ func (host *Host) ListRecoveredTablets() (ids []ID) {
 		}
 	}
 	return ids
-}
-
-// ListAbsentVoters returns the voters that do not reply to the recovery of the host's replica of a tablet. The caller must not modify the slice.
-func (host *Host) ListAbsentVoters(id ID) []topology.Peer {
-	if d := host.getDriver(id); d != nil {
-		return d.status.Load().AbsentVoters
-	}
-	return nil
 }
 
 // ViewStoredState runs read on the state of the host's replica of a tablet, which includes the log up to appliedIndex.

@@ -37,6 +37,8 @@ type testNode struct {
 	refusedAddresses []string
 	// blockedAddress holds a string, which the running node treats like refusedAddresses in new connections.
 	blockedAddress atomic.Value
+	// isCutOff makes the running node fail its new connections to other nodes.
+	isCutOff atomic.Bool
 
 	// cancel is nil while the node is stopped. exited receives the result of the running node.
 	cancel context.CancelFunc
@@ -69,19 +71,20 @@ func (node *testNode) startServer() {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	node.cancel, node.exited = cancel, exited
-	network := refusingNetwork{rpc.NewOSNetwork(net.ParseIP(node.settings.SourceAddress)), node.refusedAddresses, &node.blockedAddress}
+	network := refusingNetwork{rpc.NewOSNetwork(net.ParseIP(node.settings.SourceAddress)), node.refusedAddresses, node}
 	go func() { exited <- server.RunOnNetwork(ctx, node.settings, fileSystems, network) }()
 }
 
-// refusingNetwork fails each connection to refusedAddresses and blockedAddress.
+// refusingNetwork fails each connection to refusedAddresses, and those that node blocks.
 type refusingNetwork struct {
 	rpc.Network
 	refusedAddresses []string
-	blockedAddress   *atomic.Value
+	node             *testNode
 }
 
 func (network refusingNetwork) DialContext(ctx context.Context, protocol, address string) (net.Conn, error) {
-	if slices.Contains(network.refusedAddresses, address) || network.blockedAddress.Load() == address {
+	isCutOff := network.node.isCutOff.Load() && address != network.node.settings.Address
+	if isCutOff || slices.Contains(network.refusedAddresses, address) || network.node.blockedAddress.Load() == address {
 		return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
 	}
 	return network.Network.DialContext(ctx, protocol, address)

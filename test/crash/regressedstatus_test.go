@@ -36,7 +36,7 @@ func TestRootThatHasLostAChangeOfMembersIsNotHealthy(t *testing.T) {
 	c := startSoleVoterCluster(t)
 	gateway, first, second := c.metadataNodes[0], c.metadataNodes[1], c.metadataNodes[2]
 	objects, oldLineage := c.putObjects("moved/", smallSizes), c.waitForNewLineage("")
-	oldDisk := first.cloneDiskWithoutWitnesses(t)
+	oldDisk := first.cloneMetadataDisk()
 	c.startNodes(second)
 	c.waitForVoterCount(2)
 	c.waitForNewLineage(oldLineage)
@@ -45,8 +45,9 @@ func TestRootThatHasLostAChangeOfMembersIsNotHealthy(t *testing.T) {
 
 	c.stopNodes(gateway, first, second)
 	first.metadataDisk = oldDisk
-	c.replaceAdminClients()
-	c.startNodes(gateway, first)
+	c.startSecondRoot(first)
+	gateway.startServer()
+	c.waitUntilReady(append([]*testNode{gateway, first}, c.storageNodes...))
 	status := c.getStatus()
 	require.Contains(t, fmt.Sprint(status.Problems), "lacks a change of its members")
 	require.Contains(t, fmt.Sprint(status.Outages), "moved objects may be unreadable")

@@ -3,80 +3,117 @@ package crash
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
-	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
+	"restripe/internal/admin"
+	"restripe/internal/base/clock"
+	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
+	"restripe/internal/erasure"
 	"restripe/internal/metadata"
+	"restripe/internal/tablet"
 	"restripe/internal/tablet/vfstest"
 )
 
-// The recovery of a sole voter waits for nobody.
-func TestRunningWitnessesStopAFormerSoleVoter(t *testing.T) {
+// The recovery of a sole voter needs no other member.
+func TestFormerSoleVoterLeadsNothing(t *testing.T) {
 	c := startSoleVoterCluster(t)
 	gateway, first, second := c.metadataNodes[0], c.metadataNodes[1], c.metadataNodes[2]
-	c.waitUntil("the voter has stored its witnesses", func() string {
-		content := first.readDurableFile("root-record")
-		if !slices.ContainsFunc(c.storageNodes, func(node *testNode) bool { return strings.Contains(content, node.settings.Address) }) {
-			return "root-record lists no storage node"
-		}
-		return ""
-	})
-	oldDisk := vfstest.CrashClone(first.metadataDisk, vfs.CrashCloneCfg{})
+	oldDisk := first.cloneMetadataDisk()
 	c.startNodes(second)
 	c.probeAfterVoterChange(2)
 	objects := c.putObjects("late/", smallSizes)
 	c.stopNodes(gateway, first, second)
 	firstDisk := first.metadataDisk
 
-	first.metadataDisk = oldDisk
-	c.requireNoSecondRoot(first)
+	for _, isCutOff := range []bool{false, true} {
+		first.metadataDisk = vfstest.CrashClone(oldDisk, vfs.CrashCloneCfg{})
+		// The first two releases had no such file.
+		require.NoError(t, first.metadataDisk.RemoveAll(filepath.Join(first.settings.Directory, "root-record")))
+		first.isCutOff.Store(isCutOff)
+		c.requireNoSecondRoot(first)
+	}
 
 	first.metadataDisk = firstDisk
+	first.isCutOff.Store(false)
 	c.startNodes(gateway, first, second)
 	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+}
+
+// A copy from the time when the voter was the only node cannot be told from a restart before the others have joined.
+func TestOnlyNodeOfAClusterRecoversOnlyBesideNewNodes(t *testing.T) {
+	options := newClusterOptions(erasure.Nested, narrowProfile)
+	c := newTestCluster(t, options)
+	adminSettings, voter := c.createNodes(options), c.metadataNodes[1]
+	t.Cleanup(func() { c.stopNodes(c.listNodes()...) })
+	adminSettings.Seeds = []string{voter.settings.Address}
+	for _, node := range c.listNodes() {
+		node.settings.Seeds = adminSettings.Seeds
+	}
+	voter.startServer()
+	target := c.getTarget()
+	c.createClients(adminSettings, target)
+	request := admin.InitRequest{Settings: c.settings, AccessKey: target.AccessKey, SecretKey: target.SecretKey}
+	require.NoError(t, c.admin.InitializeCluster(c.ctx, request))
+	c.waitUntilReady([]*testNode{voter})
+	c.stopNodes(voter)
+
+	c.requireNoSecondRoot(voter)
+	c.startNodes(append([]*testNode{voter}, c.storageNodes[:3]...)...)
 }
 
 // No storage node confirms the lineage of the root's leader, which must send its members to the gateway all the same.
 func TestGatewayAsOnlyWitnessStopsAFormerSoleVoter(t *testing.T) {
 	c := startSoleVoterCluster(t)
 	gateway, first, second := c.metadataNodes[0], c.metadataNodes[1], c.metadataNodes[2]
-	c.waitUntil("the voter has stored its witnesses", func() string {
-		if !strings.Contains(first.readDurableFile("root-record"), gateway.settings.Address) {
-			return "root-record does not list the gateway"
-		}
-		return ""
-	})
-	oldDisk := vfstest.CrashClone(first.metadataDisk, vfs.CrashCloneCfg{})
+	oldDisk := first.cloneMetadataDisk()
 	c.stopNodes(c.storageNodes...)
 	c.stopNodes(first)
-	c.startNodes(first, second)
+	c.startWithDeclaredLoss(first)
+	c.startNodes(second)
 	c.probeAfterVoterChange(2)
 	c.stopNodes(first, second)
 
+	// A declaration leaves only the gateway's record to stop it.
 	first.metadataDisk = oldDisk
-	c.requireNoSecondRoot(first)
+	c.replaceAdminClients()
+	first.startServer()
+	c.declareWitnessesLost(first)
+	c.requireNoLeader()
+	require.False(t, gateway.hasExited())
 }
 
-// requireNoSecondRoot starts formerVoter, requires that it serves no map, and stops it.
+// requireNoSecondRoot starts formerVoter, requires that it leads no tablet, and stops it.
 func (c *testCluster) requireNoSecondRoot(formerVoter *testNode) {
 	c.t.Helper()
 	c.replaceAdminClients()
 	formerVoter.startServer()
+	c.requireNoLeader()
+	c.stopNodes(formerVoter)
+}
+
+func (c *testCluster) requireNoLeader() {
 	ctx, cancel := context.WithTimeout(c.ctx, 3*time.Second)
 	defer cancel()
-	for ctx.Err() == nil {
-		_, err := c.client.SyncMap(ctx)
-		require.Error(c.t, err, "the former sole voter leads a second root")
-		time.Sleep(50 * time.Millisecond)
+	var calls sync.WaitGroup
+	for _, id := range []tablet.ID{metadata.RootTablet, 1} {
+		calls.Go(func() {
+			for clock.Sleep(ctx, pollInterval) == nil {
+				if _, err := controller.GetMembership.Call(ctx, c.client.Router, id, metadata.Empty{}); err == nil {
+					c.t.Errorf("the former sole voter leads tablet %d", id)
+					return
+				}
+			}
+		})
 	}
-	c.stopNodes(formerVoter)
+	calls.Wait()
 }
 
 // probeAfterVoterChange returns after a round of probes from a map in which the root has completed its change to expectedCount voters.
@@ -105,18 +142,19 @@ func TestRefusedSecondRootLeavesNoRecordThatStopsTheRealOne(t *testing.T) {
 	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
 }
 
-// A new leader of the second root sends its record before it has seen any refusal.
-func TestRestartedSecondRootLeavesNoRecordThatStopsTheRealOne(t *testing.T) {
+// A new leader of the second root sends its record before it has seen any refusal,
+// so the real root needs the documented steps.
+func TestRealRootStartsOnceTheRecordsOfASecondRootAreDeleted(t *testing.T) {
 	c := startSoleVoterCluster(t)
-	c.putObjects("early/", smallSizes)
+	objects := c.putObjects("early/", smallSizes)
 	c.runSecondRoot(2)
-	for _, node := range c.metadataNodes[:3] {
-		node.startServer()
+	c.stopNodes(c.storageNodes...)
+	nodes := slices.Concat(c.metadataNodes[:3], c.storageNodes)
+	for _, node := range nodes {
+		require.NoError(t, node.metadataDisk.RemoveAll(filepath.Join(node.settings.Directory, "root-record")))
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
-	defer cancel()
-	_, err := c.admin.GetSettings(ctx)
-	knownbug.ExpectFailure(t, "F253", err)
+	c.startNodes(nodes...)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
 }
 
 // runSecondRoot runs a second root, which restarts restartCount times. It leaves the metadata nodes stopped, with the real root's disks.
@@ -124,7 +162,7 @@ func (c *testCluster) runSecondRoot(restartCount int) {
 	t := c.t
 	gateway, first, second := c.metadataNodes[0], c.metadataNodes[1], c.metadataNodes[2]
 	oldLineage := c.waitForNewLineage("")
-	oldDisk := first.cloneDiskWithoutWitnesses(t)
+	oldDisk := first.cloneMetadataDisk()
 	c.startNodes(second)
 	c.waitForVoterCount(2)
 	c.waitForNewLineage(oldLineage)
@@ -132,8 +170,8 @@ func (c *testCluster) runSecondRoot(restartCount int) {
 	firstDisk, secondDisk := first.metadataDisk, second.metadataDisk
 
 	first.metadataDisk, second.metadataDisk = oldDisk, vfs.NewCrashableMem()
-	c.replaceAdminClients()
-	c.startNodes(first)
+	c.startSecondRoot(first)
+	c.waitUntilReady(append([]*testNode{first}, c.storageNodes...))
 	for range 100 {
 		require.NoError(t, c.admin.CollectGarbage(c.ctx, false))
 	}

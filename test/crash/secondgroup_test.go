@@ -14,6 +14,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
 	"restripe/internal/config"
 	"restripe/internal/control/controller"
 	"restripe/internal/erasure"
@@ -95,14 +96,45 @@ func (c *testCluster) replaceAdminClients() {
 	c.createClients(config.Admin{Seeds: gateway.Seeds, CredentialsFile: credentialsFile}, c.getTarget())
 }
 
-// cloneDiskWithoutWitnesses omits the file root-record, because running witnesses would keep a second root from forming.
-func (node *testNode) cloneDiskWithoutWitnesses(t *testing.T) *vfs.MemFS {
-	disk := vfstest.CrashClone(node.metadataDisk, vfs.CrashCloneCfg{})
-	require.NoError(t, disk.RemoveAll(filepath.Join(node.settings.Directory, "root-record")))
-	return disk
+func (node *testNode) cloneMetadataDisk() *vfs.MemFS {
+	return vfstest.CrashClone(node.metadataDisk, vfs.CrashCloneCfg{})
 }
 
-// A server returns with a disk from the time when it was the sole voter, and knows no witness. No recovery rule can keep it from leading a
+// startSecondRoot makes formerVoter lead: it starts while it is cut off, and an operator declares its witnesses lost.
+func (c *testCluster) startSecondRoot(formerVoter *testNode) {
+	c.t.Helper()
+	c.replaceAdminClients()
+	formerVoter.isCutOff.Store(true)
+	defer formerVoter.isCutOff.Store(false)
+	c.startWithDeclaredLoss(formerVoter)
+}
+
+// startWithDeclaredLoss returns once the sole voter leads the root.
+func (c *testCluster) startWithDeclaredLoss(voter *testNode) {
+	c.t.Helper()
+	voter.startServer()
+	c.declareWitnessesLost(voter)
+	c.waitUntil("the voter leads the root", func() string {
+		if _, err := c.client.SyncMap(c.ctx); err != nil {
+			return err.Error()
+		}
+		return ""
+	})
+}
+
+func (c *testCluster) declareWitnessesLost(voter *testNode) {
+	c.t.Helper()
+	peer := topology.Peer{Address: voter.settings.Address}
+	declaration := tablet.LossDeclaration{Addresses: []string{c.storageNodes[0].settings.Address}}
+	c.waitUntil("the voter has the declaration", func() string {
+		if _, err := tablet.DeclareLost(c.ctx, c.client.RPC, peer, declaration); err != nil {
+			return err.Error()
+		}
+		return ""
+	})
+}
+
+// A server returns with a disk from the time when it was the sole voter, and a declaration of loss lets it lead a
 // second root and a second group of the tablet, which then add a member of their own. The real groups are stopped
 // meanwhile, and the storage nodes have lost power since they last heard of them.
 func TestSecondGroupDestroysNothing(t *testing.T) {
@@ -112,7 +144,7 @@ func TestSecondGroupDestroysNothing(t *testing.T) {
 	early, garbage := c.putObjects("early/", []int64{rowSize}), c.putObjects("garbage/", mixedSizes)
 	require.NoError(t, c.s3.DeleteObjects(c.ctx, garbage))
 	oldLineage := c.waitForNewLineage("")
-	oldDisk := first.cloneDiskWithoutWitnesses(t)
+	oldDisk := first.cloneMetadataDisk()
 
 	c.startNodes(second)
 	c.waitForVoterCount(2)
@@ -125,8 +157,8 @@ func TestSecondGroupDestroysNothing(t *testing.T) {
 	firstDisk, secondDisk := first.metadataDisk, second.metadataDisk
 
 	first.metadataDisk, second.metadataDisk = oldDisk, vfs.NewCrashableMem()
-	c.replaceAdminClients()
-	c.startNodes(append([]*testNode{first, second}, c.storageNodes...)...)
+	c.startSecondRoot(first)
+	c.startNodes(append([]*testNode{second}, c.storageNodes...)...)
 	c.waitForVoterCount(2)
 	require.NoError(t, c.admin.CollectGarbage(c.ctx, false))
 	c.waitUntil("the second group has tried to audit, to delete and to sweep", func() string {
@@ -160,7 +192,7 @@ func TestMovesOfSecondGroupDestroyNothing(t *testing.T) {
 	objects := c.putObjects("objects/", memberSizes)
 	sources := c.listObjectVolumes(objects...)
 	oldLineage := c.waitForNewLineage("")
-	oldDisk := first.cloneDiskWithoutWitnesses(t)
+	oldDisk := first.cloneMetadataDisk()
 	c.startNodes(second)
 	c.waitForVoterCount(2)
 	c.waitForNewLineage(oldLineage)
@@ -168,8 +200,8 @@ func TestMovesOfSecondGroupDestroyNothing(t *testing.T) {
 	firstDisk := first.metadataDisk
 
 	first.metadataDisk = oldDisk
-	c.replaceAdminClients()
-	c.startNodes(first)
+	c.startSecondRoot(first)
+	c.waitUntilReady(append([]*testNode{first}, c.storageNodes...))
 	require.NoError(t, c.admin.CollectGarbage(c.ctx, false))
 	c.waitUntil("the second group has released the old copies, and has tried to delete them", func() string {
 		for _, source := range sources {

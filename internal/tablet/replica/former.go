@@ -6,8 +6,6 @@ import (
 
 // adoptRecordedMembership makes a replica whose disk predates a change of members poll the recorded members.
 func (r *Replica) adoptRecordedMembership() {
-	// In the other order, the attempt could end between the calls, and its result be missed.
-	r.isRecordPending = r.options.IsRecordPending()
 	recorded, isKnown := r.options.GetRecordedMembership()
 	r.hasRecordedMembership = isKnown
 	if recorded.Index > r.newestMembership.Index {

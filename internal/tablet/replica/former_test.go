@@ -92,17 +92,17 @@ func TestSevenFormerMembersWaitForAPendingRecord(t *testing.T) {
 	runSeeds(t, "8 voters", func(t *testing.T, seed uint64) time.Duration {
 		s, returning, _, recorded := replaceAllMembers(t, seed, 8, 4)
 		reader := returning[seed%7]
-		s.isRecordPending = map[*simulatedNode]bool{reader: true}
+		isPending := true
 		s.getRecordedMembership = func(node *simulatedNode) (Membership, bool) {
-			if node == reader && !s.isRecordPending[node] {
-				return recorded, false
+			if node == reader && !isPending {
+				return recorded, true
 			}
-			return Membership{}, false
+			return Membership{}, node != reader
 		}
 		s.isolateGroup(listNodeIDs(returning)...)
 		s.startNodes(returning)
 		s.requireNoLeader(3*time.Second, returning)
-		s.isRecordPending = nil
+		isPending = false
 		s.requireNoLeader(3*longSilence, returning)
 		return 0
 	})
@@ -132,4 +132,50 @@ func TestLeaderThatTheRecordExcludesStepsDown(t *testing.T) {
 		require.Empty(t, s.listLeaders())
 		s.requireNoLeader(time.Minute, s.nodes)
 	})
+}
+
+// The root accepts the lineage of a copy from within a change of members, so only the recovery can stop such copies.
+// The record never shows the change. Every node that lacks the latest write starts beside the three copies.
+func TestDisksCopiedDuringAChangeOfMembersElectNoLeader(t *testing.T) {
+	const voterCount, replacedCount, oldCount = 12, 5, 3
+	for stage, isReached := range map[string]func(Membership) bool{
+		"learners": func(membership Membership) bool { return len(membership.Peers) > voterCount },
+		"joint":    func(membership Membership) bool { return len(membership.OutgoingVoters) > 0 },
+	} {
+		runSeeds(t, stage, func(t *testing.T, seed uint64) time.Duration {
+			s := newSimulator(t, seed, voterCount+replacedCount, voterCount)
+			for _, node := range s.nodes[:voterCount] {
+				s.bootstrapNode(node)
+			}
+			leader := s.waitForLeader(1)
+			s.requireWrite(leader)
+			s.runFor(time.Second)
+			followers := s.shuffleNodes(s.nodes[1:voterCount])
+			replaced, stale := followers[:replacedCount], followers[replacedCount:][:oldCount]
+			successors := []topology.Peer{leader.peer}
+			for _, node := range slices.Concat(followers[replacedCount:], s.nodes[voterCount:]) {
+				successors = append(successors, node.peer)
+			}
+			run := &faultRun{simulator: s}
+			run.changeMembers(successors, func() {})
+			s.requireWithin(progressTimeout, stage, func() bool { return isReached(leader.replica.GetStatus().Membership) })
+			s.runFor(s.drawDuration(5 * time.Millisecond))
+			backups := listDurableStates(stale)
+			s.isolateGroup(listNodeIDs(replaced)...)
+			run.requireMembers(successors)
+			s.requireNextWrite(progressTimeout)
+			for _, node := range s.nodes {
+				s.crashNode(node)
+			}
+			for index, node := range stale {
+				s.rollBackNode(node, backups[index])
+			}
+			s.healNetwork()
+			s.startNodes(stale, replaced)
+			s.requireNoLeader(3*longSilence, stale, replaced)
+			s.startNodes(s.nodes)
+			s.requireNextWrite(progressTimeout)
+			return 0
+		})
+	}
 }
