@@ -1,6 +1,7 @@
 package crash
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -81,3 +82,63 @@ func TestRestoreKeepsSplitParityThatAConfirmedRackNeeds(t *testing.T) {
 	c.stopNodes(c.listRackNodes(c.storageNodes[0].settings.Rack)...)
 	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
 }
+
+// The backup has 12+3 in one rack. Three racks and the split follow, and the restore misses a node with split parity.
+func TestRacksThatWereConfirmedSinceTheBackupOutlastAMissingNodeAndAnOutage(t *testing.T) {
+	const rackCount = 3
+	options := newClusterOptions(erasure.Nested, wideProfile)
+	options.rackCount, options.storageNodeCount = 1, 24
+	c := startCluster(t, options)
+	objects := c.putObjects("small/", memberSizes)
+	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	directory := c.backUpMetadata()
+	c.stopNodes(c.storageNodes...)
+	for index, node := range c.storageNodes {
+		node.settings.Rack = fmt.Sprint("new", index%rackCount)
+	}
+	c.startNodes(c.storageNodes...)
+	c.waitUntil("the racks are confirmed", func() string {
+		_, _, err := c.admin.ConfirmLabels(c.ctx, cluster.NodeSelector{Racks: []string{"0"}})
+		if len(c.syncMap().ListNodes(isInFirstRack)) == 0 {
+			return ""
+		}
+		return fmt.Sprint(err)
+	})
+	c.finishConversion(c.startConversion(narrowProfile), narrowProfile)
+	_, holders := c.locateRowHolders(objects[0])
+	missing := holders[len(holders)-1]
+	c.stopNodes(missing)
+
+	c.wipeMetadata()
+	c.restoreMetadata(directory)
+	c.startNodes(missing)
+	c.requireFailureDomain(placement.RackDomain)
+	require.Equal(t, missing.settings.Rack, c.getNodeRecord(missing).Rack)
+	c.waitUntilHealthy()
+	require.NoError(t, c.admin.ReleaseQuarantine(c.ctx))
+	c.requireTolerantCompaction(objects, placement.RackDomain)
+
+	settings := c.settings
+	settings.RepairDelay = 0
+	require.NoError(t, c.admin.UpdateSettings(c.ctx, settings))
+	c.loseNodes(c.listRackNodes("new0")...)
+	c.waitUntil("the lost rack's shards are rebuilt", func() string {
+		if status := c.getStatus(); status.MinFaultTolerance < narrowProfile.ParityCount {
+			return fmt.Sprint(status.Problems)
+		}
+		return ""
+	})
+	require.NoError(t, c.admin.UpdateSettings(c.ctx, c.settings))
+	c.startNodes(c.listRackNodes("new0")...)
+	c.waitUntilHealthy()
+	require.NoError(t, c.admin.Scrub(c.ctx, true))
+	for rackIndex := range rackCount {
+		nodes := c.listRackNodes(fmt.Sprint("new", rackIndex))
+		c.waitUntilHealthy()
+		c.stopNodes(nodes...)
+		require.NoError(t, c.s3.VerifyObjects(c.ctx, objects[1:]), "without rack %d", rackIndex)
+		c.startNodes(nodes...)
+	}
+}
+
+func isInFirstRack(node cluster.Node) bool { return node.IsUpStorage() && node.Rack == "0" }

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"testing"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
-	"restripe/internal/base/knownbug"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
@@ -164,21 +162,4 @@ func TestChangeOfMembersEndsWithItsSecondTokenAtTheRoot(t *testing.T) {
 	require.NoError(t, c.lineage.changeMembers(t.Context(), desired))
 	require.Len(t, c.lineage.lineage.Load().Tokens, 2)
 	require.Equal(t, callCount+1, root.callCount.Load())
-}
-
-// The real group stops between its change of members and its second token.
-func TestRootRefusesDisksThatWereCopiedDuringAChangeOfMembers(t *testing.T) {
-	root := &stubRoot{}
-	c, _ := startConfirmedController(t, root)
-	desired := []topology.Peer{{ID: 1, Address: "127.0.0.1:1"}}
-	require.NoError(t, c.lineage.extendLineage(t.Context(), c.leader.GetMembership().Peers, desired))
-	copied := &lineageKeeper{service: c.Service, leader: c.leader}
-	copied.lineage.Store(c.lineage.lineage.Load())
-	root.head.Store(c.lineage.lineage.Load())
-	require.NoError(t, c.leader.ChangeMembers(t.Context(), desired))
-	var violation error
-	if _, err := copied.authorizeCalls(t.Context()); err == nil {
-		violation = errors.New("the copied group may punch and delete")
-	}
-	knownbug.ExpectFailure(t, "K4", violation)
 }

@@ -12,6 +12,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/erasure"
+	"restripe/internal/placement"
 )
 
 // applyIntent returns the error of setIntents, whose changes it discards in that case.
@@ -168,6 +169,40 @@ func TestJointRemovalDoesNotCountLateNodesOfTwoHosts(t *testing.T) {
 	require.NoError(t, removeNodes(12, 17, 1), "the first host has a spare node")
 }
 
+// Without declared hosts, a late node counts on its former address, so these removals are accepted.
+func TestJointRemovalBesideLateNodesOfUndeclaredHostsKeepsTheHostToleranceOfWrites(t *testing.T) {
+	for name, intent := range map[string]cluster.NodeIntent{"removal": {IsRemoved: true}, "drain": {IsDraining: true}} {
+		t.Run(name, func(t *testing.T) {
+			f := newHostFixture(t, wideHostProfile, 4, 3, 5, 5, 3)
+			f.stopNodes(8, 9, 10, 11, 12, 13, 14, 15, 16, 17)
+			for _, id := range []topology.NodeID{8, 9, 10} {
+				f.moveNode(id, id, 10)
+				f.moveNode(id+5, id+5, 11)
+			}
+			f.editMap(func(editor mapEditor) error {
+				return setIntents(editor, IntentRequest{Next: map[topology.NodeID]cluster.NodeIntent{12: intent, 17: intent, 5: intent}})
+			})
+			requireHostTolerantWrites(t, f.moveNode(11, 11, 10))
+			current := f.moveNode(16, 16, 11)
+			requireHostTolerantWrites(t, current)
+			require.Equal(t, narrowHostProfile, getFittedProfile(current, "c0"))
+		})
+	}
+}
+
+// The first of two hosts gets a new address, at which some of its nodes register while the others count as up.
+func TestUndeclaredHostAtTwoAddressesRaisesTheFailureDomainUntilItIsLowered(t *testing.T) {
+	f := newHostFixture(t, narrowHostProfile, 8, 8)
+	require.Equal(t, placement.NodeDomain, f.initialMap.FailureDomain)
+	var current *cluster.Map
+	for id := topology.NodeID(1); id <= 8; id++ {
+		current = f.moveNode(id, id, 10)
+	}
+	requireHostTolerantWrites(t, current)
+	require.Equal(t, erasure.Profile{DataCount: 3, ParityCount: 3}, getFittedProfile(current, "c0"))
+	requirePolicyFits(t, f.editMap(func(editor mapEditor) error { return setFailureDomain(editor, placement.NodeDomain) }))
+}
+
 func TestNewCohortDoesNotCountAHostWithTwoAddressesTwice(t *testing.T) {
 	for name, scenario := range map[string]struct {
 		hostSizes []int
@@ -176,23 +211,31 @@ func TestNewCohortDoesNotCountAHostWithTwoAddressesTwice(t *testing.T) {
 		"tolerance depends on late nodes":     {[]int{3, 3, 6, 3}, narrowHostProfile},
 		"tolerance holds without those nodes": {[]int{3, 3, 6, 3, 3}, wideHostProfile},
 	} {
-		t.Run(name, func(t *testing.T) {
-			f := newHostFixture(t, wideHostProfile, scenario.hostSizes...)
-			f.declareHosts()
-			f.editMap(func(editor mapEditor) error {
-				next := editor.Config
-				next.Policies = map[string]cluster.Policy{"c0": {Profile: narrowHostProfile}}
-				editor.putConfig(next)
-				return nil
+		for _, hasDeclaredHosts := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", declared ", hasDeclaredHosts), func(t *testing.T) {
+				f := newHostFixture(t, wideHostProfile, scenario.hostSizes...)
+				if hasDeclaredHosts {
+					f.declareHosts()
+				}
+				f.editMap(func(editor mapEditor) error {
+					next := editor.Config
+					next.Policies = map[string]cluster.Policy{"c0": {Profile: narrowHostProfile}}
+					editor.putConfig(next)
+					return nil
+				})
+				f.stopNodes(7, 8, 9, 10, 11, 12)
+				for _, id := range []topology.NodeID{7, 8, 9} {
+					f.moveNode(id, id, 10)
+				}
+				info := f.initialMap.Nodes[1].NodeInfo
+				info.ID, info.Name, info.Address, info.Cohort = 91, "n91", getHostAddress(0, 91), "c1"
+				current := f.registerNode(info)
+				for id := topology.NodeID(10); id <= 12 && !hasDeclaredHosts; id++ {
+					current = f.moveNode(id, id, 10)
+				}
+				require.Equal(t, scenario.expected, getFittedProfile(current, "c1"))
 			})
-			f.stopNodes(7, 8, 9, 10, 11, 12)
-			for _, id := range []topology.NodeID{7, 8, 9} {
-				f.moveNode(id, id, 10)
-			}
-			info := f.initialMap.Nodes[1].NodeInfo
-			info.ID, info.Name, info.Address, info.Cohort = 91, "n91", getHostAddress(0, 91), "c1"
-			require.Equal(t, scenario.expected, getFittedProfile(f.registerNode(info), "c1"))
-		})
+		}
 	}
 }
 

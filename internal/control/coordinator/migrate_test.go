@@ -1,12 +1,14 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/cluster"
 	"restripe/internal/metadata"
+	"restripe/internal/placement"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/tablettest"
 )
@@ -37,5 +39,52 @@ func TestOlderRecordsFormatIsRaisedBeforeMapIsServed(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, config, stored.Config)
 		require.Equal(t, delta.Version, stored.Version)
+	}
+}
+
+func TestUpgradePausesConversionsOnlyIfVolumesMayExceedTheFailureDomain(t *testing.T) {
+	for name, test := range map[string]struct {
+		hostCount        int
+		isRestored       bool
+		hasNarrowCohort  bool
+		expectedDomain   placement.Domain
+		isPausedExpected bool
+	}{
+		"enough hosts":             {hostCount: 5, expectedDomain: placement.HostDomain},
+		"too few hosts":            {hostCount: 4},
+		"restore on enough hosts":  {hostCount: 5, isRestored: true, expectedDomain: placement.HostDomain},
+		"restore on too few hosts": {hostCount: 4, isRestored: true, isPausedExpected: true},
+		"more tolerant cohort":     {hostCount: 4, hasNarrowCohort: true, isPausedExpected: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newHostFixture(t, wideHostProfile, slices.Repeat([]int{4}, test.hostCount)...)
+			// The derivation counts nodes that are down.
+			stored := f.stopNodes(1, 2, 3, 4).Config
+			stored.FormatVersion, stored.FailureDomain, stored.ProtectionChangeCount = 3, placement.NodeDomain, 0
+			if test.isRestored {
+				stored.Restore.Epoch = 1
+			}
+			f.editMap(func(editor mapEditor) error {
+				if test.hasNarrowCohort {
+					node := editor.Nodes[1]
+					node.Cohort = "narrow"
+					editor.putNode(node)
+					stored.Policies = map[string]cluster.Policy{node.Cohort: {Profile: narrowHostProfile}}
+				}
+				editor.putConfig(stored)
+				return nil
+			})
+			delta, err := f.service.serveDelta(t.Context(), f.leader, tablet.RequestID{}, 0)
+			require.NoError(t, err)
+			require.Equal(t, test.expectedDomain, delta.Config.FailureDomain)
+			require.Equal(t, test.isPausedExpected, delta.Config.IsPausedByUpgrade)
+			require.Equal(t, test.isPausedExpected, delta.Config.IsCohortPaused("c0"))
+			if test.isPausedExpected {
+				resumed := f.editMap(func(editor mapEditor) error {
+					return setWaveState(editor, WaveStateRequest{State: cluster.WaveRunning})
+				})
+				require.False(t, resumed.IsPausedByUpgrade || resumed.IsCohortPaused("c0"))
+			}
+		})
 	}
 }

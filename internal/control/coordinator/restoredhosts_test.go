@@ -82,6 +82,18 @@ func TestRestoreAfterNewAddressesOfAllHostsKeepsThePolicy(t *testing.T) {
 	}
 }
 
+// Each host has the former address of the next one, where the missing nodes count until they register.
+func TestRestoreWithMissingNodesOfUndeclaredHostsKeepsThePolicyOnceTheyRegister(t *testing.T) {
+	backup := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3).initialMap
+	shiftAddress := func(info *cluster.NodeInfo) { info.Address = getHostAddress(int(info.ID-1)/3+1, info.ID) }
+	for _, missingIDs := range [][]topology.NodeID{{4}, {4, 5, 6}, {1, 9, 15}} {
+		restored := restoreMap(t, backup, shiftAddress, missingIDs...)
+		requireHostTolerantWrites(t, restored)
+		require.Empty(t, restored.Policies)
+		requirePolicyFits(t, restored.PreviewNodes(missingIDs, func(node *cluster.Node) { shiftAddress(&node.NodeInfo) }))
+	}
+}
+
 func TestRestoreNarrowsOnlyAWaveThatAChangeOfHostMakesIntolerant(t *testing.T) {
 	for _, state := range []cluster.WaveState{cluster.WaveRunning, cluster.WavePaused} {
 		backup := *newHostFixture(t, narrowHostProfile, 3, 3, 3, 3, 3).initialMap
