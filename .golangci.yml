@@ -163,6 +163,7 @@ linters:
             - restripe/internal/control
             - restripe/internal/gateway
             - restripe/internal/admin/telemetry
+            - restripe/internal/server/nodedisk
     forbidigo:
       forbid:
         - pattern: ^time\.Now$

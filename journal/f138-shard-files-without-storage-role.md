@@ -12,3 +12,5 @@
   `TestCollectionFailsWhileANodeWithoutItsStorageRoleKeepsShardFiles` covers the report. Its file is outside the shard store, so its former expected failure showed nothing about the sweep.
   `TestCollectionPunchesAShardThatCannotLeaveANodeWithoutItsStorageRole` shows what is open, and is expected to fail. It searches the shard files of real processes for the objects' bytes.
   Its first version ran on a node that never reported its files, so a review found that it also failed in the fixed case.
+
+**Closed** by [superblocks](superblocks.md), which replace the mechanisms and tests above.

@@ -14,3 +14,5 @@
   A restore admits any node that it reaches, and a restored cluster any that has kept its identity file, because either may have joined after the backup. The refusal needs this release on the node and on the root's leader.
 - **Tests.** `TestInitRefusesASeedWithUnservedShards`, `TestInitRefusesAStorageSeedWithEarlierShards` and `TestNodeWithOnlyShardsOfAnEarlierClusterIsRefused` failed before. `TestNodeWithOnlyShardsOfThisClusterRejoinsUnderItsName` covers the exception.
   `TestRestoredClusterRefusesANodeWithShardsOfAnEarlierCluster` failed before too. `TestEarlierShardsThatAreMountedAfterTheRegistrationAreNotSwept` shows the first limit, and is expected to fail.
+
+**Closed** by [superblocks](superblocks.md), which replace the mechanisms and tests above.

@@ -7,3 +7,5 @@
 - **Test.** `TestDrainAndConversionDuringRackOutageKeepRackTolerance` requires the wait in a rack outage. `TestDrainFinishesBesideADeadNodeOfAnotherRack` shows the bug, and is expected to fail.
 
 **Closed** by the rules of [fit and release](fit-and-release.md).
+
+A drain that has no spare node still waits, which is a [limit](superblocks.md#limits).

@@ -12,3 +12,5 @@
 - **Limit.** The deleted bytes stay in the copy until the original can be verified, because it may be the only one.
 - **Test.** `TestSweepReportsKeptCopyAndDeletesOtherFiles/absent_original` and `TestSweepReportsCopyOfADamagedShard`.
   `TestSweepReportsCopyWhoseOriginalIsDown` failed before, for the missing report. Its check of the limit is expected to fail.
+
+**Closed** by [superblocks](superblocks.md), which replace the mechanisms and tests above.

@@ -8,3 +8,5 @@
 - **Limit.** Only the tablet's leader verifies, so the copy stays until its link works.
 - **Test.** `TestSweepReportsKeptCopyAndDeletesOtherFiles/unverifiable_original`.
   `TestDeletedBytesLeaveCopyOfAnUnverifiableShard` shows the limit, and is expected to fail. It fails the verification by a disk error, not by a broken link.
+
+**Closed** by [superblocks](superblocks.md), which replace the mechanisms and tests above.

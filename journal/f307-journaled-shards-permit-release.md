@@ -19,3 +19,5 @@ The same test found an older variant. A volume of small objects has files on onl
   Journal records would tell the cases apart only after a power loss, and not after a clean stop. A fix needs a stored tie between `shards/` and the node, like [F308](f308-packing-onto-mount-points.md).
 - **Not tried.** Keeping the blocks of lost rows after the release, until their objects are deleted. That changes what audits punch and what `gc` erases.
 - **Tests.** `TestReleaseIsRefusedWhileAllFilesOfAVolumeAreUnmounted` is an expected failure. `TestReleaseSucceedsAfterDeletionOfAllFilesOfAVolume` passes, and failed with the attempt.
+
+**Closed** by [superblocks](superblocks.md), which replace the mechanisms and tests above.

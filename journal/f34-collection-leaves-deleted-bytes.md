@@ -28,3 +28,5 @@ Object Lock can be enabled on an existing bucket, and changes no shard file. So 
 Keeping the bytes can be corrected later, and punching them cannot. After lost moves, the blocks of a deleted version may likewise hold the only copy of an object that the metadata has forgotten.
 
 Files that are created after a restore are not quarantined, so later objects are erased as usual: `TestQuarantineKeepsNoBytesOfLaterObjects`. `TestDeletedBytesLeaveQuarantinedFiles` is expected to fail.
+
+Both cases are now [limits](superblocks.md#limits), and that test requires the failure of `gc --wait` and the erasure after the release.

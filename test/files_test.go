@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"restripe/internal/devtools/devcluster"
+	"restripe/internal/storage/shardstore"
 )
 
 var dataShardPattern = regexp.MustCompile(`-d\d\d`)
@@ -45,7 +47,9 @@ func listShardFiles(t *testing.T, nodes ...devcluster.Node) []regularFile {
 	for _, node := range nodes {
 		files = append(files, listFiles(t, node.ShardDirectory)...)
 	}
-	return files
+	return slices.DeleteFunc(files, func(file regularFile) bool {
+		return strings.HasPrefix(filepath.Base(file.path), shardstore.SuperblockNamePrefix)
+	})
 }
 
 // selectDataShards returns those of files that are non-empty data shards.

@@ -99,9 +99,13 @@ func newFixtureCluster(t *testing.T) *fixtureCluster {
 	return cluster
 }
 
+func (cluster *fixtureCluster) getConfigPath(node config.Server) string {
+	return filepath.Join(filepath.Dir(cluster.adminConfigPath), node.Name+".yaml")
+}
+
 func (cluster *fixtureCluster) startNodes() {
 	for _, node := range cluster.nodes {
-		path := filepath.Join(filepath.Dir(cluster.adminConfigPath), node.Name+".yaml")
+		path := cluster.getConfigPath(node)
 		require.NoError(cluster.t, config.WriteFile(path, node))
 		process := newCommand(cluster.t, []string{"GOMAXPROCS=2"}, executable, "server", "--config", path)
 		process.Stderr = &bytes.Buffer{}
@@ -340,8 +344,12 @@ func testStoredFixture(t *testing.T, stored fixture) {
 func (cluster *fixtureCluster) restoreBackup() {
 	t := cluster.t
 	require.NoError(t, os.RemoveAll(cluster.nodes[0].Directory))
+	cluster.runAdminCommand("format", "--config", cluster.getConfigPath(cluster.nodes[0]))
 	cluster.startNodes()
 	cluster.requireInitIsRefused()
-	report := decodeJSON[backup.RestoreReport](t, cluster.runAdminCommand("metadata", "restore", filepath.Join(cluster.directory, "backup"), "--json"))
+	// The backup has the former address of the metadata server, at which nothing answers.
+	backupDirectory := filepath.Join(cluster.directory, "backup")
+	output := cluster.runAdminCommand("metadata", "restore", backupDirectory, "--json", "--risk-losing-writes")
+	report := decodeJSON[backup.RestoreReport](t, output)
 	require.Zero(t, report.LostRowCount)
 }

@@ -87,6 +87,7 @@ func (cluster *fixtureCluster) restoreBackupWithThreeParities() {
 		require.NoError(t, os.RemoveAll(filepath.Join(node.Directory, "metadata")))
 	}
 	require.NoError(t, os.RemoveAll(cluster.nodes[0].Directory))
+	cluster.runAdminCommand("format", "--config", cluster.getConfigPath(cluster.nodes[0]))
 	cluster.startNodes()
 	issued, err := rpc.LoadCredentials(config.GetCredentialsPath(filepath.Dir(cluster.adminConfigPath), config.AdminName))
 	require.NoError(t, err)

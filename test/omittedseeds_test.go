@@ -73,9 +73,7 @@ func checkColdStartReplacesEmptiedServers(t *testing.T, changeSeeds func(*roleCl
 	objects := c.putObjects("early/", 1)
 	c.waitUntilRootFilesList(c.metadataNames, c.metadataNames)
 	c.killAllNodes()
-	for _, name := range c.metadataNames[:2] {
-		require.NoError(t, os.RemoveAll(c.getPath(name, "")))
-	}
+	c.replaceDisks(c.metadataNames[:2]...)
 	changeSeeds(c)
 	c.startNodes(c.listNames()...)
 	c.verifyObjects(objects)

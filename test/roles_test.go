@@ -128,6 +128,18 @@ func (c *roleCluster) startNodes(names ...string) {
 	}
 }
 
+// replaceDisks gives stopped nodes empty, formatted directories.
+func (c *roleCluster) replaceDisks(names ...string) {
+	for _, name := range names {
+		require.NoError(c.t, os.RemoveAll(c.getPath(name, "")))
+		requireSuccess(c.t, c.newNodeCommand("format", name))
+	}
+}
+
+func (c *roleCluster) newNodeCommand(command, name string) *exec.Cmd {
+	return newCommand(c.t, []string{"RESTRIPE_LOG_LEVEL=error"}, executable, command, "--config", c.getPath(name, ".yaml"))
+}
+
 func (c *roleCluster) sendSignal(signal syscall.Signal, names ...string) {
 	for _, name := range names {
 		require.NoError(c.t, c.processes[name].Process.Signal(signal))

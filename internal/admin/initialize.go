@@ -64,9 +64,6 @@ func (client *Client) InitializeCluster(ctx context.Context, request InitRequest
 		if other, exists := draft.Nodes[reply.Info.ID]; exists && other.Address != reply.Info.Address {
 			return coordinator.ErrDuplicateNode.Errorf("seeds %s and %s have the same node ID: empty the directory that is a copy", other.Address, reply.Info.Address)
 		}
-		if !reply.HasJoined && reply.Disk.HasUnservedShards {
-			return errkind.Conflict.Errorf("seed %s has the shard files of an earlier cluster: restore the metadata, or empty its directory", address)
-		}
 		initial.Nodes, hasJoined = append(initial.Nodes, reply.Info), hasJoined || reply.HasJoined
 		draft = draft.ApplyDelta(cluster.Delta{Nodes: []cluster.Node{{NodeInfo: reply.Info, State: cluster.NodeUp}}})
 	}

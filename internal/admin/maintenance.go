@@ -149,14 +149,12 @@ func (client *Client) CheckErasure(ctx context.Context) error {
 	if client.hasCollectedInQuarantine.Load() {
 		return errors.New("the quarantine was released during the collection, so deleted bytes may remain: repeat the command")
 	}
-	if err := client.checkUnservedShards(ctx, clusterMap); err != nil {
-		return err
-	}
 	err = client.waitForSummary(ctx, func(summary controller.Summary) (string, error) {
-		if !summary.HasFailedDeletions {
-			return "", nil
+		hasKeptCopies, err := callRoot(ctx, client, coordinator.HasKeptCopies, metadata.Empty{})
+		if err != nil || !summary.HasFailedDeletions && !hasKeptCopies {
+			return "", err
 		}
-		// Those files may have been dropped after the collection's sweeps, so only later sweeps show whether they remain.
+		// Those files or their rows may have been dropped after the collection's sweeps.
 		return "", client.FreeGarbage(ctx, true)
 	})
 	if err != nil {
@@ -182,8 +180,7 @@ func (client *Client) CheckDeletions(ctx context.Context) error {
 	})
 }
 
-// describeFailedDeletions returns "" unless the deletions or the sweeps of some node keep failing. It ignores a kept copy,
-// whose shard a record still lists.
+// describeFailedDeletions returns "" unless the deletions or the sweeps of some node keep failing.
 func (client *Client) describeFailedDeletions(ctx context.Context) (string, error) {
 	report, err := callRoot(ctx, client, coordinator.GetReport, time.Minute)
 	if err != nil {
@@ -195,7 +192,6 @@ func (client *Client) describeFailedDeletions(ctx context.Context) (string, erro
 		}
 	}
 	failures, err := callRoot(ctx, client, coordinator.ListAbandonedSweeps, metadata.Empty{})
-	maps.DeleteFunc(failures, func(_, failure string) bool { return controller.IsKeptCopyFailure(failure) })
 	if len(failures) == 0 {
 		return "", err
 	}

@@ -23,7 +23,7 @@ func RunCommand(ctx context.Context, arguments []string, stdout, stderr io.Write
 		newConvertCommand(), newStatusCommand(), newSettingsCommand(), newWaitCommand(), newScrubCommand(), newGarbageCommand(), newBenchCommand())
 	root.AddCommand(newCohortCommand(), newAdviseCommand())
 	root.AddCommand(newUsageCommand(), newCustomerCommand())
-	root.AddCommand(newDashboardCommand(), newVersionCommand())
+	root.AddCommand(newDashboardCommand(), newFormatCommand(), newVersionCommand())
 	root.Version = describeVersion()
 	registerCompletions(root)
 	root.SilenceErrors, root.SilenceUsage = true, true

@@ -2,34 +2,16 @@ package server
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"path/filepath"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
-
-const lockFileName = "lock"
 
 // nodeDirectory is the directory that holds all of a node's state.
 type nodeDirectory struct {
 	fileSystem vfs.FS
 	path       string
-}
-
-// createAndLock creates the directory if it is missing, and excludes other processes until the result is closed.
-func (directory nodeDirectory) createAndLock() (io.Closer, error) {
-	if err := directory.fileSystem.MkdirAll(directory.path, 0o700); err != nil {
-		return nil, err
-	}
-	lock, err := directory.fileSystem.Lock(filepath.Join(directory.path, lockFileName))
-	if errors.Is(err, syscall.EAGAIN) {
-		return nil, fmt.Errorf("another process is using directory %s", directory.path)
-	} else if err != nil {
-		return nil, fmt.Errorf("lock directory %s: %w", directory.path, err)
-	}
-	return lock, nil
 }
 
 func (directory nodeDirectory) readFile(name string) ([]byte, error) {

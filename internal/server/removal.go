@@ -40,7 +40,7 @@ type mapSource interface {
 // requireMembership needs no call once the node has a map that lists it.
 func (node *agent) requireMembership(ctx context.Context, maps mapSource) error {
 	// Only a map that is read after a registration must list the node, so this precedes the read.
-	hasJoined := node.identity.HasJoined || node.isRegistered.Load()
+	hasJoined := node.disk.GetIdentity().HasJoined
 	self, exists := maps.GetMap().Nodes[node.info.ID]
 	if !exists {
 		clusterMap, err := maps.SyncMap(ctx)

@@ -52,6 +52,7 @@ func TestShardCallsRequireTheRoleThatMakesThem(t *testing.T) {
 			"restore.Begin", "restore.InspectNode", "tablet.declareLost", "tablet.export", "telemetry.GetMetrics", "telemetry.GetProfile", "telemetry.GetReadLatency",
 		}},
 		methodGroup{slices.Collect(maps.Keys(endpoints)), []string{
+			"coordinator.CountExpectedBytes",
 			"coordinator.ProbeNode", "coordinator.RelayRegistration", "node.AnnounceAddress", "node.GetRootRecord", "node.ListMovedPeers",
 			"restore.AnnounceNode", "rpc.Echo", "rpc.Ping", "storage.Read", "tablet.call",
 		}},

@@ -7,7 +7,10 @@ import (
 )
 
 // OSFileSystem is the operating system's file system, with syncs that release their processor.
-var OSFileSystem vfs.FS = osFS{vfs.Default}
+var OSFileSystem = WrapOSFileSystem(vfs.Default)
+
+// WrapOSFileSystem is OSFileSystem on top of base, which must pass its calls to vfs.Default.
+func WrapOSFileSystem(base vfs.FS) vfs.FS { return osFS{base} }
 
 type osFS struct{ vfs.FS }
 

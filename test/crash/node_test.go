@@ -14,6 +14,7 @@ import (
 	"restripe/internal/config"
 	"restripe/internal/rpc"
 	"restripe/internal/server"
+	"restripe/internal/server/nodedisk"
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
 	"restripe/internal/tablet/vfstest"
@@ -73,6 +74,17 @@ func (node *testNode) startServer() {
 	node.cancel, node.exited = cancel, exited
 	network := refusingNetwork{rpc.NewOSNetwork(net.ParseIP(node.settings.SourceAddress)), node.refusedAddresses, node}
 	go func() { exited <- server.RunOnNetwork(ctx, node.settings, fileSystems, network) }()
+}
+
+// formatDisk is `restripe format` on the stopped node.
+func (node *testNode) formatDisk() error {
+	credentials, err := rpc.LoadCredentials(node.settings.CredentialsFile)
+	if err != nil {
+		return err
+	}
+	fileSystems := server.FileSystems{Metadata: node.metadataDisk, Shards: node.shardDisk}
+	_, err = nodedisk.Format(fileSystems, node.settings, credentials.GetClusterID())
+	return err
 }
 
 // refusingNetwork fails each connection to refusedAddresses, and those that node blocks.

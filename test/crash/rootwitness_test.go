@@ -170,6 +170,7 @@ func (c *testCluster) runSecondRoot(restartCount int) {
 	firstDisk, secondDisk := first.metadataDisk, second.metadataDisk
 
 	first.metadataDisk, second.metadataDisk = oldDisk, vfs.NewCrashableMem()
+	require.NoError(t, second.formatDisk())
 	c.startSecondRoot(first)
 	c.waitUntilReady(append([]*testNode{first}, c.storageNodes...))
 	for range 100 {

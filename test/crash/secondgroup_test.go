@@ -157,6 +157,7 @@ func TestSecondGroupDestroysNothing(t *testing.T) {
 	firstDisk, secondDisk := first.metadataDisk, second.metadataDisk
 
 	first.metadataDisk, second.metadataDisk = oldDisk, vfs.NewCrashableMem()
+	require.NoError(t, second.formatDisk())
 	c.startSecondRoot(first)
 	c.startNodes(append([]*testNode{second}, c.storageNodes...)...)
 	c.waitForVoterCount(2)

@@ -2,14 +2,12 @@ package crash
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
 	"restripe/internal/cli/display"
 	"restripe/internal/erasure"
 	"restripe/internal/storage/shardstore/memfs"
@@ -31,7 +29,7 @@ func TestWaitForAMergeFailsWhileOldParityCannotBeDeleted(t *testing.T) {
 	c.requireOnlyListedFiles(volume.ID)
 }
 
-func TestDeletedBytesLeaveQuarantinedFiles(t *testing.T) {
+func TestDeletedBytesLeaveQuarantinedFilesAtTheRelease(t *testing.T) {
 	c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
 	c.putContent(markedKey, bytes.Repeat(marker, rowSize/len(marker)))
 	directory := c.backUpMetadata()
@@ -40,9 +38,10 @@ func TestDeletedBytesLeaveQuarantinedFiles(t *testing.T) {
 	c.waitUntilHealthy()
 	c.deleteKey(markedKey)
 	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
-	var violation error
-	if names := c.findMarker(); len(names) > 0 {
-		violation = fmt.Errorf("%d files hold deleted bytes", len(names))
-	}
-	knownbug.ExpectFailure(t, "F34", violation)
+	require.NotEmpty(t, c.findMarker())
+	require.ErrorContains(t, c.admin.CheckErasure(c.ctx), "quarantine")
+
+	require.NoError(t, c.admin.ReleaseQuarantine(c.ctx))
+	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	require.Empty(t, c.findMarker())
 }

@@ -130,13 +130,48 @@ func (nodes nodeSet) excludeRemovedNodes(removedIDs []topology.NodeID, seeds nod
 			return errkind.Invalid.Errorf("seed %s was removed from the cluster before the backup: empty its whole directory, or omit it from the seeds", seed.Info.Address)
 		}
 		isRemoved[id] = true
-		delete(nodes, id)
 	}
+	nodes.deleteNodes(isRemoved)
+	return nil
+}
+
+// excludeForeignDisks deletes the nodes whose directories are no evidence about the backup, and fails if one is among
+// seeds. The node that the backup lists under such a name then counts as missing.
+func (nodes nodeSet) excludeForeignDisks(backupMap cluster.Delta, seeds nodeSet) error {
+	holders, isListed := map[string]cluster.NodeInfo{}, map[topology.NodeID]bool{}
+	for _, node := range backupMap.Nodes {
+		isListed[node.ID] = true
+		if node.State != cluster.NodeReplaced {
+			holders[node.Name] = node.NodeInfo
+		}
+	}
+	isForeign := map[topology.NodeID]bool{}
 	for id, node := range nodes {
-		node.AnnouncedNodes = slices.DeleteFunc(slices.Clone(node.AnnouncedNodes), func(peer topology.Peer) bool { return isRemoved[peer.ID] })
+		var err error
+		origin := node.Disk.InitializationID
+		if node.HasShardBytes && origin != 0 && origin != backupMap.Config.InitializationID {
+			err = errkind.Conflict.Errorf("its shard files belong to another init than the backup: empty its directory")
+		} else if !isListed[id] {
+			err = node.Disk.ValidateReplacement(holders[node.Info.Name])
+		}
+		if _, isSeed := seeds[id]; isSeed && err != nil {
+			return fmt.Errorf("seed %s: %w", node.Info.Address, err)
+		}
+		isForeign[id] = err != nil
+	}
+	nodes.deleteNodes(isForeign)
+	return nil
+}
+
+// deleteNodes deletes the selected nodes and their announcements.
+func (nodes nodeSet) deleteNodes(isSelected map[topology.NodeID]bool) {
+	maps.DeleteFunc(nodes, func(id topology.NodeID, _ coordinator.RestoreState) bool { return isSelected[id] })
+	for id, node := range nodes {
+		node.AnnouncedNodes = slices.DeleteFunc(slices.Clone(node.AnnouncedNodes), func(peer topology.Peer) bool {
+			return isSelected[peer.ID]
+		})
 		nodes[id] = node
 	}
-	return nil
 }
 
 func (nodes nodeSet) listAnnouncedNodes() map[topology.Peer]bool {

@@ -93,14 +93,14 @@ func TestSweepFindsOrphansBeforeTheLeaderHasSeenTheRelease(t *testing.T) {
 	ids := fixture.listFiles(t)
 	require.Len(t, ids, 1, "a quarantined file")
 	query := orphanQuery{Shards: ids, Nodes: []topology.NodeID{fixture.node.ID}}
-	orphans, err := fixture.selectConfirmedOrphans(t.Context(), query)
+	reply, err := fixture.selectConfirmedOrphans(t.Context(), query)
 	require.NoError(t, err)
-	require.Empty(t, orphans)
+	require.Empty(t, reply.Orphans)
 
 	fixture.setRootMap(2, false)
-	orphans, err = fixture.selectConfirmedOrphans(t.Context(), query)
+	reply, err = fixture.selectConfirmedOrphans(t.Context(), query)
 	require.NoError(t, err)
-	require.Equal(t, []shardFile{{Shard: ids[0], Node: fixture.node.ID}}, orphans)
+	require.Equal(t, []shardFile{{Shard: ids[0], Node: fixture.node.ID}}, reply.Orphans)
 }
 
 // The sweeps of the release may have passed before the step commits.

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -28,28 +26,17 @@ const (
 	// sweepTimeout bounds the listing of one node, and the deletions on it.
 	sweepTimeout     = 10 * time.Second
 	sweepConcurrency = 32
-	// copyVerificationTimeout bounds all verifications of one orphanQuery. A sweep may send several queries in sequence.
+	// copyVerificationTimeout bounds all verifications of one orphanQuery.
 	copyVerificationTimeout = 4 * time.Second
-	// failedNodeSearchTimeout is the age of a sweep from which its queries omit the nodes that have a kept copy.
-	failedNodeSearchTimeout = 10 * time.Second
+	// copySearchTimeout is the age of a sweep from which its queries verify no original, and so keep all copies.
+	copySearchTimeout = 10 * time.Second
 	// orphanSearchTimeout is the age of a sweep at which its queries end, so that it can still delete the confirmed orphans.
 	orphanSearchTimeout = MaxSweepDuration - sweepTimeout/2
 	// MaxSweepDuration bounds SweepNodes.
 	MaxSweepDuration = time.Minute
 )
 
-// errKeptCopy answers an orphanQuery that has no orphan, but a copy whose original is incomplete or unreachable.
-const errKeptCopy errkind.Kind = "kept copy"
-
-// keptCopyPrefix starts the message of errKeptCopy, because SweepResult.Failure has no kind.
-const keptCopyPrefix = "kept a copy of shard "
-
-// IsKeptCopyFailure reports whether failure is that of a sweep which has deleted all orphans of its node, and has only kept a copy.
-func IsKeptCopyFailure(failure string) bool {
-	return strings.HasPrefix(failure, keptCopyPrefix)
-}
-
-const selectOrphansMethod tablet.Method[orphanQuery, []shardFile] = "controller.SelectOrphans"
+const selectOrphansMethod tablet.Method[orphanQuery, orphanReply] = "controller.SelectOrphans"
 
 // orphanQuery lists no quarantined shard. Every identifier that precedes RestoreEpoch counts as issued.
 type orphanQuery struct {
@@ -58,18 +45,14 @@ type orphanQuery struct {
 	Nodes        []topology.NodeID
 	RestoreEpoch metadata.RestoreEpoch
 	// RootLineage is the one that the deletions will carry.
-	RootLineage storage.Lineage
+	RootLineage    storage.Lineage
+	KeepsAllCopies bool
 }
 
-// filterFiles returns the query for the files that satisfy isSelected.
-func (query orphanQuery) filterFiles(isSelected func(shardFile) bool) orphanQuery {
-	filtered := orphanQuery{RestoreEpoch: query.RestoreEpoch, RootLineage: query.RootLineage}
-	for index, id := range query.Shards {
-		if node := query.Nodes[index]; isSelected(shardFile{Shard: id, Node: node}) {
-			filtered.Shards, filtered.Nodes = append(filtered.Shards, id), append(filtered.Nodes, node)
-		}
-	}
-	return filtered
+// orphanReply holds the files to delete, and those to trim.
+type orphanReply struct {
+	Orphans    []shardFile
+	KeptCopies []strayCopy
 }
 
 // shardFile is a shard on one node. Another node has a file of the same name only if a directory has been copied or moved.
@@ -90,16 +73,18 @@ type SweepRequest struct {
 // SweepResult describes the sweep of one node. Failure is its first error, or empty.
 type SweepResult struct {
 	DeletedCount int
-	Failure      string
+	// HasKeptCopies means that the node has a strayCopy, whose freed rows only a sweep punches.
+	HasKeptCopies bool
+	Failure       string
 }
 
 // SweepResults holds the result of each node.
 type SweepResults map[topology.NodeID]SweepResult
 
-// SweepNodes deletes the shard files that no record lists, and erases the journals. It lists each node once, and calls
-// only the tablets that have files on them. It returns an error only if a tablet does not answer.
+// SweepNodes deletes the shard files that no record lists, trims the stray copies and erases the journals. It lists
+// each node once, and calls only the tablets that have files on them. It fails only if a tablet does not answer.
 func SweepNodes(ctx context.Context, client *cluster.Client, request SweepRequest) (SweepResults, error) {
-	search := newOrphanSearch(func(ctx context.Context, tabletID tablet.ID, query orphanQuery) ([]shardFile, error) {
+	search := newOrphanSearch(func(ctx context.Context, tabletID tablet.ID, query orphanQuery) (orphanReply, error) {
 		return selectOrphansMethod.Call(ctx, client.Router, tabletID, query)
 	})
 	if _, err := client.SyncMapToVersion(ctx, request.MapVersion); err != nil {
@@ -124,18 +109,20 @@ func SweepNodes(ctx context.Context, client *cluster.Client, request SweepReques
 	runOnNodes(ctx, client, listed, func(ctx context.Context, peer topology.Peer) {
 		orphans := slices.DeleteFunc(listings[peer.ID], func(id shard.ID) bool { return !search.isOrphan[shardFile{Shard: id, Node: peer.ID}] })
 		deleted, err := deleteOrphans(ctx, storageClient, peer, orphans)
-		// A kept copy must not hide another failure; see IsKeptCopyFailure.
-		err = cmp.Or(err, storageClient.EraseJournal(ctx, peer), search.getNodeError(peer.ID))
+		keptCopies := search.keptCopies[peer.ID]
+		err = cmp.Or(err, trimCopies(ctx, storageClient, peer, keptCopies), storageClient.EraseJournal(ctx, peer))
+		result := newSweepResult(len(deleted), err)
+		result.HasKeptCopies = len(keptCopies) > 0
 		mutex.Lock()
 		defer mutex.Unlock()
-		results[peer.ID] = newSweepResult(len(deleted), err)
+		results[peer.ID] = result
 	})
 	return results, err
 }
 
 func newSweepResult(deletedCount int, err error) SweepResult {
 	if err != nil {
-		return SweepResult{deletedCount, err.Error()}
+		return SweepResult{DeletedCount: deletedCount, Failure: err.Error()}
 	}
 	return SweepResult{DeletedCount: deletedCount}
 }
@@ -159,29 +146,19 @@ func runOnNodes(ctx context.Context, client *cluster.Client, peers []topology.Pe
 
 // orphanSearch collects the answers of the tablets to one sweep.
 type orphanSearch struct {
-	callTablet func(context.Context, tablet.ID, orphanQuery) ([]shardFile, error)
+	callTablet func(context.Context, tablet.ID, orphanQuery) (orphanReply, error)
 	startedAt  time.Time
 
-	mutex          sync.Mutex
-	isOrphan       map[shardFile]bool
-	keptCopyErrors map[topology.NodeID]error
-	// isOmitted marks the nodes of keptCopyErrors that a query has omitted, which may still have orphans.
-	isOmitted map[topology.NodeID]bool
+	mutex      sync.Mutex
+	isOrphan   map[shardFile]bool
+	keptCopies map[topology.NodeID][]strayCopy
 }
 
-func newOrphanSearch(callTablet func(context.Context, tablet.ID, orphanQuery) ([]shardFile, error)) *orphanSearch {
+func newOrphanSearch(callTablet func(context.Context, tablet.ID, orphanQuery) (orphanReply, error)) *orphanSearch {
 	return &orphanSearch{
 		callTablet: callTablet, startedAt: time.Now(),
-		isOrphan: map[shardFile]bool{}, keptCopyErrors: map[topology.NodeID]error{}, isOmitted: map[topology.NodeID]bool{},
+		isOrphan: map[shardFile]bool{}, keptCopies: map[topology.NodeID][]strayCopy{},
 	}
-}
-
-// getNodeError returns the kept copy of node, if any, once the search has ended.
-func (search *orphanSearch) getNodeError(node topology.NodeID) error {
-	if search.isOmitted[node] {
-		return fmt.Errorf("omitted some tablets after %s: %w", failedNodeSearchTimeout, search.keptCopyErrors[node])
-	}
-	return search.keptCopyErrors[node]
 }
 
 // findOrphans records the orphans that the other tablets have confirmed, even if one tablet fails.
@@ -199,7 +176,10 @@ func (search *orphanSearch) findOrphans(ctx context.Context, client *cluster.Cli
 			case clusterMap.Restore.IsQuarantined(id):
 			case exists:
 				query := queries[tabletID]
-				queries[tabletID] = orphanQuery{append(query.Shards, id), append(query.Nodes, node), clusterMap.Restore.Epoch, rootLineage.GetHead()}
+				queries[tabletID] = orphanQuery{
+					Shards: append(query.Shards, id), Nodes: append(query.Nodes, node),
+					RestoreEpoch: clusterMap.Restore.Epoch, RootLineage: rootLineage.GetHead(),
+				}
 			case clusterMap.Restore.Epoch.IsLaterThan(id):
 				search.isOrphan[shardFile{Shard: id, Node: node}] = true
 			default:
@@ -222,50 +202,21 @@ func (search *orphanSearch) queryTablets(ctx context.Context, queries map[tablet
 	return calls.Wait()
 }
 
-// queryTablet repeats query without the orphans of each answer, because only a query without orphans fails with errKeptCopy.
-// It attributes that error by one query per node.
 func (search *orphanSearch) queryTablet(ctx context.Context, tabletID tablet.ID, query orphanQuery) error {
-	if time.Since(search.startedAt) > failedNodeSearchTimeout {
-		// The sweeps of those nodes fail anyway, and each of their copies may cost copyVerificationTimeout.
-		search.mutex.Lock()
-		query = query.filterFiles(func(file shardFile) bool {
-			search.isOmitted[file.Node] = search.keptCopyErrors[file.Node] != nil
-			return !search.isOmitted[file.Node]
-		})
-		search.mutex.Unlock()
-		if len(query.Shards) == 0 {
-			return nil
-		}
-	}
-	orphans, err := search.callTablet(ctx, tabletID, query)
-	if err == nil {
-		search.mutex.Lock()
-		for _, file := range orphans {
-			search.isOrphan[file] = true
-		}
-		remaining := query.filterFiles(func(file shardFile) bool { return !search.isOrphan[file] })
-		search.mutex.Unlock()
-		if len(remaining.Shards) == 0 || len(remaining.Shards) == len(query.Shards) {
-			return nil
-		}
-		return search.queryTablet(ctx, tabletID, remaining)
-	} else if !errors.Is(err, errKeptCopy) {
+	query.KeepsAllCopies = time.Since(search.startedAt) > copySearchTimeout
+	reply, err := search.callTablet(ctx, tabletID, query)
+	if err != nil {
 		return err
 	}
-	nodes := slices.Compact(slices.Sorted(slices.Values(query.Nodes)))
-	if len(nodes) == 1 {
-		search.mutex.Lock()
-		defer search.mutex.Unlock()
-		search.keptCopyErrors[nodes[0]] = err
-		return nil
+	search.mutex.Lock()
+	defer search.mutex.Unlock()
+	for _, file := range reply.Orphans {
+		search.isOrphan[file] = true
 	}
-	var calls errgroup.Group
-	for _, node := range nodes {
-		calls.Go(func() error {
-			return search.queryTablet(ctx, tabletID, query.filterFiles(func(file shardFile) bool { return file.Node == node }))
-		})
+	for _, kept := range reply.KeptCopies {
+		search.keptCopies[kept.File.Node] = append(search.keptCopies[kept.File.Node], kept)
 	}
-	return calls.Wait()
+	return nil
 }
 
 // deleteOrphans goes on after a file that cannot be deleted, and returns the first error.
@@ -286,38 +237,39 @@ func logQuarantine(id shard.ID) {
 }
 
 // selectConfirmedOrphans fails unless the root that has requested the sweep confirms this tablet's group.
-func (c *controller) selectConfirmedOrphans(ctx context.Context, query orphanQuery) ([]shardFile, error) {
+func (c *controller) selectConfirmedOrphans(ctx context.Context, query orphanQuery) (orphanReply, error) {
 	if len(query.Nodes) != len(query.Shards) {
-		return nil, errkind.Invalid.Errorf("the query has %d nodes for %d shards", len(query.Nodes), len(query.Shards))
+		return orphanReply{}, errkind.Invalid.Errorf("the query has %d nodes for %d shards", len(query.Nodes), len(query.Shards))
 	}
 	if err := c.limits.budget.WaitForTurn(ctx, budget.ScanWork); err != nil {
-		return nil, err
+		return orphanReply{}, err
 	}
 	// The sweep has read a map without that quarantine, so the cached one may precede its release.
 	if slices.ContainsFunc(query.Shards, c.cluster.GetMap().Restore.IsQuarantined) {
 		if _, err := c.cluster.SyncMap(ctx); err != nil {
-			return nil, err
+			return orphanReply{}, err
 		}
 	}
 	orphans, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) ([]shardFile, error) {
 		return selectOrphans(reader, c.cluster.GetMap(), query)
 	})
 	if err != nil {
-		return nil, err
+		return orphanReply{}, err
 	}
-	copies, err := c.selectRedundantCopies(storage.WithRootLineage(ctx, query.RootLineage), query)
-	if orphans = append(orphans, copies...); len(orphans) == 0 || err != nil && !errors.Is(err, errKeptCopy) {
-		return nil, err
+	reply, err := c.classifyCopies(storage.WithRootLineage(ctx, query.RootLineage), query)
+	reply.Orphans = append(reply.Orphans, orphans...)
+	if err != nil || len(reply.Orphans)+len(reply.KeptCopies) == 0 {
+		return orphanReply{}, err
 	}
 	rootLineage, err := c.lineage.confirmLineage(ctx)
 	if err != nil {
-		return nil, err
+		return orphanReply{}, err
 	}
 	if !rootLineage.HasSameHead(query.RootLineage) {
-		return nil, storage.ErrObsoleteLeader.Errorf("the sweep has root lineage head %x, and the root that confirms tablet %d has head %x",
+		return orphanReply{}, storage.ErrObsoleteLeader.Errorf("the sweep has root lineage head %x, and the root that confirms tablet %d has head %x",
 			query.RootLineage, c.leader.GetID(), rootLineage.GetHead())
 	}
-	return orphans, nil
+	return reply, nil
 }
 
 // selectOrphans returns the shards that this tablet issued and has since dropped. A shard that it never
@@ -343,89 +295,4 @@ func selectOrphans(reader tablet.Reader, clusterMap *cluster.Map, query orphanQu
 		}
 	}
 	return orphans, nil
-}
-
-// shardCopy is a file on another node than its record names. expected holds the live blocks of the shard.
-type shardCopy struct {
-	file     shardFile
-	original storage.Location
-	expected shard.Ranges
-	// isOriginalHealthy is false if the original is damaged, awaits an audit or is on a node that is not up.
-	isOriginalHealthy bool
-}
-
-// selectRedundantCopies returns the copies, which nothing would punch, whose original has just been verified. The map and the
-// record cannot replace that call: they report a shard as healthy for a while after its directory has moved to another node.
-// It returns them together with errKeptCopy if the verification of another original has failed.
-func (c *controller) selectRedundantCopies(ctx context.Context, query orphanQuery) ([]shardFile, error) {
-	copies, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) ([]shardCopy, error) {
-		return listShardCopies(reader, c.cluster.GetMap(), query)
-	})
-	if err != nil {
-		return nil, err
-	}
-	var redundant []shardFile
-	var mutex sync.Mutex
-	ctx, cancel := context.WithTimeout(ctx, copyVerificationTimeout)
-	defer cancel()
-	var calls errgroup.Group
-	calls.SetLimit(sweepConcurrency)
-	for _, candidate := range copies {
-		calls.Go(func() error {
-			if err := c.verifyOriginal(ctx, candidate); err != nil {
-				// The error drops the kind of err, which the router could attribute to this tablet's leader.
-				return errKeptCopy.Errorf(keptCopyPrefix+"%s, because the verification of its original on node %s has failed: %s",
-					candidate.file.Shard, candidate.original.Peer.Address, err.Error())
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			redundant = append(redundant, candidate.file)
-			return nil
-		})
-	}
-	err = calls.Wait()
-	return redundant, err
-}
-
-// verifyOriginal fails with errkind.Corrupt if the original is unhealthy, or if the listed node lacks the file or one of candidate.expected.
-func (c *controller) verifyOriginal(ctx context.Context, candidate shardCopy) error {
-	id := candidate.file.Shard
-	if !candidate.isOriginalHealthy {
-		return errkind.Corrupt.Errorf("shard %s is damaged, awaits an audit or is on a node that is not up", id)
-	}
-	if len(candidate.expected) > 0 {
-		return c.storage.VerifyShard(ctx, candidate.original, candidate.expected)
-	}
-	// VerifyShard would accept an absent file, and the copy may hold a row that is about to be committed.
-	ids, err := c.storage.ListShards(ctx, candidate.original.Peer, id.Volume.GetTablet())
-	if err == nil && !slices.Contains(ids, id) {
-		return errkind.Corrupt.Errorf("node %s has no file of shard %s", candidate.original.Peer.Address, id)
-	}
-	return err
-}
-
-// listShardCopies returns the files of query that are not quarantined, and whose record names another node.
-func listShardCopies(reader tablet.Reader, clusterMap *cluster.Map, query orphanQuery) ([]shardCopy, error) {
-	var copies []shardCopy
-	for index, id := range query.Shards {
-		volume, err := metadata.ReadVolume(reader, id.Volume)
-		if errors.Is(err, errkind.NotFound) || clusterMap.Restore.IsQuarantined(id) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		file := shardFile{Shard: id, Node: query.Nodes[index]}
-		originals := slices.DeleteFunc(volume.ListAllShards(), func(entry metadata.Shard) bool {
-			return entry.Number != id.Number || entry.Node == file.Node
-		})
-		if len(originals) == 0 || volume.GetShardID(originals[0]) != id {
-			continue
-		}
-		expected, err := metadata.ListExpectedRanges(reader, id.Volume, originals)
-		if err != nil {
-			return nil, err
-		}
-		copies = append(copies, shardCopy{file, clusterMap.LocateShard(&volume.Volume, originals[0]), expected[0], clusterMap.IsShardHealthy(originals[0])})
-	}
-	return copies, nil
 }

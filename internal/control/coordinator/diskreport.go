@@ -5,7 +5,6 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/config"
 )
 
 // SlowDiskCallDuration is the duration from which a call on a shard disk counts towards DiskReport.IsSlow.
@@ -13,11 +12,8 @@ const SlowDiskCallDuration = time.Second
 
 // DiskReport holds the conditions of a node's disks that do not make it down.
 type DiskReport struct {
-	IsSlow bool `cbor:"1,keyasint,omitempty"`
-	// HasUnservedShards means that a node without the storage role has shard or journal files, which nothing punches.
-	// A storage node sets it until its first registration, if it has started with such files of an earlier node ID.
-	HasUnservedShards bool         `cbor:"2,keyasint,omitempty"`
-	Refusals          DiskRefusals `cbor:"150,keyasint,omitzero"`
+	IsSlow   bool         `cbor:"1,keyasint,omitempty"`
+	Refusals DiskRefusals `cbor:"150,keyasint,omitzero"`
 }
 
 // DiskRefusals holds the error with which each disk of a node refuses new files or writes although bytes are free.
@@ -33,8 +29,6 @@ func (m *monitor) listDiskReports(clusterMap *cluster.Map) map[topology.NodeID]D
 	reports := map[topology.NodeID]DiskReport{}
 	for id, seen := range m.selectAnsweringNodes(clusterMap) {
 		report := seen.reply.Disk
-		// sweepNodes covers the files of a storage node.
-		report.HasUnservedShards = report.HasUnservedShards && !seen.reply.Info.HasRole(config.RoleStorage)
 		if report != (DiskReport{}) {
 			reports[id] = report
 		}

@@ -104,7 +104,8 @@ func TestReplacedNodeMayReturnBeforeOrAfterItsPurge(t *testing.T) {
 	require.Equal(t, node, f.editMap(func(editor mapEditor) error { return editor.reinsertPurgedMember(node.GetPeer()) }).Nodes[1])
 	require.Empty(t, f.editMap(purge).Nodes)
 	f.editMap(func(editor mapEditor) error {
-		return errors.Join(editor.refuseForeignNode(&ProbeReply{Info: node.NodeInfo, HasJoined: true}), editor.claimName(editor.indexNameHolders(), node.NodeInfo))
+		holders, reply := editor.indexNameHolders(), &ProbeReply{Info: node.NodeInfo, DiskIdentity: DiskIdentity{HasJoined: true}}
+		return errors.Join(editor.admitNode(holders, nil, reply), editor.claimName(holders, node.NodeInfo))
 	})
 	require.Equal(t, cluster.Node{NodeInfo: node.NodeInfo, State: cluster.NodeUp, Epoch: 6}, f.editMap(purge).Nodes[1])
 }

@@ -128,6 +128,8 @@ func applyInfo(node cluster.Node, info cluster.NodeInfo) cluster.Node {
 	}
 	node.State, node.DownReason, node.OutageDuration, node.HasWorkingDisk = cluster.NodeUp, 0, 0, false
 	node.HasLostStorageRole = (node.HasLostStorageRole || node.HasRole(config.RoleStorage)) && !info.HasRole(config.RoleStorage) && !node.Intent.IsDraining
+	// Only claimName changes a name, so that no two nodes have the same.
+	info.Name = cmp.Or(node.Name, info.Name)
 	node.SetInfo(info)
 	return node
 }

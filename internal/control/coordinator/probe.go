@@ -57,8 +57,7 @@ type Caps struct {
 // ProbeReply describes a running node.
 type ProbeReply struct {
 	Info cluster.NodeInfo `cbor:"1,keyasint"`
-	// HasJoined is true if the node's disk has ever been registered in the cluster.
-	HasJoined bool `cbor:"2,keyasint"`
+	DiskIdentity
 	// Traffic is counted from the start of the process.
 	Traffic ClassTraffic `cbor:"3,keyasint,omitzero"`
 	// UnansweredPeers are the nodes that this one may be unable to reach.

@@ -11,7 +11,7 @@ import (
 
 func TestReportOmitsTheLastReplyOfRemovedNodes(t *testing.T) {
 	const upID, replacedID, unlistedID topology.NodeID = 1, 2, 3
-	reply := &ProbeReply{Disk: DiskReport{IsSlow: true, HasUnservedShards: true}, CertificateFailure: "expired"}
+	reply := &ProbeReply{Disk: DiskReport{IsSlow: true}, CertificateFailure: "expired"}
 	m := &monitor{observations: map[topology.NodeID]*observation{upID: {reply: reply}, replacedID: {reply: reply}, unlistedID: {reply: reply}}}
 	clusterMap := &cluster.Map{Nodes: map[topology.NodeID]cluster.Node{upID: {State: cluster.NodeUp}, replacedID: {State: cluster.NodeReplaced}}}
 

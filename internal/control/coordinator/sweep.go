@@ -26,6 +26,8 @@ const (
 	idleSweepCheckInterval = time.Second
 	sweepRetryInterval     = 250 * time.Millisecond
 	sweepInterval          = 6 * time.Hour
+	// keptCopySweepInterval replaces sweepInterval while a node has a copy of another node's shard.
+	keptCopySweepInterval = 10 * time.Second
 	// sweepBatchSize nodes share one call to each tablet.
 	sweepBatchSize   = 32
 	sweepConcurrency = 8
@@ -42,6 +44,9 @@ const CountPendingSweeps tablet.Method[uint64, int] = "coordinator.CountPendingS
 // ListAbandonedSweeps returns the error of each node, by name, that CountPendingSweeps omits because its sweeps keep failing.
 const ListAbandonedSweeps tablet.Method[metadata.Empty, map[string]string] = "coordinator.ListAbandonedSweeps"
 
+// HasKeptCopies reports whether a node that is up has a copy of another node's shard, which only its sweeps punch.
+const HasKeptCopies tablet.Method[metadata.Empty, bool] = "coordinator.HasKeptCopies"
+
 const sweepMethod rpc.Method[controller.SweepRequest, controller.SweepResults] = "coordinator.Sweep"
 
 // sweepRecord says when a node was last searched for shard files that no record lists.
@@ -50,7 +55,13 @@ type sweepRecord struct {
 	NodeGeneration  uint64    `cbor:"2,keyasint"`
 	CollectionEpoch uint64    `cbor:"3,keyasint"`
 	// LineageHead is that of the root's lineage which the sweep has shown to the node.
-	LineageHead storage.Lineage `cbor:"4,keyasint,omitzero"`
+	LineageHead   storage.Lineage `cbor:"4,keyasint,omitzero"`
+	HasKeptCopies bool            `cbor:"130,keyasint,omitempty"`
+}
+
+func (record sweepRecord) isExpired(now time.Time) bool {
+	age := now.Sub(record.StartedAt)
+	return age > sweepInterval || record.HasKeptCopies && age > keptCopySweepInterval
 }
 
 func (record sweepRecord) coversEpochs(clusterMap *cluster.Map, node cluster.Node) bool {
@@ -122,7 +133,7 @@ func (s *sweeper) listDueNodes(clusterMap *cluster.Map, rootLineage storage.Line
 	return clusterMap.ListNodes(func(node cluster.Node) bool {
 		record := s.records[node.ID]
 		isCovered := record.coversEpochs(clusterMap, node) && record.LineageHead.HasSameHead(rootLineage)
-		return node.IsUpStorage() && (!isCovered || now.Sub(record.StartedAt) > sweepInterval) &&
+		return node.IsUpStorage() && (!isCovered || record.isExpired(now)) &&
 			now.Sub(s.failures[node.ID].attempt.StartedAt) > sweepRetryInterval
 	})
 }
@@ -220,6 +231,22 @@ func (c *coordinator) listAbandonedSweeps(ctx context.Context, _ metadata.Empty)
 	return c.sweeper.listAbandonedSweeps(clusterMap), nil
 }
 
+func (c *coordinator) hasKeptCopies(ctx context.Context, _ metadata.Empty) (bool, error) {
+	clusterMap, err := c.viewMap(ctx, c.leader)
+	if err != nil {
+		return false, err
+	}
+	c.sweeper.mutex.Lock()
+	defer c.sweeper.mutex.Unlock()
+	for id, record := range c.sweeper.records {
+		if record.HasKeptCopies && clusterMap.Nodes[id].IsUpStorage() {
+			return true, nil
+		}
+	}
+	// A new leader cannot exclude it before it has loaded the records.
+	return c.sweeper.records == nil, nil
+}
+
 func (c *coordinator) sweepNodes(ctx context.Context, clusterMap *cluster.Map) error {
 	if c.sweeper.records == nil {
 		if err := c.sweeper.loadRecords(ctx, c.leader); err != nil {
@@ -288,7 +315,11 @@ func (c *coordinator) sweepBatch(ctx context.Context, clusterMap *cluster.Map, r
 	var nodeErr error
 	finished := map[topology.NodeID]sweepRecord{}
 	for _, node := range nodes {
-		attempt, result := sweepRecord{startedAt, node.GetGeneration(), clusterMap.CollectionEpoch, rootLineage.GetHead()}, results[node.ID]
+		result := results[node.ID]
+		attempt := sweepRecord{
+			StartedAt: startedAt, NodeGeneration: node.GetGeneration(), CollectionEpoch: clusterMap.CollectionEpoch,
+			LineageHead: rootLineage.GetHead(), HasKeptCopies: result.HasKeptCopies,
+		}
 		if c.sweeper.addResult(node.ID, attempt, result); result.Failure == "" {
 			finished[node.ID] = attempt
 		} else {

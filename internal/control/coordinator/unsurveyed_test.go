@@ -37,7 +37,7 @@ func TestQuarantineResumesForNodeThatGainsStorageRole(t *testing.T) {
 			clusterMap := fixture.editMap(func(editor mapEditor) error {
 				if isProbedFirst {
 					m := newMonitor(t.Context(), fixture.service, fixture.leader)
-					m.getObservation(test.returning.ID).reply = &ProbeReply{Info: test.returning, HasJoined: true}
+					m.getObservation(test.returning.ID).reply = &ProbeReply{Info: test.returning, DiskIdentity: DiskIdentity{HasJoined: true}}
 					m.recordVerdicts(editor)
 				} else {
 					editor.resumeQuarantineIfUnsurveyed(applyInfo(editor.Nodes[test.returning.ID], test.returning))

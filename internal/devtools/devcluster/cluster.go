@@ -168,6 +168,7 @@ func (manifest *Manifest) selectStartableNodes(ctx context.Context, names []stri
 func (cluster *Cluster) startProcesses(ctx context.Context, manifest *Manifest, nodes []*Node, onExit func(error)) error {
 	var err error
 	for index := 0; index < len(nodes) && err == nil; index++ {
+		nodes[index].formatEmptyDisk()
 		err = nodes[index].startProcess(cluster.launcher, onExit)
 	}
 	if writeErr := manifest.writeFile(cluster.directory); writeErr != nil {

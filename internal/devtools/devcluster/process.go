@@ -19,6 +19,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/config"
+	"restripe/internal/server"
 )
 
 const (
@@ -141,6 +143,14 @@ func (node *Node) countProcessors() int {
 		return max(2, runtime.NumCPU()/4)
 	}
 	return max(2, runtime.NumCPU()/16)
+}
+
+// formatEmptyDisk takes an empty directory of a node that has run before for a replaced disk. It ignores errors: a
+// directory that is not empty needs no format, and the node's start reports any other problem.
+func (node *Node) formatEmptyDisk() {
+	if settings, err := config.LoadServer(node.ConfigFile); err == nil && node.PID != 0 {
+		_, _ = server.FormatDisk(settings)
+	}
 }
 
 // startProcess starts node in its own session and sets node.PID. If the process exits while the caller is alive,

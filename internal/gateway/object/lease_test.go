@@ -16,6 +16,7 @@ import (
 	"restripe/internal/control/controller"
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
+	"restripe/internal/server"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
 )
@@ -67,6 +68,8 @@ func (c *testCluster) replaceLeader(g *gateway, id tablet.ID, volumeID shard.Vol
 	index := slices.Index(c.settings.Seeds, g.cluster.GetMap().Nodes[membership.Leader].Address)
 	c.stopNode[index]()
 	require.NoError(g.t, os.RemoveAll(c.nodes[index].Directory))
+	_, err = server.FormatDisk(c.nodes[index])
+	require.NoError(g.t, err)
 	c.stopNode[index] = startNode(g.t, c.nodes[index])
 	c.waitUntil(g.t, "the repair", func() bool { return !isOnLeader() })
 }

@@ -27,7 +27,7 @@ const (
 
 var (
 	errJournalFull     = errors.New("the journal has no room")
-	errJournalDetached = errors.New("the journal directory has been removed or replaced")
+	errJournalDetached = errors.New("the journal directory has been removed, unmounted or replaced")
 )
 
 // journal makes small client writes to different shards durable with one sequential write and one sync.
@@ -37,7 +37,7 @@ var (
 // all records of a block are equal, and replay is idempotent and needs no order.
 type journal struct {
 	store        *Store
-	directory    Directory
+	directory    *ownedDirectory
 	maxFileBytes int64
 	segments     [2]*journalSegment
 	// maxLoadedBytes is the largest size of the batches that an earlier process has left in a file. checkpointMutex guards it.
@@ -91,7 +91,7 @@ type journalBatch struct {
 }
 
 // openJournal replays what a crash has left, and starts the checkpoints.
-func openJournal(store *Store, directory Directory, reservedBytes int64) (*journal, error) {
+func openJournal(store *Store, directory *ownedDirectory, reservedBytes int64) (*journal, error) {
 	opened := &journal{
 		store: store, directory: directory, checkpointRequests: make(chan struct{}, 1), pendingReplays: map[shard.ID]pendingReplay{},
 		maxFileBytes: min(maxJournalFileBytes, roundUpToPage(reservedBytes/journalReserveFraction)),
@@ -247,6 +247,9 @@ func (journal *journal) abandonDetachedFileLocked(segment *journalSegment) error
 	if len(segment.shards) > 0 {
 		journal.closeSegmentLocked(segment)
 		return nil
+	}
+	if err := journal.restoreSuperblock(); err != nil {
+		return err
 	}
 	slog.Warn("creating a journal file again, because another process has removed or changed it", "directory", journal.store.path, "file", segment.name)
 	err := segment.closeDescriptors()

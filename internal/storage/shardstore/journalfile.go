@@ -244,20 +244,6 @@ func (file *journalFile) replaceFile(directory Directory) error {
 	return file.resetFile(directory)
 }
 
-// IsJournalFileErased reports whether a journal file is readable and has only zeros after its header, as Store.EraseJournal leaves it.
-func IsJournalFileErased(file io.ReaderAt) bool {
-	var page [shard.BlockSize]byte
-	for offset := int64(journalHeaderSize); ; offset += shard.BlockSize {
-		_, err := file.ReadAt(page[:], offset)
-		if page != [shard.BlockSize]byte{} {
-			return false
-		}
-		if err != nil {
-			return errors.Is(err, io.EOF)
-		}
-	}
-}
-
 // punchBatches durably frees all but the header of a file that has no valid batch.
 func (file *journalFile) punchBatches() error {
 	if file.File == nil {

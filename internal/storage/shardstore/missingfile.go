@@ -9,12 +9,11 @@ import (
 )
 
 // errFileMissing does not wrap fs.ErrNotExist, which callers take for a deleted file.
-var errFileMissing = errors.New("the shard file is missing, so the journal keeps its records until the shard is rebuilt or deleted; " +
-	"if the shard directory is not mounted, stop the node, copy the shard files beneath the mount point to the disk, " +
-	"which would otherwise hide them, and then mount it and start the node; see docs/nodes.md")
+var errFileMissing = errors.New(
+	"the shard file is missing, so the journal keeps its records until the shard is rebuilt or deleted")
 
-// pendingReplay describes a shard with records of an earlier process. That process may have used another shard directory,
-// such as the disk that is not yet mounted at its path, so a missing file does not show that the shard has been deleted.
+// pendingReplay describes a shard with records of an earlier process. A missing file does not show that the shard has
+// been deleted: an operator may have moved it, or formatted a bare mount point, and can put it back.
 type pendingReplay struct {
 	// isFileMissing is true once a replay has found no file.
 	isFileMissing bool

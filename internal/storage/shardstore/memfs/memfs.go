@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -160,12 +161,15 @@ type FileState struct {
 	AllocatedBytes, DurableBytes int64
 }
 
-// ListFileStates returns the state of every file by its base name. It does not call the injector.
+// ListFileStates returns the state of every file but the superblocks by its base name. It does not call the injector.
 func (fileSystem *FileSystem) ListFileStates() map[string]FileState {
 	fileSystem.mutex.Lock()
 	defer fileSystem.mutex.Unlock()
 	states := map[string]FileState{}
 	for path, node := range fileSystem.entries {
+		if strings.HasPrefix(filepath.Base(path), shardstore.SuperblockNamePrefix) {
+			continue
+		}
 		state := FileState{AllocatedBytes: node.current.getAllocatedBytes()}
 		if fileSystem.durableEntries[path] == node {
 			state.DurableBytes = node.durable.getAllocatedBytes()
