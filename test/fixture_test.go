@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -24,6 +25,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/admin/backup"
+	"restripe/internal/base/statefile"
 	"restripe/internal/base/topology"
 	"restripe/internal/config"
 	"restripe/internal/control/coordinator"
@@ -31,12 +33,13 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/shard"
+	"restripe/internal/storage/shardstore"
 )
 
 const (
 	fixturePattern = "testdata/cluster-v*.gob.gz"
 	// currentFixturePath has this build's formats. The other fixtures are those of releases, and are never rewritten.
-	currentFixturePath = "testdata/cluster-v3.gob.gz"
+	currentFixturePath = "testdata/cluster-v4.gob.gz"
 	fixtureNodeCount   = 15
 	// These test-only keys are stored in the fixture, and protect nothing.
 	fixtureAccessKey = "TESTONLYFIXTUREKEY00"
@@ -223,13 +226,32 @@ func (cluster *fixtureCluster) extractFixture(stored fixture) {
 	t := cluster.t
 	require.NoError(t, os.RemoveAll(cluster.directory))
 	writeSparseFiles(t, cluster.directory, stored.Files)
-	paths, err := filepath.Glob(filepath.Join(cluster.directory, "*", "*.json"))
-	require.NoError(t, err)
-	for _, path := range paths {
+	replacer := strings.NewReplacer(stored.ClusterID, cluster.clusterID)
+	listPaths := func(pattern string) []string {
+		paths, err := filepath.Glob(filepath.Join(cluster.directory, pattern))
+		require.NoError(t, err)
+		return paths
+	}
+	for _, path := range listPaths("*/*/" + shardstore.SuperblockNamePrefix + "*") {
+		require.NoError(t, os.Rename(path, replacer.Replace(path)))
+	}
+	for _, path := range listPaths("*/*.json") {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte(stored.ClusterID), []byte(cluster.clusterID)), 0o600))
+		content = []byte(replacer.Replace(string(content)))
+		// A state file needs a new checksum. Those of the first three releases have no state field.
+		if envelope := decodeJSON[stateEnvelope](t, string(content)); envelope.State != nil {
+			format := statefile.Format[json.RawMessage]{FileName: filepath.Base(path), Version: envelope.FormatVersion}
+			content, err = format.Encode(envelope.State)
+			require.NoError(t, err)
+		}
+		require.NoError(t, os.WriteFile(path, content, 0o600))
 	}
+}
+
+type stateEnvelope struct {
+	FormatVersion int             `json:"format_version"`
+	State         json.RawMessage `json:"state"`
 }
 
 func (cluster *fixtureCluster) verifyFixture(stored fixture) {

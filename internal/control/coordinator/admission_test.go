@@ -86,10 +86,10 @@ func TestReplacedDiskTakesOnlyItsOwnNameBack(t *testing.T) {
 		return f.editMap(func(editor mapEditor) error {
 			holders := editor.indexNameHolders()
 			require.ErrorIs(t, editor.admitNode(holders, nil, &ProbeReply{Info: info}), expected)
-			if expected != nil {
-				return nil
+			if expected == nil {
+				require.NoError(t, editor.claimName(holders, info))
 			}
-			return editor.claimName(holders, info)
+			return nil
 		})
 	}
 	registerNode(cluster.NodeInfo{ID: 2, Name: "first"}, nil)
