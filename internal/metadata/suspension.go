@@ -92,11 +92,11 @@ func checkTransfersAllowed(transaction *tablet.Transaction) error {
 const FindRunningBatch tablet.Method[Empty, string] = "metadata.FindRunningBatch"
 
 func findRunningBatch(reader tablet.Reader, _ Empty) (name string, err error) {
-	err = bucketTable.Scan(reader, table.Span{}, func(row table.Row[Bucket]) (bool, error) {
-		if directory := row.Record.Directory; directory.UndeletedSource != 0 || directory.Transfer != nil && directory.Transfer.IsSending {
-			name = row.Record.Name
+	buckets, err := ReadTransfers(reader)
+	for _, bucket := range buckets {
+		if bucket.Directory.HasOpenBatch() {
+			return bucket.Name, nil
 		}
-		return name == "", nil
-	})
-	return name, err
+	}
+	return "", err
 }

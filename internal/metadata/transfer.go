@@ -49,9 +49,7 @@ type Transfer struct {
 const (
 	// BeginTransfer fails with errkind.Conflict if the bucket has a transfer, or if no other tablet owns all the keys.
 	BeginTransfer tablet.Method[TransferRequest, Empty] = "metadata.BeginTransfer"
-	// ListTransfers returns the buckets whose directory IsBusy, without their Configuration.
-	ListTransfers tablet.Method[Empty, []Bucket] = "metadata.ListTransfers"
-	// GetBucketByID omits the Configuration too.
+	// GetBucketByID omits the Configuration.
 	GetBucketByID tablet.Method[BucketID, Bucket] = "metadata.GetBucketByID"
 )
 
@@ -259,15 +257,14 @@ func ReadBusyBucketNames(root tablet.Reader) (names []string, err error) {
 	return names, err
 }
 
-// ReadTransfers is the handler of ListTransfers.
-func ReadTransfers(root tablet.Reader, _ Empty) ([]Bucket, error) {
+// ReadTransfers returns the records of those buckets.
+func ReadTransfers(root tablet.Reader) ([]Bucket, error) {
 	names, err := ReadBusyBucketNames(root)
 	buckets := make([]Bucket, len(names))
 	for index, name := range names {
 		if buckets[index], err = getBucket(root, name); err != nil {
 			return nil, err
 		}
-		buckets[index].Configuration = Configuration{}
 	}
 	return buckets, err
 }
