@@ -52,6 +52,9 @@ func raiseFormat(editor mapEditor) error {
 			next.Wave.OriginIDs[cohort] = next.Wave.ID
 		}
 	}
+	if editor.FormatVersion <= 3 {
+		next.Settings.RangeSplitObjects = metadata.NewDefaultSettings().RangeSplitObjects
+	}
 	next.FormatVersion = cluster.FormatVersion
 	editor.putConfig(next)
 	return nil

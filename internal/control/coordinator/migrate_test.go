@@ -22,6 +22,9 @@ func TestOlderRecordsFormatIsRaisedBeforeMapIsServed(t *testing.T) {
 		}
 		require.NoError(t, metadata.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
 			stored := config
+			if storedFormat <= 3 {
+				stored.Settings.RangeSplitObjects = 0
+			}
 			if storedFormat == 1 {
 				stored.Settings.PackDelay, stored.Settings.StagingChunkSize = 0, 0
 			}
