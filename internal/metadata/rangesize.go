@@ -21,7 +21,7 @@ type measurementRequest struct {
 }
 
 func measureLeadingKeys(reader tablet.Reader, request measurementRequest) (result SentBatch, err error) {
-	result.Keys, err = selectLeadingKeys(reader, request.Bucket, request.Keys, request.RecordLimit)
+	result.Keys, err = selectLeadingKeys(reader, request.Bucket, request.Keys, max(1, request.RecordLimit))
 	for _, prefix := range keyTables {
 		if err == nil {
 			err = scanKeyTable(reader, prefix, request.Bucket, result.Keys, nil, func(tablet.Record) bool {

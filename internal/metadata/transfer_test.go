@@ -119,7 +119,7 @@ func TestBatchesAreBounded(t *testing.T) {
 	source := newFixture(t)
 	source.requireUpdate(func(transaction *tablet.Transaction) error {
 		for index := range maxBatchRecords + 1 {
-			objectTable.Put(transaction, newObjectKey(source.bucket, fmt.Sprintf("%05d", index)), Object{})
+			objectTable.Put(transaction, newObjectKey(source.bucket, fmt.Sprintf("%05d/suffix", index)), Object{})
 		}
 		return nil
 	})
@@ -127,7 +127,8 @@ func TestBatchesAreBounded(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, chunks, 1)
 	require.Len(t, chunks[0].Records, maxBatchRecords)
-	_, err = source.getObject(fmt.Sprintf("%05d", maxBatchRecords))
+	require.Equal(t, KeyRange{End: "01"}, chunks[0].Keys)
+	_, err = source.getObject(fmt.Sprintf("%05d/suffix", maxBatchRecords))
 	require.NoError(t, err)
 }
 

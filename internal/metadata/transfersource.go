@@ -117,17 +117,20 @@ func excludeBatch(transaction *tablet.Transaction, id BatchID, keys KeyRange) (o
 }
 
 // selectLeadingKeys returns the first of keys, up to where a key table has more than recordLimit records or
-// maxBatchBytes. The result is not empty.
+// maxBatchBytes. recordLimit must be positive. The result is not empty.
 func selectLeadingKeys(reader tablet.Reader, bucket BucketID, keys KeyRange, recordLimit int) (KeyRange, error) {
 	for _, prefix := range keyTables {
 		recordCount, byteCount := 0, 0
+		var previous []byte
 		err := scanKeyTable(reader, prefix, bucket, keys, nil, func(record tablet.Record) bool {
 			if recordCount < recordLimit && byteCount < maxBatchBytes {
 				recordCount++
 				byteCount += len(record.Key) + len(record.Value)
+				previous = append(previous[:0], record.Key...)
 				return true
 			}
-			if keys.End = parseObjectKey(record.Key[1:]); keys.End == keys.Start {
+			keys.End = shortenBoundary(parseObjectKey(previous[1:]), parseObjectKey(record.Key[1:]))
+			if keys.End == keys.Start {
 				keys.End += "\x00"
 			}
 			return false
@@ -137,6 +140,17 @@ func selectLeadingKeys(reader tablet.Reader, bucket BucketID, keys KeyRange, rec
 		}
 	}
 	return keys, nil
+}
+
+// shortenBoundary returns the shortest prefix of next that is greater than previous, or next if the two are equal.
+// Directories and markers store boundaries, and a key can have 1,024 bytes.
+func shortenBoundary(previous, next string) string {
+	for length := range len(next) {
+		if next[:length] > previous {
+			return next[:length]
+		}
+	}
+	return next
 }
 
 // scanKeyTable visits the records of keys whose tablet key is greater than cursor. Each is valid during its visit.

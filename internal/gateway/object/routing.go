@@ -2,12 +2,15 @@ package object
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
 	"restripe/internal/metadata"
+	"restripe/internal/tablet"
 )
 
 const (
@@ -16,7 +19,25 @@ const (
 	maxDirectoryPollInterval = 100 * time.Millisecond
 	// directoryTimeout covers an election in each of the three tablets that a batch involves.
 	directoryTimeout = 30 * time.Second
+
+	maxPlacementAttempts = 8
 )
+
+// firstPlacement keeps gateways from placing their buckets in step.
+var firstPlacement = uint64(rand.Uint32())
+
+// placeBucket creates the only marker of a new bucket, in the next of candidates that has space. Taking turns keeps
+// buckets apart, so that packed rows mix few of them.
+func (store *Store) placeBucket(ctx context.Context, bucket *metadata.Bucket, candidates []tablet.ID) (err error) {
+	for range min(len(candidates), maxPlacementAttempts) {
+		owner := candidates[(firstPlacement+store.placementCount.Add(1))%uint64(len(candidates))]
+		bucket.Tablets, bucket.Directory = []tablet.ID{owner}, metadata.NewDirectory(owner)
+		if err = store.updateMarkers(ctx, *bucket, metadata.CreateMarker); !errors.Is(err, errkind.NoSpace) {
+			break
+		}
+	}
+	return err
+}
 
 // waitForDirectory returns the record that follows stale, by which a request has reached a tablet that does not own its
 // key. The root ends each batch of a transfer with a new version. All requests that wait for it share one poll.
