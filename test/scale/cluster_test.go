@@ -78,6 +78,8 @@ func startCluster(tb testing.TB, options clusterOptions) *scaleCluster {
 	c.runAsAdmin("start-s", func(ctx context.Context, client *admin.Client) error {
 		request := admin.InitRequest{Settings: metadata.NewDefaultSettings(), AccessKey: accessKey, SecretKey: secretKey}
 		request.Settings.TabletCount = options.tabletCount
+		// The scenarios import records into all tablets, as a hashed bucket has them.
+		request.Settings.RangeSplitObjects = 0
 		require.NoError(tb, client.InitializeCluster(ctx, request))
 		require.NoError(tb, client.WaitUntilHealthy(ctx))
 		for index := range options.rackCount {
@@ -218,9 +220,7 @@ func (c *scaleCluster) findLeader(id tablet.ID) int {
 
 func (c *scaleCluster) createBucket(name string) metadata.Bucket {
 	require.NoError(c.tb, c.gateway.CreateBucket(c.tb.Context(), name, metadata.Configuration{}))
-	bucket, err := metadata.GetBucket.Call(c.tb.Context(), c.client.Router, metadata.RootTablet, name)
-	require.NoError(c.tb, err)
-	return bucket
+	return c.fetchBucket(name)
 }
 
 func (c *scaleCluster) reportPeakMemory(metric string) {

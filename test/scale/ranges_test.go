@@ -1,0 +1,129 @@
+package scale
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/admin"
+	"restripe/internal/metadata"
+)
+
+// BenchmarkBusyBucket compares ranges with hashing for one bucket that takes all requests. The objects are empty, so that
+// the metadata servers are the limit.
+func BenchmarkBusyBucket(b *testing.B) {
+	c := startCluster(b, clusterOptions{
+		rackCount: 7, storageNodesPerRack: 3, cohortCount: 1, serverCount: 21, serverCoreCount: 1, tabletCount: 42,
+	})
+	var nextIndex atomic.Int64
+	orders := map[string]func() int{"ascending": func() int { return int(nextIndex.Add(1)) }, "random": func() int { return rand.IntN(1 << 32) }}
+	// Ranges come first, because enabling them would convert the hashed buckets.
+	for _, layout := range []string{"ranges", "hashed"} {
+		c.setRangesEnabled(layout == "ranges")
+		for order, getIndex := range orders {
+			name := layout + "-" + order
+			c.createBucket(name)
+			putObject := func(ctx context.Context) error {
+				_, err := c.putObject(ctx, name, getIndex(), 0)
+				return err
+			}
+			c.measureLoad(name+"-warm-up-put", 512, 20*time.Second, putObject)
+			c.measureServerTime(name+"-put", 512, putObject)
+			c.measureServerTime(name+"-list", 64, func(ctx context.Context) error {
+				_, err := c.gateway.ListObjects(ctx, name, metadata.ListQuery{After: formatKey(rand.IntN(1 << 32)), Limit: 10})
+				return err
+			})
+			reportMetric(b, float64(len(c.fetchBucket(name).Tablets)), name+"-tablets")
+		}
+	}
+}
+
+// BenchmarkTransfer measures how long the requests on a bucket wait while all its keys move.
+func BenchmarkTransfer(b *testing.B) { runTransfer(b, 100_000, 64) }
+
+func TestTransfer(t *testing.T) { runTransfer(t, 1100, 32) }
+
+func runTransfer(tb testing.TB, objectCount, clientCount int) {
+	c := startCluster(tb, clusterOptions{
+		rackCount: 7, storageNodesPerRack: 3, cohortCount: 1, serverCount: 7, serverCoreCount: 2, tabletCount: 2,
+	})
+	c.setRangesEnabled(true)
+	bucket := c.createBucket(bucketName)
+	c.setRangesEnabled(false)
+	var writtenCount atomic.Int64
+	putObject := func(ctx context.Context) error {
+		_, err := c.putObject(ctx, bucketName, rand.IntN(objectCount), 0)
+		writtenCount.Add(1)
+		return err
+	}
+	stopFilling := c.startLoad("fill-put", clientCount, putObject)
+	require.NoError(tb, waitUntil(tb.Context(), func() (bool, error) { return writtenCount.Load() >= int64(objectCount), nil }))
+	stopFilling()
+	listKeys := func(ctx context.Context) error {
+		_, err := c.gateway.ListObjects(ctx, bucketName, metadata.ListQuery{After: formatKey(rand.IntN(objectCount)), Limit: 10})
+		return err
+	}
+	measureRequests := func(phase string, action func(context.Context) error) {
+		defer c.startLoad(phase+"-put", 4, putObject)()
+		defer c.startLoad(phase+"-list", 4, listKeys)()
+		c.measurePhase(phase+"-s", action)
+	}
+	destination, startedAt := 3-bucket.Tablets[0], time.Now()
+	measureRequests("transfer", func(ctx context.Context) error {
+		request := metadata.TransferRequest{Name: bucketName, ID: bucket.ID, Destination: destination, Reason: metadata.SizeSplit}
+		_, err := metadata.BeginTransfer.Call(ctx, c.client.Router, metadata.RootTablet, request)
+		require.NoError(tb, err)
+		return waitUntil(ctx, func() (bool, error) { return !c.fetchBucket(bucketName).Directory.IsBusy(), nil })
+	})
+	measureRequests("idle", func(context.Context) error {
+		time.Sleep(time.Since(startedAt))
+		return nil
+	})
+	require.Equal(tb, metadata.NewDirectory(destination).Ranges, c.fetchBucket(bucketName).Directory.Ranges)
+	require.Len(tb, c.listKeys(bucketName), int(writtenCount.Load()))
+}
+
+func (c *scaleCluster) setRangesEnabled(isEnabled bool) {
+	c.runAsAdmin("settings-s", func(ctx context.Context, client *admin.Client) error {
+		_, err := client.ChangeSettings(ctx, func(settings *metadata.Settings) error {
+			settings.RangeSplitObjects = 0
+			if isEnabled {
+				settings.RangeSplitObjects = metadata.NewDefaultSettings().RangeSplitObjects
+			}
+			return nil
+		})
+		return err
+	})
+}
+
+func (c *scaleCluster) fetchBucket(name string) metadata.Bucket {
+	bucket, err := metadata.GetBucket.Call(c.tb.Context(), c.client.Router, metadata.RootTablet, name)
+	require.NoError(c.tb, err)
+	return bucket
+}
+
+// measureServerTime reports the CPU time per request of all metadata servers, and of the busiest, which limits the rate.
+func (c *scaleCluster) measureServerTime(name string, clientCount int, request func(context.Context) error) {
+	var before []time.Duration
+	for _, server := range c.servers {
+		before = append(before, server.readUsage().cpuTime)
+	}
+	var requestCount atomic.Int64
+	c.measureLoad(name, clientCount, 10*time.Second, func(ctx context.Context) error {
+		requestCount.Add(1)
+		return request(ctx)
+	})
+	var total, busiest time.Duration
+	for index, server := range c.servers {
+		used := server.readUsage().cpuTime - before[index]
+		total, busiest = total+used, max(busiest, used)
+	}
+	for label, used := range map[string]time.Duration{"total": total, "busiest": busiest} {
+		reportMetric(c.tb, float64(used.Microseconds())/float64(requestCount.Load()), fmt.Sprintf("%s-%s-cpu-us", name, label))
+	}
+}
