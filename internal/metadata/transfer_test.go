@@ -127,7 +127,7 @@ func TestBatchesAreBounded(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, chunks, 1)
 	require.Len(t, chunks[0].Records, maxBatchRecords)
-	require.Equal(t, KeyRange{End: "01"}, chunks[0].Keys)
+	require.Equal(t, KeyRange{End: "005"}, chunks[0].Keys)
 	_, err = source.getObject(fmt.Sprintf("%05d/suffix", maxBatchRecords))
 	require.NoError(t, err)
 }

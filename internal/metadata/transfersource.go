@@ -12,8 +12,8 @@ import (
 const (
 	// A batch has up to maxBatchRecords and maxBatchBytes of each key table. Its requests wait while it moves. Only a
 	// single key can exceed these limits.
-	maxBatchRecords = 1000
-	maxBatchBytes   = 1 << 20
+	maxBatchRecords = 500
+	maxBatchBytes   = 512 << 10
 	// A chunk is the part of a batch that one transaction imports or deletes.
 	maxChunkRecords = 2 * maxBatchRecords
 	maxChunkBytes   = 2 * maxBatchBytes
