@@ -83,7 +83,7 @@ func newFaultRun(cluster *testCluster, basis erasure.Basis, staticObjectSizes []
 
 // startFaultCluster is startCluster that also keeps the complete logs for `go test -artifacts`.
 func startFaultCluster(t *testing.T, flags ...string) *testCluster {
-	cluster := startCluster(t, flags...)
+	cluster := startCluster(t, withDataInAllTablets(flags)...)
 	outputDirectory := t.ArtifactDir()
 	t.Cleanup(func() {
 		assert.NoError(t, os.CopyFS(outputDirectory, os.DirFS(filepath.Join(cluster.directory, "logs"))))

@@ -73,6 +73,8 @@ type clusterOptions struct {
 // newClusterOptions returns 15 storage nodes, so every volume has a slot on each, and no repair of nodes that are down.
 func newClusterOptions(basis erasure.Basis, profile erasure.Profile) clusterOptions {
 	settings := metadata.NewDefaultSettings()
+	// Hashing puts data in every tablet.
+	settings.RangeSplitObjects = 0
 	settings.Code.Basis, settings.DefaultProfile, settings.ChunkSize, settings.TabletCount = basis, profile, chunkSize, 1
 	return clusterOptions{
 		storageNodeCount: 15, rackCount: 5, capacityBytes: memfs.DefaultCapacityBytes, linkBandwidth: config.DefaultLinkBandwidth, settings: settings,

@@ -92,6 +92,8 @@ func startClusterWithRoles(t *testing.T, roles [][]config.Role) *testCluster {
 	require.NoError(t, err)
 	t.Cleanup(c.admin.Close)
 	settings := metadata.NewDefaultSettings()
+	// Hashing puts data in every tablet.
+	settings.RangeSplitObjects = 0
 	settings.ChunkSize, settings.TabletCount, settings.GarbageDelay = chunkSize, tabletCount, 0
 	require.NoError(t, c.admin.InitializeCluster(ctx, admin.InitRequest{Settings: settings, AccessKey: "access", SecretKey: "secret"}))
 	require.NoError(t, c.admin.WaitUntilReady(ctx, names))
