@@ -91,6 +91,6 @@ func applyPassedSettings(flags, passedFlags *pflag.FlagSet) (err error) {
 
 func printSettings(output io.Writer, values map[string]string) {
 	for _, name := range slices.Sorted(maps.Keys(values)) {
-		fmt.Fprintf(output, "%-18s %s\n", name, values[name])
+		fmt.Fprintf(output, "%-19s %s\n", name, values[name])
 	}
 }
