@@ -9,7 +9,8 @@ import (
 
 const (
 	// splitWriteRate is the number of write transactions per second from which a tablet gives away written keys.
-	splitWriteRate = 1000
+	// It is far below what a tablet can commit, because a saturated one must exceed it on any hardware.
+	splitWriteRate = 250
 	// A tablet gives keys only to one that has less by imbalanceFactor, and evens out the difference. Each such transfer
 	// lowers the sum of the squared sizes, so they come to an end.
 	imbalanceFactor = 1.5
@@ -52,7 +53,7 @@ func getExcessRate(source, destination tabletLoad) float64 {
 // canMerge reports whether destination can take versionCount versions from source without a reason to split again.
 func canMerge(source, destination tabletLoad, versionCount, splitCount int64) bool {
 	fits := versionCount == 0 || destination.VersionCount+versionCount <= max(splitCount/2, source.VersionCount)
-	return fits && source.BucketPeakRate+destination.BucketPeakRate < splitWriteRate/4 && !destination.IsLowOnSpace
+	return fits && source.BucketPeakRate+destination.BucketPeakRate < splitWriteRate/2 && !destination.IsLowOnSpace
 }
 
 // selectWrittenKeys returns a part of the owned ranges of a bucket that takes not much more than excessRate of its writes.
