@@ -27,13 +27,13 @@ const (
 type InitRequest struct {
 	Settings             metadata.Settings
 	AccessKey, SecretKey string
-	// ScalesTabletCount raises Settings.TabletCount if the seeds indicate a large cluster; see selectTabletCount.
+	// ScalesTabletCount raises Settings.TabletCount if the seeds indicate a large cluster; see SelectTabletCount.
 	ScalesTabletCount bool
 }
 
-// selectTabletCount derives the size of a cluster from its seeds, because the storage nodes join only after init. A cluster
+// SelectTabletCount derives the size of a cluster from its seeds, because the storage nodes join only after init. A cluster
 // is large if it has more dedicated metadata servers than GetBaseVoterCount. Any other keeps the count of its settings.
-func selectTabletCount(clusterConfig cluster.Config, seeds []cluster.NodeInfo) int {
+func SelectTabletCount(clusterConfig cluster.Config, seeds []cluster.NodeInfo) int {
 	dedicatedCount := 0
 	for _, seed := range seeds {
 		if !seed.HasRole(config.RoleStorage) {
@@ -68,7 +68,7 @@ func (client *Client) InitializeCluster(ctx context.Context, request InitRequest
 		draft = draft.ApplyDelta(cluster.Delta{Nodes: []cluster.Node{{NodeInfo: reply.Info, State: cluster.NodeUp}}})
 	}
 	if request.ScalesTabletCount {
-		initial.Settings.TabletCount = selectTabletCount(draft.Config, initial.Nodes)
+		initial.Settings.TabletCount = SelectTabletCount(draft.Config, initial.Nodes)
 	}
 	return client.waitUntil(ctx, func() (string, error) {
 		if !hasJoined {

@@ -4,6 +4,7 @@ package deploy
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"net"
 	"path/filepath"
 	"regexp"
@@ -31,9 +32,14 @@ type Host struct {
 	Roles   []config.Role
 	// Disks holds one directory per node.
 	Disks []string
+	// DiskCohorts overrides Cohort for some disks. Its keys are cleaned paths.
+	DiskCohorts map[string]string
+	// MetadataDisk is the directory of a further node, which has the host's roles other than storage.
+	MetadataDisk  string
+	LinkBandwidth config.Bandwidth
 }
 
-// ParseHosts reads lines of the form "HOST [address=ADDRESS] [rack=NAME] [cohort=NAME] [roles=ROLE,...] [disks=DIR,...]".
+// ParseHosts reads lines of the form "HOST [KEY=VALUE]...", with the keys of Host.setField.
 // It ignores blank lines and comments.
 func ParseHosts(text string) ([]Host, error) {
 	text, _, err := transform.String(textunicode.BOMOverride(transform.Nop), text)
@@ -54,6 +60,9 @@ func ParseHosts(text string) ([]Host, error) {
 			addresses.addUnique("address", host.getAddress(), index+1),
 			racks.addName("rack", host.Rack),
 			cohorts.addName("cohort", host.Cohort))
+		for _, cohort := range slices.Sorted(maps.Values(host.DiskCohorts)) {
+			err = cmp.Or(err, cohorts.addName("cohort", cohort))
+		}
 		if err != nil {
 			return nil, errkind.Invalid.Errorf("line %d: %w", index+1, err)
 		}
@@ -142,27 +151,69 @@ func parseHost(fields []string) (Host, error) {
 	var keys []string
 	for _, field := range fields[1:] {
 		key, value, _ := strings.Cut(field, "=")
-		key = strings.ToLower(key)
+		key = strings.ReplaceAll(strings.ToLower(key), "-", "_")
 		items := strings.Split(value, ",")
 		if slices.Contains(items, "") || slices.Contains(keys, key) {
 			return host, fmt.Errorf("invalid field %q: expected each KEY=VALUE once, without spaces or empty values", field)
 		}
-		switch keys = append(keys, key); key {
-		case "address":
-			host.Address = strings.ToLower(value)
-		case "rack":
-			host.Rack = value
-		case "cohort":
-			host.Cohort = value
-		case "disks":
-			host.Disks = items
-		case "roles":
-			for _, role := range items {
-				host.Roles = append(host.Roles, config.Role(strings.ToLower(role)))
-			}
-		default:
-			return host, fmt.Errorf("unknown key %q: expected address, rack, cohort, roles or disks", key)
+		keys = append(keys, key)
+		if err := host.setField(key, value); err != nil {
+			return host, err
 		}
 	}
+	if host.MetadataDisk != "" && host.Roles != nil && !slices.Contains(host.Roles, config.RoleMetadata) {
+		return host, fmt.Errorf("metadata_disk is set, but roles does not include %s", config.RoleMetadata)
+	}
 	return host, cmp.Or(host.validateAddress(), validateDisks(host.Disks))
+}
+
+func (host *Host) setField(key, value string) (err error) {
+	items := strings.Split(value, ",")
+	switch key {
+	case "address":
+		host.Address = strings.ToLower(value)
+	case "rack":
+		host.Rack = value
+	case "cohort":
+		host.Cohort = value
+	case "disks":
+		host.Disks = items
+	case "disk_cohorts":
+		host.DiskCohorts, err = parseDiskCohorts(items)
+	case "metadata_disk":
+		if len(items) > 1 {
+			return fmt.Errorf("metadata_disk %q must be one directory", value)
+		}
+		host.MetadataDisk, err = value, validateDisks(items)
+	case "link_bandwidth":
+		host.LinkBandwidth, err = config.ParseBandwidth(value)
+	case "roles":
+		for _, role := range items {
+			host.Roles = append(host.Roles, config.Role(strings.ToLower(role)))
+		}
+	default:
+		return fmt.Errorf("unknown key %q: expected address, rack, cohort, roles, disks, disk_cohorts, metadata_disk "+
+			"or link_bandwidth", key)
+	}
+	return err
+}
+
+// parseDiskCohorts takes items of the form DIRECTORY:COHORT. A directory may contain colons too.
+func parseDiskCohorts(items []string) (map[string]string, error) {
+	cohorts := map[string]string{}
+	for _, item := range items {
+		index := strings.LastIndex(item, ":")
+		if index <= 0 {
+			return nil, fmt.Errorf("invalid item %q of disk_cohorts: expected DIRECTORY:COHORT, such as /mnt/c:new", item)
+		}
+		disk, cohort := filepath.Clean(item[:index]), item[index+1:]
+		if _, isListed := cohorts[disk]; isListed {
+			return nil, fmt.Errorf("disk_cohorts lists disk %q twice", disk)
+		}
+		if err := config.ValidateName("cohort", cohort); err != nil {
+			return nil, err
+		}
+		cohorts[disk] = cohort
+	}
+	return cohorts, nil
 }

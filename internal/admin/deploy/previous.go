@@ -42,7 +42,7 @@ func (previous previousNodes) assignIndexes(disks []string, hostDirectory string
 	assigned, remaining := map[int]string{}, slices.Clone(disks)
 	for _, index := range slices.Sorted(maps.Keys(previous)) {
 		position := slices.IndexFunc(remaining, func(disk string) bool {
-			return filepath.Clean(config.ResolvePath(hostDirectory, disk)) == filepath.Clean(previous[index].Directory)
+			return isSameDisk(disk, previous[index].Directory, hostDirectory)
 		})
 		if position >= 0 {
 			assigned[index] = remaining[position]
@@ -55,6 +55,11 @@ func (previous previousNodes) assignIndexes(disks []string, hostDirectory string
 		}
 	}
 	return assigned
+}
+
+// isSameDisk reports whether disk, in a file in hostDirectory, means the resolved directory.
+func isSameDisk(disk, directory, hostDirectory string) bool {
+	return filepath.Clean(config.ResolvePath(hostDirectory, disk)) == filepath.Clean(directory)
 }
 
 // selectPrimaryIndex returns the one of indexes, which are sorted and not empty, whose node has all roles of the host.
@@ -70,7 +75,21 @@ func (previous previousNodes) listRoles() []config.Role {
 	if len(previous) == 0 {
 		return nil
 	}
-	return previous[previous.selectPrimaryIndex(slices.Sorted(maps.Keys(previous)))].Roles
+	roles := previous.getPrimaryNode().Roles
+	if previous.hasMetadataDisk() {
+		return append([]config.Role{config.RoleStorage}, roles...)
+	}
+	return roles
+}
+
+// getPrimaryNode requires that the host is not new.
+func (previous previousNodes) getPrimaryNode() config.Server {
+	return previous[previous.selectPrimaryIndex(slices.Sorted(maps.Keys(previous)))]
+}
+
+// hasMetadataDisk reports whether the host has storage nodes, and its other roles on a node without shards.
+func (previous previousNodes) hasMetadataDisk() bool {
+	return len(previous) > 1 && !slices.Contains(previous.getPrimaryNode().Roles, config.RoleStorage)
 }
 
 // removeObsoleteFiles deletes the configuration and the credentials of the nodes of host that current lacks.

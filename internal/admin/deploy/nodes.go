@@ -1,0 +1,117 @@
+package deploy
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"restripe/internal/config"
+)
+
+// planNodes returns one node per disk, with the edits of its file. One has all of the host's roles, and the others only
+// store shards. On a metadata disk, the first stores none.
+func (host Host) planNodes(previous previousNodes, options Options, merger *overrideMerger) (nodes []config.Server, err error) {
+	hostDirectory := filepath.Join(merger.directory, hostsSubdirectory, host.Name)
+	if err := host.resolveDisks(previous, options, hostDirectory); err != nil {
+		return nil, err
+	}
+	diskByIndex := previous.assignIndexes(host.listDirectories(), hostDirectory)
+	indexes := slices.Sorted(maps.Keys(diskByIndex))
+	for _, index := range indexes {
+		disk, roles := diskByIndex[index], []config.Role{config.RoleStorage}
+		switch {
+		case disk == host.MetadataDisk:
+			roles = slices.DeleteFunc(slices.Clone(host.Roles), func(role config.Role) bool { return role == config.RoleStorage })
+		case host.MetadataDisk == "" && index == previous.selectPrimaryIndex(indexes):
+			roles = host.Roles
+		case !slices.Contains(host.Roles, config.RoleStorage):
+			continue
+		}
+		isNewDisk := !isSameDisk(disk, previous[index].Directory, hostDirectory)
+		node, err := merger.mergeNode(host.newNode(index, disk, roles, options), isNewDisk)
+		if err != nil {
+			return nil, err
+		}
+		if isNewDisk && slices.Contains(roles, config.RoleMetadata) && slices.Contains(previous.listRoles(), config.RoleMetadata) {
+			merger.notices.addNode(movedRoleNotice, node.Name)
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes, nil
+}
+
+const movedRoleNotice = "Restart one host at a time, and run `restripe wait healthy` after each: the metadata role moves to an empty disk"
+
+// resolveDisks applies the defaults to Disks and MetadataDisk. A metadata server stays on its disk even if the option
+// is not repeated, because it would lose its replicas.
+func (host *Host) resolveDisks(previous previousNodes, options Options, hostDirectory string) error {
+	hasOwnDisks := host.Disks != nil
+	if !hasOwnDisks {
+		host.Disks = options.Disks
+	}
+	isListed := func(directory string) bool {
+		return slices.ContainsFunc(host.Disks, func(disk string) bool {
+			return isSameDisk(disk, config.ResolvePath(hostDirectory, directory), hostDirectory)
+		})
+	}
+	for _, disk := range slices.Sorted(maps.Keys(host.DiskCohorts)) {
+		if !isListed(disk) {
+			return fmt.Errorf("disk_cohorts names %q, which is not one of its disks %q", disk, host.Disks)
+		}
+	}
+	if !slices.Contains(host.Roles, config.RoleMetadata) {
+		return nil
+	}
+	host.MetadataDisk = cmp.Or(host.MetadataDisk, options.MetadataDisk)
+	if host.MetadataDisk == "" && len(previous) > 0 {
+		// The only disk of a host without the storage role follows the disks of its line, if that names any.
+		primary := previous.getPrimaryNode()
+		isSeparate := previous.hasMetadataDisk() || !hasOwnDisks && !slices.Contains(primary.Roles, config.RoleStorage)
+		if isSeparate && slices.Contains(primary.Roles, config.RoleMetadata) && !isListed(primary.Directory) {
+			host.MetadataDisk = primary.Directory
+		}
+	}
+	if !slices.Contains(host.Roles, config.RoleStorage) && host.MetadataDisk != "" {
+		host.Disks = nil
+	}
+	return validateDisks(host.listDirectories())
+}
+
+func (host Host) listDirectories() []string {
+	if host.MetadataDisk == "" {
+		return host.Disks
+	}
+	return append(slices.Clone(host.Disks), host.MetadataDisk)
+}
+
+func (host Host) newNode(index int, disk string, roles []config.Role, options Options) config.Server {
+	port := strconv.Itoa(options.Port + index)
+	node := config.Server{
+		Name: host.getNodeName(index), Rack: host.getRack(), Roles: roles, Directory: disk,
+		Cohort:  cmp.Or(host.DiskCohorts[filepath.Clean(disk)], host.Cohort, config.DefaultCohort),
+		Address: net.JoinHostPort(host.getAddress(), port),
+		// The storage nodes of a host share its link.
+		LinkBandwidth: cmp.Or(host.LinkBandwidth, options.LinkBandwidth) / config.Bandwidth(max(1, len(host.Disks))),
+	}
+	if host.Address != "" {
+		node.Host = host.Name
+	}
+	node.CredentialsFile = config.GetCredentialsPath("", node.Name)
+	// A name may resolve to a loopback address on its own host, so only a literal address is bound.
+	bindHost := ""
+	if net.ParseIP(host.getAddress()) != nil {
+		bindHost = host.getAddress()
+	}
+	node.ListenAddress = net.JoinHostPort(bindHost, port)
+	if slices.Contains(roles, config.RoleGateway) {
+		node.S3Address = net.JoinHostPort(bindHost, strconv.Itoa(options.S3Port))
+		node.S3Domain = options.S3Domain
+		node.S3CertificateFile, node.S3KeyFile = options.S3CertificateFile, options.S3KeyFile
+		node.AccessLogFile = filepath.Join(disk, accessLogFileName)
+	}
+	return node
+}
