@@ -24,3 +24,9 @@ The model assumes that other nodes can take the repair. With 15 nodes in 5 racks
 
 Profiles were ordered by space. They are now ordered by space plus the disk transfers of the conversion and of a year's repairs. A disk can transfer about 80 times its capacity in a year beside its clients, which gives the weight.
 That rarely changes the advice: 6+3 to 12+4 costs 0.013 and saves 0.167. It breaks ties such as 3+3 and 4+4, and the operator sees the bytes.
+
+## The scripted year
+
+An idle simulated node costs as much as a busy one, so a year of running nodes would take months. The script stops every node, lets a month of virtual time pass, and starts them again, which also gives 13 cold starts.
+Writing it showed that the year's hold after a split also kept a cohort from 12+4, which is cheaper and more durable. The hold now applies only to a less durable profile.
+Disks fail only in cohorts that have had their last cheaper profile: the cluster observes almost no disk-days of its own, so one failure looks far worse than the imported rate, and rightly stops merges.

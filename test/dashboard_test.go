@@ -23,9 +23,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/admin"
 	"restripe/internal/admin/dashboard"
 	"restripe/internal/admin/dashboard/dashboardtest"
+	"restripe/internal/base/timewindow"
+	"restripe/internal/control/controller"
 	"restripe/internal/devtools/workload"
+	"restripe/internal/erasure"
 )
 
 // dashboardProcess is a running `restripe dashboard`.
@@ -166,6 +170,36 @@ func TestDashboardShowsWaveWithDeadRack(t *testing.T) {
 	require.NotContains(t, process.waitForMetrics("/metrics", "restripe_cluster_reachable 0"), "restripe_nodes")
 	process.stopProcess()
 	tab.waitForText(`The dashboard's server is unreachable`)
+}
+
+func TestDashboardShowsEarlierWavesAndTheWindow(t *testing.T) {
+	const token = "token-of-this-test"
+	chromiumPath := findChromium(t)
+	acquireClusterSlot(t)
+	source, startedAt := dashboardtest.NewSource(40, 5), time.Date(2027, 1, 9, 22, 0, 0, 0, time.UTC)
+	for index, state := range []string{admin.ConversionWaiting, admin.ConversionFinished, admin.ConversionSuperseded} {
+		source.Waves = append(source.Waves, &admin.ConversionReport{
+			WaveID: uint64(3 - index), State: state, StartedAt: startedAt.AddDate(0, -index, 0), DurationSeconds: 7200,
+			Targets: map[string]erasure.Profile{"old": {DataCount: 12, ParityCount: 4}}, Blocked: []controller.BlockedVolume{},
+		})
+	}
+	latest := source.Waves[0]
+	latest.Window, latest.ResumesAt = timewindow.Window{StartMinute: 22 * 60, EndMinute: 6 * 60}, startedAt.AddDate(0, 0, 1)
+	source.Status.Conversion = latest
+	source.Status.Outages, source.Status.Problems = []string{"writes are refused"}, []string{"rack rack0 is down", "9 volumes await repair"}
+	source.Status.RackLoss = &admin.RackLossStatus{WorstRack: "rack2", LogicalBytesWithoutParity: 1 << 50}
+	monitor := dashboard.NewMonitor(source, time.Second)
+	go monitor.PollUntilDone(t.Context())
+	server := httptest.NewServer(dashboard.NewHandler(monitor, token))
+	defer server.Close()
+
+	tab := startBrowser(t, chromiumPath)
+	tab.runActions(chromedp.Navigate(server.URL + "#token=" + token))
+	tab.waitForText(`2\s+2026-12-09 22:00 UTC\s+2 h 0 min\s+finished\s+old to 12\+4[^$]*superseded`)
+	tab.waitForText(`the window 22:00-06:00 UTC opens at 2027-01-10 22:00 UTC`)
+	tab.waitForText(`rack rack0 is down\s+writes are refused\s+9 volumes await repair`)
+	tab.waitForText(`1.00 PiB without parity if rack rack2 is lost`)
+	tab.checkLayouts("history")
 }
 
 func TestDashboardShowsLargeClusterAndKeepsNamesAsText(t *testing.T) {

@@ -44,32 +44,50 @@ type faultRun struct {
 	interruptedWaveCount int
 }
 
+// startFaultRun raises the parity slot count if one of -fault-profiles needs that.
 func startFaultRun(t *testing.T, basis erasure.Basis) *faultRun {
+	var profiles []erasure.Profile
+	var parityCounts []int
+	for name := range strings.SplitSeq(*faultProfiles, ",") {
+		profile, err := erasure.ParseProfile(name)
+		require.NoError(t, err)
+		profiles, parityCounts = append(profiles, profile), append(parityCounts, profile.ParityCount)
+	}
 	// The low cap makes a split last for seconds, so that faults interrupt its builds. The short delays make
 	// packing, compaction and the release of old copies run throughout.
-	cluster := startFaultCluster(t, "--parity-basis", string(basis), "--chunk-size", "256KiB", "--volume-size", "24MiB", "--read-cache-size", "512KiB",
-		"--garbage-delay", "1s", "--pack-delay", faultPackDelay.String(), "--repair-delay", faultRepairDelay.String(), "--conversion-cap", "0.5%")
-	run := newFaultRun(cluster, basis, slices.Repeat([]int64{7*mebibyte + 1, 300 * kibibyte, 5000}, 12))
-	run.selectProfiles(strings.Split(*faultProfiles, ","))
+	flags := []string{"--parity-basis", string(basis), "--chunk-size", "256KiB", "--volume-size", "24MiB", "--read-cache-size", "512KiB",
+		"--garbage-delay", "1s", "--pack-delay", faultPackDelay.String(), "--repair-delay", faultRepairDelay.String(), "--conversion-cap", "0.5%"}
+	faultyNodeCount, hasFourthParity := slices.Min(parityCounts), slices.Max(parityCounts) > maxFaultyNodeCount
+	if hasFourthParity {
+		// As in the default cluster, a rack is as large as a fault, and the other racks can hold the widest stripe.
+		rackCount := 1 + (16+faultyNodeCount-1)/faultyNodeCount
+		flags = append(flags, "--racks", fmt.Sprint(rackCount), "--nodes", fmt.Sprint(rackCount*faultyNodeCount))
+	}
+	run := newFaultRun(startFaultCluster(t, flags...), basis, slices.Repeat([]int64{7*mebibyte + 1, 300 * kibibyte, 5000}, 12))
+	run.profiles, run.faultyNodeCount = profiles, faultyNodeCount
+	if hasFourthParity {
+		run.addFourthParitySlot()
+	}
+	if faultyNodeCount > maxFaultyNodeCount {
+		run.convertAndWait(profiles[len(profiles)-1].String())
+	}
 	return run
 }
 
-// selectProfiles raises the parity slot count if a profile needs that, and converts to the last if the initial
-// profile tolerates fewer faults than all of them.
-func (run *faultRun) selectProfiles(names []string) {
-	var parityCounts []int
-	for _, name := range names {
-		profile, err := erasure.ParseProfile(name)
-		require.NoError(run.t, err)
-		run.profiles, parityCounts = append(run.profiles, profile), append(parityCounts, profile.ParityCount)
+// waitUntilRebuilt is waitUntilHealthy while faultyNodes are down. The 18 metadata servers of a local cluster cannot
+// replace that many of 16 voters, so with a fourth parity it waits only for the shards.
+func (run *faultRun) waitUntilRebuilt(faultyNodes []devcluster.Node) {
+	if !slices.ContainsFunc(run.profiles, func(profile erasure.Profile) bool { return profile.ParityCount > maxFaultyNodeCount }) {
+		run.waitUntilHealthy()
+		return
 	}
-	if slices.Max(parityCounts) > maxFaultyNodeCount {
-		run.addFourthParitySlot()
-	}
-	run.faultyNodeCount = slices.Min(parityCounts)
-	if run.faultyNodeCount > maxFaultyNodeCount {
-		run.convertAndWait(names[len(names)-1])
-	}
+	waitUntil(run.t, "the shards are rebuilt", func() bool {
+		status := run.getStatus()
+		isUp := func(node admin.NodeStatus) bool {
+			return node.State == "up" && slices.Contains(listNodeNames(faultyNodes), node.Name)
+		}
+		return !slices.ContainsFunc(status.Nodes, isUp) && status.StaleTabletCount == 0 && status.RepairVolumeCount == 0
+	})
 }
 
 func newFaultRun(cluster *testCluster, basis erasure.Basis, staticObjectSizes []int64) *faultRun {
@@ -213,7 +231,7 @@ func (run *faultRun) runRound(index int, roundKind faultKind, profile string) {
 	time.Sleep(time.Until(startTime.Add(outageDuration)))
 	if run.random.IntN(5) == 0 {
 		run.logEvent("waiting until the nodes' shards and replicas are rebuilt elsewhere")
-		run.waitUntilHealthy()
+		run.waitUntilRebuilt(nodes)
 	}
 
 	dataLossNodes := slices.Concat(nodesByKind[emptyDiskFault], nodesByKind[oldDiskFault])

@@ -38,41 +38,63 @@ func exitOnError(err error) {
 	}
 }
 
-// parseScenario applies each JSON object in arguments[1:] to the scenario that arguments[0] names.
-func parseScenario(arguments []string) (simulation.Scenario, error) {
+// yearName selects a simulation.YearScript instead of a scenario.
+const yearName = "year"
+
+// runFunction runs a simulation with its credentials in directory, and prints its report.
+type runFunction func(directory string, progress io.Writer) error
+
+// parseArguments applies each JSON object in arguments[1:] to the scenario or the script that arguments[0] names.
+func parseArguments(arguments []string) (runFunction, error) {
+	if len(arguments) > 0 && arguments[0] == yearName {
+		return prepareRun(simulation.NewYearScript(), arguments[1:], simulation.RunYear)
+	}
 	scenarios := simulation.ListScenarios()
 	if len(arguments) == 0 || scenarios[arguments[0]].MachineCount == 0 {
-		return simulation.Scenario{}, fmt.Errorf("expected one of the scenarios %s", strings.Join(slices.Sorted(maps.Keys(scenarios)), ", "))
+		names := append(slices.Sorted(maps.Keys(scenarios)), yearName)
+		return nil, fmt.Errorf("expected one of the scenarios %s", strings.Join(names, ", "))
 	}
-	scenario := scenarios[arguments[0]]
-	for _, changes := range arguments[1:] {
-		decoder := json.NewDecoder(strings.NewReader(changes))
-		decoder.DisallowUnknownFields()
-		if err := decoder.Decode(&scenario); err != nil {
-			return scenario, fmt.Errorf("apply %s to the scenario: %w", changes, err)
-		}
-	}
-	return scenario, nil
+	return prepareRun(scenarios[arguments[0]], arguments[1:], simulation.Run)
 }
 
-func runScenario(scenario simulation.Scenario, progress io.Writer) error {
+type summaryWriter[Report any] interface {
+	*Report
+	WriteSummary(io.Writer)
+}
+
+func prepareRun[Input, Report any, Pointer summaryWriter[Report]](
+	input Input, changes []string, run func(Input, string, io.Writer) (Pointer, error),
+) (runFunction, error) {
+	for _, change := range changes {
+		decoder := json.NewDecoder(strings.NewReader(change))
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(&input); err != nil {
+			return nil, fmt.Errorf("apply %s to the scenario: %w", change, err)
+		}
+	}
+	return func(directory string, progress io.Writer) error {
+		report, err := run(input, directory, progress)
+		if report != nil && *isJSON {
+			exitOnError(json.NewEncoder(os.Stdout).Encode(report))
+		} else if report != nil {
+			report.WriteSummary(os.Stdout)
+		}
+		return err
+	}, nil
+}
+
+func runInTemporaryDirectory(run runFunction, progress io.Writer) error {
 	directory, err := os.MkdirTemp("", "restripe-simulation")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	report, err := simulation.Run(scenario, directory, progress)
-	if report != nil && *isJSON {
-		exitOnError(json.NewEncoder(os.Stdout).Encode(report))
-	} else if report != nil {
-		report.WriteSummary(os.Stdout)
-	}
-	return err
+	return run(directory, progress)
 }
 
 func main() {
 	flag.Parse()
-	scenario, err := parseScenario(flag.Args())
+	run, err := parseArguments(flag.Args())
 	exitOnError(err)
 	progress := io.Writer(os.Stderr)
 	if !*isVerbose {
@@ -90,7 +112,7 @@ func main() {
 	results, exit := make(chan error), make(chan struct{})
 	go func() {
 		exitOnError(runInVirtualTime(func() {
-			results <- runScenario(scenario, progress)
+			results <- runInTemporaryDirectory(run, progress)
 			// A wait for a channel from outside the bubble stops its clock.
 			<-exit
 		}))

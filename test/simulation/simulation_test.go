@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"os/exec"
@@ -52,9 +53,8 @@ func buildAndRunTests(m *testing.M) (exitCode int, err error) {
 	return m.Run(), nil
 }
 
-// runScenario applies the JSON objects in changes to the scenario with name, and runs it. It checks that all work has
-// ended, that every request got the right answer, and that no node without a fault counted as lost.
-func runScenario(t testing.TB, name string, changes ...string) *simulation.Report {
+// runSimulator applies the JSON objects in changes to the scenario or the script with name, runs it, and fills in report.
+func runSimulator(t testing.TB, report interface{ WriteSummary(io.Writer) }, name string, changes ...string) {
 	runSemaphore <- struct{}{}
 	defer func() { <-runSemaphore }()
 	var errorOutput bytes.Buffer
@@ -62,12 +62,17 @@ func runScenario(t testing.TB, name string, changes ...string) *simulation.Repor
 	command.Env, command.Stderr = append(os.Environ(), "TMPDIR="+t.TempDir()), &errorOutput
 	output, err := command.Output()
 	require.NoError(t, err, errorOutput.String())
-	report := &simulation.Report{}
 	require.NoError(t, json.Unmarshal(output, report))
 	var summary strings.Builder
 	report.WriteSummary(&summary)
 	t.Log("\n" + summary.String())
+}
 
+// runScenario applies the JSON objects in changes to the scenario with name, and runs it. It checks that all work has
+// ended, that every request got the right answer, and that no node without a fault counted as lost.
+func runScenario(t testing.TB, name string, changes ...string) *simulation.Report {
+	report := &simulation.Report{}
+	runSimulator(t, report, name, changes...)
 	assert.True(t, report.HasFinished, "the wave or a repair has not ended")
 	assert.Empty(t, report.FalselyLostNodes)
 	assert.Positive(t, report.Work.Gets.Count)

@@ -12,7 +12,7 @@ import (
 const (
 	// A profile is left once the projected rate exceeds strengthenFraction of the rate that it tolerates. A cheaper one is
 	// entered only while the projected upper bound is below weakenFraction of its tolerated rate, and minHoldDays after the
-	// last change to a costlier profile. The gap between the two is the hysteresis.
+	// last change to a costlier profile unless it is also more durable. The gap between the two is the hysteresis.
 	strengthenFraction = 0.75
 	weakenFraction     = 0.5
 	minHoldDays        = 365
@@ -230,7 +230,7 @@ func (request Request) selectCheaper(current Option, allowed []Option) (erasure.
 	switch {
 	case request.Obstacle != "":
 		return current.Profile, fmt.Sprintf("%s would meet the target, but %s", cheaper.Profile, request.Obstacle)
-	case request.HeldDays < minHoldDays:
+	case request.HeldDays < minHoldDays && cheaper.ToleratedRate < current.ToleratedRate:
 		return current.Profile, fmt.Sprintf("%s would meet the target, but the policy changed to a costlier profile less than %d days ago", cheaper.Profile, minHoldDays)
 	}
 	return cheaper.Profile, fmt.Sprintf("the failure rate in %.0f days is projected at no more than %.2f%%, and %s tolerates %.2f%%",

@@ -59,6 +59,10 @@ func TestRecommendProfile(t *testing.T) {
 		"one early failure":   {wideProfile, wideProfile, newSteadyEstimate(18, 60, 1, 60), nil, "too little data"},
 		"few disks that fail": {wideProfile, narrowProfile, newSteadyEstimate(18, 365, 4, 365), nil, "above 75%"},
 		"recent change":       {narrowProfile, narrowProfile, atPercent(1), func(request *Request) { request.HeldDays = 364 }, "policy changed"},
+		"cheaper and safer": {narrowProfile, newProfile(12, 4), atPercent(7), func(request *Request) {
+			request.HeldDays = 0
+			request.Candidates = append(request.Candidates, Candidate{Model: Model{12, newProfile(12, 4), 90 * time.Minute}})
+		}, "12+4 tolerates"},
 		"obstacle":            {narrowProfile, narrowProfile, atPercent(1), func(request *Request) { request.Obstacle = "a node is down" }, "a node is down"},
 		"excluded profile":    {narrowProfile, narrowProfile, atPercent(1), func(request *Request) { request.Candidates[0].Exclusion = "racks" }, "no cheaper"},
 		"urgent despite hold": {wideProfile, narrowProfile, atPercent(7), func(request *Request) { request.HeldDays, request.Obstacle = 0, "down" }, "above 75%"},
