@@ -51,13 +51,19 @@ func (cluster *testCluster) newMapSizeGetter() func() int {
 	return func() int { return len(getMap().Nodes) }
 }
 
-func (cluster *testCluster) newMapGetter() func() *clustermap.Map {
+// newClusterClient returns a client with the administrator's credentials.
+func (cluster *testCluster) newClusterClient() *clustermap.Client {
 	settings, err := config.LoadAdmin(cluster.readManifest().AdminConfig)
 	require.NoError(cluster.t, err)
 	credentials, err := rpc.LoadCredentials(settings.CredentialsFile)
 	require.NoError(cluster.t, err)
 	client := clustermap.NewClient(rpc.NewClient(credentials, &rpc.Meter{}), settings.Seeds)
 	cluster.t.Cleanup(func() { client.RPC.Close() })
+	return client
+}
+
+func (cluster *testCluster) newMapGetter() func() *clustermap.Map {
+	client := cluster.newClusterClient()
 	return func() *clustermap.Map {
 		clusterMap, err := client.SyncMap(cluster.t.Context())
 		require.NoError(cluster.t, err)

@@ -140,7 +140,7 @@ func (m *homeModel) startRandomActor() {
 	case choice < 68:
 		m.startActor(true, m.abortUpload)
 	case choice < 84:
-		m.startActor(false, m.transferKey)
+		m.startActor(false, m.transferRandomKey)
 	case choice < 90:
 		m.startActor(true, m.deliverMessages)
 	case choice < 96:
@@ -455,13 +455,20 @@ func (m *homeModel) setExclusion(transaction *tablet.Transaction, keys KeyRange,
 	return err
 }
 
-// transferKey takes the steps of one batch.
-func (m *homeModel) transferKey(pause pauseFunc) {
-	key := selectElement(m, modelKeys)
-	source, destination := m.bucket.SelectTablet(key), selectElement(m, modelTablets)
-	if m.isTransferring || m.isBackingUp || source == destination {
+func (m *homeModel) transferRandomKey(pause pauseFunc) {
+	key, destination := selectElement(m, modelKeys), selectElement(m, modelTablets)
+	if m.isTransferring || m.isBackingUp || m.bucket.SelectTablet(key) == destination {
 		return
 	}
+	m.transferKey(pause, key, destination)
+	if m.random.IntN(4) == 0 {
+		m.backUpTablets(pause)
+	}
+}
+
+// transferKey takes the steps of one batch.
+func (m *homeModel) transferKey(pause pauseFunc, key string, destination tablet.ID) {
+	source := m.bucket.SelectTablet(key)
 	m.isTransferring = true
 	keys := newPrefixRange(key)
 	start, end := keys.encodeBounds(m.bucket.ID)
@@ -501,9 +508,6 @@ func (m *homeModel) transferKey(pause pauseFunc) {
 		return nil
 	})
 	m.isTransferring = false
-	if m.random.IntN(4) == 0 {
-		m.backUpTablets(pause)
-	}
 }
 
 func (m *homeModel) deliverMessages(pause pauseFunc) {
@@ -568,24 +572,15 @@ func (m *homeModel) backUpTablets(pause pauseFunc) {
 	for m.isTransferring {
 		pause()
 	}
-	m.updateSuspensions(func() {}, BeginSuspension)
-	snapshots, buckets := map[tablet.ID]snapshot{}, map[BucketID]*Bucket{m.bucket.ID: &m.bucket}
+	m.updateSuspensions(skipPause, BeginSuspension)
+	snapshots := map[tablet.ID]snapshot{}
 	audit := SnapshotAudit{StaleHomes: modelTablets}
 	for len(audit.StaleHomes) > 0 {
 		for _, index := range m.random.Perm(len(audit.StaleHomes)) {
 			snapshots[audit.StaleHomes[index]] = m.tablets[audit.StaleHomes[index]].takeSnapshot()
 			m.pauseRandomly(pause, 12)
 		}
-		audits := map[tablet.ID]*TabletAudit{}
-		for id, records := range snapshots {
-			audits[id] = NewTabletAudit(id, buckets)
-			for _, record := range records {
-				require.NoError(m.t, audits[id].AddRecord(record))
-			}
-		}
-		var err error
-		audit, err = CompareSnapshots(buckets, audits)
-		require.NoError(m.t, err)
+		audit = m.auditSnapshots(snapshots)
 		m.eventCounts["stale home"] += len(audit.StaleHomes)
 	}
 	m.eventCounts["orphan"] += len(audit.orphans)
@@ -602,6 +597,19 @@ func (m *homeModel) backUpTablets(pause pauseFunc) {
 	m.requireConsistent(snapshots)
 	m.updateSuspensions(pause, EndSuspension)
 	m.isBackingUp = false
+}
+
+func (m *homeModel) auditSnapshots(snapshots map[tablet.ID]snapshot) SnapshotAudit {
+	audits, buckets := map[tablet.ID]*TabletAudit{}, map[BucketID]*Bucket{m.bucket.ID: &m.bucket}
+	for id, records := range snapshots {
+		audits[id] = NewTabletAudit(id, buckets)
+		for _, record := range records {
+			require.NoError(m.t, audits[id].AddRecord(record))
+		}
+	}
+	audit, err := CompareSnapshots(buckets, audits)
+	require.NoError(m.t, err)
+	return audit
 }
 
 // snapshot holds the records of a tablet in key order, and reads them as a tablet.Reader.
@@ -747,7 +755,7 @@ func (m *homeModel) requireNoLeak() {
 	for sender, f := range m.tablets {
 		f.expireUploads(Cutoffs{Lease: getFutureTime(), Upload: getFutureTime()})
 		for home := range m.tablets {
-			m.deliverToHome(func() {}, sender, home)
+			m.deliverToHome(skipPause, sender, home)
 		}
 	}
 	for _, f := range m.tablets {

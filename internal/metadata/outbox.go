@@ -5,17 +5,23 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
+	"maps"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"restripe/internal/base/budget"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
 
-// deliveryConcurrency is the number of homes to which one tablet delivers at once.
-const deliveryConcurrency = 16
+const (
+	// outboxPageSize is the number of messages that share a confirmation of the lineage, and their deletion.
+	outboxPageSize = 1024
+	// deliveryConcurrency is the number of homes to which one tablet delivers at once.
+	deliveryConcurrency = 16
+)
 
 // deliverMessages is a method of a home. It returns the number of leading messages that it has applied.
 const deliverMessages tablet.Method[messageBatch, int] = "metadata.DeliverMessages"
@@ -80,23 +86,28 @@ type Outbox struct {
 // DeliverMessages delivers at least the messages that were committed before the call. A home that fails, if only with
 // ErrSuspended, keeps no other from getting its messages.
 func (outbox Outbox) DeliverMessages(ctx context.Context) error {
-	homes, err := tablet.View(ctx, outbox.Leader, listOutboxHomes)
-	if err != nil {
-		return err
-	}
-	failures := make([]error, len(homes))
-	var deliveries errgroup.Group
-	deliveries.SetLimit(deliveryConcurrency)
-	for index, home := range homes {
-		deliveries.Go(func() error {
-			if err := outbox.deliverToHome(ctx, home); err != nil {
-				failures[index] = fmt.Errorf("deliver to tablet %d: %w", home, err)
-			}
-			return nil
+	var failures []error
+	for span := (table.Span{}); ; {
+		rows, err := tablet.View(ctx, outbox.Leader, func(reader tablet.Reader) ([]table.Row[message], error) {
+			return outboxTable.List(reader, span, outboxPageSize)
 		})
+		if err != nil || len(rows) == 0 {
+			return errors.Join(append(failures, err)...)
+		}
+		failuresByHome, err := outbox.deliverPage(ctx, rows)
+		failures = slices.AppendSeq(failures, maps.Values(failuresByHome))
+		if err != nil || len(rows) < outboxPageSize {
+			return errors.Join(append(failures, err)...)
+		}
+		lastKey := rows[len(rows)-1].Key
+		span.Start = slices.Concat(lastKey, []byte{0})
+		if home := parseOutboxKey(lastKey); failuresByHome[home] != nil {
+			span.Start = newOutboxPrefix(home + 1)
+		}
+		if err := budget.WaitForScanTurn(ctx); err != nil {
+			return err
+		}
 	}
-	_ = deliveries.Wait()
-	return errors.Join(failures...)
 }
 
 // HasMessages sends nothing, so it suits polling, and may miss the messages of a later leader.
@@ -107,46 +118,52 @@ func (outbox Outbox) HasMessages() (bool, error) {
 	})
 }
 
-func listOutboxHomes(reader tablet.Reader) (homes []tablet.ID, err error) {
-	for span := (table.Span{}); ; {
-		rows, err := outboxTable.List(reader, span, 1)
-		if err != nil || len(rows) == 0 {
-			return homes, err
-		}
-		home := parseOutboxKey(rows[0].Key)
-		homes = append(homes, home)
-		if home == math.MaxUint32 {
-			return homes, nil
-		}
-		span.Start = newOutboxPrefix(home + 1)
+// deliverPage deletes the rows of the homes that have not failed. The confirmation follows the read of rows, and so
+// covers them.
+func (outbox Outbox) deliverPage(ctx context.Context, rows []table.Row[message]) (map[tablet.ID]error, error) {
+	if err := outbox.ConfirmLineage(ctx); err != nil {
+		return nil, err
 	}
-}
-
-// deliverToHome reads each page before it confirms the lineage, which then covers that page.
-func (outbox Outbox) deliverToHome(ctx context.Context, home tablet.ID) error {
-	span := table.Span{Prefix: newOutboxPrefix(home)}
-	return scanSpanPages(ctx, outbox.Leader, outboxTable, span, func(rows []table.Row[message]) (bool, error) {
-		if err := outbox.ConfirmLineage(ctx); err != nil {
-			return false, err
-		}
-		batch := messageBatch{RestoreEpoch: outbox.Leader.GetRestoreEpoch()}
-		for _, row := range rows {
-			batch.Messages = append(batch.Messages, row.Record)
-		}
-		for len(batch.Messages) > 0 {
-			appliedCount, err := deliverMessages.Call(ctx, outbox.Router, home, batch)
-			if err != nil {
-				return false, err
-			}
-			batch.Messages = batch.Messages[appliedCount:]
-		}
-		return true, UpdateLocally(ctx, outbox.Leader, "", func(transaction *tablet.Transaction) error {
-			for _, row := range rows {
-				outboxTable.Delete(transaction, row.Key)
+	messagesByHome := map[tablet.ID][]message{}
+	for _, row := range rows {
+		home := parseOutboxKey(row.Key)
+		messagesByHome[home] = append(messagesByHome[home], row.Record)
+	}
+	failures := map[tablet.ID]error{}
+	var mutex sync.Mutex
+	var deliveries errgroup.Group
+	deliveries.SetLimit(deliveryConcurrency)
+	for home, messages := range messagesByHome {
+		deliveries.Go(func() error {
+			if err := outbox.deliverToHome(ctx, home, messages); err != nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				failures[home] = fmt.Errorf("deliver to tablet %d: %w", home, err)
 			}
 			return nil
 		})
+	}
+	_ = deliveries.Wait()
+	return failures, UpdateLocally(ctx, outbox.Leader, "", func(transaction *tablet.Transaction) error {
+		for _, row := range rows {
+			if failures[parseOutboxKey(row.Key)] == nil {
+				outboxTable.Delete(transaction, row.Key)
+			}
+		}
+		return nil
 	})
+}
+
+func (outbox Outbox) deliverToHome(ctx context.Context, home tablet.ID, messages []message) error {
+	for len(messages) > 0 {
+		batch := messageBatch{RestoreEpoch: outbox.Leader.GetRestoreEpoch(), Messages: messages}
+		appliedCount, err := deliverMessages.Call(ctx, outbox.Router, home, batch)
+		if err != nil {
+			return err
+		}
+		messages = messages[appliedCount:]
+	}
+	return nil
 }
 
 // serveMessages stores no outcome, because messages are idempotent, and a refusal must not write to the log.

@@ -116,15 +116,12 @@ func restoreBatch(transaction *tablet.Transaction, id tablet.ID, batch RestoreBa
 			indexBucket(transaction, bucket)
 			continue
 		}
-		stored, exists, err := markerTable.Get(transaction, bucket.ID[:])
+		// Only a bucket that was created during the backup lacks a marker, and none of its keys has moved.
+		stored, _, err := markerTable.Get(transaction, bucket.ID[:])
 		if err != nil {
 			return err
 		}
 		restored := marker{DeletionEpoch: bucket.DeletionEpoch, Excluded: stored.Excluded}
-		if !exists && !bucket.ownsKeys(id) {
-			// The tablet has become the destination of a transfer since its snapshot.
-			restored.Excluded = restored.Excluded.setMembership(KeyRange{}, true)
-		}
 		restored.installConfiguration(transaction, MarkerRequest{Bucket: bucket.ID, Configuration: bucket.Configuration, ConfigurationEpoch: bucket.ConfigurationEpoch})
 		markerTable.Put(transaction, bucket.ID[:], restored)
 	}

@@ -19,8 +19,8 @@ type TabletAudit struct {
 	buckets map[BucketID]*Bucket
 	// hasMarker holds those of buckets that have had a transfer.
 	hasMarker map[BucketID]bool
-	// uncommittable holds the contents that no commit without a fence may have used, and preparedFences the only fence
-	// with which an upload can have been committed.
+	// uncommittable holds the bodies that have not been handed over, and the foreign uploads without an assembly.
+	// preparedFences holds the only fence with which each other foreign upload can have been committed.
 	uncommittable  map[ContentID]bool
 	preparedFences map[ContentID]int64
 	handedOver     []ContentID
@@ -43,7 +43,9 @@ func (audit *TabletAudit) AddRecord(record tablet.Record) error {
 	case markerTable.HasKey(record.Key):
 		return audit.addMarker(record)
 	case bodyLeaseTable.HasKey(record.Key):
-		audit.uncommittable[ContentID(key)] = audit.uncommittable[ContentID(key)] || BodyID(key[len(ContentID{}):]) == BodyID{}
+		if BodyID(key[len(ContentID{}):]) == (BodyID{}) {
+			audit.uncommittable[ContentID(key)] = true
+		}
 	case ticketTable.HasKey(record.Key):
 		audit.referenced[parseFinalContent(key)] = true
 	case pendingTable.HasKey(record.Key):
@@ -101,19 +103,6 @@ func (audit *TabletAudit) addMarker(record tablet.Record) error {
 	}
 }
 
-// ownsKeys reports whether the directory assigns any keys to tablet id.
-func (bucket Bucket) ownsKeys(id tablet.ID) bool {
-	for start := ""; ; {
-		keys, owners := bucket.LocateKeys(start)
-		if slices.Contains(owners, id) {
-			return true
-		}
-		if start = keys.End; start == "" {
-			return false
-		}
-	}
-}
-
 // SnapshotAudit is the result of comparing all snapshots of a backup.
 type SnapshotAudit struct {
 	// StaleHomes lack a content that a later snapshot references, so they must be exported again.
@@ -127,7 +116,7 @@ func CompareSnapshots(buckets map[BucketID]*Bucket, audits map[tablet.ID]*Tablet
 	for _, bucket := range buckets {
 		// A bucket that was created during the backup can lack its markers, and has had no transfer.
 		for _, id := range bucket.Tablets {
-			if bucket.Directory.Version > 0 && (audits[id] == nil || !audits[id].hasMarker[bucket.ID]) && bucket.ownsKeys(id) {
+			if bucket.Directory.Version > 0 && (audits[id] == nil || !audits[id].hasMarker[bucket.ID]) {
 				return SnapshotAudit{}, errkind.Corrupt.Errorf("tablet %d lacks its keys of bucket %q", id, bucket.Name)
 			}
 		}

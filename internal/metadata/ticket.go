@@ -47,6 +47,8 @@ func createTicket(transaction *tablet.Transaction, request TicketRequest) (Empty
 func handOverBody(transaction *tablet.Transaction, request BodyRequest) (Empty, error) {
 	bodyLeaseTable.Delete(transaction, request.getBodyKey())
 	pendingTable.Put(transaction, request.Content[:], pendingContent{Address: request.ObjectAddress})
+	// The destination of a conversion can refuse its own keys for a moment, and may never have exported one.
+	exportTable.Put(transaction, nil, Empty{})
 	return Empty{}, requireLease(transaction, request)
 }
 

@@ -21,6 +21,16 @@ func readManifest(t *testing.T, directory string) (manifest backup.Manifest) {
 	return manifest
 }
 
+// replaceRootFile gives the backup in directory the root of a later one.
+func replaceRootFile(t *testing.T, directory, laterDirectory string) {
+	manifest := readManifest(t, directory)
+	manifest.Files[metadata.RootTablet] = readManifest(t, laterDirectory).Files[metadata.RootTablet]
+	encoded, err := json.Marshal(manifest)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "manifest.json"), encoded, 0o600))
+	require.NoError(t, os.Rename(filepath.Join(laterDirectory, "tablet-0.v1"), filepath.Join(directory, "tablet-0.v1")))
+}
+
 func TestRestoreFreesBucketThatWasDeletedDuringTheBackup(t *testing.T) {
 	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
 	client, bucket := c.newS3Client().Client, c.getTarget().Bucket
@@ -35,12 +45,7 @@ func TestRestoreFreesBucketThatWasDeletedDuringTheBackup(t *testing.T) {
 	require.NoError(t, client.RemoveBucket(c.ctx, bucket))
 
 	// A backup exports the root last.
-	laterDirectory, manifest := c.backUpMetadata(), readManifest(t, directory)
-	manifest.Files[metadata.RootTablet] = readManifest(t, laterDirectory).Files[metadata.RootTablet]
-	encoded, err := json.Marshal(manifest)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "manifest.json"), encoded, 0o600))
-	require.NoError(t, os.Rename(filepath.Join(laterDirectory, "tablet-0.v1"), filepath.Join(directory, "tablet-0.v1")))
+	replaceRootFile(t, directory, c.backUpMetadata())
 
 	c.wipeMetadata()
 	c.restoreMetadata(directory)
