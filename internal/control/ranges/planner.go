@@ -88,7 +88,12 @@ func (planner *planner) runPasses(ctx context.Context) {
 		if splitCount == 0 || clusterMap.Restore.HasQuarantine {
 			return nil
 		}
-		loadErr := planner.loadBackoff.runIfDue(func() error { return planner.planLoadSplit(ctx) })
+		var loadErr error
+		if planner.writes.getBusyDuration() > 0 {
+			loadErr = planner.loadBackoff.runIfDue(func() error { return planner.planLoadSplit(ctx) })
+		} else {
+			planner.loadBackoff = backoff{}
+		}
 		// The other plans must not act twice on the same counts.
 		if time.Now().Before(planner.nextScanAt) {
 			return loadErr
@@ -259,7 +264,7 @@ func (planner *planner) planLoadSplit(ctx context.Context) error {
 	getWeight := func(id metadata.BucketID) float64 { return recent[id].rate }
 	return planner.planForBuckets(ctx, slices.Collect(maps.Keys(recent)), getWeight, func(bucket metadata.Bucket) error {
 		keys, isFound := selectWrittenKeys(bucket.Directory.ListKeys(planner.leader.GetID()), recent[bucket.ID], excess)
-		if !isFound {
+		if !isFound || !isLoadSplitDue(planner.versionCounts[bucket.ID], planner.writes.getBusyDuration()) {
 			return errNoTransfer
 		}
 		return planner.beginTransfer(ctx, bucket, keys, destination, metadata.LoadSplit)

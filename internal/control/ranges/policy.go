@@ -2,6 +2,7 @@ package ranges
 
 import (
 	"slices"
+	"time"
 
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
@@ -11,6 +12,8 @@ const (
 	// splitWriteRate is the number of write transactions per second from which a tablet gives away written keys.
 	// It is far below what a tablet can commit, because a saturated one must exceed it on any hardware.
 	splitWriteRate = 250
+	// transferRate is a low estimate of the versions that a transfer moves per second.
+	transferRate = 5000
 	// A tablet gives keys only to one that has less by imbalanceFactor, and evens out the difference. Each such transfer
 	// lowers the sum of the squared sizes, so they come to an end.
 	imbalanceFactor = 1.5
@@ -48,6 +51,12 @@ func getExcessRate(source, destination tabletLoad) float64 {
 		return 0
 	}
 	return (source.WriteRate - destination.WriteRate) / 2
+}
+
+// isLoadSplitDue reports whether a load has lasted as long as the transfer of half of versionCount would. A burst of
+// writes must not move millions of versions.
+func isLoadSplitDue(versionCount int64, busyDuration time.Duration) bool {
+	return float64(versionCount)/2 <= transferRate*busyDuration.Seconds()
 }
 
 // canMerge reports whether destination can take versionCount versions from source without a reason to split again.

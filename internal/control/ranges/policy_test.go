@@ -79,3 +79,22 @@ func TestLoadSplitDividesTheWrites(t *testing.T) {
 		require.Greater(t, matchCount, trialCount*3/4, name)
 	}
 }
+
+func TestBurstSplitsOnlySmallBucket(t *testing.T) {
+	var meter writeMeter
+	runWindows := func(windowCount, writeCount int) time.Duration {
+		for range windowCount {
+			for range writeCount {
+				meter.recordWrite(metadata.ObjectAddress{})
+			}
+			meter.endWindow(time.Second)
+		}
+		return meter.getBusyDuration()
+	}
+	require.Zero(t, runWindows(5, splitWriteRate))
+	busyDuration := runWindows(5, 2*splitWriteRate)
+	require.True(t, isLoadSplitDue(10_000, busyDuration))
+	require.False(t, isLoadSplitDue(1_000_000, busyDuration))
+	require.True(t, isLoadSplitDue(1_000_000, runWindows(100, 2*splitWriteRate)))
+	require.Zero(t, runWindows(200, 0))
+}

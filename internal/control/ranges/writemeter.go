@@ -49,6 +49,8 @@ type writeMeter struct {
 	samples map[metadata.BucketID]*keySample
 	// recent is replaced by each endWindow, and never modified.
 	recent map[metadata.BucketID]bucketWrites
+	// busyDuration grows while the sum of the rates exceeds splitWriteRate, and otherwise shrinks as fast.
+	busyDuration time.Duration
 }
 
 func (meter *writeMeter) recordWrite(address metadata.ObjectAddress) {
@@ -80,16 +82,29 @@ func (meter *writeMeter) endWindow(duration time.Duration) {
 			next[id] = bucketWrites{peakRate: peakRate}
 		}
 	}
+	totalRate := 0.0
 	for id, sample := range meter.samples {
 		previous, latestRate := meter.recent[id], float64(sample.writeCount)/duration.Seconds()
 		slices.Sort(sample.keys)
 		rate := min(latestRate, previous.latestRate)
+		totalRate += rate
 		next[id] = bucketWrites{
 			rate: rate, latestRate: latestRate, peakRate: max(rate, next[id].peakRate),
 			keys: sample.keys, previousKeys: previous.keys,
 		}
 	}
 	meter.samples, meter.recent = nil, next
+	if totalRate > splitWriteRate {
+		meter.busyDuration += duration
+	} else {
+		meter.busyDuration = max(0, meter.busyDuration-duration)
+	}
+}
+
+func (meter *writeMeter) getBusyDuration() time.Duration {
+	meter.mutex.Lock()
+	defer meter.mutex.Unlock()
+	return meter.busyDuration
 }
 
 func (meter *writeMeter) getRecentWrites() map[metadata.BucketID]bucketWrites {
