@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster/usage"
 	"restripe/internal/metadata"
@@ -61,25 +63,34 @@ type CustomerUsage struct {
 
 // GetUsage waits until every tablet has answered, unless query.AcceptsGap.
 func (client *Client) GetUsage(ctx context.Context, query UsageQuery) (*UsageReport, error) {
-	var storage usage.Storage
-	err := client.waitUntil(ctx, func() (pending string, err error) {
-		request := usage.StorageRequest{Customer: query.Customer, AcceptsCached: query.AcceptsCached}
-		storage, err = callRoot(ctx, client, usage.GetStorage, request)
-		if query.AcceptsGap {
-			return "", err
-		}
-		return storage.Gap, err
-	})
+	now, err := client.GetTime(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := query.resolvePeriod(usage.GetDay(storage.MeasuredAt)); err != nil {
+	if err := query.resolvePeriod(usage.GetDay(now)); err != nil {
 		return nil, err
 	}
-	builder := newUsageBuilder(storage, query)
-	for day := query.FirstDay; day <= query.LastDay; day++ {
-		records, err := callRoot(ctx, client, usage.GetActivity, usage.ActivityRequest{Day: day, Customer: query.Customer})
-		if err != nil {
+	fetchDay := func(ctx context.Context, day usage.Day) ([]usage.DailyRecord, error) {
+		return callRoot(ctx, client, usage.GetActivity, usage.ActivityRequest{Day: day, Customer: query.Customer})
+	}
+	var builder *usageBuilder
+	var records []usage.DailyRecord
+	calls, callCtx := errgroup.WithContext(ctx)
+	calls.Go(func() error {
+		storage, err := client.fetchStorage(callCtx, query)
+		builder = newUsageBuilder(storage, query)
+		return err
+	})
+	calls.Go(func() (err error) {
+		records, err = fetchDay(callCtx, query.FirstDay)
+		return err
+	})
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	builder.addDay(query.FirstDay, records)
+	for day := query.FirstDay + 1; day <= query.LastDay; day++ {
+		if records, err = fetchDay(ctx, day); err != nil {
 			return nil, err
 		}
 		builder.addDay(day, records)
@@ -88,6 +99,18 @@ func (client *Client) GetUsage(ctx context.Context, query UsageQuery) (*UsageRep
 		return nil, errkind.NotFound.Errorf("customer %q has no key, limit, bucket or activity", query.Customer)
 	}
 	return builder.finishReport(), nil
+}
+
+func (client *Client) fetchStorage(ctx context.Context, query UsageQuery) (storage usage.Storage, err error) {
+	request := usage.StorageRequest{Customer: query.Customer, AcceptsCached: query.AcceptsCached}
+	err = client.waitUntil(ctx, func() (pending string, err error) {
+		storage, err = callRoot(ctx, client, usage.GetStorage, request)
+		if query.AcceptsGap {
+			return "", err
+		}
+		return storage.Gap, err
+	})
+	return storage, err
 }
 
 func (query *UsageQuery) resolvePeriod(today usage.Day) error {

@@ -184,6 +184,19 @@ func TestRecountSkipsAnUploadThatHasEnded(t *testing.T) {
 	require.Empty(t, f.readBucketUsage())
 }
 
+func TestRecountIncludesAnUploadWhoseKeyHasMoved(t *testing.T) {
+	f := newFixture(t)
+	upload := f.createUpload("key")
+	f.uploadPart(upload, 1, 100)
+	f.requireUpdate(func(transaction *tablet.Transaction) error {
+		deletePartUsage(transaction, f.bucket, upload.Content)
+		defer uploadTable.Delete(transaction, upload.getUploadKey())
+		return prepareExport(transaction, f.bucket[:], table.GetPrefixEnd(f.bucket[:]))
+	})
+	require.NoError(t, RecountUsage(t.Context(), f.leader, func() error { return nil }))
+	require.Equal(t, map[BucketID]BucketUsage{f.bucket: {PartBytes: 100, PartCount: 1}}, f.readBucketUsage())
+}
+
 func TestRestoreVoidsARunningRecount(t *testing.T) {
 	f := newFixture(t)
 	step := &recountStep{next: recountCursor{Phase: recountFinished}}

@@ -22,10 +22,12 @@ type recountPhase uint8
 const (
 	recountingVersions recountPhase = iota
 	recountingUploads
+	// recountingForeignUploads follows recountingUploads, because a transfer turns the one kind into the other.
+	recountingForeignUploads
 	recountFinished
 )
 
-// recountCursor is the progress of RecountUsage. Start is a bucket ID or a key of uploadTable.
+// recountCursor is the progress of RecountUsage. Start is a bucket ID, or a key of uploadTable or pendingTable.
 type recountCursor struct {
 	Phase recountPhase `cbor:"1,keyasint,omitempty"`
 	Start []byte       `cbor:"2,keyasint,omitempty"`
@@ -76,16 +78,31 @@ func (step *recountStep) addDifferences(transaction *tablet.Transaction) error {
 	}
 	for address, difference := range step.uploads {
 		// The counters of an upload that has ended since the snapshot have been deleted.
-		version, err := uploadTable.GetVersion(transaction, address.getUploadKey())
+		isCounted, err := hasPartCounters(transaction, address)
 		if err != nil {
 			return err
 		}
-		if version != 0 {
+		if isCounted {
 			addPartUsage(transaction, address.Bucket, address.Content, difference)
 		}
 	}
 	recountTable.Put(transaction, nil, step.next)
 	return nil
+}
+
+// hasPartCounters reports whether this tablet is the home of an upload that has not ended.
+func hasPartCounters(reader tablet.Reader, address ContentAddress) (bool, error) {
+	pending, _, err := pendingTable.Get(reader, address.Content[:])
+	if err != nil || pending.IsUpload {
+		return pending.IsUpload, err
+	}
+	upload, exists, err := uploadTable.Get(reader, address.getUploadKey())
+	if err != nil || !exists || upload.Home != 0 {
+		return false, err
+	}
+	// The source of a transfer may still have its copy of an upload that has ended.
+	bucket, _, err := markerTable.Get(reader, address.Bucket[:])
+	return bucket.ownsKey(address.Key), err
 }
 
 // recounter reads one snapshot.
@@ -113,8 +130,15 @@ func (counter *recounter) planStep() (*recountStep, error) {
 	if step.cursorVersion, err = recountTable.GetVersion(counter.reader, nil); err != nil {
 		return nil, err
 	}
-	if cursor.Phase == recountingUploads {
-		return step, counter.compareUploads(step, cursor.Start)
+	switch cursor.Phase {
+	case recountingUploads:
+		return step, compareUploads(counter, step, cursor, uploadTable, func(row table.Row[Upload]) ContentAddress {
+			return ContentAddress{ObjectAddress{BucketID(row.Key), row.Record.Key}, row.Record.ID}
+		})
+	case recountingForeignUploads:
+		return step, compareUploads(counter, step, cursor, pendingTable, func(row table.Row[pendingContent]) ContentAddress {
+			return ContentAddress{row.Record.Address, ContentID(row.Key)}
+		})
 	}
 	return step, counter.compareBuckets(step, cursor.Start)
 }
@@ -180,14 +204,17 @@ func (counter *recounter) compareVersions(bucket BucketID) (difference BucketUsa
 	return difference, err
 }
 
-func (counter *recounter) compareUploads(step *recountStep, start []byte) error {
+func compareUploads[Record any](
+	counter *recounter, step *recountStep, cursor recountCursor, records table.Table[Record],
+	getAddress func(table.Row[Record]) ContentAddress,
+) error {
 	step.uploads = map[ContentAddress]BucketUsage{}
-	return uploadTable.Scan(counter.reader, table.Span{Start: start}, func(row table.Row[Upload]) (bool, error) {
+	return records.Scan(counter.reader, table.Span{Start: cursor.Start}, func(row table.Row[Record]) (bool, error) {
 		if counter.recordCount >= recountPageSize {
-			step.next = recountCursor{Phase: recountingUploads, Start: bytes.Clone(row.Key)}
+			step.next = recountCursor{Phase: cursor.Phase, Start: bytes.Clone(row.Key)}
 			return false, nil
 		}
-		address := ContentAddress{ObjectAddress{BucketID(row.Key), row.Record.Key}, row.Record.ID}
+		address := getAddress(row)
 		difference, err := counter.compareParts(address)
 		if err != nil {
 			return false, err

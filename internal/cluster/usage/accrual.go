@@ -2,8 +2,6 @@ package usage
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -149,19 +147,18 @@ func (accrual *accrual) readDay(ctx context.Context, request ActivityRequest) ([
 	if err != nil {
 		return nil, err
 	}
-	pending := map[DailyKey]float64{}
+	indexByKey := make(map[DailyKey]int, len(records))
+	for index, record := range records {
+		indexByKey[record.Key] = index
+	}
 	for _, shard := range accrual.pending {
-		maps.Copy(pending, shard)
-	}
-	for index := range records {
-		records[index].Activity.ByteHours += pending[records[index].Key]
-		delete(pending, records[index].Key)
-	}
-	for key, byteHours := range pending {
-		if key.Day == request.Day && (request.Customer == "" || key.Customer == request.Customer) {
-			records = append(records, DailyRecord{Key: key, Activity: Activity{ByteHours: byteHours}})
+		for key, byteHours := range shard {
+			if index, isStored := indexByKey[key]; isStored {
+				records[index].Activity.ByteHours += byteHours
+			} else if key.Day == request.Day && (request.Customer == "" || key.Customer == request.Customer) {
+				records = append(records, DailyRecord{Key: key, Activity: Activity{ByteHours: byteHours}})
+			}
 		}
 	}
-	slices.SortFunc(records, compareRecords)
 	return records, nil
 }

@@ -1,7 +1,6 @@
 package usage
 
 import (
-	"cmp"
 	"strings"
 	"time"
 
@@ -71,10 +70,6 @@ func newDayPrefix(day Day) []byte { return table.AppendInteger(nil, day) }
 
 func (key DailyKey) encodeKey() []byte {
 	return append(newDayPrefix(key.Day), key.Customer+"\x00"+key.Bucket...)
-}
-
-func compareRecords(left, right DailyRecord) int {
-	return cmp.Or(cmp.Compare(left.Key.Customer, right.Key.Customer), cmp.Compare(left.Key.Bucket, right.Key.Bucket))
 }
 
 // addRecords requires records with distinct keys.

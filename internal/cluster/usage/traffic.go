@@ -21,7 +21,7 @@ const (
 
 	// reportInterval and maxReportRecords bound the root's writes for one gateway.
 	reportInterval   = 5 * time.Second
-	maxReportRecords = 500
+	maxReportRecords = 1000
 	// maxPendingRecords bounds a gateway's memory. Beyond it, requests count only for their customer.
 	maxPendingRecords = 200_000
 )

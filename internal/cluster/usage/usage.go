@@ -26,7 +26,7 @@ const measurementInterval = 5 * time.Second
 const (
 	// GetStorage returns what the buckets hold now.
 	GetStorage tablet.Method[StorageRequest, Storage] = "usage.GetStorage"
-	// GetActivity returns the records of one day, ordered by customer and bucket.
+	// GetActivity returns the records of one day, in no order.
 	GetActivity tablet.Method[ActivityRequest, []DailyRecord] = "usage.GetActivity"
 )
 
