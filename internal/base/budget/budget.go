@@ -10,10 +10,12 @@ import (
 	"restripe/internal/base/timing"
 )
 
-// Pool grants bytes in the order of the requests. A request above its capacity takes the whole pool.
+// Pool grants bytes to tenants in rotation, and in the order of the requests of each. A request above its capacity
+// takes the whole pool.
 type Pool struct {
 	capacityBytes int64
 	available     *semaphore.Weighted
+	turns         turnLocks
 	waiterCount   atomic.Int64
 	grantedBytes  atomic.Int64
 }
@@ -38,7 +40,7 @@ func (grant Grant) ReleaseBytes() {
 // TryAcquireBytes grants byteCount bytes only if that needs no wait.
 func (pool *Pool) TryAcquireBytes(byteCount int64) (grant Grant, isGranted bool) {
 	grant = Grant{pool, min(byteCount, pool.capacityBytes)}
-	if isGranted = pool.available.TryAcquire(grant.ByteCount); isGranted {
+	if isGranted = !pool.HasWaiters() && pool.available.TryAcquire(grant.ByteCount); isGranted {
 		pool.grantedBytes.Add(grant.ByteCount)
 	}
 	return grant, isGranted
@@ -53,7 +55,7 @@ func (pool *Pool) AcquireBytes(ctx context.Context, byteCount int64) (Grant, err
 	defer timing.GetTrace(ctx).StartWait(timing.QueuePhase).Finish()
 	pool.waiterCount.Add(1)
 	defer pool.waiterCount.Add(-1)
-	if pool.available.Acquire(ctx, grant.ByteCount) != nil {
+	if pool.turns.runInTurn(ctx, func() error { return pool.available.Acquire(ctx, grant.ByteCount) }) != nil {
 		return Grant{}, context.Cause(ctx)
 	}
 	pool.grantedBytes.Add(grant.ByteCount)

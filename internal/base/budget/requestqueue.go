@@ -16,6 +16,9 @@ import (
 
 const (
 	slotsPerCore = 8
+	// reservedSlotsPerCore serve the tenants that hold fewer slots than that, so that those need not wait for the end of
+	// another tenant's long request.
+	reservedSlotsPerCore = 4
 	// maxSlotDuration keeps long transfers and slow clients from holding the fixed slots. Starvation extends it, because
 	// every request is slow then.
 	maxSlotDuration = 2 * time.Second
@@ -28,22 +31,25 @@ const (
 	MaxWaitingRequests = 4096
 )
 
-// ErrQueueFull refuses a request that finds MaxWaitingRequests others waiting.
+// ErrQueueFull refuses a request of the tenant with the most waiters, once there are MaxWaitingRequests.
 const ErrQueueFull errkind.Kind = "queue full"
 
-// RequestQueue delays the start of requests, in order, while the CPU or the backend is saturated. A wait at a later
+var errQueueFull = ErrQueueFull.Errorf("%d requests are waiting for this gateway: reduce the request rate", MaxWaitingRequests)
+
+// RequestQueue delays the start of requests while the CPU or the backend is saturated. A wait at a later
 // stage would look like slow nodes, and the resulting hedges, checks and retries would sustain the overload.
-// Each request takes a fixed slot, or an extra one, which exists only while nothing is saturated.
-// See journal/gateway-overload.md.
+// The requests of a tenant start in order, and a fairQueue selects the tenant.
+// See journal/gateway-overload.md and journal/isolation.md.
 type RequestQueue struct {
 	newExtraSlots *rate.Limiter
 	isSaturated   func() bool
+	// maxReservedSlots is the number of reserved slots, and the number of slots from which a tenant gets none of them.
+	maxReservedSlots int
 
-	mutex sync.Mutex
-	// waiters holds a requestWaiter in each element, the oldest first. Slots go only to its front.
-	waiters list.List
+	mutex   sync.Mutex
+	waiters fairQueue
 	// freeFixedSlots is 0 while there are waiters, because a fixed slot is passed on when it is freed.
-	freeFixedSlots int
+	freeFixedSlots, freeReservedSlots int
 	// isPolling is true while a timer is set to look for extra slots, which is always so while there are waiters.
 	isPolling bool
 	// starvedUntil follows a late poll. While other processes hold the core, the goroutines of this one are often not
@@ -51,105 +57,153 @@ type RequestQueue struct {
 	starvedUntil time.Time
 }
 
-// requestWaiter receives the function that frees its slot. It has room for that one value.
-type requestWaiter chan func()
+type slotKind uint8
+
+const (
+	fixedSlot slotKind = iota
+	reservedSlot
+	// extraSlot exists only while nothing is saturated.
+	extraSlot
+)
+
+type requestWaiter struct {
+	owner *tenant
+	// element is nil once the waiter has left the queue.
+	element *list.Element
+	// release receives the function that frees the waiter's slot, or nil for an overflow. It has capacity 1.
+	release chan func()
+}
 
 // NewRequestQueue returns a queue for the cores of this process. isBackendSaturated may be nil.
 func NewRequestQueue(isBackendSaturated func() bool) *RequestQueue {
 	coreCount := runtime.GOMAXPROCS(0)
 	return newRequestQueue(coreCount, func() bool {
-		samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-		metrics.Read(samples)
-		return samples[0].Value.Uint64() >= uint64(maxRunnablePerCore*coreCount) || isBackendSaturated != nil && isBackendSaturated()
+		return isCPUSaturated(coreCount) || isBackendSaturated != nil && isBackendSaturated()
 	})
 }
 
+func isCPUSaturated(coreCount int) bool {
+	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64() >= uint64(maxRunnablePerCore*coreCount)
+}
+
 func newRequestQueue(coreCount int, isSaturated func() bool) *RequestQueue {
-	slotCount := slotsPerCore * coreCount
-	return &RequestQueue{freeFixedSlots: slotCount, newExtraSlots: rate.NewLimiter(rate.Limit(extraSlotsPerSecond*coreCount), slotCount), isSaturated: isSaturated}
+	slotCount, reservedCount := slotsPerCore*coreCount, reservedSlotsPerCore*coreCount
+	return &RequestQueue{
+		newExtraSlots: rate.NewLimiter(rate.Limit(extraSlotsPerSecond*coreCount), slotCount), isSaturated: isSaturated,
+		maxReservedSlots: reservedCount, freeFixedSlots: slotCount, freeReservedSlots: reservedCount,
+		waiters: fairQueue{tenants: map[string]*tenant{}},
+	}
 }
 
 // TryAdmitRequest is AdmitRequest without waiting. It returns nil if the request may not start yet.
-func (queue *RequestQueue) TryAdmitRequest() (release func()) {
+func (queue *RequestQueue) TryAdmitRequest(ctx context.Context) (release func()) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	if queue.waiters.Len() > 0 {
+	if queue.waiters.waiterCount > 0 {
 		return nil
 	}
-	return queue.takeSlotLocked()
+	owner := queue.waiters.getOrAddTenant(getTenant(ctx))
+	defer queue.waiters.removeIfIdle(owner)
+	return queue.takeSlotLocked(owner)
 }
 
-// AdmitRequest waits until a request may start. It fails at once with ErrQueueFull, or with the cause of ctx if that ends first.
+// AdmitRequest waits until a request may start. It fails with ErrQueueFull, or with the cause of ctx if that ends first.
 // release frees the request's slot, and may be called repeatedly.
 func (queue *RequestQueue) AdmitRequest(ctx context.Context) (release func(), err error) {
-	waiter := make(requestWaiter, 1)
-	element, err := queue.addWaiter(waiter)
-	if err != nil {
-		return nil, err
-	}
+	waiter := queue.addWaiter(getTenant(ctx))
 	select {
-	case release = <-waiter:
+	case release = <-waiter.release:
+		if release == nil {
+			return nil, errQueueFull
+		}
 		return release, nil
 	case <-ctx.Done():
 	}
-	queue.mutex.Lock()
-	queue.waiters.Remove(element)
-	queue.mutex.Unlock()
-	if len(waiter) > 0 {
-		release = <-waiter
+	if queue.cancelWaiter(waiter) {
+		return nil, context.Cause(ctx)
+	}
+	if release = <-waiter.release; release != nil {
 		release()
 	}
 	return nil, context.Cause(ctx)
 }
 
-func (queue *RequestQueue) addWaiter(waiter requestWaiter) (*list.Element, error) {
+func (queue *RequestQueue) addWaiter(tenantName string) *requestWaiter {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	if queue.waiters.Len() >= MaxWaitingRequests {
-		return nil, ErrQueueFull.Errorf("%d requests are waiting for this gateway: reduce the request rate", MaxWaitingRequests)
+	waiter := &requestWaiter{owner: queue.waiters.getOrAddTenant(tenantName), release: make(chan func(), 1)}
+	if queue.waiters.waiterCount >= MaxWaitingRequests {
+		overflow := queue.waiters.findOverflow(waiter.owner)
+		if overflow == nil {
+			queue.waiters.removeIfIdle(waiter.owner)
+			waiter.release <- nil
+			return waiter
+		}
+		queue.waiters.removeWaiter(overflow)
+		overflow.release <- nil
 	}
-	element := queue.waiters.PushBack(waiter)
+	queue.waiters.addWaiter(waiter)
 	queue.admitWaitersLocked()
-	return element, nil
+	return waiter
 }
 
-// takeSlotLocked returns the function that frees the slot, or nil if there is none.
-func (queue *RequestQueue) takeSlotLocked() (release func()) {
-	if queue.freeFixedSlots > 0 {
-		queue.freeFixedSlots--
-		releaseOnce := sync.OnceFunc(queue.releaseFixedSlot)
-		stopExpiry := clock.AfterRunningFor(maxSlotDuration, releaseOnce)
-		return func() {
-			stopExpiry()
-			releaseOnce()
-		}
+func (queue *RequestQueue) cancelWaiter(waiter *requestWaiter) (wasWaiting bool) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	wasWaiting = waiter.element != nil
+	if wasWaiting {
+		queue.waiters.removeWaiter(waiter)
 	}
-	if !queue.isSaturatedLocked() && queue.newExtraSlots.Allow() {
-		return sync.OnceFunc(queue.releaseExtraSlot)
+	return wasWaiting
+}
+
+// takeSlotLocked returns the function that frees the slot, or nil if there is none for owner.
+func (queue *RequestQueue) takeSlotLocked(owner *tenant) (release func()) {
+	switch {
+	case queue.freeFixedSlots > 0:
+		queue.freeFixedSlots--
+		return queue.assignSlotLocked(owner, fixedSlot)
+	case queue.freeReservedSlots > 0 && owner.slotCount < queue.maxReservedSlots:
+		queue.freeReservedSlots--
+		return queue.assignSlotLocked(owner, reservedSlot)
+	case !queue.isSaturatedLocked() && queue.newExtraSlots.Allow():
+		return queue.assignSlotLocked(owner, extraSlot)
 	}
 	return nil
 }
 
+func (queue *RequestQueue) assignSlotLocked(owner *tenant, kind slotKind) (release func()) {
+	owner.slotCount++
+	releaseOnce := sync.OnceFunc(func() { queue.releaseSlot(owner, kind) })
+	if kind == extraSlot {
+		return releaseOnce
+	}
+	stopExpiry := clock.AfterRunningFor(maxSlotDuration, releaseOnce)
+	return func() {
+		stopExpiry()
+		releaseOnce()
+	}
+}
+
 func (queue *RequestQueue) admitWaitersLocked() {
-	for queue.waiters.Len() > 0 {
-		release := queue.takeSlotLocked()
+	for queue.waiters.waiterCount > 0 {
+		next := queue.waiters.findNextTenant()
+		release := queue.takeSlotLocked(next)
 		if release == nil {
 			break
 		}
-		queue.admitOldestLocked(release)
+		queue.waiters.takeOldestWaiter(next).release <- release
 	}
-	if queue.waiters.Len() > 0 && !queue.isPolling {
+	if queue.waiters.waiterCount > 0 && !queue.isPolling {
 		queue.isPolling = true
 		dueAt := time.Now().Add(saturationPollInterval)
 		time.AfterFunc(saturationPollInterval, func() { queue.pollExtraSlots(time.Since(dueAt)) })
 	}
 }
 
-func (queue *RequestQueue) admitOldestLocked(release func()) {
-	queue.waiters.Remove(queue.waiters.Front()).(requestWaiter) <- release
-}
-
-// IsSaturated reports whether the CPU or the backend is saturated, so that requests start only in fixed slots.
+// IsSaturated reports whether the CPU or the backend is saturated, so that requests start only in fixed and reserved slots.
 func (queue *RequestQueue) IsSaturated() bool {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
@@ -170,18 +224,21 @@ func (queue *RequestQueue) pollExtraSlots(lateness time.Duration) {
 	queue.admitWaitersLocked()
 }
 
-func (queue *RequestQueue) releaseFixedSlot() {
+// releaseSlot passes an extra slot on to a waiter, or else removes it.
+func (queue *RequestQueue) releaseSlot(owner *tenant, kind slotKind) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	queue.freeFixedSlots++
-	queue.admitWaitersLocked()
-}
-
-// releaseExtraSlot passes the slot to the oldest waiter, or else removes it.
-func (queue *RequestQueue) releaseExtraSlot() {
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	if queue.waiters.Len() > 0 && !queue.isSaturatedLocked() {
-		queue.admitOldestLocked(sync.OnceFunc(queue.releaseExtraSlot))
+	owner.slotCount--
+	queue.waiters.removeIfIdle(owner)
+	switch {
+	case kind == fixedSlot:
+		queue.freeFixedSlots++
+	case kind == reservedSlot:
+		queue.freeReservedSlots++
+	case queue.waiters.waiterCount > 0 && !queue.isSaturatedLocked():
+		next := queue.waiters.findNextTenant()
+		release := queue.assignSlotLocked(next, extraSlot)
+		queue.waiters.takeOldestWaiter(next).release <- release
 	}
+	queue.admitWaitersLocked()
 }

@@ -101,7 +101,7 @@ func TestCancelledRequestsLeaveTheQueue(t *testing.T) {
 		requests.Wait()
 		queue.mutex.Lock()
 		defer queue.mutex.Unlock()
-		require.Zero(t, queue.waiters.Len())
+		require.Zero(t, queue.waiters.waiterCount)
 	})
 }
 

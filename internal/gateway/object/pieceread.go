@@ -36,7 +36,10 @@ func (stream *reader) readPiece(ctx context.Context, read *pieceRead) error {
 		volume, readErr := stream.getVolumeOfPiece(ctx, stream.tabletID, read.Piece)
 		if readErr == nil {
 			read.VolumeVersion = volume.Version
-			read.data, readErr = stream.readExtent(ctx, read, volume)
+			readErr = stream.transfers.RunTransfer(ctx, read.end-read.start, func() (err error) {
+				read.data, err = stream.readExtent(ctx, read, volume)
+				return err
+			})
 		}
 		if readErr == nil || attempt == maxOpenAttempts {
 			return readErr

@@ -70,7 +70,7 @@ func (store *Store) writeRow(
 			return reserveErr
 		}
 		takenAt := time.Now()
-		err = writer.writeChunks(ctx, volume, blocks)
+		err = store.transfers.RunTransfer(ctx, buffered.length, func() error { return writer.writeChunks(ctx, volume, blocks) })
 		// A node's seal needs a report too, because the tablet may have lost its own.
 		needsReport := isVolumeRefused(err)
 		if err == nil {

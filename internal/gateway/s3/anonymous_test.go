@@ -160,7 +160,9 @@ func TestQueuedRequestGetsAnAnswerWithinTheTimeLimit(t *testing.T) {
 		server := startBudgetedServer(t, options)
 		runtime.GOMAXPROCS(coreCount)
 		for range budget.MaxWaitingRequests / 8 {
-			go func() { _, _ = server.Handler.(handler).writeQueue.AdmitRequest(t.Context()) }()
+			go func() {
+				_, _ = server.Handler.(handler).writeQueue.AdmitRequest(budget.WithTenant(t.Context(), testCustomer))
+			}()
 		}
 		synctest.Wait()
 		startedAt := time.Now()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 
+	"restripe/internal/base/budget"
 	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/s3/apierror"
 )
@@ -30,7 +31,7 @@ func (call *call) authorizeRoute(route *route) error {
 	if err := call.admitCustomer(); err != nil {
 		return err
 	}
-	call.ctx = access.WithCustomer(call.ctx, call.caller.Customer)
+	call.ctx = budget.WithTenant(access.WithCustomer(call.ctx, call.caller.Customer), call.caller.Customer)
 	if route.scope == serviceScope {
 		call.refreshCaller()
 		return nil

@@ -21,7 +21,7 @@ var errQueueTimeout = budget.ErrQueueFull.Errorf("the request has waited %s for 
 
 // waitInQueue is AdmitRequest that also ends after maxQueueTime, or if the client disconnects.
 func (call *call) waitInQueue(queue *budget.RequestQueue) (release func(), err error) {
-	if release := queue.TryAdmitRequest(); release != nil {
+	if release := queue.TryAdmitRequest(call.ctx); release != nil {
 		return release, nil
 	}
 	defer call.trace.StartWait(timing.QueuePhase).Finish()

@@ -33,7 +33,7 @@ type saturatedFixture struct {
 func newSaturatedFixture(t *testing.T, fillerCount int, start func(*httptest.Server)) *saturatedFixture {
 	saturated := &saturatedFixture{fixture: &fixture{t: t, backend: newMemoryBackend(), server: httptest.NewUnstartedServer(nil)}}
 	require.NoError(t, saturated.backend.CreateBucket(t.Context(), testBucket, metadata.Configuration{}))
-	ctx, cancel := context.WithCancel(t.Context())
+	ctx, cancel := context.WithCancel(budget.WithTenant(t.Context(), testCustomer))
 	options := testOptions
 	options.IsBackendSaturated = func() bool { return ctx.Err() == nil }
 	options.Observe = func(Outcome) { saturated.finishedCount.Add(1) }
@@ -133,6 +133,22 @@ func TestFullQueueAnswersSlowDown(t *testing.T) {
 	}, time.Minute, time.Millisecond)
 }
 
+func TestCustomerDoesNotWaitBehindAnother(t *testing.T) {
+	for busyCustomer, hasToWait := range map[string]bool{testCustomer: true, "other": false} {
+		synctest.Test(t, func(t *testing.T) {
+			options := testOptions
+			options.IsBackendSaturated = func() bool { return true }
+			server := startBudgetedServer(t, options)
+			for server.Handler.(handler).readQueue.TryAdmitRequest(budget.WithTenant(t.Context(), busyCustomer)) != nil {
+			}
+			startedAt := time.Now()
+			head, _ := rawRequest{method: http.MethodGet, target: "/bucket/key", mode: hashedMode}.encodeRequest()
+			readResponse(server.openConnection(head), http.MethodGet)
+			require.Equal(t, hasToWait, time.Since(startedAt) > 0, "behind customer %q", busyCustomer)
+		})
+	}
+}
+
 func TestOnlyListingsWaitBehindListings(t *testing.T) {
 	for target, isListing := range map[string]bool{
 		"/": true, "/bucket": true, "/bucket?list-type=2": true, "/bucket?versions": true, "/bucket?uploads": true,
@@ -142,7 +158,7 @@ func TestOnlyListingsWaitBehindListings(t *testing.T) {
 			options := testOptions
 			options.IsBackendSaturated = func() bool { return true }
 			server := startBudgetedServer(t, options)
-			for server.Handler.(handler).listingQueue.TryAdmitRequest() != nil {
+			for server.Handler.(handler).listingQueue.TryAdmitRequest(budget.WithTenant(t.Context(), testCustomer)) != nil {
 			}
 			startedAt := time.Now()
 			head, _ := rawRequest{method: http.MethodGet, target: target, mode: hashedMode}.encodeRequest()

@@ -1,0 +1,43 @@
+# Isolation of customers
+
+## Problem
+
+Beside another customer's 64 or 512 connections, a quiet customer's p99 rose from 8 ms to 373 ms or 2.5 s on a gateway of one core.
+The [request queue](gateway-overload.md) and the memory pools were each one FIFO.
+
+## Measurements
+
+One gateway with `GOMAXPROCS=1`, pinned to a core, without a read cache, before 9 local nodes. Both customers run `restripe bench run`.
+The quiet one sends 50 requests/s open-loop, half gets and half puts of 16 KiB, for 6 s. With 150 requests of each kind, the p99 is about the second slowest.
+Other work kept the machine's load average at 100 to 280 on 32 cores, so the gateway got 40 to 90% of its core, and the storage nodes were late too.
+
+| Busy customer | Quiet get, put p99 in ms: FIFO | Fair queue | Fair queue and gate |
+|---|---|---|---|
+| 512 gets of 4 KiB | 461, 71 | 18, 504 | |
+| 512 gets of 64 KiB | 775, 92 | 30, 481 | |
+| 512 gets of 1 MiB | 2,300, 153 | 114, 156; 63, 330 | 63, 140 |
+| 512 puts of 1 MiB | 99, 4,788 | 94, 167 | |
+| 128 gets of 16 MiB | 3,523, 514; 2,617, 325 | 597, 1,315 (512 gets) | 78, 83; 66, 112 |
+| 32 puts of 16 MiB | 328, 2,677; 276, 2,320 | 572, 1,602 | 147, 278; 159, 199 |
+
+## Options
+
+| Change | Result |
+|---|---|
+| The next slot goes to the customer that holds the fewest | Equal slot time without estimating costs or keeping a virtual time. A deficit round robin needs a request's cost before it runs, which a GET does not show |
+| 4 reserved slots per core, for customers that hold fewer than that | Without them the quiet request waits for the end of another's, up to 2 s. A single customer never takes one, so its behaviour is unchanged |
+| Overflow from the longest queue; one waiter per customer in each memory pool | Tested, not measured |
+| Wrong guess: that this suffices | A download frees its slot at its first byte, and an upload after 2 s. Hundreds of large transfers then fill the Go scheduler's queue, which every request passes several times |
+| A gate of 8 MiB per core in flight to storage nodes, only while two customers share a saturated CPU | Beside gets of 16 MiB, p99 fell from 597 to 114 ms. But the gateway used 48% of its core instead of 62%, and throughput fell by a quarter: transfers queued behind one that was waiting for a node |
+| A transfer leaves the gate once the CPU is no longer saturated | Gets of 16 MiB: 30 and 32 a second, against 34 and 33 with the FIFO. Puts: 12 and 13, against 11 and 13. CPU per request was equal within 4% |
+| Not built: small read windows under contention | One window of 16 MiB already saturates a core for a moment, so a single download would lose its parallel reads |
+| Not built: keeping the slot during a download | A customer's own small reads would wait behind its large ones, and slots expire |
+
+Beside large uploads the quiet p99 is still above 100 ms. Reading and hashing a row happen outside the gate, in slices of up to 10 ms.
+
+## Limits
+
+A limit per gateway is simple, but changes with the number of gateways. An equal share per gateway gives a customer with one connection a fiftieth of its limit.
+So gateways report their demand twice a second, and the root's leader answers with max-min fair shares from memory. Without the root, the shares stay.
+Waiters reserve no tokens in advance, because a reservation would keep the delay of the small first share.
+A request above the rate waits for up to 5 s before it gets `SlowDown`, because clients give up after a few retries.
