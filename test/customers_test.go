@@ -16,6 +16,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/admin"
 	"restripe/internal/metadata"
@@ -25,6 +26,7 @@ func TestCustomers(t *testing.T) {
 	cluster := startCluster(t, "--nodes", "9", "--tablets", "2")
 	t.Run("usage", func(t *testing.T) { checkUsage(t, cluster) })
 	t.Run("quota", func(t *testing.T) { checkQuota(t, cluster) })
+	t.Run("request rate and bandwidth", func(t *testing.T) { checkRateLimits(t, cluster) })
 	t.Run("suspension and purge", func(t *testing.T) { checkSuspensionAndPurge(t, cluster) })
 	t.Run("metrics and dashboard", func(t *testing.T) { checkUsageMonitoring(t, cluster) })
 	t.Run("usage after a crash of all nodes", func(t *testing.T) { checkUsageAfterCrash(t, cluster) })
@@ -168,6 +170,39 @@ func checkQuota(t *testing.T, cluster *testCluster) {
 	cluster.runAdminCommand("customer", "set", "limited", "--quota", "none")
 	require.NoError(t, putZeros(t, gateways[2], bucket, "third", 2<<20, minio.PutObjectOptions{}))
 	cluster.runAdminCommand("customer", "set", "limited", "--quota", "4MiB")
+}
+
+// checkRateLimits asserts only least durations, which a loaded machine cannot break.
+func checkRateLimits(t *testing.T, cluster *testCluster) {
+	const bucket, size = "paced", 512 << 10
+	cluster.runAdminCommand("customer", "set", "paced", "--request-rate", "20", "--bandwidth", "1MiB/s")
+	gateways := cluster.createKey("paced").gateways
+	require.NoError(t, gateways[0].MakeBucket(t.Context(), bucket, minio.MakeBucketOptions{}))
+	measureOnAllGateways := func(requestCount int, sendRequest func(*minio.Core) error) time.Duration {
+		startedAt := time.Now()
+		var clients errgroup.Group
+		for index := range requestCount {
+			clients.Go(func() error { return sendRequest(gateways[index%len(gateways)]) })
+		}
+		require.NoError(t, clients.Wait())
+		return time.Since(startedAt)
+	}
+	require.Greater(t, measureOnAllGateways(60, func(client *minio.Core) error {
+		return keepError(client.BucketExists(t.Context(), bucket))
+	}), time.Second)
+	require.Greater(t, measureOnAllGateways(3, func(client *minio.Core) error {
+		if err := putZeros(t, client, bucket, "key", size, minio.PutObjectOptions{}); err != nil {
+			return err
+		}
+		body, _, _, err := client.GetObject(t.Context(), bucket, "key", minio.GetObjectOptions{})
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		return keepError(io.Copy(io.Discard, body))
+	}), time.Second)
+	require.NoError(t, gateways[0].RemoveObject(t.Context(), bucket, "key", minio.RemoveObjectOptions{}))
+	require.Regexp(t, `paced +active +none +none +1.00 MiB/s`, cluster.runAdminCommand("customer", "set", "paced", "--request-rate", "0"))
 }
 
 func checkSuspensionAndPurge(t *testing.T, cluster *testCluster) {

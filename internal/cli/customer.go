@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -70,13 +72,30 @@ func parseQuota(text string) (int64, error) {
 	return int64(size), err
 }
 
+func parseRequestRate(text string) (int64, error) {
+	rate, err := strconv.ParseUint(text, 10, 31)
+	if err != nil {
+		return 0, errors.New("expected a whole number of requests per second, or none")
+	}
+	return int64(rate), nil
+}
+
+func parseCustomerBandwidth(text string) (int64, error) {
+	bandwidth, err := config.ParseBandwidth(text)
+	return int64(bandwidth), err
+}
+
 func newCustomerSetCommand() *cobra.Command {
 	command := &cobra.Command{Use: "set NAME", Short: "Set limits of a customer, or remove one with the value none"}
 	var change access.CustomerChange
 	flags := command.Flags()
 	flags.Var(limitValue{&change.QuotaBytes, parseQuota, "size"}, "quota",
 		"most bytes in all versions and unfinished parts")
-	command.MarkFlagsOneRequired("quota")
+	flags.Var(limitValue{&change.RequestsPerSecond, parseRequestRate, "number"}, "request-rate",
+		"most requests per second, over all gateways")
+	flags.Var(limitValue{&change.BytesPerSecond, parseCustomerBandwidth, "rate"}, "bandwidth",
+		"most object bytes in uploads and downloads together, over all gateways, such as 1Gbit or 100MiB/s")
+	command.MarkFlagsOneRequired("quota", "request-rate", "bandwidth")
 	return setCustomerAction(command, func(client *admin.Client, ctx context.Context, name string) (admin.CustomerReport, error) {
 		change.Name = name
 		return client.ChangeCustomer(ctx, change)

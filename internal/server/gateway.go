@@ -12,6 +12,7 @@ import (
 	"restripe/internal/base/certificate"
 	"restripe/internal/base/qos"
 	"restripe/internal/cluster/access"
+	"restripe/internal/cluster/usage"
 	"restripe/internal/config"
 	"restripe/internal/gateway/accesslog"
 	"restripe/internal/gateway/object"
@@ -37,7 +38,10 @@ func (node *process) startGateway(ctx context.Context) error {
 	store := object.NewStore(node.cluster, int64(node.settings.GetReadCacheSize()))
 	recordMetrics := node.metrics.AddGateway(node.server)
 	recordUsage, stopMeter := node.startTrafficMeter(ctx)
+	limiter := usage.NewLimiter(node.agent.info.ID, node.cluster)
+	node.startTask(ctx, limiter.RunExchanges)
 	gateway := s3.NewServer(store, s3.Options{
+		Limiter: limiter,
 		Keys:    memberKeyStore{keys, node.agent, &epochChecker{rootFile: node.agent.rootFile}},
 		GetTime: node.cluster.SyncTime, Domain: node.settings.S3Domain, AccessLog: accessLog,
 		Observe: func(outcome s3.Outcome) {

@@ -1,4 +1,4 @@
-// Package usage measures what customers store and request.
+// Package usage measures and limits what customers store and request.
 //
 // Each object tablet counts the bytes of its buckets in the transactions that change them. The root's leader sums
 // those counters in memory, derives the remaining quotas, and integrates the sums over time. Gateways report their
@@ -66,6 +66,7 @@ type Service struct {
 	// ledger is that of the latest leadership of the root, or nil.
 	ledger   atomic.Pointer[ledger]
 	recounts recountRunner
+	shares   shareAllocator
 }
 
 // NewService returns a service that finds the tablets through client.
@@ -79,6 +80,7 @@ func (service *Service) RegisterHandlers(host *tablet.Host) {
 	handleOnLedger(service, host, GetStorage, (*ledger).getStorage)
 	handleOnLedger(service, host, GetActivity, (*ledger).getActivity)
 	reportTraffic.Handle(host, serveTrafficReport)
+	exchangeShares.Handle(host, service.shares.serveExchange)
 }
 
 // handleOnLedger waits for the ledger of the leader, which starts just after the leadership.

@@ -48,6 +48,7 @@ func parseContentMD5(header http.Header) ([]byte, error) {
 
 // openObjectBody returns the body of PutObject or UploadPart, which the backend streams.
 func (call *call) openObjectBody() (object.Body, error) {
+	call.body.pacer = call.newPacer()
 	body, err := call.openBody()
 	switch {
 	case err != nil:

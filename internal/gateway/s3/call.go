@@ -26,6 +26,7 @@ import (
 type call struct {
 	backend   Backend
 	keys      KeyStore
+	limiter   RateLimiter
 	getTime   func(context.Context) (time.Time, error)
 	ctx       context.Context
 	request   *http.Request

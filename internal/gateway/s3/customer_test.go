@@ -1,12 +1,15 @@
 package s3
 
 import (
+	"context"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/budget"
 	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/s3/apierror"
 )
@@ -48,6 +51,41 @@ func TestQuotaRefusesOnlyWhatAddsBytes(t *testing.T) {
 			}
 		}
 	}
+}
+
+// countingLimiter refuses the requests after the first allowedCount.
+type countingLimiter struct {
+	allowedCount            int64
+	requestCount, byteCount atomic.Int64
+}
+
+func (limiter *countingLimiter) WaitForRequest(context.Context, access.Customer) error {
+	if limiter.requestCount.Add(1) > limiter.allowedCount {
+		return budget.ErrQueueFull.Errorf("the request rate is exceeded")
+	}
+	return nil
+}
+
+func (limiter *countingLimiter) WaitForBytes(_ context.Context, _ access.Customer, byteCount int) error {
+	limiter.byteCount.Add(int64(byteCount))
+	return nil
+}
+
+func TestLimitsCoverEveryRequestAndTheBytesOfObjects(t *testing.T) {
+	content, limiter := strings.Repeat("x", 100_000), &countingLimiter{allowedCount: 4}
+	keys := newLimitedKeyStore(access.Customer{RequestsPerSecond: 1, BytesPerSecond: 1})
+	fixture := newOptionsFixture(t, Options{Keys: keys, GetTime: testOptions.GetTime, Limiter: limiter})
+	for _, request := range []rawRequest{
+		{method: http.MethodPut, target: "/bucket/key", body: content, mode: hashedMode},
+		{method: http.MethodPut, target: fixture.createUpload("upload") + "&partNumber=1", body: content, mode: hashedMode},
+		{method: http.MethodGet, target: "/bucket/key"},
+		{method: http.MethodGet, target: "/bucket"},
+	} {
+		fixture.requireStatus(http.StatusOK, request)
+	}
+	fixture.requireError(apierror.SlowDown, rawRequest{method: http.MethodDelete, target: "/bucket/key"})
+	fixture.requireContent("key", content)
+	require.EqualValues(t, 3*len(content), limiter.byteCount.Load())
 }
 
 func TestSuspensionRefusesEveryRoute(t *testing.T) {

@@ -78,6 +78,7 @@ func (call *call) getObject() error {
 		return nil
 	}
 	defer download.Body.Close()
+	call.response.pacer = call.newPacer()
 	if _, err := download.Body.WriteTo(call.response); err != nil {
 		call.abortResponse(err)
 	}

@@ -104,6 +104,7 @@ func (call *call) postObject(form *postform.Form) error {
 	if err != nil {
 		return err
 	}
+	call.body.pacer = call.newPacer()
 	if request.Body, err = call.decodePayload(form.File, form.FileSize); err != nil {
 		return err
 	}

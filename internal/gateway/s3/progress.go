@@ -28,6 +28,7 @@ type progressReader struct {
 	byteCount  int64
 	controller *http.ResponseController
 	trace      *timing.Trace
+	pacer      pacer
 	// isReading may be read by any goroutine.
 	isReading atomic.Bool
 	// fixedDeadline, unless it is zero, replaces the deadline that progress extends.
@@ -55,7 +56,9 @@ func (reader *progressReader) Read(buffer []byte) (count int, err error) {
 		reader.extendDeadline()
 		defer reader.trace.StartWait(timing.ClientPhase).Finish()
 		reader.isReading.Store(true)
-		count, reader.err = reader.body.Read(buffer[:min(len(buffer), maxTransferSize)])
+		count, reader.err = reader.body.Read(buffer[:min(len(buffer), reader.pacer.getTransferSize())])
+		// The delay counts as reading, so that it frees the request's slot as a slow client does.
+		reader.err = cmp.Or(reader.pacer.delayBytes(count), reader.err)
 		reader.isReading.Store(false)
 		reader.byteCount += int64(count)
 	}
@@ -73,6 +76,7 @@ type progressWriter struct {
 	controller *http.ResponseController
 	socket     clientSocket
 	trace      *timing.Trace
+	pacer      pacer
 	// stopChecks is nil until the first write.
 	stopChecks func()
 	// status is 0 until WriteHeader is called.
@@ -103,7 +107,10 @@ func (writer *progressWriter) Write(data []byte) (writtenSize int, err error) {
 		writer.startProgressChecks()
 	}
 	defer writer.trace.StartWait(timing.ClientPhase).Finish()
-	for piece := range slices.Chunk(data, maxTransferSize) {
+	for piece := range slices.Chunk(data, writer.pacer.getTransferSize()) {
+		if err := writer.pacer.delayBytes(len(piece)); err != nil {
+			return writtenSize, err
+		}
 		extendWriteDeadline(writer.controller)
 		count, err := writer.ResponseWriter.Write(piece)
 		writer.byteCount += int64(count)

@@ -29,6 +29,8 @@ const (
 // Options configure a server.
 type Options struct {
 	Keys KeyStore
+	// Limiter is required if Keys has a customer with a request rate or a bandwidth.
+	Limiter RateLimiter
 	// GetTime returns the cluster time, against which signatures and retention dates are checked.
 	GetTime func(context.Context) (time.Time, error)
 	// Domain, in lower case, enables virtual-host addressing as BUCKET.Domain. Path-style addressing always works.
@@ -91,7 +93,7 @@ func (handler handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.R
 		backend: handler.backend, keys: handler.options.Keys, getTime: handler.options.GetTime, request: httpRequest,
 		ctx: timing.WithTrace(httpRequest.Context(), trace), trace: trace,
 		body: newProgressReader(writer, httpRequest, trace), response: newProgressWriter(writer, socket, trace), socket: socket,
-		requestID: fmt.Sprintf("%016X", rand.Uint64()),
+		limiter: handler.options.Limiter, requestID: fmt.Sprintf("%016X", rand.Uint64()),
 	}
 	if log := handler.options.AccessLog; log != nil {
 		defer call.logRequest(log, handler.options.TrustedProxies, time.Now())
@@ -121,6 +123,9 @@ func (handler handler) admitAndDispatch(call *call) error {
 	}
 	runOperation, err := call.authenticateRequest(handler.options.Domain)
 	if err != nil {
+		return err
+	}
+	if err := call.waitForRequestRate(); err != nil {
 		return err
 	}
 	if call.isListing {
