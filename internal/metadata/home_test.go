@@ -23,6 +23,7 @@ func TestForeignContentRaces(t *testing.T) {
 	for name, test := range map[string]func(*homeScript){
 		"earlier fence": testEarlierFence, "expiry of copies": testExpiryOfCopies, "late handover": testLateHandover,
 		"release before commit": testReleaseBeforeCommit, "snapshot of an earlier assembly": testSnapshotOfEarlierAssembly,
+		"recount after a transfer": testRecountAfterTransfer,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -121,4 +122,17 @@ func testSnapshotOfEarlierAssembly(s *homeScript) {
 	require.Empty(s.t, s.auditSnapshots(snapshots).StaleHomes)
 	snapshots[1] = earlierHome
 	require.Equal(s.t, []tablet.ID{1}, s.auditSnapshots(snapshots).StaleHomes)
+}
+
+// The conversion of a hashed bucket can move an upload of an earlier release before its parts have been counted.
+func testRecountAfterTransfer(s *homeScript) {
+	s.home.requireUpdate(func(transaction *tablet.Transaction) error {
+		deletePartUsage(transaction, s.bucket.ID, s.upload.Content)
+		return nil
+	})
+	require.NoError(s.t, RecountUsage(s.t.Context(), s.home.leader, func() error { return nil }))
+	usages, err := ReadBucketUsage(s.home.takeSnapshot())
+	require.NoError(s.t, err)
+	require.Equal(s.t, BucketUsage{PartBytes: s.parts[0].Part.Size + s.parts[1].Part.Size, PartCount: 2}, usages[s.bucket.ID])
+	s.home.requireUpdate(func(transaction *tablet.Transaction) error { return recountTable.DeletePrefix(transaction, nil) })
 }

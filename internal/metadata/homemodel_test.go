@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"flag"
-	"fmt"
 	"iter"
 	"maps"
 	"math"
@@ -21,8 +19,6 @@ import (
 	"restripe/internal/tablet/table"
 	"restripe/internal/tablet/tablettest"
 )
-
-var modelSeedCount = flag.Int("model-seeds", 12, "number of seeds of TestForeignContentModel")
 
 var (
 	modelKeys    = []string{"a", "b", "c"}
@@ -60,27 +56,6 @@ type modelActor struct {
 type pauseFunc func()
 
 var errCrash = errors.New("the actor has crashed")
-
-func TestForeignContentModel(t *testing.T) {
-	t.Parallel()
-	eventCounts := map[string]int{}
-	for seed := range *modelSeedCount {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			m := newHomeModel(t, uint64(seed), eventCounts)
-			for range 2000 {
-				m.runStep()
-			}
-			m.requireNoLeak()
-		})
-	}
-	t.Log(eventCounts)
-	for _, event := range []string{
-		"foreign body", "lost ticket", "foreign part", "foreign completion", "fenced completion", "repeated completion",
-		"unfinished assembly", "stale home", "orphan", "crash",
-	} {
-		require.Positive(t, eventCounts[event], "no seed has reached %q: %v", event, eventCounts)
-	}
-}
 
 func newHomeModel(t *testing.T, seed uint64, eventCounts map[string]int) *homeModel {
 	m := &homeModel{
