@@ -12,10 +12,8 @@ const (
 	// with its preamble and gap.
 	packetOverheadBytes = 32 + 20 + 38
 	// Bursts alone put a bucket at most one burst in debt. Requests wait from maxDebtBursts on.
-	maxDebtBursts = 2
-	// A burst is cut to the free part of a window if at least minBurstShare of it fits. A lower share uses more of
-	// the cap, and costs more packets.
-	minBurstShare = 0.33
+	maxDebtBursts     = 2
+	debtCheckInterval = 200 * time.Millisecond
 )
 
 // flowAccount accounts for one direction of one connection. A burst is one data frame. It takes tokens in paceBurst,
@@ -38,6 +36,13 @@ func (account *flowAccount) countBytes(byteCount int) {
 	account.coveredBytes -= coveredBytes
 	if limiter := account.meter.getLimiter(); limiter != nil && byteCount > coveredBytes {
 		limiter.chargeBytes(account.getWireBytes(byteCount - coveredBytes))
+	}
+}
+
+// chargeWireBytes records bytes that only the kernel has seen.
+func (account *flowAccount) chargeWireBytes(byteCount int) {
+	if limiter := account.meter.getLimiter(); limiter != nil && byteCount > 0 {
+		limiter.chargeBytes(byteCount)
 	}
 }
 
@@ -71,7 +76,10 @@ func (account *flowAccount) waitForDebt(ctx context.Context) error {
 			break
 		}
 		// The rate may rise in the meantime.
-		if err := clock.Sleep(ctx, min(delay, time.Second)); err != nil {
+		endWait := limiter.waits.startWait()
+		err := clock.Sleep(ctx, min(delay, debtCheckInterval))
+		endWait()
+		if err != nil {
 			return err
 		}
 	}
@@ -98,6 +106,7 @@ func (account *flowAccount) paceBurst(ctx context.Context, bodyBytes int) error 
 	if limiter == nil || account.hasTurn() {
 		return nil
 	}
+	defer limiter.waits.startWait()()
 	paidBytes, err := limiter.bucket.takeTokens(ctx, account.getBurstCost(bodyBytes))
 	if err != nil {
 		return err
@@ -111,9 +120,9 @@ func (account *flowAccount) reserveBurst(ctx context.Context, maxBytes int) (bod
 	if account.limiter == nil {
 		return maxBytes, false, nil
 	}
+	defer account.limiter.waits.startWait()()
 	cost := min(account.getBurstCost(maxBytes), account.paidBytes)
-	minCost := min(cost, max(minBurstBytes, int(minBurstShare*float64(account.limiter.burstBytes.Load()))))
-	if account.reserved, isDelayed, err = account.limiter.window.reserveBytes(ctx, minCost, cost); err != nil {
+	if account.reserved, isDelayed, err = account.limiter.window.reserveBytes(ctx, cost); err != nil {
 		return 0, false, err
 	}
 	bodyBytes = account.fitBurst(maxBytes, account.reserved.byteCount)

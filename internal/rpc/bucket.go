@@ -50,7 +50,7 @@ func (bucket *tokenBucket) setRate(bytesPerSecond, burstBytes float64) {
 	defer bucket.mutex.Unlock()
 	bucket.refillLocked()
 	if bytesPerSecond == 0 || bytesPerSecond > bucket.bytesPerSecond {
-		bucket.wakeWaiter()
+		sendSignal(bucket.changed)
 	}
 	if burstBytes < bucket.burstBytes {
 		// A much lower rate would need many seconds to pay for the last burst.
@@ -59,9 +59,10 @@ func (bucket *tokenBucket) setRate(bytesPerSecond, burstBytes float64) {
 	bucket.bytesPerSecond, bucket.burstBytes = bytesPerSecond, burstBytes
 }
 
-func (bucket *tokenBucket) wakeWaiter() {
+// sendSignal does not wait for room in signals.
+func sendSignal(signals chan<- struct{}) {
 	select {
-	case bucket.changed <- struct{}{}:
+	case signals <- struct{}{}:
 	default:
 	}
 }
@@ -84,7 +85,7 @@ func (bucket *tokenBucket) addTokens(byteCount int) {
 	bucket.refillLocked()
 	bucket.tokens += float64(byteCount)
 	if byteCount > 0 {
-		bucket.wakeWaiter()
+		sendSignal(bucket.changed)
 	}
 }
 

@@ -43,7 +43,7 @@ func TestCapHoldsInWindowsJustOverOneSecond(t *testing.T) {
 			time.Sleep(time.Second / samplesPerSecond)
 			synctest.Wait()
 		}
-		knownbug.ExpectFailure(t, "K32", knownbug.CheckMaximum("the highest rate over 1 to 2 seconds, relative to the cap", maxRate/lowCapBytes, 1))
+		assert.LessOrEqual(t, maxRate, float64(lowCapBytes))
 	})
 }
 
@@ -52,7 +52,7 @@ func TestCapIncludesControlTrafficOfHalfTheCap(t *testing.T) {
 		network.startControlCalls(network.nodes[0], "1", lowCapBytes/2)
 		sent, _ := network.startStar()
 		maxBytes := slices.Max(measureWindows(6, sent)[0][samplesPerSecond:])
-		knownbug.ExpectFailure(t, "K32", knownbug.CheckMaximum("the bytes of the busiest second, relative to the cap", float64(maxBytes)/lowCapBytes, 1))
+		assert.LessOrEqual(t, maxBytes, int64(lowCapBytes))
 	})
 }
 

@@ -6,14 +6,24 @@ import (
 )
 
 const (
-	// A wave causes control traffic, so its bursts leave room for that. Clients cause control traffic too, and must not
-	// stop a wave or a repair, so at most 1/maxControlFraction of a window is left.
-	maxControlFraction = 4
-	// Control traffic needs no credit, so the room for it allows for a second with controlGrowthFactor times the last one's.
-	controlGrowthFactor = 2
+	// Control traffic needs no credit, so the room for it allows it to double, by at most maxControlGrowthShare of the cap.
+	maxControlGrowthShare = 0.08
+	// Control traffic above maxControlShare of a cap is that of clients or of an idle cluster, and no pace of the bursts
+	// would keep the cap. It must not stop a wave or a repair, so it counts only as excessControlShare.
+	maxControlShare, excessControlShare = 2.0 / 3, 0.25
+	// Bursts keep at least 1/minBurstFraction of a window.
+	minBurstFraction = 8
 	// minSampleInterval bounds the number of samples in a second.
 	minSampleInterval = 20 * time.Millisecond
 )
+
+// predictControlBytes returns the room that bursts leave to the control class, which has moved recentBytes in the last second.
+func predictControlBytes(recentBytes, linkCapacity int) int {
+	if float64(recentBytes) > maxControlShare*float64(linkCapacity) {
+		return int(excessControlShare * float64(linkCapacity))
+	}
+	return recentBytes + min(recentBytes, int(maxControlGrowthShare*float64(linkCapacity)))
+}
 
 // recentBytes derives the bytes of the last second from samples of a counter, so that the counted sockets take no lock.
 // The zero value counts nothing.

@@ -5,29 +5,49 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"restripe/internal/base/clock"
 )
 
 // departurePollInterval is how often a full window asks about bursts that the kernel has had for over a second.
 const departurePollInterval = 50 * time.Millisecond
 
-// slidingWindow bounds the bytes that cross the wire in any second. A burst is counted from before it is sent until
-// one second after it has crossed, so all bursts that cross within a second are counted at the end of that second.
+// slidingWindow bounds the rate at the wire in any period of at least a second. A burst is counted from before it is
+// sent until one second after it has crossed, so all bursts that cross within a second are counted at the end of that
+// second. It then drains from the window at the rate of the cap, so a longer period holds no more than the cap allows
+// for its further time. See journal/cap-accounting.md.
 type slidingWindow struct {
 	turn turnQueue
+	// changed wakes the first waiter after the capacity has grown.
+	changed chan struct{}
 
 	mutex sync.Mutex
-	// capacity is 0 for a window that admits everything.
-	capacity int
+	size  windowSize
 	// countedBytes is the sum of the byte counts of pending and crossed.
 	countedBytes int
 	// pending holds the bursts that are not known to have crossed.
 	pending []*reservation
 	// crossed is sorted by expiry.
 	crossed []crossedBytes
-	// control measures the node's control class in the same direction. It takes up to 1/maxControlFraction of capacity.
+	// drainingBytes had expired, but not yet drained, at drainedAt.
+	drainingBytes float64
+	drainedAt     time.Time
+	// control measures the node's control class in the same direction.
 	control recentBytes
+}
+
+// windowSize is in bytes at the wire. The zero value admits everything.
+type windowSize struct {
+	// capacity applies from leaseEnd on, and leasedCapacity until then.
+	capacity, leasedCapacity int
+	leaseEnd                 time.Time
+	// linkCapacity is the sum of the capacities of all nodes that share the link.
+	linkCapacity int
+}
+
+func (size windowSize) getCapacity(now time.Time) int {
+	if now.Before(size.leaseEnd) {
+		return size.leasedCapacity
+	}
+	return size.capacity
 }
 
 // reservation is a burst in a window. The window's mutex protects its fields.
@@ -46,62 +66,79 @@ type crossedBytes struct {
 	byteCount int
 }
 
-func (window *slidingWindow) setCapacity(capacity int) {
+func (window *slidingWindow) setSize(size windowSize) {
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
-	window.capacity = capacity
+	now := time.Now()
+	if capacity := size.getCapacity(now); capacity == 0 || capacity > window.size.getCapacity(now) {
+		sendSignal(window.changed)
+	}
+	window.size = size
 }
 
-// reserveBytes waits until minBytes fit, and reserves as many as fit, up to maxBytes. isDelayed says that it has waited.
-func (window *slidingWindow) reserveBytes(ctx context.Context, minBytes, maxBytes int) (reserved *reservation, isDelayed bool, err error) {
+// measureLoad returns the bytes that occupy the window, and those that it leaves to the control class.
+func (window *slidingWindow) measureLoad() (occupiedBytes, controlBytes int) {
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
+	now := time.Now()
+	window.updatePendingLocked(now)
+	window.dropExpiredLocked(now)
+	return window.countedBytes, predictControlBytes(window.control.countLastSecond(now), window.size.linkCapacity)
+}
+
+// reserveBytes reserves up to maxBytes. It cuts a burst to as little as half rather than wait for another to expire, and
+// to fit twice into the window. isDelayed says that it has waited.
+func (window *slidingWindow) reserveBytes(ctx context.Context, maxBytes int) (reserved *reservation, isDelayed bool, err error) {
 	isDelayed = len(window.turn) > 0
 	if err := window.turn.acquireTurn(ctx); err != nil {
 		return nil, false, err
 	}
 	defer window.turn.releaseTurn()
 	for {
-		reserved, delay := window.tryReserveBytes(minBytes, maxBytes)
+		reserved, delay := window.tryReserveBytes(maxBytes)
 		if reserved != nil {
 			return reserved, isDelayed, nil
 		}
 		isDelayed = true
-		if err := clock.Sleep(ctx, delay); err != nil {
-			return nil, false, err
+		select {
+		case <-time.After(delay):
+		case <-window.changed:
+		case <-ctx.Done():
+			return nil, false, ctx.Err()
 		}
 	}
 }
 
-// tryReserveBytes returns a reservation, or else a delay before which minBytes are unlikely to fit.
-func (window *slidingWindow) tryReserveBytes(minBytes, maxBytes int) (*reservation, time.Duration) {
+// tryReserveBytes returns a reservation, or else a delay before which it is unlikely to fit.
+func (window *slidingWindow) tryReserveBytes(maxBytes int) (*reservation, time.Duration) {
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
 	now := time.Now()
 	window.updatePendingLocked(now)
 	window.dropExpiredLocked(now)
-	controlBytes := min(controlGrowthFactor*window.control.countLastSecond(now), window.capacity/maxControlFraction)
-	freeBytes := window.capacity - window.countedBytes - controlBytes
-	// The test for half of a burst lets a cap below one burst make progress.
-	if window.capacity == 0 || window.capacity < minBytes && window.countedBytes < minBurstBytes/2 {
-		freeBytes = maxBytes
+	capacity := window.size.getCapacity(now)
+	controlBytes := predictControlBytes(window.control.countLastSecond(now), window.size.linkCapacity)
+	burstCapacity := max(capacity-controlBytes, capacity/minBurstFraction)
+	freeBytes := burstCapacity - window.countedBytes - int(window.drainingBytes)
+	byteCount := maxBytes
+	if capacity > 0 {
+		byteCount = min(maxBytes, max(minBurstBytes, burstCapacity/2))
+		if remainder := burstCapacity - window.countedBytes; remainder >= max(minBurstBytes, maxBytes/2) {
+			byteCount = min(byteCount, remainder)
+		}
+		// The test for half of the smallest burst lets a cap below that size make progress.
+		if freeBytes < byteCount && (burstCapacity >= byteCount || window.countedBytes >= minBurstBytes/2) {
+			return nil, window.getRetryTimeLocked(now, byteCount-freeBytes).Sub(now)
+		}
 	}
-	if freeBytes < minBytes {
-		return nil, window.getRetryTimeLocked(now, minBytes-freeBytes).Sub(now)
-	}
-	reserved := &reservation{byteCount: min(freeBytes, maxBytes)}
+	reserved := &reservation{byteCount: byteCount}
 	window.pending = append(window.pending, reserved)
 	window.countedBytes += reserved.byteCount
 	return reserved, 0
 }
 
 func (window *slidingWindow) getRetryTimeLocked(now time.Time, missingBytes int) time.Time {
-	retryTime := now.Add(time.Second)
-	for _, crossed := range window.crossed {
-		missingBytes -= crossed.byteCount
-		if missingBytes <= 0 {
-			retryTime = crossed.expiresAt
-			break
-		}
-	}
+	retryTime := window.getDrainTimeLocked(now, missingBytes)
 	for _, reserved := range window.pending {
 		expiresAt := reserved.expiresAt
 		if reserved.getDeparture != nil {
@@ -115,6 +152,30 @@ func (window *slidingWindow) getRetryTimeLocked(now time.Time, missingBytes int)
 		}
 	}
 	return retryTime
+}
+
+// getDrainTimeLocked returns when missingBytes will have drained, and at the latest a second from now.
+func (window *slidingWindow) getDrainTimeLocked(now time.Time, missingBytes int) time.Time {
+	latestTime, drainTime := now.Add(time.Second), now
+	drain := func(byteCount int) {
+		byteCount = min(byteCount, missingBytes)
+		missingBytes -= byteCount
+		drainTime = drainTime.Add(time.Duration(byteCount) * time.Second / time.Duration(window.size.linkCapacity))
+	}
+	drain(int(window.drainingBytes))
+	for _, crossed := range window.crossed {
+		if missingBytes == 0 {
+			break
+		}
+		if drainTime.Before(crossed.expiresAt) {
+			drainTime = crossed.expiresAt
+		}
+		drain(crossed.byteCount)
+	}
+	if missingBytes > 0 || drainTime.After(latestTime) {
+		return latestTime
+	}
+	return drainTime.Add(time.Microsecond)
 }
 
 // pollDepartures must precede a write to a connection with a pending burst, or that write counts as its departure.
@@ -186,7 +247,21 @@ func (window *slidingWindow) addBytesLocked(byteCount int, crossedAt time.Time) 
 
 func (window *slidingWindow) dropExpiredLocked(now time.Time) {
 	for len(window.crossed) > 0 && !now.Before(window.crossed[0].expiresAt) {
-		window.countedBytes -= window.crossed[0].byteCount
+		expired := window.crossed[0]
+		window.drainUntilLocked(expired.expiresAt)
+		window.countedBytes -= expired.byteCount
+		window.drainingBytes += float64(expired.byteCount)
 		window.crossed = window.crossed[1:]
+	}
+	window.drainUntilLocked(now)
+}
+
+func (window *slidingWindow) drainUntilLocked(endTime time.Time) {
+	if endTime.After(window.drainedAt) {
+		drainedBytes := endTime.Sub(window.drainedAt).Seconds() * float64(window.size.linkCapacity)
+		window.drainingBytes, window.drainedAt = max(0, window.drainingBytes-drainedBytes), endTime
+	}
+	if window.size.linkCapacity == 0 {
+		window.drainingBytes = 0
 	}
 }

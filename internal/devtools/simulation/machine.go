@@ -69,6 +69,8 @@ type machine struct {
 	// A machine that is cut off reaches only itself.
 	isCutOff bool
 	counters Counters
+	// sentLog and receivedLog are empty until the work begins.
+	sentLog, receivedLog linkLog
 }
 
 func (world *world) addMachine(host string, model MachineModel) *machine {
@@ -109,7 +111,9 @@ func (machine *machine) sendPacket(destination *machine, class qos.Class, sent p
 		processedTime := machine.reserveProcessor(arrivalTime, machine.model.getPacketCost(sent))
 		// The link of destination receives the packet while this one sends it, so only the former adds its transfer time.
 		linkTime := machine.model.getLinkTime(sent)
-		arrivalTime = machine.sendLink.reserveTime(processedTime, linkTime).Add(world.latency - linkTime)
+		departureTime := machine.sendLink.reserveTime(processedTime, linkTime)
+		machine.sentLog.addPacket(departureTime, class, sent)
+		arrivalTime = departureTime.Add(world.latency - linkTime)
 	default:
 		// This is earlier than any later packet arrives once the charges have begun.
 		arrivalTime = arrivalTime.Truncate(world.latency).Add(world.latency)
@@ -118,13 +122,14 @@ func (machine *machine) sendPacket(destination *machine, class qos.Class, sent p
 }
 
 // receivePacket calls onDelivery when the link and the processor have handled received.
-func (machine *machine) receivePacket(source *machine, received packet, onDelivery func()) {
+func (machine *machine) receivePacket(source *machine, class qos.Class, received packet, onDelivery func()) {
 	world := machine.world
 	if machine == source || !world.isCharging {
 		onDelivery()
 		return
 	}
 	world.scheduleEvent(machine.receiveLink.reserveTime(time.Now(), machine.model.getLinkTime(received)), func() {
+		machine.receivedLog.addPacket(time.Now(), class, received)
 		cost := machine.model.getPacketCost(received)
 		machine.counters.ReceivedPacketCount++
 		if received.isHandshake {

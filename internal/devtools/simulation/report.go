@@ -29,6 +29,7 @@ type Report struct {
 	Wave           WaveReport
 	Background     BackgroundReport
 	Peaks          PeakReport
+	Links          LinkReport
 	// These nodes had no fault, but the map showed them as down or lost in some second.
 	FalselyDownNodes, FalselyLostNodes []string
 }
@@ -71,6 +72,8 @@ func (phase Phase) writeProgress(output io.Writer, elapsed time.Duration, load P
 type WaveReport struct {
 	HasFinished               bool
 	Seconds, ProgressFraction float64
+	// PlannedSeconds is the duration by the dry run.
+	PlannedSeconds float64
 	// The ratios are those of the cluster's own account.
 	NetworkRatio, ReadRatio, WriteRatio float64
 	// WireRatio is NetworkRatio by the simulator's own count, which includes what killed nodes never reported. It
@@ -157,10 +160,11 @@ func (report *Report) WriteSummary(output io.Writer) {
 			phase.Counters.Traffic[qos.ClassConversion].ByteCount>>20, phase.Counters.Traffic[qos.ClassRepair].ByteCount>>20, phase.Counters.Traffic[qos.ClassPacking].ByteCount>>20)
 	}
 	wave, background := report.Wave, report.Background
-	fmt.Fprintf(output, "wave: %.0f%% in %.1f s; times the minimum: network %.3f (on the wire %.3f), read %.3f, written %.3f\n",
-		100*wave.ProgressFraction, wave.Seconds, wave.NetworkRatio, wave.WireRatio, wave.ReadRatio, wave.WriteRatio)
+	fmt.Fprintf(output, "wave: %.0f%% in %.1f s (planned %.1f); times the minimum: network %.3f (on the wire %.3f), read %.3f, written %.3f\n",
+		100*wave.ProgressFraction, wave.Seconds, wave.PlannedSeconds, wave.NetworkRatio, wave.WireRatio, wave.ReadRatio, wave.WriteRatio)
 	fmt.Fprintf(output, "background: %d MiB, %.0f packets per MiB, %d connections, %.1f MB/s per disk\n",
 		background.ByteCount>>20, background.PacketsPerMiB, background.ConnectionCount, background.DiskMBPerSecond)
+	fmt.Fprintf(output, "links: %s\n", report.Links)
 	fmt.Fprintf(output, "busiest second: %s\n", report.Peaks)
 	fmt.Fprintf(output, "finished: %t; nodes without a fault: %d down, %d lost; problems: %q\n",
 		report.HasFinished, len(report.FalselyDownNodes), len(report.FalselyLostNodes), report.Problems)

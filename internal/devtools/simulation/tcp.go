@@ -75,6 +75,8 @@ type endpoint struct {
 	// The peer has acknowledged ackedBytes of sentBytes, and ackedBytes <= peer.receivedBytes <= sentBytes.
 	sentBytes, ackedBytes int64
 	lastSendTime          time.Time
+	// These count the packets without a payload.
+	sentEmptyCount, receivedEmptyCount uint32
 	// lost holds the packets from the first that met a cut, in order.
 	lost []packet
 
@@ -162,6 +164,9 @@ func (endpoint *endpoint) classifyConnection(clientHello []byte) {
 // sendPacket adds the acknowledgement and the timestamps to sent.
 func (endpoint *endpoint) sendPacket(sent packet) {
 	sent.ackedBytes, sent.sendTime = endpoint.receivedBytes, time.Now()
+	if len(sent.payload) == 0 {
+		endpoint.sentEmptyCount++
+	}
 	if endpoint.unackedCount > 0 {
 		sent.echoedTime, endpoint.unackedCount = sent.sendTime.Add(-endpoint.unackedDelay), 0
 	}
@@ -183,7 +188,7 @@ func (endpoint *endpoint) isCut() bool {
 }
 
 func (endpoint *endpoint) passToPeer(sent packet) {
-	endpoint.peer.machine.receivePacket(endpoint.machine, sent, func() { endpoint.peer.handlePacket(sent) })
+	endpoint.peer.machine.receivePacket(endpoint.machine, endpoint.class, sent, func() { endpoint.peer.handlePacket(sent) })
 }
 
 func (endpoint *endpoint) scheduleRetransmission(deadline time.Time, delay time.Duration) {
@@ -206,6 +211,9 @@ func (endpoint *endpoint) scheduleRetransmission(deadline time.Time, delay time.
 }
 
 func (endpoint *endpoint) handlePacket(received packet) {
+	if len(received.payload) == 0 {
+		endpoint.receivedEmptyCount++
+	}
 	if received.kind == packetReset {
 		endpoint.failEndpoint(syscall.ECONNRESET)
 		return
