@@ -37,7 +37,7 @@ func (client *Client) BuildShards(ctx context.Context, request BuildRequest) (me
 	span := shard.Range{Count: math.MaxInt32}
 	plan := build.Plan{Key: build.Key{ShardNumber: request.Targets[0].Shard.Number}, Job: build.Job{Class: request.Class, Span: span, Rows: request.Rows, BatchBlocks: MaxPieceBlocks}}
 	for !slices.Equal(plan.Built, shard.Ranges{span}) && err == nil {
-		driver := build.NewDriver(ctx, client.NewJobNodes(func() BuildLayout { return layout }), plan)
+		driver := build.NewDriver(ctx, client.NewJobNodes(1, func() BuildLayout { return layout }), plan)
 		driver.SetPolicy(build.Policy{Builders: builders[:1], GetPriority: func(float64) float64 { return 0 }})
 		for !driver.IsFinished() && err == nil {
 			select {

@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	pollJobMethod    rpc.Method[pollJobRequest, build.Status]    = "storage.PollJob"
-	shortenJobMethod rpc.Method[shortenJobRequest, build.Status] = "storage.ShortenJob"
-	listJobsMethod   rpc.Method[build.Key, []build.ListedJob]    = "storage.ListJobs"
+	pollJobMethod    rpc.Method[pollJobRequest, build.Status]       = "storage.PollJob"
+	shortenJobMethod rpc.Method[shortenJobRequest, build.Status]    = "storage.ShortenJob"
+	listJobsMethod   rpc.Method[listJobsRequest, []build.ListedJob] = "storage.ListJobs"
 	// deriveMethod builds rows that a target derives from its own shards, so that they cost no bytes of the build's class.
 	deriveMethod rpc.Method[batchRequest, build.Report] = "storage.Derive"
 	// rebuildMethod is deriveMethod for a tablet's leader.
@@ -65,6 +65,11 @@ type pollJobRequest struct {
 	Layout       *BuildLayout `cbor:",omitempty"`
 }
 
+type listJobsRequest struct {
+	Key  build.Key
+	Term uint64
+}
+
 type shortenJobRequest struct {
 	ID      build.JobID
 	Command build.Command
@@ -77,8 +82,9 @@ func (service *Service) registerJobs(server *rpc.Server) {
 	shortenJobMethod.Handle(server, func(_ context.Context, request shortenJobRequest) (build.Status, error) {
 		return service.jobs.ShortenJob(request.ID, request.Command)
 	})
-	listJobsMethod.Handle(server, func(_ context.Context, key build.Key) ([]build.ListedJob, error) {
-		return service.jobs.ListJobs(key), nil
+	listJobsMethod.Handle(server, func(_ context.Context, request listJobsRequest) ([]build.ListedJob, error) {
+		service.jobs.RefuseEarlierTerms(request.Key, request.Term)
+		return service.jobs.ListJobs(request.Key), nil
 	})
 	deriveMethod.Handle(server, service.deriveBatch)
 	rebuildMethod.Handle(server, service.deriveBatch)
@@ -132,13 +138,14 @@ func (service *Service) SetConversionPaused(isCohortPaused func(cohort string) b
 // jobNodes implements build.Nodes.
 type jobNodes struct {
 	client    *Client
+	term      uint64
 	getLayout func() BuildLayout
 }
 
 // NewJobNodes returns the nodes of one build. getLayout is called concurrently, for each call, so that a job gets the
-// current addresses and states of the nodes.
-func (client *Client) NewJobNodes(getLayout func() BuildLayout) build.Nodes {
-	return jobNodes{client, getLayout}
+// current addresses and states of the nodes. A node that has listed the jobs for term refuses those of earlier terms.
+func (client *Client) NewJobNodes(term uint64, getLayout func() BuildLayout) build.Nodes {
+	return jobNodes{client, term, getLayout}
 }
 
 func callJobNode[Request, Response any](
@@ -156,7 +163,7 @@ func (nodes jobNodes) PollJob(ctx context.Context, node topology.NodeID, id buil
 	request := pollJobRequest{ID: id, LayoutDigest: layout.computeDigest()}
 	if job != nil {
 		request.Job, request.Layout = new(*job), &layout
-		request.Job.LayoutDigest = request.LayoutDigest
+		request.Job.LayoutDigest, request.Job.Term = request.LayoutDigest, nodes.term
 	}
 	return callJobNode(health.WithLongPoll(ctx, build.PollDuration), nodes, node, pollJobMethod, request)
 }
@@ -166,5 +173,5 @@ func (nodes jobNodes) ShortenJob(ctx context.Context, node topology.NodeID, id b
 }
 
 func (nodes jobNodes) ListJobs(ctx context.Context, node topology.NodeID, key build.Key) ([]build.ListedJob, error) {
-	return callJobNode(ctx, nodes, node, listJobsMethod, key)
+	return callJobNode(ctx, nodes, node, listJobsMethod, listJobsRequest{key, nodes.term})
 }

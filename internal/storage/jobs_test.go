@@ -32,7 +32,7 @@ func newTestJob(t *testing.T) *testJob {
 	row := split.appendFullRow(jobChunkBlocks)
 	_, split.pending = split.planLayout(narrowProfile)
 	split.job = build.Job{Class: qos.ClassConversion, Span: row.blocks, Rows: shard.RowSet{dataSlots: {row.blocks}}, BatchBlocks: jobChunkBlocks}
-	split.caller = split.client.NewJobNodes(func() storage.BuildLayout { return *split.layout.Load() })
+	split.caller = split.client.NewJobNodes(1, func() storage.BuildLayout { return *split.layout.Load() })
 	split.setFailedNodes()
 	return split
 }

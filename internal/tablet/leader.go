@@ -30,8 +30,10 @@ type Member = replica.Member
 type Leader struct {
 	driver *driver
 	prefix kv.Prefix
-	ctx    context.Context
-	cancel context.CancelFunc
+	// firstTerm is the Raft term in which the leadership began.
+	firstTerm uint64
+	ctx       context.Context
+	cancel    context.CancelFunc
 
 	members       atomic.Pointer[[]Member]
 	locks         keyLocks
@@ -44,7 +46,7 @@ type Leader struct {
 
 func newLeader(d *driver) *Leader {
 	leader := &Leader{
-		driver: d, prefix: d.replica.GetDataPrefix(),
+		driver: d, prefix: d.replica.GetDataPrefix(), firstTerm: d.replica.GetStatus().Term,
 		proposedBytes: semaphore.NewWeighted(maxProposedBytes), changeSlot: semaphore.NewWeighted(1),
 		holds: semaphore.NewWeighted(maxHoldCount),
 	}
@@ -55,6 +57,9 @@ func newLeader(d *driver) *Leader {
 
 // GetID returns the ID of the tablet.
 func (leader *Leader) GetID() ID { return leader.driver.id }
+
+// GetFirstTerm returns a number that is higher for each later leader of the tablet within one restore epoch.
+func (leader *Leader) GetFirstTerm() uint64 { return leader.firstTerm }
 
 // GetNodeID returns the ID of the node on which the leader runs.
 func (leader *Leader) GetNodeID() topology.NodeID { return leader.driver.host.options.Self.ID }

@@ -1,13 +1,12 @@
 package controller
 
 import (
-	"errors"
 	"log/slog"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/knownbug"
+	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
@@ -53,7 +52,8 @@ func TestAbortCancelsTheJobsOfAnEarlierLeader(t *testing.T) {
 	state, err := c.readVolumeState(t.Context(), volume.ID)
 	require.NoError(t, err)
 
-	nodes := c.storage.NewJobNodes(func() storage.BuildLayout { return storage.BuildLayout{Sources: clusterMap.LocateSources(&volume)} })
+	earlierTerm := c.leader.GetFirstTerm() - 1
+	nodes := c.storage.NewJobNodes(earlierTerm, func() storage.BuildLayout { return storage.BuildLayout{Sources: clusterMap.LocateSources(&volume)} })
 	id, span := build.JobID{Key: build.Key{Volume: volume.ID, ShardNumber: 1}}, shard.Range{Count: 1}
 	job := build.Job{Class: qos.ClassConversion, Span: span, Rows: shard.RowSet{1: {span}}, BatchBlocks: 1, Cohorts: []string{"paused"}}
 	statuses := make(chan build.Status, 1)
@@ -83,9 +83,6 @@ func TestAbortCancelsTheJobsOfAnEarlierLeader(t *testing.T) {
 
 	// The previous leader resumes from a pause, and submits the job again before it has learned of its successor.
 	id.Nonce++
-	var violation error
-	if status, err := nodes.PollJob(t.Context(), endpoint.Peer.ID, id, &job); err == nil && !status.IsFinished {
-		violation = errors.New("the node has accepted a job of an aborted build")
-	}
-	knownbug.ExpectFailure(t, "F300", violation)
+	_, err = nodes.PollJob(t.Context(), endpoint.Peer.ID, id, &job)
+	require.ErrorIs(t, err, errkind.Conflict, "the node has accepted a job of an aborted build")
 }

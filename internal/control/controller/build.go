@@ -101,7 +101,8 @@ func (runner *stepRunner) buildShards(termCtx, ctx context.Context) stepResult {
 	if err := current.updateLayout(); err != nil && !isCollection(runner.step) {
 		return stepResult{err: err}
 	}
-	current.driver = build.NewDriver(termCtx, runner.storage.NewJobNodes(func() storage.BuildLayout { return *current.layout.Load() }), current.newPlan())
+	nodes := runner.storage.NewJobNodes(runner.leader.GetFirstTerm(), func() storage.BuildLayout { return *current.layout.Load() })
+	current.driver = build.NewDriver(termCtx, nodes, current.newPlan())
 	defer current.driver.Close()
 	if err := current.runJobs(termCtx, ctx); err != nil {
 		return stepResult{err: err}

@@ -88,7 +88,8 @@ func (runner *stepRunner) cancelAbandonedJobs(ctx context.Context, next *metadat
 			layout.Sources, builders = append(layout.Sources, clusterMap.LocateShard(volume, entry)), append(builders, entry.Node)
 		}
 	}
-	build.CancelBuild(ctx, runner.storage.NewJobNodes(func() storage.BuildLayout { return layout }), key, builders)
+	nodes := runner.storage.NewJobNodes(runner.leader.GetFirstTerm(), func() storage.BuildLayout { return layout })
+	build.CancelBuild(ctx, nodes, key, builders)
 }
 
 // findBuildKey accepts a nil volume.

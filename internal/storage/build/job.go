@@ -58,6 +58,8 @@ type Job struct {
 	Cohorts []string `cbor:",omitempty"`
 	// LayoutDigest identifies the shards and addresses that the job uses. The Nodes of a driver set it.
 	LayoutDigest uint64
+	// Term orders the leaders of the volume's tablet. The Nodes of a driver set it.
+	Term uint64
 }
 
 // Status is the state of a job. Between two statuses of one job, NextBlock never falls and EndBlock never rises.

@@ -41,6 +41,8 @@ type Queue struct {
 	classes [qos.ClassCount]classQueue
 	// interruptedBatches holds, for each cancelled job whose batch has yet to return, a channel that is closed when it does.
 	interruptedBatches map[JobID]chan struct{}
+	// latestTerms holds the highest term of RefuseEarlierTerms for each build, for RetentionDuration.
+	latestTerms map[Key]uint64
 }
 
 type classQueue struct {
@@ -71,7 +73,7 @@ type queuedJob struct {
 
 // NewQueue returns an empty queue.
 func NewQueue() *Queue {
-	queue := &Queue{jobs: map[JobID]*queuedJob{}, interruptedBatches: map[JobID]chan struct{}{}}
+	queue := &Queue{jobs: map[JobID]*queuedJob{}, interruptedBatches: map[JobID]chan struct{}{}, latestTerms: map[Key]uint64{}}
 	queue.ctx, queue.cancel = context.WithCancel(context.Background())
 	return queue
 }
@@ -102,6 +104,10 @@ func (queue *Queue) SubmitJob(id JobID, job Job, buildBatch BatchFunc) error {
 	if queue.jobs[id] != nil {
 		return nil
 	}
+	if latestTerm := queue.latestTerms[id.Key]; job.Term < latestTerm {
+		return errkind.Conflict.Errorf("a job for volume %s has term %d, and a leader of term %d has taken over its build",
+			id.Key.Volume, job.Term, latestTerm)
+	}
 	class := &queue.classes[job.Class]
 	class.submissionCount++
 	queued := &queuedJob{
@@ -119,6 +125,25 @@ func (queue *Queue) SubmitJob(id JobID, job Job, buildBatch BatchFunc) error {
 	queue.jobs[id] = queued
 	queue.enqueueLocked(queued)
 	return nil
+}
+
+// RefuseEarlierTerms makes SubmitJob refuse the jobs of key whose term is lower. A leader that resumes from a pause
+// would otherwise restart a build that its successor has aborted. The refusal expires, because terms start anew after a
+// restore. It only saves bytes: the targets refuse the writes of an aborted build anyway.
+func (queue *Queue) RefuseEarlierTerms(key Key, term uint64) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if term <= queue.latestTerms[key] {
+		return
+	}
+	queue.latestTerms[key] = term
+	time.AfterFunc(RetentionDuration, func() {
+		queue.mutex.Lock()
+		defer queue.mutex.Unlock()
+		if queue.latestTerms[key] == term {
+			delete(queue.latestTerms, key)
+		}
+	})
 }
 
 func (queue *Queue) findJobLocked(id JobID) (*queuedJob, error) {
