@@ -12,8 +12,7 @@ const (
 	// with its preamble and gap.
 	packetOverheadBytes = 32 + 20 + 38
 	// Bursts alone put a bucket at most one burst in debt. Requests wait from maxDebtBursts on.
-	maxDebtBursts     = 2
-	debtCheckInterval = 200 * time.Millisecond
+	maxDebtBursts = 2
 )
 
 // flowAccount accounts for one direction of one connection. A burst is one data frame. It takes tokens in paceBurst,
@@ -76,10 +75,7 @@ func (account *flowAccount) waitForDebt(ctx context.Context) error {
 			break
 		}
 		// The rate may rise in the meantime.
-		endWait := limiter.waits.startWait()
-		err := clock.Sleep(ctx, min(delay, debtCheckInterval))
-		endWait()
-		if err != nil {
+		if err := clock.Sleep(ctx, min(delay, time.Second)); err != nil {
 			return err
 		}
 	}
@@ -95,7 +91,7 @@ func (account *flowAccount) planBurst(maxBytes int) (bodyBytes int, wait time.Du
 	if limiter == nil {
 		return maxBytes, 0
 	}
-	return account.fitBurst(maxBytes, max(minBurstBytes, int(limiter.burstBytes.Load()))), limiter.bucket.estimateWait()
+	return account.fitBurst(maxBytes, max(minBurstBytes, int(limiter.burstBytes.Load()))), limiter.estimateWait()
 }
 
 func (account *flowAccount) hasTurn() bool { return account.limiter != nil && account.reserved == nil }
@@ -106,8 +102,7 @@ func (account *flowAccount) paceBurst(ctx context.Context, bodyBytes int) error 
 	if limiter == nil || account.hasTurn() {
 		return nil
 	}
-	defer limiter.waits.startWait()()
-	paidBytes, err := limiter.bucket.takeTokens(ctx, account.getBurstCost(bodyBytes))
+	paidBytes, err := limiter.takeTurn(ctx, account.getBurstCost(bodyBytes))
 	if err != nil {
 		return err
 	}
@@ -120,9 +115,8 @@ func (account *flowAccount) reserveBurst(ctx context.Context, maxBytes int) (bod
 	if account.limiter == nil {
 		return maxBytes, false, nil
 	}
-	defer account.limiter.waits.startWait()()
 	cost := min(account.getBurstCost(maxBytes), account.paidBytes)
-	if account.reserved, isDelayed, err = account.limiter.window.reserveBytes(ctx, cost); err != nil {
+	if account.reserved, isDelayed, err = account.limiter.reserveBytes(ctx, cost); err != nil {
 		return 0, false, err
 	}
 	bodyBytes = account.fitBurst(maxBytes, account.reserved.byteCount)

@@ -11,18 +11,16 @@ const (
 	// Control traffic above maxControlShare of a cap is that of clients or of an idle cluster, and no pace of the bursts
 	// would keep the cap. It must not stop a wave or a repair, so it counts only as excessControlShare.
 	maxControlShare, excessControlShare = 2.0 / 3, 0.25
-	// Bursts keep at least 1/minBurstFraction of a window.
-	minBurstFraction = 8
 	// minSampleInterval bounds the number of samples in a second.
 	minSampleInterval = 20 * time.Millisecond
 )
 
 // predictControlBytes returns the room that bursts leave to the control class, which has moved recentBytes in the last second.
-func predictControlBytes(recentBytes, linkCapacity int) int {
-	if float64(recentBytes) > maxControlShare*float64(linkCapacity) {
-		return int(excessControlShare * float64(linkCapacity))
+func predictControlBytes(recentBytes, capacity int) int {
+	if float64(recentBytes) > maxControlShare*float64(capacity) {
+		return int(excessControlShare * float64(capacity))
 	}
-	return recentBytes + min(recentBytes, int(maxControlGrowthShare*float64(linkCapacity)))
+	return recentBytes + min(recentBytes, int(maxControlGrowthShare*float64(capacity)))
 }
 
 // recentBytes derives the bytes of the last second from samples of a counter, so that the counted sockets take no lock.

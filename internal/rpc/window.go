@@ -10,6 +10,10 @@ import (
 // departurePollInterval is how often a full window asks about bursts that the kernel has had for over a second.
 const departurePollInterval = 50 * time.Millisecond
 
+// More than maxDrainingShare of a window expires at once only if a stall has made bursts cross together. A node does not
+// wait for the rest to drain, because it could then never make up for the stall. The bound on each second still holds.
+const maxDrainingShare = 0.2
+
 // slidingWindow bounds the rate at the wire in any period of at least a second. A burst is counted from before it is
 // sent until one second after it has crossed, so all bursts that cross within a second are counted at the end of that
 // second. It then drains from the window at the rate of the cap, so a longer period holds no more than the cap allows
@@ -20,7 +24,8 @@ type slidingWindow struct {
 	changed chan struct{}
 
 	mutex sync.Mutex
-	size  windowSize
+	// capacity is 0 for a window that admits everything.
+	capacity int
 	// countedBytes is the sum of the byte counts of pending and crossed.
 	countedBytes int
 	// pending holds the bursts that are not known to have crossed.
@@ -30,24 +35,13 @@ type slidingWindow struct {
 	// drainingBytes had expired, but not yet drained, at drainedAt.
 	drainingBytes float64
 	drainedAt     time.Time
+	// drainsAllBytes lifts the limit of maxDrainingShare.
+	drainsAllBytes bool
 	// control measures the node's control class in the same direction.
 	control recentBytes
-}
-
-// windowSize is in bytes at the wire. The zero value admits everything.
-type windowSize struct {
-	// capacity applies from leaseEnd on, and leasedCapacity until then.
-	capacity, leasedCapacity int
-	leaseEnd                 time.Time
-	// linkCapacity is the sum of the capacities of all nodes that share the link.
-	linkCapacity int
-}
-
-func (size windowSize) getCapacity(now time.Time) int {
-	if now.Before(size.leaseEnd) {
-		return size.leasedCapacity
-	}
-	return size.capacity
+	// unreported holds, while isShared, the additions to crossed since the last takeLoad.
+	isShared   bool
+	unreported []crossedBytes
 }
 
 // reservation is a burst in a window. The window's mutex protects its fields.
@@ -66,36 +60,27 @@ type crossedBytes struct {
 	byteCount int
 }
 
-func (window *slidingWindow) setSize(size windowSize) {
+func (window *slidingWindow) setCapacity(capacity int) {
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
-	now := time.Now()
-	if capacity := size.getCapacity(now); capacity == 0 || capacity > window.size.getCapacity(now) {
+	if capacity == 0 || capacity > window.capacity {
 		sendSignal(window.changed)
 	}
-	window.size = size
+	window.capacity = capacity
 }
 
-// measureLoad returns the bytes that occupy the window, and those that it leaves to the control class.
-func (window *slidingWindow) measureLoad() (occupiedBytes, controlBytes int) {
-	window.mutex.Lock()
-	defer window.mutex.Unlock()
-	now := time.Now()
-	window.updatePendingLocked(now)
-	window.dropExpiredLocked(now)
-	return window.countedBytes, predictControlBytes(window.control.countLastSecond(now), window.size.linkCapacity)
-}
-
-// reserveBytes reserves up to maxBytes. It cuts a burst to as little as half rather than wait for another to expire, and
-// to fit twice into the window. isDelayed says that it has waited.
-func (window *slidingWindow) reserveBytes(ctx context.Context, maxBytes int) (reserved *reservation, isDelayed bool, err error) {
+// reserveBytes calls tryReserve, in turn with other callers, until that returns a reservation instead of a delay.
+// isDelayed says that it has waited.
+func (window *slidingWindow) reserveBytes(
+	ctx context.Context, tryReserve func() (*reservation, time.Duration),
+) (reserved *reservation, isDelayed bool, err error) {
 	isDelayed = len(window.turn) > 0
 	if err := window.turn.acquireTurn(ctx); err != nil {
 		return nil, false, err
 	}
 	defer window.turn.releaseTurn()
 	for {
-		reserved, delay := window.tryReserveBytes(maxBytes)
+		reserved, delay := tryReserve()
 		if reserved != nil {
 			return reserved, isDelayed, nil
 		}
@@ -109,32 +94,35 @@ func (window *slidingWindow) reserveBytes(ctx context.Context, maxBytes int) (re
 	}
 }
 
-// tryReserveBytes returns a reservation, or else a delay before which it is unlikely to fit.
+// tryReserveBytes returns a reservation, or else a delay before which it is unlikely to fit. It cuts a burst to as little
+// as half of maxBytes rather than wait for another to expire, and to fit twice into the window.
 func (window *slidingWindow) tryReserveBytes(maxBytes int) (*reservation, time.Duration) {
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
 	now := time.Now()
 	window.updatePendingLocked(now)
 	window.dropExpiredLocked(now)
-	capacity := window.size.getCapacity(now)
-	controlBytes := predictControlBytes(window.control.countLastSecond(now), window.size.linkCapacity)
-	burstCapacity := max(capacity-controlBytes, capacity/minBurstFraction)
-	freeBytes := burstCapacity - window.countedBytes - int(window.drainingBytes)
-	byteCount := maxBytes
-	if capacity > 0 {
-		byteCount = min(maxBytes, max(minBurstBytes, burstCapacity/2))
-		if remainder := burstCapacity - window.countedBytes; remainder >= max(minBurstBytes, maxBytes/2) {
-			byteCount = min(byteCount, remainder)
-		}
-		// The test for half of the smallest burst lets a cap below that size make progress.
-		if freeBytes < byteCount && (burstCapacity >= byteCount || window.countedBytes >= minBurstBytes/2) {
-			return nil, window.getRetryTimeLocked(now, byteCount-freeBytes).Sub(now)
-		}
+	if window.capacity == 0 {
+		return window.addReservationLocked(maxBytes), 0
 	}
+	burstCapacity := window.capacity - predictControlBytes(window.control.countLastSecond(now), window.capacity)
+	byteCount := min(maxBytes, max(minBurstBytes, burstCapacity/2))
+	if remainder := burstCapacity - window.countedBytes; remainder >= max(minBurstBytes, maxBytes/2) {
+		byteCount = min(byteCount, remainder)
+	}
+	missingBytes := window.countedBytes + int(window.drainingBytes) + byteCount - burstCapacity
+	// The test for half of the smallest burst lets a cap below that size make progress.
+	if missingBytes > 0 && (burstCapacity >= byteCount || window.countedBytes >= minBurstBytes/2) {
+		return nil, window.getRetryTimeLocked(now, missingBytes).Sub(now)
+	}
+	return window.addReservationLocked(byteCount), 0
+}
+
+func (window *slidingWindow) addReservationLocked(byteCount int) *reservation {
 	reserved := &reservation{byteCount: byteCount}
 	window.pending = append(window.pending, reserved)
-	window.countedBytes += reserved.byteCount
-	return reserved, 0
+	window.countedBytes += byteCount
+	return reserved
 }
 
 func (window *slidingWindow) getRetryTimeLocked(now time.Time, missingBytes int) time.Time {
@@ -160,7 +148,7 @@ func (window *slidingWindow) getDrainTimeLocked(now time.Time, missingBytes int)
 	drain := func(byteCount int) {
 		byteCount = min(byteCount, missingBytes)
 		missingBytes -= byteCount
-		drainTime = drainTime.Add(time.Duration(byteCount) * time.Second / time.Duration(window.size.linkCapacity))
+		drainTime = drainTime.Add(time.Duration(byteCount) * time.Second / time.Duration(window.capacity))
 	}
 	drain(int(window.drainingBytes))
 	for _, crossed := range window.crossed {
@@ -243,6 +231,9 @@ func (window *slidingWindow) addBytesLocked(byteCount int, crossedAt time.Time) 
 	}
 	window.crossed = slices.Insert(window.crossed, index, crossedBytes{expiresAt, byteCount})
 	window.countedBytes += byteCount
+	if window.isShared {
+		window.unreported = append(window.unreported, crossedBytes{expiresAt, byteCount})
+	}
 }
 
 func (window *slidingWindow) dropExpiredLocked(now time.Time) {
@@ -251,6 +242,9 @@ func (window *slidingWindow) dropExpiredLocked(now time.Time) {
 		window.drainUntilLocked(expired.expiresAt)
 		window.countedBytes -= expired.byteCount
 		window.drainingBytes += float64(expired.byteCount)
+		if !window.drainsAllBytes {
+			window.drainingBytes = min(window.drainingBytes, maxDrainingShare*float64(window.capacity))
+		}
 		window.crossed = window.crossed[1:]
 	}
 	window.drainUntilLocked(now)
@@ -258,10 +252,10 @@ func (window *slidingWindow) dropExpiredLocked(now time.Time) {
 
 func (window *slidingWindow) drainUntilLocked(endTime time.Time) {
 	if endTime.After(window.drainedAt) {
-		drainedBytes := endTime.Sub(window.drainedAt).Seconds() * float64(window.size.linkCapacity)
+		drainedBytes := endTime.Sub(window.drainedAt).Seconds() * float64(window.capacity)
 		window.drainingBytes, window.drainedAt = max(0, window.drainingBytes-drainedBytes), endTime
 	}
-	if window.size.linkCapacity == 0 {
+	if window.capacity == 0 {
 		window.drainingBytes = 0
 	}
 }

@@ -18,11 +18,13 @@ const (
 	ClassScrub
 	// ClassPacking copies objects into packed volumes, for packing and for compaction.
 	ClassPacking
+	// ClassLocal holds the calls between the nodes of one host that share its link. They never cross that link.
+	ClassLocal
 	// ClassCount is the number of classes.
 	ClassCount
 )
 
-var classNames = [ClassCount]string{"control", "client", "repair", "conversion", "scrub", "packing"}
+var classNames = [ClassCount]string{"control", "client", "repair", "conversion", "scrub", "packing", "local"}
 
 func (class Class) String() string { return classNames[class] }
 

@@ -1,0 +1,70 @@
+package linkshare
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
+)
+
+func TestBusyNodesUseTheCapOfTheirHost(t *testing.T) {
+	t.Parallel()
+	for _, busyCount := range []int{1, 4, 30} {
+		runHost(t, 30, func(t *testing.T, host *testHost) {
+			host.startTransfers(host.nodes[30-busyCount:]...)
+			_, initialPeakShare := host.measureShares(2 * time.Second)
+			meanShare, peakShare := host.measureShares(3 * time.Second)
+			assert.LessOrEqual(t, max(initialPeakShare, peakShare), 1.0, "%d busy nodes", busyCount)
+			assert.Greater(t, meanShare, 0.9, "%d busy nodes", busyCount)
+			assert.InEpsilon(t, 30/float64(busyCount), host.nodes[29].member.GetRateFactor(qos.ClassConversion), 0.2)
+		})
+	}
+}
+
+// All nodes are busy, so each takes whatever it believes that it may.
+func TestCapOfTheHostHoldsThroughFaults(t *testing.T) {
+	t.Parallel()
+	const faultDuration = promiseDuration + 3*time.Second
+	for name, injectFault := range map[string]func(*testHost){
+		"broker stops": func(host *testHost) { host.nodes[0].stop() },
+		"broker hangs": func(host *testHost) { host.nodes[0].resumeTime.Store(time.Now().Add(time.Hour).UnixNano()) },
+		"broker answers late": func(host *testHost) {
+			host.nodes[0].resumeTime.Store(time.Now().Add(2 * callTimeout).UnixNano())
+		},
+		"broker restarts": func(host *testHost) {
+			host.nodes[0].stop()
+			host.nodes[0] = host.startNode(0)
+			host.selectBroker(0, host.nodes[0])
+		},
+		"member restarts without a broker": func(host *testHost) {
+			host.nodes[1].stop()
+			host.nodes[1] = host.startNode(1)
+		},
+		"member loses the broker":       func(host *testHost) { host.nodes[1].resumeTime.Store(time.Now().Add(time.Hour).UnixNano()) },
+		"all members change the broker": func(host *testHost) { host.selectBroker(1, host.nodes...) },
+		"members have two brokers":      func(host *testHost) { host.selectBroker(3, host.nodes[2:]...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runHost(t, 4, func(t *testing.T, host *testHost) {
+				host.startTransfers(host.nodes...)
+				time.AfterFunc(2*time.Second, func() { injectFault(host) })
+				_, faultPeakShare := host.measureShares(faultDuration + 2*time.Second)
+				meanShare, peakShare := host.measureShares(2 * time.Second)
+				assert.LessOrEqual(t, max(faultPeakShare, peakShare), 1.0)
+				assert.Greater(t, meanShare, 0.65, "three of the four nodes must have at least their own caps again")
+			})
+		})
+	}
+}
+
+func TestBrokerRefusesInvalidRequests(t *testing.T) {
+	for _, burst := range []burstRequest{{StreamIndex: -1}, {StreamIndex: streamCount}, {ByteCount: -1}} {
+		_, err := NewBroker().answerReport(report{Burst: burst})
+		require.ErrorIs(t, err, errkind.Invalid)
+	}
+}
