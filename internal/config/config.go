@@ -60,6 +60,8 @@ type Server struct {
 	// ReadCacheSize bounds a gateway's cache of packed objects. nil means DefaultReadCacheSize.
 	ReadCacheSize *Size     `yaml:"read_cache_size,omitempty"`
 	LinkBandwidth Bandwidth `yaml:"link_bandwidth"`
+	// SharesLink pools LinkBandwidth with that of the host's other nodes that set it. The caps then refer to the sum.
+	SharesLink bool `yaml:"shares_link,omitempty"`
 	// Capacity limits the bytes of shard files. 0 means the size of the file system.
 	Capacity Size `yaml:"capacity,omitempty"`
 	// ReservedSpace is kept free for repair and metadata. 0 means 2% of the capacity.

@@ -54,7 +54,7 @@ func TestShardCallsRequireTheRoleThatMakesThem(t *testing.T) {
 		methodGroup{slices.Collect(maps.Keys(endpoints)), []string{
 			"coordinator.CountExpectedBytes",
 			"coordinator.ProbeNode", "coordinator.RelayRegistration", "node.AnnounceAddress", "node.GetRootRecord", "node.ListMovedPeers",
-			"restore.AnnounceNode", "rpc.Echo", "rpc.Ping", "storage.Read", "tablet.call",
+			"restore.AnnounceNode", "rpc.Echo", "rpc.Ping", "storage.Read", "tablet.call", "linkshare.Exchange",
 		}},
 	)
 	require.ElementsMatch(t, listDeclaredNodeMethods(t), slices.Collect(maps.Keys(expectedRoles)))

@@ -96,6 +96,7 @@ func (host Host) newNode(index int, disk string, roles []config.Role, options Op
 		Address: net.JoinHostPort(host.getAddress(), port),
 		// The storage nodes of a host share its link.
 		LinkBandwidth: cmp.Or(host.LinkBandwidth, options.LinkBandwidth) / config.Bandwidth(max(1, len(host.Disks))),
+		SharesLink:    len(host.Disks) > 1 && slices.Contains(roles, config.RoleStorage),
 	}
 	if host.Address != "" {
 		node.Host = host.Name

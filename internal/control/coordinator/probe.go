@@ -41,6 +41,8 @@ type ProbeRequest struct {
 	MapVersion uint64 `cbor:"2,keyasint,omitempty"`
 	// MustSyncMap makes the node read the latest map before it answers.
 	MustSyncMap bool `cbor:"3,keyasint,omitempty"`
+	// LinkBroker, unless it is zero, divides the link of the node's host; see package linkshare.
+	LinkBroker topology.Peer `cbor:"230,keyasint,omitzero"`
 	// Root is nil if the node's last reply has shown that it has this record.
 	Root *cluster.RootRecord `cbor:"31,keyasint,omitempty"`
 	// LineageHead is that of the root, with its IssuerID. It is zero if the node's last reply has shown that count of moved bytes.

@@ -30,6 +30,8 @@ type groupRequest struct {
 	Probe              ProbeRequest
 	Awaited, Unawaited []topology.Peer
 	Wait               time.Duration
+	// LinkBrokers holds the ProbeRequest.LinkBroker of each node that has one.
+	LinkBrokers map[topology.NodeID]topology.Peer `cbor:",omitempty"`
 }
 
 func (group groupRequest) addNode(node cluster.Node, isAwaited bool) groupRequest {
@@ -146,7 +148,7 @@ func (p *prober) probeGroup(ctx context.Context, request groupRequest) ([]probeR
 	destination := &results
 	for index, peer := range slices.Concat(request.Awaited, request.Unawaited) {
 		go func() {
-			result := p.runProbe(context.WithoutCancel(ctx), peer, request.Probe)
+			result := p.runProbe(context.WithoutCancel(ctx), peer, request.getProbe(peer.ID))
 			p.mutex.Lock()
 			defer p.mutex.Unlock()
 			*destination = append(*destination, result...)
