@@ -112,8 +112,9 @@ func (client *Client) RebuildBlocksOnNode(ctx context.Context, builder topology.
 
 func (service *Service) pollJob(ctx context.Context, request pollJobRequest) (build.Status, error) {
 	if job := request.Job; job != nil {
-		if request.Layout == nil || job.BatchBlocks > MaxPieceBlocks {
-			return build.Status{}, errkind.Invalid.Errorf("a job needs a layout, and batches of at most %d blocks; it has batches of %d", MaxPieceBlocks, job.BatchBlocks)
+		if request.Layout == nil || max(job.BatchBlocks, job.MaxBatchBlocks) > MaxPieceBlocks {
+			return build.Status{}, errkind.Invalid.Errorf("a job needs a layout, and batches of at most %d blocks; it has batches of %d to %d",
+				MaxPieceBlocks, job.BatchBlocks, job.MaxBatchBlocks)
 		}
 		layout, class := *request.Layout, job.Class
 		err := service.jobs.SubmitJob(request.ID, *job, func(ctx context.Context, rows shard.RowSet, progressCount *atomic.Int64) build.Report {

@@ -117,7 +117,7 @@ func (current *volumeBuild) newPlan() build.Plan {
 	operation := current.state.Operation
 	plan := build.Plan{
 		Key: build.Key{Volume: current.state.ID, ShardNumber: operation.GetBuildNumber()}, Built: operation.ListBuiltSpans(),
-		Job: build.Job{Class: operation.Class, Span: current.span, Rows: current.rows},
+		Job: build.Job{Class: operation.Class, Span: current.span, Rows: current.rows, MaxBatchBlocks: storage.MaxPieceBlocks},
 	}
 	for _, entry := range current.state.Shards {
 		if cohort := current.environment.Map.Nodes[entry.Node].Cohort; !slices.Contains(plan.Cohorts, cohort) {

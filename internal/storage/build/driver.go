@@ -359,7 +359,7 @@ func (d *Driver) scheduleJobs() {
 		if !exists {
 			return
 		}
-		d.submitJob(node, d.selectSpan(unassigned[0]), d.policy.GetPriority(d.getUnassignedShare()))
+		d.submitJob(node, d.selectSpan(unassigned[0]), d.policy.GetPriority(d.getUnassignedShare()), 0)
 	}
 	if slices.ContainsFunc(d.jobs, func(job *trackedJob) bool { return d.isDown(job.node) }) {
 		d.scheduleJobs()
@@ -405,15 +405,16 @@ func (d *Driver) selectSpan(unassigned shard.Range) shard.Range {
 }
 
 // resumeBatch gives batch the priority of a build that has just begun, because its volume has to wait for that one node.
-// A repair keeps no inputs.
+// It stays one batch, or its reads would not match those inputs. A repair keeps none.
 func (d *Driver) resumeBatch(batch interruptedBatch) {
-	d.submitJob(batch.node, batch.span, d.policy.GetPriority(1))
+	d.submitJob(batch.node, batch.span, d.policy.GetPriority(1), batch.span.Count)
 	d.jobs[len(d.jobs)-1].hasInputs = d.plan.Class != qos.ClassRepair
 }
 
-func (d *Driver) submitJob(node topology.NodeID, span shard.Range, priority float64) {
+func (d *Driver) submitJob(node topology.NodeID, span shard.Range, priority float64, minBatchBlocks int64) {
 	job := d.plan.Job
 	job.Span, job.Rows, job.Priority = span, job.Rows.SelectSpan(span), priority
+	job.BatchBlocks = max(job.BatchBlocks, min(minBatchBlocks, job.MaxBatchBlocks))
 	id := JobID{Key: d.plan.Key, Nonce: rand.Uint64()}
 	d.trackJob(node, Status{ID: id, StartBlock: span.Start, NextBlock: span.Start, EndBlock: span.GetEnd()}, job.Rows, &job)
 }

@@ -50,8 +50,9 @@ type Job struct {
 	Priority float64
 	Span     shard.Range
 	Rows     shard.RowSet
-	// BatchBlocks is the number of blocks per shard that the job reads, computes and syncs at a time.
-	BatchBlocks int64
+	// BatchBlocks is the number of blocks per shard that the job reads, computes and syncs at a time. While batches
+	// finish fast, the node enlarges them up to MaxBatchBlocks, unless that is lower.
+	BatchBlocks, MaxBatchBlocks int64
 	// ExtraBatchCount is how many batches beyond MinBatchCount the node may run when it starts one of this job.
 	ExtraBatchCount int
 	// Cohorts are those of the volume. A pause of any of them holds a conversion.

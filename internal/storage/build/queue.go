@@ -50,6 +50,7 @@ type classQueue struct {
 	waiting                   []*queuedJob
 	batchCount, transferCount int
 	submissionCount           uint64
+	scale                     batchScale
 	// isPaused selects the jobs that start no batch. It may be nil.
 	isPaused func(*Job) bool
 }
@@ -265,7 +266,7 @@ func (queue *Queue) startBatchesLocked(class qos.Class) {
 		job := state.waiting[index]
 		state.waiting = slices.Delete(state.waiting, index, index+1)
 		state.batchCount++
-		job.startedBlock = job.Rows.FindEnd(job.getUnstartedSpan(), job.BatchBlocks)
+		job.startedBlock = job.Rows.FindEnd(job.getUnstartedSpan(), state.scale.getBatchBlocks(&job.Job))
 		rows := job.Rows.SelectSpan(shard.Range{Start: job.status.NextBlock, Count: job.startedBlock - job.status.NextBlock})
 		job.Rows = job.Rows.SelectSpan(job.getUnstartedSpan())
 		ctx, cancel := context.WithCancel(queue.ctx)
@@ -318,6 +319,7 @@ func buildWhileAdvancing(ctx context.Context, rows shard.RowSet, buildBatch Batc
 }
 
 func (queue *Queue) runBatch(ctx context.Context, job *queuedJob, rows shard.RowSet, buildBatch BatchFunc) {
+	startedAt := time.Now()
 	report := buildWhileAdvancing(ctx, rows, buildBatch)
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
@@ -333,6 +335,7 @@ func (queue *Queue) runBatch(ctx context.Context, job *queuedJob, rows shard.Row
 		return
 	}
 	if report.Failure == nil {
+		queue.classes[job.Class].scale.recordBatch(&job.Job, rows.CountBlocks(), time.Since(startedAt))
 		job.status.NextBlock = job.startedBlock
 		job.status.UndecodableBlocks = job.status.UndecodableBlocks.AddRanges(report.UndecodableBlocks)
 	}
