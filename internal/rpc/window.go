@@ -12,7 +12,11 @@ const departurePollInterval = 50 * time.Millisecond
 
 // More than maxDrainingShare of a window expires at once only if a stall has made bursts cross together. A node does not
 // wait for the rest to drain, because it could then never make up for the stall. The bound on each second still holds.
-const maxDrainingShare = 0.2
+const (
+	maxDrainingShare = 0.2
+	// minDrainingBytes raises that limit for a low cap, of which a few bursts are a large share.
+	minDrainingBytes = 4 * compactBurstBytes
+)
 
 // slidingWindow bounds the rate at the wire in any period of at least a second. A burst is counted from before it is
 // sent until one second after it has crossed, so all bursts that cross within a second are counted at the end of that
@@ -243,7 +247,7 @@ func (window *slidingWindow) dropExpiredLocked(now time.Time) {
 		window.countedBytes -= expired.byteCount
 		window.drainingBytes += float64(expired.byteCount)
 		if !window.drainsAllBytes {
-			window.drainingBytes = min(window.drainingBytes, maxDrainingShare*float64(window.capacity))
+			window.drainingBytes = min(window.drainingBytes, max(maxDrainingShare*float64(window.capacity), minDrainingBytes))
 		}
 		window.crossed = window.crossed[1:]
 	}
