@@ -117,8 +117,8 @@ func (report *ConversionReport) estimateProgress() float64 {
 	return min(fraction, maxUnfinishedFraction)
 }
 
-// PlanConversion returns the size and costs of a wave without starting it. Its duration is a lower bound:
-// the minimum network bytes at the cap of all selected nodes.
+// PlanConversion returns the size and costs of a wave without starting it. Its duration is an estimate from the cap,
+// which slow disks or clients can prolong.
 func (client *Client) PlanConversion(ctx context.Context, request ConversionRequest) (*ConversionReport, error) {
 	if _, err := client.cluster.SyncMap(ctx); err != nil {
 		return nil, err
@@ -129,7 +129,7 @@ func (client *Client) PlanConversion(ctx context.Context, request ConversionRequ
 	}
 	report := newReport(preview, client.cluster.Router.GetClock().GetTime())
 	report.WaveID, report.State, report.StaleSeconds, report.StartedAt = 0, ConversionPlanned, 0, time.Time{}
-	report.DurationSeconds = float64(report.Minimum.NetworkBytes) / max(1, client.SumConversionCaps(report))
+	report.DurationSeconds = preview.PlannedDuration.Seconds()
 	return report, nil
 }
 

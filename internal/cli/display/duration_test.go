@@ -10,5 +10,5 @@ import (
 
 func TestPlannedDurationHasNoFigureWithoutTransfers(t *testing.T) {
 	require.Contains(t, describePlannedDuration(&admin.ConversionReport{}), "not estimated")
-	require.Contains(t, describePlannedDuration(&admin.ConversionReport{DurationSeconds: 40}), "at least 40")
+	require.Contains(t, describePlannedDuration(&admin.ConversionReport{DurationSeconds: 40}), "about 40")
 }

@@ -59,8 +59,9 @@ type Summary struct {
 	Converted, Remaining metadata.ConversionTotals
 	// ForcedMoveBytes and ForcedScrubBytes sum the functions of those names in package statemachine. They are 0 except in a preview.
 	ForcedMoveBytes, ForcedScrubBytes int64
-	// SpaceDemands is empty except in a preview.
+	// SpaceDemands and LinkDemands are empty except in a preview.
 	SpaceDemands SpaceDemands
+	LinkDemands  LinkDemands
 	// The backlogs hold the volumes that the latest wave, repair, the latest scrub request and the latest
 	// collection request have yet to finish.
 	Conversion, Repair, Scrub, Collection Backlog
@@ -136,7 +137,7 @@ func (backlog *Backlog) AddBacklog(other Backlog) {
 func newSummary() Summary {
 	return Summary{
 		LogicalBytesByProfile: map[string]int64{}, LogicalBytesByFaultTolerance: map[int]int64{}, SpaceDemands: SpaceDemands{},
-		ConvertingCounts: map[string]int{}, ConversionByCohort: map[string]ConversionBacklog{},
+		ConvertingCounts: map[string]int{}, ConversionByCohort: map[string]ConversionBacklog{}, LinkDemands: LinkDemands{},
 	}
 }
 
@@ -185,6 +186,7 @@ func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Su
 			summary.ForcedMoveBytes += statemachine.GetForcedMoveBytes(entry.state, environment)
 			summary.ForcedScrubBytes += statemachine.GetForcedScrubBytes(entry.state, environment)
 			summary.SpaceDemands.addVolume(clusterMap, &entry.state)
+			summary.LinkDemands.addVolume(clusterMap, &entry.state, preview.summary.remaining.Minimum)
 		})
 		if len(request.UpNodes) > 0 {
 			summary.LogicalBytesUnreachable = index.sumUnreachableBytes(request.UpNodes)
@@ -407,6 +409,9 @@ func (summary *Summary) addSummary(other Summary) {
 	}
 	for cohort, volumeCount := range other.ConvertingCounts {
 		summary.ConvertingCounts[cohort] += volumeCount
+	}
+	for node, demand := range other.LinkDemands {
+		summary.LinkDemands.addDemand(node, demand)
 	}
 	for node, demand := range other.SpaceDemands {
 		summary.SpaceDemands.addDemand(node, demand)

@@ -295,8 +295,9 @@ func (c *coordinator) previewWave(ctx context.Context, request cluster.WaveReque
 	summary, err := controller.CollectSummaries(ctx, c.cluster, clusterMap, &preview)
 	return WaveProgress{
 		Window: preview.Settings.ConversionWindow, Wave: preview.Wave, Remaining: summary.Remaining, Backlog: summary.Conversion, ForcedMoveBytes: summary.ForcedMoveBytes,
-		Measured:   ClassTraffic{Scrub: metadata.Traffic{DiskReadBytes: summary.ForcedScrubBytes}},
-		Shortfalls: summary.SpaceDemands.ListShortfalls(c.probeFreeSpace(ctx, clusterMap)),
+		Measured:        ClassTraffic{Scrub: metadata.Traffic{DiskReadBytes: summary.ForcedScrubBytes}},
+		Shortfalls:      summary.SpaceDemands.ListShortfalls(c.probeFreeSpace(ctx, clusterMap)),
+		PlannedDuration: summary.LinkDemands.EstimateDuration(clusterMap, summary.Remaining.Minimum.NetworkBytes),
 	}, err
 }
 

@@ -1,0 +1,93 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/metadata"
+)
+
+// The shares of a cap that a wave reaches, and the time for its start and end. See journal/wave-rate.md.
+const (
+	// meanCapShare applies to the sum of all links, which are never all busy.
+	meanCapShare = 0.82
+	// busiestCapShare applies to the bytes that a link must carry, beside which its nodes also build some rows.
+	busiestCapShare = 0.75
+	rampDuration    = 2500 * time.Millisecond
+)
+
+// LinkDemand is what a node sends as a source of a wave, and receives as a target, whichever nodes build.
+type LinkDemand struct {
+	_                        struct{} `cbor:",toarray"`
+	SentBytes, ReceivedBytes int64
+}
+
+// LinkDemands holds the demand on each node. The ID 0 stands for the nodes that added parity slots will get.
+type LinkDemands map[topology.NodeID]LinkDemand
+
+func (demands LinkDemands) addDemand(node topology.NodeID, added LinkDemand) {
+	demand := demands[node]
+	demand.SentBytes += added.SentBytes
+	demand.ReceivedBytes += added.ReceivedBytes
+	demands[node] = demand
+}
+
+// addVolume takes the minimum traffic of the volume's conversion. Its reads are those of the last data slots.
+func (demands LinkDemands) addVolume(clusterMap *cluster.Map, state *metadata.VolumeState, minimum metadata.Traffic) {
+	if minimum.NetworkBytes == 0 {
+		return
+	}
+	unassignedBytes := min(minimum.DiskReadBytes, minimum.NetworkBytes)
+	for _, entry := range slices.Backward(state.Shards) {
+		if entry.Role.IsData() {
+			sentBytes := min(unassignedBytes, state.Usage.GetStoredBytes(entry.Role))
+			demands.addDemand(entry.Node, LinkDemand{SentBytes: sentBytes})
+			unassignedBytes -= sentBytes
+		}
+	}
+	for node, change := range statemachine.ListSpaceChanges(state, clusterMap.GetTargetProfile(&state.Volume), clusterMap.Wave.Reencode) {
+		demands.addDemand(node, LinkDemand{ReceivedBytes: change.WrittenBytes})
+	}
+}
+
+// link names a host whose nodes share its link, or else one node.
+type link struct {
+	host string
+	node topology.NodeID
+}
+
+func getLink(node cluster.Node) link {
+	if node.SharesLink {
+		return link{host: node.GetHost()}
+	}
+	return link{node: node.ID}
+}
+
+// EstimateDuration returns how long the conversion cap lets a wave take that has these demands and sends networkBytes in
+// all. It returns 0 for a wave that sends nothing.
+func (demands LinkDemands) EstimateDuration(clusterMap *cluster.Map, networkBytes int64) time.Duration {
+	capRates, linkDemands := map[link]float64{}, map[link]LinkDemand{}
+	for _, node := range clusterMap.ListNodes(cluster.Node.IsUpStorage) {
+		key := getLink(node)
+		capRates[key] += clusterMap.Settings.ConversionCap * float64(node.LinkBandwidth)
+		if demand, exists := demands[node.ID]; exists {
+			total := linkDemands[key]
+			linkDemands[key] = LinkDemand{SentBytes: total.SentBytes + demand.SentBytes, ReceivedBytes: total.ReceivedBytes + demand.ReceivedBytes}
+		}
+	}
+	var totalRate, busiestSeconds float64
+	for key, demand := range linkDemands {
+		totalRate += capRates[key]
+		busiestSeconds = max(busiestSeconds, float64(max(demand.SentBytes, demand.ReceivedBytes))/max(1, capRates[key]))
+	}
+	if networkBytes == 0 || totalRate == 0 {
+		return 0
+	}
+	seconds := max(float64(networkBytes)/totalRate/meanCapShare, busiestSeconds/busiestCapShare)
+	// The limit of about 30 years keeps the conversion from overflowing.
+	duration := time.Duration(min(seconds, 1e9) * float64(time.Second))
+	return duration + min(duration, rampDuration)
+}
