@@ -11,6 +11,8 @@ const (
 	// Control traffic above maxControlShare of a cap is that of clients or of an idle cluster, and no pace of the bursts
 	// would keep the cap. It must not stop a wave or a repair, so it counts only as excessControlShare.
 	maxControlShare, excessControlShare = 2.0 / 3, 0.25
+	// Nor does it count as more if it would leave bursts less than minBurstRate. A pause waits for the running batches.
+	minBurstRate = 256 << 10
 	// minSampleInterval bounds the number of samples in a second.
 	minSampleInterval = 20 * time.Millisecond
 )
@@ -20,7 +22,8 @@ func predictControlBytes(recentBytes, capacity int) int {
 	if float64(recentBytes) > maxControlShare*float64(capacity) {
 		return int(excessControlShare * float64(capacity))
 	}
-	return recentBytes + min(recentBytes, int(maxControlGrowthShare*float64(capacity)))
+	predictedBytes := recentBytes + min(recentBytes, int(maxControlGrowthShare*float64(capacity)))
+	return min(predictedBytes, max(capacity-minBurstRate, int(excessControlShare*float64(capacity))))
 }
 
 // recentBytes derives the bytes of the last second from samples of a counter, so that the counted sockets take no lock.
