@@ -220,17 +220,35 @@ func (batch *executor) writeTargets(ctx context.Context, current *attempt, plan 
 		outputsByPeer[peer] = append(outputsByPeer[peer], output)
 	}
 	var writes errgroup.Group
+	finished := make(chan writeRequest, len(outputsByPeer))
 	for peer, outputs := range outputsByPeer {
 		writes.Go(func() error {
 			request, payload := batch.newWriteRequest(plan, outputs, values)
 			request.Ranges, request.Builder, request.IsJob = current.ranges, &batch.self, !batch.layout.FillsHoles
 			request.Generation = batch.layout.Targets[outputs[0].Target].Generation
-			client := batch.service.client
-			err := client.callUntilAnswered(ctx, peer, func(ctx context.Context) error { return client.writeOutputs(ctx, peer, request, payload) })
+			err := batch.writeTarget(ctx, peer, request, payload)
+			if err == nil {
+				finished <- request
+			}
 			return batch.classifyWriteError(ctx, peer.ID, err)
 		})
 	}
-	return writes.Wait()
+	err := writes.Wait()
+	close(finished)
+	if ctx.Err() != nil && batch.layout.WaitsForSources {
+		for request := range finished {
+			batch.service.finishedWrites.addWrite(request)
+		}
+	}
+	return err
+}
+
+func (batch *executor) writeTarget(ctx context.Context, peer topology.Peer, request writeRequest, payload []shard.Buffer) error {
+	if batch.layout.WaitsForSources && batch.service.finishedWrites.takeWrite(request) {
+		return nil
+	}
+	client := batch.service.client
+	return client.callUntilAnswered(ctx, peer, func(ctx context.Context) error { return client.writeOutputs(ctx, peer, request, payload) })
 }
 
 func (batch *executor) newWriteRequest(plan *candidatePlan, outputs []erasure.Output, values []shard.Buffer) (request writeRequest, payload []shard.Buffer) {

@@ -41,6 +41,7 @@ type Service struct {
 	lineage        *LineageGuard
 	jobs           *build.Queue
 	inputs         inputCache
+	finishedWrites finishedWrites
 	disk           diskMonitor
 	scheduler      *scheduler.Scheduler
 	transferMemory [qos.ClassCount]*budget.Pool
