@@ -114,7 +114,7 @@ type SharedLimiter struct {
 // SetCap takes the sums over the nodes of Load.CapRate and Load.ControlBytes.
 func (limiter *SharedLimiter) SetCap(capRate int64, controlBytes int) {
 	previousRate, capacity := limiter.burstRate, int(math.Ceil(getWindowBytes(float64(capRate))))
-	limiter.window.capacity, limiter.window.drainsAllBytes = capacity, true
+	limiter.window.setCapacity(capacity)
 	limiter.burstCapacity = capacity - predictControlBytes(controlBytes, capacity)
 	limiter.burstRate, _ = getBurstRate(float64(limiter.burstCapacity))
 	if debt := time.Until(limiter.paidUntil); debt > 0 && limiter.burstRate > previousRate {

@@ -10,12 +10,12 @@ import (
 // departurePollInterval is how often a full window asks about bursts that the kernel has had for over a second.
 const departurePollInterval = 50 * time.Millisecond
 
-// More than maxDrainingShare of a window expires at once only if a stall has made bursts cross together. A node does not
-// wait for the rest to drain, because it could then never make up for the stall. The bound on each second still holds.
+// The bursts that a stall has held back cross together. If a node waited for all of them to drain, it could never make up
+// for the stall. For stallRecoveryDuration after one, it therefore waits for at most stallDrainShare of its window.
+// The bound on each second still holds.
 const (
-	maxDrainingShare = 0.2
-	// minDrainingBytes raises that limit for a low cap, of which a few bursts are a large share.
-	minDrainingBytes = 4 * compactBurstBytes
+	stallRecoveryDuration = 2 * time.Second
+	stallDrainShare       = 0.1
 )
 
 // slidingWindow bounds the rate at the wire in any period of at least a second. A burst is counted from before it is
@@ -39,8 +39,8 @@ type slidingWindow struct {
 	// drainingBytes had expired, but not yet drained, at drainedAt.
 	drainingBytes float64
 	drainedAt     time.Time
-	// drainsAllBytes lifts the limit of maxDrainingShare.
-	drainsAllBytes bool
+	// stalledAt is when a reservation last ended unused, or later than minCreditLifetime.
+	stalledAt time.Time
 	// control measures the node's control class in the same direction.
 	control recentBytes
 	// unreported holds, while isShared, the additions to crossed since the last takeLoad.
@@ -50,7 +50,8 @@ type slidingWindow struct {
 
 // reservation is a burst in a window. The window's mutex protects its fields.
 type reservation struct {
-	byteCount int
+	byteCount  int
+	reservedAt time.Time
 	// A receiver drops a burst that has not come by expiresAt. The zero value means never.
 	expiresAt time.Time
 	// getDeparture is set at writtenAt, when the sender's kernel has the whole burst. It returns a time at or
@@ -123,7 +124,7 @@ func (window *slidingWindow) tryReserveBytes(maxBytes int) (*reservation, time.D
 }
 
 func (window *slidingWindow) addReservationLocked(byteCount int) *reservation {
-	reserved := &reservation{byteCount: byteCount}
+	reserved := &reservation{byteCount: byteCount, reservedAt: time.Now()}
 	window.pending = append(window.pending, reserved)
 	window.countedBytes += byteCount
 	return reserved
@@ -183,7 +184,7 @@ func (window *slidingWindow) updatePendingLocked(now time.Time) {
 		if reserved.getDeparture != nil {
 			var departureTime time.Time
 			if departureTime, isOver = reserved.getDeparture(); isOver {
-				window.addBytesLocked(reserved.byteCount, departureTime)
+				window.addCrossedBurstLocked(reserved, reserved.byteCount, departureTime)
 			}
 		}
 		if isOver {
@@ -217,7 +218,14 @@ func (window *slidingWindow) finishReservation(reserved *reservation, byteCount 
 		window.pending = slices.Delete(window.pending, index, index+1)
 		window.countedBytes -= reserved.byteCount
 	}
-	window.addBytesLocked(byteCount, time.Now())
+	window.addCrossedBurstLocked(reserved, byteCount, time.Now())
+}
+
+func (window *slidingWindow) addCrossedBurstLocked(reserved *reservation, byteCount int, crossedAt time.Time) {
+	if byteCount == 0 || crossedAt.Sub(reserved.reservedAt) > minCreditLifetime {
+		window.stalledAt = time.Now()
+	}
+	window.addBytesLocked(byteCount, crossedAt)
 }
 
 // addBytes counts bytes that have just crossed without a reservation.
@@ -246,8 +254,8 @@ func (window *slidingWindow) dropExpiredLocked(now time.Time) {
 		window.drainUntilLocked(expired.expiresAt)
 		window.countedBytes -= expired.byteCount
 		window.drainingBytes += float64(expired.byteCount)
-		if !window.drainsAllBytes {
-			window.drainingBytes = min(window.drainingBytes, max(maxDrainingShare*float64(window.capacity), minDrainingBytes))
+		if expired.expiresAt.Sub(window.stalledAt) < stallRecoveryDuration {
+			window.drainingBytes = min(window.drainingBytes, stallDrainShare*float64(window.capacity))
 		}
 		window.crossed = window.crossed[1:]
 	}
