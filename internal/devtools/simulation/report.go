@@ -10,6 +10,7 @@ import (
 	"restripe/internal/admin"
 	"restripe/internal/base/clock"
 	"restripe/internal/base/qos"
+	"restripe/internal/metadata"
 )
 
 const (
@@ -74,6 +75,9 @@ type WaveReport struct {
 	Seconds, ProgressFraction float64
 	// PlannedSeconds is the duration by the dry run.
 	PlannedSeconds float64
+	// VolumeCount and Minimum are those of the dry run.
+	VolumeCount int
+	Minimum     metadata.Traffic
 	// The ratios are those of the cluster's own account.
 	NetworkRatio, ReadRatio, WriteRatio float64
 	// WireRatio is NetworkRatio by the simulator's own count, which includes what killed nodes never reported. It
