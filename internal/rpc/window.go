@@ -15,7 +15,7 @@ const departurePollInterval = 50 * time.Millisecond
 // The bound on each second still holds.
 const (
 	stallRecoveryDuration = 2 * time.Second
-	stallDrainShare       = 0.1
+	stallDrainShare       = 0.2
 )
 
 // slidingWindow bounds the rate at the wire in any period of at least a second. A burst is counted from before it is
