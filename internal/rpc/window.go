@@ -39,7 +39,7 @@ type slidingWindow struct {
 	// drainingBytes had expired, but not yet drained, at drainedAt.
 	drainingBytes float64
 	drainedAt     time.Time
-	// stalledAt is when a reservation last ended unused, or later than minCreditLifetime.
+	// stalledAt is when a credit or a burst last arrived later than minCreditLifetime.
 	stalledAt time.Time
 	// control measures the node's control class in the same direction.
 	control recentBytes
@@ -222,10 +222,16 @@ func (window *slidingWindow) finishReservation(reserved *reservation, byteCount 
 }
 
 func (window *slidingWindow) addCrossedBurstLocked(reserved *reservation, byteCount int, crossedAt time.Time) {
-	if byteCount == 0 || crossedAt.Sub(reserved.reservedAt) > minCreditLifetime {
+	if crossedAt.Sub(reserved.reservedAt) > minCreditLifetime {
 		window.stalledAt = time.Now()
 	}
 	window.addBytesLocked(byteCount, crossedAt)
+}
+
+func (window *slidingWindow) recordStall() {
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
+	window.stalledAt = time.Now()
 }
 
 // addBytes counts bytes that have just crossed without a reservation.
