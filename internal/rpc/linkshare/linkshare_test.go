@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
-	"restripe/internal/base/qos"
 )
 
 func TestBusyNodesUseTheCapOfTheirHost(t *testing.T) {
@@ -20,7 +19,6 @@ func TestBusyNodesUseTheCapOfTheirHost(t *testing.T) {
 			meanShare, peakShare := host.measureShares(3 * time.Second)
 			assert.LessOrEqual(t, max(initialPeakShare, peakShare), 1.0, "%d busy nodes", busyCount)
 			assert.Greater(t, meanShare, 0.9, "%d busy nodes", busyCount)
-			assert.InEpsilon(t, 30/float64(busyCount), host.nodes[29].member.GetRateFactor(qos.ClassConversion), 0.2)
 		})
 	}
 }

@@ -2,7 +2,6 @@ package linkshare
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,7 +19,7 @@ type Member struct {
 	broker atomic.Pointer[topology.Peer]
 
 	// turn is a mutex that is held during a call, so that each report includes the reservations of all earlier ones.
-	// It guards the remaining fields.
+	// It guards the remaining fields. It is a channel, because a wait for a sync.Mutex stops virtual time.
 	turn chan struct{}
 	// echo came with the last reply, which had arrived by echoedAt.
 	echo     brokerTime
@@ -33,10 +32,8 @@ type Member struct {
 	// reportedAt is the time of the last report, and hasPendingBytes is as of its reply.
 	reportedAt      time.Time
 	hasPendingBytes bool
-
-	// sharesMutex guards shares, which are those of meter.
-	sharesMutex sync.Mutex
-	shares      [streamCount]rpc.Share
+	// shares are those of meter.
+	shares [streamCount]rpc.Share
 }
 
 // NewMember lowers the caps of meter at once, because the node may have made a promise before it restarted.
@@ -48,18 +45,6 @@ func NewMember(self topology.NodeID, meter *rpc.Meter, client *rpc.Client) *Memb
 
 // SetBroker may be called at any time. The caps hold whichever brokers the members have.
 func (member *Member) SetBroker(broker topology.Peer) { member.broker.Store(&broker) }
-
-// GetRateFactor returns the multiple of its own cap for class that the node can expect to receive.
-func (member *Member) GetRateFactor(class qos.Class) float64 {
-	member.sharesMutex.Lock()
-	defer member.sharesMutex.Unlock()
-	for index, share := range member.shares {
-		if streams[index] == (stream{class, rpc.Received}) && share.Link != nil {
-			return share.PaceFactor
-		}
-	}
-	return 1
-}
 
 // Run finds the broker and renews the promise until ctx ends.
 func (member *Member) Run(ctx context.Context) {
@@ -151,8 +136,6 @@ func (member *Member) disconnectMeter() {
 }
 
 func (member *Member) setShare(streamIndex int, share rpc.Share) {
-	member.sharesMutex.Lock()
-	defer member.sharesMutex.Unlock()
 	if member.shares[streamIndex] != share {
 		member.shares[streamIndex] = share
 		member.meter.SetShare(streams[streamIndex].class, streams[streamIndex].direction, share)
