@@ -170,6 +170,10 @@ func (current *volumeBuild) updateLayout() (err error) {
 	if current.builders, err = layout.ListBuilders(current.rows); current.hasBrokenLinks || len(excluded) > 0 {
 		current.builders = upNodes
 	}
+	// A small volume has jobs only for its first builders, which must not always be the nodes with the lowest IDs.
+	rand.Shuffle(len(current.builders), func(a, b int) {
+		current.builders[a], current.builders[b] = current.builders[b], current.builders[a]
+	})
 	return err
 }
 
