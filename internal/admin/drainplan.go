@@ -48,18 +48,18 @@ func newDrainPlan(selected selection, usage controller.UsageReport, copied contr
 	return plan
 }
 
-// getBusiestLinkSeconds returns the time in which every host can transfer the bytes of its nodes, with the repair caps
+// getBusiestLinkSeconds returns the time in which every link can transfer the bytes of its nodes, with the repair caps
 // of all of its nodes.
 func getBusiestLinkSeconds(clusterMap *cluster.Map, transferred controller.NodeBytes) (seconds float64) {
-	hostBytes, hostRates := map[string]float64{}, map[string]float64{}
+	linkBytes, linkRates := map[cluster.LinkID]float64{}, map[cluster.LinkID]float64{}
 	for id, node := range clusterMap.Nodes {
 		if node.IsUpStorage() {
-			hostBytes[node.GetHost()] += float64(transferred[id])
-			hostRates[node.GetHost()] += clusterMap.Settings.RepairCap * float64(node.LinkBandwidth)
+			linkBytes[node.GetLinkID()] += float64(transferred[id])
+			linkRates[node.GetLinkID()] += clusterMap.Settings.RepairCap * float64(node.LinkBandwidth)
 		}
 	}
-	for host, byteCount := range hostBytes {
-		seconds = max(seconds, byteCount/max(1, hostRates[host]))
+	for link, byteCount := range linkBytes {
+		seconds = max(seconds, byteCount/max(1, linkRates[link]))
 	}
 	return seconds
 }

@@ -53,25 +53,12 @@ func (demands LinkDemands) addVolume(clusterMap *cluster.Map, state *metadata.Vo
 	}
 }
 
-// link names a host whose nodes share its link, or else one node.
-type link struct {
-	host string
-	node topology.NodeID
-}
-
-func getLink(node cluster.Node) link {
-	if node.SharesLink {
-		return link{host: node.GetHost()}
-	}
-	return link{node: node.ID}
-}
-
 // EstimateDuration returns how long the conversion cap lets a wave take that has these demands and sends networkBytes in
 // all. It returns 0 for a wave that sends nothing.
 func (demands LinkDemands) EstimateDuration(clusterMap *cluster.Map, networkBytes int64) time.Duration {
-	capRates, linkDemands := map[link]float64{}, map[link]LinkDemand{}
+	capRates, linkDemands := map[cluster.LinkID]float64{}, map[cluster.LinkID]LinkDemand{}
 	for _, node := range clusterMap.ListNodes(cluster.Node.IsUpStorage) {
-		key := getLink(node)
+		key := node.GetLinkID()
 		capRates[key] += clusterMap.Settings.ConversionCap * float64(node.LinkBandwidth)
 		if demand, exists := demands[node.ID]; exists {
 			total := linkDemands[key]

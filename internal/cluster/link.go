@@ -1,0 +1,17 @@
+package cluster
+
+import "restripe/internal/base/topology"
+
+// LinkID is equal for the nodes whose caps are pooled. It holds their host, or else the one node.
+type LinkID struct {
+	host string
+	node topology.NodeID
+}
+
+// GetLinkID returns the link to which the node's caps contribute.
+func (info NodeInfo) GetLinkID() LinkID {
+	if info.SharesLink {
+		return LinkID{host: info.GetHost()}
+	}
+	return LinkID{node: info.ID}
+}
