@@ -132,6 +132,13 @@ func (account *flowAccount) cancelReservation() {
 	}
 }
 
+// recordStall is called for a credit that has expired although its sender has not waited for its own cap.
+func (account *flowAccount) recordStall() {
+	if account.limiter != nil {
+		account.limiter.window.recordStall()
+	}
+}
+
 // extendReservation keeps the reservation for one second after a time at which its burst may be crossing.
 func (account *flowAccount) extendReservation(crossingTime time.Time) {
 	if account.reserved != nil {

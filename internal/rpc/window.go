@@ -222,7 +222,7 @@ func (window *slidingWindow) finishReservation(reserved *reservation, byteCount 
 }
 
 func (window *slidingWindow) addCrossedBurstLocked(reserved *reservation, byteCount int, crossedAt time.Time) {
-	if crossedAt.Sub(reserved.reservedAt) > minCreditLifetime {
+	if byteCount > 0 && crossedAt.Sub(reserved.reservedAt) > minCreditLifetime {
 		window.stalledAt = time.Now()
 	}
 	window.addBytesLocked(byteCount, crossedAt)

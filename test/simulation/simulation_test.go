@@ -133,6 +133,25 @@ func TestCappedSplitSendsFewPackets(t *testing.T) {
 	assert.Less(t, report.Work.Gets.P99Milliseconds, 50.0)
 }
 
+// With a cap for each node, the busiest machine uses about 55% of its sum.
+func TestNodesShareTheCapOfTheirMachine(t *testing.T) {
+	t.Parallel()
+	report := runScenario(t, "shared-links", `{"SmallCount": 10, "GetsPerSecond": 2, "PutsPerSecond": 0, "LargeBytes": 600000000}`)
+	checkByteBound(t, report.Wave)
+	assert.LessOrEqual(t, report.Links.PeakShare, 1.0)
+	assert.Greater(t, report.Links.BusiestShare, 0.7)
+	assert.InEpsilon(t, report.Wave.Seconds, report.Wave.PlannedSeconds, 0.25)
+}
+
+func TestSharedCapHoldsThroughAPartitionAndAChangeOfLeader(t *testing.T) {
+	t.Parallel()
+	report := runScenario(t, "shared-links", `{"SmallCount": 10, "GetsPerSecond": 2, "PutsPerSecond": 0, "Faults": [
+		{"Kind": "cut-off", "Target": "rack", "Index": 9, "StartSeconds": 3, "DurationSeconds": 3},
+		{"Kind": "pause", "Target": "storage-node", "Index": 0, "StartSeconds": 4, "DurationSeconds": 4},
+		{"Kind": "kill", "Target": "leader", "Index": 0, "StartSeconds": 5, "DurationSeconds": 3}]}`)
+	assert.LessOrEqual(t, report.Links.PeakShare, 1.0)
+}
+
 func TestHardDisksTransferLongRuns(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"hard-disk-split", "hard-disk-repair"} {

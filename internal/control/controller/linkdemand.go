@@ -4,10 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/metadata"
+	"restripe/internal/shard"
 )
 
 // The shares of a cap that a wave reaches, and the time for its start and end. See journal/wave-rate.md.
@@ -17,6 +19,8 @@ const (
 	// busiestCapShare applies to the bytes that a link must carry, beside which its nodes also build some rows.
 	busiestCapShare = 0.75
 	rampDuration    = 2500 * time.Millisecond
+	// transfersPerBatch is that of a split.
+	transfersPerBatch = 8
 )
 
 // LinkDemand is what a node sends as a source of a wave, and receives as a target, whichever nodes build.
@@ -74,7 +78,10 @@ func (demands LinkDemands) EstimateDuration(clusterMap *cluster.Map, networkByte
 		return 0
 	}
 	seconds := max(float64(networkBytes)/totalRate/meanCapShare, busiestSeconds/busiestCapShare)
+	// The first batches start together, and the last ones end alone.
+	meanRate := totalRate / float64(len(linkDemands))
+	batchBlocks, _ := sizeBatches(qos.ClassConversion, meanRate)
+	overheadSeconds := rampDuration.Seconds() + float64(transfersPerBatch*batchBlocks*shard.BlockSize)/meanRate
 	// The limit of about 30 years keeps the conversion from overflowing.
-	duration := time.Duration(min(seconds, 1e9) * float64(time.Second))
-	return duration + min(duration, rampDuration)
+	return time.Duration(min(seconds+min(seconds, overheadSeconds), 1e9) * float64(time.Second))
 }
