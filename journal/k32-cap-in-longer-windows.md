@@ -1,6 +1,6 @@
 # K32: rates above the cap
 
-Open. A model-run review of changed tests found that `socketrate` got [another measure](transport.md#measuring-the-cap) after the former one had reached 105 to 108% of the cap.
+[Fixed later](cap-accounting.md). A model-run review of changed tests found that `socketrate` got [another measure](transport.md#measuring-the-cap) after the former one had reached 105 to 108% of the cap.
 Two tests show both causes at the wire of a simulated network, as expected failures. Each has a cap of 1.25 MB/s and ran 50 times. No kernel counters were read again.
 
 | Test | Relative to the cap | Cause |
