@@ -155,7 +155,8 @@ func awaitResult[T any](ctx context.Context, leader *Leader, results <-chan T) (
 	return result, leader.explainError(ctx.Err())
 }
 
-func (leader *Leader) confirmRead(ctx context.Context) error {
+// ConfirmRead returns once the state holds every write that was committed before the call.
+func (leader *Leader) ConfirmRead(ctx context.Context) error {
 	return leader.awaitAction(ctx, leader.driver.replica.ConfirmRead)
 }
 

@@ -28,7 +28,7 @@ type outcome[T any] struct {
 
 // View runs read on a consistent state that holds every write committed before the call.
 func View[T any](ctx context.Context, leader *Leader, read func(Reader) (T, error)) (T, error) {
-	if err := leader.confirmRead(ctx); err != nil {
+	if err := leader.ConfirmRead(ctx); err != nil {
 		var zero T
 		return zero, err
 	}
@@ -139,7 +139,7 @@ func isDefinitive(err error) bool {
 // validateReads checks the conditions of a command without writes on a linearizable state.
 func (leader *Leader) validateReads(ctx context.Context, command *kv.Command) (kv.Result, error) {
 	result := kv.Result{Status: kv.StatusConflict}
-	if err := leader.confirmRead(ctx); err != nil {
+	if err := leader.ConfirmRead(ctx); err != nil {
 		return result, err
 	}
 	err := leader.readState(func(reader *stateReader) {

@@ -21,8 +21,9 @@ import (
 const (
 	// idlePassInterval bounds the delay of the steps that only the passing of time makes due.
 	idlePassInterval = 2 * time.Second
-	// passIdleFactor is the pause after a pass, in multiples of its duration, and at most maxPassPause.
+	// passIdleFactor is the pause after a pass, in multiples of its duration, from minPassPause to maxPassPause.
 	passIdleFactor = 4
+	minPassPause   = 4 * time.Millisecond
 	maxPassPause   = 100 * time.Millisecond
 	minBackoff     = 100 * time.Millisecond
 	maxBackoff     = 5 * time.Second
@@ -92,14 +93,14 @@ func (c *controller) runScheduler(ctx context.Context) {
 		c.interruptStaleSteps(clusterMap)
 		startedAt := time.Now()
 		basis := c.publisher.getBasis(clusterMap)
-		err := c.useIndex(ctx, nil, func(index *volumeIndex) {
+		err := c.pollIndex(nil, func(index *volumeIndex) {
 			c.publisher.publishSummary(index, basis)
 			c.startWorkers(ctx, index, &workers)
 		})
 		if err != nil && ctx.Err() == nil {
 			c.logger.Warn("failed to schedule volumes", "error", err)
 		}
-		_ = clock.Sleep(ctx, min(passIdleFactor*time.Since(startedAt), maxPassPause))
+		_ = clock.Sleep(ctx, min(max(passIdleFactor*time.Since(startedAt), minPassPause), maxPassPause))
 		select {
 		case <-ctx.Done():
 		case <-mapChanged:
