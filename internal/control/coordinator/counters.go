@@ -99,6 +99,17 @@ func (c *coordinator) collectCounters(ctx context.Context, clusterMap *cluster.M
 	return c.listReplies(startedAt)
 }
 
+// collectRecentCounters is collectCounters for a command. In a large cluster it takes the replies of the failure detector's
+// latest round, so that the command's cost does not grow with the nodes.
+func (c *coordinator) collectRecentCounters(ctx context.Context, clusterMap *cluster.Map) map[topology.NodeID]*ProbeReply {
+	if !hasDelegates(clusterMap) {
+		return c.collectCounters(ctx, clusterMap)
+	}
+	since := time.Now().Add(-probeTimeout)
+	c.probeNodes(ctx, clusterMap, c.listUnansweredNodes(clusterMap.ListNodes(cluster.Node.IsUpStorage), since), counterTimeout)
+	return c.listReplies(since)
+}
+
 // updateCounters brings c.counters up to date. Until isFinal, it uses the failure detector's replies.
 func (c *coordinator) updateCounters(ctx context.Context, clusterMap *cluster.Map, isFinal bool) error {
 	if c.counters.WaveID != clusterMap.Wave.ID {

@@ -304,7 +304,7 @@ func (c *coordinator) previewWave(ctx context.Context, request cluster.WaveReque
 // probeFreeSpace describes the storage nodes that are not gone. The map lags and omits small changes of free space, so
 // it serves only for the nodes that do not answer.
 func (c *coordinator) probeFreeSpace(ctx context.Context, clusterMap *cluster.Map) (infos []cluster.NodeInfo) {
-	replies := c.collectCounters(ctx, clusterMap)
+	replies := c.collectRecentCounters(ctx, clusterMap)
 	for _, node := range clusterMap.ListNodes(func(node cluster.Node) bool { return node.HasRole(config.RoleStorage) && !node.State.IsGone() }) {
 		if reply, hasReplied := replies[node.ID]; hasReplied {
 			node.NodeInfo = reply.Info

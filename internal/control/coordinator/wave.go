@@ -81,7 +81,7 @@ func (service *Service) startWave(ctx context.Context, leader *tablet.Leader, id
 	if err != nil {
 		return cluster.Wave{}, err
 	}
-	counters := newWaveCounters(clusterMap, c.collectCounters(ctx, clusterMap))
+	counters := newWaveCounters(clusterMap, c.collectRecentCounters(ctx, clusterMap))
 	// The new map wakes trackWave, whose summaries bring it to every tablet.
 	defer service.cluster.TrySyncMap(ctx)
 	return updateMap(ctx, service, leader, id, func(editor mapEditor) (cluster.Wave, error) {
