@@ -38,6 +38,7 @@ type Leader struct {
 	members       atomic.Pointer[[]Member]
 	locks         keyLocks
 	ranges        rangeLocks
+	releases      pendingReleases
 	proposedBytes *semaphore.Weighted
 	changeSlot    *semaphore.Weighted
 	// holds counts the calls of HoldLeadership that have not been released.
@@ -101,7 +102,10 @@ func (leader *Leader) ChangeMembers(ctx context.Context, desired []topology.Peer
 
 // TransferLeadership starts a handover to the voter successor. It does not wait for the result.
 func (leader *Leader) TransferLeadership(ctx context.Context, successor topology.NodeID) error {
-	return leader.submitAction(ctx, func() { leader.driver.replica.TransferLeadership(successor) })
+	return leader.submitAction(ctx, func() {
+		leader.driver.delayedAppends.expediteAll()
+		leader.driver.replica.TransferLeadership(successor)
+	})
 }
 
 // bindContext returns a context that also ends with the leadership.
@@ -190,6 +194,7 @@ func (leader *Leader) proposeCommand(ctx context.Context, command *kv.Command, r
 			complete(kv.Result{}, err)
 			return
 		}
+		leader.proposeReleases()
 		leader.driver.replica.Propose(data, func(result kv.Result) { complete(result, nil) })
 	})
 	if err != nil {

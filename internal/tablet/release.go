@@ -10,7 +10,9 @@ import (
 
 const (
 	// releaseDelay is how long a router collects request IDs for one batch.
-	releaseDelay         = 500 * time.Millisecond
+	releaseDelay = 500 * time.Millisecond
+	// maxReleaseWait is how long a leader keeps them for a proposal whose messages and syncs they can share.
+	maxReleaseWait       = time.Second
 	maxReleaseCount      = 1 << 15
 	releaseCallTimeout   = 10 * time.Second
 	releaseWaitTimeout   = 2 * time.Second
@@ -46,9 +48,37 @@ func (r *route) sendReleases() {
 	_, _ = releaseMethod.Call(ctx, r.router, r.id, ids)
 }
 
+// pendingReleases holds the request IDs that a leader has received and not proposed. It belongs to the driver's goroutine.
+type pendingReleases struct {
+	ids []RequestID
+	// timer is nil while ids is empty.
+	timer *time.Timer
+}
+
 func receiveRelease(ctx context.Context, leader *Leader, _ RequestID, ids []RequestID) (struct{}, error) {
-	_, err := leader.proposeCommand(ctx, &kv.Command{Released: ids}, func() {})
-	return struct{}{}, err
+	return struct{}{}, leader.submitAction(ctx, func() {
+		pending := &leader.releases
+		pending.ids = append(pending.ids, ids...)
+		if len(pending.ids) >= maxReleaseCount {
+			leader.proposeReleases()
+		} else if len(pending.ids) > 0 && pending.timer == nil {
+			pending.timer = time.AfterFunc(maxReleaseWait, leader.flushReleases)
+		}
+	})
+}
+
+func (leader *Leader) flushReleases() { _ = leader.submitAction(leader.ctx, leader.proposeReleases) }
+
+// proposeReleases runs in the driver's goroutine.
+func (leader *Leader) proposeReleases() {
+	pending := leader.releases
+	leader.releases = pendingReleases{}
+	if pending.timer != nil {
+		pending.timer.Stop()
+	}
+	if len(pending.ids) > 0 {
+		leader.driver.replica.Propose(kv.EncodeCommand(&kv.Command{Released: pending.ids}), func(kv.Result) {})
+	}
 }
 
 // WaitForReleases waits until the outcomes of earlier requests are deleted, but at most 2 s: those of
@@ -60,6 +90,7 @@ func (leader *Leader) WaitForReleases(ctx context.Context) error {
 		if err := leader.readState(func(reader *stateReader) { hasOutcomes = reader.view.HasOutcomesBelow(horizon) }); err != nil || !hasOutcomes {
 			return err
 		}
+		leader.flushReleases()
 		if err := clock.Sleep(ctx, releaseCheckInterval); err != nil {
 			return err
 		}

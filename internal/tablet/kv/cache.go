@@ -85,7 +85,12 @@ func (cache *Cache) WriteBack() {
 		}
 	}
 	cache.dirty = nil
-	if cache.byteCount > maxCachedBytes {
+	cache.Trim(maxCachedBytes)
+}
+
+// Trim frees the memory of a cache without buffered writes if it exceeds maxBytes.
+func (cache *Cache) Trim(maxBytes int) {
+	if cache.byteCount > maxBytes && len(cache.dirty) == 0 {
 		cache.entries, cache.byteCount = nil, 0
 	}
 }

@@ -48,6 +48,7 @@ func (r *Replica) tickElection() {
 // tickLeader steps down after exactly checkQuorumTicks, where Raft's own check takes up to twice its
 // period. Until then, a leader that can send but not receive holds off an election.
 func (r *Replica) tickLeader() {
+	r.pacing.isTicking = true
 	r.node.Tick()
 	r.observeNode()
 	isHeard := func(id topology.NodeID) bool {

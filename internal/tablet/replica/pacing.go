@@ -22,6 +22,10 @@ type pacing struct {
 	readQuorum, appendQuorum fastestQuorum
 	// isReadStarting is set while Raft's pending heartbeats are those of a new read index request.
 	isReadStarting bool
+	// isTicking is set while they are those of a tick.
+	isTicking bool
+	// hasUrgentHeartbeat is set on a follower while it has to answer a heartbeat that is not periodic.
+	hasUrgentHeartbeat bool
 }
 
 type followerPacing struct {
@@ -115,8 +119,15 @@ func (r *Replica) rankAppendQuorum() {
 
 func (r *Replica) sendHeartbeat(message *raftpb.Message) {
 	if !r.pacing.isReadStarting || r.pacing.readQuorum.hasMember(topology.NodeID(message.GetTo())) {
-		r.sendPaced(message, false)
+		r.sendPaced(message, r.pacing.isTicking && !r.HasUnconfirmedRead())
 	}
+}
+
+func (r *Replica) sendHeartbeatResponse(message *raftpb.Message) {
+	r.output.Envelopes = append(r.output.Envelopes, Envelope{
+		To: r.getPeer(topology.NodeID(message.GetTo())), MayWait: !r.pacing.hasUrgentHeartbeat,
+		Message: Message{Raft: &RaftMessage{Body: message}, Last: r.getDeliveryReport(message)},
+	})
 }
 
 // sendAppend requires rankAppendQuorum since Raft's last step.
@@ -152,6 +163,7 @@ func (r *Replica) isRepetition(follower *followerPacing, message *raftpb.Message
 }
 
 func (r *Replica) sendPaced(message *raftpb.Message, mayWait bool) {
-	wrapped := Message{Raft: &RaftMessage{Body: message}, IsIdle: r.isIdle && message.GetType() == raftpb.MsgHeartbeat}
+	isHeartbeat := message.GetType() == raftpb.MsgHeartbeat
+	wrapped := Message{Raft: &RaftMessage{Body: message}, IsIdle: r.isIdle && isHeartbeat, IsPeriodic: mayWait && isHeartbeat}
 	r.output.Envelopes = append(r.output.Envelopes, Envelope{To: r.getPeer(topology.NodeID(message.GetTo())), Message: wrapped, MayWait: mayWait})
 }

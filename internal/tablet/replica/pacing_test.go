@@ -34,3 +34,37 @@ func TestPausedFollowersLeaveTheFastestQuorum(t *testing.T) {
 		require.Less(t, s.now-start, 40*MaxMessageDelay, "most of the 200 requests waited for a delayed message")
 	})
 }
+
+func TestOnlyPeriodicHeartbeatsAndTheirResponsesMayWait(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		leader, follower := s.getNode(1).replica, s.getNode(2).replica
+		requireExchange := func(expectedMayWait bool) {
+			heartbeats, err := leader.Flush()
+			require.NoError(t, err)
+			require.NotEmpty(t, heartbeats.Envelopes)
+			for _, envelope := range heartbeats.Envelopes {
+				require.Equal(t, expectedMayWait, envelope.MayWait)
+				if envelope.To == follower.options.Self {
+					follower.Receive(leader.options.Self, envelope.Message)
+				}
+			}
+			responses, err := follower.Flush()
+			require.NoError(t, err)
+			require.NotEmpty(t, responses.Envelopes)
+			require.Equal(t, expectedMayWait, responses.Envelopes[0].MayWait)
+		}
+		for range heartbeatTicks {
+			leader.Tick()
+		}
+		requireExchange(true)
+		leader.ConfirmRead(func() {})
+		_, err := leader.Flush()
+		require.NoError(t, err)
+		for range heartbeatTicks {
+			leader.Tick()
+		}
+		requireExchange(false)
+		leader.RepeatReadRequest()
+		requireExchange(false)
+	})
+}

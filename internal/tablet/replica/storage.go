@@ -259,9 +259,12 @@ func (s *storage) appendEntries(entries []*raftpb.Entry) {
 	}
 }
 
-// evictEntries drops the cached copies of applied entries and of the state.
+// maxRetainedStateBytes lets a tablet with less than a command per tick keep the keys that its commands share.
+const maxRetainedStateBytes = 32 << 10
+
+// evictEntries drops the cached copies of applied entries, and of the state unless that is small.
 func (s *storage) evictEntries() {
-	s.cache.Clear()
+	s.cache.Trim(maxRetainedStateBytes)
 	for index := s.Applied; index > s.Truncated.Index && s.getSlot(index).cached != nil; index-- {
 		s.getSlot(index).cached = nil
 	}
