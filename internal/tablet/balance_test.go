@@ -131,3 +131,52 @@ func TestRefusedConnectionsAreEvidenceOfAStoppedPeer(t *testing.T) {
 	c.crashNodes(c.nodes[1])
 	waitUntil(t, "node 2 refuses connections", func() bool { return c.nodes[0].host.isRefusingConnections(c.peers[1]) })
 }
+
+func TestHandoversSpreadBusyLeadersAndEnd(t *testing.T) {
+	const hostCount, leadersPerHost, busyRate = 12, 11, 1000
+	newMeter := func(rate int64, sampleCount int) *callMeter {
+		meter := &callMeter{}
+		for range sampleCount {
+			meter.callCount.Add(rate)
+			meter.takeSample()
+		}
+		return meter
+	}
+	hosts := make([][]*callMeter, hostCount)
+	for index := range hostCount * leadersPerHost {
+		// The counts are equal, and the first host has all busy leaders.
+		rate := int64(1)
+		if index < leadersPerHost {
+			rate = busyRate
+		}
+		hosts[index/leadersPerHost] = append(hosts[index/leadersPerHost], newMeter(rate, callSampleWindow))
+	}
+	getLoad := func(host int) hostLoad {
+		load := hostLoad{LeaderCount: len(hosts[host]), HealthyDuration: recoveryDuration}
+		for _, meter := range hosts[host] {
+			load.CallRate += meter.perSecond
+		}
+		return load
+	}
+	require.False(t, getLoad(0).shouldMoveLeader(newMeter(busyRate, callSampleWindow-1), getLoad(1)), "a new leader")
+	handoverCount := 0
+	for hasMoved := true; hasMoved; {
+		hasMoved = false
+		for pair := range hostCount * hostCount {
+			from, to := pair/hostCount, pair%hostCount
+			index := slices.IndexFunc(hosts[from], func(meter *callMeter) bool {
+				return getLoad(from).shouldMoveLeader(meter, getLoad(to))
+			})
+			if index >= 0 {
+				hosts[to] = append(hosts[to], hosts[from][index])
+				hosts[from] = slices.Delete(hosts[from], index, index+1)
+				handoverCount, hasMoved = handoverCount+1, true
+				require.Less(t, handoverCount, hostCount*leadersPerHost/2)
+			}
+		}
+	}
+	for host := range hosts {
+		require.Less(t, getLoad(host).CallRate, 2.0*busyRate)
+		require.Len(t, hosts[host], leadersPerHost)
+	}
+}

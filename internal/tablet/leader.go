@@ -38,6 +38,7 @@ type Leader struct {
 	members       atomic.Pointer[[]Member]
 	locks         keyLocks
 	ranges        rangeLocks
+	calls         callMeter
 	releases      pendingReleases
 	proposedBytes *semaphore.Weighted
 	changeSlot    *semaphore.Weighted

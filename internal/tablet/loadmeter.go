@@ -34,6 +34,8 @@ type hostLoad struct {
 	// FaultDelay is the part of Delay that the load of the process does not explain, such as a slow disk or stolen CPU time.
 	// Only that part stays behind when a leader moves.
 	FaultDelay time.Duration `cbor:"170,keyasint,omitempty"`
+	// CallRate is the number of calls per second that the leaders serve.
+	CallRate float64 `cbor:"220,keyasint,omitempty"`
 	// RemainingRecovery is positive until recoveryDuration after the host was last faulty.
 	RemainingRecovery time.Duration `cbor:"171,keyasint,omitempty"`
 }
@@ -55,7 +57,7 @@ type loadSample struct {
 	utilization float64
 }
 
-// loadMeter derives all of hostLoad but LeaderCount. It is safe for concurrent use.
+// loadMeter derives all of hostLoad but LeaderCount and CallRate. It is safe for concurrent use.
 type loadMeter struct {
 	mutex sync.Mutex
 	load  hostLoad

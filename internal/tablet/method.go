@@ -193,6 +193,7 @@ func (host *Host) runHandler(ctx context.Context, leader *Leader, request callRe
 	if request.Request.BaseIndex == 0 {
 		return callReply{Disposition: dispositionExpired}
 	}
+	leader.calls.callCount.Add(1)
 	var hasOutcome atomic.Bool
 	ctx = context.WithValue(ctx, onlyCopyKey{}, request.IsOnlyCopy)
 	ctx = context.WithValue(ctx, callerClockKey{}, request.CallerClock)

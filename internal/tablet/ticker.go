@@ -27,6 +27,9 @@ func (host *Host) runTicker() {
 			host.balancer.meter.recordSample(sample, replica.TickInterval)
 		}
 		for _, d := range host.listDrivers() {
+			if leader := d.leader.Load(); leader != nil && tickNumber%callSampleTicks == 0 {
+				leader.calls.takeSample()
+			}
 			if d.isIdle.Load() && tickNumber%replica.IdleTickFactor != 0 {
 				d.skippedTickCount.Add(1)
 			} else {
