@@ -33,3 +33,13 @@ The clients' phase became more expensive, with 112 write calls per request inste
 - An update of free space copies the node table, and rebuilds the pools and their rings.
 - A cohort that cannot satisfy every placement rule, such as one in 4 racks, searches all nodes for each volume. So do relocations and previews.
 - Idle metadata servers use 0.82 cores in all with 3,960 nodes, and 0.37 with 66.
+
+## The rest, by profile
+
+With 1,485 nodes instead of 66, PUTs, packing, a split and a merge of 63 volumes cost 1.1, 1.4, 1.3 and 1.6 times as much (one run, load average 140). The copy of the node table, which
+had been suspected, did not appear: free space is published at most once per 2.5 ms and node. Two items did.
+
+| Item | Change |
+|---|---|
+| A `convert` command probed all nodes three times: for the preview, the start and the end | Above 64 nodes, the first two use the detector's replies of the last 2 s |
+| TLS handshakes with nodes that a server had not called in the last minute: 2.9 of the 6.4 further CPU s of packing | None. Session resumption would save only the certificate checks, about a third |
