@@ -70,7 +70,7 @@ func TestParseMixes(t *testing.T) {
 		_, err := ParseSizeMix(text)
 		require.ErrorIs(t, err, errkind.Invalid, text)
 	}
-	for _, text := range []string{"", "list", "get,get", "get:0", "get,delete"} {
+	for _, text := range []string{"", "head", "get,get", "get:0", "get,delete"} {
 		_, err := ParseOperationMix(text)
 		require.ErrorIs(t, err, errkind.Invalid, text)
 	}
