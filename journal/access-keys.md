@@ -40,3 +40,16 @@ the object layer checks the owner in the record whose bucket ID it then sends to
 Pebble creates its directory with mode 0755. With a node directory that an operator had created, such as a mount point, every local user
 could read the secret keys. The server now creates that directory itself. The documented `restripe init > s3-keys.env` had the same
 effect under the usual umask, so the command now restricts its output file.
+
+## Prefixes, expiry and finer rights
+
+A `read,write` key could not remove restic's lock, `delete` also destroyed versions, and no key could be imported or limited to a prefix or a time.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where the prefix is | One prefix per key is simple, but cannot say "delete only in `locks/`" | Per grant. The longest match decides, as a bucket's grant already overrode that of `*` |
+| A listing that reaches beyond the prefix | Filtering its entries would make a sync take the hidden keys for absent, and leak them through continuation tokens | Refuse, unless every key with the listing's prefix is readable |
+| Existing keys | A migration must also run after each restore of an old backup. Inverted bits, as in "may not delete versions", would make every later check harder to read | Grants have a new field number. Decoding the old one adds the rights that it implied |
+| `--rights read,write,delete` on a new key | Implying the new rights would keep the unsafe meaning under the obvious name | It no longer deletes versions. The default of `key create` is unchanged |
+
+Each change of a key made every gateway's next poll decode all keys. A log of the last 1,024 changes now names the records to send.

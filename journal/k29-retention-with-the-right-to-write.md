@@ -21,3 +21,8 @@ A second model-run check of copies of the user guide looked for a fix with the e
 | Lower the maximum | The guide allows 100 years. Its only way to set a minimum or a maximum is a bucket policy on `s3:object-lock-remaining-retention-days` |
 | Require `bypass-governance` | Every client that sets a retention could then remove versions under `GOVERNANCE` |
 | Require `manage` only for a period other than the default | Backup clients send dates of their own, so existing keys would get 403, and need the right to change lifecycle rules |
+
+## Fix
+
+The right `set-retention` now covers the lock headers, PutObjectRetention, setting a legal hold and a bucket's default retention. A legal hold and a default
+lock data for as long as a retention does, so a right for the headers alone would have left the gap open. See [the design](access-keys.md#prefixes-expiry-and-finer-rights).

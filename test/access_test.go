@@ -88,6 +88,9 @@ func TestAccessControl(t *testing.T) {
 			`bucket name "Logs"`:               {"create", "--customer", "alice", "--bucket", "Logs"},
 			`"rights" not set`:                 {"grant", alice.AccessKey, "--bucket", "logs"},
 			`access key "none" does not exist`: {"revoke", "none"},
+			"remove the final *":               {"create", "--customer", "alice", "--prefix", "logs/*"},
+			"a positive duration":              {"create", "--customer", "alice", "--expires", "0s"},
+			"set both RESTRIPE_ACCESS_KEY":     {"import", "--customer", "alice"},
 			"needs one access key":             {"revoke"},
 		} {
 			requireFailure(t, cluster.newAdminCommand(append([]string{"key"}, arguments...)...), expected)
@@ -193,7 +196,7 @@ func checkGrantsAndRevocation(t *testing.T, cluster *testCluster, manager custom
 
 	keys := decodeJSON[[]admin.KeyReport](t, cluster.runAdminCommand("key", "list", "--customer", manager.Customer, "--json"))
 	require.Len(t, keys, 2)
-	require.Equal(t, map[string][]string{"*": {"read", "write", "delete", "manage"}}, keys[0].Grants)
+	require.Equal(t, map[string][]string{"*": {"read", "write", "delete", "manage", "delete-version", "set-retention"}}, keys[0].Grants)
 	require.Equal(t, []bool{false, true}, []bool{keys[0].IsRevoked, keys[1].IsRevoked})
 }
 

@@ -78,7 +78,7 @@ func verifyVersions(t *testing.T, client *minio.Core, expected []minio.ObjectInf
 func TestLockedVersionsSurviveUntilBypassed(t *testing.T) {
 	cluster, ctx := startCluster(t, "--tablets", "2", "--repair-delay", "1s"), t.Context()
 	client := cluster.createKey("owner", "--rights", "all").gateways[0]
-	writer := cluster.createKey("owner", "--rights", "read,write,delete").gateways[1]
+	writer := cluster.createKey("owner", "--rights", "read,write,delete,delete-version,set-retention").gateways[1]
 	require.NoError(t, client.MakeBucket(ctx, lockedBucket, minio.MakeBucketOptions{ObjectLocking: true}))
 	contents := putLockedVersions(t, writer)
 	locked := listVersions(t, client)

@@ -14,16 +14,17 @@ type KeyReport struct {
 	AccessKey string `json:"access_key"`
 	SecretKey string `json:"secret_key,omitempty"`
 	Customer  string `json:"customer"`
-	// Grants maps a bucket name, or access.AllBuckets, to the names of rights.
+	// Grants has the keys of access.Grants, and the names of the rights.
 	Grants    map[string][]string `json:"grants"`
 	CreatedAt time.Time           `json:"created_at"`
+	ExpiresAt time.Time           `json:"expires_at,omitzero"`
 	IsRevoked bool                `json:"revoked"`
 }
 
 func newKeyReport(key access.Key) KeyReport {
 	report := KeyReport{
 		AccessKey: key.AccessKey, SecretKey: key.SecretKey, Customer: key.Customer, Grants: map[string][]string{},
-		CreatedAt: key.CreatedAt.UTC(), IsRevoked: key.IsRevoked,
+		CreatedAt: key.CreatedAt.UTC(), ExpiresAt: key.ExpiresAt.UTC(), IsRevoked: key.IsRevoked,
 	}
 	for bucket, rights := range key.Grants {
 		report.Grants[bucket] = rights.ListNames()
@@ -31,13 +32,29 @@ func newKeyReport(key access.Key) KeyReport {
 	return report
 }
 
-// CreateKey generates and stores a key of customer.
-func (client *Client) CreateKey(ctx context.Context, customer string, grant access.Grant) (KeyReport, error) {
-	accessKey, secretKey := access.GenerateKeyPair()
-	key := access.NewKey(accessKey, secretKey, customer, grant)
+// KeyRequest describes a new key.
+type KeyRequest struct {
+	AccessKey, SecretKey, Customer string
+	Grant                          access.Grant
+	// Lifetime is 0 for a key that does not expire.
+	Lifetime time.Duration
+}
+
+// CreateKey stores a key. The report lacks its secret.
+func (client *Client) CreateKey(ctx context.Context, request KeyRequest) (KeyReport, error) {
+	if err := access.ValidateKeyPair(request.AccessKey, request.SecretKey); err != nil {
+		return KeyReport{}, err
+	}
+	key := access.NewKey(request.AccessKey, request.SecretKey, request.Customer, request.Grant)
+	if request.Lifetime != 0 {
+		now, err := client.GetTime(ctx)
+		if err != nil {
+			return KeyReport{}, err
+		}
+		key.ExpiresAt = now.Add(request.Lifetime)
+	}
 	stored, err := callRoot(ctx, client, access.CreateKey, key)
-	key.CreatedAt = stored.CreatedAt
-	return newKeyReport(key), err
+	return newKeyReport(stored), err
 }
 
 // RevokeKey disables a key permanently.
@@ -46,7 +63,7 @@ func (client *Client) RevokeKey(ctx context.Context, accessKey string) (KeyRepor
 	return newKeyReport(key), err
 }
 
-// SetGrant replaces the rights of a key on grant.Bucket.
+// SetGrant replaces the rights of a key on the bucket and prefix of grant.
 func (client *Client) SetGrant(ctx context.Context, accessKey string, grant access.Grant) (KeyReport, error) {
 	key, err := callRoot(ctx, client, access.SetGrant, access.GrantRequest{AccessKey: accessKey, Grant: grant})
 	return newKeyReport(key), err

@@ -2,9 +2,11 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,12 +19,16 @@ import (
 
 func newKeyCommand() *cobra.Command {
 	return newCommandGroup("key", "Manage the S3 access keys of customers",
-		newKeyCreateCommand(), newKeyListCommand(), newKeyGrantCommand(), newKeyRevokeCommand())
+		newKeyCreateCommand(), newKeyImportCommand(), newKeyListCommand(), newKeyGrantCommand(), newKeyRevokeCommand())
 }
 
-// addGrantFlags binds --bucket and --rights to grant, whose current values become the defaults.
+// addGrantFlags binds --bucket, --prefix and --rights to grant, whose current values become the defaults.
 func addGrantFlags(command *cobra.Command, grant *access.Grant) {
 	command.Flags().StringVar(&grant.Bucket, "bucket", grant.Bucket, "bucket `name`, or * for each bucket of the customer that has no grant of its own")
+	command.Flags().Func("prefix", "grant the rights only on the object keys that begin with this `text`", func(text string) error {
+		grant.Prefix = text
+		return access.ValidatePrefix(text)
+	})
 	command.Flags().Var(&grant.Rights, "rights", "all, none, or a comma-separated list of "+access.AllRights.String())
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if grant.Bucket == access.AllBuckets || grant.Bucket == "" && !command.Flags().Changed("bucket") {
@@ -70,18 +76,54 @@ func printKeyPair(output io.Writer, accessKey, secretKey string) {
 	fmt.Fprintf(output, "%s=%s\n%s=%s\n", accessKeyVariable, accessKey, secretKeyVariable, secretKey)
 }
 
+// addKeyFlags returns the request that the flags of a new key fill.
+func addKeyFlags(command *cobra.Command) *admin.KeyRequest {
+	request := &admin.KeyRequest{
+		Grant: access.Grant{Bucket: access.AllBuckets, Rights: access.AllRights &^ access.BypassGovernance},
+	}
+	flags := command.Flags()
+	flags.StringVar(&request.Customer, "customer", "", "`name` of the customer, who owns the buckets that the key creates")
+	flags.Func("expires", "`duration` after which the key stops working, such as 720h (default: never)", func(text string) (err error) {
+		request.Lifetime, err = time.ParseDuration(text)
+		if err != nil || request.Lifetime <= 0 {
+			return errors.New("expected a positive duration, such as 720h")
+		}
+		return nil
+	})
+	addGrantFlags(command, &request.Grant)
+	return request
+}
+
 func newKeyCreateCommand() *cobra.Command {
 	command := &cobra.Command{Use: "create --customer NAME", Short: "Create a key, and print its secret once"}
-	customer := command.Flags().String("customer", "", "`name` of the customer, who owns the buckets that the key creates")
-	grant := access.Grant{Bucket: access.AllBuckets, Rights: access.AllRights &^ access.BypassGovernance}
-	addGrantFlags(command, &grant)
+	request := addKeyFlags(command)
 	printText := func(output io.Writer, key admin.KeyReport) { printKeyPair(output, key.AccessKey, key.SecretKey) }
 	return setKeyAction(command, printText, func(ctx context.Context, client *admin.Client) (admin.KeyReport, error) {
-		if err := config.ValidateName("--customer", *customer); err != nil {
+		if err := config.ValidateName("--customer", request.Customer); err != nil {
 			return admin.KeyReport{}, err
 		}
 		restrictOutputFile(command)
-		return client.CreateKey(ctx, *customer, grant)
+		request.AccessKey, request.SecretKey = access.GenerateKeyPair()
+		report, err := client.CreateKey(ctx, *request)
+		report.SecretKey = request.SecretKey
+		return report, err
+	})
+}
+
+func newKeyImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "import --customer NAME", Short: "Store the existing key in " + accessKeyVariable + " and " + secretKeyVariable,
+	}
+	request := addKeyFlags(command)
+	return setKeyAction(command, display.PrintKey, func(ctx context.Context, client *admin.Client) (admin.KeyReport, error) {
+		if err := config.ValidateName("--customer", request.Customer); err != nil {
+			return admin.KeyReport{}, err
+		}
+		request.AccessKey, request.SecretKey = os.Getenv(accessKeyVariable), os.Getenv(secretKeyVariable)
+		if request.AccessKey == "" || request.SecretKey == "" {
+			return admin.KeyReport{}, fmt.Errorf("set both %s and %s", accessKeyVariable, secretKeyVariable)
+		}
+		return client.CreateKey(ctx, *request)
 	})
 }
 
@@ -94,7 +136,7 @@ func newKeyListCommand() *cobra.Command {
 }
 
 func newKeyGrantCommand() *cobra.Command {
-	command := &cobra.Command{Use: "grant ACCESS_KEY --bucket NAME --rights RIGHTS", Short: "Replace the rights of a key on a bucket"}
+	command := &cobra.Command{Use: "grant ACCESS_KEY --bucket NAME --rights RIGHTS", Short: "Replace the rights of a key on a bucket, or on a prefix in it"}
 	var grant access.Grant
 	addGrantFlags(command, &grant)
 	_, _ = command.MarkFlagRequired("bucket"), command.MarkFlagRequired("rights")

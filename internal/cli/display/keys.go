@@ -15,9 +15,14 @@ import (
 // PrintKeys prints one row per key, without its secret.
 func PrintKeys(output io.Writer, keys []admin.KeyReport) {
 	table := newTable(output)
-	fmt.Fprintln(table, "CUSTOMER\tACCESS KEY\tCREATED\tGRANTS")
+	fmt.Fprintln(table, "CUSTOMER\tACCESS KEY\tCREATED\tEXPIRES\tGRANTS")
 	for _, key := range keys {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", key.Customer, key.AccessKey, key.CreatedAt.Format(time.RFC3339), formatGrants(key))
+		expiry := "never"
+		if !key.ExpiresAt.IsZero() {
+			expiry = key.ExpiresAt.Format(time.RFC3339)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n",
+			key.Customer, key.AccessKey, key.CreatedAt.Format(time.RFC3339), expiry, formatGrants(key))
 	}
 	table.Flush()
 }

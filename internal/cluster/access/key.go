@@ -1,6 +1,6 @@
 // Package access defines the access keys of customers, stores them in the root tablet and caches them on gateways.
 //
-// A request passes two checks. The S3 layer compares the route's rights with the key's grant for the bucket's name.
+// A request passes two checks. The S3 layer compares the route's rights with the key's grants for the bucket and the object key.
 // The object layer compares the key's customer with the owner in the bucket record whose ID it then uses, so a
 // cached record of a deleted bucket never gives access to its successor.
 package access
@@ -9,14 +9,14 @@ import (
 	"context"
 	"crypto/rand"
 	"maps"
+	"regexp"
 	"time"
 
+	"restripe/internal/base/codec"
 	"restripe/internal/base/errkind"
 )
 
 const (
-	// AllBuckets is the bucket name of the grant that applies to the buckets without a grant of their own.
-	AllBuckets = "*"
 	// FirstCustomer owns the key that a new cluster has.
 	FirstCustomer = "default"
 )
@@ -29,18 +29,52 @@ type Key struct {
 	AccessKey string `cbor:"1,keyasint"`
 	SecretKey string `cbor:"2,keyasint,omitempty"`
 	Customer  string `cbor:"3,keyasint"`
-	// Grants maps a bucket name, or AllBuckets, to rights. They apply only to buckets that Customer owns.
-	Grants    map[string]Rights `cbor:"4,keyasint"`
-	CreatedAt time.Time         `cbor:"5,keyasint"`
-	IsRevoked bool              `cbor:"6,keyasint,omitempty"`
+	// Grants apply only to buckets that Customer owns.
+	Grants    Grants    `cbor:"250,keyasint"`
+	CreatedAt time.Time `cbor:"5,keyasint"`
+	IsRevoked bool      `cbor:"6,keyasint,omitempty"`
+	// ExpiresAt is zero for a key that does not expire.
+	ExpiresAt time.Time `cbor:"251,keyasint,omitzero"`
 	// Limits is the record of Customer, if that has a limit or is suspended. Only a Cache sets it.
 	Limits Customer `cbor:"-"`
 }
 
-// Grant gives Rights on Bucket, which is a name or AllBuckets.
-type Grant struct {
-	Bucket string
-	Rights Rights
+// UnmarshalCBOR also reads the keys of records format 3, which keep what they could do.
+func (key *Key) UnmarshalCBOR(data []byte) error {
+	type keyFields Key
+	decoded, err := codec.Decode[struct {
+		keyFields
+		FormerGrants Grants `cbor:"4,keyasint"`
+	}](data)
+	*key = Key(decoded.keyFields)
+	if decoded.FormerGrants != nil {
+		key.Grants = Grants{}
+	}
+	for bucket, rights := range decoded.FormerGrants {
+		key.Grants[bucket] = rights.addFormerlyImplied()
+	}
+	return err
+}
+
+// IsExpiredAt takes a cluster time.
+func (key Key) IsExpiredAt(now time.Time) bool {
+	return !key.ExpiresAt.IsZero() && !now.Before(key.ExpiresAt)
+}
+
+var (
+	accessKeyPattern = regexp.MustCompile(`^[A-Za-z0-9._@+-]{3,128}$`)
+	secretKeyPattern = regexp.MustCompile(`^[!-~]{8,128}$`)
+)
+
+// ValidateKeyPair refuses an access key that a signature cannot carry, and a secret that is short or was pasted wrongly.
+func ValidateKeyPair(accessKey, secretKey string) error {
+	if !accessKeyPattern.MatchString(accessKey) {
+		return errkind.Invalid.Errorf("the access key must have 3 to 128 letters, digits or characters of ._@+-")
+	}
+	if !secretKeyPattern.MatchString(secretKey) {
+		return errkind.Invalid.Errorf("the secret key must have 8 to 128 printable ASCII characters, without spaces")
+	}
+	return nil
 }
 
 // GenerateKeyPair returns a random access key and secret key.
@@ -52,16 +86,8 @@ func GenerateKeyPair() (accessKey, secretKey string) {
 func NewKey(accessKey, secretKey, customer string, grant Grant) Key {
 	return Key{
 		AccessKey: accessKey, SecretKey: secretKey, Customer: customer,
-		Grants: map[string]Rights{grant.Bucket: grant.Rights},
+		Grants: Grants{grant.getScope(): grant.Rights},
 	}
-}
-
-// GetRights returns the key's rights on a bucket, provided that its customer owns the bucket.
-func (key Key) GetRights(bucket string) Rights {
-	if rights, exists := key.Grants[bucket]; exists {
-		return rights
-	}
-	return key.Grants[AllBuckets]
 }
 
 // HasSameAccess reports whether two states of a key allow the same requests.

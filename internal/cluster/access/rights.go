@@ -14,19 +14,34 @@ type Rights uint8
 const (
 	// Read allows reading and listing objects, versions and uploads.
 	Read Rights = 1 << iota
-	// Write allows storing objects, and setting their tags, retention and legal hold.
+	// Write allows storing objects, and setting their tags.
 	Write
-	// Delete allows deleting objects and versions.
+	// Delete allows deleting keys, which in a versioned bucket only adds a delete marker.
 	Delete
 	// Manage allows creating, configuring and deleting the bucket, and releasing legal holds.
 	Manage
 	// BypassGovernance allows a request to override retention in governance mode.
 	BypassGovernance
+	// DeleteVersion, with Delete, allows a deletion that names a version.
+	DeleteVersion
+	// SetRetention allows setting a retention or legal hold with Write, and a default retention with Manage.
+	SetRetention
 
-	AllRights = Read | Write | Delete | Manage | BypassGovernance
+	AllRights = Read | Write | Delete | Manage | BypassGovernance | DeleteVersion | SetRetention
 )
 
-var rightNames = []string{"read", "write", "delete", "manage", "bypass-governance"}
+var rightNames = []string{"read", "write", "delete", "manage", "bypass-governance", "delete-version", "set-retention"}
+
+// addFormerlyImplied returns the rights that allow what these did before DeleteVersion and SetRetention existed.
+func (rights Rights) addFormerlyImplied() Rights {
+	if rights&Delete != 0 {
+		rights |= DeleteVersion
+	}
+	if rights&(Write|Manage) != 0 {
+		rights |= SetRetention
+	}
+	return rights
+}
 
 // ListNames returns the name of each right in the set.
 func (rights Rights) ListNames() []string {

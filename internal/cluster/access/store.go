@@ -122,7 +122,8 @@ func setGrant(transaction *tablet.Transaction, request GrantRequest) (Key, error
 	if key.IsRevoked {
 		return key, errkind.Conflict.Errorf("access key %q is revoked", key.AccessKey)
 	}
-	if key.Grants[request.Bucket] = request.Rights; len(key.Grants) > maxGrantCount {
+	key.Grants[request.getScope()] = request.Rights
+	if len(key.Grants) > maxGrantCount {
 		return key, errkind.Invalid.Errorf("access key %q already has the maximum of %d grants", key.AccessKey, maxGrantCount)
 	}
 	return key, nil

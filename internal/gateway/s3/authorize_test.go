@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -77,6 +79,9 @@ func TestEveryRouteDeclaresRights(t *testing.T) {
 
 func TestOperationsNeedTheirRights(t *testing.T) {
 	bypassHeaders, etagHeaders := headers{"x-amz-bypass-governance-retention": "true"}, headers{"if-match": "etag"}
+	lockHeaders := headers{lockModeHeader: "COMPLIANCE", retainUntilHeader: time.Now().UTC().AddDate(100, 0, 0).Format(time.RFC3339)}
+	const defaultRetention = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule><DefaultRetention>" +
+		"<Mode>COMPLIANCE</Mode><Years>100</Years></DefaultRetention></Rule></ObjectLockConfiguration>"
 	for _, test := range []struct {
 		request  rawRequest
 		required access.Rights
@@ -101,11 +106,22 @@ func TestOperationsNeedTheirRights(t *testing.T) {
 			rawRequest{method: http.MethodPost, target: "/bucket?delete", body: "<Delete><Object><Key>key</Key></Object><Object><Key>other</Key><ETag>etag</ETag></Object></Delete>"},
 			access.Delete | access.Read,
 		},
+		{rawRequest{method: http.MethodDelete, target: "/bucket/key?versionId=null"}, access.Delete | access.DeleteVersion},
+		{rawRequest{method: http.MethodPut, target: "/bucket/key", headers: lockHeaders}, access.Write | access.SetRetention},
+		{rawRequest{method: http.MethodPost, target: "/bucket/key?uploads", headers: lockHeaders}, access.Write | access.SetRetention},
+		{rawRequest{method: http.MethodPut, target: "/bucket/key", headers: headers{legalHoldHeader: "ON"}}, access.Write | access.SetRetention},
+		{rawRequest{method: http.MethodPut, target: "/bucket/key?retention"}, access.Write | access.SetRetention},
+		{
+			rawRequest{method: http.MethodPut, target: "/bucket/key?legal-hold", body: "<LegalHold><Status>ON</Status></LegalHold>"},
+			access.Write | access.SetRetention,
+		},
+		{rawRequest{method: http.MethodPut, target: "/bucket?object-lock", body: defaultRetention}, access.Manage | access.SetRetention},
 		{rawRequest{method: http.MethodPut, target: "/bucket"}, access.Manage},
 		{rawRequest{method: http.MethodDelete, target: "/bucket"}, access.Manage},
 	} {
 		for _, rights := range []access.Rights{test.required, access.AllRights &^ access.Read, access.AllRights &^ access.Write,
-			access.AllRights &^ access.Delete, access.AllRights &^ access.Manage, access.AllRights &^ access.BypassGovernance} {
+			access.AllRights &^ access.Delete, access.AllRights &^ access.Manage, access.AllRights &^ access.BypassGovernance,
+			access.AllRights &^ access.DeleteVersion, access.AllRights &^ access.SetRetention} {
 			fixture := newKeyFixture(t, newSingleKeyStore(access.Grant{Bucket: testBucket, Rights: rights}))
 			fixture.storeObject("key", "content")
 			if rights&test.required == test.required {
@@ -125,4 +141,58 @@ func TestGrantCoversOnlyItsBucket(t *testing.T) {
 	listing := fixture.requireStatus(http.StatusOK, rawRequest{method: http.MethodGet, target: "/"}).body
 	require.Contains(t, listing, "<Name>granted</Name>")
 	require.NotContains(t, listing, "<Name>bucket</Name>")
+}
+
+func TestEveryRouteStaysInsideThePrefix(t *testing.T) {
+	keys := newSingleKeyStore(access.Grant{Bucket: access.AllBuckets, Prefix: "in/", Rights: access.AllRights})
+	for _, route := range append([]route{formRoute}, routes...) {
+		for path, isInside := range map[string]bool{"in/": true, "in/key": true, "in": false, "out/in/": false} {
+			call := &call{keys: keys, ctx: t.Context(), caller: keys.key, bucket: testBucket, query: url.Values{"prefix": {path}}}
+			isAllowed := isInside
+			switch {
+			case route.scope == objectScope || route.method == "":
+				call.key, call.query = path, url.Values{"prefix": {"in/"}}
+			case route.method == http.MethodPut || route.method == http.MethodDelete:
+				isAllowed = false
+			case !slices.Contains(route.parameters, "delimiter"):
+				isAllowed = true
+			}
+			err := call.authorizeRoute(&route)
+			require.Equal(t, isAllowed, err == nil, "%s on %s %q, %q: %v", route.method, route.scope, path, route.subresource, err)
+		}
+	}
+}
+
+func TestPrefixCoversCopySourcesAndEachDeletion(t *testing.T) {
+	keys := newSingleKeyStore(access.Grant{Bucket: testBucket, Prefix: "in/", Rights: access.Read | access.Write | access.Delete})
+	keys.key.Grants["bucket/in/hidden/"] = 0
+	fixture := newKeyFixture(t, keys)
+	for _, key := range []string{"in/key", "in/version", "in/hidden/key", "out"} {
+		fixture.storeObject(key, "content")
+	}
+	for _, target := range []string{"/bucket/in/copy", fixture.createUpload("in/upload") + "&partNumber=1"} {
+		for source, expected := range map[string]int{"in/key": 200, "out": 403, "in/hidden/key": 403, "in/../out": 404} {
+			request := rawRequest{method: http.MethodPut, target: target, headers: headers{copySourceHeader: "bucket/" + source}}
+			fixture.requireStatus(expected, request)
+		}
+	}
+	for prefix, expected := range map[string]int{"": 403, "in/": 403, "in/h": 403, "in/k": 200} {
+		fixture.requireStatus(expected, rawRequest{method: http.MethodGet, target: "/bucket?prefix=" + url.QueryEscape(prefix)})
+	}
+	response := fixture.requireStatus(http.StatusOK, newDeleteRequest("<Delete><Object><Key>out</Key></Object>"+
+		"<Object><Key>in/key</Key></Object><Object><Key>in/version</Key><VersionId>null</VersionId></Object></Delete>"))
+	require.Contains(t, response.body, "<Deleted><Key>in/key</Key></Deleted>")
+	require.Equal(t, 2, strings.Count(response.body, "<Code>AccessDenied</Code>"))
+	fixture.requireContent("out", "content")
+	fixture.requireContent("in/version", "content")
+}
+
+func TestExpiredKeyIsRefused(t *testing.T) {
+	keys := newSingleKeyStore(access.Grant{Bucket: access.AllBuckets, Rights: access.AllRights})
+	keys.key.ExpiresAt = time.Now().Add(time.Hour)
+	newKeyFixture(t, keys).requireStatus(http.StatusOK, rawRequest{method: http.MethodGet, target: "/"})
+	keys.key.ExpiresAt = time.Now()
+	for _, target := range []string{"/", "/bucket", "/bucket/key"} {
+		newKeyFixture(t, keys).requireError(apierror.InvalidAccessKeyID, rawRequest{method: http.MethodGet, target: target})
+	}
 }

@@ -119,7 +119,7 @@ func (call *call) listBuckets() error {
 	region := cmp.Or(call.query.Get("bucket-region"), defaultRegion)
 	buckets = slices.SortedFunc(slices.Values(buckets), func(left, right object.BucketInfo) int { return strings.Compare(left.Name, right.Name) })
 	buckets = slices.DeleteFunc(buckets, func(bucket object.BucketInfo) bool {
-		return bucket.Name <= after || !strings.HasPrefix(bucket.Name, prefix) || call.caller.GetRights(bucket.Name) == 0
+		return bucket.Name <= after || !strings.HasPrefix(bucket.Name, prefix) || call.caller.Grants.GetAnyRights(bucket.Name) == 0
 	})
 	result := listBucketsResult{Owner: call.getOwner(), Prefix: xmlText(prefix)}
 	if len(buckets) > limit {

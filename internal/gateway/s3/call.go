@@ -55,9 +55,11 @@ type call struct {
 	isExpiredAt func(time.Time) bool
 	signature   *sigv4.Signature
 	caller      access.Key
-	header      http.Header
-	query       url.Values
-	bucket, key string
+	// isCallerRefreshed limits a request to one call to the root for its key.
+	isCallerRefreshed bool
+	header            http.Header
+	query             url.Values
+	bucket, key       string
 }
 
 // updateTime sets now. It also sets the Date header, from which clients correct the times of their signatures.
@@ -84,7 +86,7 @@ func (call *call) recheckExpiry() error {
 	if lag <= clock.MaxLag {
 		return nil
 	}
-	if call.isExpiredAt(call.now.Add(lag)) {
+	if call.isExpiredAt(call.now.Add(lag)) || call.caller.IsExpiredAt(call.now.Add(lag)) {
 		return errkind.Unavailable.Errorf("the gateway's time was %v behind, and the request's signature has expired", lag.Round(time.Millisecond))
 	}
 	latest, err := call.keys.GetKey(call.request.Context(), call.caller.AccessKey)

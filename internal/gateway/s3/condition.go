@@ -103,7 +103,7 @@ func (call *call) parseWriteCondition() (condition metadata.WriteCondition, err 
 		}
 	}
 	if err == nil && (isExplicitETag(condition.IfMatch) || isExplicitETag(condition.IfNoneMatch)) {
-		err = call.requireAnyRight(call.bucket, access.Read)
+		err = call.requireRight(access.Read)
 	}
 	return condition, err
 }

@@ -56,7 +56,7 @@ func (call *call) resolveCopySource() (object.GetRequest, error) {
 		}
 	}
 	source.Check = func(version metadata.Object) error { return call.checkCopySource(version, source.Range) }
-	return source, cmp.Or(call.checkExpectedOwner(sourceOwnerHeader), call.requireAnyRight(source.Bucket, access.Read))
+	return source, cmp.Or(call.checkExpectedOwner(sourceOwnerHeader), call.requireAnyRight(newObjectTarget(source.Bucket, source.Key), access.Read))
 }
 
 func (call *call) checkCopySource(version metadata.Object, byteRange *metadata.ByteRange) error {

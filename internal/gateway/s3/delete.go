@@ -59,11 +59,24 @@ func (call *call) findHeader(name string) *string {
 	return nil
 }
 
+// authorizeDeletion checks the rights on the key of one target.
+func (call *call) authorizeDeletion(target metadata.DeleteTarget) error {
+	object := newObjectTarget(call.bucket, target.Key)
+	err := call.requireAnyRight(object, access.Delete)
+	if err == nil && target.VersionID != "" {
+		err = call.requireAnyRight(object, access.DeleteVersion)
+	}
+	if err == nil && target.BypassesGovernance {
+		err = call.requireAnyRight(object, access.BypassGovernance)
+	}
+	return err
+}
+
 // deleteTargets requires the read right if a condition names an ETag, size or time, since the outcome discloses it.
 func (call *call) deleteTargets(targets ...metadata.DeleteTarget) ([]object.DeleteResult, error) {
 	for _, target := range targets {
 		if condition := target.Condition; isExplicitETag(condition.IfMatch) || condition.Size != nil || !condition.ModifiedAt.IsZero() {
-			if err := call.requireAnyRight(call.bucket, access.Read); err != nil {
+			if err := call.requireAnyRight(newObjectTarget(call.bucket, target.Key), access.Read); err != nil {
 				return nil, err
 			}
 		}
@@ -78,6 +91,9 @@ func (call *call) deleteObject() (err error) {
 	}
 	condition := deleteCondition{call.findHeader("If-Match"), call.findHeader(matchSizeHeader), call.findHeader(matchModifiedHeader)}
 	if target.Condition, err = condition.parseCondition(); err != nil {
+		return err
+	}
+	if err := call.authorizeDeletion(target); err != nil {
 		return err
 	}
 	results, err := call.deleteTargets(target)
@@ -198,11 +214,14 @@ func (call *call) deleteObjects() error {
 	var targets []metadata.DeleteTarget
 	for _, entry := range request.Entries {
 		target, err := entry.parseTarget()
+		target.BypassesGovernance = call.isBypassRequested()
+		if err == nil {
+			err = call.authorizeDeletion(target)
+		}
 		if err != nil {
 			response.addError(deleteOutcome{Key: xmlText(entry.getField("Key")), VersionID: entry.getField("VersionId")}, call.convertError(err))
 			continue
 		}
-		target.BypassesGovernance = call.isBypassRequested()
 		targets = append(targets, target)
 	}
 	results, err := call.deleteTargets(targets...)

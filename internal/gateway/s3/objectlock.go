@@ -109,6 +109,9 @@ func (call *call) getRetention() error {
 }
 
 func (call *call) putRetention() error {
+	if err := call.requireRight(access.SetRetention); err != nil {
+		return err
+	}
 	var request retentionDocument
 	if err := call.decodeBody(&request); err != nil {
 		return err
@@ -146,9 +149,11 @@ func (call *call) putLegalHold() error {
 	}
 	// A stolen key that can write and delete must not be able to release a hold.
 	if request.Status == metadata.LegalHoldOff {
-		if err := call.requireAnyRight(call.bucket, access.Manage); err != nil {
+		if err := call.requireRight(access.Manage); err != nil {
 			return err
 		}
+	} else if err := call.requireRight(access.SetRetention); err != nil {
+		return err
 	}
 	return call.changeAttribute(metadata.LegalHoldAttribute, metadata.Attributes{LegalHold: request.Status})
 }
@@ -193,6 +198,9 @@ func (call *call) putLockConfiguration() error {
 		return err
 	}
 	lock, err := request.parseLock()
+	if err == nil && request.Rule != nil {
+		err = call.requireRight(access.SetRetention)
+	}
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,114 @@
+package test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/admin"
+)
+
+// clientScript runs the snippets of docs/s3.md's clients with other keys.
+type clientScript struct {
+	*clientRun
+	t *testing.T
+}
+
+// newClientScript skips t if program is not installed. Its key, of the customer with that name, has the default rights.
+func newClientScript(t *testing.T, cluster *testCluster, program string) clientScript {
+	clients := listInstalledClients(t)
+	index := slices.IndexFunc(clients, func(client backupClient) bool { return client.program == program })
+	if index < 0 {
+		t.SkipNow()
+	}
+	return clientScript{newClientRun(cluster, clients[index], t.TempDir()), t}
+}
+
+func (script clientScript) useKey(key admin.KeyReport) {
+	script.environment = append(script.environment, "AWS_ACCESS_KEY_ID="+key.AccessKey, "AWS_SECRET_ACCESS_KEY="+key.SecretKey)
+}
+
+func (script clientScript) requireError(commands, expected string) {
+	script.t.Helper()
+	command := newCommand(script.t, script.environment, "sh", "-euc", script.setup+commands)
+	command.Dir = script.t.TempDir()
+	stdout, stderr, err := captureOutput(command)
+	require.Error(script.t, err, commands)
+	require.Contains(script.t, stdout+stderr, expected, commands)
+}
+
+func TestRestrictedKeysWithRealClients(t *testing.T) {
+	cluster := startCluster(t, "--nodes", "9", "--tablets", "1")
+	t.Run("restic", func(t *testing.T) { checkAppendOnlyRestic(cluster, newClientScript(t, cluster, "restic")) })
+	t.Run("AWS CLI", func(t *testing.T) { checkImportedPrefixKey(cluster, newClientScript(t, cluster, "aws")) })
+	t.Run("rclone", func(t *testing.T) { checkExpiryAndQuota(cluster, newClientScript(t, cluster, "rclone")) })
+}
+
+func checkAppendOnlyRestic(cluster *testCluster, script clientScript) {
+	t, owner := script.t, script.key.gateways[0]
+	require.NoError(t, owner.MakeBucket(t.Context(), "restic", minio.MakeBucketOptions{}))
+	key := cluster.createKey("restic", "--bucket", "restic", "--rights", "read,write")
+	cluster.runAdminCommand("key", "grant", key.AccessKey, "--bucket", "restic", "--prefix", "locks/", "--rights", "read,write,delete")
+	script.useKey(key.KeyReport)
+	script.runScript(t, "restic init", "echo data > file", "restic backup file", `test -z "$(restic list locks --no-lock)"`)
+	err := key.gateways[0].RemoveObject(t.Context(), "restic", "config", minio.RemoveObjectOptions{})
+	require.Equal(t, "AccessDenied", getErrorCode(err))
+
+	// With versioning, a key that may delete everything still destroys nothing.
+	require.NoError(t, owner.EnableVersioning(t.Context(), "restic"))
+	before := script.listVersions(t)
+	key = cluster.createKey("restic", "--rights", "read,write,delete")
+	script.useKey(key.KeyReport)
+	script.runScript(t, "restic forget latest --prune")
+	for _, version := range before {
+		err := key.gateways[0].RemoveObject(t.Context(), "restic", version.key, minio.RemoveObjectOptions{VersionID: version.versionID})
+		require.Equal(t, "AccessDenied", getErrorCode(err))
+	}
+	require.Subset(t, script.listVersions(t), before)
+}
+
+func checkImportedPrefixKey(cluster *testCluster, script clientScript) {
+	t, owner := script.t, script.key.gateways[0]
+	require.NoError(t, owner.MakeBucket(t.Context(), "aws", minio.MakeBucketOptions{}))
+	require.NoError(t, putText(t.Context(), owner, "aws", "other/key"))
+	imported := admin.KeyReport{AccessKey: "former-store.user", SecretKey: "test-only/secret+of=another-store"}
+	for _, expectedError := range []string{"", "already exists"} {
+		command := cluster.newAdminCommand("key", "import", "--customer", "aws", "--bucket", "aws", "--prefix", "team/")
+		command.Env = append(command.Environ(), "RESTRIPE_ACCESS_KEY="+imported.AccessKey, "RESTRIPE_SECRET_KEY="+imported.SecretKey)
+		if expectedError == "" {
+			require.NotContains(t, requireSuccess(t, command), imported.SecretKey)
+		} else {
+			requireFailure(t, command, expectedError)
+		}
+	}
+	script.useKey(imported)
+	script.runScript(t, "head -c 9000000 /dev/zero > file", "aws s3 cp file s3://aws/team/file", "aws s3 mv --recursive s3://aws/team/ .")
+	script.requireError("aws s3 ls s3://aws/", "AccessDenied")
+	script.requireError("aws s3api copy-object --copy-source aws/other/key --bucket aws --key team/copy", "AccessDenied")
+}
+
+func checkExpiryAndQuota(cluster *testCluster, script clientScript) {
+	const upload = "echo data > file; rclone copyto --retries 1 --ignore-times --s3-no-check-bucket file store:rclone/team/file"
+	t := script.t
+	require.NoError(t, script.key.gateways[0].MakeBucket(t.Context(), "rclone", minio.MakeBucketOptions{}))
+	key := cluster.createKey("rclone", "--prefix", "team/", "--expires", "1h")
+	script.useKey(key.KeyReport)
+	script.runScript(t, upload)
+	cluster.runAdminCommand("customer", "set", "rclone", "--quota", "1")
+	waitUntil(t, "the quota applies", func() bool {
+		return getErrorCode(putText(t.Context(), key.gateways[0], "rclone", "team/probe")) == "QuotaExceeded"
+	})
+	script.requireError(upload, "QuotaExceeded")
+	script.runScript(t, `test "$(rclone cat store:rclone/team/file)" = data`, "rclone delete store:rclone/team/")
+
+	expiring := cluster.createKey("rclone", "--expires", "1s")
+	require.Equal(t, 1, strings.Count(cluster.runAdminCommand("key", "list", "--customer", "rclone"), "never"))
+	waitUntil(t, "the key has expired", func() bool {
+		return getErrorCode(keepError(expiring.gateways[0].ListBuckets(t.Context()))) == "InvalidAccessKeyId"
+	})
+	script.useKey(expiring.KeyReport)
+	script.requireError("rclone lsd --retries 1 store:", "expired at")
+}
