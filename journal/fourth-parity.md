@@ -21,7 +21,9 @@ With 3 unread slots in a half, the coefficients of the old parities are those of
 For a few choices they share a coefficient, by a coincidence of the field. A search of all 2¹⁸ subsets finds sets of 11 chunks, none of 10, and none on fewer than 9 nodes.
 The slots are a constant that this search checks. Searching at run time would cost hundreds of eliminations for each new pattern of losses.
 
-`separate` sends 9 too, and reads 18, because a parity node reads its shards for the input and again for its own merged shard. Sharing them takes a read call that also writes, and is not built. A plan that reads 12 would send 15.
+`separate` sent 9 too, and read 18, because a parity node read its shards for the input and again for its own merged shard. A plan that avoids this sends 15.
+The node now stores that shard in the call that returns the input, which gives 12, 4, 9. Keeping the shard in the input cache until the write would have needed no new call, but a full cache would then exceed the bound.
+If the call fails, the ordinary read and write follow, so it needs no error handling of its own.
 
 ## What the metadata needs
 

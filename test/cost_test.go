@@ -68,8 +68,8 @@ var expectedFourthParityCosts = map[erasure.Basis][]expectedCost{
 		{"12+3", newTraffic(0, 0, 0), newTraffic(12, 15, 27)}, {"12+4", newTraffic(12, 1, 12), newTraffic(12, 16, 28)},
 	},
 	erasure.Separate: {
-		{"12+4", newTraffic(18, 4, 9), newTraffic(12, 16, 28)}, {"6+3", newTraffic(9, 6, 8), newTraffic(12, 18, 30)},
-		{"12+4", newTraffic(18, 4, 9), newTraffic(12, 16, 28)},
+		{"12+4", newTraffic(12, 4, 9), newTraffic(12, 16, 28)}, {"6+3", newTraffic(9, 6, 8), newTraffic(12, 18, 30)},
+		{"12+4", newTraffic(12, 4, 9), newTraffic(12, 16, 28)},
 	},
 }
 

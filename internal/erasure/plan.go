@@ -95,6 +95,19 @@ func NewPlan(request Request) (*Plan, error) {
 	return best, nil
 }
 
+// FindSharedInput returns the index of the first input that reads every source of output, if output needs no value, and
+// otherwise -1. The node of that input computes both from the same reads.
+func (plan *Plan) FindSharedInput(output Output) int {
+	if len(output.ValueTerms) > 0 {
+		return -1
+	}
+	return slices.IndexFunc(plan.Inputs, func(input Input) bool {
+		return !slices.ContainsFunc(output.SourceTerms, func(required Term) bool {
+			return !slices.ContainsFunc(input.Terms, func(term Term) bool { return term.Index == required.Index })
+		})
+	})
+}
+
 func (request Request) validate() error {
 	if request.UsedSlots < 0 || request.UsedSlots > MaxDataSlots {
 		return errkind.Invalid.Errorf("used slot count %d is outside the range 0 to %d", request.UsedSlots, MaxDataSlots)

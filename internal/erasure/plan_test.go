@@ -45,9 +45,9 @@ func TestFourthParityCosts(t *testing.T) {
 	}{
 		{wideProfile, Profile{12, 4}, 12, Cost{12, 1, 12}, Cost{12, 1, 12}},
 		{Profile{12, 4}, wideProfile, 12, Cost{}, Cost{}},
-		{narrowProfile, Profile{12, 4}, 12, Cost{11, 1, 9}, Cost{18, 4, 9}},
-		{narrowProfile, Profile{12, 4}, 8, Cost{8, 1, 6}, Cost{14, 4, 6}},
-		{narrowProfile, Profile{12, 4}, 5, Cost{5, 1, 5}, Cost{8, 4, 5}},
+		{narrowProfile, Profile{12, 4}, 12, Cost{11, 1, 9}, Cost{12, 4, 9}},
+		{narrowProfile, Profile{12, 4}, 8, Cost{8, 1, 6}, Cost{10, 4, 6}},
+		{narrowProfile, Profile{12, 4}, 5, Cost{5, 1, 5}, Cost{5, 4, 5}},
 		{Profile{12, 4}, narrowProfile, 12, Cost{6, 3, 8}, Cost{9, 6, 8}},
 	} {
 		for basis, expected := range map[Basis]Cost{Nested: test.nested, Separate: test.separate} {

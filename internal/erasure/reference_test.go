@@ -169,6 +169,12 @@ func measureCost(request Request, plan *Plan, computeNode uint64) Cost {
 	localReads, sentValues := map[indexOnNode]bool{}, map[indexOnNode]bool{}
 	for _, output := range plan.Outputs {
 		node := request.Targets[output.Target].Node
+		sharesReads := len(output.ValueTerms) == 0 && slices.ContainsFunc(plan.Inputs, func(input Input) bool {
+			return len(appendTermIndexes(appendTermIndexes(nil, input.Terms), output.SourceTerms)) == len(input.Terms)
+		})
+		if sharesReads {
+			continue
+		}
 		for _, term := range output.SourceTerms {
 			localReads[indexOnNode{term.Index, node}] = true
 		}

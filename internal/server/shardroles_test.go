@@ -47,7 +47,7 @@ func TestShardCallsRequireTheRoleThatMakesThem(t *testing.T) {
 			"storage.Inspect", "storage.List", "storage.ListUnwritten", "storage.Sign", "tablet.bootstrap",
 		}},
 		methodGroup{[]config.Role{config.RoleGateway, config.RoleStorage}, []string{"storage.Write"}},
-		methodGroup{[]config.Role{config.RoleStorage}, []string{"storage.Derive"}},
+		methodGroup{[]config.Role{config.RoleStorage}, []string{"storage.Derive", "storage.ReadAndDerive"}},
 		methodGroup{adminRoles, []string{
 			"restore.Begin", "restore.InspectNode", "tablet.declareLost", "tablet.export", "telemetry.GetMetrics", "telemetry.GetProfile", "telemetry.GetReadLatency",
 		}},

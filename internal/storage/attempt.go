@@ -53,6 +53,9 @@ type fetch struct {
 	unreadTags shard.TagSum
 	// isVerified is true if buffer has matched the tags of the data chunk of source.
 	isVerified bool
+	// sharedRead is nil unless the source can store outputs too. hasStoredOutputs is valid once isDone.
+	sharedRead       *sharedReadRequest
+	hasStoredOutputs bool
 }
 
 type fetchResult struct {
@@ -310,8 +313,8 @@ func (current *attempt) findPlan(filters ...func(Location) bool) (plan *candidat
 }
 
 func (current *attempt) startPlan(ctx context.Context, plan *candidatePlan) {
-	for _, input := range plan.Inputs {
-		plan.fetches = append(plan.fetches, current.startFetch(ctx, plan.sources[input.Terms[0].Index], plan.newShardTerms(input.Terms)))
+	for index := range plan.Inputs {
+		plan.fetches = append(plan.fetches, current.startFetch(ctx, plan, index))
 	}
 	if !slices.ContainsFunc(current.plans, func(other *candidatePlan) bool { return slices.Equal(other.fetches, plan.fetches) }) {
 		current.plans = append(current.plans, plan)
@@ -327,14 +330,19 @@ func (current *attempt) findFetch(terms []shardTerm) *fetch {
 }
 
 // startFetch reuses an equal fetch of an earlier plan.
-func (current *attempt) startFetch(ctx context.Context, source Location, terms []shardTerm) *fetch {
+func (current *attempt) startFetch(ctx context.Context, plan *candidatePlan, inputIndex int) *fetch {
+	planned := plan.Inputs[inputIndex].Terms
+	source, terms := plan.sources[planned[0].Index], plan.newShardTerms(planned)
 	if earlier := current.findFetch(terms); earlier != nil {
 		return earlier
 	}
 	input := &fetch{source: source, terms: terms, startedAt: time.Now()}
+	if current.newSharedRead != nil {
+		input.sharedRead = current.newSharedRead(plan, inputIndex, current.ranges)
+	}
 	current.fetches = append(current.fetches, input)
 	go func() {
-		buffer, unreadTags, err := current.fetchInput(ctx, source, terms)
+		buffer, unreadTags, err := current.fetchInput(ctx, input)
 		// Here the chunks of a row are verified in parallel, and while they are still in the CPU cache.
 		isVerified := err == nil && current.builder == nil && !current.isPayloadOnly && current.isTarget(source.Shard.Role) && current.verifyChunk(source.Shard.Role, buffer) == nil
 		current.results <- fetchResult{input, buffer, unreadTags, isVerified, err}
@@ -342,8 +350,12 @@ func (current *attempt) startFetch(ctx context.Context, source Location, terms [
 	return input
 }
 
-func (current *attempt) fetchInput(ctx context.Context, source Location, terms []shardTerm) (buffer shard.Buffer, unreadTags shard.TagSum, err error) {
+func (current *attempt) fetchInput(ctx context.Context, input *fetch) (buffer shard.Buffer, unreadTags shard.TagSum, err error) {
+	source, terms := input.source, input.terms
 	readInput := func(ctx context.Context) (err error) {
+		if buffer, err = current.runSharedRead(ctx, input); buffer != nil || err != nil {
+			return err
+		}
 		if current.mixedRows != nil {
 			buffer, err = current.readMixedRows(ctx, source.Peer, terms)
 			return err

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -314,4 +315,50 @@ func TestCrashAtEveryCallOfBuild(t *testing.T) {
 		}
 		require.Greater(t, crashCount, slotCount)
 	})
+}
+
+// From 6+2 to 12+3, each old parity node both sends a combination of its shards and merges them.
+func TestMergeWithAnAddedParitySharesItsReads(t *testing.T) {
+	const parityNodeIndex = dataSlots
+	for name, test := range map[string]struct {
+		isCorrupt          bool
+		failedWriteCount   int64
+		expectedReadFactor int64
+	}{
+		"healthy":        {expectedReadFactor: 1},
+		"refused write":  {failedWriteCount: 1, expectedReadFactor: 3},
+		"corrupt source": {isCorrupt: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			volume := newVolume(t, erasure.Separate, erasure.Profile{DataCount: 6, ParityCount: 2})
+			volume.appendFullRow(9)
+			oldParity := volume.listShardsOn(parityNodeIndex)
+			if test.isCorrupt {
+				volume.corruptBlock(oldParity[0], 4)
+			}
+			var parityReadCount, dataReadCount, writeCount atomic.Int64
+			for index, readCount := range map[int]*atomic.Int64{0: &dataReadCount, parityNodeIndex: &parityReadCount} {
+				volume.nodes[index].disk.SetInjector(func(operation memfs.Operation, path string) error {
+					if operation == memfs.OperationRead && !strings.Contains(path, "-00-12") {
+						readCount.Add(1)
+					}
+					if operation == memfs.OperationWrite && writeCount.Add(1) <= test.failedWriteCount {
+						return syscall.EAGAIN
+					}
+					return nil
+				})
+			}
+			_, pending := volume.planLayout(wideProfile)
+			report, err := volume.buildShards(pending)
+			require.NoError(t, err)
+			if test.isCorrupt {
+				require.Equal(t, oldParity[:1], report.CorruptSources)
+			} else {
+				require.Positive(t, dataReadCount.Load())
+				require.Equal(t, test.expectedReadFactor*int64(len(oldParity))*dataReadCount.Load(), parityReadCount.Load())
+			}
+			volume.requireDurable(pending)
+		})
+	}
 }

@@ -170,6 +170,7 @@ func (batch *executor) reconstructRows(ctx context.Context, rows rowGroup, block
 	job := &reconstruction{
 		client: batch.service.client, sources: batch.layout.Sources, deliver: batch.writeTargets, reportCorrupt: batch.reportCorrupt,
 		request: batch.layout.newPlanRequest(usedSlots, batch.service.self), builder: &batch.self, waitsForSources: batch.layout.WaitsForSources,
+		newSharedRead: batch.newSharedRead,
 	}
 	if batch.layout.SkipsUndecodableBlocks {
 		job.skipBlocks = batch.reportUndecodable
@@ -216,8 +217,9 @@ func (batch *executor) writeTargets(ctx context.Context, current *attempt, plan 
 	}
 	outputsByPeer := map[topology.Peer][]erasure.Output{}
 	for _, output := range plan.Outputs {
-		peer := batch.layout.Targets[output.Target].Peer
-		outputsByPeer[peer] = append(outputsByPeer[peer], output)
+		if target := batch.layout.Targets[output.Target]; !current.hasStoredTarget(target.Shard) {
+			outputsByPeer[target.Peer] = append(outputsByPeer[target.Peer], output)
+		}
 	}
 	var writes errgroup.Group
 	finished := make(chan writeRequest, len(outputsByPeer))

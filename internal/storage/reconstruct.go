@@ -42,6 +42,8 @@ type reconstruction struct {
 	// deliver stores the outputs of a plan whose inputs have arrived.
 	deliver       func(context.Context, *attempt, *candidatePlan, []shard.Buffer) error
 	reportCorrupt func(shard.ID)
+	// newSharedRead is that of the executor in a build, and otherwise nil.
+	newSharedRead func(plan *candidatePlan, inputIndex int, ranges shard.Ranges) *sharedReadRequest
 	// skipBlocks, if not nil, takes the blocks of BuildLayout.SkipsUndecodableBlocks.
 	skipBlocks func(shard.Ranges)
 }

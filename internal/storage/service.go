@@ -65,6 +65,7 @@ func RegisterService(server *rpc.Server, client *rpc.Client, self topology.NodeI
 	service := newService(client, self, store, lineage)
 	readMethod.HandleStream(server, service.handleRead)
 	writeMethod.HandleStream(server, service.handleWrite)
+	sharedReadMethod.HandleStream(server, service.handleSharedRead)
 	service.registerJobs(server)
 	isolationMethod.Handle(server, service.checkIsolation)
 	reserveMethod.Handle(server, limitConcurrency(service, service.reserveSpace))
