@@ -36,6 +36,7 @@ func TestConversionWindowAndHistory(t *testing.T) {
 	require.Greater(t, cluster.runConversion("6+3", "--dry-run").WindowSeconds, (5 * time.Hour).Seconds())
 	started := cluster.runConversion("6+3")
 	require.Equal(t, admin.ConversionWaiting, started.State)
+	require.Equal(t, admin.ConversionWaiting, cluster.getConversion().State)
 	require.True(t, opening.Equal(started.ResumesAt), started.ResumesAt)
 
 	// A drain, a scrub and the end of a pause all happen outside the window, and none of them starts the conversion.

@@ -71,7 +71,7 @@ func newReport(progress coordinator.WaveProgress, now time.Time) *ConversionRepo
 		report.State = ConversionPaused
 	case progress.Backlog.IsBlocked() || areCohortsBlocked(progress, slices.Collect(maps.Keys(wave.Targets))):
 		report.State = ConversionBlocked
-	case progress.IsWindowClosed && progress.Remaining.LogicalBytes > 0:
+	case progress.IsWindowClosed && (progress.Remaining.LogicalBytes > 0 || progress.ObservedAt.IsZero()):
 		report.setWaiting(now)
 	}
 	if report.DurationSeconds = progress.EndedAt.Sub(wave.StartedAt).Seconds(); wave.IsActive() {

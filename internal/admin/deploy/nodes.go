@@ -44,7 +44,8 @@ func (host Host) planNodes(previous previousNodes, options Options, merger *over
 	return nodes, nil
 }
 
-const movedRoleNotice = "Restart one host at a time, and run `restripe wait healthy` after each: the metadata role moves to an empty disk"
+const movedRoleNotice = "Restart one host at a time, with `restripe wait healthy` after each: " +
+	"the metadata role has moved to an empty disk"
 
 // resolveDisks applies the defaults to Disks and MetadataDisk. A metadata server stays on its disk even if the option
 // is not repeated, because it would lose its replicas.
