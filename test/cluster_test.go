@@ -63,17 +63,13 @@ func newCluster(t *testing.T) *testCluster {
 // startCluster runs `dev up --detach` with flags, and creates the bucket.
 func startCluster(t *testing.T, flags ...string) *testCluster {
 	if index := slices.Index(flags, "--tablets"); index >= 0 && flags[index+1] != "1" {
-		flags = withDataInAllTablets(flags)
+		// The test needs data in each tablet, which only hashing gives to a small bucket. A later flag overrides this.
+		flags = append([]string{"--range-split-objects", "0"}, flags...)
 	}
 	cluster := newCluster(t)
 	requireSuccess(t, cluster.newUpCommand(append(flags, "--detach")...))
 	cluster.createBucket()
 	return cluster
-}
-
-// withDataInAllTablets hashes the keys of buckets, unless flags enable ranges. A small bucket would use one tablet otherwise.
-func withDataInAllTablets(flags []string) []string {
-	return append([]string{"--range-split-objects", "0"}, flags...)
 }
 
 // newUpCommand turns the read cache off unless flags turn it on, because it would hide lost shards from a repeated verification.

@@ -54,9 +54,10 @@ func startFaultRun(t *testing.T, basis erasure.Basis) *faultRun {
 		profiles, parityCounts = append(profiles, profile), append(parityCounts, profile.ParityCount)
 	}
 	// The low cap makes a split last for seconds, so that faults interrupt its builds. The short delays make
-	// packing, compaction and the release of old copies run throughout.
+	// packing, compaction and the release of old copies run throughout. The low threshold splits the bucket over all tablets.
 	flags := []string{"--parity-basis", string(basis), "--chunk-size", "256KiB", "--volume-size", "24MiB", "--read-cache-size", "512KiB",
-		"--garbage-delay", "1s", "--pack-delay", faultPackDelay.String(), "--repair-delay", faultRepairDelay.String(), "--conversion-cap", "0.5%"}
+		"--garbage-delay", "1s", "--pack-delay", faultPackDelay.String(), "--repair-delay", faultRepairDelay.String(), "--conversion-cap", "0.5%",
+		"--range-split-objects", "10"}
 	faultyNodeCount, hasFourthParity := slices.Min(parityCounts), slices.Max(parityCounts) > maxFaultyNodeCount
 	if hasFourthParity {
 		// As in the default cluster, a rack is as large as a fault, and the other racks can hold the widest stripe.
@@ -101,7 +102,7 @@ func newFaultRun(cluster *testCluster, basis erasure.Basis, staticObjectSizes []
 
 // startFaultCluster is startCluster that also keeps the complete logs for `go test -artifacts`.
 func startFaultCluster(t *testing.T, flags ...string) *testCluster {
-	cluster := startCluster(t, withDataInAllTablets(flags)...)
+	cluster := startCluster(t, flags...)
 	outputDirectory := t.ArtifactDir()
 	t.Cleanup(func() {
 		assert.NoError(t, os.CopyFS(outputDirectory, os.DirFS(filepath.Join(cluster.directory, "logs"))))

@@ -41,7 +41,7 @@ func (cluster *testCluster) startUploads(uploadCount int) (abortUploads func()) 
 }
 
 func TestDeletingEverythingLeavesUnderOnePercent(t *testing.T) {
-	cluster := startCluster(t)
+	cluster := startCluster(t, "--tablets", "1")
 	nodes := cluster.readManifest().Nodes
 	emptyMetadataBytes := cluster.getStatus().MetadataBytes
 

@@ -73,8 +73,6 @@ type clusterOptions struct {
 // newClusterOptions returns 15 storage nodes, so every volume has a slot on each, and no repair of nodes that are down.
 func newClusterOptions(basis erasure.Basis, profile erasure.Profile) clusterOptions {
 	settings := metadata.NewDefaultSettings()
-	// Hashing puts data in every tablet.
-	settings.RangeSplitObjects = 0
 	settings.Code.Basis, settings.DefaultProfile, settings.ChunkSize, settings.TabletCount = basis, profile, chunkSize, 1
 	return clusterOptions{
 		storageNodeCount: 15, rackCount: 5, capacityBytes: memfs.DefaultCapacityBytes, linkBandwidth: config.DefaultLinkBandwidth, settings: settings,
@@ -113,7 +111,12 @@ func newTestCluster(t *testing.T, options clusterOptions) *testCluster {
 	t.Cleanup(func() { <-clusterSemaphore })
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	return &testCluster{t: t, ctx: ctx, settings: options.settings}
+	// A test that asks for several tablets needs data in each, which only hashing gives to a small bucket.
+	settings := options.settings
+	if settings.TabletCount > 1 && settings.RangeSplitObjects == metadata.NewDefaultSettings().RangeSplitObjects {
+		settings.RangeSplitObjects = 0
+	}
+	return &testCluster{t: t, ctx: ctx, settings: settings}
 }
 
 // startCluster marks t as parallel, except under the race detector.
