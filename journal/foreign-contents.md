@@ -37,6 +37,22 @@ and that message would write a receipt which nothing collects. The price is a se
 The first outbox confirmed the lineage and deleted its rows once per home. The keys of a converted bucket have every tablet as a home, so that meant a
 root call and two commits per deletion. A page of 1,024 messages now shares one confirmation and one deletion, and only the home's commit remains.
 
+## The second lookup
+
+After a conversion nearly every old object is foreign, so this lookup is no rare case. 15 node processes on one busy machine, 4 tablets, two buckets of
+4,000 objects of 4 KiB, one of them moved. Each run has 6,000 uniform GETs from 8 clients with a warm cache, and the buckets alternate.
+
+| Second lookup | Server CPU per GET, local | Foreign | Ratio |
+|---|---|---|---|
+| Confirmed by a quorum | 1.12, 1.13, 1.08 ms | 2.02, 1.96, 1.91 ms | 1.73 to 1.80 |
+| Unconfirmed | 1.28, 1.03, 1.07 ms | 1.29, 1.17, 1.23 ms | 1.00 to 1.14 |
+
+The first lookup orders the read, and the bytes of a body never change, so any committed state that has its extents will do. A multipart object keeps the
+confirmation: a former leader may have the segments of a completion that was undone, and would return other parts' bytes with valid checksums.
+A cache of pieces in the gateway would help only repeated reads, and was not built.
+
+Deleting the 4,000 objects and `gc --wait` took 15.5 CPU seconds in the local bucket and then 12.1 in the moved one, in a single run.
+
 ## Backup
 
 The plan had a lease on the root. A sender that has seen no lease can deliver after the home's snapshot, though, so the check has to be in the
