@@ -41,6 +41,8 @@ import (
 const (
 	transferTabletCount = 4
 	minPartSize         = 5 << 20
+	// transferTestTimeout only ends a test that hangs. It covers several restarts, or all cases of a cluster.
+	transferTestTimeout = 4 * testTimeout
 )
 
 // transferCluster stores its buckets as ranges, which split from 100 versions on.
@@ -55,6 +57,9 @@ func startTransferCluster(t *testing.T, adjust func(*metadata.Settings)) *transf
 	options.settings.TabletCount, options.settings.RangeSplitObjects = transferTabletCount, 100
 	adjust(&options.settings)
 	c := startCluster(t, options)
+	ctx, cancel := context.WithTimeout(t.Context(), transferTestTimeout)
+	t.Cleanup(cancel)
+	c.ctx = ctx
 	return &transferCluster{testCluster: c, core: c.newS3Client(), bucket: c.getTarget().Bucket}
 }
 
@@ -204,9 +209,7 @@ func TestContentsStayUsableAfterTheirKeysMove(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := &transferCluster{testCluster: new(*shared.testCluster), core: shared.core, bucket: name}
-			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-			defer cancel()
-			c.t, c.ctx = t, ctx
+			c.t = t
 			require.NoError(t, c.core.MakeBucket(c.ctx, name, minio.MakeBucketOptions{ObjectLocking: name == "versions"}))
 			test(c)
 			c.removeBucket(name)
@@ -261,10 +264,11 @@ func testUploadsAcrossTransfers(c *transferCluster) {
 	parts[2] = c.putPart("key", uploadID, 9, contents[2][:10])
 	c.moveBucket()
 
-	requireCode(c.t, "NoSuchUpload", c.sendAcross(contents[0], func() {
+	// The rest of this part fits into the socket, so an early response causes no failed write.
+	requireCode(c.t, "NoSuchUpload", c.sendAcross(contents[0][:3*rowSize], func() {
 		require.NoError(c.t, c.core.AbortMultipartUpload(c.ctx, c.bucket, "key", abortedID))
 	}, func(body io.Reader) error {
-		_, err := c.sendPart("key", abortedID, 1, body, len(contents[0]))
+		_, err := c.sendPart("key", abortedID, 1, body, 3*rowSize)
 		return err
 	}))
 
