@@ -48,8 +48,7 @@ func newDrainPlan(selected selection, usage controller.UsageReport, copied contr
 	return plan
 }
 
-// getBusiestLinkSeconds returns the time in which every link can transfer the bytes of its nodes, with the repair caps
-// of all of its nodes.
+// getBusiestLinkSeconds returns the time in which every link can transfer the bytes of its nodes at the repair cap.
 func getBusiestLinkSeconds(clusterMap *cluster.Map, transferred controller.NodeBytes) (seconds float64) {
 	linkBytes, linkRates := map[cluster.LinkID]float64{}, map[cluster.LinkID]float64{}
 	for id, node := range clusterMap.Nodes {
