@@ -37,5 +37,5 @@ With 64 volumes, 12 batches and all volumes active, the first seconds ran at 89 
 
 ## The estimate
 
-`convert --dry-run` takes the larger of two times: all bytes at 82% of the sum of the caps, and the bytes that the busiest link must carry as a source or a target at 75% of its cap.
+`convert --dry-run` takes the larger of two times: all bytes at 82% of the sum of the caps, or 88% of shared ones, and the bytes that the busiest link must carry as a source or a target at 75% of its cap.
 It adds 2.5 s and the time of one batch. The constants are fitted to the runs above, so they do not validate it. It knows nothing of disks or clients.

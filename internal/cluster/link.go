@@ -8,6 +8,9 @@ type LinkID struct {
 	node topology.NodeID
 }
 
+// IsShared reports whether the link is that of a host.
+func (id LinkID) IsShared() bool { return id.node == 0 }
+
 // GetLinkID returns the link to which the node's caps contribute.
 func (info NodeInfo) GetLinkID() LinkID {
 	if info.SharesLink {

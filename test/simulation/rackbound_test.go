@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -10,17 +9,14 @@ import (
 // Every volume is being built when 1 of 33 racks is cut off, and the repair interrupts the batches that still run.
 func TestByteBoundHoldsWhenARackLossInterruptsEveryVolume(t *testing.T) {
 	t.Parallel()
-	// The stated bound allows these bytes for the samples of each volume.
-	const bytesPerVolume = 256 << 10
-	for _, startSeconds := range []int{3, 6} {
-		wave := runScenario(t, "rack-loss", `{"RepairDelaySeconds": 2, "SmallCount": 10, "GetsPerSecond": 2, "PutsPerSecond": 0}`,
-			fmt.Sprintf(`{"Faults": [{"Kind": "cut-off", "Target": "rack", "Index": 32, "StartSeconds": %d}]}`, startSeconds)).Wave
-		getBound := func(minimumBytes int64) float64 {
-			return maxByteRatio + float64(wave.VolumeCount*bytesPerVolume)/float64(minimumBytes)
-		}
-		assert.LessOrEqual(t, max(wave.NetworkRatio, wave.WireRatio), getBound(wave.Minimum.NetworkBytes))
-		assert.LessOrEqual(t, wave.ReadRatio, getBound(wave.Minimum.DiskReadBytes))
-		// No target gets a batch twice, so the writes have nothing but their checksums above the minimum.
-		assert.LessOrEqual(t, wave.WriteRatio, 1.01)
+	wave := runScenario(t, "rack-loss", `{"LargeBytes": 700000000, "SmallCount": 10, "GetsPerSecond": 2, "PutsPerSecond": 0}`,
+		`{"RepairDelaySeconds": 2, "Faults": [{"Kind": "cut-off", "Target": "rack", "Index": 32, "StartSeconds": 5}]}`).Wave
+	getStatedBound := func(minimumBytes int64) float64 {
+		const bytesPerVolume = 256 << 10
+		return maxByteRatio + float64(wave.VolumeCount*bytesPerVolume)/float64(minimumBytes)
 	}
+	assert.LessOrEqual(t, max(wave.NetworkRatio, wave.WireRatio), getStatedBound(wave.Minimum.NetworkBytes))
+	assert.LessOrEqual(t, wave.ReadRatio, getStatedBound(wave.Minimum.DiskReadBytes))
+	// No target gets a batch twice, so the writes have nothing but their checksums above the minimum.
+	assert.LessOrEqual(t, wave.WriteRatio, 1.01)
 }

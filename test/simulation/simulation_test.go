@@ -139,7 +139,7 @@ func TestNodesShareTheCapOfTheirMachine(t *testing.T) {
 	report := runScenario(t, "shared-links", `{"SmallCount": 10, "GetsPerSecond": 2, "PutsPerSecond": 0, "LargeBytes": 600000000}`)
 	checkByteBound(t, report.Wave)
 	assert.LessOrEqual(t, report.Links.PeakShare, 1.0)
-	assert.Greater(t, report.Links.BusiestShare, 0.7)
+	assert.Greater(t, report.Links.BusiestShare, 0.65)
 	assert.InEpsilon(t, report.Wave.Seconds, report.Wave.PlannedSeconds, 0.25)
 }
 

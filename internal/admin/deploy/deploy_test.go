@@ -104,6 +104,7 @@ func TestWriteFilesSpreadsRolesAndKeepsThem(t *testing.T) {
 		node, err := config.LoadServer(filepath.Join(directory, path))
 		require.NoError(t, err)
 		require.Equal(t, config.DefaultLinkBandwidth/2, node.LinkBandwidth)
+		require.True(t, node.SharesLink)
 		credentials, err := rpc.LoadCredentials(node.CredentialsFile)
 		require.NoError(t, err)
 		clusterIDs = append(clusterIDs, credentials.GetClusterID())

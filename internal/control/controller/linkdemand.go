@@ -14,8 +14,8 @@ import (
 
 // The shares of a cap that a wave reaches, and the time for its start and end. See journal/wave-rate.md.
 const (
-	// meanCapShare applies to the sum of all links, which are never all busy.
-	meanCapShare = 0.82
+	// These apply to the sum of all links, which are never all busy. One that several nodes share is idle less often.
+	ownCapShare, sharedCapShare = 0.82, 0.88
 	// busiestCapShare applies to the bytes that a link must carry, beside which its nodes also build some rows.
 	busiestCapShare = 0.75
 	rampDuration    = 2500 * time.Millisecond
@@ -69,15 +69,20 @@ func (demands LinkDemands) EstimateDuration(clusterMap *cluster.Map, networkByte
 			linkDemands[key] = LinkDemand{SentBytes: total.SentBytes + demand.SentBytes, ReceivedBytes: total.ReceivedBytes + demand.ReceivedBytes}
 		}
 	}
-	var totalRate, busiestSeconds float64
+	var totalRate, usableRate, busiestSeconds float64
 	for key, demand := range linkDemands {
 		totalRate += capRates[key]
+		if key.IsShared() {
+			usableRate += sharedCapShare * capRates[key]
+		} else {
+			usableRate += ownCapShare * capRates[key]
+		}
 		busiestSeconds = max(busiestSeconds, float64(max(demand.SentBytes, demand.ReceivedBytes))/max(1, capRates[key]))
 	}
 	if networkBytes == 0 || totalRate == 0 {
 		return 0
 	}
-	seconds := max(float64(networkBytes)/totalRate/meanCapShare, busiestSeconds/busiestCapShare)
+	seconds := max(float64(networkBytes)/usableRate, busiestSeconds/busiestCapShare)
 	// The first batches start together, and the last ones end alone.
 	meanRate := totalRate / float64(len(linkDemands))
 	batchBlocks, _ := sizeBatches(qos.ClassConversion, meanRate)
