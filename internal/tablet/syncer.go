@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"restripe/internal/base/timing"
 )
 
 const idleSyncInterval = 5 * time.Second
@@ -17,9 +19,16 @@ type syncer struct {
 	startedAt       time.Time
 	finishedAt      time.Time
 	longestDuration time.Duration
+	durations       timing.Histograms
 }
 
-func newSyncer() *syncer { return &syncer{wakeup: newSignal()} }
+func newSyncer() *syncer {
+	durations := timing.NewHistograms("restripe_node_metadata_disk_seconds", "Duration of calls to the metadata disk.", "operation")
+	return &syncer{wakeup: newSignal(), durations: durations}
+}
+
+// GetDiskDurations returns the histogram of the syncs of the write-ahead log.
+func (host *Host) GetDiskDurations() timing.Histograms { return host.syncer.durations }
 
 // requestSync calls onDurable, which must not block, once all committed batches are durable.
 func (s *syncer) requestSync(onDurable func()) {
@@ -99,10 +108,12 @@ func (host *Host) runSyncer() {
 		if len(callbacks) == 0 {
 			continue
 		}
+		startedAt := time.Now()
 		if err := host.syncDatabase(); err != nil {
 			host.fail(fmt.Errorf("sync the write-ahead log: %w", err))
 			return
 		}
+		host.syncer.durations.AddTimeSince("sync", startedAt)
 		host.syncer.finishSync()
 		for _, callback := range callbacks {
 			callback()

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 
 	"restripe/internal/base/qos"
+	"restripe/internal/base/timing"
 	"restripe/internal/rpc"
 	"restripe/internal/storage/shardstore"
 )
@@ -34,11 +35,17 @@ func NewRegistry(server *rpc.Server, meter *rpc.Meter) Registry {
 	return metrics
 }
 
+// AddHistograms exports the histograms of a component.
+func (metrics Registry) AddHistograms(histograms timing.Histograms) {
+	metrics.registry.MustRegister(histograms)
+}
+
 // AddStorage adds the metrics of the storage role.
 func (metrics Registry) AddStorage(store *shardstore.Store, getBackgroundShare func() float64) {
 	metrics.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "restripe_node_background_share", Help: "Share of the conversion cap that the node's measured delays allow.",
 	}, getBackgroundShare))
+	metrics.AddHistograms(store.DiskDurations)
 	metrics.addClassCounters("restripe_node_disk_bytes_total", "Bytes moved to and from shard files.", "read", "written", store.GetByteCounts)
 }
 

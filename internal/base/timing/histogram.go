@@ -18,6 +18,11 @@ func NewHistograms(name, help, labelName string) Histograms {
 	return Histograms{prometheus.NewHistogramVec(options, []string{labelName})}
 }
 
+// AddTimeSince is AddDuration for a deferred call.
+func (histograms Histograms) AddTimeSince(labelValue string, startedAt time.Time) {
+	histograms.AddDuration(labelValue, time.Since(startedAt))
+}
+
 // AddDuration adds one sample.
 func (histograms Histograms) AddDuration(labelValue string, duration time.Duration) {
 	histograms.WithLabelValues(labelValue).Observe(duration.Seconds())

@@ -1,11 +1,17 @@
 package shardstore
 
-import "restripe/internal/base/clock"
+import (
+	"time"
+
+	"restripe/internal/base/clock"
+	"restripe/internal/base/timing"
+)
 
 // timedFileSystem registers each call in calls while it runs, so that a disk that hangs is found whichever operation meets it first.
 type timedFileSystem struct {
 	FileSystem
-	calls *clock.CallTracker
+	calls     *clock.CallTracker
+	durations timing.Histograms
 }
 
 func (fileSystem timedFileSystem) OpenDirectory(path string) (Directory, error) {
@@ -13,12 +19,13 @@ func (fileSystem timedFileSystem) OpenDirectory(path string) (Directory, error) 
 	if err != nil {
 		return nil, err
 	}
-	return timedDirectory{directory, fileSystem.calls}, nil
+	return timedDirectory{directory, fileSystem.calls, fileSystem.durations}, nil
 }
 
 type timedDirectory struct {
 	directory Directory
 	calls     *clock.CallTracker
+	durations timing.Histograms
 }
 
 func (timed timedDirectory) OpenFile(name string, mode OpenMode) (File, error) {
@@ -27,7 +34,7 @@ func (timed timedDirectory) OpenFile(name string, mode OpenMode) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return timedFile{file, timed.calls}, nil
+	return timedFile{file, timed.calls, timed.durations}, nil
 }
 
 func (timed timedDirectory) ListFiles() ([]string, error) {
@@ -61,22 +68,26 @@ func (timed timedDirectory) Close() error {
 }
 
 type timedFile struct {
-	file  File
-	calls *clock.CallTracker
+	file      File
+	calls     *clock.CallTracker
+	durations timing.Histograms
 }
 
 func (timed timedFile) ReadVectors(vectors [][]byte, offset int64) (int, error) {
 	defer timed.calls.StartCall().Finish()
+	defer timed.durations.AddTimeSince("read", time.Now())
 	return timed.file.ReadVectors(vectors, offset)
 }
 
 func (timed timedFile) WriteVectors(vectors [][]byte, offset int64) (int, error) {
 	defer timed.calls.StartCall().Finish()
+	defer timed.durations.AddTimeSince("write", time.Now())
 	return timed.file.WriteVectors(vectors, offset)
 }
 
 func (timed timedFile) Sync() error {
 	defer timed.calls.StartCall().Finish()
+	defer timed.durations.AddTimeSince("sync", time.Now())
 	return timed.file.Sync()
 }
 
