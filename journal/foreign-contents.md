@@ -77,7 +77,7 @@ packed rows. The command therefore flushes all outboxes first. If one tablet can
 ## Evidence
 
 `TestForeignContentModel` interleaves these transactions on three tablets, stops actors at random, and checks after each request that every version
-is whole and every extent is reachable. It found no fault in the protocol. Of nine seeded faults it caught four: the others need races that 12 seeds do
+is whole and every extent is reachable. It found no fault in the protocol in 400 seeds, with 933 foreign bodies, 650 foreign completions and 16,640 crashes, and missed [F491](bugs/f491-part-refused-during-conversion.md) in the gateway. Of nine seeded faults it caught four: the others need races that 12 seeds do
 not reach, such as an expiry on the source between the import and the deletion. `TestForeignContentRaces` scripts those, and catches all five.
 
 ```sh

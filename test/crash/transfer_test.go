@@ -401,6 +401,34 @@ func testExpiryOfForeignContents(c *transferCluster) {
 	require.EqualValues(c.t, 3000, c.collectGarbage().LogicalBytes)
 }
 
+// The destination of a conversion refuses its own keys between the chunks of a batch, although their uploads stay local.
+func TestPartWaitsForAnImportIntoItsHome(t *testing.T) {
+	const importChunk tablet.Method[metadata.Chunk, metadata.Empty] = "ranges.ImportChunk"
+	c := startTransferCluster(t, func(settings *metadata.Settings) { settings.RangeSplitObjects = 0 })
+	bucket, uploadID, content := c.waitForIdleBucket(), c.createUpload("key"), generateContent(1, 3*rowSize)
+	home := bucket.SelectTablet("key")
+	var conversion sync.WaitGroup
+	defer conversion.Wait()
+	var part minio.CompletePart
+	require.NoError(t, c.sendAcross(content, func() {
+		_, err := importChunk.Call(c.ctx, c.client.Router, home, metadata.Chunk{BatchID: metadata.BatchID{Bucket: bucket.ID, Number: 1}})
+		require.NoError(t, err)
+		// The first batch of this conversion finishes that import, normally after the rest of the part has been refused.
+		conversion.Go(func() {
+			time.Sleep(time.Second)
+			request := metadata.TransferRequest{Name: bucket.Name, ID: bucket.ID, Destination: home, Reason: metadata.Conversion}
+			_, err := metadata.BeginTransfer.Call(c.ctx, c.client.Router, metadata.RootTablet, request)
+			assert.NoError(t, err)
+		})
+	}, func(body io.Reader) (err error) {
+		part, err = c.sendPart("key", uploadID, 1, body, len(content))
+		return err
+	}))
+	_, err := c.core.CompleteMultipartUpload(c.ctx, c.bucket, "key", uploadID, []minio.CompletePart{part}, minio.PutObjectOptions{})
+	require.NoError(t, err)
+	c.requireContent("key", minio.GetObjectOptions{}, content)
+}
+
 func TestDamageReportListsEachForeignContentOnce(t *testing.T) {
 	c := startTransferCluster(t, keepSettings)
 	uploadID := c.createUpload("upload")
