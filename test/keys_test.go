@@ -1,11 +1,14 @@
 package test
 
 import (
+	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
@@ -44,6 +47,7 @@ func TestRestrictedKeysWithRealClients(t *testing.T) {
 	cluster := startCluster(t, "--nodes", "9", "--tablets", "1")
 	t.Run("restic", func(t *testing.T) { checkAppendOnlyRestic(cluster, newClientScript(t, cluster, "restic")) })
 	t.Run("AWS CLI", func(t *testing.T) { checkImportedPrefixKey(cluster, newClientScript(t, cluster, "aws")) })
+	t.Run("labels, settings and generated files", func(t *testing.T) { checkClientDefaults(cluster, newClientScript(t, cluster, "aws")) })
 	t.Run("rclone", func(t *testing.T) { checkExpiryAndQuota(cluster, newClientScript(t, cluster, "rclone")) })
 }
 
@@ -111,4 +115,57 @@ func checkExpiryAndQuota(cluster *testCluster, script clientScript) {
 	})
 	script.useKey(expiring.KeyReport)
 	script.requireError("rclone lsd --retries 1 store:", "expired at")
+}
+
+// checkClientDefaults covers what clients send without needing it.
+func checkClientDefaults(cluster *testCluster, script clientScript) {
+	const bucket, sosapiPrefix = "defaults", ".system-d26a9498-cb7c-4a87-a44a-8ae204f5ba6c/"
+	t := script.t
+	key := cluster.createKey("veeam")
+	script.useKey(key.KeyReport)
+	script.runScript(t, "aws s3 mb s3://defaults", "head -c 9000000 /dev/zero > file",
+		"aws s3 cp --storage-class STANDARD_IA file s3://defaults/large",
+		"aws s3api put-public-access-block --bucket defaults --public-access-block-configuration BlockPublicAcls=true",
+		`aws s3api get-public-access-block --bucket defaults | grep '"BlockPublicAcls": true'`,
+		"aws s3api put-bucket-ownership-controls --bucket defaults --ownership-controls 'Rules=[{ObjectOwnership=ObjectWriter}]'",
+		"aws s3api get-bucket-ownership-controls --bucket defaults | grep ObjectWriter")
+
+	ctx := t.Context()
+	client, err := minio.NewCore(key.gateways[0].EndpointURL().Host, &minio.Options{
+		Creds: credentials.NewStaticV2(key.AccessKey, key.SecretKey, ""), BucketLookup: minio.BucketLookupPath,
+	})
+	require.NoError(t, err)
+	require.NoError(t, keepError(client.CopyObject(ctx, bucket, "large", bucket, "standard", nil, minio.CopySrcOptions{}, minio.PutObjectOptions{})))
+	listing, err := client.ListObjects(bucket, "", "", "", 10)
+	require.NoError(t, err)
+	require.Equal(t, []string{"STANDARD_IA", "STANDARD"}, []string{listing.Contents[0].StorageClass, listing.Contents[1].StorageClass})
+	id, err := client.NewMultipartUpload(ctx, bucket, "upload", minio.PutObjectOptions{StorageClass: "ONEZONE_IA"})
+	require.NoError(t, err)
+	parts, err := client.ListObjectParts(ctx, bucket, "upload", id, 0, 10)
+	require.NoError(t, err)
+	require.Equal(t, "ONEZONE_IA", parts.StorageClass)
+	require.Equal(t, "InvalidStorageClass", getErrorCode(putZeros(t, client, bucket, "key", 1, minio.PutObjectOptions{StorageClass: "COLD"})))
+
+	readObject := func(key string) (string, http.Header) {
+		body, _, header, err := client.GetObject(ctx, bucket, key, minio.GetObjectOptions{})
+		require.NoError(t, err)
+		defer body.Close()
+		content, err := io.ReadAll(body)
+		require.NoError(t, err)
+		return string(content), header
+	}
+	_, header := readObject("large")
+	require.Equal(t, "STANDARD_IA", header.Get("X-Amz-Storage-Class"))
+	system, _ := readObject(sosapiPrefix + "system.xml")
+	require.Contains(t, system, `<ProtocolVersion>"1.0"</ProtocolVersion>`)
+	capacity, _ := readObject(sosapiPrefix + "capacity.xml")
+	require.Regexp(t, `<Available>[1-9]\d+</Available>`, capacity)
+	cluster.runAdminCommand("customer", "set", "veeam", "--quota", "20000000")
+	waitUntil(t, "capacity.xml follows the quota", func() bool {
+		capacity, _ := readObject(sosapiPrefix + "capacity.xml")
+		return strings.Contains(capacity, "<Capacity>20000000</Capacity><Available>2000000</Available><Used>18000000</Used>")
+	})
+	require.NoError(t, putText(ctx, client, bucket, sosapiPrefix+"system.xml"))
+	system, _ = readObject(sosapiPrefix + "system.xml")
+	require.Equal(t, sosapiPrefix+"system.xml", system)
 }

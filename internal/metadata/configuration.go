@@ -53,6 +53,17 @@ type Configuration struct {
 	ObjectLock ObjectLock        `cbor:"2,keyasint,omitzero"`
 	Lifecycle  lifecycle.Rules   `cbor:"3,keyasint,omitempty"`
 	Tags       map[string]string `cbor:"4,keyasint,omitempty"`
+	// These two have no effect. Like Tags, they stay in the root.
+	ObjectOwnership   string             `cbor:"250,keyasint,omitempty"`
+	PublicAccessBlock *PublicAccessBlock `cbor:"251,keyasint,omitempty"`
+}
+
+// PublicAccessBlock holds the flags of S3's setting.
+type PublicAccessBlock struct {
+	BlocksACLs      bool `cbor:"1,keyasint,omitempty"`
+	IgnoresACLs     bool `cbor:"2,keyasint,omitempty"`
+	BlocksPolicy    bool `cbor:"3,keyasint,omitempty"`
+	RestrictsBucket bool `cbor:"4,keyasint,omitempty"`
 }
 
 // ConfigurationField selects a field of Configuration.
@@ -64,7 +75,13 @@ const (
 	ObjectLockField
 	LifecycleField
 	TagsField
+	ObjectOwnershipField
+	PublicAccessBlockField
 )
+
+func (field ConfigurationField) isCopiedToTablets() bool {
+	return field != TagsField && field != ObjectOwnershipField && field != PublicAccessBlockField
+}
 
 // ConfigurationChange replaces Field with its value in Values.
 type ConfigurationChange struct {
@@ -82,6 +99,10 @@ func (change ConfigurationChange) applyChange(configuration Configuration) (Conf
 		configuration.Lifecycle = change.Values.Lifecycle
 	case TagsField:
 		configuration.Tags = change.Values.Tags
+	case ObjectOwnershipField:
+		configuration.ObjectOwnership = change.Values.ObjectOwnership
+	case PublicAccessBlockField:
+		configuration.PublicAccessBlock = change.Values.PublicAccessBlock
 	}
 	if configuration.ObjectLock.IsEnabled && configuration.Versioning != VersioningEnabled {
 		return configuration, ErrInvalidBucketState.Errorf("the versioning state of a bucket with Object Lock must be %s", VersioningEnabled)
@@ -120,7 +141,7 @@ func recordChange(transaction *tablet.Transaction, request ChangeRequest) (Bucke
 	if bucket.Configuration, err = request.applyChange(previous); err != nil {
 		return bucket, err
 	}
-	if request.Field != TagsField && !reflect.DeepEqual(previous, bucket.Configuration) {
+	if request.Field.isCopiedToTablets() && !reflect.DeepEqual(previous, bucket.Configuration) {
 		bucket.ConfigurationEpoch, bucket.IsChanging = bucket.ConfigurationEpoch+1, true
 		pendingChangeTable.Put(transaction, []byte(bucket.Name), Empty{})
 	}

@@ -65,7 +65,7 @@ func listObjects(reader tablet.Reader, request ListRequest) (ListPage, error) {
 func (request ListRequest) getAfterKey() []byte { return newObjectKey(request.Bucket, request.After) }
 
 func newObjectEntry(object Object) ListEntry {
-	return ListEntry{Size: object.Size, ETag: object.ETag, ModifiedAt: object.ModifiedAt}
+	return ListEntry{Size: object.Size, ETag: object.ETag, ModifiedAt: object.ModifiedAt, StorageClass: object.Attributes.StorageClass}
 }
 
 func newVersionEntry(version Object) ListEntry {
@@ -144,7 +144,7 @@ func listUploads(reader tablet.Reader, request ListRequest) (ListPage, error) {
 	}
 	page, err := listOwnedKeys(reader, request, func(_ marker, request ListRequest) (ListPage, error) {
 		return listEntries(reader, uploadTable, request, table.GetPrefixEnd(afterKey), func(upload Upload) ListEntry {
-			return ListEntry{Upload: upload.ID, ModifiedAt: upload.StartedAt}
+			return ListEntry{Upload: upload.ID, ModifiedAt: upload.StartedAt, StorageClass: upload.Attributes.StorageClass}
 		})
 	})
 	if errors.Is(err, ErrBucketClosed) {

@@ -227,6 +227,7 @@ type ListPartsRequest struct {
 // PartPage holds parts of an upload in ascending order.
 type PartPage struct {
 	ChecksumScheme ChecksumScheme
+	StorageClass   string `cbor:",omitempty"`
 	Parts          []Part
 	IsTruncated    bool
 	// Home is that of the upload. Unless it is 0, ListParts returns no parts.
@@ -239,10 +240,10 @@ func (isGone GoneExtentCheck) listParts(reader tablet.Reader, request ListPartsR
 	}
 	upload, err := readUpload(reader, request.ContentAddress)
 	if err != nil || upload.Home != 0 {
-		return PartPage{ChecksumScheme: upload.ChecksumScheme, Home: upload.Home}, err
+		return PartPage{ChecksumScheme: upload.ChecksumScheme, StorageClass: upload.Attributes.StorageClass, Home: upload.Home}, err
 	}
 	page, err := isGone.readPartPage(reader, request)
-	page.ChecksumScheme = upload.ChecksumScheme
+	page.ChecksumScheme, page.StorageClass = upload.ChecksumScheme, upload.Attributes.StorageClass
 	return page, err
 }
 

@@ -42,6 +42,9 @@ func (node *process) startGateway(ctx context.Context) error {
 	node.startTask(ctx, limiter.RunExchanges)
 	gateway := s3.NewServer(store, s3.Options{
 		Limiter: limiter,
+		GetCapacity: func(ctx context.Context, customer access.Customer, bucket string) (int64, int64, error) {
+			return usage.GetCapacity(ctx, node.cluster, customer, bucket)
+		},
 		Keys:    memberKeyStore{keys, node.agent, &epochChecker{rootFile: node.agent.rootFile}},
 		GetTime: node.cluster.SyncTime, Domain: node.settings.S3Domain, AccessLog: accessLog,
 		Observe: func(outcome s3.Outcome) {

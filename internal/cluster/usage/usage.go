@@ -79,6 +79,7 @@ func (service *Service) RegisterHandlers(host *tablet.Host) {
 	getCounters.Handle(host, service.recounts.serveCounters)
 	handleOnLedger(service, host, GetStorage, (*ledger).getStorage)
 	handleOnLedger(service, host, GetActivity, (*ledger).getActivity)
+	handleOnLedger(service, host, getBilledBytes, (*ledger).getBilledBytes)
 	reportTraffic.Handle(host, serveTrafficReport)
 	exchangeShares.Handle(host, service.shares.serveExchange)
 }

@@ -84,12 +84,6 @@ func (call *call) putACL() error {
 	return call.requireResource()
 }
 
-func (call *call) getOwnershipControls() error {
-	return call.writeFixedResult("OwnershipControls", struct {
-		Ownership string `xml:"Rule>ObjectOwnership"`
-	}{ownerEnforced})
-}
-
 func (call *call) getPolicyStatus() error {
 	return call.writeFixedResult("PolicyStatus", struct{ IsPublic bool }{})
 }

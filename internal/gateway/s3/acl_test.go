@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/gateway/s3/apierror"
+	"restripe/internal/metadata"
 )
 
 func TestOnlyTheOwnerACLIsAccepted(t *testing.T) {
@@ -48,6 +50,7 @@ func TestUnimplementedConfigurationsAreAbsent(t *testing.T) {
 		fixture.requireError(apierror.NoSuchBucket, rawRequest{method: http.MethodGet, target: "/missing?" + subresource})
 	}
 	assert.Contains(t, fixture.getDocument("/bucket?policyStatus"), "<IsPublic>false</IsPublic>")
+	fixture.requireError(apierror.NoSuchPublicAccessBlock, rawRequest{method: http.MethodGet, target: "/bucket?publicAccessBlock"})
 	assert.Contains(t, fixture.getDocument("/bucket?ownershipControls"), "<Rule><ObjectOwnership>BucketOwnerEnforced<")
 }
 
@@ -60,4 +63,14 @@ func TestCustomerEncryptionKeyIsRefused(t *testing.T) {
 		_, err := fixture.newClient(false).PutObject(t.Context(), testBucket, "key", strings.NewReader(""), 0, "", "", minio.PutObjectOptions{ServerSideEncryption: encryption})
 		assert.Equal(t, expected, minio.ToErrorResponse(err).Code)
 	}
+}
+
+// GetConfiguration returns the default of an existing bucket.
+func (backend *memoryBackend) GetConfiguration(ctx context.Context, bucket string) (metadata.Configuration, error) {
+	return metadata.Configuration{}, backend.HeadBucket(ctx, bucket)
+}
+
+// ChangeConfiguration stores nothing.
+func (backend *memoryBackend) ChangeConfiguration(ctx context.Context, bucket string, _ metadata.ConfigurationChange) error {
+	return backend.HeadBucket(ctx, bucket)
 }

@@ -15,9 +15,8 @@ func (call *call) parseAddress(domain string) (scope, error) {
 	if !isAbsolute {
 		return "", apierror.InvalidURI.Errorf("path %q does not start with a slash", path)
 	}
-	hostName := strings.TrimSuffix(strings.ToLower((&url.URL{Host: call.request.Host}).Hostname()), ".")
-	switch bucket, isVirtualHost := strings.CutSuffix(hostName, "."+domain); {
-	case isVirtualHost && domain != "":
+	switch bucket, isVirtualHost := findHostBucket(call.request.Host, domain); {
+	case isVirtualHost:
 		call.bucket, call.key = bucket, path
 	case path == "":
 		return serviceScope, nil
@@ -28,6 +27,15 @@ func (call *call) parseAddress(domain string) (scope, error) {
 		return bucketScope, err
 	}
 	return objectScope, validateKey(call.key)
+}
+
+func findHostBucket(host, domain string) (bucket string, isVirtualHost bool) {
+	hostName := strings.TrimSuffix(strings.ToLower((&url.URL{Host: host}).Hostname()), ".")
+	bucket, isVirtualHost = strings.CutSuffix(hostName, "."+domain)
+	if !isVirtualHost || domain == "" {
+		return "", false
+	}
+	return bucket, true
 }
 
 // getRequestURL returns the URL of the request without its query.

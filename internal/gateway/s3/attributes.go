@@ -57,6 +57,9 @@ func parseAttributes(header http.Header, now time.Time) (metadata.Attributes, er
 	tags, err := parseTaggingHeader(strings.Join(header.Values(taggingHeader), "&"))
 	attributes := metadata.Attributes{Headers: stored, Tags: tags}
 	if err == nil {
+		attributes.StorageClass, err = parseStorageClass(header)
+	}
+	if err == nil {
 		err = parseLockHeaders(header, now, &attributes)
 	}
 	return attributes, err

@@ -39,7 +39,7 @@ func (call *call) createBucket() error {
 			return err
 		}
 	}
-	var configuration metadata.Configuration
+	configuration := metadata.Configuration{ObjectOwnership: findOwnership(call.header.Get(ownershipHeader))}
 	if configuration.Tags, err = collectTags(request.Tags, maxBucketTagCount); err != nil {
 		return err
 	}

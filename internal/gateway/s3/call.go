@@ -24,17 +24,18 @@ import (
 
 // call is the state of one request. The operations are its methods.
 type call struct {
-	backend   Backend
-	keys      KeyStore
-	limiter   RateLimiter
-	getTime   func(context.Context) (time.Time, error)
-	ctx       context.Context
-	request   *http.Request
-	socket    clientSocket
-	body      *progressReader
-	response  *progressWriter
-	requestID string
-	trace     *timing.Trace
+	backend     Backend
+	keys        KeyStore
+	getCapacity CapacityFunc
+	limiter     RateLimiter
+	getTime     func(context.Context) (time.Time, error)
+	ctx         context.Context
+	request     *http.Request
+	socket      clientSocket
+	body        *progressReader
+	response    *progressWriter
+	requestID   string
+	trace       *timing.Trace
 	// decodedGrant is the call's share of memory.decoded, or the zero value.
 	memory       *documentMemory
 	decodedGrant budget.Grant

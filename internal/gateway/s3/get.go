@@ -58,7 +58,7 @@ func (call *call) headObject() error {
 		_, err = request.SelectBytes(version, parts)
 	}
 	if err != nil && !errors.Is(err, errEmptyPart) {
-		return read.annotateError(err)
+		return read.annotateError(call.serveIfGenerated(err))
 	}
 	read.writeObjectHeader()
 	return nil
@@ -72,7 +72,7 @@ func (call *call) getObject() error {
 	}
 	download, err := read.openDownload()
 	if err != nil {
-		return read.annotateError(err)
+		return read.annotateError(call.serveIfGenerated(err))
 	}
 	if read.writeObjectHeader(); download == nil {
 		return nil
@@ -183,6 +183,9 @@ func (read *readCall) writeObjectHeader() {
 	read.setStoredHeaders(version.Attributes.Headers)
 	read.setStoredHeaders(read.overrides)
 	read.setLockHeaders(version.Attributes)
+	if class := version.Attributes.StorageClass; class != "" {
+		read.setHeader(storageClassHeader, class)
+	}
 	if tagCount := len(version.Attributes.Tags); tagCount > 0 {
 		read.setHeader("x-amz-tagging-count", strconv.Itoa(tagCount))
 	}

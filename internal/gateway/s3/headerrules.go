@@ -34,10 +34,10 @@ var (
 	})
 	aclRules    = headerRules{aclHeader: {"private", "bucket-owner-full-control", "bucket-owner-read"}}
 	bucketRules = mergeRules(aclRules, headerRules{
-		bucketLockHeader: {"true", "false"}, "x-amz-object-ownership": {ownerEnforced}, "x-amz-bucket-namespace": {"global"},
+		bucketLockHeader: {"true", "false"}, ownershipHeader: ownerships, "x-amz-bucket-namespace": {"global"},
 	})
 	attributeRules = mergeRules(aclRules, headerRules{
-		taggingHeader: nil, lockModeHeader: nil, retainUntilHeader: nil, legalHoldHeader: nil, userMetadataPrefix: nil, storageClassHeader: {storageClass},
+		taggingHeader: nil, lockModeHeader: nil, retainUntilHeader: nil, legalHoldHeader: nil, userMetadataPrefix: nil, storageClassHeader: nil,
 	})
 	writeConditionRules   = headerRules{"if-match": nil, "if-none-match": nil}
 	completionRules       = headerRules{objectSizeHeader: nil}

@@ -25,7 +25,7 @@ var (
 
 	// inertRules has the headers that only other operations read, and the values that request what is always the case.
 	inertRules = mergeRules(aclRules, headerRules{
-		storageClassHeader: {storageClass}, metadataDirectiveHeader: nil, taggingDirectiveHeader: nil, bypassHeader: nil,
+		storageClassHeader: storageClasses, metadataDirectiveHeader: nil, taggingDirectiveHeader: nil, bypassHeader: nil,
 		"x-amz-checksum-mode": nil, "x-amz-sdk-checksum-algorithm": nil, "x-amz-bucket-object-lock-token": nil,
 		"x-amz-server-side-encryption-bucket-key-enabled": {"false"}, "x-amz-cf-id": nil, "x-amz-request-id": nil,
 	})

@@ -122,7 +122,7 @@ func (listing listing) buildObjectsResult(bucket string, objectOwner *owner) lis
 	for _, entry := range entries {
 		result.Contents = append(result.Contents, objectEntry{
 			Key: listing.encodeKey(entry.Key), LastModified: formatTimestamp(entry.ModifiedAt), ETag: formatETagElement(entry.ETag),
-			Size: entry.Size, Owner: objectOwner, StorageClass: storageClass,
+			Size: entry.Size, Owner: objectOwner, StorageClass: formatStorageClass(entry.StorageClass),
 		})
 	}
 	return result

@@ -130,7 +130,7 @@ func (call *call) listParts() error {
 	}
 	result := listPartsResult{
 		uploadFields: uploadFields{call.bucket, xmlText(call.key), address.ID.String()},
-		Initiator:    call.getOwner(), Owner: call.getOwner(), StorageClass: storageClass,
+		Initiator:    call.getOwner(), Owner: call.getOwner(),
 	}
 	if result.MaxParts, err = call.parsePageSize("max-parts"); err != nil {
 		return err
@@ -145,6 +145,7 @@ func (call *call) listParts() error {
 	if err != nil {
 		return err
 	}
+	result.StorageClass = formatStorageClass(page.StorageClass)
 	result.IsTruncated = page.IsTruncated && result.MaxParts > 0
 	result.ChecksumAlgorithm, result.ChecksumType = page.ChecksumScheme.Algorithm, page.ChecksumScheme.Type
 	for _, part := range page.Parts {
@@ -191,7 +192,7 @@ func (call *call) listUploads() (err error) {
 	for _, entry := range entries {
 		result.Uploads = append(result.Uploads, uploadEntry{
 			Key: listing.encodeKey(entry.Key), UploadID: entry.Upload.String(), Initiator: call.getOwner(), Owner: call.getOwner(),
-			StorageClass: storageClass, Initiated: formatTimestamp(entry.ModifiedAt),
+			StorageClass: formatStorageClass(entry.StorageClass), Initiated: formatTimestamp(entry.ModifiedAt),
 		})
 	}
 	if nextMarker, exists := listing.getNextMarker(); exists {

@@ -80,7 +80,7 @@ func (call *call) getObjectAttributes() error {
 		result.ObjectParts = newObjectPartsResult(version, selection, parts)
 	}
 	if isSelected["StorageClass"] {
-		result.StorageClass = storageClass
+		result.StorageClass = formatStorageClass(version.Attributes.StorageClass)
 	}
 	if isSelected["ObjectSize"] {
 		result.ObjectSize = &version.Size

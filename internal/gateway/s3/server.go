@@ -30,7 +30,8 @@ const (
 type Options struct {
 	Keys KeyStore
 	// Limiter is required if Keys has a customer with a request rate or a bandwidth.
-	Limiter RateLimiter
+	Limiter     RateLimiter
+	GetCapacity CapacityFunc
 	// GetTime returns the cluster time, against which signatures and retention dates are checked.
 	GetTime func(context.Context) (time.Time, error)
 	// Domain, in lower case, enables virtual-host addressing as BUCKET.Domain. Path-style addressing always works.
@@ -93,7 +94,8 @@ func (handler handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.R
 		backend: handler.backend, keys: handler.options.Keys, getTime: handler.options.GetTime, request: httpRequest,
 		ctx: timing.WithTrace(httpRequest.Context(), trace), trace: trace,
 		body: newProgressReader(writer, httpRequest, trace), response: newProgressWriter(writer, socket, trace), socket: socket,
-		limiter: handler.options.Limiter, requestID: fmt.Sprintf("%016X", rand.Uint64()),
+		limiter: handler.options.Limiter, getCapacity: handler.options.GetCapacity,
+		requestID: fmt.Sprintf("%016X", rand.Uint64()),
 	}
 	if log := handler.options.AccessLog; log != nil {
 		defer call.logRequest(log, handler.options.TrustedProxies, time.Now())
@@ -171,7 +173,7 @@ func (call *call) authenticateRequest(domain string) (runOperation func() error,
 	if call.query, err = parseQuery(call.request.URL.RawQuery); err != nil {
 		return nil, err
 	}
-	if call.signature, err = sigv4.VerifyRequest(call.request, call.query, call, call.now); err != nil {
+	if call.signature, err = call.verifySignature(domain); err != nil {
 		return nil, err
 	}
 	call.isExpiredAt, call.header = call.signature.ExpiresAt.Before, mergeQueryHeaders(call.request.Header, call.query)
@@ -185,6 +187,14 @@ func (call *call) authenticateRequest(domain string) (runOperation func() error,
 	}
 	call.subresource, call.isListing = route.subresource, route.isListing()
 	return func() error { return route.handle(call) }, call.admitRoute(route)
+}
+
+func (call *call) verifySignature(domain string) (*sigv4.Signature, error) {
+	if sigv4.IsVersion2(call.request.Header, call.query) {
+		hostBucket, _ := findHostBucket(call.request.Host, domain)
+		return sigv4.VerifyVersion2(call.request, call.query, hostBucket, call, call.now)
+	}
+	return sigv4.VerifyRequest(call.request, call.query, call, call.now)
 }
 
 // admitRoute checks the rights of the caller, and that the route implements every restricted header that it cannot ignore.

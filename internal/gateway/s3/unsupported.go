@@ -12,12 +12,11 @@ import (
 // absentConfigurations maps the subresource of each bucket configuration that cannot be set to the error code
 // with which S3 reports its absence. Tools that inspect a bucket expect those.
 var absentConfigurations = map[string]string{
-	"cors":              "NoSuchCORSConfiguration",
-	"encryption":        "ServerSideEncryptionConfigurationNotFoundError",
-	"policy":            "NoSuchBucketPolicy",
-	"publicAccessBlock": "NoSuchPublicAccessBlockConfiguration",
-	"replication":       "ReplicationConfigurationNotFoundError",
-	"website":           "NoSuchWebsiteConfiguration",
+	"cors":        "NoSuchCORSConfiguration",
+	"encryption":  "ServerSideEncryptionConfigurationNotFoundError",
+	"policy":      "NoSuchBucketPolicy",
+	"replication": "ReplicationConfigurationNotFoundError",
+	"website":     "NoSuchWebsiteConfiguration",
 }
 
 // listAbsentConfigurationRoutes returns the routes that read and delete those configurations.

@@ -179,7 +179,8 @@ func (call *call) listVersions() (err error) {
 			IsLatest: entry.Version.IsLatest, LastModified: formatTimestamp(entry.ModifiedAt), Owner: call.getOwner(),
 		}
 		if !entry.Version.IsDeleteMarker {
-			version.XMLName.Local, version.ETag, version.Size, version.StorageClass = "Version", formatETagElement(entry.ETag), &entry.Size, storageClass
+			version.XMLName.Local, version.ETag, version.Size = "Version", formatETagElement(entry.ETag), &entry.Size
+			version.StorageClass = formatStorageClass(entry.StorageClass)
 		}
 		result.Versions = append(result.Versions, version)
 	}

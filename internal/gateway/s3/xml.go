@@ -14,8 +14,6 @@ import (
 	"restripe/internal/gateway/s3/apierror"
 )
 
-const storageClass = "STANDARD"
-
 // owner is reported for every bucket, object and upload.
 type owner struct{ ID, DisplayName string }
 

@@ -52,6 +52,9 @@ var (
 	NotImplemented                    = Code{"NotImplemented", http.StatusNotImplemented}
 	NotModified                       = Code{"NotModified", http.StatusNotModified}
 	PreconditionFailed                = Code{"PreconditionFailed", http.StatusPreconditionFailed}
+	InvalidStorageClass               = Code{"InvalidStorageClass", http.StatusBadRequest}
+	NoSuchPublicAccessBlock           = Code{"NoSuchPublicAccessBlockConfiguration", http.StatusNotFound}
+	OwnershipControlsNotFound         = Code{"OwnershipControlsNotFoundError", http.StatusNotFound}
 	QuotaExceeded                     = Code{"QuotaExceeded", http.StatusForbidden}
 	RequestHeaderFieldsTooLarge       = Code{"RequestHeaderSectionTooLarge", http.StatusRequestHeaderFieldsTooLarge}
 	RequestHeaderSectionTooLarge      = Code{"RequestHeaderSectionTooLarge", http.StatusBadRequest}

@@ -50,8 +50,6 @@ func parseAuthorization(request *http.Request, query url.Values, now time.Time) 
 		return parseHeaderAuthorization(request.Header, now)
 	case isPresigned:
 		return parseQueryAuthorization(query, request.Header, now)
-	case query.Has("AWSAccessKeyId"):
-		return authorization{}, newAlgorithmError()
 	default:
 		return authorization{}, newAnonymousError()
 	}
@@ -79,7 +77,7 @@ func parseHeaderAuthorization(header http.Header, now time.Time) (authorization,
 	var hasTime bool
 	claims.signedAt, hasTime = timestamp.ParseTime(cmp.Or(header.Get("X-Amz-Date"), header.Get("Date")))
 	if !hasTime {
-		return claims, apierror.AccessDenied.Errorf("the request needs a valid x-amz-date or Date header")
+		return claims, newMissingDateError()
 	}
 	if err := claims.parseFields(fields["Credential"], fields["SignedHeaders"], apierror.AuthorizationHeaderMalformed); err != nil {
 		return claims, err
@@ -88,15 +86,23 @@ func parseHeaderAuthorization(header http.Header, now time.Time) (authorization,
 		return claims, apierror.InvalidRequest.Errorf("the x-amz-content-sha256 header is missing")
 	}
 	claims.lifetime = maxClockSkew
-	if now.Sub(claims.signedAt).Abs() > maxClockSkew {
-		message := fmt.Sprintf("request time %s differs from server time %s by more than %s",
-			claims.signedAt.Format(timestampFormat), now.UTC().Format(timestampFormat), maxClockSkew)
-		return claims, apierror.RequestTimeTooSkewed.NewError(message,
-			apierror.NewDetail("RequestTime", claims.signedAt.Format(timestampFormat)),
-			apierror.NewDetail("ServerTime", now.UTC().Format(time.RFC3339)),
-			apierror.NewDetail("MaxAllowedSkewMilliseconds", maxClockSkew.Milliseconds()))
+	return claims, checkClockSkew(claims.signedAt, now)
+}
+
+func newMissingDateError() error {
+	return apierror.AccessDenied.Errorf("the request needs a valid x-amz-date or Date header")
+}
+
+func checkClockSkew(signedAt, now time.Time) error {
+	if now.Sub(signedAt).Abs() <= maxClockSkew {
+		return nil
 	}
-	return claims, nil
+	message := fmt.Sprintf("request time %s differs from server time %s by more than %s",
+		signedAt.Format(timestampFormat), now.UTC().Format(timestampFormat), maxClockSkew)
+	return apierror.RequestTimeTooSkewed.NewError(message,
+		apierror.NewDetail("RequestTime", signedAt.Format(timestampFormat)),
+		apierror.NewDetail("ServerTime", now.UTC().Format(time.RFC3339)),
+		apierror.NewDetail("MaxAllowedSkewMilliseconds", maxClockSkew.Milliseconds()))
 }
 
 func parseQueryAuthorization(query url.Values, header http.Header, now time.Time) (authorization, error) {

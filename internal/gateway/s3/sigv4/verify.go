@@ -1,4 +1,5 @@
-// Package sigv4 verifies AWS Signature Version 4 on S3 requests, presigned URLs, chunks and trailers.
+// Package sigv4 verifies AWS Signature Version 4 on S3 requests, presigned URLs, chunks and trailers, and the
+// older Version 2.
 package sigv4
 
 import (
@@ -83,7 +84,11 @@ func VerifyRequest(request *http.Request, query url.Values, keys KeyStore, now t
 			return signature, nil
 		}
 	}
-	return nil, apierror.SignatureDoesNotMatch.Errorf("the request signature does not match; check the secret key of access key %q", claims.accessKey)
+	return nil, newMismatchError(claims.accessKey)
+}
+
+func newMismatchError(accessKey string) error {
+	return apierror.SignatureDoesNotMatch.Errorf("the request signature does not match; check the secret key of access key %q", accessKey)
 }
 
 func getSecretKey(keys KeyStore, accessKey string) (string, error) {
