@@ -43,3 +43,5 @@ had been suspected, did not appear: free space is published at most once per 2.5
 |---|---|
 | A `convert` command probed all nodes three times: for the preview, the start and the end | Above 64 nodes, the first two use the detector's replies of the last 2 s |
 | TLS handshakes with nodes that a server had not called in the last minute: 2.9 of the 6.4 further CPU s of packing | None. Session resumption would save only the certificate checks, about a third |
+
+A later run, with that change and with key ranges, gave 1.0, 1.1, 1.4 and 1.1. The gain of the change alone was not measured.

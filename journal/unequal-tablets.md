@@ -2,8 +2,9 @@
 
 ## Problem
 
-Once a bucket is a set of key ranges, one tablet can receive all writes and hold all data. Five mechanisms assumed equal tablets. This was found by reading them; only the allocator and the
-policies were tested at size, in unit tests. No run has compared the throughput of one busy tablet before and after.
+Once a bucket is a set of key ranges, one tablet can receive all writes and hold all data. Five mechanisms assumed equal tablets. This was found by reading them; no run has compared
+the throughput of one busy tablet before and after. Afterwards, 201 PUTs of 12 MiB at 14 a second, to one tablet of 256, left 29 to 53 MiB on each of 90 nodes, in 13 volumes. Those disks were small,
+so volumes also filled within the run.
 
 | Mechanism | With one busy tablet |
 |---|---|
