@@ -15,9 +15,10 @@ import (
 const minTransfersPerRound = 5
 
 func TestFaultsDuringTransfersLoseNoData(t *testing.T) {
-	cluster := startFaultCluster(t, "--range-split-objects", "100", "--tablets", "4", "--chunk-size", "256KiB", "--volume-size", "24MiB",
-		"--garbage-delay", "1s", "--pack-delay", faultPackDelay.String(), "--repair-delay", faultRepairDelay.String(), "--conversion-cap", "0.5%")
-	sizes := slices.Concat(slices.Repeat([]int64{7*mebibyte + 1, 300 * kibibyte}, 6), slices.Repeat([]int64{5000}, 150))
+	cluster := startFaultCluster(t, "--range-split-objects", "100", "--tablets", "4",
+		"--chunk-size", "256KiB", "--volume-size", "24MiB", "--garbage-delay", "1s", "--pack-delay", faultPackDelay.String(),
+		"--repair-delay", faultRepairDelay.String(), "--conversion-cap", "0.5%")
+	sizes := append(slices.Repeat([]int64{7*mebibyte + 1, 300 * kibibyte}, 6), slices.Repeat([]int64{5000}, 150)...)
 	run := newFaultRun(cluster, erasure.Nested, sizes)
 	shuffler := rangestest.StartShuffler(t, cluster.newClusterClient(), *faultSeed)
 	traffics := run.startTraffic(workload.TrafficOptions{HasVersionedKeys: true})

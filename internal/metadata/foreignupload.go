@@ -108,7 +108,9 @@ func (pending *pendingContent) discardAssembly(transaction *tablet.Transaction, 
 	return segmentTable.DeletePrefix(transaction, content[:])
 }
 
-func (isGone GoneExtentCheck) prepareCompletion(transaction *tablet.Transaction, request PreparationRequest) (Object, error) {
+func (isGone GoneExtentCheck) prepareCompletion(
+	transaction *tablet.Transaction, request PreparationRequest,
+) (Object, error) {
 	pending, err := requirePendingUpload(transaction, request.ContentAddress)
 	if err != nil {
 		return Object{}, err
@@ -144,7 +146,8 @@ func commitCompletion(transaction *tablet.Transaction, request CompletionCommit)
 
 // divideParts returns what selectParts has returned for the assembly.
 func (prepared *assembly) divideParts(reader tablet.Reader, content ContentID) (parts partDivision, err error) {
-	uploaded, err := scanParts(reader, ListPartsRequest{ContentAddress: ContentAddress{Content: content}, Limit: math.MaxInt})
+	request := ListPartsRequest{ContentAddress: ContentAddress{Content: content}, Limit: math.MaxInt}
+	uploaded, err := scanParts(reader, request)
 	var offset int64
 	for _, part := range uploaded {
 		if _, isSelected := slices.BinarySearch(prepared.PartNumbers, part.Number); !isSelected {

@@ -28,9 +28,17 @@ func TestForeignContentRaces(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m := newHomeModel(t, 1, map[string]int{})
-			s := &homeScript{homeModel: m, home: m.tablets[1], owner: m.tablets[2], upload: m.tablets[1].createUpload("a")}
+			s := &homeScript{
+				homeModel: m,
+				home:      m.tablets[1],
+				owner:     m.tablets[2],
+				upload:    m.tablets[1].createUpload("a"),
+			}
 			for number := range 2 {
-				s.parts = append(s.parts, newPartRequest(m.addRow(1, BodyRequest{ContentAddress: s.upload, Body: NewBodyID()}), 1+number))
+				s.parts = append(
+					s.parts,
+					newPartRequest(m.addRow(1, BodyRequest{ContentAddress: s.upload, Body: NewBodyID()}), 1+number),
+				)
 				require.NoError(t, applyUpdate(s.home, commitPart, s.parts[number]))
 			}
 			s.body = m.addRow(1, BodyRequest{ContentAddress: s.home.newAddress("a")})
@@ -133,6 +141,12 @@ func testRecountAfterTransfer(s *homeScript) {
 	require.NoError(s.t, RecountUsage(s.t.Context(), s.home.leader, func() error { return nil }))
 	usages, err := ReadBucketUsage(s.home.takeSnapshot())
 	require.NoError(s.t, err)
-	require.Equal(s.t, BucketUsage{PartBytes: s.parts[0].Part.Size + s.parts[1].Part.Size, PartCount: 2}, usages[s.bucket.ID])
-	s.home.requireUpdate(func(transaction *tablet.Transaction) error { return recountTable.DeletePrefix(transaction, nil) })
+	require.Equal(
+		s.t,
+		BucketUsage{PartBytes: s.parts[0].Part.Size + s.parts[1].Part.Size, PartCount: 2},
+		usages[s.bucket.ID],
+	)
+	s.home.requireUpdate(
+		func(transaction *tablet.Transaction) error { return recountTable.DeletePrefix(transaction, nil) },
+	)
 }

@@ -40,7 +40,8 @@ type homeModel struct {
 	// uploads holds the current parts of the unfinished uploads, and usedUploads all that have existed.
 	uploads     map[ContentAddress]map[int]CommitPartRequest
 	usedUploads []ContentAddress
-	// bodyExtents holds the registered extents by body key. committedBodies holds the bodies of each version that has existed.
+	// bodyExtents holds the registered extents by body key. committedBodies holds the bodies of each version that has
+	// existed.
 	bodyExtents     map[string][]Extent
 	committedBodies map[ContentID][]BodyID
 	eventCounts     map[string]int
@@ -71,8 +72,13 @@ func newHomeModel(t *testing.T, seed uint64, eventCounts map[string]int) *homeMo
 		f := &fixture{t: t, leader: tablettest.StartLeader(t), bucket: m.bucket.ID}
 		m.tablets[id] = f
 		f.openVolume()
-		require.NoError(t, applyUpdate(f, updateMarker, MarkerRequest{Bucket: f.bucket, Configuration: m.bucket.Configuration}))
-		f.requireUpdate(func(transaction *tablet.Transaction) error { return m.setExclusion(transaction, KeyRange{}, id != 1) })
+		require.NoError(
+			t,
+			applyUpdate(f, updateMarker, MarkerRequest{Bucket: f.bucket, Configuration: m.bucket.Configuration}),
+		)
+		f.requireUpdate(
+			func(transaction *tablet.Transaction) error { return m.setExclusion(transaction, KeyRange{}, id != 1) },
+		)
 	}
 	return m
 }
@@ -190,7 +196,11 @@ func (m *homeModel) putObject(pause pauseFunc) {
 	var body BodyRequest
 	var home tablet.ID
 	commit := func(id tablet.ID, update func(*tablet.Transaction, CommitObjectRequest) (CommitResult, error)) error {
-		request := CommitObjectRequest{BodyRequest: body, Object: Object{Content: address.Content, Size: body.EndOffset}, Condition: condition}
+		request := CommitObjectRequest{
+			BodyRequest: body,
+			Object:      Object{Content: address.Content, Size: body.EndOffset},
+			Condition:   condition,
+		}
 		err := applyUpdate(m.tablets[id], update, request)
 		if err == nil {
 			m.addVersion(address.Key, address.Content, BodyID{})
@@ -214,17 +224,29 @@ func (m *homeModel) putObject(pause pauseFunc) {
 	if err = commit(home, commitObject); errors.Is(err, ErrKeyMoved) {
 		pause()
 		if err = applyUpdate(m.tablets[home], extendBody, body); err == nil {
-			err = m.commitForeignBody(pause, TicketRequest{address, home}, func(id tablet.ID) error { return commit(id, commitForeignObject) })
+			err = m.commitForeignBody(
+				pause,
+				TicketRequest{address, home},
+				func(id tablet.ID) error { return commit(id, commitForeignObject) },
+			)
 		}
 	}
 	m.requireKind(err, ErrPreconditionFailed, errkind.Unavailable)
 }
 
 func (m *homeModel) commitForeignBody(pause pauseFunc, ticket TicketRequest, commit func(tablet.ID) error) error {
-	err := m.callOwner(pause, ticket.Key, func(id tablet.ID) error { return applyUpdate(m.tablets[id], createTicket, ticket) })
+	err := m.callOwner(
+		pause,
+		ticket.Key,
+		func(id tablet.ID) error { return applyUpdate(m.tablets[id], createTicket, ticket) },
+	)
 	require.NoError(m.t, err)
 	pause()
-	if err = applyUpdate(m.tablets[ticket.Home], handOverBody, BodyRequest{ContentAddress: ticket.ContentAddress}); err == nil {
+	if err = applyUpdate(
+		m.tablets[ticket.Home],
+		handOverBody,
+		BodyRequest{ContentAddress: ticket.ContentAddress},
+	); err == nil {
 		m.pauseRandomly(pause, 6)
 		if err = m.callOwner(pause, ticket.Key, commit); err == nil {
 			m.eventCounts["foreign body"]++
@@ -237,13 +259,19 @@ func (m *homeModel) commitForeignBody(pause pauseFunc, ticket TicketRequest, com
 		return applyUpdate(m.tablets[id], abortTicket, ticket.ContentAddress)
 	}))
 	pause()
-	require.NoError(m.t, applyUpdate(m.tablets[ticket.Home], abortBody, BodyRequest{ContentAddress: ticket.ContentAddress}))
+	require.NoError(
+		m.t,
+		applyUpdate(m.tablets[ticket.Home], abortBody, BodyRequest{ContentAddress: ticket.ContentAddress}),
+	)
 	return err
 }
 
 func (m *homeModel) deleteObject(pause pauseFunc) {
 	address := ObjectAddress{m.bucket.ID, selectElement(m, modelKeys)}
-	require.NoError(m.t, m.callOwner(pause, address.Key, func(id tablet.ID) error { return m.deleteVersion(id, address) }))
+	require.NoError(
+		m.t,
+		m.callOwner(pause, address.Key, func(id tablet.ID) error { return m.deleteVersion(id, address) }),
+	)
 }
 
 // deleteVersion removes the latest version, or adds a delete marker.
@@ -347,7 +375,14 @@ func (m *homeModel) uploadPart(pause pauseFunc) {
 
 func (m *homeModel) abortUpload(pause pauseFunc) {
 	address := m.selectUpload()
-	m.requireEnded(address, m.callOwner(pause, address.Key, func(id tablet.ID) error { return applyUpdate(m.tablets[id], abortUpload, address) }))
+	m.requireEnded(
+		address,
+		m.callOwner(
+			pause,
+			address.Key,
+			func(id tablet.ID) error { return applyUpdate(m.tablets[id], abortUpload, address) },
+		),
+	)
 	delete(m.uploads, address)
 }
 
@@ -358,7 +393,13 @@ func (m *homeModel) completeUpload(pause pauseFunc) {
 	parts := m.uploads[request.ContentAddress]
 	for _, number := range slices.Sorted(maps.Keys(parts)) {
 		if m.random.IntN(4) > 0 {
-			request.Parts, bodies = append(request.Parts, PartReference{Number: number, ETag: parts[number].Part.ETag}), append(bodies, parts[number].Body)
+			request.Parts, bodies = append(
+				request.Parts,
+				PartReference{Number: number, ETag: parts[number].Part.ETag},
+			), append(
+				bodies,
+				parts[number].Body,
+			)
 		}
 	}
 	if len(bodies) == 0 {
@@ -368,7 +409,12 @@ func (m *homeModel) completeUpload(pause pauseFunc) {
 	recordResult := func(result Object, err error) error {
 		if _, isOpen := m.uploads[request.ContentAddress]; err == nil && isOpen {
 			for _, reference := range request.Parts {
-				require.Equal(m.t, parts[reference.Number].Part.ETag, reference.ETag, "the completion has used a replaced part")
+				require.Equal(
+					m.t,
+					parts[reference.Number].Part.ETag,
+					reference.ETag,
+					"the completion has used a replaced part",
+				)
 			}
 			delete(m.uploads, request.ContentAddress)
 			m.addVersion(request.Key, request.Content, bodies...)
@@ -376,7 +422,11 @@ func (m *homeModel) completeUpload(pause pauseFunc) {
 		}
 		return err
 	}
-	err := m.callOwner(pause, request.Key, func(id tablet.ID) error { return recordResult(runUpdate(m.tablets[id], completeUpload, request)) })
+	err := m.callOwner(
+		pause,
+		request.Key,
+		func(id tablet.ID) error { return recordResult(runUpdate(m.tablets[id], completeUpload, request)) },
+	)
 	for errors.Is(err, ErrForeignContent) || errors.Is(err, ErrFenced) {
 		err = m.completeForeignUpload(pause, request, recordResult)
 	}
@@ -386,7 +436,11 @@ func (m *homeModel) completeUpload(pause pauseFunc) {
 	}
 }
 
-func (m *homeModel) completeForeignUpload(pause pauseFunc, request CompleteUploadRequest, recordResult func(Object, error) error) error {
+func (m *homeModel) completeForeignUpload(
+	pause pauseFunc,
+	request CompleteUploadRequest,
+	recordResult func(Object, error) error,
+) error {
 	upload, err := m.fenceUpload(pause, request.ContentAddress)
 	if err != nil {
 		return err
@@ -418,7 +472,11 @@ func (m *homeModel) repeatCompletion(pause pauseFunc, request CompleteUploadRequ
 		m.eventCounts["repeated completion"]++
 		require.ErrorIs(m.t, applyUpdate(m.tablets[id], completeUpload, request), ErrForeignContent)
 		repeated, err := runView(m.tablets[version.Home], repeatForeignCompletion, request)
-		require.Equal(m.t, []any{expected.ETag, expected.Size, expected.VersionID}, []any{repeated.ETag, repeated.Size, version.VersionID})
+		require.Equal(
+			m.t,
+			[]any{expected.ETag, expected.Size, expected.VersionID},
+			[]any{repeated.ETag, repeated.Size, version.VersionID},
+		)
 		return err
 	}))
 }
@@ -490,7 +548,11 @@ func (m *homeModel) deliverMessages(pause pauseFunc) {
 }
 
 func (m *homeModel) deliverToHome(pause pauseFunc, sender, home tablet.ID) {
-	rows, err := outboxTable.List(m.tablets[sender].takeSnapshot(), table.Span{Prefix: newOutboxPrefix(home)}, math.MaxInt)
+	rows, err := outboxTable.List(
+		m.tablets[sender].takeSnapshot(),
+		table.Span{Prefix: newOutboxPrefix(home)},
+		math.MaxInt,
+	)
 	require.NoError(m.t, err)
 	var messages []message
 	for _, row := range rows {
@@ -602,7 +664,11 @@ func (f *fixture) takeSnapshot() (records snapshot) {
 }
 
 func (records snapshot) findKey(key []byte) (int, bool) {
-	return slices.BinarySearchFunc(records, key, func(record tablet.Record, key []byte) int { return bytes.Compare(record.Key, key) })
+	return slices.BinarySearchFunc(
+		records,
+		key,
+		func(record tablet.Record, key []byte) int { return bytes.Compare(record.Key, key) },
+	)
 }
 
 func (records snapshot) Get(key []byte) ([]byte, uint64, error) {
@@ -656,7 +722,8 @@ func (m *homeModel) requireConsistent(snapshots map[tablet.ID]snapshot) map[stri
 			doomed[string(row.Key[len(row.Key)-len(ContentID{}):])] = true
 		}
 		for _, row := range listRows(m.t, records, outboxTable) {
-			doomed[string(row.Record.Content[:])] = doomed[string(row.Record.Content[:])] || row.Record.Kind != commitMessage
+			doomed[string(row.Record.Content[:])] = doomed[string(row.Record.Content[:])] ||
+				row.Record.Kind != commitMessage
 		}
 		for _, row := range listRows(m.t, records, uploadTable) {
 			isReferenced[row.Record.ID] = true
@@ -669,7 +736,12 @@ func (m *homeModel) requireConsistent(snapshots map[tablet.ID]snapshot) map[stri
 	for _, records := range snapshots {
 		for _, row := range listRows(m.t, records, extentTable) {
 			content, body := ContentID(row.Key), row.Key[:len(ContentID{})+len(BodyID{})]
-			require.True(m.t, isReferenced[content] || doomed[string(content[:])] || doomed[string(body)], "content %s has leaked", content)
+			require.True(
+				m.t,
+				isReferenced[content] || doomed[string(content[:])] || doomed[string(body)],
+				"content %s has leaked",
+				content,
+			)
 		}
 	}
 	contents := map[string][]ContentID{}
@@ -697,7 +769,12 @@ func (m *homeModel) requireWholeVersion(home snapshot, version Object, doomed ma
 			part.Size += extent.Length
 		}
 		offset += part.Size
-		expectedExtents, expectedParts = append(expectedExtents, m.bodyExtents[string(key)]...), append(expectedParts, part)
+		expectedExtents, expectedParts = append(
+			expectedExtents,
+			m.bodyExtents[string(key)]...), append(
+			expectedParts,
+			part,
+		)
 	}
 	require.NoError(m.t, VisitLocalPieces(home, version, func(piece Piece) error {
 		extents = append(extents, piece.Extent)
@@ -734,7 +811,9 @@ func (m *homeModel) requireNoLeak() {
 		}
 	}
 	for _, f := range m.tablets {
-		f.requireUpdate(func(transaction *tablet.Transaction) error { return exportTable.DeletePrefix(transaction, nil) })
+		f.requireUpdate(
+			func(transaction *tablet.Transaction) error { return exportTable.DeletePrefix(transaction, nil) },
+		)
 		f.requireNoLeak()
 	}
 }

@@ -16,8 +16,18 @@ import (
 // newOutboxFixture returns the outbox of tablet 1, which can deliver to itself. No other tablet has a leader.
 func newOutboxFixture(t *testing.T) (*fixture, Outbox) {
 	t.Parallel()
-	leader, router := tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) { deliverMessages.Handle(host, serveMessages) })
-	return &fixture{t: t, leader: leader}, Outbox{Leader: leader, Router: router, ConfirmLineage: func(context.Context) error { return nil }}
+	leader, router := tablettest.StartLeaderWithRouter(
+		t,
+		func(host *tablet.Host) { deliverMessages.Handle(host, serveMessages) },
+	)
+	return &fixture{
+			t:      t,
+			leader: leader,
+		}, Outbox{
+			Leader:         leader,
+			Router:         router,
+			ConfirmLineage: func(context.Context) error { return nil },
+		}
 }
 
 func (f *fixture) enqueueReleases(home tablet.ID, count int) {

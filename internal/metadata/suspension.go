@@ -9,15 +9,15 @@ import (
 	"restripe/internal/tablet/table"
 )
 
-// UpdateSuspension is a method of any tablet. While a tablet has a suspension it takes no messages from outboxes, and the
-// root starts no batch of a transfer. The snapshots of a backup then agree on who references each content.
+// UpdateSuspension is a method of any tablet. While a tablet has a suspension it takes no messages from outboxes, and
+// the root starts no batch of a transfer. The snapshots of a backup then agree on who references each content.
 const UpdateSuspension tablet.Method[SuspensionRequest, Empty] = "metadata.UpdateSuspension"
 
 // ErrSuspended means that a backup is running. The request has had no effect.
 const ErrSuspended errkind.Kind = "suspended"
 
-// SuspensionDuration is how long a suspension lasts without a renewal. Safety does not depend on it: the transaction that
-// overrides a suspension also deletes it, which fails the backup.
+// SuspensionDuration is how long a suspension lasts without a renewal. Safety does not depend on it: the transaction
+// that overrides a suspension also deletes it, which fails the backup.
 const SuspensionDuration = time.Minute
 
 type suspension struct {
@@ -52,7 +52,8 @@ func updateSuspension(transaction *tablet.Transaction, request SuspensionRequest
 	switch {
 	case err != nil:
 	case version == 0 && request.Action != BeginSuspension:
-		err = errkind.Conflict.Errorf("transfers have resumed, because their suspension was not renewed for %s", SuspensionDuration)
+		err = errkind.Conflict.Errorf(
+			"transfers have resumed, because their suspension was not renewed for %s", SuspensionDuration)
 	case request.Action == EndSuspension:
 		suspensionTable.Delete(transaction, request.Backup[:])
 	default:
@@ -78,9 +79,10 @@ func expireSuspensions(ctx context.Context, leader *tablet.Leader) error {
 	isExpired := func(_ tablet.Reader, _ []byte, record suspension) (bool, error) {
 		return record.isExpired(leader.GetClock().GetTime(), retentionDuration), nil
 	}
-	return expireRecords(ctx, leader, suspensionTable, isExpired, func(transaction *tablet.Transaction, row table.Row[suspension]) {
+	discard := func(transaction *tablet.Transaction, row table.Row[suspension]) {
 		suspensionTable.Delete(transaction, row.Key)
-	})
+	}
+	return expireRecords(ctx, leader, suspensionTable, isExpired, discard)
 }
 
 // checkTransfersAllowed runs in the root's transaction that begins a batch.

@@ -61,7 +61,8 @@ func commitForeignObject(transaction *tablet.Transaction, request CommitObjectRe
 		return CommitResult{}, err
 	}
 	if !exists {
-		return CommitResult{}, errkind.Unavailable.Errorf("the commit of key %q expired after %s", request.Key, LeaseDuration)
+		return CommitResult{}, errkind.Unavailable.Errorf(
+			"the commit of key %q expired after %s", request.Key, LeaseDuration)
 	}
 	ticketTable.Delete(transaction, request.getUploadKey())
 	enqueueMessage(transaction, ticket.Home, message{Kind: commitMessage, Content: request.Content})

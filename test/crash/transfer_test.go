@@ -121,7 +121,14 @@ func (c *transferCluster) requireContent(key string, options minio.GetObjectOpti
 	c.t.Helper()
 	content, err := c.readContent(key, options)
 	require.NoError(c.t, err)
-	require.True(c.t, bytes.Equal(expected, content), "key %q has %d bytes that differ from the %d expected", key, len(content), len(expected))
+	require.True(
+		c.t,
+		bytes.Equal(expected, content),
+		"key %q has %d bytes that differ from the %d expected",
+		key,
+		len(content),
+		len(expected),
+	)
 }
 
 func requireCode(t *testing.T, expected string, err error) {
@@ -153,7 +160,12 @@ func (c *transferCluster) sendAcross(content []byte, interrupt func(), send func
 	return <-result
 }
 
-func (c *transferCluster) putAcross(key string, content []byte, options minio.PutObjectOptions, interrupt func()) error {
+func (c *transferCluster) putAcross(
+	key string,
+	content []byte,
+	options minio.PutObjectOptions,
+	interrupt func(),
+) error {
 	return c.sendAcross(content, interrupt, func(body io.Reader) error {
 		_, err := c.core.PutObject(c.ctx, c.bucket, key, body, int64(len(content)), "", "", options)
 		return err
@@ -167,8 +179,22 @@ func (c *transferCluster) createUpload(key string) string {
 	return uploadID
 }
 
-func (c *transferCluster) sendPart(key, uploadID string, number int, body io.Reader, size int) (minio.CompletePart, error) {
-	part, err := c.core.PutObjectPart(c.ctx, c.bucket, key, uploadID, number, body, int64(size), minio.PutObjectPartOptions{})
+func (c *transferCluster) sendPart(
+	key, uploadID string,
+	number int,
+	body io.Reader,
+	size int,
+) (minio.CompletePart, error) {
+	part, err := c.core.PutObjectPart(
+		c.ctx,
+		c.bucket,
+		key,
+		uploadID,
+		number,
+		body,
+		int64(size),
+		minio.PutObjectPartOptions{},
+	)
 	return minio.CompletePart{PartNumber: number, ETag: part.ETag}, err
 }
 
@@ -210,7 +236,10 @@ func TestContentsStayUsableAfterTheirKeysMove(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := &transferCluster{testCluster: new(*shared.testCluster), core: shared.core, bucket: name}
 			c.t = t
-			require.NoError(t, c.core.MakeBucket(c.ctx, name, minio.MakeBucketOptions{ObjectLocking: name == "versions"}))
+			require.NoError(
+				t,
+				c.core.MakeBucket(c.ctx, name, minio.MakeBucketOptions{ObjectLocking: name == "versions"}),
+			)
 			test(c)
 			c.removeBucket(name)
 			c.requireEmptyDisks()
@@ -231,7 +260,16 @@ func testBodiesAcrossTransfers(c *transferCluster) {
 	ifAbsent.SetMatchETagExcept("*")
 	requireCode(c.t, "PreconditionFailed", c.putAcross("other", second, ifAbsent, func() {
 		c.moveBucket()
-		_, err := c.core.CopyObject(c.ctx, c.bucket, "key", c.bucket, "other", nil, minio.CopySrcOptions{}, minio.PutObjectOptions{})
+		_, err := c.core.CopyObject(
+			c.ctx,
+			c.bucket,
+			"key",
+			c.bucket,
+			"other",
+			nil,
+			minio.CopySrcOptions{},
+			minio.PutObjectOptions{},
+		)
 		require.NoError(c.t, err)
 	}))
 	c.requireContent("other", minio.GetObjectOptions{}, first)
@@ -245,7 +283,16 @@ func testBodiesAcrossTransfers(c *transferCluster) {
 	}))
 	c.moveBucket()
 	replacement := map[string]string{"x-amz-metadata-directive": "REPLACE", "x-amz-meta-color": "red"}
-	_, err = c.core.CopyObject(c.ctx, c.bucket, "key", c.bucket, "key", replacement, minio.CopySrcOptions{}, minio.PutObjectOptions{})
+	_, err = c.core.CopyObject(
+		c.ctx,
+		c.bucket,
+		"key",
+		c.bucket,
+		"key",
+		replacement,
+		minio.CopySrcOptions{},
+		minio.PutObjectOptions{},
+	)
 	require.NoError(c.t, err)
 	require.EqualValues(c.t, len(first)+len(second), c.collectGarbage().LogicalBytes)
 	c.requireContent("key", minio.GetObjectOptions{}, second)
@@ -281,7 +328,11 @@ func testUploadsAcrossTransfers(c *transferCluster) {
 	requireCode(c.t, "PreconditionFailed", err)
 	listing, err := c.core.ListObjectParts(c.ctx, c.bucket, "key", uploadID, 2, 2)
 	require.NoError(c.t, err)
-	require.Equal(c.t, []any{3, 5, true}, []any{listing.ObjectParts[0].PartNumber, listing.ObjectParts[1].PartNumber, listing.IsTruncated})
+	require.Equal(
+		c.t,
+		[]any{3, 5, true},
+		[]any{listing.ObjectParts[0].PartNumber, listing.ObjectParts[1].PartNumber, listing.IsTruncated},
+	)
 	replaced := slices.Clone(parts)
 	parts[2] = c.putPart("key", uploadID, 9, contents[2])
 	_, err = c.core.CompleteMultipartUpload(c.ctx, c.bucket, "key", uploadID, replaced, minio.PutObjectOptions{})
@@ -291,7 +342,14 @@ func testUploadsAcrossTransfers(c *transferCluster) {
 	var etags []string
 	for range 2 {
 		for range 2 {
-			result, err := c.core.CompleteMultipartUpload(c.ctx, c.bucket, "key", uploadID, parts, minio.PutObjectOptions{})
+			result, err := c.core.CompleteMultipartUpload(
+				c.ctx,
+				c.bucket,
+				"key",
+				uploadID,
+				parts,
+				minio.PutObjectOptions{},
+			)
 			require.NoError(c.t, err)
 			etags = append(etags, result.ETag)
 		}
@@ -314,7 +372,14 @@ func testConcurrentCompletions(c *transferCluster) {
 	var completions sync.WaitGroup
 	for index := range versionIDs {
 		completions.Go(func() {
-			result, err := c.core.CompleteMultipartUpload(c.ctx, c.bucket, "key", uploadID, parts, minio.PutObjectOptions{})
+			result, err := c.core.CompleteMultipartUpload(
+				c.ctx,
+				c.bucket,
+				"key",
+				uploadID,
+				parts,
+				minio.PutObjectOptions{},
+			)
 			assert.NoError(c.t, err)
 			versionIDs[index] = result.VersionID
 		})
@@ -337,11 +402,23 @@ func testLockedVersions(c *transferCluster) {
 	for version := range c.core.Client.ListObjects(c.ctx, c.bucket, minio.ListObjectsOptions{WithVersions: true}) {
 		if require.NoError(c.t, version.Err); !version.IsDeleteMarker {
 			versionIDs = append(versionIDs, version.VersionID)
-			requireCode(c.t, "AccessDenied", c.core.RemoveObject(c.ctx, c.bucket, "key", minio.RemoveObjectOptions{VersionID: version.VersionID}))
+			requireCode(
+				c.t,
+				"AccessDenied",
+				c.core.RemoveObject(c.ctx, c.bucket, "key", minio.RemoveObjectOptions{VersionID: version.VersionID}),
+			)
 		}
 	}
 	require.Len(c.t, versionIDs, 2)
-	require.NoError(c.t, c.core.RemoveObject(c.ctx, c.bucket, "key", minio.RemoveObjectOptions{VersionID: versionIDs[0], GovernanceBypass: true}))
+	require.NoError(
+		c.t,
+		c.core.RemoveObject(
+			c.ctx,
+			c.bucket,
+			"key",
+			minio.RemoveObjectOptions{VersionID: versionIDs[0], GovernanceBypass: true},
+		),
+	)
 	require.EqualValues(c.t, len(contents[0]), c.collectGarbage().LogicalBytes)
 	c.requireContent("key", minio.GetObjectOptions{VersionID: versionIDs[1]}, contents[0])
 }
@@ -349,7 +426,16 @@ func testLockedVersions(c *transferCluster) {
 func testDownloadOfDeletedContent(c *transferCluster) {
 	// It exceeds a window of the gateway, and the buffers of the sockets.
 	content := generateContent(1, 40<<20)
-	_, err := c.core.PutObject(c.ctx, c.bucket, "key", bytes.NewReader(content), int64(len(content)), "", "", minio.PutObjectOptions{})
+	_, err := c.core.PutObject(
+		c.ctx,
+		c.bucket,
+		"key",
+		bytes.NewReader(content),
+		int64(len(content)),
+		"",
+		"",
+		minio.PutObjectOptions{},
+	)
 	require.NoError(c.t, err)
 	c.moveBucket()
 	body, _, _, err := c.core.GetObject(c.ctx, c.bucket, "key", minio.GetObjectOptions{})
@@ -366,7 +452,16 @@ func testDownloadOfDeletedContent(c *transferCluster) {
 func (c *transferCluster) putSmallContents(keyPrefix string, count int) {
 	for index := range count {
 		content := generateContent(byte(index), 3000)
-		_, err := c.core.PutObject(c.ctx, c.bucket, fmt.Sprint(keyPrefix, index), bytes.NewReader(content), 3000, "", "", minio.PutObjectOptions{})
+		_, err := c.core.PutObject(
+			c.ctx,
+			c.bucket,
+			fmt.Sprint(keyPrefix, index),
+			bytes.NewReader(content),
+			3000,
+			"",
+			"",
+			minio.PutObjectOptions{},
+		)
 		require.NoError(c.t, err)
 	}
 }
@@ -376,10 +471,17 @@ func testPackingOfForeignContents(c *transferCluster) {
 	c.moveBucket()
 	initial := c.collectGarbage().Packing
 	for index := range 10 {
-		require.NoError(c.t, c.core.RemoveObject(c.ctx, c.bucket, fmt.Sprint("key", 2*index), minio.RemoveObjectOptions{}))
+		require.NoError(
+			c.t,
+			c.core.RemoveObject(c.ctx, c.bucket, fmt.Sprint("key", 2*index), minio.RemoveObjectOptions{}),
+		)
 	}
 	status := c.collectGarbage()
-	require.Equal(c.t, []int64{30000, 30000}, []int64{status.LogicalBytes, status.Packing.CompactedBytes - initial.CompactedBytes})
+	require.Equal(
+		c.t,
+		[]int64{30000, 30000},
+		[]int64{status.LogicalBytes, status.Packing.CompactedBytes - initial.CompactedBytes},
+	)
 	for index := 1; index < 20; index += 2 {
 		c.requireContent(fmt.Sprint("key", index), minio.GetObjectOptions{}, generateContent(byte(index), 3000))
 	}
@@ -391,9 +493,19 @@ func testExpiryOfForeignContents(c *transferCluster) {
 	c.moveBucket()
 	rule := lifecycle.Rule{ID: "rule", Status: "Enabled", RuleFilter: lifecycle.Filter{Prefix: "expired"}}
 	rule.Expiration.Date.Time = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
-	require.NoError(c.t, c.core.SetBucketLifecycle(c.ctx, c.bucket, &lifecycle.Configuration{Rules: []lifecycle.Rule{rule}}))
+	require.NoError(
+		c.t,
+		c.core.SetBucketLifecycle(c.ctx, c.bucket, &lifecycle.Configuration{Rules: []lifecycle.Rule{rule}}),
+	)
 	c.waitUntil("the rule applies", func() string {
-		if _, err := c.core.StatObject(c.ctx, c.bucket, "expired2", minio.StatObjectOptions{}); minio.ToErrorResponse(err).Code != "NoSuchKey" {
+		if _, err := c.core.StatObject(
+			c.ctx,
+			c.bucket,
+			"expired2",
+			minio.StatObjectOptions{},
+		); minio.ToErrorResponse(
+			err,
+		).Code != "NoSuchKey" {
 			return fmt.Sprint("error ", err)
 		}
 		return ""
@@ -401,7 +513,8 @@ func testExpiryOfForeignContents(c *transferCluster) {
 	require.EqualValues(c.t, 3000, c.collectGarbage().LogicalBytes)
 }
 
-// The destination of a conversion refuses its own keys between the chunks of a batch, although their uploads stay local.
+// The destination of a conversion refuses its own keys between the chunks of a batch, although their uploads stay
+// local.
 func TestPartWaitsForAnImportIntoItsHome(t *testing.T) {
 	const importChunk tablet.Method[metadata.Chunk, metadata.Empty] = "ranges.ImportChunk"
 	c := startTransferCluster(t, func(settings *metadata.Settings) { settings.RangeSplitObjects = 0 })
@@ -411,12 +524,23 @@ func TestPartWaitsForAnImportIntoItsHome(t *testing.T) {
 	defer conversion.Wait()
 	var part minio.CompletePart
 	require.NoError(t, c.sendAcross(content, func() {
-		_, err := importChunk.Call(c.ctx, c.client.Router, home, metadata.Chunk{BatchID: metadata.BatchID{Bucket: bucket.ID, Number: 1}})
+		_, err := importChunk.Call(
+			c.ctx,
+			c.client.Router,
+			home,
+			metadata.Chunk{BatchID: metadata.BatchID{Bucket: bucket.ID, Number: 1}},
+		)
 		require.NoError(t, err)
-		// The first batch of this conversion finishes that import, normally after the rest of the part has been refused.
+		// The first batch of this conversion finishes that import, normally after the rest of the part has been
+		// refused.
 		conversion.Go(func() {
 			time.Sleep(time.Second)
-			request := metadata.TransferRequest{Name: bucket.Name, ID: bucket.ID, Destination: home, Reason: metadata.Conversion}
+			request := metadata.TransferRequest{
+				Name:        bucket.Name,
+				ID:          bucket.ID,
+				Destination: home,
+				Reason:      metadata.Conversion,
+			}
 			_, err := metadata.BeginTransfer.Call(c.ctx, c.client.Router, metadata.RootTablet, request)
 			assert.NoError(t, err)
 		})
@@ -424,7 +548,14 @@ func TestPartWaitsForAnImportIntoItsHome(t *testing.T) {
 		part, err = c.sendPart("key", uploadID, 1, body, len(content))
 		return err
 	}))
-	_, err := c.core.CompleteMultipartUpload(c.ctx, c.bucket, "key", uploadID, []minio.CompletePart{part}, minio.PutObjectOptions{})
+	_, err := c.core.CompleteMultipartUpload(
+		c.ctx,
+		c.bucket,
+		"key",
+		uploadID,
+		[]minio.CompletePart{part},
+		minio.PutObjectOptions{},
+	)
 	require.NoError(t, err)
 	c.requireContent("key", minio.GetObjectOptions{}, content)
 }
@@ -532,8 +663,13 @@ func TestPowerLossesDuringTransfersLoseNoData(t *testing.T) {
 	shuffler := rangestest.StartShuffler(t, c.client, 1)
 	var isPowerOff atomic.Bool
 	traffic := c.newGatedClient(&isPowerOff).StartTraffic(c.ctx, workload.TrafficOptions{
-		Seed: 1, WorkerCount: 4, KeyCount: 8, MaxObjectSize: 5 * rowSize, StaticObjects: slices.Clone(objects), HasVersionedKeys: true,
-		RequestInterval: 10 * time.Millisecond,
+		Seed:             1,
+		WorkerCount:      4,
+		KeyCount:         8,
+		MaxObjectSize:    5 * rowSize,
+		StaticObjects:    slices.Clone(objects),
+		HasVersionedKeys: true,
+		RequestInterval:  10 * time.Millisecond,
 	})
 	t.Cleanup(traffic.StopWorkers)
 	for round, profile := range []erasure.Profile{wideProfile, narrowProfile, wideProfile} {
@@ -580,9 +716,22 @@ func (writer *backupWriter) getContent(index int64) []byte {
 func (writer *backupWriter) writeNextKey() error {
 	index := writer.writtenCount.Load()
 	key, content := writer.getKey(index), writer.getContent(index)
-	body := io.MultiReader(bytes.NewReader(content[:len(content)-1]), delayingReader{}, bytes.NewReader(content[len(content)-1:]))
+	body := io.MultiReader(
+		bytes.NewReader(content[:len(content)-1]),
+		delayingReader{},
+		bytes.NewReader(content[len(content)-1:]),
+	)
 	if index%3 == 0 {
-		_, err := writer.core.PutObject(writer.ctx, writer.bucket, key, body, int64(len(content)), "", "", minio.PutObjectOptions{})
+		_, err := writer.core.PutObject(
+			writer.ctx,
+			writer.bucket,
+			key,
+			body,
+			int64(len(content)),
+			"",
+			"",
+			minio.PutObjectOptions{},
+		)
 		return err
 	}
 	uploadID, err := writer.core.NewMultipartUpload(writer.ctx, writer.bucket, key, minio.PutObjectOptions{})
@@ -591,7 +740,14 @@ func (writer *backupWriter) writeNextKey() error {
 	}
 	part, err := writer.sendPart(key, uploadID, 1, body, len(content))
 	if err == nil {
-		_, err = writer.core.CompleteMultipartUpload(writer.ctx, writer.bucket, key, uploadID, []minio.CompletePart{part}, minio.PutObjectOptions{})
+		_, err = writer.core.CompleteMultipartUpload(
+			writer.ctx,
+			writer.bucket,
+			key,
+			uploadID,
+			[]minio.CompletePart{part},
+			minio.PutObjectOptions{},
+		)
 	}
 	return err
 }
@@ -612,7 +768,13 @@ func (writer *backupWriter) requireRestored(writtenCount int64) {
 		_, err = fmt.Sscan(string(content[:8]), &index)
 		require.NoError(writer.t, err)
 		require.GreaterOrEqual(writer.t, index, oldest)
-		require.True(writer.t, bytes.Equal(writer.getContent(index), content), "write %d of key %q", index, writer.getKey(oldest))
+		require.True(
+			writer.t,
+			bytes.Equal(writer.getContent(index), content),
+			"write %d of key %q",
+			index,
+			writer.getKey(oldest),
+		)
 	}
 }
 
@@ -639,7 +801,10 @@ func TestBackupDuringTransfersRestoresWhole(t *testing.T) {
 		})
 	}
 	c.waitUntil("every key is written", func() string {
-		if slices.ContainsFunc(writers, func(writer *backupWriter) bool { return writer.writtenCount.Load() < backupKeyCount }) {
+		if slices.ContainsFunc(
+			writers,
+			func(writer *backupWriter) bool { return writer.writtenCount.Load() < backupKeyCount },
+		) {
 			return "missing keys"
 		}
 		return ""
@@ -682,7 +847,14 @@ func TestBackupExportsAHomeAgainAfterACompletion(t *testing.T) {
 	completeUpload := sync.OnceFunc(func() {
 		part, err := c.sendPart("key", uploadID, 1, bytes.NewReader(content), len(content))
 		assert.NoError(t, err)
-		_, err = c.core.CompleteMultipartUpload(c.ctx, c.bucket, "key", uploadID, []minio.CompletePart{part}, minio.PutObjectOptions{})
+		_, err = c.core.CompleteMultipartUpload(
+			c.ctx,
+			c.bucket,
+			"key",
+			uploadID,
+			[]minio.CompletePart{part},
+			minio.PutObjectOptions{},
+		)
 		assert.NoError(t, err)
 	})
 	// A backup creates the file of a tablet directly before its export.
@@ -735,7 +907,12 @@ func TestBackupOfAHashedBucketDuringItsConversion(t *testing.T) {
 	var directory, start string
 	for index, end := range []string{"b", "c", "d", "e"} {
 		c.beginTransfer(metadata.TransferRequest{
-			Keys: metadata.KeyRange{Start: start, End: end}, Destination: tablet.ID(1 + index), Reason: metadata.Conversion,
+			Keys: metadata.KeyRange{
+				Start: start,
+				End:   end,
+			},
+			Destination: tablet.ID(1 + index),
+			Reason:      metadata.Conversion,
 		})
 		start, directory = end, c.backUpMetadata()
 	}

@@ -32,7 +32,8 @@ const ListDamagedObjects tablet.Method[DamageQuery, DamagePage] = "controller.Li
 
 // Methods of a tablet as the home of foreign contents.
 const (
-	// checkForeignDamageMethod returns the tablet's ID if it has a damaged volume that may hold a foreign content, or else 0.
+	// checkForeignDamageMethod returns the tablet's ID if it has a damaged volume that may hold a foreign content, or
+	// else 0.
 	checkForeignDamageMethod tablet.Method[DamageFilter, tablet.ID] = "controller.CheckForeignDamage"
 	// assessContentsMethod returns the Size and Health of at least the first content. A freed one is healthy.
 	assessContentsMethod tablet.Method[assessmentRequest, []DamagedObject] = "controller.AssessContents"
@@ -75,8 +76,11 @@ type DamagedObject struct {
 	Health    cluster.Health
 }
 
-// ListDamagedHomes returns, in ascending order, the tablets in which filter may select the content of another tablet's key.
-func ListDamagedHomes(ctx context.Context, client *cluster.Client, clusterMap *cluster.Map, filter DamageFilter) (homes []tablet.ID, err error) {
+// ListDamagedHomes returns, in ascending order, the tablets in which filter may select the content of another tablet's
+// key.
+func ListDamagedHomes(
+	ctx context.Context, client *cluster.Client, clusterMap *cluster.Map, filter DamageFilter,
+) (homes []tablet.ID, err error) {
 	err = callTablets(ctx, client, clusterMap, checkForeignDamageMethod, filter, func(home tablet.ID) {
 		if home != 0 {
 			homes = append(homes, home)
@@ -103,7 +107,9 @@ func (c *controller) listDamagedObjects(ctx context.Context, query DamageQuery) 
 	if err != nil || len(scan.volumes) == 0 && len(query.DamagedHomes) == 0 {
 		return DamagePage{}, err
 	}
-	next, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) ([]byte, error) { return scan.scanKeys(reader, query) })
+	next, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) ([]byte, error) {
+		return scan.scanKeys(reader, query)
+	})
 	if err != nil {
 		return DamagePage{}, err
 	}
@@ -169,8 +175,8 @@ type assessedContent struct {
 	metadata.ScannedContent
 	// health omits doubtfulExtents until probeContents, and is zero for a foreign content until assessForeignContents.
 	health cluster.Health
-	// doubtfulExtents touch an undecodable block. They are readable if their own chunks of that block are intact, which only
-	// a read can tell.
+	// doubtfulExtents touch an undecodable block. They are readable if their own chunks of that block are intact,
+	// which only a read can tell.
 	doubtfulExtents []metadata.Extent
 }
 
@@ -227,7 +233,9 @@ func (scan *damageScan) scanKeys(reader tablet.Reader, query DamageQuery) ([]byt
 }
 
 // assessContent takes a content of this tablet.
-func (scan *damageScan) assessContent(reader tablet.Reader, scanned metadata.ScannedContent) (_ *assessedContent, err error) {
+func (scan *damageScan) assessContent(
+	reader tablet.Reader, scanned metadata.ScannedContent,
+) (_ *assessedContent, err error) {
 	content := &assessedContent{ScannedContent: scanned, health: cluster.Health{FaultTolerance: math.MaxInt}}
 	content.Size, err = scanned.VisitPieces(reader, func(piece metadata.Piece) error {
 		scan.recordCount++
@@ -296,10 +304,13 @@ func (scan *damageScan) assessForeignContents(ctx context.Context, router *table
 
 // probeExtent reads an extent that touches an undecodable block from the nodes that are up or excluded. If one of
 // those does not answer this leader, a failure is only cluster.Unverified, because a gateway may reach that node.
-func (service *Service) probeExtent(ctx context.Context, clusterMap *cluster.Map, volume *metadata.Volume, extent metadata.Extent) cluster.Health {
+func (service *Service) probeExtent(
+	ctx context.Context, clusterMap *cluster.Map, volume *metadata.Volume, extent metadata.Extent,
+) cluster.Health {
+	isSkipped := func(source storage.Location) bool { return !clusterMap.Nodes[source.Peer.ID].MayAnswerReads() }
 	data, err := service.storage.ReadExtent(qos.WithClass(ctx, qos.ClassClient), storage.ExtentRequest{
 		Extent: extent, End: extent.Length, DataSlots: volume.Code.DataSlots, ReportCorrupt: func(shard.ID) {},
-		Sources: slices.DeleteFunc(clusterMap.LocateSources(volume), func(source storage.Location) bool { return !clusterMap.Nodes[source.Peer.ID].MayAnswerReads() }),
+		Sources: slices.DeleteFunc(clusterMap.LocateSources(volume), isSkipped),
 	})
 	if errors.Is(err, errkind.Unavailable) {
 		return cluster.Health{Condition: cluster.Unverified, FaultTolerance: -1}

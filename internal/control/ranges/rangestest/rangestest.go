@@ -88,9 +88,16 @@ func (shuffler *Shuffler) beginTransfer(ctx context.Context) error {
 	if len(page.Entries) > 0 && shuffler.random.IntN(2) == 0 {
 		keys.Start = page.Entries[shuffler.random.IntN(len(page.Entries))].Key
 	}
-	others := slices.DeleteFunc(slices.Clone(clusterMap.ListObjectTablets()), func(id tablet.ID) bool { return id == source })
+	others := slices.DeleteFunc(
+		slices.Clone(clusterMap.ListObjectTablets()),
+		func(id tablet.ID) bool { return id == source },
+	)
 	_, err = metadata.BeginTransfer.Call(ctx, router, metadata.RootTablet, metadata.TransferRequest{
-		Name: name, ID: bucket.ID, Keys: keys, Destination: others[shuffler.random.IntN(len(others))], Reason: metadata.SizeSplit,
+		Name:        name,
+		ID:          bucket.ID,
+		Keys:        keys,
+		Destination: others[shuffler.random.IntN(len(others))],
+		Reason:      metadata.SizeSplit,
 	})
 	return err
 }
