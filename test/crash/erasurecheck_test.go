@@ -15,6 +15,8 @@ import (
 func TestCollectionReportsFilesThatNodesCannotDelete(t *testing.T) {
 	c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
 	c.putContent(markedKey, bytes.Repeat(marker, rowSize/len(marker)))
+	// A row of an open volume is punched when it is freed, whereas a sealed volume is deleted with its last row.
+	require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
 	c.setShardInjector(func(operation memfs.Operation, _ string) error {
 		if operation == memfs.OperationRemove {
 			return syscall.EPERM
