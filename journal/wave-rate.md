@@ -19,11 +19,12 @@ The start and the end cost about 3 s whatever the size.
 |---|---|---|
 | At the sum of the caps | 6.6 | 14.7 |
 | Before | 20 to 22 | 22.7 |
-| [Less headroom and smaller bursts](cap-accounting.md), and twice the dial rate from 2.4 MB/s on | 18.2 to 20.2 | 20.0 to 21.6 |
+| [Less headroom and smaller bursts](cap-accounting.md), with twice the dial rate from 2.4 MB/s on | 18.2 to 20.2 | 20.0 to 21.6 |
 | And builders in random order | 14.7, 15.1 | |
 | And [one cap per host](host-shares.md) of 4 nodes | 10.9 | |
 
 A volume with fewer batches than builders gave its jobs to the lowest node IDs, and so did every other such volume. That was the tail of small volumes.
+Repairs keep the old order: with random builders, the busiest second of a rack's repair had 39 to 44 handshakes per machine instead of 25, and 56 with twice the dial rate, which was reverted too.
 A shared cap removes the imbalance between a host's nodes, and lets a last volume use whole hosts' caps: the last 1% of a split on 240 nodes took under 2 s instead of 9.
 
 | No gain on 18 nodes | s |
