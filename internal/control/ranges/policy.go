@@ -12,7 +12,7 @@ const (
 	// splitWriteRate is the number of write transactions per second from which a tablet gives away written keys.
 	// It is far below what a tablet can commit, because a saturated one must exceed it on any hardware.
 	splitWriteRate = 250
-	// transferRate is a low estimate of the versions that a transfer moves per second.
+	// transferRate is an estimate of the versions that a transfer moves per second.
 	transferRate = 5000
 	// A tablet gives keys only to one that has less by imbalanceFactor, and evens out the difference. Each such transfer
 	// lowers the sum of the squared sizes, so they come to an end.
