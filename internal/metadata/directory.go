@@ -122,8 +122,8 @@ func (directory Directory) findRange(key string) int {
 	return index - 1
 }
 
-// countConvertedTablets takes a key of the hashed range. It returns the number of leading HashedTablets that have passed
-// the keys from there up to end to the destination of the running conversion.
+// countConvertedTablets takes a key of the hashed range. It returns the number of leading HashedTablets that have
+// passed the keys from there up to end to the destination of the running conversion.
 func (directory Directory) countConvertedTablets(key string) (count int, end string) {
 	transfer := directory.Transfer
 	if transfer == nil || transfer.Reason != Conversion || !transfer.Keys.HasKey(key) {

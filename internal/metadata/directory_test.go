@@ -36,7 +36,8 @@ func TestKeySetEqualsModel(t *testing.T) {
 		}
 		for index, key := range boundaryKeys {
 			expectedEnd := ""
-			if offset := slices.IndexFunc(boundaryKeys[index:], func(next string) bool { return model[next] != model[key] }); offset >= 0 {
+			offset := slices.IndexFunc(boundaryKeys[index:], func(next string) bool { return model[next] != model[key] })
+			if offset >= 0 {
 				expectedEnd = boundaryKeys[index+offset]
 			}
 			isMember, end := set.locateKey(key)

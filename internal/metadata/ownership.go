@@ -7,8 +7,8 @@ import (
 	"restripe/internal/tablet"
 )
 
-// ErrKeyMoved means that the tablet does not own a key, because a transfer has moved it or is moving it. The request had
-// no effect. The caller repeats it once the root has a later version of the bucket's Directory.
+// ErrKeyMoved means that the tablet does not own a key, because a transfer has moved it or is moving it. The request
+// had no effect. The caller repeats it once the root has a later version of the bucket's Directory.
 const ErrKeyMoved errkind.Kind = "key moved"
 
 var errKeyMoved = ErrKeyMoved.Errorf("the key is being transferred to another tablet")

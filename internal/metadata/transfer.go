@@ -193,7 +193,8 @@ func (bucket *Bucket) removeUnusedTablets() {
 func advanceTransfer(
 	ctx context.Context, root *tablet.Leader, expected Bucket, change func(*tablet.Transaction, *Bucket) error,
 ) (Bucket, error) {
-	return tablet.Update(ctx, root, tablet.RequestID{}, expected.getLockKey(), func(transaction *tablet.Transaction) (Bucket, error) {
+	lockKey := expected.getLockKey()
+	return tablet.Update(ctx, root, tablet.RequestID{}, lockKey, func(transaction *tablet.Transaction) (Bucket, error) {
 		return changeDirectory(transaction, expected.Name, expected.ID, func(bucket *Bucket) error {
 			if bucket.Directory.getStep() != expected.Directory.getStep() {
 				return errkind.Conflict.Errorf("the transfer of bucket %q has advanced", bucket.Name)
@@ -219,7 +220,9 @@ func (directory Directory) getStep() transferStep {
 }
 
 // changeDirectory maintains transferTable and the count of ranges.
-func changeDirectory(transaction *tablet.Transaction, name string, id BucketID, change func(*Bucket) error) (Bucket, error) {
+func changeDirectory(
+	transaction *tablet.Transaction, name string, id BucketID, change func(*Bucket) error,
+) (Bucket, error) {
 	bucket, err := getBucketWithID(transaction, name, id)
 	if err != nil {
 		return bucket, err

@@ -80,7 +80,9 @@ func TestBatchHasOneOwnerAndIgnoresLateMessages(t *testing.T) {
 	for _, key := range []string{"a", "b", "c", "d"} {
 		source.addVersions(key, 1)
 	}
-	_, err := SendBatch(t.Context(), source.leader, BatchID{source.bucket, 1}, keys, func(Chunk) error { return errConnectionLost })
+	_, err := SendBatch(t.Context(), source.leader, BatchID{source.bucket, 1}, keys, func(Chunk) error {
+		return errConnectionLost
+	})
 	require.ErrorIs(t, err, errConnectionLost)
 	source.requireKeyMoved("b")
 	destination.requireKeyMoved("b")
@@ -157,7 +159,9 @@ func TestKeyWithManyVersionsChangesOwnerWithLastChunk(t *testing.T) {
 
 func TestLifecycleExpiresKeysAtTheirOwnerOnly(t *testing.T) {
 	source := newFixture(t)
-	configuration := Configuration{Lifecycle: lifecycle.Rules{{Status: "Enabled", Expiration: &lifecycle.Expiration{Days: new(1)}}}}
+	configuration := Configuration{
+		Lifecycle: lifecycle.Rules{{Status: "Enabled", Expiration: &lifecycle.Expiration{Days: new(1)}}},
+	}
 	source.configureBucket(configuration)
 	source.putObject("key", 100)
 	destination := source.startDestination(MarkerRequest{Configuration: configuration, ConfigurationEpoch: 1 << 62})

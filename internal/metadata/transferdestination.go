@@ -10,7 +10,8 @@ import (
 	"restripe/internal/tablet"
 )
 
-// prepareDestination is a method of object tablets. It takes the fields of a bucket that is not being changed or deleted.
+// prepareDestination is a method of object tablets. It takes the fields of a bucket that is not being changed or
+// deleted.
 const prepareDestination tablet.Method[MarkerRequest, Empty] = "metadata.PrepareDestination"
 
 // PrepareDestination precedes each BeginBatch. It fails with errkind.NoSpace if the destination may not grow. Keys thus

@@ -155,7 +155,8 @@ func shortenBoundary(previous, next string) string {
 
 // scanKeyTable visits the records of keys whose tablet key is greater than cursor. Each is valid during its visit.
 func scanKeyTable(
-	reader tablet.Reader, prefix byte, bucket BucketID, keys KeyRange, cursor []byte, visit func(tablet.Record) (more bool),
+	reader tablet.Reader, prefix byte, bucket BucketID, keys KeyRange, cursor []byte,
+	visit func(tablet.Record) (more bool),
 ) error {
 	start, end := keys.encodeBounds(bucket)
 	start, end = table.Table[Empty](prefix).NewKey(start), table.Table[Empty](prefix).NewKey(end)
@@ -221,7 +222,9 @@ func deleteChunk(transaction *tablet.Transaction, id BatchID) (isLast bool, err 
 }
 
 // countTransferredRecords takes a factor of 1 for inserted records, and -1 for deleted ones.
-func countTransferredRecords(transaction *tablet.Transaction, bucket BucketID, records []tablet.Record, factor int64) error {
+func countTransferredRecords(
+	transaction *tablet.Transaction, bucket BucketID, records []tablet.Record, factor int64,
+) error {
 	var change BucketUsage
 	for _, record := range records {
 		for _, versions := range []table.Table[Object]{objectTable, historyTable} {

@@ -14,14 +14,17 @@ import (
 	"restripe/internal/metadata"
 )
 
-// BenchmarkBusyBucket compares ranges with hashing for one bucket that takes all requests. The objects are empty, so that
-// the metadata servers are the limit.
+// BenchmarkBusyBucket compares ranges with hashing for one bucket that takes all requests. The objects are empty, so
+// that the metadata servers are the limit.
 func BenchmarkBusyBucket(b *testing.B) {
 	c := startCluster(b, clusterOptions{
 		rackCount: 7, storageNodesPerRack: 3, cohortCount: 1, serverCount: 21, serverCoreCount: 1, tabletCount: 42,
 	})
 	var nextIndex atomic.Int64
-	orders := map[string]func() int{"ascending": func() int { return int(nextIndex.Add(1)) }, "random": func() int { return rand.IntN(1 << 32) }}
+	orders := map[string]func() int{
+		"ascending": func() int { return int(nextIndex.Add(1)) },
+		"random":    func() int { return rand.IntN(1 << 32) },
+	}
 	// Ranges come first, because enabling them would convert the hashed buckets.
 	for _, layout := range []string{"ranges", "hashed"} {
 		c.setRangesEnabled(layout == "ranges")
@@ -62,10 +65,13 @@ func runTransfer(tb testing.TB, objectCount, clientCount int) {
 		return err
 	}
 	stopFilling := c.startLoad("fill-put", clientCount, putObject)
-	require.NoError(tb, waitUntil(tb.Context(), func() (bool, error) { return writtenCount.Load() >= int64(objectCount), nil }))
+	require.NoError(tb, waitUntil(tb.Context(), func() (bool, error) {
+		return writtenCount.Load() >= int64(objectCount), nil
+	}))
 	stopFilling()
 	listKeys := func(ctx context.Context) error {
-		_, err := c.gateway.ListObjects(ctx, bucketName, metadata.ListQuery{After: formatKey(rand.IntN(objectCount)), Limit: 10})
+		_, err := c.gateway.ListObjects(
+			ctx, bucketName, metadata.ListQuery{After: formatKey(rand.IntN(objectCount)), Limit: 10})
 		return err
 	}
 	measureRequests := func(phase string, action func(context.Context) error) {
@@ -75,7 +81,9 @@ func runTransfer(tb testing.TB, objectCount, clientCount int) {
 	}
 	destination, startedAt := 3-bucket.Tablets[0], time.Now()
 	measureRequests("transfer", func(ctx context.Context) error {
-		request := metadata.TransferRequest{Name: bucketName, ID: bucket.ID, Destination: destination, Reason: metadata.SizeSplit}
+		request := metadata.TransferRequest{
+			Name: bucketName, ID: bucket.ID, Destination: destination, Reason: metadata.SizeSplit,
+		}
 		_, err := metadata.BeginTransfer.Call(ctx, c.client.Router, metadata.RootTablet, request)
 		require.NoError(tb, err)
 		return waitUntil(ctx, func() (bool, error) { return !c.fetchBucket(bucketName).Directory.IsBusy(), nil })
@@ -107,7 +115,8 @@ func (c *scaleCluster) fetchBucket(name string) metadata.Bucket {
 	return bucket
 }
 
-// measureServerTime reports the CPU time per request of all metadata servers, and of the busiest, which limits the rate.
+// measureServerTime reports the CPU time per request of all metadata servers, and of the busiest, which limits the
+// rate.
 func (c *scaleCluster) measureServerTime(name string, clientCount int, request func(context.Context) error) {
 	var before []time.Duration
 	for _, server := range c.servers {
@@ -124,6 +133,7 @@ func (c *scaleCluster) measureServerTime(name string, clientCount int, request f
 		total, busiest = total+used, max(busiest, used)
 	}
 	for label, used := range map[string]time.Duration{"total": total, "busiest": busiest} {
-		reportMetric(c.tb, float64(used.Microseconds())/float64(requestCount.Load()), fmt.Sprintf("%s-%s-cpu-us", name, label))
+		reportMetric(
+			c.tb, float64(used.Microseconds())/float64(requestCount.Load()), fmt.Sprintf("%s-%s-cpu-us", name, label))
 	}
 }

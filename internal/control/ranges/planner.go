@@ -168,7 +168,8 @@ func (planner *planner) selectDestination(
 
 // planForBuckets passes the buckets with the greatest weights to plan, until one has a result.
 func (planner *planner) planForBuckets(
-	ctx context.Context, ids []metadata.BucketID, getWeight func(metadata.BucketID) float64, plan func(metadata.Bucket) error,
+	ctx context.Context, ids []metadata.BucketID, getWeight func(metadata.BucketID) float64,
+	plan func(metadata.Bucket) error,
 ) error {
 	slices.SortFunc(ids, func(a, b metadata.BucketID) int { return cmp.Compare(getWeight(b), getWeight(a)) })
 	for _, id := range ids[:min(len(ids), candidateCount)] {
@@ -197,7 +198,8 @@ func (planner *planner) fetchIdleBucket(ctx context.Context, id metadata.BucketI
 }
 
 func (planner *planner) beginTransfer(
-	ctx context.Context, bucket metadata.Bucket, keys metadata.KeyRange, destination tablet.ID, reason metadata.TransferReason,
+	ctx context.Context, bucket metadata.Bucket, keys metadata.KeyRange, destination tablet.ID,
+	reason metadata.TransferReason,
 ) error {
 	_, err := metadata.BeginTransfer.Call(ctx, planner.cluster.Router, metadata.RootTablet, metadata.TransferRequest{
 		Name: bucket.Name, ID: bucket.ID, Keys: keys, Destination: destination, Reason: reason,
@@ -233,7 +235,9 @@ func (planner *planner) planSizeSplit(ctx context.Context, splitCount int64) err
 }
 
 // selectKeysAfter skips keptCount of the tablet's versions of bucket, and returns the rest of the range that follows.
-func (planner *planner) selectKeysAfter(ctx context.Context, bucket metadata.Bucket, keptCount int64) (metadata.KeyRange, error) {
+func (planner *planner) selectKeysAfter(
+	ctx context.Context, bucket metadata.Bucket, keptCount int64,
+) (metadata.KeyRange, error) {
 	self := planner.leader.GetID()
 	for _, keys := range bucket.Directory.ListKeys(self) {
 		if keptCount <= 0 {
@@ -257,7 +261,9 @@ func (planner *planner) planLoadSplit(ctx context.Context) error {
 	if own.WriteRate <= splitWriteRate {
 		return nil
 	}
-	destination, excess := planner.selectDestination(ctx, func(load tabletLoad) float64 { return getExcessRate(own, load) })
+	destination, excess := planner.selectDestination(ctx, func(load tabletLoad) float64 {
+		return getExcessRate(own, load)
+	})
 	if excess == 0 {
 		return errNoTransfer
 	}
@@ -284,7 +290,8 @@ func (planner *planner) planMerges(ctx context.Context, splitCount int64) (err e
 		}
 		backoffs[id] = cmp.Or(planner.mergeBackoffs[id], &backoff{})
 		keys := candidates[rand.IntN(len(candidates))]
-		err = cmp.Or(backoffs[id].runIfDue(func() error { return planner.planMerge(ctx, id, keys, versionCount, splitCount) }), err)
+		err = cmp.Or(
+			backoffs[id].runIfDue(func() error { return planner.planMerge(ctx, id, keys, versionCount, splitCount) }), err)
 	}
 	planner.mergeBackoffs = backoffs
 	return err

@@ -65,7 +65,8 @@ func canMerge(source, destination tabletLoad, versionCount, splitCount int64) bo
 	return fits && source.BucketPeakRate+destination.BucketPeakRate < splitWriteRate/2 && !destination.IsLowOnSpace
 }
 
-// selectWrittenKeys returns a part of the owned ranges of a bucket that takes not much more than excessRate of its writes.
+// selectWrittenKeys returns a part of the owned ranges of a bucket that takes not much more than excessRate of its
+// writes.
 func selectWrittenKeys(owned []metadata.KeyRange, writes bucketWrites, excessRate float64) (metadata.KeyRange, bool) {
 	key, isDivisible := writes.selectSplitKey()
 	index := slices.IndexFunc(owned, func(keys metadata.KeyRange) bool { return keys.HasKey(key) })

@@ -71,7 +71,8 @@ func TestLoadSplitDividesTheWrites(t *testing.T) {
 					meter.endWindow(time.Second)
 				}
 			}
-			keys, isMoved := selectWrittenKeys([]metadata.KeyRange{{}}, meter.getRecentWrites()[metadata.BucketID{}], test.excessRate)
+			keys, isMoved := selectWrittenKeys(
+				[]metadata.KeyRange{{}}, meter.getRecentWrites()[metadata.BucketID{}], test.excessRate)
 			if isMoved == test.isMoved && (!isMoved || test.isDivided == (keys.Start != "")) {
 				matchCount++
 			}

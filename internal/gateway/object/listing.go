@@ -73,9 +73,12 @@ func (store *Store) listFirstRange(
 // pageMargin entries beyond twice a tablet's mean share of a page make a second call rare.
 const pageMargin = 12
 
-// collectPage returns the first limit entries of all tablets. Keys are hashed over the tablets, so it asks each for little
-// more than its share, and for a whole page only if the entries that it has withheld could belong to the result.
-func collectPage(ids []tablet.ID, limit int, listPage func(id tablet.ID, limit int) (metadata.ListPage, error)) (metadata.ListPage, error) {
+// collectPage returns the first limit entries of all tablets. Keys are hashed over the tablets, so it asks each for
+// little more than its share, and for a whole page only if the entries that it has withheld could belong to the
+// result.
+func collectPage(
+	ids []tablet.ID, limit int, listPage func(id tablet.ID, limit int) (metadata.ListPage, error),
+) (metadata.ListPage, error) {
 	pages, pageLimits := make([]metadata.ListPage, len(ids)), make([]int, len(ids))
 	nextLimits := slices.Repeat([]int{min(limit, 2*limit/len(ids)+pageMargin)}, len(ids))
 	for isFirst := true; ; isFirst = false {

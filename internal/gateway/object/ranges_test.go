@@ -39,7 +39,8 @@ func TestRanges(t *testing.T) {
 	c := &rangeCluster{testCluster: startCluster(t)}
 	credentials, err := rpc.LoadCredentials(c.settings.CredentialsFile)
 	require.NoError(t, err)
-	client := cluster.NewClient(rpc.NewClientWithDialer(rpc.NewOSNetwork(nil), credentials, &rpc.Meter{}), c.settings.Seeds)
+	client := cluster.NewClient(
+		rpc.NewClientWithDialer(rpc.NewOSNetwork(nil), credentials, &rpc.Meter{}), c.settings.Seeds)
 	t.Cleanup(client.RPC.Close)
 	c.router = client.Router
 	_, err = c.admin.ChangeSettings(c.ctx, func(settings *metadata.Settings) error {
@@ -173,7 +174,8 @@ const writtenKeyCount = 40
 func (writer *keyWriter) runStep(step int) error {
 	key := fmt.Sprintf("%02d%s", rand.IntN(writtenKeyCount), writer.suffix)
 	version, err := writer.HeadObject(writer.ctx, writer.bucket, key, "")
-	if stamp := version.Attributes.Headers["stamp"]; stamp != writer.stamps[key] || err != nil && !errors.Is(err, metadata.ErrNoSuchKey) {
+	stamp := version.Attributes.Headers["stamp"]
+	if stamp != writer.stamps[key] || err != nil && !errors.Is(err, metadata.ErrNoSuchKey) {
 		return errors.Join(err, fmt.Errorf("key %q has stamp %q, expected %q", key, stamp, writer.stamps[key]))
 	}
 	switch step % 5 {

@@ -67,7 +67,8 @@ func (store *Store) pollDirectory(ctx context.Context, stale metadata.Bucket) er
 			return err
 		}
 	}
-	return errkind.Unavailable.Errorf("a transfer of keys of bucket %q has made no progress for %s", stale.Name, directoryTimeout)
+	return errkind.Unavailable.Errorf(
+		"a transfer of keys of bucket %q has made no progress for %s", stale.Name, directoryTimeout)
 }
 
 func hasLaterDirectory(bucket, stale metadata.Bucket) bool {
