@@ -203,7 +203,7 @@ func TestRepairGoesFirstAndNoClassStarves(t *testing.T) {
 			rates := runDiskLoad(newCappedScheduler(), newHardDisk(), load, 2*time.Minute, qos.ClassRepair, qos.ClassConversion, qos.ClassScrub, qos.ClassPacking).bytesPerSecond
 			require.GreaterOrEqual(t, rates[qos.ClassRepair], rates[qos.ClassConversion], "load %v", load)
 			require.GreaterOrEqual(t, rates[qos.ClassConversion], rates[qos.ClassPacking], "load %v", load)
-			require.Greater(t, slices.Min(rates[qos.ClassRepair:]), 1e5, "load %v", load)
+			require.Greater(t, slices.Min(rates[qos.ClassRepair:qos.ClassPacking+1]), 1e5, "load %v", load)
 			if load.readRate < 75 {
 				require.Greater(t, rates[qos.ClassRepair], 4*rates[qos.ClassConversion], "load %v", load)
 			}
