@@ -33,21 +33,24 @@ class LinkSampler(threading.Thread):
     def run(self):
         while not self.is_stopped:
             before = time.monotonic()
-            [fields] = [line.split() for line in pathlib.Path("/proc/net/dev").read_text().splitlines() if "outer:" in line]
+            lines = pathlib.Path("/proc/net/dev").read_text().splitlines()
+            [fields] = [line.split() for line in lines if "outer:" in line]
             self.samples.append((before, time.monotonic(), int(fields[1]), int(fields[9])))
             time.sleep(0.01)
 
     def stop_and_report(self, title, cap_fraction):
-        """Returns the highest share of the cap over 1 to 2 seconds, and the share while 10 to 90% of the bytes were sent."""
+        """Returns the highest share of the cap over 1 to 2 seconds, and that from 10 to 90% of the sent bytes."""
         self.is_stopped = True
         self.join()
         cap, peak_share = cap_fraction * LINK_BYTES_PER_SECOND, 0
         for index, first in enumerate(self.samples):
             for last in self.samples[index:index + 200]:
                 if 1 <= last[1] - first[0] <= 2:
-                    peak_share = max(peak_share, max(last[2] - first[2], last[3] - first[3]) / (last[1] - first[0]) / cap)
+                    byte_count = max(last[2] - first[2], last[3] - first[3])
+                    peak_share = max(peak_share, byte_count / (last[1] - first[0]) / cap)
         initial_bytes, total_bytes = self.samples[0][2], self.samples[-1][2] - self.samples[0][2]
-        start, end = (next(sample for sample in self.samples if sample[2] - initial_bytes >= fraction * total_bytes) for fraction in (0.1, 0.9))
+        start, end = (next(sample for sample in self.samples if sample[2] - initial_bytes >= fraction * total_bytes)
+                      for fraction in (0.1, 0.9))
         steady_share = (end[2] - start[2]) / (end[1] - start[0]) / cap
         print(f"{title}: sent {total_bytes / 1e6:.0f} MB in {self.samples[-1][1] - self.samples[0][0]:.1f} s; "
               f"of the host's cap, {steady_share:.1%} in the steady part and {peak_share:.1%} at the peak")
@@ -56,7 +59,8 @@ class LinkSampler(threading.Thread):
 
 def start_host(cluster):
     """Adds the host in a network namespace of its own, and returns its processes by node name."""
-    run_command(f"mount -t tmpfs tmpfs /run && ip netns add host && ip link add outer type veth peer name inner netns host"
+    run_command(f"mount -t tmpfs tmpfs /run && ip netns add host"
+                f" && ip link add outer type veth peer name inner netns host"
                 f" && ip address add 10.77.0.1/24 dev outer && ip link set outer up && ip -n host link set lo up"
                 f" && ip -n host address add {HOST_ADDRESS}/24 dev inner && ip -n host link set inner up")
     directories = [cluster.directory / f"disk{index}" for index in range(DISK_COUNT)]
@@ -65,13 +69,15 @@ def start_host(cluster):
     processes = {}
     for path in sorted((cluster.directory / "deployment/hosts" / HOST_ADDRESS).glob("*.yaml")):
         with open(cluster.directory / f"{path.stem}.log", "a") as log:
-            processes[path.stem] = subprocess.Popen(["ip", "netns", "exec", "host", BINARY, "server", "--config", path], stdout=log, stderr=log)
+            command = ["ip", "netns", "exec", "host", BINARY, "server", "--config", path]
+            processes[path.stem] = subprocess.Popen(command, stdout=log, stderr=log)
     return processes
 
 
 def create_cluster():
     """The other hosts have fast links, so the large one is the bottleneck."""
-    cluster = Cluster(metadata_count=3, storage_count=15, gateway_count=1, rack_count=15, deploy_flags=("--link-bandwidth", "400Mbit"),
+    cluster = Cluster(metadata_count=3, storage_count=15, gateway_count=1, rack_count=15,
+                      deploy_flags=("--link-bandwidth", "400Mbit"),
                       extra_config={prefix: {"link_bandwidth": "10Gbit"} for prefix in "msg"})
     for index, name in enumerate(cluster.addresses):
         address = f"10.77.0.{10 + index}"

@@ -6,18 +6,21 @@ import (
 )
 
 const (
-	// Control traffic needs no credit, so the room for it allows it to double, by at most maxControlGrowthShare of the cap.
+	// Control traffic needs no credit, so the room for it allows it to double, by at most maxControlGrowthShare of the
+	// cap.
 	maxControlGrowthShare = 0.08
-	// Control traffic above maxControlShare of a cap is that of clients or of an idle cluster, and no pace of the bursts
-	// would keep the cap. It must not stop a wave or a repair, so it counts only as excessControlShare.
+	// Control traffic above maxControlShare of a cap is that of clients or of an idle cluster, and no pace of the
+	// bursts would keep the cap. It must not stop a wave or a repair, so it counts only as excessControlShare.
 	maxControlShare, excessControlShare = 2.0 / 3, 0.25
-	// Nor does it count as more if it would leave bursts less than minBurstRate. A pause waits for the running batches.
+	// Nor does it count as more if it would leave bursts less than minBurstRate. A pause waits for the running
+	// batches.
 	minBurstRate = 256 << 10
 	// minSampleInterval bounds the number of samples in a second.
 	minSampleInterval = 20 * time.Millisecond
 )
 
-// predictControlBytes returns the room that bursts leave to the control class, which has moved recentBytes in the last second.
+// predictControlBytes returns the room that bursts leave to the control class, which has moved recentBytes in the last
+// second.
 func predictControlBytes(recentBytes, capacity int) int {
 	if float64(recentBytes) > maxControlShare*float64(capacity) {
 		return int(excessControlShare * float64(capacity))
@@ -26,8 +29,8 @@ func predictControlBytes(recentBytes, capacity int) int {
 	return min(predictedBytes, max(capacity-minBurstRate, int(excessControlShare*float64(capacity))))
 }
 
-// recentBytes derives the bytes of the last second from samples of a counter, so that the counted sockets take no lock.
-// The zero value counts nothing.
+// recentBytes derives the bytes of the last second from samples of a counter, so that the counted sockets take no
+// lock. The zero value counts nothing.
 type recentBytes struct {
 	total *atomic.Int64
 	// samples is sorted by time. At most the first was over a second old at the last call.

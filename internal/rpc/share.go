@@ -44,7 +44,8 @@ type Load struct {
 	_ struct{} `cbor:",toarray"`
 	// CapRate is that of SetLimit.
 	CapRate int64
-	// PendingBytes are reserved, and not known to have crossed. ControlBytes are the control class's in the last second.
+	// PendingBytes are reserved, and not known to have crossed. ControlBytes are the control class's in the last
+	// second.
 	PendingBytes, ControlBytes int
 	// Crossings and ChargedBytes have not been in an earlier load. ChargedBytes have crossed without a turn.
 	Crossings    []Crossing
@@ -93,7 +94,8 @@ func (meter *Meter) TakeLoad(class qos.Class, direction Direction, isComplete bo
 		window.unreported, load.ChargedBytes = slices.Clone(window.crossed), 0
 	}
 	for _, crossed := range window.unreported {
-		load.Crossings = append(load.Crossings, Crossing{ByteCount: crossed.byteCount, Lifetime: crossed.expiresAt.Sub(now)})
+		crossing := Crossing{ByteCount: crossed.byteCount, Lifetime: crossed.expiresAt.Sub(now)}
+		load.Crossings = append(load.Crossings, crossing)
 	}
 	window.isShared, window.unreported = true, window.unreported[:0]
 	return load

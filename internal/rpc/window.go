@@ -10,8 +10,8 @@ import (
 // departurePollInterval is how often a full window asks about bursts that the kernel has had for over a second.
 const departurePollInterval = 50 * time.Millisecond
 
-// The bursts that a stall has held back cross together. If a node waited for all of them to drain, it could never make up
-// for the stall. For stallRecoveryDuration after one, it therefore waits for at most stallDrainShare of its window.
+// The bursts that a stall has held back cross together. If a node waited for all of them to drain, it could never make
+// up for the stall. For stallRecoveryDuration after one, it therefore waits for at most stallDrainShare of its window.
 // The bound on each second still holds.
 const (
 	stallRecoveryDuration = 2 * time.Second
@@ -99,8 +99,8 @@ func (window *slidingWindow) reserveBytes(
 	}
 }
 
-// tryReserveBytes returns a reservation, or else a delay before which it is unlikely to fit. It cuts a burst to as little
-// as half of maxBytes rather than wait for another to expire, and to fit twice into the window.
+// tryReserveBytes returns a reservation, or else a delay before which it is unlikely to fit. It cuts a burst to as
+// little as half of maxBytes rather than wait for another to expire, and to fit twice into the window.
 func (window *slidingWindow) tryReserveBytes(maxBytes int) (*reservation, time.Duration) {
 	window.mutex.Lock()
 	defer window.mutex.Unlock()

@@ -6,7 +6,8 @@ import (
 	"restripe/internal/rpc/linkshare"
 )
 
-// startLinkSharing does nothing unless the node shares its host's link. It must precede the first call that the node serves.
+// startLinkSharing does nothing unless the node shares its host's link. It must precede the first call that the node
+// serves.
 func (node *process) startLinkSharing(ctx context.Context) {
 	if !node.settings.SharesLink {
 		return

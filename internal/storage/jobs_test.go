@@ -84,6 +84,37 @@ func TestConversionWaitsForASourceAndKeepsItsOtherInputs(t *testing.T) {
 	require.InEpsilon(t, 6*chunkBytes, received, 0.05)
 }
 
+func TestRepeatedBatchWritesOnlyTheTargetThatItHasWaitedFor(t *testing.T) {
+	t.Parallel()
+	const chunkBytes = jobChunkBlocks * shard.BlockSize
+	split := newTestJob(t)
+	countWrittenBytes := func() (total int64) {
+		for _, node := range split.nodes {
+			_, written := node.store.GetByteCounts(qos.ClassConversion)
+			total += written
+		}
+		return total
+	}
+	layout := *split.layout.Load()
+	layout.Targets = split.locateShards(split.pending, dataSlots+2)
+	split.layout.Store(&layout)
+	go func() { _, _ = split.runJob(t.Context(), 1) }()
+	require.Eventually(t, func() bool { return countWrittenBytes() >= 2*chunkBytes }, time.Minute, 10*time.Millisecond)
+	time.Sleep(time.Second)
+
+	// A poll with the new address of the target ends the job.
+	split.setFailedNodes()
+	status, err := split.runJob(t.Context(), 1)
+	require.NoError(t, err)
+	require.EqualValues(t, jobChunkBlocks, status.InterruptedBlocks)
+	status, err = split.runJob(t.Context(), 2)
+	require.NoError(t, err)
+	require.EqualValues(t, jobChunkBlocks, status.NextBlock)
+	split.requireDurable(split.pending)
+	// On an overloaded machine, the remote target may not have answered before the interruption.
+	require.Less(t, countWrittenBytes(), int64(4.5*chunkBytes))
+}
+
 func TestJobThatMeetsAPunchedRowStoresNothingAndNamesItsBlocks(t *testing.T) {
 	t.Parallel()
 	split := newTestJob(t)

@@ -29,14 +29,25 @@ type LinkDemand struct {
 	SentBytes, ReceivedBytes int64
 }
 
+func (demand LinkDemand) addDemand(added LinkDemand) LinkDemand {
+	demand.SentBytes += added.SentBytes
+	demand.ReceivedBytes += added.ReceivedBytes
+	return demand
+}
+
+// GetUsableCapShare returns the part of its cap that link carries in the mean of a long wave.
+func GetUsableCapShare(link cluster.LinkID) float64 {
+	if link.IsShared() {
+		return sharedCapShare
+	}
+	return ownCapShare
+}
+
 // LinkDemands holds the demand on each node. The ID 0 stands for the nodes that added parity slots will get.
 type LinkDemands map[topology.NodeID]LinkDemand
 
 func (demands LinkDemands) addDemand(node topology.NodeID, added LinkDemand) {
-	demand := demands[node]
-	demand.SentBytes += added.SentBytes
-	demand.ReceivedBytes += added.ReceivedBytes
-	demands[node] = demand
+	demands[node] = demands[node].addDemand(added)
 }
 
 // addVolume takes the minimum traffic of the volume's conversion. Its reads are those of the last data slots.
@@ -52,31 +63,27 @@ func (demands LinkDemands) addVolume(clusterMap *cluster.Map, state *metadata.Vo
 			unassignedBytes -= sentBytes
 		}
 	}
-	for node, change := range statemachine.ListSpaceChanges(state, clusterMap.GetTargetProfile(&state.Volume), clusterMap.Wave.Reencode) {
+	target := clusterMap.GetTargetProfile(&state.Volume)
+	for node, change := range statemachine.ListSpaceChanges(state, target, clusterMap.Wave.Reencode) {
 		demands.addDemand(node, LinkDemand{ReceivedBytes: change.WrittenBytes})
 	}
 }
 
-// EstimateDuration returns how long the conversion cap lets a wave take that has these demands and sends networkBytes in
-// all. It returns 0 for a wave that sends nothing.
+// EstimateDuration returns how long the conversion cap lets a wave take that has these demands and sends networkBytes
+// in all. It returns 0 for a wave that sends nothing.
 func (demands LinkDemands) EstimateDuration(clusterMap *cluster.Map, networkBytes int64) time.Duration {
 	capRates, linkDemands := map[cluster.LinkID]float64{}, map[cluster.LinkID]LinkDemand{}
 	for _, node := range clusterMap.ListNodes(cluster.Node.IsUpStorage) {
 		key := node.GetLinkID()
 		capRates[key] += clusterMap.Settings.ConversionCap * float64(node.LinkBandwidth)
 		if demand, exists := demands[node.ID]; exists {
-			total := linkDemands[key]
-			linkDemands[key] = LinkDemand{SentBytes: total.SentBytes + demand.SentBytes, ReceivedBytes: total.ReceivedBytes + demand.ReceivedBytes}
+			linkDemands[key] = linkDemands[key].addDemand(demand)
 		}
 	}
 	var totalRate, usableRate, busiestSeconds float64
 	for key, demand := range linkDemands {
 		totalRate += capRates[key]
-		if key.IsShared() {
-			usableRate += sharedCapShare * capRates[key]
-		} else {
-			usableRate += ownCapShare * capRates[key]
-		}
+		usableRate += GetUsableCapShare(key) * capRates[key]
 		busiestSeconds = max(busiestSeconds, float64(max(demand.SentBytes, demand.ReceivedBytes))/max(1, capRates[key]))
 	}
 	if networkBytes == 0 || totalRate == 0 {

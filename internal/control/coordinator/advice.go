@@ -317,7 +317,11 @@ func (a advisor) estimateRepairRate() float64 {
 func (a advisor) estimateWave(from, to erasure.Profile) time.Duration {
 	code := a.Settings.Code
 	bytesPerSlot := float64(a.usage.Cohorts[a.name].LogicalBytes) / float64(code.DataSlots)
-	meanRate := a.Settings.ConversionCap * a.sumLinkBandwidths() * a.Settings.ConversionWindow.GetOpenFraction()
+	var usableBandwidth float64
+	for _, node := range a.nodes {
+		usableBandwidth += controller.GetUsableCapShare(node.GetLinkID()) * float64(node.LinkBandwidth)
+	}
+	meanRate := a.Settings.ConversionCap * usableBandwidth * a.Settings.ConversionWindow.GetOpenFraction()
 	return getTransferTime(bytesPerSlot*float64(code.GetConversionCost(from, to, code.DataSlots).Network), meanRate)
 }
 

@@ -17,7 +17,9 @@ type linkBrokers struct {
 }
 
 // listBrokers returns the broker of each node of group that has one, or nil.
-func (brokers *linkBrokers) listBrokers(clusterMap *cluster.Map, group groupRequest) (byNode map[topology.NodeID]topology.Peer) {
+func (brokers *linkBrokers) listBrokers(
+	clusterMap *cluster.Map, group groupRequest,
+) (byNode map[topology.NodeID]topology.Peer) {
 	byHost := brokers.indexByHost(clusterMap)
 	if len(byHost) == 0 {
 		return nil

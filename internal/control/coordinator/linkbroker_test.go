@@ -12,7 +12,8 @@ import (
 func TestNodesThatShareALinkGetTheFirstUpNodeOfTheirHostAsBroker(t *testing.T) {
 	clusterMap, group := &cluster.Map{Nodes: map[topology.NodeID]cluster.Node{}}, groupRequest{}
 	for id, address := range map[topology.NodeID]string{1: "a:1", 2: "a:2", 3: "a:3", 4: "b:1", 5: "b:2"} {
-		clusterMap.Nodes[id] = cluster.Node{NodeInfo: cluster.NodeInfo{ID: id, Address: address, SharesLink: id != 4}, State: cluster.NodeUp}
+		info := cluster.NodeInfo{ID: id, Address: address, SharesLink: id != 4}
+		clusterMap.Nodes[id] = cluster.Node{NodeInfo: info, State: cluster.NodeUp}
 		group = group.addNode(clusterMap.Nodes[id], id%2 == 0)
 	}
 	var brokers linkBrokers

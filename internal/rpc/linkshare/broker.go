@@ -11,7 +11,8 @@ import (
 	"restripe/internal/rpc"
 )
 
-// Broker admits the bursts of its members. Every node that shares a link runs one, which idles unless members select it.
+// Broker admits the bursts of its members. Every node that shares a link runs one, which idles unless members select
+// it.
 type Broker struct {
 	incarnation uint64
 	startedAt   time.Time
@@ -34,18 +35,23 @@ type memberRecord struct {
 
 // NewBroker returns a broker without members.
 func NewBroker() *Broker {
-	return &Broker{incarnation: 1 + rand.Uint64N(1<<63), startedAt: time.Now(), members: map[topology.NodeID]*memberRecord{}}
+	return &Broker{
+		incarnation: 1 + rand.Uint64N(1<<63), startedAt: time.Now(), members: map[topology.NodeID]*memberRecord{},
+	}
 }
 
 // RegisterHandlers makes server answer the members.
 func (broker *Broker) RegisterHandlers(server *rpc.Server) {
-	exchangeMethod.Handle(server, func(_ context.Context, request report) (reply, error) { return broker.answerReport(request) })
+	exchangeMethod.Handle(server, func(_ context.Context, request report) (reply, error) {
+		return broker.answerReport(request)
+	})
 }
 
 func (broker *Broker) answerReport(request report) (reply, error) {
 	burst := request.Burst
 	if burst.StreamIndex < 0 || burst.StreamIndex >= streamCount || burst.ByteCount < 0 {
-		return reply{}, errkind.Invalid.Errorf("node %s asks for %d bytes of stream %d", request.Node, burst.ByteCount, burst.StreamIndex)
+		return reply{}, errkind.Invalid.Errorf("node %s asks for %d bytes of stream %d",
+			request.Node, burst.ByteCount, burst.StreamIndex)
 	}
 	broker.mutex.Lock()
 	defer broker.mutex.Unlock()
@@ -68,7 +74,10 @@ func (broker *Broker) answerReport(request report) (reply, error) {
 	limiter := &broker.limiters[burst.StreamIndex]
 	if !burst.IsReservation {
 		answer.Delay = limiter.TakeTurn(burst.ByteCount)
-	} else if answer.Delay = limiter.GetRetryDelay(burst.ByteCount, totals[burst.StreamIndex].pendingBytes); answer.Delay == 0 {
+		return answer, nil
+	}
+	answer.Delay = limiter.GetRetryDelay(burst.ByteCount, totals[burst.StreamIndex].pendingBytes)
+	if answer.Delay == 0 {
 		requester.pendingBytes += burst.ByteCount
 	}
 	return answer, nil

@@ -18,15 +18,16 @@ import (
 // The durations compare no clocks. A reservation counts from before the member has sent its report, and a promise from
 // after the broker has taken the timestamp that the report echoes.
 const (
-	// A member reports with each burst, every busyInterval while it has pending bytes, and otherwise every idleInterval.
+	// A member reports with each burst, every busyInterval while it has pending bytes, and otherwise every
+	// idleInterval.
 	idleInterval = time.Second
 	busyInterval = 200 * time.Millisecond
 	// callTimeout also bounds the age of a reply that a member acts on.
 	callTimeout = time.Second
 	// releaseDuration is how long after its reservation a burst has left the window, unless its connection stalls.
 	releaseDuration = callTimeout + 1500*time.Millisecond
-	// A broker uses a member's cap for lendingDuration after the echoed timestamp. The member waits until the bursts of
-	// that time have been released.
+	// A broker uses a member's cap for lendingDuration after the echoed timestamp. The member waits until the bursts
+	// of that time have been released.
 	lendingDuration = 3 * idleInterval
 	promiseDuration = lendingDuration + releaseDuration
 
@@ -84,7 +85,8 @@ type reply struct {
 	Time brokerTime
 	// IsMember is false if the report has had no valid promise. The other fields are then unset.
 	IsMember bool
-	// Delay is the wait for the requested turn. For a reservation it is 0 if that was made, or else the time until a retry.
+	// Delay is the wait for the requested turn. For a reservation it is 0 if that was made, or else the time until a
+	// retry.
 	Delay time.Duration
 	Links [streamCount]linkState
 }

@@ -42,7 +42,9 @@ func TestCapOfTheHostHoldsThroughFaults(t *testing.T) {
 			host.nodes[1].stop()
 			host.nodes[1] = host.startNode(1)
 		},
-		"member loses the broker":       func(host *testHost) { host.nodes[1].resumeTime.Store(time.Now().Add(time.Hour).UnixNano()) },
+		"member loses the broker": func(host *testHost) {
+			host.nodes[1].resumeTime.Store(time.Now().Add(time.Hour).UnixNano())
+		},
 		"all members change the broker": func(host *testHost) { host.selectBroker(1, host.nodes...) },
 		"members have two brokers":      func(host *testHost) { host.selectBroker(3, host.nodes[2:]...) },
 	} {

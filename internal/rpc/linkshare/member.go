@@ -38,7 +38,8 @@ type Member struct {
 
 // NewMember lowers the caps of meter at once, because the node may have made a promise before it restarted.
 func NewMember(self topology.NodeID, meter *rpc.Meter, client *rpc.Client) *Member {
-	member := &Member{self: self, meter: meter, client: client, turn: make(chan struct{}, 1), promiseEnd: time.Now().Add(promiseDuration)}
+	member := &Member{self: self, meter: meter, client: client, turn: make(chan struct{}, 1)}
+	member.promiseEnd = time.Now().Add(promiseDuration)
 	member.disconnectMeter()
 	return member
 }
@@ -61,7 +62,8 @@ func (member *Member) Run(ctx context.Context) {
 	}
 }
 
-// requestBurst calls onGranted before any further report. Without a broker it returns 0, and the meter then has no link.
+// requestBurst calls onGranted before any further report. Without a broker it returns 0, and the meter then has no
+// link.
 func (member *Member) requestBurst(burst burstRequest, onGranted func()) time.Duration {
 	member.turn <- struct{}{}
 	defer func() { <-member.turn }()
@@ -98,13 +100,15 @@ func (member *Member) exchangeReport(ctx context.Context, burst burstRequest) ti
 	for index, link := range answer.Links {
 		linkFactor := max(keptShare, float64(link.CapRate)/float64(max(1, request.Loads[index].CapRate)))
 		member.setShare(index, rpc.Share{
-			OwnFactor: keptShare, Link: streamLink{member, index}, LinkFactor: linkFactor, PaceFactor: linkFactor / float64(max(1, link.BusyCount)),
+			OwnFactor: keptShare, Link: streamLink{member, index},
+			LinkFactor: linkFactor, PaceFactor: linkFactor / float64(max(1, link.BusyCount)),
 		})
 	}
 	return answer.Delay
 }
 
-// prepareReport makes the promise before it measures the loads, so that no burst starts unreported under the node's own cap.
+// prepareReport makes the promise before it measures the loads, so that no burst starts unreported under the node's
+// own cap.
 func (member *Member) prepareReport(burst burstRequest, hasBroker bool) report {
 	request := report{Node: member.self, Burst: burst}
 	member.reportedAt = time.Now()
@@ -153,5 +157,6 @@ func (link streamLink) TakeTurn(byteCount int) time.Duration {
 }
 
 func (link streamLink) TryReserve(byteCount int, addReservation func()) time.Duration {
-	return link.member.requestBurst(burstRequest{StreamIndex: link.streamIndex, ByteCount: byteCount, IsReservation: true}, addReservation)
+	burst := burstRequest{StreamIndex: link.streamIndex, ByteCount: byteCount, IsReservation: true}
+	return link.member.requestBurst(burst, addReservation)
 }

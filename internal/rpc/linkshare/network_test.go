@@ -80,7 +80,8 @@ func runHost(t *testing.T, nodeCount int, test func(*testing.T, *testHost)) {
 
 func (host *testHost) startNode(index int) *testNode {
 	node := &testNode{host: host, peer: topology.Peer{ID: topology.NodeID(index + 1), Address: strconv.Itoa(index)}}
-	meter, listener := &rpc.Meter{}, &testListener{node: node, connections: make(chan net.Conn), closed: make(chan struct{})}
+	meter := &rpc.Meter{}
+	listener := &testListener{node: node, connections: make(chan net.Conn), closed: make(chan struct{})}
 	node.client = rpc.NewClientWithDialer(node, host.credentials, meter)
 	server := rpc.NewServer(node.peer.ID, host.credentials, meter)
 	ctx, cancel := context.WithCancel(host.ctx)
@@ -90,13 +91,7 @@ func (host *testHost) startNode(index int) *testNode {
 		node.member = NewMember(node.peer.ID, meter, node.client)
 		host.tasks.Go(func() { node.member.Run(ctx) })
 	}
-	transferMethod.HandleStream(server, func(_ context.Context, isUpload bool, payload io.Reader, respond rpc.Responder[bool]) error {
-		if !isUpload {
-			return respond(true, rpc.NewPayload(transferPayload))
-		}
-		_, err := io.Copy(io.Discard, payload)
-		return errors.Join(err, respond(true, nil))
-	})
+	transferMethod.HandleStream(server, handleTransfer)
 	host.listeners.Store(node.peer.Address, listener)
 	host.tasks.Go(func() { _ = server.Serve(listener) })
 	node.stop = sync.OnceFunc(func() {
@@ -105,6 +100,14 @@ func (host *testHost) startNode(index int) *testNode {
 		node.client.Close()
 	})
 	return node
+}
+
+func handleTransfer(_ context.Context, isUpload bool, payload io.Reader, respond rpc.Responder[bool]) error {
+	if !isUpload {
+		return respond(true, rpc.NewPayload(transferPayload))
+	}
+	_, err := io.Copy(io.Discard, payload)
+	return errors.Join(err, respond(true, nil))
 }
 
 func (host *testHost) selectBroker(index int, members ...*testNode) {
@@ -125,7 +128,8 @@ func (host *testHost) startTransfers(nodes ...*testNode) {
 						payload = rpc.NewPayload(transferPayload)
 					}
 					// The remote node calls, so that the transfers continue after a restart.
-					if _, err := transferMethod.CallStream(ctx, host.remote.client, node.peer, isUpload, payload, nil); err != nil {
+					_, err := transferMethod.CallStream(ctx, host.remote.client, node.peer, isUpload, payload, nil)
+					if err != nil {
 						time.Sleep(100 * time.Millisecond)
 					}
 				}
@@ -143,13 +147,15 @@ func (host *testHost) measureShares(duration time.Duration) (meanShare, peakShar
 		for direction, earlier := range totals {
 			total := host.byteCounts[direction].Load()
 			for count := samplesPerSecond; count <= min(len(earlier), 2*samplesPerSecond); count++ {
-				peakShare = max(peakShare, float64(total-earlier[len(earlier)-count])*samplesPerSecond/float64(count)/hostCap)
+				rate := float64(total-earlier[len(earlier)-count]) * samplesPerSecond / float64(count)
+				peakShare = max(peakShare, rate/hostCap)
 			}
 			totals[direction] = append(earlier, total)
 		}
 	}
 	sent, received := totals[rpc.Sent], totals[rpc.Received]
-	return float64(min(slices.Max(sent)-sent[0], slices.Max(received)-received[0])) / duration.Seconds() / hostCap, peakShare
+	byteCount := min(slices.Max(sent)-sent[0], slices.Max(received)-received[0])
+	return float64(byteCount) / duration.Seconds() / hostCap, peakShare
 }
 
 type testListener struct {
