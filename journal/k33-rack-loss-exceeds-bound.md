@@ -36,4 +36,5 @@ A batch that waited for a lost target had written its two other targets, and wro
 
 Writes are below 1 because the repair builds the lost target. The reads include the samples, for which the stated bound allows a further 0.02 here.
 What remains is the batches of the lost builder, which are its share of the bytes in flight, and the transfers that the repair interrupts.
-A node that holds 14% of the work, or one of three volumes, still costs more than 5%. No design avoids that, so the test now loses 1 rack in 33, and the guarantees state the limit.
+A node that holds 14% of the work, or one of three volumes, still costs more than 5%. No design avoids that, so the guarantees state that limit.
+In 32 runs, the scenario with 3 of 21 nodes had 0.96 to 1.14 on the network, 1.03 to 1.36 in reads and 0.86 to 0.92 in writes. A new test loses 1 rack in 33.

@@ -40,3 +40,12 @@ With 64 volumes, 12 batches and all volumes active, the first seconds ran at 89 
 
 `convert --dry-run` takes the larger of two times: all bytes at 82% of the sum of the caps, or 88% of shared ones, and the bytes that the busiest link must carry as a source or a target at 75% of its cap.
 It adds 2.5 s and the time of one batch. The constants are fitted to the runs above, so they do not validate it. It knows nothing of disks or clients.
+
+Two later runs were not used for the fit:
+
+| | Estimate, s | Actual, s | Share of the sum of the caps |
+|---|---|---|---|
+| 3.5 GiB on 18 real processes at 5 MB/s each. The third release took 37.5 s beside it | 37.3 | 37.7 | 74% |
+| 6 GB on 8 simulated hosts of 30 nodes, at 15 MB/s per host | 41.0 | 41.0 | 80%; 81 to 91% in each steady second |
+
+**The target of 90% is missed for both whole waves,** and nodes with caps of their own gained nothing on real processes. The hosts' shares omit the 4% of the bytes that stay on a host, which count against its cap too.

@@ -24,16 +24,18 @@ func TestByteBoundHoldsThroughTheLossOfThreePercentOfTheNodes(t *testing.T) {
 	assert.LessOrEqual(t, wave.WriteRatio, 1.01)
 }
 
-// Every volume of a small wave is being built when 3 of 21 nodes are cut off. docs/guarantees.md states maxRatio.
+// Every volume of a small wave is being built when 3 of 21 nodes are cut off. docs/guarantees.md states these bounds.
 func TestByteBoundHoldsWhenARackLossInterruptsEveryVolume(t *testing.T) {
 	t.Parallel()
-	const maxRatio = 1.35
 	for startSeconds := 4; startSeconds > 0; startSeconds-- {
 		fault := fmt.Sprintf(`{"Kind": "cut-off", "Target": "rack", "Index": 6, "StartSeconds": %d}`, startSeconds)
 		wave := runScenario(t, "rack-loss",
 			`{"MachineCount": 21, "RackCount": 7, "MetadataServerCount": 3, "TabletCount": 1, "RepairDelaySeconds": 2}`,
 			`{"ChunkBytes": 1048576, "LargeBytes": 100000000, "SmallCount": 10, "GetsPerSecond": 2, "PutsPerSecond": 0}`,
 			`{"Faults": [`+fault+`]}`).Wave
-		assert.LessOrEqual(t, max(wave.WireRatio, wave.ReadRatio, wave.WriteRatio), maxRatio)
+		assert.LessOrEqual(t, wave.WireRatio, 1.3)
+		// Each of the lost builders can have read 3 batches, which are a sixth of this wave.
+		assert.LessOrEqual(t, wave.ReadRatio, 1.55)
+		assert.LessOrEqual(t, wave.WriteRatio, maxByteRatio)
 	}
 }
