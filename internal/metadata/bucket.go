@@ -88,6 +88,9 @@ func createBucket(transaction *tablet.Transaction, bucket Bucket) (Empty, error)
 	bucketTable.Put(transaction, []byte(bucket.Name), bucket)
 	indexBucket(transaction, bucket)
 	addRangeCount(transaction, bucket.Directory.countRanges())
+	if bucket.Directory.IsHashed() {
+		hashedCreationTable.Put(transaction, nil, Empty{})
+	}
 	return Empty{}, err
 }
 

@@ -288,6 +288,11 @@ func getBucketByID(root tablet.Reader, id BucketID) (Bucket, error) {
 	return bucket, err
 }
 
+// ReadHashedCreationIndex returns a number that changes whenever a hashed bucket is created.
+func ReadHashedCreationIndex(root tablet.Reader) (uint64, error) {
+	return hashedCreationTable.GetVersion(root, nil)
+}
+
 // ListHashedBuckets returns the names of the buckets whose directory IsHashed.
 func ListHashedBuckets(ctx context.Context, root *tablet.Leader) (names []string, err error) {
 	err = scanPages(ctx, root, bucketTable, func(rows []table.Row[Bucket]) (bool, error) {

@@ -57,6 +57,7 @@ func TestRanges(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *rangeCluster){
 		"ListingsEqualModel": testListingsEqualModel, "WritesDuringTransfers": testWritesDuringTransfers,
 		"ConversionUnderWrites": testConversionUnderWrites, "ConfigurationAndDeletion": testConfigurationAndDeletion,
+		"LateHashedBucketIsConverted": testLateHashedBucketIsConverted,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c) })
 	}
@@ -251,6 +252,18 @@ func testConversionUnderWrites(t *testing.T, c *rangeCluster) {
 		c.waitForBucket(g, func(bucket metadata.Bucket) bool { return !bucket.Directory.IsHashed() })
 	})
 	require.Greater(t, c.fetchBucket(g).Directory.Version, uint64(rangeTabletCount), "the conversion had only one step")
+}
+
+// The setting is 0 for less than the converter's interval, which therefore does not see that value.
+func testLateHashedBucketIsConverted(t *testing.T, c *rangeCluster) {
+	g := c.startGateway(t)
+	for index := range 3 {
+		g.bucket = fmt.Sprint("late-", index)
+		c.setSplitObjects(t, 0)
+		require.NoError(t, g.CreateBucket(g.ctx, g.bucket, metadata.Configuration{}))
+		c.setSplitObjects(t, 1<<40)
+		c.waitForBucket(g, func(bucket metadata.Bucket) bool { return !bucket.Directory.IsHashed() })
+	}
 }
 
 func testSplitAndMerge(t *testing.T, c *rangeCluster) {
