@@ -41,16 +41,17 @@ func (cluster *testCluster) startUploads(uploadCount int) (abortUploads func()) 
 }
 
 func TestDeletingEverythingLeavesUnderOnePercent(t *testing.T) {
-	cluster := startCluster(t, "--tablets", "1")
+	cluster := startCluster(t, "--range-split-objects", "500")
 	nodes := cluster.readManifest().Nodes
 	emptyMetadataBytes := cluster.getStatus().MetadataBytes
 
 	// The largest objects are uploaded in parts, and their readers pin them.
 	large := cluster.putObjects("large/", []int64{mebibyte, 5 * mebibyte, 13 * mebibyte, 25 * mebibyte, 37 * mebibyte})
-	objects := slices.Concat(large, cluster.putObjects("small/", slices.Repeat([]int64{0, 1, 1000, 4 * kibibyte, 10 * kibibyte}, 600)))
+	objects := slices.Concat(large, cluster.putObjects("small/", slices.Repeat([]int64{0, 1, 1000, 4 * kibibyte, 10 * kibibyte}, 900)))
 	cluster.verifyObjects(large)
 	abortUploads := cluster.startUploads(40)
 	cluster.convertAndWait("12+3")
+	waitUntil(t, "the bucket has split", func() bool { return cluster.getStatus().Ranges.RangeCount >= 4 })
 	var replacements []workload.Object
 	for _, object := range objects[:300] {
 		replacements = append(replacements, workload.Object{Key: object.Key, Version: object.Version + 1, Size: object.Size/2 + 1})
