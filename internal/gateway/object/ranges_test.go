@@ -248,7 +248,7 @@ func testConversionUnderWrites(t *testing.T, c *rangeCluster) {
 	g := c.createBucket(t)
 	require.True(t, c.fetchBucket(g).Directory.IsHashed())
 	c.runWithWriters(t, func() {
-		c.setSplitObjects(t, 32)
+		c.setSplitObjects(t, 8)
 		c.waitForBucket(g, func(bucket metadata.Bucket) bool { return !bucket.Directory.IsHashed() })
 	})
 	require.Greater(t, c.fetchBucket(g).Directory.Version, uint64(rangeTabletCount), "the conversion had only one step")
