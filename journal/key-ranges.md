@@ -40,6 +40,9 @@ Commits were already three quarters of a small PUT's CPU time, so ranges were ch
 A former owner keeps its marker until the bucket is deleted. Without its batch number, a late copy of an old batch would bring deleted keys back.
 In a conversion, two tablets can list the same key, one before and one after its batch. The gateway checks that each listed key routes to the tablet that has returned it, and otherwise waits for the directory.
 
+**Two wrong guesses in the converter.** It listed the hashed buckets again only after it had seen the setting at 0, which it can miss, so each creation of one now leaves a record.
+It also trusted its cached setting, and converted a bucket that had just been hashed on purpose. Both appeared only once the machine was idle enough for a test to finish a step within one poll.
+
 ## Measurements
 
 All ran on a 32-core machine that other tests kept at a load average of 60 to 180. They are single runs unless two figures are given. Bytes and CPU time are more reliable than rates.
