@@ -16,7 +16,7 @@ import (
 	"restripe/internal/config"
 )
 
-const purgeProgressInterval = 5 * time.Second
+const progressInterval = 5 * time.Second
 
 func newCustomerCommand() *cobra.Command {
 	return newCommandGroup("customer", "Limit, suspend or purge a customer",
@@ -118,7 +118,7 @@ func newCustomerPurgeCommand() *cobra.Command {
 	setAdminAction(command, 0, func(ctx context.Context, client *admin.Client) error {
 		printedAt := time.Now()
 		report, err := client.PurgeCustomer(ctx, command.Flags().Arg(0), func(progress admin.PurgeReport) {
-			if time.Since(printedAt) >= purgeProgressInterval {
+			if time.Since(printedAt) >= progressInterval {
 				fmt.Fprintln(command.ErrOrStderr(), display.FormatPurgeProgress(progress))
 				printedAt = time.Now()
 			}

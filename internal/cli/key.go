@@ -79,7 +79,7 @@ func printKeyPair(output io.Writer, accessKey, secretKey string) {
 // addKeyFlags returns the request that the flags of a new key fill.
 func addKeyFlags(command *cobra.Command) *admin.KeyRequest {
 	request := &admin.KeyRequest{
-		Grant: access.Grant{Bucket: access.AllBuckets, Rights: access.AllRights &^ access.BypassGovernance},
+		Grant: access.Grant{Bucket: access.AllBuckets, Rights: access.AllRights &^ (access.BypassGovernance | access.Import)},
 	}
 	flags := command.Flags()
 	flags.StringVar(&request.Customer, "customer", "", "`name` of the customer, who owns the buckets that the key creates")

@@ -19,6 +19,8 @@ type DeleteTarget struct {
 	VersionID          VersionID       `cbor:"2,keyasint,omitempty"`
 	BypassesGovernance bool            `cbor:"3,keyasint,omitempty"`
 	Condition          DeleteCondition `cbor:"4,keyasint,omitzero"`
+	// Origin is nil unless the target imports a delete marker. It then has no VersionID.
+	Origin *Origin `cbor:"5,keyasint,omitzero"`
 }
 
 // DeleteCondition is checked against the selected version. If there is none, the deletion succeeds without effect.
@@ -130,6 +132,10 @@ func (versions *keyVersions) deleteTarget(target DeleteTarget, now time.Time, sp
 	switch {
 	case err != nil, version == nil && target.Condition != DeleteCondition{}:
 		return "", err
+	case target.Origin != nil && spaceErr != nil:
+		return "", spaceErr
+	case target.Origin != nil:
+		return target.Origin.VersionID, versions.importVersion(&Object{IsDeleteMarker: true}, now, *target.Origin)
 	case target.VersionID == "" && versions.hasHistory():
 		return versions.addDeleteMarker(now, spaceErr)
 	case version == nil:

@@ -5,7 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
-	"strings"
+	"regexp"
 
 	"restripe/internal/base/errkind"
 )
@@ -18,7 +18,8 @@ const (
 )
 
 // VersionID is NullVersion, or a sequence number and a random number in 16 hexadecimal digits each. It keeps
-// its position in a listing after the version has been deleted. In a request, the empty ID selects the latest version.
+// its position in a listing after the version has been deleted. An imported version keeps an ID of any form.
+// In a request, the empty ID selects the latest version.
 type VersionID string
 
 // NullVersion is the ID of a version that was written while versioning was not enabled.
@@ -46,13 +47,15 @@ func (id VersionID) encodesSequence(sequence uint64) bool {
 	return isValid && encoded == sequence
 }
 
+// versionIDPattern admits the IDs of this store, and those that imported versions bring from others.
+var versionIDPattern = regexp.MustCompile(`^[A-Za-z0-9._+/=-]{16,128}$`)
+
 // ParseVersionID checks the form of a version ID.
 func ParseVersionID(text string) (VersionID, error) {
-	id := VersionID(text)
-	if _, isValid := id.getSequence(); id != NullVersion && (!isValid || text != strings.ToLower(text)) {
-		return "", errkind.Invalid.Errorf("version ID %q is neither %q nor %d lower-case hexadecimal digits", text, NullVersion, 2*versionIDBytes)
+	if id := VersionID(text); id == NullVersion || versionIDPattern.MatchString(text) {
+		return id, nil
 	}
-	return id, nil
+	return "", errkind.Invalid.Errorf("version ID %q is neither %q nor 16 to 128 letters, digits or characters of ._+/=-", text, NullVersion)
 }
 
 // GetVersionID returns NullVersion for the null version.

@@ -178,10 +178,15 @@ func replaceObject(transaction *tablet.Transaction, address ObjectAddress, objec
 	if object.Attributes, err = versions.admitWrite(object.Attributes, condition, inherited); err != nil {
 		return err
 	}
-	if object.Attributes.Retention.Mode == "" {
-		object.Attributes.Retention = lock.getDefaultRetention(now)
+	if condition.Origin != nil {
+		err = versions.importVersion(object, now, *condition.Origin)
+	} else {
+		if object.Attributes.Retention.Mode == "" {
+			object.Attributes.Retention = lock.getDefaultRetention(now)
+		}
+		err = versions.addVersion(object, now, condition.ProposedID)
 	}
-	if err := versions.addVersion(object, now, condition.ProposedID); err != nil {
+	if err != nil {
 		return err
 	}
 	if object.Expiry, err = versions.getExpiry(*object); err != nil {

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	defaultContentType = "binary/octet-stream"
+	// DefaultContentType is that of an object that was stored without one.
+	DefaultContentType = "binary/octet-stream"
 	overridePrefix     = "response-"
 )
 

@@ -80,6 +80,7 @@ func TestEveryRouteDeclaresRights(t *testing.T) {
 func TestOperationsNeedTheirRights(t *testing.T) {
 	bypassHeaders, etagHeaders := headers{"x-amz-bypass-governance-retention": "true"}, headers{"if-match": "etag"}
 	lockHeaders := headers{lockModeHeader: "COMPLIANCE", retainUntilHeader: time.Now().UTC().AddDate(100, 0, 0).Format(time.RFC3339)}
+	originHeaders := headers{OriginVersionHeader: "null", OriginTimeHeader: "2020-01-01T00:00:00Z", OriginETagHeader: "etag"}
 	const defaultRetention = "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule><DefaultRetention>" +
 		"<Mode>COMPLIANCE</Mode><Years>100</Years></DefaultRetention></Rule></ObjectLockConfiguration>"
 	for _, test := range []struct {
@@ -116,12 +117,18 @@ func TestOperationsNeedTheirRights(t *testing.T) {
 			access.Write | access.SetRetention,
 		},
 		{rawRequest{method: http.MethodPut, target: "/bucket?object-lock", body: defaultRetention}, access.Manage | access.SetRetention},
+		{rawRequest{method: http.MethodPut, target: "/bucket/key", headers: originHeaders}, access.Write | access.Import},
+		{rawRequest{method: http.MethodDelete, target: "/bucket/key", headers: originHeaders}, access.Delete | access.Import},
+		{
+			rawRequest{method: http.MethodPost, target: "/bucket/key?uploadId=" + strings.Repeat("0", 32), headers: originHeaders},
+			access.Write | access.Import,
+		},
 		{rawRequest{method: http.MethodPut, target: "/bucket"}, access.Manage},
 		{rawRequest{method: http.MethodDelete, target: "/bucket"}, access.Manage},
 	} {
 		for _, rights := range []access.Rights{test.required, access.AllRights &^ access.Read, access.AllRights &^ access.Write,
 			access.AllRights &^ access.Delete, access.AllRights &^ access.Manage, access.AllRights &^ access.BypassGovernance,
-			access.AllRights &^ access.DeleteVersion, access.AllRights &^ access.SetRetention} {
+			access.AllRights &^ access.DeleteVersion, access.AllRights &^ access.SetRetention, access.AllRights &^ access.Import} {
 			fixture := newKeyFixture(t, newSingleKeyStore(access.Grant{Bucket: testBucket, Rights: rights}))
 			fixture.storeObject("key", "content")
 			if rights&test.required == test.required {

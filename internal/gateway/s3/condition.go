@@ -105,6 +105,9 @@ func (call *call) parseWriteCondition() (condition metadata.WriteCondition, err 
 	if err == nil && (isExplicitETag(condition.IfMatch) || isExplicitETag(condition.IfNoneMatch)) {
 		err = call.requireRight(access.Read)
 	}
+	if err == nil {
+		condition.Origin, err = call.parseOrigin(false)
+	}
 	return condition, err
 }
 

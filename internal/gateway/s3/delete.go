@@ -93,6 +93,12 @@ func (call *call) deleteObject() (err error) {
 	if target.Condition, err = condition.parseCondition(); err != nil {
 		return err
 	}
+	if target.Origin, err = call.parseOrigin(true); err != nil {
+		return err
+	}
+	if target.Origin != nil && target.VersionID != "" {
+		return apierror.InvalidRequest.Errorf("versionId and %s are mutually exclusive", OriginVersionHeader)
+	}
 	if err := call.authorizeDeletion(target); err != nil {
 		return err
 	}

@@ -179,7 +179,7 @@ func (read *readCall) writeObjectHeader() {
 	read.setValidatorHeaders(version)
 	read.setHeader("Accept-Ranges", "bytes")
 	read.setHeader("Content-Length", strconv.FormatInt(length, 10))
-	read.setHeader("Content-Type", defaultContentType)
+	read.setHeader("Content-Type", DefaultContentType)
 	read.setStoredHeaders(version.Attributes.Headers)
 	read.setStoredHeaders(read.overrides)
 	read.setLockHeaders(version.Attributes)

@@ -59,7 +59,7 @@ func TestInvalidVersionRequestsStoreNothing(t *testing.T) {
 	} {
 		fixture.requireError(testCase.expected, rawRequest{method: http.MethodPut, target: "/bucket/key", headers: testCase.headers})
 	}
-	for _, id := range []string{"", "1", strings.Repeat("A", 32)} {
+	for _, id := range []string{"", "1", strings.Repeat("*", 32), strings.Repeat("A", 129)} {
 		fixture.requireError(apierror.InvalidArgument, rawRequest{method: http.MethodDelete, target: "/bucket/key?versionId=" + id})
 	}
 	fixture.requireContent("key", oldContent)

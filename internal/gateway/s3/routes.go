@@ -80,10 +80,10 @@ var routes = append(listAbsentConfigurationRoutes(), []route{
 	{http.MethodPost, bucketScope, "delete", nil, mergeRules(payloadRules, deleteRules), (*call).deleteObjects, access.Delete},
 
 	{http.MethodPut, objectScope, "", nil, copyObjectRules, (*call).copyObject, access.Write},
-	{http.MethodPut, objectScope, "", nil, mergeRules(payloadRules, attributeRules, writeConditionRules), (*call).putObject, access.Write},
+	{http.MethodPut, objectScope, "", nil, mergeRules(payloadRules, attributeRules, writeConditionRules, originRules), (*call).putObject, access.Write},
 	{http.MethodGet, objectScope, "", readParameters, readRules, (*call).getObject, access.Read},
 	{http.MethodHead, objectScope, "", readParameters, readRules, (*call).headObject, access.Read},
-	{http.MethodDelete, objectScope, "", versionParameters, mergeRules(deleteRules, deleteConditionRules), (*call).deleteObject, access.Delete},
+	{http.MethodDelete, objectScope, "", versionParameters, mergeRules(deleteRules, deleteConditionRules, originRules), (*call).deleteObject, access.Delete},
 	{http.MethodGet, objectScope, "attributes", versionParameters, objectAttributesRules, (*call).getObjectAttributes, access.Read},
 	{http.MethodGet, objectScope, "acl", versionParameters, nil, (*call).getACL, access.Read},
 	{http.MethodPut, objectScope, "acl", versionParameters, mergeRules(payloadRules, aclRules), (*call).putACL, access.Write},
@@ -98,7 +98,7 @@ var routes = append(listAbsentConfigurationRoutes(), []route{
 	{http.MethodPost, objectScope, "uploads", nil, mergeRules(attributeRules, checksumTypeRules), (*call).createUpload, access.Write},
 	{http.MethodPut, objectScope, "uploadId", []string{"partNumber"}, copyPartRules, (*call).copyPart, access.Write},
 	{http.MethodPut, objectScope, "uploadId", []string{"partNumber"}, payloadRules, (*call).uploadPart, access.Write},
-	{http.MethodPost, objectScope, "uploadId", nil, mergeRules(payloadRules, writeConditionRules, completionRules), (*call).completeUpload, access.Write},
+	{http.MethodPost, objectScope, "uploadId", nil, mergeRules(payloadRules, writeConditionRules, completionRules, originRules), (*call).completeUpload, access.Write},
 	{http.MethodDelete, objectScope, "uploadId", nil, nil, (*call).abortUpload, access.Write},
 	{http.MethodGet, objectScope, "uploadId", []string{"max-parts", "part-number-marker"}, nil, (*call).listParts, access.Write},
 }...)

@@ -37,3 +37,8 @@ func parseStorageClass(header http.Header) (string, error) {
 }
 
 func formatStorageClass(stored string) string { return cmp.Or(stored, standardClass) }
+
+// IsLabelledStorageClass reports whether an object keeps class, and reads return it.
+func IsLabelledStorageClass(class string) bool {
+	return class != standardClass && slices.Contains(storageClasses, class)
+}
