@@ -47,7 +47,9 @@ func TestCustomers(t *testing.T) {
 }
 
 func putZeros(t *testing.T, client *minio.Core, bucket, key string, size int64, options minio.PutObjectOptions) error {
-	return keepError(client.PutObject(t.Context(), bucket, key, bytes.NewReader(make([]byte, size)), size, "", "", options))
+	return keepError(
+		client.PutObject(t.Context(), bucket, key, bytes.NewReader(make([]byte, size)), size, "", "", options),
+	)
 }
 
 // startUpload leaves an upload with one part of size bytes.
@@ -136,7 +138,9 @@ func checkUsage(t *testing.T, cluster *testCluster) {
 	require.GreaterOrEqual(t, plain.IngressBytes, int64(201_000))
 	require.Less(t, plain.ByteHours, 200_000.0)
 
-	rows, err := csv.NewReader(strings.NewReader(cluster.runAdminCommand(append(getUsageFlags("billed"), "--csv")...))).ReadAll()
+	rows, err := csv.NewReader(
+		strings.NewReader(cluster.runAdminCommand(append(getUsageFlags("billed"), "--csv")...)),
+	).ReadAll()
 	require.NoError(t, err)
 	require.Len(t, rows, 4)
 	require.Equal(t, []string{"scope", "customer", "bucket", "logical_bytes", "version_count"}, rows[0][:5])
@@ -202,7 +206,8 @@ func checkRateLimits(t *testing.T, cluster *testCluster) {
 		return keepError(io.Copy(io.Discard, body))
 	}), time.Second)
 	require.NoError(t, gateways[0].RemoveObject(t.Context(), bucket, "key", minio.RemoveObjectOptions{}))
-	require.Regexp(t, `paced +active +none +none +1.00 MiB/s`, cluster.runAdminCommand("customer", "set", "paced", "--request-rate", "0"))
+	require.Regexp(t, `paced +active +none +none +1.00 MiB/s`,
+		cluster.runAdminCommand("customer", "set", "paced", "--request-rate", "0"))
 }
 
 func checkSuspensionAndPurge(t *testing.T, cluster *testCluster) {
@@ -211,23 +216,27 @@ func checkSuspensionAndPurge(t *testing.T, cluster *testCluster) {
 	require.NoError(t, client.MakeBucket(ctx, "departed-plain", minio.MakeBucketOptions{}))
 	require.NoError(t, client.MakeBucket(ctx, "departed-locked", minio.MakeBucketOptions{ObjectLocking: true}))
 	require.NoError(t, putText(ctx, client, "departed-plain", "key"))
-	require.NoError(t, putZeros(t, client, "departed-locked", "held", 50, minio.PutObjectOptions{LegalHold: minio.LegalHoldEnabled}))
+	require.NoError(t,
+		putZeros(t, client, "departed-locked", "held", 50, minio.PutObjectOptions{LegalHold: minio.LegalHoldEnabled}))
 	require.NoError(t, putText(ctx, client, "departed-locked", "key"))
 	startUpload(t, client, "departed-locked", 30)
 	// The delete markers fill more than a page of a listing.
 	markers := slices.Repeat([]minio.ObjectInfo{{Key: "key"}}, 1200)
-	results, err := client.RemoveObjectsWithIter(ctx, "departed-locked", slices.Values(markers), minio.RemoveObjectsOptions{})
+	results, err := client.RemoveObjectsWithIter(ctx, "departed-locked", slices.Values(markers),
+		minio.RemoveObjectsOptions{})
 	require.NoError(t, err)
 	for result := range results {
 		require.NoError(t, result.Err)
 	}
 	waitForCode := func(expected string) {
 		for _, gateway := range gateways {
-			waitUntil(t, "ListBuckets gets "+expected, func() bool { return getErrorCode(keepError(gateway.ListBuckets(ctx))) == expected })
+			waitUntil(t, "ListBuckets gets "+expected,
+				func() bool { return getErrorCode(keepError(gateway.ListBuckets(ctx))) == expected })
 		}
 	}
 	cluster.runAdminCommand("customer", "suspend", "departed")
-	waitUntil(t, "a read is refused", func() bool { return getErrorCode(getText(ctx, client, "departed-plain", "key")) == "AccessDenied" })
+	waitUntil(t, "a read is refused",
+		func() bool { return getErrorCode(getText(ctx, client, "departed-plain", "key")) == "AccessDenied" })
 	waitForCode("AccessDenied")
 	others := getCustomerUsage(t, cluster.runAdminCommand, "billed").BucketUsage
 
@@ -253,7 +262,8 @@ func checkSuspensionAndPurge(t *testing.T, cluster *testCluster) {
 	require.Contains(t, cluster.runAdminCommand("customer", "purge", "departed"), "its keys are revoked")
 	waitForCode("InvalidAccessKeyId")
 	require.Equal(t, others, getCustomerUsage(t, cluster.runAdminCommand, "billed").BucketUsage)
-	require.NoError(t, cluster.createKey("successor").gateways[1].MakeBucket(ctx, "departed-locked", minio.MakeBucketOptions{}))
+	require.NoError(t,
+		cluster.createKey("successor").gateways[1].MakeBucket(ctx, "departed-locked", minio.MakeBucketOptions{}))
 }
 
 func checkUsageMonitoring(t *testing.T, cluster *testCluster) {
@@ -270,7 +280,9 @@ func checkUsageMonitoring(t *testing.T, cluster *testCluster) {
 	}
 	tab := startBrowser(t, findChromium(t))
 	tab.runActions(chromedp.Navigate(process.baseURL + "/#token=" + process.token))
-	tab.waitForText(`(?s)Usage.*limited\s+2.49 MiB\s+2\s+300 KiB\s+69% of 4.00 MiB.*billed\s+392 KiB\s+3\s.*billed-versions\s+196 KiB`)
+	tab.waitForText(
+		`(?s)Usage.*limited\s+2.49 MiB\s+2\s+300 KiB\s+69% of 4.00 MiB.*billed\s+392 KiB\s+3\s.*billed-versions\s+196 KiB`,
+	)
 	tab.checkLayouts("usage")
 }
 

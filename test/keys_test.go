@@ -31,7 +31,8 @@ func newClientScript(t *testing.T, cluster *testCluster, program string) clientS
 }
 
 func (script clientScript) useKey(key admin.KeyReport) {
-	script.environment = append(script.environment, "AWS_ACCESS_KEY_ID="+key.AccessKey, "AWS_SECRET_ACCESS_KEY="+key.SecretKey)
+	script.environment = append(script.environment, "AWS_ACCESS_KEY_ID="+key.AccessKey,
+		"AWS_SECRET_ACCESS_KEY="+key.SecretKey)
 }
 
 func (script clientScript) requireError(commands, expected string) {
@@ -47,7 +48,8 @@ func TestRestrictedKeysWithRealClients(t *testing.T) {
 	cluster := startCluster(t, "--nodes", "9", "--tablets", "1")
 	t.Run("restic", func(t *testing.T) { checkAppendOnlyRestic(cluster, newClientScript(t, cluster, "restic")) })
 	t.Run("AWS CLI", func(t *testing.T) { checkImportedPrefixKey(cluster, newClientScript(t, cluster, "aws")) })
-	t.Run("labels, settings and generated files", func(t *testing.T) { checkClientDefaults(cluster, newClientScript(t, cluster, "aws")) })
+	t.Run("labels, settings and generated files",
+		func(t *testing.T) { checkClientDefaults(cluster, newClientScript(t, cluster, "aws")) })
 	t.Run("rclone", func(t *testing.T) { checkExpiryAndQuota(cluster, newClientScript(t, cluster, "rclone")) })
 }
 
@@ -55,9 +57,11 @@ func checkAppendOnlyRestic(cluster *testCluster, script clientScript) {
 	t, owner := script.t, script.key.gateways[0]
 	require.NoError(t, owner.MakeBucket(t.Context(), "restic", minio.MakeBucketOptions{}))
 	key := cluster.createKey("restic", "--bucket", "restic", "--rights", "read,write")
-	cluster.runAdminCommand("key", "grant", key.AccessKey, "--bucket", "restic", "--prefix", "locks/", "--rights", "read,write,delete")
+	cluster.runAdminCommand("key", "grant", key.AccessKey, "--bucket", "restic", "--prefix", "locks/", "--rights",
+		"read,write,delete")
 	script.useKey(key.KeyReport)
-	script.runScript(t, "restic init", "echo data > file", "restic backup file", `test -z "$(restic list locks --no-lock)"`)
+	script.runScript(t, "restic init", "echo data > file", "restic backup file",
+		`test -z "$(restic list locks --no-lock)"`)
 	err := key.gateways[0].RemoveObject(t.Context(), "restic", "config", minio.RemoveObjectOptions{})
 	require.Equal(t, "AccessDenied", getErrorCode(err))
 
@@ -68,7 +72,8 @@ func checkAppendOnlyRestic(cluster *testCluster, script clientScript) {
 	script.useKey(key.KeyReport)
 	script.runScript(t, "restic forget latest --prune")
 	for _, version := range before {
-		err := key.gateways[0].RemoveObject(t.Context(), "restic", version.key, minio.RemoveObjectOptions{VersionID: version.versionID})
+		err := key.gateways[0].RemoveObject(t.Context(), "restic", version.key,
+			minio.RemoveObjectOptions{VersionID: version.versionID})
 		require.Equal(t, "AccessDenied", getErrorCode(err))
 	}
 	require.Subset(t, script.listVersions(t), before)
@@ -81,7 +86,8 @@ func checkImportedPrefixKey(cluster *testCluster, script clientScript) {
 	imported := admin.KeyReport{AccessKey: "former-store.user", SecretKey: "test-only/secret+of=another-store"}
 	for _, expectedError := range []string{"", "already exists"} {
 		command := cluster.newAdminCommand("key", "import", "--customer", "aws", "--bucket", "aws", "--prefix", "team/")
-		command.Env = append(command.Environ(), "RESTRIPE_ACCESS_KEY="+imported.AccessKey, "RESTRIPE_SECRET_KEY="+imported.SecretKey)
+		command.Env = append(command.Environ(), "RESTRIPE_ACCESS_KEY="+imported.AccessKey,
+			"RESTRIPE_SECRET_KEY="+imported.SecretKey)
 		if expectedError == "" {
 			require.NotContains(t, requireSuccess(t, command), imported.SecretKey)
 		} else {
@@ -89,9 +95,15 @@ func checkImportedPrefixKey(cluster *testCluster, script clientScript) {
 		}
 	}
 	script.useKey(imported)
-	script.runScript(t, "head -c 9000000 /dev/zero > file", "aws s3 cp file s3://aws/team/file", "aws s3 mv --recursive s3://aws/team/ .")
+	script.runScript(
+		t,
+		"head -c 9000000 /dev/zero > file",
+		"aws s3 cp file s3://aws/team/file",
+		"aws s3 mv --recursive s3://aws/team/ .",
+	)
 	script.requireError("aws s3 ls s3://aws/", "AccessDenied")
-	script.requireError("aws s3api copy-object --copy-source aws/other/key --bucket aws --key team/copy", "AccessDenied")
+	script.requireError("aws s3api copy-object --copy-source aws/other/key --bucket aws --key team/copy",
+		"AccessDenied")
 }
 
 func checkExpiryAndQuota(cluster *testCluster, script clientScript) {
@@ -123,28 +135,40 @@ func checkClientDefaults(cluster *testCluster, script clientScript) {
 	t := script.t
 	key := cluster.createKey("veeam")
 	script.useKey(key.KeyReport)
-	script.runScript(t, "aws s3 mb s3://defaults", "head -c 9000000 /dev/zero > file",
+	script.runScript(
+		t,
+		"aws s3 mb s3://defaults",
+		"head -c 9000000 /dev/zero > file",
 		"aws s3 cp --storage-class STANDARD_IA file s3://defaults/large",
 		"aws s3api put-public-access-block --bucket defaults --public-access-block-configuration BlockPublicAcls=true",
 		`aws s3api get-public-access-block --bucket defaults | grep '"BlockPublicAcls": true'`,
 		"aws s3api put-bucket-ownership-controls --bucket defaults --ownership-controls 'Rules=[{ObjectOwnership=ObjectWriter}]'",
-		"aws s3api get-bucket-ownership-controls --bucket defaults | grep ObjectWriter")
+		"aws s3api get-bucket-ownership-controls --bucket defaults | grep ObjectWriter",
+	)
 
 	ctx := t.Context()
 	client, err := minio.NewCore(key.gateways[0].EndpointURL().Host, &minio.Options{
 		Creds: credentials.NewStaticV2(key.AccessKey, key.SecretKey, ""), BucketLookup: minio.BucketLookupPath,
 	})
 	require.NoError(t, err)
-	require.NoError(t, keepError(client.CopyObject(ctx, bucket, "large", bucket, "standard", nil, minio.CopySrcOptions{}, minio.PutObjectOptions{})))
+	require.NoError(
+		t,
+		keepError(
+			client.CopyObject(ctx, bucket, "large", bucket, "standard", nil, minio.CopySrcOptions{},
+				minio.PutObjectOptions{}),
+		),
+	)
 	listing, err := client.ListObjects(bucket, "", "", "", 10)
 	require.NoError(t, err)
-	require.Equal(t, []string{"STANDARD_IA", "STANDARD"}, []string{listing.Contents[0].StorageClass, listing.Contents[1].StorageClass})
+	require.Equal(t, []string{"STANDARD_IA", "STANDARD"},
+		[]string{listing.Contents[0].StorageClass, listing.Contents[1].StorageClass})
 	id, err := client.NewMultipartUpload(ctx, bucket, "upload", minio.PutObjectOptions{StorageClass: "ONEZONE_IA"})
 	require.NoError(t, err)
 	parts, err := client.ListObjectParts(ctx, bucket, "upload", id, 0, 10)
 	require.NoError(t, err)
 	require.Equal(t, "ONEZONE_IA", parts.StorageClass)
-	require.Equal(t, "InvalidStorageClass", getErrorCode(putZeros(t, client, bucket, "key", 1, minio.PutObjectOptions{StorageClass: "COLD"})))
+	require.Equal(t, "InvalidStorageClass",
+		getErrorCode(putZeros(t, client, bucket, "key", 1, minio.PutObjectOptions{StorageClass: "COLD"})))
 
 	readObject := func(key string) (string, http.Header) {
 		body, _, header, err := client.GetObject(ctx, bucket, key, minio.GetObjectOptions{})
@@ -163,7 +187,8 @@ func checkClientDefaults(cluster *testCluster, script clientScript) {
 	cluster.runAdminCommand("customer", "set", "veeam", "--quota", "20000000")
 	waitUntil(t, "capacity.xml follows the quota", func() bool {
 		capacity, _ := readObject(sosapiPrefix + "capacity.xml")
-		return strings.Contains(capacity, "<Capacity>20000000</Capacity><Available>2000000</Available><Used>18000000</Used>")
+		return strings.Contains(capacity,
+			"<Capacity>20000000</Capacity><Available>2000000</Available><Used>18000000</Used>")
 	})
 	require.NoError(t, putText(ctx, client, bucket, sosapiPrefix+"system.xml"))
 	system, _ = readObject(sosapiPrefix + "system.xml")

@@ -20,7 +20,12 @@ type CustomerLimits struct {
 }
 
 func newCustomerLimits(customer access.Customer) CustomerLimits {
-	return CustomerLimits{customer.IsSuspended, customer.QuotaBytes, customer.RequestsPerSecond, customer.BytesPerSecond}
+	return CustomerLimits{
+		customer.IsSuspended,
+		customer.QuotaBytes,
+		customer.RequestsPerSecond,
+		customer.BytesPerSecond,
+	}
 }
 
 // CustomerReport describes a customer.

@@ -17,7 +17,8 @@ import (
 type UsageQuery struct {
 	// Customer is "" for all customers.
 	Customer string
-	// FirstDay and LastDay bound the period of the activity. 0 stands for today, at which the period ends at the latest.
+	// FirstDay and LastDay bound the period of the activity. 0 stands for today, at which the period ends at the
+	// latest.
 	FirstDay, LastDay usage.Day
 	IncludesDays      bool
 	// AcceptsGap returns a report although some tablets are missing, instead of waiting for them.

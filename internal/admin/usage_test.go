@@ -42,8 +42,12 @@ func TestUsageOfABucketNameThatChangedItsOwner(t *testing.T) {
 
 	require.Empty(t, alice.Buckets)
 	require.Equal(t, UsageFigures{
-		Name: "alice", Activity: usage.Activity{RequestCount: 7},
-		Days: []DailyActivity{{"1970-01-02", usage.Activity{RequestCount: 3}}, {"1970-01-03", usage.Activity{RequestCount: 4}}},
+		Name:     "alice",
+		Activity: usage.Activity{RequestCount: 7},
+		Days: []DailyActivity{
+			{"1970-01-02", usage.Activity{RequestCount: 3}},
+			{"1970-01-03", usage.Activity{RequestCount: 4}},
+		},
 	}, alice.UsageFigures)
 	require.EqualValues(t, 6, alice.DeletedBuckets[0].RequestCount)
 	require.Equal(t, stored, bob.BucketUsage)

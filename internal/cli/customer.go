@@ -96,23 +96,29 @@ func newCustomerSetCommand() *cobra.Command {
 	flags.Var(limitValue{&change.BytesPerSecond, parseCustomerBandwidth, "rate"}, "bandwidth",
 		"most object bytes in uploads and downloads together, over all gateways, such as 1Gbit or 100MiB/s")
 	command.MarkFlagsOneRequired("quota", "request-rate", "bandwidth")
-	return setCustomerAction(command, func(client *admin.Client, ctx context.Context, name string) (admin.CustomerReport, error) {
-		change.Name = name
-		return client.ChangeCustomer(ctx, change)
-	})
+	return setCustomerAction(
+		command,
+		func(client *admin.Client, ctx context.Context, name string) (admin.CustomerReport, error) {
+			change.Name = name
+			return client.ChangeCustomer(ctx, change)
+		},
+	)
 }
 
 func newSuspensionCommand(use, description string, isSuspended bool) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: description}
-	return setCustomerAction(command, func(client *admin.Client, ctx context.Context, name string) (admin.CustomerReport, error) {
-		return client.ChangeCustomer(ctx, access.CustomerChange{Name: name, IsSuspended: &isSuspended})
-	})
+	return setCustomerAction(
+		command,
+		func(client *admin.Client, ctx context.Context, name string) (admin.CustomerReport, error) {
+			return client.ChangeCustomer(ctx, access.CustomerChange{Name: name, IsSuspended: &isSuspended})
+		},
+	)
 }
 
 func newCustomerPurgeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "purge NAME",
-		Short: "Delete all data and buckets of a suspended customer, except what Object Lock protects, and revoke its keys",
+		Short: "Delete the data and buckets of a suspended customer, except locked versions, and revoke its keys",
 	}
 	isJSON := addJSONFlag(command.Flags())
 	setAdminAction(command, 0, func(ctx context.Context, client *admin.Client) error {
@@ -126,7 +132,8 @@ func newCustomerPurgeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := printReport(command, *isJSON, report, display.PrintPurge); err != nil || len(report.LockedBuckets) == 0 {
+		err = printReport(command, *isJSON, report, display.PrintPurge)
+		if err != nil || len(report.LockedBuckets) == 0 {
 			return err
 		}
 		return fmt.Errorf("customer %q stays suspended, because Object Lock protects versions in %d of its buckets: "+

@@ -45,7 +45,8 @@ func addPeriodFlags(command *cobra.Command, query *admin.UsageQuery) {
 
 func newUsageCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "usage", Short: "Show what customers and buckets store, and their byte-hours, requests and egress in a period",
+		Use:   "usage",
+		Short: "Show what customers and buckets store, and their byte-hours, requests and egress in a period",
 	}
 	var query admin.UsageQuery
 	flags := command.Flags()

@@ -8,16 +8,17 @@ import (
 	"restripe/internal/tablet/table"
 )
 
-// bucketUsageTable holds tablet counters, not CBOR. Its keys are a bucket, a usageCounter and, for the counters of parts,
-// an upload's content.
+// bucketUsageTable holds tablet counters, not CBOR. Its keys are a bucket, a usageCounter and, for the counters of
+// parts, an upload's content.
 //
 // Invariant, once RecountUsage has finished: the counters of a bucket equal the sums over its records in this tablet's
 // objectTable and historyTable, and those of an upload equal the sums over its records in partTable. No change of a
 // counter reads anything, so writes to one bucket do not conflict.
 const bucketUsageTable table.Table[int64] = 0xc0
 
-// transferredUsageTable has the keys of bucketUsageTable, and counts what range transfers have added to the counters there.
-// No transfer changes the difference of the two, so its sum over all tablets is exact, whenever each of them is read.
+// transferredUsageTable has the keys of bucketUsageTable, and counts what range transfers have added to the counters
+// there. No transfer changes the difference of the two, so its sum over all tablets is exact, whenever each of them is
+// read.
 const transferredUsageTable table.Table[int64] = 0xc1
 
 type usageCounter uint8
@@ -73,7 +74,9 @@ func addToCounter(transaction *tablet.Transaction, key []byte, delta int64) {
 	}
 }
 
-func addVersionCounts(transaction *tablet.Transaction, counters table.Table[int64], bucket BucketID, change BucketUsage) {
+func addVersionCounts(
+	transaction *tablet.Transaction, counters table.Table[int64], bucket BucketID, change BucketUsage,
+) {
 	addToCounter(transaction, newCounterKey(counters, bucket, logicalBytesCounter, nil), change.LogicalBytes)
 	addToCounter(transaction, newCounterKey(counters, bucket, versionCounter, nil), change.VersionCount)
 	addToCounter(transaction, newCounterKey(counters, bucket, deleteMarkerCounter, nil), change.DeleteMarkerCount)
@@ -96,8 +99,8 @@ func addPartUsage(transaction *tablet.Transaction, bucket BucketID, upload Conte
 	addToCounter(transaction, newCounterKey(bucketUsageTable, bucket, partCounter, upload[:]), change.PartCount)
 }
 
-// deletePartUsage belongs in the transaction that ends an upload in its home. Each upload has counters of its own, so that
-// this reads no parts, and an abort does not conflict with their commits.
+// deletePartUsage belongs in the transaction that ends an upload in its home. Each upload has counters of its own, so
+// that this reads no parts, and an abort does not conflict with their commits.
 func deletePartUsage(transaction *tablet.Transaction, bucket BucketID, upload ContentID) {
 	transaction.Delete(newCounterKey(bucketUsageTable, bucket, partBytesCounter, upload[:]))
 	transaction.Delete(newCounterKey(bucketUsageTable, bucket, partCounter, upload[:]))

@@ -136,9 +136,15 @@ func (counter *recounter) planStep() (*recountStep, error) {
 			return ContentAddress{ObjectAddress{BucketID(row.Key), row.Record.Key}, row.Record.ID}
 		})
 	case recountingForeignUploads:
-		return step, compareUploads(counter, step, cursor, pendingTable, func(row table.Row[pendingContent]) ContentAddress {
-			return ContentAddress{row.Record.Address, ContentID(row.Key)}
-		})
+		return step, compareUploads(
+			counter,
+			step,
+			cursor,
+			pendingTable,
+			func(row table.Row[pendingContent]) ContentAddress {
+				return ContentAddress{row.Record.Address, ContentID(row.Key)}
+			},
+		)
 	}
 	return step, counter.compareBuckets(step, cursor.Start)
 }

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// usageIntervalFactor is the interval between polls of the usage, in those of the status. A poll reads every bucket.
+	// usageIntervalFactor is the interval between polls of the usage, in those of the status. A poll reads every
+	// bucket.
 	usageIntervalFactor = 5
 	// The page shows the largest customers, and the largest buckets of each.
 	shownCustomerCount = 20
@@ -61,11 +62,23 @@ type usageMetric struct {
 
 var usageMetrics = []usageMetric{
 	{"logical_bytes", "Bytes in all versions.", func(f *admin.UsageFigures) float64 { return float64(f.LogicalBytes) }},
-	{"versions", "Versions, without delete markers.", func(f *admin.UsageFigures) float64 { return float64(f.VersionCount) }},
+	{
+		"versions",
+		"Versions, without delete markers.",
+		func(f *admin.UsageFigures) float64 { return float64(f.VersionCount) },
+	},
 	{"part_bytes", "Bytes in unfinished uploads.", func(f *admin.UsageFigures) float64 { return float64(f.PartBytes) }},
-	{"today_byte_seconds", "Stored bytes times seconds, today.", func(f *admin.UsageFigures) float64 { return 3600 * f.ByteHours }},
+	{
+		"today_byte_seconds",
+		"Stored bytes times seconds, today.",
+		func(f *admin.UsageFigures) float64 { return 3600 * f.ByteHours },
+	},
 	{"today_requests", "Requests today.", func(f *admin.UsageFigures) float64 { return float64(f.RequestCount) }},
-	{"today_ingress_bytes", "Bytes received today.", func(f *admin.UsageFigures) float64 { return float64(f.IngressBytes) }},
+	{
+		"today_ingress_bytes",
+		"Bytes received today.",
+		func(f *admin.UsageFigures) float64 { return float64(f.IngressBytes) },
+	},
 	{"today_egress_bytes", "Bytes sent today.", func(f *admin.UsageFigures) float64 { return float64(f.EgressBytes) }},
 }
 
@@ -93,11 +106,12 @@ func (collector usageCollector) Collect(output chan<- prometheus.Metric) {
 
 func writeBucketUsage(output chan<- prometheus.Metric, customers []*admin.CustomerUsage) {
 	for _, metric := range usageMetrics {
-		description := prometheus.NewDesc("restripe_bucket_"+metric.suffix, metric.help, []string{"customer", "bucket"}, nil)
+		description := prometheus.NewDesc("restripe_bucket_"+metric.suffix, metric.help, []string{"customer", "bucket"},
+			nil)
 		for _, customer := range customers {
 			for _, bucket := range customer.Buckets {
-				value := metric.getValue(bucket)
-				output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, customer.Name, bucket.Name)
+				output <- prometheus.MustNewConstMetric(
+					description, prometheus.GaugeValue, metric.getValue(bucket), customer.Name, bucket.Name)
 			}
 		}
 	}
@@ -109,7 +123,8 @@ func writeCustomerUsage(gauges gaugeWriter, customers []*admin.CustomerUsage) {
 		for _, metric := range usageMetrics {
 			gauges.write("restripe_customer_"+metric.suffix, metric.help, metric.getValue(&customer.UsageFigures), name)
 		}
-		gauges.write("restripe_customer_suspended", "1 if the customer is suspended.", convertBool(customer.IsSuspended), name)
+		gauges.write("restripe_customer_suspended", "1 if the customer is suspended.",
+			convertBool(customer.IsSuspended), name)
 		if customer.QuotaBytes > 0 {
 			gauges.write("restripe_customer_quota_bytes", "Quota of the customer.", float64(customer.QuotaBytes), name)
 		}

@@ -140,13 +140,22 @@ func TestGateBoundsTransfersOnlyOnASharedAndSaturatedCPU(t *testing.T) {
 		{"small transfers", []string{"quiet", "busy"}, true, maxUngatedBytes, transferCount},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			gate := &TransferGate{inFlight: NewPool(gatedBytesPerCore), isSaturated: func() bool { return test.isSaturated }}
+			gate := &TransferGate{
+				inFlight:    NewPool(gatedBytesPerCore),
+				isSaturated: func() bool { return test.isSaturated },
+			}
 			for _, name := range test.tenants {
 				gate.NoteRequest(WithTenant(t.Context(), name))
 			}
-			finishedCount := newTenantLoad(t).startClients("busy", transferCount, 0, func(ctx context.Context) (func(), error) {
-				return func() {}, gate.RunTransfer(ctx, test.byteCount, func() error { return clock.Sleep(ctx, duration) })
-			})
+			finishedCount := newTenantLoad(t).startClients(
+				"busy",
+				transferCount,
+				0,
+				func(ctx context.Context) (func(), error) {
+					return func() {}, gate.RunTransfer(ctx, test.byteCount,
+						func() error { return clock.Sleep(ctx, duration) })
+				},
+			)
 			time.Sleep(3 * duration / 2)
 			require.Equal(t, test.expectedFinishedCount, finishedCount.Load(), test.name)
 		})
@@ -161,7 +170,8 @@ func TestStalledTransferLeavesTheGate(t *testing.T) {
 			gate.isSaturated = func() bool { return staysSaturated || time.Since(startedAt) == 0 }
 			runTransfer := func(duration time.Duration) func(context.Context) (func(), error) {
 				return func(ctx context.Context) (func(), error) {
-					return func() {}, gate.RunTransfer(ctx, gatedBytesPerCore, func() error { return clock.Sleep(ctx, duration) })
+					return func() {}, gate.RunTransfer(ctx, gatedBytesPerCore,
+						func() error { return clock.Sleep(ctx, duration) })
 				}
 			}
 			newTenantLoad(t).startClients("stalled", 1, 0, runTransfer(time.Hour))

@@ -14,8 +14,8 @@ const (
 	gatedBytesPerCore = 8 << 20
 	// maxUngatedBytes take about as long as the rest of a request.
 	maxUngatedBytes = 128 << 10
-	// A transfer stops counting once the CPU is not saturated, so the gate leaves no core idle. maxGateChecks also keeps
-	// one that waits for a slow node from delaying the others.
+	// A transfer stops counting once the CPU is not saturated, so the gate leaves no core idle. maxGateChecks also
+	// keeps one that waits for a slow node from delaying the others.
 	maxGateChecks = 50
 	// sharedDuration is how long a process counts as shared after the requests of two tenants have alternated.
 	sharedDuration = 10 * time.Second

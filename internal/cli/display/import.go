@@ -10,7 +10,7 @@ import (
 
 func formatImportCounts(report importer.Report) string {
 	return fmt.Sprintf(
-		"Versions: %d copied (%s), %d already present, %d read back and compared, %d only in the target. Failed keys: %d.",
+		"Versions: %d copied (%s), %d already present, %d compared, %d only in the target. Failed keys: %d.",
 		report.CopiedVersionCount,
 		FormatBytes(report.CopiedBytes),
 		report.PresentVersionCount,

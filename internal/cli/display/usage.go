@@ -71,7 +71,8 @@ func (row usageRow) formatQuota() string {
 	if row.scope != customerScope || quotaBytes == 0 {
 		return "-"
 	}
-	return fmt.Sprintf("%d%% of %s", int64(100*float64(row.GetBilledBytes())/float64(quotaBytes)), FormatBytes(quotaBytes))
+	return fmt.Sprintf("%d%% of %s", int64(100*float64(row.GetBilledBytes())/float64(quotaBytes)),
+		FormatBytes(quotaBytes))
 }
 
 const activityHeadings = "GIB-HOURS\tREQUESTS\tINGRESS\tEGRESS"

@@ -18,7 +18,8 @@ const (
 
 	shardCount    = 256
 	flushInterval = time.Minute
-	// flushRecordCount is the number of records after which a flush starts no further shard. It bounds the root's writes.
+	// flushRecordCount is the number of records after which a flush starts no further shard. It bounds the root's
+	// writes.
 	flushRecordCount = 2000
 )
 

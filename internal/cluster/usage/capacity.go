@@ -50,5 +50,6 @@ func GetCapacity(
 		availableBytes += node.FreeBytes
 	}
 	profile := clusterMap.Settings.DefaultProfile
-	return billed.BucketBytes, availableBytes / int64(profile.DataCount+profile.ParityCount) * int64(profile.DataCount), err
+	stripeCount := availableBytes / int64(profile.DataCount+profile.ParityCount)
+	return billed.BucketBytes, stripeCount * int64(profile.DataCount), err
 }

@@ -312,7 +312,8 @@ func TestTrafficCountsOnceWhateverBecomesOfItsReports(t *testing.T) {
 	for range 2 {
 		meter := newMeter()
 		for index := range 2 * bucketCount {
-			meter.AddActivity("alice", fmt.Sprint("bucket", index%bucketCount), Activity{RequestCount: 1, EgressBytes: 5})
+			meter.AddActivity("alice", fmt.Sprint("bucket", index%bucketCount),
+				Activity{RequestCount: 1, EgressBytes: 5})
 		}
 		for meter.FlushReports(t.Context()) != nil {
 			require.LessOrEqual(t, len(meter.report.Records), maxReportRecords)

@@ -60,7 +60,9 @@ type tokenBucket struct {
 
 // NewLimiter returns the limiter of a gateway.
 func NewLimiter(gateway topology.NodeID, client *cluster.Client) *Limiter {
-	isGateway := func(node cluster.Node) bool { return node.State == cluster.NodeUp && node.HasRole(config.RoleGateway) }
+	isGateway := func(node cluster.Node) bool {
+		return node.State == cluster.NodeUp && node.HasRole(config.RoleGateway)
+	}
 	return &Limiter{
 		gateway: gateway, buckets: map[limitKey]*tokenBucket{},
 		countGateways: func() int { return len(client.GetMap().ListNodes(isGateway)) },

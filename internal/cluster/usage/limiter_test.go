@@ -24,7 +24,11 @@ const gatewayCount = 4
 func startLimiters(ctx context.Context, tasks *sync.WaitGroup, isRootDown bool) (limiters []*Limiter) {
 	allocator := &shareAllocator{}
 	for id := range topology.NodeID(gatewayCount) {
-		limiter := &Limiter{gateway: id, buckets: map[limitKey]*tokenBucket{}, countGateways: func() int { return gatewayCount }}
+		limiter := &Limiter{
+			gateway:       id,
+			buckets:       map[limitKey]*tokenBucket{},
+			countGateways: func() int { return gatewayCount },
+		}
 		limiter.exchange = func(ctx context.Context, report demandReport) ([]float64, error) {
 			if isRootDown {
 				return nil, errkind.Unavailable

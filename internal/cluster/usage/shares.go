@@ -93,7 +93,8 @@ func (allocator *shareAllocator) deleteExpiredLocked(now time.Time) {
 	}
 }
 
-// computeShare returns the max-min fair share of demand, which is one of allDemands, plus an equal part of what is left.
+// computeShare returns the max-min fair share of demand, which is one of allDemands, plus an equal part of what is
+// left.
 func computeShare(demand float64, allDemands []float64) float64 {
 	slices.Sort(allDemands)
 	remaining := 1.0

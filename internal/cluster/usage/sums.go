@@ -99,7 +99,9 @@ func (sums *summation) sumCounters(ctx context.Context, isLinearizable bool) (re
 	return result, nil
 }
 
-func (sums *summation) sumReports(ids []tablet.ID) (totals map[metadata.BucketID]metadata.BucketUsage, isComplete bool) {
+func (sums *summation) sumReports(
+	ids []tablet.ID,
+) (totals map[metadata.BucketID]metadata.BucketUsage, isComplete bool) {
 	totals, isComplete = make(map[metadata.BucketID]metadata.BucketUsage, len(sums.buckets)), true
 	for _, id := range ids {
 		isComplete = isComplete && sums.reports[id].IsCounted

@@ -40,7 +40,8 @@ func TestQuotaRefusesOnlyWhatAddsBytes(t *testing.T) {
 		{rawRequest{method: http.MethodDelete, target: "/bucket/key"}, 0},
 	} {
 		for _, remainingBytes := range []int64{0, 1, 6, 7} {
-			fixture := newKeyFixture(t, newLimitedKeyStore(access.Customer{QuotaBytes: 100, RemainingBytes: remainingBytes}))
+			fixture := newKeyFixture(t,
+				newLimitedKeyStore(access.Customer{QuotaBytes: 100, RemainingBytes: remainingBytes}))
 			fixture.storeObject("key", content)
 			request := test.request
 			request.target = strings.Replace(request.target, "UPLOAD", fixture.createUpload("upload"), 1)

@@ -59,7 +59,8 @@ func (call *call) putOwnershipControls() error {
 	if !slices.Contains(ownerships, request.Ownership) {
 		return apierror.MalformedXML.Errorf("ObjectOwnership %q is not one of %q", request.Ownership, ownerships)
 	}
-	return call.changeConfiguration(metadata.ObjectOwnershipField, metadata.Configuration{ObjectOwnership: request.Ownership})
+	return call.changeConfiguration(metadata.ObjectOwnershipField,
+		metadata.Configuration{ObjectOwnership: request.Ownership})
 }
 
 func (call *call) deleteOwnershipControls() error {
@@ -68,8 +69,9 @@ func (call *call) deleteOwnershipControls() error {
 }
 
 type publicAccessDocument struct {
-	XMLName                                                                     xml.Name `xml:"PublicAccessBlockConfiguration"`
-	BlockPublicAcls, IgnorePublicAcls, BlockPublicPolicy, RestrictPublicBuckets bool
+	XMLName                                  xml.Name `xml:"PublicAccessBlockConfiguration"`
+	BlockPublicAcls, IgnorePublicAcls        bool
+	BlockPublicPolicy, RestrictPublicBuckets bool
 }
 
 func (call *call) getPublicAccessBlock() error {

@@ -13,8 +13,8 @@ import (
 	"restripe/internal/metadata"
 )
 
-// Veeam's Smart Object Storage API reads two files from a bucket. They are generated unless the bucket has an object with
-// that key, and no listing shows them.
+// Veeam's Smart Object Storage API reads two files from a bucket. They are generated unless the bucket has an object
+// with that key, and no listing shows them.
 const (
 	sosapiPrefix      = ".system-d26a9498-cb7c-4a87-a44a-8ae204f5ba6c/"
 	sosapiSystemKey   = sosapiPrefix + "system.xml"
@@ -24,7 +24,9 @@ const (
 )
 
 // CapacityFunc returns the logical bytes that a bucket of customer uses, and those that it may still add.
-type CapacityFunc func(ctx context.Context, customer access.Customer, bucket string) (usedBytes, availableBytes int64, err error)
+type CapacityFunc func(
+	ctx context.Context, customer access.Customer, bucket string,
+) (usedBytes, availableBytes int64, err error)
 
 type sosapiSystem struct {
 	XMLName xml.Name `xml:"SystemInfo"`

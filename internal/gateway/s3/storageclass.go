@@ -29,8 +29,12 @@ func parseStorageClass(header http.Header) (string, error) {
 	case slices.Contains(storageClasses, class):
 		return class, nil
 	case slices.Contains(archiveClasses, class):
-		return "", apierror.NotImplemented.Errorf("value %q of header %s is not implemented; the implemented values are %q",
-			class, storageClassHeader, storageClasses)
+		return "", apierror.NotImplemented.Errorf(
+			"value %q of header %s is not implemented; the implemented values are %q",
+			class,
+			storageClassHeader,
+			storageClasses,
+		)
 	default:
 		return "", apierror.InvalidStorageClass.Errorf("storage class %q is not one of %q", class, storageClasses)
 	}

@@ -15,7 +15,8 @@ import (
 )
 
 func (fixture *fixture) newHTTPRequest(method, target, body string) *http.Request {
-	request, err := http.NewRequestWithContext(fixture.t.Context(), method, fixture.server.URL+target, strings.NewReader(body))
+	request, err := http.NewRequestWithContext(fixture.t.Context(), method, fixture.server.URL+target,
+		strings.NewReader(body))
 	require.NoError(fixture.t, err)
 	return request
 }
@@ -51,9 +52,13 @@ func TestVersion2SignsHeadersAndURLs(t *testing.T) {
 		_, body = fixture.sendHTTPRequest(sign(get, testSecretKey, true))
 		require.Equal(t, "content", body, name)
 
-		_, body = fixture.sendHTTPRequest(sign(fixture.newHTTPRequest(http.MethodGet, "/bucket?prefix=a", ""), testSecretKey, false))
+		_, body = fixture.sendHTTPRequest(
+			sign(fixture.newHTTPRequest(http.MethodGet, "/bucket?prefix=a", ""), testSecretKey, false),
+		)
 		require.Contains(t, body, "<Size>7</Size>", name)
-		_, body = fixture.sendHTTPRequest(sign(fixture.newHTTPRequest(http.MethodGet, "/bucket", ""), "other secret", false))
+		_, body = fixture.sendHTTPRequest(
+			sign(fixture.newHTTPRequest(http.MethodGet, "/bucket", ""), "other secret", false),
+		)
 		require.Contains(t, body, "SignatureDoesNotMatch", name)
 	}
 }

@@ -28,22 +28,57 @@ const (
 // version2Parameters carry the authorization of a presigned URL, and the signed headers that boto3 repeats in it.
 var version2Parameters = []string{version2KeyParameter, "Expires", "Signature", "content-md5", "content-type"}
 
-// SignedSubresources are the query parameters that Signature Version 2 covers. Whoever holds a presigned URL can add any
-// other, so every parameter that selects an operation or a version must be among them. Only list-type may be missing,
-// because it selects another format of the same listing.
+// SignedSubresources are the query parameters that Signature Version 2 covers. Whoever holds a presigned URL can add
+// any other, so every parameter that selects an operation or a version must be among them. Only list-type may be
+// missing, because it selects another format of the same listing.
 var SignedSubresources = []string{
-	"accelerate", "acl", "analytics", "attributes", "cors", "delete", "encryption", "inventory", "legal-hold", "lifecycle",
-	"location", "logging", "metrics", "notification", "object-lock", "ownershipControls", "partNumber", "policy",
-	"policyStatus", "publicAccessBlock", "replication", "requestPayment", "response-cache-control",
-	"response-content-disposition", "response-content-encoding", "response-content-language", "response-content-type",
-	"response-expires", "restore", "retention", "select", "select-type", "tagging", "torrent", "uploadId", "uploads",
-	"versionId", "versioning", "versions", "website",
+	"accelerate",
+	"acl",
+	"analytics",
+	"attributes",
+	"cors",
+	"delete",
+	"encryption",
+	"inventory",
+	"legal-hold",
+	"lifecycle",
+	"location",
+	"logging",
+	"metrics",
+	"notification",
+	"object-lock",
+	"ownershipControls",
+	"partNumber",
+	"policy",
+	"policyStatus",
+	"publicAccessBlock",
+	"replication",
+	"requestPayment",
+	"response-cache-control",
+	"response-content-disposition",
+	"response-content-encoding",
+	"response-content-language",
+	"response-content-type",
+	"response-expires",
+	"restore",
+	"retention",
+	"select",
+	"select-type",
+	"tagging",
+	"torrent",
+	"uploadId",
+	"uploads",
+	"versionId",
+	"versioning",
+	"versions",
+	"website",
 }
 
 // IsVersion2 reports whether a request claims Signature Version 2, and no other.
 func IsVersion2(header http.Header, query url.Values) bool {
 	authorization := header.Get("Authorization")
-	isVersion2 := strings.HasPrefix(authorization, version2Scheme) || authorization == "" && query.Has(version2KeyParameter)
+	isVersion2 := strings.HasPrefix(authorization, version2Scheme) ||
+		authorization == "" && query.Has(version2KeyParameter)
 	return isVersion2 && !query.Has("X-Amz-Algorithm")
 }
 
@@ -86,7 +121,11 @@ func VerifyVersion2(
 			mac := hmac.New(sha1.New, []byte(secretKey))
 			_, _ = io.WriteString(mac, head+path+formatSubresources(query))
 			if hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(claims.signature)) {
-				return &Signature{AccessKey: claims.accessKey, PayloadHash: payloadHash, ExpiresAt: claims.expiresAt}, nil
+				return &Signature{
+					AccessKey:   claims.accessKey,
+					PayloadHash: payloadHash,
+					ExpiresAt:   claims.expiresAt,
+				}, nil
 			}
 		}
 	}
@@ -97,7 +136,9 @@ func parseVersion2Header(header http.Header, _ url.Values, now time.Time) (claim
 	credential := strings.TrimPrefix(header.Get("Authorization"), version2Scheme)
 	claims.accessKey, claims.signature, _ = strings.Cut(credential, ":")
 	if claims.accessKey == "" || claims.signature == "" {
-		return claims, apierror.InvalidArgument.Errorf("the Authorization header does not have the form AWS ACCESS_KEY:SIGNATURE")
+		return claims, apierror.InvalidArgument.Errorf(
+			"the Authorization header does not have the form AWS ACCESS_KEY:SIGNATURE",
+		)
 	}
 	signedAt, hasTime := timestamp.ParseTime(cmp.Or(header.Get("X-Amz-Date"), header.Get("Date")))
 	if !hasTime {
@@ -118,7 +159,9 @@ func parseVersion2Query(header http.Header, query url.Values, now time.Time) (ve
 		expiresAt: time.Unix(int64(expirySeconds), 0), dates: []string{expiry},
 	}
 	if err != nil || claims.signature == "" {
-		return claims, apierror.AccessDenied.Errorf("the URL needs the parameters Signature and Expires, in seconds since 1970")
+		return claims, apierror.AccessDenied.Errorf(
+			"the URL needs the parameters Signature and Expires, in seconds since 1970",
+		)
 	}
 	if now.After(claims.expiresAt) {
 		return claims, apierror.AccessDenied.Errorf("the URL expired at %s, and the server time is %s",
