@@ -20,3 +20,10 @@ rclone and `mc mirror` copied 1 of 3 locked versions, with new IDs and dates. Ba
 - The first version compared times in milliseconds. This store's listings have whole seconds, so the condition on the previous version failed after any native write,
   and a source with milliseconds would have looked incomplete on every run.
 - A proxy decompressed an object with `Content-Encoding: gzip`, because the request named no `Accept-Encoding`.
+- SeaweedFS 4.18 answered 412 to `If-Match` with the ETag of a noncurrent version. Only a null version can change, so only its reads now carry the condition.
+  A locked bucket with 10 versions and an unversioned one then arrived with equal listings. No other foreign store was tried.
+
+## Measurements
+
+Single runs within one local cluster of 9 nodes, on a machine with a load average of 190: 2,000 objects of 4 KiB took 6.0 s, a repetition 0.3 s and `--verify` 3.7 s.
+8 objects of 16 MiB took 0.9 s.

@@ -20,6 +20,19 @@ Other work kept the machine's load average at 100 to 280 on 32 cores, so the gat
 | 128 gets of 16 MiB | 3,523, 514; 2,617, 325 | 597, 1,315 (512 gets) | 78, 83; 66, 112 |
 | 32 puts of 16 MiB | 328, 2,677; 276, 2,320 | 572, 1,602 | 147, 278; 159, 199 |
 
+A second series of single 8 s runs, with the final code and with customers hidden from it, began on an idle machine whose load average then rose to 120. The gateway got 62 to 85% of its core.
+
+| Busy customer | Quiet get, put p99 in ms: FIFO | Final | Busy requests/s: FIFO, final |
+|---|---|---|---|
+| 512 gets of 64 KiB | 449, 29 | 14, 50 | 1,665, 1,503 |
+| 512 gets of 1 MiB | 1,430, 60 | 54, 78 | 361, 371 |
+| 512 gets of 16 MiB | 7, 21 (not explained; other runs had over 2,600) | 60, 74 | 41, 40 |
+| 512 puts of 64 KiB | 22, 988 | 21, 425 | 596, 603 |
+| 512 puts of 1 MiB | 80, 3,533 | 83, 113 | 149, 147 |
+| 64 puts of 16 MiB | 345, 4,665 | 148, 191 | 13, 12 |
+
+The median quiet put beside puts of 64 KiB took 15 ms. The cause of its p99 was not traced.
+
 ## Options
 
 | Change | Result |
@@ -30,6 +43,7 @@ Other work kept the machine's load average at 100 to 280 on 32 cores, so the gat
 | Wrong guess: that this suffices | A download frees its slot at its first byte, and an upload after 2 s. Hundreds of large transfers then fill the Go scheduler's queue, which every request passes several times |
 | A gate of 8 MiB per core in flight to storage nodes, only while two customers share a saturated CPU | Beside gets of 16 MiB, p99 fell from 597 to 114 ms. But the gateway used 48% of its core instead of 62%, and throughput fell by a quarter: transfers queued behind one that was waiting for a node |
 | A transfer leaves the gate once the CPU is no longer saturated | Gets of 16 MiB: 30 and 32 a second, against 34 and 33 with the FIFO. Puts: 12 and 13, against 11 and 13. CPU per request was equal within 4% |
+| 4 fixed slots per core instead of 8; or a yield before each chunk's MD5 | Single runs at a load average of 200 moved the p99 beside puts by less than the noise. Not kept |
 | Not built: small read windows under contention | One window of 16 MiB already saturates a core for a moment, so a single download would lose its parallel reads |
 | Not built: keeping the slot during a download | A customer's own small reads would wait behind its large ones, and slots expire |
 

@@ -196,7 +196,7 @@ func TestImport(t *testing.T) {
 	t.Run("commits no corrupt bytes", func(t *testing.T) {
 		proxy := fixture.startProxy(t, func(response *http.Response) error {
 			request := response.Request
-			if request.Method != http.MethodGet || request.Header.Get("If-Match") == "" || response.ContentLength == 0 {
+			if request.Method != http.MethodGet || response.Header.Get("ETag") == "" || response.ContentLength == 0 {
 				return nil
 			}
 			defer response.Body.Close()

@@ -33,7 +33,11 @@ func trimETag(etag string) string { return strings.Trim(etag, `"`) }
 // newRead returns a read of exactly the listed version, which fails if a null version has been replaced.
 func (configuration bucketConfiguration) newRead(method string, listed version) request {
 	read := configuration.newSubresourceRead(listed, "")
-	read.method, read.header = method, http.Header{"If-Match": {`"` + listed.etag + `"`}}
+	read.method, read.header = method, http.Header{}
+	// No other version can change, and some stores compare the condition with the current one.
+	if listed.id == metadata.NullVersion {
+		read.header.Set("If-Match", `"`+listed.etag+`"`)
+	}
 	return read
 }
 
