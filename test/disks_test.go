@@ -171,3 +171,33 @@ func TestShardsOfAnEarlierClusterAreNeverAdmitted(t *testing.T) {
 		require.Equal(t, expected, c.listShardFiles(name))
 	}
 }
+
+func TestJournalOnFlashIsAdoptedAndReplaced(t *testing.T) {
+	c := startRoleCluster(t, 1, "1h")
+	objects := c.putObjects("before/", 1)
+	names := c.storageNames[:3]
+	c.killNodes(names...)
+	for _, name := range names {
+		node := c.nodes[name]
+		node.JournalDirectory = c.getPath(name, ".flash")
+		c.nodes[name] = node
+		c.setRoles(name, config.RoleStorage)
+		c.requireRefusedStart(name, "the journal has not been moved")
+		require.NoError(t, os.Rename(c.getPath(name, "/journal"), node.JournalDirectory))
+	}
+	c.startNodes(names...)
+	c.runAdminCommand("wait", "healthy")
+	objects = append(objects, c.putObjects("after/", 1)...)
+
+	c.killNodes(names...)
+	for _, name := range names {
+		require.NoError(t, os.RemoveAll(c.nodes[name].JournalDirectory))
+		c.requireRefusedStart(name, "the superblock is missing")
+		output, err := c.newNodeCommand("format", name).CombinedOutput()
+		require.NoError(t, err, string(output))
+	}
+	c.startNodes(names...)
+	c.runAdminCommand("wait", "healthy")
+	c.killNodes(c.storageNames[3:6]...)
+	require.NoError(t, c.client.VerifyObjects(t.Context(), objects))
+}

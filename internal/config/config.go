@@ -41,6 +41,8 @@ type Server struct {
 	Roles  []Role `yaml:"roles"`
 	// Directory holds all of the node's state. Shard files are in its ShardSubdirectory.
 	Directory string `yaml:"directory"`
+	// JournalDirectory, if set, holds the journal of small writes instead, usually on flash. Each node needs its own.
+	JournalDirectory string `yaml:"journal_directory,omitempty"`
 	// Address is the host and port at which other nodes reach this one.
 	Address string `yaml:"address"`
 	// ListenAddress is the local address to bind. It defaults to Address.

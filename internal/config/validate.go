@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net"
 	"net/netip"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -42,6 +43,7 @@ func (server Server) Validate() error {
 		ValidateName("cohort", server.Cohort),
 		validateRoles(server.Roles),
 		validatePresence("directory", server.Directory),
+		server.validateJournalDirectory(),
 		validateRemoteAddress("address", server.Address),
 		validateAddress("listen_address", cmp.Or(server.ListenAddress, server.Address)),
 		server.validateSourceAddress(),
@@ -55,6 +57,15 @@ func (server Server) validateHost() error {
 		return nil
 	}
 	return ValidateName("host", server.Host)
+}
+
+func (server Server) validateJournalDirectory() error {
+	relativePath, err := filepath.Rel(server.Directory, server.JournalDirectory)
+	if server.JournalDirectory != "" && err == nil && filepath.IsLocal(relativePath) {
+		return errkind.Invalid.Errorf("journal_directory %q must be outside directory %q",
+			server.JournalDirectory, server.Directory)
+	}
+	return nil
 }
 
 func (server Server) validateSourceAddress() error {

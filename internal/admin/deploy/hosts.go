@@ -35,7 +35,9 @@ type Host struct {
 	// DiskCohorts overrides Cohort for some disks. Its keys are cleaned paths.
 	DiskCohorts map[string]string
 	// MetadataDisk is the directory of a further node, which has the host's roles other than storage.
-	MetadataDisk  string
+	MetadataDisk string
+	// JournalDisk holds a journal directory for each of Disks, named after its node.
+	JournalDisk   string
 	LinkBandwidth config.Bandwidth
 }
 
@@ -185,6 +187,11 @@ func (host *Host) setField(key, value string) (err error) {
 			return fmt.Errorf("metadata_disk %q must be one directory", value)
 		}
 		host.MetadataDisk, err = value, validateDisks(items)
+	case "journal_disk":
+		if len(items) > 1 {
+			return fmt.Errorf("journal_disk %q must be one directory", value)
+		}
+		host.JournalDisk, err = value, validateDisks(items)
 	case "link_bandwidth":
 		host.LinkBandwidth, err = config.ParseBandwidth(value)
 	case "roles":
@@ -192,8 +199,8 @@ func (host *Host) setField(key, value string) (err error) {
 			host.Roles = append(host.Roles, config.Role(strings.ToLower(role)))
 		}
 	default:
-		return fmt.Errorf("unknown key %q: expected address, rack, cohort, roles, disks, disk_cohorts, metadata_disk "+
-			"or link_bandwidth", key)
+		return fmt.Errorf("unknown key %q: expected address, rack, cohort, roles, disks, disk_cohorts, metadata_disk, "+
+			"journal_disk or link_bandwidth", key)
 	}
 	return err
 }

@@ -32,9 +32,16 @@ func (host Host) planNodes(previous previousNodes, options Options, merger *over
 			continue
 		}
 		isNewDisk := !isSameDisk(disk, previous[index].Directory, hostDirectory)
-		node, err := merger.mergeNode(host.newNode(index, disk, roles, options), isNewDisk)
+		node := host.newNode(index, disk, roles, options)
+		if disk != host.MetadataDisk {
+			node.JournalDirectory = host.selectJournalDirectory(node, previous[index], options)
+		}
+		node, err := merger.mergeNode(node, isNewDisk)
 		if err != nil {
 			return nil, err
+		}
+		if !isNewDisk && config.ResolvePath(hostDirectory, node.JournalDirectory) != previous[index].JournalDirectory {
+			merger.notices.addNode(movedJournalNotice, node.Name)
 		}
 		if isNewDisk && slices.Contains(roles, config.RoleMetadata) && slices.Contains(previous.listRoles(), config.RoleMetadata) {
 			merger.notices.addNode(movedRoleNotice, node.Name)
@@ -46,6 +53,18 @@ func (host Host) planNodes(previous previousNodes, options Options, merger *over
 
 const movedRoleNotice = "Restart one host at a time, with `restripe wait healthy` after each: " +
 	"the metadata role has moved to an empty disk"
+
+const movedJournalNotice = "Stop each node and move its journal's files: journal_directory has changed"
+
+// selectJournalDirectory keeps that of previous even if the option is not repeated, because the node would not start
+// without it. A node without the storage role gets one too, so that it can release its journal.
+func (host Host) selectJournalDirectory(node, previous config.Server, options Options) string {
+	journalDisk := cmp.Or(host.JournalDisk, options.JournalDisk)
+	if journalDisk == "" {
+		return previous.JournalDirectory
+	}
+	return filepath.Join(journalDisk, node.Name)
+}
 
 // resolveDisks applies the defaults to Disks and MetadataDisk. A metadata server stays on its disk even if the option
 // is not repeated, because it would lose its replicas.

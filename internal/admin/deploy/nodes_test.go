@@ -171,3 +171,27 @@ func TestSizingWarnings(t *testing.T) {
 		}
 	}
 }
+
+func TestJournalDiskGivesEachDiskADirectoryAndStays(t *testing.T) {
+	const list = "a disks=/a,/b metadata_disk=/ssd\nb disks=/a"
+	deployment := newTestDeployment(t)
+	listJournals := func(list string) (directories []string) {
+		for _, node := range deployment.loadNodes(list) {
+			directories = append(directories, node.JournalDirectory)
+		}
+		return directories
+	}
+	require.Equal(t, []string{"", "", "", ""}, listJournals(list))
+	deployment.options.JournalDisk = "/flash"
+	expected := []string{"/flash/a-0", "/flash/a-1", "", "/nvme/b-0"}
+	require.Equal(t, expected, listJournals(list+" journal_disk=/nvme"))
+	require.Contains(t, strings.Join(deployment.notices, "\n"), "move its journal's files")
+	deployment.options.JournalDisk = ""
+	require.Equal(t, expected, listJournals(list))
+	require.Empty(t, deployment.notices)
+
+	deployment.editFile("journal_directory", "")
+	require.Empty(t, listJournals(list)[0])
+	_, err := deployment.writeFiles(list + " journal_disk=/a")
+	require.ErrorContains(t, err, "must be outside directory")
+}

@@ -163,6 +163,9 @@ func (gateway gateway) putObject(ctx context.Context, object Object) (err error)
 		},
 		DisableContentSha256: gateway.signing == SignNoPayload || (gateway.signing == SignEvenVersions && object.Version%2 == 1),
 	}
+	if object.Pattern != RandomPattern {
+		options.UserMetadata[patternHeader] = string(object.Pattern)
+	}
 	if object.Size > multipartThreshold {
 		return gateway.putMultipartObject(ctx, object, options, restartTimeout)
 	}
@@ -282,7 +285,7 @@ func parseObjectHeader(key string, header http.Header) (Object, error) {
 	if versionErr != nil || sizeErr != nil || version == 0 {
 		return Object{}, WrongAnswer.Errorf("key %q: invalid user metadata: version %q, size %q", key, header.Get(versionHeader), header.Get(sizeHeader))
 	}
-	return Object{Key: key, Version: version, Size: size}, nil
+	return Object{Key: key, Version: version, Size: size, Pattern: Pattern(header.Get(patternHeader))}, nil
 }
 
 func (gateway gateway) verifyWholeObject(ctx context.Context, expected Object) error {

@@ -6,6 +6,7 @@
 package nodedisk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -83,6 +84,10 @@ func (disk *Disk) GetIdentity() Identity { return *disk.identity.Load() }
 
 func (disk *Disk) getPath(name string) string { return filepath.Join(disk.settings.Directory, name) }
 
+func (disk *Disk) getJournalPath() string {
+	return cmp.Or(disk.settings.JournalDirectory, disk.getPath(JournalSubdirectory))
+}
+
 func (disk *Disk) hasStorageRole() bool {
 	return slices.Contains(disk.settings.Roles, config.RoleStorage)
 }
@@ -92,13 +97,14 @@ func (disk *Disk) OpenStore() (store *shardstore.Store, err error) {
 	disk.mutex.Lock()
 	defer disk.mutex.Unlock()
 	disk.store, err = shardstore.Open(shardstore.Options{
-		Directory:        disk.getPath(config.ShardSubdirectory),
-		JournalDirectory: disk.getPath(JournalSubdirectory),
-		Superblock:       disk.GetIdentity().getSuperblock(),
-		IsUnconfirmed:    disk.IsUnconfirmed(),
-		FileSystem:       disk.fileSystems.Shards,
-		CapacityBytes:    int64(disk.settings.Capacity),
-		ReservedBytes:    int64(disk.settings.ReservedSpace),
+		Directory:          disk.getPath(config.ShardSubdirectory),
+		JournalDirectory:   disk.getJournalPath(),
+		HasSeparateJournal: disk.settings.JournalDirectory != "",
+		Superblock:         disk.GetIdentity().getSuperblock(),
+		IsUnconfirmed:      disk.IsUnconfirmed(),
+		FileSystem:         disk.fileSystems.Shards,
+		CapacityBytes:      int64(disk.settings.Capacity),
+		ReservedBytes:      int64(disk.settings.ReservedSpace),
 	})
 	return disk.store, err
 }

@@ -208,3 +208,33 @@ func TestPinnedFileSystemChangesNoFileOfALaterMount(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, releasedIdentity, string(content))
 }
+
+func TestJournalMovesToItsOwnDirectoryAndBack(t *testing.T) {
+	f, flashPath := newFixture(t, nil), filepath.Join(t.TempDir(), "n0")
+	require.NoError(t, f.runNode(func(disk *nodedisk.Disk, store *shardstore.Store) {
+		require.NoError(t, disk.RecordRegistration(7))
+		require.NoError(t, store.CreateShardFile(shardID))
+	}))
+	f.settings.JournalDirectory = flashPath
+	require.ErrorIs(t, f.runNode(nil), nodedisk.ErrFormerJournal)
+	require.ErrorIs(t, f.formatDisk(), nodedisk.ErrFormerJournal)
+	require.NoError(t, os.Rename(f.getPath("journal"), flashPath))
+	require.NoError(t, f.runNode(nil))
+
+	require.NoError(t, os.Rename(flashPath, flashPath+".unmounted"))
+	require.ErrorIs(t, f.runNode(nil), shardstore.ErrMissingSuperblock)
+	require.NoError(t, f.formatDisk())
+	require.NoError(t, f.runNode(nil))
+
+	other := newFixture(t, nil)
+	require.NoError(t, other.runNode(nil))
+	require.NoError(t, os.RemoveAll(other.getPath("journal")))
+	other.settings.JournalDirectory = flashPath
+	require.ErrorIs(t, other.runNode(nil), shardstore.ErrForeignSuperblock)
+
+	f.settings.JournalDirectory = ""
+	require.ErrorIs(t, f.runNode(nil), shardstore.ErrMissingSuperblock)
+	require.NoError(t, os.Remove(f.getPath("journal")))
+	require.NoError(t, os.Rename(flashPath, f.getPath("journal")))
+	require.NoError(t, f.runNode(nil))
+}

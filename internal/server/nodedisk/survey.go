@@ -45,7 +45,10 @@ func (disk *Disk) runWithSurvey(clusterID string, action func(*survey) error) er
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	found.shards.path, found.journal.path = disk.getPath(config.ShardSubdirectory), disk.getPath(JournalSubdirectory)
+	found.shards.path, found.journal.path = disk.getPath(config.ShardSubdirectory), disk.getJournalPath()
+	if err := disk.refuseFormerJournal(stored.Storage); err != nil {
+		return err
+	}
 	for _, directory := range found.listDirectories() {
 		if !disk.mayUseDirectory(directory.path, stored.Storage) {
 			continue
@@ -69,6 +72,26 @@ func (disk *Disk) runWithSurvey(clusterID string, action func(*survey) error) er
 		return err
 	}
 	return action(found)
+}
+
+// ErrFormerJournal refuses a journal_directory while the default one may hold the only copies of writes.
+var ErrFormerJournal = errors.New("journal_directory is set, but the journal has not been moved")
+
+func (disk *Disk) refuseFormerJournal(state storageState) error {
+	path := disk.getPath(JournalSubdirectory)
+	if disk.settings.JournalDirectory == "" || !disk.mayUseDirectory(path, state) {
+		return nil
+	}
+	directory, err := disk.fileSystems.Shards.OpenDirectory(path)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	content, err := shardstore.InspectDirectory(directory)
+	if err != nil || content.IsEmpty() {
+		return err
+	}
+	return fmt.Errorf("%w: move the files in %s to %s", ErrFormerJournal, path, disk.settings.JournalDirectory)
 }
 
 // mayUseDirectory is false for a node that has no shards and will get none. It then does not access path, whose disk

@@ -43,12 +43,14 @@ func (journal *journal) startCheckpoints() (stop func()) {
 			select {
 			case <-stopped:
 				journal.runCheckpointOrWarn(true)
+				journal.store.intents.removeIdleIntents(journal, false)
 				return
 			case <-journal.checkpointRequests:
 				journal.runCheckpointOrWarn(false)
 			case <-time.After(checkpointInterval):
 				journal.runCheckpointOrWarn(true)
 			}
+			journal.store.intents.removeIdleIntents(journal, true)
 		}
 	})
 	return sync.OnceFunc(func() {
@@ -155,7 +157,11 @@ func (journal *journal) emptySegment(segment *journalSegment, failures shardErro
 	}
 	stale := map[shard.ID][]journalRecord{}
 	for id, journaled := range segment.shards {
-		journal.store.writeBackInSlices(id, journaled.ranges)
+		// The sync also flushes the writes that arrive meanwhile, so a second pass takes those of the first.
+		var writtenOffset int64
+		for range 2 {
+			writtenOffset = journal.store.writeBackInSlices(id, journal.listRanges(id), writtenOffset)
+		}
 		if journal.store.syncCachedChanges(id, journaled.cached) != nil {
 			stale[id] = nil
 		}
@@ -172,7 +178,7 @@ func (journal *journal) emptySegment(segment *journalSegment, failures shardErro
 	case segment.isDamaged():
 		err = segment.replaceFile(journal.directory)
 	case len(segment.shards) > 0 || segment.needsReset:
-		err = segment.resetFile(journal.directory)
+		err = journal.gate.runOperation(func() error { return segment.resetFile(journal.directory) })
 	}
 	return err == nil, err
 }
@@ -229,17 +235,35 @@ func (journal *journal) replayShards(segment *journalSegment, stale map[shard.ID
 	return nil
 }
 
-// writeBackInSlices leaves about one slice of ranges, which are unordered, to the next sync of the shard.
-func (store *Store) writeBackInSlices(id shard.ID, ranges []shard.Range) {
-	var startOffset, blockCount int64
+// listRanges returns the blocks of a shard in both segments, unordered.
+func (journal *journal) listRanges(id shard.ID) (ranges []shard.Range) {
+	journal.mutex.Lock()
+	defer journal.mutex.Unlock()
+	for _, segment := range journal.segments {
+		if journaled := segment.shards[id]; journaled != nil {
+			ranges = append(ranges, journaled.ranges...)
+		}
+	}
+	return ranges
+}
+
+// writeBackInSlices starts at the file offset startOffset. It leaves about one slice of ranges, which are unordered, to
+// the next sync of the shard, and returns the offset of that slice.
+func (store *Store) writeBackInSlices(id shard.ID, ranges []shard.Range, startOffset int64) int64 {
+	var blockCount int64
 	for _, blocks := range slices.SortedFunc(slices.Values(ranges), func(a, b shard.Range) int { return cmp.Compare(a.Start, b.Start) }) {
+		endOffset := GetBlockOffset(blocks.Start)
+		if endOffset < startOffset {
+			continue
+		}
 		// A length of 0 would write back the whole file.
-		if endOffset := GetBlockOffset(blocks.Start); blockCount >= checkpointSliceBlocks && endOffset > startOffset {
+		if blockCount >= checkpointSliceBlocks && endOffset > startOffset {
 			store.writeBack(id, startOffset, endOffset)
 			startOffset, blockCount = endOffset, 0
 		}
 		blockCount += blocks.Count
 	}
+	return startOffset
 }
 
 var errCacheLost = errors.New("the page cache may have lost journaled writes")

@@ -36,8 +36,12 @@ var (
 // files and then resets the segment. Whatever removes a block or writes it again first calls flushOverlap, so
 // all records of a block are equal, and replay is idempotent and needs no order.
 type journal struct {
-	store        *Store
-	directory    *ownedDirectory
+	store     *Store
+	directory *ownedDirectory
+	// isSeparate is Options.HasSeparateJournal.
+	isSeparate bool
+	// gate is that of the store if directory is on its disk, and otherwise nil.
+	gate         *diskGate
 	maxFileBytes int64
 	segments     [2]*journalSegment
 	// maxLoadedBytes is the largest size of the batches that an earlier process has left in a file. checkpointMutex guards it.
@@ -91,10 +95,14 @@ type journalBatch struct {
 }
 
 // openJournal replays what a crash has left, and starts the checkpoints.
-func openJournal(store *Store, directory *ownedDirectory, reservedBytes int64) (*journal, error) {
+func openJournal(store *Store, directory *ownedDirectory, reservedBytes int64, isSeparate bool) (*journal, error) {
 	opened := &journal{
 		store: store, directory: directory, checkpointRequests: make(chan struct{}, 1), pendingReplays: map[shard.ID]pendingReplay{},
 		maxFileBytes: min(maxJournalFileBytes, roundUpToPage(reservedBytes/journalReserveFraction)),
+		isSeparate:   isSeparate,
+	}
+	if !isSeparate && directory.IsRotational() {
+		opened.gate = store.gate
 	}
 	for index := range opened.segments {
 		name := fmt.Sprintf("%s%d.v%d", journalNamePrefix, index, journalFormatVersion)
@@ -155,6 +163,13 @@ func (journal *journal) acceptsWrite(class qos.Class, id shard.ID, ranges shard.
 
 // appendRecord returns nil once record is durable. It never waits for a checkpoint.
 func (journal *journal) appendRecord(record journalRecord, cached cacheState) error {
+	if !journal.isSeparate {
+		return journal.appendToBatch(record, cached)
+	}
+	return journal.store.intents.runWithIntent(record, func() error { return journal.appendToBatch(record, cached) })
+}
+
+func (journal *journal) appendToBatch(record journalRecord, cached cacheState) error {
 	journal.mutex.Lock()
 	isLeader := journal.pending == nil
 	if isLeader {
@@ -165,10 +180,13 @@ func (journal *journal) appendRecord(record journalRecord, cached cacheState) er
 	journal.mutex.Unlock()
 	if isLeader {
 		journal.appendMutex.Lock()
-		journal.mutex.Lock()
-		journal.pending = nil
-		journal.mutex.Unlock()
-		batch.err = journal.writeBatchLocked(batch, journal.selectSegmentLocked)
+		// The batch takes further records until the gate admits it.
+		batch.err = journal.gate.runOperation(func() error {
+			journal.mutex.Lock()
+			journal.pending = nil
+			journal.mutex.Unlock()
+			return journal.writeBatchLocked(batch, journal.selectSegmentLocked)
+		})
 		journal.appendMutex.Unlock()
 		close(batch.done)
 	}

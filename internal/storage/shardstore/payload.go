@@ -3,6 +3,7 @@ package shardstore
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	pool "github.com/libp2p/go-buffer-pool"
 
@@ -20,10 +21,19 @@ func (store *Store) ReadPayload(ctx context.Context, id shard.ID, ranges shard.R
 	}
 	skippedPage := pool.Get(checksumPageSize)
 	defer pool.Put(skippedPage)
+	mayHaveHole := false
 	err := store.handles.runWithFile(id, false, func(file *shardFile) error {
-		return store.runReads(qos.ClassClient, file, planPayloadRead(ranges, buffer.GetPayload(), skippedPage))
+		transfers := planPayloadRead(ranges, buffer.GetPayload(), skippedPage)
+		if err := store.runReads(qos.ClassClient, file, transfers); err != nil {
+			return err
+		}
+		// The caller's digest would detect a hole too, but only Read removes it from the page cache.
+		mayHaveHole = hasZeroBlock(id, buffer) && slices.ContainsFunc(transfers, func(read transfer) bool {
+			return !file.IsWritten(read.offset, read.length)
+		})
+		return nil
 	})
-	if store.health.observeError(err) != nil || mayHaveHole(id, buffer) {
+	if store.health.observeError(err) != nil || mayHaveHole {
 		return store.Read(ctx, id, ranges, buffer)
 	}
 	clear(buffer[len(buffer.GetPayload()):])
@@ -43,9 +53,8 @@ func planPayloadRead(ranges shard.Ranges, payload, skippedPage []byte) (transfer
 	return transfers
 }
 
-// mayHaveHole reports whether a block is all zeros, other than as padding after the bytes of a data chunk.
-// The caller's digest would detect a hole too, but only Read removes it from the page cache.
-func mayHaveHole(id shard.ID, buffer shard.Buffer) bool {
+// hasZeroBlock reports whether a block is all zeros, other than as padding after the bytes of a data chunk.
+func hasZeroBlock(id shard.ID, buffer shard.Buffer) bool {
 	mayBePadding := id.Role.IsData()
 	for position := buffer.CountBlocks() - 1; position >= 0; position-- {
 		if bytes.Equal(buffer.GetBlock(position), zeroBlock[:]) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	pool "github.com/libp2p/go-buffer-pool"
@@ -100,21 +101,29 @@ func (store *Store) readBlocks(class qos.Class, file File, id shard.ID, ranges s
 }
 
 // runReads overlaps the direct reads of a fragmented range, which get no readahead, so that the disk can sort
-// and merge them. readSlots bounds the extra threads that a hung disk can block.
+// and merge them. readSlots bounds the extra threads that a hung disk can block. A hard disk gets them one at a time.
 func (store *Store) runReads(class qos.Class, file File, transfers []transfer) error {
+	readTransfer := func(index int) error {
+		byteCount, err := file.ReadVectors(transfers[index].vectors, transfers[index].offset)
+		store.byteCounts[class].read.Add(int64(byteCount))
+		return err
+	}
 	var nextIndex atomic.Int64
 	readRemaining := func() error {
 		for index := nextIndex.Add(1) - 1; index < int64(len(transfers)); index = nextIndex.Add(1) - 1 {
-			byteCount, err := file.ReadVectors(transfers[index].vectors, transfers[index].offset)
-			if store.byteCounts[class].read.Add(int64(byteCount)); err != nil {
+			if err := readTransfer(int(index)); err != nil {
 				return err
 			}
 		}
 		return nil
 	}
 	if !isBackgroundClass(class) {
-		return readRemaining()
+		return store.gate.runClientRead(readRemaining)
 	}
+	if store.gate.isActive() {
+		return store.gate.runSteps(len(transfers), readTransfer)
+	}
+	defer func(startedAt time.Time) { store.gate.recordDuration(time.Since(startedAt)) }(time.Now())
 	var readers errgroup.Group
 	for count := 1; count < min(len(transfers), maxReadDepth) && store.readSlots.TryAcquire(1); count++ {
 		readers.Go(func() error {

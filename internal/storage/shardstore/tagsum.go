@@ -14,7 +14,9 @@ func (store *Store) SumTags(ctx context.Context, id shard.ID, ranges shard.Range
 		return sum, err
 	}
 	err = store.handles.runWithFile(id, false, func(file *shardFile) error {
-		return visitEntries(file, ranges, func(_, _ int64, entry []byte) { sum.AddTag(entry) })
+		return store.gate.runClientRead(func() error {
+			return visitEntries(file, ranges, func(_, _ int64, entry []byte) { sum.AddTag(entry) })
+		})
 	})
 	store.byteCounts[qos.GetClass(ctx)].read.Add(ranges.CountBlocks() * entrySize)
 	return sum, wrapReadError("read tags of shard", id, store.health.observeError(err))

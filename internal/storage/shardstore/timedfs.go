@@ -62,6 +62,8 @@ func (timed timedDirectory) IsDetached() bool {
 	return timed.directory.IsDetached()
 }
 
+func (timed timedDirectory) IsRotational() bool { return timed.directory.IsRotational() }
+
 func (timed timedDirectory) Close() error {
 	defer timed.calls.StartCall().Finish()
 	return timed.directory.Close()
@@ -109,6 +111,11 @@ func (timed timedFile) SeekData(offset int64) (int64, error) {
 func (timed timedFile) SeekHole(offset int64) (int64, error) {
 	defer timed.calls.StartCall().Finish()
 	return timed.file.SeekHole(offset)
+}
+
+func (timed timedFile) IsWritten(offset, length int64) bool {
+	defer timed.calls.StartCall().Finish()
+	return timed.file.IsWritten(offset, length)
 }
 
 func (timed timedFile) DropCache(offset, length int64) {

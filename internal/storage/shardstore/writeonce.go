@@ -89,11 +89,20 @@ func (store *Store) findConflicts(class qos.Class, file File, id shard.ID, range
 	}
 	var differing shard.Ranges
 	withinFile := ranges.SubtractRanges(shard.NewRanges(getBlockLimit(info.SizeBytes), maxBlockCount))
-	err = visitEntries(file, withinFile, func(position, blockIndex int64, stored []byte) {
-		if [entrySize]byte(stored) != [entrySize]byte{} && !bytes.Equal(stored, entries[position*entrySize:][:entrySize]) {
-			differing = differing.AppendRange(shard.Range{Start: blockIndex, Count: 1})
-		}
-	})
+	compareEntries := func() error {
+		return visitEntries(file, withinFile, func(position, blockIndex int64, stored []byte) {
+			expected := entries[position*entrySize:][:entrySize]
+			if [entrySize]byte(stored) != [entrySize]byte{} && !bytes.Equal(stored, expected) {
+				differing = differing.AppendRange(shard.Range{Start: blockIndex, Count: 1})
+			}
+		})
+	}
+	if isBackgroundClass(class) && len(withinFile) > 0 {
+		// The previous write has removed their common checksum page from the cache.
+		err = store.gate.runOperation(compareEntries)
+	} else {
+		err = compareEntries()
+	}
 	if err != nil || len(differing) == 0 {
 		return nil, err
 	}

@@ -125,6 +125,8 @@ func (opened *directory) GetDiskSpace() (space shardstore.DiskSpace, err error) 
 // IsDetached returns false, because a FileSystem cannot remove or rename a directory.
 func (*directory) IsDetached() bool { return false }
 
+func (*directory) IsRotational() bool { return false }
+
 func (opened *directory) Close() error { return opened.closeDescriptor(0) }
 
 type file struct {
@@ -207,6 +209,17 @@ func (opened *file) SeekHole(offset int64) (int64, error) {
 		return nil
 	})
 	return offset, err
+}
+
+func (opened *file) IsWritten(offset, length int64) bool {
+	opened.fileSystem.mutex.Lock()
+	defer opened.fileSystem.mutex.Unlock()
+	for index := offset / pageSize; index*pageSize < offset+length; index++ {
+		if opened.node.current.pages[index] == nil {
+			return false
+		}
+	}
+	return true
 }
 
 // WriteBack does nothing: only Sync makes writes durable.
