@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
@@ -30,6 +31,7 @@ func newBenchRunCommand() *cobra.Command {
 	options.addRetryFlag(flags, "how long a refused request of --read-back and --clean-up is repeated")
 	benchmark := addBenchmarkFlags(flags)
 	seriesPath := flags.String("series", "", "CSV `file` that receives one row per second and operation")
+	samplesPath := flags.String("samples", "", "CSV `file` that receives one row per request")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if benchmark.Rate > 0 && !flags.Changed("concurrency") {
 			options.batch.Concurrency = defaultOpenLoopConcurrency
@@ -42,13 +44,17 @@ func newBenchRunCommand() *cobra.Command {
 			return err
 		}
 		defer client.Close()
-		if *seriesPath != "" {
-			file, createErr := os.Create(*seriesPath)
+		outputs := map[*io.Writer]string{&benchmark.SeriesOutput: *seriesPath, &benchmark.SampleOutput: *samplesPath}
+		for output, path := range outputs {
+			if path == "" {
+				continue
+			}
+			file, createErr := os.Create(path)
 			if createErr != nil {
 				return createErr
 			}
 			defer func() { err = errors.Join(err, file.Close()) }()
-			benchmark.SeriesOutput = file
+			*output = file
 		}
 		ctx := command.Context()
 		if err := client.EnsureBucket(ctx); err != nil {

@@ -52,6 +52,8 @@ type BenchmarkOptions struct {
 	RetryTimeout time.Duration
 	// SeriesOutput receives a per-second time series as CSV, unless it is nil.
 	SeriesOutput io.Writer
+	// SampleOutput receives one CSV row per request, unless it is nil.
+	SampleOutput io.Writer
 }
 
 // BenchmarkReport is the result of RunBenchmark.
@@ -80,6 +82,7 @@ type benchmarkRun struct {
 	classNames    []string
 	startTime     time.Time
 	statistics    statistics
+	samples       *sampleWriter
 	log           failureLog
 	lastVersion   atomic.Uint64
 	written       writtenObjects
@@ -154,6 +157,7 @@ func (run *benchmarkRun) measureRequests(ctx context.Context, stop <-chan struct
 	if run.options.SeriesOutput != nil {
 		run.statistics.series = newTimeSeries(run.options.SeriesOutput, run.startTime, run.options.Operations)
 	}
+	run.samples = newSampleWriter(cmp.Or(run.options.SampleOutput, io.Discard))
 	scheduleContext, cancel := context.WithTimeout(ctx, run.options.Duration)
 	defer cancel()
 	go func() {
@@ -172,6 +176,7 @@ func (run *benchmarkRun) measureRequests(ctx context.Context, stop <-chan struct
 	if run.statistics.series != nil {
 		err = run.statistics.series.finishSeries(time.Now())
 	}
+	err = errors.Join(err, run.samples.flushSamples())
 	return &BenchmarkReport{
 		StartTime: run.startTime, DurationSeconds: duration.Seconds(),
 		Measurements:     run.statistics.listMeasurements(run.classNames, duration),
@@ -259,6 +264,7 @@ func (run *benchmarkRun) recordOutcome(request plannedRequest, sendTime, respons
 		outcome.byteCount = 0
 	}
 	run.statistics.addSample(outcome, sendTime.Sub(request.scheduledTime))
+	run.samples.writeSample(request.scheduledTime, outcome, err)
 	if request.kind == putOperation || request.kind == deleteOperation {
 		run.written.addObject(request.object, request.kind, err)
 	}

@@ -44,8 +44,8 @@ func TestBenchmarkCountsEveryRequest(t *testing.T) {
 		store := newFakeStore(noFault)
 		client := newTestClient(t, Target{}, store)
 		options := loadBenchmarkOptions(t, client, "1KiB,20KiB-30KiB", "get:3,put:2,delete", 600)
-		var series bytes.Buffer
-		options.Rate, options.SeriesOutput = rate, &series
+		var series, samples bytes.Buffer
+		options.Rate, options.SeriesOutput, options.SampleOutput = rate, &series, &samples
 		report, err := client.RunBenchmark(t.Context(), nil, options)
 		require.NoError(t, err)
 
@@ -65,6 +65,7 @@ func TestBenchmarkCountsEveryRequest(t *testing.T) {
 			seriesCount += count
 		}
 		require.Equal(t, 600, seriesCount)
+		require.Equal(t, 600, bytes.Count(samples.Bytes(), []byte(",ok\n")))
 	}
 }
 
