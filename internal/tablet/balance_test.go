@@ -67,7 +67,7 @@ func TestOnlyFaultsOfAHostCauseHandovers(t *testing.T) {
 				}
 				b := &balancer{client: node.endpoint.Client, listLeaders: node.host.listLeaders}
 				recordSamples(&b.meter, 100, test.sample)
-				isFound := b.handOverOneLeader(t.Context(), leaders, shouldMove, 0)
+				isFound := b.handOverOneLeader(t.Context(), leaders, shouldMove, CauseBalance, 0)
 				require.False(t, isFound && test.expectedHandoverCount == 0)
 				moved := slices.DeleteFunc(leaders, func(leader *Leader) bool { return leader.ctx.Err() == nil })
 				return len(moved) == test.expectedHandoverCount

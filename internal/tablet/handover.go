@@ -17,6 +17,19 @@ const (
 	maxHoldCount = math.MaxInt32
 )
 
+// HandoverCause is logged with each handover.
+type HandoverCause string
+
+// The causes of handovers.
+const (
+	CauseSlowHost        HandoverCause = "slow-host"
+	CauseBalance         HandoverCause = "balance"
+	CauseShutdown        HandoverCause = "shutdown"
+	CauseMemberChange    HandoverCause = "member-change"
+	CauseBrokenLink      HandoverCause = "broken-link"
+	CauseUnreachableRoot HandoverCause = "unreachable-root"
+)
+
 // HoldLeadership makes planned handovers wait until release is called. It is for work that a successor would have
 // to repeat. The call blocks while a planned handover is pending, and fails if that ends the leadership.
 func (leader *Leader) HoldLeadership(ctx context.Context) (release func(), err error) {
@@ -28,12 +41,12 @@ func (leader *Leader) HoldLeadership(ctx context.Context) (release func(), err e
 	return func() { leader.holds.Release(1) }, nil
 }
 
-// RunPlannedHandover waits up to holdTimeout for the release of all holds. It then hands over, unless successor has
-// fallen behind.
+// RunPlannedHandover precedes the removal of the leader. It waits up to holdTimeout for the release of all holds, and
+// then hands over, unless successor has fallen behind.
 func (leader *Leader) RunPlannedHandover(successor topology.Peer, holdTimeout time.Duration) {
 	leader.runWithoutHolds(holdTimeout, func() {
 		if slices.Contains(leader.listSuccessors(), successor) {
-			leader.RunHandover(leader.ctx, successor)
+			leader.RunHandover(leader.ctx, successor, CauseMemberChange)
 		}
 	})
 }
@@ -49,11 +62,12 @@ func (leader *Leader) runWithoutHolds(timeout time.Duration, handOver func()) {
 }
 
 // RunHandover returns when the leadership has ended, or after handoverTimeout.
-func (leader *Leader) RunHandover(ctx context.Context, successor topology.Peer) {
+func (leader *Leader) RunHandover(ctx context.Context, successor topology.Peer, cause HandoverCause) {
 	ctx, cancel := leader.bindContext(ctx)
 	defer cancel()
 	if leader.ctx.Err() == nil && leader.TransferLeadership(ctx, successor.ID) == nil {
-		leader.driver.logger.Info("handing over the leadership of a tablet", "successor", successor.Address)
+		leader.driver.logger.Info("handing over the leadership of a tablet",
+			"successor", successor.Address, "cause", cause)
 		_ = clock.Sleep(ctx, handoverTimeout)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/health"
+	"restripe/internal/tablet"
 )
 
 const (
@@ -64,7 +65,7 @@ func (c *controller) watchLinks(ctx context.Context, relays *rpc.RelayTable) {
 		}
 		c.updateRelays(ctx, relays, unreachable)
 		if successor, isFound := c.findLinkSuccessor(ctx, unreachable, hasFailures, time.Since(connectedAt)); isFound {
-			c.leader.RunHandover(ctx, successor)
+			c.leader.RunHandover(ctx, successor, tablet.CauseBrokenLink)
 		}
 	}
 }

@@ -54,7 +54,7 @@ func (service *Service) handOverWithoutRoot(ctx context.Context, leader *tablet.
 	syncCtx, cancel := clock.WithRunningTimeout(ctx, rootCheckTimeout)
 	defer cancel()
 	if _, err := service.cluster.SyncMap(syncCtx); err != nil {
-		leader.RunHandover(ctx, successor)
+		leader.RunHandover(ctx, successor, tablet.CauseUnreachableRoot)
 	}
 }
 
