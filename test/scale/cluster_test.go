@@ -38,6 +38,8 @@ type clusterOptions struct {
 	rackCount, storageNodesPerRack, cohortCount int
 	// Metadata server i is in rack i mod rackCount.
 	serverCount, serverCoreCount, tabletCount int
+	// bucketCount buckets with key ranges hold the objects of the gateway. 0 selects one hashed bucket.
+	bucketCount int
 }
 
 type scaleCluster struct {
@@ -78,8 +80,10 @@ func startCluster(tb testing.TB, options clusterOptions) *scaleCluster {
 	c.runAsAdmin("start-s", func(ctx context.Context, client *admin.Client) error {
 		request := admin.InitRequest{Settings: metadata.NewDefaultSettings(), AccessKey: accessKey, SecretKey: secretKey}
 		request.Settings.TabletCount = options.tabletCount
-		// The scenarios import records into all tablets, as a hashed bucket has them.
-		request.Settings.RangeSplitObjects = 0
+		if options.bucketCount == 0 {
+			// The scenarios import records into all tablets, as a hashed bucket has them.
+			request.Settings.RangeSplitObjects = 0
+		}
 		require.NoError(tb, client.InitializeCluster(ctx, request))
 		require.NoError(tb, client.WaitUntilHealthy(ctx))
 		for index := range options.rackCount {
@@ -112,7 +116,7 @@ func (c *scaleCluster) addServers(serverCount int) {
 func (c *scaleCluster) startRack(rackIndex int) {
 	nodes := make([]config.Server, c.storageNodesPerRack)
 	for index := range nodes {
-		address := fmt.Sprintf("127.77.%d.%d:%d", rackIndex, index+1, c.port)
+		address := fmt.Sprintf("127.%d.%d.%d:%d", 100+index/250, rackIndex, index%250+1, c.port)
 		nodes[index] = c.newNode(fmt.Sprintf("r%d-n%d", rackIndex, index), rackIndex, config.RoleStorage, address)
 		nodes[index].Cohort = formatCohortName(index % c.cohortCount)
 	}

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"restripe/internal/tablet"
 )
 
 // The keys of counters.
@@ -25,6 +27,8 @@ const (
 	messageCounter  = "messages"
 	electionCounter = "elections"
 	handoverCounter = "handovers"
+	// balanceCounter counts the handovers that even out the leaders, as they do once after the start.
+	balanceCounter = "balancing-handovers"
 )
 
 // counters holds what a process has used since its start.
@@ -43,7 +47,7 @@ type counterRequest struct {
 }
 
 // leadershipLog is a log handler that counts changes of leader.
-type leadershipLog struct{ electionCount, handoverCount atomic.Int64 }
+type leadershipLog struct{ electionCount, handoverCount, balanceCount atomic.Int64 }
 
 func (*leadershipLog) Enabled(_ context.Context, level slog.Level) bool {
 	return level == slog.LevelInfo
@@ -57,6 +61,11 @@ func (log *leadershipLog) Handle(_ context.Context, record slog.Record) error {
 		log.electionCount.Add(1)
 	case "handing over the leadership of a tablet":
 		log.handoverCount.Add(1)
+		for attribute := range record.Attrs {
+			if attribute.Value.Any() == tablet.CauseBalance {
+				log.balanceCount.Add(1)
+			}
+		}
 	}
 	return nil
 }
@@ -115,6 +124,7 @@ func readOwnCounters(log *leadershipLog) (counters, error) {
 		messageCounter:    float64(writeCount),
 		electionCounter:   float64(log.electionCount.Load()),
 		handoverCounter:   float64(log.handoverCount.Load()),
+		balanceCounter:    float64(log.balanceCount.Load()),
 	}, err
 }
 

@@ -111,7 +111,7 @@ func (c *scaleCluster) startGateway(coreCount int) (*process, *workload.Client) 
 	})
 	client, err := workload.NewClient(workload.Target{
 		Endpoints: []string{"http://" + node.S3Address}, AccessKey: accessKey, SecretKey: secretKey, Bucket: bucketName,
-		RequestTimeout: 30 * time.Second, PayloadSigning: workload.SignNoPayload,
+		BucketCount: c.bucketCount, RequestTimeout: 30 * time.Second, PayloadSigning: workload.SignNoPayload,
 	})
 	require.NoError(c.tb, err)
 	c.tb.Cleanup(client.Close)

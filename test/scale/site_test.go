@@ -25,14 +25,22 @@ import (
 	"restripe/internal/shard"
 )
 
-const allSitePhases = "clients,pack,split,merge,rack-loss"
+const (
+	allSitePhases = "clients,pack,split,merge,rack-loss"
+	siteKeyPrefix = "data/"
+)
 
 var (
 	siteServerCount  = flag.Int("site-servers", 12, "one-core metadata servers of BenchmarkSite")
 	siteTabletCount  = flag.Int("site-tablets", 48, "object tablets of BenchmarkSite")
 	siteObjectCount  = flag.Int("site-objects", 40_000, "small objects of BenchmarkSite")
-	sitePhases       = flag.String("site-phases", allSitePhases, "phases of BenchmarkSite that follow the load")
+	siteBucketCount  = flag.Int("site-buckets", 1000, "buckets of BenchmarkSite; 0 is one hashed bucket")
+	siteVolumeRows   = flag.Int64("site-volume-rows", 16, "rows per volume of BenchmarkSite")
+	siteMix          = flag.String("site-mix", "get:28,list:25,put:2,delete:1", "operations of BenchmarkSite")
+	sitePhases       = flag.String("site-phases", allSitePhases, "phases of BenchmarkSite after the load; also restart")
 	profileDirectory = flag.String("profile-directory", "", "receives a CPU profile per server and phase of BenchmarkSite")
+
+	leadershipCounters = []string{electionCounter, handoverCounter, balanceCounter}
 
 	wideProfile   = erasure.Profile{DataCount: 12, ParityCount: 3}
 	narrowProfile = erasure.Profile{DataCount: 6, ParityCount: 3}
@@ -47,8 +55,10 @@ func BenchmarkSite(b *testing.B) {
 		clusterOptions: clusterOptions{
 			rackCount: 33, storageNodesPerRack: *nodesPerRack, cohortCount: 1,
 			serverCount: *siteServerCount, serverCoreCount: 1, tabletCount: *siteTabletCount,
+			bucketCount: *siteBucketCount,
 		},
 		objectCount: *siteObjectCount, requestRate: *gatewayRate, windowDuration: 10 * time.Second, phases: *sitePhases,
+		volumeRowCount: *siteVolumeRows, operationMix: *siteMix,
 	})
 }
 
@@ -59,6 +69,7 @@ func newSmallSite(storageNodesPerRack, objectCount int, phases string) siteOptio
 			serverCount: 3, serverCoreCount: 1, tabletCount: 2,
 		},
 		objectCount: objectCount, requestRate: 20, windowDuration: time.Second, phases: phases,
+		volumeRowCount: 16, operationMix: "get:14,put:1",
 	}
 }
 
@@ -85,11 +96,13 @@ func TestSiteCostsDoNotGrowWithNodeCount(t *testing.T) {
 
 type siteOptions struct {
 	clusterOptions
-	objectCount int
-	requestRate float64
+	objectCount    int
+	volumeRowCount int64
+	requestRate    float64
+	operationMix   string
 	// windowDuration is the length of the phases without background work.
 	windowDuration time.Duration
-	// phases is a comma-separated subset of allSitePhases.
+	// phases is a comma-separated list of restart and of allSitePhases.
 	phases string
 }
 
@@ -112,7 +125,9 @@ func runSite(tb testing.TB, options siteOptions) map[string]counters {
 	windowSeconds, objectCount := options.windowDuration.Seconds(), float64(options.objectCount)
 	s.measureCosts("idle", windowSeconds, "s", waitForWindow)
 	s.idleRates.addCounters(s.costs["idle"], 1/windowSeconds)
-	s.idleRates[electionCounter], s.idleRates[handoverCounter] = 0, 0
+	for _, name := range leadershipCounters {
+		s.idleRates[name] = 0
+	}
 	s.measureCosts("sweep", float64(s.rackCount*s.storageNodesPerRack), "node", s.packObjects)
 	batch := workload.BatchOptions{Concurrency: 32}
 	s.measureCosts("load", objectCount, "request", func(ctx context.Context) error {
@@ -131,8 +146,11 @@ func runSite(tb testing.TB, options siteOptions) map[string]counters {
 			s.measureUnderTraffic(phase, s.countVolumes(), "volume", s.newWave(wideProfile))
 		case "rack-loss":
 			s.measureUnderTraffic(phase, s.countVolumes(), "volume", s.loseRackInSplit)
+		case "restart":
+			s.countVolumes()
+			s.runUnderTraffic(phase, s.restartServers)
 		default:
-			tb.Fatalf("phase %q is not one of %s", phase, allSitePhases)
+			tb.Fatalf("phase %q is neither restart nor one of %s", phase, allSitePhases)
 		}
 	}
 	s.measureCosts("verify", objectCount, "request", func(ctx context.Context) error {
@@ -151,7 +169,7 @@ func startSite(tb testing.TB, options siteOptions) *site {
 	tb.Cleanup(s.admin.Close)
 	require.NoError(tb, s.updateSettings(tb.Context(), s.admin, func(settings *metadata.Settings) {
 		settings.ChunkSize, settings.StagingChunkSize = shard.BlockSize, shard.BlockSize
-		settings.VolumeSize = 16 * settings.GetRowSize()
+		settings.VolumeSize = options.volumeRowCount * settings.GetRowSize()
 		settings.GarbageDelay, settings.RepairDelay, settings.PackDelay = time.Second, 10*time.Second, time.Hour
 	}))
 	s.measurePhase("policy-s", s.newWave(wideProfile))
@@ -159,12 +177,12 @@ func startSite(tb testing.TB, options siteOptions) *site {
 	// The first collection opens the connections of the sweep.
 	s.measurePhase("first-gc-s", s.packObjects)
 	s.traffic = workload.BenchmarkOptions{
-		Duration: phaseTimeout, Rate: options.requestRate, Concurrency: 1024,
+		Duration: phaseTimeout, Rate: options.requestRate, Concurrency: 1024, KeyPrefix: siteKeyPrefix, ListKeyCount: 10,
 		Sizes: siteObjectSizes, PutSizes: siteObjectSizes, ZipfExponent: 0.99, RangeThreshold: 1 << 20, RangeSize: 1 << 20,
 	}
-	s.traffic.Operations, err = workload.ParseOperationMix("get:14,put:1")
+	s.traffic.Operations, err = workload.ParseOperationMix(options.operationMix)
 	require.NoError(tb, err)
-	dataSet := workload.DataSet{KeyPrefix: "data/", Seed: 1, Sizes: siteObjectSizes, Count: options.objectCount}
+	dataSet := workload.DataSet{KeyPrefix: siteKeyPrefix, Seed: 1, Sizes: siteObjectSizes, Count: options.objectCount}
 	s.traffic.Objects, _, err = dataSet.ListObjects()
 	require.NoError(tb, err)
 	return s
@@ -218,6 +236,31 @@ func (s *site) loseRackInSplit(ctx context.Context) error {
 	return s.waitForWave(ctx, started)
 }
 
+// restartServers kills and starts all metadata servers at once, and then calls status with a new client each second.
+func (s *site) restartServers() {
+	const statusCount = 20
+	// The clients first check that their data set exists.
+	time.Sleep(time.Second)
+	for _, server := range s.servers {
+		server.killNodes()
+	}
+	for _, server := range s.servers {
+		server.startNodes()
+	}
+	s.runAsAdmin("restart-first-status-s", func(ctx context.Context, client *admin.Client) error {
+		return waitUntil(ctx, func() (bool, error) {
+			_, err := client.GetStatus(ctx)
+			return true, err
+		})
+	})
+	for index := range statusCount {
+		status := s.measureStatus(fmt.Sprintf("restart-status%d-s", index))
+		reportMetric(s.tb, float64(status.StaleTabletCount), fmt.Sprintf("restart-status%d-stale-tablets", index))
+		time.Sleep(time.Second)
+	}
+	s.runAsAdmin("restart-then-healthy-s", s.waitUntilHealthy)
+}
+
 func (s *site) countVolumes() (volumeCount float64) {
 	require.NoError(s.tb, s.waitForSummary(s.tb.Context(), func(summary controller.Summary) bool {
 		volumeCount = float64(summary.VolumeCount)
@@ -253,6 +296,8 @@ func (s *site) measureCosts(phase string, unitCount float64, unit string, action
 	seconds := time.Since(startedAt).Seconds()
 	costs, gateway := s.readCounters("")
 	costs.addCounters(serversBefore, -1)
+	reportMetric(s.tb, costs[cpuCounter]/1000/seconds, phase+"-cores-with-idle")
+	reportMetric(s.tb, costs[messageCounter]/seconds, phase+"-messages-with-idle/s")
 	costs.addCounters(s.idleRates, -seconds)
 	s.costs[phase] = costs
 	reportMetric(s.tb, seconds, phase+"-s")
@@ -260,13 +305,19 @@ func (s *site) measureCosts(phase string, unitCount float64, unit string, action
 		reportMetric(s.tb, costs[name]/unitCount, fmt.Sprintf("%s-%s/%s", phase, name, unit))
 	}
 	reportMetric(s.tb, (gateway[cpuCounter]-gatewayBefore[cpuCounter])/unitCount, phase+"-gateway-cpu-ms/"+unit)
-	for _, name := range []string{electionCounter, handoverCounter} {
+	for _, name := range leadershipCounters {
 		reportMetric(s.tb, costs[name], phase+"-"+name)
 	}
 }
 
 // measureUnderTraffic is measureCosts with clients, whose costs it includes. A refusal or a wrong answer fails the run.
 func (s *site) measureUnderTraffic(phase string, unitCount float64, unit string, action func(context.Context) error) {
+	report := s.runUnderTraffic(phase, func() { s.measureCosts(phase, unitCount, unit, action) })
+	assert.Empty(s.tb, report.RefusalPeriods, phase)
+}
+
+// runUnderTraffic reports the latency and the refusals of the clients during action. A wrong answer fails the run.
+func (s *site) runUnderTraffic(phase string, action func()) *workload.BenchmarkReport {
 	var clients errgroup.Group
 	var report *workload.BenchmarkReport
 	stop := make(chan struct{})
@@ -274,16 +325,17 @@ func (s *site) measureUnderTraffic(phase string, unitCount float64, unit string,
 		report, err = s.s3.RunBenchmark(s.tb.Context(), stop, s.traffic)
 		return err
 	})
-	s.measureCosts(phase, unitCount, unit, action)
+	action()
 	close(stop)
 	require.NoError(s.tb, clients.Wait(), phase)
-	for _, operation := range []string{"get", "put"} {
+	for _, operation := range []string{"get", "list", "put"} {
 		index := slices.IndexFunc(report.Measurements, func(row workload.Measurement) bool { return row.Operation == operation })
 		if index >= 0 {
 			reportMetric(s.tb, float64(report.Measurements[index].P50), phase+"-"+operation+"-p50-ms")
 			reportMetric(s.tb, float64(report.Measurements[index].P99), phase+"-"+operation+"-p99-ms")
 		}
 	}
-	assert.Empty(s.tb, report.RefusalPeriods, phase)
+	reportMetric(s.tb, float64(report.RefusalCount), phase+"-refusals")
 	require.NoError(s.tb, report.CheckNoWrongAnswers(), phase)
+	return report
 }
