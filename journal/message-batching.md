@@ -37,3 +37,24 @@ A GET costs 1.4 to 1.8 times as much with 132 tablets, and 1.2 to 1.6 times with
 
 The profile has no large item. 1,584 active replicas wake 30,000 times a second for ticks and heartbeats, whatever the rate. Running a follower's ticks with its next heartbeat
 would save an estimated 4%, and changes when a blocked follower sends keep-alives. Fewer voters or fewer active tablets would save more.
+
+## On 33 servers
+
+With 12 servers every host has a replica of every tablet, so a pair of hosts shares 11 leaders' messages. With 33 it shares fewer than 2, and the ratio is worse.
+`BenchmarkSite -nodes-per-rack 2 -site-servers 33 -site-phases clients`, 10 s per figure, idle costs included. The runs of each load were simultaneous.
+
+| Load | Tablets | Cores | Writes per second |
+|---|---|---|---|
+| 600/s, `get:14,put:1`, one hashed bucket; load average 38 | 4 | 1.5 | 11,800 |
+| | 132 | 3.0 | 25,300 |
+| 560/s with listings and deletes, 1,000 buckets; load average 139, read p99 of 3 to 4 s | 4 | 0.89, 0.96 | 6,900, 6,700 |
+| | 132 | 2.33 | 21,300 |
+| | 132, idle after 0.4 s instead of 3 s | 2.06, 1.84 | 20,100, 17,300 |
+
+**The ratio is 2.0 in the first load, and the target is missed.** Sending and receiving frames takes 45% of the CPU with 132 tablets, and the replicas' own goroutines 22%.
+
+| Option | Verdict |
+|---|---|
+| One confirmation for the reads of all tablets of a host | Not built. A read asks 6 of 32 peers, so the quorums of two tablets have about 1.1 peers in common: two reads that waited for each other would save a tenth of their frames. At the site's rate a host has a read every 15 ms |
+| An earlier idle state | Saves 12 to 21% in one run on a starved machine. Not adopted on that evidence: a silent leader that nobody calls is then replaced late more often |
+| Few distinct sets of voters, so that the tablets of a host have the same peers | Not built. It would let heartbeats, streams and confirmations share frames as on 12 servers, but concentrates the failover of a host on its set |
