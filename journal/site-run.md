@@ -20,7 +20,7 @@ Does the present engine meet its targets on 3,960 storage nodes with cores of th
 
 - With exactly 12 metadata servers, `wait healthy` never returned after the rack loss: no server could replace the lost voter. `deploy` now refuses such a layout.
 - With 200 Mbit/s per machine, `gc` took 136 s for 0.3 GiB. For the last 70 s only 4 or 5 rows were moving, at about 20 s each. The cause was not traced.
-- The split of 1.7 GiB reached 62% of the cap, and 72% from 10 to 90% of its bytes.
+- Splits of 1.7 GiB reached 62 and 64% of the cap, and 72 and 78% from 10 to 90% of their bytes.
 
 ## The elections of the local benchmark
 

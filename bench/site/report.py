@@ -155,8 +155,9 @@ class Report:
         self.add_verdict("No request is refused or wrong, histories are linearizable, and every step succeeds",
                          f"{totals['refused']} refused, {totals['wrong']} wrong, {len(failures)} failures",
                          not failures)
-        final = [status for status in self.operator["status"]
-                 if status["time"] >= self.traffic_end and "error" not in status]
+        answers = [status for status in self.operator["status"] if "error" not in status]
+        # The last status before the read-back, and those during it.
+        final = answers[max(0, sum(status["time"] < self.traffic_end for status in answers) - 1):]
         is_rack_down = final and all(set(self.list_lost_machines()) <= set(status["incomplete_machines"])
                                      for status in final)
         is_verified = all(any(step["name"] == "verified" for step in document["steps"])
