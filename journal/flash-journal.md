@@ -24,7 +24,7 @@ The first design punched torn blocks at the start. Reporting them in the audit d
 
 The audit syncs the file first. After a kill the blocks are intact in the page cache, and would pass although a later power loss can still take them.
 
-A journal on the shard disk has no intents, because it is lost only with that disk.
+A journal on the shard disk has no intents, because it is lost only with that disk. Neither has a device that is mounted on `journal/`, so its loss can still leave torn blocks until the next scrub.
 
 ## What else assumed one device
 
