@@ -21,6 +21,8 @@ Does the present engine meet its targets on 3,960 storage nodes with cores of th
 - With exactly 12 metadata servers, `wait healthy` never returned after the rack loss: no server could replace the lost voter. `deploy` now refuses such a layout.
 - With 200 Mbit/s per machine, `gc` took 136 s for 0.3 GiB. For the last 70 s only 4 or 5 rows were moving, at about 20 s each. The cause was not traced.
 - Splits of 1.7 GiB reached 62 and 64% of the cap, and 72 and 78% from 10 to 90% of their bytes.
+- With 510 nodes, 30 to a machine, a split of 3 GiB took 15 s at 54% of the cap. The two merges took 13 and 17 s, of which 5 and 12 s followed 99% of their progress.
+- In each, `status` had unknowns in the rack loss, in 1 to 3 calls. The report counts those as incomplete.
 
 ## The elections of the local benchmark
 
