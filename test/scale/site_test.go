@@ -258,7 +258,7 @@ func (s *site) restartServers() {
 		reportMetric(s.tb, float64(status.StaleTabletCount), fmt.Sprintf("restart-status%d-stale-tablets", index))
 		time.Sleep(time.Second)
 	}
-	s.runAsAdmin("restart-then-healthy-s", s.waitUntilHealthy)
+	s.measurePhase("restart-then-healthy-s", s.admin.WaitUntilHealthy)
 }
 
 func (s *site) countVolumes() (volumeCount float64) {
