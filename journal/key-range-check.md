@@ -40,6 +40,7 @@ The checkers rejected all 7 kinds of planted wrong answers, and a version that w
 
 | ID | Finding | Outcome |
 |---|---|---|
+| F495 | After a restore, `gc --wait` succeeded while unfinished bodies remained, up to 18% of the peak, also with hashed buckets. Three runs later reached 0, and two ended first | Not fixed |
 | F490 | The parts of a moved upload count in `usage` until the outbox delivers its end, so a completed upload counts twice for about a second | Not fixed. [Customers](../docs/customers.md) states it |
 | F491 | UploadPart got `NoSuchUpload` during the conversion of its bucket: 13 of 319 parts | Fixed: 0 of 523 |
 | F492 | `TestDeletingEverythingLeavesUnderOnePercent` was reduced to one tablet after it had failed with four | It has four again, and transfers. Its peak is half as large again, because the records of an empty cluster have grown |
