@@ -11,6 +11,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/audit"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet"
@@ -63,6 +64,10 @@ func (client *Client) DeclareLost(ctx context.Context, declaration tablet.LossDe
 	}
 	if err := broadcast.sendAndWait(ctx, addresses); err != nil {
 		return nil, err
+	}
+	// The declaration precedes the root's first leader, so no transaction can hold both it and its event.
+	if _, err := callRoot(ctx, client, audit.RecordLossDeclaration, declaration); err != nil {
+		return nil, broadcast.explainOutage(err)
 	}
 	for _, address := range declaration.Addresses {
 		hasAddress := func(node cluster.Node) bool { return node.Address == address }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/cluster/access"
+	"restripe/internal/cluster/audit"
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
 )
@@ -58,7 +59,14 @@ func (client *Client) PurgeCustomer(
 ) (PurgeReport, error) {
 	run := &purge{client: client, store: object.NewStore(client.cluster, 0), onProgress: onProgress}
 	run.report = PurgeReport{Customer: name, LockedBuckets: []LockedBucket{}}
-	err := run.purgeBuckets(access.WithCustomer(ctx, name))
+	ctx = access.WithCustomer(ctx, name)
+	if err := run.requireSuspension(ctx); err != nil {
+		return run.report, err
+	}
+	if _, err := callRoot(ctx, client, audit.RecordPurge, name); err != nil {
+		return run.report, err
+	}
+	err := run.purgeBuckets(ctx)
 	slices.SortFunc(run.report.LockedBuckets, func(left, right LockedBucket) int {
 		return cmp.Compare(left.Name, right.Name)
 	})

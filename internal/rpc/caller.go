@@ -1,6 +1,10 @@
 package rpc
 
-import "context"
+import (
+	"context"
+	"crypto/x509"
+	"net"
+)
 
 type socketKey struct{}
 
@@ -8,8 +12,27 @@ func getCallerSocket(handlerCtx context.Context) *socket {
 	return handlerCtx.Value(socketKey{}).(*socket)
 }
 
+// Caller is the peer of a connection, as its certificate describes it.
+type Caller struct {
+	Name   string       `cbor:"1,keyasint"`
+	Serial SerialNumber `cbor:"2,keyasint"`
+	Roles  []Role       `cbor:"3,keyasint"`
+	// Address is the remote end of the connection.
+	Address string `cbor:"4,keyasint"`
+}
+
+func newCaller(certificate *x509.Certificate, address net.Addr) *Caller {
+	return &Caller{
+		Name: certificate.Subject.CommonName, Serial: getSerialNumber(certificate), Roles: parseRoles(certificate),
+		Address: address.String(),
+	}
+}
+
+// GetCaller returns the caller of a handler. The result must not be modified.
+func GetCaller(handlerCtx context.Context) *Caller { return getCallerSocket(handlerCtx).peer }
+
 // GetCallerRoles returns the roles in the certificate of a handler's caller.
-func GetCallerRoles(handlerCtx context.Context) []Role { return getCallerSocket(handlerCtx).peerRoles }
+func GetCallerRoles(handlerCtx context.Context) []Role { return GetCaller(handlerCtx).Roles }
 
 // CountCallerBytes returns the bytes that the caller of a handler has sent or acknowledged on its connection.
 // The kernel counts them, so the count advances during one long socket call too.

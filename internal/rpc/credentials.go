@@ -22,6 +22,13 @@ const verificationYears = 15
 // Role is a function in the cluster that a certificate allows its holder to perform.
 type Role string
 
+// SerialNumber identifies a certificate. It is random, and written in lower-case hexadecimal without leading zeros.
+type SerialNumber string
+
+func getSerialNumber(certificate *x509.Certificate) SerialNumber {
+	return SerialNumber(certificate.SerialNumber.Text(16))
+}
+
 // Authority issues the certificates of one cluster. Only their holders can connect to its nodes.
 type Authority struct {
 	certificate *x509.Certificate

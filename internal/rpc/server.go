@@ -153,7 +153,7 @@ func (server *Server) sendHello(connection *connection) error {
 	if err := connection.checkWireFormat(); err != nil {
 		return err
 	}
-	connection.socket.peerRoles = parseRoles(connection.tls.ConnectionState().PeerCertificates[0])
+	connection.socket.peer = newCaller(connection.tls.ConnectionState().PeerCertificates[0], connection.socket.RemoteAddr())
 	return connection.sendNumber(frameHello, uint64(server.nodeID))
 }
 

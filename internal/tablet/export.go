@@ -49,6 +49,12 @@ func (host *Host) receiveExport(ctx context.Context, request exportRequest, _ io
 	if leader == nil {
 		return errkind.Unavailable.Errorf("node %s does not lead tablet %d", host.options.Self.Address, request.Tablet)
 	}
+	if auditor := host.options.Auditor; auditor != nil {
+		call := Call{Method: string(exportMethod), Caller: rpc.GetCaller(ctx)}
+		if err := auditor.RecordExport(ctx, leader, call); err != nil {
+			return errkind.Unavailable.Errorf("record the export of tablet %d: %w", request.Tablet, err)
+		}
+	}
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	// The snapshot is a task of the host, so a stalled receiver must not block Close.

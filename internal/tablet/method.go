@@ -28,6 +28,8 @@ type callRequest struct {
 	IsOnlyCopy bool `cbor:"12,keyasint,omitempty"`
 	// IsRelayed means that the sender forwards the request of another process.
 	IsRelayed bool `cbor:"15,keyasint,omitempty"`
+	// Caller is that process, if the host has an Auditor.
+	Caller *rpc.Caller `cbor:"270,keyasint,omitempty"`
 	// IsQuorumRead asks any member for its own answer to a method of HandleView.
 	IsQuorumRead bool `cbor:"22,keyasint,omitempty"`
 	// CallerClock was read when the caller sent the request.
@@ -96,12 +98,28 @@ func (method Method[Request, Response]) Handle(host *Host, handler func(context.
 		if err != nil {
 			return nil, errkind.Invalid.Errorf("request of %s: %w", method, err)
 		}
-		response, err := handler(ctx, leader, id, request)
+		caller, isAudited := ctx.Value(auditedCallerKey{}).(*rpc.Caller)
+		if !isAudited {
+			return encodeResponse(handler(ctx, leader, id, request))
+		}
+		var encoded []byte
+		call := Call{Method: string(method), Caller: caller, Request: request}
+		err = host.options.Auditor.RunCall(ctx, leader, call, func(ctx context.Context) (err error) {
+			encoded, err = encodeResponse(handler(ctx, leader, id, request))
+			return err
+		})
 		if err != nil {
 			return nil, err
 		}
-		return codec.Encode(response), nil
+		return encoded, nil
 	}))
+}
+
+func encodeResponse[Response any](response Response, err error) ([]byte, error) {
+	if err != nil {
+		return nil, err
+	}
+	return codec.Encode(response), nil
 }
 
 // ListMethods returns the names of the methods that have a handler, in no order.
@@ -198,6 +216,9 @@ func (host *Host) runHandler(ctx context.Context, leader *Leader, request callRe
 	ctx = context.WithValue(ctx, onlyCopyKey{}, request.IsOnlyCopy)
 	ctx = context.WithValue(ctx, callerClockKey{}, request.CallerClock)
 	ctx = context.WithValue(ctx, deadlineKey{}, request.Deadline)
+	if caller := host.getAuditedCaller(ctx, request); caller != nil {
+		ctx = context.WithValue(ctx, auditedCallerKey{}, caller)
+	}
 	ctx, cancel := leader.bindContext(context.WithValue(ctx, outcomeFlagKey{}, &hasOutcome))
 	defer cancel()
 	var body []byte
@@ -223,6 +244,7 @@ func (host *Host) runHandler(ctx context.Context, leader *Leader, request callRe
 func (d *driver) relayCall(ctx context.Context, request callRequest) (callReply, error) {
 	for _, member := range d.status.Load().Membership.Peers {
 		if member.ID == request.RelayTo {
+			request.Caller = d.host.getAuditedCaller(ctx, request)
 			if request.RelayTo, request.IsRelayed = 0, true; request.Method == "" {
 				d.host.checkLeaderReplies(member)
 			}

@@ -102,6 +102,9 @@ func attemptUpdate[T any](
 		if result = reader.view.FindOutcome(id); result.Status == kv.StatusUnknown {
 			transaction.reader = reader
 			value, err = function(transaction)
+			if err == nil && !id.IsZero() {
+				err = runRequestHook(ctx, transaction)
+			}
 		}
 	})
 	command, needsTime := &transaction.command, transaction.isTimeRead || getDeadline(ctx, id) != 0

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
@@ -26,8 +27,8 @@ type InitializeRequest struct {
 	Nodes []cluster.NodeInfo
 }
 
-func initializeCluster(ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, request InitializeRequest) (metadata.Empty, error) {
-	return metadata.Empty{}, metadata.UpdateLocally(ctx, leader, mapLockKey, func(transaction *tablet.Transaction) error {
+func initializeCluster(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request InitializeRequest) (metadata.Empty, error) {
+	writeFirstMap := func(transaction *tablet.Transaction) error {
 		if err := refuseInterruptedRestore(leader, transaction); err != nil {
 			return err
 		}
@@ -48,6 +49,9 @@ func initializeCluster(ctx context.Context, leader *tablet.Leader, _ tablet.Requ
 			}
 			return request.Settings.Validate()
 		})
+	}
+	return tablet.Update(ctx, leader, id, mapLockKey, func(transaction *tablet.Transaction) (metadata.Empty, error) {
+		return metadata.Empty{}, writeFirstMap(transaction)
 	})
 }
 
@@ -106,4 +110,17 @@ func requestWork(editor mapEditor, work Work) error {
 	}
 	editor.putConfig(next)
 	return nil
+}
+
+// String names the command that requests work.
+func (work Work) String() string {
+	switch work {
+	case ScrubWork:
+		return "scrub"
+	case CollectionWork:
+		return "gc --no-pack"
+	case PackingWork:
+		return "gc"
+	}
+	return fmt.Sprintf("work %d", uint8(work))
 }
