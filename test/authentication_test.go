@@ -59,7 +59,7 @@ func checkRoles(t *testing.T, running *testCluster) {
 		{"settings", "--repair-delay", "1s"}, {"node", "declare-lost", settings.Seeds[0], "--risk-losing-writes"}, {"convert", "--to", "6+2", "--all"}, {"convert", "cancel"}, {"gc"}, {"scrub"},
 		{"metadata", "backup", filepath.Join(t.TempDir(), "backup")}, {"metadata", "release-quarantine", "--delete-newer-data"},
 	} {
-		requireFailure(t, running.newAdminCommand(append(arguments, "--config", configPath)...), "needs credentials with one of the roles [admin]")
+		requireFailure(t, running.newAdminCommand(append(arguments, "--config", configPath)...), "needs credentials with one of the roles [operator")
 	}
 
 	for _, role := range []config.Role{config.RoleStorage, config.RoleMetadata, config.RoleGateway, config.RoleAdmin} {

@@ -33,9 +33,11 @@ const (
 
 // Client administers one cluster.
 type Client struct {
-	cluster   *cluster.Client
-	seeds     []string
-	clusterID string
+	cluster         *cluster.Client
+	seeds           []string
+	clusterID       string
+	dialer          rpc.Dialer
+	credentialsFile string
 	// collectionOutcome is the latest summary that CollectGarbage has awaited, until CheckPacking takes it.
 	collectionOutcome atomic.Pointer[controller.Summary]
 	// hasCollectedInQuarantine is set if a map of the latest CollectGarbage had a quarantine.
@@ -54,7 +56,10 @@ func NewClientWithDialer(dialer rpc.Dialer, settings config.Admin) (*Client, err
 		return nil, err
 	}
 	client := cluster.NewClient(rpc.NewClientWithDialer(dialer, credentials, &rpc.Meter{}), settings.Seeds)
-	return &Client{cluster: client, seeds: settings.Seeds, clusterID: credentials.GetClusterID()}, nil
+	return &Client{
+		cluster: client, seeds: settings.Seeds, clusterID: credentials.GetClusterID(),
+		dialer: dialer, credentialsFile: settings.CredentialsFile,
+	}, nil
 }
 
 // SetRestoreEpochPinning, if isEnabled, makes all calls fail with tablet.ErrOtherRestoreEpoch once the metadata has been

@@ -69,7 +69,9 @@ func setAdminAction(command *cobra.Command, defaultTimeout time.Duration, action
 		if shouldWait, _ := command.Flags().GetBool("wait"); shouldWait && !command.Flags().Changed("timeout") {
 			*timeout = 0
 		}
-		return runWithTimeout(command.Context(), *timeout, func(ctx context.Context) error { return action(ctx, client) })
+		return runWithTimeout(command.Context(), *timeout, func(ctx context.Context) error {
+			return client.RunWithCredentials(ctx, func(ctx context.Context) error { return action(ctx, client) })
+		})
 	}
 	return command
 }

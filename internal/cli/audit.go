@@ -11,7 +11,7 @@ import (
 )
 
 func newAuditCommand() *cobra.Command {
-	command := &cobra.Command{Use: "audit", Short: "List the administrative changes and exports of secrets, oldest first"}
+	command := &cobra.Command{Use: "audit", Short: "List the administrative changes and exports of secrets"}
 	var query audit.Query
 	command.Flags().Uint64Var(&query.After, "after", 0, "list only the events that follow this sequence `number`")
 	command.Flags().Uint64Var(&query.LastCount, "last", 0, "list only this `count` of the newest events")

@@ -24,7 +24,7 @@ func RunCommand(ctx context.Context, arguments []string, stdout, stderr io.Write
 	root.AddCommand(newCohortCommand(), newAdviseCommand())
 	root.AddCommand(newUsageCommand(), newCustomerCommand(), newImportCommand())
 	root.AddCommand(newDashboardCommand(), newFormatCommand(), newVersionCommand())
-	root.AddCommand(newAuditCommand())
+	root.AddCommand(newAuditCommand(), newCredentialsCommand())
 	root.Version = describeVersion()
 	registerCompletions(root)
 	root.SilenceErrors, root.SilenceUsage = true, true

@@ -31,6 +31,7 @@ type ProtectionRecord struct {
 	Version          ProtectionVersion `json:"version"`
 	FailureDomain    placement.Domain  `json:"failure_domain"`
 	DeclinedDomain   placement.Domain  `json:"declined_domain"`
+	RevokedSerials   SerialSet         `json:"revoked_serials,omitempty"`
 	// Labels are the confirmed rack and cohort of the node that stores the record.
 	Labels NodeLabels `json:"labels"`
 }
@@ -42,6 +43,7 @@ func (current *Config) GetProtectionRecord() ProtectionRecord {
 		Version:          ProtectionVersion{current.Restore.Epoch, current.ProtectionChangeCount},
 		FailureDomain:    current.FailureDomain,
 		DeclinedDomain:   current.DeclinedDomain,
+		RevokedSerials:   current.RevokedSerials,
 	}
 }
 
@@ -56,6 +58,7 @@ func (current *Config) AdoptProtectionRecords(records []ProtectionRecord) {
 	}
 	current.FailureDomain = newest.FailureDomain
 	current.DeclinedDomain = newest.DeclinedDomain
+	current.RevokedSerials = current.RevokedSerials.AddSerials(newest.RevokedSerials.ListSerials()...)
 	current.ProtectionChangeCount = newest.Version.ChangeCount
 }
 

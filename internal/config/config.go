@@ -9,18 +9,28 @@ import (
 	"restripe/internal/rpc"
 )
 
-// Role is a service that a server runs, or RoleAdmin.
+// Role is a service that a server runs, or one of AdministratorRoles.
 type Role = rpc.Role
 
 // The roles of a server.
 const (
 	RoleStorage  Role = "storage"
 	RoleGateway  Role = "gateway"
-	RoleMetadata Role = "metadata"
+	RoleMetadata      = rpc.RoleMetadata
 )
 
-// RoleAdmin is the role in the administrator's credentials. No server has it.
-const RoleAdmin Role = "admin"
+// The roles of an administrator. No server has one, and each includes those before it.
+const (
+	// RoleMonitor reads reports and metrics.
+	RoleMonitor Role = "monitor"
+	// RoleKeys manages customers and their keys.
+	RoleKeys Role = "keys"
+	// RoleAdmin may run every command.
+	RoleAdmin = rpc.RoleOperator
+)
+
+// AdministratorRoles are ordered by rising privilege.
+var AdministratorRoles = []Role{RoleMonitor, RoleKeys, RoleAdmin}
 
 // Admin is what any process needs to reach a cluster.
 type Admin struct {

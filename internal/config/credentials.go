@@ -2,7 +2,6 @@ package config
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -29,7 +28,7 @@ func GetCredentialsPath(directory, name string) string {
 // IssueCredentials writes the CredentialsFile of each node, unless it exists and has the node's roles, and then the
 // administrator's file in directory. It signs with the authority in directory, which it creates for a new cluster.
 func IssueCredentials(directory string, nodes []Server) error {
-	authority, err := loadOrCreateAuthority(directory)
+	issuer, err := loadOrCreateIssuer(directory)
 	if err != nil {
 		return err
 	}
@@ -39,36 +38,29 @@ func IssueCredentials(directory string, nodes []Server) error {
 		if err == nil && slices.Equal(existing.GetRoles(), slices.Sorted(slices.Values(holder.Roles))) {
 			continue
 		}
-		encoded, err := authority.IssueCredentials(holder.Name, holder.Roles...)
-		if err != nil {
-			return err
-		}
-		if err := WriteSecretFile(holder.CredentialsFile, encoded); err != nil {
+		if err := issuer.IssueFile(holder.CredentialsFile, holder.Name, holder.Roles...); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func loadOrCreateAuthority(directory string) (*rpc.Authority, error) {
-	path := filepath.Join(directory, AuthorityFileName)
-	encoded, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		if _, err := os.Lstat(GetCredentialsPath(directory, AdminName)); err == nil {
-			return nil, errkind.NotFound.Errorf("directory %s holds the credentials of a cluster, but not its %s", directory, AuthorityFileName)
-		}
-		if encoded, err = rpc.GenerateAuthority(); err == nil {
-			err = WriteSecretFile(path, encoded)
-		}
+func loadOrCreateIssuer(directory string) (*Issuer, error) {
+	issuer, err := LoadIssuer(directory)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return issuer, err
 	}
+	if _, err := os.Lstat(GetCredentialsPath(directory, AdminName)); err == nil {
+		return nil, errkind.NotFound.Errorf("directory %s holds the credentials of a cluster, but not its %s", directory, AuthorityFileName)
+	}
+	authority, err := rpc.NewAuthority()
 	if err != nil {
 		return nil, err
 	}
-	authority, err := rpc.ParseAuthority(encoded)
-	if err != nil {
-		return nil, fmt.Errorf("authority file %s: %w", path, err)
+	if err := writeAuthority(filepath.Join(directory, AuthorityFileName), authority); err != nil {
+		return nil, err
 	}
-	return authority, nil
+	return LoadIssuer(directory)
 }
 
 // WriteSecretFile atomically replaces path with a file that only its owner can read.

@@ -19,12 +19,14 @@ type Caller struct {
 	Roles  []Role       `cbor:"3,keyasint"`
 	// Address is the remote end of the connection.
 	Address string `cbor:"4,keyasint"`
+	// Issuer is the name of the certificate's authority.
+	Issuer string `cbor:"5,keyasint,omitempty"`
 }
 
 func newCaller(certificate *x509.Certificate, address net.Addr) *Caller {
 	return &Caller{
 		Name: certificate.Subject.CommonName, Serial: getSerialNumber(certificate), Roles: parseRoles(certificate),
-		Address: address.String(),
+		Address: address.String(), Issuer: certificate.Issuer.CommonName,
 	}
 }
 

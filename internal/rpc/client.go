@@ -45,13 +45,16 @@ type Client struct {
 	Health *health.Table
 	// CallDurations has one histogram per traffic class.
 	CallDurations timing.Histograms
+	// AuthorizeServer, if set before the first call, runs before each request is sent. Its error fails the call.
+	AuthorizeServer func(method string, server *Caller) error
 
-	dialer     Dialer
-	tlsConfig  *tls.Config
-	sessions   tls.ClientSessionCache
-	meter      *Meter
-	idle       connectionPool
-	callCounts [qos.ClassCount]atomic.Int64
+	credentials *Credentials
+	dialer      Dialer
+	tlsConfig   *tls.Config
+	sessions    tls.ClientSessionCache
+	meter       *Meter
+	idle        connectionPool
+	callCounts  [qos.ClassCount]atomic.Int64
 	// slowArrivalCount is the result of CountSlowArrivals.
 	slowArrivalCount atomic.Int64
 }
@@ -64,7 +67,8 @@ func NewClient(credentials *Credentials, meter *Meter) *Client {
 // NewClientWithDialer is NewClient for the connections of dialer.
 func NewClientWithDialer(dialer Dialer, credentials *Credentials, meter *Meter) *Client {
 	client := &Client{
-		dialer: dialer, tlsConfig: credentials.newTLSConfig(), sessions: tls.NewLRUClientSessionCache(maxSessionCount), meter: meter,
+		credentials: credentials, dialer: dialer, tlsConfig: credentials.newTLSConfig(),
+		sessions: tls.NewLRUClientSessionCache(maxSessionCount), meter: meter,
 		idle: connectionPool{byKey: map[poolKey][]*list.Element{}, queues: map[poolKey]*dialQueue{}, idleLimit: maxIdleCount},
 	}
 	client.CallDurations = timing.NewHistograms("restripe_node_call_seconds", "Duration of calls to other nodes.", "class")
@@ -84,6 +88,9 @@ func setSocketOptions(network, address string, connection syscall.RawConn) error
 	})
 	return errors.Join(err, optionErr, enlargeReceiveWindow(network, address, connection))
 }
+
+// GetCredentials returns the credentials that the client presents.
+func (client *Client) GetCredentials() *Credentials { return client.credentials }
 
 // CountRunningCalls includes the calls of class that wait for a connection.
 func (client *Client) CountRunningCalls(class qos.Class) int64 {
@@ -107,14 +114,17 @@ func (client *Client) dialPeer(ctx context.Context, key poolKey, onConnected fun
 		// An error means a closed connection, which the handshake reports.
 		_ = kernelConnection.SetKeepAlivePeriod(keepAliveDelay)
 	}
-	tlsConfig := client.tlsConfig.Clone()
+	identity, tlsConfig := client.credentials.current.Load(), client.tlsConfig.Clone()
+	identity.setCertificates(tlsConfig)
 	tlsConfig.ServerName = key.class.String() + serverNameSuffix
-	tlsConfig.ClientSessionCache = peerSessionCache{client.sessions, key.peer.Address}
+	sessionKey := fmt.Sprint(key.peer.Address, " ", identity.generation)
+	tlsConfig.ClientSessionCache = peerSessionCache{client.sessions, sessionKey}
 	socket := newSocket(tcpConnection, client.meter, key.class)
+	socket.identity = identity
 	dialed := newConnection(socket, tls.Client(socket, tlsConfig))
 	dialed.dialStartedAt = startedAt
 	stopTimeout := context.AfterFunc(ctx, dialed.Close)
-	if err = dialed.readHello(key.peer.ID); !stopTimeout() {
+	if err = dialed.readHello(client.credentials, key.peer.ID); !stopTimeout() {
 		err = fmt.Errorf("TLS handshake: %w", ctx.Err())
 	}
 	if err != nil {
@@ -124,16 +134,22 @@ func (client *Client) dialPeer(ctx context.Context, key poolKey, onConnected fun
 	return dialed, nil
 }
 
-// readHello runs the handshake and checks the format and the ID of the server.
-func (connection *connection) readHello(expectedID topology.NodeID) error {
+// readHello runs the handshake and checks the format, the certificate and the ID of the server.
+func (connection *connection) readHello(credentials *Credentials, expectedID topology.NodeID) error {
 	if err := connection.tls.Handshake(); err != nil {
 		return err
 	}
 	if err := connection.checkWireFormat(); err != nil {
 		return err
 	}
+	if err := credentials.admitPeer(connection); err != nil {
+		return err
+	}
 	if err := connection.readHeader(); err != nil {
 		return err
+	}
+	if connection.header.frameType == frameError {
+		return credentials.receiveRefusal(connection.socket)
 	}
 	id, err := connection.readNumber(frameHello)
 	if err == nil && expectedID != 0 && topology.NodeID(id) != expectedID {
@@ -149,16 +165,16 @@ func (connection *connection) checkWireFormat() error {
 	return nil
 }
 
-// peerSessionCache keys sessions by address. crypto/tls would use the server name, which all nodes share.
+// peerSessionCache keys sessions by address and identity. crypto/tls would use the server name, which all nodes share.
 type peerSessionCache struct {
 	sessions tls.ClientSessionCache
-	address  string
+	key      string
 }
 
 func (cache peerSessionCache) Get(string) (*tls.ClientSessionState, bool) {
-	return cache.sessions.Get(cache.address)
+	return cache.sessions.Get(cache.key)
 }
 
 func (cache peerSessionCache) Put(_ string, session *tls.ClientSessionState) {
-	cache.sessions.Put(cache.address, session)
+	cache.sessions.Put(cache.key, session)
 }

@@ -55,7 +55,7 @@ func (pool *connectionPool) acquireConnection(ctx context.Context, key poolKey) 
 			return pool.waitForConnection(ctx, key, waiter)
 		}
 		// The server may have closed the connection.
-		if !idle.socket.isReadable() {
+		if !idle.socket.isSuperseded() && idle.socket.lifetime.Err() == nil && !idle.socket.isReadable() {
 			return idle, nil
 		}
 		idle.Close()

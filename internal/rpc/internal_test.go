@@ -29,7 +29,7 @@ func TestServerRequiresCertificateOfItsAuthority(t *testing.T) {
 	defer server.Close()
 	for expectedAlert, certificate := range map[string]tls.Certificate{
 		"certificate required":          {},
-		"unknown certificate authority": newCredentials(t).certificate,
+		"unknown certificate authority": newCredentials(t).current.Load().certificate,
 	} {
 		tlsConfig := credentials.newTLSConfig()
 		tlsConfig.ServerName = qos.ClassControl.String() + serverNameSuffix

@@ -51,6 +51,12 @@ func (client *Client) exchangeMessages(
 	if call.connection, err = client.idle.acquireConnection(ctx, call.key); err != nil {
 		return call.wrapError(errors.Join(ErrNotDelivered, err))
 	}
+	if client.AuthorizeServer != nil {
+		if err := client.AuthorizeServer(method, call.connection.socket.peer); err != nil {
+			client.idle.putConnection(call.key, call.connection)
+			return call.wrapError(errors.Join(ErrNotDelivered, err))
+		}
+	}
 	call.connection.frameCounts = getFrameCounts(ctx)
 	call.interruption.Add(1)
 	defer client.releaseConnection(call, context.AfterFunc(ctx, call.interruptCall))
@@ -213,7 +219,8 @@ func (client *Client) releaseConnection(call *outgoingCall, stopInterruption fun
 }
 
 func (client *Client) reuseConnection(key poolKey, connection *connection) {
-	if connection.header.flags&flagClose != 0 || connection.socket.lifetime.Err() != nil {
+	socket := connection.socket
+	if connection.header.flags&flagClose != 0 || socket.lifetime.Err() != nil || socket.isSuperseded() {
 		connection.Close()
 	} else {
 		client.idle.putConnection(key, connection)

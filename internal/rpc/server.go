@@ -34,7 +34,8 @@ type Server struct {
 
 	nodeID          topology.NodeID
 	meter           *Meter
-	tlsConfig       *tls.Config
+	credentials     *Credentials
+	tlsConfig       atomic.Pointer[serverTLSConfig]
 	lifetime        context.Context
 	cancel          context.CancelFunc
 	connectionCount atomic.Int64
@@ -48,15 +49,32 @@ type Server struct {
 
 // NewServer returns a server for the node nodeID that accounts its traffic to meter.
 func NewServer(nodeID topology.NodeID, credentials *Credentials, meter *Meter) *Server {
-	server := &Server{nodeID: nodeID, meter: meter, tlsConfig: credentials.newTLSConfig(), handlers: map[string]rawHandler{}}
+	server := &Server{nodeID: nodeID, meter: meter, credentials: credentials, handlers: map[string]rawHandler{}}
 	server.lifetime, server.cancel = context.WithCancel(context.Background())
-	server.tlsConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		hello.Conn.(*socket).setClass(meter, parseServerName(hello.ServerName))
-		return nil, nil
-	}
+	server.getTLSConfig()
 	pingMethod.Handle(server, server.answerPing)
 	echoMethod.Handle(server, func(_ context.Context, padding []byte) ([]byte, error) { return padding, nil })
 	return server
+}
+
+// serverTLSConfig has session ticket keys of its own, so that no client resumes a session of an earlier identity.
+type serverTLSConfig struct {
+	*tls.Config
+	identity *identity
+}
+
+func (server *Server) getTLSConfig() *serverTLSConfig {
+	cached, current := server.tlsConfig.Load(), server.credentials.current.Load()
+	if cached != nil && cached.identity == current {
+		return cached
+	}
+	config := &serverTLSConfig{current.newTLSConfig(), current}
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		hello.Conn.(*socket).setClass(server.meter, parseServerName(hello.ServerName))
+		return nil, nil
+	}
+	server.tlsConfig.Store(config)
+	return config
 }
 
 // Serve answers calls on listener until Close.
@@ -124,7 +142,9 @@ func (server *Server) findHandler(method []byte) rawHandler {
 
 func (server *Server) serveConnection(accepted net.Conn) {
 	socket := newSocket(accepted, server.meter, qos.ClassControl)
-	connection := newConnection(socket, tls.Server(socket, server.tlsConfig))
+	tlsConfig := server.getTLSConfig()
+	socket.identity = tlsConfig.identity
+	connection := newConnection(socket, tls.Server(socket, tlsConfig.Config))
 	server.connectionCount.Add(1)
 	defer server.connectionCount.Add(-1)
 	defer connection.abandonBursts()
@@ -153,7 +173,11 @@ func (server *Server) sendHello(connection *connection) error {
 	if err := connection.checkWireFormat(); err != nil {
 		return err
 	}
-	connection.socket.peer = newCaller(connection.tls.ConnectionState().PeerCertificates[0], connection.socket.RemoteAddr())
+	if err := server.credentials.admitPeer(connection); errors.Is(err, ErrRevoked) {
+		return errors.Join(err, connection.sendFrame(frameError, flagLast, nil))
+	} else if err != nil {
+		return err
+	}
 	return connection.sendNumber(frameHello, uint64(server.nodeID))
 }
 
@@ -182,7 +206,7 @@ func (server *Server) serveRequest(ctx context.Context, call *incomingCall) erro
 		return err
 	}
 	lastFlags := flagLast
-	if server.connectionCount.Load() > maxAcceptedCount {
+	if server.connectionCount.Load() > maxAcceptedCount || connection.socket.isSuperseded() {
 		lastFlags |= flagClose
 	}
 	if err := server.lifetime.Err(); err != nil {

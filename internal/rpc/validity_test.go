@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"crypto/tls"
 	"crypto/x509"
 	"testing"
 	"time"
@@ -21,7 +22,7 @@ func TestCredentialsOfAnyAgeVerify(t *testing.T) {
 		template.IsCA, template.BasicConstraintsValid, template.KeyUsage = true, true, x509.KeyUsageCertSign
 		certificate, key, err := createCertificate(template, nil)
 		require.NoError(t, err)
-		config := (&Credentials{authority: certificate}).newTLSConfig()
+		config := newIdentity(tls.Certificate{}, []*x509.Certificate{certificate}).newTLSConfig()
 		for _, template := range []*x509.Certificate{newEarlierTemplate("earlier", issuedAt), newEarlierTemplate("later", issuedAt.AddDate(5, 0, 0)), newTemplate("new")} {
 			leaf, _, err := createCertificate(template, &Authority{certificate, key})
 			require.NoError(t, err)

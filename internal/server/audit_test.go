@@ -28,7 +28,7 @@ func TestEveryAdministrativeMethodIsAudited(t *testing.T) {
 		"audit.ListEvents": isReadOnly, "controller.CheckForeignDamage": isReadOnly,
 		"controller.ListDamagedObjects": isReadOnly, "coordinator.ListPendingProtectionNodes": isReadOnly,
 		"metadata.FindRunningBatch": isReadOnly, "metadata.GetBucketNames": isReadOnly,
-		"usage.GetActivity": isReadOnly, "usage.GetStorage": isReadOnly,
+		"credentials.List": isReadOnly, "usage.GetActivity": isReadOnly, "usage.GetStorage": isReadOnly,
 		"controller.FlushOutbox":    "it only hastens background work",
 		"metadata.RestoreRecords":   "coordinator.FinishRestore has the event",
 		"metadata.UpdateSuspension": "tablet.export has the event",

@@ -12,6 +12,7 @@ import (
 	"restripe/internal/base/statefile"
 	"restripe/internal/cluster"
 	"restripe/internal/metadata"
+	"restripe/internal/rpc"
 )
 
 var protectionFormat = statefile.Format[cluster.ProtectionRecord]{FileName: "protection.json", Version: 1}
@@ -19,18 +20,22 @@ var protectionFormat = statefile.Format[cluster.ProtectionRecord]{FileName: "pro
 // protectionFile keeps the node's cluster.ProtectionRecord. The zero value has no record.
 type protectionFile struct {
 	directory nodeDirectory
-	saveMutex sync.Mutex
+	// credentials learn the revoked serial numbers of each record.
+	credentials *rpc.Credentials
+	saveMutex   sync.Mutex
 	// saved is read without saveMutex, so that no probe waits for the disk.
 	saved atomic.Pointer[cluster.ProtectionRecord]
 	// isSynced is false for a loaded record, because an earlier process may have failed before its sync.
 	isSynced bool
 }
 
-func (file *protectionFile) loadRecord(directory nodeDirectory) error {
+func (file *protectionFile) loadRecord(directory nodeDirectory, credentials *rpc.Credentials) error {
 	file.directory = directory
+	file.credentials = credentials
 	record, err := protectionFormat.Load(directory.fileSystem, directory.path)
 	switch {
 	case err == nil:
+		credentials.RevokeSerials(record.RevokedSerials.ListSerials())
 		file.saved.Store(&record)
 	case errors.Is(err, errkind.Corrupt):
 		slog.Warn("ignoring a corrupt file, which the root's leader replaces", "error", err)
@@ -49,6 +54,8 @@ func (file *protectionFile) getRecord() cluster.ProtectionRecord {
 
 // storeRecord serves coordinator.StoreProtection. It ignores the older record of a former leader.
 func (file *protectionFile) storeRecord(_ context.Context, record cluster.ProtectionRecord) (metadata.Empty, error) {
+	// A revocation must not wait for the disk.
+	file.credentials.RevokeSerials(record.RevokedSerials.ListSerials())
 	if !file.saveMutex.TryLock() {
 		return metadata.Empty{}, errkind.Unavailable.Errorf("an earlier write of %s is in progress", protectionFormat.FileName)
 	}

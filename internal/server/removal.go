@@ -18,6 +18,10 @@ type memberKeyStore struct {
 
 // GetKey precedes every other step of a request.
 func (store memberKeyStore) GetKey(ctx context.Context, accessKey string) (access.Key, error) {
+	// A node without a valid certificate cannot read the map with its removal.
+	if store.agent.cluster.RPC.GetCredentials().IsRevoked() {
+		return access.Key{}, store.agent.newMembershipError()
+	}
 	key, err := store.Cache.GetKey(ctx, accessKey)
 	if err != nil {
 		return key, err
@@ -51,7 +55,11 @@ func (node *agent) requireMembership(ctx context.Context, maps mapSource) error 
 	}
 	// A removed node soon leaves the map. So does a replaced one, which may register again.
 	if self.Intent.IsRemoved || !exists && hasJoined {
-		return errkind.Unavailable.Errorf("node %s is not a member of the cluster", node.info.Name)
+		return node.newMembershipError()
 	}
 	return nil
+}
+
+func (node *agent) newMembershipError() error {
+	return errkind.Unavailable.Errorf("node %s is not a member of the cluster", node.info.Name)
 }

@@ -49,6 +49,7 @@ func TestShardCallsRequireTheRoleThatMakesThem(t *testing.T) {
 		methodGroup{[]config.Role{config.RoleGateway, config.RoleStorage}, []string{"storage.Write"}},
 		methodGroup{[]config.Role{config.RoleStorage}, []string{"storage.Derive", "storage.ReadAndDerive"}},
 		methodGroup{adminRoles, []string{
+			"node.DescribeCredentials",
 			"restore.Begin", "restore.InspectNode", "tablet.declareLost", "tablet.export", "telemetry.GetMetrics", "telemetry.GetProfile", "telemetry.GetReadLatency",
 		}},
 		methodGroup{slices.Collect(maps.Keys(endpoints)), []string{
@@ -85,4 +86,15 @@ func listDeclaredNodeMethods(t *testing.T) (methods []string) {
 		return err
 	}))
 	return methods
+}
+
+func TestTabletsReplicateOnlyToMetadataCertificates(t *testing.T) {
+	for _, method := range []string{"tablet.messages", "tablet.snapshot"} {
+		require.Contains(t, listDeclaredNodeMethods(t), method)
+		endpoint := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 1})
+		endpoint.Client.AuthorizeServer = authorizeServer
+		_, err := rpc.Method[struct{}, struct{}](method).Call(t.Context(), endpoint.Client, endpoint.Peer, struct{}{})
+		require.ErrorIs(t, err, errMissingRole)
+		require.ErrorIs(t, err, rpc.ErrNotDelivered)
+	}
 }

@@ -29,8 +29,8 @@ type (
 	requestHookKey   struct{}
 )
 
-// getAuditedCaller returns the process that has made request, or nil if the call is not audited.
-func (host *Host) getAuditedCaller(ctx context.Context, request callRequest) *rpc.Caller {
+// selectAuditedCaller returns the process that has made request, or nil if the call is not audited.
+func (host *Host) selectAuditedCaller(ctx context.Context, request callRequest) *rpc.Caller {
 	if host.options.Auditor == nil {
 		return nil
 	}
@@ -42,6 +42,13 @@ func (host *Host) getAuditedCaller(ctx context.Context, request callRequest) *rp
 		return caller
 	}
 	return nil
+}
+
+// GetAuditedCaller returns the process that has made a handler's call, also through a relay. It returns nil if the call
+// is not audited.
+func GetAuditedCaller(handlerCtx context.Context) *rpc.Caller {
+	caller, _ := handlerCtx.Value(auditedCallerKey{}).(*rpc.Caller)
+	return caller
 }
 
 // WithRequestHook makes hook run at the end of the transaction that has the RequestID of a handler's call, unless that

@@ -98,8 +98,8 @@ func (method Method[Request, Response]) Handle(host *Host, handler func(context.
 		if err != nil {
 			return nil, errkind.Invalid.Errorf("request of %s: %w", method, err)
 		}
-		caller, isAudited := ctx.Value(auditedCallerKey{}).(*rpc.Caller)
-		if !isAudited {
+		caller := GetAuditedCaller(ctx)
+		if caller == nil {
 			return encodeResponse(handler(ctx, leader, id, request))
 		}
 		var encoded []byte
@@ -216,7 +216,7 @@ func (host *Host) runHandler(ctx context.Context, leader *Leader, request callRe
 	ctx = context.WithValue(ctx, onlyCopyKey{}, request.IsOnlyCopy)
 	ctx = context.WithValue(ctx, callerClockKey{}, request.CallerClock)
 	ctx = context.WithValue(ctx, deadlineKey{}, request.Deadline)
-	if caller := host.getAuditedCaller(ctx, request); caller != nil {
+	if caller := host.selectAuditedCaller(ctx, request); caller != nil {
 		ctx = context.WithValue(ctx, auditedCallerKey{}, caller)
 	}
 	ctx, cancel := leader.bindContext(context.WithValue(ctx, outcomeFlagKey{}, &hasOutcome))
@@ -244,7 +244,7 @@ func (host *Host) runHandler(ctx context.Context, leader *Leader, request callRe
 func (d *driver) relayCall(ctx context.Context, request callRequest) (callReply, error) {
 	for _, member := range d.status.Load().Membership.Peers {
 		if member.ID == request.RelayTo {
-			request.Caller = d.host.getAuditedCaller(ctx, request)
+			request.Caller = d.host.selectAuditedCaller(ctx, request)
 			if request.RelayTo, request.IsRelayed = 0, true; request.Method == "" {
 				d.host.checkLeaderReplies(member)
 			}

@@ -27,7 +27,7 @@ func (c *testCluster) listAuditedMethods() (methods []string) {
 
 func TestAuditLogRecordsChangesAndSurvivesRestore(t *testing.T) {
 	c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
-	const secretKey = "a secret of the customer"
+	const secretKey = "a-secret-of-the-customer"
 	grant := access.Grant{Bucket: access.AllBuckets, Rights: access.AllRights}
 	request := admin.KeyRequest{AccessKey: "AUDITED", SecretKey: secretKey, Customer: "acme", Grant: grant}
 	_, err := c.admin.CreateKey(c.ctx, request)

@@ -55,6 +55,9 @@ func TestRestoreIgnoresNodeThatWasRemovedBeforeTheBackup(t *testing.T) {
 
 	c.wipeMetadata()
 	c.startMetadataServers()
+	// The seeds would refuse the revoked certificate, and the restore would never see the node.
+	_, err := c.admin.ReissueCredentials(c.ctx, "", removed.settings.CredentialsFile)
+	require.NoError(t, err)
 	removed.startServer()
 	// The server exits with coordinator.ErrNodeRemoved if it registers before the stop.
 	defer func() { _ = removed.stopServer() }()

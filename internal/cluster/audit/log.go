@@ -35,6 +35,8 @@ const (
 	RecordPurge tablet.Method[string, metadata.Empty] = "customer.Purge"
 	// RecordLossDeclaration has no effect but its event. It follows a declaration, which needs no leader.
 	RecordLossDeclaration tablet.Method[tablet.LossDeclaration, metadata.Empty] = "node.DeclareLost"
+	// RecordRotation has no effect but its event. It precedes the change of files by a step of a rotation.
+	RecordRotation tablet.Method[string, metadata.Empty] = "credentials.Rotate"
 
 	// appendEventMethod stores the event of a call to another tablet.
 	appendEventMethod tablet.Method[Event, metadata.Empty] = "audit.AppendEvent"
@@ -78,6 +80,7 @@ type Page struct {
 func RegisterHandlers(host *tablet.Host) {
 	metadata.HandleView(host, ListEvents, listEvents)
 	handleUpdate(host, RecordPurge, func(*tablet.Transaction, string) error { return nil })
+	handleUpdate(host, RecordRotation, func(*tablet.Transaction, string) error { return nil })
 	handleUpdate(host, RecordLossDeclaration, func(*tablet.Transaction, tablet.LossDeclaration) error { return nil })
 	handleUpdate(host, appendEventMethod, func(transaction *tablet.Transaction, event Event) error {
 		return appendEvent(transaction, event, maxLogBytes)

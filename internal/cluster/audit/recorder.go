@@ -80,6 +80,7 @@ func (recorder *Recorder) commitEvent(ctx context.Context, leader *tablet.Leader
 // newEvent does not wait for a confirmed time, so that no change needs more clocks to agree than it did without it.
 func (recorder *Recorder) newEvent(leader *tablet.Leader, call tablet.Call) Event {
 	event := Event{Time: time.Now().UTC(), Caller: *call.Caller, Method: call.Method}
+	event.Caller.Issuer = ""
 	if clusterClock := leader.GetClock(); clusterClock.HasTime() {
 		event.Time = clusterClock.GetTime().UTC()
 	}

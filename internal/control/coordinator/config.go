@@ -27,7 +27,9 @@ type InitializeRequest struct {
 	Nodes []cluster.NodeInfo
 }
 
-func initializeCluster(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request InitializeRequest) (metadata.Empty, error) {
+func initializeCluster(
+	ctx context.Context, leader *tablet.Leader, id tablet.RequestID, request InitializeRequest,
+) (metadata.Empty, error) {
 	writeFirstMap := func(transaction *tablet.Transaction) error {
 		if err := refuseInterruptedRestore(leader, transaction); err != nil {
 			return err
@@ -40,6 +42,9 @@ func initializeCluster(ctx context.Context, leader *tablet.Leader, id tablet.Req
 		}
 		request.FirstKey.CreatedAt = transaction.GetTime()
 		if err := access.PutKey(transaction, request.FirstKey); err != nil {
+			return err
+		}
+		if err := registerCertificate(transaction, tablet.GetAuditedCaller(ctx)); err != nil {
 			return err
 		}
 		return applyEdit(&cluster.Map{}, transaction, func(editor mapEditor) error {

@@ -123,7 +123,7 @@ func applyInfo(node cluster.Node, info cluster.NodeInfo) cluster.Node {
 		node.Epoch++
 	case node.State != cluster.NodeUp:
 		node.ReturnCount++
-	case !hasAnySpaceChanged(node.NodeInfo, info):
+	case !hasAnySpaceChanged(node.NodeInfo, info) && node.CertificateSerial == info.CertificateSerial:
 		return node
 	}
 	node.State, node.DownReason, node.OutageDuration, node.HasWorkingDisk = cluster.NodeUp, 0, 0, false

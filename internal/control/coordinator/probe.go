@@ -35,6 +35,8 @@ func HandleProbeRequests(server *rpc.Server, client *rpc.Client) {
 type ProbeRequest struct {
 	// Caps is nil unless the caller is the failure detector.
 	Caps *Caps `cbor:"1,keyasint,omitempty"`
+	// IsFromWitness is set by the receiver, if the caller may test the node but not set its Caps.
+	IsFromWitness bool `cbor:"-"`
 	// LastRoundTrip is that of the caller's previous probe, or 0 if that has failed.
 	LastRoundTrip time.Duration `cbor:"9,keyasint,omitempty"`
 	// MapVersion, if not 0, is the latest version of the cluster map. It spares the node from polling for it.

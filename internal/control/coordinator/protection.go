@@ -30,7 +30,7 @@ const (
 	StoreProtection rpc.Method[cluster.ProtectionRecord, metadata.Empty] = "coordinator.StoreProtection"
 
 	// relayProtectionMethod makes a delegate call StoreProtection. It returns the nodes on which that has succeeded.
-	relayProtectionMethod rpc.Method[[]protectionUpdate, []topology.NodeID] = "coordinator.RelayProtection"
+	relayProtectionMethod rpc.Method[protectionUpdate, []topology.NodeID] = "coordinator.RelayProtection"
 )
 
 const (
@@ -61,7 +61,8 @@ func updateProtection(editor mapEditor) {
 		delta := cluster.Delta{Config: &next, Nodes: slices.Collect(maps.Values(editor.changes.nodes))}
 		next = editor.ApplyDelta(delta).RaiseFailureDomain()
 	}
-	if next.FailureDomain == editor.FailureDomain && next.DeclinedDomain == editor.DeclinedDomain {
+	if next.FailureDomain == editor.FailureDomain && next.DeclinedDomain == editor.DeclinedDomain &&
+		next.RevokedSerials == editor.RevokedSerials {
 		return
 	}
 	// A count of 0 tells raiseFormat that the domain has yet to be derived.
@@ -71,9 +72,15 @@ func updateProtection(editor mapEditor) {
 	editor.putConfig(next)
 }
 
+// protectionUpdate holds Record once for all Nodes, because its revoked serial numbers can be many.
 type protectionUpdate struct {
-	Peer   topology.Peer
 	Record cluster.ProtectionRecord
+	Nodes  []labeledPeer
+}
+
+type labeledPeer struct {
+	Peer   topology.Peer
+	Labels cluster.NodeLabels
 }
 
 // protectionReceipt includes the node's epoch, because a node may restart on an older disk.
@@ -108,26 +115,25 @@ func (publisher *protectionPublisher) publishRecords(ctx context.Context, cluste
 		return nil
 	}
 	record := clusterMap.GetProtectionRecord()
-	groups := map[topology.Peer][]protectionUpdate{}
+	groups := map[topology.Peer][]labeledPeer{}
 	for _, node := range publisher.listPendingNodes(clusterMap) {
 		if node.State == cluster.NodeUp {
-			record.Labels = node.GetLabels()
 			delegate, _ := delegates.selectDelegates(node)
-			groups[delegate] = append(groups[delegate], protectionUpdate{node.GetPeer(), record})
+			groups[delegate] = append(groups[delegate], labeledPeer{node.GetPeer(), node.GetLabels()})
 		}
 	}
 	var calls errgroup.Group
-	for delegate, updates := range groups {
+	for delegate, nodes := range groups {
 		calls.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, protectionRoundTimeout+protectionTimeout)
 			defer cancel()
-			service := publisher.service
-			storedIDs, err := callDelegate(ctx, service, delegate, relayProtectionMethod, service.relayProtection, updates)
+			service, update := publisher.service, protectionUpdate{record, nodes}
+			storedIDs, err := callDelegate(ctx, service, delegate, relayProtectionMethod, service.relayProtection, update)
 			for _, id := range storedIDs {
 				publisher.receipts.Store(id, newProtectionReceipt(clusterMap, id))
 			}
-			if err == nil && len(storedIDs) < len(updates) {
-				return fmt.Errorf("%d of %d nodes have stored the record", len(storedIDs), len(updates))
+			if err == nil && len(storedIDs) < len(nodes) {
+				return fmt.Errorf("%d of %d nodes have stored the record", len(storedIDs), len(nodes))
 			}
 			return err
 		})
@@ -139,18 +145,20 @@ func (publisher *protectionPublisher) publishRecords(ctx context.Context, cluste
 	return nil
 }
 
-func (service *Service) relayProtection(ctx context.Context, updates []protectionUpdate) ([]topology.NodeID, error) {
+func (service *Service) relayProtection(ctx context.Context, update protectionUpdate) ([]topology.NodeID, error) {
 	ctx, cancel := context.WithTimeout(ctx, protectionRoundTimeout)
 	defer cancel()
-	storedIDs := make([]topology.NodeID, len(updates))
+	storedIDs := make([]topology.NodeID, len(update.Nodes))
 	var calls errgroup.Group
 	calls.SetLimit(protectionConcurrency)
-	for index, update := range updates {
+	for index, node := range update.Nodes {
 		calls.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, protectionTimeout)
 			defer cancel()
-			if _, err := StoreProtection.Call(ctx, service.cluster.RPC, update.Peer, update.Record); err == nil {
-				storedIDs[index] = update.Peer.ID
+			record := update.Record
+			record.Labels = node.Labels
+			if _, err := StoreProtection.Call(ctx, service.cluster.RPC, node.Peer, record); err == nil {
+				storedIDs[index] = node.Peer.ID
 			}
 			return nil
 		})

@@ -149,7 +149,13 @@ func (node *Node) countProcessors() int {
 // directory that is not empty needs no format, and the node's start reports any other problem.
 func (node *Node) formatEmptyDisk() {
 	if settings, err := config.LoadServer(node.ConfigFile); err == nil && node.PID != 0 {
-		_, _ = server.FormatDisk(settings)
+		if _, err := server.FormatDisk(settings); err != nil {
+			return
+		}
+		// The removal of the node may have revoked its certificate.
+		if issuer, err := config.LoadIssuer(filepath.Dir(settings.CredentialsFile)); err == nil {
+			_ = issuer.IssueFile(settings.CredentialsFile, settings.Name, settings.Roles...)
+		}
 	}
 }
 

@@ -1,0 +1,183 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"restripe/internal/rpc"
+)
+
+// A rotation moves the successor from nextFileName to AuthorityFileName, and its predecessor to previousFileName.
+// Each change of these files is one rename or removal, and every credentials file follows from them, so an interrupted
+// step can be repeated.
+const (
+	nextFileName     = "authority-next.key"
+	previousFileName = "authority-previous.key"
+)
+
+// Issuer is the directory with a cluster's authority.
+type Issuer struct {
+	directory string
+	// next and previous are nil outside their steps of a rotation.
+	current, next, previous *rpc.Authority
+}
+
+// LoadIssuer fails with fs.ErrNotExist if directory lacks AuthorityFileName.
+func LoadIssuer(directory string) (*Issuer, error) {
+	issuer := &Issuer{directory: directory}
+	for name, authority := range map[string]**rpc.Authority{
+		AuthorityFileName: &issuer.current, nextFileName: &issuer.next, previousFileName: &issuer.previous,
+	} {
+		path := filepath.Join(directory, name)
+		encoded, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) && name != AuthorityFileName {
+			continue
+		}
+		if err == nil {
+			*authority, err = rpc.ParseAuthority(encoded)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("authority file %s: %w", path, err)
+		}
+	}
+	// A promotion was interrupted after its first write.
+	if issuer.previous != nil && issuer.previous.GetName() == issuer.current.GetName() {
+		issuer.previous = nil
+	}
+	return issuer, nil
+}
+
+func writeAuthority(path string, authority *rpc.Authority) error {
+	encoded, err := authority.Encode()
+	if err != nil {
+		return err
+	}
+	if err := WriteSecretFile(path, encoded); err != nil {
+		return err
+	}
+	return syncDirectory(filepath.Dir(path))
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// GetClusterID identifies the cluster of the authority.
+func (issuer *Issuer) GetClusterID() string { return issuer.current.GetClusterID() }
+
+// GetCurrentName names the authority that signs.
+func (issuer *Issuer) GetCurrentName() string { return issuer.current.GetName() }
+
+// GetNextName names the successor between AddSuccessor and PromoteSuccessor, and is otherwise empty.
+func (issuer *Issuer) GetNextName() string {
+	if issuer.next == nil {
+		return ""
+	}
+	return issuer.next.GetName()
+}
+
+// HasPredecessor is true between PromoteSuccessor and RemovePredecessor.
+func (issuer *Issuer) HasPredecessor() bool { return issuer.previous != nil }
+
+func (issuer *Issuer) listAuthorities() (authorities []*rpc.Authority) {
+	for _, authority := range []*rpc.Authority{issuer.current, issuer.next, issuer.previous} {
+		if authority != nil {
+			authorities = append(authorities, authority)
+		}
+	}
+	return authorities
+}
+
+// IssueFile writes new credentials to path.
+func (issuer *Issuer) IssueFile(path, name string, roles ...Role) error {
+	encoded, err := issuer.current.IssueCredentials(name, roles...)
+	if err != nil {
+		return err
+	}
+	credentials, err := rpc.ParseCredentials(encoded)
+	if err != nil {
+		return err
+	}
+	return issuer.writeFile(path, credentials)
+}
+
+func (issuer *Issuer) writeFile(path string, credentials *rpc.Credentials) error {
+	encoded, err := rpc.ReplaceAuthorities(credentials, issuer.listAuthorities())
+	if err != nil {
+		return err
+	}
+	return WriteSecretFile(path, encoded)
+}
+
+// ListFiles returns the credentials of the cluster in the directory and below it, by path. It follows no symbolic link
+// but that of the directory itself.
+func (issuer *Issuer) ListFiles() (map[string]*rpc.Credentials, error) {
+	files := map[string]*rpc.Credentials{}
+	err := fs.WalkDir(os.DirFS(issuer.directory), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() || filepath.Ext(name) != ".pem" {
+			return err
+		}
+		path := filepath.Join(issuer.directory, name)
+		encoded, err := os.ReadFile(path)
+		// The directory may hold other PEM files, such as the certificate of the gateways.
+		credentials, parseErr := rpc.ParseCredentials(encoded)
+		if parseErr == nil && credentials.GetClusterID() == issuer.GetClusterID() {
+			files[path] = credentials
+		}
+		return err
+	})
+	return files, err
+}
+
+// UpdateFile gives the credentials at path the directory's authorities, and a certificate of the one that signs.
+func (issuer *Issuer) UpdateFile(path string, credentials *rpc.Credentials) error {
+	if holder := credentials.Describe(); holder.Issuer != issuer.GetCurrentName() {
+		return issuer.IssueFile(path, holder.Name, holder.Roles...)
+	}
+	return issuer.writeFile(path, credentials)
+}
+
+// AddSuccessor creates the next authority, unless it exists. It requires that there is no predecessor.
+func (issuer *Issuer) AddSuccessor() error {
+	if issuer.next != nil {
+		return nil
+	}
+	successor, err := issuer.current.NewSuccessor()
+	if err != nil {
+		return err
+	}
+	issuer.next = successor
+	return writeAuthority(filepath.Join(issuer.directory, nextFileName), successor)
+}
+
+// PromoteSuccessor makes the next authority sign, and keeps the current one trusted. It requires a successor.
+func (issuer *Issuer) PromoteSuccessor() error {
+	if err := writeAuthority(filepath.Join(issuer.directory, previousFileName), issuer.current); err != nil {
+		return err
+	}
+	err := os.Rename(filepath.Join(issuer.directory, nextFileName), filepath.Join(issuer.directory, AuthorityFileName))
+	if err != nil {
+		return err
+	}
+	issuer.previous, issuer.current, issuer.next = issuer.current, issuer.next, nil
+	return syncDirectory(issuer.directory)
+}
+
+// RemovePredecessor deletes the previous authority, if there is one.
+func (issuer *Issuer) RemovePredecessor() error {
+	if issuer.previous == nil {
+		return nil
+	}
+	if err := os.Remove(filepath.Join(issuer.directory, previousFileName)); err != nil {
+		return err
+	}
+	issuer.previous = nil
+	return syncDirectory(issuer.directory)
+}

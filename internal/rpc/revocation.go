@@ -1,0 +1,135 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"restripe/internal/base/errkind"
+)
+
+// ErrRevoked means that the certificate of one end of a connection has been revoked.
+const ErrRevoked errkind.Kind = "certificate revoked"
+
+// distrustDelay lets the calls finish that began before the peer had its new certificate.
+const distrustDelay = 5 * time.Second
+
+func newRevocationError(serial SerialNumber) error {
+	return ErrRevoked.Errorf("certificate %s has been revoked", serial)
+}
+
+// peerTable holds the open connections of a process, and the serial numbers that it refuses. One mutex covers both,
+// so no connection escapes a revocation that is concurrent with its handshake.
+type peerTable struct {
+	mutex     sync.Mutex
+	isRevoked map[SerialNumber]bool
+	sockets   map[*socket]struct{}
+}
+
+func (table *peerTable) checkSerial(serial SerialNumber) error {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if table.isRevoked[serial] {
+		return newRevocationError(serial)
+	}
+	return nil
+}
+
+func (table *peerTable) addSocket(added *socket, current *atomic.Pointer[identity]) error {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if table.isRevoked[added.peer.Serial] {
+		return newRevocationError(added.peer.Serial)
+	}
+	// The handshake may have begun with an earlier identity.
+	if issuer := added.peer.Issuer; !current.Load().hasAuthority(issuer) {
+		return fmt.Errorf("certificate %s is of %s, which is no longer trusted", added.peer.Serial, issuer)
+	}
+	if table.sockets == nil {
+		table.sockets = map[*socket]struct{}{}
+	}
+	table.sockets[added] = struct{}{}
+	context.AfterFunc(added.lifetime, func() {
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		delete(table.sockets, added)
+	})
+	return nil
+}
+
+// closeSockets holds the mutex during shouldClose.
+func (table *peerTable) closeSockets(shouldClose func(peer *Caller) bool) {
+	var selected []*socket
+	table.mutex.Lock()
+	for open := range table.sockets {
+		if shouldClose(open.peer) {
+			selected = append(selected, open)
+		}
+	}
+	table.mutex.Unlock()
+	for _, open := range selected {
+		_ = open.Close()
+	}
+}
+
+func (table *peerTable) closeDistrusted(current *atomic.Pointer[identity]) {
+	table.closeSockets(func(peer *Caller) bool { return !current.Load().hasAuthority(peer.Issuer) })
+}
+
+func (table *peerTable) revokeSerials(serials []SerialNumber) {
+	table.mutex.Lock()
+	if table.isRevoked == nil {
+		table.isRevoked = map[SerialNumber]bool{}
+	}
+	for _, serial := range serials {
+		table.isRevoked[serial] = true
+	}
+	table.mutex.Unlock()
+	table.closeSockets(func(peer *Caller) bool { return table.isRevoked[peer.Serial] })
+}
+
+// admitPeer follows the handshake on both ends of a connection.
+func (credentials *Credentials) admitPeer(connection *connection) error {
+	certificate, socket := connection.tls.ConnectionState().PeerCertificates[0], connection.socket
+	socket.peer = newCaller(certificate, socket.RemoteAddr())
+	return credentials.peers.addSocket(socket, &credentials.current)
+}
+
+// receiveRefusal handles a server's notice that the certificate of a handshake is revoked. Only the notice of a
+// metadata server ends the credentials' validity, so that no other node can stop its callers.
+func (credentials *Credentials) receiveRefusal(socket *socket) error {
+	err := newRevocationError(socket.identity.serial)
+	if slices.Contains(socket.peer.Roles, RoleMetadata) && socket.identity.serial == credentials.GetSerial() {
+		credentials.endValidity(err)
+	}
+	return err
+}
+
+// RevokeSerials closes the connections with the holders of serials, and refuses new ones until the process ends.
+func (credentials *Credentials) RevokeSerials(serials []SerialNumber) {
+	if len(serials) == 0 {
+		return
+	}
+	if own := credentials.GetSerial(); slices.Contains(serials, own) {
+		credentials.endValidity(newRevocationError(own))
+	}
+	credentials.peers.revokeSerials(serials)
+}
+
+// IsRevoked reports whether the process has learned that its own certificate is revoked.
+func (credentials *Credentials) IsRevoked() bool { return credentials.validity.Err() != nil }
+
+// RunUntilRevoked cancels action once IsRevoked is true. The error is then ErrRevoked.
+func (credentials *Credentials) RunUntilRevoked(ctx context.Context, action func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(credentials.validity, cancel)()
+	err := action(ctx)
+	if credentials.IsRevoked() {
+		return context.Cause(credentials.validity)
+	}
+	return err
+}
