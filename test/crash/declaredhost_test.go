@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/admin"
+	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 	"restripe/internal/placement"
 )
@@ -42,8 +44,17 @@ func TestWritesSurviveTheLossOfADeclaredHost(t *testing.T) {
 	})
 	require.Equal(t, "host0", c.getNodeRecord(renumbered[0]).GetHost())
 
-	objects := c.putObjects("objects/", []int64{rowSize})
-	_, holders := c.locateRowHolders(objects[0])
+	// A write is narrower than the policy until the gateway and the tablet see the renumbered nodes as up.
+	var objects []workload.Object
+	var holders []*testNode
+	c.waitUntil("a write has the wide profile", func() string {
+		objects = append(objects, c.putObjects(fmt.Sprintf("objects/%d/", len(objects)), []int64{rowSize})...)
+		var row admin.RowLocation
+		if row, holders = c.locateRowHolders(objects[len(objects)-1]); row.Profile != wideProfile.String() {
+			return row.Profile
+		}
+		return ""
+	})
 	chunkCounts := map[string]int{}
 	for _, node := range holders {
 		chunkCounts[node.settings.Host]++
