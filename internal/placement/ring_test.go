@@ -80,3 +80,17 @@ func TestPlaceVolumeStaysInCohort(t *testing.T) {
 	request.Cohort = "a"
 	require.Zero(t, slices.Max(countSlots(t, request, 40, 0, 15)[30:]))
 }
+
+// A pass has 330 volumes here. A wave converts, and clients write, runs of volumes with consecutive indexes.
+func TestPartOfAPassLoadsRacksEvenly(t *testing.T) {
+	const nodeCount, rackCount, volumeCount = 990, 33, 110
+	request := newRingRequest(nodeCount, rackCount)
+	for _, slots := range [][2]int{{6, 12}, {12, 15}} {
+		rackSlotCounts := make([]int, rackCount)
+		for nodeIndex, slotCount := range countSlots(t, request, volumeCount, slots[0], slots[1]) {
+			rackSlotCounts[nodeIndex%rackCount] += slotCount
+		}
+		mean := float64(volumeCount*(slots[1]-slots[0])) / rackCount
+		require.LessOrEqual(t, float64(slices.Max(rackSlotCounts)), 1.1*mean+1, "slots %v", slots)
+	}
+}
