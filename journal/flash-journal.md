@@ -24,7 +24,8 @@ The first design punched torn blocks at the start. Reporting them in the audit d
 
 The audit syncs the file first. After a kill the blocks are intact in the page cache, and would pass although a later power loss can still take them.
 
-A journal on the shard disk has no intents, because it is lost only with that disk. Neither has a device that is mounted on `journal/`, so its loss can still leave torn blocks until the next scrub.
+At first only `journal_directory` enabled intents, on the guess that any other journal is lost only with its disk. A device mounted on `journal/`, a deleted directory and a bad sector in a journal file
+all refute that, so every journal has them now. Comparing device numbers would have covered only the first. A shard's first intent shares the sync of the directory with the shard's own file.
 
 ## What else assumed one device
 

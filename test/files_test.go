@@ -48,7 +48,8 @@ func listShardFiles(t *testing.T, nodes ...devcluster.Node) []regularFile {
 		files = append(files, listFiles(t, node.ShardDirectory)...)
 	}
 	return slices.DeleteFunc(files, func(file regularFile) bool {
-		return strings.HasPrefix(filepath.Base(file.path), shardstore.SuperblockNamePrefix)
+		name := filepath.Base(file.path)
+		return strings.HasPrefix(name, shardstore.SuperblockNamePrefix) || strings.HasPrefix(name, shardstore.IntentNamePrefix)
 	})
 }
 

@@ -16,7 +16,7 @@ import (
 
 // keepWriteIntents makes a later crash independent of the time of the checkpoints.
 func keepWriteIntents(operation memfs.Operation, path string) error {
-	if operation == memfs.OperationRemove && strings.HasPrefix(filepath.Base(path), "intent-") {
+	if operation == memfs.OperationRemove && strings.HasPrefix(filepath.Base(path), shardstore.IntentNamePrefix) {
 		return syscall.EBUSY
 	}
 	return nil
@@ -25,7 +25,7 @@ func keepWriteIntents(operation memfs.Operation, path string) error {
 // tearFirstBlocks leaves the shard files as a power loss does that comes just before the end of their writeback.
 func tearFirstBlocks(t *testing.T, disk *memfs.FileSystem) {
 	for name := range disk.ListFileStates() {
-		if !strings.HasPrefix(name, "intent-") && !strings.HasPrefix(name, "journal-") {
+		if !strings.HasPrefix(name, "journal-") {
 			require.NoError(t, disk.CorruptByte("/node/shards/"+name, shardstore.GetBlockOffset(0)))
 		}
 	}

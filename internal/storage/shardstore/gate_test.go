@@ -82,7 +82,7 @@ func TestClientReadDelaysWriteOnlyOnSlowDiskAndNotForever(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			store, fileSystem := openRotationalStore(t)
-			require.NoError(t, store.CreateShardFile(parityID))
+			require.NoError(t, writeBlocks(clientContext, store, parityID, shard.NewRanges(1, 1)))
 			for range test.fastOperationCount {
 				require.NoError(t, readBlocks(scrubContext, store, dataID, shard.NewRanges(0, 1)))
 			}

@@ -19,7 +19,8 @@ import (
 
 const (
 	intentFormatVersion = 1
-	intentNamePrefix    = "intent-"
+	// IntentNamePrefix starts the name of each write intent.
+	IntentNamePrefix = "intent-"
 	// regionBlocks trades one sync of the directory per region against the bytes that an audit reads after a crash.
 	regionBlocks = 64 << 20 / shard.BlockSize
 )
@@ -35,8 +36,9 @@ func (covered region) getRanges() shard.Ranges {
 	return shard.NewRanges(covered.index*regionBlocks, regionBlocks+maxJournaledBlocks)
 }
 
+// getFileName lacks the suffix of a shard file, so that a pattern for those matches no intent.
 func (covered region) getFileName() string {
-	return fmt.Sprintf("%s%d-%d-%s", intentNamePrefix, intentFormatVersion, covered.index, GetFileName(covered.id))
+	return fmt.Sprintf("%s%d-%d-%s", IntentNamePrefix, intentFormatVersion, covered.index, covered.id)
 }
 
 func parseIntentName(name string) (covered region, err error) {
@@ -44,7 +46,7 @@ func parseIntentName(name string) (covered region, err error) {
 		// The comparison with the canonical name rejects an invalid field.
 		index, _ := strconv.ParseUint(fields[2], 10, 32)
 		covered.index = int64(index)
-		covered.id, _, _ = parseFileName(fields[3])
+		covered.id, _, _ = parseFileName(fmt.Sprintf("%s.v%d", fields[3], formatVersion))
 	}
 	if covered.getFileName() != name {
 		return covered, errkind.Invalid.Errorf("file %s is not of write intent format %d, which this version reads",
@@ -53,13 +55,14 @@ func parseIntentName(name string) (covered region, err error) {
 	return covered, nil
 }
 
-// writeIntents records in the shard directory which regions may have blocks that only a separate journal holds.
+// writeIntents records in the shard directory which regions may have blocks that only the journal holds.
 //
-// A power loss can leave such a block allocated but torn, and the journal may be lost, replaced or stale by the next
+// A power loss can leave such a block allocated but torn, and the journal may be lost, damaged or stale by the next
 // start. So an empty file is durable from before the first record of a region until its last one is checkpointed, and
 // an audit verifies the checksums of each region whose file an earlier process has left. See journal/flash-journal.md.
 type writeIntents struct {
 	directory Directory
+	syncs     *syncHistory
 
 	// mutex is acquired before that of the journal. It is held during the removal of a file.
 	mutex    sync.Mutex
@@ -73,23 +76,25 @@ type writeIntent struct {
 	isRecent    bool
 	writerCount int
 
-	// creationMutex guards isDurable.
+	// creationMutex guards the following fields.
 	creationMutex sync.Mutex
+	exists        bool
+	createdAt     syncPosition
 	isDurable     bool
 }
 
 // loadWriteIntents takes the names of the files in directory.
-func loadWriteIntents(directory Directory, names []string) (*writeIntents, error) {
-	intents := &writeIntents{directory: directory, byRegion: map[region]*writeIntent{}}
+func loadWriteIntents(directory Directory, syncs *syncHistory, names []string) (*writeIntents, error) {
+	intents := &writeIntents{directory: directory, syncs: syncs, byRegion: map[region]*writeIntent{}}
 	for _, name := range names {
-		if !strings.HasPrefix(name, intentNamePrefix) {
+		if !strings.HasPrefix(name, IntentNamePrefix) {
 			continue
 		}
 		covered, err := parseIntentName(name)
 		if err != nil {
 			return nil, err
 		}
-		intents.byRegion[covered] = &writeIntent{isInherited: true, isDurable: true}
+		intents.byRegion[covered] = &writeIntent{isInherited: true, exists: true, isDurable: true}
 	}
 	if len(intents.byRegion) == 0 {
 		return intents, nil
@@ -98,15 +103,19 @@ func loadWriteIntents(directory Directory, names []string) (*writeIntents, error
 	return intents, directory.Sync()
 }
 
-// runWithIntent calls appendRecord once the region of record has a durable intent.
-func (intents *writeIntents) runWithIntent(record journalRecord, appendRecord func() error) error {
-	covered := region{record.id, record.blocks.Start / regionBlocks}
+func getRegion(id shard.ID, blocks shard.Range) region {
+	return region{id, blocks.Start / regionBlocks}
+}
+
+// acquireIntent keeps the intent of covered until release is called. It creates the file without a sync, so that
+// the first write to a shard needs one sync of the directory for both of its new files.
+func (intents *writeIntents) acquireIntent(covered region) (waitUntilDurable func() error, release func()) {
 	intent := intents.addWriters(covered, 1)
-	defer intents.addWriters(covered, -1)
-	if err := intent.createFile(intents.directory, covered); err != nil {
-		return err
-	}
-	return appendRecord()
+	intent.creationMutex.Lock()
+	// syncIntent repeats a failed creation, and returns its error.
+	_ = intents.createFileLocked(covered, intent)
+	intent.creationMutex.Unlock()
+	return func() error { return intents.syncIntent(covered, intent) }, func() { intents.addWriters(covered, -1) }
 }
 
 func (intents *writeIntents) addWriters(covered region, count int) *writeIntent {
@@ -122,18 +131,32 @@ func (intents *writeIntents) addWriters(covered region, count int) *writeIntent 
 	return intent
 }
 
-func (intent *writeIntent) createFile(directory Directory, covered region) error {
-	intent.creationMutex.Lock()
-	defer intent.creationMutex.Unlock()
-	if intent.isDurable {
+func (intents *writeIntents) createFileLocked(covered region, intent *writeIntent) error {
+	if intent.exists {
 		return nil
 	}
-	file, err := createFile(directory, covered.getFileName())
+	failedCount := intents.syncs.getPosition().failedCount
+	file, err := intents.directory.OpenFile(covered.getFileName(), OpenOrCreate)
 	if err != nil {
 		return err
 	}
-	intent.isDurable = true
+	intent.exists, intent.createdAt = true, syncPosition{intents.syncs.getPosition().startedCount, failedCount}
 	return file.Close()
+}
+
+// syncIntent removes the file after a failed sync, because a second sync could succeed without writing its entry.
+func (intents *writeIntents) syncIntent(covered region, intent *writeIntent) error {
+	intent.creationMutex.Lock()
+	defer intent.creationMutex.Unlock()
+	if err := intents.createFileLocked(covered, intent); err != nil || intent.isDurable {
+		return err
+	}
+	if err := intents.syncs.syncChangesBefore(intent.createdAt); err != nil {
+		intent.exists = false
+		return errors.Join(err, intents.directory.RemoveFile(covered.getFileName()))
+	}
+	intent.isDurable = true
+	return nil
 }
 
 // removeIdleIntents removes the intents of the regions that have no record in journal. With keepsRecent, a region that
@@ -142,15 +165,32 @@ func (intents *writeIntents) removeIdleIntents(journal *journal, keepsRecent boo
 	intents.mutex.Lock()
 	defer intents.mutex.Unlock()
 	for covered, intent := range intents.byRegion {
-		isInUse := intent.isInherited || intent.writerCount > 0 || keepsRecent && intent.isRecent
+		if !keepsRecent || !intent.isRecent {
+			intents.removeIfIdleLocked(journal, covered, intent)
+		}
 		intent.isRecent = false
-		if isInUse || journal.hasOverlap(covered.id, covered.getRanges()) {
-			continue
+	}
+}
+
+// removeShardIntents follows the deletion of a shard and of its records.
+func (intents *writeIntents) removeShardIntents(journal *journal, id shard.ID) {
+	intents.mutex.Lock()
+	defer intents.mutex.Unlock()
+	for covered, intent := range intents.byRegion {
+		if covered.id == id {
+			intent.isInherited = false
+			intents.removeIfIdleLocked(journal, covered, intent)
 		}
-		err := intents.directory.RemoveFile(covered.getFileName())
-		if err == nil || errors.Is(err, fs.ErrNotExist) {
-			delete(intents.byRegion, covered)
-		}
+	}
+}
+
+func (intents *writeIntents) removeIfIdleLocked(journal *journal, covered region, intent *writeIntent) {
+	if intent.isInherited || intent.writerCount > 0 || journal.hasOverlap(covered.id, covered.getRanges()) {
+		return
+	}
+	err := intents.directory.RemoveFile(covered.getFileName())
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		delete(intents.byRegion, covered)
 	}
 }
 

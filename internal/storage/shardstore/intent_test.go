@@ -1,6 +1,7 @@
 package shardstore_test
 
 import (
+	"errors"
 	"strings"
 	"syscall"
 	"testing"
@@ -29,15 +30,18 @@ func (devices deviceSet) OpenDirectory(path string) (shardstore.Directory, error
 	return devices.disk.OpenDirectory(path)
 }
 
+// getOptions does not declare that device, as if it were mounted on the default directory of the journal.
 func (devices deviceSet) getOptions() shardstore.Options {
-	return shardstore.Options{
-		Directory: memoryDirectory, JournalDirectory: journalDirectory, HasSeparateJournal: true, FileSystem: devices,
-	}
+	return shardstore.Options{Directory: memoryDirectory, JournalDirectory: journalDirectory, FileSystem: devices}
 }
 
-func (devices deviceSet) countIntents() (intentCount int) {
-	for name := range devices.disk.ListFileStates() {
-		if strings.HasPrefix(name, "intent-") {
+func (devices deviceSet) countIntents(t *testing.T) (intentCount int) {
+	directory, err := devices.disk.OpenDirectory(memoryDirectory)
+	require.NoError(t, err)
+	names, err := directory.ListFiles()
+	require.NoError(t, errors.Join(err, directory.Close()))
+	for _, name := range names {
+		if strings.HasPrefix(name, shardstore.IntentNamePrefix) {
 			intentCount++
 		}
 	}
@@ -85,7 +89,7 @@ func TestAuditAcceptsOnlyIntactBlocksWhateverJournalReturns(t *testing.T) {
 			}
 			require.NoError(t, store.Close())
 		}
-		require.Zero(t, devices.countIntents())
+		require.Zero(t, devices.countIntents(t))
 	}
 }
 
@@ -106,11 +110,43 @@ func TestIntentLastsWhileItsRegionTakesWrites(t *testing.T) {
 		for blockIndex := range int64(10) {
 			require.NoError(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(blockIndex, 1)))
 			time.Sleep(15 * time.Second)
-			require.Equal(t, 1, devices.countIntents())
+			require.Equal(t, 1, devices.countIntents(t))
 		}
 		time.Sleep(time.Minute)
-		require.Zero(t, devices.countIntents())
+		require.Zero(t, devices.countIntents(t))
 	})
+}
+
+func TestFirstWriteSyncsDirectoryOnceAndDeletionRemovesIntent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		devices := newDeviceSet()
+		store := openStore(t, devices.getOptions())
+		syncCount := 0
+		devices.disk.SetInjector(func(operation memfs.Operation, _ string) error {
+			if operation == memfs.OperationSyncDirectory {
+				syncCount++
+			}
+			return nil
+		})
+		for index, blockIndex := range []int64{0, regionBlocks} {
+			require.NoError(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(blockIndex, 1)))
+			require.NoError(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(blockIndex+1, 1)))
+			require.Equal(t, index+1, syncCount)
+			require.Equal(t, index+1, deviceSet{disk: devices.disk.Clone()}.countIntents(t))
+		}
+		require.NoError(t, store.Delete(dataID))
+		require.Zero(t, devices.countIntents(t))
+	})
+}
+
+func TestWriteWithoutDurableIntentSyncsItsShardFile(t *testing.T) {
+	devices, written := newDeviceSet(), shard.NewRanges(0, 4)
+	store := openStore(t, devices.getOptions())
+	require.NoError(t, store.CreateShardFile(dataID))
+	devices.disk.SetInjector(failOperation(memfs.OperationSyncDirectory, syscall.EIO))
+	require.NoError(t, writeBlocks(clientContext, store, dataID, written))
+	restarted := deviceSet{devices.disk.Clone(), memfs.New()}
+	require.NoError(t, readBlocks(clientContext, openStore(t, restarted.getOptions()), dataID, written))
 }
 
 func TestFailedFlashFailsDiskCheckAndKeepsItsRecords(t *testing.T) {
@@ -118,11 +154,13 @@ func TestFailedFlashFailsDiskCheckAndKeepsItsRecords(t *testing.T) {
 	devices.writeAndAbandon(t, written)
 	devices.disk.Crash()
 	devices.flash.SetInjector(failOperation(memfs.OperationRead, syscall.EIO))
-	_, err := shardstore.Open(devices.getOptions())
+	options := devices.getOptions()
+	options.HasSeparateJournal = true
+	_, err := shardstore.Open(options)
 	require.ErrorIs(t, err, syscall.EIO)
 
 	devices.flash.SetInjector(nil)
-	store := openStore(t, devices.getOptions())
+	store := openStore(t, options)
 	require.NoError(t, readBlocks(clientContext, store, dataID, written))
 	devices.flash.SetInjector(failOperation(memfs.OperationWrite, syscall.EIO))
 	require.NoError(t, writeBlocks(clientContext, store, dataID, shard.NewRanges(4, 1)))
@@ -135,7 +173,7 @@ func TestOpenRefusesUnknownIntentFormat(t *testing.T) {
 	devices := newDeviceSet()
 	directory, err := devices.OpenDirectory(memoryDirectory)
 	require.NoError(t, err)
-	_, err = directory.OpenFile("intent-2-0-"+shardstore.GetFileName(dataID), shardstore.OpenOrCreate)
+	_, err = directory.OpenFile("intent-2-0-"+dataID.String(), shardstore.OpenOrCreate)
 	require.NoError(t, err)
 	_, err = shardstore.Open(devices.getOptions())
 	requireKind(t, errkind.Invalid, err)

@@ -38,8 +38,6 @@ var (
 type journal struct {
 	store     *Store
 	directory *ownedDirectory
-	// isSeparate is Options.HasSeparateJournal.
-	isSeparate bool
 	// gate is that of the store if directory is on its disk, and otherwise nil.
 	gate         *diskGate
 	maxFileBytes int64
@@ -99,7 +97,6 @@ func openJournal(store *Store, directory *ownedDirectory, reservedBytes int64, i
 	opened := &journal{
 		store: store, directory: directory, checkpointRequests: make(chan struct{}, 1), pendingReplays: map[shard.ID]pendingReplay{},
 		maxFileBytes: min(maxJournalFileBytes, roundUpToPage(reservedBytes/journalReserveFraction)),
-		isSeparate:   isSeparate,
 	}
 	if !isSeparate && directory.IsRotational() {
 		opened.gate = store.gate
@@ -162,14 +159,8 @@ func (journal *journal) acceptsWrite(class qos.Class, id shard.ID, ranges shard.
 }
 
 // appendRecord returns nil once record is durable. It never waits for a checkpoint.
+// The region of record must have a durable intent.
 func (journal *journal) appendRecord(record journalRecord, cached cacheState) error {
-	if !journal.isSeparate {
-		return journal.appendToBatch(record, cached)
-	}
-	return journal.store.intents.runWithIntent(record, func() error { return journal.appendToBatch(record, cached) })
-}
-
-func (journal *journal) appendToBatch(record journalRecord, cached cacheState) error {
 	journal.mutex.Lock()
 	isLeader := journal.pending == nil
 	if isLeader {

@@ -161,20 +161,22 @@ type FileState struct {
 	AllocatedBytes, DurableBytes int64
 }
 
-// ListFileStates returns the state of every file but the superblocks by its base name. It does not call the injector.
+// ListFileStates returns the state of every file but the superblocks and write intents, by its base name.
+// It does not call the injector.
 func (fileSystem *FileSystem) ListFileStates() map[string]FileState {
 	fileSystem.mutex.Lock()
 	defer fileSystem.mutex.Unlock()
 	states := map[string]FileState{}
 	for path, node := range fileSystem.entries {
-		if strings.HasPrefix(filepath.Base(path), shardstore.SuperblockNamePrefix) {
+		name := filepath.Base(path)
+		if strings.HasPrefix(name, shardstore.SuperblockNamePrefix) || strings.HasPrefix(name, shardstore.IntentNamePrefix) {
 			continue
 		}
 		state := FileState{AllocatedBytes: node.current.getAllocatedBytes()}
 		if fileSystem.durableEntries[path] == node {
 			state.DurableBytes = node.durable.getAllocatedBytes()
 		}
-		states[filepath.Base(path)] = state
+		states[name] = state
 	}
 	return states
 }
