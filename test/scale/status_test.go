@@ -34,6 +34,8 @@ func TestStatusOfLargeCluster(t *testing.T) {
 	require.Equal(t, c.volumeCount, status.VolumeCount)
 	require.Len(t, status.Tablets, 1+c.tabletCount)
 
+	c.requireStatusWithoutDelegate()
+
 	// Servers that are late cause no outage until the failure detector has confirmed that they are down.
 	_, lateServers := c.selectQuorumVictims()
 	c.signalProcesses(syscall.SIGSTOP, lateServers)
@@ -71,6 +73,25 @@ func TestStatusOfLargeCluster(t *testing.T) {
 	require.GreaterOrEqual(t, status.StaleTabletCount, status.UnavailableTabletCount)
 	require.Positive(t, status.StaleSeconds)
 	require.Equal(t, c.volumeCount, status.VolumeCount)
+}
+
+// requireStatusWithoutDelegate pauses a server just before each status, until one finds no other node late.
+func (c *controlPlane) requireStatusWithoutDelegate() {
+	clusterMap := c.client.GetMap()
+	index := slices.IndexFunc(c.servers, func(server *process) bool {
+		return !clusterMap.Tablets[metadata.RootTablet].HasMember(findNode(clusterMap, server).ID)
+	})
+	delegate := c.servers[index : index+1]
+	expected := fmt.Sprintf("node %s did not answer in time", delegate[0].nodes[0].Name)
+	c.runAsAdmin("delegate-status-s", func(ctx context.Context, client *admin.Client) error {
+		return waitUntil(ctx, func() (bool, error) {
+			c.signalProcesses(syscall.SIGSTOP, delegate)
+			status, err := client.GetStatus(ctx)
+			c.signalProcesses(syscall.SIGCONT, delegate)
+			c.waitForStatus(func(status *admin.Status) bool { return len(status.Problems) == 0 })
+			return err == nil && slices.Contains(status.Unknowns, expected), err
+		})
+	})
 }
 
 func (c *scaleCluster) signalProcesses(signal syscall.Signal, processes []*process) {

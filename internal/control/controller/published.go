@@ -23,6 +23,8 @@ type TabletReportRequest struct {
 	// UsesPublishedSummary selects the summary of the scheduler's latest pass, which needs neither the index's mutex nor
 	// any decision. It lacks the fields that only waves and collections wait for.
 	UsesPublishedSummary bool
+	// MaxPassWait is how long an outdated published summary may wait for its replacement.
+	MaxPassWait time.Duration
 }
 
 // TabletReport describes the members and the volumes of an object tablet.
@@ -44,6 +46,8 @@ type summaryPublisher struct {
 	// damageCount is the number of commits that may have recorded damage. A volume loses redundancy only by
 	// such a commit, or by a change of one of its nodes in the map.
 	damageCount atomic.Uint64
+	// published is closed and cleared by the next publication. It is nil while nobody waits for that.
+	published atomic.Pointer[chan struct{}]
 }
 
 // summaryBasis is taken before a refresh of the index, which therefore reflects at least this map and this damage.
@@ -73,6 +77,30 @@ func (publisher *summaryPublisher) publishSummary(index *volumeIndex, basis summ
 		published.summary.addVolume(entry)
 	}
 	publisher.latest.Store(published)
+	if signal := publisher.published.Swap(nil); signal != nil {
+		close(*signal)
+	}
+}
+
+// waitForCurrentSummary returns once the summary is not outdated under clusterMap, or after timeout.
+func (publisher *summaryPublisher) waitForCurrentSummary(
+	ctx context.Context, clusterMap *cluster.Map, timeout time.Duration, requestPass func(),
+) {
+	for deadline := time.Now().Add(timeout); ctx.Err() == nil && time.Now().Before(deadline); {
+		publisher.published.CompareAndSwap(nil, new(make(chan struct{})))
+		signal := publisher.published.Load()
+		if _, isOutdated := publisher.getSummary(clusterMap); !isOutdated {
+			return
+		} else if signal == nil {
+			continue
+		}
+		requestPass()
+		select {
+		case <-*signal:
+		case <-ctx.Done():
+		case <-time.After(time.Until(deadline)):
+		}
+	}
 }
 
 // getSummary never blocks. isOutdated is TabletReport.IsOutdated under clusterMap. The caller must not change the summary's maps or slices.
@@ -101,7 +129,7 @@ func countDamagedShards(volume *metadata.Volume) (damagedCount int) {
 
 func (c *controller) getTabletReport(ctx context.Context, request TabletReportRequest) (report TabletReport, err error) {
 	if request.UsesPublishedSummary {
-		report, err = c.readPublishedSummary(ctx, request.MapVersion)
+		report, err = c.readPublishedSummary(ctx, request)
 	} else {
 		report.Summary, err = c.getSummary(ctx, SummaryRequest{MapVersion: request.MapVersion})
 	}
@@ -113,11 +141,12 @@ func (c *controller) getTabletReport(ctx context.Context, request TabletReportRe
 }
 
 // readPublishedSummary reads through the quorum, so a deposed leader does not answer.
-func (c *controller) readPublishedSummary(ctx context.Context, mapVersion uint64) (TabletReport, error) {
-	clusterMap, err := c.cluster.SyncMapToVersion(ctx, mapVersion)
+func (c *controller) readPublishedSummary(ctx context.Context, request TabletReportRequest) (TabletReport, error) {
+	clusterMap, err := c.cluster.SyncMapToVersion(ctx, request.MapVersion)
 	if err != nil {
 		return TabletReport{}, err
 	}
+	c.publisher.waitForCurrentSummary(ctx, clusterMap, request.MaxPassWait, c.wakeScheduler)
 	return tablet.View(ctx, c.leader, func(reader tablet.Reader) (report TabletReport, err error) {
 		published := c.publisher.latest.Load()
 		if published == nil {

@@ -2,6 +2,8 @@ package controller
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,4 +44,34 @@ func TestPublishedSummaryIsOutdatedByLossOfRedundancy(t *testing.T) {
 	require.True(t, isOutdated(clusterMap), "the pass began before the damage")
 	publisher.publishSummary(index, publisher.getBasis(clusterMap))
 	require.False(t, isOutdated(clusterMap))
+}
+
+func TestOutdatedSummaryWaitsForNextPass(t *testing.T) {
+	const timeout = time.Second
+	index := newTestIndex(rackCount*cohortCount, 1)
+	clusterMap := index.environment.Map
+	for description, test := range map[string]struct {
+		isOutdated                 bool
+		passDuration, expectedWait time.Duration
+	}{
+		"current summary": {false, timeout / 2, 0},
+		"short pass":      {true, timeout / 2, timeout / 2},
+		"long pass":       {true, 2 * timeout, timeout},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var publisher summaryPublisher
+			runPass := func() { publisher.publishSummary(index, publisher.getBasis(clusterMap)) }
+			runPass()
+			if test.isOutdated {
+				publisher.recordDamage()
+			}
+			startedAt := time.Now()
+			publisher.waitForCurrentSummary(t.Context(), clusterMap, timeout, func() {
+				time.AfterFunc(test.passDuration, runPass)
+			})
+			require.Equal(t, test.expectedWait, time.Since(startedAt), description)
+			_, isOutdated := publisher.getSummary(clusterMap)
+			require.Equal(t, test.expectedWait == timeout, isOutdated, description)
+		})
+	}
 }

@@ -23,8 +23,11 @@ const (
 	reportConcurrency = 1024
 	// maxExactReportSize is the largest product of the node count and the tablet count for which every report is exact.
 	maxExactReportSize = 2048
-	// boundedReportTimeout leaves the rest of a second to the client's connection and its copy of the map.
-	boundedReportTimeout = 700 * time.Millisecond
+	// boundedReportTimeout covers the election of a tablet's leader, and leaves the rest of 2 seconds to the client's
+	// connection and its copy of the map. Only a report with a late tablet takes that long.
+	boundedReportTimeout = 1400 * time.Millisecond
+	// maxPassWait is the part of boundedReportTimeout in which a leader may replace an outdated summary.
+	maxPassWait = 700 * time.Millisecond
 	// exactStatusTimeout exceeds the time after which the router finds that a tablet has no quorum.
 	exactStatusTimeout = 10 * time.Second
 	// totalsCheckInterval bounds the age of the last known totals while nobody asks for the status.
@@ -136,7 +139,10 @@ func (c *coordinator) getBoundedReport(ctx context.Context, deadline time.Time, 
 	defer cancel()
 	nodes := clusterMap.ListNodes(func(node cluster.Node) bool { return node.State == cluster.NodeUp })
 	var probes sync.WaitGroup
-	probes.Go(func() { c.probeNodes(boundedCtx, clusterMap, c.listUnansweredNodes(nodes, since), roundTimeout) })
+	probes.Go(func() {
+		c.probeNodes(boundedCtx, clusterMap, c.listUnansweredNodes(nodes, since), roundTimeout)
+		c.probeThroughSecondaries(boundedCtx, clusterMap, c.listUnansweredNodes(nodes, since))
+	})
 	report, err := c.collectTabletReports(boundedCtx, clusterMap, publishedCollection)
 	probes.Wait()
 	report.SilentNodes, report.RestartedNodes = c.listUnconfirmedNodes(nodes, since)
@@ -209,7 +215,7 @@ func (c *coordinator) collectTabletReports(
 	ids := clusterMap.ListObjectTablets()
 	tabletReports, failures := make([]controller.TabletReport, len(ids)), make([]error, len(ids))
 	request := controller.TabletReportRequest{
-		MapVersion: clusterMap.Version, UsesPublishedSummary: mode.usesPublishedSummaries,
+		MapVersion: clusterMap.Version, UsesPublishedSummary: mode.usesPublishedSummaries, MaxPassWait: maxPassWait,
 	}
 	// The router finds the members of a new tablet in the cached map.
 	_, syncErr := c.cluster.SyncMapToVersion(ctx, clusterMap.Version)
