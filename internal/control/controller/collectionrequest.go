@@ -54,10 +54,12 @@ type collectionRequest struct {
 }
 
 // collectionQueue passes the requests of the cluster map to the collector, and then to the mover. A request covers
-// all earlier ones, so each stage takes only the latest. Both fields are nil before the first request.
+// all earlier ones, so each stage takes only the latest. Both requests are nil before the first one.
 type collectionQueue struct {
 	accepted  atomic.Pointer[collectionRequest]
 	collected atomic.Pointer[collectionRequest]
+	// changed follows each change of those fields, and of mover.hasNewDamage.
+	changed clock.Signal
 }
 
 // acceptRequests accepts each request as soon as the map has it, also while an earlier one is being served, so that
@@ -92,6 +94,7 @@ func (queue *collectionQueue) acceptRequest(
 		collectionID: collectionID{config.CollectionEpoch, config.CollectionRequestedAt},
 		packingEpoch: config.PackingEpoch,
 	}
+	defer queue.changed.Notify()
 	collectedIndex, err := request.findIndex(ctx, leader, collectedRequestKey)
 	if err != nil {
 		return err
@@ -129,6 +132,7 @@ func (queue *collectionQueue) markCollected(ctx context.Context, leader *tablet.
 	err := request.storeRecord(ctx, leader, collectedRequestKey)
 	if err == nil {
 		queue.collected.Store(request)
+		queue.changed.Notify()
 	}
 	return err
 }

@@ -107,7 +107,7 @@ func (runner *stepRunner) saveReadableMembers(ctx context.Context, selectBuilder
 		}
 	}
 	if len(damagedRows) > 0 && volume.ID.IsPacked() {
-		defer runner.mover.hasNewDamage.Store(true)
+		defer runner.mover.reportNewDamage()
 	}
 	return undecodable, metadata.UpdateLocally(ctx, runner.leader, "", func(transaction *tablet.Transaction) error {
 		return metadata.QueueDamagedRows(transaction, volume.ID, damagedRows)

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/metadata"
@@ -70,6 +71,8 @@ type deletionTracker struct {
 	isListed    bool
 	failures    map[topology.NodeID]FailureStreak
 	lastFailure error
+	// noted follows each noteDeletion.
+	noted clock.Signal
 }
 
 // recordDroppedShards belongs in the transaction that drops shards from the record of volume.
@@ -82,6 +85,7 @@ func recordDroppedShards(transaction *tablet.Transaction, volume *metadata.Volum
 
 // noteDeletion takes the outcome of a step's attempt to delete a dropped shard.
 func (tracker *deletionTracker) noteDeletion(id shard.ID, isDeleted bool) {
+	defer tracker.noted.Notify()
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	if !isDeleted {
@@ -114,12 +118,21 @@ func (tracker *deletionTracker) getFailure() string {
 	return tracker.lastFailure.Error()
 }
 
+func (tracker *deletionTracker) needsPassLocked() bool {
+	return !tracker.isListed || tracker.coveredCount < tracker.requestCount || len(tracker.failures) > 0
+}
+
+func (tracker *deletionTracker) hasWork() bool {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	return tracker.needsPassLocked() || len(tracker.deleted) > 0
+}
+
 // finishDeletions deletes the files that the steps have left, and removes the records of the files that are gone.
 func (c *controller) finishDeletions(ctx context.Context) error {
 	tracker := &c.deletions
 	tracker.mutex.Lock()
-	requestCount := tracker.requestCount
-	needsPass := !tracker.isListed || tracker.coveredCount < requestCount || len(tracker.failures) > 0
+	requestCount, needsPass := tracker.requestCount, tracker.needsPassLocked()
 	tracker.mutex.Unlock()
 	if err := c.removeDroppedRecords(ctx); err != nil || !needsPass {
 		return err

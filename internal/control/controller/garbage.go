@@ -36,6 +36,9 @@ func (c *controller) collectGarbage(ctx context.Context) {
 	var served *collectionRequest
 	var servedSince time.Time
 	clock.RunPeriodically(ctx, "collect garbage", collectionCheckInterval, func(ctx context.Context) (err error) {
+		c.collections.changed.WaitUntil(ctx, time.Until(collectedAt.Add(collectionInterval)), func() bool {
+			return served != nil || c.collections.getPendingRequest() != nil
+		})
 		if pending := c.collections.getPendingRequest(); served == nil && pending != nil {
 			if servedSince, err = c.leader.GetConfirmedTime(ctx); err != nil {
 				return err

@@ -41,6 +41,9 @@ var (
 // maxSealedPassCount is the number of successive passes of a request after which a sealed destination counts as a failure.
 const maxSealedPassCount = 32
 
+// settingsCheckInterval bounds the time until an idle mover follows a shorter pack delay.
+const settingsCheckInterval = time.Second
+
 // PackingSummary describes the moves of one or more tablets. No part of it belongs to a wave.
 type PackingSummary struct {
 	// UnpackedBytes are in small rows. DeadBytes were deleted from packed rows that are still stored.
@@ -96,7 +99,7 @@ type mover struct {
 	finishedEpoch atomic.Uint64
 	// movingEpoch is statemachine.Environment.MovingEpoch.
 	movingEpoch atomic.Uint64
-	// hasNewDamage starts the next background pass without its interval.
+	// hasNewDamage is true from reportNewDamage until the next background pass.
 	hasNewDamage atomic.Bool
 	// reservationMutex keeps the moves from queueing ahead of a gateway's reservation.
 	reservationMutex sync.Mutex
@@ -154,20 +157,37 @@ func formatFailure(err error) string {
 func (m *mover) runMoves(ctx context.Context) {
 	passEndedAt := time.Now()
 	clock.RunPeriodically(ctx, "pack and compact", collectionCheckInterval, func(ctx context.Context) error {
-		if request := m.collections.collected.Load(); request != nil && request.Epoch > m.finishedEpoch.Load() {
-			return m.serveRequest(ctx, request)
-		}
 		hasBacklog, err := m.progress.loadBacklog(ctx)
 		if err != nil {
 			return err
 		}
 		interval := packing.GetPassInterval(m.cluster.GetMap().Settings)
+		m.collections.changed.WaitUntil(ctx, min(interval-time.Since(passEndedAt), settingsCheckInterval), func() bool {
+			return hasBacklog || m.hasNewDamage.Load() || m.getUnfinishedRequest() != nil
+		})
+		if request := m.getUnfinishedRequest(); request != nil {
+			return m.serveRequest(ctx, request)
+		}
 		if !m.hasNewDamage.Swap(false) && !hasBacklog && time.Since(passEndedAt) < interval {
 			return nil
 		}
 		defer func() { passEndedAt = time.Now() }()
 		return m.runBackgroundPass(ctx)
 	})
+}
+
+// getUnfinishedRequest returns nil unless a request awaits its moves.
+func (m *mover) getUnfinishedRequest() *collectionRequest {
+	if request := m.collections.collected.Load(); request != nil && request.Epoch > m.finishedEpoch.Load() {
+		return request
+	}
+	return nil
+}
+
+// reportNewDamage starts the next background pass without its interval.
+func (m *mover) reportNewDamage() {
+	m.hasNewDamage.Store(true)
+	m.collections.changed.Notify()
 }
 
 func (m *mover) runBackgroundPass(ctx context.Context) error {

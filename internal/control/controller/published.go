@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"restripe/internal/base/clock"
 	"restripe/internal/cluster"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
@@ -46,8 +47,7 @@ type summaryPublisher struct {
 	// damageCount is the number of commits that may have recorded damage. A volume loses redundancy only by
 	// such a commit, or by a change of one of its nodes in the map.
 	damageCount atomic.Uint64
-	// published is closed and cleared by the next publication. It is nil while nobody waits for that.
-	published atomic.Pointer[chan struct{}]
+	published   clock.Signal
 }
 
 // summaryBasis is taken before a refresh of the index, which therefore reflects at least this map and this damage.
@@ -77,30 +77,20 @@ func (publisher *summaryPublisher) publishSummary(index *volumeIndex, basis summ
 		published.summary.addVolume(entry)
 	}
 	publisher.latest.Store(published)
-	if signal := publisher.published.Swap(nil); signal != nil {
-		close(*signal)
-	}
+	publisher.published.Notify()
 }
 
 // waitForCurrentSummary returns once the summary is not outdated under clusterMap, or after timeout.
 func (publisher *summaryPublisher) waitForCurrentSummary(
 	ctx context.Context, clusterMap *cluster.Map, timeout time.Duration, requestPass func(),
 ) {
-	for deadline := time.Now().Add(timeout); ctx.Err() == nil && time.Now().Before(deadline); {
-		publisher.published.CompareAndSwap(nil, new(make(chan struct{})))
-		signal := publisher.published.Load()
-		if _, isOutdated := publisher.getSummary(clusterMap); !isOutdated {
-			return
-		} else if signal == nil {
-			continue
+	publisher.published.WaitUntil(ctx, timeout, func() bool {
+		_, isOutdated := publisher.getSummary(clusterMap)
+		if isOutdated {
+			requestPass()
 		}
-		requestPass()
-		select {
-		case <-*signal:
-		case <-ctx.Done():
-		case <-time.After(time.Until(deadline)):
-		}
-	}
+		return !isOutdated
+	})
 }
 
 // getSummary never blocks. isOutdated is TabletReport.IsOutdated under clusterMap. The caller must not change the summary's maps or slices.
