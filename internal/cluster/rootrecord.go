@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -58,7 +59,17 @@ func (current *Map) GetRootRecord() RootRecord {
 
 // ListRootWitnesses returns the nodes that a recovery of the root asks for their RootRecord. They are spread evenly over
 // the racks, so that a majority of them outlasts any one rack. Members of the root come last in their rack, since a recovery polls them anyway.
-func (current *Map) ListRootWitnesses() (witnesses []topology.Peer) {
+// Nobody may modify the result.
+func (current *Map) ListRootWitnesses() []topology.Peer {
+	type key struct {
+		rootMembers   string
+		minVoterCount int
+	}
+	rootMembers := fmt.Sprint(current.Tablets[metadata.RootTablet].Members)
+	return DeriveFromMembership(current, key{rootMembers, current.getMinVoterCount()}, current.selectRootWitnesses)
+}
+
+func (current *Map) selectRootWitnesses() (witnesses []topology.Peer) {
 	root := current.Tablets[metadata.RootTablet]
 	nodes := slices.Concat(
 		current.ListNodes(func(node Node) bool { return !node.State.IsGone() && !root.HasMember(node.ID) }),

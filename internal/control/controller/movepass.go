@@ -226,6 +226,11 @@ func hasEnoughSpace(clusterMap *cluster.Map, use shard.SpaceUse, avoided ...topo
 	})
 }
 
+func hasEnoughServingNodes(clusterMap *cluster.Map) bool {
+	type key struct{}
+	return cluster.DeriveFromVersion(clusterMap, key{}, func() bool { return hasEnoughNodes(clusterMap, isServingStorage) })
+}
+
 // hasEnoughNodes reports whether a new volume on the writable nodes would be as wide as one on all nodes that are neither lost
 // nor draining. Slots that share a node and narrower stripes cost space, a repair and a merge, which a move can avoid by waiting.
 // The protection of a move's destination does not depend on it.

@@ -192,7 +192,7 @@ func (m *mover) reportNewDamage() {
 
 func (m *mover) runBackgroundPass(ctx context.Context) error {
 	clusterMap := m.cluster.GetMap()
-	if !hasEnoughNodes(clusterMap, isServingStorage) {
+	if !hasEnoughServingNodes(clusterMap) {
 		return m.progress.storeBacklog(ctx, false)
 	}
 	policy := packing.NewBackgroundPolicy(clusterMap.Settings, m.leader.GetClock().GetTime())

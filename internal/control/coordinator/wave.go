@@ -22,8 +22,12 @@ const (
 	maxWaveCheckInterval = 2 * time.Second
 	// cappedWaveCheckInterval keeps the checks of a young wave that uses the network within the headroom of the cap.
 	cappedWaveCheckInterval = 250 * time.Millisecond
-	summaryTimeout          = 10 * time.Second
-	maxCatchUpPassCount     = 2
+	// A check of a cluster with delegates costs the root time for each node and tablet, and each tablet a quorum read.
+	// These intervals keep its cost per second independent of both counts.
+	waveCheckIntervalPerNode   = 250 * time.Microsecond
+	waveCheckIntervalPerTablet = 5 * time.Millisecond
+	summaryTimeout             = 10 * time.Second
+	maxCatchUpPassCount        = 2
 	// unchangedProgressInterval is how often the progress is stored if only its ObservedAt has changed.
 	unchangedProgressInterval = time.Second
 )
@@ -275,7 +279,7 @@ func (c *coordinator) waitForNextCheck(ctx context.Context, clusterMap *cluster.
 	if current.Version > clusterMap.Version {
 		return nil
 	}
-	interval := min(c.leader.GetClock().GetTime().Sub(clusterMap.Wave.StartedAt)/waveAgeFraction, maxWaveCheckInterval)
+	interval := getWaveCheckInterval(clusterMap, c.leader.GetClock().GetTime().Sub(clusterMap.Wave.StartedAt))
 	if clusterMap.Settings.ConversionCap < 1 && c.counters.Measured.Conversion.NetworkBytes > 0 {
 		interval = max(interval, cappedWaveCheckInterval)
 	}
@@ -285,4 +289,13 @@ func (c *coordinator) waitForNextCheck(ctx context.Context, clusterMap *cluster.
 	case <-ctx.Done():
 	}
 	return ctx.Err()
+}
+
+func getWaveCheckInterval(clusterMap *cluster.Map, waveAge time.Duration) time.Duration {
+	interval := waveAge / waveAgeFraction
+	if hasDelegates(clusterMap) {
+		interval = max(interval, time.Duration(len(clusterMap.Nodes))*waveCheckIntervalPerNode,
+			time.Duration(len(clusterMap.Tablets))*waveCheckIntervalPerTablet)
+	}
+	return min(interval, maxWaveCheckInterval)
 }
