@@ -62,9 +62,13 @@ func TestBackupClients(t *testing.T) {
 
 // checkBackupClients backs up once. It restores after a merge and after a split, each time with 3 nodes killed.
 // The nodes then return empty, so the second restore also reads repaired shards.
+// With TLS, rclone uses SSE-C and the others SSE-S3.
 func checkBackupClients(t *testing.T, flags ...string) {
 	clients := listInstalledClients(t)
 	cluster := startCluster(t, append(flags, "--repair-delay", "1h")...)
+	if slices.Contains(flags, "--tls") {
+		cluster.runAdminCommand("encryption", "default", "AES256")
+	}
 	homeDirectory := t.TempDir()
 	expectedHashes := hashDirectory(t, createSourceDirectory(t, filepath.Join(homeDirectory, "documents")))
 	var runs []*clientRun
@@ -123,7 +127,8 @@ func newClientRun(cluster *testCluster, client backupClient, homeDirectory strin
 		"AWS_ACCESS_KEY_ID=" + run.key.AccessKey, "AWS_SECRET_ACCESS_KEY=" + run.key.SecretKey, "AWS_ENDPOINT_URL=" + manifest.S3Endpoints[0],
 	}
 	if manifest.CAFile != "" {
-		run.environment = append(run.environment, "SSL_CERT_FILE="+manifest.CAFile)
+		run.environment = append(run.environment, "SSL_CERT_FILE="+manifest.CAFile,
+			"RCLONE_S3_SSE_CUSTOMER_ALGORITHM=AES256", "RCLONE_S3_SSE_CUSTOMER_KEY="+run.key.SecretKey[:32])
 	}
 	document, err := os.ReadFile("../docs/s3.md")
 	require.NoError(cluster.t, err)

@@ -346,6 +346,7 @@ func testStoredFixture(t *testing.T, stored fixture) {
 	require.Equal(t, stored.Versions, cluster.readVersions())
 	cluster.packFixture(stored)
 	cluster.verifyVersions(stored)
+	cluster.addMasterKey()
 	cluster.putObjects("added/")
 	processes := cluster.processes
 	cluster.stopNodes()

@@ -187,6 +187,8 @@ class Machine:
 
     def start_nodes(self):
         source_directory, directory = self.site.directory / "hosts" / self.name, self.data_directory / "config"
+        for master_key_path in source_directory.glob("master.key"):
+            shutil.copy(master_key_path, directory)
         for node in self.list_nodes():
             shutil.copy(source_directory / f"{node}.pem", directory)
             text = (source_directory / f"{node}.yaml").read_text()

@@ -24,6 +24,11 @@ func (client *Client) RestoreMetadata(
 	if err != nil {
 		return nil, err
 	}
+	if !risks.MayLackMasterKey {
+		if err := opened.CheckMasterKeyFile(client.masterKeyPath); err != nil {
+			return nil, err
+		}
+	}
 	options := backup.RestoreOptions{ClusterID: client.clusterID, Seeds: client.seeds, RestoreRisks: risks}
 	report, err := opened.Restore(ctx, client.cluster.RPC, options)
 	if err != nil {

@@ -38,6 +38,7 @@ type Client struct {
 	clusterID       string
 	dialer          rpc.Dialer
 	credentialsFile string
+	masterKeyPath   string
 	// collectionOutcome is the latest summary that CollectGarbage has awaited, until CheckPacking takes it.
 	collectionOutcome atomic.Pointer[controller.Summary]
 	// hasCollectedInQuarantine is set if a map of the latest CollectGarbage had a quarantine.
@@ -58,7 +59,7 @@ func NewClientWithDialer(dialer rpc.Dialer, settings config.Admin) (*Client, err
 	client := cluster.NewClient(rpc.NewClientWithDialer(dialer, credentials, &rpc.Meter{}), settings.Seeds)
 	return &Client{
 		cluster: client, seeds: settings.Seeds, clusterID: credentials.GetClusterID(),
-		dialer: dialer, credentialsFile: settings.CredentialsFile,
+		dialer: dialer, credentialsFile: settings.CredentialsFile, masterKeyPath: settings.GetMasterKeyFile(),
 	}, nil
 }
 

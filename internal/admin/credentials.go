@@ -92,7 +92,12 @@ func (client *Client) IssueAdministrator(
 		return nil, errors.Join(err, os.Remove(path))
 	}
 	report.ConfigFile = configPath
-	return report, config.WriteFile(configPath, config.Admin{Seeds: client.seeds, CredentialsFile: filepath.Base(path)})
+	settings := config.Admin{Seeds: client.seeds, CredentialsFile: filepath.Base(path)}
+	if role == config.RoleAdmin {
+		// Backups and restores check the master key, which is beside the authority.
+		settings.MasterKeyFile = filepath.Join("..", config.MasterKeyFileName)
+	}
+	return report, config.WriteFile(configPath, settings)
 }
 
 // ReissueCredentials gives the holder of the file at path a new key and certificate.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/keyring"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/access"
@@ -53,7 +54,13 @@ func (client *Client) InitializeCluster(ctx context.Context, request InitRequest
 		return err
 	}
 	firstKey := access.NewKey(request.AccessKey, request.SecretKey, access.FirstCustomer, access.Grant{Bucket: access.AllBuckets, Rights: access.AllRights})
-	initial := coordinator.InitializeRequest{Settings: request.Settings, FirstKey: firstKey}
+	masters, err := keyring.ReadMasterKeys(client.masterKeyPath)
+	if err != nil {
+		return err
+	}
+	initial := coordinator.InitializeRequest{
+		Settings: request.Settings, FirstKey: firstKey, Ring: keyring.NewRing(masters),
+	}
 	draft := &cluster.Map{Config: cluster.Config{Settings: request.Settings}}
 	hasJoined := false
 	for _, address := range client.seeds {

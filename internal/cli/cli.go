@@ -22,7 +22,7 @@ func RunCommand(ctx context.Context, arguments []string, stdout, stderr io.Write
 		newDemoCommand(), newDevCommand(), newServerCommand(), newDeployCommand(), newInitCommand(), newKeyCommand(), newNodeCommand(), newObjectCommand(), newMetadataCommand(),
 		newConvertCommand(), newStatusCommand(), newSettingsCommand(), newWaitCommand(), newScrubCommand(), newGarbageCommand(), newBenchCommand())
 	root.AddCommand(newCohortCommand(), newAdviseCommand())
-	root.AddCommand(newUsageCommand(), newCustomerCommand(), newImportCommand())
+	root.AddCommand(newUsageCommand(), newCustomerCommand(), newImportCommand(), newEncryptionCommand())
 	root.AddCommand(newDashboardCommand(), newFormatCommand(), newVersionCommand())
 	root.AddCommand(newAuditCommand(), newCredentialsCommand())
 	root.Version = describeVersion()

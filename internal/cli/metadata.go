@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -18,14 +19,21 @@ func newMetadataCommand() *cobra.Command {
 }
 
 func newBackupCommand() *cobra.Command {
-	command := &cobra.Command{Use: "backup DIRECTORY", Short: "Copy the metadata of the running cluster, with its secret keys, into a new directory"}
+	command := &cobra.Command{
+		Use: "backup DIRECTORY", Short: "Copy the metadata of the running cluster into a new directory",
+	}
 	isJSON := addJSONFlag(command.Flags())
+	skipsKeyCheck := addMasterKeyCheckFlag(command)
 	setAdminAction(command, 0, func(ctx context.Context, client *admin.Client) error {
 		manifest, err := client.BackUpMetadata(ctx, command.Flags().Arg(0))
 		if err != nil {
 			return err
 		}
-		return printReport(command, *isJSON, manifest, display.PrintBackup)
+		// The backup stays in any case: the key may still be on a gateway.
+		if err := printReport(command, *isJSON, manifest, display.PrintBackup); err != nil || *skipsKeyCheck {
+			return err
+		}
+		return manifest.CheckMasterKeyFile(client.GetMasterKeyFile())
 	})
 	command.Args = cobra.ExactArgs(1)
 	return command
@@ -34,14 +42,36 @@ func newBackupCommand() *cobra.Command {
 func newVerifyBackupCommand() *cobra.Command {
 	command := &cobra.Command{Use: "verify DIRECTORY", Short: "Check that a backup is complete and intact. It needs no cluster", Args: cobra.ExactArgs(1)}
 	isJSON := addJSONFlag(command.Flags())
+	addConfigFlag(command)
+	command.Flags().String("master-key-file", "",
+		"`file` that must open the backup (default: that of the configuration)")
+	skipsKeyCheck := addMasterKeyCheckFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		opened, err := backup.Open(arguments[0])
 		if err != nil {
 			return err
 		}
+		if opened.MasterKey != "" && !*skipsKeyCheck {
+			if err := verifyMasterKey(command, &opened.Manifest); err != nil {
+				return err
+			}
+		}
 		return printReport(command, *isJSON, &opened.Manifest, display.PrintBackup)
 	}
 	return command
+}
+
+func verifyMasterKey(command *cobra.Command, manifest *backup.Manifest) error {
+	path, err := findMasterKeyPath(command)
+	if err != nil {
+		return err
+	}
+	if path == "" {
+		fmt.Fprintln(
+			command.ErrOrStderr(), "The master key was not checked: pass --master-key-file with your copy of it.")
+		return nil
+	}
+	return manifest.CheckMasterKeyFile(path)
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -49,9 +79,12 @@ func newRestoreCommand() *cobra.Command {
 	maxMissingCount := command.Flags().Int("max-missing-nodes", metadata.NewDefaultSettings().Code.ParitySlots, "number of the backup's storage nodes that need not answer")
 	mayLoseWrites := command.Flags().Bool("risk-losing-writes", false,
 		"restore although former metadata servers and gateways that do not answer could keep serving")
+	skipsKeyCheck := addMasterKeyCheckFlag(command)
 	isJSON := addJSONFlag(command.Flags())
 	setAdminAction(command, 0, func(ctx context.Context, client *admin.Client) error {
-		risks := backup.RestoreRisks{MaxMissingNodeCount: *maxMissingCount, MayLoseWrites: *mayLoseWrites}
+		risks := backup.RestoreRisks{
+			MaxMissingNodeCount: *maxMissingCount, MayLoseWrites: *mayLoseWrites, MayLackMasterKey: *skipsKeyCheck,
+		}
 		report, err := client.RestoreMetadata(ctx, command.Flags().Arg(0), risks)
 		if err != nil {
 			return err

@@ -38,6 +38,8 @@ type Admin struct {
 	Seeds []string `yaml:"seeds"`
 	// CredentialsFile holds the process's certificate and key, and the cluster's authority.
 	CredentialsFile string `yaml:"credentials_file"`
+	// MasterKeyFile is read by gateways and by some commands. It defaults to MasterKeyFileName beside CredentialsFile.
+	MasterKeyFile string `yaml:"master_key_file,omitempty"`
 }
 
 // Server configures one node.

@@ -115,7 +115,10 @@ func (server *Server) applyDefaults() {
 }
 
 func (server *Server) resolvePaths(baseDirectory string) error {
-	for _, path := range []*string{&server.CredentialsFile, &server.Directory, &server.JournalDirectory, &server.S3CertificateFile, &server.S3KeyFile, &server.AccessLogFile} {
+	for _, path := range []*string{
+		&server.CredentialsFile, &server.MasterKeyFile, &server.Directory, &server.JournalDirectory,
+		&server.S3CertificateFile, &server.S3KeyFile, &server.AccessLogFile,
+	} {
 		if strings.HasPrefix(*path, "~") || strings.HasPrefix(*path, "$") {
 			return fmt.Errorf("path %q starts with %q, which is not expanded: write the full path", *path, (*path)[0])
 		}

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"restripe/internal/base/datakey"
 	"restripe/internal/base/errkind"
 	"restripe/internal/metadata/lifecycle"
 	"restripe/internal/tablet"
@@ -17,6 +18,8 @@ const (
 	// ErrBucketFrozen means that a configuration change is unfinished. The caller runs FinishChange and retries.
 	ErrBucketFrozen       errkind.Kind = "bucket frozen"
 	ErrInvalidBucketState errkind.Kind = "invalid bucket state"
+	// ErrEncryptionChanged means that a write has used an outdated record of its bucket, and has had no effect.
+	ErrEncryptionChanged errkind.Kind = "default encryption changed"
 )
 
 const markerConcurrency = 32
@@ -53,6 +56,8 @@ type Configuration struct {
 	ObjectLock ObjectLock        `cbor:"2,keyasint,omitzero"`
 	Lifecycle  lifecycle.Rules   `cbor:"3,keyasint,omitempty"`
 	Tags       map[string]string `cbor:"4,keyasint,omitempty"`
+	// Encryption applies to the writes that select none.
+	Encryption datakey.Policy `cbor:"260,keyasint,omitzero"`
 	// These two have no effect. Like Tags, they stay in the root.
 	ObjectOwnership   string             `cbor:"250,keyasint,omitempty"`
 	PublicAccessBlock *PublicAccessBlock `cbor:"251,keyasint,omitempty"`
@@ -77,6 +82,7 @@ const (
 	TagsField
 	ObjectOwnershipField
 	PublicAccessBlockField
+	EncryptionField
 )
 
 func (field ConfigurationField) isCopiedToTablets() bool {
@@ -103,6 +109,8 @@ func (change ConfigurationChange) applyChange(configuration Configuration) (Conf
 		configuration.ObjectOwnership = change.Values.ObjectOwnership
 	case PublicAccessBlockField:
 		configuration.PublicAccessBlock = change.Values.PublicAccessBlock
+	case EncryptionField:
+		configuration.Encryption = change.Values.Encryption
 	}
 	if configuration.ObjectLock.IsEnabled && configuration.Versioning != VersioningEnabled {
 		return configuration, ErrInvalidBucketState.Errorf("the versioning state of a bucket with Object Lock must be %s", VersioningEnabled)

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"restripe/internal/base/datakey"
 	"restripe/internal/base/errkind"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
@@ -28,7 +29,16 @@ type marker struct {
 	// HasLifecycle says whether lifecycleTable has a record. The rules are kept there because every request decodes the marker.
 	HasLifecycle bool `cbor:"7,keyasint,omitempty"`
 	// Excluded holds the keys that the tablet does not own. Only the batches of a transfer change it.
-	Excluded keySet `cbor:"200,keyasint,omitempty"`
+	Excluded   keySet         `cbor:"200,keyasint,omitempty"`
+	Encryption datakey.Policy `cbor:"260,keyasint,omitzero"`
+}
+
+// checkDefaultEncryption accepts nil, which stands for a write that selects its own encryption.
+func (bucket marker) checkDefaultEncryption(expected *datakey.Policy) error {
+	if expected != nil && *expected != bucket.Encryption {
+		return ErrEncryptionChanged.Errorf("the default encryption of the bucket has changed during the request")
+	}
+	return nil
 }
 
 // getReportedID returns the ID of version, or "" in an unversioned bucket.
@@ -124,6 +134,7 @@ func (bucket *marker) installConfiguration(transaction *tablet.Transaction, requ
 	configuration := request.Configuration
 	bucket.ConfigurationEpoch, bucket.FrozenName = request.ConfigurationEpoch, ""
 	bucket.Versioning, bucket.ObjectLock = configuration.Versioning, configuration.ObjectLock
+	bucket.Encryption = configuration.Encryption
 	if bucket.HasLifecycle = len(configuration.Lifecycle) > 0; bucket.HasLifecycle {
 		lifecycleTable.Put(transaction, request.Bucket[:], configuration.Lifecycle)
 		cursorTable.Put(transaction, request.Bucket[:], lifecycleCursor{})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"restripe/internal/base/codec"
+	"restripe/internal/base/datakey"
 	"restripe/internal/base/errkind"
 	"restripe/internal/metadata/lifecycle"
 	"restripe/internal/tablet"
@@ -73,6 +74,15 @@ type Piece struct {
 	// VolumeRecord is the stored record at that version, in the first piece of each volume in a page. It stays
 	// encoded, because a gateway usually has it already.
 	VolumeRecord []byte
+	// Position is nil unless the content is encrypted. The extent is then longer than the object bytes that it holds.
+	Position *BodyPosition
+}
+
+// BodyPosition locates the start of an extent in its body, which determines its key and nonces.
+type BodyPosition struct {
+	_      struct{} `cbor:",toarray"`
+	Body   BodyID
+	Offset int64
 }
 
 // DecodeVolume takes a piece that has a VolumeRecord.
@@ -81,14 +91,31 @@ func (piece Piece) DecodeVolume() (*VersionedVolume, error) {
 	return &VersionedVolume{Volume: volume, Version: piece.VolumeVersion}, err
 }
 
+// GetLength returns the number of object bytes in the piece.
+func (piece Piece) GetLength() int64 {
+	if piece.Position != nil {
+		return datakey.GetPlaintextLength(piece.Extent.Length)
+	}
+	return piece.Extent.Length
+}
+
 // GetEnd returns the object offset after the piece.
-func (piece Piece) GetEnd() int64 { return piece.Offset + piece.Extent.Length }
+func (piece Piece) GetEnd() int64 { return piece.Offset + piece.GetLength() }
 
 // PieceRequest selects the pieces that overlap the object bytes [Start, End).
 type PieceRequest struct {
 	Content     ContentID
 	IsMultipart bool
+	IsEncrypted bool `cbor:",omitempty"`
 	Start, End  int64
+}
+
+// NewPieceRequest selects the bytes [start, end) of the version.
+func (object Object) NewPieceRequest(start, end int64) PieceRequest {
+	return PieceRequest{
+		Content: object.Content, IsMultipart: object.PartCount > 0, IsEncrypted: object.Encryption != nil,
+		Start: start, End: end,
+	}
 }
 
 // getVersion may return a delete marker. It sets Expiry, and reports the null version of a versioned bucket as NullVersion.
@@ -146,7 +173,7 @@ func getContent(reader tablet.Reader, request ContentRequest) (response GetRespo
 		offset, length = response.Parts[0].Offset, response.Parts[0].Size
 	}
 	if request.IncludePieces && length > 0 {
-		response.Pieces, err = listPieces(reader, PieceRequest{object.Content, object.PartCount > 0, offset, offset + length})
+		response.Pieces, err = listPieces(reader, object.NewPieceRequest(offset, offset+length))
 	}
 	return response, err
 }
@@ -158,7 +185,12 @@ func listPieces(reader tablet.Reader, request PieceRequest) (pieces []Piece, err
 	appendBody := func(body BodyID, bodyOffset int64) error {
 		span := newOffsetSpan(newBodyKey(request.Content, body), max(0, request.Start-bodyOffset))
 		return extentTable.Scan(reader, span, func(row table.Row[Extent]) (bool, error) {
-			piece := Piece{Extent: row.Record, Offset: bodyOffset + table.GetFinalInteger(row.Key) - row.Record.Length}
+			piece := Piece{Extent: row.Record}
+			if request.IsEncrypted {
+				piece.Position = &BodyPosition{Body: body}
+				piece.Position.Offset = table.GetFinalInteger(row.Key) - piece.GetLength()
+			}
+			piece.Offset = bodyOffset + table.GetFinalInteger(row.Key) - piece.GetLength()
 			var err error
 			if index := slices.IndexFunc(pieces, func(other Piece) bool { return other.Extent.Volume == piece.Extent.Volume }); index >= 0 {
 				piece.VolumeVersion = pieces[index].VolumeVersion

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"restripe/internal/base/datakey"
 	"restripe/internal/base/errkind"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
@@ -47,7 +48,7 @@ func ScanVersions(reader tablet.Reader, cursor []byte, visit func(ObjectAddress,
 
 // VisitPieces passes every piece of object to visit, in order. list has the contract of ListPieces.
 func VisitPieces(object Object, list func(PieceRequest) ([]Piece, error), visit func(Piece) error) error {
-	for request := (PieceRequest{Content: object.Content, IsMultipart: object.PartCount > 0, End: object.Size}); request.Start < request.End; {
+	for request := object.NewPieceRequest(0, object.Size); request.Start < request.End; {
 		pieces, err := list(request)
 		if err != nil {
 			return err
@@ -73,17 +74,21 @@ func VisitLocalPieces(reader tablet.Reader, object Object, visit func(Piece) err
 // ContentReference is what a home needs to find the extents of a version or of an unfinished upload.
 type ContentReference struct {
 	Content ContentID
-	// Size and PartCount are those of a version.
-	Size      int64
-	PartCount int
-	IsUpload  bool
+	// Size, PartCount and Encryption are those of a version.
+	Size       int64
+	PartCount  int
+	Encryption *datakey.Envelope `cbor:",omitempty"`
+	IsUpload   bool
 }
 
 // VisitPieces reads the home of the content, and returns its size. For an upload that is the sum of its parts, and the
 // pieces have only their Extent.
 func (reference ContentReference) VisitPieces(reader tablet.Reader, visit func(Piece) error) (size int64, err error) {
 	if !reference.IsUpload {
-		version := Object{Content: reference.Content, Size: reference.Size, PartCount: reference.PartCount}
+		version := Object{
+			Content: reference.Content, Size: reference.Size, PartCount: reference.PartCount,
+			Encryption: reference.Encryption,
+		}
 		return version.Size, VisitLocalPieces(reader, version, visit)
 	}
 	parts, err := scanParts(reader, ListPartsRequest{ContentAddress: ContentAddress{Content: reference.Content}, Limit: math.MaxInt})
@@ -150,8 +155,11 @@ func ScanContents(reader tablet.Reader, cursor []byte, visit func(ScannedContent
 
 func newScannedVersion(address ObjectAddress, version Object) ScannedContent {
 	content := ScannedContent{
-		ContentReference: ContentReference{Content: version.Content, Size: version.Size, PartCount: version.PartCount},
-		Address:          address, VersionID: version.GetVersionID(), Home: version.Home, Cursor: objectTable.NewKey(address.getObjectKey()),
+		ContentReference: ContentReference{
+			Content: version.Content, Size: version.Size, PartCount: version.PartCount, Encryption: version.Encryption,
+		},
+		Address: address, VersionID: version.GetVersionID(), Home: version.Home,
+		Cursor: objectTable.NewKey(address.getObjectKey()),
 	}
 	if version.IsDeleteMarker || !version.NoncurrentAt.IsZero() {
 		content.Cursor = historyTable.NewKey(address.getHistoryKey(version.Sequence))

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"restripe/internal/base/datakey"
 	"restripe/internal/base/errkind"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
@@ -54,14 +55,21 @@ type CreateUploadRequest struct {
 	ObjectAddress
 	Attributes     Attributes
 	ChecksumScheme ChecksumScheme
+	Encryption     *datakey.Envelope `cbor:",omitempty"`
+	// IfDefaultEncryption is that of a WriteCondition.
+	IfDefaultEncryption *datakey.Policy `cbor:",omitzero"`
 }
 
 func createUpload(transaction *tablet.Transaction, request CreateUploadRequest) (Upload, error) {
 	now := transaction.GetTime()
-	upload := Upload{Key: request.Key, ID: newContentID(now), StartedAt: now, Attributes: request.Attributes, ChecksumScheme: request.ChecksumScheme}
+	upload := Upload{
+		Key: request.Key, ID: newContentID(now), StartedAt: now,
+		Attributes: request.Attributes, ChecksumScheme: request.ChecksumScheme, Encryption: request.Encryption,
+	}
 	uploadTable.Put(transaction, ContentAddress{request.ObjectAddress, upload.ID}.getUploadKey(), upload)
 	bucket, err := getUnfrozenMarker(transaction, request.Bucket)
-	return upload, cmp.Or(bucket.requireKey(request.Key), err, bucket.ObjectLock.checkAttributes(request.Attributes))
+	return upload, cmp.Or(bucket.requireKey(request.Key), err, bucket.ObjectLock.checkAttributes(request.Attributes),
+		bucket.checkDefaultEncryption(request.IfDefaultEncryption))
 }
 
 // CommitPartRequest finishes a body and makes it a part of its upload.
@@ -167,6 +175,7 @@ func publishUpload(
 	transaction *tablet.Transaction, address ContentAddress, upload Upload, object Object, condition WriteCondition,
 ) (Object, error) {
 	object.Content, object.Home, object.Attributes = upload.ID, upload.Home, upload.Attributes
+	object.Encryption = upload.Encryption
 	uploadTable.Delete(transaction, address.getUploadKey())
 	err := replaceObject(transaction, address.ObjectAddress, &object, condition, InheritedAttributes{})
 	return object, err

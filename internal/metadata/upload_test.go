@@ -109,7 +109,7 @@ func TestPiecePagesCoverEveryRange(t *testing.T) {
 	var rowOffset, rowBlock int64
 	for _, length := range slices.Concat(partRows...) {
 		for _, start := range []int64{rowOffset, rowOffset + length - 1} {
-			pieces, err := runView(f, listPieces, PieceRequest{object.Content, true, start, object.Size})
+			pieces, err := runView(f, listPieces, object.NewPieceRequest(start, object.Size))
 			require.NoError(t, err)
 			require.Equal(t, Extent{Volume: f.volume, Block: rowBlock, Length: length}, pieces[0].Extent)
 			end := rowOffset
@@ -119,7 +119,7 @@ func TestPiecePagesCoverEveryRange(t *testing.T) {
 			}
 			require.True(t, len(pieces) == maxPieceCount || len(pieces) < maxPieceCount && end == object.Size, "%d pieces end at %d", len(pieces), end)
 
-			pieces, err = runView(f, listPieces, PieceRequest{object.Content, true, start, rowOffset + length})
+			pieces, err = runView(f, listPieces, object.NewPieceRequest(start, rowOffset+length))
 			require.NoError(t, err)
 			require.Len(t, pieces, 1)
 		}

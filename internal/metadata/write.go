@@ -197,7 +197,9 @@ func replaceObject(transaction *tablet.Transaction, address ObjectAddress, objec
 
 // admitWrite checks the attributes and the condition of a write, and returns the attributes that it stores.
 func (versions *keyVersions) admitWrite(requested Attributes, condition WriteCondition, inherited InheritedAttributes) (Attributes, error) {
-	err := cmp.Or(versions.marker.ObjectLock.checkAttributes(requested), condition.checkObject(versions.address.Key, versions.listed))
+	err := cmp.Or(versions.marker.ObjectLock.checkAttributes(requested),
+		condition.checkObject(versions.address.Key, versions.listed),
+		versions.marker.checkDefaultEncryption(condition.IfDefaultEncryption))
 	if err != nil || condition.IfContent == (ContentID{}) {
 		return requested, err
 	}

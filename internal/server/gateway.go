@@ -33,19 +33,22 @@ func (node *process) startGateway(ctx context.Context) error {
 		return err
 	}
 	keys := access.NewCache(node.cluster.Router)
+	vault := access.NewVault(keys, node.settings.GetMasterKeyFile())
 	node.startTask(ctx, keys.PollKeys)
 	node.startTask(ctx, node.cluster.KeepConnections)
 	store := object.NewStore(node.cluster, int64(node.settings.GetReadCacheSize()))
+	vault.RegisterHandlers(node.server)
+	store.RegisterHandlers(node.server)
 	recordMetrics := node.metrics.AddGateway(node.server)
 	recordUsage, stopMeter := node.startTrafficMeter(ctx)
 	limiter := usage.NewLimiter(node.agent.info.ID, node.cluster)
 	node.startTask(ctx, limiter.RunExchanges)
 	gateway := s3.NewServer(store, s3.Options{
-		Limiter: limiter,
+		Limiter: limiter, Vault: vault,
 		GetCapacity: func(ctx context.Context, customer access.Customer, bucket string) (int64, int64, error) {
 			return usage.GetCapacity(ctx, node.cluster, customer, bucket)
 		},
-		Keys:    memberKeyStore{keys, node.agent, &epochChecker{rootFile: node.agent.rootFile}},
+		Keys:    memberKeyStore{vault, node.agent, &epochChecker{rootFile: node.agent.rootFile}},
 		GetTime: node.cluster.SyncTime, Domain: node.settings.S3Domain, AccessLog: accessLog,
 		Observe: func(outcome s3.Outcome) {
 			recordMetrics(outcome)
@@ -53,7 +56,12 @@ func (node *process) startGateway(ctx context.Context) error {
 		},
 		IsBackendSaturated: func() bool { return node.cluster.RPC.CountRunningCalls(qos.ClassClient) >= saturatedCallCount },
 	})
-	readiness := &readinessHandler{next: gateway.Handler, getObstacle: node.getReadinessObstacle}
+	readiness := &readinessHandler{next: gateway.Handler, getObstacle: func() string {
+		if err := vault.CheckMasterKey(); err != nil {
+			return err.Error()
+		}
+		return node.getReadinessObstacle()
+	}}
 	gateway.Handler = readiness
 	node.stopGateway = func() {
 		readiness.stopGateway(ctx, gateway)

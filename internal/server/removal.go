@@ -11,7 +11,7 @@ import (
 // memberKeyStore gives a gateway its keys only while the node belongs to the cluster. A removed node exits when its
 // registration is refused, which can be seconds after its start or its removal.
 type memberKeyStore struct {
-	*access.Cache
+	*access.Vault
 	agent *agent
 	epoch *epochChecker
 }
@@ -22,7 +22,7 @@ func (store memberKeyStore) GetKey(ctx context.Context, accessKey string) (acces
 	if store.agent.cluster.RPC.GetCredentials().IsRevoked() {
 		return access.Key{}, store.agent.newMembershipError()
 	}
-	key, err := store.Cache.GetKey(ctx, accessKey)
+	key, err := store.Vault.GetKey(ctx, accessKey)
 	if err != nil {
 		return key, err
 	}

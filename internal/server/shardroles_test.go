@@ -48,6 +48,9 @@ func TestShardCallsRequireTheRoleThatMakesThem(t *testing.T) {
 		}},
 		methodGroup{[]config.Role{config.RoleGateway, config.RoleStorage}, []string{"storage.Write"}},
 		methodGroup{[]config.Role{config.RoleStorage}, []string{"storage.Derive", "storage.ReadAndDerive"}},
+		methodGroup{
+			[]config.Role{config.RoleGateway, config.RoleAdmin}, []string{"gateway.EvictBucket", "gateway.SyncVault"},
+		},
 		methodGroup{adminRoles, []string{
 			"node.DescribeCredentials",
 			"restore.Begin", "restore.InspectNode", "tablet.declareLost", "tablet.export", "telemetry.GetMetrics", "telemetry.GetProfile", "telemetry.GetReadLatency",

@@ -32,6 +32,11 @@ type ExtentData struct {
 	buffers []shard.Buffer
 }
 
+// AppendPart takes the ownership of buffer, which holds part.
+func (data *ExtentData) AppendPart(buffer shard.Buffer, part []byte) {
+	data.Parts, data.buffers = append(data.Parts, part), append(data.buffers, buffer)
+}
+
 // ReleaseBuffers must be called at most once.
 func (data ExtentData) ReleaseBuffers() { shard.ReleaseBuffers(data.buffers...) }
 

@@ -17,8 +17,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/keyring"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/access"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
@@ -38,6 +40,9 @@ type Manifest struct {
 	// StartedAt precedes the snapshot of every tablet.
 	StartedAt time.Time                `json:"started_at"`
 	Files     map[tablet.ID]TabletFile `json:"tablets"`
+	// MasterKey identifies the key that the backup needs, if any. The backup does not contain it.
+	MasterKey keyring.Fingerprint `json:"master_key,omitempty"`
+	ring      keyring.Ring
 }
 
 // TabletFile describes the file of one tablet.
@@ -147,6 +152,10 @@ func (backup *Backup) addRootRecord(record tablet.Record) error {
 	bucket, isBucket, err := metadata.ParseBucketRecord(record)
 	if isBucket {
 		backup.buckets = append(backup.buckets, bucket)
+		return err
+	}
+	if ring, isRing, err := access.ParseRingRecord(record); isRing {
+		backup.ring, backup.MasterKey = ring, ring.GetMasterKey()
 		return err
 	}
 	if id, isRemovedNode := coordinator.ParseRemovedNodeRecord(record); isRemovedNode {

@@ -16,6 +16,9 @@ import (
 // PrintBackup describes a backup that has been verified.
 func PrintBackup(output io.Writer, manifest *backup.Manifest) {
 	fmt.Fprintf(output, "The backup of %s is complete: %s, %s.\n", manifest.StartedAt.Format(time.RFC3339), english.Plural(len(manifest.Files), "tablet", ""), FormatBytes(manifest.CountBytes()))
+	if manifest.MasterKey != "" {
+		fmt.Fprintf(output, "It needs master key %s, which it does not contain.\n", manifest.MasterKey)
+	}
 }
 
 // PrintRestore describes a finished restore.

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"restripe/internal/base/keyring"
+	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -25,6 +27,7 @@ type changeCounter struct {
 type changeLogEntry struct {
 	AccessKeys []string `cbor:"1,keyasint,omitempty"`
 	Customers  []string `cbor:"2,keyasint,omitempty"`
+	HasRing    bool     `cbor:"260,keyasint,omitempty"`
 }
 
 // Changes brings a Replica to Version.
@@ -32,6 +35,8 @@ type Changes struct {
 	Version   uint64
 	Keys      []Key
 	Customers []Customer
+	// Ring is nil if it has not changed.
+	Ring *keyring.Ring `cbor:",omitempty"`
 }
 
 func newChangeLogKey(number uint64) []byte { return table.AppendInteger(nil, math.MaxUint64-number) }
@@ -50,6 +55,10 @@ func storeChanges(transaction *tablet.Transaction, changes Changes) error {
 	for _, customer := range changes.Customers {
 		customerTable.Put(transaction, []byte(customer.Name), customer)
 		entry.Customers = append(entry.Customers, customer.Name)
+	}
+	if changes.Ring != nil {
+		ringTable.Put(transaction, nil, *changes.Ring)
+		entry.HasRing = true
 	}
 	counter.ChangeCount++
 	keyVersionTable.Put(transaction, nil, counter)
@@ -74,11 +83,19 @@ func ReadChanges(reader tablet.Reader, afterVersion uint64) (changes Changes, er
 		if !isLogSufficient {
 			changed.AccessKeys = append(changed.AccessKeys, row.Record.AccessKeys...)
 			changed.Customers = append(changed.Customers, row.Record.Customers...)
+			changed.HasRing = changed.HasRing || row.Record.HasRing
 		}
 		return !isLogSufficient, nil
 	})
 	if err != nil {
 		return changes, err
+	}
+	if !isLogSufficient || changed.HasRing {
+		ring, err := getRing(reader, metadata.Empty{})
+		if err != nil {
+			return changes, err
+		}
+		changes.Ring = &ring
 	}
 	if !isLogSufficient {
 		if changes.Keys, err = scanRecords(reader, keyTable); err == nil {
@@ -119,6 +136,7 @@ type Replica struct {
 	Version   uint64
 	Keys      map[string]Key
 	Customers map[string]Customer
+	Ring      keyring.Ring
 }
 
 // ApplyChanges takes the result of ReadChanges for the replica's Version.
@@ -137,6 +155,9 @@ func (replica *Replica) ApplyChanges(changes Changes) {
 		if customer.IsDefault() {
 			delete(replica.Customers, customer.Name)
 		}
+	}
+	if changes.Ring != nil {
+		replica.Ring = *changes.Ring
 	}
 	replica.Version = changes.Version
 }

@@ -14,6 +14,7 @@ import (
 
 	"restripe/internal/base/codec"
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/keyring"
 )
 
 const (
@@ -35,6 +36,10 @@ type Key struct {
 	IsRevoked bool      `cbor:"6,keyasint,omitempty"`
 	// ExpiresAt is zero for a key that does not expire.
 	ExpiresAt time.Time `cbor:"251,keyasint,omitzero"`
+	// SealedSecret replaces SecretKey in the records of a cluster with a master key. A Vault opens it.
+	SealedSecret *keyring.SealedText `cbor:"260,keyasint,omitempty"`
+	// SecretDigest lets a repeated initialization compare the first key's sealed secret.
+	SecretDigest []byte `cbor:"261,keyasint,omitempty"`
 	// Limits is the record of Customer, if that has a limit or is suspended. Only a Cache sets it.
 	Limits Customer `cbor:"-"`
 }

@@ -39,6 +39,7 @@ type GrantRequest struct {
 
 // RegisterHandlers makes host serve the methods of this package.
 func RegisterHandlers(host *tablet.Host) {
+	registerRingHandlers(host)
 	handleKeyUpdate(host, CreateKey, createKey)
 	handleKeyUpdate(host, RevokeKey, revokeKey)
 	handleKeyUpdate(host, SetGrant, setGrant)
@@ -71,20 +72,27 @@ func handleKeyUpdate[Request any](
 		if err == nil {
 			err = PutKey(transaction, key)
 		}
-		key.SecretKey = ""
+		key.removeSecret()
 		return key, err
 	})
 }
 
-// PutKey stores key in the root tablet. It may be called once in a transaction.
+// PutKey stores key in the root tablet, with its secret sealed. It may be called once in a transaction.
 func PutKey(transaction *tablet.Transaction, key Key) error {
+	ring, err := getRing(transaction, metadata.Empty{})
+	if err != nil {
+		return err
+	}
+	if key, err = key.sealSecret(ring); err != nil {
+		return err
+	}
 	return storeChanges(transaction, Changes{Keys: []Key{key}})
 }
 
 // HasKeyPair reports whether the root tablet holds the access key of key with the same secret.
 func HasKeyPair(reader tablet.Reader, key Key) (bool, error) {
 	stored, exists, err := keyTable.Get(reader, []byte(key.AccessKey))
-	return exists && stored.SecretKey == key.SecretKey, err
+	return exists && stored.hasSecretOf(key), err
 }
 
 func getKey(reader tablet.Reader, accessKey string) (Key, error) {
@@ -110,7 +118,8 @@ func createKey(transaction *tablet.Transaction, key Key) (Key, error) {
 
 func revokeKey(transaction *tablet.Transaction, accessKey string) (Key, error) {
 	key, err := getKey(transaction, accessKey)
-	key.SecretKey, key.IsRevoked = "", true
+	key.removeSecret()
+	key.IsRevoked = true
 	return key, err
 }
 
@@ -131,7 +140,8 @@ func setGrant(transaction *tablet.Transaction, request GrantRequest) (Key, error
 
 func listKeys(reader tablet.Reader, customer string) (keys []Key, err error) {
 	err = keyTable.Scan(reader, table.Span{}, func(row table.Row[Key]) (bool, error) {
-		if row.Record.SecretKey = ""; customer == "" || row.Record.Customer == customer {
+		row.Record.removeSecret()
+		if customer == "" || row.Record.Customer == customer {
 			keys = append(keys, row.Record)
 		}
 		return true, nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/keyring"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/access"
 	"restripe/internal/metadata"
@@ -23,6 +24,8 @@ const (
 type InitializeRequest struct {
 	Settings metadata.Settings
 	FirstKey access.Key
+	// Ring is empty for a cluster without a master key.
+	Ring keyring.Ring
 	// Nodes are registered at once, so that the first tablets are spread over all of them.
 	Nodes []cluster.NodeInfo
 }
@@ -41,7 +44,7 @@ func initializeCluster(
 			return cmp.Or(err, errkind.Conflict.Errorf("the cluster is already initialized"))
 		}
 		request.FirstKey.CreatedAt = transaction.GetTime()
-		if err := access.PutKey(transaction, request.FirstKey); err != nil {
+		if err := access.PutFirstKey(transaction, request.FirstKey, request.Ring); err != nil {
 			return err
 		}
 		if err := registerCertificate(transaction, tablet.GetAuditedCaller(ctx)); err != nil {

@@ -172,6 +172,9 @@ func (manifest *Manifest) writeConfigFiles(directory string) error {
 		if manifest.IsInitialized {
 			return fmt.Errorf("read the cluster's credentials: %w", err)
 		}
+		if err := config.CreateFirstMasterKey(filepath.Dir(adminConfig.CredentialsFile)); err != nil {
+			return err
+		}
 		if err := config.IssueCredentials(filepath.Dir(adminConfig.CredentialsFile), servers); err != nil {
 			return err
 		}

@@ -115,6 +115,9 @@ func (cluster *Cluster) configureCluster(ctx context.Context, manifest *Manifest
 	if err := client.WaitUntilReady(ctx, manifest.ListNodeNames()); err != nil {
 		return fmt.Errorf("wait until the cluster is ready: %w", err)
 	}
+	if err := client.CheckMasterKey(ctx); err != nil {
+		return err
+	}
 	// The cluster owns its settings. The manifest's copy lacks any change that an administrator has made since the last start.
 	currentSettings, err := client.GetSettings(ctx)
 	if err != nil {

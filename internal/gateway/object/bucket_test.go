@@ -56,7 +56,7 @@ func (g *gateway) readEmptyBucket(upload object.UploadAddress) (failures []error
 }
 
 func (g *gateway) createUpload(key string) object.UploadAddress {
-	upload, err := g.CreateUpload(g.ctx, g.bucket, key, metadata.Attributes{}, metadata.ChecksumScheme{})
+	upload, err := g.CreateUpload(g.ctx, g.bucket, key, metadata.CreateUploadRequest{})
 	require.NoError(g.t, err)
 	return object.UploadAddress{Bucket: g.bucket, Key: key, ID: upload.ID}
 }

@@ -23,10 +23,14 @@ func newDigester() *digester {
 }
 
 // addBytes reads data until the current value of idle is closed.
-func (digest *digester) addBytes(data []byte) {
+func (digest *digester) addBytes(data []byte) { digest.consumeBytes(data, func([]byte) {}) }
+
+// consumeBytes is addBytes, and passes data to release once it has been hashed.
+func (digest *digester) consumeBytes(data []byte, release func([]byte)) {
 	if len(data) <= maxInlineBytes {
 		<-digest.idle
 		digest.hash.Write(data)
+		release(data)
 		return
 	}
 	previous, idle := digest.idle, make(chan struct{})
@@ -34,6 +38,7 @@ func (digest *digester) addBytes(data []byte) {
 	go func() {
 		<-previous
 		digest.hash.Write(data)
+		release(data)
 		close(idle)
 	}()
 }

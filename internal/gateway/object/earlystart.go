@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"time"
+
+	"restripe/internal/base/datakey"
 )
 
 const (
@@ -31,7 +33,11 @@ func (loaded *window) splitFirstChunk(dataSlots int) {
 	first := *loaded.reads[0]
 	chunkSize := first.Extent.GetShape(dataSlots).GetChunkSize()
 	chunkEnd := first.start + chunkSize - (first.Extent.Offset+first.start)%chunkSize
-	if chunkEnd < first.end && !first.Extent.IsPacked() {
+	if first.Position != nil {
+		// This ends with the last segment that lies wholly in a chunk, so that no segment is fetched twice.
+		chunkEnd, _ = datakey.AlignRange(datakey.GetPlaintextLength(chunkEnd), 0, 0)
+	}
+	if first.start < chunkEnd && chunkEnd < first.end && !first.Extent.IsPacked() {
 		first.end, loaded.reads[0].start = chunkEnd, chunkEnd
 		loaded.reads = append([]*pieceRead{&first}, loaded.reads...)
 	}

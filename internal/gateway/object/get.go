@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"restripe/internal/base/datakey"
 	"restripe/internal/base/errkind"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
@@ -60,7 +61,8 @@ func newDownload(request GetRequest, response metadata.GetResponse) (*Download, 
 	if !isSatisfiable {
 		return nil, ErrInvalidRange.Errorf("the range selects none of the object's %d bytes", object.Size)
 	}
-	return &Download{Object: object, Offset: offset, Length: length}, nil
+	dataKey, err := request.openDataKey(object)
+	return &Download{Object: object, Offset: offset, Length: length, dataKey: dataKey}, err
 }
 
 // reader streams a range of one content. It fetches one window of pieces at a time.
@@ -71,6 +73,8 @@ type reader struct {
 	tabletID    tablet.ID
 	address     metadata.ContentAddress
 	isMultipart bool
+	// dataKey is nil unless the content is encrypted.
+	dataKey *datakey.Key
 	// unread selects the bytes that no window has taken, and pieces holds its next page.
 	unread metadata.PieceRequest
 	pieces []metadata.Piece
@@ -92,8 +96,8 @@ func (store *Store) newReader(ctx context.Context, id tablet.ID, address metadat
 	}
 	stream := &reader{
 		Store: store, tabletID: id, address: metadata.ContentAddress{ObjectAddress: address, Content: object.Content}, pieces: pieces, maxRevocableBytes: smallWindowBytes,
-		isMultipart: object.PartCount > 0,
-		unread:      metadata.PieceRequest{Content: object.Content, IsMultipart: object.PartCount > 0, Start: download.Offset, End: download.Offset + download.Length},
+		isMultipart: object.PartCount > 0, dataKey: download.dataKey,
+		unread: object.NewPieceRequest(download.Offset, download.Offset+download.Length),
 	}
 	stream.ctx, stream.cancel = context.WithCancel(ctx)
 	download.Body = stream

@@ -11,7 +11,7 @@ import (
 	"restripe/internal/storage"
 )
 
-// pieceRead is the bytes [start, end) of a piece's extent.
+// pieceRead is the bytes [start, end) of a piece.
 type pieceRead struct {
 	metadata.Piece
 	start, end int64
@@ -37,7 +37,7 @@ func (stream *reader) readPiece(ctx context.Context, read *pieceRead) error {
 		if readErr == nil {
 			read.VolumeVersion = volume.Version
 			readErr = stream.transfers.RunTransfer(ctx, read.end-read.start, func() (err error) {
-				read.data, err = stream.readExtent(ctx, read, volume)
+				read.data, err = stream.readPlaintext(ctx, read, volume)
 				return err
 			})
 		}
@@ -70,7 +70,10 @@ func (stream *reader) readExtent(ctx context.Context, read *pieceRead, volume *m
 
 // lookUpPiece returns the current piece with the same object bytes as earlier, unless those have been freed.
 func (stream *reader) lookUpPiece(ctx context.Context, earlier metadata.Piece) (fresh metadata.Piece, exists bool, err error) {
-	request := metadata.PieceRequest{Content: stream.address.Content, IsMultipart: stream.isMultipart, Start: earlier.Offset, End: earlier.GetEnd()}
+	request := metadata.PieceRequest{
+		Content: stream.address.Content, IsMultipart: stream.isMultipart, IsEncrypted: stream.dataKey != nil,
+		Start: earlier.Offset, End: earlier.GetEnd(),
+	}
 	pieces, err := callTablet(ctx, stream.Store, metadata.ListPieces, stream.tabletID, request)
 	if err != nil || len(pieces) == 0 || pieces[0].Offset != earlier.Offset || pieces[0].GetEnd() != earlier.GetEnd() {
 		return fresh, false, err

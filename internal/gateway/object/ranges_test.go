@@ -58,6 +58,7 @@ func TestRanges(t *testing.T) {
 		"ListingsEqualModel": testListingsEqualModel, "WritesDuringTransfers": testWritesDuringTransfers,
 		"ConversionUnderWrites": testConversionUnderWrites, "ConfigurationAndDeletion": testConfigurationAndDeletion,
 		"LateHashedBucketIsConverted": testLateHashedBucketIsConverted,
+		"EncryptedParts":              testEncryptedPartsAcrossTransfers,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c) })
 	}

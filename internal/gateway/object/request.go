@@ -4,6 +4,7 @@ import (
 	"io"
 	"time"
 
+	"restripe/internal/base/datakey"
 	"restripe/internal/base/errkind"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
@@ -32,6 +33,8 @@ type Body struct {
 	MD5 []byte
 	// GetChecksum may be nil. The algorithm of its result is valid at once, and the value after io.EOF.
 	GetChecksum func() metadata.Checksum
+	// DataKey, if not nil, encrypts the body. That of a part must be the key of its upload.
+	DataKey *datakey.Key
 }
 
 // resolveChecksum returns the result of GetChecksum, or the zero checksum.
@@ -74,6 +77,8 @@ type GetRequest struct {
 	// likely result. parts are those that Parts selects in the same snapshot.
 	SelectRange func(version metadata.Object, parts []metadata.Part) (*metadata.ByteRange, error)
 	Parts       metadata.PartSelection
+	// OpenKey returns the data key of an encrypted version.
+	OpenKey func(*datakey.Envelope) (*datakey.Key, error)
 }
 
 // SelectBytes applies Check and SelectRange to a version that a lookup has found.
@@ -93,6 +98,7 @@ func (request GetRequest) SelectBytes(version metadata.Object, parts []metadata.
 type Download struct {
 	Object         metadata.Object
 	Offset, Length int64
+	dataKey        *datakey.Key
 	// Body writes the selected bytes, once.
 	Body interface {
 		io.WriterTo

@@ -15,15 +15,18 @@ type rowLayout struct {
 	shard.RowShape
 	length     int64
 	volumeKind metadata.VolumeKind
+	// bodyBytes is the number of the body's bytes in the row. It is less than length if they are encrypted.
+	bodyBytes int64
 }
 
 // planLayout stages a row of at most the cluster's chunk size, in chunks of at most maxChunkSize bytes.
 func planLayout(settings metadata.Settings, length, maxChunkSize int64) rowLayout {
 	dataSlots := settings.Code.DataSlots
 	if length > settings.ChunkSize {
-		return rowLayout{shard.GetRowShape(length, dataSlots), length, metadata.GeneralVolume}
+		return rowLayout{shard.GetRowShape(length, dataSlots), length, metadata.GeneralVolume, length}
 	}
-	return rowLayout{shard.GetStagedRowShape(length, dataSlots, min(settings.StagingChunkSize, maxChunkSize)), length, metadata.StagingVolume}
+	shape := shard.GetStagedRowShape(length, dataSlots, min(settings.StagingChunkSize, maxChunkSize))
+	return rowLayout{shape, length, metadata.StagingVolume, length}
 }
 
 // row is the buffered data of one row.
@@ -58,18 +61,27 @@ func (buffered *row) readChunks(reader io.Reader, consume func([]byte)) error {
 	for _, chunk := range buffered.chunks {
 		payload := chunk.GetPayload()
 		data := payload[:min(int64(len(payload)), remainingBytes)]
-		// io.ReadFull would drop an error that comes with the last bytes.
-		for filled := 0; filled < len(data); {
-			byteCount, err := reader.Read(data[filled:])
-			if filled += byteCount; isCleanEOF(err) && int64(filled) < remainingBytes {
-				return errShortBody
-			} else if err != nil && !isCleanEOF(err) {
-				return err
-			}
+		if err := readExactly(reader, data); err != nil {
+			return err
 		}
 		clear(payload[len(data):])
 		consume(data)
 		remainingBytes -= int64(len(data))
+	}
+	return nil
+}
+
+// readExactly replaces io.ReadFull, which would drop an error that comes with the last bytes.
+func readExactly(reader io.Reader, data []byte) error {
+	for len(data) > 0 {
+		byteCount, err := reader.Read(data)
+		data = data[byteCount:]
+		switch {
+		case isCleanEOF(err) && len(data) > 0:
+			return errShortBody
+		case err != nil && !isCleanEOF(err):
+			return err
+		}
 	}
 	return nil
 }

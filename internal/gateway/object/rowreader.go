@@ -10,6 +10,7 @@ import (
 
 	"restripe/internal/base/budget"
 	"restripe/internal/base/clock"
+	"restripe/internal/base/datakey"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 )
@@ -34,6 +35,8 @@ type rowReader struct {
 	memory   *rowBudget
 	settings metadata.Settings
 	digest   *digester
+	// sealer is nil unless the body is encrypted.
+	sealer *rowSealer
 	// source is the body, behind staging from the first small row on.
 	source      io.Reader
 	staging     *bufio.Reader
@@ -47,13 +50,36 @@ type rowReader struct {
 // planRow returns the layout of the next row, and the memory that storing it takes.
 func (reader *rowReader) planRow(maxChunkSize int64) (layout rowLayout, memoryBytes int64) {
 	code := reader.settings.Code
-	layout = planLayout(reader.settings, min(reader.unreadBytes, maxChunkSize*int64(code.DataSlots)), maxChunkSize)
+	capacity := maxChunkSize * int64(code.DataSlots)
+	if reader.sealer != nil {
+		capacity = datakey.GetPlaintextLength(capacity)
+		memoryBytes = min(reader.unreadBytes, capacity, maxHashingBatches*batchBytes)
+	}
+	layout = reader.planBodyLayout(min(reader.unreadBytes, capacity), maxChunkSize)
 	// A narrow profile has up to as many parity chunks as data chunks, and typically half as many. Few slots need one stripe.
 	stripeCount := 1
 	if 2*layout.UsedSlots > code.DataSlots {
 		stripeCount = 2
 	}
-	return layout, int64(layout.UsedSlots+stripeCount*code.ParitySlots) * shard.GetBufferSize(layout.ChunkBlocks)
+	memoryBytes += int64(layout.UsedSlots+stripeCount*code.ParitySlots) * shard.GetBufferSize(layout.ChunkBlocks)
+	return layout, memoryBytes
+}
+
+// planBodyLayout returns the layout of a row with bodyBytes of the body.
+func (reader *rowReader) planBodyLayout(bodyBytes, maxChunkSize int64) rowLayout {
+	if reader.sealer == nil {
+		return planLayout(reader.settings, bodyBytes, maxChunkSize)
+	}
+	layout := planLayout(reader.settings, datakey.GetStoredLength(bodyBytes), maxChunkSize)
+	layout.bodyBytes = bodyBytes
+	return layout
+}
+
+func (reader *rowReader) fillRow(buffered *row, source io.Reader) error {
+	if reader.sealer != nil {
+		return reader.sealer.fillRow(buffered, source)
+	}
+	return buffered.readChunks(source, reader.digest.addBytes)
 }
 
 func (reader *rowReader) getSmallChunkSize() int64 {
@@ -67,9 +93,9 @@ func (reader *rowReader) readRow(ctx context.Context) error {
 	if !isGranted {
 		return reader.readSmallRow(ctx)
 	}
-	reader.unreadBytes -= layout.length
+	reader.unreadBytes -= layout.bodyBytes
 	filled := allocateRow(layout, grant)
-	if err := filled.readChunks(reader.source, reader.digest.addBytes); err != nil {
+	if err := reader.fillRow(filled, reader.source); err != nil {
 		<-reader.digest.idle
 		filled.releaseRow()
 		return err
@@ -93,7 +119,7 @@ func (reader *rowReader) acquireFullRow(memoryBytes int64) (grant budget.Grant, 
 // timer can therefore emit the bytes that have arrived as a shorter row.
 func (reader *rowReader) readSmallRow(ctx context.Context) error {
 	layout, memoryBytes := reader.planRow(reader.getSmallChunkSize())
-	length := layout.length
+	length := layout.bodyBytes
 	data, err := reader.peekBytes(length)
 	if err != nil {
 		return err
@@ -174,9 +200,10 @@ func (partial *partialRow) emitBytes() {
 	if partial.buffer == nil {
 		return
 	}
-	filled := allocateRow(planLayout(partial.reader.settings, partial.length, partial.reader.getSmallChunkSize()), partial.grant)
+	filled := allocateRow(partial.reader.planBodyLayout(partial.length, partial.reader.getSmallChunkSize()),
+		partial.grant)
 	// The buffer holds at least length bytes, so the read cannot fail.
-	_ = filled.readChunks(bytes.NewReader(partial.buffer), partial.reader.digest.addBytes)
+	_ = partial.reader.fillRow(filled, bytes.NewReader(partial.buffer))
 	shard.ReleaseBuffers(partial.buffer)
 	partial.buffer = nil
 	partial.reader.emitRow(filled)

@@ -3,12 +3,9 @@ package s3
 import (
 	"context"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 
-	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/encrypt"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -52,17 +49,6 @@ func TestUnimplementedConfigurationsAreAbsent(t *testing.T) {
 	assert.Contains(t, fixture.getDocument("/bucket?policyStatus"), "<IsPublic>false</IsPublic>")
 	fixture.requireError(apierror.NoSuchPublicAccessBlock, rawRequest{method: http.MethodGet, target: "/bucket?publicAccessBlock"})
 	assert.Contains(t, fixture.getDocument("/bucket?ownershipControls"), "<Rule><ObjectOwnership>BucketOwnerEnforced<")
-}
-
-func TestCustomerEncryptionKeyIsRefused(t *testing.T) {
-	encryption, err := encrypt.NewSSEC(make([]byte, 32))
-	require.NoError(t, err)
-	for expected, start := range map[string]func(*httptest.Server){"InvalidArgument": (*httptest.Server).Start, "NotImplemented": (*httptest.Server).StartTLS} {
-		fixture := newOverwriteFixture(t)
-		fixture.server = startServer(t, fixture.backend, start)
-		_, err := fixture.newClient(false).PutObject(t.Context(), testBucket, "key", strings.NewReader(""), 0, "", "", minio.PutObjectOptions{ServerSideEncryption: encryption})
-		assert.Equal(t, expected, minio.ToErrorResponse(err).Code)
-	}
 }
 
 // GetConfiguration returns the default of an existing bucket.

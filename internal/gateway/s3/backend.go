@@ -3,6 +3,7 @@ package s3
 import (
 	"context"
 
+	"restripe/internal/base/datakey"
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
 )
@@ -16,6 +17,8 @@ type Backend interface {
 	CreateBucket(ctx context.Context, name string, configuration metadata.Configuration) error
 	HeadBucket(ctx context.Context, name string) error
 	DeleteBucket(ctx context.Context, name string) error
+	// GetDefaultEncryption makes no call if it has a record of the bucket, which may be outdated.
+	GetDefaultEncryption(ctx context.Context, bucket string) (datakey.Policy, error)
 	ListBuckets(ctx context.Context) ([]object.BucketInfo, error)
 
 	// PutObject computes the ETag and checks Body.MD5. It must not use Body.Reader after it has returned.
@@ -30,7 +33,7 @@ type Backend interface {
 	// ListObjects needs a Limit of at least 1.
 	ListObjects(ctx context.Context, bucket string, query metadata.ListQuery) (metadata.ListPage, error)
 
-	CreateUpload(ctx context.Context, bucket, key string, attributes metadata.Attributes, scheme metadata.ChecksumScheme) (metadata.Upload, error)
+	CreateUpload(ctx context.Context, bucket, key string, request metadata.CreateUploadRequest) (metadata.Upload, error)
 	GetUpload(ctx context.Context, address object.UploadAddress) (metadata.Upload, error)
 	// UploadPart treats body as PutObject does.
 	UploadPart(ctx context.Context, address object.UploadAddress, number int, body object.Body) (metadata.Part, error)

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"restripe/internal/base/datakey"
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
 )
@@ -75,6 +76,10 @@ func (backend *memoryBackend) CreateBucket(_ context.Context, name string, _ met
 
 func (backend *memoryBackend) HeadBucket(_ context.Context, name string) error {
 	return backend.updateBucket(name, func(map[string]memoryObject) error { return nil })
+}
+
+func (*memoryBackend) GetDefaultEncryption(context.Context, string) (datakey.Policy, error) {
+	return datakey.Policy{}, nil
 }
 
 func (backend *memoryBackend) DeleteBucket(_ context.Context, name string) error {
@@ -224,8 +229,13 @@ func (backend *memoryBackend) ListUploads(_ context.Context, bucket string, quer
 	return selectPage(entries, query), err
 }
 
-func (backend *memoryBackend) CreateUpload(_ context.Context, bucket, key string, attributes metadata.Attributes, scheme metadata.ChecksumScheme) (metadata.Upload, error) {
-	upload := metadata.Upload{Key: key, ID: metadata.NewContentID(), StartedAt: time.Now(), Attributes: attributes, ChecksumScheme: scheme}
+func (backend *memoryBackend) CreateUpload(
+	_ context.Context, bucket, key string, request metadata.CreateUploadRequest,
+) (metadata.Upload, error) {
+	upload := metadata.Upload{
+		Key: key, ID: metadata.NewContentID(), StartedAt: time.Now(), Attributes: request.Attributes,
+		ChecksumScheme: request.ChecksumScheme,
+	}
 	return upload, backend.updateBucket(bucket, func(map[string]memoryObject) error {
 		backend.uploads[object.UploadAddress{Bucket: bucket, Key: key, ID: upload.ID}] = memoryUpload{upload, map[int]memoryObject{}}
 		return nil

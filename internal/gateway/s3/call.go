@@ -61,6 +61,7 @@ type call struct {
 	header            http.Header
 	query             url.Values
 	bucket, key       string
+	encryption        callEncryption
 }
 
 // updateTime sets now. It also sets the Date header, from which clients correct the times of their signatures.

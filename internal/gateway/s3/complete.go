@@ -101,11 +101,15 @@ func (call *call) completeUpload() error {
 	if err != nil {
 		return err
 	}
+	if err := call.checkCompletionKey(address); err != nil {
+		return err
+	}
 	version, err := call.backend.CompleteUpload(call.ctx, address, completion)
 	if err != nil {
 		return err
 	}
 	call.setVersionHeaders(version)
+	call.setEncryptionHeaders(version.Encryption)
 	return call.writeResult("CompleteMultipartUploadResult", completeResult{
 		Location: call.getRequestURL(), Bucket: call.bucket, Key: xmlText(call.key), ETag: formatETagElement(version.ETag),
 		checksumFields: newChecksumFields(version.Checksum),

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strings"
 
+	"restripe/internal/base/datakey"
 	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/object"
 	"restripe/internal/gateway/s3/apierror"
@@ -56,6 +57,7 @@ func (call *call) resolveCopySource() (object.GetRequest, error) {
 		}
 	}
 	source.Check = func(version metadata.Object) error { return call.checkCopySource(version, source.Range) }
+	call.addKeyChecks(&source, call.encryption.source)
 	return source, cmp.Or(call.checkExpectedOwner(sourceOwnerHeader), call.requireAnyRight(newObjectTarget(source.Bucket, source.Key), access.Read))
 }
 
@@ -119,6 +121,8 @@ type objectCopy struct {
 	target                         object.PutRequest
 	replacesMetadata, replacesTags bool
 	checksumAlgorithm              string
+	// encryption is that of the request, the bucket or the cluster.
+	encryption datakey.Policy
 }
 
 func (call *call) parseObjectCopy() (request objectCopy, err error) {
@@ -138,8 +142,14 @@ func (call *call) parseObjectCopy() (request objectCopy, err error) {
 	if request.hasSameKey() {
 		request.target.Condition.IfSourceUnmodifiedSince = getUnmodifiedSince(call.header, copyConditionPrefix)
 	}
-	if request.isOntoItself() && !request.replacesMetadata && request.checksumAlgorithm == "" && call.header.Get(storageClassHeader) == "" {
-		return request, apierror.InvalidRequest.Errorf("a copy of an object onto itself must change its metadata, checksum or storage class")
+	if request.encryption, request.target.Condition.IfDefaultEncryption, err = call.selectEncryption(); err != nil {
+		return request, err
+	}
+	changesEncryption := request.encryption.Mode != datakey.Unencrypted || call.encryption.source.IsExplicit()
+	changesAttributes := request.replacesMetadata || call.header.Get(storageClassHeader) != ""
+	if request.isOntoItself() && !changesAttributes && !changesEncryption && request.checksumAlgorithm == "" {
+		return request, apierror.InvalidRequest.Errorf(
+			"a copy of an object onto itself must change its metadata, checksum, encryption or storage class")
 	}
 	return request, nil
 }
@@ -152,6 +162,18 @@ func (request objectCopy) hasSameKey() bool {
 func (request objectCopy) isOntoItself() bool {
 	return request.hasSameKey() && request.source.VersionID == ""
 }
+
+// selectEncryption keeps the managed encryption of a key that is copied onto itself, unless another is selected.
+// Clients make such copies to change metadata.
+func (request objectCopy) selectEncryption(source metadata.Object) datakey.Policy {
+	if current := source.Encryption.GetPolicy(); request.hasSameKey() && current.Mode != datakey.ModeCustomer {
+		return cmp.Or(request.encryption, current)
+	}
+	return request.encryption
+}
+
+// errNeedsNewContent means that a copy onto itself cannot keep the stored bytes.
+var errNeedsNewContent = errors.New("the copy needs content of its own")
 
 // buildWrite returns the write of a copy of version, without a body. The copy never inherits a retention period or legal hold.
 func (request objectCopy) buildWrite(version metadata.Object) object.PutRequest {
@@ -174,11 +196,16 @@ func (request objectCopy) buildWrite(version metadata.Object) object.PutRequest 
 func (call *call) storeCopy(request objectCopy) (version metadata.Object, err error) {
 	announcement := &versionAnnouncement{call: call}
 	if request.hasSameKey() {
-		if version, err = call.replaceAttributes(request, announcement); !errors.Is(err, metadata.ErrHasHistory) {
+		version, err = call.replaceAttributes(request, announcement)
+		if !errors.Is(err, metadata.ErrHasHistory) && !errors.Is(err, errNeedsNewContent) {
 			return version, err
 		}
 	}
 	err = call.streamCopy(request.source, announcement.announceID, func(source metadata.Object, body object.Body) (err error) {
+		body.DataKey, err = call.encryption.target.CreateKey(call.ctx, request.selectEncryption(source))
+		if err != nil {
+			return err
+		}
 		write := request.buildWrite(source)
 		write.Body, write.BeginCommit = body.AddChecksum(cmp.Or(request.checksumAlgorithm, source.Checksum.Algorithm)), announcement.beginCommit
 		version, err = call.backend.PutObject(call.ctx, write)
@@ -197,6 +224,12 @@ func (call *call) replaceAttributes(request objectCopy, announcement *versionAnn
 	if source.VersionID != "" {
 		return source, metadata.ErrHasHistory
 	}
+	keepsPolicy := request.selectEncryption(source) == source.Encryption.GetPolicy()
+	if !keepsPolicy || call.encryption.target.CheckCustomerKey(source.Encryption) != nil {
+		return source, errNeedsNewContent
+	}
+	// The write must not apply to a later content, whose encryption may differ.
+	content := source.Content
 	if request.checksumAlgorithm == "" {
 		if err := request.source.Check(source); err != nil {
 			return source, err
@@ -205,6 +238,7 @@ func (call *call) replaceAttributes(request objectCopy, announcement *versionAnn
 	}
 	err = call.streamCopy(request.source, announcement.announceID, func(source metadata.Object, body object.Body) (err error) {
 		write := request.buildWrite(source)
+		write.Condition.IfContent = content
 		write.Body = body.AddChecksum(request.checksumAlgorithm)
 		if _, err = io.Copy(io.Discard, write.Body.Reader); err == nil {
 			version, err = call.backend.ReplaceAttributes(call.ctx, write)
@@ -230,6 +264,7 @@ func (call *call) copyObject() error {
 		return err
 	}
 	call.setVersionHeaders(version)
+	call.setEncryptionHeaders(version.Encryption)
 	return call.writeResult("CopyObjectResult", copyResult{formatETagElement(version.ETag), formatTimestamp(version.ModifiedAt), newChecksumFields(version.Checksum)})
 }
 
@@ -244,6 +279,7 @@ func (call *call) copyPart() error {
 	}
 	var part metadata.Part
 	if err := call.streamCopy(source, nil, func(_ metadata.Object, body object.Body) (err error) {
+		body.DataKey = target.dataKey
 		part, err = call.backend.UploadPart(call.ctx, target.address, target.number, body.AddChecksum(target.checksumAlgorithm))
 		return err
 	}); err != nil {

@@ -75,7 +75,7 @@ func TestRefusedCopyChangesNothing(t *testing.T) {
 		apierror.NoSuchKey:      {{copySourceHeader: "bucket/missing"}},
 		apierror.NoSuchBucket:   {{copySourceHeader: "missing/source"}},
 		apierror.AccessDenied:   {{sourceOwnerHeader: "other"}, {expectedOwnerHeader: "other"}},
-		apierror.NotImplemented: {{"x-amz-copy-source-server-side-encryption-customer-algorithm": "AES256"}},
+		apierror.NotImplemented: {{"x-amz-copy-source-server-side-encryption": "AES256"}},
 	} {
 		for _, extra := range cases {
 			fixture.requireError(expected, newCopyRequest("/bucket/key", extra))

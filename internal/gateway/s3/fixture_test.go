@@ -68,7 +68,7 @@ func (fixture *fixture) requireContent(key, expected string) {
 }
 
 func (fixture *fixture) createUpload(key string) (target string) {
-	upload, err := fixture.backend.CreateUpload(fixture.t.Context(), testBucket, key, metadata.Attributes{}, metadata.ChecksumScheme{})
+	upload, err := fixture.backend.CreateUpload(fixture.t.Context(), testBucket, key, metadata.CreateUploadRequest{})
 	require.NoError(fixture.t, err)
 	return "/bucket/" + key + "?uploadId=" + upload.ID.String()
 }

@@ -89,6 +89,7 @@ func (read *readCall) buildRequest() object.GetRequest {
 	request := object.GetRequest{
 		Bucket: read.bucket, Key: read.key, VersionID: read.versionID, Range: read.byteRange, Check: read.checkVersion, SelectRange: read.selectRange,
 	}
+	read.addKeyChecks(&request, read.encryption.target)
 	if read.partNumber > 0 {
 		request.Parts = metadata.PartSelection{AfterNumber: read.partNumber - 1, Limit: 1}
 	}
@@ -182,6 +183,7 @@ func (read *readCall) writeObjectHeader() {
 	read.setHeader("Content-Type", DefaultContentType)
 	read.setStoredHeaders(version.Attributes.Headers)
 	read.setStoredHeaders(read.overrides)
+	read.setEncryptionHeaders(version.Encryption)
 	read.setLockHeaders(version.Attributes)
 	if class := version.Attributes.StorageClass; class != "" {
 		read.setHeader(storageClassHeader, class)

@@ -36,16 +36,21 @@ var (
 	bucketRules = mergeRules(aclRules, headerRules{
 		bucketLockHeader: {"true", "false"}, ownershipHeader: ownerships, "x-amz-bucket-namespace": {"global"},
 	})
-	attributeRules = mergeRules(aclRules, headerRules{
+	attributeRules = mergeRules(aclRules, encryptionRules, headerRules{
 		taggingHeader: nil, lockModeHeader: nil, retainUntilHeader: nil, legalHoldHeader: nil, userMetadataPrefix: nil, storageClassHeader: nil,
 	})
-	writeConditionRules   = headerRules{"if-match": nil, "if-none-match": nil}
-	completionRules       = headerRules{objectSizeHeader: nil}
-	readRules             = mergeRules(newReadConditionRules(""), headerRules{"if-range": nil, "x-amz-checksum-mode": nil})
-	objectAttributesRules = mergeRules(newReadConditionRules(""), headerRules{attributeNamesHeader: nil, maxPartsHeader: nil, partMarkerHeader: nil})
-	copySourceRules       = mergeRules(newReadConditionRules(copyConditionPrefix), headerRules{copySourceHeader: nil, sourceOwnerHeader: nil})
-	copyPartRules         = mergeRules(copySourceRules, headerRules{copyRangeHeader: nil})
-	copyObjectRules       = mergeRules(copySourceRules, attributeRules, writeConditionRules, headerRules{
+	writeConditionRules = headerRules{"if-match": nil, "if-none-match": nil}
+	completionRules     = mergeRules(encryptionRules, headerRules{objectSizeHeader: nil})
+	readRules           = mergeRules(newReadConditionRules(""), encryptionRules,
+		headerRules{"if-range": nil, "x-amz-checksum-mode": nil})
+	objectAttributesRules = mergeRules(newReadConditionRules(""), encryptionRules, headerRules{
+		attributeNamesHeader: nil, maxPartsHeader: nil, partMarkerHeader: nil,
+	})
+	copySourceRules = mergeRules(newReadConditionRules(copyConditionPrefix), sourceEncryptionRules, headerRules{
+		copySourceHeader: nil, sourceOwnerHeader: nil,
+	})
+	copyPartRules   = mergeRules(copySourceRules, encryptionRules, headerRules{copyRangeHeader: nil})
+	copyObjectRules = mergeRules(copySourceRules, attributeRules, writeConditionRules, headerRules{
 		metadataDirectiveHeader: nil, taggingDirectiveHeader: nil, checksumAlgorithmHeader: checksum.Algorithms,
 		// No object has annotations, so both values have the same effect. The AWS CLI sends this header with each small copy.
 		"x-amz-object-annotation-directive": {"COPY", "EXCLUDE"},

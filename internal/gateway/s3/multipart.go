@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 
+	"restripe/internal/base/datakey"
 	"restripe/internal/gateway/object"
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/metadata"
@@ -28,10 +29,18 @@ func (call *call) createUpload() error {
 	if err != nil {
 		return err
 	}
-	upload, err := call.backend.CreateUpload(call.ctx, call.bucket, call.key, attributes, scheme)
+	dataKey, bucketDefault, err := call.createDataKey()
 	if err != nil {
 		return err
 	}
+	upload, err := call.backend.CreateUpload(call.ctx, call.bucket, call.key, metadata.CreateUploadRequest{
+		Attributes: attributes, ChecksumScheme: scheme, Encryption: dataKey.GetEnvelope(),
+		IfDefaultEncryption: bucketDefault,
+	})
+	if err != nil {
+		return err
+	}
+	call.setEncryptionHeaders(upload.Encryption)
 	if scheme.Algorithm != "" {
 		call.setHeader(checksumAlgorithmHeader, scheme.Algorithm)
 		call.setHeader(checksumTypeHeader, string(scheme.Type))
@@ -57,6 +66,8 @@ type partTarget struct {
 	number  int
 	// checksumAlgorithm is empty if the upload admits parts with any checksum or none.
 	checksumAlgorithm string
+	// dataKey is nil if the upload is not encrypted.
+	dataKey *datakey.Key
 }
 
 // fetchPartTarget fails for an unknown upload before any data is read.
@@ -68,7 +79,12 @@ func (call *call) fetchPartTarget() (target partTarget, err error) {
 		return target, err
 	}
 	upload, err := call.backend.GetUpload(call.ctx, target.address)
+	if err != nil {
+		return target, err
+	}
 	target.checksumAlgorithm, target.address.Home = upload.ChecksumScheme.Algorithm, upload.Home
+	target.dataKey, err = call.encryption.target.OpenUploadKey(call.ctx, upload.Encryption)
+	call.setEncryptionHeaders(target.dataKey.GetEnvelope())
 	return target, err
 }
 
@@ -86,6 +102,7 @@ func (call *call) uploadPart() error {
 	} else if target.checksumAlgorithm != "" && algorithm != target.checksumAlgorithm {
 		return apierror.InvalidRequest.Errorf("the part has a %s checksum, but the upload has checksum algorithm %s", algorithm, target.checksumAlgorithm)
 	}
+	body.DataKey = target.dataKey
 	part, err := call.backend.UploadPart(call.ctx, target.address, target.number, body)
 	if err != nil {
 		return err

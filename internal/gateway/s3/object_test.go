@@ -211,7 +211,7 @@ func TestUnimplementedRequestsChangeNothing(t *testing.T) {
 	fixture.requireError(apierror.NotImplemented, rawRequest{method: http.MethodPut, target: "/bucket/key?partNumber=1"})
 	for name, value := range (headers{
 		"x-amz-acl": "public-read", "x-amz-grant-read": "id=1",
-		"x-amz-server-side-encryption": "AES256", "x-amz-server-side-encryption-customer-algorithm": "AES256", "x-amz-storage-class": "GLACIER",
+		"x-amz-server-side-encryption": "aws:kms:dsse", "x-amz-storage-class": "GLACIER",
 		"x-amz-write-offset-bytes": "3", "x-amz-checksum-sha384": "a", "x-amz-checksum-algorithm": "SHA384", "x-amz-unknown": "1",
 		"content-range": "bytes 3-4/5", "if-none-match": `"a", "b"`, "if-match": `"a", "b"`, "if-unmodified-since": "Thu, 01 Jan 1970 00:00:00 GMT",
 	}) {

@@ -64,6 +64,9 @@ func (call *call) getObjectAttributes() error {
 	if err != nil {
 		return err
 	}
+	if err := call.encryption.target.CheckCustomerKey(version.Encryption); err != nil {
+		return err
+	}
 	// minio-go takes an ETag header for a sign that the server has run GetObject instead.
 	call.setHeader("Last-Modified", version.ModifiedAt.UTC().Format(http.TimeFormat))
 	if err := checkReadConditions(call.header, "", version); err != nil {

@@ -32,8 +32,13 @@ func (call *call) storeObject(request object.PutRequest) (metadata.Object, error
 	if request.Body.GetChecksum().Algorithm == "" {
 		request.Body = request.Body.AddChecksum(getChecksumAlgorithm(call.header))
 	}
+	var err error
+	if request.Body.DataKey, request.Condition.IfDefaultEncryption, err = call.createDataKey(); err != nil {
+		return metadata.Object{}, err
+	}
 	version, err := call.backend.PutObject(call.ctx, request)
 	if err == nil {
+		call.setEncryptionHeaders(version.Encryption)
 		call.setVersionHeaders(version)
 		call.setHeader("ETag", quoteETag(version.ETag))
 		call.setObjectChecksumHeaders(version, version.Checksum)

@@ -22,12 +22,12 @@ func (backend quotaBackend) PutObject(ctx context.Context, request object.PutReq
 }
 
 func (backend quotaBackend) CreateUpload(
-	ctx context.Context, bucket, key string, attributes metadata.Attributes, scheme metadata.ChecksumScheme,
+	ctx context.Context, bucket, key string, request metadata.CreateUploadRequest,
 ) (metadata.Upload, error) {
 	if err := backend.checkQuota(0); err != nil {
 		return metadata.Upload{}, err
 	}
-	return backend.Backend.CreateUpload(ctx, bucket, key, attributes, scheme)
+	return backend.Backend.CreateUpload(ctx, bucket, key, request)
 }
 
 func (backend quotaBackend) UploadPart(

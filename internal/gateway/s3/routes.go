@@ -65,6 +65,9 @@ var routes = append(listAbsentConfigurationRoutes(), []route{
 	{http.MethodGet, bucketScope, "lifecycle", []string{"withUpdatedAt"}, nil, (*call).getLifecycle, access.AllRights},
 	{http.MethodPut, bucketScope, "lifecycle", nil, lifecycleRules, (*call).putLifecycle, access.Manage},
 	{http.MethodDelete, bucketScope, "lifecycle", nil, nil, (*call).deleteLifecycle, access.Manage},
+	{http.MethodGet, bucketScope, "encryption", nil, nil, (*call).getBucketEncryption, access.AllRights},
+	{http.MethodPut, bucketScope, "encryption", nil, payloadRules, (*call).putBucketEncryption, access.Manage},
+	{http.MethodDelete, bucketScope, "encryption", nil, nil, (*call).deleteBucketEncryption, access.Manage},
 	{http.MethodGet, bucketScope, "tagging", nil, nil, (*call).getBucketTagging, access.AllRights},
 	{http.MethodPut, bucketScope, "tagging", nil, payloadRules, (*call).putBucketTagging, access.Manage},
 	{http.MethodDelete, bucketScope, "tagging", nil, nil, (*call).deleteBucketTagging, access.Manage},
@@ -97,10 +100,10 @@ var routes = append(listAbsentConfigurationRoutes(), []route{
 
 	{http.MethodPost, objectScope, "uploads", nil, mergeRules(attributeRules, checksumTypeRules), (*call).createUpload, access.Write},
 	{http.MethodPut, objectScope, "uploadId", []string{"partNumber"}, copyPartRules, (*call).copyPart, access.Write},
-	{http.MethodPut, objectScope, "uploadId", []string{"partNumber"}, payloadRules, (*call).uploadPart, access.Write},
+	{http.MethodPut, objectScope, "uploadId", []string{"partNumber"}, mergeRules(payloadRules, encryptionRules), (*call).uploadPart, access.Write},
 	{http.MethodPost, objectScope, "uploadId", nil, mergeRules(payloadRules, writeConditionRules, completionRules, originRules), (*call).completeUpload, access.Write},
 	{http.MethodDelete, objectScope, "uploadId", nil, nil, (*call).abortUpload, access.Write},
-	{http.MethodGet, objectScope, "uploadId", []string{"max-parts", "part-number-marker"}, nil, (*call).listParts, access.Write},
+	{http.MethodGet, objectScope, "uploadId", []string{"max-parts", "part-number-marker"}, encryptionRules, (*call).listParts, access.Write},
 }...)
 
 func findRoute(method string, scope scope, query url.Values, header http.Header) (*route, error) {

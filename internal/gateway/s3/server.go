@@ -16,6 +16,7 @@ import (
 	"restripe/internal/base/timing"
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/gateway/s3/sigv4"
+	"restripe/internal/gateway/s3/sse"
 	"restripe/internal/tablet"
 )
 
@@ -29,6 +30,8 @@ const (
 // Options configure a server.
 type Options struct {
 	Keys KeyStore
+	// Vault, if set, serves SSE-S3 and SSE-KMS.
+	Vault sse.Vault
 	// Limiter is required if Keys has a customer with a request rate or a bandwidth.
 	Limiter     RateLimiter
 	GetCapacity CapacityFunc
@@ -38,7 +41,7 @@ type Options struct {
 	Domain string
 	// AccessLog, if set, gets one record per request.
 	AccessLog slog.Handler
-	// TrustedProxies may name their client to the access log, in X-Forwarded-For.
+	// TrustedProxies may name their client to the access log, in X-Forwarded-For, and its use of TLS.
 	TrustedProxies []netip.Prefix
 	// Observe, if set, is called at the end of each request.
 	Observe func(Outcome)
@@ -97,6 +100,8 @@ func (handler handler) ServeHTTP(writer http.ResponseWriter, httpRequest *http.R
 		limiter: handler.options.Limiter, getCapacity: handler.options.GetCapacity,
 		requestID: fmt.Sprintf("%016X", rand.Uint64()),
 	}
+	call.encryption.vault = handler.options.Vault
+	call.encryption.isSecure = isSecureRequest(httpRequest, handler.options.TrustedProxies)
 	if log := handler.options.AccessLog; log != nil {
 		defer call.logRequest(log, handler.options.TrustedProxies, time.Now())
 	}
@@ -205,5 +210,7 @@ func (call *call) admitRoute(route *route) error {
 		call.setHeader("Connection", "close")
 	}
 	call.removeIgnoredInput(route)
-	return cmp.Or(call.authorizeRoute(route), call.checkExpectedOwner(expectedOwnerHeader), call.rejectExposedEncryptionKey(), route.checkHeaders(call.header))
+	return cmp.Or(call.authorizeRoute(route), call.checkExpectedOwner(expectedOwnerHeader),
+		route.checkHeaders(call.header),
+		call.encryption.parseHeaders(route, call.header))
 }

@@ -3,7 +3,6 @@ package s3
 import (
 	"cmp"
 	"net/http"
-	"strings"
 
 	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/s3/apierror"
@@ -13,7 +12,6 @@ import (
 // with which S3 reports its absence. Tools that inspect a bucket expect those.
 var absentConfigurations = map[string]string{
 	"cors":        "NoSuchCORSConfiguration",
-	"encryption":  "ServerSideEncryptionConfigurationNotFoundError",
 	"policy":      "NoSuchBucketPolicy",
 	"replication": "ReplicationConfigurationNotFoundError",
 	"website":     "NoSuchWebsiteConfiguration",
@@ -32,18 +30,4 @@ func listAbsentConfigurationRoutes() (routes []route) {
 			route{http.MethodDelete, bucketScope, subresource, nil, nil, deleteNothing, access.Manage})
 	}
 	return routes
-}
-
-// rejectExposedEncryptionKey answers a customer-provided key on a connection without TLS as S3 does. With TLS,
-// such a request gets NotImplemented like any other for encryption.
-func (call *call) rejectExposedEncryptionKey() error {
-	if call.request.TLS != nil {
-		return nil
-	}
-	for name := range call.header {
-		if strings.HasSuffix(name, "-Server-Side-Encryption-Customer-Key") {
-			return apierror.InvalidArgument.Errorf("header %s needs HTTPS, and server-side encryption is not implemented", strings.ToLower(name))
-		}
-	}
-	return nil
 }

@@ -31,6 +31,7 @@ var (
 	InvalidArgument                   = Code{"InvalidArgument", http.StatusBadRequest}
 	InvalidBucketName                 = Code{"InvalidBucketName", http.StatusBadRequest}
 	InvalidDigest                     = Code{"InvalidDigest", http.StatusBadRequest}
+	InvalidEncryptionAlgorithm        = Code{"InvalidEncryptionAlgorithmError", http.StatusBadRequest}
 	InvalidPart                       = Code{"InvalidPart", http.StatusBadRequest}
 	InvalidPartNumber                 = Code{"InvalidPartNumber", http.StatusRequestedRangeNotSatisfiable}
 	InvalidPartOrder                  = Code{"InvalidPartOrder", http.StatusBadRequest}
@@ -38,6 +39,7 @@ var (
 	InvalidRange                      = Code{"InvalidRange", http.StatusRequestedRangeNotSatisfiable}
 	InvalidRequest                    = Code{"InvalidRequest", http.StatusBadRequest}
 	InvalidURI                        = Code{"InvalidURI", http.StatusBadRequest}
+	KMSKeyNotFound                    = Code{"KMS.NotFoundException", http.StatusBadRequest}
 	KeyTooLong                        = Code{"KeyTooLongError", http.StatusBadRequest}
 	MalformedPOSTRequest              = Code{"MalformedPOSTRequest", http.StatusBadRequest}
 	MalformedTrailer                  = Code{"MalformedTrailerError", http.StatusBadRequest}
@@ -47,6 +49,7 @@ var (
 	MetadataTooLarge                  = Code{"MetadataTooLarge", http.StatusBadRequest}
 	MissingContentLength              = Code{"MissingContentLength", http.StatusLengthRequired}
 	NoSuchBucket                      = Code{"NoSuchBucket", http.StatusNotFound}
+	NoSuchEncryptionConfiguration     = Code{"ServerSideEncryptionConfigurationNotFoundError", http.StatusNotFound}
 	NoSuchKey                         = Code{"NoSuchKey", http.StatusNotFound}
 	NoSuchUpload                      = Code{"NoSuchUpload", http.StatusNotFound}
 	NotImplemented                    = Code{"NotImplemented", http.StatusNotImplemented}
