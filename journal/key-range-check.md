@@ -40,8 +40,8 @@ The checkers rejected all 7 kinds of planted wrong answers, and a version that w
 
 | ID | Finding | Outcome |
 |---|---|---|
-| F495 | After a restore, `gc --wait` succeeded while unfinished bodies remained, up to 18% of the peak, also with hashed buckets. Three runs later reached 0, and two ended first | Not fixed |
-| F490 | The parts of a moved upload count in `usage` until the outbox delivers its end, so a completed upload counts twice for about a second | Not fixed. [Customers](../docs/customers.md) states it |
+| F495 | After a restore, `gc --wait` succeeded while unfinished bodies remained, up to 18% of the peak, also with hashed buckets. Three runs later reached 0, and two ended first | [Fixed](bugs/f495-gc-leaves-unfinished-bodies.md) |
+| F490 | The parts of a moved upload count in `usage` until the outbox delivers its end, so a completed upload counts twice for about a second | [Fixed](bugs/f490-usage-counts-moved-upload-twice.md) |
 | F491 | UploadPart got `NoSuchUpload` during the conversion of its bucket: 13 of 319 parts | Fixed: 0 of 523 |
 | F492 | `TestDeletingEverythingLeavesUnderOnePercent` was reduced to one tablet after it had failed with four | It has four again, and transfers. Its peak is half as large again, because the records of an empty cluster have grown |
 | F493 | `TestByteBoundHoldsWhenARackLossInterruptsEveryVolume`, an expected failure, was given a smaller loss | The former scenario is back, with the limits that the guarantees state for it: 1.3 and 1.55 instead of 1.05 |

@@ -2,18 +2,11 @@ package admin
 
 import (
 	"context"
-	"encoding/hex"
-	"fmt"
-	"strconv"
-	"strings"
 
-	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
-	"restripe/internal/tablet"
 )
 
 // ObjectHealth is a version of a key with the health of its worst row.
@@ -132,91 +125,4 @@ func locateRow(clusterMap *cluster.Map, volume *metadata.Volume, piece metadata.
 		}
 	}
 	return row
-}
-
-// DamageRequest asks for up to Limit versions whose condition is MinCondition or worse, after the page that returned Cursor.
-type DamageRequest struct {
-	MinCondition cluster.Condition
-	Limit        int
-	Cursor       string
-}
-
-// DamageReport is a page of damaged versions. NextCursor is empty on the last page.
-type DamageReport struct {
-	Objects    []ObjectHealth `json:"objects"`
-	NextCursor string         `json:"next_cursor,omitempty"`
-}
-
-// damageCursor is a position in the scan of one tablet.
-type damageCursor struct {
-	tabletID tablet.ID
-	position []byte
-}
-
-func (cursor damageCursor) String() string {
-	return fmt.Sprintf("%d-%x", cursor.tabletID, cursor.position)
-}
-
-func parseDamageCursor(text string) (damageCursor, error) {
-	if text == "" {
-		return damageCursor{}, nil
-	}
-	idText, positionText, hasSeparator := strings.Cut(text, "-")
-	id, idErr := strconv.ParseUint(idText, 10, 32)
-	position, positionErr := hex.DecodeString(positionText)
-	if !hasSeparator || idErr != nil || positionErr != nil {
-		return damageCursor{}, errkind.Invalid.Errorf("invalid cursor %q: expected one that an earlier page has returned", text)
-	}
-	return damageCursor{tablet.ID(id), position}, nil
-}
-
-// ListDamagedObjects goes through the tablets in order.
-func (client *Client) ListDamagedObjects(ctx context.Context, request DamageRequest) (*DamageReport, error) {
-	start, err := parseDamageCursor(request.Cursor)
-	if err != nil {
-		return nil, err
-	}
-	clusterMap, silent, err := client.probeAndSyncMap(ctx)
-	if err != nil {
-		return nil, err
-	}
-	found, next, err := client.scanTablets(ctx, clusterMap, silent, request, start)
-	report := &DamageReport{Objects: []ObjectHealth{}, NextCursor: next}
-	if err != nil || len(found) == 0 {
-		return report, err
-	}
-	bucketNames, err := callRoot(ctx, client, metadata.GetBucketNames, metadata.Empty{})
-	for _, entry := range found {
-		report.Objects = append(report.Objects, ObjectHealth{
-			bucketNames[entry.Address.Bucket], entry.Address.Key, string(entry.VersionID), entry.Size, entry.Health.Condition.String(), entry.Health.FaultTolerance, entry.UploadID,
-		})
-	}
-	return report, err
-}
-
-func (client *Client) scanTablets(
-	ctx context.Context, clusterMap *cluster.Map, silent []topology.NodeID, request DamageRequest, start damageCursor,
-) (found []controller.DamagedObject, nextCursor string, err error) {
-	filter := controller.DamageFilter{MapVersion: clusterMap.Version, SilentNodes: silent, MinCondition: request.MinCondition}
-	homes, err := controller.ListDamagedHomes(ctx, client.cluster, clusterMap, filter)
-	if err != nil {
-		return nil, "", err
-	}
-	for _, id := range clusterMap.ListObjectTablets() {
-		query := controller.DamageQuery{DamageFilter: filter, DamagedHomes: homes}
-		if id == start.tabletID {
-			query.Cursor = start.position
-		}
-		for more := id >= start.tabletID; more; more = query.Cursor != nil {
-			if query.Limit = request.Limit - len(found); query.Limit <= 0 {
-				return found, damageCursor{id, query.Cursor}.String(), nil
-			}
-			page, err := controller.ListDamagedObjects.Call(ctx, client.cluster.Router, id, query)
-			if err != nil {
-				return nil, "", err
-			}
-			found, query.Cursor = append(found, page.Objects...), page.Cursor
-		}
-	}
-	return found, "", nil
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func FuzzParseDamageCursor(f *testing.F) {
-	for _, text := range []string{"", "1-", "4-6f0001", "-", "1-6", "99999999999-"} {
+	for _, text := range []string{"", "1-", "-", "gA", damageCursor{}.String(), damageCursor{Bucket: "a\x00"}.String()} {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {

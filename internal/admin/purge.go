@@ -177,14 +177,14 @@ func (run *purge) deleteVersions(ctx context.Context, bucket string) (LockedBuck
 			return locked, err
 		}
 		last := page.Entries[len(page.Entries)-1]
-		query.After, query.AfterVersion = last.Key, cmp.Or(last.Version.GetPosition(), metadata.NullVersion)
+		query.After, query.AfterVersion = last.Key, last.Version.GetPosition()
 	}
 }
 
 func (run *purge) deleteEntries(ctx context.Context, entries []metadata.ListEntry, locked *LockedBucket) error {
 	targets := make([]metadata.DeleteTarget, len(entries))
 	for index, entry := range entries {
-		targets[index] = metadata.DeleteTarget{Key: entry.Key, VersionID: cmp.Or(entry.Version.ID, metadata.NullVersion)}
+		targets[index] = metadata.DeleteTarget{Key: entry.Key, VersionID: entry.Version.ID}
 	}
 	results, err := run.store.DeleteObjects(ctx, locked.Name, targets)
 	if err != nil {

@@ -117,6 +117,47 @@ func ReadTransferredUsage(reader tablet.Reader, bucket BucketID) (BucketUsage, e
 	return usages[bucket], err
 }
 
+// ForeignParts is the share of a home's counters that belongs to one foreign upload.
+type ForeignParts struct {
+	Bucket BucketID
+	Usage  BucketUsage
+}
+
+// ReadForeignParts returns the foreign uploads whose end this home has not learnt of.
+func ReadForeignParts(reader tablet.Reader) (map[ContentID]ForeignParts, error) {
+	uploads := map[ContentID]ForeignParts{}
+	err := pendingTable.Scan(reader, table.Span{}, func(row table.Row[pendingContent]) (bool, error) {
+		address := ContentAddress{row.Record.Address, ContentID(row.Key)}
+		usage, err := readPartUsage(reader, address)
+		if usage != (BucketUsage{}) {
+			uploads[address.Content] = ForeignParts{address.Bucket, usage}
+		}
+		return true, err
+	})
+	return uploads, err
+}
+
+// ReadEndedUploads returns the foreign uploads that this owner has completed or aborted, and whose homes may still
+// count their parts.
+func ReadEndedUploads(reader tablet.Reader) (uploads []ContentID, err error) {
+	err = endedUploadTable.Scan(reader, table.Span{}, func(row table.Row[Empty]) (bool, error) {
+		uploads = append(uploads, ContentID(row.Key))
+		return true, nil
+	})
+	return uploads, err
+}
+
+func readPartUsage(reader tablet.Reader, upload ContentAddress) (usage BucketUsage, err error) {
+	for _, kind := range []usageCounter{partBytesCounter, partCounter} {
+		counted, err := readCounters(reader, newCounterKey(bucketUsageTable, upload.Bucket, kind, upload.Content[:]))
+		if err != nil {
+			return usage, err
+		}
+		usage.AddUsage(counted[upload.Bucket], 1)
+	}
+	return usage, nil
+}
+
 // readCounters sums the counters whose tablet keys begin with prefix.
 func readCounters(reader tablet.Reader, prefix []byte) (map[BucketID]BucketUsage, error) {
 	usages := map[BucketID]BucketUsage{}

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -17,6 +18,14 @@ func (f *fixture) readBucketUsage() map[BucketID]BucketUsage {
 	return usages
 }
 
+func scanVersions(reader tablet.Reader, visit func(ObjectAddress, Object) (bool, error)) error {
+	visitRow := func(row table.Row[Object]) (bool, error) {
+		return visit(ObjectAddress{BucketID(row.Key), parseObjectKey(row.Key)}, row.Record)
+	}
+	return errors.Join(
+		objectTable.Scan(reader, table.Span{}, visitRow), historyTable.Scan(reader, table.Span{}, visitRow))
+}
+
 // sumRecords computes from the versions and parts what the counters must hold.
 func (f *fixture) sumRecords() map[BucketID]BucketUsage {
 	usages, err := tablet.View(f.t.Context(), f.leader, func(reader tablet.Reader) (map[BucketID]BucketUsage, error) {
@@ -25,7 +34,7 @@ func (f *fixture) sumRecords() map[BucketID]BucketUsage {
 			added.AddUsage(usages[bucket], 1)
 			usages[bucket] = added
 		}
-		_, err := ScanVersions(reader, nil, func(address ObjectAddress, version Object) (bool, error) {
+		err := scanVersions(reader, func(address ObjectAddress, version Object) (bool, error) {
 			if version.IsDeleteMarker {
 				addUsage(address.Bucket, BucketUsage{DeleteMarkerCount: 1})
 			} else {
@@ -87,8 +96,8 @@ func (workload *usageWorkload) runOperation() {
 // deleteVersions deletes key, and some versions twice, in one transaction.
 func (workload *usageWorkload) deleteVersions(key string) {
 	request := DeleteRequest{Bucket: workload.bucket, Targets: []DeleteTarget{{Key: key}}}
-	_, err := tablet.View(workload.t.Context(), workload.leader, func(reader tablet.Reader) ([]byte, error) {
-		return ScanVersions(reader, nil, func(address ObjectAddress, version Object) (bool, error) {
+	_, err := tablet.View(workload.t.Context(), workload.leader, func(reader tablet.Reader) (Empty, error) {
+		return Empty{}, scanVersions(reader, func(address ObjectAddress, version Object) (bool, error) {
 			target := DeleteTarget{Key: address.Key, VersionID: version.GetVersionID()}
 			if address.Bucket == workload.bucket && workload.random.IntN(6) == 0 {
 				request.Targets = append(request.Targets, target, target)

@@ -140,7 +140,7 @@ func commitCompletion(transaction *tablet.Transaction, request CompletionCommit)
 	}
 	object, err := publishUpload(transaction, request.ContentAddress, upload, request.Object, request.Condition)
 	decision := message{Kind: commitMessage, Content: upload.ID, Fence: request.Fence, VersionID: object.VersionID}
-	enqueueMessage(transaction, upload.Home, decision)
+	enqueueUploadEnd(transaction, upload.Home, decision)
 	return object, err
 }
 

@@ -1,7 +1,9 @@
 package metadata
 
 import (
+	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,7 +25,7 @@ func TestForeignContentRaces(t *testing.T) {
 	for name, test := range map[string]func(*homeScript){
 		"earlier fence": testEarlierFence, "expiry of copies": testExpiryOfCopies, "late handover": testLateHandover,
 		"release before commit": testReleaseBeforeCommit, "snapshot of an earlier assembly": testSnapshotOfEarlierAssembly,
-		"recount after a transfer": testRecountAfterTransfer,
+		"recount after a transfer": testRecountAfterTransfer, "collection of an abandoned body": testAbandonedBody,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -106,6 +108,27 @@ func testLateHandover(s *homeScript) {
 	s.owner.expireUploads(Cutoffs{Lease: getFutureTime()})
 	s.deliverToHome(skipPause, 2, 1)
 	require.ErrorIs(s.t, applyUpdate(s.home, handOverBody, s.body), errkind.Unavailable)
+}
+
+func testAbandonedBody(s *homeScript) {
+	requireAwaited := func(isExpected bool, since time.Time) {
+		s.t.Helper()
+		isAwaited, err := HasBodyWithoutWriter(s.home.takeSnapshot(), math.MaxUint64, since)
+		require.NoError(s.t, err)
+		require.Equal(s.t, isExpected, isAwaited)
+	}
+	requireAwaited(false, time.Now().Add(-time.Hour))
+	requireAwaited(true, time.Now().Add(time.Minute))
+	require.NoError(s.t, applyUpdate(s.owner, createTicket, TicketRequest{s.body.ContentAddress, 1}))
+	require.NoError(s.t, applyUpdate(s.home, handOverBody, s.body))
+	requireAwaited(true, time.Time{})
+	s.owner.expireUploads(Cutoffs{Lease: getFutureTime()})
+	s.deliverToHome(skipPause, 2, 1)
+	requireAwaited(false, time.Now())
+	// A request that precedes the expiry frees the body too.
+	_, err := CollectGarbage(s.t.Context(), s.home.leader, Cutoffs{Index: 1})
+	require.NoError(s.t, err)
+	require.Len(s.t, listRows(s.t, s.home.takeSnapshot(), extentTable), len(s.parts))
 }
 
 func testReleaseBeforeCommit(s *homeScript) {

@@ -569,7 +569,7 @@ func (m *homeModel) deliverToHome(pause pauseFunc, sender, home tablet.ID) {
 	pause()
 	m.tablets[sender].requireUpdate(func(transaction *tablet.Transaction) error {
 		for _, row := range rows {
-			outboxTable.Delete(transaction, row.Key)
+			deleteMessage(transaction, row)
 		}
 		return nil
 	})

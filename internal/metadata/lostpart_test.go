@@ -123,22 +123,17 @@ func TestContentScanIncludesUnfinishedUploads(t *testing.T) {
 	f.uploadPart(first, 1, 2, 3)
 	f.uploadPart(second, 1, 7)
 	var visited []string
-	for cursor, more := []byte(nil), true; more; more = cursor != nil {
-		var err error
-		cursor, err = runView(f, func(reader tablet.Reader, start []byte) ([]byte, error) {
-			return ScanContents(reader, start, func(content ScannedContent) (bool, error) {
-				var lengths []int64
-				size, err := content.VisitPieces(reader, func(piece Piece) error {
-					lengths = append(lengths, piece.Extent.Length)
-					return nil
-				})
-				for _, length := range lengths {
-					visited = append(visited, fmt.Sprintf("%s:%s %d/%d", content.Address.Key, content.UploadID, length, size))
-				}
-				return false, err
-			})
-		}, cursor)
+	f.scanContents(1, func(reader tablet.Reader, content ScannedContent) {
+		var lengths []int64
+		size, err := content.VisitPieces(reader, func(piece Piece) error {
+			lengths = append(lengths, piece.Extent.Length)
+			return nil
+		})
 		require.NoError(t, err)
-	}
-	require.Equal(t, []string{"z: 1/1", "a:" + first.Content.String() + " 2/5", "a:" + first.Content.String() + " 3/5", "b:" + second.Content.String() + " 7/7"}, visited)
+		for _, length := range lengths {
+			visited = append(visited, fmt.Sprintf("%s:%s %d/%d", content.Position.Key, content.UploadID, length, size))
+		}
+	})
+	firstName, secondName := "a:"+first.Content.String(), "b:"+second.Content.String()
+	require.Equal(t, []string{firstName + " 2/5", firstName + " 3/5", secondName + " 7/7", "z: 1/1"}, visited)
 }

@@ -65,6 +65,20 @@ func enqueueMessage(transaction *tablet.Transaction, home tablet.ID, decision me
 	outboxTable.Put(transaction, decision.getOutboxKey(home), decision)
 }
 
+// enqueueUploadEnd belongs in the transaction that removes the record of a foreign upload.
+func enqueueUploadEnd(transaction *tablet.Transaction, home tablet.ID, decision message) {
+	enqueueMessage(transaction, home, decision)
+	endedUploadTable.Put(transaction, decision.Content[:], Empty{})
+}
+
+// deleteMessage takes a row that its home has applied.
+func deleteMessage(transaction *tablet.Transaction, row table.Row[message]) {
+	outboxTable.Delete(transaction, row.Key)
+	if row.Record.Kind != releaseMessage {
+		endedUploadTable.Delete(transaction, row.Record.Content[:])
+	}
+}
+
 // releaseContent belongs in the transaction that removes version.
 func releaseContent(transaction *tablet.Transaction, version Object) {
 	switch {
@@ -147,7 +161,7 @@ func (outbox Outbox) deliverPage(ctx context.Context, rows []table.Row[message])
 	return failures, UpdateLocally(ctx, outbox.Leader, "", func(transaction *tablet.Transaction) error {
 		for _, row := range rows {
 			if failures[parseOutboxKey(row.Key)] == nil {
-				outboxTable.Delete(transaction, row.Key)
+				deleteMessage(transaction, row)
 			}
 		}
 		return nil
@@ -204,8 +218,11 @@ func applyMessage(transaction *tablet.Transaction, decision message) (hasFinishe
 		pendingTable.Delete(transaction, content)
 		deletePartUsage(transaction, pending.Address.Bucket, decision.Content)
 	}
-	if decision.Kind == releaseMessage || decision.Kind == abortMessage && isPending {
+	switch {
+	case decision.Kind == releaseMessage, decision.Kind == abortMessage && pending.IsUpload:
 		enqueueGarbage(transaction, content)
+	case decision.Kind == abortMessage && isPending:
+		enqueueGarbage(transaction, newBodyKey(decision.Content, BodyID{}))
 	}
 	switch {
 	case decision.Kind == abortMessage && !isPending:

@@ -243,13 +243,7 @@ func (counter *recounter) compareParts(upload ContentAddress) (difference Bucket
 			return difference, err
 		}
 	}
-	for _, kind := range []usageCounter{partBytesCounter, partCounter} {
-		key := newCounterKey(bucketUsageTable, upload.Bucket, kind, upload.Content[:])
-		counted, err := readCounters(counter.reader, key)
-		if err != nil {
-			return difference, err
-		}
-		difference.AddUsage(counted[upload.Bucket], -1)
-	}
-	return difference, nil
+	counted, err := readPartUsage(counter.reader, upload)
+	difference.AddUsage(counted, -1)
+	return difference, err
 }

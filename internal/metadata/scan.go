@@ -1,9 +1,7 @@
 package metadata
 
 import (
-	"bytes"
 	"math"
-	"slices"
 
 	"restripe/internal/base/datakey"
 	"restripe/internal/base/errkind"
@@ -22,28 +20,19 @@ func getBucketNames(reader tablet.Reader, _ Empty) (map[BucketID]string, error) 
 	})
 }
 
-// ScanVersions visits the current and then the noncurrent versions of all buckets of a tablet, from cursor on, until
-// visit returns false. It returns the cursor of the following version, or nil at the end. The first cursor is nil.
-func ScanVersions(reader tablet.Reader, cursor []byte, visit func(ObjectAddress, Object) (more bool, err error)) (next []byte, err error) {
-	tables := []table.Table[Object]{objectTable, historyTable}
-	if len(cursor) > 0 {
-		tables, cursor = tables[max(0, slices.Index(tables, table.Table[Object](cursor[0]))):], cursor[1:]
-	}
-	more := true
-	for _, source := range tables {
-		err = source.Scan(reader, table.Span{Start: cursor}, func(row table.Row[Object]) (_ bool, err error) {
-			if !more {
-				next = source.NewKey(bytes.Clone(row.Key))
-				return false, nil
-			}
-			more, err = visit(ObjectAddress{Bucket: BucketID(row.Key), Key: parseObjectKey(row.Key)}, row.Record)
-			return true, err
-		})
-		if cursor = nil; err != nil || next != nil {
-			break
-		}
-	}
-	return next, err
+// ListBucketRecords is a method of the root tablet. It returns a page of the buckets from a name on, without their
+// Configuration. Only the page after the last bucket is empty.
+const ListBucketRecords tablet.Method[string, []Bucket] = "metadata.ListBucketRecords"
+
+const bucketPageSize = 256
+
+func listBucketRecords(reader tablet.Reader, start string) (buckets []Bucket, err error) {
+	err = bucketTable.Scan(reader, table.Span{Start: []byte(start)}, func(row table.Row[Bucket]) (bool, error) {
+		row.Record.Configuration = Configuration{}
+		buckets = append(buckets, row.Record)
+		return len(buckets) < bucketPageSize, nil
+	})
+	return buckets, err
 }
 
 // VisitPieces passes every piece of object to visit, in order. list has the contract of ListPieces.
@@ -100,69 +89,4 @@ func (reference ContentReference) VisitPieces(reader tablet.Reader, visit func(P
 		}
 	}
 	return size, err
-}
-
-// ScannedContent is a version or an unfinished upload.
-type ScannedContent struct {
-	ContentReference
-	Address ObjectAddress
-	// Exactly one of VersionID and UploadID is not empty.
-	VersionID VersionID
-	UploadID  string
-	// Home is 0 for a local content.
-	Home tablet.ID
-	// Cursor starts a scan at this content.
-	Cursor []byte
-}
-
-// ScanContents is ScanVersions, followed by the unfinished uploads. It omits the keys that the tablet does not own.
-func ScanContents(reader tablet.Reader, cursor []byte, visit func(ScannedContent) (more bool, err error)) (next []byte, err error) {
-	more := true
-	markers := map[BucketID]marker{}
-	visitIfOwned := func(content ScannedContent) (_ bool, err error) {
-		bucket, isKnown := markers[content.Address.Bucket]
-		if !isKnown {
-			bucket, _, err = markerTable.Get(reader, content.Address.Bucket[:])
-			markers[content.Address.Bucket] = bucket
-		}
-		if err == nil && bucket.ownsKey(content.Address.Key) {
-			more, err = visit(content)
-		}
-		return more, err
-	}
-	if !uploadTable.HasKey(cursor) {
-		next, err = ScanVersions(reader, cursor, func(address ObjectAddress, version Object) (bool, error) {
-			return visitIfOwned(newScannedVersion(address, version))
-		})
-		if cursor = uploadTable.NewKey(nil); err != nil || next != nil {
-			return next, err
-		}
-	}
-	err = uploadTable.Scan(reader, table.Span{Start: cursor[1:]}, func(row table.Row[Upload]) (bool, error) {
-		if !more {
-			next = uploadTable.NewKey(row.Key)
-			return false, nil
-		}
-		upload := row.Record
-		_, err := visitIfOwned(ScannedContent{
-			ContentReference: ContentReference{Content: upload.ID, IsUpload: true}, Home: upload.Home,
-			Address: ObjectAddress{BucketID(row.Key), upload.Key}, UploadID: upload.ID.String(), Cursor: uploadTable.NewKey(row.Key),
-		})
-		return true, err
-	})
-	return next, err
-}
-
-func newScannedVersion(address ObjectAddress, version Object) ScannedContent {
-	content := ScannedContent{
-		ContentReference: ContentReference{
-			Content: version.Content, Size: version.Size, PartCount: version.PartCount, Encryption: version.Encryption,
-		},
-		Address: address, VersionID: version.GetVersionID(), Home: version.Home,
-		Cursor: objectTable.NewKey(address.getObjectKey()),
-	}
-	if version.IsDeleteMarker || !version.NoncurrentAt.IsZero() {
-		content.Cursor = historyTable.NewKey(address.getHistoryKey(version.Sequence))
-	}
-	return content
 }

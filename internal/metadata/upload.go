@@ -223,7 +223,7 @@ func discardUpload(transaction *tablet.Transaction, row table.Row[Upload]) {
 		enqueueGarbage(transaction, upload.ID[:])
 		deletePartUsage(transaction, BucketID(row.Key), upload.ID)
 	} else {
-		enqueueMessage(transaction, upload.Home, message{Kind: abortMessage, Content: upload.ID})
+		enqueueUploadEnd(transaction, upload.Home, message{Kind: abortMessage, Content: upload.ID})
 	}
 }
 

@@ -168,7 +168,9 @@ func TestListingOfDamagedObjectsCountsSilentNodesAsDown(t *testing.T) {
 	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
 	_, volume, _ := c.putSealedRow()
 	filter := controller.DamageFilter{SilentNodes: volume.ListSlotNodes()[:4], MinCondition: cluster.Unreadable}
-	query := controller.DamageQuery{DamageFilter: filter, Limit: 10}
+	bucket, err := metadata.GetBucket.Call(c.ctx, c.client.Router, metadata.RootTablet, c.getTarget().Bucket)
+	require.NoError(t, err)
+	query := controller.DamageQuery{DamageFilter: filter, ContentSpan: metadata.ContentSpan{Bucket: bucket.ID}, Limit: 10}
 	page, err := controller.ListDamagedObjects.Call(c.ctx, c.client.Router, 1, query)
 	require.NoError(t, err)
 	require.Len(t, page.Objects, 1)

@@ -19,17 +19,28 @@ type counterRequest struct {
 	Transferring []metadata.BucketID
 	// IsLinearizable costs a round of Raft messages, which an idle tablet would otherwise not send.
 	IsLinearizable bool
+	// OmitsBuckets leaves counterReport.Buckets empty.
+	OmitsBuckets bool
 }
 
 type counterReport struct {
 	// IsCounted is false, and Buckets empty, while the tablet is counting the records from before its counters.
 	IsCounted bool
 	Buckets   map[metadata.BucketID]metadata.BucketUsage
+	// ForeignParts is included in Buckets.
+	ForeignParts map[metadata.ContentID]metadata.ForeignParts `cbor:",omitempty"`
+	EndedUploads []metadata.ContentID                         `cbor:",omitempty"`
 }
 
 func readCounterReport(reader tablet.Reader, request counterRequest) (report counterReport, err error) {
 	report.IsCounted, err = metadata.IsUsageCounted(reader)
 	if err != nil || !report.IsCounted {
+		return report, err
+	}
+	if report.ForeignParts, err = metadata.ReadForeignParts(reader); err != nil || request.OmitsBuckets {
+		return report, err
+	}
+	if report.EndedUploads, err = metadata.ReadEndedUploads(reader); err != nil {
 		return report, err
 	}
 	if report.Buckets, err = metadata.ReadBucketUsage(reader); err != nil {

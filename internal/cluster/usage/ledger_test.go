@@ -3,6 +3,8 @@ package usage
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -24,6 +26,9 @@ const bucketTable table.Table[metadata.Bucket] = 'B'
 type memoryTablet struct {
 	storedBytes, transferredBytes map[metadata.BucketID]int64
 	isDown, isUncounted           bool
+	// foreignParts is included in storedBytes.
+	foreignParts map[metadata.ContentID]metadata.ForeignParts
+	endedUploads []metadata.ContentID
 }
 
 // fixture is a real root tablet with the object tablets 1 and 2 in memory.
@@ -63,6 +68,7 @@ func (f *fixture) getCounters(_ context.Context, id tablet.ID, request counterRe
 		return counterReport{}, errkind.Unavailable
 	}
 	report := counterReport{IsCounted: !source.isUncounted, Buckets: map[metadata.BucketID]metadata.BucketUsage{}}
+	report.ForeignParts, report.EndedUploads = maps.Clone(source.foreignParts), source.endedUploads
 	for bucket, byteCount := range source.storedBytes {
 		report.Buckets[bucket] = metadata.BucketUsage{LogicalBytes: byteCount}
 	}
@@ -177,6 +183,40 @@ func TestSumsAreExactAtEveryStepOfATransfer(t *testing.T) {
 				f.requireBytes(expected)
 			}
 			f.requireBytes(expected)
+		}
+	}
+}
+
+func TestCompletedForeignUploadCountsOnceAtEveryStepOfItsDelivery(t *testing.T) {
+	f := newFixture(t)
+	bucket, upload := f.createBucket("alice", "bucket", 0), metadata.NewContentID()
+	// Either tablet may be read first.
+	for _, ids := range slices.Repeat([][2]tablet.ID{{1, 2}, {2, 1}}, 10) {
+		home, owner := f.tablets[ids[0]], f.tablets[ids[1]]
+		steps := []func(){
+			func() { home.storedBytes[bucket.ID], home.foreignParts = 0, nil },
+			func() { owner.endedUploads = nil },
+		}
+		for first := range len(steps) + 1 {
+			for end := first; end <= len(steps); end++ {
+				home.storedBytes[bucket.ID], owner.storedBytes[bucket.ID] = 7, 0
+				home.foreignParts = map[metadata.ContentID]metadata.ForeignParts{
+					upload: {Bucket: bucket.ID, Usage: metadata.BucketUsage{LogicalBytes: 7}},
+				}
+				owner.endedUploads = nil
+				f.requireBytes(map[string]int64{"alice/bucket": 7})
+
+				owner.storedBytes[bucket.ID], owner.endedUploads = 5, []metadata.ContentID{upload}
+				for _, step := range steps[:first] {
+					step()
+				}
+				f.afterRead = func() {
+					for _, step := range steps[first:end] {
+						step()
+					}
+				}
+				f.requireBytes(map[string]int64{"alice/bucket": 5})
+			}
 		}
 	}
 }

@@ -3,6 +3,7 @@ package usage
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -39,6 +40,10 @@ type bucketSum struct {
 // The tablets are read at different times, so a batch of a range transfer could be counted twice or not at all. The
 // tablets therefore leave transfers out for the buckets that have recently had one. Any other bucket whose directory
 // has changed by the end of the measurement keeps its previous figure.
+//
+// A home counts the parts of a foreign upload until the owner's message arrives. Those parts are subtracted if the
+// owner has reported the message, or if a later answer of the home lacks them. A message that the owner's report lacks
+// has been delivered before that answer.
 type summation struct {
 	root    *tablet.Leader
 	tablets tabletSource
@@ -79,6 +84,9 @@ func (sums *summation) sumCounters(ctx context.Context, isLinearizable bool) (re
 		return result, err
 	}
 	result.gap = sums.collectReports(ctx, ids, request)
+	if gap := sums.removeDeliveredUploads(ctx, isLinearizable); result.gap == "" {
+		result.gap = gap
+	}
 	if result.buckets, err = sums.scanBuckets(ctx); err != nil {
 		return result, err
 	}
@@ -103,18 +111,64 @@ func (sums *summation) sumReports(
 	ids []tablet.ID,
 ) (totals map[metadata.BucketID]metadata.BucketUsage, isComplete bool) {
 	totals, isComplete = make(map[metadata.BucketID]metadata.BucketUsage, len(sums.buckets)), true
+	foreignParts := map[metadata.ContentID]metadata.ForeignParts{}
 	for _, id := range ids {
 		isComplete = isComplete && sums.reports[id].IsCounted
 		for bucket, usage := range sums.reports[id].Buckets {
 			usage.AddUsage(totals[bucket], 1)
 			totals[bucket] = usage
 		}
+		maps.Copy(foreignParts, sums.reports[id].ForeignParts)
+	}
+	for _, id := range ids {
+		for _, upload := range sums.reports[id].EndedUploads {
+			subtractParts(totals, foreignParts, upload)
+		}
 	}
 	return totals, isComplete
 }
 
+// subtractParts removes upload, if uploads has it, from both maps.
+func subtractParts(
+	totals map[metadata.BucketID]metadata.BucketUsage, uploads map[metadata.ContentID]metadata.ForeignParts,
+	upload metadata.ContentID,
+) {
+	if parts, exists := uploads[upload]; exists {
+		total := totals[parts.Bucket]
+		total.AddUsage(parts.Usage, -1)
+		totals[parts.Bucket] = total
+		delete(uploads, upload)
+	}
+}
+
 // collectReports returns the gap. A tablet that does not answer keeps its previous report.
 func (sums *summation) collectReports(ctx context.Context, ids []tablet.ID, request counterRequest) string {
+	return sums.callTablets(ctx, ids, request, func(id tablet.ID, report counterReport) { sums.reports[id] = report })
+}
+
+// removeDeliveredUploads asks the homes of foreign uploads again, and returns the gap.
+func (sums *summation) removeDeliveredUploads(ctx context.Context, isLinearizable bool) string {
+	var homes []tablet.ID
+	for id, report := range sums.reports {
+		if len(report.ForeignParts) > 0 {
+			homes = append(homes, id)
+		}
+	}
+	request := counterRequest{IsLinearizable: isLinearizable, OmitsBuckets: true}
+	return sums.callTablets(ctx, homes, request, func(id tablet.ID, later counterReport) {
+		report := sums.reports[id]
+		for upload := range report.ForeignParts {
+			if _, isPending := later.ForeignParts[upload]; !isPending {
+				subtractParts(report.Buckets, report.ForeignParts, upload)
+			}
+		}
+	})
+}
+
+// callTablets passes one report at a time to visit, and returns the gap that the other tablets leave.
+func (sums *summation) callTablets(
+	ctx context.Context, ids []tablet.ID, request counterRequest, visit func(tablet.ID, counterReport),
+) string {
 	ctx, cancel := clock.WithRunningTimeout(ctx, counterTimeout)
 	defer cancel()
 	var unanswered, uncounted []tablet.ID
@@ -132,7 +186,7 @@ func (sums *summation) collectReports(ctx context.Context, ids []tablet.ID, requ
 			case !report.IsCounted:
 				uncounted = append(uncounted, id)
 			default:
-				sums.reports[id] = report
+				visit(id, report)
 			}
 			return err
 		})

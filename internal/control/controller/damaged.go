@@ -26,16 +26,14 @@ const maxProbedObjects = 8
 // maxForeignContentCount bounds the contents about which one call asks their homes.
 const maxForeignContentCount = 4096
 
-// ListDamagedObjects returns a page, which may be empty, of the versions that are below full redundancy. No index leads
-// from a volume to its objects, so it scans them, but only if this tablet or one of DamagedHomes has a damaged volume.
-const ListDamagedObjects tablet.Method[DamageQuery, DamagePage] = "controller.ListDamagedObjects"
-
-// Methods of a tablet as the home of foreign contents.
+// Methods of object tablets.
 const (
-	// checkForeignDamageMethod returns the tablet's ID if it has a damaged volume that may hold a foreign content, or
-	// else 0.
-	checkForeignDamageMethod tablet.Method[DamageFilter, tablet.ID] = "controller.CheckForeignDamage"
-	// assessContentsMethod returns the Size and Health of at least the first content. A freed one is healthy.
+	// ListDamagedObjects returns a page, which may be empty, of the versions that are below full redundancy. No index
+	// leads from a volume to its objects, so it scans them. It fails with metadata.ErrKeyMoved like a listing.
+	ListDamagedObjects tablet.Method[DamageQuery, DamagePage] = "controller.ListDamagedObjects"
+	// checkDamageMethod returns the zero value unless the filter may select a volume of the tablet.
+	checkDamageMethod tablet.Method[DamageFilter, damagedTablet] = "controller.CheckDamage"
+	// assessContentsMethod returns the Size and Health of at least the first foreign content. A freed one is healthy.
 	assessContentsMethod tablet.Method[assessmentRequest, []DamagedObject] = "controller.AssessContents"
 )
 
@@ -50,9 +48,9 @@ type DamageFilter struct {
 // DamageQuery selects up to Limit versions.
 type DamageQuery struct {
 	DamageFilter
-	// DamagedHomes is the result of ListDamagedHomes.
+	metadata.ContentSpan
+	// DamagedHomes is DamagedTablets.IDs.
 	DamagedHomes []tablet.ID
-	Cursor       []byte
 	Limit        int
 }
 
@@ -61,53 +59,63 @@ type assessmentRequest struct {
 	Contents []metadata.ContentReference
 }
 
-// DamagePage has a nil Cursor at the end of the tablet.
+// DamagePage has a nil Next at the end of its span.
 type DamagePage struct {
 	Objects []DamagedObject
-	Cursor  []byte
+	Next    *metadata.ContentPosition
 }
 
 // DamagedObject is a version or an unfinished upload, with the health of its worst row.
 type DamagedObject struct {
-	Address   metadata.ObjectAddress
+	Position  metadata.ContentPosition
 	VersionID metadata.VersionID
 	UploadID  string
 	Size      int64
 	Health    cluster.Health
 }
 
-// ListDamagedHomes returns, in ascending order, the tablets in which filter may select the content of another tablet's
-// key.
-func ListDamagedHomes(
-	ctx context.Context, client *cluster.Client, clusterMap *cluster.Map, filter DamageFilter,
-) (homes []tablet.ID, err error) {
-	err = callTablets(ctx, client, clusterMap, checkForeignDamageMethod, filter, func(home tablet.ID) {
-		if home != 0 {
-			homes = append(homes, home)
-		}
-	})
-	slices.Sort(homes)
-	return homes, err
+// DamagedTablets have a volume that a filter may select.
+type DamagedTablets struct {
+	// IDs is ascending.
+	IDs []tablet.ID
+	// HasHome is false if each of them owns the keys of all its contents.
+	HasHome bool
 }
 
-func (c *controller) checkForeignDamage(ctx context.Context, filter DamageFilter) (tablet.ID, error) {
+type damagedTablet struct {
+	ID     tablet.ID
+	IsHome bool
+}
+
+// ListDamagedTablets asks all object tablets.
+func ListDamagedTablets(
+	ctx context.Context, client *cluster.Client, clusterMap *cluster.Map, filter DamageFilter,
+) (tablets DamagedTablets, err error) {
+	err = callTablets(ctx, client, clusterMap, checkDamageMethod, filter, func(damaged damagedTablet) {
+		if damaged.ID != 0 {
+			tablets.IDs = append(tablets.IDs, damaged.ID)
+			tablets.HasHome = tablets.HasHome || damaged.IsHome
+		}
+	})
+	slices.Sort(tablets.IDs)
+	return tablets, err
+}
+
+func (c *controller) checkDamage(ctx context.Context, filter DamageFilter) (damagedTablet, error) {
 	scan, err := c.newDamageScan(ctx, filter)
 	if err != nil || len(scan.volumes) == 0 {
-		return 0, err
+		return damagedTablet{}, err
 	}
 	isHome, err := tablet.View(ctx, c.leader, metadata.HasExportedKeys)
-	if !isHome {
-		return 0, err
-	}
-	return c.leader.GetID(), nil
+	return damagedTablet{c.leader.GetID(), isHome}, err
 }
 
 func (c *controller) listDamagedObjects(ctx context.Context, query DamageQuery) (DamagePage, error) {
 	scan, err := c.newDamageScan(ctx, query.DamageFilter)
-	if err != nil || len(scan.volumes) == 0 && len(query.DamagedHomes) == 0 {
+	if err != nil {
 		return DamagePage{}, err
 	}
-	next, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) ([]byte, error) {
+	next, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) (*metadata.ContentPosition, error) {
 		return scan.scanKeys(reader, query)
 	})
 	if err != nil {
@@ -117,13 +125,13 @@ func (c *controller) listDamagedObjects(ctx context.Context, query DamageQuery) 
 	if err := scan.assessForeignContents(ctx, c.cluster.Router); err != nil {
 		return DamagePage{}, err
 	}
-	page := DamagePage{Cursor: next}
+	page := DamagePage{Next: next}
 	for _, content := range scan.contents {
 		if content.health.Condition < max(query.MinCondition, cluster.Degraded) {
 			continue
 		}
 		if len(page.Objects) == query.Limit {
-			page.Cursor = content.Cursor
+			page.Next = &content.Position
 			break
 		}
 		page.Objects = append(page.Objects, content.describeDamage())
@@ -181,7 +189,7 @@ type assessedContent struct {
 }
 
 func (content *assessedContent) describeDamage() DamagedObject {
-	return DamagedObject{content.Address, content.VersionID, content.UploadID, content.Size, content.health}
+	return DamagedObject{content.Position, content.VersionID, content.UploadID, content.Size, content.health}
 }
 
 func (c *controller) newDamageScan(ctx context.Context, filter DamageFilter) (*damageScan, error) {
@@ -210,10 +218,10 @@ func (scan *damageScan) isFull() bool {
 	return scan.recordCount >= maxScannedRecords || scan.doubtfulCount >= maxProbedObjects
 }
 
-// scanKeys adds the local contents that may be damaged, and those of damaged homes. It returns the next cursor.
-func (scan *damageScan) scanKeys(reader tablet.Reader, query DamageQuery) ([]byte, error) {
+// scanKeys adds the local contents that may be damaged, and those of damaged homes. It returns the next position.
+func (scan *damageScan) scanKeys(reader tablet.Reader, query DamageQuery) (*metadata.ContentPosition, error) {
 	localCount, foreignCount := 0, 0
-	return metadata.ScanContents(reader, query.Cursor, func(scanned metadata.ScannedContent) (bool, error) {
+	return metadata.ScanContents(reader, query.ContentSpan, func(scanned metadata.ScannedContent) (bool, error) {
 		scan.recordCount++
 		if _, hasDamagedHome := slices.BinarySearch(query.DamagedHomes, scanned.Home); hasDamagedHome {
 			scan.contents = append(scan.contents, &assessedContent{ScannedContent: scanned})

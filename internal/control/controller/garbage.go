@@ -99,12 +99,22 @@ func (c *controller) prepareCollection(ctx context.Context) error {
 }
 
 // serveCollection frees the garbage below the index of request. It is finished once every entry that remains has a
-// reader after the cluster time since.
+// reader after the cluster time since, and every unfinished body a writer.
 func (c *controller) serveCollection(
 	ctx context.Context, request *collectionRequest, since time.Time,
 ) (isFinished bool, err error) {
 	cutoffs := c.getCutoffs()
 	cutoffs.Index = request.index
+	if err := metadata.ExpireBodies(ctx, c.leader, cutoffs.Lease); err != nil {
+		return false, err
+	}
+	// The bodies that have ended by this read are in the queue.
+	hasBody, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) (bool, error) {
+		return metadata.HasBodyWithoutWriter(reader, request.index, since)
+	})
+	if err != nil {
+		return false, err
+	}
 	if err := c.freeGarbage(ctx, cutoffs); err != nil {
 		return false, err
 	}
@@ -112,7 +122,7 @@ func (c *controller) serveCollection(
 		return false, err
 	}
 	hasGarbage, err := metadata.HasGarbageWithoutReader(ctx, c.leader, request.index, since)
-	if err != nil || hasGarbage {
+	if err != nil || hasGarbage || hasBody {
 		return false, errors.Join(err, clock.Sleep(ctx, pinCheckInterval))
 	}
 	err = c.collections.markCollected(ctx, c.leader, request)
