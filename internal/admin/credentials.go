@@ -9,7 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
@@ -39,15 +40,24 @@ type IssueReport struct {
 	FormerSerial rpc.SerialNumber `json:"former_serial,omitempty"`
 }
 
-// RunWithCredentials reloads the credentials file during action, and ends action if the certificate is revoked.
+// RunWithCredentials reloads the credentials file during action. It ends action if the certificate is revoked, or if
+// this binary does not support the cluster's format level.
 func (client *Client) RunWithCredentials(ctx context.Context, action func(context.Context) error) error {
 	credentials := client.cluster.RPC.GetCredentials()
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	tasks.Go(func() { credentials.WatchFile(ctx, client.credentialsFile) })
-	return credentials.RunUntilRevoked(ctx, action)
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error {
+		credentials.WatchFile(ctx, client.credentialsFile)
+		return nil
+	})
+	tasks.Go(func() error { return client.watchRelease(ctx) })
+	err := credentials.RunUntilRevoked(ctx, action)
+	cancel()
+	if releaseErr := tasks.Wait(); err != nil && releaseErr != nil {
+		return releaseErr
+	}
+	return err
 }
 
 // loadIssuer takes the directory of the client's credentials file for an empty directory.

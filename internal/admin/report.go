@@ -29,6 +29,8 @@ type Status struct {
 	LogicalBytes          int64            `json:"logical_bytes"`
 	StoredBytes           int64            `json:"stored_bytes"`
 	LogicalBytesByProfile map[string]int64 `json:"logical_bytes_by_profile"`
+	// Upgrade has the releases of the nodes, and the format level.
+	Upgrade *UpgradeStatus `json:"upgrade,omitempty"`
 	// FailureDomain is the kind of domain whose loss all data must survive: node, host or rack.
 	FailureDomain string `json:"failure_domain,omitempty"`
 	// MetadataBytes is the size of the live keys and values of all tablets, counted once per tablet.
@@ -130,9 +132,11 @@ type NodeStatus struct {
 	Rack    string   `json:"rack"`
 	Cohort  string   `json:"cohort"`
 	Roles   []string `json:"roles"`
+	// Release is the version with which the node has last run.
+	Release string `json:"release,omitempty"`
 	// State is "up", "down", or "lost" once the node has been down for the repair delay.
 	State string `json:"state"`
-	// Reason is "no answer", "failed disk" or "broken link" unless the node is up.
+	// Reason is "no answer", "failed disk", "broken link" or "incompatible release" unless the node is up.
 	Reason        string `json:"reason,omitempty"`
 	CapacityBytes int64  `json:"capacity_bytes"`
 	FreeBytes     int64  `json:"free_bytes"`

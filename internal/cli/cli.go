@@ -24,7 +24,7 @@ func RunCommand(ctx context.Context, arguments []string, stdout, stderr io.Write
 	root.AddCommand(newCohortCommand(), newAdviseCommand())
 	root.AddCommand(newUsageCommand(), newCustomerCommand(), newImportCommand(), newEncryptionCommand())
 	root.AddCommand(newDashboardCommand(), newFormatCommand(), newVersionCommand())
-	root.AddCommand(newAuditCommand(), newCredentialsCommand())
+	root.AddCommand(newAuditCommand(), newCredentialsCommand(), newUpgradeCommand())
 	root.Version = describeVersion()
 	registerCompletions(root)
 	root.SilenceErrors, root.SilenceUsage = true, true

@@ -2,26 +2,28 @@ package cli
 
 import (
 	"fmt"
+	"io"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"restripe/internal/base/release"
 )
 
-// describeVersion returns the version that the go command has derived from the repository's tag or commit.
 func describeVersion() string {
-	version := "(devel)"
-	if info, isKnown := debug.ReadBuildInfo(); isKnown && info.Main.Version != "" {
-		version = info.Main.Version
-	}
-	return fmt.Sprintf("%s %s %s/%s", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	info := release.GetInfo()
+	return fmt.Sprintf("%s %s %s/%s", info.Version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
 func newVersionCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: "version", Short: "Print the version, the Go release and the platform", Args: cobra.NoArgs,
-		Run: func(command *cobra.Command, _ []string) {
-			fmt.Fprintln(command.OutOrStdout(), "restripe version", describeVersion())
-		},
+	command := &cobra.Command{
+		Use: "version", Short: "Print the version and the platform, or with --json the format levels", Args: cobra.NoArgs,
 	}
+	isJSON := addJSONFlag(command.Flags())
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return printReport(command, *isJSON, release.GetInfo(), func(output io.Writer, _ release.Info) {
+			fmt.Fprintln(output, "restripe version", describeVersion())
+		})
+	}
+	return command
 }

@@ -156,8 +156,10 @@ func (client *Client) fetchChanges(ctx context.Context, method tablet.Method[uin
 	if err != nil {
 		return nil, err
 	}
-	if delta.Config != nil && delta.Config.FormatVersion != FormatVersion {
-		return nil, errkind.Invalid.Errorf("the cluster's metadata has format %d, and this binary reads format %d", delta.Config.FormatVersion, FormatVersion)
+	if delta.Config != nil {
+		if err := client.RPC.GetCredentials().AdvanceLevels(delta.Config.GetLevels()); err != nil {
+			return nil, err
+		}
 	}
 	if client.CheckRestoreEpoch != nil {
 		if err := client.CheckRestoreEpoch(client.GetMap(), delta.RestoreEpoch); err != nil {

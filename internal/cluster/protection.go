@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/release"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/placement"
@@ -32,6 +33,8 @@ type ProtectionRecord struct {
 	FailureDomain    placement.Domain  `json:"failure_domain"`
 	DeclinedDomain   placement.Domain  `json:"declined_domain"`
 	RevokedSerials   SerialSet         `json:"revoked_serials,omitempty"`
+	// Levels keep an incompatible binary from starting on the node's directory.
+	Levels release.Levels `json:"levels"`
 	// Labels are the confirmed rack and cohort of the node that stores the record.
 	Labels NodeLabels `json:"labels"`
 }
@@ -44,6 +47,7 @@ func (current *Config) GetProtectionRecord() ProtectionRecord {
 		FailureDomain:    current.FailureDomain,
 		DeclinedDomain:   current.DeclinedDomain,
 		RevokedSerials:   current.RevokedSerials,
+		Levels:           current.GetLevels(),
 	}
 }
 
@@ -59,6 +63,9 @@ func (current *Config) AdoptProtectionRecords(records []ProtectionRecord) {
 	current.FailureDomain = newest.FailureDomain
 	current.DeclinedDomain = newest.DeclinedDomain
 	current.RevokedSerials = current.RevokedSerials.AddSerials(newest.RevokedSerials.ListSerials()...)
+	if required := newest.Levels.Required; required > current.GetLevels().Required {
+		current.RequiredLevel = required
+	}
 	current.ProtectionChangeCount = newest.Version.ChangeCount
 }
 

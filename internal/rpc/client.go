@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"restripe/internal/base/qos"
+	"restripe/internal/base/release"
 	"restripe/internal/base/timing"
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc/health"
@@ -136,10 +137,10 @@ func (client *Client) dialPeer(ctx context.Context, key poolKey, onConnected fun
 
 // readHello runs the handshake and checks the format, the certificate and the ID of the server.
 func (connection *connection) readHello(credentials *Credentials, expectedID topology.NodeID) error {
-	if err := connection.tls.Handshake(); err != nil {
-		return err
-	}
-	if err := connection.checkWireFormat(); err != nil {
+	if err := connection.tls.Handshake(); isProtocolRefusal(err) {
+		credentials.signalMismatch()
+		return release.ErrIncompatible.Errorf("the peer has no format level in common with this process: %w", err)
+	} else if err != nil {
 		return err
 	}
 	if err := credentials.admitPeer(connection); err != nil {
@@ -156,13 +157,6 @@ func (connection *connection) readHello(credentials *Credentials, expectedID top
 		return fmt.Errorf("%w: the node at this address is not %s", ErrWrongNode, expectedID)
 	}
 	return err
-}
-
-func (connection *connection) checkWireFormat() error {
-	if actual := connection.tls.ConnectionState().NegotiatedProtocol; actual != wireFormat {
-		return fmt.Errorf("the peer uses wire format %q, expected %q", actual, wireFormat)
-	}
-	return nil
 }
 
 // peerSessionCache keys sessions by address and identity. crypto/tls would use the server name, which all nodes share.

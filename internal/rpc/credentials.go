@@ -17,6 +17,7 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/release"
 )
 
 const reloadInterval = time.Second
@@ -141,7 +142,7 @@ func (identity *identity) validateSuccessor(next *identity) error {
 func (identity *identity) newTLSConfig() *tls.Config {
 	config := &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{wireFormat},
+		NextProtos:                  listProtocols(release.MinLevel),
 		ClientAuth:                  tls.RequireAndVerifyClientCert,
 		DynamicRecordSizingDisabled: true,
 	}
@@ -156,14 +157,15 @@ func (identity *identity) setCertificates(config *tls.Config) {
 	config.ClientCAs = identity.pool
 }
 
-// Credentials are one process's certificate and key, and what it knows about whom to trust. They are safe for
-// concurrent use.
+// Credentials are one process's certificate and key, and what it knows about whom to trust and which releases
+// to accept. They are safe for concurrent use.
 type Credentials struct {
 	current atomic.Pointer[identity]
 	peers   peerTable
 	// validity ends, with ErrRevoked as its cause, once the process knows that its certificate is revoked.
 	validity    context.Context
 	endValidity context.CancelCauseFunc
+	mismatches  chan struct{}
 }
 
 // LoadCredentials reads a file that holds the output of IssueCredentials.
@@ -185,7 +187,7 @@ func ParseCredentials(encoded []byte) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	credentials := &Credentials{}
+	credentials := &Credentials{mismatches: make(chan struct{}, 1)}
 	credentials.current.Store(parsed)
 	credentials.validity, credentials.endValidity = context.WithCancelCause(context.Background())
 	return credentials, nil

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/release"
 )
 
 // ErrRevoked means that the certificate of one end of a connection has been revoked.
@@ -21,12 +22,14 @@ func newRevocationError(serial SerialNumber) error {
 	return ErrRevoked.Errorf("certificate %s has been revoked", serial)
 }
 
-// peerTable holds the open connections of a process, and the serial numbers that it refuses. One mutex covers both,
-// so no connection escapes a revocation that is concurrent with its handshake.
+// peerTable holds the open connections of a process, and the serial numbers and levels that it refuses. One mutex
+// covers all, so no connection escapes a refusal that is concurrent with its handshake.
 type peerTable struct {
 	mutex     sync.Mutex
 	isRevoked map[SerialNumber]bool
 	sockets   map[*socket]struct{}
+	// levels is read without mutex.
+	levels atomic.Pointer[release.Levels]
 }
 
 func (table *peerTable) checkSerial(serial SerialNumber) error {
@@ -48,6 +51,9 @@ func (table *peerTable) addSocket(added *socket, current *atomic.Pointer[identit
 	if issuer := added.peer.Issuer; !current.Load().hasAuthority(issuer) {
 		return fmt.Errorf("certificate %s is of %s, which is no longer trusted", added.peer.Serial, issuer)
 	}
+	if minLevel := table.getMinLevel(); added.level < minLevel {
+		return release.ErrIncompatible.Errorf("the peer uses format level %d, expected at least %d", added.level, minLevel)
+	}
 	if table.sockets == nil {
 		table.sockets = map[*socket]struct{}{}
 	}
@@ -61,11 +67,11 @@ func (table *peerTable) addSocket(added *socket, current *atomic.Pointer[identit
 }
 
 // closeSockets holds the mutex during shouldClose.
-func (table *peerTable) closeSockets(shouldClose func(peer *Caller) bool) {
+func (table *peerTable) closeSockets(shouldClose func(*socket) bool) {
 	var selected []*socket
 	table.mutex.Lock()
 	for open := range table.sockets {
-		if shouldClose(open.peer) {
+		if shouldClose(open) {
 			selected = append(selected, open)
 		}
 	}
@@ -76,7 +82,7 @@ func (table *peerTable) closeSockets(shouldClose func(peer *Caller) bool) {
 }
 
 func (table *peerTable) closeDistrusted(current *atomic.Pointer[identity]) {
-	table.closeSockets(func(peer *Caller) bool { return !current.Load().hasAuthority(peer.Issuer) })
+	table.closeSockets(func(open *socket) bool { return !current.Load().hasAuthority(open.peer.Issuer) })
 }
 
 func (table *peerTable) revokeSerials(serials []SerialNumber) {
@@ -88,13 +94,16 @@ func (table *peerTable) revokeSerials(serials []SerialNumber) {
 		table.isRevoked[serial] = true
 	}
 	table.mutex.Unlock()
-	table.closeSockets(func(peer *Caller) bool { return table.isRevoked[peer.Serial] })
+	table.closeSockets(func(open *socket) bool { return table.isRevoked[open.peer.Serial] })
 }
 
 // admitPeer follows the handshake on both ends of a connection.
-func (credentials *Credentials) admitPeer(connection *connection) error {
-	certificate, socket := connection.tls.ConnectionState().PeerCertificates[0], connection.socket
-	socket.peer = newCaller(certificate, socket.RemoteAddr())
+func (credentials *Credentials) admitPeer(connection *connection) (err error) {
+	state, socket := connection.tls.ConnectionState(), connection.socket
+	socket.peer = newCaller(state.PeerCertificates[0], socket.RemoteAddr())
+	if socket.level, err = parseProtocol(state.NegotiatedProtocol); err != nil {
+		return err
+	}
 	return credentials.peers.addSocket(socket, &credentials.current)
 }
 

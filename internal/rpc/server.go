@@ -1,10 +1,12 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
 	"net"
@@ -17,6 +19,7 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/qos"
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 )
 
@@ -31,6 +34,8 @@ var errUnknownMethod = errors.New("unknown method")
 type Server struct {
 	// Authorize, if set before Serve, runs before each handler. Its error answers the call.
 	Authorize func(handlerCtx context.Context, method string) error
+	// OnGreeting, if set before Serve, runs after the answer to each Greeting.
+	OnGreeting func(context.Context, *Caller, Greeting)
 
 	nodeID          topology.NodeID
 	meter           *Meter
@@ -61,14 +66,17 @@ func NewServer(nodeID topology.NodeID, credentials *Credentials, meter *Meter) *
 type serverTLSConfig struct {
 	*tls.Config
 	identity *identity
+	minLevel release.Level
 }
 
 func (server *Server) getTLSConfig() *serverTLSConfig {
 	cached, current := server.tlsConfig.Load(), server.credentials.current.Load()
-	if cached != nil && cached.identity == current {
+	minLevel := server.credentials.peers.getMinLevel()
+	if cached != nil && cached.identity == current && cached.minLevel == minLevel {
 		return cached
 	}
-	config := &serverTLSConfig{current.newTLSConfig(), current}
+	config := &serverTLSConfig{current.newTLSConfig(), current, minLevel}
+	config.NextProtos = append(listProtocols(minLevel), greetingProtocol)
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		hello.Conn.(*socket).setClass(server.meter, parseServerName(hello.ServerName))
 		return nil, nil
@@ -170,8 +178,8 @@ func (server *Server) sendHello(connection *connection) error {
 	if err := connection.tls.Handshake(); err != nil {
 		return err
 	}
-	if err := connection.checkWireFormat(); err != nil {
-		return err
+	if connection.tls.ConnectionState().NegotiatedProtocol == greetingProtocol {
+		return cmp.Or(server.answerGreeting(connection), io.EOF)
 	}
 	if err := server.credentials.admitPeer(connection); errors.Is(err, ErrRevoked) {
 		return errors.Join(err, connection.sendFrame(frameError, flagLast, nil))

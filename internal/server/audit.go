@@ -12,7 +12,7 @@ import (
 var readOnlyAdminMethods = []string{
 	"access.GetCustomer", "access.GetRing", "access.ListKeys", "audit.ListEvents", "controller.CheckForeignDamage",
 	"controller.ListDamagedObjects", "coordinator.ListPendingProtectionNodes", "metadata.FindRunningBatch",
-	"metadata.GetBucketNames", "credentials.List", "usage.GetActivity", "usage.GetStorage",
+	"metadata.GetBucketNames", "credentials.List", "usage.GetActivity", "usage.GetStorage", "upgrade.ListRefusals",
 }
 
 // stepMethods are repeated many times by a command that has one event of its own.

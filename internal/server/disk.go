@@ -41,31 +41,39 @@ func openOSFileSystems(directory string) (FileSystems, error) {
 func openDisk(
 	ctx context.Context, fileSystems FileSystems, settings config.Server, clusterID string,
 ) (*nodedisk.Disk, error) {
-	var disk *nodedisk.Disk
-	result := make(chan error, 1)
+	open := func() (*nodedisk.Disk, error) { return nodedisk.Open(fileSystems, settings, clusterID) }
+	return runWithDiskTimeout(ctx, settings.Directory, open, func(disk *nodedisk.Disk) { _ = disk.Close() })
+}
+
+// runWithDiskTimeout passes a result that arrives after the timeout to discard.
+func runWithDiskTimeout[Result any](
+	ctx context.Context, directory string, action func() (Result, error), discard func(Result),
+) (Result, error) {
+	var result Result
+	finished := make(chan error, 1)
 	go func() {
 		var err error
-		disk, err = nodedisk.Open(fileSystems, settings, clusterID)
-		result <- err
+		result, err = action()
+		finished <- err
 	}()
-	openCtx, cancel := clock.WithRunningTimeout(ctx, diskOpenTimeout)
+	timeoutCtx, cancel := clock.WithRunningTimeout(ctx, diskOpenTimeout)
 	defer cancel()
 	select {
-	case err := <-result:
-		return disk, err
-	case <-openCtx.Done():
+	case err := <-finished:
+		return result, err
+	case <-timeoutCtx.Done():
 	}
 	// A shutdown leaves no call running on a disk that works.
 	select {
-	case err := <-result:
-		return disk, err
+	case err := <-finished:
+		return result, err
 	case <-time.After(diskOpenGracePeriod):
 	}
 	go func() {
-		if <-result == nil {
-			_ = disk.Close()
+		if <-finished == nil {
+			discard(result)
 		}
 	}()
-	return nil, fmt.Errorf("a disk of %s hangs; if it has failed, unmount it and run `restripe format`: %w",
-		settings.Directory, openCtx.Err())
+	return *new(Result), fmt.Errorf("a disk of %s hangs; if it has failed, unmount it and run `restripe format`: %w",
+		directory, timeoutCtx.Err())
 }

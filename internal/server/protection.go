@@ -20,7 +20,7 @@ var protectionFormat = statefile.Format[cluster.ProtectionRecord]{FileName: "pro
 // protectionFile keeps the node's cluster.ProtectionRecord. The zero value has no record.
 type protectionFile struct {
 	directory nodeDirectory
-	// credentials learn the revoked serial numbers of each record.
+	// credentials learn the revoked serial numbers and the levels of each record.
 	credentials *rpc.Credentials
 	saveMutex   sync.Mutex
 	// saved is read without saveMutex, so that no probe waits for the disk.
@@ -56,6 +56,9 @@ func (file *protectionFile) getRecord() cluster.ProtectionRecord {
 func (file *protectionFile) storeRecord(_ context.Context, record cluster.ProtectionRecord) (metadata.Empty, error) {
 	// A revocation must not wait for the disk.
 	file.credentials.RevokeSerials(record.RevokedSerials.ListSerials())
+	if err := file.credentials.AdvanceLevels(record.Levels); err != nil {
+		return metadata.Empty{}, err
+	}
 	if !file.saveMutex.TryLock() {
 		return metadata.Empty{}, errkind.Unavailable.Errorf("an earlier write of %s is in progress", protectionFormat.FileName)
 	}

@@ -137,6 +137,7 @@ func printNodes(table io.Writer, nodes []admin.NodeStatus) {
 
 func printSummary(table io.Writer, status *admin.Status) {
 	fmt.Fprintf(table, "Health:\t%s\n", status.Health)
+	printReleases(table, status.Upgrade)
 	fmt.Fprintf(table, "Parity basis:\t%s\n", status.ParityBasis)
 	fmt.Fprintf(table, "Data:\t%s\n", formatTotals(status))
 	for _, profile := range slices.Sorted(maps.Keys(status.LogicalBytesByProfile)) {

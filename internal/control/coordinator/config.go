@@ -51,7 +51,10 @@ func initializeCluster(
 			return err
 		}
 		return applyEdit(&cluster.Map{}, transaction, func(editor mapEditor) error {
-			editor.putConfigWithWindow(cluster.Config{FormatVersion: cluster.FormatVersion, Settings: request.Settings, InitializationID: cluster.NewInitializationID()})
+			editor.putConfigWithWindow(cluster.Config{
+				FormatVersion: selectInitialLevel(request.Nodes), Settings: request.Settings,
+				InitializationID: cluster.NewInitializationID(),
+			})
 			for _, info := range request.Nodes {
 				editor.putNode(cluster.Node{NodeInfo: info, State: cluster.NodeUp, Epoch: 1})
 			}

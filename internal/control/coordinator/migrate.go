@@ -4,20 +4,21 @@ import (
 	"context"
 	"log/slog"
 
+	"restripe/internal/base/release"
 	"restripe/internal/cluster"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
 
-// serveDelta raises an older records format before it answers. A process needs the map before it writes any record, and
-// refuses a map of another format than its own, so no record of the new format precedes the new number.
+// serveDelta raises a records format that this binary cannot write before it answers. A process needs the map before it
+// writes any record, so no record of the new format precedes the new number. Only activateLevel raises it further.
 //
 // Formats 2 to 4 only add fields and tables, so the migration rewrites no record but the configuration.
 func (service *Service) serveDelta(ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, since uint64) (cluster.Delta, error) {
 	loaded, err := tablet.View(ctx, leader, service.loadSnapshot)
-	if err == nil && loaded.FormatVersion < cluster.FormatVersion {
+	if err == nil && loaded.FormatVersion < release.MinLevel {
 		if err = service.editMap(ctx, leader, raiseFormat); err == nil {
-			slog.Info("raised the format of the metadata records", "from", loaded.FormatVersion, "to", cluster.FormatVersion)
+			slog.Info("raised the format of the metadata records", "from", loaded.FormatVersion, "to", release.MinLevel)
 			loaded, err = tablet.View(ctx, leader, service.loadSnapshot)
 		}
 	}
@@ -28,11 +29,11 @@ func (service *Service) serveDelta(ctx context.Context, leader *tablet.Leader, _
 }
 
 func hasOlderFormat(stored cluster.Config) bool {
-	return stored.FormatVersion >= cluster.MinFormatVersion && stored.FormatVersion < cluster.FormatVersion
+	return stored.FormatVersion >= cluster.MinFormatVersion && stored.FormatVersion < release.MinLevel
 }
 
 func raiseFormat(editor mapEditor) error {
-	if editor.FormatVersion >= cluster.FormatVersion {
+	if editor.FormatVersion >= release.MinLevel {
 		return nil
 	}
 	next := editor.Config
@@ -40,7 +41,6 @@ func raiseFormat(editor mapEditor) error {
 	if next.ProtectionChangeCount == 0 {
 		next = editor.DeriveFailureDomain()
 	}
-	next.ProtectionChangeCount++
 	if editor.FormatVersion == 1 {
 		defaults := metadata.NewDefaultSettings()
 		next.Settings.PackDelay, next.Settings.StagingChunkSize = defaults.PackDelay, defaults.StagingChunkSize
@@ -55,7 +55,7 @@ func raiseFormat(editor mapEditor) error {
 	if editor.FormatVersion <= 3 {
 		next.Settings.RangeSplitObjects = metadata.NewDefaultSettings().RangeSplitObjects
 	}
-	next.FormatVersion = cluster.FormatVersion
+	next.FormatVersion = release.MinLevel
 	editor.putConfig(next)
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/release"
 	"restripe/internal/cluster"
 	"restripe/internal/metadata"
 	"restripe/internal/placement"
@@ -14,7 +15,7 @@ import (
 )
 
 func TestOlderRecordsFormatIsRaisedBeforeMapIsServed(t *testing.T) {
-	for storedFormat, expectedFormat := range map[int]int{1: 4, 2: 4, 3: 4, 4: 4, 5: 5} {
+	for storedFormat, expectedFormat := range map[release.Level]release.Level{1: 4, 2: 4, 3: 4, 4: 4, 5: 5} {
 		leader, config := tablettest.StartLeader(t), cluster.Config{FormatVersion: storedFormat, Settings: metadata.NewDefaultSettings(), ScrubEpoch: 7}
 		if storedFormat > 1 {
 			config.Settings.PackDelay *= 2

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"restripe/internal/base/clock"
+	"restripe/internal/base/release"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/rpc"
@@ -135,6 +136,9 @@ func isUnanswered(err error) bool {
 
 func (p *prober) describeFailure(peer topology.Peer, err error) *probeFailure {
 	failure := &probeFailure{Reason: cluster.NoAnswer, Message: err.Error(), IsRefusal: errors.Is(err, syscall.ECONNREFUSED)}
+	if errors.Is(err, release.ErrIncompatible) {
+		failure.Reason = cluster.IncompatibleRelease
+	}
 	failure.IsConclusive = failure.IsRefusal || errors.Is(err, health.ErrUnreachable)
 	if answeredAt := p.client.Health.GetAnswerTime(peer.ID); isUnanswered(err) && !answeredAt.IsZero() {
 		failure.AnswerAge = time.Since(answeredAt)

@@ -62,7 +62,7 @@ func updateProtection(editor mapEditor) {
 		next = editor.ApplyDelta(delta).RaiseFailureDomain()
 	}
 	if next.FailureDomain == editor.FailureDomain && next.DeclinedDomain == editor.DeclinedDomain &&
-		next.RevokedSerials == editor.RevokedSerials {
+		next.RevokedSerials == editor.RevokedSerials && next.GetLevels() == editor.GetLevels() {
 		return
 	}
 	// A count of 0 tells raiseFormat that the domain has yet to be derived.

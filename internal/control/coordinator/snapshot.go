@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"restripe/internal/base/codec"
+	"restripe/internal/base/release"
 	"restripe/internal/cluster"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
@@ -118,7 +119,7 @@ func listNewerRecords[Record any](all []*versionedRecord[Record], since uint64) 
 // servePoll leaves a map of an older format to serveDelta, which migrates it.
 func (service *Service) servePoll(ctx context.Context, leader *tablet.Leader, id tablet.RequestID, since uint64) (cluster.Delta, error) {
 	loaded, err := tablet.ViewUnconfirmed(leader, service.loadSnapshot)
-	if err != nil || loaded.FormatVersion < cluster.FormatVersion {
+	if err != nil || loaded.FormatVersion < release.MinLevel {
 		return service.serveDelta(ctx, leader, id, since)
 	}
 	return loaded.getDelta(since), nil

@@ -1,0 +1,181 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"restripe/internal/base/release"
+	"restripe/internal/cluster"
+	"restripe/internal/control/coordinator"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+)
+
+// UpgradeState summarizes the releases of a cluster.
+type UpgradeState string
+
+// The states of an upgrade.
+const (
+	// UpgradeFinalized means that no node supports a later level than the active one.
+	UpgradeFinalized UpgradeState = "finalized"
+	// UpgradeMixed means that only some nodes do.
+	UpgradeMixed UpgradeState = "mixed"
+	// UpgradeReady means that all nodes do.
+	UpgradeReady UpgradeState = "ready"
+	// UpgradeFinalizing means that the nodes are storing the required level, which then becomes active.
+	UpgradeFinalizing UpgradeState = "finalizing"
+)
+
+// UpgradeStatus describes the releases and format levels of a cluster.
+type UpgradeStatus struct {
+	State       UpgradeState  `json:"state"`
+	ActiveLevel release.Level `json:"active_level"`
+	// RequiredLevel is the level that a binary must support to join.
+	RequiredLevel release.Level `json:"required_level"`
+	// AvailableLevel is the level that a finalization would activate now.
+	AvailableLevel release.Level `json:"available_level"`
+	// Releases has every node that is not replaced, by the release with which it has last run.
+	Releases     []ReleaseGroup `json:"releases"`
+	RefusedNodes []RefusedNode  `json:"refused_nodes"`
+}
+
+// ReleaseGroup holds the nodes of one release.
+type ReleaseGroup struct {
+	release.Info
+	NodeCount int `json:"node_count"`
+	// Nodes is omitted from Status, whose nodes have their versions.
+	Nodes []string `json:"nodes,omitempty"`
+}
+
+// RefusedNode has tried to join with an incompatible release.
+type RefusedNode struct {
+	Name string `json:"name"`
+	release.Info
+	Time   time.Time `json:"time"`
+	Reason string    `json:"reason"`
+}
+
+func newUpgradeStatus(clusterMap *cluster.Map, refusals []coordinator.Refusal) *UpgradeStatus {
+	levels := clusterMap.GetLevels()
+	availableLevel, laggards := clusterMap.PlanFinalization()
+	status := &UpgradeStatus{
+		State: UpgradeFinalized, ActiveLevel: levels.Active, RequiredLevel: levels.Required,
+		AvailableLevel: availableLevel, RefusedNodes: []RefusedNode{},
+	}
+	switch {
+	case levels.Required > levels.Active:
+		status.State = UpgradeFinalizing
+	case availableLevel > levels.Active:
+		status.State = UpgradeReady
+	case len(laggards) > 0:
+		status.State = UpgradeMixed
+	}
+	namesByRelease := map[release.Info][]string{}
+	for _, node := range clusterMap.ListNodes(func(node cluster.Node) bool { return node.State != cluster.NodeReplaced }) {
+		namesByRelease[node.Release] = append(namesByRelease[node.Release], node.Name)
+	}
+	for info, names := range namesByRelease {
+		status.Releases = append(status.Releases, ReleaseGroup{Info: info, NodeCount: len(names), Nodes: names})
+	}
+	slices.SortFunc(status.Releases, func(a, b ReleaseGroup) int {
+		return cmp.Or(cmp.Compare(a.MaxLevel, b.MaxLevel), cmp.Compare(a.Version, b.Version))
+	})
+	for _, refusal := range refusals {
+		if err := refusal.Release.CheckLevels(levels); err != nil {
+			status.RefusedNodes = append(status.RefusedNodes,
+				RefusedNode{Name: refusal.NodeName, Info: refusal.Release, Time: refusal.Time.UTC(), Reason: err.Error()})
+		}
+	}
+	return status
+}
+
+func (status *Status) addUpgrade(upgrade *UpgradeStatus) {
+	status.Upgrade = upgrade
+	for index := range upgrade.Releases {
+		upgrade.Releases[index].Nodes = nil
+	}
+	var warnings []string
+	isRefused := map[string]bool{}
+	for _, refused := range upgrade.RefusedNodes {
+		warnings = append(warnings, fmt.Sprintf("node %s cannot join: %s", refused.Name, refused.Reason))
+		isRefused[refused.Name] = true
+	}
+	status.Warnings = slices.Insert(status.Warnings, 0, warnings...)
+	for index, node := range status.Nodes {
+		if isRefused[node.Name] && node.Reason == cluster.NoAnswer.String() {
+			status.Nodes[index].Reason = cluster.IncompatibleRelease.String()
+		}
+	}
+}
+
+// GetUpgradeStatus probes every node first, so that it includes the latest restarts.
+func (client *Client) GetUpgradeStatus(ctx context.Context) (*UpgradeStatus, error) {
+	if _, err := callRoot(ctx, client, coordinator.CheckNodes, 0); err != nil {
+		return nil, err
+	}
+	refusals, err := callRoot(ctx, client, coordinator.ListRefusals, metadata.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	clusterMap, err := client.cluster.SyncMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return newUpgradeStatus(clusterMap, refusals), nil
+}
+
+// FinalizeUpgrade returns once every node that is up uses the highest level that all support. It can be repeated.
+func (client *Client) FinalizeUpgrade(ctx context.Context) (*UpgradeStatus, error) {
+	status, err := client.GetUpgradeStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if status.State == UpgradeReady || status.State == UpgradeMixed {
+		// This command could not confirm a level that it lacks.
+		if err := release.GetInfo().CheckLevels(release.Levels{Required: status.AvailableLevel}); err != nil {
+			return nil, release.ErrIncompatible.Errorf(
+				"this binary does not support format level %d: run the command with the new release", status.AvailableLevel)
+		}
+		if _, err := callRoot(ctx, client, coordinator.FinalizeUpgrade, metadata.Empty{}); err != nil {
+			return nil, err
+		}
+	}
+	if err := client.waitUntil(ctx, func() (string, error) { return client.describePendingLevel(ctx) }); err != nil {
+		return nil, err
+	}
+	return client.GetUpgradeStatus(ctx)
+}
+
+func (client *Client) describePendingLevel(ctx context.Context) (string, error) {
+	// The map comes first, because the activation makes every node pending again.
+	clusterMap, err := client.cluster.SyncMap(ctx)
+	if err != nil {
+		return "", err
+	}
+	pendingIDs, err := callRoot(ctx, client, coordinator.ListPendingProtectionNodes, metadata.Empty{})
+	if err != nil {
+		return "", err
+	}
+	levels := clusterMap.GetLevels()
+	for _, id := range pendingIDs {
+		if node := clusterMap.Nodes[id]; node.State == cluster.NodeUp {
+			return fmt.Sprintf("node %s has yet to store format level %d", node.Name, levels.Required), nil
+		}
+	}
+	if levels.Active < levels.Required {
+		return fmt.Sprintf("format level %d is required, but not active yet", levels.Required), nil
+	}
+	return "", nil
+}
+
+// watchRelease fails once the seeds have shown that this binary cannot administer their cluster.
+func (client *Client) watchRelease(ctx context.Context) error {
+	credentials := client.cluster.RPC.GetCredentials()
+	return cluster.WatchRelease(ctx, credentials, func(ctx context.Context) error {
+		levels, err := cluster.FetchLevels(ctx, client.cluster.RPC, client.seeds, rpc.Greeting{Release: release.GetInfo()})
+		return cmp.Or(err, credentials.AdvanceLevels(levels))
+	})
+}
