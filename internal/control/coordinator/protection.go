@@ -1,17 +1,15 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/metadata"
@@ -35,11 +33,8 @@ const (
 
 const (
 	protectionCheckInterval = 100 * time.Millisecond
-	// protectionTimeout ends the wait for one node. A write to a slow disk continues, and the next round confirms it.
+	// protectionTimeout ends the wait for one node. A write to a slow disk continues, and the next call confirms it.
 	protectionTimeout = 5 * time.Second
-	// protectionRoundTimeout ends the calls of a delegate, which then reports those that have succeeded.
-	protectionRoundTimeout = 3 * protectionTimeout
-	protectionConcurrency  = 32
 )
 
 func setFailureDomain(editor mapEditor, domain placement.Domain) error {
@@ -94,12 +89,29 @@ func newProtectionReceipt(clusterMap *cluster.Map, id topology.NodeID) protectio
 }
 
 // protectionPublisher sends each node its cluster.ProtectionRecord: once in a term, and after each change or restart.
+// It waits for no call, so a stalled node or delegate delays no revocation for other nodes.
 type protectionPublisher struct {
 	service *Service
 	// publishedMapVersion is that of the latest map in which every node that is up has its record.
 	publishedMapVersion uint64
 	// receipts maps a topology.NodeID to its latest protectionReceipt.
 	receipts sync.Map
+	// attempts has the latest one of each pending node that is up.
+	attempts map[topology.NodeID]protectionAttempt
+}
+
+// protectionAttempt is obsolete once the node's receipt or delegate would be another.
+type protectionAttempt struct {
+	receipt  protectionReceipt
+	delegate topology.Peer
+	// result is shared by the nodes of a call, and holds nil until that has ended.
+	result *atomic.Pointer[protectionResult]
+}
+
+type protectionResult struct {
+	storedIDs []topology.NodeID
+	err       error
+	endedAt   time.Time
 }
 
 func (publisher *protectionPublisher) listPendingNodes(clusterMap *cluster.Map) []cluster.Node {
@@ -109,62 +121,87 @@ func (publisher *protectionPublisher) listPendingNodes(clusterMap *cluster.Map) 
 	})
 }
 
-// publishRecords runs one round. Its calls must not overlap.
-func (publisher *protectionPublisher) publishRecords(ctx context.Context, clusterMap *cluster.Map, delegates delegateSet) error {
+// publishRecords collects the results of earlier calls, and starts those that are due. It returns the error of one
+// that has failed. Its calls must not overlap.
+func (publisher *protectionPublisher) publishRecords(
+	ctx context.Context, clusterMap *cluster.Map, delegates delegateSet,
+) (failure error) {
 	if clusterMap.Version == publisher.publishedMapVersion || hasOlderFormat(clusterMap.Config) {
 		return nil
 	}
-	record := clusterMap.GetProtectionRecord()
-	groups := map[topology.Peer][]labeledPeer{}
+	previous := publisher.attempts
+	publisher.attempts = map[topology.NodeID]protectionAttempt{}
+	groups := map[topology.Peer][]cluster.Node{}
 	for _, node := range publisher.listPendingNodes(clusterMap) {
-		if node.State == cluster.NodeUp {
-			delegate, _ := delegates.selectDelegates(node)
-			groups[delegate] = append(groups[delegate], labeledPeer{node.GetPeer(), node.GetLabels()})
+		if node.State != cluster.NodeUp {
+			continue
+		}
+		delegate, _ := delegates.selectDelegates(node)
+		attempt, exists := previous[node.ID]
+		isCurrent := exists && attempt.receipt == newProtectionReceipt(clusterMap, node.ID)
+		var result *protectionResult
+		if isCurrent {
+			result = attempt.result.Load()
+		}
+		switch {
+		case result != nil && slices.Contains(result.storedIDs, node.ID):
+			publisher.receipts.Store(node.ID, attempt.receipt)
+			continue
+		case result != nil:
+			failure = cmp.Or(failure, result.err)
+		}
+		if isCurrent && attempt.delegate == delegate && (result == nil || time.Since(result.endedAt) < probeInterval) {
+			publisher.attempts[node.ID] = attempt
+		} else {
+			groups[delegate] = append(groups[delegate], node)
 		}
 	}
-	var calls errgroup.Group
 	for delegate, nodes := range groups {
-		calls.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, protectionRoundTimeout+protectionTimeout)
-			defer cancel()
-			service, update := publisher.service, protectionUpdate{record, nodes}
-			storedIDs, err := callDelegate(ctx, service, delegate, relayProtectionMethod, service.relayProtection, update)
-			for _, id := range storedIDs {
-				publisher.receipts.Store(id, newProtectionReceipt(clusterMap, id))
-			}
-			if err == nil && len(storedIDs) < len(nodes) {
-				return fmt.Errorf("%d of %d nodes have stored the record", len(storedIDs), len(nodes))
-			}
-			return err
-		})
+		publisher.startCall(ctx, clusterMap, delegate, nodes)
 	}
-	if err := calls.Wait(); err != nil {
-		return errors.Join(err, clock.Sleep(ctx, probeInterval))
+	if len(publisher.attempts) == 0 {
+		publisher.publishedMapVersion = clusterMap.Version
 	}
-	publisher.publishedMapVersion = clusterMap.Version
-	return nil
+	return failure
 }
 
+func (publisher *protectionPublisher) startCall(
+	ctx context.Context, clusterMap *cluster.Map, delegate topology.Peer, nodes []cluster.Node,
+) {
+	update, result := protectionUpdate{Record: clusterMap.GetProtectionRecord()}, &atomic.Pointer[protectionResult]{}
+	for _, node := range nodes {
+		update.Nodes = append(update.Nodes, labeledPeer{node.GetPeer(), node.GetLabels()})
+		publisher.attempts[node.ID] = protectionAttempt{newProtectionReceipt(clusterMap, node.ID), delegate, result}
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, 2*protectionTimeout)
+		defer cancel()
+		service := publisher.service
+		storedIDs, err := callDelegate(ctx, service, delegate, relayProtectionMethod, service.relayProtection, update)
+		if err == nil && len(storedIDs) < len(nodes) {
+			err = fmt.Errorf("%d of %d nodes have stored the record", len(storedIDs), len(nodes))
+		}
+		result.Store(&protectionResult{storedIDs, err, time.Now()})
+	}()
+}
+
+// relayProtection calls all nodes at once, as their probes do.
 func (service *Service) relayProtection(ctx context.Context, update protectionUpdate) ([]topology.NodeID, error) {
-	ctx, cancel := context.WithTimeout(ctx, protectionRoundTimeout)
+	ctx, cancel := context.WithTimeout(ctx, protectionTimeout)
 	defer cancel()
 	storedIDs := make([]topology.NodeID, len(update.Nodes))
-	var calls errgroup.Group
-	calls.SetLimit(protectionConcurrency)
+	var calls sync.WaitGroup
 	for index, node := range update.Nodes {
-		calls.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, protectionTimeout)
-			defer cancel()
+		calls.Go(func() {
 			record := update.Record
 			record.Labels = node.Labels
 			if _, err := StoreProtection.Call(ctx, service.cluster.RPC, node.Peer, record); err == nil {
 				storedIDs[index] = node.Peer.ID
 			}
-			return nil
 		})
 	}
-	err := calls.Wait()
-	return slices.DeleteFunc(storedIDs, func(id topology.NodeID) bool { return id == 0 }), err
+	calls.Wait()
+	return slices.DeleteFunc(storedIDs, func(id topology.NodeID) bool { return id == 0 }), nil
 }
 
 func (c *coordinator) publishProtection(ctx context.Context, clusterMap *cluster.Map) error {
