@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -31,7 +33,8 @@ func TestDeployment(t *testing.T) {
 		}
 		require.NoError(t, os.WriteFile(hostsPath, []byte(hostList), 0o600))
 		requireSuccess(t, newCommand(t, nil, executable, "deploy", "--dir", outputDirectory, hostsPath,
-			"--port", strconv.Itoa(reservation.basePort), "--s3-port", strconv.Itoa(reservation.basePort+1)))
+			"--port", strconv.Itoa(reservation.basePort), "--s3-port", strconv.Itoa(reservation.basePort+1),
+			"--trusted-proxies", "127.0.0.0/8,192.0.2.1"))
 		for index := firstIndex; index < endIndex; index++ {
 			hostName := fmt.Sprintf("127.0.0.%d", index+1)
 			startServer(t, filepath.Join(outputDirectory, "hosts", hostName, hostName+"-0.yaml"))
@@ -53,6 +56,9 @@ func TestDeployment(t *testing.T) {
 	waitForNodes(9)
 	reservation.client = newBucketClient(t, []string{fmt.Sprintf("http://127.0.0.1:%d", reservation.basePort+1)}, accessKey, secretKey)
 	objects := reservation.putObjects("objects/", mixedSizes)
+
+	gatewayDirectory := filepath.Join(outputDirectory, "hosts", "127.0.0.1", "data")
+	checkForwardedAddress(t, fmt.Sprintf("http://127.0.0.1:%d/bucket", reservation.basePort+1), gatewayDirectory)
 
 	addHosts(9, 10)
 	waitForNodes(10)
@@ -80,6 +86,25 @@ func TestDeployment(t *testing.T) {
 		return total == 60 && len(counts) == 15 && slices.Max(counts)-slices.Min(counts) <= 1
 	})
 	reservation.verifyObjects(objects)
+}
+
+// checkForwardedAddress sends a request that has passed the trusted proxy 192.0.2.1, and whose client forged an address.
+func checkForwardedAddress(t *testing.T, url, gatewayDirectory string) {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
+	require.NoError(t, err)
+	request.Header.Set("X-Forwarded-For", "203.0.113.9, 198.51.100.7, 192.0.2.1")
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	linePattern := regexp.MustCompile(`"request_id":"` + response.Header.Get("x-amz-request-id") + `".*\n`)
+	var line string
+	waitUntil(t, "the access log has the request", func() bool {
+		content, err := os.ReadFile(filepath.Join(gatewayDirectory, "access.jsonl"))
+		require.NoError(t, err)
+		line = linePattern.FindString(string(content))
+		return line != ""
+	})
+	require.Equal(t, "198.51.100.7", decodeJSON[map[string]any](t, "{"+line)["client"])
 }
 
 // startServer runs `restripe server` until the end of t, and checks that it exits with 0 on SIGTERM.

@@ -71,6 +71,8 @@ type Server struct {
 	// AccessLogFile, if set, gets one line per S3 request. It is rotated at AccessLogSize.
 	AccessLogFile string `yaml:"access_log_file,omitempty"`
 	AccessLogSize Size   `yaml:"access_log_size,omitempty"`
+	// TrustedProxies may name their client to the access log, in X-Forwarded-For.
+	TrustedProxies Networks `yaml:"trusted_proxies,omitempty"`
 	// ReadCacheSize bounds a gateway's cache of packed objects. nil means DefaultReadCacheSize.
 	ReadCacheSize *Size     `yaml:"read_cache_size,omitempty"`
 	LinkBandwidth Bandwidth `yaml:"link_bandwidth"`

@@ -62,6 +62,7 @@ func TestLoadServerNamesTheCause(t *testing.T) {
 		`invalid bandwidth "10"`:      serverDocument + "link_bandwidth: 10\n",
 		"does not include gateway":    serverDocument + "s3_address: 127.0.0.1:7002\n",
 		"without a port":              serverDocument + "source_address: 127.0.0.1:7002\n",
+		`"10.0.0.0/33" is neither`:    serverDocument + "trusted_proxies: [10.0.0.0/33]\n",
 		"the file is empty":           "",
 		"rack is required":            replaceText("rack: r0\n", ""),
 		"s3_address is required":      replaceText("metadata", "gateway"),

@@ -50,6 +50,7 @@ func (node *process) startGateway(ctx context.Context) error {
 		},
 		Keys:    memberKeyStore{vault, node.agent, &epochChecker{rootFile: node.agent.rootFile}},
 		GetTime: node.cluster.SyncTime, Domain: node.settings.S3Domain, AccessLog: accessLog,
+		TrustedProxies: node.settings.TrustedProxies.ListPrefixes(),
 		Observe: func(outcome s3.Outcome) {
 			recordMetrics(outcome)
 			recordUsage(outcome)

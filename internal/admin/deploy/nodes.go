@@ -131,6 +131,7 @@ func (host Host) newNode(index int, disk string, roles []config.Role, options Op
 	if slices.Contains(roles, config.RoleGateway) {
 		node.S3Address = net.JoinHostPort(bindHost, strconv.Itoa(options.S3Port))
 		node.S3Domain = options.S3Domain
+		node.TrustedProxies = options.TrustedProxies
 		node.S3CertificateFile, node.S3KeyFile = options.S3CertificateFile, options.S3KeyFile
 		node.AccessLogFile = filepath.Join(disk, accessLogFileName)
 	}
