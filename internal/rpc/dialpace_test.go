@@ -17,7 +17,7 @@ import (
 func TestDialsFollowThePaceWhileTheyWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const dialCount = 12
-		paced, results := newLimiter(), make(chan error, dialCount)
+		paced, results := newLimiter(qos.ClassRepair), make(chan error, dialCount)
 		paced.updateRates(func() { paced.capRate, paced.paceRate = 1e6, 1e4 })
 		for range dialCount {
 			go func() { results <- paced.waitForDial(t.Context(), func() bool { return false }) }()

@@ -25,6 +25,8 @@ const (
 type SharedLink interface {
 	// TakeTurn pays for a burst, and returns how long it has to wait.
 	TakeTurn(byteCount int) time.Duration
+	// TakeDialTurn pays for a handshake, and returns how long it has to wait.
+	TakeDialTurn() time.Duration
 	// TryReserve either calls addReservation, before any further TakeLoad, or returns when to try again.
 	TryReserve(byteCount int, addReservation func()) time.Duration
 }
@@ -111,11 +113,15 @@ type SharedLimiter struct {
 	burstRate     float64
 	// paidUntil is when the turns and the charged bytes so far will have been paid for.
 	paidUntil time.Time
+	// capRate is that of SetCap, and nextDialTime the earliest start of the next handshake.
+	capRate      int64
+	nextDialTime time.Time
 }
 
 // SetCap takes the sums over the nodes of Load.CapRate and Load.ControlBytes.
 func (limiter *SharedLimiter) SetCap(capRate int64, controlBytes int) {
 	previousRate, capacity := limiter.burstRate, int(math.Ceil(getWindowBytes(float64(capRate))))
+	limiter.capRate = capRate
 	limiter.window.setCapacity(capacity)
 	limiter.burstCapacity = capacity - predictControlBytes(controlBytes, capacity)
 	limiter.burstRate, _ = getBurstRate(float64(limiter.burstCapacity))
@@ -142,6 +148,15 @@ func (limiter *SharedLimiter) TakeTurn(byteCount int) time.Duration {
 	turnTime := slices.MaxFunc([]time.Time{limiter.paidUntil, now.Add(-bucketDepth)}, time.Time.Compare)
 	limiter.paidUntil = turnTime.Add(time.Duration(float64(byteCount) / limiter.burstRate * float64(time.Second)))
 	return max(0, turnTime.Sub(now))
+}
+
+// TakeDialTurn pays for a handshake of class, and returns how long it has to wait.
+func (limiter *SharedLimiter) TakeDialTurn(class qos.Class) time.Duration {
+	now := time.Now()
+	delay := max(0, limiter.nextDialTime.Sub(now))
+	interval := time.Duration(float64(time.Second) / getDialRate(class, float64(limiter.capRate)))
+	limiter.nextDialTime = now.Add(delay + interval)
+	return delay
 }
 
 // GetRetryDelay returns 0 if a burst of byteCount fits beside the pending bytes of all nodes.

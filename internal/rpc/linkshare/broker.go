@@ -49,9 +49,9 @@ func (broker *Broker) RegisterHandlers(server *rpc.Server) {
 
 func (broker *Broker) answerReport(request report) (reply, error) {
 	burst := request.Burst
-	if burst.StreamIndex < 0 || burst.StreamIndex >= streamCount || burst.ByteCount < 0 {
-		return reply{}, errkind.Invalid.Errorf("node %s asks for %d bytes of stream %d",
-			request.Node, burst.ByteCount, burst.StreamIndex)
+	if burst.StreamIndex < 0 || burst.StreamIndex >= streamCount || burst.ByteCount < 0 || burst.Kind > dialRequest {
+		return reply{}, errkind.Invalid.Errorf("node %s asks for %d bytes of stream %d in a request of kind %d",
+			request.Node, burst.ByteCount, burst.StreamIndex, burst.Kind)
 	}
 	broker.mutex.Lock()
 	defer broker.mutex.Unlock()
@@ -72,13 +72,16 @@ func (broker *Broker) answerReport(request report) (reply, error) {
 		broker.limiters[index].AddLoad(request.Loads[index])
 	}
 	limiter := &broker.limiters[burst.StreamIndex]
-	if !burst.IsReservation {
+	switch burst.Kind {
+	case turnRequest:
 		answer.Delay = limiter.TakeTurn(burst.ByteCount)
-		return answer, nil
-	}
-	answer.Delay = limiter.GetRetryDelay(burst.ByteCount, totals[burst.StreamIndex].pendingBytes)
-	if answer.Delay == 0 {
-		requester.pendingBytes += burst.ByteCount
+	case dialRequest:
+		answer.Delay = limiter.TakeDialTurn(streams[burst.StreamIndex].class)
+	case reservationRequest:
+		answer.Delay = limiter.GetRetryDelay(burst.ByteCount, totals[burst.StreamIndex].pendingBytes)
+		if answer.Delay == 0 {
+			requester.pendingBytes += burst.ByteCount
+		}
 	}
 	return answer, nil
 }

@@ -72,12 +72,21 @@ type report struct {
 	Burst burstRequest
 }
 
-// burstRequest asks for a turn or a reservation, unless ByteCount is 0.
+// requestKind selects a method of rpc.SharedLink.
+type requestKind uint8
+
+const (
+	turnRequest requestKind = iota
+	reservationRequest
+	dialRequest
+)
+
+// burstRequest asks for nothing if it is the zero value.
 type burstRequest struct {
-	_             struct{} `cbor:",toarray"`
-	StreamIndex   int
-	ByteCount     int
-	IsReservation bool
+	_           struct{} `cbor:",toarray"`
+	StreamIndex int
+	ByteCount   int
+	Kind        requestKind
 }
 
 type reply struct {

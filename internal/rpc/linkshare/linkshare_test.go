@@ -1,6 +1,8 @@
 package linkshare
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/base/qos"
 )
 
 func TestBusyNodesUseTheCapOfTheirHost(t *testing.T) {
@@ -62,8 +65,32 @@ func TestCapOfTheHostHoldsThroughFaults(t *testing.T) {
 	}
 }
 
+func TestNodesOfAHostShareItsDialRate(t *testing.T) {
+	t.Parallel()
+	const callCount, expectedRate = 60, hostCap / (256 << 10)
+	for _, busyCount := range []int{1, 30} {
+		runHost(t, 30, func(t *testing.T, host *testHost) {
+			// The handler holds each connection, so each call needs one of its own.
+			var dialCount atomic.Int64
+			holdMethod.Handle(host.remote.server, func(ctx context.Context, _ bool) (bool, error) {
+				dialCount.Add(1)
+				<-ctx.Done()
+				return true, nil
+			})
+			for index := range callCount {
+				host.tasks.Go(func() {
+					ctx := qos.WithClass(host.ctx, qos.ClassConversion)
+					_, _ = holdMethod.Call(ctx, host.nodes[index%busyCount].client, host.remote.peer, true)
+				})
+			}
+			time.Sleep(time.Second)
+			assert.InDelta(t, expectedRate, dialCount.Load(), 3, "%d busy nodes", busyCount)
+		})
+	}
+}
+
 func TestBrokerRefusesInvalidRequests(t *testing.T) {
-	for _, burst := range []burstRequest{{StreamIndex: -1}, {StreamIndex: streamCount}, {ByteCount: -1}} {
+	for _, burst := range []burstRequest{{StreamIndex: -1}, {StreamIndex: streamCount}, {ByteCount: -1}, {Kind: 9}} {
 		_, err := NewBroker().answerReport(report{Burst: burst})
 		require.ErrorIs(t, err, errkind.Invalid)
 	}

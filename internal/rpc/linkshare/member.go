@@ -73,7 +73,7 @@ func (member *Member) requestBurst(burst burstRequest, onGranted func()) time.Du
 	delay := member.exchangeReport(context.Background(), burst)
 	if member.isConnected && delay == 0 {
 		onGranted()
-		member.hasPendingBytes = member.hasPendingBytes || burst.IsReservation
+		member.hasPendingBytes = member.hasPendingBytes || burst.Kind == reservationRequest
 	}
 	return delay
 }
@@ -156,7 +156,11 @@ func (link streamLink) TakeTurn(byteCount int) time.Duration {
 	return link.member.requestBurst(burstRequest{StreamIndex: link.streamIndex, ByteCount: byteCount}, func() {})
 }
 
+func (link streamLink) TakeDialTurn() time.Duration {
+	return link.member.requestBurst(burstRequest{StreamIndex: link.streamIndex, Kind: dialRequest}, func() {})
+}
+
 func (link streamLink) TryReserve(byteCount int, addReservation func()) time.Duration {
-	burst := burstRequest{StreamIndex: link.streamIndex, ByteCount: byteCount, IsReservation: true}
+	burst := burstRequest{StreamIndex: link.streamIndex, ByteCount: byteCount, Kind: reservationRequest}
 	return link.member.requestBurst(burst, addReservation)
 }

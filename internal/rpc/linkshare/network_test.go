@@ -24,6 +24,7 @@ const (
 	hostCap          = 6_000_000
 	samplesPerSecond = 100
 	transferMethod   = rpc.Method[bool, bool]("transfer")
+	holdMethod       = rpc.Method[bool, bool]("hold")
 )
 
 var transferPayload = make([]byte, 500_000)
@@ -44,6 +45,7 @@ type testNode struct {
 	host   *testHost
 	peer   topology.Peer
 	client *rpc.Client
+	server *rpc.Server
 	member *Member
 	// resumeTime, in Unix nanoseconds, is when the node's connections within the host move bytes again.
 	resumeTime atomic.Int64
@@ -84,6 +86,7 @@ func (host *testHost) startNode(index int) *testNode {
 	listener := &testListener{node: node, connections: make(chan net.Conn), closed: make(chan struct{})}
 	node.client = rpc.NewClientWithDialer(node, host.credentials, meter)
 	server := rpc.NewServer(node.peer.ID, host.credentials, meter)
+	node.server = server
 	ctx, cancel := context.WithCancel(host.ctx)
 	if index < len(host.nodes) {
 		meter.SetLimit(qos.ClassConversion, hostCap/int64(len(host.nodes)))
