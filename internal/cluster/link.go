@@ -18,3 +18,23 @@ func (info NodeInfo) GetLinkID() LinkID {
 	}
 	return LinkID{node: info.ID}
 }
+
+// CountLinkNodes returns the number of storage nodes that are up, and have the link and the cohort of node. It is at
+// least 1.
+func (current *Map) CountLinkNodes(node Node) int {
+	type key struct{}
+	type group struct {
+		link   LinkID
+		cohort string
+	}
+	nodeCounts := DeriveFromMembership(current, key{}, func() map[group]int {
+		nodeCounts := map[group]int{}
+		for _, member := range current.Nodes {
+			if member.SharesLink && member.IsUpStorage() {
+				nodeCounts[group{member.GetLinkID(), member.Cohort}]++
+			}
+		}
+		return nodeCounts
+	})
+	return max(1, nodeCounts[group{node.GetLinkID(), node.Cohort}])
+}

@@ -395,6 +395,7 @@ func (current *attempt) recordResult(result fetchResult) {
 	result.fetch.unreadTags, result.fetch.duration = result.unreadTags, time.Since(result.fetch.startedAt)
 	if result.err == nil {
 		current.buffers = append(current.buffers, result.buffer)
+		current.progress.FinishTransfers(1)
 	}
 	if isAbandoned := errors.Is(result.err, context.Canceled); result.err == nil || isAbandoned {
 		current.client.latencies.recordLatency(current.blockCount, result.fetch.duration, isAbandoned)

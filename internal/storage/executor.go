@@ -35,6 +35,8 @@ type executor struct {
 	layout  BuildLayout
 	class   qos.Class
 	self    topology.Peer
+	// progress is nil unless the batch belongs to a job.
+	progress *build.Progress
 
 	mutex  sync.Mutex
 	report build.Report
@@ -78,6 +80,9 @@ func (batch *executor) buildBatch(ctx context.Context, rows shard.RowSet) error 
 			}
 			localRows[peer][usedSlots] = ranges
 		}
+	}
+	if len(sharedRows) == 0 {
+		batch.progress.FinishTransfers(build.TransfersPerBatch)
 	}
 	parts, ctx := errgroup.WithContext(ctx)
 	for peer, rows := range localRows {
@@ -170,7 +175,7 @@ func (batch *executor) reconstructRows(ctx context.Context, rows rowGroup, block
 	job := &reconstruction{
 		client: batch.service.client, sources: batch.layout.Sources, deliver: batch.writeTargets, reportCorrupt: batch.reportCorrupt,
 		request: batch.layout.newPlanRequest(usedSlots, batch.service.self), builder: &batch.self, waitsForSources: batch.layout.WaitsForSources,
-		newSharedRead: batch.newSharedRead,
+		newSharedRead: batch.newSharedRead, progress: batch.progress,
 	}
 	if batch.layout.SkipsUndecodableBlocks {
 		job.skipBlocks = batch.reportUndecodable
@@ -230,6 +235,7 @@ func (batch *executor) writeTargets(ctx context.Context, current *attempt, plan 
 			request.Generation = batch.layout.Targets[outputs[0].Target].Generation
 			err := batch.writeTarget(ctx, peer, request, payload)
 			if err == nil {
+				batch.progress.FinishTransfers(1)
 				finished <- request
 			}
 			return batch.classifyWriteError(ctx, peer.ID, err)

@@ -3,7 +3,6 @@ package storage
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -117,12 +116,13 @@ func (service *Service) pollJob(ctx context.Context, request pollJobRequest) (bu
 				MaxPieceBlocks, job.BatchBlocks, job.MaxBatchBlocks)
 		}
 		layout, class := *request.Layout, job.Class
-		err := service.jobs.SubmitJob(request.ID, *job, func(ctx context.Context, rows shard.RowSet, progressCount *atomic.Int64) build.Report {
+		err := service.jobs.SubmitJob(request.ID, *job, func(ctx context.Context, rows shard.RowSet, progress *build.Progress) build.Report {
 			batch, err := service.newExecutor(layout, class)
 			if err != nil {
 				return build.Report{Failure: errkind.EncodeError(err)}
 			}
-			return batch.finishBatch(batch.buildBatch(rpc.WithTotalFrameCount(ctx, progressCount), rows))
+			batch.progress = progress
+			return batch.finishBatch(batch.buildBatch(rpc.WithTotalFrameCount(ctx, &progress.FrameCount), rows))
 		})
 		if err != nil {
 			return build.Status{}, err

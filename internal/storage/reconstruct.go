@@ -12,6 +12,7 @@ import (
 	"restripe/internal/erasure"
 	"restripe/internal/rpc/health"
 	"restripe/internal/shard"
+	"restripe/internal/storage/build"
 )
 
 // errMismatch means that a decoded data block failed its tag although every input passed its checksums.
@@ -33,6 +34,8 @@ type reconstruction struct {
 	verification
 	// builder is this node in a build, and nil in a client read.
 	builder *topology.Peer
+	// progress is that of the executor in a build, and otherwise nil.
+	progress *build.Progress
 	// waitsForSources is BuildLayout.WaitsForSources.
 	waitsForSources bool
 	// hedgeDelay is how long an input may take before an alternative is fetched too. 0 turns hedging off.

@@ -27,16 +27,6 @@ import (
 )
 
 const (
-	// The batches that a node runs at once read inFlightDuration of the cap from each source. Each has from minBatchBlocks
-	// to storage.MaxPieceBlocks. Larger reads need fewer seeks and packets, but a builder that fails wastes its batches;
-	// see journal/build-jobs.md.
-	inFlightDuration = 540 * time.Millisecond
-	minBatchBlocks   = 112
-	// Under a low cap, a conversion has batches down to minLowCapBatchBlocks, because a pause, a punch and a scrub wait for them.
-	// Smaller ones would spend the bound's 5% on headers and checksum pages; see journal/k41-slow-pause.md.
-	minLowCapBatchBlocks = 28
-	// A conversion divides those bytes into up to conversionBatchCount batches, because with fewer its links are idle more often.
-	conversionBatchCount = 6
 	// decisionInterval is how often a build is decided again without a new map. That needs no call.
 	decisionInterval = time.Second
 	// recordInterval is how often a build reads its record again, and commits its progress. The builders keep the progress
@@ -124,7 +114,7 @@ func (current *volumeBuild) newPlan() build.Plan {
 			plan.Cohorts = append(plan.Cohorts, cohort)
 		}
 	}
-	plan.BatchBlocks, plan.ExtraBatchCount = sizeBatches(operation.Class, getCapRate(current.environment.Map, operation))
+	plan.BatchBlocks, plan.BatchCount = sizeOperationBatches(current.environment.Map, operation)
 	if !current.followsBegin || operation.BuildNumber != 0 {
 		for _, entry := range current.state.ListAllShards() {
 			if !slices.Contains(plan.FormerBuilders, entry.Node) {
@@ -133,23 +123,6 @@ func (current *volumeBuild) newPlan() build.Plan {
 		}
 	}
 	return plan
-}
-
-// getCapRate returns bytes per second.
-func getCapRate(clusterMap *cluster.Map, operation *metadata.Operation) float64 {
-	return getCapShare(clusterMap, operation.Class) * float64(clusterMap.Nodes[operation.Pending[0].Node].LinkBandwidth)
-}
-
-// sizeBatches allows extra batches only while all together are no larger than build.MinBatchCount of the largest size.
-func sizeBatches(class qos.Class, capRate float64) (batchBlocks int64, extraBatchCount int) {
-	inFlightBlocks, maxBatchCount := int64(capRate*inFlightDuration.Seconds())/shard.BlockSize, int64(build.MinBatchCount)
-	minBlocks := int64(minBatchBlocks)
-	if class == qos.ClassConversion {
-		maxBatchCount, minBlocks = conversionBatchCount, min(minBlocks, max(inFlightBlocks, minLowCapBatchBlocks))
-	}
-	batchBlocks = min(max(inFlightBlocks/maxBatchCount, minBlocks), storage.MaxPieceBlocks)
-	batchCount := min(inFlightBlocks, build.MinBatchCount*storage.MaxPieceBlocks) / batchBlocks
-	return batchBlocks, max(0, int(batchCount)-build.MinBatchCount)
 }
 
 // updateLayout plans again only if a source or target has changed.

@@ -92,7 +92,7 @@ func (demands LinkDemands) EstimateDuration(clusterMap *cluster.Map, networkByte
 	seconds := max(float64(networkBytes)/usableRate, busiestSeconds/busiestCapShare)
 	// The first batches start together, and the last ones end alone.
 	meanRate := totalRate / float64(len(linkDemands))
-	batchBlocks, _ := sizeBatches(qos.ClassConversion, meanRate)
+	batchBlocks, _ := sizeBatches(qos.ClassConversion, meanRate, 1)
 	overheadSeconds := rampDuration.Seconds() + float64(transfersPerBatch*batchBlocks*shard.BlockSize)/meanRate
 	// The limit of about 30 years keeps the conversion from overflowing.
 	return time.Duration(min(seconds+min(seconds, overheadSeconds), 1e9) * float64(time.Second))

@@ -41,7 +41,9 @@ type testCluster struct {
 	// failurePercent of the requests, and as many of the responses, are lost.
 	failurePercent int
 	layoutDigest   uint64
-	callCount      atomic.Int64
+	// finishedTransferCount is what each batch finishes as soon as it has started.
+	finishedTransferCount int
+	callCount             atomic.Int64
 
 	mutex  sync.Mutex
 	random *rand.Rand
@@ -56,6 +58,7 @@ func runWithCluster(t *testing.T, nodeCount int, batchDuration time.Duration, te
 		c := &testCluster{
 			nodes: map[topology.NodeID]*testNode{}, random: rand.New(rand.NewPCG(1, 0)),
 			written: map[build.Key]shard.Ranges{}, startedOn: map[int64][]topology.NodeID{},
+			finishedTransferCount: build.TransfersPerBatch,
 		}
 		for id := range topology.NodeID(nodeCount) {
 			node := &testNode{Queue: build.NewQueue()}
@@ -68,7 +71,8 @@ func runWithCluster(t *testing.T, nodeCount int, batchDuration time.Duration, te
 }
 
 func (c *testCluster) newBatchFunc(id topology.NodeID, key build.Key) build.BatchFunc {
-	return func(ctx context.Context, rows shard.RowSet, _ *atomic.Int64) build.Report {
+	return func(ctx context.Context, rows shard.RowSet, progress *build.Progress) build.Report {
+		progress.FinishTransfers(c.finishedTransferCount)
 		node, ranges := c.nodes[id], rows.GetRanges()
 		c.mutex.Lock()
 		node.runningCount++
@@ -242,15 +246,27 @@ func TestFailedCallsDoNotRaiseTheLoadOfANode(t *testing.T) {
 	})
 }
 
-func TestJobsWithSmallBatchesRunMoreAtOnce(t *testing.T) {
-	runWithCluster(t, 1, time.Second, func(t *testing.T, c *testCluster) {
-		plan := newPlan(1, qos.ClassConversion, 40*batchBlocks)
-		plan.ExtraBatchCount = 2
-		driver := c.startDriver(t, plan, 0)
-		runDriver(driver, time.Hour)
-		c.requireBuilt(t, driver, plan)
-		require.Equal(t, maxRunningBatches+2, c.nodes[1].maxRunningCount)
-	})
+func TestNodeRunsBatchesUpToItsBatchCountAndItsLoadLimit(t *testing.T) {
+	for _, test := range []struct{ batchCount, finishedTransferCount, servedCount, expectedCount int }{
+		{5, build.TransfersPerBatch, 0, 5},
+		{1, build.TransfersPerBatch, 0, 1},
+		// The limit is a load of 24, and a batch starts with 9.
+		{5, 0, 0, 3},
+		{5, 3, 0, 4},
+		{5, 3, 18, 1},
+	} {
+		runWithCluster(t, 1, time.Second, func(t *testing.T, c *testCluster) {
+			plan := newPlan(1, qos.ClassConversion, 40*batchBlocks)
+			plan.BatchCount, c.finishedTransferCount = test.batchCount, test.finishedTransferCount
+			for range test.servedCount {
+				defer c.nodes[1].TrackTransfer(qos.ClassConversion)()
+			}
+			driver := c.startDriver(t, plan, 0)
+			runDriver(driver, time.Hour)
+			c.requireBuilt(t, driver, plan)
+			require.Equal(t, test.expectedCount, c.nodes[1].maxRunningCount, "%+v", test)
+		})
+	}
 }
 
 // measureBuild returns the duration of a build of one batch per builder, behind 10 long builds of busyClass.

@@ -20,7 +20,7 @@ func TestBatchStartsAfterTheInterruptedBatchOfItsBuildHasReturned(t *testing.T) 
 		queue, job := build.NewQueue(), newPlan(1, qos.ClassConversion, batchBlocks).Job
 		defer queue.Close()
 		var hasStoredInputs atomic.Bool
-		require.NoError(t, queue.SubmitJob(build.JobID{Nonce: 1}, job, func(ctx context.Context, _ shard.RowSet, _ *atomic.Int64) build.Report {
+		require.NoError(t, queue.SubmitJob(build.JobID{Nonce: 1}, job, func(ctx context.Context, _ shard.RowSet, _ *build.Progress) build.Report {
 			<-ctx.Done()
 			time.Sleep(time.Millisecond)
 			hasStoredInputs.Store(true)
@@ -28,7 +28,7 @@ func TestBatchStartsAfterTheInterruptedBatchOfItsBuildHasReturned(t *testing.T) 
 		}))
 		_, err := queue.ShortenJob(build.JobID{Nonce: 1}, build.Cancel)
 		require.NoError(t, err)
-		require.NoError(t, queue.SubmitJob(build.JobID{Nonce: 2}, job, func(context.Context, shard.RowSet, *atomic.Int64) build.Report {
+		require.NoError(t, queue.SubmitJob(build.JobID{Nonce: 2}, job, func(context.Context, shard.RowSet, *build.Progress) build.Report {
 			assert.True(t, hasStoredInputs.Load())
 			return build.Report{}
 		}))

@@ -53,8 +53,8 @@ type Job struct {
 	// BatchBlocks is the number of blocks per shard that the job reads, computes and syncs at a time. While batches
 	// finish fast, the node enlarges them up to MaxBatchBlocks, unless that is lower.
 	BatchBlocks, MaxBatchBlocks int64
-	// ExtraBatchCount is how many batches beyond MinBatchCount the node may run when it starts one of this job.
-	ExtraBatchCount int
+	// BatchCount is the most batches that the node runs with one of this job. 0 means DefaultBatchCount.
+	BatchCount int
 	// Cohorts are those of the volume. A pause of any of them holds a conversion.
 	Cohorts []string `cbor:",omitempty"`
 	// LayoutDigest identifies the shards and addresses that the job uses. The Nodes of a driver set it.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"restripe/internal/base/clock"
@@ -14,20 +13,22 @@ import (
 	"restripe/internal/shard"
 )
 
-// The load of a class on a node is batchLoad for each batch that it runs, plus 1 for each transfer that it serves to
-// other builders. It starts a batch only while the load is below that of the job's batch count. A node whose link is the
-// bottleneck of other builders thus builds nothing itself, and its queued jobs move to other nodes.
+// The load of a class on a node counts unfinished transfers: those of its own batches, and those that it serves to
+// other builders. It starts a batch only while the load is below a limit. A node whose link is the bottleneck of other
+// builders thus builds nothing itself, and its queued jobs move to other nodes. See journal/wave-rate.md.
 const (
-	batchLoad = 8
-	// MinBatchCount is the number of batches that a node runs at once, unless their jobs allow more.
-	MinBatchCount = 3
+	// meanBatchLoad is about half of TransfersPerBatch.
+	meanBatchLoad = 4
+	// DefaultBatchCount applies to a job without a BatchCount.
+	DefaultBatchCount = 3
 )
 
-func (job *Job) getBatchCount() int { return MinBatchCount + job.ExtraBatchCount }
+func (job *Job) getBatchCount() int { return cmp.Or(job.BatchCount, DefaultBatchCount) }
 
-// BatchFunc builds rows, and returns once they are durable in all targets, or have failed. It increases progressCount
-// whenever it has moved bytes.
-type BatchFunc func(ctx context.Context, rows shard.RowSet, progressCount *atomic.Int64) Report
+func (job *Job) getLoadLimit() int { return (job.getBatchCount() + 1) * meanBatchLoad }
+
+// BatchFunc builds rows, and returns once they are durable in all targets, or have failed.
+type BatchFunc func(ctx context.Context, rows shard.RowSet, progress *Progress) Report
 
 // Queue runs the jobs of one node. The classes share nothing, so a repair never waits for a conversion.
 // The node enforces its own load, so no failure of a leader or of a call can raise it.
@@ -47,10 +48,10 @@ type Queue struct {
 
 type classQueue struct {
 	// waiting holds the unfinished jobs without a running batch, in the order in which they start one.
-	waiting                   []*queuedJob
-	batchCount, transferCount int
-	submissionCount           uint64
-	scale                     batchScale
+	waiting          []*queuedJob
+	batchCount, load int
+	submissionCount  uint64
+	scale            batchScale
 	// isPaused selects the jobs that start no batch. It may be nil.
 	isPaused func(*Job) bool
 }
@@ -220,7 +221,7 @@ func (queue *Queue) TrackTransfer(class qos.Class) (endTransfer func()) {
 	addTransfers := func(count int) {
 		queue.mutex.Lock()
 		defer queue.mutex.Unlock()
-		queue.classes[class].transferCount += count
+		queue.classes[class].load += count
 		queue.startBatchesLocked(class)
 	}
 	addTransfers(1)
@@ -253,7 +254,10 @@ func (queue *Queue) enqueueLocked(job *queuedJob) {
 // hasRoomLocked always allows one batch of repair, so that the reads of less urgent repairs cannot starve a node's own.
 func (queue *Queue) hasRoomLocked(job *queuedJob) bool {
 	state := &queue.classes[job.Class]
-	return state.batchCount*batchLoad+state.transferCount < job.getBatchCount()*batchLoad || job.Class == qos.ClassRepair && state.batchCount == 0
+	if job.Class == qos.ClassRepair && state.batchCount == 0 {
+		return true
+	}
+	return state.batchCount < job.getBatchCount() && state.load < job.getLoadLimit()
 }
 
 func (queue *Queue) startBatchesLocked(class qos.Class) {
@@ -265,14 +269,16 @@ func (queue *Queue) startBatchesLocked(class qos.Class) {
 		}
 		job := state.waiting[index]
 		state.waiting = slices.Delete(state.waiting, index, index+1)
+		progress := &Progress{queue: queue, job: job, load: TransfersPerBatch}
 		state.batchCount++
+		state.load += progress.load
 		job.startedBlock = job.Rows.FindEnd(job.getUnstartedSpan(), state.scale.getBatchBlocks(&job.Job))
 		rows := job.Rows.SelectSpan(shard.Range{Start: job.status.NextBlock, Count: job.startedBlock - job.status.NextBlock})
 		job.Rows = job.Rows.SelectSpan(job.getUnstartedSpan())
 		ctx, cancel := context.WithCancel(queue.ctx)
 		job.cancelBatch = cancel
 		buildBatch := queue.followInterruptedBatchesLocked(job)
-		queue.batches.Go(func() { queue.runBatch(ctx, job, rows, buildBatch) })
+		queue.batches.Go(func() { queue.runBatch(ctx, progress, rows, buildBatch) })
 	}
 }
 
@@ -285,48 +291,48 @@ func (queue *Queue) followInterruptedBatchesLocked(job *queuedJob) BatchFunc {
 		}
 	}
 	buildBatch := job.buildBatch
-	return func(ctx context.Context, rows shard.RowSet, progressCount *atomic.Int64) Report {
+	return func(ctx context.Context, rows shard.RowSet, progress *Progress) Report {
 		for _, returned := range interrupted {
 			select {
 			case <-returned:
 			case <-ctx.Done():
 			}
 		}
-		return buildBatch(ctx, rows, progressCount)
+		return buildBatch(ctx, rows, progress)
 	}
 }
 
 // buildWhileAdvancing cancels a batch after progressTimeout without progress. Its total duration has no limit, because
 // under a low cap or pace every attempt would exceed that limit.
-func buildWhileAdvancing(ctx context.Context, rows shard.RowSet, buildBatch BatchFunc) Report {
+func buildWhileAdvancing(ctx context.Context, rows shard.RowSet, progress *Progress, buildBatch BatchFunc) Report {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var progressCount atomic.Int64
 	advancedAt := time.Now()
 	defer clock.StartRepeating(ctx, PollDuration, func(context.Context) bool {
-		if progressCount.Swap(0) > 0 {
+		if progress.FrameCount.Swap(0) > 0 {
 			advancedAt = time.Now()
 		} else if time.Since(advancedAt) >= progressTimeout {
 			cancel()
 		}
 		return true
 	})()
-	report := buildBatch(ctx, rows, &progressCount)
+	report := buildBatch(ctx, rows, progress)
 	if report.Failure != nil && ctx.Err() != nil {
 		report.Failure = errkind.EncodeError(errkind.Unavailable.Errorf("the job has stopped advancing: %w", report.Failure.DecodeError()))
 	}
 	return report
 }
 
-func (queue *Queue) runBatch(ctx context.Context, job *queuedJob, rows shard.RowSet, buildBatch BatchFunc) {
-	startedAt := time.Now()
-	report := buildWhileAdvancing(ctx, rows, buildBatch)
+func (queue *Queue) runBatch(ctx context.Context, progress *Progress, rows shard.RowSet, buildBatch BatchFunc) {
+	job, startedAt := progress.job, time.Now()
+	report := buildWhileAdvancing(ctx, rows, progress, buildBatch)
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	defer queue.startBatchesLocked(job.Class)
 	job.cancelBatch()
 	job.cancelBatch = nil
 	queue.classes[job.Class].batchCount--
+	queue.classes[job.Class].load -= progress.load
 	if returned := queue.interruptedBatches[job.status.ID]; returned != nil {
 		close(returned)
 		delete(queue.interruptedBatches, job.status.ID)
