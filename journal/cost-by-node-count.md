@@ -45,3 +45,12 @@ had been suspected, did not appear: free space is published at most once per 2.5
 | TLS handshakes with nodes that a server had not called in the last minute: 2.9 of the 6.4 further CPU s of packing | None. Session resumption would save only the certificate checks, about a third |
 
 A later run, with that change and with key ranges, gave 1.0, 1.1, 1.4 and 1.1. The gain of the change alone was not measured.
+
+A second profile, of all 12 servers, had about 2,900 handshakes of 0.7 ms in that packing. They are its largest real difference, 1.6 of about 3.5 further CPU s.
+
+| Option | Verdict |
+|---|---|
+| Keep idle connections for longer | Rejected. These are first contacts, so they would stay. By estimate, they take 0.6% of a core on each server of the site in a `gc` |
+| X25519 without ML-KEM | Rejected. It saves 27% of a handshake, and weakens the key exchange |
+| Space the checks of a wave by the nodes and tablets | Chosen. A young wave had up to 100 checks a second, each over all of both. The merge's ratio was 1.15 in one run, after 1.3 and 1.5 |
+| Derive the root's witnesses once per membership | Chosen. Every server sorted all nodes for each version of the map, 0.1 s per phase |

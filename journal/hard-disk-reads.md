@@ -32,7 +32,8 @@ Detection by latency alone was rejected without a trial: cache hits and a starve
 | **The gate and flash** | 2,219 | 19.6, 39.8 | 0.14% | 34.5 | 4.3, 69 | 17.0 s |
 
 Times are in ms. The rows "Before" have seeds 1 and 2, and the others 1 to 3. The seeds have 41.6, 45.6 and 43.3 ms with the gate.
-With flash the put p99 rose, probably because the sync of a new file or write intent now waits for the gate; that was not traced.
+With flash the put p99 rose. In a trace of each chunk write over 15 ms, nearly all were first writes to a new shard, which are 1 to 2% of the puts here, because the wave and the rack loss seal volumes.
+Each synced the directory twice behind the gate, for its file and for its write intent. With one sync for both, put p99 is 38.5 ms instead of 65.9 (5,779 and 22,768 puts).
 Background rates are unchanged within the noise, in MB/s per disk: a split has 50.6, 54.9 and 57.1 with the gate, and 39.5, 51.4 and 54.8 without. A repair has 56.2, 59.2 and 62.4, against 60.9 and 67.5.
 
 A checkpoint now also writes back in slices what arrives during its first pass, because its final sync took 2 MiB and more at once. That was not measured apart.

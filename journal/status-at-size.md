@@ -36,6 +36,17 @@ shared with other jobs. The load differed widely between the runs, as the first 
 The load average was about 200 in the second run. The deadline bounds only the wait for tablets and nodes. The client's connection, the root's own
 quorum read and the transfer of the map are outside it, and which of them took the rest of the 1.32 s was not traced.
 
+## Status in a rack loss
+
+Rehearsals of the site run had 1 to 3 incomplete calls per rack loss. The code shows four causes.
+
+| Cause | Change |
+|---|---|
+| Each change of a node outdates all summaries until the next pass, some milliseconds later | The leader starts that pass and waits up to 0.7 s for it |
+| A tablet's leader was in the rack, and an election takes 0.7 to 1.1 s | The deadline is 1.4 s instead of 0.7. Only a call with a late tablet takes that long |
+| A delegate was in the rack, so its 120 nodes in other racks were unknown | The nodes without an answer are probed again through their secondary delegates |
+| The rack's nodes do not answer, and are not yet confirmed to be down | None. For those 4 to 6 s, unknown is the truth |
+
 ## Audits after a restart of the metadata servers
 
 This was not reproduced. A node's epoch, which triggers audits, rises only when its process restarts or its disk fails a check, and no longer when it is wrongly marked down.
