@@ -54,3 +54,4 @@ A second profile, of all 12 servers, had about 2,900 handshakes of 0.7 ms in tha
 | X25519 without ML-KEM | Rejected. It saves 27% of a handshake, and weakens the key exchange |
 | Space the checks of a wave by the nodes and tablets | Chosen. A young wave had up to 100 checks a second, each over all of both. The merge's ratio was 1.15 in one run, after 1.3 and 1.5 |
 | Derive the root's witnesses once per membership | Chosen. Every server sorted all nodes for each version of the map, 0.1 s per phase |
+| Allocate the stack of a probe at once | Chosen. Probes are the idle cost that grows with the nodes, and their CPU time fell by 21% in both of two runs. 16 KiB was too little for the decoder |

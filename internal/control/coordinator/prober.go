@@ -10,6 +10,7 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/release"
+	"restripe/internal/base/stack"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/rpc"
@@ -152,6 +153,7 @@ func (p *prober) probeGroup(ctx context.Context, request groupRequest) ([]probeR
 	destination := &results
 	for index, peer := range slices.Concat(request.Awaited, request.Unawaited) {
 		go func() {
+			stack.GrowForCall()
 			result := p.runProbe(context.WithoutCancel(ctx), peer, request.getProbe(peer.ID))
 			p.mutex.Lock()
 			defer p.mutex.Unlock()
