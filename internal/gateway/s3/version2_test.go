@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/minio/minio-go/v7/pkg/signer"
 	"github.com/stretchr/testify/require"
@@ -91,6 +92,39 @@ func TestVersion2URLAllowsOnlyWhatWasSigned(t *testing.T) {
 		require.Equal(t, http.StatusForbidden, status, "%s: %s", name, body)
 	}
 	fixture.requireContent("key", oldContent)
+}
+
+func TestVersion2RequestCannotBeReplayedWithAnotherDate(t *testing.T) {
+	fixture := newOverwriteFixture(t)
+	signedDate := time.Now().Add(-24 * time.Hour).UTC().Format(http.TimeFormat)
+	request := fixture.newHTTPRequest(http.MethodGet, "/bucket/key", "")
+	request.Header.Set("X-Amz-Date", signedDate)
+	request = signer.SignV2(*request, testAccessKey, testSecretKey, false)
+	_, body := fixture.sendHTTPRequest(request)
+	require.Contains(t, body, "RequestTimeTooSkewed")
+
+	request.URL.RawQuery = "X-Amz-Date=" + url.QueryEscape(signedDate)
+	request.Header.Set("X-Amz-Date", time.Now().UTC().Format(http.TimeFormat))
+	status, body := fixture.sendHTTPRequest(request)
+	require.Equal(t, http.StatusBadRequest, status, body)
+}
+
+func TestVersion2URLCannotLoseItsVersion(t *testing.T) {
+	fixture := newOverwriteFixture(t)
+	presign := func(query string) *http.Request {
+		request := fixture.newHTTPRequest(http.MethodGet, "/bucket/key?"+query, "")
+		return signer.PreSignV2(*request, testAccessKey, testSecretKey, 60, false)
+	}
+	_, body := fixture.sendHTTPRequest(presign("response-content-disposition=a%26b"))
+	require.Equal(t, oldContent, body)
+
+	request := presign("response-content-disposition=a&versionId=other")
+	query := request.URL.Query()
+	query.Del("versionId")
+	query.Set("response-content-disposition", "a&versionId=other")
+	request.URL.RawQuery = query.Encode()
+	status, body := fixture.sendHTTPRequest(request)
+	require.Equal(t, http.StatusBadRequest, status, body)
 }
 
 func TestVersion2SignsEverySubresource(t *testing.T) {

@@ -104,7 +104,7 @@ func VerifyVersion2(
 		return nil, err
 	}
 	amzHeaders, err := collectAmzHeaders(request.Header, query)
-	if err != nil {
+	if err := cmp.Or(err, rejectEmbeddedSubresources(query)); err != nil {
 		return nil, err
 	}
 	payloadHash := cmp.Or(amzHeaders[strings.ToLower(PayloadHashHeader)], UnsignedPayload)
@@ -132,7 +132,13 @@ func VerifyVersion2(
 	return nil, newMismatchError(claims.accessKey)
 }
 
-func parseVersion2Header(header http.Header, _ url.Values, now time.Time) (claims version2Claims, err error) {
+func parseVersion2Header(header http.Header, query url.Values, now time.Time) (claims version2Claims, err error) {
+	for name := range query {
+		// The signature would cover the parameter, and not the header from which the time is taken.
+		if strings.EqualFold(name, "X-Amz-Date") {
+			return claims, apierror.InvalidArgument.Errorf("query parameter %q must be a header", name)
+		}
+	}
 	credential := strings.TrimPrefix(header.Get("Authorization"), version2Scheme)
 	claims.accessKey, claims.signature, _ = strings.Cut(credential, ":")
 	if claims.accessKey == "" || claims.signature == "" {
@@ -223,6 +229,20 @@ func listVersion2Paths(target *url.URL, hostBucket string) []string {
 		return []string{path, path + "/"}
 	}
 	return []string{path, hostBucket + EncodePath(target.Path)}
+}
+
+// rejectEmbeddedSubresources refuses a value that contains another subresource. The string to sign does not escape
+// values, so the holder of a URL could otherwise remove its versionId by appending that to the preceding value.
+func rejectEmbeddedSubresources(query url.Values) error {
+	for _, name := range SignedSubresources {
+		for _, field := range strings.Split(query.Get(name), "&")[1:] {
+			if embedded, _, _ := strings.Cut(field, "="); slices.Contains(SignedSubresources, embedded) {
+				return apierror.InvalidArgument.Errorf(
+					"query parameter %q contains \"&%s\", which needs Signature Version 4", name, embedded)
+			}
+		}
+	}
+	return nil
 }
 
 func formatSubresources(query url.Values) string {
