@@ -32,9 +32,14 @@ type ExtentData struct {
 	buffers []shard.Buffer
 }
 
-// AppendPart takes the ownership of buffer, which holds part.
-func (data *ExtentData) AppendPart(buffer shard.Buffer, part []byte) {
-	data.Parts, data.buffers = append(data.Parts, part), append(data.buffers, buffer)
+// CopyIfShared returns the same bytes in memory that the caller may modify. The result replaces data.
+func (data ExtentData) CopyIfShared() ExtentData {
+	if len(data.buffers) > 0 {
+		return data
+	}
+	// Only a packed extent has no buffers. It has one part, which may belong to the cache.
+	buffer := shard.AllocateBuffer(shard.CountCoveringBlocks(int64(len(data.Parts[0]))))
+	return ExtentData{Parts: [][]byte{buffer[:copy(buffer, data.Parts[0])]}, buffers: []shard.Buffer{buffer}}
 }
 
 // ReleaseBuffers must be called at most once.

@@ -35,15 +35,19 @@ func TestSegmentsDecryptInAnyRangeAndBuffers(t *testing.T) {
 		plaintext := generateBytes(int(size))
 		require.Equal(t, size, GetPlaintextLength(GetStoredLength(size)))
 		stored := sealBytes(cipher, plaintext, bodyOffset, 1<<20)
+		requireOpened := func(start, end int64, bufferSize int) {
+			opened := bytes.Clone(stored[GetStoredLength(start):GetStoredLength(end)])
+			source := NewCursor(slices.Collect(slices.Chunk(opened, bufferSize)))
+			require.NoError(t, cipher.OpenSegments(*source, end-start, bodyOffset+start))
+			require.Equal(t, plaintext[start:end], slices.Concat(source.TakeSlices(end-start)...))
+		}
 		for _, bufferSize := range []int{7, 4096, storedSegmentSize, storedSegmentSize + 1} {
 			require.Equal(t, stored, sealBytes(cipher, plaintext, bodyOffset, bufferSize))
 			for _, offset := range []int64{0, size / 2, size - 1} {
 				start, end := AlignRange(offset, offset+1, size)
-				source := slices.Collect(slices.Chunk(stored[GetStoredLength(start):GetStoredLength(end)], bufferSize))
-				opened := make([]byte, end-start)
-				require.NoError(t, cipher.OpenSegments(opened, NewCursor(source), bodyOffset+start))
-				require.Equal(t, plaintext[start:end], opened)
+				requireOpened(start, end, bufferSize)
 			}
+			requireOpened(0, size, bufferSize)
 		}
 	}
 }
@@ -67,7 +71,8 @@ func TestChangedSegmentsAreRefused(t *testing.T) {
 		"other content":    {key.NewBodyCipher([16]byte{3}, [16]byte{2}), stored, 0},
 		"other key":        {newTestKey().NewBodyCipher([16]byte{1}, [16]byte{2}), stored, 0},
 	} {
-		err := read.cipher.OpenSegments(make([]byte, len(plaintext)), NewCursor([][]byte{read.stored}), read.bodyOffset)
+		source := NewCursor([][]byte{bytes.Clone(read.stored)})
+		err := read.cipher.OpenSegments(*source, int64(len(plaintext)), read.bodyOffset)
 		require.ErrorIs(t, err, errkind.Corrupt, name)
 	}
 }
@@ -117,7 +122,10 @@ func BenchmarkOpenSegments(b *testing.B) {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			b.SetBytes(int64(size))
 			for b.Loop() {
-				require.NoError(b, cipher.OpenSegments(plaintext, NewCursor([][]byte{stored}), 0))
+				require.NoError(b, cipher.OpenSegments(*NewCursor([][]byte{stored}), int64(size), 0))
+				b.StopTimer()
+				cipher.SealSegments(NewCursor([][]byte{stored}), plaintext, 0)
+				b.StartTimer()
 			}
 		})
 	}

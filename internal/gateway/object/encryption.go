@@ -11,7 +11,6 @@ import (
 	"restripe/internal/base/datakey"
 	"restripe/internal/base/errkind"
 	"restripe/internal/metadata"
-	"restripe/internal/shard"
 	"restripe/internal/storage"
 )
 
@@ -20,6 +19,8 @@ const (
 	batchBytes = 16 * datakey.SegmentSize
 	// maxHashingBatches bounds the batches of a body that wait for its digest.
 	maxHashingBatches = 8
+	// decryptionBatchBytes are stored in 1 MiB, which is the usual size of a chunk.
+	decryptionBatchBytes = 64 * datakey.SegmentSize
 	// maxDecryptingBatches shortens the 4 ms that one core takes for a row.
 	maxDecryptingBatches = 8
 )
@@ -97,19 +98,19 @@ func (stream *reader) readPlaintext(
 	if err != nil {
 		return storage.ExtentData{}, err
 	}
-	defer stored.ReleaseBuffers()
+	data := stored.CopyIfShared()
 	cipher := stream.dataKey.NewBodyCipher(stream.address.Content, read.Position.Body)
-	source := datakey.NewCursor(stored.Parts)
-	// The stored bytes may belong to the cache, so the plaintext has buffers of its own.
-	var plaintext storage.ExtentData
+	source := datakey.NewCursor(data.Parts)
+	data.Parts = nil
 	var decryptions errgroup.Group
 	decryptions.SetLimit(maxDecryptingBatches)
-	for offset := start; offset < end; offset += batchBytes {
-		length := min(batchBytes, end-offset)
-		buffer := shard.AllocateBuffer(shard.CountCoveringBlocks(length))
-		batch := source.SplitBytes(datakey.GetStoredLength(length))
-		plaintext.AppendPart(buffer, buffer[max(0, read.start-offset):min(length, read.end-offset)])
-		decryptBatch := func() error { return cipher.OpenSegments(buffer[:length], batch, read.Position.Offset+offset) }
+	for offset := start; offset < end; offset += decryptionBatchBytes {
+		length, batch := min(decryptionBatchBytes, end-offset), *source
+		source.TakeSlices(datakey.GetStoredLength(length))
+		plaintext, selectedStart := batch, max(offset, read.start)
+		plaintext.TakeSlices(selectedStart - offset)
+		data.Parts = append(data.Parts, plaintext.TakeSlices(min(offset+length, read.end)-selectedStart)...)
+		decryptBatch := func() error { return cipher.OpenSegments(batch, length, read.Position.Offset+offset) }
 		if offset+length < end {
 			decryptions.Go(decryptBatch)
 		} else {
@@ -117,8 +118,8 @@ func (stream *reader) readPlaintext(
 		}
 	}
 	if err := cmp.Or(decryptions.Wait(), err); err != nil {
-		plaintext.ReleaseBuffers()
+		data.ReleaseBuffers()
 		return storage.ExtentData{}, errkind.Corrupt.Errorf("decrypt key %q: %w", stream.address.Key, err)
 	}
-	return plaintext, nil
+	return data, nil
 }
