@@ -2,6 +2,8 @@ package test
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -14,6 +16,7 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/encrypt"
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
@@ -140,6 +143,35 @@ func (fixture importFixture) fillSource(t *testing.T) {
 		client.SetObjectLockConfig(ctx, importSourceBucket, new(minio.Governance), new(uint(1)), new(minio.Days)))
 }
 
+// checkEncryptedSource covers SSE-KMS too, whose ETags prove nothing, so that its versions are read back.
+func (fixture importFixture) checkEncryptedSource(t *testing.T) {
+	content := bytes.Repeat([]byte("plaintext"), 600_000)
+	sizes := map[string]int{}
+	for name, option := range map[string]encrypt.ServerSide{"s3": encrypt.NewSSE(), "kms": newKMSEncryption(t, "")} {
+		for _, size := range []int{100, len(content)} {
+			key := fmt.Sprint("encrypted/", name, size)
+			sizes[key] = size
+			_, err := fixture.source.gateways[0].Client.PutObject(t.Context(), importSourceBucket, key,
+				bytes.NewReader(content[:size]), int64(size),
+				minio.PutObjectOptions{ServerSideEncryption: option, PartSize: 5 * mebibyte})
+			require.NoError(t, err)
+		}
+	}
+	report := fixture.runImport(t, "encrypted", "--prefix", "encrypted/")
+	require.Equal(t, []int64{4, 2}, []int64{report.CopiedVersionCount, report.ComparedVersionCount})
+	for key, size := range sizes {
+		body, _, header, err := fixture.target.gateways[0].GetObject(t.Context(), "encrypted", key,
+			minio.GetObjectOptions{})
+		require.NoError(t, err)
+		copied, err := io.ReadAll(body)
+		require.NoError(t, errors.Join(err, body.Close()))
+		require.True(t, bytes.Equal(content[:size], copied), key)
+		require.Equal(t, "AES256", describeEncryption(header), key)
+	}
+	require.EqualValues(t, 4,
+		fixture.runImport(t, "encrypted", "--prefix", "encrypted/", "--verify").ComparedVersionCount)
+}
+
 func TestImport(t *testing.T) {
 	cluster := startCluster(t, "--nodes", "9", "--tablets", "1")
 	fixture := importFixture{
@@ -225,6 +257,8 @@ func TestImport(t *testing.T) {
 		)
 		requireImportFailure(t, fixture.newCommand("resumed", "--verify", "--prefix", "large"), "Legal-Hold")
 	})
+
+	t.Run("keeps encrypted versions encrypted", func(t *testing.T) { fixture.checkEncryptedSource(t) })
 
 	t.Run("needs its right", func(t *testing.T) {
 		fixture.target = cluster.createKey("new")

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"restripe/internal/base/datakey"
 	"restripe/internal/tablet"
 )
 
@@ -18,6 +19,8 @@ type completionReceipt struct {
 	Size        int64     `cbor:"3,keyasint"`
 	Checksum    Checksum  `cbor:"4,keyasint,omitzero"`
 	VersionID   VersionID `cbor:"5,keyasint,omitempty"`
+	// Encryption lacks the data key, which only the version holds.
+	Encryption datakey.Policy `cbor:"260,keyasint,omitzero"`
 }
 
 // hashSelection covers what the upload ID and the ETag do not: the bucket, the key and the part numbers.
@@ -32,7 +35,7 @@ func (request CompleteUploadRequest) hashSelection() uint64 {
 func newReceipt(request CompleteUploadRequest, completed Object) completionReceipt {
 	return completionReceipt{
 		RequestHash: request.hashSelection(), ETag: completed.ETag, Size: completed.Size, Checksum: completed.Checksum,
-		VersionID: completed.VersionID,
+		VersionID: completed.VersionID, Encryption: completed.Encryption.GetPolicy(),
 	}
 }
 
@@ -52,6 +55,9 @@ func (receipt completionReceipt) repeatCompletion(reader tablet.Reader, request 
 	}
 	completed := Object{
 		Content: request.Content, Size: receipt.Size, ETag: etag, Checksum: receipt.Checksum, PartCount: len(request.Parts), VersionID: receipt.VersionID,
+	}
+	if policy := receipt.Encryption; policy.Mode != datakey.Unencrypted {
+		completed.Encryption = &datakey.Envelope{Mode: policy.Mode, KeyName: policy.KeyName}
 	}
 	return completed, cmp.Or(err, request.checkSize(receipt.Size), request.checkChecksum(receipt.Checksum))
 }

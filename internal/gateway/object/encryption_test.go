@@ -131,6 +131,9 @@ func testEncryptedParts(t *testing.T, plain *gateway, interrupt func()) {
 	require.NoError(t, err)
 	require.Equal(t, dataKey.GetEnvelope(), completed.Encryption)
 	interrupt()
+	repeated, err := g.CompleteUpload(g.ctx, address, metadata.Completion{Parts: references})
+	require.NoError(t, err)
+	require.Equal(t, datakey.ModeS3, repeated.Encryption.GetPolicy().Mode)
 	g.requirePlaintext("key", data, partSize, 2*partSize)
 }
 
