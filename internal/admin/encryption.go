@@ -76,9 +76,14 @@ func (client *Client) syncGateways(ctx context.Context) ([]GatewayMasterKeys, er
 	return gateways, nil
 }
 
+// GetKeyRing returns an empty ring if the cluster has no master key.
+func (client *Client) GetKeyRing(ctx context.Context) (keyring.Ring, error) {
+	return callRoot(ctx, client, access.GetRing, metadata.Empty{})
+}
+
 // GetEncryptionStatus also makes the gateways fetch the latest ring.
 func (client *Client) GetEncryptionStatus(ctx context.Context) (EncryptionStatus, error) {
-	ring, err := callRoot(ctx, client, access.GetRing, metadata.Empty{})
+	ring, err := client.GetKeyRing(ctx)
 	if err != nil {
 		return EncryptionStatus{}, err
 	}
@@ -97,7 +102,7 @@ func (client *Client) GetEncryptionStatus(ctx context.Context) (EncryptionStatus
 func (client *Client) changeRing(
 	ctx context.Context, change func(keyring.Ring) (keyring.Ring, error),
 ) (EncryptionStatus, error) {
-	ring, err := callRoot(ctx, client, access.GetRing, metadata.Empty{})
+	ring, err := client.GetKeyRing(ctx)
 	if err != nil {
 		return EncryptionStatus{}, err
 	}
@@ -124,9 +129,9 @@ func (client *Client) readMasterKeys() (keyring.MasterKeys, error) {
 	return masters, err
 }
 
-// CheckMasterKey fails unless the administrator's file has the cluster's master key, if there is one.
-func (client *Client) CheckMasterKey(ctx context.Context) error {
-	ring, err := callRoot(ctx, client, access.GetRing, metadata.Empty{})
+// checkMasterKey fails unless the administrator's file has the cluster's master key, if there is one.
+func (client *Client) checkMasterKey(ctx context.Context) error {
+	ring, err := client.GetKeyRing(ctx)
 	if err != nil {
 		return err
 	}
@@ -136,7 +141,7 @@ func (client *Client) CheckMasterKey(ctx context.Context) error {
 // AddMasterKey appends a new key to the administrator's file. That file will replace those of the gateways, so it must
 // have the cluster's master key, unless isKeyLost is set and no gateway has that either.
 func (client *Client) AddMasterKey(ctx context.Context, isKeyLost bool) (keyring.MasterKey, error) {
-	err := client.CheckMasterKey(ctx)
+	err := client.checkMasterKey(ctx)
 	if errors.Is(err, keyring.ErrMissingMasterKey) && isKeyLost {
 		err = client.requireLostMasterKey(ctx)
 	}

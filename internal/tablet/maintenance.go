@@ -51,6 +51,7 @@ func (host *Host) runMaintenance() {
 	defer host.failOnPanic()
 	// The garbage that an earlier process left is unknown, so it is assumed to be worth a compaction.
 	garbage := garbageCounter{byteCount: minGarbageBytes}
+	eraser := historyEraser{host: host, erasedVersions: map[ID]uint64{}}
 	interval := max(host.options.Retention/maintenancePassesPerRetention, replica.TickInterval)
 	for pause := interval; clock.Sleep(host.ctx, pause) == nil; {
 		startedAt := time.Now()
@@ -66,6 +67,7 @@ func (host *Host) runMaintenance() {
 				slog.Warn("compacting the metadata database failed", "error", err)
 			}
 		}
+		eraser.serveRequests()
 		pause = min(max(interval, idleFactor*time.Since(startedAt)), maxPauseRetentions*host.options.Retention)
 	}
 }
@@ -123,7 +125,9 @@ func (host *Host) flushDatabase() error {
 	}
 }
 
-func (host *Host) compactDatabase() error {
+func (host *Host) compactDatabase() error { return host.flushAndCompact(host.compactTables) }
+
+func (host *Host) flushAndCompact(compact func() error) error {
 	// The flush makes every log that exists before it obsolete.
 	names, err := host.fileSystem.List(host.options.Directory)
 	if err != nil {
@@ -137,5 +141,5 @@ func (host *Host) compactDatabase() error {
 			err = errors.Join(err, host.fileSystem.emptyLog(host.fileSystem.PathJoin(host.options.Directory, name)))
 		}
 	}
-	return errors.Join(err, host.compactTables())
+	return errors.Join(err, compact())
 }

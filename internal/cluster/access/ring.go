@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/pbkdf2"
 	"crypto/sha256"
+	"slices"
 
 	"restripe/internal/base/codec"
 	"restripe/internal/base/keyring"
@@ -14,6 +15,13 @@ import (
 
 // ringTable has one record in the root tablet, once the cluster has a master key.
 const ringTable table.Table[keyring.Ring] = 0xd0
+
+// erasureTable has one record once a secret has been sealed or the ring wrapped again. See GetErasureKey.
+const erasureTable table.Table[metadata.Empty] = 0xd1
+
+// GetErasureKey returns the tablet.HostOptions.ErasureKey that removes plaintext secrets, and keys that a former
+// master key wraps, from the disks of the metadata servers.
+func GetErasureKey() []byte { return erasureTable.NewKey(nil) }
 
 const (
 	// sealBatchSize bounds the keys that one transaction rewrites.
@@ -56,10 +64,14 @@ func replaceRing(transaction *tablet.Transaction, next keyring.Ring) (metadata.E
 	if err == nil {
 		err = ring.CheckSuccessor(next)
 	}
-	if err == nil {
-		err = storeChanges(transaction, Changes{Ring: &next})
+	if err != nil {
+		return metadata.Empty{}, err
 	}
-	return metadata.Empty{}, err
+	// A first ring also erases the secrets of the keys that have been revoked.
+	if !slices.Equal(ring.ListMasterKeys(), next.ListMasterKeys()) {
+		erasureTable.Put(transaction, nil, metadata.Empty{})
+	}
+	return metadata.Empty{}, storeChanges(transaction, Changes{Ring: &next})
 }
 
 func sealSecrets(transaction *tablet.Transaction, _ metadata.Empty) (sealedCount int, err error) {
@@ -80,6 +92,7 @@ func sealSecrets(transaction *tablet.Transaction, _ metadata.Empty) (sealedCount
 	if err != nil || len(changes.Keys) == 0 {
 		return 0, err
 	}
+	erasureTable.Put(transaction, nil, metadata.Empty{})
 	return len(changes.Keys), storeChanges(transaction, changes)
 }
 

@@ -115,7 +115,7 @@ func (cluster *Cluster) configureCluster(ctx context.Context, manifest *Manifest
 	if err := client.WaitUntilReady(ctx, manifest.ListNodeNames()); err != nil {
 		return fmt.Errorf("wait until the cluster is ready: %w", err)
 	}
-	if err := client.CheckMasterKey(ctx); err != nil {
+	if err := ensureMasterKey(ctx, client); err != nil {
 		return err
 	}
 	// The cluster owns its settings. The manifest's copy lacks any change that an administrator has made since the last start.
