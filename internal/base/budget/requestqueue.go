@@ -85,7 +85,7 @@ func NewRequestQueue(isBackendSaturated func() bool) *RequestQueue {
 func isCPUSaturated(coreCount int) bool {
 	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(samples)
-	return samples[0].Value.Uint64() >= uint64(maxRunnablePerCore*coreCount)
+	return int64(samples[0].Value.Uint64())+idleWaiterCount.Load() >= int64(maxRunnablePerCore*coreCount)
 }
 
 func newRequestQueue(coreCount int, isSaturated func() bool) *RequestQueue {

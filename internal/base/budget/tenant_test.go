@@ -1,8 +1,11 @@
 package budget
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -160,6 +163,44 @@ func TestGateBoundsTransfersOnlyOnASharedAndSaturatedCPU(t *testing.T) {
 			require.Equal(t, test.expectedFinishedCount, finishedCount.Load(), test.name)
 		})
 	}
+}
+
+func TestUploadWaitsAfterEachSliceOnlyOnASharedCPU(t *testing.T) {
+	for otherTenant, expectedWaitCount := range map[string]int{"quiet": 3, "busy": 0} {
+		waitCount := 0
+		gate := &TransferGate{isSaturated: func() bool { return true }}
+		gate.waitForIdleCore = func(context.Context) error {
+			waitCount++
+			return nil
+		}
+		ctx := WithTenant(t.Context(), "busy")
+		gate.NoteRequest(WithTenant(t.Context(), otherTenant))
+		gate.NoteRequest(ctx)
+		byteCount, err := io.Copy(io.Discard, gate.NewPacedReader(ctx, bytes.NewReader(make([]byte, 3*sliceBytes+1))))
+		require.NoError(t, err)
+		require.EqualValues(t, 3*sliceBytes+1, byteCount)
+		require.Equal(t, expectedWaitCount, waitCount, otherTenant)
+	}
+}
+
+// On one core, a turn that does not park would leave the other goroutine without a chance to run.
+func TestIdleQueueLetsRunnableGoroutinesGoFirst(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const turnCount = 1000
+	var finishedCount atomic.Int64
+	var others sync.WaitGroup
+	precededCount := 0
+	for turn := range int64(turnCount) {
+		others.Go(func() { finishedCount.Add(1) })
+		require.NoError(t, getIdleQueue().waitForIdleCore(t.Context()))
+		if finishedCount.Load() > turn {
+			precededCount++
+		}
+		others.Wait()
+	}
+	// The runtime's monitor thread may poll first, at most once in 10 ms.
+	require.Greater(t, precededCount, turnCount/2)
+	require.Zero(t, idleWaiterCount.Load())
 }
 
 func TestStalledTransferLeavesTheGate(t *testing.T) {

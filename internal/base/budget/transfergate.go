@@ -2,6 +2,7 @@ package budget
 
 import (
 	"context"
+	"io"
 	"runtime"
 	"sync"
 	"time"
@@ -14,6 +15,8 @@ const (
 	gatedBytesPerCore = 8 << 20
 	// maxUngatedBytes take about as long as the rest of a request.
 	maxUngatedBytes = 128 << 10
+	// sliceBytes of an upload take a core about 1 ms to receive and hash.
+	sliceBytes = 256 << 10
 	// A transfer stops counting once the CPU is not saturated, so the gate leaves no core idle. maxGateChecks also
 	// keeps one that waits for a slow node from delaying the others.
 	maxGateChecks = 50
@@ -21,12 +24,15 @@ const (
 	sharedDuration = 10 * time.Second
 )
 
-// TransferGate bounds the bytes in flight to and from storage nodes, while several tenants share a saturated CPU. A
-// RequestQueue delays only the start of a request, and hundreds of long transfers would fill the Go scheduler's queue,
-// through which every other request passes several times. See journal/isolation.md.
+// TransferGate keeps large transfers from delaying other requests, while several tenants share a saturated CPU. A
+// RequestQueue delays only the start of a request, and long transfers would fill the Go scheduler's queue, through
+// which every other request passes several times. Uploads run in slices, each after WaitForTurn. The work of a read
+// runs in the goroutines of the connections, so RunTransfer bounds its bytes in flight. See journal/isolation.md.
 type TransferGate struct {
 	inFlight    *Pool
 	isSaturated func() bool
+	// waitForIdleCore is that of an idleQueue.
+	waitForIdleCore func(context.Context) error
 
 	mutex       sync.Mutex
 	lastTenant  string
@@ -37,8 +43,9 @@ type TransferGate struct {
 func NewTransferGate() *TransferGate {
 	coreCount := runtime.GOMAXPROCS(0)
 	return &TransferGate{
-		inFlight:    NewPool(int64(coreCount) * gatedBytesPerCore),
-		isSaturated: func() bool { return isCPUSaturated(coreCount) },
+		inFlight:        NewPool(int64(coreCount) * gatedBytesPerCore),
+		isSaturated:     func() bool { return isCPUSaturated(coreCount) },
+		waitForIdleCore: func(ctx context.Context) error { return getIdleQueue().waitForIdleCore(ctx) },
 	}
 }
 
@@ -59,10 +66,14 @@ func (gate *TransferGate) isShared() bool {
 	return time.Now().Before(gate.sharedUntil)
 }
 
+func (gate *TransferGate) mustDelayTransfer(byteCount int64) bool {
+	return byteCount > maxUngatedBytes && gate.isShared() && gate.isSaturated()
+}
+
 // RunTransfer runs transfer, which moves byteCount bytes and never waits for a client. If ctx ends first, it returns
 // the cause.
 func (gate *TransferGate) RunTransfer(ctx context.Context, byteCount int64, transfer func() error) error {
-	if byteCount <= maxUngatedBytes || !gate.isShared() || !gate.isSaturated() {
+	if !gate.mustDelayTransfer(byteCount) {
 		return transfer()
 	}
 	grant, err := gate.inFlight.AcquireBytes(ctx, byteCount)
@@ -81,4 +92,38 @@ func (gate *TransferGate) RunTransfer(ctx context.Context, byteCount int64, tran
 		return false
 	})()
 	return transfer()
+}
+
+// WaitForTurn precedes work on byteCount bytes. While several tenants share a saturated CPU, it lets all other
+// runnable goroutines go first.
+func (gate *TransferGate) WaitForTurn(ctx context.Context, byteCount int64) error {
+	if !gate.mustDelayTransfer(byteCount) {
+		return nil
+	}
+	return gate.waitForIdleCore(ctx)
+}
+
+// NewPacedReader returns a reader that calls WaitForTurn whenever it has returned sliceBytes of source.
+func (gate *TransferGate) NewPacedReader(ctx context.Context, source io.Reader) io.Reader {
+	return &pacedReader{gate: gate, ctx: ctx, source: source, remainingBytes: sliceBytes}
+}
+
+type pacedReader struct {
+	gate   *TransferGate
+	ctx    context.Context
+	source io.Reader
+	// remainingBytes is the rest of the current slice.
+	remainingBytes int
+}
+
+func (reader *pacedReader) Read(buffer []byte) (int, error) {
+	if reader.remainingBytes <= 0 {
+		if err := reader.gate.WaitForTurn(reader.ctx, sliceBytes); err != nil {
+			return 0, err
+		}
+		reader.remainingBytes = sliceBytes
+	}
+	byteCount, err := reader.source.Read(buffer)
+	reader.remainingBytes -= byteCount
+	return byteCount, err
 }

@@ -70,7 +70,7 @@ func (store *Store) writeRow(
 			return reserveErr
 		}
 		takenAt := time.Now()
-		err = store.transfers.RunTransfer(ctx, buffered.length, func() error { return writer.writeChunks(ctx, volume, blocks) })
+		err = writer.writeChunks(ctx, volume, blocks)
 		// A node's seal needs a report too, because the tablet may have lost its own.
 		needsReport := isVolumeRefused(err)
 		if err == nil {
@@ -171,6 +171,8 @@ func (writer *rowWriter) writeChunks(ctx context.Context, volume *metadata.Volum
 	results, startedAt := make(chan writeResult, len(writes)), time.Now()
 	for peer, write := range writes {
 		go func() {
+			// The write reports the end of writeCtx.
+			_ = writer.transfers.WaitForTurn(writeCtx, writer.length)
 			results <- writeResult{peer, writer.storage.WriteClientShards(writeCtx, peer, write, blocks, writeTimeout)}
 		}()
 	}
