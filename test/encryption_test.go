@@ -351,7 +351,11 @@ func (run *encryptionRun) checkLostMasterKey() {
 	t, manifest := run.t, run.readManifest()
 	lost, err := keyring.ReadMasterKeys(run.masterKeyPath)
 	require.NoError(t, err)
+	require.NotContains(t, run.runAdminCommand("status"), "master key")
 	require.NoError(t, os.Remove(run.masterKeyPath))
+	waitUntil(t, "the status names a running gateway without the file", func() bool {
+		return strings.Contains(run.runAdminCommand("status"), "gateway n00 lacks the master key")
+	})
 	backupDirectory := filepath.Join(t.TempDir(), "backup")
 	_, stderr, err := captureOutput(run.newAdminCommand("metadata", "backup", backupDirectory))
 	require.Error(t, err)

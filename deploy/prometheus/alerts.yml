@@ -31,6 +31,10 @@ groups:
         expr: last_over_time(restripe_invalid_certificates[5m]) > 0
         labels: {severity: critical}
         annotations: {summary: "A gateway's S3 certificate has expired or is not valid yet. Run restripe status."}
+      - alert: RestripeMasterKeyMissing
+        expr: last_over_time(restripe_missing_master_keys[5m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A gateway's file lacks the master key. Run restripe status, and copy the file back."}
       - alert: RestripeDataUnreadable
         expr: last_over_time(restripe_unreadable_bytes[5m]) > 0 or (last_over_time(restripe_min_fault_tolerance[5m]) < 0 unless last_over_time(restripe_unavailable_tablets[5m]) > 0)
         labels: {severity: critical}

@@ -56,6 +56,7 @@ tests:
       - {series: 'restripe_s3_requests_total{status="200"}', values: 0+980x800}
       - {series: restripe_max_clock_skew_seconds, values: 60+0x800}
       - {series: restripe_low_space_metadata_servers, values: 1+0x800}
+      - {series: restripe_missing_master_keys, values: 1+0x800}
       - {series: 'restripe_s3_requests_total{status="aborted"}', values: 0+20x800}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -70,6 +71,7 @@ tests:
           - {labels: '{alertname="RestripeSpaceLow"}', value: 1}
           - {labels: '{alertname="RestripeMetadataSpaceLow"}', value: 1}
           - {labels: '{alertname="RestripeClockWrong"}', value: 1}
+          - {labels: '{alertname="RestripeMasterKeyMissing"}', value: 1}
           - {labels: '{alertname="RestripeWaveStalled"}', value: 1}
           - {labels: '{alertname="RestripeChangeAdvised"}', value: 1}
           - {labels: '{alertname="RestripeReadsSlow"}', value: 1}

@@ -39,16 +39,26 @@ func listOutages(clusterMap *cluster.Map, report coordinator.Report) []string {
 	return outages
 }
 
-// addCertificateFailures requires that the nodes have been added.
 func (status *Status) addCertificateFailures(failures map[topology.NodeID]string) {
+	status.addNodeWarnings(failures, "S3 clients will reject gateway %s: %s",
+		func(node *NodeStatus) { node.HasInvalidCertificate = true })
+}
+
+func (status *Status) addMasterKeyFailures(failures map[topology.NodeID]string) {
+	status.addNodeWarnings(failures, "gateway %s lacks the master key, and serves nothing after a start: %s",
+		func(node *NodeStatus) { node.LacksMasterKey = true })
+}
+
+// addNodeWarnings requires that the nodes have been added. format takes the name of a node and its failure.
+func (status *Status) addNodeWarnings(failures map[topology.NodeID]string, format string, markNode func(*NodeStatus)) {
 	failuresByID := map[string]string{}
 	for id, failure := range failures {
 		failuresByID[id.String()] = failure
 	}
 	for index, node := range status.Nodes {
 		if failure, hasFailure := failuresByID[node.ID]; hasFailure {
-			status.Nodes[index].HasInvalidCertificate = true
-			status.Warnings = append(status.Warnings, fmt.Sprintf("S3 clients will reject gateway %s: %s", node.Name, failure))
+			markNode(&status.Nodes[index])
+			status.Warnings = append(status.Warnings, fmt.Sprintf(format, node.Name, failure))
 		}
 	}
 }

@@ -151,6 +151,8 @@ type NodeStatus struct {
 	DiskRefusals coordinator.DiskRefusals `json:"disk_refusals,omitzero"`
 	// HasInvalidCertificate means that the gateway's S3 certificate has expired or is not valid yet.
 	HasInvalidCertificate bool `json:"invalid_certificate,omitempty"`
+	// LacksMasterKey means that the gateway's master key file cannot open the cluster's keys.
+	LacksMasterKey bool `json:"lacks_master_key,omitempty"`
 	// MaintenanceExpiry is zero unless the node is in maintenance.
 	MaintenanceExpiry time.Time `json:"maintenance_expiry,omitzero"`
 }

@@ -35,6 +35,8 @@ func (node *process) startGateway(ctx context.Context) error {
 	keys := access.NewCache(node.cluster.Router)
 	vault := access.NewVault(keys, node.settings.GetMasterKeyFile())
 	node.startTask(ctx, keys.PollKeys)
+	node.startTask(ctx, vault.PollFile)
+	node.agent.vault.Store(vault)
 	node.startTask(ctx, node.cluster.KeepConnections)
 	store := object.NewStore(node.cluster, int64(node.settings.GetReadCacheSize()))
 	vault.RegisterHandlers(node.server)

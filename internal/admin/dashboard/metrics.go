@@ -107,14 +107,16 @@ func (gauges gaugeWriter) writeGaps(status *admin.Status) {
 }
 
 func (gauges gaugeWriter) writeNodeWarnings(nodes []admin.NodeStatus) {
-	maxSkewSeconds, lowOnSpaceCount, invalidCertificateCount := 0.0, 0.0, 0.0
+	maxSkewSeconds, lowOnSpaceCount, invalidCertificateCount, missingKeyCount := 0.0, 0.0, 0.0, 0.0
 	for _, node := range nodes {
 		maxSkewSeconds = max(maxSkewSeconds, node.ClockSkewSeconds, -node.ClockSkewSeconds)
 		if node.IsLowOnMetadataSpace {
 			lowOnSpaceCount++
 		}
 		invalidCertificateCount += convertBool(node.HasInvalidCertificate)
+		missingKeyCount += convertBool(node.LacksMasterKey)
 	}
+	gauges.write("restripe_missing_master_keys", "Gateways whose file lacks the master key.", missingKeyCount, nil)
 	gauges.write("restripe_invalid_certificates", "Gateways whose S3 certificate has expired or is not valid yet.", invalidCertificateCount, nil)
 	gauges.write("restripe_low_space_metadata_servers", "Metadata servers whose disk is low on space.", lowOnSpaceCount, nil)
 	gauges.write("restripe_max_clock_skew_seconds", "Greatest difference between a node's clock and the cluster time, or 0 if none exceeds 5 seconds.", maxSkewSeconds, nil)

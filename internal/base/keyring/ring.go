@@ -188,10 +188,11 @@ func (ring Ring) RotateKeys(masters MasterKeys) (Ring, error) {
 
 // CheckMasterKeyFile fails unless the file at path has the ring's master key. An empty ring needs no file.
 func (ring Ring) CheckMasterKeyFile(path string) error {
+	if ring.IsEmpty() {
+		return nil
+	}
 	masters, err := ReadMasterKeys(path)
 	switch {
-	case ring.IsEmpty():
-		return nil
 	case err != nil:
 		return err
 	case len(masters) == 0:

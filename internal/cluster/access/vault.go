@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
+	"restripe/internal/base/clock"
 	"restripe/internal/base/datakey"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/keyring"
@@ -24,6 +26,8 @@ type Vault struct {
 	ringSecrets sync.Map
 	// secretKeys maps the ciphertext of a sealed secret to its plaintext.
 	secretKeys sync.Map
+	// fileFailure is the result of the last check of PollFile.
+	fileFailure atomic.Pointer[error]
 }
 
 // NewVault does not read the file, so a missing or damaged one stops no other role of the node.
@@ -37,6 +41,27 @@ func (vault *Vault) RegisterHandlers(server *rpc.Server) {
 		masters, err := keyring.ReadMasterKeys(vault.masterKeyPath)
 		return masters.ListFingerprints(), errors.Join(err, vault.cache.syncKeys(ctx))
 	})
+}
+
+// PollFile checks the master key file until ctx ends. A gateway keeps the keys that it has opened, so the loss of the
+// file would otherwise show only at its next start.
+func (vault *Vault) PollFile(ctx context.Context) {
+	clock.RunPeriodically(ctx, "open the cluster's encryption keys", pollInterval, func(context.Context) error {
+		err := vault.getRing().CheckMasterKeyFile(vault.masterKeyPath)
+		vault.fileFailure.Store(&err)
+		return err
+	})
+}
+
+// GetFileFailure returns "" unless the last check of PollFile has failed. It accepts a nil vault.
+func (vault *Vault) GetFileFailure() string {
+	if vault == nil {
+		return ""
+	}
+	if err := vault.fileFailure.Load(); err != nil && *err != nil {
+		return (*err).Error()
+	}
+	return ""
 }
 
 func (vault *Vault) getRing() keyring.Ring {

@@ -77,6 +77,8 @@ type ProbeReply struct {
 	Disk        DiskReport          `cbor:"21,keyasint,omitzero"`
 	// CertificateFailure is empty unless the S3 certificate of the node is outside its validity period.
 	CertificateFailure string `cbor:"20,keyasint,omitempty"`
+	// MasterKeyFailure is empty unless the node is a gateway whose file lacks the cluster's master key.
+	MasterKeyFailure string `cbor:"260,keyasint,omitempty"`
 }
 
 // ClassTraffic is the traffic of the background classes.

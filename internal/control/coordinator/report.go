@@ -77,6 +77,8 @@ type Report struct {
 	Disks map[topology.NodeID]DiskReport
 	// CertificateFailures holds each ProbeReply.CertificateFailure that is not empty.
 	CertificateFailures map[topology.NodeID]string
+	// MasterKeyFailures holds each ProbeReply.MasterKeyFailure that is not empty.
+	MasterKeyFailures map[topology.NodeID]string
 }
 
 // StaleTablet is an object tablet whose current figures are unknown.
@@ -257,6 +259,7 @@ func (c *coordinator) collectTabletReports(
 	report.Summary = controller.SumReports(currentReports)
 	report.SweepFailures, report.ClockSkews = c.sweeper.listFailures(clusterMap), c.listClockSkews(clusterMap)
 	report.CertificateFailures, report.Disks = c.listCertificateFailures(clusterMap), c.listDiskReports(clusterMap)
+	report.MasterKeyFailures = c.listMasterKeyFailures(clusterMap)
 	return report, nil
 }
 
@@ -321,12 +324,22 @@ func (c *coordinator) probeFreeSpace(ctx context.Context, clusterMap *cluster.Ma
 }
 
 func (m *monitor) listCertificateFailures(clusterMap *cluster.Map) map[topology.NodeID]string {
+	return m.listProbeFailures(clusterMap, func(reply *ProbeReply) string { return reply.CertificateFailure })
+}
+
+func (m *monitor) listMasterKeyFailures(clusterMap *cluster.Map) map[topology.NodeID]string {
+	return m.listProbeFailures(clusterMap, func(reply *ProbeReply) string { return reply.MasterKeyFailure })
+}
+
+func (m *monitor) listProbeFailures(
+	clusterMap *cluster.Map, getFailure func(*ProbeReply) string,
+) map[topology.NodeID]string {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	failures := map[topology.NodeID]string{}
 	for id, seen := range m.selectAnsweringNodes(clusterMap) {
-		if seen.reply.CertificateFailure != "" {
-			failures[id] = seen.reply.CertificateFailure
+		if failure := getFailure(seen.reply); failure != "" {
+			failures[id] = failure
 		}
 	}
 	return failures
