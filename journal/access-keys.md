@@ -53,3 +53,18 @@ A `read,write` key could not remove restic's lock, `delete` also destroyed versi
 | `--rights read,write,delete` on a new key | Implying the new rights would keep the unsafe meaning under the obvious name | It no longer deletes versions. The default of `key create` is unchanged |
 
 Each change of a key made every gateway's next poll decode all keys. A log of the last 1,024 changes now names the records to send.
+
+## An independent test
+
+A model that had written none of this code read it, and then sent 2,652 requests through boto3 to a local cluster, with Signature Versions 4 and 2.
+
+| Caller | Tried | Requests |
+|---|---|---|
+| A key with all rights on `team/`, and none on `team/private/` | Every object operation, with and without a version ID, on 9 keys beside or inside that prefix and on another bucket; each as the source of a copy and of a part, and in DeleteObjects; their upload IDs, open and completed, on a key of its own; four listings with 7 prefixes; every change of the bucket; URLs and forms | 1,612 |
+| The same key | Listings that continue from a marker outside the prefix | 48 |
+| The same key | Paths and copy sources with `..`, escapes and repeated slashes; repeated parameters | 32 |
+| The holder of a URL or form | Another key, method, subresource, version, copy source or file name | 32 |
+| Another customer; an expired key; a suspended customer | All of these operations on one key and its bucket. For the last two also URLs and forms from before, and ListBuckets; for the last a new key and a new bucket | 300; 313; 315 |
+
+Each was refused or named nothing that exists, no listing left its prefix, and the versions, tags, locks and parts were unchanged afterwards.
+Reading the code found two faults that these requests had not tried, both in the holder's changes to a Version 2 signature: [F620](bugs/f620-version-2-request-was-replayable.md) and [F621](bugs/f621-version-2-url-lost-its-version.md).

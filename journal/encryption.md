@@ -74,3 +74,27 @@ Four expect a completion to need its SSE-C key, two expect `InvalidPart` from a 
 ## A mistake found in review
 
 The first `add-master-key` worked offline. On a machine without the file it created one with only the new key, and told the operator to copy it over the gateways' files, which held the last copies of the real key. It now asks the cluster first.
+
+## Review of the cryptography
+
+A model that had not written the code checked these points, and changed no format.
+
+| Question | Finding |
+|---|---|
+| Can a nonce repeat? | A PutObject has a new data key, and each part a new body ID. The offset only grows, also when a timer cuts a row short. A row that is written again is not encrypted again |
+| Are keys separated? | Wrapping, bodies, ETags, fingerprints and HPKE each derive their own. No purpose is a prefix of another |
+| Truncation and order | The nonce fixes a segment's offset in its body, and the key its body and content. The object's size, the order of its parts and the envelope's object are only in the metadata |
+| Should those be authenticated too? | No: whoever can change the root can seal an S3 secret of their own, and read through a gateway. The manual now states that |
+| Ranges | They are widened to whole segments, and nothing of an extent's range is sent before all of it is authentic |
+| Copies | A copy onto itself keeps its bytes only with the same policy and SSE-C key, and is conditional on the content that it checked |
+| Rotation | **Fault:** the ring under the former master key stayed in Raft logs and Pebble tables, as did the plaintext secrets of an upgraded cluster |
+
+## Erasing overwritten secrets
+
+| Option | Consequence |
+|---|---|
+| `activate` calls each metadata server | It misses a server that is down, and the command would wait 2 minutes for the log's retention |
+| Compact the root periodically | Every cluster pays for an event that most never have |
+| **A record in the root requests it** | The record's version is a log index. Each member waits until its log is truncated past that, and compacts the root's range. It does so again once per start, and so needs no state |
+
+A cluster of the previous release had each of three secrets, one of them revoked, in 8 files. Four and a half minutes after `dev up`, when they were next counted, no file had any.
