@@ -152,6 +152,12 @@ func testEncryptedMove(t *testing.T, c *testCluster) {
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(data, received))
 	g.requirePlaintext("key", data, 2*rowSize)
+
+	// The second read fills the cache, and no later one may decrypt the cache's bytes in place.
+	g.Store = object.NewStore(g.cluster, 16<<20)
+	for range 4 {
+		g.requireRange("key", data, 0, len(data)-1)
+	}
 }
 
 // testEncryptedStalls makes rows end and windows be revoked at offsets within segments.
