@@ -7,6 +7,7 @@ import re
 import shutil
 
 from machine import read_complete_lines
+from slow_requests import read_slow_requests
 
 LOG_LINE_PATTERN = re.compile(r'time=(\S+) level=(\w+) msg=("(?:[^"\\]|\\.)*"|\S+)')
 LEADER_MESSAGES = {"became the leader of a tablet": "election", "handing over the leadership of a tablet": "handover"}
@@ -62,9 +63,11 @@ def collect_records(machine, output_directory):
     """May be repeated at any time. Returns the size of output_directory."""
     output_directory.mkdir(parents=True, exist_ok=True)
     leader_events, problem_counts, lines = scan_logs(machine)
+    latencies = read_latencies(machine)
+    traffic_start = min((second for seconds in latencies.get("get", {}).values() for second in seconds), default=0)
     document = {
-        "name": machine.name, "latencies": read_latencies(machine), "leader_events": leader_events,
-        "problem_counts": problem_counts,
+        "name": machine.name, "latencies": latencies, "leader_events": leader_events,
+        "problem_counts": problem_counts, "slow_requests": read_slow_requests(machine, traffic_start),
         "exited_nodes": [node for node in machine.list_nodes() if not machine.find_process(node)],
         "results": {path.stem: read_result(path) for path in (machine.data_directory / "results").iterdir()},
         **{kind: machine.read_records(kind) for kind in ("usage", "status", "phases", "steps")},

@@ -35,7 +35,8 @@ def fetch_status(machine):
                                     if node["state"] == "up")
     return {
         "time": start_time, "seconds": seconds, **{key: status[key] for key in keys},
-        "unknown_count": len(status["unknowns"]), "problems": (status["outages"] + status["problems"])[:3],
+        "unknown_count": len(status["unknowns"]), "unknowns": status["unknowns"][:2] + status["unknowns"][2:][-2:],
+        "problems": (status["outages"] + status["problems"])[:3],
         "tablet_count": len(status["tablets"]),
         "root_leader": next((tablet["leader"] for tablet in status["tablets"] if tablet["id"] == 0), ""),
         "incomplete_machines": [entry["name"] for entry in machine.site.machines

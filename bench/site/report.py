@@ -5,6 +5,8 @@ import lzma
 import math
 import statistics
 
+import slow_requests
+
 CLIENT_OPERATIONS = ("get", "list", "put", "delete")
 MAX_REQUEST_MS, MAX_READ_P99_MS, MAX_BASELINE_RATIO = 2000, 50, 1.25
 MAX_HANDOVERS_PER_TABLET, MAX_STATUS_SECONDS = 2, 2
@@ -125,6 +127,17 @@ class Report:
             self.add_verdict(
                 f"{phase['label']}: read p99 under {MAX_READ_P99_MS} ms and {MAX_BASELINE_RATIO} times the baseline",
                 f"{median:.1f} ms, {ratio:.2f}", median < MAX_READ_P99_MS and ratio <= MAX_BASELINE_RATIO)
+
+    def print_slowest_reads(self):
+        requests = collections.defaultdict(list)
+        for gateway in self.gateways:
+            for request in gateway.get("slow_requests", []):
+                requests[self.find_label(int(request["time"]))].append(request)
+        rows = []
+        for label in self.labels:
+            read_count = sum(self.get_latencies(gateway, "get", label).count for gateway in self.gateways)
+            rows.append(slow_requests.describe_slowest_reads(label, requests[label], read_count))
+        print_table("The slowest 1% of the reads, within the gateways", slow_requests.HEADER, rows)
 
     def print_results(self):
         """Each expected result is the JSON report of one `restripe bench` command."""
@@ -295,6 +308,7 @@ class Report:
         print_table("Phases", ["Phase", "Seconds"],
                     [[phase["label"], f"{phase['end_time'] - phase['start_time']:.0f}"] for phase in self.phases])
         self.print_latencies()
+        self.print_slowest_reads()
         self.print_waves()
         self.print_control_plane()
         self.print_results()
