@@ -66,7 +66,8 @@ func TestDeletingEverythingLeavesUnderOnePercent(t *testing.T) {
 	shardBytes, status := sumAllocatedBytes(listShardFiles(t, nodes...)), cluster.getStatus()
 	t.Logf("shards: %d of %d bytes; metadata: %d of %d bytes, and %d when empty", shardBytes, peakShardBytes, status.MetadataBytes, peakMetadataBytes, emptyMetadataBytes)
 	assert.Less(t, shardBytes, peakShardBytes/100)
-	assert.Less(t, status.MetadataBytes, peakMetadataBytes/100)
+	// The audit log, the wave's report and the bucket's directory stay. They take 0.23% of the peak.
+	assert.Less(t, status.MetadataBytes-emptyMetadataBytes, peakMetadataBytes*3/1000)
 	assert.Positive(t, status.MetadataBytes)
 	assert.Zero(t, status.LogicalBytes)
 	assert.Zero(t, status.VolumeCount)

@@ -92,6 +92,11 @@ func TestRestoreOutlastsRestartOfAllMetadataServers(t *testing.T) {
 	objects := c.putObjects("large/", []int64{rowSize})
 	directory := c.backUpMetadata()
 	c.wipeMetadata()
+	// The restart ends checkpoints and audits, so that the next access to a shard file is the restore's.
+	c.stopNodes(c.storageNodes...)
+	for _, node := range c.storageNodes {
+		node.startServer()
+	}
 	c.startMetadataServers()
 	surveyStarted, serversRestarted := make(chan struct{}), make(chan struct{})
 	signalSurvey := sync.OnceFunc(func() { close(surveyStarted) })
