@@ -15,7 +15,7 @@ from harness import BINARY, Cluster, enter_sandbox, finish, wait_until
 
 DISK_COUNT = 30
 LINK_BYTES_PER_SECOND = 50e6
-HOST_ADDRESS = "10.77.0.2"
+HOST_ADDRESS = "192.0.2.2"
 
 
 def run_command(command):
@@ -61,7 +61,7 @@ def start_host(cluster):
     """Adds the host in a network namespace of its own, and returns its processes by node name."""
     run_command(f"mount -t tmpfs tmpfs /run && ip netns add host"
                 f" && ip link add outer type veth peer name inner netns host"
-                f" && ip address add 10.77.0.1/24 dev outer && ip link set outer up && ip -n host link set lo up"
+                f" && ip address add 192.0.2.1/24 dev outer && ip link set outer up && ip -n host link set lo up"
                 f" && ip -n host address add {HOST_ADDRESS}/24 dev inner && ip -n host link set inner up")
     directories = [cluster.directory / f"disk{index}" for index in range(DISK_COUNT)]
     cluster.host_lines.append(f"{HOST_ADDRESS} roles=storage rack=large disks={','.join(map(str, directories))}")
@@ -80,7 +80,7 @@ def create_cluster():
                       deploy_flags=("--link-bandwidth", "400Mbit"),
                       extra_config={prefix: {"link_bandwidth": "10Gbit"} for prefix in "msg"})
     for index, name in enumerate(cluster.addresses):
-        address = f"10.77.0.{10 + index}"
+        address = f"192.0.2.{10 + index}"
         run_command(f"ip address add {address}/32 dev lo")
         cluster.host_lines[index] = cluster.host_lines[index].replace(cluster.addresses[name], address)
         cluster.addresses[name] = address
