@@ -2,7 +2,7 @@
 
 ## Problem
 
-[K32](k32-cap-in-longer-windows.md): a period of slightly over a second held up to 123% of a cap of 1.25 MB/s, control traffic of half the cap took a node to 120%, and TCP
+[K32](bugs/k32-cap-in-longer-windows.md): a period of slightly over a second held up to 123% of a cap of 1.25 MB/s, control traffic of half the cap took a node to 120%, and TCP
 acknowledgements were not counted at all. All figures are from virtual time: the network of `internal/rpc`'s tests, or `bench/simulate`, whose `links` line gives the highest rate of any machine over 1 to 2 seconds.
 
 ## Longer periods

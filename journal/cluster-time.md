@@ -69,4 +69,4 @@ A cluster on one machine has no second clock, and needs no rounds. Rounds can no
 
 - A resumed gateway checks signatures against its early time until a tablet answers it, which its poll for keys normally causes within a second.
 - The only metadata server of a new cluster trusts its own clock until other nodes have registered. That affects the creation times of the first key and cohort.
-- A round without a majority of all clocks counts each machine once, but only if three machines have answered. In a cluster of [two machines](k13-exceptions-to-one-wrong-clock.md), the one with more voters decides.
+- A round without a majority of all clocks counts each machine once, but only if three machines have answered. In a cluster of [two machines](bugs/k13-exceptions-to-one-wrong-clock.md), the one with more voters decides.

@@ -23,7 +23,7 @@ No request waits there, and the test now pauses in the upload.
 A streamed copy onto itself could commit old bytes after a newer write had been acknowledged. Its commit therefore requires the content that it read.
 
 S3 keeps a long copy's connection active with white space after a status 200. That loses the version ID header, because the commit assigns
-the ID. Interim 1xx responses would keep it, but they do not stop the response-header timeout of Go's HTTP client. [K11](k11-long-copy-version-id.md) has the later fix.
+the ID. Interim 1xx responses would keep it, but they do not stop the response-header timeout of Go's HTTP client. [K11](bugs/k11-long-copy-version-id.md) has the later fix.
 
 ## Parts
 

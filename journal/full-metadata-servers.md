@@ -2,7 +2,7 @@
 
 ## The problem
 
-A full voter never reaches the deletions in its log ([K18](k18-full-server-stays-stalled.md)). Pebble also needs space to delete a replica.
+A full voter never reaches the deletions in its log ([K18](bugs/k18-full-server-stays-stalled.md)). Pebble also needs space to delete a replica.
 Moving the replicas away came too late: the voter kept appending during the snapshots, and used up its reserve of 32 MiB.
 
 ## The design
@@ -31,7 +31,7 @@ The server used 20 MiB of its reserve before it had deleted its replicas. The la
 
 ## Deletions on a nearly full server
 
-A host compacted only if an estimate of 24 to 80 MiB was free ([F246](f246-tables-exceed-the-free-space.md)), because its flush could start a compaction of Pebble's own, which filled the disk.
+A host compacted only if an estimate of 24 to 80 MiB was free ([F246](bugs/f246-tables-exceed-the-free-space.md)), because its flush could start a compaction of Pebble's own, which filled the disk.
 Every compaction now leaves 8 MiB free, so only the flush has to fit. That also keeps a compaction from causing a removal.
 This margin was once rejected because a compaction that just fits would fail forever. The host's own compaction therefore leaves at most a quarter of the free space.
 

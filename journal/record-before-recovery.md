@@ -3,7 +3,7 @@
 ## The problem
 
 A recovery of n voters assumes min(3, n/2) old disks. So copies from a time with few voters are a complete recovery by themselves, at any later size of the cluster
-([K3](k03-second-root.md), [K5](k05-node-follows-second-root.md)). The root asked its witnesses once, and went on whoever answered. One reverted machine image was enough if it was cut off for 3 s,
+([K3](bugs/k03-second-root.md), [K5](bugs/k05-node-follows-second-root.md)). The root asked its witnesses once, and went on whoever answered. One reverted machine image was enough if it was cut off for 3 s,
 if it was from before the other nodes had joined, or if it had no `root-record`.
 
 The review found the same hole in the other tablets, which no known issue listed. Their replicas recovered before the server had a map, so a former sole voter led its tablet even while the witnesses stopped its root.
@@ -35,7 +35,7 @@ themselves too, and count. In a grown cluster such a node would have registered 
 
 ## What remains
 
-A second root needs 4 faulty nodes and most witnesses among them, or a declaration. [F253](f253-second-root-blocks-the-real-one.md) needs such a root first, so it is a limit with a tested remedy.
+A second root needs 4 faulty nodes and most witnesses among them, or a declaration. [F253](bugs/f253-second-root-blocks-the-real-one.md) needs such a root first, so it is a limit with a tested remedy.
 Witnesses are those of the copy's time: a copy of every node of a cluster that had one rack is a restart of that cluster, and no rule can refuse it.
 Nodes learn of a growth with the next probe, so the tolerance of old disks begins about a second after it.
 

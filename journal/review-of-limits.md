@@ -4,10 +4,10 @@ A model that wrote none of these changes checked each argument against the code.
 
 | Bug | Faults that it needs | Could a refusal avoid it? | Verdict |
 |---|---|---|---|
-| [K4](k04-disks-copied-during-a-change.md) | 4 old disks. Five of 12 can miss a change, and a recovery needs 9 | The copies are byte for byte a power loss during the change. Refusing them ends the tablet after that power loss | Holds from 6 voters on |
-| [K6](k06-unverified-merge.md) | Bad chunks of one row on 4 nodes | Only by reading all data, which `--verify` does, and which exceeds the traffic bound | Holds |
-| [K8](k08-chunk-differs-from-digest.md) | 4 old disks from the first release, and a restore or second regression | Only by refusing all data of that release | Holds |
-| [F278](f278-disk-failure-in-rack-outage.md) | A rack and a disk at once, and then a second rack before the relocation | Refusing the repair leaves the chunk missing, so the second rack is fatal too | Holds |
+| [K4](bugs/k04-disks-copied-during-a-change.md) | 4 old disks. Five of 12 can miss a change, and a recovery needs 9 | The copies are byte for byte a power loss during the change. Refusing them ends the tablet after that power loss | Holds from 6 voters on |
+| [K6](bugs/k06-unverified-merge.md) | Bad chunks of one row on 4 nodes | Only by reading all data, which `--verify` does, and which exceeds the traffic bound | Holds |
+| [K8](bugs/k08-chunk-differs-from-digest.md) | 4 old disks from the first release, and a restore or second regression | Only by refusing all data of that release | Holds |
+| [F278](bugs/f278-disk-failure-in-rack-outage.md) | A rack and a disk at once, and then a second rack before the relocation | Refusing the repair leaves the chunk missing, so the second rack is fatal too | Holds |
 
 **K4 had a gap.** The argument took the copies to have a joint membership. A copy from the stage with learners has only the old voters, and if those are at most 3, their copies are a complete recovery.
 That was [K3](record-before-recovery.md) in every tablet, and is closed once the growth is recorded. Its expected failure bypassed the recovery, so it could never pass.
@@ -19,7 +19,7 @@ That was [K3](record-before-recovery.md) in every tablet, and is closed once the
 |---|---|
 | 8 voters restart without 2 or 3 | A write is on 5 of 8, and 5 or 6 replies share only 2 or 3 with those. Serving would lose it to as many old disks, so this stays a limit of under 12 servers |
 | One machine has the root's quorum, and two others stay off | Going on would trust one clock just after a boot, when it is most often wrong. The wait had no end if those machines were destroyed. A declaration now ends it |
-| [K18](k18-full-server-stays-stalled.md) | A stalled server is one failed node, and refuses no client. It stays a known issue, because it needs an operator |
+| [K18](bugs/k18-full-server-stays-stalled.md) | A stalled server is one failed node, and refuses no client. It stays a known issue, because it needs an operator |
 
 ## The ported tests
 

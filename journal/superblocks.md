@@ -61,7 +61,7 @@ A server must be admitted exactly if it has all devices of one node, must find a
 
 **A disk that refuses to delete (F34).** No call can remove its bytes, and no refusal helps: the client's deletion must still take effect. `status` names the node, and `gc --wait` fails.
 
-**A quarantine (F34).** It follows a loss of the metadata, which is beyond the tolerance. A version that a client deletes in the restored cluster may be locked in a newer backup, and the two histories are [identical there](f34-collection-leaves-deleted-bytes.md).
+**A quarantine (F34).** It follows a loss of the metadata, which is beyond the tolerance. A version that a client deletes in the restored cluster may be locked in a newer backup, and the two histories are [identical there](bugs/f34-collection-leaves-deleted-bytes.md).
 Erasing could lose locked data for good, and keeping can be corrected. The only refusal, that of all deletions, would keep the same bytes. `gc --wait` fails until the operator releases the quarantine.
 
 **A drain without a spare node (F281).** If the nodes that are up cannot hold a volume within the failure domain, finishing the drain would delete the shards that give it that tolerance.

@@ -1,6 +1,6 @@
 # Twelve voters
 
-Eight voters cannot both start without 3 and keep a write from 2 or 3 old disks ([K2](k02-old-disks-and-silent-voters.md), [K15](k15-cold-start-waits.md)).
+Eight voters cannot both start without 3 and keep a write from 2 or 3 old disks ([K2](bugs/k02-old-disks-and-silent-voters.md), [K15](bugs/k15-cold-start-waits.md)).
 With 12, a write reaches 7 and a start hears 9, so they share 4 voters, of which one is intact.
 
 ## The recovery rule
@@ -25,7 +25,7 @@ A declaration lowers it only as far as the remaining voters require. Nothing cha
 | 9 to 11 servers | 8 voters, as before. Growth to 12 is one joint change |
 | One of exactly 12 servers is lost | 11 voters, then 10. Falling to 8 at once would bring both bugs back after one fault; keeping dead voters would leave the cluster unhealthy |
 | 9 voters | Skipped. They assume 4 old disks, and so wait for one absent voter, which 8 do not |
-| A full server without a spare | It leaves, as its replicas would have moved from 8 voters. Growth uses only servers with [ample space](f181-growth-fills-metadata-disks.md) |
+| A full server without a spare | It leaves, as its replicas would have moved from 8 voters. Growth uses only servers with [ample space](bugs/f181-growth-fills-metadata-disks.md) |
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-With fewer than three machines, the one with more voters decided the cluster time ([K13](k13-exceptions-to-one-wrong-clock.md)). Its wrong clock could end a retention early.
+With fewer than three machines, the one with more voters decided the cluster time ([K13](bugs/k13-exceptions-to-one-wrong-clock.md)). Its wrong clock could end a retention early.
 
 | Option | Result |
 |---|---|

@@ -16,7 +16,7 @@ const (
 )
 
 // congestionWindow limits the running attempts of client reads while the reader's own link is congested. TCP cannot do
-// that: each connection keeps at least one packet in flight, and thousands of them lose most packets. See journal/f61-saturated-link.md.
+// that: each connection keeps at least one packet in flight, and thousands of them lose most packets. See journal/bugs/f61-saturated-link.md.
 type congestionWindow struct {
 	countSlowArrivals func() int64
 

@@ -18,7 +18,7 @@ const (
 	inFlightDuration = 540 * time.Millisecond
 	minBatchBlocks   = 112
 	// Under a low cap, a conversion has batches down to minLowCapBatchBlocks, because a pause, a punch and a scrub wait
-	// for them. Smaller ones would spend the bound's 5% on headers and checksum pages; see journal/k41-slow-pause.md.
+	// for them. Smaller ones would spend the bound's 5% on headers and checksum pages; see journal/bugs/k41-slow-pause.md.
 	minLowCapBatchBlocks = 28
 	// A conversion divides those bytes into up to conversionBatchCount batches, because with fewer its link is idle
 	// more often.

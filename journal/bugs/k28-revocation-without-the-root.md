@@ -1,0 +1,10 @@
+# K28: a revoked key works for a minute on a gateway that cannot reach the root
+
+Open. The model that built the [key cache](../access-keys.md) called this the price of serving without the root. A model-run check confirms that.
+
+**Why no fix exists.** Such a gateway cannot tell a failover of the root from its own partition, behind which a key may have been revoked. Whatever time it serves through the first, it also accepts the key in the second.
+A shorter limit would worsen [K19](k19-root-without-quorum.md) by the same amount. `key revoke` could wait until that time has passed, but the key would work no shorter.
+
+**What the check found.** The minute counts from the start of the last successful poll, so a slow answer does not extend it. It did not hold across a suspension of the gateway's machine, which is [fixed](k13-exceptions-to-one-wrong-clock.md).
+
+**Tests.** `TestCacheBoundsTheDelayOfRevocation` checks the bound. `TestRevocationReachesAGatewayWithoutTheRoot` is expected to fail.

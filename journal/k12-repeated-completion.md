@@ -1,18 +1,0 @@
-# K12: a repeated CompleteMultipartUpload got `NoSuchUpload`
-
-**Found by** a model's [design review](design-review-s3.md#not-fixed).
-
-**Symptom.** A client that had lost the response and retried got a final error for a write that had taken effect, if the version had been
-overwritten or deleted meanwhile, or had 1,000 newer ones. A repetition with a wrong size or checksum got 200.
-
-**Cause.** The repetition searched the key's versions for the upload's content.
-
-**Fix.** A completion stores a receipt under its upload ID, in table `7`, and a repetition is checked against that. The receipt is freed with
-the content. A lifetime of its own was rejected: `gc --wait` must leave no digest of a deleted object.
-
-**What remains.** Once the content has been collected, a garbage delay after its deletion, the answer is `NoSuchUpload`. So it is for uploads
-that were completed before the upgrade.
-
-**Cost.** One small record per multipart object.
-
-**Tests.** `TestRepeatedCompletionSucceedsAfterOverwrites`. `TestRepeatedCompletionFindsNoncurrentVersion` expected the error directly after the removal, and now does after the collection.

@@ -1,35 +1,0 @@
-# K18: a metadata server whose disk has filled stays stalled
-
-Partly fixed. A model-run test of full disks found it. The tablets go on without up to two full voters. The deletions that would free such a voter's space follow, in its log, the entries that do not fit,
-and Pebble needs space to write a deletion too. `status` reports the server, and it recovers once it has space or an empty `metadata/`.
-
-Such a server also stayed a voter, so its tablets lacked a replica even beside servers with space. The root now moves the replicas of object tablets from a full server to
-those that are not low, if that keeps the spread over racks. A shortage on all servers therefore moves nothing. `TestReplicasLeaveAFullServerOnlyForOneWithSpace` shows that.
-
-The server itself stays stalled, and so do its replica of the root and those without such a target. Three fixes for that were designed, and the second was built:
-
-| Option | Obstacle |
-|---|---|
-| The server discards its database | It decides alone. A shortage on four servers would lose tablets |
-| It stops appending before the disk is full, and takes a snapshot later | The snapshot needs space beside the old generation |
-| The tablets remove it before the disk is full, so that it deletes its replicas | The most promising. But it then has space and is added again, without end, until placement knows the sizes of tablets |
-
-## The failed attempt
-
-A follower with less than half of the low-space threshold free dropped the appends that the leader had committed without it. The leader truncated its log past such a follower, which then needed a snapshot.
-The runs had 5 voters, one of them on a disk of 256 MiB. The tablet grew to 280 MiB, and then shrank.
-
-| Variant | Shrunk to 1 MiB | Shrunk to 100 MiB |
-|---|---|---|
-| Unchanged code | Stalled, 256 MiB used | Not run |
-| Appends dropped | Stalled, 259 MiB used: snapshots of the large tablet had filled the disk | Not run |
-| Also a size in the snapshot request, and a refusal unless twice that is free | Caught up, 21 MiB used | Not caught up, 231 MiB used |
-
-So it helps only if nearly all keys are deleted. It also broke a case that works: a restarted follower with 5 GiB of 1 TiB free, as on a shared disk, no longer caught up with 10 small writes.
-Such a follower cannot tell that a quorum needs it later, so a further failure would stop the deletions that end the shortage. The attempt was discarded.
-
-A fix must delete the old generation before the snapshot, and so make a replica empty on purpose. That needs a decision of the leader, which knows the size and the other voters, and therefore new messages.
-
-Such a server [no longer receives further replicas](f52-full-spare.md). `TestFullVoterCatchesUpAfterTheTabletHasShrunk` is expected to fail.
-
-**Fixed** where the tablet can spare the voter: see [full metadata servers](full-metadata-servers.md).

@@ -1,19 +1,0 @@
-# K32: rates above the cap
-
-[Fixed later](cap-accounting.md). A model-run review of changed tests found that `socketrate` got [another measure](transport.md#measuring-the-cap) after the former one had reached 105 to 108% of the cap.
-Two tests show both causes at the wire of a simulated network, as expected failures. Each has a cap of 1.25 MB/s and ran 50 times. No kernel counters were read again.
-
-| Test | Relative to the cap | Cause |
-|---|---|---|
-| `TestCapHoldsInWindowsJustOverOneSecond` | 1.12 to 1.23 | The limiter bounds every second exactly. A window that is a few milliseconds longer holds one more burst of up to 232 KiB |
-| `TestCapIncludesControlTrafficOfHalfTheCap` | 1.20 | Bursts leave at most a quarter of the cap to Raft, probes and metadata calls |
-
-Three fixes were built and run against the tests of `internal/rpc`. None was kept.
-
-| Attempt | Excess | What broke |
-|---|---|---|
-| 32 bursts per window instead of 5 | The first is gone | 100 packets per MiB, where `TestLowCapNeedsFewPackets` allows 33. Such packets have [overloaded small machines](crowded-core.md) |
-| A pace of 90% of the window, and a bucket that saves only 20 ms | The first is still 1.01 | 8 tests, 7 of them because a wave uses too little of its cap |
-| Control traffic may take the whole cap | The second is gone | The metadata calls of clients stop a wave or a repair: 0.3 MB in 10 s instead of over 7.5 MB |
-
-The second has no complete fix: control traffic cannot wait, and alone can exceed a low cap. The conversion's own bytes stay within the cap in every second in both cases.
