@@ -16,6 +16,7 @@ import time
 OPERATIONS = ("put", "get", "pack", "delete")
 # A PUT of this size costs about twice as much as an empty one.
 FIXED_COST_KIB = 512
+MAX_STAGED_KIB = 1024
 
 
 def parse_options():
@@ -101,13 +102,16 @@ class Cluster:
         count = max(self.options.concurrency, self.options.load_mib * 1024 // (size_kib + FIXED_COST_KIB))
         data_set = ["--prefix", f"{size_kib}/", "--size", f"{size_kib}KiB", "--count", count]
         signing = ["--sign-payload"] if self.options.sign_payload else []
+        # The first load of a size also pays for connections, buffers and the growth of the journals.
+        self.run_bench("run", "--mix", "put", "--size", f"{size_kib}KiB", "--requests", count, "--read-back=false")
+        self.run_admin("gc", "--wait")
         with self.measure_row("put", size_kib, count):
             self.run_bench("load", *data_set, *signing)
         if "get" in operations:
             self.run_bench("verify", *data_set)
             with self.measure_row("get", size_kib, 3 * count):
                 self.run_bench("run", *data_set, "--mix", "get", "--zipf", 0, "--requests", 3 * count)
-        if "pack" in operations:
+        if "pack" in operations and size_kib <= MAX_STAGED_KIB:
             with self.measure_row("pack", size_kib, count):
                 self.run_admin("gc", "--wait")
         # The row of a deletion includes its collection.
