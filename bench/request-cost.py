@@ -100,11 +100,11 @@ class Cluster:
 
     def measure_size(self, size_kib, operations):
         count = max(self.options.concurrency, self.options.load_mib * 1024 // (size_kib + FIXED_COST_KIB))
-        data_set = ["--prefix", f"{size_kib}/", "--size", f"{size_kib}KiB", "--count", count]
+        warm_up_set, data_set = (["--prefix", f"{name}-{size_kib}/", "--size", f"{size_kib}KiB", "--count", count]
+                                 for name in ("warm-up", "data"))
         signing = ["--sign-payload"] if self.options.sign_payload else []
         # The first load of a size also pays for connections, buffers and the growth of the journals.
-        self.run_bench("run", "--mix", "put", "--size", f"{size_kib}KiB", "--requests", count, "--read-back=false")
-        self.run_admin("gc", "--wait")
+        self.run_bench("load", *warm_up_set)
         with self.measure_row("put", size_kib, count):
             self.run_bench("load", *data_set, *signing)
         if "get" in operations:
@@ -112,11 +112,12 @@ class Cluster:
             with self.measure_row("get", size_kib, 3 * count):
                 self.run_bench("run", *data_set, "--mix", "get", "--zipf", 0, "--requests", 3 * count)
         if "pack" in operations and size_kib <= MAX_STAGED_KIB:
-            with self.measure_row("pack", size_kib, count):
+            with self.measure_row("pack", size_kib, 2 * count):
                 self.run_admin("gc", "--wait")
         # The row of a deletion includes its collection.
-        with self.measure_row("delete", size_kib, count) if "delete" in operations else contextlib.nullcontext():
-            self.run_bench("delete", *data_set, "--deleted", "100%")
+        with self.measure_row("delete", size_kib, 2 * count) if "delete" in operations else contextlib.nullcontext():
+            for deleted_set in (warm_up_set, data_set):
+                self.run_bench("delete", *deleted_set, "--deleted", "100%")
             self.run_admin("gc", "--wait")
 
     def warm_up(self):
