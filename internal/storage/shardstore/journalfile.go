@@ -163,7 +163,7 @@ func (file *journalFile) fillBatchHeader(batch []byte) {
 // of aligned pages.
 func (file *journalFile) appendBatch(directory Directory, batch []byte, maxSizeBytes int64) (writtenBytes int, err error) {
 	if file.batchWriter == nil {
-		if file.batchWriter, err = directory.OpenFile(file.name, OpenDirectWrite); err != nil {
+		if file.batchWriter, err = directory.OpenFile(file.name, OpenDurableWrite); err != nil {
 			return 0, err
 		}
 	}
@@ -179,9 +179,7 @@ func (file *journalFile) appendBatch(directory Directory, batch []byte, maxSizeB
 		clear(padding)
 		vectors = append(vectors, padding)
 	}
-	if writtenBytes, err = file.batchWriter.WriteVectors(vectors, file.endOffset); err == nil {
-		err = file.Sync()
-	}
+	writtenBytes, err = file.batchWriter.WriteVectors(vectors, file.endOffset)
 	if err != nil {
 		file.needsReset = true
 		return writtenBytes, err

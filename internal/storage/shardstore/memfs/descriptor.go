@@ -90,7 +90,10 @@ func (opened *directory) OpenFile(name string, mode shardstore.OpenMode) (result
 			fileSystem.entries[path] = newInode(contents{})
 		}
 		fileSystem.openFileCount++
-		result = &file{descriptor{fileSystem: fileSystem, path: path, crashCount: opened.crashCount}, fileSystem.entries[path]}
+		result = &file{
+			descriptor: descriptor{fileSystem: fileSystem, path: path, crashCount: opened.crashCount},
+			node:       fileSystem.entries[path], syncsWrites: mode == shardstore.OpenDurableWrite,
+		}
 		return nil
 	})
 	return result, err
@@ -131,7 +134,8 @@ func (opened *directory) Close() error { return opened.closeDescriptor(0) }
 
 type file struct {
 	descriptor
-	node *inode
+	node        *inode
+	syncsWrites bool
 }
 
 func (opened *file) ReadVectors(vectors [][]byte, offset int64) (totalBytes int, err error) {
@@ -159,6 +163,9 @@ func (opened *file) WriteVectors(vectors [][]byte, offset int64) (totalBytes int
 		opened.node.preallocatedBytes = min(opened.fileSystem.preallocationBytes, opened.fileSystem.getAvailableBytes())
 		return nil
 	})
+	if err == nil && opened.syncsWrites {
+		err = opened.Sync()
+	}
 	return totalBytes, err
 }
 
