@@ -78,7 +78,7 @@ func (call *call) getObject() error {
 		return nil
 	}
 	defer download.Body.Close()
-	call.response.pacer = call.newPacer()
+	call.response.pacer, call.response.isDownload = call.newPacer(), true
 	if _, err := download.Body.WriteTo(call.response); err != nil {
 		call.abortResponse(err)
 	}

@@ -73,6 +73,7 @@ func (listener *budgetListener) Accept() (net.Conn, error) {
 type budgetConnection struct {
 	net.Conn
 	listener        *budgetListener
+	batch           writeBatch
 	isAuthenticated atomic.Bool
 	// receivedBytes counts the anonymous bytes of the current request, and requestCharge is the charge for them.
 	receivedBytes, requestCharge atomic.Int64
@@ -98,6 +99,10 @@ func (connection *budgetConnection) Read(buffer []byte) (int, error) {
 		connection.setRequestCharge(connection.requestCharge.Load() + chargePerUnparsedByte*chargedCount)
 	}
 	return count, err
+}
+
+func (connection *budgetConnection) Write(data []byte) (int, error) {
+	return connection.batch.writeBytes(connection.Conn, data)
 }
 
 // CloseWrite lets net/http deliver a response before it closes a connection that has unread bytes.

@@ -77,6 +77,8 @@ type progressWriter struct {
 	socket     clientSocket
 	trace      *timing.Trace
 	pacer      pacer
+	// isDownload means that the response has a Content-Length, so that a flush does not change its encoding.
+	isDownload bool
 	// stopChecks is nil until the first write.
 	stopChecks func()
 	// status is 0 until WriteHeader is called.
@@ -112,7 +114,7 @@ func (writer *progressWriter) Write(data []byte) (writtenSize int, err error) {
 			return writtenSize, err
 		}
 		extendWriteDeadline(writer.controller)
-		count, err := writer.ResponseWriter.Write(piece)
+		count, err := writer.writePiece(piece)
 		writer.byteCount += int64(count)
 		if writtenSize += count; err != nil {
 			writer.err = err
@@ -120,6 +122,20 @@ func (writer *progressWriter) Write(data []byte) (writtenSize int, err error) {
 		}
 	}
 	return writtenSize, nil
+}
+
+// writePiece sends a piece of a download at once, in as few system calls as possible.
+func (writer *progressWriter) writePiece(piece []byte) (int, error) {
+	connection := writer.socket.budgeted
+	if !writer.isDownload || connection == nil {
+		return writer.ResponseWriter.Write(piece)
+	}
+	connection.batch.openBatch()
+	count, err := writer.ResponseWriter.Write(piece)
+	if err == nil {
+		err = writer.controller.Flush()
+	}
+	return count, cmp.Or(err, connection.batch.closeBatch(connection.Conn))
 }
 
 // startProgressChecks extends the deadline of a blocked write while the client receives bytes. The return of a write is
