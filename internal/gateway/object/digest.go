@@ -12,6 +12,8 @@ const maxInlineBytes = 16 << 10
 // stage of the write path.
 type digester struct {
 	hash hash.Hash
+	// knownSum, if it is set before the first bytes, is the result. Nothing is hashed then.
+	knownSum []byte
 	// idle is closed once all bytes passed so far have been hashed.
 	idle chan struct{}
 }
@@ -27,6 +29,10 @@ func (digest *digester) addBytes(data []byte) { digest.consumeBytes(data, func([
 
 // consumeBytes is addBytes, and passes data to release once it has been hashed.
 func (digest *digester) consumeBytes(data []byte, release func([]byte)) {
+	if digest.knownSum != nil {
+		release(data)
+		return
+	}
 	if len(data) <= maxInlineBytes {
 		<-digest.idle
 		digest.hash.Write(data)
@@ -44,6 +50,9 @@ func (digest *digester) consumeBytes(data []byte, release func([]byte)) {
 }
 
 func (digest *digester) getSum() []byte {
+	if digest.knownSum != nil {
+		return digest.knownSum
+	}
 	<-digest.idle
 	return digest.hash.Sum(nil)
 }

@@ -31,6 +31,8 @@ type Body struct {
 	Size   int64
 	// MD5 is the expected digest, or nil.
 	MD5 []byte
+	// knownMD5, if not nil, is the digest of bytes that the store has verified, so that they are not hashed again.
+	knownMD5 []byte
 	// GetChecksum may be nil. The algorithm of its result is valid at once, and the value after io.EOF.
 	GetChecksum func() metadata.Checksum
 	// DataKey, if not nil, encrypts the body. That of a part must be the key of its upload.
