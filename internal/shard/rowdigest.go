@@ -45,11 +45,11 @@ const rowChecksumSize = 8
 func GetRowDigestSize(usedSlots int) int { return usedSlots*TagSumSize + rowChecksumSize }
 
 // computeRowChecksum chains the XXH3-64 hashes of the payloads, padding included. It does not depend on the row's address.
-func computeRowChecksum(chunks []Buffer) (checksum uint64) {
-	for _, chunk := range chunks {
+func computeRowChecksum(payloads [][]byte) (checksum uint64) {
+	for _, payload := range payloads {
 		var input [16]byte
 		binary.LittleEndian.PutUint64(input[0:], checksum)
-		binary.LittleEndian.PutUint64(input[8:], xxh3.Hash(chunk.GetPayload()))
+		binary.LittleEndian.PutUint64(input[8:], xxh3.Hash(payload))
 		checksum = xxh3.Hash(input[:])
 	}
 	return checksum
@@ -57,7 +57,21 @@ func computeRowChecksum(chunks []Buffer) (checksum uint64) {
 
 // MatchesPayloads takes all used data chunks of the row, in slot order, and ignores their tags.
 func (digest RowDigest) MatchesPayloads(chunks []Buffer) bool {
-	return len(digest) == GetRowDigestSize(len(chunks)) && binary.LittleEndian.Uint64(digest[len(chunks)*TagSumSize:]) == computeRowChecksum(chunks)
+	return digest.MatchesBytes(listPayloads(chunks))
+}
+
+// MatchesBytes is MatchesPayloads for chunks without their tags.
+func (digest RowDigest) MatchesBytes(payloads [][]byte) bool {
+	return len(digest) == GetRowDigestSize(len(payloads)) &&
+		binary.LittleEndian.Uint64(digest[len(payloads)*TagSumSize:]) == computeRowChecksum(payloads)
+}
+
+func listPayloads(chunks []Buffer) [][]byte {
+	payloads := make([][]byte, len(chunks))
+	for index, chunk := range chunks {
+		payloads[index] = chunk.GetPayload()
+	}
+	return payloads
 }
 
 // ComputeRowDigest takes the used data chunks of a row, whose tags must be set.
@@ -68,7 +82,7 @@ func ComputeRowDigest(chunks []Buffer) RowDigest {
 		sum.AddTags(chunk)
 		digest = append(digest, sum[:]...)
 	}
-	return binary.LittleEndian.AppendUint64(digest, computeRowChecksum(chunks))
+	return binary.LittleEndian.AppendUint64(digest, computeRowChecksum(listPayloads(chunks)))
 }
 
 // GetTagSum returns the sum over the chunk of a used data slot.

@@ -38,7 +38,7 @@ func (b *builder) buildRow(ctx context.Context, request Request) (Result, error)
 	memoryBytes := int64(len(request.Targets)) * shard.GetBufferSize(min(request.Blocks.Count, maxChunkBlocks))
 	for index, member := range request.Members {
 		reads[index] = newMemberRead(member.Extent, request.Code.DataSlots, request.Sources[member.Extent.Volume])
-		// Each block is in the buffer of its call, and then in that of its member.
+		// Each block is in the buffer of its call, and after a failure also in that of its decoded member.
 		memoryBytes += 2 * reads[index].countBufferBytes()
 	}
 	grant, err := b.memory.AcquireBytes(ctx, memoryBytes)
@@ -46,8 +46,8 @@ func (b *builder) buildRow(ctx context.Context, request Request) (Result, error)
 		return Result{}, err
 	}
 	defer grant.ReleaseBytes()
-	readMembers(ctx, b.client, request.Code.DataSlots, reads)
-	defer releaseMembers(reads)
+	releaseMembers := readMembers(ctx, b.client, request.Code.DataSlots, reads)
+	defer releaseMembers()
 	if err := ctx.Err(); err != nil {
 		return Result{}, err
 	}

@@ -23,8 +23,8 @@ const readConcurrency = 16
 type segment struct {
 	slot   int
 	blocks shard.Range
-	// buffer is nil until the blocks have been read.
-	buffer shard.Buffer
+	// payload is nil until the blocks have been read. It is a part of the buffer of their batch.
+	payload []byte
 	// suspectCopy, if not nil, is a parity shard that was corrupt somewhere in the batch of the segment.
 	suspectCopy *storage.Location
 }
@@ -66,22 +66,21 @@ func (read *memberRead) countBufferBytes() (byteCount int64) {
 	return byteCount
 }
 
-func (read *memberRead) listBuffers() (buffers []shard.Buffer) {
+func (read *memberRead) listPayloads() (payloads [][]byte) {
 	for _, part := range read.segments {
-		buffers = append(buffers, part.buffer)
+		payloads = append(payloads, part.payload)
 	}
-	return buffers
+	return payloads
 }
 
 // listParts returns the extent's bytes within the buffers.
 func (read *memberRead) listParts() (parts [][]byte) {
 	for _, part := range read.segments {
-		payload := part.buffer.GetPayload()
 		rowOffset := int64(part.slot)*read.shape.GetChunkSize() + (part.blocks.Start-read.extent.Block)*shard.BlockSize
 		start := max(read.extent.Offset-rowOffset, 0)
-		end := min(read.extent.Offset+read.extent.Length-rowOffset, int64(len(payload)))
+		end := min(read.extent.Offset+read.extent.Length-rowOffset, int64(len(part.payload)))
 		if start < end {
-			parts = append(parts, payload[start:end])
+			parts = append(parts, part.payload[start:end])
 		}
 	}
 	return parts
@@ -90,32 +89,20 @@ func (read *memberRead) listParts() (parts [][]byte) {
 // isVerified accepts an extent of records format 1 by the tags, which every read has checked.
 func (read *memberRead) isVerified() bool {
 	switch {
-	case slices.ContainsFunc(read.segments, func(part segment) bool { return part.buffer == nil }):
+	case slices.ContainsFunc(read.segments, func(part segment) bool { return part.payload == nil }):
 		return false
 	case read.extent.IsPacked():
 		return shard.ComputeMemberChecksum(read.listParts()...) == read.extent.Checksum
 	default:
-		return len(read.extent.Digest) == 0 || read.extent.Digest.MatchesPayloads(read.listBuffers())
-	}
-}
-
-func (read *memberRead) releaseBuffers() {
-	shard.ReleaseBuffers(read.listBuffers()...)
-	for index := range read.segments {
-		read.segments[index].buffer = nil
-	}
-}
-
-func releaseMembers(reads []*memberRead) {
-	for _, read := range reads {
-		read.releaseBuffers()
-		read.decoded.ReleaseBuffers()
+		return len(read.extent.Digest) == 0 || read.extent.Digest.MatchesBytes(read.listPayloads())
 	}
 }
 
 // readMembers first reads each shard's segments together. Only a member that this leaves unverified is read by itself, and decoded.
-func readMembers(ctx context.Context, client *storage.Client, dataSlots int, reads []*memberRead) {
-	runConcurrently(planBatches(reads), func(planned *batch) { planned.readSegments(ctx, client) })
+// The parts of reads are valid until release is called.
+func readMembers(ctx context.Context, client *storage.Client, dataSlots int, reads []*memberRead) (release func()) {
+	batches := planBatches(reads)
+	runConcurrently(batches, func(planned *batch) { planned.readSegments(ctx, client) })
 	runConcurrently(reads, func(read *memberRead) {
 		if read.isVerified() {
 			read.parts = read.listParts()
@@ -123,6 +110,14 @@ func readMembers(ctx context.Context, client *storage.Client, dataSlots int, rea
 			read.decodeExtent(ctx, client, dataSlots)
 		}
 	})
+	return func() {
+		for _, planned := range batches {
+			shard.ReleaseBuffers(planned.buffer)
+		}
+		for _, read := range reads {
+			read.decoded.ReleaseBuffers()
+		}
+	}
 }
 
 func runConcurrently[Item any](items []Item, task func(Item)) {
@@ -138,7 +133,6 @@ func runConcurrently[Item any](items []Item, task func(Item)) {
 }
 
 func (read *memberRead) decodeExtent(ctx context.Context, client *storage.Client, dataSlots int) {
-	read.releaseBuffers()
 	read.verifySuspectCopies(ctx, client)
 	var mutex sync.Mutex
 	read.decoded, read.err = client.ReadExtent(ctx, storage.ExtentRequest{
@@ -188,6 +182,8 @@ type batch struct {
 	blockCount int64
 	segments   []*segment
 	positions  []int
+	// buffer is nil until readSegments has received it.
+	buffer shard.Buffer
 }
 
 func planBatches(reads []*memberRead) (batches []*batch) {
@@ -237,7 +233,7 @@ func (planned *batch) listCopies() []storage.Location {
 	})
 }
 
-// readSegments leaves the buffers nil after any failure, which decodeExtent then meets again and attributes to a member.
+// readSegments leaves the payloads nil after any failure, which decodeExtent then meets again and attributes to a member.
 func (planned *batch) readSegments(ctx context.Context, client *storage.Client) {
 	copies := planned.listCopies()
 	if len(copies) == 0 {
@@ -245,7 +241,7 @@ func (planned *batch) readSegments(ctx context.Context, client *storage.Client) 
 	}
 	source := copies[rand.IntN(len(copies))]
 	buffer, err := readCopy(ctx, client, source, planned.role, planned.ranges)
-	defer shard.ReleaseBuffers(buffer)
+	planned.buffer = buffer
 	if errors.Is(err, errkind.Corrupt) && !source.Shard.Role.IsData() {
 		for _, part := range planned.segments {
 			part.suspectCopy = &source
@@ -255,7 +251,6 @@ func (planned *batch) readSegments(ctx context.Context, client *storage.Client) 
 		return
 	}
 	for index, part := range planned.segments {
-		part.buffer = shard.AllocateBuffer(part.blocks.Count)
-		copy(part.buffer.GetPayload(), buffer.GetPayload()[planned.positions[index]*shard.BlockSize:])
+		part.payload = buffer.GetPayload()[planned.positions[index]*shard.BlockSize:][:part.blocks.Count*shard.BlockSize]
 	}
 }
