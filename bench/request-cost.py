@@ -13,10 +13,11 @@ import sys
 import tempfile
 import time
 
-OPERATIONS = ("put", "get", "pack", "delete")
+OPERATIONS = ("put", "get", "pack", "delete", "latency")
 # A PUT of this size costs about twice as much as an empty one.
 FIXED_COST_KIB = 512
 MAX_STAGED_KIB = 1024
+LATENCY_RATE = 1500
 
 
 def parse_options():
@@ -25,7 +26,7 @@ def parse_options():
     parser.add_argument("--client", help="restripe binary of the load, if it is not --server")
     parser.add_argument("--sizes-kib", default="4,128,512,1024,4096,16384,65536", help="object sizes")
     parser.add_argument("--operations", default="put,get,delete", help=f"some of {','.join(OPERATIONS)}")
-    parser.add_argument("--load-mib", type=int, default=2048, help="bytes of each load, counting 512 KiB more per object")
+    parser.add_argument("--load-mib", type=int, default=2048, help="size of a load, counting 512 KiB more per object")
     parser.add_argument("--concurrency", type=int, default=32, help="requests in flight")
     parser.add_argument("--directory", default=tempfile.gettempdir(), help="existing directory on the disk to measure")
     parser.add_argument("--profile-directory", help="receives a perf record of the nodes for each row")
@@ -36,7 +37,7 @@ def parse_options():
 
 
 def run_command(*arguments):
-    return subprocess.run([str(argument) for argument in arguments], check=True, stdout=subprocess.PIPE, text=True).stdout
+    return subprocess.run(list(map(str, arguments)), check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
 def read_fields(path):
@@ -71,7 +72,8 @@ class Cluster:
 
     def run_bench(self, *arguments):
         client = self.options.client or self.options.server
-        run_command(client, "bench", *arguments, "--cluster", self.manifest_path, "--concurrency", self.options.concurrency)
+        concurrency = [] if "--rate" in arguments else ["--concurrency", self.options.concurrency]
+        return run_command(client, "bench", *arguments, "--cluster", self.manifest_path, *concurrency)
 
     @contextlib.contextmanager
     def record_profile(self, name):
@@ -115,10 +117,20 @@ class Cluster:
             with self.measure_row("pack", size_kib, 2 * count):
                 self.run_admin("gc", "--wait")
         # The row of a deletion includes its collection.
-        with self.measure_row("delete", size_kib, 2 * count) if "delete" in operations else contextlib.nullcontext():
+        row = self.measure_row("delete", size_kib, 2 * count) if "delete" in operations else contextlib.nullcontext()
+        with row:
             for deleted_set in (warm_up_set, data_set):
                 self.run_bench("delete", *deleted_set, "--deleted", "100%")
             self.run_admin("gc", "--wait")
+
+    def measure_latency(self):
+        data_set = ["--size", "4KiB-64KiB:700,64KiB-1MiB:290,2MiB-16MiB:10", "--count", 2000]
+        self.run_bench("load", *data_set)
+        report = self.run_bench("run", *data_set, "--json", "--mix", "get:80,put:14,delete:6", "--rate", LATENCY_RATE,
+                                "--duration", "8s")
+        for measurement in json.loads(report)["measurements"]:
+            if measurement["size_class"] == "all":
+                print(f"{measurement['operation']:6} p50 {measurement['p50_ms']} ms, p99 {measurement['p99_ms']} ms")
 
     def warm_up(self):
         """Opens the connections and the volumes of both kinds."""
@@ -143,6 +155,8 @@ def main():
         print(f"{'':6} {'KiB':>6} {'op/s':>6} {'CPU ms':>7} {'wakes':>6} {'packets':>6} {'KiB out':>7}")
         for size_kib in options.sizes_kib.split(","):
             cluster.measure_size(int(size_kib), operations)
+        if "latency" in operations:
+            cluster.measure_latency()
     finally:
         subprocess.run([options.server, "dev", "down", "--dir", directory], check=False, stdout=subprocess.DEVNULL)
         shutil.rmtree(directory)
