@@ -98,7 +98,8 @@ class Cluster:
             yield
             cost = {name: (value - start[name]) / count for name, value in read_counters(self.pids).items()}
         print(f"{operation:6} {size_kib:6} {1 / cost['seconds']:6.0f} {cost['cpu_seconds'] * 1000:7.2f} "
-              f"{cost['switch_count']:6.0f} {cost['packet_count']:6.0f} {cost['written_bytes'] / 1024:7.0f}", flush=True)
+              f"{cost['switch_count']:6.0f} {cost['packet_count']:6.0f} {cost['written_bytes'] / 1024:7.0f}",
+              flush=True)
 
     def measure_size(self, size_kib, operations):
         count = max(self.options.concurrency, self.options.load_mib * 1024 // (size_kib + FIXED_COST_KIB))
