@@ -75,6 +75,7 @@ func TestEncryptedObjects(t *testing.T) {
 	t.Run("Sizes", func(t *testing.T) { testEncryptedSizes(t, c) })
 	t.Run("Parts", func(t *testing.T) { testEncryptedParts(t, c.createBucket(t), func() {}) })
 	t.Run("MoveUnderReader", func(t *testing.T) { testEncryptedMove(t, c) })
+	t.Run("ChunkSizeIsSmall", func(t *testing.T) { testEncryptedChunkIsPacked(t, c) })
 	t.Run("StalledClients", func(t *testing.T) { testEncryptedStalls(t, c) })
 	t.Run("WrongKey", func(t *testing.T) { testWrongDataKey(t, c) })
 	t.Run("OutdatedDefault", func(t *testing.T) { testOutdatedDefaultEncryption(t, c) })
@@ -157,6 +158,22 @@ func testEncryptedMove(t *testing.T, c *testCluster) {
 	g.Store = object.NewStore(g.cluster, 16<<20)
 	for range 4 {
 		g.requireRange("key", data, 0, len(data)-1)
+	}
+}
+
+// The tags make these extents longer than a chunk.
+func testEncryptedChunkIsPacked(t *testing.T, c *testCluster) {
+	g, data := newEncryptingGateway(c.createBucket(t)), generateBytes(1, chunkSize)
+	keys := []string{"a", "b", "c"}
+	for _, key := range keys {
+		_, err := g.putEncrypted(key, bytes.NewReader(data), len(data))
+		require.NoError(t, err)
+	}
+	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
+	for _, key := range keys {
+		_, extent := g.getLastExtent(key)
+		require.True(t, extent.IsPacked(), key)
+		g.requirePlaintext(key, data)
 	}
 }
 

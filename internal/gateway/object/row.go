@@ -4,6 +4,7 @@ import (
 	"io"
 
 	"restripe/internal/base/budget"
+	"restripe/internal/base/datakey"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 )
@@ -19,14 +20,18 @@ type rowLayout struct {
 	bodyBytes int64
 }
 
-// planLayout stages a row of at most the cluster's chunk size, in chunks of at most maxChunkSize bytes.
-func planLayout(settings metadata.Settings, length, maxChunkSize int64) rowLayout {
-	dataSlots := settings.Code.DataSlots
-	if length > settings.ChunkSize {
-		return rowLayout{shard.GetRowShape(length, dataSlots), length, metadata.GeneralVolume, length}
+// planLayout stages a row with at most the cluster's chunk size of the body, in chunks of at most maxChunkSize bytes.
+// The limits count plaintext, so that encryption gives an object of 128 KiB or 1 MiB no more chunks.
+func planLayout(settings metadata.Settings, bodyBytes, maxChunkSize int64, isEncrypted bool) rowLayout {
+	dataSlots, length, stagingChunkSize := settings.Code.DataSlots, bodyBytes, settings.StagingChunkSize
+	if isEncrypted {
+		length, stagingChunkSize = datakey.GetStoredLength(length), datakey.GetStoredLength(stagingChunkSize)
 	}
-	shape := shard.GetStagedRowShape(length, dataSlots, min(settings.StagingChunkSize, maxChunkSize))
-	return rowLayout{shape, length, metadata.StagingVolume, length}
+	if bodyBytes > settings.ChunkSize {
+		return rowLayout{shard.GetRowShape(length, dataSlots), length, metadata.GeneralVolume, bodyBytes}
+	}
+	shape := shard.GetStagedRowShape(length, dataSlots, min(stagingChunkSize, maxChunkSize))
+	return rowLayout{shape, length, metadata.StagingVolume, bodyBytes}
 }
 
 // row is the buffered data of one row.

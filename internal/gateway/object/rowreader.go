@@ -67,12 +67,7 @@ func (reader *rowReader) planRow(maxChunkSize int64) (layout rowLayout, memoryBy
 
 // planBodyLayout returns the layout of a row with bodyBytes of the body.
 func (reader *rowReader) planBodyLayout(bodyBytes, maxChunkSize int64) rowLayout {
-	if reader.sealer == nil {
-		return planLayout(reader.settings, bodyBytes, maxChunkSize)
-	}
-	layout := planLayout(reader.settings, datakey.GetStoredLength(bodyBytes), maxChunkSize)
-	layout.bodyBytes = bodyBytes
-	return layout
+	return planLayout(reader.settings, bodyBytes, maxChunkSize, reader.sealer != nil)
 }
 
 func (reader *rowReader) fillRow(buffered *row, source io.Reader) error {

@@ -35,7 +35,7 @@ type Member struct {
 // Request describes one moved row.
 type Request struct {
 	Code erasure.Code
-	// ChunkSize is the cluster's setting, in bytes.
+	// ChunkSize is the cluster's setting in bytes, or the length of the longest small member if that is more.
 	ChunkSize int64
 	// Members are stored in this order.
 	Members []Member

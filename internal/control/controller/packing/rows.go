@@ -27,6 +27,12 @@ type Candidate struct {
 	DeadRatio float64
 }
 
+// IsSmall reports whether the member shares a row with others. One that a gateway has staged always does, although
+// the tags of an encryption can make it longer than a chunk.
+func (member Candidate) IsSmall(settings metadata.Settings) bool {
+	return member.Extent.Length <= settings.ChunkSize || member.IsUnpacked || member.Extent.IsPacked()
+}
+
 // GetOverhead returns the stored bytes that the move of the member out of source frees, per byte of the member.
 func (member Candidate) GetOverhead(source *metadata.Volume) float64 {
 	if !member.IsUnpacked {
@@ -79,11 +85,11 @@ func (packer *Packer) isFull(row Row) bool {
 	return row.byteCount >= packer.settings.GetRowSize() || len(row.Members) >= MaxRowMembers
 }
 
-// AddMembers returns the rows that are now full. A member that is larger than a chunk has a row of its own.
+// AddMembers returns the rows that are now full. A member that is not small has a row of its own.
 func (packer *Packer) AddMembers(members []Candidate) (full []Row) {
 	for _, member := range members {
 		var row Row
-		isSmall := member.Extent.Length <= packer.settings.ChunkSize
+		isSmall := member.IsSmall(packer.settings)
 		if isSmall {
 			row = packer.pending[member.Bucket]
 			delete(packer.pending, member.Bucket)
