@@ -150,16 +150,14 @@ func (listing *damageListing) scanRange(
 	pages := make([]controller.DamagePage, len(owners))
 	var calls errgroup.Group
 	calls.SetLimit(damageConcurrency)
-	for index, id := range owners {
+	for index, share := range owners {
+		id, query := share.Tablet, query
+		query.Slots = share.Slots
 		if _, isDamaged := slices.BinarySearch(listing.tablets.IDs, id); !isDamaged && !listing.tablets.HasHome {
 			continue
 		}
 		calls.Go(func() (err error) {
 			pages[index], err = controller.ListDamagedObjects.Call(ctx, listing.client.cluster.Router, id, query)
-			// A conversion can move a key between the answers of two tablets, which then both have it.
-			pages[index].Objects = slices.DeleteFunc(pages[index].Objects, func(object controller.DamagedObject) bool {
-				return bucket.SelectTablet(object.Position.Key) != id
-			})
 			return err
 		})
 	}

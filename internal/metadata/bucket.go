@@ -89,7 +89,7 @@ func createBucket(transaction *tablet.Transaction, bucket Bucket) (Empty, error)
 	indexBucket(transaction, bucket)
 	addRangeCount(transaction, bucket.Directory.countRanges())
 	if bucket.Directory.IsHashed() {
-		hashedCreationTable.Put(transaction, nil, Empty{})
+		hashedTable.Put(transaction, []byte(bucket.Name), Empty{})
 	}
 	return Empty{}, err
 }
@@ -135,6 +135,7 @@ func advanceDeletion(transaction *tablet.Transaction, request DeletionRequest) (
 		}
 		bucketTable.Delete(transaction, []byte(bucket.Name))
 		transferTable.Delete(transaction, []byte(bucket.Name))
+		hashedTable.Delete(transaction, []byte(bucket.Name))
 		addRangeCount(transaction, -bucket.Directory.countRanges())
 		return bucket, unindexBucket(transaction, bucket)
 	}

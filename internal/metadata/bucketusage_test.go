@@ -200,7 +200,7 @@ func TestRecountIncludesAnUploadWhoseKeyHasMoved(t *testing.T) {
 	f.requireUpdate(func(transaction *tablet.Transaction) error {
 		deletePartUsage(transaction, f.bucket, upload.Content)
 		defer uploadTable.Delete(transaction, upload.getUploadKey())
-		return prepareExport(transaction, f.bucket[:], table.GetPrefixEnd(f.bucket[:]))
+		return prepareExport(transaction, f.bucket, Region{Slots: AllSlots})
 	})
 	require.NoError(t, RecountUsage(t.Context(), f.leader, func() error { return nil }))
 	require.Equal(t, map[BucketID]BucketUsage{f.bucket: {PartBytes: 100, PartCount: 1}}, f.readBucketUsage())

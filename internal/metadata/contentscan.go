@@ -40,6 +40,8 @@ type ContentSpan struct {
 	Bucket BucketID
 	Start  ContentPosition
 	End    string
+	// Slots is empty for AllSlots.
+	Slots SlotSet
 }
 
 // ScannedContent is a version or an unfinished upload.
@@ -58,10 +60,16 @@ type ScannedContent struct {
 func ScanContents(
 	reader tablet.Reader, span ContentSpan, visit func(ScannedContent) (more bool, err error),
 ) (next *ContentPosition, err error) {
-	request := ListRequest{Bucket: span.Bucket, Keys: KeyRange{span.Start.Key, span.End}}
+	request := ListRequest{Bucket: span.Bucket, Keys: KeyRange{span.Start.Key, span.End}, Slots: span.Slots}
+	visitSlots := func(content ScannedContent) (bool, error) {
+		if span.Slots != "" && !span.Slots.hasKey(content.Position.Key) {
+			return true, nil
+		}
+		return visit(content)
+	}
 	_, err = listOwnedKeys(reader, request, func(_ marker, owned ListRequest) (_ ListPage, err error) {
 		span.End = owned.Keys.End
-		next, err = mergeContents(newContentStreams(reader, span), visit)
+		next, err = mergeContents(newContentStreams(reader, span), visitSlots)
 		return ListPage{IsTruncated: next != nil}, err
 	})
 	if errors.Is(err, ErrBucketClosed) || errors.Is(err, ErrNoSuchBucket) {

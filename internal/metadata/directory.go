@@ -1,80 +1,126 @@
 package metadata
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
-	"github.com/zeebo/xxh3"
-
+	"restripe/internal/base/codec"
 	"restripe/internal/tablet"
 )
 
-// Hashed is the Tablet of a Range whose keys are hashed over Directory.HashedTablets.
-const Hashed = RootTablet
-
 // Range assigns the keys from Start up to the Start of the next range.
 type Range struct {
-	_      struct{} `cbor:",toarray"`
-	Start  string
+	_     struct{} `cbor:",toarray"`
+	Start string
+	// Tablets has the owner of a key at the index of its hash modulo the length, and has its shortest period. Most ranges
+	// have one tablet. The others are hashed.
+	Tablets []tablet.ID
+}
+
+// Share is the part of a range that one tablet owns.
+type Share struct {
 	Tablet tablet.ID
+	Slots  SlotSet
+}
+
+// IsHashed reports whether several tablets own the range.
+func (entry Range) IsHashed() bool { return len(entry.Tablets) > 1 }
+
+// GetSlots returns the slots that a tablet owns.
+func (entry Range) GetSlots(owner tablet.ID) SlotSet {
+	bitmap := make([]byte, getCommonPeriod(len(entry.Tablets), 8)/8)
+	for index, id := range entry.Tablets {
+		for slot := index; id == owner && slot < 8*len(bitmap); slot += len(entry.Tablets) {
+			bitmap[slot/8] |= 1 << (slot % 8)
+		}
+	}
+	return newSlotSet(bitmap)
+}
+
+// ListShares returns the owners of the range in ascending order.
+func (entry Range) ListShares() (shares []Share) {
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(entry.Tablets))) {
+		shares = append(shares, Share{id, entry.GetSlots(id)})
+	}
+	return shares
+}
+
+// assignSlots returns the range with owner as the tablet of slots.
+func (entry Range) assignSlots(slots SlotSet, owner tablet.ID) Range {
+	ids := slices.Repeat(entry.Tablets, getCommonPeriod(len(entry.Tablets), slots.getPeriod())/len(entry.Tablets))
+	for slot := range ids {
+		if slots.hasSlot(uint64(slot)) {
+			ids[slot] = owner
+		}
+	}
+	return Range{Start: entry.Start, Tablets: trimToPeriod(ids)}
+}
+
+// rangeList is encoded as one byte string, which a reader of the bucket's other fields skips without parsing it.
+type rangeList []Range
+
+func (ranges rangeList) MarshalBinary() ([]byte, error) {
+	if len(ranges) == 0 {
+		return nil, nil
+	}
+	return codec.TryEncode([]Range(ranges))
+}
+
+func (ranges *rangeList) UnmarshalBinary(data []byte) (err error) {
+	*ranges, err = codec.Decode[[]Range](data)
+	return err
 }
 
 // Directory says which tablet owns each key of a bucket. It only routes: the markers decide, and a tablet refuses
 // other keys with ErrKeyMoved.
 type Directory struct {
-	// Ranges is sorted and begins at the empty key, and neighbours differ in their Tablet. Only the last can be Hashed.
-	// A bucket without any, which an earlier release has created, hashes all keys over Bucket.Tablets.
-	Ranges        []Range     `cbor:"1,keyasint,omitempty"`
-	HashedTablets []tablet.ID `cbor:"2,keyasint,omitempty"`
-	// Version is the number of the last batch that has ended.
-	Version  uint64    `cbor:"3,keyasint,omitempty"`
-	Transfer *Transfer `cbor:"4,keyasint,omitempty"`
-	// UndeletedSource, unless it is 0, is the tablet that may still have its copies of batch Version.
-	UndeletedSource tablet.ID `cbor:"5,keyasint,omitempty"`
+	// Ranges is sorted and begins at the empty key, and neighbours differ in their Tablets. A bucket without any, which
+	// an earlier release has created, hashes all keys over Bucket.Tablets.
+	Ranges rangeList `cbor:"1,keyasint,omitempty"`
+	// Version counts the batches that have ended.
+	Version uint64 `cbor:"3,keyasint,omitempty"`
+	// Transfers have disjoint regions, and a tablet is in at most one of their open batches.
+	Transfers []Transfer `cbor:"6,keyasint,omitempty"`
+	// LastNumber is the highest number that a transfer or a batch has had.
+	LastNumber uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // NewDirectory returns the directory of a new bucket.
-func NewDirectory(owner tablet.ID) Directory { return Directory{Ranges: []Range{{Tablet: owner}}} }
+func NewDirectory(owner tablet.ID) Directory {
+	return Directory{Ranges: []Range{{Tablets: []tablet.ID{owner}}}}
+}
 
 // GetDirectory returns Directory with at least one range.
 func (bucket Bucket) GetDirectory() Directory {
 	if len(bucket.Directory.Ranges) == 0 {
-		return Directory{Ranges: []Range{{Tablet: Hashed}}, HashedTablets: bucket.Tablets}
+		return Directory{Ranges: []Range{{Tablets: slices.Clone(bucket.Tablets)}}}
 	}
 	return bucket.Directory
 }
 
 // SelectTablet returns the tablet that owns key.
 func (bucket Bucket) SelectTablet(key string) tablet.ID {
-	directory := bucket.GetDirectory()
-	if owner := directory.Ranges[directory.findRange(key)].Tablet; owner != Hashed {
-		return owner
+	ids := bucket.Tablets
+	if directory := bucket.Directory; len(directory.Ranges) > 0 {
+		ids = directory.Ranges[directory.findRange(key)].Tablets
 	}
-	index := int(xxh3.HashString(key) % uint64(len(directory.HashedTablets)))
-	if convertedCount, _ := directory.countConvertedTablets(key); index < convertedCount {
-		return directory.Transfer.Destination
+	if len(ids) == 1 {
+		return ids[0]
 	}
-	return directory.HashedTablets[index]
+	return ids[hashKey(key)%uint64(len(ids))]
 }
 
-// LocateKeys returns the longest range that begins at start and has the same owners throughout.
-func (bucket Bucket) LocateKeys(start string) (keys KeyRange, owners []tablet.ID) {
+// LocateKeys returns the keys from start to the end of its range, and the owners of that range.
+func (bucket Bucket) LocateKeys(start string) (KeyRange, []Share) {
 	directory := bucket.GetDirectory()
 	index := directory.findRange(start)
-	if owner := directory.Ranges[index].Tablet; owner != Hashed {
-		return KeyRange{start, directory.GetKeys(index).End}, []tablet.ID{owner}
-	}
-	convertedCount, end := directory.countConvertedTablets(start)
-	owners = directory.HashedTablets[convertedCount:]
-	if convertedCount > 0 && !slices.Contains(owners, directory.Transfer.Destination) {
-		owners = append(slices.Clip(owners), directory.Transfer.Destination)
-	}
-	return KeyRange{start, end}, owners
+	return KeyRange{start, directory.GetKeys(index).End}, directory.Ranges[index].ListShares()
 }
 
-// IsHashed reports whether the bucket has keys that are still to be converted to ranges.
+// IsHashed reports whether the bucket has keys that are still to be converted to ranges of one tablet.
 func (directory Directory) IsHashed() bool {
-	return len(directory.Ranges) == 0 || directory.Ranges[len(directory.Ranges)-1].Tablet == Hashed
+	return len(directory.Ranges) == 0 || slices.ContainsFunc(directory.Ranges, Range.IsHashed)
 }
 
 // GetKeys returns the keys of Ranges[index].
@@ -86,27 +132,26 @@ func (directory Directory) GetKeys(index int) KeyRange {
 	return keys
 }
 
-// ListKeys returns the ranges of one tablet.
-func (directory Directory) ListKeys(owner tablet.ID) (ranges []KeyRange) {
+// ListRegions returns what one tablet owns of each range, in key order.
+func (directory Directory) ListRegions(owner tablet.ID) (regions []Region) {
 	for index, entry := range directory.Ranges {
-		if entry.Tablet == owner {
-			ranges = append(ranges, directory.GetKeys(index))
+		if slices.Contains(entry.Tablets, owner) {
+			regions = append(regions, Region{directory.GetKeys(index), entry.GetSlots(owner)})
 		}
 	}
-	return ranges
+	return regions
 }
 
-// ListNeighbours returns the owners of the ranges before and after keys, if that is a range of owner.
+// ListNeighbours returns the sole owners of the ranges before and after keys, if that is a range of owner alone.
 func (directory Directory) ListNeighbours(keys KeyRange, owner tablet.ID) (ids []tablet.ID) {
 	index := directory.findRange(keys.Start)
-	if directory.GetKeys(index) != keys || directory.Ranges[index].Tablet != owner {
+	if directory.GetKeys(index) != keys || !slices.Equal(directory.Ranges[index].Tablets, []tablet.ID{owner}) {
 		return nil
 	}
-	if index > 0 {
-		ids = append(ids, directory.Ranges[index-1].Tablet)
-	}
-	if keys.End != "" {
-		ids = append(ids, directory.Ranges[index+1].Tablet)
+	for _, neighbour := range []int{index - 1, index + 1} {
+		if neighbour >= 0 && neighbour < len(directory.Ranges) && !directory.Ranges[neighbour].IsHashed() {
+			ids = append(ids, directory.Ranges[neighbour].Tablets[0])
+		}
 	}
 	return ids
 }
@@ -122,52 +167,86 @@ func (directory Directory) findRange(key string) int {
 	return index - 1
 }
 
-// countConvertedTablets takes a key of the hashed range. It returns the number of leading HashedTablets that have
-// passed the keys from there up to end to the destination of the running conversion.
-func (directory Directory) countConvertedTablets(key string) (count int, end string) {
-	transfer := directory.Transfer
-	if transfer == nil || transfer.Reason != Conversion || !transfer.Keys.HasKey(key) {
-		return 0, ""
+// sliceRanges returns the ranges that have any of keys, which must not be empty, and the index of the first.
+func (directory Directory) sliceRanges(keys KeyRange) (ranges []Range, firstIndex int) {
+	firstIndex = directory.findRange(keys.Start)
+	end := firstIndex + 1
+	for end < len(directory.Ranges) && keys.HasKey(directory.Ranges[end].Start) {
+		end++
 	}
-	count = slices.Index(directory.HashedTablets, transfer.Source)
-	if key < transfer.Boundary {
-		return count + 1, transfer.Boundary
-	}
-	return count, transfer.Keys.End
+	return directory.Ranges[firstIndex:end], firstIndex
 }
 
-// assignKeys makes owner the tablet of keys, which must not be empty.
-func (directory *Directory) assignKeys(keys KeyRange, owner tablet.ID) {
-	ranges := slices.DeleteFunc(slices.Clone(directory.Ranges), func(entry Range) bool {
-		return entry.Start >= keys.Start
-	})
-	ranges = append(ranges, Range{Start: keys.Start, Tablet: owner})
-	if keys.End != "" {
-		index := directory.findRange(keys.End)
-		ranges = append(ranges, Range{Start: keys.End, Tablet: directory.Ranges[index].Tablet})
-		ranges = append(ranges, directory.Ranges[index+1:]...)
+// findFirstRegion returns the first keys of region of which owner has any slots, up to where those slots change. The
+// result is empty if there are none.
+func (directory Directory) findFirstRegion(region Region, owner tablet.ID) (first Region) {
+	ranges, firstIndex := directory.sliceRanges(region.Keys)
+	for offset, entry := range ranges {
+		slots := entry.GetSlots(owner).intersectSlots(region.Slots)
+		keys := directory.GetKeys(firstIndex + offset).Intersect(region.Keys)
+		switch first.Slots {
+		case "":
+			first = Region{keys, slots}
+		case slots:
+			first.Keys.End = keys.End
+		default:
+			return first
+		}
 	}
-	directory.Ranges = slices.CompactFunc(ranges, func(a, b Range) bool { return a.Tablet == b.Tablet })
-	if !directory.IsHashed() {
-		directory.HashedTablets = nil
-	}
+	return first
 }
 
-// countRanges omits the hashed range.
-func (directory Directory) countRanges() int {
-	if directory.IsHashed() {
-		return max(0, len(directory.Ranges)-1)
+// findNextOwner returns the owner of any of keys that follows previous in cyclic order, or 0 if that is only skipped.
+func (directory Directory) findNextOwner(keys KeyRange, previous, skipped tablet.ID) (next tablet.ID) {
+	ranges, _ := directory.sliceRanges(keys)
+	for _, entry := range ranges {
+		for _, id := range entry.Tablets {
+			// The unsigned differences wrap around.
+			if id != skipped && (next == 0 || id-previous < next-previous) {
+				next = id
+			}
+		}
 	}
-	return len(directory.Ranges)
+	return next
 }
 
+// assignRegion makes owner the tablet of region, which must not be empty.
+func (directory *Directory) assignRegion(region Region, owner tablet.ID) {
+	ranges := slices.Clone(directory.Ranges)
+	for _, boundary := range []string{region.Keys.Start, region.Keys.End} {
+		ranges = append(ranges, Range{Start: boundary, Tablets: directory.Ranges[directory.findRange(boundary)].Tablets})
+	}
+	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Compare(a.Start, b.Start) })
+	for index, entry := range ranges {
+		if region.Keys.HasKey(entry.Start) {
+			ranges[index] = entry.assignSlots(region.Slots, owner)
+		}
+	}
+	directory.Ranges = slices.CompactFunc(ranges, func(a, b Range) bool { return slices.Equal(a.Tablets, b.Tablets) })
+}
+
+// countRanges omits the hashed ranges.
+func (directory Directory) countRanges() (count int) {
+	for _, entry := range directory.Ranges {
+		if !entry.IsHashed() {
+			count++
+		}
+	}
+	return count
+}
+
+// findUsedTablets returns the tablets that own keys or are in an open batch.
 func (directory Directory) findUsedTablets() map[tablet.ID]bool {
 	isUsed := map[tablet.ID]bool{}
-	for _, id := range directory.HashedTablets {
-		isUsed[id] = true
-	}
 	for _, entry := range directory.Ranges {
-		isUsed[entry.Tablet] = true
+		for _, id := range entry.Tablets {
+			isUsed[id] = true
+		}
+	}
+	for _, transfer := range directory.Transfers {
+		if transfer.hasOpenBatch() {
+			isUsed[transfer.Source], isUsed[transfer.Destination] = true, true
+		}
 	}
 	return isUsed
 }

@@ -3,6 +3,7 @@ package metadata
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"iter"
 	"maps"
@@ -34,6 +35,8 @@ type homeModel struct {
 	tablets map[tablet.ID]*fixture
 	actors  []modelActor
 
+	// movesSlots makes transfers select their key by its slot, and not by its range.
+	movesSlots                  bool
 	isTransferring, isBackingUp bool
 	// versions holds the contents of each key, oldest first. A delete marker has the zero ID.
 	versions map[string][]ContentID
@@ -65,6 +68,7 @@ func newHomeModel(t *testing.T, seed uint64, eventCounts map[string]int) *homeMo
 		bodyExtents: map[string][]Extent{}, committedBodies: map[ContentID][]BodyID{},
 	}
 	m.bucket = Bucket{ID: BucketID(NewContentID()), Tablets: modelTablets, Directory: NewDirectory(1)}
+	m.movesSlots = seed%4 >= 2
 	if seed%2 == 1 {
 		m.bucket.Configuration.Versioning = VersioningEnabled
 	}
@@ -77,7 +81,9 @@ func newHomeModel(t *testing.T, seed uint64, eventCounts map[string]int) *homeMo
 			applyUpdate(f, updateMarker, MarkerRequest{Bucket: f.bucket, Configuration: m.bucket.Configuration}),
 		)
 		f.requireUpdate(
-			func(transaction *tablet.Transaction) error { return m.setExclusion(transaction, KeyRange{}, id != 1) },
+			func(transaction *tablet.Transaction) error {
+				return m.setExclusion(transaction, Region{Slots: AllSlots}, id != 1)
+			},
 		)
 	}
 	return m
@@ -481,9 +487,9 @@ func (m *homeModel) repeatCompletion(pause pauseFunc, request CompleteUploadRequ
 	}))
 }
 
-func (m *homeModel) setExclusion(transaction *tablet.Transaction, keys KeyRange, isExcluded bool) error {
+func (m *homeModel) setExclusion(transaction *tablet.Transaction, region Region, isExcluded bool) error {
 	current, _, err := markerTable.Get(transaction, m.bucket.ID[:])
-	current.Excluded = current.Excluded.setMembership(keys, isExcluded)
+	current.Excluded = current.Excluded.setMembership(region, isExcluded)
 	markerTable.Put(transaction, m.bucket.ID[:], current)
 	return err
 }
@@ -503,10 +509,13 @@ func (m *homeModel) transferRandomKey(pause pauseFunc) {
 func (m *homeModel) transferKey(pause pauseFunc, key string, destination tablet.ID) {
 	source := m.bucket.SelectTablet(key)
 	m.isTransferring = true
-	keys := newPrefixRange(key)
-	start, end := keys.encodeBounds(m.bucket.ID)
+	region := Region{newPrefixRange(key), AllSlots}
+	start, _ := region.Keys.encodeBounds(m.bucket.ID)
+	if m.movesSlots {
+		region = Region{Slots: newSlotSet(binary.LittleEndian.AppendUint64(nil, 1<<(hashKey(key)%maxSlotCount)))}
+	}
 	m.tablets[source].requireUpdate(func(transaction *tablet.Transaction) error {
-		return cmp.Or(m.setExclusion(transaction, keys, true), prepareExport(transaction, start, end))
+		return cmp.Or(m.setExclusion(transaction, region, true), prepareExport(transaction, m.bucket.ID, region))
 	})
 	pause()
 	records := slices.DeleteFunc(m.tablets[source].takeSnapshot(), func(record tablet.Record) bool {
@@ -528,9 +537,9 @@ func (m *homeModel) transferKey(pause pauseFunc, key string, destination tablet.
 			transaction.Put(record.Key, record.Value)
 			countVersions(transaction, record, 1)
 		}
-		return m.setExclusion(transaction, keys, false)
+		return m.setExclusion(transaction, region, false)
 	})
-	m.bucket.Directory.assignKeys(keys, destination)
+	m.bucket.Directory.assignRegion(region, destination)
 	m.bucket.Directory.Version++
 	pause()
 	m.tablets[source].requireUpdate(func(transaction *tablet.Transaction) error {

@@ -53,52 +53,86 @@ func newPrefixRange(prefix string) KeyRange {
 	return KeyRange{Start: prefix, End: string(table.GetPrefixEnd([]byte(prefix)))}
 }
 
-// keySet is a union of key ranges, stored as the ascending keys at which membership changes, each after its length in
-// two bytes. The zero value is the empty set. Every request tests one, which takes no allocation in this form.
+// Region is the keys of a range that are in some slots. It is the unit of ownership and of transfers.
+type Region struct {
+	Keys  KeyRange `cbor:"1,keyasint"`
+	Slots SlotSet  `cbor:"2,keyasint"`
+}
+
+func (region Region) hasKey(key string) bool {
+	return region.Keys.HasKey(key) && region.Slots.hasKey(key)
+}
+
+func (region Region) isEmpty() bool { return region.Keys.IsEmpty() || region.Slots == "" }
+
+func (region Region) overlapsRegion(other Region) bool {
+	return !Region{region.Keys.Intersect(other.Keys), region.Slots.intersectSlots(other.Slots)}.isEmpty()
+}
+
+// keySet is a union of regions. It is stored as the ascending keys at which its slots change, each followed by the new
+// slots, and both after their length in two bytes. The zero value is the empty set. Every request tests one, which
+// takes no allocation in this form.
 type keySet string
 
-const boundaryLengthBytes = 2
+const fieldLengthBytes = 2
 
-var allKeys = keySet("").setMembership(KeyRange{}, true)
+var allKeys = keySet("").setMembership(Region{Slots: AllSlots}, true)
 
-func (set keySet) iterateBoundaries() iter.Seq[string] {
-	return func(yield func(string) bool) {
+func appendField(encoded []byte, field string) []byte {
+	return append(binary.BigEndian.AppendUint16(encoded, uint16(len(field))), field...)
+}
+
+func cutField(encoded string) (field, remaining string) {
+	end := fieldLengthBytes + int(binary.BigEndian.Uint16([]byte(encoded[:fieldLengthBytes])))
+	return encoded[fieldLengthBytes:end], encoded[end:]
+}
+
+func (set keySet) iterateBoundaries() iter.Seq2[string, SlotSet] {
+	return func(yield func(string, SlotSet) bool) {
 		for remaining := string(set); remaining != ""; {
-			end := boundaryLengthBytes + int(binary.BigEndian.Uint16([]byte(remaining[:boundaryLengthBytes])))
-			if !yield(remaining[boundaryLengthBytes:end]) {
+			var boundary, slots string
+			boundary, remaining = cutField(remaining)
+			slots, remaining = cutField(remaining)
+			if !yield(boundary, SlotSet(slots)) {
 				return
 			}
-			remaining = remaining[end:]
 		}
 	}
 }
 
-// locateKey reports whether key is in the set, and returns the next key for which that differs, or "" if there is none.
-func (set keySet) locateKey(key string) (isMember bool, end string) {
-	for boundary := range set.iterateBoundaries() {
+// locateKey returns the slots of the set at key, and the next key at which they differ, or "" if there is none.
+func (set keySet) locateKey(key string) (slots SlotSet, end string) {
+	for boundary, nextSlots := range set.iterateBoundaries() {
 		if boundary > key {
-			return isMember, boundary
+			return slots, boundary
 		}
-		isMember = !isMember
+		slots = nextSlots
 	}
-	return isMember, ""
+	return slots, ""
 }
 
-// setMembership returns the set with keys, which must not be empty, added or removed.
-func (set keySet) setMembership(keys KeyRange, isMember bool) keySet {
-	boundaries := slices.AppendSeq([]string{keys.Start, keys.End}, set.iterateBoundaries())
+// setMembership returns the set with region, whose keys must not be empty, added or removed.
+func (set keySet) setMembership(region Region, isMember bool) keySet {
+	boundaries := []string{region.Keys.Start, region.Keys.End}
+	for boundary := range set.iterateBoundaries() {
+		boundaries = append(boundaries, boundary)
+	}
 	slices.Sort(boundaries)
+	change := SlotSet.removeSlots
+	if isMember {
+		change = SlotSet.addSlots
+	}
 	var encoded []byte
-	wasMember := false
+	var previous SlotSet
 	for _, boundary := range boundaries {
-		isNowMember := isMember
-		if !keys.HasKey(boundary) {
-			isNowMember, _ = set.locateKey(boundary)
+		slots, _ := set.locateKey(boundary)
+		if region.Keys.HasKey(boundary) {
+			slots = change(slots, region.Slots)
 		}
-		if isNowMember != wasMember {
-			encoded = append(binary.BigEndian.AppendUint16(encoded, uint16(len(boundary))), boundary...)
+		if slots != previous {
+			encoded = appendField(appendField(encoded, boundary), string(slots))
 		}
-		wasMember = isNowMember
+		previous = slots
 	}
 	return keySet(encoded)
 }

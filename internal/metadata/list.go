@@ -20,12 +20,14 @@ const (
 	ListUploads tablet.Method[ListRequest, ListPage] = "metadata.ListUploads"
 )
 
-// ListRequest lists the part of a bucket that is in Keys. It fails with ErrKeyMoved unless the tablet owns all keys that
-// the page covers.
+// ListRequest lists the part of a bucket that is in Keys. It fails with ErrKeyMoved unless the tablet owns Slots of all
+// keys that the page covers. The page also has the keys of any further slots that the tablet owns.
 type ListRequest struct {
 	Bucket BucketID
 	ListQuery
 	Keys KeyRange `cbor:",omitzero"`
+	// Slots is empty for AllSlots.
+	Slots SlotSet `cbor:",omitempty"`
 }
 
 // GetRemainingKeys returns the range of all keys that can contribute an entry.
@@ -43,12 +45,15 @@ func (query ListQuery) GetRemainingKeys() KeyRange {
 // listOwnedKeys passes list the leading keys of request that the tablet owns. With ErrBucketClosed it also returns the page.
 func listOwnedKeys(reader tablet.Reader, request ListRequest, list func(marker, ListRequest) (ListPage, error)) (ListPage, error) {
 	requested := request.Keys.Intersect(request.GetRemainingKeys())
-	bucket, markerErr := getOwnerMarker(reader, ObjectAddress{request.Bucket, requested.Start})
+	bucket, markerErr := getOpenMarker(reader, request.Bucket)
+	ownedKeys, isOwned := bucket.selectOwnedKeys(Region{requested, cmp.Or(request.Slots, AllSlots)})
+	if !isOwned {
+		return ListPage{}, errKeyMoved
+	}
 	if markerErr != nil && !errors.Is(markerErr, ErrBucketClosed) {
 		return ListPage{}, markerErr
 	}
-	_, ownedEnd := bucket.Excluded.locateKey(requested.Start)
-	request.Keys = requested.Intersect(KeyRange{End: ownedEnd})
+	request.Keys = ownedKeys
 	page, err := list(bucket, request)
 	if err == nil && !page.IsTruncated && request.Keys != requested {
 		err = errKeyMoved
@@ -57,8 +62,8 @@ func listOwnedKeys(reader tablet.Reader, request ListRequest, list func(marker, 
 }
 
 func listObjects(reader tablet.Reader, request ListRequest) (ListPage, error) {
-	return listOwnedKeys(reader, request, func(_ marker, request ListRequest) (ListPage, error) {
-		return listEntries(reader, objectTable, request, table.GetPrefixEnd(request.getAfterKey()), newObjectEntry)
+	return listOwnedKeys(reader, request, func(bucket marker, request ListRequest) (ListPage, error) {
+		return listEntries(reader, bucket, objectTable, request, table.GetPrefixEnd(request.getAfterKey()), newObjectEntry)
 	})
 }
 
@@ -96,11 +101,12 @@ func listOwnedVersions(reader tablet.Reader, bucket marker, request ListRequest)
 	if versions.listed == nil || versions.listed.Sequence >= afterSequence {
 		objectStart = table.GetPrefixEnd(objectStart)
 	}
-	current, err := listEntries(reader, objectTable, request, objectStart, newVersionEntry)
+	current, err := listEntries(reader, bucket, objectTable, request, objectStart, newVersionEntry)
 	if err != nil {
 		return ListPage{}, err
 	}
-	history, err := listEntries(reader, historyTable, request, table.GetPrefixEnd(versions.address.getHistoryKey(afterSequence)), newVersionEntry)
+	historyStart := table.GetPrefixEnd(versions.address.getHistoryKey(afterSequence))
+	history, err := listEntries(reader, bucket, historyTable, request, historyStart, newVersionEntry)
 	return MergePages([]ListPage{current, history}, request.Limit), err
 }
 
@@ -142,8 +148,8 @@ func listUploads(reader tablet.Reader, request ListRequest) (ListPage, error) {
 	if request.AfterUpload != (ContentID{}) {
 		afterKey = append(afterKey, request.AfterUpload[:]...)
 	}
-	page, err := listOwnedKeys(reader, request, func(_ marker, request ListRequest) (ListPage, error) {
-		return listEntries(reader, uploadTable, request, table.GetPrefixEnd(afterKey), func(upload Upload) ListEntry {
+	page, err := listOwnedKeys(reader, request, func(bucket marker, request ListRequest) (ListPage, error) {
+		return listEntries(reader, bucket, uploadTable, request, table.GetPrefixEnd(afterKey), func(upload Upload) ListEntry {
 			return ListEntry{Upload: upload.ID, ModifiedAt: upload.StartedAt, StorageClass: upload.Attributes.StorageClass}
 		})
 	})
@@ -156,7 +162,8 @@ func listUploads(reader tablet.Reader, request ListRequest) (ListPage, error) {
 // listEntries takes a request whose Keys all have its Prefix. It seeks past each common prefix, so its cost follows
 // the page size and not the key count.
 func listEntries[Record any](
-	reader tablet.Reader, records table.Table[Record], request ListRequest, start []byte, newEntry func(Record) ListEntry,
+	reader tablet.Reader, bucket marker, records table.Table[Record], request ListRequest, start []byte,
+	newEntry func(Record) ListEntry,
 ) (page ListPage, err error) {
 	first, end := request.Keys.encodeBounds(request.Bucket)
 	for start != nil && err == nil {
@@ -167,6 +174,10 @@ func listEntries[Record any](
 		err = records.ScanRange(reader, first, end, func(row table.Row[Record]) (bool, error) {
 			entry := newEntry(row.Record)
 			entry.Key = parseObjectKey(row.Key)
+			// A batch can have records here that it has not deleted yet, or has only partly imported.
+			if request.Slots != "" && !bucket.ownsKey(entry.Key) {
+				return true, nil
+			}
 			if commonPrefix, isGrouped := request.getCommonPrefix(entry.Key); isGrouped {
 				entry = ListEntry{Key: commonPrefix, IsPrefix: true}
 				start = table.GetPrefixEnd(newObjectPrefix(request.Bucket, commonPrefix))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"restripe/internal/base/datakey"
 	"restripe/internal/base/errkind"
+	"restripe/internal/metadata/lifecycle"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
 )
@@ -28,7 +29,7 @@ type marker struct {
 	ObjectLock ObjectLock `cbor:"6,keyasint,omitzero"`
 	// HasLifecycle says whether lifecycleTable has a record. The rules are kept there because every request decodes the marker.
 	HasLifecycle bool `cbor:"7,keyasint,omitempty"`
-	// Excluded holds the keys that the tablet does not own. Only the batches of a transfer change it.
+	// Excluded holds the keys that the tablet does not own. Only transfers change it.
 	Excluded   keySet         `cbor:"200,keyasint,omitempty"`
 	Encryption datakey.Policy `cbor:"260,keyasint,omitzero"`
 }
@@ -135,11 +136,16 @@ func (bucket *marker) installConfiguration(transaction *tablet.Transaction, requ
 	bucket.ConfigurationEpoch, bucket.FrozenName = request.ConfigurationEpoch, ""
 	bucket.Versioning, bucket.ObjectLock = configuration.Versioning, configuration.ObjectLock
 	bucket.Encryption = configuration.Encryption
-	if bucket.HasLifecycle = len(configuration.Lifecycle) > 0; bucket.HasLifecycle {
-		lifecycleTable.Put(transaction, request.Bucket[:], configuration.Lifecycle)
-		cursorTable.Put(transaction, request.Bucket[:], lifecycleCursor{})
+	bucket.installRules(transaction, request.Bucket, configuration.Lifecycle)
+}
+
+func (bucket *marker) installRules(transaction *tablet.Transaction, id BucketID, rules lifecycle.Rules) {
+	bucket.HasLifecycle = len(rules) > 0
+	if bucket.HasLifecycle {
+		lifecycleTable.Put(transaction, id[:], rules)
+		cursorTable.Put(transaction, id[:], lifecycleCursor{})
 	} else {
-		removeLifecycle(transaction, request.Bucket)
+		removeLifecycle(transaction, id)
 	}
 }
 

@@ -13,11 +13,10 @@ const ErrKeyMoved errkind.Kind = "key moved"
 
 var errKeyMoved = ErrKeyMoved.Errorf("the key is being transferred to another tablet")
 
-// ownsKey reports whether the tablet may read and change the records of key. The tablets of a hashed range all own it,
-// and rely on the gateways to hash.
+// ownsKey reports whether the tablet may read and change the records of key.
 func (bucket marker) ownsKey(key string) bool {
-	isExcluded, _ := bucket.Excluded.locateKey(key)
-	return !isExcluded
+	excluded, _ := bucket.Excluded.locateKey(key)
+	return !excluded.hasKey(key)
 }
 
 func (bucket marker) requireKey(key string) error {
@@ -45,16 +44,25 @@ func requireOwnedKey(reader tablet.Reader, address ObjectAddress) error {
 	return nil
 }
 
-// ownsKeys takes a range that is not empty.
-func (bucket marker) ownsKeys(keys KeyRange) bool {
-	isExcluded, end := bucket.Excluded.locateKey(keys.Start)
-	return !isExcluded && keys.Intersect(KeyRange{End: end}) == keys
+// selectOwnedKeys returns the first keys of region of which the tablet owns all its slots, and false if there are none.
+func (bucket marker) selectOwnedKeys(region Region) (KeyRange, bool) {
+	for start := region.Keys.Start; ; {
+		excluded, end := bucket.Excluded.locateKey(start)
+		if excluded.intersectSlots(region.Slots) != "" {
+			return KeyRange{region.Keys.Start, start}, start != region.Keys.Start
+		}
+		if end == "" || !region.Keys.HasKey(end) {
+			return region.Keys, true
+		}
+		start = end
+	}
 }
 
-func (bucket marker) listOwnedRanges() (ranges []KeyRange) {
+// listSoleRanges returns the ranges of which the tablet owns all slots.
+func (bucket marker) listSoleRanges() (ranges []KeyRange) {
 	for start := ""; ; {
-		isExcluded, end := bucket.Excluded.locateKey(start)
-		if !isExcluded {
+		excluded, end := bucket.Excluded.locateKey(start)
+		if excluded == "" {
 			ranges = append(ranges, KeyRange{start, end})
 		}
 		if start = end; start == "" {
@@ -63,9 +71,23 @@ func (bucket marker) listOwnedRanges() (ranges []KeyRange) {
 	}
 }
 
-// storeOwnership stores the marker of a bucket with keys included or excluded.
-func storeOwnership(transaction *tablet.Transaction, id BucketID, bucket marker, keys KeyRange, isOwned bool) {
-	bucket.Excluded = bucket.Excluded.setMembership(keys, !isOwned)
+// limitToSlots precedes the first batch of a tablet. Until then it owns the same slots of all keys, but the marker of
+// an earlier release does not record them, and relies on the gateways to hash. That is safe only while every directory
+// that has ever existed gives the tablet the same keys.
+func (bucket *marker) limitToSlots(reader tablet.Reader, id BucketID, slots SlotSet) error {
+	if bucket.Excluded != "" {
+		return nil
+	}
+	lastBatchVersion, err := lastBatchTable.GetVersion(reader, id[:])
+	if lastBatchVersion == 0 {
+		bucket.Excluded = allKeys.setMembership(Region{Slots: slots}, false)
+	}
+	return err
+}
+
+// storeOwnership stores the marker of a bucket with region included or excluded.
+func storeOwnership(transaction *tablet.Transaction, id BucketID, bucket marker, region Region, isOwned bool) {
+	bucket.Excluded = bucket.Excluded.setMembership(region, !isOwned)
 	markerTable.Put(transaction, id[:], bucket)
 	if bucket.Excluded == "" || bucket.Excluded == allKeys {
 		partialShareTable.Delete(transaction, id[:])

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"time"
 
 	"restripe/internal/base/budget"
 	"restripe/internal/tablet"
@@ -21,10 +22,10 @@ type measurementRequest struct {
 }
 
 func measureLeadingKeys(reader tablet.Reader, request measurementRequest) (result SentBatch, err error) {
-	result.Keys, err = selectLeadingKeys(reader, request.Bucket, request.Keys, max(1, request.RecordLimit))
+	result.Region.Keys, err = selectLeadingKeys(reader, request.Bucket, request.Keys, max(1, request.RecordLimit))
 	for _, prefix := range keyTables {
 		if err == nil {
-			err = scanKeyTable(reader, prefix, request.Bucket, result.Keys, nil, func(tablet.Record) bool {
+			err = scanKeyTable(reader, prefix, request.Bucket, result.Region.Keys, nil, func(tablet.Record) bool {
 				result.RecordCount++
 				return true
 			})
@@ -43,18 +44,52 @@ func SelectKeysByCount(
 		limit := min((recordCount-selectedCount+1)/2, maxMeasuredRecords)
 		page, err := measureKeys.Call(ctx, router, id, measurementRequest{bucket, remaining, int(limit)})
 		selectedCount += page.RecordCount
-		if err != nil || selectedCount >= recordCount || page.Keys.End == keys.End {
-			return KeyRange{keys.Start, page.Keys.End}, selectedCount, err
+		if err != nil || selectedCount >= recordCount || page.Region.Keys.End == keys.End {
+			return KeyRange{keys.Start, page.Region.Keys.End}, selectedCount, err
 		}
-		remaining.Start = page.Keys.End
+		remaining.Start = page.Region.Keys.End
 		if err := budget.WaitForScanTurn(ctx); err != nil {
 			return KeyRange{}, 0, err
 		}
 	}
 }
 
+// maxTailRecords bounds the search for the end of an ascending sequence, which begins a few seconds behind that end.
+const maxTailRecords = 100_000
+
+// FindOlderKey returns the first of keys whose current version was written before cutoff, or keys.End if there is none.
+func FindOlderKey(reader tablet.Reader, bucket BucketID, keys KeyRange, cutoff time.Time) (string, error) {
+	start, end := keys.encodeBounds(bucket)
+	recordCount := 0
+	err := objectTable.ScanRange(reader, start, end, func(row table.Row[Object]) (bool, error) {
+		recordCount++
+		isFound := row.Record.ModifiedAt.Before(cutoff) || recordCount == maxTailRecords
+		if isFound {
+			keys.End = parseObjectKey(row.Key)
+		}
+		return !isFound, nil
+	})
+	return keys.End, err
+}
+
+// selectTail returns the part of keys that begins with its last object.
+func selectTail(reader tablet.Reader, bucket BucketID, keys KeyRange) (KeyRange, error) {
+	var lastKey []byte
+	recordCount := 0
+	err := scanKeyTable(reader, byte(objectTable), bucket, keys, nil, func(record tablet.Record) bool {
+		lastKey = append(lastKey[:0], record.Key[1:]...)
+		recordCount++
+		return recordCount < maxTailRecords
+	})
+	if lastKey != nil {
+		keys.Start = parseObjectKey(lastKey)
+	}
+	return keys, err
+}
+
 // PartialShare describes a tablet's ranges of a bucket of which other tablets own the rest.
 type PartialShare struct {
+	// Ranges omits the hashed ones.
 	Ranges []KeyRange
 	// EmptyRanges are those of Ranges without any record.
 	EmptyRanges []KeyRange
@@ -69,7 +104,7 @@ func ReadPartialShares(reader tablet.Reader) (map[BucketID]PartialShare, error) 
 		if err != nil {
 			return false, err
 		}
-		share := PartialShare{Ranges: bucket.listOwnedRanges()}
+		share := PartialShare{Ranges: bucket.listSoleRanges()}
 		for _, keys := range share.Ranges {
 			hasRecords, err := hasKeyRecords(reader, id, keys)
 			if err != nil {

@@ -89,11 +89,16 @@ func (audit *TabletAudit) addMarker(record tablet.Record) error {
 	if bucket.Directory.Version > 0 {
 		audit.hasMarker[bucket.ID] = true
 	}
+	directory, excluded := bucket.GetDirectory(), row.Record.Excluded
+	// The marker of an earlier release has no slots before its first batch.
+	if slots := directory.Ranges[0].GetSlots(audit.id); excluded == "" && slots != "" {
+		excluded = allKeys.setMembership(Region{Slots: slots}, false)
+	}
 	for start := ""; ; {
-		keys, owners := bucket.LocateKeys(start)
-		isExcluded, end := row.Record.Excluded.locateKey(start)
-		keys = keys.Intersect(KeyRange{End: end})
-		if isExcluded == slices.Contains(owners, audit.id) {
+		index := directory.findRange(start)
+		excludedSlots, end := excluded.locateKey(start)
+		keys := directory.GetKeys(index).Intersect(KeyRange{start, end})
+		if AllSlots.removeSlots(excludedSlots) != directory.Ranges[index].GetSlots(audit.id) {
 			return errkind.Corrupt.Errorf(
 				"tablet %d and the root disagree on the owner of the keys %s of bucket %q", audit.id, keys, bucket.Name)
 		}

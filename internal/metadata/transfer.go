@@ -1,18 +1,19 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/tablet"
-	"restripe/internal/tablet/table"
 )
 
 // The root's leader drives each transfer, one batch at a time. Every step can be repeated, and none is rolled back:
 //
 //  1. PrepareDestination gives the destination a current, open marker.
-//  2. BeginBatch sets IsSending in the root, unless the bucket has changed since.
+//  2. BeginBatch numbers the batch in the root, unless the bucket has changed since, or one of the two tablets is in
+//     another batch of the bucket. Each tablet thus sees the batches of a bucket one at a time, with ascending numbers.
 //  3. The source excludes the batch's keys, and sends their records. The destination includes the keys with the last.
 //  4. EndBatch assigns the keys in the directory, for which the refused requests are waiting.
 //  5. The source deletes its copies, and FinishBatch records that.
@@ -26,38 +27,63 @@ type TransferReason string
 const (
 	SizeSplit TransferReason = "size"
 	LoadSplit TransferReason = "load"
+	// TailSplit moves some slots of the keys that an ascending sequence has yet to write. It has a single batch, which
+	// begins at the last object of the region, because batches in key order would never catch up with the writes.
+	TailSplit TransferReason = "ascending"
 	Merge     TransferReason = "merge"
-	// Conversion collects the first keys of a hashed range from each of its tablets in turn.
+	// Conversion collects keys of a hashed range from each of its tablets in turn.
 	Conversion TransferReason = "conversion"
 )
 
-// Transfer moves the records of Keys from Source to Destination, in batches and in key order. Their contents stay.
+// TransferStep is the next step of a transfer.
+type TransferStep uint8
+
+// The steps of a transfer. Its batch is open in all but the first.
+const (
+	BeginningBatch TransferStep = iota
+	// SendingBatch means that Source may have begun the batch, which therefore must be finished.
+	SendingBatch
+	// DeletingBatch means that Source may still have its copies.
+	DeletingBatch
+)
+
+// Transfer moves the records of Region from Source to Destination, in batches and in key order. Their contents stay.
+// What remains to be moved follows from the directory.
 type Transfer struct {
-	Keys        KeyRange       `cbor:"1,keyasint"`
-	Source      tablet.ID      `cbor:"2,keyasint"`
-	Destination tablet.ID      `cbor:"3,keyasint"`
-	Reason      TransferReason `cbor:"4,keyasint"`
-	// Boundary is the first key of Source's next batch.
-	Boundary string `cbor:"5,keyasint,omitempty"`
-	// IsSending means that Source may have begun that batch, which therefore must be finished.
-	IsSending bool `cbor:"6,keyasint,omitempty"`
+	Number      uint64         `cbor:"1,keyasint"`
+	Region      Region         `cbor:"2,keyasint"`
+	Source      tablet.ID      `cbor:"3,keyasint"`
+	Destination tablet.ID      `cbor:"4,keyasint"`
+	Reason      TransferReason `cbor:"5,keyasint"`
+	Step        TransferStep   `cbor:"6,keyasint,omitempty"`
+	// BatchNumber is that of the latest batch.
+	BatchNumber uint64 `cbor:"7,keyasint,omitempty"`
 	// RecordCount is the number of records that have moved so far.
-	RecordCount int64 `cbor:"7,keyasint,omitempty"`
+	RecordCount int64 `cbor:"8,keyasint,omitempty"`
+}
+
+func (transfer Transfer) hasOpenBatch() bool { return transfer.Step != BeginningBatch }
+
+func (transfer Transfer) hasTablet(id tablet.ID) bool {
+	return id == transfer.Source || id == transfer.Destination
 }
 
 // Methods of the root tablet.
 const (
-	// BeginTransfer fails with errkind.Conflict if the bucket has a transfer, or if no other tablet owns all the keys.
+	// BeginTransfer fails with errkind.Conflict unless the keys are in one range, and no other transfer has any of them.
+	// Except for a Conversion, one other tablet must own them, and neither of the two may satisfy Directory.IsBalancing.
 	BeginTransfer tablet.Method[TransferRequest, Empty] = "metadata.BeginTransfer"
 	// GetBucketByID omits the Configuration.
 	GetBucketByID tablet.Method[BucketID, Bucket] = "metadata.GetBucketByID"
 )
 
-// TransferRequest moves Keys of the bucket with this name and ID.
+// TransferRequest moves Slots of Keys of the bucket with this name and ID.
 type TransferRequest struct {
-	Name        string
-	ID          BucketID
-	Keys        KeyRange
+	Name string
+	ID   BucketID
+	Keys KeyRange
+	// Slots is empty for AllSlots.
+	Slots       SlotSet
 	Destination tablet.ID
 	Reason      TransferReason
 }
@@ -65,13 +91,18 @@ type TransferRequest struct {
 func (request TransferRequest) getLockKey() string { return Bucket{Name: request.Name}.getLockKey() }
 
 // IsBusy reports whether the root's leader has work to do on the directory.
-func (directory Directory) IsBusy() bool {
-	return directory.Transfer != nil || directory.UndeletedSource != 0
-}
+func (directory Directory) IsBusy() bool { return len(directory.Transfers) > 0 }
 
 // HasOpenBatch reports whether the markers and records of the tablets may differ from the directory.
 func (directory Directory) HasOpenBatch() bool {
-	return directory.UndeletedSource != 0 || directory.Transfer != nil && directory.Transfer.IsSending
+	return slices.ContainsFunc(directory.Transfers, Transfer.hasOpenBatch)
+}
+
+// IsBalancing reports whether a tablet is in a split or a merge, which makes its size and its load meaningless.
+func (directory Directory) IsBalancing(id tablet.ID) bool {
+	return slices.ContainsFunc(directory.Transfers, func(transfer Transfer) bool {
+		return transfer.Reason != Conversion && transfer.hasTablet(id)
+	})
 }
 
 func beginTransfer(transaction *tablet.Transaction, request TransferRequest) (Empty, error) {
@@ -83,72 +114,126 @@ func beginTransfer(transaction *tablet.Transaction, request TransferRequest) (Em
 }
 
 func (directory *Directory) beginTransfer(request TransferRequest) error {
-	keys, index := request.Keys, directory.findRange(request.Keys.Start)
-	source := directory.Ranges[index]
-	isConvertible := keys.Start == source.Start && slices.Contains(directory.HashedTablets, request.Destination)
-	switch {
-	case keys.IsEmpty() || request.Destination == RootTablet:
-		return errkind.Invalid.Errorf("the keys %s cannot move to tablet %d", keys, request.Destination)
-	case directory.IsBusy():
-		return errkind.Conflict.Errorf("bucket %q already has a transfer", request.Name)
-	case keys.Intersect(directory.GetKeys(index)) != keys || source.Tablet == request.Destination:
-		return errkind.Conflict.Errorf("the keys %s are not in one range of another tablet", keys)
-	case (source.Tablet == Hashed) != (request.Reason == Conversion) || source.Tablet == Hashed && !isConvertible:
-		return errkind.Conflict.Errorf("a conversion must move the first hashed keys to one of their tablets")
+	transfer := Transfer{
+		Number: directory.LastNumber + 1, Region: Region{request.Keys, newSlotSet([]byte(cmp.Or(request.Slots, AllSlots)))},
+		Destination: request.Destination, Reason: request.Reason,
 	}
-	directory.Transfer = &Transfer{
-		Keys: keys, Source: source.Tablet, Destination: request.Destination, Reason: request.Reason, Boundary: keys.Start,
+	region, isConversion := transfer.Region, transfer.Reason == Conversion
+	isValid := region.Slots == AllSlots || !isConversion && maxSlotCount%region.Slots.getPeriod() == 0
+	if region.isEmpty() || !isValid || transfer.Destination == RootTablet {
+		return errkind.Invalid.Errorf(
+			"slots %x of the keys %s cannot move to tablet %d", region.Slots, region.Keys, transfer.Destination)
 	}
-	if request.Reason == Conversion {
-		directory.advanceConversion()
+	ranges, _ := directory.sliceRanges(region.Keys)
+	overlapsRegion := func(other Transfer) bool { return other.Region.overlapsRegion(region) }
+	if len(ranges) > 1 || slices.ContainsFunc(directory.Transfers, overlapsRegion) {
+		return errkind.Conflict.Errorf("the keys %s are not in one range, or already have a transfer", region.Keys)
+	}
+	if isConversion {
+		// Concurrent conversions begin at different sources.
+		transfer.Source = directory.findNextOwner(region.Keys, transfer.Destination, transfer.Destination)
+	} else {
+		transfer.Source = ranges[0].findSoleOwner(region.Slots)
+		if transfer.Source == 0 || transfer.Source == transfer.Destination {
+			return errkind.Conflict.Errorf("the keys %s do not belong to one other tablet", region.Keys)
+		}
+		if directory.IsBalancing(transfer.Source) || directory.IsBalancing(transfer.Destination) {
+			return errkind.Conflict.Errorf(
+				"tablet %d or %d already has a transfer of bucket %q", transfer.Source, transfer.Destination, request.Name)
+		}
+	}
+	// A bucket of an earlier release that has one tablet only needs its directory.
+	if transfer.Source != 0 {
+		directory.Transfers, directory.LastNumber = append(directory.Transfers, transfer), transfer.Number
 	}
 	return nil
 }
 
-// advanceConversion selects the next source, or ends the conversion after the last.
-func (directory *Directory) advanceConversion() {
-	transfer := directory.Transfer
-	for _, id := range directory.HashedTablets[slices.Index(directory.HashedTablets, transfer.Source)+1:] {
-		if id != transfer.Destination {
-			transfer.Source, transfer.Boundary = id, transfer.Keys.Start
-			return
+// findSoleOwner returns 0 unless one tablet owns all of slots.
+func (entry Range) findSoleOwner(slots SlotSet) tablet.ID {
+	for _, share := range entry.ListShares() {
+		if slots.removeSlots(share.Slots) == "" {
+			return share.Tablet
 		}
 	}
-	directory.assignKeys(transfer.Keys, transfer.Destination)
-	directory.Transfer = nil
+	return 0
 }
 
-// endBatch takes the answer of the source.
-func (directory *Directory) endBatch(batch SentBatch) {
-	transfer := directory.Transfer
-	directory.Version++
-	directory.UndeletedSource = transfer.Source
-	transfer.IsSending, transfer.Boundary = false, batch.Keys.End
-	transfer.RecordCount += batch.RecordCount
-	isLast := batch.Keys.End == transfer.Keys.End
-	if transfer.Reason == Conversion {
-		if isLast {
-			directory.advanceConversion()
+// TransferState is a transfer with the record of its bucket. The steps at the root take one, fail with errkind.Conflict
+// if the transfer has advanced since, and return the next.
+type TransferState struct {
+	Bucket   Bucket
+	Transfer Transfer
+}
+
+// FindTransfer returns false if the transfer with this number has ended.
+func (bucket Bucket) FindTransfer(number uint64) (TransferState, bool) {
+	for _, transfer := range bucket.Directory.Transfers {
+		if transfer.Number == number {
+			return TransferState{bucket, transfer}, true
 		}
-		return
 	}
-	directory.assignKeys(batch.Keys, transfer.Destination)
-	if isLast {
-		directory.Transfer = nil
+	return TransferState{Bucket: bucket}, false
+}
+
+// IsWaiting reports whether the next batch must wait for that of another transfer.
+func (state TransferState) IsWaiting() bool {
+	own := state.Transfer
+	return slices.ContainsFunc(state.Bucket.Directory.Transfers, func(other Transfer) bool {
+		return other.Number != own.Number && other.hasOpenBatch() &&
+			(other.hasTablet(own.Source) || other.hasTablet(own.Destination))
+	})
+}
+
+func (state TransferState) checkBatchAllowed() error {
+	if bucket := state.Bucket; bucket.IsChanging || bucket.IsDeleting {
+		return errkind.Conflict.Errorf("bucket %q is being changed or deleted", bucket.Name)
+	}
+	if state.IsWaiting() {
+		return ErrTabletInBatch.Errorf("another transfer of bucket %q is using one of the tablets", state.Bucket.Name)
+	}
+	return nil
+}
+
+// ErrTabletInBatch means that a batch cannot begin until another one has finished.
+const ErrTabletInBatch errkind.Kind = "tablet in batch"
+
+// NewBatchRequest takes a transfer that is SendingBatch.
+func (state TransferState) NewBatchRequest() BatchRequest {
+	directory, transfer := state.Bucket.Directory, state.Transfer
+	return BatchRequest{
+		BatchID:   BatchID{state.Bucket.ID, transfer.BatchNumber},
+		Remaining: directory.findFirstRegion(transfer.Region, transfer.Source), IsTail: transfer.Reason == TailSplit,
+		InitialSlots: directory.Ranges[0].GetSlots(transfer.Source),
 	}
 }
 
-// BeginBatch takes the record with which PrepareDestination has succeeded. Its CAS on the epochs ensures that the
+// NewBatchDeletion takes a transfer that is DeletingBatch. A transfer to its source that begins later prepares the
+// marker only after this batch, so no owner of a key lacks the lifecycle rules.
+func (state TransferState) NewBatchDeletion() BatchDeletion {
+	directory, source := state.Bucket.Directory, state.Transfer.Source
+	isOwner := len(directory.ListRegions(source)) > 0
+	isDestination := slices.ContainsFunc(
+		directory.Transfers, func(other Transfer) bool { return other.Destination == source })
+	return BatchDeletion{BatchID{state.Bucket.ID, state.Transfer.BatchNumber}, !isOwner && !isDestination}
+}
+
+// BeginBatch takes the state with which PrepareDestination has succeeded. Its CAS on the epochs ensures that the
 // destination's marker has missed no change of the configuration and no deletion. mapVersion lists the destination.
-// This and the following steps return the new record.
-func BeginBatch(ctx context.Context, root *tablet.Leader, prepared Bucket, mapVersion uint64) (Bucket, error) {
-	return advanceTransfer(ctx, root, prepared, func(transaction *tablet.Transaction, bucket *Bucket) error {
-		if bucket.IsChanging || bucket.IsDeleting ||
-			bucket.ConfigurationEpoch != prepared.ConfigurationEpoch || bucket.DeletionEpoch != prepared.DeletionEpoch {
-			return errkind.Conflict.Errorf("bucket %q is being changed or deleted", bucket.Name)
+func BeginBatch(
+	ctx context.Context, root *tablet.Leader, prepared TransferState, mapVersion uint64,
+) (TransferState, error) {
+	return advanceTransfer(ctx, root, prepared, func(transaction *tablet.Transaction, state *TransferState) error {
+		bucket, transfer := &state.Bucket, &state.Transfer
+		if err := state.checkBatchAllowed(); err != nil {
+			return err
 		}
-		transfer := bucket.Directory.Transfer
-		transfer.IsSending = true
+		if bucket.ConfigurationEpoch != prepared.Bucket.ConfigurationEpoch ||
+			bucket.DeletionEpoch != prepared.Bucket.DeletionEpoch {
+			return errkind.Conflict.Errorf("bucket %q has changed since its marker was prepared", bucket.Name)
+		}
+		bucket.Directory.LastNumber++
+		transfer.Step, transfer.BatchNumber = SendingBatch, bucket.Directory.LastNumber
 		if !slices.Contains(bucket.Tablets, transfer.Destination) {
 			bucket.Tablets = append(bucket.Tablets, transfer.Destination)
 			bucket.MapVersion = max(bucket.MapVersion, mapVersion)
@@ -157,151 +242,74 @@ func BeginBatch(ctx context.Context, root *tablet.Leader, prepared Bucket, mapVe
 	})
 }
 
-// EndBatch takes a record whose transfer IsSending.
-func EndBatch(ctx context.Context, root *tablet.Leader, sending Bucket, batch SentBatch) (Bucket, error) {
-	return advanceTransfer(ctx, root, sending, func(_ *tablet.Transaction, bucket *Bucket) error {
-		bucket.Directory.endBatch(batch)
+// EndBatch takes a transfer that is SendingBatch, and the answer of its source.
+func EndBatch(ctx context.Context, root *tablet.Leader, sending TransferState, batch SentBatch) (TransferState, error) {
+	return advanceTransfer(ctx, root, sending, func(_ *tablet.Transaction, state *TransferState) error {
+		state.Bucket.Directory.Version++
+		state.Bucket.Directory.assignRegion(batch.Region, state.Transfer.Destination)
+		state.Transfer.Step = DeletingBatch
+		state.Transfer.RecordCount += batch.RecordCount
 		return nil
 	})
 }
 
-// FinishBatch takes a record whose UndeletedSource has deleted its copies.
-func FinishBatch(ctx context.Context, root *tablet.Leader, ended Bucket) (Bucket, error) {
-	return advanceTransfer(ctx, root, ended, func(_ *tablet.Transaction, bucket *Bucket) error {
-		bucket.Directory.UndeletedSource = 0
-		bucket.removeUnusedTablets()
+// FinishBatch takes a transfer whose source has deleted its copies. It ends the transfer after its last batch.
+func FinishBatch(ctx context.Context, root *tablet.Leader, ended TransferState) (TransferState, error) {
+	return advanceTransfer(ctx, root, ended, func(_ *tablet.Transaction, state *TransferState) error {
+		directory, transfer := state.Bucket.Directory, &state.Transfer
+		transfer.Step = BeginningBatch
+		switch {
+		case transfer.Reason != TailSplit && !directory.findFirstRegion(transfer.Region, transfer.Source).isEmpty():
+		case transfer.Reason == Conversion:
+			transfer.Source = directory.findNextOwner(transfer.Region.Keys, transfer.Source, transfer.Destination)
+		default:
+			transfer.Source = 0
+		}
 		return nil
 	})
 }
 
-// CancelTransfer leaves the remaining keys with the source. It takes a record without an open batch or a conversion.
-func CancelTransfer(ctx context.Context, root *tablet.Leader, idle Bucket) (Bucket, error) {
-	return advanceTransfer(ctx, root, idle, func(_ *tablet.Transaction, bucket *Bucket) error {
-		bucket.Directory.Transfer = nil
-		bucket.removeUnusedTablets()
+// CancelTransfer leaves the remaining keys with their owners. It takes a transfer that is BeginningBatch.
+func CancelTransfer(ctx context.Context, root *tablet.Leader, idle TransferState) (TransferState, error) {
+	return advanceTransfer(ctx, root, idle, func(_ *tablet.Transaction, state *TransferState) error {
+		state.Transfer.Source = 0
 		return nil
 	})
 }
 
-// removeUnusedTablets leaves their markers, which refuse late requests and batches until the bucket is deleted.
-func (bucket *Bucket) removeUnusedTablets() {
-	isUsed := bucket.Directory.findUsedTablets()
-	bucket.Tablets = slices.DeleteFunc(bucket.Tablets, func(id tablet.ID) bool { return !isUsed[id] })
-}
-
-// advanceTransfer applies change if the transfer is still at the step of expected.
+// advanceTransfer applies change if the transfer is still that of expected. A transfer without a Source has ended.
 func advanceTransfer(
-	ctx context.Context, root *tablet.Leader, expected Bucket, change func(*tablet.Transaction, *Bucket) error,
-) (Bucket, error) {
-	lockKey := expected.getLockKey()
-	return tablet.Update(ctx, root, tablet.RequestID{}, lockKey, func(transaction *tablet.Transaction) (Bucket, error) {
-		return changeDirectory(transaction, expected.Name, expected.ID, func(bucket *Bucket) error {
-			if bucket.Directory.getStep() != expected.Directory.getStep() {
+	ctx context.Context, root *tablet.Leader, expected TransferState,
+	change func(*tablet.Transaction, *TransferState) error,
+) (TransferState, error) {
+	update := func(transaction *tablet.Transaction) (Bucket, error) {
+		return changeDirectory(transaction, expected.Bucket.Name, expected.Bucket.ID, func(bucket *Bucket) error {
+			index := slices.Index(bucket.Directory.Transfers, expected.Transfer)
+			if index < 0 {
 				return errkind.Conflict.Errorf("the transfer of bucket %q has advanced", bucket.Name)
 			}
-			return change(transaction, bucket)
+			state := TransferState{*bucket, expected.Transfer}
+			err := change(transaction, &state)
+			*bucket = state.Bucket
+			bucket.storeTransfer(index, state.Transfer)
+			return err
 		})
-	})
-}
-
-// transferStep differs between any two states of a directory that have different next steps.
-type transferStep struct {
-	version         uint64
-	transfer        Transfer
-	undeletedSource tablet.ID
-}
-
-func (directory Directory) getStep() transferStep {
-	step := transferStep{version: directory.Version, undeletedSource: directory.UndeletedSource}
-	if directory.Transfer != nil {
-		step.transfer = *directory.Transfer
 	}
-	return step
+	bucket, err := tablet.Update(ctx, root, tablet.RequestID{}, expected.Bucket.getLockKey(), update)
+	state, _ := bucket.FindTransfer(expected.Transfer.Number)
+	return state, err
 }
 
-// changeDirectory maintains transferTable and the count of ranges.
-func changeDirectory(
-	transaction *tablet.Transaction, name string, id BucketID, change func(*Bucket) error,
-) (Bucket, error) {
-	bucket, err := getBucketWithID(transaction, name, id)
-	if err != nil {
-		return bucket, err
+// storeTransfer also removes the unused tablets. Their markers refuse late requests and batches until the bucket is
+// deleted.
+func (bucket *Bucket) storeTransfer(index int, transfer Transfer) {
+	directory := &bucket.Directory
+	directory.Transfers[index] = transfer
+	if transfer.Source == 0 {
+		directory.Transfers = slices.Delete(directory.Transfers, index, index+1)
 	}
-	previousCount := bucket.Directory.countRanges()
-	if err := change(&bucket); err != nil {
-		return bucket, err
+	if !transfer.hasOpenBatch() {
+		isUsed := directory.findUsedTablets()
+		bucket.Tablets = slices.DeleteFunc(bucket.Tablets, func(id tablet.ID) bool { return !isUsed[id] })
 	}
-	bucketTable.Put(transaction, []byte(name), bucket)
-	addRangeCount(transaction, bucket.Directory.countRanges()-previousCount)
-	if bucket.Directory.IsBusy() {
-		transferTable.Put(transaction, []byte(name), Empty{})
-	} else {
-		transferTable.Delete(transaction, []byte(name))
-	}
-	return bucket, nil
-}
-
-func addRangeCount(transaction *tablet.Transaction, delta int) {
-	addToCounter(transaction, rangeCountTable.NewKey(nil), int64(delta))
-}
-
-// ReadRangeCount returns the number of ranges of all buckets, without the hashed ones.
-func ReadRangeCount(root tablet.Reader) (int64, error) {
-	counter, _, err := root.Get(rangeCountTable.NewKey(nil))
-	return tablet.DecodeCounter(counter), err
-}
-
-// ReadBusyBucketNames returns the buckets whose directory IsBusy.
-func ReadBusyBucketNames(root tablet.Reader) (names []string, err error) {
-	err = transferTable.Scan(root, table.Span{}, func(row table.Row[Empty]) (bool, error) {
-		names = append(names, string(row.Key))
-		return true, nil
-	})
-	return names, err
-}
-
-// ReadTransfers returns the records of those buckets.
-func ReadTransfers(root tablet.Reader) ([]Bucket, error) {
-	names, err := ReadBusyBucketNames(root)
-	buckets := make([]Bucket, len(names))
-	for index, name := range names {
-		if buckets[index], err = getBucket(root, name); err != nil {
-			return nil, err
-		}
-	}
-	return buckets, err
-}
-
-// ReadBucket is the handler of GetBucket.
-func ReadBucket(root tablet.Reader, name string) (Bucket, error) { return getBucket(root, name) }
-
-func getBucketByID(root tablet.Reader, id BucketID) (Bucket, error) {
-	if err := requireBucketIndexes(root); err != nil {
-		return Bucket{}, err
-	}
-	name, _, err := bucketNameTable.Get(root, id[:])
-	if err != nil {
-		return Bucket{}, err
-	}
-	bucket, err := getBucketWithID(root, name, id)
-	bucket.Configuration = Configuration{}
-	return bucket, err
-}
-
-// ReadHashedCreationIndex returns a number that changes whenever a hashed bucket is created.
-func ReadHashedCreationIndex(root tablet.Reader) (uint64, error) {
-	return hashedCreationTable.GetVersion(root, nil)
-}
-
-// ListHashedBuckets returns the names of the buckets whose directory IsHashed.
-func ListHashedBuckets(ctx context.Context, root *tablet.Leader) (names []string, err error) {
-	err = scanPages(ctx, root, bucketTable, func(rows []table.Row[Bucket]) (bool, error) {
-		for _, row := range rows {
-			if row.Record.Directory.IsHashed() {
-				names = append(names, row.Record.Name)
-			}
-		}
-		return true, nil
-	})
-	return names, err
 }

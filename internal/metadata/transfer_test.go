@@ -22,13 +22,23 @@ func (f *fixture) startDestination(request MarkerRequest) *fixture {
 	destination := &fixture{t: f.t, leader: tablettest.StartLeader(f.t), bucket: f.bucket}
 	destination.openVolume()
 	request.Bucket = f.bucket
-	destination.requireUpdate(func(transaction *tablet.Transaction) error { return prepareMarker(transaction, request) })
+	destination.requireUpdate(func(transaction *tablet.Transaction) error {
+		return prepareMarker(transaction, destinationRequest{MarkerRequest: request})
+	})
 	return destination
 }
 
+func (f *fixture) newBatchRequest(number uint64, keys KeyRange) BatchRequest {
+	return BatchRequest{BatchID: BatchID{f.bucket, number}, Remaining: Region{keys, AllSlots}, InitialSlots: AllSlots}
+}
+
 // sendChunks returns the chunks of a batch without delivering them.
-func (f *fixture) sendChunks(number uint64, keys KeyRange) (chunks []Chunk, err error) {
-	_, err = SendBatch(f.t.Context(), f.leader, BatchID{f.bucket, number}, keys, func(chunk Chunk) error {
+func (f *fixture) sendChunks(number uint64, keys KeyRange) ([]Chunk, error) {
+	return f.sendBatch(f.newBatchRequest(number, keys))
+}
+
+func (f *fixture) sendBatch(request BatchRequest) (chunks []Chunk, err error) {
+	_, err = SendBatch(f.t.Context(), f.leader, request, func(chunk Chunk) error {
 		chunks = append(chunks, chunk)
 		return nil
 	})
@@ -42,7 +52,8 @@ func (f *fixture) importChunks(chunks ...Chunk) {
 }
 
 func (f *fixture) deleteBatch(number uint64) {
-	_, err := serveDeleteBatch(f.t.Context(), f.leader, tablet.RequestID{}, BatchID{f.bucket, number})
+	request := BatchDeletion{BatchID: BatchID{f.bucket, number}}
+	_, err := serveDeleteBatch(f.t.Context(), f.leader, tablet.RequestID{}, request)
 	require.NoError(f.t, err)
 }
 
@@ -80,7 +91,7 @@ func TestBatchHasOneOwnerAndIgnoresLateMessages(t *testing.T) {
 	for _, key := range []string{"a", "b", "c", "d"} {
 		source.addVersions(key, 1)
 	}
-	_, err := SendBatch(t.Context(), source.leader, BatchID{source.bucket, 1}, keys, func(Chunk) error {
+	_, err := SendBatch(t.Context(), source.leader, source.newBatchRequest(1, keys), func(Chunk) error {
 		return errConnectionLost
 	})
 	require.ErrorIs(t, err, errConnectionLost)
@@ -117,6 +128,19 @@ func TestBatchHasOneOwnerAndIgnoresLateMessages(t *testing.T) {
 	require.Len(t, source.listAllVersions(), 3)
 }
 
+func TestLatePreparationLeavesAllKeysWithTheirOwner(t *testing.T) {
+	source := newFixture(t)
+	destination := source.startDestination(MarkerRequest{})
+	chunks, err := source.sendChunks(1, KeyRange{})
+	require.NoError(t, err)
+	destination.importChunks(chunks...)
+	destination.requireUpdate(func(transaction *tablet.Transaction) error {
+		return prepareMarker(transaction, destinationRequest{MarkerRequest: MarkerRequest{Bucket: source.bucket}})
+	})
+	_, err = destination.getObject("key")
+	require.ErrorIs(t, err, ErrNoSuchKey)
+}
+
 func TestBatchesAreBounded(t *testing.T) {
 	source := newFixture(t)
 	source.requireUpdate(func(transaction *tablet.Transaction) error {
@@ -129,9 +153,47 @@ func TestBatchesAreBounded(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, chunks, 1)
 	require.Len(t, chunks[0].Records, maxBatchRecords)
-	require.Equal(t, KeyRange{End: "005"}, chunks[0].Keys)
+	require.Equal(t, KeyRange{End: "005"}, chunks[0].Region.Keys)
 	_, err = source.getObject(fmt.Sprintf("%05d/suffix", maxBatchRecords))
 	require.NoError(t, err)
+}
+
+func TestTailBatchBeginsAtTheLastObject(t *testing.T) {
+	source := newFixture(t)
+	cutoff := time.Now()
+	source.requireUpdate(func(transaction *tablet.Transaction) error {
+		for index := range 2 * maxBatchRecords {
+			objectTable.Put(transaction, newObjectKey(source.bucket, fmt.Sprintf("log/%05d", index)), Object{ModifiedAt: cutoff})
+		}
+		objectTable.Put(transaction, newObjectKey(source.bucket, "old"), Object{ModifiedAt: cutoff.Add(-time.Second)})
+		return nil
+	})
+	request := source.newBatchRequest(1, KeyRange{Start: "log/00010"})
+	end, err := tablet.View(t.Context(), source.leader, func(reader tablet.Reader) (string, error) {
+		return FindOlderKey(reader, source.bucket, request.Remaining.Keys, cutoff)
+	})
+	require.NoError(t, err)
+	request.Remaining.Keys.End, request.Remaining.Slots, request.IsTail = end, AllSlots.SelectHalf(), true
+	chunks, err := source.sendBatch(request)
+	require.NoError(t, err)
+	require.Equal(t, Region{KeyRange{"log/00999", "old"}, "\xaa"}, chunks[0].Region)
+}
+
+func TestFormerOwnerKeepsNoLifecycleRules(t *testing.T) {
+	source := newFixture(t)
+	configuration := Configuration{Lifecycle: modelRules}
+	source.applyMarkerAction(ConfigureMarker, 1, configuration)
+	_, err := source.sendChunks(1, KeyRange{})
+	require.NoError(t, err)
+	state := TransferState{Bucket{ID: source.bucket, Directory: NewDirectory(2)}, Transfer{Source: 1, BatchNumber: 1}}
+	request := state.NewBatchDeletion()
+	// A transfer to the source may have prepared its marker already.
+	state.Bucket.Directory.Transfers = []Transfer{{Destination: 1}}
+	require.False(t, state.NewBatchDeletion().IsLeaving)
+	_, err = serveDeleteBatch(t.Context(), source.leader, tablet.RequestID{}, request)
+	require.NoError(t, err)
+	require.Empty(t, listRows(t, source.takeSnapshot(), lifecycleTable))
+	require.Empty(t, listRows(t, source.takeSnapshot(), cursorTable))
 }
 
 func TestKeyWithManyVersionsChangesOwnerWithLastChunk(t *testing.T) {
@@ -151,7 +213,8 @@ func TestKeyWithManyVersionsChangesOwnerWithLastChunk(t *testing.T) {
 	destination.requireKeyMoved("key")
 	destination.importChunks(chunks[1], chunks[0])
 	source.deleteBatch(1)
-	page, err := runView(destination, listVersions, ListRequest{source.bucket, ListQuery{Limit: 1 << 20}, chunks[0].Keys})
+	listing := ListRequest{Bucket: source.bucket, ListQuery: ListQuery{Limit: 1 << 20}, Keys: chunks[0].Region.Keys}
+	page, err := runView(destination, listVersions, listing)
 	require.NoError(t, err)
 	require.True(t, slices.Equal(expected, page.Entries))
 	require.Equal(t, []int64{0, int64(len(expected))}, []int64{source.countVersions(), destination.countVersions()})

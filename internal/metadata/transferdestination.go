@@ -6,44 +6,61 @@ import (
 	"context"
 	"slices"
 
-	"restripe/internal/base/errkind"
 	"restripe/internal/tablet"
 )
 
-// prepareDestination is a method of object tablets. It takes the fields of a bucket that is not being changed or
-// deleted.
-const prepareDestination tablet.Method[MarkerRequest, Empty] = "metadata.PrepareDestination"
+// prepareDestination is a method of object tablets.
+const prepareDestination tablet.Method[destinationRequest, Empty] = "metadata.PrepareDestination"
+
+// destinationRequest has the fields of a bucket that is not being changed or deleted.
+type destinationRequest struct {
+	MarkerRequest
+	// InitialSlots is the argument of marker.limitToSlots.
+	InitialSlots SlotSet
+}
+
+func (state TransferState) newDestinationRequest() destinationRequest {
+	bucket := state.Bucket
+	return destinationRequest{
+		MarkerRequest: MarkerRequest{
+			Bucket: bucket.ID, DeletionEpoch: bucket.DeletionEpoch,
+			Configuration: bucket.Configuration, ConfigurationEpoch: bucket.ConfigurationEpoch,
+		},
+		InitialSlots: bucket.Directory.Ranges[0].GetSlots(state.Transfer.Destination),
+	}
+}
 
 // PrepareDestination precedes each BeginBatch. It fails with errkind.NoSpace if the destination may not grow. Keys thus
 // stop being served only just after their destination has answered.
-func PrepareDestination(ctx context.Context, router *tablet.Router, bucket Bucket) error {
-	if bucket.IsChanging || bucket.IsDeleting {
-		return errkind.Conflict.Errorf("bucket %q is being changed or deleted", bucket.Name)
+func PrepareDestination(ctx context.Context, router *tablet.Router, state TransferState) error {
+	if err := state.checkBatchAllowed(); err != nil {
+		return err
 	}
-	_, err := prepareDestination.Call(ctx, router, bucket.Directory.Transfer.Destination, MarkerRequest{
-		Bucket: bucket.ID, DeletionEpoch: bucket.DeletionEpoch,
-		Configuration: bucket.Configuration, ConfigurationEpoch: bucket.ConfigurationEpoch,
-	})
+	_, err := prepareDestination.Call(ctx, router, state.Transfer.Destination, state.newDestinationRequest())
 	return err
 }
 
 // servePrepareDestination needs no request ID, because the epochs only grow. A marker that is current costs no commit.
 func servePrepareDestination(
-	ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, request MarkerRequest,
+	ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, request destinationRequest,
 ) (Empty, error) {
 	return Empty{}, UpdateLocally(ctx, leader, request.getLockKey(), func(transaction *tablet.Transaction) error {
 		return cmp.Or(transaction.CheckSpace(), prepareMarker(transaction, request))
 	})
 }
 
-func prepareMarker(transaction *tablet.Transaction, request MarkerRequest) error {
+func prepareMarker(transaction *tablet.Transaction, request destinationRequest) error {
 	stored, exists, err := markerTable.Get(transaction, request.Bucket[:])
 	next := stored
 	if !exists {
 		next.Excluded = allKeys
 	}
-	if !exists || request.ConfigurationEpoch > stored.ConfigurationEpoch {
-		next.installConfiguration(transaction, request)
+	err = cmp.Or(err, next.limitToSlots(transaction, request.Bucket, request.InitialSlots))
+	switch rules := request.Configuration.Lifecycle; {
+	case !exists || request.ConfigurationEpoch > stored.ConfigurationEpoch:
+		next.installConfiguration(transaction, request.MarkerRequest)
+	case request.ConfigurationEpoch == stored.ConfigurationEpoch && len(rules) > 0 && !stored.HasLifecycle:
+		next.installRules(transaction, request.Bucket, rules)
 	}
 	if request.DeletionEpoch >= stored.DeletionEpoch {
 		next.DeletionEpoch, next.IsClosed = request.DeletionEpoch, false
@@ -57,7 +74,7 @@ func prepareMarker(transaction *tablet.Transaction, request MarkerRequest) error
 // Chunk holds the next records of a batch, in the order of their tablet keys.
 type Chunk struct {
 	BatchID
-	Keys KeyRange
+	Region Region
 	// ConfigurationEpoch is that of the source's marker.
 	ConfigurationEpoch uint64
 	Records            []tablet.Record
@@ -95,9 +112,8 @@ func importChunk(transaction *tablet.Transaction, chunk Chunk) error {
 		transaction.Put(record.Key, record.Value)
 		cursor = record.Key
 	}
-	// The destination of a conversion has its own share of the keys, which it does not serve beside a partial batch.
-	storeOwnership(transaction, chunk.Bucket, bucket, chunk.Keys, chunk.IsLast)
 	if chunk.IsLast {
+		storeOwnership(transaction, chunk.Bucket, bucket, chunk.Region, true)
 		incomingTable.Delete(transaction, chunk.Bucket[:])
 		lastBatchTable.Put(transaction, chunk.Bucket[:], chunk.Number)
 		err = requestLifecyclePass(transaction, chunk.Bucket)

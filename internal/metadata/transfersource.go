@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 
 	"restripe/internal/base/errkind"
@@ -20,9 +21,9 @@ const (
 )
 
 // DeleteBatch is a method of object tablets. The source calls it once the destination owns the batch.
-const DeleteBatch tablet.Method[BatchID, Empty] = "metadata.DeleteBatch"
+const DeleteBatch tablet.Method[BatchDeletion, Empty] = "metadata.DeleteBatch"
 
-// BatchID names a batch. The numbers of a bucket's batches ascend, and only one is open at a time.
+// BatchID names a batch. The numbers of a bucket's batches ascend, and a tablet is in one of them at a time.
 type BatchID struct {
 	Bucket BucketID
 	Number uint64
@@ -38,42 +39,62 @@ func (id BatchID) isFinished(reader tablet.Reader) (bool, error) {
 
 // outgoingBatch is the source's record of the keys that it has excluded, and whose records it has not deleted yet.
 type outgoingBatch struct {
-	Number uint64   `cbor:"1,keyasint"`
-	Keys   KeyRange `cbor:"2,keyasint"`
+	Number uint64 `cbor:"1,keyasint"`
+	Region Region `cbor:"2,keyasint"`
 	// ConfigurationEpoch is that of the marker under which the last of the records can have been written.
 	ConfigurationEpoch uint64 `cbor:"3,keyasint,omitempty"`
 }
 
+// BatchRequest asks a source for its next batch.
+type BatchRequest struct {
+	BatchID
+	Remaining Region
+	// IsTail selects the keys from the last object of Remaining on, and not its first keys.
+	IsTail bool
+	// InitialSlots is the argument of marker.limitToSlots.
+	InitialSlots SlotSet
+}
+
 // SentBatch describes a batch that its destination owns.
 type SentBatch struct {
-	Keys        KeyRange
+	Region      Region
 	RecordCount int64
 }
 
-// SendBatch gives up the first of the remaining keys, and passes their records to send. A repetition passes the same.
+func (request BatchRequest) selectRegion(reader tablet.Reader) (region Region, err error) {
+	region = request.Remaining
+	if request.IsTail {
+		if region.Keys, err = selectTail(reader, request.Bucket, region.Keys); err != nil {
+			return region, err
+		}
+	}
+	region.Keys, err = selectLeadingKeys(reader, request.Bucket, region.Keys, maxBatchRecords)
+	return region, err
+}
+
+// SendBatch gives up some of the remaining keys, and passes their records to send. A repetition passes the same.
 func SendBatch(
-	ctx context.Context, leader *tablet.Leader, id BatchID, remaining KeyRange, send func(Chunk) error,
+	ctx context.Context, leader *tablet.Leader, request BatchRequest, send func(Chunk) error,
 ) (SentBatch, error) {
 	// The selection is no condition of the transaction, which writes to these keys could otherwise starve.
-	keys, err := tablet.ViewUnconfirmed(leader, func(reader tablet.Reader) (KeyRange, error) {
-		return selectLeadingKeys(reader, id.Bucket, remaining, maxBatchRecords)
-	})
+	region, err := tablet.ViewUnconfirmed(leader, request.selectRegion)
 	if err != nil {
 		return SentBatch{}, err
 	}
+	id := request.BatchID
 	exclude := func(transaction *tablet.Transaction) (outgoingBatch, error) {
-		return excludeBatch(transaction, id, keys)
+		return excludeBatch(transaction, request, region)
 	}
 	batch, err := tablet.Update(ctx, leader, tablet.RequestID{}, id.getLockKey(), exclude)
 	if err != nil {
 		return SentBatch{}, err
 	}
-	sent := SentBatch{Keys: batch.Keys}
-	chunk := Chunk{BatchID: id, Keys: batch.Keys, ConfigurationEpoch: batch.ConfigurationEpoch}
+	sent := SentBatch{Region: batch.Region}
+	chunk := Chunk{BatchID: id, Region: batch.Region, ConfigurationEpoch: batch.ConfigurationEpoch}
 	for cursor := []byte(nil); !chunk.IsLast; {
 		// The records no longer change, so this read needs no confirmation.
 		chunk.Records, err = tablet.ViewUnconfirmed(leader, func(reader tablet.Reader) (records []tablet.Record, err error) {
-			records, chunk.IsLast, err = readChunk(reader, id.Bucket, batch.Keys, cursor)
+			records, chunk.IsLast, err = readChunk(reader, id.Bucket, batch.Region, cursor)
 			return records, err
 		})
 		if err != nil {
@@ -93,7 +114,8 @@ func SendBatch(
 	return sent, nil
 }
 
-func excludeBatch(transaction *tablet.Transaction, id BatchID, keys KeyRange) (outgoingBatch, error) {
+func excludeBatch(transaction *tablet.Transaction, request BatchRequest, region Region) (outgoingBatch, error) {
+	id := request.BatchID
 	batch, isOpen, err := outgoingTable.Get(transaction, id.Bucket[:])
 	if err != nil || isOpen && batch.Number == id.Number {
 		return batch, err
@@ -106,14 +128,17 @@ func excludeBatch(transaction *tablet.Transaction, id BatchID, keys KeyRange) (o
 	if err != nil {
 		return batch, err
 	}
-	if isFinished || isOpen || !exists || !bucket.ownsKeys(keys) {
-		return batch, errkind.Conflict.Errorf("batch %d is obsolete, or the tablet lacks its keys %s", id.Number, keys)
+	if err := bucket.limitToSlots(transaction, id.Bucket, request.InitialSlots); err != nil {
+		return batch, err
 	}
-	batch = outgoingBatch{Number: id.Number, Keys: keys, ConfigurationEpoch: bucket.ConfigurationEpoch}
+	ownedKeys, isOwned := bucket.selectOwnedKeys(region)
+	if isFinished || isOpen || !exists || !isOwned || ownedKeys != region.Keys {
+		return batch, errkind.Conflict.Errorf("batch %d is obsolete, or the tablet lacks its keys %s", id.Number, region.Keys)
+	}
+	batch = outgoingBatch{Number: id.Number, Region: region, ConfigurationEpoch: bucket.ConfigurationEpoch}
 	outgoingTable.Put(transaction, id.Bucket[:], batch)
-	storeOwnership(transaction, id.Bucket, bucket, keys, false)
-	start, end := keys.encodeBounds(id.Bucket)
-	return batch, prepareExport(transaction, start, end)
+	storeOwnership(transaction, id.Bucket, bucket, region, false)
+	return batch, prepareExport(transaction, id.Bucket, region)
 }
 
 // selectLeadingKeys returns the first of keys, up to where a key table has more than recordLimit records or
@@ -171,14 +196,17 @@ func scanKeyTable(
 	})
 }
 
-// readChunk returns the next records of keys after cursor, in the order of their tablet keys.
+// readChunk returns the next records of region after cursor, in the order of their tablet keys.
 func readChunk(
-	reader tablet.Reader, bucket BucketID, keys KeyRange, cursor []byte,
+	reader tablet.Reader, bucket BucketID, region Region, cursor []byte,
 ) (records []tablet.Record, isLast bool, err error) {
 	byteCount := 0
 	isLast = true
 	for _, prefix := range keyTables {
-		err := scanKeyTable(reader, prefix, bucket, keys, cursor, func(record tablet.Record) bool {
+		err := scanKeyTable(reader, prefix, bucket, region.Keys, cursor, func(record tablet.Record) bool {
+			if !region.Slots.hasKey(parseObjectKey(record.Key[1:])) {
+				return true
+			}
 			if isLast = len(records) < maxChunkRecords && byteCount < maxChunkBytes; isLast {
 				records = append(records, tablet.Record{Key: bytes.Clone(record.Key), Value: bytes.Clone(record.Value)})
 				byteCount += len(record.Key) + len(record.Value)
@@ -192,33 +220,83 @@ func readChunk(
 	return records, true, nil
 }
 
-func serveDeleteBatch(ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, id BatchID) (Empty, error) {
-	deleteNext := func(transaction *tablet.Transaction) (bool, error) { return deleteChunk(transaction, id) }
+// BatchDeletion deletes the source's copies of a batch.
+type BatchDeletion struct {
+	BatchID
+	// IsLeaving means that the source owns no further key, and is the destination of no transfer.
+	IsLeaving bool
+}
+
+// deletedChunk holds the next copies of the outgoing batch whose record had batchVersion. They are read outside of the
+// transaction that deletes them, which writes to the other slots of their range could otherwise starve.
+type deletedChunk struct {
+	batchVersion uint64
+	records      []tablet.Record
+	isLast       bool
+}
+
+func serveDeleteBatch(
+	ctx context.Context, leader *tablet.Leader, _ tablet.RequestID, request BatchDeletion,
+) (Empty, error) {
 	for {
-		if isLast, err := tablet.Update(ctx, leader, tablet.RequestID{}, id.getLockKey(), deleteNext); err != nil || isLast {
+		chunk, err := tablet.ViewUnconfirmed(leader, request.readNextChunk)
+		if err != nil {
+			return Empty{}, err
+		}
+		deleteNext := func(transaction *tablet.Transaction) (bool, error) { return request.deleteChunk(transaction, chunk) }
+		isDone, err := tablet.Update(ctx, leader, tablet.RequestID{}, request.getLockKey(), deleteNext)
+		if err != nil || isDone {
 			return Empty{}, err
 		}
 	}
 }
 
+func (request BatchDeletion) readNextChunk(reader tablet.Reader) (chunk deletedChunk, err error) {
+	batch, isOpen, err := outgoingTable.Get(reader, request.Bucket[:])
+	if !isOpen || batch.Number != request.Number {
+		return chunk, err
+	}
+	if chunk.batchVersion, err = outgoingTable.GetVersion(reader, request.Bucket[:]); err != nil {
+		return chunk, err
+	}
+	chunk.records, chunk.isLast, err = readChunk(reader, request.Bucket, batch.Region, nil)
+	return chunk, err
+}
+
 // deleteChunk frees no content, because the destination references it now.
-func deleteChunk(transaction *tablet.Transaction, id BatchID) (isLast bool, err error) {
-	batch, isOpen, err := outgoingTable.Get(transaction, id.Bucket[:])
-	if !isOpen || batch.Number != id.Number {
+func (request BatchDeletion) deleteChunk(transaction *tablet.Transaction, chunk deletedChunk) (isDone bool, err error) {
+	id := request.Bucket
+	batch, isOpen, err := outgoingTable.Get(transaction, id[:])
+	if !isOpen || batch.Number != request.Number {
 		return true, err
 	}
-	records, isLast, err := readChunk(transaction, id.Bucket, batch.Keys, nil)
-	if err != nil {
+	if version, err := outgoingTable.GetVersion(transaction, id[:]); err != nil || version != chunk.batchVersion {
 		return false, err
 	}
-	for _, record := range records {
+	for _, record := range chunk.records {
 		transaction.Delete(record.Key)
 	}
-	if isLast {
-		outgoingTable.Delete(transaction, id.Bucket[:])
-		lastBatchTable.Put(transaction, id.Bucket[:], id.Number)
+	if chunk.isLast {
+		outgoingTable.Delete(transaction, id[:])
+		lastBatchTable.Put(transaction, id[:], request.Number)
+	} else {
+		outgoingTable.Put(transaction, id[:], batch)
 	}
-	return isLast, countTransferredRecords(transaction, id.Bucket, records, -1)
+	if chunk.isLast && request.IsLeaving {
+		err = removeUnusedRules(transaction, id)
+	}
+	return chunk.isLast, cmp.Or(err, countTransferredRecords(transaction, id, chunk.records, -1))
+}
+
+// removeUnusedRules leaves a former owner only its marker and its last batch number. prepareMarker undoes it.
+func removeUnusedRules(transaction *tablet.Transaction, id BucketID) error {
+	bucket, _, err := markerTable.Get(transaction, id[:])
+	if bucket.HasLifecycle && bucket.Excluded == allKeys {
+		bucket.HasLifecycle = false
+		markerTable.Put(transaction, id[:], bucket)
+		removeLifecycle(transaction, id)
+	}
+	return err
 }
 
 // countTransferredRecords takes a factor of 1 for inserted records, and -1 for deleted ones.

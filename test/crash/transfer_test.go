@@ -513,37 +513,18 @@ func testExpiryOfForeignContents(c *transferCluster) {
 	require.EqualValues(c.t, 3000, c.collectGarbage().LogicalBytes)
 }
 
-// The destination of a conversion refuses its own keys between the chunks of a batch, although their uploads stay
-// local.
-func TestPartWaitsForAnImportIntoItsHome(t *testing.T) {
+// The destination of a conversion serves its own slots between the chunks of a batch.
+func TestPartContinuesDuringAnImportIntoItsHome(t *testing.T) {
 	const importChunk tablet.Method[metadata.Chunk, metadata.Empty] = "ranges.ImportChunk"
 	c := startTransferCluster(t, func(settings *metadata.Settings) { settings.RangeSplitObjects = 0 })
 	bucket, uploadID, content := c.waitForIdleBucket(), c.createUpload("key"), generateContent(1, 3*rowSize)
 	home := bucket.SelectTablet("key")
-	var conversion sync.WaitGroup
-	defer conversion.Wait()
+	chunk := metadata.Chunk{BatchID: metadata.BatchID{Bucket: bucket.ID, Number: 1}}
+	chunk.Region.Slots = bucket.GetDirectory().Ranges[0].GetSlots(1 + home%transferTabletCount)
 	var part minio.CompletePart
 	require.NoError(t, c.sendAcross(content, func() {
-		_, err := importChunk.Call(
-			c.ctx,
-			c.client.Router,
-			home,
-			metadata.Chunk{BatchID: metadata.BatchID{Bucket: bucket.ID, Number: 1}},
-		)
+		_, err := importChunk.Call(c.ctx, c.client.Router, home, chunk)
 		require.NoError(t, err)
-		// The first batch of this conversion finishes that import, normally after the rest of the part has been
-		// refused.
-		conversion.Go(func() {
-			time.Sleep(time.Second)
-			request := metadata.TransferRequest{
-				Name:        bucket.Name,
-				ID:          bucket.ID,
-				Destination: home,
-				Reason:      metadata.Conversion,
-			}
-			_, err := metadata.BeginTransfer.Call(c.ctx, c.client.Router, metadata.RootTablet, request)
-			assert.NoError(t, err)
-		})
 	}, func(body io.Reader) (err error) {
 		part, err = c.sendPart("key", uploadID, 1, body, len(content))
 		return err

@@ -2,8 +2,10 @@ package scale
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/metadata"
+	"restripe/internal/tablet"
 )
 
 // BenchmarkBusyBucket compares ranges with hashing for one bucket that takes all requests. The objects are empty, so
@@ -35,7 +38,11 @@ func BenchmarkBusyBucket(b *testing.B) {
 				_, err := c.putObject(ctx, name, getIndex(), 0)
 				return err
 			}
-			c.measureLoad(name+"-warm-up-put", 512, 20*time.Second, putObject)
+			for window := range 3 {
+				phase := fmt.Sprint(name, "-", 10*(1+window), "s")
+				c.measureLoad(phase+"-put", 512, 10*time.Second, putObject)
+				reportMetric(b, float64(len(c.fetchBucket(name).Tablets)), phase+"-tablets")
+			}
 			c.measureServerTime(name+"-put", 512, putObject)
 			c.measureServerTime(name+"-list", 64, func(ctx context.Context) error {
 				_, err := c.gateway.ListObjects(ctx, name, metadata.ListQuery{After: formatKey(rand.IntN(1 << 32)), Limit: 10})
@@ -44,6 +51,52 @@ func BenchmarkBusyBucket(b *testing.B) {
 			reportMetric(b, float64(len(c.fetchBucket(name).Tablets)), name+"-tablets")
 		}
 	}
+}
+
+// BenchmarkConversion converts a large bucket of an earlier release beside requests, and then many small ones.
+func BenchmarkConversion(b *testing.B) {
+	const objectCount, smallBucketCount = 400_000, 16
+	c := startCluster(b, clusterOptions{
+		rackCount: 7, storageNodesPerRack: 3, cohortCount: 1, serverCount: 7, serverCoreCount: 2, tabletCount: 64,
+	})
+	bucket := c.createBucket(bucketName)
+	indexes := map[tablet.ID][]int{}
+	for index := range objectCount {
+		id := bucket.SelectTablet(formatKey(index))
+		indexes[id] = append(indexes[id], index)
+	}
+	c.importRecords(func(importBatch importFunc) error {
+		return runOnAllCores(c.tabletCount, func(index int) error {
+			return importBatch(bucket.Tablets[index], func(batch *tablet.ImportBatch) (err error) {
+				for _, objectIndex := range indexes[bucket.Tablets[index]] {
+					err = errors.Join(err, importObject(batch, bucket.ID, objectIndex, nil))
+				}
+				return err
+			})
+		})
+	})
+	c.runAsAdmin("restart-s", c.waitUntilHealthy)
+	convertBuckets := func(phase string, names ...string) {
+		defer c.startLoad(phase+"-head", 2, func(ctx context.Context) error {
+			_, err := c.gateway.HeadObject(ctx, bucketName, formatKey(rand.IntN(objectCount)), "")
+			return err
+		})()
+		// The large bucket has 16 ranges, as one of 200 million objects has by default.
+		c.setSplitObjects(objectCount / 8)
+		defer c.setSplitObjects(0)
+		c.measurePhase(phase+"-s", func(ctx context.Context) error {
+			return waitUntil(ctx, func() (bool, error) {
+				return !slices.ContainsFunc(names, func(name string) bool { return c.fetchBucket(name).Directory.IsHashed() }), nil
+			})
+		})
+	}
+	convertBuckets("large", bucketName)
+	require.Len(b, c.listKeys(bucketName), objectCount)
+	var names []string
+	for index := range smallBucketCount {
+		names = append(names, c.createBucket(fmt.Sprint("small-", index)).Name)
+	}
+	convertBuckets("small", names...)
 }
 
 // BenchmarkTransfer measures how long the requests on a bucket wait while all its keys move.
@@ -96,17 +149,18 @@ func runTransfer(tb testing.TB, objectCount, clientCount int) {
 	require.Len(tb, c.listKeys(bucketName), int(writtenCount.Load()))
 }
 
-func (c *scaleCluster) setRangesEnabled(isEnabled bool) {
+func (c *scaleCluster) setSplitObjects(splitCount int64) {
 	c.runAsAdmin("settings-s", func(ctx context.Context, client *admin.Client) error {
-		_, err := client.ChangeSettings(ctx, func(settings *metadata.Settings) error {
-			settings.RangeSplitObjects = 0
-			if isEnabled {
-				settings.RangeSplitObjects = metadata.NewDefaultSettings().RangeSplitObjects
-			}
-			return nil
-		})
-		return err
+		return c.updateSettings(ctx, client, func(settings *metadata.Settings) { settings.RangeSplitObjects = splitCount })
 	})
+}
+
+func (c *scaleCluster) setRangesEnabled(isEnabled bool) {
+	if isEnabled {
+		c.setSplitObjects(metadata.NewDefaultSettings().RangeSplitObjects)
+	} else {
+		c.setSplitObjects(0)
+	}
 }
 
 func (c *scaleCluster) fetchBucket(name string) metadata.Bucket {

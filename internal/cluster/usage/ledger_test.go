@@ -148,18 +148,18 @@ func TestSumsAreExactAtEveryStepOfATransfer(t *testing.T) {
 	bucket, expected := f.createBucket("alice", "bucket", 100), map[string]int64{"alice/bucket": 200}
 	steps := []func(){
 		func() {
-			bucket.Directory.Transfer = &metadata.Transfer{}
+			bucket.Directory.Transfers = []metadata.Transfer{{Step: metadata.SendingBatch}}
 			f.putBucket(bucket)
 		},
 		func() { f.addTransferredBytes(2, bucket, 7) },
 		func() {
 			bucket.Directory.Version++
-			bucket.Directory.Transfer, bucket.Directory.UndeletedSource = nil, 1
+			bucket.Directory.Transfers[0].Step = metadata.DeletingBatch
 			f.putBucket(bucket)
 		},
 		func() { f.addTransferredBytes(1, bucket, -7) },
 		func() {
-			bucket.Directory.UndeletedSource = 0
+			bucket.Directory.Transfers = nil
 			f.putBucket(bucket)
 		},
 	}

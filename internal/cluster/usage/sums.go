@@ -237,7 +237,7 @@ func (bucket *bucketSum) applyRecord(record metadata.Bucket, version uint64) {
 		bucket.Customer, bucket.Name = record.Owner, record.Name
 	}
 	directory := record.Directory
-	bucket.hasTransfer = directory.Transfer != nil || directory.UndeletedSource != 0
+	bucket.hasTransfer = directory.IsBusy()
 	bucket.hasMoved = bucket.hasMoved || bucket.hasTransfer || bucket.batchCount != directory.Version
 	bucket.recordVersion, bucket.batchCount = version, directory.Version
 }

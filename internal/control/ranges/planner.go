@@ -29,6 +29,8 @@ const (
 	maxPlanningDelay = time.Minute
 	// loadTimeout skips a tablet that is slow to answer.
 	loadTimeout = 2 * time.Second
+	// sequenceSlack covers the time by which the writes of an ascending sequence can be out of order.
+	sequenceSlack = 3 * time.Second
 )
 
 // errNoTransfer means that a plan has found nothing worth moving.
@@ -63,19 +65,31 @@ type planner struct {
 	cluster *cluster.Client
 	leader  *tablet.Leader
 	writes  writeMeter
-	// versionCount is the sum of versionCounts.
-	versionCount atomic.Int64
+	sizes   atomic.Pointer[tabletSizes]
 
-	// Only runPasses uses the remaining fields. scanTablet sets the first three.
-	versionCounts            map[metadata.BucketID]int64
+	// Only runPasses uses the remaining fields. scanTablet sets the first two.
 	partialShares            map[metadata.BucketID]metadata.PartialShare
 	nextScanAt               time.Time
 	sizeBackoff, loadBackoff backoff
 	mergeBackoffs            map[metadata.BucketID]*backoff
+	// previousTailEnd is the end of the keys that the previous plan of a metadata.TailSplit has found.
+	previousTailEnd string
+}
+
+// tabletSizes is never modified.
+type tabletSizes struct {
+	versionCounts map[metadata.BucketID]int64
+	totalCount    int64
 }
 
 func newPlanner(client *cluster.Client, leader *tablet.Leader) *planner {
-	return &planner{cluster: client, leader: leader}
+	planner := &planner{cluster: client, leader: leader}
+	planner.sizes.Store(&tabletSizes{})
+	return planner
+}
+
+func (planner *planner) countVersions(id metadata.BucketID) int64 {
+	return planner.sizes.Load().versionCounts[id]
 }
 
 func (planner *planner) runPasses(ctx context.Context) {
@@ -112,15 +126,14 @@ func (planner *planner) scanTablet() error {
 	if err != nil {
 		return err
 	}
-	planner.versionCounts = map[metadata.BucketID]int64{}
-	var sum int64
+	sizes := &tabletSizes{versionCounts: map[metadata.BucketID]int64{}}
 	for id, usage := range usages {
 		if count := usage.VersionCount + usage.DeleteMarkerCount; count > 0 {
-			planner.versionCounts[id] = count
-			sum += count
+			sizes.versionCounts[id] = count
+			sizes.totalCount += count
 		}
 	}
-	planner.versionCount.Store(sum)
+	planner.sizes.Store(sizes)
 	planner.partialShares, err = tablet.ViewUnconfirmed(planner.leader, metadata.ReadPartialShares)
 	// A small tablet's scan is slow only if the process is short of CPU time, which says nothing about its cost.
 	maxDelay := time.Duration(len(usages)+len(planner.partialShares)) * time.Millisecond
@@ -135,7 +148,8 @@ func (planner *planner) getLoad(_ context.Context, bucket metadata.BucketID) (ta
 func (planner *planner) measureLoad(bucket metadata.BucketID) tabletLoad {
 	recent := planner.writes.getRecentWrites()
 	load := tabletLoad{
-		Tablet: planner.leader.GetID(), VersionCount: planner.versionCount.Load(),
+		Tablet: planner.leader.GetID(), VersionCount: planner.sizes.Load().totalCount,
+		BucketVersionCount: planner.countVersions(bucket), HasSequence: recent[bucket].sequenceDuration > 0,
 		BucketPeakRate: max(recent[bucket].peakRate, recent[bucket].latestRate),
 		IsLowOnSpace:   len(planner.leader.ListMembersLowOnSpace()) > 0,
 	}
@@ -145,25 +159,32 @@ func (planner *planner) measureLoad(bucket metadata.BucketID) tabletLoad {
 	return load
 }
 
-func (planner *planner) fetchLoad(ctx context.Context, id tablet.ID, bucket metadata.BucketID) (tabletLoad, error) {
+func fetchLoad(ctx context.Context, router *tablet.Router, id tablet.ID, bucket metadata.BucketID) (tabletLoad, error) {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
-	return getLoadMethod.Call(ctx, planner.cluster.Router, id, bucket)
+	return getLoadMethod.Call(ctx, router, id, bucket)
 }
 
-// selectDestination returns the tablet of a random sample for which getExcess is greatest, and that excess.
+// selectDestination returns the tablet of a random sample of ids for which getScore is greatest, and that score. It
+// returns 0 unless a score is positive.
+func selectDestination(
+	ctx context.Context, router *tablet.Router, ids []tablet.ID, getScore func(tabletLoad) float64,
+) (destination tablet.ID, maxScore float64) {
+	for _, index := range rand.Perm(len(ids))[:min(len(ids), destinationSampleSize)] {
+		if load, err := fetchLoad(ctx, router, ids[index], metadata.BucketID{}); err == nil && getScore(load) > maxScore {
+			destination, maxScore = ids[index], getScore(load)
+		}
+	}
+	return destination, maxScore
+}
+
 func (planner *planner) selectDestination(
 	ctx context.Context, getExcess func(tabletLoad) float64,
 ) (destination tablet.ID, maxExcess float64) {
 	ids := slices.DeleteFunc(planner.cluster.GetMap().ListObjectTablets(), func(id tablet.ID) bool {
 		return id == planner.leader.GetID()
 	})
-	for _, index := range rand.Perm(len(ids))[:min(len(ids), destinationSampleSize)] {
-		if load, err := planner.fetchLoad(ctx, ids[index], metadata.BucketID{}); err == nil && getExcess(load) > maxExcess {
-			destination, maxExcess = ids[index], getExcess(load)
-		}
-	}
-	return destination, maxExcess
+	return selectDestination(ctx, planner.cluster.Router, ids, getExcess)
 }
 
 // planForBuckets passes the buckets with the greatest weights to plan, until one has a result.
@@ -189,20 +210,20 @@ func (planner *planner) fetchIdleBucket(ctx context.Context, id metadata.BucketI
 	bucket, err := metadata.GetBucketByID.Call(ctx, planner.cluster.Router, metadata.RootTablet, id)
 	switch {
 	case err != nil:
-	case bucket.Directory.IsHashed():
+	case len(bucket.Directory.Ranges) == 0:
 		err = errNoTransfer
-	case bucket.Directory.IsBusy():
+	case bucket.Directory.IsBalancing(planner.leader.GetID()):
 		err = errkind.Conflict.Errorf("bucket %q has a transfer", bucket.Name)
 	}
 	return bucket, err
 }
 
 func (planner *planner) beginTransfer(
-	ctx context.Context, bucket metadata.Bucket, keys metadata.KeyRange, destination tablet.ID,
+	ctx context.Context, bucket metadata.Bucket, region metadata.Region, destination tablet.ID,
 	reason metadata.TransferReason,
 ) error {
 	_, err := metadata.BeginTransfer.Call(ctx, planner.cluster.Router, metadata.RootTablet, metadata.TransferRequest{
-		Name: bucket.Name, ID: bucket.ID, Keys: keys, Destination: destination, Reason: reason,
+		Name: bucket.Name, ID: bucket.ID, Keys: region.Keys, Slots: region.Slots, Destination: destination, Reason: reason,
 	})
 	if err == nil {
 		slog.Info("began a transfer of keys",
@@ -223,23 +244,28 @@ func (planner *planner) planSizeSplit(ctx context.Context, splitCount int64) err
 	if excess == 0 {
 		return errNoTransfer
 	}
-	getWeight := func(id metadata.BucketID) float64 { return float64(planner.versionCounts[id]) }
-	ids := slices.Collect(maps.Keys(planner.versionCounts))
+	getWeight := func(id metadata.BucketID) float64 { return float64(planner.countVersions(id)) }
+	ids := slices.Collect(maps.Keys(planner.sizes.Load().versionCounts))
 	return planner.planForBuckets(ctx, ids, getWeight, func(bucket metadata.Bucket) error {
-		keys, err := planner.selectKeysAfter(ctx, bucket, planner.versionCounts[bucket.ID]-int64(excess))
+		keys, err := planner.selectKeysAfter(ctx, bucket, planner.countVersions(bucket.ID)-int64(excess))
 		if err != nil {
 			return err
 		}
-		return planner.beginTransfer(ctx, bucket, keys, destination, metadata.SizeSplit)
+		return planner.beginTransfer(ctx, bucket, metadata.Region{Keys: keys}, destination, metadata.SizeSplit)
 	})
 }
 
 // selectKeysAfter skips keptCount of the tablet's versions of bucket, and returns the rest of the range that follows.
+// It leaves hashed ranges to the converter.
 func (planner *planner) selectKeysAfter(
 	ctx context.Context, bucket metadata.Bucket, keptCount int64,
 ) (metadata.KeyRange, error) {
 	self := planner.leader.GetID()
-	for _, keys := range bucket.Directory.ListKeys(self) {
+	for _, region := range bucket.Directory.ListRegions(self) {
+		keys := region.Keys
+		if region.Slots != metadata.AllSlots {
+			continue
+		}
 		if keptCount <= 0 {
 			return keys, nil
 		}
@@ -252,7 +278,7 @@ func (planner *planner) selectKeysAfter(
 	return metadata.KeyRange{}, errNoTransfer
 }
 
-// planLoadSplit gives away the written range of a busy bucket, or the upper part if that has too many writes.
+// planLoadSplit gives away the written range of a busy bucket, or a part if that has too many writes.
 func (planner *planner) planLoadSplit(ctx context.Context) error {
 	recent, own := planner.writes.getRecentWrites(), tabletLoad{}
 	for _, writes := range recent {
@@ -269,12 +295,35 @@ func (planner *planner) planLoadSplit(ctx context.Context) error {
 	}
 	getWeight := func(id metadata.BucketID) float64 { return recent[id].rate }
 	return planner.planForBuckets(ctx, slices.Collect(maps.Keys(recent)), getWeight, func(bucket metadata.Bucket) error {
-		keys, isFound := selectWrittenKeys(bucket.Directory.ListKeys(planner.leader.GetID()), recent[bucket.ID], excess)
-		if !isFound || !isLoadSplitDue(planner.versionCounts[bucket.ID], planner.writes.getBusyDuration()) {
-			return errNoTransfer
+		owned := bucket.Directory.ListRegions(planner.leader.GetID())
+		region, reason, isDue := selectLoadSplit(owned, recent[bucket.ID], excess)
+		var err error
+		switch {
+		case !isDue:
+		case reason == metadata.TailSplit:
+			region.Keys.End, isDue, err = planner.findTailEnd(bucket.ID, region.Keys)
+		default:
+			isDue = isLoadSplitDue(planner.countVersions(bucket.ID), planner.writes.getBusyDuration())
 		}
-		return planner.beginTransfer(ctx, bucket, keys, destination, metadata.LoadSplit)
+		if err != nil || !isDue {
+			return cmp.Or(err, errNoTransfer)
+		}
+		return planner.beginTransfer(ctx, bucket, region, destination, reason)
 	})
+}
+
+// findTailEnd returns the first of keys that the sequence at their start has not just written. A sequence that
+// overwrites keys has another one at each plan, and would have left the keys before their transfer.
+func (planner *planner) findTailEnd(
+	bucket metadata.BucketID, keys metadata.KeyRange,
+) (end string, isStable bool, err error) {
+	cutoff := planner.leader.GetClock().GetTime().Add(-sequenceSlack)
+	end, err = tablet.ViewUnconfirmed(planner.leader, func(reader tablet.Reader) (string, error) {
+		return metadata.FindOlderKey(reader, bucket, keys, cutoff)
+	})
+	isStable = end == keys.End || end == planner.previousTailEnd && end > keys.Start
+	planner.previousTailEnd = end
+	return end, isStable, err
 }
 
 // planMerges passes empty ranges, and the ranges of a bucket that has few versions here, to a neighbouring range.
@@ -282,8 +331,8 @@ func (planner *planner) planMerges(ctx context.Context, splitCount int64) (err e
 	backoffs := map[metadata.BucketID]*backoff{}
 	for id, share := range planner.partialShares {
 		candidates, versionCount := share.EmptyRanges, int64(0)
-		if len(candidates) == 0 && planner.versionCounts[id] < splitCount/mergeDivisor {
-			candidates, versionCount = share.Ranges, planner.versionCounts[id]
+		if len(candidates) == 0 && planner.countVersions(id) < splitCount/mergeDivisor {
+			candidates, versionCount = share.Ranges, planner.countVersions(id)
 		}
 		if len(candidates) == 0 {
 			continue
@@ -305,9 +354,9 @@ func (planner *planner) planMerge(
 		return err
 	}
 	for _, neighbour := range bucket.Directory.ListNeighbours(keys, planner.leader.GetID()) {
-		load, err := planner.fetchLoad(ctx, neighbour, id)
+		load, err := fetchLoad(ctx, planner.cluster.Router, neighbour, id)
 		if err == nil && canMerge(planner.measureLoad(id), load, versionCount, splitCount) {
-			return planner.beginTransfer(ctx, bucket, keys, neighbour, metadata.Merge)
+			return planner.beginTransfer(ctx, bucket, metadata.Region{Keys: keys}, neighbour, metadata.Merge)
 		}
 	}
 	return errNoTransfer

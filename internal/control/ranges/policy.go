@@ -12,6 +12,10 @@ const (
 	// splitWriteRate is the number of write transactions per second from which a tablet gives away written keys.
 	// It is far below what a tablet can commit, because a saturated one must exceed it on any hardware.
 	splitWriteRate = 250
+	// From tailSplitRate on, the tablet shares an ascending sequence with another. That makes listings of the new keys
+	// dearer until they are converted, which waits for as long as the sequence has had minSequenceRate on a tablet.
+	tailSplitRate   = 2 * splitWriteRate
+	minSequenceRate = splitWriteRate / 2
 	// transferRate is an estimate of the versions that a transfer moves per second.
 	transferRate = 5000
 	// A tablet gives keys only to one that has less by imbalanceFactor, and evens out the difference. Each such transfer
@@ -31,7 +35,11 @@ type tabletLoad struct {
 	WriteRate    float64
 	// BucketPeakRate is the recent maximum of that bucket's write rate.
 	BucketPeakRate float64
-	IsLowOnSpace   bool
+	// BucketVersionCount is the tablet's share of that bucket.
+	BucketVersionCount int64
+	// HasSequence means that the bucket has recently had a fast ascending sequence on the tablet.
+	HasSequence  bool
+	IsLowOnSpace bool
 }
 
 // countExcessVersions returns how many versions source should give to destination, or 0.
@@ -65,16 +73,28 @@ func canMerge(source, destination tabletLoad, versionCount, splitCount int64) bo
 	return fits && source.BucketPeakRate+destination.BucketPeakRate < splitWriteRate/2 && !destination.IsLowOnSpace
 }
 
-// selectWrittenKeys returns a part of the owned ranges of a bucket that takes not much more than excessRate of its
-// writes.
-func selectWrittenKeys(owned []metadata.KeyRange, writes bucketWrites, excessRate float64) (metadata.KeyRange, bool) {
+// selectLoadSplit returns a part of the owned regions of a bucket that takes not much more than excessRate of its
+// writes. The keys of a metadata.TailSplit begin at the median written key.
+func selectLoadSplit(
+	owned []metadata.Region, writes bucketWrites, excessRate float64,
+) (region metadata.Region, reason metadata.TransferReason, isFound bool) {
 	key, isDivisible := writes.selectSplitKey()
-	index := slices.IndexFunc(owned, func(keys metadata.KeyRange) bool { return keys.HasKey(key) })
-	switch {
-	case index < 0 || writes.rate < excessRate*minExcessShare:
-		return metadata.KeyRange{}, false
-	case writes.rate <= imbalanceFactor*excessRate:
-		return owned[index], true
+	if !isDivisible {
+		key = writes.getMedianKey()
 	}
-	return metadata.KeyRange{Start: key, End: owned[index].End}, isDivisible
+	index := slices.IndexFunc(owned, func(region metadata.Region) bool { return region.Keys.HasKey(key) })
+	if index < 0 || writes.rate < excessRate*minExcessShare {
+		return region, "", false
+	}
+	region = owned[index]
+	isWholeShare, isSoleOwner := writes.rate <= imbalanceFactor*excessRate, region.Slots == metadata.AllSlots
+	if isWholeShare && isSoleOwner {
+		return region, metadata.LoadSplit, true
+	}
+	region.Keys.Start = key
+	if isDivisible {
+		return region, metadata.LoadSplit, isSoleOwner
+	}
+	region.Slots = region.Slots.SelectHalf()
+	return region, metadata.TailSplit, region.Slots != "" && writes.rate > tailSplitRate && writes.isAscending()
 }

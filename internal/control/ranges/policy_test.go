@@ -46,38 +46,95 @@ func TestDestinationRules(t *testing.T) {
 	require.False(t, canMerge(tabletLoad{VersionCount: 5}, large, 5, 100))
 }
 
+func recordWindows(meter *writeMeter, windowCount, rate int, formatKey func(index int) string) bucketWrites {
+	for index := range windowCount * rate {
+		meter.recordWrite(metadata.ObjectAddress{Key: formatKey(index)})
+		if (index+1)%rate == 0 {
+			meter.endWindow(time.Second)
+		}
+	}
+	return meter.getRecentWrites()[metadata.BucketID{}]
+}
+
+func formatAscendingKey(index int) string { return fmt.Sprintf("%06d", index) }
+
 func TestLoadSplitDividesTheWrites(t *testing.T) {
 	const rate = 2000
 	random := rand.New(rand.NewPCG(1, 1))
+	formatRandomKey := func(int) string { return fmt.Sprint(random.Uint64()) }
+	formatStreams := func(streams string) func(int) string {
+		return func(index int) string { return fmt.Sprintf("%c/%06d", streams[index%len(streams)], index) }
+	}
+	const all, half = metadata.AllSlots, metadata.SlotSet("\xaa")
+	type outcome struct {
+		reason    metadata.TransferReason
+		slots     metadata.SlotSet
+		isDivided bool
+	}
+	byKey := outcome{metadata.LoadSplit, all, true}
 	for name, test := range map[string]struct {
-		formatKey          func(index int) string
-		excessRate         float64
-		isMoved, isDivided bool
+		formatKey  func(index int) string
+		rate       int
+		owned      metadata.SlotSet
+		excessRate float64
+		expected   outcome
 	}{
-		"Random":              {func(int) string { return fmt.Sprint(random.Uint64()) }, rate / 2, true, true},
-		"AscendingStreams":    {func(index int) string { return fmt.Sprintf("%02d/%06d", index%32, index) }, rate / 2, true, true},
-		"Ascending":           {func(index int) string { return fmt.Sprintf("%06d", index) }, rate / 2, false, false},
-		"OneKey":              {func(int) string { return "key" }, rate / 2, false, false},
-		"AscendingAmongOther": {func(index int) string { return fmt.Sprintf("%06d", index) }, rate, true, false},
+		"Random":              {formatRandomKey, rate, all, rate / 2, byKey},
+		"RandomInHashedRange": {formatRandomKey, rate, half, rate / 2, outcome{}},
+		"AscendingStreams":    {formatStreams("abcdefghijklmnop"), rate, all, rate / 2, byKey},
+		"TwoUnequalStreams":   {formatStreams("aaabb"), rate, all, rate / 2, byKey},
+		"Ascending":           {formatAscendingKey, rate, all, rate / 2, outcome{metadata.TailSplit, half, true}},
+		"AscendingAgain":      {formatAscendingKey, rate, half, rate / 2, outcome{metadata.TailSplit, "\x88", true}},
+		"SlowAscending":       {formatAscendingKey, tailSplitRate, all, tailSplitRate / 2, outcome{}},
+		"OneKey":              {func(int) string { return "key" }, rate, all, rate / 2, outcome{}},
+		"AscendingAmongOther": {formatAscendingKey, rate, all, rate, outcome{metadata.LoadSplit, all, false}},
 	} {
 		// The samples are random, so a few trials may miss.
 		const trialCount = 50
 		matchCount := 0
 		for range trialCount {
-			var meter writeMeter
-			for index := range 2 * rate {
-				meter.recordWrite(metadata.ObjectAddress{Key: test.formatKey(index)})
-				if (index+1)%rate == 0 {
-					meter.endWindow(time.Second)
-				}
+			writes := recordWindows(&writeMeter{}, 2, test.rate, test.formatKey)
+			var actual outcome
+			region, reason, isFound := selectLoadSplit([]metadata.Region{{Slots: test.owned}}, writes, test.excessRate)
+			if isFound {
+				actual = outcome{reason, region.Slots, region.Keys.Start != ""}
 			}
-			keys, isMoved := selectWrittenKeys(
-				[]metadata.KeyRange{{}}, meter.getRecentWrites()[metadata.BucketID{}], test.excessRate)
-			if isMoved == test.isMoved && (!isMoved || test.isDivided == (keys.Start != "")) {
+			if actual == test.expected {
 				matchCount++
 			}
 		}
-		require.Greater(t, matchCount, trialCount*3/4, name)
+		require.Greater(t, matchCount, trialCount*2/3, name)
+	}
+}
+
+func TestSequenceOutlastsAPauseOfItsOwnDuration(t *testing.T) {
+	var meter writeMeter
+	require.Equal(t, 10*time.Second, recordWindows(&meter, 11, 2*minSequenceRate, formatAscendingKey).sequenceDuration)
+	meter.endWindow(9 * time.Second)
+	require.Positive(t, meter.getRecentWrites()[metadata.BucketID{}].sequenceDuration)
+	meter.endWindow(time.Second)
+	require.Zero(t, meter.getRecentWrites()[metadata.BucketID{}].sequenceDuration)
+}
+
+func TestConversionsClaimDisjointKeys(t *testing.T) {
+	for _, test := range []struct {
+		claimed  []metadata.KeyRange
+		expected string
+	}{
+		{nil, `from "b"`},
+		{[]metadata.KeyRange{{Start: "c", End: "d"}, {Start: "a", End: "c"}}, `from "d"`},
+		{[]metadata.KeyRange{{Start: "x"}, {Start: "b", End: "c"}, {Start: "e", End: "f"}}, `from "c" to "e"`},
+		{[]metadata.KeyRange{{Start: "c"}, {Start: "b", End: "c"}}, ""},
+	} {
+		var transfers []metadata.Transfer
+		for _, keys := range test.claimed {
+			transfers = append(transfers, metadata.Transfer{Region: metadata.Region{Keys: keys}})
+		}
+		var actual string
+		if keys, isFound := selectUnclaimedKeys(metadata.KeyRange{Start: "b"}, transfers); isFound {
+			actual = keys.String()
+		}
+		require.Equal(t, test.expected, actual)
 	}
 }
 

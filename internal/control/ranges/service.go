@@ -73,8 +73,7 @@ func (service *Service) RunLeader(ctx context.Context, leader *tablet.Leader) {
 }
 
 type sendRequest struct {
-	metadata.BatchID
-	Remaining   metadata.KeyRange
+	metadata.BatchRequest
 	Destination tablet.ID
 }
 
@@ -83,7 +82,7 @@ func (service *Service) sendBatch(
 ) (metadata.SentBatch, error) {
 	// One confirmation after the exclusion covers all chunks, whose records no longer change.
 	confirmOnce := sync.OnceValue(func() error { return service.confirmLineage(ctx, leader) })
-	return metadata.SendBatch(ctx, leader, request.BatchID, request.Remaining, func(chunk metadata.Chunk) error {
+	return metadata.SendBatch(ctx, leader, request.BatchRequest, func(chunk metadata.Chunk) error {
 		if err := confirmOnce(); err != nil {
 			return err
 		}

@@ -16,6 +16,8 @@ const (
 	peakHalfLife = time.Minute
 	// minPeakRate is the number of writes per second below which a bucket is forgotten.
 	minPeakRate = 1
+	// maxSequenceDuration bounds the time for which a pause of the clients does not undo the splits of a sequence.
+	maxSequenceDuration = 5 * time.Minute
 )
 
 // keySample holds a uniform sample of the keys that a bucket has written in one window.
@@ -30,17 +32,35 @@ type bucketWrites struct {
 	rate, latestRate, peakRate float64
 	// keys and previousKeys are the sorted samples of those windows.
 	keys, previousKeys []string
+	// sequenceDuration grows while an ascending sequence has more than minSequenceRate, and otherwise shrinks as fast.
+	sequenceDuration time.Duration
 }
 
-// selectSplitKey returns a key that has divided the writes of both windows. Ascending keys have none: whichever
-// tablet owns the last range takes all their writes.
+// selectSplitKey returns a key that has divided the writes of both windows. A single ascending sequence has none:
+// whichever tablet owns the last range takes all its writes.
 func (writes bucketWrites) selectSplitKey() (key string, isFound bool) {
-	if len(writes.previousKeys) == 0 {
-		return "", false
+	previous := writes.previousKeys
+	// The candidates alternate around the median.
+	for offset := range len(previous) / 2 {
+		key = previous[len(previous)/2+(offset+1)/2*(1-2*(offset%2))]
+		lowerCount, _ := slices.BinarySearch(writes.keys, key)
+		if 4*lowerCount > len(writes.keys) && 4*lowerCount < 3*len(writes.keys) {
+			return key, true
+		}
 	}
-	key = writes.previousKeys[len(writes.previousKeys)/2]
-	lowerCount, _ := slices.BinarySearch(writes.keys, key)
-	return key, 4*lowerCount > len(writes.keys) && 4*lowerCount < 3*len(writes.keys)
+	return "", false
+}
+
+func (writes bucketWrites) getMedianKey() string {
+	if len(writes.keys) == 0 {
+		return ""
+	}
+	return writes.keys[len(writes.keys)/2]
+}
+
+// isAscending reports whether the written keys have passed most of those of the previous window.
+func (writes bucketWrites) isAscending() bool {
+	return len(writes.previousKeys) > 0 && writes.getMedianKey() > writes.previousKeys[3*len(writes.previousKeys)/4]
 }
 
 // writeMeter measures the writes of one tablet. It is safe for concurrent use.
@@ -79,7 +99,7 @@ func (meter *writeMeter) endWindow(duration time.Duration) {
 	decay := math.Exp2(-duration.Seconds() / peakHalfLife.Seconds())
 	for id, previous := range meter.recent {
 		if peakRate := previous.peakRate * decay; peakRate >= minPeakRate {
-			next[id] = bucketWrites{peakRate: peakRate}
+			next[id] = bucketWrites{peakRate: peakRate, sequenceDuration: max(0, previous.sequenceDuration-duration)}
 		}
 	}
 	totalRate := 0.0
@@ -88,10 +108,14 @@ func (meter *writeMeter) endWindow(duration time.Duration) {
 		slices.Sort(sample.keys)
 		rate := min(latestRate, previous.latestRate)
 		totalRate += rate
-		next[id] = bucketWrites{
+		writes := bucketWrites{
 			rate: rate, latestRate: latestRate, peakRate: max(rate, next[id].peakRate),
-			keys: sample.keys, previousKeys: previous.keys,
+			keys: sample.keys, previousKeys: previous.keys, sequenceDuration: next[id].sequenceDuration,
 		}
+		if rate > minSequenceRate && writes.isAscending() {
+			writes.sequenceDuration = min(previous.sequenceDuration+duration, maxSequenceDuration)
+		}
+		next[id] = writes
 	}
 	meter.samples, meter.recent = nil, next
 	if totalRate > splitWriteRate {

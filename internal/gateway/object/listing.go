@@ -47,20 +47,26 @@ func (store *Store) listPage(
 func (store *Store) listFirstRange(
 	ctx context.Context, method listMethod, bucket metadata.Bucket, request metadata.ListRequest,
 ) (metadata.ListPage, metadata.KeyRange, error) {
-	keys, owners := bucket.LocateKeys(max(request.Keys.Start, request.GetRemainingKeys().Start))
-	listTablet := func(id tablet.ID, limit int) (metadata.ListPage, error) {
-		tabletRequest := request
-		tabletRequest.Keys, tabletRequest.Limit = keys, limit
-		page, err := callTablet(ctx, store, method, id, tabletRequest)
+	keys, shares := bucket.LocateKeys(max(request.Keys.Start, request.GetRemainingKeys().Start))
+	request.Keys = keys
+	listTablet := func(id tablet.ID, request metadata.ListRequest) (metadata.ListPage, error) {
+		page, err := callTablet(ctx, store, method, id, request)
 		return page, store.resolveClosedMarker(ctx, bucket, err, nil)
 	}
-	if len(owners) == 1 {
-		page, err := listTablet(owners[0], request.Limit)
+	if len(shares) == 1 {
+		page, err := listTablet(shares[0].Tablet, request)
 		return page, keys, err
 	}
+	owners := make([]tablet.ID, len(shares))
+	slotsByOwner := map[tablet.ID]metadata.SlotSet{}
+	for index, share := range shares {
+		owners[index], slotsByOwner[share.Tablet] = share.Tablet, share.Slots
+	}
 	page, err := collectPage(owners, request.Limit, func(id tablet.ID, limit int) (metadata.ListPage, error) {
-		page, err := listTablet(id, limit)
-		// A conversion can move a key between the answers of two tablets, which then both list it.
+		shareRequest := request
+		shareRequest.Slots, shareRequest.Limit = slotsByOwner[id], limit
+		page, err := listTablet(id, shareRequest)
+		// A transfer can move a key between the answers of two tablets, which then both list it.
 		isMoved := func(entry metadata.ListEntry) bool { return !entry.IsPrefix && bucket.SelectTablet(entry.Key) != id }
 		if slices.ContainsFunc(page.Entries, isMoved) {
 			return page, metadata.ErrKeyMoved.Errorf("tablet %d has received keys of bucket %q", id, bucket.Name)

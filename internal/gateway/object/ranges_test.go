@@ -1,6 +1,7 @@
 package object_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -94,14 +95,24 @@ func (c *rangeCluster) waitForBucket(g *gateway, isReached func(metadata.Bucket)
 	}
 }
 
-// moveKeys moves the keys from start to the end of their range to another tablet.
+// moveKeys moves one owner's slots of the keys from start to the end of their range to another tablet.
 func (c *rangeCluster) moveKeys(g *gateway, start string) {
+	c.moveSlots(g, start, func(slots metadata.SlotSet) metadata.SlotSet { return slots })
+}
+
+// hashKeys is moveKeys for half of those slots.
+func (c *rangeCluster) hashKeys(g *gateway, start string) {
+	c.moveSlots(g, start, func(slots metadata.SlotSet) metadata.SlotSet { return cmp.Or(slots.SelectHalf(), slots) })
+}
+
+func (c *rangeCluster) moveSlots(g *gateway, start string, selectSlots func(metadata.SlotSet) metadata.SlotSet) {
 	for {
 		bucket := c.waitForBucket(g, func(metadata.Bucket) bool { return true })
-		keys, owners := bucket.LocateKeys(start)
+		keys, shares := bucket.LocateKeys(start)
+		share := shares[rand.IntN(len(shares))]
 		_, err := metadata.BeginTransfer.Call(c.ctx, c.router, metadata.RootTablet, metadata.TransferRequest{
-			Name: bucket.Name, ID: bucket.ID, Keys: keys, Reason: metadata.SizeSplit,
-			Destination: 1 + (owners[0]+tablet.ID(rand.IntN(rangeTabletCount-1)))%rangeTabletCount,
+			Name: bucket.Name, ID: bucket.ID, Keys: keys, Slots: selectSlots(share.Slots), Reason: metadata.SizeSplit,
+			Destination: 1 + (share.Tablet+tablet.ID(rand.IntN(rangeTabletCount-1)))%rangeTabletCount,
 		})
 		// A merge can come first.
 		if !errors.Is(err, errkind.Conflict) {
@@ -161,6 +172,10 @@ func testListingsEqualModel(t *testing.T, c *rangeCluster) {
 		}
 		require.Equal(t, expected, listEverything(g))
 	}
+	for _, start := range []string{"", "a/2", "a/2", "a/3", "b/2", "c", "d/2"} {
+		c.hashKeys(g, start)
+	}
+	require.Equal(t, expected, listEverything(g))
 }
 
 // keyWriter owns the keys with its suffix, and so knows what each read and listing must return for them.
@@ -241,6 +256,11 @@ func testWritesDuringTransfers(t *testing.T, c *rangeCluster) {
 		for range 15 {
 			c.moveKeys(g, fmt.Sprintf("%02d", rand.IntN(writtenKeyCount)))
 		}
+		for range 10 {
+			c.hashKeys(g, fmt.Sprintf("%02d", rand.IntN(writtenKeyCount)))
+		}
+		c.setSplitObjects(t, 1<<40)
+		c.waitForBucket(g, func(bucket metadata.Bucket) bool { return !bucket.Directory.IsHashed() })
 	})
 }
 

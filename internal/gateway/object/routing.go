@@ -41,7 +41,13 @@ func (store *Store) placeBucket(ctx context.Context, bucket *metadata.Bucket, ca
 
 // waitForDirectory returns the record that follows stale, by which a request has reached a tablet that does not own its
 // key. The root ends each batch of a transfer with a new version. All requests that wait for it share one poll.
-func (store *Store) waitForDirectory(ctx context.Context, stale metadata.Bucket) (metadata.Bucket, error) {
+// firstRefusalAt bounds the wait for a stuck batch while those of other transfers end.
+func (store *Store) waitForDirectory(
+	ctx context.Context, stale metadata.Bucket, firstRefusalAt time.Time,
+) (metadata.Bucket, error) {
+	if time.Since(firstRefusalAt) > 2*directoryTimeout {
+		return stale, newStuckTransferError(stale)
+	}
 	for {
 		if cached, err := store.getBucket(ctx, stale.Name); err != nil || hasLaterDirectory(cached, stale) {
 			return cached, err
@@ -67,8 +73,12 @@ func (store *Store) pollDirectory(ctx context.Context, stale metadata.Bucket) er
 			return err
 		}
 	}
+	return newStuckTransferError(stale)
+}
+
+func newStuckTransferError(bucket metadata.Bucket) error {
 	return errkind.Unavailable.Errorf(
-		"a transfer of keys of bucket %q has made no progress for %s", stale.Name, directoryTimeout)
+		"a transfer of keys of bucket %q has made no progress for %s", bucket.Name, directoryTimeout)
 }
 
 func hasLaterDirectory(bucket, stale metadata.Bucket) bool {

@@ -2,6 +2,7 @@
 package rangestest
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -23,7 +24,7 @@ const (
 	requestTimeout = 2 * time.Second
 )
 
-// Shuffler moves random keys of every bucket to random tablets, far more often than any policy would.
+// Shuffler moves random keys and slots of every bucket to random tablets, far more often than any policy would.
 type Shuffler struct {
 	client        *cluster.Client
 	random        *rand.Rand
@@ -53,7 +54,7 @@ func StartShuffler(t testing.TB, client *cluster.Client, seed uint64) *Shuffler 
 	return shuffler
 }
 
-// CountTransfers returns the number of transfers that have begun. Those of one bucket never overlap.
+// CountTransfers returns the number of transfers that have begun.
 func (shuffler *Shuffler) CountTransfers() int64 { return shuffler.transferCount.Load() }
 
 func (shuffler *Shuffler) beginTransfer(ctx context.Context) error {
@@ -79,8 +80,12 @@ func (shuffler *Shuffler) beginTransfer(ctx context.Context) error {
 	}
 	directory := bucket.GetDirectory()
 	index := shuffler.random.IntN(len(directory.Ranges))
-	keys, source := directory.GetKeys(index), directory.Ranges[index].Tablet
-	query := metadata.ListRequest{Bucket: bucket.ID, ListQuery: metadata.ListQuery{Limit: sampledKeyCount}, Keys: keys}
+	shares := directory.Ranges[index].ListShares()
+	keys, share := directory.GetKeys(index), shares[shuffler.random.IntN(len(shares))]
+	source := share.Tablet
+	query := metadata.ListRequest{
+		Bucket: bucket.ID, ListQuery: metadata.ListQuery{Limit: sampledKeyCount}, Keys: keys, Slots: share.Slots,
+	}
 	page, err := metadata.ListVersions.Call(ctx, router, source, query)
 	if err != nil {
 		return err
@@ -92,12 +97,18 @@ func (shuffler *Shuffler) beginTransfer(ctx context.Context) error {
 		slices.Clone(clusterMap.ListObjectTablets()),
 		func(id tablet.ID) bool { return id == source },
 	)
-	_, err = metadata.BeginTransfer.Call(ctx, router, metadata.RootTablet, metadata.TransferRequest{
-		Name:        name,
-		ID:          bucket.ID,
-		Keys:        keys,
-		Destination: others[shuffler.random.IntN(len(others))],
-		Reason:      metadata.SizeSplit,
-	})
+	request := metadata.TransferRequest{
+		Name: name, ID: bucket.ID, Keys: keys, Slots: share.Slots,
+		Destination: others[shuffler.random.IntN(len(others))], Reason: metadata.SizeSplit,
+	}
+	switch shuffler.random.IntN(6) {
+	case 0:
+		request.Slots = cmp.Or(share.Slots.SelectHalf(), share.Slots)
+	case 1:
+		request.Slots, request.Reason = cmp.Or(share.Slots.SelectHalf(), share.Slots), metadata.TailSplit
+	case 2:
+		request.Slots, request.Reason = metadata.AllSlots, metadata.Conversion
+	}
+	_, err = metadata.BeginTransfer.Call(ctx, router, metadata.RootTablet, request)
 	return err
 }
