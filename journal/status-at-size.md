@@ -43,7 +43,7 @@ Rehearsals of the site run had 1 to 3 incomplete calls per rack loss. The code s
 | Cause | Change |
 |---|---|
 | Each change of a node outdates all summaries until the next pass, some milliseconds later | The leader starts that pass and waits up to 0.7 s for it |
-| A tablet's leader was in the rack, and an election takes 0.7 to 1.1 s | The deadline is 1.4 s instead of 0.7. Only a call with a late tablet takes that long |
+| A tablet's leader was in the rack, and an election takes 0.7 to 1.1 s | The deadline is 1.2 s instead of 0.7. Only a call with a late tablet takes that long |
 | A delegate was in the rack, so its 120 nodes in other racks were unknown | The nodes without an answer are probed again through their secondary delegates |
 | The rack's nodes do not answer, and are not yet confirmed to be down | None. For those 4 to 6 s, unknown is the truth |
 

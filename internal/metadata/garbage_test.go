@@ -72,7 +72,7 @@ func TestExpiredPinCannotBeRenewedAfterCollection(t *testing.T) {
 
 func TestPartlyCollectedContentCannotBePinned(t *testing.T) {
 	f := newFixture(t)
-	address := f.putObject("key", slices.Repeat([]int64{1}, collectionBatchSize+5)...)
+	address := f.putObject("key", slices.Repeat([]int64{1}, freedRecordsPerTurn+5)...)
 	f.deleteKeys("key")
 	f.collectOneBatch()
 	f.requireLiveBytes(5)
@@ -99,7 +99,7 @@ func TestPinnedPageDoesNotBlockLaterGarbage(t *testing.T) {
 func TestEmptyPartsCountTowardsTheBatchSize(t *testing.T) {
 	f := newFixture(t)
 	upload := f.createUpload("key")
-	for number := range collectionBatchSize + 5 {
+	for number := range freedRecordsPerTurn + 5 {
 		f.uploadPart(upload, number+1)
 	}
 	require.NoError(t, applyUpdate(f, abortUpload, upload))

@@ -49,7 +49,7 @@ func TestAbortCancelsTheJobsOfAnEarlierLeader(t *testing.T) {
 		_, err := metadata.CreateVolume(transaction, 1, 0, &volume, 1)
 		return err
 	}))
-	state, err := c.readVolumeState(t.Context(), volume.ID)
+	state, err := c.readVolumeState(volume.ID)
 	require.NoError(t, err)
 
 	earlierTerm := c.leader.GetFirstTerm() - 1

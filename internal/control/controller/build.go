@@ -32,6 +32,10 @@ const (
 	// recordInterval is how often a build reads its record again, and commits its progress. The builders keep the progress
 	// too, so only the loss of both a builder and the leader repeats work.
 	recordInterval = 5 * time.Second
+	// The builds of a cluster commit their progress at most maxProgressCommitRate times a second in all, but each at
+	// least once in maxProgressInterval. 2,400 builds otherwise made four times as many commits as the clients.
+	maxProgressCommitRate = 50
+	maxProgressInterval   = time.Minute
 	// leaseInterval is a third of the duration of a lease on space.
 	leaseInterval = 20 * time.Second
 	// stopTimeout is how long the batches of a stopped build may wait for a node that is down. They hold back their
@@ -57,6 +61,10 @@ type volumeBuild struct {
 	hasBrokenLinks bool
 	// replacement is nil unless the step ends with this record, whose repair omits an isolated target.
 	replacement *metadata.Volume
+	// reportedSpans is the uncommitted progress that has last counted as a success of the targets.
+	reportedSpans shard.Ranges
+	// committedAt is the start of the jobs, or the last commit of their progress.
+	committedAt time.Time
 	// stoppedAt is zero unless the driver is stopping while a node is down.
 	stoppedAt time.Time
 }
@@ -164,6 +172,7 @@ func (current *volumeBuild) runJobs(termCtx, ctx context.Context) error {
 	// A tablet's builds start together. If they also committed together, its leader would exceed a low cap.
 	recordTicker := time.NewTicker(recordInterval - rand.N(recordInterval/2))
 	defer recordTicker.Stop()
+	current.committedAt = time.Now()
 	_, mapChanged := current.cluster.WatchMap()
 	for outcome := current.decideAgain(); outcome != cancelJobs; {
 		if outcome == leaveJobs {
@@ -269,8 +278,8 @@ func (current *volumeBuild) newPriorityFunc() func(unassignedShare float64) floa
 }
 
 // refreshState fails if another writer has ended the operation, to which alone the jobs' progress belongs.
-func (current *volumeBuild) refreshState(ctx context.Context) error {
-	state, err := current.readVolumeState(ctx, current.state.ID)
+func (current *volumeBuild) refreshState() error {
+	state, err := current.readVolumeState(current.state.ID)
 	if err != nil {
 		return err
 	}
@@ -298,9 +307,16 @@ func (current *volumeBuild) getProgress() metadata.BuildProgress {
 
 // commitProgress leaves the completion to finishBuild, so that it is recorded together with the damage that the jobs have met.
 func (current *volumeBuild) commitProgress(ctx context.Context) error {
-	if progress := current.getProgress(); len(progress.Spans) > 0 && !progress.IsComplete {
+	progress := current.getProgress()
+	hasProgress := len(progress.Spans) > 0 && !progress.IsComplete
+	if hasProgress && !slices.Equal(progress.Spans, current.reportedSpans) {
+		current.reportedSpans = progress.Spans
 		current.recordWriteSuccesses()
 		current.recordProgress(current.state.ID, statemachine.Build)
+	}
+	buildCount := current.countWorkers(current.state.Operation.Class) * current.environment.Map.Settings.TabletCount
+	if hasProgress && isProgressCommitDue(buildCount, time.Since(current.committedAt)) {
+		current.committedAt = time.Now()
 		err := metadata.UpdateLocally(ctx, current.leader, "", func(transaction *tablet.Transaction) error {
 			return metadata.SwapVolume(transaction, current.state.VersionedVolume, statemachine.ApplyBuild(&current.state.Volume, nil, progress))
 		})
@@ -309,7 +325,13 @@ func (current *volumeBuild) commitProgress(ctx context.Context) error {
 			return err
 		}
 	}
-	return current.refreshState(ctx)
+	return current.refreshState()
+}
+
+// isProgressCommitDue is asked every recordInterval. buildCount estimates the running builds of all tablets.
+func isProgressCommitDue(buildCount int, sinceCommit time.Duration) bool {
+	interval := min(time.Duration(buildCount)*time.Second/maxProgressCommitRate, maxProgressInterval)
+	return interval <= recordInterval || sinceCommit >= interval
 }
 
 func (current *volumeBuild) recordWriteSuccesses() {

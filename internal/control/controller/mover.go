@@ -199,7 +199,8 @@ func (m *mover) runBackgroundPass(ctx context.Context) error {
 	// A pass ends in time for the small rows that become due meanwhile, however much there is to compact.
 	deadline := time.Now().Add(max(clusterMap.Settings.PackDelay, time.Minute))
 	_, err := m.runPass(ctx, policy, m.finishedEpoch.Load(), deadline)
-	if isPostponement(err) {
+	// Every wave and collection seals the destinations of running moves.
+	if isPostponement(err) || errors.Is(err, shard.ErrSealed) {
 		err = nil
 	}
 	if ctx.Err() != nil {

@@ -327,15 +327,19 @@ func (c *controller) runWorker(ctx context.Context, id shard.VolumeID, running *
 	}
 }
 
-func (c *controller) readVolumeState(ctx context.Context, id shard.VolumeID) (metadata.VolumeState, error) {
-	return tablet.View(ctx, c.leader, func(reader tablet.Reader) (metadata.VolumeState, error) { return metadata.ReadVolumeState(reader, id) })
+// readVolumeState asks no quorum. Only a former leader can find a stale state, and each step commits or confirms a read
+// before it changes a shard.
+func (c *controller) readVolumeState(id shard.VolumeID) (metadata.VolumeState, error) {
+	return tablet.ViewUnconfirmed(c.leader, func(reader tablet.Reader) (metadata.VolumeState, error) {
+		return metadata.ReadVolumeState(reader, id)
+	})
 }
 
 func (c *controller) runNextStep(ctx context.Context, id shard.VolumeID, running *worker) (more bool, idleTime time.Duration, err error) {
 	if err := c.limits.waitForStep(ctx, running.class); err != nil {
 		return false, 0, err
 	}
-	state, err := c.readVolumeState(ctx, id)
+	state, err := c.readVolumeState(id)
 	if err != nil {
 		return false, 0, err
 	}

@@ -25,7 +25,7 @@ const (
 	maxExactReportSize = 2048
 	// boundedReportTimeout covers the election of a tablet's leader, and leaves the rest of 2 seconds to the client's
 	// connection and its copy of the map. Only a report with a late tablet takes that long.
-	boundedReportTimeout = 1400 * time.Millisecond
+	boundedReportTimeout = 1200 * time.Millisecond
 	// maxPassWait is the part of boundedReportTimeout in which a leader may replace an outdated summary.
 	maxPassWait = 700 * time.Millisecond
 	// exactStatusTimeout exceeds the time after which the router finds that a tablet has no quorum.

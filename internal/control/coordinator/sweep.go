@@ -28,9 +28,11 @@ const (
 	sweepInterval          = 6 * time.Hour
 	// keptCopySweepInterval replaces sweepInterval while a node has a copy of another node's shard.
 	keptCopySweepInterval = 10 * time.Second
-	// sweepBatchSize nodes share one call to each tablet.
-	sweepBatchSize   = 32
-	sweepConcurrency = 8
+	// A batch of nodes shares one call to each tablet. Within these limits it has a node per tablet, so that a call
+	// has about as many files as a node.
+	minSweepBatchSize = 32
+	maxSweepBatchSize = 128
+	sweepConcurrency  = 8
 	// maxAwaitedSweepAttempts and sweepRotationTimeout bound the wait for a rotation over many servers. The timeout suffices
 	// for 9 servers whose attempts take 10 seconds each.
 	maxAwaitedSweepAttempts = 16
@@ -276,9 +278,10 @@ func (c *coordinator) sweepNodes(ctx context.Context, clusterMap *cluster.Map) e
 	}
 	var sweeps errgroup.Group
 	sweeps.SetLimit(sweepConcurrency)
+	batchSize := min(max(clusterMap.Settings.TabletCount, minSweepBatchSize), maxSweepBatchSize)
 	for peer, group := range groups {
 		sweeps.Go(func() (err error) {
-			for nodes := range slices.Chunk(group, sweepBatchSize) {
+			for nodes := range slices.Chunk(group, batchSize) {
 				err = errors.Join(err, c.sweepBatch(ctx, clusterMap, rootLineage, peer, nodes))
 			}
 			return err
