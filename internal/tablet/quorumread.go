@@ -50,10 +50,12 @@ func (method Method[Request, Response]) CallView(ctx context.Context, router *Ro
 	defer cancel()
 	r, startedAt, confirmed := router.getRoute(id), time.Now(), make(chan viewAnswer[Response], 1)
 	stepCount := router.clock.CountForwardSteps()
+	router.quorumReadDelay.recordView()
 	timer := time.AfterFunc(r.getQuorumReadDelay(startedAt), func() {
 		if r.waitForLeaderSilence(ctx, startedAt) != nil {
 			return
 		}
+		r.noteQuorumRead()
 		answer, isConfirmed := readFromQuorum[Response](ctx, r, string(method), codec.Encode(request))
 		if isConfirmed {
 			confirmed <- answer
@@ -123,7 +125,8 @@ func (r *route) listMembers() []topology.Peer {
 func (r *route) getQuorumReadDelay(startedAt time.Time) time.Duration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.viewRoundTrip.getTimeout() - min(time.Since(startedAt), time.Since(r.callAnsweredAt))
+	timeout := max(r.viewRoundTrip.getTimeout(), r.router.quorumReadDelay.getDelay())
+	return timeout - min(time.Since(startedAt), time.Since(r.callAnsweredAt))
 }
 
 func (r *route) waitForLeaderSilence(ctx context.Context, startedAt time.Time) error {
@@ -133,6 +136,16 @@ func (r *route) waitForLeaderSilence(ctx context.Context, startedAt time.Time) e
 		}
 	}
 	return ctx.Err()
+}
+
+// noteQuorumRead counts one read per silence of the leader, so that a failed leader delays no later read.
+func (r *route) noteQuorumRead() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.callAnsweredAt.After(r.hedgedAt) {
+		r.hedgedAt = time.Now()
+		r.router.quorumReadDelay.recordQuorumRead()
+	}
 }
 
 func (r *route) noteViewDuration(duration time.Duration) {

@@ -76,7 +76,7 @@ func TestQuorumAnswersTheReadsThatTheLeaderDoesNot(t *testing.T) {
 
 func TestQuorumReadWaitsWhileTheLeaderAnswersOtherCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, startedAt := newRoute(nil, testTablet), time.Now()
+		r, startedAt := newRoute(&Router{}, testTablet), time.Now()
 		go func() {
 			for range 100 {
 				time.Sleep(10 * time.Millisecond)
@@ -90,7 +90,7 @@ func TestQuorumReadWaitsWhileTheLeaderAnswersOtherCalls(t *testing.T) {
 
 func TestRepliesToProbesDoNotPostponeAQuorumRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, startedAt := newRoute(nil, testTablet), time.Now()
+		r, startedAt := newRoute(&Router{}, testTablet), time.Now()
 		time.AfterFunc(minQuorumReadDelay/2, func() {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()

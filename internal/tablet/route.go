@@ -45,6 +45,8 @@ type route struct {
 	leaderRepliedAt time.Time
 	// callAnsweredAt is like leaderRepliedAt, but leaves out probes, which a leader answers even if it can serve no call.
 	callAnsweredAt time.Time
+	// hedgedAt is the start of the last quorum read that has counted towards Router.quorumReadDelay.
+	hedgedAt time.Time
 	// releasedIDs await the next call of releaseMethod.
 	releasedIDs []RequestID
 

@@ -39,6 +39,7 @@ type Router struct {
 	minRestoreEpoch, answeredRestoreEpoch atomic.Uint32
 	packetChecks                          packetChecks
 	outageTimeout                         time.Duration
+	quorumReadDelay                       hedgeDelay
 	// pinnedRestoreEpoch is nil unless pinsRestoreEpoch is set and a leader has answered a probe.
 	pinnedRestoreEpoch atomic.Pointer[uint32]
 	pinsRestoreEpoch   bool
