@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -80,6 +81,7 @@ func TestAccessControl(t *testing.T) {
 	t.Run("node ports need credentials", func(t *testing.T) { checkNodePorts(t, cluster) })
 	t.Run("methods need roles", func(t *testing.T) { checkRoles(t, cluster) })
 	t.Run("access log", func(t *testing.T) { checkAccessLog(t, cluster, bob) })
+	t.Run("a revoked dashboard exits", func(t *testing.T) { checkRevokedDashboard(t, cluster) })
 	t.Run("certificate reload", func(t *testing.T) { checkCertificateReload(t, cluster) })
 	t.Run("invalid commands", func(t *testing.T) {
 		for expected, arguments := range map[string][]string{
@@ -243,23 +245,50 @@ func checkSecretsArePrivate(t *testing.T, cluster *testCluster, secretKeys ...st
 }
 
 func checkAccessLog(t *testing.T, cluster *testCluster, key customerKey) {
-	err := getText(t.Context(), key.gateways[0], "missing", "key")
-	expected := fmt.Sprintf(`"request_id":%q,`, minio.ToErrorResponse(err).RequestID)
-	var line string
-	waitUntil(t, "the access log has the request", func() bool {
-		content, err := os.ReadFile(filepath.Join(cluster.directory, "logs", "n00.access.jsonl"))
-		require.NoError(t, err)
-		_, rest, _ := strings.Cut(string(content), expected)
-		var isComplete bool
-		line, _, isComplete = strings.Cut(rest, "\n")
-		return isComplete
-	})
+	// waitForLine returns the fields that follow prefix.
+	waitForLine := func(prefix string) map[string]any {
+		var line string
+		waitUntil(t, "the access log has the request", func() bool {
+			content, err := os.ReadFile(filepath.Join(cluster.directory, "logs", "n00.access.jsonl"))
+			require.NoError(t, err)
+			_, rest, _ := strings.Cut(string(content), prefix)
+			var isComplete bool
+			line, _, isComplete = strings.Cut(rest, "\n")
+			return isComplete
+		})
+		return decodeJSON[map[string]any](t, "{"+line)
+	}
+	gateway := key.gateways[0].Client
+	require.NoError(t, gateway.MakeBucket(t.Context(), "logged", minio.MakeBucketOptions{}))
+	require.NoError(t, gateway.EnableVersioning(t.Context(), "logged"))
+	upload, err := gateway.PutObject(t.Context(), "logged", "key", strings.NewReader("a"), 1, minio.PutObjectOptions{})
+	require.NoError(t, err)
+	require.NotEmpty(t, upload.VersionID)
+	require.Equal(t, upload.VersionID, waitForLine(`"path":"/logged/key",`)["version_id"])
+
 	// The gateway asks the root for a bucket that it does not know.
-	fields := decodeJSON[map[string]any](t, "{"+line)
+	err = getText(t.Context(), key.gateways[0], "missing", "key")
+	fields := waitForLine(fmt.Sprintf(`"request_id":%q,`, minio.ToErrorResponse(err).RequestID))
 	require.Positive(t, fields["metadata_us"])
 	require.LessOrEqual(t, fields["metadata_us"], fields["duration_us"])
 	require.Zero(t, fields["storage_us"])
 	require.Contains(t, fields["slowest_node"], "127.0.0.1:")
+}
+
+func checkRevokedDashboard(t *testing.T, cluster *testCluster) {
+	output := cluster.runAdminCommand("credentials", "issue", "viewer", "--role", "monitor", "--json")
+	configFile := decodeJSON[admin.IssueReport](t, output).ConfigFile
+	dashboard := newCommand(t, nil, executable, "dashboard", "--listen", "127.0.0.1:0", "--config", configFile)
+	var stderr strings.Builder
+	dashboard.Stderr = &stderr
+	stdout, err := dashboard.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, dashboard.Start())
+	_, err = bufio.NewReader(stdout).ReadString('\n')
+	require.NoError(t, err)
+	cluster.runAdminCommand("credentials", "revoke", "viewer", "--timeout", "3m")
+	require.Error(t, dashboard.Wait())
+	require.Contains(t, stderr.String(), "has been revoked")
 }
 
 // loadTLSConfig trusts only the authority in caPath, or none if that is empty.

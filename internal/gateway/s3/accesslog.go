@@ -39,7 +39,7 @@ func (call *call) logRequest(log slog.Handler, trustedProxies []netip.Prefix, st
 		slog.String("bucket", truncateField(bucket)),
 		slog.String("path", truncateField(call.request.URL.Path)),
 		slog.String("subresource", call.subresource),
-		slog.String("version_id", truncateField(cmp.Or(call.response.Header().Get(versionIDHeader), call.query.Get("versionId")))),
+		slog.String("version_id", truncateField(cmp.Or(string(call.versionID), call.query.Get("versionId")))),
 		slog.Int("status", call.getRecordedStatus()),
 		slog.String("error", call.errorCode),
 		slog.Int64("received_bytes", call.body.byteCount),

@@ -20,6 +20,7 @@ import (
 	"restripe/internal/cluster/access"
 	"restripe/internal/gateway/s3/apierror"
 	"restripe/internal/gateway/s3/sigv4"
+	"restripe/internal/metadata"
 )
 
 // call is the state of one request. The operations are its methods.
@@ -42,8 +43,9 @@ type call struct {
 	// responseBuffer is nil, or empty.
 	responseBuffer *budget.Buffer
 	isListing      bool
-	// subresource, errorCode and deletedEntries are kept for the access log.
+	// subresource, errorCode, versionID and deletedEntries are kept for the access log.
 	subresource, errorCode string
+	versionID              metadata.VersionID
 	deletedEntries         []deletedEntry
 	isObjectRead           bool
 	// isAbandoned means that the client had disconnected when the request failed with a server error.

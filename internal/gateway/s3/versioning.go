@@ -35,6 +35,7 @@ func parseVersionParameter(query url.Values) (metadata.VersionID, error) {
 
 func (call *call) setVersionID(id metadata.VersionID) {
 	if id != "" {
+		call.versionID = id
 		call.setHeader(versionIDHeader, string(id))
 	}
 }
