@@ -18,6 +18,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/base/release"
+	"restripe/internal/config"
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/devtools/workload"
 )
@@ -28,6 +29,8 @@ const (
 	// nextFormatMagic is headerMagic of testdata/nextlevel/codec.go.
 	nextFormatMagic = "\xffnext-level"
 )
+
+var refusalReason = fmt.Sprintf("the cluster has been finalized at level %d: install a newer release", nextLevel)
 
 // buildNextRelease returns a binary with one more format level, whose format is in testdata/nextlevel.
 func buildNextRelease(t *testing.T) string {
@@ -160,14 +163,49 @@ func describeFiles(t *testing.T, directory string) map[string]string {
 // requireRefusal starts the stopped node with the former binary.
 func (run upgradeRun) requireRefusal(node devcluster.Node) {
 	run.t.Helper()
-	reason := fmt.Sprintf("the cluster has been finalized at level %d: install a newer release", nextLevel)
 	filesBefore := describeFiles(run.t, node.Directory)
-	requireFailure(run.t, run.newCommand(executable, "server", "--config", node.ConfigFile), reason)
+	for _, command := range []string{"server", "format"} {
+		requireFailure(run.t, run.newCommand(executable, command, "--config", node.ConfigFile), refusalReason)
+	}
 	require.Equal(run.t, filesBefore, describeFiles(run.t, node.Directory))
+	run.waitForRefusalWarning(node.Name, node.ConfigFile)
+}
+
+// startUnwarnedNode starts a new node with the former binary and the credentials of node, while no seed runs.
+func (run upgradeRun) startUnwarnedNode(node devcluster.Node) (waitForRefusal func()) {
+	settings, err := config.LoadServer(node.ConfigFile)
+	require.NoError(run.t, err)
+	settings.Name, settings.Roles, settings.Directory = "late", []config.Role{config.RoleStorage}, run.t.TempDir()
+	settings.Address = fmt.Sprintf("127.0.0.1:%d", run.basePort+reservedPortCount-1)
+	settings.ListenAddress = settings.Address
+	configFile := filepath.Join(run.t.TempDir(), "late.yaml")
+	require.NoError(run.t, config.WriteFile(configFile, settings))
+	server := run.newCommand(executable, "server", "--config", configFile)
+	var stderr strings.Builder
+	server.Stderr = &stderr
+	require.NoError(run.t, server.Start())
+	waitUntil(run.t, "the node has started", func() bool {
+		_, err := os.Stat(filepath.Join(settings.Directory, "identity.json"))
+		return err == nil
+	})
+	return func() {
+		require.Error(run.t, server.Wait())
+		require.Contains(run.t, stderr.String(), refusalReason)
+		run.waitForRefusalWarning(settings.Name, configFile)
+	}
+}
+
+// waitForRefusalWarning restarts the node as a supervisor would, because a seed does not repeat a report that failed.
+func (run upgradeRun) waitForRefusalWarning(name, configFile string) {
+	isWarning := func(line string) bool {
+		return strings.Contains(line, "node "+name+" cannot join") && strings.Contains(line, refusalReason)
+	}
 	waitUntil(run.t, "status names the refusal", func() bool {
-		return slices.ContainsFunc(strings.Split(run.runCommand("status"), "\n"), func(line string) bool {
-			return strings.Contains(line, "node "+node.Name+" cannot join") && strings.Contains(line, reason)
-		})
+		if slices.ContainsFunc(strings.Split(run.runCommand("status"), "\n"), isWarning) {
+			return true
+		}
+		requireExitCode(run.t, run.newCommand(executable, "server", "--config", configFile), 1, refusalReason)
+		return false
 	})
 }
 
@@ -225,8 +263,10 @@ func TestRollingUpgrade(t *testing.T) {
 	// Without any seed, the directory alone refuses the former binary.
 	run.runCommand("dev", "down", "--dir", run.directory)
 	filesBefore := describeFiles(t, present.Directory)
-	requireFailure(t, run.newCommand(executable, "server", "--config", present.ConfigFile), "install a newer release")
+	requireFailure(t, run.newCommand(executable, "server", "--config", present.ConfigFile), refusalReason)
 	require.Equal(t, filesBefore, describeFiles(t, present.Directory))
+	waitForRefusal := run.startUnwarnedNode(present)
 	run.runCommand("dev", "up", "--dir", run.directory, "--detach")
+	waitForRefusal()
 	run.verifyObjects(objects)
 }

@@ -3,12 +3,14 @@ package server
 import (
 	"context"
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"restripe/internal/base/clock"
 	"restripe/internal/config"
+	"restripe/internal/rpc"
 	"restripe/internal/server/nodedisk"
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/tablet"
@@ -19,7 +21,7 @@ const (
 	diskOpenGracePeriod = 3 * time.Second
 )
 
-// FormatDisk is nodedisk.Format on the file system of the operating system.
+// FormatDisk is nodedisk.Format on the file system of the operating system, unless this binary could not join.
 func FormatDisk(settings config.Server) (formattedPaths []string, err error) {
 	credentials, err := loadCredentials(settings)
 	if err != nil {
@@ -27,6 +29,12 @@ func FormatDisk(settings config.Server) (formattedPaths []string, err error) {
 	}
 	fileSystems, err := openOSFileSystems(settings.Directory)
 	if err != nil {
+		return nil, err
+	}
+	client := rpc.NewClientWithDialer(rpc.NewOSNetwork(net.ParseIP(settings.SourceAddress)), credentials, &rpc.Meter{})
+	defer client.Close()
+	directory := nodeDirectory{fileSystems.Metadata, settings.Directory}
+	if err := newReleaseChecker(client, settings).checkStart(context.Background(), directory); err != nil {
 		return nil, err
 	}
 	return nodedisk.Format(fileSystems, settings, credentials.GetClusterID())
