@@ -14,6 +14,9 @@ because its serial number is the cluster's ID. A removed node's certificate stil
 Processes with a map also apply its list, so no stalled delegate delays the metadata servers and gateways. The list costs 41 bytes per certificate, per node and term of the root:
 160 MB over all delegates after 1,000 removals at 4,000 nodes, by calculation. The relay carries it once per delegate. Pruning it after a rotation is not built.
 
+The first publisher ran in rounds, so a delegate that stalled held the next revocation for 20 s, and stalled nodes held a delegate's 32 calls for 5 s each.
+It now waits for no call. A node's call starts again when its record changes, or when the failure detector gives it another delegate.
+
 Revoking by name was rejected: certificates have no time of issue, because they must not depend on clocks, so a name could never be used again.
 
 A TLS alert cannot say "revoked" to a process reliably, and a command would retry until its timeout. The server therefore finishes the handshake and sends an error frame instead of hello.

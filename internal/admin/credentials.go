@@ -57,6 +57,10 @@ func (client *Client) RunWithCredentials(ctx context.Context, action func(contex
 	if releaseErr := tasks.Wait(); err != nil && releaseErr != nil {
 		return releaseErr
 	}
+	// A command that has read the map has credentials that the cluster accepts.
+	if client.cluster.GetMap().Version == 0 {
+		return credentials.ExplainOutage(err)
+	}
 	return err
 }
 

@@ -129,6 +129,7 @@ func (client *Client) dialPeer(ctx context.Context, key poolKey, onConnected fun
 		err = fmt.Errorf("TLS handshake: %w", ctx.Err())
 	}
 	if err != nil {
+		identity.recordDistrust(key.peer.Address, err)
 		dialed.Close()
 		return nil, err
 	}
@@ -137,7 +138,7 @@ func (client *Client) dialPeer(ctx context.Context, key poolKey, onConnected fun
 
 // readHello runs the handshake and checks the format, the certificate and the ID of the server.
 func (connection *connection) readHello(credentials *Credentials, expectedID topology.NodeID) error {
-	if err := connection.tls.Handshake(); isProtocolRefusal(err) {
+	if err := connection.tls.Handshake(); hasReceivedAlert(err, noProtocolAlert) {
 		credentials.signalMismatch()
 		return release.ErrIncompatible.Errorf("the peer has no format level in common with this process: %w", err)
 	} else if err != nil {

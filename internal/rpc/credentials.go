@@ -63,7 +63,7 @@ func ParseSerialNumber(text string) (SerialNumber, error) {
 	return SerialNumber(number.Text(16)), nil
 }
 
-// identity is one content of a credentials file. Only isSuperseded changes.
+// identity is one content of a credentials file. Only its atomic fields change.
 type identity struct {
 	certificate tls.Certificate
 	authorities []*x509.Certificate
@@ -74,7 +74,8 @@ type identity struct {
 	// generation counts the earlier identities of the process.
 	generation int
 	// isSuperseded makes each connection of the identity close after its current call.
-	isSuperseded atomic.Bool
+	isSuperseded   atomic.Bool
+	latestDistrust atomic.Pointer[distrust]
 }
 
 func newIdentity(certificate tls.Certificate, authorities []*x509.Certificate) *identity {

@@ -71,6 +71,23 @@ func (pair credentialsPair) startBlockedCall(t *testing.T) <-chan error {
 	return result
 }
 
+func TestOutageIsExplainedByAnUntrustedAuthority(t *testing.T) {
+	first, successor := newAuthorities(t)
+	both := []*rpc.Authority{first, successor}
+	for name, client := range map[string][]byte{
+		"the client distrusts the server": issueCredentials(t, first, both[:1]),
+		"the server distrusts the client": issueCredentials(t, first, both),
+	} {
+		credentials := parseCredentials(t, client)
+		pair := startCredentialsPair(t, parseCredentials(t, issueCredentials(t, successor, both[1:])), credentials)
+		require.Equal(t, context.DeadlineExceeded, credentials.ExplainOutage(context.DeadlineExceeded), name)
+		_, err := pair.getSerial(t)
+		require.Error(t, err, name)
+		require.ErrorContains(t, credentials.ExplainOutage(context.DeadlineExceeded), "precede a rotation", name)
+		require.Equal(t, context.Canceled, credentials.ExplainOutage(context.Canceled), name)
+	}
+}
+
 func TestRevocationEndsOpenAndNewConnections(t *testing.T) {
 	for name, test := range map[string]struct {
 		serverRole      rpc.Role

@@ -41,7 +41,7 @@ func (client *Client) SendGreeting(ctx context.Context, address string, greeting
 	config.ServerName = qos.ClassControl.String() + serverNameSuffix
 	config.NextProtos = []string{greetingProtocol}
 	connection := tls.Client(dialed, config)
-	if err := connection.Handshake(); isProtocolRefusal(err) {
+	if err := connection.Handshake(); hasReceivedAlert(err, noProtocolAlert) {
 		return levels, release.ErrIncompatible.Errorf("the server at %s runs a release without format levels: "+
 			"the upgrade from that release needs all nodes to be stopped first", address)
 	} else if err != nil {

@@ -31,10 +31,10 @@ func parseProtocol(protocol string) (level release.Level, err error) {
 	return level, nil
 }
 
-// isProtocolRefusal compares texts, because crypto/tls does not export the type of a received alert.
-func isProtocolRefusal(handshakeErr error) bool {
+// hasReceivedAlert compares texts, because crypto/tls does not export the type of a received alert.
+func hasReceivedAlert(handshakeErr error, alert tls.AlertError) bool {
 	remoteErr, isRemote := errors.AsType[*net.OpError](handshakeErr)
-	return isRemote && remoteErr.Err.Error() == noProtocolAlert.Error()
+	return isRemote && remoteErr.Err.Error() == alert.Error()
 }
 
 // GetLevels returns the latest format levels of the cluster that this process has learned. A new format may be written

@@ -35,7 +35,7 @@ func (node *agent) registerUnlessRevoked(ctx context.Context, state *registratio
 	credentials := node.cluster.RPC.GetCredentials()
 	err := credentials.RunUntilRevoked(ctx, func(ctx context.Context) error { return node.registerNode(ctx, state) })
 	if !credentials.IsRevoked() {
-		return err
+		return credentials.ExplainOutage(err)
 	}
 	return coordinator.ErrNodeRemoved.Errorf(
 		"node %s has been removed from the cluster, or its certificate %s revoked: "+

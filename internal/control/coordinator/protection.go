@@ -195,7 +195,11 @@ func (service *Service) relayProtection(ctx context.Context, update protectionUp
 		calls.Go(func() {
 			record := update.Record
 			record.Labels = node.Labels
-			if _, err := StoreProtection.Call(ctx, service.cluster.RPC, node.Peer, record); err == nil {
+			err := service.cluster.RPC.Health.RunWhileReachable(ctx, node.Peer, func(ctx context.Context) error {
+				_, err := StoreProtection.Call(ctx, service.cluster.RPC, node.Peer, record)
+				return err
+			})
+			if err == nil {
 				storedIDs[index] = node.Peer.ID
 			}
 		})
