@@ -39,7 +39,7 @@ Every start now costs one more handshake. Further seeds are asked after 250 ms, 
 ## The test
 
 A level that changes only a number proves nothing, and a build tag would leave test code in the product. The test builds its second binary with `go build -overlay`.
-At that binary's level every CBOR map, stored or sent, has a header that the first binary cannot parse, so one early activation on one node fails the run.
-On a machine with a load of 150, 18 restarts of racks and the finalization took 215 s: 3,498 gets, 1,623 puts and 487 deletes, none refused, with a slowest read of 127 ms.
+At that binary's level every CBOR map, stored or sent, has a header that the first binary cannot parse, so an early activation fails the run. With the format on from the start, its first command failed.
+Two runs on a shared machine with a load of 150 to 400 took 215 and 270 s for 18 restarts of racks and the finalization. None of their 5,608 and 6,064 requests was refused, and the slowest reads took 127 and 388 ms.
 
 Not run: two real releases, since there is only one with levels, and more than 18 nodes.

@@ -74,7 +74,11 @@ func newUpgradeStatus(clusterMap *cluster.Map, refusals []coordinator.Refusal) *
 		status.State = UpgradeMixed
 	}
 	namesByRelease := map[release.Info][]string{}
-	for _, node := range clusterMap.ListNodes(func(node cluster.Node) bool { return node.State != cluster.NodeReplaced }) {
+	// The report of a refusal can arrive after the node has joined.
+	hasJoined := map[string]bool{}
+	isListed := func(node cluster.Node) bool { return node.State != cluster.NodeReplaced }
+	for _, node := range clusterMap.ListNodes(isListed) {
+		hasJoined[node.Name] = node.State == cluster.NodeUp && node.Release.CheckLevels(levels) == nil
 		namesByRelease[node.Release] = append(namesByRelease[node.Release], node.Name)
 	}
 	for info, names := range namesByRelease {
@@ -84,9 +88,10 @@ func newUpgradeStatus(clusterMap *cluster.Map, refusals []coordinator.Refusal) *
 		return cmp.Or(cmp.Compare(a.MaxLevel, b.MaxLevel), cmp.Compare(a.Version, b.Version))
 	})
 	for _, refusal := range refusals {
-		if err := refusal.Release.CheckLevels(levels); err != nil {
-			status.RefusedNodes = append(status.RefusedNodes,
-				RefusedNode{Name: refusal.NodeName, Info: refusal.Release, Time: refusal.Time.UTC(), Reason: err.Error()})
+		if err := refusal.Release.CheckLevels(levels); err != nil && !hasJoined[refusal.NodeName] {
+			status.RefusedNodes = append(status.RefusedNodes, RefusedNode{
+				Name: refusal.NodeName, Info: refusal.Release, Time: refusal.Time.UTC(), Reason: err.Error(),
+			})
 		}
 	}
 	return status
@@ -137,7 +142,8 @@ func (client *Client) FinalizeUpgrade(ctx context.Context) (*UpgradeStatus, erro
 		// This command could not confirm a level that it lacks.
 		if err := release.GetInfo().CheckLevels(release.Levels{Required: status.AvailableLevel}); err != nil {
 			return nil, release.ErrIncompatible.Errorf(
-				"this binary does not support format level %d: run the command with the new release", status.AvailableLevel)
+				"this binary does not support format level %d: run the command with the new release",
+				status.AvailableLevel)
 		}
 		if _, err := callRoot(ctx, client, coordinator.FinalizeUpgrade, metadata.Empty{}); err != nil {
 			return nil, err
@@ -175,7 +181,8 @@ func (client *Client) describePendingLevel(ctx context.Context) (string, error) 
 func (client *Client) watchRelease(ctx context.Context) error {
 	credentials := client.cluster.RPC.GetCredentials()
 	return cluster.WatchRelease(ctx, credentials, func(ctx context.Context) error {
-		levels, err := cluster.FetchLevels(ctx, client.cluster.RPC, client.seeds, rpc.Greeting{Release: release.GetInfo()})
+		greeting := rpc.Greeting{Release: release.GetInfo()}
+		levels, err := cluster.FetchLevels(ctx, client.cluster.RPC, client.seeds, greeting)
 		return cmp.Or(err, credentials.AdvanceLevels(levels))
 	})
 }

@@ -10,15 +10,14 @@ import (
 )
 
 func newUpgradeCommand() *cobra.Command {
-	status := &cobra.Command{Use: "status", Short: "Show the releases of the nodes, and the active format level"}
-	setKeyAction(status, display.PrintUpgrade, func(ctx context.Context, client *admin.Client) (*admin.UpgradeStatus, error) {
-		return client.GetUpgradeStatus(ctx)
-	})
-	finalize := &cobra.Command{
-		Use: "finalize", Short: "Activate the formats of the new release, after which no node can go back",
+	type action func(*admin.Client, context.Context) (*admin.UpgradeStatus, error)
+	newSubcommand := func(name, description string, run action) *cobra.Command {
+		return setKeyAction(&cobra.Command{Use: name, Short: description}, display.PrintUpgrade,
+			func(ctx context.Context, client *admin.Client) (*admin.UpgradeStatus, error) { return run(client, ctx) })
 	}
-	setKeyAction(finalize, display.PrintUpgrade, func(ctx context.Context, client *admin.Client) (*admin.UpgradeStatus, error) {
-		return client.FinalizeUpgrade(ctx)
-	})
-	return newCommandGroup("upgrade", "Follow and finalize a rolling upgrade", status, finalize)
+	return newCommandGroup("upgrade", "Follow and finalize a rolling upgrade",
+		newSubcommand("status", "Show the releases of the nodes, and the active format level",
+			(*admin.Client).GetUpgradeStatus),
+		newSubcommand("finalize", "Activate the formats of the new release, after which no node can go back",
+			(*admin.Client).FinalizeUpgrade))
 }

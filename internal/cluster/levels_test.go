@@ -32,7 +32,8 @@ func TestPlanFinalization(t *testing.T) {
 	} {
 		delta := Delta{Config: &Config{FormatVersion: 4}}
 		for index, entry := range test.nodes {
-			info := NodeInfo{ID: topology.NodeID(index + 1), Name: fmt.Sprint(index), Release: release.Info{MaxLevel: entry.maxLevel}}
+			info := NodeInfo{ID: topology.NodeID(index + 1), Name: fmt.Sprint(index)}
+			info.Release.MaxLevel = entry.maxLevel
 			delta.Nodes = append(delta.Nodes, Node{NodeInfo: info, State: entry.state})
 		}
 		level, laggards := new(Map).ApplyDelta(delta).PlanFinalization()

@@ -38,5 +38,6 @@ func (credentials *Credentials) ExplainOutage(err error) error {
 	if !isOutage || latest == nil || time.Since(latest.failedAt) > distrustLifetime {
 		return err
 	}
-	return fmt.Errorf("%w; the credentials file may be of another cluster, or precede a rotation (%s)", err, latest.err.Error())
+	return fmt.Errorf("%w; the credentials file may be of another cluster, or precede a rotation (%s)",
+		err, latest.err.Error())
 }

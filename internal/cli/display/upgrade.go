@@ -28,7 +28,8 @@ func PrintUpgrade(output io.Writer, status *admin.UpgradeStatus) {
 	var rows []string
 	for _, group := range status.Releases {
 		rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%d\t%s",
-			cmp.Or(group.Version, unknownVersion), group.MinLevel, group.MaxLevel, group.NodeCount, admin.JoinNames(group.Nodes)))
+			cmp.Or(group.Version, unknownVersion), group.MinLevel, group.MaxLevel,
+			group.NodeCount, admin.JoinNames(group.Nodes)))
 	}
 	printRows(table, "RELEASE\tMIN LEVEL\tMAX LEVEL\tNODES\tNAMES", rows)
 }
@@ -53,7 +54,8 @@ func printReleases(table io.Writer, status *admin.UpgradeStatus) {
 	}
 	var groups []string
 	for _, group := range status.Releases {
-		groups = append(groups, cmp.Or(group.Version, unknownVersion)+" on "+english.Plural(group.NodeCount, "node", ""))
+		version := cmp.Or(group.Version, unknownVersion)
+		groups = append(groups, version+" on "+english.Plural(group.NodeCount, "node", ""))
 	}
 	fmt.Fprintf(table, "Release:\t%s\n", strings.Join(admin.LimitLines(groups, maxProblemCount), ", "))
 	fmt.Fprintf(table, "Format level:\t%s\n", formatLevel(status))

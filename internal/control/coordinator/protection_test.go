@@ -37,9 +37,11 @@ func TestProtectionRecordWaitsForNoStalledCall(t *testing.T) {
 	publisher := &protectionPublisher{service: service}
 	publishUntil := func(changeCount uint64, delegate *rpctest.Endpoint, isSatisfied func(*cluster.Map) bool) {
 		t.Helper()
+		info := cluster.NodeInfo{ID: node.Peer.ID, Address: node.Peer.Address}
 		clusterMap := new(cluster.Map).ApplyDelta(cluster.Delta{
-			Version: changeCount, Config: &cluster.Config{FormatVersion: cluster.FormatVersion, ProtectionChangeCount: changeCount},
-			Nodes: []cluster.Node{{NodeInfo: cluster.NodeInfo{ID: node.Peer.ID, Address: node.Peer.Address}, State: cluster.NodeUp}},
+			Version: changeCount,
+			Config:  &cluster.Config{FormatVersion: cluster.FormatVersion, ProtectionChangeCount: changeCount},
+			Nodes:   []cluster.Node{{NodeInfo: info, State: cluster.NodeUp}},
 		})
 		require.Eventually(t, func() bool {
 			_ = publisher.publishRecords(t.Context(), clusterMap, delegateSet{newDelegate(delegate.Peer)})

@@ -112,7 +112,8 @@ func listRefusals(reader tablet.Reader, clusterMap *cluster.Map, now time.Time) 
 	}
 	holders := mapEditor{Map: clusterMap}.indexNameHolders()
 	return slices.DeleteFunc(refusals, func(refusal Refusal) bool {
-		return now.Sub(refusal.Time) > refusalLifetime || holders[refusal.NodeName].Incarnation != refusal.Incarnation ||
+		return now.Sub(refusal.Time) > refusalLifetime ||
+			holders[refusal.NodeName].Incarnation != refusal.Incarnation ||
 			refusal.Release.CheckLevels(clusterMap.GetLevels()) == nil
 	}), nil
 }
