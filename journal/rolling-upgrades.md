@@ -40,6 +40,6 @@ Every start now costs one more handshake. Further seeds are asked after 250 ms, 
 
 A level that changes only a number proves nothing, and a build tag would leave test code in the product. The test builds its second binary with `go build -overlay`.
 At that binary's level every CBOR map, stored or sent, has a header that the first binary cannot parse, so an early activation fails the run. With the format on from the start, its first command failed.
-Two runs on a shared machine with a load of 150 to 400 took 215 and 270 s for 18 restarts of racks and the finalization. None of their 5,608 and 6,064 requests was refused, and the slowest reads took 127 and 388 ms.
+Four runs on a shared machine with a load of 150 to 400 took 169 to 270 s for 18 restarts of racks and the finalization. None of their 5,600 to 6,200 requests each was refused. The slowest read of a run took 0.13 to 1.27 s.
 
 Not run: two real releases, since there is only one with levels, and more than 18 nodes.
