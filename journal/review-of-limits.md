@@ -45,3 +45,5 @@ Of 115 model-written reproductions of earlier bugs, 112 pass. The others assume 
 | Cold start with empty disks | Two new node IDs leave 6 of 8 voters | 3 empty of 12 | `TestColdStartReplacesEmptiedServersThatTheSeedsOmit` |
 | Full spare blocks a rebuild | All 12 servers are voters, so none can replace one | 14 | `TestFullMetadataServerDoesNotBlockOtherLearners` |
 | Full disk blocks the shutdown | The server leaves its tablets before it stalls | 7 | `TestCloseReturnsWhileWritesWaitForAFlushOnAFullDisk` |
+
+Two of those tests have [since been made stricter](black-box-scripts.md).

@@ -2,7 +2,9 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"restripe/internal/base/errkind"
@@ -62,7 +64,8 @@ func (client *Client) InitializeCluster(ctx context.Context, request InitRequest
 		Settings: request.Settings, FirstKey: firstKey, Ring: keyring.NewRing(masters),
 	}
 	draft := &cluster.Map{Config: cluster.Config{Settings: request.Settings}}
-	hasJoined := false
+	// joinedSeed is the address of a seed that some root has registered.
+	joinedSeed, knowsRoot := "", false
 	for _, address := range client.seeds {
 		reply, err := client.waitForSeed(ctx, address)
 		if err != nil {
@@ -71,14 +74,19 @@ func (client *Client) InitializeCluster(ctx context.Context, request InitRequest
 		if other, exists := draft.Nodes[reply.Info.ID]; exists && other.Address != reply.Info.Address {
 			return coordinator.ErrDuplicateNode.Errorf("seeds %s and %s have the same node ID: empty the directory that is a copy", other.Address, reply.Info.Address)
 		}
-		initial.Nodes, hasJoined = append(initial.Nodes, reply.Info), hasJoined || reply.HasJoined
+		initial.Nodes = append(initial.Nodes, reply.Info)
+		if reply.HasJoined {
+			joinedSeed = address
+		}
+		knowsRoot = knowsRoot || reply.RootVersion.MembershipIndex > 0 ||
+			slices.Contains(reply.RecoveredTablets, metadata.RootTablet)
 		draft = draft.ApplyDelta(cluster.Delta{Nodes: []cluster.Node{{NodeInfo: reply.Info, State: cluster.NodeUp}}})
 	}
 	if request.ScalesTabletCount {
 		initial.Settings.TabletCount = SelectTabletCount(draft.Config, initial.Nodes)
 	}
 	return client.waitUntil(ctx, func() (string, error) {
-		if !hasJoined {
+		if joinedSeed == "" {
 			if err := client.requireNoEarlierCluster(ctx); err != nil {
 				return "", err
 			}
@@ -87,7 +95,17 @@ func (client *Client) InitializeCluster(ctx context.Context, request InitRequest
 			}
 		}
 		_, err := callRoot(ctx, client, coordinator.Initialize, initial)
-		return "", err
+		if joinedSeed == "" || !errors.Is(err, errkind.Unavailable) {
+			return "", err
+		}
+		cause := errkind.Conflict.Errorf("seed %s has the identity or the shards of an initialized cluster, "+
+			"whose root does not answer: start that cluster's metadata servers, use restripe metadata restore, "+
+			"or empty the seed's directories to discard its data", joinedSeed)
+		if knowsRoot {
+			// The root may be electing its leader.
+			return "", fmt.Errorf("%s: %w", cause.Error(), err)
+		}
+		return "", cause
 	})
 }
 
@@ -98,7 +116,10 @@ func (client *Client) waitForSeed(ctx context.Context, address string) (reply co
 		reply, err = coordinator.ProbeNode.Call(probeCtx, client.cluster.RPC, topology.Peer{Address: address}, coordinator.ProbeRequest{})
 		return "", err
 	})
-	if err == nil && !reply.Info.HasRole(config.RoleMetadata) {
+	if err != nil {
+		return reply, fmt.Errorf("seed %s does not answer; if its server has exited, its log has the cause: %w", address, err)
+	}
+	if !reply.Info.HasRole(config.RoleMetadata) {
 		err = errkind.Invalid.Errorf("seed %s does not have the metadata role", address)
 	}
 	return reply, err

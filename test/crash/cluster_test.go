@@ -68,6 +68,8 @@ type clusterOptions struct {
 	settings                     metadata.Settings
 	// hasSharedDisks gives the metadata nodes the storage role too, on the same disk.
 	hasSharedDisks bool
+	// extraMetadataCount is added to metadataNodeCount.
+	extraMetadataCount int
 }
 
 // newClusterOptions returns 15 storage nodes, so every volume has a slot on each, and no repair of nodes that are down.
@@ -145,7 +147,8 @@ func (c *testCluster) initializeCluster(adminSettings config.Admin, nodes []*tes
 }
 
 func (c *testCluster) createNodes(options clusterOptions) config.Admin {
-	nodeCount, directory := metadataNodeCount+options.storageNodeCount, c.t.TempDir()
+	serverCount := metadataNodeCount + options.extraMetadataCount
+	nodeCount, directory := serverCount+options.storageNodeCount, c.t.TempDir()
 	ports, err := devcluster.ReservePorts(nodeCount + 1)
 	require.NoError(c.t, err)
 	c.t.Cleanup(ports.Close)
@@ -153,7 +156,7 @@ func (c *testCluster) createNodes(options clusterOptions) config.Admin {
 	for index := range nodeCount + 1 {
 		names, addresses = append(names, fmt.Sprintf("n%02d", index)), append(addresses, fmt.Sprintf("127.0.0.1:%d", ports.BasePort+index))
 	}
-	seeds := addresses[:metadataNodeCount]
+	seeds := addresses[:serverCount]
 	for index, name := range names[:nodeCount] {
 		node := newTestNode(config.Server{
 			// A cache would hide lost shards from a repeated verification.
@@ -163,7 +166,7 @@ func (c *testCluster) createNodes(options clusterOptions) config.Admin {
 			Address: addresses[index], LinkBandwidth: options.linkBandwidth, ReservedSpace: config.Size(options.reservedBytes),
 		})
 		node.shardDisk.SetCapacity(options.capacityBytes)
-		if index < metadataNodeCount {
+		if index < serverCount {
 			node.settings.Roles, c.metadataNodes = []config.Role{config.RoleMetadata}, append(c.metadataNodes, node)
 			if options.hasSharedDisks {
 				node.settings.Roles = append(node.settings.Roles, config.RoleStorage)

@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/admin"
+	"restripe/internal/base/errkind"
 	"restripe/internal/config"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/erasure"
@@ -197,6 +199,22 @@ func TestExchangedDisksAreRefusedOrKeepTheirNodes(t *testing.T) {
 	c.startNodes(second)
 	c.waitUntilHealthy()
 	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+}
+
+func TestInitNamesASeedWithShardsOfAnEarlierCluster(t *testing.T) {
+	options := newClusterOptions(erasure.Nested, narrowProfile)
+	options.storageNodeCount, options.hasSharedDisks = 9, true
+	c := startCluster(t, options)
+	c.putObjects("objects/", mixedSizes)
+	c.stopNodes(c.listNodes()...)
+	for _, node := range c.metadataNodes {
+		node.metadataDisk = vfs.NewCrashableMem()
+		require.NoError(t, node.formatDisk())
+	}
+	c.startMetadataServers()
+	err := c.admin.InitializeCluster(c.ctx, admin.InitRequest{Settings: c.settings, AccessKey: "key", SecretKey: "secret"})
+	require.ErrorIs(t, err, errkind.Conflict)
+	require.ErrorContains(t, err, "has the identity or the shards of an initialized cluster")
 }
 
 func TestRunningNodesExchangeTheirNames(t *testing.T) {
