@@ -10,6 +10,8 @@ Operators ran `convert pause` and `resume` from cron to convert only at night. T
 | Daylight saving time | The window is a set of wall-clock minutes, and its next change is found by stepping through minutes. Date arithmetic needs rules for skipped and repeated times. A window within the skipped hour stays closed that night |
 | Zone abbreviations | Only those of the IANA database. `PST` is refused, since its user may or may not mean summer time too |
 
+`TestWindowThatClosesDuringBuildsStopsThemAndRepeatsNoBytes` lets the clock close the window for a minute, 4 s into a split of simulated nodes. The builds stop, resume by themselves, and send 1.014 times the minimum.
+
 ## The time left
 
 The dashboard extrapolated the network bytes, and had no estimate once a wave had sent its minimum. The count of remaining volumes covers the end, but overstates the time while they are partly built:

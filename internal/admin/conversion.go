@@ -117,8 +117,8 @@ func (report *ConversionReport) estimateProgress() float64 {
 	return min(fraction, maxUnfinishedFraction)
 }
 
-// PlanConversion returns the size and costs of a wave without starting it. Its duration is an estimate from the cap,
-// which slow disks or clients can prolong.
+// PlanConversion returns the size and costs of a wave without starting it. Its duration is estimated from the cap and the
+// rates of the disks.
 func (client *Client) PlanConversion(ctx context.Context, request ConversionRequest) (*ConversionReport, error) {
 	if _, err := client.cluster.SyncMap(ctx); err != nil {
 		return nil, err

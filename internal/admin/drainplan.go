@@ -2,7 +2,6 @@ package admin
 
 import (
 	"restripe/internal/base/errkind"
-	"restripe/internal/cluster"
 	"restripe/internal/control/controller"
 )
 
@@ -17,7 +16,7 @@ type DrainPlan struct {
 	// with those of Nodes, and omits the volumes that cannot move or are moving already.
 	CopiedBytesByCohort map[string]int64 `json:"copied_bytes_by_cohort"`
 	DestinationCount    int              `json:"destination_count"`
-	// DurationSeconds is a lower bound: the bytes of the busiest link at the repair cap.
+	// DurationSeconds is estimated from the repair cap and the rates of the disks.
 	DurationSeconds float64 `json:"duration_seconds"`
 	// IsPossible is true if Reasons is empty.
 	IsPossible bool     `json:"possible"`
@@ -40,27 +39,15 @@ func newDrainPlan(selected selection, usage controller.UsageReport, copied contr
 			plan.DestinationCount++
 		}
 	}
-	sent := controller.NodeBytes{}
+	demands := controller.LinkDemands{}
+	for id, byteCount := range copied {
+		demands[id] = controller.LinkDemand{ReceivedBytes: byteCount}
+	}
 	for _, node := range selected.nodes {
-		sent[node.ID] = usage.Nodes[node.ID].StoredBytes
+		demands[node.ID] = controller.LinkDemand{SentBytes: usage.Nodes[node.ID].StoredBytes}
 	}
-	plan.DurationSeconds = max(getBusiestLinkSeconds(selected.Map, sent), getBusiestLinkSeconds(selected.Map, copied))
+	plan.DurationSeconds = demands.EstimateDrain(selected.Map).Seconds()
 	return plan
-}
-
-// getBusiestLinkSeconds returns the time in which every link can transfer the bytes of its nodes at the repair cap.
-func getBusiestLinkSeconds(clusterMap *cluster.Map, transferred controller.NodeBytes) (seconds float64) {
-	linkBytes, linkRates := map[cluster.LinkID]float64{}, map[cluster.LinkID]float64{}
-	for id, node := range clusterMap.Nodes {
-		if node.IsUpStorage() {
-			linkBytes[node.GetLinkID()] += float64(transferred[id])
-			linkRates[node.GetLinkID()] += clusterMap.Settings.RepairCap * float64(node.LinkBandwidth)
-		}
-	}
-	for link, byteCount := range linkBytes {
-		seconds = max(seconds, byteCount/max(1, linkRates[link]))
-	}
-	return seconds
 }
 
 // GetError returns nil if the drain is possible.

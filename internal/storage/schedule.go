@@ -35,7 +35,7 @@ func (service *Service) readShard(ctx context.Context, id shard.ID, ranges shard
 func (service *Service) readSlices(
 	ctx context.Context, id shard.ID, ranges shard.Ranges, buffer shard.Buffer, read func(context.Context, shard.ID, shard.Ranges, shard.Buffer) error,
 ) error {
-	return service.scheduler.RunTransfer(ctx, scheduler.Transfer{Shard: id, Ranges: ranges, IsRead: true}, func(position, blockCount int64) error {
+	return service.runTransfer(ctx, scheduler.Transfer{Shard: id, Ranges: ranges, IsRead: true}, func(position, blockCount int64) error {
 		sliceRanges, slice := ranges, buffer
 		if blockCount < int64(buffer.CountBlocks()) {
 			_, remaining := ranges.SplitAt(position)
@@ -52,7 +52,7 @@ func (service *Service) readSlices(
 func (service *Service) writeShard(ctx context.Context, id shard.ID, request writeRequest, buffer shard.Buffer) error {
 	kind, ranges := request.getKind(qos.GetClass(ctx)), request.Ranges
 	write := service.store.NewSlicedWrite(id, ranges, buffer)
-	return service.scheduler.RunTransfer(ctx, scheduler.Transfer{Shard: id, Ranges: ranges}, func(position, blockCount int64) error {
+	return service.runTransfer(ctx, scheduler.Transfer{Shard: id, Ranges: ranges}, func(position, blockCount int64) error {
 		return service.fence.runWrite(id, kind, ranges, func() error {
 			if err := service.refuseStaleCreation(id, request.Generation); err != nil {
 				return err

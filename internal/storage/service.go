@@ -43,6 +43,7 @@ type Service struct {
 	inputs         inputCache
 	finishedWrites finishedWrites
 	disk           diskMonitor
+	buildRate      buildRateMeter
 	scheduler      *scheduler.Scheduler
 	transferMemory [qos.ClassCount]*budget.Pool
 	buildMemory    [qos.ClassCount]*budget.Pool

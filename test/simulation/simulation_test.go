@@ -143,6 +143,29 @@ func TestNodesShareTheCapOfTheirMachine(t *testing.T) {
 	assert.InEpsilon(t, report.Wave.Seconds, report.Wave.PlannedSeconds, 0.25)
 }
 
+// The first drain measures the disks, which are far slower than the caps.
+func TestDryRunsFollowTheMeasuredDisks(t *testing.T) {
+	t.Parallel()
+	report := runScenario(t, "hard-disk-split", `{"MachineCount": 18, "RackCount": 18, "MetadataServerCount": 3,
+		"TabletCount": 1, "SmallCount": 10, "GetsPerSecond": 1, "PutsPerSecond": 0, "LargeBytes": 300000000,
+		"ChunkBytes": 262144, "VolumeBytes": 12582912, "DrainCount": 2,
+		"Disk": {"BytesPerSecond": 1e6, "IsRotational": false}}`)
+	assert.InEpsilon(t, report.Drains[1].Seconds, report.Drains[1].PlannedSeconds, 0.25)
+	assert.InEpsilon(t, report.Wave.Seconds, report.Wave.PlannedSeconds, 0.25)
+}
+
+func TestWindowThatClosesDuringBuildsStopsThemAndRepeatsNoBytes(t *testing.T) {
+	t.Parallel()
+	report := runScenario(t, "split", `{"SmallCount": 10, "GetsPerSecond": 1, "PutsPerSecond": 0, "LargeBytes": 200000000,
+		"MachineCount": 16, "RackCount": 16, "NodesPerMachine": 1, "MetadataServerCount": 3, "TabletCount": 1,
+		"WindowClosesAfterSeconds": 4}`)
+	checkByteBound(t, report.Wave)
+	assert.Greater(t, report.Window.BytesBeforeClosing, report.Wave.Minimum.NetworkBytes/20)
+	// The connections that the builds have opened are closed when they are idle.
+	assert.Less(t, report.Window.BytesWhileClosed, report.Wave.Minimum.NetworkBytes/1000)
+	assert.Greater(t, report.Wave.Seconds, 64.0)
+}
+
 func TestSharedCapHoldsThroughAPartitionAndAChangeOfLeader(t *testing.T) {
 	t.Parallel()
 	report := runScenario(t, "shared-links", `{"SmallCount": 10, "GetsPerSecond": 2, "PutsPerSecond": 0, "Faults": [

@@ -202,5 +202,5 @@ func describePlannedDuration(report *admin.ConversionReport) string {
 	if report.DurationSeconds < 1 {
 		return "duration: not estimated, because the cap does not limit this wave; it grows with the number of volumes and the bytes to scrub"
 	}
-	return fmt.Sprintf("duration under the cap: about %s; longer if disks or clients limit the wave", formatSeconds(report.DurationSeconds))
+	return fmt.Sprintf("duration: about %s; longer if nodes are overloaded", formatSeconds(report.DurationSeconds))
 }

@@ -55,7 +55,7 @@ func PrintDrainPlan(output io.Writer, plan *admin.DrainPlan) {
 	for _, cohort := range slices.Sorted(maps.Keys(plan.CopiedBytesByCohort)) {
 		fmt.Fprintf(output, "  to cohort %s: %s\n", cohort, FormatBytes(plan.CopiedBytesByCohort[cohort]))
 	}
-	fmt.Fprintf(output, "  duration under the repair cap: at least %s\n", formatSeconds(plan.DurationSeconds))
+	fmt.Fprintf(output, "  duration: about %s\n", formatSeconds(plan.DurationSeconds))
 	fmt.Fprintln(output, "The drain is possible. Nothing has been changed.")
 }
 

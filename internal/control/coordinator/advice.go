@@ -317,12 +317,18 @@ func (a advisor) estimateRepairRate() float64 {
 func (a advisor) estimateWave(from, to erasure.Profile) time.Duration {
 	code := a.Settings.Code
 	bytesPerSlot := float64(a.usage.Cohorts[a.name].LogicalBytes) / float64(code.DataSlots)
-	var usableBandwidth float64
-	for _, node := range a.nodes {
-		usableBandwidth += controller.GetUsableCapShare(node.GetLinkID()) * float64(node.LinkBandwidth)
+	cost := code.GetConversionCost(from, to, code.DataSlots)
+	nodes := slices.DeleteFunc(slices.Clone(a.nodes), func(node cluster.Node) bool { return !node.IsRemainingStorage() })
+	demands := controller.LinkDemands{}
+	for _, node := range nodes {
+		demands[node.ID] = controller.LinkDemand{
+			SentBytes:     int64(bytesPerSlot * float64(min(cost.DiskRead, cost.Network)) / float64(len(nodes))),
+			ReceivedBytes: int64(bytesPerSlot * float64(cost.DiskWrite) / float64(len(nodes))),
+		}
 	}
-	meanRate := a.Settings.ConversionCap * usableBandwidth * a.Settings.ConversionWindow.GetOpenFraction()
-	return getTransferTime(bytesPerSlot*float64(code.GetConversionCost(from, to, code.DataSlots).Network), meanRate)
+	workTime := demands.EstimateWave(a.Map, int64(bytesPerSlot*float64(cost.Network)))
+	seconds := workTime.Seconds() / a.Settings.ConversionWindow.GetOpenFraction()
+	return time.Duration(min(seconds*float64(time.Second), math.MaxInt64/2))
 }
 
 func (a advisor) sumLinkBandwidths() (bytesPerSecond float64) {

@@ -140,7 +140,7 @@ func hasAnySpaceChanged(recorded, actual cluster.NodeInfo) bool {
 			return true
 		}
 	}
-	return hasMetadataSpaceChanged(recorded, actual)
+	return hasMetadataSpaceChanged(recorded, actual) || recorded.BuildRates.IsFarFrom(actual.BuildRates)
 }
 
 func hasMetadataSpaceChanged(recorded, actual cluster.NodeInfo) bool {

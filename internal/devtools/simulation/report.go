@@ -27,7 +27,9 @@ type Report struct {
 	// Problems are those of the latest status after the wave and the faults.
 	Problems       []string
 	Baseline, Work Phase
+	Drains         []DrainReport
 	Wave           WaveReport
+	Window         WindowReport
 	Background     BackgroundReport
 	Peaks          PeakReport
 	Links          LinkReport
@@ -162,6 +164,9 @@ func (report *Report) WriteSummary(output io.Writer) {
 			phase.Counters.DiskOperationCount, phase.Counters.SeekCount)
 		fmt.Fprintf(output, "  %d MiB stored for %d MiB; sent %d MiB for conversion, %d for repair and %d for packing\n", phase.StoredBytes>>20, phase.LogicalBytes>>20,
 			phase.Counters.Traffic[qos.ClassConversion].ByteCount>>20, phase.Counters.Traffic[qos.ClassRepair].ByteCount>>20, phase.Counters.Traffic[qos.ClassPacking].ByteCount>>20)
+	}
+	for _, drain := range report.Drains {
+		fmt.Fprintf(output, "drain: %.1f s (planned %.1f)\n", drain.Seconds, drain.PlannedSeconds)
 	}
 	wave, background := report.Wave, report.Background
 	fmt.Fprintf(output, "wave: %.0f%% in %.1f s (planned %.1f); times the minimum: network %.3f (on the wire %.3f), read %.3f, written %.3f\n",

@@ -73,6 +73,9 @@ func (gate *diskGate) isActive() bool {
 	return gate.meanDuration >= minSeekDuration
 }
 
+// IsOnHardDisk reports whether the disk is rotational, by the kernel and by the duration of its operations.
+func (store *Store) IsOnHardDisk() bool { return store.gate.isActive() }
+
 // runOperation runs an operation other than a client read.
 func (gate *diskGate) runOperation(operation func() error) error {
 	if gate == nil {
