@@ -47,6 +47,9 @@ With s = 4 and Q = n − 4, W must be 9, so 16 is the least. Tablets already gre
 I expected the growth to be harmless. But 15 servers in 4 racks went from 12 voters with 3 in a rack to 15 with 4, which still tolerate only 3 old disks, and so no longer a rack of them.
 A rack now gets a fourth voter only if there will be 16. A rise is also refused if it would end the metadata's tolerance of a rack, as with racks of 9, 3 and 1 servers.
 
+Two tests have four faults at once. `TestColdStartReplacesFourEmptiedServersOfSixteen` runs on real processes, and `TestFourNodesThatAreLostDuringAConversionAreRepaired` in one.
+A single test of both in one process exhausted its 20,000 file descriptors on an overloaded machine.
+
 ## Considered, and not built
 
 | Idea | Why not |

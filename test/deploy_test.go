@@ -152,3 +152,62 @@ func TestSecondInitRefusesNodesOfTheFirst(t *testing.T) {
 		require.NoError(t, errors.Join(log.Close(), os.RemoveAll(seedDirectory)))
 	}
 }
+
+func TestDeployedNodesUseTheirMetadataDisksAndCohorts(t *testing.T) {
+	const hostCount = 5
+	reservation := newCluster(t)
+	hostsPath := filepath.Join(reservation.directory, "hosts.txt")
+	outputDirectory := filepath.Join(reservation.directory, "deployment")
+	var hostList string
+	expected := map[string]int{"metadata": 3, "storage old": hostCount, "storage new": hostCount}
+	for index := range hostCount {
+		hostList += fmt.Sprintf("127.0.0.%d cohort=old disks=first,second disk_cohorts=second:new", index+1)
+		if index < expected["metadata"] {
+			hostList += " metadata_disk=flash"
+		}
+		hostList += "\n"
+	}
+	require.NoError(t, os.WriteFile(hostsPath, []byte(hostList), 0o600))
+	requireSuccess(t, newCommand(t, nil, executable, "deploy", "--dir", outputDirectory, hostsPath, "--metadata-hosts", "3",
+		"--gateways", strconv.Itoa(hostCount), "--port", strconv.Itoa(reservation.basePort+1),
+		"--s3-port", strconv.Itoa(reservation.basePort)))
+	listPaths := func(pattern string) []string {
+		paths, err := filepath.Glob(filepath.Join(outputDirectory, "hosts", "*", pattern))
+		require.NoError(t, err)
+		return paths
+	}
+	for _, path := range listPaths("*.yaml") {
+		startServer(t, path)
+	}
+	runCommand := func(arguments ...string) string {
+		environment := []string{"RESTRIPE_CONFIG=" + filepath.Join(outputDirectory, "admin.yaml")}
+		return requireSuccess(t, newCommand(t, environment, executable, arguments...))
+	}
+	var accessKey, secretKey string
+	output := runCommand("init", "--tablets", "1")
+	_, err := fmt.Sscanf(output, "RESTRIPE_ACCESS_KEY=%s\nRESTRIPE_SECRET_KEY=%s\n", &accessKey, &secretKey)
+	require.NoError(t, err)
+	var nodes []admin.NodeEntry
+	waitUntil(t, "all nodes are registered", func() bool {
+		runCommand("wait", "healthy")
+		nodes = decodeJSON[admin.NodeReport](t, runCommand("node", "list", "--json")).Nodes
+		return len(nodes) == len(listPaths("*.yaml"))
+	})
+	counts := map[string]int{}
+	for _, node := range nodes {
+		if slices.Contains(node.Roles, "storage") {
+			counts["storage "+node.Cohort]++
+		}
+		if slices.Contains(node.Roles, "metadata") {
+			counts["metadata"]++
+		}
+	}
+	require.Equal(t, expected, counts)
+
+	endpoints := []string{fmt.Sprintf("http://127.0.0.1:%d", reservation.basePort)}
+	reservation.client = newBucketClient(t, endpoints, accessKey, secretKey)
+	reservation.verifyObjects(reservation.putObjects("objects/", mixedSizes))
+	require.Len(t, listPaths("flash/metadata"), expected["metadata"])
+	require.Len(t, listPaths("*/metadata"), expected["metadata"])
+	require.Empty(t, listPaths("flash/shards"))
+}

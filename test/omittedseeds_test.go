@@ -79,6 +79,26 @@ func checkColdStartReplacesEmptiedServers(t *testing.T, changeSeeds func(*roleCl
 	c.verifyObjects(objects)
 }
 
+func TestColdStartReplacesFourEmptiedServersOfSixteen(t *testing.T) {
+	const serverCount = 16
+	c := startRoleCluster(t, serverCount, "1h")
+	c.runAdminCommand("settings", "--parity-slots", "4")
+	hasAllVoters := func(status admin.Status) bool {
+		return status.IsHealthy && status.OldMetadataDiskTolerance == 4 && status.ColdStartTolerance == 4
+	}
+	c.waitForStatus("every tablet has 16 voters", hasAllVoters)
+	c.waitUntilRootFilesList(c.metadataNames, c.metadataNames)
+	objects := c.putObjects("early/", 1)
+	c.killAllNodes()
+	c.replaceDisks(c.metadataNames[:4]...)
+	c.startNodes(c.listNames()...)
+	c.verifyObjects(objects)
+	c.waitUntilUp(c.listNames()...)
+	c.waitForStatus("every tablet has 16 voters again", hasAllVoters)
+	c.killNodes(c.metadataNames[4:8]...)
+	c.verifyObjects(objects)
+}
+
 func TestColdStartWithAdditionalSeedsWaitsForServersThatTheSeedsOmit(t *testing.T) {
 	checkAdditionalServersReplaceNoVoter(t, (*roleCluster).changeSeedAddresses)
 }

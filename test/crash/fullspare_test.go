@@ -48,13 +48,21 @@ func TestFullMetadataServerDoesNotBlockOtherLearners(t *testing.T) {
 	require.False(t, full.hasExited())
 }
 
+// growTabletsToVoterCount gives the metadata disks a known size, without which a tablet keeps its base voter count.
+func (c *testCluster) growTabletsToVoterCount(voterCount int) {
+	for _, node := range c.metadataNodes {
+		node.metadataCapacityBytes.Store(1 << 30)
+	}
+	c.waitForVoterCount(voterCount)
+}
+
 // A tablet has up to 12 voters, so 14 servers are the fewest that can replace both.
 func TestLostVoterIsReplacedBesideAFullServer(t *testing.T) {
 	options := newClusterOptions(erasure.Nested, narrowProfile)
 	options.storageNodeCount, options.rackCount, options.extraMetadataCount = 9, 7, 14-metadataNodeCount
 	options.settings.RepairDelay, options.settings.TabletCount = time.Second, 4
 	c := startCluster(t, options)
-	c.waitForVoterCount(12)
+	c.growTabletsToVoterCount(12)
 	objects := c.putObjects("objects/", smallSizes[:10])
 	// Tablet 1 must choose between its two spares, of which one is full.
 	isVoter := func(node *testNode) bool { return c.syncMap().Tablets[1].HasMember(c.getNodeRecord(node).ID) }
