@@ -93,6 +93,8 @@ type Status struct {
 	Cohorts     []CohortStatus `json:"cohorts"`
 	Tablets     []TabletStatus `json:"tablets"`
 	Ranges      RangeStatus    `json:"ranges"`
+	// Outbox has the deletions and completions of moved keys that await their delivery to another tablet.
+	Outbox controller.OutboxBacklog `json:"outbox"`
 	// Conversion is the latest wave, or nil.
 	Conversion *ConversionReport `json:"conversion,omitempty"`
 }

@@ -46,6 +46,55 @@ func TestReplicaMovesEvenOutCountsAndKeepRackTolerance(t *testing.T) {
 	requireBalancedMoves(t, tablet.SpaceAmple, map[int]int{3: 12, 4: 12, 12: 12})
 }
 
+// finishMoves carries out all moves that clusterMap leads to.
+func finishMoves(clusterMap *Map) *Map {
+	for changed := clusterMap.PlanReplicaMoves(); len(changed) > 0; changed = clusterMap.PlanReplicaMoves() {
+		for index := range changed {
+			entry := &changed[index]
+			entry.Members = slices.Clone(entry.Members)
+			entry.Members[slices.IndexFunc(entry.Members, func(member topology.Peer) bool {
+				return member.ID == entry.Move.From
+			})] = topology.Peer{ID: entry.Move.To}
+			entry.Move = ReplicaMove{}
+		}
+		clusterMap = clusterMap.ApplyDelta(Delta{Tablets: changed})
+	}
+	return clusterMap
+}
+
+func TestReplicaMovesFollowTheSizesOfTablets(t *testing.T) {
+	const largeBytes = 100 << 30
+	clusterMap := finishMoves(newMapWithTablets(24, 1, 96))
+	// The tablets of one server become large, so the counts are equal and the bytes are not.
+	var large []Tablet
+	for _, entry := range clusterMap.Tablets {
+		if entry.HasMember(1) {
+			entry.Bytes = largeBytes
+			large = append(large, entry)
+		}
+	}
+	clusterMap = clusterMap.ApplyDelta(Delta{Tablets: large})
+	const smallServer topology.NodeID = 24
+	sumBytes := func(clusterMap *Map) map[topology.NodeID]int64 {
+		bytesByServer := map[topology.NodeID]int64{}
+		for _, entry := range clusterMap.Tablets {
+			for _, member := range entry.Members {
+				bytesByServer[member.ID] += entry.Bytes
+			}
+		}
+		return bytesByServer
+	}
+	initial := sumBytes(clusterMap)
+	meanBytes := float64(len(large)*len(large[0].Members)) * largeBytes / 24
+	require.Greater(t, float64(initial[1]), 2.9*meanBytes)
+	require.Less(t, float64(slices.Max(slices.Collect(maps.Values(sumBytes(finishMoves(clusterMap)))))), 1.6*meanBytes)
+
+	limited := clusterMap.PreviewNodes([]topology.NodeID{smallServer}, func(node *Node) {
+		node.MetadataCapacityBytes = largeBytes
+	})
+	require.LessOrEqual(t, sumBytes(finishMoves(limited))[smallServer], initial[smallServer])
+}
+
 func requireBalancedMoves(t *testing.T, space tablet.SpaceLevel, voterCountsByRackCount map[int]int) {
 	for rackCount, voterCount := range voterCountsByRackCount {
 		clusterMap := setMetadataSpace(addServers(newMapWithTabletsAndSpace(12, rackCount, 48, space), 12, rackCount), space)

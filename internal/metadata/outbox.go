@@ -124,11 +124,16 @@ func (outbox Outbox) DeliverMessages(ctx context.Context) error {
 	}
 }
 
-// HasMessages sends nothing, so it suits polling, and may miss the messages of a later leader.
-func (outbox Outbox) HasMessages() (bool, error) {
-	return tablet.ViewUnconfirmed(outbox.Leader, func(reader tablet.Reader) (bool, error) {
-		rows, err := outboxTable.List(reader, table.Span{}, 1)
-		return len(rows) > 0, err
+// CountMessages returns at most limit. It sends nothing, so it suits polling, and may miss the messages of a later
+// leader.
+func (outbox Outbox) CountMessages(limit int) (int, error) {
+	return tablet.ViewUnconfirmed(outbox.Leader, func(reader tablet.Reader) (count int, err error) {
+		prefix := outboxTable.NewKey(nil)
+		err = reader.Scan(prefix, table.GetPrefixEnd(prefix), func(_, _ []byte, _ uint64) (bool, error) {
+			count++
+			return count < limit, nil
+		})
+		return count, err
 	})
 }
 

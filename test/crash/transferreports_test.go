@@ -3,6 +3,7 @@ package crash
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/minio/minio-go/v7"
@@ -45,6 +46,21 @@ func TestUsageOmitsThePartsOfForeignUploadsThatHaveEnded(t *testing.T) {
 	expected := metadata.BucketUsage{LogicalBytes: 100, VersionCount: 1, PartBytes: 3, PartCount: 1}
 	c.requireUsage(expected)
 	c.moveBucket()
+	c.requireUsage(expected)
+
+	waitForBacklog := func(messageCount int, reason string) {
+		c.waitUntil("the status has the backlog of the outbox", func() string {
+			if outbox := c.getStatus().Outbox; outbox.MessageCount != messageCount || !strings.HasSuffix(outbox.Reason, reason) {
+				return fmt.Sprintf("%+v", outbox)
+			}
+			return ""
+		})
+	}
+	waitForBacklog(2, "a backup of the metadata is running")
+	request.Action = metadata.EndSuspension
+	_, err = metadata.UpdateSuspension.Call(c.ctx, c.client.Router, home, request)
+	require.NoError(t, err)
+	waitForBacklog(0, "")
 	c.requireUsage(expected)
 }
 

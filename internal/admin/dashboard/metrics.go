@@ -83,6 +83,7 @@ func (gauges gaugeWriter) writeStatus(status *admin.Status) {
 			float64(loss.LogicalBytesWithoutParity), nil)
 	}
 	gauges.writePacking(status.Packing)
+	gauges.writeRanges(status)
 	for profile, byteCount := range status.LogicalBytesByProfile {
 		gauges.write("restripe_logical_bytes", "Bytes of objects.", float64(byteCount), labels{"profile": profile})
 	}
@@ -142,6 +143,21 @@ func (gauges gaugeWriter) writePacking(packing admin.PackingStatus) {
 		gauges.write("restripe_moved_bytes", "Logical bytes that have been moved since the cluster was created.", float64(byteCount), labels{"purpose": purpose})
 	}
 	gauges.write("restripe_packing_failing", "1 if the latest pass of packing and compaction has failed on some tablet.", convertBool(packing.Failure != ""), nil)
+}
+
+func (gauges gaugeWriter) writeRanges(status *admin.Status) {
+	var delayedCount float64
+	for _, transfer := range status.Ranges.Transfers {
+		delayedCount += convertBool(transfer.Failure != "")
+	}
+	gauges.write("restripe_key_ranges", "Key ranges of all buckets.", float64(status.Ranges.RangeCount), nil)
+	gauges.write("restripe_hashed_buckets", "Buckets that have yet to be converted to key ranges.",
+		float64(status.Ranges.HashedBucketCount), nil)
+	gauges.write("restripe_range_transfers", "Transfers of keys between tablets.",
+		float64(len(status.Ranges.Transfers)), nil)
+	gauges.write("restripe_delayed_range_transfers", "Transfers whose latest step has failed.", delayedCount, nil)
+	gauges.write("restripe_outbox_backlog_messages", "Deletions and commits of moved keys whose delivery has failed.",
+		float64(status.Outbox.MessageCount), nil)
 }
 
 func (gauges gaugeWriter) writeCohort(cohort admin.Cohort) {

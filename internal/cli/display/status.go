@@ -164,6 +164,10 @@ func printSummary(table io.Writer, status *admin.Status) {
 	}
 	fmt.Fprintf(table, "Metadata:\t%s\n", FormatBytes(status.MetadataBytes))
 	printRanges(table, status.Ranges)
+	if outbox := status.Outbox; outbox.MessageCount > 0 {
+		fmt.Fprintf(table, "Outboxes:\tat least %s of moved keys delayed: %s\n",
+			english.Plural(outbox.MessageCount, "deletion or commit", "deletions or commits"), outbox.Reason)
+	}
 	coldStart := english.Plural(status.ColdStartTolerance, "absent metadata server", "")
 	if status.ColdStartAdvice != "" {
 		coldStart += "; " + status.ColdStartAdvice

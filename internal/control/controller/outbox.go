@@ -1,8 +1,11 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"restripe/internal/base/clock"
@@ -13,6 +16,9 @@ import (
 
 // deliveryInterval is the time in which an outbox collects a batch. It adds to the garbage delay of foreign contents.
 const deliveryInterval = time.Second
+
+// maxCountedMessages bounds the scan that follows each failed delivery.
+const maxCountedMessages = 10_000
 
 // flushOutboxMethod returns once the homes know of all that the tablet has deleted, or that has expired in it.
 const flushOutboxMethod tablet.Method[metadata.Empty, metadata.Empty] = "controller.FlushOutbox"
@@ -30,11 +36,43 @@ func newOutbox(lineage *lineageKeeper, router *tablet.Router) metadata.Outbox {
 	}}
 }
 
-func runDeliveries(ctx context.Context, outbox metadata.Outbox) {
+// OutboxBacklog describes the messages that the latest delivery of one or more tablets has left.
+type OutboxBacklog struct {
+	// MessageCount includes up to maxCountedMessages of each tablet.
+	MessageCount int `cbor:"1,keyasint,omitempty" json:"message_count"`
+	// Reason is the error of one such delivery.
+	Reason string `cbor:"2,keyasint,omitempty" json:"reason,omitempty"`
+}
+
+func (backlog *OutboxBacklog) addBacklog(other OutboxBacklog) {
+	backlog.MessageCount += other.MessageCount
+	backlog.Reason = cmp.Or(backlog.Reason, other.Reason)
+}
+
+// deliverer empties the outbox of a tablet in the background.
+type deliverer struct {
+	// backlog is nil if the latest delivery has succeeded.
+	backlog atomic.Pointer[OutboxBacklog]
+}
+
+func (deliveries *deliverer) getBacklog() OutboxBacklog {
+	return *cmp.Or(deliveries.backlog.Load(), &OutboxBacklog{})
+}
+
+func (deliveries *deliverer) runDeliveries(ctx context.Context, outbox metadata.Outbox) {
 	clock.RunPeriodically(ctx, "deliver the outbox", deliveryInterval, func(ctx context.Context) error {
-		hasMessages, err := outbox.HasMessages()
-		if hasMessages {
+		messageCount, err := outbox.CountMessages(1)
+		if messageCount > 0 {
 			err = outbox.DeliverMessages(ctx)
+		}
+		if err == nil {
+			deliveries.backlog.Store(nil)
+			return nil
+		}
+		if messageCount, _ = outbox.CountMessages(maxCountedMessages); messageCount > 0 {
+			// Each home that has failed adds a line.
+			reason, _, _ := strings.Cut(err.Error(), "\n")
+			deliveries.backlog.Store(&OutboxBacklog{messageCount, reason})
 		}
 		if errors.Is(err, metadata.ErrSuspended) {
 			return nil

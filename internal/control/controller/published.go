@@ -126,6 +126,7 @@ func (c *controller) getTabletReport(ctx context.Context, request TabletReportRe
 	if err != nil {
 		return report, err
 	}
+	report.Summary.Outbox = c.deliveries.getBacklog()
 	report.Membership, err = c.getMembership(c.leader)
 	return report, err
 }

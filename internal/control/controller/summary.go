@@ -68,6 +68,8 @@ type Summary struct {
 	Packing                               PackingSummary
 	// PackedOldCopyBytes have been moved out of packed rows, and keep those stored. Packing.DeadBytes omits a row without live members.
 	PackedOldCopyBytes int64
+	// Outbox is zero except in a TabletReport.
+	Outbox OutboxBacklog `cbor:",omitzero"`
 	// CleanupCount is the number of tablets that have files to delete on nodes that are up and able to.
 	CleanupCount int
 	// HasFailedDeletions is true if CleanupCount omits a tablet because its remaining deletions keep failing.
@@ -428,5 +430,6 @@ func (summary *Summary) addSummary(other Summary) {
 	summary.Repair.AddBacklog(other.Repair)
 	summary.Scrub.AddBacklog(other.Scrub)
 	summary.Collection.AddBacklog(other.Collection)
+	summary.Outbox.addBacklog(other.Outbox)
 	summary.Packing.addSummary(other.Packing)
 }

@@ -27,11 +27,17 @@ func publishTablets(editor mapEditor, publications []cluster.Publication) error 
 	publishedIndexes := map[tablet.ID]uint64{}
 	for _, publication := range publications {
 		entry := publication.Tablet
+		// A publication has either a size or a membership. The leader repeats a size that this skips.
+		if recorded, exists := editor.Tablets[entry.ID]; entry.Bytes > 0 && exists && publishedIndexes[entry.ID] == 0 {
+			recorded.Bytes = entry.Bytes
+			editor.putTablet(recorded)
+			continue
+		}
 		if publication.RestoreEpoch != editor.Restore.Epoch || entry.MembershipIndex <= max(editor.Tablets[entry.ID].MembershipIndex, publishedIndexes[entry.ID]) {
 			continue
 		}
 		publishedIndexes[entry.ID] = entry.MembershipIndex
-		entry.Move = editor.Tablets[entry.ID].Move
+		entry.Move, entry.Bytes = editor.Tablets[entry.ID].Move, editor.Tablets[entry.ID].Bytes
 		editor.putTablet(entry)
 		for _, member := range entry.Members {
 			if err := editor.reinsertPurgedMember(member); err != nil {

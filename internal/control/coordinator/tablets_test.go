@@ -40,3 +40,18 @@ func TestObsoleteLeaderCannotOverwriteTheMembershipRecord(t *testing.T) {
 	restored := newPublication(1, 1, 7)
 	require.Equal(t, restored.Tablet, publish(newPublication(30, 0, 4, 5, 6), restored), "a leader from before the restore")
 }
+
+func TestSizeAndMembershipOfATabletChangeSeparately(t *testing.T) {
+	f := newRootFixture(t, cluster.Node{NodeInfo: cluster.NodeInfo{ID: 1}})
+	publish := func(publications ...cluster.Publication) cluster.Tablet {
+		return f.editMap(func(editor mapEditor) error { return publishTablets(editor, publications) }).Tablets[1]
+	}
+	size := cluster.Publication{Tablet: cluster.Tablet{ID: 1, Bytes: 7}}
+	expected := publish(newPublication(1, 0, 1, 2, 3))
+	expected.Bytes = 7
+	require.Equal(t, expected, publish(size))
+	next := newPublication(2, 0, 4, 5, 6)
+	expected = next.Tablet
+	expected.Bytes = 7
+	require.Equal(t, expected, publish(next, size))
+}

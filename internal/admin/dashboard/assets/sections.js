@@ -1,6 +1,7 @@
 import { createBar, createChart, createElement, createNote, createTable, formatBytes, formatCount, formatDuration } from "./elements.js";
 import { hasFailed } from "./racks.js";
 
+const maxListedTransfers = 3;
 const readTargetSeconds = 0.05;
 const maxProblemCount = 5;
 // lowSpaceFraction is the threshold of the alert RestripeSpaceLow.
@@ -135,7 +136,19 @@ export function createCharts({ status, history }) {
     createTile("Repair backlog", formatCount(status.repair_volume_count, "volume"), status.blocked_repair_count > 0,
       `awaiting repair or audit; ${status.blocked_repair_count} blocked`, ...createGapNotes(status),
       createChart(history, (point) => point.repair_volume_count, () => null, (count) => formatCount(count, "volume"))),
+    createRangeTile(status),
   ];
+}
+
+function createRangeTile({ ranges, outbox }) {
+  const transfers = ranges.transfers ?? [];
+  const notes = transfers.slice(0, maxListedTransfers).map((transfer) =>
+    `${transfer.bucket}: tablet ${transfer.source_tablet} to ${transfer.destination_tablet} (${transfer.reason}), ` +
+    formatCount(transfer.moved_record_count, "record") + (transfer.failure ? `; delayed: ${transfer.failure}` : ""));
+  if (ranges.hashed_bucket_count > 0) notes.push(`${formatCount(ranges.hashed_bucket_count, "hashed bucket")} to convert`);
+  if (outbox.message_count > 0) notes.push(`${formatCount(outbox.message_count, "message")} in outboxes: ${outbox.reason}`);
+  return createTile("Key ranges", formatCount(ranges.range_count, "range"), false,
+    formatCount(transfers.length, "transfer"), ...notes.map((note) => createNote(note)));
 }
 
 function createProfileShares(cohort) {
