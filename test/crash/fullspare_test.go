@@ -113,7 +113,8 @@ func TestServerStopsWhileItsMetadataDiskIsFull(t *testing.T) {
 	stopped := make(chan error, 1)
 	go func() { stopped <- full.stopServer() }()
 	select {
-	case <-stopped:
+	case err := <-stopped:
+		t.Log("the server has exited with: ", err)
 	case <-time.After(75 * time.Second):
 		require.Fail(t, "the server has not stopped")
 	}
