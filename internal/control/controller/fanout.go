@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"restripe/internal/base/clock"
+	"restripe/internal/cluster"
+	"restripe/internal/config"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 	// initialFanOutInterval applies to the first step after fanOutIdleTimeout, whose calls may all need a handshake.
 	initialFanOutInterval = 150 * time.Millisecond
 	fanOutIdleTimeout     = 10 * time.Second
+	// maxFanOutSpeedup bounds the handshakes that one tablet's steps cost its server.
+	maxFanOutSpeedup = 4
 )
 
 // fanOutPacer spaces the seals and retirements of a capped wave. Each causes calls to all nodes of a volume. Their cost
@@ -34,7 +38,21 @@ func (pacer *fanOutPacer) recordAudit(duration time.Duration) {
 	pacer.interval.Store(int64(min(fanOutIntervalFactor*duration, maxFanOutInterval)))
 }
 
-func (pacer *fanOutPacer) waitForTurn(ctx context.Context) error {
+// getFanOutSpeedup divides the steps per second of all servers in proportion to the backlogs, of which a tablet has
+// backlogFraction. The server with the largest tablet would otherwise end a merge long after all others.
+func getFanOutSpeedup(clusterMap *cluster.Map, backlogFraction float64) float64 {
+	type key struct{}
+	serverCount := cluster.DeriveFromMembership(clusterMap, key{}, func() int {
+		return len(clusterMap.ListNodes(func(node cluster.Node) bool {
+			return node.State == cluster.NodeUp && node.HasRole(config.RoleMetadata)
+		}))
+	})
+	pacerCount := min(serverCount, clusterMap.Settings.TabletCount)
+	return min(max(backlogFraction*float64(pacerCount), 1), maxFanOutSpeedup)
+}
+
+// waitForTurn divides the interval before this step by speedup.
+func (pacer *fanOutPacer) waitForTurn(ctx context.Context, speedup float64) error {
 	select {
 	case pacer.turn <- struct{}{}:
 		defer func() { <-pacer.turn }()
@@ -45,8 +63,11 @@ func (pacer *fanOutPacer) waitForTurn(ctx context.Context) error {
 		pacer.interval.Store(int64(initialFanOutInterval))
 	}
 	// An audit that ends during the wait can lengthen it.
-	for time.Since(pacer.startedAt) < time.Duration(pacer.interval.Load()) {
-		if err := clock.Sleep(ctx, time.Duration(pacer.interval.Load())-time.Since(pacer.startedAt)); err != nil {
+	getDelay := func() time.Duration {
+		return time.Duration(float64(pacer.interval.Load())/speedup) - time.Since(pacer.startedAt)
+	}
+	for delay := getDelay(); delay > 0; delay = getDelay() {
+		if err := clock.Sleep(ctx, delay); err != nil {
 			return err
 		}
 	}

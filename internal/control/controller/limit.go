@@ -43,12 +43,13 @@ func isPaced(step statemachine.Step, clusterMap *cluster.Map) bool {
 }
 
 // selectPacer returns the wait that precedes step, or nil.
-func (limits processLimits) selectPacer(step statemachine.Step, clusterMap *cluster.Map) (waitForTurn func(context.Context) error) {
+func (c *controller) selectPacer(step statemachine.Step, clusterMap *cluster.Map) func(context.Context) error {
 	switch {
 	case isPaced(step, clusterMap):
-		return limits.waveFanOuts.waitForTurn
+		speedup := getFanOutSpeedup(clusterMap, c.shares.getFraction(workKind(step.Class)))
+		return func(ctx context.Context) error { return c.limits.waveFanOuts.waitForTurn(ctx, speedup) }
 	case beginsCappedBuild(step, clusterMap):
-		return limits.selectRamp(step).waitForTurn
+		return c.limits.selectRamp(step).waitForTurn
 	}
 	return nil
 }

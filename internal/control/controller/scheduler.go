@@ -357,7 +357,7 @@ func (c *controller) runNextStep(ctx context.Context, id shard.VolumeID, running
 	c.interruptStaleSteps(c.cluster.GetMap())
 
 	runner := &stepRunner{c, state, environment, step, followsBegin, mayHaveJobs}
-	if waitForTurn := c.limits.selectPacer(step, environment.Map); waitForTurn != nil {
+	if waitForTurn := c.selectPacer(step, environment.Map); waitForTurn != nil {
 		if err := waitForTurn(stepCtx); err != nil || !runner.refreshStep(c.getVolumeEnvironment(id)) {
 			return true, 0, err
 		}

@@ -83,11 +83,16 @@ func (shares *workShares) setBacklog(clusterMap *cluster.Map, kind workKind, bac
 	shares.own[kind] = backlog
 }
 
-// getShare returns the tablet's fraction of a resource that kind uses.
-func (shares *workShares) getShare(clusterMap *cluster.Map, kind workKind) float64 {
+// getFraction returns the tablet's part of the reported backlogs of kind, or 0 if its own is too short to be reported.
+func (shares *workShares) getFraction(kind workKind) float64 {
 	shares.mutex.Lock()
 	defer shares.mutex.Unlock()
-	return max(shares.fractions[kind], 1/float64(clusterMap.Settings.TabletCount))
+	return shares.fractions[kind]
+}
+
+// getShare returns the tablet's fraction of a resource that kind uses.
+func (shares *workShares) getShare(clusterMap *cluster.Map, kind workKind) float64 {
+	return max(shares.getFraction(kind), 1/float64(clusterMap.Settings.TabletCount))
 }
 
 // getLimit returns the number of workers of kind that the tablet may run.
