@@ -206,8 +206,13 @@ class Machine:
         while True:
             ticks = [int(field) for field in pathlib.Path("/proc/stat").read_text().split()[1:9]]
             memory = dict(line.split()[:2] for line in pathlib.Path("/proc/meminfo").read_text().splitlines())
+            tcp_lines = [line.split() for line in pathlib.Path("/proc/net/snmp").read_text().splitlines()
+                         if line.startswith("Tcp:")]
+            tcp = dict(zip(*tcp_lines))
             self.append_record("usage", time=round(time.time(), 1), total_ticks=sum(ticks),
                                busy_ticks=sum(ticks) - ticks[3] - ticks[4] - ticks[7], stolen_ticks=ticks[7],
+                               segment_count=int(tcp["InSegs"]) + int(tcp["OutSegs"]),
+                               dial_count=int(tcp["ActiveOpens"]),
                                free_memory_mib=int(memory["MemAvailable:"]) >> 10,
                                free_disk_mib=shutil.disk_usage(self.data_directory).free >> 20)
             time.sleep(1)

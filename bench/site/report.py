@@ -275,6 +275,20 @@ class Report:
                          f"{incomplete_count} of {len(measured)} incomplete, slowest {slowest:.2f} s",
                          not incomplete_count and slowest <= MAX_STATUS_SECONDS)
 
+    def print_packets(self):
+        roles, fields = ("gateway", "metadata", "storage"), ("time", "segment_count", "dial_count")
+        totals = collections.defaultdict(collections.Counter)
+        for entry in self.site.machines:
+            samples = self.get_document(entry)["usage"]
+            for previous, sample in zip(samples, samples[1:]):
+                totals[self.find_label(sample["time"]), entry["role"]].update(
+                    {field: sample.get(field, 0) - previous.get(field, 0) for field in fields})
+
+        def format_rates(total):
+            return format_values(total[field] / max(1, total["time"]) for field in fields[1:])
+        print_table("TCP segments and dials per second, of the mean machine", ["Phase", *roles],
+                    [[label, *(format_rates(totals[label, role]) for role in roles)] for label in self.labels])
+
     def print_machines(self):
         roles = ("gateway", "metadata", "storage")
         shares = collections.defaultdict(lambda: collections.defaultdict(lambda: [0, 0]))
@@ -312,6 +326,7 @@ class Report:
         self.print_waves()
         self.print_control_plane()
         self.print_results()
+        self.print_packets()
         self.print_machines()
         print_table("Targets", ["Target", "Measured", "Result"], self.verdicts)
         return all(verdict == "met" for _, _, verdict in self.verdicts)
