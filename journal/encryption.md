@@ -19,7 +19,7 @@ One core of the shared Xeon, Go 1.26, two runs each:
 The size of a segment does not affect the speed beyond the noise, so it trades space against short ranges. CTR would save about a third of the cipher's time, which is 3% of a large GET.
 The checksums of shards are not cryptographic, and do not cover a mistake in the offsets. With GCM, such a mistake is an error.
 
-GCM's tags push sizes over powers of two. An object of 4 KiB takes two blocks until it is packed, one of exactly 1 MiB gets a large row instead of a staged one, and one of 12 MiB a second row of 12 KiB.
+GCM's tags push sizes over powers of two. An object of 4 KiB takes two blocks until it is packed, and one of 12 MiB a second row of 12 KiB.
 
 ## Where the segments start
 
@@ -65,11 +65,23 @@ The cluster's default is off, because it makes every object depend on a file tha
 | 1,000 PUTs of 4 KiB | 6.08 to 6.81 | 6.73 to 6.96 | 0.95 to 1.05 | 1.02 to 1.09 |
 
 By the medians, large GETs cost 12% more CPU time and 11% more wall time, which misses the target, and the others 5 to 6% more CPU time. The runs are short and noisy.
-They decrypted each row on one core. The batches of a row are now decrypted in parallel, which should shorten the wall time and has not been measured.
-Decryption runs at 4.0 GB/s within the cache and 2.7 GB/s from memory to memory, so decrypting in place may save some more.
 
-Of the 147 encryption cases of ceph/s3-tests, 130 pass over HTTPS and 1 is skipped. Seven need bucket policies, and two failed on the test's own certificate check.
-Four expect a completion to need its SSE-C key, two expect `InvalidPart` from a read of an absent part, and one expects `aws:kms` without a key ID to fail.
+Two changes followed. A row is decrypted in place, in parallel batches, which also removes a buffer that no budget covered.
+And an object of exactly 1 MiB had become a large row for good, on 12 disks: the limits of staging now count plaintext, and whatever was staged is packed.
+These are the medians of three alternating runs, with 9 nodes and one gateway, at load averages of 120 to 240, where the wall times varied more between runs than between modes:
+
+| Load | CPU seconds of all nodes: unencrypted, SSE-S3 | More | Of the gateway's node | More |
+|---|---|---|---|---|
+| 96 GETs of 16 MiB, two series | 6.27, 6.97; 6.48, 7.22 | 11% | 3.53, 4.07; 3.51, 4.02 | 15% |
+| 10 PUTs of 16 MiB | 1.67, 1.76 | 5% | 0.94, 0.99 | 5% |
+| 1,000 GETs of 1 MiB, as a large row | 6.54, 8.11 | 24% | 2.98, 4.22 | 42% |
+| The same, staged | 6.52, 6.99 | 7% | 3.01, 3.61 | 20% |
+| 150 PUTs of 1 MiB, staged | 3.49, 3.44 | none | 1.26, 1.29 | 2% |
+| 4,000 GETs of 4 KiB | 5.81, 6.13 | 6% | 2.28, 2.47 | 8% |
+| 1,000 PUTs of 4 KiB | 7.64, 8.43 | 10% | 1.62, 1.74 | 7% |
+
+Wrong guess: decrypting in place was expected to save a third of the cipher's time, and gained at most a point. The gateway's extra 0.35 s per GiB is the speed of the standard library's GCM on this loaded host.
+Large reads thus miss the target: 11% more CPU time is 10% less throughput where all CPUs limit it, and a gateway that is the only limit loses 13 to 17%.
 
 ## A mistake found in review
 

@@ -47,7 +47,29 @@ The median quiet put beside puts of 64 KiB took 15 ms. The cause of its p99 was 
 | Not built: small read windows under contention | One window of 16 MiB already saturates a core for a moment, so a single download would lose its parallel reads |
 | Not built: keeping the slot during a download | A customer's own small reads would wait behind its large ones, and slots expire |
 
-Beside large uploads the quiet p99 is still above 100 ms. Reading and hashing a row happen outside the gate, in slices of up to 10 ms.
+## Uploads
+
+Beside large uploads the quiet p99 stayed above 100 ms. In the access log every call of a slow request took 80 to 130 ms, to any node, and its time in the queue was mostly near 0.
+The Go runtime polls the network only when a core has nothing to run, or else every 10 ms. A reply thus waited for a poll, and then behind the hashing and encoding of up to 8 rows.
+
+| Option | Consequence |
+|---|---|
+| `runtime.Gosched` between slices | The goroutine stays runnable, so the network is still not polled. This is why the earlier yield gained nothing |
+| Sleep between slices | An idle core sleeps for at least 1 ms. Not built |
+| Pause uploads while a quiet request runs | The core idles while that request waits for disks. Not built |
+| **Each slice waits for a poll**, by signalling an eventfd and parking on it | Uploads get the lowest priority, no core idles, and the poll every 10 ms prevents starvation. One system call per 256 KiB |
+
+Single runs of 5 s, at load averages of 120 to 165. Each cell has the quiet p99 of gets and puts in ms, and the busy customer's requests per second:
+
+| Busy customer | Gate of 8 MiB | And the body is read in slices | And each node's write is a slice, without the gate |
+|---|---|---|---|
+| 512 puts of 1 MiB | 107, 149; 118 | 33, 66; 105 | 16, 59; 108 |
+| 32 puts of 16 MiB | 200, 267; 10 | 62, 93; 11 | 22, 62; 11 |
+| 512 puts of 64 KiB, which are not sliced | 29, 88; 381 | | 27, 82; 484 |
+
+The last was kept. The gateway got 47 to 79% of its core, which explains most of the differences in throughput. The slow puts beside those of 64 KiB had waited for the syncs of nodes, and not in the gateway.
+Goroutines that wait for a slice count as runnable, or else the request queue would take the CPU for idle and admit every connection.
+Later series were void, because other work had saturated the machine's disk: the quiet put p99 was 0.3 to 45 s with every variant.
 
 ## Limits
 

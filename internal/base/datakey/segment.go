@@ -116,8 +116,7 @@ func (body *BodyCipher) SealSegments(destination *Cursor, plaintext []byte, body
 }
 
 // OpenSegments decrypts plaintextLength bytes from the whole segments at stored, which start at bodyOffset. It writes
-// the plaintext over their beginning, which saves a third of the time that a second buffer would take. It fails with
-// errkind.Corrupt unless all segments are authentic.
+// the plaintext over their beginning. It fails with errkind.Corrupt unless all segments are authentic.
 func (body *BodyCipher) OpenSegments(stored Cursor, plaintextLength, bodyOffset int64) error {
 	nonce, destination := make([]byte, nonceSize), stored
 	scratch := pool.Get(int(GetStoredLength(min(plaintextLength, SegmentSize))))
