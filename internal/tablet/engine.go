@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// diskFormat 2 adds two optional keys per replica, and 3 the optional files of checksumFS, so that an upgrade changes only this number.
-	diskFormat       = 3
+	// diskFormat 2 adds two optional keys per replica, 3 the optional files of checksumFS, and 4 a format of log
+	// entries, so that an upgrade changes only this number.
+	diskFormat       = 4
 	oldestDiskFormat = 1
 
 	identityKey = "identity"

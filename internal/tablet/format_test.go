@@ -22,7 +22,7 @@ func TestUnknownDiskFormatAndForeignDiskAreRefused(t *testing.T) {
 	require.NoError(t, node.host.database.Set([]byte(identityKey), []byte{diskFormat + 1}, pebble.Sync))
 	options.FileSystem, options.Self = node.copyDisk(), node.peer
 	_, err = OpenHost(options)
-	require.ErrorContains(t, err, "disk format 4 is unknown")
+	require.ErrorContains(t, err, "disk format 5 is unknown")
 }
 
 func TestUnknownWireFormatIsRefused(t *testing.T) {

@@ -168,12 +168,12 @@ func (leader *Leader) ConfirmRead(ctx context.Context) error {
 // proposeCommand requires a ctx from bindContext. Unless the leadership ends first, it calls release once the command has
 // been applied or cannot be, which may be after it has returned.
 func (leader *Leader) proposeCommand(ctx context.Context, command *kv.Command, release func()) (kv.Result, error) {
-	data := kv.EncodeCommand(command)
-	if len(data) > MaxBatchBytes {
+	size := command.MeasureSize()
+	if size > MaxBatchBytes {
 		release()
-		return kv.Result{}, errkind.Invalid.Errorf("transaction of %d bytes exceeds the limit of %d", len(data), MaxBatchBytes)
+		return kv.Result{}, errkind.Invalid.Errorf("transaction of %d bytes exceeds the limit of %d", size, MaxBatchBytes)
 	}
-	weight := int64(len(data) + messageOverheadBytes)
+	weight := int64(size + messageOverheadBytes)
 	if err := leader.proposedBytes.Acquire(ctx, weight); err != nil {
 		release()
 		return kv.Result{}, leader.explainError(err)
@@ -196,7 +196,7 @@ func (leader *Leader) proposeCommand(ctx context.Context, command *kv.Command, r
 			return
 		}
 		leader.proposeReleases()
-		leader.driver.replica.Propose(data, func(result kv.Result) { complete(result, nil) })
+		leader.driver.replica.Propose(command, func(result kv.Result) { complete(result, nil) })
 	})
 	if err != nil {
 		return kv.Result{}, leader.explainError(err)

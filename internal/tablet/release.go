@@ -77,7 +77,7 @@ func (leader *Leader) proposeReleases() {
 		pending.timer.Stop()
 	}
 	if len(pending.ids) > 0 {
-		leader.driver.replica.Propose(kv.EncodeCommand(&kv.Command{Released: pending.ids}), func(kv.Result) {})
+		leader.driver.replica.Propose(&kv.Command{Released: pending.ids}, func(kv.Result) {})
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"restripe/internal/tablet/kv"
 )
 
-// MaxBatchBytes limits the encoded conditions, writes and outcome of one transaction.
+// MaxBatchBytes limits the conditions, writes and outcome of one transaction.
 const MaxBatchBytes = 16 << 20
 
 // Reader reads one consistent state of a tablet. It is not safe for concurrent use.

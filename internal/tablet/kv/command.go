@@ -5,8 +5,6 @@ import (
 	"restripe/internal/base/errkind"
 )
 
-const commandFormat = 1
-
 // RequestID identifies a request across retries. The zero value disables deduplication.
 type RequestID struct {
 	_ struct{} `cbor:",toarray"`
@@ -53,7 +51,7 @@ type Write struct {
 	Operand   []byte
 }
 
-// Command is a conditional batch: the payload of one Raft entry.
+// Command is a conditional list of writes.
 type Command struct {
 	_       struct{} `cbor:",toarray"`
 	Request RequestID
@@ -68,17 +66,26 @@ type Command struct {
 	Released []RequestID
 }
 
-// EncodeCommand serializes command.
-func EncodeCommand(command *Command) []byte {
-	return append([]byte{commandFormat}, codec.Encode(command)...)
+// elementOverheadBytes covers the lengths and numbers of one condition or write.
+const elementOverheadBytes = 4
+
+// MeasureSize returns the size of the conditions, the writes and the outcome.
+func (command *Command) MeasureSize() int {
+	size := len(command.Outcome) + elementOverheadBytes*(len(command.Keys)+len(command.Ranges)+len(command.Writes))
+	for _, condition := range command.Keys {
+		size += len(condition.Key)
+	}
+	for _, condition := range command.Ranges {
+		size += len(condition.Start) + len(condition.End)
+	}
+	for _, write := range command.Writes {
+		size += len(write.Key) + len(write.Operand)
+	}
+	return size
 }
 
-// DecodeCommand reverses EncodeCommand.
-func DecodeCommand(data []byte) (*Command, error) {
-	if len(data) == 0 || data[0] != commandFormat {
-		return nil, errkind.Corrupt.Errorf("command format %v is unknown; this version reads format %d", data[:min(1, len(data))], commandFormat)
-	}
-	command, err := codec.Decode[Command](data[1:])
+func decodeCommand(data []byte) (*Command, error) {
+	command, err := codec.Decode[Command](data)
 	if err != nil {
 		return nil, errkind.Corrupt.Errorf("%w", err)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/base/codec"
 	"restripe/internal/base/errkind"
 	"restripe/internal/tablet/kv"
 	"restripe/internal/tablet/kv/kvtest"
@@ -14,11 +15,21 @@ import (
 
 var prefix = kv.Prefix("p")
 
+// encodeCommand returns a log entry of the earlier releases.
+func encodeCommand(command *kv.Command) []byte { return append([]byte{1}, codec.Encode(command)...) }
+
+func encodeBatch(source kv.Source, commands ...*kv.Command) []byte {
+	batch := kv.NewBatch(source, prefix, 1)
+	for _, command := range commands {
+		batch.AddCommand(command)
+	}
+	return batch.EncodeEntry()
+}
+
 func TestUnknownFormatAndOperationAreRefused(t *testing.T) {
-	encoded := kv.EncodeCommand(&kv.Command{})
-	encoded[0]++
-	for _, data := range [][]byte{nil, encoded, kv.EncodeCommand(&kv.Command{Writes: []kv.Write{{Operation: 99}}})} {
-		_, err := kv.DecodeCommand(data)
+	unknownOperation := encodeCommand(&kv.Command{Writes: []kv.Write{{Operation: 99}}})
+	for _, data := range [][]byte{nil, {3}, unknownOperation, {2, 99, 1, 'u', 0}} {
+		err := kv.ApplyEntry(&kvtest.Store{}, prefix, 1, data)
 		require.ErrorIs(t, err, errkind.Corrupt)
 		require.ErrorContains(t, err, "is unknown")
 	}
@@ -68,20 +79,22 @@ func TestByteCountEqualsAScan(t *testing.T) {
 }
 
 func FuzzApplyCommand(f *testing.F) {
-	f.Add(kv.EncodeCommand(&kv.Command{Horizon: 3, Ranges: []kv.RangeCondition{{}}, Writes: []kv.Write{
-		{Operation: kv.OperationAdd, Operand: kv.EncodeCounter(1)}, {Operation: kv.OperationDeleteRange},
-	}}))
+	command := &kv.Command{Horizon: 3, Ranges: []kv.RangeCondition{{Start: []byte("z")}}, Writes: []kv.Write{
+		{Operation: kv.OperationDeleteRange}, {Operation: kv.OperationAdd, Operand: kv.EncodeCounter(1)},
+	}}
+	f.Add(encodeCommand(command))
+	entry := encodeBatch(&kvtest.Store{}, command)
+	for size := range len(entry) {
+		f.Add(entry[:size+1])
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		command, err := kv.DecodeCommand(data)
-		if err != nil {
-			require.ErrorIs(t, err, errkind.Corrupt)
-			return
-		}
 		store := &kvtest.Store{}
 		store.Set([]byte("o"), []byte("below"))
 		store.Set([]byte("q"), []byte("above"))
-		kv.ApplyCommand(store, prefix, 1, command)
-		store.DeleteRange(prefix, prefix.GetEnd())
-		require.Equal(t, 2, store.CountKeys(), "a command changes only keys under its prefix")
+		if err := kv.ApplyEntry(store, prefix, 1, data); err != nil {
+			require.ErrorIs(t, err, errkind.Corrupt)
+		}
+		store.DeleteRange(prefix, []byte("q"))
+		require.Equal(t, 2, store.CountKeys(), "an entry changes only keys under its prefix")
 	})
 }

@@ -6,6 +6,9 @@ import "bytes"
 // slows every read of Pebble's memtable until the next flush.
 const maxPointDeleteCount = 256
 
+// maxPointDeleteBytes bounds the keys of such deletions in one command, and thus their part of a log entry.
+const maxPointDeleteBytes = 4 << 20
+
 // countingStore writes to store, and sums the change in live key and value bytes.
 type countingStore struct {
 	store Store
@@ -13,7 +16,8 @@ type countingStore struct {
 	prefixSize int
 	byteDelta  int64
 	// isInserting means that Set gets only absent keys. That of a new outcome always is.
-	isInserting bool
+	isInserting      bool
+	pointDeleteBytes int
 }
 
 func (counting *countingStore) measureRecord(key, value []byte) int64 {
@@ -42,17 +46,20 @@ func (counting *countingStore) DeleteRange(start, end []byte) {
 		return
 	}
 	var keys [][]byte
+	keyBytes := 0
 	counting.store.Scan(start, end, func(key, value []byte) bool {
 		counting.byteDelta -= counting.measureRecord(key, value)
 		if len(keys) <= maxPointDeleteCount {
 			keys = append(keys, bytes.Clone(key))
+			keyBytes += len(key)
 		}
 		return true
 	})
-	if len(keys) > maxPointDeleteCount {
+	if len(keys) > maxPointDeleteCount || counting.pointDeleteBytes+keyBytes > maxPointDeleteBytes {
 		counting.store.DeleteRange(start, end)
 		return
 	}
+	counting.pointDeleteBytes += keyBytes
 	for _, key := range keys {
 		counting.store.Delete(key)
 	}

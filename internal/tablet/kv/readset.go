@@ -27,13 +27,18 @@ func (set *ReadSet) AddRange(start, end []byte) {
 	set.spans = append(set.spans, keySpan{bytes.Clone(start), bytes.Clone(end)})
 }
 
-// MayBeChangedBy reports whether command writes a key of the set, whatever its conditions.
-func (set *ReadSet) MayBeChangedBy(command *Command) bool {
-	return slices.ContainsFunc(command.Writes, func(write Write) bool {
-		written := newPointSpan(write.Key)
-		if write.Operation == OperationDeleteRange {
-			written.end = write.Operand
+// MayBeChangedBy reports whether the log entry with data writes a key of the set, or does not list its changes.
+func (set *ReadSet) MayBeChangedBy(data []byte) (isChanged bool) {
+	err := visitChanges(data, func(change Write) {
+		if change.Key[0] != userTag {
+			return
 		}
-		return slices.ContainsFunc(set.spans, written.overlapsSpan)
+		written := newPointSpan(change.Key[1:])
+		if change.Operation == OperationDeleteRange {
+			// The end of a range without an upper bound is only a tag.
+			written.end = change.Operand[min(1, len(change.Operand)):]
+		}
+		isChanged = isChanged || slices.ContainsFunc(set.spans, written.overlapsSpan)
 	})
+	return isChanged || err != nil
 }

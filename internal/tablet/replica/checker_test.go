@@ -61,10 +61,10 @@ func (c *checker) submitWrite(node *simulatedNode) kv.RequestID {
 }
 
 func (c *checker) submitRequest(node *simulatedNode, id kv.RequestID) {
-	command := kv.EncodeCommand(&kv.Command{Request: id, Outcome: id.Random[:], Writes: []kv.Write{
+	command := &kv.Command{Request: id, Outcome: id.Random[:], Writes: []kv.Write{
 		{Operation: kv.OperationAdd, Key: counterKey, Operand: kv.EncodeCounter(1)},
 		{Operation: kv.OperationPut, Key: writerKey, Operand: id.Random[:]},
-	}})
+	}}
 	c.runOnLeader(node, func(r *Replica) {
 		r.Propose(command, func(result kv.Result) {
 			if result.Status == kv.StatusExpired {

@@ -22,9 +22,13 @@ func hasLargeEntry(message Message) bool {
 	return false
 }
 
+func newPutCommand(valueSize int) *kv.Command {
+	return &kv.Command{Writes: []kv.Write{{Operation: kv.OperationPut, Key: writerKey, Operand: make([]byte, valueSize)}}}
+}
+
 func (s *simulator) proposeLargeEntry(leader *simulatedNode) (isApplied *bool) {
 	isApplied = new(false)
-	command := kv.EncodeCommand(&kv.Command{Outcome: make([]byte, 4096)})
+	command := newPutCommand(4096)
 	s.runOnNode(leader, func() { leader.replica.Propose(command, func(kv.Result) { *isApplied = true }) })
 	return isApplied
 }

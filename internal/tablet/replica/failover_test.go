@@ -106,7 +106,7 @@ func TestLargeAppendIsNotRepeatedWhileAFollowerSyncs(t *testing.T) {
 		}
 		return false
 	}
-	command := kv.EncodeCommand(&kv.Command{Outcome: make([]byte, 8<<20)})
+	command := newPutCommand(8 << 20)
 	s.runOnNode(leader, func() {
 		leader.replica.ReportUnreachable(2)
 		leader.replica.Propose(command, func(kv.Result) {})

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"reflect"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -15,12 +16,12 @@ import (
 // maxTailBytes bounds the entries that a member decodes for one read.
 const maxTailBytes = 256 << 10
 
-// LogTail is the part of a log that follows the applied state. Its commands may or may not be committed.
+// LogTail is the part of a log that follows the applied state. Its entries may or may not be committed.
 type LogTail struct {
 	Applied    uint64
 	Membership Membership
 	Fences     []Fence
-	commands   [][]byte
+	entries    [][]byte
 }
 
 // GetLogTail reports false if the replica may lack an entry that it has acknowledged, if its membership may be
@@ -41,21 +42,15 @@ func (r *Replica) GetLogTail() (tail LogTail, isUsable bool) {
 			return LogTail{}, false
 		}
 		if len(entry.GetData()) > 0 {
-			tail.commands = append(tail.commands, entry.GetData())
+			tail.entries = append(tail.entries, entry.GetData())
 		}
 	}
 	return tail, true
 }
 
-// MayChange reports whether a command of the tail could change a key of reads.
+// MayChange reports whether an entry of the tail could change a key of reads.
 func (tail LogTail) MayChange(reads *kv.ReadSet) bool {
-	for _, data := range tail.commands {
-		command, err := kv.DecodeCommand(data)
-		if err != nil || reads.MayBeChangedBy(command) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(tail.entries, reads.MayBeChangedBy)
 }
 
 // ReadTally collects the answers to one quorum read. The zero value is empty.

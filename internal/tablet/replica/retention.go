@@ -49,7 +49,7 @@ func (r *Replica) tickRetention() {
 
 func (r *Replica) proposeHorizon(horizon uint64) {
 	if r.isLeading() && (kv.View{Source: r.options.Store, Prefix: r.GetDataPrefix()}).HasOutcomesBelow(horizon) {
-		r.Propose(kv.EncodeCommand(&kv.Command{Horizon: horizon}), func(kv.Result) {})
+		r.Propose(&kv.Command{Horizon: horizon}, func(kv.Result) {})
 	}
 }
 

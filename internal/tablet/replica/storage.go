@@ -59,9 +59,7 @@ type logSlot struct {
 
 // storage implements raft.Storage on a kv.Store.
 type storage struct {
-	store kv.Store
-	// cache serves apply only, and has no unwritten changes outside it.
-	cache  *kv.Cache
+	store  kv.Store
 	prefix kv.Prefix
 	record
 	isDirty bool
@@ -99,7 +97,7 @@ func DeleteTombstone(store kv.Store, prefix kv.Prefix) { store.Delete(prefix.App
 
 // loadStorage reads the replica under prefix, and deletes the data of interrupted snapshots.
 func loadStorage(store kv.Store, prefix kv.Prefix) (*storage, error) {
-	s := &storage{store: store, cache: kv.NewCache(store), prefix: prefix, isDirty: true}
+	s := &storage{store: store, prefix: prefix, isDirty: true}
 	if encoded := store.Get(prefix.AppendTag(recordTag)); encoded != nil {
 		var err error
 		if s.record, err = codec.Decode[record](encoded); err != nil {
@@ -259,12 +257,8 @@ func (s *storage) appendEntries(entries []*raftpb.Entry) {
 	}
 }
 
-// maxRetainedStateBytes lets a tablet with less than a command per tick keep the keys that its commands share.
-const maxRetainedStateBytes = 32 << 10
-
-// evictEntries drops the cached copies of applied entries, and of the state unless that is small.
+// evictEntries drops the cached copies of applied entries.
 func (s *storage) evictEntries() {
-	s.cache.Trim(maxRetainedStateBytes)
 	for index := s.Applied; index > s.Truncated.Index && s.getSlot(index).cached != nil; index-- {
 		s.getSlot(index).cached = nil
 	}
@@ -282,7 +276,6 @@ func (s *storage) truncateLog(index uint64) {
 func (s *storage) installSnapshot(header SnapshotHeader, generation uint64) {
 	last := header.Last
 	s.store.DeleteRange(s.prefix.AppendTag(logTag), s.prefix.AppendTag(logTag+1))
-	s.cache.Clear()
 	s.deleteGeneration(s.Generation)
 	s.slots, s.Truncated, s.Applied, s.Commit = nil, last, last.Index, max(s.Commit, last.Index)
 	s.Membership, s.Generation, s.isDirty = header.Membership, generation, true
