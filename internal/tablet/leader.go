@@ -36,6 +36,7 @@ type Leader struct {
 	cancel    context.CancelFunc
 
 	members       atomic.Pointer[[]Member]
+	reads         *readConfirmer
 	locks         keyLocks
 	ranges        rangeLocks
 	calls         callMeter
@@ -50,7 +51,7 @@ func newLeader(d *driver) *Leader {
 	leader := &Leader{
 		driver: d, prefix: d.replica.GetDataPrefix(), firstTerm: d.replica.GetStatus().Term,
 		proposedBytes: semaphore.NewWeighted(maxProposedBytes), changeSlot: semaphore.NewWeighted(1),
-		holds: semaphore.NewWeighted(maxHoldCount),
+		holds: semaphore.NewWeighted(maxHoldCount), reads: newReadConfirmer(d),
 	}
 	leader.ctx, leader.cancel = context.WithCancel(d.ctx)
 	leader.members.Store(new(d.replica.ListMembers()))
@@ -162,7 +163,10 @@ func awaitResult[T any](ctx context.Context, leader *Leader, results <-chan T) (
 
 // ConfirmRead returns once the state holds every write that was committed before the call.
 func (leader *Leader) ConfirmRead(ctx context.Context) error {
-	return leader.awaitAction(ctx, leader.driver.replica.ConfirmRead)
+	results := make(chan struct{}, 1)
+	leader.reads.addRead(func() { results <- struct{}{} })
+	_, err := awaitResult(ctx, leader, results)
+	return err
 }
 
 // proposeCommand requires a ctx from bindContext. Unless the leadership ends first, it calls release once the command has

@@ -90,7 +90,9 @@ func (host *Host) deliverMessage(from topology.Peer, id ID, message replica.Mess
 	if d == nil && message.IsFromLeader() {
 		d, err = host.getOrStartDriver(id)
 	}
-	if d != nil {
+	if d != nil && message.Confirmation != nil {
+		d.receiveConfirmation(from, *message.Confirmation)
+	} else if d != nil {
 		d.offerAction(func() { d.replica.Receive(from, message) })
 		if message.IsPreVote() {
 			host.checkPeer(d.status.Load().Leader)

@@ -84,8 +84,11 @@ func (c *checker) submitRequest(node *simulatedNode, id kv.RequestID) {
 
 func (c *checker) submitRead(node *simulatedNode) {
 	minCount := c.minCount
-	c.runOnLeader(node, func(r *Replica) {
-		r.ConfirmRead(func() {
+	c.simulator.runOnNode(node, func() {
+		if node.reads == nil {
+			return
+		}
+		output := node.reads.AddRead(func() {
 			count := readCounter(node)
 			if count < minCount {
 				c.simulator.failRun("stale read: %s returned %d after a client had seen %d", node.peer.Address, count, minCount)
@@ -94,6 +97,7 @@ func (c *checker) submitRead(node *simulatedNode) {
 			c.readCount++
 			c.simulator.counts["reads"]++
 		})
+		c.simulator.runConfirmerOutput(node, output)
 	})
 }
 

@@ -48,7 +48,6 @@ func (r *Replica) tickElection() {
 // tickLeader steps down after exactly checkQuorumTicks, where Raft's own check takes up to twice its
 // period. Until then, a leader that can send but not receive holds off an election.
 func (r *Replica) tickLeader() {
-	r.pacing.isTicking = true
 	r.node.Tick()
 	r.observeNode()
 	isHeard := func(id topology.NodeID) bool {
@@ -204,7 +203,6 @@ func (r *Replica) receiveRaft(message *raftpb.Message) {
 	case r.tenure != nil && (kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp):
 		r.tenure.responseTicks[from] = r.tick
 		delete(r.tenure.divergedIDs, from)
-		r.pacing.noteHeartbeatResponse(message)
 	}
 	r.stepNode(message)
 	if message.GetType() == raftpb.MsgVote && r.node.BasicStatus().GetVote() == uint64(from) {

@@ -19,10 +19,7 @@ const (
 )
 
 // IsIdle reports whether the driver may skip all but every IdleTickFactor-th tick.
-func (r *Replica) IsIdle() bool {
-	t := r.tenure
-	return r.isIdle && (t == nil || len(t.queuedReads)+len(t.confirmingReads)+len(t.confirmedReads) == 0)
-}
+func (r *Replica) IsIdle() bool { return r.isIdle }
 
 // ReportSkippedTicks keeps the retention of an idle replica in real time.
 func (r *Replica) ReportSkippedTicks(tickCount int) {

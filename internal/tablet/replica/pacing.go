@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -18,14 +17,8 @@ const minAppendBytesPerTick = 256 << 10
 // pacing saves a leader's messages during one term. It only drops and delays them, as a network may.
 type pacing struct {
 	followers map[topology.NodeID]*followerPacing
-	// readQuorum and appendQuorum get their messages at once.
-	readQuorum, appendQuorum fastestQuorum
-	// isReadStarting is set while Raft's pending heartbeats are those of a new read index request.
-	isReadStarting bool
-	// isTicking is set while they are those of a tick.
-	isTicking bool
-	// hasUrgentHeartbeat is set on a follower while it has to answer a heartbeat that is not periodic.
-	hasUrgentHeartbeat bool
+	// appendQuorum gets its appends at once.
+	appendQuorum fastestQuorum
 }
 
 type followerPacing struct {
@@ -37,8 +30,6 @@ type followerPacing struct {
 	largeAppendTicks uint64
 	// missing is nil unless the follower's latest report lacked an entry.
 	missing *delivery
-	// readPosition is the highest that a heartbeat response has confirmed.
-	readPosition uint64
 	// match and isReplicating mirror Raft's progress.
 	match         uint64
 	isReplicating bool
@@ -77,34 +68,6 @@ func (p *pacing) getFollower(id topology.NodeID) *followerPacing {
 	return p.followers[id]
 }
 
-// noteHeartbeatResponse reads Raft's heartbeat context, which is the number of read index requests so far.
-func (p *pacing) noteHeartbeatResponse(response *raftpb.Message) {
-	if context := response.GetContext(); len(context) == 8 {
-		follower := p.getFollower(topology.NodeID(response.GetFrom()))
-		follower.readPosition = max(follower.readPosition, binary.LittleEndian.Uint64(context))
-	}
-}
-
-// requestReadIndex asks only the fastest quorum. Any quorum's responses confirm the leadership.
-func (r *Replica) requestReadIndex(context []byte) {
-	r.node.ReadIndex(context)
-	r.pacing.isReadStarting, r.output.IsReadStarted = true, true
-	r.pacing.getFollower(r.options.Self.ID).readPosition = ^uint64(0)
-	r.pacing.readQuorum.rankMembers(r.storage.Membership, func(id topology.NodeID) uint64 { return r.pacing.getFollower(id).readPosition })
-}
-
-// HasUnconfirmedRead reports whether a read index request is in flight.
-func (r *Replica) HasUnconfirmedRead() bool {
-	return r.isLeading() && len(r.tenure.confirmingReads) > 0
-}
-
-// RepeatReadRequest sends the read index request in flight to all members.
-func (r *Replica) RepeatReadRequest() {
-	if r.HasUnconfirmedRead() {
-		r.broadcastHeartbeat()
-	}
-}
-
 func (r *Replica) broadcastHeartbeat() {
 	r.stepNode(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
 }
@@ -117,15 +80,9 @@ func (r *Replica) rankAppendQuorum() {
 	r.pacing.appendQuorum.rankMembers(r.storage.Membership, func(id topology.NodeID) uint64 { return r.pacing.getFollower(id).match })
 }
 
-func (r *Replica) sendHeartbeat(message *raftpb.Message) {
-	if !r.pacing.isReadStarting || r.pacing.readQuorum.hasMember(topology.NodeID(message.GetTo())) {
-		r.sendPaced(message, r.pacing.isTicking && !r.HasUnconfirmedRead())
-	}
-}
-
 func (r *Replica) sendHeartbeatResponse(message *raftpb.Message) {
 	r.output.Envelopes = append(r.output.Envelopes, Envelope{
-		To: r.getPeer(topology.NodeID(message.GetTo())), MayWait: !r.pacing.hasUrgentHeartbeat,
+		To: r.getPeer(topology.NodeID(message.GetTo())), MayWait: true,
 		Message: Message{Raft: &RaftMessage{Body: message}, Last: r.getDeliveryReport(message)},
 	})
 }
@@ -164,6 +121,6 @@ func (r *Replica) isRepetition(follower *followerPacing, message *raftpb.Message
 
 func (r *Replica) sendPaced(message *raftpb.Message, mayWait bool) {
 	isHeartbeat := message.GetType() == raftpb.MsgHeartbeat
-	wrapped := Message{Raft: &RaftMessage{Body: message}, IsIdle: r.isIdle && isHeartbeat, IsPeriodic: mayWait && isHeartbeat}
+	wrapped := Message{Raft: &RaftMessage{Body: message}, IsIdle: r.isIdle && isHeartbeat}
 	r.output.Envelopes = append(r.output.Envelopes, Envelope{To: r.getPeer(topology.NodeID(message.GetTo())), Message: wrapped, MayWait: mayWait})
 }

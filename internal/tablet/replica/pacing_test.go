@@ -38,33 +38,43 @@ func TestPausedFollowersLeaveTheFastestQuorum(t *testing.T) {
 func TestOnlyPeriodicHeartbeatsAndTheirResponsesMayWait(t *testing.T) {
 	runScenario(t, func(s *simulator) {
 		leader, follower := s.getNode(1).replica, s.getNode(2).replica
-		requireExchange := func(expectedMayWait bool) {
-			heartbeats, err := leader.Flush()
-			require.NoError(t, err)
-			require.NotEmpty(t, heartbeats.Envelopes)
-			for _, envelope := range heartbeats.Envelopes {
-				require.Equal(t, expectedMayWait, envelope.MayWait)
-				if envelope.To == follower.options.Self {
-					follower.Receive(leader.options.Self, envelope.Message)
-				}
+		requireMayWait := func(expected bool, envelopes []Envelope) {
+			require.NotEmpty(t, envelopes)
+			for _, envelope := range envelopes {
+				require.Equal(t, expected, envelope.MayWait)
 			}
-			responses, err := follower.Flush()
-			require.NoError(t, err)
-			require.NotEmpty(t, responses.Envelopes)
-			require.Equal(t, expectedMayWait, responses.Envelopes[0].MayWait)
 		}
+		reads := s.getNode(1).reads
+		requireMayWait(false, reads.AddRead(func() {}).Envelopes)
+		requireMayWait(false, reads.RepeatRequest().Envelopes)
 		for range heartbeatTicks {
 			leader.Tick()
 		}
-		requireExchange(true)
-		leader.ConfirmRead(func() {})
-		_, err := leader.Flush()
+		heartbeats, err := leader.Flush()
 		require.NoError(t, err)
-		for range heartbeatTicks {
-			leader.Tick()
+		requireMayWait(true, heartbeats.Envelopes)
+		for _, envelope := range heartbeats.Envelopes {
+			if envelope.To == follower.options.Self {
+				follower.Receive(leader.options.Self, envelope.Message)
+			}
 		}
-		requireExchange(false)
-		leader.RepeatReadRequest()
-		requireExchange(false)
+		responses, err := follower.Flush()
+		require.NoError(t, err)
+		requireMayWait(true, responses.Envelopes)
+	})
+}
+
+func TestProposalsDuringACommitShareTheNextEntry(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		const writeCount = 100
+		leader := s.getNode(1)
+		firstIndex, acknowledgedCount := leader.replica.GetStatus().Applied, len(s.checker.acknowledged)
+		for range writeCount {
+			s.checker.submitWrite(leader)
+		}
+		s.requireWithin(time.Second, "all writes are acknowledged", func() bool {
+			return len(s.checker.acknowledged) == acknowledgedCount+writeCount
+		})
+		require.LessOrEqual(t, leader.replica.GetStatus().Applied, firstIndex+2)
 	})
 }
