@@ -22,7 +22,7 @@ func TestDelayedAppendsLeaveWithAnUrgentOneOrALateCommit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		host, peer := &Host{}, topology.Peer{ID: 2}
 		l := &link{wakeup: newSignal(), maxDelay: maxAppendDelay}
-		host.links.Store(linkKey{peer: peer, isAppend: true}, l)
+		host.links.Store(linkKey{peer: peer, kind: appendLink}, l)
 		appends := newDelayedAppends(host.expediteAppends)
 		sendDelayed := func(index uint64) {
 			host.sendMessage(1, newDelayedAppend(peer, index))

@@ -28,12 +28,12 @@ func TestUnknownDiskFormatAndForeignDiskAreRefused(t *testing.T) {
 func TestUnknownWireFormatIsRefused(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 1, HostOptions{})
-	_, callErr := callMethod.Call(t.Context(), c.client, c.peers[0], callRequest{Format: 4})
-	_, messagesErr := messagesMethod.Call(t.Context(), c.client, c.peers[0], messagesRequest{Format: 4})
-	_, snapshotErr := snapshotMethod.Call(t.Context(), c.client, c.peers[0], snapshotRequest{Format: 4})
-	_, bootstrapErr := bootstrapMethod.Call(t.Context(), c.client, c.peers[0], bootstrapRequest{Format: 4, Members: c.peers})
+	_, callErr := callMethod.Call(t.Context(), c.client, c.peers[0], callRequest{Format: 5})
+	_, messagesErr := messagesMethod.Call(t.Context(), c.client, c.peers[0], messagesRequest{Format: 5})
+	_, snapshotErr := snapshotMethod.Call(t.Context(), c.client, c.peers[0], snapshotRequest{Format: 5})
+	_, bootstrapErr := bootstrapMethod.Call(t.Context(), c.client, c.peers[0], bootstrapRequest{Format: 5, Members: c.peers})
 	for _, err := range []error{callErr, messagesErr, snapshotErr, bootstrapErr} {
-		require.ErrorContains(t, err, "wire format 4 is unknown")
+		require.ErrorContains(t, err, "wire format 5 is unknown")
 	}
 }
 

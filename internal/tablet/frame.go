@@ -7,10 +7,11 @@ import (
 	"time"
 
 	"restripe/internal/base/errkind"
+	"restripe/internal/tablet/replica"
 )
 
 const (
-	wireFormat = 3
+	wireFormat = 4
 	// maxFrameBytes bounds a batch of messages, and a key or value of a snapshot.
 	maxFrameBytes = 2 * MaxBatchBytes
 )
@@ -40,6 +41,29 @@ func readFrame(reader *bufio.Reader) ([]byte, error) {
 		return nil, errkind.Unavailable.Errorf("read a frame of %d bytes: %w", length, err)
 	}
 	return frame, nil
+}
+
+// appendMessages appends the content of a frame of messagesMethod.
+func appendMessages(data []byte, received frameCounts, messages []tabletMessage) []byte {
+	for _, count := range received {
+		data = binary.AppendUvarint(data, count)
+	}
+	for _, message := range messages {
+		data = replica.AppendMessage(binary.AppendUvarint(data, uint64(message.Tablet)), message.Message)
+	}
+	return data
+}
+
+// decodeMessages reverses appendMessages.
+func decodeMessages(frame []byte) (received frameCounts, messages []tabletMessage, err error) {
+	decoder := replica.NewDecoder(frame)
+	for kind := range received {
+		received[kind] = decoder.ReadNumber()
+	}
+	for decoder.HasMore() {
+		messages = append(messages, tabletMessage{Tablet: ID(decoder.ReadNumber()), Message: decoder.ReadMessage()})
+	}
+	return received, messages, decoder.GetError()
 }
 
 // progressReader runs stallTimer, with timeout, between reads.

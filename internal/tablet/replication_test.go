@@ -17,7 +17,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/base/codec"
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
@@ -281,7 +280,7 @@ func TestLeaderThatIsBlockedOnItsDiskSendsKeepAlives(t *testing.T) {
 			if err != nil {
 				return err
 			}
-			messages, _ := codec.Decode[[]tabletMessage](frame)
+			_, messages, _ := decodeMessages(frame)
 			if slices.ContainsFunc(messages, func(message tabletMessage) bool { return message.Message.KeepAliveTerm != 0 }) {
 				hasKeepAlive.Store(true)
 			}

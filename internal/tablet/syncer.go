@@ -135,3 +135,10 @@ func (s signal) notifyReceiver() bool {
 		return false
 	}
 }
+
+func (s signal) discardNotification() {
+	select {
+	case <-s:
+	default:
+	}
+}

@@ -6,7 +6,6 @@ import (
 	"context"
 	"io"
 
-	"restripe/internal/base/codec"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/rpc"
@@ -18,17 +17,17 @@ const messageOverheadBytes = 256
 
 const messagesMethod rpc.Method[messagesRequest, struct{}] = "tablet.messages"
 
-// messagesRequest precedes frames that each hold a list of tabletMessage.
+// messagesRequest precedes frames that each hold frameCounts and a list of tabletMessage.
 type messagesRequest struct {
 	Format       uint8         `cbor:"1,keyasint"`
 	From         topology.Peer `cbor:"2,keyasint"`
 	RestoreEpoch uint32        `cbor:"3,keyasint,omitempty"`
 	Incarnation  incarnation   `cbor:"4,keyasint"`
 	IsLowOnSpace bool          `cbor:"9,keyasint,omitempty"`
+	Link         linkKind      `cbor:"310,keyasint,omitempty"`
 }
 
 type tabletMessage struct {
-	_       struct{} `cbor:",toarray"`
 	Tablet  ID
 	Message replica.Message
 }
@@ -47,15 +46,19 @@ func (host *Host) receiveMessages(ctx context.Context, request messagesRequest, 
 	if err := checkWireFormat(request.Format); err != nil {
 		return err
 	}
+	if request.Link >= linkKindCount {
+		return errkind.Invalid.Errorf("link kind %d is unknown", request.Link)
+	}
 	if err := host.admitSender(ctx, request.From, request.Incarnation); err != nil {
 		return err
 	}
 	host.space.recordReport(request.From.ID, request.IsLowOnSpace)
-	reader := bufio.NewReader(payload)
+	reader, receipts := bufio.NewReader(payload), host.getReceipts(request.From.ID)
 	for {
 		frame, err := readFrame(reader)
 		if err != nil {
 			host.checkPeer(request.From)
+			host.interruptStreams(request.From)
 			return err
 		}
 		if len(frame) == 0 {
@@ -64,9 +67,9 @@ func (host *Host) receiveMessages(ctx context.Context, request messagesRequest, 
 		if !host.senders.isAdmitted(request.From) {
 			return errkind.Conflict.Errorf("node %s now sends from another address than %s", request.From.ID, request.From.Address)
 		}
-		messages, err := codec.Decode[[]tabletMessage](frame)
+		reported, messages, err := decodeMessages(frame)
 		if err != nil {
-			return errkind.Invalid.Errorf("%w", err)
+			return err
 		}
 		if epoch := host.getRestoreEpoch(); request.RestoreEpoch != epoch {
 			if request.RestoreEpoch > epoch {
@@ -74,6 +77,7 @@ func (host *Host) receiveMessages(ctx context.Context, request messagesRequest, 
 			}
 			return errkind.Conflict.Errorf("the sender is in restore epoch %d, and this node in epoch %d", request.RestoreEpoch, epoch)
 		}
+		receipts.noteReceivedFrame(request.Link, reported)
 		for _, message := range messages {
 			if err := host.deliverMessage(request.From, message.Tablet, message.Message); err != nil {
 				return err

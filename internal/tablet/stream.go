@@ -1,0 +1,187 @@
+package tablet
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"restripe/internal/base/clock"
+	"restripe/internal/base/topology"
+	"restripe/internal/tablet/replica"
+)
+
+// maxRetainedFrameBytes bounds the buffers that a stream keeps between frames.
+const maxRetainedFrameBytes = 16 << 10
+
+// stream is one request of a link.
+type stream struct {
+	endBody         context.CancelFunc
+	connected, done chan struct{}
+	// staleSignal means that the connection may be dead.
+	staleSignal signal
+}
+
+// runLink ends a stream of heartbeats only when the next one is connected, because a round trip or a
+// TLS handshake on a loaded machine can outlast the election timeout. Other streams do not
+// overlap, which takes a second connection and can reorder messages.
+func (host *Host) runLink(key linkKey, l *link) {
+	// A message that is added during the removal is lost, which Raft tolerates.
+	defer host.links.Delete(key)
+	previous := &stream{endBody: func() {}, done: make(chan struct{})}
+	close(previous.done)
+	for isStale := false; ; {
+		if !isStale && !l.waitForMessage(host.ctx, streamIdleTimeout) {
+			if previous.endBody(); !l.waitForMessage(host.ctx, linkIdleTimeout) {
+				return
+			}
+		}
+		l.interruption.discardNotification()
+		current := host.startStream(key, l, previous.endBody)
+		isStale = current.waitForExpiry(l.interruption)
+		if !l.hasHeartbeats.Swap(false) {
+			current.endBody()
+			<-current.done
+		}
+		<-previous.done
+		previous = current
+	}
+}
+
+// waitForExpiry returns once the stream has ended or needs a successor.
+func (s *stream) waitForExpiry(interruption signal) (isStale bool) {
+	select {
+	case <-s.done:
+	case <-s.connected:
+	}
+	select {
+	case <-s.done:
+	case <-time.After(streamDuration):
+	case <-interruption:
+		s.endBody()
+	case <-s.staleSignal:
+		return true
+	}
+	return false
+}
+
+func (host *Host) newMessagesRequest(key linkKey) messagesRequest {
+	return messagesRequest{
+		Format: wireFormat, From: host.options.Self, Incarnation: host.incarnation, Link: key.kind,
+		RestoreEpoch: max(key.minRestoreEpoch, host.getRestoreEpoch()), IsLowOnSpace: host.space.isLow.Load(),
+	}
+}
+
+func (host *Host) startStream(key linkKey, l *link, endPrevious func()) *stream {
+	bodyCtx, endBody := context.WithTimeout(host.ctx, maxStreamDuration)
+	started := &stream{
+		endBody: endBody, connected: make(chan struct{}), done: make(chan struct{}), staleSignal: newSignal(),
+	}
+	onRead := sync.OnceFunc(func() {
+		endPrevious()
+		close(started.connected)
+	})
+	isStarted := host.startTask(func() {
+		defer close(started.done)
+		defer endBody()
+		dialed, request, receipts := host.resolvePeer(key.peer), host.newMessagesRequest(key), host.getReceipts(key.peer.ID)
+		replaceableAt := time.Now().Add(minStreamDuration)
+		onFrame := func(expectsResponse bool) frameCounts {
+			received, isOverdue := receipts.noteSentFrame(key.kind, expectsResponse)
+			if isOverdue && time.Now().After(replaceableAt) {
+				started.staleSignal.notifyReceiver()
+			}
+			return received
+		}
+		source := &frameSource{link: l, ended: bodyCtx.Done(), onRead: onRead, onFrame: onFrame}
+		source.isOutdated = func() bool { return request != host.newMessagesRequest(key) }
+		if err := host.sendStream(dialed, request, source); err != nil {
+			endPrevious()
+			host.handleDialError(key.peer, dialed, err)
+			host.checkPeer(host.resolvePeer(key.peer))
+			host.dropMessages(key, l)
+		}
+	})
+	if !isStarted {
+		close(started.done)
+	}
+	return started
+}
+
+// dropMessages follows a failed stream. Raft resends what is needed.
+func (host *Host) dropMessages(key linkKey, l *link) {
+	// The pause keeps a dead peer from costing a dial per message.
+	_ = clock.Sleep(host.ctx, replica.TickInterval/2)
+	l.takeMessages(2 * maxQueuedBytes)
+	if key.kind == appendLink {
+		for _, d := range host.listDrivers() {
+			if d.leader.Load() != nil {
+				d.offerAction(func() { d.replica.ReportUnreachable(key.peer.ID) })
+			}
+		}
+	}
+}
+
+func (host *Host) sendStream(peer topology.Peer, request messagesRequest, source *frameSource) error {
+	ctx, cancel := context.WithCancel(host.ctx)
+	defer cancel()
+	stallTimer := time.AfterFunc(connectTimeout, cancel)
+	defer stallTimer.Stop()
+	payload := progressReader{reader: source, stallTimer: stallTimer, timeout: streamStallTimeout}
+	_, err := messagesMethod.CallStream(ctx, host.options.Client, peer, request, payload, nil)
+	if errors.Is(err, errSenderReplaced) {
+		host.fail(err)
+	}
+	return err
+}
+
+// frameSource is the body of a stream. Each frame holds the messages that queued up since the last.
+type frameSource struct {
+	link    *link
+	ended   <-chan struct{}
+	onRead  func()
+	onFrame func(expectsResponse bool) frameCounts
+	// isOutdated reports that the request no longer describes this host.
+	isOutdated func() bool
+	// unread is the rest of frame, which holds content.
+	content, frame, unread []byte
+	isEnded                bool
+}
+
+func (source *frameSource) Read(buffer []byte) (int, error) {
+	source.onRead()
+	for len(source.unread) == 0 {
+		if source.isEnded {
+			return 0, io.EOF
+		}
+		select {
+		case <-source.ended:
+			source.unread, source.isEnded = appendFrame(nil, nil), true
+		case <-source.link.wakeup:
+			if source.isOutdated() {
+				source.link.wakeup.notifyReceiver()
+				source.unread, source.isEnded = appendFrame(nil, nil), true
+			} else if messages := source.link.takeMessages(targetFrameBytes); len(messages) > 0 {
+				source.encodeFrame(messages)
+			}
+		}
+	}
+	byteCount := copy(buffer, source.unread)
+	source.unread = source.unread[byteCount:]
+	if len(source.unread) == 0 {
+		source.unread = nil
+	}
+	return byteCount, nil
+}
+
+func (source *frameSource) encodeFrame(messages []tabletMessage) {
+	isRequest := func(message tabletMessage) bool { return !message.Message.IsResponse() }
+	source.content = appendMessages(source.content[:0], source.onFrame(slices.ContainsFunc(messages, isRequest)), messages)
+	source.frame = appendFrame(source.frame[:0], source.content)
+	source.unread = source.frame
+	if len(source.frame) > maxRetainedFrameBytes {
+		source.content, source.frame = nil, nil
+	}
+}
