@@ -32,9 +32,13 @@ func (host *Host) runTicker() {
 			}
 			if d.isIdle.Load() && tickNumber%replica.IdleTickFactor != 0 {
 				d.skippedTickCount.Add(1)
-			} else {
-				d.requestTick()
+				continue
 			}
+			if d.isIdle.Load() && !host.options.MayLead(d.status.Load().Leader.ID) {
+				// Background work must not wait for the stretched election timeout of a tablet that nobody calls.
+				d.offerAction(d.replica.Wake)
+			}
+			d.requestTick()
 		}
 	}
 }

@@ -49,6 +49,7 @@ func (r *Replica) tickElection() {
 // period. Until then, a leader that can send but not receive holds off an election.
 func (r *Replica) tickLeader() {
 	r.node.Tick()
+	r.raftTickCount++
 	r.observeNode()
 	isHeard := func(id topology.NodeID) bool {
 		return id == r.options.Self.ID || r.tick-max(r.tenure.responseTicks[id], r.leaderTick) < checkQuorumTicks

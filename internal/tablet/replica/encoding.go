@@ -42,7 +42,7 @@ func AppendMessage(data []byte, message Message) []byte {
 		selectFlag(hasConfirmationFlag, confirmation != nil) | selectFlag(isIdleFlag, message.IsIdle) |
 		selectFlag(isResponseFlag, confirmation != nil && confirmation.IsResponse)
 	message.Raft, message.Last, message.Confirmation, message.IsIdle = nil, nil, nil, false
-	flags |= selectFlag(hasCBORFlag, !reflect.ValueOf(&message).Elem().IsZero())
+	flags |= selectFlag(hasCBORFlag, !reflect.ValueOf(message).IsZero())
 	data = binary.AppendUvarint(data, flags)
 	if raft != nil {
 		data = binary.AppendUvarint(data, uint64(proto.Size(raft.Body)))

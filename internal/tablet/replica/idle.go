@@ -12,8 +12,11 @@ const (
 	// IdleTickFactor is the number of intervals between two ticks of an idle replica. Its heartbeats and
 	// timeouts stretch by that factor, which is safe because nothing rests on the length of a tick.
 	IdleTickFactor = 20
-	// idleTicks is how long a leader waits after the last activity before its tablet becomes idle.
-	idleTicks = 30
+	// alertTicks is how long a tablet stays active after an election, a probe or any other sign of a fault.
+	alertTicks = 30
+	// writeActiveTicks is how long it stays active after a write. The heartbeats of alertTicks would cost 15 times as
+	// many messages as a lone write. See journal/message-batching.md.
+	writeActiveTicks = 2
 	// wakeCreditTicks count toward the timeouts of a follower that is woken: a caller has waited that long.
 	wakeCreditTicks = 2
 )
@@ -38,27 +41,41 @@ func (r *Replica) Wake() {
 	r.noteActivity()
 }
 
-func (r *Replica) noteActivity() { r.isIdle, r.activeTick = false, r.tick }
+func (r *Replica) noteActivity() { r.stayActive(alertTicks) }
 
-// noteMessage follows the handling of each message. Only heartbeats and their responses preserve idleness.
+func (r *Replica) stayActive(tickCount uint64) {
+	r.isIdle, r.activeUntilTick = false, max(r.activeUntilTick, r.tick+tickCount)
+}
+
+// noteMessage follows the handling of each message. Only those without entries or their progress preserve idleness.
 func (r *Replica) noteMessage(from topology.NodeID, message Message) {
+	var body *raftpb.Message
+	if message.Raft != nil {
+		body = message.Raft.Body
+	}
+	isToLeader := r.role == raft.StateLeader && body != nil
 	switch {
 	case message.IsIdle && from == r.leaderID && r.recovery == nil:
 		r.isIdle = true
-	case message.Raft != nil && message.Raft.Body.GetType() == raftpb.MsgHeartbeatResp && r.role == raft.StateLeader:
+	case isToLeader && body.GetType() == raftpb.MsgHeartbeatResp:
+	case isToLeader && body.GetType() == raftpb.MsgAppResp && !body.GetReject():
+		if body.GetIndex() != r.storage.Applied {
+			r.stayActive(writeActiveTicks)
+		}
 	case from == r.leaderID && message.IsFromLeader():
-		r.noteActivity()
+		// Appends have their own link, so an empty one can arrive after the heartbeat that has announced idleness.
+		if body.GetType() != raftpb.MsgApp || len(body.GetEntries()) > 0 {
+			r.stayActive(writeActiveTicks)
+		}
 	default:
 		r.Wake()
 	}
 }
 
-// tickIdleness runs on a leader. Heartbeats carry the result to the followers.
+// tickIdleness runs on a leader. It becomes idle only in a tick with heartbeats, which carry that to the followers.
 func (r *Replica) tickIdleness() {
-	wasIdle := r.isIdle
-	if r.isIdle = r.tick-r.activeTick >= idleTicks && r.isSettled(); r.isIdle && !wasIdle {
-		r.broadcastHeartbeat()
-	}
+	hasHeartbeats := r.raftTickCount%heartbeatTicks == 0
+	r.isIdle = (r.isIdle || hasHeartbeats) && r.tick >= r.activeUntilTick && r.isSettled()
 }
 
 // isSettled reports whether each follower either has the whole log and answers, or is known to be silent.

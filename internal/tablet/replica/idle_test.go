@@ -46,6 +46,24 @@ func TestIdleTabletKeepsItsTermWithFewMessages(t *testing.T) {
 	})
 }
 
+func TestLoneWritesCostFewHeartbeats(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		const writeCount, followerCount = 20, 6
+		s.waitUntilIdle()
+		term, messageCount := s.getNode(1).replica.term, s.counts["messages"]
+		for range writeCount {
+			s.requireWrite(s.getNode(1))
+			s.runFor(time.Second + s.drawDuration(TickInterval))
+		}
+		// One append, at most two heartbeats, and their responses.
+		require.LessOrEqual(t, s.counts["messages"]-messageCount, writeCount*followerCount*6)
+		require.Equal(t, term, s.getNode(1).replica.term)
+		for _, node := range s.nodes[:followerCount+1] {
+			require.Equal(t, s.getNode(1).replica.storage.Applied, node.replica.storage.Applied)
+		}
+	})
+}
+
 func TestIdleTabletReplacesItsLeader(t *testing.T) {
 	for timeout, notifyMembers := range map[time.Duration]func(*simulator){
 		time.Second:      (*simulator).wakeMembers,

@@ -68,10 +68,6 @@ func (p *pacing) getFollower(id topology.NodeID) *followerPacing {
 	return p.followers[id]
 }
 
-func (r *Replica) broadcastHeartbeat() {
-	r.stepNode(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
-}
-
 func (r *Replica) rankAppendQuorum() {
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		follower := r.pacing.getFollower(topology.NodeID(id))
@@ -94,7 +90,8 @@ func (r *Replica) sendAppend(message *raftpb.Message) {
 	// Elections and handovers wait for the commit of a term's first entry and of membership changes.
 	isSteady := r.isLeading() && follower.isReplicating && follower.sentCommit >= max(r.tenure.termStartIndex, r.tenure.changeIndex)
 	// The next append or heartbeat carries the commit index. One append in a tick suffices to detect a loss.
-	if isSteady && len(message.GetEntries()) == 0 && follower.appendTick == r.tick || r.isRepetition(follower, message) {
+	mayRevealLoss := follower.appendTick != r.tick && follower.match < message.GetIndex()
+	if isSteady && len(message.GetEntries()) == 0 && !mayRevealLoss || r.isRepetition(follower, message) {
 		return
 	}
 	follower.appendTick, follower.sentCommit = r.tick, message.GetCommit()
