@@ -77,7 +77,7 @@ func (leader *Leader) listSuccessors() (successors []topology.Peer) {
 	mayLead := leader.driver.host.options.MayLead
 	for _, member := range leader.ListMembers() {
 		id := member.Peer.ID
-		if member.IsVoter && member.IsCurrent && id != leader.GetNodeID() && (mayLead == nil || mayLead(id)) {
+		if member.IsVoter && member.IsCurrent && id != leader.GetNodeID() && mayLead(id) {
 			successors = append(successors, member.Peer)
 		}
 	}

@@ -37,7 +37,10 @@ type PendingRecovery struct {
 // GetColdStartTolerance returns how many of a tablet's voterCount voters can be absent when all others restart.
 func GetColdStartTolerance(voterCount int) int { return replica.GetColdStartTolerance(voterCount) }
 
-func (options *HostOptions) setRecoveryDefaults() {
+func (options *HostOptions) setCallbackDefaults() {
+	if options.MayLead == nil {
+		options.MayLead = func(topology.NodeID) bool { return true }
+	}
 	if options.ListAddresses == nil {
 		options.ListAddresses = func(topology.NodeID) []string { return nil }
 	}

@@ -45,15 +45,21 @@ type ReadConfirmer struct {
 	// confirmingReads wait for round, and queuedReads for the next one.
 	confirmingReads, queuedReads []func()
 	round                        uint64
-	// confirmedRounds holds the last round that each member has confirmed.
+	// confirmedRounds holds the last round that each member has confirmed before its end.
 	confirmedRounds map[topology.NodeID]uint64
 	quorum          fastestQuorum
+	// spareCount further members are asked, in turn.
+	spareCount int
 }
 
 // NewReadConfirmer takes the status of the Flush that has started the tenure.
 func NewReadConfirmer(self topology.NodeID, status *Status) *ReadConfirmer {
 	return &ReadConfirmer{self: self, status: status, confirmedRounds: map[topology.NodeID]uint64{}}
 }
+
+// SetSpareCount makes later rounds ask count members beyond the fastest quorum. A round then does without its slowest
+// responses, and faster members replace their senders in that quorum.
+func (c *ReadConfirmer) SetSpareCount(count int) { c.spareCount = count }
 
 // IsConfirming reports whether a round is in flight.
 func (c *ReadConfirmer) IsConfirming() bool { return len(c.confirmingReads) > 0 }
@@ -79,8 +85,8 @@ func (c *ReadConfirmer) AddRead(complete func()) ConfirmerOutput {
 
 // ReceiveResponse takes a Confirmation with IsResponse. Round numbers are unique within a term, which has one tenure.
 func (c *ReadConfirmer) ReceiveResponse(from topology.NodeID, response Confirmation) ConfirmerOutput {
-	if response.Term == c.status.Term {
-		c.confirmedRounds[from] = max(c.confirmedRounds[from], response.Round)
+	if c.IsConfirming() && response.Term == c.status.Term && response.Round == c.round {
+		c.confirmedRounds[from] = c.round
 	}
 	return c.advanceRound()
 }
@@ -99,7 +105,7 @@ func (c *ReadConfirmer) hasConfirmed(id topology.NodeID) bool {
 
 func (c *ReadConfirmer) listRequests(isAsked func(topology.NodeID) bool) []Envelope {
 	membership, request := c.status.Membership, &Confirmation{Term: c.status.Term, Round: c.round}
-	envelopes := make([]Envelope, 0, c.quorum.size)
+	envelopes := make([]Envelope, 0, c.quorum.size+c.spareCount)
 	for _, peer := range membership.Peers {
 		if isAsked(peer.ID) && membership.isVoter(peer.ID) && !c.hasConfirmed(peer.ID) {
 			envelopes = append(envelopes, Envelope{To: peer, Message: Message{Confirmation: request}})
@@ -108,7 +114,13 @@ func (c *ReadConfirmer) listRequests(isAsked func(topology.NodeID) bool) []Envel
 	return envelopes
 }
 
-// advanceRound asks only the fastest quorum. Any quorum's responses confirm the round.
+func (c *ReadConfirmer) isAskedFirst(id topology.NodeID) bool {
+	others := c.quorum.ranking[c.quorum.size:]
+	index := slices.Index(others, uint64(id))
+	return index < 0 || (c.round+uint64(index))%uint64(len(others)) < uint64(c.spareCount)
+}
+
+// advanceRound does not ask all members. Any quorum's responses confirm the round.
 func (c *ReadConfirmer) advanceRound() (output ConfirmerOutput) {
 	for {
 		if c.IsConfirming() && c.status.Membership.HasQuorum(c.hasConfirmed) {
@@ -122,6 +134,6 @@ func (c *ReadConfirmer) advanceRound() (output ConfirmerOutput) {
 		c.round++
 		c.confirmedRounds[c.self] = c.round
 		c.quorum.rankMembers(c.status.Membership, func(id topology.NodeID) uint64 { return c.confirmedRounds[id] })
-		output.Envelopes, output.IsRoundStarted = c.listRequests(c.quorum.hasMember), true
+		output.Envelopes, output.IsRoundStarted = c.listRequests(c.isAskedFirst), true
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -38,6 +39,27 @@ func TestReadNeedsAQuorumOfItsOwnRoundTermAndMembership(t *testing.T) {
 	require.True(t, confirmer.SetStatus(newLeaderStatus(7, joint)).IsRoundStarted)
 	require.Zero(t, countReads(2, 7, 3), "one half of a joint membership")
 	require.Equal(t, 2, countReads(5, 7, 3))
+}
+
+func TestSlowMembersLeaveTheFastestQuorumOfReads(t *testing.T) {
+	confirmer := NewReadConfirmer(1, newLeaderStatus(5, Membership{Voters: []uint64{1, 2, 3, 4, 5, 6}}))
+	runRound := func() (askedIDs []topology.NodeID) {
+		requests := confirmer.AddRead(func() {}).Envelopes
+		// The members with the highest IDs answer first, and all answer before the next round.
+		for _, request := range slices.Backward(requests) {
+			confirmer.ReceiveResponse(request.To.ID, *request.Message.Confirmation)
+			askedIDs = append(askedIDs, request.To.ID)
+		}
+		require.False(t, confirmer.IsConfirming())
+		return askedIDs
+	}
+	require.ElementsMatch(t, []topology.NodeID{2, 3, 4}, runRound())
+	confirmer.SetSpareCount(1)
+	for range 10 {
+		require.Len(t, runRound(), 4)
+	}
+	confirmer.SetSpareCount(0)
+	require.ElementsMatch(t, []topology.NodeID{4, 5, 6}, runRound())
 }
 
 func TestMemberWithAnOldDiskConfirmsNoReadOfAFormerLeader(t *testing.T) {

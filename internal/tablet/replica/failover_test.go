@@ -14,14 +14,20 @@ import (
 const (
 	failoverSeedCount = 300
 	maxFailoverDelay  = 1300 * time.Millisecond
+	// routerProbeDelay is how long a router waits for a reply before it probes the members.
+	routerProbeDelay = 150 * time.Millisecond
 )
 
-// measureFailover returns the virtual time from injectFault, under writes, to the next leader's first write.
-func measureFailover(t *testing.T, seed uint64, injectFault func(*simulator)) time.Duration {
+// measureFailover returns the virtual time from injectFault to the next leader's first write. The fault comes under
+// writes, or after a pause in which the tablet may have become idle. Only then does the write's router wake the members.
+func measureFailover(t *testing.T, seed uint64, pause time.Duration, injectFault func(*simulator)) time.Duration {
 	s := startScenario(t, seed)
 	s.maxDelay, s.maxSyncDelay = 3*time.Millisecond, 10*time.Millisecond
-	s.runFor(s.drawDuration(time.Second))
-	if s.drawChance(0.5) {
+	for endTime := s.now + s.drawDuration(time.Second); s.now < endTime; s.runFor(s.drawDuration(TickInterval)) {
+		s.checker.submitWrite(s.getNode(1))
+	}
+	s.runFor(pause)
+	if pause == 0 && s.drawChance(0.5) {
 		// The last entry reaches only some members.
 		s.isBlocked = func(from, _ topology.NodeID, _ Message) bool { return from == 1 && s.drawChance(0.5) }
 		s.checker.submitWrite(s.getNode(1))
@@ -30,6 +36,9 @@ func measureFailover(t *testing.T, seed uint64, injectFault func(*simulator)) ti
 	}
 	faultTime := s.now
 	injectFault(s)
+	if pause > 0 {
+		s.scheduleEvent(routerProbeDelay, s.wakeMembers)
+	}
 	s.requireWrite(s.waitForLeader(2, 3, 4, 5, 6, 7))
 	return s.now - faultTime
 }
@@ -47,7 +56,10 @@ func TestFailoverDelayInVirtualTime(t *testing.T) {
 			t.Parallel()
 			var delays []time.Duration
 			for seed := range uint64(failoverSeedCount) {
-				delays = append(delays, measureFailover(t, seed, injectFault))
+				delays = append(delays, measureFailover(t, seed, 0, injectFault))
+				if seed%3 == 0 {
+					delays = append(delays, measureFailover(t, seed, time.Duration(seed+1)*10*time.Millisecond, injectFault))
+				}
 			}
 			slices.Sort(delays)
 			t.Logf("p50 %v, p99 %v, maximum %v", delays[len(delays)/2], delays[len(delays)*99/100], slices.Max(delays))
