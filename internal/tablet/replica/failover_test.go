@@ -14,8 +14,9 @@ import (
 const (
 	failoverSeedCount = 300
 	maxFailoverDelay  = 1300 * time.Millisecond
-	// routerProbeDelay is how long a router waits for a reply before it probes the members.
-	routerProbeDelay = 150 * time.Millisecond
+	// A router probes the members once it has waited routerProbeDelay for a reply.
+	routerProbeDelay    = 150 * time.Millisecond
+	routerProbeInterval = 100 * time.Millisecond
 )
 
 // measureFailover returns the virtual time from injectFault to the next leader's first write. The fault comes under
@@ -36,8 +37,11 @@ func measureFailover(t *testing.T, seed uint64, pause time.Duration, injectFault
 	}
 	faultTime := s.now
 	injectFault(s)
-	if pause > 0 {
-		s.scheduleEvent(routerProbeDelay, s.wakeMembers)
+	if pause == 0 && s.getNode(1).isUp {
+		s.checker.submitWrite(s.getNode(1))
+	}
+	for delay := routerProbeDelay; pause > 0 && delay < maxFailoverDelay; delay += routerProbeInterval {
+		s.scheduleEvent(delay, s.wakeMembers)
 	}
 	s.requireWrite(s.waitForLeader(2, 3, 4, 5, 6, 7))
 	return s.now - faultTime

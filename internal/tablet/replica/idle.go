@@ -37,8 +37,15 @@ func (r *Replica) Wake() {
 		r.sendMessage(r.leaderID, Message{KeepAliveTerm: r.term})
 		r.leaderTick -= min(r.leaderTick, wakeCreditTicks)
 		r.campaignTick -= wakeCreditTicks
+		r.unansweredWakeTerm = r.term
 	}
 	r.noteActivity()
+}
+
+// ignoresWake reports whether message is from a leader that is still idle although this replica has woken it. That
+// leader may be unable to receive, so the message must not postpone an election.
+func (r *Replica) ignoresWake(message Message) bool {
+	return message.IsIdle && message.Raft != nil && message.Raft.Body.GetTerm() == r.unansweredWakeTerm
 }
 
 func (r *Replica) noteActivity() { r.stayActive(alertTicks) }
@@ -66,6 +73,7 @@ func (r *Replica) noteMessage(from topology.NodeID, message Message) {
 		// Appends have their own link, so an empty one can arrive after the heartbeat that has announced idleness.
 		if body.GetType() != raftpb.MsgApp || len(body.GetEntries()) > 0 {
 			r.stayActive(writeActiveTicks)
+			r.unansweredWakeTerm = 0
 		}
 	default:
 		r.Wake()
