@@ -10,7 +10,8 @@ import (
 
 const (
 	// A round asks one spare member for each spareRoundTrip of its mean duration. On a fast network even a late round
-	// costs a read little. On a slow one with jitter, each spare costs a sixth more messages, and the first halves the p99.
+	// costs a read little. On a slow one with jitter, each spare costs a sixth more messages, and the first halves the
+	// p99.
 	spareRoundTrip = 2 * time.Millisecond
 	maxSpareCount  = 2
 )

@@ -175,7 +175,8 @@ func (leader *Leader) proposeCommand(ctx context.Context, command *kv.Command, r
 	size := command.MeasureSize()
 	if size > MaxBatchBytes {
 		release()
-		return kv.Result{}, errkind.Invalid.Errorf("transaction of %d bytes exceeds the limit of %d", size, MaxBatchBytes)
+		return kv.Result{}, errkind.Invalid.Errorf(
+			"transaction of %d bytes exceeds the limit of %d", size, MaxBatchBytes)
 	}
 	weight := int64(size + messageOverheadBytes)
 	if err := leader.proposedBytes.Acquire(ctx, weight); err != nil {

@@ -20,8 +20,8 @@ const (
 // frameCounts holds the number of frames that a process has received on each link of one peer.
 type frameCounts [linkKindCount]uint64
 
-// peerReceipts finds a dead connection to one peer without waiting for TCP's retransmission timer, and without any frame
-// of its own: each frame carries the frameCounts of its sender. See journal/message-batching.md.
+// peerReceipts finds a dead connection to one peer without waiting for TCP's retransmission timer, and without any
+// frame of its own: each frame carries the frameCounts of its sender. See journal/message-batching.md.
 type peerReceipts struct {
 	mutex sync.Mutex
 	// received is what this process reports, and reported what the peer has reported last, at reportedAt.
@@ -49,9 +49,9 @@ func (receipts *peerReceipts) noteReceivedFrame(kind linkKind, reported frameCou
 	receipts.reported, receipts.reportedAt = reported, time.Now()
 }
 
-// noteSentFrame returns the counts for a frame, and whether the earlier frames of its link should have been acknowledged.
-// Responses are acknowledged only when the peer next has something to send.
-func (receipts *peerReceipts) noteSentFrame(kind linkKind, expectsResponse bool) (received frameCounts, isOverdue bool) {
+// noteSentFrame returns the counts for a frame, and whether the earlier frames of its link should have been
+// acknowledged. Responses are acknowledged only when the peer next has something to send.
+func (receipts *peerReceipts) noteSentFrame(kind linkKind, expectsResponse bool) (frameCounts, bool) {
 	receipts.mutex.Lock()
 	defer receipts.mutex.Unlock()
 	frames, now := &receipts.unacknowledged[kind], time.Now()
@@ -59,7 +59,7 @@ func (receipts *peerReceipts) noteSentFrame(kind linkKind, expectsResponse bool)
 		frames.firstSentAt = now
 	}
 	dueAt := frames.firstSentAt.Add(receiptTimeout)
-	isOverdue = receipts.reportedAt.After(dueAt) || frames.expectsResponse && now.After(dueAt)
+	isOverdue := receipts.reportedAt.After(dueAt) || frames.expectsResponse && now.After(dueAt)
 	frames.expectsResponse = frames.expectsResponse || expectsResponse
 	return receipts.received, isOverdue
 }

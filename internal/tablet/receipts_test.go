@@ -15,12 +15,12 @@ func TestFramesAreOverdueOnlyIfThePeerShouldHaveAcknowledgedThem(t *testing.T) {
 		reported        *frameCounts
 		expectedOverdue bool
 	}{
-		"an unanswered request":               {expectsResponse: true, expectedOverdue: true},
-		"an answered request":                 {expectsResponse: true, reported: &frameCounts{appendLink: 1}},
-		"only the other link delivers":        {expectsResponse: true, reported: &frameCounts{heartbeatLink: 1}, expectedOverdue: true},
-		"a response to a silent peer":         {},
-		"a response that has arrived":         {reported: &frameCounts{appendLink: 1}},
-		"a response that the peer is lacking": {reported: &frameCounts{}, expectedOverdue: true},
+		"an unanswered request":   {expectsResponse: true, expectedOverdue: true},
+		"an answered request":     {expectsResponse: true, reported: &frameCounts{appendLink: 1}},
+		"the other link delivers": {expectsResponse: true, reported: &frameCounts{1, 0}, expectedOverdue: true},
+		"a last response":         {},
+		"a received response":     {reported: &frameCounts{appendLink: 1}},
+		"a lost response":         {reported: &frameCounts{}, expectedOverdue: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var receipts peerReceipts

@@ -12,7 +12,7 @@ const (
 	// releaseDelay is how long a router collects request IDs for one batch.
 	releaseDelay = 500 * time.Millisecond
 	// maxReleaseWait is how long a leader keeps them for a proposal whose messages and syncs they can share.
-	maxReleaseWait       = time.Second
+	maxReleaseWait       = 5 * time.Second
 	maxReleaseCount      = 1 << 15
 	releaseCallTimeout   = 10 * time.Second
 	releaseWaitTimeout   = 2 * time.Second

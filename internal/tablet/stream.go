@@ -86,8 +86,8 @@ func (host *Host) startStream(key linkKey, l *link, endPrevious func()) *stream 
 	isStarted := host.startTask(func() {
 		defer close(started.done)
 		defer endBody()
-		dialed, request, receipts := host.resolvePeer(key.peer), host.newMessagesRequest(key), host.getReceipts(key.peer.ID)
-		replaceableAt := time.Now().Add(minStreamDuration)
+		dialed, request := host.resolvePeer(key.peer), host.newMessagesRequest(key)
+		receipts, replaceableAt := host.getReceipts(key.peer.ID), time.Now().Add(minStreamDuration)
 		onFrame := func(expectsResponse bool) frameCounts {
 			received, isOverdue := receipts.noteSentFrame(key.kind, expectsResponse)
 			if isOverdue && time.Now().After(replaceableAt) {
@@ -178,7 +178,8 @@ func (source *frameSource) Read(buffer []byte) (int, error) {
 
 func (source *frameSource) encodeFrame(messages []tabletMessage) {
 	isRequest := func(message tabletMessage) bool { return !message.Message.IsResponse() }
-	source.content = appendMessages(source.content[:0], source.onFrame(slices.ContainsFunc(messages, isRequest)), messages)
+	received := source.onFrame(slices.ContainsFunc(messages, isRequest))
+	source.content = appendMessages(source.content[:0], received, messages)
 	source.frame = appendFrame(source.frame[:0], source.content)
 	source.unread = source.frame
 	if len(source.frame) > maxRetainedFrameBytes {

@@ -94,14 +94,15 @@ func (host *Host) deliverMessage(from topology.Peer, id ID, message replica.Mess
 	if d == nil && message.IsFromLeader() {
 		d, err = host.getOrStartDriver(id)
 	}
-	if d != nil && message.Confirmation != nil {
+	switch {
+	case d != nil && message.Confirmation != nil:
 		d.receiveConfirmation(from, *message.Confirmation)
-	} else if d != nil {
+	case d != nil:
 		d.offerAction(func() { d.replica.Receive(from, message) })
 		if message.IsPreVote() {
 			host.checkPeer(d.status.Load().Leader)
 		}
-	} else if message.Poll != nil {
+	case message.Poll != nil:
 		host.answerPollWithoutReplica(id, from, message)
 	}
 	return err

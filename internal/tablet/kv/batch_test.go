@@ -26,7 +26,8 @@ func drawCommand(random *rand.Rand, view kv.View, index uint64) *kv.Command {
 	drawID := func() kv.RequestID {
 		return kv.RequestID{BaseIndex: index - random.Uint64N(10), Random: [16]byte{byte(random.IntN(10))}}
 	}
-	command := &kv.Command{Request: drawID(), Outcome: drawKey(), Horizon: index / 50 * 50, Released: []kv.RequestID{drawID()}}
+	command := &kv.Command{Request: drawID(), Outcome: drawKey(), Horizon: index / 50 * 50}
+	command.Released = []kv.RequestID{drawID()}
 	key := drawKey()
 	_, version := view.Get(key)
 	command.Keys = []kv.KeyCondition{{Key: key, Version: version}}
@@ -86,8 +87,9 @@ func TestSmallRangeDeletionsDoNotExceedTheSizeOfAnEntry(t *testing.T) {
 			key := append([]byte{rangeIndex, keyIndex}, make([]byte, keySize)...)
 			kv.ApplyWrites(store, prefix, 1, []kv.Write{{Operation: kv.OperationPut, Key: key}})
 		}
-		deletion := kv.Write{Operation: kv.OperationDeleteRange, Key: []byte{rangeIndex}, Operand: []byte{rangeIndex + 1}}
-		command.Writes = append(command.Writes, deletion)
+		command.Writes = append(command.Writes, kv.Write{
+			Operation: kv.OperationDeleteRange, Key: []byte{rangeIndex}, Operand: []byte{rangeIndex + 1},
+		})
 	}
 	entry := encodeBatch(store, command)
 	require.Less(t, len(entry), 5<<20)

@@ -25,7 +25,8 @@ func (status *Status) AnswerConfirmation(request Confirmation) (response Message
 	return Message{Confirmation: &request}, status.mayConfirm && status.Term == request.Term
 }
 
-// mayConfirm holds if Raft would see a heartbeat. The term of a replica that recovers may be below one in which it has voted.
+// mayConfirm holds if Raft would see a heartbeat. The term of a replica that recovers may be below one in which it has
+// voted.
 func (r *Replica) mayConfirm() bool {
 	return !r.storage.hasDiverged && (r.recovery == nil || r.isFenced())
 }
@@ -34,7 +35,8 @@ func (r *Replica) mayConfirm() bool {
 type ConfirmerOutput struct {
 	Envelopes   []Envelope
 	Completions []func()
-	// IsRoundStarted asks for calls of RepeatRequest, the first after at least ReadRepeatDelay, while IsConfirming holds.
+	// IsRoundStarted asks for calls of RepeatRequest, the first after at least ReadRepeatDelay, while IsConfirming
+	// holds.
 	IsRoundStarted bool
 }
 

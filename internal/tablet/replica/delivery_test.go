@@ -23,7 +23,8 @@ func hasLargeEntry(message Message) bool {
 }
 
 func newPutCommand(valueSize int) *kv.Command {
-	return &kv.Command{Writes: []kv.Write{{Operation: kv.OperationPut, Key: writerKey, Operand: make([]byte, valueSize)}}}
+	put := kv.Write{Operation: kv.OperationPut, Key: writerKey, Operand: make([]byte, valueSize)}
+	return &kv.Command{Writes: []kv.Write{put}}
 }
 
 func (s *simulator) proposeLargeEntry(leader *simulatedNode) (isApplied *bool) {

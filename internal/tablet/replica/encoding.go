@@ -12,8 +12,8 @@ import (
 	"restripe/internal/base/errkind"
 )
 
-// An encoded Message is a varint of these flags, and then the parts that they announce, in this order. CBOR carries only
-// the fields of elections and recoveries, because it cost more than the handling of a heartbeat.
+// An encoded Message is a varint of these flags, and then the parts that they announce, in this order. CBOR carries
+// only the fields of elections and recoveries, because it cost more than the handling of a heartbeat.
 const (
 	// hasRaftFlag announces a length and a protobuf.
 	hasRaftFlag = 1 << iota

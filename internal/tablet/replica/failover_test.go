@@ -20,7 +20,8 @@ const (
 )
 
 // measureFailover returns the virtual time from injectFault to the next leader's first write. The fault comes under
-// writes, or after a pause in which the tablet may have become idle. Only then does the write's router wake the members.
+// writes, or after a pause in which the tablet may have become idle. Only then does the write's router wake the
+// members.
 func measureFailover(t *testing.T, seed uint64, pause time.Duration, injectFault func(*simulator)) time.Duration {
 	s := startScenario(t, seed)
 	s.maxDelay, s.maxSyncDelay = 3*time.Millisecond, 10*time.Millisecond
@@ -62,7 +63,8 @@ func TestFailoverDelayInVirtualTime(t *testing.T) {
 			for seed := range uint64(failoverSeedCount) {
 				delays = append(delays, measureFailover(t, seed, 0, injectFault))
 				if seed%3 == 0 {
-					delays = append(delays, measureFailover(t, seed, time.Duration(seed+1)*10*time.Millisecond, injectFault))
+					pause := time.Duration(seed+1) * 10 * time.Millisecond
+					delays = append(delays, measureFailover(t, seed, pause, injectFault))
 				}
 			}
 			slices.Sort(delays)

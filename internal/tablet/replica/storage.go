@@ -264,9 +264,19 @@ func (s *storage) evictEntries() {
 	}
 }
 
+// maxPointTruncationCount is the number of entries up to which each is deleted by itself. After each range tombstone,
+// the next read of Pebble's memtable sorts those of all tablets again.
+const maxPointTruncationCount = 64
+
 // truncateLog deletes the entries up to index, which must be applied.
 func (s *storage) truncateLog(index uint64) {
-	s.store.DeleteRange(s.encodeLogKey(s.Truncated.Index+1), s.encodeLogKey(index+1))
+	if index-s.Truncated.Index > maxPointTruncationCount {
+		s.store.DeleteRange(s.encodeLogKey(s.Truncated.Index+1), s.encodeLogKey(index+1))
+	} else {
+		for deleted := s.Truncated.Index + 1; deleted <= index; deleted++ {
+			s.store.Delete(s.encodeLogKey(deleted))
+		}
+	}
 	truncated := s.getID(index)
 	s.slots = append([]logSlot(nil), s.slots[index-s.Truncated.Index:]...)
 	s.Truncated, s.isDirty = truncated, true
