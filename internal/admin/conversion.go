@@ -77,7 +77,7 @@ func newReport(progress coordinator.WaveProgress, now time.Time) *ConversionRepo
 	if report.DurationSeconds = progress.EndedAt.Sub(wave.StartedAt).Seconds(); wave.IsActive() {
 		report.DurationSeconds = max(0, now.Sub(wave.StartedAt).Seconds())
 	}
-	report.ProgressFraction = report.estimateProgress()
+	report.ProgressFraction = report.estimateProgress(progress.RetiringBytes)
 	return report
 }
 
@@ -106,11 +106,12 @@ func areCohortsBlocked(progress coordinator.WaveProgress, cohorts []string) bool
 }
 
 // estimateProgress also counts network bytes, because ConvertedBytes advances only when a whole volume commits.
-func (report *ConversionReport) estimateProgress() float64 {
+// It omits retiringBytes of those, because a merge commits at once and spends its time on the retirements.
+func (report *ConversionReport) estimateProgress(retiringBytes int64) float64 {
 	if report.State == ConversionFinished {
 		return 1
 	}
-	fraction := float64(report.ConvertedBytes) / float64(max(1, report.LogicalBytes))
+	fraction := float64(max(0, report.ConvertedBytes-retiringBytes)) / float64(max(1, report.LogicalBytes))
 	if report.State != ConversionCancelled && report.Minimum.NetworkBytes > 0 {
 		fraction = max(fraction, float64(report.Measured.NetworkBytes)/float64(report.Minimum.NetworkBytes))
 	}

@@ -25,6 +25,14 @@ func TestProgressCountsTrafficOfUncommittedVolumes(t *testing.T) {
 	}
 }
 
+func TestProgressOfAMergeWaitsForTheRetirements(t *testing.T) {
+	progress := coordinator.WaveProgress{
+		Wave:      cluster.Wave{State: cluster.WaveRunning},
+		Converted: metadata.ConversionTotals{LogicalBytes: 120}, RetiringBytes: 90,
+	}
+	require.InDelta(t, 0.25, newReport(progress, progress.Wave.StartedAt).ProgressFraction, 1e-9)
+}
+
 func TestDescriptionsAgreeInNumber(t *testing.T) {
 	blocked := []controller.BlockedVolume{{Volume: "v", Reason: "r"}}
 	for count, expected := range map[int]string{1: "1 volume awaits a move, of which 1 is blocked", 2: "2 volumes await a move, of which 2 are blocked"} {

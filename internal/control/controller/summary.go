@@ -57,6 +57,8 @@ type Summary struct {
 	LostRowVolumeCount int
 	// Converted and Remaining divide the latest wave.
 	Converted, Remaining metadata.ConversionTotals
+	// RetiringBytes is the logical size of the converted volumes of that wave that still have their old parity.
+	RetiringBytes int64
 	// ForcedMoveBytes and ForcedScrubBytes sum the functions of those names in package statemachine. They are 0 except in a preview.
 	ForcedMoveBytes, ForcedScrubBytes int64
 	// SpaceDemands and LinkDemands are empty except in a preview.
@@ -251,6 +253,7 @@ func summarizeLayout(clusterMap *cluster.Map, state metadata.VolumeState) *layou
 type volumeSummary struct {
 	isOffPolicy, isOverridden bool
 	remaining                 metadata.ConversionTotals
+	retiringBytes             int64
 	// createdInWaveAt is zero if the volume's data may precede the latest wave, as that of any packed volume does.
 	createdInWaveAt                       time.Time
 	conversion, repair, scrub, collection Backlog
@@ -294,9 +297,12 @@ func (summary *volumeSummary) addWaveProgress(clusterMap *cluster.Map, state met
 		return
 	}
 	target := clusterMap.GetTargetProfile(&state.Volume)
-	if state.Profile != target {
+	switch {
+	case state.Profile != target:
 		summary.remaining = state.Usage.GetConversionTotals(state.Code, state.Profile, target)
-	} else if target != requested && state.RetiringProfile == nil {
+	case state.RetiringProfile != nil:
+		summary.retiringBytes = state.Usage.LogicalBytes
+	case target != requested:
 		step = statemachine.Step{IsBlocked: true, Reason: fmt.Sprintf("mixed cohorts: the volume also has nodes in a cohort that requires %s", target)}
 	}
 	summary.conversion.addVolume(state.ID, step)
@@ -328,6 +334,7 @@ func (summary *Summary) addVolume(entry *indexEntry) {
 	summary.VolumeCount++
 	summary.UndecodableBlockCount += entry.state.UndecodableBlocks.CountBlocks()
 	summary.Remaining.AddTotals(volume.remaining)
+	summary.RetiringBytes += volume.retiringBytes
 	summary.addConversionBacklog(volume.conversion, volume.createdInWaveAt)
 	for _, cohort := range volume.waveCohorts {
 		summary.addCohortBacklog(cohort, ConversionBacklog{volume.conversion, volume.createdInWaveAt})
@@ -426,6 +433,7 @@ func (summary *Summary) addSummary(other Summary) {
 	}
 	summary.Converted.AddTotals(other.Converted)
 	summary.Remaining.AddTotals(other.Remaining)
+	summary.RetiringBytes += other.RetiringBytes
 	summary.addConversionBacklog(other.Conversion, other.OldestUnconverted)
 	summary.Repair.AddBacklog(other.Repair)
 	summary.Scrub.AddBacklog(other.Scrub)

@@ -72,6 +72,8 @@ type WaveProgress struct {
 	IsWindowClosed bool              `cbor:"241,keyasint,omitempty"`
 	// PlannedDuration is 0 except in a preview.
 	PlannedDuration time.Duration `cbor:"230,keyasint,omitempty"`
+	// RetiringBytes is the part of Converted that still has its old parity.
+	RetiringBytes int64 `cbor:"232,keyasint,omitempty"`
 	// ObservedAt is when all tablets last answered for this wave. It is zero before their first answers.
 	ObservedAt time.Time `cbor:"150,keyasint,omitzero"`
 }
@@ -192,7 +194,8 @@ func (c *coordinator) trackWave(ctx context.Context, clusterMap *cluster.Map) er
 	progress := WaveProgress{
 		CohortBacklogs: cohortBacklogs, FinishedCohorts: finishedCohorts, ObservedAt: observedAt,
 		Converted: summary.Converted, Remaining: summary.Remaining, Backlog: summary.Conversion,
-		Measured: c.counters.Measured, NodeLoad: c.counters.getNodeLoad(clusterMap),
+		RetiringBytes: summary.RetiringBytes,
+		Measured:      c.counters.Measured, NodeLoad: c.counters.getNodeLoad(clusterMap),
 	}
 	if isFinished {
 		progress.EndedAt = observedAt
