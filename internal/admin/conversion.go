@@ -130,7 +130,7 @@ func (client *Client) PlanConversion(ctx context.Context, request ConversionRequ
 	}
 	report := newReport(preview, client.cluster.Router.GetClock().GetTime())
 	report.WaveID, report.State, report.StaleSeconds, report.StartedAt = 0, ConversionPlanned, 0, time.Time{}
-	report.DurationSeconds = preview.PlannedDuration.Seconds()
+	report.DurationSeconds, report.MinDurationSeconds = preview.PlannedDuration.Seconds(), preview.MinDuration.Seconds()
 	return report, nil
 }
 

@@ -231,6 +231,8 @@ type ConversionReport struct {
 	ConvertedBytes       int64   `json:"converted_bytes"`
 	RemainingVolumeCount int     `json:"remaining_volume_count"`
 	DurationSeconds      float64 `json:"duration_seconds"`
+	// MinDurationSeconds, in a plan only, is the least time in which the caps allow the transfers of this placement.
+	MinDurationSeconds float64 `json:"min_duration_seconds,omitempty"`
 	// StaleSeconds is 0 unless some tablet does not answer. It is then the age of the state and the figures.
 	StaleSeconds float64 `json:"stale_seconds,omitempty"`
 	// ProgressFraction estimates the share of the work that is done. It is 1 only if the wave has finished.

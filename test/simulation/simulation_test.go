@@ -140,6 +140,8 @@ func TestNodesShareTheCapOfTheirMachine(t *testing.T) {
 	checkByteBound(t, report.Wave)
 	assert.LessOrEqual(t, report.Links.PeakShare, 1.0)
 	assert.Greater(t, report.Links.BusiestShare, 0.65)
+	assert.Greater(t, report.Wave.Seconds, report.Wave.MinSeconds)
+	assert.Greater(t, report.Wave.MinSeconds, 0.5*report.Wave.Seconds)
 	assert.InEpsilon(t, report.Wave.Seconds, report.Wave.PlannedSeconds, 0.25)
 }
 

@@ -306,6 +306,7 @@ func (c *coordinator) previewWave(ctx context.Context, request cluster.WaveReque
 		Window: preview.Settings.ConversionWindow, Wave: preview.Wave, Remaining: summary.Remaining, Backlog: summary.Conversion, ForcedMoveBytes: summary.ForcedMoveBytes,
 		Measured:        ClassTraffic{Scrub: metadata.Traffic{DiskReadBytes: summary.ForcedScrubBytes}},
 		Shortfalls:      summary.SpaceDemands.ListShortfalls(c.probeFreeSpace(ctx, clusterMap)),
+		MinDuration:     summary.LinkDemands.ComputeMinWaveDuration(clusterMap, summary.Remaining.Minimum.NetworkBytes),
 		PlannedDuration: summary.LinkDemands.EstimateWave(clusterMap, summary.Remaining.Minimum.NetworkBytes),
 	}, err
 }

@@ -70,8 +70,9 @@ type WaveProgress struct {
 	// Window and IsWindowClosed are taken from the map and not stored. They are zero once the wave has ended.
 	Window         timewindow.Window `cbor:"240,keyasint,omitzero"`
 	IsWindowClosed bool              `cbor:"241,keyasint,omitempty"`
-	// PlannedDuration is 0 except in a preview.
+	// PlannedDuration and MinDuration are 0 except in a preview.
 	PlannedDuration time.Duration `cbor:"230,keyasint,omitempty"`
+	MinDuration     time.Duration `cbor:"231,keyasint,omitempty"`
 	// RetiringBytes is the part of Converted that still has its old parity.
 	RetiringBytes int64 `cbor:"232,keyasint,omitempty"`
 	// ObservedAt is when all tablets last answered for this wave. It is zero before their first answers.

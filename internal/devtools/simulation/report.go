@@ -75,8 +75,8 @@ func (phase Phase) writeProgress(output io.Writer, elapsed time.Duration, load P
 type WaveReport struct {
 	HasFinished               bool
 	Seconds, ProgressFraction float64
-	// PlannedSeconds is the duration by the dry run.
-	PlannedSeconds float64
+	// PlannedSeconds is the duration by the dry run, and MinSeconds the least that the caps allow.
+	PlannedSeconds, MinSeconds float64
 	// VolumeCount and Minimum are those of the dry run.
 	VolumeCount int
 	Minimum     metadata.Traffic
@@ -169,8 +169,8 @@ func (report *Report) WriteSummary(output io.Writer) {
 		fmt.Fprintf(output, "drain: %.1f s (planned %.1f)\n", drain.Seconds, drain.PlannedSeconds)
 	}
 	wave, background := report.Wave, report.Background
-	fmt.Fprintf(output, "wave: %.0f%% in %.1f s (planned %.1f); times the minimum: network %.3f (on the wire %.3f), read %.3f, written %.3f\n",
-		100*wave.ProgressFraction, wave.Seconds, wave.PlannedSeconds, wave.NetworkRatio, wave.WireRatio, wave.ReadRatio, wave.WriteRatio)
+	fmt.Fprintf(output, "wave: %.0f%% in %.1f s (planned %.1f, at least %.1f); times the minimum: network %.3f (on the wire %.3f), read %.3f, written %.3f\n",
+		100*wave.ProgressFraction, wave.Seconds, wave.PlannedSeconds, wave.MinSeconds, wave.NetworkRatio, wave.WireRatio, wave.ReadRatio, wave.WriteRatio)
 	fmt.Fprintf(output, "background: %d MiB, %.0f packets per MiB, %d connections, %.1f MB/s per disk\n",
 		background.ByteCount>>20, background.PacketsPerMiB, background.ConnectionCount, background.DiskMBPerSecond)
 	fmt.Fprintf(output, "links: %s\n", report.Links)
