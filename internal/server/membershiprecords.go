@@ -26,6 +26,8 @@ const recordRetryInterval = 200 * time.Millisecond
 // membershipRecords implements tablet.HostOptions.GetRecordedMembership.
 type membershipRecords struct {
 	cluster *cluster.Client
+	// converted holds the latest convertedMembership by tablet.ID, because every tick of a replica asks for it.
+	converted sync.Map
 
 	mutex sync.Mutex
 	// root is the newest membership beyond the root's replica that a witness has reported.
@@ -42,7 +44,7 @@ func newMembershipRecords(client *cluster.Client) *membershipRecords {
 
 func (records *membershipRecords) getMembership(id tablet.ID) (tablet.Membership, error) {
 	if clusterMap := records.cluster.GetMap(); clusterMap.Version != 0 {
-		return clusterMap.Tablets[id].GetMembership(), nil
+		return records.convertRecord(clusterMap, id), nil
 	}
 	records.mutex.Lock()
 	defer records.mutex.Unlock()
@@ -53,6 +55,28 @@ func (records *membershipRecords) getMembership(id tablet.ID) (tablet.Membership
 		return tablet.Membership{}, nil
 	}
 	return tablet.Membership{}, tablet.ErrRecordPending
+}
+
+// convertedMembership is a tablet's record in the form of its replicas. Nobody may modify it.
+type convertedMembership struct {
+	initializationID cluster.InitializationID
+	restoreEpoch     metadata.RestoreEpoch
+	membership       tablet.Membership
+}
+
+func (records *membershipRecords) convertRecord(clusterMap *cluster.Map, id tablet.ID) tablet.Membership {
+	entry := clusterMap.Tablets[id]
+	if value, exists := records.converted.Load(id); exists {
+		cached := value.(*convertedMembership)
+		isSameGroup := cached.initializationID == clusterMap.InitializationID &&
+			cached.restoreEpoch == clusterMap.Restore.Epoch
+		if isSameGroup && cached.membership.Index == entry.MembershipIndex && cached.membership.Term == entry.MembershipTerm {
+			return cached.membership
+		}
+	}
+	converted := &convertedMembership{clusterMap.InitializationID, clusterMap.Restore.Epoch, entry.GetMembership()}
+	records.converted.Store(id, converted)
+	return converted.membership
 }
 
 func (records *membershipRecords) setRootResult(membership tablet.Membership, err error) {
