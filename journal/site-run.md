@@ -48,6 +48,7 @@ So the cost of background work is in packets, which the [budget](control-budget.
 | A sweep asked every tablet once per 32 nodes | By count, 12,000 quorum reads | Once per 128 nodes at this tablet count |
 | Each background pass and each version of the map visited all nodes | `hasEnoughNodes` and `ListRootWitnesses` took up to 0.5 s of 20 | Both are cached |
 | A young wave polled all tablets up to 100 times a second | `getSummary` 0.14 s, and `trackWave` 0.41 on the root | Once a second at this size |
+| The root's leader shared its host with four object tablets | Its process used 43 to 76% of a core, and another's 25 to 38%. In a rehearsal, its host was the slowest call of 32 of the 50 slowest reads in waves | It counts as 6 leaders at this size |
 | `status` gave each node 0.35 s | 38 of its 54 incomplete calls lacked only nodes | [A second probe](status-at-size.md#status-in-a-rack-loss) |
 
 No change was measured by itself: one machine has neither that tunnel nor the cores. A fixed ceiling on the turns was rejected, because the merge already ran at about twice the budget's floor.

@@ -180,3 +180,15 @@ func TestHandoversSpreadBusyLeadersAndEnd(t *testing.T) {
 		require.Len(t, hosts[host], leadersPerHost)
 	}
 }
+
+func TestLeaderWithExtraWeightDisplacesOthersAndStays(t *testing.T) {
+	heavy, light := &Leader{driver: &driver{id: 0}}, &Leader{driver: &driver{id: 1}}
+	b := &balancer{
+		listLeaders:    func() []*Leader { return []*Leader{heavy, light} },
+		getExtraWeight: func(id ID) int { return map[ID]int{0: 5}[id] },
+	}
+	require.True(t, b.getLoad().shouldMoveLeader(&light.calls, hostLoad{LeaderCount: 5, HealthyDuration: recoveryDuration}))
+	for range 20 {
+		require.Equal(t, []*Leader{light}, b.selectCandidates(b.listLeaders()))
+	}
+}
