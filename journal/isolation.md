@@ -69,7 +69,18 @@ Single runs of 5 s, at load averages of 120 to 165. Each cell has the quiet p99 
 
 The last was kept. The gateway got 47 to 79% of its core, which explains most of the differences in throughput. The slow puts beside those of 64 KiB had waited for the syncs of nodes, and not in the gateway.
 Goroutines that wait for a slice count as runnable, or else the request queue would take the CPU for idle and admit every connection.
-Later series were void, because other work had saturated the machine's disk: the quiet put p99 was 0.3 to 45 s with every variant.
+
+The final code then ran alternately with a build that hides the customers, three times for 4 or 5 s, at load averages of 60 to 94:
+
+| 512 puts of | Quiet get p99 in ms: FIFO; final | Quiet put p99 in ms: FIFO; final | Busy puts per CPU second of the gateway: FIFO; final |
+|---|---|---|---|
+| 64 KiB | 37, 39, 28; 26, 38, 203 | 1,065, 1,279, 1,602; 40, 49, 312 | 798, 760, 715; 855, 716, 754 |
+| 1 MiB | 82, 80, 158; 9, 13, 23 | 3,342, 3,490, 4,012; 47, 53, 65 | 171, 175, 145; 167, 164, 150 |
+| 16 MiB | 6,316, 6,644, 7,135; 28, 20, 23 | 10,945, 10,322, 10,494; 43, 44, 40 | 13.7, 13.4, 13.3; 13.5, 11.2, 12.8 |
+
+The median throughput is within 5%, and the final code also serves the quiet puts in that time. The run with 312 ms was not traced.
+Three more runs at load averages of 120 to 230 had put p99s of 59, 65 and 104 ms, against 164, 387 and 221 ms with the gate.
+While other work saturated the machine's disk, the quiet put p99 was 0.3 to 45 s with every variant: nodes do not tell customers apart.
 
 ## Limits
 
