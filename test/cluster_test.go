@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
+	"restripe/internal/control/ranges/rangestest"
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/devtools/workload"
 )
@@ -62,13 +63,20 @@ func newCluster(t *testing.T) *testCluster {
 
 // startCluster runs `dev up --detach` with flags, and creates the bucket.
 func startCluster(t *testing.T, flags ...string) *testCluster {
-	if index := slices.Index(flags, "--tablets"); index >= 0 && flags[index+1] != "1" {
-		// The test needs data in each tablet, which only hashing gives to a small bucket. A later flag overrides this.
+	// A test that asks for several tablets needs data in each, and so a bucket that no policy merges.
+	index := slices.Index(flags, "--tablets")
+	isSpread := index >= 0 && flags[index+1] != "1" && !slices.Contains(flags, "--range-split-objects")
+	if isSpread {
 		flags = append([]string{"--range-split-objects", "0"}, flags...)
 	}
 	cluster := newCluster(t)
 	requireSuccess(t, cluster.newUpCommand(append(flags, "--detach")...))
 	cluster.createBucket()
+	if isSpread {
+		client := cluster.newClusterClient()
+		defer client.RPC.Close()
+		require.NoError(t, rangestest.SpreadBucket(t.Context(), client, bucketName))
+	}
 	return cluster
 }
 

@@ -22,6 +22,7 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
+	"restripe/internal/control/ranges/rangestest"
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
@@ -113,7 +114,7 @@ func newTestCluster(t *testing.T, options clusterOptions) *testCluster {
 	t.Cleanup(func() { <-clusterSemaphore })
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	// A test that asks for several tablets needs data in each, which only hashing gives to a small bucket.
+	// A test that asks for several tablets needs data in each, and so a bucket that no policy merges.
 	settings := options.settings
 	if settings.TabletCount > 1 && settings.RangeSplitObjects == metadata.NewDefaultSettings().RangeSplitObjects {
 		settings.RangeSplitObjects = 0
@@ -144,6 +145,9 @@ func (c *testCluster) initializeCluster(adminSettings config.Admin, nodes []*tes
 	require.NoError(c.t, c.admin.InitializeCluster(c.ctx, admin.InitRequest{Settings: c.settings, AccessKey: target.AccessKey, SecretKey: target.SecretKey}))
 	c.waitUntilReady(nodes)
 	require.NoError(c.t, c.s3.CreateBucket(c.ctx))
+	if c.settings.RangeSplitObjects == 0 {
+		require.NoError(c.t, rangestest.SpreadBucket(c.ctx, c.client, target.Bucket))
+	}
 }
 
 func (c *testCluster) createNodes(options clusterOptions) config.Admin {

@@ -519,7 +519,7 @@ func TestPartContinuesDuringAnImportIntoItsHome(t *testing.T) {
 	c := startTransferCluster(t, func(settings *metadata.Settings) { settings.RangeSplitObjects = 0 })
 	bucket, uploadID, content := c.waitForIdleBucket(), c.createUpload("key"), generateContent(1, 3*rowSize)
 	home := bucket.SelectTablet("key")
-	chunk := metadata.Chunk{BatchID: metadata.BatchID{Bucket: bucket.ID, Number: 1}}
+	chunk := metadata.Chunk{BatchID: metadata.BatchID{Bucket: bucket.ID, Number: bucket.Directory.LastNumber + 1}}
 	chunk.Region.Slots = bucket.GetDirectory().Ranges[0].GetSlots(1 + home%transferTabletCount)
 	var part minio.CompletePart
 	require.NoError(t, c.sendAcross(content, func() {

@@ -17,6 +17,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/control/controller"
+	"restripe/internal/control/ranges/rangestest"
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
@@ -222,7 +223,13 @@ func (c *scaleCluster) findLeader(id tablet.ID) int {
 	})
 }
 
+// createBucket hashes the keys over all tablets, however many those are.
 func (c *scaleCluster) createBucket(name string) metadata.Bucket {
+	require.NoError(c.tb, rangestest.CreateOldBucket(c.tb.Context(), c.client, name, ""))
+	return c.fetchBucket(name)
+}
+
+func (c *scaleCluster) createRangeBucket(name string) metadata.Bucket {
 	require.NoError(c.tb, c.gateway.CreateBucket(c.tb.Context(), name, metadata.Configuration{}))
 	return c.fetchBucket(name)
 }

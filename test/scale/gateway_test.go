@@ -14,7 +14,9 @@ import (
 	"restripe/internal/admin"
 	"restripe/internal/base/clock"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/access"
 	"restripe/internal/config"
+	"restripe/internal/control/ranges/rangestest"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/metadata"
 )
@@ -115,6 +117,9 @@ func (c *scaleCluster) startGateway(coreCount int) (*process, *workload.Client) 
 	})
 	require.NoError(c.tb, err)
 	c.tb.Cleanup(client.Close)
+	if c.bucketCount == 0 {
+		require.NoError(c.tb, rangestest.CreateOldBucket(c.tb.Context(), c.client, bucketName, access.FirstCustomer))
+	}
 	c.waitForGateway("gateway-start-s", client)
 	return gateway, client
 }

@@ -33,7 +33,11 @@ func BenchmarkBusyBucket(b *testing.B) {
 		c.setRangesEnabled(layout == "ranges")
 		for order, getIndex := range orders {
 			name := layout + "-" + order
-			c.createBucket(name)
+			if layout == "ranges" {
+				c.createRangeBucket(name)
+			} else {
+				c.createBucket(name)
+			}
 			putObject := func(ctx context.Context) error {
 				_, err := c.putObject(ctx, name, getIndex(), 0)
 				return err
@@ -108,9 +112,7 @@ func runTransfer(tb testing.TB, objectCount, clientCount int) {
 	c := startCluster(tb, clusterOptions{
 		rackCount: 7, storageNodesPerRack: 3, cohortCount: 1, serverCount: 7, serverCoreCount: 2, tabletCount: 2,
 	})
-	c.setRangesEnabled(true)
-	bucket := c.createBucket(bucketName)
-	c.setRangesEnabled(false)
+	bucket := c.createRangeBucket(bucketName)
 	var writtenCount atomic.Int64
 	putObject := func(ctx context.Context) error {
 		_, err := c.putObject(ctx, bucketName, rand.IntN(objectCount), 0)

@@ -187,7 +187,7 @@ func testInterruptedCreation(t *testing.T, c *testCluster) {
 	collection.Go(func() { assert.NoError(t, c.admin.CollectGarbage(c.ctx, true)) })
 	for index := range 20 {
 		g.bucket = fmt.Sprint("created-", index)
-		require.NoError(t, g.CreateBucket(g.ctx, g.bucket, metadata.Configuration{}))
+		require.NoError(t, g.Store.CreateBucket(g.ctx, g.bucket, metadata.Configuration{}))
 		_, err := g.ListObjects(g.ctx, g.bucket, metadata.ListQuery{Limit: 1})
 		require.NoError(t, err)
 	}

@@ -19,6 +19,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
+	"restripe/internal/control/ranges/rangestest"
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
@@ -45,7 +46,9 @@ type testCluster struct {
 	ctx      context.Context
 	settings config.Admin
 	admin    *admin.Client
-	nodes    []config.Server
+	// adminClient may begin transfers.
+	adminClient *cluster.Client
+	nodes       []config.Server
 	// stopNode[i] returns once node i has stopped.
 	stopNode               []func()
 	gatewayCredentialsFile string
@@ -91,8 +94,12 @@ func startClusterWithRoles(t *testing.T, roles [][]config.Role) *testCluster {
 	c.admin, err = admin.NewClient(c.settings)
 	require.NoError(t, err)
 	t.Cleanup(c.admin.Close)
+	credentials, err := rpc.LoadCredentials(c.settings.CredentialsFile)
+	require.NoError(t, err)
+	c.adminClient = cluster.NewClient(rpc.NewClient(credentials, &rpc.Meter{}), c.settings.Seeds)
+	t.Cleanup(c.adminClient.RPC.Close)
 	settings := metadata.NewDefaultSettings()
-	// Hashing puts data in every tablet.
+	// The buckets stay as gateway.CreateBucket spreads them.
 	settings.RangeSplitObjects = 0
 	settings.ChunkSize, settings.TabletCount, settings.GarbageDelay = chunkSize, tabletCount, 0
 	require.NoError(t, c.admin.InitializeCluster(ctx, admin.InitRequest{Settings: settings, AccessKey: "access", SecretKey: "secret"}))
@@ -115,10 +122,10 @@ func startNode(t *testing.T, settings config.Server) (stop func()) {
 // gateway is a store with caches of its own, and the bucket that a test uses.
 type gateway struct {
 	*object.Store
-	cluster *cluster.Client
-	t       *testing.T
-	ctx     context.Context
-	bucket  string
+	cluster, adminClient *cluster.Client
+	t                    *testing.T
+	ctx                  context.Context
+	bucket               string
 }
 
 func (c *testCluster) startGateway(t *testing.T) *gateway {
@@ -135,7 +142,17 @@ func (c *testCluster) startGatewayWithDialer(t *testing.T, dialer rpc.Dialer) *g
 		polling.Wait()
 		client.RPC.Close()
 	})
-	return &gateway{Store: object.NewStore(client, 0), cluster: client, t: t, ctx: c.ctx, bucket: t.Name()}
+	return &gateway{
+		Store: object.NewStore(client, 0), cluster: client, adminClient: c.adminClient, t: t, ctx: c.ctx, bucket: t.Name(),
+	}
+}
+
+// CreateBucket also gives keys to every tablet.
+func (g *gateway) CreateBucket(ctx context.Context, name string, configuration metadata.Configuration) error {
+	if err := g.Store.CreateBucket(ctx, name, configuration); err != nil {
+		return err
+	}
+	return rangestest.SpreadBucket(ctx, g.adminClient, name)
 }
 
 // createBucket returns a new gateway, on which it has created the bucket of the test.

@@ -17,10 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/errkind"
-	"restripe/internal/cluster"
+	"restripe/internal/control/ranges/rangestest"
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
-	"restripe/internal/rpc"
 	"restripe/internal/tablet"
 )
 
@@ -38,13 +37,9 @@ type rangeCluster struct {
 func TestRanges(t *testing.T) {
 	t.Parallel()
 	c := &rangeCluster{testCluster: startCluster(t)}
-	credentials, err := rpc.LoadCredentials(c.settings.CredentialsFile)
-	require.NoError(t, err)
-	client := cluster.NewClient(
-		rpc.NewClientWithDialer(rpc.NewOSNetwork(nil), credentials, &rpc.Meter{}), c.settings.Seeds)
-	t.Cleanup(client.RPC.Close)
+	client := c.adminClient
 	c.router = client.Router
-	_, err = c.admin.ChangeSettings(c.ctx, func(settings *metadata.Settings) error {
+	_, err := c.admin.ChangeSettings(c.ctx, func(settings *metadata.Settings) error {
 		settings.TabletCount = rangeTabletCount
 		return nil
 	})
@@ -75,9 +70,10 @@ func (c *rangeCluster) setSplitObjects(t *testing.T, splitCount int64) {
 
 // createRangeBucket leaves all transfers to the test.
 func (c *rangeCluster) createRangeBucket(t *testing.T) *gateway {
-	c.setSplitObjects(t, 1<<40)
-	defer c.setSplitObjects(t, 0)
-	return c.createBucket(t)
+	c.setSplitObjects(t, 0)
+	g := c.startGateway(t)
+	require.NoError(t, g.Store.CreateBucket(g.ctx, g.bucket, metadata.Configuration{}))
+	return g
 }
 
 func (c *rangeCluster) fetchBucket(g *gateway) metadata.Bucket {
@@ -266,8 +262,8 @@ func testWritesDuringTransfers(t *testing.T, c *rangeCluster) {
 
 func testConversionUnderWrites(t *testing.T, c *rangeCluster) {
 	c.setSplitObjects(t, 0)
-	g := c.createBucket(t)
-	require.True(t, c.fetchBucket(g).Directory.IsHashed())
+	g := c.startGateway(t)
+	require.NoError(t, rangestest.CreateOldBucket(c.ctx, c.adminClient, g.bucket, ""))
 	c.runWithWriters(t, func() {
 		c.setSplitObjects(t, 8)
 		c.waitForBucket(g, func(bucket metadata.Bucket) bool { return !bucket.Directory.IsHashed() })
@@ -281,7 +277,7 @@ func testLateHashedBucketIsConverted(t *testing.T, c *rangeCluster) {
 	for index := range 3 {
 		g.bucket = fmt.Sprint("late-", index)
 		c.setSplitObjects(t, 0)
-		require.NoError(t, g.CreateBucket(g.ctx, g.bucket, metadata.Configuration{}))
+		require.NoError(t, rangestest.CreateOldBucket(c.ctx, c.adminClient, g.bucket, ""))
 		c.setSplitObjects(t, 1<<40)
 		c.waitForBucket(g, func(bucket metadata.Bucket) bool { return !bucket.Directory.IsHashed() })
 	}
