@@ -72,8 +72,8 @@ type planner struct {
 	nextScanAt               time.Time
 	sizeBackoff, loadBackoff backoff
 	mergeBackoffs            map[metadata.BucketID]*backoff
-	// previousTailEnd is the end of the keys that the previous plan of a metadata.TailSplit has found.
-	previousTailEnd string
+	// tailEnds holds the latest results of findTailEnd while the tablet is busy.
+	tailEnds map[metadata.BucketID]string
 }
 
 // tabletSizes is never modified.
@@ -83,7 +83,7 @@ type tabletSizes struct {
 }
 
 func newPlanner(client *cluster.Client, leader *tablet.Leader) *planner {
-	planner := &planner{cluster: client, leader: leader}
+	planner := &planner{cluster: client, leader: leader, tailEnds: map[metadata.BucketID]string{}}
 	planner.sizes.Store(&tabletSizes{})
 	return planner
 }
@@ -107,6 +107,7 @@ func (planner *planner) runPasses(ctx context.Context) {
 			loadErr = planner.loadBackoff.runIfDue(func() error { return planner.planLoadSplit(ctx) })
 		} else {
 			planner.loadBackoff = backoff{}
+			clear(planner.tailEnds)
 		}
 		// The other plans must not act twice on the same counts.
 		if time.Now().Before(planner.nextScanAt) {
@@ -149,7 +150,7 @@ func (planner *planner) measureLoad(bucket metadata.BucketID) tabletLoad {
 	recent := planner.writes.getRecentWrites()
 	load := tabletLoad{
 		Tablet: planner.leader.GetID(), VersionCount: planner.sizes.Load().totalCount,
-		BucketVersionCount: planner.countVersions(bucket), HasSequence: recent[bucket].sequenceDuration > 0,
+		BucketVersionCount: planner.countVersions(bucket), HasSequence: recent[bucket].sequenceHold > 0,
 		BucketPeakRate: max(recent[bucket].peakRate, recent[bucket].latestRate),
 		IsLowOnSpace:   len(planner.leader.ListMembersLowOnSpace()) > 0,
 	}
@@ -321,8 +322,8 @@ func (planner *planner) findTailEnd(
 	end, err = tablet.ViewUnconfirmed(planner.leader, func(reader tablet.Reader) (string, error) {
 		return metadata.FindOlderKey(reader, bucket, keys, cutoff)
 	})
-	isStable = end == keys.End || end == planner.previousTailEnd && end > keys.Start
-	planner.previousTailEnd = end
+	isStable = end == keys.End || end == planner.tailEnds[bucket] && end > keys.Start
+	planner.tailEnds[bucket] = end
 	return end, isStable, err
 }
 

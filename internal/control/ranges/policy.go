@@ -13,7 +13,7 @@ const (
 	// It is far below what a tablet can commit, because a saturated one must exceed it on any hardware.
 	splitWriteRate = 250
 	// From tailSplitRate on, the tablet shares an ascending sequence with another. That makes listings of the new keys
-	// dearer until they are converted, which waits for as long as the sequence has had minSequenceRate on a tablet.
+	// dearer until they are converted, which waits while the sequence has more than minSequenceRate on a tablet.
 	tailSplitRate   = 2 * splitWriteRate
 	minSequenceRate = splitWriteRate / 2
 	// transferRate is an estimate of the versions that a transfer moves per second.

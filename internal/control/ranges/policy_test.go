@@ -107,13 +107,13 @@ func TestLoadSplitDividesTheWrites(t *testing.T) {
 	}
 }
 
-func TestSequenceOutlastsAPauseOfItsOwnDuration(t *testing.T) {
+func TestSequenceOutlastsAPause(t *testing.T) {
 	var meter writeMeter
-	require.Equal(t, 10*time.Second, recordWindows(&meter, 11, 2*minSequenceRate, formatAscendingKey).sequenceDuration)
+	require.Equal(t, 10*time.Second, recordWindows(&meter, 2, 2*minSequenceRate, formatAscendingKey).sequenceHold)
 	meter.endWindow(9 * time.Second)
-	require.Positive(t, meter.getRecentWrites()[metadata.BucketID{}].sequenceDuration)
+	require.Positive(t, meter.getRecentWrites()[metadata.BucketID{}].sequenceHold)
 	meter.endWindow(time.Second)
-	require.Zero(t, meter.getRecentWrites()[metadata.BucketID{}].sequenceDuration)
+	require.Zero(t, meter.getRecentWrites()[metadata.BucketID{}].sequenceHold)
 }
 
 func TestConversionsClaimDisjointKeys(t *testing.T) {

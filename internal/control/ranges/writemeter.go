@@ -16,8 +16,10 @@ const (
 	peakHalfLife = time.Minute
 	// minPeakRate is the number of writes per second below which a bucket is forgotten.
 	minPeakRate = 1
-	// maxSequenceDuration bounds the time for which a pause of the clients does not undo the splits of a sequence.
-	maxSequenceDuration = 5 * time.Minute
+	// A pause of the clients does not undo the splits of a sequence for sequenceHoldFactor times its duration, up to
+	// maxSequenceHold.
+	sequenceHoldFactor = 10
+	maxSequenceHold    = 5 * time.Minute
 )
 
 // keySample holds a uniform sample of the keys that a bucket has written in one window.
@@ -32,8 +34,8 @@ type bucketWrites struct {
 	rate, latestRate, peakRate float64
 	// keys and previousKeys are the sorted samples of those windows.
 	keys, previousKeys []string
-	// sequenceDuration grows while an ascending sequence has more than minSequenceRate, and otherwise shrinks as fast.
-	sequenceDuration time.Duration
+	// sequenceHold grows while an ascending sequence has more than minSequenceRate, and otherwise runs out.
+	sequenceHold time.Duration
 }
 
 // selectSplitKey returns a key that has divided the writes of both windows. A single ascending sequence has none:
@@ -99,7 +101,7 @@ func (meter *writeMeter) endWindow(duration time.Duration) {
 	decay := math.Exp2(-duration.Seconds() / peakHalfLife.Seconds())
 	for id, previous := range meter.recent {
 		if peakRate := previous.peakRate * decay; peakRate >= minPeakRate {
-			next[id] = bucketWrites{peakRate: peakRate, sequenceDuration: max(0, previous.sequenceDuration-duration)}
+			next[id] = bucketWrites{peakRate: peakRate, sequenceHold: max(0, previous.sequenceHold-duration)}
 		}
 	}
 	totalRate := 0.0
@@ -110,10 +112,10 @@ func (meter *writeMeter) endWindow(duration time.Duration) {
 		totalRate += rate
 		writes := bucketWrites{
 			rate: rate, latestRate: latestRate, peakRate: max(rate, next[id].peakRate),
-			keys: sample.keys, previousKeys: previous.keys, sequenceDuration: next[id].sequenceDuration,
+			keys: sample.keys, previousKeys: previous.keys, sequenceHold: next[id].sequenceHold,
 		}
 		if rate > minSequenceRate && writes.isAscending() {
-			writes.sequenceDuration = min(previous.sequenceDuration+duration, maxSequenceDuration)
+			writes.sequenceHold = min(previous.sequenceHold+sequenceHoldFactor*duration, maxSequenceHold)
 		}
 		next[id] = writes
 	}
