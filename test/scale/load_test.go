@@ -39,11 +39,16 @@ func (c *scaleCluster) startLoad(name string, clientCount int, request func(cont
 		require.NoError(c.tb, clients.Wait(), name)
 		rate := float64(len(latencies)) / time.Since(startedAt).Seconds()
 		reportMetric(c.tb, rate, name+"/s")
-		slices.Sort(latencies)
-		for _, percentile := range []int{50, 99, 100} {
-			reportMetric(c.tb, 1000*latencies[(len(latencies)-1)*percentile/100].Seconds(), fmt.Sprintf("%s-p%d-ms", name, percentile))
-		}
+		c.reportLatencies(name, latencies)
 		return rate
+	}
+}
+
+func (c *scaleCluster) reportLatencies(name string, latencies []time.Duration) {
+	slices.Sort(latencies)
+	for _, percentile := range []int{50, 99, 100} {
+		latency := latencies[(len(latencies)-1)*percentile/100]
+		reportMetric(c.tb, 1000*latency.Seconds(), fmt.Sprintf("%s-p%d-ms", name, percentile))
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/admin"
 	"restripe/internal/metadata"
@@ -20,40 +21,83 @@ import (
 // BenchmarkBusyBucket compares ranges with hashing for one bucket that takes all requests. The objects are empty, so
 // that the metadata servers are the limit.
 func BenchmarkBusyBucket(b *testing.B) {
+	b.Run("ranges", func(b *testing.B) { runBusyBucket(b, true) })
+	b.Run("hashed", func(b *testing.B) { runBusyBucket(b, false) })
+}
+
+func runBusyBucket(b *testing.B, hasRanges bool) {
+	const window = 8 * time.Second
 	c := startCluster(b, clusterOptions{
 		rackCount: 7, storageNodesPerRack: 3, cohortCount: 1, serverCount: 21, serverCoreCount: 1, tabletCount: 42,
 	})
-	var nextIndex atomic.Int64
-	orders := map[string]func() int{
-		"ascending": func() int { return int(nextIndex.Add(1)) },
-		"random":    func() int { return rand.IntN(1 << 32) },
+	createBucket := c.createBucket
+	if hasRanges {
+		c.setSplitObjects(metadata.NewDefaultSettings().RangeSplitObjects)
+		createBucket = c.createRangeBucket
 	}
-	// Ranges come first, because enabling them would convert the hashed buckets.
-	for _, layout := range []string{"ranges", "hashed"} {
-		c.setRangesEnabled(layout == "ranges")
-		for order, getIndex := range orders {
-			name := layout + "-" + order
-			if layout == "ranges" {
-				c.createRangeBucket(name)
-			} else {
-				c.createBucket(name)
-			}
-			putObject := func(ctx context.Context) error {
-				_, err := c.putObject(ctx, name, getIndex(), 0)
-				return err
-			}
-			for window := range 3 {
-				phase := fmt.Sprint(name, "-", 10*(1+window), "s")
-				c.measureLoad(phase+"-put", 512, 10*time.Second, putObject)
-				reportMetric(b, float64(len(c.fetchBucket(name).Tablets)), phase+"-tablets")
-			}
-			c.measureServerTime(name+"-put", 512, putObject)
-			c.measureServerTime(name+"-list", 64, func(ctx context.Context) error {
-				_, err := c.gateway.ListObjects(ctx, name, metadata.ListQuery{After: formatKey(rand.IntN(1 << 32)), Limit: 10})
+	for order, getIndex := range newKeyOrders() {
+		createBucket(order)
+		putObject := func(ctx context.Context) error {
+			_, err := c.putObject(ctx, order, getIndex(), 0)
+			return err
+		}
+		for index := range 3 {
+			phase := fmt.Sprint(order, "-", time.Duration(1+index)*window)
+			c.measureServerTime(phase+"-put", 512, window, putObject)
+			reportMetric(b, float64(len(c.fetchBucket(order).Tablets)), phase+"-tablets")
+		}
+		c.measureServerTime(order+"-list", 64, window/4, func(ctx context.Context) error {
+			query := metadata.ListQuery{After: formatKey(rand.IntN(getIndex() + 1)), Limit: 10}
+			_, err := c.gateway.ListObjects(ctx, order, query)
+			return err
+		})
+	}
+}
+
+// BenchmarkSplitLatency offers a bucket a fixed rate that its tablet can take. Its first window has the splits, and the
+// second shows the latency without them.
+func BenchmarkSplitLatency(b *testing.B) {
+	c := startCluster(b, clusterOptions{
+		rackCount: 7, storageNodesPerRack: 3, cohortCount: 1, serverCount: 7, serverCoreCount: 2, tabletCount: 16,
+	})
+	c.setSplitObjects(metadata.NewDefaultSettings().RangeSplitObjects)
+	for order, getIndex := range newKeyOrders() {
+		c.createRangeBucket(order)
+		for _, phase := range []string{"splitting", "split"} {
+			name := order + "-" + phase
+			c.measureOpenLoop(name+"-put", 2500, 15*time.Second, func(ctx context.Context) error {
+				_, err := c.putObject(ctx, order, getIndex(), 0)
 				return err
 			})
-			reportMetric(b, float64(len(c.fetchBucket(name).Tablets)), name+"-tablets")
+			reportMetric(b, float64(len(c.fetchBucket(order).Tablets)), name+"-tablets")
 		}
+	}
+}
+
+// measureOpenLoop counts each latency from the time at which its request was due.
+func (c *scaleCluster) measureOpenLoop(
+	name string, rate int, duration time.Duration, request func(context.Context) error,
+) {
+	latencies := make([]time.Duration, rate*int(duration.Seconds()))
+	var requests errgroup.Group
+	startedAt := time.Now()
+	for index := range latencies {
+		dueAt := startedAt.Add(time.Duration(index) * time.Second / time.Duration(rate))
+		time.Sleep(time.Until(dueAt))
+		requests.Go(func() error {
+			defer func() { latencies[index] = time.Since(dueAt) }()
+			return request(c.tb.Context())
+		})
+	}
+	require.NoError(c.tb, requests.Wait(), name)
+	c.reportLatencies(name, latencies)
+}
+
+func newKeyOrders() map[string]func() int {
+	var nextIndex atomic.Int64
+	return map[string]func() int{
+		"ascending": func() int { return int(nextIndex.Add(1)) },
+		"random":    func() int { return rand.IntN(1 << 32) },
 	}
 }
 
@@ -157,14 +201,6 @@ func (c *scaleCluster) setSplitObjects(splitCount int64) {
 	})
 }
 
-func (c *scaleCluster) setRangesEnabled(isEnabled bool) {
-	if isEnabled {
-		c.setSplitObjects(metadata.NewDefaultSettings().RangeSplitObjects)
-	} else {
-		c.setSplitObjects(0)
-	}
-}
-
 func (c *scaleCluster) fetchBucket(name string) metadata.Bucket {
 	bucket, err := metadata.GetBucket.Call(c.tb.Context(), c.client.Router, metadata.RootTablet, name)
 	require.NoError(c.tb, err)
@@ -173,13 +209,15 @@ func (c *scaleCluster) fetchBucket(name string) metadata.Bucket {
 
 // measureServerTime reports the CPU time per request of all metadata servers, and of the busiest, which limits the
 // rate.
-func (c *scaleCluster) measureServerTime(name string, clientCount int, request func(context.Context) error) {
+func (c *scaleCluster) measureServerTime(
+	name string, clientCount int, duration time.Duration, request func(context.Context) error,
+) {
 	var before []time.Duration
 	for _, server := range c.servers {
 		before = append(before, server.readUsage().cpuTime)
 	}
 	var requestCount atomic.Int64
-	c.measureLoad(name, clientCount, 10*time.Second, func(ctx context.Context) error {
+	c.measureLoad(name, clientCount, duration, func(ctx context.Context) error {
 		requestCount.Add(1)
 		return request(ctx)
 	})
