@@ -13,8 +13,6 @@ const (
 	minEarlyStartBytes = 4 << 20
 	// earlyStartDelay spares a download its pin, which costs two commits, where the link delivers the whole window that soon.
 	earlyStartDelay = 20 * time.Millisecond
-	// busyFetchingBytes take 40 ms on a link of 10 Gbit/s.
-	busyFetchingBytes = 3 * maxWindowBytes
 )
 
 // windowTail is the fetch of a window's reads after the first.
@@ -24,12 +22,10 @@ type windowTail struct {
 	err  error
 }
 
-// mayStartEarly is false on a gateway that is busy fetching. A first chunk and a pin would be slow there too, and the
-// pins would add a tenth to its work.
+// mayStartEarly is false on a gateway that is busy with downloads. Every window is slow there, and their pins would add a fifth to its work.
 func (stream *reader) mayStartEarly(next *window) bool {
-	memory := stream.readMemory
-	isBusy := memory.fetchingBytes.Load() >= busyFetchingBytes
-	return next.grant.Pool == memory.full && next.grant.ByteCount > minEarlyStartBytes && !isBusy
+	memory := stream.readMemory.full
+	return next.grant.Pool == memory && next.grant.ByteCount > minEarlyStartBytes && memory.IsHalfFree()
 }
 
 // splitFirstChunk makes the first read that of one chunk. A packed extent is verified as a whole, and is not split.

@@ -19,12 +19,6 @@ type pieceRead struct {
 }
 
 func (stream *reader) readConcurrently(reads []*pieceRead) error {
-	var byteCount int64
-	for _, read := range reads {
-		byteCount += read.end - read.start
-	}
-	stream.readMemory.fetchingBytes.Add(byteCount)
-	defer stream.readMemory.fetchingBytes.Add(-byteCount)
 	if len(reads) == 1 {
 		return stream.readPiece(stream.ctx, reads[0])
 	}

@@ -3,7 +3,6 @@ package object
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 
 	"restripe/internal/base/budget"
 )
@@ -17,11 +16,7 @@ const (
 // readBudget bounds the buffers of downloads. Full windows may take four fifths of it, and no request waits
 // for one. The other windows are revoked from slow clients. Reads whose remainder fits one small window have a
 // share of their own.
-type readBudget struct {
-	full, small, single *budget.Pool
-	// fetchingBytes is the size of the windows that wait for storage nodes, and not for their clients.
-	fetchingBytes atomic.Int64
-}
+type readBudget struct{ full, small, single *budget.Pool }
 
 func newReadBudget(totalBytes int64) *readBudget {
 	return &readBudget{

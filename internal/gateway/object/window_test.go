@@ -19,17 +19,3 @@ func TestOnlyTransientErrorsBecomeUnavailable(t *testing.T) {
 		require.Equal(t, err, classifyError(err))
 	}
 }
-
-func TestOnlyFetchesMakeAGatewayTooBusyForAnEarlyStart(t *testing.T) {
-	memory := newReadBudget(readMemoryBytes)
-	stream := &reader{Store: &Store{readMemory: memory}}
-	// These windows wait for slow clients.
-	for range 12 {
-		grant, err := memory.acquireWindow(t.Context(), maxWindowBytes, smallWindowBytes, firstWindow)
-		require.NoError(t, err)
-		memory.fetchingBytes.Store(0)
-		require.True(t, stream.mayStartEarly(&window{grant: grant}))
-		memory.fetchingBytes.Store(busyFetchingBytes)
-		require.False(t, stream.mayStartEarly(&window{grant: grant}))
-	}
-}
