@@ -1,10 +1,14 @@
 package controller
 
 import (
+	"context"
 	"maps"
 	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/topology"
@@ -66,4 +70,87 @@ func TestStagingVolumesKeepTheSourcesOfASplitEven(t *testing.T) {
 		}
 	}
 	require.Equal(t, slices.Repeat([]int{6}, nodeCount), slices.Collect(maps.Values(sourceCounts)))
+}
+
+func TestBatchOfReservationsTakesConsecutiveBlocksUntilAVolumeIsExhausted(t *testing.T) {
+	const capacityBlocks, blockCount = 95, 10
+	leader, service := tablettest.StartLeader(t), &Service{cluster: cluster.NewClient(nil, nil)}
+	clusterMap := service.cluster.GetMap()
+	*clusterMap = *newTestIndex(18, 0).environment.Map
+	for id, node := range clusterMap.Nodes {
+		node.CapacityBytes = 1 << 40
+		clusterMap.Nodes[id] = node
+	}
+	clusterMap.Settings.VolumeSize = capacityBlocks * shard.BlockSize * int64(clusterMap.Settings.Code.DataSlots)
+	c := &controller{Service: service, leader: leader}
+	request := allocationRequest{ReservationRequest: ReservationRequest{BlockCount: blockCount}, openTarget: 1}
+	_, err := c.reserveBatch(t.Context(), []allocationRequest{request})
+	require.ErrorIs(t, err, errNeedsNewVolume)
+	require.NoError(t, metadata.UpdateLocally(t.Context(), leader, "", func(transaction *tablet.Transaction) error {
+		_, err := c.newAllocator(transaction, request, nil).reserveBlocks(true)
+		return err
+	}))
+	nextBlock := int64(blockCount)
+	for _, batch := range []struct{ requestCount, expectedCount int }{{3, 3}, {20, 6}} {
+		results, err := c.reserveBatch(t.Context(), slices.Repeat([]allocationRequest{request}, batch.requestCount))
+		require.NoError(t, err)
+		require.Len(t, results, batch.expectedCount)
+		for _, result := range results {
+			require.NoError(t, result.err)
+			require.Equal(t, shard.Range{Start: nextBlock, Count: blockCount}, result.reservation.Blocks)
+			nextBlock += blockCount
+		}
+	}
+	_, err = c.reserveBatch(t.Context(), []allocationRequest{request})
+	require.ErrorIs(t, err, errNeedsNewVolume)
+}
+
+func TestReservationsThatArriveDuringACommitShareTheNext(t *testing.T) {
+	for name, test := range map[string]struct {
+		isFirstCancelled bool
+		maxResultCount   int
+		expectedSizes    []int
+	}{
+		"whole batches":    {false, maxBatchedReservations, []int{1, maxBatchedReservations, 7}},
+		"cancelled runner": {true, maxBatchedReservations, []int{1, maxBatchedReservations, 7}},
+		"partial batches":  {false, 20, []int{1, maxBatchedReservations, 19}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var queue reservationQueue
+			var batchSizes []int
+			committed := make(chan struct{})
+			runBatch := func(ctx context.Context, requests []allocationRequest) (results []reservationResult, _ error) {
+				batchSizes = append(batchSizes, len(requests))
+				<-committed
+				for _, request := range requests[:min(len(requests), test.maxResultCount)] {
+					reservation := Reservation{Blocks: shard.Range{Count: request.BlockCount}}
+					results = append(results, reservationResult{reservation: reservation})
+				}
+				return results, ctx.Err()
+			}
+			firstCtx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			var calls sync.WaitGroup
+			calls.Go(func() {
+				_, err := queue.reserveBlocks(firstCtx, allocationRequest{}, runBatch)
+				assert.Equal(t, test.isFirstCancelled, err != nil, name)
+			})
+			synctest.Wait()
+			for blockCount := range int64(maxBatchedReservations + 7) {
+				calls.Go(func() {
+					request := allocationRequest{ReservationRequest: ReservationRequest{BlockCount: blockCount}}
+					reservation, err := queue.reserveBlocks(t.Context(), request, runBatch)
+					assert.NoError(t, err, name)
+					assert.Equal(t, blockCount, reservation.Blocks.Count, name)
+				})
+			}
+			synctest.Wait()
+			if test.isFirstCancelled {
+				cancel()
+			}
+			close(committed)
+			calls.Wait()
+			require.Equal(t, test.expectedSizes, batchSizes, name)
+		})
+	}
 }

@@ -36,7 +36,7 @@ type reservationPool struct {
 	unused  map[reservationKey][]*heldReservation
 	// usedBlockCounts holds the blocks that rows have taken since the last call for a reservation.
 	usedBlockCounts map[reservationKey]int64
-	// lastCalls holds a channel that is closed when the latest running call for a reservation ends.
+	// lastCalls holds a channel that is closed when the latest running call for several rows ends.
 	lastCalls map[reservationKey]chan struct{}
 }
 
@@ -63,8 +63,10 @@ func (pool *reservationPool) takeBlocks(ctx context.Context, key reservationKey,
 	if volume, blocks := pool.takeUnusedBlocks(key, blockCount, avoided, len(avoided) == 0); volume != nil {
 		return volume, blocks, nil
 	}
-	// A tablet commits reservations one at a time, so the rows that arrive during a call first try to share its result.
-	if running := pool.getRunningCall(key); running != nil {
+	reservedCount := getReservationBlocks(pool.cluster.GetMap().Settings, key.volumeKind, blockCount)
+	isShareable := reservedCount > blockCount
+	// The rows that arrive during a call first try to share its result, so that few reserved blocks stay unused.
+	if running := pool.getRunningCall(key); running != nil && isShareable {
 		select {
 		case <-running:
 		case <-time.After(maxSharingDelay):
@@ -73,8 +75,9 @@ func (pool *reservationPool) takeBlocks(ctx context.Context, key reservationKey,
 			return volume, blocks, nil
 		}
 	}
-	defer pool.startCall(key)()
-	reservedCount := getReservationBlocks(pool.cluster.GetMap().Settings, key.volumeKind, blockCount)
+	if isShareable {
+		defer pool.startCall(key)()
+	}
 	request := controller.ReservationRequest{BlockCount: reservedCount, Avoided: avoided, Kind: key.volumeKind}
 	request.UsedBlockCount = pool.takeUsedBlockCount(key) + blockCount
 	reservation, err := controller.ReserveBlocks.Call(ctx, pool.cluster.Router, key.tabletID, request)
