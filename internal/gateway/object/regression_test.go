@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"restripe/internal/admin"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
 	"restripe/internal/config"
@@ -53,6 +54,11 @@ func (c *testCluster) copyMetadataWithHook(t *testing.T, onRestart func()) (roll
 		c.stopNode[0]()
 		require.NoError(t, os.RemoveAll(directory))
 		require.NoError(t, os.Rename(copyDirectory, directory))
+		// The root issues its map versions again, so a client with a cached map would miss changes, such as its own request.
+		client, err := admin.NewClient(c.settings)
+		require.NoError(t, err)
+		t.Cleanup(client.Close)
+		c.admin = client
 		startAndWait(onRestart)
 	}
 }
@@ -253,6 +259,11 @@ func TestReadsAfterRollbackOfMoveReturnTheirBytesOrFail(t *testing.T) {
 	require.Error(t, err, "the only copy is in a row that the tablet does not list")
 	require.Empty(t, received)
 	require.NoError(t, g.putBytes("key", later))
+	// The root detects the loss in the background. An earlier release would have no effect.
+	c.waitUntil(t, "the quarantine", func() bool {
+		clusterMap, err := g.cluster.SyncMap(c.ctx)
+		return err == nil && clusterMap.Restore.HasLostMoves
+	})
 	require.NoError(t, c.admin.ForceQuarantineRelease(c.ctx))
 	require.NoError(t, c.admin.CollectGarbage(c.ctx, true))
 	_, extent := g.getLastExtent("key")
