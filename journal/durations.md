@@ -24,3 +24,18 @@ The rates are in the cluster map, which takes changes of over an eighth. A node 
 - **One rate for reads and writes.** A simulated hard disk moves 76 MB/s in a split and reads 115 in a drain. A drain was planned at 10.8 s and took 6.5. A write now counts 2.5 times on a hard disk.
 - **Each node's own rate.** A node that is drained has seldom been measured: three drains of 22 s were each planned at 0.5 s. It now takes the median of its cohort.
 - **The constant passed for a measurement,** so it hid that median.
+
+## Results
+
+Single simulated runs, in seconds, planned / actual. The constants were fitted to earlier runs of the same scenarios with another seed. No physical hard disk was used.
+
+| Disks and limit | First drain | Later drains | Split |
+|---|---|---|---|
+| Hard disks of 150 MB/s with clients, 4, 8 and 16 GB | **3.0 / 6.0**, and 6.7 / 6.0 with the other seed | 8.2 / 6.9 | 5.0 / 4.3; **7.9 / 6.2**; 12.5 / 11.2 |
+| Hard disks of 30 MB/s | **4.5 / 19.9** | 22.0 / 19.9; 22.1 / 20.1 | **25.6 / 19.5** |
+| Other disks of 4 MB/s | **0.5 / 23.5** | 21.4 / 21.1; 25.0 / 25.9 | 19.4 / 19.2 |
+| Shared conversion caps of 5 MB/s per host | | | 11.8 / 11.8 |
+| Conversion caps of 250 or 100 KB/s per node, with 2.5 s for the start | 19.6 / 19.0; 13.3 / 12.0 | 21.3 / 20.1; 14.4 / 13.4 | 40.5 / 53.6; **74.7 / 100.6** |
+
+Bold figures miss 25%. The first estimate for an unusual disk cannot be right. In the 3.0 s case the simulator had loaded its data without charging disk time, which probably made the nodes take their disks for flash.
+The slow hard disks were measured only by reads, and their writes cost less than 2.5 times those. Under the lowest caps, a burst's packets weigh more than the shares allow for.
