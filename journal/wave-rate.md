@@ -49,3 +49,74 @@ Two later runs were not used for the fit:
 | 6 GB on 8 simulated hosts of 30 nodes, at 15 MB/s per host | 41.0 | 41.0 | 80%; 81 to 91% in each steady second |
 
 **The target of 90% is missed for both whole waves,** and nodes with caps of their own gained nothing on real processes. The hosts' shares omit the 4% of the bytes that stay on a host, which count against its cap too.
+
+## The bound of a placement
+
+Placement fixes what a link sends as a source, S, and receives as a target, T. A link that builds B rows carries S + 2B and T + 5B, whether the builder is a source or a target.
+In a time L it can therefore build min((L - S)/2, (L - T)/5) rows, and the least L at which all links together build every row is a bound for any choice of builders.
+The dry run reports it as `min_duration_seconds`. It is 1 to 6% above the bytes divided by the sum of the caps.
+
+Reading the other half of a stripe would give a second degree of freedom at the same network cost. It reads 9 chunks instead of 6, so it was not built.
+
+## The second round
+
+These set-ups have no clients to speak of, and fast machines. Each figure is one simulated run, and runs of one version differ by about 0.4 s.
+
+| Set-up | Sum of the caps, s | Bound, s | Before, s | After, s | Share of the bound |
+|---|---|---|---|---|---|
+| 18 nodes with caps of their own of 5 MB/s, 3 GB | 22.2 | 23.4 | 30.5 | 28.0 | 77 to 84% |
+| 20 hosts of 8 nodes at 4 MB/s per host, 4.5 GB | 37.4 | 39.7, then 38.6 | 51.5 | 48.3 | 77 to 80% |
+| 16 hosts of 30 nodes at 15 MB/s per host, as in the site run, 12 GB | 33.3 | 34.7, then 33.6 | 43.3 | 39.8 | 80 to 84% |
+
+**The ring.** Each volume advanced by one node on a ring that is ordered by rack. A pass has a third as many volumes as there are nodes, so an incomplete one put its parity on part of the racks.
+In the site run, hosts wrote from 83 to 894 MiB in the split, around a mean of 480. A stride near the golden section spreads any run of volumes. The two lower bounds above are its gain.
+
+**Admission.** A throwaway model of queues, with bursts but no windows, compared policies in seconds. Its figures are shares of the sum of the caps, for 18 nodes, for 20 hosts of 8, and for 45 hosts of 30.
+
+| Policy | 18 nodes | 20 hosts | 45 hosts |
+|---|---|---|---|
+| Before: a batch weighs 8 transfers until it ends; 6 or 3 batches per node | 88 | 90.5 | 94.5 |
+| Twice or four times the batches | 85 | 87 | 91 |
+| Prefer the jobs whose nodes have the shortest queues | 86 | 89 | 93 |
+| **A batch weighs its unfinished transfers** | 91.4 | | |
+| **One batch per node** | 70 | 93 | 97 |
+| And only 4 builders per volume, which halves the connections | | 90.6 | 96.4 |
+| Without the priority that ends volumes together | 84 | 90.6 | 95.5 |
+
+Wrong guesses: that more batches or a choice by queue length would help. Both raise the steady rate by draining the work of idle links first, and leave that of the busiest for the tail.
+Hosts had too many batches, not too few: 90 of them queued 7 s of the link. The batches of a link are now divided among its nodes.
+
+**Dials.** With 6 dials a second, a node with 6 batches waited 6 s for its connections. Ten times the rate, with the new ring, gave 29.0 instead of 30.5 s on 18 nodes, and the new admission then 28.0.
+A conversion now dials once per 256 KiB of its cap, and the broker spaces the dials of a host. In the repair of one of 18 hosts with 30 disks, the busiest second has 94 handshakes per host instead of 143,
+and the repair opens 1,933 connections instead of 3,589. In the split of the last row above those figures are 196 instead of 346, and 8,601 instead of 12,717.
+
+**Packets.** Each handshake had two packets that only acknowledged. Without them `split` sends 62 packets per MiB instead of 67.
+
+## What remains
+
+| Loss at 15 MB/s per host | Points |
+|---|---|
+| Headroom, the part that members keep, half a burst, headers and control traffic | 3.5 |
+| The window, and links that wait for each other | 7 |
+| The slow start, and the last batches: 1 s each | 5 in a wave of 40 s |
+
+No period of a second or more may exceed the cap, so a link can never make up for a gap. A receiver also counts a burst from its credit on, while the sender may be waiting for its own window.
+Saturated senders therefore reach 96%, and their receivers 89 to 90%. The loss grows with the duration of a burst, so it is largest at low caps.
+
+| Steady share on 18 nodes | Before the new admission | With it |
+|---|---|---|
+| No change | 83 | 87 |
+| No window, which peaks at 120% of the cap | 87.5 | |
+| Bursts of half the size, with 66 packets per MiB instead of 50 | 84.6 | |
+| A bucket that is 5% faster, or 4 bursts deep | | 86.2, 87.4 |
+| A sender's bucket that is 3.5% slower, or that pays for each wait for the window | | 86.5, 85.6 |
+
+**The target of 90% is missed for whole waves of this length.** Only the steady part comes near it.
+
+## The tail of a merge
+
+In the site run, 99% of a merge's progress took 14 s, and the merge 80. The free space of the hosts shows 100 retirements a second, which is one per 300 ms on each of 33 servers.
+Most servers had finished after 30 s, and the rest ran at the rate of one or two. The logs of that phase were not kept, so a large tablet is the inferred cause.
+The servers now divide the same total rate by the tablets' backlogs, up to four times their own. Raising the total was rejected, because read p99 rose during that merge already.
+
+The progress counted commits, which are not paced and free no space. It now counts retirements. That is no gain in speed.

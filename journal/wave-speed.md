@@ -97,3 +97,27 @@ run  split roofline  merge, release  merge  split, release  split  repair s (roo
 ```
 
 The stall of 16 MiB puts did not recur in 7 runs. The slower small puts were [profiled later](put-cost.md), where the split was also repeated with packed data. Here it sent 366, 682 and 407 MiB/s, against 196, 175 and 165 in earlier runs of the first release.
+
+## Uncapped at 8 GiB
+
+The idea was that the start and the end weigh less in a larger run. All runs have 18 processes on an idle 32-vCPU machine and a cold cache, and there are three of each.
+
+| `bench/compare.sh --measure conversion,repair --size-mib 8192` | Before the [new admission](wave-rate.md#the-second-round) | With it |
+|---|---|---|
+| Split, GiB/s, against rooflines of 4.6 to 5.7 | 2.72, 2.43, 2.35 | 2.37, 2.43, 3.16 |
+| Its CPU s/GiB | 2.7 to 2.8 | 2.8 to 3.0 |
+| Repair, share of the roofline | 56 to 58% | 51 to 62% |
+
+On another such machine, the data was loaded as 12+3, the nodes were restarted, and the disk rested for a second. No roofline was measured there.
+
+| Variant | Split, s | CPU s |
+|---|---|---|
+| None | 1.96, 1.91, 1.91 | 22 |
+| Writes that are neither synced nor written back, as a bound only | 1.61, 1.40, 1.54 | 21 to 23 |
+| Written back, but not synced | 3.46, 1.80, 2.15 | 20 to 23 |
+| 6 batches of 1 MiB | 2.39, 2.06, 2.16 | 25 to 26 |
+| 6 batches of 4 MiB, with three times the memory | 2.05, 1.94, 2.04 | 22 to 24 |
+
+That is 4.2 GiB/s. The disk moved a steady 3.3 to 3.8 GiB/s in the split and in a repair, in reads of 2 MiB, so neither syncs nor the number of batches limit it.
+
+The CPU profile of a first split is flat: page faults 14%, AES-GCM 13%, copies 9%, and GF(256) arithmetic with its check 6%. AES-GCM alone costs 0.5 s/GiB of a roofline of 0.65. Nothing was changed.
