@@ -61,3 +61,8 @@ The 130 moves of its last 150 s were the ordinary packing of the clients' PUTs. 
 
 `BenchmarkSite` had 11 elections in its load phase, in two runs. In the second, each followed a planned handover. Handovers now log their cause.
 In the rehearsal, all that occurred without a fault had the cause `balance`: the first leaders are random, and a host accepts leaders from 30 s after its start.
+
+## The second run
+
+Question: do those changes, the cheaper commits and the new order of the ring bring read p99 within 1.25 times the baseline, and the split to 90% of its cap?
+None could be measured on one machine, where the tunnel's cost per packet and the imbalance of 132 hosts are absent.
