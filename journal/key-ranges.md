@@ -38,6 +38,7 @@ Commits were already three quarters of a small PUT's CPU time, so ranges were ch
 | New buckets | In turn | At random: one of 12 buckets on 32 tablets shares its tablet in 29% of the cases |
 
 A former owner keeps its marker until the bucket is deleted. Without its batch number, a late copy of an old batch would bring deleted keys back.
+[Hash slots](hash-slots.md) have since replaced the conversion's special cases, and the single transfer per bucket.
 In a conversion, two tablets can list the same key, one before and one after its batch. The gateway checks that each listed key routes to the tablet that has returned it, and otherwise waits for the directory.
 
 **Two wrong guesses in the converter.** It listed the hashed buckets again only after it had seen the setting at 0, which it can miss, so each creation of one now leaves a record.
@@ -87,11 +88,9 @@ is above the 3,500 writes a second that S3 documents per prefix, and the whole s
 A low threshold would let a burst move millions of versions, so the load must have lasted as long as the transfer would. Splitting is slow for a bucket that
 saturates its tablet: it had reached 4 tablets after 40 s, probably because its transfers run one at a time and queue behind its writes.
 
-**Not built: hashing only the written range of an ascending bucket.** A conversion could follow behind the writes. The tablets of a hashed range trust the gateway's hash, which is safe
-only because no tablet has ever owned those keys alone. A gateway with an old directory could otherwise send a key to a former sole owner, which would accept it. Markers would have to own
-pairs of a range and a hash slot, and listings, batches and the backup's audit would have to filter by slot.
+[Hash slots](hash-slots.md) later removed both limits.
 
 ## Other costs
 
-A bucket's record grows with its ranges, by a short boundary each, and HeadBucket and the configuration requests read it. A range that has split by load merges some minutes after that load ends,
-if it has less than an eighth of the threshold. A bucket with a nightly peak can therefore move up to 3 million versions twice a day. Neither was measured.
+A range that has split by load merges some minutes after that load ends,
+if it has less than an eighth of the threshold. A bucket with a nightly peak can therefore move up to 3 million versions twice a day. That was not measured.

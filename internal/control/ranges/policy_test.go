@@ -81,7 +81,7 @@ func TestLoadSplitDividesTheWrites(t *testing.T) {
 	}{
 		"Random":              {formatRandomKey, rate, all, rate / 2, byKey},
 		"RandomInHashedRange": {formatRandomKey, rate, half, rate / 2, outcome{}},
-		"AscendingStreams":    {formatStreams("abcdefghijklmnop"), rate, all, rate / 2, byKey},
+		"AscendingStreams":    {formatStreams("ABCDEFabcdefghijklmnopqrstuvwxyz"), rate, all, rate / 2, byKey},
 		"TwoUnequalStreams":   {formatStreams("aaabb"), rate, all, rate / 2, byKey},
 		"Ascending":           {formatAscendingKey, rate, all, rate / 2, outcome{metadata.TailSplit, half, true}},
 		"AscendingAgain":      {formatAscendingKey, rate, half, rate / 2, outcome{metadata.TailSplit, "\x88", true}},
@@ -103,7 +103,7 @@ func TestLoadSplitDividesTheWrites(t *testing.T) {
 				matchCount++
 			}
 		}
-		require.Greater(t, matchCount, trialCount*2/3, name)
+		require.Greater(t, matchCount, trialCount*3/4, name)
 	}
 }
 
