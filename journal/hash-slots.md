@@ -71,6 +71,7 @@ A former owner drops the lifecycle rules, which can have 1 MiB, and its daily pa
 
 `TestConcurrentTransfersEqualModel` runs the real transactions of the root and of five tablets, with late copies of every message and gateways that use any earlier directory. The power-loss, backup and fault tests now also move slots, concurrently.
 The scripts of the [earlier check](key-range-check.md) ran on a build with a threshold of 4 writes a second, which split any keys by slot. They found nothing in 28,035 operations and 173 splits and merges, or in an upgrade from `9f8698c` with 1,444 compared listings and 294 splits and merges. Of all those splits, 19 were by slot.
+The unmodified build passed both too, with 31,547 operations and 780 compared listings. Their load is too low to split a sequence, so no fault run has had the policy itself, only forced splits.
 
 ## Not built
 
