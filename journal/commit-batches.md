@@ -24,6 +24,6 @@ The write-back cache of apply is gone, since followers read nothing.
 ## Result
 
 In the profile of PUTs, the drivers fell from 22.5% to 10.8% of all server CPU, and of that apply fell from 14.4% to under 1.6%. Executing on the leader takes 1.8%.
-[read-confirmation.md](read-confirmation.md) has the figures of all changes together.
+The two profiles are from a loaded machine, and the second also has the [new confirmation](read-confirmation.md) and [streams](message-batching.md).
 
 What remains of a commit is mostly the kernel: 7 to 12 syncs of the write-ahead log (8% of a PUT) and 22 frames (9%) per batch, and the wake-ups of their threads.

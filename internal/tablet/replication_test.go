@@ -300,6 +300,29 @@ func TestLeaderThatIsBlockedOnItsDiskSendsKeepAlives(t *testing.T) {
 	waitUntil(t, "a keep-alive arrives", hasKeepAlive.Load)
 }
 
+func TestStreamWhoseFramesAreNotAcknowledgedIsReplacedEarly(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1, HostOptions{})
+	node, leader := c.waitForLeader()
+	learner := rpctest.StartEndpoint(t, c.credentials, topology.Peer{ID: 2})
+	var hasShortStream atomic.Bool
+	discardFrames := func(
+		_ context.Context, request messagesRequest, payload io.Reader, respond rpc.Responder[struct{}],
+	) error {
+		startedAt := time.Now()
+		if _, err := io.Copy(io.Discard, payload); err != nil {
+			return err
+		}
+		if request.Link == heartbeatLink && time.Since(startedAt) < streamDuration/2 {
+			hasShortStream.Store(true)
+		}
+		return respond(struct{}{}, nil)
+	}
+	messagesMethod.HandleStream(learner.Server, discardFrames)
+	go func() { _ = leader.ChangeMembers(t.Context(), []topology.Peer{node.peer, learner.Peer}) }()
+	waitUntil(t, "a stream of heartbeats has ended early", hasShortStream.Load)
+}
+
 func TestSyncErrorStopsTheHost(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 1, HostOptions{})

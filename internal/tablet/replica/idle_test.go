@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"restripe/internal/base/topology"
 )
@@ -61,6 +62,25 @@ func TestLoneWritesCostFewHeartbeats(t *testing.T) {
 		for _, node := range s.nodes[:followerCount+1] {
 			require.Equal(t, s.getNode(1).replica.storage.Applied, node.replica.storage.Applied)
 		}
+	})
+}
+
+func TestWokenFollowerIgnoresIdleHeartbeatsUntilItsLeaderIsActive(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		s.waitUntilIdle()
+		leader, follower := s.getNode(1).replica, s.getNode(2).replica
+		receiveHeartbeat := func(isIdle bool) {
+			body := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(1)), Term: new(leader.term)}
+			follower.Receive(leader.options.Self, Message{Raft: &RaftMessage{Body: body}, IsIdle: isIdle})
+		}
+		follower.Wake()
+		campaignTick := follower.campaignTick
+		receiveHeartbeat(true)
+		require.False(t, follower.IsIdle())
+		require.Equal(t, campaignTick, follower.campaignTick)
+		receiveHeartbeat(false)
+		receiveHeartbeat(true)
+		require.True(t, follower.IsIdle())
 	})
 }
 
