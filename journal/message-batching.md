@@ -78,6 +78,8 @@ With only those first two, the streams and the encoding, 132 tablets made 20,600
 
 It has a price. A silent leader is found by a caller's probes after 150 ms, so a write waits as long as before, but without a caller the followers' timers are stretched.
 They therefore wake when the map shows their leader as down. A leader which can send but not receive could make its woken followers idle again with a heartbeat. They now ignore such a heartbeat.
+A woken follower also added 2 ticks to those that had passed since the last idle heartbeat, and the leader answered only with its next periodic one. A leader that was 300 ms late
+could thus lose an idle tablet, where an active one tolerates 500. Those ticks now count as part of the 2, and the leader answers at once.
 
 | Option | Verdict |
 |---|---|

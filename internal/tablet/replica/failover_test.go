@@ -38,11 +38,14 @@ func measureFailover(t *testing.T, seed uint64, pause time.Duration, injectFault
 	}
 	faultTime := s.now
 	injectFault(s)
-	if pause == 0 && s.getNode(1).isUp {
+	// A router that reaches the leader has sent it the write before any probe.
+	probedNodes := s.nodes[1:]
+	if s.getNode(1).isUp && (pause == 0 || seed%2 == 0) {
 		s.checker.submitWrite(s.getNode(1))
+		probedNodes = s.nodes
 	}
 	for delay := routerProbeDelay; pause > 0 && delay < maxFailoverDelay; delay += routerProbeInterval {
-		s.scheduleEvent(delay, s.wakeMembers)
+		s.scheduleEvent(delay, func() { s.wakeNodes(probedNodes) })
 	}
 	s.requireWrite(s.waitForLeader(2, 3, 4, 5, 6, 7))
 	return s.now - faultTime

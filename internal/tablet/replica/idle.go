@@ -33,16 +33,24 @@ func (r *Replica) ReportSkippedTicks(tickCount int) {
 
 // Wake ends idleness, on any sign that the tablet is needed or that its leader has failed.
 func (r *Replica) Wake() {
-	if r.isIdle && r.role == raft.StateFollower && r.leaderID != 0 {
-		r.sendMessage(r.leaderID, Message{KeepAliveTerm: r.term})
-		r.leaderTick -= min(r.leaderTick, wakeCreditTicks)
-		r.campaignTick -= wakeCreditTicks
+	if r.role == raft.StateFollower && r.leaderID != 0 {
 		r.unansweredWakeTerm = r.term
+	}
+	switch {
+	case r.isIdle && r.role == raft.StateFollower && r.leaderID != 0:
+		r.sendMessage(r.leaderID, Message{KeepAliveTerm: r.term})
+		// The ticks between two idle heartbeats are no silence of the leader, so they count as a part of the credit.
+		creditTicks := wakeCreditTicks - min(r.tick-min(r.tick, r.leaderTick), wakeCreditTicks)
+		r.leaderTick -= min(r.leaderTick, creditTicks)
+		r.campaignTick -= creditTicks
+	case r.isIdle && r.role == raft.StateLeader:
+		// The timers of woken followers are running, and the next periodic heartbeat may be two ticks away.
+		r.stepNode(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
 	}
 	r.noteActivity()
 }
 
-// ignoresWake reports whether message is from a leader that is still idle although this replica has woken it. That
+// ignoresWake reports whether message is from a leader that is still idle although this replica has been woken. That
 // leader may be unable to receive, so the message must not postpone an election.
 func (r *Replica) ignoresWake(message Message) bool {
 	return message.IsIdle && message.Raft != nil && message.Raft.Body.GetTerm() == r.unansweredWakeTerm

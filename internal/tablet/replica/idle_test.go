@@ -20,8 +20,10 @@ func (s *simulator) waitUntilIdle() {
 }
 
 // wakeMembers acts as the probes of a router.
-func (s *simulator) wakeMembers() {
-	for _, node := range s.nodes {
+func (s *simulator) wakeMembers() { s.wakeNodes(s.nodes) }
+
+func (s *simulator) wakeNodes(nodes []*simulatedNode) {
+	for _, node := range nodes {
 		if node.replica != nil {
 			s.scheduleOnReplica(node, s.drawDuration(s.maxDelay), (*Replica).Wake)
 		}
@@ -81,6 +83,23 @@ func TestWokenFollowerIgnoresIdleHeartbeatsUntilItsLeaderIsActive(t *testing.T) 
 		receiveHeartbeat(false)
 		receiveHeartbeat(true)
 		require.True(t, follower.IsIdle())
+	})
+}
+
+func TestWakeOfAnIdleTabletKeepsALeaderThatIsBrieflyLate(t *testing.T) {
+	runScenario(t, func(s *simulator) {
+		leader := s.getNode(1)
+		term := leader.replica.term
+		for range 20 {
+			s.waitUntilIdle()
+			s.runFor(s.drawDuration(heartbeatTicks * IdleTickFactor * TickInterval))
+			leader.isPaused = true
+			s.wakeMembers()
+			s.runFor(3 * TickInterval)
+			s.resumeNode(leader)
+			s.runFor(time.Second)
+			require.Equal(t, term, leader.replica.term)
+		}
 	})
 }
 
