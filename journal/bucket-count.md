@@ -12,3 +12,29 @@ The separate queue was not enough: 100 LIST/s on 128 tablets still multiplied GE
 The burst of connections at a bucket change did not appear in 67 iterations on 256 tablets, and its cause was never traced.
 
 The three indexes of the bucket table are now built together, which replaced a scan of all buckets at each election of the root.
+
+## With key ranges
+
+12 metadata servers as processes, on 32 vCPUs at load averages of 100 to 270. Eight clients sent 15,000 listings, and 1,500 of each other request. The idle rate is the mean of 10 s before and after, and is subtracted. Each size is one run.
+
+| Per request, 4 and 1,024 tablets | Metadata and gateway CPU, ms | Loopback bytes |
+|---|---|---|
+| List 10 keys | 1.15, 1.25 | 5,300, 5,200 |
+| Create a bucket | 9.5, **18.7** | 16,200, **30,200** |
+| Enable versioning | 11.9, 17.1 | 21,500, 27,200 |
+| Set lifecycle rules, and their pass | 18.6, 23.2 | 28,900, 31,900 |
+| Delete a bucket | 17.5, 17.0 | 29,400, 29,000 |
+
+The creation misses the target of 1.5. Those were also the gateway's first calls to most tablets, and its own CPU time doubled only there, so finding their leaders is the likely cause. That was not separated.
+The idle rate with 1,024 tablets varied from 1.0 to 1.8 cores, which is an uncertainty of about a quarter in these figures. It was higher while 1,500 buckets existed, and about one leader a second was still moving.
+
+Two earlier runs are of no use, because they began while the new tablets' leaders were being balanced. In one a listing seemed to cost 31 ms, and in the other less than nothing.
+A profile showed that each tick of a replica rebuilt its tablet's recorded membership, for 5% of the CPU time. That is now cached. The profile of a listing has no dominant part: XML is 12% of the gateway's time.
+
+With 100,000 buckets, the poll of the usage is a third of the time of the root's leader, and the planners of its own tablets a fifth.
+
+## Replicas of unequal tablets
+
+Equal replica counts no longer mean equal bytes. A leader publishes its tablet's size once that exceeds 64 MiB and has changed by a quarter, and a replica weighs its size plus the mean.
+Bytes alone would put any number of empty tablets on one server, although each costs ticks and messages. A move must lower the difference of two servers, so moves end.
+A replacement for a lost voter is still chosen by count, and the balancing corrects that. This has unit tests only.

@@ -11,6 +11,7 @@ Operators ran `convert pause` and `resume` from cron to convert only at night. T
 | Zone abbreviations | Only those of the IANA database. `PST` is refused, since its user may or may not mean summer time too |
 
 `TestWindowThatClosesDuringBuildsStopsThemAndRepeatsNoBytes` lets the clock close the window for a minute, 4 s into a split of simulated nodes. The builds stop, resume by themselves, and send 1.014 times the minimum.
+On 18 real processes the last bytes left within 15 s of the closing, the wave sent 1.010 times the minimum, and all objects verified.
 
 ## The time left
 

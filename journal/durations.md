@@ -39,3 +39,5 @@ Single simulated runs, in seconds, planned / actual. The constants were fitted t
 
 Bold figures miss 25%. The first estimate for an unusual disk cannot be right. In the 3.0 s case the simulator had loaded its data without charging disk time, which probably made the nodes take their disks for flash.
 The slow hard disks were measured only by reads, and their writes cost less than 2.5 times those. Under the lowest caps, a burst's packets weigh more than the shares allow for.
+
+On 18 real processes with 100 Mbit/s each, a drain was planned at 27.2 s and took 25.2. A split was planned at 41.3 s, and took 103.6 s around a window that the clock closed for 60 s.
