@@ -55,3 +55,7 @@ A second profile, of all 12 servers, had about 2,900 handshakes of 0.7 ms in tha
 | Space the checks of a wave by the nodes and tablets | Chosen. A young wave had up to 100 checks a second, each over all of both. The merge's ratio was 1.15 in one run, after 1.3 and 1.5 |
 | Derive the root's witnesses once per membership | Chosen. Every server sorted all nodes for each version of the map, 0.1 s per phase |
 | Allocate the stack of a probe at once | Chosen. Probes are the idle cost that grows with the nodes, and their CPU time fell by 21% in both of two runs. 16 KiB was too little for the decoder |
+| Keep a connection from every metadata server to every node | Not built. It would move the handshakes to the start, for 130,000 connections at the site and their keep-alives |
+
+Cheaper commits then halved the cost of packing on 66 nodes, so the handshakes weigh more. Three runs had 1.5, 3.0 and 1.4 for packing, and 1.3, 1.4 and 1.5 for the split: **the limit of 1.5 has no margin**.
+In two further profiles, dials took 4.0 and 7.4 CPU s of a packing. The second had 6 elections on the overloaded machine, and each new leader dials all nodes of its volumes again.

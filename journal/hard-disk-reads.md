@@ -51,4 +51,5 @@ the kernel drops only whole folios, and those span segments. The read now passes
 
 ## Not measured
 
-The target asks for 10,000 reads per seed, which is 25 runs of two minutes each; there are about 1,200. No physical hard disk was used. A drive's own queue reorders requests, which the gate gives up, and the model does not have.
+The target asks for 10,000 reads per seed, which is 25 runs of two minutes each. With write intents on every journal, 11 runs per seed gave 42.9, 44.7 and 44.0 ms over 4,922, 4,509 and 5,084 reads.
+Flash gave 40.2, 41.5 and 43.5 ms over about 1,500 each, before the shared sync. Sparse content was not repeated. No physical hard disk was used. A drive's own queue reorders requests, which the gate gives up, and the model does not have.
