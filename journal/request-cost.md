@@ -105,3 +105,16 @@ Server CPU ms per operation before the changes, from boto3 at concurrency 8 on a
 | | 7.5 | 8.3 | 11.9 | 2.9 | 2.8 | 2.5 | 7.2 | 0.32 |
 
 None costs much more than its parts. The avoidable work was the MD5 of a copy and the system calls of HTTPS.
+
+## Result
+
+[Performance](../docs/performance.md#puts-and-gets) has the medians, which include the changes of the tablets. The rates are of 6e1532a, and the CPU times of 8f3e287.
+Every rate target was missed, and the CPU target for all but small deletes.
+
+- Half of a large get is below its roofline. Its work per byte is 78% of 63 ms, and half of 9f8698c is 36 ms. Only a faster
+  AES-GCM or kernel TLS would lower that, and neither `crypto/tls` nor this kernel has one.
+- MD5, AES-GCM, sockets and copies, checksums and files were 68% of a large put of 150 ms, or about 100 ms. Half of 9f8698c is 86.
+- **Shared reservations barely show in the final rate**: 1,268 MiB/s against 1,253, and 77 puts a second against 69 in the
+  run of CPU times. Loads of 1 to 2 GiB last about a second, and the disk is slower after the first few GiB of any run.
+- Puts of 1 MiB were slower beside Ceph, after `fio`, and equal without it: 545 against 545.
+- Not explained: the higher p99 of puts in the open loop, and the 30% lower rate of deleting and collecting small objects.
