@@ -120,3 +120,8 @@ Most servers had finished after 30 s, and the rest ran at the rate of one or two
 The servers now divide the same total rate by the tablets' backlogs, up to four times their own. Raising the total was rejected, because read p99 rose during that merge already.
 
 The progress counted commits, which are not paced and free no space. It now counts retirements. That is no gain in speed.
+
+## The seals of a split
+
+A short split on hard disks sometimes moved 16 MB/s per disk instead of 35. Its 18 volumes were still open, audits on busy disks put the seals up to 300 ms apart, and the slow runs had both leaders on one server.
+Wrong guess: the new admission, whose former limit changed nothing. The seals of a split now have a quarter of that interval.

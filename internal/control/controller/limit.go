@@ -42,11 +42,23 @@ func isPaced(step statemachine.Step, clusterMap *cluster.Map) bool {
 	return step.IsConversion && clusterMap.Wave.IsActive() && clusterMap.Settings.ConversionCap < 1
 }
 
+// isSealBeforeSplit selects the seals for which disks and links are waiting. They need little spacing, because the
+// builds that follow them have the ramp.
+func isSealBeforeSplit(step statemachine.Step, clusterMap *cluster.Map) bool {
+	if step.Action != statemachine.Seal {
+		return false
+	}
+	return clusterMap.GetTargetProfile(step.Next).DataCount < step.Next.Profile.DataCount
+}
+
 // selectPacer returns the wait that precedes step, or nil.
 func (c *controller) selectPacer(step statemachine.Step, clusterMap *cluster.Map) func(context.Context) error {
 	switch {
 	case isPaced(step, clusterMap):
 		speedup := getFanOutSpeedup(clusterMap, c.shares.getFraction(workKind(step.Class)))
+		if isSealBeforeSplit(step, clusterMap) {
+			speedup = maxFanOutSpeedup
+		}
 		return func(ctx context.Context) error { return c.limits.waveFanOuts.waitForTurn(ctx, speedup) }
 	case beginsCappedBuild(step, clusterMap):
 		return c.limits.selectRamp(step).waitForTurn
