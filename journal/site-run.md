@@ -66,3 +66,32 @@ In the rehearsal, all that occurred without a fault had the cause `balance`: the
 
 Question: do those changes, the cheaper commits and the new order of the ring bring read p99 within 1.25 times the baseline, and the split to 90% of its cap?
 None could be measured on one machine, where the tunnel's cost per packet and the imbalance of 132 hosts are absent.
+
+It ran on 435cf87, on other machines of the same sizes. p99 in ms of the median gateway, first run and second run:
+
+| Phase | Seconds | GET | LIST | PUT | Bare TCP | Metadata CPU, % |
+|---|---|---|---|---|---|---|
+| Baseline | 60, 60 | 69, 48 | 70, 46 | 202, 132 | 43, 39 | 37, 33 |
+| Packing | 84, 71 | 73, 65 | 82, 56 | 306, 164 | 42, 48 | 40, 37 |
+| `gc` | 442, 572 | 109, 125 | 171, 132 | 422, 297 | 45, 51 | 41, 37 |
+| Baseline | 61, 60 | 73, 97 | 74, 97 | 155, 156 | 34, 36 | 37, 33 |
+| Split | 113, 102 | 122, 148 | 147, 158 | 497, 380 | 50, 54 | 47, 41 |
+| Merge | 83, 42 | 127, 63 | 126, 59 | 415, 177 | 47, 36 | 45, 44 |
+| Rack loss | 141, 166 | 135, 145 | 180, 137 | 489, 429 | 49, 63 | 49, 44 |
+| Merge | 92, 44 | 114, 68 | 140, 59 | 380, 322 | 43, 32 | 45, 44 |
+
+The answer is no to both. One run of each does not separate the changes from the machines.
+
+- Better: merges take half the time at half the p99, with tails of 4 to 5 s instead of 34 to 66. Loading the small objects took 19 to 23 s instead of 46 to 52. Incomplete calls of `status` fell from 54 of 449 to 9 of 338.
+  The PUTs of 4 to 8 s on all gateways at the start of `gc` are gone.
+- The split reached 68% of the cap instead of 62%, and 86% instead of 76% from 10 to 90% of its bytes. The dry run had planned 87 s, and at least 70; it took 100, of which 14 followed 99%.
+- Worse: `gc` took 130 s longer, the rack loss 25 s longer, and read p99 rose in `gc`, the second baseline and both splits.
+
+**One slow leader sets the p99.** In the second baseline and the split, one metadata server was the slowest call of 74 and 73% of the slowest 1% of the reads. It did not lead the root.
+It was 43 and 57% busy, and the hypervisor took another 31 and 21%. In the merges it was 65 and 68% busy, with 4% stolen, and p99 was 63 and 68 ms.
+So the first run's conclusion, that the tail follows the mean CPU use and not the steal time, was too general: the mean over 33 servers hides one server, and one server answers 3% of the lookups.
+Nothing reacted to it. A handover for a slow host looks at syncs and timers, not at the latency that gateways see, and quorum reads are now limited to 3% of the lookups, which is about that server's share.
+That limit may have caused the regression; it was not tested. Untried: move leaders away from a server whose calls are slow for most gateways, and take the hedge's delay from the other servers' calls.
+
+**Two gateways fell behind.** Their slowest reads spent 1.6 s (`gc`) and 7.3 s (rack loss) in the gateway's queue, in the mean. Their bare TCP p99 was 157 to 652 ms in those phases, against 51 and 63 on the median gateway,
+so their tunnels were probably saturated. A gateway sends and receives 35,000 segments a second for 280 requests.
