@@ -125,3 +125,19 @@ The progress counted commits, which are not paced and free no space. It now coun
 
 A short split on hard disks sometimes moved 16 MB/s per disk instead of 35. Its 18 volumes were still open, audits on busy disks put the seals up to 300 ms apart, and the slow runs had both leaders on one server.
 Wrong guess: the new admission, whose former limit changed nothing. The seals of a split now have a quarter of that interval.
+
+## The second site run
+
+One run each on 3,960 nodes, before and after the changes above except that of the seals. Much else changed between them, and so did the machines.
+
+| | First run | Second run |
+|---|---|---|
+| Split, s | 109 | 100, against a bound of 70.2 and an estimate of 87.3 |
+| Its share of the sum of the caps; from 10 to 90% of its bytes | 62%; 76% | 68%; 86% |
+| MiB that a host wrote in it | 83 to 894 | 337 to 637 |
+| Merges, s | 80, 89 | 41, 41 |
+| Split through a rack loss, s | 139 | 164 |
+
+The split had sent 99% after about 82 s. The rest took 8 s more, and in the last 8 s almost nothing was sent. The split with the rack loss had sent 98% after 126 s, and then almost nothing for 16 s.
+**Both tails remain, and their cause is unknown,** because the logs of those phases were not kept. No host was late by itself in the first of them.
+Candidates are volumes that wait for a seal while rows are moved into them, and the rule that a wave ends only while no tablet deletes a file, also for compaction.

@@ -119,5 +119,6 @@ On another such machine, the data was loaded as 12+3, the nodes were restarted, 
 | 6 batches of 4 MiB, with three times the memory | 2.05, 1.94, 2.04 | 22 to 24 |
 
 That is 4.2 GiB/s. The disk moved a steady 3.3 to 3.8 GiB/s in the split and in a repair, in reads of 2 MiB, so neither syncs nor the number of batches limit it.
+Whether the machine or the procedure explains the difference from the first table was not established.
 
 The CPU profile of a first split is flat: page faults 14%, AES-GCM 13%, copies 9%, and GF(256) arithmetic with its check 6%. AES-GCM alone costs 0.5 s/GiB of a roofline of 0.65. Nothing was changed.
