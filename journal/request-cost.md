@@ -118,3 +118,4 @@ Every rate target was missed, and the CPU target for all but small deletes.
   run of CPU times. Loads of 1 to 2 GiB last about a second, and the disk is slower after the first few GiB of any run.
 - Puts of 1 MiB were slower beside Ceph, after `fio`, and equal without it: 545 against 545.
 - Not explained: the higher p99 of puts in the open loop, and the 30% lower rate of deleting and collecting small objects.
+  The latter precedes the tablet batching and the shared reservations: b42d6ee had 1,460 to 1,600 a second beside 1,550 to 1,750 for 6d15f5d. That host was too busy to compare p99.
