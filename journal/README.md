@@ -51,6 +51,7 @@ A file describes the code of its time. The manual in [docs/](../docs) describes 
 - [Advice that counts the loss of a rack](rack-loss-advice.md)
 - [The conversion window](conversion-window.md)
 - [The schedule of periodic scrubs](scrub-schedule.md)
+- [One estimate of durations](durations.md)
 
 ## Metadata
 
@@ -77,6 +78,9 @@ A file describes the code of its time. The manual in [docs/](../docs) describes 
 - [Restoring a backup that precedes a move](restore-after-moves.md)
 - [Cluster time](cluster-time.md)
 - [Two machines whose clocks disagree](two-machines.md)
+- [Hash slots for ascending keys](hash-slots.md)
+- [Commands run on the leader only](commit-batches.md)
+- [Confirming reads](read-confirmation.md)
 
 ## Control plane and scale
 
@@ -105,6 +109,8 @@ A file describes the code of its time. The manual in [docs/](../docs) describes 
 - [The memory of XML documents](xml-memory.md)
 - [Server-side copies, and the parts of a completed object](copies.md)
 - [Layout of versions, and a bucket's configuration](versions.md)
+- [The CPU time of puts and gets outside the tablets](request-cost.md)
+- [Where the time of a request goes](request-timing.md)
 
 ## Customers and operators
 
@@ -118,6 +124,7 @@ A file describes the code of its time. The manual in [docs/](../docs) describes 
 - [Draining, rebalancing and stopping nodes](node-operations.md)
 - [Where the dashboard and the metrics are served](dashboard.md)
 - [Input files as people save them](input-files.md)
+- [Rolling upgrades](rolling-upgrades.md)
 
 ## Tests, reviews and measurements
 
@@ -134,3 +141,4 @@ A file describes the code of its time. The manual in [docs/](../docs) describes 
 - [Design review of the S3 layer (model-run)](design-review-s3.md)
 - [Operator trial](operator-trial.md)
 - [A deadlock in tests that clone a running disk](deadlock-of-cloned-test-disks.md)
+- [The black-box scripts whose set-up no longer applies](black-box-scripts.md)
