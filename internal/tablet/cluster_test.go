@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/topology"
@@ -228,14 +229,18 @@ func (c *testCluster) waitForLeader() (node *testNode, leader *Leader) {
 
 // waitForCurrentMembers returns the leader's node and the other nodes.
 func (c *testCluster) waitForCurrentMembers() (leaderNode *testNode, others []*testNode) {
-	waitUntil(c.t, "all members are current", func() bool {
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
 		var leader *Leader
 		leaderNode, leader = c.findLeader()
-		return leader != nil && !slices.ContainsFunc(leader.ListMembers(), func(member Member) bool {
+		require.NotNil(t, leader, "no leader is elected")
+		term := leader.driver.status.Load().Term
+		for _, member := range leader.ListMembers() {
 			d := c.nodes[member.Peer.ID-1].host.getDriver(testTablet)
-			return !member.IsCurrent || d == nil || !d.status.Load().IsRecovered
-		})
-	})
+			require.NotNil(t, d, "member %v has no replica", member.Peer)
+			status := d.status.Load()
+			assert.True(t, member.IsCurrent && status.IsRecovered, "member %+v of term %d has status %+v", member, term, status)
+		}
+	}, waitTimeout, 5*time.Millisecond, "all members are current")
 	return leaderNode, slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == leaderNode })
 }
 
