@@ -135,7 +135,6 @@ A file describes the code of its time. The manual in [docs/](../docs) describes 
 - [Raw figures of the performance page](wave-figures.md)
 - [Check of the promises](promise-check.md)
 - [Check of the promises with key ranges](key-range-check.md)
-- [Check of the promises with commit batches, hash slots and encryption](commit-batch-check.md)
 - [Review of the bugs that became limits](review-of-limits.md)
 - [Leads of possible losses that needed no code](traced-leads.md)
 - [Design review of the cluster layer (model-run)](design-review-cluster.md)
@@ -143,3 +142,4 @@ A file describes the code of its time. The manual in [docs/](../docs) describes 
 - [Operator trial](operator-trial.md)
 - [A deadlock in tests that clone a running disk](deadlock-of-cloned-test-disks.md)
 - [The black-box scripts whose set-up no longer applies](black-box-scripts.md)
+- [Check of the promises with commit batches, hash slots and encryption](commit-batch-check.md)
