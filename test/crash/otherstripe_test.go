@@ -35,6 +35,22 @@ func (c *testCluster) loseSlots(id shard.VolumeID, slots ...int) []*testNode {
 	return nodes
 }
 
+// putWideRowBesideNarrowRows returns an object of one full row whose volume also holds narrow rows. It repeats the
+// writes if the open volumes have changed between them.
+func (c *testCluster) putWideRowBesideNarrowRows() workload.Object {
+	for attempt := 0; ; attempt++ {
+		wide := c.putObjects(fmt.Sprintf("wide/%d/", attempt), slices.Repeat([]int64{rowSize}, 20))
+		narrow := c.putObjects(fmt.Sprintf("narrow/%d/", attempt), slices.Repeat([]int64{chunkSize + 1}, 40))
+		require.NoError(c.t, c.admin.FreeGarbage(c.ctx, true))
+		narrowVolumes := c.listVolumeNames(narrow)
+		for _, object := range wide {
+			if narrowVolumes[c.listObjectVolumes(object)[0]] {
+				return object
+			}
+		}
+	}
+}
+
 func TestStripeIsRepairedInBlocksThatAnotherStripeCannotDecode(t *testing.T) {
 	for name, scenario := range map[string]struct {
 		corruptSlots []int
@@ -53,13 +69,8 @@ func TestStripeIsRepairedInBlocksThatAnotherStripeCannotDecode(t *testing.T) {
 			options := newRepairOptions(erasure.Nested, narrowProfile)
 			options.storageNodeCount, options.rackCount, options.settings.TabletCount = 26, 13, 1
 			c := startCluster(t, options)
-			wide := c.putObjects("wide/", slices.Repeat([]int64{rowSize}, 20))
-			narrow := c.putObjects("narrow/", slices.Repeat([]int64{chunkSize + 1}, 40))
-			require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
-			narrowVolumes := c.listVolumeNames(narrow)
-			index := slices.IndexFunc(wide, func(object workload.Object) bool { return narrowVolumes[c.listObjectVolumes(object)[0]] })
-			require.NotEqual(t, -1, index)
-			volume, block := c.locateFirstRow(wide[index])
+			wide := c.putWideRowBesideNarrowRows()
+			volume, block := c.locateFirstRow(wide)
 			for _, slot := range scenario.corruptSlots {
 				c.corruptDataBlock(volume, slot, block)
 			}
@@ -73,7 +84,7 @@ func TestStripeIsRepairedInBlocksThatAnotherStripeCannotDecode(t *testing.T) {
 			}
 			c.startNodes(returningNodes...)
 			require.NoError(t, c.admin.WaitUntilHealthy(c.ctx))
-			c.verifyWithLossOfAnyNodes(wide[index : index+1])
+			c.verifyWithLossOfAnyNodes([]workload.Object{wide})
 		})
 	}
 }
