@@ -81,7 +81,10 @@ func TestSiteCostsDoNotGrowWithNodeCount(t *testing.T) {
 	allocated := map[string][]float64{}
 	for _, storageNodesPerRack := range []int{2, 40} {
 		require.True(t, t.Run(fmt.Sprint(storageNodesPerRack, " nodes per rack"), func(t *testing.T) {
-			costs := runSite(t, newSmallSite(storageNodesPerRack, 4000, "pack"))
+			options := newSmallSite(storageNodesPerRack, 4000, "pack")
+			// The error of the idle rate is multiplied by the duration of each phase.
+			options.windowDuration = 10 * time.Second
+			costs := runSite(t, options)
 			// Every collection sweeps each node, whatever it packs.
 			costs["pack"].addCounters(costs["sweep"], -1)
 			for _, phase := range []string{"load", "pack"} {
