@@ -104,11 +104,6 @@ func resumeMemberAfterItsCopy(t *testing.T, restartsLagging bool) *testCluster {
 		waitUntil(t, "the lagging member has recovered", func() bool { return len(lagging.host.ListRecoveredTablets()) > 0 })
 	}
 	disconnects[lagging]()
-	// Two of the router's three addresses refuse connections, so it does not wait for the election after a recovery.
-	waitUntil(t, "the holder and the copy confirm a read", func() bool {
-		_, err := getCountMethod.Call(t.Context(), c.router, testTablet, "key")
-		return err == nil
-	})
 	c.incrementRange("key", 11, 20)
 	c.crashNodes(holder, copied)
 
