@@ -104,6 +104,12 @@ func resumeMemberAfterItsCopy(t *testing.T, restartsLagging bool) *testCluster {
 		waitUntil(t, "the lagging member has recovered", func() bool { return len(lagging.host.ListRecoveredTablets()) > 0 })
 	}
 	disconnects[lagging]()
+	// Two of the router's three addresses refuse connections, so it does not wait for the election after a recovery.
+	waitUntil(t, "the holder or the copy leads", func() bool {
+		holderTerm := holder.host.getDriver(testTablet).status.Load().Term
+		return holderTerm == copied.host.getDriver(testTablet).status.Load().Term &&
+			(holder.host.GetLeader(testTablet) != nil || copied.host.GetLeader(testTablet) != nil)
+	})
 	c.incrementRange("key", 11, 20)
 	c.crashNodes(holder, copied)
 

@@ -6,5 +6,8 @@ None was reproduced, so each cause is inferred from the message and the code. No
 |---|---|---|---|
 | `TestStripeIsRepairedInBlocksThatAnotherStripeCannotDecode` | At a load average of 250, no wide row shared a volume with the narrow ones | The open volumes changed between the two sets of writes | The set-up repeats until they share one |
 | `TestSiteCostsDoNotGrowWithNodeCount` | At that load it took 287 s instead of 30, and packing allocated 2.9 times as much on 640 nodes as on 32. Seven other runs had 0.5 to 0.85 | The idle rate of 640 nodes, 8 to 15 MB/s over one second, is subtracted for the whole of a long phase | The idle window is 10 s. The clients' requests also grow with the duration, and still count |
-| `TestPausedMemberStopsAfterItsCopyHasTakenPart` | With `-race`: "2 of its 3 members refuse connections". 33 other runs passed | The copy's recovery ends a term, and the router, which does not know the copy's address, does not wait for that election | It waits for a confirmed read before the writes |
+| `TestPausedMemberStopsAfterItsCopyHasTakenPart` | With `-race`: "2 of its 3 members refuse connections". 33 other runs passed | The copy's recovery ends a term, and the router, which does not know the copy's address, does not wait for that election | It waits until the holder or the copy leads. 202 runs passed |
 | `TestWritesSurviveThreeLeaderCrashes` | With `-race` at a load of 140, seven new members were not all current within 30 s. 90 other runs passed | Unknown; starvation is likely | The failure now names the member and its status |
+
+A first attempt at the third waited for a read instead, and timed out in 6 of 6 runs, although writes commit there. That quorum needs a member whose address differs from the membership's.
+Read confirmations probably go only to the recorded address. This was not traced, nor compared with the last release.
