@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"context"
+	"io"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -38,8 +39,16 @@ type delayedTablet struct {
 	followerProbeCount         atomic.Int64
 }
 
+// DialContext buffers each direction, as a socket does. On a single pipe, two ends that write at once block each other.
 func (delayed *delayedTablet) DialContext(_ context.Context, _, address string) (net.Conn, error) {
-	dialed, accepted := net.Pipe()
+	dialed, dialedLink := net.Pipe()
+	accepted, acceptedLink := net.Pipe()
+	forwardBytes := func(destination, source net.Conn) {
+		_, _ = io.Copy(destination, source)
+		_ = destination.Close()
+	}
+	go forwardBytes(acceptedLink, dialedLink)
+	go forwardBytes(dialedLink, acceptedLink)
 	delayed.listeners[address] <- accepted
 	return dialed, nil
 }
