@@ -23,7 +23,7 @@ A tablet's key tables and content tables change together only in commits and del
 | Buckets grow | Yes | Yes | No |
 | Estimated lines | 9,000 | 6,000 | 2,500 |
 
-Commits were already three quarters of a small PUT's CPU time, so ranges were chosen. The other two were not built. [The manual](../docs/ranges.md) has the protocol.
+Commits were already three quarters of a small PUT's CPU time, so ranges were chosen. The other two were not built. [The manual](../docs/design/ranges.md) has the protocol.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|

@@ -32,7 +32,7 @@ To show that the checker can fail, 1,970 histories of `eeddbe7` lost a write tha
 | Brief 1 | An acknowledged write survives any loss within the tolerance | The histories, which include a kill of all nodes in a split, and a start with 2 old disks and 1 node absent. On `d445577`, the tablet simulator passed 10,000 seeds and 5,000 with idle periods | Kept |
 | Brief 2, guarantees | Reads and writes are linearizable and whole | The histories | Kept |
 | Brief 3, guarantees | Old parity outlives the build of the new, and every stripe is decodable | On `d445577`, the three volume simulations passed 10,000 seeds each, with 408,620 commits. Every read succeeded with a rack down | Kept |
-| Brief 4, guarantees | No refusal within the tolerance | The histories, which include 500 requests a second at a one-thread gateway while a rack was paused | Kept. The [limits](../docs/guarantees.md#limits) except some partial partitions, which were not tried |
+| Brief 4, guarantees | No refusal within the tolerance | The histories, which include 500 requests a second at a one-thread gateway while a rack was paused | Kept. The [limits](../docs/reference/guarantees.md#limits) except some partial partitions, which were not tried |
 | Brief 4, guarantees | Beyond it, a 503 in 5 to 10 s, and later ones in under 1 s | 12 of 18 storage nodes paused: 1,048 requests got 503, the first within 5.5 s and the later ones within 0.35 s | Kept |
 | Brief 5, performance | A conversion moves at most 1.05 times the minimum | Under overwrites, the largest of read, written and network. `separate`: merge 1.035, split 1.028. `nested`: merge no bytes, split 1.028. At most 1.043 in the longer runs | Kept at a cap of 5 MB/s. **Not at 250 kB/s or less**: finding 2 |
 | Brief, architecture | A wave uses at most 10% of a node's link | On `f40cfd1`, the kernel's TCP counters in a split without clients. The busiest second had 0.76, 0.82 and 0.86 of caps of 5 MB/s, 250 kB/s and 100 kB/s, sampled 2 to 4 times a second. Finer samples with the same constants reached 0.96 | Kept, after finding 1 |
@@ -156,7 +156,7 @@ it deletes a tenth of the objects in a `separate` split, and kills the leaders. 
 2. **The reported ratio still exceeded the bound.** On `f683c6e`, 11 of 12 runs of the first version failed, with 1.09 to 1.12 in both bases. They read no more than a split without deletes.
    The minimum omits freed rows that the jobs have built, where it includes them without a change of leader. A later commit [fixed that](build-jobs.md#a-punch-under-an-earlier-leaders-jobs).
 
-No row of the [guarantees](../docs/guarantees.md) admits a wrong answer or a lost write for one old disk or one wrong clock. The operator's [`--risk-losing-writes`](../docs/nodes.md#start-without-some-metadata-servers) does, for 4 of 7 or 2 of 3 voters.
+No row of the [guarantees](../docs/reference/guarantees.md) admits a wrong answer or a lost write for one old disk or one wrong clock. The operator's [`--risk-losing-writes`](../docs/guide/nodes.md#start-without-some-metadata-servers) does, for 4 of 7 or 2 of 3 voters.
 
 **Not checked:** power loss, partitions, full disks, the bandwidth cap, latency, backups, drains and scale; bytes moved under other faults; a suspended virtual machine; the time to a 503.
 That old parity outlives the build of the new was again checked only by reads with 3 nodes down. Five runs of the new scenario have no result, because two harnesses chose the same loopback addresses.

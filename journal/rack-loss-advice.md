@@ -9,7 +9,7 @@ After the loss, volumes fall into two classes by their lost chunks, and the wors
 and by the probability that enough of all disks fail in time. The first alone is useless for a large cohort, where one disk takes hundreds of stripes. The second alone overstates a wide spread 200 times.
 
 `TestRackLossMatchesSimulation` places 700 volumes on 70 nodes with the cluster's own placement, and fails disks at random in 3,000 trials. Simulation / model: 0.74 (12+3), 0.43 (6+3), 0.48 (12+4).
-[The manual](../docs/retuning.md#how-the-advice-is-made) has the figures for a cohort of 12 PB. I first expected 2.2% for 12+3 in 7 racks, from the volumes without parity alone. Those that keep one for 97 hours add 1%.
+[The manual](../docs/guide/retuning.md#how-the-advice-is-made) has the figures for a cohort of 12 PB. I first expected 2.2% for 12+3 in 7 racks, from the volumes without parity alone. Those that keep one for 97 hours add 1%.
 
 | How to weigh it | Verdict |
 |---|---|

@@ -108,7 +108,7 @@ None costs much more than its parts. The avoidable work was the MD5 of a copy an
 
 ## Result
 
-[Performance](../docs/performance.md#puts-and-gets) has the medians, which include the changes of the tablets. The rates are of 6e1532a, and the CPU times of 8f3e287.
+[Performance](../docs/reference/performance.md#puts-and-gets) has the medians, which include the changes of the tablets. The rates are of 6e1532a, and the CPU times of 8f3e287.
 Every rate target was missed, and the CPU target for all but small deletes.
 
 - Half of a large get is below its roofline. Its work per byte is 78% of 63 ms, and half of 9f8698c is 36 ms. Only a faster

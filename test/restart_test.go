@@ -50,7 +50,7 @@ func (cluster *testCluster) waitForExit(name string) {
 	})
 }
 
-// TestRollingRestartFailsNoRequest follows "Restart every node" in docs/nodes.md, during a wave.
+// TestRollingRestartFailsNoRequest follows "Restart every node" in docs/guide/nodes.md, during a wave.
 func TestRollingRestartFailsNoRequest(t *testing.T) {
 	cluster := startFaultCluster(t, "--nodes", "16", "--gateways", "2", "--profile", "12+3", "--tablets", "2", "--conversion-cap", "0.05%")
 	objects, manifest := cluster.putObjects("objects/", slices.Repeat([]int64{6 * mebibyte}, 10)), cluster.readManifest()

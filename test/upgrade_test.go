@@ -102,7 +102,7 @@ func (run upgradeRun) startNodes(binary string, names ...string) {
 	requireSuccess(run.t, run.newCommand(binary, append([]string{"dev", "start-node", "--dir", run.directory}, names...)...))
 }
 
-// replaceRack follows docs/upgrades.md, and returns the number of nodes in rack.
+// replaceRack follows docs/guide/upgrades.md, and returns the number of nodes in rack.
 func (run upgradeRun) replaceRack(rack, binary string) int {
 	nodes := slices.DeleteFunc(run.readManifest().Nodes, func(node devcluster.Node) bool { return node.Rack != rack })
 	run.runCommand("node", "maintenance", "start", "--wait", "--rack", rack)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The steps of the site run; see docs/scaling.md.
+"""The steps of the site run; see docs/reference/scaling.md.
 
 Run `deploy` once, and copy its directory and this one to every machine. All later steps but `report` may run on all
 machines at once: each does its role's part, and returns within 9 minutes.

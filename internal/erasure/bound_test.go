@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// TestCostsBesideAccessBounds checks the table of docs/codes.md.
+// TestCostsBesideAccessBounds checks the table of docs/design/codes.md.
 func TestCostsBesideAccessBounds(t *testing.T) {
 	for _, test := range []struct {
 		dataSlots        int

@@ -1,5 +1,5 @@
 // Package erasure defines the convertible code, the shards that each profile stores, and the planner that
-// derives one set of shards from another. It does no I/O. docs/codes.md has the theory.
+// derives one set of shards from another. It does no I/O. docs/design/codes.md has the theory.
 //
 // Parity j of the data range [a,b) is the sum of (2^j)^i * d_i for a <= i < b in GF(256). The coefficients
 // depend on the slot and not on the range, so parities of adjacent ranges add up by XOR.

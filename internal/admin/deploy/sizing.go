@@ -10,7 +10,7 @@ import (
 	"restripe/internal/metadata"
 )
 
-// The sizing rules of docs/scaling.md.
+// The sizing rules of docs/reference/scaling.md.
 const (
 	storageNodesPerServer  = 120
 	storageNodesPerGateway = 400

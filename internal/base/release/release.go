@@ -1,7 +1,7 @@
 // Package release describes this binary, and decides whether it can take part in a cluster.
 //
 // A format level numbers everything that two releases must agree on: records, files and calls. Every release parses
-// Info and Levels of every other, so their fields and tags must never change. See docs/upgrades.md.
+// Info and Levels of every other, so their fields and tags must never change. See docs/guide/upgrades.md.
 package release
 
 import (

@@ -11,7 +11,7 @@ import (
 )
 
 // A recovering replica waits for a log at its floor, and broken links can keep each holder of one from winning an election.
-// So members without a leader copy higher logs from each other. docs/metadata.md has the safety argument.
+// So members without a leader copy higher logs from each other. docs/design/metadata.md has the safety argument.
 
 const (
 	// logCopyDelayTicks is the time without a leader after which copying starts. It leaves time for an election.

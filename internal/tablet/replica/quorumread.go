@@ -11,7 +11,7 @@ import (
 )
 
 // A quorum read needs no leader. Each member answers from its applied state, unless an unapplied entry of its log could
-// change the answer, and the answer holds once a quorum of one membership has given it. docs/metadata.md has the safety argument.
+// change the answer, and the answer holds once a quorum of one membership has given it. docs/design/metadata.md has the safety argument.
 
 // maxTailBytes bounds the entries that a member decodes for one read.
 const maxTailBytes = 256 << 10
