@@ -147,7 +147,17 @@ linters:
             - restripe/internal/control
             - restripe/internal/gateway/object
             - restripe/internal/gateway/s3
+            - restripe/internal/telemetry
             - restripe/internal/admin
+        telemetry:
+          list-mode: lax
+          files: ["**/internal/telemetry/**", "!$test"]
+          deny: *module
+          allow:
+            - restripe/internal/base
+            - restripe/internal/rpc
+            - restripe/internal/storage/shardstore
+            - restripe/internal/gateway/s3
         server:
           list-mode: lax
           files: ["**/internal/server/**", "!$test"]
@@ -162,7 +172,7 @@ linters:
             - restripe/internal/cluster
             - restripe/internal/control
             - restripe/internal/gateway
-            - restripe/internal/admin/telemetry
+            - restripe/internal/telemetry
             - restripe/internal/server/nodedisk
     forbidigo:
       forbid:

@@ -7,12 +7,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"restripe/internal/admin/telemetry"
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/rpc"
+	"restripe/internal/telemetry"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"restripe/internal/admin"
-	"restripe/internal/admin/telemetry"
+	"restripe/internal/telemetry"
 )
 
 const profileTimeout = 5 * time.Minute

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"restripe/internal/admin"
-	"restripe/internal/admin/telemetry"
+	"restripe/internal/telemetry"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
-	"restripe/internal/admin/telemetry"
 	"restripe/internal/base/timewindow"
 	"restripe/internal/metadata"
+	"restripe/internal/telemetry"
 )
 
 // newLatency has fastCount reads in the first bucket, and slowCount in the one from 40 to 50 ms.

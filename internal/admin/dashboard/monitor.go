@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"restripe/internal/admin"
-	"restripe/internal/admin/telemetry"
 	"restripe/internal/base/clock"
+	"restripe/internal/telemetry"
 )
 
 const (

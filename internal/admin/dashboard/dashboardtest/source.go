@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"restripe/internal/admin"
-	"restripe/internal/admin/telemetry"
 	"restripe/internal/base/errkind"
 	"restripe/internal/erasure"
+	"restripe/internal/telemetry"
 )
 
 // Source is a dashboard.Source with constant answers.
