@@ -23,7 +23,7 @@ node that can build it, and a node gets the next range when it finishes. The sub
 
 ## Bytes under faults
 
-`test/fault_cost_test.go`: a split at 2.5 MB/s per node. Its leaders are storage nodes too, so each kill also loses a builder. Rows are cumulative.
+`test/conversion_cost_test.go`: a split at 2.5 MB/s per node. Its leaders are storage nodes too, so each kill also loses a builder. Rows are cumulative.
 
 | Change | GiB | 4 leader kills and 4 pauses of 7 s | 3 of 18 nodes lost |
 |---|---|---|---|

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Both faults were reproduced on 30 nodes in two cohorts, by the tests in `test/confirmation_test.go`.
+Both faults were reproduced on 30 nodes in two cohorts, by the tests in `test/cohorts_test.go`.
 
 - One node restarted with `cohort: cl` instead of `c1`. The unknown cohort had the default policy, 6+3, so all 12+3 data of `c1` was split.
   The split belonged to no wave, and a pause was a state of the wave, so nothing could stop it.

@@ -2,72 +2,21 @@ package test
 
 import (
 	"bufio"
-	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"io/fs"
-	"net/http"
-	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
 	"restripe/internal/base/certificate"
 	"restripe/internal/config"
 )
-
-// customerKey is a key with one S3 client per gateway.
-type customerKey struct {
-	admin.KeyReport
-	gateways []*minio.Core
-}
-
-func (cluster *testCluster) createKey(customer string, flags ...string) customerKey {
-	output := cluster.runAdminCommand(append([]string{"key", "create", "--json", "--customer", customer}, flags...)...)
-	key := customerKey{KeyReport: decodeJSON[admin.KeyReport](cluster.t, output)}
-	manifest := cluster.readManifest()
-	transport := &http.Transport{TLSClientConfig: loadTLSConfig(cluster.t, manifest.CAFile)}
-	cluster.t.Cleanup(transport.CloseIdleConnections)
-	for _, endpoint := range manifest.S3Endpoints {
-		location, err := url.Parse(endpoint)
-		require.NoError(cluster.t, err)
-		client, err := minio.NewCore(location.Host, &minio.Options{
-			Creds: credentials.NewStaticV4(key.AccessKey, key.SecretKey, ""), Region: "us-east-1", BucketLookup: minio.BucketLookupPath,
-			Secure: manifest.CAFile != "", Transport: transport,
-		})
-		require.NoError(cluster.t, err)
-		key.gateways = append(key.gateways, client)
-	}
-	return key
-}
-
-func putText(ctx context.Context, client *minio.Core, bucket, key string) error {
-	_, err := client.PutObject(ctx, bucket, key, strings.NewReader(key), int64(len(key)), "", "", minio.PutObjectOptions{})
-	return err
-}
-
-func getText(ctx context.Context, client *minio.Core, bucket, key string) error {
-	body, _, _, err := client.GetObject(ctx, bucket, key, minio.GetObjectOptions{})
-	if err != nil {
-		return err
-	}
-	return body.Close()
-}
-
-func copyText(ctx context.Context, client *minio.Core, sourceBucket, targetBucket string) error {
-	return keepError(client.CopyObject(ctx, sourceBucket, "key", targetBucket, "copy", nil, minio.CopySrcOptions{}, minio.PutObjectOptions{}))
-}
-
-func getErrorCode(err error) string { return minio.ToErrorResponse(err).Code }
-
-func keepError[Result any](_ Result, err error) error { return err }
 
 func TestAccessControl(t *testing.T) {
 	cluster := startCluster(t, "--nodes", "9", "--tablets", "1", "--tls")
@@ -289,17 +238,6 @@ func checkRevokedDashboard(t *testing.T, cluster *testCluster) {
 	cluster.runAdminCommand("credentials", "revoke", "viewer", "--timeout", "3m")
 	require.Error(t, dashboard.Wait())
 	require.Contains(t, stderr.String(), "has been revoked")
-}
-
-// loadTLSConfig trusts only the authority in caPath, or none if that is empty.
-func loadTLSConfig(t *testing.T, caPath string) *tls.Config {
-	authorities := x509.NewCertPool()
-	if caPath != "" {
-		encoded, err := os.ReadFile(caPath)
-		require.NoError(t, err)
-		require.True(t, authorities.AppendCertsFromPEM(encoded))
-	}
-	return &tls.Config{RootCAs: authorities}
 }
 
 func checkCertificateReload(t *testing.T, cluster *testCluster) {

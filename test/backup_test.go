@@ -1,15 +1,17 @@
 package test
 
 import (
+	"bufio"
 	"bytes"
 	"context"
-	"errors"
+	"io"
 	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
@@ -48,23 +50,6 @@ func (cluster *testCluster) backUpUnderTraffic() (directory string) {
 	cancel()
 	require.NoError(t, <-results)
 	return directory
-}
-
-// wipeMetadata restarts all nodes without their replicas, and returns the directory to which it has moved those.
-func (cluster *testCluster) wipeMetadata() (outputDirectory string) {
-	manifest, outputDirectory := cluster.readManifest(), cluster.t.TempDir()
-	requireSuccess(cluster.t, cluster.newDevCommand("down"))
-	for _, node := range manifest.Nodes {
-		require.NoError(cluster.t, os.Rename(filepath.Join(node.Directory, server.MetadataSubdirectory), filepath.Join(outputDirectory, node.Name)))
-	}
-	requireSuccess(cluster.t, cluster.newDevCommand("start-node", manifest.ListNodeNames()...))
-	return outputDirectory
-}
-
-func (cluster *testCluster) restoreMetadata(directory string) backup.RestoreReport {
-	report := decodeJSON[backup.RestoreReport](cluster.t, cluster.runAdminCommand("metadata", "restore", directory, "--json"))
-	cluster.waitUntilHealthy()
-	return report
 }
 
 func (cluster *testCluster) hashShardFiles() map[string]xxh3.Uint128 {
@@ -217,28 +202,6 @@ func checkRelease(t *testing.T, cluster *testCluster, objects []workload.Object)
 	require.Equal(t, status.StoredBytes, countStoredBlocks(t, listShardFiles(t, cluster.readManifest().Nodes...))*shard.BlockSize)
 }
 
-// countStoredBlocks counts the entries in the checksum pages of shard files.
-func countStoredBlocks(t *testing.T, files []regularFile) (blockCount int64) {
-	const entrySize, segmentSize = 16, 257 * shard.BlockSize
-	for _, file := range files {
-		content, err := os.ReadFile(file.path)
-		// A listed file may be gone, such as the temporary file of the periodic disk check.
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		require.NoError(t, err)
-		for segment := range slices.Chunk(content, segmentSize) {
-			// A running write stores its entries before its blocks, so the file may end within a checksum page.
-			for entry := range slices.Chunk(segment[:min(len(segment), shard.BlockSize)], entrySize) {
-				if [entrySize]byte(entry) != [entrySize]byte{} {
-					blockCount++
-				}
-			}
-		}
-	}
-	return blockCount
-}
-
 // addServer starts a node that the manifest does not list, with the credentials of the first node.
 func (cluster *testCluster) addServer(role config.Role, portOffset int) (exits chan error, log *bytes.Buffer) {
 	t := cluster.t
@@ -307,4 +270,61 @@ func TestRestoreOntoChangedNodes(t *testing.T) {
 	require.Equal(t, []string{"AccessDenied", "AccessDenied", "AccessDenied"}, removeVersions(t, owner, versions, false))
 	cluster.runAdminCommand("metadata", "release-quarantine", "--delete-newer-data")
 	waitUntil(t, "both keys expire", func() bool { return len(listVersions(t, owner)) == len(versions)+2 })
+}
+
+// The extents in a backup of the first release have no digests, and its tablets have no members table.
+func TestRestoreOfFirstReleaseBackupAfterMoves(t *testing.T) {
+	acquireClusterSlot(t)
+	stored, cluster := readArchive[fixture](t, "testdata/cluster-v1.gob.gz"), newFixtureCluster(t)
+	cluster.extractFixture(stored)
+	cluster.startNodes()
+	cluster.waitForNodes()
+	cluster.runAdminCommand("convert", "--to", "6+3", "--all", "--wait")
+	cluster.runAdminCommand("gc", "--wait")
+	packing := cluster.waitForNodes().Packing
+	require.Positive(t, min(packing.PackedBytes, packing.CompactedBytes))
+	cluster.stopNodes()
+
+	require.NoError(t, os.RemoveAll(filepath.Join(cluster.nodes[0].Directory, server.MetadataSubdirectory)))
+	cluster.startNodes()
+	report := decodeJSON[backup.RestoreReport](t, cluster.runAdminCommand("metadata", "restore", filepath.Join(cluster.directory, "backup"), "--json"))
+	require.Zero(t, report.LostRowCount)
+	require.Positive(t, report.MovedExtentCount)
+	cluster.waitForNodes()
+	require.Equal(t, stored.Versions, cluster.readVersions())
+
+	cluster.runAdminCommand("metadata", "release-quarantine", "--delete-newer-data")
+	cluster.runAdminCommand("gc", "--wait")
+	cluster.runAdminCommand("scrub", "--wait")
+	require.Zero(t, cluster.waitForNodes().Packing.UnpackedBytes)
+	require.Equal(t, stored.Versions, cluster.readVersions())
+}
+
+func TestRestoreEndsASuspendedCommandButNotTheDashboard(t *testing.T) {
+	cluster, _ := startSlowSplit(t)
+	directory := filepath.Join(t.TempDir(), "backup")
+	cluster.runAdminCommand("metadata", "backup", directory)
+	process := cluster.startDashboard()
+	process.waitForMetrics("/metrics", "restripe_cluster_reachable 1")
+
+	command := cluster.newAdminCommand("convert", "--to", "6+3", "--all", "--wait")
+	stderr, err := command.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	// The first line of progress follows the command's first calls.
+	progress := bufio.NewReader(stderr)
+	_, err = progress.ReadString('\n')
+	require.NoError(t, err)
+	require.NoError(t, command.Process.Signal(syscall.SIGSTOP))
+
+	cluster.wipeMetadata()
+	cluster.runAdminCommand("metadata", "restore", directory)
+	// A command that followed the restore would report this cancellation.
+	cluster.runAdminCommand("convert", "cancel")
+	require.NoError(t, command.Process.Signal(syscall.SIGCONT))
+	output, err := io.ReadAll(progress)
+	require.NoError(t, err)
+	require.Error(t, command.Wait())
+	require.Contains(t, string(output), "the metadata has been restored since the command began")
+	process.waitForMetrics("/metrics", `state="cancelled"} 1`)
 }

@@ -2,10 +2,12 @@ package test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,19 +18,6 @@ import (
 )
 
 const voterWarning = "add metadata servers until there are 12"
-
-func hasVoterCount(status admin.Status, voterCount int) bool {
-	return status.IsHealthy && !slices.ContainsFunc(status.Tablets, func(entry admin.TabletStatus) bool {
-		return entry.CurrentVoterCount != voterCount || len(entry.Members) != voterCount
-	})
-}
-
-// restartWithout kills every node, and starts all but the first absentCount metadata servers, whose addresses it returns.
-func (c *roleCluster) restartWithout(absentCount int) []string {
-	c.killAllNodes()
-	c.startNodes(c.listNames()[absentCount:]...)
-	return c.listAddresses(c.metadataNames[:absentCount])
-}
 
 func TestColdStartWithFiveOfEightServers(t *testing.T) {
 	c := startRoleCluster(t, 8, "1h")
@@ -99,26 +88,6 @@ func TestDrainOfOneOfEightServersLeavesSevenVoters(t *testing.T) {
 	c.verifyObjects(objects)
 }
 
-// addMetadataServers starts servers whose only seed is the fixture's metadata server.
-func (cluster *fixtureCluster) addMetadataServers(serverCount int) {
-	t := cluster.t
-	ports, err := devcluster.ReservePorts(serverCount)
-	require.NoError(t, err)
-	t.Cleanup(ports.Close)
-	configDirectory := filepath.Dir(cluster.adminConfigPath)
-	for index := range serverCount {
-		node := cluster.nodes[1]
-		node.Name, node.Address = fmt.Sprintf("n%02d", len(cluster.nodes)), fmt.Sprintf("%s:%d", fixtureHost, ports.BasePort+index)
-		node.Rack, node.Roles, node.Directory = node.Name, []config.Role{config.RoleMetadata}, filepath.Join(cluster.directory, node.Name)
-		node.CredentialsFile = config.GetCredentialsPath(configDirectory, node.Name)
-		path := filepath.Join(configDirectory, node.Name+".yaml")
-		require.NoError(t, config.IssueCredentials(configDirectory, []config.Server{node}))
-		require.NoError(t, config.WriteFile(path, node))
-		startServer(t, path)
-		cluster.nodes = append(cluster.nodes, node)
-	}
-}
-
 func TestClusterOfFormat1GrowsToEightVoters(t *testing.T) {
 	acquireClusterSlot(t)
 	stored, cluster := readArchive[fixture](t, "testdata/cluster-v1.gob.gz"), newFixtureCluster(t)
@@ -150,5 +119,170 @@ func TestHealthyClusterHasRecoveredItsRestartedVoter(t *testing.T) {
 		c.verifyObjects(c.putObjects("objects/", uint64(index+1)))
 		c.startNodes(others...)
 		c.waitUntilUp(others...)
+	}
+}
+
+// changeSeedAddresses gives the stopped servers seedNames new ports, and makes them the only seeds of every node.
+func (c *roleCluster) changeSeedAddresses(seedNames []string) {
+	ports, err := devcluster.ReservePorts(len(seedNames))
+	require.NoError(c.t, err)
+	c.t.Cleanup(ports.Close)
+	// The servers must stop before their ports are released.
+	c.t.Cleanup(c.killAllNodes)
+	for index, name := range seedNames {
+		node := c.nodes[name]
+		node.Address = fmt.Sprint("127.0.0.1:", ports.BasePort+index)
+		c.nodes[name] = node
+	}
+	c.setSeeds(seedNames)
+}
+
+// setSeeds makes seedNames the only seeds of every node.
+func (c *roleCluster) setSeeds(seedNames []string) {
+	for name, node := range c.nodes {
+		node.Seeds = c.listAddresses(seedNames)
+		require.NoError(c.t, config.WriteFile(c.getPath(name, ".yaml"), node))
+	}
+	c.setAdminSeeds(seedNames...)
+}
+
+func TestColdStartAtNewAddressesWaitsForServersThatTheSeedsOmit(t *testing.T) {
+	c := startRoleCluster(t, 8, "1h")
+	holders, stale, lagging := c.metadataNames[:3], c.metadataNames[3:5], c.metadataNames[5:]
+	c.putObjects("overwritten/", 1)
+	c.copyDisks(stale...)
+	c.killNodes(lagging...)
+	objects := c.putObjects("overwritten/", 2)
+	c.killAllNodes()
+	c.revertDisks(stale...)
+
+	moved := slices.Concat(stale, lagging)
+	c.changeSeedAddresses(moved)
+	c.startNodes(slices.Concat(moved, c.storageNames, c.gatewayNames)...)
+	for deadline := time.Now().Add(15 * time.Second); time.Now().Before(deadline); time.Sleep(time.Second) {
+		err := c.client.VerifyObjects(t.Context(), objects[:1])
+		require.Equal(t, 503, getStatusCode(err), "%v", err)
+	}
+	c.startNodes(holders...)
+	c.verifyObjects(objects)
+}
+
+func TestColdStartAtNewAddressesReplacesEmptiedServers(t *testing.T) {
+	checkColdStartReplacesEmptiedServers(t, func(c *roleCluster) { c.changeSeedAddresses(c.metadataNames) })
+}
+
+func TestColdStartReplacesEmptiedServersThatTheSeedsOmit(t *testing.T) {
+	checkColdStartReplacesEmptiedServers(t, func(c *roleCluster) { c.setSeeds(c.metadataNames[2:]) })
+}
+
+func checkColdStartReplacesEmptiedServers(t *testing.T, changeSeeds func(*roleCluster)) {
+	c := startRoleCluster(t, 10, "1h")
+	objects := c.putObjects("early/", 1)
+	c.waitUntilRootFilesList(c.metadataNames, c.metadataNames)
+	c.killAllNodes()
+	c.replaceDisks(c.metadataNames[:2]...)
+	changeSeeds(c)
+	c.startNodes(c.listNames()...)
+	c.verifyObjects(objects)
+}
+
+func TestColdStartReplacesFourEmptiedServersOfSixteen(t *testing.T) {
+	const serverCount = 16
+	c := startRoleCluster(t, serverCount, "1h")
+	c.runAdminCommand("settings", "--parity-slots", "4")
+	hasAllVoters := func(status admin.Status) bool {
+		return status.IsHealthy && status.OldMetadataDiskTolerance == 4 && status.ColdStartTolerance == 4
+	}
+	c.waitForStatus("every tablet has 16 voters", hasAllVoters)
+	c.waitUntilRootFilesList(c.metadataNames, c.metadataNames)
+	objects := c.putObjects("early/", 1)
+	c.killAllNodes()
+	c.replaceDisks(c.metadataNames[:4]...)
+	c.startNodes(c.listNames()...)
+	c.verifyObjects(objects)
+	c.waitUntilUp(c.listNames()...)
+	c.waitForStatus("every tablet has 16 voters again", hasAllVoters)
+	c.killNodes(c.metadataNames[4:8]...)
+	c.verifyObjects(objects)
+}
+
+func TestColdStartWithAdditionalSeedsWaitsForServersThatTheSeedsOmit(t *testing.T) {
+	checkAdditionalServersReplaceNoVoter(t, (*roleCluster).changeSeedAddresses)
+}
+
+func TestColdStartWaitsForServersWhoseAddressesAdditionalServersHave(t *testing.T) {
+	checkAdditionalServersReplaceNoVoter(t, (*roleCluster).setSeeds)
+}
+
+// Servers with the names and addresses of absent voters look exactly like those voters with empty directories.
+func TestColdStartWaitsForServersWhoseNamesAdditionalServersHave(t *testing.T) {
+	c, holders, _ := prepareRegressedMajority(t)
+	for _, holder := range holders {
+		require.NoError(t, os.Rename(c.getPath(holder, ""), c.getPath(holder, ".moved")))
+	}
+	c.startNodes(c.listNames()...)
+	c.requireNoRootLeader(c.metadataNames, 15*time.Second)
+	c.killNodes(holders...)
+	for _, holder := range holders {
+		require.NoError(t, os.RemoveAll(c.getPath(holder, "")))
+		require.NoError(t, os.Rename(c.getPath(holder, ".moved"), c.getPath(holder, "")))
+	}
+	c.startNodes(holders...)
+	c.waitUntilUp(holders...)
+	require.Contains(t, c.runAdminCommand("settings"), "7h")
+}
+
+// prepareRegressedMajority returns a stopped cluster, in which only holders have the root's last write.
+func prepareRegressedMajority(t *testing.T) (c *roleCluster, holders, others []string) {
+	c = startRoleCluster(t, 8, "1h")
+	holders, stale, lagging := c.metadataNames[:3], c.metadataNames[3:5], c.metadataNames[5:]
+	c.waitUntilRootFilesList(c.metadataNames, c.metadataNames)
+	c.copyDisks(stale...)
+	c.killNodes(lagging...)
+	c.waitForStatus("the root has a leader", func(admin.Status) bool { return true })
+	c.runAdminCommand("settings", "--repair-delay", "7h")
+	c.killAllNodes()
+	c.revertDisks(stale...)
+	return c, holders, slices.Concat(stale, lagging)
+}
+
+// Only their names distinguish the additional servers from the omitted ones with empty directories.
+func checkAdditionalServersReplaceNoVoter(t *testing.T, changeSeeds func(c *roleCluster, seedNames []string)) {
+	c, holders, moved := prepareRegressedMajority(t)
+	for _, holder := range holders {
+		node := c.nodes[holder]
+		node.Name = "additional-" + holder
+		node.Directory, node.CredentialsFile = c.getPath(node.Name, ""), config.GetCredentialsPath(c.directory, node.Name)
+		require.NoError(t, config.IssueCredentials(c.directory, []config.Server{node}))
+		c.nodes[node.Name], c.metadataNames, moved = node, append(c.metadataNames, node.Name), append(moved, node.Name)
+	}
+	changeSeeds(c, moved)
+	c.startNodes(slices.Concat(moved, c.storageNames, c.gatewayNames)...)
+	c.requireNoRootLeader(moved, 15*time.Second)
+
+	c.killAllNodes()
+	c.changeSeedAddresses(c.metadataNames)
+	c.startNodes(c.listNames()...)
+	c.waitForStatus("the root has a leader", func(admin.Status) bool { return true })
+	require.Contains(t, c.runAdminCommand("settings"), "7h")
+}
+
+// addMetadataServers starts servers whose only seed is the fixture's metadata server.
+func (cluster *fixtureCluster) addMetadataServers(serverCount int) {
+	t := cluster.t
+	ports, err := devcluster.ReservePorts(serverCount)
+	require.NoError(t, err)
+	t.Cleanup(ports.Close)
+	configDirectory := filepath.Dir(cluster.adminConfigPath)
+	for index := range serverCount {
+		node := cluster.nodes[1]
+		node.Name, node.Address = fmt.Sprintf("n%02d", len(cluster.nodes)), fmt.Sprintf("%s:%d", fixtureHost, ports.BasePort+index)
+		node.Rack, node.Roles, node.Directory = node.Name, []config.Role{config.RoleMetadata}, filepath.Join(cluster.directory, node.Name)
+		node.CredentialsFile = config.GetCredentialsPath(configDirectory, node.Name)
+		path := filepath.Join(configDirectory, node.Name+".yaml")
+		require.NoError(t, config.IssueCredentials(configDirectory, []config.Server{node}))
+		require.NoError(t, config.WriteFile(path, node))
+		startServer(t, path)
+		cluster.nodes = append(cluster.nodes, node)
 	}
 }

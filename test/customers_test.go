@@ -46,12 +46,6 @@ func TestCustomers(t *testing.T) {
 	})
 }
 
-func putZeros(t *testing.T, client *minio.Core, bucket, key string, size int64, options minio.PutObjectOptions) error {
-	return keepError(
-		client.PutObject(t.Context(), bucket, key, bytes.NewReader(make([]byte, size)), size, "", "", options),
-	)
-}
-
 // startUpload leaves an upload with one part of size bytes.
 func startUpload(t *testing.T, client *minio.Core, bucket string, size int64) {
 	id, err := client.NewMultipartUpload(t.Context(), bucket, "upload", minio.PutObjectOptions{})
@@ -59,51 +53,6 @@ func startUpload(t *testing.T, client *minio.Core, bucket string, size int64) {
 	body := bytes.NewReader(make([]byte, size))
 	_, err = client.PutObjectPart(t.Context(), bucket, "upload", id, 1, body, size, minio.PutObjectPartOptions{})
 	require.NoError(t, err)
-}
-
-// getUsageFlags selects a period that does not end at a midnight during the test.
-func getUsageFlags(customer string) []string {
-	return []string{"usage", "--customer", customer, "--from", time.Now().UTC().AddDate(0, 0, -1).Format(time.DateOnly)}
-}
-
-func getCustomerUsage(t *testing.T, runAdminCommand func(...string) string, customer string) *admin.CustomerUsage {
-	output := runAdminCommand(append(getUsageFlags(customer), "--json", "--timeout", "3m")...)
-	return decodeJSON[admin.UsageReport](t, output).Customers[0]
-}
-
-// sumListings computes through S3 what a bucket stores.
-func sumListings(t *testing.T, client *minio.Core, bucket string) (sum metadata.BucketUsage) {
-	for entry := range client.Client.ListObjects(t.Context(), bucket, minio.ListObjectsOptions{WithVersions: true, Recursive: true}) {
-		require.NoError(t, entry.Err)
-		if entry.IsDeleteMarker {
-			sum.DeleteMarkerCount++
-		} else {
-			sum.AddUsage(metadata.BucketUsage{LogicalBytes: entry.Size, VersionCount: 1}, 1)
-		}
-	}
-	uploads, err := client.ListMultipartUploads(t.Context(), bucket, "", "", "", "", 1000)
-	require.NoError(t, err)
-	for _, upload := range uploads.Uploads {
-		parts, err := client.ListObjectParts(t.Context(), bucket, upload.Key, upload.UploadID, 0, 1000)
-		require.NoError(t, err)
-		for _, part := range parts.ObjectParts {
-			sum.AddUsage(metadata.BucketUsage{PartBytes: part.Size, PartCount: 1}, 1)
-		}
-	}
-	return sum
-}
-
-// requireExactUsage compares the usage of a customer that stores something with its listings.
-func requireExactUsage(t *testing.T, runAdminCommand func(...string) string, customer string, client *minio.Core) {
-	report := getCustomerUsage(t, runAdminCommand, customer)
-	var total metadata.BucketUsage
-	for _, bucket := range report.Buckets {
-		expected := sumListings(t, client, bucket.Name)
-		require.Equal(t, expected, bucket.BucketUsage, bucket.Name)
-		total.AddUsage(expected, 1)
-	}
-	require.Positive(t, total.LogicalBytes)
-	require.Equal(t, total, report.BucketUsage)
 }
 
 func checkUsage(t *testing.T, cluster *testCluster) {

@@ -1,20 +1,15 @@
 package test
 
 import (
-	"bufio"
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -31,64 +26,6 @@ import (
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 )
-
-// dashboardProcess is a running `restripe dashboard`.
-type dashboardProcess struct {
-	t              *testing.T
-	baseURL, token string
-	stopProcess    func()
-}
-
-func (cluster *testCluster) startDashboard() dashboardProcess {
-	return startDashboardProcess(cluster.t, cluster.newAdminCommand)
-}
-
-func startDashboardProcess(t *testing.T, newAdminCommand func(...string) *exec.Cmd) dashboardProcess {
-	command := newAdminCommand("dashboard", "--listen", "127.0.0.1:0", "--interval", "500ms")
-	command.Stderr = t.Output()
-	stdout, err := command.StdoutPipe()
-	require.NoError(t, err)
-	require.NoError(t, command.Start())
-	stopProcess := sync.OnceFunc(func() {
-		assert.NoError(t, command.Process.Signal(syscall.SIGTERM))
-		assert.NoError(t, command.Wait())
-	})
-	t.Cleanup(stopProcess)
-	link, err := bufio.NewReader(stdout).ReadString('\n')
-	require.NoError(t, err)
-	baseURL, token, _ := strings.Cut(strings.TrimSpace(link), "/#token=")
-	return dashboardProcess{t, baseURL, token, stopProcess}
-}
-
-func (process dashboardProcess) fetchPath(path string) (status int, body string) {
-	request, err := http.NewRequestWithContext(process.t.Context(), http.MethodGet, process.baseURL+path, nil)
-	require.NoError(process.t, err)
-	request.Header.Set("Authorization", "Bearer "+process.token)
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(process.t, err)
-	defer response.Body.Close()
-	content, err := io.ReadAll(response.Body)
-	require.NoError(process.t, err)
-	return response.StatusCode, string(content)
-}
-
-// waitForMetrics returns the first text at path that has all of substrings.
-func (process dashboardProcess) waitForMetrics(path string, substrings ...string) (text string) {
-	waitUntil(process.t, fmt.Sprintf("%s has %q", path, substrings), func() bool {
-		_, text = process.fetchPath(path)
-		return !slices.ContainsFunc(substrings, func(substring string) bool { return !strings.Contains(text, substring) })
-	})
-	return text
-}
-
-// startSlowSplit starts a wave that outlasts the test, at 62.5 kB/s per node.
-func startSlowSplit(t *testing.T) (*testCluster, []workload.Object) {
-	cluster := startCluster(t, "--profile", "12+3", "--chunk-size", "16KiB", "--volume-size", "4MiB", "--tablets", "1", "--repair-delay", "1h",
-		"--link-bandwidth", "5Mbit")
-	objects := cluster.putObjects("objects/", slices.Repeat([]int64{mebibyte}, 160))
-	cluster.runConversion("6+3")
-	return cluster, objects
-}
 
 // killRack kills the nodes of r5, none of which is a gateway.
 func (cluster *testCluster) killRack() {
@@ -234,4 +171,100 @@ func TestDashboardShowsLargeClusterAndKeepsNamesAsText(t *testing.T) {
 	require.Equal(t, 1, tab.countElements(".rack"))
 	cancel()
 	tab.waitForText(`The data below is .* old. The cluster is slow to answer`)
+}
+
+func TestDashboardShowsOutageToleranceSpaceAndLostNodes(t *testing.T) {
+	const token = "token-of-this-test"
+	chromiumPath := findChromium(t)
+	acquireClusterSlot(t)
+	source := dashboardtest.NewSource(12, 6)
+	source.Status.Nodes[1].State, source.Status.Nodes[1].Reason = "lost", "failed disk"
+	source.Status.Health = "outage"
+	source.Status.Outages = []string{"S3 is unavailable: no gateway is up and out of maintenance"}
+	source.Status.LogicalBytesByFaultTolerance = map[int]int64{0: 4 << 50, 3: 36 << 50}
+	source.Status.LogicalBytesNotRackTolerant = 2 << 50
+	monitor := dashboard.NewMonitor(source, time.Second)
+	go monitor.PollUntilDone(t.Context())
+	server := httptest.NewServer(dashboard.NewHandler(monitor, token))
+	defer server.Close()
+
+	tab := startBrowser(t, chromiumPath)
+	tab.runActions(chromedp.Navigate(server.URL + "/#token=" + token))
+	tab.waitForText(`(?s)outage.*survives 0\s+4[.0]* PiB\s+survives 3\s+36[.0]* PiB\s+2[.0]* PiB not rack tolerant` +
+		`.*Free space\s+45[.0]* TiB\s+of 180 TiB.*S3 is unavailable`)
+	tab.runActions(chromedp.SendKeys("#filter", "down"))
+	tab.waitForText(`(?s)\b0 up.*node1\s+rack1\s+new\s+lost: failed disk`)
+	tab.checkLayouts("outage")
+}
+
+func TestDashboardMarksUnknownStateAndIncompleteTotals(t *testing.T) {
+	const token = "token-of-this-test"
+	chromiumPath := findChromium(t)
+	acquireClusterSlot(t)
+	source := dashboardtest.NewSource(12, 6)
+	status := &source.Status
+	status.Health, status.IsFaultToleranceKnown, status.MinFaultTolerance = "unknown", false, 3
+	status.VolumeCount, status.StaleTabletCount, status.MissingTabletCount, status.StaleSeconds = 9, 3, 1, 90
+	status.Unknowns = []string{"3 tablets did not answer in time: 1, 2, 3"}
+	status.Problems = status.Unknowns
+	monitor := dashboard.NewMonitor(source, time.Second)
+	go monitor.PollUntilDone(t.Context())
+	server := httptest.NewServer(dashboard.NewHandler(monitor, token))
+	defer server.Close()
+
+	tab := startBrowser(t, chromiumPath)
+	tab.runActions(chromedp.Navigate(server.URL + "/#token=" + token))
+	tab.waitForText(`(?s)unknown.*Fault tolerance\s+unknown\s+at most 3 nodes.*Data\s+40[.0]* PiB.*without 1 tablet` +
+		`\s+up to 1 min 30 s old for 2 tablets.*Unknown: 3 tablets did not answer`)
+	tab.checkLayouts("unknown")
+	dashboardProcess{t: t, baseURL: server.URL, token: token}.waitForMetrics("/metrics", "restripe_cluster_unknown 1\n",
+		"restripe_cluster_outage 0\n", "restripe_missing_tablets 1\n", "restripe_stale_seconds 90\n")
+}
+
+// runOutageScenarios requires that status and the metrics agree in each state, and passes the expected text of the page to checkPage.
+func runOutageScenarios(c *roleCluster, process dashboardProcess, checkPage func(pattern string)) {
+	requireState := func(downCount, tolerance int, outage, pattern string, metrics ...string) admin.Status {
+		status := c.waitForStatus(fmt.Sprintf("%d nodes are down with tolerance %d", downCount, tolerance), func(status admin.Status) bool {
+			downNodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(node admin.NodeStatus) bool { return node.State == "up" })
+			return len(downNodes) == downCount && status.MinFaultTolerance == tolerance
+		})
+		require.Contains(c.t, strings.Join(status.Outages, "\n"), outage)
+		process.waitForMetrics("/metrics", append(metrics, fmt.Sprintf("restripe_min_fault_tolerance %d\n", tolerance),
+			fmt.Sprintf("restripe_cluster_outage %d\n", min(1, len(status.Outages))),
+			fmt.Sprintf("restripe_rack_vulnerable_bytes %g\n", float64(status.LogicalBytesRackVulnerable)))...)
+		checkPage(fmt.Sprintf(`(?s)%s.*Nodes down\s+%d of`, pattern, downCount))
+		return status
+	}
+	c.retryWhileUnavailable(func() error {
+		return c.client.PutObjects(c.t.Context(), workload.NewObjects("large/", []int64{12 * mebibyte}))
+	})
+	c.waitForReplacement(1)
+	require.Zero(c.t, requireState(0, 3, "", "healthy.*0 B not rack tolerant").LogicalBytesRackVulnerable)
+
+	c.runAdminCommand(append([]string{"node", "maintenance", "start", "--force"}, c.storageNames[:3]...)...)
+	c.killNodes(c.storageNames[:3]...)
+	status := requireState(3, 0, "writes are refused", "MiB not rack tolerant now", "restripe_stopped_nodes 3\n")
+	require.Equal(c.t, status.LogicalBytes, status.LogicalBytesRackVulnerable)
+	require.Len(c.t, status.Outages, 1)
+
+	c.killNodes(c.storageNames[3])
+	requireState(4, -1, "reads are refused", "outage.*Data unreadable")
+	c.startNodes(c.storageNames[:4]...)
+	c.runAdminCommand(append([]string{"node", "maintenance", "end", "--wait"}, c.storageNames[:3]...)...)
+
+	c.killNodes(c.waitForReplacement(1)[:6]...)
+	requireState(6, -1, "the keys of tablet 1 are unavailable", "outage.*Data unreadable", "restripe_degraded_tablets 1\n", `state="down"} 6`)
+}
+
+func TestMetricsAgreeWithStatusInOutages(t *testing.T) {
+	c := startRoleClusterWithRacks(t, 27, 3, "1h")
+	runOutageScenarios(c, startDashboardProcess(t, c.newAdminCommand), func(string) {})
+}
+
+func TestDashboardAgreesWithStatusInOutages(t *testing.T) {
+	chromiumPath := findChromium(t)
+	c := startRoleClusterWithRacks(t, 27, 3, "1h")
+	process, tab := startDashboardProcess(t, c.newAdminCommand), startBrowser(t, chromiumPath)
+	tab.runActions(chromedp.Navigate(process.baseURL + "/#token=" + process.token))
+	runOutageScenarios(c, process, func(pattern string) { tab.waitForText(pattern) })
 }

@@ -55,23 +55,6 @@ type encryptionMode struct {
 	headers string
 }
 
-func describeEncryption(header http.Header) string {
-	return strings.Join(strings.Fields(fmt.Sprintln(
-		header.Get(algorithmHeader), header.Get(keyIDHeader), header.Get(algorithmHeader+"-Customer-Algorithm"))), " ")
-}
-
-func newCustomerEncryption(t *testing.T, key []byte) encrypt.ServerSide {
-	option, err := encrypt.NewSSEC(key)
-	require.NoError(t, err)
-	return option
-}
-
-func newKMSEncryption(t *testing.T, keyID string) encrypt.ServerSide {
-	option, err := encrypt.NewSSEKMS(keyID, nil)
-	require.NoError(t, err)
-	return option
-}
-
 func (mode encryptionMode) getReadKey() encrypt.ServerSide {
 	if mode.option != nil && mode.option.Type() == encrypt.SSEC {
 		return mode.option

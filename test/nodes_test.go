@@ -12,63 +12,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
-	clustermap "restripe/internal/cluster"
-	"restripe/internal/config"
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/devtools/workload"
-	"restripe/internal/rpc"
 )
-
-// runNodeCommand runs `restripe node` with the words of commandLine, and decodes its JSON.
-func runNodeCommand[Report any](cluster *testCluster, commandLine string) Report {
-	cluster.t.Helper()
-	return decodeJSON[Report](cluster.t, cluster.runAdminCommand(strings.Fields("node "+commandLine+" --json")...))
-}
-
-func (cluster *testCluster) requireCommandFailure(commandLine, expectedMessage string) {
-	cluster.t.Helper()
-	requireFailure(cluster.t, cluster.newAdminCommand(strings.Fields(commandLine)...), expectedMessage)
-}
-
-func (cluster *testCluster) getNodeEntry(name string) admin.NodeEntry {
-	cluster.t.Helper()
-	return runNodeCommand[admin.NodeReport](cluster, "list "+name).Nodes[0]
-}
-
-func (cluster *testCluster) getManifestNode(name string) devcluster.Node {
-	nodes := cluster.readManifest().Nodes
-	return nodes[slices.IndexFunc(nodes, func(node devcluster.Node) bool { return node.Name == name })]
-}
-
-func (cluster *testCluster) locateObject(key string) admin.ObjectLocation {
-	cluster.t.Helper()
-	return decodeJSON[admin.ObjectLocation](cluster.t, cluster.runAdminCommand("object", "locate", bucketName, key, "--json"))
-}
 
 // newMapSizeGetter returns a function that counts the node records in a cluster map, which it keeps current by deltas.
 func (cluster *testCluster) newMapSizeGetter() func() int {
 	getMap := cluster.newMapGetter()
 	return func() int { return len(getMap().Nodes) }
-}
-
-// newClusterClient returns a client with the administrator's credentials.
-func (cluster *testCluster) newClusterClient() *clustermap.Client {
-	settings, err := config.LoadAdmin(cluster.readManifest().AdminConfig)
-	require.NoError(cluster.t, err)
-	credentials, err := rpc.LoadCredentials(settings.CredentialsFile)
-	require.NoError(cluster.t, err)
-	client := clustermap.NewClient(rpc.NewClient(credentials, &rpc.Meter{}), settings.Seeds)
-	cluster.t.Cleanup(func() { client.RPC.Close() })
-	return client
-}
-
-func (cluster *testCluster) newMapGetter() func() *clustermap.Map {
-	client := cluster.newClusterClient()
-	return func() *clustermap.Map {
-		clusterMap, err := client.SyncMap(cluster.t.Context())
-		require.NoError(cluster.t, err)
-		return clusterMap
-	}
 }
 
 // crashLeaders kills the leaders of the root and of the first object tablet, and starts them again.
@@ -297,4 +248,98 @@ func findShardFile(t *testing.T, node devcluster.Node, shardName string) string 
 	index := slices.IndexFunc(files, func(file regularFile) bool { return strings.Contains(file.path, shardName) })
 	require.GreaterOrEqual(t, index, 0, "node %s has no file of shard %s", node.Name, shardName)
 	return files[index].path
+}
+
+// startUnevenCluster has 12+3 volumes on 15 nodes, and the empty node n15.
+func startUnevenCluster(t *testing.T) (*testCluster, []workload.Object) {
+	cluster := startCluster(t, "--nodes", "16", "--racks", "16", "--profile", "12+3", "--chunk-size", "64KiB", "--tablets", "1",
+		"--conversion-cap", "0.02%", "--repair-delay", "1h")
+	cluster.runAdminCommand("node", "drain", "n15", "--wait")
+	objects := cluster.putObjects("objects/", slices.Repeat([]int64{6 * mebibyte}, 12))
+	cluster.runAdminCommand("node", "drain", "n15", "--cancel")
+	return cluster, objects
+}
+
+func TestRebalanceFinishesWhileWaveIsPaused(t *testing.T) {
+	cluster, objects := startUnevenCluster(t)
+	cluster.startSplit()
+	cluster.runAdminCommand("convert", "pause")
+	require.Positive(t, cluster.getConversion().RemainingVolumeCount)
+	require.False(t, runNodeCommand[admin.RebalanceReport](cluster, "rebalance --wait --timeout 1m").IsRunning)
+	require.Positive(t, cluster.getNodeEntry("n15").StoredBytes)
+	require.Equal(t, admin.ConversionPaused, cluster.getConversion().State)
+	cluster.runAdminCommand("settings", "--conversion-cap", "100%")
+	cluster.convertAndWait("6+3")
+	cluster.killDataNodes()
+	cluster.verifyObjects(objects)
+}
+
+func TestBlockedRebalanceFailsWithTheReason(t *testing.T) {
+	cluster, _ := startUnevenCluster(t)
+	cluster.destroyShards("n11", "n12", "n13", "n14")
+	_, stderr, err := captureOutput(cluster.newAdminCommand("node", "rebalance", "--wait", "--timeout", "1m"))
+	require.Error(t, err)
+	require.Regexp(t, "the rebalance is blocked: .* blocks cannot be decoded: .+", stderr)
+}
+
+// The node exits only when its registration is refused, seconds after its removal.
+func TestRemovedGatewayRefusesRequestsBeforeItExits(t *testing.T) {
+	cluster := startCluster(t, "--tablets", "1")
+	objects := cluster.putObjects("objects/", []int64{0})
+	gateway := cluster.getManifestNode("n01")
+	client := cluster.newGatewayClient("http://" + gateway.S3Address)
+	cluster.runAdminCommand("node", "drain", gateway.Name, "--wait")
+	require.NoError(t, client.VerifyObjects(t.Context(), objects))
+
+	cluster.runAdminCommand("node", "remove", gateway.Name)
+	var err error
+	waitUntil(t, "a request fails", func() bool {
+		err = client.VerifyObjects(t.Context(), objects)
+		return err != nil
+	})
+	require.ErrorContains(t, err, "node n01 is not a member of the cluster")
+}
+
+func TestDeadNodeIsNotRemovedWhileOtherHoldersAreSilent(t *testing.T) {
+	cluster := startCluster(t, "--nodes", "24", "--profile", "12+3", "--tablets", "1")
+	objects, control := cluster.putObjects("objects/", []int64{12 * mebibyte}), cluster.openProcessControl()
+	var holders []string
+	for _, chunk := range cluster.locateObject(objects[0].Key).Rows[0].Chunks {
+		holders = append(holders, chunk.Node)
+	}
+	// The holders with the lowest ranks are no gateways of the client, lead no tablet, and leave each its quorum.
+	ranks := map[string]int{}
+	for _, node := range cluster.readManifest().Nodes {
+		if node.S3Address != "" {
+			ranks[node.Name] += len(holders)
+		}
+	}
+	for _, entry := range cluster.getStatus().Tablets {
+		ranks[entry.Leader] += len(holders)
+		for _, name := range entry.Members {
+			ranks[name]++
+		}
+	}
+	slices.SortFunc(holders, func(a, b string) int { return ranks[a] - ranks[b] })
+	stopped, silent := holders[0], holders[1:4]
+	require.NoError(t, control.KillNodes(stopped))
+	waitUntil(t, "the node is down", func() bool { return cluster.getNodeEntry(stopped).State == "down" })
+
+	require.NoError(t, control.PauseNodes(silent...))
+	cluster.requireCommandFailure("node remove --dead "+stopped, "cannot be decoded")
+	require.NoError(t, control.KillNodes(silent...))
+	requireSuccess(t, cluster.newDevCommand("start-node", stopped))
+	waitUntil(t, "the object is readable", func() bool { return cluster.client.VerifyObjects(t.Context(), objects) == nil })
+}
+
+func TestGatewayRefusesRequestsOnceItsRemovalHasReturned(t *testing.T) {
+	cluster := startCluster(t, "--tablets", "1", "--gateways", "4")
+	objects := cluster.putObjects("objects/", []int64{0})
+	for _, name := range []string{"n01", "n02", "n03"} {
+		client := cluster.newGatewayClient("http://" + cluster.getManifestNode(name).S3Address)
+		cluster.runAdminCommand("node", "drain", name, "--wait")
+		require.NoError(t, client.PutObjects(t.Context(), objects))
+		cluster.runAdminCommand("node", "remove", name)
+		require.Error(t, client.PutObjects(t.Context(), objects), name)
+	}
 }

@@ -1,14 +1,9 @@
 package test
 
 import (
-	"bytes"
-	"fmt"
 	"os"
-	"path/filepath"
-	"regexp"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,42 +11,6 @@ import (
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/erasure"
 )
-
-var shardNamePattern = regexp.MustCompile(`-(d\d\d|p\d-)`)
-
-func (cluster *testCluster) listCohorts() []admin.Cohort {
-	cluster.t.Helper()
-	return decodeJSON[admin.AdviceReport](cluster.t, cluster.runAdminCommand("cohort", "list", "--json")).Cohorts
-}
-
-// writeSyntheticDriveStats writes 60 daily files, in the layout of Backblaze's Drive Stats, that end today. Both models have 2,000
-// drives. YOUNG has no failure, and AGING has 24, which is an annual rate of 7.3%.
-func writeSyntheticDriveStats(t *testing.T) string {
-	directory := t.TempDir()
-	for age := range 60 {
-		date := time.Now().UTC().AddDate(0, 0, -age).Format(time.DateOnly)
-		file := bytes.NewBufferString("date,serial_number,model,capacity_bytes,failure\n")
-		for index := range 2000 {
-			failure := 0
-			if index == 0 && age%5 < 2 {
-				failure = 1
-			}
-			fmt.Fprintf(file, "%s,Y%d,YOUNG,1,0\n%s,A%d,AGING,1,%d\n", date, index, date, index-age, failure)
-		}
-		require.NoError(t, os.WriteFile(filepath.Join(directory, date+".csv"), file.Bytes(), 0o600))
-	}
-	return directory
-}
-
-func snapshotShards(t *testing.T, nodes []devcluster.Node) map[string]fileSnapshot {
-	snapshots := map[string]fileSnapshot{}
-	for _, file := range listShardFiles(t, nodes...) {
-		if shardNamePattern.MatchString(filepath.Base(file.path)) {
-			snapshots[file.path] = fileSnapshot{inode: file.status.Ino, contentHash: hashFile(t, file.path)}
-		}
-	}
-	return snapshots
-}
 
 func TestAdviceRetunesOnlyItsCohort(t *testing.T) {
 	cluster := startCluster(t, "--nodes", "32", "--cohorts", "2", "--volume-size", "12MiB", "--tablets", "2")

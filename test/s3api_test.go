@@ -6,7 +6,6 @@ import (
 	"crypto/md5"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -18,12 +17,13 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/lifecycle"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-)
 
-const minPartSize = 5 * mebibyte
+	"restripe/internal/admin"
+)
 
 // s3Bucket is a bucket of one test. Its client uses virtual-host addressing.
 type s3Bucket struct {
@@ -49,12 +49,6 @@ func (cluster *testCluster) createS3Bucket(t *testing.T) s3Bucket {
 	bucket := s3Bucket{client, t, strings.ToLower(strings.ReplaceAll(t.Name(), "/", "-")), &http.Client{Transport: transport}}
 	require.NoError(t, client.MakeBucket(t.Context(), bucket.name, minio.MakeBucketOptions{}))
 	return bucket
-}
-
-func generateBytes(size int) []byte {
-	data := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{1}).Read(data)
-	return data
 }
 
 func (bucket s3Bucket) putBytes(key string, data []byte, options minio.PutObjectOptions) minio.UploadInfo {
@@ -256,4 +250,49 @@ func testXMLNamespaces(t *testing.T, bucket s3Bucket) {
 	}
 	_, listing := bucket.sendPresigned(http.StatusOK, http.MethodGet, "", "versions", "")
 	assert.Contains(t, listing, "<Version><Key>key</Key>")
+}
+
+func TestLockedVersionsSurviveUntilBypassed(t *testing.T) {
+	cluster, ctx := startCluster(t, "--tablets", "2", "--repair-delay", "1s"), t.Context()
+	client := cluster.createKey("owner", "--rights", "all").gateways[0]
+	writer := cluster.createKey("owner", "--rights", "read,write,delete,delete-version,set-retention").gateways[1]
+	require.NoError(t, client.MakeBucket(ctx, lockedBucket, minio.MakeBucketOptions{ObjectLocking: true}))
+	contents := putLockedVersions(t, writer)
+	locked := listVersions(t, client)
+
+	require.Equal(t, []string{"AccessDenied", "AccessDenied", "AccessDenied"}, removeVersions(t, client, locked, false))
+	require.Equal(t, "AccessDenied", getErrorCode(writer.RemoveObject(ctx, lockedBucket, "copy", minio.RemoveObjectOptions{VersionID: locked[0].VersionID, GovernanceBypass: true})))
+	require.Equal(t, "InvalidBucketState", getErrorCode(client.SuspendVersioning(ctx, lockedBucket)))
+	setHold := func(client *minio.Core, status minio.LegalHoldStatus) error {
+		return client.PutObjectLegalHold(ctx, lockedBucket, "copy", minio.PutObjectLegalHoldOptions{Status: &status})
+	}
+	require.NoError(t, setHold(writer, minio.LegalHoldEnabled))
+	require.Equal(t, "AccessDenied", getErrorCode(setHold(writer, minio.LegalHoldDisabled)))
+	require.NoError(t, setHold(client, minio.LegalHoldDisabled))
+
+	rule := lifecycle.Rule{ID: "all", Status: "Enabled", Expiration: lifecycle.Expiration{Date: lifecycle.ExpirationDate{Time: time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)}}}
+	require.NoError(t, client.SetBucketLifecycle(ctx, lockedBucket, &lifecycle.Configuration{Rules: []lifecycle.Rule{rule}}))
+	waitUntil(t, "both keys expire", func() bool { return len(listVersions(t, client)) == len(locked)+2 })
+	versions := listVersions(t, client)
+	require.Equal(t, "NoSuchKey", getErrorCode(getText(ctx, client, lockedBucket, "key")))
+	require.Equal(t, "BucketNotEmpty", getErrorCode(client.RemoveBucket(ctx, lockedBucket)))
+
+	cluster.runAdminCommand("gc", "--wait")
+	cluster.convertAndWait("12+3")
+	cluster.convertAndWait("6+3")
+	killed := cluster.killDataNodes()
+	verifyVersions(t, client, versions, contents)
+	waitUntil(t, "the shards of the killed nodes are rebuilt", func() bool {
+		status := cluster.getStatus()
+		survivors := slices.DeleteFunc(slices.Clone(status.Nodes), func(node admin.NodeStatus) bool { return node.State == "lost" })
+		return len(survivors) == len(status.Nodes)-len(killed) && status.MinFaultTolerance == len(killed)
+	})
+	cluster.restartNodes(killed)
+	verifyVersions(t, client, versions, contents)
+
+	require.Empty(t, removeVersions(t, client, versions, true))
+	require.NoError(t, client.RemoveBucket(ctx, lockedBucket))
+	cluster.runAdminCommand("gc", "--wait")
+	require.Zero(t, cluster.getStatus().VolumeCount)
+	require.Zero(t, sumAllocatedBytes(listShardFiles(t, cluster.readManifest().Nodes...)))
 }

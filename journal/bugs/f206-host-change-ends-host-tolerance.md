@@ -66,7 +66,7 @@ A restore misses it if the moved node, or all nodes of its destination, joined a
 A complete fix needs the earlier hosts in the node's record, which is a change of format. `GetRequiredDomain` would use them as it uses the nodes that are down, until all nodes answer and no policy depends on them.
 Writes would be narrower only meanwhile, and no policy or wave would change.
 
-**Tests.** Those in `test/crash/hostchange_test.go` failed before, as did `TestUncheckedChangeOfHostCancelsTheWaveAndKeepsItsPause` and `TestRestoreKeepsAHostToleranceThatLaterNodesGave`.
+**Tests.** Those in `test/crash/failuredomain_test.go` failed before, as did `TestUncheckedChangeOfHostCancelsTheWaveAndKeepsItsPause` and `TestRestoreKeepsAHostToleranceThatLaterNodesGave`.
 `TestNewAddressesOfAllHostsKeepThePolicy` and two tests of swaps cover the exceptions. `TestChangeOfHostToADownNodeKeepsTheHostToleranceOfWrites`, `TestLateNodeAtASharedAddressAfterAFailoverKeepsTheHostToleranceOfWrites`, `TestChangeOfHostToAHostAddedAfterTheStopKeepsTheHostToleranceOfWrites` and `TestChangeOfHostFromAHostThatStoppedBeforeAFailoverKeepsTheHostToleranceOfWrites` are expected to fail.
 
 Closed by the stored failure domain; see `failure-domain-setting.md`.

@@ -7,10 +7,12 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -25,17 +27,6 @@ import (
 )
 
 var transientErrors = []syscall.Errno{syscall.EMFILE, syscall.EIO}
-
-// newFailingInjector fails the given operations with EIO, or all of them if none is given.
-func newFailingInjector(operations ...memfs.Operation) memfs.Injector {
-	return func(operation memfs.Operation, _ string) error {
-		// The kernel answers statfs from memory.
-		if operation != memfs.OperationGetDiskSpace && (len(operations) == 0 || slices.Contains(operations, operation)) {
-			return syscall.EIO
-		}
-		return nil
-	}
-}
 
 // convertWithFailedDisk stops a wave before the first new parity of a volume is created, and lets it continue
 // once injector is installed on the node of slot.
@@ -266,4 +257,24 @@ func TestFailureOfAnyCallAtStartDeletesNothing(t *testing.T) {
 			c.verifyWithNodeLosses("after the failed starts", c.findFullWidthVolume().ID, objects)
 		})
 	}
+}
+
+func TestStatusNamesASlowDisk(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
+	_, volume, _ := c.putSealedRow()
+	node := c.listSlotNodes(volume, 0)[0]
+	node.shardDisk.SetInjector(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.OperationRead {
+			time.Sleep(4 * time.Second)
+		}
+		return nil
+	})
+	defer node.shardDisk.SetInjector(nil)
+	c.waitUntil("the status names the node", func() string {
+		require.NoError(t, c.admin.Scrub(c.ctx, true))
+		if warnings := fmt.Sprint(c.getStatus().Warnings); !strings.Contains(warnings, "the disk of node "+node.settings.Name+" is slow") {
+			return warnings
+		}
+		return ""
+	})
 }

@@ -29,21 +29,6 @@ func (fileSystem unmountedFileSystem) OpenDirectory(path string) (shardstore.Dir
 	return fileSystem.FileSystem.OpenDirectory(path)
 }
 
-// requireRefusedStart starts nodes, and requires that each exits with expected.
-func (c *testCluster) requireRefusedStart(expected error, nodes ...*testNode) {
-	c.t.Helper()
-	for _, node := range nodes {
-		node.startServer()
-		c.waitUntil("node "+node.settings.Name+" exits", func() string {
-			if node.hasExited() {
-				return ""
-			}
-			return "it runs"
-		})
-		require.ErrorIs(c.t, node.stopServer(), expected)
-	}
-}
-
 // restartWithUnmountedShards simulates a power loss of nodes, and a start before their shard directories are mounted.
 func (c *testCluster) restartWithUnmountedShards(nodes ...*testNode) {
 	for _, node := range nodes {

@@ -2,6 +2,7 @@ package crash
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -9,29 +10,23 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/config"
+	"restripe/internal/admin"
+	"restripe/internal/cluster"
+	"restripe/internal/control/controller"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
+	"restripe/internal/metadata"
 	"restripe/internal/shard"
-	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
-)
-
-const markedKey = "marked"
-
-var (
-	// memberSizes and the marked object need all 12 data slots of one packed row.
-	memberSizes = append(slices.Repeat([]int64{chunkSize}, 10), 1, 4097, 5000)
-	// marker is repeated in the marked object, so that a search of a disk finds any of its blocks.
-	marker = []byte("<the bytes of the marked object>")
 )
 
 // moveStep is a point of a move.
@@ -154,65 +149,6 @@ func (c *testCluster) waitUntilMoveStep(b *moveBreakpoint) {
 	})
 }
 
-func (c *testCluster) newS3Client() *minio.Core {
-	target := c.getTarget()
-	client, err := minio.NewCore(c.metadataNodes[0].settings.S3Address, &minio.Options{
-		Creds: credentials.NewStaticV4(target.AccessKey, target.SecretKey, ""), Region: "us-east-1", BucketLookup: minio.BucketLookupPath,
-	})
-	require.NoError(c.t, err)
-	return client
-}
-
-func (c *testCluster) putContent(key string, content []byte) {
-	c.t.Helper()
-	_, err := c.newS3Client().PutObject(c.ctx, c.getTarget().Bucket, key, bytes.NewReader(content), int64(len(content)), "", "", minio.PutObjectOptions{})
-	require.NoError(c.t, err)
-}
-
-func (c *testCluster) deleteKey(key string) {
-	c.t.Helper()
-	require.NoError(c.t, c.s3.DeleteObjects(c.ctx, []workload.Object{{Key: key}}))
-}
-
-// listObjectVolumes returns the names of the volumes that hold the rows of objects.
-func (c *testCluster) listObjectVolumes(objects ...workload.Object) (names []string) {
-	c.t.Helper()
-	for _, object := range objects {
-		location, err := c.admin.LocateObject(c.ctx, c.getTarget().Bucket, object.Key, "")
-		require.NoError(c.t, err)
-		for _, row := range location.Rows {
-			names = append(names, row.Volume)
-		}
-	}
-	return slices.Compact(slices.Sorted(slices.Values(names)))
-}
-
-// findMarker returns the shard and journal files whose durable content has the marker.
-func (c *testCluster) findMarker() (names []string) {
-	for _, node := range c.storageNodes {
-		disk := node.shardDisk.Clone()
-		for _, subdirectory := range []string{config.ShardSubdirectory, "journal"} {
-			directory, err := disk.OpenDirectory(filepath.Join(node.settings.Directory, subdirectory))
-			require.NoError(c.t, err)
-			listed, err := directory.ListFiles()
-			require.NoError(c.t, err)
-			for _, name := range listed {
-				file, err := directory.OpenFile(name, shardstore.OpenExisting)
-				require.NoError(c.t, err)
-				info, err := file.GetInfo()
-				require.NoError(c.t, err)
-				content := make([]byte, info.SizeBytes)
-				_, err = file.ReadVectors([][]byte{content}, 0)
-				require.NoError(c.t, err)
-				if bytes.Contains(content, marker) {
-					names = append(names, name)
-				}
-			}
-		}
-	}
-	return names
-}
-
 // A packing reads staged rows. A compaction reads a packed row from which one member has been deleted.
 func TestPowerLossAtEveryMoveStepLosesNoDataAndLeavesNoDeletedByte(t *testing.T) {
 	markParallel(t)
@@ -278,4 +214,162 @@ func TestSlowReaderFollowsMovesOfPinnedGarbage(t *testing.T) {
 	files := c.listShardFileNames()
 	c.waitUntilHealthy()
 	require.Subset(t, files, c.listShardFileNames())
+}
+
+func TestLaterRequestDoesNotDiscardARequestedMove(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
+	objects := c.putObjects("small/", []int64{1000, 2000, 3000})
+	blocker, firstPath := c.newCallBlocker(), make(chan string, 1)
+	var once sync.Once
+	c.setShardInjector(func(operation memfs.Operation, path string) error {
+		if operation == memfs.OperationWrite && isPackedFile(path) {
+			once.Do(func() { firstPath <- path })
+			blocker.blockCall(true)
+		}
+		return nil
+	})
+	result := make(chan error, 1)
+	go func() { result <- c.admin.CollectGarbage(c.ctx, true) }()
+	var destinationPath string
+	select {
+	case destinationPath = <-firstPath:
+	case err := <-result:
+		t.Fatalf("the collection has ended without a move: %v", err)
+	}
+
+	// The seal of a gateway's volume shows that the scheduler has handled the later request.
+	general, _ := c.locateFirstRow(c.putObjects("large/", []int64{rowSize})[0])
+	require.NoError(t, c.admin.FreeGarbage(c.ctx, false))
+	c.waitUntil("the later request seals the gateway's volume", func() string {
+		if c.getVolume(general.ID).IsSealed {
+			return ""
+		}
+		return "an open volume"
+	})
+	blocker.releaseCalls()
+	require.NoError(t, <-result)
+	packed, _ := c.locateFirstRow(objects[0])
+	require.Contains(t, destinationPath, packed.ID.String()+"-", "the first move must commit")
+	require.True(t, packed.IsSealed)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+}
+
+// blockMoves starts a collection, and returns once a move waits for a file of its destination. listDestinations
+// returns the packed volumes that any move has written.
+func (c *testCluster) blockMoves() (blocker *callBlocker, listDestinations func() []string, finished <-chan error) {
+	blocker = c.newCallBlocker()
+	var destinations sync.Map
+	c.setShardInjector(func(_ memfs.Operation, path string) error {
+		if volume, _, isPacked := strings.Cut(filepath.Base(path), "p-"); isPacked {
+			destinations.Store(volume+"p", true)
+			blocker.blockCall(true)
+		}
+		return nil
+	})
+	result := make(chan error, 1)
+	go func() { result <- c.admin.CollectGarbage(c.ctx, true) }()
+	listDestinations = func() (names []string) {
+		for name := range destinations.Range {
+			names = append(names, name.(string))
+		}
+		return names
+	}
+	c.waitUntil("a move is blocked", func() string {
+		if len(listDestinations()) == 0 {
+			return "no packed volume has a file"
+		}
+		return ""
+	})
+	return blocker, listDestinations, result
+}
+
+func (c *testCluster) findObjectTabletLeader() *testNode {
+	membership, err := controller.GetMembership.Call(c.ctx, c.client.Router, 1, metadata.Empty{})
+	require.NoError(c.t, err)
+	name := c.syncMap().Nodes[membership.Leader].Name
+	index := slices.IndexFunc(c.metadataNodes, func(node *testNode) bool { return node.settings.Name == name })
+	return c.metadataNodes[index]
+}
+
+func TestPlannedHandoverMovesNoRowTwiceAndAddsNoWork(t *testing.T) {
+	options := newClusterOptions(erasure.Nested, wideProfile)
+	// Each move has a destination of its own.
+	options.settings.VolumeSize = rowSize
+	c := startCluster(t, options)
+	const rowCount = 3
+	objects := c.putObjects("before/", slices.Repeat([]int64{chunkSize}, rowCount*rowSize/chunkSize))
+	blocker, listDestinations, finished := c.blockMoves()
+	laterObjects := c.putObjects("after/", slices.Repeat([]int64{chunkSize}, rowSize/chunkSize))
+	leader := c.findObjectTabletLeader()
+	maintenanceErrs := make(chan error, 1)
+	go func() {
+		request := admin.MaintenanceRequest{IsForced: true, Duration: time.Hour}
+		request.Names = []string{leader.settings.Name}
+		_, err := c.admin.StartMaintenance(c.ctx, request, func(string) {})
+		maintenanceErrs <- err
+	}()
+	// A handover that does not wait for the moves ends within this time.
+	time.Sleep(1500 * time.Millisecond)
+	blocker.releaseCalls()
+	require.NoError(t, <-maintenanceErrs)
+	require.NoError(t, <-finished)
+	require.NotSame(t, leader, c.findObjectTabletLeader())
+
+	require.Len(t, listDestinations(), rowCount)
+	expected := admin.PackingStatus{PackedBytes: sumSizes(objects), UnpackedBytes: sumSizes(laterObjects)}
+	require.Equal(t, expected, c.getStatus().Packing)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, slices.Concat(objects, laterObjects)))
+}
+
+// startStalledConversion first stops a node on which every volume has a shard, so that none converts to a weaker profile.
+func (c *testCluster) startStalledConversion(target erasure.Profile) {
+	c.stopNodes(c.storageNodes[0])
+	require.Eventually(c.t, func() bool { return !c.getNodeRecord(c.storageNodes[0]).IsUpStorage() }, testTimeout/2, pollInterval)
+	c.startConversion(target)
+}
+
+func TestPackingKeepsTheProfileDuringAPause(t *testing.T) {
+	for _, target := range []erasure.Profile{{DataCount: 6, ParityCount: 2}, wideProfile} {
+		t.Run(target.String(), func(t *testing.T) {
+			c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
+			objects := c.putObjects("small/", slices.Repeat([]int64{chunkSize / 2}, 24))
+			c.startStalledConversion(target)
+			require.NoError(t, c.admin.PauseConversion(c.ctx))
+			c.startNodes(c.storageNodes[0])
+			c.waitUntilHealthy()
+			// Each collection moves all objects to a new volume.
+			for range 5 {
+				c.deleteKey(objects[0].Key)
+				objects = objects[1:]
+				c.collectGarbage()
+				require.Equal(t, map[string]int64{"6+3": int64(len(objects)) * chunkSize / 2}, c.getStatus().LogicalBytesByProfile)
+				require.Equal(t, cluster.WavePaused, c.syncMap().Wave.State)
+			}
+		})
+	}
+}
+
+func TestRunningMoveDoesNotApplyAStoppedWave(t *testing.T) {
+	for name, stopWave := range map[string]func(*admin.Client, context.Context, ...string) error{
+		"pause": (*admin.Client).PauseConversion, "cancel": (*admin.Client).CancelConversion,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
+			c.putObjects("small/", slices.Repeat([]int64{chunkSize / 2}, 12))
+			c.startStalledConversion(erasure.Profile{DataCount: 6, ParityCount: 2})
+			b := c.setMoveBreakpoint(moveStep{blocksDestination: func(memfs.Operation, string) bool { return true }})
+			require.NoError(t, c.admin.CollectGarbage(c.ctx, false))
+			require.Eventually(t, func() bool {
+				b.mutex.Lock()
+				defer b.mutex.Unlock()
+				return b.blockedCallCount > 0
+			}, testTimeout/2, pollInterval)
+			require.NoError(t, stopWave(c.admin, c.ctx))
+			b.releaseCalls()
+			c.startNodes(c.storageNodes[0])
+			c.waitUntilHealthy()
+			require.Eventually(t, func() bool { return c.getStatus().Packing.PackedBytes > 0 }, testTimeout/2, pollInterval)
+			require.Zero(t, c.getStatus().LogicalBytesByProfile["6+2"])
+		})
+	}
 }

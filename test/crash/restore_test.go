@@ -1,9 +1,7 @@
 package crash
 
 import (
-	"context"
 	"fmt"
-	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,137 +10,20 @@ import (
 	"testing"
 	"time"
 
+	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
-	"restripe/internal/admin/backup"
-	"restripe/internal/base/topology"
-	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/coordinator"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
-	"restripe/internal/metadata"
-	"restripe/internal/server"
 	"restripe/internal/shard"
 	"restripe/internal/storage/shardstore"
 	"restripe/internal/storage/shardstore/memfs"
 )
 
-var (
-	smallSizes = slices.Repeat([]int64{1, 3000, 4097, chunkSize - 1, chunkSize}, 12)
-	largeSizes = []int64{chunkSize + 1, rowSize, rowSize + 1, 2*rowSize + 3*chunkSize}
-)
-
 // largeExtentCount is the number of rows of largeSizes.
 const largeExtentCount = 7
-
-func isPackedFile(path string) bool {
-	return strings.Contains(filepath.Base(path), shard.PackedSuffix+"-")
-}
-
-func (c *testCluster) backUpMetadata() (directory string) {
-	c.t.Helper()
-	directory = filepath.Join(c.t.TempDir(), "backup")
-	_, err := c.admin.BackUpMetadata(c.ctx, directory)
-	require.NoError(c.t, err)
-	return directory
-}
-
-// wipeMetadata stops the metadata servers and removes their replicas.
-func (c *testCluster) wipeMetadata() {
-	c.t.Helper()
-	c.stopNodes(c.metadataNodes...)
-	for _, node := range c.metadataNodes {
-		require.NoError(c.t, node.metadataDisk.RemoveAll(filepath.Join(node.settings.Directory, server.MetadataSubdirectory)))
-	}
-}
-
-// restoreMetadata follows wipeMetadata. It replaces the clients, which have cached the earlier map, and gives the restored
-// cluster a testTimeout of its own.
-func (c *testCluster) restoreMetadata(directory string) *backup.RestoreReport {
-	c.t.Helper()
-	return c.restoreWithMissingNodes(directory, 3)
-}
-
-func (c *testCluster) restoreWithMissingNodes(directory string, maxMissingCount int) *backup.RestoreReport {
-	c.t.Helper()
-	c.startMetadataServers()
-	report, err := c.admin.RestoreMetadata(c.ctx, directory, backup.RestoreRisks{MaxMissingNodeCount: maxMissingCount})
-	require.NoError(c.t, err)
-	return report
-}
-
-// startMetadataServers returns once they answer, which needs no tablet.
-func (c *testCluster) startMetadataServers() {
-	c.t.Helper()
-	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
-	c.t.Cleanup(cancel)
-	c.ctx = ctx
-	for _, node := range c.metadataNodes {
-		node.startServer()
-	}
-	settings := c.metadataNodes[0].settings.Admin
-	settings.CredentialsFile = config.GetCredentialsPath(filepath.Dir(settings.CredentialsFile), config.AdminName)
-	c.createClients(settings, c.getTarget())
-	for _, node := range c.metadataNodes {
-		c.waitUntil("node "+node.settings.Name+" answers", func() string {
-			if _, err := coordinator.InspectNode.Call(c.ctx, c.client.RPC, topology.Peer{Address: node.settings.Address}, metadata.Empty{}); err != nil {
-				return err.Error()
-			}
-			return ""
-		})
-	}
-}
-
-// listVolumeNames returns the volumes that hold the rows of objects.
-func (c *testCluster) listVolumeNames(objects []workload.Object) map[string]bool {
-	c.t.Helper()
-	names := map[string]bool{}
-	for _, object := range objects {
-		location, err := c.admin.LocateObject(c.ctx, c.getTarget().Bucket, object.Key, "")
-		require.NoError(c.t, err)
-		for _, row := range location.Rows {
-			names[row.Volume] = true
-		}
-	}
-	return names
-}
-
-// moveObjects runs a collection, after which no row of objects may be in its earlier volume.
-func (c *testCluster) moveObjects(objects []workload.Object) {
-	c.t.Helper()
-	earlier := c.listVolumeNames(objects)
-	require.NoError(c.t, c.admin.CollectGarbage(c.ctx, true))
-	for name := range c.listVolumeNames(objects) {
-		require.NotContains(c.t, earlier, name)
-	}
-}
-
-func (c *testCluster) listShardFileStates() map[string]memfs.FileState {
-	states := c.listFileStates()
-	maps.DeleteFunc(states, func(name string, _ memfs.FileState) bool { return strings.HasPrefix(name, "journal-") })
-	return states
-}
-
-func (c *testCluster) requireUnreadable(expected []workload.Object) {
-	c.t.Helper()
-	report, err := c.admin.ListDamagedObjects(c.ctx, admin.DamageRequest{MinCondition: cluster.Degraded, Limit: 1000})
-	require.NoError(c.t, err)
-	var keys, expectedKeys []string
-	for _, object := range report.Objects {
-		keys = append(keys, object.Key)
-	}
-	for _, object := range expected {
-		expectedKeys = append(expectedKeys, object.Key)
-	}
-	require.ElementsMatch(c.t, expectedKeys, keys)
-	for _, object := range expected[:min(1, len(expected))] {
-		err := c.s3.VerifyObjects(c.ctx, []workload.Object{object})
-		require.Error(c.t, err)
-		require.NotErrorIs(c.t, err, workload.WrongAnswer)
-	}
-}
 
 // requireQuarantineHolds runs all background work, which must move no object and free no block of files.
 func (c *testCluster) requireQuarantineHolds(files map[string]memfs.FileState, objects []workload.Object) {
@@ -159,28 +40,6 @@ func (c *testCluster) requireQuarantineHolds(files map[string]memfs.FileState, o
 	}
 	require.NoError(c.t, c.s3.VerifyObjects(c.ctx, slices.Concat(objects, added)))
 	require.NoError(c.t, c.s3.DeleteObjects(c.ctx, added))
-}
-
-// releaseQuarantine requires that objects are all that remains, and that their deletion empties the disks.
-func (c *testCluster) releaseQuarantine(objects []workload.Object) {
-	c.t.Helper()
-	require.NoError(c.t, c.admin.ReleaseQuarantine(c.ctx))
-	require.NoError(c.t, c.admin.CollectGarbage(c.ctx, true))
-	require.NoError(c.t, c.admin.Scrub(c.ctx, true))
-	status := c.waitUntilHealthy()
-	var logicalBytes int64
-	for _, object := range objects {
-		logicalBytes += object.Size
-	}
-	require.Equal(c.t, logicalBytes, status.LogicalBytes)
-	require.Zero(c.t, status.Packing.DeadBytes+status.Packing.UnpackedBytes)
-	c.verifyWithLossOfAnyNodes(objects)
-	c.resumeBackgroundWork()
-	require.NoError(c.t, c.s3.DeleteObjects(c.ctx, objects))
-	require.NoError(c.t, c.admin.CollectGarbage(c.ctx, true))
-	for _, node := range c.storageNodes {
-		require.False(c.t, node.hasShardBytes(), "node %s has %v", node.settings.Name, node.shardDisk.ListFileStates())
-	}
 }
 
 // replaceShards has repair rebuild the shards of nodes on others, and starts them again with empty disks.
@@ -231,12 +90,6 @@ func TestRestoreFindsMovedObjects(t *testing.T) {
 	c.requireUnreadable(deleted)
 	require.NoError(t, c.s3.DeleteObjects(c.ctx, deleted))
 	c.releaseQuarantine(slices.Concat(kept, newer))
-}
-
-func (c *testCluster) setPackDelay(delay time.Duration) {
-	c.t.Helper()
-	c.settings.PackDelay = delay
-	require.NoError(c.t, c.admin.UpdateSettings(c.ctx, c.settings))
 }
 
 func (c *testCluster) waitUntilPacked(objects []workload.Object) {
@@ -337,4 +190,29 @@ func TestRestoreAfterInterruptedMoveAndPunch(t *testing.T) {
 	c.requireQuarantineHolds(files, objects)
 	c.requireUnreadable(nil)
 	c.releaseQuarantine(objects)
+}
+
+func TestRestoreFreesBucketThatWasDeletedDuringTheBackup(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
+	client, bucket := c.newS3Client().Client, c.getTarget().Bucket
+	c.putObjects("objects/", largeSizes)
+	require.NoError(t, client.EnableVersioning(c.ctx, bucket))
+	c.putObjects("objects/", largeSizes)
+	directory := c.backUpMetadata()
+	for version := range client.ListObjects(c.ctx, bucket, minio.ListObjectsOptions{WithVersions: true, Recursive: true}) {
+		require.NoError(t, version.Err)
+		require.NoError(t, client.RemoveObject(c.ctx, bucket, version.Key, minio.RemoveObjectOptions{VersionID: version.VersionID}))
+	}
+	require.NoError(t, client.RemoveBucket(c.ctx, bucket))
+
+	// A backup exports the root last.
+	replaceRootFile(t, directory, c.backUpMetadata())
+
+	c.wipeMetadata()
+	c.restoreMetadata(directory)
+	require.NoError(t, c.admin.ReleaseQuarantine(c.ctx))
+	require.Zero(t, c.collectGarbage().LogicalBytes)
+	for _, node := range c.storageNodes {
+		require.False(t, node.hasShardBytes(), "node %s", node.settings.Name)
+	}
 }

@@ -1,0 +1,305 @@
+package crash
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/admin"
+	"restripe/internal/admin/backup"
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/cluster/access"
+	"restripe/internal/cluster/audit"
+	"restripe/internal/config"
+	"restripe/internal/control/coordinator"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/rpc"
+	"restripe/internal/shard"
+	"restripe/internal/storage"
+)
+
+const missingRoleMessage = "needs credentials with one of the roles"
+
+func (c *testCluster) openAdmin(credentialsFile string) *admin.Client {
+	c.t.Helper()
+	settings := config.Admin{Seeds: c.metadataNodes[0].settings.Seeds, CredentialsFile: credentialsFile}
+	client, err := admin.NewClient(settings)
+	require.NoError(c.t, err)
+	c.t.Cleanup(client.Close)
+	return client
+}
+
+func (c *testCluster) issueAdministrator(name string, role config.Role) (credentialsFile string) {
+	c.t.Helper()
+	report, err := c.admin.IssueAdministrator(c.ctx, "", name, role)
+	require.NoError(c.t, err)
+	return report.CredentialsFile
+}
+
+func (c *testCluster) openRPCClient(credentialsFile string) *rpc.Client {
+	c.t.Helper()
+	credentials, err := rpc.LoadCredentials(credentialsFile)
+	require.NoError(c.t, err)
+	client := rpc.NewClient(credentials, &rpc.Meter{})
+	c.t.Cleanup(client.Close)
+	return client
+}
+
+func (c *testCluster) sendProbe(
+	client *rpc.Client, node *testNode, request coordinator.ProbeRequest,
+) (coordinator.ProbeReply, error) {
+	return coordinator.ProbeNode.Call(c.ctx, client, topology.Peer{Address: node.settings.Address}, request)
+}
+
+func TestRolesLimitAdministratorsAndNodes(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
+	c.putObjects("objects/", []int64{1})
+	node := c.storageNodes[0]
+	for index, role := range config.AdministratorRoles {
+		path := c.issueAdministrator(string(role), role)
+		client := c.openAdmin(path)
+		getError := func(_ any, err error) error { return err }
+		key := admin.KeyRequest{AccessKey: fmt.Sprint("ACCESS", index), SecretKey: "secret-key", Customer: "acme"}
+		key.Grant = access.Grant{Bucket: access.AllBuckets, Rights: access.AllRights}
+		// Each role may make the calls up to its own index.
+		errorsByRole := [][]error{{
+			getError(client.GetStatus(c.ctx)), getError(client.GetRecentStatus(c.ctx, time.Second)),
+			getError(client.GetNodeMetrics(c.ctx, node.settings.Name)), getError(client.ListCohorts(c.ctx, nil)),
+			getError(client.ListConversions(c.ctx, 1)), getError(client.GetUsage(c.ctx, admin.UsageQuery{})),
+			getError(client.ListNodes(c.ctx, selectNodes(node))), getError(client.ListAuditEvents(c.ctx, audit.Query{})),
+			getError(client.ListCertificates(c.ctx)), client.WaitUntilHealthy(c.ctx),
+		}, {
+			getError(client.CreateKey(c.ctx, key)), getError(client.ListKeys(c.ctx, "")),
+			getError(client.RevokeKey(c.ctx, key.AccessKey)),
+		}, {
+			client.Scrub(c.ctx, false), getError(client.BackUpMetadata(c.ctx, filepath.Join(t.TempDir(), "backup"))),
+			getError(client.RevokeCertificates(c.ctx, "123456789012345678901234567890", false)),
+			getError(c.sendProbe(c.openRPCClient(path), node, coordinator.ProbeRequest{})),
+		}}
+		for requiredIndex, errs := range errorsByRole {
+			for callIndex, err := range errs {
+				if index >= requiredIndex {
+					assert.NoError(t, err, "call %d.%d by %s", requiredIndex, callIndex, role)
+				} else {
+					assert.ErrorContains(t, err, missingRoleMessage, "call %d.%d by %s", requiredIndex, callIndex, role)
+				}
+			}
+		}
+	}
+
+	forged := c.syncMap().GetRootRecord()
+	forged.Membership.Index += 1000
+	storageClient := c.openRPCClient(c.storageNodes[1].settings.CredentialsFile)
+	reply, err := c.sendProbe(storageClient, node, coordinator.ProbeRequest{Root: &forged})
+	require.NoError(t, err)
+	require.NotEqual(t, forged.GetVersion(), reply.RootVersion, "a storage node has set the record of the root")
+}
+
+func TestCertificateOfRemovedNodeReadsNoShard(t *testing.T) {
+	c := startCluster(t, newRepairOptions(erasure.Nested, wideProfile))
+	removed := c.storageNodes[0]
+	c.stopNodes(removed)
+	c.waitUntilLost(removed)
+	require.NoError(t, c.admin.RemoveNodes(c.ctx, selectNodes(removed), true, false))
+	c.putObjects("later/", []int64{rowSize})
+
+	client, volume := c.openRPCClient(removed.settings.CredentialsFile), c.findFullWidthVolume()
+	location := c.syncMap().LocateShard(volume, volume.Shards[0])
+	_, err := storage.NewClient(client).ReadShard(qos.WithClass(c.ctx, qos.ClassClient), location, shard.NewRanges(0, 1))
+	require.ErrorIs(t, err, rpc.ErrRevoked)
+
+	removed.startServer()
+	require.ErrorIs(t, <-removed.exited, coordinator.ErrNodeRemoved)
+	removed.cancel = nil
+}
+
+func TestRevocationReachesEveryNodeAndSurvivesRestore(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
+	leaked := c.openRPCClient(c.issueAdministrator("leaked", config.RoleAdmin))
+	for _, node := range c.listNodes() {
+		_, err := c.sendProbe(leaked, node, coordinator.ProbeRequest{})
+		require.NoError(t, err)
+	}
+	directory, absent := c.backUpMetadata(), c.storageNodes[0]
+	for selector, expectedMessage := range map[string]string{
+		"admin": "the one that this command uses", absent.settings.Name: "reissue it first", "nobody": "no listed certificate",
+	} {
+		_, err := c.admin.RevokeCertificates(c.ctx, selector, false)
+		require.ErrorContains(t, err, expectedMessage)
+	}
+	c.stopNodes(absent)
+	_, err := c.admin.RevokeCertificates(c.ctx, "leaked", false)
+	require.NoError(t, err)
+	requireRefusals := func(nodes ...*testNode) {
+		for _, node := range nodes {
+			// The first call may find its idle connection closed.
+			_, err := c.sendProbe(leaked, node, coordinator.ProbeRequest{})
+			require.Error(t, err, node.settings.Name)
+			_, err = c.sendProbe(leaked, node, coordinator.ProbeRequest{})
+			require.ErrorIs(t, err, rpc.ErrRevoked, node.settings.Name)
+		}
+	}
+	requireRefusals(c.metadataNodes...)
+	requireRefusals(c.storageNodes[1:]...)
+
+	c.startNodes(absent)
+	_, err = c.admin.RevokeCertificates(c.ctx, "leaked", false)
+	require.NoError(t, err)
+	requireRefusals(absent)
+
+	c.wipeMetadata()
+	c.startMetadataServers()
+	requireRefusals(c.metadataNodes...)
+	_, err = c.admin.RestoreMetadata(c.ctx, directory, backup.RestoreRisks{})
+	require.NoError(t, err)
+	certificates, err := c.admin.ListCertificates(c.ctx)
+	require.NoError(t, err)
+	require.Contains(t, certificates, admin.CertificateReport{
+		Name: "leaked", Roles: []config.Role{config.RoleAdmin}, Serial: leaked.GetCredentials().GetSerial(), IsRevoked: true,
+	})
+}
+
+func TestAuthorityRotatesUnderTraffic(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
+	objects := c.putObjects("objects/", mixedSizes)
+	adminFile := config.GetCredentialsPath(filepath.Dir(c.storageNodes[0].settings.CredentialsFile), config.AdminName)
+	formerAdmin, revokedFile := c.openRPCClient(adminFile), c.issueAdministrator("revoked", config.RoleMonitor)
+	_, err := c.admin.RevokeCertificates(c.ctx, "revoked", false)
+	require.NoError(t, err)
+	revokedSerial := c.openRPCClient(revokedFile).GetCredentials().GetSerial()
+	// These two nodes read copies of their files, as on other hosts.
+	lagging, absent := c.storageNodes[0], c.storageNodes[1]
+	sources := map[*testNode]string{}
+	copyFile := func(node *testNode) {
+		content, err := os.ReadFile(sources[node])
+		require.NoError(t, err)
+		require.NoError(t, config.WriteSecretFile(node.settings.CredentialsFile, content))
+	}
+	c.stopNodes(lagging, absent)
+	for _, node := range []*testNode{lagging, absent} {
+		sources[node], node.settings.CredentialsFile = node.settings.CredentialsFile, filepath.Join(t.TempDir(), "node.pem")
+		copyFile(node)
+	}
+	c.startNodes(lagging)
+	c.waitUntil("the absent node is down", func() string {
+		if c.getNodeRecord(absent).State == cluster.NodeUp {
+			return "up"
+		}
+		return ""
+	})
+
+	var traffic sync.WaitGroup
+	trafficCtx, stopTraffic := context.WithCancel(c.ctx)
+	defer traffic.Wait()
+	defer stopTraffic()
+	traffic.Go(func() {
+		for trafficCtx.Err() == nil && !t.Failed() {
+			assert.NoError(t, c.s3.PutObjects(c.ctx, objects[:2]))
+			assert.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+			time.Sleep(pollInterval)
+		}
+	})
+	_, err = c.openAdmin(adminFile).RotateAuthority(c.ctx, "", admin.ReissueStep)
+	require.ErrorContains(t, err, "no rotation has begun")
+	for _, step := range []admin.RotationStep{admin.TrustStep, admin.ReissueStep, admin.DistrustStep, admin.CheckStep} {
+		if step != admin.TrustStep {
+			ctx, cancel := context.WithTimeout(c.ctx, 1500*time.Millisecond)
+			_, err := c.openAdmin(adminFile).RotateAuthority(ctx, "", step)
+			cancel()
+			require.ErrorIs(t, err, context.DeadlineExceeded, "step %s ran before a node had its file", step)
+			copyFile(lagging)
+		}
+		report, err := c.openAdmin(adminFile).RotateAuthority(c.ctx, "", step)
+		require.NoError(t, err)
+		require.Contains(t, report.DownNodes, absent.settings.Name)
+	}
+	c.admin = c.openAdmin(adminFile)
+	copyFile(absent)
+	c.startNodes(absent)
+	c.waitUntil("the former authority's connections are closed", func() string {
+		for _, node := range c.listNodes() {
+			if _, err := c.sendProbe(formerAdmin, node, coordinator.ProbeRequest{}); err == nil {
+				return node.settings.Name + " answers"
+			}
+		}
+		return ""
+	})
+	require.NoError(t, c.admin.WaitUntilHealthy(c.ctx))
+	require.Equal(t, revokedSerial, c.openRPCClient(revokedFile).GetCredentials().GetSerial())
+}
+
+func (c *testCluster) listAuditedMethods() (methods []string) {
+	c.t.Helper()
+	report, err := c.admin.ListAuditEvents(c.ctx, audit.Query{})
+	require.NoError(c.t, err)
+	for _, event := range report.Events {
+		methods = append(methods, event.Method)
+	}
+	return methods
+}
+
+func TestAuditLogRecordsChangesAndSurvivesRestore(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
+	const secretKey = "a-secret-of-the-customer"
+	grant := access.Grant{Bucket: access.AllBuckets, Rights: access.AllRights}
+	request := admin.KeyRequest{AccessKey: "AUDITED", SecretKey: secretKey, Customer: "acme", Grant: grant}
+	_, err := c.admin.CreateKey(c.ctx, request)
+	require.NoError(t, err)
+	_, err = c.admin.CreateKey(c.ctx, request)
+	require.ErrorContains(t, err, "already exists")
+	_, err = c.admin.ChangeSettings(c.ctx, func(settings *metadata.Settings) error {
+		settings.RepairDelay += time.Minute
+		return nil
+	})
+	require.NoError(t, err)
+	c.putObjects("objects/", []int64{1})
+	_, err = c.admin.GetStatus(c.ctx)
+	require.NoError(t, err)
+	_, err = c.admin.ListKeys(c.ctx, "")
+	require.NoError(t, err)
+	directory := c.backUpMetadata()
+	expected := []string{"coordinator.Initialize", "access.CreateKey", "coordinator.UpdateSettings", "tablet.export"}
+	require.Equal(t, expected, c.listAuditedMethods())
+
+	report, err := c.admin.ListAuditEvents(c.ctx, audit.Query{})
+	require.NoError(t, err)
+	encoded, err := json.Marshal(report)
+	require.NoError(t, err)
+	require.NotContains(t, string(encoded), secretKey)
+	created := report.Events[1]
+	require.Equal(t, "admin", created.Caller)
+	require.Contains(t, string(created.Arguments), `"access_key":"AUDITED"`)
+	require.WithinDuration(t, time.Now(), created.Time, testTimeout)
+
+	c.wipeMetadata()
+	c.startMetadataServers()
+	_, err = c.admin.RestoreMetadata(c.ctx, directory, backup.RestoreRisks{})
+	require.NoError(t, err)
+	require.Equal(t, append(expected, "coordinator.FinishRestore"), c.listAuditedMethods())
+}
+
+func TestConcurrentChangesOfSettingsKeepEachOther(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
+	_, err := c.admin.ChangeSettings(c.ctx, func(outer *metadata.Settings) error {
+		outer.PackDelay = time.Hour
+		_, err := c.admin.ChangeSettings(c.ctx, func(inner *metadata.Settings) error {
+			inner.GarbageDelay = time.Hour
+			return nil
+		})
+		return err
+	})
+	require.NoError(t, err)
+	c.settings.PackDelay, c.settings.GarbageDelay = time.Hour, time.Hour
+	require.Equal(t, c.settings, c.syncMap().Settings)
+}

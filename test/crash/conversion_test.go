@@ -1,0 +1,212 @@
+package crash
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/admin"
+	"restripe/internal/control/controller"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/storage/shardstore/memfs"
+)
+
+func TestWritesAfterCancellationGetTheEarlierProfile(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, narrowProfile))
+	sizes := slices.Repeat([]int64{rowSize, 1000}, 4)
+	c.putObjects("before/", sizes)
+	// The wave cannot finish, because each volume has a shard on this node.
+	c.stopNodes(c.storageNodes[0])
+	c.startConversion(erasure.Profile{DataCount: 6, ParityCount: 2})
+	c.putObjects("during/", sizes)
+	require.NoError(t, c.admin.CancelConversion(c.ctx))
+	weakBytes := c.getStatus().LogicalBytesByProfile["6+2"]
+	require.Positive(t, weakBytes)
+	c.putObjects("after/", slices.Repeat(sizes, 4))
+	require.Equal(t, weakBytes, c.getStatus().LogicalBytesByProfile["6+2"])
+}
+
+func TestBlockedCohortNeitherFailsNorRevertsAnother(t *testing.T) {
+	options := newClusterOptions(erasure.Nested, wideProfile)
+	options.storageNodeCount, options.reservedBytes, options.settings.VolumeSize = 30, reservedBytes, rowSize
+	c := newTestCluster(t, options)
+	adminSettings := c.createNodes(options)
+	for index, node := range c.storageNodes {
+		node.settings.Cohort = []string{"full", "free"}[index/15]
+	}
+	t.Cleanup(func() { c.stopNodes(c.listNodes()...) })
+	c.initializeCluster(adminSettings, c.listNodes())
+	for index := 0; !c.storageNodes[0].hasShardBytes() || !c.storageNodes[15].hasShardBytes(); index++ {
+		c.putObjects(fmt.Sprint(index, "/"), []int64{rowSize})
+	}
+	c.limitFreeSpace(0, c.storageNodes[:15]...)
+	convertCohort := func(cohort string) error {
+		started, err := c.admin.StartConversion(c.ctx, admin.ConversionRequest{Profile: narrowProfile, Cohorts: []string{cohort}})
+		require.NoError(t, err)
+		_, err = c.admin.WaitForConversion(c.ctx, started, nil)
+		return err
+	}
+	require.ErrorContains(t, convertCohort("full"), "no space")
+	require.NoError(t, convertCohort("free"))
+	require.NoError(t, c.admin.CancelConversion(c.ctx))
+	require.Equal(t, wideProfile, c.syncMap().GetPolicy("full").Profile)
+	require.Equal(t, narrowProfile, c.syncMap().GetPolicy("free").Profile)
+}
+
+func TestNarrowedWritesAreMergedAfterCancellation(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
+	c.putObjects("before/", []int64{rowSize})
+	c.stopNodes(c.storageNodes[0])
+	c.putObjects("during/", []int64{rowSize})
+	c.startConversion(wideProfile)
+	require.NoError(t, c.admin.CancelConversion(c.ctx))
+	c.putObjects("after/", []int64{rowSize})
+	require.EqualValues(t, 2*rowSize, c.getStatus().LogicalBytesByProfile["6+3"])
+	c.startNodes(c.storageNodes[0])
+	require.Eventually(t, func() bool { return c.getStatus().LogicalBytesByProfile["12+3"] == 3*rowSize }, testTimeout/2, pollInterval)
+}
+
+// Neither merge reads a data shard, so only the audit of the retire step can find that some are gone.
+func TestMergeRepairsUndetectedLossesBeforeRetiringParity(t *testing.T) {
+	markParallel(t)
+	for _, basis := range bases {
+		t.Run(string(basis), func(t *testing.T) {
+			c := startCluster(t, newClusterOptions(basis, narrowProfile))
+			objects := c.putObjects("objects/", mixedSizes)
+			// This seals and audits the volumes.
+			require.NoError(t, c.admin.FreeGarbage(c.ctx, true))
+			volume := c.findFullWidthVolume()
+			for _, slot := range narrowOnlySlotLosses {
+				c.removeShardFile(volume, slot)
+			}
+			c.finishConversion(c.startConversion(wideProfile), wideProfile)
+			c.verifyWithNodeLosses("after the wave", volume.ID, objects)
+		})
+	}
+}
+
+func TestCommittedMergeKeepsOldParityWhileNodesAreDown(t *testing.T) {
+	markParallel(t)
+	for _, basis := range bases {
+		t.Run(string(basis), func(t *testing.T) {
+			c := startCluster(t, newClusterOptions(basis, narrowProfile))
+			objects := c.putObjects("objects/", []int64{rowSize})
+			volume, step := c.findFullWidthVolume(), conversionStep{name: "committed", stage: stageCommitted, hasFiles: hasDeletedNothing}
+			b := c.setBreakpoint(volume, wideProfile, step.stage, nil)
+			started := c.startConversion(wideProfile)
+			c.waitUntilStep(b, step)
+			c.simulatePowerLoss(b, false)
+
+			lostNodes := c.listSlotNodes(volume, narrowOnlySlotLosses...)
+			c.stopNodes(lostNodes...)
+			c.resumeBackgroundWork()
+			c.waitUntil("the retire step waits for the nodes", func() string {
+				summary, err := controller.CollectSummaries(c.ctx, c.client, c.syncMap(), nil)
+				require.NoError(t, err)
+				require.NotEmpty(t, c.getVolume(volume.ID).Retiring, "the old parity was retired while 4 data shards were unreachable")
+				if strings.Contains(summary.Conversion.WaitReason, "is not healthy") {
+					return ""
+				}
+				return fmt.Sprintf("%+v", summary.Conversion)
+			})
+			require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+			c.startNodes(lostNodes...)
+			c.finishConversion(started, wideProfile)
+			c.requireOnlyListedFiles(volume.ID)
+		})
+	}
+}
+
+func TestFourNodesThatAreLostDuringAConversionAreRepaired(t *testing.T) {
+	source, target := erasure.Profile{DataCount: 12, ParityCount: 4}, erasure.Profile{DataCount: 6, ParityCount: 4}
+	options := newClusterOptions(erasure.Nested, source)
+	// With a rack for each node, any spare can replace any holder.
+	options.storageNodeCount, options.rackCount, options.settings.Code.ParitySlots = 20, 20, source.ParityCount
+	c := startCluster(t, options)
+	objects := c.putObjects("early/", []int64{rowSize, 5 * rowSize})
+	volume := c.findFullWidthVolume()
+	firstLosses, laterLosses := c.listSlotNodes(volume, 0, 1, 2, 3), c.listSlotNodes(volume, 4, 5, 6, 7)
+	b := c.setBreakpoint(volume, target, stagePending, isNewShardSync)
+	started := c.startConversion(target)
+	c.waitUntilStep(b, conversionStep{name: "parity unsynced", stage: stagePending, hasFiles: hasOnlyUnsyncedFiles})
+	c.simulatePowerLoss(b, false)
+
+	c.stopNodes(firstLosses...)
+	c.resumeBackgroundWork()
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+	objects = append(objects, c.putObjects("late/", mixedSizes)...)
+
+	c.settings.RepairDelay = 0
+	require.NoError(t, c.admin.UpdateSettings(c.ctx, c.settings))
+	c.finishConversion(started, target)
+	c.stopNodes(laterLosses...)
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+}
+
+// The split has more volumes than workers, and needs about a minute at its cap of 100 KB/s.
+func TestRequestedScrubDoesNotWaitForAWave(t *testing.T) {
+	const rowCount = 256
+	options := newClusterOptions(erasure.Nested, wideProfile)
+	options.linkBandwidth, options.settings.ConversionCap, options.settings.VolumeSize = 1e9, 1e-4, 4*rowSize
+	c := startCluster(t, options)
+	objects := c.putObjects("objects/", slices.Repeat([]int64{4 * rowSize}, rowCount/4))
+	c.startConversion(narrowProfile)
+	require.NoError(t, c.admin.Scrub(c.ctx, true))
+	require.Greater(t, c.getStatus().LogicalBytesByProfile["12+3"], int64(rowCount*rowSize/4))
+	require.NoError(t, c.s3.VerifyObjects(c.ctx, objects))
+}
+
+func TestScrubReadsTheParityOfAnUncommittedSplit(t *testing.T) {
+	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
+	objects, volume, block := c.putSealedRow()
+	blocker, writeStarted := c.newCallBlocker(), make(chan struct{})
+	signalWrite := sync.OnceFunc(func() { close(writeStarted) })
+	c.setShardInjector(func(operation memfs.Operation, path string) error {
+		if operation == memfs.OperationWrite && strings.HasPrefix(filepath.Base(path), volume.ID.String()+"-") {
+			signalWrite()
+			blocker.blockCall(true)
+		}
+		return nil
+	})
+	c.startConversion(narrowProfile)
+	select {
+	case <-writeStarted:
+	case <-c.ctx.Done():
+		t.Fatal("the split has written no parity")
+	}
+	pauseResult := make(chan error, 1)
+	go func() { pauseResult <- c.admin.PauseConversion(c.ctx) }()
+	c.waitUntil("the tablet has the pause", func() string {
+		clusterMap := c.syncMap()
+		if _, err := controller.CollectSummaries(c.ctx, c.client, clusterMap, nil); err != nil || !clusterMap.IsVolumePaused(volume) {
+			return fmt.Sprint("a running wave, error ", err)
+		}
+		return ""
+	})
+	blocker.releaseCalls()
+	require.NoError(t, <-pauseResult)
+	operation := c.getVolume(volume.ID).Operation
+	require.True(t, operation.IsBuilt)
+
+	require.NoError(t, c.admin.Scrub(c.ctx, true))
+	require.True(t, c.hasIntactShard(volume, operation.Pending[0]))
+	c.corruptShardBlock(volume, operation.Pending[0], block)
+	require.NoError(t, c.admin.Scrub(c.ctx, true))
+	require.False(t, c.hasIntactShard(volume, operation.Pending[0]))
+
+	require.NoError(t, c.admin.ResumeConversion(c.ctx))
+	c.waitUntilConversionFinished()
+	c.verifyWithLossOfAnyNodes(objects)
+}
+
+func (c *testCluster) hasIntactShard(volume *metadata.Volume, expected metadata.Shard) bool {
+	return c.getVolume(volume.ID).ContainsShard(func(entry metadata.Shard) bool {
+		return entry.Number == expected.Number && entry.Damage == metadata.Intact
+	})
+}

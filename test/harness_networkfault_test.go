@@ -1,0 +1,97 @@
+package test
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"restripe/internal/devtools/devcluster"
+	"restripe/internal/metadata"
+)
+
+// networkFault blocks flows between each of some faulty nodes and each of their peers.
+type networkFault struct {
+	name        string
+	selectNodes func(run *faultRun, roundIndex int) (faultyNodes, peers []devcluster.Node)
+	listFlows   func(faultyName, peerName string) []flow
+}
+
+// nodePartitions separate 3 nodes from all others. Their gateways may refuse requests.
+var nodePartitions = []networkFault{
+	{"full partition", selectPartitionedNodes, listAllFlows},
+	{"no inbound connections", selectPartitionedNodes, func(faultyName, peerName string) []flow { return listDialFlows(peerName, faultyName) }},
+	{"no outbound connections", selectPartitionedNodes, listDialFlows},
+	{"lost replies", selectPartitionedNodes, func(faultyName, peerName string) []flow {
+		return []flow{{faultyName, peerName, true}, {peerName, faultyName, true}}
+	}},
+}
+
+// linkCuts leave every node connected to most others, so no gateway may refuse a request.
+var linkCuts = []networkFault{
+	{"gateway and 3 storage nodes", selectGatewayLinks, listAllFlows},
+	{"tablet leader and 3 storage nodes", selectTabletLeaderLinks, listAllFlows},
+	{"root leader and a rack", selectRootLeaderLinks, listAllFlows},
+	{"two storage nodes", selectStorageLink, listAllFlows},
+}
+
+// runNetworkRound starts a wave to profile, and injects fault during it.
+func (run *faultRun) runNetworkRound(index int, fault networkFault, profile string) {
+	faultyNodes, peers := fault.selectNodes(run, index)
+	run.startWave(index, profile)
+	// Some faults end before they are detected, and some last until the wave has finished.
+	endTime, awaitsWave := time.Now().Add(time.Duration(run.random.Int64N(int64(4*faultRepairDelay)))), run.random.IntN(3) == 0
+	run.injectNetworkFault(index, fault, faultyNodes, peers, func() {
+		if time.Sleep(time.Until(endTime)); awaitsWave {
+			run.logEvent("waiting for the wave")
+			run.convertAndWait(profile)
+		}
+	})
+}
+
+// injectNetworkFault blocks the flows of fault, verifies that reads and writes succeed, and unblocks them after waitForEnd.
+func (run *faultRun) injectNetworkFault(roundIndex int, fault networkFault, faultyNodes, peers []devcluster.Node, waitForEnd func()) {
+	var flows []flow
+	for _, faultyNode := range faultyNodes {
+		for _, peer := range peers {
+			flows = append(flows, fault.listFlows(faultyNode.Name, peer.Name)...)
+		}
+	}
+	var partitionedNodes []devcluster.Node
+	if len(peers) > maxFaultyNodeCount {
+		partitionedNodes = faultyNodes
+	}
+	run.logEvent("round %d: %s: %v and %v", roundIndex, fault.name, listNodeNames(faultyNodes), listNodeNames(peers))
+	startTime := time.Now()
+	run.network.setBlockedFlows(flows)
+	run.verifyAvailability(partitionedNodes, fmt.Sprintf("during/%d/", roundIndex))
+	waitForEnd()
+	run.network.setBlockedFlows(nil)
+	run.logEvent("the network fault has ended")
+	if slices.ContainsFunc(partitionedNodes, func(node devcluster.Node) bool { return node.S3Address != "" }) {
+		time.Sleep(routeRecoveryTimeout)
+		run.recordOutages(partitionedNodes, startTime, time.Now())
+	}
+}
+
+// listDialFlows returns both directions of the connections from dialerName to listenerName.
+func listDialFlows(dialerName, listenerName string) []flow {
+	return []flow{{dialerName, listenerName, false}, {dialerName, listenerName, true}}
+}
+
+func listAllFlows(faultyName, peerName string) []flow {
+	return append(listDialFlows(faultyName, peerName), listDialFlows(peerName, faultyName)...)
+}
+
+// findLeader returns the leader of the root tablet, or of another one.
+func (run *faultRun) findLeader(isRoot bool) devcluster.Node {
+	var leaders []devcluster.Node
+	waitUntil(run.t, "the tablet has a leader", func() bool {
+		for _, tablet := range run.getStatus().Tablets {
+			if (tablet.ID == uint32(metadata.RootTablet)) == isRoot {
+				leaders = append(leaders, run.listShuffledNodes(func(node devcluster.Node) bool { return node.Name == tablet.Leader })...)
+			}
+		}
+		return len(leaders) > 0
+	})
+	return leaders[0]
+}
