@@ -97,6 +97,12 @@ linters:
             - restripe/internal/storage
             - restripe/internal/metadata
             - restripe/internal/cluster
+        map-values:
+          list-mode: lax
+          files: ["**/internal/cluster/*.go", "**/internal/cluster/{reconfig,redundancy,voterplan}/**", "!$test"]
+          deny:
+            - {pkg: restripe/internal/cluster/mapclient, desc: "these packages do no I/O"}
+            - {pkg: context, desc: "these packages do no I/O"}
         control:
           list-mode: lax
           files: ["**/internal/control/**", "!$test"]

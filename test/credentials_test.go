@@ -12,8 +12,8 @@ import (
 
 	"restripe/internal/base/certificate"
 	"restripe/internal/base/topology"
-	"restripe/internal/cluster"
 	"restripe/internal/cluster/access"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
@@ -69,7 +69,7 @@ func checkRoles(t *testing.T, running *testCluster) {
 	for _, role := range []config.Role{config.RoleStorage, config.RoleMetadata, config.RoleGateway, config.RoleAdmin} {
 		credentials, err := rpc.LoadCredentials(running.issueCredentials(role))
 		require.NoError(t, err)
-		client := cluster.NewClient(rpc.NewClient(credentials, &rpc.Meter{}), settings.Seeds)
+		client := mapclient.New(rpc.NewClient(credentials, &rpc.Meter{}), settings.Seeds)
 		t.Cleanup(client.RPC.Close)
 		_, err = access.GetChanges.Call(t.Context(), client.Router, metadata.RootTablet, 0)
 		requireRoleCheck(t, role == config.RoleGateway, err)

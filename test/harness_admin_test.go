@@ -16,6 +16,7 @@ import (
 	"restripe/internal/admin"
 	"restripe/internal/admin/backup"
 	clustermap "restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
 	"restripe/internal/devtools/devcluster"
 	"restripe/internal/devtools/workload"
@@ -108,12 +109,12 @@ func (cluster *testCluster) locateObject(key string) admin.ObjectLocation {
 }
 
 // newClusterClient returns a client with the administrator's credentials.
-func (cluster *testCluster) newClusterClient() *clustermap.Client {
+func (cluster *testCluster) newClusterClient() *mapclient.Client {
 	settings, err := config.LoadAdmin(cluster.readManifest().AdminConfig)
 	require.NoError(cluster.t, err)
 	credentials, err := rpc.LoadCredentials(settings.CredentialsFile)
 	require.NoError(cluster.t, err)
-	client := clustermap.NewClient(rpc.NewClient(credentials, &rpc.Meter{}), settings.Seeds)
+	client := mapclient.New(rpc.NewClient(credentials, &rpc.Meter{}), settings.Seeds)
 	cluster.t.Cleanup(func() { client.RPC.Close() })
 	return client
 }

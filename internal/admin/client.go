@@ -11,7 +11,7 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
-	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
 	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
@@ -33,7 +33,7 @@ const (
 
 // Client administers one cluster.
 type Client struct {
-	cluster         *cluster.Client
+	cluster         *mapclient.Client
 	seeds           []string
 	clusterID       string
 	dialer          rpc.Dialer
@@ -56,7 +56,7 @@ func NewClientWithDialer(dialer rpc.Dialer, settings config.Admin) (*Client, err
 	if err != nil {
 		return nil, err
 	}
-	client := cluster.NewClient(rpc.NewClientWithDialer(dialer, credentials, &rpc.Meter{}), settings.Seeds)
+	client := mapclient.New(rpc.NewClientWithDialer(dialer, credentials, &rpc.Meter{}), settings.Seeds)
 	return &Client{
 		cluster: client, seeds: settings.Seeds, clusterID: credentials.GetClusterID(),
 		dialer: dialer, credentialsFile: settings.CredentialsFile, masterKeyPath: settings.GetMasterKeyFile(),

@@ -12,7 +12,7 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/base/codec"
 	"restripe/internal/base/errkind"
-	"restripe/internal/cluster"
+	"restripe/internal/cluster/redundancy"
 	"restripe/internal/control/controller"
 	"restripe/internal/metadata"
 )
@@ -27,7 +27,7 @@ const (
 // DamageRequest asks for up to Limit versions whose condition is MinCondition or worse, after the page that returned
 // Cursor.
 type DamageRequest struct {
-	MinCondition cluster.Condition
+	MinCondition redundancy.Condition
 	Limit        int
 	Cursor       string
 }

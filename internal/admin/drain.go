@@ -12,6 +12,8 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/reconfig"
+	"restripe/internal/cluster/voterplan"
 	"restripe/internal/config"
 	"restripe/internal/control/controller"
 	"restripe/internal/erasure"
@@ -94,7 +96,7 @@ func listWriteObstacles(clusterMap *cluster.Map) []string {
 
 // listToleranceObstacles repeats a check of the root, so that a refusal has all of its reasons.
 func listToleranceObstacles(before, draining *cluster.Map) []string {
-	if err := draining.CheckRequiredDomains(before); err != nil {
+	if err := reconfig.CheckRequiredDomains(draining, before); err != nil {
 		return []string{err.Error()}
 	}
 	return nil
@@ -126,7 +128,7 @@ func listReplicaObstacles(clusterMap *cluster.Map) []string {
 		if !slices.ContainsFunc(members, isDraining) {
 			continue
 		}
-		if placed := clusterMap.PlaceMembers(members); slices.ContainsFunc(placed, isDraining) {
+		if placed := voterplan.PlaceMembers(clusterMap, members); slices.ContainsFunc(placed, isDraining) {
 			return []string{fmt.Sprintf("tablet %d needs %d members, and too few other nodes with the %s role are up", id, len(placed), config.RoleMetadata)}
 		} else if clusterMap.SurvivesRackLoss(members) && !clusterMap.SurvivesRackLoss(placed) {
 			return []string{fmt.Sprintf("too few other racks with the %s role: tablet %d would not survive the loss of a rack", config.RoleMetadata, id)}

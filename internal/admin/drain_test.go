@@ -8,6 +8,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/reconfig"
 	"restripe/internal/config"
 	"restripe/internal/control/controller"
 	"restripe/internal/metadata"
@@ -47,7 +48,7 @@ func TestDrainKeepsRackToleranceOfNewVolumes(t *testing.T) {
 	for racks, expectedCount := range map[string]int{"aaabbbbccc": 1, "aaaabbbccc": 0, "aaaaabbbbb": 0} {
 		draining := newDrainingMap(racks)
 		before := draining.PreviewNodes([]topology.NodeID{1}, func(node *cluster.Node) { node.Intent = cluster.NodeIntent{} })
-		before.Config = before.RaiseFailureDomain()
+		before.Config = reconfig.RaiseFailureDomain(before)
 		draining.Config = before.Config
 		require.Len(t, listToleranceObstacles(before, draining), expectedCount, racks)
 	}

@@ -12,6 +12,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/access"
+	"restripe/internal/cluster/voterplan"
 	"restripe/internal/config"
 	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
@@ -90,7 +91,7 @@ func (client *Client) InitializeCluster(ctx context.Context, request InitRequest
 			if err := client.requireNoEarlierCluster(ctx); err != nil {
 				return "", err
 			}
-			if err := tablet.Bootstrap(ctx, client.cluster.RPC, metadata.RootTablet, draft.PlaceMembers(nil)); err != nil {
+			if err := tablet.Bootstrap(ctx, client.cluster.RPC, metadata.RootTablet, voterplan.PlaceMembers(draft, nil)); err != nil {
 				return "", err
 			}
 		}

@@ -5,6 +5,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/redundancy"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 )
@@ -71,7 +72,7 @@ func (client *Client) LocateObject(ctx context.Context, bucketName, key string, 
 		return nil, metadata.NewMarkerError(key, versionID)
 	}
 	id = response.Object.GetHome(id)
-	location, health := &ObjectLocation{Tablet: uint32(id), Rows: []RowLocation{}}, cluster.Health{FaultTolerance: clusterMap.Settings.Code.ParitySlots}
+	location, health := &ObjectLocation{Tablet: uint32(id), Rows: []RowLocation{}}, redundancy.Health{FaultTolerance: clusterMap.Settings.Code.ParitySlots}
 	volumes := map[shard.VolumeID]*metadata.Volume{}
 	listPieces := func(request metadata.PieceRequest) ([]metadata.Piece, error) {
 		return metadata.ListPieces.Call(ctx, router, id, request)
@@ -85,15 +86,15 @@ func (client *Client) LocateObject(ctx context.Context, bucketName, key string, 
 			volumes[record.ID] = &record.Volume
 		}
 		volume := volumes[piece.Extent.Volume]
-		rowHealth := clusterMap.GetRowHealth(volume, piece.Extent)
+		rowHealth := redundancy.GetRowHealth(clusterMap, volume, piece.Extent)
 		if volume.HasLostRows {
 			if isLost, err := metadata.CheckExtentLost.Call(ctx, router, id, piece.Extent); err != nil {
 				return err
 			} else if isLost {
-				rowHealth = cluster.LostRowHealth
+				rowHealth = redundancy.LostRowHealth
 			}
 		}
-		location.Rows, health = append(location.Rows, locateRow(clusterMap, volume, piece, rowHealth)), cluster.CombineHealth(health, rowHealth)
+		location.Rows, health = append(location.Rows, locateRow(clusterMap, volume, piece, rowHealth)), redundancy.CombineHealth(health, rowHealth)
 		return nil
 	})
 	location.ObjectHealth = ObjectHealth{bucketName, key, string(response.Object.GetVersionID()), response.Object.Size, health.Condition.String(), health.FaultTolerance, ""}
@@ -111,7 +112,7 @@ func (client *Client) probeAndSyncMap(ctx context.Context) (clusterMap *cluster.
 	return clusterMap.PreviewSilentNodes(silent), silent, nil
 }
 
-func locateRow(clusterMap *cluster.Map, volume *metadata.Volume, piece metadata.Piece, health cluster.Health) RowLocation {
+func locateRow(clusterMap *cluster.Map, volume *metadata.Volume, piece metadata.Piece, health redundancy.Health) RowLocation {
 	shape := piece.Extent.GetShape(volume.Code.DataSlots)
 	row := RowLocation{
 		Offset: piece.Offset, Length: piece.Extent.Length, Volume: volume.ID.String(), Profile: volume.Profile.String(),
@@ -120,7 +121,7 @@ func locateRow(clusterMap *cluster.Map, volume *metadata.Volume, piece metadata.
 	for index, entry := range volume.ListCommittedShards() {
 		if node := clusterMap.Nodes[entry.Node]; entry.Role.IsStored(shape.UsedSlots) {
 			row.Chunks = append(row.Chunks, ChunkLocation{
-				volume.GetShardID(entry).String(), entry.Role.String(), node.Name, node.Rack, clusterMap.DescribeShard(entry), index >= len(volume.Shards),
+				volume.GetShardID(entry).String(), entry.Role.String(), node.Name, node.Rack, redundancy.DescribeShard(clusterMap, entry), index >= len(volume.Shards),
 			})
 		}
 	}

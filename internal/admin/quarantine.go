@@ -7,6 +7,7 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/redundancy"
 	"restripe/internal/control/controller"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/storage"
@@ -98,7 +99,7 @@ func (client *Client) checkRelease(ctx context.Context, clusterMap *cluster.Map)
 }
 
 func (client *Client) hasUnreadableObject(ctx context.Context) (bool, error) {
-	damaged, err := client.ListDamagedObjects(ctx, DamageRequest{MinCondition: cluster.Unverified, Limit: 1})
+	damaged, err := client.ListDamagedObjects(ctx, DamageRequest{MinCondition: redundancy.Unverified, Limit: 1})
 	return err == nil && len(damaged.Objects) > 0, err
 }
 

@@ -12,7 +12,7 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
-	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc/rpctest"
@@ -45,7 +45,7 @@ func TestStopCheckAcceptsNoReplyFromBeforeItsStart(t *testing.T) {
 	members := []topology.Peer{endpoint.Peer}
 	require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, metadata.RootTablet, members))
 	<-leaders
-	client := &Client{cluster: &cluster.Client{Router: tablet.NewRouter(endpoint.Client, func(tablet.ID) []topology.Peer { return members })}}
+	client := &Client{cluster: &mapclient.Client{Router: tablet.NewRouter(endpoint.Client, func(tablet.ID) []topology.Peer { return members })}}
 
 	var startedAt time.Time
 	// A loaded machine can make the root unavailable for a while.

@@ -9,6 +9,8 @@ import (
 
 	"restripe/internal/base/release"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
+	"restripe/internal/cluster/reconfig"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
@@ -60,7 +62,7 @@ type RefusedNode struct {
 
 func newUpgradeStatus(clusterMap *cluster.Map, refusals []coordinator.Refusal) *UpgradeStatus {
 	levels := clusterMap.GetLevels()
-	availableLevel, laggards := clusterMap.PlanFinalization()
+	availableLevel, laggards := reconfig.PlanFinalization(clusterMap)
 	status := &UpgradeStatus{
 		State: UpgradeFinalized, ActiveLevel: levels.Active, RequiredLevel: levels.Required,
 		AvailableLevel: availableLevel, RefusedNodes: []RefusedNode{},
@@ -180,9 +182,9 @@ func (client *Client) describePendingLevel(ctx context.Context) (string, error) 
 // watchRelease fails once the seeds have shown that this binary cannot administer their cluster.
 func (client *Client) watchRelease(ctx context.Context) error {
 	credentials := client.cluster.RPC.GetCredentials()
-	return cluster.WatchRelease(ctx, credentials, func(ctx context.Context) error {
+	return mapclient.WatchRelease(ctx, credentials, func(ctx context.Context) error {
 		greeting := rpc.Greeting{Release: release.GetInfo()}
-		levels, err := cluster.FetchLevels(ctx, client.cluster.RPC, client.seeds, greeting)
+		levels, err := mapclient.FetchLevels(ctx, client.cluster.RPC, client.seeds, greeting)
 		return cmp.Or(err, credentials.AdvanceLevels(levels))
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/voterplan"
 	"restripe/internal/control/controller"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -67,7 +68,7 @@ func (client *Client) DescribeMetadataDeficit(ctx context.Context) (string, erro
 	if err != nil {
 		return "", err
 	}
-	planned := clusterMap.PlanMembers(clusterMap.Tablets[metadata.RootTablet].Members)
+	planned := voterplan.PlanMembers(clusterMap, clusterMap.Tablets[metadata.RootTablet].Members)
 	return describeMetadataDeficit(clusterMap, len(planned)), nil
 }
 
@@ -79,7 +80,7 @@ func (status *Status) addVoterWarning(clusterMap *cluster.Map) {
 	ample := clusterMap.PreviewNodes(cluster.ListNodeIDs(clusterMap.ListMetadataNodes()), func(node *cluster.Node) {
 		node.MetadataSpace, node.MetadataCapacityBytes = tablet.SpaceAmple, math.MaxInt64
 	})
-	voters := ample.PlaceMembers(clusterMap.Tablets[metadata.RootTablet].Members)
+	voters := voterplan.PlaceMembers(ample, clusterMap.Tablets[metadata.RootTablet].Members)
 	fullCount, rackLimit := len(voters), clusterMap.GetVoterRackLimit()
 	switch deficit := describeMetadataDeficit(clusterMap, fullCount); {
 	case deficit != "":
@@ -92,7 +93,7 @@ func (status *Status) addVoterWarning(clusterMap *cluster.Map) {
 	}
 	for _, entry := range clusterMap.Tablets {
 		if fullCount > max(clusterMap.GetBaseVoterCount(), len(entry.Members)) &&
-			len(clusterMap.PlanMembers(entry.Members)) < len(ample.PlaceMembers(entry.Members)) {
+			len(voterplan.PlanMembers(clusterMap, entry.Members)) < len(voterplan.PlaceMembers(ample, entry.Members)) {
 			status.Warnings = append(status.Warnings, fmt.Sprintf("some tablets cannot grow to %d voters: "+
 				"give each metadata server free space of twice its share of the metadata", fullCount))
 			break

@@ -8,7 +8,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/cli/display"
-	"restripe/internal/cluster"
+	"restripe/internal/cluster/redundancy"
 	"restripe/internal/metadata"
 )
 
@@ -38,7 +38,7 @@ func newLocateCommand() *cobra.Command {
 
 func newDamagedCommand() *cobra.Command {
 	command := &cobra.Command{Use: "damaged", Short: "List the object versions that are below full redundancy"}
-	request := admin.DamageRequest{MinCondition: cluster.Degraded}
+	request := admin.DamageRequest{MinCondition: redundancy.Degraded}
 	command.Flags().IntVar(&request.Limit, "limit", 1000, "size of a page")
 	command.Flags().StringVar(&request.Cursor, "cursor", "", "continue after the page that printed this `cursor`")
 	isUnreadable := command.Flags().Bool("unreadable", false, "list only those that are unreadable, or may be")
@@ -52,7 +52,7 @@ func newDamagedCommand() *cobra.Command {
 	// A page may need a scan of all objects, so there is no default timeout.
 	return setAdminAction(command, 0, func(ctx context.Context, client *admin.Client) error {
 		if *isUnreadable {
-			request.MinCondition = cluster.Unverified
+			request.MinCondition = redundancy.Unverified
 		}
 		report, err := client.ListDamagedObjects(ctx, request)
 		if err != nil {

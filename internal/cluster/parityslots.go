@@ -1,41 +1,6 @@
 package cluster
 
-import (
-	"cmp"
-
-	"restripe/internal/base/errkind"
-	"restripe/internal/metadata"
-)
-
-// CheckParitySlots fails if the parity slot count cannot change to slotCount. It never falls, and rises only if a
-// running tablet can survive that many losses, and still the loss of a rack.
-func (current *Map) CheckParitySlots(slotCount int) error {
-	previousCount := current.Settings.Code.ParitySlots
-	if slotCount == previousCount {
-		return nil
-	}
-	if slotCount < previousCount {
-		return errkind.Invalid.Errorf("the parity slot count cannot fall from %d to %d: "+
-			"`restripe convert` frees the space of a parity", previousCount, slotCount)
-	}
-	next := current.Config
-	next.Settings.Code.ParitySlots = slotCount
-	raised := current.ApplyDelta(Delta{Version: current.Version, Config: &next})
-	root := current.Tablets[metadata.RootTablet].Members
-	voters := raised.PlaceMembers(root)
-	var cause string
-	switch {
-	case len(voters) < raised.getMinVoterCount():
-		cause = "would not survive as many losses"
-	case current.SurvivesRackLoss(current.PlaceMembers(root)) && !raised.SurvivesRackLoss(voters):
-		cause = "would no longer survive the loss of a rack"
-	default:
-		return nil
-	}
-	return errkind.Invalid.Errorf("with %d parity slots the metadata %s: a tablet can have %d voters, and needs at "+
-		"least %d with a minority in each rack; run %d metadata servers, with at most %d in a rack",
-		slotCount, cause, len(voters), raised.getMinVoterCount(), next.GetFullVoterCount(), next.GetVoterRackLimit())
-}
+import "cmp"
 
 // GetMinParityCount returns the fewest parities among the initial profile, the policies and the profiles before the
 // latest wave. Unlike the parity slot count, it does not rise ahead of the stored data.

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"context"
 	"slices"
 	"strings"
 
@@ -27,21 +26,4 @@ func (set SerialSet) AddSerials(serials ...rpc.SerialNumber) SerialSet {
 	}
 	slices.Sort(members)
 	return SerialSet(strings.Join(slices.Compact(members), " "))
-}
-
-// ApplyRevocations passes the revoked serial numbers of each map to the client's credentials, until ctx ends. A process
-// with a map thereby does not depend on the delivery of its ProtectionRecord.
-func (client *Client) ApplyRevocations(ctx context.Context) {
-	var applied SerialSet
-	for ctx.Err() == nil {
-		current, changed := client.WatchMap()
-		if current.RevokedSerials != applied {
-			applied = current.RevokedSerials
-			client.RPC.GetCredentials().RevokeSerials(applied.ListSerials())
-		}
-		select {
-		case <-ctx.Done():
-		case <-changed:
-		}
-	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/coordinator"
 )
 
@@ -15,7 +16,7 @@ const seedProbeInterval = time.Second
 
 // addressResolver finds the metadata servers whose address has changed since a tablet's membership recorded it.
 type addressResolver struct {
-	cluster *cluster.Client
+	cluster *mapclient.Client
 	seeds   []string
 	// identities maps each address that has answered a probe to its cluster.NodeInfo.
 	identities sync.Map

@@ -11,8 +11,8 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
-	"restripe/internal/cluster"
 	"restripe/internal/cluster/audit"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
@@ -58,7 +58,7 @@ func TestNewMethodGetsOneEventPerSuccessfulCall(t *testing.T) {
 	credentials, err := rpc.ParseCredentials(encoded)
 	require.NoError(t, err)
 	endpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1})
-	client := cluster.NewClient(endpoint.Client, []string{endpoint.Peer.Address})
+	client := mapclient.New(endpoint.Client, []string{endpoint.Peer.Address})
 	host, err := tablet.OpenHost(tablet.HostOptions{
 		Directory: "metadata", FileSystem: vfs.NewMem(), Self: endpoint.Peer, Server: endpoint.Server,
 		Client: endpoint.Client, Auditor: audit.NewRecorder(client, getAuditMode),

@@ -10,7 +10,7 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
-	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
@@ -33,7 +33,7 @@ func TestServerWithoutAMapFindsOtherMachines(t *testing.T) {
 	node := &process{
 		agent:        &agent{rootFile: &rootFile{contentAtStart: rootFileContent{Witnesses: []topology.Peer{expected[2]}}}},
 		restore:      &restoreGuard{announced: announced},
-		cluster:      cluster.NewClient(rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 4}).Client, nil),
+		cluster:      mapclient.New(rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 4}).Client, nil),
 		newRPCClient: func() *rpc.Client { return rpc.NewClient(credentials, &rpc.Meter{}) },
 	}
 	node.settings.Seeds = []string{expected[1].Address}

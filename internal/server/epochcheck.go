@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"restripe/internal/base/clock"
+	"restripe/internal/base/coalesce"
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
@@ -28,7 +29,7 @@ const (
 // restored storage nodes. It makes calls for the gateway's first request, and while most storage nodes are down.
 type epochChecker struct {
 	rootFile *rootFile
-	checks   cluster.Batcher[struct{}, struct{}]
+	checks   coalesce.Batcher[struct{}, struct{}]
 	// acceptedMap is the latest map under which requests need no call. It is nil until a check has passed.
 	acceptedMap atomic.Pointer[cluster.Map]
 	// unreachableBytes is the result of getUnreachableBytes for summarizedMap and summarizedNodes. They belong to the running check.

@@ -11,6 +11,8 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
+	"restripe/internal/cluster/voterplan"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
@@ -25,7 +27,7 @@ const recordRetryInterval = 200 * time.Millisecond
 
 // membershipRecords implements tablet.HostOptions.GetRecordedMembership.
 type membershipRecords struct {
-	cluster *cluster.Client
+	cluster *mapclient.Client
 	// converted holds the latest convertedMembership by tablet.ID, because every tick of a replica asks for it.
 	converted sync.Map
 
@@ -38,7 +40,7 @@ type membershipRecords struct {
 	isRootUninitialized bool
 }
 
-func newMembershipRecords(client *cluster.Client) *membershipRecords {
+func newMembershipRecords(client *mapclient.Client) *membershipRecords {
 	return &membershipRecords{cluster: client, rootErr: tablet.ErrRecordPending}
 }
 
@@ -113,7 +115,7 @@ func (node *process) confirmRootMembership(ctx context.Context, host *tablet.Hos
 		return nil
 	}
 	poll := &witnessPoll{
-		storedMap: storedMap, appliedIndex: appliedIndex, witnesses: storedMap.ListRootWitnesses(),
+		storedMap: storedMap, appliedIndex: appliedIndex, witnesses: voterplan.ListRootWitnesses(storedMap),
 		seeds: node.settings.Seeds, file: node.agent.rootFile, announced: node.restore.addresses,
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -12,6 +12,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
@@ -68,7 +69,7 @@ func TestWitnessPoll(t *testing.T) {
 			credentials := rpctest.NewCredentials(t)
 			newNodes := slices.Repeat(newRecord(0, 0, 0), test.announcedCount)
 			peers := startWitnesses(t, credentials, slices.Concat(test.witnesses, newNodes))
-			client := cluster.NewClient(rpc.NewClient(credentials, &rpc.Meter{}), nil)
+			client := mapclient.New(rpc.NewClient(credentials, &rpc.Meter{}), nil)
 			defer client.RPC.Close()
 			config := cluster.Config{InitializationID: 1, Restore: cluster.Restore{Epoch: 1}}
 			config.Settings = metadata.NewDefaultSettings()

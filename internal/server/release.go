@@ -10,7 +10,7 @@ import (
 
 	"restripe/internal/base/release"
 	"restripe/internal/base/statefile"
-	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/metadata"
@@ -53,7 +53,7 @@ func newReleaseChecker(client *rpc.Client, settings config.Server) releaseChecke
 // checkLevels also tells a seed this binary's release, so that `status` shows a refusal.
 func (checker releaseChecker) checkLevels(ctx context.Context, stored storedLevels) error {
 	greeting := rpc.Greeting{NodeName: checker.nodeName, Release: release.GetInfo()}
-	levels, err := cluster.FetchLevels(ctx, checker.client, checker.seeds, greeting)
+	levels, err := mapclient.FetchLevels(ctx, checker.client, checker.seeds, greeting)
 	if err == nil || !stored.precedesLevels {
 		err = checker.client.GetCredentials().AdvanceLevels(levels.Merge(stored.Levels))
 	}
@@ -75,7 +75,7 @@ func (checker releaseChecker) checkStart(ctx context.Context, directory nodeDire
 
 // watchLevels stops a node that no seed could warn at its start, or that a finalization has overtaken.
 func (checker releaseChecker) watchLevels(ctx context.Context) error {
-	return cluster.WatchRelease(ctx, checker.client.GetCredentials(), func(ctx context.Context) error {
+	return mapclient.WatchRelease(ctx, checker.client.GetCredentials(), func(ctx context.Context) error {
 		return checker.checkLevels(ctx, storedLevels{})
 	})
 }

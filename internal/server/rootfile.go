@@ -17,6 +17,8 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
+	"restripe/internal/cluster/voterplan"
 )
 
 const (
@@ -36,7 +38,7 @@ type rootFileContent struct {
 // rootFile keeps what a node knows about the root tablet across restarts.
 type rootFile struct {
 	directory nodeDirectory
-	cluster   *cluster.Client
+	cluster   *mapclient.Client
 	// contentAtStart is zero if there was no file.
 	contentAtStart rootFileContent
 	// wasCorrupt means that contentAtStart is zero although the node has known a record.
@@ -45,7 +47,7 @@ type rootFile struct {
 }
 
 // loadRootFile announces the stored record to client.
-func loadRootFile(directory nodeDirectory, client *cluster.Client) (*rootFile, error) {
+func loadRootFile(directory nodeDirectory, client *mapclient.Client) (*rootFile, error) {
 	file := &rootFile{directory: directory, cluster: client, recordChanges: make(chan struct{}, 1)}
 	encoded, err := directory.readFile(rootFileName)
 	if err == nil {
@@ -94,7 +96,7 @@ func (file *rootFile) saveChanges(ctx context.Context) {
 		clusterMap, mapChanged := file.cluster.WatchMap()
 		content := rootFileContent{FormatVersion: rootFormatVersion, Record: file.cluster.GetRootRecord(), Witnesses: saved.Witnesses}
 		if clusterMap.Version != 0 {
-			content.Witnesses = clusterMap.ListRootWitnesses()
+			content.Witnesses = voterplan.ListRootWitnesses(clusterMap)
 		}
 		if content.Record.GetVersion() != saved.Record.GetVersion() || !slices.Equal(content.Witnesses, saved.Witnesses) {
 			if err := file.directory.replaceFile(rootFileName, encodeRootFile(content)); err != nil {

@@ -10,6 +10,7 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 )
@@ -48,7 +49,7 @@ func (file *rootFile) refreshRecord(ctx context.Context, client *rpc.Client) {
 
 // joinInitializationOfSeeds lets a node whose directory has outlasted its cluster reach the next one, whose tablets would
 // refuse the restore epoch in its calls. It does so once most seeds are in one other cluster.
-func joinInitializationOfSeeds(ctx context.Context, client *cluster.Client, seeds []string) {
+func joinInitializationOfSeeds(ctx context.Context, client *mapclient.Client, seeds []string) {
 	runUntilFirstMap(ctx, client, "identify the cluster of the seeds", witnessPollInterval, func(ctx context.Context) error {
 		own, seedCounts := client.GetRootRecord(), map[cluster.InitializationID]int{}
 		if own.RestoreEpoch == 0 {
@@ -94,7 +95,7 @@ func callPeers[Request, Response any](
 }
 
 // runUntilFirstMap runs task after each interval, until client has a map or ctx ends. A normal start has a map before the first run.
-func runUntilFirstMap(ctx context.Context, client *cluster.Client, description string, interval time.Duration, task func(context.Context) error) {
+func runUntilFirstMap(ctx context.Context, client *mapclient.Client, description string, interval time.Duration, task func(context.Context) error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	_ = clock.Sleep(ctx, interval)

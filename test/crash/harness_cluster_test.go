@@ -22,6 +22,7 @@ import (
 	"restripe/internal/admin"
 	"restripe/internal/base/clock"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
 	"restripe/internal/control/coordinator"
 	"restripe/internal/control/ranges/rangestest"
@@ -99,7 +100,7 @@ type testCluster struct {
 	storageNodes, metadataNodes []*testNode
 	settings                    metadata.Settings
 	admin                       *admin.Client
-	client                      *cluster.Client
+	client                      *mapclient.Client
 	s3                          *workload.Client
 }
 
@@ -192,7 +193,7 @@ func (c *testCluster) createNodes(options clusterOptions) config.Admin {
 func (c *testCluster) createClients(settings config.Admin, target workload.Target) {
 	credentials, err := rpc.LoadCredentials(settings.CredentialsFile)
 	require.NoError(c.t, err)
-	c.client = cluster.NewClient(rpc.NewClient(credentials, &rpc.Meter{}), settings.Seeds)
+	c.client = mapclient.New(rpc.NewClient(credentials, &rpc.Meter{}), settings.Seeds)
 	c.t.Cleanup(c.client.RPC.Close)
 	c.admin, err = admin.NewClient(settings)
 	require.NoError(c.t, err)

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
-	"restripe/internal/cluster"
+	"restripe/internal/cluster/redundancy"
 	"restripe/internal/config"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/metadata"
@@ -146,7 +146,7 @@ func (c *testCluster) moveObjects(objects []workload.Object) {
 
 func (c *testCluster) requireUnreadable(expected []workload.Object) {
 	c.t.Helper()
-	report, err := c.admin.ListDamagedObjects(c.ctx, admin.DamageRequest{MinCondition: cluster.Degraded, Limit: 1000})
+	report, err := c.admin.ListDamagedObjects(c.ctx, admin.DamageRequest{MinCondition: redundancy.Degraded, Limit: 1000})
 	require.NoError(c.t, err)
 	var keys, expectedKeys []string
 	for _, object := range report.Objects {

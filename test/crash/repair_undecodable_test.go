@@ -16,6 +16,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/redundancy"
 	"restripe/internal/control/controller"
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
@@ -35,7 +36,7 @@ func (c *testCluster) partitionByReadability(objects []workload.Object) (readabl
 			unreadable, expectedKeys = append(unreadable, object), append(expectedKeys, object.Key)
 		}
 	}
-	report, err := c.admin.ListDamagedObjects(c.ctx, admin.DamageRequest{MinCondition: cluster.Unverified, Limit: len(objects)})
+	report, err := c.admin.ListDamagedObjects(c.ctx, admin.DamageRequest{MinCondition: redundancy.Unverified, Limit: len(objects)})
 	require.NoError(c.t, err)
 	for _, object := range report.Objects {
 		listedKeys = append(listedKeys, object.Key)
@@ -132,7 +133,7 @@ func TestReadableRowWithoutChecksumsRegainsItsRedundancy(t *testing.T) {
 func TestListingOfDamagedObjectsCountsSilentNodesAsDown(t *testing.T) {
 	c := startCluster(t, newClusterOptions(erasure.Nested, wideProfile))
 	_, volume, _ := c.putSealedRow()
-	filter := controller.DamageFilter{SilentNodes: volume.ListSlotNodes()[:4], MinCondition: cluster.Unreadable}
+	filter := controller.DamageFilter{SilentNodes: volume.ListSlotNodes()[:4], MinCondition: redundancy.Unreadable}
 	bucket, err := metadata.GetBucket.Call(c.ctx, c.client.Router, metadata.RootTablet, c.getTarget().Bucket)
 	require.NoError(t, err)
 	query := controller.DamageQuery{DamageFilter: filter, ContentSpan: metadata.ContentSpan{Bucket: bucket.ID}, Limit: 10}

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/admin"
-	"restripe/internal/cluster"
 	"restripe/internal/cluster/access"
+	"restripe/internal/cluster/redundancy"
 	"restripe/internal/metadata"
 )
 
@@ -61,7 +61,7 @@ func TestDamageReportIsExactWhileKeysMoveBetweenItsPages(t *testing.T) {
 	}
 	c.stopNodes(c.storageNodes[0])
 	var listed []string
-	for request := (admin.DamageRequest{MinCondition: cluster.Degraded, Limit: 2}); ; {
+	for request := (admin.DamageRequest{MinCondition: redundancy.Degraded, Limit: 2}); ; {
 		report, err := c.admin.ListDamagedObjects(c.ctx, request)
 		require.NoError(t, err)
 		for _, object := range report.Objects {

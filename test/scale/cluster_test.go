@@ -15,6 +15,7 @@ import (
 	"restripe/internal/admin"
 	"restripe/internal/base/clock"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
 	"restripe/internal/control/controller"
 	"restripe/internal/control/ranges/rangestest"
@@ -49,7 +50,7 @@ type scaleCluster struct {
 	directory string
 	port      int
 	settings  config.Admin
-	client    *cluster.Client
+	client    *mapclient.Client
 	// gateway runs in this process.
 	gateway *object.Store
 	servers []*process
@@ -58,7 +59,8 @@ type scaleCluster struct {
 	singleNode *process
 }
 
-func formatRackName(index int) string   { return fmt.Sprint("r", index) }
+func formatRackName(index int) string { return fmt.Sprint("r", index) }
+
 func formatCohortName(index int) string { return fmt.Sprint("c", index) }
 
 // startCluster returns a healthy cluster. Each node has a loopback address of its own.
@@ -75,7 +77,7 @@ func startCluster(tb testing.TB, options clusterOptions) *scaleCluster {
 	c.addServers(options.serverCount)
 	credentials, err := rpc.LoadCredentials(holder.CredentialsFile)
 	require.NoError(tb, err)
-	c.client = cluster.NewClient(rpc.NewClient(credentials, &rpc.Meter{}), c.settings.Seeds)
+	c.client = mapclient.New(rpc.NewClient(credentials, &rpc.Meter{}), c.settings.Seeds)
 	tb.Cleanup(c.client.RPC.Close)
 	c.gateway = object.NewStore(c.client, 0)
 	c.runAsAdmin("start-s", func(ctx context.Context, client *admin.Client) error {

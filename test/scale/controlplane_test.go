@@ -16,6 +16,7 @@ import (
 	"restripe/internal/admin"
 	"restripe/internal/base/codec"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/controller"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -117,7 +118,7 @@ func importFullVolume(batch *tablet.ImportBatch, id tablet.ID, settings metadata
 }
 
 func (c *controlPlane) measureSteadyState() {
-	wholeMap, err := cluster.GetDelta.Call(c.tb.Context(), c.client.Router, metadata.RootTablet, 0)
+	wholeMap, err := mapclient.GetDelta.Call(c.tb.Context(), c.client.Router, metadata.RootTablet, 0)
 	require.NoError(c.tb, err)
 	reportMetric(c.tb, float64(len(codec.Encode(wholeMap)))/1024, "map-KiB")
 	time.Sleep(c.windowDuration)

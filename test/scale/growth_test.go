@@ -14,6 +14,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/voterplan"
 	"restripe/internal/metadata"
 )
 
@@ -77,7 +78,7 @@ func (c *scaleCluster) growCluster(ctx context.Context, client *admin.Client, st
 				replicaCounts[member.Address]++
 			}
 		}
-		return len(clusterMap.ListObjectTablets()) == stage.tabletCount && len(replicaCounts) == stage.serverCount && len(clusterMap.PlanReplicaMoves()) == 0
+		return len(clusterMap.ListObjectTablets()) == stage.tabletCount && len(replicaCounts) == stage.serverCount && len(voterplan.PlanReplicaMoves(clusterMap)) == 0
 	}))
 	return client.WaitUntilHealthy(ctx)
 }

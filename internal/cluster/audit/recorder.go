@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"restripe/internal/base/topology"
-	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/tablet"
@@ -25,12 +25,12 @@ const (
 
 // Recorder implements tablet.Auditor.
 type Recorder struct {
-	cluster *cluster.Client
+	cluster *mapclient.Client
 	getMode func(method string, caller *rpc.Caller) Mode
 }
 
 // NewRecorder returns a recorder that takes the names of nodes from the map of client.
-func NewRecorder(client *cluster.Client, getMode func(method string, caller *rpc.Caller) Mode) *Recorder {
+func NewRecorder(client *mapclient.Client, getMode func(method string, caller *rpc.Caller) Mode) *Recorder {
 	return &Recorder{cluster: client, getMode: getMode}
 }
 

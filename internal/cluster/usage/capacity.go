@@ -6,6 +6,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/access"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
@@ -39,7 +40,7 @@ func (ledger *ledger) getBilledBytes(ctx context.Context, name bucketName) (bill
 // GetCapacity returns the bytes that a bucket uses, and the rest of its customer's quota. Without a quota the rest is
 // the cluster's free space in its default profile.
 func GetCapacity(
-	ctx context.Context, client *cluster.Client, customer access.Customer, bucket string,
+	ctx context.Context, client *mapclient.Client, customer access.Customer, bucket string,
 ) (usedBytes, availableBytes int64, err error) {
 	billed, err := getBilledBytes.Call(ctx, client.Router, metadata.RootTablet, bucketName{customer.Name, bucket})
 	if customer.QuotaBytes > 0 {

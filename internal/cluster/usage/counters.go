@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"restripe/internal/base/clock"
-	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
@@ -66,7 +66,7 @@ type tabletSource interface {
 	getCounters(context.Context, tablet.ID, counterRequest) (counterReport, error)
 }
 
-type remoteTablets struct{ cluster *cluster.Client }
+type remoteTablets struct{ cluster *mapclient.Client }
 
 func (tablets remoteTablets) listTablets(ctx context.Context) ([]tablet.ID, error) {
 	clusterMap, err := tablets.cluster.SyncMap(ctx)

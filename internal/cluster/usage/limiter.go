@@ -12,6 +12,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/access"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
 	"restripe/internal/metadata"
 )
@@ -59,7 +60,7 @@ type tokenBucket struct {
 }
 
 // NewLimiter returns the limiter of a gateway.
-func NewLimiter(gateway topology.NodeID, client *cluster.Client) *Limiter {
+func NewLimiter(gateway topology.NodeID, client *mapclient.Client) *Limiter {
 	isGateway := func(node cluster.Node) bool {
 		return node.State == cluster.NodeUp && node.HasRole(config.RoleGateway)
 	}

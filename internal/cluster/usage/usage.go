@@ -13,8 +13,8 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
-	"restripe/internal/cluster"
 	"restripe/internal/cluster/access"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
@@ -62,7 +62,7 @@ type ActivityRequest struct {
 
 // Service is the part of this package that runs on a metadata server.
 type Service struct {
-	cluster *cluster.Client
+	cluster *mapclient.Client
 	// ledger is that of the latest leadership of the root, or nil.
 	ledger   atomic.Pointer[ledger]
 	recounts recountRunner
@@ -70,7 +70,7 @@ type Service struct {
 }
 
 // NewService returns a service that finds the tablets through client.
-func NewService(client *cluster.Client) *Service {
+func NewService(client *mapclient.Client) *Service {
 	return &Service{cluster: client, recounts: recountRunner{permit: make(chan struct{}, 1)}}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/reconfig"
 	"restripe/internal/control/controller/statemachine"
 )
 
@@ -14,7 +15,7 @@ func TestRepairBacklogHasVolumeWhoseRelocationIsPossible(t *testing.T) {
 	for _, isSealed := range []bool{false, true} {
 		index := newTestIndex(4*rackCount*cohortCount, 1)
 		entry, environment := index.entries[0], index.environment
-		environment.Map.Config = environment.Map.RaiseFailureDomain()
+		environment.Map.Config = reconfig.RaiseFailureDomain(environment.Map)
 		setFreeBytes := func(freeBytes int64) {
 			delta := cluster.Delta{Version: environment.Map.Version + 1}
 			for _, node := range environment.Map.Nodes {

@@ -6,6 +6,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
@@ -99,7 +100,7 @@ func (c *controller) getCohortUsage(ctx context.Context, mapVersion uint64) (Coh
 }
 
 // CollectCohortUsage adds up the usage of all object tablets.
-func CollectCohortUsage(ctx context.Context, client *cluster.Client, clusterMap *cluster.Map) (CohortUsage, error) {
+func CollectCohortUsage(ctx context.Context, client *mapclient.Client, clusterMap *cluster.Map) (CohortUsage, error) {
 	total := newCohortUsage()
 	if _, err := client.SyncMapToVersion(ctx, clusterMap.Version); err != nil {
 		return total, err

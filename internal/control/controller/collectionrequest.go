@@ -8,6 +8,7 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
@@ -65,7 +66,7 @@ type collectionQueue struct {
 // acceptRequests accepts each request as soon as the map has it, also while an earlier one is being served, so that
 // later deletions keep their delay. prepare enqueues the garbage that a request implies.
 func (queue *collectionQueue) acceptRequests(
-	ctx context.Context, client *cluster.Client, leader *tablet.Leader, prepare func(context.Context) error,
+	ctx context.Context, client *mapclient.Client, leader *tablet.Leader, prepare func(context.Context) error,
 ) {
 	var acceptedEpoch uint64
 	clock.RunPeriodically(ctx, "accept a collection request", collectionCheckInterval, func(ctx context.Context) error {

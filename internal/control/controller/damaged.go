@@ -10,6 +10,8 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
+	"restripe/internal/cluster/redundancy"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
@@ -42,7 +44,7 @@ type DamageFilter struct {
 	MapVersion uint64
 	// SilentNodes count as down.
 	SilentNodes  []topology.NodeID
-	MinCondition cluster.Condition
+	MinCondition redundancy.Condition
 }
 
 // DamageQuery selects up to Limit versions.
@@ -71,7 +73,7 @@ type DamagedObject struct {
 	VersionID metadata.VersionID
 	UploadID  string
 	Size      int64
-	Health    cluster.Health
+	Health    redundancy.Health
 }
 
 // DamagedTablets have a volume that a filter may select.
@@ -89,7 +91,7 @@ type damagedTablet struct {
 
 // ListDamagedTablets asks all object tablets.
 func ListDamagedTablets(
-	ctx context.Context, client *cluster.Client, clusterMap *cluster.Map, filter DamageFilter,
+	ctx context.Context, client *mapclient.Client, clusterMap *cluster.Map, filter DamageFilter,
 ) (tablets DamagedTablets, err error) {
 	err = callTablets(ctx, client, clusterMap, checkDamageMethod, filter, func(damaged damagedTablet) {
 		if damaged.ID != 0 {
@@ -127,7 +129,7 @@ func (c *controller) listDamagedObjects(ctx context.Context, query DamageQuery) 
 	}
 	page := DamagePage{Next: next}
 	for _, content := range scan.contents {
-		if content.health.Condition < max(query.MinCondition, cluster.Degraded) {
+		if content.health.Condition < max(query.MinCondition, redundancy.Degraded) {
 			continue
 		}
 		if len(page.Objects) == query.Limit {
@@ -182,7 +184,7 @@ type damageScan struct {
 type assessedContent struct {
 	metadata.ScannedContent
 	// health omits doubtfulExtents until probeContents, and is zero for a foreign content until assessForeignContents.
-	health cluster.Health
+	health redundancy.Health
 	// doubtfulExtents touch an undecodable block. They are readable if their own chunks of that block are intact,
 	// which only a read can tell.
 	doubtfulExtents []metadata.Extent
@@ -199,7 +201,7 @@ func (c *controller) newDamageScan(ctx context.Context, filter DamageFilter) (*d
 	err := c.visitVolumes(ctx, filter.MapVersion, func(entry *indexEntry, environment statemachine.Environment) {
 		scan.clusterMap = environment.Map
 		maxTolerance := entry.state.Profile.ParityCount - 1
-		if filter.MinCondition > cluster.Degraded {
+		if filter.MinCondition > redundancy.Degraded {
 			maxTolerance = -1
 		}
 		hasLostBlocks := entry.state.HasLostRows || len(entry.state.UndecodableBlocks) > 0
@@ -231,7 +233,7 @@ func (scan *damageScan) scanKeys(reader tablet.Reader, query DamageQuery) (*meta
 			if err != nil {
 				return false, err
 			}
-			if content.health.Condition >= max(query.MinCondition, cluster.Degraded) || content.doubtfulExtents != nil {
+			if content.health.Condition >= max(query.MinCondition, redundancy.Degraded) || content.doubtfulExtents != nil {
 				scan.contents = append(scan.contents, content)
 				localCount++
 			}
@@ -244,7 +246,7 @@ func (scan *damageScan) scanKeys(reader tablet.Reader, query DamageQuery) (*meta
 func (scan *damageScan) assessContent(
 	reader tablet.Reader, scanned metadata.ScannedContent,
 ) (_ *assessedContent, err error) {
-	content := &assessedContent{ScannedContent: scanned, health: cluster.Health{FaultTolerance: math.MaxInt}}
+	content := &assessedContent{ScannedContent: scanned, health: redundancy.Health{FaultTolerance: math.MaxInt}}
 	content.Size, err = scanned.VisitPieces(reader, func(piece metadata.Piece) error {
 		scan.recordCount++
 		volume := scan.volumes[piece.Extent.Volume]
@@ -253,12 +255,12 @@ func (scan *damageScan) assessContent(
 		}
 		isLost, err := metadata.IsExtentLost(reader, piece.Extent)
 		if isLost {
-			content.health = cluster.CombineHealth(content.health, cluster.LostRowHealth)
+			content.health = redundancy.CombineHealth(content.health, redundancy.LostRowHealth)
 		}
 		if volume.HasUndecodableBlock(piece.Extent) {
 			content.doubtfulExtents = append(content.doubtfulExtents, piece.Extent)
 		} else {
-			content.health = cluster.CombineHealth(content.health, scan.clusterMap.GetRowHealth(volume, piece.Extent))
+			content.health = redundancy.CombineHealth(content.health, redundancy.GetRowHealth(scan.clusterMap, volume, piece.Extent))
 		}
 		return err
 	})
@@ -271,13 +273,13 @@ func (scan *damageScan) assessContent(
 func (scan *damageScan) probeContents(ctx context.Context, service *Service) {
 	for _, content := range scan.contents {
 		for _, extent := range content.doubtfulExtents {
-			if content.health.Condition == cluster.Unreadable {
+			if content.health.Condition == redundancy.Unreadable {
 				break
 			}
 			extentHealth := service.probeExtent(ctx, scan.clusterMap, scan.volumes[extent.Volume], extent)
-			content.health = cluster.CombineHealth(content.health, extentHealth)
+			content.health = redundancy.CombineHealth(content.health, extentHealth)
 			// Each further read could wait for the same node.
-			if extentHealth.Condition == cluster.Unverified {
+			if extentHealth.Condition == redundancy.Unverified {
 				break
 			}
 		}
@@ -314,17 +316,17 @@ func (scan *damageScan) assessForeignContents(ctx context.Context, router *table
 // those does not answer this leader, a failure is only cluster.Unverified, because a gateway may reach that node.
 func (service *Service) probeExtent(
 	ctx context.Context, clusterMap *cluster.Map, volume *metadata.Volume, extent metadata.Extent,
-) cluster.Health {
+) redundancy.Health {
 	isSkipped := func(source storage.Location) bool { return !clusterMap.Nodes[source.Peer.ID].MayAnswerReads() }
 	data, err := service.storage.ReadExtent(qos.WithClass(ctx, qos.ClassClient), storage.ExtentRequest{
 		Extent: extent, End: extent.Length, DataSlots: volume.Code.DataSlots, ReportCorrupt: func(shard.ID) {},
 		Sources: slices.DeleteFunc(clusterMap.LocateSources(volume), isSkipped),
 	})
 	if errors.Is(err, errkind.Unavailable) {
-		return cluster.Health{Condition: cluster.Unverified, FaultTolerance: -1}
+		return redundancy.Health{Condition: redundancy.Unverified, FaultTolerance: -1}
 	} else if err != nil {
-		return cluster.Health{Condition: cluster.Unreadable, FaultTolerance: -1}
+		return redundancy.Health{Condition: redundancy.Unreadable, FaultTolerance: -1}
 	}
 	data.ReleaseBuffers()
-	return cluster.Health{Condition: cluster.Degraded}
+	return redundancy.Health{Condition: redundancy.Degraded}
 }

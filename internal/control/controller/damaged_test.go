@@ -7,6 +7,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/redundancy"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/shard"
@@ -24,11 +25,11 @@ func TestExtentOnNodesThatOnlyTheLeaderCannotReachIsUnverified(t *testing.T) {
 	for _, testCase := range []struct {
 		state    cluster.NodeState
 		reason   cluster.DownReason
-		expected cluster.Condition
+		expected redundancy.Condition
 	}{
-		{cluster.NodeUp, 0, cluster.Unverified},
-		{cluster.NodeDown, cluster.BrokenLink, cluster.Unverified},
-		{cluster.NodeDown, cluster.NoAnswer, cluster.Unreadable},
+		{cluster.NodeUp, 0, redundancy.Unverified},
+		{cluster.NodeDown, cluster.BrokenLink, redundancy.Unverified},
+		{cluster.NodeDown, cluster.NoAnswer, redundancy.Unreadable},
 	} {
 		clusterMap := environment.Map.PreviewNodes(state.ListSlotNodes(), func(node *cluster.Node) {
 			node.State, node.DownReason, node.Address = testCase.state, testCase.reason, closed.Peer.Address

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/redundancy"
 	"restripe/internal/metadata"
 )
 
@@ -14,7 +15,7 @@ const memberProbeTimeout = 2 * time.Second
 // IsExtentGone is the metadata.GoneExtentCheck of clusterMap. The record does not say which chunks of an undecodable block are intact, so
 // it reads a packed extent that touches one before it reports a final loss.
 func (service *Service) IsExtentGone(clusterMap *cluster.Map, volume *metadata.Volume, extent metadata.Extent) (isGone, mayRecover bool) {
-	isGone, mayRecover = clusterMap.IsExtentGone(volume, extent)
+	isGone, mayRecover = redundancy.IsExtentLost(clusterMap, volume, extent)
 	if isGone || !extent.IsPacked() || !volume.HasUndecodableBlock(extent) {
 		return isGone, mayRecover
 	}
@@ -24,5 +25,5 @@ func (service *Service) IsExtentGone(clusterMap *cluster.Map, volume *metadata.V
 	ctx, cancel := context.WithTimeout(context.Background(), memberProbeTimeout)
 	defer cancel()
 	condition := service.probeExtent(ctx, clusterMap, volume, extent).Condition
-	return condition >= cluster.Unverified, condition == cluster.Unverified || ctx.Err() != nil
+	return condition >= redundancy.Unverified, condition == redundancy.Unverified || ctx.Err() != nil
 }

@@ -13,6 +13,7 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/reconfig"
 	"restripe/internal/config"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
@@ -77,10 +78,10 @@ func changeConfig(t *testing.T, clusterMap *cluster.Map, random *rand.Rand) {
 	case choice < 5:
 		clusterMap.CollectionEpoch++
 	case choice < 20 && clusterMap.Wave.IsActive():
-		err = clusterMap.SetWaveState(cluster.WaveState(random.IntN(int(cluster.WaveCancelled) + 1)))
+		err = reconfig.SetWaveState(clusterMap, cluster.WaveState(random.IntN(int(cluster.WaveCancelled)+1)))
 	default:
 		profile := erasure.Profile{DataCount: 6 * (1 + random.IntN(2)), ParityCount: 3}
-		clusterMap.Config, err = clusterMap.PlanWave(cluster.WaveRequest{Profile: profile, Cohorts: []string{fmt.Sprint(random.IntN(cohortCount))}}, time.Time{})
+		clusterMap.Config, err = reconfig.PlanWave(clusterMap, cluster.WaveRequest{Profile: profile, Cohorts: []string{fmt.Sprint(random.IntN(cohortCount))}}, time.Time{})
 	}
 	require.NoError(t, err)
 }
@@ -147,7 +148,7 @@ func BenchmarkTablet(b *testing.B) {
 	b.Run("plan a split of all", func(b *testing.B) {
 		splitting := healthy
 		splitting.Map = new(*healthy.Map)
-		splitting.Map.Config, _ = healthy.Map.PlanWave(cluster.WaveRequest{Profile: erasure.Profile{DataCount: 6, ParityCount: 3}}, time.Now())
+		splitting.Map.Config, _ = reconfig.PlanWave(healthy.Map, cluster.WaveRequest{Profile: erasure.Profile{DataCount: 6, ParityCount: 3}}, time.Now())
 		for b.Loop() {
 			for _, entry := range index.entries {
 				new(*entry).decideStep(splitting, nil)

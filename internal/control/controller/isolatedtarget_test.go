@@ -11,7 +11,7 @@ import (
 
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
-	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
@@ -59,7 +59,7 @@ func TestTargetDiskIsSlowOnceHalfOfAllSamplesAre(t *testing.T) {
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	c := &controller{Service: &Service{cluster: &cluster.Client{RPC: leader.Client}}}
+	c := &controller{Service: &Service{cluster: &mapclient.Client{RPC: leader.Client}}}
 	require.True(t, c.hasSlowDisk(ctx, target.Peer))
 	require.GreaterOrEqual(t, sampleCount.Load(), int64(2*fastSampleCount))
 }
@@ -70,7 +70,7 @@ func TestRepairReportsASlowTargetRepeatedly(t *testing.T) {
 	credentials := rpctest.NewCredentials(t)
 	target, leader := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 1}), rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 2})
 	target.Server.SetDiskStatusSource(func() rpc.DiskStatus { return rpc.DiskStatus{Delay: diskSampleInterval} })
-	service := &Service{storage: storage.NewClient(leader.Client), cluster: &cluster.Client{RPC: leader.Client}}
+	service := &Service{storage: storage.NewClient(leader.Client), cluster: &mapclient.Client{RPC: leader.Client}}
 	current := &volumeBuild{stepRunner: &stepRunner{controller: &controller{Service: service}, followsBegin: true}}
 	current.state.Operation = &metadata.Operation{Class: qos.ClassRepair}
 	current.layout.Store(&storage.BuildLayout{Targets: []storage.Location{{Peer: target.Peer}}})

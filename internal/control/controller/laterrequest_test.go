@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet/tablettest"
@@ -36,7 +37,7 @@ func TestCollectionAwaitsOnlyTheVolumesThatMayHoldItsGarbage(t *testing.T) {
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {
 			index := newTestIndex(rackCount*cohortCount, 1)
-			c := &controller{Service: NewService(1, cluster.NewClient(nil, nil)), index: index}
+			c := &controller{Service: NewService(1, mapclient.New(nil, nil)), index: index}
 			c.leader = tablettest.StartLeader(t)
 			c.mover = newMover(c)
 			_, err := c.leader.GetConfirmedTime(t.Context())

@@ -11,6 +11,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -57,9 +58,9 @@ func startConfirmedController(t *testing.T, root *stubRoot) (*controller, *rpcte
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, host.Close()) })
 	ConfirmLineages.Handle(host, root.confirmLineages)
-	cluster.GetDelta.Handle(host, root.getDelta)
+	mapclient.GetDelta.Handle(host, root.getDelta)
 	require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, metadata.RootTablet, []topology.Peer{endpoint.Peer}))
-	c := &controller{Service: NewService(1, cluster.NewClient(endpoint.Client, []string{endpoint.Peer.Address})), leader: tablettest.StartLeader(t)}
+	c := &controller{Service: NewService(1, mapclient.New(endpoint.Client, []string{endpoint.Peer.Address})), leader: tablettest.StartLeader(t)}
 	c.lineage = &lineageKeeper{service: c.Service, leader: c.leader}
 	root.head.Store(&storage.Lineage{})
 	require.NoError(t, c.lineage.loadLineage(t.Context(), 0))

@@ -11,6 +11,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
@@ -32,9 +33,9 @@ func startVotersWithBrokenLinks(t *testing.T, isExcluded [3]bool, brokenLinks [3
 	roots := map[*voterWithRoot]*stubRoot{}
 	for id := topology.NodeID(1); id <= 3; id++ {
 		endpoint, rootEndpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: id}), rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 100 + id})
-		voter := &voterWithRoot{service: NewService(id, cluster.NewClient(endpoint.Client, []string{rootEndpoint.Peer.Address}))}
+		voter := &voterWithRoot{service: NewService(id, mapclient.New(endpoint.Client, []string{rootEndpoint.Peer.Address}))}
 		voter.host, roots[voter] = openTestHost(t, endpoint, nil), &stubRoot{}
-		cluster.GetDelta.Handle(openTestHost(t, rootEndpoint, nil), roots[voter].getDelta)
+		mapclient.GetDelta.Handle(openTestHost(t, rootEndpoint, nil), roots[voter].getDelta)
 		require.NoError(t, tablet.Bootstrap(t.Context(), endpoint.Client, metadata.RootTablet, []topology.Peer{rootEndpoint.Peer}))
 		voter.service.HandleRootChecks(endpoint.Server)
 		voters, peers = append(voters, voter), append(peers, endpoint.Peer)

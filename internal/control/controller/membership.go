@@ -10,6 +10,7 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/voterplan"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
@@ -130,5 +131,5 @@ func listDesiredVoters(current []tablet.Member, clusterMap *cluster.Map, move cl
 		voters[index] = target.GetPeer()
 		learners = slices.DeleteFunc(learners, isTarget)
 	}
-	return clusterMap.PlanMembers(voters, learners...)
+	return voterplan.PlanMembers(clusterMap, voters, learners...)
 }

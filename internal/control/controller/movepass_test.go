@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/base/budget"
-	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/controller/packing"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet/tablettest"
@@ -20,7 +20,7 @@ type overloadedMeter struct{}
 func (overloadedMeter) MeasureDelay(time.Time) time.Duration { return time.Second }
 
 func newOverloadedService() *Service {
-	service := NewService(1, cluster.NewClient(nil, nil))
+	service := NewService(1, mapclient.New(nil, nil))
 	service.cluster.GetMap().Settings = metadata.NewDefaultSettings()
 	service.limits.budget = budget.NewControlBudget(1, overloadedMeter{})
 	return service

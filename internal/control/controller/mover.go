@@ -15,7 +15,7 @@ import (
 	"restripe/internal/base/budget"
 	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
-	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/controller/packing"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/metadata"
@@ -83,7 +83,7 @@ type volumeOwner interface {
 type mover struct {
 	volumeOwner
 	leader      *tablet.Leader
-	cluster     *cluster.Client
+	cluster     *mapclient.Client
 	budget      *budget.ControlBudget
 	logger      *slog.Logger
 	collections *collectionQueue

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
+	"restripe/internal/cluster/redundancy"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
@@ -15,7 +17,11 @@ import (
 )
 
 func TestBackgroundPassFailsNoRequest(t *testing.T) {
-	leader, _ := tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) { metadata.RegisterHandlers(host, new(cluster.Map).IsExtentGone, nil) })
+	leader, _ := tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) {
+		metadata.RegisterHandlers(host, func(volume *metadata.Volume, extent metadata.Extent) (isGone bool, mayRecover bool) {
+			return redundancy.IsExtentLost(new(cluster.Map), volume, extent)
+		}, nil)
+	})
 	m := &mover{}
 	getSummaryAfterPass := func(passErr error) PackingSummary {
 		m.recordPassOutcome(passErr)
@@ -34,7 +40,11 @@ func TestBackgroundPassFailsNoRequest(t *testing.T) {
 // A background move can commit after a request has freed the garbage, and leave the requested passes no work.
 func TestRequestFreesOldCopyOfMoveThatPrecedesItsPasses(t *testing.T) {
 	ctx := t.Context()
-	leader, router := tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) { metadata.RegisterHandlers(host, new(cluster.Map).IsExtentGone, nil) })
+	leader, router := tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) {
+		metadata.RegisterHandlers(host, func(volume *metadata.Volume, extent metadata.Extent) (isGone bool, mayRecover bool) {
+			return redundancy.IsExtentLost(new(cluster.Map), volume, extent)
+		}, nil)
+	})
 	_, err := metadata.UpdateMarker.Call(ctx, router, leader.GetID(), metadata.MarkerRequest{Action: metadata.CreateMarker})
 	require.NoError(t, err)
 	requireUpdate := func(update func(*tablet.Transaction) error) {
@@ -72,7 +82,7 @@ func TestRequestFreesOldCopyOfMoveThatPrecedesItsPasses(t *testing.T) {
 	}
 	require.Equal(t, staged.Length, getOldCopyBytes())
 
-	service := &Service{cluster: cluster.NewClient(nil, nil), limits: newProcessLimits()}
+	service := &Service{cluster: mapclient.New(nil, nil), limits: newProcessLimits()}
 	service.cluster.GetMap().Settings = metadata.NewDefaultSettings()
 	c := &controller{Service: service, leader: leader, logger: slog.Default(), index: newVolumeIndex(bulkLimiter{ctx, service.limits.budget})}
 	c.mover = newMover(c)

@@ -10,6 +10,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/reconfig"
 	"restripe/internal/config"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -32,7 +33,7 @@ func newRackMap(dataCount int, rackSizes ...int) *cluster.Map {
 			}})
 		}
 	}
-	delta.Config = new(new(cluster.Map).ApplyDelta(delta).RaiseFailureDomain())
+	delta.Config = new(reconfig.RaiseFailureDomain(new(cluster.Map).ApplyDelta(delta)))
 	return new(cluster.Map).ApplyDelta(delta)
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
@@ -104,7 +105,7 @@ func (report *UsageReport) addUsage(id topology.NodeID, added NodeUsage) {
 
 // callTablets calls method on all object tablets, and add on one response at a time.
 func callTablets[Request, Response any](
-	ctx context.Context, client *cluster.Client, clusterMap *cluster.Map, method tablet.Method[Request, Response], request Request, add func(Response),
+	ctx context.Context, client *mapclient.Client, clusterMap *cluster.Map, method tablet.Method[Request, Response], request Request, add func(Response),
 ) error {
 	var mutex sync.Mutex
 	var calls errgroup.Group
@@ -124,7 +125,7 @@ func callTablets[Request, Response any](
 }
 
 // CollectNodeUsage adds up the usage of all object tablets.
-func CollectNodeUsage(ctx context.Context, client *cluster.Client, clusterMap *cluster.Map) (UsageReport, error) {
+func CollectNodeUsage(ctx context.Context, client *mapclient.Client, clusterMap *cluster.Map) (UsageReport, error) {
 	total := UsageReport{Nodes: map[topology.NodeID]NodeUsage{}}
 	err := callTablets(ctx, client, clusterMap, getNodeUsageMethod, clusterMap.Version, func(report UsageReport) {
 		for id, usage := range report.Nodes {
@@ -276,7 +277,7 @@ func DescribeTolerance(tolerance int) string {
 
 // CollectPreviews combines the previews of all object tablets. If their drains together exceed the free space of a node,
 // it repeats them in sequence, each with the space that the earlier ones leave.
-func CollectPreviews(ctx context.Context, client *cluster.Client, clusterMap *cluster.Map, request PreviewRequest) (Preview, error) {
+func CollectPreviews(ctx context.Context, client *mapclient.Client, clusterMap *cluster.Map, request PreviewRequest) (Preview, error) {
 	total := newPreview()
 	request.MapVersion = clusterMap.Version
 	err := callTablets(ctx, client, clusterMap, previewNodesMethod, request, total.addPreview)

@@ -10,6 +10,7 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
@@ -25,7 +26,7 @@ const flushOutboxMethod tablet.Method[metadata.Empty, metadata.Empty] = "control
 
 // FlushOutboxes must precede a request for a collection that is to cover foreign contents. It fails with
 // metadata.ErrSuspended while a backup delays one.
-func FlushOutboxes(ctx context.Context, client *cluster.Client, clusterMap *cluster.Map) error {
+func FlushOutboxes(ctx context.Context, client *mapclient.Client, clusterMap *cluster.Map) error {
 	return callTablets(ctx, client, clusterMap, flushOutboxMethod, metadata.Empty{}, func(metadata.Empty) {})
 }
 

@@ -12,6 +12,7 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/tablet"
 )
@@ -87,7 +88,7 @@ func (c *controller) planRebalance(ctx context.Context, request RebalanceRequest
 // RunRebalancePass asks the tablets in turn, so that each sees the moves of the earlier ones. maxBeginCount is that
 // of RebalanceRequest. Any other pass than a dry run takes the tablets in random order, to spread the work.
 func RunRebalancePass(
-	ctx context.Context, client *cluster.Client, clusterMap *cluster.Map, cohorts []string, usage UsageReport, maxBeginCount int,
+	ctx context.Context, client *mapclient.Client, clusterMap *cluster.Map, cohorts []string, usage UsageReport, maxBeginCount int,
 ) (total RebalancePlan, err error) {
 	plannedBytes, ids := map[topology.NodeID]int64{}, clusterMap.ListObjectTablets()
 	for id, node := range usage.Nodes {

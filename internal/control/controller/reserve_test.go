@@ -13,6 +13,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
@@ -74,7 +75,7 @@ func TestStagingVolumesKeepTheSourcesOfASplitEven(t *testing.T) {
 
 func TestBatchOfReservationsTakesConsecutiveBlocksUntilAVolumeIsExhausted(t *testing.T) {
 	const capacityBlocks, blockCount = 95, 10
-	leader, service := tablettest.StartLeader(t), &Service{cluster: cluster.NewClient(nil, nil)}
+	leader, service := tablettest.StartLeader(t), &Service{cluster: mapclient.New(nil, nil)}
 	clusterMap := service.cluster.GetMap()
 	*clusterMap = *newTestIndex(18, 0).environment.Map
 	for id, node := range clusterMap.Nodes {

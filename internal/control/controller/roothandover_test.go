@@ -13,6 +13,7 @@ import (
 	"restripe/internal/base/knownbug"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/storage"
@@ -44,10 +45,10 @@ func startVotersWithoutRoot(t *testing.T, voterCount int) (voters []*voterWithRo
 	root.head.Store(&storage.Lineage{})
 	for id := topology.NodeID(1); int(id) <= voterCount; id++ {
 		endpoint, rootEndpoint := rpctest.StartEndpoint(t, credentials, topology.Peer{ID: id}), rpctest.StartEndpoint(t, credentials, topology.Peer{ID: 100 + id})
-		voter := &voterWithRoot{service: NewService(id, cluster.NewClient(endpoint.Client, []string{rootEndpoint.Peer.Address}))}
+		voter := &voterWithRoot{service: NewService(id, mapclient.New(endpoint.Client, []string{rootEndpoint.Peer.Address}))}
 		rootHost := openTestHost(t, rootEndpoint, nil)
 		ConfirmLineages.Handle(rootHost, root.confirmLineages)
-		cluster.GetDelta.Handle(rootHost, func(context.Context, *tablet.Leader, tablet.RequestID, uint64) (cluster.Delta, error) {
+		mapclient.GetDelta.Handle(rootHost, func(context.Context, *tablet.Leader, tablet.RequestID, uint64) (cluster.Delta, error) {
 			if !voter.hasRoot.Load() {
 				return cluster.Delta{}, errkind.Unavailable.Errorf("tablet 0 has no leader")
 			}

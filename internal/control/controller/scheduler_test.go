@@ -8,6 +8,7 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/reconfig"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -32,7 +33,7 @@ func newCappedSplit(t *testing.T) (metadata.VolumeState, statemachine.Environmen
 	state, environment := index.entries[0].state, index.environment
 	state.IsSealed = false
 	environment.Map.Settings.ConversionCap, environment.Map.Settings.RepairCap = 0.1, 0.3
-	config, err := environment.Map.PlanWave(cluster.WaveRequest{Profile: erasure.Profile{DataCount: 6, ParityCount: 3}, Cohorts: []string{"0"}}, environment.Now)
+	config, err := reconfig.PlanWave(environment.Map, cluster.WaveRequest{Profile: erasure.Profile{DataCount: 6, ParityCount: 3}, Cohorts: []string{"0"}}, environment.Now)
 	require.NoError(t, err)
 	environment.Map.Config = config
 	return state, environment

@@ -7,6 +7,7 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/redundancy"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/storage/pack"
@@ -24,7 +25,11 @@ func TestMoveIsPostponedIfTheShardsOfAnUnreadableSourceHaveChanged(t *testing.T)
 		"shards are unchanged": {func(volume *metadata.Volume) { volume.HasUnscrubbedDamage = true }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			leader, router := tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) { metadata.RegisterHandlers(host, new(cluster.Map).IsExtentGone, nil) })
+			leader, router := tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) {
+				metadata.RegisterHandlers(host, func(volume *metadata.Volume, extent metadata.Extent) (isGone bool, mayRecover bool) {
+					return redundancy.IsExtentLost(new(cluster.Map), volume, extent)
+				}, nil)
+			})
 			_, err := metadata.UpdateMarker.Call(t.Context(), router, leader.GetID(), metadata.MarkerRequest{Action: metadata.CreateMarker})
 			require.NoError(t, err)
 			requireUpdate := func(update func(*tablet.Transaction) error) {

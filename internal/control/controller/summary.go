@@ -11,6 +11,7 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -383,12 +384,12 @@ func (summary *Summary) addVolume(entry *indexEntry) {
 }
 
 // CollectSummaries adds up the summaries of all object tablets.
-func CollectSummaries(ctx context.Context, client *cluster.Client, clusterMap *cluster.Map, preview *cluster.Config) (Summary, error) {
+func CollectSummaries(ctx context.Context, client *mapclient.Client, clusterMap *cluster.Map, preview *cluster.Config) (Summary, error) {
 	return RequestSummaries(ctx, client, clusterMap, SummaryRequest{MapVersion: clusterMap.Version, Preview: preview})
 }
 
 // RequestSummaries adds up the answers of all object tablets to request.
-func RequestSummaries(ctx context.Context, client *cluster.Client, clusterMap *cluster.Map, request SummaryRequest) (Summary, error) {
+func RequestSummaries(ctx context.Context, client *mapclient.Client, clusterMap *cluster.Map, request SummaryRequest) (Summary, error) {
 	total := newSummary()
 	err := callTablets(ctx, client, clusterMap, GetSummary, request, total.addSummary)
 	return total, err

@@ -15,6 +15,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
@@ -83,7 +84,7 @@ type SweepResults map[topology.NodeID]SweepResult
 
 // SweepNodes deletes the shard files that no record lists, trims the stray copies and erases the journals. It lists
 // each node once, and calls only the tablets that have files on them. It fails only if a tablet does not answer.
-func SweepNodes(ctx context.Context, client *cluster.Client, request SweepRequest) (SweepResults, error) {
+func SweepNodes(ctx context.Context, client *mapclient.Client, request SweepRequest) (SweepResults, error) {
 	search := newOrphanSearch(func(ctx context.Context, tabletID tablet.ID, query orphanQuery) (orphanReply, error) {
 		return selectOrphansMethod.Call(ctx, client.Router, tabletID, query)
 	})
@@ -128,7 +129,7 @@ func newSweepResult(deletedCount int, err error) SweepResult {
 }
 
 // runOnNodes runs task for each of peers until sweepTimeout, or until that node is down.
-func runOnNodes(ctx context.Context, client *cluster.Client, peers []topology.Peer, task func(context.Context, topology.Peer)) {
+func runOnNodes(ctx context.Context, client *mapclient.Client, peers []topology.Peer, task func(context.Context, topology.Peer)) {
 	var tasks errgroup.Group
 	tasks.SetLimit(sweepConcurrency)
 	for _, peer := range peers {
@@ -162,7 +163,7 @@ func newOrphanSearch(callTablet func(context.Context, tablet.ID, orphanQuery) (o
 }
 
 // findOrphans records the orphans that the other tablets have confirmed, even if one tablet fails.
-func (search *orphanSearch) findOrphans(ctx context.Context, client *cluster.Client, rootLineage storage.Lineage, listings map[topology.NodeID][]shard.ID) error {
+func (search *orphanSearch) findOrphans(ctx context.Context, client *mapclient.Client, rootLineage storage.Lineage, listings map[topology.NodeID][]shard.ID) error {
 	// The map is newer than the listings, so it has the tablet of every file that this cluster has issued.
 	clusterMap, err := client.SyncMap(ctx)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/reconfig"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -17,7 +18,7 @@ func TestWaveAwaitsCopyThatKeptTheWiderProfile(t *testing.T) {
 		index := newTestIndex(4*rackCount*cohortCount, 1)
 		state, clusterMap := index.entries[0].state, *index.environment.Map
 		var err error
-		clusterMap.Config, err = clusterMap.PlanWave(cluster.WaveRequest{Profile: target}, index.environment.Now)
+		clusterMap.Config, err = reconfig.PlanWave(&clusterMap, cluster.WaveRequest{Profile: target}, index.environment.Now)
 		require.NoError(t, err)
 		state.Profile, state.CreationWave, state.CreatedAt = profile, clusterMap.Wave.ID, index.environment.Now
 		var summary volumeSummary

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/reconfig"
 	"restripe/internal/control/controller"
 	"restripe/internal/control/durability"
 	"restripe/internal/erasure"
@@ -270,7 +271,7 @@ func (a advisor) describeExclusion(current, profile erasure.Profile) string {
 	canRepair := func(node cluster.Node) bool {
 		return node.IsUpStorage() && !node.Intent.IsDraining && a.HasRoomForRow(node, profile, shard.RepairUse)
 	}
-	_, planErr := a.PlanWave(cluster.WaveRequest{Profile: profile, Cohorts: []string{a.name}}, time.Time{})
+	_, planErr := reconfig.PlanWave(a.Map, cluster.WaveRequest{Profile: profile, Cohorts: []string{a.name}}, time.Time{})
 	switch {
 	case profile.ParityCount > a.Settings.Code.ParitySlots:
 		return fmt.Sprintf("needs `restripe settings --parity-slots %d`", profile.ParityCount)

@@ -9,6 +9,7 @@ import (
 	"restripe/internal/base/keyring"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/access"
+	"restripe/internal/cluster/voterplan"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
@@ -86,7 +87,7 @@ func updateSettings(editor mapEditor, change SettingsChange) error {
 	if err := settings.Validate(); err != nil {
 		return err
 	}
-	if err := editor.CheckParitySlots(settings.Code.ParitySlots); err != nil {
+	if err := voterplan.CheckParitySlots(editor.Map, settings.Code.ParitySlots); err != nil {
 		return err
 	}
 	next.Settings = settings

@@ -10,6 +10,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/reconfig"
 	"restripe/internal/config"
 	"restripe/internal/erasure"
 	"restripe/internal/placement"
@@ -90,7 +91,7 @@ func (f *hostFixture) declareHosts() {
 
 func (f rootFixture) startWave(profile erasure.Profile) *cluster.Map {
 	return f.editMap(func(editor mapEditor) error {
-		next, err := editor.PlanWave(cluster.WaveRequest{Profile: profile}, time.Now())
+		next, err := reconfig.PlanWave(editor.Map, cluster.WaveRequest{Profile: profile}, time.Now())
 		editor.putConfig(next)
 		return err
 	})

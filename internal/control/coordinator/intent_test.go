@@ -9,6 +9,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
@@ -79,7 +80,7 @@ func TestMemberThatIsPublishedAfterItsPurgeIsReplaced(t *testing.T) {
 		return nil
 	}).Nodes)
 	clusterMap := f.editMap(func(editor mapEditor) error {
-		return publishTablets(editor, []cluster.Publication{newPublication(1, 0, node.ID, 2)})
+		return publishTablets(editor, []mapclient.Publication{newPublication(1, 0, node.ID, 2)})
 	})
 	require.True(t, clusterMap.Nodes[node.ID].State.IsGone())
 	require.True(t, clusterMap.Nodes[node.ID].Intent.IsRemoved)

@@ -11,6 +11,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/reconfig"
 	"restripe/internal/erasure"
 	"restripe/internal/placement"
 )
@@ -73,7 +74,7 @@ func TestMergeBesideAHostWithTwoAddressesKeepsTheHostToleranceOfWrites(t *testin
 	f := newLateNodeFixture(t, true)
 	info := f.stopNodes(5).Nodes[5].NodeInfo
 	info.Host, info.Address = f.initialMap.Nodes[1].Host, getHostAddress(0, 5)
-	_, err := f.registerNode(info).PlanWave(cluster.WaveRequest{Profile: wideHostProfile}, time.Now())
+	_, err := reconfig.PlanWave(f.registerNode(info), cluster.WaveRequest{Profile: wideHostProfile}, time.Now())
 	require.ErrorContains(t, err, "too few hosts")
 
 	f = newLateNodeFixture(t, false)
@@ -85,7 +86,7 @@ func TestMergeBesideAHostWithTwoAddressesKeepsTheHostToleranceOfWrites(t *testin
 func TestCancelledSplitBesideAHostWithTwoAddressesKeepsTheHostToleranceOfWrites(t *testing.T) {
 	f := newLateNodeFixture(t, false)
 	f.editMap(func(editor mapEditor) error {
-		next, err := editor.PlanWave(cluster.WaveRequest{Profile: narrowHostProfile}, time.Now())
+		next, err := reconfig.PlanWave(editor.Map, cluster.WaveRequest{Profile: narrowHostProfile}, time.Now())
 		editor.putConfig(next)
 		return err
 	})
@@ -111,7 +112,7 @@ func TestDownNodesAdmitRemovalsAndWavesWhoseHostToleranceDoesNotDependOnThem(t *
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newHostFixture(t, narrowHostProfile, scenario.hostSizes...)
-			_, err := f.stopNodes(scenario.downIDs...).PlanWave(cluster.WaveRequest{Profile: wideHostProfile}, time.Now())
+			_, err := reconfig.PlanWave(f.stopNodes(scenario.downIDs...), cluster.WaveRequest{Profile: wideHostProfile}, time.Now())
 			require.NoError(t, err, "merge")
 
 			f = newHostFixture(t, wideHostProfile, scenario.hostSizes...)
@@ -124,7 +125,7 @@ func TestDownNodesAdmitRemovalsAndWavesWhoseHostToleranceDoesNotDependOnThem(t *
 func TestWaveThatNeedsNoFurtherHostsIsAdmittedBesideAStoppedHost(t *testing.T) {
 	current := newHostFixture(t, wideHostProfile, 3, 3, 3, 3, 3).stopNodes(1, 2, 3)
 	for _, profile := range []erasure.Profile{wideHostProfile, narrowHostProfile} {
-		_, err := current.PlanWave(cluster.WaveRequest{Profile: profile}, time.Now())
+		_, err := reconfig.PlanWave(current, cluster.WaveRequest{Profile: profile}, time.Now())
 		require.NoError(t, err, profile)
 	}
 }
@@ -256,7 +257,7 @@ func TestCancelledSplitDuringAnOutageKeepsTheRackTolerantProfile(t *testing.T) {
 				return nil
 			})
 			f.editMap(func(editor mapEditor) error {
-				next, err := editor.PlanWave(cluster.WaveRequest{Profile: narrowHostProfile}, time.Now())
+				next, err := reconfig.PlanWave(editor.Map, cluster.WaveRequest{Profile: narrowHostProfile}, time.Now())
 				editor.putConfig(next)
 				return err
 			})

@@ -6,6 +6,7 @@ import (
 
 	"restripe/internal/base/release"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/reconfig"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
@@ -39,7 +40,7 @@ func raiseFormat(editor mapEditor) error {
 	next := editor.Config
 	// The restore of an older backup may have adopted the failure domain of the nodes.
 	if next.ProtectionChangeCount == 0 {
-		next = editor.DeriveFailureDomain()
+		next = reconfig.DeriveFailureDomain(editor.Map)
 	}
 	if editor.FormatVersion == 1 {
 		defaults := metadata.NewDefaultSettings()

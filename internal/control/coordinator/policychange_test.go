@@ -9,6 +9,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/reconfig"
 	"restripe/internal/config"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -26,7 +27,7 @@ func newWideWaveFixture(t *testing.T, labels cluster.NodeLabels) rootFixture {
 		return nil
 	})
 	f.editMap(func(editor mapEditor) error {
-		next, err := editor.PlanWave(cluster.WaveRequest{Profile: erasure.Profile{DataCount: 12, ParityCount: 3}}, time.Now())
+		next, err := reconfig.PlanWave(editor.Map, cluster.WaveRequest{Profile: erasure.Profile{DataCount: 12, ParityCount: 3}}, time.Now())
 		editor.putConfig(next)
 		return err
 	})
@@ -141,7 +142,7 @@ func TestNodeThatEntersAFrozenCohortLeavesOtherVolumesFrozen(t *testing.T) {
 	require.Equal(t, erasure.Profile{DataCount: 6, ParityCount: 3}, clusterMap.GetTargetProfile(&volume))
 
 	f.editMap(func(editor mapEditor) error {
-		next, err := editor.PlanWave(cluster.WaveRequest{Profile: volume.Profile}, time.Now())
+		next, err := reconfig.PlanWave(editor.Map, cluster.WaveRequest{Profile: volume.Profile}, time.Now())
 		editor.putConfig(next)
 		return err
 	})

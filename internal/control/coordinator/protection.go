@@ -12,6 +12,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/reconfig"
 	"restripe/internal/metadata"
 	"restripe/internal/placement"
 	"restripe/internal/rpc"
@@ -38,7 +39,7 @@ const (
 )
 
 func setFailureDomain(editor mapEditor, domain placement.Domain) error {
-	next, err := editor.PlanFailureDomain(domain)
+	next, err := reconfig.PlanFailureDomain(editor.Map, domain)
 	if err != nil {
 		return err
 	}
@@ -54,7 +55,7 @@ func updateProtection(editor mapEditor) {
 	next := editor.changes.config
 	if next.FailureDomain != placement.RackDomain {
 		delta := cluster.Delta{Config: &next, Nodes: slices.Collect(maps.Values(editor.changes.nodes))}
-		next = editor.ApplyDelta(delta).RaiseFailureDomain()
+		next = reconfig.RaiseFailureDomain(editor.ApplyDelta(delta))
 	}
 	if next.FailureDomain == editor.FailureDomain && next.DeclinedDomain == editor.DeclinedDomain &&
 		next.RevokedSerials == editor.RevokedSerials && next.GetLevels() == editor.GetLevels() {

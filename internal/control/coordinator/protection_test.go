@@ -10,6 +10,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc/rpctest"
 )
@@ -21,7 +22,7 @@ func TestProtectionRecordWaitsForNoStalledCall(t *testing.T) {
 		return rpctest.StartEndpoint(t, credentials, topology.Peer{ID: id})
 	}
 	stalled, working, node := startEndpoint(1), startEndpoint(2), startEndpoint(3)
-	service := NewService(cluster.NewClient(working.Client, nil))
+	service := NewService(mapclient.New(working.Client, nil))
 	relayProtectionMethod.Handle(working.Server, service.relayProtection)
 	var runningCount, storedChangeCount atomic.Int64
 	relayProtectionMethod.Handle(stalled.Server, func(ctx context.Context, _ protectionUpdate) ([]topology.NodeID, error) {

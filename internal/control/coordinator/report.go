@@ -12,6 +12,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/reconfig"
 	"restripe/internal/config"
 	"restripe/internal/control/controller"
 	"restripe/internal/metadata"
@@ -295,7 +296,7 @@ func (c *coordinator) previewWave(ctx context.Context, request cluster.WaveReque
 	if err != nil {
 		return WaveProgress{}, err
 	}
-	preview, err := clusterMap.PlanWave(request, now)
+	preview, err := reconfig.PlanWave(clusterMap, request, now)
 	if err != nil {
 		return WaveProgress{}, err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/reconfig"
 	"restripe/internal/config"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -98,9 +99,9 @@ func TestRestoreNarrowsOnlyAWaveThatAChangeOfHostMakesIntolerant(t *testing.T) {
 	for _, state := range []cluster.WaveState{cluster.WaveRunning, cluster.WavePaused} {
 		backup := *newHostFixture(t, narrowHostProfile, 3, 3, 3, 3, 3).initialMap
 		var err error
-		backup.Config, err = backup.PlanWave(cluster.WaveRequest{Profile: wideHostProfile, Verify: true}, time.Now())
+		backup.Config, err = reconfig.PlanWave(&backup, cluster.WaveRequest{Profile: wideHostProfile, Verify: true}, time.Now())
 		require.NoError(t, err)
-		require.NoError(t, backup.SetWaveState(state))
+		require.NoError(t, reconfig.SetWaveState(&backup, state))
 
 		restored := restoreMap(t, &backup, newHostChange(4, 5))
 		require.Equal(t, state, restored.Wave.State)

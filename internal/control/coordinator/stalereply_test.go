@@ -12,6 +12,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/tablet"
@@ -38,7 +39,7 @@ func newStaleReplyFixture(t *testing.T, state cluster.NodeState) staleReplyFixtu
 		}
 		return nil
 	})))
-	client := cluster.NewClient(rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: checkedNodeID}).Client, nil)
+	client := mapclient.New(rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: checkedNodeID}).Client, nil)
 	// The map has no object tablet, so a report does not depend on the cached map.
 	client.GetMap().Version = 1 << 32
 	f := staleReplyFixture{&coordinator{monitor: newMonitor(t.Context(), NewService(client), leader)}, onCommit}

@@ -9,6 +9,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
 	"restripe/internal/control/controller"
 	"restripe/internal/rpc/rpctest"
@@ -17,7 +18,7 @@ import (
 
 func TestSweepRetriesUseExcludedServersLast(t *testing.T) {
 	client := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 2}).Client
-	c := &coordinator{monitor: newMonitor(t.Context(), NewService(cluster.NewClient(client, nil)), tablettest.StartLeader(t))}
+	c := &coordinator{monitor: newMonitor(t.Context(), NewService(mapclient.New(client, nil)), tablettest.StartLeader(t))}
 	newServer := func(id topology.NodeID, state cluster.NodeState, reason cluster.DownReason) cluster.Node {
 		return cluster.Node{NodeInfo: cluster.NodeInfo{ID: id, Roles: []config.Role{config.RoleMetadata}}, State: state, DownReason: reason}
 	}

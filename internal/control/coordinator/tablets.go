@@ -9,6 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
+	"restripe/internal/cluster/voterplan"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
@@ -22,7 +24,7 @@ const (
 )
 
 // publishTablets keeps the newest membership of each tablet, so a deposed leader cannot bring former members back.
-func publishTablets(editor mapEditor, publications []cluster.Publication) error {
+func publishTablets(editor mapEditor, publications []mapclient.Publication) error {
 	// The editor's map does not reflect this transaction, and a batch can name a tablet twice.
 	publishedIndexes := map[tablet.ID]uint64{}
 	for _, publication := range publications {
@@ -91,8 +93,8 @@ func placeMissingTablets(editor mapEditor) error {
 		if _, exists := draft.Tablets[id]; exists {
 			continue
 		}
-		members := draft.PlaceNewTablet(id)
-		if err := draft.CheckNewTablet(members); err != nil {
+		members := voterplan.PlaceNewTablet(&draft, id)
+		if err := voterplan.CheckNewTablet(&draft, members); err != nil {
 			return err
 		}
 		draft.Tablets[id] = cluster.Tablet{ID: id, Members: members}
@@ -107,7 +109,7 @@ func (c *coordinator) balanceReplicas(ctx context.Context, clusterMap *cluster.M
 		return nil
 	}
 	err := c.editMap(ctx, c.leader, func(editor mapEditor) error {
-		for _, entry := range editor.PlanReplicaMoves() {
+		for _, entry := range voterplan.PlanReplicaMoves(editor.Map) {
 			editor.putTablet(entry)
 		}
 		return nil

@@ -7,22 +7,23 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
 
 // newPublication describes tablet 1.
-func newPublication(membershipIndex uint64, epoch metadata.RestoreEpoch, voters ...topology.NodeID) cluster.Publication {
+func newPublication(membershipIndex uint64, epoch metadata.RestoreEpoch, voters ...topology.NodeID) mapclient.Publication {
 	membership := tablet.Membership{Term: 1, Index: membershipIndex}
 	for _, id := range voters {
 		membership.Peers, membership.Voters = append(membership.Peers, topology.Peer{ID: id}), append(membership.Voters, uint64(id))
 	}
-	return cluster.Publication{Tablet: cluster.NewTabletRecord(1, membership), RestoreEpoch: epoch}
+	return mapclient.Publication{Tablet: cluster.NewTabletRecord(1, membership), RestoreEpoch: epoch}
 }
 
 func TestObsoleteLeaderCannotOverwriteTheMembershipRecord(t *testing.T) {
 	f := newRootFixture(t, cluster.Node{NodeInfo: cluster.NodeInfo{ID: 1}})
-	publish := func(publications ...cluster.Publication) cluster.Tablet {
+	publish := func(publications ...mapclient.Publication) cluster.Tablet {
 		return f.editMap(func(editor mapEditor) error { return publishTablets(editor, publications) }).Tablets[1]
 	}
 	current := newPublication(20, 0, 4, 5, 6)
@@ -43,10 +44,10 @@ func TestObsoleteLeaderCannotOverwriteTheMembershipRecord(t *testing.T) {
 
 func TestSizeAndMembershipOfATabletChangeSeparately(t *testing.T) {
 	f := newRootFixture(t, cluster.Node{NodeInfo: cluster.NodeInfo{ID: 1}})
-	publish := func(publications ...cluster.Publication) cluster.Tablet {
+	publish := func(publications ...mapclient.Publication) cluster.Tablet {
 		return f.editMap(func(editor mapEditor) error { return publishTablets(editor, publications) }).Tablets[1]
 	}
-	size := cluster.Publication{Tablet: cluster.Tablet{ID: 1, Bytes: 7}}
+	size := mapclient.Publication{Tablet: cluster.Tablet{ID: 1, Bytes: 7}}
 	expected := publish(newPublication(1, 0, 1, 2, 3))
 	expected.Bytes = 7
 	require.Equal(t, expected, publish(size))

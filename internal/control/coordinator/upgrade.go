@@ -9,6 +9,7 @@ import (
 
 	"restripe/internal/base/release"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/reconfig"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/table"
@@ -67,9 +68,9 @@ func selectInitialLevel(nodes []cluster.NodeInfo) release.Level {
 }
 
 func finalizeUpgrade(editor mapEditor, _ metadata.Empty) error {
-	level, laggards := editor.PlanFinalization()
+	level, laggards := reconfig.PlanFinalization(editor.Map)
 	if level == editor.GetLevels().Required && len(laggards) > 0 {
-		return editor.NewLaggardError(laggards)
+		return reconfig.NewLaggardError(editor.Map, laggards)
 	}
 	// The map may still have the release of this node's previous process.
 	if err := release.GetInfo().CheckLevels(release.Levels{Required: level}); err != nil {

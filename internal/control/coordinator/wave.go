@@ -10,6 +10,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/timewindow"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/reconfig"
 	"restripe/internal/control/controller"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
@@ -92,7 +93,7 @@ func (service *Service) startWave(ctx context.Context, leader *tablet.Leader, id
 	// The new map wakes trackWave, whose summaries bring it to every tablet.
 	defer service.cluster.TrySyncMap(ctx)
 	return updateMap(ctx, service, leader, id, func(editor mapEditor) (cluster.Wave, error) {
-		next, err := editor.PlanWave(request, editor.transaction.GetTime())
+		next, err := reconfig.PlanWave(editor.Map, request, editor.transaction.GetTime())
 		if err != nil {
 			return cluster.Wave{}, err
 		}
@@ -113,7 +114,7 @@ func (service *Service) startWave(ctx context.Context, leader *tablet.Leader, id
 
 func setWaveState(editor mapEditor, request WaveStateRequest) error {
 	next := *editor.Map
-	if err := next.SetWaveState(request.State, request.Cohorts...); err != nil {
+	if err := reconfig.SetWaveState(&next, request.State, request.Cohorts...); err != nil {
 		return err
 	}
 	editor.putConfig(next.Config)
@@ -235,7 +236,7 @@ func (c *coordinator) recordProgress(ctx context.Context, clusterMap *cluster.Ma
 		progress.FinishedCohorts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(previous.FinishedCohorts, progress.FinishedCohorts))))
 		if !progress.EndedAt.IsZero() {
 			next := *editor.Map
-			err = next.SetWaveState(cluster.WaveFinished)
+			err = reconfig.SetWaveState(&next, cluster.WaveFinished)
 			editor.putConfig(next.Config)
 		} else {
 			editor.keepFinishedPolicies(progress.FinishedCohorts)

@@ -9,6 +9,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/tablet/tablettest"
@@ -28,7 +29,7 @@ func listDownNodes(t *testing.T, nodeCount int, canReach func(prober, node topol
 		clusterMap.Nodes[info.ID] = cluster.Node{NodeInfo: info, State: cluster.NodeUp}
 	}
 	endpoint := rpctest.StartEndpoint(t, rpctest.NewCredentials(t), topology.Peer{ID: 1})
-	m, getMachine := newMonitor(t.Context(), NewService(cluster.NewClient(endpoint.Client, nil)), tablettest.StartLeader(t)), newMachineLookup(clusterMap)
+	m, getMachine := newMonitor(t.Context(), NewService(mapclient.New(endpoint.Client, nil)), tablettest.StartLeader(t)), newMachineLookup(clusterMap)
 	require.EqualValues(t, 1, m.leader.GetNodeID())
 	// An answer clears the earlier failures, so the failures come last.
 	probeGroups := func(groups map[topology.Peer]groupRequest) {

@@ -13,7 +13,7 @@ import (
 
 	"restripe/internal/base/clock"
 	"restripe/internal/base/errkind"
-	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
@@ -62,7 +62,7 @@ func (backoff *backoff) runIfDue(plan func() error) error {
 
 // planner decides which keys an object tablet gives away, for one leadership.
 type planner struct {
-	cluster *cluster.Client
+	cluster *mapclient.Client
 	leader  *tablet.Leader
 	writes  writeMeter
 	sizes   atomic.Pointer[tabletSizes]
@@ -82,7 +82,7 @@ type tabletSizes struct {
 	totalCount    int64
 }
 
-func newPlanner(client *cluster.Client, leader *tablet.Leader) *planner {
+func newPlanner(client *mapclient.Client, leader *tablet.Leader) *planner {
 	planner := &planner{cluster: client, leader: leader, tailEnds: map[metadata.BucketID]string{}}
 	planner.sizes.Store(&tabletSizes{})
 	return planner

@@ -7,9 +7,10 @@ import (
 	"sync"
 
 	"restripe/internal/base/clock"
-	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/leaderterm"
 )
 
 // Methods of object tablets.
@@ -28,14 +29,14 @@ type LineageCheck func(ctx context.Context, leader *tablet.Leader) error
 
 // Service does the work of this package for the tablets that a process leads.
 type Service struct {
-	cluster        *cluster.Client
+	cluster        *mapclient.Client
 	confirmLineage LineageCheck
-	planners       cluster.Registry[planner]
-	drivers        cluster.Registry[driver]
+	planners       leaderterm.Registry[planner]
+	drivers        leaderterm.Registry[driver]
 }
 
 // NewService returns the service of a process.
-func NewService(client *cluster.Client, confirmLineage LineageCheck) *Service {
+func NewService(client *mapclient.Client, confirmLineage LineageCheck) *Service {
 	return &Service{cluster: client, confirmLineage: confirmLineage}
 }
 
@@ -43,8 +44,8 @@ func NewService(client *cluster.Client, confirmLineage LineageCheck) *Service {
 func (service *Service) RegisterHandlers(host *tablet.Host) {
 	sendBatchMethod.Handle(host, service.sendBatch)
 	importChunkMethod.Handle(host, service.importChunk)
-	cluster.HandleWithState(&service.planners, host, getLoadMethod, (*planner).getLoad)
-	cluster.HandleWithState(&service.drivers, host, GetReport, (*driver).getReport)
+	leaderterm.HandleWithState(&service.planners, host, getLoadMethod, (*planner).getLoad)
+	leaderterm.HandleWithState(&service.drivers, host, GetReport, (*driver).getReport)
 }
 
 // ObserveWrite is a metadata.WriteObserver.

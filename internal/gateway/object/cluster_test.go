@@ -17,7 +17,7 @@ import (
 
 	"restripe/internal/admin"
 	"restripe/internal/base/errkind"
-	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
 	"restripe/internal/control/ranges/rangestest"
 	"restripe/internal/devtools/devcluster"
@@ -47,7 +47,7 @@ type testCluster struct {
 	settings config.Admin
 	admin    *admin.Client
 	// adminClient may begin transfers.
-	adminClient *cluster.Client
+	adminClient *mapclient.Client
 	nodes       []config.Server
 	// stopNode[i] returns once node i has stopped.
 	stopNode               []func()
@@ -96,7 +96,7 @@ func startClusterWithRoles(t *testing.T, roles [][]config.Role) *testCluster {
 	t.Cleanup(c.admin.Close)
 	credentials, err := rpc.LoadCredentials(c.settings.CredentialsFile)
 	require.NoError(t, err)
-	c.adminClient = cluster.NewClient(rpc.NewClient(credentials, &rpc.Meter{}), c.settings.Seeds)
+	c.adminClient = mapclient.New(rpc.NewClient(credentials, &rpc.Meter{}), c.settings.Seeds)
 	t.Cleanup(c.adminClient.RPC.Close)
 	settings := metadata.NewDefaultSettings()
 	// The buckets stay as gateway.CreateBucket spreads them.
@@ -122,7 +122,7 @@ func startNode(t *testing.T, settings config.Server) (stop func()) {
 // gateway is a store with caches of its own, and the bucket that a test uses.
 type gateway struct {
 	*object.Store
-	cluster, adminClient *cluster.Client
+	cluster, adminClient *mapclient.Client
 	t                    *testing.T
 	ctx                  context.Context
 	bucket               string
@@ -135,7 +135,7 @@ func (c *testCluster) startGateway(t *testing.T) *gateway {
 func (c *testCluster) startGatewayWithDialer(t *testing.T, dialer rpc.Dialer) *gateway {
 	credentials, err := rpc.LoadCredentials(c.gatewayCredentialsFile)
 	require.NoError(t, err)
-	client := cluster.NewClient(rpc.NewClientWithDialer(dialer, credentials, &rpc.Meter{}), c.settings.Seeds)
+	client := mapclient.New(rpc.NewClientWithDialer(dialer, credentials, &rpc.Meter{}), c.settings.Seeds)
 	var polling sync.WaitGroup
 	polling.Go(func() { client.PollMap(t.Context()) })
 	t.Cleanup(func() {

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/config"
 	"restripe/internal/gateway/object"
 	"restripe/internal/metadata"
@@ -73,7 +73,7 @@ func (c *testCluster) startCountedGateway(t *testing.T) (*gateway, *countingDial
 	credentials, err := rpc.LoadCredentials(c.settings.CredentialsFile)
 	require.NoError(t, err)
 	dialer := &countingDialer{Dialer: rpc.NewOSNetwork(nil), seeds: c.settings.Seeds}
-	client := cluster.NewClient(rpc.NewClientWithDialer(dialer, credentials, &rpc.Meter{}), c.settings.Seeds)
+	client := mapclient.New(rpc.NewClientWithDialer(dialer, credentials, &rpc.Meter{}), c.settings.Seeds)
 	t.Cleanup(client.RPC.Close)
 	_, err = client.SyncMap(c.ctx)
 	require.NoError(t, err)

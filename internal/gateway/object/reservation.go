@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"restripe/internal/base/topology"
-	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/control/controller"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
@@ -31,7 +31,7 @@ const (
 
 // reservationPool holds the reserved blocks that this gateway has not used yet.
 type reservationPool struct {
-	cluster *cluster.Client
+	cluster *mapclient.Client
 	mutex   sync.Mutex
 	unused  map[reservationKey][]*heldReservation
 	// usedBlockCounts holds the blocks that rows have taken since the last call for a reservation.
@@ -50,7 +50,7 @@ type heldReservation struct {
 	receivedAt time.Time
 }
 
-func newReservationPool(client *cluster.Client) *reservationPool {
+func newReservationPool(client *mapclient.Client) *reservationPool {
 	return &reservationPool{
 		cluster: client, unused: map[reservationKey][]*heldReservation{},
 		usedBlockCounts: map[reservationKey]int64{}, lastCalls: map[reservationKey]chan struct{}{},

@@ -9,6 +9,7 @@ import (
 
 	"restripe/internal/base/qos"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/reconfig"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -194,7 +195,7 @@ func TestMergeIsBlockedByTooFewRacks(t *testing.T) {
 		m.addNode("rack0")
 	}
 	m.syncMaps(cluster.NodeDown)
-	_, err := m.rootMap.PlanWave(cluster.WaveRequest{Profile: wideProfile}, m.now)
+	_, err := reconfig.PlanWave(m.rootMap, cluster.WaveRequest{Profile: wideProfile}, m.now)
 	require.ErrorContains(t, err, "too few racks")
 
 	// The wave is accepted while the added nodes report 2 further racks, and they then return to rack0.

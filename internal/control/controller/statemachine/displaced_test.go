@@ -9,6 +9,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/reconfig"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
 	"restripe/internal/placement"
@@ -106,7 +107,7 @@ func checkOperationDuringRackOutage(t *testing.T, operation string, removesRack 
 	m.syncMaps(cluster.NodeLost)
 	if target != options.profile {
 		m.runUntil(statemachine.Wait)
-		next, err := m.rootMap.PlanWave(cluster.WaveRequest{Profile: target}, m.now)
+		next, err := reconfig.PlanWave(m.rootMap, cluster.WaveRequest{Profile: target}, m.now)
 		require.NoError(t, err)
 		m.publishConfig(next)
 		m.syncMaps(cluster.NodeLost)

@@ -11,6 +11,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/reconfig"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -223,7 +224,7 @@ func (s *topologySimulator) startAllNodes() {
 
 func (s *topologySimulator) isRemovalAccepted(ids []topology.NodeID) bool {
 	remaining := s.rootMap.PreviewNodes(ids, cluster.NewDrainChange(true))
-	return len(ids) > 0 && len(s.listMembers())-len(ids) >= wideProfile.GetWidth() && remaining.CheckRequiredDomains(s.rootMap) == nil
+	return len(ids) > 0 && len(s.listMembers())-len(ids) >= wideProfile.GetWidth() && reconfig.CheckRequiredDomains(remaining, s.rootMap) == nil
 }
 
 func (s *topologySimulator) removeDeadNodes() {

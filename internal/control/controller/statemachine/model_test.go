@@ -13,6 +13,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/reconfig"
 	"restripe/internal/config"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
@@ -172,7 +173,7 @@ func (m *model) probeNodes(downState cluster.NodeState) {
 
 // applyDelta ends an edit of rootMap as the coordinator does.
 func (m *model) applyDelta(delta cluster.Delta) {
-	delta.Config = new(m.rootMap.ApplyDelta(delta).RaiseFailureDomain())
+	delta.Config = new(reconfig.RaiseFailureDomain(m.rootMap.ApplyDelta(delta)))
 	m.rootMap = m.rootMap.ApplyDelta(delta)
 }
 
@@ -187,14 +188,14 @@ func (m *model) publishConfig(next cluster.Config) {
 
 // startWave has no effect if the cluster has too few nodes for profile.
 func (m *model) startWave(request cluster.WaveRequest) error {
-	next, err := m.rootMap.PlanWave(request, m.now)
+	next, err := reconfig.PlanWave(m.rootMap, request, m.now)
 	m.publishConfig(next)
 	return err
 }
 
 func (m *model) setWaveState(state cluster.WaveState) error {
 	next := *m.rootMap
-	err := next.SetWaveState(state)
+	err := reconfig.SetWaveState(&next, state)
 	m.publishConfig(next.Config)
 	return err
 }

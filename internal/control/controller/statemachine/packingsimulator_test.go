@@ -13,6 +13,7 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/redundancy"
 	"restripe/internal/control/controller/statemachine"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
@@ -79,7 +80,11 @@ func TestSimulationWithPacking(t *testing.T) {
 	}
 	runSeeds(t, expectedEvents, func(t *testing.T, seed uint64) map[string]int {
 		p := &packingSimulator{t: t, random: rand.New(rand.NewPCG(seed, 2)), contents: map[string]metadata.ContentID{}, eventCounts: map[string]int{}}
-		p.leader, p.router = tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) { metadata.RegisterHandlers(host, new(cluster.Map).IsExtentGone, nil) })
+		p.leader, p.router = tablettest.StartLeaderWithRouter(t, func(host *tablet.Host) {
+			metadata.RegisterHandlers(host, func(volume *metadata.Volume, extent metadata.Extent) (isGone bool, mayRecover bool) {
+				return redundancy.IsExtentLost(new(cluster.Map), volume, extent)
+			}, nil)
+		})
 		callTablet(p, metadata.UpdateMarker, metadata.MarkerRequest{Action: metadata.CreateMarker})
 		_, err := p.leader.GetClock().WaitForTime(t.Context())
 		require.NoError(t, err)

@@ -7,6 +7,7 @@ import (
 
 	"restripe/internal/base/qos"
 	"restripe/internal/cluster"
+	"restripe/internal/cluster/redundancy"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
@@ -93,7 +94,7 @@ func SelectSkippedRows(volume *metadata.Volume, clusterMap *cluster.Map, rows sh
 
 // SelectDecodeBlocks returns the blocks of the next Decode step, and none if the present sources have failed on all.
 func SelectDecodeBlocks(volume *metadata.Volume, clusterMap *cluster.Map) shard.Ranges {
-	blocks, _ := clusterMap.ListUntriedBlocks(volume).SplitAt(maxDecodeBlocks)
+	blocks, _ := redundancy.ListUntriedBlocks(clusterMap, volume).SplitAt(maxDecodeBlocks)
 	return blocks
 }
 
@@ -110,7 +111,7 @@ func (d *decision) decideDecode() Step {
 // may lack those blocks, so they need another audit.
 func ApplyDecode(volume *metadata.Volume, clusterMap *cluster.Map, shards []metadata.Shard, undecodable shard.Ranges) *metadata.Volume {
 	next, blocks := volume.CloneVolume(), SelectDecodeBlocks(volume, clusterMap)
-	next.Decoding = metadata.DecodeProgress{SourceDigest: clusterMap.ComputeSourceDigest(volume), NextBlock: blocks[len(blocks)-1].GetEnd()}
+	next.Decoding = metadata.DecodeProgress{SourceDigest: redundancy.ComputeSourceDigest(clusterMap, volume), NextBlock: blocks[len(blocks)-1].GetEnd()}
 	decoded := blocks.SubtractRanges(undecodable)
 	next.SetUndecodableBlocks(volume.UndecodableBlocks.SubtractRanges(decoded))
 	for _, entry := range volume.ListCommittedShards() {

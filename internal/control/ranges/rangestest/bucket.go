@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"restripe/internal/base/clock"
-	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 )
 
@@ -17,7 +17,7 @@ const (
 
 // SpreadBucket gives every tablet some keys of a new bucket, by transfers of slots. They
 // stay there only while metadata.Settings.RangeSplitObjects is 0. client has the administrator's role.
-func SpreadBucket(ctx context.Context, client *cluster.Client, name string) error {
+func SpreadBucket(ctx context.Context, client *mapclient.Client, name string) error {
 	clusterMap, err := client.SyncMap(ctx)
 	if err != nil {
 		return err
@@ -49,7 +49,7 @@ func SpreadBucket(ctx context.Context, client *cluster.Client, name string) erro
 }
 
 func runTransfer(
-	ctx context.Context, client *cluster.Client, request metadata.TransferRequest,
+	ctx context.Context, client *mapclient.Client, request metadata.TransferRequest,
 ) (bucket metadata.Bucket, err error) {
 	_, err = metadata.BeginTransfer.Call(ctx, client.Router, metadata.RootTablet, request)
 	for err == nil {
@@ -63,7 +63,7 @@ func runTransfer(
 }
 
 // CreateOldBucket creates a bucket as earlier releases did: without a directory, and hashed over all tablets.
-func CreateOldBucket(ctx context.Context, client *cluster.Client, name, owner string) error {
+func CreateOldBucket(ctx context.Context, client *mapclient.Client, name, owner string) error {
 	clusterMap, err := client.SyncMap(ctx)
 	if err != nil {
 		return err

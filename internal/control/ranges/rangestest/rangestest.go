@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"restripe/internal/base/clock"
-	"restripe/internal/cluster"
+	"restripe/internal/cluster/mapclient"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
@@ -26,7 +26,7 @@ const (
 
 // Shuffler moves random keys and slots of every bucket to random tablets, far more often than any policy would.
 type Shuffler struct {
-	client        *cluster.Client
+	client        *mapclient.Client
 	random        *rand.Rand
 	transferCount atomic.Int64
 	// StopTransfers returns once no further transfer begins. It may be called repeatedly.
@@ -34,7 +34,7 @@ type Shuffler struct {
 }
 
 // StartShuffler takes a client with the administrator's role. It stops at the end of the test at the latest.
-func StartShuffler(t testing.TB, client *cluster.Client, seed uint64) *Shuffler {
+func StartShuffler(t testing.TB, client *mapclient.Client, seed uint64) *Shuffler {
 	shuffler := &Shuffler{client: client, random: rand.New(rand.NewPCG(seed, 0))}
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup

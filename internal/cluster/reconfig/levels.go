@@ -1,0 +1,38 @@
+package reconfig
+
+import (
+	"github.com/dustin/go-humanize/english"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/release"
+	"restripe/internal/cluster"
+)
+
+// PlanFinalization returns the highest format level that all nodes support, which is at least the required one.
+// laggards are the nodes that keep it below that of another node. Nodes that are lost or replaced do not count.
+func PlanFinalization(current *cluster.Map) (level release.Level, laggards []cluster.Node) {
+	nodes := current.ListNodes(func(node cluster.Node) bool { return !node.State.IsGone() })
+	required := current.GetLevels().Required
+	level = required
+	for _, node := range nodes {
+		level = max(level, node.Release.MaxLevel)
+	}
+	highest := level
+	for _, node := range nodes {
+		level = min(level, max(required, node.Release.MaxLevel))
+	}
+	for _, node := range nodes {
+		if level < highest && node.Release.MaxLevel <= level {
+			laggards = append(laggards, node)
+		}
+	}
+	return level, laggards
+}
+
+// NewLaggardError explains why the required level cannot rise. laggards must not be empty.
+func NewLaggardError(current *cluster.Map, laggards []cluster.Node) error {
+	first := laggards[0]
+	return errkind.Conflict.Errorf("%s not support format level %d, such as %s, which is %s: "+
+		"upgrade them, or remove those that will not return",
+		english.Plural(len(laggards), "node does", "nodes do"), current.GetLevels().Required+1, first.Name, first.State)
+}

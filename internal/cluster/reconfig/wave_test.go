@@ -1,0 +1,131 @@
+package reconfig
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/base/errkind"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/config"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+)
+
+var (
+	narrowProfile = erasure.Profile{DataCount: 6, ParityCount: 3}
+	wideProfile   = erasure.Profile{DataCount: 12, ParityCount: 3}
+)
+
+// newTestMap returns nodeCount storage nodes that alternate between the cohorts "old" and "young".
+func newTestMap(nodeCount int) *cluster.Map {
+	clusterMap := &cluster.Map{Config: cluster.Config{Settings: metadata.NewDefaultSettings()}, Nodes: map[topology.NodeID]cluster.Node{}}
+	for id := range topology.NodeID(nodeCount) {
+		info := cluster.NodeInfo{ID: id + 1, Cohort: []string{"old", "young"}[id%2], Roles: []config.Role{config.RoleStorage}}
+		clusterMap.Nodes[info.ID] = cluster.Node{NodeInfo: info, State: cluster.NodeUp}
+	}
+	return clusterMap
+}
+
+func startWave(t *testing.T, clusterMap *cluster.Map, profile erasure.Profile, cohorts ...string) cluster.Wave {
+	next, err := PlanWave(clusterMap, cluster.WaveRequest{Profile: profile, Cohorts: cohorts}, clusterMap.Wave.StartedAt.Add(time.Hour))
+	require.NoError(t, err)
+	clusterMap.Config = next
+	return next.Wave
+}
+
+func TestRepeatedRequestResumesTheActiveWave(t *testing.T) {
+	clusterMap := newTestMap(30)
+	first := startWave(t, clusterMap, wideProfile)
+	require.NoError(t, SetWaveState(clusterMap, cluster.WavePaused))
+	first.JoinCount++
+	require.Equal(t, first, startWave(t, clusterMap, wideProfile, "young"))
+
+	require.NoError(t, SetWaveState(clusterMap, cluster.WaveFinished))
+	require.Equal(t, first.ID+1, startWave(t, clusterMap, wideProfile).ID)
+}
+
+func TestNewWaveTakesOverUnfinishedCohorts(t *testing.T) {
+	clusterMap := newTestMap(30)
+	first := startWave(t, clusterMap, wideProfile, "young")
+	require.Equal(t, narrowProfile, clusterMap.GetPolicy("old").Profile)
+	second := startWave(t, clusterMap, wideProfile, "old")
+	require.Equal(t, first.ID+1, second.ID)
+	require.Equal(t, map[string]erasure.Profile{"old": wideProfile, "young": wideProfile}, second.Targets)
+}
+
+func TestCancellationRestoresThePolicyAndFreezesVolumes(t *testing.T) {
+	clusterMap := newTestMap(30)
+	startWave(t, clusterMap, wideProfile)
+	require.NoError(t, SetWaveState(clusterMap, cluster.WaveCancelled))
+	require.Equal(t, narrowProfile, clusterMap.GetPolicyProfile([]topology.NodeID{1, 2}))
+	for _, profile := range []erasure.Profile{narrowProfile, wideProfile} {
+		require.Equal(t, profile, clusterMap.GetTargetProfile(&metadata.Volume{Profile: profile, Shards: []metadata.Shard{{Node: 1}}}))
+	}
+	require.ErrorIs(t, SetWaveState(clusterMap, cluster.WaveRunning), errkind.Conflict)
+	require.ErrorIs(t, SetWaveState(clusterMap, cluster.WaveCancelled), errkind.Conflict)
+}
+
+func TestImpossibleWavesAreRefused(t *testing.T) {
+	for message, request := range map[string]cluster.WaveRequest{
+		"needs 15 storage nodes":         {Profile: wideProfile},
+		`cohort "absent" does not exist`: {Profile: narrowProfile, Cohorts: []string{"absent"}},
+		"must divide":                    {Profile: erasure.Profile{DataCount: 5, ParityCount: 3}},
+	} {
+		_, err := PlanWave(newTestMap(14), request, time.Now())
+		require.ErrorIs(t, err, errkind.Invalid)
+		require.ErrorContains(t, err, message)
+	}
+}
+
+func TestOutdatedRequestCannotReplaceWave(t *testing.T) {
+	clusterMap := newTestMap(30)
+	request := cluster.WaveRequest{Profile: narrowProfile, ExpectedWaveID: new(clusterMap.Wave.ID)}
+	startWave(t, clusterMap, wideProfile)
+	_, err := PlanWave(clusterMap, request, time.Now())
+	require.ErrorIs(t, err, errkind.Conflict)
+}
+
+func TestWaveDoesNotCountLostOrDrainingNodes(t *testing.T) {
+	for nodeCount, expectedMessage := range map[int]string{19: "too few racks: 12+3 would not survive the loss of a rack", 15: "needs 15 storage nodes"} {
+		healthy := newTestMap(nodeCount)
+		for id, node := range healthy.Nodes {
+			node.Rack = fmt.Sprint("r", (id-1)%5)
+			healthy.Nodes[id] = node
+		}
+		healthy.Config = RaiseFailureDomain(healthy)
+		_, err := PlanWave(healthy, cluster.WaveRequest{Profile: wideProfile}, time.Now())
+		require.NoError(t, err)
+		for _, change := range []func(*cluster.Node){cluster.NewDrainChange(false), func(node *cluster.Node) { node.State = cluster.NodeLost }} {
+			_, err := PlanWave(healthy.PreviewNodes([]topology.NodeID{5}, change), cluster.WaveRequest{Profile: wideProfile}, time.Now())
+			require.ErrorContains(t, err, expectedMessage)
+		}
+	}
+}
+
+func TestVerificationLastsUntilTheCohortIsConvertedAgain(t *testing.T) {
+	clusterMap := newTestMap(30)
+	oldVolume, youngVolume := &metadata.Volume{Shards: []metadata.Shard{{Node: 1}}}, &metadata.Volume{Shards: []metadata.Shard{{Node: 2}}}
+	requestVerification := func() uint64 {
+		next, err := PlanWave(clusterMap, cluster.WaveRequest{Profile: wideProfile, Cohorts: []string{"old"}, Verify: true}, clusterMap.Wave.StartedAt)
+		require.NoError(t, err)
+		clusterMap.Config = next
+		return next.Wave.ID
+	}
+	unverified := startWave(t, clusterMap, wideProfile, "old")
+	firstID, verifiedID := requestVerification(), requestVerification()
+	require.Greater(t, firstID, unverified.ID, "a scrub from before the request must not count")
+	require.Greater(t, verifiedID, firstID, "a scrub from before a repeated request must not count")
+	require.Equal(t, verifiedID, startWave(t, clusterMap, wideProfile, "old").ID)
+
+	startWave(t, clusterMap, wideProfile, "young")
+	require.NoError(t, SetWaveState(clusterMap, cluster.WaveCancelled))
+	require.Equal(t, verifiedID, clusterMap.GetVerificationWaveID(oldVolume))
+	require.Zero(t, clusterMap.GetVerificationWaveID(youngVolume))
+
+	startWave(t, clusterMap, wideProfile, "old")
+	require.Zero(t, clusterMap.GetVerificationWaveID(oldVolume))
+}
