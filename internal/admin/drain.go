@@ -107,7 +107,7 @@ func listSpaceObstacles(clusterMap *cluster.Map, usage controller.UsageReport) [
 	for id, node := range clusterMap.Nodes {
 		if node.Intent.IsDraining {
 			requiredBytes += usage.Nodes[id].StoredBytes
-		} else if !node.State.IsGone() {
+		} else if !node.State.NeedsRebuild() {
 			freeBytes += node.FreeBytes
 		}
 	}
@@ -120,7 +120,7 @@ func listSpaceObstacles(clusterMap *cluster.Map, usage controller.UsageReport) [
 // listReplicaObstacles names the first tablet that cannot replace its draining members, or would lose its rack tolerance.
 func listReplicaObstacles(clusterMap *cluster.Map) []string {
 	// Maintenance only delays a replacement.
-	returning := clusterMap.ListNodes(func(node cluster.Node) bool { return node.IsInMaintenance() && !node.State.IsGone() })
+	returning := clusterMap.ListNodes(func(node cluster.Node) bool { return node.IsInMaintenance() && !node.State.NeedsRebuild() })
 	clusterMap = clusterMap.PreviewNodes(cluster.ListNodeIDs(returning), markReturned)
 	isDraining := func(member topology.Peer) bool { return clusterMap.Nodes[member.ID].Intent.IsDraining }
 	for _, id := range slices.Sorted(maps.Keys(clusterMap.Tablets)) {

@@ -50,7 +50,7 @@ func (client *Client) waitForProtectionRecords(ctx context.Context, requiredIDs 
 }
 
 func describePendingRecords(clusterMap *cluster.Map, pendingIDs, requiredIDs []topology.NodeID) string {
-	isCounted := func(node cluster.Node) bool { return node.HasRole(config.RoleStorage) && !node.State.IsGone() }
+	isCounted := func(node cluster.Node) bool { return node.HasRole(config.RoleStorage) && !node.State.NeedsRebuild() }
 	pendingCount := 0
 	for _, id := range pendingIDs {
 		node := clusterMap.Nodes[id]

@@ -109,7 +109,7 @@ func (client *Client) probeAndSyncMap(ctx context.Context) (clusterMap *cluster.
 	if clusterMap, err = client.cluster.SyncMap(ctx); err != nil {
 		return nil, nil, err
 	}
-	return clusterMap.PreviewSilentNodes(silent), silent, nil
+	return clusterMap.PreviewUnresponsiveNodes(silent), silent, nil
 }
 
 func locateRow(clusterMap *cluster.Map, volume *metadata.Volume, piece metadata.Piece, health redundancy.Health) RowLocation {

@@ -28,7 +28,7 @@ func listPlacementObstacles(clusterMap *cluster.Map, ids []topology.NodeID, chan
 	if len(listWriteObstacles(clusterMap.PreviewNodes(ids, change))) > 0 {
 		return nil
 	}
-	expected := cluster.ListNodeIDs(clusterMap.ListNodes(func(node cluster.Node) bool { return !node.State.IsGone() }))
+	expected := cluster.ListNodeIDs(clusterMap.ListNodes(func(node cluster.Node) bool { return !node.State.NeedsRebuild() }))
 	for _, before := range []*cluster.Map{clusterMap, clusterMap.PreviewNodes(expected, markReturned)} {
 		if err := controller.CheckWritable(before.PreviewNodes(ids, change)); err != nil && controller.CheckWritable(before) == nil {
 			return []string{"writes would be refused: " + err.Error()}

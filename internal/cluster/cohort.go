@@ -22,7 +22,7 @@ func (current *Map) GetCohortSize(cohort string) CohortSize {
 	return CohortSize{
 		Name: cohort, widest: erasure.Profile{DataCount: current.Settings.Code.DataSlots, ParityCount: current.GetPolicy(cohort).Profile.ParityCount},
 		Nodes: current.ListNodes(func(node Node) bool {
-			return node.Cohort == cohort && node.HasRole(config.RoleStorage) && !node.State.IsGone() && !node.Intent.IsDraining
+			return node.Cohort == cohort && node.HasRole(config.RoleStorage) && !node.State.NeedsRebuild() && !node.Intent.IsDraining
 		}),
 	}
 }

@@ -238,7 +238,7 @@ func (c *controlPlane) measureRackLoss() {
 	}))
 	c.runAsAdmin("repair-start-s", func(ctx context.Context, client *admin.Client) error {
 		require.NoError(c.tb, c.updateSettings(ctx, client, func(settings *metadata.Settings) { settings.RepairDelay = 0 }))
-		require.NoError(c.tb, c.waitForPausedRacks(ctx, func(node cluster.Node) bool { return !node.State.IsGone() }))
+		require.NoError(c.tb, c.waitForPausedRacks(ctx, func(node cluster.Node) bool { return !node.State.NeedsRebuild() }))
 		return c.waitForSummary(ctx, func(controller.Summary) bool { return true })
 	})
 	c.measureRate("repaired-slots/s", func(summary controller.Summary) int64 { return sumTolerances(summary) - initialSum })

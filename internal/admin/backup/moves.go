@@ -158,7 +158,7 @@ func (r *restorer) getPolicyProfile(files []shardFile) (profile erasure.Profile)
 func (r *restorer) countStorageNodes() int {
 	listedCount, reachedCount := 0, 0
 	for _, node := range r.clusterMap.Nodes {
-		if node.HasRole(config.RoleStorage) && !node.State.IsGone() {
+		if node.HasRole(config.RoleStorage) && !node.State.NeedsRebuild() {
 			listedCount++
 		}
 	}

@@ -232,7 +232,7 @@ func (nodes nodeSet) listMissingNodes(backupNodes []cluster.Node, maxMissingCoun
 	}
 	for _, node := range backupNodes {
 		delete(laterAddresses, node.ID)
-		if node.State.IsGone() || !node.HasRole(config.RoleStorage) {
+		if node.State.NeedsRebuild() || !node.HasRole(config.RoleStorage) {
 			continue
 		}
 		if storageCount++; nodes[node.ID].Info.ID == 0 {

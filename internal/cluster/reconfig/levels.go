@@ -11,7 +11,7 @@ import (
 // PlanFinalization returns the highest format level that all nodes support, which is at least the required one.
 // laggards are the nodes that keep it below that of another node. Nodes that are lost or replaced do not count.
 func PlanFinalization(current *cluster.Map) (level release.Level, laggards []cluster.Node) {
-	nodes := current.ListNodes(func(node cluster.Node) bool { return !node.State.IsGone() })
+	nodes := current.ListNodes(func(node cluster.Node) bool { return !node.State.NeedsRebuild() })
 	required := current.GetLevels().Required
 	level = required
 	for _, node := range nodes {

@@ -17,7 +17,7 @@ func newAmpleSpaceFilter(current *cluster.Map) func(cluster.Node) bool {
 
 // newCapacityFilter returns whether a server's capacity is ample for its share of all tablets at voterCount voters.
 func newCapacityFilter(current *cluster.Map, voterCount int) func(cluster.Node) bool {
-	servers := slices.DeleteFunc(current.ListMetadataNodes(), func(node cluster.Node) bool { return node.State.IsGone() || node.Intent.IsDraining })
+	servers := slices.DeleteFunc(current.ListMetadataNodes(), func(node cluster.Node) bool { return node.State.NeedsRebuild() || node.Intent.IsDraining })
 	serverCounts := map[string]int{}
 	for _, node := range servers {
 		serverCounts[node.Rack]++

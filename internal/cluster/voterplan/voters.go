@@ -62,13 +62,13 @@ func placeMembers(current *cluster.Map, voters, learners []topology.Peer, isCand
 		switch node, exists := current.Nodes[member.ID]; {
 		case !exists:
 			return members
-		case !node.State.IsGone() && !isRetiredServer(node):
+		case !node.State.NeedsRebuild() && !isRetiredServer(node):
 			kept = append(kept, node.GetPlacementNode())
 		case index >= len(voters):
 			// A learner needs no replacement.
 		case !isRetiredServer(node):
 			gone = append(gone, member)
-		case node.Intent.IsDraining && !node.State.IsGone() && node.HasRole(config.RoleMetadata):
+		case node.Intent.IsDraining && !node.State.NeedsRebuild() && node.HasRole(config.RoleMetadata):
 			draining = append(draining, member)
 		default:
 			retired = append(retired, member)
@@ -130,7 +130,7 @@ func PlaceNewTablet(current *cluster.Map, id tablet.ID) []topology.Peer {
 
 // CheckNewTablet returns errkind.Unavailable if members are fewer than 2r+1 only because servers are down.
 func CheckNewTablet(current *cluster.Map, members []topology.Peer) error {
-	servers := slices.DeleteFunc(current.ListMetadataNodes(), func(node cluster.Node) bool { return node.State.IsGone() })
+	servers := slices.DeleteFunc(current.ListMetadataNodes(), func(node cluster.Node) bool { return node.State.NeedsRebuild() })
 	if minCount := min(current.GetMinVoterCount(), max(1, len(servers))); len(members) < minCount {
 		return errkind.Unavailable.Errorf("a new tablet needs %d metadata servers, and %d are up", minCount, len(members))
 	}

@@ -30,8 +30,8 @@ func ListRootWitnesses(current *cluster.Map) []topology.Peer {
 func selectRootWitnesses(current *cluster.Map) (witnesses []topology.Peer) {
 	root := current.Tablets[metadata.RootTablet]
 	nodes := slices.Concat(
-		current.ListNodes(func(node cluster.Node) bool { return !node.State.IsGone() && !root.HasMember(node.ID) }),
-		current.ListNodes(func(node cluster.Node) bool { return !node.State.IsGone() && root.HasMember(node.ID) }),
+		current.ListNodes(func(node cluster.Node) bool { return !node.State.NeedsRebuild() && !root.HasMember(node.ID) }),
+		current.ListNodes(func(node cluster.Node) bool { return !node.State.NeedsRebuild() && root.HasMember(node.ID) }),
 	)
 	rackCounts, indexesInRack := map[string]int{}, map[topology.NodeID]int{}
 	for _, node := range nodes {

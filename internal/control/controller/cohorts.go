@@ -66,7 +66,7 @@ func (usage CohortUsage) addVolume(clusterMap *cluster.Map, state *metadata.Volu
 	for _, id := range nodes {
 		node := clusterMap.Nodes[id]
 		slotCounts[node.Cohort]++
-		if node.State.IsGone() {
+		if node.State.NeedsRebuild() {
 			usage.UnrepairedNodes[id] = true
 		}
 	}

@@ -211,7 +211,7 @@ func (c *controller) newDamageScan(ctx context.Context, filter DamageFilter) (*d
 		}
 	})
 	if len(scan.volumes) > 0 {
-		scan.clusterMap = scan.clusterMap.PreviewSilentNodes(filter.SilentNodes)
+		scan.clusterMap = scan.clusterMap.PreviewUnresponsiveNodes(filter.SilentNodes)
 	}
 	return scan, err
 }

@@ -261,7 +261,7 @@ func (a advisor) newRackLoss(profile erasure.Profile) *durability.RackLoss {
 
 // describeExclusion returns "" if the cohort has the nodes, racks and space to go from current to profile.
 func (a advisor) describeExclusion(current, profile erasure.Profile) string {
-	nodes := slices.DeleteFunc(slices.Clone(a.nodes), func(node cluster.Node) bool { return node.State.IsGone() || node.Intent.IsDraining })
+	nodes := slices.DeleteFunc(slices.Clone(a.nodes), func(node cluster.Node) bool { return node.State.NeedsRebuild() || node.Intent.IsDraining })
 	var freeBytes int64
 	for _, node := range nodes {
 		freeBytes += node.GetFreeBytes(shard.GrowthUse)
@@ -269,7 +269,7 @@ func (a advisor) describeExclusion(current, profile erasure.Profile) string {
 	isWider := profile.GetWidth() > current.GetWidth()
 	growth := float64(a.usage.Cohorts[a.name].LogicalBytes) * (profile.GetOverhead() - current.GetOverhead())
 	canRepair := func(node cluster.Node) bool {
-		return node.IsUpStorage() && !node.Intent.IsDraining && a.HasRoomForRow(node, profile, shard.RepairUse)
+		return node.IsUpStorage() && !node.Intent.IsDraining && a.HasCapacityForRow(node, profile, shard.RepairUse)
 	}
 	_, planErr := reconfig.PlanWave(a.Map, cluster.WaveRequest{Profile: profile, Cohorts: []string{a.name}}, time.Time{})
 	switch {

@@ -94,7 +94,7 @@ func (record *cohortRecord) updateOutages(nodes []cluster.Node, now time.Time) (
 		delete(absent, node.ID)
 		entry, exists := previous[node.ID]
 		exists = exists && entry.Generation == node.GetGeneration()
-		if !node.State.IsGone() || !exists && isPlannedOutage(node) {
+		if !node.State.NeedsRebuild() || !exists && isPlannedOutage(node) {
 			continue
 		}
 		if !exists {
@@ -163,7 +163,7 @@ func (record *cohortRecord) getLatestUnrepairedLoss() (lostAt time.Time) {
 func (record *cohortRecord) finishRepairs(clusterMap *cluster.Map, usage controller.CohortUsage, now time.Time) (hasChanged bool) {
 	for id, entry := range record.Outages {
 		node := clusterMap.Nodes[id]
-		if entry.IsRepaired || !node.State.IsGone() || usage.UnrepairedNodes[id] {
+		if entry.IsRepaired || !node.State.NeedsRebuild() || usage.UnrepairedNodes[id] {
 			continue
 		}
 		entry.IsRepaired, hasChanged = true, true

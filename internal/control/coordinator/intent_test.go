@@ -82,7 +82,7 @@ func TestMemberThatIsPublishedAfterItsPurgeIsReplaced(t *testing.T) {
 	clusterMap := f.editMap(func(editor mapEditor) error {
 		return publishTablets(editor, []mapclient.Publication{newPublication(1, 0, node.ID, 2)})
 	})
-	require.True(t, clusterMap.Nodes[node.ID].State.IsGone())
+	require.True(t, clusterMap.Nodes[node.ID].State.NeedsRebuild())
 	require.True(t, clusterMap.Nodes[node.ID].Intent.IsRemoved)
 	require.NotContains(t, clusterMap.Nodes, topology.NodeID(2), "a member that has yet to register")
 }

@@ -118,7 +118,7 @@ type protectionResult struct {
 func (publisher *protectionPublisher) listPendingNodes(clusterMap *cluster.Map) []cluster.Node {
 	return clusterMap.ListNodes(func(node cluster.Node) bool {
 		receipt, _ := publisher.receipts.Load(node.ID)
-		return !node.State.IsGone() && receipt != newProtectionReceipt(clusterMap, node.ID)
+		return !node.State.NeedsRebuild() && receipt != newProtectionReceipt(clusterMap, node.ID)
 	})
 }
 

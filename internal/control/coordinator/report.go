@@ -316,7 +316,7 @@ func (c *coordinator) previewWave(ctx context.Context, request cluster.WaveReque
 // it serves only for the nodes that do not answer.
 func (c *coordinator) probeFreeSpace(ctx context.Context, clusterMap *cluster.Map) (infos []cluster.NodeInfo) {
 	replies := c.collectRecentCounters(ctx, clusterMap)
-	for _, node := range clusterMap.ListNodes(func(node cluster.Node) bool { return node.HasRole(config.RoleStorage) && !node.State.IsGone() }) {
+	for _, node := range clusterMap.ListNodes(func(node cluster.Node) bool { return node.HasRole(config.RoleStorage) && !node.State.NeedsRebuild() }) {
 		if reply, hasReplied := replies[node.ID]; hasReplied {
 			node.NodeInfo = reply.Info
 		}

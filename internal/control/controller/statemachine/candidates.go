@@ -17,7 +17,7 @@ func (d *decision) newCandidateFilter(class qos.Class, profile erasure.Profile) 
 	return func(candidateID uint64) bool {
 		id := topology.NodeID(candidateID)
 		switch node := d.Map.Nodes[id]; {
-		case !d.IsSealed && !d.Map.HasRoomForRow(node, profile, shard.ClientUse),
+		case !d.IsSealed && !d.Map.HasCapacityForRow(node, profile, shard.ClientUse),
 			d.requiredCohort != "" && node.Cohort != d.requiredCohort,
 			d.isPlacingConversion && d.overridesConversion(id, profile):
 			return false

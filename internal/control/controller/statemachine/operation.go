@@ -19,7 +19,7 @@ func (d *decision) hasFailedTarget(operation *metadata.Operation) bool {
 	return slices.ContainsFunc(operation.Pending, func(entry metadata.Shard) bool {
 		hasSlot := slices.ContainsFunc(d.Shards, func(current metadata.Shard) bool { return current.Node == entry.Node })
 		return d.isDraining(entry) && !hasSlot && !operation.IsRepair() || entry.Damage != metadata.Intact || d.WriteFailures[entry.Node] != "" ||
-			d.Map.Nodes[entry.Node].GetShardState().IsGone() || !d.isUp(entry) && operation.Class == qos.ClassRepair && !d.canWaitForTarget(entry)
+			d.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() || !d.isUp(entry) && operation.Class == qos.ClassRepair && !d.canWaitForTarget(entry)
 	})
 }
 
@@ -44,7 +44,7 @@ func (d *decision) isUseless(operation *metadata.Operation) bool {
 		return false
 	}
 	survivors := *operation
-	survivors.Pending = filterShards(operation.Pending, func(entry metadata.Shard) bool { return !d.Map.Nodes[entry.Node].GetShardState().IsGone() })
+	survivors.Pending = filterShards(operation.Pending, func(entry metadata.Shard) bool { return !d.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() })
 	return operation.Class != qos.ClassConversion || d.hasFailedTarget(&survivors) || d.decideRepair().Action == Wait
 }
 
@@ -125,7 +125,7 @@ func (d *decision) replaceLostTargets(next *metadata.Volume, slots []placement.N
 		return
 	}
 	for index, entry := range next.Suspended.Pending {
-		if entry.Replacement != metadata.UnbuiltReplacement && !d.Map.Nodes[entry.Node].GetShardState().IsGone() {
+		if entry.Replacement != metadata.UnbuiltReplacement && !d.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() {
 			continue
 		}
 		slot := d.Code.GetSlot(entry.Role)
@@ -228,7 +228,7 @@ func (d *decision) checkSources(operation *metadata.Operation) Step {
 // listUsableSources includes the shards of nodes that are only down.
 func listUsableSources(volume *metadata.Volume, clusterMap *cluster.Map) []metadata.Shard {
 	return filterShards(volume.ListCommittedShards(), func(entry metadata.Shard) bool {
-		return !clusterMap.Nodes[entry.Node].GetShardState().IsGone() && entry.Damage != metadata.Inconsistent
+		return !clusterMap.Nodes[entry.Node].GetShardState().NeedsRebuild() && entry.Damage != metadata.Inconsistent
 	})
 }
 

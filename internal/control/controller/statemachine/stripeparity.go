@@ -36,7 +36,7 @@ func (d *decision) listStripeParity() []metadata.Shard {
 // decideStripeParity begins to build the stripe parity of one slot that decideSlotRepair cannot restore.
 func (d *decision) decideStripeParity() Step {
 	for index, entry := range d.ListCommittedShards() {
-		if entry.Role.IsData() || int(entry.Role.Index) >= d.Profile.ParityCount || !d.Map.Nodes[entry.Node].GetShardState().IsGone() {
+		if entry.Role.IsData() || int(entry.Role.Index) >= d.Profile.ParityCount || !d.Map.Nodes[entry.Node].GetShardState().NeedsRebuild() {
 			continue
 		}
 		if len(d.UndecodableBlocks) > 0 || index < len(d.Shards) && GetFaultTolerance(d.Map, d.VolumeState) < 0 {
@@ -67,7 +67,7 @@ func (d *decision) beginStripeParity(slot int) Step {
 	if len(roles) == 0 {
 		return Step{}
 	}
-	if d.Map.Nodes[node].GetShardState().IsGone() {
+	if d.Map.Nodes[node].GetShardState().NeedsRebuild() {
 		slots := d.assignSlots(d.listSlots(), filterShards(d.listStripeParity(), func(entry metadata.Shard) bool {
 			return !slices.Contains(d.ListSlotNodes(), entry.Node)
 		}))
@@ -99,5 +99,5 @@ func (d *decision) beginStripeParity(slot int) Step {
 }
 
 func (d *decision) mayServeReads(entry metadata.Shard) bool {
-	return entry.Damage == metadata.Intact && !d.Map.Nodes[entry.Node].GetShardState().IsGone()
+	return entry.Damage == metadata.Intact && !d.Map.Nodes[entry.Node].GetShardState().NeedsRebuild()
 }
