@@ -3,7 +3,6 @@ package test
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -265,24 +264,4 @@ func checkAdditionalServersReplaceNoVoter(t *testing.T, changeSeeds func(c *role
 	c.startNodes(c.listNames()...)
 	c.waitForStatus("the root has a leader", func(admin.Status) bool { return true })
 	require.Contains(t, c.runAdminCommand("settings"), "7h")
-}
-
-// addMetadataServers starts servers whose only seed is the fixture's metadata server.
-func (cluster *fixtureCluster) addMetadataServers(serverCount int) {
-	t := cluster.t
-	ports, err := devcluster.ReservePorts(serverCount)
-	require.NoError(t, err)
-	t.Cleanup(ports.Close)
-	configDirectory := filepath.Dir(cluster.adminConfigPath)
-	for index := range serverCount {
-		node := cluster.nodes[1]
-		node.Name, node.Address = fmt.Sprintf("n%02d", len(cluster.nodes)), fmt.Sprintf("%s:%d", fixtureHost, ports.BasePort+index)
-		node.Rack, node.Roles, node.Directory = node.Name, []config.Role{config.RoleMetadata}, filepath.Join(cluster.directory, node.Name)
-		node.CredentialsFile = config.GetCredentialsPath(configDirectory, node.Name)
-		path := filepath.Join(configDirectory, node.Name+".yaml")
-		require.NoError(t, config.IssueCredentials(configDirectory, []config.Server{node}))
-		require.NoError(t, config.WriteFile(path, node))
-		startServer(t, path)
-		cluster.nodes = append(cluster.nodes, node)
-	}
 }

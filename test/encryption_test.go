@@ -381,21 +381,3 @@ func (run *encryptionRun) checkLostMasterKey() {
 		run.runAdminCommand("encryption", "activate", "--json")).LostMasterKeys)
 	run.verifyEncryptedObjects()
 }
-
-// addMasterKey takes a running cluster of an earlier release.
-func (cluster *fixtureCluster) addMasterKey() {
-	t := cluster.t
-	options := minio.PutObjectOptions{ServerSideEncryption: encrypt.NewSSE()}
-	_, err := cluster.client.Client.PutObject(t.Context(), bucketName, "encrypted", strings.NewReader("x"), 1, options)
-	require.Equal(t, "NotImplemented", getErrorCode(err))
-	findSecret := func() []string {
-		directory := filepath.Join(t.TempDir(), "backup")
-		cluster.runAdminCommand("metadata", "backup", directory)
-		return findTexts(t, []string{directory}, fixtureSecretKey)
-	}
-	require.NotEmpty(t, findSecret())
-	cluster.runAdminCommand("encryption", "add-master-key")
-	cluster.runAdminCommand("encryption", "activate")
-	require.Empty(t, findSecret())
-	cluster.putObject(bucketName, "encrypted", 5000, options)
-}

@@ -2,7 +2,6 @@ package test
 
 import (
 	"context"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"sync"
@@ -17,10 +16,6 @@ import (
 	"restripe/internal/devtools/workload"
 	"restripe/internal/erasure"
 )
-
-// routeRecoveryTimeout is how long a gateway may still refuse requests after its partition has ended: it has to
-// time out the probes that were lost.
-const routeRecoveryTimeout = 2 * time.Second
 
 // firstParityPattern captures the tablet and volume number in the name of a parity shard that covers slot 0.
 var firstParityPattern = regexp.MustCompile(`^(\d+-\d+p?)-\d+-p\d-00-`)
@@ -113,48 +108,6 @@ func TestSilentNodesBeyondToleranceGiveServiceUnavailable(t *testing.T) {
 	require.NoError(t, run.control.ResumeNodes(silentNames...))
 	run.waitUntilHealthy()
 	run.verifyAvailability(nil, "after/")
-}
-
-func selectPartitionedNodes(run *faultRun, roundIndex int) (faultyNodes, peers []devcluster.Node) {
-	faultyNodes = run.selectNodes(roundIndex)
-	return faultyNodes, run.listOtherNodes(faultyNodes...)
-}
-
-func selectGatewayLinks(run *faultRun, _ int) (faultyNodes, peers []devcluster.Node) {
-	gateways := run.listShuffledNodes(func(node devcluster.Node) bool { return node.S3Address != "" })
-	return gateways[:1], run.listOtherNodes(gateways...)[:maxFaultyNodeCount]
-}
-
-func selectTabletLeaderLinks(run *faultRun, _ int) (faultyNodes, peers []devcluster.Node) {
-	leader := run.findLeader(false)
-	return []devcluster.Node{leader}, run.listOtherNodes(leader)[:maxFaultyNodeCount]
-}
-
-func selectRootLeaderLinks(run *faultRun, _ int) (faultyNodes, peers []devcluster.Node) {
-	leader := run.findLeader(true)
-	rack := run.listShuffledNodes(func(node devcluster.Node) bool { return node.Rack != leader.Rack })[0].Rack
-	return []devcluster.Node{leader}, run.listShuffledNodes(func(node devcluster.Node) bool { return node.Rack == rack })
-}
-
-// selectStorageLink returns the nodes of two parity shards of one volume, which exchange data in its split.
-func selectStorageLink(run *faultRun, _ int) (faultyNodes, peers []devcluster.Node) {
-	nodesByVolume := map[string][]devcluster.Node{}
-	var largestVolume string
-	var largestSize int64
-	for _, node := range run.readManifest().Nodes {
-		for _, file := range listShardFiles(run.t, node) {
-			match := firstParityPattern.FindStringSubmatch(filepath.Base(file.path))
-			if match == nil || slices.Contains(listNodeNames(nodesByVolume[match[1]]), node.Name) {
-				continue
-			}
-			nodesByVolume[match[1]] = append(nodesByVolume[match[1]], node)
-			if len(nodesByVolume[match[1]]) > 1 && file.status.Blocks > largestSize {
-				largestVolume, largestSize = match[1], file.status.Blocks
-			}
-		}
-	}
-	require.NotEmpty(run.t, largestVolume, "no volume has two parity shards")
-	return nodesByVolume[largestVolume][:1], nodesByVolume[largestVolume][1:2]
 }
 
 // listChunkNodes returns the node of each slot of the first row of the first object.

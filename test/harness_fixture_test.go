@@ -333,3 +333,23 @@ type stateEnvelope struct {
 	FormatVersion int             `json:"format_version"`
 	State         json.RawMessage `json:"state"`
 }
+
+// addMetadataServers starts servers whose only seed is the fixture's metadata server.
+func (cluster *fixtureCluster) addMetadataServers(serverCount int) {
+	t := cluster.t
+	ports, err := devcluster.ReservePorts(serverCount)
+	require.NoError(t, err)
+	t.Cleanup(ports.Close)
+	configDirectory := filepath.Dir(cluster.adminConfigPath)
+	for index := range serverCount {
+		node := cluster.nodes[1]
+		node.Name, node.Address = fmt.Sprintf("n%02d", len(cluster.nodes)), fmt.Sprintf("%s:%d", fixtureHost, ports.BasePort+index)
+		node.Rack, node.Roles, node.Directory = node.Name, []config.Role{config.RoleMetadata}, filepath.Join(cluster.directory, node.Name)
+		node.CredentialsFile = config.GetCredentialsPath(configDirectory, node.Name)
+		path := filepath.Join(configDirectory, node.Name+".yaml")
+		require.NoError(t, config.IssueCredentials(configDirectory, []config.Server{node}))
+		require.NoError(t, config.WriteFile(path, node))
+		startServer(t, path)
+		cluster.nodes = append(cluster.nodes, node)
+	}
+}

@@ -2,8 +2,11 @@ package crash
 
 import (
 	"fmt"
+	"io"
 	"path/filepath"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"restripe/internal/base/topology"
 	"restripe/internal/config"
@@ -11,6 +14,7 @@ import (
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
+	"restripe/internal/tablet/vfstest"
 )
 
 // startSoleVoterCluster returns a cluster whose first metadata node is only a gateway, and whose second is the sole
@@ -107,4 +111,15 @@ func (c *testCluster) declareWitnessesLost(voter *testNode) {
 		}
 		return ""
 	})
+}
+
+// readDurableFile returns the durable content of the file name in the node's directory, or "" if there is none.
+func (node *testNode) readDurableFile(name string) string {
+	file, err := vfstest.CrashClone(node.metadataDisk, vfs.CrashCloneCfg{}).Open(filepath.Join(node.settings.Directory, name))
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	content, _ := io.ReadAll(file)
+	return string(content)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -25,17 +24,6 @@ import (
 	"restripe/internal/tablet"
 	"restripe/internal/tablet/vfstest"
 )
-
-// readDurableFile returns the durable content of the file name in the node's directory, or "" if there is none.
-func (node *testNode) readDurableFile(name string) string {
-	file, err := vfstest.CrashClone(node.metadataDisk, vfs.CrashCloneCfg{}).Open(filepath.Join(node.settings.Directory, name))
-	if err != nil {
-		return ""
-	}
-	defer file.Close()
-	content, _ := io.ReadAll(file)
-	return string(content)
-}
 
 // A server returns with a disk from the time when it was the sole voter, and a declaration of loss lets it lead a
 // second root and a second group of the tablet, which then add a member of their own. The real groups are stopped
