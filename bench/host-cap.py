@@ -10,7 +10,7 @@ import sys
 import threading
 import time
 
-sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent / "test/reproductions"))
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent / "lib"))
 from harness import BINARY, Cluster, enter_sandbox, finish, wait_until
 
 DISK_COUNT = 30

@@ -1,16 +1,15 @@
 """Black-box harness: real restripe processes, an S3 client without retries, and faults. Standard library only.
 
-A reproduction calls enter_sandbox() first. It then has its own loopback network, mounts and process tree,
+A script calls enter_sandbox() first. It then has its own loopback network, mounts and process tree,
 so its ports collide with nobody's, and its processes and files end with it.
 
 RESTRIPE_BINARY names the binary under test. Exit codes: 0 the promise holds, 1 it is broken, 2 no verdict.
 """
-import collections, contextlib, datetime, fcntl, hashlib, hmac, http.client, json, os, pathlib, random, re
-import shutil, signal, struct, subprocess, sys, time, traceback, urllib.parse
+import collections, contextlib, datetime, hashlib, hmac, http.client, json, os, pathlib, random, re
+import shutil, signal, subprocess, sys, time, traceback, urllib.parse
 
 BINARY = os.path.abspath(os.environ.get("RESTRIPE_BINARY") or shutil.which("restripe") or "restripe")
 SCRATCH = pathlib.Path("/mnt")  # A private tmpfs inside the sandbox.
-IS_CONTROL = "--control" in sys.argv  # Run without the trigger.
 KIB, MIB = 1 << 10, 1 << 20
 Response = collections.namedtuple("Response", "status body headers")
 
@@ -74,35 +73,6 @@ class S3Client:
                 return Response(response.status, response.read(), {k.lower(): v for k, v in response.getheaders()})
         except (OSError, http.client.HTTPException) as error:
             return Response(0, repr(error).encode(), {})
-
-
-class LoopDisk:
-    """An ext4 or XFS image inside the sandbox that can lose its unsynced writes."""
-
-    def __init__(self, directory, size="1G", file_system="ext4"):
-        self.directory, self.image = pathlib.Path(directory), f"{directory}.img"
-        self.directory.mkdir(parents=True, exist_ok=True)
-        subprocess.run(["truncate", "-s", size, self.image], check=True)
-        subprocess.run([f"mkfs.{file_system}", "-q", self.image], check=True)
-        self.mount()
-
-    def mount(self):
-        subprocess.run(["mount", "-o", "loop", self.image, self.directory], check=True)
-
-    def cut_power(self):
-        """Stops the file system without a flush. Pause its node first; afterwards kill the node and call remount."""
-        loop_major, shutdown_request, no_log_flush = 7, 0x8004587D, 2
-        descriptor = os.open(self.directory, os.O_RDONLY)
-        try:
-            if SCRATCH not in self.directory.parents or os.major(os.fstat(descriptor).st_dev) != loop_major:
-                raise RuntimeError(f"{self.directory} is not a mounted image of this sandbox")
-            fcntl.ioctl(descriptor, shutdown_request, struct.pack("I", no_log_flush))
-        finally:
-            os.close(descriptor)
-
-    def remount(self):
-        subprocess.run(["umount", self.directory], check=True)
-        self.mount()
 
 
 class Cluster:
