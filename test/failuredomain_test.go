@@ -36,16 +36,6 @@ func (cluster *testCluster) requireRackTolerantRows(objects []workload.Object) (
 	return slices.Compact(slices.Sorted(slices.Values(profiles)))
 }
 
-func (cluster *testCluster) killRackNodes(rack string) (names []string) {
-	for _, node := range cluster.readManifest().Nodes {
-		if node.Rack == rack {
-			names = append(names, node.Name)
-		}
-	}
-	require.NoError(cluster.t, cluster.openProcessControl().KillNodes(names...))
-	return names
-}
-
 // rowFillingSizes has a full row, and enough small objects for a packed row that uses every slot.
 var rowFillingSizes = append(slices.Repeat([]int64{900 << 10}, 14), 12*mebibyte)
 

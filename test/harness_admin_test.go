@@ -169,3 +169,13 @@ func assertInRange(t *testing.T, name string, actual, minimum, maximum int64) {
 	t.Logf("%s = %d, expected %d to %d", name, actual, minimum, maximum)
 	assert.True(t, minimum <= actual && actual <= maximum, "%s is out of range", name)
 }
+
+func (cluster *testCluster) killRackNodes(rack string) (names []string) {
+	for _, node := range cluster.readManifest().Nodes {
+		if node.Rack == rack {
+			names = append(names, node.Name)
+		}
+	}
+	require.NoError(cluster.t, cluster.openProcessControl().KillNodes(names...))
+	return names
+}

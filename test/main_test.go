@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -34,6 +35,8 @@ var (
 	// clusterSemaphore limits the number of clusters that run at the same time.
 	clusterSemaphore = make(chan struct{}, min(8, max(1, runtime.NumCPU()/3)))
 	parityBases      = []erasure.Basis{erasure.Nested, erasure.Separate}
+	// shortTierTests has the names of the cluster tests that run with -short.
+	shortTierTests sync.Map
 )
 
 func TestMain(m *testing.M) {
@@ -63,8 +66,14 @@ func trackSourceFiles(t *testing.T) {
 	}
 }
 
+// includeInShortTier exempts t, but not its subtests, from the skip in acquireClusterSlot.
+func includeInShortTier(t *testing.T) { shortTierTests.Store(t.Name(), true) }
+
 // acquireClusterSlot runs t in parallel with as many other cluster tests as clusterSemaphore allows.
 func acquireClusterSlot(t *testing.T) {
+	if _, isIncluded := shortTierTests.Load(t.Name()); testing.Short() && !isIncluded {
+		t.Skip("slow: starts a cluster")
+	}
 	t.Parallel()
 	clusterSemaphore <- struct{}{}
 	t.Cleanup(func() { <-clusterSemaphore })

@@ -112,6 +112,9 @@ func markParallel(t *testing.T) {
 
 // newTestCluster returns a cluster without nodes. It marks t as parallel, except under the race detector.
 func newTestCluster(t *testing.T, options clusterOptions) *testCluster {
+	if testing.Short() {
+		t.Skip("slow: starts a cluster")
+	}
 	markParallel(t)
 	clusterSemaphore <- struct{}{}
 	t.Cleanup(func() { <-clusterSemaphore })

@@ -65,6 +65,9 @@ func formatCohortName(index int) string { return fmt.Sprint("c", index) }
 
 // startCluster returns a healthy cluster. Each node has a loopback address of its own.
 func startCluster(tb testing.TB, options clusterOptions) *scaleCluster {
+	if testing.Short() {
+		tb.Skip("slow: starts a cluster")
+	}
 	ports, err := devcluster.ReservePorts(1)
 	require.NoError(tb, err)
 	tb.Cleanup(ports.Close)

@@ -5,6 +5,7 @@ package simulation
 import (
 	"bytes"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"io"
 	"maps"
@@ -32,6 +33,10 @@ var (
 )
 
 func TestMain(m *testing.M) {
+	if flag.Parse(); testing.Short() {
+		// Every test skips itself in runSimulator, so the simulator is not built.
+		os.Exit(m.Run())
+	}
 	exitCode, err := buildAndRunTests(m)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -55,6 +60,9 @@ func buildAndRunTests(m *testing.M) (exitCode int, err error) {
 
 // runSimulator applies the JSON objects in changes to the scenario or the script with name, runs it, and fills in report.
 func runSimulator(t testing.TB, report interface{ WriteSummary(io.Writer) }, name string, changes ...string) {
+	if testing.Short() {
+		t.Skip("slow: runs the simulator")
+	}
 	runSemaphore <- struct{}{}
 	defer func() { <-runSemaphore }()
 	var errorOutput bytes.Buffer
