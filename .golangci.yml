@@ -188,7 +188,7 @@ linters:
     rules:
       # Other packages also use time.Now to measure durations.
       - linters: [forbidigo]
-        path-except: ^internal/(metadata|control/controller/statemachine)/
+        path-except: ^internal/(metadata|control/planner)/
       - linters: [forbidigo]
         path: _test\.go$
     presets:

@@ -10,7 +10,7 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
@@ -75,8 +75,8 @@ func TestAbortCancelsTheJobsOfAnEarlierLeader(t *testing.T) {
 	next := state.CloneVolume()
 	next.Operation = nil
 	runner := &stepRunner{
-		controller: c, state: state, environment: statemachine.Environment{Map: clusterMap}, mayHaveJobs: true,
-		step: statemachine.Step{Action: statemachine.Abort, Next: &next},
+		controller: c, state: state, environment: planner.Environment{Map: clusterMap}, mayHaveJobs: true,
+		step: planner.Step{Action: planner.Abort, Next: &next},
 	}
 	require.NoError(t, runner.runStep(t.Context(), t.Context()))
 	require.True(t, (<-statuses).IsFinished, "the job has outlived its operation")

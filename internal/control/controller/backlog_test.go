@@ -8,7 +8,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/reconfig"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 )
 
 func TestRepairBacklogHasVolumeWhoseRelocationIsPossible(t *testing.T) {
@@ -42,9 +42,9 @@ func TestCollectionBacklogHasVolumeThatMissedAPunchDuringItsRepair(t *testing.T)
 	state := index.entries[0].state
 	environment := loseFirstRack(state, index.environment)
 	environment.Map.CollectionEpoch++
-	state.Volume = *statemachine.Decide(state, environment).Next
+	state.Volume = *planner.Decide(state, environment).Next
 	state.Shards[1].IsTrimmed = false
 	var summary volumeSummary
-	summary.addBacklogs(environment.Map, state, statemachine.Decide(state, environment))
+	summary.addBacklogs(environment.Map, state, planner.Decide(state, environment))
 	require.Equal(t, 1, summary.collection.VolumeCount)
 }

@@ -10,7 +10,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 )
 
 func TestBlockedConversionBlocksNoOtherBacklog(t *testing.T) {
@@ -22,7 +22,7 @@ func TestBlockedConversionBlocksNoOtherBacklog(t *testing.T) {
 		draining.Intent.IsDraining, draining.State = true, cluster.NodeDown
 		var failure *stepFailure
 		if isLeaseRefused {
-			failure = failure.addFailure(statemachine.Step{Action: statemachine.Build}, errkind.NoSpace, time.Time{}, environment.Map)
+			failure = failure.addFailure(planner.Step{Action: planner.Build}, errkind.NoSpace, time.Time{}, environment.Map)
 		} else {
 			parity.FreeBytes, parity.RepairFreeBytes = 0, 0
 		}

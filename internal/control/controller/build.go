@@ -16,7 +16,7 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/health"
@@ -91,7 +91,7 @@ func (runner *stepRunner) buildShards(termCtx, ctx context.Context) stepResult {
 	}
 	current := &volumeBuild{stepRunner: runner, rows: live.Rows.SubtractRanges(runner.state.UndecodableBlocks), span: shard.Range{Count: live.EndBlock}}
 	if skipped := current.selectSkippedRows(ctx); len(skipped) > 0 && !isCollection(runner.step) {
-		return stepResult{next: statemachine.ApplyBuild(&runner.state.Volume, nil, metadata.BuildProgress{UndecodableBlocks: skipped})}
+		return stepResult{next: planner.ApplyBuild(&runner.state.Volume, nil, metadata.BuildProgress{UndecodableBlocks: skipped})}
 	}
 	if failure := runner.getFailure(runner.state.ID); failure.listYieldingActions() != nil {
 		current.hasBrokenLinks = errors.Is(failure.cause, build.ErrBrokenLink)
@@ -138,7 +138,7 @@ func (current *volumeBuild) updateLayout() (err error) {
 	volume, clusterMap := &current.state.Volume, current.environment.Map
 	layout := storage.BuildLayout{Sources: clusterMap.LocateSources(volume), Reencode: volume.Operation.Reencode}
 	layout.WaitsForSources = !volume.Operation.IsRepair() && !current.hasBrokenLinks
-	layout.SkipsUndecodableBlocks = statemachine.MaySkipBlocks(volume, clusterMap)
+	layout.SkipsUndecodableBlocks = planner.MaySkipBlocks(volume, clusterMap)
 	for _, entry := range volume.ListBuildTargets() {
 		layout.Targets = append(layout.Targets, clusterMap.LocateShard(volume, entry))
 	}
@@ -232,13 +232,13 @@ func (current *volumeBuild) decideAgain() jobOutcome {
 	current.environment = current.getVolumeEnvironment(current.state.ID)
 	step := current.decideWorkerStep(current.state, current.environment)
 	switch {
-	case step.Action == statemachine.Abort && !step.NeedsStoppedJobs:
+	case step.Action == planner.Abort && !step.NeedsStoppedJobs:
 		return cancelJobs
-	case step.Action != statemachine.Build && !requiresStoppedJobs(&current.state, step):
+	case step.Action != planner.Build && !requiresStoppedJobs(&current.state, step):
 		return leaveJobs
 	}
 	policy := build.Policy{GetPriority: current.newPriorityFunc()}
-	if step.Action == statemachine.Build && !isCollection(current.step) && !current.mustYield(step) && current.updateLayout() == nil {
+	if step.Action == planner.Build && !isCollection(current.step) && !current.mustYield(step) && current.updateLayout() == nil {
 		policy.Builders = current.builders
 	}
 	var downNodes []topology.NodeID
@@ -247,7 +247,7 @@ func (current *volumeBuild) decideAgain() jobOutcome {
 			downNodes = append(downNodes, entry.Node)
 		}
 	}
-	if step.Action != statemachine.Wait || isCollection(current.step) {
+	if step.Action != planner.Wait || isCollection(current.step) {
 		policy.DownNodes = downNodes
 	}
 	current.driver.SetPolicy(policy)
@@ -270,7 +270,7 @@ func (current *volumeBuild) newPriorityFunc() func(unassignedShare float64) floa
 	case operation.IsMove():
 		priority = -math.MaxFloat32
 	case operation.IsRepair():
-		priority = -float64(statemachine.GetFaultTolerance(clusterMap, current.state))
+		priority = -float64(planner.GetFaultTolerance(clusterMap, current.state))
 	case current.countWorkers(operation.Class) < current.getWorkerLimit(clusterMap, operation.Class):
 		return func(unassignedShare float64) float64 { return unassignedShare }
 	}
@@ -312,13 +312,13 @@ func (current *volumeBuild) commitProgress(ctx context.Context) error {
 	if hasProgress && !slices.Equal(progress.Spans, current.reportedSpans) {
 		current.reportedSpans = progress.Spans
 		current.recordWriteSuccesses()
-		current.recordProgress(current.state.ID, statemachine.Build)
+		current.recordProgress(current.state.ID, planner.Build)
 	}
 	buildCount := current.countWorkers(current.state.Operation.Class) * current.environment.Map.Settings.TabletCount
 	if hasProgress && isProgressCommitDue(buildCount, time.Since(current.committedAt)) {
 		current.committedAt = time.Now()
 		err := metadata.UpdateLocally(ctx, current.leader, "", func(transaction *tablet.Transaction) error {
-			return metadata.SwapVolume(transaction, current.state.VersionedVolume, statemachine.ApplyBuild(&current.state.Volume, nil, progress))
+			return metadata.SwapVolume(transaction, current.state.VersionedVolume, planner.ApplyBuild(&current.state.Volume, nil, progress))
 		})
 		// After a conflict with a report of damage, the next commit includes this progress.
 		if err != nil && !errors.Is(err, errkind.Conflict) {
@@ -349,17 +349,17 @@ func (current *volumeBuild) finishBuild(ctx context.Context) stepResult {
 		}
 		reports = selectValidReports(reports, live.Rows.GetRanges())
 	}
-	findings, progress := statemachine.Findings{}, current.getProgress()
+	findings, progress := planner.Findings{}, current.getProgress()
 	var failed build.Report
 	for _, report := range reports {
 		for _, id := range report.CorruptSources {
-			findings[id.Number] = statemachine.FoundIncomplete
+			findings[id.Number] = planner.FoundIncomplete
 		}
 		if failed.Failure == nil {
 			failed = report
 		}
 	}
-	next := statemachine.ApplyBuild(&current.state.Volume, findings, progress)
+	next := planner.ApplyBuild(&current.state.Volume, findings, progress)
 	if failed.Failure != nil && !progress.IsComplete {
 		return current.failBuild(next, failed.FailedTarget, failed.Failure.DecodeError())
 	}
@@ -384,7 +384,7 @@ func (c *controller) reserveSpace(
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for _, entry := range slices.SortedStableFunc(slices.Values(state.ListBuildTargets()), func(a, b metadata.Shard) int { return cmp.Compare(a.Node, b.Node) }) {
-		use := statemachine.GetSpaceUse(&state, state.Operation, entry.Node)
+		use := planner.GetSpaceUse(&state, state.Operation, entry.Node)
 		leaseCtx, cancelLease := context.WithTimeout(ctx, leaseTimeout)
 		err := c.storage.ReserveSpace(leaseCtx, clusterMap.LocateShard(&state.Volume, entry), use, state.Usage.GetStoredBytes(entry.Role))
 		if cancelLease(); err != nil {
@@ -403,7 +403,7 @@ func (runner *stepRunner) failBuild(next *metadata.Volume, failedNode topology.N
 		if failure := runner.getFailure(next.ID); failure != nil && isLinkError(failure.cause) && time.Since(failure.since) >= persistentFailureDuration {
 			state := runner.state
 			state.Volume = *next
-			next = cmp.Or(statemachine.ReplaceRepairTarget(state, runner.environment, failedNode), next)
+			next = cmp.Or(planner.ReplaceRepairTarget(state, runner.environment, failedNode), next)
 		}
 	case failedNode == 0:
 	case errors.Is(cause, shard.ErrAwaitsRetirement):

@@ -6,7 +6,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/metadata"
 	"restripe/internal/storage"
 	"restripe/internal/storage/build"
@@ -18,11 +18,11 @@ import (
 // Every step that removes the blocks of freed rows requires that, be it a punch, an audit or the volume's deletion: a job
 // would take the holes for damage, and read many times its bytes to decode around them. A wait requires it because it has
 // no bound, and a node keeps the progress of a job only for build.RetentionDuration.
-func requiresStoppedJobs(state *metadata.VolumeState, step statemachine.Step) bool {
+func requiresStoppedJobs(state *metadata.VolumeState, step planner.Step) bool {
 	switch step.Action {
-	case statemachine.Build, statemachine.Abort:
+	case planner.Build, planner.Abort:
 		return step.NeedsStoppedJobs
-	case statemachine.Audit:
+	case planner.Audit:
 		return state.HasFreedRows
 	default:
 		return true
@@ -35,8 +35,8 @@ func hasUnfinishedBuild(state *metadata.VolumeState) bool {
 
 // isCollection reports whether step submits no jobs, and only stops and collects those that exist. It does not apply to the
 // steps of the index, which omit their shards.
-func isCollection(step statemachine.Step) bool {
-	return step.Action == statemachine.Build && len(step.Shards) == 0
+func isCollection(step planner.Step) bool {
+	return step.Action == planner.Build && len(step.Shards) == 0
 }
 
 // mayHaveJobsLocked is true unless this leader knows that no job of the volume is running.
@@ -45,22 +45,22 @@ func (c *controller) mayHaveJobsLocked(state *metadata.VolumeState) bool {
 }
 
 // selectStepLocked returns step, or the collection that has to precede it, and its pool. A collection waits for no build's worker.
-func (c *controller) selectStepLocked(state *metadata.VolumeState, step statemachine.Step, clusterMap *cluster.Map) (statemachine.Step, workerPool) {
+func (c *controller) selectStepLocked(state *metadata.VolumeState, step planner.Step, clusterMap *cluster.Map) (planner.Step, workerPool) {
 	if c.mayHaveJobsLocked(state) && requiresStoppedJobs(state, step) {
 		class := state.Operation.Class
-		return statemachine.Step{Action: statemachine.Build, Class: class}, workerPool{class: class, isPunch: true}
+		return planner.Step{Action: planner.Build, Class: class}, workerPool{class: class, isPunch: true}
 	}
 	return step, selectPool(step, clusterMap)
 }
 
 // decideStep returns the next step of a worker, its pool, and whether jobs may be running meanwhile.
-func (c *controller) decideStep(state *metadata.VolumeState, environment statemachine.Environment) (step statemachine.Step, pool workerPool, mayHaveJobs bool) {
+func (c *controller) decideStep(state *metadata.VolumeState, environment planner.Environment) (step planner.Step, pool workerPool, mayHaveJobs bool) {
 	step = c.decideWorkerStep(*state, environment)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	step, pool = c.selectStepLocked(state, step, environment.Map)
 	mayHaveJobs = c.mayHaveJobsLocked(state)
-	if !hasUnfinishedBuild(state) || step.Action == statemachine.Build || step.Action == statemachine.Delete {
+	if !hasUnfinishedBuild(state) || step.Action == planner.Build || step.Action == planner.Delete {
 		delete(c.stoppedBuilds, state.ID)
 	}
 	return step, pool, mayHaveJobs

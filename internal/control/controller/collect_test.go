@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 )
@@ -20,19 +20,19 @@ func TestJobsAreStoppedOnceBeforeEachStepThatNeedsIt(t *testing.T) {
 	}
 	for name, test := range map[string]struct {
 		change           func(*metadata.VolumeState, *cluster.Map)
-		action           statemachine.Action
+		action           planner.Action
 		expectCollection bool
 	}{
-		"punch": {func(state *metadata.VolumeState, _ *cluster.Map) { state.HasFreedRows = true }, statemachine.Punch, true},
+		"punch": {func(state *metadata.VolumeState, _ *cluster.Map) { state.HasFreedRows = true }, planner.Punch, true},
 		"deletion": {func(state *metadata.VolumeState, _ *cluster.Map) {
 			state.HasFreedRows, state.Usage = true, metadata.Usage{}
-		}, statemachine.Delete, true},
-		"pause":                    {func(_ *metadata.VolumeState, clusterMap *cluster.Map) { clusterMap.Wave.State = cluster.WavePaused }, statemachine.Wait, true},
-		"audit that trims nothing": {restartSource, statemachine.Audit, false},
+		}, planner.Delete, true},
+		"pause":                    {func(_ *metadata.VolumeState, clusterMap *cluster.Map) { clusterMap.Wave.State = cluster.WavePaused }, planner.Wait, true},
+		"audit that trims nothing": {restartSource, planner.Audit, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			state, environment := newCappedSplit(t)
-			steps := runStepsUntil(t, state, environment, statemachine.Begin)
+			steps := runStepsUntil(t, state, environment, planner.Begin)
 			state.Volume = *steps[len(steps)-1].Next
 			building, buildingState := environment, state
 			environment.Map = new(*environment.Map)
@@ -48,7 +48,7 @@ func TestJobsAreStoppedOnceBeforeEachStepThatNeedsIt(t *testing.T) {
 				require.Equal(t, test.action, step.Action)
 				require.False(t, mayHaveJobs)
 				step, _, _ = c.decideStep(&buildingState, building)
-				require.Equal(t, statemachine.Build, step.Action)
+				require.Equal(t, planner.Build, step.Action)
 			}
 		})
 	}
@@ -58,6 +58,6 @@ func TestJobsAreStoppedOnceBeforeEachStepThatNeedsIt(t *testing.T) {
 func TestAuditThatTrimsFreedRowsRequiresStoppedJobs(t *testing.T) {
 	state := &metadata.VolumeState{HasFreedRows: true}
 	state.Operation = &metadata.Operation{}
-	step, _ := (&controller{}).selectStepLocked(state, statemachine.Step{Action: statemachine.Audit}, &cluster.Map{})
+	step, _ := (&controller{}).selectStepLocked(state, planner.Step{Action: planner.Audit}, &cluster.Map{})
 	require.True(t, isCollection(step))
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
@@ -25,7 +25,7 @@ const verificationTimeout = 10 * time.Second
 
 // verifyReport returns the shards that report shows to be newly damaged. If the reported blocks pass their checksums, it
 // compares them with the tablet's own copy of the extent.
-func (c *controller) verifyReport(ctx context.Context, report DamageReport) (statemachine.Findings, error) {
+func (c *controller) verifyReport(ctx context.Context, report DamageReport) (planner.Findings, error) {
 	ctx, cancel := context.WithTimeout(ctx, verificationTimeout)
 	defer cancel()
 	volume, err := tablet.View(ctx, c.leader, func(reader tablet.Reader) (metadata.VersionedVolume, error) {
@@ -44,10 +44,10 @@ func (c *controller) verifyReport(ctx context.Context, report DamageReport) (sta
 	}
 	blocks := shard.NewRanges(report.Extent.Block, report.Extent.GetShape(volume.Code.DataSlots).ChunkBlocks)
 	if _, err := c.storage.SignRanges(ctx, c.cluster.GetMap().LocateShard(&volume.Volume, shards[index]), blocks, 0); err == nil {
-		findings, isReported := statemachine.Findings{}, func(extent metadata.Extent) bool { return extent.Offset == report.Extent.Offset }
+		findings, isReported := planner.Findings{}, func(extent metadata.Extent) bool { return extent.Offset == report.Extent.Offset }
 		return findings, c.verifyRowMembers(ctx, &volume.Volume, report.Extent.Block, isReported, findings)
 	}
-	return statemachine.Findings{report.ShardNumber: statemachine.FoundIncomplete}, nil
+	return planner.Findings{report.ShardNumber: planner.FoundIncomplete}, nil
 }
 
 // reportDamage ignores a report whose extent has been freed. An extent that is still live was live during

@@ -12,7 +12,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
 	"restripe/internal/cluster/redundancy"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
@@ -198,7 +198,7 @@ func (c *controller) newDamageScan(ctx context.Context, filter DamageFilter) (*d
 	scan := &damageScan{filter: filter, volumes: map[shard.VolumeID]*metadata.Volume{}}
 	silent := newNodeSet(filter.SilentNodes...)
 	isSilent := func(entry metadata.Shard) bool { return silent[entry.Node] }
-	err := c.visitVolumes(ctx, filter.MapVersion, func(entry *indexEntry, environment statemachine.Environment) {
+	err := c.visitVolumes(ctx, filter.MapVersion, func(entry *indexEntry, environment planner.Environment) {
 		scan.clusterMap = environment.Map
 		maxTolerance := entry.state.Profile.ParityCount - 1
 		if filter.MinCondition > redundancy.Degraded {

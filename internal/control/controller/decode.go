@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"restripe/internal/base/topology"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
@@ -28,7 +28,7 @@ func (runner *stepRunner) decodeBlocks(ctx context.Context) stepResult {
 		return stepResult{err: err}
 	}
 	var undecodable shard.Ranges
-	blocks, selectBuilder := statemachine.SelectDecodeBlocks(volume, clusterMap), runner.newBuilderSelector(ctx)
+	blocks, selectBuilder := planner.SelectDecodeBlocks(volume, clusterMap), runner.newBuilderSelector(ctx)
 	for usedSlots, ranges := range live.Rows.IntersectRanges(blocks) {
 		skipped, err := runner.rebuildMissingBlocks(ctx, selectBuilder, usedSlots, ranges)
 		if err != nil {
@@ -36,7 +36,7 @@ func (runner *stepRunner) decodeBlocks(ctx context.Context) stepResult {
 		}
 		undecodable = undecodable.AddRanges(skipped)
 	}
-	if statemachine.GetToleranceWithout(clusterMap, runner.state, func(topology.NodeID) bool { return false }) < 0 {
+	if planner.GetToleranceWithout(clusterMap, runner.state, func(topology.NodeID) bool { return false }) < 0 {
 		// Even a block that all shards of the step hold may have too few chunks.
 		undecodable = blocks
 	} else if undecodable, err = runner.saveReadableMembers(ctx, selectBuilder, undecodable); err != nil {
@@ -45,7 +45,7 @@ func (runner *stepRunner) decodeBlocks(ctx context.Context) stepResult {
 	if len(undecodable) > 0 {
 		runner.logger.Error("blocks cannot be decoded", "volume", volume.ID, "first_block", undecodable[0].Start, "block_count", undecodable.CountBlocks())
 	}
-	return stepResult{next: statemachine.ApplyDecode(volume, clusterMap, runner.step.Shards, undecodable)}
+	return stepResult{next: planner.ApplyDecode(volume, clusterMap, runner.step.Shards, undecodable)}
 }
 
 // rebuildMissingBlocks writes ranges to those of the step's shards that do not hold them intact. It returns the blocks
@@ -55,7 +55,7 @@ func (runner *stepRunner) rebuildMissingBlocks(ctx context.Context, selectBuilde
 	findings, err := runner.scrubRows(ctx, usedSlots, ranges)
 	layout := storage.BuildLayout{Sources: clusterMap.LocateSources(volume)}
 	for _, entry := range runner.step.Shards {
-		if findings[entry.Number] == statemachine.FoundIncomplete {
+		if findings[entry.Number] == planner.FoundIncomplete {
 			layout.Targets = append(layout.Targets, clusterMap.LocateShard(volume, entry))
 		}
 	}

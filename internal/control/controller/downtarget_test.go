@@ -9,7 +9,7 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc"
 )
@@ -34,7 +34,7 @@ func TestReservationEndsOnceItsTargetIsDown(t *testing.T) {
 		return struct{}{}, err
 	})
 
-	runner := &stepRunner{controller: c, environment: statemachine.Environment{Map: clusterMap}}
+	runner := &stepRunner{controller: c, environment: planner.Environment{Map: clusterMap}}
 	runner.state.Operation = &metadata.Operation{Class: qos.ClassConversion, Pending: []metadata.Shard{{Node: endpoint.Peer.ID}}}
 	_, _, err = runner.reserveOrReplaceTargets(t.Context())
 	require.ErrorIs(t, err, context.Canceled)

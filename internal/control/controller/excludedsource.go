@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"restripe/internal/base/topology"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/shard"
 	"restripe/internal/storage"
 )
@@ -16,7 +16,7 @@ func (current *volumeBuild) listExcludedSources() []storage.Location {
 	for usedSlots := range current.rows {
 		maxUsedSlots = max(maxUsedSlots, usedSlots)
 	}
-	return clusterMap.LocateShards(volume, statemachine.ListExcludedSources(volume, volume.Operation, clusterMap, maxUsedSlots))
+	return clusterMap.LocateShards(volume, planner.ListExcludedSources(volume, volume.Operation, clusterMap, maxUsedSlots))
 }
 
 // selectSkippedRows returns the rows that need excluded nodes only if the builds have failed persistently, and no builder reaches those nodes.
@@ -31,7 +31,7 @@ func (current *volumeBuild) selectSkippedRows(ctx context.Context) shard.Ranges 
 			return nil
 		}
 	}
-	return statemachine.SelectSkippedRows(volume, clusterMap, current.rows)
+	return planner.SelectSkippedRows(volume, clusterMap, current.rows)
 }
 
 // rebuildBlocks is storage.Client.RebuildBlocksOnNode. It gives the blocks that builder cannot decode to a node
@@ -44,7 +44,7 @@ func (runner *stepRunner) rebuildBlocks(
 		return undecodable, err
 	}
 	volume, clusterMap := &runner.state.Volume, runner.environment.Map
-	excluded := clusterMap.LocateShards(volume, statemachine.ListExcludedShards(volume, clusterMap))
+	excluded := clusterMap.LocateShards(volume, planner.ListExcludedShards(volume, clusterMap))
 	builder, reachable := runner.findBuilderForSources(ctx, layout.Sources, excluded)
 	if len(reachable) == 0 {
 		return undecodable, ctx.Err()

@@ -9,7 +9,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/rpc"
 	"restripe/internal/rpc/rpctest"
 	"restripe/internal/shard"
@@ -37,8 +37,8 @@ func TestFailingRepairSkipsRowsOnlyIfNoBuilderReachesTheExcludedNode(t *testing.
 		delta.Nodes = append(delta.Nodes, node)
 	}
 	environment.Map = environment.Map.ApplyDelta(delta)
-	step := statemachine.Decide(state, environment)
-	require.Equal(t, statemachine.Begin, step.Action, step.Reason)
+	step := planner.Decide(state, environment)
+	require.Equal(t, planner.Begin, step.Action, step.Reason)
 	state.Volume = *step.Next
 
 	leader, failure, blocks := rpctest.StartEndpoint(t, credentials, topology.Peer{}), &stepFailure{}, shard.NewRanges(0, 1)

@@ -2,7 +2,7 @@ package controller
 
 import (
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 )
@@ -31,6 +31,6 @@ func getExposure(clusterMap *cluster.Map, state *metadata.VolumeState, layout *l
 	}
 	return exposure{
 		isUnreachable:    layout.faultTolerance < 0 && erasure.GetFaultTolerance(reachable, max(1, state.Usage.GetMaxUsedSlots())) < 0,
-		isRackVulnerable: !statemachine.CanDecodeWithoutAnyRack(clusterMap, state, intact),
+		isRackVulnerable: !planner.CanDecodeWithoutAnyRack(clusterMap, state, intact),
 	}
 }

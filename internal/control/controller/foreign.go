@@ -5,7 +5,7 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
@@ -13,7 +13,7 @@ import (
 
 // punchForeignBlocks turns the storage.ForeignBlocks of a live extent into erasures, and adds their shards to findings. A
 // build knows no extents, and would otherwise copy those blocks or compute parity from them.
-func (c *controller) punchForeignBlocks(ctx context.Context, volume *metadata.Volume, extent metadata.Extent, findings statemachine.Findings) error {
+func (c *controller) punchForeignBlocks(ctx context.Context, volume *metadata.Volume, extent metadata.Extent, findings planner.Findings) error {
 	found, err := c.storage.FindForeignBlocks(qos.WithClass(ctx, qos.ClassScrub), extent, volume.Code.DataSlots, c.cluster.GetMap().LocateSources(volume))
 	if err != nil || len(found) == 0 {
 		return err
@@ -30,7 +30,7 @@ func (c *controller) punchForeignBlocks(ctx context.Context, volume *metadata.Vo
 		if err := c.storage.PunchRanges(ctx, foreign.Location, foreign.Blocks); err != nil {
 			return err
 		}
-		findings[foreign.Location.Shard.Number] = statemachine.FoundIncomplete
+		findings[foreign.Location.Shard.Number] = planner.FoundIncomplete
 	}
 	return nil
 }
@@ -38,7 +38,7 @@ func (c *controller) punchForeignBlocks(ctx context.Context, volume *metadata.Vo
 // verifyRowMembers calls punchForeignBlocks for each member of the row at firstBlock for which isSelected holds. It ignores
 // members that cannot be decoded.
 func (c *controller) verifyRowMembers(
-	ctx context.Context, volume *metadata.Volume, firstBlock int64, isSelected func(metadata.Extent) bool, findings statemachine.Findings,
+	ctx context.Context, volume *metadata.Volume, firstBlock int64, isSelected func(metadata.Extent) bool, findings planner.Findings,
 ) error {
 	members, err := c.listRowMembers(ctx, volume.ID, firstBlock)
 	for _, member := range members {
@@ -53,11 +53,11 @@ func (c *controller) verifyRowMembers(
 }
 
 // verifyDataShards returns the data shards that differ from the extents in ranges, which violate a parity equation.
-func (runner *stepRunner) verifyDataShards(ctx context.Context, ranges shard.Ranges) (statemachine.Findings, error) {
+func (runner *stepRunner) verifyDataShards(ctx context.Context, ranges shard.Ranges) (planner.Findings, error) {
 	firstBlocks, err := tablet.View(ctx, runner.leader, func(reader tablet.Reader) ([]int64, error) {
 		return metadata.ListOverlappingRows(reader, runner.state.ID, ranges)
 	})
-	findings := statemachine.Findings{}
+	findings := planner.Findings{}
 	for _, block := range firstBlocks {
 		if err := runner.verifyRowMembers(ctx, &runner.state.Volume, block, func(metadata.Extent) bool { return true }, findings); err != nil {
 			return nil, err

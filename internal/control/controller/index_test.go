@@ -15,7 +15,7 @@ import (
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/reconfig"
 	"restripe/internal/config"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
@@ -56,11 +56,11 @@ func newTestIndex(nodeCount, volumeCount int) *volumeIndex {
 		}
 		index.entries[id] = &indexEntry{state: state}
 	}
-	index.updateDecisions(statemachine.Environment{Map: (&cluster.Map{}).ApplyDelta(delta), Now: now}, nil)
+	index.updateDecisions(planner.Environment{Map: (&cluster.Map{}).ApplyDelta(delta), Now: now}, nil)
 	return index
 }
 
-func newRackEnvironment(environment statemachine.Environment, rack string, state cluster.NodeState) statemachine.Environment {
+func newRackEnvironment(environment planner.Environment, rack string, state cluster.NodeState) planner.Environment {
 	delta := cluster.Delta{Version: environment.Map.Version + 1, Nodes: environment.Map.ListNodes(func(node cluster.Node) bool { return node.Rack == rack })}
 	for index := range delta.Nodes {
 		delta.Nodes[index].State = state
@@ -133,7 +133,7 @@ func BenchmarkTablet(b *testing.B) {
 	b.Run("decide them with placement", func(b *testing.B) {
 		for b.Loop() {
 			for _, entry := range index.entries {
-				statemachine.Decide(entry.state, lost)
+				planner.Decide(entry.state, lost)
 			}
 		}
 	})

@@ -10,7 +10,7 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/metadata"
 )
 
@@ -74,9 +74,9 @@ type targetFault struct {
 
 // replaceTarget returns a record whose repair omits fault.node, or nil if the repair keeps it.
 func (runner *stepRunner) replaceTarget(fault targetFault) *metadata.Volume {
-	replaceNode := statemachine.ReplaceRepairTarget
+	replaceNode := planner.ReplaceRepairTarget
 	if fault.isSlow {
-		replaceNode = statemachine.ReplaceSlowRepairTarget
+		replaceNode = planner.ReplaceSlowRepairTarget
 	}
 	replacement := replaceNode(runner.state, runner.environment, fault.node)
 	if replacement != nil {

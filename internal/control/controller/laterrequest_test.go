@@ -7,7 +7,7 @@ import (
 
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet/tablettest"
 )
@@ -19,7 +19,7 @@ func TestCollectionBacklogOmitsDestinationOfLaterRequest(t *testing.T) {
 	for movingEpoch, expectedCount := range map[uint64]int{0: 1, 2: 0, 3: 1} {
 		environment.MovingEpoch = movingEpoch
 		var summary volumeSummary
-		summary.addBacklogs(environment.Map, state, statemachine.Decide(state, environment))
+		summary.addBacklogs(environment.Map, state, planner.Decide(state, environment))
 		require.Equal(t, expectedCount, summary.collection.VolumeCount, "MovingEpoch %d", movingEpoch)
 	}
 }
@@ -58,7 +58,7 @@ func TestCollectionAwaitsOnlyTheVolumesThatMayHoldItsGarbage(t *testing.T) {
 
 			summary, err := c.getSummary(t.Context(), SummaryRequest{CollectionEpoch: 1})
 			require.NoError(t, err)
-			require.Equal(t, statemachine.Audit, entry.step.Action)
+			require.Equal(t, planner.Audit, entry.step.Action)
 			require.Equal(t, test.expectedCount, summary.Collection.VolumeCount)
 
 			require.NoError(t, c.mover.finishRequest(t.Context(), 2))
@@ -77,8 +77,8 @@ func TestCollectionAwaitsTheTrimOfADestinationThatFollowsTheRequest(t *testing.T
 	state.Shards[0].IsTrimmed = false
 	// The repair precedes the audit.
 	state.Shards[1].Damage = metadata.Incomplete
-	step := statemachine.Decide(state, environment)
-	require.Equal(t, statemachine.Begin, step.Action)
+	step := planner.Decide(state, environment)
+	require.Equal(t, planner.Begin, step.Action)
 	var summary volumeSummary
 	summary.addBacklogs(environment.Map, state, step)
 	require.Equal(t, 1, summary.collection.VolumeCount)

@@ -7,7 +7,7 @@ import (
 	"restripe/internal/base/budget"
 	"restripe/internal/base/qos"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 )
 
 // bulkVolumeCount is the number of volumes from which their decisions are a computation of the budget.
@@ -38,21 +38,21 @@ func (limits processLimits) waitForStep(ctx context.Context, class qos.Class) er
 }
 
 // isPaced reports whether step waits for waveFanOuts. No step of a repair does.
-func isPaced(step statemachine.Step, clusterMap *cluster.Map) bool {
+func isPaced(step planner.Step, clusterMap *cluster.Map) bool {
 	return step.IsConversion && clusterMap.Wave.IsActive() && clusterMap.Settings.ConversionCap < 1
 }
 
 // isSealBeforeSplit selects the seals for which disks and links are waiting. They need little spacing, because the
 // builds that follow them have the ramp.
-func isSealBeforeSplit(step statemachine.Step, clusterMap *cluster.Map) bool {
-	if step.Action != statemachine.Seal {
+func isSealBeforeSplit(step planner.Step, clusterMap *cluster.Map) bool {
+	if step.Action != planner.Seal {
 		return false
 	}
 	return clusterMap.GetTargetProfile(step.Next).DataCount < step.Next.Profile.DataCount
 }
 
 // selectPacer returns the wait that precedes step, or nil.
-func (c *controller) selectPacer(step statemachine.Step, clusterMap *cluster.Map) func(context.Context) error {
+func (c *controller) selectPacer(step planner.Step, clusterMap *cluster.Map) func(context.Context) error {
 	switch {
 	case isPaced(step, clusterMap):
 		speedup := getFanOutSpeedup(clusterMap, c.shares.getFraction(workKind(step.Class)))

@@ -12,7 +12,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/rpc/rpctest"
@@ -108,8 +108,8 @@ func TestUnconfirmedLeaderDestroysNothing(t *testing.T) {
 	require.NoError(t, c.storage.WriteShards(t.Context(), endpoint.Peer, []shard.ID{id}, blocks, []shard.Buffer{buffer}))
 	node := cluster.Node{NodeInfo: cluster.NodeInfo{ID: endpoint.Peer.ID, Address: endpoint.Peer.Address}, State: cluster.NodeUp}
 	runner := &stepRunner{
-		controller: c, state: metadata.VolumeState{VersionedVolume: metadata.VersionedVolume{Volume: volume}}, step: statemachine.Step{Shards: volume.Shards},
-		environment: statemachine.Environment{Map: new(cluster.Map).ApplyDelta(cluster.Delta{Nodes: []cluster.Node{node}})},
+		controller: c, state: metadata.VolumeState{VersionedVolume: metadata.VersionedVolume{Volume: volume}}, step: planner.Step{Shards: volume.Shards},
+		environment: planner.Environment{Map: new(cluster.Map).ApplyDelta(cluster.Delta{Nodes: []cluster.Node{node}})},
 	}
 
 	for expectedError, head := range map[error]*storage.Lineage{storage.ErrObsoleteLeader: {Tokens: []uint64{7}}, errkind.Unavailable: nil} {

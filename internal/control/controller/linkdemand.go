@@ -5,7 +5,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/metadata"
 )
 
@@ -42,7 +42,7 @@ func (demands LinkDemands) addVolume(clusterMap *cluster.Map, state *metadata.Vo
 		}
 	}
 	target := clusterMap.GetTargetProfile(&state.Volume)
-	for node, change := range statemachine.ListSpaceChanges(state, target, clusterMap.Wave.Reencode) {
+	for node, change := range planner.ListSpaceChanges(state, target, clusterMap.Wave.Reencode) {
 		demands.addDemand(node, LinkDemand{ReceivedBytes: change.WrittenBytes})
 	}
 }

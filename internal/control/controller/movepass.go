@@ -17,7 +17,7 @@ import (
 	"restripe/internal/base/qos"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller/packing"
+	"restripe/internal/control/packing"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"

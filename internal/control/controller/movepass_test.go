@@ -10,7 +10,7 @@ import (
 
 	"restripe/internal/base/budget"
 	"restripe/internal/cluster/mapclient"
-	"restripe/internal/control/controller/packing"
+	"restripe/internal/control/packing"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet/tablettest"
 )

@@ -16,8 +16,8 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster/mapclient"
-	"restripe/internal/control/controller/packing"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/packing"
+	"restripe/internal/control/planner"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
@@ -97,7 +97,7 @@ type mover struct {
 
 	// finishedEpoch is the latest collection epoch whose moves have ended, and whose old copies have been freed.
 	finishedEpoch atomic.Uint64
-	// movingEpoch is statemachine.Environment.MovingEpoch.
+	// movingEpoch is planner.Environment.MovingEpoch.
 	movingEpoch atomic.Uint64
 	// hasNewDamage is true from reportNewDamage until the next background pass.
 	hasNewDamage atomic.Bool
@@ -364,7 +364,7 @@ func (m *mover) listVolumes(ctx context.Context) (volumes []packing.Volume, err 
 				VolumeState: *state, CapacityBlocks: getCapacityBlocks(clusterMap, &state.Volume),
 				IsClosed:         state.IsSealed || index.environment.PrecedesCollection(&state.Volume),
 				AwaitsConversion: clusterMap.Wave.IsActive() && entry.summary.conversion.VolumeCount > 0,
-				IsUnreadable:     entry.layout.faultTolerance < 0, IsAuditing: entry.step.Action == statemachine.Audit && entry.step.Reason == "",
+				IsUnreadable:     entry.layout.faultTolerance < 0, IsAuditing: entry.step.Action == planner.Audit && entry.step.Reason == "",
 			})
 		}
 	})

@@ -15,7 +15,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
@@ -49,7 +49,7 @@ func (c *controller) waitForAllocations(ctx context.Context) error {
 }
 
 // visitVolumes calls visit for each volume, under a map of at least mapVersion. visit may keep a copy of the entry.
-func (c *controller) visitVolumes(ctx context.Context, mapVersion uint64, visit func(*indexEntry, statemachine.Environment)) error {
+func (c *controller) visitVolumes(ctx context.Context, mapVersion uint64, visit func(*indexEntry, planner.Environment)) error {
 	if _, err := c.cluster.SyncMapToVersion(ctx, mapVersion); err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func (c *controller) visitVolumes(ctx context.Context, mapVersion uint64, visit 
 
 func (c *controller) getNodeUsage(ctx context.Context, mapVersion uint64) (UsageReport, error) {
 	report := UsageReport{Nodes: map[topology.NodeID]NodeUsage{}}
-	err := c.visitVolumes(ctx, mapVersion, func(entry *indexEntry, environment statemachine.Environment) {
+	err := c.visitVolumes(ctx, mapVersion, func(entry *indexEntry, environment planner.Environment) {
 		report.addVolume(environment.Map, entry)
 	})
 	return report, err
@@ -176,10 +176,10 @@ type Preview struct {
 func newPreview() *Preview { return &Preview{MinTolerance: math.MaxInt32, CopiedBytes: NodeBytes{}} }
 
 // planDrain subtracts the copies of the returned step from the free space in draining, so that later volumes cannot use it again.
-func (preview *Preview) planDrain(state metadata.VolumeState, draining statemachine.Environment) statemachine.Step {
-	step := statemachine.PlanDrain(state, draining)
+func (preview *Preview) planDrain(state metadata.VolumeState, draining planner.Environment) planner.Step {
+	step := planner.PlanDrain(state, draining)
 	// The nodes have already subtracted the leases of a move in progress.
-	if step.Action == statemachine.Begin && !state.Operation.IsMove() {
+	if step.Action == planner.Begin && !state.Operation.IsMove() {
 		for _, pending := range step.Next.Operation.Pending {
 			byteCount := state.Usage.GetStoredBytes(pending.Role)
 			preview.CopiedBytes[pending.Node] += byteCount
@@ -218,7 +218,7 @@ func newNodeSet(ids ...topology.NodeID) map[topology.NodeID]bool {
 func (c *controller) previewNodes(ctx context.Context, request PreviewRequest) (*Preview, error) {
 	selected, stopped := newNodeSet(request.Nodes...), newNodeSet(slices.Concat(request.Nodes, request.AlsoStopped)...)
 	var entries []*indexEntry
-	err := c.visitVolumes(ctx, request.MapVersion, func(entry *indexEntry, _ statemachine.Environment) {
+	err := c.visitVolumes(ctx, request.MapVersion, func(entry *indexEntry, _ planner.Environment) {
 		if entry.state.ContainsShard(func(listed metadata.Shard) bool { return selected[listed.Node] }) {
 			entries = append(entries, new(*entry))
 		}
@@ -235,19 +235,19 @@ func (c *controller) previewNodes(ctx context.Context, request PreviewRequest) (
 		if entry.state.Usage.LogicalBytes == 0 {
 			return
 		}
-		var step statemachine.Step
+		var step planner.Step
 		if request.IsDrain {
 			step = preview.planDrain(entry.state, draining)
 		} else {
 			hasOtherLoss := slices.ContainsFunc(entry.state.Shards, func(listed metadata.Shard) bool {
 				return !selected[listed.Node] && (stopped[listed.Node] || !clusterMap.IsShardHealthy(listed))
 			})
-			tolerance := statemachine.GetToleranceWithout(clusterMap, entry.state, func(id topology.NodeID) bool { return stopped[id] })
+			tolerance := planner.GetToleranceWithout(clusterMap, entry.state, func(id topology.NodeID) bool { return stopped[id] })
 			preview.MinTolerance = min(preview.MinTolerance, tolerance)
-			step = statemachine.Step{IsBlocked: tolerance < GetRequiredTolerance(request.NeedsMargin && hasOtherLoss), Reason: DescribeTolerance(tolerance)}
+			step = planner.Step{IsBlocked: tolerance < GetRequiredTolerance(request.NeedsMargin && hasOtherLoss), Reason: DescribeTolerance(tolerance)}
 			if len(entry.state.UndecodableBlocks) > 0 {
 				preview.MinTolerance = min(preview.MinTolerance, -1)
-				step = statemachine.Step{IsBlocked: true, Reason: "its undecodable blocks may need them; first delete the objects that " +
+				step = planner.Step{IsBlocked: true, Reason: "its undecodable blocks may need them; first delete the objects that " +
 					"`restripe object damaged --unreadable` lists, and run `restripe gc --wait`"}
 			}
 		}

@@ -6,7 +6,7 @@ import (
 
 	"restripe/internal/base/qos"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 )
 
 const (
@@ -68,7 +68,7 @@ func (ramp *buildRamp) waitForTurn(ctx context.Context) error {
 }
 
 // selectRamp gives repairs a ramp of their own, so that they wait for no conversion and no move.
-func (limits processLimits) selectRamp(step statemachine.Step) *buildRamp {
+func (limits processLimits) selectRamp(step planner.Step) *buildRamp {
 	if step.Class == qos.ClassRepair && !step.IsMove {
 		return limits.repairRamp
 	}
@@ -76,8 +76,8 @@ func (limits processLimits) selectRamp(step statemachine.Step) *buildRamp {
 }
 
 // beginsCappedBuild reports whether step begins an operation that has jobs, in a class that has a cap.
-func beginsCappedBuild(step statemachine.Step, clusterMap *cluster.Map) bool {
-	return step.Action == statemachine.Begin && !step.Next.Operation.IsBuilt && getCapShare(clusterMap, step.Class) < 1
+func beginsCappedBuild(step planner.Step, clusterMap *cluster.Map) bool {
+	return step.Action == planner.Begin && !step.Next.Operation.IsBuilt && getCapShare(clusterMap, step.Class) < 1
 }
 
 func getCapShare(clusterMap *cluster.Map, class qos.Class) float64 {

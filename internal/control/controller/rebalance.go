@@ -13,7 +13,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/tablet"
 )
 
@@ -23,7 +23,7 @@ const PlanRebalance tablet.Method[RebalanceRequest, RebalancePlan] = "controller
 // RebalanceRequest continues a pass over the tablets.
 type RebalanceRequest struct {
 	MapVersion uint64
-	Balance    statemachine.Balance
+	Balance    planner.Balance
 	// MaxBeginCount is 0 for a dry run, which plans every move. Otherwise planning ends once this many have begun.
 	MaxBeginCount int
 }
@@ -31,7 +31,7 @@ type RebalanceRequest struct {
 // RebalancePlan is the result of a pass, or of one tablet's part of it.
 type RebalancePlan struct {
 	// Balance is that after the planned moves. A tablet returns only the loads that it has changed.
-	Balance statemachine.Balance
+	Balance planner.Balance
 	// Planned holds the volumes that should move, of which BegunCount have begun in this pass.
 	Planned      Backlog
 	BegunCount   int
@@ -40,7 +40,7 @@ type RebalancePlan struct {
 
 // listMovableVolumes puts the largest first, so that the small ones can even out what remains.
 func (c *controller) listMovableVolumes(ctx context.Context, mapVersion uint64) (entries []*indexEntry, movingCount int, err error) {
-	err = c.visitVolumes(ctx, mapVersion, func(entry *indexEntry, environment statemachine.Environment) {
+	err = c.visitVolumes(ctx, mapVersion, func(entry *indexEntry, environment planner.Environment) {
 		if rebalance := environment.Map.Rebalance; entry.state.Operation.IsMove() {
 			movingCount++
 		} else if !rebalance.IsRunning() || entry.state.CreatedAt.Before(rebalance.StartedAt) {
@@ -59,17 +59,17 @@ func (c *controller) planRebalance(ctx context.Context, request RebalanceRequest
 		return plan, err
 	}
 	environment := c.getEnvironment(c.cluster.GetMap())
-	planner, isDryRun := statemachine.NewRebalancer(environment, request.Balance), request.MaxBeginCount == 0
-	plan.Balance = planner.ChangedLoads
+	rebalancer, isDryRun := planner.NewRebalancer(environment, request.Balance), request.MaxBeginCount == 0
+	plan.Balance = rebalancer.ChangedLoads
 	maxBeginCount := min(request.MaxBeginCount, c.getWorkerLimit(environment.Map, qos.ClassRepair)-movingCount)
 	var runners []*stepRunner
 	c.index.limiter.visitEntries(entries, func(entry *indexEntry) {
 		if !isDryRun && len(runners) >= maxBeginCount {
 			return
 		}
-		if step, byteCount := planner.PlanMove(entry.state); !step.IsIdle() {
+		if step, byteCount := rebalancer.PlanMove(entry.state); !step.IsIdle() {
 			plan.Planned.addVolume(entry.state.ID, entry.explainWait(step))
-			if plan.PlannedBytes += byteCount; !isDryRun && step.Action == statemachine.Begin && environment.Map.Rebalance.IsRunning() {
+			if plan.PlannedBytes += byteCount; !isDryRun && step.Action == planner.Begin && environment.Map.Rebalance.IsRunning() {
 				runners = append(runners, &stepRunner{controller: c, state: entry.state, environment: environment, step: step})
 			}
 		}
@@ -97,7 +97,7 @@ func RunRebalancePass(
 	if maxBeginCount > 0 {
 		rand.Shuffle(len(ids), func(a, b int) { ids[a], ids[b] = ids[b], ids[a] })
 	}
-	total.Balance = statemachine.NewBalance(clusterMap, cohorts, plannedBytes)
+	total.Balance = planner.NewBalance(clusterMap, cohorts, plannedBytes)
 	for _, id := range ids {
 		if maxBeginCount > 0 && total.BegunCount >= maxBeginCount {
 			break
@@ -114,8 +114,8 @@ func RunRebalancePass(
 }
 
 // explainWait adds to a move that cannot begin the reason why the volume's other work stands still, if it does.
-func (entry *indexEntry) explainWait(move statemachine.Step) statemachine.Step {
-	if move.Action == statemachine.Wait && !move.IsBlocked && entry.step.Reason != "" && entry.step.Reason != move.Reason {
+func (entry *indexEntry) explainWait(move planner.Step) planner.Step {
+	if move.Action == planner.Wait && !move.IsBlocked && entry.step.Reason != "" && entry.step.Reason != move.Reason {
 		move.Reason, move.IsBlocked = move.Reason+": "+entry.step.Reason, entry.step.IsBlocked
 	}
 	return move
@@ -126,6 +126,6 @@ func (entry *indexEntry) isRepairDue() bool {
 	return entry.step.Class == qos.ClassRepair && !entry.step.IsMove && entry.step.Reason == ""
 }
 
-func (c *controller) mustYield(step statemachine.Step) bool {
+func (c *controller) mustYield(step planner.Step) bool {
 	return step.IsMove && c.hasDueRepairs.Load()
 }

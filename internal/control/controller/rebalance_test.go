@@ -8,7 +8,7 @@ import (
 
 	"restripe/internal/base/codec"
 	"restripe/internal/base/topology"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 )
 
 func benchmarkMessage[Message any](b *testing.B, name string, message Message) {
@@ -25,11 +25,11 @@ func benchmarkMessage[Message any](b *testing.B, name string, message Message) {
 func BenchmarkRebalancePass(b *testing.B) {
 	const nodeBytes = 20e12
 	index := newTestIndex(4000, 1000)
-	balance, usage := statemachine.Balance{}, UsageReport{Nodes: map[topology.NodeID]NodeUsage{}}
+	balance, usage := planner.Balance{}, UsageReport{Nodes: map[topology.NodeID]NodeUsage{}}
 	// Real node IDs are random, so they take 8 bytes.
-	sentBalance := statemachine.Balance{}
+	sentBalance := planner.Balance{}
 	for id := range index.environment.Map.Nodes {
-		balance[id] = statemachine.NodeLoad{StoredBytes: nodeBytes + int64(id) - 2000, TargetBytes: nodeBytes}
+		balance[id] = planner.NodeLoad{StoredBytes: nodeBytes + int64(id) - 2000, TargetBytes: nodeBytes}
 		sentBalance[^id] = balance[id]
 	}
 	for _, entry := range index.entries {
@@ -40,10 +40,10 @@ func BenchmarkRebalancePass(b *testing.B) {
 	for name, isShared := range map[string]bool{"plan-750-even-volumes": false, "plan-250-shared-volumes": true} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				planner := statemachine.NewRebalancer(index.environment, maps.Clone(balance))
+				rebalancer := planner.NewRebalancer(index.environment, maps.Clone(balance))
 				for _, entry := range index.entries {
 					if entry.layout.isShared == isShared {
-						planner.PlanMove(entry.state)
+						rebalancer.PlanMove(entry.state)
 					}
 				}
 			}

@@ -9,7 +9,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
@@ -73,8 +73,8 @@ func (fixture *quarantineFixture) setRootMap(version uint64, hasQuarantine bool)
 // deleteVolume runs a step that was decided under the cached map, and the pass that finishes its deletions.
 func (fixture *quarantineFixture) deleteVolume(t *testing.T) {
 	runner := &stepRunner{
-		controller: fixture.controller, state: fixture.state, step: statemachine.Step{Action: statemachine.Delete},
-		environment: statemachine.Environment{Map: fixture.cluster.GetMap()},
+		controller: fixture.controller, state: fixture.state, step: planner.Step{Action: planner.Delete},
+		environment: planner.Environment{Map: fixture.cluster.GetMap()},
 	}
 	require.NoError(t, runner.runStep(t.Context(), t.Context()))
 	require.NoError(t, fixture.finishDeletions(t.Context()))

@@ -12,7 +12,7 @@ import (
 	"restripe/internal/base/errkind"
 	"restripe/internal/base/qos"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 	"restripe/internal/tablet"
@@ -52,8 +52,8 @@ type workerPool struct {
 }
 
 // selectPool returns the zero pool for a short step, which any worker may run.
-func selectPool(step statemachine.Step, clusterMap *cluster.Map) workerPool {
-	return workerPool{class: step.Class, isPunch: step.Action == statemachine.Punch, isPaced: isPaced(step, clusterMap)}
+func selectPool(step planner.Step, clusterMap *cluster.Map) workerPool {
+	return workerPool{class: step.Class, isPunch: step.Action == planner.Punch, isPaced: isPaced(step, clusterMap)}
 }
 
 // worker runs the steps of one volume, one at a time.
@@ -65,7 +65,7 @@ type worker struct {
 	// cancelStep, if not nil, interrupts the step that is running, which was decided for state in decidedIn.
 	cancelStep context.CancelFunc
 	state      metadata.VolumeState
-	step       statemachine.Step
+	step       planner.Step
 	decidedIn  *cluster.Map
 }
 
@@ -123,7 +123,7 @@ func (c *controller) interruptStaleSteps(clusterMap *cluster.Map) {
 		hasNodeFailed := slices.ContainsFunc(running.state.ListAllShards(), func(entry metadata.Shard) bool {
 			return running.decidedIn.Nodes[entry.Node].GetShardState() == cluster.NodeUp && clusterMap.Nodes[entry.Node].GetShardState() != cluster.NodeUp
 		})
-		if hasNodeFailed && (running.step.Action != statemachine.Build || statemachine.Decide(running.state, environment).Action == statemachine.Abort) {
+		if hasNodeFailed && (running.step.Action != planner.Build || planner.Decide(running.state, environment).Action == planner.Abort) {
 			running.cancelStep()
 		}
 	}
@@ -141,19 +141,19 @@ func (c *controller) listFailures() map[shard.VolumeID]*stepFailure {
 }
 
 // getVolumeEnvironment returns the present environment of one volume.
-func (c *controller) getVolumeEnvironment(id shard.VolumeID) statemachine.Environment {
+func (c *controller) getVolumeEnvironment(id shard.VolumeID) planner.Environment {
 	environment := c.getEnvironment(c.cluster.GetMap())
 	environment.FailedActions = c.getFailure(id).listYieldingActions()
 	return environment
 }
 
-// decideWorkerStep is statemachine.Decide for a volume that has a worker.
-func (c *controller) decideWorkerStep(state metadata.VolumeState, environment statemachine.Environment) statemachine.Step {
-	step := statemachine.Decide(state, environment)
+// decideWorkerStep is planner.Decide for a volume that has a worker.
+func (c *controller) decideWorkerStep(state metadata.VolumeState, environment planner.Environment) planner.Step {
+	step := planner.Decide(state, environment)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if running := c.workers[state.ID]; running != nil && running.class == qos.ClassScrub || canStartScrub(c.countPoolWorkersLocked(), environment.Map) {
-		return statemachine.PreferRequestedScrub(state, environment, step)
+		return planner.PreferRequestedScrub(state, environment, step)
 	}
 	return step
 }
@@ -178,7 +178,7 @@ func (c *controller) getFailure(id shard.VolumeID) *stepFailure {
 }
 
 // recordProgress discards the failure of a volume once an action that had failed has advanced.
-func (c *controller) recordProgress(id shard.VolumeID, action statemachine.Action) {
+func (c *controller) recordProgress(id shard.VolumeID, action planner.Action) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if delayed := c.backoffs[id]; delayed.failure != nil && slices.Contains(delayed.failure.actions, action) {
@@ -224,7 +224,7 @@ func (c *controller) countConvertingVolumes(index *volumeIndex, clusterMap *clus
 // with an operation in progress, so that started work finishes first.
 func (index *volumeIndex) listRunnable() (runnable []*indexEntry) {
 	for _, entry := range index.entries {
-		if entry.step.Action != statemachine.Wait || hasUnfinishedBuild(&entry.state) {
+		if entry.step.Action != planner.Wait || hasUnfinishedBuild(&entry.state) {
 			runnable = append(runnable, entry)
 		}
 	}
@@ -269,21 +269,21 @@ func (c *controller) addWorkers(index *volumeIndex, startWorker func(shard.Volum
 		if entry.summary.scrub.VolumeCount > 0 && canStartScrub(workerCounts, clusterMap) {
 			environment := index.environment
 			environment.FailedActions = c.backoffs[entry.state.ID].failure.listYieldingActions()
-			step = statemachine.PreferRequestedScrub(entry.state, environment, step)
+			step = planner.PreferRequestedScrub(entry.state, environment, step)
 		}
 		step, pool := c.selectStepLocked(&entry.state, step, clusterMap)
-		if step.Action == statemachine.Wait {
+		if step.Action == planner.Wait {
 			continue
 		}
 		id, class := entry.state.ID, step.Class
-		canScrubWait := class == qos.ClassScrub && !statemachine.IsScrubOverdue(&entry.state.Volume, index.environment)
+		canScrubWait := class == qos.ClassScrub && !planner.IsScrubOverdue(&entry.state.Volume, index.environment)
 		yieldsToRepair := canScrubWait && workerCounts[workerPool{class: qos.ClassRepair}] > 0 || c.mustYield(step)
 		workerLimit := congestions[pool].extendLimit(c.getWorkerLimit(clusterMap, class), &entry.state.Volume)
 		if workerCounts[pool] >= workerLimit || yieldsToRepair || c.workers[id] != nil || !c.backoffs[id].isDue(clusterMap, class) {
 			continue
 		}
 		started := &worker{workerPool: pool, startedAt: time.Now()}
-		started.isSalvaging = pool == workerPool{class: qos.ClassRepair} && (entry.layout.faultTolerance < 0 || step.Action == statemachine.Decode)
+		started.isSalvaging = pool == workerPool{class: qos.ClassRepair} && (entry.layout.faultTolerance < 0 || step.Action == planner.Decode)
 		if started.isSalvaging {
 			// Half of the workers remain for the volumes that a repair is certain to save.
 			if salvagingCount++; salvagingCount > c.getWorkerLimit(clusterMap, class)/2 {
@@ -345,13 +345,13 @@ func (c *controller) runNextStep(ctx context.Context, id shard.VolumeID, running
 	}
 	environment := c.getVolumeEnvironment(id)
 	step, pool, mayHaveJobs := c.decideStep(&state, environment)
-	if step.Action == statemachine.Wait || pool != running.workerPool && pool != (workerPool{}) || c.mustYield(step) {
+	if step.Action == planner.Wait || pool != running.workerPool && pool != (workerPool{}) || c.mustYield(step) {
 		return false, 0, nil
 	}
 	stepCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c.mutex.Lock()
-	followsBegin := running.step.Action == statemachine.Begin && running.state.ShardCount < state.ShardCount
+	followsBegin := running.step.Action == planner.Begin && running.state.ShardCount < state.ShardCount
 	running.cancelStep, running.state, running.step, running.decidedIn = cancel, state, step, environment.Map
 	c.mutex.Unlock()
 	c.interruptStaleSteps(c.cluster.GetMap())
@@ -366,23 +366,23 @@ func (c *controller) runNextStep(ctx context.Context, id shard.VolumeID, running
 	if err == nil && !isCollection(step) {
 		c.recordProgress(id, step.Action)
 	}
-	if step.Action == statemachine.Commit && err == nil {
+	if step.Action == planner.Commit && err == nil {
 		c.limits.selectRamp(step).addVacancy()
 	}
 	if step.IsPeriodic {
 		idleTime = scrubIdleFactor * c.leader.GetClock().GetTime().Sub(environment.Now)
 	}
 	// Many undecodable blocks must not keep a worker from the repairs of other volumes.
-	return step.Action != statemachine.Decode, idleTime, err
+	return step.Action != planner.Decode, idleTime, err
 }
 
 // refreshStep decides a step again after its pacing, which can outlast a drain, a node's return or a cancellation.
 // It reports whether a step of the same action and class is still due.
-func (runner *stepRunner) refreshStep(environment statemachine.Environment) bool {
+func (runner *stepRunner) refreshStep(environment planner.Environment) bool {
 	if environment.Map == runner.environment.Map {
 		return true
 	}
 	previous := runner.step
-	runner.environment, runner.step = environment, statemachine.Decide(runner.state, environment)
+	runner.environment, runner.step = environment, planner.Decide(runner.state, environment)
 	return runner.step.Action == previous.Action && runner.step.Class == previous.Class
 }

@@ -9,7 +9,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/reconfig"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 )
@@ -18,7 +18,7 @@ func TestPacedStepFollowsTheLatestMap(t *testing.T) {
 	index := newTestIndex(3*rackCount, 1)
 	state, healthy := index.entries[0].state, index.environment
 	degraded := newRackEnvironment(healthy, healthy.Map.Nodes[state.Shards[0].Node].Rack, cluster.NodeLost)
-	runner := &stepRunner{state: state, environment: degraded, step: statemachine.Decide(state, degraded)}
+	runner := &stepRunner{state: state, environment: degraded, step: planner.Decide(state, degraded)}
 	target, draining := runner.step.Next.Operation.Pending[0].Node, degraded
 	draining.Map = degraded.Map.PreviewNodes([]topology.NodeID{target}, cluster.NewDrainChange(false))
 
@@ -28,7 +28,7 @@ func TestPacedStepFollowsTheLatestMap(t *testing.T) {
 }
 
 // newCappedSplit returns an open volume, and an environment in which a capped wave splits it.
-func newCappedSplit(t *testing.T) (metadata.VolumeState, statemachine.Environment) {
+func newCappedSplit(t *testing.T) (metadata.VolumeState, planner.Environment) {
 	index := newTestIndex(2*rackCount*cohortCount, 1)
 	state, environment := index.entries[0].state, index.environment
 	state.IsSealed = false
@@ -40,15 +40,15 @@ func newCappedSplit(t *testing.T) (metadata.VolumeState, statemachine.Environmen
 }
 
 // runStepsUntil applies the volume's steps, and returns them up to the first one of lastAction.
-func runStepsUntil(t *testing.T, state metadata.VolumeState, environment statemachine.Environment, lastAction statemachine.Action) (steps []statemachine.Step) {
+func runStepsUntil(t *testing.T, state metadata.VolumeState, environment planner.Environment, lastAction planner.Action) (steps []planner.Step) {
 	for {
-		step := statemachine.Decide(state, environment)
+		step := planner.Decide(state, environment)
 		steps = append(steps, step)
 		switch step.Action {
 		case lastAction:
 			return steps
-		case statemachine.Build:
-			state.Volume = *statemachine.ApplyBuild(&state.Volume, nil, metadata.BuildProgress{IsComplete: true})
+		case planner.Build:
+			state.Volume = *planner.ApplyBuild(&state.Volume, nil, metadata.BuildProgress{IsComplete: true})
 		default:
 			require.NotNil(t, step.Next, "step %d is %s, expected %s first", len(steps), step.Action, lastAction)
 			state.Volume = *step.Next
@@ -56,25 +56,25 @@ func runStepsUntil(t *testing.T, state metadata.VolumeState, environment statema
 	}
 }
 
-func loseFirstRack(state metadata.VolumeState, environment statemachine.Environment) statemachine.Environment {
+func loseFirstRack(state metadata.VolumeState, environment planner.Environment) planner.Environment {
 	return newRackEnvironment(environment, environment.Map.Nodes[state.Shards[0].Node].Rack, cluster.NodeLost)
 }
 
 func TestRepairSharesNoLimiterAndNoWorkersWithAWave(t *testing.T) {
 	state, environment := newCappedSplit(t)
-	slowPools := map[workerPool]bool{selectPool(statemachine.Step{Action: statemachine.Punch}, environment.Map): true}
-	for _, step := range runStepsUntil(t, state, environment, statemachine.Begin) {
-		require.Equal(t, step.Action == statemachine.Seal, isPaced(step, environment.Map), "the wave's %s", step.Action)
+	slowPools := map[workerPool]bool{selectPool(planner.Step{Action: planner.Punch}, environment.Map): true}
+	for _, step := range runStepsUntil(t, state, environment, planner.Begin) {
+		require.Equal(t, step.Action == planner.Seal, isPaced(step, environment.Map), "the wave's %s", step.Action)
 		slowPools[selectPool(step, environment.Map)] = true
 	}
 
 	environment = loseFirstRack(state, environment)
-	steps := runStepsUntil(t, state, environment, statemachine.Commit)
-	require.Equal(t, statemachine.Seal, steps[0].Action)
+	steps := runStepsUntil(t, state, environment, planner.Commit)
+	require.Equal(t, planner.Seal, steps[0].Action)
 	// The split would precede the retirement. The wave stays active for other volumes.
 	environment.Map.Policies, environment.Map.Wave.Targets = nil, nil
 	state.Volume = *steps[len(steps)-1].Next
-	for _, step := range append(steps, runStepsUntil(t, state, environment, statemachine.Retire)...) {
+	for _, step := range append(steps, runStepsUntil(t, state, environment, planner.Retire)...) {
 		require.False(t, isPaced(step, environment.Map), "the repair's %s", step.Action)
 		require.NotContains(t, slowPools, selectPool(step, environment.Map), "the repair's %s", step.Action)
 	}
@@ -84,9 +84,9 @@ func TestRepairCommitsBeforeThePunchBacklog(t *testing.T) {
 	state, environment := newCappedSplit(t)
 	state.HasFreedRows = true
 	environment = loseFirstRack(state, environment)
-	steps := runStepsUntil(t, state, environment, statemachine.Commit)
+	steps := runStepsUntil(t, state, environment, planner.Commit)
 	commit := steps[len(steps)-1]
 	require.Equal(t, qos.ClassRepair, commit.Class)
 	state.Volume = *commit.Next
-	require.Equal(t, statemachine.Punch, statemachine.Decide(state, environment).Action)
+	require.Equal(t, planner.Punch, planner.Decide(state, environment).Action)
 }

@@ -6,12 +6,12 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
 )
 
-// SpaceDemand sums the statemachine.SpaceChange of the volumes of a wave on one node.
+// SpaceDemand sums the planner.SpaceChange of the volumes of a wave on one node.
 type SpaceDemand struct {
 	_ struct{} `cbor:",toarray"`
 	// GrowthBytes is the net change of the volumes that grow. MaxTransientBytes is the most old parity that one of them
@@ -20,10 +20,10 @@ type SpaceDemand struct {
 	// ReclaimedBytes is the net decrease of the other volumes. Smallest and Largest are those among them that write the
 	// fewest and the most bytes, and are zero if none writes any.
 	ReclaimedBytes    int64
-	Smallest, Largest statemachine.SpaceChange
+	Smallest, Largest planner.SpaceChange
 }
 
-func newSpaceDemand(change statemachine.SpaceChange) SpaceDemand {
+func newSpaceDemand(change planner.SpaceChange) SpaceDemand {
 	switch {
 	case change.GetConversionUse() == shard.GrowthUse:
 		return SpaceDemand{GrowthBytes: change.WrittenBytes - change.FreedBytes, MaxTransientBytes: change.FreedBytes}
@@ -67,7 +67,7 @@ func (demands SpaceDemands) addVolume(clusterMap *cluster.Map, state *metadata.V
 	if target == state.Profile || state.Operation != nil && state.Operation.Profile == target {
 		return
 	}
-	for node, change := range statemachine.ListSpaceChanges(state, target, clusterMap.Wave.Reencode) {
+	for node, change := range planner.ListSpaceChanges(state, target, clusterMap.Wave.Reencode) {
 		demands.addDemand(node, newSpaceDemand(change))
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"restripe/internal/base/errkind"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
@@ -36,8 +36,8 @@ const (
 type stepRunner struct {
 	*controller
 	state       metadata.VolumeState
-	environment statemachine.Environment
-	step        statemachine.Step
+	environment planner.Environment
+	step        planner.Step
 	// followsBegin is true if the worker's previous step began the operation, so that no other leader has submitted jobs.
 	followsBegin bool
 	// mayHaveJobs is true if jobs of the volume may be running when the step begins.
@@ -57,10 +57,10 @@ func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
 	volume := &runner.state.Volume
 	startedAt := time.Now()
 	result := runner.performIO(ctx, stepCtx)
-	if runner.step.Action == statemachine.Audit || runner.step.Action == statemachine.Retire {
+	if runner.step.Action == planner.Audit || runner.step.Action == planner.Retire {
 		runner.limits.waveFanOuts.recordAudit(time.Since(startedAt))
 	}
-	if result.next == nil && runner.step.Action != statemachine.Delete {
+	if result.next == nil && runner.step.Action != planner.Delete {
 		return result.err
 	}
 	hasChanged := !reflect.DeepEqual(result.next, volume)
@@ -68,12 +68,12 @@ func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
 		return result.err
 	}
 	// The failure domain, a rack or a host may have changed during the step.
-	if err := statemachine.CheckRelease(runner.cluster.GetMap(), volume, result.next); err != nil {
+	if err := planner.CheckRelease(runner.cluster.GetMap(), volume, result.next); err != nil {
 		return err
 	}
 	// After the commit, no later leader could find the jobs.
 	runner.cancelAbandonedJobs(ctx, result.next)
-	dropped := statemachine.ListDroppedShards(volume, result.next)
+	dropped := planner.ListDroppedShards(volume, result.next)
 	if len(dropped) > 0 {
 		runner.deletionCount.Add(1)
 		defer runner.deletionCount.Add(-1)
@@ -97,12 +97,12 @@ func (runner *stepRunner) runStep(ctx, stepCtx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if hasChanged && runner.step.Action != statemachine.Build {
+	if hasChanged && runner.step.Action != planner.Build {
 		runner.logger.Info("volume step done", "volume", volume.ID, "action", runner.step.Action, "class", runner.step.Class)
 	}
 	runner.deleteShards(stepCtx, dropped)
 	// A collection ends with this step and must leave no records. Other steps save the commit.
-	if runner.step.Action == statemachine.Delete {
+	if runner.step.Action == planner.Delete {
 		return errors.Join(result.err, runner.removeDroppedRecords(ctx))
 	}
 	return result.err
@@ -118,31 +118,31 @@ func (runner *stepRunner) recordConversion(transaction *tablet.Transaction, next
 
 func (runner *stepRunner) performIO(termCtx, ctx context.Context) stepResult {
 	switch runner.step.Action {
-	case statemachine.Build:
+	case planner.Build:
 		return runner.buildShards(termCtx, ctx)
-	case statemachine.Audit:
+	case planner.Audit:
 		findings, err := runner.auditShards(ctx)
-		return stepResult{next: statemachine.ApplyAudit(&runner.state.Volume, runner.environment, findings), err: err}
-	case statemachine.Retire:
+		return stepResult{next: planner.ApplyAudit(&runner.state.Volume, runner.environment, findings), err: err}
+	case planner.Retire:
 		findings, err := runner.auditShards(ctx)
 		// The policy may have been reversed during the audit.
 		environment := runner.getEnvironment(runner.cluster.GetMap())
 		environment.FailedActions = runner.environment.FailedActions
-		if statemachine.Decide(runner.state, environment).Action != statemachine.Retire {
+		if planner.Decide(runner.state, environment).Action != planner.Retire {
 			return stepResult{}
 		}
-		return stepResult{next: statemachine.ApplyRetire(&runner.state.Volume, runner.environment, findings), err: err}
-	case statemachine.RetireLeaving:
+		return stepResult{next: planner.ApplyRetire(&runner.state.Volume, runner.environment, findings), err: err}
+	case planner.RetireLeaving:
 		findings, err := runner.auditShards(ctx)
-		return stepResult{next: statemachine.ApplyRetireLeaving(runner.state, runner.environment, findings), err: err}
-	case statemachine.Punch:
+		return stepResult{next: planner.ApplyRetireLeaving(runner.state, runner.environment, findings), err: err}
+	case planner.Punch:
 		return runner.punchFreedRows(ctx)
-	case statemachine.Scrub:
+	case planner.Scrub:
 		return runner.scrubBatch(ctx)
-	case statemachine.Trim:
+	case planner.Trim:
 		findings, err := runner.trimShards(ctx)
-		return stepResult{next: statemachine.ApplyTrim(&runner.state.Volume, runner.environment, findings), err: err}
-	case statemachine.Decode:
+		return stepResult{next: planner.ApplyTrim(&runner.state.Volume, runner.environment, findings), err: err}
+	case planner.Decode:
 		return runner.decodeBlocks(ctx)
 	default:
 		return stepResult{next: runner.step.Next}
@@ -151,21 +151,21 @@ func (runner *stepRunner) performIO(termCtx, ctx context.Context) stepResult {
 
 // callShards calls each of shards concurrently. An answer that reports a failure of the shard's file is
 // a finding. Any other failure leaves the shard unreached, and is returned.
-func (runner *stepRunner) callShards(shards []metadata.Shard, call func(index int, location storage.Location) error) (statemachine.Findings, error) {
+func (runner *stepRunner) callShards(shards []metadata.Shard, call func(index int, location storage.Location) error) (planner.Findings, error) {
 	failures := make([]error, len(shards))
 	var calls sync.WaitGroup
 	for index, entry := range shards {
 		calls.Go(func() { failures[index] = call(index, runner.environment.Map.LocateShard(&runner.state.Volume, entry)) })
 	}
 	calls.Wait()
-	findings := statemachine.Findings{}
+	findings := planner.Findings{}
 	for index, failure := range failures {
 		switch {
 		case failure == nil:
-			findings[shards[index].Number] = statemachine.Confirmed
+			findings[shards[index].Number] = planner.Confirmed
 		case errors.Is(failure, errkind.Corrupt):
 			runner.logger.Warn("shard is damaged", "shard", runner.state.GetShardID(shards[index]), "error", failure)
-			findings[shards[index].Number], failures[index] = statemachine.FoundIncomplete, nil
+			findings[shards[index].Number], failures[index] = planner.FoundIncomplete, nil
 		default:
 			failures[index] = storageError{fmt.Errorf("node %s: %w", runner.environment.Map.Nodes[shards[index].Node].Name, failure)}
 		}
@@ -174,7 +174,7 @@ func (runner *stepRunner) callShards(shards []metadata.Shard, call func(index in
 }
 
 // auditShards also reads the samples of a retirement. In a Trim step it only punches.
-func (runner *stepRunner) auditShards(ctx context.Context) (statemachine.Findings, error) {
+func (runner *stepRunner) auditShards(ctx context.Context) (planner.Findings, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	expected, err := tablet.View(ctx, runner.leader, func(reader tablet.Reader) ([]shard.Ranges, error) {
@@ -196,7 +196,7 @@ func (runner *stepRunner) auditShards(ctx context.Context) (statemachine.Finding
 	for index, ranges := range expected {
 		required[index] = ranges.SubtractRanges(runner.state.UndecodableBlocks)
 	}
-	samples := statemachine.SelectSamples(&runner.state.Volume, required)
+	samples := planner.SelectSamples(&runner.state.Volume, required)
 	return runner.callShards(runner.step.Shards, func(index int, location storage.Location) (err error) {
 		isQuarantined, isPending := runner.environment.Map.Restore.IsQuarantined(location.Shard), runner.isPendingShard(runner.step.Shards[index])
 		if runner.state.MayBeRewritten() && !isQuarantined && !isPending {
@@ -207,14 +207,14 @@ func (runner *stepRunner) auditShards(ctx context.Context) (statemachine.Finding
 		switch {
 		case isQuarantined:
 			err = runner.storage.VerifyShard(ctx, location, required[index])
-		case runner.step.Action == statemachine.Trim && isPending:
+		case runner.step.Action == planner.Trim && isPending:
 			err = runner.trimPendingShard(ctx, location, expected[index])
-		case runner.step.Action == statemachine.Trim:
+		case runner.step.Action == planner.Trim:
 			err = runner.storage.TrimShard(ctx, location, expected[index])
 		default:
 			err = runner.storage.AuditShard(ctx, location, expected[index], runner.state.UndecodableBlocks...)
 		}
-		if err != nil || runner.step.Action != statemachine.Retire && runner.step.Action != statemachine.RetireLeaving {
+		if err != nil || runner.step.Action != planner.Retire && runner.step.Action != planner.RetireLeaving {
 			return err
 		}
 		return runner.storage.VerifySamples(ctx, location, samples[index])
@@ -238,10 +238,10 @@ func (runner *stepRunner) trimPendingShard(ctx context.Context, location storage
 }
 
 // trimShards also fails for a file that is too damaged to be punched, because that shard stays due.
-func (runner *stepRunner) trimShards(ctx context.Context) (statemachine.Findings, error) {
+func (runner *stepRunner) trimShards(ctx context.Context) (planner.Findings, error) {
 	findings, err := runner.auditShards(ctx)
 	for _, entry := range runner.step.Shards {
-		if findings[entry.Number] == statemachine.FoundIncomplete {
+		if findings[entry.Number] == planner.FoundIncomplete {
 			err = errors.Join(err, errkind.Corrupt.Errorf("the damaged shard %s cannot be punched", runner.state.GetShardID(entry)))
 		}
 	}
@@ -277,7 +277,7 @@ func (runner *stepRunner) punchFreedRows(ctx context.Context) stepResult {
 		}
 		return runner.storage.PunchRanges(ctx, location, ranges)
 	})
-	return stepResult{next: statemachine.ApplyPunch(&runner.state.Volume, findings), punchedRows: rows, err: err}
+	return stepResult{next: planner.ApplyPunch(&runner.state.Volume, findings), punchedRows: rows, err: err}
 }
 
 // deleteShards leaves the files that it cannot delete to finishDeletions. That includes the quarantined ones, because the
@@ -287,7 +287,7 @@ func (runner *stepRunner) deleteShards(ctx context.Context, shards []metadata.Sh
 		return
 	}
 	timeout := callTimeout
-	if action := runner.step.Action; action == statemachine.Begin || action == statemachine.Build || action == statemachine.Abort {
+	if action := runner.step.Action; action == planner.Begin || action == planner.Build || action == planner.Abort {
 		timeout = pendingDeletionTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -310,15 +310,15 @@ func (runner *stepRunner) scrubBatch(ctx context.Context) stepResult {
 	ctx, cancel := context.WithTimeout(ctx, scrubBatchTimeout)
 	defer cancel()
 	volume := &runner.state.Volume
-	batch, err := runner.listLiveRows(ctx, statemachine.GetScrubProgress(volume, runner.environment).NextBlock, scrubBatchBlocks)
+	batch, err := runner.listLiveRows(ctx, planner.GetScrubProgress(volume, runner.environment).NextBlock, scrubBatchBlocks)
 	if err != nil {
 		return stepResult{err: err}
 	}
-	findings := statemachine.Findings{}
+	findings := planner.Findings{}
 	for _, entry := range runner.step.Shards {
-		findings[entry.Number] = statemachine.Confirmed
+		findings[entry.Number] = planner.Confirmed
 	}
-	targets := statemachine.ListScrubTargets(runner.state, runner.environment)
+	targets := planner.ListScrubTargets(runner.state, runner.environment)
 	for usedSlots, ranges := range batch.Rows.SubtractRanges(volume.UndecodableBlocks) {
 		for _, part := range splitByTargets(ranges, targets) {
 			rowFindings, err := runner.scrubRows(ctx, usedSlots, part.ranges, part.shards...)
@@ -330,7 +330,7 @@ func (runner *stepRunner) scrubBatch(ctx context.Context) stepResult {
 			}
 		}
 	}
-	return stepResult{next: statemachine.ApplyScrub(volume, runner.environment, findings, batch)}
+	return stepResult{next: planner.ApplyScrub(volume, runner.environment, findings, batch)}
 }
 
 // scrubPart is some blocks, and the scrub targets that hold all of them.
@@ -340,7 +340,7 @@ type scrubPart struct {
 }
 
 // splitByTargets divides ranges so that each of targets holds all blocks of a part or none.
-func splitByTargets(ranges shard.Ranges, targets []statemachine.ScrubTarget) []scrubPart {
+func splitByTargets(ranges shard.Ranges, targets []planner.ScrubTarget) []scrubPart {
 	parts := []scrubPart{{ranges: ranges}}
 	for _, target := range targets {
 		var divided []scrubPart
@@ -356,7 +356,7 @@ func splitByTargets(ranges shard.Ranges, targets []statemachine.ScrubTarget) []s
 // scrubRows has each node verify its checksums, and checks the parity equations on the shards' signatures.
 // A violated equation is the parity's fault, unless a data shard differs from the digest in an extent.
 // It verifies targets beside the step's shards, and ignores those that it cannot reach.
-func (runner *stepRunner) scrubRows(ctx context.Context, usedSlots int, ranges shard.Ranges, targets ...metadata.Shard) (statemachine.Findings, error) {
+func (runner *stepRunner) scrubRows(ctx context.Context, usedSlots int, ranges shard.Ranges, targets ...metadata.Shard) (planner.Findings, error) {
 	stored := slices.DeleteFunc(slices.Concat(runner.step.Shards, targets), func(entry metadata.Shard) bool { return !entry.Role.IsStored(usedSlots) })
 	seed, signatures := rand.Uint64(), make([][]byte, len(stored))
 	findings, err := runner.callShards(stored, func(index int, location storage.Location) (err error) {
@@ -378,7 +378,7 @@ func (runner *stepRunner) scrubRows(ctx context.Context, usedSlots int, ranges s
 		erasure.Encode([]erasure.Role{stored[index].Role}, data, [][]byte{expected})
 		if signatures[index] != nil && !slices.Equal(signatures[index], expected) {
 			runner.logger.Error("parity violates its equation", "shard", runner.state.GetShardID(stored[index]), "first_block", ranges[0].Start)
-			findings[stored[index].Number], isViolated = statemachine.FoundInconsistent, true
+			findings[stored[index].Number], isViolated = planner.FoundInconsistent, true
 		}
 	}
 	if isViolated {

@@ -7,7 +7,7 @@ import (
 
 	"restripe/internal/base/errkind"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 )
 
 const (
@@ -23,8 +23,8 @@ const (
 type stepFailure struct {
 	// cause is the latest error.
 	cause error
-	// actions is statemachine.Environment.FailedActions until yieldsUntil.
-	actions      []statemachine.Action
+	// actions is planner.Environment.FailedActions until yieldsUntil.
+	actions      []planner.Action
 	yieldsUntil  time.Time
 	since        time.Time
 	isPersistent bool
@@ -47,13 +47,13 @@ func countRequests(clusterMap *cluster.Map) uint64 {
 }
 
 // addFailure accepts a nil receiver.
-func (failure *stepFailure) addFailure(step statemachine.Step, cause error, yieldsUntil time.Time, clusterMap *cluster.Map) *stepFailure {
+func (failure *stepFailure) addFailure(step planner.Step, cause error, yieldsUntil time.Time, clusterMap *cluster.Map) *stepFailure {
 	next := &stepFailure{cause: cause, yieldsUntil: yieldsUntil, since: time.Now(), requestCount: countRequests(clusterMap)}
 	if failure != nil {
 		if isStorageError(failure.cause) && isStorageError(cause) {
 			next.since, next.isPersistent = failure.since, time.Since(failure.since) >= persistentFailureDuration
 		}
-		next.actions = slices.DeleteFunc(slices.Clone(failure.actions), func(action statemachine.Action) bool { return action == step.Action })
+		next.actions = slices.DeleteFunc(slices.Clone(failure.actions), func(action planner.Action) bool { return action == step.Action })
 	}
 	// If the tablet cannot swap a record, no other step can finish either.
 	if step.Next == nil {
@@ -63,7 +63,7 @@ func (failure *stepFailure) addFailure(step statemachine.Step, cause error, yiel
 }
 
 // listYieldingActions accepts a nil receiver.
-func (failure *stepFailure) listYieldingActions() []statemachine.Action {
+func (failure *stepFailure) listYieldingActions() []planner.Action {
 	if failure == nil || !time.Now().Before(failure.yieldsUntil) {
 		return nil
 	}
@@ -72,10 +72,10 @@ func (failure *stepFailure) listYieldingActions() []statemachine.Action {
 
 // blocksAction reports whether further attempts of action are unlikely to succeed. An administrator who has removed the
 // cause of a persistent failure, and repeats a request, first gets another attempt.
-func (failure *stepFailure) blocksAction(action statemachine.Action, clusterMap *cluster.Map) bool {
+func (failure *stepFailure) blocksAction(action planner.Action, clusterMap *cluster.Map) bool {
 	// Every node answered, and some block has more corrupt chunks than parities.
-	return action == statemachine.Build && errkind.GetKind(failure.cause) == errkind.Corrupt ||
+	return action == planner.Build && errkind.GetKind(failure.cause) == errkind.Corrupt ||
 		// The map may list slightly more free space than the node has.
-		(action == statemachine.Begin || action == statemachine.Build) && errors.Is(failure.cause, errkind.NoSpace) ||
+		(action == planner.Begin || action == planner.Build) && errors.Is(failure.cause, errkind.NoSpace) ||
 		failure.isPersistent && failure.requestCount == countRequests(clusterMap) && slices.Contains(failure.actions, action)
 }

@@ -12,7 +12,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/mapclient"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 	"restripe/internal/shard"
@@ -60,7 +60,7 @@ type Summary struct {
 	Converted, Remaining metadata.ConversionTotals
 	// RetiringBytes is the logical size of the converted volumes of that wave that still have their old parity.
 	RetiringBytes int64
-	// ForcedMoveBytes and ForcedScrubBytes sum the functions of those names in package statemachine. They are 0 except in a preview.
+	// ForcedMoveBytes and ForcedScrubBytes sum the functions of those names in package planner. They are 0 except in a preview.
 	ForcedMoveBytes, ForcedScrubBytes int64
 	// SpaceDemands and LinkDemands are empty except in a preview.
 	SpaceDemands SpaceDemands
@@ -123,7 +123,7 @@ func (backlog Backlog) IsBlocked() bool {
 	return backlog.VolumeCount > 0 && backlog.BlockedCount == backlog.VolumeCount
 }
 
-func (backlog *Backlog) addVolume(id shard.VolumeID, step statemachine.Step) {
+func (backlog *Backlog) addVolume(id shard.VolumeID, step planner.Step) {
 	if step.IsBlocked {
 		backlog.AddBacklog(Backlog{VolumeCount: 1, BlockedCount: 1, Blocked: []BlockedVolume{{id.String(), step.Reason}}})
 	} else {
@@ -188,8 +188,8 @@ func (c *controller) getSummary(ctx context.Context, request SummaryRequest) (Su
 			preview := *entry
 			preview.decideStep(environment, nil)
 			summary.addVolume(&preview)
-			summary.ForcedMoveBytes += statemachine.GetForcedMoveBytes(entry.state, environment)
-			summary.ForcedScrubBytes += statemachine.GetForcedScrubBytes(entry.state, environment)
+			summary.ForcedMoveBytes += planner.GetForcedMoveBytes(entry.state, environment)
+			summary.ForcedScrubBytes += planner.GetForcedScrubBytes(entry.state, environment)
 			summary.SpaceDemands.addVolume(clusterMap, &entry.state)
 			summary.LinkDemands.addVolume(clusterMap, &entry.state, preview.summary.remaining.Minimum)
 		})
@@ -236,12 +236,12 @@ type layoutSummary struct {
 
 func summarizeLayout(clusterMap *cluster.Map, state metadata.VolumeState) *layoutSummary {
 	layout := &layoutSummary{
-		faultTolerance: statemachine.GetFaultTolerance(clusterMap, state), profileName: state.Profile.String(),
-		isRackTolerant: statemachine.IsRackTolerant(clusterMap, &state.Volume),
+		faultTolerance: planner.GetFaultTolerance(clusterMap, state), profileName: state.Profile.String(),
+		isRackTolerant: planner.IsRackTolerant(clusterMap, &state.Volume),
 	}
 	layout.exposure = getExposure(clusterMap, &state, layout)
 	layout.rackTolerance = getRackTolerance(clusterMap, &state)
-	layout.primaryCohort, layout.isShared = statemachine.GetPrimaryCohort(clusterMap, &state.Volume)
+	layout.primaryCohort, layout.isShared = planner.GetPrimaryCohort(clusterMap, &state.Volume)
 	var roles []erasure.Role
 	for _, entry := range state.ListCommittedShards() {
 		roles = append(roles, entry.Role)
@@ -262,7 +262,7 @@ type volumeSummary struct {
 	waveCohorts []string
 }
 
-func summarizeVolume(clusterMap *cluster.Map, state metadata.VolumeState, layout *layoutSummary, step statemachine.Step) volumeSummary {
+func summarizeVolume(clusterMap *cluster.Map, state metadata.VolumeState, layout *layoutSummary, step planner.Step) volumeSummary {
 	required := clusterMap.GetPolicyProfile(state.ListSlotNodes())
 	summary := volumeSummary{isOffPolicy: required != state.Profile, isOverridden: required != clusterMap.GetPolicy(layout.primaryCohort).Profile}
 	summary.addBacklogs(clusterMap, state, step)
@@ -270,28 +270,28 @@ func summarizeVolume(clusterMap *cluster.Map, state metadata.VolumeState, layout
 	return summary
 }
 
-func (summary *volumeSummary) addBacklogs(clusterMap *cluster.Map, state metadata.VolumeState, step statemachine.Step) {
+func (summary *volumeSummary) addBacklogs(clusterMap *cluster.Map, state metadata.VolumeState, step planner.Step) {
 	isUnhealthy := func(entry metadata.Shard) bool { return !clusterMap.IsShardHealthy(entry) }
 	// An audit of healthy shards only frees blocks. One follows every seal, so a cluster under writes always has some.
-	isDegraded := slices.ContainsFunc(state.Shards, isUnhealthy) || step.Action == statemachine.Audit && slices.ContainsFunc(step.Shards, isUnhealthy)
+	isDegraded := slices.ContainsFunc(state.Shards, isUnhealthy) || step.Action == planner.Audit && slices.ContainsFunc(step.Shards, isUnhealthy)
 	isRepairing := step.Class == qos.ClassRepair && !step.IsMove || state.Operation.IsRepair()
 	// A conversion that retires its old parity is at full redundancy.
-	if isDegraded || isRepairing || step.Action == statemachine.Retire && state.RetiringProfile == nil || statemachine.AwaitsRepairStep(state, clusterMap) {
+	if isDegraded || isRepairing || step.Action == planner.Retire && state.RetiringProfile == nil || planner.AwaitsRepairStep(state, clusterMap) {
 		summary.repair.addVolume(state.ID, step.OmitBlockedConversion())
 	}
 	if state.Verified.Epoch < clusterMap.ScrubEpoch || state.Verified.IsPartial {
 		summary.scrub.addVolume(state.ID, step.OmitBlockedConversion())
 	}
-	isReclaiming := slices.Contains([]statemachine.Action{statemachine.Audit, statemachine.Retire, statemachine.RetireLeaving, statemachine.Delete}, step.Action)
-	awaitsSeal := state.CreationCollectionEpoch < clusterMap.CollectionEpoch && step.Action == statemachine.Seal
-	if isReclaiming || state.HasFreedRows || awaitsSeal || statemachine.NeedsTrim(state, clusterMap) {
+	isReclaiming := slices.Contains([]planner.Action{planner.Audit, planner.Retire, planner.RetireLeaving, planner.Delete}, step.Action)
+	awaitsSeal := state.CreationCollectionEpoch < clusterMap.CollectionEpoch && step.Action == planner.Seal
+	if isReclaiming || state.HasFreedRows || awaitsSeal || planner.NeedsTrim(state, clusterMap) {
 		// Any other blocked step yields to those of the collection.
-		isBlocked := step.IsBlocked && (isReclaiming || step.Action == statemachine.Punch || step.Action == statemachine.Trim)
-		summary.collection.addVolume(state.ID, statemachine.Step{Reason: step.Reason, IsBlocked: isBlocked})
+		isBlocked := step.IsBlocked && (isReclaiming || step.Action == planner.Punch || step.Action == planner.Trim)
+		summary.collection.addVolume(state.ID, planner.Step{Reason: step.Reason, IsBlocked: isBlocked})
 	}
 }
 
-func (summary *volumeSummary) addWaveProgress(clusterMap *cluster.Map, state metadata.VolumeState, step statemachine.Step) {
+func (summary *volumeSummary) addWaveProgress(clusterMap *cluster.Map, state metadata.VolumeState, step planner.Step) {
 	requested, isSelected := clusterMap.GetWaveProfile(&state.Volume)
 	isConverting := state.Operation != nil && state.Operation.Profile != requested || state.Suspended != nil
 	if !isSelected || state.Profile == requested && state.RetiringProfile == nil && !isConverting {
@@ -304,7 +304,7 @@ func (summary *volumeSummary) addWaveProgress(clusterMap *cluster.Map, state met
 	case state.RetiringProfile != nil:
 		summary.retiringBytes = state.Usage.LogicalBytes
 	case target != requested:
-		step = statemachine.Step{IsBlocked: true, Reason: fmt.Sprintf("mixed cohorts: the volume also has nodes in a cohort that requires %s", target)}
+		step = planner.Step{IsBlocked: true, Reason: fmt.Sprintf("mixed cohorts: the volume also has nodes in a cohort that requires %s", target)}
 	}
 	summary.conversion.addVolume(state.ID, step)
 	for _, entry := range state.Shards {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
 )
 
@@ -14,8 +14,8 @@ func TestAuditAwaitsRepairOnlyForAnUnhealthyShard(t *testing.T) {
 		index := newTestIndex(rackCount*cohortCount, 1)
 		state := index.entries[0].state
 		state.Shards[0].IsTrimmed, state.Shards[0].AuditedEpoch = false, auditedEpoch
-		step := statemachine.Decide(state, index.environment)
-		require.Equal(t, statemachine.Audit, step.Action)
+		step := planner.Decide(state, index.environment)
+		require.Equal(t, planner.Audit, step.Action)
 		var summary volumeSummary
 		summary.addBacklogs(index.environment.Map, state, step)
 		require.Equal(t, expectedCount, summary.repair.VolumeCount)
@@ -29,7 +29,7 @@ func TestRetirementOfAConversionAwaitsNoRepair(t *testing.T) {
 	for retiringProfile, expectedCount := range map[*erasure.Profile]int{nil: 1, {DataCount: 6, ParityCount: 3}: 0} {
 		state.RetiringProfile = retiringProfile
 		var summary volumeSummary
-		summary.addBacklogs(index.environment.Map, state, statemachine.Step{Action: statemachine.Retire})
+		summary.addBacklogs(index.environment.Map, state, planner.Step{Action: planner.Retire})
 		require.Equal(t, expectedCount, summary.repair.VolumeCount)
 	}
 }

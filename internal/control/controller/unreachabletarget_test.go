@@ -9,7 +9,7 @@ import (
 
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/rpc/health"
 	"restripe/internal/shard"
 	"restripe/internal/storage/build"
@@ -25,7 +25,7 @@ func TestRepairReplacesATargetThatStaysUpAndUnreachable(t *testing.T) {
 		environment.Map = environment.Map.ApplyDelta(cluster.Delta{Version: environment.Map.Version + 1, Nodes: nodes})
 	}
 	setNodeStates(cluster.NodeLost, environment.Map.Nodes[state.Shards[0].Node])
-	state.Volume = *statemachine.Decide(state, environment).Next
+	state.Volume = *planner.Decide(state, environment).Next
 	require.True(t, state.Operation.IsRepair())
 	target := state.Operation.Pending[0].Node
 	getNextTarget := func(failedNode topology.NodeID, cause error, failureAge time.Duration) topology.NodeID {

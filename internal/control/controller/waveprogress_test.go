@@ -7,7 +7,7 @@ import (
 
 	"restripe/internal/cluster"
 	"restripe/internal/cluster/reconfig"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 )
@@ -22,12 +22,12 @@ func TestWaveAwaitsCopyThatKeptTheWiderProfile(t *testing.T) {
 		require.NoError(t, err)
 		state.Profile, state.CreationWave, state.CreatedAt = profile, clusterMap.Wave.ID, index.environment.Now
 		var summary volumeSummary
-		summary.addWaveProgress(&clusterMap, state, statemachine.Step{})
+		summary.addWaveProgress(&clusterMap, state, planner.Step{})
 		require.Equal(t, 1, summary.conversion.VolumeCount)
 		require.Equal(t, profile == wide, summary.createdInWaveAt.IsZero(), "a volume of profile %s", profile)
 
 		state.Kind, summary = metadata.PackedVolume, volumeSummary{}
-		summary.addWaveProgress(&clusterMap, state, statemachine.Step{})
+		summary.addWaveProgress(&clusterMap, state, planner.Step{})
 		require.Zero(t, summary.createdInWaveAt, "a packed volume of profile %s", profile)
 	}
 }

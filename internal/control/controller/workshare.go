@@ -9,7 +9,7 @@ import (
 	"restripe/internal/base/clock"
 	"restripe/internal/base/qos"
 	"restripe/internal/cluster"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/metadata"
 	"restripe/internal/tablet"
 )
@@ -158,7 +158,7 @@ func (c *controller) getWorkerLimit(clusterMap *cluster.Map, class qos.Class) in
 func (c *controller) recordBacklogs(runnable []*indexEntry, clusterMap *cluster.Map) {
 	var counts backlogs
 	for _, entry := range runnable {
-		if entry.step.Action != statemachine.Wait {
+		if entry.step.Action != planner.Wait {
 			counts[entry.step.Class]++
 		}
 	}

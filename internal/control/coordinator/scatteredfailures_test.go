@@ -9,7 +9,7 @@ import (
 	"restripe/internal/base/topology"
 	"restripe/internal/cluster"
 	"restripe/internal/config"
-	"restripe/internal/control/controller/statemachine"
+	"restripe/internal/control/planner"
 	"restripe/internal/erasure"
 	"restripe/internal/metadata"
 )
@@ -35,7 +35,7 @@ func TestExclusionAddsNoFailureToAVolumeWithScatteredLosses(t *testing.T) {
 		state.Shards = append(state.Shards, metadata.Shard{Number: state.ShardCount, Role: role, Node: topology.NodeID(slot + 1), IsTrimmed: true})
 		state.ShardCount++
 	}
-	step := statemachine.Decide(state, statemachine.Environment{Map: (&cluster.Map{}).ApplyDelta(delta)})
-	require.Equal(t, statemachine.Begin, step.Action, step.Reason)
+	step := planner.Decide(state, planner.Environment{Map: (&cluster.Map{}).ApplyDelta(delta)})
+	require.Equal(t, planner.Begin, step.Action, step.Reason)
 	require.Len(t, step.Next.Operation.Pending, lostCount+1)
 }

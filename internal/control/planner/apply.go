@@ -1,0 +1,217 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"restripe/internal/metadata"
+)
+
+// Finding is what a step learned about one shard.
+type Finding uint8
+
+// The findings. A shard that is absent from Findings was not reached.
+const (
+	NotReached Finding = iota
+	Confirmed
+	FoundIncomplete
+	FoundInconsistent
+)
+
+// Findings holds the finding of each shard number.
+type Findings map[uint32]Finding
+
+func (findings Findings) confirmsAll(shards []metadata.Shard) bool {
+	return !slices.ContainsFunc(shards, func(entry metadata.Shard) bool { return findings[entry.Number] != Confirmed })
+}
+
+// applyDamage returns a copy of volume in which the damage among findings is recorded.
+func applyDamage(volume *metadata.Volume, findings Findings) *metadata.Volume {
+	next := volume.CloneVolume()
+	for number, finding := range findings {
+		switch finding {
+		case FoundIncomplete:
+			next.MarkDamage(number, metadata.Incomplete)
+		case FoundInconsistent:
+			next.MarkDamage(number, metadata.Inconsistent)
+		}
+	}
+	return &next
+}
+
+// commitOperation installs the new layout. No shard leaves the record: the replaced ones are retiring.
+func commitOperation(volume *metadata.Volume) *metadata.Volume {
+	next := volume.CloneVolume()
+	operation := next.Operation
+	for _, entry := range volume.ListBuildTargets() {
+		if entry.Replacement == metadata.UnbuiltReplacement {
+			next.UpdateShard(entry.Number, func(built *metadata.Shard) { built.Replacement = metadata.BuiltReplacement })
+		}
+	}
+	for index := range operation.Pending {
+		operation.Pending[index].Replacement, operation.Pending[index].HasMissedScrub = 0, false
+	}
+	next.Shards, next.Retiring, next.Operation = nil, nil, nil
+	roles := volume.Code.ListRoles(operation.Profile)
+	kept := filterShards(volume.ListCommittedShards(), func(entry metadata.Shard) bool { return slices.Contains(operation.Kept, entry.Number) })
+	for _, entry := range slices.Concat(operation.Pending, volume.ListCommittedShards()) {
+		// The layout has no vacant role for the pending shards of beginParityMove and decideStripeParity.
+		if slices.Contains(kept, entry) || slices.Contains(operation.Pending, entry) && slices.Contains(roles, entry.Role) && !containsRole(kept, entry) {
+			next.Shards = append(next.Shards, entry)
+		} else {
+			next.Retiring = append(next.Retiring, entry)
+		}
+	}
+	next.SortShards()
+	hasMissedScrub := slices.ContainsFunc(volume.Operation.Pending, func(entry metadata.Shard) bool { return entry.HasMissedScrub })
+	reinstatesUnscrubbed := slices.ContainsFunc(next.Shards, func(entry metadata.Shard) bool { return entry.HasMissedScrub })
+	for index := range next.Shards {
+		next.Shards[index].HasMissedScrub = false
+	}
+	if replacesCopyWithOriginal(volume) || reinstatesUnscrubbed || hasMissedScrub {
+		// Verified does not cover a shard of the new layout, so a whole scrub is due, and precedes any retirement.
+		next.Verified.Time, next.Scrub = time.Time{}, nil
+	}
+	if next.Profile = operation.Profile; next.Profile != volume.Profile {
+		next.IsNarrowed = false
+		// After two conversions without a retirement, the stronger of the earlier profiles is at stake.
+		if previous := volume.RetiringProfile; previous == nil || !lowersTolerance(*previous, next.Profile) {
+			next.RetiringProfile = new(volume.Profile)
+		}
+	}
+	if len(next.Retiring) == 0 {
+		next.RetiringProfile = nil
+	}
+	// A Decode step does not write to the shards of a suspended conversion.
+	if len(next.UndecodableBlocks) > 0 {
+		next.Suspended = nil
+	}
+	return &next
+}
+
+// replacesCopyWithOriginal reports whether the operation reinstates a retiring shard whose role a current one has.
+func replacesCopyWithOriginal(volume *metadata.Volume) bool {
+	return slices.ContainsFunc(volume.Retiring, func(original metadata.Shard) bool {
+		return slices.Contains(volume.Operation.Kept, original.Number) &&
+			slices.ContainsFunc(volume.Shards, func(current metadata.Shard) bool { return current.Role == original.Role })
+	})
+}
+
+// ApplyBuild records the damage that a build met, and its progress.
+func ApplyBuild(volume *metadata.Volume, findings Findings, progress metadata.BuildProgress) *metadata.Volume {
+	next := applyDamage(volume, findings)
+	next.Operation.AddProgress(progress)
+	next.SetUndecodableBlocks(volume.UndecodableBlocks.AddRanges(progress.UndecodableBlocks))
+	return next
+}
+
+// ApplyAudit records an audit. environment is the one in which the step was decided, so a node that has
+// restarted since is audited again.
+func ApplyAudit(volume *metadata.Volume, environment Environment, findings Findings) *metadata.Volume {
+	next := applyDamage(volume, findings)
+	for number, finding := range findings {
+		if finding == Confirmed {
+			next.UpdateShard(number, func(entry *metadata.Shard) {
+				entry.AuditedEpoch, entry.IsTrimmed = environment.Map.Nodes[entry.Node].Epoch, !environment.IsQuarantined(volume, *entry)
+			})
+		}
+	}
+	return next
+}
+
+// ApplyRetire drops the retiring shards, except the displaced ones, if every current shard has just confirmed that it holds every live
+// row, and its samples are intact. Their files may be deleted once the returned record is committed.
+func ApplyRetire(volume *metadata.Volume, environment Environment, findings Findings) *metadata.Volume {
+	next := ApplyAudit(volume, environment, findings)
+	if findings.confirmsAll(volume.Shards) {
+		next.Retiring, next.RetiringProfile = listDisplacedShards(next, environment.Map), nil
+	}
+	return next
+}
+
+// ApplyRetireLeaving is ApplyRetire for a volume whose old parity must stay.
+func ApplyRetireLeaving(state metadata.VolumeState, environment Environment, findings Findings) *metadata.Volume {
+	d, next := &decision{Environment: environment, VolumeState: state}, ApplyAudit(&state.Volume, environment, findings)
+	if findings.confirmsAll(d.listStayingShards()) {
+		d.Volume = *next
+		if next.Retiring = d.listHeldShards(); len(next.Retiring) == 0 {
+			next.RetiringProfile = nil
+		}
+	}
+	return next
+}
+
+// ApplyPunch leaves the shards that missed a punch to their next audit or trim, and also the pending ones, to which a job of an
+// earlier leader may still write the freed rows.
+func ApplyPunch(volume *metadata.Volume, findings Findings) *metadata.Volume {
+	next, committed := volume.CloneVolume(), volume.ListCommittedShards()
+	for _, entry := range volume.ListAllShards() {
+		if findings[entry.Number] != Confirmed || !slices.Contains(committed, entry) {
+			hasAllPunches := findings[entry.Number] == Confirmed && (entry.IsTrimmed || entry.HasAllPunches)
+			next.UpdateShard(entry.Number, func(missed *metadata.Shard) { missed.IsTrimmed, missed.HasAllPunches = false, hasAllPunches })
+		}
+	}
+	return &next
+}
+
+// ApplyTrim changes neither IsTrimmed nor AuditedEpoch, because the shards have not been checked for missing blocks.
+func ApplyTrim(volume *metadata.Volume, environment Environment, findings Findings) *metadata.Volume {
+	next := applyDamage(volume, findings)
+	for number, finding := range findings {
+		next.UpdateShard(number, func(entry *metadata.Shard) {
+			entry.HasAllPunches = finding == Confirmed
+			if entry.HasAllPunches {
+				entry.TrimmedEpoch = environment.Map.Nodes[entry.Node].Epoch
+			}
+		})
+	}
+	return next
+}
+
+// GetScrubProgress returns where the next Scrub step starts. A new request, of a scrub or of a verified
+// conversion, restarts a scrub in progress.
+func GetScrubProgress(volume *metadata.Volume, environment Environment) metadata.ScrubProgress {
+	clusterMap, progress := environment.Map, volume.Scrub
+	if progress != nil && progress.Started.Epoch >= clusterMap.ScrubEpoch && progress.Started.WaveID >= clusterMap.GetVerificationWaveID(volume) {
+		return *progress
+	}
+	return metadata.ScrubProgress{Started: metadata.ScrubMark{Time: environment.Now, Epoch: clusterMap.ScrubEpoch, WaveID: clusterMap.Wave.ID}}
+}
+
+// ApplyScrub moves past batch only if it was clean, so a damaged batch is verified again after its repair.
+func ApplyScrub(volume *metadata.Volume, environment Environment, findings Findings, batch metadata.RowBatch) *metadata.Volume {
+	next := applyDamage(volume, findings)
+	scrubbed := filterShards(volume.Shards, environment.Map.IsShardHealthy)
+	if !findings.confirmsAll(scrubbed) {
+		// Damage that the scrub itself has found casts no doubt on its earlier batches.
+		next.Scrub = volume.CloneVolume().Scrub
+		return next
+	}
+	for index := range next.Retiring {
+		next.Retiring[index].HasMissedScrub = true
+	}
+	for _, operation := range []*metadata.Operation{next.Operation, next.Suspended} {
+		if operation != nil {
+			for index := range operation.Pending {
+				operation.Pending[index].HasMissedScrub = true
+			}
+		}
+	}
+	started := GetScrubProgress(volume, environment).Started
+	if started.IsPartial || len(scrubbed) < len(volume.Shards) {
+		var numbers []uint32
+		for _, entry := range slices.DeleteFunc(scrubbed, started.OmitsShard) {
+			numbers = append(numbers, entry.Number)
+		}
+		started.IsPartial, started.ShardNumbers = true, numbers
+	}
+	if next.Scrub = (&metadata.ScrubProgress{Started: started, NextBlock: batch.EndBlock}); batch.IsLast {
+		next.Verified, next.Scrub, next.HasUnscrubbedDamage = started, nil, started.IsPartial
+	}
+	return next
+}
+
+// ListDroppedShards returns the shards that volume lists and next, which may be nil, does not.
+func ListDroppedShards(volume, next *metadata.Volume) []metadata.Shard {
+	return filterShards(volume.ListAllShards(), func(entry metadata.Shard) bool { return next == nil || !next.HasShard(entry.Number) })
+}

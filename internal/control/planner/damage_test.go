@@ -1,0 +1,186 @@
+package planner_test
+
+import (
+	"math/bits"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"restripe/internal/cluster"
+	"restripe/internal/control/planner"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+)
+
+func TestSimulationWithSilentDamage(t *testing.T) {
+	runSimulations(t, simulationOptions{hasSilentDamage: true}, "failed sample", "verified retire")
+}
+
+// corruptShard damages a whole shard or one of its rows, and tells nobody.
+func (s *simulator) corruptShard() {
+	if entry := pickElement(s.random, s.record.Shards); s.canInjectFault(entry) {
+		s.corruptChunks(entry, pickElement(s.random, []rowSet{s.liveRows, 1 << s.random.IntN(len(s.usedSlots))}))
+	}
+}
+
+// startVerifiedWave ignores a refusal, which leaves the configuration as it was.
+func (s *simulator) startVerifiedWave() {
+	_ = s.startWave(cluster.WaveRequest{Profile: pickElement(s.random, s.profiles), Verify: s.random.IntN(2) == 0})
+}
+
+// sampleShards reads the samples of the shards that have passed their audit.
+func (w *worker) sampleShards(findings planner.Findings) {
+	expected := make([]shard.Ranges, len(w.step.Shards))
+	for index, entry := range w.step.Shards {
+		for row := range w.selectStoredRows(entry.Role, w.listedRows).iterateRows() {
+			expected[index] = expected[index].AppendRange(shard.Range{Start: int64(row), Count: 1})
+		}
+	}
+	for index, samples := range planner.SelectSamples(&w.state.Volume, expected) {
+		entry := w.step.Shards[index]
+		for _, row := range samples.IterateBlocks {
+			if findings[entry.Number] == planner.Confirmed && w.getNode(entry.Node).files[entry.Number].getValidRows()&(1<<row) == 0 {
+				findings[entry.Number] = planner.FoundIncomplete
+				w.eventCounts["failed sample"]++
+			}
+		}
+	}
+}
+
+// checkScrubCoverage runs after each swap. If the swap retired the parity of a conversion, each live row must have been
+// scrubbed since the last discovery of damage, and within a verified wave.
+func (w *worker) checkScrubCoverage() {
+	for row := range w.scrubbedRows.iterateRows() {
+		w.rowScrubs[row] = metadata.ScrubMark{Time: w.ioTime, WaveID: w.environment.Map.Wave.ID}
+	}
+	isNewlyDamaged := func(entry metadata.Shard) bool {
+		return entry.Damage != metadata.Intact && w.state.ContainsShard(func(earlier metadata.Shard) bool {
+			return earlier.Number == entry.Number && earlier.Damage == metadata.Intact
+		})
+	}
+	if w.step.Action != planner.Scrub && w.record.ContainsShard(isNewlyDamaged) {
+		w.discoveryTime = w.now
+	}
+	if w.step.Action != planner.Retire || w.state.RetiringProfile == nil || len(w.record.Retiring) > 0 {
+		return
+	}
+	if w.getVerificationWaveID() > 0 {
+		w.eventCounts["verified retire"]++
+	}
+	for row := range w.liveRows.iterateRows() {
+		require.False(w.t, w.rowScrubs[row].Time.Before(w.discoveryTime), "unsafe retirement: row %d has had no scrub since damage was found", row)
+		require.GreaterOrEqual(w.t, w.rowScrubs[row].WaveID, w.getVerificationWaveID(), "unsafe retirement: row %d has had no scrub in the wave", row)
+	}
+}
+
+func (w *worker) getVerificationWaveID() uint64 {
+	return w.environment.Map.Policies[cohortName].VerificationWaveID
+}
+
+// mustFindCorruption states what the retirement of a conversion guarantees. It finds corruption of a shard's first live
+// row, and all that precedes either the discovery of other damage or a verified wave.
+func (w *worker) mustFindCorruption(entry metadata.Shard) bool {
+	if w.state.RetiringProfile == nil {
+		return false
+	}
+	firstRow := bits.TrailingZeros64(uint64(w.selectStoredRows(entry.Role, w.listedRows)))
+	return w.getNode(entry.Node).files[entry.Number].corruptRows&(1<<firstRow) != 0 ||
+		w.corruptionTimes[entry.Number].Before(w.discoveryTime) || w.corruptionWaves[entry.Number] < w.getVerificationWaveID()
+}
+
+// Each case damages two data shards of each narrow stripe, which only the retiring parity can decode.
+func TestMergeRepairsDamageThatTheWideCodeCannotDecode(t *testing.T) {
+	const firstRow, unsampledRow, allRows = rowSet(1), rowSet(1 << 3), ^rowSet(0)
+	for name, test := range map[string]struct {
+		rows       [4]rowSet
+		isVerified bool
+	}{
+		"whole shards":                  {rows: [4]rowSet{allRows, allRows, allRows, allRows}},
+		"one sampled and three unknown": {rows: [4]rowSet{firstRow | unsampledRow, unsampledRow, unsampledRow, unsampledRow}},
+		"single blocks, verified":       {rows: [4]rowSet{unsampledRow, unsampledRow, unsampledRow, unsampledRow}, isVerified: true},
+	} {
+		for _, basis := range allBases {
+			for _, isCommitted := range []bool{false, true} {
+				t.Run(name, func(t *testing.T) {
+					m := newModel(t, modelOptions{basis: basis, profile: narrowProfile, nodeCount: 15, rackCount: 5})
+					m.writeRow(dataSlotCount)
+					if isCommitted {
+						m.convertTo(wideProfile)
+						m.runUntil(planner.Retire)
+					}
+					for index, slot := range []int{0, 1, 6, 7} {
+						m.corruptChunks(m.record.Shards[slot], test.rows[index])
+					}
+					require.NoError(t, m.startWave(cluster.WaveRequest{Profile: wideProfile, Verify: test.isVerified}))
+					m.cachedMap = m.rootMap
+					m.checkConvergence(wideProfile)
+				})
+			}
+		}
+	}
+}
+
+func TestVerifiedWaveRestartsAnEarlierScrub(t *testing.T) {
+	m := newModel(t, modelOptions{basis: erasure.Nested, profile: narrowProfile, nodeCount: 15, rackCount: 5})
+	m.now = m.now.Add(scrubInterval)
+	m.runThrough(planner.Scrub)
+	require.Positive(t, m.record.Scrub.NextBlock)
+	require.NoError(t, m.startWave(cluster.WaveRequest{Profile: wideProfile, Verify: true}))
+	m.cachedMap = m.rootMap
+	m.checkConvergence(wideProfile)
+	require.Equal(t, 3, m.eventCounts["scrub"], "3 rows take 2 batches")
+}
+
+func TestPausedWaveReadsNoSamplesUnlessADrainWaits(t *testing.T) {
+	m := newMergedModel(t)
+	require.NoError(t, m.setWaveState(cluster.WavePaused))
+	m.syncMaps(cluster.NodeDown)
+	m.requireWait("paused", false)
+	node := m.getSlotNode(dataSlotCount)
+	node.intent = drainIntent
+	m.addNodes(5, 5)
+	m.requireWait("paused", false)
+	m.requireNoShardOn(node)
+	m.requireCompleteCode(narrowProfile)
+	m.publishWaveState(cluster.WaveRunning)
+	m.checkConvergence(wideProfile)
+}
+
+func TestSamplesCoverEveryShardWithinTheBound(t *testing.T) {
+	volume := &metadata.Volume{RetiringProfile: &narrowProfile}
+	blocks := shard.Ranges{{Start: 10, Count: 3}, {Start: 1000, Count: 7}}
+	for _, shardCount := range []int{14, 15, 18, 24} {
+		samples := planner.SelectSamples(volume, slices.Repeat([]shard.Ranges{blocks}, shardCount))
+		require.Equal(t, shard.Ranges{{Start: 10, Count: 1}, {Start: 1002, Count: 1}}, samples[0])
+		var readBytes int64
+		for _, ranges := range samples {
+			require.EqualValues(t, 10, ranges[0].Start)
+			readBytes += 2 * shard.BlockSize * ranges.CountBlocks()
+		}
+		require.LessOrEqual(t, readBytes, int64(256<<10))
+	}
+}
+
+func TestOnlyConversionsThatFreeSpaceMayTakeThatOfClients(t *testing.T) {
+	const reservedBytes = 1 << 20
+	limitNodes := func(m *model, freeBytes int64) {
+		for _, node := range m.nodes {
+			node.FreeBytes, node.RepairFreeBytes, node.ReservedBytes = freeBytes, freeBytes+reservedBytes/2, reservedBytes
+		}
+		m.syncMaps(cluster.NodeDown)
+	}
+	for _, basis := range allBases {
+		m := newModel(t, modelOptions{basis: basis, profile: narrowProfile, nodeCount: 15, rackCount: 5})
+		limitNodes(m, 0)
+		m.convertTo(wideProfile)
+		m.checkConvergence(wideProfile)
+
+		limitNodes(m, reservedBytes)
+		m.convertTo(narrowProfile)
+		m.requireWait("no space", true)
+		limitNodes(m, 2*reservedBytes)
+		m.checkConvergence(narrowProfile)
+	}
+}

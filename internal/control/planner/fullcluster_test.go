@@ -1,0 +1,24 @@
+package planner_test
+
+import (
+	"errors"
+	"testing"
+
+	"restripe/internal/base/knownbug"
+	"restripe/internal/cluster"
+	"restripe/internal/control/planner"
+)
+
+func TestFullClusterRepairsBeyondItsReserves(t *testing.T) {
+	m := newConvertingModel(t, narrowProfile, narrowProfile, 16, 8)
+	for _, node := range m.nodes {
+		node.setFreeBytes(0)
+	}
+	m.crashNode(m.getSlotNode(0))
+	m.syncMaps(cluster.NodeLost)
+	var violation error
+	if step := m.runUntil(planner.Wait); step.IsBlocked {
+		violation = errors.New(step.Reason)
+	}
+	knownbug.ExpectFailure(t, "K20", violation)
+}

@@ -1,0 +1,179 @@
+package planner
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"restripe/internal/base/qos"
+	"restripe/internal/base/topology"
+	"restripe/internal/cluster"
+	"restripe/internal/metadata"
+	"restripe/internal/placement"
+)
+
+// balanceToleranceDivisor makes two nodes count as even if their surpluses differ by a twentieth of a target.
+const balanceToleranceDivisor = 20
+
+// NodeLoad compares the bytes on a node with its share of its cohort's bytes.
+type NodeLoad struct {
+	_                        struct{} `cbor:",toarray"`
+	StoredBytes, TargetBytes int64
+}
+
+func (load NodeLoad) getSurplus() int64 { return load.StoredBytes - load.TargetBytes }
+
+// Balance holds the load of each node that takes part in a rebalance.
+type Balance map[topology.NodeID]NodeLoad
+
+// NewBalance divides the bytes of each selected cohort among its nodes that are in service, by capacity.
+func NewBalance(clusterMap *cluster.Map, cohorts []string, storedBytes map[topology.NodeID]int64) Balance {
+	nodes := clusterMap.ListNodes(func(node cluster.Node) bool {
+		return node.IsUpStorage() && node.IsInService() && node.CapacityBytes > 0 && (len(cohorts) == 0 || slices.Contains(cohorts, node.Cohort))
+	})
+	cohortBytes, cohortCapacities, balance := map[string]float64{}, map[string]float64{}, Balance{}
+	for _, node := range nodes {
+		cohortBytes[node.Cohort] += float64(storedBytes[node.ID])
+		cohortCapacities[node.Cohort] += float64(node.CapacityBytes)
+	}
+	for _, node := range nodes {
+		share := float64(node.CapacityBytes) / cohortCapacities[node.Cohort]
+		balance[node.ID] = NodeLoad{StoredBytes: storedBytes[node.ID], TargetBytes: int64(share * cohortBytes[node.Cohort])}
+	}
+	return balance
+}
+
+func (balance Balance) compareSurpluses(a, b topology.NodeID) int {
+	return cmp.Or(cmp.Compare(balance[a].getSurplus(), balance[b].getSurplus()), cmp.Compare(a, b))
+}
+
+// Rebalancer plans the moves of successive volumes. Each move lowers the number of shared volumes or else the sum of
+// the squared surpluses, so a rebalance ends, and never returns to an earlier distribution.
+type Rebalancer struct {
+	Balance
+	// ChangedLoads is the part of Balance that the planned moves have changed.
+	ChangedLoads Balance
+	environment  Environment
+	// targets are the nodes that were below their target at the start, the emptiest first.
+	targets []topology.NodeID
+}
+
+// NewRebalancer returns a planner that adds its moves to balance.
+func NewRebalancer(environment Environment, balance Balance) *Rebalancer {
+	targets := slices.DeleteFunc(slices.Collect(maps.Keys(balance)), func(id topology.NodeID) bool { return balance[id].getSurplus() >= 0 })
+	slices.SortFunc(targets, balance.compareSurpluses)
+	return &Rebalancer{balance, Balance{}, environment, targets}
+}
+
+// addBytes records that a node has gained byteCount, which may be negative. It ignores a node that takes no part.
+func (rebalancer *Rebalancer) addBytes(id topology.NodeID, byteCount int64) {
+	load, takesPart := rebalancer.Balance[id]
+	if !takesPart {
+		return
+	}
+	index, isTarget := slices.BinarySearchFunc(rebalancer.targets, id, rebalancer.compareSurpluses)
+	load.StoredBytes += byteCount
+	rebalancer.Balance[id], rebalancer.ChangedLoads[id] = load, load
+	if isTarget {
+		others := slices.Delete(rebalancer.targets, index, index+1)
+		index, _ = slices.BinarySearchFunc(others, id, rebalancer.compareSurpluses)
+		rebalancer.targets = slices.Insert(others, index, id)
+	}
+}
+
+// PlanMove returns the step that begins the volume's move and the bytes that it copies. The step is a Wait with a reason
+// if the volume cannot move yet, and one without if it need not move. A shared volume first returns to its primary cohort.
+func (rebalancer *Rebalancer) PlanMove(state metadata.VolumeState) (step Step, movedBytes int64) {
+	d := &decision{Environment: rebalancer.environment, VolumeState: state}
+	// The shards that a move replaces could be deleted only together with the parity that the pause holds.
+	if d.RetiringProfile != nil && d.Map.IsVolumePaused(&d.Volume) {
+		return Step{}, 0
+	}
+	slots, nodes, slotBytes, hasMove := d.listSlots(), d.ListSlotNodes(), map[int]int64{}, false
+	for _, entry := range d.Shards {
+		slotBytes[d.Code.GetSlot(entry.Role)] += d.Usage.GetStoredBytes(entry.Role)
+	}
+	moveSlot := func(slot int, target topology.NodeID) {
+		if target != 0 && target != nodes[slot] {
+			slots[slot], movedBytes, hasMove = d.Map.Nodes[target].GetPlacementNode(), movedBytes+slotBytes[slot], true
+			rebalancer.addBytes(nodes[slot], -slotBytes[slot])
+			rebalancer.addBytes(target, slotBytes[slot])
+		}
+	}
+	if placed, isPlaced := rebalancer.placeInPrimaryCohort(d, slots); isPlaced {
+		for slot, node := range placed {
+			moveSlot(slot, topology.NodeID(node.ID))
+		}
+	} else {
+		for _, slot := range slices.SortedFunc(maps.Keys(slotBytes), func(a, b int) int { return cmp.Or(rebalancer.compareSurpluses(nodes[b], nodes[a]), a-b) }) {
+			moveSlot(slot, rebalancer.selectTarget(d, slots, slot, slotBytes[slot]))
+		}
+	}
+	if !hasMove {
+		return Step{}, 0
+	}
+	return d.beginRebalanceMove(slots), movedBytes
+}
+
+// placeInPrimaryCohort returns false unless slots are shared, and their primary cohort takes part and can hold them all.
+func (rebalancer *Rebalancer) placeInPrimaryCohort(d *decision, slots []placement.Node) ([]placement.Node, bool) {
+	if !placement.SpansCohorts(slots) {
+		return nil, false
+	}
+	cohort, _ := placement.GetMostCommonCohort(slots)
+	isInCohort := func(node placement.Node) bool { return node.Cohort == cohort }
+	placed, isPlaced := d.placeInOneCohort(isInCohort, func(node placement.Node) bool {
+		_, takesPart := rebalancer.Balance[topology.NodeID(node.ID)]
+		return takesPart && isInCohort(node)
+	})
+	return placed, isPlaced && !d.losesMergeHostTolerance(placed)
+}
+
+// losesMergeHostTolerance reports whether a pending merge passes checkTargetPlacement on the current slots and not on slots, so that it
+// would undo the move. checkMovedSlots omits this, because no merge undoes a drain.
+func (d *decision) losesMergeHostTolerance(slots []placement.Node) bool {
+	target := d.Map.GetTargetProfile(&d.Volume)
+	return isMerge(d.Profile, target) && d.checkTargetPlacement(target, slots).Reason != "" && d.checkTargetPlacement(target, d.listSlots()).Reason == ""
+}
+
+// beginRebalanceMove suspends a paused conversion, as a drain does. It waits for any other work on the volume.
+func (d *decision) beginRebalanceMove(slots []placement.Node) Step {
+	if d.isPaused(d.Operation) {
+		d.Volume = d.abortOperation(true)
+	}
+	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy {
+		return waiting
+	}
+	if blocked := d.requireDecodableBlocks(); blocked.IsBlocked {
+		return blocked
+	}
+	if d.Operation != nil || d.Suspended != nil && !d.isPaused(d.Suspended) || d.hasShardsToRetire() {
+		return newWait("an earlier operation has not finished")
+	}
+	return d.beginMove(metadata.RebalanceMove, slots)
+}
+
+// selectTarget returns the emptiest node of the same cohort that should take a slot of byteCount, or 0.
+func (rebalancer *Rebalancer) selectTarget(d *decision, slots []placement.Node, slot int, byteCount int64) topology.NodeID {
+	source := rebalancer.Balance[topology.NodeID(slots[slot].ID)]
+	if source.getSurplus() <= 0 || byteCount == 0 {
+		return 0
+	}
+	for _, id := range rebalancer.targets {
+		surplus := rebalancer.Balance[id].getSurplus()
+		if surplus >= 0 || source.getSurplus()-surplus <= max(byteCount, source.TargetBytes/balanceToleranceDivisor) {
+			break
+		}
+		node := d.Map.Nodes[id]
+		hasSlot := slices.ContainsFunc(slots, func(other placement.Node) bool { return other.ID == uint64(id) })
+		if hasSlot || node.Cohort != slots[slot].Cohort || !node.IsInService() || d.getFreeBytes(id, qos.ClassConversion) < byteCount {
+			continue
+		}
+		moved := slices.Clone(slots)
+		moved[slot] = node.GetPlacementNode()
+		if d.checkMovedSlots(moved, d.Profile, d.Map.GetTargetProfile(&d.Volume), d.getWidestProfile()).Reason == "" && !d.losesMergeHostTolerance(moved) {
+			return id
+		}
+	}
+	return 0
+}

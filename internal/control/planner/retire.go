@@ -1,0 +1,136 @@
+package planner
+
+import (
+	"slices"
+
+	"restripe/internal/base/qos"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+)
+
+// The retiring parity of a conversion may decode losses that the current layout cannot. It is dropped only if all of
+// the following hold; see journal/merge-verification.md.
+//
+//  1. Every current shard has just passed an audit and a read of its sampled blocks.
+//  2. No damage has been found since the last complete scrub began, other than by that scrub.
+//  3. If the policy requires verification, that scrub began in the requesting wave or later.
+//  4. If the conversion lowers the tolerance, that scrub began, or the volume was created, within the scrub interval.
+
+// maxSampleCount keeps the samples of a volume within the 256 KiB of the stated bound. Each reads a block and its
+// checksum page, so together they read at most 240 KiB.
+const maxSampleCount = 30
+
+// decideRetire is the last check before redundancy is given up.
+func (d *decision) decideRetire() Step {
+	if len(d.Retiring) == 0 {
+		return Step{}
+	}
+	if !d.hasShardsToRetire() {
+		return d.awaitRelocation()
+	}
+	if waiting, isHealthy := d.requireHealthyLayout(); !isHealthy {
+		return waiting
+	}
+	if blocked := d.requireDecodableBlocks(); blocked.IsBlocked {
+		return blocked
+	}
+	if waiting := d.requireNoMaintenance(d.Shards); waiting.Reason != "" {
+		return waiting
+	}
+	// A restore cannot tell whether a current shard or a retiring one of its role is intact, and leaves such a volume never scrubbed.
+	if d.Verified.Time.IsZero() || d.Verified.IsPartial {
+		return d.newScrubStep()
+	}
+	if d.RetiringProfile == nil {
+		return Step{Action: Retire, Shards: d.Shards}
+	}
+	step := Step{Action: Retire, Shards: d.Shards, IsConversion: true}
+	hold := d.checkRetirementHold()
+	if hold.Reason == "" && d.needsDisplacedParity() {
+		if hold = d.awaitRelocation(); hold.Action != Wait {
+			return hold
+		}
+	}
+	if hold.Reason != "" {
+		if step = d.decideRetireLeaving(hold); step.Action != RetireLeaving {
+			return step
+		}
+	}
+	if d.needsConversionScrub() || lowersTolerance(*d.RetiringProfile, d.Profile) && !d.isVerifiedWithin(d.Map.Settings.ScrubInterval) {
+		return d.newScrubStep()
+	}
+	return step
+}
+
+// checkRetirementHold returns a Wait if the parity of RetiringProfile must stay, however healthy the current layout is.
+func (d *decision) checkRetirementHold() Step {
+	switch {
+	case d.Map.IsVolumePaused(&d.Volume):
+		return newWait("the conversion is paused")
+	case lowersTolerance(*d.RetiringProfile, d.Profile) && lowersTolerance(d.Map.GetTargetProfile(&d.Volume), d.Profile):
+		return newWait("the policy needs the retiring parity again")
+	}
+	return Step{}
+}
+
+// decideRetireOfCopies ends a repair or a move before a conversion begins, which may have to wait for long.
+func (d *decision) decideRetireOfCopies() Step {
+	if d.RetiringProfile != nil {
+		return Step{}
+	}
+	return d.decideRetire()
+}
+
+// needsConversionScrub reports whether condition 2 or 3 is unmet.
+func (d *decision) needsConversionScrub() bool {
+	return d.HasUnscrubbedDamage || d.Verified.WaveID < d.Map.GetVerificationWaveID(&d.Volume)
+}
+
+// decideVerifiedConversion runs a scrub that is known to be necessary before a merge begins, so that the new parity of
+// the waiting volumes does not fill the disks. decideRetire remains the check that safety depends on.
+func (d *decision) decideVerifiedConversion() Step {
+	step := d.decideWithUnscrubbedShards((*decision).decideConversion)
+	if blocked := d.requireDecodableBlocks(); step.Action == Begin && blocked.IsBlocked {
+		return blocked
+	}
+	if step.Action == Begin && lowersTolerance(d.Profile, step.Next.Operation.Profile) && d.needsConversionScrub() {
+		return d.newScrubStep()
+	}
+	return step
+}
+
+// GetForcedScrubBytes returns about what the scrub reads that must precede the retirement of the volume's next conversion.
+func GetForcedScrubBytes(state metadata.VolumeState, environment Environment) int64 {
+	roles, targetRoles := state.Code.ListRoles(state.Profile), state.Code.ListRoles(environment.Map.GetTargetProfile(&state.Volume))
+	retiresParity := slices.ContainsFunc(roles, func(role erasure.Role) bool { return !slices.Contains(targetRoles, role) })
+	if !retiresParity || !(&decision{Environment: environment, VolumeState: state}).needsConversionScrub() {
+		return 0
+	}
+	return state.Usage.GetStoredBytes(roles...)
+}
+
+// newScrubStep requires a healthy layout.
+func (d *decision) newScrubStep() Step {
+	return Step{Action: Scrub, Class: qos.ClassScrub, Shards: d.Shards}
+}
+
+// SelectSamples returns the blocks that the Retire step of volume reads from each current shard, given the blocks that
+// each must hold. Only the retirement of a conversion reads any.
+//
+// The first block finds an overwrite from the start of the file, and together with the median one any contiguous damage
+// of half of the blocks or more. Every shard has the first. The median goes to as many as maxSampleCount allows, data first.
+func SelectSamples(volume *metadata.Volume, expected []shard.Ranges) []shard.Ranges {
+	samples := make([]shard.Ranges, len(expected))
+	for index, ranges := range expected {
+		if volume.RetiringProfile == nil || len(ranges) == 0 {
+			continue
+		}
+		samples[index] = shard.NewRanges(ranges[0].Start, 1)
+		if medianIndex := ranges.CountBlocks() / 2; medianIndex > 0 && len(expected)+index < maxSampleCount {
+			_, secondHalf := ranges.SplitAt(medianIndex)
+			samples[index] = samples[index].AppendRange(shard.Range{Start: secondHalf[0].Start, Count: 1})
+		}
+	}
+	return samples
+}

@@ -1,0 +1,123 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/dustin/go-humanize/english"
+
+	"restripe/internal/base/qos"
+	"restripe/internal/cluster"
+	"restripe/internal/cluster/redundancy"
+	"restripe/internal/erasure"
+	"restripe/internal/metadata"
+	"restripe/internal/shard"
+)
+
+// A repair skips a block that has lost more chunks than it has parities, and lists it in Volume.UndecodableBlocks. The
+// remaining chunks of that block may be in any committed shard, also on a lost node that returns. So no shard retires
+// until the block has been decoded or its row has been freed.
+
+// maxDecodeBlocks is the size of a Decode step.
+const maxDecodeBlocks = 256
+
+// requireDecodableBlocks returns a blocked Wait if the volume has an undecodable block.
+func (d *decision) requireDecodableBlocks() Step {
+	if len(d.UndecodableBlocks) == 0 {
+		return Step{}
+	}
+	return newBlocked("%s cannot be decoded: see `restripe object damaged --unreadable`", english.Plural(int(d.UndecodableBlocks.CountBlocks()), "block", ""))
+}
+
+// MaySkipBlocks reports whether the operation of volume may skip undecodable blocks. It first waits for a node that is
+// only down, because that node soon returns or is lost.
+func MaySkipBlocks(volume *metadata.Volume, clusterMap *cluster.Map) bool {
+	return volume.Operation.IsRepair() && !volume.ContainsShard(func(entry metadata.Shard) bool {
+		node := clusterMap.Nodes[entry.Node]
+		return node.GetShardState() == cluster.NodeDown && !node.IsInMaintenance()
+	})
+}
+
+func canBuildRows(sources, targets []metadata.Shard, usedSlots int) bool {
+	_, err := erasure.NewPlan(erasure.Request{Sources: newPlanShards(sources), Targets: newPlanShards(targets), UsedSlots: usedSlots})
+	return err == nil
+}
+
+// listUnbuildableShards returns the damaged current shards whose widest rows do not follow from the usable sources.
+func (d *decision) listUnbuildableShards() []metadata.Shard {
+	sources := listUsableSources(&d.Volume, d.Map)
+	return filterShards(d.Shards, func(entry metadata.Shard) bool {
+		return entry.Damage != metadata.Intact && !canBuildRows(sources, []metadata.Shard{entry}, d.Usage.GetMaxUsedSlots())
+	})
+}
+
+// mayRepairNarrowRows reports whether a repair that cannot build the widest rows from sources restores a chunk of a narrower
+// one. Later repairs leave those wide rows to the slower Decode steps, so a lost slot that can be built in all rows,
+// as in another stripe, goes first.
+func (d *decision) mayRepairNarrowRows(operation *metadata.Operation, sources []metadata.Shard) bool {
+	if d.canBeginCompleteRepair(sources) {
+		return false
+	}
+	for usedSlots := range d.Usage.BlocksByUsedSlots {
+		isStored := func(entry metadata.Shard) bool { return entry.Role.IsStored(usedSlots) }
+		if operation.Profile == d.Profile && slices.ContainsFunc(operation.Pending, isStored) && canBuildRows(sources, operation.Pending, usedSlots) {
+			return true
+		}
+	}
+	return false
+}
+
+// canBeginCompleteRepair reports whether the volume has no operation, and a slot outside sources follows from them in all rows.
+func (d *decision) canBeginCompleteRepair(sources []metadata.Shard) bool {
+	for _, slot := range d.listSlotIndexes(func(entry metadata.Shard) bool { return !slices.Contains(sources, entry) }) {
+		targets := filterShards(d.Shards, func(entry metadata.Shard) bool { return d.Code.GetSlot(entry.Role) == slot })
+		if d.Operation == nil && canBuildRows(sources, targets, d.Usage.GetMaxUsedSlots()) {
+			return true
+		}
+	}
+	return false
+}
+
+// SelectSkippedRows returns the blocks of those rows that the repair of volume cannot build, because too many whole shards
+// are gone. They must be committed as undecodable before a job omits them, since any leader may adopt that job's progress.
+func SelectSkippedRows(volume *metadata.Volume, clusterMap *cluster.Map, rows shard.RowSet) (skipped shard.Ranges) {
+	sources := listUsableSources(volume, clusterMap)
+	if !MaySkipBlocks(volume, clusterMap) || len(volume.ListCommittedShards())-len(sources) <= volume.Profile.ParityCount {
+		return nil
+	}
+	for usedSlots, ranges := range rows {
+		if !canBuildRows(sources, volume.Operation.Pending, usedSlots) {
+			skipped = skipped.AddRanges(ranges)
+		}
+	}
+	return skipped
+}
+
+// SelectDecodeBlocks returns the blocks of the next Decode step, and none if the present sources have failed on all.
+func SelectDecodeBlocks(volume *metadata.Volume, clusterMap *cluster.Map) shard.Ranges {
+	blocks, _ := redundancy.ListUntriedBlocks(clusterMap, volume).SplitAt(maxDecodeBlocks)
+	return blocks
+}
+
+// decideDecode must not run during an operation, whose pending shards would lack the decoded blocks. It also runs while
+// one stripe lacks too many shards, because no other step repairs these blocks in the other stripes.
+func (d *decision) decideDecode() Step {
+	if len(SelectDecodeBlocks(&d.Volume, d.Map)) == 0 {
+		return Step{}
+	}
+	return Step{Action: Decode, Class: qos.ClassRepair, Shards: append(filterShards(d.Shards, d.Map.IsShardHealthy), d.listStripeParity()...)}
+}
+
+// ApplyDecode records that the shards of the step now hold all of SelectDecodeBlocks but undecodable. The other shards
+// may lack those blocks, so they need another audit.
+func ApplyDecode(volume *metadata.Volume, clusterMap *cluster.Map, shards []metadata.Shard, undecodable shard.Ranges) *metadata.Volume {
+	next, blocks := volume.CloneVolume(), SelectDecodeBlocks(volume, clusterMap)
+	next.Decoding = metadata.DecodeProgress{SourceDigest: redundancy.ComputeSourceDigest(clusterMap, volume), NextBlock: blocks[len(blocks)-1].GetEnd()}
+	decoded := blocks.SubtractRanges(undecodable)
+	next.SetUndecodableBlocks(volume.UndecodableBlocks.SubtractRanges(decoded))
+	for _, entry := range volume.ListCommittedShards() {
+		if len(decoded) > 0 && !slices.Contains(shards, entry) {
+			next.UpdateShard(entry.Number, func(omitted *metadata.Shard) { omitted.AuditedEpoch = 0 })
+		}
+	}
+	return &next
+}
