@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the same loads against restripe and other S3 stores, one at a time, and prints one table. See docs/reference/benchmark.md.
+# Runs the same loads against restripe and other S3 stores, one at a time, and prints one table. See bench/README.md.
 set -euo pipefail
 export LC_ALL=C
 repository=$(cd "$(dirname "$0")/.." && pwd)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures the traffic of a host with 30 disks at its network interface. Needs root; see docs/reference/benchmark.md.
+"""Measures the traffic of a host with 30 disks at its network interface. Needs root; see bench/README.md.
 
 One disk of that host holds data. It takes part in a split through faults, and is then drained.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures what a PUT, GET and DELETE cost the servers of a local cluster, by object size. See docs/reference/benchmark.md."""
+"""Measures what a PUT, GET and DELETE cost the servers of a local cluster, by object size. See bench/README.md."""
 
 import argparse
 import contextlib

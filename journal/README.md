@@ -126,8 +126,16 @@ A file describes the code of its time. The manual in [docs/](../docs) describes 
 - [Input files as people save them](input-files.md)
 - [Rolling upgrades](rolling-upgrades.md)
 
+## Detailed rules
+
+- [Requests, volumes and failures](detailed-rules-volumes.md)
+- [The metadata engine](detailed-rules-metadata.md)
+- [Operations](detailed-rules-operations.md)
+
 ## Tests, reviews and measurements
 
+- [A simulated year](simulated-year.md)
+- [S3 compatibility](s3-compatibility.md)
 - [Fault tests on real processes](fault-tests.md)
 - [A simulated cluster](simulated-cluster.md)
 - [The load generator](load-generator.md)

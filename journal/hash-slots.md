@@ -1,7 +1,7 @@
 # Hash slots for ascending keys
 
 With [key ranges](key-ranges.md), one ascending sequence stayed on one tablet, at a third of hashing's write ceiling. A saturated bucket with random keys reached 4 tablets in 40 s, because it had one transfer at a time.
-[The manual](../docs/design/ranges.md#hashed-ranges) has the result.
+[The manual](../docs/design/ranges.md#when-keys-move) has the result.
 
 ## Options
 

@@ -13,7 +13,7 @@ A lease would need clocks, and would not help without its holder.
 |---|---|---|
 | Elections after 700 to 1,000 ms | 605, 739, 821 | |
 | Heartbeats every 100 ms, and elections after 300 to 400 ms | 345, 380 | Rejected. It misses, and any stall of 300 ms would cost an election |
-| **Quorum reads** | 16.8 in 10 runs, 181 in one | Chosen; [the protocol](../docs/design/metadata.md#reads-without-a-leader) |
+| **Quorum reads** | 16.8 in 10 runs, 181 in one | Chosen; [the protocol](../docs/design/metadata.md#reads) |
 
 The first plan had one follower collect the others' log tails. Sending the read itself to each member ships no entries and needs no coordinator. Comparing the keys read would not work,
 since a member's cache of lifecycle rules changes them, so the router compares the answers.

@@ -86,7 +86,7 @@ Not built: a back-off that remembers the rate at which it last met congestion, o
 
 ## Set-up and results
 
-Each machine ran 4 storage nodes, [deployed from a host list](../docs/reference/cli.md#deploy-on-separate-hosts) in 33 racks, with `--link-bandwidth 400Mbit`: a cap of 1.25 MB/s per node.
+Each machine ran 4 storage nodes, [deployed from a host list](../docs/guide/install.md#deploy-on-separate-hosts) in 33 racks, with `--link-bandwidth 400Mbit`: a cap of 1.25 MB/s per node.
 Storage machines had one virtual core, which their tunnelled network also uses: they carry 460 to 1,270 Mbit/s, and their speed varies by a factor of 2.
 Those that also served metadata or S3 had 4 cores. Volumes were 128 MiB, and the basis `nested`.
 
@@ -110,7 +110,7 @@ Zipf traffic to the small objects, and `bench check` recorded histories of overw
 
 ![Bytes sent per node during a split on 42, 270 and 1,000 machines](scaling-split.svg)
 
-In the largest run, the gateways that timed out had used up their 20,000 file descriptors. That run predates the gateways' [request queue](../docs/design/architecture.md#throttle), which the next one has.
+In the largest run, the gateways that timed out had used up their 20,000 file descriptors. That run predates the gateways' [request queue](../docs/design/conversion.md#yielding-to-clients), which the next one has.
 Give a gateway the file limit of the [systemd unit](../docs/guide/install.md#run-under-systemd), and start the metadata servers and run `init` before thousands of storage nodes.
 
 The 270-machine run predates the pacing of a wave per metadata server. The sections above have the commits, the cap's measurement and each bottleneck.

@@ -14,7 +14,7 @@ import (
 	"restripe/internal/admin"
 )
 
-// clientScript runs the snippets of docs/reference/s3.md's clients with other keys.
+// clientScript runs the snippets of docs/guide/clients.md's clients with other keys.
 type clientScript struct {
 	*clientRun
 	t *testing.T

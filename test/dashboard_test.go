@@ -62,7 +62,7 @@ func TestMetricsCoverAlertRules(t *testing.T) {
 	require.Equal(t, []string{"n05", "n11", "n17"}, downNames)
 	require.Equal(t, 30, readCount)
 
-	for _, path := range []string{"../deploy/prometheus/alerts.yml", "../docs/guide/monitoring.md"} {
+	for _, path := range []string{"../deploy/prometheus/alerts.yml", "../docs/reference/metrics.md"} {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		names := regexp.MustCompile(`restripe_\w*[a-z]\b`).FindAllString(string(content), -1)

@@ -21,7 +21,7 @@ import (
 	"restripe/internal/admin"
 )
 
-// TestDeployment follows "Deploy on separate hosts" in docs/reference/cli.md, with loopback addresses as the hosts.
+// TestDeployment follows "Deploy on separate hosts" in docs/guide/install.md, with loopback addresses as the hosts.
 func TestDeployment(t *testing.T) {
 	reservation := newCluster(t)
 	hostsPath, outputDirectory := filepath.Join(reservation.directory, "hosts.txt"), filepath.Join(reservation.directory, "deployment")

@@ -24,7 +24,7 @@ var backupClients = []backupClient{
 	{"aws", "AWS CLI", "aws s3 mv --recursive s3://aws/documents/large s3://aws/moved; aws s3 mv --recursive s3://aws/moved s3://aws/documents/large", ""},
 }
 
-// backupClient is a program with a snippet in docs/reference/s3.md. Its bucket and its customer have the program's name.
+// backupClient is a program with a snippet in docs/guide/clients.md. Its bucket and its customer have the program's name.
 type backupClient struct {
 	program, heading string
 	// changeCommands run after the snippet's backup, and checkCommands after each restore. Each is a shell script.
@@ -91,10 +91,10 @@ func newClientRun(cluster *testCluster, client backupClient, homeDirectory strin
 		run.environment = append(run.environment, "SSL_CERT_FILE="+manifest.CAFile,
 			"RCLONE_S3_SSE_CUSTOMER_ALGORITHM=AES256", "RCLONE_S3_SSE_CUSTOMER_KEY="+run.key.SecretKey[:32])
 	}
-	document, err := os.ReadFile("../docs/reference/s3.md")
+	document, err := os.ReadFile("../docs/guide/clients.md")
 	require.NoError(cluster.t, err)
 	_, snippet, isFound := strings.Cut(string(document), "### "+client.heading+"\n\n```sh\n")
-	require.True(cluster.t, isFound, "docs/reference/s3.md has no snippet under %q", client.heading)
+	require.True(cluster.t, isFound, "docs/guide/clients.md has no snippet under %q", client.heading)
 	snippet, _, _ = strings.Cut(snippet, "```")
 	for line := range strings.Lines(snippet) {
 		if strings.HasPrefix(line, client.program) {

@@ -1,6 +1,6 @@
 //go:build simulation
 
-// Command simulate runs one scenario of a simulated cluster in virtual time. See docs/reference/benchmark.md.
+// Command simulate runs one scenario of a simulated cluster in virtual time. See bench/README.md.
 //
 //	go run -tags simulation -ldflags=-checklinkname=0 ./bench/simulate [FLAGS] SCENARIO [JSON]
 package main

@@ -325,7 +325,7 @@ func (disk mountedDisk) measureSeeks(t *testing.T) (byteCount, seekCount int64) 
 }
 
 // TestMeasureAging writes five times the capacity of a cluster, and deletes random objects to keep it equally full.
-// One node is on a real file system. docs/design/compaction.md has the command.
+// One node is on a real file system. journal/detailed-rules-volumes.md has the command.
 func TestMeasureAging(t *testing.T) {
 	if *agingDirectory == "" {
 		t.Skip("needs -aging-directory")

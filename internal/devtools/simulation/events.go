@@ -1,7 +1,7 @@
 // Package simulation runs whole clusters of the real nodes in one process, on modelled processors, links and disks.
 //
 // The models only sleep, so they need the virtual clock of a synctest bubble, which bench/simulate provides.
-// See docs/reference/benchmark.md and journal/simulated-cluster.md.
+// See bench/README.md and journal/simulated-cluster.md.
 package simulation
 
 import (
